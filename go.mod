@@ -1,0 +1,3 @@
+module zephra.example/zephra
+
+go 1.26.8
