@@ -1,0 +1,112 @@
+package allocator
+
+import "zephra.example/zephra/internal/units"
+
+// PlanLowerings returns the lowerings that are safe now, at most one for each site, in index order.
+//
+// If rebalancing, it lowers sites toward their goals. Otherwise it releases surplus that exceeds the
+// hysteresis, from the most over-allocated sites. In both cases it withdraws grants that a site cannot
+// hold, or would have to charge for without need.
+//
+// No subset of the result takes the sum of Confirmed below r.Commitment or gives up a bound of r that
+// was met. The result is empty while that sum is below r.Commitment (E3).
+func PlanLowerings(sites []Site, r Requirement, rebalancing bool) []Change {
+	confirmed := make(regionSums, r.RegionCount)
+	var unheldIndexes []int
+	for index := range sites {
+		site := &sites[index]
+		if site.State != Excluded {
+			confirmed[site.Region] += site.Confirmed
+		}
+		if site.State == Active && site.Granted > site.getHeld() {
+			unheldIndexes = append(unheldIndexes, index)
+		}
+	}
+	if confirmed.computeTotal() < r.Commitment {
+		return nil
+	}
+	l := lowering{placement: newPlacement(sites, r), grants: copyGrants(sites), rebalancing: rebalancing}
+	if len(unheldIndexes) > 0 {
+		l.lowerToCapacity(unheldIndexes, confirmed)
+		l.releaseUncharged()
+	}
+	l.releaseConfirmed()
+	return listChanges(sites, l.grants)
+}
+
+// lowering is the working state of PlanLowerings.
+type lowering struct {
+	*placement
+	grants      []units.WattHours
+	rebalancing bool
+}
+
+// lowerToCapacity withdraws the part of a grant that its site cannot hold, once no bound that is met
+// depends on it. It subtracts the loss from confirmed.
+func (l *lowering) lowerToCapacity(indexes []int, confirmed regionSums) {
+	for _, index := range indexes {
+		site := &l.sites[index]
+		loss := site.Confirmed - site.getHeld()
+		if loss == 0 || !l.breaksBound(confirmed, site.Region, loss) {
+			confirmed[site.Region] -= loss
+			l.grants[index] = min(site.Granted, site.getChargedCeiling())
+		}
+	}
+}
+
+// breaksBound reports whether subtracting loss from lossRegion gives up a bound that confirmed meets.
+func (l *lowering) breaksBound(confirmed regionSums, lossRegion int, loss units.WattHours) bool {
+	crossesBound := func(sum, bound units.WattHours) bool { return sum >= bound && sum-loss < bound }
+	total := confirmed.computeTotal()
+	for region, sum := range confirmed {
+		if region != lossRegion && crossesBound(total-sum, l.requirement.OutsideRegion) {
+			return true
+		}
+	}
+	return crossesBound(total, l.requirement.Total) || crossesBound(total, l.requirement.Commitment)
+}
+
+// releaseUncharged withdraws grants above present charge that the requirement does not need.
+func (l *lowering) releaseUncharged() {
+	l.release(getUnlimitedStep, func(index int, site *Site) (floor, ceiling units.WattHours) {
+		return site.getPresentCeiling(), min(l.grants[index], site.getChargedCeiling())
+	})
+}
+
+// releaseConfirmed withdraws confirmed shares that the requirement does not need.
+func (l *lowering) releaseConfirmed() {
+	getStep := getZeroStep
+	if l.rebalancing {
+		// Few sites keep what cannot be released yet, so most reach their goals in one change.
+		getStep = getUnlimitedStep
+	}
+	l.release(getStep, func(_ int, site *Site) (floor, ceiling units.WattHours) { return 0, site.getHeld() })
+}
+
+// release places the least total again, within the range that getRange returns for each site, and
+// lowers the sites that are left below their ceilings. A bound that the ceilings miss keeps every
+// site that counts toward it at its ceiling.
+func (l *lowering) release(getStep stepFunc, getRange func(index int, site *Site) (floor, ceiling units.WattHours)) {
+	l.setBounds(getConfirmed, func(index int, site *Site) bounds {
+		floor, ceiling := getRange(index, site)
+		if l.rebalancing {
+			floor = max(floor, site.Goal)
+		}
+		floor = min(floor, ceiling)
+		return bounds{floor: floor, share: floor, ceiling: ceiling}
+	})
+	leastTotal := l.computeLeastTotal()
+	var hysteresis units.WattHours
+	if !l.rebalancing && leastTotal > l.floors.computeTotal() {
+		hysteresis = l.requirement.getHysteresis()
+	}
+	if l.constraints.ceilings.computeTotal()-leastTotal <= hysteresis {
+		return
+	}
+	l.fill(retentionTiers, getStep)
+	for index, b := range l.bounds {
+		if b.share < b.ceiling {
+			l.grants[index] = b.share
+		}
+	}
+}

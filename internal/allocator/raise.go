@@ -1,0 +1,117 @@
+package allocator
+
+import (
+	"math"
+	"slices"
+
+	"zephra.example/zephra/internal/units"
+)
+
+// PlanRaises returns the raises to save now, at most one for each site, in index order.
+//
+// If rebalancing, it raises sites to their goals. Otherwise it gives a share to sites that have none,
+// and raises regions whose larger share would let PlanLowerings reduce the total. In both cases it
+// covers every deficit, from present charge if possible. A raise that present charge can confirm counts
+// as soon as it is in Granted, so it is not repeated while its confirmation is outstanding.
+func PlanRaises(sites []Site, r Requirement, rebalancing bool) []Change {
+	grants := copyGrants(sites)
+	if rebalancing {
+		raiseToGoals(sites, grants)
+	} else {
+		grantFirstShares(sites, r, grants)
+	}
+	p := newPlacement(sites, r)
+	p.raiseWithinCharge(grants, rebalancing)
+	if p.constraints.isReduced {
+		p.raiseAboveCharge(grants)
+	}
+	return listChanges(sites, grants)
+}
+
+func raiseToGoals(sites []Site, grants []units.WattHours) {
+	for index := range sites {
+		if site := &sites[index]; site.isRaisable() {
+			grants[index] = max(site.Granted, min(site.Goal, site.Limit))
+		}
+	}
+}
+
+// grantFirstShares gives each site without a share its proportional part of its region's reserve,
+// unless it costs more than every holder there. PlanLowerings then relieves the most loaded sites.
+// Otherwise the sites that connect first would keep the whole reserve.
+func grantFirstShares(sites []Site, r Requirement, grants []units.WattHours) {
+	var newIndexes []int
+	for index, grant := range grants {
+		site := &sites[index]
+		if grant == 0 && site.isRaisable() && !site.isLastResort() && site.getHeadroomCeiling() >= site.getMinimumRoom() {
+			newIndexes = append(newIndexes, index)
+		}
+	}
+	if len(newIndexes) == 0 {
+		return
+	}
+	held := make(regionSums, r.RegionCount)
+	highestCosts := slices.Repeat([]float64{math.Inf(-1)}, r.RegionCount)
+	for index := range sites {
+		if site := &sites[index]; site.State == Active && site.getHeld() > 0 && !site.isLastResort() {
+			held[site.Region] += site.getHeld()
+			highestCosts[site.Region] = max(highestCosts[site.Region], site.Cost)
+		}
+	}
+	levels := computeLevels(sites, held)
+	for _, index := range newIndexes {
+		site := &sites[index]
+		share := min(units.WattHours(levels[site.Region]*site.getProportion()), site.getHeadroomCeiling())
+		if site.Cost <= highestCosts[site.Region] && share >= site.getMinimumRoom() {
+			grants[index] = share
+		}
+	}
+}
+
+// raiseWithinCharge raises grants as far as present charge allows, if the shares that present charge
+// can confirm miss a bound or, outside a rebalance, are in the wrong regions.
+func (p *placement) raiseWithinCharge(grants []units.WattHours, rebalancing bool) {
+	for _, useLastResort := range []bool{false, true} {
+		p.setBounds(getGranted, func(index int, site *Site) bounds {
+			ceiling := site.getPresentCeiling()
+			share := min(grants[index], ceiling)
+			if ceiling-share < site.getMinimumRoom() || (site.isLastResort() && !useLastResort) {
+				ceiling = share
+			}
+			return bounds{share: share, ceiling: ceiling}
+		})
+		if !p.constraints.isReduced {
+			break
+		}
+	}
+	if !p.constraints.areMetBy(p.shares) || (!rebalancing && p.computeMoveSaving() > p.requirement.getHysteresis()) {
+		// About 4 sites replace one site of their own size.
+		p.raiseGrants(grants, func(fairShare float64) float64 { return fairShare / 4 })
+	}
+}
+
+// computeMoveSaving returns the least total that lowerings alone can reach, less the least total that
+// raises and lowerings can reach.
+func (p *placement) computeMoveSaving() units.WattHours {
+	return newConstraints(p.requirement, p.shares).computeLeastTotal(p.floors) - p.computeLeastTotal()
+}
+
+// raiseAboveCharge covers the remaining deficit with the least energy that sites must charge (E7).
+func (p *placement) raiseAboveCharge(grants []units.WattHours) {
+	p.setBounds(getGranted, func(index int, site *Site) bounds {
+		ceiling := site.getChargedCeiling()
+		share := min(grants[index], ceiling)
+		return bounds{floor: share, share: share, ceiling: ceiling}
+	})
+	if !p.constraints.areMetBy(p.shares) {
+		// Steps are small because sites charge in parallel.
+		p.raiseGrants(grants, func(fairShare float64) float64 { return fairShare / 64 })
+	}
+}
+
+func (p *placement) raiseGrants(grants []units.WattHours, getStep stepFunc) {
+	p.fill(grantTiers, getStep)
+	for index := range grants {
+		grants[index] = max(grants[index], p.bounds[index].share)
+	}
+}
