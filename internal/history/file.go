@@ -1,0 +1,105 @@
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+)
+
+// Extension is the file name extension of history files.
+const Extension = ".jsonl"
+
+// bootIDPath names the kernel's boot, and therefore the origin of its monotonic clock.
+const bootIDPath = "/proc/sys/kernel/random/boot_id"
+
+// Writer appends records to a file. Each record is one unbuffered write, so it survives SIGKILL.
+type Writer struct {
+	mutex   sync.Mutex // guards encoder and err
+	file    *os.File
+	encoder *json.Encoder
+	err     error
+}
+
+// OpenWriter opens or creates the file at path and appends a Header.
+func OpenWriter(path string) (*Writer, error) {
+	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil {
+		return nil, fmt.Errorf("identify the host clock: %w", err)
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("open history: %w", err)
+	}
+	writer := &Writer{file: file, encoder: json.NewEncoder(file), err: truncatePartialLine(file)}
+	writer.Append(Record{Header: &Header{Version: FormatVersion, Clock: strings.TrimSpace(string(bootID))}})
+	if writer.err != nil {
+		return nil, writer.Close()
+	}
+	return writer, nil
+}
+
+// truncatePartialLine removes the bytes after the last newline. SIGKILL can interrupt a write at a page boundary.
+func truncatePartialLine(file *os.File) error {
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	for last := make([]byte, 1); size > 0; size-- {
+		if _, err := file.ReadAt(last, size-1); err != nil {
+			return err
+		}
+		if last[0] == '\n' {
+			break
+		}
+	}
+	return file.Truncate(size)
+}
+
+// Append writes record. After a write error it discards all records, and Err and Close return that error.
+func (w *Writer) Append(record Record) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err == nil {
+		w.err = w.encoder.Encode(&record)
+	}
+}
+
+// Err returns the first write error.
+func (w *Writer) Err() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.err
+}
+
+// Close closes the file and returns the first write error.
+func (w *Writer) Close() error { return errors.Join(w.Err(), w.file.Close()) }
+
+// Decode appends every record of one file, headers included, to recorder.
+// It ignores a last line without a newline, which is a write that SIGKILL interrupted.
+func Decode(input io.Reader, recorder Recorder) error {
+	reader := bufio.NewReaderSize(input, 64<<10)
+	for lineNumber := 1; ; lineNumber++ {
+		line, err := reader.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		var record Record
+		if err == nil {
+			err = json.Unmarshal(line, &record)
+		}
+		switch {
+		case err != nil:
+			return fmt.Errorf("line %d: %w", lineNumber, err)
+		case lineNumber == 1 && record.Header == nil:
+			return errors.New("line 1: expected a header record")
+		case record.Header != nil && record.Header.Version != FormatVersion:
+			return fmt.Errorf("line %d: format version is %d, expected %d", lineNumber, record.Header.Version, FormatVersion)
+		}
+		recorder.Append(record)
+	}
+}
