@@ -1,0 +1,20 @@
+GOLANGCI_LINT_VERSION := v2.16.0
+GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
+
+.PHONY: build test demo lint
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/zephra ./cmd/zephra-site
+
+test:
+	go test -timeout 30m ./...
+
+demo: build
+	bin/zephra demo
+
+lint: $(GOLANGCI_LINT)
+	go vet ./...
+	$(GOLANGCI_LINT) run ./...
+
+$(GOLANGCI_LINT):
+	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"zephra.example/zephra/internal/units"
+)
+
+// WattHours is an amount of energy.
+type WattHours = units.WattHours
+
+// Watts is battery power. Positive is discharge, negative is charge.
+type Watts = units.Watts
+
+// HTTP headers of the operator API.
+const (
+	// HeaderIdempotencyKey identifies a change across retries.
+	HeaderIdempotencyKey = "Idempotency-Key"
+	// HeaderLeader is the API address of the leader, as the responding node knows it.
+	HeaderLeader = "Zephra-Leader"
+)
+
+// Version is a position in the replicated log. Sites apply envelopes in Version order.
+type Version struct {
+	Epoch uint64 `json:"epoch"`
+	Index uint64 `json:"index"`
+}
+
+func (v Version) String() string { return fmt.Sprintf("%d.%d", v.Epoch, v.Index) }
+
+// ChangeState is the progress of a change that a majority of replicas has saved.
+type ChangeState string
+
+const (
+	// StateSaved means that the sites have not acknowledged the change yet.
+	StateSaved ChangeState = "saved"
+	// StatePending means that the change waits for batteries to charge or for shares to be confirmed.
+	StatePending ChangeState = "pending"
+	// StateEnforced means that the sites have confirmed the change.
+	StateEnforced ChangeState = "enforced"
+)
+
+// Change is the result of a saved change.
+type Change struct {
+	Version      Version       `json:"version" doc:"Log entry that saved the change."`
+	OrderID      uint64        `json:"order_id,omitempty" doc:"Set when the change placed an order."`
+	RefusedSites []SiteRefusal `json:"refused_sites,omitempty" doc:"Parts of a multi-site request that were refused. All other parts are saved."`
+}
+
+// SiteRefusal is the refusal of one site's part of a multi-site request.
+type SiteRefusal struct {
+	SiteID string `json:"site_id"`
+	Code   Code   `json:"code"`
+	Reason string `json:"reason"`
+}
+
+// Outcome is how a change request ended (R3).
+type Outcome string
+
+const (
+	// OutcomeSaved means that a majority of replicas saved the change.
+	OutcomeSaved Outcome = "saved"
+	// OutcomeRefused means that the change was not saved and never will be.
+	OutcomeRefused Outcome = "refused"
+	// OutcomeUnknown means that the change may be saved, now or later.
+	OutcomeUnknown Outcome = "unknown"
+)
+
+// Code is the machine-readable cause of an Error.
+type Code string
+
+// Values of Code.
+const (
+	CodeInvalid         Code = "invalid"
+	CodeUnauthenticated Code = "unauthenticated"
+	CodeForbidden       Code = "forbidden"
+	CodeNotFound        Code = "not_found"
+	CodeConflict        Code = "conflict"
+	CodeSuperseded      Code = "superseded"
+	CodeCapacity        Code = "capacity"
+	CodeSplit           Code = "split"
+	CodeNoContact       Code = "no_contact"
+	CodeNoQuorum        Code = "no_quorum"
+	CodeOverloaded      Code = "overloaded"
+	CodeTimeout         Code = "timeout"
+	CodeUnreachable     Code = "unreachable"
+	CodeInternal        Code = "internal"
+)
+
+// Error is the body of every error response, and the type of every error that a Client method returns.
+type Error struct {
+	// Status is the HTTP status, or zero if no response arrived.
+	Status       int           `json:"status,omitempty"`
+	Code         Code          `json:"code"`
+	Reason       string        `json:"reason"`
+	Outcome      Outcome       `json:"outcome" enum:"refused,unknown" doc:"Whether this request may still be saved."`
+	Final        bool          `json:"final,omitempty" doc:"The refusal also holds for every other attempt with this idempotency key."`
+	RefusedSites []SiteRefusal `json:"refused_sites,omitempty" doc:"Set when every site of a multi-site request was refused."`
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s: %s", e.Code, e.Reason) }
+
+// GetStatus returns the HTTP status.
+func (e *Error) GetStatus() int { return e.Status }
+
+// GetOutcome returns the outcome of a change whose Client method returned err.
+func GetOutcome(err error) Outcome {
+	if err == nil {
+		return OutcomeSaved
+	}
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure.Outcome
+	}
+	return OutcomeUnknown
+}

@@ -1,0 +1,153 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// Coverage states the oldest input of an aggregate and how many sites contribute to it (T4).
+type Coverage struct {
+	OldestTimestamp time.Time `json:"oldest_timestamp,omitzero" doc:"Absent if no site contributes."`
+	StalenessMS     int64     `json:"staleness_ms" doc:"Upper bound on the age of the oldest input."`
+	ReportingCount  int       `json:"reporting_site_count"`
+	SiteCount       int       `json:"site_count"`
+}
+
+// Totals are sums over the unretired sites of the fleet or of a region.
+type Totals struct {
+	SiteCount       int       `json:"site_count"`
+	ReachableCount  int       `json:"reachable_count"`
+	LeasedCount     int       `json:"leased_count"`
+	ExpiredCount    int       `json:"expired_count"`
+	PendingCount    int       `json:"pending_count" doc:"Sites whose client reserve is not enforced yet."`
+	Capacity        WattHours `json:"capacity_wh"`
+	RatedPower      Watts     `json:"rated_power_w"`
+	GrantedReserve  WattHours `json:"granted_reserve_wh"`
+	EnforcedReserve WattHours `json:"enforced_reserve_wh" doc:"Confirmed shares, sites in fallback included."`
+	LeasedReserve   WattHours `json:"leased_reserve_wh" doc:"Confirmed shares under a live lease."`
+	Charge          WattHours `json:"charge_wh" doc:"Sum over reachable sites; see coverage."`
+	Power           Watts     `json:"power_w" doc:"Sum over reachable sites; see coverage."`
+	Coverage        Coverage  `json:"coverage"`
+}
+
+// Region is one region's totals.
+type Region struct {
+	Name string `json:"name"`
+	Totals
+}
+
+// ContingencyMode selects the standing reserve that is held beyond the commitment (E6).
+type ContingencyMode string
+
+// Values of ContingencyMode.
+const (
+	ContingencyLargestRegion ContingencyMode = "largest_region"
+	ContingencyNone          ContingencyMode = "none"
+	ContingencyFixed         ContingencyMode = "fixed"
+)
+
+// Contingency is the contingency setting.
+type Contingency struct {
+	Mode   ContingencyMode `json:"mode" enum:"largest_region,none,fixed"`
+	Energy WattHours       `json:"energy_wh,omitempty" doc:"Only with mode fixed."`
+}
+
+// Settings are the saved fleet settings.
+type Settings struct {
+	Commitment         WattHours   `json:"commitment_wh"`
+	ReserveAccounting  string      `json:"reserve_accounting" enum:"stacked,overlapping"`
+	Contingency        Contingency `json:"contingency"`
+	ChurnMarginPercent float64     `json:"churn_margin_percent"`
+	SplitFleetPercent  float64     `json:"split_fleet_percent"`
+	SplitRegionPercent float64     `json:"split_region_percent"`
+}
+
+// SettingsUpdate changes the settings whose fields are not nil.
+type SettingsUpdate struct {
+	Commitment         *WattHours   `json:"commitment_wh,omitempty"`
+	ReserveAccounting  *string      `json:"reserve_accounting,omitempty" enum:"stacked,overlapping"`
+	Contingency        *Contingency `json:"contingency,omitempty"`
+	ChurnMarginPercent *float64     `json:"churn_margin_percent,omitempty" minimum:"0" maximum:"100"`
+	SplitFleetPercent  *float64     `json:"split_fleet_percent,omitempty" minimum:"0" maximum:"100"`
+	SplitRegionPercent *float64     `json:"split_region_percent,omitempty" minimum:"0" maximum:"100"`
+}
+
+// ContingencyStatus compares the reserve beyond the commitment with what the setting requires (E6).
+type ContingencyStatus struct {
+	Required WattHours `json:"required_wh"`
+	Held     WattHours `json:"held_wh"`
+	Met      bool      `json:"met"`
+}
+
+// RebalanceStatus is the progress of the newest rebalance.
+type RebalanceStatus struct {
+	Active           bool `json:"active"`
+	SavedChangeCount int  `json:"saved_change_count"`
+	TotalChangeCount int  `json:"total_change_count"`
+}
+
+// FleetStatus is a linearizable summary of the fleet.
+type FleetStatus struct {
+	Version Version `json:"version"`
+	Totals
+	Settings        Settings          `json:"settings"`
+	CommitmentState ChangeState       `json:"commitment_state" enum:"pending,enforced"`
+	Deficit         WattHours         `json:"deficit_wh" doc:"Commitment that confirmed shares do not cover."`
+	Contingency     ContingencyStatus `json:"contingency"`
+	Split           bool              `json:"split" doc:"Too many sites are unreachable, so lowerings are refused."`
+	SplitReason     string            `json:"split_reason,omitempty"`
+	Rebalance       RebalanceStatus   `json:"rebalance"`
+	Regions         []Region          `json:"regions"`
+	Orders          []Order           `json:"orders" doc:"Active orders."`
+}
+
+// SiteWeight is an allocation weight. A site with a higher weight gets a larger share. The default is 1.
+type SiteWeight struct {
+	SiteID string  `json:"site_id"`
+	Weight float64 `json:"weight" minimum:"0" maximum:"1000"`
+}
+
+// RebalanceRequest is the body of Client.Rebalance.
+type RebalanceRequest struct {
+	Weights []SiteWeight `json:"weights,omitempty" maxItems:"100000" doc:"Sites that are not listed keep their weights."`
+}
+
+// Member is a voter. Only the leader reports Active and MatchIndex.
+type Member struct {
+	ID         uint64 `json:"id"`
+	APIAddress string `json:"api_address"`
+	Active     bool   `json:"active" doc:"The voter responded to the leader within the election timeout."`
+	MatchIndex uint64 `json:"match_index" doc:"Last control log index that the voter is known to have saved."`
+}
+
+// ClusterStatus is one node's view of the control log's replicas.
+type ClusterStatus struct {
+	NodeID       uint64   `json:"node_id" doc:"The node that produced this status."`
+	LeaderID     uint64   `json:"leader_id" doc:"Zero while no leader is known."`
+	Term         uint64   `json:"term"`
+	HasQuorum    bool     `json:"has_quorum"`
+	CaughtUp     bool     `json:"caught_up"`
+	AppliedIndex uint64   `json:"applied_index"`
+	Members      []Member `json:"members"`
+}
+
+// GetFleetStatus returns the fleet summary.
+func (c *Client) GetFleetStatus(ctx context.Context) (FleetStatus, error) {
+	return get[FleetStatus](ctx, c, "/v1/fleet", nil)
+}
+
+// UpdateSettings changes the commitment or other fleet settings: all given fields or none.
+func (c *Client) UpdateSettings(ctx context.Context, update SettingsUpdate) (Change, error) {
+	return c.submit(ctx, http.MethodPatch, "/v1/settings", update)
+}
+
+// Rebalance saves weights and starts a rebalance. FleetStatus.Rebalance shows its progress.
+func (c *Client) Rebalance(ctx context.Context, weights []SiteWeight) (Change, error) {
+	return c.submit(ctx, http.MethodPost, "/v1/rebalance", RebalanceRequest{Weights: weights})
+}
+
+// GetClusterStatus returns the local view of the node that responds. It needs no quorum and is not linearizable.
+func (c *Client) GetClusterStatus(ctx context.Context) (ClusterStatus, error) {
+	return get[ClusterStatus](ctx, c, "/v1/cluster", nil)
+}

@@ -1,0 +1,146 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// hedgeDelay is the time without a response after which the request also goes to the next endpoint.
+	hedgeDelay = 250 * time.Millisecond
+	// hedgeDelayPerByte extends hedgeDelay by 1 s for each MB of body, because bulk requests are slow to parse.
+	hedgeDelayPerByte = time.Microsecond
+	// retryDelay is the pause after as many failed attempts as there are endpoints.
+	retryDelay = 25 * time.Millisecond
+)
+
+type request struct {
+	method, path   string
+	body           []byte
+	idempotencyKey string
+}
+
+type attemptResult struct {
+	endpointIndex int
+	leaderAddress string
+	body          []byte
+	failure       *Error
+	retryable     bool
+}
+
+// sendWithRetries sends r until a node gives a definite response or the timeout ends.
+// Each endpoint has at most one attempt in flight.
+func (c *Client) sendWithRetries(ctx context.Context, r request) ([]byte, *Error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	var (
+		results      = make(chan attemptResult, len(c.endpoints))
+		inFlight     = make([]bool, len(c.endpoints))
+		nextIndex    = int(c.preferredIndex.Load())
+		timer        = time.NewTimer(0)
+		failure      = &Error{Code: CodeTimeout, Reason: fmt.Sprintf("no response from %v before the timeout or cancellation", c.endpoints)}
+		failureCount int
+		mayBeSaved   bool
+	)
+	defer timer.Stop()
+	for retryable := true; retryable; {
+		select {
+		case <-ctx.Done():
+			retryable = false
+		case <-timer.C:
+			for range c.endpoints {
+				index := nextIndex
+				nextIndex = (nextIndex + 1) % len(c.endpoints)
+				if !inFlight[index] {
+					inFlight[index] = true
+					go func() { results <- c.sendAttempt(ctx, index, r) }()
+					break
+				}
+			}
+			timer.Reset(hedgeDelay + time.Duration(len(r.body))*hedgeDelayPerByte)
+		case result := <-results:
+			if result.failure == nil {
+				c.updatePreferredEndpoint(result, inFlight)
+				return result.body, nil
+			}
+			inFlight[result.endpointIndex] = false
+			mayBeSaved = mayBeSaved || result.failure.Outcome != OutcomeRefused
+			if ctx.Err() == nil {
+				failure, retryable = result.failure, result.retryable
+			}
+			if failureCount++; failureCount%len(c.endpoints) == 0 {
+				timer.Reset(retryDelay)
+			} else {
+				timer.Reset(0)
+			}
+		}
+	}
+	failure.Outcome = OutcomeRefused
+	if r.idempotencyKey != "" && !failure.Final && (mayBeSaved || slices.Contains(inFlight, true)) {
+		failure.Outcome = OutcomeUnknown
+	}
+	return nil, failure
+}
+
+// updatePreferredEndpoint selects the leader for later calls, unless the leader has not answered this one.
+func (c *Client) updatePreferredEndpoint(result attemptResult, inFlight []bool) {
+	index := slices.Index(c.endpoints, result.leaderAddress)
+	if index < 0 || inFlight[index] {
+		index = result.endpointIndex
+	}
+	c.preferredIndex.Store(int64(index))
+}
+
+// sendAttempt sends r to one endpoint. The Outcome of its failure describes this attempt only.
+func (c *Client) sendAttempt(ctx context.Context, endpointIndex int, r request) attemptResult {
+	result := attemptResult{endpointIndex: endpointIndex}
+	endpoint := c.endpoints[endpointIndex]
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	response, err := c.sendHTTPRequest(ctx, endpoint, r)
+	if err == nil {
+		result.body, err = io.ReadAll(response.Body)
+		_ = response.Body.Close()
+	}
+	if err != nil {
+		result.failure = &Error{Code: CodeUnreachable, Reason: fmt.Sprintf("endpoint %s: %v", endpoint, err), Outcome: OutcomeRefused}
+		if connected.Load() {
+			result.failure.Outcome = OutcomeUnknown
+		}
+		result.retryable = !errors.As(err, new(*tls.CertificateVerificationError))
+		return result
+	}
+	result.leaderAddress = response.Header.Get(HeaderLeader)
+	if response.StatusCode != http.StatusOK {
+		result.failure = &Error{}
+		if json.Unmarshal(result.body, result.failure) != nil || result.failure.Code == "" {
+			result.failure = &Error{Code: CodeInternal, Reason: fmt.Sprintf("endpoint %s: HTTP status %s", endpoint, response.Status)}
+		}
+		result.failure.Status = response.StatusCode
+		result.retryable = response.StatusCode >= http.StatusInternalServerError && !result.failure.Final
+	}
+	return result
+}
+
+func (c *Client) sendHTTPRequest(ctx context.Context, endpoint string, r request) (*http.Response, error) {
+	httpRequest, err := http.NewRequestWithContext(ctx, r.method, "https://"+endpoint+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.Header.Set("Authorization", "Bearer "+c.token)
+	if r.idempotencyKey != "" {
+		httpRequest.Header.Set(HeaderIdempotencyKey, r.idempotencyKey)
+		httpRequest.Header.Set("Content-Type", "application/json")
+	}
+	return c.transport.RoundTrip(httpRequest)
+}

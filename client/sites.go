@@ -1,0 +1,131 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// SiteSpec describes a site to add.
+type SiteSpec struct {
+	ID            string    `json:"id"`
+	Region        string    `json:"region"`
+	Capacity      WattHours `json:"capacity_wh"`
+	RatedPower    Watts     `json:"rated_power_w"`
+	MakerMinimum  WattHours `json:"maker_minimum_wh"`
+	ClientReserve WattHours `json:"client_reserve_wh"`
+}
+
+// LeaseState is the state of a site's lease in the ledger.
+type LeaseState string
+
+// Values of LeaseState.
+const (
+	LeaseNone    LeaseState = "none"
+	LeaseLive    LeaseState = "live"
+	LeaseSilent  LeaseState = "silent"
+	LeaseExpired LeaseState = "expired"
+	LeaseRetired LeaseState = "retired"
+)
+
+// Site is a site's saved state and newest reading.
+type Site struct {
+	SiteSpec
+	Weight         float64      `json:"weight"`
+	Version        Version      `json:"version" doc:"Version of the newest saved envelope."`
+	Lease          LeaseState   `json:"lease" enum:"none,live,silent,expired,retired"`
+	ReserveState   ChangeState  `json:"reserve_state" enum:"saved,pending,enforced" doc:"Progress of client_reserve_wh."`
+	ActiveBase     WattHours    `json:"active_base_wh" doc:"Part of max(maker minimum, client reserve) that the site has confirmed in charge."`
+	GrantedShare   WattHours    `json:"granted_share_wh"`
+	ConfirmedShare WattHours    `json:"confirmed_share_wh"`
+	Floor          WattHours    `json:"floor_wh" doc:"Highest of the three saved floors."`
+	Setpoint       Watts        `json:"setpoint_w"`
+	Reading        *LiveReading `json:"reading,omitempty" doc:"Absent if the site has not reported since the responding node started."`
+}
+
+// Freshness states when a reading was taken and how old it is (P5, T4).
+type Freshness struct {
+	Timestamp     time.Time `json:"timestamp" doc:"Sample time, corrected for the site's clock offset."`
+	SiteTimestamp time.Time `json:"site_timestamp" doc:"Sample time on the site's own wall clock."`
+	StalenessMS   int64     `json:"staleness_ms" doc:"Upper bound on the age when the response was produced."`
+}
+
+// LiveReading is the newest status that a site has sent.
+type LiveReading struct {
+	Freshness
+	BootID   uint64    `json:"boot_id,string"`
+	Sequence uint64    `json:"sequence" doc:"Sequence of the site's newest reading when it sent this status."`
+	Charge   WattHours `json:"charge_wh"`
+	Power    Watts     `json:"power_w"`
+	Load     Watts     `json:"load_w"`
+	Mode     string    `json:"mode" enum:"hold,leased,fallback"`
+	Limit    string    `json:"limit" doc:"Constraint that keeps the battery from its setpoint, or none."`
+	Flags    []string  `json:"flags,omitempty"`
+	Applied  Version   `json:"applied_version"`
+}
+
+// SiteQuery selects a page of sites. Zero fields select everything.
+type SiteQuery struct {
+	// Search is a substring of the site ID.
+	Search string
+	Region string
+	Lease  LeaseState
+	// Limit is the page size: 100 if zero, at most 10,000.
+	Limit     int
+	PageToken string
+}
+
+// SitePage is one page of sites, in the order in which they were added.
+type SitePage struct {
+	Sites         []Site `json:"sites"`
+	MatchCount    int    `json:"match_count" doc:"Matching sites on all pages."`
+	NextPageToken string `json:"next_page_token,omitempty"`
+}
+
+// AddSitesRequest is the body of Client.AddSites.
+type AddSitesRequest struct {
+	Sites []SiteSpec `json:"sites" minItems:"1" maxItems:"100000" nullable:"false"`
+}
+
+// ClientReserve is a new client reserve for one site.
+type ClientReserve struct {
+	SiteID  string    `json:"site_id"`
+	Reserve WattHours `json:"client_reserve_wh"`
+}
+
+// ClientReservesRequest is the body of Client.SetClientReserves.
+type ClientReservesRequest struct {
+	Reserves []ClientReserve `json:"reserves" minItems:"1" maxItems:"100000" nullable:"false"`
+}
+
+func getSitePath(siteID string) string { return "/v1/sites/" + url.PathEscape(siteID) }
+
+// ListSites returns one page of sites.
+func (c *Client) ListSites(ctx context.Context, query SiteQuery) (SitePage, error) {
+	return get[SitePage](ctx, c, "/v1/sites", parameters{
+		"search": query.Search, "region": query.Region, "lease": query.Lease,
+		"limit": query.Limit, "page_token": query.PageToken,
+	})
+}
+
+// GetSite returns one site.
+func (c *Client) GetSite(ctx context.Context, siteID string) (Site, error) {
+	return get[Site](ctx, c, getSitePath(siteID), nil)
+}
+
+// AddSites adds up to 100,000 sites: all of them or none.
+func (c *Client) AddSites(ctx context.Context, sites []SiteSpec) (Change, error) {
+	return c.submit(ctx, http.MethodPost, "/v1/sites", AddSitesRequest{Sites: sites})
+}
+
+// RetireSite removes a site from every total. The site keeps its floors (E5).
+func (c *Client) RetireSite(ctx context.Context, siteID string) (Change, error) {
+	return c.submit(ctx, http.MethodDelete, getSitePath(siteID), nil)
+}
+
+// SetClientReserves sets up to 100,000 client reserves, each decided separately (E5). If all are refused
+// it returns an Error. If only some are, Change.RefusedSites lists them.
+func (c *Client) SetClientReserves(ctx context.Context, reserves []ClientReserve) (Change, error) {
+	return c.submit(ctx, http.MethodPost, "/v1/client-reserves", ClientReservesRequest{Reserves: reserves})
+}
