@@ -1,0 +1,184 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/net/proxy"
+)
+
+const (
+	// silenceInterval is how long a test observes that nothing arrives.
+	silenceInterval = 150 * time.Millisecond
+	deliveryTimeout = 20 * time.Second
+)
+
+// fixture is a relay in front of one listener.
+type fixture struct {
+	*testing.T
+	controller *Controller
+	listener   net.Listener
+}
+
+func newFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := &fixture{T: t}
+	f.listener = f.openListener()
+	commandReader, commandWriter := io.Pipe()
+	replyReader, replyWriter := io.Pipe()
+	go func() {
+		replyWriter.CloseWithError(Serve([]string{f.listener.Addr().String()}, commandReader, replyWriter))
+	}()
+	t.Cleanup(func() { _ = commandWriter.Close() })
+	var err error
+	f.controller, err = NewController(commandWriter, replyReader)
+	f.requireNoError(err)
+	return f
+}
+
+func (f *fixture) requireNoError(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *fixture) openListener() net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	f.requireNoError(err)
+	f.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func (f *fixture) dialTarget(username string, target net.Listener, timeout time.Duration) (net.Conn, error) {
+	dialer, err := proxy.SOCKS5("tcp", f.controller.Address, &proxy.Auth{User: username, Password: "x"}, nil)
+	f.requireNoError(err)
+	ctx, cancel := context.WithTimeout(f.Context(), timeout)
+	defer cancel()
+	return dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", target.Addr().String())
+}
+
+func (f *fixture) openConnection(username string) (client, target net.Conn) {
+	client, err := f.dialTarget(username, f.listener, deliveryTimeout)
+	f.requireNoError(err)
+	target, err = f.listener.Accept()
+	f.requireNoError(err)
+	f.Cleanup(func() { _, _ = client.Close(), target.Close() })
+	return client, target
+}
+
+func (f *fixture) addRule(rule Rule) func() error {
+	remove, err := f.controller.AddRule(rule)
+	f.requireNoError(err)
+	return remove
+}
+
+func (f *fixture) sendText(connection net.Conn, text string) {
+	f.Helper()
+	_, err := io.WriteString(connection, text)
+	f.requireNoError(err)
+}
+
+func (f *fixture) expectText(connection net.Conn, expected string) {
+	f.Helper()
+	f.requireNoError(connection.SetReadDeadline(time.Now().Add(deliveryTimeout)))
+	actual := make([]byte, len(expected))
+	if _, err := io.ReadFull(connection, actual); err != nil || string(actual) != expected {
+		f.Fatalf("expected %q, actual %q, error %v", expected, actual, err)
+	}
+}
+
+func (f *fixture) expectReadError(connection net.Conn, timeout time.Duration, expected error) {
+	f.Helper()
+	f.requireNoError(connection.SetReadDeadline(time.Now().Add(timeout)))
+	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, expected) {
+		f.Fatalf("read: expected %v, actual %v", expected, err)
+	}
+}
+
+func TestUplinkCutAffectsOneDirectionOfOneClient(t *testing.T) {
+	f := newFixture(t)
+	client, target := f.openConnection("north-0")
+	remove := f.addRule(Rule{Clients: []string{"north-0"}, CutUplink: true})
+	f.addRule(Rule{Targets: []string{f.controller.Address}, CutUplink: true, CutDownlink: true})
+	f.sendText(client, "up")
+	f.sendText(target, "down")
+	f.expectText(client, "down")
+	otherClient, otherTarget := f.openConnection("south-0")
+	f.sendText(otherClient, "other")
+	f.expectText(otherTarget, "other")
+	f.expectReadError(target, silenceInterval, os.ErrDeadlineExceeded)
+	f.requireNoError(remove())
+	f.expectText(target, "up")
+}
+
+func TestCloseCrossesOnlyAfterLastCutEnds(t *testing.T) {
+	f := newFixture(t)
+	client, target := f.openConnection("north-0")
+	cut := Rule{CutUplink: true, CutDownlink: true}
+	removeFirst, removeSecond := f.addRule(cut), f.addRule(cut)
+	f.sendText(client, "last")
+	f.requireNoError(client.Close())
+	f.sendText(target, "unread")
+	f.requireNoError(removeFirst())
+	f.expectReadError(target, silenceInterval, os.ErrDeadlineExceeded)
+	f.requireNoError(removeSecond())
+	f.expectText(target, "last")
+	f.expectReadError(target, deliveryTimeout, io.EOF)
+}
+
+func TestCutAppliesToNewConnections(t *testing.T) {
+	f := newFixture(t)
+	remove := f.addRule(Rule{CutDownlink: true})
+	f.requireNoError(f.listener.Close())
+	var networkError net.Error
+	if _, err := f.dialTarget("north-0", f.listener, silenceInterval); !errors.As(err, &networkError) || !networkError.Timeout() {
+		t.Fatalf("dial during the cut: expected a timeout, actual %v", err)
+	}
+	f.requireNoError(remove())
+	if _, err := f.dialTarget("north-0", f.listener, deliveryTimeout); !errors.As(err, &networkError) || networkError.Timeout() {
+		t.Fatalf("dial after the cut: expected a refusal, actual %v", err)
+	}
+}
+
+func TestDelayAppliesToEachDirection(t *testing.T) {
+	f := newFixture(t)
+	client, target := f.openConnection("north-0")
+	const delay = 100 * time.Millisecond
+	f.addRule(Rule{Delay: delay})
+	for _, ends := range [][2]net.Conn{{client, target}, {target, client}} {
+		start := time.Now()
+		f.sendText(ends[0], "data")
+		f.expectText(ends[1], "data")
+		if elapsed := time.Since(start); elapsed < delay {
+			t.Errorf("expected a delay of at least %v, actual %v", delay, elapsed)
+		}
+	}
+}
+
+func TestUnlistedTargetIsRejected(t *testing.T) {
+	f := newFixture(t)
+	if _, err := f.dialTarget("north-0", f.openListener(), deliveryTimeout); err == nil {
+		t.Fatal("expected an error for a target outside allowedTargets")
+	}
+}
+
+func FuzzReadRoute(f *testing.F) {
+	f.Add([]byte("\x05\x02\x00\x02\x01\x03a-0\x01x\x05\x01\x00\x01\x7f\x00\x00\x01\x30\x39"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		route, err := readRoute(struct {
+			io.Reader
+			io.Writer
+		}{bytes.NewReader(data), io.Discard})
+		if _, parseError := netip.ParseAddrPort(route.target); err == nil && (parseError != nil || route.client == anyClient) {
+			t.Fatalf("accepted invalid route %+v", route)
+		}
+	})
+}

@@ -1,0 +1,94 @@
+package relay
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Rule impairs the connections from some clients to some targets. Rules that overlap add up.
+type Rule struct {
+	// Clients holds SOCKS5 usernames. Empty matches every client.
+	Clients []string `json:"clients,omitempty"`
+	// Targets holds destination addresses. Empty matches every destination.
+	Targets []string `json:"targets,omitempty"`
+	// CutUplink holds what the client sends, and CutDownlink what the target sends, until the rule is removed.
+	CutUplink   bool `json:"cut_uplink,omitempty"`
+	CutDownlink bool `json:"cut_downlink,omitempty"`
+	// Delay, plus a uniform random time below Jitter, is added in each direction.
+	Delay  time.Duration `json:"delay_ns,omitempty"`
+	Jitter time.Duration `json:"jitter_ns,omitempty"`
+}
+
+// route identifies the two ends of a connection.
+type route struct {
+	client, target string
+}
+
+// conditions is the sum of the rules that match a route.
+type conditions struct {
+	cutUplink, cutDownlink bool
+	delay                  time.Duration
+	// ruleRemoved is closed when any rule is next removed.
+	ruleRemoved <-chan struct{}
+}
+
+// anyClient is the key in ruleTable.byClient of the rules that match every client.
+const anyClient = ""
+
+// ruleTable holds the active rules. It is safe for concurrent use.
+type ruleTable struct {
+	mutex       sync.RWMutex
+	byID        map[uint64]*Rule
+	byClient    map[string][]*Rule
+	ruleRemoved chan struct{}
+}
+
+func newRuleTable() *ruleTable {
+	return &ruleTable{byID: map[uint64]*Rule{}, byClient: map[string][]*Rule{}, ruleRemoved: make(chan struct{})}
+}
+
+func (t *ruleTable) addRule(id uint64, rule *Rule) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(rule.Clients) == 0 {
+		rule.Clients = []string{anyClient}
+	}
+	t.byID[id] = rule
+	for _, client := range rule.Clients {
+		t.byClient[client] = append(t.byClient[client], rule)
+	}
+}
+
+func (t *ruleTable) removeRule(id uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	removed, found := t.byID[id]
+	if !found {
+		return
+	}
+	delete(t.byID, id)
+	for _, client := range removed.Clients {
+		t.byClient[client] = slices.DeleteFunc(t.byClient[client], func(rule *Rule) bool { return rule == removed })
+	}
+	close(t.ruleRemoved)
+	t.ruleRemoved = make(chan struct{})
+}
+
+func (t *ruleTable) getConditions(route route) conditions {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	result := conditions{ruleRemoved: t.ruleRemoved}
+	for _, client := range [...]string{anyClient, route.client} {
+		for _, rule := range t.byClient[client] {
+			if len(rule.Targets) > 0 && !slices.Contains(rule.Targets, route.target) {
+				continue
+			}
+			result.cutUplink = result.cutUplink || rule.CutUplink
+			result.cutDownlink = result.cutDownlink || rule.CutDownlink
+			result.delay += rule.Delay + time.Duration(rand.Float64()*float64(rule.Jitter))
+		}
+	}
+	return result
+}

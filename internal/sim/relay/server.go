@@ -1,0 +1,174 @@
+// Package relay is a SOCKS5 proxy that cuts and delays connections on command, so that network faults
+// happen outside the code under test. A cut is silent: it holds data and closes alike, and delivers
+// them when it ends, as TCP retransmission does.
+package relay
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"time"
+)
+
+const (
+	handshakeTimeout = 30 * time.Second
+	// synRetransmitInterval is the period at which a connection attempt tests whether a cut has ended.
+	synRetransmitInterval = time.Second
+	// queueCapacity bounds the segments held in one direction. A full queue blocks the sender.
+	queueCapacity = 512
+	// Read buffers start small because most connections carry a few hundred bytes a second.
+	minBufferBytes = 1 << 10
+	maxBufferBytes = 64 << 10
+)
+
+// command adds Rule under ID, or removes the rule with that ID if Rule is nil.
+type command struct {
+	ID   uint64 `json:"id"`
+	Rule *Rule  `json:"rule,omitempty"`
+}
+
+type server struct {
+	allowedTargets []string
+	rules          *ruleTable
+}
+
+// Serve relays connections from an ephemeral loopback port to allowedTargets until commands ends.
+// It writes JSON values to replies: the listen address, then the ID of each command once it is in effect.
+func Serve(allowedTargets []string, commands io.Reader, replies io.Writer) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	encoder := json.NewEncoder(replies)
+	if err := encoder.Encode(listener.Addr().String()); err != nil {
+		return err
+	}
+	relay := &server{allowedTargets: allowedTargets, rules: newRuleTable()}
+	results := make(chan error, 2)
+	go func() { results <- relay.acceptConnections(listener) }()
+	go func() { results <- relay.applyCommands(json.NewDecoder(commands), encoder) }()
+	return <-results
+}
+
+func (s *server) applyCommands(decoder *json.Decoder, encoder *json.Encoder) error {
+	for {
+		var next command
+		if err := decoder.Decode(&next); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("decode relay command: %w", err)
+		}
+		if next.Rule == nil {
+			s.rules.removeRule(next.ID)
+		} else {
+			s.rules.addRule(next.ID, next.Rule)
+		}
+		if err := encoder.Encode(next.ID); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *server) acceptConnections(listener net.Listener) error {
+	for {
+		client, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		go func() {
+			if s.connectClient(client) != nil {
+				_ = client.Close()
+			}
+		}()
+	}
+}
+
+// connectClient completes the handshake and starts forwarding.
+func (s *server) connectClient(client net.Conn) error {
+	_ = client.SetReadDeadline(time.Now().Add(handshakeTimeout))
+	route, err := readRoute(client)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(s.allowedTargets, route.target) {
+		return fmt.Errorf("target %s is not allowed", route.target)
+	}
+	if err := s.waitForRoundTrip(client, route); err != nil {
+		return err
+	}
+	target, err := net.DialTimeout("tcp", route.target, handshakeTimeout)
+	if err != nil {
+		return errors.Join(err, writeReply(client, replyRefused))
+	}
+	if err := writeReply(client, replySuccess); err != nil {
+		return errors.Join(err, target.Close())
+	}
+	_ = client.SetReadDeadline(time.Time{})
+	go s.forwardStream(client, target, route, func(current conditions) bool { return current.cutUplink })
+	go s.forwardStream(target, client, route, func(current conditions) bool { return current.cutDownlink })
+	return nil
+}
+
+// waitForRoundTrip models the TCP handshake, which needs one round trip with neither direction cut.
+// It returns an error if the client abandons the attempt first.
+func (s *server) waitForRoundTrip(client net.Conn, route route) error {
+	for delayed := false; ; {
+		current := s.rules.getConditions(route)
+		wait := synRetransmitInterval
+		switch {
+		case current.cutUplink || current.cutDownlink:
+			delayed = false
+		case delayed || current.delay == 0:
+			return nil
+		default:
+			wait, delayed = 2*current.delay, true
+		}
+		_ = client.SetReadDeadline(time.Now().Add(wait))
+		if _, err := client.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return errors.New("client did not wait for the SOCKS5 reply")
+		}
+	}
+}
+
+// segment is data in transit. A segment without data is the end of the stream.
+type segment struct {
+	data      []byte
+	deliverAt time.Time
+}
+
+// forwardStream carries one direction of a connection, including its close.
+func (s *server) forwardStream(source, destination net.Conn, route route, isCut func(conditions) bool) {
+	defer destination.Close()
+	queue := make(chan *segment, queueCapacity)
+	go s.readSegments(source, route, queue)
+	for next := range queue {
+		time.Sleep(time.Until(next.deliverAt))
+		for current := s.rules.getConditions(route); isCut(current); current = s.rules.getConditions(route) {
+			<-current.ruleRemoved
+		}
+		// The source may learn of a closed destination only through the opposite direction, which can be cut.
+		_, _ = destination.Write(next.data)
+	}
+}
+
+func (s *server) readSegments(source net.Conn, route route, queue chan<- *segment) {
+	defer close(queue)
+	defer source.Close()
+	buffer := make([]byte, minBufferBytes)
+	for {
+		length, err := source.Read(buffer)
+		queue <- &segment{data: bytes.Clone(buffer[:length]), deliverAt: time.Now().Add(s.rules.getConditions(route).delay)}
+		if err != nil {
+			return
+		}
+		if length == len(buffer) && length < maxBufferBytes {
+			buffer = make([]byte, 2*length)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package scenario
+
+import (
+	"strconv"
+	"time"
+)
+
+// Action names what an event does.
+type Action string
+
+// Values of Action.
+const (
+	IsolateSites     Action = "isolate_sites"
+	DelaySites       Action = "delay_sites"
+	KillSites        Action = "kill_sites"
+	PauseSites       Action = "pause_sites"
+	StepClock        Action = "step_clock"
+	KillReplica      Action = "kill_replica"
+	PauseReplica     Action = "pause_replica"
+	IsolateReplica   Action = "isolate_replica"
+	IsolateMinority  Action = "isolate_minority"
+	Order            Action = "order"
+	SetCommitment    Action = "set_commitment"
+	SetClientReserve Action = "set_client_reserve"
+	Rebalance        Action = "rebalance"
+)
+
+// IsRequest reports whether the action is an operator request, as opposed to a fault.
+func (a Action) IsRequest() bool {
+	return a == Order || a == SetCommitment || a == SetClientReserve || a == Rebalance
+}
+
+// Direction selects the traffic that IsolateSites cuts. The empty value means Both.
+type Direction string
+
+// Values of Direction. Uplink is from a site to the center.
+const (
+	Both     Direction = "both"
+	Uplink   Direction = "uplink"
+	Downlink Direction = "downlink"
+)
+
+// Disk selects the data directory of a restarted process. The empty value means Intact.
+type Disk string
+
+// Values of Disk. Stale is a copy from the start of the run.
+const (
+	Intact Disk = "intact"
+	Empty  Disk = "empty"
+	Stale  Disk = "stale"
+)
+
+// Replica selects center nodes by role or by decimal index. Voters precede gateways.
+type Replica string
+
+// Roles that a Replica can name.
+const (
+	Leader   Replica = "leader"
+	Follower Replica = "follower"
+	Gateway  Replica = "gateway"
+	All      Replica = "all"
+)
+
+// ParseIndex returns the node index that r names, and false if r is not an index.
+func (r Replica) ParseIndex() (int, bool) {
+	index, err := strconv.Atoi(string(r))
+	return index, err == nil
+}
+
+// RebalanceHalfDone is the trigger that delays an event until a rebalance has saved some, but not all,
+// of its share changes.
+const RebalanceHalfDone = "rebalance_half_done"
+
+// Event is one scheduled fault or operator request.
+type Event struct {
+	At     time.Duration `yaml:"at"`
+	Action Action        `yaml:"action"`
+	// For is the time after which the action is undone. Zero means that it lasts.
+	For           time.Duration  `yaml:"for"`
+	Trigger       string         `yaml:"trigger"`
+	Sites         *SiteSelector  `yaml:"sites"`
+	Replica       Replica        `yaml:"replica"`
+	Direction     Direction      `yaml:"direction"`
+	Disk          Disk           `yaml:"disk"`
+	Delay         *time.Duration `yaml:"delay"`
+	Offset        *time.Duration `yaml:"offset"`
+	PowerMW       *float64       `yaml:"power_mw"`
+	Region        string         `yaml:"region"`
+	CommitmentMWh *float64       `yaml:"commitment_mwh"`
+	Percent       *float64       `yaml:"percent"`
+}
+
+// SiteSelector selects a region, a random percentage of the fleet or of a region, or the largest sites.
+type SiteSelector struct {
+	Region  string   `yaml:"region"`
+	Percent *float64 `yaml:"percent"`
+	Largest *int     `yaml:"largest"`
+}

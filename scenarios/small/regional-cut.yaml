@@ -1,0 +1,27 @@
+# ../regional-cut.yaml with 1% of the fleet.
+name: regional-cut-small
+seed: 2
+duration: 75s
+replicas: 3
+commitment_mwh: 6
+fleet:
+  regions: {north: 12, south: 9, east: 9, west: 8, island: 2}
+  sites_per_process: 1
+  capacity_kwh: {mean: 600, sigma: 0.5}
+  duration_hours: [2, 4]
+  maker_minimum_percent: [5, 10]
+  client_reserve_percent: [10, 30]
+  initial_soc_percent: [60, 95]
+  clock_offset: [-5s, 5s]
+  clock_drift_ppm: [-200, 200]
+load:
+  orders: {per_second: 1, power_mw: [-4, 4.8]}
+  reserve_changes: {per_second: 2, percent: [10, 40], zipf: 1.1}
+  reads: {per_second: 20, zipf: 1.1}
+events:
+  - {at: 10s, action: isolate_sites, sites: {region: north}, for: 60s}
+  - {at: 10100ms, action: set_commitment, commitment_mwh: 5}
+  - {at: 11s, action: set_client_reserve, sites: {region: south, percent: 10}, percent: 5}
+  - {at: 30s, action: set_client_reserve, sites: {region: north, percent: 10}, percent: 5}
+  - {at: 60s, action: set_commitment, commitment_mwh: 5}
+  - {at: 62s, action: set_client_reserve, sites: {percent: 10}, percent: 5}
