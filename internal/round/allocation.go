@@ -1,0 +1,107 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/allocator"
+	"zephra.example/zephra/internal/fleet"
+	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/wire"
+)
+
+const (
+	// allocationStartDelay lets the sites of a failed leader reconnect before a new leader places shares.
+	allocationStartDelay      = 1500 * time.Millisecond
+	minAllocationInterval     = 200 * time.Millisecond
+	allocationIntervalPerSite = 10 * time.Microsecond
+)
+
+type allocationState struct {
+	nextAt units.Instant
+	// check is the contact check for the next lowerings. Its firstToken is 0 if none was started.
+	check contactCheck
+	sites []allocator.Site
+}
+
+// planAllocation takes one step of "raise, confirm, lower" (E3).
+func (l *leader) planAllocation(view *View) *fleet.Command {
+	command, state, rebalance := newCommand(fleet.KindAllocation, view), &l.allocation, &l.State.Rebalance
+	needsGoals := rebalance.Running && !rebalance.HasGoals
+	if view.Now < state.nextAt && !needsGoals {
+		return command
+	}
+	state.nextAt = view.Now.Add(l.scaleBySiteCount(minAllocationInterval, allocationIntervalPerSite))
+	sites := l.describeShares(view)
+	policy := l.State.Ledger.Policy
+	requirement := allocator.Requirement{RegionCount: len(l.State.Regions), Commitment: policy.Commitment}
+	requirement.Total, requirement.OutsideRegion = policy.GetRequirement()
+	if rebalance.Running {
+		command.RebalanceIndex = rebalance.Version.Index
+	}
+	if needsGoals {
+		command.Goals = allocator.ComputeGoals(sites, requirement)
+		for index, goal := range command.Goals {
+			sites[index].Goal = goal
+		}
+	}
+	for _, raise := range allocator.PlanRaises(sites, requirement, rebalance.Running) {
+		command.Shares.Add(raise.Site, raise.Share)
+		sites[raise.Site].Granted, sites[raise.Site].State = raise.Share, allocator.Frozen
+	}
+	switch {
+	case needsGoals:
+		state.check = l.checks.startCheck() // The rebalance has requested its lowerings.
+	case len(allocator.PlanLowerings(sites, requirement, rebalance.Running)) > 0:
+		l.planLowerings(view, requirement, command)
+	default:
+		state.check = contactCheck{}
+		command.FinishesRebalance = rebalance.Running && len(command.Shares) == 0 && !slices.ContainsFunc(sites, func(site allocator.Site) bool {
+			return site.State == allocator.Active && site.CanRaise && site.Confirmed < site.Granted
+		})
+	}
+	return command
+}
+
+// planLowerings adds the lowerings that the allocator's contact check permits, or starts that check (E5).
+func (l *leader) planLowerings(view *View, requirement allocator.Requirement, command *fleet.Command) {
+	state := &l.allocation
+	switch {
+	case view.FindSplit() != "":
+		state.check = contactCheck{}
+	case state.check.firstToken == 0 || state.check.getAge(view.Now) > checkTimeout:
+		state.check = l.checks.startCheck()
+	case l.checks.findSplit(state.check, view) == "":
+		for index := range state.sites {
+			if site := &state.sites[index]; site.State == allocator.Active && !l.checks.hasAnswered(state.check, &view.Records[index]) {
+				site.State = allocator.Frozen
+			}
+		}
+		for _, lowering := range allocator.PlanLowerings(state.sites, requirement, l.State.Rebalance.Running) {
+			command.Shares.Add(lowering.Site, lowering.Share)
+		}
+		command.EvidenceTerm, state.check = l.term, contactCheck{}
+	}
+}
+
+func (l *leader) describeShares(view *View) []allocator.Site {
+	accounting := l.State.Ledger.Policy.Accounting
+	sites := l.allocation.sites[:0]
+	for index := range view.Records {
+		row, saved, record := &l.State.Ledger.Rows[index], &l.State.Sites[index], &view.Records[index]
+		site := allocator.Site{
+			Region: row.Region, State: allocator.Active, Granted: row.Granted, Confirmed: row.Confirmed,
+			Limit: row.GetShareLimit(accounting), Goal: saved.Goal, Weight: saved.Weight,
+			CanRaise: !row.HasPendingBase() && record.Status.Flags&(wire.FlagChargeInvalid|wire.FlagDeviceFault) == 0,
+		}
+		site.Present = max(site.Limit-(row.Capacity-record.Status.Charge), min(row.Confirmed, site.Limit))
+		if !row.Counted {
+			site.State = allocator.Excluded
+		} else if !record.IsReachable(view.Now) {
+			site.State = allocator.Frozen
+		}
+		sites = append(sites, site)
+	}
+	l.allocation.sites = sites
+	return sites
+}

@@ -1,0 +1,116 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/dispatch"
+	"zephra.example/zephra/internal/escrow"
+	"zephra.example/zephra/internal/fleet"
+	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/wire"
+)
+
+// sustainHorizon is the time for which a site should be able to hold its setpoint.
+const sustainHorizon = time.Minute
+
+// dispatchBuffers are reused between rounds.
+type dispatchBuffers struct {
+	sites     []dispatch.Site
+	setpoints []units.Watts
+}
+
+// planDispatch saves the queued orders together with their setpoints, or else corrects the setpoints
+// for power that sites have not acknowledged or do not deliver.
+func (l *leader) planDispatch(view *View) *fleet.Command {
+	command := newCommand(fleet.KindDispatch, view)
+	command.Requests, l.orders = l.orders, nil
+	command.RegionPower = make([]units.Watts, len(l.State.Regions))
+	transition := l.State.Orders.GetNextTransition()
+	command.IssuesAllEnvelopes = transition != 0 && transition <= command.Time ||
+		slices.ContainsFunc(command.Requests, func(request fleet.Request) bool { return l.State.Results.Find(request.Change.Key) == nil })
+
+	siteCount := len(view.Records)
+	sites := slices.Grow(l.dispatch.sites[:0], siteCount)[:siteCount]
+	setpoints := slices.Grow(l.dispatch.setpoints[:0], siteCount)[:siteCount]
+	l.dispatch = dispatchBuffers{sites: sites, setpoints: setpoints}
+	var reverted fleet.SiteValues[units.Watts]
+	for index := range units.SiteIndex(siteCount) {
+		row, record := &l.State.Ledger.Rows[index], &view.Records[index]
+		power := record.Status.Power
+		if row.State == escrow.Leased && record.Status.Mode == wire.ModeLeased && l.isResponsive(view, index) {
+			sites[index] = describeResponsiveSite(view, index)
+		} else {
+			power = l.predictPower(view, index)
+			fixed := lease.PowerRange{Min: power, Max: power}
+			sites[index] = dispatch.Site{Region: row.Region, Available: fixed, Sustained: fixed, Current: power}
+			reverted.Add(index, l.revertEnvelope(view, index, command))
+		}
+		command.RegionPower[row.Region] += power
+	}
+
+	if targets := l.State.ProjectTargets(command); command.IssuesAllEnvelopes {
+		dispatch.Split(sites, targets, setpoints)
+	} else {
+		dispatch.Adjust(sites, targets, setpoints)
+	}
+	for _, setpoint := range reverted {
+		setpoints[setpoint.Site] = setpoint.Value
+	}
+	for index := range units.SiteIndex(siteCount) {
+		if setpoints[index] != l.State.Sites[index].Setpoint {
+			command.Setpoints.Add(index, setpoints[index])
+		}
+	}
+	return command
+}
+
+func describeResponsiveSite(view *View, index units.SiteIndex) dispatch.Site {
+	row, site, status := &view.State.Ledger.Rows[index], &view.State.Sites[index], &view.Records[index].Status
+	rated := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}
+	available := lease.PowerRange{Min: rated.Clamp(status.Available.Min), Max: rated.Clamp(status.Available.Max)}
+	headroom := max(status.Charge-view.State.GetFloors(index).Total(), 0)
+	sustained := lease.PowerRange{
+		Min: available.Clamp(-max(row.Capacity-status.Charge, 0).Over(sustainHorizon)),
+		Max: available.Clamp(headroom.Over(sustainHorizon)),
+	}
+	return dispatch.Site{Region: row.Region, Available: available, Sustained: sustained, Current: site.Setpoint}
+}
+
+// predictPower returns the power of a site that takes no new setpoint. It follows its last
+// acknowledged envelope until the lease ends or the battery reaches a limit.
+func (l *leader) predictPower(view *View, index units.SiteIndex) units.Watts {
+	row, record := &l.State.Ledger.Rows[index], &view.Records[index]
+	if !record.IsKnown() {
+		if row.State == escrow.Leased && view.Now < lease.ComputeEnd(l.anchorAppliedAt[index], lease.Duration) {
+			return l.State.Sites[index].Setpoint
+		}
+		return 0
+	}
+	status, age := &record.Status, view.Now.Sub(record.SampledAt)
+	headroom := status.Charge - l.State.GetFloors(index).Total()
+	switch {
+	case status.Available.Max < 0 && status.Available.Max > headroom.Over(age) && !record.HasLease(view.Now):
+		return status.Available.Max // The site recharges toward its floor in every mode (S2).
+	case !record.HasLease(view.Now), status.Power > max(headroom, 0).Over(age), -status.Power > (row.Capacity - status.Charge).Over(age):
+		return 0
+	default:
+		return status.Power
+	}
+}
+
+// revertEnvelope makes an unresponsive site's envelope equal to the last one that it acknowledged, and
+// returns that setpoint. The site then behaves as predicted whether or not envelopes still reach it.
+func (l *leader) revertEnvelope(view *View, index units.SiteIndex, command *fleet.Command) units.Watts {
+	site, record := &l.State.Sites[index], &view.Records[index]
+	switch {
+	case !record.IsKnown():
+		return l.predictPower(view, index)
+	case !record.HasLease(view.Now) || record.Status.Anchor.BootID != site.Anchor.BootID:
+		return 0
+	case record.Status.LeaseSequence < site.Anchor.Sequence:
+		command.Renewals.Add(index, lease.Anchor{BootID: site.Anchor.BootID, Sequence: record.Status.LeaseSequence})
+	}
+	return record.Status.Setpoint
+}

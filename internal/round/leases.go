@@ -1,0 +1,50 @@
+package round
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/escrow"
+	"zephra.example/zephra/internal/fleet"
+	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/wire"
+)
+
+// Periodic renewals go out in slices, so that an order never waits behind envelopes for the whole fleet.
+const (
+	renewalSliceInterval = 200 * time.Millisecond
+	renewalSliceCount    = 10
+	minRenewalSliceSize  = 500
+	renewalAge           = lease.RenewalInterval - 2*renewalSliceInterval
+)
+
+// planLeases renews reachable sites (L6), saves their acknowledgements (E1, E2) and expires silent sites (L3).
+func (l *leader) planLeases(view *View) *fleet.Command {
+	command := newCommand(fleet.KindLease, view)
+	renewalBudget := 0
+	if view.Now >= l.nextRenewalAt {
+		l.nextRenewalAt = view.Now.Add(renewalSliceInterval)
+		renewalBudget = max(minRenewalSliceSize, len(view.Records)/renewalSliceCount)
+	}
+	for site := range units.SiteIndex(len(view.Records)) {
+		row, record := &l.State.Ledger.Rows[site], &view.Records[site]
+		status, anchorAge := &record.Status, view.Now.Sub(l.anchorAppliedAt[site])
+		isSameBoot := status.Anchor.BootID == row.Anchor.BootID
+		hasNewAnchor := !isSameBoot || status.Anchor.Sequence > row.Anchor.Sequence
+		isReturning := !isSameBoot || row.State != escrow.Leased || status.Mode != wire.ModeLeased || anchorAge > 2*lease.RenewalInterval
+		isDue := anchorAge >= renewalAge && len(command.Renewals) < renewalBudget
+		switch {
+		case row.State == escrow.Retired:
+			continue
+		case hasNewAnchor && (isReturning || isDue) && l.isResponsive(view, site):
+			command.Renewals.Add(site, status.Anchor)
+		case row.State == escrow.Leased && anchorAge >= lease.ExpiryWait:
+			command.Expiries.Add(site, row.Anchor)
+		}
+		ack := escrow.Acknowledgement{Version: status.Version, Sequence: status.Sequence, Held: status.Held}
+		if record.IsReachable(view.Now) && l.State.Ledger.IsChangedBy(site, ack) {
+			command.Acknowledgements.Add(site, ack)
+		}
+	}
+	return command
+}
