@@ -14,7 +14,7 @@ func ComputeGoals(sites []Site, r Requirement) []units.WattHours {
 		(*Site).getPreferredCeiling, (*Site).getPresentCeiling, (*Site).getChargedCeiling,
 	} {
 		p.setBounds(getGranted, func(_ int, site *Site) bounds { return bounds{ceiling: getCeiling(site)} })
-		if !p.constraints.isReduced {
+		if p.constraints.reducedCount == 0 {
 			break
 		}
 	}

@@ -80,7 +80,15 @@ func (l *lowering) releaseConfirmed() {
 		// Few sites keep what cannot be released yet, so most reach their goals in one change.
 		getStep = getUnlimitedStep
 	}
-	l.release(getStep, func(_ int, site *Site) (floor, ceiling units.WattHours) { return 0, site.getHeld() })
+	l.release(getStep, func(_ int, site *Site) (floor, ceiling units.WattHours) {
+		if l.rebalancing {
+			floor = site.Goal
+		} else if !site.isLastResort() {
+			// A released site keeps 1 Wh, so that grantFirstShares cannot undo the release.
+			floor = min(1, l.requirement.getTotal())
+		}
+		return floor, site.getHeld()
+	})
 }
 
 // release places the least total again, within the range that getRange returns for each site, and
@@ -89,9 +97,6 @@ func (l *lowering) releaseConfirmed() {
 func (l *lowering) release(getStep stepFunc, getRange func(index int, site *Site) (floor, ceiling units.WattHours)) {
 	l.setBounds(getConfirmed, func(index int, site *Site) bounds {
 		floor, ceiling := getRange(index, site)
-		if l.rebalancing {
-			floor = max(floor, site.Goal)
-		}
 		floor = min(floor, ceiling)
 		return bounds{floor: floor, share: floor, ceiling: ceiling}
 	})
@@ -104,9 +109,31 @@ func (l *lowering) release(getStep stepFunc, getRange func(index int, site *Site
 		return
 	}
 	l.fill(retentionTiers, getStep)
+	l.mergeSmallReleases()
 	for index, b := range l.bounds {
 		if b.share < b.ceiling {
 			l.grants[index] = b.share
+		}
+	}
+}
+
+// mergeSmallReleases sums, in each region, the releases of less than 1/8 of a share, and takes that sum
+// from a few of the same sites. Sites at an equal level would otherwise all change by a tiny amount.
+func (l *lowering) mergeSmallReleases() {
+	const stepDivisor = 8
+	isSmall := func(b *bounds) bool { return b.share < b.ceiling && b.ceiling-b.share < b.ceiling/stepDivisor }
+	releases := make(regionSums, l.requirement.RegionCount)
+	for index := range l.bounds {
+		if b := &l.bounds[index]; isSmall(b) {
+			releases[l.sites[index].Region] += b.ceiling - b.share
+		}
+	}
+	for index := range l.bounds {
+		if b := &l.bounds[index]; isSmall(b) {
+			remainder := &releases[l.sites[index].Region]
+			amount := min(*remainder, b.ceiling/stepDivisor, b.ceiling-b.floor)
+			b.share = b.ceiling - amount
+			*remainder -= amount
 		}
 	}
 }

@@ -193,8 +193,8 @@ func (p *placement) appendCandidates(candidates []candidate, t tier, regionRooms
 func (p *placement) distribute(candidates []candidate, d *demand) {
 	for len(candidates) > 0 && d.amount > 0 {
 		d.updateLevels(candidates)
-		for index := range candidates {
-			c := &candidates[index]
+		remaining := candidates[:0]
+		for _, c := range candidates {
 			offer := max(c.step, d.levels[c.region]*c.proportion)
 			amount := min(c.room, d.regionRooms[c.region], d.amount)
 			if offer < float64(amount) {
@@ -206,8 +206,11 @@ func (p *placement) distribute(candidates []candidate, d *demand) {
 			if d.amount -= amount; d.amount == 0 {
 				return
 			}
+			if c.room > 0 && d.regionRooms[c.region] > 0 {
+				remaining = append(remaining, c)
+			}
 		}
-		candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return c.room == 0 || d.regionRooms[c.region] == 0 })
+		candidates = remaining
 	}
 }
 

@@ -22,16 +22,19 @@ func PlanRaises(sites []Site, r Requirement, rebalancing bool) []Change {
 	}
 	p := newPlacement(sites, r)
 	p.raiseWithinCharge(grants, rebalancing)
-	if p.constraints.isReduced {
+	if p.constraints.reducedCount > 0 {
 		p.raiseAboveCharge(grants)
 	}
 	return listChanges(sites, grants)
 }
 
+// raiseToGoals raises sites toward Goal within present charge. Only a deficit justifies forced charging.
 func raiseToGoals(sites []Site, grants []units.WattHours) {
 	for index := range sites {
-		if site := &sites[index]; site.isRaisable() {
-			grants[index] = max(site.Granted, min(site.Goal, site.Limit))
+		site := &sites[index]
+		share := min(site.Goal, site.getPresentCeiling())
+		if site.isRaisable() && (share == site.Goal || share-site.Granted >= site.getMinimumRoom()) {
+			grants[index] = max(site.Granted, share)
 		}
 	}
 }
@@ -71,22 +74,35 @@ func grantFirstShares(sites []Site, r Requirement, grants []units.WattHours) {
 // raiseWithinCharge raises grants as far as present charge allows, if the shares that present charge
 // can confirm miss a bound or, outside a rebalance, are in the wrong regions.
 func (p *placement) raiseWithinCharge(grants []units.WattHours, rebalancing bool) {
-	for _, useLastResort := range []bool{false, true} {
+	p.selectPresentBounds(grants)
+	if !p.constraints.areMetBy(p.shares) || (!rebalancing && p.computeMoveSaving() > p.requirement.getHysteresis()) {
+		// About 4 sites replace one site of their own size.
+		p.raiseGrants(grants, func(fairShare float64) float64 { return fairShare / 4 })
+	}
+}
+
+// selectPresentBounds limits raises to present charge. It includes last-resort sites only if a bound
+// needs them, and rooms below getMinimumRoom only if they complete a bound.
+func (p *placement) selectPresentBounds(grants []units.WattHours) {
+	includeRooms := func(isIncluded func(site *Site, room units.WattHours) bool) (reducedCount int) {
 		p.setBounds(getGranted, func(index int, site *Site) bounds {
 			ceiling := site.getPresentCeiling()
 			share := min(grants[index], ceiling)
-			if ceiling-share < site.getMinimumRoom() || (site.isLastResort() && !useLastResort) {
+			if !isIncluded(site, ceiling-share) {
 				ceiling = share
 			}
 			return bounds{share: share, ceiling: ceiling}
 		})
-		if !p.constraints.isReduced {
-			break
-		}
+		return p.constraints.reducedCount
 	}
-	if !p.constraints.areMetBy(p.shares) || (!rebalancing && p.computeMoveSaving() > p.requirement.getHysteresis()) {
-		// About 4 sites replace one site of their own size.
-		p.raiseGrants(grants, func(fairShare float64) float64 { return fairShare / 4 })
+	isAny := func(*Site, units.WattHours) bool { return true }
+	isLarge := func(site *Site, room units.WattHours) bool { return room >= site.getMinimumRoom() }
+	isPreferred := func(site *Site, room units.WattHours) bool { return isLarge(site, room) && !site.isLastResort() }
+	if includeRooms(isPreferred) == 0 {
+		return
+	}
+	if leastReducedCount := includeRooms(isAny); includeRooms(isLarge) > leastReducedCount {
+		includeRooms(isAny)
 	}
 }
 
@@ -103,10 +119,8 @@ func (p *placement) raiseAboveCharge(grants []units.WattHours) {
 		share := min(grants[index], ceiling)
 		return bounds{floor: share, share: share, ceiling: ceiling}
 	})
-	if !p.constraints.areMetBy(p.shares) {
-		// Steps are small because sites charge in parallel.
-		p.raiseGrants(grants, func(fairShare float64) float64 { return fairShare / 64 })
-	}
+	// Steps are small because sites charge in parallel.
+	p.raiseGrants(grants, func(fairShare float64) float64 { return fairShare / 64 })
 }
 
 func (p *placement) raiseGrants(grants []units.WattHours, getStep stepFunc) {

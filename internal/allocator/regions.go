@@ -19,23 +19,24 @@ type constraints struct {
 	total    units.WattHours
 	// outside is the bound on the sum outside each region.
 	outside regionSums
-	// isReduced is true if ceilings cannot meet some bound of the Requirement.
-	isReduced bool
+	// reducedCount is the number of bounds of the Requirement that ceilings cannot meet.
+	reducedCount int
 }
 
 // newConstraints reduces each bound separately, so a bound that cannot be met locks up only the
 // regions that count toward it.
 func newConstraints(r Requirement, ceilings regionSums) constraints {
 	capacity := ceilings.computeTotal()
-	c := constraints{
-		ceilings:  ceilings,
-		total:     min(r.getTotal(), capacity),
-		outside:   make(regionSums, len(ceilings)),
-		isReduced: capacity < r.getTotal(),
+	c := constraints{ceilings: ceilings, outside: make(regionSums, len(ceilings))}
+	reduceBound := func(bound, available units.WattHours) units.WattHours {
+		if available < bound {
+			c.reducedCount++
+		}
+		return min(bound, available)
 	}
+	c.total = reduceBound(r.getTotal(), capacity)
 	for region, ceiling := range ceilings {
-		c.outside[region] = min(r.OutsideRegion, capacity-ceiling)
-		c.isReduced = c.isReduced || c.outside[region] < r.OutsideRegion
+		c.outside[region] = reduceBound(r.OutsideRegion, capacity-ceiling)
 	}
 	return c
 }
