@@ -1,0 +1,34 @@
+package verify
+
+import (
+	"io"
+	"text/template"
+)
+
+var summaryTemplate = template.Must(template.New("summary").Parse(`
+{{- define "latency"}}{{printf "%9d %9.1f %9.1f %9.1f" .Count .P50 .P99 .Max}}{{end -}}
+{{.Name}} (seed {{.Seed}}): {{.SiteCount}} sites in {{.SiteProcessCount}} processes
+
+Latency (ms)       count       p50       p99       max
+delivery       {{template "latency" .Delivery}}
+apply          {{template "latency" .Apply}}
+reserve change {{template "latency" .ReserveChange}}
+read           {{template "latency" .Read}}
+
+Orders:    {{.InfeasibleOrderCount}} infeasible, {{.UndeliveredOrderCount}} undelivered
+Changes:   {{.Requests.Saved}} saved, {{.Requests.Refused}} refused, {{.Requests.Unknown}} unknown
+Reserve:   {{printf "at least %.3f MWh enforced and %.3f MWh leased" .MinEnforcedReserveMWh .MinLeasedReserveMWh}}
+Sites:     {{printf "at least %.1f Wh above the floor, fallback within %.1f s" .MinFloorMarginWh .MaxFallbackDelayS}}
+Readings:  {{.Readings.Produced}} produced, {{.Readings.Lost}} lost, {{.Readings.Duplicated}} duplicated
+Checked:  {{range $promise, $count := .Checked}} {{$promise}}={{$count}}{{end}}
+
+{{if .Violations -}}
+FAIL: violations:{{range $promise, $count := .ViolationCounts}} {{$promise}}={{$count}}{{end}}
+{{range $index, $violation := .Violations}}{{if lt $index 20}}  {{printf "%8.3f s  %s: %s" .Time .Promise .Detail}}
+{{end}}{{end}}
+{{- else -}}
+PASS: no violation
+{{end}}`))
+
+// WriteSummary writes the main figures and the first 20 violations as text.
+func (r *Report) WriteSummary(output io.Writer) error { return summaryTemplate.Execute(output, r) }
