@@ -1,25 +1,26 @@
-package consensus
+package replica
 
 import "zephra.example/zephra/internal/units"
 
-// Member is a voter of a Group.
+// Member is a voter of a group.
 type Member struct {
-	ID units.NodeID
+	ID units.NodeID `json:"id"`
 	// Address is the HOST:PORT of the voter's peer listener.
-	Address string
+	Address string `json:"address"`
 }
 
-// Status is a node's view of its Group. It is comparable and changes only at elections and faults.
+// Status is a node's view of its group. It is comparable and changes only at elections and faults.
 type Status struct {
 	// Leader is zero while no leader is known.
 	Leader units.NodeID
 	Term   uint64
-	// IsLeader is true once this node leads Term and has applied an entry of Term.
+	// IsLeader is true once this node leads Term and has applied an entry of Term. It implies CaughtUp.
 	IsLeader bool
-	// CaughtUp is true once this process has applied an entry that was committed after it started.
-	// It is false again from a loss of quorum until the node has applied what it missed.
+	// CaughtUp is true once the node has applied everything that was committed before it started
+	// or last regained a quorum. It implies HasQuorum.
 	CaughtUp bool
-	// HasQuorum is true while a leader is known. It stays true during a normal election.
+	// HasQuorum is true within QuorumTimeout of contact with the leader or, on the leader, with a
+	// majority. It stays true during a normal election.
 	HasQuorum bool
 }
 
@@ -28,7 +29,7 @@ type MemberProgress struct {
 	Member
 	// MatchIndex is the last index that the voter is known to have saved.
 	MatchIndex uint64
-	// IsActive is true if the voter responded within the election timeout.
+	// IsActive is true if the voter responded within LeaderTimeout.
 	IsActive bool
 }
 

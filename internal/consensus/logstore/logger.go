@@ -1,0 +1,22 @@
+package logstore
+
+import (
+	"fmt"
+	"log/slog"
+)
+
+// PebbleLogger adapts a slog.Logger to pebble.Logger.
+type PebbleLogger struct {
+	Logger *slog.Logger
+}
+
+// Infof logs Pebble's routine messages at debug level.
+func (l PebbleLogger) Infof(format string, args ...any) { l.Logger.Debug(fmt.Sprintf(format, args...)) }
+
+// Errorf logs an error.
+func (l PebbleLogger) Errorf(format string, args ...any) {
+	l.Logger.Error(fmt.Sprintf(format, args...))
+}
+
+// Fatalf panics. Pebble calls it after a failed fsync, and would report success if it returned.
+func (l PebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -1,0 +1,89 @@
+package logstore
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"zephra.example/zephra/internal/consensus/replica"
+)
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+func openStore(t *testing.T, fileSystem vfs.FS) (*Store, replica.Disk) {
+	t.Helper()
+	store, disk, err := Open(fileSystem, "log", discardLogger)
+	require.NoError(t, err)
+	return store, disk
+}
+
+// generateWrite returns a random append, overwrite, compaction or snapshot that is valid for disk.
+func generateWrite(random *rand.Rand, disk replica.Disk, term uint64) replica.Write {
+	var write replica.Write
+	baseIndex, lastIndex := replica.GetSnapshotPosition(disk.Base).Index, getLastIndex(disk)
+	if random.IntN(5) == 0 {
+		baseIndex += random.Uint64N(lastIndex - baseIndex + 3)
+		write.Base = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &baseIndex}}
+		if write.ClearLog = baseIndex > lastIndex || random.IntN(3) == 0; write.ClearLog {
+			lastIndex = baseIndex
+		}
+	}
+	firstIndex := lastIndex + 1 - min(lastIndex-baseIndex, random.Uint64N(4))
+	for offset := range random.Uint64N(6) {
+		write.Entries = append(write.Entries, &raftpb.Entry{Index: new(firstIndex + offset), Term: &term, Data: []byte{byte(offset)}})
+	}
+	write.HardState = &raftpb.HardState{Term: &term, Commit: &baseIndex}
+	return write
+}
+
+func TestSavedWritesSurvivePowerLoss(t *testing.T) {
+	random, fileSystem := rand.New(rand.NewPCG(1, 1)), vfs.NewCrashableMem()
+	store, expected := openStore(t, fileSystem)
+	for term := range uint64(100) {
+		write := generateWrite(random, expected, term)
+		require.NoError(t, store.Save(write))
+		expected = expected.ApplyWrite(write)
+
+		recovered, actual := openStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+		require.NoError(t, recovered.Close())
+		isEqual := proto.Equal(expected.HardState, actual.HardState) && proto.Equal(expected.Base, actual.Base) &&
+			slices.EqualFunc(expected.Entries, actual.Entries, func(a, b *raftpb.Entry) bool { return proto.Equal(a, b) })
+		require.True(t, isEqual, "write %d: expected %v, actual %v", term, expected, actual)
+	}
+	require.NoError(t, store.Close())
+}
+
+func TestOpenRefusesInvalidContents(t *testing.T) {
+	for expected, modify := range map[string]func(*pebble.DB) error{
+		"corrupt: key 650000000000000003: entry index is 3, expected 2": func(db *pebble.DB) error { return db.Delete(getEntryKey(2), nil) },
+		"corrupt: commit index 3 is outside [0, 2]":                     func(db *pebble.DB) error { return db.Delete(getEntryKey(3), nil) },
+		`log: format version is "2"`:                                    func(db *pebble.DB) error { return db.Set([]byte{versionKey}, []byte("2"), nil) },
+	} {
+		fileSystem := vfs.NewMem()
+		store, _ := openStore(t, fileSystem)
+		require.NoError(t, store.Save(replica.Write{HardState: &raftpb.HardState{Commit: new(uint64(3))},
+			Entries: []*raftpb.Entry{{Index: new(uint64(1))}, {Index: new(uint64(2))}, {Index: new(uint64(3))}}}))
+		require.NoError(t, modify(store.db))
+		require.NoError(t, store.Close())
+		_, _, err := Open(fileSystem, "log", discardLogger)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	f.Add(getEntryKey(1), []byte{0x18, 1})
+	f.Add([]byte{}, []byte{})
+	f.Fuzz(func(t *testing.T, key, value []byte) {
+		var disk replica.Disk
+		if decodeRecord(&disk, key, value) == nil && len(disk.Entries) > 0 {
+			require.Equal(t, uint64(1), disk.Entries[0].GetIndex())
+		}
+	})
+}

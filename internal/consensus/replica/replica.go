@@ -1,0 +1,245 @@
+// Package replica is the deterministic core of one Raft voter: rules R1 and R2, election timing,
+// linearizable reads and log compaction. It has no goroutine, clock or I/O.
+//
+// A driver calls AdvanceTime before every other input and no later than GetDeadline. After an input
+// it collects three independent outputs: TakeMessages for the network, TakeWrite for the disk and
+// TakeTasks for the state machine.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"zephra.example/zephra/internal/units"
+)
+
+// MaxEntrySize is the largest proposal in bytes.
+const MaxEntrySize = 16 << 20
+
+// Flow control limits. Together with diskStallTimeout they bound the write and task queues.
+const (
+	maxAppendBytes      = 1 << 20
+	maxInflightMessages = 256
+	maxInflightBytes    = 8 << 20
+	maxApplyingBytes    = 8 << 20
+	maxUnappliedReads   = 64
+	// maxProposedBytes limits the leader's unapplied proposals; Propose refuses more.
+	maxProposedBytes = 64 << 20
+	// maxUnappliedEntries limits a follower's committed but unapplied entries; it drops further appends.
+	maxUnappliedEntries = 1 << 14
+)
+
+// Errors of Propose. After each of them the proposal is certain not to be applied.
+var (
+	ErrNotLeader  = errors.New("node is not the leader of the requested term")
+	ErrOverloaded = errors.New("too many proposals are waiting to be applied")
+)
+
+// Config holds the parameters of a Replica.
+type Config struct {
+	ID units.NodeID
+	// Members are the voters to recover from if the disk is empty. Otherwise the disk's list is used.
+	Members []Member
+	// Random must produce a different sequence at each start: it generates request nonces.
+	Random *rand.Rand
+	// RetainedLogBytes is the size of the log suffix that compaction keeps for lagging followers.
+	RetainedLogBytes int
+}
+
+// Replica is one voter from one start to the next. It is not safe for concurrent use.
+type Replica struct {
+	config  Config
+	members []Member
+	node    *raft.RawNode
+	now     units.Instant
+
+	log      durableLog
+	recovery recoveryState
+	election electionState
+	reads    readState
+
+	// applying is the last entry that was queued as a Task; appliedIndex, the last one completed.
+	applying     Position
+	appliedIndex uint64
+	// restoredIndex is the index of the last checkpoint or snapshot that the state machine loaded.
+	restoredIndex uint64
+
+	notification Notification
+	tasks        []Task
+	messages     []Message
+}
+
+// New starts a replica from its disk, which may be current, old or empty. stateIndex is the index
+// of the state machine's loaded state; disk.CanReplayFrom(stateIndex) must be true.
+func New(config Config, disk Disk, stateIndex uint64, now units.Instant) (*Replica, error) {
+	if !disk.CanReplayFrom(stateIndex) {
+		return nil, fmt.Errorf("state index %d precedes log base %d", stateIndex, GetSnapshotPosition(disk.Base).Index)
+	}
+	r := &Replica{config: config, members: config.Members, now: now, restoredIndex: stateIndex}
+	if err := r.loadDisk(disk, stateIndex); err != nil {
+		return nil, err
+	}
+	if !r.isMember(config.ID) {
+		return nil, fmt.Errorf("node %d is not one of the voters %v", config.ID, r.members)
+	}
+	var err error
+	r.node, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(config.ID),
+		HeartbeatTick:             1,
+		ElectionTick:              checkQuorumTicks,
+		Storage:                   raftStorage{r.log.memory, r},
+		Applied:                   r.appliedIndex,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxUncommittedEntriesSize: maxProposedBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	if err != nil {
+		return nil, err
+	}
+	r.election.heardAt = map[units.NodeID]units.Instant{}
+	r.reads.nonce = config.Random.Uint64()
+	r.startRecoveryRound(KindTermRequest)
+	r.recovery.startedAt = now
+	r.AdvanceTime(now)
+	return r, nil
+}
+
+// Receive handles a message from another voter. Messages may be lost, repeated or reordered.
+func (r *Replica) Receive(message Message) {
+	if message.From == r.config.ID || !r.isMember(message.From) || r.isDiskStalled() {
+		return
+	}
+	if message.Kind == KindRaft {
+		r.receiveRaftMessage(message.From, message.Raft)
+	} else {
+		r.receiveRecoveryMessage(message)
+	}
+	r.processReady()
+}
+
+// ReceiveSnapshot handles the message of a Task.SendSnapshot. The state machine must already
+// durably contain the snapshot's index; a snapshot is committed state, so restoring it is always safe.
+func (r *Replica) ReceiveSnapshot(message Message) {
+	r.restoredIndex = max(r.restoredIndex, GetSnapshotPosition(message.Raft.GetSnapshot()).Index)
+	r.raiseTerm(message.Raft.GetTerm())
+	r.processReady()
+	r.Receive(message)
+}
+
+func (r *Replica) receiveRaftMessage(from units.NodeID, message *raftpb.Message) {
+	if !r.recovery.allowsMessage(message) {
+		return
+	}
+	kind := message.GetType()
+	if kind == raftpb.MsgApp && r.node.BasicStatus().GetCommit() > r.appliedIndex+maxUnappliedEntries {
+		return
+	}
+	if kind == raftpb.MsgPreVote {
+		// R2: a vote in term t implies that a majority has persisted at least t-1.
+		r.raiseTerm(message.GetTerm() - 1)
+	}
+	if err := r.node.Step(message); err != nil {
+		return // A response to an earlier process, received while the empty disk lists no voters.
+	}
+	r.recordContact(from, message)
+}
+
+// Propose appends data to the log if this replica leads term. The entry is then applied unless
+// the term or the leader changes.
+func (r *Replica) Propose(term uint64, data []byte) error {
+	if len(data) > MaxEntrySize {
+		return fmt.Errorf("entry size %d exceeds the limit of %d bytes", len(data), MaxEntrySize)
+	}
+	state := r.node.BasicStatus()
+	if state.RaftState != raft.StateLeader || state.GetTerm() != term || state.LeadTransferee != raft.None {
+		return ErrNotLeader
+	}
+	if err := r.node.Propose(data); err != nil {
+		return ErrOverloaded
+	}
+	r.processReady()
+	return nil
+}
+
+// TransferLeadership asks target to take over. The leader refuses proposals until it has, or for
+// checkQuorumTicks heartbeat intervals.
+func (r *Replica) TransferLeadership(target units.NodeID) error {
+	if !r.isMember(target) {
+		return fmt.Errorf("target node %d is not one of the voters %v", target, r.members)
+	}
+	if !r.isLeading() {
+		return ErrNotLeader
+	}
+	r.node.TransferLeader(uint64(target))
+	r.processReady()
+	return nil
+}
+
+// TakeMessages returns the messages to send. None of them depends on an incomplete Write.
+func (r *Replica) TakeMessages() []Message {
+	messages := r.messages
+	r.messages = nil
+	return messages
+}
+
+// processReady moves all of the library's pending output into the three output queues.
+func (r *Replica) processReady() {
+	for {
+		r.observeElection()
+		r.sendReadRequest()
+		// A change of leader is queued before the entries that the new leader has committed.
+		r.queueNotification()
+		if !r.node.HasReady() {
+			return
+		}
+		ready := r.node.Ready()
+		for _, message := range ready.Messages {
+			r.routeMessage(message)
+		}
+		r.confirmReads(ready.ReadStates)
+	}
+}
+
+func (r *Replica) routeMessage(message *raftpb.Message) {
+	switch to := message.GetTo(); to {
+	case raft.LocalAppendThread:
+		r.queueAppend(message)
+	case raft.LocalApplyThread:
+		r.applying = getEntryPosition(message.Entries[len(message.Entries)-1])
+		r.tasks = append(r.tasks, Task{Entries: message.Entries, responses: message.Responses})
+	case uint64(r.config.ID):
+		requireNoError(r.node.Step(message))
+	default:
+		outgoing := Message{From: r.config.ID, To: units.NodeID(to), Kind: KindRaft, Raft: message}
+		if message.GetType() == raftpb.MsgSnap {
+			r.tasks = append(r.tasks, Task{SendSnapshot: new(outgoing)})
+		} else {
+			r.messages = append(r.messages, outgoing)
+		}
+	}
+}
+
+func (r *Replica) isMember(id units.NodeID) bool {
+	return slices.ContainsFunc(r.members, func(member Member) bool { return member.ID == id })
+}
+
+// requireNoError panics on a library error that only a defect in this package can cause.
+func requireNoError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
