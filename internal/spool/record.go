@@ -9,7 +9,7 @@ import (
 
 // A record is the fields of a wire.Reading at fixed width in little-endian order, and then their CRC-32.
 const (
-	payloadSize = 73
+	payloadSize = 81
 	recordSize  = payloadSize + crc32.Size
 )
 
