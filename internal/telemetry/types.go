@@ -67,6 +67,15 @@ func (e Energy) subtract(other Energy) Energy {
 	return Energy{e.Charged - other.Charged, e.Discharged - other.Discharged}
 }
 
+func (e Energy) computeMax(other Energy) Energy {
+	return Energy{max(e.Charged, other.Charged), max(e.Discharged, other.Discharged)}
+}
+
+// exceeds reports whether either register of e is greater than that of other.
+func (e Energy) exceeds(other Energy) bool {
+	return e.Charged > other.Charged || e.Discharged > other.Discharged
+}
+
 // IntervalTotal is the metered energy of one TotalInterval.
 type IntervalTotal struct {
 	StartUnixMilli int64
