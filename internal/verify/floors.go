@@ -41,7 +41,7 @@ func (a *analysis) checkFloors(s *site, changes []reserveChange) []reserveChange
 		if isLeased {
 			span.end = min(span.end, current.getDeadline())
 		}
-		tracker.updateFloors(part, current, span)
+		tracker.updateFloors(segmentIndex, current, span)
 		a.checkMargin(&tracker, part, span)
 		tracker.recordHeldShare(part, current, span, isLeased)
 		t = span.end
@@ -50,10 +50,14 @@ func (a *analysis) checkFloors(s *site, changes []reserveChange) []reserveChange
 }
 
 // updateFloors sets the floors that bind during span.
-func (f *floorTracker) updateFloors(part *segment, current *state, span interval) {
+func (f *floorTracker) updateFloors(segmentIndex int, current *state, span interval) {
+	part, lowestAt := &f.site.battery[segmentIndex], span.end
+	if part.power > 0 {
+		lowestAt = f.site.battery.getEnd(segmentIndex)
+	}
 	gap := pendingGapFraction * float64(f.site.Capacity)
 	reached := part.getCharge(span.start) - gap
-	lowest := min(reached, part.getCharge(span.end)-gap)
+	lowest := min(reached, part.getCharge(lowestAt)-gap)
 	switch {
 	case part.isInjected || part.isFailed:
 		f.activeFloor, reached = min(f.activeFloor, lowest), lowest
@@ -79,11 +83,12 @@ func (a *analysis) checkMargin(f *floorTracker, part *segment, span interval) {
 // recordHeldShare records the charge above the active base, clamped to [0, share], during span.
 func (f *floorTracker) recordHeldShare(part *segment, current *state, span interval, isLeased bool) {
 	offset, share := current.getShareOffset(f.activeBase), float64(current.Share)
-	if part.isInjected && part.start == span.start {
-		f.changes = append(f.changes, reserveChange{time: span.start, region: f.site.region, excusedWh: share})
-	}
 	if part.isFailed {
 		share = 0
+	}
+	if part.isInjected && part.start == span.start {
+		lossWh := f.held.advance(span.start.Sub(f.heldSince)).valueWh - min(max(f.activeFloor-offset, 0), share)
+		f.changes = append(f.changes, reserveChange{time: span.start, region: f.site.region, excusedWh: max(0, lossWh)})
 	}
 	first, second := findCrossing(part, span, offset), findCrossing(part, span, offset+share)
 	start := span.start

@@ -48,7 +48,7 @@ func (a *analysis) checkFallback(s *site) {
 	for index := range s.states {
 		current := &s.states[index]
 		deadline := current.getDeadline()
-		if s.stops.overlaps(interval{deadline.Add(-fallbackLead), deadline}) {
+		if current.anchoredAt == 0 || s.stops.overlaps(interval{deadline.Add(-fallbackLead), deadline}) {
 			continue
 		}
 		if current.mode == modeFallback && current.start <= a.run.SettledAt {

@@ -29,7 +29,7 @@ type reserveChange struct {
 	region           int
 	enforced, leased linear
 	endsLease        bool
-	// excusedWh is a share that an injected battery event may have destroyed (E2).
+	// excusedWh is a share that an injected battery event destroyed (E2).
 	excusedWh float64
 	// shownWh is a commitment that the center showed as active.
 	shownWh float64
