@@ -41,8 +41,11 @@ func (j *trajectory) appendRecord(t units.Instant, record *history.Battery) erro
 	if len(segments) > 1 && segments[len(segments)-1].start > t && segments[len(segments)-2].power != 0 {
 		segments = segments[:len(segments)-1]
 	}
+	isInjected := record.Event != ""
 	if len(segments) > 0 {
 		last := &segments[len(segments)-1]
+		// On virtual time a command can share its instant with an event, whose segment is then empty.
+		isInjected = isInjected || last.isInjected && last.start == t
 		if t < last.start {
 			return fmt.Errorf("the battery record at t=%d follows one at t=%d", t, last.start)
 		}
@@ -52,7 +55,7 @@ func (j *trajectory) appendRecord(t units.Instant, record *history.Battery) erro
 	}
 	next := segment{
 		start: t, chargeWh: record.ChargeWh, meters: meters{record.ChargedWh, record.DischargedWh},
-		isInjected: record.Event != "", isFailed: record.Failed,
+		isInjected: isInjected, isFailed: record.Failed,
 	}
 	if record.Power != 0 && record.Until > t {
 		next.power, next.drainW = record.Power, record.DrainW

@@ -87,7 +87,8 @@ func (f *floorTracker) recordHeldShare(part *segment, current *state, span inter
 		share = 0
 	}
 	if part.isInjected && part.start == span.start {
-		lossWh := f.held.advance(span.start.Sub(f.heldSince)).valueWh - min(max(f.activeFloor-offset, 0), share)
+		previousWh := min(f.held.advance(span.start.Sub(f.heldSince)).valueWh, float64(current.Share))
+		lossWh := previousWh - min(max(f.activeFloor-offset, 0), share)
 		f.changes = append(f.changes, reserveChange{time: span.start, region: f.site.region, excusedWh: max(0, lossWh)})
 	}
 	first, second := findCrossing(part, span, offset), findCrossing(part, span, offset+share)

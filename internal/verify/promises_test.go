@@ -80,6 +80,12 @@ func TestSiteFloor(t *testing.T) {
 			f.advanceTo(8)
 			s.commandBattery(ratedPower, time.Second)
 		}},
+		{"event and command at one instant", "", func(_ *scriptedFleet, s *scriptedSite) {
+			s.advanceBattery()
+			s.battery.ChargeWh = 1000
+			s.recordBattery(history.EventSetCharge)
+			s.commandBattery(-ratedPower, time.Second)
+		}},
 		{"injected charge below the floor", "", func(_ *scriptedFleet, s *scriptedSite) {
 			s.commandBattery(ratedPower, 5*time.Second)
 			s.injectCharge(1000)
