@@ -137,6 +137,10 @@ func (r *Replica) ReceiveSnapshot(message Message) {
 	r.restoredIndex = max(r.restoredIndex, GetSnapshotPosition(message.Raft.GetSnapshot()).Index)
 	r.raiseTerm(message.Raft.GetTerm())
 	r.processReady()
+	if message.From == r.election.leader {
+		// The sender may have been re-elected during a long transfer. Its log still contains the snapshot.
+		message.Raft.Term = new(r.getTerm())
+	}
 	r.Receive(message)
 }
 

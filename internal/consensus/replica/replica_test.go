@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -61,6 +62,7 @@ func TestOldDiskDoesNotElectLaggingVoter(t *testing.T) {
 	c.restartWithDisk(followers[0], backup)
 	c.requireUnavailable(followers...)
 	require.True(t, followers[0].replica.recovery.isFenced)
+	require.Equal(t, raft.StateFollower, followers[0].replica.node.BasicStatus().RaftState, "a log below the vote floor must not campaign")
 	c.isolateNodes()
 	c.waitForConvergence(2 * time.Second)
 }
@@ -130,6 +132,43 @@ func TestRestartedVoterVotesOnlyAboveFenceTerm(t *testing.T) {
 	require.False(t, c.requestVote(raftpb.MsgVote, fenceTerm, leader, voter))
 	require.True(t, c.requestVote(raftpb.MsgVote, fenceTerm+1, leader, voter))
 	require.True(t, c.requestVote(raftpb.MsgPreVote, fenceTerm+9, leader, voter))
+}
+
+func TestResponsesToEarlierProcessAreIgnored(t *testing.T) {
+	c, _, followers := startConvergedCluster(t, 3)
+	node := followers[0]
+	var responses []Message
+	isResponse := func(message Message) bool {
+		return message.To == node.id && (message.Kind != KindRaft || message.Raft.GetType() == raftpb.MsgReadIndexResp)
+	}
+	replayResponses := func() {
+		for _, response := range responses {
+			if response.Raft != nil {
+				response.Raft.Term = new(node.status.Term) // A later leader answers a delayed request in its own term.
+			}
+			c.runInput(node, func() { node.replica.Receive(response) })
+		}
+		c.runFor(time.Second)
+	}
+	c.dropMessages(func(message Message) bool {
+		if isResponse(message) {
+			responses = append(responses, message)
+		}
+		return false
+	})
+	c.startNode(node)
+	c.waitForConvergence(time.Second)
+
+	c.dropMessages(isResponse)
+	c.startNode(node)
+	replayResponses()
+	require.False(t, node.replica.recovery.isFenced)
+
+	c.dropMessages(func(message Message) bool { return isResponse(message) && message.Kind == KindRaft })
+	c.runFor(time.Second)
+	replayResponses()
+	require.True(t, node.status.HasQuorum)
+	require.False(t, node.status.CaughtUp)
 }
 
 // Times are virtual: a message and an fsync each take 1 ms.
