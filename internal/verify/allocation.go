@@ -34,6 +34,20 @@ func (a *analysis) checkAllocation() {
 		}
 	}
 	a.checkSurplus()
+	for _, r := range a.requests {
+		if r.Rebalance && r.Outcome == history.Saved {
+			a.report.RebalancedSiteCount = a.countChangedShares(interval{r.SentAt, a.run.SettledAt})
+		}
+	}
+}
+
+func (a *analysis) countChangedShares(window interval) (count int) {
+	for _, s := range a.sites {
+		if s.findState(window.start).Share != s.findState(window.end).Share {
+			count++
+		}
+	}
+	return count
 }
 
 // isStable reports whether the center is undisturbed and no site event starts or ends inside window.

@@ -15,8 +15,9 @@ const (
 	// An order is delivered within orderTolerance of its power, or ratedTolerance of its scope's rated power.
 	orderTolerance = 0.02
 	ratedTolerance = 0.002
-	// commandHorizon is the time for which a site must be able to sustain a power to offer it (S2).
-	commandHorizon = 6 * time.Second
+	// commandHorizon is the time for which a site must be able to sustain a power to offer it (S2):
+	// the command timeout of 4 s, and an allowance for losses.
+	commandHorizon = 4500 * time.Millisecond
 	// guardFraction, of capacity, is the band above its floor that a site cannot discharge (S2).
 	guardFraction = 1.0 / 2000
 )

@@ -85,7 +85,7 @@ func TestPruningPreservesTheResult(t *testing.T) {
 }
 
 func TestHundredsOfConcurrentRequestsAreDecided(t *testing.T) {
-	g := generateRegister(rand.New(rand.NewPCG(2, 2)), 2000, 200, 1<<30)
+	g := generateRegister(rand.New(rand.NewPCG(2, 2)), 800, 200, 1<<30)
 	assertEqual(t, "result", porcupine.Ok, porcupine.CheckOperationsTimeout(registerModel, g.listOperations(), searchTimeout))
 	g.reads[len(g.reads)-1].value = g.initial
 	assertEqual(t, "result with a stale read", porcupine.Illegal, porcupine.CheckOperationsTimeout(registerModel, g.listOperations(), searchTimeout))

@@ -38,18 +38,20 @@ type Report struct {
 	Latencies
 	InfeasibleOrderCount int `json:"infeasible_order_count"`
 	// UndeliveredOrderCount counts the delivery samples that end with the order's duration or with the run.
-	UndeliveredOrderCount int                 `json:"undelivered_order_count"`
-	Windows               []Window            `json:"windows"`
-	Requests              RequestCounts       `json:"requests"`
-	ExcessReserveMWh      ExcessReserve       `json:"excess_reserve_mwh"`
-	MinEnforcedReserveMWh float64             `json:"min_enforced_reserve_mwh"`
-	MinLeasedReserveMWh   float64             `json:"min_leased_reserve_mwh"`
-	MinFloorMarginWh      float64             `json:"min_floor_margin_wh"`
-	MaxFallbackDelayS     float64             `json:"max_fallback_delay_s"`
-	Reconnect             Reconnect           `json:"reconnect"`
-	Readings              ReadingCounts       `json:"readings"`
-	EnergyErrorWh         float64             `json:"energy_error_wh"`
-	Center                history.CenterUsage `json:"center"`
+	UndeliveredOrderCount int           `json:"undelivered_order_count"`
+	Windows               []Window      `json:"windows"`
+	Requests              RequestCounts `json:"requests"`
+	ExcessReserveMWh      ExcessReserve `json:"excess_reserve_mwh"`
+	MinEnforcedReserveMWh float64       `json:"min_enforced_reserve_mwh"`
+	MinLeasedReserveMWh   float64       `json:"min_leased_reserve_mwh"`
+	MinFloorMarginWh      float64       `json:"min_floor_margin_wh"`
+	MaxFallbackDelayS     float64       `json:"max_fallback_delay_s"`
+	Reconnect             Reconnect     `json:"reconnect"`
+	Readings              ReadingCounts `json:"readings"`
+	EnergyErrorWh         float64       `json:"energy_error_wh"`
+	// RebalancedSiteCount counts the sites whose final share differs from that before the last saved rebalance.
+	RebalancedSiteCount int                 `json:"rebalanced_site_count"`
+	Center              history.CenterUsage `json:"center"`
 }
 
 // Violation is one broken promise.

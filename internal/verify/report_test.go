@@ -72,6 +72,15 @@ func TestLatencies(t *testing.T) {
 	assertEqual(t, "window delivery", Latency{Count: 2, P50: 700, P99: 900, Max: 900}, report.Windows[0].Delivery)
 }
 
+func TestRebalancedSiteCount(t *testing.T) {
+	report := checkScript(t, func(f *scriptedFleet, _ *scriptedSite) {
+		f.setShares(f.sites[:5], initialShare+1)
+		f.sendRequest(history.Saved, history.Request{Rebalance: true})
+		f.setShares(f.sites[:2], initialShare)
+	})
+	assertEqual(t, "rebalanced_site_count", 2, report.RebalancedSiteCount)
+}
+
 func TestExpiredOrderCountsUntilItsEnd(t *testing.T) {
 	report := checkScript(t, func(f *scriptedFleet, _ *scriptedSite) {
 		f.placeOrder(history.Order{Power: units.Megawatt, Duration: time.Second})

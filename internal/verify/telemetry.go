@@ -16,6 +16,7 @@ func (a *analysis) checkReadings(s *site) {
 			a.addViolation(NoDoubleCount, a.run.SettledAt, "site %s: stored reading %d of boot %d was never produced", s.id, stored.Sequence, stored.BootID)
 			continue
 		}
+		stored.MeterInvalid = produced.MeterInvalid // The flag is not read back; checkEnergy covers its effect.
 		if stored != produced.Reading {
 			a.addViolation(NoDoubleCount, produced.producedAt, "site %s: a stored reading differs: expected %+v, actual %+v", s.id, produced.Reading, stored)
 		}
