@@ -1,8 +1,10 @@
 package contact
 
 import (
+	"zephra.example/zephra/internal/codec"
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/wire"
 )
 
 // Batch is one message of the exchange. The instants in Records are on the sender's clock.
@@ -17,4 +19,25 @@ type Batch struct {
 	// ProbeToken, if not zero, asks the receiver to probe its sites (E5).
 	ProbeToken uint64
 	Records    []Record
+}
+
+const batchFormatVersion = 1
+
+// Code is the batch's wire layout.
+func (b *Batch) Code(c *codec.Codec) {
+	codec.FormatVersion(c, batchFormatVersion)
+	codec.Uint(c, &b.Incarnation)
+	codec.Int(c, &b.Stamp)
+	codec.Int(c, &b.UnixNano)
+	codec.Uint(c, &b.EchoIncarnation)
+	wire.CodeEcho(c, &b.Echo)
+	codec.Uint(c, &b.ProbeToken)
+	codec.Slice(c, &b.Records, maxBatchRecordCount, func(c *codec.Codec, record *Record) {
+		codec.Uint(c, &record.Site)
+		wire.CodeStatus(c, &record.Status)
+		codec.Bool(c, &record.Disconnected)
+		codec.Int(c, &record.SampledAt)
+		codec.Int(c, &record.ContactAt)
+		codec.Int(c, &record.ReceivedAt)
+	})
 }
