@@ -1,8 +1,11 @@
 package client
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 
 	"zephra.example/zephra/internal/units"
 )
@@ -43,9 +46,17 @@ const (
 
 // Change is the result of a saved change.
 type Change struct {
+	Key          string        `json:"idempotency_key"`
+	State        ChangeState   `json:"state" enum:"saved,pending,enforced"`
 	Version      Version       `json:"version" doc:"Log entry that saved the change."`
-	OrderID      uint64        `json:"order_id,omitempty" doc:"Set when the change placed an order."`
+	OrderID      uint64        `json:"order_id,omitempty" doc:"Set when the change placed or cancelled an order."`
 	RefusedSites []SiteRefusal `json:"refused_sites,omitempty" doc:"Parts of a multi-site request that were refused. All other parts are saved."`
+}
+
+// GetChange returns the present state of the change with the given idempotency key. For a refused change it
+// returns the original Error. For a key without a saved result it returns CodeNotFound and OutcomeUnknown.
+func (c *Client) GetChange(ctx context.Context, key string) (Change, error) {
+	return get[Change](ctx, c, "/v1/changes/"+url.PathEscape(key), nil)
 }
 
 // SiteRefusal is the refusal of one site's part of a multi-site request.
@@ -77,7 +88,7 @@ const (
 	CodeForbidden       Code = "forbidden"
 	CodeNotFound        Code = "not_found"
 	CodeConflict        Code = "conflict"
-	CodeSuperseded      Code = "superseded"
+	CodeCommitment      Code = "commitment"
 	CodeCapacity        Code = "capacity"
 	CodeSplit           Code = "split"
 	CodeNoContact       Code = "no_contact"
@@ -97,6 +108,16 @@ type Error struct {
 	Outcome      Outcome       `json:"outcome" enum:"refused,unknown" doc:"Whether this request may still be saved."`
 	Final        bool          `json:"final,omitempty" doc:"The refusal also holds for every other attempt with this idempotency key."`
 	RefusedSites []SiteRefusal `json:"refused_sites,omitempty" doc:"Set when every site of a multi-site request was refused."`
+}
+
+// ParseError decodes an error response. A body that no node produced, such as a proxy's, has OutcomeUnknown.
+func ParseError(status int, body []byte) *Error {
+	failure := &Error{}
+	if json.Unmarshal(body, failure) != nil || failure.Outcome == "" {
+		failure = &Error{Code: CodeInternal, Reason: fmt.Sprintf("HTTP status %d with body %.80q", status, body), Outcome: OutcomeUnknown}
+	}
+	failure.Status = status
+	return failure
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s: %s", e.Code, e.Reason) }

@@ -16,19 +16,20 @@ type Coverage struct {
 
 // Totals are sums over the unretired sites of the fleet or of a region.
 type Totals struct {
-	SiteCount       int       `json:"site_count"`
-	ReachableCount  int       `json:"reachable_count"`
-	LeasedCount     int       `json:"leased_count"`
-	ExpiredCount    int       `json:"expired_count"`
-	PendingCount    int       `json:"pending_count" doc:"Sites whose client reserve is not enforced yet."`
-	Capacity        WattHours `json:"capacity_wh"`
-	RatedPower      Watts     `json:"rated_power_w"`
-	GrantedReserve  WattHours `json:"granted_reserve_wh"`
-	EnforcedReserve WattHours `json:"enforced_reserve_wh" doc:"Confirmed shares, sites in fallback included."`
-	LeasedReserve   WattHours `json:"leased_reserve_wh" doc:"Confirmed shares under a live lease."`
-	Charge          WattHours `json:"charge_wh" doc:"Sum over reachable sites; see coverage."`
-	Power           Watts     `json:"power_w" doc:"Sum over reachable sites; see coverage."`
-	Coverage        Coverage  `json:"coverage"`
+	SiteCount        int       `json:"site_count"`
+	ReachableCount   int       `json:"reachable_count"`
+	LeasedCount      int       `json:"leased_count"`
+	ExpiredCount     int       `json:"expired_count"`
+	PendingCount     int       `json:"pending_count" doc:"Sites whose client reserve is not enforced yet."`
+	Capacity         WattHours `json:"capacity_wh"`
+	RatedPower       Watts     `json:"rated_power_w"`
+	GrantedReserve   WattHours `json:"granted_reserve_wh"`
+	EnforcedReserve  WattHours `json:"enforced_reserve_wh" doc:"Confirmed shares, sites in fallback included."`
+	ConfirmedReserve WattHours `json:"confirmed_reserve_wh" doc:"Confirmed shares of unexpired sites. Lowerings are checked against it."`
+	LeasedReserve    WattHours `json:"leased_reserve_wh" doc:"Confirmed shares under a live lease."`
+	Charge           WattHours `json:"charge_wh" doc:"Sum over reachable sites; see coverage."`
+	Power            Watts     `json:"power_w" doc:"Sum over reachable sites; see coverage."`
+	Coverage         Coverage  `json:"coverage"`
 }
 
 // Region is one region's totals.
@@ -50,7 +51,7 @@ const (
 // Contingency is the contingency setting.
 type Contingency struct {
 	Mode   ContingencyMode `json:"mode" enum:"largest_region,none,fixed"`
-	Energy WattHours       `json:"energy_wh,omitempty" doc:"Only with mode fixed."`
+	Energy WattHours       `json:"energy_wh,omitempty" minimum:"0" maximum:"1000000000000000" doc:"Only with mode fixed."`
 }
 
 // Settings are the saved fleet settings.
@@ -65,7 +66,7 @@ type Settings struct {
 
 // SettingsUpdate changes the settings whose fields are not nil.
 type SettingsUpdate struct {
-	Commitment         *WattHours   `json:"commitment_wh,omitempty"`
+	Commitment         *WattHours   `json:"commitment_wh,omitempty" minimum:"0" maximum:"1000000000000000"`
 	ReserveAccounting  *string      `json:"reserve_accounting,omitempty" enum:"stacked,overlapping"`
 	Contingency        *Contingency `json:"contingency,omitempty"`
 	ChurnMarginPercent *float64     `json:"churn_margin_percent,omitempty" minimum:"0" maximum:"100"`
@@ -91,20 +92,21 @@ type RebalanceStatus struct {
 type FleetStatus struct {
 	Version Version `json:"version"`
 	Totals
-	Settings        Settings          `json:"settings"`
-	CommitmentState ChangeState       `json:"commitment_state" enum:"pending,enforced"`
-	Deficit         WattHours         `json:"deficit_wh" doc:"Commitment that confirmed shares do not cover."`
-	Contingency     ContingencyStatus `json:"contingency"`
-	Split           bool              `json:"split" doc:"Too many sites are unreachable, so lowerings are refused."`
-	SplitReason     string            `json:"split_reason,omitempty"`
-	Rebalance       RebalanceStatus   `json:"rebalance"`
-	Regions         []Region          `json:"regions"`
-	Orders          []Order           `json:"orders" doc:"Active orders."`
+	Settings         Settings          `json:"settings"`
+	ActiveCommitment WattHours         `json:"active_commitment_wh" doc:"Follows the confirmed shares up to a raised commitment."`
+	CommitmentState  ChangeState       `json:"commitment_state" enum:"pending,enforced"`
+	Deficit          WattHours         `json:"deficit_wh" doc:"Part of the active commitment that the enforced reserve does not cover."`
+	Contingency      ContingencyStatus `json:"contingency"`
+	Split            bool              `json:"split" doc:"Too many sites are unreachable, so lowerings are refused."`
+	SplitReason      string            `json:"split_reason,omitempty"`
+	Rebalance        RebalanceStatus   `json:"rebalance"`
+	Regions          []Region          `json:"regions"`
+	Orders           []Order           `json:"orders" doc:"Active and scheduled orders."`
 }
 
 // SiteWeight is an allocation weight. A site with a higher weight gets a larger share. The default is 1.
 type SiteWeight struct {
-	SiteID string  `json:"site_id"`
+	SiteID string  `json:"site_id" maxLength:"64"`
 	Weight float64 `json:"weight" minimum:"0" maximum:"1000"`
 }
 

@@ -9,9 +9,10 @@ import (
 
 // OrderRequest asks for a summed battery power. It replaces the active order of the same scope.
 type OrderRequest struct {
-	Power      Watts  `json:"power_w" doc:"Positive is discharge."`
-	Region     string `json:"region,omitempty" doc:"Empty for the whole fleet."`
-	DurationMS int64  `json:"duration_ms,omitempty" minimum:"0" maximum:"31536000000" doc:"Zero: until replaced or cancelled."`
+	Power      Watts     `json:"power_w" minimum:"-1000000000000" maximum:"1000000000000" doc:"Positive is discharge."`
+	Region     string    `json:"region,omitempty" maxLength:"64" doc:"Empty for the whole fleet."`
+	Start      time.Time `json:"start,omitzero" doc:"Absent: at once."`
+	DurationMS int64     `json:"duration_ms,omitempty" minimum:"0" maximum:"31536000000" doc:"Zero: until replaced or cancelled."`
 	// Source and Sequence are set by Client.PlaceOrder if Source is empty.
 	Source   string `json:"source,omitempty" maxLength:"64" doc:"Identifies the sender. An order never replaces one with the same source and a higher sequence."`
 	Sequence uint64 `json:"sequence,omitempty"`
@@ -22,6 +23,7 @@ type OrderState string
 
 // Values of OrderState.
 const (
+	OrderScheduled OrderState = "scheduled"
 	OrderActive    OrderState = "active"
 	OrderReplaced  OrderState = "replaced"
 	OrderCancelled OrderState = "cancelled"
@@ -31,23 +33,28 @@ const (
 // Order is a saved power order.
 type Order struct {
 	ID         uint64     `json:"id"`
-	State      OrderState `json:"state" enum:"active,replaced,cancelled,completed"`
+	State      OrderState `json:"state" enum:"scheduled,active,replaced,cancelled,completed"`
 	Region     string     `json:"region,omitempty"`
 	Requested  Watts      `json:"requested_w"`
-	PlacedAt   time.Time  `json:"placed_at"`
+	Actor      string     `json:"actor" doc:"Name of the token that placed the order."`
+	Version    Version    `json:"version"`
+	Start      time.Time  `json:"start"`
 	DurationMS int64      `json:"duration_ms,omitempty"`
+	EndedAt    time.Time  `json:"ended_at,omitzero"`
+	FinalPower Watts      `json:"final_power_w,omitempty" doc:"Power of the scope at ended_at."`
 	Delivery   *Delivery  `json:"delivery,omitempty" doc:"Only for an active order."`
 }
 
 // Delivery compares an active order with what its sites report.
 type Delivery struct {
-	Dispatched Watts    `json:"dispatched_w" doc:"Sum of the saved setpoints of reachable sites."`
-	Delivered  Watts    `json:"delivered_w" doc:"Sum of the power that reachable sites report."`
-	Coverage   Coverage `json:"coverage"`
-	Reasons    []string `json:"reasons,omitempty" doc:"Why delivered_w differs from requested_w. Absent within tolerance."`
+	Dispatched  Watts    `json:"dispatched_w" doc:"Sum of the saved setpoints of reachable sites."`
+	Delivered   Watts    `json:"delivered_w" doc:"Sum of the power that reachable sites report."`
+	Unconfirmed Watts    `json:"unconfirmed_w" doc:"Last reported power of unreachable sites whose leases have not ended. Not part of delivered_w."`
+	Coverage    Coverage `json:"coverage"`
+	Reasons     []string `json:"reasons,omitempty" doc:"Why delivered_w differs from requested_w. Absent within tolerance."`
 }
 
-// OrderList holds the active orders and the most recent ended ones, newest first.
+// OrderList holds the active and scheduled orders by start time, then ended ones, newest first.
 type OrderList struct {
 	Orders []Order `json:"orders"`
 }
@@ -72,7 +79,7 @@ func (c *Client) GetOrder(ctx context.Context, orderID uint64) (Order, error) {
 	return get[Order](ctx, c, getOrderPath(orderID), nil)
 }
 
-// ListOrders returns the active orders and, if includeEnded is true, the most recent ended ones.
-func (c *Client) ListOrders(ctx context.Context, includeEnded bool) (OrderList, error) {
-	return get[OrderList](ctx, c, "/v1/orders", parameters{"include_ended": includeEnded})
+// ListOrders returns the active and scheduled orders, and the newest endedCount ended ones (at most 10,000).
+func (c *Client) ListOrders(ctx context.Context, endedCount int) (OrderList, error) {
+	return get[OrderList](ctx, c, "/v1/orders", parameters{"ended_count": endedCount})
 }

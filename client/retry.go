@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -48,7 +47,7 @@ func (c *Client) sendWithRetries(ctx context.Context, r request) ([]byte, *Error
 		inFlight     = make([]bool, len(c.endpoints))
 		nextIndex    = int(c.preferredIndex.Load())
 		timer        = time.NewTimer(0)
-		failure      = &Error{Code: CodeTimeout, Reason: fmt.Sprintf("no response from %v before the timeout or cancellation", c.endpoints)}
+		failure      = &Error{Code: CodeTimeout, Reason: fmt.Sprintf("no response from %v before the timeout or cancellation", c.endpoints), Outcome: OutcomeRefused}
 		failureCount int
 		mayBeSaved   bool
 	)
@@ -85,8 +84,7 @@ func (c *Client) sendWithRetries(ctx context.Context, r request) ([]byte, *Error
 			}
 		}
 	}
-	failure.Outcome = OutcomeRefused
-	if r.idempotencyKey != "" && !failure.Final && (mayBeSaved || slices.Contains(inFlight, true)) {
+	if !failure.Final && (mayBeSaved || slices.Contains(inFlight, true)) {
 		failure.Outcome = OutcomeUnknown
 	}
 	return nil, failure
@@ -122,11 +120,7 @@ func (c *Client) sendAttempt(ctx context.Context, endpointIndex int, r request) 
 	}
 	result.leaderAddress = response.Header.Get(HeaderLeader)
 	if response.StatusCode != http.StatusOK {
-		result.failure = &Error{}
-		if json.Unmarshal(result.body, result.failure) != nil || result.failure.Code == "" {
-			result.failure = &Error{Code: CodeInternal, Reason: fmt.Sprintf("endpoint %s: HTTP status %s", endpoint, response.Status)}
-		}
-		result.failure.Status = response.StatusCode
+		result.failure = ParseError(response.StatusCode, result.body)
 		result.retryable = response.StatusCode >= http.StatusInternalServerError && !result.failure.Final
 	}
 	return result

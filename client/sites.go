@@ -9,12 +9,12 @@ import (
 
 // SiteSpec describes a site to add.
 type SiteSpec struct {
-	ID            string    `json:"id"`
-	Region        string    `json:"region"`
-	Capacity      WattHours `json:"capacity_wh"`
-	RatedPower    Watts     `json:"rated_power_w"`
-	MakerMinimum  WattHours `json:"maker_minimum_wh"`
-	ClientReserve WattHours `json:"client_reserve_wh"`
+	ID            string    `json:"id" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"`
+	Region        string    `json:"region" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"`
+	Capacity      WattHours `json:"capacity_wh" minimum:"1000" maximum:"1000000000000"`
+	RatedPower    Watts     `json:"rated_power_w" minimum:"1" maximum:"1000000000000"`
+	MakerMinimum  WattHours `json:"maker_minimum_wh" minimum:"0"`
+	ClientReserve WattHours `json:"client_reserve_wh" minimum:"0"`
 }
 
 // LeaseState is the state of a site's lease in the ledger.
@@ -90,8 +90,9 @@ type AddSitesRequest struct {
 
 // ClientReserve is a new client reserve for one site.
 type ClientReserve struct {
-	SiteID  string    `json:"site_id"`
-	Reserve WattHours `json:"client_reserve_wh"`
+	SiteID       string     `json:"site_id" maxLength:"64"`
+	Reserve      WattHours  `json:"client_reserve_wh" minimum:"0"`
+	MakerMinimum *WattHours `json:"maker_minimum_wh,omitempty" minimum:"0" doc:"Unchanged if absent."`
 }
 
 // ClientReservesRequest is the body of Client.SetClientReserves.

@@ -43,19 +43,13 @@ type Energy struct {
 type EnergyInterval struct {
 	Start time.Time `json:"start"`
 	Energy
-	Coverage Coverage `json:"coverage"`
-}
-
-// LifetimeEnergy is a site's metered energy up to its newest stored reading, which Freshness describes.
-type LifetimeEnergy struct {
-	Energy
-	Freshness
 }
 
 // EnergyHistory is the metered energy of a site or of the fleet.
 type EnergyHistory struct {
-	Intervals []EnergyInterval `json:"intervals"`
-	Lifetime  *LifetimeEnergy  `json:"lifetime,omitempty" doc:"Only for a site that has a stored reading."`
+	Intervals []EnergyInterval `json:"intervals" doc:"Intervals without energy are omitted."`
+	Lifetime  *Energy          `json:"lifetime,omitempty" doc:"Only for a site."`
+	Coverage  Coverage         `json:"coverage" doc:"For a site, its newest stored reading. For the fleet, the reachable sites; the others add their energy when they return."`
 }
 
 // ListReadings returns one page of a site's stored readings.

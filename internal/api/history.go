@@ -1,0 +1,142 @@
+package api
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/round"
+	"zephra.example/zephra/internal/telemetry"
+	"zephra.example/zephra/internal/units"
+)
+
+const (
+	defaultEnergyPeriod = 24 * time.Hour
+	maxEnergyPeriod     = 366 * 24 * time.Hour
+)
+
+// Period is the query parameters of a half-open interval of corrected time.
+type Period struct {
+	From time.Time `query:"from" doc:"Inclusive, in RFC 3339."`
+	To   time.Time `query:"to" doc:"Exclusive, in RFC 3339."`
+}
+
+// resolveRange treats an absent bound as open.
+func (p Period) resolveRange() (telemetry.TimeRange, error) {
+	period := telemetry.TimeRange{FromUnixMilli: max(p.From.UnixMilli(), 0), ToUnixMilli: math.MaxInt64}
+	if !p.To.IsZero() {
+		period.ToUnixMilli = p.To.UnixMilli()
+	}
+	if period.FromUnixMilli > period.ToUnixMilli {
+		return period, newFinalRefusal(client.CodeInvalid, "from %s is after to %s", p.From.Format(time.RFC3339), p.To.Format(time.RFC3339))
+	}
+	return period, nil
+}
+
+// resolveEnergyRange applies the defaults and the limit of energy queries, which are not paged.
+func (p Period) resolveEnergyRange(now time.Time) (telemetry.TimeRange, error) {
+	if p.To.IsZero() {
+		p.To = now
+	}
+	if p.From.IsZero() {
+		p.From = p.To.Add(-defaultEnergyPeriod)
+	}
+	if length := p.To.Sub(p.From); length > maxEnergyPeriod {
+		return telemetry.TimeRange{}, newFinalRefusal(client.CodeInvalid, "from and to span %s and the limit is %s", length, maxEnergyPeriod)
+	}
+	return p.resolveRange()
+}
+
+// siteLookup is a site's index and a reading of the fleet's calendar time.
+type siteLookup struct {
+	index     units.SiteIndex
+	fleetTime time.Time
+	readAt    time.Time
+}
+
+// getFleetTime advances fleetTime by the monotonic time since the lookup.
+func (l siteLookup) getFleetTime() time.Time { return l.fleetTime.Add(time.Since(l.readAt)) }
+
+func (s *Server) lookUpSite(ctx context.Context, path *SitePath) (siteLookup, error) {
+	readAt := time.Now() // Taken before the view, so that the wait can only overstate staleness.
+	return readView(ctx, s.backend, func(view *round.View) (siteLookup, error) {
+		index, err := path.findSite(view)
+		return siteLookup{index: index, fleetTime: view.Time, readAt: readAt}, err
+	})
+}
+
+type listReadingsInput struct {
+	SitePath
+	Period
+	Limit     int    `query:"limit" default:"1000" minimum:"1" maximum:"50000"`
+	PageToken string `query:"page_token" maxLength:"256" doc:"next_page_token of the previous page."`
+}
+
+func (s *Server) listReadings(ctx context.Context, input *listReadingsInput) (client.ReadingPage, error) {
+	period, err := input.resolveRange()
+	if err != nil {
+		return client.ReadingPage{}, err
+	}
+	site, err := s.lookUpSite(ctx, &input.SitePath)
+	if err != nil {
+		return client.ReadingPage{}, err
+	}
+	page, err := s.telemetry.ListReadings(ctx, telemetry.ReadingQuery{Site: site.index, Range: period, Cursor: input.PageToken, Limit: input.Limit})
+	if err != nil {
+		return client.ReadingPage{}, convertBackendError(err)
+	}
+	now := site.getFleetTime()
+	readings := convertAll(page.Readings, func(reading telemetry.Reading) client.Reading { return convertStoredReading(now, reading) })
+	return client.ReadingPage{Readings: readings, NextPageToken: page.NextCursor}, nil
+}
+
+func convertInterval(total telemetry.IntervalTotal) client.EnergyInterval {
+	return client.EnergyInterval{Start: convertUnixMilli(total.StartUnixMilli), Energy: client.Energy(total.Energy)}
+}
+
+type siteEnergyInput struct {
+	SitePath
+	Period
+}
+
+func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (history client.EnergyHistory, err error) {
+	site, err := s.lookUpSite(ctx, &input.SitePath)
+	if err != nil {
+		return history, err
+	}
+	period, err := input.resolveEnergyRange(site.fleetTime)
+	if err != nil {
+		return history, err
+	}
+	summary, err := s.telemetry.GetSiteSummary(ctx, site.index)
+	if err != nil {
+		return history, convertBackendError(err)
+	}
+	totals, err := s.telemetry.ListSiteTotals(ctx, site.index, period)
+	if err != nil {
+		return history, convertBackendError(err)
+	}
+	coverage := client.Coverage{SiteCount: 1}
+	if summary.Newest.Sequence != 0 {
+		newest := convertStoredReading(site.getFleetTime(), summary.Newest)
+		coverage.OldestTimestamp, coverage.StalenessMS, coverage.ReportingCount = newest.Timestamp, newest.StalenessMS, 1
+	}
+	return client.EnergyHistory{Intervals: convertAll(totals, convertInterval), Lifetime: new(client.Energy(summary.Lifetime)), Coverage: coverage}, nil
+}
+
+func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history client.EnergyHistory, err error) {
+	period, err := readView(ctx, s.backend, func(view *round.View) (telemetry.TimeRange, error) {
+		history.Coverage = summarizeFleet(view).fleet.Coverage
+		return input.resolveEnergyRange(view.Time)
+	})
+	if err != nil {
+		return history, err
+	}
+	totals, err := s.telemetry.ListFleetTotals(ctx, period)
+	if err != nil {
+		return history, convertBackendError(err)
+	}
+	history.Intervals = convertAll(totals, convertInterval)
+	return history, nil
+}

@@ -1,0 +1,83 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"zephra.example/zephra/internal/round"
+)
+
+const (
+	openAPIPath = "/openapi"
+	clusterPath = "/v1/cluster"
+)
+
+func (s *Server) registerOperations() *http.ServeMux {
+	settings := huma.DefaultConfig("Zephra operator API", "1")
+	// The documentation page would load scripts from a third party, and the hook would add $schema to each body.
+	settings.DocsPath, settings.SchemasPath, settings.CreateHooks = "", "", nil
+	settings.OpenAPIPath = openAPIPath
+	settings.RejectUnknownQueryParameters = true
+	settings.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
+	settings.Security = []map[string][]string{{"token": {}}}
+	mux := http.NewServeMux()
+	api := humago.New(mux, settings)
+
+	register(api, http.MethodGet, "/v1/fleet", "get-fleet-status", "Reserves, settings, regions and open orders", s.getFleetStatus)
+	register(api, http.MethodGet, "/v1/fleet/energy", "get-fleet-energy", "5-minute energy totals of the fleet", s.getFleetEnergy)
+	register(api, http.MethodPatch, "/v1/settings", "update-settings", "Change the commitment or other settings", s.updateSettings)
+	register(api, http.MethodPost, "/v1/rebalance", "start-rebalance", "Set weights and start a rebalance", s.startRebalance)
+	register(api, http.MethodGet, "/v1/sites", "list-sites", "Search and page through sites", s.listSites)
+	register(api, http.MethodPost, "/v1/sites", "add-sites", "Add sites, all or none", s.addSites)
+	register(api, http.MethodGet, "/v1/sites/{site_id}", "get-site", "Saved state and newest reading of a site", s.getSite)
+	register(api, http.MethodDelete, "/v1/sites/{site_id}", "retire-site", "Retire a site", s.retireSite)
+	register(api, http.MethodGet, "/v1/sites/{site_id}/readings", "list-readings", "Stored readings of a site", s.listReadings)
+	register(api, http.MethodGet, "/v1/sites/{site_id}/energy", "get-site-energy", "5-minute and lifetime energy of a site", s.getSiteEnergy)
+	register(api, http.MethodPost, "/v1/client-reserves", "set-client-reserves", "Set client reserves, site by site", s.setClientReserves)
+	register(api, http.MethodGet, "/v1/orders", "list-orders", "Open and recently ended orders", s.listOrders)
+	register(api, http.MethodPost, "/v1/orders", "place-order", "Place a fleet or regional order", s.placeOrder)
+	register(api, http.MethodGet, "/v1/orders/{order_id}", "get-order", "Requested and delivered power of an order", s.getOrder)
+	register(api, http.MethodDelete, "/v1/orders/{order_id}", "cancel-order", "Cancel an order", s.cancelOrder)
+	register(api, http.MethodGet, "/v1/changes/{key}", "get-change", "Whether a change is saved, pending or enforced", s.getChange)
+	register(api, http.MethodGet, clusterPath, "get-cluster-status", "This node's view of the replicas", s.getClusterStatus)
+
+	// huma ignores the ",string" option, which keeps random 64-bit identifiers exact in JavaScript.
+	for _, schema := range api.OpenAPI().Components.Schemas.Map() {
+		for _, name := range []string{"boot_id", "meter_epoch"} {
+			if schema.Properties[name] != nil {
+				schema.Properties[name] = &huma.Schema{Type: huma.TypeString}
+			}
+		}
+	}
+	return mux
+}
+
+func register[Input, Body any](api huma.API, method, path, id, summary string, handler func(context.Context, *Input) (Body, error)) {
+	type output struct{ Body Body }
+	// handleRequest has already limited the size and transfer time of the body.
+	operation := huma.Operation{Method: method, Path: path, OperationID: id, Summary: summary, MaxBodyBytes: -1, BodyReadTimeout: -1}
+	huma.Register(api, operation, func(ctx context.Context, input *Input) (*output, error) {
+		body, err := handler(ctx, input)
+		return &output{Body: body}, err
+	})
+}
+
+// readView converts a linearizable view. convert runs under the replica's read lock and must not retain the view.
+func readView[Body any](ctx context.Context, backend Backend, convert func(*round.View) (Body, error)) (body Body, err error) {
+	if readErr := backend.Read(ctx, func(view *round.View) { body, err = convert(view) }); readErr != nil {
+		return body, convertBackendError(readErr)
+	}
+	return body, err
+}
+
+// convertAll maps items to a slice that is never nil, so that JSON shows [] instead of null.
+func convertAll[From, To any](items []From, convert func(From) To) []To {
+	converted := make([]To, len(items))
+	for index, item := range items {
+		converted[index] = convert(item)
+	}
+	return converted
+}

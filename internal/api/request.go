@@ -1,0 +1,101 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/config"
+)
+
+// actorKey is the context key of the name of the request's token.
+type actorKey struct{}
+
+// handleRequest authorizes a request, then serves it on this node or on the leader.
+func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	if request.URL.Path == openAPIPath+".json" {
+		s.operations.ServeHTTP(writer, request)
+		return
+	}
+	actor, failure := s.authorizeRequest(request)
+	if failure != nil {
+		writeError(writer, failure)
+		return
+	}
+	if _, pattern := s.operations.Handler(request); pattern == "" {
+		writeError(writer, newFinalRefusal(client.CodeNotFound, "no operation %s %.200q; see %s.json", request.Method, request.URL.Path, openAPIPath))
+		return
+	}
+	body, failure := readBody(writer, request)
+	if failure != nil {
+		writeError(writer, failure)
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), actorKey{}, actor), requestTimeout)
+	defer cancel()
+	request = request.Clone(ctx)
+	if request.Method == http.MethodGet && (!s.node.IsGateway() || request.URL.Path == clusterPath) {
+		s.setLeaderHeader(writer)
+		s.operations.ServeHTTP(writer, request)
+		return
+	}
+	if request.Header.Get(client.HeaderIdempotencyKey) == "" {
+		// routeToLeader may send the change twice, so it needs a key.
+		request.Header.Set(client.HeaderIdempotencyKey, rand.Text())
+	}
+	response, failure := s.routeToLeader(request, body)
+	s.setLeaderHeader(writer)
+	if failure != nil {
+		writeError(writer, failure)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	_, _ = writer.Write(response)
+}
+
+func (s *Server) authorizeRequest(request *http.Request) (actor string, failure *client.Error) {
+	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	token := s.node.FindToken(secret)
+	switch {
+	case !strings.EqualFold(scheme, "Bearer") || token == nil:
+		return "", newRefusal(client.CodeUnauthenticated, "the Authorization header has no valid bearer token")
+	case request.Method != http.MethodGet && token.Role != config.RoleOperator:
+		return "", newRefusal(client.CodeForbidden, "token %q has role %s; a change needs role %s", token.Name, token.Role, config.RoleOperator)
+	default:
+		return token.Name, nil
+	}
+}
+
+func readBody(writer http.ResponseWriter, request *http.Request) ([]byte, *client.Error) {
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBodySize))
+	if errors.As(err, new(*http.MaxBytesError)) {
+		return nil, newFinalRefusal(client.CodeInvalid, "the request body exceeds %d bytes", maxBodySize)
+	}
+	if err != nil {
+		return nil, newRefusal(client.CodeTimeout, "read the request body: %v", err)
+	}
+	return body, nil
+}
+
+func (s *Server) setLeaderHeader(writer http.ResponseWriter) {
+	status, _ := s.backend.WatchStatus()
+	if leader := s.node.FindMember(status.Leader); leader != nil {
+		writer.Header().Set(client.HeaderLeader, leader.API)
+	}
+}
+
+func writeError(writer http.ResponseWriter, failure *client.Error) {
+	if failure.Code == client.CodeUnauthenticated {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(failure.Status)
+	_ = json.NewEncoder(writer).Encode(failure)
+}

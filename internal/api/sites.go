@@ -1,0 +1,110 @@
+package api
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/escrow"
+	"zephra.example/zephra/internal/round"
+	"zephra.example/zephra/internal/units"
+)
+
+// SitePath is the path parameter that names a site.
+type SitePath struct {
+	SiteID string `path:"site_id" maxLength:"64"`
+}
+
+func (p *SitePath) findSite(view *round.View) (units.SiteIndex, error) {
+	index, exists := view.State.FindSite(p.SiteID)
+	if !exists {
+		return 0, newRefusal(client.CodeNotFound, "site %q does not exist", p.SiteID)
+	}
+	return index, nil
+}
+
+func (s *Server) getSite(ctx context.Context, input *SitePath) (client.Site, error) {
+	return readView(ctx, s.backend, func(view *round.View) (client.Site, error) {
+		index, err := input.findSite(view)
+		if err != nil {
+			return client.Site{}, err
+		}
+		return convertSite(view, index), nil
+	})
+}
+
+type listSitesInput struct {
+	Search string            `query:"search" maxLength:"64" doc:"Substring of the site ID, in any case."`
+	Region string            `query:"region" maxLength:"64"`
+	Lease  client.LeaseState `query:"lease" enum:"none,live,silent,expired,retired" doc:"If absent, all but retired sites match."`
+	Limit  int               `query:"limit" default:"100" minimum:"1" maximum:"10000"`
+	// PageToken is the index of the page's first site. Indexes are never reused, so it is valid on every node.
+	PageToken string `query:"page_token" pattern:"^[0-9]{1,9}$" default:"0" doc:"next_page_token of the previous page."`
+}
+
+func (s *Server) listSites(ctx context.Context, input *listSitesInput) (client.SitePage, error) {
+	firstIndex, _ := strconv.Atoi(input.PageToken) // The pattern admits only numbers.
+	search := strings.ToLower(input.Search)
+	page := client.SitePage{Sites: make([]client.Site, 0, input.Limit)}
+	return readView(ctx, s.backend, func(view *round.View) (client.SitePage, error) {
+		region := slices.Index(view.State.Regions, input.Region)
+		if input.Region != "" && region < 0 {
+			return page, newRefusal(client.CodeNotFound, "region %q does not exist", input.Region)
+		}
+		for index := range view.State.Sites {
+			row := &view.State.Ledger.Rows[index]
+			if region >= 0 && row.Region != region ||
+				input.Lease == "" && row.State == escrow.Retired ||
+				input.Lease != "" && input.Lease != getLeaseState(view, units.SiteIndex(index)) ||
+				search != "" && !strings.Contains(strings.ToLower(view.State.Sites[index].ID), search) {
+				continue
+			}
+			page.MatchCount++
+			switch {
+			case index < firstIndex:
+			case len(page.Sites) < input.Limit:
+				page.Sites = append(page.Sites, convertSite(view, units.SiteIndex(index)))
+			case page.NextPageToken == "":
+				page.NextPageToken = strconv.Itoa(index)
+			}
+		}
+		return page, nil
+	})
+}
+
+func getLeaseState(view *round.View, index units.SiteIndex) client.LeaseState {
+	switch state := view.State.Ledger.Rows[index].State; {
+	case state == escrow.NeverLeased:
+		return client.LeaseNone
+	case state == escrow.Expired:
+		return client.LeaseExpired
+	case state == escrow.Retired:
+		return client.LeaseRetired
+	case view.Records[index].IsReachable(view.Now):
+		return client.LeaseLive
+	default:
+		return client.LeaseSilent
+	}
+}
+
+func convertSite(view *round.View, index units.SiteIndex) client.Site {
+	site, row := &view.State.Sites[index], &view.State.Ledger.Rows[index]
+	return client.Site{
+		SiteSpec: client.SiteSpec{
+			ID: site.ID, Region: view.State.Regions[row.Region], Capacity: row.Capacity, RatedPower: site.RatedPower,
+			MakerMinimum: row.MakerMinimum, ClientReserve: row.ClientReserve,
+		},
+		Weight:         site.Weight,
+		Version:        client.Version(site.Version),
+		Lease:          getLeaseState(view, index),
+		ReserveState:   client.ChangeState(view.GetSiteProgress(index, row.FloorsVersion)),
+		ActiveBase:     row.ActiveBase,
+		GrantedShare:   row.Granted,
+		ConfirmedShare: row.Confirmed,
+		Floor:          view.State.GetFloors(index).Total(),
+		Setpoint:       site.Setpoint,
+		Reading:        convertLiveReading(view, &view.Records[index]),
+	}
+}

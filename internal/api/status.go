@@ -1,0 +1,80 @@
+package api
+
+import (
+	"context"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/config"
+	"zephra.example/zephra/internal/escrow"
+	"zephra.example/zephra/internal/fleet"
+	"zephra.example/zephra/internal/round"
+)
+
+func (s *Server) getFleetStatus(ctx context.Context, _ *struct{}) (client.FleetStatus, error) {
+	return readView(ctx, s.backend, func(view *round.View) (client.FleetStatus, error) {
+		state, ledger := view.State, &view.State.Ledger
+		summary, split := summarizeFleet(view), view.FindSplit()
+		regions := make([]client.Region, len(state.Regions))
+		for index, name := range state.Regions {
+			regions[index] = client.Region{Name: name, Totals: summary.regions[index].Totals}
+		}
+		return client.FleetStatus{
+			Version:          client.Version(state.Version),
+			Totals:           summary.fleet.Totals,
+			Settings:         convertSettings(state),
+			ActiveCommitment: ledger.ActiveCommitment,
+			CommitmentState:  client.ChangeState(view.GetProgress(&fleet.Result{Operation: fleet.OperationSetSettings})),
+			Deficit:          max(ledger.ActiveCommitment-ledger.Enforced, 0),
+			Contingency:      convertContingency(ledger),
+			Split:            split != "",
+			SplitReason:      split,
+			Rebalance: client.RebalanceStatus{
+				Active: state.Rebalance.Running, SavedChangeCount: state.Rebalance.SavedCount, TotalChangeCount: state.Rebalance.TotalCount,
+			},
+			Regions: regions,
+			Orders:  convertAll(state.Orders.Open, summary.convertOrder),
+		}, nil
+	})
+}
+
+func convertSettings(state *fleet.State) client.Settings {
+	policy := state.Ledger.Policy
+	return client.Settings{
+		Commitment:         policy.Commitment,
+		ReserveAccounting:  accountingNames[policy.Accounting],
+		Contingency:        client.Contingency{Mode: contingencyModes[policy.Contingency.Kind], Energy: policy.Contingency.Energy},
+		ChurnMarginPercent: policy.ChurnMarginPercent,
+		SplitFleetPercent:  state.Split.FleetPercent,
+		SplitRegionPercent: state.Split.RegionPercent,
+	}
+}
+
+// convertContingency states the requirement for the present placement of shares (E6).
+func convertContingency(ledger *escrow.Ledger) client.ContingencyStatus {
+	required, outsideRegion := ledger.Policy.GetRequirement()
+	if outsideRegion > 0 {
+		for _, regionConfirmed := range ledger.RegionConfirmed {
+			required = max(required, outsideRegion+regionConfirmed)
+		}
+	}
+	commitment := ledger.Policy.Commitment
+	return client.ContingencyStatus{Required: required - commitment, Held: max(ledger.Confirmed-commitment, 0), Met: ledger.GetContingencyShortfall() == 0}
+}
+
+func (s *Server) getClusterStatus(context.Context, *struct{}) (client.ClusterStatus, error) {
+	status, _ := s.backend.WatchStatus()
+	progress := s.backend.Progress()
+	members := convertAll(s.node.Members, func(voter config.Member) client.Member {
+		member := client.Member{ID: uint64(voter.ID), APIAddress: voter.API}
+		for _, replication := range progress.Members {
+			if replication.ID == voter.ID {
+				member.Active, member.MatchIndex = replication.IsActive, replication.MatchIndex
+			}
+		}
+		return member
+	})
+	return client.ClusterStatus{
+		NodeID: uint64(s.node.ID), LeaderID: uint64(status.Leader), Term: status.Term,
+		HasQuorum: status.HasQuorum, CaughtUp: status.CaughtUp, AppliedIndex: progress.AppliedIndex, Members: members,
+	}, nil
+}
