@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/internal/cli"
 )
 
 // exitError selects an exit code other than 1.
@@ -31,6 +33,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return exitError{code: 2, err: err} })
 	root.AddCommand(newVerifyCommand())
+	root.AddCommand(cli.NewCommands()...)
 	return root
 }
 
@@ -44,6 +47,9 @@ func main() {
 	fmt.Fprintln(os.Stderr, "zephra:", err)
 	if exit, ok := errors.AsType[exitError](err); ok {
 		os.Exit(exit.code)
+	}
+	if errors.Is(err, cli.ErrUnknownOutcome) {
+		os.Exit(3)
 	}
 	os.Exit(1)
 }

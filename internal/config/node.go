@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/consensus"
+	"zephra.example/zephra/internal/consensus/replica"
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/units"
 )
@@ -122,10 +122,10 @@ func (n *Node) FindMember(id units.NodeID) *Member {
 func (n *Node) IsGateway() bool { return n.FindMember(n.ID) == nil }
 
 // ListVoters returns the members of both replicated logs.
-func (n *Node) ListVoters() []consensus.Member {
-	voters := make([]consensus.Member, len(n.Members))
+func (n *Node) ListVoters() []replica.Member {
+	voters := make([]replica.Member, len(n.Members))
 	for index, member := range n.Members {
-		voters[index] = consensus.Member{ID: member.ID, Address: member.Peer}
+		voters[index] = replica.Member{ID: member.ID, Address: member.Peer}
 	}
 	return voters
 }

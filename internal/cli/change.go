@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+)
+
+const pollInterval = 100 * time.Millisecond
+
+// ErrUnknownOutcome is wrapped by the error of a command whose change may or may not be saved.
+var ErrUnknownOutcome = errors.New("outcome unknown")
+
+var stateDescriptions = map[client.ChangeState]string{
+	client.StateSaved:    "a majority of replicas has it; not every site has applied it",
+	client.StatePending:  "saved; batteries must still charge or shares must still move",
+	client.StateEnforced: "saved and in effect",
+}
+
+// bindChange makes command send one change, wait briefly for it to be enforced, and print its state.
+func bindChange(command *cobra.Command, submit action[client.Change]) *cobra.Command {
+	givenKey := command.Flags().String("idempotency-key", "", "repeat an earlier change safely; random by default")
+	waitTimeout := command.Flags().Duration("wait", 2*time.Second, "longest wait for the change to be enforced")
+	return bindClient(command, func(ctx context.Context, call invocation) error {
+		key := cmp.Or(*givenKey, rand.Text())
+		change, err := submit(client.WithIdempotencyKey(ctx, key), call.api, call.arguments)
+		switch failure, isAPIError := errors.AsType[*client.Error](err); {
+		case err == nil:
+			change = waitUntilEnforced(ctx, call.api, change, *waitTimeout)
+		case isAPIError && failure.Outcome == client.OutcomeUnknown:
+			err = fmt.Errorf("%w (repeat the command with --idempotency-key %s): %w", ErrUnknownOutcome, key, err)
+		case isAPIError && len(failure.RefusedSites) > 1:
+			err = fmt.Errorf("refused for all %d sites, the first with %w", len(failure.RefusedSites), err)
+		case isAPIError:
+			err = fmt.Errorf("refused: %w", err)
+		}
+		if err = writeResult(call, writeChange, change, err); err == nil && len(change.RefusedSites) > 0 {
+			return fmt.Errorf("refused for %d of the sites, and saved for the others", len(change.RefusedSites))
+		}
+		return err
+	})
+}
+
+// waitUntilEnforced returns the newest known state of change. A failed poll is ignored, because the change stays saved.
+func waitUntilEnforced(ctx context.Context, api *client.Client, change client.Change, timeout time.Duration) client.Change {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for change.State != client.StateEnforced {
+		select {
+		case <-ctx.Done():
+			return change
+		case <-time.After(pollInterval):
+		}
+		if newest, err := api.GetChange(ctx, change.Key); err == nil {
+			change = newest
+		}
+	}
+	return change
+}
+
+func newShowChangeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show KEY", Short: "Show whether a change is saved, pending or enforced", Args: cobra.ExactArgs(1)}
+	return bindQuery(command, writeChange, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		return api.GetChange(ctx, arguments[0])
+	})
+}
+
+func writeChange(output io.Writer, change client.Change) {
+	table := newTable(output)
+	defer table.Flush()
+	if change.OrderID != 0 {
+		table.addRow("Order", change.OrderID)
+	}
+	table.addField("State", "%v (%v)", change.State, stateDescriptions[change.State])
+	table.addRow("Version", change.Version)
+	table.addRow("Key", change.Key)
+	for _, refusal := range change.RefusedSites {
+		table.addField("Refused", "%v: %v: %v", refusal.SiteID, refusal.Code, refusal.Reason)
+	}
+}

@@ -1,0 +1,114 @@
+// Package cli implements the operator commands of zephra on package client.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/config"
+)
+
+const (
+	// ProfileVariable is the environment variable that holds the default of --profile.
+	ProfileVariable = "ZEPHRA_PROFILE"
+	defaultTimeout  = 10 * time.Second
+)
+
+// NewCommands returns the operator commands.
+func NewCommands() []*cobra.Command {
+	return []*cobra.Command{
+		newStatusCommand(),
+		newGroup("sites", "List, show, add and retire sites",
+			newListSitesCommand(), newShowSiteCommand(), newAddSiteCommand(), newRetireSiteCommand(), newHistoryCommand()),
+		newEnergyCommand(),
+		newGroup("reserve", "Set clients' backup reserves", newSetReserveCommand()),
+		newGroup("commitment", "Set the reserve that the fleet holds for the utility", newSetCommitmentCommand()),
+		newGroup("settings", "Show and set fleet settings", newShowSettingsCommand(), newSetSettingsCommand()),
+		newGroup("orders", "Place, list, show and cancel power orders",
+			newPlaceOrderCommand(), newListOrdersCommand(), newShowOrderCommand(), newCancelOrderCommand()),
+		newRebalanceCommand(),
+		newGroup("changes", "Look up changes by idempotency key", newShowChangeCommand()),
+		newGroup("cluster", "Form and inspect the cluster", newClusterStatusCommand()),
+	}
+}
+
+// newGroup returns a runnable parent, because cobra otherwise exits with 0 for an unknown subcommand.
+func newGroup(name, summary string, commands ...*cobra.Command) *cobra.Command {
+	group := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	group.AddCommand(commands...)
+	return group
+}
+
+// invocation is one run of a command that calls the API.
+type invocation struct {
+	api       *client.Client
+	arguments []string
+	output    io.Writer
+	useJSON   bool
+}
+
+// action performs the API calls of a command.
+type action[Result any] func(ctx context.Context, api *client.Client, arguments []string) (Result, error)
+
+// bindClient adds the flags that all API commands share, and makes command call run.
+func bindClient(command *cobra.Command, run func(context.Context, invocation) error) *cobra.Command {
+	profilePath := command.Flags().String("profile", os.Getenv(ProfileVariable), "operator profile `file`; defaults to $"+ProfileVariable)
+	timeout := command.Flags().Duration("timeout", defaultTimeout, "timeout of each API call, retries included")
+	useJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *profilePath == "" {
+			return errors.New("no profile: set --profile or $" + ProfileVariable + " to the operator.yaml from `zephra cluster init` or `zephra demo`")
+		}
+		if *timeout <= 0 {
+			return fmt.Errorf("--timeout %s must be positive", *timeout)
+		}
+		profile, err := config.LoadProfile(*profilePath)
+		if err != nil {
+			return err
+		}
+		profile.Timeout = *timeout
+		api, err := client.New(profile)
+		if err != nil {
+			return fmt.Errorf("%s: %w", *profilePath, err)
+		}
+		defer api.Close()
+		return run(command.Context(), invocation{api: api, arguments: arguments, output: command.OutOrStdout(), useJSON: *useJSON})
+	}
+	return command
+}
+
+// bindQuery makes command print the result of query.
+func bindQuery[Result any](command *cobra.Command, writeText func(io.Writer, Result), query action[Result]) *cobra.Command {
+	return bindClient(command, func(ctx context.Context, call invocation) error {
+		result, err := query(ctx, call.api, call.arguments)
+		return writeResult(call, writeText, result, err)
+	})
+}
+
+// writeResult prints result, or returns err. With --json it also prints an API error as JSON.
+func writeResult[Result any](call invocation, writeText func(io.Writer, Result), result Result, err error) error {
+	encoder := json.NewEncoder(call.output)
+	encoder.SetIndent("", "  ")
+	switch failure, isAPIError := errors.AsType[*client.Error](err); {
+	case isAPIError && call.useJSON:
+		return errors.Join(err, encoder.Encode(failure))
+	case err != nil:
+		return err
+	case call.useJSON:
+		return encoder.Encode(result)
+	default:
+		writeText(call.output, result)
+		return nil
+	}
+}

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"zephra.example/zephra/client"
+)
+
+const timestampLayout = "2006-01-02T15:04:05.000Z07:00"
+
+// table aligns columns. A row without cells ends the alignment. The caller must call Flush.
+type table struct{ *tabwriter.Writer }
+
+func newTable(output io.Writer) table { return table{tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)} }
+
+func (t table) addRow(values ...any) {
+	cells := make([]string, len(values))
+	for index, value := range values {
+		cells[index] = formatValue(value)
+	}
+	_, _ = fmt.Fprintln(t, strings.Join(cells, "\t"))
+}
+
+// addField adds a row of a label and a text. It passes each value through formatValue.
+func (t table) addField(label, format string, values ...any) {
+	for index, value := range values {
+		values[index] = formatValue(value)
+	}
+	t.addRow(label, fmt.Sprintf(format, values...))
+}
+
+func formatValue(value any) string {
+	switch value := value.(type) {
+	case client.WattHours:
+		return formatQuantity(int64(value), "Wh")
+	case client.Watts:
+		return formatQuantity(int64(value), "W")
+	case time.Time:
+		return value.Format(timestampLayout)
+	case []string:
+		return strings.Join(value, ",")
+	case client.Coverage:
+		text := fmt.Sprintf("%d of %d sites", value.ReportingCount, value.SiteCount)
+		if value.ReportingCount > 0 {
+			text += fmt.Sprintf(", oldest %s (age %s)", formatValue(value.OldestTimestamp), convertMilliseconds(value.StalenessMS))
+		}
+		return text
+	case client.Contingency:
+		if value.Mode == client.ContingencyFixed {
+			return formatValue(value.Energy)
+		}
+		return string(value.Mode)
+	default:
+		return fmt.Sprint(value)
+	}
+}
+
+func convertMilliseconds(milliseconds int64) time.Duration {
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
+// formatQuantity truncates toward zero, so that a reserve just below its commitment never prints as equal to it.
+func formatQuantity(value int64, unit string) string {
+	switch magnitude := max(value, -value); {
+	case magnitude >= 1_000_000:
+		return fmt.Sprintf("%.3f M%s", float64(value/1000)/1000, unit)
+	case magnitude >= 1000:
+		return fmt.Sprintf("%.1f k%s", float64(value/100)/10, unit)
+	default:
+		return fmt.Sprintf("%d %s", value, unit)
+	}
+}
+
+func (t table) addNextPage(token string) {
+	if token != "" {
+		t.addRow("For the next page, add --page-token " + token)
+	}
+}

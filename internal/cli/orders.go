@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+)
+
+func newPlaceOrderCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "place", Short: "Order a summed battery power; replaces the active order of the same scope", Args: cobra.NoArgs,
+		Example: "  zephra orders place --power 5MW --for 10m\n  zephra orders place --power -800kW --region north",
+	}
+	var order client.OrderRequest
+	addFlag(command, &order.Power, parsePower, "power", "`power` such as 5MW; negative charges")
+	addFlag(command, &order.Start, parseTime, "start", "start `time`, in RFC 3339 or relative such as +15m; at once by default")
+	command.Flags().StringVar(&order.Region, "region", "", "region; the whole fleet by default")
+	duration := command.Flags().Duration("for", 0, "duration; until replaced or cancelled by default")
+	requireFlags(command, "power")
+	return bindChange(command, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
+		// The API reads a zero duration as unlimited and an empty region as the fleet.
+		if command.Flags().Changed("for") && *duration < time.Millisecond {
+			return client.Change{}, fmt.Errorf("--for %s must be at least 1ms", *duration)
+		}
+		if command.Flags().Changed("region") && order.Region == "" {
+			return client.Change{}, fmt.Errorf("--region %q is empty; omit it to order from the whole fleet", order.Region)
+		}
+		order.DurationMS = duration.Milliseconds()
+		// A random source would make a repetition with --idempotency-key a different change.
+		order.Source = "cli"
+		return api.PlaceOrder(ctx, order)
+	})
+}
+
+// bindOrderID returns an action that calls method with the order ID in the first argument.
+func bindOrderID[Result any](method func(*client.Client, context.Context, uint64) (Result, error)) action[Result] {
+	return func(ctx context.Context, api *client.Client, arguments []string) (result Result, err error) {
+		orderID, err := strconv.ParseUint(arguments[0], 10, 64)
+		if err != nil {
+			return result, fmt.Errorf("order ID %q is not a positive integer", arguments[0])
+		}
+		return method(api, ctx, orderID)
+	}
+}
+
+func newCancelOrderCommand() *cobra.Command {
+	command := &cobra.Command{Use: "cancel ORDER", Short: "Cancel an active or scheduled order", Args: cobra.ExactArgs(1)}
+	return bindChange(command, bindOrderID((*client.Client).CancelOrder))
+}
+
+func newShowOrderCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show ORDER", Short: "Show requested and delivered power, and why they differ", Args: cobra.ExactArgs(1)}
+	writeOrder := func(output io.Writer, order client.Order) {
+		writeOrders(output, client.OrderList{Orders: []client.Order{order}})
+	}
+	return bindQuery(command, writeOrder, bindOrderID((*client.Client).GetOrder))
+}
+
+func newListOrdersCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List open orders and the newest ended ones", Args: cobra.NoArgs}
+	endedCount := command.Flags().Int("ended", 10, "number of ended orders to list")
+	return bindQuery(command, writeOrders, func(ctx context.Context, api *client.Client, _ []string) (client.OrderList, error) {
+		return api.ListOrders(ctx, *endedCount)
+	})
+}
+
+func writeOrders(output io.Writer, list client.OrderList) {
+	table := newTable(output)
+	defer table.Flush()
+	table.addRow("ORDER", "SCOPE", "STATE", "START", "DURATION", "REQUESTED", "DELIVERED", "READINGS")
+	var reasons []string
+	for _, order := range list.Orders {
+		var duration, delivered, coverage any = "-", "-", "-"
+		if order.DurationMS > 0 {
+			duration = convertMilliseconds(order.DurationMS)
+		}
+		if order.Delivery != nil {
+			delivered, coverage = order.Delivery.Delivered, order.Delivery.Coverage
+			for _, reason := range order.Delivery.Reasons {
+				reasons = append(reasons, fmt.Sprintf("Order %d differs: %s", order.ID, reason))
+			}
+		} else if !order.EndedAt.IsZero() {
+			delivered, coverage = order.FinalPower, "at its end, "+formatValue(order.EndedAt)
+		}
+		table.addRow(order.ID, cmp.Or(order.Region, "(fleet)"), order.State, order.Start, duration, order.Requested, delivered, coverage)
+	}
+	for _, reason := range reasons {
+		table.addRow(reason)
+	}
+}

@@ -1,0 +1,130 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+)
+
+// maxSitePageSize is the API's limit.
+const maxSitePageSize = 10_000
+
+func newListSitesCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List and search sites", Args: cobra.NoArgs}
+	var query client.SiteQuery
+	command.Flags().StringVar(&query.Search, "search", "", "only sites whose ID contains this text")
+	command.Flags().StringVar(&query.Region, "region", "", "only sites of this region")
+	command.Flags().StringVar((*string)(&query.Lease), "lease", "", "only sites in this `state`: none, live, silent, expired or retired")
+	command.Flags().IntVar(&query.Limit, "limit", 100, "page size")
+	command.Flags().StringVar(&query.PageToken, "page-token", "", "continue an earlier listing")
+	listsAll := command.Flags().Bool("all", false, "list every matching site")
+	command.MarkFlagsMutuallyExclusive("all", "limit")
+	return bindQuery(command, writeSites, func(ctx context.Context, api *client.Client, _ []string) (client.SitePage, error) {
+		if *listsAll {
+			return listAllSites(ctx, api, query)
+		}
+		return api.ListSites(ctx, query)
+	})
+}
+
+func listAllSites(ctx context.Context, api *client.Client, query client.SiteQuery) (client.SitePage, error) {
+	query.Limit = maxSitePageSize
+	page, err := api.ListSites(ctx, query)
+	for err == nil && page.NextPageToken != "" {
+		earlierSites := page.Sites
+		query.PageToken = page.NextPageToken
+		page, err = api.ListSites(ctx, query)
+		page.Sites = append(earlierSites, page.Sites...)
+	}
+	return page, err
+}
+
+// formatCharge hides a charge that the site marked as invalid.
+func formatCharge(charge client.WattHours, flags []string) string {
+	if slices.Contains(flags, "charge_invalid") {
+		return "invalid"
+	}
+	return formatValue(charge)
+}
+
+func writeSites(output io.Writer, page client.SitePage) {
+	table := newTable(output)
+	defer table.Flush()
+	table.addRow("SITE", "REGION", "LEASE", "CLIENT RESERVE", "STATE", "SHARE", "FLOOR", "CHARGE", "POWER", "TIMESTAMP", "AGE")
+	for _, site := range page.Sites {
+		row := []any{site.ID, site.Region, site.Lease, site.ClientReserve, site.ReserveState, site.ConfirmedShare, site.Floor}
+		if reading := site.Reading; reading != nil {
+			row = append(row, formatCharge(reading.Charge, reading.Flags), reading.Power, reading.Timestamp, convertMilliseconds(reading.StalenessMS))
+		} else {
+			row = append(row, "-", "-", "-", "-")
+		}
+		table.addRow(row...)
+	}
+	table.addRow(fmt.Sprintf("%d of %d matching sites", len(page.Sites), page.MatchCount))
+	table.addNextPage(page.NextPageToken)
+}
+
+func newShowSiteCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show SITE", Short: "Show a site's floors, lease and newest reading", Args: cobra.ExactArgs(1)}
+	return bindQuery(command, writeSite, func(ctx context.Context, api *client.Client, arguments []string) (client.Site, error) {
+		return api.GetSite(ctx, arguments[0])
+	})
+}
+
+func writeSite(output io.Writer, site client.Site) {
+	table := newTable(output)
+	defer table.Flush()
+	table.addField("Site", "%v in region %v", site.ID, site.Region)
+	table.addField("Battery", "%v, %v", site.Capacity, site.RatedPower)
+	table.addField("Lease", "%v, saved version %v", site.Lease, site.Version)
+	table.addRow("Maker minimum", site.MakerMinimum)
+	table.addField("Client reserve", "%v, %v", site.ClientReserve, site.ReserveState)
+	table.addField("Fleet share", "%v granted, %v confirmed, weight %v", site.GrantedShare, site.ConfirmedShare, site.Weight)
+	table.addRow("Total floor", site.Floor)
+	table.addRow("Setpoint", site.Setpoint)
+	reading := site.Reading
+	if reading == nil {
+		table.addRow("Reading", "none since the node started; see `zephra sites history`")
+		return
+	}
+	table.addField("Reading", "%v (age %v; site clock %v)", reading.Timestamp, convertMilliseconds(reading.StalenessMS), reading.SiteTimestamp)
+	table.addRow("  Charge", formatCharge(reading.Charge, reading.Flags))
+	table.addField("  Power", "%v, limit: %v", reading.Power, reading.Limit)
+	table.addRow("  Load", reading.Load)
+	table.addField("  Mode", "%v, applied version %v", reading.Mode, reading.Applied)
+	if len(reading.Flags) > 0 {
+		table.addRow("  Flags", reading.Flags)
+	}
+}
+
+func newAddSiteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "add SITE", Short: "Add a site", Args: cobra.ExactArgs(1),
+		Example: "  zephra sites add clinic-7 --region north --capacity 600kWh --power 250kW --maker-minimum 5% --client-reserve 20%",
+	}
+	var site client.SiteSpec
+	var makerMinimum, clientReserve floorAmount
+	command.Flags().StringVar(&site.Region, "region", "", "region, which is created if it is new")
+	addFlag(command, &site.Capacity, parseEnergy, "capacity", "battery capacity, an `energy` such as 600kWh")
+	addFlag(command, &site.RatedPower, parsePower, "power", "rated `power` such as 250kW")
+	addFlag(command, &makerMinimum, parseFloorAmount, "maker-minimum", "maker's minimum charge, an `amount` such as 30kWh or 5%")
+	addFlag(command, &clientReserve, parseFloorAmount, "client-reserve", "client's backup reserve, an `amount` such as 120kWh or 20%")
+	requireFlags(command, "region", "capacity", "power", "maker-minimum", "client-reserve")
+	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		site.ID = arguments[0]
+		site.MakerMinimum, site.ClientReserve = makerMinimum.resolveEnergy(site.Capacity), clientReserve.resolveEnergy(site.Capacity)
+		return api.AddSites(ctx, []client.SiteSpec{site})
+	})
+}
+
+func newRetireSiteCommand() *cobra.Command {
+	command := &cobra.Command{Use: "retire SITE", Short: "Remove a site from every total, permanently; it keeps its floors", Args: cobra.ExactArgs(1)}
+	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		return api.RetireSite(ctx, arguments[0])
+	})
+}

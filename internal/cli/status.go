@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+)
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show the fleet's reserve, power, regions and orders", Args: cobra.NoArgs}
+	return bindQuery(command, WriteFleetStatus, func(ctx context.Context, api *client.Client, _ []string) (client.FleetStatus, error) {
+		return api.GetFleetStatus(ctx)
+	})
+}
+
+// WriteFleetStatus prints status as `zephra status` does.
+func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
+	table := newTable(output)
+	defer table.Flush()
+	table.addField("Sites", "%v: %v reachable, %v leased, %v expired, %v with a pending reserve",
+		status.SiteCount, status.ReachableCount, status.LeasedCount, status.ExpiredCount, status.PendingCount)
+	table.addField("Commitment", "%v, %v", status.Settings.Commitment, status.CommitmentState)
+	table.addField("Reserve", "%v enforced, %v leased", status.EnforcedReserve, status.LeasedReserve)
+	contingencyState := "met"
+	if !status.Contingency.Met {
+		contingencyState = "NOT MET"
+	}
+	table.addField("Contingency", "%v, %v: %v held, %v required",
+		status.Settings.Contingency, contingencyState, status.Contingency.Held, status.Contingency.Required)
+	table.addField("Charge", "%v of %v", status.Charge, status.Capacity)
+	table.addField("Power", "%v of %v rated", status.Power, status.RatedPower)
+	table.addRow("Readings", status.Coverage)
+	if status.Rebalance.Active {
+		table.addField("Rebalance", "%v of %v share changes saved", status.Rebalance.SavedChangeCount, status.Rebalance.TotalChangeCount)
+	}
+	if status.Deficit > 0 {
+		table.addField("DEFICIT", "the enforced reserve is %v below the commitment", status.Deficit)
+	}
+	if status.Split {
+		table.addField("SPLIT", "%v; changes that lower a reserve are refused", status.SplitReason)
+	}
+	table.addRow()
+	table.addRow("REGION", "ENFORCED", "LEASED", "CHARGE", "POWER", "READINGS")
+	for _, region := range status.Regions {
+		table.addRow(region.Name, region.EnforcedReserve, region.LeasedReserve, region.Charge, region.Power, region.Coverage)
+	}
+	if len(status.Orders) > 0 {
+		table.addRow()
+		writeOrders(table, client.OrderList{Orders: status.Orders})
+	}
+}
+
+func newClusterStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show the leader and the voters", Args: cobra.NoArgs}
+	return bindQuery(command, writeClusterStatus, func(ctx context.Context, api *client.Client, _ []string) (client.ClusterStatus, error) {
+		status, err := api.GetClusterStatus(ctx)
+		if err != nil || status.NodeID == status.LeaderID {
+			return status, err
+		}
+		// Only the leader knows the voters' progress, and the first response has directed the client to it.
+		return api.GetClusterStatus(ctx)
+	})
+}
+
+func writeClusterStatus(output io.Writer, status client.ClusterStatus) {
+	table := newTable(output)
+	defer table.Flush()
+	table.addField("Reported by", "node %v at applied index %v", status.NodeID, status.AppliedIndex)
+	table.addRow("Term", status.Term)
+	table.addRow("Quorum", status.HasQuorum)
+	table.addRow()
+	table.addRow("NODE", "API", "ROLE", "ACTIVE", "SAVED INDEX")
+	for _, member := range status.Members {
+		role := "follower"
+		if member.ID == status.LeaderID {
+			role = "leader"
+		}
+		if status.NodeID == status.LeaderID {
+			table.addRow(member.ID, member.APIAddress, role, member.Active, member.MatchIndex)
+		} else {
+			table.addRow(member.ID, member.APIAddress, role, "unknown", "unknown")
+		}
+	}
+}
