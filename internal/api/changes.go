@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/consensus"
+	"zephra.example/zephra/internal/consensus/replica"
 	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/fleet"
 	"zephra.example/zephra/internal/lease"
@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxChangeSize leaves room in a log entry for the evidence and the rest of the command.
-	maxChangeSize = consensus.MaxEntrySize * 7 / 8
+	maxChangeSize = replica.MaxEntrySize * 7 / 8
 	// goalTimeout and goalPollInterval apply to the wait for the first step of a rebalance.
 	goalTimeout      = time.Second
 	goalPollInterval = 5 * time.Millisecond

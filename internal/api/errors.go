@@ -10,7 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/consensus"
+	"zephra.example/zephra/internal/consensus/replica"
 	"zephra.example/zephra/internal/telemetry"
 )
 
@@ -78,9 +78,9 @@ func convertBackendError(err error) *client.Error {
 	switch {
 	case errors.Is(err, telemetry.ErrInvalidArgument):
 		return newFinalRefusal(client.CodeInvalid, "%v", err)
-	case errors.Is(err, consensus.ErrNotLeader):
+	case errors.Is(err, replica.ErrNotLeader):
 		return newRefusal(client.CodeNoQuorum, "%v", err)
-	case errors.Is(err, consensus.ErrOverloaded):
+	case errors.Is(err, replica.ErrOverloaded):
 		return newRefusal(client.CodeOverloaded, "%v", err)
 	case errors.Is(err, context.DeadlineExceeded):
 		code = client.CodeTimeout

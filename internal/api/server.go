@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/config"
-	"zephra.example/zephra/internal/consensus"
+	"zephra.example/zephra/internal/consensus/replica"
 	"zephra.example/zephra/internal/fleet"
 	"zephra.example/zephra/internal/round"
 	"zephra.example/zephra/internal/telemetry"
@@ -33,14 +33,14 @@ const (
 // Backend is the node's replica of the control log.
 type Backend interface {
 	// Submit proposes change on the leader and returns its saved result. An error that wraps
-	// consensus.ErrNotLeader or consensus.ErrOverloaded means that this call can never save the change.
+	// replica.ErrNotLeader or replica.ErrOverloaded means that this call can never save the change.
 	// After any other error the outcome is unknown.
 	Submit(ctx context.Context, change fleet.Change) (*fleet.Result, error)
 	// Read calls read once with a linearizable view, which is valid only during the call. It needs a voter.
 	Read(ctx context.Context, read func(*round.View)) error
 	// WatchStatus returns the status and a channel that is closed when it changes.
-	WatchStatus() (consensus.Status, <-chan struct{})
-	Progress() consensus.Progress
+	WatchStatus() (replica.Status, <-chan struct{})
+	Progress() replica.Progress
 }
 
 // Telemetry is the query side of telemetry.Service.
