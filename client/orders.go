@@ -62,8 +62,9 @@ type OrderList struct {
 func getOrderPath(orderID uint64) string { return fmt.Sprintf("/v1/orders/%d", orderID) }
 
 // PlaceOrder saves an order. Among concurrent calls on one Client for one scope, the last to start stays active.
+// Under WithIdempotencyKey the caller sets Source and Sequence, because a repetition must have the same body.
 func (c *Client) PlaceOrder(ctx context.Context, order OrderRequest) (Change, error) {
-	if order.Source == "" {
+	if order.Source == "" && ctx.Value(idempotencyContextKey{}) == nil {
 		order.Source, order.Sequence = c.orderSource, c.orderSequence.Add(1)
 	}
 	return c.submit(ctx, http.MethodPost, "/v1/orders", order)

@@ -20,6 +20,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	// The documentation page would load scripts from a third party, and the hook would add $schema to each body.
 	settings.DocsPath, settings.SchemasPath, settings.CreateHooks = "", "", nil
 	settings.OpenAPIPath = openAPIPath
+	settings.Formats = map[string]huma.Format{"application/json": {Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshalBody}}
 	settings.RejectUnknownQueryParameters = true
 	settings.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
 	settings.Security = []map[string][]string{{"token": {}}}

@@ -33,8 +33,6 @@ func newPlaceOrderCommand() *cobra.Command {
 			return client.Change{}, fmt.Errorf("--region %q is empty; omit it to order from the whole fleet", order.Region)
 		}
 		order.DurationMS = duration.Milliseconds()
-		// A random source would make a repetition with --idempotency-key a different change.
-		order.Source = "cli"
 		return api.PlaceOrder(ctx, order)
 	})
 }
