@@ -1,0 +1,64 @@
+// Command zephra-site runs the controllers of one or more sites, each with a simulated battery.
+// See docs/site.md.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"zephra.example/zephra/internal/siteconfig"
+	"zephra.example/zephra/internal/siteruntime"
+)
+
+// sitesPerProcessor keeps the thread count of a small process low, because thousands may share a machine.
+const sitesPerProcessor = 250
+
+func main() {
+	configPath := flag.String("config", "", "path of the JSON configuration `file` (required)")
+	flag.Parse()
+	if *configPath == "" || flag.NArg() > 0 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	if err := runSites(*configPath); err != nil {
+		fmt.Fprintln(os.Stderr, "zephra-site:", err)
+		os.Exit(1)
+	}
+}
+
+func runSites(configPath string) error {
+	reloads, stops := make(chan os.Signal, 1), make(chan os.Signal, 1)
+	signal.Notify(reloads, syscall.SIGHUP)
+	signal.Notify(stops, syscall.SIGINT, syscall.SIGTERM)
+
+	config, err := siteconfig.Load(configPath)
+	if err != nil {
+		return err
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 1+len(config.Sites)/sitesPerProcessor))
+	}
+	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	process, err := siteruntime.Start(config, logger)
+	if err != nil {
+		return err
+	}
+	for {
+		select {
+		case <-stops:
+			return process.Close()
+		case <-reloads:
+			if config, err = siteconfig.Load(configPath); err == nil {
+				err = process.InjectFaults(config)
+			}
+			if err != nil {
+				logger.Error("reload failed", "error", err)
+			}
+		}
+	}
+}

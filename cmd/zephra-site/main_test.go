@@ -1,0 +1,137 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"zephra.example/zephra/internal/history"
+	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/siteconfig"
+	"zephra.example/zephra/internal/wire"
+)
+
+func TestUnconfirmedReadingsSurviveSIGKILL(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 20)
+	f.setDropping(true)
+	process := f.startProcess()
+	f.waitForStatuses("has sent 4 readings", func(status wire.Status) bool { return status.Anchor.Sequence >= 4 })
+	f.requireSuccess(process.Process.Kill())
+	_ = process.Wait()
+
+	data, err := os.ReadFile(filepath.Join(f.directory, f.config.HistoryFile))
+	f.requireSuccess(err)
+	produced := producedReadings{}
+	f.requireSuccess(history.Decode(bytes.NewReader(data), produced))
+	if len(produced) != len(f.config.Sites) {
+		t.Fatalf("history has %d boots, expected %d", len(produced), len(f.config.Sites))
+	}
+	f.setDropping(false)
+	f.startProcess()
+	for bootID, lastSequence := range produced {
+		// SIGKILL can fall between the record of the last reading and its spool write.
+		for sequence := uint64(1); sequence < lastSequence; sequence++ {
+			reading := lease.Anchor{BootID: bootID, Sequence: sequence}
+			f.waitUntil(fmt.Sprintf("reading %v is stored", reading), func() bool { return f.stored[reading] })
+		}
+	}
+}
+
+func TestSitesLeaveNodesThatResetRefuseOrFallSilent(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 20)
+	f.addNode(func(net.Conn) error { return nil })
+	for _, onlyMessage := range []wire.Message{&wire.Refusal{Reason: "no quorum"}, &wire.Welcome{ClusterID: 1}} {
+		f.addNode(func(socket net.Conn) error {
+			defer func() { <-t.Context().Done() }()
+			return wire.WriteFrame(socket, onlyMessage)
+		})
+	}
+	f.startProcess()
+	f.waitForStatuses("delivers its setpoint", func(status wire.Status) bool { return status.Power == testSetpoint })
+}
+
+func TestStalledSpoolDelaysNoEnvelope(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	spoolDirectory := filepath.Join(f.directory, "north-0", "spool")
+	f.requireSuccess(os.MkdirAll(spoolDirectory, 0o700))
+	// Opening a FIFO without a writer blocks, as a stalled disk does.
+	f.requireSuccess(syscall.Mkfifo(filepath.Join(spoolDirectory, fmt.Sprintf("%016x-%016x-%016x.v1", 1, 1, 1)), 0o600))
+	f.startProcess()
+	f.waitForStatuses("is renewed while its backlog is blocked", func(status wire.Status) bool {
+		firstReading := lease.Anchor{BootID: status.Anchor.BootID, Sequence: 1}
+		return status.LeaseSequence >= 4 && status.Power == testSetpoint && !f.stored[firstReading]
+	})
+}
+
+func TestSIGHUPInjectsFaultsAndSIGTERMExitsCleanly(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	process := f.startProcess()
+	f.waitForStatuses("delivers its setpoint", func(status wire.Status) bool { return status.Power == testSetpoint })
+	f.config.Sites[0].ClockOffsetMillis = (2 * time.Hour).Milliseconds()
+	f.config.Sites[0].Battery.Events = []siteconfig.BatteryEvent{{Action: siteconfig.ActionFail}}
+	f.saveConfig()
+	f.requireSuccess(process.Process.Signal(syscall.SIGHUP))
+	f.waitForStatuses("shows the clock step and the failure", func(status wire.Status) bool {
+		return time.Until(time.UnixMilli(status.SiteUnixMilli)) > time.Hour && status.Flags&wire.FlagDeviceFault != 0 && status.Power == 0
+	})
+	f.requireSuccess(process.Process.Signal(syscall.SIGTERM))
+	f.requireSuccess(process.Wait())
+}
+
+// relaySOCKS serves one SOCKS5 request for an IPv4 address, and connects it to nodeAddress.
+func relaySOCKS(socket net.Conn, nodeAddress string) error {
+	for _, reply := range [][]byte{{5, 0}, {5, 0, 0, 1, 0, 0, 0, 0, 0, 0}} {
+		if _, err := socket.Read(make([]byte, 64)); err != nil {
+			return err
+		}
+		if _, err := socket.Write(reply); err != nil {
+			return err
+		}
+	}
+	node, err := net.Dial("tcp", nodeAddress)
+	if err != nil {
+		return err
+	}
+	go func() { _, _ = io.Copy(socket, node) }()
+	_, err = io.Copy(node, socket)
+	return errors.Join(err, node.Close())
+}
+
+func TestUnansweredDialNeitherBlocksNorIsAbandoned(t *testing.T) {
+	t.Parallel()
+	// Once the third attempt has started, the proxy answers either the first, or the third and later ones.
+	for name, answeredAttempt := range map[string]int32{"slow link": 1, "end of a cut": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, 1)
+			var attemptCount atomic.Int32
+			thirdStarted, nodeAddress := make(chan struct{}), f.config.Nodes[0]
+			f.config.Sites[0].Proxy = f.startListener(func(socket net.Conn) error {
+				defer func() { <-t.Context().Done() }()
+				attempt := attemptCount.Add(1)
+				if attempt == 3 {
+					close(thirdStarted)
+				}
+				if min(attempt, 3) != answeredAttempt {
+					return nil
+				}
+				<-thirdStarted
+				return relaySOCKS(socket, nodeAddress)
+			})
+			f.startProcess()
+			f.waitForStatuses("delivers its setpoint", func(status wire.Status) bool { return status.Power == testSetpoint })
+		})
+	}
+}

@@ -1,0 +1,54 @@
+package site
+
+import (
+	"hash/fnv"
+	"math/rand/v2"
+	"time"
+
+	"zephra.example/zephra/internal/units"
+)
+
+// DialInterval is the longest time between the starts of two connection attempts while no node answers.
+const DialInterval = 700 * time.Millisecond
+
+// DialSchedule chooses the node and the time of each connection attempt.
+type DialSchedule struct {
+	random *rand.Rand
+	// order is the site's own permutation of the nodes, so the sites of a failed node spread over all others.
+	order        []int
+	attemptCount int
+	startedAt    units.Instant
+	// failureCount is the number of attempts since the last one that outlasted DialInterval.
+	failureCount int
+}
+
+// NewDialSchedule returns the schedule of a site. It depends only on the arguments.
+func NewDialSchedule(siteID string, nodeCount int) *DialSchedule {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(siteID))
+	random := rand.New(rand.NewPCG(hash.Sum64(), hash.Sum64()))
+	return &DialSchedule{random: random, order: random.Perm(nodeCount)}
+}
+
+// StartAttempt returns the index of the node to dial.
+func (d *DialSchedule) StartAttempt(now units.Instant) int {
+	d.attemptCount++
+	d.startedAt = now
+	return d.order[d.attemptCount%len(d.order)]
+}
+
+// EndAttempt returns the delay before the next attempt, once the last one has failed or its session has
+// ended. Each node is tried once without delay. After that, each DialInterval has at most two passes over
+// nodes that refuse TCP, or two handshakes.
+func (d *DialSchedule) EndAttempt(now units.Instant, startedHandshake bool) time.Duration {
+	elapsed := now.Sub(d.startedAt)
+	if elapsed >= DialInterval {
+		d.failureCount = 0
+		return 0
+	}
+	d.failureCount++
+	if d.failureCount%len(d.order) != 0 && (d.failureCount < len(d.order) || !startedHandshake) {
+		return 0
+	}
+	return max(DialInterval-time.Duration(d.random.Int64N(int64(DialInterval/2)))-elapsed, 0)
+}

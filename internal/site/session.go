@@ -1,0 +1,187 @@
+package site
+
+import (
+	"fmt"
+	"time"
+
+	"zephra.example/zephra/internal/history"
+	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/wire"
+)
+
+const (
+	// HandshakeTimeout limits the TLS handshake, and then the wait for Welcome. It is long, because
+	// abandoning handshakes that a busy node has queued would add to its load.
+	HandshakeTimeout = 10 * time.Second
+	// receiptTimeout, plus twice the round trip of Hello, is the wait for the Receipt of a Report.
+	// It is checked on ticks.
+	receiptTimeout = 3 * time.Second
+)
+
+// Connection is an authenticated, ordered stream to a node. Its methods do not block or call the Site.
+type Connection interface {
+	Send(wire.Message)
+	// Abort ends the connection.
+	Abort(reason error)
+}
+
+// session is the state of one connection.
+type session struct {
+	connection  Connection
+	helloSentAt units.Instant
+	// welcomedAt is zero until the node accepts the site.
+	welcomedAt units.Instant
+	clusterID  lease.ClusterID
+	echo       lease.Echo
+	probeToken uint64
+	// unansweredSince is the time of the first Report after the newest Receipt, or zero.
+	unansweredSince units.Instant
+	upload          upload
+}
+
+// HandleConnect starts a session. The previous one must have ended.
+func (s *Site) HandleConnect(now Time, connection Connection) {
+	s.session = &session{connection: connection, helloSentAt: now.Instant, upload: upload{mayHaveBacklog: true}}
+	connection.Send(&wire.Hello{ProtocolVersion: wire.ProtocolVersion, SiteID: s.config.ID})
+}
+
+// HandleDisconnect ends the session. The lease continues.
+func (s *Site) HandleDisconnect() { s.session = nil }
+
+// HandleMessage processes a message of the current connection. It ignores messages after Abort.
+func (s *Site) HandleMessage(now Time, message wire.Message) {
+	if s.session == nil {
+		return
+	}
+	if err := s.dispatchMessage(now, message); err != nil {
+		s.abortSession(err)
+	}
+}
+
+func (s *Site) dispatchMessage(now Time, message wire.Message) error {
+	if refusal, ok := message.(*wire.Refusal); ok {
+		return fmt.Errorf("node refused the site: %q", refusal.Reason)
+	}
+	if !s.isWelcomed() {
+		return s.handleWelcome(now, message)
+	}
+	switch message := message.(type) {
+	case *wire.Grant:
+		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}
+		if message.Envelope.ClusterID == s.session.clusterID {
+			s.controller.acceptEnvelope(now, message.Envelope)
+		}
+	case *wire.Probe:
+		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}
+		s.session.probeToken = message.Token
+	case *wire.Receipt:
+		s.handleReceipt(now, message)
+		return nil
+	default:
+		return fmt.Errorf("received %T after Welcome, expected Grant, Probe, Receipt or Refusal", message)
+	}
+	s.controller.runStep(now, false)
+	s.sendStatus()
+	return nil
+}
+
+func (s *Site) handleWelcome(now Time, message wire.Message) error {
+	welcome, ok := message.(*wire.Welcome)
+	if !ok {
+		return fmt.Errorf("first message is %T, expected Welcome or Refusal", message)
+	}
+	// Versions of different clusters are not comparable (L1).
+	if applied := s.controller.envelope.ClusterID; s.controller.mode != wire.ModeHold && welcome.ClusterID != applied {
+		return fmt.Errorf("node has cluster ID %x, expected %x of the applied envelope", welcome.ClusterID, applied)
+	}
+	s.session.welcomedAt, s.session.clusterID = now.Instant, welcome.ClusterID
+	s.session.echo = lease.Echo{Stamp: welcome.Stamp, ReceivedAt: now.Instant}
+	s.controller.runStep(now, false)
+	s.reportReading()
+	s.continueBacklog()
+	return nil
+}
+
+func (s *Site) handleReceipt(now Time, receipt *wire.Receipt) {
+	s.session.echo, s.session.unansweredSince = lease.Echo{Stamp: receipt.Stamp, ReceivedAt: now.Instant}, 0
+	for _, saved := range receipt.Saved {
+		s.config.Record(history.Record{Confirmed: &history.Confirmed{BootID: uint64(saved.BootID), First: saved.First, Last: saved.Last}})
+	}
+	if len(receipt.Saved) > 0 {
+		s.config.Spool.ConfirmReadings(receipt.Saved)
+	}
+	s.session.upload.handleReceipt(receipt)
+	s.continueBacklog()
+}
+
+// continueBacklog sends the next Backlog if flow control permits one.
+func (s *Site) continueBacklog() {
+	requester, upload := s.session, &s.session.upload
+	if !upload.canLoadBacklog() {
+		return
+	}
+	err := s.config.Spool.LoadBacklog(upload.listLiveRanges(), func(now Time, readings []wire.Reading, err error) {
+		upload.handleLoad(now.Instant, readings, err)
+		if s.session == requester && len(readings) > 0 {
+			requester.connection.Send(&wire.Backlog{Readings: readings})
+		}
+	})
+	if err == nil {
+		upload.isLoading, upload.mayHaveBacklog = true, false
+	}
+}
+
+// tickSession enforces the timeouts of the session, and retries dropped readings.
+func (s *Site) tickSession(now Time) {
+	switch current := s.session; {
+	case current == nil:
+	case !s.isWelcomed():
+		if now.Instant.Sub(current.helloSentAt) > HandshakeTimeout {
+			s.abortSession(fmt.Errorf("no Welcome within %v", HandshakeTimeout))
+		}
+	case current.unansweredSince != 0 && now.Instant.Sub(current.unansweredSince) > current.getReceiptTimeout():
+		s.abortSession(fmt.Errorf("no Receipt within %v", current.getReceiptTimeout()))
+	case current.upload.isOverdue(now.Instant):
+		s.abortSession(fmt.Errorf("readings neither saved nor dropped within %v", uploadTimeout))
+	default:
+		current.upload.isDeferred = false
+		s.continueBacklog()
+	}
+}
+
+func (s *session) getReceiptTimeout() time.Duration {
+	return receiptTimeout + 2*s.welcomedAt.Sub(s.helloSentAt)
+}
+
+func (s *Site) abortSession(reason error) {
+	s.session.connection.Abort(reason)
+	s.session = nil
+}
+
+func (s *Site) isWelcomed() bool { return s.session != nil && s.session.welcomedAt != 0 }
+
+func (s *Site) sendReport(reading wire.Reading) {
+	s.controller.addAnchor(reading)
+	status := s.createStatus()
+	s.session.upload.live = append(s.session.upload.live, sentReading{status.Anchor, reading.SampledAt})
+	if s.session.unansweredSince == 0 {
+		s.session.unansweredSince = reading.SampledAt
+	}
+	s.session.connection.Send(&wire.Report{Status: status, Reading: reading})
+}
+
+func (s *Site) sendStatus() {
+	if s.isWelcomed() {
+		status := s.createStatus()
+		s.session.connection.Send(&status)
+	}
+}
+
+func (s *Site) createStatus() wire.Status {
+	s.statusSequence++
+	status := s.controller.getStatus()
+	status.Sequence, status.Echo, status.ProbeToken = s.statusSequence, s.session.echo, s.session.probeToken
+	status.Flags |= s.getSpoolFlags()
+	return status
+}

@@ -1,0 +1,89 @@
+// Package siteruntime runs site controllers on real clocks, disks and sockets.
+package siteruntime
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"zephra.example/zephra/internal/device/simulated"
+	"zephra.example/zephra/internal/history"
+	"zephra.example/zephra/internal/siteconfig"
+)
+
+const (
+	// diskSlotCount bounds the threads and file descriptors that spools use.
+	diskSlotCount = 16
+	// slowDialSlotCount bounds the sockets beyond one for each site.
+	slowDialSlotCount = 2048
+)
+
+// Process holds the sites of one configuration file and the resources that they share.
+type Process struct {
+	config    siteconfig.Config
+	logger    *slog.Logger
+	batteries *simulated.StateFile
+	// history is nil without siteconfig.Config.HistoryFile.
+	history                  *history.Writer
+	diskSlots, slowDialSlots chan struct{}
+
+	runners      map[string]*runner
+	cancel       context.CancelFunc
+	connectLoops sync.WaitGroup
+}
+
+// Start starts all sites of config, which must come from siteconfig.Load.
+func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
+	batteries, err := simulated.OpenStateFile(config.BatteryStateFile)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	p := &Process{
+		config: config, logger: logger, batteries: batteries, runners: map[string]*runner{}, cancel: cancel,
+		diskSlots: make(chan struct{}, diskSlotCount), slowDialSlots: make(chan struct{}, slowDialSlotCount),
+	}
+	if config.HistoryFile != "" {
+		if p.history, err = history.OpenWriter(config.HistoryFile); err != nil {
+			return nil, errors.Join(err, p.Close())
+		}
+	}
+	for _, settings := range config.Sites {
+		started, err := startRunner(p, settings)
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("site %q: %w", settings.ID, err), p.Close())
+		}
+		p.runners[settings.ID] = started
+		p.connectLoops.Go(func() { started.maintainConnection(ctx) })
+	}
+	return p, nil
+}
+
+// InjectFaults applies the clock offsets and battery events of config to the running sites.
+func (p *Process) InjectFaults(config siteconfig.Config) error {
+	var failures []error
+	for _, settings := range config.Sites {
+		if target, exists := p.runners[settings.ID]; exists {
+			failures = append(failures, target.injectFaults(settings))
+		} else {
+			failures = append(failures, fmt.Errorf("site %q is not running: adding a site needs a restart", settings.ID))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// Close stops the sites and completes their spool writes. Each battery stops at its command timeout.
+func (p *Process) Close() error {
+	p.cancel()
+	p.connectLoops.Wait()
+	for _, running := range p.runners {
+		running.stopController()
+	}
+	var err error
+	if p.history != nil {
+		err = p.history.Close()
+	}
+	return errors.Join(err, p.batteries.Close())
+}

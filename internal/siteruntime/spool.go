@@ -1,0 +1,76 @@
+package siteruntime
+
+import (
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/site"
+	"zephra.example/zephra/internal/spool"
+	"zephra.example/zephra/internal/wire"
+)
+
+// spoolCapacity is 7 days of readings.
+const spoolCapacity = int(7 * 24 * time.Hour / lease.ReportInterval)
+
+// asyncSpool is a site.Spool that moves disk I/O off the control path.
+type asyncSpool struct {
+	spool *spool.Spool
+	queue taskQueue
+	// diskSlots is the process's semaphore for file operations, each of which occupies a thread.
+	diskSlots chan struct{}
+	callSite  func(func(site.Time))
+	logger    *slog.Logger
+
+	isNearlyFull, hasAppendFailed atomic.Bool
+}
+
+func (a *asyncSpool) addOperation(operation func()) error {
+	isAdded := a.queue.addTask(func() {
+		a.diskSlots <- struct{}{}
+		operation()
+		<-a.diskSlots
+		a.isNearlyFull.Store(a.spool.IsNearlyFull())
+	})
+	if !isAdded {
+		return fmt.Errorf("disk is stalled: %d spool operations are waiting", queueCapacity)
+	}
+	return nil
+}
+
+func (a *asyncSpool) AppendReading(reading wire.Reading) {
+	if err := a.addOperation(func() { a.handleAppendResult(a.spool.AppendReading(reading)) }); err != nil {
+		a.handleAppendResult(err)
+	}
+}
+
+// handleAppendResult logs the first of each run of failures.
+func (a *asyncSpool) handleAppendResult(err error) {
+	if hadFailed := a.hasAppendFailed.Swap(err != nil); err != nil && !hadFailed {
+		a.logger.Error("spool is losing readings", "error", err)
+	}
+}
+
+// ConfirmReadings only logs a failure, whose effect is that readings are sent again.
+func (a *asyncSpool) ConfirmReadings(saved []wire.SequenceRange) {
+	a.logFailure(a.addOperation(func() { a.logFailure(a.spool.ConfirmReadings(saved)) }))
+}
+
+func (a *asyncSpool) LoadBacklog(excluded []wire.SequenceRange, done func(site.Time, []wire.Reading, error)) error {
+	return a.addOperation(func() {
+		readings, err := a.spool.LoadBacklog(excluded, wire.MaxBacklogReadings)
+		a.logFailure(err)
+		a.callSite(func(now site.Time) { done(now, readings, err) })
+	})
+}
+
+func (a *asyncSpool) logFailure(err error) {
+	if err != nil {
+		a.logger.Warn("spool operation failed", "error", err)
+	}
+}
+
+// IsNearlyFull is also true while appends fail, so that the center learns of a full or broken disk.
+func (a *asyncSpool) IsNearlyFull() bool { return a.isNearlyFull.Load() || a.hasAppendFailed.Load() }
