@@ -27,6 +27,14 @@ type Record struct {
 	SampledAt, ContactAt, ReceivedAt units.Instant
 }
 
+// NewRecord returns the record of a status that node received at now.
+func NewRecord(site units.SiteIndex, node units.NodeID, status *wire.Status, now units.Instant) Record {
+	return Record{
+		Site: site, Status: *status, Node: node,
+		SampledAt: status.Echo.ComputeEarliest(status.SampledAt), ContactAt: status.Echo.Stamp, ReceivedAt: now,
+	}
+}
+
 // IsKnown reports whether any status of the site has arrived.
 func (r *Record) IsKnown() bool { return r.Node != 0 }
 

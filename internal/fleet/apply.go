@@ -8,6 +8,8 @@ import (
 type Effect struct {
 	// Updated lists the sites that have a new envelope, and Renewed those that have a newer anchor (L3).
 	Updated, Renewed []units.SiteIndex
+	// Dismissed lists the sites that may no longer connect.
+	Dismissed []units.SiteIndex
 	// Results holds the outcome of each decided request.
 	Results []*Result
 	// Undecided holds the requests that lower a reserve and had no evidence. They changed nothing.

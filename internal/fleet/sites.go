@@ -81,8 +81,10 @@ func (t *transaction) retireSite(id string, evidence *Evidence) *Refusal {
 	}
 	if refusal = convertLedgerError(t.Ledger.Retire(index)); refusal != nil {
 		refusal.Reason += "; move the share first, by a rebalance with weight 0 for this site"
+		return refusal
 	}
-	return refusal
+	t.effect.Dismissed = append(t.effect.Dismissed, index)
+	return nil
 }
 
 func (a *Amount) resolveEnergy(capacity, current units.WattHours) units.WattHours {

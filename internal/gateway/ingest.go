@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+
+	"zephra.example/zephra/internal/clock"
+	"zephra.example/zephra/internal/contact"
+	"zephra.example/zephra/internal/telemetry"
+	"zephra.example/zephra/internal/wire"
+)
+
+func (s *session) handleMessage(message wire.Message) error {
+	if _, isReport := message.(*wire.Report); !isReport && !s.record.IsKnown() {
+		return fmt.Errorf("%T precedes the first live report", message)
+	}
+	switch message := message.(type) {
+	case *wire.Status:
+		return s.handleStatus(message, true)
+	case *wire.Report:
+		if err := s.site.validateReading(&message.Reading); err != nil {
+			return err
+		}
+		if err := s.handleStatus(&message.Status, !s.record.IsKnown()); err != nil {
+			return err
+		}
+		s.submitReadings([]wire.Reading{message.Reading}, telemetry.Live)
+		s.updateOutbox(func(o *outbox) { o.isReceiptDue = true })
+		return nil
+	case *wire.Backlog:
+		return s.handleBacklog(message.Readings)
+	default:
+		return fmt.Errorf("a site may not send %T", message)
+	}
+}
+
+func (s *session) handleStatus(status *wire.Status, isUrgent bool) error {
+	now := clock.Now()
+	record := contact.NewRecord(s.site.Index, s.server.config.Node, status, now)
+	if record.ContactAt < s.welcomedAt || max(record.ContactAt, record.SampledAt) > now {
+		return fmt.Errorf("echo %+v and sample time %d contradict this connection's stamps", status.Echo, status.SampledAt)
+	}
+	if err := s.site.validateStatus(status); err != nil {
+		return err
+	}
+	s.record = record
+	s.server.config.Handler.HandleRecord(&s.record, isUrgent)
+	return nil
+}
+
+func (s *session) handleBacklog(readings []wire.Reading) error {
+	if len(readings) == 0 || s.isBacklogInFlight.Swap(true) {
+		return errors.New("the backlog is empty, or the previous one is unconfirmed")
+	}
+	for index := range readings {
+		if err := validateIdentity(&readings[index]); err != nil {
+			return err
+		}
+		// A refusal would make the site resend the reading forever, so it is stored as invalid.
+		if s.site.validateReading(&readings[index]) != nil {
+			readings[index].Flags |= wire.FlagChargeInvalid | wire.FlagMeterInvalid
+		}
+	}
+	s.submitReadings(readings, telemetry.Backlog)
+	return nil
+}
+
+func (s *session) submitReadings(readings []wire.Reading, priority telemetry.Priority) {
+	config := &s.server.config
+	status, statusTime := &s.record.Status, config.Handler.ConvertToFleetTime(s.record.SampledAt)
+	corrected := make([]telemetry.Reading, len(readings))
+	for index, reading := range readings {
+		// A reading of an earlier boot has no comparable monotonic time, so it takes the present wall offset (T4).
+		ageMilli := status.SiteUnixMilli - reading.SiteUnixMilli
+		if reading.BootID == status.Anchor.BootID {
+			ageMilli = status.SampledAt.Sub(reading.SampledAt).Milliseconds()
+		}
+		corrected[index] = telemetry.Reading{Reading: reading, CorrectedUnixMilli: statusTime.UnixMilli() - max(ageMilli, 0)}
+	}
+	config.Ingest.Submit(s.site.Index, priority, corrected, func(err error) {
+		s.updateOutbox(func(o *outbox) {
+			if err == nil {
+				o.receipt.Saved = appendRanges(o.receipt.Saved, readings)
+			} else {
+				o.receipt.Dropped = appendRanges(o.receipt.Dropped, readings)
+			}
+			if priority == telemetry.Backlog {
+				// After a failure the next report's receipt suffices, which slows the retry.
+				o.isReceiptDue = o.isReceiptDue || err == nil
+				s.isBacklogInFlight.Store(false)
+				s.solicitedCount.Add(1)
+			}
+		})
+	})
+}
+
+func appendRanges(ranges []wire.SequenceRange, readings []wire.Reading) []wire.SequenceRange {
+	for _, reading := range readings {
+		if last := len(ranges) - 1; last >= 0 && ranges[last].BootID == reading.BootID && ranges[last].Last+1 == reading.Sequence {
+			ranges[last].Last++
+		} else {
+			ranges = append(ranges, wire.SequenceRange{BootID: reading.BootID, First: reading.Sequence, Last: reading.Sequence})
+		}
+	}
+	return ranges
+}
