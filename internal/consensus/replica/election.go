@@ -50,7 +50,7 @@ type electionState struct {
 // AdvanceTime sets the replica's monotonic time and runs the timers that are due.
 func (r *Replica) AdvanceTime(now units.Instant) {
 	r.now = now
-	if now < r.GetDeadline() && (r.hasQuorum() || !r.isLeading()) {
+	if now < r.GetDeadline() {
 		return
 	}
 	state := &r.election

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -62,7 +61,8 @@ func TestOldDiskDoesNotElectLaggingVoter(t *testing.T) {
 	c.restartWithDisk(followers[0], backup)
 	c.requireUnavailable(followers...)
 	require.True(t, followers[0].replica.recovery.isFenced)
-	require.Equal(t, raft.StateFollower, followers[0].replica.node.BasicStatus().RaftState, "a log below the vote floor must not campaign")
+	c.isolateNodes(leader) // Ends the refreshes of the vote floor, each of which postpones a campaign.
+	c.requireUnavailable(followers...)
 	c.isolateNodes()
 	c.waitForConvergence(2 * time.Second)
 }
