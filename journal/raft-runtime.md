@@ -1,0 +1,55 @@
+# Driving Raft: threads, elections and gateways
+
+## Problem
+
+An order costs one commit, and during a failover also one election. The same code must run in a seeded
+simulation, for two groups whose states differ by a factor of a thousand in size. Options marked
+"reasoned" were not built.
+
+## Threads
+
+| Option | Assessment |
+| --- | --- |
+| The library's usual loop: write, send, apply in turn (reasoned) | The followers' fsync follows the leader's, and a slow disk or state machine stops heartbeats. |
+| Asynchronous writes, one goroutine that owns the core (reasoned) | Needs an input queue with an overflow policy, and `Propose` cannot report a refusal without waiting. |
+| Chosen: asynchronous writes, the core behind a mutex | Inputs run on the caller's goroutine. A refusal is immediate and certain. |
+
+`TestCommitTakesOneParallelWrite` fixes the result in virtual time: with a 10 ms fsync and 1 ms messages a
+follower applies after 13 ms, and each node writes once.
+
+The core reads the log from memory; Pebble is read only at a start. Reading through Pebble would put disk I/O
+under the mutex and into the simulation. The cost is memory for the log since the last checkpoint, which
+matters only for telemetry, whose checkpoints are rare. If that becomes the limit, keep only entry headers in memory.
+
+## Elections
+
+The library draws its election timeout from an unseeded source, so only leaders tick it, and the core decides
+when to forget a leader and when to campaign. That also allows an election to start on a connection reset.
+All followers see a reset together and would split the vote, so they campaign in ID order, 40 ms apart, which is
+more than one message delay at a 30 ms round trip. A false alarm costs nothing, because the pre-vote fails.
+
+Virtual time until a new leader serves, with 1 ms messages and a 1 ms fsync (`TestFailoverTime`):
+
+| Fault | 3 voters | 5 voters |
+| --- | ---: | ---: |
+| Leader killed | 8 ms | 8 ms |
+| Leader killed, first follower's log behind | 50 ms | 48 ms |
+| Follower restarted (R2 election) | 11 ms | 11 ms |
+| Leader silently cut off | 808 ms | 808 ms |
+
+The library's CheckQuorum counts ticks, so a leader that was paused would lead on for up to 2 s after it resumes.
+The core also compares the clock with the last majority contact, and steps down at its first input.
+
+## Gateways
+
+| Option | Assessment |
+| --- | --- |
+| Raft learners (reasoned) | Each needs a disk, a membership change, and a new ID at every restart; all load the leader. |
+| Chosen: a stream of committed entries from any caught-up voter | No membership and no disk. Costs one more hop, and a snapshot whenever entries were missed. |
+
+## Provisions for later work
+
+- The member list, with addresses, is stored in the log's base record and travels in every snapshot message,
+  so membership changes need no new format. They do need R2 to be argued again: an old disk has an old list.
+- A backup is `OpenSnapshot` plus its index. Forced recovery is `Restore` followed by a base record at that
+  index with a new member list, as `Format` writes at index 1.
