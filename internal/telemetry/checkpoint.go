@@ -12,6 +12,18 @@ import (
 	"zephra.example/zephra/internal/units"
 )
 
+// A checkpoint starts at the first of these limits. Each checkpoint writes one chunk for each site, so
+// larger limits compress better, and cost memory and log replay time.
+const (
+	maxCheckpointInterval  = 4 * time.Minute
+	defaultCheckpointBytes = 256 << 20
+)
+
+// computeCheckpointInterval shortens maxCheckpointInterval for a short retention, which only checkpoints enforce.
+func (r Retention) computeCheckpointInterval() time.Duration {
+	return min(maxCheckpointInterval, r.computeGenerationLength())
+}
+
 // sealedBuffer is an immutable buffer that waits for its commit. Queries read it until then.
 type sealedBuffer struct {
 	changes buffer

@@ -3,6 +3,7 @@ package telemetry
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -104,4 +105,34 @@ func FuzzRestore(f *testing.F) {
 			requireEqual(t, "index after a failed restore", 0, index)
 		}
 	})
+}
+
+func FuzzParseMessage(f *testing.F) {
+	f.Add(message{kind: messageConfirmation, value: 1 << 63}.encode())
+	f.Add(message{kind: messageProposal, entry: encodeEntry(0, Live, newReadingGenerator(1).generateReadings(2))}.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if expected, err := parseMessage(data); err == nil {
+			actual, err := parseMessage(expected.encode())
+			requireNoError(t, err)
+			requireEqual(t, "value", expected.value, actual.value)
+			requireEqualSlices(t, "entry", expected.entry, actual.entry)
+		}
+	})
+}
+
+func TestInvalidEntriesAreRefused(t *testing.T) {
+	readings := newReadingGenerator(1).generateReadings(2)
+	valid := encodeEntry(0, Live, readings)
+	for name, entry := range map[string][]byte{
+		"empty":         nil,
+		"truncated":     valid[:len(valid)-1],
+		"newer version": appendVarints(nil, formatVersion+1, 1, 1, 0),
+		"priority":      encodeEntry(0, priorityCount, readings),
+		"site index":    encodeEntry(fleetIndex, Live, readings),
+		"sequence":      encodeEntry(0, Live, []Reading{{}}),
+	} {
+		if _, err := parseMessage(message{kind: messageProposal, entry: entry}.encode()); !errors.Is(err, errMalformed) {
+			t.Errorf("%s: expected errMalformed, actual %v", name, err)
+		}
+	}
 }

@@ -2,6 +2,7 @@ package telemetry
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -50,7 +51,8 @@ func (s *store) applyRetention(batch *pebble.Batch, written map[partition]bool, 
 		if written[target] || age-time.Duration(values[0]) <= retention {
 			return nil
 		}
-		keys := buildPrefixRange(target[:]...)
-		return errors.Join(batch.DeleteRange(keys.Start, keys.End, nil), batch.Delete(key, nil))
+		// Excise releases disk space without a compaction, unlike DeleteRange (journal/telemetry-retention.md).
+		// After a crash before the commit of batch, the marker remains and the excise is repeated.
+		return errors.Join(s.db.Excise(context.Background(), buildPrefixRange(target[:]...)), batch.Delete(key, nil))
 	})
 }

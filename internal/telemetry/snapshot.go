@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"zephra.example/zephra/internal/consensus"
+	"zephra.example/zephra/internal/consensus/replica"
 	"zephra.example/zephra/internal/units"
 )
 
@@ -77,7 +78,7 @@ func (s *snapshot) Close() error {
 func (s *store) Restore(index uint64, source io.Reader) error {
 	received := residentState{sites: map[units.SiteIndex]*siteState{}}
 	paths, err := s.receiveTables(bufio.NewReaderSize(source, 64<<10), received.parseRecord)
-	if err == nil && received.index != index {
+	if err == nil && max(received.index, replica.InitialIndex) != index {
 		err = fmt.Errorf("%w: snapshot metadata has index %d", errMalformed, received.index)
 	}
 	if err != nil {

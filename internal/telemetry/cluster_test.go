@@ -1,0 +1,152 @@
+package telemetry
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"zephra.example/zephra/internal/auth"
+	"zephra.example/zephra/internal/consensus"
+	"zephra.example/zephra/internal/peer"
+	"zephra.example/zephra/internal/units"
+)
+
+const (
+	voterCount  = 3
+	gatewayID   = units.NodeID(voterCount + 1)
+	testTimeout = 2 * time.Minute
+)
+
+// testCluster is voterCount voters and a gateway, with real disks and mutual TLS on loopback.
+type testCluster struct {
+	t               testing.TB
+	ctx             context.Context
+	authority       *auth.Authority
+	checkpointBytes int
+	members         []consensus.Member
+	directories     map[units.NodeID]string
+	services        map[units.NodeID]*Service
+}
+
+func startCluster(t testing.TB, checkpointBytes int) *testCluster {
+	authority, err := auth.NewAuthority()
+	requireNoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	c := &testCluster{t: t, ctx: ctx, authority: authority, checkpointBytes: checkpointBytes,
+		directories: map[units.NodeID]string{}, services: map[units.NodeID]*Service{}}
+	listeners := map[units.NodeID]net.Listener{}
+	for id := units.NodeID(1); id <= voterCount; id++ {
+		listeners[id], c.directories[id] = c.openListener("127.0.0.1:0"), t.TempDir()
+		c.members = append(c.members, consensus.Member{ID: id, Address: listeners[id].Addr().String()})
+	}
+	t.Cleanup(func() {
+		for id := range c.services {
+			c.stopNode(id)
+		}
+	})
+	for id, listener := range listeners {
+		requireNoError(t, Format(c.directories[id], c.members))
+		c.startNode(id, listener)
+	}
+	c.startNode(gatewayID, nil)
+	return c
+}
+
+func (c *testCluster) openListener(address string) net.Listener {
+	listener, err := new(net.ListenConfig).Listen(c.ctx, "tcp", address)
+	requireNoError(c.t, err)
+	return listener
+}
+
+func (c *testCluster) startNode(id units.NodeID, listener net.Listener) {
+	pair, err := c.authority.IssueNode(id, nil)
+	requireNoError(c.t, err)
+	credentials, err := auth.ParseCredentials(c.authority.Certificate, pair)
+	requireNoError(c.t, err)
+	logger := slog.New(slog.DiscardHandler)
+	transport := peer.Start(peer.Config{ID: id, Credentials: credentials, Listener: listener, Logger: logger})
+	addresses := map[units.NodeID]string{}
+	for _, member := range c.members {
+		addresses[member.ID] = member.Address
+	}
+	delete(addresses, id)
+	transport.SetPeers(addresses)
+	service, err := Open(Config{ID: id, Directory: c.directories[id], Members: c.members, Transport: transport,
+		ReplicationChannel: 1, IngestChannel: 2, Logger: logger, checkpointBytes: c.checkpointBytes})
+	requireNoError(c.t, err)
+	c.services[id] = service
+}
+
+// stopNode discards the node's memory buffers, as a crash does.
+func (c *testCluster) stopNode(id units.NodeID) {
+	requireNoError(c.t, c.services[id].config.Transport.Close())
+	requireNoError(c.t, c.services[id].Close())
+	delete(c.services, id)
+}
+
+func (c *testCluster) restartVoter(id units.NodeID) {
+	c.startNode(id, c.openListener(c.members[id-1].Address))
+}
+
+func (c *testCluster) waitForLeader() units.NodeID {
+	for {
+		for id, service := range c.services {
+			if service.leaderTerm.Load() != 0 {
+				return id
+			}
+		}
+		requireNoError(c.t, c.ctx.Err())
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// submitRange submits readings [start, end) of each history and returns a function that waits until all are saved.
+func (c *testCluster) submitRange(id units.NodeID, priority Priority, histories [][]Reading, start, end int) (waitUntilSaved func()) {
+	var pending sync.WaitGroup
+	results := make([]error, len(histories))
+	pending.Add(len(histories))
+	for site, history := range histories {
+		c.services[id].Submit(units.SiteIndex(site), priority, history[start:end], func(err error) {
+			results[site] = err
+			pending.Done()
+		})
+	}
+	return func() {
+		pending.Wait()
+		for _, err := range results {
+			requireNoError(c.t, err)
+		}
+	}
+}
+
+// requireSaved checks, through the queries of each running voter, that exactly the first count readings of each history are saved.
+func (c *testCluster) requireSaved(histories [][]Reading, count int) {
+	for id, service := range c.services {
+		if id == gatewayID {
+			continue
+		}
+		var saved [][]Reading
+		for site, history := range histories {
+			saved = append(saved, history[:count])
+			page, err := service.ListReadings(c.ctx, ReadingQuery{Site: units.SiteIndex(site), Range: allTime, Limit: MaxPageSize})
+			requireNoError(c.t, err)
+			requireEqualSlices(c.t, "readings", history[:count], page.Readings)
+		}
+		expected, _ := computeExpectedTotals(saved...)
+		actual, err := service.ListFleetTotals(c.ctx, allTime)
+		requireNoError(c.t, err)
+		requireEqualSlices(c.t, "fleet totals", expected, actual)
+	}
+}
+
+func generateHistories(siteCount, readingCount int) [][]Reading {
+	histories := make([][]Reading, siteCount)
+	for site := range histories {
+		histories[site] = newReadingGenerator(uint64(site)).generateReadings(readingCount)
+	}
+	return histories
+}

@@ -1,0 +1,174 @@
+package telemetry
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"zephra.example/zephra/internal/clock"
+	"zephra.example/zephra/internal/consensus"
+	"zephra.example/zephra/internal/consensus/logstore"
+	"zephra.example/zephra/internal/peer"
+	"zephra.example/zephra/internal/units"
+)
+
+// Config holds the parameters of a Service.
+type Config struct {
+	// ID is this node. A node that is not in Members is a gateway: it has no disk and answers no query.
+	ID        units.NodeID
+	Directory string
+	Members   []consensus.Member
+	Transport *peer.Transport
+	// ReplicationChannel and IngestChannel are distinct channels that nothing else uses.
+	ReplicationChannel, IngestChannel peer.Channel
+	Retention                         Retention
+	Logger                            *slog.Logger
+
+	// checkpointBytes replaces defaultCheckpointBytes in tests.
+	checkpointBytes int
+}
+
+// Service is one node's part of the telemetry system. Its methods are safe for concurrent use.
+type Service struct {
+	config    Config
+	forwarder forwarder
+	// store and group are nil on a gateway.
+	store *store
+	group *consensus.Group
+	// leaderTerm is the term that this node leads, or zero.
+	leaderTerm atomic.Uint64
+
+	stopForwarder context.CancelFunc
+	done          <-chan struct{}
+	workers       sync.WaitGroup
+}
+
+// Format prepares directory for one voter of a new cluster. See consensus.Format.
+func Format(directory string, members []consensus.Member) error {
+	return consensus.Format(directory, members)
+}
+
+// Open starts a Service.
+func Open(config Config) (*Service, error) {
+	retention, err := config.Retention.resolveDefaults()
+	if err != nil {
+		return nil, err
+	}
+	config.Retention, config.Logger = retention, cmp.Or(config.Logger, slog.Default())
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Service{config: config, stopForwarder: cancel, done: ctx.Done()}
+	s.forwarder = forwarder{voters: config.Members, sendMessage: s.sendMessage, outbox: outbox{origin: config.ID, lastBatchID: rand.Uint64()}}
+	if slices.ContainsFunc(config.Members, func(member consensus.Member) bool { return member.ID == config.ID }) {
+		if err := s.openReplica(); err != nil {
+			cancel()
+			return nil, err
+		}
+	}
+	config.Transport.Handle(config.IngestChannel, s.handlePayload)
+	s.workers.Go(func() { s.forwarder.run(ctx) })
+	return s, nil
+}
+
+func (s *Service) openReplica() (err error) {
+	config := s.config
+	options := &pebble.Options{Logger: logstore.PebbleLogger{Logger: config.Logger}}
+	if s.store, err = openStore(filepath.Join(config.Directory, "store"), options, config.Retention, clock.Now); err != nil {
+		return err
+	}
+	s.group, err = consensus.Open(consensus.Config{
+		ID:                 config.ID,
+		Directory:          config.Directory,
+		Members:            config.Members,
+		Transport:          config.Transport,
+		Channel:            config.ReplicationChannel,
+		StateMachine:       stateMachine{s.store, s.confirmBatch},
+		CheckpointInterval: config.Retention.computeCheckpointInterval(),
+		CheckpointBytes:    cmp.Or(config.checkpointBytes, defaultCheckpointBytes),
+		OnStatus:           s.handleStatus,
+		Logger:             config.Logger,
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("open telemetry log in %s: %w", config.Directory, err), s.store.Close())
+	}
+	s.done = s.group.Done()
+	return nil
+}
+
+// Submit saves readings of site on a majority of voters. It neither blocks nor retains readings. done is
+// called once, possibly before Submit returns, and must not block. A nil error means that the readings are saved.
+func (s *Service) Submit(site units.SiteIndex, priority Priority, readings []Reading, done func(error)) {
+	if len(readings) == 0 {
+		done(nil)
+	} else if err := s.forwarder.addSubmission(site, priority, readings, done); err != nil {
+		done(err)
+	}
+}
+
+// ListReadings returns one page of a site's readings. Like all queries, it is linearizable.
+func (s *Service) ListReadings(ctx context.Context, query ReadingQuery) (ReadingPage, error) {
+	if err := s.waitForRead(ctx); err != nil {
+		return ReadingPage{}, err
+	}
+	return s.store.listReadings(query)
+}
+
+// ListSiteTotals returns, in ascending order, the intervals that start in timeRange and in which site metered energy.
+func (s *Service) ListSiteTotals(ctx context.Context, site units.SiteIndex, timeRange TimeRange) ([]IntervalTotal, error) {
+	if err := s.waitForRead(ctx); err != nil {
+		return nil, err
+	}
+	return s.store.listTotals(site, timeRange)
+}
+
+// ListFleetTotals returns the sum of ListSiteTotals over all sites, retired ones included.
+func (s *Service) ListFleetTotals(ctx context.Context, timeRange TimeRange) ([]IntervalTotal, error) {
+	return s.ListSiteTotals(ctx, fleetIndex, timeRange)
+}
+
+// GetSiteSummary returns the newest reading and the lifetime totals of site. They are zero for a site without readings.
+func (s *Service) GetSiteSummary(ctx context.Context, site units.SiteIndex) (SiteSummary, error) {
+	if err := s.waitForRead(ctx); err != nil {
+		return SiteSummary{}, err
+	}
+	return s.store.getSiteSummary(site), nil
+}
+
+func (s *Service) waitForRead(ctx context.Context) error {
+	if s.group == nil {
+		return fmt.Errorf("%w: node %d is a gateway", ErrNotVoter, s.config.ID)
+	}
+	return s.group.WaitForRead(ctx)
+}
+
+// Group returns the telemetry Raft group, or nil on a gateway.
+func (s *Service) Group() *consensus.Group { return s.group }
+
+// Done returns a channel that is closed when the Service has failed or was closed.
+func (s *Service) Done() <-chan struct{} { return s.done }
+
+// Err returns the Err of the Raft group. It is nil on a gateway, which has no fatal errors.
+func (s *Service) Err() error {
+	if s.group == nil {
+		return nil
+	}
+	return s.group.Err()
+}
+
+// Close fails pending submissions with ErrStopped and closes the disk. Call it once.
+func (s *Service) Close() error {
+	s.stopForwarder()
+	s.workers.Wait()
+	if s.group == nil {
+		return nil
+	}
+	return errors.Join(s.group.Close(), s.store.Close())
+}

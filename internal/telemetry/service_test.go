@@ -1,0 +1,88 @@
+package telemetry
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"zephra.example/zephra/internal/units"
+)
+
+func TestEveryNodeIngestsAndEveryVoterAnswers(t *testing.T) {
+	c, histories := startCluster(t, 0), generateHistories(5, 40)
+	for id := units.NodeID(1); id <= gatewayID; id++ {
+		c.submitRange(id, Live, histories, 0, 10*int(id))()
+		c.requireSaved(histories, 10*int(id))
+	}
+	_, lifetime := computeExpectedTotals(histories[3])
+	summary, err := c.services[1].GetSiteSummary(c.ctx, 3)
+	requireNoError(t, err)
+	requireEqual(t, "summary", SiteSummary{histories[3][39], lifetime, 40}, summary)
+	_, err = c.services[gatewayID].GetSiteSummary(c.ctx, 3)
+	requireEqual(t, "a gateway's error is ErrNotVoter", true, errors.Is(err, ErrNotVoter))
+
+	c.services[1].Submit(0, Live, []Reading{{}}, func(result error) { err = result })
+	requireEqual(t, "the error for sequence 0 is ErrInvalidArgument", true, errors.Is(err, ErrInvalidArgument))
+}
+
+func TestLeaderReturnsWithIntactStaleOrEmptyDisk(t *testing.T) {
+	// Frequent checkpoints compact the log, so that the stale and the empty disk need a snapshot.
+	c, histories := startCluster(t, 1024), generateHistories(20, 300)
+	savedCount := 0
+	submitMore := func() (waitUntilSaved func()) {
+		savedCount += 20
+		return c.submitRange(gatewayID, Backlog, histories, max(savedCount-30, 0), savedCount)
+	}
+	for _, disk := range []string{"intact", "stale", "empty"} {
+		submitMore()()
+		waitUntilSaved := submitMore()
+		leader := c.waitForLeader()
+		c.stopNode(leader)
+		waitUntilSaved()
+
+		directory, backup := c.directories[leader], filepath.Join(t.TempDir(), "backup")
+		switch disk {
+		case "stale":
+			requireNoError(t, os.CopyFS(backup, os.DirFS(directory)))
+			c.restartVoter(leader)
+			submitMore()()
+			c.requireSaved(histories, savedCount)
+			c.stopNode(leader)
+			requireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(backup, directory)))
+		case "empty":
+			requireNoError(t, os.RemoveAll(directory))
+		}
+		submitMore()()
+		c.restartVoter(leader)
+		c.requireSaved(histories, savedCount)
+	}
+}
+
+func TestNothingIsConfirmedWithoutAMajority(t *testing.T) {
+	c, histories := startCluster(t, 0), generateHistories(1, 20)
+	c.submitRange(1, Live, histories, 0, 10)()
+	leader := c.waitForLeader()
+	c.stopNode(leader%voterCount + 1)
+	c.stopNode((leader+1)%voterCount + 1)
+
+	result := make(chan error, 1)
+	c.services[leader].Submit(0, Live, histories[0][10:], func(err error) { result <- err })
+	ctx, cancel := context.WithTimeout(c.ctx, 500*time.Millisecond)
+	defer cancel()
+	if _, err := c.services[leader].GetSiteSummary(ctx, 0); err == nil {
+		t.Fatal("a voter without a majority answered a query")
+	}
+	c.stopNode(leader)
+	if err := <-result; err == nil {
+		t.Fatal("a voter without a majority confirmed a submission")
+	}
+
+	for _, member := range c.members {
+		c.restartVoter(member.ID)
+	}
+	c.submitRange(gatewayID, Backlog, histories, 10, 20)()
+	c.requireSaved(histories, 20)
+}
