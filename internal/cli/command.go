@@ -27,7 +27,7 @@ func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(),
 		newGroup("sites", "List, show, add and retire sites",
-			newListSitesCommand(), newShowSiteCommand(), newAddSiteCommand(), newRetireSiteCommand(), newHistoryCommand()),
+			newListSitesCommand(), newShowSiteCommand(), newAddSiteCommand(), newRetireSiteCommand(), newHistoryCommand(), newIssueCertificateCommand()),
 		newEnergyCommand(),
 		newGroup("reserve", "Set clients' backup reserves", newSetReserveCommand()),
 		newGroup("commitment", "Set the reserve that the fleet holds for the utility", newSetCommitmentCommand()),
@@ -36,7 +36,7 @@ func NewCommands() []*cobra.Command {
 			newPlaceOrderCommand(), newListOrdersCommand(), newShowOrderCommand(), newCancelOrderCommand()),
 		newRebalanceCommand(),
 		newGroup("changes", "Look up changes by idempotency key", newShowChangeCommand()),
-		newGroup("cluster", "Form and inspect the cluster", newClusterStatusCommand()),
+		newGroup("cluster", "Form and inspect the cluster", newInitClusterCommand(), newClusterStatusCommand()),
 	}
 }
 

@@ -26,10 +26,12 @@ type Addresses struct {
 	API  string `yaml:"api"`
 }
 
+func (a Addresses) listAddresses() []string { return []string{a.Peer, a.Site, a.API} }
+
 // parseHosts returns the host of each address.
 func (a Addresses) parseHosts() ([]string, error) {
 	var hosts []string
-	for _, address := range []string{a.Peer, a.Site, a.API} {
+	for _, address := range a.listAddresses() {
 		host, _, err := net.SplitHostPort(address)
 		if err != nil {
 			return nil, fmt.Errorf("addresses %+v: expected HOST:PORT: %w", a, err)
@@ -76,8 +78,12 @@ func LoadNode(path string) (*Node, error) {
 	if err := node.validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	resolvePaths(path, &node.DataDirectory, &node.CAFile, &node.CertificateFile, &node.KeyFile)
+	node.resolvePaths(path)
 	return node, nil
+}
+
+func (n *Node) resolvePaths(filePath string) {
+	resolvePaths(filePath, &n.DataDirectory, &n.CAFile, &n.CertificateFile, &n.KeyFile)
 }
 
 func (n *Node) validate() error {

@@ -1,0 +1,146 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"zephra.example/zephra/internal/auth"
+	"zephra.example/zephra/internal/consensus"
+	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/telemetry"
+	"zephra.example/zephra/internal/units"
+)
+
+// File names in a cluster directory and in a node directory.
+const (
+	caFileName        = "ca.pem"
+	caKeyFileName     = "ca-key.pem"
+	dataDirectoryName = "data"
+)
+
+// ClusterSpec describes a cluster to form. Nodes get IDs from 1, voters first.
+type ClusterSpec struct {
+	Voters, Gateways []Addresses
+	Retention        Retention
+}
+
+// GetNodeFile returns the path of a node's node.yaml in a cluster directory.
+func GetNodeFile(directory string, id units.NodeID) string {
+	return filepath.Join(directory, auth.FormatNodeName(id), "node.yaml")
+}
+
+// GetDataDirectory returns a node's data directory in a cluster directory.
+func GetDataDirectory(directory string, id units.NodeID) string {
+	return filepath.Join(directory, auth.FormatNodeName(id), dataDirectoryName)
+}
+
+// GetProfileFile returns the path of the profile that has the operator role.
+func GetProfileFile(directory string) string { return filepath.Join(directory, "operator.yaml") }
+
+// GetCAFile returns the path of the CA certificate.
+func GetCAFile(directory string) string { return filepath.Join(directory, caFileName) }
+
+// InitCluster forms a cluster in directory, which must be absent or empty (R2). It writes a certificate
+// authority, two profiles and one self-contained directory for each node.
+func InitCluster(directory string, spec ClusterSpec) error {
+	operatorSecret, operatorToken := GenerateToken("operator", RoleOperator)
+	readOnlySecret, readOnlyToken := GenerateToken("read-only", RoleReadOnly)
+	nodes, err := spec.buildNodes([]Token{operatorToken, readOnlyToken})
+	if err != nil {
+		return err
+	}
+	if err := CreateEmptyDirectory(directory); err != nil {
+		return err
+	}
+	authority, err := auth.NewAuthority()
+	if err != nil {
+		return err
+	}
+	var endpoints []string
+	for _, node := range nodes {
+		if err := writeNode(GetNodeFile(directory, node.ID), node, authority); err != nil {
+			return fmt.Errorf("node %d: %w", node.ID, err)
+		}
+		endpoints = append(endpoints, node.Listen.API)
+	}
+	newProfile := func(secret string) profile {
+		return profile{Version: formatVersion, Endpoints: endpoints[:len(spec.Voters)], CAFile: caFileName, Token: secret}
+	}
+	return errors.Join(
+		writeKeyPair(authority.KeyPair, GetCAFile(directory), filepath.Join(directory, caKeyFileName)),
+		writeYAML(GetProfileFile(directory), newProfile(operatorSecret)),
+		writeYAML(filepath.Join(directory, "read-only.yaml"), newProfile(readOnlySecret)),
+	)
+}
+
+// CreateEmptyDirectory creates a private directory. It fails if the directory has content, so no key or log is overwritten.
+func CreateEmptyDirectory(directory string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	if len(entries) > 0 {
+		return fmt.Errorf("directory %s is not empty", directory)
+	}
+	return err
+}
+
+func (s ClusterSpec) buildNodes(tokens []Token) (nodes []Node, err error) {
+	node := Node{
+		Version: formatVersion, ClusterID: lease.ClusterID(rand.Uint64() | 1), Tokens: tokens,
+		DataDirectory: dataDirectoryName, CAFile: caFileName, CertificateFile: "node.pem", KeyFile: "node-key.pem",
+		Retention: Retention{
+			Readings: cmp.Or(s.Retention.Readings, telemetry.DefaultReadingRetention),
+			Totals:   cmp.Or(s.Retention.Totals, telemetry.DefaultTotalRetention),
+		},
+	}
+	for index, addresses := range s.Voters {
+		node.Members = append(node.Members, Member{ID: units.NodeID(index + 1), Addresses: addresses})
+	}
+	isUsed := map[string]bool{}
+	for index, addresses := range slices.Concat(s.Voters, s.Gateways) {
+		node.ID, node.Listen = units.NodeID(index+1), addresses
+		if err := node.validate(); err != nil {
+			return nil, err
+		}
+		for _, address := range addresses.listAddresses() {
+			if isUsed[address] {
+				return nil, fmt.Errorf("address %s is assigned to two listeners", address)
+			}
+			isUsed[address] = true
+		}
+		nodes = append(nodes, node)
+	}
+	if len(nodes) == 0 {
+		return nil, errors.New("the cluster has no voters")
+	}
+	return nodes, nil
+}
+
+func writeNode(path string, node Node, authority *auth.Authority) error {
+	hosts, err := node.Listen.parseHosts()
+	if err != nil {
+		return err
+	}
+	pair, err := authority.IssueNode(node.ID, slices.Compact(hosts))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(CreateEmptyDirectory(filepath.Dir(path)), writeYAML(path, node)); err != nil {
+		return err
+	}
+	node.resolvePaths(path)
+	err = errors.Join(os.WriteFile(node.CAFile, authority.Certificate, 0o644), writeKeyPair(pair, node.CertificateFile, node.KeyFile))
+	if err != nil || node.IsGateway() {
+		return err
+	}
+	return errors.Join(
+		consensus.Format(filepath.Join(node.DataDirectory, ControlDirectory), node.ListVoters()),
+		telemetry.Format(filepath.Join(node.DataDirectory, TelemetryDirectory), node.ListVoters()),
+	)
+}
