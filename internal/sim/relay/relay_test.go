@@ -22,14 +22,13 @@ const (
 
 // fixture is a relay in front of one listener.
 type fixture struct {
-	*testing.T
+	testing.TB
 	controller *Controller
 	listener   net.Listener
 }
 
-func newFixture(t *testing.T) *fixture {
-	t.Parallel()
-	f := &fixture{T: t}
+func newFixture(t testing.TB) *fixture {
+	f := &fixture{TB: t}
 	f.listener = f.openListener()
 	commandReader, commandWriter := io.Pipe()
 	replyReader, replyWriter := io.Pipe()
@@ -181,4 +180,26 @@ func FuzzReadRoute(f *testing.F) {
 			t.Fatalf("accepted invalid route %+v", route)
 		}
 	})
+}
+
+func BenchmarkRoundTrip(b *testing.B) {
+	f := newFixture(b)
+	relayedClient, relayedTarget := f.openConnection("north-0")
+	directClient, err := net.Dial("tcp", f.listener.Addr().String())
+	f.requireNoError(err)
+	defer directClient.Close()
+	directTarget, err := f.listener.Accept()
+	f.requireNoError(err)
+	defer directTarget.Close()
+	for name, ends := range map[string][2]net.Conn{"direct": {directClient, directTarget}, "relayed": {relayedClient, relayedTarget}} {
+		b.Run(name, func(b *testing.B) {
+			f := &fixture{TB: b}
+			for b.Loop() {
+				f.sendText(ends[0], "request")
+				f.expectText(ends[1], "request")
+				f.sendText(ends[1], "reply")
+				f.expectText(ends[0], "reply")
+			}
+		})
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/units"
 )
 
@@ -27,12 +28,8 @@ type Plan struct {
 
 // Site is one generated site.
 type Site struct {
-	ID, Region    string
+	client.SiteSpec
 	ProcessIndex  int
-	Capacity      units.WattHours
-	RatedPower    units.Watts
-	MakerMinimum  units.WattHours
-	ClientReserve units.WattHours
 	InitialCharge units.WattHours
 	// Headroom, if not nil, is the charge above the total floor at the start of the measured period.
 	Headroom      *units.WattHours
@@ -54,7 +51,7 @@ type Outage struct {
 // NewPlan expands a valid scenario. Equal scenarios give equal plans.
 func NewPlan(scenario *Scenario) *Plan {
 	plan := &Plan{Scenario: scenario, Sites: generateSites(scenario)}
-	plan.ProcessSites = slices.Collect(slices.Chunk(plan.filterSites(func(*Site) bool { return true }), scenario.Fleet.SitesPerProcess))
+	plan.ProcessSites = slices.Collect(slices.Chunk(plan.FilterSites(func(int) bool { return true }), scenario.Fleet.SitesPerProcess))
 	plan.EventSites = make([][]int, len(scenario.Events))
 	for index, event := range scenario.Events {
 		if event.Sites == nil {
@@ -74,10 +71,8 @@ func generateSites(scenario *Scenario) []Site {
 	for _, region := range slices.Sorted(maps.Keys(fleet.Regions)) {
 		for number := range fleet.Regions[region] {
 			site := Site{
-				ID:            fmt.Sprintf("%s-%d", region, number),
-				Region:        region,
+				SiteSpec:      client.SiteSpec{ID: fmt.Sprintf("%s-%d", region, number), Region: region, Capacity: capacities[len(sites)]},
 				ProcessIndex:  len(sites) / fleet.SitesPerProcess,
-				Capacity:      capacities[len(sites)],
 				ClockOffset:   fleet.ClockOffset.Draw(random),
 				ClockDriftPPM: fleet.ClockDriftPPM.Draw(random),
 			}
@@ -116,10 +111,11 @@ func drawCapacities(distribution Lognormal, count int, random *rand.Rand) []unit
 	return capacities
 }
 
-func (p *Plan) filterSites(include func(*Site) bool) []int {
+// FilterSites returns the ascending site indexes for which include is true.
+func (p *Plan) FilterSites(include func(index int) bool) []int {
 	var indexes []int
 	for index := range p.Sites {
-		if include(&p.Sites[index]) {
+		if include(index) {
 			indexes = append(indexes, index)
 		}
 	}
@@ -129,7 +125,7 @@ func (p *Plan) filterSites(include func(*Site) bool) []int {
 // selectSites resolves selector. With wholeProcesses, a percentage is drawn process by process, and
 // the result includes every site that shares a process with a selected one.
 func (p *Plan) selectSites(selector *SiteSelector, wholeProcesses bool, random *rand.Rand) []int {
-	selected := p.filterSites(func(site *Site) bool { return selector.Region == "" || site.Region == selector.Region })
+	selected := p.FilterSites(func(index int) bool { return selector.Region == "" || p.Sites[index].Region == selector.Region })
 	switch {
 	case selector.Largest != nil:
 		slices.SortStableFunc(selected, func(a, b int) int { return cmp.Compare(p.Sites[b].Capacity, p.Sites[a].Capacity) })
@@ -151,7 +147,7 @@ func (p *Plan) selectSites(selector *SiteSelector, wholeProcesses bool, random *
 	for _, index := range selected {
 		processSelected[p.Sites[index].ProcessIndex] = true
 	}
-	return p.filterSites(func(site *Site) bool { return processSelected[site.ProcessIndex] })
+	return p.FilterSites(func(index int) bool { return processSelected[p.Sites[index].ProcessIndex] })
 }
 
 // scaleCount returns percent of count, rounded, and at least 1 if percent is positive.

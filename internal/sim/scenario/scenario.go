@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"regexp"
 	"slices"
@@ -14,6 +15,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"zephra.example/zephra/internal/units"
 )
 
 const maxFileBytes = 1 << 20
@@ -191,3 +194,11 @@ func (f *Fleet) CountSites() int {
 	}
 	return siteCount
 }
+
+// ConvertMWh returns mwh in watt-hours.
+func ConvertMWh(mwh float64) units.WattHours {
+	return units.WattHours(math.Round(mwh * float64(units.MegawattHour)))
+}
+
+// ConvertMW returns mw in watts.
+func ConvertMW(mw float64) units.Watts { return units.Watts(math.Round(mw * float64(units.Megawatt))) }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"zephra.example/zephra/internal/siteconfig"
 )
 
 // Limits of a scenario.
@@ -96,7 +98,7 @@ func (s *Settings) validate() error {
 func (f *Fleet) validate() error {
 	problems := []error{
 		checkBounds("the site count of fleet.regions", f.CountSites(), 1, maxSiteCount),
-		checkBounds("fleet.sites_per_process", f.SitesPerProcess, 1, maxSiteCount),
+		checkBounds("fleet.sites_per_process", f.SitesPerProcess, 1, siteconfig.MaxSiteCount),
 		checkBounds("fleet.capacity_kwh.mean", f.CapacityKWh.Mean, 1, maxMagnitude),
 		checkBounds("fleet.capacity_kwh.sigma", f.CapacityKWh.Sigma, 0, 5),
 		f.DurationHours.check("fleet.duration_hours", 0.01, 1000),
@@ -104,7 +106,7 @@ func (f *Fleet) validate() error {
 		f.ClientReservePercent.check("fleet.client_reserve_percent", 0, 100),
 		f.InitialSOCPercent.check("fleet.initial_soc_percent", 0, 100),
 		f.ClockOffset.check("fleet.clock_offset", -maxClockError, maxClockError),
-		f.ClockDriftPPM.check("fleet.clock_drift_ppm", -500_000, 500_000),
+		f.ClockDriftPPM.check("fleet.clock_drift_ppm", -10_000, 10_000),
 	}
 	if f.InitialHeadroomKWh != nil {
 		problems = append(problems, f.InitialHeadroomKWh.check("fleet.initial_headroom_kwh", 0, maxMagnitude))

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/internal/sim"
+	"zephra.example/zephra/internal/sim/relay"
+	"zephra.example/zephra/internal/sim/scenario"
+)
+
+func newSimCommand() *cobra.Command {
+	command := &cobra.Command{Use: "sim", Short: "Test a real cluster and a simulated fleet under load and faults"}
+	command.AddCommand(newSimRunCommand(), &cobra.Command{
+		Use:    "relay TARGET...",
+		Short:  "Relay connections to the given addresses, under fault rules from standard input",
+		Hidden: true,
+		RunE:   func(_ *cobra.Command, targets []string) error { return relay.Serve(targets, os.Stdin, os.Stdout) },
+	})
+	return command
+}
+
+func newSimRunCommand() *cobra.Command {
+	var outputDirectory string
+	var gatewayCount int
+	command := &cobra.Command{
+		Use:   "run FILE --output DIR",
+		Short: "Run a scenario, check its history against every promise, and write DIR/report.json",
+		Long: "Run a scenario, check its history against every promise, and write DIR/report.json.\n" +
+			"The exit code is 0 with no violation, 1 with a violation, and 2 for bad input or a run that could not start.",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if len(arguments) != 1 || outputDirectory == "" {
+				return exitError{code: 2, err: errors.New("expected one scenario FILE and --output DIR")}
+			}
+			source, err := scenario.ReadFile(arguments[0], func(source *scenario.Scenario) {
+				if command.Flags().Changed("gateways") {
+					source.Gateways = gatewayCount
+				}
+			})
+			if err == nil {
+				err = runScenario(command, source, outputDirectory)
+			}
+			if err != nil {
+				return exitError{code: 2, err: err}
+			}
+			return verifyDirectory(outputDirectory, command.OutOrStdout())
+		},
+	}
+	command.Flags().StringVar(&outputDirectory, "output", "", "directory for the history, logs and report; an earlier run in it is replaced")
+	command.Flags().IntVar(&gatewayCount, "gateways", 0, "number of gateways, instead of the file's value")
+	return command
+}
+
+func runScenario(command *cobra.Command, source *scenario.Scenario, outputDirectory string) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	start := time.Now()
+	announce := func(stage string) {
+		fmt.Fprintf(command.ErrOrStderr(), "%6.1fs  %s\n", time.Since(start).Seconds(), stage)
+	}
+	if err := sim.Run(command.Context(), scenario.NewPlan(source), executable, outputDirectory, announce); err != nil {
+		return err
+	}
+	announce("checking the history")
+	return nil
+}

@@ -1,0 +1,140 @@
+package deployment
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/config"
+	"zephra.example/zephra/internal/history"
+	"zephra.example/zephra/internal/siteconfig"
+	"zephra.example/zephra/internal/units"
+)
+
+// Nodes listen below Linux's ephemeral port range, so that no outgoing connection takes the port of a killed node.
+const (
+	firstPort = 10_000
+	portCount = 22_000
+)
+
+// findFreeAddresses returns count distinct loopback addresses that can be bound now.
+func findFreeAddresses(count int) ([]string, error) {
+	var addresses []string
+	for _, offset := range rand.Perm(portCount) {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", firstPort+offset))
+		if err != nil {
+			continue
+		}
+		_ = listener.Close()
+		if addresses = append(addresses, listener.Addr().String()); len(addresses) == count {
+			return addresses, nil
+		}
+	}
+	return nil, fmt.Errorf("could bind %d loopback ports, expected %d", len(addresses), count)
+}
+
+// GetProfilePath returns the operator profile with which the CLI reaches the cluster.
+func (d *Deployment) GetProfilePath() string {
+	return config.GetProfileFile(d.options.getClusterDirectory())
+}
+
+func (d *Deployment) createCluster() error {
+	free, err := findFreeAddresses(3 * (d.Plan.Replicas + d.Plan.Gateways))
+	if err != nil {
+		return err
+	}
+	var addresses []config.Addresses
+	for group := range slices.Chunk(free, 3) {
+		addresses = append(addresses, config.Addresses{Peer: group[0], Site: group[1], API: group[2]})
+	}
+	spec := config.ClusterSpec{Voters: addresses[:d.Plan.Replicas], Gateways: addresses[d.Plan.Replicas:]}
+	if err := config.InitCluster(d.options.getClusterDirectory(), spec); err != nil {
+		return err
+	}
+	profile, err := config.LoadProfile(d.GetProfilePath())
+	if err != nil {
+		return err
+	}
+	for index := range addresses {
+		node, err := d.configureNode(units.NodeID(index+1), addresses[index], profile)
+		if err != nil {
+			return err
+		}
+		d.Nodes = append(d.Nodes, node)
+	}
+	d.Client, err = client.New(profile)
+	return err
+}
+
+func (d *Deployment) configureNode(id units.NodeID, addresses config.Addresses, profile client.Config) (node *Node, err error) {
+	configPath := config.GetNodeFile(d.options.getClusterDirectory(), id)
+	node = &Node{
+		relayUsername:   fmt.Sprintf("node-%d", id),
+		addresses:       addresses,
+		clockOffsetPath: filepath.Join(filepath.Dir(configPath), "clock-offset"),
+	}
+	node.dataDirectory = config.GetDataDirectory(d.options.getClusterDirectory(), id)
+	node.LogPath = filepath.Join(filepath.Dir(configPath), "node.log")
+	node.Arguments = []string{d.options.Executable, "center", "--config", configPath, "--clock-offset-file", node.clockOffsetPath}
+	profile.Endpoints = []string{addresses.API}
+	node.Client, err = client.New(profile)
+	return node, errors.Join(err, os.MkdirAll(node.dataDirectory, 0o700), node.StepClock(d.calendarOffset))
+}
+
+func (d *Deployment) configureSites() error {
+	issuer, err := config.OpenSiteIssuer(d.options.getClusterDirectory())
+	if err != nil {
+		return err
+	}
+	for range d.Plan.ProcessSites {
+		d.siteProcesses = append(d.siteProcesses, &siteProcess{})
+	}
+	return ForEach(d.Plan.ProcessSites, func(siteIndexes []int) error { return d.configureSiteProcess(siteIndexes, issuer) })
+}
+
+// configureSiteProcess fills the directory of one process, which has the name of its first site.
+func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.SiteIssuer) error {
+	name := d.Plan.Sites[siteIndexes[0]].ID
+	directory := filepath.Join(d.options.Directory, "sites", name)
+	target := d.getSiteProcess(siteIndexes[0])
+	target.configPath = filepath.Join(directory, "site.json")
+	target.dataDirectory = filepath.Join(directory, "data")
+	target.LogPath = filepath.Join(directory, "site.log")
+	target.Arguments = []string{d.options.getSiteExecutable(), "--config", target.configPath}
+	target.config.CAFile = config.GetCAFile(d.options.getClusterDirectory())
+	target.config.BatteryStateFile = filepath.Join(directory, "batteries")
+	if d.options.HistoryDirectory != "" {
+		target.config.HistoryFile = filepath.Join(d.options.HistoryDirectory, name+history.Extension)
+	}
+	for _, node := range d.Nodes {
+		target.config.Nodes = append(target.config.Nodes, node.addresses.Site)
+	}
+	if err := os.MkdirAll(target.dataDirectory, 0o700); err != nil {
+		return err
+	}
+	for _, index := range siteIndexes {
+		planned := &d.Plan.Sites[index]
+		site := siteconfig.Site{
+			ID:                planned.ID,
+			CertificateFile:   filepath.Join(directory, planned.ID+".crt"),
+			KeyFile:           filepath.Join(directory, planned.ID+".key"),
+			DataDirectory:     filepath.Join(target.dataDirectory, planned.ID),
+			ClockOffsetMillis: (d.calendarOffset + planned.ClockOffset).Milliseconds(),
+			ClockDriftPPM:     planned.ClockDriftPPM,
+			Battery:           siteconfig.Battery{Capacity: planned.Capacity, RatedPower: planned.RatedPower, InitialCharge: planned.InitialCharge},
+		}
+		if controller := d.siteRelays[index]; controller != nil {
+			site.Proxy = controller.Address
+		}
+		if err := issuer.Issue(site.ID, site.CertificateFile, site.KeyFile); err != nil {
+			return err
+		}
+		target.config.Sites = append(target.config.Sites, site)
+	}
+	return siteconfig.Save(target.configPath, target.config)
+}

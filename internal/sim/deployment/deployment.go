@@ -1,0 +1,147 @@
+// Package deployment runs a cluster and a simulated fleet as child processes on loopback, and provides
+// the faults that act on their processes, disks, clocks and connections.
+package deployment
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/clock"
+	"zephra.example/zephra/internal/sim/process"
+	"zephra.example/zephra/internal/sim/relay"
+	"zephra.example/zephra/internal/sim/scenario"
+)
+
+// Options locates the programs and files of a deployment.
+type Options struct {
+	// Executable is the path of zephra. zephra-site must be in the same directory.
+	Executable string
+	// Directory receives credentials, configuration, data directories and logs. It is an absolute path.
+	Directory string
+	// HistoryDirectory, if not empty, receives the records of sites and batteries. It is an absolute path.
+	HistoryDirectory string
+}
+
+func (o Options) getSiteExecutable() string {
+	return filepath.Join(filepath.Dir(o.Executable), "zephra-site")
+}
+
+func (o Options) getClusterDirectory() string { return filepath.Join(o.Directory, "cluster") }
+
+// Deployment is the set of processes of one plan.
+type Deployment struct {
+	Plan *scenario.Plan
+	// Nodes holds the voters, then the gateways.
+	Nodes []*Node
+	// Client is an operator's client of the voters.
+	Client *client.Client
+
+	options Options
+	// calendarOffset is added to every wall clock, so that the run begins at the plan's start time.
+	calendarOffset time.Duration
+	siteProcesses  []*siteProcess
+	relayProcesses []*process.Process
+	// nodeRelay, and the element of siteRelays for a site index, are nil if that traffic is direct.
+	nodeRelay  *relay.Controller
+	siteRelays []*relay.Controller
+}
+
+// Prepare starts the relays and writes the credentials and configuration of every node and site.
+// If it succeeds, the caller must call Stop.
+func Prepare(plan *scenario.Plan, options Options) (*Deployment, error) {
+	d := &Deployment{Plan: plan, options: options}
+	if !plan.StartTime.IsZero() {
+		d.calendarOffset = time.Until(plan.StartTime)
+	}
+	for _, step := range []func() error{d.checkMachine, d.createCluster, d.startRelays, d.configureSites} {
+		if err := step(); err != nil {
+			d.Stop()
+			return nil, err
+		}
+	}
+	return d, nil
+}
+
+func (d *Deployment) checkMachine() error {
+	if _, err := os.Stat(d.options.getSiteExecutable()); err != nil {
+		return fmt.Errorf("zephra-site must be in the same directory as zephra (make build puts it there): %w", err)
+	}
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return err
+	}
+	const otherFileCount = 256
+	if count := len(d.Plan.Sites) / (d.Plan.Replicas + d.Plan.Gateways); uint64(count+otherFileCount) > limit.Max {
+		return fmt.Errorf("%d connections on each node exceed the open-file limit of %d; increase --gateways", count, limit.Max)
+	}
+	if count := len(d.Plan.ProcessSites); uint64(count+otherFileCount) > limit.Max {
+		return fmt.Errorf("%d site processes exceed the open-file limit of %d; increase fleet.sites_per_process", count, limit.Max)
+	}
+	return nil
+}
+
+// NewCalendar returns a clock that shows the simulated calendar time without error.
+func (d *Deployment) NewCalendar() *clock.Clock { return clock.New(d.calendarOffset, 0) }
+
+// StartCenter starts the voters and gateways.
+func (d *Deployment) StartCenter() error {
+	return ForEach(d.Nodes, func(node *Node) error {
+		if d.nodeRelay != nil {
+			node.Arguments = append(node.Arguments, "--proxy", d.nodeRelay.Address)
+		}
+		return node.Start()
+	})
+}
+
+// StartSites starts the site processes.
+func (d *Deployment) StartSites(ctx context.Context) error {
+	return ForEach(d.siteProcesses, func(site *siteProcess) error {
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
+		return site.Start()
+	})
+}
+
+func (d *Deployment) listProcesses() []*process.Process {
+	var processes []*process.Process
+	for _, node := range d.Nodes {
+		processes = append(processes, &node.Process)
+	}
+	for _, site := range d.siteProcesses {
+		processes = append(processes, &site.Process)
+	}
+	return append(processes, d.relayProcesses...)
+}
+
+// CheckExits returns an error that describes the first process that has exited by itself.
+func (d *Deployment) CheckExits() (err error) {
+	for _, child := range d.listProcesses() {
+		err = cmp.Or(err, child.CheckExit())
+	}
+	return err
+}
+
+// Stop kills every process and waits for it. It may be called again.
+func (d *Deployment) Stop() {
+	_ = ForEach(d.listProcesses(), func(child *process.Process) error { child.Kill(); return nil })
+}
+
+// ForEach calls function on every item, with bounded parallelism, and returns the first error.
+func ForEach[T any](items []T, function func(T) error) error {
+	var group errgroup.Group
+	group.SetLimit(max(16, 2*runtime.GOMAXPROCS(0)))
+	for _, item := range items {
+		group.Go(func() error { return function(item) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/clock"
+	"zephra.example/zephra/internal/sim/deployment"
+	"zephra.example/zephra/internal/sim/load"
+	"zephra.example/zephra/internal/sim/scenario"
+	"zephra.example/zephra/internal/siteconfig"
+	"zephra.example/zephra/internal/units"
+)
+
+const (
+	// setupStepTimeout bounds each step of Launch.
+	setupStepTimeout = 5 * time.Minute
+	// contingencyTimeout bounds the wait for the first contingency, which the fleet may be too small to meet.
+	contingencyTimeout = 10 * time.Second
+	addSitesBatchSize  = 10_000
+)
+
+// Launch starts a prepared deployment and returns once its commitment is confirmed and its batteries
+// have their initial headroom. It calls announce before each step, and fails if a process exits.
+func Launch(ctx context.Context, target *deployment.Deployment, announce func(step string)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for load.SleepUntil(ctx, clock.Now().Add(time.Second)) {
+			if target.CheckExits() != nil {
+				cancel()
+			}
+		}
+	}()
+	for _, step := range []struct {
+		name string
+		run  func(context.Context, *deployment.Deployment) error
+	}{
+		{fmt.Sprintf("starting %d center nodes", len(target.Nodes)), startCenter},
+		{fmt.Sprintf("starting %d sites in %d processes", len(target.Plan.Sites), len(target.Plan.ProcessSites)), startFleet},
+		{fmt.Sprintf("allocating a commitment of %g MWh", target.Plan.CommitmentMWh), allocateCommitment},
+	} {
+		announce(step.name)
+		stepContext, cancelStep := context.WithTimeout(ctx, setupStepTimeout)
+		err := step.run(stepContext, target)
+		cancelStep()
+		if err != nil {
+			return fmt.Errorf("%s: %w", step.name, cmp.Or(target.CheckExits(), err))
+		}
+	}
+	return nil
+}
+
+func startCenter(ctx context.Context, target *deployment.Deployment) error {
+	if err := target.StartCenter(); err != nil {
+		return err
+	}
+	if err := waitUntil(ctx, func() error { return checkNodes(ctx, target) }); err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(target.Plan.Sites, addSitesBatchSize) {
+		specs := make([]client.SiteSpec, len(batch))
+		for index, site := range batch {
+			specs[index] = site.SiteSpec
+		}
+		if _, err := target.Client.AddSites(ctx, specs); err != nil {
+			return fmt.Errorf("add sites: %w", err)
+		}
+	}
+	return target.Client.Connect(ctx)
+}
+
+func startFleet(ctx context.Context, target *deployment.Deployment) error {
+	if err := target.StartSites(ctx); err != nil {
+		return err
+	}
+	if err := waitForFleet(ctx, target.Client, checkLeases); err != nil {
+		return err
+	}
+	if err := saveStaleDisks(target); err != nil {
+		return fmt.Errorf("copy data directories: %w", err)
+	}
+	return waitUntil(ctx, func() error { return checkNodes(ctx, target) })
+}
+
+// saveStaleDisks copies every data directory that an event may roll back.
+func saveStaleDisks(target *deployment.Deployment) error {
+	var siteIndexes []int
+	var nodes []*deployment.Node
+	for index, event := range target.Plan.Events {
+		if event.Disk != scenario.Stale {
+			continue
+		}
+		siteIndexes = append(siteIndexes, target.Plan.EventSites[index]...)
+		if event.Replica != "" {
+			nodes = target.Nodes
+		}
+	}
+	return errors.Join(
+		deployment.ForEach(target.GetSiteHosts(siteIndexes), (*deployment.Host).SaveStaleDisk),
+		deployment.ForEach(nodes, (*deployment.Node).SaveStaleDisk),
+	)
+}
+
+func allocateCommitment(ctx context.Context, target *deployment.Deployment) error {
+	if _, err := target.Client.UpdateSettings(ctx, newSettingsUpdate(target.Plan.Scenario)); err != nil {
+		return err
+	}
+	if err := waitForFleet(ctx, target.Client, func(status *client.FleetStatus) error {
+		if status.CommitmentState != client.StateEnforced {
+			return fmt.Errorf("sites have confirmed %.3f MWh", status.EnforcedReserve.MWh())
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	deadline := clock.Now().Add(contingencyTimeout)
+	if err := waitForFleet(ctx, target.Client, func(status *client.FleetStatus) error {
+		if !status.Contingency.Met && clock.Now() < deadline {
+			return errors.New("the contingency is not met")
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	return injectHeadroom(ctx, target)
+}
+
+func newSettingsUpdate(source *scenario.Scenario) client.SettingsUpdate {
+	settings := source.Settings
+	update := client.SettingsUpdate{
+		Commitment:         new(scenario.ConvertMWh(source.CommitmentMWh)),
+		ReserveAccounting:  settings.ReserveAccounting,
+		ChurnMarginPercent: settings.ChurnMarginPercent,
+		SplitFleetPercent:  settings.SplitFleetPercent,
+		SplitRegionPercent: settings.SplitRegionPercent,
+	}
+	if settings.Contingency != nil {
+		update.Contingency = &client.Contingency{Mode: client.ContingencyMode(*settings.Contingency)}
+		if mwh, err := strconv.ParseFloat(*settings.Contingency, 64); err == nil {
+			update.Contingency = &client.Contingency{Mode: client.ContingencyFixed, Energy: scenario.ConvertMWh(mwh)}
+		}
+	}
+	return update
+}
+
+// injectHeadroom sets the charge of each site that has a Headroom, now that its total floor is known,
+// and waits until the center has seen the new charges.
+func injectHeadroom(ctx context.Context, target *deployment.Deployment) error {
+	plan := target.Plan
+	siteIndexes := plan.FilterSites(func(index int) bool { return plan.Sites[index].Headroom != nil })
+	if len(siteIndexes) == 0 {
+		return nil
+	}
+	sites, err := listSites(ctx, target.Client, plan)
+	if err != nil {
+		return err
+	}
+	charges := make([]units.WattHours, len(sites))
+	if err := target.UpdateSites(siteIndexes, func(index int, site *siteconfig.Site) {
+		charges[index] = min(sites[index].Floor+*plan.Sites[index].Headroom, site.Battery.Capacity)
+		site.Battery.Events = append(site.Battery.Events, siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: charges[index]})
+	}); err != nil {
+		return err
+	}
+	return waitUntil(ctx, func() error {
+		sites, err := listSites(ctx, target.Client, plan)
+		if err != nil {
+			return err
+		}
+		for _, index := range siteIndexes {
+			// The tolerance covers a site that has already recharged out of its guard band.
+			site, tolerance := &sites[index], sites[index].Capacity/1000+10
+			if site.Reading == nil || site.Reading.Charge < charges[index]-tolerance || site.Reading.Charge > max(charges[index], site.Floor)+tolerance {
+				return fmt.Errorf("site %s has not reported its initial charge of %d Wh", site.ID, charges[index])
+			}
+		}
+		return nil
+	})
+}
