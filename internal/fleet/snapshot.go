@@ -4,7 +4,6 @@ import (
 	"encoding/gob"
 	"fmt"
 	"io"
-	"slices"
 
 	"zephra.example/zephra/internal/units"
 )
@@ -12,23 +11,16 @@ import (
 // snapshotFormatVersion precedes the gob encoding of State in a snapshot.
 const snapshotFormatVersion = 1
 
-// Capture copies the state and returns a function that writes the copy as a snapshot.
-// The function may run concurrently with Apply.
-func (s *State) Capture() func(io.Writer) error {
-	clone := *s
-	clone.Ledger, clone.Sites = s.Ledger.Clone(), slices.Clone(s.Sites)
-	clone.Orders.Open, clone.Orders.Closed = slices.Clone(s.Orders.Open), slices.Clone(s.Orders.Closed)
-	clone.Results = ResultLog{Results: slices.Clone(s.Results.Results)}
-	return func(writer io.Writer) error {
-		encoder := gob.NewEncoder(writer)
-		if err := encoder.Encode(snapshotFormatVersion); err != nil {
-			return err
-		}
-		return encoder.Encode(&clone)
+// WriteSnapshot encodes the state.
+func (s *State) WriteSnapshot(writer io.Writer) error {
+	encoder := gob.NewEncoder(writer)
+	if err := encoder.Encode(snapshotFormatVersion); err != nil {
+		return err
 	}
+	return encoder.Encode(s)
 }
 
-// ReadSnapshot decodes a state that Capture wrote.
+// ReadSnapshot decodes a state that WriteSnapshot wrote.
 func ReadSnapshot(reader io.Reader) (*State, error) {
 	decoder := gob.NewDecoder(reader)
 	var formatVersion int
