@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return exitError{code: 2, err: err} })
 	root.AddCommand(newVerifyCommand())
 	root.AddCommand(cli.NewCommands()...)
+	root.AddCommand(newCenterCommand())
 	root.AddCommand(newSimCommand(), newDemoCommand())
 	return root
 }

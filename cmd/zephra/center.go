@@ -1,0 +1,71 @@
+package main
+
+import (
+	"cmp"
+	"log/slog"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/internal/center"
+	"zephra.example/zephra/internal/clock"
+	"zephra.example/zephra/internal/config"
+)
+
+func newCenterCommand() *cobra.Command {
+	var configPath, dataDirectory, offsetPath string
+	options := center.Options{WallClock: new(clock.Clock)}
+	command := &cobra.Command{
+		Use:   "center --config FILE",
+		Short: "Run a replica or a gateway",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Node, err = config.LoadNode(configPath); err != nil {
+				return err
+			}
+			options.Node.DataDirectory = cmp.Or(dataDirectory, options.Node.DataDirectory)
+			options.Logger = slog.New(slog.NewJSONHandler(os.Stderr, nil)).With("node", options.Node.ID)
+			if offsetPath != "" {
+				if err := followClockOffset(offsetPath, options); err != nil {
+					return err
+				}
+			}
+			return center.Run(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&configPath, "config", "node.yaml", "node configuration, from zephra cluster init")
+	flags.StringVar(&dataDirectory, "data", "", "data directory, instead of the configured one")
+	flags.StringVar(&options.Proxy, "proxy", "", "HOST:PORT of a SOCKS5 proxy for connections to other nodes")
+	flags.StringVar(&offsetPath, "clock-offset-file", "", "for simulations: file with a duration to add to the wall clock, read again on SIGHUP")
+	return command
+}
+
+// followClockOffset loads the wall-clock offset at path, now and after each SIGHUP.
+func followClockOffset(path string, options center.Options) error {
+	loadOffset := func() error {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		offset, err := time.ParseDuration(strings.TrimSpace(string(text)))
+		if err == nil {
+			options.WallClock.SetWallOffset(offset)
+		}
+		return err
+	}
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for range hangups {
+			if err := loadOffset(); err != nil {
+				options.Logger.Error("cannot load the clock offset", "path", path, "error", err)
+			}
+		}
+	}()
+	return loadOffset()
+}

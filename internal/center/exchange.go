@@ -1,0 +1,104 @@
+package center
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"zephra.example/zephra/internal/clock"
+	"zephra.example/zephra/internal/codec"
+	"zephra.example/zephra/internal/contact"
+	"zephra.example/zephra/internal/units"
+)
+
+const (
+	// minFlushInterval lets urgent records that arrive together share a batch.
+	minFlushInterval = 3 * time.Millisecond
+	// maxOutboxCount bounds the unpublished records. The site's next report replaces a dropped one.
+	maxOutboxCount = 1 << 18
+)
+
+// recordOutbox holds what this node has yet to publish to the others.
+type recordOutbox struct {
+	urgent signal
+
+	// mutex protects the fields below.
+	mutex      sync.Mutex
+	records    []contact.Record
+	probeToken uint64
+}
+
+func (o *recordOutbox) addRecord(record *contact.Record, isUrgent bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if len(o.records) < maxOutboxCount {
+		o.records = append(o.records, *record)
+	}
+	if isUrgent {
+		o.urgent.notify()
+	}
+}
+
+func (o *recordOutbox) addProbe(token uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.probeToken = token
+	o.urgent.notify()
+}
+
+// takeAll empties the outbox, which then reuses the memory of spare.
+func (o *recordOutbox) takeAll(spare []contact.Record) (records []contact.Record, probeToken uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	records, probeToken, o.records, o.probeToken = o.records, o.probeToken, spare[:0], 0
+	return records, probeToken
+}
+
+// runExchange publishes this node's records and the leader's probes.
+func (n *node) runExchange(ctx context.Context) {
+	n.transport.Handle(channelStatus, n.handleBatch)
+	n.transport.HandleDisconnect(channelStatus, func(node units.NodeID) {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.replica.Contacts.HandleReset(node)
+	})
+	var records []contact.Record
+	for timer := time.NewTimer(0); ; time.Sleep(minFlushInterval) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.outbox.urgent:
+		case <-timer.C:
+		}
+		timer.Reset(contact.FlushInterval)
+		var probeToken uint64
+		records, probeToken = n.outbox.takeAll(records)
+		n.mutex.Lock()
+		at := n.readClocks()
+		outgoing := n.replica.Contacts.Publish(records, probeToken, at)
+		n.fleetTimeOffset.Store(n.replica.Contacts.GetFleetTime(at).UnixNano() - int64(at.Now))
+		n.mutex.Unlock()
+		n.planSignal.notify()
+		for _, message := range outgoing {
+			n.transport.Send(message.To, channelStatus, codec.Append(nil, message.Batch.Code))
+		}
+		if probeToken != 0 {
+			n.sites.SendProbe(probeToken)
+		}
+	}
+}
+
+func (n *node) handleBatch(from units.NodeID, payload []byte) {
+	var batch contact.Batch
+	if err := codec.Decode(payload, batch.Code); err != nil {
+		n.Logger.Error("cannot decode a status batch", "from", from, "error", err)
+		return
+	}
+	n.mutex.Lock()
+	n.replica.Contacts.Receive(from, &batch, clock.Now())
+	n.mutex.Unlock()
+	n.planSignal.notify()
+	if batch.ProbeToken != 0 {
+		n.sites.SendProbe(batch.ProbeToken)
+	}
+}

@@ -1,0 +1,183 @@
+// Package center runs a node, voter or gateway. It connects the control logic of package round to the
+// replicated log, the site connections, the other nodes and the operator API.
+package center
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"zephra.example/zephra/internal/api"
+	"zephra.example/zephra/internal/auth"
+	"zephra.example/zephra/internal/clock"
+	"zephra.example/zephra/internal/config"
+	"zephra.example/zephra/internal/consensus"
+	"zephra.example/zephra/internal/contact"
+	"zephra.example/zephra/internal/gateway"
+	"zephra.example/zephra/internal/peer"
+	"zephra.example/zephra/internal/round"
+	"zephra.example/zephra/internal/telemetry"
+	"zephra.example/zephra/internal/units"
+)
+
+const (
+	channelControl peer.Channel = iota
+	channelStatus
+	channelTelemetry
+	channelIngest
+)
+
+// Options are the parameters of Run.
+type Options struct {
+	Node *config.Node
+	// Proxy is an optional SOCKS5 proxy for connections to other nodes.
+	Proxy string
+	// WallClock supplies calendar time only.
+	WallClock *clock.Clock
+	Logger    *slog.Logger
+}
+
+// controlLog is what a consensus.Group and a consensus.Observer have in common.
+type controlLog interface {
+	WatchStatus() (consensus.Status, <-chan struct{})
+	Done() <-chan struct{}
+	Err() error
+	Close() error
+}
+
+type node struct {
+	Options
+	controlLog
+	// group is nil on a gateway.
+	group     *consensus.Group
+	transport *peer.Transport
+	sites     *gateway.Server
+
+	// mutex protects replica and waiters.
+	mutex   sync.RWMutex
+	replica *round.Replica
+	waiters map[changeIdentity]*waiter
+
+	planSignal signal
+	outbox     recordOutbox
+	// fleetTimeOffset is fleet time minus monotonic time, in nanoseconds.
+	fleetTimeOffset atomic.Int64
+}
+
+// signal wakes one goroutine. Signals that it has yet to receive are merged.
+type signal chan struct{}
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (n *node) readClocks() contact.Time {
+	return contact.Time{Now: clock.Now(), Wall: n.WallClock.ReadWall()}
+}
+
+// Run serves until ctx ends or a replicated log fails.
+func Run(ctx context.Context, options Options) error {
+	settings := options.Node
+	credentials, err := auth.LoadCredentials(settings.CAFile, settings.CertificateFile, settings.KeyFile)
+	if err != nil {
+		return err
+	}
+	var listeners [3]net.Listener
+	for index, address := range []string{settings.Listen.Peer, settings.Listen.Site, settings.Listen.API} {
+		if listeners[index], err = (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address); err != nil {
+			return err
+		}
+		defer listeners[index].Close()
+	}
+	peerListener, siteListener, apiListener := listeners[0], listeners[1], listeners[2]
+
+	n := &node{
+		Options: options, replica: round.NewReplica(contact.NewExchange(settings.ID, rand.Uint64()|1)),
+		waiters: map[changeIdentity]*waiter{}, planSignal: make(signal, 1), outbox: recordOutbox{urgent: make(signal, 1)},
+	}
+	n.transport = peer.Start(peer.Config{ID: settings.ID, Credentials: credentials, Listener: peerListener, Proxy: n.Proxy, Logger: n.Logger})
+	defer n.transport.Close()
+	n.setVoters(settings.ListVoters())
+
+	readings, err := telemetry.Open(telemetry.Config{
+		ID: settings.ID, Directory: filepath.Join(settings.DataDirectory, config.TelemetryDirectory), Members: settings.ListVoters(),
+		Transport: n.transport, ReplicationChannel: channelTelemetry, IngestChannel: channelIngest,
+		Retention: telemetry.Retention(settings.Retention), Logger: n.Logger.With("log", "telemetry"),
+	})
+	if err != nil {
+		return fmt.Errorf("open the telemetry log: %w", err)
+	}
+	defer readings.Close()
+	n.sites = gateway.New(gateway.Config{
+		ClusterID: settings.ClusterID, Node: settings.ID, TLS: credentials.NewMutualServerConfig(), Handler: n, Ingest: readings, Logger: n.Logger,
+	})
+	if err := n.openControlLog(); err != nil {
+		return fmt.Errorf("open the control log: %w", err)
+	}
+	defer n.Close()
+
+	operatorAPI := api.New(api.Config{
+		Node: settings, Backend: n, Telemetry: readings, Logger: n.Logger,
+		ServerTLS: credentials.NewAPIServerConfig(), ClientTLS: credentials.NewClientConfig(),
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			return auth.DialTCP(ctx, address, n.Proxy, auth.FormatNodeName(settings.ID))
+		},
+	})
+	ctx, cancel := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer operatorAPI.Close()
+	defer cancel()
+	apiFailure := make(chan error, 1)
+	workers.Go(func() { apiFailure <- operatorAPI.Serve(apiListener) })
+	workers.Go(func() { n.runExchange(ctx) })
+	workers.Go(func() { n.runPlanner(ctx) })
+	workers.Go(func() { n.sites.Serve(ctx, siteListener) })
+	n.Logger.Info("node started", "gateway", settings.IsGateway(), "api", settings.Listen.API, "sites", settings.Listen.Site)
+
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-apiFailure:
+		return fmt.Errorf("operator API: %w", err)
+	case <-n.Done():
+		return fmt.Errorf("control log: %w", n.Err())
+	case <-readings.Done():
+		return fmt.Errorf("telemetry log: %w", readings.Err())
+	}
+}
+
+func (n *node) setVoters(members []consensus.Member) {
+	var voters []units.NodeID
+	addresses := map[units.NodeID]string{}
+	for _, member := range members {
+		voters, addresses[member.ID] = append(voters, member.ID), member.Address
+	}
+	n.transport.SetPeers(addresses)
+	n.replica.Contacts.SetVoters(voters)
+}
+
+func (n *node) openControlLog() (err error) {
+	members, logger := n.Node.ListVoters(), n.Logger.With("log", "control")
+	if n.Node.IsGateway() {
+		n.controlLog = consensus.StartObserver(consensus.ObserverConfig{
+			Members: members, Transport: n.transport, Channel: channelControl, State: n, OnStatus: n.handleStatus, Logger: logger,
+		})
+		return nil
+	}
+	directory := filepath.Join(n.Node.DataDirectory, config.ControlDirectory)
+	n.group, err = consensus.Open(consensus.Config{
+		ID: n.Node.ID, Directory: directory, Members: members, Transport: n.transport, Channel: channelControl,
+		StateMachine: consensus.NewFileStateMachine(directory, n), OnStatus: n.handleStatus, Logger: logger,
+	})
+	n.controlLog = n.group
+	return err
+}

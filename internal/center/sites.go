@@ -1,0 +1,47 @@
+package center
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"zephra.example/zephra/internal/contact"
+	"zephra.example/zephra/internal/escrow"
+	"zephra.example/zephra/internal/gateway"
+	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/units"
+)
+
+var errRetired = errors.New("the site is retired")
+
+// AdmitSite implements gateway.Handler.
+func (n *node) AdmitSite(id string) (gateway.Site, error) {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	state := n.replica.State
+	index, exists := state.FindSite(id)
+	if !exists {
+		return gateway.Site{}, fmt.Errorf("site %q is not registered", id)
+	}
+	if state.Ledger.Rows[index].State == escrow.Retired {
+		return gateway.Site{}, errRetired
+	}
+	return gateway.Site{Index: index, Capacity: state.Ledger.Rows[index].Capacity, RatedPower: state.Sites[index].RatedPower}, nil
+}
+
+// GetEnvelope implements gateway.Handler.
+func (n *node) GetEnvelope(site units.SiteIndex) (lease.Envelope, bool) {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return n.replica.State.GetEnvelope(n.Node.ClusterID, site)
+}
+
+// HandleRecord implements gateway.Handler.
+func (n *node) HandleRecord(record *contact.Record, isUrgent bool) {
+	n.outbox.addRecord(record, isUrgent)
+}
+
+// ConvertToFleetTime implements gateway.Handler.
+func (n *node) ConvertToFleetTime(instant units.Instant) time.Time {
+	return time.Unix(0, int64(instant)+n.fleetTimeOffset.Load())
+}

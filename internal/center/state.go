@@ -1,0 +1,84 @@
+package center
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+
+	"zephra.example/zephra/internal/clock"
+	"zephra.example/zephra/internal/consensus"
+	"zephra.example/zephra/internal/fleet"
+	"zephra.example/zephra/internal/gateway"
+)
+
+// Apply applies a committed entry and sends the resulting envelopes to this node's sites (L1).
+func (n *node) Apply(entry consensus.Entry) error {
+	command, err := fleet.DecodeCommand(entry.Data)
+	if err != nil {
+		return fmt.Errorf("decode control entry %d: %w", entry.Index, err)
+	}
+	n.mutex.Lock()
+	effect := n.replica.Apply(entry.Index, entry.Term, command, clock.Now())
+	var deliveries []gateway.Delivery
+	for _, site := range effect.Updated {
+		if envelope, exists := n.replica.State.GetEnvelope(n.Node.ClusterID, site); exists && n.sites.IsConnected(site) {
+			deliveries = append(deliveries, gateway.Delivery{Site: site, Envelope: envelope})
+		}
+	}
+	for _, result := range effect.Results {
+		n.completeWaiter(changeIdentity{key: result.Key, digest: result.Digest}, result)
+	}
+	n.mutex.Unlock()
+
+	n.sites.SendEnvelopes(deliveries)
+	for _, site := range effect.Dismissed {
+		n.sites.Disconnect(site, errRetired)
+	}
+	n.planSignal.notify()
+	return nil
+}
+
+// EncodeState returns a snapshot. It needs no lock, because only the calling goroutine changes the state.
+func (n *node) EncodeState() []byte {
+	var buffer bytes.Buffer
+	if err := n.replica.State.WriteSnapshot(&buffer); err != nil {
+		panic(fmt.Errorf("encode control snapshot: %w", err)) // Only a type that gob cannot encode causes this.
+	}
+	return buffer.Bytes()
+}
+
+// RestoreState replaces the state with a snapshot. Connected sites get their envelopes with the next renewal.
+func (n *node) RestoreState(_ uint64, data []byte) error {
+	state, err := fleet.ReadSnapshot(bytes.NewReader(data))
+	if err != nil {
+		return err
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.setLeaderTerm(0)
+	n.replica.Restore(state, clock.Now())
+	return nil
+}
+
+func (n *node) handleStatus(status consensus.Status) {
+	n.Logger.Info("control log status", "leader", status.Leader, "term", status.Term, "quorum", status.HasQuorum, "caught_up", status.CaughtUp)
+	n.sites.SetServing(status.HasQuorum && status.CaughtUp)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !status.IsLeader {
+		n.setLeaderTerm(0)
+	} else if n.replica.GetLeaderTerm() != status.Term {
+		n.setLeaderTerm(status.Term)
+	}
+}
+
+// setLeaderTerm discards the leader's volatile state, and leads term unless it is 0. The caller holds the mutex.
+func (n *node) setLeaderTerm(term uint64) {
+	for identity := range n.waiters {
+		n.completeWaiter(identity, nil)
+	}
+	if n.replica.StopLeading(); term != 0 {
+		n.replica.StartLeading(term, rand.Uint32(), clock.Now())
+		n.planSignal.notify()
+	}
+}
