@@ -21,6 +21,10 @@ The core reads the log from memory; Pebble is read only at a start. Reading thro
 under the mutex and into the simulation. The cost is memory for the log since the last checkpoint, which
 matters only for telemetry, whose checkpoints are rare. If that becomes the limit, keep only entry headers in memory.
 
+Three idle voters in one process used 0.41 and 0.46 s of CPU in two 10 s runs, about 1.5% of a core each.
+The transport alone used 0.10 s. The first of these runs had 5,370 context switches, so the cost appears to be
+thread wake-ups for the 100 ms heartbeat; it was not profiled or tuned.
+
 ## Elections
 
 The library draws its election timeout from an unseeded source, so only leaders tick it, and the core decides

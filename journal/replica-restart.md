@@ -35,6 +35,10 @@ a transfer of many gigabytes can fail halfway. Staging it in a file would double
 committed state, so restoring it first is safe; the price is that the state can be ahead of the log, and the
 driver skips entries that it already contains.
 
+**An unusable store is renamed and treated as empty.** We assumed that `pebble.IsCorruptionError` identifies
+one. It is false for a missing table or manifest file, as a test showed, and Pebble does not mark a table of the
+wrong size either. By default Pebble also calls `Fatalf` on a bad block. `logstore.Open` handles all of these.
+
 ## What the simulation found
 
 The first run had 107 failing tests, nearly all of them among the 300 seeds. There were two defects, both in the new code:

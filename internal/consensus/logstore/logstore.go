@@ -6,8 +6,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,7 +43,11 @@ type Store struct {
 // Open opens or creates the store in directory and returns its contents.
 func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store, replica.Disk, error) {
 	db, err := pebble.Open(directory, &pebble.Options{FS: fileSystem, Logger: PebbleLogger{logger},
-		MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatWALSyncChunks})
+		MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatWALSyncChunks,
+		// The default listener panics. The read that found the corruption also returns it as an error.
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			logger.Error("log file is corrupt", "path", info.Path, "error", info.Details)
+		}}})
 	var disk replica.Disk
 	if err == nil {
 		if disk, err = readDisk(db); err == nil {
@@ -49,10 +55,16 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store, rep
 		}
 		_ = db.Close() // The read error is the one to report.
 	}
-	if pebble.IsCorruptionError(err) {
+	if IsPebbleCorruption(err) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return nil, replica.Disk{}, fmt.Errorf("open log store %s: %w", directory, err)
+}
+
+// IsPebbleCorruption reports whether the non-nil err from pebble.Open means damaged contents. Pebble does
+// not mark a missing or truncated file as corruption, although a copy of a running store can have both.
+func IsPebbleCorruption(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch")
 }
 
 func readDisk(db *pebble.DB) (disk replica.Disk, err error) {

@@ -1,8 +1,12 @@
 package logstore
 
 import (
+	"errors"
+	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -74,6 +78,37 @@ func TestOpenRefusesInvalidContents(t *testing.T) {
 		require.NoError(t, store.Close())
 		_, _, err := Open(fileSystem, "log", discardLogger)
 		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestOpenReportsDamagedFilesAsCorrupt(t *testing.T) {
+	for _, pattern := range []string{"*.sst", "MANIFEST-*"} {
+		for name, damageFile := range map[string]func(path string) error{
+			"missing":   os.Remove,
+			"truncated": func(path string) error { return os.Truncate(path, 10) },
+			"overwritten": func(path string) error {
+				contents, err := os.ReadFile(path)
+				copy(contents, "overwritten contents")
+				return errors.Join(err, os.WriteFile(path, contents, 0o600))
+			},
+		} {
+			t.Run(name+" "+pattern, func(t *testing.T) {
+				directory := t.TempDir()
+				for range 2 { // The second Open moves the first write into a table file.
+					store, _, err := Open(vfs.Default, directory, discardLogger)
+					require.NoError(t, err)
+					require.NoError(t, store.Save(replica.Write{HardState: &raftpb.HardState{Term: new(uint64(1))}}))
+					require.NoError(t, store.Close())
+				}
+				names, err := fs.Glob(os.DirFS(directory), pattern)
+				require.NoError(t, err)
+				for _, name := range names {
+					require.NoError(t, damageFile(filepath.Join(directory, name)))
+				}
+				_, _, err = Open(vfs.Default, directory, discardLogger)
+				require.ErrorIs(t, err, ErrCorrupt)
+			})
+		}
 	}
 }
 
