@@ -101,6 +101,43 @@ func TestRefusedCommandCountsTheOutstandingDischarge(t *testing.T) {
 	assertInRange(t, "charge above Held", f.getTrueCharge()-status.Held, testGuardBand-1, testGuardBand+2)
 }
 
+func TestRefusedCommandAtBootCountsThePreviousBootsDischarge(t *testing.T) {
+	f := newFixture(t, 2*testFloor)
+	f.grantEnvelope(f.createEnvelope(testFloor, testPower))
+	f.battery.beforeWrite = func() error { return errInjected }
+	f.restartSite()
+	f.now = f.now.Add(CommandTimeout)
+	assertInRange(t, "charge above Held", f.getTrueCharge()-f.getStatus().Held, testGuardBand-1, testGuardBand+2)
+}
+
+func (f *fixture) pauseBeforeNextWrite(duration time.Duration) {
+	f.battery.beforeWrite = func() error {
+		f.now, f.battery.beforeWrite = f.now.Add(duration), nil
+		return nil
+	}
+}
+
+func TestPauseBeforeALowerSetpointDoesNotSpendHeadroomTwice(t *testing.T) {
+	const restLevel = testFloor + 2*testGuardBand
+	f := newFixture(t, restLevel+360)
+	f.grantEnvelope(f.createEnvelope(testFloor, testPower))
+	f.advanceTime(2 * time.Second)
+	f.pauseBeforeNextWrite(2 * time.Second)
+	f.grantEnvelope(f.createEnvelope(testFloor, testPower/2))
+	f.now = f.now.Add(CommandTimeout)
+	assertInRange(t, "charge", f.getTrueCharge(), restLevel-2, restLevel+10)
+}
+
+func TestRaisedFloorIsRecordedOnlyAfterDischargeHasStopped(t *testing.T) {
+	f := newFixture(t, 2*testFloor)
+	f.grantEnvelope(f.createEnvelope(testFloor, testPower))
+	f.records = nil
+	f.grantEnvelope(f.createEnvelope(2*testFloor-2*testGuardBand, testPower))
+	if len(f.records) != 2 || f.records[0].Battery == nil || f.records[0].Battery.Power != 0 || f.records[1].Apply == nil {
+		t.Fatalf("records are %+v, expected a battery record with zero power and then an apply record", f.records)
+	}
+}
+
 func drawDuration(t *rapid.T, limit time.Duration) time.Duration {
 	return time.Duration(rapid.Int64Range(0, 20).Draw(t, "twentieths of the duration")) * limit / 20
 }
