@@ -52,17 +52,23 @@ func newFinalRefusal(code client.Code, format string, arguments ...any) *client.
 	return refusal
 }
 
-func newValidationError(status int, message string, causes ...error) huma.StatusError {
-	var details []string
-	for _, cause := range causes[:min(len(causes), maxDetailCount)] {
-		if detail, ok := errors.AsType[*huma.ErrorDetail](cause); ok {
-			details = append(details, fmt.Sprintf("%.80s: %.200s (value %.80q)", detail.Location, detail.Message, fmt.Sprint(detail.Value)))
-		} else {
-			details = append(details, fmt.Sprint(cause))
-		}
+// describeCause names the location and, unless it is a whole body, object or array, the invalid value.
+func describeCause(cause error) string {
+	detail, ok := errors.AsType[*huma.ErrorDetail](cause)
+	if !ok {
+		return fmt.Sprint(cause)
 	}
-	if len(details) > 0 {
-		message = strings.Join(details, "; ")
+	description := fmt.Sprintf("%.80s: %.200s", detail.Location, detail.Message)
+	switch detail.Value.(type) {
+	case string, float64, int64, uint64:
+		description += fmt.Sprintf(", actual %.80q", fmt.Sprint(detail.Value))
+	}
+	return description
+}
+
+func newValidationError(status int, message string, causes ...error) huma.StatusError {
+	if len(causes) > 0 {
+		message = strings.Join(convertAll(causes[:min(len(causes), maxDetailCount)], describeCause), "; ")
 	}
 	if status >= http.StatusInternalServerError {
 		return &client.Error{Status: status, Code: client.CodeInternal, Reason: message, Outcome: client.OutcomeUnknown}

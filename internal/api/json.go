@@ -6,23 +6,32 @@ import (
 	"fmt"
 )
 
+// maxElementCount is the limit of sites in one request. It is checked before the body is decoded.
+const maxElementCount = 100_000
+
 // unmarshalBody rejects repeated field names. huma validates a generic decoding, in which the last field
 // wins, and then decodes into a struct, in which repeated objects merge: their values would escape validation.
 func unmarshalBody(data []byte, target any) error {
-	err := json.Unmarshal(data, target) // This also bounds the depth of the recursion below.
-	if _, isGeneric := target.(*any); err != nil || !isGeneric {
-		return err
+	// json.Valid also bounds the depth of the recursion in checkStructure.
+	if _, isGeneric := target.(*any); isGeneric && json.Valid(data) {
+		if err := checkStructure(json.NewDecoder(bytes.NewReader(data))); err != nil {
+			return err
+		}
 	}
-	return checkUniqueFields(json.NewDecoder(bytes.NewReader(data)))
+	return json.Unmarshal(data, target)
 }
 
-// checkUniqueFields consumes one JSON value.
-func checkUniqueFields(decoder *json.Decoder) error {
+// checkStructure consumes one JSON value. It fails at a repeated field, or at an element beyond maxElementCount.
+func checkStructure(decoder *json.Decoder) error {
 	first, err := decoder.Token()
 	if _, isContainer := first.(json.Delim); !isContainer {
 		return err
 	}
-	for seen := map[json.Token]bool{}; decoder.More(); {
+	seen := map[json.Token]bool{}
+	for elementCount := 0; decoder.More(); elementCount++ {
+		if elementCount == maxElementCount {
+			return fmt.Errorf("an array or object has more than %d elements", maxElementCount)
+		}
 		if first == json.Delim('{') {
 			name, err := decoder.Token()
 			if err != nil {
@@ -33,7 +42,7 @@ func checkUniqueFields(decoder *json.Decoder) error {
 			}
 			seen[name] = true
 		}
-		if err := checkUniqueFields(decoder); err != nil {
+		if err := checkStructure(decoder); err != nil {
 			return err
 		}
 	}

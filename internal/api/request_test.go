@@ -115,8 +115,14 @@ func TestInvalidRequestsNameTheirCause(t *testing.T) {
 
 func TestOversizedBodyIsRefused(t *testing.T) {
 	cluster := apitest.StartCluster(t)
-	failure := client.ParseError(sendRequest(t, cluster, 1, cluster.Profile.Token, orderRequest+strings.Repeat(" ", 32<<20)))
-	assertRefused(t, client.CodeInvalid, failure)
+	for expected, request := range map[string]string{
+		"exceeds 33554432 bytes":    orderRequest + strings.Repeat(" ", 32<<20),
+		"more than 100000 elements": `POST /v1/sites {"sites":[` + strings.Repeat("{},", 100_000) + "{}]}",
+	} {
+		failure := client.ParseError(sendRequest(t, cluster, 1, cluster.Profile.Token, request))
+		assertRefused(t, client.CodeInvalid, failure)
+		assertEqual(t, "reason contains "+expected, true, strings.Contains(failure.Reason, expected))
+	}
 }
 
 func FuzzChangeBody(f *testing.F) {

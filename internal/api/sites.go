@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/escrow"
+	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/round"
 	"zephra.example/zephra/internal/units"
 )
@@ -89,6 +90,14 @@ func getLeaseState(view *round.View, index units.SiteIndex) client.LeaseState {
 	}
 }
 
+// getReserveState keeps a confirmed reserve enforced when an expiry or a share change advances FloorsVersion.
+func getReserveState(view *round.View, index units.SiteIndex) client.ChangeState {
+	if view.GetSiteProgress(index, lease.Version{}) == round.ProgressEnforced {
+		return client.StateEnforced
+	}
+	return client.ChangeState(view.GetSiteProgress(index, view.State.Ledger.Rows[index].FloorsVersion))
+}
+
 func convertSite(view *round.View, index units.SiteIndex) client.Site {
 	site, row := &view.State.Sites[index], &view.State.Ledger.Rows[index]
 	return client.Site{
@@ -99,7 +108,7 @@ func convertSite(view *round.View, index units.SiteIndex) client.Site {
 		Weight:         site.Weight,
 		Version:        client.Version(site.Version),
 		Lease:          getLeaseState(view, index),
-		ReserveState:   client.ChangeState(view.GetSiteProgress(index, row.FloorsVersion)),
+		ReserveState:   getReserveState(view, index),
 		ActiveBase:     row.ActiveBase,
 		GrantedShare:   row.Granted,
 		ConfirmedShare: row.Confirmed,

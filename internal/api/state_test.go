@@ -63,6 +63,8 @@ func TestReserveIsSavedThenPendingThenEnforced(t *testing.T) {
 	assertState(client.StatePending)
 	cluster.ReportSite(0, 400_000, 0)
 	assertState(client.StateEnforced)
+	cluster.ApplyCommand(fleet.Command{Shares: fleet.SiteValues[units.WattHours]{{Site: 0, Value: 1_000}}})
+	assertState(client.StateEnforced)
 	_, err := operator.GetChange(t.Context(), "unused")
 	assertEqual(t, "outcome of an unused key", client.OutcomeUnknown, client.GetOutcome(err))
 }

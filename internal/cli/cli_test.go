@@ -75,6 +75,7 @@ func TestOperatorWorkflow(t *testing.T) {
 	for range 2 {
 		assertOutput(t, "orders place --power -1MW --region north --for 10m --idempotency-key trade --wait 0s", `Order +1\n`)
 	}
+	cluster.ReportSite(0, 250_000, 0)
 	cluster.AdvanceTime(time.Second)
 	freshness := `2027-07-14T16:00:00.000Z[^\n]*1.001s`
 	assertOutput(t, "orders show 1", `north +active.*10m0s +-1.000 MW +0 W.*`+freshness+`.*Order 1 differs: ratings`)

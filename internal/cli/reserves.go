@@ -26,6 +26,9 @@ func newSetReserveCommand() *cobra.Command {
 			return client.Change{}, err
 		}
 		sites, err := selectSites(ctx, api, *region, siteIDs)
+		if failure, ok := errors.AsType[*client.Error](err); ok {
+			failure.Outcome = client.OutcomeRefused // Only a read was sent.
+		}
 		if err != nil {
 			return client.Change{}, err
 		}

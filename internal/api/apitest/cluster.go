@@ -160,6 +160,9 @@ func (b backend) Submit(ctx context.Context, change fleet.Change) (*fleet.Result
 	}
 	evidence := &fleet.Evidence{Term: 1}
 	b.UpdateView(func(view *round.View) {
+		if change.IsDispatch() {
+			return
+		}
 		evidence.Split = view.FindSplit()
 		for _, record := range view.Records {
 			if record.IsReachable(view.Now) {
