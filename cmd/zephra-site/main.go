@@ -15,9 +15,6 @@ import (
 	"zephra.example/zephra/internal/siteruntime"
 )
 
-// sitesPerProcessor keeps the thread count of a small process low, because thousands may share a machine.
-const sitesPerProcessor = 250
-
 func main() {
 	configPath := flag.String("config", "", "path of the JSON configuration `file` (required)")
 	flag.Parse()
@@ -41,7 +38,7 @@ func runSites(configPath string) error {
 		return err
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 1+len(config.Sites)/sitesPerProcessor))
+		runtime.GOMAXPROCS(siteconfig.ComputeProcessorCount(len(config.Sites)))
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	process, err := siteruntime.Start(config, logger)

@@ -62,7 +62,7 @@ func (n *node) RestoreState(_ uint64, data []byte) error {
 
 func (n *node) handleStatus(status consensus.Status) {
 	n.Logger.Info("control log status", "leader", status.Leader, "term", status.Term, "quorum", status.HasQuorum, "caught_up", status.CaughtUp)
-	n.sites.SetServing(status.HasQuorum && status.CaughtUp)
+	n.sites.SetServing(status.CaughtUp)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if !status.IsLeader {

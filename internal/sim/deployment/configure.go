@@ -106,6 +106,8 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 	target.dataDirectory = filepath.Join(directory, "data")
 	target.LogPath = filepath.Join(directory, "site.log")
 	target.Arguments = []string{d.options.getSiteExecutable(), "--config", target.configPath}
+	// The runtime starts threads before main can lower GOMAXPROCS, and 4,000 processes would exhaust pid_max.
+	target.Environment = []string{fmt.Sprint("GOMAXPROCS=", siteconfig.ComputeProcessorCount(len(siteIndexes)))}
 	target.config.CAFile = config.GetCAFile(d.options.getClusterDirectory())
 	target.config.BatteryStateFile = filepath.Join(directory, "batteries")
 	if d.options.HistoryDirectory != "" {

@@ -26,6 +26,8 @@ type Usage struct {
 type Process struct {
 	// Arguments starts with the path of the executable.
 	Arguments []string
+	// Environment holds NAME=VALUE pairs that are added to the parent's.
+	Environment []string
 	// LogPath is the file to which standard error is appended.
 	LogPath string
 	// Pipe, if not nil, is the standard input and output. Otherwise standard output goes to LogPath.
@@ -53,6 +55,7 @@ func (p *Process) spawn() error {
 	}
 	defer logFile.Close()
 	command := exec.Command(p.Arguments[0], p.Arguments[1:]...)
+	command.Env = append(os.Environ(), p.Environment...)
 	command.Stdout, command.Stderr = logFile, logFile
 	if p.Pipe != nil {
 		command.Stdin, command.Stdout = p.Pipe, p.Pipe
