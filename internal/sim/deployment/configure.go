@@ -22,16 +22,23 @@ const (
 	portCount = 22_000
 )
 
-// findFreeAddresses returns count distinct loopback addresses that can be bound now.
-func findFreeAddresses(count int) ([]string, error) {
+// reserveAddresses returns count loopback addresses that can be bound now. It holds the UDP port of each
+// until Stop, as a lock against concurrent deployments while the TCP port is unbound.
+func (d *Deployment) reserveAddresses(count int) ([]string, error) {
 	var addresses []string
 	for _, offset := range rand.Perm(portCount) {
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", firstPort+offset))
+		address := fmt.Sprintf("127.0.0.1:%d", firstPort+offset)
+		lock, err := net.ListenPacket("udp", address)
+		if err != nil {
+			continue
+		}
+		d.portLocks = append(d.portLocks, lock)
+		listener, err := net.Listen("tcp", address)
 		if err != nil {
 			continue
 		}
 		_ = listener.Close()
-		if addresses = append(addresses, listener.Addr().String()); len(addresses) == count {
+		if addresses = append(addresses, address); len(addresses) == count {
 			return addresses, nil
 		}
 	}
@@ -44,7 +51,7 @@ func (d *Deployment) GetProfilePath() string {
 }
 
 func (d *Deployment) createCluster() error {
-	free, err := findFreeAddresses(3 * (d.Plan.Replicas + d.Plan.Gateways))
+	free, err := d.reserveAddresses(3 * (d.Plan.Replicas + d.Plan.Gateways))
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -50,6 +51,7 @@ type Deployment struct {
 	calendarOffset time.Duration
 	siteProcesses  []*siteProcess
 	relayProcesses []*process.Process
+	portLocks      []net.PacketConn
 	// nodeRelay, and the element of siteRelays for a site index, are nil if that traffic is direct.
 	nodeRelay  *relay.Controller
 	siteRelays []*relay.Controller
@@ -131,9 +133,12 @@ func (d *Deployment) CheckExits() (err error) {
 	return err
 }
 
-// Stop kills every process and waits for it. It may be called again.
+// Stop kills every process and waits for it.
 func (d *Deployment) Stop() {
 	_ = ForEach(d.listProcesses(), func(child *process.Process) error { child.Kill(); return nil })
+	for _, lock := range d.portLocks {
+		_ = lock.Close()
+	}
 }
 
 // ForEach calls function on every item, with bounded parallelism, and returns the first error.
