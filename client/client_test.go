@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -90,6 +91,27 @@ func TestRetryKeepsIdempotencyKey(t *testing.T) {
 	change, err := api.PlaceOrder(t.Context(), OrderRequest{Power: 1})
 	if expected := <-keys; err != nil || expected == "" || change.Key != expected {
 		t.Errorf("key of the second attempt: expected %q, actual %q (%v)", expected, change.Key, err)
+	}
+}
+
+func TestErrorPrefersResponseToConnectionFailure(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var attemptCount atomic.Int64
+	api, _ := startNodes(t, time.Minute, func(writer http.ResponseWriter, request *http.Request) {
+		switch attemptCount.Add(1) {
+		case 1:
+			respondWith(Error{Status: 503, Code: CodeNoQuorum, Outcome: OutcomeRefused})(writer, request)
+		case 2:
+			resetStream(writer, request)
+		default:
+			cancel()
+			withholdResponse(writer, request)
+		}
+	})
+	_, err := api.GetFleetStatus(ctx)
+	if failure, ok := errors.AsType[*Error](err); !ok || failure.Code != CodeNoQuorum {
+		t.Errorf("expected code no_quorum, actual %v", err)
 	}
 }
 

@@ -74,8 +74,10 @@ func (c *Client) sendWithRetries(ctx context.Context, r request) ([]byte, *Error
 			}
 			inFlight[result.endpointIndex] = false
 			mayBeSaved = mayBeSaved || result.failure.Outcome != OutcomeRefused
-			if ctx.Err() == nil {
-				failure, retryable = result.failure, result.retryable
+			// A node's response explains more than a failed connection to another node.
+			isLessInformative := result.failure.Status == 0 && (failure.Status != 0 || ctx.Err() != nil)
+			if retryable = result.retryable; !retryable || !isLessInformative {
+				failure = result.failure
 			}
 			if failureCount++; failureCount%len(c.endpoints) == 0 {
 				timer.Reset(retryDelay)

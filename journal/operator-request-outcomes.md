@@ -18,7 +18,7 @@ majority may already have in its logs.
 
 A follower learns of an election before any client does. So the client's 250 ms hedge need not detect the failure: it
 only parks a copy of the request at a node that will. The hedge delay was not tuned. It grows by 1 s for each MB of body,
-because adding 100,000 sites takes 1.7 to 1.9 s and would otherwise be parsed once for each endpoint.
+because adding 100,000 sites takes 1.4 to 1.9 s and would otherwise be parsed once for each endpoint.
 Both hops use HTTP/2, where cancelling the losing attempt keeps its connection.
 
 ## Combining attempts
