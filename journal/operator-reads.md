@@ -30,3 +30,7 @@ keep its setpoint until its lease ends, so an order shows that power separately,
 A stored reading can be older than every running process, so no monotonic clock spans its age. Its staleness comes from
 wall clocks. Only live readings have the strict bound. The telemetry store keeps no site count for each 5-minute interval,
 so fleet energy states the present contact coverage instead.
+
+The first version showed the plain difference of wall times for a stored reading. The history checker found that it
+understated the age of backlog readings by 1 to 5 ms, because the site's drifting clock measures the time in the spool.
+The staleness now includes the 1% drift bound.

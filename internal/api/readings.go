@@ -5,8 +5,10 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/contact"
+	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/round"
 	"zephra.example/zephra/internal/telemetry"
+	"zephra.example/zephra/internal/units"
 	"zephra.example/zephra/internal/wire"
 )
 
@@ -74,8 +76,14 @@ func convertLiveReading(view *round.View, record *contact.Record) *client.LiveRe
 }
 
 func convertStoredReading(now time.Time, reading telemetry.Reading) client.Reading {
+	age := now.Sub(convertUnixMilli(reading.CorrectedUnixMilli))
+	freshness := newFreshness(now, age, reading.SiteUnixMilli)
+	// The site's own clock measured the time in its spool, so the staleness needs the drift bound (T4).
+	// The zero Echo applies that bound to an instant relative to now.
+	earliest := lease.Echo{}.ComputeEarliest(units.Instant(-max(age, 0)))
+	_, freshness.StalenessMS = describeAge(now, -time.Duration(earliest)+time.Millisecond)
 	return client.Reading{
-		Freshness: newFreshness(now, now.Sub(time.UnixMilli(reading.CorrectedUnixMilli)), reading.SiteUnixMilli),
+		Freshness: freshness,
 		BootID:    uint64(reading.BootID), Sequence: reading.Sequence,
 		Charge: reading.Charge, Power: reading.Power, Load: reading.Load,
 		MeterEpoch: reading.MeterEpoch, Charged: reading.Charged, Discharged: reading.Discharged,

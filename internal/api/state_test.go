@@ -127,7 +127,7 @@ func TestStoredDataCarriesTimestampAndStaleness(t *testing.T) {
 	assertEqual(t, "boot ID", math.MaxUint64, reading.BootID)
 	assertEqual(t, "timestamp", sampleTime, reading.Timestamp)
 	assertEqual(t, "site timestamp", sampleTime.Add(5*time.Second), reading.SiteTimestamp)
-	assertEqual(t, "staleness is at least a minute", true, reading.StalenessMS >= 60_000)
+	assertEqual(t, "staleness exceeds a minute plus 1% drift", true, reading.StalenessMS > 60_600)
 	assertEqual(t, "count before the reading", 0, len(requireValue(operator.ListReadings(t.Context(), "site-0", client.ReadingQuery{To: sampleTime}))(t).Readings))
 	energy := requireValue(operator.GetSiteEnergy(t.Context(), "site-0", time.Time{}, time.Time{}))(t)
 	assertEqual(t, "interval energy", client.Energy(apitest.StoredEnergy), energy.Intervals[0].Energy)
