@@ -7,16 +7,11 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/consensus"
-	"zephra.example/zephra/internal/consensus/logstore"
 	"zephra.example/zephra/internal/peer"
 	"zephra.example/zephra/internal/units"
 )
@@ -47,9 +42,9 @@ type Service struct {
 	// leaderTerm is the term that this node leads, or zero.
 	leaderTerm atomic.Uint64
 
-	stopForwarder context.CancelFunc
-	done          <-chan struct{}
-	workers       sync.WaitGroup
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
 }
 
 // Format prepares directory for one voter of a new cluster. See consensus.Format.
@@ -64,12 +59,12 @@ func Open(config Config) (*Service, error) {
 		return nil, err
 	}
 	config.Retention, config.Logger = retention, cmp.Or(config.Logger, slog.Default())
-	ctx, cancel := context.WithCancel(context.Background())
-	s := &Service{config: config, stopForwarder: cancel, done: ctx.Done()}
+	ctx, stop := context.WithCancelCause(context.Background())
+	s := &Service{config: config, ctx: ctx, stop: stop}
 	s.forwarder = forwarder{voters: config.Members, sendMessage: s.sendMessage, outbox: outbox{origin: config.ID, lastBatchID: rand.Uint64()}}
 	if slices.ContainsFunc(config.Members, func(member consensus.Member) bool { return member.ID == config.ID }) {
 		if err := s.openReplica(); err != nil {
-			cancel()
+			stop(err)
 			return nil, err
 		}
 	}
@@ -80,8 +75,7 @@ func Open(config Config) (*Service, error) {
 
 func (s *Service) openReplica() (err error) {
 	config := s.config
-	options := &pebble.Options{Logger: logstore.PebbleLogger{Logger: config.Logger}}
-	if s.store, err = openStore(filepath.Join(config.Directory, "store"), options, config.Retention, clock.Now); err != nil {
+	if s.store, err = openOrReplaceStore(config, s.stop); err != nil {
 		return err
 	}
 	s.group, err = consensus.Open(consensus.Config{
@@ -99,7 +93,13 @@ func (s *Service) openReplica() (err error) {
 	if err != nil {
 		return errors.Join(fmt.Errorf("open telemetry log in %s: %w", config.Directory, err), s.store.Close())
 	}
-	s.done = s.group.Done()
+	s.workers.Go(func() {
+		select {
+		case <-s.group.Done():
+			s.stop(cmp.Or(s.group.Err(), ErrStopped))
+		case <-s.Done():
+		}
+	})
 	return nil
 }
 
@@ -153,19 +153,19 @@ func (s *Service) waitForRead(ctx context.Context) error {
 func (s *Service) Group() *consensus.Group { return s.group }
 
 // Done returns a channel that is closed when the Service has failed or was closed.
-func (s *Service) Done() <-chan struct{} { return s.done }
+func (s *Service) Done() <-chan struct{} { return s.ctx.Done() }
 
-// Err returns the Err of the Raft group. It is nil on a gateway, which has no fatal errors.
+// Err returns the failure that closed Done, or nil if there was none.
 func (s *Service) Err() error {
-	if s.group == nil {
-		return nil
+	if err := context.Cause(s.ctx); !errors.Is(err, ErrStopped) {
+		return err
 	}
-	return s.group.Err()
+	return nil
 }
 
 // Close fails pending submissions with ErrStopped and closes the disk. Call it once.
 func (s *Service) Close() error {
-	s.stopForwarder()
+	s.stop(ErrStopped)
 	s.workers.Wait()
 	if s.group == nil {
 		return nil

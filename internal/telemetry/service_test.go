@@ -86,3 +86,43 @@ func TestNothingIsConfirmedWithoutAMajority(t *testing.T) {
 	c.submitRange(gatewayID, Backlog, histories, 10, 20)()
 	c.requireSaved(histories, 20)
 }
+
+func TestCorruptStoreIsRecoveredFromOtherVoters(t *testing.T) {
+	// Opening a store reads the end of a table. Only a query reads the chunks at its start.
+	for name, isFoundAtOpen := range map[string]bool{"table footer": true, "chunk block": false} {
+		t.Run(name, func(t *testing.T) {
+			c, histories := startCluster(t, 0), generateHistories(50, 300)
+			c.submitRange(1, Backlog, histories, 0, 300)()
+			c.requireSaved(histories, 300)
+			requireNoError(t, c.services[1].store.PrepareCheckpoint()())
+			c.stopNode(1)
+
+			paths, err := filepath.Glob(filepath.Join(c.directories[1], storeDirectoryName, "*.sst"))
+			requireNoError(t, err)
+			for _, path := range paths {
+				data, err := os.ReadFile(path)
+				requireNoError(t, err)
+				if isFoundAtOpen {
+					data[len(data)-1]++
+				} else {
+					data[100]++
+				}
+				requireNoError(t, os.WriteFile(path, data, 0o600))
+			}
+
+			c.restartVoter(1)
+			if !isFoundAtOpen {
+				if _, err := c.services[1].ListReadings(c.ctx, ReadingQuery{Range: allTime, Limit: 1}); err == nil {
+					t.Fatal("a query of a corrupt block succeeded")
+				}
+				requireEqual(t, "the service's error is errCorrupt", true, errors.Is(c.services[1].Err(), errCorrupt))
+				c.stopNode(1)
+				c.restartVoter(1)
+			}
+			c.requireSaved(histories, 300)
+			renamed, err := filepath.Glob(filepath.Join(c.directories[1], storeDirectoryName+".corrupt-*"))
+			requireNoError(t, err)
+			requireEqual(t, "renamed store count", 1, len(renamed))
+		})
+	}
+}
