@@ -60,3 +60,12 @@ small site; the ledger's and the allocator's own tests must.
 
 An order counts as infeasible by physical limits, whatever its latency was. The first guess, a 6 s horizon, exceeded the
 site's 4 s command timeout and would have dropped feasible orders from the headline. It is 4.5 s.
+
+A separate script summed battery power just before each next order in a 40-site regional cut. It found 23 of 83 orders
+undelivered, and the checker had counted 23 as infeasible. The fleet was charging at a constant 2.0 MW, then 3.2 MW, throughout those orders.
+
+## First real runs
+
+The five small scenarios and the 4,000-site regional cut (100 sites a process, 262 MB of history, checked in 2.3 s) broke
+only P5. History reads understated the staleness of stored readings by 1 to 8 ms: 564 times in the large run. The
+tolerance stayed at the API's resolution of 1 ms. Adding the drift bound in the API left 2, both for readings under 0.3 s old.
