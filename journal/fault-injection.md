@@ -45,3 +45,19 @@ Sites never stop producing readings, so "drained" needs a cutoff. Following ever
 would parse the history twice and would not work across machines (reasoned about only). The runner uses the operator API:
 it takes each site's live (boot, sequence) after the faults are undone, and waits until every reading of that boot up to that
 sequence is stored. If that wait ends too early, the checker reports lost readings, so the error is never a false pass.
+
+## Ports
+
+The first version probed random ports below the ephemeral range and assumed that collisions were negligible. The first
+time that five deployments started together, two chose the same port. A deployment now holds the UDP port of the same
+number as a lock, which also covers the time during which a node is killed.
+
+## Making the scenarios exercise what they claim
+
+- **Regional cut.** With regions of 1,200 and 4 x 700 sites, the allocator gives each region 154.5 MWh, not 180 MWh to
+  the north. With 1,200, 900, 900, 800 and 200 sites, the smallest region holds 64.9 MWh and each other one 184.4 MWh.
+- **Binding floors.** With orders averaging 31 kW a site and 0.2 to 5 kWh of headroom, 1 of 40 sites discharged to its floor
+  in 45 s. The steady scenarios now average 50 kW a site, and the small one has at most 1.5 kWh of headroom.
+- **Rebalance weights.** Uniform weights from 0.5 to 1.5 left 7 of 40 shares unchanged in the small fleet. At 4,000 sites they
+  changed every share, 3,535 of them by more than 1%. Weights that also follow each site's initial charge changed 3,821
+  by more than 1% (one run each).

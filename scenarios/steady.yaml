@@ -18,6 +18,6 @@ fleet:
   clock_drift_ppm: [-200, 200]
 churn: {offline_percent: 2, outage: [5s, 90s]}
 load:
-  orders: {per_second: 1, power_mw: [-200, 450]}
+  orders: {per_second: 1, power_mw: [-100, 500]}
   reserve_changes: {per_second: 20, percent: [10, 40], zipf: 1.1}
   reads: {per_second: 200, zipf: 1.1}

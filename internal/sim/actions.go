@@ -4,19 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/history"
+	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/sim/deployment"
 	"zephra.example/zephra/internal/sim/relay"
 	"zephra.example/zephra/internal/sim/scenario"
 	"zephra.example/zephra/internal/siteconfig"
 )
-
-// rebalanceWeights is the distribution of the allocation weights that a rebalance event sets.
-var rebalanceWeights = scenario.Range[float64]{Min: 0.5, Max: 1.5}
 
 // applyFault injects a fault. The Undo is valid even with an error.
 func (s *scheduler) applyFault(event *firing) (deployment.Undo, error) {
@@ -89,11 +88,19 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 		random := s.plan.NewRandom("weights of " + event.name)
 		var changed, initial []client.SiteWeight
 		for _, site := range s.plan.Sites {
-			changed = append(changed, client.SiteWeight{SiteID: site.ID, Weight: rebalanceWeights.Draw(random)})
+			changed = append(changed, client.SiteWeight{SiteID: site.ID, Weight: drawWeight(&site, random)})
 			initial = append(initial, client.SiteWeight{SiteID: site.ID, Weight: 1})
 		}
 		s.operator.Rebalance(ctx, event.scheduledAt, changed)
 		sendInitial = func() { s.operator.Rebalance(ctx, clock.Now(), initial) }
 	}
 	return deployment.Undo{func() error { sendInitial(); return nil }}
+}
+
+// drawWeight returns an allocation weight near the charged fraction of the site's capacity above its base.
+// A share that is limited by charge changes only if its weight is low.
+func drawWeight(site *scenario.Site, random *rand.Rand) float64 {
+	base := lease.Floors{MakerMinimum: site.MakerMinimum, ClientReserve: site.ClientReserve}.Base()
+	chargedFraction := float64(site.InitialCharge-base) / float64(max(1, site.Capacity-base))
+	return max(0.05, chargedFraction) * scenario.Range[float64]{Min: 0.75, Max: 1.25}.Draw(random)
 }
