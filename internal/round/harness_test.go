@@ -109,7 +109,9 @@ func (f *testFleet) advanceTime(duration time.Duration) {
 			}
 			if site := &f.sites[index]; f.now.Sub(site.reportedAt) >= lease.ReportInterval {
 				site.reportedAt = f.now
-				f.sendStatus(index, func(status *wire.Status) { status.Anchor = lease.Anchor{BootID: 1, Sequence: status.Anchor.Sequence + 1} })
+				f.sendStatus(index, func(status *wire.Status) {
+					status.Anchor = lease.Anchor{BootID: 1, Sequence: status.Anchor.Sequence + 1}
+				})
 			}
 		}
 	}

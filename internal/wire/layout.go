@@ -90,6 +90,10 @@ func (m *Hello) code(c *codec.Codec) {
 	codec.String(c, &m.SiteID, MaxSiteIDLength)
 }
 
+func (m *Standby) code(c *codec.Codec) { codec.Uint(c, &m.Primary) }
+
+func (*Takeover) code(*codec.Codec) {}
+
 func (m *Report) code(c *codec.Codec) {
 	CodeStatus(c, &m.Status)
 	CodeReading(c, &m.Reading)

@@ -105,6 +105,15 @@ type Hello struct {
 	SiteID          string
 }
 
+// Standby replaces Hello as the first message of a spare connection. The site sends Hello on it when
+// its session with the node Primary ends, and so changes nodes without a handshake.
+type Standby struct {
+	Primary units.NodeID
+}
+
+// Takeover tells a site, on its standby connection, that the cluster has lost its primary node.
+type Takeover struct{}
+
 // Report is a live reading. The site sends one after Welcome and then every lease.ReportInterval.
 type Report struct {
 	Status  Status

@@ -1,0 +1,91 @@
+// Package netpoll reads and writes many sockets in batches, outside the Go runtime's poller, so that
+// a message wakes no goroutine of its own. See journal/gateway-io.md.
+package netpoll
+
+import (
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrWouldBlock is the result of reading a detached Conn that has no data. It is a temporary
+// net.Error, so a tls.Conn keeps a partial record and stays usable.
+var ErrWouldBlock error = syscall.EAGAIN
+
+var errSendBufferFull = errors.New("the peer does not read: the socket's send buffer is full")
+
+// Conn is an ordinary TCP connection until Detach. Afterwards Read and Write never block, deadlines
+// have no effect, and it is not safe for concurrent use.
+type Conn struct {
+	net.Conn
+	isDetached bool
+	descriptor int
+	// isDrained is set when a read has emptied the socket. It saves the system call that would return EAGAIN.
+	isDrained bool
+}
+
+// Detach removes the socket from the runtime's poller.
+func (c *Conn) Detach() error {
+	raw, err := c.Conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) { c.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = errors.Join(controlErr, err); err != nil {
+		return err
+	}
+	c.isDetached = true
+	return c.Conn.Close()
+}
+
+// transfer bypasses the scheduler's bookkeeping for blocking calls, which would wake its monitor thread.
+func (c *Conn) transfer(call uintptr, buffer []byte) (int, error) {
+	pointer := unsafe.Pointer(unsafe.SliceData(buffer))
+	count, _, errno := unix.RawSyscall6(call, uintptr(c.descriptor), uintptr(pointer), uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
+}
+
+func (c *Conn) Read(buffer []byte) (int, error) {
+	if !c.isDetached {
+		return c.Conn.Read(buffer)
+	}
+	if c.isDrained {
+		c.isDrained = false
+		return 0, ErrWouldBlock
+	}
+	count, err := c.transfer(unix.SYS_RECVFROM, buffer)
+	if count == 0 && err == nil {
+		return 0, io.EOF
+	}
+	c.isDrained = err == nil && count < len(buffer)
+	return count, err
+}
+
+// Write fails on a detached Conn if the socket's send buffer cannot take all of buffer.
+func (c *Conn) Write(buffer []byte) (int, error) {
+	if !c.isDetached {
+		return c.Conn.Write(buffer)
+	}
+	count, err := c.transfer(unix.SYS_SENDTO, buffer)
+	if errors.Is(err, ErrWouldBlock) || err == nil && count < len(buffer) {
+		return count, errSendBufferFull
+	}
+	return count, err
+}
+
+// Close closes the socket, which also removes it from a Poller.
+func (c *Conn) Close() error {
+	if !c.isDetached {
+		return c.Conn.Close()
+	}
+	descriptor := c.descriptor
+	c.descriptor = -1
+	return unix.Close(descriptor)
+}
