@@ -20,6 +20,7 @@ var (
 	limitNames = [...]string{
 		wire.LimitNone: "none", wire.LimitFloor: "floor", wire.LimitRecharge: "recharge", wire.LimitFull: "full",
 		wire.LimitPower: "power", wire.LimitUnknownCharge: "unknown_charge", wire.LimitNoLease: "no_lease",
+		wire.LimitImport: "import", wire.LimitExport: "export", wire.LimitDemand: "demand",
 		"other",
 	}
 	flagNames = []struct {

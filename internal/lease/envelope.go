@@ -67,4 +67,6 @@ type Envelope struct {
 	Setpoint units.Watts
 	// FallbackPower bounds the battery's power after the lease ends.
 	FallbackPower PowerRange
+	// Meter bounds the power through the grid connection.
+	Meter MeterLimits
 }

@@ -40,6 +40,24 @@ func codeEnvelope(c *codec.Codec, envelope *lease.Envelope) {
 	codePowerRange(c, &envelope.Power)
 	codec.Int(c, &envelope.Setpoint)
 	codePowerRange(c, &envelope.FallbackPower)
+	CodeMeterLimits(c, &envelope.Meter)
+}
+
+// CodeMeterLimits is the layout of a site's meter limits.
+func CodeMeterLimits(c *codec.Codec, limits *lease.MeterLimits) {
+	codeMeterLimit(c, &limits.Import)
+	codeMeterLimit(c, &limits.Export)
+	codeMeterLimit(c, &limits.Demand)
+	codeMeterLimit(c, &limits.FallbackDemand)
+}
+
+func codeMeterLimit(c *codec.Codec, limit *lease.MeterLimit) {
+	codec.Bool(c, &limit.IsSet)
+	if limit.IsSet {
+		codec.Int(c, &limit.Power)
+	} else if c.IsDecoding() {
+		limit.Power = 0
+	}
 }
 
 // CodeReading is the layout of a reading.

@@ -30,6 +30,9 @@ const (
 	LimitPower
 	LimitUnknownCharge
 	LimitNoLease
+	LimitImport
+	LimitExport
+	LimitDemand
 )
 
 // Flags mark the quality of a reading and the condition of its site.
