@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"zephra.example/zephra/internal/series"
+	"zephra.example/zephra/internal/tariff"
+)
+
+const rateFlagUsage = "`label` or name of the rate, if the tariff file has several"
+
+// AddLoadFlags adds the flags that say how to read a load file.
+func AddLoadFlags(flags *pflag.FlagSet, options *series.LoadOptions) {
+	addSeriesFlags(flags, "load", &options.Options)
+	addLocationFlag(flags, &options.Location, "time-zone", "the site's time `zone`, such as America/Chicago; by default the load file's own clock")
+	flags.IntVar(&options.Year, "year", 0, "calendar year; required if the load file states none")
+	flags.Float64Var(&options.AnnualKWh, "annual-kwh", 0, "scale the load to this total energy")
+}
+
+// AddPriceFlags adds the flags that say how to read a price file.
+func AddPriceFlags(flags *pflag.FlagSet, options *series.Options) {
+	addSeriesFlags(flags, "price", options)
+	addLocationFlag(flags, &options.Location, "price-time-zone", "time `zone` of the price file; by default that of the market whose columns it has")
+	flags.StringVar(&options.Zone, "zone", "", "pricing zone or node, if the price file has several")
+	flags.StringVar(&options.ZoneColumn, "zone-column", "", "`name` of the column with the zone; detected by default")
+}
+
+func addSeriesFlags(flags *pflag.FlagSet, kind string, options *series.Options) {
+	flags.StringVar(&options.ValueColumn, kind+"-column", "", "`name` of the column with the "+kind+"; detected by default")
+	flags.StringVar(&options.TimeColumn, kind+"-time-column", "", "`name` of the "+kind+" file's timestamp column; detected by default")
+	flags.StringVar((*string)(&options.DateOrder), kind+"-date-order", "", "mdy or dmy, for dates such as 01/02/2024; detected by default")
+	flags.BoolVar(&options.IsEnding, kind+"-interval-ending", false, "the "+kind+" file's timestamps mark the ends of intervals")
+}
+
+func addLocationFlag(flags *pflag.FlagSet, location **time.Location, name, usage string) {
+	flags.Func(name, usage, func(value string) (err error) {
+		*location, err = time.LoadLocation(value)
+		return err
+	})
+}
+
+// billReport is the output of `zephra bill`.
+type billReport struct {
+	Tariff string    `json:"tariff"`
+	From   time.Time `json:"from"`
+	To     time.Time `json:"to"`
+	tariff.Bill
+	Unbilled []string `json:"unbilled"`
+	Notes    []string `json:"notes"`
+}
+
+func newBillCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "bill", Short: "Compute the bill for a load under a tariff; needs no cluster", Args: cobra.NoArgs,
+		Example: "  zephra bill --tariff rate.json --load meter.csv --year 2026",
+	}
+	tariffPath := command.Flags().String("tariff", "", "tariff `file` in OpenEI URDB JSON")
+	label := command.Flags().String("rate", "", rateFlagUsage)
+	loadPath := command.Flags().String("load", "", "load `file`: CSV with timestamps, or one column of kW for a whole year")
+	useJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
+	var options series.LoadOptions
+	AddLoadFlags(command.Flags(), &options)
+	requireFlags(command, "tariff", "load")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		rate, err := tariff.ReadFile(*tariffPath, *label)
+		if err != nil {
+			return err
+		}
+		load, err := series.ReadLoadFile(*loadPath, options)
+		if err != nil {
+			return err
+		}
+		report := billReport{
+			Tariff: rate.Name, From: load.Start, To: load.End(), Bill: rate.ComputeBill(load.Series),
+			Unbilled: append([]string{}, rate.Unbilled...), Notes: append([]string{}, load.Notes...),
+		}
+		roundCharges(&report.Charges)
+		for index := range report.Months {
+			roundCharges(&report.Months[index].Charges)
+		}
+		return writeResult(invocation{output: command.OutOrStdout(), useJSON: *useJSON}, writeBill, report, nil)
+	}
+	return command
+}
+
+func roundCharges(charges *tariff.Charges) {
+	for _, amount := range []*float64{&charges.Energy, &charges.Demand, &charges.Fixed, &charges.Minimum, &charges.Total} {
+		*amount = math.Round(*amount*100) / 100
+	}
+}
+
+func formatAmount(amount float64) string { return fmt.Sprintf("%.2f", amount) }
+
+func writeBill(output io.Writer, report billReport) {
+	table := newTable(output)
+	defer table.Flush()
+	table.addRow("MONTH", "ENERGY", "DEMAND", "FIXED", "MINIMUM", "TOTAL")
+	for _, row := range append(report.Months, tariff.MonthBill{Month: "Total", Charges: report.Charges}) {
+		table.addRow(row.Month, formatAmount(row.Energy), formatAmount(row.Demand), formatAmount(row.Fixed), formatAmount(row.Minimum), formatAmount(row.Total))
+	}
+	for _, note := range append(report.Unbilled, report.Notes...) {
+		table.addRow("Note: " + note)
+	}
+}

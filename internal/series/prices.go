@@ -1,0 +1,104 @@
+package series
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/table"
+)
+
+// priceColumnPatterns match the total price before its components.
+var priceColumnPatterns = []string{
+	`^(lb?mp|totallmp(da|rt)?|rrp|spp|settlementpointprice|locationalmarginalprice|(dayahead|spot)?price)(usd|eur|aud|gbp)?(per)?([mk]whr?)?$`,
+	`price|lb?mp`,
+	`^(prc|value|mw)$`,
+}
+
+// marketConventions gives the time zone and date order that a column name implies. The first match applies.
+var marketConventions = []struct {
+	columnPattern string
+	location      string
+	dateOrder     DateOrder
+}{
+	{`^ptid$|^lbmp|^datetime(beginning|ending)(ept|utc)$|^locationalmarginalprice$`, "America/New_York", MonthFirst}, // NYISO, PJM, ISO-NE
+	{`^settlementpoint|^settlementlocation$`, "America/Chicago", MonthFirst},                                         // ERCOT, SPP
+	{`^oprdt$`, "America/Los_Angeles", MonthFirst},                                                                   // CAISO
+	{`^rrp$`, "Australia/Brisbane", DayFirst},                                                                        // AEMO
+	{`^mtu.*eet`, "Europe/Helsinki", DayFirst},                                                                       // ENTSO-E
+	{`^mtu.*wet`, "Europe/Lisbon", DayFirst},
+	{`^mtu.*(cet|utc)`, "Europe/Brussels", DayFirst},
+}
+
+// ReadPriceFile calls ReadPrices on the file at path.
+func ReadPriceFile(path string, options Options) (File, error) {
+	return readFile(path, options, ReadPrices)
+}
+
+// ReadPrices reads wholesale prices per MWh from a market's CSV. Intervals without a price are NaN.
+func ReadPrices(input io.Reader, options Options) (File, error) {
+	data, columns, err := readTable(input, options)
+	if err != nil {
+		return File{}, err
+	}
+	if columns.time < 0 {
+		return File{}, fmt.Errorf("line %d has no timestamp such as 2024-03-31 14:00", data.Rows[0].Line)
+	}
+	if options.ValueColumn == "" && data.Header.FindColumn(options.Zone) >= 0 {
+		options.ValueColumn, options.Zone = options.Zone, "" // One column for each zone.
+	}
+	if err := errors.Join(selectZone(&data, options), dropComponents(&data)); err != nil {
+		return File{}, err
+	}
+	if columns.value, err = findValueColumn(data, columns, options.ValueColumn, "--price-column", priceColumnPatterns); err != nil {
+		return File{}, err
+	}
+	for _, market := range marketConventions {
+		if findColumn(data.Header, market.columnPattern) >= 0 {
+			options.Location, columns.dateOrder = cmp.Or(options.Location, mustLoadLocation(market.location)), market.dateOrder
+			break
+		}
+	}
+	samples, err := parseSamples(data, columns, options.DateOrder, 0)
+	if err != nil {
+		return File{}, err
+	}
+	if index := slices.IndexFunc(samples, func(row sample) bool { return !row.hasOffset }); index >= 0 && options.Location == nil {
+		return File{}, fmt.Errorf("line %d: the timestamp has no UTC offset; set --price-time-zone", samples[index].line)
+	}
+	var file File
+	if file.Series, err = assemble(samples, cmp.Or(options.Location, time.UTC), columns.isEnding); err != nil {
+		return File{}, err
+	}
+	if slices.Contains(findColumns(data.Header, `kwh`), columns.value) {
+		factor := 1000.0
+		if slices.Contains(findColumns(data.Header, `(c|ct|cents?)(per)?kwh`), columns.value) {
+			factor = 10
+		}
+		file.scale(factor)
+		file.addNote("column %q was multiplied by %g to give prices per MWh", data.Header.GetCell(columns.value), factor)
+	}
+	if gapCount := file.CountGaps(); gapCount > 0 {
+		file.addNote("%d of %d intervals have no price", gapCount, len(file.Values))
+	}
+	return file, nil
+}
+
+// dropComponents keeps the total price in a file that has one row for each price component.
+func dropComponents(data *table.Table) error {
+	column := data.Header.FindColumn("LMP_TYPE", "XML_DATA_ITEM", "DATA_ITEM")
+	if column < 0 || len(data.Rows) == 0 {
+		return nil
+	}
+	data.Rows = slices.DeleteFunc(data.Rows, func(row table.Row) bool {
+		component := table.NormalizeName(row.GetCell(column))
+		return component != "lmp" && component != "lmpprc"
+	})
+	if len(data.Rows) == 0 {
+		return fmt.Errorf("column %q has no row with the total price, LMP", data.Header.GetCell(column))
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package series
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// DateOrder says how to read a date such as 01/02/2024. The zero value infers it from the file.
+type DateOrder string
+
+// The date orders.
+const (
+	MonthFirst DateOrder = "mdy"
+	DayFirst   DateOrder = "dmy"
+)
+
+const (
+	day              = 24 * time.Hour
+	minYear, maxYear = 1970, 2200
+)
+
+// timestamp is a parsed cell.
+type timestamp struct {
+	wall      time.Time // The wall clock value, labelled UTC.
+	offset    time.Duration
+	hasOffset bool
+}
+
+var (
+	timestampPattern = regexp.MustCompile(`^(?:(?:MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*,? +)?` +
+		`(\d{8}|(?:\d+|[A-Z]{3,})[-/. ]+(?:\d+|[A-Z]{3,})(?:[-/., ]+\d+)??)` +
+		`(?:(?:T|[, ]+)(\d\d?):(\d\d)(?::(\d\d(?:\.\d+)?))? *([AP]M)?)? *\(?([A-Z]{1,4}|[-+]\d\d:?\d\d)?\)?$`)
+	dateFieldPattern = regexp.MustCompile(`\d+|[A-Z]+`)
+	// shortOffsetPattern matches a UTC offset without minutes.
+	shortOffsetPattern = regexp.MustCompile(`:\d\d[-+]\d\d$`)
+	// serialDatePattern matches a spreadsheet's day count, for the years 1982 to 2064.
+	serialDatePattern = regexp.MustCompile(`^[345]\d{4}(\.\d+)?$`)
+	serialDateEpoch   = time.Date(1899, time.December, 30, 0, 0, 0, 0, time.UTC)
+	monthNames        = strings.Fields("JAN FEB MAR APR MAY JUN JUL AUG SEP OCT NOV DEC")
+	offsetHours       = map[string]time.Duration{
+		"Z": 0, "UTC": 0, "GMT": 0, "WET": 0, "WEST": 1, "BST": 1, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "AEST": 10, "AEDT": 11,
+		"EDT": -4, "EST": -5, "CDT": -5, "CST": -6, "MDT": -6, "MST": -7, "PDT": -7, "PST": -8,
+	}
+)
+
+// parseTimestamp reads a date with an optional time and UTC offset. defaultYear applies to a date without a year.
+func parseTimestamp(text string, order DateOrder, defaultYear int) (timestamp, error) {
+	if serialDatePattern.MatchString(text) {
+		dayCount, _ := strconv.ParseFloat(text, 64)
+		return timestamp{wall: serialDateEpoch.Add(time.Duration(dayCount * float64(day))).Round(time.Minute)}, nil
+	}
+	if shortOffsetPattern.MatchString(text) {
+		text += ":00"
+	}
+	match := timestampPattern.FindStringSubmatch(strings.ToUpper(text))
+	if match == nil {
+		return timestamp{}, fmt.Errorf("%.60q is not a timestamp such as 2024-03-31 14:00", text)
+	}
+	year, month, dayOfMonth := parseDate(match[1], order)
+	var result timestamp
+	if year == 0 {
+		if year = defaultYear; year == 0 {
+			return timestamp{}, fmt.Errorf("timestamp %q has no year; set --year", text)
+		}
+	}
+	hour, minute := parseInteger(match[2]), parseInteger(match[3])
+	seconds, _ := strconv.ParseFloat(match[4], 64) // Absent seconds are 0.
+	date := time.Date(year, time.Month(month), dayOfMonth, 0, 0, 0, 0, time.UTC)
+	if year < minYear || year > maxYear || int(date.Month()) != month || date.Day() != dayOfMonth || hour > 24 || minute > 59 {
+		return timestamp{}, fmt.Errorf("timestamp %q is not a valid date and time from %d to %d", text, minYear, maxYear)
+	}
+	switch match[5] {
+	case "AM":
+		hour %= 12
+	case "PM":
+		hour = hour%12 + 12
+	}
+	result.wall = date.Add(time.Duration(hour*3600+minute*60+int(seconds)) * time.Second).Round(time.Minute)
+	if zone := match[6]; zone != "" {
+		if result.offset, result.hasOffset = parseOffset(zone); !result.hasOffset {
+			return timestamp{}, fmt.Errorf("timestamp %q has the unknown time zone %q", text, zone)
+		}
+	}
+	return result, nil
+}
+
+// parseDate splits the date of a timestampPattern match. The year is 0 if it is absent.
+func parseDate(text string, order DateOrder) (year, month, dayOfMonth int) {
+	fields := dateFieldPattern.FindAllString(text, 3)
+	switch {
+	case len(fields) == 1:
+		fields, order = []string{text[4:6], text[6:], text[:4]}, MonthFirst
+	case len(fields) == 3 && parseInteger(fields[0]) > 31:
+		fields, order = []string{fields[1], fields[2], fields[0]}, MonthFirst
+	case strings.Contains(text, "."):
+		order = DayFirst
+	}
+	if len(fields) == 3 {
+		if year = parseInteger(fields[2]); year < 100 {
+			year += 2000
+		}
+	}
+	for position, field := range fields[:2] {
+		if index := slices.Index(monthNames, field[:min(3, len(field))]); index >= 0 {
+			return year, index + 1, parseInteger(fields[1-position])
+		}
+	}
+	if order == DayFirst {
+		return year, parseInteger(fields[1]), parseInteger(fields[0])
+	}
+	return year, parseInteger(fields[0]), parseInteger(fields[1])
+}
+
+func parseOffset(zone string) (time.Duration, bool) {
+	if parsed, err := time.Parse("-0700", strings.ReplaceAll(zone, ":", "")); err == nil {
+		return getOffset(parsed), true
+	}
+	hours, isKnown := offsetHours[zone]
+	return hours * time.Hour, isKnown
+}
+
+// parseInteger returns 0 for text that is not an integer.
+func parseInteger(text string) int {
+	value, _ := strconv.Atoi(text)
+	return value
+}
+
+func getOffset(instant time.Time) time.Duration {
+	_, seconds := instant.Zone()
+	return time.Duration(seconds) * time.Second
+}
+
+// getWallTime returns the wall clock value of instant, labelled UTC.
+func getWallTime(instant time.Time) time.Time { return instant.UTC().Add(getOffset(instant)) }
+
+// findInstants returns the instants, oldest first, at which clocks in location show wall: none in the
+// hour that a clock change skips, and two in the hour that it repeats.
+func findInstants(wall time.Time, location *time.Location) []time.Time {
+	var instants []time.Time
+	for _, shift := range []time.Duration{-day, day} {
+		if instant := wall.Add(-getOffset(wall.Add(shift).In(location))).In(location); getWallTime(instant).Equal(wall) {
+			instants = append(instants, instant)
+		}
+	}
+	return slices.CompactFunc(instants, time.Time.Equal)
+}
