@@ -80,9 +80,9 @@ func (s *session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 	config.Ingest.Submit(s.site.Index, priority, corrected, func(err error) {
 		s.updateOutbox(func(o *outbox) {
 			if err == nil {
-				o.receipt.Saved = appendRanges(o.receipt.Saved, readings)
+				o.receipt.Saved = wire.AppendRanges(o.receipt.Saved, readings)
 			} else {
-				o.receipt.Dropped = appendRanges(o.receipt.Dropped, readings)
+				o.receipt.Dropped = wire.AppendRanges(o.receipt.Dropped, readings)
 			}
 			if priority == telemetry.Backlog {
 				// After a failure the next report's receipt suffices, which slows the retry.
@@ -92,15 +92,4 @@ func (s *session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 			}
 		})
 	})
-}
-
-func appendRanges(ranges []wire.SequenceRange, readings []wire.Reading) []wire.SequenceRange {
-	for _, reading := range readings {
-		if last := len(ranges) - 1; last >= 0 && ranges[last].BootID == reading.BootID && ranges[last].Last+1 == reading.Sequence {
-			ranges[last].Last++
-		} else {
-			ranges = append(ranges, wire.SequenceRange{BootID: reading.BootID, First: reading.Sequence, Last: reading.Sequence})
-		}
-	}
-	return ranges
 }

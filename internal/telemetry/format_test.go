@@ -47,7 +47,7 @@ func FuzzApplyBatch(f *testing.F) {
 		if err != nil || len(entry.submissions) > maxRunCount*columnCount {
 			return
 		}
-		s := &store{sites: map[units.SiteIndex]*siteState{}, open: buffer{}}
+		s := &store{sites: map[units.SiteIndex]*SiteState{}, open: buffer{}}
 		entry.priority = Backlog
 		s.applyBatch(1, &entry)
 		expected := s.getSiteSummary(0)
@@ -58,7 +58,7 @@ func FuzzApplyBatch(f *testing.F) {
 
 func FuzzParseSiteState(f *testing.F) {
 	reading := newReadingGenerator(1).generateReading()
-	f.Add((&siteState{SiteSummary{Newest: reading}, runList{newRun(&reading)}}).encode())
+	f.Add((&SiteState{SiteSummary{Newest: reading}, runList{newRun(&reading)}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if expected, err := parseSiteState(data); err == nil {
 			actual, err := parseSiteState(expected.encode())

@@ -13,14 +13,32 @@ import (
 // the current boot. A larger difference is attributed to a wall clock step.
 const maxLiveDelay = 2 * time.Minute
 
-// siteState is the state of one site that outlives its readings.
-type siteState struct {
+// SiteState is the state of one site that outlives its readings.
+type SiteState struct {
 	SiteSummary
 	runs runList
 }
 
+// AddReading counts reading, and passes each change of an interval's total to record.
+// It returns false if the reading is a duplicate (T1).
+func (s *SiteState) AddReading(reading *Reading, priority Priority, record func(interval int64, change Energy)) bool {
+	if priority == Live {
+		s.updateNewest(reading)
+	}
+	isNew := s.runs.insertReading(reading, func(interval int64, change Energy) {
+		if change != (Energy{}) {
+			s.Lifetime = s.Lifetime.add(change)
+			record(interval, change)
+		}
+	})
+	if isNew {
+		s.ReadingCount++
+	}
+	return isNew
+}
+
 // updateNewest replaces the newest reading with live, unless live is older.
-func (s *siteState) updateNewest(live *Reading) {
+func (s *SiteState) updateNewest(live *Reading) {
 	isOlder := live.Sequence <= s.Newest.Sequence
 	if live.BootID != s.Newest.BootID && s.Newest.Sequence != 0 {
 		delayMilli := s.Newest.CorrectedUnixMilli - live.CorrectedUnixMilli
@@ -31,14 +49,14 @@ func (s *siteState) updateNewest(live *Reading) {
 	}
 }
 
-// Value counts in an encoded siteState: the summary, then each run.
+// Value counts in an encoded SiteState: the summary, then each run.
 const (
 	summaryValueCount = 3 + columnCount
 	pointValueCount   = 5
 	runValueCount     = 3 + 2*pointValueCount
 )
 
-func (s *siteState) encode() []byte {
+func (s *SiteState) encode() []byte {
 	newest := newRow(&s.Newest)
 	data := appendVarints(make([]byte, 0, 128), int64(s.Lifetime.Charged), int64(s.Lifetime.Discharged), int64(s.ReadingCount))
 	data = appendVarints(data, newest[:]...)
@@ -50,7 +68,7 @@ func (s *siteState) encode() []byte {
 	return data
 }
 
-func parseSiteState(data []byte) (*siteState, error) {
+func parseSiteState(data []byte) (*SiteState, error) {
 	values, err := parseVarints(data)
 	if err != nil {
 		return nil, err
@@ -59,7 +77,7 @@ func parseSiteState(data []byte) (*siteState, error) {
 		return nil, fmt.Errorf("%w: site state has %d values", errMalformed, len(values))
 	}
 	newest := row(values[3:summaryValueCount])
-	state := &siteState{SiteSummary: SiteSummary{Newest: newest.toReading(), Lifetime: decodeEnergy(values), ReadingCount: uint64(values[2])}}
+	state := &SiteState{SiteSummary: SiteSummary{Newest: newest.toReading(), Lifetime: decodeEnergy(values), ReadingCount: uint64(values[2])}}
 	for fields := range slices.Chunk(values[summaryValueCount:], runValueCount) {
 		state.runs = append(state.runs, run{
 			bootID: lease.BootID(fields[0]), first: uint64(fields[1]), last: uint64(fields[2]),

@@ -32,7 +32,7 @@ type store struct {
 
 	memoryMutex  sync.Mutex
 	appliedIndex uint64
-	sites        map[units.SiteIndex]*siteState
+	sites        map[units.SiteIndex]*SiteState
 	open         buffer
 	sealed       []*sealedBuffer
 	// createdAt is such that the clock's distance from it is the store's age: its running time summed
@@ -46,7 +46,7 @@ type buffer map[units.SiteIndex]*siteChanges
 type siteChanges struct {
 	rows   rowWriter
 	totals totalList
-	// state is the encoded siteState. It is set when the buffer is sealed.
+	// state is the encoded SiteState. It is set when the buffer is sealed.
 	state []byte
 }
 
@@ -73,7 +73,7 @@ func (s *store) Load() (uint64, error) {
 	if err := s.options.FS.RemoveAll(s.getRestoreDirectory()); err != nil {
 		return 0, err
 	}
-	loaded := residentState{sites: map[units.SiteIndex]*siteState{}}
+	loaded := residentState{sites: map[units.SiteIndex]*SiteState{}}
 	for _, prefix := range []byte{prefixMetadata, prefixSite} {
 		if err := scanRange(s.db, buildPrefixRange(prefix), loaded.parseRecord); err != nil {
 			return 0, fmt.Errorf("load telemetry store %s: %w", s.directory, err)
@@ -87,7 +87,7 @@ func (s *store) Load() (uint64, error) {
 type residentState struct {
 	index uint64
 	age   time.Duration
-	sites map[units.SiteIndex]*siteState
+	sites map[units.SiteIndex]*SiteState
 }
 
 // parseRecord is a keyVisitor that reads the metadata and the site states, and skips other keys.
@@ -126,23 +126,15 @@ func (s *store) applyBatch(index uint64, entry *batch) {
 	defer s.memoryMutex.Unlock()
 	s.appliedIndex = index
 
-	var state *siteState
 	var changes *siteChanges
 	fleet := getOrCreate(s.open, fleetIndex)
 	record := func(interval int64, change Energy) {
-		if change != (Energy{}) {
-			state.Lifetime = state.Lifetime.add(change)
-			changes.totals.addEnergy(interval, change)
-			fleet.totals.addEnergy(interval, change)
-		}
+		changes.totals.addEnergy(interval, change)
+		fleet.totals.addEnergy(interval, change)
 	}
 	entry.visitReadings(func(site units.SiteIndex, reading *Reading) {
-		state, changes = getOrCreate(s.sites, site), getOrCreate(s.open, site)
-		if entry.priority == Live {
-			state.updateNewest(reading)
-		}
-		if state.runs.insertReading(reading, record) {
-			state.ReadingCount++
+		changes = getOrCreate(s.open, site)
+		if getOrCreate(s.sites, site).AddReading(reading, entry.priority, record) {
 			changes.rows.appendReading(reading)
 		}
 	})
