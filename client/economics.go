@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// MaxPriceCount is the largest number of prices in one request. It keeps a log entry from delaying an order.
+const MaxPriceCount = 5_000
+
+// Tariff describes a saved utility rate.
+type Tariff struct {
+	Name      string   `json:"name"`
+	RateName  string   `json:"rate_name"`
+	Utility   string   `json:"utility"`
+	SiteCount int      `json:"site_count"`
+	Unbilled  []string `json:"unbilled" doc:"Charges of the rate that bills and plans omit or approximate."`
+}
+
+// TariffList holds the saved tariffs by name.
+type TariffList struct {
+	Tariffs []Tariff `json:"tariffs"`
+}
+
+// Prices are wholesale prices of consecutive intervals.
+type Prices struct {
+	Start           time.Time  `json:"start" doc:"A multiple of 5 minutes."`
+	IntervalMinutes int        `json:"interval_minutes" enum:"5,10,15,20,30,60"`
+	PerMWh          []*float64 `json:"prices_per_mwh" minItems:"1" maxItems:"5000" doc:"null marks an interval without a price; saving it keeps an earlier price."`
+}
+
+// NoLimit is the value of an import or export limit that is not set.
+const NoLimit Watts = -1
+
+// TermsUpdate changes the commercial terms of some sites, all or none. An absent field keeps its value.
+type TermsUpdate struct {
+	SiteIDs     []string `json:"site_ids,omitempty"`
+	Region      string   `json:"region,omitempty" maxLength:"64" doc:"Every present site of this region, instead of site_ids."`
+	Tariff      *string  `json:"tariff,omitempty" maxLength:"64" doc:"Name of a saved tariff, or empty for none."`
+	TimeZone    *string  `json:"time_zone,omitempty" minLength:"1" maxLength:"64" doc:"IANA name. A site with a tariff needs one."`
+	ImportLimit *Watts   `json:"import_limit_w,omitempty" minimum:"-1" maximum:"1000000000000" doc:"-1 for none."`
+	ExportLimit *Watts   `json:"export_limit_w,omitempty" minimum:"-1" maximum:"1000000000000" doc:"-1 for none."`
+	Efficiency  *float64 `json:"efficiency,omitempty" minimum:"0.5" maximum:"1" doc:"One-way efficiency that plans assume."`
+	WearPerKWh  *float64 `json:"wear_per_kwh,omitempty" minimum:"0" maximum:"1000" doc:"Cost of each discharged kWh."`
+}
+
+// SiteTerms are a site's commercial terms and its plan for the present interval.
+type SiteTerms struct {
+	Tariff       string  `json:"tariff"`
+	TimeZone     string  `json:"time_zone"`
+	ImportLimit  Watts   `json:"import_limit_w" doc:"-1 for none."`
+	ExportLimit  Watts   `json:"export_limit_w" doc:"-1 for none."`
+	Efficiency   float64 `json:"efficiency"`
+	WearPerKWh   float64 `json:"wear_per_kwh"`
+	PlannedPower Watts   `json:"planned_power_w" doc:"The setpoint without an order."`
+	DemandLimit  Watts   `json:"demand_limit_w" doc:"The import that the plan holds; -1 for none."`
+	IsOverridden bool    `json:"demand_limit_overridden" doc:"An order cannot be met within the demand limits, and suspends this one."`
+}
+
+// Earnings are what batteries earned in one month, from metered energy, in the currency of tariffs and prices.
+type Earnings struct {
+	BillWithoutBattery float64   `json:"bill_without_battery"`
+	BillWithBattery    float64   `json:"bill_with_battery"`
+	Savings            float64   `json:"savings" doc:"The difference of the two bills."`
+	Revenue            float64   `json:"revenue" doc:"Wholesale sales less purchases. Sold energy does not count toward savings."`
+	Sold               WattHours `json:"sold_wh"`
+	Energy
+}
+
+// SiteEarnings are the earnings of one site.
+type SiteEarnings struct {
+	SiteID string `json:"site_id"`
+	Region string `json:"region"`
+	Tariff string `json:"tariff"`
+	Earnings
+}
+
+// EarningsReport covers a calendar month, or its elapsed part, in each site's time zone.
+type EarningsReport struct {
+	Month string `json:"month"`
+	Earnings
+	Sites    []SiteEarnings `json:"sites,omitempty"`
+	Coverage Coverage       `json:"coverage" doc:"Counts the sites with a tariff or prices, and those with readings in the month. The timestamp is the earliest at which a site's readings end."`
+}
+
+// EarningsQuery selects a report.
+type EarningsQuery struct {
+	// Month is written as 2027-07. Empty selects the present month.
+	Month string
+	// SiteID is empty for the fleet.
+	SiteID string
+	// IncludeSites adds a row for each site.
+	IncludeSites bool
+}
+
+// GetEarnings returns the savings and revenue of the fleet or of one site.
+func (c *Client) GetEarnings(ctx context.Context, query EarningsQuery) (EarningsReport, error) {
+	return get[EarningsReport](ctx, c, "/v1/earnings", parameters{"month": query.Month, "site_id": query.SiteID, "include_sites": query.IncludeSites})
+}
+
+// ListTariffs returns the saved tariffs.
+func (c *Client) ListTariffs(ctx context.Context) (TariffList, error) {
+	return get[TariffList](ctx, c, "/v1/tariffs", nil)
+}
+
+// SetTariff saves or replaces a tariff. document must marshal to JSON that contains one OpenEI URDB rate.
+func (c *Client) SetTariff(ctx context.Context, name string, document any) (Change, error) {
+	return c.submit(ctx, http.MethodPut, "/v1/tariffs/"+url.PathEscape(name), document)
+}
+
+// DeleteTariff deletes a tariff that no site has.
+func (c *Client) DeleteTariff(ctx context.Context, name string) (Change, error) {
+	return c.submit(ctx, http.MethodDelete, "/v1/tariffs/"+url.PathEscape(name), nil)
+}
+
+// GetSiteTerms returns a site's terms and present plan.
+func (c *Client) GetSiteTerms(ctx context.Context, siteID string) (SiteTerms, error) {
+	return get[SiteTerms](ctx, c, getSitePath(siteID)+"/terms", nil)
+}
+
+// UpdateTerms changes the terms of sites.
+func (c *Client) UpdateTerms(ctx context.Context, update TermsUpdate) (Change, error) {
+	return c.submit(ctx, http.MethodPatch, "/v1/terms", update)
+}
+
+// GetPrices returns a region's prices in [from, to) at 5 minutes. A zero from means now, and a zero to 24 hours after from.
+func (c *Client) GetPrices(ctx context.Context, region string, from, to time.Time) (Prices, error) {
+	return get[Prices](ctx, c, "/v1/prices/"+url.PathEscape(region), parameters{"from": from, "to": to})
+}
+
+// SetPrices saves a region's prices as one change for each MaxPriceCount, and returns the last. After an
+// error the earlier changes stay saved, and it is safe to repeat the call.
+func (c *Client) SetPrices(ctx context.Context, region string, prices Prices) (Change, error) {
+	for len(prices.PerMWh) > MaxPriceCount {
+		part, partContext := prices, ctx
+		if key, _ := ctx.Value(idempotencyContextKey{}).(string); key != "" {
+			partContext = WithIdempotencyKey(ctx, fmt.Sprint(key, ":", len(prices.PerMWh)))
+		}
+		part.PerMWh, prices.PerMWh = prices.PerMWh[:MaxPriceCount], prices.PerMWh[MaxPriceCount:]
+		prices.Start = prices.Start.Add(MaxPriceCount * time.Duration(prices.IntervalMinutes) * time.Minute)
+		if change, err := c.SetPrices(partContext, region, part); err != nil {
+			return change, err
+		}
+	}
+	return c.submit(ctx, http.MethodPatch, "/v1/prices/"+url.PathEscape(region), prices)
+}
