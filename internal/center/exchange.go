@@ -76,6 +76,7 @@ func (n *node) runExchange(ctx context.Context) {
 		n.mutex.Lock()
 		at := n.readClocks()
 		outgoing := n.replica.Contacts.Publish(records, probeToken, at)
+		lostNodes := n.replica.Contacts.DetectLostNodes(at.Now)
 		n.fleetTimeOffset.Store(n.replica.Contacts.GetFleetTime(at).UnixNano() - int64(at.Now))
 		n.mutex.Unlock()
 		n.planSignal.notify()
@@ -84,6 +85,10 @@ func (n *node) runExchange(ctx context.Context) {
 		}
 		if probeToken != 0 {
 			n.sites.SendProbe(probeToken)
+		}
+		for _, node := range lostNodes {
+			n.Logger.Warn("node lost; taking over its sites", "lost_node", node)
+			n.sites.TakeOverSites(node)
 		}
 	}
 }

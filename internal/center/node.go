@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"zephra.example/zephra/internal/api"
 	"zephra.example/zephra/internal/auth"
@@ -31,6 +32,9 @@ const (
 	channelTelemetry
 	channelIngest
 )
+
+// keepaliveInterval is the period of TCP keepalives, which end dead standby connections and keep live ones open through NAT.
+const keepaliveInterval = time.Minute
 
 // Options are the parameters of Run.
 type Options struct {
@@ -92,7 +96,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	var listeners [3]net.Listener
 	for index, address := range []string{settings.Listen.Peer, settings.Listen.Site, settings.Listen.API} {
-		if listeners[index], err = (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", address); err != nil {
+		if listeners[index], err = (&net.ListenConfig{KeepAlive: keepaliveInterval}).Listen(ctx, "tcp", address); err != nil {
 			return err
 		}
 		defer listeners[index].Close()
@@ -136,18 +140,18 @@ func Run(ctx context.Context, options Options) error {
 	defer workers.Wait()
 	defer operatorAPI.Close()
 	defer cancel()
-	apiFailure := make(chan error, 1)
-	workers.Go(func() { apiFailure <- operatorAPI.Serve(apiListener) })
+	listenerFailure := make(chan error, 2)
+	workers.Go(func() { listenerFailure <- operatorAPI.Serve(apiListener) })
 	workers.Go(func() { n.runExchange(ctx) })
 	workers.Go(func() { n.runPlanner(ctx) })
-	workers.Go(func() { n.sites.Serve(ctx, siteListener) })
+	workers.Go(func() { listenerFailure <- n.sites.Serve(ctx, siteListener) })
 	n.Logger.Info("node started", "gateway", settings.IsGateway(), "api", settings.Listen.API, "sites", settings.Listen.Site)
 
 	select {
 	case <-ctx.Done():
 		return nil
-	case err := <-apiFailure:
-		return fmt.Errorf("operator API: %w", err)
+	case err := <-listenerFailure:
+		return err
 	case <-n.Done():
 		return fmt.Errorf("control log: %w", n.Err())
 	case <-readings.Done():

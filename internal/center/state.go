@@ -8,7 +8,8 @@ import (
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/consensus"
 	"zephra.example/zephra/internal/fleet"
-	"zephra.example/zephra/internal/gateway"
+	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/units"
 )
 
 // Apply applies a committed entry and sends the resulting envelopes to this node's sites (L1).
@@ -19,18 +20,15 @@ func (n *node) Apply(entry consensus.Entry) error {
 	}
 	n.mutex.Lock()
 	effect := n.replica.Apply(entry.Index, entry.Term, command, clock.Now())
-	var deliveries []gateway.Delivery
-	for _, site := range effect.Updated {
-		if envelope, exists := n.replica.State.GetEnvelope(n.Node.ClusterID, site); exists && n.sites.IsConnected(site) {
-			deliveries = append(deliveries, gateway.Delivery{Site: site, Envelope: envelope})
-		}
-	}
 	for _, result := range effect.Results {
 		n.completeWaiter(changeIdentity{key: result.Key, digest: result.Digest}, result)
 	}
 	n.mutex.Unlock()
 
-	n.sites.SendEnvelopes(deliveries)
+	// Only this goroutine changes the state, so it reads it without the mutex.
+	n.sites.SendEnvelopes(effect.Updated, func(site units.SiteIndex) (lease.Envelope, bool) {
+		return n.replica.State.GetEnvelope(n.Node.ClusterID, site)
+	})
 	for _, site := range effect.Dismissed {
 		n.sites.Disconnect(site, errRetired)
 	}

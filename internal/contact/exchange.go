@@ -26,6 +26,9 @@ type link struct {
 	// wallOffset is the node's wall clock minus the local monotonic clock.
 	wallOffset time.Duration
 	isReset    bool
+	// suspectedAt is when this node, hearing a majority, first missed the other. isLost is set once that is reported.
+	suspectedAt units.Instant
+	isLost      bool
 	// needsAllRecords is set when the node may have missed batches.
 	needsAllRecords bool
 }

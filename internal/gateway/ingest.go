@@ -10,7 +10,7 @@ import (
 	"zephra.example/zephra/internal/wire"
 )
 
-func (s *session) handleMessage(message wire.Message) error {
+func (s *session) ingestMessage(message wire.Message) error {
 	if _, isReport := message.(*wire.Report); !isReport && !s.record.IsKnown() {
 		return fmt.Errorf("%T precedes the first live report", message)
 	}
@@ -25,7 +25,7 @@ func (s *session) handleMessage(message wire.Message) error {
 			return err
 		}
 		s.submitReadings([]wire.Reading{message.Reading}, telemetry.Live)
-		s.updateOutbox(func(o *outbox) { o.isReceiptDue = true })
+		s.isReportUnanswered = true
 		return nil
 	case *wire.Backlog:
 		return s.handleBacklog(message.Readings)
@@ -43,8 +43,7 @@ func (s *session) handleStatus(status *wire.Status, isUrgent bool) error {
 	if err := s.site.validateStatus(status); err != nil {
 		return err
 	}
-	s.record = record
-	s.server.config.Handler.HandleRecord(&s.record, isUrgent)
+	s.record, s.hasNewRecord, s.isRecordUrgent = record, true, s.isRecordUrgent || isUrgent
 	return nil
 }
 

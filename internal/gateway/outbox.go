@@ -1,24 +1,26 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
-	"time"
 
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/wire"
 )
 
-// outbox holds a session's unsent messages. Its size is bounded even if the site never reads.
+// outbox holds a session's unsent messages. A newer message replaces an older one, so its size is bounded.
 type outbox struct {
-	envelope   *lease.Envelope
-	probeToken uint64
-	// receipt collects ranges until isReceiptDue.
-	receipt      wire.Receipt
-	isReceiptDue bool
-	refusal      error
+	grant wire.Grant
+	// probe is due if its token is not zero.
+	probe wire.Probe
+	// receipt collects ranges until it is due.
+	receipt                                 wire.Receipt
+	isGrantDue, isReceiptDue, isTakeoverDue bool
+	refusal                                 error
 }
 
+// updateOutbox runs update, and has the loop write the messages that are then due, at its next pass.
 func (s *session) updateOutbox(update func(*outbox)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -27,13 +29,10 @@ func (s *session) updateOutbox(update func(*outbox)) {
 		return
 	}
 	if update(o); max(len(o.receipt.Saved), len(o.receipt.Dropped)) > wire.MaxReceiptRanges {
-		o.refusal = errors.New("the site does not read its receipts")
+		o.refusal = errors.New("the readings form too many ranges for one receipt")
 	}
-	if o.envelope != nil || o.probeToken != 0 || o.isReceiptDue || o.refusal != nil {
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
+	if o.isGrantDue || o.probe.Token != 0 || o.isReceiptDue || o.isTakeoverDue || o.refusal != nil {
+		s.server.queueSession(s)
 	}
 }
 
@@ -42,45 +41,47 @@ func (s *session) refuse(reason error) { s.updateOutbox(func(o *outbox) { o.refu
 
 func (s *session) queueEnvelope(envelope *lease.Envelope) {
 	s.updateOutbox(func(o *outbox) {
-		if s.queuedVersion.Before(envelope.Version) {
-			o.envelope, s.queuedVersion = envelope, envelope.Version
+		if o.grant.Envelope.Version.Before(envelope.Version) {
+			o.grant.Envelope, o.isGrantDue = *envelope, true
 		}
 	})
 }
 
-// drainOutbox appends the due frames to buffer. isLast is set after a refusal.
-func (s *session) drainOutbox(buffer []byte) (frames []byte, isLast bool) {
+// drainOutbox appends the due frames to frames, and returns the reason if they end the session.
+func (s *session) drainOutbox(frames []byte) (_ []byte, refusal error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	o, stamp := &s.outbox, clock.Now()
+	o := &s.outbox
 	if o.refusal != nil {
-		return wire.AppendFrame(buffer, &wire.Refusal{Reason: o.refusal.Error()}), true
+		return wire.AppendFrame(frames, &wire.Refusal{Reason: o.refusal.Error()}), o.refusal
 	}
-	if o.envelope != nil {
-		buffer, o.envelope = wire.AppendFrame(buffer, &wire.Grant{Stamp: stamp, Envelope: *o.envelope}), nil
+	stamp := clock.Now()
+	o.grant.Stamp, o.probe.Stamp, o.receipt.Stamp = stamp, stamp, stamp
+	if o.isTakeoverDue && s.welcomedAt == 0 {
+		frames = wire.AppendFrame(frames, &wire.Takeover{})
+	}
+	if o.isGrantDue {
+		frames = wire.AppendFrame(frames, &o.grant)
 		s.solicitedCount.Add(1)
 	}
-	if o.probeToken != 0 {
-		buffer, o.probeToken = wire.AppendFrame(buffer, &wire.Probe{Stamp: stamp, Token: o.probeToken}), 0
+	if o.probe.Token != 0 {
+		frames = wire.AppendFrame(frames, &o.probe)
 		s.solicitedCount.Add(1)
 	}
-	if o.isReceiptDue {
-		o.receipt.Stamp = stamp
-		buffer = wire.AppendFrame(buffer, &o.receipt)
-		o.receipt, o.isReceiptDue = wire.Receipt{}, false
+	if o.isReceiptDue || s.isReportUnanswered {
+		frames = wire.AppendFrame(frames, &o.receipt)
+		o.receipt.Saved, o.receipt.Dropped = o.receipt.Saved[:0], nil
 	}
-	return buffer, false
+	o.probe.Token, o.isGrantDue, o.isReceiptDue, o.isTakeoverDue, s.isReportUnanswered = 0, false, false, false, false
+	return frames, nil
 }
 
-func (s *session) writeMessages() {
-	defer s.connection.NetConn().Close()
-	var buffer []byte
-	for isLast := false; !isLast; {
-		<-s.wake
-		buffer, isLast = s.drainOutbox(buffer[:0])
-		_ = s.connection.SetWriteDeadline(time.Now().Add(writeTimeout))
-		if _, err := s.connection.Write(buffer); err != nil {
-			return
-		}
+func (s *session) flushOutbox() {
+	if s.failure != nil {
+		return
+	}
+	if s.frames, s.failure = s.drainOutbox(s.frames[:0]); len(s.frames) > 0 {
+		_, err := s.connection.Write(s.frames)
+		s.failure = cmp.Or(s.failure, err)
 	}
 }

@@ -6,20 +6,28 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"zephra.example/zephra/internal/contact"
 	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/netpoll"
 	"zephra.example/zephra/internal/telemetry"
 	"zephra.example/zephra/internal/units"
 )
 
-const acceptRetryDelay = 50 * time.Millisecond
+const (
+	acceptRetryDelay = 50 * time.Millisecond
+	// maxHandshakeCount bounds the memory of unauthenticated connections. Others wait in the listen queue.
+	maxHandshakeCount = 2048
+)
 
 var errNotServing = errors.New("this node has no quorum or has not caught up")
 
@@ -55,40 +63,90 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// Delivery is an envelope for one site.
-type Delivery struct {
-	Site     units.SiteIndex
-	Envelope lease.Envelope
-}
-
 // Server is the site listener of one node. It refuses sites until SetServing(true).
 type Server struct {
 	config     Config
 	refusalLog rate.Sometimes
+	wake       chan struct{}
+
+	// queueMutex protects queue, the sessions that the loop must write to.
+	queueMutex sync.Mutex
+	queue      []*session
 
 	// mutex protects the fields below.
-	mutex     sync.RWMutex
-	sessions  map[units.SiteIndex]*session
-	isServing bool
+	mutex              sync.RWMutex
+	sessions, standbys map[units.SiteIndex]*session
+	isServing          bool
 }
 
 // New returns a Server that is ready for Serve.
 func New(config Config) *Server {
-	return &Server{config: config, refusalLog: rate.Sometimes{Interval: time.Second}, sessions: map[units.SiteIndex]*session{}}
+	return &Server{
+		config: config, refusalLog: rate.Sometimes{Interval: time.Second}, wake: make(chan struct{}, 1),
+		sessions: map[units.SiteIndex]*session{}, standbys: map[units.SiteIndex]*session{},
+	}
 }
 
-// Serve accepts sites until ctx ends, and then closes the listener and all connections.
-func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+// Serve accepts sites from a TCP listener until ctx ends, and then closes the listener and all connections.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	connectionLimit, err := readConnectionLimit()
+	if err != nil {
+		return err
+	}
+	poller, err := netpoll.NewPoller[*session]()
+	if err != nil {
+		return err
+	}
+	defer poller.Close()
+	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
+	go func() {
+		defer stopLoop()
+		s.acceptConnections(ctx, listener)
+	}()
+	(&loop{Server: s, poller: poller, connectionLimit: connectionLimit}).run(loopContext)
+	return nil
+}
+
+func (s *Server) acceptConnections(ctx context.Context, listener net.Listener) {
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	defer s.SetServing(false)
+	var handshakes errgroup.Group
+	handshakes.SetLimit(maxHandshakeCount)
 	for ctx.Err() == nil {
 		connection, err := listener.Accept()
 		if err == nil {
-			go s.serveConnection(connection)
+			handshakes.Go(func() error {
+				s.authenticateConnection(ctx, connection)
+				return nil
+			})
 		} else if ctx.Err() == nil {
 			s.config.Logger.Warn("cannot accept a site connection", "error", err)
 			time.Sleep(acceptRetryDelay)
 		}
+	}
+	_ = handshakes.Wait()
+}
+
+func (s *Server) logRefusal(session *session, err error) {
+	if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, errNotServing) {
+		s.refusalLog.Do(func() {
+			s.config.Logger.Warn("site connection ended", "address", session.socket.RemoteAddr(), "error", err)
+		})
+	}
+}
+
+func (s *Server) queueSession(session *session) {
+	if !session.isQueued.Swap(true) {
+		s.queueMutex.Lock()
+		s.queue = append(s.queue, session)
+		s.queueMutex.Unlock()
+	}
+}
+
+// wakeLoop has the queued sessions written now, and not at the next poll.
+func (s *Server) wakeLoop() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
 	}
 }
 
@@ -103,28 +161,29 @@ func (s *Server) SetServing(isServing bool) {
 	}
 }
 
-func (s *Server) getSession(site units.SiteIndex) *session {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.sessions[site]
-}
-
-// IsConnected reports whether the site has a connection to this node.
-func (s *Server) IsConnected(site units.SiteIndex) bool { return s.getSession(site) != nil }
-
 // Disconnect sends reason to the site, if it is connected, and closes its connection.
 func (s *Server) Disconnect(site units.SiteIndex, reason error) {
-	if session := s.getSession(site); session != nil {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if session := s.sessions[site]; session != nil {
 		session.refuse(reason)
 	}
 }
 
-// SendEnvelopes queues committed envelopes without blocking. An envelope replaces an older unsent one.
-func (s *Server) SendEnvelopes(deliveries []Delivery) {
-	for index := range deliveries {
-		if session := s.getSession(deliveries[index].Site); session != nil {
-			session.queueEnvelope(&deliveries[index].Envelope)
+// SendEnvelopes sends those of sites that are connected the committed envelope that getEnvelope returns.
+// It does not wait for the writes. An envelope replaces an older unsent one.
+func (s *Server) SendEnvelopes(sites []units.SiteIndex, getEnvelope func(units.SiteIndex) (lease.Envelope, bool)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, site := range sites {
+		if session := s.sessions[site]; session != nil {
+			if envelope, exists := getEnvelope(site); exists {
+				session.queueEnvelope(&envelope)
+			}
 		}
+	}
+	if len(sites) > 0 {
+		s.wakeLoop()
 	}
 }
 
@@ -133,27 +192,36 @@ func (s *Server) SendProbe(token uint64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	for _, session := range s.sessions {
-		session.updateOutbox(func(outbox *outbox) { outbox.probeToken = token })
+		session.updateOutbox(func(outbox *outbox) { outbox.probe.Token = token })
 	}
+	s.wakeLoop()
 }
 
-func (s *Server) registerSession(added *session) error {
+// registerSession makes added the site's session or, if primary is not zero, its standby connection.
+func (s *Server) registerSession(added *session, site Site, primary units.NodeID) error {
+	s.unregisterSession(added)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isServing {
 		return errNotServing
 	}
-	if previous := s.sessions[added.site.Index]; previous != nil {
+	sessions := s.sessions
+	if primary != 0 {
+		sessions = s.standbys
+	}
+	if previous := sessions[site.Index]; previous != nil {
 		previous.refuse(errors.New("the site has opened a newer connection to this node"))
 	}
-	s.sessions[added.site.Index] = added
+	sessions[site.Index], added.site, added.primary = added, site, primary
 	return nil
 }
 
 func (s *Server) unregisterSession(removed *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.sessions[removed.site.Index] == removed {
-		delete(s.sessions, removed.site.Index)
+	for _, sessions := range []map[units.SiteIndex]*session{s.sessions, s.standbys} {
+		if sessions[removed.site.Index] == removed {
+			delete(sessions, removed.site.Index)
+		}
 	}
 }

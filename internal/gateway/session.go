@@ -1,10 +1,10 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -15,7 +15,7 @@ import (
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/contact"
-	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/netpoll"
 	"zephra.example/zephra/internal/units"
 	"zephra.example/zephra/internal/wire"
 )
@@ -23,109 +23,118 @@ import (
 const (
 	// handshakeTimeout is long, because abandoning handshakes under load would multiply them.
 	handshakeTimeout = 30 * time.Second
-	silenceTimeout   = 15 * time.Second
-	writeTimeout     = 10 * time.Second
 	// unsolicitedRate and unsolicitedBurst limit the messages per second that answer no Grant, Probe or saved Backlog.
 	unsolicitedRate  = 10
 	unsolicitedBurst = 100
 )
 
-// session is one site's connection. One goroutine reads it and one writes it.
+// session is one site's connection.
 type session struct {
-	server     *Server
-	connection *tls.Conn
-	site       Site
+	server *Server
+	// site and primary change only under Server.mutex. primary is nonzero while the connection is a standby.
+	site    Site
+	primary units.NodeID
 
-	// The reading goroutine owns these fields.
-	welcomedAt units.Instant
-	record     contact.Record
-	limiter    *rate.Limiter
+	// After the handshake, the loop owns these fields.
+	socket                        netpoll.Conn
+	connection                    *tls.Conn
+	reader                        wire.FrameReader
+	frames                        []byte
+	limiter                       *rate.Limiter
+	welcomedAt, heardAt           units.Instant
+	record                        contact.Record
+	hasNewRecord, isRecordUrgent  bool
+	isStarted, isReportUnanswered bool
+	// failure is set when the connection must be closed.
+	failure error
 
 	// solicitedCount is the number of messages that the site may send outside the rate limit.
-	solicitedCount    atomic.Int64
-	isBacklogInFlight atomic.Bool
-	wake              chan struct{}
+	solicitedCount              atomic.Int64
+	isBacklogInFlight, isQueued atomic.Bool
 
-	// mutex protects the fields below.
-	mutex         sync.Mutex
-	outbox        outbox
-	queuedVersion lease.Version
+	// mutex protects outbox.
+	mutex  sync.Mutex
+	outbox outbox
 }
 
-func (s *Server) serveConnection(plain net.Conn) {
-	defer plain.Close()
-	session := &session{
-		server: s, connection: tls.Server(plain, s.config.TLS),
-		limiter: rate.NewLimiter(unsolicitedRate, unsolicitedBurst), wake: make(chan struct{}, 1),
+// authenticateConnection runs the TLS handshake, and passes the connection to the loop.
+func (s *Server) authenticateConnection(ctx context.Context, plain net.Conn) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	session := &session{server: s, socket: netpoll.Conn{Conn: plain}, limiter: rate.NewLimiter(unsolicitedRate, unsolicitedBurst)}
+	session.connection = tls.Server(&session.socket, s.config.TLS)
+	err := session.connection.HandshakeContext(ctx)
+	if err == nil {
+		err = session.socket.Detach()
 	}
-	logFailure := func(err error) {
-		if !errors.Is(err, io.EOF) && !errors.As(err, new(*net.OpError)) && !errors.Is(err, errNotServing) {
-			s.refusalLog.Do(func() { s.config.Logger.Warn("site connection refused", "address", plain.RemoteAddr(), "error", err) })
-		}
-	}
-	if err := session.admitSite(); err != nil {
-		s.unregisterSession(session)
-		logFailure(err)
-		_ = wire.WriteFrame(session.connection, &wire.Refusal{Reason: err.Error()})
+	if err != nil {
+		s.logRefusal(session, err)
+		_ = session.socket.Close()
 		return
 	}
-	var writer sync.WaitGroup
-	writer.Go(session.writeMessages)
-	err := session.readMessages()
-	logFailure(err)
-	session.refuse(err)
-	s.unregisterSession(session)
-	if session.record.Disconnected = true; session.record.IsKnown() {
-		s.config.Handler.HandleRecord(&session.record, true)
-	}
-	writer.Wait()
+	s.queueSession(session)
 }
 
-func (s *session) admitSite() error {
+func (s *session) readMessages() {
+	for s.failure == nil {
+		message, err := s.reader.ReadFrame(s.connection)
+		if errors.Is(err, netpoll.ErrWouldBlock) {
+			return
+		}
+		if err == nil {
+			err = s.handleMessage(message)
+		}
+		if err != nil {
+			s.refuse(err)
+			return
+		}
+	}
+}
+
+func (s *session) handleMessage(message wire.Message) error {
+	if count := s.solicitedCount.Load(); count > 0 {
+		s.solicitedCount.Add(min(count-1, unsolicitedBurst) - count)
+	} else if !s.limiter.Allow() {
+		return fmt.Errorf("the site exceeds %d unsolicited messages per second", unsolicitedRate)
+	}
+	if s.welcomedAt == 0 {
+		return s.admitSite(message)
+	}
+	return s.ingestMessage(message)
+}
+
+func (s *session) admitSite(message wire.Message) error {
 	config := &s.server.config
-	_ = s.connection.SetDeadline(time.Now().Add(handshakeTimeout))
-	message, err := wire.ReadFrame(s.connection)
+	id, err := auth.GetSiteID(s.connection.ConnectionState())
 	if err != nil {
 		return err
 	}
-	id, err := auth.GetSiteID(s.connection.ConnectionState())
-	switch hello, isHello := message.(*wire.Hello); {
-	case err != nil:
-		return err
-	case !isHello:
-		return fmt.Errorf("the first message is %T, expected Hello", message)
-	case hello.ProtocolVersion != wire.ProtocolVersion:
-		return fmt.Errorf("protocol version is %d, expected %d", hello.ProtocolVersion, wire.ProtocolVersion)
-	case hello.SiteID != id:
-		return fmt.Errorf("site ID %q differs from the certificate's identity %q", hello.SiteID, id)
+	var primary units.NodeID
+	switch message := message.(type) {
+	case *wire.Hello:
+		if message.ProtocolVersion != wire.ProtocolVersion {
+			return fmt.Errorf("protocol version is %d, expected %d", message.ProtocolVersion, wire.ProtocolVersion)
+		}
+		if message.SiteID != id {
+			return fmt.Errorf("site ID %q differs from the certificate's identity %q", message.SiteID, id)
+		}
+	case *wire.Standby:
+		if primary = message.Primary; primary == 0 {
+			return errors.New("the standby connection names no primary node")
+		}
+	default:
+		return fmt.Errorf("the first message is %T, expected Hello or Standby", message)
 	}
-	if s.site, err = config.Handler.AdmitSite(id); err != nil {
+	site, err := config.Handler.AdmitSite(id)
+	if err != nil {
 		return err
 	}
-	if err := s.server.registerSession(s); err != nil {
+	if err := s.server.registerSession(s, site, primary); err != nil || primary != 0 {
 		return err
 	}
-	if envelope, exists := config.Handler.GetEnvelope(s.site.Index); exists {
+	if envelope, exists := config.Handler.GetEnvelope(site.Index); exists {
 		s.queueEnvelope(&envelope)
 	}
 	s.welcomedAt = clock.Now()
 	return wire.WriteFrame(s.connection, &wire.Welcome{ClusterID: config.ClusterID, Node: config.Node, Stamp: s.welcomedAt})
-}
-
-func (s *session) readMessages() error {
-	for {
-		_ = s.connection.SetReadDeadline(time.Now().Add(silenceTimeout))
-		message, err := wire.ReadFrame(s.connection)
-		if err != nil {
-			return err
-		}
-		if s.solicitedCount.Load() > 0 {
-			s.solicitedCount.Add(-1)
-		} else if !s.limiter.Allow() {
-			return fmt.Errorf("the site exceeds %d unsolicited messages per second", unsolicitedRate)
-		}
-		if err := s.handleMessage(message); err != nil {
-			return err
-		}
-	}
 }

@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"zephra.example/zephra/internal/clock"
+	"zephra.example/zephra/internal/netpoll"
+)
+
+const (
+	// pollInterval is the period at which sites' messages are read. Writes do not wait for it.
+	pollInterval   = 10 * time.Millisecond
+	sweepInterval  = time.Second
+	silenceTimeout = 15 * time.Second
+)
+
+var (
+	errSilent      = errors.New("the site has sent nothing for 15 s")
+	errStandbyFull = errors.New("this node has no file descriptors for standby connections")
+)
+
+// loop owns the sockets of all authenticated connections. It alternates between writing and reading
+// batches, each in parallel, and pending writes always go first.
+type loop struct {
+	*Server
+	poller          *netpoll.Poller[*session]
+	batch           []*session
+	connectionLimit int
+}
+
+func (l *loop) run(ctx context.Context) {
+	poll, sweep := time.NewTicker(pollInterval), time.NewTicker(sweepInterval)
+	for {
+		select {
+		case <-l.wake:
+		case <-poll.C:
+			for l.readBatch() == netpoll.MaxBatchSize && ctx.Err() == nil {
+				l.writeBatch()
+			}
+		case <-sweep.C:
+			l.refuseSilentSessions()
+		case <-ctx.Done():
+			l.writeBatch()
+			for session := range l.poller.All {
+				l.closeSession(session)
+			}
+			return
+		}
+		l.writeBatch()
+	}
+}
+
+func (l *loop) readBatch() (sessionCount int) {
+	l.batch = l.poller.Poll(l.batch[:0])
+	now := clock.Now()
+	netpoll.ForEach(l.batch, func(session *session) {
+		session.heardAt = now
+		session.readMessages()
+		session.flushOutbox()
+	})
+	l.finishBatch()
+	return len(l.batch)
+}
+
+func (l *loop) writeBatch() {
+	l.queueMutex.Lock()
+	l.batch, l.queue = l.queue, l.batch[:0]
+	l.queueMutex.Unlock()
+	for _, session := range l.batch {
+		if session.heardAt == 0 {
+			session.heardAt, session.failure = clock.Now(), l.poller.Add(&session.socket, session)
+			if l.poller.Len() > l.connectionLimit {
+				l.evictStandby()
+			}
+		}
+	}
+	netpoll.ForEach(l.batch, func(session *session) {
+		session.isQueued.Store(false)
+		if !session.isStarted {
+			session.isStarted = true
+			session.readMessages() // The handshake may have buffered the first messages.
+		}
+		session.flushOutbox()
+	})
+	l.finishBatch()
+}
+
+// finishBatch closes the sessions that failed, and hands the new records to the control plane.
+func (l *loop) finishBatch() {
+	for _, session := range l.batch {
+		if session.failure != nil && !session.record.Disconnected {
+			l.logRefusal(session, session.failure)
+			l.closeSession(session)
+		}
+		if session.hasNewRecord {
+			l.config.Handler.HandleRecord(&session.record, session.isRecordUrgent)
+			session.hasNewRecord, session.isRecordUrgent = false, false
+		}
+	}
+}
+
+func (l *loop) closeSession(session *session) {
+	l.poller.Remove(&session.socket)
+	l.unregisterSession(session)
+	session.record.Disconnected, session.hasNewRecord, session.isRecordUrgent = true, session.record.IsKnown(), true
+}
+
+func (l *loop) refuseSilentSessions() {
+	now := clock.Now()
+	for session := range l.poller.All {
+		if session.primary == 0 && now.Sub(session.heardAt) > silenceTimeout {
+			session.refuse(errSilent)
+		}
+	}
+}

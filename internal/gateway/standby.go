@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"syscall"
+
+	"zephra.example/zephra/internal/units"
+)
+
+// readConnectionLimit returns the number of connections beyond which each new one displaces a standby
+// connection. The remaining descriptors serve handshakes, the API and storage.
+func readConnectionLimit() (int, error) {
+	var limit syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return int(min(limit.Cur, 1<<30)) * 4 / 5, err
+}
+
+func (s *Server) evictStandby() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for site, session := range s.standbys {
+		delete(s.standbys, site)
+		session.refuse(errStandbyFull)
+		return
+	}
+}
+
+// TakeOverSites tells the sites of the node primary that have a standby connection here to move to it.
+func (s *Server) TakeOverSites(primary units.NodeID) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, session := range s.standbys {
+		if session.primary == primary {
+			session.updateOutbox(func(o *outbox) { o.isTakeoverDue = true })
+		}
+	}
+	s.wakeLoop()
+}
