@@ -23,6 +23,9 @@ func (e WattHours) MWh() float64 { return float64(e) / float64(MegawattHour) }
 // Over returns the constant power that transfers the energy in duration, rounded toward zero.
 func (e WattHours) Over(duration time.Duration) Watts { return Watts(float64(e) / duration.Hours()) }
 
+// KW returns the power in kilowatts.
+func (p Watts) KW() float64 { return float64(p) / float64(Kilowatt) }
+
 // MW returns the power in megawatts.
 func (p Watts) MW() float64 { return float64(p) / float64(Megawatt) }
 

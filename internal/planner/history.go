@@ -1,0 +1,78 @@
+package planner
+
+import (
+	"slices"
+	"time"
+)
+
+// History is what the planner knows of one site's past: its load pattern and this month's usage.
+// The zero value has seen nothing.
+type History struct {
+	forecaster forecaster
+	usage      monthUsage
+}
+
+// Observe adds the mean load and battery power of a finished slot. Calls are in time order, and may skip slots.
+func (h *History) Observe(calendar Calendar, slot int, loadKW, batteryKW float64) {
+	h.forecaster.addLoad(&calendar.Intervals[slot], calendar.Step, loadKW)
+	h.usage.addImport(calendar, slot, loadKW-batteryKW)
+}
+
+// monthUsage is the import of the newest observed month.
+type monthUsage struct {
+	month            int
+	importKWh, hours float64
+	peaks            peakSet
+	// windowKW is the import of the demand window from windowStart, averaged over its whole length.
+	windowStart time.Time
+	windowKW    float64
+}
+
+func (u *monthUsage) addImport(calendar Calendar, slot int, importKW float64) {
+	if calendar.Tariff == nil {
+		return
+	}
+	interval := &calendar.Intervals[slot]
+	if interval.month != u.month {
+		*u = monthUsage{month: interval.month}
+	}
+	u.importKWh += max(importKW, 0) * calendar.Step.Hours()
+	u.hours += calendar.Step.Hours()
+
+	window := max(calendar.Tariff.DemandWindow, calendar.Step)
+	if start := interval.Start.Add(-(time.Duration(interval.minuteOfDay) * time.Minute % window)); !start.Equal(u.windowStart) {
+		u.windowStart, u.windowKW = start, 0
+	}
+	u.windowKW += importKW * float64(calendar.Step) / float64(window)
+	for _, key := range interval.getChargeKeys() {
+		u.peaks.raisePeak(key, u.windowKW)
+	}
+}
+
+// peakSet holds a power for each of a few demand charges.
+type peakSet []peak
+
+type peak struct {
+	key     chargeKey
+	powerKW float64
+}
+
+func (s peakSet) findIndex(key chargeKey) int {
+	return slices.IndexFunc(s, func(candidate peak) bool { return candidate.key == key })
+}
+
+// getPeak returns zero for an absent key.
+func (s peakSet) getPeak(key chargeKey) float64 {
+	if index := s.findIndex(key); index >= 0 {
+		return s[index].powerKW
+	}
+	return 0
+}
+
+func (s *peakSet) raisePeak(key chargeKey, powerKW float64) {
+	if index := s.findIndex(key); index >= 0 {
+		(*s)[index].powerKW = max((*s)[index].powerKW, powerKW)
+	} else if powerKW > 0 {
+		*s = append(*s, peak{key, powerKW})
+	}
+}
