@@ -15,7 +15,7 @@ const (
 // Adjust writes a correction of the present setpoints to setpoints, which must be as long as sites.
 // It starts from Current clamped to Available. A scope whose error is within its deadband stays so.
 // A larger error is removed as far as feasible by changing few sites, first within Sustained and then
-// within Available. Sites under no order get Preferred. Every setpoint is within Available.
+// within Available. Sites under no order get Preferred. Offers apply as in Split.
 func Adjust(sites []Site, targets []Target, setpoints []units.Watts) {
 	solveScopes(sites, targets, setpoints,
 		func(site *Site) units.Watts { return site.Available.Clamp(site.Current) },

@@ -25,6 +25,8 @@ type Site struct {
 	Preferred units.Watts
 	// Current is the site's present setpoint.
 	Current units.Watts
+	// Offer is nil for a site without a plan, whose power costs nothing.
+	Offer *Offer
 }
 
 // Target is an order for the summed battery power of a scope. A regional order counts toward the
@@ -47,6 +49,8 @@ type scope struct {
 	shortfall units.Watts
 	// width is the summed width of Available over the same sites.
 	width units.Watts
+	// hasOffers is set if any member has an Offer.
+	hasOffers bool
 }
 
 // tiers are the ranges that a scope uses up, in order.
@@ -71,12 +75,13 @@ func solveScopes(sites []Site, targets []Target, setpoints []units.Watts, getSta
 			s = regions[site.Region]
 		}
 		if s == nil {
-			setpoints[index] = site.Available.Clamp(site.Preferred)
+			setpoints[index] = site.getPhysical().Clamp(site.Preferred) // The site itself holds its demand limit.
 			continue
 		}
 		setpoints[index] = getStart(site)
 		s.members = append(s.members, units.SiteIndex(index))
 		s.shortfall -= setpoints[index]
+		s.hasOffers = s.hasOffers || site.Offer != nil
 		s.width += site.Available.Max - site.Available.Min
 	}
 	for _, s := range regions {
@@ -120,24 +125,38 @@ type selectFunc func(rooms []units.Watts, roomSum, amount units.Watts)
 // removeShortfall moves setpoints, tier by tier, until s.shortfall is zero or every member is saturated.
 func (s *scope) removeShortfall(selectRooms selectFunc) {
 	rooms := make([]units.Watts, len(s.members))
-	for _, getRange := range tiers {
-		if s.shortfall == 0 {
-			return
-		}
-		sign := s.shortfall / s.shortfall.Abs()
-		var roomSum units.Watts
-		for position, index := range s.members {
-			limits, setpoint := getRange(&s.sites[index]), s.setpoints[index]
-			rooms[position] = max(0, sign*(limits.Max-setpoint), sign*(limits.Min-setpoint))
-			roomSum += rooms[position]
-		}
-		amount := min(s.shortfall.Abs(), roomSum)
-		if amount < roomSum {
-			selectRooms(rooms, roomSum, amount)
-		}
-		for position, index := range s.members {
-			s.setpoints[index] += sign * rooms[position]
-		}
-		s.shortfall -= sign * amount
+	ranges := tiers
+	if s.hasOffers {
+		ranges = offerTiers
 	}
+	for _, getRange := range ranges {
+		s.useTier(getRange, rooms, selectRooms)
+	}
+	if s.hasOffers {
+		s.useTier((*Site).getPhysical, rooms, selectLargest) // As few clients as possible get a new peak.
+	}
+}
+
+// useTier removes as much of s.shortfall as the range of each member allows. It overwrites rooms.
+func (s *scope) useTier(getRange func(*Site) lease.PowerRange, rooms []units.Watts, selectRooms selectFunc) {
+	if s.shortfall == 0 {
+		return
+	}
+	sign := s.shortfall / s.shortfall.Abs()
+	var roomSum units.Watts
+	for position, index := range s.members {
+		limits, setpoint := getRange(&s.sites[index]), s.setpoints[index]
+		rooms[position] = max(0, sign*(limits.Max-setpoint), sign*(limits.Min-setpoint))
+		roomSum += rooms[position]
+	}
+	amount := min(s.shortfall.Abs(), roomSum)
+	if amount < roomSum && s.hasOffers {
+		s.selectCheapest(rooms, amount, sign, selectRooms)
+	} else if amount < roomSum {
+		selectRooms(rooms, roomSum, amount)
+	}
+	for position, index := range s.members {
+		s.setpoints[index] += sign * rooms[position]
+	}
+	s.shortfall -= sign * amount
 }

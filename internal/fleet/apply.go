@@ -44,6 +44,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	}
 	t.applyAllocation()
 	t.applySetpoints()
+	t.applyPlans()
 	s.Ledger.Activate()
 	return t.effect
 }

@@ -20,6 +20,7 @@ type Change struct {
 	SetSettings *SettingsUpdate  `json:",omitempty"`
 	Rebalance   *RebalanceStart  `json:",omitempty"`
 	PlaceOrder  *OrderRequest    `json:",omitempty"`
+	Economics   *EconomicsUpdate `json:",omitempty"`
 	CancelOrder OrderID          `json:",omitempty"`
 }
 

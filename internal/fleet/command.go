@@ -53,12 +53,13 @@ type Command struct {
 	// Setpoints lists the setpoints that change. IssuesAllEnvelopes gives the other sites this version too.
 	Setpoints          SiteValues[units.Watts]
 	IssuesAllEnvelopes bool
+	Plans              SiteValues[SavedPlan]
 	// RegionPower is each region's power before this command. Orders that the command closes record it.
 	RegionPower []units.Watts
 }
 
 // IsEmpty reports whether the command would change nothing.
 func (c *Command) IsEmpty() bool {
-	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) + len(c.Setpoints)
+	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) + len(c.Setpoints) + len(c.Plans)
 	return itemCount == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IssuesAllEnvelopes
 }

@@ -56,6 +56,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.Bool(coder, &c.FinishesRebalance)
 	c.Setpoints.code(coder, codec.Int)
 	codec.Bool(coder, &c.IssuesAllEnvelopes)
+	c.Plans.code(coder, codePlan)
 	codec.Slice(coder, &c.RegionPower, MaxRegionCount, codec.Int)
 }
 

@@ -70,6 +70,8 @@ func (t *transaction) executeChange(change *Change, evidence *Evidence, result *
 		return OperationRetireSite, t.retireSite(change.RetireSite, evidence)
 	case change.SetSettings != nil:
 		return OperationSetSettings, t.setSettings(change.SetSettings, evidence)
+	case change.Economics != nil:
+		return t.updateEconomics(change.Economics, result)
 	case change.Rebalance != nil:
 		return OperationRebalance, t.startRebalance(change.Rebalance.Weights)
 	default:

@@ -51,6 +51,9 @@ type State struct {
 	Orders    OrderBook
 	Rebalance Rebalance
 	Results   ResultLog
+	Economics Economics
+	// Plans is indexed by site. It is empty until a site has a plan.
+	Plans []SavedPlan
 
 	siteIndexes map[string]units.SiteIndex
 }
@@ -82,6 +85,6 @@ func (s *State) GetEnvelope(cluster lease.ClusterID, index units.SiteIndex) (lea
 	rated := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}
 	return lease.Envelope{
 		ClusterID: cluster, Version: site.Version, Anchor: site.Anchor, Duration: lease.Duration,
-		Floors: s.GetFloors(index), Power: rated, Setpoint: site.Setpoint, FallbackPower: rated,
+		Floors: s.GetFloors(index), Power: rated, Setpoint: site.Setpoint, FallbackPower: rated, Meter: s.getMeterLimits(index),
 	}, s.Ledger.Rows[index].State == escrow.Leased
 }

@@ -91,7 +91,7 @@ func (l *leader) describeShares(view *View) []allocator.Site {
 		row, saved, record := &l.State.Ledger.Rows[index], &l.State.Sites[index], &view.Records[index]
 		site := allocator.Site{
 			Region: row.Region, State: allocator.Active, Granted: row.Granted, Confirmed: row.Confirmed,
-			Limit: row.GetShareLimit(accounting), Goal: saved.Goal, Weight: saved.Weight,
+			Limit: row.GetShareLimit(accounting), Goal: saved.Goal, Weight: saved.Weight, Cost: l.getReserveCost(index, saved.Weight),
 			CanRaise: !row.HasPendingBase() && record.Status.Flags&(wire.FlagChargeInvalid|wire.FlagDeviceFault) == 0,
 		}
 		site.Present = max(site.Limit-(row.Capacity-record.Status.Charge), min(row.Confirmed, site.Limit))

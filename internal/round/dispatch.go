@@ -35,12 +35,16 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	sites := slices.Grow(l.dispatch.sites[:0], siteCount)[:siteCount]
 	setpoints := slices.Grow(l.dispatch.setpoints[:0], siteCount)[:siteCount]
 	l.dispatch = dispatchBuffers{sites: sites, setpoints: setpoints}
+	hasSchedules := l.startSchedules()
 	var reverted fleet.SiteValues[units.Watts]
 	for index := range units.SiteIndex(siteCount) {
 		row, record := &l.State.Ledger.Rows[index], &view.Records[index]
 		power := record.Status.Power
 		if row.State == escrow.Leased && record.Status.Mode == wire.ModeLeased && l.isResponsive(view, index) {
 			sites[index] = describeResponsiveSite(view, index)
+			if hasSchedules {
+				l.applySchedule(view, index, command.Time, &sites[index])
+			}
 		} else {
 			power = l.predictPower(view, index)
 			fixed := lease.PowerRange{Min: power, Max: power}
@@ -50,11 +54,13 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 		command.RegionPower[row.Region] += power
 	}
 
-	if targets := l.State.ProjectTargets(command); command.IssuesAllEnvelopes {
+	targets := l.State.ProjectTargets(command)
+	if command.IssuesAllEnvelopes || l.schedules.needsSplit {
 		dispatch.Split(sites, targets, setpoints)
 	} else {
 		dispatch.Adjust(sites, targets, setpoints)
 	}
+	l.savePlans(targets, command)
 	for _, setpoint := range reverted {
 		setpoints[setpoint.Site] = setpoint.Value
 	}

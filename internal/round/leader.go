@@ -32,6 +32,7 @@ type leader struct {
 	checks     contactChecks
 	allocation allocationState
 	dispatch   dispatchBuffers
+	schedules  scheduleState
 }
 
 func newLeader(replica *Replica, term uint64, random uint32, now units.Instant) *leader {
@@ -39,6 +40,7 @@ func newLeader(replica *Replica, term uint64, random uint32, now units.Instant) 
 		Replica: replica, term: term,
 		deliveries: make([]delivery, len(replica.State.Sites)),
 		checks:     contactChecks{token: uint64(random) << 31},
+		schedules:  scheduleState{savedUntil: now.Add(replanTimeout)},
 		allocation: allocationState{nextAt: now.Add(allocationStartDelay)},
 	}
 }

@@ -22,11 +22,23 @@ func (s *store) getSiteSummary(site units.SiteIndex) SiteSummary {
 
 // listTotals returns the nonzero totals of site, or of fleetIndex, whose intervals start in timeRange.
 func (s *store) listTotals(site units.SiteIndex, timeRange TimeRange) ([]IntervalTotal, error) {
+	intervals, err := s.listUsage(site, timeRange)
+	var totals []IntervalTotal
+	for _, usage := range intervals {
+		if usage.Energy != (Energy{}) {
+			totals = append(totals, usage.IntervalTotal)
+		}
+	}
+	return totals, err
+}
+
+// listUsage is a UsageReader.
+func (s *store) listUsage(site units.SiteIndex, timeRange TimeRange) ([]IntervalUsage, error) {
 	var sum totalList
 	err := s.readSite(site, timeRange, func(buffered []siteChanges) error {
 		for _, changes := range buffered {
 			for _, change := range changes.totals {
-				sum.addEnergy(change.interval, change.Energy)
+				sum.addUsage(change.interval, change.Energy, change.load)
 			}
 		}
 		return scanRange(s.db, buildMarkerRange(prefixTotals, totalsPeriod, timeRange), func(marker, _ []byte) error {
@@ -36,10 +48,10 @@ func (s *store) listTotals(site units.SiteIndex, timeRange TimeRange) ([]Interva
 	if err != nil {
 		return nil, err
 	}
-	var totals []IntervalTotal
+	totals := make([]IntervalUsage, 0, len(sum))
 	for _, total := range sum {
-		if start := total.interval * TotalInterval.Milliseconds(); timeRange.contains(start) && total.Energy != (Energy{}) {
-			totals = append(totals, IntervalTotal{start, total.Energy})
+		if start := total.interval * TotalInterval.Milliseconds(); timeRange.contains(start) {
+			totals = append(totals, IntervalUsage{IntervalTotal{start, total.Energy}, total.load})
 		}
 	}
 	return totals, nil

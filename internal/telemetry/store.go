@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/wire"
 )
 
 // store holds a voter's telemetry. Applied entries accumulate in a memory buffer, for which the Raft log
@@ -136,6 +137,9 @@ func (s *store) applyBatch(index uint64, entry *batch) {
 		changes = getOrCreate(s.open, site)
 		if getOrCreate(s.sites, site).AddReading(reading, entry.priority, record) {
 			changes.rows.appendReading(reading)
+			if reading.Flags&wire.FlagMeterInvalid == 0 {
+				changes.totals.addUsage(computePeriod(reading.CorrectedUnixMilli, TotalInterval), Energy{}, LoadSamples{reading.Load, 1})
+			}
 		}
 	})
 }

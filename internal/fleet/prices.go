@@ -1,0 +1,87 @@
+package fleet
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// PriceInterval is the resolution of saved prices.
+	PriceInterval = 5 * time.Minute
+	// maxPriceDayCount is the number of days with prices that a region keeps. The oldest are dropped.
+	maxPriceDayCount = 800
+	pricesPerDay     = int64(24 * time.Hour / PriceInterval)
+)
+
+// PriceBook holds the wholesale prices of a region, in ascending order of day.
+type PriceBook []PriceDay
+
+// PriceDay holds a price per MWh, or NaN, for each PriceInterval of one day since the Unix epoch.
+type PriceDay struct {
+	Day    int64
+	PerMWh []float64
+}
+
+// PriceUpdate sets the prices of consecutive intervals. Start and Interval are positive multiples of
+// PriceInterval. A nil price keeps the saved one.
+type PriceUpdate struct {
+	Region   string
+	Start    UnixMilli
+	Interval time.Duration
+	PerMWh   []*float64
+}
+
+func (b PriceBook) findDay(day int64) (int, bool) {
+	return slices.BinarySearchFunc(b, day, func(saved PriceDay, day int64) int { return cmp.Compare(saved.Day, day) })
+}
+
+// GetPrice returns the mean price per MWh of the period, and whether all of the period has prices.
+func (b PriceBook) GetPrice(start time.Time, length time.Duration) (float64, bool) {
+	first, count, sum := start.UnixMilli()/PriceInterval.Milliseconds(), int64(length/PriceInterval), 0.0
+	for interval := first; interval < first+count; interval++ {
+		index, exists := b.findDay(interval / pricesPerDay)
+		if !exists || interval < 0 {
+			return 0, false
+		}
+		sum += b[index].PerMWh[interval%pricesPerDay]
+	}
+	return sum / float64(count), !math.IsNaN(sum)
+}
+
+func (t *transaction) setPrices(update *PriceUpdate) *Refusal {
+	region := slices.Index(t.Regions, update.Region)
+	if region < 0 {
+		return newRefusal(RefusedNotFound, "region %q does not exist", update.Region)
+	}
+	book := slices.Clone(t.Economics.GetPrices(region))
+	first, width := int64(update.Start)/PriceInterval.Milliseconds(), int64(update.Interval/PriceInterval)
+	var current PriceDay
+	for offset := range width * int64(len(update.PerMWh)) {
+		price, interval := update.PerMWh[offset/width], first+offset
+		if price == nil {
+			continue
+		}
+		if day := interval / pricesPerDay; current.PerMWh == nil || current.Day != day {
+			index, exists := book.findDay(day)
+			if exists {
+				book[index].PerMWh = slices.Clone(book[index].PerMWh)
+			} else {
+				book = slices.Insert(book, index, PriceDay{Day: day, PerMWh: slices.Repeat([]float64{math.NaN()}, int(pricesPerDay))})
+			}
+			current = book[index]
+		}
+		current.PerMWh[interval%pricesPerDay] = *price
+	}
+	if excess := len(book) - maxPriceDayCount; excess > 0 {
+		if newest := book[excess-1].Day; newest >= min(first, int64(t.command.Time)/PriceInterval.Milliseconds())/pricesPerDay {
+			return newRefusal(RefusedCapacity, "region %q keeps its latest %d days of prices, which would exclude new or future ones", update.Region, maxPriceDayCount)
+		}
+		book = book[excess:]
+	}
+	books := make([]PriceBook, len(t.Regions))
+	copy(books, t.Economics.Prices)
+	books[region], t.Economics.Prices = book, books
+	return nil
+}
