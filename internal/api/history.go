@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/contact"
 	"zephra.example/zephra/internal/round"
 	"zephra.example/zephra/internal/telemetry"
 	"zephra.example/zephra/internal/units"
@@ -48,21 +49,23 @@ func (p Period) resolveEnergyRange(now time.Time) (telemetry.TimeRange, error) {
 	return p.resolveRange()
 }
 
-// siteLookup is a site's index and a reading of the fleet's calendar time.
+// siteLookup is a site's index, its live status, and a reading of the node's clocks.
 type siteLookup struct {
 	index     units.SiteIndex
+	record    contact.Record
+	now       units.Instant
 	fleetTime time.Time
 	readAt    time.Time
 }
-
-// getFleetTime advances fleetTime by the monotonic time since the lookup.
-func (l siteLookup) getFleetTime() time.Time { return l.fleetTime.Add(time.Since(l.readAt)) }
 
 func (s *Server) lookUpSite(ctx context.Context, path *SitePath) (siteLookup, error) {
 	readAt := time.Now() // Taken before the view, so that the wait can only overstate staleness.
 	return readView(ctx, s.backend, func(view *round.View) (siteLookup, error) {
 		index, err := path.findSite(view)
-		return siteLookup{index: index, fleetTime: view.Time, readAt: readAt}, err
+		if err != nil {
+			return siteLookup{}, err
+		}
+		return siteLookup{index: index, record: view.Records[index], now: view.Now, fleetTime: view.Time, readAt: readAt}, nil
 	})
 }
 
@@ -86,8 +89,7 @@ func (s *Server) listReadings(ctx context.Context, input *listReadingsInput) (cl
 	if err != nil {
 		return client.ReadingPage{}, convertBackendError(err)
 	}
-	now := site.getFleetTime()
-	readings := convertAll(page.Readings, func(reading telemetry.Reading) client.Reading { return convertStoredReading(now, reading) })
+	readings := convertAll(page.Readings, site.convertStoredReading)
 	return client.ReadingPage{Readings: readings, NextPageToken: page.NextCursor}, nil
 }
 
@@ -119,7 +121,7 @@ func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (his
 	}
 	coverage := client.Coverage{SiteCount: 1}
 	if summary.Newest.Sequence != 0 {
-		newest := convertStoredReading(site.getFleetTime(), summary.Newest)
+		newest := site.convertStoredReading(summary.Newest)
 		coverage.OldestTimestamp, coverage.StalenessMS, coverage.ReportingCount = newest.Timestamp, newest.StalenessMS, 1
 	}
 	return client.EnergyHistory{Intervals: convertAll(totals, convertInterval), Lifetime: new(client.Energy(summary.Lifetime)), Coverage: coverage}, nil

@@ -5,10 +5,8 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/contact"
-	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/round"
 	"zephra.example/zephra/internal/telemetry"
-	"zephra.example/zephra/internal/units"
 	"zephra.example/zephra/internal/wire"
 )
 
@@ -76,13 +74,12 @@ func convertLiveReading(view *round.View, record *contact.Record) *client.LiveRe
 	}
 }
 
-func convertStoredReading(now time.Time, reading telemetry.Reading) client.Reading {
-	age := now.Sub(convertUnixMilli(reading.CorrectedUnixMilli))
-	freshness := newFreshness(now, age, reading.SiteUnixMilli)
-	// The site's own clock measured the time in its spool, so the staleness needs the drift bound (T4).
-	// The zero Echo applies that bound to an instant relative to now.
-	earliest := lease.Echo{}.ComputeEarliest(units.Instant(-max(age, 0)))
-	_, freshness.StalenessMS = describeAge(now, -time.Duration(earliest)+time.Millisecond)
+func (l *siteLookup) convertStoredReading(reading telemetry.Reading) client.Reading {
+	elapsed := time.Since(l.readAt)
+	now := l.fleetTime.Add(elapsed)
+	calendarAge := now.Sub(convertUnixMilli(reading.CorrectedUnixMilli))
+	freshness := newFreshness(now, calendarAge, reading.SiteUnixMilli)
+	_, freshness.StalenessMS = describeAge(now, l.record.BoundReadingAge(&reading.Reading, calendarAge, l.now.Add(elapsed)))
 	return client.Reading{
 		Freshness: freshness,
 		BootID:    uint64(reading.BootID), Sequence: reading.Sequence,

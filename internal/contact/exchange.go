@@ -13,6 +13,8 @@ const (
 	FlushInterval = 100 * time.Millisecond
 	// nodeTimeout is the silence after which a node is considered down.
 	nodeTimeout = 6 * FlushInterval
+	// fleetTimeError is the assumed bound of the difference between two nodes' fleet times.
+	fleetTimeError = time.Second
 	// maxBatchRecordCount bounds the size of one message.
 	maxBatchRecordCount = 4096
 )
@@ -139,7 +141,11 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) {
 	link.needsAllRecords = link.needsAllRecords || !link.isAlive(now) || link.incarnation != batch.Incarnation
 	link.incarnation, link.isReset = batch.Incarnation, false
 	link.echo = lease.Echo{Stamp: batch.Stamp, ReceivedAt: now}
-	link.wallOffset = time.Duration(batch.UnixNano - int64(now))
+	if offset := time.Duration(batch.UnixNano - int64(now)); offset > link.wallOffset || link.wallOffset-offset > fleetTimeError/2 {
+		link.wallOffset = offset
+	} else {
+		link.wallOffset -= (link.wallOffset - offset) / 256 // A small decrease is usually transit delay, not drift.
+	}
 	if batch.EchoIncarnation != e.incarnation {
 		return // The age of the records is unbounded. The sender repeats them once it has heard this process.
 	}

@@ -51,6 +51,20 @@ func (r *Record) HasLease(now units.Instant) bool {
 	return r.Status.Mode == wire.ModeLeased && now.Sub(r.SampledAt) < r.Status.LeaseEnd.Sub(r.Status.SampledAt)
 }
 
+// BoundReadingAge returns an upper bound of the age of one of the site's stored readings (T4).
+// calendarAge is the age according to the reading's corrected timestamp. It is needed only for a reading
+// of another boot, because the site's monotonic clock restarts if its host did.
+func (r *Record) BoundReadingAge(reading *wire.Reading, calendarAge time.Duration, now units.Instant) time.Duration {
+	earliest := now
+	if r.IsKnown() {
+		earliest = lease.Echo{Stamp: r.SampledAt, ReceivedAt: r.Status.SampledAt}.ComputeEarliest(reading.SampledAt)
+	}
+	if reading.BootID != r.Status.Anchor.BootID {
+		earliest = min(earliest, lease.Echo{Stamp: now, ReceivedAt: now}.ComputeEarliest(now.Add(-calendarAge-fleetTimeError)))
+	}
+	return now.Sub(earliest)
+}
+
 func (r *Record) supersedes(stored *Record) bool {
 	switch {
 	case !stored.IsKnown():

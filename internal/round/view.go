@@ -63,16 +63,6 @@ func (v *View) findSplitBy(hasContact func(*contact.Record) bool) string {
 	return ""
 }
 
-// ComputeLeasedReserve sums the confirmed shares of the sites that are known to hold a live lease (E6).
-func (v *View) ComputeLeasedReserve() (leased units.WattHours) {
-	for index := range v.Records {
-		if row := &v.State.Ledger.Rows[index]; row.Counted && v.Records[index].HasLease(v.Now) {
-			leased += row.Confirmed
-		}
-	}
-	return leased
-}
-
 // Progress is the stage of a saved change.
 type Progress string
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/units"
@@ -68,8 +69,12 @@ const (
 	columnCharged
 	columnDischarged
 	columnFlags
+	columnSampledAt
 	columnCount
 )
+
+// sampleTimeResolution hides the jitter of the control tick, so that the column is nearly linear.
+const sampleTimeResolution = units.Instant(100 * time.Millisecond)
 
 // row is the stored form of a Reading.
 type row [columnCount]int64
@@ -87,6 +92,7 @@ func newRow(reading *Reading) row {
 		columnCharged:     int64(reading.Charged),
 		columnDischarged:  int64(reading.Discharged),
 		columnFlags:       int64(reading.Flags),
+		columnSampledAt:   int64(reading.SampledAt / sampleTimeResolution),
 	}
 }
 
@@ -102,6 +108,7 @@ func (r *row) toReading() Reading {
 		Charged:       units.WattHours(r[columnCharged]),
 		Discharged:    units.WattHours(r[columnDischarged]),
 		Flags:         wire.Flags(r[columnFlags]),
+		SampledAt:     units.Instant(r[columnSampledAt]) * sampleTimeResolution,
 	}}
 }
 

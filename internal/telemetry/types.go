@@ -35,7 +35,7 @@ var (
 	ErrInvalidArgument = errors.New("invalid telemetry argument")
 )
 
-// Reading is a site's reading with its skew-corrected time (T4). SampledAt is not stored.
+// Reading is a site's reading with its skew-corrected time (T4). SampledAt is stored rounded down to 100 ms.
 type Reading struct {
 	wire.Reading
 	// CorrectedUnixMilli is the sample time on the wall clock of the node that received the reading.
