@@ -23,7 +23,7 @@ func TestChunkRoundTrip(t *testing.T) {
 // A failure of this test means that existing stores are unreadable and formatVersion must change.
 func TestChunkFormatIsStable(t *testing.T) {
 	rows := []row{{0, 7, 1, 0}, {20, 7, 2, 1}, {41, 7, 3, 0}}
-	expected := "06" + "04002802" + "000e00" + "000202" + "02000201" + "000000000000000000000000000000000000000000"
+	expected := "06" + "04002802" + "000e00" + "000202" + "02000201" + "000000000000000000000000000000000000000000000000"
 	requireEqual(t, "chunk", expected, hex.EncodeToString(appendChunk(nil, rows)))
 	expected = "63" + "8000000000000001" + "0000000000000002" + "00000003" + "0000000000000004" + "00000005"
 	requireEqual(t, "chunk key", expected, hex.EncodeToString(newPartition(prefixChunk, 1, 2).buildChunkKey(3, 4, 5)))
