@@ -2,6 +2,8 @@ package auth
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
 
 	"golang.org/x/net/proxy"
@@ -19,4 +21,10 @@ func DialTCP(ctx context.Context, address, proxyAddress, name string) (net.Conn,
 		return nil, err
 	}
 	return dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", address)
+}
+
+// IsConnectionLoss reports whether err comes from a closed, refused or timed-out connection,
+// as opposed to a certificate or protocol error that this end detected.
+func IsConnectionLoss(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.Canceled) || errors.As(err, new(net.Error))
 }

@@ -1,4 +1,5 @@
-// Package auth implements the cluster's certificate authority, TLS configurations and operator tokens.
+// Package auth implements the cluster's certificate authority, TLS configurations, and the dialing
+// and accepting of connections.
 package auth
 
 import (

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -19,11 +18,11 @@ const (
 	modeMessages    = 0
 	modeStream      = 1
 
-	handshakeTimeout = 5 * time.Second
-	acceptRetryDelay = 50 * time.Millisecond
+	handshakeTimeout     = 5 * time.Second
+	maxPendingHandshakes = 1024
 )
 
-// OpenStream opens a reliable two-way connection to a node's stream handler.
+// OpenStream opens a reliable two-way connection to a node's stream handler. The caller closes it.
 func (t *Transport) OpenStream(ctx context.Context, to units.NodeID, channel Channel) (net.Conn, error) {
 	return t.dialNode(ctx, linkKey{node: to, channel: channel}, modeStream)
 }
@@ -65,27 +64,21 @@ func (c abortingConn) Close() error { return c.NetConn().Close() }
 
 func (t *Transport) acceptConnections() {
 	config := t.config.Credentials.NewMutualServerConfig()
-	for {
-		plain, err := t.config.Listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil {
-			time.Sleep(acceptRetryDelay)
-			continue
-		}
-		go func() {
-			ctx, cancel := context.WithCancel(t.ctx)
-			defer cancel()
-			context.AfterFunc(ctx, func() { _ = plain.Close() })
-			if err := t.serveConnection(abortingConn{tls.Server(plain, config)}); err != nil {
-				t.config.Logger.Debug("peer connection ended", "address", plain.RemoteAddr(), "error", err)
-			}
-		}()
+	auth.AcceptConnections(t.config.Listener, maxPendingHandshakes, t.config.Logger, func(plain net.Conn, markAuthenticated func()) {
+		stop := context.AfterFunc(t.ctx, func() { _ = plain.Close() })
+		defer stop()
+		t.logFailure(plain.RemoteAddr().String(), t.serveConnection(abortingConn{tls.Server(plain, config)}, markAuthenticated))
+	})
+}
+
+// logFailure reports errors that an operator must correct, such as a certificate of another cluster.
+func (t *Transport) logFailure(address string, err error) {
+	if err != nil && !auth.IsConnectionLoss(err) {
+		t.failureLog.Do(func() { t.config.Logger.Warn("peer connection refused", "address", address, "error", err) })
 	}
 }
 
-func (t *Transport) serveConnection(connection abortingConn) error {
+func (t *Transport) serveConnection(connection abortingConn, markAuthenticated func()) error {
 	var header [3]byte
 	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
 	if _, err := io.ReadFull(connection, header[:]); err != nil {
@@ -96,6 +89,7 @@ func (t *Transport) serveConnection(connection abortingConn) error {
 	if err != nil {
 		return err
 	}
+	markAuthenticated()
 	if header[0] != protocolVersion {
 		return fmt.Errorf("node %d uses peer protocol version %d, expected %d", node, header[0], protocolVersion)
 	}

@@ -87,6 +87,7 @@ func (l *link) dialUntilConnected(ctx context.Context) net.Conn {
 	attemptDial := func() {
 		connection, err := l.transport.dialNode(ctx, l.linkKey, modeMessages)
 		if err != nil {
+			l.transport.logFailure(l.transport.getAddress(l.node), err)
 			return
 		}
 		select {

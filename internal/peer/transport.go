@@ -1,12 +1,16 @@
-// Package peer connects the nodes of a cluster with mutual TLS. It carries ordered, lossy messages
-// and reliable streams.
+// Package peer connects the nodes of a cluster with mutual TLS. It carries reliable streams and lossy
+// messages, which are ordered except across a reconnect.
 package peer
 
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/units"
@@ -39,9 +43,10 @@ type linkKey struct {
 
 // Transport is one node's end of the mesh.
 type Transport struct {
-	config Config
-	ctx    context.Context
-	cancel context.CancelFunc
+	config     Config
+	ctx        context.Context
+	cancel     context.CancelFunc
+	failureLog rate.Sometimes
 
 	// mutex protects the fields below.
 	mutex     sync.RWMutex
@@ -53,7 +58,7 @@ type Transport struct {
 // Start returns a running Transport.
 func Start(config Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
-	t := &Transport{config: config, ctx: ctx, cancel: cancel, links: map[linkKey]*link{}}
+	t := &Transport{config: config, ctx: ctx, cancel: cancel, failureLog: rate.Sometimes{Interval: 5 * time.Second}, links: map[linkKey]*link{}}
 	if config.Listener != nil {
 		go t.acceptConnections()
 	}
@@ -74,7 +79,7 @@ func (t *Transport) Close() error {
 func (t *Transport) SetPeers(addresses map[units.NodeID]string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.addresses = addresses
+	t.addresses = maps.Clone(addresses)
 }
 
 func (t *Transport) getAddress(node units.NodeID) string {
@@ -113,6 +118,11 @@ func (t *Transport) getHandlers(channel Channel) handlers {
 // Send queues payload, which must not be empty or modified afterwards. It never blocks.
 // The message is dropped if the queue is full or the node cannot be reached.
 func (t *Transport) Send(to units.NodeID, channel Channel, payload []byte) {
+	if len(payload) > MaxMessageSize {
+		// The receiver would close the connection, which this node would report as a disconnect.
+		t.config.Logger.Error("peer message exceeds the size limit", "to", to, "channel", channel, "size", len(payload), "limit", MaxMessageSize)
+		return
+	}
 	t.getLink(linkKey{node: to, channel: channel}).enqueueMessage(payload)
 }
 
