@@ -107,9 +107,17 @@ func (f *fixture) startListener(serve func(net.Conn) error) string {
 }
 
 func (f *fixture) serveSite(socket net.Conn) error {
+	return f.serveMessages(socket, func(wire.Message) error { return nil })
+}
+
+// serveMessages calls inspect before it answers each message, and stops at its first error.
+func (f *fixture) serveMessages(socket net.Conn, inspect func(wire.Message) error) error {
 	var siteID string
 	for {
 		message, err := wire.ReadFrame(socket)
+		if err == nil {
+			err = inspect(message)
+		}
 		if err != nil {
 			return err
 		}

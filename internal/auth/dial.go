@@ -10,7 +10,7 @@ import (
 )
 
 // DialTCP connects to address, through the SOCKS5 proxy at proxyAddress unless that is empty.
-// name identifies the caller to the proxy.
+// name identifies the caller to the proxy. The result is a *net.TCPConn.
 func DialTCP(ctx context.Context, address, proxyAddress, name string) (net.Conn, error) {
 	direct := &net.Dialer{KeepAlive: -1}
 	if proxyAddress == "" {
@@ -20,7 +20,20 @@ func DialTCP(ctx context.Context, address, proxyAddress, name string) (net.Conn,
 	if err != nil {
 		return nil, err
 	}
-	return dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", address)
+	connection, err := direct.DialContext(ctx, "tcp", proxyAddress)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := dialer.(socksDialer).DialWithConn(ctx, connection, "tcp", address); err != nil {
+		_ = connection.Close()
+		return nil, err
+	}
+	return connection, nil
+}
+
+// socksDialer is the method of proxy.SOCKS5's result that does not wrap the connection.
+type socksDialer interface {
+	DialWithConn(ctx context.Context, connection net.Conn, network, address string) (net.Addr, error)
 }
 
 // IsConnectionLoss reports whether err comes from a closed, refused or timed-out connection,

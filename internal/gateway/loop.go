@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/netpoll"
+	"zephra.example/zephra/internal/wire"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 
 var (
 	errSilent      = errors.New("the site has sent nothing for 15 s")
-	errStandbyFull = errors.New("this node has no file descriptors for standby connections")
+	errStandbyFull = errors.New(wire.ReasonStandbyFull)
 )
 
 // loop owns the sockets of all authenticated connections. It alternates between writing and reading

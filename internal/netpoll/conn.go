@@ -42,10 +42,10 @@ func (c *Conn) Detach() error {
 	return c.Conn.Close()
 }
 
-// transfer bypasses the scheduler's bookkeeping for blocking calls, which would wake its monitor thread.
-func (c *Conn) transfer(call uintptr, buffer []byte) (int, error) {
+// transferBytes bypasses the scheduler's bookkeeping for blocking calls, which would wake its monitor thread.
+func transferBytes(call uintptr, descriptor int, buffer []byte) (int, error) {
 	pointer := unsafe.Pointer(unsafe.SliceData(buffer))
-	count, _, errno := unix.RawSyscall6(call, uintptr(c.descriptor), uintptr(pointer), uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	count, _, errno := unix.RawSyscall6(call, uintptr(descriptor), uintptr(pointer), uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
@@ -60,10 +60,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		c.isDrained = false
 		return 0, ErrWouldBlock
 	}
-	count, err := c.transfer(unix.SYS_RECVFROM, buffer)
-	if count == 0 && err == nil {
-		return 0, io.EOF
-	}
+	count, err := ReceiveBytes(c.descriptor, buffer)
 	c.isDrained = err == nil && count < len(buffer)
 	return count, err
 }
@@ -73,7 +70,21 @@ func (c *Conn) Write(buffer []byte) (int, error) {
 	if !c.isDetached {
 		return c.Conn.Write(buffer)
 	}
-	count, err := c.transfer(unix.SYS_SENDTO, buffer)
+	return SendBytes(c.descriptor, buffer)
+}
+
+// ReceiveBytes reads from a socket without blocking. It returns ErrWouldBlock if there is no data, and io.EOF at the end.
+func ReceiveBytes(descriptor int, buffer []byte) (int, error) {
+	count, err := transferBytes(unix.SYS_RECVFROM, descriptor, buffer)
+	if count == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return count, err
+}
+
+// SendBytes writes to a socket without blocking. It fails if the send buffer cannot take all of buffer.
+func SendBytes(descriptor int, buffer []byte) (int, error) {
+	count, err := transferBytes(unix.SYS_SENDTO, descriptor, buffer)
 	if errors.Is(err, ErrWouldBlock) || err == nil && count < len(buffer) {
 		return count, errSendBufferFull
 	}

@@ -3,6 +3,7 @@ package site
 import (
 	"hash/fnv"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/units"
@@ -10,6 +11,10 @@ import (
 
 // DialInterval is the longest time between the starts of two connection attempts while no node answers.
 const DialInterval = 700 * time.Millisecond
+
+// BusyInterval replaces DialInterval while the nodes seem busy and not paused: one has completed its
+// handshake, or two have accepted TCP.
+const BusyInterval = 5 * DialInterval
 
 // DialSchedule chooses the node and the time of each connection attempt.
 type DialSchedule struct {
@@ -35,6 +40,17 @@ func (d *DialSchedule) StartAttempt(now units.Instant) int {
 	d.attemptCount++
 	d.startedAt = now
 	return d.order[d.attemptCount%len(d.order)]
+}
+
+// SetAttempt makes an attempt at nodeIndex the last one, so that the schedule continues with the other nodes.
+func (d *DialSchedule) SetAttempt(startedAt units.Instant, nodeIndex int) {
+	d.attemptCount, d.startedAt = slices.Index(d.order, nodeIndex), startedAt
+}
+
+// ListOtherNodes returns the indexes of all nodes but that of the last attempt, in the order of the next attempts.
+func (d *DialSchedule) ListOtherNodes() []int {
+	last := d.attemptCount % len(d.order)
+	return slices.Concat(d.order[last+1:], d.order[:last])
 }
 
 // EndAttempt returns the delay before the next attempt, once the last one has failed or its session has

@@ -26,6 +26,11 @@ type Connection interface {
 	Abort(reason error)
 }
 
+// SilenceError is the reason for aborting a connection on which a Report got no Receipt.
+type SilenceError struct{ timeout time.Duration }
+
+func (e SilenceError) Error() string { return fmt.Sprintf("no Receipt within %v", e.timeout) }
+
 // session is the state of one connection.
 type session struct {
 	connection  Connection
@@ -43,7 +48,27 @@ type session struct {
 // HandleConnect starts a session. The previous one must have ended.
 func (s *Site) HandleConnect(now Time, connection Connection) {
 	s.session = &session{connection: connection, helloSentAt: now.Instant, upload: upload{mayHaveBacklog: true}}
-	connection.Send(&wire.Hello{ProtocolVersion: wire.ProtocolVersion, SiteID: s.config.ID})
+	connection.Send(CreateHello(s.config.ID))
+}
+
+// CreateHello returns the first message of a session.
+func CreateHello(siteID string) *wire.Hello {
+	return &wire.Hello{ProtocolVersion: wire.ProtocolVersion, SiteID: siteID}
+}
+
+// ParseWelcome returns an error unless message, a node's answer to Hello, accepts the site.
+func ParseWelcome(message wire.Message) (*wire.Welcome, error) {
+	switch message := message.(type) {
+	case *wire.Welcome:
+		return message, nil
+	case *wire.Refusal:
+		return nil, convertRefusal(message)
+	}
+	return nil, fmt.Errorf("first message is %T, expected Welcome or Refusal", message)
+}
+
+func convertRefusal(refusal *wire.Refusal) error {
+	return fmt.Errorf("node refused the site: %q", refusal.Reason)
 }
 
 // HandleDisconnect ends the session. The lease continues.
@@ -60,9 +85,6 @@ func (s *Site) HandleMessage(now Time, message wire.Message) {
 }
 
 func (s *Site) dispatchMessage(now Time, message wire.Message) error {
-	if refusal, ok := message.(*wire.Refusal); ok {
-		return fmt.Errorf("node refused the site: %q", refusal.Reason)
-	}
 	if !s.isWelcomed() {
 		return s.handleWelcome(now, message)
 	}
@@ -78,6 +100,8 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 	case *wire.Receipt:
 		s.handleReceipt(now, message)
 		return nil
+	case *wire.Refusal:
+		return convertRefusal(message)
 	default:
 		return fmt.Errorf("received %T after Welcome, expected Grant, Probe, Receipt or Refusal", message)
 	}
@@ -87,9 +111,9 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 }
 
 func (s *Site) handleWelcome(now Time, message wire.Message) error {
-	welcome, ok := message.(*wire.Welcome)
-	if !ok {
-		return fmt.Errorf("first message is %T, expected Welcome or Refusal", message)
+	welcome, err := ParseWelcome(message)
+	if err != nil {
+		return err
 	}
 	// Versions of different clusters are not comparable (L1).
 	if applied := s.controller.envelope.ClusterID; s.controller.mode != wire.ModeHold && welcome.ClusterID != applied {
@@ -141,7 +165,7 @@ func (s *Site) tickSession(now Time) {
 			s.abortSession(fmt.Errorf("no Welcome within %v", HandshakeTimeout))
 		}
 	case current.unansweredSince != 0 && now.Instant.Sub(current.unansweredSince) > current.getReceiptTimeout():
-		s.abortSession(fmt.Errorf("no Receipt within %v", current.getReceiptTimeout()))
+		s.abortSession(SilenceError{current.getReceiptTimeout()})
 	case current.upload.isOverdue(now.Instant):
 		s.abortSession(fmt.Errorf("readings neither saved nor dropped within %v", uploadTimeout))
 	default:

@@ -10,7 +10,7 @@ import (
 
 const (
 	// MaxSiteCount is the largest number of sites in one process.
-	MaxSiteCount = 10_000
+	MaxSiteCount = 16_000
 	// maxDriftPPM is the drift bound that leases assume (L2).
 	maxDriftPPM = 10_000
 )

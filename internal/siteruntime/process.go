@@ -6,7 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
+	"syscall"
+
+	"golang.org/x/sync/semaphore"
 
 	"zephra.example/zephra/internal/device/simulated"
 	"zephra.example/zephra/internal/history"
@@ -16,8 +20,10 @@ import (
 const (
 	// diskSlotCount bounds the threads and file descriptors that spools use.
 	diskSlotCount = 16
-	// slowDialSlotCount bounds the sockets beyond one for each site.
-	slowDialSlotCount = 2048
+	// maxSpareSocketCount bounds the sockets of attempts beyond one for each site.
+	maxSpareSocketCount = 2048
+	// reservedDescriptorCount covers the spools, the process's own files and sockets that are being closed.
+	reservedDescriptorCount = 256
 )
 
 // Process holds the sites of one configuration file and the resources that they share.
@@ -26,8 +32,9 @@ type Process struct {
 	logger    *slog.Logger
 	batteries *simulated.StateFile
 	// history is nil without siteconfig.Config.HistoryFile.
-	history                  *history.Writer
-	diskSlots, slowDialSlots chan struct{}
+	history      *history.Writer
+	diskSlots    chan struct{}
+	spareSockets *semaphore.Weighted
 
 	runners      map[string]*runner
 	cancel       context.CancelFunc
@@ -36,6 +43,11 @@ type Process struct {
 
 // Start starts all sites of config, which must come from siteconfig.Load.
 func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return nil, err
+	}
+	spareCount, standbyCount := divideDescriptors(int(min(limit.Cur, math.MaxInt32)), len(config.Sites))
 	batteries, err := simulated.OpenStateFile(config.BatteryStateFile)
 	if err != nil {
 		return nil, err
@@ -43,22 +55,30 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &Process{
 		config: config, logger: logger, batteries: batteries, runners: map[string]*runner{}, cancel: cancel,
-		diskSlots: make(chan struct{}, diskSlotCount), slowDialSlots: make(chan struct{}, slowDialSlotCount),
+		diskSlots: make(chan struct{}, diskSlotCount), spareSockets: semaphore.NewWeighted(int64(spareCount)),
 	}
 	if config.HistoryFile != "" {
 		if p.history, err = history.OpenWriter(config.HistoryFile); err != nil {
 			return nil, errors.Join(err, p.Close())
 		}
 	}
-	for _, settings := range config.Sites {
+	for index, settings := range config.Sites {
 		started, err := startRunner(p, settings)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("site %q: %w", settings.ID, err), p.Close())
 		}
+		started.mayOpenStandby = !config.DisableStandby && index < standbyCount
 		p.runners[settings.ID] = started
 		p.connectLoops.Go(func() { started.maintainConnection(ctx) })
 	}
 	return p, nil
+}
+
+// divideDescriptors shares out the file descriptors that remain after one socket for each site.
+func divideDescriptors(limit, siteCount int) (spareCount, standbyCount int) {
+	freeCount := max(limit-siteCount-reservedDescriptorCount, 0)
+	spareCount = min(freeCount/2, maxSpareSocketCount)
+	return spareCount, freeCount - spareCount
 }
 
 // InjectFaults applies the clock offsets and battery events of config to the running sites.

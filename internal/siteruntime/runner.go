@@ -18,7 +18,7 @@ import (
 	"zephra.example/zephra/internal/spool"
 )
 
-// runner drives one site.Site. Its only permanent goroutine dials and reads the connection.
+// runner drives one site.Site. It has a permanent goroutine for each connection.
 type runner struct {
 	process   *Process
 	settings  siteconfig.Site
@@ -26,6 +26,8 @@ type runner struct {
 	clock     *clock.Clock
 	tlsConfig *tls.Config
 	spool     *asyncSpool
+	// mayOpenStandby is true if the process has set a file descriptor aside for a second connection.
+	mayOpenStandby bool
 
 	mutex     sync.Mutex // guards the fields below; never held during socket or spool I/O
 	battery   *simulated.Battery
@@ -72,8 +74,12 @@ func (r *runner) callSite(call func(site.Time)) {
 	if r.isStopped {
 		return
 	}
-	call(site.Time{Instant: r.clock.Now(), UnixMilli: r.clock.ReadWall().UnixMilli()})
+	call(r.readTime())
 	r.timer.Reset(r.clock.ConvertToHost(r.site.GetDeadline()).Sub(clock.Now()))
+}
+
+func (r *runner) readTime() site.Time {
+	return site.Time{Instant: r.clock.Now(), UnixMilli: r.clock.ReadWall().UnixMilli()}
 }
 
 func (r *runner) appendRecord(record history.Record) {

@@ -140,6 +140,9 @@ type Refusal struct {
 	Reason string
 }
 
+// ReasonStandbyFull is the Refusal.Reason after which a site opens no standby connection for minutes.
+const ReasonStandbyFull = "this node has no file descriptors for standby connections"
+
 // Grant delivers a committed envelope.
 type Grant struct {
 	Stamp    units.Instant

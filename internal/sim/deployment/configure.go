@@ -117,6 +117,7 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 	target.Environment = []string{fmt.Sprint("GOMAXPROCS=", siteconfig.ComputeProcessorCount(len(siteIndexes)))}
 	target.config.CAFile = config.GetCAFile(d.options.getClusterDirectory())
 	target.config.BatteryStateFile = filepath.Join(directory, "batteries")
+	target.config.DisableStandby = d.Plan.Fleet.DisableStandby
 	if d.options.HistoryDirectory != "" {
 		target.config.HistoryFile = filepath.Join(d.options.HistoryDirectory, name+history.Extension)
 	}
