@@ -1,0 +1,168 @@
+package dst
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+
+	"zephra.example/zephra/internal/dispatch"
+	"zephra.example/zephra/internal/fleet"
+	"zephra.example/zephra/internal/units"
+)
+
+// recoveryTimeout is the time after the last fault in which everything that needs no charging must recover.
+const recoveryTimeout = 90 * time.Second
+
+// waitForConvergence runs without faults until the cluster has recovered, and then until reserve and power are as requested.
+func (s *simulation) waitForConvergence() {
+	s.waitUntil(recoveryTimeout, func(state *fleet.State) error {
+		return cmp.Or(s.compareReplicas(state), s.compareRequests(state), s.compareSites(state))
+	})
+	s.waitUntil(recoveryTimeout+3*s.profile.MaxChargeTime, func(state *fleet.State) error {
+		return cmp.Or(s.compareReserve(state), s.comparePower(state))
+	})
+}
+
+// waitUntil runs until compare returns nil for the leader's state.
+func (s *simulation) waitUntil(timeout time.Duration, compare func(*fleet.State) error) {
+	for deadline := s.now.Add(timeout); ; s.runUntil(s.now.Add(s.drawDuration(time.Second))) {
+		err := errors.New("no node leads")
+		if leader := s.findLeader(); leader != nil {
+			err = compare(leader.control.State)
+		}
+		if err == nil {
+			return
+		}
+		if s.now > deadline {
+			reportViolation("convergence", "%v after the last fault: %v", s.now.Sub(s.faultsEnd), err)
+		}
+	}
+}
+
+func (s *simulation) compareReplicas(expected *fleet.State) error {
+	for _, v := range s.voters {
+		state := v.node.control.State
+		if !v.node.status.CaughtUp || state.Version.Index != s.log.getLastIndex() || state.Version != expected.Version {
+			return fmt.Errorf("node %d has status %+v at index %d of %d", v.id, v.node.status, state.Version.Index, s.log.getLastIndex())
+		}
+		if !reflect.DeepEqual([]any{state.Ledger, state.Sites, state.Rebalance, state.Orders.GetTargets()},
+			[]any{expected.Ledger, expected.Sites, expected.Rebalance, expected.Orders.GetTargets()}) {
+			reportViolation("P3", "node %d and the leader have different states at version %v", v.id, state.Version)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) compareRequests(state *fleet.State) error {
+	for _, r := range s.requests {
+		if saved := state.Results.Find(r.change.Key); r.result == nil || saved == nil || saved.Version != r.result.Version {
+			return fmt.Errorf("request %s returned %+v, and the leader has %+v", r.change.Key, r.result, saved)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) compareSites(state *fleet.State) error {
+	for index, h := range s.registered[:len(state.Sites)] {
+		if h.isRetired {
+			continue
+		}
+		if floors := state.GetFloors(units.SiteIndex(index)); !h.isLeased || h.leaseDeadline < s.faultsEnd.Add(leaseDuration) ||
+			h.applied.ClientReserve != floors.ClientReserve || h.applied.MakerMinimum != floors.MakerMinimum {
+			return fmt.Errorf("%s has envelope %+v, expected a new lease with floors %+v", h.definition.ID, h.applied, floors)
+		}
+		missingCount := 0
+		for _, boot := range h.boots {
+			for _, reading := range boot.readings {
+				if reading.sampledAt <= s.faultsEnd && !reading.isStored && !reading.isErased {
+					missingCount++
+				}
+			}
+		}
+		if metered := h.sumMeteredEnergy(); missingCount > 0 || h.store.Lifetime != metered {
+			return fmt.Errorf("the store lacks %d readings of %s and counts %+v, expected %+v", missingCount, h.definition.ID, h.store.Lifetime, metered)
+		}
+	}
+	return nil
+}
+
+// compareReserve requires that nothing is pending, that each bound of E6 is met as far as capacity
+// allows, and that no region holds a surplus.
+func (s *simulation) compareReserve(state *fleet.State) error {
+	ledger := &state.Ledger
+	var held, limit units.WattHours
+	regionHeld, regionLimit := make([]units.WattHours, len(state.Regions)), make([]units.WattHours, len(state.Regions))
+	var pendingErr error
+	for index, h := range s.registered {
+		if row := &ledger.Rows[index]; !h.isRetired {
+			siteHeld, siteLimit := units.WattHours(h.computeHeldShare()), row.GetShareLimit(ledger.Policy.Accounting)
+			held, regionHeld[row.Region] = held+siteHeld, regionHeld[row.Region]+siteHeld
+			limit, regionLimit[row.Region] = limit+siteLimit, regionLimit[row.Region]+siteLimit
+			if h.computeProtectedEnergy() != float64(state.GetFloors(h.index).Total()) || row.HasPendingBase() || row.Confirmed != row.Granted {
+				pendingErr = fmt.Errorf("%s protects %.0f Wh and has the pending row %+v", h.definition.ID, h.computeProtectedEnergy(), *row)
+			}
+		}
+	}
+	if pendingErr != nil {
+		return pendingErr
+	}
+	if state.Rebalance.Running || ledger.ActiveCommitment != ledger.Policy.Commitment || ledger.ActiveAccounting != ledger.Policy.Accounting {
+		return fmt.Errorf("rebalance %+v or policy %+v is pending with %d Wh held", state.Rebalance, ledger.Policy, held)
+	}
+	total, outsideRegion := ledger.Policy.GetRequirement()
+	if held < min(total, limit) {
+		return fmt.Errorf("the sites hold %d Wh, expected %d Wh", held, min(total, limit))
+	}
+	for region := range regionHeld {
+		if outside, expected := held-regionHeld[region], min(outsideRegion, limit-regionLimit[region]); outside < expected {
+			return fmt.Errorf("the sites outside region %d hold %d Wh, expected %d Wh", region, outside, expected)
+		}
+		surplus := min(regionHeld[region], held-total)
+		for other := range regionHeld {
+			if other != region && outsideRegion > 0 {
+				surplus = min(surplus, held-regionHeld[other]-outsideRegion)
+			}
+		}
+		if surplus > total/100+maxSiteCount {
+			return fmt.Errorf("region %d holds a surplus of %d Wh, above 1%% of the required %d Wh", region, surplus, total)
+		}
+	}
+	return nil
+}
+
+// comparePower requires that the batteries deliver each active order, unless none that it steers can do more.
+func (s *simulation) comparePower(state *fleet.State) error {
+	targets := state.Orders.GetTargets()
+	hasOrder := map[int]bool{}
+	for _, target := range targets {
+		hasOrder[target.Region] = true
+	}
+	for _, target := range targets {
+		var delivered, rated, dischargeRoom, chargeRoom units.Watts
+		for index, h := range s.registered {
+			region, battery := state.Ledger.Rows[index].Region, h.battery.ComputeState()
+			if target.Region != dispatch.FleetRegion && target.Region != region {
+				continue
+			}
+			delivered, rated = delivered+battery.Power, rated+h.definition.RatedPower
+			if h.isRetired || target.Region != region && hasOrder[region] {
+				continue
+			}
+			// A battery that is further than marginWh from a limit can run at its rated power.
+			marginWh := float64(h.definition.RatedPower)*2*commandTimeout.Hours() + float64(h.definition.Capacity)/1000
+			if battery.ChargeWh > float64(h.getTotalFloor())+marginWh {
+				dischargeRoom += h.definition.RatedPower - battery.Power
+			}
+			if battery.ChargeWh < float64(h.definition.Capacity)-marginWh {
+				chargeRoom += h.definition.RatedPower + battery.Power
+			}
+		}
+		shortfall, tolerance := target.Power-delivered, target.Power.Abs()/100+rated/1000
+		if min(shortfall, dischargeRoom) > tolerance || min(-shortfall, chargeRoom) > tolerance {
+			return fmt.Errorf("the batteries deliver %d W of the order %+v", delivered, target)
+		}
+	}
+	return nil
+}
