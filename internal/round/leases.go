@@ -33,16 +33,21 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 		hasNewAnchor := !isSameBoot || status.Anchor.Sequence > row.Anchor.Sequence
 		isReturning := !isSameBoot || row.State != escrow.Leased || status.Mode != wire.ModeLeased || anchorAge > 2*lease.RenewalInterval
 		isDue := anchorAge >= renewalAge && len(command.Renewals) < renewalBudget
+		isLeaseResumed := false
 		switch {
 		case row.State == escrow.Retired:
 			continue
 		case hasNewAnchor && (isReturning || isDue) && l.isResponsive(view, site):
 			command.Renewals.Add(site, status.Anchor)
+			isLeaseResumed = row.State == escrow.Expired // IsChangedBy cannot see that the renewal precedes the acknowledgement.
 		case row.State == escrow.Leased && anchorAge >= lease.ExpiryWait:
 			command.Expiries.Add(site, row.Anchor)
 		}
 		ack := escrow.Acknowledgement{Version: status.Version, Sequence: status.Sequence, Held: status.Held}
-		if record.IsReachable(view.Now) && l.State.Ledger.IsChangedBy(site, ack) {
+		if status.Flags&wire.FlagChargeInvalid != 0 {
+			ack.Version = lease.Version{} // Held predates the failure, so it may lower the count but confirms no newer floors.
+		}
+		if isLeaseResumed || record.IsReachable(view.Now) && l.State.Ledger.IsChangedBy(site, ack) {
 			command.Acknowledgements.Add(site, ack)
 		}
 	}
