@@ -100,7 +100,11 @@ func (f *testFleet) applyRaises(t rapid.TB, rebalancing bool) (changeCount int) 
 // applyLowerings checks only the final sums. They only fall, so every prefix is then safe too.
 func (f *testFleet) applyLowerings(t rapid.TB, rebalancing bool) (changeCount int) {
 	t.Helper()
-	metBefore := f.listMetBounds()
+	metBefore, full := f.listMetBounds(), testFleet{sites: slices.Clone(f.sites), requirement: f.requirement}
+	full.updateSites(func(site *Site) { site.Confirmed = max(0, site.Limit) })
+	// A contingency that is met only by shares above Limit yields to the sites' bases. The commitment never does.
+	isProtected := full.listMetBounds()
+	isProtected[0] = true
 	changes := PlanLowerings(f.sites, f.requirement, rebalancing)
 	for _, change := range changes {
 		site := &f.sites[change.Site]
@@ -110,7 +114,7 @@ func (f *testFleet) applyLowerings(t rapid.TB, rebalancing bool) (changeCount in
 		site.Granted, site.Confirmed = change.Share, min(site.Confirmed, change.Share)
 	}
 	for index, isMet := range f.listMetBounds() {
-		if metBefore[index] && !isMet {
+		if metBefore[index] && isProtected[index] && !isMet {
 			t.Fatalf("lowerings gave up bound %d of %+v: confirmed sums %v", index, f.requirement, f.sumConfirmed())
 		}
 	}

@@ -9,7 +9,7 @@ import "zephra.example/zephra/internal/units"
 // hold, or would have to charge for without need.
 //
 // No subset of the result takes the sum of Confirmed below r.Commitment or gives up a bound of r that
-// was met. The result is empty while that sum is below r.Commitment (E3).
+// was met and is within capacity. The result is empty while that sum is below r.Commitment (E3).
 func PlanLowerings(sites []Site, r Requirement, rebalancing bool) []Change {
 	confirmed := make(regionSums, r.RegionCount)
 	var unheldIndexes []int
@@ -44,10 +44,16 @@ type lowering struct {
 // lowerToCapacity withdraws the part of a grant that its site cannot hold, once no bound that is met
 // depends on it. It subtracts the loss from confirmed.
 func (l *lowering) lowerToCapacity(indexes []int, confirmed regionSums) {
+	capacity := make(regionSums, len(confirmed))
+	for index := range l.sites {
+		if site := &l.sites[index]; site.State != Excluded {
+			capacity[site.Region] += max(0, site.Limit)
+		}
+	}
 	for _, index := range indexes {
 		site := &l.sites[index]
 		loss := site.Confirmed - site.getHeld()
-		if loss == 0 || !l.breaksBound(confirmed, site.Region, loss) {
+		if loss == 0 || !l.breaksBound(confirmed, capacity, site.Region, loss) {
 			confirmed[site.Region] -= loss
 			l.grants[index] = min(site.Granted, site.getChargedCeiling())
 		}
@@ -55,15 +61,16 @@ func (l *lowering) lowerToCapacity(indexes []int, confirmed regionSums) {
 }
 
 // breaksBound reports whether subtracting loss from lossRegion gives up a bound that confirmed meets.
-func (l *lowering) breaksBound(confirmed regionSums, lossRegion int, loss units.WattHours) bool {
+// A contingency bound that exceeds capacity does not count: it would keep a site from its base forever.
+func (l *lowering) breaksBound(confirmed, capacity regionSums, lossRegion int, loss units.WattHours) bool {
 	crossesBound := func(sum, bound units.WattHours) bool { return sum >= bound && sum-loss < bound }
-	total := confirmed.computeTotal()
+	r, total, totalCapacity := l.requirement, confirmed.computeTotal(), capacity.computeTotal()
 	for region, sum := range confirmed {
-		if region != lossRegion && crossesBound(total-sum, l.requirement.OutsideRegion) {
+		if region != lossRegion && totalCapacity-capacity[region] >= r.OutsideRegion && crossesBound(total-sum, r.OutsideRegion) {
 			return true
 		}
 	}
-	return crossesBound(total, l.requirement.Total) || crossesBound(total, l.requirement.Commitment)
+	return totalCapacity >= r.Total && crossesBound(total, r.Total) || crossesBound(total, r.Commitment)
 }
 
 // releaseUncharged withdraws grants above present charge that the requirement does not need.

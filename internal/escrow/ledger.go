@@ -122,6 +122,11 @@ func (l *Ledger) SetShare(site units.SiteIndex, share units.WattHours, version l
 		return fmt.Errorf("%w: site %d has a pending base", ErrSiteState, site)
 	case share < 0 || isRaise && share > limit:
 		return fmt.Errorf("%w: share %d Wh of site %d is outside [0, %d] Wh", ErrCapacity, share, site, limit)
+	case share < row.Confirmed && share >= limit:
+		// The excess over limit keeps the site from its base, and the contingency holds only as far as capacity allows (E6).
+		if err := l.checkCommitment(row, share); err != nil {
+			return err
+		}
 	case share < row.Confirmed:
 		if err := errors.Join(l.checkCommitment(row, share), l.checkContingency(row, share)); err != nil {
 			return err
@@ -156,14 +161,18 @@ func (l *Ledger) recordFloorChange(row *Row, version lease.Version) {
 	row.Acknowledged.Held = min(row.Acknowledged.Held, row.GetFloors(l.Policy.Accounting).Total())
 }
 
-// Retire removes a site from every total, subject to E3. The site keeps its floors.
+// Retire removes a site from every total, subject to E3 and E7. The site keeps its floors.
 func (l *Ledger) Retire(site units.SiteIndex) error {
 	if row := &l.Rows[site]; row.Confirmed > 0 {
 		if err := l.checkCommitment(row, 0); err != nil {
 			return err
 		}
 	}
-	l.ShareCapacity -= l.Rows[site].GetShareLimit(l.Policy.Accounting)
+	shareCapacity := l.ShareCapacity - l.Rows[site].GetShareLimit(l.Policy.Accounting)
+	if err := validateTarget(l.Policy.Commitment, shareCapacity); err != nil {
+		return err
+	}
+	l.ShareCapacity = shareCapacity
 	l.updateRow(site, func(row *Row) { row.State, row.Confirmed, row.Counted = Retired, 0, false })
 	return nil
 }

@@ -21,7 +21,7 @@ const usablePercent = 99
 
 // Acknowledgement is a site's statement of the energy that it holds under its total floor (E1).
 type Acknowledgement struct {
-	// Version is the site's applied envelope version. It is zero after a restart (S3).
+	// Version is the site's applied envelope version. It is zero after a restart (S3), and while the charge is unknown.
 	Version  lease.Version
 	Sequence uint64
 	Held     units.WattHours

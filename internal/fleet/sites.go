@@ -80,7 +80,7 @@ func (t *transaction) retireSite(id string, evidence *Evidence) *Refusal {
 		return refusal
 	}
 	if refusal = convertLedgerError(t.Ledger.Retire(index)); refusal != nil {
-		refusal.Reason += "; move the share first, by a rebalance with weight 0 for this site"
+		refusal.Reason += "; first lower the commitment, or move the share by a rebalance with weight 0 for this site"
 		return refusal
 	}
 	t.effect.Dismissed = append(t.effect.Dismissed, index)

@@ -1,0 +1,18 @@
+package allocator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestShareAboveLimitIsWithdrawnIfContingencyExceedsCapacity(t *testing.T) {
+	requirement := Requirement{RegionCount: 1, Commitment: 1000, Total: 1600}
+	sites := []Site{
+		{State: Active, Weight: 1, Granted: 800, Confirmed: 800, Limit: 500, Present: 500},
+		{State: Active, Weight: 1, Granted: 800, Confirmed: 800, Limit: 1100, Present: 800, CanRaise: true},
+	}
+	require.Empty(t, PlanLowerings(sites, requirement, false), "site 1 can replace the excess of site 0")
+	sites[1].Limit--
+	require.Equal(t, []Change{{Site: 0, Share: 500}}, PlanLowerings(sites, requirement, false))
+}
