@@ -57,7 +57,22 @@ number as a lock, which also covers the time during which a node is killed.
 - **Regional cut.** With regions of 1,200 and 4 x 700 sites, the allocator gives each region 154.5 MWh, not 180 MWh to
   the north. With 1,200, 900, 900, 800 and 200 sites, the smallest region holds 64.9 MWh and each other one 184.4 MWh.
 - **Binding floors.** With orders averaging 31 kW a site and 0.2 to 5 kWh of headroom, 1 of 40 sites discharged to its floor
-  in 45 s. The steady scenarios now average 50 kW a site, and the small one has at most 1.5 kWh of headroom.
+  in 45 s. The steady scenarios now average 50 kW a site, and the small one has at most 1.5 kWh of headroom: 7 of 40.
 - **Rebalance weights.** Uniform weights from 0.5 to 1.5 left 7 of 40 shares unchanged in the small fleet. At 4,000 sites they
   changed every share, 3,535 of them by more than 1%. Weights that also follow each site's initial charge changed 3,821
   by more than 1% (one run each).
+
+## Time of each stage
+
+One run each, on a 32-core machine with other work running. The large run had 6 gateways and 50 site processes.
+
+| Stage | 4,000 site processes | 100,000 sites |
+| --- | --- | --- |
+| Certificates and configuration | 0.6 s | 2.4 s |
+| Until the commitment is confirmed | 2.7 s | 22.0 s |
+| Convergence and read-back | 8.4 s, of which 6 s is the stability interval | Stopped after 90 s, with 45% of the sites read back |
+
+Read-back at 100,000 sites is an open problem. It ran at about 600 sites a second, with two requests for each site and 64 in
+flight, while the sites kept sending 50,000 reports a second on an overloaded machine. It was not profiled. Untried options:
+more requests in flight, spread over all voters; or a fleet-wide drain check in the API, so that the sites can be stopped
+before the read-back.
