@@ -83,7 +83,7 @@ type EarningsReport struct {
 	Month string `json:"month"`
 	Earnings
 	Sites    []SiteEarnings `json:"sites,omitempty"`
-	Coverage Coverage       `json:"coverage" doc:"Counts the sites with a tariff or prices, and those with readings in the month. The timestamp is the earliest at which a site's readings end."`
+	Coverage Coverage       `json:"coverage" doc:"Counts the sites with a tariff or prices, and those with readings in the month. The timestamp is the oldest among the starts of each site's last 5-minute interval."`
 }
 
 // EarningsQuery selects a report.

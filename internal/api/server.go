@@ -49,6 +49,7 @@ type Telemetry interface {
 	ListSiteTotals(ctx context.Context, site units.SiteIndex, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error)
 	ListFleetTotals(ctx context.Context, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error)
 	GetSiteSummary(ctx context.Context, site units.SiteIndex) (telemetry.SiteSummary, error)
+	OpenUsageReader(ctx context.Context) (telemetry.UsageReader, error)
 }
 
 // Config holds the dependencies of a Server.
@@ -72,6 +73,7 @@ type Server struct {
 	operations *http.ServeMux
 	server     *http.Server
 	transport  *http.Transport
+	reports    reportCache
 }
 
 // New returns a Server that is ready for Serve.

@@ -144,6 +144,7 @@ func Run(ctx context.Context, options Options) error {
 	workers.Go(func() { listenerFailure <- operatorAPI.Serve(apiListener) })
 	workers.Go(func() { n.runExchange(ctx) })
 	workers.Go(func() { n.runPlanner(ctx) })
+	workers.Go(func() { n.runReplanner(ctx, readings) })
 	workers.Go(func() { listenerFailure <- n.sites.Serve(ctx, siteListener) })
 	n.Logger.Info("node started", "gateway", settings.IsGateway(), "api", settings.Listen.API, "sites", settings.Listen.Site)
 

@@ -29,7 +29,7 @@ func NewCommands() []*cobra.Command {
 		newGroup("sites", "List, show, add and retire sites",
 			newListSitesCommand(), newShowSiteCommand(), newAddSiteCommand(), newRetireSiteCommand(), newHistoryCommand(), newIssueCertificateCommand()),
 		newEnergyCommand(),
-		newBillCommand(),
+		newBillCommand(), newTariffsCommand(), newTermsCommand(), newPricesCommand(), newEarningsCommand(),
 		newGroup("reserve", "Set clients' backup reserves", newSetReserveCommand()),
 		newGroup("commitment", "Set the reserve that the fleet holds for the utility", newSetCommitmentCommand()),
 		newGroup("settings", "Show and set fleet settings", newShowSettingsCommand(), newSetSettingsCommand()),

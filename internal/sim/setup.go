@@ -129,7 +129,10 @@ func allocateCommitment(ctx context.Context, target *deployment.Deployment) erro
 	}); err != nil {
 		return err
 	}
-	return injectHeadroom(ctx, target)
+	if err := injectHeadroom(ctx, target); err != nil {
+		return err
+	}
+	return saveEconomics(ctx, target.Client, target.Plan.Scenario)
 }
 
 func newSettingsUpdate(source *scenario.Scenario) client.SettingsUpdate {

@@ -52,6 +52,8 @@ type Battery struct {
 	SelfDischargePercentPerDay float64 `json:"self_discharge_percent_per_day,omitempty"`
 	// Load is the building's constant consumption.
 	Load units.Watts `json:"load_w,omitempty"`
+	// LoadProfile, if set, adds to Load. It follows the site's wall clock.
+	LoadProfile *LoadProfile `json:"load_profile,omitempty"`
 	// Events is an append-only list. Each event takes effect once, at the first start or SIGHUP that reads it.
 	Events []BatteryEvent `json:"events,omitempty"`
 }

@@ -77,6 +77,8 @@ func (b Battery) validate() error {
 		return fmt.Errorf("rated_power_w is %d, expected a positive value", b.RatedPower)
 	case b.InitialCharge < 0 || b.InitialCharge > b.Capacity:
 		return fmt.Errorf("initial_charge_wh is %d, expected 0 to capacity_wh %d", b.InitialCharge, b.Capacity)
+	case b.LoadProfile != nil && (b.LoadProfile.StepSeconds == 0 || len(b.LoadProfile.Loads) == 0):
+		return fmt.Errorf("load_profile has step_s %d and %d loads_w, expected both to be positive", b.LoadProfile.StepSeconds, len(b.LoadProfile.Loads))
 	case b.Efficiency < 0.5 || b.Efficiency > 1:
 		return fmt.Errorf("efficiency is %g, expected 0.5 to 1", b.Efficiency)
 	case b.SelfDischargePercentPerDay < 0 || b.SelfDischargePercentPerDay > 10:

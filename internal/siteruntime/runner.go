@@ -53,6 +53,7 @@ func startRunner(process *Process, settings siteconfig.Site) (*runner, error) {
 	r.spool = &asyncSpool{spool: store, diskSlots: process.diskSlots, callSite: r.callSite, logger: r.logger}
 
 	batteryConfig := simulated.Config{SiteID: settings.ID, Parameters: settings.Battery, Now: clock.Now, ConvertToTrue: r.clock.ConvertToHost}
+	batteryConfig.ReadWall = r.clock.ReadWall
 	if process.history != nil {
 		batteryConfig.Recorder = process.history
 	}

@@ -17,6 +17,9 @@ const (
 	Megawatt     Watts     = 1_000_000
 )
 
+// KWh returns the energy in kilowatt-hours.
+func (e WattHours) KWh() float64 { return float64(e) / float64(KilowattHour) }
+
 // MWh returns the energy in megawatt-hours.
 func (e WattHours) MWh() float64 { return float64(e) / float64(MegawattHour) }
 

@@ -49,3 +49,13 @@ func (fixedTelemetry) ListFleetTotals(_ context.Context, period telemetry.TimeRa
 func (fixedTelemetry) GetSiteSummary(context.Context, units.SiteIndex) (telemetry.SiteSummary, error) {
 	return telemetry.SiteSummary{Newest: StoredReading, Lifetime: StoredEnergy}, nil
 }
+
+func (f fixedTelemetry) OpenUsageReader(ctx context.Context) (telemetry.UsageReader, error) {
+	return func(_ units.SiteIndex, period telemetry.TimeRange) (intervals []telemetry.IntervalUsage, _ error) {
+		totals, err := f.ListFleetTotals(ctx, period)
+		for _, total := range totals {
+			intervals = append(intervals, telemetry.IntervalUsage{IntervalTotal: total, Load: telemetry.LoadSamples{Sum: 150 * 120 * units.Kilowatt, Count: 150}})
+		}
+		return intervals, err
+	}, nil
+}

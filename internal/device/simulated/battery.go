@@ -5,6 +5,7 @@ package simulated
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"zephra.example/zephra/internal/device"
 	"zephra.example/zephra/internal/history"
@@ -23,6 +24,8 @@ type Config struct {
 	Now func() units.Instant
 	// ConvertToTrue maps an instant of the controller's clock to the true clock.
 	ConvertToTrue func(units.Instant) units.Instant
+	// ReadWall returns calendar time. Only a battery with a load profile needs it.
+	ReadWall func() time.Time
 	// SaveState stores a State atomically. A change takes effect only if it succeeds.
 	SaveState func(State) error
 	// Recorder is optional.
@@ -72,9 +75,13 @@ func (b *Battery) ComputeState() State { return b.physics.advanceState(b.state, 
 // ReadSample implements device.Device. It rounds energy down.
 func (b *Battery) ReadSample() (device.Sample, error) {
 	state := b.ComputeState()
+	load := b.physics.Load
+	if profile := b.physics.LoadProfile; profile != nil {
+		load += profile.GetLoad(b.config.ReadWall())
+	}
 	return device.Sample{
 		HasCharge: !state.IsFailed, Charge: units.WattHours(state.ChargeWh),
-		Power: state.Power, Load: b.physics.Load,
+		Power: state.Power, Load: load,
 		HasMeter: true,
 		Meter: device.Meter{
 			Charged: units.WattHours(state.ChargedWh), Discharged: units.WattHours(state.DischargedWh), Epoch: state.MeterEpoch,

@@ -36,6 +36,7 @@ Try the CLI in another terminal:
   zephra sites show north-0
   zephra orders place --power %gMW --for 5m
   zephra reserve set north-0 40%%
+  zephra earnings
   zephra --help
 Press Ctrl-C to stop the demo and delete its files.
 `
@@ -54,7 +55,11 @@ func Run(ctx context.Context, executable string, siteCount int, output *os.File)
 		return err
 	}
 	defer os.RemoveAll(directory)
-	target, err := deployment.Prepare(newPlan(siteCount), deployment.Options{Executable: executable, Directory: directory})
+	economics, err := readExamples()
+	if err != nil {
+		return err
+	}
+	target, err := deployment.Prepare(newPlan(siteCount, economics), deployment.Options{Executable: executable, Directory: directory})
 	if err != nil {
 		return err
 	}
@@ -71,8 +76,9 @@ func Run(ctx context.Context, executable string, siteCount int, output *os.File)
 	return showStatus(ctx, target, usage, output)
 }
 
-func newPlan(siteCount int) *scenario.Plan {
+func newPlan(siteCount int, economics []scenario.Economics) *scenario.Plan {
 	source := scenario.NewDefault()
+	source.Economics = economics
 	source.CommitmentMWh = (units.WattHours(siteCount) * 150 * units.KilowattHour).MWh()
 	regionSize := siteCount * 7 / 40
 	source.Fleet.Regions = map[string]int{"north": siteCount - 4*regionSize, "south": regionSize, "east": regionSize, "west": regionSize, "central": regionSize}

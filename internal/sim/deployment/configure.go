@@ -138,6 +138,7 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 			ClockDriftPPM:     planned.ClockDriftPPM,
 			Battery:           siteconfig.Battery{Capacity: planned.Capacity, RatedPower: planned.RatedPower, InitialCharge: planned.InitialCharge},
 		}
+		site.Battery.LoadProfile = planned.LoadProfile
 		if controller := d.siteRelays[index]; controller != nil {
 			site.Proxy = controller.Address
 		}

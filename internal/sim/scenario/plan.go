@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/siteconfig"
 	"zephra.example/zephra/internal/units"
 )
 
@@ -35,6 +36,8 @@ type Site struct {
 	Headroom      *units.WattHours
 	ClockOffset   time.Duration
 	ClockDriftPPM float64
+	// LoadProfile is nil for a site without a building load.
+	LoadProfile *siteconfig.LoadProfile
 }
 
 // ScaleCapacity returns percent of the site's capacity.
@@ -60,6 +63,7 @@ func NewPlan(scenario *Scenario) *Plan {
 		wholeProcesses := event.Action == KillSites || event.Action == PauseSites
 		plan.EventSites[index] = plan.selectSites(event.Sites, wholeProcesses, scenario.NewRandom(fmt.Sprint("event sites ", index)))
 	}
+	plan.assignLoads()
 	plan.Outages = generateOutages(scenario)
 	return plan
 }

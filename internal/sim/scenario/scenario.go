@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -32,6 +33,7 @@ type Scenario struct {
 	CommitmentMWh float64       `yaml:"commitment_mwh"`
 	Settings      Settings      `yaml:"settings"`
 	Fleet         Fleet         `yaml:"fleet"`
+	Economics     []Economics   `yaml:"economics"`
 	Network       Network       `yaml:"network"`
 	Churn         Churn         `yaml:"churn"`
 	Load          Load          `yaml:"load"`
@@ -123,6 +125,9 @@ func ReadFile(path string, overrides ...Override) (*Scenario, error) {
 		return nil, err
 	}
 	scenario, err := Parse(data, overrides...)
+	if err == nil {
+		err = scenario.readEconomics(filepath.Dir(path))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}

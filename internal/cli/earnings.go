@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+)
+
+func newEarningsCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "earnings [SITE]", Short: "Show a month's bill savings and trading revenue, from metered energy", Args: cobra.MaximumNArgs(1),
+		Example: "  zephra earnings north-0\n  zephra earnings --month 2027-07 --csv > july.csv",
+	}
+	var query client.EarningsQuery
+	command.Flags().StringVar(&query.Month, "month", "", "`month` such as 2027-07; the present one by default")
+	command.Flags().BoolVar(&query.IncludeSites, "sites", false, "add a row for each site")
+	useCSV := command.Flags().Bool("csv", false, "print CSV with a row for each site")
+	bindClient(command, func(ctx context.Context, call invocation) error {
+		if query.IncludeSites = query.IncludeSites || *useCSV; len(call.arguments) > 0 {
+			query.SiteID = call.arguments[0]
+		}
+		report, err := call.api.GetEarnings(ctx, query)
+		if err == nil && *useCSV {
+			return csv.NewWriter(call.output).WriteAll(listEarningsRows(report))
+		}
+		return writeResult(call, writeEarnings, report, err)
+	})
+	command.MarkFlagsMutuallyExclusive("csv", "json")
+	return command
+}
+
+// listEarningsRows returns a header and the sites. Names start with a letter or digit, so no cell is a formula.
+func listEarningsRows(report client.EarningsReport) [][]string {
+	formatKWh := func(energy client.WattHours) string { return fmt.Sprintf("%.3f", float64(energy)/1000) }
+	rows := [][]string{{
+		"month", "site_id", "region", "tariff", "bill_without_battery", "bill_with_battery", "savings", "revenue", "sold_kwh", "charged_kwh", "discharged_kwh",
+	}}
+	for _, site := range report.Sites {
+		rows = append(rows, []string{
+			report.Month, site.SiteID, site.Region, site.Tariff, formatAmount(site.BillWithoutBattery), formatAmount(site.BillWithBattery),
+			formatAmount(site.Savings), formatAmount(site.Revenue), formatKWh(site.Sold), formatKWh(site.Charged), formatKWh(site.Discharged),
+		})
+	}
+	return rows
+}
+
+func writeEarnings(output io.Writer, report client.EarningsReport) {
+	table := newTable(output)
+	defer table.Flush()
+	if report.Coverage.SiteCount == 0 {
+		table.addRow("No tariff or prices apply. See `zephra terms set` and `zephra prices set`.")
+		return
+	}
+	table.addRow("Month", report.Month)
+	table.addRow("Bill without battery", formatAmount(report.BillWithoutBattery))
+	table.addRow("Bill with battery", formatAmount(report.BillWithBattery))
+	table.addRow("Savings", formatAmount(report.Savings))
+	table.addField("Revenue", "%v for %v sold", formatAmount(report.Revenue), report.Sold)
+	table.addField("Metered", "%v charged, %v discharged", report.Charged, report.Discharged)
+	table.addRow("Readings", report.Coverage)
+	if len(report.Sites) > 0 {
+		table.addRow()
+		for _, row := range listEarningsRows(report) {
+			table.addRow(strings.Join(row[1:], "\t"))
+		}
+	}
+}

@@ -1,0 +1,168 @@
+// Package economics applies the planner to a running fleet: it turns saved terms, prices and telemetry
+// into schedules and earnings. It works on a copy of the node's state, and so holds no lock.
+package economics
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"zephra.example/zephra/internal/escrow"
+	"zephra.example/zephra/internal/fleet"
+	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/planner"
+	"zephra.example/zephra/internal/round"
+	"zephra.example/zephra/internal/tariff"
+	"zephra.example/zephra/internal/telemetry"
+	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/wire"
+)
+
+const (
+	readingsPerInterval = int64(telemetry.TotalInterval / lease.ReportInterval)
+	// minCompleteCount is the number of readings from which their mean stands for a whole interval.
+	minCompleteCount = readingsPerInterval * 9 / 10
+	// sitesPerTask is the number of sites that one goroutine processes.
+	sitesPerTask = 64
+)
+
+// Site is the copied state of one site.
+type Site struct {
+	Index                   units.SiteIndex
+	ID                      string
+	Region                  int
+	Capacity, Floor, Charge units.WattHours
+	RatedPower, Load        units.Watts
+	// HasStatus is false if Charge and Load are unknown, or the site is retired.
+	HasStatus bool
+}
+
+// Inputs is the state that plans and earnings need.
+type Inputs struct {
+	Time    time.Time
+	Saved   fleet.Economics
+	Regions []string
+	// Sites holds the sites that have a tariff or prices. FleetSize counts all.
+	Sites     []Site
+	FleetSize int
+}
+
+// CopyInputs copies the sites with an index from first up to end.
+func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
+	state := view.State
+	inputs := &Inputs{Time: view.Time, Saved: state.Economics, Regions: slices.Clone(state.Regions), FleetSize: len(state.Sites)}
+	if inputs.Saved.Revision == (lease.Version{}) {
+		return inputs
+	}
+	inputs.Sites = make([]Site, 0, end-first)
+	for index := first; index < end; index++ {
+		row, record := &state.Ledger.Rows[index], &view.Records[index]
+		if inputs.Saved.GetTerms(index).Tariff != "" || len(inputs.Saved.GetPrices(row.Region)) > 0 {
+			inputs.Sites = append(inputs.Sites, Site{
+				Index: index, ID: state.Sites[index].ID, Region: row.Region, Capacity: row.Capacity, Floor: state.GetFloors(index).Total(),
+				Charge: record.Status.Charge, RatedPower: state.Sites[index].RatedPower, Load: record.Status.Load,
+				HasStatus: record.IsKnown() && record.Status.Flags&wire.FlagChargeInvalid == 0 && row.State != escrow.Retired,
+			})
+		}
+	}
+	return inputs
+}
+
+// GetEarliestLocalTime returns Time in the westernmost time zone of the sites.
+func (i *Inputs) GetEarliestLocalTime() time.Time {
+	earliest, lowestOffset, isSeen := i.Time.UTC(), math.MaxInt, map[string]bool{}
+	for _, site := range i.Sites {
+		if zone := i.Saved.GetTerms(site.Index).TimeZone; !isSeen[zone] {
+			isSeen[zone] = true
+			if location, err := time.LoadLocation(zone); err == nil {
+				if _, offset := i.Time.In(location).Zone(); offset < lowestOffset {
+					earliest, lowestOffset = i.Time.In(location), offset
+				}
+			}
+		}
+	}
+	return earliest
+}
+
+// group is a set of sites with the same tariff, time zone and prices.
+type group struct {
+	tariff   *tariff.Tariff
+	location *time.Location
+	prices   fleet.PriceBook
+	// positions are indexes into Inputs.Sites.
+	positions []int
+}
+
+func (i *Inputs) groupSites() ([]*group, error) {
+	type groupKey struct {
+		tariff, timeZone string
+		region           int
+	}
+	var groups []*group
+	byKey, tariffs := map[groupKey]*group{}, map[string]*tariff.Tariff{}
+	for position, site := range i.Sites {
+		terms := i.Saved.GetTerms(site.Index)
+		key := groupKey{terms.Tariff, terms.TimeZone, site.Region}
+		if byKey[key] == nil {
+			location, err := time.LoadLocation(terms.TimeZone)
+			if err == nil && terms.Tariff != "" && tariffs[terms.Tariff] == nil {
+				tariffs[terms.Tariff], err = tariff.Parse([]byte(i.Saved.Tariffs[i.Saved.FindTariff(terms.Tariff)].Source), "")
+			}
+			if err != nil {
+				return nil, fmt.Errorf("terms of site %q: %w", site.ID, err)
+			}
+			byKey[key] = &group{tariff: tariffs[terms.Tariff], location: location, prices: i.Saved.GetPrices(site.Region)}
+			groups = append(groups, byKey[key])
+		}
+		byKey[key].positions = append(byKey[key].positions, position)
+	}
+	return groups, nil
+}
+
+func (g *group) buildCalendar(from, to time.Time, step time.Duration) planner.Calendar {
+	slotCount := max(int((to.Sub(from)+step-1)/step), 0)
+	return planner.NewCalendar(g.tariff, from.In(g.location), step, slotCount, func(start time.Time) (float64, bool) {
+		perMWh, exists := g.prices.GetPrice(start, step)
+		return perMWh / 1000, exists
+	})
+}
+
+// processGroups calls prepare for each group, and the result concurrently for parts of the group's sites.
+// It uses a quarter of the cores, which leaves the others to orders.
+func (i *Inputs) processGroups(prepare func(*group) (process func(positions []int) error)) error {
+	groups, err := i.groupSites()
+	if err != nil {
+		return err
+	}
+	var tasks errgroup.Group
+	tasks.SetLimit(max(runtime.GOMAXPROCS(0)/4, 1))
+	for _, sites := range groups {
+		process := prepare(sites)
+		for positions := range slices.Chunk(sites.positions, sitesPerTask) {
+			tasks.Go(func() error { return process(positions) })
+		}
+	}
+	return tasks.Wait()
+}
+
+// convertUsage returns an interval's mean powers. Time without readings has neither load nor battery power.
+func convertUsage(usage telemetry.IntervalUsage) (loadKW, batteryKW float64) {
+	count := usage.Load.Count
+	if count < minCompleteCount {
+		count = readingsPerInterval
+	}
+	return usage.Load.Sum.KW() / float64(count), (usage.Discharged - usage.Charged).KWh() / telemetry.TotalInterval.Hours()
+}
+
+// findSlot returns the index of usage in a calendar of telemetry intervals from start.
+func findSlot(start time.Time, usage telemetry.IntervalUsage) int {
+	return int((usage.StartUnixMilli - start.UnixMilli()) / telemetry.TotalInterval.Milliseconds())
+}
+
+func newTimeRange(from, to time.Time) telemetry.TimeRange {
+	return telemetry.TimeRange{FromUnixMilli: from.UnixMilli(), ToUnixMilli: to.UnixMilli()}
+}

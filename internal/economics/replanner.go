@@ -1,0 +1,174 @@
+package economics
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"zephra.example/zephra/internal/dispatch"
+	"zephra.example/zephra/internal/fleet"
+	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/planner"
+	"zephra.example/zephra/internal/round"
+	"zephra.example/zephra/internal/telemetry"
+	"zephra.example/zephra/internal/units"
+)
+
+const (
+	horizon     = 24 * time.Hour
+	defaultStep = 15 * time.Minute
+	// stepCount is the length of a schedule. The second step starts on time whenever the next plan arrives.
+	stepCount = 2
+	// historyLength covers the billing month.
+	historyLength = 32 * 24 * time.Hour
+	// ingestDelay is the time for live readings to be saved, and backlogDelay that for a returning site's backlog.
+	ingestDelay  = 20 * time.Second
+	backlogDelay = 2 * time.Minute
+	// spareDuration is the time over which an order may use a site's spare energy. It exceeds the time between plans.
+	spareDuration = 5 * time.Minute
+)
+
+// Replanner computes schedules. It keeps only what it can recompute from telemetry, so a new leader starts
+// with the zero value. It is not safe for concurrent use.
+type Replanner struct {
+	sites []siteMemory
+}
+
+// siteMemory is what a Replanner keeps of one site between plans.
+type siteMemory struct {
+	history planner.History
+	// tariffSource and timeZone are those under which history was observed.
+	tariffSource, timeZone string
+	// readUntil is the end of the telemetry that was read, and observedUntil that of its last complete interval.
+	readUntil, observedUntil time.Time
+	// rereadAt, if set, is when a backlog will have filled a gap in history.
+	rereadAt time.Time
+
+	setpoint units.Watts
+	basis    setpointBasis
+}
+
+// setpointBasis holds the inputs whose change permits a new setpoint. The planner treats the running slot
+// as whole, so a setpoint from each replan would spread the same energy ever thinner and never finish.
+type setpointBasis struct {
+	slotEnd  fleet.UnixMilli
+	revision lease.Version
+	floor    units.WattHours
+}
+
+// ComputeSchedules returns a schedule for each site of the fleet.
+func (r *Replanner) ComputeSchedules(ctx context.Context, inputs *Inputs, readUsage telemetry.UsageReader) ([]round.Schedule, error) {
+	r.sites = append(r.sites, make([]siteMemory, inputs.FleetSize-len(r.sites))...)
+	schedules := make([]round.Schedule, inputs.FleetSize)
+	pastEnd := inputs.Time.Add(-ingestDelay).Truncate(telemetry.TotalInterval)
+	err := inputs.processGroups(func(sites *group) func([]int) error {
+		future, source := sites.buildHorizon(inputs.Time), ""
+		if sites.tariff != nil {
+			source = string(sites.tariff.Source)
+		}
+		getPast := sync.OnceValue(func() planner.Calendar {
+			return sites.buildCalendar(pastEnd.Add(-historyLength), pastEnd, telemetry.TotalInterval)
+		})
+		return func(positions []int) error {
+			var solver planner.Planner
+			for _, position := range positions {
+				if ctx.Err() != nil {
+					return ctx.Err()
+				}
+				site := &inputs.Sites[position]
+				memory, zone := &r.sites[site.Index], sites.location.String()
+				isRereadDue := !memory.rereadAt.IsZero() && !inputs.Time.Before(memory.rereadAt)
+				if memory.tariffSource != source || memory.timeZone != zone || isRereadDue || memory.readUntil.After(pastEnd) {
+					*memory = siteMemory{tariffSource: source, timeZone: zone}
+				}
+				if memory.readUntil.Before(pastEnd) {
+					if err := memory.observeUsage(site.Index, getPast(), inputs.Time, readUsage); err != nil {
+						return fmt.Errorf("read the usage of site %q: %w", site.ID, err)
+					}
+				}
+				schedules[site.Index] = memory.planSite(&solver, future, site, &inputs.Saved)
+			}
+			return nil
+		}
+	})
+	return schedules, err
+}
+
+// buildHorizon returns quarter hours from the running one, or 5-minute slots if a price changes within a quarter hour.
+func (g *group) buildHorizon(now time.Time) planner.Calendar {
+	start := now.Truncate(defaultStep)
+	fine := g.buildCalendar(start, start.Add(horizon), fleet.PriceInterval)
+	for quarter := range slices.Chunk(fine.Intervals, int(defaultStep/fleet.PriceInterval)) {
+		if slices.ContainsFunc(quarter, func(interval planner.Interval) bool { return interval.PricePerKWh != quarter[0].PricePerKWh }) {
+			return fine.Slice(int(now.Sub(start)/fleet.PriceInterval), len(fine.Intervals))
+		}
+	}
+	return g.buildCalendar(start, start.Add(horizon), defaultStep)
+}
+
+// observeUsage adds the unread part of past to the history.
+func (m *siteMemory) observeUsage(site units.SiteIndex, past planner.Calendar, now time.Time, readUsage telemetry.UsageReader) error {
+	start := past.Intervals[0].Start
+	unread := newTimeRange(start, start.Add(historyLength))
+	unread.FromUnixMilli = max(unread.FromUnixMilli, m.readUntil.UnixMilli())
+	intervals, err := readUsage(site, unread)
+	if err != nil {
+		return err
+	}
+	for _, usage := range intervals {
+		if usage.Load.Count < minCompleteCount {
+			continue
+		}
+		slot := findSlot(start, usage)
+		loadKW, batteryKW := convertUsage(usage)
+		m.history.Observe(past, slot, loadKW, batteryKW)
+		if !m.readUntil.IsZero() && past.Intervals[slot].Start.After(m.observedUntil) {
+			m.rereadAt = now.Add(backlogDelay)
+		}
+		m.observedUntil = past.Intervals[slot].Start.Add(past.Step)
+	}
+	m.readUntil = start.Add(historyLength)
+	return nil
+}
+
+func (m *siteMemory) planSite(solver *planner.Planner, future planner.Calendar, site *Site, saved *fleet.Economics) round.Schedule {
+	schedule := round.Schedule{Steps: make([]round.Step, 0, stepCount)}
+	if !site.HasStatus {
+		return schedule
+	}
+	history, terms := &m.history, saved.GetTerms(site.Index)
+	if m.observedUntil.IsZero() {
+		history = &planner.History{}
+		history.Observe(future, 0, site.Load.KW(), site.Load.KW()) // A new site's forecast is its present load.
+	}
+	plan := solver.PlanSite(future, history, planner.Battery{
+		CapacityKWh: site.Capacity.KWh(), FloorKWh: site.Floor.KWh(), ChargeKWh: site.Charge.KWh(), PowerKW: site.RatedPower.KW(),
+		Efficiency: terms.Efficiency, WearPerKWh: terms.WearPerKWh, Import: terms.Import, Export: terms.Export,
+	})
+	schedule.ReserveCostPerKWhDay = plan.ReserveCostPerKWhDay
+	for slot := range stepCount {
+		schedule.Steps = append(schedule.Steps, convertSlot(plan, future, slot))
+	}
+	running := &schedule.Steps[0]
+	if basis := (setpointBasis{running.End, saved.Revision, site.Floor}); basis != m.basis {
+		m.basis, m.setpoint = basis, running.Plan.Setpoint
+	}
+	running.Plan.Setpoint = m.setpoint
+	return schedule
+}
+
+func convertSlot(plan *planner.Plan, calendar planner.Calendar, slot int) round.Step {
+	interval, limits, offer := &calendar.Intervals[slot], plan.GetMeterLimits(slot), plan.GetOffer(slot)
+	step := round.Step{End: fleet.UnixMilli(interval.Start.Add(calendar.Step).UnixMilli())}
+	if calendar.Tariff == nil && !interval.HasPrice {
+		return step // Energy has an unknown price.
+	}
+	step.Plan = fleet.SavedPlan{Setpoint: plan.GetSetpoint(slot), Demand: limits.Demand, FallbackDemand: limits.FallbackDemand}
+	step.Offer = dispatch.Offer{
+		DischargeCost: dispatch.ClassifyCost(offer.DischargeCostPerKWh), ChargeCost: dispatch.ClassifyCost(offer.ChargeCostPerKWh),
+		SpareMax: units.Watts((plan.Slots[slot].PowerKW + offer.SpareKWh/spareDuration.Hours()) * float64(units.Kilowatt)),
+	}
+	return step
+}
