@@ -99,7 +99,9 @@ func (l *leader) predictPower(view *View, index units.SiteIndex) units.Watts {
 	switch {
 	case status.Available.Max < 0 && status.Available.Max > headroom.Over(age) && !record.HasLease(view.Now):
 		return status.Available.Max // The site recharges toward its floor in every mode (S2).
-	case !record.HasLease(view.Now), status.Power > max(headroom, 0).Over(age), -status.Power > (row.Capacity - status.Charge).Over(age):
+	case !record.HasLease(view.Now):
+		return l.predictFallbackPower(index, status, max(headroom, 0).Over(age))
+	case status.Power > max(headroom, 0).Over(age), -status.Power > (row.Capacity - status.Charge).Over(age):
 		return 0
 	default:
 		return status.Power

@@ -9,7 +9,10 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"time"
+
+	"zephra.example/zephra/internal/table"
 )
 
 // maxIntervalCount bounds a series from a file: about 19 years at 5 minutes.
@@ -57,6 +60,23 @@ func findStep(samples []sample) (time.Duration, error) {
 		return 0, fmt.Errorf("the interval between timestamps is %s, which does not divide an hour", step)
 	}
 	return step, nil
+}
+
+// detectEnding reports whether timestamps mark the ends of intervals: the header says so, a day ends
+// at 24:00, or whole days run from one interval after midnight to midnight.
+func (f *File) detectEnding(data table.Table, columns layout, samples []sample) bool {
+	if columns.isEnding || slices.ContainsFunc(data.Rows, func(row table.Row) bool {
+		return strings.Contains(row.GetCell(columns.time)+" "+row.GetCell(columns.clock), " 24:00")
+	}) {
+		return true
+	}
+	first, last := slices.MinFunc(samples, compareWallTimes).wall, slices.MaxFunc(samples, compareWallTimes).wall
+	isStart := samples[0].length != 0 || slices.Contains(findColumns(data.Header, `start|begin`), columns.time)
+	if step, _ := findStep(samples); isStart || first.Sub(first.Truncate(day)) != step || !last.Equal(last.Truncate(day)) {
+		return false
+	}
+	f.addNote("the timestamps run from %s to midnight, and were read as interval ends", first.Format("15:04"))
+	return true
 }
 
 // findStarts returns the instants at which the interval of row may start, oldest first.

@@ -33,6 +33,7 @@ type layout struct {
 	value     int
 	isEnding  bool
 	isUTC     bool
+	unitRow   table.Row
 	dateOrder DateOrder // The market's convention, which applies where the dates allow both orders.
 }
 
@@ -79,9 +80,12 @@ func listNames(names []string) string {
 	return fmt.Sprintf("%.60q", names)
 }
 
-func isTimestamp(cell string) bool {
+// isTimestamp excludes dates that are plain numbers.
+func isTimestamp(cell string) bool { return !table.IsNumber(cell) && canParseTimestamp(cell) }
+
+func canParseTimestamp(cell string) bool {
 	start, _, _ := strings.Cut(cell, " - ")
-	return !table.IsNumber(start) && slices.ContainsFunc([]DateOrder{MonthFirst, DayFirst}, func(order DateOrder) bool {
+	return slices.ContainsFunc([]DateOrder{MonthFirst, DayFirst}, func(order DateOrder) bool {
 		_, err := parseTimestamp(start, order, 2000)
 		return err == nil
 	})
@@ -90,20 +94,22 @@ func isTimestamp(cell string) bool {
 // readTable returns a table with at least one row, and its time columns.
 func readTable(input io.Reader, options Options) (table.Table, layout, error) {
 	data, err := table.Read(input, nil)
-	if err == nil {
-		err = splitHeader(&data)
+	if err != nil {
+		return data, layout{}, err
 	}
+	unitRow, err := splitHeader(&data)
 	if err != nil {
 		return data, layout{}, err
 	}
 	columns, err := findTimeColumns(data, options)
+	columns.unitRow = unitRow
 	return data, columns, err
 }
 
 // splitHeader finds the first data row, and makes the widest row above it the header. Of equally wide
 // rows, such as names and units, it prefers the first. It drops the rows after the last data row that hold
-// a total or no number.
-func splitHeader(data *table.Table) error {
+// a total or no number. It returns the row between the header and the data, if there is one.
+func splitHeader(data *table.Table) (unitRow table.Row, _ error) {
 	first := slices.IndexFunc(data.Rows, func(row table.Row) bool {
 		return slices.ContainsFunc(row.Cells, table.IsNumber) && slices.ContainsFunc(row.Cells, isTimestamp)
 	})
@@ -114,12 +120,13 @@ func splitHeader(data *table.Table) error {
 		first = slices.IndexFunc(data.Rows, func(row table.Row) bool { return slices.ContainsFunc(row.Cells, table.IsNumber) })
 	}
 	if first < 0 {
-		return errors.New("the file has no row with a number")
+		return unitRow, errors.New("the file has no row with a number")
 	}
 	header, headerWidth := -1, 0
+	namesValue := func(row table.Row) bool { return findColumn(row, `kw|mw|price|load`) >= 0 }
 	for index, row := range data.Rows[:first] {
 		width := len(slices.DeleteFunc(slices.Clone(row.Cells), func(cell string) bool { return cell == "" }))
-		if width > headerWidth || headerWidth == 1 || width == headerWidth && findColumn(row, `kw|mw|price|load`) >= 0 {
+		if width > headerWidth || headerWidth == 1 || width == headerWidth && namesValue(row) && !namesValue(data.Rows[header]) {
 			header, headerWidth = index, width
 		}
 	}
@@ -128,10 +135,16 @@ func splitHeader(data *table.Table) error {
 		last--
 	}
 	if data.Rows = data.Rows[:last+1]; header >= 0 {
+		for first > header+1 && slices.ContainsFunc(data.Rows[first-1].Cells, table.IsNumber) {
+			first-- // A leading row with an invalid timestamp.
+		}
+		if first > header+1 {
+			unitRow = data.Rows[header+1]
+		}
 		data.Rows = slices.Delete(data.Rows, header+1, first)
 		data.SetHeader(header)
 	}
-	return nil
+	return unitRow, nil
 }
 
 func isFooter(row table.Row) bool {
@@ -144,7 +157,8 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 	header, first := data.Header, data.Rows[0]
 	isEnding := func(column int) bool { return endingPattern.MatchString(table.NormalizeName(header.GetCell(column))) }
 	utcColumns, startColumns := findColumns(header, `(utc|gmt)($|\D)`), findColumns(header, `start|begin`)
-	columns := layout{time: findColumn(header, `^(timestamp|datetime|date)$`), end: -1, clock: -1, quarter: -1}
+	columns := layout{time: -1, end: -1, clock: -1, quarter: -1}
+	namedColumns := findColumns(header, `date|time|start`)
 	bestScore := 0
 	for column, cell := range first.Cells {
 		score := 1
@@ -153,7 +167,7 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 				score += 1 << weight
 			}
 		}
-		if score > bestScore && isTimestamp(cell) {
+		if score > bestScore && (isTimestamp(cell) || slices.Contains(namedColumns, column) && canParseTimestamp(cell)) {
 			columns.time, bestScore = column, score
 		}
 	}
@@ -233,7 +247,12 @@ func selectZone(data *table.Table, options Options) error {
 		}
 		return nil
 	}
-	isZone := func(cell string) bool { return strings.EqualFold(cell, options.Zone) }
+	if data.Header.FindColumn("BZN|"+options.Zone) >= 0 {
+		return nil // ENTSO-E names the file's only zone in the header.
+	}
+	isZone := func(cell string) bool {
+		return strings.EqualFold(cell, options.Zone) || strings.EqualFold(cell, "BZN|"+options.Zone)
+	}
 	useColumn := options.ZoneColumn != "" || slices.ContainsFunc(zones, isZone)
 	data.Rows = slices.DeleteFunc(data.Rows, func(row table.Row) bool {
 		return !isZone(row.GetCell(column)) && (useColumn || !slices.ContainsFunc(row.Cells, isZone))
@@ -242,4 +261,11 @@ func selectZone(data *table.Table, options Options) error {
 		return fmt.Errorf("no row has zone %q; the zones are %s", options.Zone, listNames(zones))
 	}
 	return nil
+}
+
+// describeUnit returns, in lower case, every text that may state the unit of the values.
+func (l layout) describeUnit(data table.Table) string {
+	unitCell := data.Rows[0].GetCell(data.Header.FindColumn("unit", "units", "uom"))
+	text := strings.Join([]string{data.Header.GetCell(l.value), l.unitRow.GetCell(l.value), unitCell}, " ")
+	return strings.ToLower(strings.TrimSpace(strings.ReplaceAll(text, "_", " ")))
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -26,6 +27,11 @@ type LoadOptions struct {
 
 var (
 	loadColumnPatterns = []string{`^electricityfacility`, `kw($|[^h]|hourly)`, `kwh`, `load|demand|power|usage|consumption|value`}
+	// loadUnits convert to kW. A pattern's first group is "h" for energy.
+	loadUnits = []struct {
+		pattern *regexp.Regexp
+		factor  float64
+	}{{regexp.MustCompile(`k ?w(h?)\b`), 1}, {regexp.MustCompile(`m ?w(h?)\b`), 1e3}, {regexp.MustCompile(`\bw(h?)([\])]|$)`), 1e-3}}
 	// daylightSavingZones has one zone for each common combination of UTC offset and clock change dates.
 	daylightSavingZones = strings.Fields(`America/New_York America/Chicago America/Denver America/Los_Angeles America/Anchorage
 		America/Halifax Europe/Brussels Europe/London Europe/Helsinki Australia/Sydney Australia/Adelaide Pacific/Auckland`)
@@ -99,18 +105,13 @@ func readLoadTable(input io.Reader, options LoadOptions) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	name := data.Header.GetCell(columns.value)
-	for _, word := range strings.FieldsFunc(strings.ToLower(name), func(character rune) bool { return character < 'a' || character > 'z' }) {
-		if strings.HasSuffix(word, "kwh") {
-			word = "kwh"
-		}
-		power, isEnergy := strings.CutSuffix(word, "h")
-		if factor, isUnit := map[string]float64{"w": 1e-3, "kw": 1, "mw": 1e3}[power]; isUnit {
-			if isEnergy {
-				factor /= file.Step.Hours()
+	for _, unit := range loadUnits {
+		if match := unit.pattern.FindStringSubmatch(columns.describeUnit(data)); match != nil {
+			if match[1] == "h" {
+				unit.factor /= file.Step.Hours()
 			}
-			if file.scale(factor); factor != 1 {
-				file.addNote("column %q was multiplied by %g to give kW", name, factor)
+			if file.scale(unit.factor); unit.factor != 1 {
+				file.addNote("values of %q were multiplied by %g to give kW", columns.describeUnit(data), unit.factor)
 			}
 			break
 		}
@@ -166,16 +167,8 @@ func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) 
 	if err != nil {
 		return File{}, err
 	}
-	isEnding := columns.isEnding || slices.ContainsFunc(data.Rows, func(row table.Row) bool {
-		return strings.Contains(row.GetCell(columns.time)+" "+row.GetCell(columns.clock), " 24:00")
-	})
 	var file File
-	// Whole days whose last timestamp is midnight, and whose first is not, are labelled by interval end.
-	first, last := slices.MinFunc(samples, compareWallTimes).wall, slices.MaxFunc(samples, compareWallTimes).wall
-	if step, _ := findStep(samples); !isEnding && samples[0].length == 0 && first.Sub(first.Truncate(day)) == step && last.Equal(last.Truncate(day)) {
-		isEnding = true
-		file.addNote("the timestamps run from %s to midnight, and were read as interval ends", first.Format("15:04"))
-	}
+	isEnding := file.detectEnding(data, columns, samples)
 	if file.Series, err = assembleLoad(samples, options.Location, isEnding); err != nil {
 		return File{}, err
 	}
@@ -215,6 +208,7 @@ func assembleLoad(samples []sample, location *time.Location, isEnding bool) (Ser
 	for _, name := range daylightSavingZones {
 		candidates = append(candidates, mustLoadLocation(name))
 	}
+	var best Series
 	var firstErr error
 	for _, candidate := range candidates {
 		if slices.ContainsFunc(samples, func(row sample) bool {
@@ -223,10 +217,15 @@ func assembleLoad(samples []sample, location *time.Location, isEnding bool) (Ser
 			continue
 		}
 		result, err := assemble(slices.Clone(samples), candidate, isEnding)
-		if err == nil {
-			return result, nil
+		if err == nil && (best.Values == nil || result.CountGaps() < best.CountGaps()) {
+			if best = result; best.CountGaps() == 0 {
+				break
+			}
 		}
 		firstErr = cmp.Or(firstErr, err)
+	}
+	if best.Values != nil {
+		return best, nil
 	}
 	return Series{}, cmp.Or(firstErr, fmt.Errorf("the UTC offsets from line %d on fit no common time zone; set --time-zone", samples[0].line))
 }

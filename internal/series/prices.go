@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"zephra.example/zephra/internal/table"
@@ -17,6 +19,11 @@ var priceColumnPatterns = []string{
 	`price|lb?mp`,
 	`^(prc|value|mw)$`,
 }
+
+var (
+	centsPattern      = regexp.MustCompile(`(¢|\b(c|ct|cents?|p)) ?(/|per)? ?kwh`)
+	fiveMinutePattern = regexp.MustCompile(` \d+:\d[05](:00)?\b($|[^:])`)
+)
 
 // marketConventions gives the time zone and date order that a column name implies. The first match applies.
 var marketConventions = []struct {
@@ -62,6 +69,8 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 			break
 		}
 	}
+	var file File
+	columns.isEnding = file.alignRealTimeRows(&data, columns) || columns.isEnding
 	samples, err := parseSamples(data, columns, options.DateOrder, 0)
 	if err != nil {
 		return File{}, err
@@ -69,17 +78,17 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 	if index := slices.IndexFunc(samples, func(row sample) bool { return !row.hasOffset }); index >= 0 && options.Location == nil {
 		return File{}, fmt.Errorf("line %d: the timestamp has no UTC offset; set --price-time-zone", samples[index].line)
 	}
-	var file File
-	if file.Series, err = assemble(samples, cmp.Or(options.Location, time.UTC), columns.isEnding); err != nil {
+	isEnding := file.detectEnding(data, columns, samples)
+	if file.Series, err = assemble(samples, cmp.Or(options.Location, time.UTC), isEnding); err != nil {
 		return File{}, err
 	}
-	if slices.Contains(findColumns(data.Header, `kwh`), columns.value) {
+	if unit := columns.describeUnit(data); strings.Contains(unit, "kwh") {
 		factor := 1000.0
-		if slices.Contains(findColumns(data.Header, `(c|ct|cents?)(per)?kwh`), columns.value) {
+		if centsPattern.MatchString(unit) {
 			factor = 10
 		}
 		file.scale(factor)
-		file.addNote("column %q was multiplied by %g to give prices per MWh", data.Header.GetCell(columns.value), factor)
+		file.addNote("values of %q were multiplied by %g to give prices per MWh", unit, factor)
 	}
 	if gapCount := file.CountGaps(); gapCount > 0 {
 		file.addNote("%d of %d intervals have no price", gapCount, len(file.Values))
@@ -87,8 +96,30 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 	return file, nil
 }
 
+// alignRealTimeRows reports whether data holds NYISO's real-time prices, which are labelled by interval end.
+// It drops their extra dispatch runs between the 5-minute marks.
+func (f *File) alignRealTimeRows(data *table.Table, columns layout) bool {
+	rowCount := len(data.Rows)
+	if data.Header.FindColumn("PTID") < 0 || !slices.ContainsFunc(data.Rows, func(row table.Row) bool {
+		return strings.Contains(fiveMinutePattern.FindString(row.GetCell(columns.time)), ":05")
+	}) {
+		return false
+	}
+	data.Rows = slices.DeleteFunc(data.Rows, func(row table.Row) bool { return !fiveMinutePattern.MatchString(row.GetCell(columns.time)) })
+	if len(data.Rows) < rowCount {
+		f.addNote("%d rows between the 5-minute marks were omitted", rowCount-len(data.Rows))
+	}
+	return true
+}
+
 // dropComponents keeps the total price in a file that has one row for each price component.
 func dropComponents(data *table.Table) error {
+	// ERCOT repeats each load zone with an energy-weighted price.
+	typeColumn := data.Header.FindColumn("SettlementPointType")
+	isWeighted := func(row table.Row) bool { return strings.HasSuffix(row.GetCell(typeColumn), "EW") }
+	if slices.ContainsFunc(data.Rows, func(row table.Row) bool { return !isWeighted(row) }) {
+		data.Rows = slices.DeleteFunc(data.Rows, isWeighted)
+	}
 	column := data.Header.FindColumn("LMP_TYPE", "XML_DATA_ITEM", "DATA_ITEM")
 	if column < 0 || len(data.Rows) == 0 {
 		return nil
