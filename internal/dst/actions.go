@@ -2,7 +2,7 @@ package dst
 
 import "time"
 
-// action is a fault or an operator change, and its relative frequency.
+// action is a fault or an operator request, and its relative frequency.
 type action struct {
 	weight int
 	run    func(*simulation)
@@ -25,6 +25,7 @@ var actions = []action{
 	{1, (*simulation).stepCharge},
 	{1, (*simulation).resetMeter},
 
+	{4, (*simulation).readStatus},
 	{6, (*simulation).placeOrder},
 	{1, (*simulation).cancelOrder},
 	{6, (*simulation).setReserves},

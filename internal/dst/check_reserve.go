@@ -79,7 +79,7 @@ func (s *simulation) checkTransition(state *fleet.State, evidence *contactEviden
 	}
 	for index := range before.Rows {
 		if before.Rows[index] != after.Rows[index] {
-			s.registered[index].checkLeaseChange(&before.Rows[index], &after.Rows[index], state.Version.Index)
+			s.registered[index].checkLeaseChange(&before.Rows[index], &after.Rows[index])
 			s.registered[index].checkFloorChange(&before.Rows[index], &after.Rows[index], evidence)
 		}
 	}
@@ -94,7 +94,7 @@ func (s *simulation) checkTransition(state *fleet.State, evidence *contactEviden
 	s.checkReserve()
 }
 
-func (h *siteHost) checkLeaseChange(before, after *escrow.Row, index uint64) {
+func (h *siteHost) checkLeaseChange(before, after *escrow.Row) {
 	h.isRetired = after.State == escrow.Retired
 	if after.Anchor != before.Anchor && h.isLossUnreported {
 		// A site accepts a step of its charge after three ticks, which a pause delays.
@@ -106,7 +106,7 @@ func (h *siteHost) checkLeaseChange(before, after *escrow.Row, index uint64) {
 		return
 	}
 	h.sim.recordEvent("lease expired", "%s", h.definition.ID)
-	h.expiryIndex = index
+	h.expiryIndex = h.sim.log.getLastIndex()
 	if h.sim.now < h.leaseDeadline {
 		reportViolation("L3", "%s is no longer counted before its lease deadline of %v", h.definition.ID, time.Duration(h.leaseDeadline))
 	}
@@ -116,6 +116,9 @@ func (h *siteHost) checkLeaseChange(before, after *escrow.Row, index uint64) {
 }
 
 func (h *siteHost) checkFloorChange(before, after *escrow.Row, evidence *contactEvidence) {
+	if after.GetBase() != before.GetBase() {
+		h.baseIndex = h.sim.log.getLastIndex()
+	}
 	isLowering := after.Granted < before.Granted || after.ClientReserve < before.ClientReserve || after.MakerMinimum < before.MakerMinimum
 	if isLowering && before.State != escrow.NeverLeased || before.State == escrow.Leased && h.isRetired {
 		h.sim.recordEvent("site lowering", "%s", h.definition.ID)

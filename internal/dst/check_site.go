@@ -35,10 +35,12 @@ type siteTruth struct {
 	// lossAt is the time of the newest injected loss of energy. isLossUnreported is true until the center must know of it.
 	lossAt           units.Instant
 	isLossUnreported bool
-	// expiryIndex is the log index of the site's newest expiry.
-	expiryIndex uint64
-	isRetired   bool
+	// expiryIndex and baseIndex are the log indexes of the site's newest expiry and newest change of its base.
+	expiryIndex, baseIndex        uint64
+	isRetired, hasPersistentFault bool
 }
+
+func (t *siteTruth) isAvailable() bool { return !t.isRetired && !t.hasPersistentFault }
 
 func (t *siteTruth) getTotalFloor() units.WattHours {
 	base := max(t.applied.MakerMinimum, t.applied.ClientReserve)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/dispatch"
+	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/fleet"
 	"zephra.example/zephra/internal/units"
 )
@@ -88,41 +89,63 @@ func (s *simulation) compareSites(state *fleet.State) error {
 	return nil
 }
 
-// compareReserve requires that nothing is pending, that each bound of E6 is met as far as capacity
-// allows, and that no region holds a surplus.
+// compareReserve requires that nothing is pending, and that the reserve is neither too small nor too large.
 func (s *simulation) compareReserve(state *fleet.State) error {
 	ledger := &state.Ledger
-	var held, limit units.WattHours
-	regionHeld, regionLimit := make([]units.WattHours, len(state.Regions)), make([]units.WattHours, len(state.Regions))
-	var pendingErr error
 	for index, h := range s.registered {
-		if row := &ledger.Rows[index]; !h.isRetired {
-			siteHeld, siteLimit := units.WattHours(h.computeHeldShare()), row.GetShareLimit(ledger.Policy.Accounting)
-			held, regionHeld[row.Region] = held+siteHeld, regionHeld[row.Region]+siteHeld
-			limit, regionLimit[row.Region] = limit+siteLimit, regionLimit[row.Region]+siteLimit
-			if h.computeProtectedEnergy() != float64(state.GetFloors(h.index).Total()) || row.HasPendingBase() || row.Confirmed != row.Granted {
-				pendingErr = fmt.Errorf("%s protects %.0f Wh and has the pending row %+v", h.definition.ID, h.computeProtectedEnergy(), *row)
-			}
+		row, energyWh := &ledger.Rows[index], h.computeProtectedEnergy()
+		if !h.isRetired && (energyWh != float64(state.GetFloors(h.index).Total()) || row.HasPendingBase() || row.Confirmed != row.Granted) {
+			return fmt.Errorf("%s protects %.0f Wh and has the pending row %+v", h.definition.ID, energyWh, *row)
 		}
-	}
-	if pendingErr != nil {
-		return pendingErr
 	}
 	if state.Rebalance.Running || ledger.ActiveCommitment != ledger.Policy.Commitment || ledger.ActiveAccounting != ledger.Policy.Accounting {
-		return fmt.Errorf("rebalance %+v or policy %+v is pending with %d Wh held", state.Rebalance, ledger.Policy, held)
+		return fmt.Errorf("rebalance %+v or policy %+v is pending", state.Rebalance, ledger.Policy)
 	}
-	total, outsideRegion := ledger.Policy.GetRequirement()
-	if held < min(total, limit) {
-		return fmt.Errorf("the sites hold %d Wh, expected %d Wh", held, min(total, limit))
+	sums := s.sumReserve(state)
+	return cmp.Or(sums.compareBounds(ledger.Policy), sums.compareSurplus(ledger.Policy))
+}
+
+// reserveSums holds the shares that the available sites truly hold, and their share limits, in total and by region.
+type reserveSums struct {
+	held, limit             units.WattHours
+	regionHeld, regionLimit []units.WattHours
+}
+
+func (s *simulation) sumReserve(state *fleet.State) reserveSums {
+	sums := reserveSums{regionHeld: make([]units.WattHours, len(state.Regions)), regionLimit: make([]units.WattHours, len(state.Regions))}
+	for index, h := range s.registered {
+		if row := &state.Ledger.Rows[index]; h.isAvailable() {
+			held, limit := units.WattHours(h.computeHeldShare()), row.GetShareLimit(state.Ledger.Policy.Accounting)
+			sums.held, sums.limit = sums.held+held, sums.limit+limit
+			sums.regionHeld[row.Region] += held
+			sums.regionLimit[row.Region] += limit
+		}
 	}
-	for region := range regionHeld {
-		if outside, expected := held-regionHeld[region], min(outsideRegion, limit-regionLimit[region]); outside < expected {
+	return sums
+}
+
+// compareBounds requires each bound of E6 as far as capacity allows.
+func (r reserveSums) compareBounds(policy escrow.Policy) error {
+	total, outsideRegion := policy.GetRequirement()
+	if r.held < min(total, r.limit) {
+		return fmt.Errorf("the sites hold %d Wh, expected %d Wh", r.held, min(total, r.limit))
+	}
+	for region := range r.regionHeld {
+		if outside, expected := r.held-r.regionHeld[region], min(outsideRegion, r.limit-r.regionLimit[region]); outside < expected {
 			return fmt.Errorf("the sites outside region %d hold %d Wh, expected %d Wh", region, outside, expected)
 		}
-		surplus := min(regionHeld[region], held-total)
-		for other := range regionHeld {
+	}
+	return nil
+}
+
+// compareSurplus requires that no region could release more than 1% of the required total, plus 1 Wh for each site.
+func (r reserveSums) compareSurplus(policy escrow.Policy) error {
+	total, outsideRegion := policy.GetRequirement()
+	for region := range r.regionHeld {
+		surplus := min(r.regionHeld[region], r.held-total)
+		for other := range r.regionHeld {
 			if other != region && outsideRegion > 0 {
-				surplus = min(surplus, held-regionHeld[other]-outsideRegion)
+				surplus = min(surplus, r.held-r.regionHeld[other]-outsideRegion)
 			}
 		}
 		if surplus > total/100+maxSiteCount {
@@ -147,7 +170,7 @@ func (s *simulation) comparePower(state *fleet.State) error {
 				continue
 			}
 			delivered, rated = delivered+battery.Power, rated+h.definition.RatedPower
-			if h.isRetired || target.Region != region && hasOrder[region] {
+			if !h.isAvailable() || target.Region != region && hasOrder[region] {
 				continue
 			}
 			// A battery that is further than marginWh from a limit can run at its rated power.

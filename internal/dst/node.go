@@ -37,6 +37,7 @@ type node struct {
 	// records and probeToken await the next flush.
 	records    []contact.Record
 	probeToken uint64
+	reads      []pendingRead
 }
 
 func (s *simulation) startNode(v *voter) {
@@ -98,6 +99,9 @@ func (n *node) applyEntry(entry *raftpb.Entry) {
 }
 
 func (n *node) handleStatus(status replica.Status) {
+	if status == n.status {
+		return
+	}
 	n.sim.writeTrace("node %d has status %+v", n.id, status)
 	n.status = status
 	n.sim.checkStatus(n)

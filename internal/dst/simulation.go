@@ -97,6 +97,9 @@ func Run(profile Profile, seed uint64, trace io.Writer) (summary Summary, err er
 	s.scheduleBurst(s.drawActions())
 	s.runUntil(s.faultsEnd)
 	s.waitForConvergence()
+	if s.drawBool(0.25) {
+		s.checkPersistentFault()
+	}
 	return summary, nil
 }
 

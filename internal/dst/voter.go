@@ -109,8 +109,9 @@ func (n *node) runTasks() {
 		if task.SendSnapshot != nil {
 			n.sendSnapshot(*task.SendSnapshot)
 		}
-		if task.Notification != nil && task.Notification.Status != n.status {
+		if task.Notification != nil {
 			n.handleStatus(task.Notification.Status)
+			n.completeReads(task.Notification.ReadSequence)
 		}
 		n.consensus.CompleteTask(task)
 	}
