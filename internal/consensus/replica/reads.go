@@ -2,10 +2,18 @@ package replica
 
 import (
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"zephra.example/zephra/internal/units"
+)
+
+const (
+	// contactReadInterval is the period of a follower's own reads, which show that the leader receives its
+	// messages. After contactReadTimeout without a response it is no longer caught up, so its clients move.
+	contactReadInterval = time.Second
+	contactReadTimeout  = 4 * time.Second
 )
 
 // readState batches linearizable reads. Reads are numbered, and one ReadIndex request covers all
@@ -14,7 +22,7 @@ type readState struct {
 	// nonce distinguishes responses to this process from responses to an earlier one.
 	nonce                                 uint64
 	requested, sent, confirmed, completed uint64
-	retryAt                               units.Instant
+	retryAt, confirmedAt                  units.Instant
 	// unapplied holds confirmed requests in sequence order, until their index is queued for applying.
 	unapplied []confirmedRead
 	// catchUpSequence is the read that establishes Status.CaughtUp. It is zero without a quorum.
@@ -36,11 +44,17 @@ func (r *Replica) RequestRead() (sequence uint64) {
 
 func (r *Replica) sendReadRequest() {
 	state := &r.reads
-	if !r.hasQuorum() {
+	if r.isLeading() {
+		state.confirmedAt = r.now // A leader's quorum contact is two-way.
+	}
+	switch silence := r.now.Sub(state.confirmedAt); {
+	case !r.hasQuorum():
 		state.catchUpSequence = 0
-	} else if state.catchUpSequence == 0 {
+	case state.catchUpSequence == 0, silence >= contactReadTimeout && state.catchUpSequence <= state.confirmed:
 		state.requested++
 		state.catchUpSequence = state.requested
+	case silence >= contactReadInterval && state.requested == state.confirmed:
+		state.requested++
 	}
 	isInFlight := state.sent > state.confirmed && r.now < state.retryAt
 	if state.requested == state.confirmed || isInFlight || r.election.leader == 0 {
@@ -63,7 +77,7 @@ func (r *Replica) confirmReads(responses []raft.ReadState) {
 		if sequence <= state.confirmed {
 			continue
 		}
-		state.confirmed = sequence
+		state.confirmed, state.confirmedAt = sequence, r.now
 		// On overflow the newest request replaces its predecessor, whose reads it covers.
 		state.unapplied = append(state.unapplied[:min(len(state.unapplied), maxUnappliedReads-1)], confirmedRead{sequence, response.Index})
 	}

@@ -17,7 +17,7 @@ type Status struct {
 	// IsLeader is true once this node leads Term and has applied an entry of Term. It implies CaughtUp.
 	IsLeader bool
 	// CaughtUp is true once the node has applied everything that was committed before it started
-	// or last regained a quorum. It implies HasQuorum.
+	// or last regained two-way contact with a leader. It implies HasQuorum.
 	CaughtUp bool
 	// HasQuorum is true within QuorumTimeout of contact with the leader or, on the leader, with a
 	// majority. It stays true during a normal election.
