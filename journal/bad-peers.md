@@ -34,3 +34,9 @@ of another cluster looked like a network cut. They are now logged, at most once 
 The round-trip test fills every message type by reflection, so a field that is missing from its layout fails without a
 change to the test. Its first run failed only because the generator ignored the site ID limit. Fuzzing for 25 s each
 found no failure in 958,737 frame inputs and 559,670 codec inputs.
+
+## What the gateway does now
+
+It uses `auth.AcceptConnections` with N = 8,192, refuses the values above, and answers at most 2 backlogs a second at
+once (burst 16); further answers wait for the next report. A node that loses its quorum keeps its standby connections:
+dropping them would cost a handshake each after every short outage, and a `Hello` on one is refused anyway.

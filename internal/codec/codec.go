@@ -115,6 +115,7 @@ func String(c *Codec, field *string, limit int) {
 func Slice[S ~[]T, T any](c *Codec, field *S, limit int, layout func(*Codec, *T)) {
 	if length := c.codeLength(len(*field), limit); c.isDecoding {
 		*field = slices.Grow((*field)[:0], length)[:length]
+		clear(*field)
 	}
 	for index := range *field {
 		layout(c, &(*field)[index])

@@ -46,6 +46,10 @@ func TestUnregisteredIdentityIsRefused(t *testing.T) {
 func TestImpossibleReportIsRefused(t *testing.T) {
 	f := startFixture(t)
 	for expected, modifyReport := range map[string]func(*wire.Report){
+		"4611686018427387904 Wh":       func(r *wire.Report) { r.Reading.Charged = 1 << 62 },
+		"load 4611686018427387904 W":   func(r *wire.Report) { r.Status.Load = 1 << 62 },
+		"a lease that ends":            func(r *wire.Report) { r.Status.LeaseEnd = 1 << 62 },
+		"sequence 4611686018427387904": func(r *wire.Report) { r.Reading.Sequence = 1 << 62 },
 		"charge 1101 Wh":               func(r *wire.Report) { r.Reading.Charge = 1101 },
 		"charge -1 Wh":                 func(r *wire.Report) { r.Reading.Charge = -1 },
 		"power -9223372036854775808 W": func(r *wire.Report) { r.Reading.Power = math.MinInt64 },

@@ -48,9 +48,10 @@ func (s *session) handleStatus(status *wire.Status, isUrgent bool) error {
 }
 
 func (s *session) handleBacklog(readings []wire.Reading) error {
-	if len(readings) == 0 || s.isBacklogInFlight.Swap(true) {
+	if len(readings) == 0 || s.isBacklogInFlight {
 		return errors.New("the backlog is empty, or the previous one is unconfirmed")
 	}
+	s.isBacklogInFlight = true
 	for index := range readings {
 		if err := validateIdentity(&readings[index]); err != nil {
 			return err
@@ -84,10 +85,9 @@ func (s *session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 				o.receipt.Dropped = wire.AppendRanges(o.receipt.Dropped, readings)
 			}
 			if priority == telemetry.Backlog {
-				// After a failure the next report's receipt suffices, which slows the retry.
-				o.isReceiptDue = o.isReceiptDue || err == nil
-				s.isBacklogInFlight.Store(false)
-				s.solicitedCount.Add(1)
+				// Otherwise the answer waits for the next report's receipt, which slows the site down.
+				o.isReceiptDue = err == nil && s.backlogLimiter.Allow()
+				o.answersBacklog = true
 			}
 		})
 	})

@@ -17,6 +17,7 @@ type outbox struct {
 	// receipt collects ranges until it is due.
 	receipt                                 wire.Receipt
 	isGrantDue, isReceiptDue, isTakeoverDue bool
+	answersBacklog                          bool
 	refusal                                 error
 }
 
@@ -62,15 +63,16 @@ func (s *session) drainOutbox(frames []byte) (_ []byte, refusal error) {
 	}
 	if o.isGrantDue {
 		frames = wire.AppendFrame(frames, &o.grant)
-		s.solicitedCount.Add(1)
+		s.solicitedCount++
 	}
 	if o.probe.Token != 0 {
 		frames = wire.AppendFrame(frames, &o.probe)
-		s.solicitedCount.Add(1)
+		s.solicitedCount++
 	}
 	if o.isReceiptDue || s.isReportUnanswered {
 		frames = wire.AppendFrame(frames, &o.receipt)
 		o.receipt.Saved, o.receipt.Dropped = o.receipt.Saved[:0], nil
+		s.isBacklogInFlight, o.answersBacklog = s.isBacklogInFlight && !o.answersBacklog, false
 	}
 	o.probe.Token, o.isGrantDue, o.isReceiptDue, o.isTakeoverDue, s.isReportUnanswered = 0, false, false, false, false
 	return frames, nil

@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/contact"
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/netpoll"
@@ -23,11 +23,8 @@ import (
 	"zephra.example/zephra/internal/units"
 )
 
-const (
-	acceptRetryDelay = 50 * time.Millisecond
-	// maxHandshakeCount bounds the memory of unauthenticated connections. Others wait in the listen queue.
-	maxHandshakeCount = 2048
-)
+// MaxHandshakeCount is the number of newer connections that evict one that has yet to authenticate.
+const MaxHandshakeCount = 8192
 
 var errNotServing = errors.New("this node has no quorum or has not caught up")
 
@@ -98,32 +95,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	defer poller.Close()
-	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
-	go func() {
-		defer stopLoop()
-		s.acceptConnections(ctx, listener)
-	}()
-	(&loop{Server: s, poller: poller, connectionLimit: connectionLimit}).run(loopContext)
-	return nil
-}
-
-func (s *Server) acceptConnections(ctx context.Context, listener net.Listener) {
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	var handshakes errgroup.Group
-	handshakes.SetLimit(maxHandshakeCount)
-	for ctx.Err() == nil {
-		connection, err := listener.Accept()
-		if err == nil {
-			handshakes.Go(func() error {
-				s.authenticateConnection(ctx, connection)
-				return nil
-			})
-		} else if ctx.Err() == nil {
-			s.config.Logger.Warn("cannot accept a site connection", "error", err)
-			time.Sleep(acceptRetryDelay)
-		}
-	}
-	_ = handshakes.Wait()
+	go auth.AcceptConnections(listener, MaxHandshakeCount, s.config.Logger, func(connection net.Conn, markAuthenticated func()) {
+		defer markAuthenticated()
+		s.authenticateConnection(ctx, connection)
+	})
+	(&loop{Server: s, poller: poller, connectionLimit: connectionLimit}).run(ctx)
+	return nil
 }
 
 func (s *Server) logRefusal(session *session, err error) {
@@ -165,8 +143,10 @@ func (s *Server) SetServing(isServing bool) {
 func (s *Server) Disconnect(site units.SiteIndex, reason error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	if session := s.sessions[site]; session != nil {
-		session.refuse(reason)
+	for _, session := range []*session{s.sessions[site], s.standbys[site]} {
+		if session != nil {
+			session.refuse(reason)
+		}
 	}
 }
 

@@ -23,9 +23,13 @@ import (
 const (
 	// handshakeTimeout is long, because abandoning handshakes under load would multiply them.
 	handshakeTimeout = 30 * time.Second
-	// unsolicitedRate and unsolicitedBurst limit the messages per second that answer no Grant, Probe or saved Backlog.
-	unsolicitedRate  = 10
-	unsolicitedBurst = 100
+	// unsolicitedRate and unsolicitedBurst limit the messages per second that answer no Grant or Probe.
+	unsolicitedRate   = 10
+	unsolicitedBurst  = 100
+	maxSolicitedCount = 4096
+	// backlogRate and backlogBurst limit the Backlog messages per second that are answered at once.
+	backlogRate  = 2
+	backlogBurst = 16
 )
 
 // session is one site's connection.
@@ -40,17 +44,18 @@ type session struct {
 	connection                    *tls.Conn
 	reader                        wire.FrameReader
 	frames                        []byte
-	limiter                       *rate.Limiter
+	limiter, backlogLimiter       *rate.Limiter
 	welcomedAt, heardAt           units.Instant
 	record                        contact.Record
 	hasNewRecord, isRecordUrgent  bool
 	isStarted, isReportUnanswered bool
 	// failure is set when the connection must be closed.
 	failure error
-
 	// solicitedCount is the number of messages that the site may send outside the rate limit.
-	solicitedCount              atomic.Int64
-	isBacklogInFlight, isQueued atomic.Bool
+	solicitedCount    int
+	isBacklogInFlight bool
+
+	isQueued atomic.Bool
 
 	// mutex protects outbox.
 	mutex  sync.Mutex
@@ -62,6 +67,7 @@ func (s *Server) authenticateConnection(ctx context.Context, plain net.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	session := &session{server: s, socket: netpoll.Conn{Conn: plain}, limiter: rate.NewLimiter(unsolicitedRate, unsolicitedBurst)}
+	session.backlogLimiter = rate.NewLimiter(backlogRate, backlogBurst)
 	session.connection = tls.Server(&session.socket, s.config.TLS)
 	err := session.connection.HandshakeContext(ctx)
 	if err == nil {
@@ -92,8 +98,8 @@ func (s *session) readMessages() {
 }
 
 func (s *session) handleMessage(message wire.Message) error {
-	if count := s.solicitedCount.Load(); count > 0 {
-		s.solicitedCount.Add(min(count-1, unsolicitedBurst) - count)
+	if s.solicitedCount > 0 {
+		s.solicitedCount = min(s.solicitedCount-1, maxSolicitedCount)
 	} else if !s.limiter.Allow() {
 		return fmt.Errorf("the site exceeds %d unsolicited messages per second", unsolicitedRate)
 	}

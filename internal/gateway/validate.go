@@ -1,14 +1,30 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 
+	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/units"
 	"zephra.example/zephra/internal/wire"
 )
 
 // ratingTolerancePercent is how far a measurement may exceed a site's registered rating.
 const ratingTolerancePercent = 110
+
+// These bounds are far beyond any real site, and keep sums over a million sites within 64 bits.
+const (
+	maxRegister = 4_000_000 * units.MegawattHour
+	maxLoad     = 1_000_000 * units.Megawatt
+	maxSequence = 1 << 48
+)
+
+func validateSample(load units.Watts, sampledAt units.Instant) error {
+	if load < -maxLoad || load > maxLoad || sampledAt < 0 {
+		return fmt.Errorf("load %d W or sample time %d is impossible", load, sampledAt)
+	}
+	return nil
+}
 
 func (s Site) validateMeasurement(charge units.WattHours, powers ...units.Watts) error {
 	if charge < 0 || charge > s.Capacity*ratingTolerancePercent/100 {
@@ -23,8 +39,8 @@ func (s Site) validateMeasurement(charge units.WattHours, powers ...units.Watts)
 }
 
 func validateIdentity(reading *wire.Reading) error {
-	if reading.BootID == 0 || reading.Sequence == 0 {
-		return fmt.Errorf("reading has boot ID %d and sequence %d, expected both nonzero", reading.BootID, reading.Sequence)
+	if reading.BootID == 0 || reading.Sequence == 0 || reading.Sequence > maxSequence {
+		return fmt.Errorf("reading has boot ID %d and sequence %d, expected both nonzero and a sequence of at most 2^48", reading.BootID, reading.Sequence)
 	}
 	return nil
 }
@@ -33,10 +49,10 @@ func (s Site) validateReading(reading *wire.Reading) error {
 	if err := validateIdentity(reading); err != nil {
 		return err
 	}
-	if reading.Charged < 0 || reading.Discharged < 0 {
-		return fmt.Errorf("meter registers %d Wh and %d Wh must not be negative", reading.Charged, reading.Discharged)
+	if min(reading.Charged, reading.Discharged) < 0 || max(reading.Charged, reading.Discharged) > maxRegister {
+		return fmt.Errorf("meter registers %d Wh and %d Wh must not be negative or above %d Wh", reading.Charged, reading.Discharged, maxRegister)
 	}
-	return s.validateMeasurement(reading.Charge, reading.Power)
+	return errors.Join(validateSample(reading.Load, reading.SampledAt), s.validateMeasurement(reading.Charge, reading.Power))
 }
 
 func (s Site) validateStatus(status *wire.Status) error {
@@ -45,6 +61,9 @@ func (s Site) validateStatus(status *wire.Status) error {
 		return fmt.Errorf("status has an invalid anchor %+v, mode %d or power range %+v", status.Anchor, status.Mode, status.Available)
 	case status.Held < 0 || status.Held > s.Capacity*ratingTolerancePercent/100 || status.Held > status.Charge && status.Flags&wire.FlagChargeInvalid == 0:
 		return fmt.Errorf("held energy %d Wh is impossible with a charge of %d Wh", status.Held, status.Charge)
+	case status.LeaseEnd > max(status.SampledAt, status.Echo.ReceivedAt).Add(lease.Duration):
+		return fmt.Errorf("a lease that ends %v after the sample is impossible", status.LeaseEnd.Sub(status.SampledAt))
 	}
-	return s.validateMeasurement(status.Charge, status.Power, status.Setpoint, status.Available.Min, status.Available.Max)
+	return errors.Join(validateSample(status.Load, status.SampledAt),
+		s.validateMeasurement(status.Charge, status.Power, status.Setpoint, status.Available.Min, status.Available.Max))
 }
