@@ -21,6 +21,7 @@ func newSimCommand() *cobra.Command {
 		Hidden: true,
 		RunE:   func(_ *cobra.Command, targets []string) error { return relay.Serve(targets, os.Stdin, os.Stdout) },
 	})
+	command.AddCommand(newMachineCommands()...)
 	return command
 }
 
@@ -60,13 +61,18 @@ func runScenario(command *cobra.Command, source *scenario.Scenario, outputDirect
 	if err != nil {
 		return err
 	}
-	start := time.Now()
-	announce := func(stage string) {
-		fmt.Fprintf(command.ErrOrStderr(), "%6.1fs  %s\n", time.Since(start).Seconds(), stage)
-	}
+	announce := newAnnouncer(command)
 	if err := sim.Run(command.Context(), scenario.NewPlan(source), executable, outputDirectory, announce); err != nil {
 		return err
 	}
 	announce("checking the history")
 	return nil
+}
+
+// newAnnouncer returns a function that prints a stage with the elapsed time.
+func newAnnouncer(command *cobra.Command) func(stage string) {
+	start := time.Now()
+	return func(stage string) {
+		fmt.Fprintf(command.ErrOrStderr(), "%6.1fs  %s\n", time.Since(start).Seconds(), stage)
+	}
 }

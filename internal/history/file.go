@@ -14,6 +14,9 @@ import (
 // Extension is the file name extension of history files.
 const Extension = ".jsonl"
 
+// GzipExtension follows Extension in the name of a compressed history file.
+const GzipExtension = ".gz"
+
 // bootIDPath names the kernel's boot, and therefore the origin of its monotonic clock.
 const bootIDPath = "/proc/sys/kernel/random/boot_id"
 
@@ -25,18 +28,29 @@ type Writer struct {
 	err     error
 }
 
+// ReadClockID returns this machine's Header.Clock. It includes the host name, because virtual machines
+// that start from one memory snapshot share a boot ID.
+func ReadClockID() (string, error) {
+	bootID, bootError := os.ReadFile(bootIDPath)
+	hostName, nameError := os.Hostname()
+	if err := errors.Join(bootError, nameError); err != nil {
+		return "", fmt.Errorf("identify the host clock: %w", err)
+	}
+	return hostName + "/" + strings.TrimSpace(string(bootID)), nil
+}
+
 // OpenWriter opens or creates the file at path and appends a Header.
 func OpenWriter(path string) (*Writer, error) {
-	bootID, err := os.ReadFile(bootIDPath)
+	clockID, err := ReadClockID()
 	if err != nil {
-		return nil, fmt.Errorf("identify the host clock: %w", err)
+		return nil, err
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("open history: %w", err)
 	}
 	writer := &Writer{file: file, encoder: json.NewEncoder(file), err: truncatePartialLine(file)}
-	writer.Append(Record{Header: &Header{Version: FormatVersion, Clock: strings.TrimSpace(string(bootID))}})
+	writer.Append(Record{Header: &Header{Version: FormatVersion, Clock: clockID}})
 	if writer.err != nil {
 		return nil, writer.Close()
 	}

@@ -32,6 +32,11 @@ type Record struct {
 	Fault   *Fault   `json:"fault,omitempty"`
 	Failure *Failure `json:"failure,omitempty"`
 	Run     *Run     `json:"run,omitempty"`
+	Usage   *Usage   `json:"usage,omitempty"`
+
+	// Written only in a run on several machines.
+	Probe *Probe `json:"probe,omitempty"`
+	Mark  *Mark  `json:"mark,omitempty"`
 
 	// Written by OpenWriter.
 	Header *Header `json:"header,omitempty"`

@@ -93,7 +93,8 @@ type Run struct {
 	// Commitment is the commitment at Start. Settings hold for the whole run.
 	Commitment units.WattHours `json:"commitment_wh"`
 	Settings   Settings        `json:"settings"`
-	Center     CenterUsage     `json:"center"`
+	// EventCount is the least number of faults, other than churn, that the history must have.
+	EventCount int `json:"event_count,omitempty"`
 }
 
 // Settings are the effective fleet settings, with defaults filled in.
@@ -105,11 +106,4 @@ type Settings struct {
 	ChurnMarginPercent float64         `json:"churn_margin_percent"`
 	SplitFleetPercent  float64         `json:"split_fleet_percent"`
 	SplitRegionPercent float64         `json:"split_region_percent"`
-}
-
-// CenterUsage is the resource use of the center processes, as the operating system reports it.
-type CenterUsage struct {
-	CPUCores float64 `json:"cpu_cores"`
-	MaxRSSMB float64 `json:"max_rss_mb"`
-	DiskMB   float64 `json:"disk_mb"`
 }

@@ -19,9 +19,13 @@ const (
 
 // waitUntil polls check until it returns nil. If ctx ends first, it returns the last error from before then.
 func waitUntil(ctx context.Context, check func() error) error {
+	return pollUntil(ctx, pollInterval, check)
+}
+
+func pollUntil(ctx context.Context, interval time.Duration, check func() error) error {
 	err := check()
 	for err != nil {
-		if !load.SleepUntil(ctx, clock.Now().Add(pollInterval)) {
+		if !load.SleepUntil(ctx, clock.Now().Add(interval)) {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
 		}
 		if next := check(); next == nil || ctx.Err() == nil {
@@ -39,6 +43,16 @@ func waitForFleet(ctx context.Context, api *client.Client, check func(*client.Fl
 		}
 		return check(&status)
 	})
+}
+
+// waitForExit returns an error once a process has exited by itself, or nil when ctx ends.
+func waitForExit(ctx context.Context, target *deployment.Deployment) error {
+	for load.SleepUntil(ctx, clock.Now().Add(time.Second)) {
+		if err := target.CheckExits(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func checkNodes(ctx context.Context, target *deployment.Deployment) error {

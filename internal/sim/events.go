@@ -42,13 +42,18 @@ type scheduler struct {
 	armed      []*firing
 }
 
-// RunEvents applies the events and churn of the deployment's plan, timed from start.
+func includeAllEvents(int) bool { return true }
+
+// RunEvents applies the churn of the deployment's plan, and the events that includeEvent accepts, timed from start.
 // It returns after the plan's duration, when every fault is undone.
-func RunEvents(ctx context.Context, target *deployment.Deployment, operator *load.Operator, start units.Instant) {
+func RunEvents(ctx context.Context, target *deployment.Deployment, operator *load.Operator, start units.Instant, includeEvent func(index int) bool) {
 	plan := target.Plan
 	s := &scheduler{plan: plan, deployment: target, operator: operator, roles: newRoleTracker(ctx, target), end: start.Add(plan.Duration)}
 	schedule := map[time.Duration][]*firing{plan.Duration: nil}
 	for index, event := range plan.Events {
+		if !includeEvent(index) {
+			continue
+		}
 		schedule[event.At] = append(schedule[event.At], &firing{Event: event, name: fmt.Sprintf("events[%d]", index), siteIndexes: plan.EventSites[index]})
 	}
 	for _, outage := range plan.Outages {
@@ -122,7 +127,7 @@ func (s *scheduler) runEvent(ctx context.Context, event *firing) (err error) {
 	if event.Replica != "" && len(event.nodeIndexes) == 0 {
 		return fmt.Errorf("every %s is affected by an active event", event.Replica)
 	}
-	fault := s.describeEvent(event)
+	fault := describeEvent(s.plan, event)
 	fault.Start = clock.Now()
 	var undo deployment.Undo
 	if event.Action.IsRequest() {
@@ -147,7 +152,7 @@ func (s *scheduler) runEvent(ctx context.Context, event *firing) (err error) {
 	return err
 }
 
-func (s *scheduler) describeEvent(event *firing) *history.Fault {
+func describeEvent(plan *scenario.Plan, event *firing) *history.Fault {
 	fault := &history.Fault{
 		Action: history.Action(event.Action), Nodes: event.nodeIndexes,
 		Direction: string(event.Direction), Disk: string(event.Disk), Churn: event.churn,
@@ -156,7 +161,7 @@ func (s *scheduler) describeEvent(event *firing) *history.Fault {
 		fault.Delay = *event.Delay
 	}
 	for _, index := range event.siteIndexes {
-		fault.Sites = append(fault.Sites, s.plan.Sites[index].ID)
+		fault.Sites = append(fault.Sites, plan.Sites[index].ID)
 	}
 	return fault
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/sim/deployment"
 	"zephra.example/zephra/internal/sim/load"
@@ -28,8 +29,19 @@ type roleTracker struct {
 
 func newRoleTracker(ctx context.Context, target *deployment.Deployment) *roleTracker {
 	tracker := &roleTracker{nodes: target.Nodes, voterCount: target.Plan.Replicas}
-	tracker.refreshLeader(ctx)
+	if slices.ContainsFunc(target.Plan.Events, dependsOnLeader) {
+		tracker.refreshLeader(ctx)
+	}
 	return tracker
+}
+
+func dependsOnLeader(event scenario.Event) bool {
+	return event.Replica == scenario.Leader || event.Replica == scenario.Follower
+}
+
+func isLeader(ctx context.Context, nodeClient *client.Client) bool {
+	status, err := nodeClient.GetClusterStatus(ctx)
+	return err == nil && status.LeaderID == status.NodeID && status.HasQuorum
 }
 
 // refreshLeader asks each voter directly. It skips voters under a fault, which may not know yet that they are deposed.
@@ -46,7 +58,7 @@ func (r *roleTracker) refreshLeader(ctx context.Context) {
 	for _, index := range candidates {
 		group.Go(func() {
 			for ok := true; ok; ok = load.SleepUntil(ctx, clock.Now().Add(triggerPollInterval)) {
-				if status, err := r.nodes[index].Client.GetClusterStatus(ctx); err == nil && status.LeaderID == status.NodeID && status.HasQuorum {
+				if isLeader(ctx, r.nodes[index].Client) {
 					r.mutex.Lock()
 					r.leaderIndex = index
 					r.mutex.Unlock()
@@ -60,9 +72,7 @@ func (r *roleTracker) refreshLeader(ctx context.Context) {
 
 // assignNodes sets nodeIndexes of each event that has a replica. It stays empty if no node has the role.
 func (r *roleTracker) assignNodes(ctx context.Context, events []*firing) {
-	if slices.ContainsFunc(events, func(event *firing) bool {
-		return event.Replica == scenario.Leader || event.Replica == scenario.Follower
-	}) {
+	if slices.ContainsFunc(events, func(event *firing) bool { return dependsOnLeader(event.Event) }) {
 		r.refreshLeader(ctx)
 	}
 	r.mutex.Lock()

@@ -42,11 +42,7 @@ func Run(ctx context.Context, plan *scenario.Plan, executable, outputDirectory s
 		return err
 	}
 	defer func() { err = errors.Join(err, writer.Close()) }()
-	for _, site := range plan.Sites {
-		writer.Append(history.Record{Time: clock.Now(), Site: site.ID, Member: &history.Member{
-			Region: site.Region, Capacity: site.Capacity, RatedPower: site.RatedPower, MakerMinimum: site.MakerMinimum, ClientReserve: site.ClientReserve,
-		}})
-	}
+	recordMembers(writer, plan)
 
 	announce("writing certificates and configuration")
 	target, err := deployment.Prepare(plan, options)
@@ -57,16 +53,41 @@ func Run(ctx context.Context, plan *scenario.Plan, executable, outputDirectory s
 	if err := Launch(ctx, target, announce); err != nil {
 		return err
 	}
+	usageContext, stopUsage := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	for _, node := range target.Nodes {
+		group.Go(func() { recordUsage(usageContext, node, writer) })
+	}
+	defer group.Wait()
+	defer stopUsage()
+	return measureRun(ctx, target, writer, announce, includeAllEvents)
+}
+
+func recordMembers(recorder history.Recorder, plan *scenario.Plan) {
+	for _, site := range plan.Sites {
+		recorder.Append(history.Record{Time: clock.Now(), Site: site.ID, Member: &history.Member{
+			Region: site.Region, Capacity: site.Capacity, RatedPower: site.RatedPower, MakerMinimum: site.MakerMinimum, ClientReserve: site.ClientReserve,
+		}})
+	}
+}
+
+// measureRun applies the load and the events that includeEvent accepts, and records the final state and the run.
+func measureRun(ctx context.Context, target *deployment.Deployment, recorder history.Recorder, announce func(stage string), includeEvent func(index int) bool) error {
+	plan := target.Plan
 	status, err := target.Client.GetFleetStatus(ctx)
 	if err != nil {
 		return err
 	}
-	operator := &load.Operator{Client: target.Client, Recorder: writer, Calendar: target.NewCalendar()}
+	operator := &load.Operator{Client: target.Client, Recorder: recorder, Calendar: target.NewCalendar()}
 	run := describeRun(plan, status.Settings)
 
 	announce(fmt.Sprintf("applying the load and %d events for %v", len(plan.Events), plan.Duration))
-	runMeasuredPeriod(ctx, target, operator, run)
-	if ctx.Err() != nil {
+	run.Start = clock.Now()
+	run.End = run.Start.Add(plan.Duration)
+	var group sync.WaitGroup
+	group.Go(func() { load.Generate(ctx, operator, plan, run.Start) })
+	RunEvents(ctx, target, operator, run.Start, includeEvent)
+	if group.Wait(); ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 
@@ -74,37 +95,24 @@ func Run(ctx context.Context, plan *scenario.Plan, executable, outputDirectory s
 	nodeContext, cancel := context.WithTimeout(ctx, convergenceTimeout)
 	defer cancel()
 	Collect(ctx, operator, plan, run)
-	recordFailure(writer, "convergence", waitUntil(nodeContext, func() error { return checkNodes(ctx, target) }))
-	recordFailure(writer, "process", target.CheckExits())
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
+	recordFailure(recorder, "convergence", waitUntil(nodeContext, func() error { return checkNodes(ctx, target) }))
+	recordFailure(recorder, "process", target.CheckExits())
+	if ctx.Err() == nil {
+		recorder.Append(history.Record{Time: clock.Now(), Run: run})
 	}
-	for _, node := range target.Nodes {
-		run.Center.MaxRSSMB = max(run.Center.MaxRSSMB, float64(node.GetUsage().MaxRSSBytes)/1e6)
-		run.Center.DiskMB = max(run.Center.DiskMB, float64(node.MeasureDiskBytes())/1e6)
-	}
-	writer.Append(history.Record{Time: clock.Now(), Run: run})
-	return nil
+	return context.Cause(ctx)
 }
 
-// runMeasuredPeriod applies the load and the events, and sets Start, End and Center.CPUCores of run.
-func runMeasuredPeriod(ctx context.Context, target *deployment.Deployment, operator *load.Operator, run *history.Run) {
-	initialCPUTime := sumCenterCPUTime(target)
-	run.Start = clock.Now()
-	run.End = run.Start.Add(target.Plan.Duration)
-	var group sync.WaitGroup
-	group.Go(func() { load.Generate(ctx, operator, target.Plan, run.Start) })
-	group.Go(func() { RunEvents(ctx, target, operator, run.Start) })
-	load.SleepUntil(ctx, run.End)
-	run.Center.CPUCores = (sumCenterCPUTime(target) - initialCPUTime).Seconds() / target.Plan.Duration.Seconds()
-	group.Wait()
-}
-
-func sumCenterCPUTime(target *deployment.Deployment) (total time.Duration) {
-	for _, node := range target.Nodes {
-		total += node.GetUsage().CPUTime
+// recordUsage records the node's resource use every second until ctx ends.
+func recordUsage(ctx context.Context, node *deployment.Node, recorder history.Recorder) {
+	since, previous := clock.Now(), node.GetUsage()
+	for load.SleepUntil(ctx, since.Add(time.Second)) {
+		now, current := clock.Now(), node.GetUsage()
+		recorder.Append(history.Record{Time: now, Usage: &history.Usage{
+			Since: since, CPUTime: current.CPUTime - previous.CPUTime, MaxRSSBytes: current.MaxRSSBytes, DiskBytes: node.MeasureDiskBytes(),
+		}})
+		since, previous = now, current
 	}
-	return total
 }
 
 func describeRun(plan *scenario.Plan, settings client.Settings) *history.Run {
@@ -114,6 +122,7 @@ func describeRun(plan *scenario.Plan, settings client.Settings) *history.Run {
 		ReplicaCount:     plan.Replicas,
 		SiteProcessCount: len(plan.ProcessSites),
 		RoundTrip:        plan.Network.RoundTrip + plan.Network.Jitter,
+		EventCount:       len(plan.Events),
 		Commitment:       scenario.ConvertMWh(plan.CommitmentMWh),
 		Settings: history.Settings{
 			LargestRegion:      settings.Contingency.Mode == client.ContingencyLargestRegion,

@@ -12,7 +12,6 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/sim/deployment"
-	"zephra.example/zephra/internal/sim/load"
 	"zephra.example/zephra/internal/sim/scenario"
 	"zephra.example/zephra/internal/siteconfig"
 	"zephra.example/zephra/internal/units"
@@ -32,10 +31,8 @@ func Launch(ctx context.Context, target *deployment.Deployment, announce func(st
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for load.SleepUntil(ctx, clock.Now().Add(time.Second)) {
-			if target.CheckExits() != nil {
-				cancel()
-			}
+		if waitForExit(ctx, target) != nil {
+			cancel()
 		}
 	}()
 	for _, step := range []struct {
@@ -58,9 +55,14 @@ func Launch(ctx context.Context, target *deployment.Deployment, announce func(st
 }
 
 func startCenter(ctx context.Context, target *deployment.Deployment) error {
-	if err := target.StartCenter(); err != nil {
+	if err := deployment.ForEach(target.Nodes, target.StartNode); err != nil {
 		return err
 	}
+	return addSites(ctx, target)
+}
+
+// addSites waits until every node is ready, and adds the fleet.
+func addSites(ctx context.Context, target *deployment.Deployment) error {
 	if err := waitUntil(ctx, func() error { return checkNodes(ctx, target) }); err != nil {
 		return err
 	}
@@ -112,27 +114,31 @@ func allocateCommitment(ctx context.Context, target *deployment.Deployment) erro
 	if _, err := target.Client.UpdateSettings(ctx, newSettingsUpdate(target.Plan.Scenario)); err != nil {
 		return err
 	}
-	if err := waitForFleet(ctx, target.Client, func(status *client.FleetStatus) error {
-		if status.CommitmentState != client.StateEnforced {
-			return fmt.Errorf("sites have confirmed %.3f MWh", status.EnforcedReserve.MWh())
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	deadline := clock.Now().Add(contingencyTimeout)
-	if err := waitForFleet(ctx, target.Client, func(status *client.FleetStatus) error {
-		if !status.Contingency.Met && clock.Now() < deadline {
-			return errors.New("the contingency is not met")
-		}
-		return nil
-	}); err != nil {
+	if err := waitForCommitment(ctx, target, pollInterval); err != nil {
 		return err
 	}
 	if err := injectHeadroom(ctx, target); err != nil {
 		return err
 	}
 	return saveEconomics(ctx, target.Client, target.Plan.Scenario)
+}
+
+// waitForCommitment waits until the plan's commitment is confirmed, and then up to contingencyTimeout for the contingency.
+func waitForCommitment(ctx context.Context, target *deployment.Deployment, interval time.Duration) error {
+	var confirmedAt units.Instant
+	return pollUntil(ctx, interval, func() error {
+		status, err := target.Client.GetFleetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if status.Settings.Commitment != scenario.ConvertMWh(target.Plan.CommitmentMWh) || status.CommitmentState != client.StateEnforced {
+			return fmt.Errorf("sites have confirmed %.3f MWh", status.EnforcedReserve.MWh())
+		}
+		if confirmedAt = cmp.Or(confirmedAt, clock.Now()); !status.Contingency.Met && clock.Now() < confirmedAt.Add(contingencyTimeout) {
+			return errors.New("the contingency is not met")
+		}
+		return nil
+	})
 }
 
 func newSettingsUpdate(source *scenario.Scenario) client.SettingsUpdate {
@@ -153,23 +159,33 @@ func newSettingsUpdate(source *scenario.Scenario) client.SettingsUpdate {
 	return update
 }
 
-// injectHeadroom sets the charge of each site that has a Headroom, now that its total floor is known,
-// and waits until the center has seen the new charges.
-func injectHeadroom(ctx context.Context, target *deployment.Deployment) error {
-	plan := target.Plan
-	siteIndexes := plan.FilterSites(func(index int) bool { return plan.Sites[index].Headroom != nil })
-	if len(siteIndexes) == 0 {
-		return nil
-	}
-	sites, err := listSites(ctx, target.Client, plan)
-	if err != nil {
+// setInitialCharges sets the charge of each site that has a Headroom, now that its total floor is known.
+// It returns the charges by site index.
+func setInitialCharges(ctx context.Context, target *deployment.Deployment) ([]units.WattHours, error) {
+	siteIndexes := listHeadroomSites(target.Plan)
+	charges := make([]units.WattHours, len(target.Plan.Sites))
+	if err := deployment.ForEach(siteIndexes, func(index int) error {
+		planned := &target.Plan.Sites[index]
+		site, err := target.Client.GetSite(ctx, planned.ID)
+		charges[index] = min(site.Floor+*planned.Headroom, planned.Capacity)
 		return err
-	}
-	charges := make([]units.WattHours, len(sites))
-	if err := target.UpdateSites(siteIndexes, func(index int, site *siteconfig.Site) {
-		charges[index] = min(sites[index].Floor+*plan.Sites[index].Headroom, site.Battery.Capacity)
-		site.Battery.Events = append(site.Battery.Events, siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: charges[index]})
 	}); err != nil {
+		return nil, err
+	}
+	return charges, target.UpdateSites(siteIndexes, func(index int, site *siteconfig.Site) {
+		site.Battery.Events = append(site.Battery.Events, siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: charges[index]})
+	})
+}
+
+func listHeadroomSites(plan *scenario.Plan) []int {
+	return plan.FilterSites(func(index int) bool { return plan.Sites[index].Headroom != nil })
+}
+
+// injectHeadroom calls setInitialCharges and waits until the center has seen the new charges.
+func injectHeadroom(ctx context.Context, target *deployment.Deployment) error {
+	plan, siteIndexes := target.Plan, listHeadroomSites(target.Plan)
+	charges, err := setInitialCharges(ctx, target)
+	if err != nil || len(siteIndexes) == 0 {
 		return err
 	}
 	return waitUntil(ctx, func() error {

@@ -83,7 +83,7 @@ func (a *analysis) checkEarlyReplacement(fault *history.Fault) {
 	_, commitment := a.commitment.getRange(window, nil)
 	changes := []step{{window.start, -replacementFactor * a.computeDeficit(window.start, float64(commitment))}}
 	for _, s := range a.sites {
-		changes = s.appendUnexplainedRaises(changes, window)
+		changes = s.appendUnexplainedRaises(changes, window, a.getFaultMargin())
 	}
 	limit := earlyReplacementFraction*silentWh + allocationTolerance*float64(commitment)
 	for _, raise := range accumulateSteps(changes) {
@@ -106,10 +106,11 @@ func (a *analysis) computeDeficit(t units.Instant, commitmentWh float64) (defici
 
 // appendUnexplainedRaises appends the site's share changes in window, less the raises elsewhere that its
 // expiry, its battery events or a base that displaces its share can cause. A first share replaces nothing.
-func (s *site) appendUnexplainedRaises(changes []step, window interval) []step {
+// On different clocks, a raise may appear to precede its cause by clockMargin.
+func (s *site) appendUnexplainedRaises(changes []step, window interval, clockMargin units.Instant) []step {
 	var explainedWh float64
 	explainLoss := func(t units.Instant, lossWh float64) {
-		if t <= window.end && lossWh > explainedWh {
+		if t -= clockMargin; t <= window.end && lossWh > explainedWh {
 			changes, explainedWh = append(changes, step{t, -replacementFactor * (lossWh - explainedWh)}), lossWh
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/units"
@@ -24,7 +25,9 @@ type analysis struct {
 	events     []*history.Fault
 	commitment register
 	nodeFaults
-	report *Report
+	// maxClockError bounds the error of every time in the run. It is zero with one clock.
+	maxClockError time.Duration
+	report        *Report
 }
 
 func newAnalysis(c *Checker) (*analysis, error) {
@@ -52,7 +55,9 @@ func newAnalysis(c *Checker) (*analysis, error) {
 			s.region, a.regions = len(a.regions), append(a.regions, s.Region)
 		}
 	}
-	return a, errors.Join(a.indexFaults(c.faults), a.indexRequests(c.requests))
+	a.indexClocks(c.clocks)
+	markedFaults, err := assembleFaults(c.marks)
+	return a, errors.Join(err, a.indexFaults(slices.Concat(c.faults, markedFaults)), a.indexRequests(c.requests))
 }
 
 func (a *analysis) findSite(id string) (*site, error) {
@@ -111,8 +116,11 @@ func (a *analysis) sortViolations() {
 	slices.SortStableFunc(a.report.Violations, func(x, y Violation) int { return cmp.Compare(x.Time, y.Time) })
 }
 
-// checkCoverage reports each promise that the run exercised but that had no observation.
+// checkCoverage reports each promise that the run exercised but that had no observation, and missing events.
 func (a *analysis) checkCoverage() {
+	if len(a.events) < a.run.EventCount {
+		a.addViolation(Event, a.run.End, "the history has %d of the scenario's %d events", len(a.events), a.run.EventCount)
+	}
 	hasReads := slices.ContainsFunc(a.requests, func(r request) bool { return r.Read != nil && !r.Read.Auxiliary })
 	for _, promise := range []Promise{SiteFloor, FleetReserve, SavedAndOrdered, Fallback, Staleness, NoDoubleCount} {
 		if a.report.Checked[promise] == 0 && (promise != Staleness || hasReads) {

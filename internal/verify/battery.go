@@ -26,8 +26,9 @@ func (g *segment) getCharge(t units.Instant) float64 {
 	return max(0, g.chargeWh-g.drainW*t.Sub(g.start).Hours())
 }
 
-func (g *segment) getMeters(t units.Instant) meters {
-	energy := float64(g.power) * t.Sub(g.start).Hours()
+// getMeters integrates power over the time of the battery's machine, whose clock has the given drift.
+func (g *segment) getMeters(t units.Instant, drift float64) meters {
+	energy := float64(g.power) * t.Sub(g.start).Hours() / (1 + drift)
 	return meters{g.meters.chargedWh + max(0, -energy), g.meters.dischargedWh + max(0, energy)}
 }
 
@@ -36,7 +37,7 @@ type trajectory []segment
 
 // appendRecord replaces the part of the trajectory from t on. It returns an error if the record does
 // not continue the trajectory, which means that a record is missing.
-func (j *trajectory) appendRecord(t units.Instant, record *history.Battery) error {
+func (j *trajectory) appendRecord(t units.Instant, record *history.Battery, drift float64) error {
 	segments := *j
 	if len(segments) > 1 && segments[len(segments)-1].start > t && segments[len(segments)-2].power != 0 {
 		segments = segments[:len(segments)-1]
@@ -60,7 +61,7 @@ func (j *trajectory) appendRecord(t units.Instant, record *history.Battery) erro
 	if record.Power != 0 && record.Until > t {
 		next.power, next.drainW = record.Power, record.DrainW
 		segments = append(segments, next)
-		next = segment{start: record.Until, chargeWh: next.getCharge(record.Until), meters: next.getMeters(record.Until), isFailed: record.Failed}
+		next = segment{start: record.Until, chargeWh: next.getCharge(record.Until), meters: next.getMeters(record.Until, drift), isFailed: record.Failed}
 	}
 	next.drainW = record.IdleDrainW
 	segments = append(segments, next)

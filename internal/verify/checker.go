@@ -28,13 +28,15 @@ const (
 type Checker struct {
 	sites sync.Map // site ID to *site
 
-	mutex    sync.Mutex // guards the fields below
-	clock    string
-	run      *history.Run
-	requests []request
-	faults   []*history.Fault
-	failures []history.Record
-	err      error
+	mutex         sync.Mutex               // guards the fields below
+	clock         string                   // the reference clock
+	clocks        map[string]*machineClock // the others; constant after fitClocks
+	marks, usages []history.Record
+	run           *history.Run
+	requests      []request
+	faults        []*history.Fault
+	failures      []history.Record
+	err           error
 }
 
 // request is an operator request with the time of its reply.
@@ -55,10 +57,11 @@ func (c *Checker) Append(record history.Record) {
 	defer c.mutex.Unlock()
 	switch {
 	case record.Header != nil:
-		if c.clock != "" && c.clock != record.Header.Clock {
-			c.err = fmt.Errorf("the history has the clocks %q and %q, expected one host clock", c.clock, record.Header.Clock)
-		}
-		c.clock = record.Header.Clock
+		c.setReferenceClock(record.Header.Clock)
+	case record.Mark != nil:
+		c.marks = append(c.marks, record)
+	case record.Usage != nil:
+		c.usages = append(c.usages, record)
 	case record.Request != nil:
 		c.requests = append(c.requests, request{record.Request, record.Time})
 	case record.Fault != nil:
@@ -75,10 +78,24 @@ func (c *Checker) Append(record history.Record) {
 	}
 }
 
+// setReferenceClock requires that the caller holds mutex.
+func (c *Checker) setReferenceClock(id string) {
+	if c.clock != "" && c.clock != id {
+		c.err = fmt.Errorf("the history has the clocks %q and %q, expected one host clock or probes that relate them", c.clock, id)
+	}
+	c.clock = id
+}
+
+func (c *Checker) setError(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.err = err
+}
+
 func (c *Checker) getSite(id string) *site {
 	value, exists := c.sites.Load(id)
 	if !exists {
-		value, _ = c.sites.LoadOrStore(id, &site{id: id, readingIndexes: map[readingID]int{}})
+		value, _ = c.sites.LoadOrStore(id, &site{id: id, clock: &machineClock{}, readingIndexes: map[readingID]int{}})
 	}
 	found, _ := value.(*site)
 	return found
@@ -96,7 +113,7 @@ func (c *Checker) Check() (*Report, error) {
 	}
 	var changes []reserveChange
 	for _, s := range a.sites {
-		changes = a.checkFloors(s, changes)
+		changes = s.appendUncertainty(a.checkFloors(s, changes), len(changes))
 		a.checkEnvelopes(s)
 		a.checkFallback(s)
 		a.checkCommands(s)
@@ -112,6 +129,7 @@ func (c *Checker) Check() (*Report, error) {
 	a.checkStaleness()
 	a.measureLatencies()
 	a.measureReconnects()
+	a.measureUsage(c.usages)
 	a.checkCoverage()
 	a.sortViolations()
 	return a.report, nil

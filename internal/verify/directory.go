@@ -1,12 +1,14 @@
 package verify
 
 import (
+	"compress/gzip"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,15 +27,23 @@ func CheckDirectory(directory string) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the history of a run: %w", err)
 	}
-	var checker Checker
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	var probePaths, otherPaths []string
 	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) == history.Extension {
-			group.Go(func() error { return checker.loadFile(filepath.Join(directory, HistoryDirectory, entry.Name())) })
+		path := filepath.Join(directory, HistoryDirectory, entry.Name())
+		if name := strings.TrimSuffix(entry.Name(), history.GzipExtension); strings.HasSuffix(name, history.ProbeSuffix) {
+			probePaths = append(probePaths, path)
+		} else if strings.HasSuffix(name, history.Extension) {
+			otherPaths = append(otherPaths, path)
 		}
 	}
-	if err := group.Wait(); err != nil {
+	checker := &Checker{}
+	if err := decodeFiles(probePaths, func() history.Recorder { return &probeRecorder{checker: checker} }); err != nil {
+		return nil, err
+	}
+	if err := checker.fitClocks(); err != nil {
+		return nil, err
+	}
+	if err := decodeFiles(otherPaths, func() history.Recorder { return &fileRecorder{checker: checker} }); err != nil {
 		return nil, err
 	}
 	report, err := checker.Check()
@@ -47,13 +57,31 @@ func CheckDirectory(directory string) (*Report, error) {
 	return report, os.WriteFile(filepath.Join(directory, ReportFile), append(encoded, '\n'), 0o600)
 }
 
-func (c *Checker) loadFile(path string) error {
+func decodeFiles(paths []string, newRecorder func() history.Recorder) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, path := range paths {
+		group.Go(func() error {
+			if err := decodeFile(path, newRecorder()); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func decodeFile(path string, recorder history.Recorder) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(history.Decode(file, c), file.Close()); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	defer file.Close()
+	var input io.Reader = file
+	if filepath.Ext(path) == history.GzipExtension {
+		if input, err = gzip.NewReader(file); err != nil {
+			return err
+		}
 	}
-	return nil
+	return history.Decode(input, recorder)
 }

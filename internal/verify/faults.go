@@ -35,6 +35,9 @@ type nodeFaults struct {
 }
 
 func (a *analysis) indexFaults(faults []*history.Fault) error {
+	for index, fault := range faults {
+		faults[index] = a.widenFault(*fault)
+	}
 	slices.SortStableFunc(faults, func(x, y *history.Fault) int { return cmp.Compare(x.Start, y.Start) })
 	for _, fault := range faults {
 		if !fault.Churn {

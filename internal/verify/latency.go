@@ -58,7 +58,7 @@ func (a *analysis) appendApplySample(set samples, r request, s *site) samples {
 	if r.Outcome != history.Saved {
 		return set
 	}
-	sample := interval{r.ScheduledAt, s.findApplyTime(r.SentAt, r.Version)}
+	sample := interval{r.ScheduledAt, max(r.SentAt, s.findApplyTime(r.SentAt.Add(-s.clockError), r.Version))}
 	if sample.end == endOfTime {
 		sample.end = max(a.run.SettledAt, r.repliedAt)
 		if sample.end.Sub(r.repliedAt) > recoveryTime {

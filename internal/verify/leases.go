@@ -33,7 +33,7 @@ func (a *analysis) checkEnvelopes(s *site) {
 			a.addViolation(SavedAndOrdered, t, "site %s applied version %v after version %v", s.id, current.Version, previous.Version)
 		case current.anchoredAt == 0:
 			a.addViolation(SavedAndOrdered, t, "site %s applied an envelope whose anchor %d is not of this boot", s.id, current.AnchorSequence)
-		case current.MakerMinimum != s.MakerMinimum || !s.clientReserve.allowsValue(saved, current.Version, t, current.ClientReserve):
+		case current.MakerMinimum != s.MakerMinimum || !s.clientReserve.allowsValue(saved, current.Version, t.Add(s.clockError), current.ClientReserve):
 			a.addViolation(SavedAndOrdered, t, "site %s: maker minimum %d Wh and client reserve %d Wh are not the floors saved at version %v",
 				s.id, current.MakerMinimum, current.ClientReserve, current.Version)
 		case t > current.getDeadline() && !s.stops.overlaps(interval{current.getDeadline(), t}):
@@ -130,16 +130,17 @@ func (a *analysis) measureReconnects() {
 		}
 		for _, id := range cut.Sites {
 			s := a.sitesByID[id]
+			cutEnd := s.clock.findCutEnd(interval{cut.UndoAt + a.getFaultMargin(), cut.End - a.getFaultMargin()})
 			updateWorst := func(worstMS *float64, end units.Instant) {
-				if wait := (interval{cut.UndoAt, min(end, a.run.SettledAt)}); !s.isDisturbed(wait, cut) {
+				if wait := (interval{cutEnd, min(end, a.run.SettledAt)}); !s.isDisturbed(wait, cut) {
 					*worstMS = max(*worstMS, convertToMilliseconds(wait.end.Sub(wait.start)))
 				}
 			}
-			savedAt := cut.UndoAt
-			for index := 0; index < len(s.readings) && s.readings[index].producedAt < cut.UndoAt; index++ {
+			savedAt := cutEnd
+			for index := 0; index < len(s.readings) && s.readings[index].producedAt < cutEnd; index++ {
 				savedAt = max(savedAt, s.readings[index].confirmedAt)
 			}
-			updateWorst(&a.report.Reconnect.LeaseMS, s.findApplyTime(cut.UndoAt, history.Version{}))
+			updateWorst(&a.report.Reconnect.LeaseMS, s.findApplyTime(cutEnd.Add(-s.clockError), history.Version{}))
 			updateWorst(&a.report.Reconnect.BacklogMS, savedAt)
 		}
 	}

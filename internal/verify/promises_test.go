@@ -33,12 +33,22 @@ func checkScript(t *testing.T, script func(f *scriptedFleet, s *scriptedSite)) *
 func runCases(t *testing.T, cases []historyCase) {
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
-			violations := checkScript(t, c.script).Violations
+			f := newScriptedFleet(testRegionSize)
+			c.script(f, f.sites[len(f.sites)-1])
+			exact, err := f.checkHistory()
+			if err != nil {
+				t.Fatal(err)
+			}
 			promise, detail, expectsViolation := strings.Cut(c.expected, ": ")
 			isExpected := func(v Violation) bool { return v.Promise == Promise(promise) && strings.Contains(v.Detail, detail) }
 			isOtherPromise := func(v Violation) bool { return v.Promise != Promise(promise) }
-			if slices.ContainsFunc(violations, isExpected) != expectsViolation || slices.ContainsFunc(violations, isOtherPromise) {
-				t.Errorf("violations: expected %q, actual %v", c.expected, violations[:min(3, len(violations))])
+			for _, report := range []*Report{exact, f.checkOnSkewedClocks(t)} {
+				if index := strings.IndexAny(detail, "0123456789"); index >= 0 && report != exact {
+					detail = detail[:index] // Durations differ by the clock error.
+				}
+				if violations := report.Violations; slices.ContainsFunc(violations, isExpected) != expectsViolation || slices.ContainsFunc(violations, isOtherPromise) {
+					t.Errorf("violations on %d clocks: expected %q, actual %v", report.Clocks.Count, c.expected, violations[:min(3, len(violations))])
+				}
 			}
 		})
 	}

@@ -21,6 +21,7 @@ const (
 	Allocation  Promise = "allocation"
 	Convergence Promise = "convergence"
 	Delivery    Promise = "delivery"
+	Event       Promise = "event"
 	Refusal     Promise = "refusal"
 	Renewal     Promise = "renewal"
 )
@@ -50,8 +51,29 @@ type Report struct {
 	Readings              ReadingCounts `json:"readings"`
 	EnergyErrorWh         float64       `json:"energy_error_wh"`
 	// RebalancedSiteCount counts the sites whose final share differs from that before the last saved rebalance.
-	RebalancedSiteCount int                 `json:"rebalanced_site_count"`
-	Center              history.CenterUsage `json:"center"`
+	RebalancedSiteCount int          `json:"rebalanced_site_count"`
+	Center              CenterUsage  `json:"center"`
+	Clocks              ClockSummary `json:"clocks"`
+}
+
+// CenterUsage holds the mean cores of all center processes under load, and the largest process and data directory.
+type CenterUsage struct {
+	CPUCores float64 `json:"cpu_cores"`
+	MaxRSSMB float64 `json:"max_rss_mb"`
+	DiskMB   float64 `json:"disk_mb"`
+}
+
+// ClockSummary describes how exactly the probes relate the machines' clocks.
+type ClockSummary struct {
+	Count int `json:"count"`
+	// MedianErrorMS is the median error bound at a probe. MaxErrorMS holds throughout the run, cuts included.
+	MedianErrorMS float64 `json:"median_error_ms"`
+	MaxErrorMS    float64 `json:"max_error_ms"`
+	MaxDriftPPM   float64 `json:"max_drift_ppm"`
+	// MinProvenReserveMWh is a lower bound of the enforced reserve for any clock errors within the bounds.
+	MinProvenReserveMWh float64 `json:"min_proven_reserve_mwh"`
+	// UndecidedCount counts the intervals in which P2 holds for some of those errors, and fails for others.
+	UndecidedCount int `json:"undecided_count"`
 }
 
 // Violation is one broken promise.
@@ -122,7 +144,7 @@ type ReadingCounts struct {
 
 func newReport(run *history.Run, siteCount int) *Report {
 	return &Report{
-		Name: run.Name, Seed: run.Seed, SiteCount: siteCount, SiteProcessCount: run.SiteProcessCount, Center: run.Center,
+		Name: run.Name, Seed: run.Seed, SiteCount: siteCount, SiteProcessCount: run.SiteProcessCount, Clocks: ClockSummary{MinProvenReserveMWh: math.MaxFloat64},
 		Violations: []Violation{}, ViolationCounts: map[Promise]int{}, Checked: map[Promise]int{Staleness: 0}, Windows: []Window{},
 		MinEnforcedReserveMWh: math.MaxFloat64, MinLeasedReserveMWh: math.MaxFloat64, MinFloorMarginWh: math.MaxFloat64,
 	}

@@ -33,6 +33,7 @@ type reserveChange struct {
 	excusedWh float64
 	// shownWh is a commitment that the center showed as active.
 	shownWh float64
+	uncertainty
 }
 
 // reserveTotals sums the held shares of a set of sites.
@@ -52,13 +53,14 @@ type reserveSweep struct {
 	*analysis
 	time units.Instant
 	reserveTotals
+	uncertainty
 	bounds []contingencyBound
 	// requiredWh is the part of the commitment that is surely saved and no longer pending (E7).
 	requiredWh float64
 	excusedWh  float64
 	excusedAt  units.Instant
 
-	isEnforcedShort, isLeasedShort bool
+	isEnforcedShort, isLeasedShort, isUndecided bool
 
 	// leastTotals caches the least reserve that meets the settings, by commitment.
 	leastTotals map[units.WattHours]float64
@@ -136,6 +138,7 @@ func (w *reserveSweep) computeExcess(enforcedWh float64) float64 {
 
 func (w *reserveSweep) applyChange(change *reserveChange) {
 	w.addChange(change)
+	w.aboveWh, w.belowWh = w.aboveWh+change.aboveWh, w.belowWh+change.belowWh
 	for index := range w.bounds {
 		if bound := &w.bounds[index]; bound.excluded != change.region {
 			bound.addChange(change)
@@ -163,18 +166,18 @@ func (w *reserveSweep) raiseRequirement(requiredWh float64) {
 func (w *reserveSweep) updateRequirement() {
 	now := interval{w.time, w.time}
 	// One lease after a raise, no leased site can still receive a lowering that was saved before it.
-	if settled, _ := w.commitment.getRange(now.extendBack(leaseDuration), nil); w.leased.valueWh >= float64(settled) {
+	if settled, _ := w.commitment.getRange(now.extendBack(leaseDuration), nil); w.leased.valueWh-w.belowWh >= float64(settled) {
 		w.raiseRequirement(float64(settled))
 	}
 	lowest, _ := w.commitment.getRange(now, nil)
 	w.requiredWh = min(w.requiredWh, float64(lowest))
-	if w.time > w.excusedAt.Add(replacementTimeout) && w.enforced.valueWh >= w.requiredWh {
+	if w.time > w.excusedAt.Add(replacementTimeout) && w.enforced.valueWh-w.belowWh >= w.requiredWh {
 		w.excusedWh = 0
 	}
 	fixed := float64(w.run.Settings.Contingency)
 	for index := range w.bounds {
 		bound := &w.bounds[index]
-		if surplus := bound.leased.valueWh - w.requiredWh + roundingWh; surplus >= fixed {
+		if surplus := bound.leased.valueWh - w.belowWh - w.requiredWh + roundingWh; surplus >= fixed {
 			// The center may release surplus beyond the settings, and counts sites in fallback until they expire.
 			unleased := bound.enforced.valueWh - bound.leased.valueWh
 			bound.budgetWh = min(surplus, fixed+w.getChurnMargin(w.requiredWh)-unleased+roundingWh)
@@ -189,9 +192,11 @@ func (w *reserveSweep) checkTotals() {
 	w.report.MinLeasedReserveMWh = min(w.report.MinLeasedReserveMWh, leased)
 
 	limit := w.requiredWh - w.excusedWh - roundingWh
-	isEnforcedShort := w.enforced.valueWh < limit
-	isLeasedShort := w.leased.valueWh < limit &&
-		slices.ContainsFunc(w.bounds, func(bound contingencyBound) bool { return bound.budgetWh >= 0 })
+	isWithinContingency := slices.ContainsFunc(w.bounds, func(bound contingencyBound) bool { return bound.budgetWh >= 0 })
+	isEnforcedShort := w.enforced.valueWh+w.aboveWh < limit
+	isLeasedShort := w.leased.valueWh+w.aboveWh < limit && isWithinContingency
+	mayBeShort := w.enforced.valueWh-w.belowWh < limit || w.leased.valueWh-w.belowWh < limit && isWithinContingency
+	w.recordUncertainty(mayBeShort && !isEnforcedShort && !isLeasedShort)
 	if w.countCheck(FleetReserve, isEnforcedShort && !w.isEnforcedShort) {
 		w.addViolation(FleetReserve, w.time, "enforced reserve %.6f MWh is below the commitment of %.6f MWh", enforced, required)
 	} else if isLeasedShort && !w.isLeasedShort {
@@ -199,6 +204,15 @@ func (w *reserveSweep) checkTotals() {
 			"leased reserve %.6f MWh is below the commitment of %.6f MWh, although the lost sites were within the contingency", leased, required)
 	}
 	w.isEnforcedShort, w.isLeasedShort = isEnforcedShort, isLeasedShort
+}
+
+func (w *reserveSweep) recordUncertainty(isUndecided bool) {
+	summary := &w.report.Clocks
+	summary.MinProvenReserveMWh = min(summary.MinProvenReserveMWh, convertToMWh(w.enforced.valueWh-w.belowWh))
+	if isUndecided && !w.isUndecided {
+		summary.UndecidedCount++
+	}
+	w.isUndecided = isUndecided
 }
 
 // convertToMWh rounds to whole watt-hours.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/units"
@@ -63,6 +64,10 @@ type site struct {
 	mutex sync.Mutex // guards the fields during Checker.Append
 	err   error
 
+	// clock maps the times of the site's machine to the reference clock, within clockError.
+	clock      *machineClock
+	clockError time.Duration
+
 	*history.Member
 	region  int
 	battery trajectory
@@ -80,13 +85,19 @@ type site struct {
 	totalsReadAt   units.Instant
 }
 
+func (s *site) setClock(clock *machineClock) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.clock = clock
+}
+
 func (s *site) appendRecord(record *history.Record) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var err error
 	switch t := record.Time; {
 	case record.Battery != nil:
-		err = s.battery.appendRecord(t, record.Battery)
+		err = s.battery.appendRecord(t, record.Battery, s.clock.drift)
 	case record.Boot != nil:
 		s.bootID = record.Boot.BootID
 		s.states = append(s.states, state{start: t, mode: modeHold})

@@ -38,7 +38,7 @@ func (a *analysis) checkShownReading(r request, shown history.ShownReading) {
 			a.addViolation(Staleness, r.repliedAt, "site %s: a read showed reading %d of boot %d, which was never produced", s.id, shown.Sequence, shown.BootID)
 			return
 		}
-		sampledBefore = produced.producedAt
+		sampledBefore = produced.producedAt.Add(s.clockError)
 	}
 	if age := r.SentAt.Sub(sampledBefore); shown.Staleness < age-stalenessResolution {
 		a.addViolation(Staleness, r.repliedAt, "site %s: a %s read showed staleness %s for a reading at least %s old", s.id, r.Read.Kind, shown.Staleness, age)

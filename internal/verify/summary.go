@@ -20,6 +20,9 @@ Changes:   {{.Requests.Saved}} saved, {{.Requests.Refused}} refused, {{.Requests
 Reserve:   {{printf "at least %.3f MWh enforced and %.3f MWh leased" .MinEnforcedReserveMWh .MinLeasedReserveMWh}}
 Sites:     {{printf "at least %.1f Wh above the floor, fallback within %.1f s" .MinFloorMarginWh .MaxFallbackDelayS}}
 Readings:  {{.Readings.Produced}} produced, {{.Readings.Lost}} lost, {{.Readings.Duplicated}} duplicated
+{{with .Clocks}}{{if gt .Count 1 -}}
+Clocks:    {{printf "%d, within %.1f ms; %.3f MWh proven, %d undecided intervals" .Count .MaxErrorMS .MinProvenReserveMWh .UndecidedCount}}
+{{end}}{{end -}}
 Checked:  {{range $promise, $count := .Checked}} {{$promise}}={{$count}}{{end}}
 
 {{if .Violations -}}

@@ -25,7 +25,7 @@ func (a *analysis) checkReadings(s *site) {
 			a.addViolation(NoDoubleCount, produced.producedAt, "site %s: reading %d of boot %d is duplicated", s.id, stored.Sequence, stored.BootID)
 		}
 	}
-	for index := 0; index < len(s.readings) && s.readings[index].producedAt < a.run.DrainedAt; index++ {
+	for index := 0; index < len(s.readings) && s.readings[index].producedAt < a.run.DrainedAt.Add(-s.clockError); index++ {
 		counts.Produced++
 		switch r := &s.readings[index]; {
 		case !a.countCheck(NoDoubleCount, r.storedCount == 0):
@@ -76,9 +76,9 @@ func (a *analysis) computeTotalsError(s *site) float64 {
 		return max(math.Abs(float64(s.totals.Charged-metered.Charged)), math.Abs(float64(s.totals.Discharged-metered.Discharged)))
 	}
 	leastError := getError()
-	for index := 0; index < len(s.readings) && s.readings[index].producedAt <= s.totalsReadAt; index++ {
+	for index := 0; index < len(s.readings) && s.readings[index].producedAt <= s.totalsReadAt.Add(s.clockError); index++ {
 		r := &s.readings[index]
-		isDrained := r.producedAt < a.run.DrainedAt
+		isDrained := r.producedAt < a.run.DrainedAt.Add(-s.clockError)
 		if r.MeterInvalid || isDrained && r.storedCount == 0 {
 			continue
 		}
@@ -106,7 +106,7 @@ func (s *site) computeRegisterError() (errorWh float64) {
 		if span = (interval{span.end, r.producedAt}); r.MeterInvalid || s.battery.hasInjectedEvent(span) {
 			continue
 		}
-		low, high := s.battery.findSegment(span.start).getMeters(span.start), s.battery.findSegment(span.end).getMeters(span.end)
+		low, high := s.battery.findSegment(span.start).getMeters(span.start, s.clock.drift), s.battery.findSegment(span.end).getMeters(span.end, s.clock.drift)
 		errorWh = max(errorWh, getDistance(float64(r.Charged), low.chargedWh, high.chargedWh),
 			getDistance(float64(r.Discharged), low.dischargedWh, high.dischargedWh))
 	}

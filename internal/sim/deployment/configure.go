@@ -47,28 +47,33 @@ func (d *Deployment) reserveAddresses(count int) ([]string, error) {
 
 // GetProfilePath returns the operator profile with which the CLI reaches the cluster.
 func (d *Deployment) GetProfilePath() string {
-	return config.GetProfileFile(d.options.getClusterDirectory())
+	return config.GetProfileFile(d.cluster.Directory)
 }
 
 func (d *Deployment) createCluster() error {
+	if d.options.Cluster != nil {
+		d.cluster = *d.options.Cluster
+		return nil
+	}
 	free, err := d.reserveAddresses(3 * (d.Plan.Replicas + d.Plan.Gateways))
 	if err != nil {
 		return err
 	}
-	var addresses []config.Addresses
+	d.cluster = NewCluster(d.Plan.Scenario)
+	d.cluster.Directory = d.options.getClusterDirectory()
 	for group := range slices.Chunk(free, 3) {
-		addresses = append(addresses, config.Addresses{Peer: group[0], Site: group[1], API: group[2]})
+		d.cluster.Nodes = append(d.cluster.Nodes, config.Addresses{Peer: group[0], Site: group[1], API: group[2]})
 	}
-	spec := config.ClusterSpec{Voters: addresses[:d.Plan.Replicas], Gateways: addresses[d.Plan.Replicas:]}
-	if err := config.InitCluster(d.options.getClusterDirectory(), spec); err != nil {
-		return err
-	}
+	return d.cluster.Initialize(d.Plan.Replicas)
+}
+
+func (d *Deployment) configureNodes() error {
 	profile, err := config.LoadProfile(d.GetProfilePath())
 	if err != nil {
 		return err
 	}
-	for index := range addresses {
-		node, err := d.configureNode(units.NodeID(index+1), addresses[index], profile)
+	for index, addresses := range d.cluster.Nodes {
+		node, err := d.configureNode(units.NodeID(index+1), addresses, profile)
 		if err != nil {
 			return err
 		}
@@ -79,22 +84,23 @@ func (d *Deployment) createCluster() error {
 }
 
 func (d *Deployment) configureNode(id units.NodeID, addresses config.Addresses, profile client.Config) (node *Node, err error) {
-	configPath := config.GetNodeFile(d.options.getClusterDirectory(), id)
+	configPath := config.GetNodeFile(d.cluster.Directory, id)
+	dataDirectory := config.GetDataDirectory(d.options.getClusterDirectory(), id)
 	node = &Node{
 		relayUsername:   fmt.Sprintf("node-%d", id),
 		addresses:       addresses,
-		clockOffsetPath: filepath.Join(filepath.Dir(configPath), "clock-offset"),
+		clockOffsetPath: filepath.Join(filepath.Dir(dataDirectory), "clock-offset"),
 	}
-	node.dataDirectory = config.GetDataDirectory(d.options.getClusterDirectory(), id)
-	node.LogPath = filepath.Join(filepath.Dir(configPath), "node.log")
+	node.dataDirectory = dataDirectory
+	node.LogPath = filepath.Join(filepath.Dir(dataDirectory), "node.log")
 	node.Arguments = []string{d.options.Executable, "center", "--config", configPath, "--clock-offset-file", node.clockOffsetPath}
 	profile.Endpoints = []string{addresses.API}
 	node.Client, err = client.New(profile)
-	return node, errors.Join(err, os.MkdirAll(node.dataDirectory, 0o700), node.StepClock(d.calendarOffset))
+	return node, errors.Join(err, os.MkdirAll(node.dataDirectory, 0o700), node.StepClock(d.cluster.CalendarOffset))
 }
 
 func (d *Deployment) configureSites() error {
-	issuer, err := config.OpenSiteIssuer(d.options.getClusterDirectory())
+	issuer, err := config.OpenSiteIssuer(d.cluster.Directory)
 	if err != nil {
 		return err
 	}
@@ -115,7 +121,7 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 	target.Arguments = []string{d.options.getSiteExecutable(), "--config", target.configPath}
 	// The runtime starts threads before main can lower GOMAXPROCS, and 4,000 processes would exhaust pid_max.
 	target.Environment = []string{fmt.Sprint("GOMAXPROCS=", siteconfig.ComputeProcessorCount(len(siteIndexes)))}
-	target.config.CAFile = config.GetCAFile(d.options.getClusterDirectory())
+	target.config.CAFile = config.GetCAFile(d.cluster.Directory)
 	target.config.BatteryStateFile = filepath.Join(directory, "batteries")
 	target.config.DisableStandby = d.Plan.Fleet.DisableStandby
 	if d.options.HistoryDirectory != "" {
@@ -134,7 +140,7 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 			CertificateFile:   filepath.Join(directory, planned.ID+".crt"),
 			KeyFile:           filepath.Join(directory, planned.ID+".key"),
 			DataDirectory:     filepath.Join(target.dataDirectory, planned.ID),
-			ClockOffsetMillis: (d.calendarOffset + planned.ClockOffset).Milliseconds(),
+			ClockOffsetMillis: (d.cluster.CalendarOffset + planned.ClockOffset).Milliseconds(),
 			ClockDriftPPM:     planned.ClockDriftPPM,
 			Battery:           siteconfig.Battery{Capacity: planned.Capacity, RatedPower: planned.RatedPower, InitialCharge: planned.InitialCharge},
 		}

@@ -1,4 +1,4 @@
-// Package deployment runs a cluster and a simulated fleet as child processes on loopback, and provides
+// Package deployment runs a cluster and a simulated fleet as child processes, and provides
 // the faults that act on their processes, disks, clocks and connections.
 package deployment
 
@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -30,6 +29,8 @@ type Options struct {
 	Directory string
 	// HistoryDirectory, if not empty, receives the records of sites and batteries. It is an absolute path.
 	HistoryDirectory string
+	// Cluster, if not nil, is an initialized cluster. Otherwise Prepare creates one on loopback.
+	Cluster *Cluster
 }
 
 func (o Options) getSiteExecutable() string {
@@ -46,9 +47,8 @@ type Deployment struct {
 	// Client is an operator's client of the voters.
 	Client *client.Client
 
-	options Options
-	// calendarOffset is added to every wall clock, so that the run begins at the plan's start time.
-	calendarOffset time.Duration
+	options        Options
+	cluster        Cluster
 	siteProcesses  []*siteProcess
 	relayProcesses []*process.Process
 	portLocks      []net.PacketConn
@@ -61,10 +61,7 @@ type Deployment struct {
 // If it succeeds, the caller must call Stop.
 func Prepare(plan *scenario.Plan, options Options) (*Deployment, error) {
 	d := &Deployment{Plan: plan, options: options}
-	if !plan.StartTime.IsZero() {
-		d.calendarOffset = time.Until(plan.StartTime)
-	}
-	for _, step := range []func() error{d.checkMachine, d.createCluster, d.startRelays, d.configureSites} {
+	for _, step := range []func() error{d.checkMachine, d.createCluster, d.configureNodes, d.startRelays, d.configureSites} {
 		if err := step(); err != nil {
 			d.Stop()
 			return nil, err
@@ -92,16 +89,15 @@ func (d *Deployment) checkMachine() error {
 }
 
 // NewCalendar returns a clock that shows the simulated calendar time without error.
-func (d *Deployment) NewCalendar() *clock.Clock { return clock.New(d.calendarOffset, 0) }
+func (d *Deployment) NewCalendar() *clock.Clock { return clock.New(d.cluster.CalendarOffset, 0) }
 
-// StartCenter starts the voters and gateways.
-func (d *Deployment) StartCenter() error {
-	return ForEach(d.Nodes, func(node *Node) error {
-		if d.nodeRelay != nil {
-			node.Arguments = append(node.Arguments, "--proxy", d.nodeRelay.Address)
-		}
-		return node.Start()
-	})
+// StartNode starts a voter or a gateway.
+func (d *Deployment) StartNode(node *Node) error {
+	node.Arguments = append(node.Arguments, "--data", node.dataDirectory)
+	if d.nodeRelay != nil {
+		node.Arguments = append(node.Arguments, "--proxy", d.nodeRelay.Address)
+	}
+	return node.Start()
 }
 
 // StartSites starts the site processes.

@@ -75,6 +75,9 @@ type Node struct {
 	clockOffsetPath string
 }
 
+// SetDataDirectory replaces the node's data directory before it starts.
+func (n *Node) SetDataDirectory(directory string) { n.dataDirectory = directory }
+
 // StepClock adds offset to the node's wall clock.
 func (n *Node) StepClock(offset time.Duration) error {
 	n.clockMutex.Lock()

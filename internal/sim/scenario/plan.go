@@ -54,7 +54,7 @@ type Outage struct {
 // NewPlan expands a valid scenario. Equal scenarios give equal plans.
 func NewPlan(scenario *Scenario) *Plan {
 	plan := &Plan{Scenario: scenario, Sites: generateSites(scenario)}
-	plan.ProcessSites = slices.Collect(slices.Chunk(plan.FilterSites(func(int) bool { return true }), scenario.Fleet.SitesPerProcess))
+	plan.ProcessSites = plan.groupSites()
 	plan.EventSites = make([][]int, len(scenario.Events))
 	for index, event := range scenario.Events {
 		if event.Sites == nil {
@@ -66,6 +66,10 @@ func NewPlan(scenario *Scenario) *Plan {
 	plan.assignLoads()
 	plan.Outages = generateOutages(scenario)
 	return plan
+}
+
+func (p *Plan) groupSites() [][]int {
+	return slices.Collect(slices.Chunk(p.FilterSites(func(int) bool { return true }), p.Fleet.SitesPerProcess))
 }
 
 func generateSites(scenario *Scenario) []Site {
