@@ -48,7 +48,7 @@ func (n *node) runReplanner(ctx context.Context, readings *telemetry.Service) {
 			inputs = economics.CopyInputs(view, 0, units.SiteIndex(len(view.Records)))
 		}
 		n.mutex.RUnlock()
-		if trigger.term != planned.term {
+		if trigger.term == 0 {
 			replanner = economics.Replanner{}
 		}
 		if inputs == nil {

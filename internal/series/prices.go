@@ -52,7 +52,7 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 		return File{}, err
 	}
 	if columns.time < 0 {
-		return File{}, fmt.Errorf("line %d has no timestamp such as 2024-03-31 14:00", data.Rows[0].Line)
+		return File{}, fmt.Errorf("line %d: timestamp such as 2024-03-31 14:00 expected among %s", data.Rows[0].Line, listNames(data.Rows[0].Cells))
 	}
 	if options.ValueColumn == "" && data.Header.FindColumn(options.Zone) >= 0 {
 		options.ValueColumn, options.Zone = options.Zone, "" // One column for each zone.

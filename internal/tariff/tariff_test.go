@@ -32,17 +32,17 @@ func newJuneLoad(first ...float64) series.Series {
 func TestBillOfEachCharge(t *testing.T) {
 	// The load imports 7,230 kWh, exports 20 kWh and peaks at 50 kW.
 	for fields, expected := range map[string]float64{
-		`"energyratestructure": [[{"rate": 0.1, "adj": 0.02, "sell": 0.05}]]`:                     7230*0.12 - 20*0.05,
-		flatEnergy + `, "dgRules": "Net Metering"`:                                                7210 * 0.1,
-		flatEnergy + `, "fueladjustmentsmonthly": [0,0,0,0,0,0.01,0,0,0,0,0,0]`:                   7230 * 0.11,
-		`"energyratestructure": [[{"rate": 1, "max": 1000}, {"rate": 2}]]`:                        1000 + 6230*2,
-		`"energyratestructure": [[{"rate": 1, "max": 100, "unit": "kWh daily"}, {"rate": 2}]]`:    3000 + 4230*2,
-		`"energyratestructure": [[{"rate": 1, "max": 100, "unit": "kWh/kW"}, {"rate": 2}]]`:       5000 + 2230*2,
-		`"demandratestructure": [[{"rate": 1, "max": 20}, {"rate": 3, "max": 1e38}]]`:             20 + 30*3,
+		`"energyratestructure": [[{"rate": 0.1, "adj": 0.02, "sell": 0.05}]]`:                         7230*0.12 - 20*0.05,
+		flatEnergy + `, "dgRules": "Net Metering"`:                                                    7210 * 0.1,
+		flatEnergy + `, "fueladjustmentsmonthly": [0,0,0,0,0,0.01,0,0,0,0,0,0]`:                       7230 * 0.11,
+		`"energyratestructure": [[{"rate": 1, "max": 1000}, {"rate": 2}]]`:                            1000 + 6230*2,
+		`"energyratestructure": [[{"rate": 1, "max": 100, "unit": "kWh daily"}, {"rate": 2}]]`:        3000 + 4230*2,
+		`"energyratestructure": [[{"rate": 1, "max": 100, "unit": "kWh/kW"}, {"rate": 2}]]`:           5000 + 2230*2,
+		`"demandratestructure": [[{"rate": 1, "max": 20}, {"rate": 3, "max": 1e38}]]`:                 20 + 30*3,
 		`"flatdemandstructure": [[{}], [{"rate": 7}]], "flatdemandmonths": [0,0,0,0,0,1,0,0,0,0,0,0]`: 50 * 7,
-		flatEnergy + `, "fixedchargefirstmeter": 2, "fixedchargeunits": "$/day"`:                  723 + 60,
-		flatEnergy + `, "fixedchargefirstmeter": 120, "fixedchargeunits": "$/year"`:               723 + 10,
-		flatEnergy + `, "fixedmonthlycharge": 5, "mincharge": 1000`:                               1000,
+		flatEnergy + `, "fixedchargefirstmeter": 2, "fixedchargeunits": "$/day"`:                      723 + 60,
+		flatEnergy + `, "fixedchargefirstmeter": 120, "fixedchargeunits": "$/year"`:                   723 + 10,
+		flatEnergy + `, "fixedmonthlycharge": 5, "mincharge": 1000`:                                   1000,
 	} {
 		tariff := mustParse(t, "{"+fields+"}")
 		require.InDelta(t, expected, tariff.ComputeBill(newJuneLoad(50, -20)).Total, 1e-6, fields)
@@ -106,9 +106,9 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 	for text, expected := range map[string]string{
 		"{\n,}":         "line 2",
 		`{"items": []}`: "no URDB rate",
-		`{"energyratestructure": [[{"rate": "low"}]]}`:                                      "energyratestructure[0][0].rate",
-		`{"energyratestructure": [[{}], [{}]]}`:                                             "energyweekdayschedule is missing",
-		`{"energyratestructure": [[{"max": 5}, {"max": 4}, {}]]}`:                           "energyratestructure[0][1].max",
+		`{"energyratestructure": [[{"rate": "low"}]]}`:                                   "energyratestructure[0][0].rate",
+		`{"energyratestructure": [[{}], [{}]]}`:                                          "energyweekdayschedule is missing",
+		`{"energyratestructure": [[{"max": 5}, {"max": 4}, {}]]}`:                        "energyratestructure[0][1].max",
 		`{"flatdemandstructure": [[{}]], "flatdemandmonths": [0,0,0,1,0,0,0,0,0,0,0,0]}`: "flatdemandmonths[3]",
 	} {
 		_, err := Parse([]byte(text), "")

@@ -10,6 +10,7 @@ fleet:
   regions: {north: 8, south: 6, east: 6}
   sites_per_process: 10
   capacity_kwh: {mean: 600, sigma: 0.5}
+  duration_hours: [3, 4]
   initial_soc_percent: [80, 95]
   clock_offset: [-5s, 5s]
 economics:
@@ -26,5 +27,5 @@ load:
 events:
   - {at: 3s, action: order, power_mw: 1, for: 4s}
   - {at: 5s, action: kill_replica, replica: leader, for: 8s}
-  - {at: 14s, action: order, power_mw: -3, for: 5s}
+  - {at: 14s, action: order, power_mw: -2.5, for: 5s}
   - {at: 20s, action: isolate_sites, sites: {region: south}, for: 6s}

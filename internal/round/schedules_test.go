@@ -1,0 +1,90 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/dispatch"
+	"zephra.example/zephra/internal/fleet"
+	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/units"
+)
+
+// setSchedules plans 10 kW at each site under a demand limit of 50 kW. Sites with an odd index cost more.
+func (f *testFleet) setSchedules(duration time.Duration) {
+	schedules, limit := make([]Schedule, len(f.sites)), lease.MeterLimit{IsSet: true, Power: 50 * units.Kilowatt}
+	for index := range schedules {
+		schedules[index] = Schedule{ReserveCostPerKWhDay: float64(index % 2), Steps: []Step{{
+			End:   fleet.UnixMilli(f.getTime().Wall.Add(duration).UnixMilli()),
+			Plan:  fleet.SavedPlan{Setpoint: 10 * units.Kilowatt, Demand: limit, FallbackDemand: limit},
+			Offer: dispatch.Offer{DischargeCost: dispatch.CostClass(index % 2), SpareMax: testRatedPower},
+		}}}
+	}
+	f.SetSchedules(f.term, schedules)
+	f.advanceTime(time.Second)
+}
+
+func (f *testFleet) countDemandLimits() (count int) {
+	for index := range units.SiteIndex(len(f.sites)) {
+		if envelope, _ := f.State.GetEnvelope(1, index); envelope.Meter.Demand.IsSet {
+			count++
+		}
+	}
+	return count
+}
+
+func TestOrdersOverridePlansAndThenReleaseThem(t *testing.T) {
+	f := newTestFleet(t)
+	f.setSchedules(time.Hour)
+	for _, test := range []struct {
+		power      units.Watts
+		limitCount int
+	}{{2 * units.Megawatt, 40}, {-2 * units.Megawatt, 40}, {-2600 * units.Kilowatt, 36}} {
+		f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: test.power, Duration: 5 * time.Second}}, "")
+		f.advanceTime(3 * time.Second)
+		f.assertPower(40, test.power)
+		require.Equal(t, test.limitCount, f.countDemandLimits())
+		require.LessOrEqual(t, f.sites[1].status.Power, 10*units.Kilowatt, "an expensive site discharges for the order")
+		f.advanceTime(3 * time.Second)
+		f.assertPower(40, 400*units.Kilowatt)
+		require.Equal(t, 40, f.countDemandLimits())
+	}
+}
+
+func TestNewLeaderFollowsSavedPlansUntilItsTimeout(t *testing.T) {
+	f := newTestFleet(t)
+	f.setSchedules(time.Hour)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt, Duration: time.Second}}, "")
+	f.electLeader()
+	f.SetSchedules(f.term-1, make([]Schedule, 40))
+	f.advanceTime(5 * time.Second)
+	f.assertPower(40, 400*units.Kilowatt)
+	f.advanceTime(replanTimeout)
+	f.assertPower(40, 0)
+	require.Equal(t, 40, f.countDemandLimits())
+}
+
+func TestExpiredAndRemovedSchedules(t *testing.T) {
+	f := newTestFleet(t)
+	f.setSchedules(2 * time.Second)
+	f.advanceTime(2 * time.Second)
+	f.assertPower(40, 0)
+	require.Equal(t, 40, f.countDemandLimits())
+	f.SetSchedules(f.term, make([]Schedule, 40))
+	f.advanceTime(time.Second)
+	require.Zero(t, f.countDemandLimits())
+}
+
+func TestRebalancePlacesReserveAtCheapSites(t *testing.T) {
+	f := newTestFleet(t)
+	f.setSchedules(time.Hour)
+	// The cheap sites alone can hold half of the commitment.
+	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment / 2)}}, "")
+	f.assertOutcome(fleet.Change{Rebalance: &fleet.RebalanceStart{}}, "")
+	f.advanceTime(10 * time.Second)
+	for index, row := range f.State.Ledger.Rows {
+		require.Equal(t, index%2 == 0, row.Granted > 0, "site %d holds %d Wh", index, row.Granted)
+	}
+}
