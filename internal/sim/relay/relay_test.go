@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/netip"
 	"os"
 	"testing"
 	"time"
@@ -169,6 +168,16 @@ func TestUnlistedTargetIsRejected(t *testing.T) {
 	}
 }
 
+func TestReadConnectHost(t *testing.T) {
+	for expected, address := range map[string]string{
+		"127.0.0.1": "\x01\x7f\x00\x00\x01", "localhost": "\x03\x09localhost", "::1": "\x04" + string(net.IPv6loopback),
+	} {
+		if actual, err := readConnectHost(bytes.NewBufferString("\x05\x01\x00" + address)); err != nil || actual != expected {
+			t.Errorf("expected host %q, actual %q and error %v", expected, actual, err)
+		}
+	}
+}
+
 func FuzzReadRoute(f *testing.F) {
 	f.Add([]byte("\x05\x02\x00\x02\x01\x03a-0\x01x\x05\x01\x00\x01\x7f\x00\x00\x01\x30\x39"))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -176,7 +185,7 @@ func FuzzReadRoute(f *testing.F) {
 			io.Reader
 			io.Writer
 		}{bytes.NewReader(data), io.Discard})
-		if _, parseError := netip.ParseAddrPort(route.target); err == nil && (parseError != nil || route.client == anyClient) {
+		if err == nil && (route.target == "" || route.client == anyClient) {
 			t.Fatalf("accepted invalid route %+v", route)
 		}
 	})

@@ -6,7 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/netip"
+	"net"
+	"strconv"
 )
 
 // Constants of SOCKS5 (RFC 1928) and its username authentication (RFC 1929).
@@ -16,12 +17,14 @@ const (
 	methodUsername = 2
 	commandConnect = 1
 	addressIPv4    = 1
+	addressName    = 3
+	addressIPv6    = 4
 	replySuccess   = 0
 	replyRefused   = 5
 )
 
 // readRoute runs the server side of a SOCKS5 handshake up to, but excluding, the reply to CONNECT.
-// It accepts only IPv4 destinations, and ignores the password.
+// It ignores the password.
 func readRoute(connection io.ReadWriter) (route, error) {
 	methods, err := readField(connection, socksVersion)
 	if err != nil {
@@ -46,12 +49,31 @@ func readRoute(connection io.ReadWriter) (route, error) {
 	if _, err := connection.Write([]byte{authVersion, replySuccess}); err != nil {
 		return route{}, err
 	}
-	address, err := readAfterPrefix(connection, []byte{socksVersion, commandConnect, 0, addressIPv4}, 6)
+	host, err := readConnectHost(connection)
 	if err != nil {
 		return route{}, err
 	}
-	target := netip.AddrPortFrom(netip.AddrFrom4([4]byte(address)), binary.BigEndian.Uint16(address[4:]))
-	return route{client: string(username), target: target.String()}, nil
+	var port uint16
+	err = binary.Read(connection, binary.BigEndian, &port)
+	return route{client: string(username), target: net.JoinHostPort(host, strconv.Itoa(int(port)))}, err
+}
+
+// readConnectHost reads a CONNECT request up to its port.
+func readConnectHost(reader io.Reader) (string, error) {
+	addressType, err := readAfterPrefix(reader, []byte{socksVersion, commandConnect, 0}, 1)
+	if err != nil {
+		return "", err
+	}
+	if addressType[0] == addressName {
+		name, err := readField(reader)
+		return string(name), err
+	}
+	length, isKnown := map[byte]int{addressIPv4: net.IPv4len, addressIPv6: net.IPv6len}[addressType[0]]
+	if !isKnown {
+		return "", fmt.Errorf("SOCKS5 address type %d is unknown", addressType[0])
+	}
+	address, err := readAfterPrefix(reader, nil, length)
+	return net.IP(address).String(), err
 }
 
 // readField reads prefix, a length byte and that many bytes, which it returns.
