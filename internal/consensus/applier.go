@@ -71,7 +71,7 @@ func (a *applier) runTasks() error {
 		case task.Notification != nil:
 			if status := task.Notification.Status; status != g.Status() {
 				g.publishStatus(status)
-				a.publishUpdate(nil)
+				a.publishUpdate(observerUpdate{})
 			}
 			g.readSequence.setValue(task.Notification.ReadSequence)
 		default:
@@ -89,12 +89,24 @@ func (a *applier) applyEntries(committed []*raftpb.Entry) error {
 	entries := make([]Entry, 0, len(committed))
 	for _, entry := range committed {
 		if entry.GetIndex() > a.index {
-			entries = append(entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data})
+			entries = append(entries, convertEntry(entry))
 			a.bytesSinceCheckpoint += replica.GetEntrySize(entry)
 		}
+		if entry.GetType() == raftpb.EntryConfChange {
+			a.publishUpdate(observerUpdate{Membership: new(a.group.Membership())})
+		}
 	}
-	a.publishUpdate(entries) // Observers apply in parallel with this voter.
+	a.publishUpdate(observerUpdate{Entries: entries}) // Observers apply in parallel with this voter.
 	return applyEntries(entries, &a.index, a.machine.Apply)
+}
+
+// convertEntry presents a membership change to the state machine as an empty entry.
+func convertEntry(entry *raftpb.Entry) Entry {
+	converted := Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
+	if entry.GetType() == raftpb.EntryNormal {
+		converted.Data = entry.Data
+	}
+	return converted
 }
 
 // applyEntries passes the entries after *index to apply, and advances *index.

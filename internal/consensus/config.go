@@ -16,6 +16,8 @@ import (
 type (
 	// Member is a voter of a Group.
 	Member = replica.Member
+	// Membership is the configuration of a Group.
+	Membership = replica.Membership
 	// Status is a node's view of the leader and of its own ability to serve.
 	Status = replica.Status
 	// Progress is a voter's log position and its view of the other voters.

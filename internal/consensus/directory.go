@@ -19,7 +19,11 @@ const logDirectoryName = "log"
 // Format makes directory the disk of one voter of a new cluster. It must run exactly once for each
 // voter, before the first start. A voter that later loses its disk starts with an empty directory.
 func Format(directory string, members []Member) error {
-	write, err := replica.NewInitialWrite(members)
+	return formatLog(directory, members, replica.InitialIndex)
+}
+
+func formatLog(directory string, members []Member, index uint64) error {
+	write, err := replica.NewInitialWriteAt(index, members)
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,8 @@ type observerUpdate struct {
 	// Status is the voter's. It takes effect after the snapshot and before Entries.
 	Status  Status
 	Entries []Entry
+	// Membership is set in the first update and after each change.
+	Membership *Membership
 }
 
 // observerFeed is the voter's side of one Observer's stream.
@@ -44,7 +46,7 @@ func (g *Group) serveObserver(s *stream, observerIndex uint64) error {
 }
 
 func (a *applier) startFeed(s *stream, observerIndex uint64) (job *backgroundJob, err error) {
-	first, updates := observerUpdate{Status: a.group.Status()}, make(chan observerUpdate, feedCapacity)
+	first, updates := observerUpdate{Status: a.group.Status(), Membership: new(a.group.Membership())}, make(chan observerUpdate, feedCapacity)
 	var snapshot Snapshot
 	if observerIndex < a.index {
 		if snapshot, err = a.machine.OpenSnapshot(); err != nil {
@@ -83,9 +85,9 @@ func sendUpdates(ctx context.Context, s *stream, status Status, updates <-chan o
 	}
 }
 
-// publishUpdate queues entries and the current Status for every Observer, without blocking.
-func (a *applier) publishUpdate(entries []Entry) {
-	update := observerUpdate{Status: a.group.Status(), Entries: entries}
+// publishUpdate queues update with the current Status for every Observer, without blocking.
+func (a *applier) publishUpdate(update observerUpdate) {
+	update.Status = a.group.Status()
 	a.feeds = slices.DeleteFunc(a.feeds, func(feed observerFeed) bool { return !feed.isRunning() })
 	for i := range a.feeds {
 		feed := &a.feeds[i]

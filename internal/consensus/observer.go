@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/internal/consensus/replica"
@@ -32,7 +33,8 @@ type ObserverConfig struct {
 // and has no disk, so it can restart without R2. Its Status is that of the voter, except IsLeader.
 type Observer struct {
 	*lifecycle
-	config ObserverConfig
+	config     ObserverConfig
+	membership atomic.Pointer[Membership]
 	// Only the Observer's goroutine uses index and heardAt.
 	index   uint64
 	heardAt time.Time
@@ -41,9 +43,13 @@ type Observer struct {
 // StartObserver starts an Observer.
 func StartObserver(config ObserverConfig) *Observer {
 	o := &Observer{lifecycle: newLifecycle(config.OnStatus), config: config}
+	o.membership.Store(&Membership{Members: config.Members})
 	o.workers.Go(o.run)
 	return o
 }
+
+// Membership returns the newest membership that a voter has reported.
+func (o *Observer) Membership() Membership { return *o.membership.Load() }
 
 // Close stops the Observer and waits until it no longer uses the state. The error is always nil.
 func (o *Observer) Close() error {
@@ -54,8 +60,8 @@ func (o *Observer) Close() error {
 
 func (o *Observer) run() {
 	defer o.status.setValue(Status{})
-	members := o.config.Members
-	for i := rand.IntN(len(members)); o.ctx.Err() == nil; i++ {
+	for i := rand.IntN(len(o.config.Members)); o.ctx.Err() == nil; i++ {
+		members := o.Membership().Members
 		voter, startedAt := members[i%len(members)].ID, time.Now()
 		err := o.followVoter(voter)
 		o.config.Logger.Debug("observer stream ended", "peer", voter, "error", err)
@@ -90,6 +96,9 @@ func (o *Observer) receiveUpdate(s *stream) error {
 	var update observerUpdate
 	if err := s.receiveValue(&update); err != nil {
 		return err
+	}
+	if update.Membership != nil && update.Membership.Index > o.Membership().Index {
+		o.membership.Store(update.Membership)
 	}
 	if update.SnapshotIndex != 0 {
 		data, err := io.ReadAll(&chunkReader{stream: s})

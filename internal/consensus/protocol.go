@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/gob"
+	"encoding/json"
 	"fmt"
 	"net"
 	"time"
@@ -18,7 +19,8 @@ import (
 // protocolVersion covers both messages and streams.
 const protocolVersion = 1
 
-// messageHeader starts every message, big-endian. In KindRaft, Raft's protocol buffer follows.
+// messageHeader starts every message, big-endian. In KindRaft, Raft's protocol buffer follows;
+// in a response, its memberships as JSON.
 type messageHeader struct {
 	Version      uint8
 	Kind         replica.Kind
@@ -32,6 +34,10 @@ func encodeMessage(message replica.Message) ([]byte, error) {
 		messageHeader{protocolVersion, message.Kind, message.IsRecovering, message.Nonce, message.Term, message.Last})
 	if err != nil {
 		return nil, err
+	}
+	if len(message.Memberships) > 0 {
+		memberships, err := json.Marshal(message.Memberships)
+		return append(payload, memberships...), err
 	}
 	return proto.MarshalOptions{}.MarshalAppend(payload, message.Raft)
 }
@@ -56,6 +62,8 @@ func decodeMessage(from units.NodeID, payload []byte) (replica.Message, error) {
 		if err = proto.Unmarshal(payload[headerSize:], message.Raft); err == nil && message.Raft.GetFrom() != uint64(from) {
 			err = fmt.Errorf("message from node %d names sender %d", from, message.Raft.GetFrom())
 		}
+	} else if len(payload) > headerSize {
+		err = json.Unmarshal(payload[headerSize:], &message.Memberships)
 	}
 	return message, err
 }

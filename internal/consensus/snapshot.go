@@ -80,8 +80,8 @@ func (g *Group) receiveSnapshot(s *stream, from units.NodeID, payload []byte) er
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(g.Progress().Members, func(member MemberProgress) bool { return member.ID == from }) {
-		return fmt.Errorf("node %d sent a snapshot but is not a voter", from)
+	if g.Membership().IsRemoved(from) {
+		return fmt.Errorf("node %d sent a snapshot after its removal", from)
 	}
 	if message.Raft.GetSnapshot() == nil {
 		return fmt.Errorf("the snapshot message from node %d has no metadata", from)

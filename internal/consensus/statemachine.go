@@ -2,7 +2,7 @@ package consensus
 
 import "io"
 
-// Entry is a committed log entry. Data is empty in the entry that starts a leader's term.
+// Entry is a committed log entry. Data is empty in the entry that starts a leader's term, and in a membership change.
 // Data may be retained but not modified.
 type Entry struct {
 	Index uint64

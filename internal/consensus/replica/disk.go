@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -14,7 +13,7 @@ const InitialIndex = 1
 // Disk is the durable state of a replica. The zero value is an empty disk.
 type Disk struct {
 	HardState *raftpb.HardState
-	// Base describes the entry that precedes Entries. Its Data is the member list at that entry, as
+	// Base describes the entry that precedes Entries. Its Data is the Membership at that entry, as
 	// JSON; the state machine's contents are stored elsewhere.
 	Base    *raftpb.Snapshot
 	Entries []*raftpb.Entry
@@ -33,7 +32,12 @@ type Write struct {
 
 // NewInitialWrite returns the Write that makes an empty disk a voter of a new cluster.
 func NewInitialWrite(members []Member) (Write, error) {
-	base := newBase(Position{Term: 1, Index: InitialIndex}, members)
+	return NewInitialWriteAt(InitialIndex, members)
+}
+
+// NewInitialWriteAt is NewInitialWrite for a state machine that already contains index.
+func NewInitialWriteAt(index uint64, members []Member) (Write, error) {
+	base := newBase(Position{Term: 1, Index: index}, Membership{Index: index, Members: members})
 	ids := slices.Compact(slices.Sorted(slices.Values(base.Metadata.ConfState.Voters)))
 	if len(ids) == 0 || len(ids) != len(members) || ids[0] == 0 {
 		return Write{}, fmt.Errorf("members %v must be a non-empty list with distinct, positive IDs", members)
@@ -70,13 +74,7 @@ func overwriteEntries(entries, replacement []*raftpb.Entry) []*raftpb.Entry {
 	return append(entries, replacement...)
 }
 
-func newBase(position Position, members []Member) *raftpb.Snapshot {
-	voters := make([]uint64, len(members))
-	for i, member := range members {
-		voters[i] = uint64(member.ID)
-	}
-	data, err := json.Marshal(members)
-	requireNoError(err)
-	return &raftpb.Snapshot{Data: data, Metadata: &raftpb.SnapshotMetadata{
-		Index: &position.Index, Term: &position.Term, ConfState: &raftpb.ConfState{Voters: voters}}}
+func newBase(position Position, membership Membership) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Data: membership.encodeJSON(), Metadata: &raftpb.SnapshotMetadata{
+		Index: &position.Index, Term: &position.Term, ConfState: membership.buildConfState()}}
 }

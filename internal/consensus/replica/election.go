@@ -75,6 +75,7 @@ func (r *Replica) AdvanceTime(now units.Instant) {
 		r.retryRecovery()
 		if r.isLeading() && !r.isDiskStalled() {
 			r.node.Tick()
+			r.advanceMembership()
 		}
 	}
 	r.processReady()
@@ -102,7 +103,7 @@ func (r *Replica) ReportPeerDown(peer units.NodeID) {
 // abandonLeader lets this replica vote again, and schedules its campaign by its rank among the followers.
 func (r *Replica) abandonLeader() {
 	var delay time.Duration
-	for _, member := range r.members {
+	for _, member := range r.voters {
 		if member.ID < r.config.ID && member.ID != r.election.leader {
 			delay += campaignStagger
 		}
@@ -164,7 +165,7 @@ func (r *Replica) recordContact(from units.NodeID, message *raftpb.Message) {
 	if from == state.leader {
 		r.recordLeaderContact()
 	} else if r.isLeading() {
-		state.quorumExpiresAt = max(state.quorumExpiresAt, r.getMajorityContactTime().Add(QuorumTimeout))
+		state.quorumExpiresAt = max(state.quorumExpiresAt, r.getMajorityContactTime(r.voters).Add(QuorumTimeout))
 	}
 }
 
@@ -172,10 +173,10 @@ func (r *Replica) recordLeaderContact() {
 	r.election.campaignAt, r.election.quorumExpiresAt = r.now.Add(LeaderTimeout), r.now.Add(QuorumTimeout)
 }
 
-// getMajorityContactTime returns the latest time since which a majority has been heard.
-func (r *Replica) getMajorityContactTime() units.Instant {
-	times := make([]units.Instant, len(r.members))
-	for i, member := range r.members {
+// getMajorityContactTime returns the latest time since which a majority of voters has been heard.
+func (r *Replica) getMajorityContactTime(voters []Member) units.Instant {
+	times := make([]units.Instant, len(voters))
+	for i, member := range voters {
 		times[i] = r.getContactTime(member.ID)
 	}
 	slices.Sort(times)
@@ -197,5 +198,5 @@ func (r *Replica) isActive(id units.NodeID) bool {
 func (r *Replica) isLeading() bool { return r.election.leader == r.config.ID }
 
 func (r *Replica) hasQuorum() bool {
-	return r.now < r.election.quorumExpiresAt || len(r.members) == 1 && r.isLeading()
+	return r.now < r.election.quorumExpiresAt || len(r.voters) == 1 && r.isLeading()
 }

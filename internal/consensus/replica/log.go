@@ -2,8 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"encoding/json"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -28,8 +26,9 @@ const (
 
 // durableLog mirrors the disk in memory, so that Raft never waits for a read, and groups writes.
 type durableLog struct {
-	// memory holds only what is durable.
-	memory *raft.MemoryStorage
+	// memory and memberships hold only what is durable.
+	memory      *raft.MemoryStorage
+	memberships membershipHistory
 	// hardState and baseIndex include the writes that are not yet durable.
 	hardState *raftpb.HardState
 	baseIndex uint64
@@ -49,17 +48,18 @@ func GetEntrySize(entry *raftpb.Entry) int { return len(entry.Data) + entryOverh
 
 func (r *Replica) loadDisk(disk Disk, stateIndex uint64) error {
 	r.log = durableLog{memory: raft.NewMemoryStorage(), hardState: disk.HardState, baseIndex: GetSnapshotPosition(disk.Base).Index}
+	r.log.memberships = membershipHistory{r.membership}
+	if err := r.log.memberships.recordWrite(disk.Base, disk.Entries); err != nil {
+		return err
+	}
 	if disk.Base != nil {
-		r.members = nil
-		if err := json.Unmarshal(disk.Base.Data, &r.members); err != nil {
-			return fmt.Errorf("decode the member list of the log: %w", err)
-		}
 		requireNoError(r.log.memory.ApplySnapshot(disk.Base))
 	}
 	requireNoError(r.log.memory.Append(disk.Entries))
 	requireNoError(r.log.memory.SetHardState(disk.HardState))
 	r.appliedIndex = max(r.log.baseIndex, min(stateIndex, disk.HardState.GetCommit()))
 	r.applying = r.log.getPosition(r.appliedIndex)
+	r.activateMembership(r.appliedIndex)
 	return nil
 }
 
@@ -86,7 +86,10 @@ func (r *Replica) CompleteWrite() {
 		requireNoError(r.log.memory.ApplySnapshot(write.Base))
 		r.applying = GetSnapshotPosition(write.Base)
 		r.appliedIndex = r.applying.Index
+		requireNoError(r.log.memberships.recordWrite(write.Base, nil))
+		r.activateMembership(r.appliedIndex)
 	}
+	requireNoError(r.log.memberships.recordWrite(nil, write.Entries))
 	requireNoError(r.log.memory.Append(write.Entries))
 	r.checkRecoveryComplete()
 	for _, callback := range write.callbacks {
@@ -145,7 +148,7 @@ func (r *Replica) CompactLog(checkpointIndex uint64) {
 		}
 		if retainedBytes += GetEntrySize(entry); retainedBytes > limit {
 			r.log.baseIndex = entry.GetIndex()
-			r.log.ensureQueuedWrite().Base = newBase(getEntryPosition(entry), r.members)
+			r.log.ensureQueuedWrite().Base = newBase(getEntryPosition(entry), r.log.memberships.getAt(entry.GetIndex()))
 			requireNoError(r.log.memory.Compact(r.log.baseIndex))
 			return
 		}
@@ -161,6 +164,12 @@ func (r *Replica) getSlowestFollowerIndex() uint64 {
 		}
 	})
 	return index
+}
+
+// HasLocalDiskStall reports whether the disk is stalled while another voter leads. It is false if
+// all disks are stalled, when moving clients to another node would not help them.
+func (r *Replica) HasLocalDiskStall() bool {
+	return r.isDiskStalled() && r.now.Sub(r.heartbeatAt) < QuorumTimeout
 }
 
 func (r *Replica) isDiskStalled() bool {
@@ -200,5 +209,15 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	if r.log.getLastPosition().Term != r.getTerm() {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable // The durable log may still lack committed entries.
 	}
-	return newBase(r.log.getPosition(max(r.applying.Index, r.restoredIndex)), r.members), nil
+	index := max(r.applying.Index, r.restoredIndex)
+	return newBase(r.log.getPosition(index), r.log.memberships.getAt(index)), nil
+}
+
+// InitialState returns the membership at the applied index, because the library does not apply earlier entries again.
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	hardState, confState, err := s.MemoryStorage.InitialState()
+	if r := s.replica; r.appliedIndex > 0 {
+		confState = raftpb.EnsureConfState(r.membership.buildConfState())
+	}
+	return hardState, confState, err
 }

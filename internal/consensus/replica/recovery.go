@@ -58,7 +58,7 @@ func (r *Replica) retryRecovery() {
 	if r.recovery.requestKind == 0 {
 		r.startRecoveryRound(KindFenceRequest)
 	}
-	for _, member := range r.members {
+	for _, member := range r.membership.Members {
 		if member.ID != r.config.ID {
 			r.messages = append(r.messages, Message{From: r.config.ID, To: member.ID,
 				Kind: r.recovery.requestKind, Nonce: r.recovery.nonce, Term: r.recovery.fenceTerm})
@@ -69,6 +69,9 @@ func (r *Replica) retryRecovery() {
 
 func (r *Replica) receiveRecoveryMessage(message Message) {
 	state := &r.recovery
+	if len(message.Memberships) > 0 {
+		r.learnMembership(message.Memberships[0])
+	}
 	switch {
 	case message.Kind == KindTermRequest:
 		r.sendRecoveryResponse(message, KindTermResponse)
@@ -85,21 +88,49 @@ func (r *Replica) receiveRecoveryMessage(message Message) {
 
 func (r *Replica) sendRecoveryResponse(request Message, kind Kind) {
 	r.messages = append(r.messages, Message{From: r.config.ID, To: request.From, Kind: kind, Nonce: request.Nonce,
-		Term: r.getTerm(), Last: r.log.getLastPosition(), IsRecovering: !r.recovery.isComplete})
+		Term: r.getTerm(), Last: r.log.getLastPosition(), IsRecovering: !r.recovery.isComplete, Memberships: r.listMemberships()})
 }
 
-// hasEnoughResponses reports whether the responders intersect every majority in a voter other than
+// listMemberships returns the value of Message.Memberships.
+func (r *Replica) listMemberships() []Membership {
+	memberships := r.log.memberships.listFrom(r.membership.Index)
+	memberships[0] = r.membership
+	return memberships
+}
+
+// hasEnoughResponses reports whether the round covers the newest committed membership and every later one
+// in any responder's log. A committed successor of a covered membership is in one of those logs, so by
+// induction the current membership is covered, however old this replica's disk is.
+func (r *Replica) hasEnoughResponses() bool {
+	memberships := r.listMemberships()
+	for _, response := range r.recovery.responses {
+		memberships = append(memberships, response.Memberships...)
+	}
+	return FindMember(r.membership.Members, r.config.ID) != nil && !slices.ContainsFunc(memberships, func(membership Membership) bool {
+		return membership.Index >= r.membership.Index && !r.coversVoters(membership.ListVoters())
+	})
+}
+
+// coversVoters reports whether the responders intersect every majority in a voter other than
 // this one. A recovering responder may have lost the same entries as this replica, so it counts only
 // after allPeersTimeout, and never if its disk is empty, unless there is no other peer to ask.
-func (r *Replica) hasEnoughResponses() bool {
+// An even number of voters needs one more response, which also covers the preceding membership.
+func (r *Replica) coversVoters(voters []Member) bool {
 	timedOut := r.now.Sub(r.recovery.startedAt) >= allPeersTimeout
-	usableCount := 0
+	usableCount, missingCount := 0, len(voters)
+	if FindMember(voters, r.config.ID) != nil {
+		missingCount--
+	}
 	for _, response := range r.recovery.responses {
+		if FindMember(voters, response.From) == nil {
+			continue
+		}
+		missingCount--
 		if !response.IsRecovering || timedOut && response.Last.Index > 0 {
 			usableCount++
 		}
 	}
-	return len(r.recovery.responses) == len(r.members)-1 || usableCount >= (len(r.members)+1)/2
+	return missingCount == 0 || usableCount > len(voters)/2
 }
 
 func (r *Replica) finishRecoveryRound() {

@@ -12,7 +12,6 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -55,10 +54,18 @@ type Config struct {
 
 // Replica is one voter from one start to the next. It is not safe for concurrent use.
 type Replica struct {
-	config  Config
-	members []Member
-	node    *raft.RawNode
-	now     units.Instant
+	config Config
+	node   *raft.RawNode
+	now    units.Instant
+
+	// membership is the result of GetMembership. voters are those of the library's configuration.
+	membership Membership
+	voters     []Member
+	// reconfiguringTerm is the term of this replica's uncommitted membership proposal, or zero. The
+	// library also discards such a proposal until the entry at reconfigurationBarrier is applied.
+	reconfiguringTerm, reconfigurationBarrier uint64
+	// heartbeatAt is the arrival time of the last heartbeat, even a dropped one.
+	heartbeatAt units.Instant
 
 	log      durableLog
 	recovery recoveryState
@@ -82,12 +89,12 @@ func New(config Config, disk Disk, stateIndex uint64, now units.Instant) (*Repli
 	if !disk.CanReplayFrom(stateIndex) {
 		return nil, fmt.Errorf("state index %d precedes log base %d", stateIndex, GetSnapshotPosition(disk.Base).Index)
 	}
-	r := &Replica{config: config, members: config.Members, now: now, restoredIndex: stateIndex}
+	r := &Replica{config: config, membership: Membership{Members: config.Members}, now: now, restoredIndex: stateIndex}
 	if err := r.loadDisk(disk, stateIndex); err != nil {
 		return nil, err
 	}
-	if !r.isMember(config.ID) {
-		return nil, fmt.Errorf("node %d is not one of the voters %v", config.ID, r.members)
+	if FindMember(r.membership.Members, config.ID) == nil && !r.membership.IsRemoved(config.ID) {
+		return nil, fmt.Errorf("node %d is not one of the voters %v", config.ID, r.voters)
 	}
 	var err error
 	r.node, err = raft.NewRawNode(&raft.Config{
@@ -104,6 +111,7 @@ func New(config Config, disk Disk, stateIndex uint64, now units.Instant) (*Repli
 		MaxInflightBytes:          maxInflightBytes,
 		CheckQuorum:               true,
 		PreVote:                   true,
+		StepDownOnRemoval:         true,
 		DisableProposalForwarding: true,
 		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
@@ -120,12 +128,20 @@ func New(config Config, disk Disk, stateIndex uint64, now units.Instant) (*Repli
 
 // Receive handles a message from another voter. Messages may be lost, repeated or reordered.
 func (r *Replica) Receive(message Message) {
-	if message.From == r.config.ID || !r.isMember(message.From) || r.isDiskStalled() {
-		return
+	if message.Raft.GetType() == raftpb.MsgHeartbeat {
+		r.heartbeatAt = r.now
 	}
-	if message.Kind == KindRaft {
+	switch {
+	case message.From == r.config.ID || r.isDiskStalled():
+		return
+	case r.membership.IsRemoved(message.From):
+		if message.Kind != KindTermResponse {
+			r.sendRecoveryResponse(Message{From: message.From}, KindTermResponse) // Informs the sender of its removal.
+		}
+	case message.Kind == KindRaft:
+		// An unknown sender can be a member that was added after the end of this replica's log.
 		r.receiveRaftMessage(message.From, message.Raft)
-	} else {
+	default:
 		r.receiveRecoveryMessage(message)
 	}
 	r.processReady()
@@ -168,8 +184,7 @@ func (r *Replica) Propose(term uint64, data []byte) error {
 	if len(data) > MaxEntrySize {
 		return fmt.Errorf("entry size %d exceeds the limit of %d bytes", len(data), MaxEntrySize)
 	}
-	state := r.node.BasicStatus()
-	if state.RaftState != raft.StateLeader || state.GetTerm() != term || state.LeadTransferee != raft.None {
+	if !r.canPropose(term) {
 		return ErrNotLeader
 	}
 	if err := r.node.Propose(data); err != nil {
@@ -179,11 +194,16 @@ func (r *Replica) Propose(term uint64, data []byte) error {
 	return nil
 }
 
+func (r *Replica) canPropose(term uint64) bool {
+	state := r.node.BasicStatus()
+	return state.RaftState == raft.StateLeader && state.GetTerm() == term && state.LeadTransferee == raft.None
+}
+
 // TransferLeadership asks target to take over. The leader refuses proposals until it has, or for
 // checkQuorumTicks heartbeat intervals.
 func (r *Replica) TransferLeadership(target units.NodeID) error {
-	if !r.isMember(target) {
-		return fmt.Errorf("target node %d is not one of the voters %v", target, r.members)
+	if FindMember(r.voters, target) == nil {
+		return fmt.Errorf("target node %d is not one of the voters %v", target, r.voters)
 	}
 	if !r.isLeading() {
 		return ErrNotLeader
@@ -223,10 +243,14 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 	case raft.LocalAppendThread:
 		r.queueAppend(message)
 	case raft.LocalApplyThread:
+		r.applyConfChanges(message.Entries)
 		r.applying = getEntryPosition(message.Entries[len(message.Entries)-1])
 		r.tasks = append(r.tasks, Task{Entries: message.Entries, responses: message.Responses})
 	case uint64(r.config.ID):
-		requireNoError(r.node.Step(message))
+		// A removed replica is unknown to its own library.
+		if err := r.node.Step(message); !errors.Is(err, raft.ErrStepPeerNotFound) {
+			requireNoError(err)
+		}
 	default:
 		outgoing := Message{From: r.config.ID, To: units.NodeID(to), Kind: KindRaft, Raft: message}
 		if message.GetType() == raftpb.MsgSnap {
@@ -235,10 +259,6 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 			r.messages = append(r.messages, outgoing)
 		}
 	}
-}
-
-func (r *Replica) isMember(id units.NodeID) bool {
-	return slices.ContainsFunc(r.members, func(member Member) bool { return member.ID == id })
 }
 
 // requireNoError panics on a library error that only a defect in this package can cause.

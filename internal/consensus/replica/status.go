@@ -2,11 +2,18 @@ package replica
 
 import "zephra.example/zephra/internal/units"
 
-// Member is a voter of a group.
+// Member is a voter or a learner of a group.
 type Member struct {
 	ID units.NodeID `json:"id"`
 	// Address is the HOST:PORT of the voter's peer listener.
 	Address string `json:"address"`
+	// APIAddress and SiteAddress are those of its other listeners.
+	APIAddress  string `json:"api_address,omitempty"`
+	SiteAddress string `json:"site_address,omitempty"`
+	// IsLearner is true until a new member has caught up. It does not count toward a majority.
+	IsLearner bool `json:"is_learner,omitempty"`
+	// IsLeaving is true if the leader will remove the member.
+	IsLeaving bool `json:"is_leaving,omitempty"`
 }
 
 // Status is a node's view of its group. It is comparable and changes only at elections and faults.

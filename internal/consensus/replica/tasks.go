@@ -64,7 +64,7 @@ func (r *Replica) ReportSnapshot(follower units.NodeID, succeeded bool) {
 func (r *Replica) GetProgress() Progress {
 	state := r.node.Status()
 	progress := Progress{CommitIndex: state.GetCommit(), AppliedIndex: r.appliedIndex}
-	for _, member := range r.members {
+	for _, member := range r.membership.Members {
 		progress.Members = append(progress.Members, MemberProgress{Member: member,
 			MatchIndex: state.Progress[uint64(member.ID)].Match, IsActive: r.isLeading() && r.isActive(member.ID)})
 	}
