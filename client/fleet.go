@@ -98,6 +98,7 @@ type FleetStatus struct {
 	Deficit          WattHours         `json:"deficit_wh" doc:"Part of the active commitment that the enforced reserve does not cover."`
 	Contingency      ContingencyStatus `json:"contingency"`
 	Split            bool              `json:"split" doc:"Too many sites are unreachable, so lowerings are refused."`
+	AwaitsCommitment bool              `json:"awaits_commitment" doc:"The cluster was recovered, and lowers no share until the commitment is set again."`
 	SplitReason      string            `json:"split_reason,omitempty"`
 	Rebalance        RebalanceStatus   `json:"rebalance"`
 	Regions          []Region          `json:"regions"`
@@ -117,10 +118,13 @@ type RebalanceRequest struct {
 
 // Member is a voter. Only the leader reports Active and MatchIndex.
 type Member struct {
-	ID         uint64 `json:"id"`
-	APIAddress string `json:"api_address"`
-	Active     bool   `json:"active" doc:"The voter responded to the leader within the election timeout."`
-	MatchIndex uint64 `json:"match_index" doc:"Last control log index that the voter is known to have saved."`
+	ID          uint64      `json:"id"`
+	APIAddress  string      `json:"api_address"`
+	SiteAddress string      `json:"site_address"`
+	PeerAddress string      `json:"peer_address"`
+	State       MemberState `json:"state" enum:"joining,voter,leaving"`
+	Active      bool        `json:"active" doc:"The voter responded to the leader within the election timeout."`
+	MatchIndex  uint64      `json:"match_index" doc:"Last control log index that the voter is known to have saved."`
 }
 
 // ClusterStatus is one node's view of the control log's replicas.

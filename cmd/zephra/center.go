@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -34,7 +35,11 @@ func newCenterCommand() *cobra.Command {
 					return err
 				}
 			}
-			return center.Run(command.Context(), options)
+			if err = center.Run(command.Context(), options); errors.Is(err, center.ErrRemoved) {
+				options.Logger.Warn("stopping", "reason", err)
+				return nil // A service manager must not restart the node.
+			}
+			return err
 		},
 	}
 	flags := command.Flags()

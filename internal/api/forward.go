@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/config"
+	"zephra.example/zephra/internal/consensus/replica"
 )
 
 const (
@@ -26,7 +26,7 @@ func (s *Server) routeToLeader(request *http.Request, body []byte) (response []b
 	isForwarded := request.Header.Get(headerForwarded) != ""
 	for mayBeSaved := false; ; {
 		status, changed := s.backend.WatchStatus()
-		leader := s.node.FindMember(status.Leader)
+		leader := s.findMember(status.Leader)
 		switch {
 		case status.IsLeader:
 			response, failure = s.executeLocally(request, body)
@@ -73,14 +73,14 @@ func (s *Server) executeLocally(request *http.Request, body []byte) ([]byte, *cl
 	return parseResponse(response.status, response.Bytes())
 }
 
-func (s *Server) forwardRequest(request *http.Request, body []byte, leader *config.Member) ([]byte, *client.Error) {
+func (s *Server) forwardRequest(request *http.Request, body []byte, leader *replica.Member) ([]byte, *client.Error) {
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	go func() {
 		defer cancel()
 		s.waitForLeaderChange(ctx, leader)
 	}()
-	forwarded, err := http.NewRequestWithContext(ctx, request.Method, "https://"+leader.API+request.URL.RequestURI(), bytes.NewReader(body))
+	forwarded, err := http.NewRequestWithContext(ctx, request.Method, "https://"+leader.APIAddress+request.URL.RequestURI(), bytes.NewReader(body))
 	if err != nil {
 		return nil, newRefusal(client.CodeInternal, "forward to node %d: %v", leader.ID, err)
 	}
@@ -101,7 +101,7 @@ func (s *Server) forwardRequest(request *http.Request, body []byte, leader *conf
 }
 
 // waitForLeaderChange returns when ctx ends or leader is deposed. A paused leader resets no connection.
-func (s *Server) waitForLeaderChange(ctx context.Context, leader *config.Member) {
+func (s *Server) waitForLeaderChange(ctx context.Context, leader *replica.Member) {
 	for status, changed := s.backend.WatchStatus(); status.Leader == leader.ID; status, changed = s.backend.WatchStatus() {
 		select {
 		case <-changed:

@@ -45,6 +45,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	register(api, http.MethodGet, "/v1/changes/{key}", "get-change", "Whether a change is saved, pending or enforced", s.getChange)
 	register(api, http.MethodGet, clusterPath, "get-cluster-status", "This node's view of the replicas", s.getClusterStatus)
 	s.registerEconomics(api)
+	s.registerClusterOperations(api)
 
 	// huma ignores the ",string" option, which keeps random 64-bit identifiers exact in JavaScript.
 	for _, schema := range api.OpenAPI().Components.Schemas.Map() {

@@ -29,6 +29,10 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 		writeError(writer, failure)
 		return
 	}
+	if request.Method == http.MethodPost && request.URL.Path == backupPath {
+		s.serveBackup(writer, request)
+		return
+	}
 	if _, pattern := s.operations.Handler(request); pattern == "" {
 		writeError(writer, newFinalRefusal(client.CodeNotFound, "no operation %s %.200q; see %s.json", request.Method, request.URL.Path, openAPIPath))
 		return
@@ -86,8 +90,8 @@ func readBody(writer http.ResponseWriter, request *http.Request) ([]byte, *clien
 
 func (s *Server) setLeaderHeader(writer http.ResponseWriter) {
 	status, _ := s.backend.WatchStatus()
-	if leader := s.node.FindMember(status.Leader); leader != nil {
-		writer.Header().Set(client.HeaderLeader, leader.API)
+	if leader := s.findMember(status.Leader); leader != nil {
+		writer.Header().Set(client.HeaderLeader, leader.APIAddress)
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/internal/config"
@@ -56,6 +58,7 @@ type Telemetry interface {
 type Config struct {
 	Node    *config.Node
 	Backend Backend
+	Cluster Cluster
 	// Telemetry is unused on a gateway, which forwards reads too.
 	Telemetry Telemetry
 	// ServerTLS serves the API. ClientTLS verifies the leader when a request is forwarded.
@@ -74,11 +77,18 @@ type Server struct {
 	server     *http.Server
 	transport  *http.Transport
 	reports    reportCache
+
+	cluster Cluster
+	members atomic.Pointer[[]replica.Member]
+	// membershipMutex serializes the validation and saving of membership changes.
+	membershipMutex sync.Mutex
 }
 
 // New returns a Server that is ready for Serve.
 func New(settings Config) *Server {
 	s := &Server{node: settings.Node, backend: settings.Backend, telemetry: settings.Telemetry}
+	s.cluster = settings.Cluster
+	s.SetMembers(settings.Node.ListVoters())
 	s.operations = s.registerOperations()
 	s.server = &http.Server{
 		Handler:           http.HandlerFunc(s.handleRequest),

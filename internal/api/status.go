@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/config"
 	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/fleet"
 	"zephra.example/zephra/internal/round"
@@ -27,6 +26,7 @@ func (s *Server) getFleetStatus(ctx context.Context, _ *struct{}) (client.FleetS
 			Deficit:          max(ledger.ActiveCommitment-ledger.Enforced, 0),
 			Contingency:      convertContingency(ledger),
 			Split:            split != "",
+			AwaitsCommitment: state.AwaitsCommitment,
 			SplitReason:      split,
 			Rebalance: client.RebalanceStatus{
 				Active: state.Rebalance.Running, SavedChangeCount: state.Rebalance.SavedCount, TotalChangeCount: state.Rebalance.TotalCount,
@@ -64,17 +64,8 @@ func convertContingency(ledger *escrow.Ledger) client.ContingencyStatus {
 func (s *Server) getClusterStatus(context.Context, *struct{}) (client.ClusterStatus, error) {
 	status, _ := s.backend.WatchStatus()
 	progress := s.backend.Progress()
-	members := convertAll(s.node.Members, func(voter config.Member) client.Member {
-		member := client.Member{ID: uint64(voter.ID), APIAddress: voter.API}
-		for _, replication := range progress.Members {
-			if replication.ID == voter.ID {
-				member.Active, member.MatchIndex = replication.IsActive, replication.MatchIndex
-			}
-		}
-		return member
-	})
 	return client.ClusterStatus{
 		NodeID: uint64(s.node.ID), LeaderID: uint64(status.Leader), Term: status.Term,
-		HasQuorum: status.HasQuorum, CaughtUp: status.CaughtUp, AppliedIndex: progress.AppliedIndex, Members: members,
+		HasQuorum: status.HasQuorum, CaughtUp: status.CaughtUp, AppliedIndex: progress.AppliedIndex, Members: s.listMembers(progress),
 	}, nil
 }

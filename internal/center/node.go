@@ -49,6 +49,7 @@ type Options struct {
 // controlLog is what a consensus.Group and a consensus.Observer have in common.
 type controlLog interface {
 	WatchStatus() (consensus.Status, <-chan struct{})
+	Membership() consensus.Membership
 	Done() <-chan struct{}
 	Err() error
 	Close() error
@@ -61,6 +62,7 @@ type node struct {
 	group     *consensus.Group
 	transport *peer.Transport
 	sites     *gateway.Server
+	admission siteAdmission
 
 	// mutex protects replica and waiters.
 	mutex   sync.RWMutex
@@ -87,7 +89,7 @@ func (n *node) readClocks() contact.Time {
 	return contact.Time{Now: clock.Now(), Wall: n.WallClock.ReadWall()}
 }
 
-// Run serves until ctx ends or a replicated log fails.
+// Run serves until a replicated log fails or the node is removed. When ctx ends, it hands over its sites and leadership and returns nil.
 func Run(ctx context.Context, options Options) error {
 	settings := options.Node
 	credentials, err := auth.LoadCredentials(settings.CAFile, settings.CertificateFile, settings.KeyFile)
@@ -109,7 +111,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	n.transport = peer.Start(peer.Config{ID: settings.ID, Credentials: credentials, Listener: peerListener, Proxy: n.Proxy, Logger: n.Logger})
 	defer n.transport.Close()
-	n.setVoters(settings.ListVoters())
+	n.setVoters(settings.ListVoters(), settings.ListVoters())
 
 	readings, err := telemetry.Open(telemetry.Config{
 		ID: settings.ID, Directory: filepath.Join(settings.DataDirectory, config.TelemetryDirectory), Members: settings.ListVoters(),
@@ -123,35 +125,38 @@ func Run(ctx context.Context, options Options) error {
 	n.sites = gateway.New(gateway.Config{
 		ClusterID: settings.ClusterID, Node: settings.ID, TLS: credentials.NewMutualServerConfig(), Handler: n, Ingest: readings, Logger: n.Logger,
 	})
+	n.admission.sites = n.sites
 	if err := n.openControlLog(); err != nil {
 		return fmt.Errorf("open the control log: %w", err)
 	}
 	defer n.Close()
 
+	cluster := &supervisor{node: n, readings: readings}
 	operatorAPI := api.New(api.Config{
-		Node: settings, Backend: n, Telemetry: readings, Logger: n.Logger,
+		Node: settings, Backend: n, Cluster: cluster, Telemetry: readings, Logger: n.Logger,
 		ServerTLS: credentials.NewAPIServerConfig(), ClientTLS: credentials.NewClientConfig(),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return auth.DialTCP(ctx, address, n.Proxy, auth.FormatNodeName(settings.ID))
 		},
 	})
-	ctx, cancel := context.WithCancel(ctx)
+	shutdown := ctx.Done()
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // The workers run until the handover is complete.
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer operatorAPI.Close()
 	defer cancel()
-	listenerFailure := make(chan error, 2)
-	workers.Go(func() { listenerFailure <- operatorAPI.Serve(apiListener) })
+	workerResults := make(chan error, 3)
+	workers.Go(func() { workerResults <- operatorAPI.Serve(apiListener) })
 	workers.Go(func() { n.runExchange(ctx) })
 	workers.Go(func() { n.runPlanner(ctx) })
 	workers.Go(func() { n.runReplanner(ctx, readings) })
-	workers.Go(func() { listenerFailure <- n.sites.Serve(ctx, siteListener) })
+	workers.Go(func() { workerResults <- cluster.run(ctx, shutdown, operatorAPI) })
+	workers.Go(func() { cluster.reconcileTelemetryMembers(ctx) })
+	workers.Go(func() { workerResults <- n.sites.Serve(ctx, siteListener) })
 	n.Logger.Info("node started", "gateway", settings.IsGateway(), "api", settings.Listen.API, "sites", settings.Listen.Site)
 
 	select {
-	case <-ctx.Done():
-		return nil
-	case err := <-listenerFailure:
+	case err := <-workerResults:
 		return err
 	case <-n.Done():
 		return fmt.Errorf("control log: %w", n.Err())
@@ -160,13 +165,19 @@ func Run(ctx context.Context, options Options) error {
 	}
 }
 
-func (n *node) setVoters(members []consensus.Member) {
+// setVoters sets the nodes that receive status records, and the peers that this node dials.
+func (n *node) setVoters(members, peers []consensus.Member) {
 	var voters []units.NodeID
 	addresses := map[units.NodeID]string{}
 	for _, member := range members {
-		voters, addresses[member.ID] = append(voters, member.ID), member.Address
+		voters = append(voters, member.ID)
+	}
+	for _, member := range peers {
+		addresses[member.ID] = member.Address
 	}
 	n.transport.SetPeers(addresses)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	n.replica.Contacts.SetVoters(voters)
 }
 

@@ -38,11 +38,7 @@ func (n *node) Apply(entry consensus.Entry) error {
 
 // EncodeState returns a snapshot. It needs no lock, because only the calling goroutine changes the state.
 func (n *node) EncodeState() []byte {
-	var buffer bytes.Buffer
-	if err := n.replica.State.WriteSnapshot(&buffer); err != nil {
-		panic(fmt.Errorf("encode control snapshot: %w", err)) // Only a type that gob cannot encode causes this.
-	}
-	return buffer.Bytes()
+	return n.replica.State.EncodeSnapshot()
 }
 
 // RestoreState replaces the state with a snapshot. Connected sites get their envelopes with the next renewal.
@@ -60,7 +56,7 @@ func (n *node) RestoreState(_ uint64, data []byte) error {
 
 func (n *node) handleStatus(status consensus.Status) {
 	n.Logger.Info("control log status", "leader", status.Leader, "term", status.Term, "quorum", status.HasQuorum, "caught_up", status.CaughtUp)
-	n.sites.SetServing(status.CaughtUp)
+	n.admission.setCaughtUp(status.CaughtUp)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if !status.IsLeader {

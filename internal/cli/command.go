@@ -37,7 +37,7 @@ func NewCommands() []*cobra.Command {
 			newPlaceOrderCommand(), newListOrdersCommand(), newShowOrderCommand(), newCancelOrderCommand()),
 		newRebalanceCommand(),
 		newGroup("changes", "Look up changes by idempotency key", newShowChangeCommand()),
-		newGroup("cluster", "Form and inspect the cluster", newInitClusterCommand(), newClusterStatusCommand()),
+		newClusterCommand(),
 	}
 }
 

@@ -31,23 +31,34 @@ func parseNodeAddresses(texts []string) (nodes []config.Addresses, err error) {
 	return nodes, nil
 }
 
+// addNodeFlags adds --voter and --gateway, and returns the function that parses them into spec.
+func addNodeFlags(command *cobra.Command, spec *config.ClusterSpec, defaults []string) func() error {
+	voters := command.Flags().StringSlice("voter", defaults, "API `HOST:PORT` of each of 3 or 5 voters; sites use PORT+1 and peers PORT+2")
+	gateways := command.Flags().StringSlice("gateway", nil, "API `HOST:PORT` of each gateway")
+	return func() (err error) {
+		if spec.Voters, err = parseNodeAddresses(*voters); err != nil {
+			return fmt.Errorf("--voter: %w", err)
+		}
+		if spec.Gateways, err = parseNodeAddresses(*gateways); err != nil {
+			return fmt.Errorf("--gateway: %w", err)
+		}
+		return nil
+	}
+}
+
 func newInitClusterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "init DIRECTORY", Short: "Form a new cluster: certificates, node directories and operator profiles", Args: cobra.ExactArgs(1),
 		Example: "  zephra cluster init cluster --voter a.example:7410 --voter b.example:7410 --voter c.example:7410",
 	}
 	var spec config.ClusterSpec
-	voters := command.Flags().StringSlice("voter", defaultVoters, "API `HOST:PORT` of each of 3 or 5 voters; sites use PORT+1 and peers PORT+2")
-	gateways := command.Flags().StringSlice("gateway", nil, "API `HOST:PORT` of each gateway")
+	parseNodeFlags := addNodeFlags(command, &spec, defaultVoters)
 	command.Flags().DurationVar(&spec.Retention.Readings, "reading-retention", telemetry.DefaultReadingRetention, "retention of raw readings")
 	command.Flags().DurationVar(&spec.Retention.Totals, "total-retention", telemetry.DefaultTotalRetention, "retention of 5-minute energy totals")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		directory := arguments[0]
-		if spec.Voters, err = parseNodeAddresses(*voters); err != nil {
-			return fmt.Errorf("--voter: %w", err)
-		}
-		if spec.Gateways, err = parseNodeAddresses(*gateways); err != nil {
-			return fmt.Errorf("--gateway: %w", err)
+		if err := parseNodeFlags(); err != nil {
+			return err
 		}
 		if err := config.InitCluster(directory, spec); err != nil {
 			return err

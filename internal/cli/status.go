@@ -39,6 +39,9 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 	if status.Deficit > 0 {
 		table.addField("DEFICIT", "the enforced reserve is %v below the commitment", status.Deficit)
 	}
+	if status.AwaitsCommitment {
+		table.addRow("RECOVERED", "no share is lowered until `zephra commitment set` states the commitment again")
+	}
 	if status.Split {
 		table.addField("SPLIT", "%v; changes that lower a reserve are refused", status.SplitReason)
 	}
@@ -77,6 +80,9 @@ func writeClusterStatus(output io.Writer, status client.ClusterStatus) {
 		role := "follower"
 		if member.ID == status.LeaderID {
 			role = "leader"
+		}
+		if member.State != client.MemberVoter {
+			role += ", " + string(member.State)
 		}
 		if status.NodeID == status.LeaderID {
 			table.addRow(member.ID, member.APIAddress, role, member.Active, member.MatchIndex)

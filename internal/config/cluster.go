@@ -18,9 +18,10 @@ import (
 
 // File names in a cluster directory and in a node directory.
 const (
-	caFileName        = "ca.pem"
-	caKeyFileName     = "ca-key.pem"
-	dataDirectoryName = "data"
+	caFileName          = "ca.pem"
+	caKeyFileName       = "ca-key.pem"
+	dataDirectoryName   = "data"
+	readOnlyProfileName = "read-only.yaml"
 )
 
 // ClusterSpec describes a cluster to form. Nodes get IDs from 1, voters first.
@@ -63,7 +64,7 @@ func InitCluster(directory string, spec ClusterSpec) error {
 	}
 	var endpoints []string
 	for _, node := range nodes {
-		if err := writeNode(GetNodeFile(directory, node.ID), node, authority); err != nil {
+		if err := writeNode(GetNodeFile(directory, node.ID), node, authority, formatLogs); err != nil {
 			return fmt.Errorf("node %d: %w", node.ID, err)
 		}
 		endpoints = append(endpoints, node.Listen.API)
@@ -73,8 +74,9 @@ func InitCluster(directory string, spec ClusterSpec) error {
 	}
 	return errors.Join(
 		writeKeyPair(authority.KeyPair, GetCAFile(directory), filepath.Join(directory, caKeyFileName)),
+		issuedRecord{Version: formatVersion, LastNodeID: units.NodeID(len(nodes)), RecoveryEpoch: lease.FirstEpoch}.saveFile(directory),
 		writeYAML(GetProfileFile(directory), newProfile(operatorSecret)),
-		writeYAML(filepath.Join(directory, "read-only.yaml"), newProfile(readOnlySecret)),
+		writeYAML(filepath.Join(directory, readOnlyProfileName), newProfile(readOnlySecret)),
 	)
 }
 
@@ -93,18 +95,31 @@ func CreateEmptyDirectory(directory string) error {
 func (s ClusterSpec) buildNodes(tokens []Token) (nodes []Node, err error) {
 	node := Node{
 		Version: formatVersion, ClusterID: lease.ClusterID(rand.Uint64() | 1), Tokens: tokens,
-		DataDirectory: dataDirectoryName, CAFile: caFileName, CertificateFile: "node.pem", KeyFile: "node-key.pem",
 		Retention: Retention{
 			Readings: cmp.Or(s.Retention.Readings, telemetry.DefaultReadingRetention),
 			Totals:   cmp.Or(s.Retention.Totals, telemetry.DefaultTotalRetention),
 		},
 	}
+	node.setDefaultPaths()
+	return s.buildNodesFrom(node, 1)
+}
+
+func (n *Node) setDefaultPaths() {
+	n.DataDirectory, n.CAFile, n.CertificateFile, n.KeyFile = dataDirectoryName, caFileName, "node.pem", "node-key.pem"
+}
+
+// buildNodesFrom returns a copy of node for each voter and gateway, with consecutive IDs from firstID.
+func (s ClusterSpec) buildNodesFrom(node Node, firstID units.NodeID) (nodes []Node, err error) {
+	if len(s.Voters) != 3 && len(s.Voters) != 5 {
+		return nil, fmt.Errorf("expected 3 or 5 voters, actual %d", len(s.Voters))
+	}
+	node.Members = nil
 	for index, addresses := range s.Voters {
-		node.Members = append(node.Members, Member{ID: units.NodeID(index + 1), Addresses: addresses})
+		node.Members = append(node.Members, Member{ID: firstID + units.NodeID(index), Addresses: addresses})
 	}
 	isUsed := map[string]bool{}
 	for index, addresses := range slices.Concat(s.Voters, s.Gateways) {
-		node.ID, node.Listen = units.NodeID(index+1), addresses
+		node.ID, node.Listen = firstID+units.NodeID(index), addresses
 		if err := node.validate(); err != nil {
 			return nil, err
 		}
@@ -116,13 +131,10 @@ func (s ClusterSpec) buildNodes(tokens []Token) (nodes []Node, err error) {
 		}
 		nodes = append(nodes, node)
 	}
-	if len(nodes) == 0 {
-		return nil, errors.New("the cluster has no voters")
-	}
 	return nodes, nil
 }
 
-func writeNode(path string, node Node, authority *auth.Authority) error {
+func writeNode(path string, node Node, authority *auth.Authority, formatData func(*Node) error) error {
 	hosts, err := node.Listen.parseHosts()
 	if err != nil {
 		return err
@@ -139,6 +151,10 @@ func writeNode(path string, node Node, authority *auth.Authority) error {
 	if err != nil || node.IsGateway() {
 		return err
 	}
+	return formatData(&node)
+}
+
+func formatLogs(node *Node) error {
 	return errors.Join(
 		consensus.Format(filepath.Join(node.DataDirectory, ControlDirectory), node.ListVoters()),
 		telemetry.Format(filepath.Join(node.DataDirectory, TelemetryDirectory), node.ListVoters()),

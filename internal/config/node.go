@@ -92,8 +92,8 @@ func (n *Node) validate() error {
 		return fmt.Errorf("cluster_id %d and node_id %d must both be nonzero", n.ClusterID, n.ID)
 	case slices.Contains([]string{n.DataDirectory, n.CAFile, n.CertificateFile, n.KeyFile}, ""):
 		return errors.New("data_directory, ca_file, certificate_file and key_file are required")
-	case len(n.Members) != 3 && len(n.Members) != 5:
-		return fmt.Errorf("expected 3 or 5 voters, actual %d", len(n.Members))
+	case len(n.Members) < 3:
+		return fmt.Errorf("expected at least 3 voters, actual %d", len(n.Members))
 	case n.Retention.Readings < 0 || n.Retention.Totals < 0:
 		return fmt.Errorf("retention %+v must not be negative", n.Retention)
 	}
@@ -127,11 +127,11 @@ func (n *Node) FindMember(id units.NodeID) *Member {
 // IsGateway reports whether the node holds site connections without voting.
 func (n *Node) IsGateway() bool { return n.FindMember(n.ID) == nil }
 
-// ListVoters returns the members of both replicated logs.
+// ListVoters returns the members at the time that the file was written. Later memberships are in the logs.
 func (n *Node) ListVoters() []replica.Member {
 	voters := make([]replica.Member, len(n.Members))
 	for index, member := range n.Members {
-		voters[index] = replica.Member{ID: member.ID, Address: member.Peer}
+		voters[index] = replica.Member{ID: member.ID, Address: member.Peer, APIAddress: member.API, SiteAddress: member.Site}
 	}
 	return voters
 }

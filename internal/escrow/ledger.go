@@ -69,7 +69,8 @@ func ValidateBase(capacity, base units.WattHours) error {
 // AddSite appends a row. The caller has checked the floors with ValidateBase.
 func (l *Ledger) AddSite(region int, capacity, makerMinimum, clientReserve units.WattHours, version lease.Version) {
 	row := Row{Region: region, Capacity: capacity, MakerMinimum: makerMinimum, ClientReserve: clientReserve, FloorsVersion: version}
-	row.ActiveBase = row.GetBase()
+	// A site that is added to a recovered cluster may have been a member of the lost one.
+	row.ActiveBase, row.AwaitsFloors = row.GetBase(), version.Epoch > lease.FirstEpoch
 	l.Rows = append(l.Rows, row)
 	l.ShareCapacity += row.GetShareLimit(l.Policy.Accounting)
 	for len(l.RegionConfirmed) <= region {
@@ -80,7 +81,7 @@ func (l *Ledger) AddSite(region int, capacity, makerMinimum, clientReserve units
 // Renew records anchor and reports whether it is newer than the row's.
 func (l *Ledger) Renew(site units.SiteIndex, anchor lease.Anchor) bool {
 	row := &l.Rows[site]
-	if row.State == Retired || anchor.BootID == row.Anchor.BootID && anchor.Sequence <= row.Anchor.Sequence {
+	if row.State == Retired || row.AwaitsFloors || anchor.BootID == row.Anchor.BootID && anchor.Sequence <= row.Anchor.Sequence {
 		return false
 	}
 	row.State, row.Anchor = Leased, anchor

@@ -49,6 +49,8 @@ type Row struct {
 	// FloorsVersion is the version of the newest floor change or expiry. An older acknowledgement raises nothing.
 	FloorsVersion lease.Version
 	Acknowledged  Acknowledgement
+	// AwaitsFloors is set, in a recovered cluster, until the floors that the site enforces are adopted.
+	AwaitsFloors bool
 }
 
 // GetUsableCapacity returns the highest total floor that a battery of the given capacity can hold.

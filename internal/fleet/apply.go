@@ -64,6 +64,9 @@ func (t *transaction) issueAllEnvelopes() {
 }
 
 func (t *transaction) applyLeases() {
+	for _, adoption := range t.command.Adoptions {
+		t.Ledger.AdoptFloors(adoption.Site, adoption.Value, t.Version)
+	}
 	for _, renewal := range t.command.Renewals {
 		if t.Ledger.Renew(renewal.Site, renewal.Value) {
 			t.effect.Renewed = append(t.effect.Renewed, renewal.Site)
@@ -92,7 +95,7 @@ func (t *transaction) applyAllocation() {
 		}
 	}
 	for _, share := range command.Shares {
-		lacksEvidence := share.Value < t.Ledger.Rows[share.Site].Granted && command.EvidenceTerm != t.term
+		lacksEvidence := share.Value < t.Ledger.Rows[share.Site].Granted && (command.EvidenceTerm != t.term || t.AwaitsCommitment)
 		if lacksEvidence || t.Ledger.SetShare(share.Site, share.Value, t.Version) != nil {
 			continue
 		}

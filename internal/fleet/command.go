@@ -41,6 +41,8 @@ type Command struct {
 	// Renewals set the anchors of envelopes. Expiries name the anchor whose lease has surely expired (L4).
 	Renewals, Expiries SiteValues[lease.Anchor]
 	Acknowledgements   SiteValues[escrow.Acknowledgement]
+	// Adoptions are the floors that sites enforce at their first renewal in a recovery epoch.
+	Adoptions SiteValues[lease.Floors]
 
 	// Shares are saved in order. A lowering needs EvidenceTerm to equal the entry's term (E5).
 	Shares       SiteValues[units.WattHours]

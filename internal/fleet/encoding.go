@@ -49,6 +49,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 		codec.Uint(coder, &ack.Sequence)
 		codec.Int(coder, &ack.Held)
 	})
+	c.Adoptions.code(coder, wire.CodeFloors)
 	c.Shares.code(coder, codec.Int)
 	codec.Uint(coder, &c.EvidenceTerm)
 	codec.Uint(coder, &c.RebalanceIndex)

@@ -24,7 +24,8 @@ func (t *transaction) resolveSettings(update *SettingsUpdate) (policy escrow.Pol
 
 func (t *transaction) setSettings(update *SettingsUpdate, evidence *Evidence) *Refusal {
 	policy, split, isLowering := t.resolveSettings(update)
-	if isLowering {
+	confirmsCommitment := t.AwaitsCommitment && update.Commitment != nil // It may be below the lost one.
+	if isLowering || confirmsCommitment {
 		if refusal := t.checkEvidence(evidence); refusal != nil {
 			return refusal
 		}
@@ -33,7 +34,7 @@ func (t *transaction) setSettings(update *SettingsUpdate, evidence *Evidence) *R
 	if err := t.Ledger.SetPolicy(policy, t.Version); err != nil {
 		return convertLedgerError(err)
 	}
-	t.Split = split
+	t.Split, t.AwaitsCommitment = split, t.AwaitsCommitment && !confirmsCommitment
 	if isNewMode {
 		t.issueAllEnvelopes()
 	}

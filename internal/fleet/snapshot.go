@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"encoding/gob"
 	"fmt"
 	"io"
@@ -18,6 +19,15 @@ func (s *State) WriteSnapshot(writer io.Writer) error {
 		return err
 	}
 	return encoder.Encode(s)
+}
+
+// EncodeSnapshot returns what WriteSnapshot writes.
+func (s *State) EncodeSnapshot() []byte {
+	var buffer bytes.Buffer
+	if err := s.WriteSnapshot(&buffer); err != nil {
+		panic(fmt.Errorf("encode control snapshot: %w", err)) // Only a type that gob cannot encode causes this.
+	}
+	return buffer.Bytes()
 }
 
 // ReadSnapshot decodes a state that WriteSnapshot wrote.

@@ -54,6 +54,8 @@ type State struct {
 	Economics Economics
 	// Plans is indexed by site. It is empty until a site has a plan.
 	Plans []SavedPlan
+	// AwaitsCommitment is set from StartEpoch until an operator sets the commitment. No share is lowered meanwhile.
+	AwaitsCommitment bool
 
 	siteIndexes map[string]units.SiteIndex
 }
@@ -61,7 +63,7 @@ type State struct {
 // NewState returns the state of a new cluster, with default settings and no sites.
 func NewState() *State {
 	return &State{
-		Version:     lease.Version{Epoch: 1},
+		Version:     lease.Version{Epoch: lease.FirstEpoch},
 		Ledger:      escrow.Ledger{Policy: escrow.Policy{ChurnMarginPercent: 3}},
 		Split:       SplitThresholds{FleetPercent: 10, RegionPercent: 50},
 		siteIndexes: map[string]units.SiteIndex{},

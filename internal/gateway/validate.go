@@ -56,7 +56,9 @@ func (s Site) validateReading(reading *wire.Reading) error {
 }
 
 func (s Site) validateStatus(status *wire.Status) error {
-	switch {
+	switch floors := &status.InheritedFloors; {
+	case min(floors.MakerMinimum, floors.ClientReserve, floors.Share) < 0 || max(floors.Base(), floors.Share) > s.Capacity:
+		return fmt.Errorf("floors %+v are impossible for the registered capacity of %d Wh", *floors, s.Capacity)
 	case status.Anchor.BootID == 0 || status.Mode > wire.ModeFallback || status.Available.Min > status.Available.Max:
 		return fmt.Errorf("status has an invalid anchor %+v, mode %d or power range %+v", status.Anchor, status.Mode, status.Available)
 	case status.Held < 0 || status.Held > s.Capacity*ratingTolerancePercent/100 || status.Held > status.Charge && status.Flags&wire.FlagChargeInvalid == 0:

@@ -16,6 +16,9 @@ type ClusterID uint64
 // BootID is the random, nonzero identifier of one run of a site controller.
 type BootID uint64
 
+// FirstEpoch is the recovery epoch of a cluster that has never been recovered.
+const FirstEpoch = 1
+
 // Version orders envelopes (L1). The zero Version precedes every envelope.
 type Version struct {
 	// Epoch increases with each forced recovery.

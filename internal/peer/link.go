@@ -71,6 +71,9 @@ func (l *link) maintainConnection() {
 	ctx := l.transport.ctx
 	for connection := l.dialUntilConnected(ctx); connection != nil; connection = l.dialUntilConnected(ctx) {
 		redial := time.After(dialInterval)
+		if closeAccepted := l.closeAccepted.Swap(nil); closeAccepted != nil {
+			(*closeAccepted)() // The node has gained an address, and two consumers would reorder the queue.
+		}
 		err := l.exchangeMessages(ctx, connection, l.queue)
 		if handler := l.transport.getHandlers(l.channel).disconnect; handler != nil && ctx.Err() == nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			handler(l.node)

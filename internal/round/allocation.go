@@ -67,7 +67,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 func (l *leader) planLowerings(view *View, requirement allocator.Requirement, command *fleet.Command) {
 	state := &l.allocation
 	switch {
-	case view.FindSplit() != "":
+	case l.State.AwaitsCommitment || view.FindSplit() != "":
 		state.check = contactCheck{}
 	case state.check.firstToken == 0 || state.check.getAge(view.Now) > checkTimeout:
 		state.check = l.checks.startCheck()

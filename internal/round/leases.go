@@ -39,6 +39,9 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 			continue
 		case hasNewAnchor && (isReturning || isDue) && l.isResponsive(view, site):
 			command.Renewals.Add(site, status.Anchor)
+			if row.AwaitsFloors {
+				command.Adoptions.Add(site, l.getEnforcedFloors(row, status))
+			}
 			isLeaseResumed = row.State == escrow.Expired // IsChangedBy cannot see that the renewal precedes the acknowledgement.
 		case row.State == escrow.Leased && anchorAge >= lease.ExpiryWait:
 			command.Expiries.Add(site, row.Anchor)
@@ -52,4 +55,17 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 		}
 	}
 	return command
+}
+
+// getEnforcedFloors returns the floors that a site's first envelope in a recovery epoch must keep.
+// A site that has restarted has forgotten them, so all of its charge is kept until E3 and E5 release it.
+func (l *leader) getEnforcedFloors(row *escrow.Row, status *wire.Status) lease.Floors {
+	switch accounting := l.State.Ledger.Policy.Accounting; {
+	case status.Mode != wire.ModeHold:
+		return status.InheritedFloors
+	case row.State == escrow.NeverLeased && !l.State.AwaitsCommitment:
+		return row.GetFloors(accounting)
+	default:
+		return row.ComputeFloorsHolding(status.Held, accounting)
+	}
 }

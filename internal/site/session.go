@@ -40,6 +40,8 @@ type session struct {
 	clusterID  lease.ClusterID
 	echo       lease.Echo
 	probeToken uint64
+	// inheritedVersion is the version of the envelope that was applied before this connection.
+	inheritedVersion lease.Version
 	// unansweredSince is the time of the first Report after the newest Receipt, or zero.
 	unansweredSince units.Instant
 	upload          upload
@@ -119,6 +121,7 @@ func (s *Site) handleWelcome(now Time, message wire.Message) error {
 	if applied := s.controller.envelope.ClusterID; s.controller.mode != wire.ModeHold && welcome.ClusterID != applied {
 		return fmt.Errorf("node has cluster ID %x, expected %x of the applied envelope", welcome.ClusterID, applied)
 	}
+	s.session.inheritedVersion = s.controller.envelope.Version
 	s.session.welcomedAt, s.session.clusterID = now.Instant, welcome.ClusterID
 	s.session.echo = lease.Echo{Stamp: welcome.Stamp, ReceivedAt: now.Instant}
 	s.controller.runStep(now, false)
@@ -206,6 +209,9 @@ func (s *Site) createStatus() wire.Status {
 	s.statusSequence++
 	status := s.controller.getStatus()
 	status.Sequence, status.Echo, status.ProbeToken = s.statusSequence, s.session.echo, s.session.probeToken
+	if status.Version == s.session.inheritedVersion {
+		status.InheritedFloors = s.controller.envelope.Floors
+	}
 	status.Flags |= s.getSpoolFlags()
 	return status
 }

@@ -12,10 +12,10 @@ import (
 
 // forwarder drives a node's outbox with the clock and the transport.
 type forwarder struct {
-	voters      []consensus.Member
 	sendMessage func(to units.NodeID, m message)
 
 	mutex     sync.Mutex
+	voters    []consensus.Member
 	outbox    outbox
 	isStopped bool
 }
@@ -53,9 +53,10 @@ func (f *forwarder) sendDueBatches(now units.Instant) {
 
 	f.mutex.Lock()
 	leader, entries, needsQuery := f.outbox.leader.node, f.outbox.collectDue(now), f.outbox.needsLeaderQuery(now)
+	voters := f.voters
 	f.mutex.Unlock()
 	if needsQuery {
-		for _, voter := range f.voters {
+		for _, voter := range voters {
 			f.sendMessage(voter.ID, message{kind: messageLeaderQuery})
 		}
 	}

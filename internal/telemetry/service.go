@@ -149,6 +149,13 @@ func (s *Service) waitForRead(ctx context.Context) error {
 	return s.group.WaitForRead(ctx)
 }
 
+// SetVoters replaces the nodes among which the Service looks for the leader.
+func (s *Service) SetVoters(voters []consensus.Member) {
+	s.forwarder.mutex.Lock()
+	defer s.forwarder.mutex.Unlock()
+	s.forwarder.voters = voters
+}
+
 // Group returns the telemetry Raft group, or nil on a gateway.
 func (s *Service) Group() *consensus.Group { return s.group }
 

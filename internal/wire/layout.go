@@ -28,15 +28,20 @@ func codePowerRange(c *codec.Codec, power *lease.PowerRange) {
 	codec.Int(c, &power.Max)
 }
 
+// CodeFloors is the layout of a site's floors.
+func CodeFloors(c *codec.Codec, floors *lease.Floors) {
+	codec.Int(c, &floors.MakerMinimum)
+	codec.Int(c, &floors.ClientReserve)
+	codec.Int(c, &floors.Share)
+	codec.Uint(c, &floors.Accounting)
+}
+
 func codeEnvelope(c *codec.Codec, envelope *lease.Envelope) {
 	codec.Uint(c, &envelope.ClusterID)
 	CodeVersion(c, &envelope.Version)
 	CodeAnchor(c, &envelope.Anchor)
 	codec.Int(c, &envelope.Duration)
-	codec.Int(c, &envelope.Floors.MakerMinimum)
-	codec.Int(c, &envelope.Floors.ClientReserve)
-	codec.Int(c, &envelope.Floors.Share)
-	codec.Uint(c, &envelope.Floors.Accounting)
+	CodeFloors(c, &envelope.Floors)
 	codePowerRange(c, &envelope.Power)
 	codec.Int(c, &envelope.Setpoint)
 	codePowerRange(c, &envelope.FallbackPower)
@@ -86,6 +91,12 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Int(c, &status.Setpoint)
 	codec.Int(c, &status.LeaseEnd)
 	codec.Uint(c, &status.Mode)
+	hasFloors := status.InheritedFloors != lease.Floors{}
+	if codec.Bool(c, &hasFloors); hasFloors {
+		CodeFloors(c, &status.InheritedFloors)
+	} else if c.IsDecoding() {
+		status.InheritedFloors = lease.Floors{}
+	}
 	codec.Int(c, &status.Held)
 	codec.Int(c, &status.SampledAt)
 	codec.Int(c, &status.SiteUnixMilli)

@@ -85,6 +85,9 @@ type Status struct {
 	// LeaseEnd is the end of the applied lease on the site's clock.
 	LeaseEnd units.Instant
 	Mode     Mode
+	// InheritedFloors are the applied floors until the site applies an envelope from this connection, and
+	// zero afterwards. A recovered cluster adopts them.
+	InheritedFloors lease.Floors
 	// Held is the energy under the total floor, less the guard band and whatever an outstanding
 	// command can still discharge (E1). In ModeHold no floor caps it.
 	Held units.WattHours

@@ -72,8 +72,9 @@ func StartCluster(t testing.TB) *Cluster {
 		c.Profile.Endpoints = append(c.Profile.Endpoints, members[index].API)
 	}
 	for index, member := range members {
+		node := &config.Node{ID: member.ID, Members: members[:GatewayID-1], Tokens: tokens}
 		server := api.New(api.Config{
-			Node:    &config.Node{ID: member.ID, Members: members[:GatewayID-1], Tokens: tokens},
+			Node: node, Cluster: fixedMembership{members: node.ListVoters()},
 			Backend: backend{Cluster: c, id: member.ID}, Telemetry: fixedTelemetry{},
 			ServerTLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}, ClientTLS: c.ClientTLS,
 			Dial:   func(_ context.Context, address string) (net.Conn, error) { return net.Dial("tcp", address) },
@@ -146,6 +147,16 @@ func (c *Cluster) ReportSite(site units.SiteIndex, charge units.WattHours, power
 		acknowledgement.Acknowledgements.Add(site, escrow.Acknowledgement{Version: envelope.Version, Held: min(charge, envelope.Floors.Total())})
 	})
 	c.ApplyCommand(acknowledgement)
+}
+
+// fixedMembership supports only the queries of api.Cluster.
+type fixedMembership struct {
+	api.Cluster
+	members []replica.Member
+}
+
+func (f fixedMembership) GetMemberships() (control, telemetry replica.Membership) {
+	return replica.Membership{Members: f.members}, replica.Membership{Members: f.members}
 }
 
 type backend struct {

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+)
+
+// MemberState is a replica's role in the control and telemetry logs.
+type MemberState string
+
+// Values of MemberState.
+const (
+	// MemberJoining means that the replica has yet to catch up on at least one log.
+	MemberJoining MemberState = "joining"
+	// MemberVoter means that the replica votes in both logs.
+	MemberVoter MemberState = "voter"
+	// MemberLeaving means that the replica has yet to be removed from at least one log.
+	MemberLeaving MemberState = "leaving"
+)
+
+// NewMember describes a replica to add.
+type NewMember struct {
+	ID          uint64 `json:"id" minimum:"1" doc:"The ID in the node's certificate. IDs are never reused."`
+	APIAddress  string `json:"api_address" maxLength:"260"`
+	SiteAddress string `json:"site_address" maxLength:"260"`
+	PeerAddress string `json:"peer_address" maxLength:"260"`
+	Replaces    uint64 `json:"replaces,omitempty" doc:"A replica to remove once the new one has caught up."`
+}
+
+// AddMember saves the addition or replacement of a replica. The cluster completes it once the node runs;
+// GetClusterStatus shows the progress. Repeating the call is harmless.
+func (c *Client) AddMember(ctx context.Context, member NewMember) (ClusterStatus, error) {
+	body, err := json.Marshal(member)
+	if err != nil {
+		return ClusterStatus{}, err
+	}
+	return call[ClusterStatus](ctx, c, request{method: http.MethodPost, path: "/v1/cluster/members", body: body})
+}
+
+// RemoveMember saves the removal of a replica. Repeating the call is harmless.
+func (c *Client) RemoveMember(ctx context.Context, nodeID uint64) (ClusterStatus, error) {
+	return call[ClusterStatus](ctx, c, request{method: http.MethodDelete, path: fmt.Sprint("/v1/cluster/members/", nodeID)})
+}
+
+// TransferLeadership makes an active voter the leader of the control log.
+func (c *Client) TransferLeadership(ctx context.Context, nodeID uint64) (ClusterStatus, error) {
+	return call[ClusterStatus](ctx, c, request{method: http.MethodPut, path: fmt.Sprint("/v1/cluster/leader/", nodeID)})
+}
+
+// WriteBackup streams a backup of everything saved before the call. Only ctx limits its duration.
+// After an error, discard what was written.
+func (c *Client) WriteBackup(ctx context.Context, destination io.Writer) error {
+	var failures []error
+	for _, endpoint := range c.endpoints {
+		response, err := c.sendHTTPRequest(ctx, endpoint, request{method: http.MethodPost, path: "/v1/cluster/backup"})
+		if err == nil && response.StatusCode == http.StatusOK {
+			_, err = io.Copy(destination, response.Body)
+			return errors.Join(err, response.Body.Close())
+		}
+		if err == nil {
+			body, readErr := io.ReadAll(response.Body)
+			err = errors.Join(ParseError(response.StatusCode, body), readErr, response.Body.Close())
+		}
+		failures = append(failures, fmt.Errorf("endpoint %s: %w", endpoint, err))
+	}
+	return errors.Join(failures...)
+}

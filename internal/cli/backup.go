@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/backup"
+	"zephra.example/zephra/internal/config"
+)
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{Use: "backup FILE", Short: "Save the control state and all telemetry of a running cluster", Args: cobra.ExactArgs(1)}
+	writeText := func(output io.Writer, manifest backup.Manifest) {
+		fmt.Fprintf(output, "Saved and verified control index %d and telemetry index %d.\n", manifest.ControlIndex, manifest.TelemetryIndex)
+	}
+	return bindQuery(command, writeText, func(ctx context.Context, api *client.Client, arguments []string) (manifest backup.Manifest, err error) {
+		file, err := renameio.TempFile(filepath.Dir(arguments[0]), arguments[0])
+		if err != nil {
+			return manifest, err
+		}
+		defer func() { _ = file.Cleanup() }()
+		if err := api.WriteBackup(ctx, file); err != nil {
+			return manifest, err
+		}
+		if manifest, err = backup.Verify(file.Name()); err != nil {
+			return manifest, err
+		}
+		return manifest, file.CloseAtomicallyReplace()
+	})
+}
+
+func newRestoreCommand() *cobra.Command {
+	return bindRestore(&cobra.Command{Use: "restore FILE", Short: "Replace a lost cluster with new nodes that start from a backup"}, backup.Restore)
+}
+
+func newForceRecoveryCommand() *cobra.Command {
+	command := &cobra.Command{Use: "force-recovery NODE_FILE", Short: "Replace a lost majority with new nodes that start from a stopped survivor's disk"}
+	return bindRestore(command, func(clusterDirectory, path string, spec config.ClusterSpec) (backup.Restored, error) {
+		survivor, err := config.LoadNode(path)
+		if err != nil {
+			return backup.Restored{}, err
+		}
+		return backup.ForceRecovery(clusterDirectory, survivor, spec)
+	})
+}
+
+func bindRestore(command *cobra.Command, restore func(clusterDirectory, path string, spec config.ClusterSpec) (backup.Restored, error)) *cobra.Command {
+	directory := command.Flags().String("cluster", "", "`directory` from zephra cluster init, which holds the CA key")
+	var spec config.ClusterSpec
+	parseNodeFlags := addNodeFlags(command, &spec, nil)
+	requireFlags(command, "cluster", "voter")
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := parseNodeFlags(); err != nil {
+			return err
+		}
+		restored, err := restore(*directory, arguments[0], spec)
+		if err != nil {
+			return err
+		}
+		table := newTable(command.OutOrStdout())
+		table.addRow("Recovery epoch", fmt.Sprint(restored.Epoch))
+		for _, node := range restored.Nodes {
+			table.addRow(fmt.Sprint("Node ", node.ID), config.GetNodeFile(*directory, node.ID))
+		}
+		table.addRow("Stop every earlier node, and then start these with `zephra center --config FILE`.")
+		table.addRow("Open orders are cancelled. No share is lowered until you run `zephra commitment set`.")
+		return table.Flush()
+	}
+	return command
+}
