@@ -35,7 +35,7 @@ func (s *scheduler) applyFault(event *firing) (deployment.Undo, error) {
 		return s.deployment.Partition(event.nodeIndexes, event.siteIndexes, true)
 	case scenario.KillSites, scenario.KillReplica:
 		return applyToHosts(hosts,
-			func(host *deployment.Host) error { host.Kill(); return nil },
+			func(host *deployment.Host) error { return host.KillWithCause(event.Cause) },
 			func(host *deployment.Host) error { return host.RestartWithDisk(event.Disk) })
 	case scenario.PauseSites, scenario.PauseReplica:
 		return applyToHosts(hosts, (*deployment.Host).Pause, (*deployment.Host).Resume)

@@ -82,7 +82,7 @@ func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 			t.Errorf("%d processes outlived their runs", count)
 		}
 	})
-	for _, name := range []string{"regional-cut", "mass-reconnect", "every-action", "steady", "leader-crash", "earning"} {
+	for _, name := range []string{"regional-cut", "mass-reconnect", "every-action", "steady", "leader-crash", "earning", "replica-disks"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			path, outputDirectory := filepath.Join(moduleRoot, "scenarios", "small", name+".yaml"), t.ArtifactDir()

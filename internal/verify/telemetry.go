@@ -48,7 +48,7 @@ func (s *site) isLossExcused(index int) bool {
 	}
 	isLastOfBoot := index+1 == len(s.readings) || s.readings[index+1].BootID != r.BootID
 	return slices.ContainsFunc(s.faults, func(fault *history.Fault) bool {
-		return fault.Action == history.KillSites && r.producedAt <= fault.UndoAt && (isLastOfBoot || fault.Disk == "empty" || fault.Disk == "stale")
+		return fault.Action == history.KillSites && r.producedAt <= fault.UndoAt && (isLastOfBoot || fault.Disk != "" && fault.Disk != "intact")
 	})
 }
 

@@ -34,6 +34,19 @@ func (h *Host) SaveStaleDisk() error {
 	return errors.Join(os.CopyFS(h.getStaleDirectory(), os.DirFS(h.dataDirectory)), h.Resume())
 }
 
+// KillWithCause ends the process as cause selects.
+func (h *Host) KillWithCause(cause scenario.Cause) error {
+	switch cause {
+	case scenario.SIGTERM:
+		return h.Terminate()
+	case scenario.FullDisk:
+		return h.FillDisk()
+	default:
+		h.Kill()
+		return nil
+	}
+}
+
 // RestartWithDisk replaces the data directory as disk selects, and undoes one Kill.
 func (h *Host) RestartWithDisk(disk scenario.Disk) error {
 	h.restartMutex.Lock()
@@ -44,6 +57,9 @@ func (h *Host) RestartWithDisk(disk scenario.Disk) error {
 	}
 	if err == nil && disk == scenario.Stale {
 		err = os.CopyFS(h.dataDirectory, os.DirFS(h.getStaleDirectory()))
+	}
+	if disk == scenario.Corrupt {
+		err = corruptFiles(h.dataDirectory)
 	}
 	return errors.Join(err, h.Restart())
 }

@@ -45,9 +45,20 @@ type Disk string
 
 // Values of Disk. Stale is a copy from the start of the run.
 const (
-	Intact Disk = "intact"
-	Empty  Disk = "empty"
-	Stale  Disk = "stale"
+	Intact  Disk = "intact"
+	Empty   Disk = "empty"
+	Stale   Disk = "stale"
+	Corrupt Disk = "corrupt"
+)
+
+// Cause selects how KillReplica ends a process. The empty value means SIGKILL.
+type Cause string
+
+// Values of Cause.
+const (
+	SIGKILL  Cause = "sigkill"
+	SIGTERM  Cause = "sigterm"
+	FullDisk Cause = "full_disk"
 )
 
 // Replica selects center nodes by role or by decimal index. Voters precede gateways.
@@ -82,6 +93,7 @@ type Event struct {
 	Replica       Replica        `yaml:"replica"`
 	Direction     Direction      `yaml:"direction"`
 	Disk          Disk           `yaml:"disk"`
+	Cause         Cause          `yaml:"cause"`
 	Delay         *time.Duration `yaml:"delay"`
 	Offset        *time.Duration `yaml:"offset"`
 	PowerMW       *float64       `yaml:"power_mw"`

@@ -36,7 +36,7 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 	KillSites:        {required: []string{"sites"}, optional: []string{"disk"}},
 	PauseSites:       {required: []string{"sites"}},
 	StepClock:        {required: []string{"offset"}, optional: []string{"sites", "replica"}},
-	KillReplica:      {required: []string{"replica"}, optional: []string{"disk"}},
+	KillReplica:      {required: []string{"replica"}, optional: []string{"disk", "cause"}},
 	PauseReplica:     {required: []string{"replica"}},
 	IsolateReplica:   {required: []string{"replica"}},
 	IsolateMinority:  {required: []string{"replica", "sites"}},
@@ -141,7 +141,8 @@ func (s *Scenario) validateEvent(event *Event) error {
 		checkBounds("for", event.For, 0, maxDuration),
 		checkChoice("trigger", cmp.Or(event.Trigger, RebalanceHalfDone), RebalanceHalfDone),
 		checkChoice("direction", cmp.Or(event.Direction, Both), Both, Uplink, Downlink),
-		checkChoice("disk", cmp.Or(event.Disk, Intact), Intact, Empty, Stale),
+		checkChoice("disk", cmp.Or(event.Disk, Intact), Intact, Empty, Stale, Corrupt),
+		checkChoice("cause", cmp.Or(event.Cause, SIGKILL), SIGKILL, SIGTERM, FullDisk),
 		checkOptional("delay", event.Delay, 0, maxDuration),
 		checkOptional("offset", event.Offset, -maxClockError, maxClockError),
 		checkOptional("power_mw", event.PowerMW, -maxMagnitude, maxMagnitude),
@@ -157,7 +158,7 @@ func (e *Event) checkParameterNames() error {
 	present := map[string]bool{
 		"sites": e.Sites != nil, "replica": e.Replica != "", "direction": e.Direction != "", "disk": e.Disk != "",
 		"delay": e.Delay != nil, "offset": e.Offset != nil, "power_mw": e.PowerMW != nil, "region": e.Region != "",
-		"commitment_mwh": e.CommitmentMWh != nil, "percent": e.Percent != nil,
+		"commitment_mwh": e.CommitmentMWh != nil, "percent": e.Percent != nil, "cause": e.Cause != "",
 	}
 	parameters := actionParameters[e.Action]
 	for _, name := range slices.Sorted(maps.Keys(present)) {

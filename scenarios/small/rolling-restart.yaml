@@ -1,0 +1,28 @@
+# Every node is stopped and started in turn, twice, for longer than a lease.
+name: rolling-restart-small
+seed: 6
+duration: 36s
+replicas: 3
+gateways: 1
+commitment_mwh: 4
+fleet:
+  regions: {north: 16, south: 12, east: 12}
+  sites_per_process: 10
+  capacity_kwh: {mean: 600, sigma: 0.5}
+  maker_minimum_percent: [5, 10]
+  client_reserve_percent: [10, 30]
+  initial_soc_percent: [60, 95]
+  clock_offset: [-5s, 5s]
+load:
+  orders: {per_second: 2, power_mw: [-3, 3]}
+  reserve_changes: {per_second: 2, percent: [10, 40], zipf: 1.1}
+  reads: {per_second: 20, zipf: 1.1}
+events:
+  - {at: 2s, action: kill_replica, replica: 0, cause: sigterm, for: 2s}
+  - {at: 6s, action: kill_replica, replica: 1, cause: sigterm, for: 2s}
+  - {at: 10s, action: kill_replica, replica: 2, cause: sigterm, for: 2s}
+  - {at: 14s, action: kill_replica, replica: 3, cause: sigterm, for: 2s}
+  - {at: 18s, action: kill_replica, replica: 0, cause: sigterm, for: 2s}
+  - {at: 22s, action: kill_replica, replica: 1, cause: sigterm, for: 2s}
+  - {at: 26s, action: kill_replica, replica: 2, cause: sigterm, for: 2s}
+  - {at: 30s, action: kill_replica, replica: 3, cause: sigterm, for: 2s}
