@@ -19,13 +19,13 @@ func (t *transaction) resolveSettings(update *SettingsUpdate) (policy escrow.Pol
 	assignIfSet(&split.FleetPercent, update.SplitFleetPercent)
 	assignIfSet(&split.RegionPercent, update.SplitRegionPercent)
 	isLowering = t.Ledger.Policy.IsLoweredBy(policy) || split.FleetPercent > t.Split.FleetPercent || split.RegionPercent > t.Split.RegionPercent
-	return policy, split, isLowering
+	// After a recovery, any commitment may be below the lost one.
+	return policy, split, isLowering || t.AwaitsCommitment && update.Commitment != nil
 }
 
 func (t *transaction) setSettings(update *SettingsUpdate, evidence *Evidence) *Refusal {
 	policy, split, isLowering := t.resolveSettings(update)
-	confirmsCommitment := t.AwaitsCommitment && update.Commitment != nil // It may be below the lost one.
-	if isLowering || confirmsCommitment {
+	if isLowering {
 		if refusal := t.checkEvidence(evidence); refusal != nil {
 			return refusal
 		}
@@ -34,7 +34,7 @@ func (t *transaction) setSettings(update *SettingsUpdate, evidence *Evidence) *R
 	if err := t.Ledger.SetPolicy(policy, t.Version); err != nil {
 		return convertLedgerError(err)
 	}
-	t.Split, t.AwaitsCommitment = split, t.AwaitsCommitment && !confirmsCommitment
+	t.Split, t.AwaitsCommitment = split, t.AwaitsCommitment && update.Commitment == nil
 	if isNewMode {
 		t.issueAllEnvelopes()
 	}

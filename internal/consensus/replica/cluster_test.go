@@ -59,6 +59,8 @@ type simulatedCluster struct {
 	events  []simulatedEvent
 	members []Member
 	nodes   []*simulatedNode
+	// membership is the newest one that any node has known to be committed.
+	membership Membership
 
 	// getDelays returns one delay for each delivery of a message: none for loss, several for duplication.
 	getDelays func(Message) []time.Duration
@@ -178,6 +180,9 @@ func (c *simulatedCluster) runInput(node *simulatedNode, input func()) {
 	}
 	replica.AdvanceTime(c.now)
 	input()
+	if replica.membership.Index > c.membership.Index {
+		c.membership = replica.membership
+	}
 	node.isRolledBack = node.isRolledBack && !replica.recovery.isComplete
 	if term := replica.getTerm(); replica.isLeading() {
 		if c.leaders[term] = cmp.Or(c.leaders[term], node.id); c.leaders[term] != node.id {
@@ -246,6 +251,10 @@ func (c *simulatedCluster) runTask(node *simulatedNode, task Task) {
 
 func (c *simulatedCluster) sendSnapshot(node *simulatedNode, message Message) {
 	state := node.state
+	if node.replica.getTerm() > message.Raft.GetTerm() && node.replica.restoredIndex > GetSnapshotPosition(message.Raft.Snapshot).Index {
+		node.replica.ReportSnapshot(message.To, false) // As in Group: a deposed leader has since restored a snapshot.
+		return
+	}
 	require.Equal(c.t, max(state.index, InitialIndex), GetSnapshotPosition(message.Raft.Snapshot).Index)
 	isDelivered := c.sendMessage(message, func(receiver *simulatedNode, message Message) {
 		if state.index > receiver.disk.checkpoint.index {
@@ -281,6 +290,13 @@ func (c *simulatedCluster) requestRead(node *simulatedNode) {
 	c.runInput(node, func() { node.reads = append(node.reads, confirmedRead{node.replica.RequestRead(), c.highestIndex}) })
 }
 
+func (c *simulatedCluster) listMemberNodes() (nodes []*simulatedNode) {
+	for _, member := range c.membership.Members {
+		nodes = append(nodes, c.nodes[member.ID-1])
+	}
+	return nodes
+}
+
 // waitForLeader waits for a leader of a term above previousTerm.
 func (c *simulatedCluster) waitForLeader(previousTerm uint64, timeout time.Duration) (leader *simulatedNode, followers []*simulatedNode) {
 	c.t.Helper()
@@ -299,13 +315,15 @@ func (c *simulatedCluster) waitForLeader(previousTerm uint64, timeout time.Durat
 func (c *simulatedCluster) waitForConvergence(timeout time.Duration) (leader *simulatedNode, followers []*simulatedNode) {
 	c.t.Helper()
 	elapsed := c.runUntil(timeout, func() bool {
-		return !slices.ContainsFunc(c.nodes, func(node *simulatedNode) bool {
-			return !node.status.CaughtUp || node.status.Leader == 0 || node.status.Term != c.nodes[0].replica.getTerm() ||
+		members := c.listMemberNodes()
+		return !slices.ContainsFunc(members, func(node *simulatedNode) bool {
+			return !node.status.CaughtUp || node.status.Leader == 0 || node.status.Term != members[0].replica.getTerm() ||
 				node.state.index != c.highestIndex || len(node.reads) > 0 || !node.replica.recovery.isComplete
 		})
 	})
 	if elapsed == timeout {
-		for _, node := range c.nodes {
+		c.t.Logf("membership: %+v", c.membership)
+		for _, node := range c.listMemberNodes() {
 			c.t.Logf("node %d: %+v, state %d, log %+v, recovery %+v", node.id, node.status, node.state.index,
 				node.replica.log.getLastPosition(), node.replica.recovery)
 		}

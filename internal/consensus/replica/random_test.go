@@ -28,7 +28,7 @@ func (c *simulatedCluster) drawNetwork() {
 	}
 	faultPercent := []int{0, 2, 10}[c.random.IntN(3)]
 	c.getDelays = func(message Message) (delays []time.Duration) {
-		if cutLinks>>(message.From*8+message.To)&1 == 1 || side>>message.From&1 != side>>message.To&1 {
+		if cutLinks>>((message.From*8+message.To)%64)&1 == 1 || side>>message.From&1 != side>>message.To&1 {
 			return nil
 		}
 		if c.random.IntN(100) >= faultPercent {
@@ -71,13 +71,16 @@ func (c *simulatedCluster) injectFault(node *simulatedNode) {
 	}
 }
 
-func runRandomFaults(t *testing.T, seed uint64) *simulatedCluster {
+func runRandomFaults(t *testing.T, seed uint64, extraSteps ...func(*simulatedCluster)) *simulatedCluster {
 	t.Helper()
 	c := newSimulatedCluster(t, seed, 3+2*int(seed%2))
 	for range 500 {
 		c.runFor(c.drawDuration(3*time.Millisecond, 200*time.Millisecond))
 		for _, node := range c.nodes {
 			_ = c.proposeEntry(node) // Followers refuse.
+		}
+		for _, step := range extraSteps {
+			step(c)
 		}
 		switch node := c.nodes[c.random.IntN(len(c.nodes))]; c.random.IntN(5) {
 		case 0:
@@ -97,7 +100,7 @@ func runRandomFaults(t *testing.T, seed uint64) *simulatedCluster {
 	previousIndex := c.highestIndex
 	require.NoError(t, c.proposeEntry(leader))
 	c.runFor(2 * time.Second)
-	for _, node := range c.nodes {
+	for _, node := range c.listMemberNodes() {
 		require.Greater(t, node.state.index, previousIndex, "node %d did not apply the final entry", node.id)
 	}
 	return c

@@ -133,6 +133,18 @@ func (r *Replica) coversVoters(voters []Member) bool {
 	return missingCount == 0 || usableCount > len(voters)/2
 }
 
+// setsVoteFloor reports whether the log of peer bounds this replica's votes. A learner's normally must not,
+// because it can be ahead of every voter's and the learner cannot campaign. The exception is a learner
+// that may have been promoted beside two voters, where it forms a majority with this replica alone.
+func (r *Replica) setsVoteFloor(peer units.NodeID) bool {
+	voters := r.membership.ListVoters()
+	return FindMember(voters, peer) != nil || len(voters) == 2 && slices.ContainsFunc(r.recovery.responses, func(response Message) bool {
+		return FindMember(voters, response.From) != nil && slices.ContainsFunc(response.Memberships, func(membership Membership) bool {
+			return FindMember(membership.ListVoters(), peer) != nil
+		})
+	})
+}
+
 func (r *Replica) finishRecoveryRound() {
 	if !r.hasEnoughResponses() {
 		return
@@ -141,7 +153,7 @@ func (r *Replica) finishRecoveryRound() {
 	highestTerm, mostAdvanced := r.getTerm(), Position{}
 	for _, response := range state.responses {
 		highestTerm = max(highestTerm, response.Term)
-		if mostAdvanced.isBehind(response.Last) {
+		if r.setsVoteFloor(response.From) && mostAdvanced.isBehind(response.Last) {
 			mostAdvanced = response.Last
 		}
 	}
