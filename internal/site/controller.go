@@ -59,6 +59,7 @@ func (c *controller) getGoal() goal {
 	return goal{
 		hasFloor: c.mode != wire.ModeHold, floor: c.envelope.Floors.Total(),
 		setpoint: c.envelope.Setpoint, power: c.envelope.Power, leaseEnd: c.leaseEnd,
+		fallbackPower: c.envelope.FallbackPower, meter: c.envelope.Meter,
 	}
 }
 
@@ -99,7 +100,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope) {
 func isEnvelopeValid(envelope lease.Envelope) bool {
 	floors := envelope.Floors
 	return min(floors.MakerMinimum, floors.ClientReserve, floors.Share) >= 0 && max(floors.Base(), floors.Share) <= maxFloor &&
-		envelope.Power.Min <= envelope.Power.Max && envelope.Duration > 0
+		envelope.Power.Min <= envelope.Power.Max && envelope.Duration > 0 && areMeterLimitsValid(envelope.Meter)
 }
 
 // createReading returns the sample of the newest step as the next reading.

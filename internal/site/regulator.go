@@ -28,6 +28,9 @@ type goal struct {
 	setpoint units.Watts
 	power    lease.PowerRange
 	leaseEnd units.Instant
+	// fallbackPower applies from leaseEnd.
+	fallbackPower lease.PowerRange
+	meter         lease.MeterLimits
 }
 
 // regulator turns goals into commands that are safe for their whole timeout (S2).
@@ -43,6 +46,8 @@ type regulator struct {
 	holdLevel units.WattHours
 	// rechargePower is the magnitude of the forced charge, or zero.
 	rechargePower units.Watts
+	// refillLevel is the charge before a discharge in fallback that is not yet replaced, or zero.
+	refillLevel units.WattHours
 
 	// command is the newest command. It is zero after a failed write.
 	command        device.Command
@@ -85,7 +90,7 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	var isForced bool
 	command.Power, isForced = r.selectPower(now.Instant, target, restLevel)
 	command.Timeout = r.computeTimeout(now.Instant, command.Power, restLevel, isForced)
-	if !isForced && command.Power != 0 {
+	if !isForced && command.Power != 0 && now.Instant < target.leaseEnd {
 		command.Timeout = min(command.Timeout, target.leaseEnd.Sub(now.Instant))
 	}
 
@@ -121,7 +126,7 @@ func (r *regulator) updateRecharge(restLevel units.WattHours) {
 
 // selectPower solves the constraints. isForced is true if recharge overrides the setpoint.
 func (r *regulator) selectPower(now units.Instant, target goal, restLevel units.WattHours) (power units.Watts, isForced bool) {
-	constraints := make([]constraint, 0, 8)
+	constraints := make([]constraint, 0, 10)
 	if !r.isChargeValid() {
 		constraints = append(constraints, constraint{name: wire.LimitUnknownCharge})
 	}
@@ -132,16 +137,18 @@ func (r *regulator) selectPower(now units.Instant, target goal, restLevel units.
 		requireAtMost(wire.LimitFloor, r.computePowerLimit(r.getCharge()-restLevel, running)),
 	)
 	if r.rechargePower > 0 {
+		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -max(rated/minRechargeDivisor, 1)))
+	}
+	constraints = appendConnectionLimits(constraints, target.meter, r.load)
+	if r.rechargePower > 0 {
 		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -r.rechargePower))
 	}
 	if now >= target.leaseEnd {
-		r.available, r.limit = solveConstraints(constraints, 0)
-		if r.limit == wire.LimitNone {
-			r.limit = wire.LimitNoLease
-		}
-		return r.available.Clamp(0), r.limit == wire.LimitRecharge
+		return r.selectFallbackPower(constraints, target)
 	}
-	r.available, r.limit = solveConstraints(append(constraints, constraint{wire.LimitPower, target.power}), target.setpoint)
+	r.refillLevel = 0
+	constraints = append(constraints, constraint{wire.LimitPower, target.power})
+	r.available, r.limit = solveConstraints(appendImportLimit(constraints, wire.LimitDemand, target.meter.Demand, r.load), target.setpoint)
 	return r.available.Clamp(target.setpoint), r.limit == wire.LimitRecharge
 }
 
