@@ -28,6 +28,7 @@ type Totals struct {
 	ConfirmedReserve WattHours `json:"confirmed_reserve_wh" doc:"Confirmed shares of unexpired sites. Lowerings are checked against it."`
 	LeasedReserve    WattHours `json:"leased_reserve_wh" doc:"Confirmed shares under a live lease."`
 	Charge           WattHours `json:"charge_wh" doc:"Sum over reachable sites; see coverage."`
+	Tradable         WattHours `json:"tradable_wh" doc:"Charge above the floors, summed over reachable sites; see coverage."`
 	Power            Watts     `json:"power_w" doc:"Sum over reachable sites; see coverage."`
 	Coverage         Coverage  `json:"coverage"`
 }
@@ -90,7 +91,8 @@ type RebalanceStatus struct {
 
 // FleetStatus is a linearizable summary of the fleet.
 type FleetStatus struct {
-	Version Version `json:"version"`
+	Version Version   `json:"version"`
+	Time    time.Time `json:"time" doc:"The fleet's calendar time."`
 	Totals
 	Settings         Settings          `json:"settings"`
 	ActiveCommitment WattHours         `json:"active_commitment_wh" doc:"Follows the confirmed shares up to a raised commitment."`

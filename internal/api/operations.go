@@ -29,6 +29,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 
 	register(api, http.MethodGet, "/v1/fleet", "get-fleet-status", "Reserves, settings, regions and open orders", s.getFleetStatus)
 	register(api, http.MethodGet, "/v1/fleet/energy", "get-fleet-energy", "5-minute energy totals of the fleet", s.getFleetEnergy)
+	register(api, http.MethodGet, "/v1/fleet/series", "get-fleet-series", "Reserve and power in the last hour", s.getFleetSeries)
 	register(api, http.MethodPatch, "/v1/settings", "update-settings", "Change the commitment or other settings", s.updateSettings)
 	register(api, http.MethodPost, "/v1/rebalance", "start-rebalance", "Set weights and start a rebalance", s.startRebalance)
 	register(api, http.MethodGet, "/v1/sites", "list-sites", "Search and page through sites", s.listSites)

@@ -11,6 +11,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/config"
+	"zephra.example/zephra/internal/web"
 )
 
 // actorKey is the context key of the name of the request's token.
@@ -18,6 +19,10 @@ type actorKey struct{}
 
 // handleRequest authorizes a request, then serves it on this node or on the leader.
 func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request) {
+	if web.IsAssetRequest(request) {
+		web.ServeAsset(writer, request)
+		return
+	}
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	if request.URL.Path == openAPIPath+".json" {

@@ -76,6 +76,7 @@ type Server struct {
 	operations *http.ServeMux
 	server     *http.Server
 	transport  *http.Transport
+	series     sampleBuffer
 	reports    reportCache
 
 	cluster Cluster

@@ -19,6 +19,7 @@ func (s *Server) getFleetStatus(ctx context.Context, _ *struct{}) (client.FleetS
 		}
 		return client.FleetStatus{
 			Version:          client.Version(state.Version),
+			Time:             convertUnixMilli(view.Time.UnixMilli()),
 			Totals:           summary.fleet.Totals,
 			Settings:         convertSettings(state),
 			ActiveCommitment: ledger.ActiveCommitment,

@@ -79,6 +79,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	s.Power += status.Power
 	if status.Flags&wire.FlagChargeInvalid == 0 {
 		s.Charge += status.Charge
+		s.Tradable += max(status.Charge-view.State.GetFloors(index).Total(), 0)
 	}
 	s.dispatchedPower += site.Setpoint
 	s.available.Min += status.Available.Min

@@ -147,6 +147,7 @@ func Run(ctx context.Context, options Options) error {
 	defer cancel()
 	workerResults := make(chan error, 3)
 	workers.Go(func() { workerResults <- operatorAPI.Serve(apiListener) })
+	workers.Go(func() { operatorAPI.RunSampler(ctx) })
 	workers.Go(func() { n.runExchange(ctx) })
 	workers.Go(func() { n.runPlanner(ctx) })
 	workers.Go(func() { n.runReplanner(ctx, readings) })

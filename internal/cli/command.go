@@ -25,7 +25,7 @@ const (
 // NewCommands returns the operator commands.
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newStatusCommand(),
+		newStatusCommand(), newConsoleCommand(),
 		newGroup("sites", "List, show, add and retire sites",
 			newListSitesCommand(), newShowSiteCommand(), newAddSiteCommand(), newRetireSiteCommand(), newHistoryCommand(), newIssueCertificateCommand()),
 		newEnergyCommand(),

@@ -145,8 +145,8 @@ func TestDemoLeavesNoProcess(t *testing.T) {
 		if status := runProgram(t, 0, executable, "status", "--profile", profilePath); !strings.Contains(status, "north") {
 			t.Errorf("expected the status to list the region north, actual:\n%s", status)
 		}
-		if count := countProcesses(t, executable); count != 5 {
-			t.Errorf("expected the demo, 3 replicas and 1 site process, actual %d processes", count)
+		if count := countProcesses(t, executable); count != 6 {
+			t.Errorf("expected the demo, 3 replicas, 1 relay and 1 site process, actual %d processes", count)
 		}
 
 		requireNoError(t, demo.Process.Signal(signal))

@@ -38,6 +38,8 @@ type Cluster struct {
 	// InterceptSubmit, if set before the first request, runs after a change is applied and can fail the call.
 	InterceptSubmit func(ctx context.Context, node units.NodeID) error
 
+	servers []*api.Server
+
 	mutex   sync.Mutex
 	view    round.View
 	leader  units.NodeID
@@ -80,6 +82,7 @@ func StartCluster(t testing.TB) *Cluster {
 			Dial:   func(_ context.Context, address string) (net.Conn, error) { return net.Dial("tcp", address) },
 			Logger: slog.New(slog.DiscardHandler),
 		})
+		c.servers = append(c.servers, server)
 		go func() { _ = server.Serve(listeners[index]) }()
 		t.Cleanup(func() { _ = server.Close() })
 	}
@@ -117,6 +120,13 @@ func (c *Cluster) UpdateView(update func(*round.View)) {
 // AdvanceTime advances both clocks.
 func (c *Cluster) AdvanceTime(duration time.Duration) {
 	c.UpdateView(func(view *round.View) { view.Now, view.Time = view.Now.Add(duration), view.Time.Add(duration) })
+}
+
+// RecordSamples makes each voter add a sample to its fleet series.
+func (c *Cluster) RecordSamples(t testing.TB) {
+	for _, server := range c.servers[:GatewayID-1] {
+		server.RecordSample(t.Context())
+	}
 }
 
 // ApplyCommand applies command as the next log entry.

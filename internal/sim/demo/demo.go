@@ -21,6 +21,7 @@ import (
 	"zephra.example/zephra/internal/sim/load"
 	"zephra.example/zephra/internal/sim/scenario"
 	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/web"
 )
 
 // Bounds of the siteCount parameter of Run.
@@ -30,6 +31,8 @@ const (
 )
 
 const usageFormat = `
+Open the console: %s
+
 Try the CLI in another terminal:
   export ZEPHRA_PROFILE=%s PATH=%s:"$PATH"
   zephra status
@@ -72,7 +75,12 @@ func Run(ctx context.Context, executable string, siteCount int, output *os.File)
 	if _, err := target.Client.PlaceOrder(ctx, client.OrderRequest{Power: power, DurationMS: time.Hour.Milliseconds()}); err != nil {
 		return err
 	}
-	usage := fmt.Sprintf(usageFormat, quoteForShell(target.GetProfilePath()), quoteForShell(filepath.Dir(executable)), (2 * power).MW())
+	console, err := web.StartLocalServer(0, target.Client, newFaultHandler(target))
+	if err != nil {
+		return err
+	}
+	defer console.Close()
+	usage := fmt.Sprintf(usageFormat, console.URL, quoteForShell(target.GetProfilePath()), quoteForShell(filepath.Dir(executable)), (2 * power).MW())
 	return showStatus(ctx, target, usage, output)
 }
 
@@ -85,6 +93,8 @@ func newPlan(siteCount int, economics []scenario.Economics) *scenario.Plan {
 	source.Fleet.SitesPerProcess = 50
 	source.Fleet.CapacityKWh.Sigma = 0.5
 	source.Fleet.ClockOffset = scenario.Range[time.Duration]{Min: -5 * time.Second, Max: 5 * time.Second}
+	// The demo never runs this event. It routes every site through a relay, so that the console can cut off any region.
+	source.Events = []scenario.Event{{Action: scenario.IsolateSites, Sites: &scenario.SiteSelector{Percent: new(100.0)}}}
 	return scenario.NewPlan(source)
 }
 

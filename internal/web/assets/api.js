@@ -1,0 +1,125 @@
+// Requests to the operator API, and periodic reads that know their own age.
+
+const TOKEN_KEY = "zephra.token";
+const READ_TIMEOUT_MS = 5_000;
+const CHANGE_TIMEOUT_MS = 20_000;
+
+/** Emits "update" whenever the page has new data to render. */
+export const updates = new EventTarget();
+
+/** @returns {void} */
+export function requestRender() {
+  updates.dispatchEvent(new Event("update"));
+}
+
+/** @returns {string} */
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY) ?? "";
+}
+
+/** @param {string} token Empty to sign out. @returns {void} */
+export function setToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+export class ApiError extends Error {
+  /** @param {ErrorBody} body */
+  constructor(body) {
+    super(body.reason);
+    this.body = body;
+  }
+}
+
+/**
+ * Returns the API's error body. Any other failure, such as a timeout, has an unknown outcome.
+ * @param {unknown} error
+ * @returns {ErrorBody}
+ */
+export function describeError(error) {
+  return error instanceof ApiError ? error.body : { code: "unreachable", reason: `no valid response from ${location.host}`, outcome: "unknown" };
+}
+
+/**
+ * Appends the parameters that are not empty to path.
+ * @param {string} path
+ * @param {Record<string, string | undefined>} parameters
+ * @returns {string}
+ */
+export function buildPath(path, parameters) {
+  const query = new URLSearchParams(Object.entries(parameters).flatMap(([name, value]) => (value ? [[name, value]] : [])));
+  return query.size > 0 ? `${path}?${query}` : path;
+}
+
+/**
+ * @template T
+ * @param {string} method
+ * @param {string} path
+ * @param {{body?: object, key?: string}} [change] key is the idempotency key.
+ * @returns {Promise<T>}
+ */
+export async function sendRequest(method, path, { body, key } = {}) {
+  const response = await fetch(path, {
+    method,
+    headers: { Authorization: `Bearer ${getToken()}`, ...(key && { "Idempotency-Key": key }) },
+    body: JSON.stringify(body),
+    signal: AbortSignal.timeout(method === "GET" ? READ_TIMEOUT_MS : CHANGE_TIMEOUT_MS),
+  });
+  const content = await response.json();
+  if (!response.ok) throw content.outcome ? new ApiError(content) : new Error(`HTTP status ${response.status}`);
+  return content;
+}
+
+/**
+ * A periodic GET request. A failure sets error and keeps the last value.
+ * @template T
+ */
+export class Resource {
+  /** @type {T | undefined} */
+  value;
+  /** @type {ErrorBody | undefined} */
+  error;
+  #requestedAt = { monotonicMs: 0, wallMs: 0 };
+  #requestCount = 0;
+  #timer = 0;
+
+  /**
+   * @param {() => string} getPath
+   * @param {{intervalMs: number, signal: AbortSignal, onValue?: (value: T) => void}} options
+   */
+  constructor(getPath, options) {
+    this.getPath = getPath;
+    this.options = options;
+    document.addEventListener("visibilitychange", () => document.hidden || this.refreshValue(), { signal: options.signal });
+    void this.refreshValue();
+  }
+
+  /** Sends the request now, and discards the response to any earlier one. @returns {Promise<void>} */
+  async refreshValue() {
+    const { intervalMs, signal, onValue } = this.options;
+    clearTimeout(this.#timer);
+    if (signal.aborted) return;
+    const requestNumber = ++this.#requestCount;
+    const requestedAt = { monotonicMs: performance.now(), wallMs: Date.now() };
+    const [result] = await Promise.allSettled([/** @type {Promise<T>} */ (sendRequest("GET", this.getPath()))]);
+    if (signal.aborted || requestNumber !== this.#requestCount) return;
+    if (result.status === "fulfilled") {
+      this.value = result.value;
+      this.error = undefined;
+      this.#requestedAt = requestedAt;
+      onValue?.(result.value);
+    } else {
+      this.error = describeError(result.reason);
+    }
+    if (!document.hidden) this.#timer = setTimeout(() => this.refreshValue(), intervalMs);
+    requestRender();
+  }
+
+  /**
+   * Returns the time since the request for value was sent, which is at least the age of the response.
+   * The monotonic clock can stop during suspend and the wall clock can step back, so the larger difference counts.
+   * @returns {number}
+   */
+  getElapsedMs() {
+    return Math.max(performance.now() - this.#requestedAt.monotonicMs, Date.now() - this.#requestedAt.wallMs);
+  }
+}

@@ -1,0 +1,105 @@
+// Sign-in, routing and the render loop.
+
+import { getToken, requestRender, Resource, setToken, updates } from "./api.js";
+import { startDemoControls } from "./demo.js";
+import { getElement, updateChildren } from "./dom.js";
+import { formatDateTime, formatDuration } from "./format.js";
+import { createDispatchPage } from "./pages/dispatch.js";
+import { createFleetPage } from "./pages/fleet.js";
+import { createSitePage } from "./pages/site.js";
+import { createSitesPage } from "./pages/sites.js";
+import { RENDER_INTERVAL_MS } from "./readings.js";
+import { createBadge, createBanner, readFields } from "./widgets.js";
+
+/** @type {Map<string, (context: PageContext) => Page>} */
+const ROUTES = new Map([
+  ["/sites", createSitesPage],
+  ["/sites/detail", createSitePage],
+  ["/dispatch", createDispatchPage],
+]);
+
+let session = new AbortController();
+
+/** @param {Resource<FleetStatus>} fleet @returns {void} */
+function renderConditions(fleet) {
+  const { value: status, error } = fleet;
+  updateChildren(getElement("connection"), createBadge(error ? "disconnected" : status ? "live" : "connecting"), status && `${formatDateTime(status.time)} UTC`);
+  updateChildren(getElement("banners"),
+    error && createBanner("critical", `No current data from the center: ${error.reason}`,
+      status && `This page shows the state of ${formatDuration(fleet.getElapsedMs() + RENDER_INTERVAL_MS)} ago. `, "Sites keep their floors without the center."),
+    status?.split && createBanner("warning", `The fleet is split: ${status.split_reason}`,
+      "Refused until contact returns: lowering a reserve, a share, the commitment or the contingency, changing the accounting mode, ",
+      "raising a split threshold, and retiring a leased site. Orders and raises are accepted."));
+}
+
+/** Polls the fleet and shows the page that the URL names, until signal aborts. @param {AbortSignal} signal @returns {void} */
+function runConsole(signal) {
+  /** @type {Resource<FleetStatus>} */
+  const fleet = new Resource(() => "/v1/fleet", { intervalMs: 1_000, signal });
+  const createDemoControls = startDemoControls(signal);
+  /** @type {Page | undefined} */
+  let page;
+  let navigation = new AbortController();
+
+  /** @returns {Page} */
+  function openPage() {
+    const [path, query] = location.hash.slice(1).split("?");
+    const opened = (ROUTES.get(path) ?? createFleetPage)({
+      fleet: /** @type {PageContext["fleet"]} */ (fleet), signal: AbortSignal.any([signal, navigation.signal]), query: new URLSearchParams(query),
+    });
+    const section = `#/${ROUTES.has(path) ? path.split("/")[1] : ""}`;
+    for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.getAttribute("href") === section ? "page" : null;
+    document.title = `${opened.title} · Zephra`;
+    getElement("page").replaceChildren(opened.element);
+    return opened;
+  }
+
+  updates.addEventListener("update", () => {
+    if (fleet.error?.code === "unauthenticated") return restartSession("", fleet.error.reason);
+    renderConditions(fleet);
+    updateChildren(getElement("demo"), createDemoControls(fleet.value));
+    if (fleet.value) (page ??= openPage()).render();
+  }, { signal });
+  addEventListener("hashchange", () => {
+    navigation.abort();
+    navigation = new AbortController();
+    page = undefined;
+    scrollTo(0, 0);
+    requestRender();
+  }, { signal });
+}
+
+/** @param {string} token Empty to show the sign-in form. @param {string} [errorText] @returns {void} */
+function restartSession(token, errorText = "") {
+  session.abort();
+  session = new AbortController();
+  setToken(token);
+  for (const id of ["connection", "demo", "banners", "page"]) getElement(id).replaceChildren();
+  getElement("sign-in").hidden = token !== "";
+  getElement("sign-out").hidden = token === "";
+  getElement("sign-in-error").textContent = errorText;
+  if (token) runConsole(session.signal);
+}
+
+/** Removes a session token from the URL, and returns it. @returns {string | null} */
+function extractUrlToken() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (token) history.replaceState(null, "", "#/");
+  return token;
+}
+
+const signInForm = /** @type {HTMLFormElement} */ (getElement("sign-in"));
+signInForm.onsubmit = (event) => {
+  event.preventDefault();
+  restartSession(readFields(signInForm).token);
+  signInForm.reset();
+};
+getElement("sign-out").onclick = () => restartSession("");
+addEventListener("hashchange", () => {
+  const token = extractUrlToken();
+  if (token) restartSession(token);
+});
+addEventListener("resize", requestRender);
+document.addEventListener("visibilitychange", requestRender);
+setInterval(requestRender, RENDER_INTERVAL_MS);
+restartSession(extractUrlToken() ?? getToken());

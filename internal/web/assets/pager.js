@@ -1,0 +1,33 @@
+// A list that the API pages. The browser holds one page, whatever the length of the list.
+
+import { buildPath, Resource } from "./api.js";
+import { createButton, createGroup } from "./widgets.js";
+
+const PAGE_SIZE = 50;
+
+/** @template {{next_page_token?: string}} T */
+export class Pager {
+  /** The tokens of the pages after the first, up to the present one. @type {string[]} */
+  #pageTokens = [];
+
+  /** @param {string} path @param {() => Record<string, string>} getFilter @param {AbortSignal} signal */
+  constructor(path, getFilter, signal) {
+    /** @type {Resource<T>} */
+    this.page = new Resource(() => buildPath(path, { ...getFilter(), limit: String(PAGE_SIZE), page_token: this.#pageTokens.at(-1) }), { intervalMs: 2_000, signal });
+  }
+
+  /** @param {string[]} pageTokens Empty for the first page. @returns {void} */
+  openPage(pageTokens) {
+    this.#pageTokens = pageTokens;
+    void this.page.refreshValue();
+  }
+
+  /** @returns {HTMLElement} */
+  createControls() {
+    const tokens = this.#pageTokens;
+    const nextToken = this.page.value?.next_page_token ?? "";
+    return createGroup("actions", `Page ${tokens.length + 1}`,
+      createButton("Previous", () => this.openPage(tokens.slice(0, -1)), { disabled: tokens.length === 0 }),
+      createButton("Next", () => this.openPage([...tokens, nextToken]), { disabled: !nextToken || tokens.includes(nextToken) }));
+  }
+}

@@ -1,0 +1,116 @@
+// The fleet overview.
+
+import { buildPath, requestRender, Resource } from "../api.js";
+import { createChart, createWindowSelector, getTimeWindow, MAX_WINDOW_MS } from "../chart.js";
+import { createHtml, updateChildren } from "../dom.js";
+import { formatEnergy, formatInteger, formatPower } from "../format.js";
+import { createOrderTable } from "../orders.js";
+import { createCoverage, createEarningsMetric, formatSiteCoverage } from "../readings.js";
+import { createBadge, createBar, createCard, createGroup, createMetric, createNote, createTable } from "../widgets.js";
+
+/** @param {PageContext["fleet"]} fleet @returns {HTMLElement[]} */
+function createMetrics(fleet) {
+  const status = fleet.value;
+  const { contingency, settings } = status;
+  const activeOrders = status.orders.filter((order) => order.state === "active");
+  const fleetOrder = activeOrders.find((order) => !order.region);
+  const leasedSurplus = status.leased_reserve_wh - status.active_commitment_wh;
+  return [
+    createMetric("Enforced reserve", status.deficit_wh > 0 ? "deficit" : status.commitment_state === "pending" ? "pending" : "met",
+      formatEnergy(status.enforced_reserve_wh), `Commitment ${formatEnergy(status.active_commitment_wh)}`,
+      settings.commitment_wh > status.active_commitment_wh && `Rising to ${formatEnergy(settings.commitment_wh)}`,
+      status.deficit_wh > 0 ? `Deficit ${formatEnergy(status.deficit_wh)}` : "Includes sites in fallback"),
+    createMetric("Leased reserve", leasedSurplus < 0 ? "unmet" : "met", formatEnergy(status.leased_reserve_wh),
+      `${formatEnergy(Math.abs(leasedSurplus))} ${leasedSurplus < 0 ? "below" : "above"} commitment`,
+      `${formatInteger(status.leased_count)} leased, ${formatInteger(status.expired_count)} expired`),
+    createMetric("Contingency", contingency.met ? "met" : "unmet", formatEnergy(contingency.held_wh),
+      `Required ${formatEnergy(contingency.required_wh)}`, "Held beyond the commitment"),
+    createMetric("Fleet power", undefined, formatPower(status.power_w),
+      fleetOrder ? `Ordered ${formatPower(fleetOrder.requested_w)}` : activeOrders.length > 0 ? "Regional orders only" : "No active order",
+      formatSiteCoverage(status.coverage), createCoverage(status.coverage, fleet)),
+    createMetric("Tradable energy", undefined, formatEnergy(status.tradable_wh), `Of ${formatEnergy(status.charge_wh)} stored`,
+      formatSiteCoverage(status.coverage), createCoverage(status.coverage, fleet)),
+  ];
+}
+
+/** @param {PageContext["fleet"]} fleet @returns {HTMLElement} */
+function createRegionCard(fleet) {
+  const { active, saved_change_count: savedCount, total_change_count: totalCount } = fleet.value.rebalance;
+  const progress = active
+    ? createNote(createBar(savedCount / totalCount, "good"), `Rebalancing: ${formatInteger(savedCount)} of ${formatInteger(totalCount)} share changes saved`)
+    : createNote("No rebalance in progress");
+  return createCard("Regions", progress, createTable(fleet.value.regions, "No sites yet", [
+    ["Region", ({ name }) => createHtml("a", { href: buildPath("#/sites", { region: name }) }, name)],
+    ["Reachable sites", ({ reachable_count: count, site_count: total }) => createHtml("span", { class: count < total / 2 && "critical" },
+      createBar(count / total, count < 0.9 * total ? "warning" : "good"), `${formatInteger(count)} / ${formatInteger(total)}`)],
+    ["Enforced", (region) => formatEnergy(region.enforced_reserve_wh), "number"],
+    ["Leased", (region) => formatEnergy(region.leased_reserve_wh), "number"],
+    ["Tradable", (region) => (region.reachable_count ? formatEnergy(region.tradable_wh) : undefined), "number"],
+    ["Power", (region) => (region.reachable_count ? formatPower(region.power_w) : undefined), "number"],
+    ["Oldest reading", (region) => createCoverage(region.coverage, fleet)],
+  ]));
+}
+
+/** @param {Resource<ClusterStatus>} cluster @returns {HTMLElement} */
+function createReplicaCard({ value: status, error }) {
+  if (error || !status) return createCard("Replicas", undefined, createNote(error?.reason ?? "Loading…"));
+  // Only the leader knows the state of the other replicas.
+  const isFromLeader = status.node_id === status.leader_id;
+  /** @type {(member: ClusterStatus["members"][number]) => string} */
+  const getRole = ({ id, active }) => {
+    if (id === status.leader_id) return "leader";
+    if (active || id === status.node_id) return "follower";
+    return isFromLeader ? "unreachable" : "not_reported";
+  };
+  return createCard("Replicas", createNote(`${status.has_quorum ? "Quorum" : "No quorum"} · term ${status.term} · from node ${status.node_id}`),
+    createTable(status.members, "No replicas", [
+      ["Node", (member) => createHtml("div", {}, `Node ${member.id}`, createNote(member.api_address))],
+      ["Role", (member) => createBadge(getRole(member))],
+      ["Log index", (member) => (isFromLeader ? formatInteger(member.match_index) : undefined), "number"],
+    ]));
+}
+
+/** @param {PageContext} context @returns {Page} */
+export function createFleetPage({ fleet, signal }) {
+  /** @type {FleetSample[]} */
+  let samples = [];
+  /** @param {{samples: FleetSample[]}} series @returns {void} */
+  function appendSamples(series) {
+    // Samples far ahead of the present are from before a backward step of calendar time.
+    const { endMs } = getTimeWindow(fleet);
+    samples = samples.filter(({ time }) => Date.parse(time) > endMs - MAX_WINDOW_MS && Date.parse(time) < endMs + 5_000).concat(series.samples);
+  }
+  new Resource(() => buildPath("/v1/fleet/series", { after: samples.at(-1)?.time }), { intervalMs: 1_000, signal, onValue: appendSamples });
+  /** @type {Resource<ClusterStatus>} */
+  const cluster = new Resource(() => "/v1/cluster", { intervalMs: 1_000, signal });
+  /** @type {Resource<Earnings>} */
+  const earnings = new Resource(() => "/v1/earnings", { intervalMs: 10_000, signal });
+
+  const charts = [
+    createChart("Standby reserve", formatEnergy, (/** @type {FleetSample} */ sample) => sample.time, [
+      { label: "Leased", className: "series-1", getValue: (sample) => sample.leased_reserve_wh },
+      { label: "Enforced", className: "series-2", getValue: (sample) => sample.enforced_reserve_wh },
+      { label: "Commitment", className: "series-limit dashed", getValue: (sample) => sample.active_commitment_wh },
+    ]),
+    createChart("Power", formatPower, (/** @type {FleetSample} */ sample) => sample.time, [
+      { label: "Ordered", className: "series-reference dashed", getValue: (sample) => sample.ordered_w },
+      { label: "Delivered", className: "series-1", getValue: (sample) => sample.delivered_w },
+      { label: "Unconfirmed", className: "series-3", getValue: (sample) => sample.unconfirmed_w },
+    ]),
+  ];
+  const [heading, metrics, tables] = ["heading", "metrics", "stack"].map((className) => createGroup(className));
+  return {
+    title: "Fleet",
+    element: createGroup("stack", heading, metrics, createGroup("columns", ...charts.map((chart) => chart.element)), tables),
+    render() {
+      const status = fleet.value;
+      for (const chart of charts) chart.render(samples, getTimeWindow(fleet));
+      updateChildren(heading, createHtml("h1", {}, "Fleet"),
+        createNote(`${formatInteger(status.site_count)} sites · ${formatEnergy(status.capacity_wh)} of capacity`), createWindowSelector(requestRender));
+      updateChildren(metrics, ...createMetrics(fleet), createEarningsMetric(earnings));
+      updateChildren(tables, createGroup("columns uneven", createRegionCard(fleet), createReplicaCard(cluster)),
+        createCard("Active orders", createHtml("a", { href: "#/dispatch" }, "All orders"),
+          createOrderTable(status.orders.filter((order) => order.state === "active"), fleet)));
+    },
+  };
+}

@@ -1,0 +1,59 @@
+// The site table. The API filters it.
+
+import { buildPath } from "../api.js";
+import { createHtml, updateChildren } from "../dom.js";
+import { formatEnergy, formatInteger, formatName, formatPower } from "../format.js";
+import { Pager } from "../pager.js";
+import { createFreshness, getValidCharge } from "../readings.js";
+import {
+  createBadge, createBar, createCard, createErrorBanner, createForm, createGroup, createInput, createRegionSelect, createSelect,
+  createSiteLink, createTable, readFields,
+} from "../widgets.js";
+
+const LEASE_OPTIONS = [["", "Any"], ...["live", "silent", "expired", "none", "retired"].map((state) => [state, formatName(state)])];
+
+/** @param {Site} site @returns {Child} */
+function createChargeCell({ reading, floor_wh: floor, capacity_wh: capacity }) {
+  const charge = getValidCharge(reading);
+  if (charge === undefined) return undefined;
+  return createHtml("span", {}, createBar(charge / capacity, charge < floor ? "warning" : "good", floor / capacity), formatEnergy(charge));
+}
+
+/** @param {PageContext} context @returns {Page} */
+export function createSitesPage({ fleet, signal, query }) {
+  const filter = createForm("site-filter", applyFilter,
+    createInput("Search", { name: "search", type: "search", maxlength: 64, placeholder: "Part of a site ID", value: query.get("search") ?? "" }),
+    createRegionSelect(fleet.value, query.get("region")),
+    createSelect("Lease", "lease", LEASE_OPTIONS, query.get("lease")));
+  filter.oninput = applyFilter;
+  /** @type {Pager<SitePage>} */
+  const pager = new Pager("/v1/sites", () => readFields(filter), signal);
+
+  /** @returns {void} */
+  function applyFilter() {
+    history.replaceState(null, "", buildPath("#/sites", readFields(filter)));
+    pager.openPage([]);
+  }
+
+  const table = createGroup("stack");
+  return {
+    title: "Sites",
+    element: createGroup("stack", createGroup("heading", createHtml("h1", {}, "Sites")), filter, table),
+    render() {
+      const { value, error } = pager.page;
+      updateChildren(table, createErrorBanner("the sites", error),
+        createCard(value ? `${formatInteger(value.match_count)} matching` : "Sites", pager.createControls(), createTable(value?.sites, "No site matches", [
+          ["Site", (site) => createSiteLink(site.id)],
+          ["Region", (site) => site.region],
+          ["Lease", (site) => createBadge(site.lease)],
+          ["Charge", createChargeCell],
+          ["Floor", (site) => formatEnergy(site.floor_wh), "number"],
+          ["Share", (site) => formatEnergy(site.confirmed_share_wh), "number"],
+          ["Capacity", (site) => formatEnergy(site.capacity_wh), "number"],
+          ["Power", ({ reading }) => reading && formatPower(reading.power_w), "number"],
+          ["Limit", ({ reading }) => reading && formatName(reading.limit)],
+          ["Reading", (site) => createFreshness(site.reading, pager.page)],
+        ])));
+    },
+  };
+}

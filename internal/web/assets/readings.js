@@ -1,0 +1,47 @@
+// Components for measured values. Each shows a timestamp, and an age that grows without new responses (P5).
+
+import { createHtml } from "./dom.js";
+import { formatDateTime, formatDuration, formatInteger, formatTime } from "./format.js";
+import { createMetric } from "./widgets.js";
+
+/** The longest time between two renders. Ages include it, so they remain upper bounds until the next render. */
+export const RENDER_INTERVAL_MS = 1_000;
+const STALE_AGE_MS = 10_000;
+/** Earnings come from 5-minute intervals. */
+const STALE_EARNINGS_AGE_MS = 15 * 60_000;
+/** Beyond this age a timestamp includes its date. */
+const DATED_AGE_MS = 3_600_000;
+
+/** @typedef {{getElapsedMs(): number}} Source The resource whose response holds the reading. */
+
+/** @param {{timestamp: string, staleness_ms: number} | undefined} reading @param {Source} source @param {number} [staleAgeMs] @returns {HTMLElement} */
+export function createFreshness(reading, source, staleAgeMs = STALE_AGE_MS) {
+  if (!reading) return createHtml("span", { class: "freshness" }, "No reading");
+  const ageMs = reading.staleness_ms + source.getElapsedMs() + RENDER_INTERVAL_MS;
+  return createHtml("time", { class: ageMs > staleAgeMs ? "freshness stale" : "freshness", datetime: reading.timestamp, title: reading.timestamp },
+    `${(ageMs > DATED_AGE_MS ? formatDateTime : formatTime)(reading.timestamp)} · ≤ ${formatDuration(ageMs)} old`);
+}
+
+/** Describes the oldest input of a sum. @param {Coverage} coverage @param {Source} source @param {number} [staleAgeMs] @returns {HTMLElement} */
+export function createCoverage({ oldest_timestamp: timestamp, staleness_ms }, source, staleAgeMs) {
+  return createFreshness(timestamp ? { timestamp, staleness_ms } : undefined, source, staleAgeMs);
+}
+
+/** @param {Coverage} coverage @returns {string} */
+export function formatSiteCoverage(coverage) {
+  return `${formatInteger(coverage.reporting_site_count)} of ${formatInteger(coverage.site_count)} sites`;
+}
+
+/** @param {Reading | undefined} reading @returns {number | undefined} */
+export function getValidCharge(reading) {
+  return reading?.flags?.includes("charge_invalid") ? undefined : reading?.charge_wh;
+}
+
+/** @param {import("./api.js").Resource<Earnings>} earnings @returns {HTMLElement} */
+export function createEarningsMetric(earnings) {
+  const { value, error } = earnings;
+  const title = "Savings this month";
+  if (!value?.coverage.site_count) return createMetric(title, undefined, "–", value ? "No tariff or prices" : error?.reason ?? "Loading…");
+  return createMetric(title, undefined, formatInteger(value.savings), `Trading revenue ${formatInteger(value.revenue)}`,
+    formatSiteCoverage(value.coverage), createCoverage(value.coverage, earnings, STALE_EARNINGS_AGE_MS));
+}

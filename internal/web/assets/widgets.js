@@ -1,0 +1,111 @@
+// Stateless components that the pages share.
+
+import { createHtml, createSvg } from "./dom.js";
+import { formatName } from "./format.js";
+
+/** @typedef {"good" | "warning" | "critical" | "neutral"} Severity */
+
+/** @type {Record<string, Severity>} */
+const SEVERITY_BY_STATE = {
+  live: "good", enforced: "good", active: "good", leader: "good", met: "good", saved: "good",
+  silent: "warning", pending: "warning", unknown: "warning", unmet: "warning", warning: "warning",
+  expired: "critical", refused: "critical", unreachable: "critical", deficit: "critical", critical: "critical", disconnected: "critical",
+};
+
+/** @param {string} state @returns {HTMLElement} */
+export function createBadge(state) {
+  return createHtml("span", { class: `badge ${SEVERITY_BY_STATE[state] ?? "neutral"}` }, formatName(state));
+}
+
+/** @param {Child[]} children @returns {HTMLElement} */
+export function createNote(...children) {
+  return createHtml("p", { class: "note" }, ...children);
+}
+
+/** @param {string} className @param {Child[]} children @returns {HTMLElement} */
+export function createGroup(className, ...children) {
+  return createHtml("div", { class: className }, ...children);
+}
+
+/** @param {string} label @param {() => void} onClick @param {import("./dom.js").Attributes} [attributes] @returns {HTMLElement} */
+export function createButton(label, onClick, attributes = {}) {
+  return Object.assign(createHtml("button", { type: "button", ...attributes }, label), { onclick: onClick });
+}
+
+/** @param {string} title @param {Child} headerDetail @param {Child[]} children @returns {HTMLElement} */
+export function createCard(title, headerDetail, ...children) {
+  return createHtml("section", { class: "card" }, createHtml("header", {}, createHtml("h2", {}, title), headerDetail), ...children);
+}
+
+/** @param {string} title @param {string | undefined} state @param {string} value @param {Child[]} notes @returns {HTMLElement} */
+export function createMetric(title, state, value, ...notes) {
+  return createCard(title, state && createBadge(state), createHtml("p", { class: "metric" }, value), ...notes.map((note) => note && createNote(note)));
+}
+
+/** @param {Severity} severity @param {string} title @param {Child[]} details @returns {HTMLElement} */
+export function createBanner(severity, title, ...details) {
+  return createGroup(`banner ${severity}`, createHtml("strong", { role: "alert" }, title), createHtml("p", {}, ...details));
+}
+
+/** @param {string} subject @param {ErrorBody | undefined} error @returns {Child} */
+export function createErrorBanner(subject, error) {
+  return error && createBanner("warning", `Cannot read ${subject}`, error.reason);
+}
+
+/** @param {number} fraction @param {Severity} severity @param {number} [markerFraction] @returns {SVGElement} */
+export function createBar(fraction, severity, markerFraction) {
+  return createSvg("svg", { class: `bar ${severity}`, "aria-hidden": "true" },
+    createSvg("rect", { width: `${Math.max(100 * fraction, 0) || 0}%`, height: "100%" }),
+    markerFraction !== undefined && createSvg("rect", { class: "marker", x: `${100 * markerFraction}%`, width: 2, height: "100%" }));
+}
+
+/**
+ * @template Row
+ * @param {Row[] | undefined} rows undefined while they load.
+ * @param {string} emptyText
+ * @param {[heading: string, getCell: (row: Row) => Child, className?: "number" | "wrap"][]} columns
+ * @returns {HTMLElement}
+ */
+export function createTable(rows, emptyText, columns) {
+  if (!rows?.length) return createHtml("p", { class: "empty" }, rows ? emptyText : "Loading…");
+  return createGroup("table", createHtml("table", {},
+    createHtml("thead", {}, createHtml("tr", {}, ...columns.map(([heading, , className]) => createHtml("th", { class: className }, heading)))),
+    createHtml("tbody", {}, ...rows.map((row) =>
+      createHtml("tr", {}, ...columns.map(([, getCell, className]) => createHtml("td", { class: className }, getCell(row) ?? "–")))))));
+}
+
+/** @param {string} siteId @returns {HTMLElement} */
+export function createSiteLink(siteId) {
+  return createHtml("a", { href: `#/sites/detail?${new URLSearchParams({ id: siteId })}` }, siteId);
+}
+
+/** @param {string} label @param {import("./dom.js").Attributes} attributes @returns {HTMLElement} */
+export function createInput(label, attributes) {
+  return createHtml("label", {}, label, createHtml("input", { autocomplete: "off", ...attributes }));
+}
+
+/** @param {string} label @param {string} name @param {string[][]} options Pairs of value and text. @param {string | null} [selected] @returns {HTMLElement} */
+export function createSelect(label, name, options, selected) {
+  return createHtml("label", {}, label, createHtml("select", { name },
+    ...options.map(([value, text]) => createHtml("option", { value, selected: value === selected }, text))));
+}
+
+/** @param {FleetStatus} status @param {string | null} [selected] @returns {HTMLElement} */
+export function createRegionSelect(status, selected) {
+  return createSelect("Region", "region", [["", "Whole fleet"], ...status.regions.map(({ name }) => [name, name])], selected);
+}
+
+/** @param {HTMLFormElement} form @returns {Record<string, string>} */
+export function readFields(form) {
+  return Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
+}
+
+/** @param {string} id @param {(fields: Record<string, string>) => void} onSubmit @param {Child[]} children @returns {HTMLFormElement} */
+export function createForm(id, onSubmit, ...children) {
+  const form = createHtml("form", { id, class: "fields" }, ...children);
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    onSubmit(readFields(form));
+  };
+  return form;
+}

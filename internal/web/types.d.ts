@@ -1,0 +1,66 @@
+// The fields of the operator API that the console reads. Package client defines them all.
+
+interface Coverage { oldest_timestamp?: string; staleness_ms: number; reporting_site_count: number; site_count: number }
+
+interface Totals {
+  site_count: number; reachable_count: number; leased_count: number; expired_count: number;
+  capacity_wh: number; charge_wh: number; tradable_wh: number; power_w: number;
+  enforced_reserve_wh: number; leased_reserve_wh: number; coverage: Coverage;
+}
+
+interface FleetStatus extends Totals {
+  time: string; settings: { commitment_wh: number }; active_commitment_wh: number; commitment_state: string; deficit_wh: number;
+  contingency: { required_wh: number; held_wh: number; met: boolean };
+  split: boolean; split_reason?: string;
+  rebalance: { active: boolean; saved_change_count: number; total_change_count: number };
+  regions: (Totals & { name: string })[]; orders: Order[];
+}
+
+interface FleetSample {
+  time: string; active_commitment_wh: number; enforced_reserve_wh: number; leased_reserve_wh: number;
+  ordered_w?: number; delivered_w: number; unconfirmed_w: number;
+}
+
+interface Order {
+  id: number; state: string; region?: string; requested_w: number; actor: string; start: string; duration_ms?: number;
+  delivery?: { delivered_w: number; unconfirmed_w: number; coverage: Coverage; reasons?: string[] };
+}
+
+interface ClusterStatus {
+  node_id: number; leader_id: number; term: number; has_quorum: boolean;
+  members: { id: number; api_address: string; active: boolean; match_index: number }[];
+}
+
+interface Reading { timestamp: string; staleness_ms: number; charge_wh: number; power_w: number; load_w: number; flags?: string[] }
+
+interface Site {
+  id: string; region: string; capacity_wh: number; rated_power_w: number; lease: string; setpoint_w: number;
+  maker_minimum_wh: number; client_reserve_wh: number; reserve_state: string;
+  granted_share_wh: number; confirmed_share_wh: number; floor_wh: number;
+  reading?: Reading & { mode: string; limit: string };
+}
+
+interface SitePage { sites: Site[]; match_count: number; next_page_token?: string }
+
+interface Earnings { month: string; savings: number; revenue: number; coverage: Coverage }
+
+interface Change { state: "saved" | "pending" | "enforced"; version: { epoch: number; index: number } }
+
+interface ErrorBody { code: string; reason: string; outcome: "refused" | "unknown"; final?: boolean }
+
+// Types of the console itself.
+
+interface DemoFaults { cut_regions: string[]; killed_node_ids: number[] }
+
+/** A child of an element. A string becomes a text node; false and undefined are skipped. */
+type Child = Node | string | false | undefined;
+
+/** A page has a fixed element, and updates its content on each call of render. */
+interface Page { title: string; element: HTMLElement; render(): void }
+
+/** The argument of a page's constructor. signal aborts when the user leaves the page. */
+interface PageContext {
+  fleet: import("./assets/api.js").Resource<FleetStatus> & { value: FleetStatus };
+  signal: AbortSignal;
+  query: URLSearchParams;
+}

@@ -1,0 +1,95 @@
+// Package webtest drives the console in a headless browser for tests.
+package webtest
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+)
+
+const actionTimeout = time.Minute
+
+// Browser is one tab. An uncaught exception or a violation of the content security policy fails the test.
+type Browser struct {
+	t   testing.TB
+	ctx context.Context
+}
+
+// StartBrowser starts a browser that ends with the test. It skips the test if PATH has none.
+func StartBrowser(t testing.TB) *Browser {
+	t.Helper()
+	names := []string{"chromium", "chromium-browser", "google-chrome"}
+	index := slices.IndexFunc(names, func(name string) bool { _, err := exec.LookPath(name); return err == nil })
+	if index < 0 {
+		t.Skipf("this test needs a browser, and PATH has none of %v", names)
+	}
+	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(names[index]), chromedp.DisableGPU, chromedp.IgnoreCertErrors, chromedp.StartTimeout(actionTimeout),
+		// The browser can reach loopback only.
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-proxy-server", true),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))...)
+	ctx, stopBrowser := chromedp.NewContext(allocator)
+	var listener sync.WaitGroup
+	t.Cleanup(func() {
+		stopBrowser()
+		stopAllocator()
+		listener.Wait()
+	})
+	browser := &Browser{t: t, ctx: ctx}
+	require.NoError(t, chromedp.Do(ctx, chromedp.EmulateViewport(1440, 900)))
+	messages := chromedp.Console(ctx)
+	listener.Go(func() {
+		for message, err := range messages {
+			if err == nil && (message.IsException() || message.Type == chromedp.ConsoleError && message.Source != "network") {
+				t.Errorf("browser error: %s", message)
+			}
+		}
+	})
+	return browser
+}
+
+// RunAction runs action and returns its result. A failure ends the test and logs the page's text.
+func RunAction[Result any](b *Browser, action chromedp.Action[Result]) Result {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, actionTimeout)
+	defer cancel()
+	result, err := chromedp.Run(ctx, action)
+	if err != nil {
+		text, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText"))
+		b.t.Fatalf("%v; the page shows:\n%s", err, text)
+	}
+	return result
+}
+
+// OpenURL loads a new document from url.
+func (b *Browser) OpenURL(url string) {
+	b.t.Helper()
+	RunAction(b, chromedp.Steps(chromedp.Navigate("about:blank"), chromedp.Navigate(url)))
+}
+
+// ClickText clicks the first link or enabled button whose text is text.
+func (b *Browser) ClickText(text string) {
+	b.t.Helper()
+	RunAction(b, chromedp.Click(chromedp.JSPath(
+		fmt.Sprintf(`[...document.querySelectorAll("a, button:enabled")].find((element) => element.textContent === %q)`, text))))
+}
+
+// FillField sets the value of the form field named name, and emits its input event.
+func (b *Browser) FillField(name, value string) {
+	b.t.Helper()
+	RunAction(b, chromedp.SetValue(chromedp.CSS(fmt.Sprintf("[name=%q]", name)), value))
+}
+
+// WaitForText waits until the visible text, with each run of white space as one space, matches the regular expression pattern.
+func (b *Browser) WaitForText(pattern string) {
+	b.t.Helper()
+	RunAction(b, chromedp.PollFunction[chromedp.Void](`(pattern) => new RegExp(pattern).test(document.body.innerText.replace(/\s+/g, " "))`,
+		chromedp.WithPollingArgs(pattern), chromedp.WithPollingTimeout(0)))
+}
