@@ -32,16 +32,17 @@ const (
 // Site is a site's saved state and newest reading.
 type Site struct {
 	SiteSpec
-	Weight         float64      `json:"weight"`
-	Version        Version      `json:"version" doc:"Version of the newest saved envelope."`
-	Lease          LeaseState   `json:"lease" enum:"none,live,silent,expired,retired"`
-	ReserveState   ChangeState  `json:"reserve_state" enum:"saved,pending,enforced" doc:"Progress of client_reserve_wh."`
-	ActiveBase     WattHours    `json:"active_base_wh" doc:"Part of max(maker minimum, client reserve) that the site has confirmed in charge."`
-	GrantedShare   WattHours    `json:"granted_share_wh"`
-	ConfirmedShare WattHours    `json:"confirmed_share_wh"`
-	Floor          WattHours    `json:"floor_wh" doc:"Highest of the three saved floors."`
-	Setpoint       Watts        `json:"setpoint_w"`
-	Reading        *LiveReading `json:"reading,omitempty" doc:"Absent if the site has not reported since the responding node started."`
+	Weight         float64        `json:"weight"`
+	Version        Version        `json:"version" doc:"Version of the newest saved envelope."`
+	Lease          LeaseState     `json:"lease" enum:"none,live,silent,expired,retired"`
+	ReserveState   ChangeState    `json:"reserve_state" enum:"saved,pending,enforced" doc:"Progress of client_reserve_wh."`
+	ActiveBase     WattHours      `json:"active_base_wh" doc:"Part of max(maker minimum, client reserve) that the site has confirmed in charge."`
+	GrantedShare   WattHours      `json:"granted_share_wh"`
+	ConfirmedShare WattHours      `json:"confirmed_share_wh"`
+	Floor          WattHours      `json:"floor_wh" doc:"Highest of the three saved floors."`
+	Setpoint       Watts          `json:"setpoint_w"`
+	Credential     SiteCredential `json:"credential"`
+	Reading        *LiveReading   `json:"reading,omitempty" doc:"Absent if the site has not reported since the responding node started."`
 }
 
 // Freshness states when a reading was taken and how old it is (P5, T4).

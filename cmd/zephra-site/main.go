@@ -17,12 +17,19 @@ import (
 
 func main() {
 	configPath := flag.String("config", "", "path of the JSON configuration `file` (required)")
+	tokenPath := flag.String("enroll", "", "enroll with the one-time tokens in this `file` (- for standard input), and exit")
 	flag.Parse()
 	if *configPath == "" || flag.NArg() > 0 {
 		flag.Usage()
 		os.Exit(2)
 	}
-	if err := runSites(*configPath); err != nil {
+	var err error
+	if *tokenPath != "" {
+		err = enrollSites(*configPath, *tokenPath)
+	} else {
+		err = runSites(*configPath)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "zephra-site:", err)
 		os.Exit(1)
 	}

@@ -44,6 +44,9 @@ type changeInput[Body any] struct {
 
 func (s *Server) submitChange(ctx context.Context, change fleet.Change) (client.Change, error) {
 	change.Actor, _ = ctx.Value(actorKey{}).(string)
+	if _, failure := s.checkActor(ctx); failure != nil && change.EnrollSite == nil {
+		return client.Change{}, failure
+	}
 	encoded, err := json.Marshal(change)
 	if err != nil {
 		return client.Change{}, err

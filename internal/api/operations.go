@@ -45,6 +45,9 @@ func (s *Server) registerOperations() *http.ServeMux {
 	register(api, http.MethodDelete, "/v1/orders/{order_id}", "cancel-order", "Cancel an order", s.cancelOrder)
 	register(api, http.MethodGet, "/v1/changes/{key}", "get-change", "Whether a change is saved, pending or enforced", s.getChange)
 	register(api, http.MethodGet, clusterPath, "get-cluster-status", "This node's view of the replicas", s.getClusterStatus)
+	s.registerImport(api)
+	s.registerEnrollment(api)
+	s.registerTokens(api)
 	s.registerEconomics(api)
 	s.registerClusterOperations(api)
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strings"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/config"
@@ -70,12 +69,14 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 }
 
 func (s *Server) authorizeRequest(request *http.Request) (actor string, failure *client.Error) {
-	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	token := s.node.FindToken(secret)
-	switch {
-	case !strings.EqualFold(scheme, "Bearer") || token == nil:
-		return "", newRefusal(client.CodeUnauthenticated, "the Authorization header has no valid bearer token")
-	case request.Method != http.MethodGet && token.Role != config.RoleOperator:
+	if request.Method == http.MethodPost && request.URL.Path == enrollmentPath {
+		request.Body = http.MaxBytesReader(nil, request.Body, maxEnrollmentBodySize)
+		return enrollmentActor, nil
+	}
+	switch token, failure := s.authenticateRequest(request); {
+	case failure != nil:
+		return "", failure
+	case request.Method != http.MethodGet && config.Role(token.Role) != config.RoleOperator:
 		return "", newRefusal(client.CodeForbidden, "token %q has role %s; a change needs role %s", token.Name, token.Role, config.RoleOperator)
 	default:
 		return token.Name, nil
@@ -84,8 +85,8 @@ func (s *Server) authorizeRequest(request *http.Request) (actor string, failure 
 
 func readBody(writer http.ResponseWriter, request *http.Request) ([]byte, *client.Error) {
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBodySize))
-	if errors.As(err, new(*http.MaxBytesError)) {
-		return nil, newFinalRefusal(client.CodeInvalid, "the request body exceeds %d bytes", maxBodySize)
+	if excess, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, newFinalRefusal(client.CodeInvalid, "the request body exceeds %d bytes", excess.Limit)
 	}
 	if err != nil {
 		return nil, newRefusal(client.CodeTimeout, "read the request body: %v", err)

@@ -40,6 +40,8 @@ type Backend interface {
 	Submit(ctx context.Context, change fleet.Change) (*fleet.Result, error)
 	// Read calls read once with a linearizable view, which is valid only during the call. It needs a voter.
 	Read(ctx context.Context, read func(*round.View)) error
+	// GetTokens returns the saved API tokens as of this node's applied index.
+	GetTokens() fleet.Tokens
 	// WatchStatus returns the status and a channel that is closed when it changes.
 	WatchStatus() (replica.Status, <-chan struct{})
 	Progress() replica.Progress

@@ -101,6 +101,7 @@ func getReserveState(view *round.View, index units.SiteIndex) client.ChangeState
 func convertSite(view *round.View, index units.SiteIndex) client.Site {
 	site, row := &view.State.Sites[index], &view.State.Ledger.Rows[index]
 	return client.Site{
+		Credential: convertCredential(view.State.GetCredential(index)),
 		SiteSpec: client.SiteSpec{
 			ID: site.ID, Region: view.State.Regions[row.Region], Capacity: row.Capacity, RatedPower: site.RatedPower,
 			MakerMinimum: row.MakerMinimum, ClientReserve: row.ClientReserve,

@@ -42,9 +42,11 @@ func TestSiteCertificateWithANodeNameIsNoNode(t *testing.T) {
 func TestServerRefusesUntrustedClients(t *testing.T) {
 	issuer := authtest.NewIssuer(t)
 	for expected, modifyConfig := range map[string]func(*tls.Config){
-		"didn't provide a certificate": func(c *tls.Config) { c.Certificates = nil },
-		"unknown authority":            func(c *tls.Config) { c.Certificates[0] = authtest.NewIssuer(t).IssueSite("a").Certificate },
-		"unsupported versions":         func(c *tls.Config) { c.MinVersion, c.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 },
+		"didn't provide a certificate": func(c *tls.Config) { c.GetClientCertificate = nil },
+		"unknown authority": func(c *tls.Config) {
+			c.GetClientCertificate = authtest.NewIssuer(t).IssueSite("a").NewClientConfig().GetClientCertificate
+		},
+		"unsupported versions": func(c *tls.Config) { c.MinVersion, c.MaxVersion = tls.VersionTLS12, tls.VersionTLS12 },
 	} {
 		config := issuer.IssueSite("a").NewClientConfig()
 		modifyConfig(config)
@@ -75,4 +77,21 @@ func TestAcceptConnectionsEvictsOnlyTheOldestUnauthenticated(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 	requireEcho(newer)
 	requireEcho(authenticated)
+}
+
+func TestNodeCertifiesNoOtherNode(t *testing.T) {
+	issuer := authtest.NewIssuer(t)
+	server := issuer.IssueNode(1)
+	intermediate, err := issuer.IssueNode(2).OpenIssuer()
+	require.NoError(t, err)
+	pair, err := intermediate.IssueNode(3, nil)
+	require.NoError(t, err)
+	certificate, err := tls.X509KeyPair(pair.Certificate, pair.Key)
+	require.NoError(t, err)
+	config := server.NewClientConfig()
+	config.GetClientCertificate, config.Certificates = nil, []tls.Certificate{certificate}
+	state, err, _ := runHandshake(t, server, config)
+	require.NoError(t, err)
+	_, err = auth.GetNodeID(state)
+	require.ErrorContains(t, err, "issued by another node")
 }

@@ -6,13 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync/atomic"
 )
 
 // Credentials are the certificate of a node or site, and the authority that it trusts.
 type Credentials struct {
-	Certificate tls.Certificate
-	Roots       *x509.CertPool
+	Roots *x509.CertPool
+	// key is in PEM.
+	key         []byte
+	certificate atomic.Pointer[tls.Certificate]
 }
+
+// GetCertificate returns the newest certificate. Each handshake calls it, so a renewal needs no restart.
+func (c *Credentials) GetCertificate() *tls.Certificate { return c.certificate.Load() }
 
 // ParseCredentials builds Credentials from PEM data.
 func ParseCredentials(authorityCertificate []byte, pair KeyPair) (*Credentials, error) {
@@ -24,7 +30,9 @@ func ParseCredentials(authorityCertificate []byte, pair KeyPair) (*Credentials, 
 	if err != nil {
 		return nil, err
 	}
-	return &Credentials{Certificate: certificate, Roots: roots}, nil
+	credentials := &Credentials{Roots: roots, key: pair.Key}
+	credentials.certificate.Store(&certificate)
+	return credentials, nil
 }
 
 // LoadCredentials reads Credentials from PEM files.
@@ -44,12 +52,18 @@ func LoadCredentials(authorityPath, certificatePath, keyPath string) (*Credentia
 
 // NewClientConfig returns the TLS configuration with which a site or a node connects to any node.
 func (c *Credentials) NewClientConfig() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.Certificate}, RootCAs: c.Roots, ServerName: NodeServerName}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, RootCAs: c.Roots, ServerName: NodeServerName,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.GetCertificate(), nil },
+	}
 }
 
 // NewAPIServerConfig returns the TLS configuration of the HTTPS API, whose clients present tokens.
 func (c *Credentials) NewAPIServerConfig() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.Certificate}}
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.GetCertificate(), nil },
+	}
 }
 
 // NewMutualServerConfig returns the TLS configuration of a site or peer listener.

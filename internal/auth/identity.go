@@ -4,7 +4,6 @@ package auth
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
@@ -20,6 +19,8 @@ const NodeServerName = "node.zephra.internal"
 
 // A certificate's organizational unit holds its kind, and its common name its identity.
 const (
+	kindAuthority  = "authority"
+	kindIssuer     = "issuer"
 	kindNode       = "node"
 	kindSite       = "site"
 	nodeNamePrefix = "node-"
@@ -32,25 +33,28 @@ func newSubject(kind, name string) pkix.Name {
 	return pkix.Name{OrganizationalUnit: []string{kind}, CommonName: name}
 }
 
-func getName(chain []*x509.Certificate, kind string) (string, error) {
-	if len(chain) == 0 {
-		return "", errors.New("the peer presented no certificate")
+func getName(state tls.ConnectionState, kind string) (string, error) {
+	if len(state.VerifiedChains) == 0 {
+		return "", errors.New("the peer presented no verified certificate")
 	}
-	subject := chain[0].Subject
+	subject, issuer := state.PeerCertificates[0].Subject, state.PeerCertificates[0].Issuer
 	if !slices.Equal(subject.OrganizationalUnit, []string{kind}) {
 		return "", fmt.Errorf("certificate %q is not a %s certificate", subject.CommonName, kind)
+	}
+	if kind == kindNode && slices.Contains(issuer.OrganizationalUnit, kindIssuer) && issuer.CommonName != subject.CommonName {
+		return "", fmt.Errorf("certificate %q was issued by another node, %q", subject.CommonName, issuer.CommonName)
 	}
 	return subject.CommonName, nil
 }
 
 // GetSiteID returns the identity in a verified peer's site certificate.
 func GetSiteID(state tls.ConnectionState) (string, error) {
-	return getName(state.PeerCertificates, kindSite)
+	return getName(state, kindSite)
 }
 
 // GetNodeID returns the identity in a verified peer's node certificate.
 func GetNodeID(state tls.ConnectionState) (units.NodeID, error) {
-	name, err := getName(state.PeerCertificates, kindNode)
+	name, err := getName(state, kindNode)
 	if err != nil {
 		return 0, err
 	}

@@ -19,6 +19,7 @@ import (
 	"zephra.example/zephra/internal/config"
 	"zephra.example/zephra/internal/consensus"
 	"zephra.example/zephra/internal/contact"
+	"zephra.example/zephra/internal/enrollment"
 	"zephra.example/zephra/internal/gateway"
 	"zephra.example/zephra/internal/peer"
 	"zephra.example/zephra/internal/round"
@@ -64,6 +65,10 @@ type node struct {
 	sites     *gateway.Server
 	admission siteAdmission
 
+	operatorAPI *api.Server
+	// tokens holds the fleet.Tokens of the applied state.
+	tokens atomic.Value
+
 	// mutex protects replica and waiters.
 	mutex   sync.RWMutex
 	replica *round.Replica
@@ -96,6 +101,10 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	issuer, err := credentials.OpenIssuer()
+	if err != nil {
+		return err
+	}
 	var listeners [3]net.Listener
 	for index, address := range []string{settings.Listen.Peer, settings.Listen.Site, settings.Listen.API} {
 		if listeners[index], err = (&net.ListenConfig{KeepAlive: keepaliveInterval}).Listen(ctx, "tcp", address); err != nil {
@@ -123,7 +132,8 @@ func Run(ctx context.Context, options Options) error {
 	}
 	defer readings.Close()
 	n.sites = gateway.New(gateway.Config{
-		ClusterID: settings.ClusterID, Node: settings.ID, TLS: credentials.NewMutualServerConfig(), Handler: n, Ingest: readings, Logger: n.Logger,
+		ClusterID: settings.ClusterID, Node: settings.ID, Handler: n, Ingest: readings, Logger: n.Logger,
+		TLS: enrollment.NewListenerConfig(credentials), ServeEnrollment: enrollment.Server{Issuer: issuer, Registry: n}.ServeConnection,
 	})
 	n.admission.sites = n.sites
 	if err := n.openControlLog(); err != nil {
@@ -132,7 +142,7 @@ func Run(ctx context.Context, options Options) error {
 	defer n.Close()
 
 	cluster := &supervisor{node: n, readings: readings}
-	operatorAPI := api.New(api.Config{
+	n.operatorAPI = api.New(api.Config{
 		Node: settings, Backend: n, Cluster: cluster, Telemetry: readings, Logger: n.Logger,
 		ServerTLS: credentials.NewAPIServerConfig(), ClientTLS: credentials.NewClientConfig(),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
@@ -143,15 +153,16 @@ func Run(ctx context.Context, options Options) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // The workers run until the handover is complete.
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	defer operatorAPI.Close()
+	defer n.operatorAPI.Close()
 	defer cancel()
+	n.startRenewal(ctx, credentials, issuer)
 	workerResults := make(chan error, 3)
-	workers.Go(func() { workerResults <- operatorAPI.Serve(apiListener) })
-	workers.Go(func() { operatorAPI.RunSampler(ctx) })
+	workers.Go(func() { workerResults <- n.operatorAPI.Serve(apiListener) })
+	workers.Go(func() { n.operatorAPI.RunSampler(ctx) })
 	workers.Go(func() { n.runExchange(ctx) })
 	workers.Go(func() { n.runPlanner(ctx) })
 	workers.Go(func() { n.runReplanner(ctx, readings) })
-	workers.Go(func() { workerResults <- cluster.run(ctx, shutdown, operatorAPI) })
+	workers.Go(func() { workerResults <- cluster.run(ctx, shutdown, n.operatorAPI) })
 	workers.Go(func() { cluster.reconcileTelemetryMembers(ctx) })
 	workers.Go(func() { workerResults <- n.sites.Serve(ctx, siteListener) })
 	n.Logger.Info("node started", "gateway", settings.IsGateway(), "api", settings.Listen.API, "sites", settings.Listen.Site)

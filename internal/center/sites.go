@@ -15,7 +15,7 @@ import (
 var errRetired = errors.New("the site is retired")
 
 // AdmitSite implements gateway.Handler.
-func (n *node) AdmitSite(id string) (gateway.Site, error) {
+func (n *node) AdmitSite(id, keyHash string) (gateway.Site, error) {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	state := n.replica.State
@@ -25,6 +25,9 @@ func (n *node) AdmitSite(id string) (gateway.Site, error) {
 	}
 	if state.Ledger.Rows[index].State == escrow.Retired {
 		return gateway.Site{}, errRetired
+	}
+	if !state.GetCredential(index).AdmitsKey(keyHash) {
+		return gateway.Site{}, errKeyRefused
 	}
 	return gateway.Site{Index: index, Capacity: state.Ledger.Rows[index].Capacity, RatedPower: state.Sites[index].RatedPower}, nil
 }

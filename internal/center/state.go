@@ -20,6 +20,7 @@ func (n *node) Apply(entry consensus.Entry) error {
 	}
 	n.mutex.Lock()
 	effect := n.replica.Apply(entry.Index, entry.Term, command, clock.Now())
+	n.tokens.Store(n.replica.State.Tokens)
 	for _, result := range effect.Results {
 		n.completeWaiter(changeIdentity{key: result.Key, digest: result.Digest}, result)
 	}
@@ -30,7 +31,7 @@ func (n *node) Apply(entry consensus.Entry) error {
 		return n.replica.State.GetEnvelope(n.Node.ClusterID, site)
 	})
 	for _, site := range effect.Dismissed {
-		n.sites.Disconnect(site, errRetired)
+		n.sites.Disconnect(site, errDismissed)
 	}
 	n.planSignal.notify()
 	return nil
@@ -50,6 +51,10 @@ func (n *node) RestoreState(_ uint64, data []byte) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.setLeaderTerm(0)
+	n.tokens.Store(state.Tokens)
+	for _, site := range state.ListDismissedSites(n.replica.State) {
+		n.sites.Disconnect(site, errDismissed)
+	}
 	n.replica.Restore(state, clock.Now())
 	return nil
 }

@@ -14,7 +14,10 @@ import (
 	"zephra.example/zephra/client"
 )
 
-const pollInterval = 100 * time.Millisecond
+const (
+	pollInterval = 100 * time.Millisecond
+	keyFlagName  = "idempotency-key"
+)
 
 // ErrUnknownOutcome is wrapped by the error of a command whose change may or may not be saved.
 var ErrUnknownOutcome = errors.New("outcome unknown")
@@ -27,26 +30,34 @@ var stateDescriptions = map[client.ChangeState]string{
 
 // bindChange makes command send one change, wait briefly for it to be enforced, and print its state.
 func bindChange(command *cobra.Command, submit action[client.Change]) *cobra.Command {
-	givenKey := command.Flags().String("idempotency-key", "", "repeat an earlier change safely; random by default")
+	givenKey := addKeyFlag(command)
 	waitTimeout := command.Flags().Duration("wait", 2*time.Second, "longest wait for the change to be enforced")
 	return bindClient(command, func(ctx context.Context, call invocation) error {
-		key := cmp.Or(*givenKey, rand.Text())
-		change, err := submit(client.WithIdempotencyKey(ctx, key), call.api, call.arguments)
-		switch failure, isAPIError := errors.AsType[*client.Error](err); {
-		case err == nil:
-			change = waitUntilEnforced(ctx, call.api, change, *waitTimeout)
-		case isAPIError && failure.Outcome == client.OutcomeUnknown:
-			err = fmt.Errorf("%w (repeat the command with --idempotency-key %s): %w", ErrUnknownOutcome, key, err)
-		case isAPIError && len(failure.RefusedSites) > 1:
-			err = fmt.Errorf("refused for all %d sites, the first with %w", len(failure.RefusedSites), err)
-		case isAPIError:
-			err = fmt.Errorf("refused: %w", err)
-		}
-		if err = writeResult(call, writeChange, change, err); err == nil && len(change.RefusedSites) > 0 {
-			return fmt.Errorf("refused for %d of the sites, and saved for the others", len(change.RefusedSites))
-		}
-		return err
+		return runChange(ctx, call, *givenKey, *waitTimeout, submit)
 	})
+}
+
+func addKeyFlag(command *cobra.Command) *string {
+	return command.Flags().String(keyFlagName, "", "repeat an earlier change safely; random by default")
+}
+
+func runChange(ctx context.Context, call invocation, givenKey string, waitTimeout time.Duration, submit action[client.Change]) error {
+	key := cmp.Or(givenKey, rand.Text())
+	change, err := submit(client.WithIdempotencyKey(ctx, key), call.api, call.arguments)
+	switch failure, isAPIError := errors.AsType[*client.Error](err); {
+	case err == nil:
+		change = waitUntilEnforced(ctx, call.api, change, waitTimeout)
+	case isAPIError && failure.Outcome == client.OutcomeUnknown:
+		err = fmt.Errorf("%w (repeat the command with --idempotency-key %s): %w", ErrUnknownOutcome, key, err)
+	case isAPIError && len(failure.RefusedSites) > 1:
+		err = fmt.Errorf("refused for all %d sites, the first with %w", len(failure.RefusedSites), err)
+	case isAPIError:
+		err = fmt.Errorf("refused: %w", err)
+	}
+	if err = writeResult(call, writeChange, change, err); err == nil && len(change.RefusedSites) > 0 {
+		return fmt.Errorf("refused for %d of the sites, and saved for the others", len(change.RefusedSites))
+	}
+	return err
 }
 
 // waitUntilEnforced returns the newest known state of change. A failed poll is ignored, because the change stays saved.

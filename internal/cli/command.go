@@ -26,8 +26,10 @@ const (
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(), newConsoleCommand(),
-		newGroup("sites", "List, show, add and retire sites",
-			newListSitesCommand(), newShowSiteCommand(), newAddSiteCommand(), newRetireSiteCommand(), newHistoryCommand(), newIssueCertificateCommand()),
+		newGroup("sites", "List, show, add, import, enroll and retire sites",
+			newListSitesCommand(), newShowSiteCommand(), newAddSiteCommand(), newRetireSiteCommand(), newHistoryCommand(), newIssueCertificateCommand(),
+			newImportSitesCommand(), newEnrollmentTokensCommand(), newRevokeCertificateCommand()),
+		newTokensCommand(),
 		newEnergyCommand(),
 		newBillCommand(), newTariffsCommand(), newTermsCommand(), newPricesCommand(), newEarningsCommand(),
 		newGroup("reserve", "Set clients' backup reserves", newSetReserveCommand()),

@@ -81,6 +81,10 @@ func writeSite(output io.Writer, site client.Site) {
 	defer table.Flush()
 	table.addField("Site", "%v in region %v", site.ID, site.Region)
 	table.addField("Battery", "%v, %v", site.Capacity, site.RatedPower)
+	table.addRow("Certificate", site.Credential.State)
+	if expiresAt := site.Credential.TokenExpiresAt; !expiresAt.IsZero() {
+		table.addField("Enrollment token", "unused, valid until %v", expiresAt)
+	}
 	table.addField("Lease", "%v, saved version %v", site.Lease, site.Version)
 	table.addRow("Maker minimum", site.MakerMinimum)
 	table.addField("Client reserve", "%v, %v", site.ClientReserve, site.ReserveState)

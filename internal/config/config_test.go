@@ -50,11 +50,11 @@ func TestNodeDirectoriesAreSelfContained(t *testing.T) {
 		requireNoError(t, err)
 		credentials, err := auth.LoadCredentials(node.CAFile, node.CertificateFile, node.KeyFile)
 		requireNoError(t, err)
-		requireNoError(t, credentials.Certificate.Leaf.VerifyHostname("127.0.0.1"))
+		requireNoError(t, credentials.GetCertificate().Leaf.VerifyHostname("127.0.0.1"))
 		if _, err := os.Stat(filepath.Join(node.DataDirectory, ControlDirectory)); os.IsNotExist(err) != isGateway || node.IsGateway() != isGateway {
 			t.Errorf("node %d: expected gateway %t, actual %t with control directory error %v", id, isGateway, node.IsGateway(), err)
 		}
-		if node.FindToken(operator.Token).Role != RoleOperator || node.FindToken(reader.Token).Role != RoleReadOnly {
+		if node.Tokens[0] != (Token{"operator", RoleOperator, auth.HashSecret(operator.Token)}) || node.Tokens[1] != (Token{"read-only", RoleReadOnly, auth.HashSecret(reader.Token)}) {
 			t.Errorf("node %d: the profiles' tokens have the wrong roles: %+v", id, node.Tokens)
 		}
 	}

@@ -112,6 +112,9 @@ func (n *Node) validate() error {
 		if err := token.validate(); err != nil {
 			return fmt.Errorf("tokens[%d]: %w", index, err)
 		}
+		if slices.ContainsFunc(n.Tokens[:index], func(earlier Token) bool { return earlier.Name == token.Name }) {
+			return fmt.Errorf("tokens[%d]: name %q is repeated", index, token.Name)
+		}
 	}
 	return nil
 }

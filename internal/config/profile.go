@@ -1,8 +1,12 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v3"
 
 	"zephra.example/zephra/client"
 )
@@ -30,4 +34,20 @@ func LoadProfile(path string) (client.Config, error) {
 		return client.Config{}, fmt.Errorf("%s: ca_file: %w", path, err)
 	}
 	return client.Config{Endpoints: content.Endpoints, CACertificate: certificate, Token: content.Token}, nil
+}
+
+// DeriveProfile returns the content for a profile at targetPath: the cluster of the profile at sourcePath, and secret.
+func DeriveProfile(sourcePath, targetPath, secret string) ([]byte, error) {
+	var content profile
+	if err := readYAML(sourcePath, &content, &content.Version); err != nil {
+		return nil, err
+	}
+	content.Token = secret
+	var pathErr error
+	if filepath.Dir(sourcePath) != filepath.Dir(targetPath) {
+		resolvePaths(sourcePath, &content.CAFile)
+		content.CAFile, pathErr = filepath.Abs(content.CAFile)
+	}
+	data, err := yaml.Marshal(content)
+	return data, errors.Join(pathErr, err)
 }

@@ -1,12 +1,12 @@
 package config
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"slices"
-	"strings"
+
+	"zephra.example/zephra/internal/auth"
+	"zephra.example/zephra/internal/fleet"
 )
 
 // Role is the permission of an operator token.
@@ -15,7 +15,7 @@ type Role string
 // Values of Role.
 const (
 	RoleReadOnly Role = "read-only"
-	RoleOperator Role = "operator"
+	RoleOperator Role = fleet.RoleOperator
 )
 
 // Token is a node's record of an operator token. It holds a hash, never the secret.
@@ -27,13 +27,8 @@ type Token struct {
 
 // GenerateToken returns a secret with at least 128 random bits, and its record.
 func GenerateToken(name string, role Role) (secret string, token Token) {
-	secret = "zephra_" + rand.Text()
-	return secret, Token{Name: name, Role: role, SHA256: hashSecret(secret)}
-}
-
-func hashSecret(secret string) string {
-	hash := sha256.Sum256([]byte(secret))
-	return hex.EncodeToString(hash[:])
+	secret = auth.GenerateSecret()
+	return secret, Token{Name: name, Role: role, SHA256: auth.HashSecret(secret)}
 }
 
 func (t Token) validate() error {
@@ -44,14 +39,4 @@ func (t Token) validate() error {
 		return fmt.Errorf("sha256 of token %q is not 64 hexadecimal digits", t.Name)
 	}
 	return nil
-}
-
-// FindToken returns the token with the given secret, or nil. It compares hashes, so its timing reveals nothing about a secret.
-func (n *Node) FindToken(secret string) *Token {
-	hash := hashSecret(secret)
-	index := slices.IndexFunc(n.Tokens, func(token Token) bool { return strings.EqualFold(token.SHA256, hash) })
-	if index < 0 || secret == "" {
-		return nil
-	}
-	return &n.Tokens[index]
 }

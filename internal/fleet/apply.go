@@ -8,7 +8,7 @@ import (
 type Effect struct {
 	// Updated lists the sites that have a new envelope, and Renewed those that have a newer anchor (L3).
 	Updated, Renewed []units.SiteIndex
-	// Dismissed lists the sites that may no longer connect.
+	// Dismissed lists the sites whose connections must close: they are retired, or their key is revoked or replaced.
 	Dismissed []units.SiteIndex
 	// Results holds the outcome of each decided request.
 	Results []*Result

@@ -22,6 +22,11 @@ type Change struct {
 	PlaceOrder  *OrderRequest    `json:",omitempty"`
 	Economics   *EconomicsUpdate `json:",omitempty"`
 	CancelOrder OrderID          `json:",omitempty"`
+
+	Tokens            *TokenUpdate      `json:",omitempty"`
+	EnrollmentTokens  *EnrollmentTokens `json:",omitempty"`
+	EnrollSite        *Enrollment       `json:",omitempty"`
+	RevokeCertificate string            `json:",omitempty"`
 }
 
 // IsDispatch reports whether the change places or cancels an order.

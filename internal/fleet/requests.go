@@ -72,6 +72,14 @@ func (t *transaction) executeChange(change *Change, evidence *Evidence, result *
 		return OperationSetSettings, t.setSettings(change.SetSettings, evidence)
 	case change.Economics != nil:
 		return t.updateEconomics(change.Economics, result)
+	case change.Tokens != nil:
+		return t.updateTokens(change.Tokens)
+	case change.EnrollmentTokens != nil:
+		return OperationCreateEnrollmentTokens, t.createEnrollmentTokens(change.EnrollmentTokens)
+	case change.EnrollSite != nil:
+		return OperationEnrollSite, t.enrollSite(change.EnrollSite)
+	case change.RevokeCertificate != "":
+		return OperationRevokeCertificate, t.revokeCertificate(change.RevokeCertificate)
 	case change.Rebalance != nil:
 		return OperationRebalance, t.startRebalance(change.Rebalance.Weights)
 	default:

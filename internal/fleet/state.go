@@ -56,6 +56,9 @@ type State struct {
 	Plans []SavedPlan
 	// AwaitsCommitment is set from StartEpoch until an operator sets the commitment. No share is lowered meanwhile.
 	AwaitsCommitment bool
+	// Credentials is indexed by site, and may be shorter than Sites.
+	Credentials []SiteCredential
+	Tokens      Tokens
 
 	siteIndexes map[string]units.SiteIndex
 }

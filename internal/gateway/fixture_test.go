@@ -68,7 +68,7 @@ func startFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) AdmitSite(id string) (gateway.Site, error) {
+func (f *fixture) AdmitSite(id, _ string) (gateway.Site, error) {
 	index := slices.Index(siteIDs, id)
 	if index < 0 {
 		return gateway.Site{}, fmt.Errorf("site %q is not registered", id)

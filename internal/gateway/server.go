@@ -37,7 +37,8 @@ type Site struct {
 
 // Handler is the control plane of the node. Its methods are called concurrently.
 type Handler interface {
-	AdmitSite(id string) (Site, error)
+	// AdmitSite receives the identity and the auth.HashPublicKey of a verified certificate.
+	AdmitSite(id, keyHash string) (Site, error)
 	GetEnvelope(site units.SiteIndex) (lease.Envelope, bool)
 	// HandleRecord receives each status and disconnect. isUrgent is false for a periodic report.
 	HandleRecord(record *contact.Record, isUrgent bool)
@@ -58,6 +59,8 @@ type Config struct {
 	Handler   Handler
 	Ingest    Ingest
 	Logger    *slog.Logger
+	// ServeEnrollment serves a connection that negotiated an application protocol. It runs outside the loop and may block.
+	ServeEnrollment func(context.Context, *tls.Conn) error
 }
 
 // Server is the site listener of one node. It refuses sites until SetServing(true).

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -70,6 +72,9 @@ func (s *Server) authenticateConnection(ctx context.Context, plain net.Conn) {
 	session.backlogLimiter = rate.NewLimiter(backlogRate, backlogBurst)
 	session.connection = tls.Server(&session.socket, s.config.TLS)
 	err := session.connection.HandshakeContext(ctx)
+	if err == nil && session.connection.ConnectionState().NegotiatedProtocol != "" {
+		err = cmp.Or(s.config.ServeEnrollment(ctx, session.connection), io.EOF)
+	}
 	if err == nil {
 		err = session.socket.Detach()
 	}
@@ -111,7 +116,8 @@ func (s *session) handleMessage(message wire.Message) error {
 
 func (s *session) admitSite(message wire.Message) error {
 	config := &s.server.config
-	id, err := auth.GetSiteID(s.connection.ConnectionState())
+	state := s.connection.ConnectionState()
+	id, err := auth.GetSiteID(state)
 	if err != nil {
 		return err
 	}
@@ -131,11 +137,16 @@ func (s *session) admitSite(message wire.Message) error {
 	default:
 		return fmt.Errorf("the first message is %T, expected Hello or Standby", message)
 	}
-	site, err := config.Handler.AdmitSite(id)
+	keyHash := auth.HashPublicKey(state.PeerCertificates[0])
+	site, err := config.Handler.AdmitSite(id, keyHash)
 	if err != nil {
 		return err
 	}
-	if err := s.server.registerSession(s, site, primary); err != nil || primary != 0 {
+	if err := s.server.registerSession(s, site, primary); err != nil {
+		return err
+	}
+	// A Disconnect between the first check and the registration has missed this session.
+	if _, err := config.Handler.AdmitSite(id, keyHash); err != nil || primary != 0 {
 		return err
 	}
 	if envelope, exists := config.Handler.GetEnvelope(site.Index); exists {

@@ -63,7 +63,7 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 		}
 	}
 	for index, settings := range config.Sites {
-		started, err := startRunner(p, settings)
+		started, err := startRunner(ctx, p, settings)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("site %q: %w", settings.ID, err), p.Close())
 		}

@@ -1,6 +1,7 @@
 package siteruntime
 
 import (
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/device/simulated"
+	"zephra.example/zephra/internal/enrollment"
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/site"
@@ -36,7 +38,7 @@ type runner struct {
 	isStopped bool
 }
 
-func startRunner(process *Process, settings siteconfig.Site) (*runner, error) {
+func startRunner(ctx context.Context, process *Process, settings siteconfig.Site) (*runner, error) {
 	r := &runner{
 		process: process, settings: settings, logger: process.logger.With("site", settings.ID),
 		clock: clock.New(time.Duration(settings.ClockOffsetMillis)*time.Millisecond, settings.ClockDriftPPM),
@@ -46,6 +48,7 @@ func startRunner(process *Process, settings siteconfig.Site) (*runner, error) {
 		return nil, err
 	}
 	r.tlsConfig = credentials.NewClientConfig()
+	enrollment.StartRenewal(ctx, process.config, settings, credentials, r.logger)
 	store, err := spool.Open(filepath.Join(settings.DataDirectory, "spool"), spoolCapacity)
 	if err != nil {
 		return nil, err

@@ -206,6 +206,11 @@ func (b backend) Read(_ context.Context, read func(*round.View)) error {
 	return nil
 }
 
+func (b backend) GetTokens() (tokens fleet.Tokens) {
+	b.UpdateView(func(view *round.View) { tokens = view.State.Tokens })
+	return tokens
+}
+
 func (b backend) WatchStatus() (replica.Status, <-chan struct{}) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"zephra.example/zephra/internal/auth"
+)
+
+// GenerateSecret returns the secret of a new token, and the hash with which to create the token.
+// The caller generates it so that a lost response loses no secret.
+func GenerateSecret() (secret, sha256 string) {
+	secret = auth.GenerateSecret()
+	return secret, auth.HashSecret(secret)
+}
+
+// TokenRequest describes an API token to create.
+type TokenRequest struct {
+	Name   string `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"`
+	Role   string `json:"role" enum:"operator,read-only"`
+	SHA256 string `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of a secret with at least 128 random bits."`
+}
+
+// Token describes an API token.
+type Token struct {
+	Name      string `json:"name"`
+	Role      string `json:"role" enum:"operator,read-only"`
+	IsRevoked bool   `json:"revoked"`
+}
+
+// TokenList holds all API tokens, oldest first.
+type TokenList struct {
+	Tokens []Token `json:"tokens"`
+}
+
+// EnrollmentToken is the hash of one site's one-time secret.
+type EnrollmentToken struct {
+	SiteID string `json:"site_id" maxLength:"64"`
+	SHA256 string `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of a secret with at least 128 random bits."`
+}
+
+// EnrollmentTokensRequest is the body of Client.CreateEnrollmentTokens.
+type EnrollmentTokensRequest struct {
+	Tokens     []EnrollmentToken `json:"tokens" minItems:"1" maxItems:"100000" nullable:"false"`
+	LifetimeMS int64             `json:"lifetime_ms" minimum:"1" maximum:"7776000000" doc:"At most 90 days."`
+}
+
+// SiteCredential is the enrollment state of a site.
+type SiteCredential struct {
+	State          string    `json:"state" enum:"unenrolled,enrolled,revoked" doc:"An unenrolled site may connect with a certificate that was issued offline."`
+	KeySHA256      string    `json:"key_sha256,omitempty" doc:"Fingerprint of the enrolled key."`
+	TokenExpiresAt time.Time `json:"token_expires_at,omitzero" doc:"Set while the site has an unused enrollment token."`
+}
+
+// ListTokens returns the API tokens, without secrets or hashes.
+func (c *Client) ListTokens(ctx context.Context) (TokenList, error) {
+	return get[TokenList](ctx, c, "/v1/tokens", nil)
+}
+
+// CreateToken creates an API token.
+func (c *Client) CreateToken(ctx context.Context, token TokenRequest) (Change, error) {
+	return c.submit(ctx, http.MethodPost, "/v1/tokens", token)
+}
+
+// RevokeToken revokes an API token permanently, unless it is the last with role operator.
+func (c *Client) RevokeToken(ctx context.Context, name string) (Change, error) {
+	return c.submit(ctx, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), nil)
+}
+
+// CreateEnrollmentTokens replaces the enrollment tokens of up to 100,000 sites: all of them or none.
+func (c *Client) CreateEnrollmentTokens(ctx context.Context, tokens []EnrollmentToken, lifetime time.Duration) (Change, error) {
+	return c.submit(ctx, http.MethodPost, "/v1/enrollment-tokens", EnrollmentTokensRequest{Tokens: tokens, LifetimeMS: lifetime.Milliseconds()})
+}
+
+// RevokeCertificate disconnects a site, and refuses its certificates and its enrollment token. It can enroll with a new token.
+func (c *Client) RevokeCertificate(ctx context.Context, siteID string) (Change, error) {
+	return c.submit(ctx, http.MethodDelete, getSitePath(siteID)+"/certificate", nil)
+}

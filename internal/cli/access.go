@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/auth"
+	"zephra.example/zephra/internal/config"
+	"zephra.example/zephra/internal/enrollment"
+)
+
+const defaultEnrollmentLifetime = 7 * 24 * time.Hour
+
+// bindSecretChange makes command save the secrets from generate in the new file at *path, and then call submit, which
+// reads that file. A repetition with --idempotency-key reuses the file, and so sends the same change.
+func bindSecretChange(command *cobra.Command, path *string, generate action[[]byte], submit action[client.Change]) *cobra.Command {
+	requireFlags(command, "output")
+	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		switch _, err := os.Lstat(*path); {
+		case err == nil && command.Flags().Changed(keyFlagName):
+			return submit(ctx, api, arguments)
+		case err == nil:
+			return client.Change{}, fmt.Errorf("--output %s exists; name a new file", *path)
+		case !errors.Is(err, fs.ErrNotExist):
+			return client.Change{}, err
+		}
+		secrets, err := generate(ctx, api, arguments)
+		if err == nil {
+			err = auth.ReplaceFile(*path, secrets)
+		}
+		if err != nil {
+			return client.Change{}, err
+		}
+		change, err := submit(ctx, api, arguments)
+		if client.GetOutcome(err) == client.OutcomeRefused {
+			err = errors.Join(err, os.Remove(*path))
+		}
+		return change, err
+	})
+}
+
+func newTokensCommand() *cobra.Command {
+	list := &cobra.Command{Use: "list", Short: "List API tokens", Args: cobra.NoArgs}
+	bindQuery(list, writeTokens, func(ctx context.Context, api *client.Client, _ []string) (client.TokenList, error) {
+		return api.ListTokens(ctx)
+	})
+	revoke := &cobra.Command{Use: "revoke NAME", Short: "Revoke an API token on every node, permanently", Args: cobra.ExactArgs(1)}
+	bindChange(revoke, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		return api.RevokeToken(ctx, arguments[0])
+	})
+	return newGroup("tokens", "Create, list and revoke API tokens", newCreateTokenCommand(), list, revoke)
+}
+
+func writeTokens(output io.Writer, list client.TokenList) {
+	table := newTable(output)
+	defer table.Flush()
+	table.addRow("NAME", "ROLE", "REVOKED")
+	for _, token := range list.Tokens {
+		table.addRow(token.Name, token.Role, token.IsRevoked)
+	}
+}
+
+func newCreateTokenCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "create NAME", Short: "Create an API token and write a profile that holds it", Args: cobra.ExactArgs(1),
+		Example: "  zephra tokens create alice --role operator --output alice.yaml",
+	}
+	role := command.Flags().String("role", string(config.RoleReadOnly), "operator or read-only")
+	path := command.Flags().String("output", "", "new profile `file`")
+	generate := func(context.Context, *client.Client, []string) ([]byte, error) {
+		return config.DeriveProfile(command.Flag("profile").Value.String(), *path, auth.GenerateSecret())
+	}
+	return bindSecretChange(command, path, generate, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		profile, err := config.LoadProfile(*path)
+		if err != nil {
+			return client.Change{}, err
+		}
+		return api.CreateToken(ctx, client.TokenRequest{Name: arguments[0], Role: *role, SHA256: auth.HashSecret(profile.Token)})
+	})
+}
+
+func newEnrollmentTokensCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "create-tokens [SITE...]", Short: "Create one-time enrollment tokens, which replace those sites' earlier tokens",
+		Example: "  zephra sites create-tokens clinic-7 --output clinic-7.token\n  zephra sites create-tokens --new --output tokens.txt",
+	}
+	selectsNew := command.Flags().Bool("new", false, "all sites that have never enrolled or connected, and have no valid token")
+	lifetime := command.Flags().Duration("valid-for", defaultEnrollmentLifetime, "lifetime of the tokens, at most 2160h")
+	path := command.Flags().String("output", "", "new `file` for the tokens, one on each line")
+	generate := func(ctx context.Context, api *client.Client, siteIDs []string) (_ []byte, err error) {
+		if *selectsNew == (len(siteIDs) > 0) {
+			return nil, errors.New("expected either site IDs or --new")
+		}
+		if *selectsNew {
+			siteIDs, err = listNewSites(ctx, api)
+		}
+		tokens := make([]enrollment.Token, len(siteIDs))
+		for index, siteID := range siteIDs {
+			tokens[index] = enrollment.Token{SiteID: siteID, Secret: auth.GenerateSecret()}
+		}
+		return enrollment.FormatTokens(tokens), err
+	}
+	return bindSecretChange(command, path, generate, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
+		hashes, err := hashTokenFile(*path)
+		if err != nil {
+			return client.Change{}, err
+		}
+		return api.CreateEnrollmentTokens(ctx, hashes, *lifetime)
+	})
+}
+
+func listNewSites(ctx context.Context, api *client.Client) (siteIDs []string, err error) {
+	page, err := listAllSites(ctx, api, client.SiteQuery{Lease: client.LeaseNone})
+	for _, site := range page.Sites {
+		if site.Credential.State == "unenrolled" && site.Credential.TokenExpiresAt.Before(time.Now()) {
+			siteIDs = append(siteIDs, site.ID)
+		}
+	}
+	if err == nil && len(siteIDs) == 0 {
+		err = errors.New("--new matches no site; name a site to replace its token")
+	}
+	return siteIDs, err
+}
+
+func hashTokenFile(path string) (hashes []client.EnrollmentToken, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	tokens, err := enrollment.ReadTokens(file)
+	for _, token := range tokens {
+		hashes = append(hashes, client.EnrollmentToken{SiteID: token.SiteID, SHA256: auth.HashSecret(token.Secret)})
+	}
+	return hashes, err
+}
+
+func newRevokeCertificateCommand() *cobra.Command {
+	command := &cobra.Command{Use: "revoke-certificate SITE", Short: "Disconnect a site until it enrolls with a new token", Args: cobra.ExactArgs(1)}
+	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		return api.RevokeCertificate(ctx, arguments[0])
+	})
+}

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/siteimport"
+)
+
+func newImportSitesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "import FILE", Short: "Add the sites of a CSV file, all or none", Args: cobra.ExactArgs(1),
+		Long: "Add the sites of a CSV file, all or none. Other columns than these are ignored:\n\n" +
+			"  site_id,region,capacity_kwh,rated_power_kw,maker_minimum_kwh,client_reserve_percent\n  clinic-7,north,600,250,30,40",
+	}
+	isDryRun := command.Flags().Bool("dry-run", false, "check the file against the fleet, print its totals and save nothing")
+	givenKey := addKeyFlag(command)
+	return bindClient(command, func(ctx context.Context, call invocation) error {
+		file, err := os.Open(call.arguments[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		csv, err := io.ReadAll(io.LimitReader(file, siteimport.MaxFileSize+1)) // The node refuses the extra byte.
+		if err != nil {
+			return err
+		}
+		if *isDryRun {
+			preview, err := call.api.PreviewImport(ctx, csv)
+			return writeResult(call, writePreview, preview, err)
+		}
+		// There is no wait for enforcement, because the sites have yet to enroll.
+		return runChange(ctx, call, *givenKey, 0, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
+			return api.ImportSites(ctx, csv)
+		})
+	})
+}
+
+func writePreview(output io.Writer, preview client.ImportPreview) {
+	var total client.SiteSpec
+	regions := map[string]bool{}
+	for _, site := range preview.Sites {
+		regions[site.Region] = true
+		total.Capacity += site.Capacity
+		total.RatedPower += site.RatedPower
+		total.MakerMinimum += site.MakerMinimum
+		total.ClientReserve += site.ClientReserve
+	}
+	table := newTable(output)
+	defer table.Flush()
+	table.addRow("Sites", len(preview.Sites))
+	table.addRow("Regions", slices.Sorted(maps.Keys(regions)))
+	table.addField("Batteries", "%v, %v", total.Capacity, total.RatedPower)
+	table.addRow("Maker minimums", total.MakerMinimum)
+	table.addRow("Client reserves", total.ClientReserve)
+	table.addRow("The file is valid. Nothing was saved.")
+}
