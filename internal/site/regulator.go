@@ -64,9 +64,11 @@ type regulator struct {
 
 func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant) *regulator {
 	nameplate := battery.GetNameplate()
-	guardBand := nameplate.Capacity/guardBandDivisor + nameplate.MeasurementError
+	measured := newMeasurements(nameplate, bootID)
+	// On a slow clock a command lasts up to 1% longer than computed. That is the larger term above about 20C.
+	guardBand := max(nameplate.Capacity/guardBandDivisor, measured.computeDrain(nameplate.RatedPower, CommandTimeout/100)) + nameplate.MeasurementError
 	return &regulator{
-		measurements: newMeasurements(nameplate, bootID),
+		measurements: measured,
 		device:       battery,
 		guardBand:    guardBand,
 		deadband:     guardBand / 4,

@@ -191,3 +191,16 @@ func TestConstraintOfHigherPriorityWinsAConflict(t *testing.T) {
 	assertEqual(t, "allowed", allowed, lease.PowerRange{Min: 10, Max: 10})
 	assertEqual(t, "limit", limit, wire.LimitFloor)
 }
+
+func TestGuardBandCoversClockDriftOfFastBattery(t *testing.T) {
+	const ratedPower = 100 * units.Watts(testCapacity)
+	f := newFixtureWithBattery(t, siteconfig.Battery{Capacity: testCapacity, RatedPower: ratedPower, InitialCharge: testFloor + testCapacity/10})
+	envelope := f.createEnvelope(testFloor, ratedPower)
+	envelope.Power.Max = ratedPower
+	f.grantEnvelope(envelope)
+	command := f.site.controller.regulator.command
+	command.Timeout += command.Timeout / 100
+	assertEqual(t, "error", f.battery.WriteCommand(command), nil)
+	f.now = command.GetEnd()
+	assertInRange(t, "charge", f.getTrueCharge(), testFloor, testFloor+testCapacity/100)
+}
