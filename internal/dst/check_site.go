@@ -17,6 +17,8 @@ const (
 	commandTimeout = 4100 * time.Millisecond
 	// pendingGapFraction, of capacity, is how far a pending floor trails the charge: 3 hours of self-discharge.
 	pendingGapFraction = 1.0 / 8000
+	// restLevelDivisor is the ratio of capacity to an upper bound of the charge that a site keeps above its floor.
+	restLevelDivisor = 350
 	// floatErrorWh and clockError bound the rounding errors of the battery model and of convertToTrue.
 	floatErrorWh = 1e-3
 	clockError   = 10 * time.Nanosecond
@@ -61,17 +63,27 @@ func (h *siteHost) checkFloor() {
 	if state.ChargeWh < h.activeFloorWh-floatErrorWh {
 		reportViolation("P1", "%s has charge %.3f Wh, below its active floor of %.3f Wh", h.definition.ID, state.ChargeWh, h.activeFloorWh)
 	}
-	h.activeFloorWh = min(float64(h.getTotalFloor()), max(h.activeFloorWh, reachedWh))
+	if h.controller.envelope != nil { // A restarted controller cannot know that a floor is pending.
+		h.activeFloorWh = min(float64(h.getTotalFloor()), max(h.activeFloorWh, reachedWh))
+	}
 }
 
 // checkBatteryChange runs before next replaces the battery's trajectory.
 func (h *siteHost) checkBatteryChange(next simulated.State) {
 	h.checkFloor()
 	h.sim.checkReserve()
-	if next.Power > 0 && !next.IsEventResult && (!h.isLeased || next.Until > h.leaseDeadline) {
+	if next.Power > h.controller.getFallbackDischargeLimit() && !next.IsEventResult && (!h.isLeased || next.Until > h.leaseDeadline) {
 		reportViolation("S2", "%s discharges until %v with isLeased=%t and a lease deadline of %v",
 			h.definition.ID, time.Duration(next.Until), h.isLeased, time.Duration(h.leaseDeadline))
 	}
+}
+
+// getFallbackDischargeLimit returns the power that holds the fallback demand limit, or 0 if none applies (L5).
+func (c *controller) getFallbackDischargeLimit() units.Watts {
+	if c.envelope == nil || !c.envelope.Meter.FallbackDemand.IsSet {
+		return 0
+	}
+	return max(c.load-c.envelope.Meter.FallbackDemand.Power, 0)
 }
 
 // checkRecord receives the controller's history records.
@@ -91,13 +103,13 @@ func (c *controller) checkRecord(record history.Record) {
 	}
 }
 
-// checkFallback checks P4 after a control step. Without a lease a battery may only recharge to its floor (L5).
+// checkFallback checks P4 after a control step. Without a lease a battery charges only to its floor, or after peak shaving (L5).
 func (c *controller) checkFallback() {
 	if c.sim.now <= c.leaseDeadline {
 		return
 	}
-	state, restLevel := c.battery.ComputeState(), c.getTotalFloor()+c.definition.Capacity/1000
-	if c.isLeased || c.hasEnvelope && state.Power < 0 && state.ChargeWh > float64(restLevel) {
+	state, restLevel := c.battery.ComputeState(), c.getTotalFloor()+c.definition.Capacity/restLevelDivisor
+	if c.isLeased || c.envelope != nil && c.getFallbackDischargeLimit() == 0 && state.Power < 0 && state.ChargeWh > float64(restLevel) {
 		reportViolation("P4", "%s has isLeased=%t and power %d W after its lease deadline of %v", c.definition.ID, c.isLeased, state.Power, time.Duration(c.leaseDeadline))
 	}
 }
@@ -110,7 +122,8 @@ func (c *controller) checkEnvelope(next *history.Apply) {
 	if index <= c.applied.Version[1] {
 		reportViolation("P3", "%s applies version %v after %v", id, next.Version, c.applied.Version)
 	}
-	if grant, isGrant := c.received.(*wire.Grant); !isGrant || grant.Envelope.Anchor.BootID != c.bootID {
+	grant, isGrant := c.received.(*wire.Grant)
+	if !isGrant || grant.Envelope.Anchor.BootID != c.bootID {
 		reportViolation("S3", "%s applies version %v, which is not anchored in boot %d", id, next.Version, c.bootID)
 	}
 	deadline := c.readings[next.AnchorSequence-1].sampledAt.Add(leaseDuration)
@@ -118,7 +131,7 @@ func (c *controller) checkEnvelope(next *history.Apply) {
 		reportViolation("L2", "%s applies version %v after its deadline of %v or its expiry at index %d", id, next.Version, time.Duration(deadline), c.expiryIndex)
 	}
 	c.checkFloor()
-	c.applied, c.leaseDeadline, c.isLeased, c.hasEnvelope = *next, deadline, true, true
+	c.applied, c.leaseDeadline, c.isLeased, c.envelope = *next, deadline, true, &grant.Envelope
 	c.checkFloor()
 	c.sim.checkReserve()
 }

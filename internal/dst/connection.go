@@ -83,6 +83,9 @@ func (c *connection) admitSite() {
 
 func (c *connection) handleStatus(status *wire.Status, contactAt units.Instant, isUrgent bool) {
 	c.controller.contactAt = max(c.controller.contactAt, contactAt)
+	if status.Limit == wire.LimitFloor && status.Power == 0 && c.record.Status.Power > 0 {
+		c.sim.recordEvent("discharge stopped at floor", "%s", c.controller.definition.ID)
+	}
 	c.record = contact.NewRecord(c.controller.index, c.node.id, status, c.node.readClock())
 	c.sim.checkStaleness(c.node, &c.record)
 	c.node.addRecord(c.record, isUrgent)

@@ -20,6 +20,8 @@ type siteHost struct {
 	readingTruth
 	sim        *simulation
 	definition fleet.SiteDefinition
+	// load is the building's constant consumption.
+	load units.Watts
 	// index is valid once the site's registration is committed.
 	index         units.SiteIndex
 	battery       *simulated.Battery
@@ -45,8 +47,8 @@ type controller struct {
 	received   wire.Message
 	// readings is indexed by sequence number less 1.
 	readings []readingState
-	// hasEnvelope is true once this process has applied an envelope.
-	hasEnvelope bool
+	// envelope is nil until this process has applied one.
+	envelope *lease.Envelope
 }
 
 func (h *siteHost) startController() {

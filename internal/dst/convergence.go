@@ -174,7 +174,7 @@ func (s *simulation) comparePower(state *fleet.State) error {
 				continue
 			}
 			// A battery that is further than marginWh from a limit can run at its rated power.
-			marginWh := float64(h.definition.RatedPower)*2*commandTimeout.Hours() + float64(h.definition.Capacity)/1000
+			marginWh := float64(h.definition.RatedPower)*2*commandTimeout.Hours() + float64(h.definition.Capacity)/restLevelDivisor
 			if battery.ChargeWh > float64(h.getTotalFloor())+marginWh {
 				dischargeRoom += h.definition.RatedPower - battery.Power
 			}

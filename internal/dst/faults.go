@@ -13,7 +13,7 @@ const maxControllerDowntime = time.Hour
 
 // drawFaultEnd returns the end of a fault that starts now. No fault outlasts faultsEnd.
 func (s *simulation) drawFaultEnd() units.Instant {
-	return min(s.faultsEnd, s.now.Add(s.drawDuration(time.Second, 8*time.Second, time.Minute, s.profile.FaultPeriod/12)))
+	return min(s.faultsEnd, s.now.Add(s.drawDuration(time.Second, 8*time.Second, time.Minute, s.profile.FaultPeriod/8)))
 }
 
 // cutLinks cuts the traffic from side to others, from others to side, or both.

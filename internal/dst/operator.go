@@ -76,9 +76,13 @@ func (s *simulation) placeOrder() {
 		order.Duration = time.Second + s.drawDuration(s.profile.MaxChargeTime/2)
 	}
 	if s.drawBool(0.2) {
-		order.Start = fleet.UnixMilli(calendarOrigin.Add(time.Duration(s.now) + s.drawDuration(s.profile.MaxChargeTime/4)).UnixMilli())
+		order.Start = s.drawFutureTime(s.profile.MaxChargeTime / 4)
 	}
 	s.submitChange(fleet.Change{PlaceOrder: order})
+}
+
+func (s *simulation) drawFutureTime(maxDelay time.Duration) fleet.UnixMilli {
+	return fleet.UnixMilli(calendarOrigin.Add(time.Duration(s.now) + s.drawDuration(maxDelay)).UnixMilli())
 }
 
 func (s *simulation) cancelOrder() {

@@ -29,7 +29,7 @@ type Profile struct {
 var (
 	Minute = Profile{Name: "minute", FaultPeriod: 70 * time.Second, BurstCount: 14, MaxChargeTime: 90 * time.Second, MaxSiteCount: 12}
 	Hour   = Profile{Name: "hour", FaultPeriod: time.Hour, BurstCount: 120, MaxChargeTime: 30 * time.Minute, MaxSiteCount: 28}
-	Day    = Profile{Name: "day", FaultPeriod: 48 * time.Hour, BurstCount: 300, MaxChargeTime: 4 * time.Hour, MaxSiteCount: 12}
+	Day    = Profile{Name: "day", FaultPeriod: 24 * time.Hour, BurstCount: 200, MaxChargeTime: 4 * time.Hour, MaxSiteCount: 12}
 )
 
 // Summary describes a run. It depends only on the profile, the seed and the code.

@@ -17,13 +17,23 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// maxFailureCount ends a run of many seeds early.
-const maxFailureCount = 20
+const (
+	defaultSeedCount = 300
+	// maxFailureCount ends a run of many seeds early.
+	maxFailureCount = 20
+)
+
+// expectedEvents keeps a change of the fault generator from making the checks vacuous.
+var expectedEvents = []string{
+	"fallback", "lease expired", "site lowering", "share raised above charge", "discharge stopped at floor", "snapshot restored",
+	"old voter disk", "empty voter disk", "read answered", "refused as split", "refused as no_contact", "refused as capacity",
+	"refused as commitment", "saved rebalance", "saved retire_site", "saved cancel_order",
+}
 
 var (
 	profileName = flag.String("profile", Minute.Name, "profile of TestSeeds: minute, hour or day")
 	firstSeed   = flag.Uint64("seed", 0, "first seed of TestSeeds")
-	seedCount   = flag.Uint64("seeds", 300, "number of seeds of TestSeeds")
+	seedCount   = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
 	isTraced    = flag.Bool("events", false, "print every fault, change, entry and envelope")
 )
 
@@ -78,6 +88,21 @@ func TestSeeds(t *testing.T) {
 	counts := runSeeds(t, profiles[*profileName], *firstSeed, *seedCount)
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%12d %s", counts[name], name)
+	}
+	if *seedCount >= defaultSeedCount && !t.Failed() {
+		require.Subset(t, slices.Collect(maps.Keys(counts)), expectedEvents, "the seeds must reach these states")
+	}
+}
+
+func TestLongProfiles(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes about 30 s of CPU time")
+	}
+	for profile, count := range map[Profile]uint64{Hour: 4, Day: 1} {
+		t.Run(profile.Name, func(t *testing.T) {
+			t.Parallel()
+			runSeeds(t, profile, 0, count)
+		})
 	}
 }
 

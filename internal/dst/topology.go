@@ -81,10 +81,14 @@ func (s *simulation) createSite() *siteHost {
 		Capacity: capacity, MakerMinimum: s.drawEnergy(capacity, 0, 0.1), ClientReserve: s.drawEnergy(capacity, 0, 0.4),
 		RatedPower: capacity.Over(time.Duration(float64(s.profile.MaxChargeTime) * s.drawFloat(0.4, 1))),
 	}
+	h.load = h.definition.RatedPower / 2
 	var err error
 	h.battery, err = simulated.New(simulated.Config{
-		SiteID:        h.definition.ID,
-		Parameters:    siteconfig.Battery{Capacity: capacity, RatedPower: h.definition.RatedPower, InitialCharge: s.drawEnergy(capacity, 0.1, 1), Efficiency: s.drawFloat(0.85, 1)},
+		SiteID: h.definition.ID,
+		Parameters: siteconfig.Battery{
+			Capacity: capacity, RatedPower: h.definition.RatedPower, Load: h.load,
+			InitialCharge: s.drawEnergy(capacity, 0.1, 1), Efficiency: s.drawFloat(0.85, 1),
+		},
 		Now:           func() units.Instant { return s.now },
 		ConvertToTrue: func(local units.Instant) units.Instant { return h.controller.convertToTrue(local) },
 		SaveState: func(next simulated.State) error {
