@@ -72,6 +72,8 @@ func New(config Config) (*Client, error) {
 			TLSClientConfig:     &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13},
 			DialContext:         (&net.Dialer{Timeout: DefaultTimeout}).DialContext,
 			TLSHandshakeTimeout: DefaultTimeout,
+			// Without a limit, every request that waited for a restarting node starts its own TLS handshake.
+			MaxConnsPerHost: 4,
 			// With HTTP/2, cancelling a hedged attempt leaves its connection open.
 			ForceAttemptHTTP2: true,
 			HTTP2:             &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 5 * time.Second},
