@@ -45,6 +45,10 @@ type Site struct {
 	Reading        *LiveReading   `json:"reading,omitempty" doc:"Absent if the site has not reported since the responding node started."`
 }
 
+// UnknownStalenessMS, 100 years, is the staleness of a stored reading whose site has not reported since the
+// whole center last started.
+const UnknownStalenessMS int64 = 100 * 365 * 24 * 60 * 60 * 1000
+
 // Freshness states when a reading was taken and how old it is (P5, T4).
 type Freshness struct {
 	Timestamp     time.Time `json:"timestamp" doc:"Sample time, corrected for the site's clock offset."`

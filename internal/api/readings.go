@@ -79,7 +79,10 @@ func (l *siteLookup) convertStoredReading(reading telemetry.Reading) client.Read
 	now := l.fleetTime.Add(elapsed)
 	calendarAge := now.Sub(convertUnixMilli(reading.CorrectedUnixMilli))
 	freshness := newFreshness(now, calendarAge, reading.SiteUnixMilli)
-	_, freshness.StalenessMS = describeAge(now, l.record.BoundReadingAge(&reading.Reading, calendarAge, l.now.Add(elapsed)))
+	freshness.StalenessMS = client.UnknownStalenessMS
+	if age, isBounded := l.record.BoundReadingAge(&reading.Reading, calendarAge, l.now.Add(elapsed)); isBounded {
+		_, freshness.StalenessMS = describeAge(now, age)
+	}
 	return client.Reading{
 		Freshness: freshness,
 		BootID:    uint64(reading.BootID), Sequence: reading.Sequence,

@@ -46,7 +46,7 @@ func formatValue(value any) string {
 	case client.Coverage:
 		text := fmt.Sprintf("%d of %d sites", value.ReportingCount, value.SiteCount)
 		if value.ReportingCount > 0 {
-			text += fmt.Sprintf(", oldest %s (age %s)", formatValue(value.OldestTimestamp), convertMilliseconds(value.StalenessMS))
+			text += fmt.Sprintf(", oldest %s (age %s)", formatValue(value.OldestTimestamp), formatStaleness(value.StalenessMS))
 		}
 		return text
 	case client.Contingency:
@@ -79,4 +79,11 @@ func (t table) addNextPage(token string) {
 	if token != "" {
 		t.addRow("For the next page, add --page-token " + token)
 	}
+}
+
+func formatStaleness(stalenessMS int64) string {
+	if stalenessMS == client.UnknownStalenessMS {
+		return "unknown"
+	}
+	return formatValue(convertMilliseconds(stalenessMS))
 }

@@ -47,7 +47,7 @@ func writeReadings(output io.Writer, page client.ReadingPage) {
 	defer table.Flush()
 	table.addRow("TIMESTAMP", "AGE", "CHARGE", "POWER", "LOAD", "METER CHARGED", "METER DISCHARGED", "FLAGS")
 	for _, reading := range page.Readings {
-		table.addRow(reading.Timestamp, convertMilliseconds(reading.StalenessMS), formatCharge(reading.Charge, reading.Flags),
+		table.addRow(reading.Timestamp, formatStaleness(reading.StalenessMS), formatCharge(reading.Charge, reading.Flags),
 			reading.Power, reading.Load, reading.Charged, reading.Discharged, reading.Flags)
 	}
 	if len(page.Readings) == 0 {

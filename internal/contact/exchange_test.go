@@ -104,10 +104,13 @@ func FuzzBatch(f *testing.F) {
 func TestStoredReadingAgeDoesNotDependOnCalendarTime(t *testing.T) {
 	const minute = units.Instant(time.Minute)
 	record := Record{Node: 1, SampledAt: 50 * minute, Status: wire.Status{Anchor: lease.Anchor{BootID: 1}, SampledAt: 3 * minute}}
-	if age := record.BoundReadingAge(&wire.Reading{BootID: 1, SampledAt: 2 * minute}, -time.Hour, 51*minute); age != 120600*time.Millisecond {
+	if age, _ := record.BoundReadingAge(&wire.Reading{BootID: 1, SampledAt: 2 * minute}, -time.Hour, 51*minute); age != 120600*time.Millisecond {
 		t.Errorf("same boot: expected 2m0.6s, actual %v", age)
 	}
-	if age := record.BoundReadingAge(&wire.Reading{BootID: 2, SampledAt: 90 * minute}, time.Hour, 51*minute); age <= time.Hour {
+	if age, _ := record.BoundReadingAge(&wire.Reading{BootID: 2, SampledAt: 90 * minute}, time.Hour, 51*minute); age <= time.Hour {
 		t.Errorf("before a host restart: expected more than 1h, actual %v", age)
+	}
+	if age, isBounded := new(Record).BoundReadingAge(&wire.Reading{BootID: 1}, -time.Hour, minute); isBounded {
+		t.Errorf("without a live status: expected no bound, actual %v", age)
 	}
 }

@@ -53,16 +53,17 @@ func (r *Record) HasLease(now units.Instant) bool {
 
 // BoundReadingAge returns an upper bound of the age of one of the site's stored readings (T4).
 // calendarAge is the age according to the reading's corrected timestamp. It is needed only for a reading
-// of another boot, because the site's monotonic clock restarts if its host did.
-func (r *Record) BoundReadingAge(reading *wire.Reading, calendarAge time.Duration, now units.Instant) time.Duration {
-	earliest := now
-	if r.IsKnown() {
-		earliest = lease.Echo{Stamp: r.SampledAt, ReceivedAt: r.Status.SampledAt}.ComputeEarliest(reading.SampledAt)
+// of another boot, because the site's monotonic clock restarts if its host did. There is no bound until the
+// site has reported since the whole center last started: no monotonic clock spans that restart.
+func (r *Record) BoundReadingAge(reading *wire.Reading, calendarAge time.Duration, now units.Instant) (age time.Duration, isBounded bool) {
+	if !r.IsKnown() {
+		return 0, false
 	}
+	earliest := lease.Echo{Stamp: r.SampledAt, ReceivedAt: r.Status.SampledAt}.ComputeEarliest(reading.SampledAt)
 	if reading.BootID != r.Status.Anchor.BootID {
 		earliest = min(earliest, lease.Echo{Stamp: now, ReceivedAt: now}.ComputeEarliest(now.Add(-calendarAge-fleetTimeError)))
 	}
-	return now.Sub(earliest)
+	return now.Sub(earliest), true
 }
 
 func (r *Record) supersedes(stored *Record) bool {
