@@ -25,14 +25,15 @@ type Renewal struct {
 	Logger             *slog.Logger
 }
 
-// Start renews the certificate whenever it is due, until ctx ends. Between checks it holds a timer and no goroutine.
+// Start renews the certificate before it returns, if that is due, and from then on whenever it is due, until ctx ends.
+// Between checks it holds a timer and no goroutine.
 func (r Renewal) Start(ctx context.Context) {
 	switch {
 	case ctx.Err() != nil:
 	case time.Until(r.Credentials.GetCertificate().Leaf.NotAfter) > renewalMargin:
 		r.scheduleCheck(ctx, expiryCheckInterval)
 	default:
-		go r.attemptRenewal(ctx)
+		r.attemptRenewal(ctx)
 	}
 }
 

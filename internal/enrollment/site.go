@@ -75,10 +75,10 @@ func prepareKey(keyFile, pendingFile, secret string) ([]byte, error) {
 	return data, auth.ReplaceFile(pendingFile, data)
 }
 
-// StartRenewal keeps the site's certificate valid until ctx ends.
+// StartRenewal keeps the site's certificate valid until ctx ends. It does not wait for a node.
 func StartRenewal(ctx context.Context, config siteconfig.Config, site siteconfig.Site, credentials *auth.Credentials, logger *slog.Logger) {
 	client := newClient(config, site, credentials)
-	auth.Renewal{
+	go auth.Renewal{
 		Credentials: credentials, CertificateFile: site.CertificateFile, Logger: logger,
 		RequestCertificate: func(ctx context.Context) ([]byte, error) {
 			return client.requestCertificate(ctx, protocolRenew, request{})
