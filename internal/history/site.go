@@ -47,6 +47,8 @@ type Apply struct {
 	Share         units.WattHours `json:"share"`
 	Overlapping   bool            `json:"overlapping,omitempty"`
 	Setpoint      units.Watts     `json:"w,omitempty"`
+	// HasMeterLimits is true if the site holds a limit at its grid connection in fallback.
+	HasMeterLimits bool `json:"meter_limits,omitempty"`
 	// AnchorSequence is the sequence number of the anchor's Reading in the current boot.
 	AnchorSequence uint64 `json:"anchor"`
 }
@@ -63,6 +65,8 @@ type Reading struct {
 	Charged    units.WattHours `json:"in_wh,omitempty"`
 	Discharged units.WattHours `json:"out_wh,omitempty"`
 	MeterEpoch uint64          `json:"epoch,omitempty"`
+	// Load is the building's consumption.
+	Load units.Watts `json:"load_w,omitempty"`
 	// MeterInvalid is true if the site flagged the registers as unusable for energy totals.
 	MeterInvalid bool `json:"meter_invalid,omitempty"`
 }

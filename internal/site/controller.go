@@ -94,6 +94,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope) {
 		MakerMinimum: floors.MakerMinimum, ClientReserve: floors.ClientReserve, Share: floors.Share,
 		Overlapping: floors.Accounting == lease.Overlapping,
 		Setpoint:    envelope.Setpoint, AnchorSequence: envelope.Anchor.Sequence,
+		HasMeterLimits: envelope.Meter.Import.IsSet || envelope.Meter.Export.IsSet || envelope.Meter.FallbackDemand.IsSet,
 	}})
 }
 
@@ -109,7 +110,7 @@ func (c *controller) createReading() wire.Reading {
 	r := c.regulator
 	meter := r.getMeter()
 	c.record(history.Record{Reading: &history.Reading{
-		BootID: uint64(c.bootID), Sequence: c.readingSequence, Charge: r.getCharge(),
+		BootID: uint64(c.bootID), Sequence: c.readingSequence, Charge: r.getCharge(), Load: r.load,
 		Charged: meter.Charged, Discharged: meter.Discharged, MeterEpoch: meter.Epoch, MeterInvalid: !r.isMeterValid,
 	}})
 	return wire.Reading{

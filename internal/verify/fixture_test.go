@@ -28,6 +28,7 @@ func getInstant(seconds float64) units.Instant {
 
 // scriptedSite writes the records of a correct site, except where a test intervenes.
 type scriptedSite struct {
+	load              units.Watts
 	fleet             *scriptedFleet
 	id                string
 	battery           history.Battery
@@ -129,7 +130,7 @@ func (s *scriptedSite) produceReading() {
 	s.advanceBattery()
 	s.sequence, s.readingTime = s.sequence+1, s.fleet.now
 	produced := history.Reading{
-		BootID: s.bootID, Sequence: s.sequence, Charge: units.WattHours(s.battery.ChargeWh), MeterEpoch: s.battery.MeterEpoch,
+		BootID: s.bootID, Sequence: s.sequence, Load: s.load, Charge: units.WattHours(s.battery.ChargeWh), MeterEpoch: s.battery.MeterEpoch,
 		Charged: units.WattHours(s.battery.ChargedWh), Discharged: units.WattHours(s.battery.DischargedWh),
 	}
 	s.readings = append(s.readings, produced)

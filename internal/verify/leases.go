@@ -86,6 +86,12 @@ func (a *analysis) checkCommands(s *site) {
 		if part.power < 0 && (mayRecharge || part.isInjected) {
 			continue
 		}
+		if current.mode == modeFallback && current.HasMeterLimits {
+			if load := s.findHighestLoad(part.start); a.countCheck(Fallback, part.power > max(load, 0)) {
+				a.addViolation(Fallback, part.start, "site %s exported in fallback: it discharged %d W into a load of %d W", s.id, part.power, load)
+			}
+			continue
+		}
 		isNewCommand := index == 0 || s.battery[index-1].power != part.power
 		if a.countCheck(Fallback, s.battery.getEnd(index) > current.getDeadline() || isNewCommand && current.mode != modeLeased) {
 			a.addViolation(Fallback, part.start, "site %s ran its battery at %d W without a live lease", s.id, part.power)

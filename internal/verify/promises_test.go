@@ -267,11 +267,23 @@ func TestFallback(t *testing.T) {
 			s.commandBattery(power, 5*time.Second)
 		}
 	}
+	shaveLoad := func(load units.Watts) func(*scriptedFleet, *scriptedSite) {
+		return func(f *scriptedFleet, s *scriptedSite) {
+			s.load, s.envelope.HasMeterLimits = load, true
+			f.advanceTo(6)
+			duringCut(history.IsolateSites, func(f *scriptedFleet, s *scriptedSite) {
+				f.advanceTo(37)
+				s.commandBattery(ratedPower, time.Second)
+			})(f, s)
+		}
+	}
 	runCases(t, []historyCase{
 		{"late fallback", "P4: not in fallback", duringCut(history.IsolateSites, func(_ *scriptedFleet, s *scriptedSite) { s.leaseEnd = getInstant(30.1) })},
 		{"paused controller", "", duringCut(history.PauseSites, commandAt(1, ratedPower))},
 		{"command outlasts the lease", "P4: without a live lease", duringCut(history.IsolateSites, commandAt(26, ratedPower))},
 		{"charge setpoint in fallback", "P4: without a live lease", duringCut(history.IsolateSites, commandAt(32, -ratedPower))},
+		{"peak shaving in fallback", "", shaveLoad(ratedPower * 101 / 100)},
+		{"export in fallback", "P4: exported in fallback", shaveLoad(ratedPower * 99 / 100)},
 		{"recharge in fallback", "", duringCut(history.IsolateSites, func(f *scriptedFleet, s *scriptedSite) {
 			s.injectCharge(initialFloor + 300)
 			commandAt(32, -ratedPower)(f, s)

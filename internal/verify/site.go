@@ -134,6 +134,15 @@ func (s *site) findReading(bootID, sequence uint64) *reading {
 	return nil
 }
 
+// findHighestLoad returns the higher load of the readings just before and just after t.
+func (s *site) findHighestLoad(t units.Instant) (load units.Watts) {
+	next := sort.Search(len(s.readings), func(index int) bool { return s.readings[index].producedAt >= t })
+	for _, r := range s.readings[max(next-1, 0):min(next+1, len(s.readings))] {
+		load = max(load, r.Load)
+	}
+	return load
+}
+
 func (s *site) confirmReadings(t units.Instant, confirmed *history.Confirmed) error {
 	for sequence := confirmed.First; sequence <= confirmed.Last; sequence++ {
 		r := s.findReading(confirmed.BootID, sequence)

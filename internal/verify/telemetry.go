@@ -17,6 +17,7 @@ func (a *analysis) checkReadings(s *site) {
 			continue
 		}
 		stored.MeterInvalid = produced.MeterInvalid // The flag is not read back; checkEnergy covers its effect.
+		stored.Load = produced.Load                 // It is not read back either.
 		if stored != produced.Reading {
 			a.addViolation(NoDoubleCount, produced.producedAt, "site %s: a stored reading differs: expected %+v, actual %+v", s.id, produced.Reading, stored)
 		}
