@@ -31,7 +31,7 @@ func NewCommands() []*cobra.Command {
 			newImportSitesCommand(), newEnrollmentTokensCommand(), newRevokeCertificateCommand()),
 		newTokensCommand(),
 		newEnergyCommand(),
-		newBillCommand(), newTariffsCommand(), newTermsCommand(), newPricesCommand(), newEarningsCommand(),
+		newBillCommand(), newBacktestCommand(), newTariffsCommand(), newTermsCommand(), newPricesCommand(), newEarningsCommand(),
 		newGroup("reserve", "Set clients' backup reserves", newSetReserveCommand()),
 		newGroup("commitment", "Set the reserve that the fleet holds for the utility", newSetCommitmentCommand()),
 		newGroup("settings", "Show and set fleet settings", newShowSettingsCommand(), newSetSettingsCommand()),

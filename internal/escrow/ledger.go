@@ -147,7 +147,7 @@ func (l *Ledger) SetBase(site units.SiteIndex, makerMinimum, clientReserve units
 		return err
 	}
 	shareCapacity := l.ShareCapacity + accounting.GetShareOffset(row.GetBase()) - accounting.GetShareOffset(base)
-	if err := validateTarget(l.Policy.Commitment, shareCapacity); err != nil && shareCapacity < l.ShareCapacity {
+	if err := ValidateTarget(l.Policy.Commitment, shareCapacity); err != nil && shareCapacity < l.ShareCapacity {
 		return err
 	}
 	l.ShareCapacity = shareCapacity
@@ -170,7 +170,7 @@ func (l *Ledger) Retire(site units.SiteIndex) error {
 		}
 	}
 	shareCapacity := l.ShareCapacity - l.Rows[site].GetShareLimit(l.Policy.Accounting)
-	if err := validateTarget(l.Policy.Commitment, shareCapacity); err != nil {
+	if err := ValidateTarget(l.Policy.Commitment, shareCapacity); err != nil {
 		return err
 	}
 	l.ShareCapacity = shareCapacity

@@ -25,6 +25,9 @@ type Contingency struct {
 	Energy units.WattHours
 }
 
+// DefaultChurnMarginPercent is the ChurnMarginPercent of a new fleet.
+const DefaultChurnMarginPercent = 3
+
 // Policy holds the operator's settings for the fleet reserve.
 type Policy struct {
 	Commitment  units.WattHours
@@ -59,7 +62,7 @@ func (l *Ledger) SetPolicy(policy Policy, version lease.Version) error {
 	isNewMode := policy.Accounting != l.Policy.Accounting
 	shareCapacity := l.computeShareCapacity(policy.Accounting)
 	if isNewMode || policy.Commitment > l.Policy.Commitment || policy.Contingency.Energy > l.Policy.Contingency.Energy {
-		if err := validateTarget(policy.Commitment+policy.Contingency.Energy, shareCapacity); err != nil {
+		if err := ValidateTarget(policy.Commitment+policy.Contingency.Energy, shareCapacity); err != nil {
 			return err
 		}
 	}
@@ -76,7 +79,8 @@ func (l *Ledger) SetPolicy(policy Policy, version lease.Version) error {
 	return nil
 }
 
-func validateTarget(target, shareCapacity units.WattHours) error {
+// ValidateTarget returns ErrCapacity if shareCapacity cannot hold a fleet reserve of target (E7).
+func ValidateTarget(target, shareCapacity units.WattHours) error {
 	if target > shareCapacity {
 		return fmt.Errorf("%w: a fleet reserve of %.3f MWh exceeds the %.3f MWh that the sites can hold",
 			ErrCapacity, target.MWh(), shareCapacity.MWh())

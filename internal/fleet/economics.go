@@ -40,7 +40,8 @@ type Terms struct {
 	Efficiency, WearPerKWh float64
 }
 
-var defaultTerms = Terms{Efficiency: 0.95, WearPerKWh: 0.02}
+// DefaultTerms apply to a site until an operator sets others.
+var DefaultTerms = Terms{Efficiency: 0.95, WearPerKWh: 0.02}
 
 // EconomicsUpdate is a change of Economics. Exactly one field is set.
 type EconomicsUpdate struct {
@@ -64,7 +65,7 @@ func (e *Economics) GetTerms(site units.SiteIndex) Terms {
 	if int(site) < len(e.Terms) {
 		return e.Terms[site]
 	}
-	return defaultTerms
+	return DefaultTerms
 }
 
 // GetPrices returns the prices of a region.
@@ -126,7 +127,7 @@ func (t *transaction) setTerms(update *TermsUpdate, result *Result) *Refusal {
 	if refusal != nil {
 		return refusal
 	}
-	all := slices.Concat(t.Economics.Terms, slices.Repeat([]Terms{defaultTerms}, len(t.Sites)-len(t.Economics.Terms)))
+	all := slices.Concat(t.Economics.Terms, slices.Repeat([]Terms{DefaultTerms}, len(t.Sites)-len(t.Economics.Terms)))
 	for _, site := range sites {
 		terms := &all[site]
 		assignIfSet(&terms.Tariff, update.Tariff)

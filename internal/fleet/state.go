@@ -67,7 +67,7 @@ type State struct {
 func NewState() *State {
 	return &State{
 		Version:     lease.Version{Epoch: lease.FirstEpoch},
-		Ledger:      escrow.Ledger{Policy: escrow.Policy{ChurnMarginPercent: 3}},
+		Ledger:      escrow.Ledger{Policy: escrow.Policy{ChurnMarginPercent: escrow.DefaultChurnMarginPercent}},
 		Split:       SplitThresholds{FleetPercent: 10, RegionPercent: 50},
 		siteIndexes: map[string]units.SiteIndex{},
 	}

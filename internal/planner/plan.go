@@ -50,7 +50,7 @@ func (p *Plan) GetOffer(slot int) Offer { return p.Slots[slot].offer }
 
 // GetSetpoint returns the setpoint that goes with GetMeterLimits. It omits the power that only serves
 // those limits, because the site computes that from its actual load.
-func (p *Plan) GetSetpoint(slot int) units.Watts { return convertToWatts(p.Slots[slot].setpointKW) }
+func (p *Plan) GetSetpoint(slot int) units.Watts { return units.ConvertKW(p.Slots[slot].setpointKW) }
 
 // GetMeterLimits returns the limits that the site holds during slot.
 func (p *Plan) GetMeterLimits(slot int) lease.MeterLimits {
@@ -64,15 +64,11 @@ func (p *Plan) GetMeterLimits(slot int) lease.MeterLimits {
 	}
 }
 
-func convertToWatts(powerKW float64) units.Watts {
-	return units.Watts(math.Round(powerKW * float64(units.Kilowatt)))
-}
-
 func convertToLimit(powerKW float64) lease.MeterLimit {
 	if math.IsInf(powerKW, 1) {
 		return lease.MeterLimit{}
 	}
-	return lease.MeterLimit{IsSet: true, Power: convertToWatts(powerKW)}
+	return lease.MeterLimit{IsSet: true, Power: units.ConvertKW(powerKW)}
 }
 
 // setSchedule fills the plan from a solution of source and its dual values.

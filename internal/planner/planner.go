@@ -94,6 +94,11 @@ func (p *Planner) buildProblem(calendar Calendar, usage *monthUsage, battery Bat
 		}
 		p.problem.addSlot(loadKW[index], peakLoadKW[index], getSettledRates(calendar, interval, buy, sell), charges)
 	}
+	// In a tie, end with a full battery only if the charge can serve a later peak.
+	p.problem.finalValuePerKWh -= tolerance
+	if len(p.problem.charges) > 0 {
+		p.problem.finalValuePerKWh += p.problem.getHoldingOffset(len(loadKW))
+	}
 	p.lowerKW = resize(p.lowerKW, len(p.upperKW))
 	for index, highestLoadKW := range p.upperKW {
 		charge := &p.problem.charges[index]

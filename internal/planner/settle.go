@@ -2,6 +2,9 @@ package planner
 
 import "math"
 
+// unknownPricePerKWh keeps a battery idle in a slot that has neither a tariff nor a price.
+const unknownPricePerKWh = 1000
+
 // Settlement divides a site's metered energy between its tariff and the market.
 type Settlement struct {
 	// BilledKW is the grid power that the tariff bills in each slot: the meter's, plus the discharge that was sold.
@@ -60,6 +63,8 @@ func computeTradedPower(calendar Calendar, interval *Interval, usage *monthUsage
 func getSettledRates(calendar Calendar, interval *Interval, buy, sell float64) energyRates {
 	price, sell := interval.PricePerKWh, min(sell, buy)
 	switch {
+	case calendar.Tariff == nil && !interval.HasPrice:
+		return energyRates{imported: unknownPricePerKWh, surplus: unknownPricePerKWh, consumed: -unknownPricePerKWh, exported: -unknownPricePerKWh}
 	case calendar.Tariff == nil:
 		return energyRates{imported: price, surplus: price, consumed: price, exported: price}
 	case interval.HasPrice:

@@ -1,10 +1,10 @@
 package round
 
 import (
-	"math"
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/allocator"
 	"zephra.example/zephra/internal/dispatch"
 	"zephra.example/zephra/internal/fleet"
 	"zephra.example/zephra/internal/units"
@@ -14,9 +14,6 @@ import (
 const (
 	// replanTimeout is the time for which a new leader without schedules follows the saved setpoints.
 	replanTimeout = 2 * time.Minute
-	// reserveCostStep is the daily cost of a kWh of reserve below which sites count as equal. Above it,
-	// costs are rounded to powers of two, so that reserve stays spread and forecast noise moves none.
-	reserveCostStep = 0.02
 )
 
 // Step is one interval of a site's schedule.
@@ -126,7 +123,7 @@ func (l *leader) getReserveCost(index int, weight float64) float64 {
 	if index >= len(l.schedules.bySite) || weight == 0 {
 		return 0
 	}
-	return math.Logb(1 + max(l.schedules.bySite[index].ReserveCostPerKWhDay, 0)/weight/reserveCostStep)
+	return allocator.ClassifyCost(l.schedules.bySite[index].ReserveCostPerKWhDay / weight)
 }
 
 // predictFallbackPower returns the power with which a site in fallback holds its demand limit at its last

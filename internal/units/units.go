@@ -1,7 +1,10 @@
 // Package units defines the integer quantities and identifiers that all other packages share.
 package units
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // WattHours is an amount of energy.
 type WattHours int64
@@ -25,6 +28,9 @@ func (e WattHours) MWh() float64 { return float64(e) / float64(MegawattHour) }
 
 // Over returns the constant power that transfers the energy in duration, rounded toward zero.
 func (e WattHours) Over(duration time.Duration) Watts { return Watts(float64(e) / duration.Hours()) }
+
+// ConvertKW returns powerKW kilowatts, rounded to the nearest watt.
+func ConvertKW(powerKW float64) Watts { return Watts(math.Round(powerKW * float64(Kilowatt))) }
 
 // KW returns the power in kilowatts.
 func (p Watts) KW() float64 { return float64(p) / float64(Kilowatt) }
