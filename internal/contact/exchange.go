@@ -59,6 +59,9 @@ type Exchange struct {
 	incarnation uint64
 	voters      []units.NodeID
 	links       []*link
+	// checkedAt is the time of the last DetectLostNodes, and recentStall the decayed maximum of its lateness.
+	checkedAt   units.Instant
+	recentStall time.Duration
 }
 
 // NewExchange returns the exchange of node self. incarnation is random and nonzero; it keeps the stamps

@@ -29,14 +29,18 @@ type loop struct {
 	poller          *netpoll.Poller[*session]
 	batch           []*session
 	connectionLimit int
+	acceptTokens    chan struct{}
 }
 
 func (l *loop) run(ctx context.Context) {
 	poll, sweep := time.NewTicker(pollInterval), time.NewTicker(sweepInterval)
+	l.grantAccepts(acceptBurst)
 	for {
 		select {
 		case <-l.wake:
 		case <-poll.C:
+			l.grantAccepts(acceptsPerPoll)
+			l.handOverSites()
 			for l.readBatch() == netpoll.MaxBatchSize && ctx.Err() == nil {
 				l.writeBatch()
 			}

@@ -90,7 +90,7 @@ func New(config Config) *Server {
 // Serve accepts sites from a TCP listener until ctx ends, and then closes the listener and all connections.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	connectionLimit, err := readConnectionLimit()
-	if err != nil {
+	if err = errors.Join(err, limitBacklog(listener)); err != nil {
 		return err
 	}
 	poller, err := netpoll.NewPoller[*session]()
@@ -99,11 +99,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	defer poller.Close()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	go auth.AcceptConnections(listener, MaxHandshakeCount, s.config.Logger, func(connection net.Conn, markAuthenticated func()) {
+	acceptTokens := make(chan struct{}, acceptBurst)
+	defer close(acceptTokens)
+	go auth.AcceptConnections(pacedListener{listener, acceptTokens}, MaxHandshakeCount, s.config.Logger, func(connection net.Conn, markAuthenticated func()) {
 		defer markAuthenticated()
 		s.authenticateConnection(ctx, connection)
 	})
-	(&loop{Server: s, poller: poller, connectionLimit: connectionLimit}).run(ctx)
+	(&loop{Server: s, poller: poller, connectionLimit: connectionLimit, acceptTokens: acceptTokens}).run(ctx)
 	return nil
 }
 
@@ -135,11 +137,7 @@ func (s *Server) wakeLoop() {
 func (s *Server) SetServing(isServing bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isServing = isServing; !isServing {
-		for _, session := range s.sessions {
-			session.refuse(errNotServing)
-		}
-	}
+	s.isServing = isServing
 }
 
 // Disconnect sends reason to the site, if it is connected, and closes its connection.

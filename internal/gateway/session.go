@@ -153,5 +153,5 @@ func (s *session) admitSite(message wire.Message) error {
 		s.queueEnvelope(&envelope)
 	}
 	s.welcomedAt = clock.Now()
-	return wire.WriteFrame(s.connection, &wire.Welcome{ClusterID: config.ClusterID, Node: config.Node, Stamp: s.welcomedAt})
+	return wire.WriteFrame(s.connection, &wire.Welcome{ClusterID: config.ClusterID, Node: config.Node, Stamp: s.welcomedAt, StandbyDelay: s.server.getStandbyDelay()})
 }

@@ -41,6 +41,7 @@ func (r *runner) startStandby(ctx context.Context, primary *connection, nodeInde
 
 func (r *runner) maintainStandby(ctx context.Context, primary *connection, nodeIndexes []int) *connection {
 	for attemptCount, delay := 0, standbyFirstDelay; ; attemptCount++ {
+		delay = max(delay, primary.welcome.StandbyDelay)
 		select {
 		case <-time.After(delay/2 + rand.N(delay)):
 		case <-ctx.Done():

@@ -136,6 +136,7 @@ func (m *Welcome) code(c *codec.Codec) {
 	codec.Uint(c, &m.ClusterID)
 	codec.Uint(c, &m.Node)
 	codec.Int(c, &m.Stamp)
+	codec.Int(c, &m.StandbyDelay)
 }
 
 func (m *Refusal) code(c *codec.Codec) { codec.String(c, &m.Reason, MaxFrameSize) }

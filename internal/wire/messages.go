@@ -2,6 +2,8 @@
 package wire
 
 import (
+	"time"
+
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/units"
 )
@@ -136,6 +138,8 @@ type Welcome struct {
 	ClusterID lease.ClusterID
 	Node      units.NodeID
 	Stamp     units.Instant
+	// StandbyDelay is the least mean delay before each attempt to open a standby connection.
+	StandbyDelay time.Duration
 }
 
 // Refusal is the last message from a node that closes a connection.
