@@ -14,7 +14,7 @@ const (
 	// HandshakeTimeout limits the TLS handshake, and then the wait for Welcome. It is long, because
 	// abandoning handshakes that a busy node has queued would add to its load.
 	HandshakeTimeout = 10 * time.Second
-	// receiptTimeout, plus twice the round trip of Hello, is the wait for the Receipt of a Report.
+	// receiptTimeout, plus twice session.roundTrip, is the wait for the Receipt of a Report.
 	// It is checked on ticks.
 	receiptTimeout = 3 * time.Second
 )
@@ -42,6 +42,8 @@ type session struct {
 	probeToken uint64
 	// inheritedVersion is the version of the envelope that was applied before this connection.
 	inheritedVersion lease.Version
+	// roundTrip is the shortest wait for a Welcome or a Receipt, so one slow answer does not delay every later failover.
+	roundTrip time.Duration
 	// unansweredSince is the time of the first Report after the newest Receipt, or zero.
 	unansweredSince units.Instant
 	upload          upload
@@ -123,6 +125,7 @@ func (s *Site) handleWelcome(now Time, message wire.Message) error {
 	}
 	s.session.inheritedVersion = s.controller.envelope.Version
 	s.session.welcomedAt, s.session.clusterID = now.Instant, welcome.ClusterID
+	s.session.roundTrip = now.Instant.Sub(s.session.helloSentAt)
 	s.session.echo = lease.Echo{Stamp: welcome.Stamp, ReceivedAt: now.Instant}
 	s.controller.runStep(now, false)
 	s.reportReading()
@@ -131,6 +134,9 @@ func (s *Site) handleWelcome(now Time, message wire.Message) error {
 }
 
 func (s *Site) handleReceipt(now Time, receipt *wire.Receipt) {
+	if since := s.session.unansweredSince; since != 0 {
+		s.session.roundTrip = min(s.session.roundTrip, now.Instant.Sub(since))
+	}
 	s.session.echo, s.session.unansweredSince = lease.Echo{Stamp: receipt.Stamp, ReceivedAt: now.Instant}, 0
 	for _, saved := range receipt.Saved {
 		s.config.Record(history.Record{Confirmed: &history.Confirmed{BootID: uint64(saved.BootID), First: saved.First, Last: saved.Last}})
@@ -178,7 +184,7 @@ func (s *Site) tickSession(now Time) {
 }
 
 func (s *session) getReceiptTimeout() time.Duration {
-	return receiptTimeout + 2*s.welcomedAt.Sub(s.helloSentAt)
+	return receiptTimeout + 2*s.roundTrip
 }
 
 func (s *Site) abortSession(reason error) {

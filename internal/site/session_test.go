@@ -101,6 +101,18 @@ func TestReceiptTimeoutGrowsWithTheRoundTrip(t *testing.T) {
 	assertEqual(t, "abort reason", f.connection.abortReason, nil)
 }
 
+func TestSlowWelcomeDoesNotDelayLaterFailover(t *testing.T) {
+	f := newFixture(t, testFloor)
+	f.site.HandleConnect(f.getTime(), f.connection)
+	f.advanceTime(9 * time.Second)
+	f.deliverMessage(&wire.Welcome{})
+	f.advanceTime(10 * time.Second)
+	assertEqual(t, "abort reason", f.connection.abortReason, nil)
+	f.isNodeSilent = true
+	f.advanceTime(6 * time.Second)
+	assertEqual[error](t, "abort reason", f.connection.abortReason, SilenceError{receiptTimeout})
+}
+
 func TestSitesSpreadEvenlyOverFirstAndSecondNodes(t *testing.T) {
 	counts := map[[2]int]int{}
 	for index := range 6000 {
