@@ -1,13 +1,19 @@
 GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build test demo lint
+.PHONY: build test seeds demo lint
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/zephra ./cmd/zephra-site
 
 test:
 	go test -timeout 30m ./...
+
+# Runs many seeds of the deterministic simulation. See docs/simulation.md.
+PROFILE := minute
+SEEDS := 100000
+seeds:
+	go test ./internal/dst -run TestSeeds -v -count 1 -timeout 0 -profile $(PROFILE) -seeds $(SEEDS)
 
 demo: build
 	bin/zephra demo
