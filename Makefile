@@ -1,7 +1,9 @@
 GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build test seeds demo lint
+BENCHMARKS ?= steady-1000 steady-4000 steady-16000 churn replica-kill leader-silence rebalance slow-network
+
+.PHONY: bench build test seeds demo lint
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/zephra ./cmd/zephra-site
@@ -14,6 +16,9 @@ PROFILE := minute
 SEEDS := 100000
 seeds:
 	go test ./internal/dst -run TestSeeds -v -count 1 -timeout 0 -profile $(PROFILE) -seeds $(SEEDS)
+
+bench: build
+	set -e; for name in $(BENCHMARKS); do bin/zephra sim run benchmarks/$$name.yaml --output out/bench/$$name; done
 
 demo: build
 	bin/zephra demo

@@ -1,18 +1,12 @@
-# Three rebalances of every share.
+# A rebalance of every share.
 name: rebalance
 seed: 12
-duration: 20s
+duration: 10s
 commitment_mwh: 600
 fleet:
   regions: {north: 1200, south: 1000, east: 800, west: 600, central: 400}
   sites_per_process: 1
   capacity_kwh: {mean: 600, sigma: 0.5}
   clock_offset: [-5s, 5s]
-load:
-  orders: {per_second: 1, power_mw: [-400, 600]}
-  reserve_changes: {per_second: 20, percent: [10, 40], zipf: 1.1}
-  reads: {per_second: 200, zipf: 1.1}
 events:
-  - {at: 3s, action: rebalance}
-  - {at: 9s, action: rebalance}
-  - {at: 15s, action: rebalance}
+  - {at: 6s, action: rebalance}

@@ -36,9 +36,21 @@ func (a *analysis) checkAllocation() {
 	a.checkSurplus()
 	for _, r := range a.requests {
 		if r.Rebalance && r.Outcome == history.Saved {
+			a.report.RebalanceMS = convertToMilliseconds(max(a.findLastShareChange().Sub(r.SentAt), 0))
 			a.report.RebalancedSiteCount = a.countChangedShares(interval{r.SentAt, a.run.SettledAt})
 		}
 	}
+}
+
+func (a *analysis) findLastShareChange() (last units.Instant) {
+	for _, s := range a.sites {
+		for index := 1; index < len(s.states); index++ {
+			if s.states[index].Share != s.states[index-1].Share {
+				last = max(last, s.states[index].start)
+			}
+		}
+	}
+	return last
 }
 
 func (a *analysis) countChangedShares(window interval) (count int) {

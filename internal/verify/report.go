@@ -50,6 +50,8 @@ type Report struct {
 	Reconnect             Reconnect     `json:"reconnect"`
 	Readings              ReadingCounts `json:"readings"`
 	EnergyErrorWh         float64       `json:"energy_error_wh"`
+	// RebalanceMS is the time from the last saved rebalance request until the run's last share change at any site.
+	RebalanceMS float64 `json:"rebalance_ms"`
 	// RebalancedSiteCount counts the sites whose final share differs from that before the last saved rebalance.
 	RebalancedSiteCount int          `json:"rebalanced_site_count"`
 	Center              CenterUsage  `json:"center"`

@@ -23,7 +23,10 @@ Readings:  {{.Readings.Produced}} produced, {{.Readings.Lost}} lost, {{.Readings
 {{with .Clocks}}{{if gt .Count 1 -}}
 Clocks:    {{printf "%d, within %.1f ms; %.3f MWh proven, %d undecided intervals" .Count .MaxErrorMS .MinProvenReserveMWh .UndecidedCount}}
 {{end}}{{end -}}
-Checked:  {{range $promise, $count := .Checked}} {{$promise}}={{$count}}{{end}}
+Center:    {{printf "%.2f cores, at most %.0f MB in one process" .Center.CPUCores .Center.MaxRSSMB}}
+{{if .Reconnect.LeaseMS}}Reconnect: {{printf "leases within %.0f ms, backlogs within %.0f ms" .Reconnect.LeaseMS .Reconnect.BacklogMS}}
+{{end}}{{if .RebalanceMS}}Rebalance: {{printf "%d shares changed, the last after %.0f ms" .RebalancedSiteCount .RebalanceMS}}
+{{end}}Checked:  {{range $promise, $count := .Checked}} {{$promise}}={{$count}}{{end}}
 
 {{if .Violations -}}
 FAIL: violations:{{range $promise, $count := .ViolationCounts}} {{$promise}}={{$count}}{{end}}
