@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"zephra.example/zephra/internal/dispatch"
 	"zephra.example/zephra/internal/units"
 )
 
@@ -111,22 +110,7 @@ func (t *transaction) applyAllocation() {
 	}
 }
 
-func (t *transaction) deriveSetpoints() {
-	t.DispatchInputs = append(t.DispatchInputs, make([]dispatch.Site, len(t.Sites)-len(t.DispatchInputs))...)
-	for _, input := range t.command.DispatchInputs {
-		t.DispatchInputs[input.Site] = input.Value
-	}
-	setpoints := make([]units.Watts, len(t.Sites))
-	dispatch.Split(t.DispatchInputs, t.Orders.GetTargets(), setpoints)
-	for index, setpoint := range setpoints {
-		t.Sites[index].Setpoint = setpoint
-	}
-}
-
 func (t *transaction) applySetpoints() {
-	if t.command.DerivesSetpoints {
-		t.deriveSetpoints()
-	}
 	if t.command.IssuesAllEnvelopes {
 		t.issueAllEnvelopes()
 	}

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"zephra.example/zephra/internal/dispatch"
 	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/units"
@@ -57,9 +56,6 @@ type Command struct {
 	Setpoints          SiteValues[units.Watts]
 	IssuesAllEnvelopes bool
 	Plans              SiteValues[SavedPlan]
-	// DerivesSetpoints makes each replica split the orders itself, after updating its DispatchInputs.
-	DerivesSetpoints bool
-	DispatchInputs   SiteValues[dispatch.Site]
 	// RegionPower is each region's power before this command. Orders that the command closes record it.
 	RegionPower []units.Watts
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 
 	"zephra.example/zephra/internal/codec"
-	"zephra.example/zephra/internal/dispatch"
 	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/units"
 	"zephra.example/zephra/internal/wire"
@@ -58,14 +57,6 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.Bool(coder, &c.FinishesRebalance)
 	c.Setpoints.code(coder, codec.Int)
 	codec.Bool(coder, &c.IssuesAllEnvelopes)
-	codec.Bool(coder, &c.DerivesSetpoints)
-	c.DispatchInputs.code(coder, func(coder *codec.Codec, site *dispatch.Site) {
-		codec.Int(coder, &site.Region)
-		codec.Int(coder, &site.Available.Min)
-		codec.Int(coder, &site.Available.Max)
-		codec.Int(coder, &site.Sustained.Min)
-		codec.Int(coder, &site.Sustained.Max)
-	})
 	c.Plans.code(coder, codePlan)
 	codec.Slice(coder, &c.RegionPower, MaxRegionCount, codec.Int)
 }

@@ -3,7 +3,6 @@
 package fleet
 
 import (
-	"zephra.example/zephra/internal/dispatch"
 	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/units"
@@ -60,8 +59,6 @@ type State struct {
 	// Credentials is indexed by site, and may be shorter than Sites.
 	Credentials []SiteCredential
 	Tokens      Tokens
-	// DispatchInputs are the sites' power ranges at the newest order.
-	DispatchInputs []dispatch.Site
 
 	siteIndexes map[string]units.SiteIndex
 }

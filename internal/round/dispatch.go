@@ -54,15 +54,6 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 		command.RegionPower[row.Region] += power
 	}
 
-	if command.IssuesAllEnvelopes && !hasSchedules {
-		command.DerivesSetpoints, command.Setpoints = true, reverted
-		for index, site := range sites {
-			if site.Current = 0; index >= len(l.State.DispatchInputs) || site != l.State.DispatchInputs[index] {
-				command.DispatchInputs.Add(units.SiteIndex(index), site)
-			}
-		}
-		return command
-	}
 	targets := l.State.ProjectTargets(command)
 	if command.IssuesAllEnvelopes || l.schedules.needsSplit {
 		dispatch.Split(sites, targets, setpoints)
