@@ -49,7 +49,7 @@ type Order struct {
 type Delivery struct {
 	Dispatched  Watts    `json:"dispatched_w" doc:"Sum of the saved setpoints of reachable sites."`
 	Delivered   Watts    `json:"delivered_w" doc:"Sum of the power that reachable sites report."`
-	Unconfirmed Watts    `json:"unconfirmed_w" doc:"Last reported power of unreachable sites whose leases have not ended. Not part of delivered_w."`
+	Unconfirmed Watts    `json:"unconfirmed_w" doc:"Predicted power of unreachable sites, under their leases or in fallback. Not part of delivered_w."`
 	Coverage    Coverage `json:"coverage"`
 	Reasons     []string `json:"reasons,omitempty" doc:"Why delivered_w differs from requested_w. Absent within tolerance."`
 }

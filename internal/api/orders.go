@@ -76,7 +76,7 @@ func (s *scopeSummary) explainDifference(requested units.Watts) (reasons []strin
 	}
 	addReason := func(format string, arguments ...any) { reasons = append(reasons, fmt.Sprintf(format, arguments...)) }
 	if unreachableCount := s.SiteCount - s.ReachableCount; unreachableCount > 0 {
-		addReason("%d of %d sites are unreachable; they may deliver %.3f MW until their leases end", unreachableCount, s.SiteCount, s.unconfirmedPower.MW())
+		addReason("%d of %d sites are unreachable; they are predicted to deliver %.3f MW", unreachableCount, s.SiteCount, s.unconfirmedPower.MW())
 	}
 	if remaining := requested - s.unconfirmedPower; s.available.Clamp(remaining) != remaining {
 		addReason("ratings, floors and charge limit the reachable sites to the range %.3f to %.3f MW", s.available.Min.MW(), s.available.Max.MW())

@@ -56,5 +56,16 @@ func TestFleetSeriesIsBoundedAndAscending(t *testing.T) {
 	cluster.SetLeader(0)
 	cluster.AdvanceTime(time.Second)
 	cluster.RecordSamples(t)
+	cluster.SetLeader(1)
 	require.Empty(t, listSamples(1_900*time.Second), "a voter without a quorum must record nothing")
+}
+
+func TestUnconfirmedPowerIncludesSitesInFallback(t *testing.T) {
+	cluster, operator := startFleet(t, 1)
+	cluster.ReportSite(0, 40_000, -50_000)
+	// The site is below its floor, so it keeps recharging after its lease ends.
+	cluster.UpdateView(func(view *round.View) { view.Records[0].Status.Available.Max = -50_000 })
+	requireValue(operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 10_000}))(t)
+	cluster.AdvanceTime(time.Minute)
+	require.EqualValues(t, -50_000, requireValue(operator.GetOrder(t.Context(), 1))(t).Delivery.Unconfirmed)
 }

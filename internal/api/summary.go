@@ -14,7 +14,7 @@ import (
 // scopeSummary aggregates the sites of the fleet or of one region.
 type scopeSummary struct {
 	client.Totals
-	// unconfirmedPower is the last reported power of unreachable sites whose leases have not ended.
+	// unconfirmedPower is the power that dispatch predicts for unreachable sites.
 	unconfirmedPower units.Watts
 	// The remaining fields cover reachable sites only.
 	oldestAge           time.Duration
@@ -69,8 +69,8 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 		s.PendingCount++
 	}
 	if !record.IsReachable(view.Now) {
-		if hasLease {
-			s.unconfirmedPower += status.Power
+		if record.IsKnown() {
+			s.unconfirmedPower += view.PredictPower(index)
 		}
 		return
 	}

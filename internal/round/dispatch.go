@@ -94,13 +94,19 @@ func (l *leader) predictPower(view *View, index units.SiteIndex) units.Watts {
 		}
 		return 0
 	}
-	status, age := &record.Status, view.Now.Sub(record.SampledAt)
-	headroom := status.Charge - l.State.GetFloors(index).Total()
+	return view.PredictPower(index)
+}
+
+// PredictPower extrapolates the power of a site from its last status, which must be known.
+func (v *View) PredictPower(index units.SiteIndex) units.Watts {
+	row, record := &v.State.Ledger.Rows[index], &v.Records[index]
+	status, age := &record.Status, v.Now.Sub(record.SampledAt)
+	headroom := status.Charge - v.State.GetFloors(index).Total()
 	switch {
-	case status.Available.Max < 0 && status.Available.Max > headroom.Over(age) && !record.HasLease(view.Now):
+	case status.Available.Max < 0 && status.Available.Max > headroom.Over(age) && !record.HasLease(v.Now):
 		return status.Available.Max // The site recharges toward its floor in every mode (S2).
-	case !record.HasLease(view.Now):
-		return l.predictFallbackPower(index, status, max(headroom, 0).Over(age))
+	case !record.HasLease(v.Now):
+		return v.predictFallbackPower(index, status, max(headroom, 0).Over(age))
 	case status.Power > max(headroom, 0).Over(age), -status.Power > (row.Capacity - status.Charge).Over(age):
 		return 0
 	default:

@@ -128,9 +128,9 @@ func (l *leader) getReserveCost(index int, weight float64) float64 {
 
 // predictFallbackPower returns the power with which a site in fallback holds its demand limit at its last
 // known load, or 0 if that exceeds sustainable.
-func (l *leader) predictFallbackPower(index units.SiteIndex, status *wire.Status, sustainable units.Watts) units.Watts {
-	limit := l.State.GetPlan(index).FallbackDemand
-	power := min(max(status.Load-limit.Power, 0), l.State.Sites[index].RatedPower)
+func (v *View) predictFallbackPower(index units.SiteIndex, status *wire.Status, sustainable units.Watts) units.Watts {
+	limit := v.State.GetPlan(index).FallbackDemand
+	power := min(max(status.Load-limit.Power, 0), v.State.Sites[index].RatedPower)
 	if !limit.IsSet || status.Mode == wire.ModeHold || power > sustainable {
 		return 0
 	}
