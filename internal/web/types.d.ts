@@ -11,7 +11,7 @@ interface Totals {
 interface FleetStatus extends Totals {
   time: string; settings: { commitment_wh: number }; active_commitment_wh: number; commitment_state: string; deficit_wh: number;
   contingency: { required_wh: number; held_wh: number; met: boolean };
-  split: boolean; split_reason?: string;
+  awaits_commitment?: boolean; split: boolean; split_reason?: string;
   rebalance: { active: boolean; saved_change_count: number; total_change_count: number };
   regions: (Totals & { name: string })[]; orders: Order[];
 }
@@ -28,7 +28,7 @@ interface Order {
 
 interface ClusterStatus {
   node_id: number; leader_id: number; term: number; has_quorum: boolean;
-  members: { id: number; api_address: string; active: boolean; match_index: number }[];
+  members: { id: number; api_address: string; state: string; active: boolean; match_index: number }[];
 }
 
 interface Reading { timestamp: string; staleness_ms: number; charge_wh: number; power_w: number; load_w: number; flags?: string[] }

@@ -27,6 +27,7 @@ function renderConditions(fleet) {
   updateChildren(getElement("banners"),
     error && createBanner("critical", `No current data from the center: ${error.reason}`,
       status && `This page shows the state of ${formatDuration(fleet.getElapsedMs() + RENDER_INTERVAL_MS)} ago. `, "Sites keep their floors without the center."),
+    status?.awaits_commitment && createBanner("warning", "The cluster was restored from an older state", "Set the commitment again on the Dispatch page."),
     status?.split && createBanner("warning", `The fleet is split: ${status.split_reason}`,
       "Refused until contact returns: lowering a reserve, a share, the commitment or the contingency, changing the accounting mode, ",
       "raising a split threshold, and retiring a leased site. Orders and raises are accepted."));

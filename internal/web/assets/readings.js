@@ -9,6 +9,8 @@ export const RENDER_INTERVAL_MS = 1_000;
 const STALE_AGE_MS = 10_000;
 /** Earnings come from 5-minute intervals. */
 const STALE_EARNINGS_AGE_MS = 15 * 60_000;
+/** The staleness that the API reports for a reading whose age it cannot bound. */
+const UNKNOWN_STALENESS_MS = 3_153_600_000_000;
 /** Beyond this age a timestamp includes its date. */
 const DATED_AGE_MS = 3_600_000;
 
@@ -18,8 +20,9 @@ const DATED_AGE_MS = 3_600_000;
 export function createFreshness(reading, source, staleAgeMs = STALE_AGE_MS) {
   if (!reading) return createHtml("span", { class: "freshness" }, "No reading");
   const ageMs = reading.staleness_ms + source.getElapsedMs() + RENDER_INTERVAL_MS;
+  const ageText = ageMs >= UNKNOWN_STALENESS_MS ? "age unknown" : `≤ ${formatDuration(ageMs)} old`;
   return createHtml("time", { class: ageMs > staleAgeMs ? "freshness stale" : "freshness", datetime: reading.timestamp, title: reading.timestamp },
-    `${(ageMs > DATED_AGE_MS ? formatDateTime : formatTime)(reading.timestamp)} · ≤ ${formatDuration(ageMs)} old`);
+    `${(ageMs > DATED_AGE_MS ? formatDateTime : formatTime)(reading.timestamp)} · ${ageText}`);
 }
 
 /** Describes the oldest input of a sum. @param {Coverage} coverage @param {Source} source @param {number} [staleAgeMs] @returns {HTMLElement} */

@@ -57,8 +57,9 @@ function createReplicaCard({ value: status, error }) {
   // Only the leader knows the state of the other replicas.
   const isFromLeader = status.node_id === status.leader_id;
   /** @type {(member: ClusterStatus["members"][number]) => string} */
-  const getRole = ({ id, active }) => {
+  const getRole = ({ id, active, state }) => {
     if (id === status.leader_id) return "leader";
+    if (state !== "voter") return state;
     if (active || id === status.node_id) return "follower";
     return isFromLeader ? "unreachable" : "not_reported";
   };
@@ -95,7 +96,7 @@ export function createFleetPage({ fleet, signal }) {
     createChart("Power", formatPower, (/** @type {FleetSample} */ sample) => sample.time, [
       { label: "Ordered", className: "series-reference dashed", getValue: (sample) => sample.ordered_w },
       { label: "Delivered", className: "series-1", getValue: (sample) => sample.delivered_w },
-      { label: "Unconfirmed", className: "series-3", getValue: (sample) => sample.unconfirmed_w },
+      { label: "With unreachable (predicted)", className: "series-3", getValue: (sample) => sample.delivered_w + sample.unconfirmed_w },
     ]),
   ];
   const [heading, metrics, tables] = ["heading", "metrics", "stack"].map((className) => createGroup(className));
