@@ -59,6 +59,9 @@ func describeCause(cause error) string {
 		return fmt.Sprint(cause)
 	}
 	description := fmt.Sprintf("%.80s: %.200s", detail.Location, detail.Message)
+	if detail.Location == "body" { // A malformed body may hold a secret.
+		return description
+	}
 	switch detail.Value.(type) {
 	case string, float64, int64, uint64:
 		description += fmt.Sprintf(", actual %.80q", fmt.Sprint(detail.Value))

@@ -68,6 +68,17 @@ func TestTokensAndRoles(t *testing.T) {
 	assertEqual(t, "log index", 1, requireValue(operator.GetFleetStatus(t.Context()))(t).Version.Index)
 }
 
+func TestRefusedEnrollmentOmitsTheSecretAndSavesNothing(t *testing.T) {
+	cluster, operator := startFleet(t, 1)
+	request := `POST /v1/enrollments {"secret":"zephra_A","site_id":"site-0","key_sha256":"` + strings.Repeat("0", 64) + `"`
+	for suffix, code := range map[string]client.Code{"": client.CodeInvalid, "}": client.CodeNotFound} {
+		failure := client.ParseError(sendRequest(t, cluster, 2, "", request+suffix))
+		assertRefused(t, code, failure)
+		assertEqual(t, "reason contains the secret", false, strings.Contains(failure.Reason, "zephra_A"))
+	}
+	assertEqual(t, "log index", 1, requireValue(operator.GetFleetStatus(t.Context()))(t).Version.Index)
+}
+
 // invalidRequests maps each request to a text that its refusal must contain.
 var invalidRequests = map[string]string{
 	`POST /v1/orders {}`:               "power_w",

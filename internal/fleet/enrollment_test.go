@@ -37,4 +37,9 @@ func TestSnapshotKeepsUsedTokensAndRevocations(t *testing.T) {
 	require.True(t, state.GetCredential(0).AdmitsKey("first"))
 	require.False(t, state.GetCredential(0).AdmitsKey("second"))
 	require.False(t, state.GetCredential(2).AdmitsKey("first"))
+
+	token.Site = "b"
+	require.Nil(t, applyChange(Change{EnrollmentTokens: &EnrollmentTokens{Tokens: []EnrollmentToken{token}, Lifetime: time.Hour}}))
+	state.StartEpoch(2, 0)
+	require.NotNil(t, applyChange(Change{EnrollSite: &Enrollment{EnrollmentToken: token, KeyHash: "first"}}))
 }

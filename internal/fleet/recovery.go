@@ -10,6 +10,9 @@ func (s *State) StartEpoch(epoch uint64, now UnixMilli) {
 	if s.Rebalance.Running {
 		s.Rebalance.Running, s.Rebalance.FinishedAt = false, now
 	}
+	for index := range s.Credentials {
+		s.Credentials[index].TokenHash = "" // A lost entry may have used or revoked the token.
+	}
 	for index := range s.Sites {
 		s.Sites[index].Setpoint = 0
 	}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
+	"strings"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/escrow"
@@ -67,27 +69,35 @@ func ParseFile(data []byte) (*File, error) {
 	return f, f.joinFailures()
 }
 
-// CheckConflicts fails if state has one of the sites, or no room for the sites or their regions.
+// CheckConflicts fails if state has one of the sites, if a limit of the fleet is exceeded, or if a region has two spellings.
 func (f *File) CheckConflicts(state *fleet.State) error {
 	if count := len(state.Sites) + len(f.Sites); count > fleet.MaxSiteCount {
 		return fmt.Errorf("the fleet would have %d sites, and the limit is %d", count, fleet.MaxSiteCount)
 	}
-	regions := map[string]bool{}
+	regions := map[string]string{}
 	for _, region := range state.Regions {
-		regions[region] = true
+		regions[normalizeRegion(region)] = region
 	}
+	regionCount := len(state.Regions)
 	for index, site := range f.Sites {
+		row, key := f.table.Rows[index], normalizeRegion(site.Region)
 		if _, exists := state.FindSite(site.ID); exists {
-			f.addFailure(f.table.Rows[index], f.columns[fieldID], "site %q already exists or was retired", site.ID)
+			f.addFailure(row, f.columns[fieldID], "site %q already exists or was retired", site.ID)
 		}
-		if len(regions) < fleet.MaxRegionCount {
-			regions[site.Region] = true
-		} else if !regions[site.Region] {
-			f.addFailure(f.table.Rows[index], f.columns[fieldRegion], "region %q exceeds the limit of %d regions", site.Region, fleet.MaxRegionCount)
+		switch similar, exists := regions[key]; {
+		case !exists && regionCount < fleet.MaxRegionCount:
+			regions[key], regionCount = site.Region, regionCount+1
+		case !exists:
+			f.addFailure(row, f.columns[fieldRegion], "region %q exceeds the limit of %d regions", site.Region, fleet.MaxRegionCount)
+		case similar != site.Region && !slices.Contains(state.Regions, site.Region):
+			f.addFailure(row, f.columns[fieldRegion], "region %q differs from region %q only in case or trailing punctuation", site.Region, similar)
 		}
 	}
 	return f.joinFailures()
 }
+
+// normalizeRegion maps spellings of one region to one key. A region split by a typing error would understate the contingency.
+func normalizeRegion(region string) string { return strings.ToLower(strings.TrimRight(region, "._-")) }
 
 func (f *File) parseRow(row table.Row) client.SiteSpec {
 	earlierFailureCount := f.failureCount

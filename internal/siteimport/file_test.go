@@ -62,6 +62,12 @@ func TestErrorsNameRowAndColumn(t *testing.T) {
 	}
 }
 
+func TestRegionWithTwoSpellingsIsRefused(t *testing.T) {
+	file, err := ParseFile([]byte(header + "a,North,9,1,0,0\nb,south,9,1,0,0\nc,south.,9,1,0,0"))
+	require.NoError(t, err)
+	require.Regexp(t, `^row 2, column B .*"north".*\nrow 4, column B .*"south"`, file.CheckConflicts(&fleet.State{Regions: []string{"north"}}))
+}
+
 func TestLimits(t *testing.T) {
 	for rowCount, expected := range map[int]string{31: "and 10 more errors", maxSiteCount + 1: "expected 1 to 100000", maxLineCount: "exceeds the limit"} {
 		_, err := ParseFile([]byte(header + strings.Repeat("a,n,9,1,0,0\n", rowCount)))

@@ -46,10 +46,12 @@ func (f *File) parseQuantity(cell string, fieldIndex int, minimum float64, capac
 		return 0, errors.New("the cell is empty, expected a number")
 	}
 	number, cellUnit := splitUnit(cell)
-	value, err := f.numberFormat.Parse(cmp.Or(number, cell))
+	value, err := f.numberFormat.Parse(number)
 	unit := cmp.Or(cellUnit, f.columns[fieldIndex].unit)
 	factor := fields[fieldIndex].factors[unit]
 	switch {
+	case err != nil && !table.IsNumber(number):
+		return 0, fmt.Errorf("%.40q is not a number", cell)
 	case err != nil:
 		return 0, err
 	case f.numberFormat == table.UnknownSeparator && ambiguousPointPattern.MatchString(number):

@@ -3,6 +3,7 @@ package siteruntime
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
@@ -45,7 +46,7 @@ func startRunner(ctx context.Context, process *Process, settings siteconfig.Site
 	}
 	credentials, err := auth.LoadCredentials(process.config.CAFile, settings.CertificateFile, settings.KeyFile)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("load the certificate and key, which --enroll creates: %w", err)
 	}
 	r.tlsConfig = credentials.NewClientConfig()
 	enrollment.StartRenewal(ctx, process.config, settings, credentials, r.logger)
