@@ -4,6 +4,7 @@ package center
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -18,6 +19,7 @@ import (
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/config"
 	"zephra.example/zephra/internal/consensus"
+	"zephra.example/zephra/internal/consensus/logstore"
 	"zephra.example/zephra/internal/contact"
 	"zephra.example/zephra/internal/enrollment"
 	"zephra.example/zephra/internal/gateway"
@@ -95,7 +97,19 @@ func (n *node) readClocks() contact.Time {
 }
 
 // Run serves until a replicated log fails or the node is removed. When ctx ends, it hands over its sites and leadership and returns nil.
+// A store that is found corrupt is opened again, which recovers it from the other voters.
 func Run(ctx context.Context, options Options) error {
+	const maxRestartCount = 3 // More corruption than this indicates failing hardware.
+	for restartCount := 0; ; restartCount++ {
+		err := runNode(ctx, options)
+		if !errors.Is(err, logstore.ErrCorrupt) || restartCount == maxRestartCount {
+			return err
+		}
+		options.Logger.Error("restarting after corruption", "error", err)
+	}
+}
+
+func runNode(ctx context.Context, options Options) error {
 	settings := options.Node
 	credentials, err := auth.LoadCredentials(settings.CAFile, settings.CertificateFile, settings.KeyFile)
 	if err != nil {

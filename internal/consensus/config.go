@@ -35,6 +35,8 @@ const (
 	// maxRetainedLogBytes limits the log that is kept before a checkpoint, so that a follower needs
 	// no snapshot after a short outage.
 	maxRetainedLogBytes = 32 << 20
+	// maxResidentLogBytes limits the applied entries in memory. A lagging follower gets older ones from the disk.
+	maxResidentLogBytes = 16 << 20
 )
 
 // Errors of Group.Propose. After each of them the proposal is certain not to be applied.
@@ -56,7 +58,7 @@ type Config struct {
 	Channel      peer.Channel
 	StateMachine StateMachine
 	// A checkpoint starts after CheckpointInterval (default 10 minutes) or CheckpointBytes of applied
-	// entries (default 16 MiB), whichever comes first. The log since the last checkpoint is held in memory.
+	// entries (default 16 MiB), whichever comes first.
 	CheckpointInterval time.Duration
 	CheckpointBytes    int
 	// OnStatus, if set, is called after each change of the Status, between calls of StateMachine.Apply.

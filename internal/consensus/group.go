@@ -27,11 +27,14 @@ type Group struct {
 	// writeSignal and taskSignal have capacity 1; a signal that finds them full is redundant.
 	writeSignal, taskSignal chan struct{}
 	closeStore              func() error
+	diskAppends             chan replica.Message
 
 	// mutex protects the fields below.
 	mutex   sync.Mutex
 	replica *replica.Replica
 	timer   *time.Timer
+	// diskAppendCounts holds the number of each follower's messages that are in diskAppends or being read.
+	diskAppendCounts map[units.NodeID]int
 }
 
 // Open starts a voter. An empty config.Directory never forms a cluster: it is filled from the other voters.
@@ -49,18 +52,21 @@ func Open(config Config) (*Group, error) {
 	core, err := replica.New(replica.Config{ID: config.ID, Members: config.Members,
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		RetainedLogBytes: min(config.CheckpointBytes, maxRetainedLogBytes),
+		ResidentLogBytes: min(config.CheckpointBytes/2, maxResidentLogBytes),
 	}, disk, stateIndex, clock.Now())
 	if err != nil {
 		store.Close()
 		return nil, err
 	}
 	g := &Group{lifecycle: newLifecycle(config.OnStatus), config: config, replica: core, closeStore: sync.OnceValue(store.Close),
-		writeSignal: make(chan struct{}, 1), taskSignal: make(chan struct{}, 1)}
+		writeSignal: make(chan struct{}, 1), taskSignal: make(chan struct{}, 1),
+		diskAppends: make(chan replica.Message, diskAppendCapacity), diskAppendCounts: map[units.NodeID]int{}}
 	g.applier = newApplier(g, stateIndex)
 	g.mutex.Lock()
 	g.timer = time.AfterFunc(0, func() { g.runReplica(func() {}) })
 	g.mutex.Unlock()
 	g.workers.Go(func() { g.stop(g.writeLog(store)) })
+	g.workers.Go(func() { g.stop(g.sendDiskAppends(store)) })
 	g.workers.Go(g.applier.run)
 	config.Transport.Handle(config.Channel, g.handleMessage)
 	config.Transport.HandleStream(config.Channel, g.handleStream)
@@ -127,12 +133,7 @@ func (g *Group) runReplica(input func()) (isRunning bool) {
 	sendSignal(g.writeSignal, g.replica.HasWrite())
 	sendSignal(g.taskSignal, g.replica.HasTasks())
 	for _, message := range g.replica.TakeMessages() {
-		payload, err := encodeMessage(message)
-		if err != nil {
-			g.stop(fmt.Errorf("encode a message to node %d: %w", message.To, err))
-			break
-		}
-		g.config.Transport.Send(message.To, g.config.Channel, payload)
+		g.dispatchMessage(message)
 	}
 	g.timer.Reset(g.replica.GetDeadline().Sub(now))
 	return true

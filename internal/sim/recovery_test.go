@@ -43,9 +43,7 @@ func startRecoveryFixture(t *testing.T, outputDirectory string) *recoveryFixture
 	for index, node := range target.Nodes {
 		f.nodes[uint64(index+1)] = &node.Process
 	}
-	gateway, err := config.LoadNode(f.getNodeFile(4))
-	require.NoError(t, err)
-	f.gateway, f.api = gateway.Listen, f.newClient(gateway.Listen.API)
+	f.gateway, f.api = f.loadNode(4).Listen, f.newNodeClient(4)
 	var load sync.WaitGroup
 	t.Cleanup(load.Wait)
 	load.Go(func() { f.placeOrders(t.Context()) })
@@ -66,8 +64,7 @@ func (f *recoveryFixture) recoverCluster(firstID uint64, command, path string) (
 	}
 	f.runRecoveryCommand(0, command, path)
 	gatewayFile := f.getNodeFile(firstID + 3)
-	gateway, err := config.LoadNode(gatewayFile)
-	require.NoError(f.t, err)
+	gateway := f.loadNode(firstID + 3)
 	text, err := os.ReadFile(gatewayFile)
 	require.NoError(f.t, err)
 	replacer := strings.NewReplacer(gateway.Listen.API, f.gateway.API, gateway.Listen.Site, f.gateway.Site)
@@ -106,6 +103,30 @@ func (f *recoveryFixture) listSequences(minCount int) (sequences []uint64) {
 	return sequences
 }
 
+func (f *recoveryFixture) loadNode(id uint64) *config.Node {
+	node, err := config.LoadNode(f.getNodeFile(id))
+	require.NoError(f.t, err)
+	return node
+}
+
+func (f *recoveryFixture) newNodeClient(id uint64) *client.Client {
+	return f.newClient(f.loadNode(id).Listen.API)
+}
+
+// corruptTelemetryTables restarts a node with damage in the first block of each table.
+func (f *recoveryFixture) corruptTelemetryTables(id uint64) {
+	f.nodes[id].Kill()
+	paths, err := filepath.Glob(filepath.Join(f.loadNode(id).DataDirectory, config.TelemetryDirectory, "store", "*.sst"))
+	require.NoError(f.t, err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(f.t, err)
+		data[100]++
+		require.NoError(f.t, os.WriteFile(path, data, 0o600))
+	}
+	require.NoError(f.t, f.nodes[id].Restart())
+}
+
 func TestFleetSurvivesReplacementRestoreAndForcedRecovery(t *testing.T) {
 	outputDirectory := t.ArtifactDir()
 	f := startRecoveryFixture(t, outputDirectory)
@@ -131,15 +152,28 @@ func TestFleetSurvivesReplacementRestoreAndForcedRecovery(t *testing.T) {
 
 	f.runCommand(0, "sites", "add", "late", "--region", "north", "--capacity", "600kWh", "--power", "200kW",
 		"--maker-minimum", "5%", "--client-reserve", "10%", "--wait", "0s")
-	survivor, err := config.LoadNode(f.getNodeFile(13))
-	require.NoError(t, err)
-	_, err = f.newClient(survivor.Listen.API).ListReadings(t.Context(), "late", client.ReadingQuery{}) // Both of its logs are now current.
+	_, err := f.newNodeClient(13).ListReadings(t.Context(), "late", client.ReadingQuery{}) // Both of its logs are now current.
 	require.NoError(t, err)
 	thirdEpoch := f.recoverCluster(16, "force-recovery", f.getNodeFile(13))
 	require.IsIncreasing(t, []uint64{1, firstEpoch, secondEpoch, thirdEpoch})
 	require.Subset(t, f.listSequences(len(sequences)+1), sequences)
 	f.runCommand(0, "sites", "show", "late")
-	requireNoLoweringAfterRecovery(t, outputDirectory, thirdEpoch)
+	f.waitUntil(func(attempt *assert.CollectT) { // Sites buffer their records.
+		applied := requireNoLoweringAfterRecovery(t, outputDirectory)
+		for _, site := range f.plan.Sites {
+			require.Equal(attempt, thirdEpoch, applied[site.ID].Version[0], "site %s", site.ID)
+		}
+	})
+
+	f.corruptTelemetryTables(17)
+	f.waitUntil(func(t *assert.CollectT) {
+		page, err := f.newNodeClient(17).ListReadings(f.t.Context(), f.plan.Sites[0].ID, client.ReadingQuery{})
+		require.NoError(t, err)
+		require.Greater(t, len(page.Readings), len(sequences))
+	})
+	log, err := os.ReadFile(f.nodes[17].LogPath)
+	require.NoError(t, err)
+	require.Contains(t, string(log), "recovering it from the other voters")
 
 	before, err := f.api.GetFleetStatus(t.Context())
 	require.NoError(t, err)
@@ -151,8 +185,8 @@ func TestFleetSurvivesReplacementRestoreAndForcedRecovery(t *testing.T) {
 	})
 }
 
-// requireNoLoweringAfterRecovery checks the envelopes that the sites recorded.
-func requireNoLoweringAfterRecovery(t *testing.T, outputDirectory string, finalEpoch uint64) {
+// requireNoLoweringAfterRecovery checks the envelopes that the sites recorded, and returns the last one of each.
+func requireNoLoweringAfterRecovery(t *testing.T, outputDirectory string) map[string]history.Apply {
 	applied := map[string]history.Apply{}
 	scanHistory(t, outputDirectory, func(record history.Record) {
 		if record.Apply == nil {
@@ -164,8 +198,5 @@ func requireNoLoweringAfterRecovery(t *testing.T, outputDirectory string, finalE
 		}
 		applied[record.Site] = *record.Apply
 	})
-	require.NotEmpty(t, applied)
-	for site, last := range applied {
-		require.Equal(t, finalEpoch, last.Version[0], "site %s", site)
-	}
+	return applied
 }

@@ -19,14 +19,12 @@ const (
 	corruptionMarkerName = "CORRUPT"
 )
 
-var errCorrupt = errors.New("telemetry store is corrupt")
-
 // openOrReplaceStore opens a voter's store. It renames a corrupt one and opens an empty one, which the Raft
 // group refills. stop is called when corruption is found later.
 func openOrReplaceStore(config Config, stop func(error)) (*store, error) {
 	directory := filepath.Join(config.Directory, storeDirectoryName)
 	if err := checkStore(directory, config); err != nil {
-		if !errors.Is(err, errCorrupt) && !logstore.IsPebbleCorruption(err) {
+		if !errors.Is(err, logstore.ErrCorrupt) && !logstore.IsPebbleCorruption(err) {
 			return nil, err
 		}
 		if err := consensus.QuarantinePath(directory, err, config.Logger); err != nil {
@@ -39,7 +37,7 @@ func openOrReplaceStore(config Config, stop func(error)) (*store, error) {
 // checkStore opens, loads and closes the store in directory.
 func checkStore(directory string, config Config) error {
 	if cause, err := os.ReadFile(filepath.Join(directory, corruptionMarkerName)); err == nil {
-		return fmt.Errorf("%w: %s", errCorrupt, cause)
+		return fmt.Errorf("%w: %s", logstore.ErrCorrupt, cause)
 	}
 	checked, err := openMonitoredStore(directory, config, func(error) {})
 	if err != nil {
@@ -52,7 +50,7 @@ func checkStore(directory string, config Config) error {
 func openMonitoredStore(directory string, config Config, reportCorruption func(error)) (*store, error) {
 	listener := &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 		markerErr := os.WriteFile(filepath.Join(directory, corruptionMarkerName), []byte(info.Path), 0o600)
-		reportCorruption(errors.Join(fmt.Errorf("%w; a restart recovers it from the other voters: %w", errCorrupt, info.Details), markerErr))
+		reportCorruption(errors.Join(fmt.Errorf("%w; a restart recovers it from the other voters: %w", logstore.ErrCorrupt, info.Details), markerErr))
 	}}
 	options := &pebble.Options{Logger: logstore.PebbleLogger{Logger: config.Logger}, EventListener: listener}
 	return openStore(directory, options, config.Retention, clock.Now)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"zephra.example/zephra/internal/consensus/logstore"
 	"zephra.example/zephra/internal/units"
 )
 
@@ -115,7 +116,7 @@ func TestCorruptStoreIsRecoveredFromOtherVoters(t *testing.T) {
 				if _, err := c.services[1].ListReadings(c.ctx, ReadingQuery{Range: allTime, Limit: 1}); err == nil {
 					t.Fatal("a query of a corrupt block succeeded")
 				}
-				requireEqual(t, "the service's error is errCorrupt", true, errors.Is(c.services[1].Err(), errCorrupt))
+				requireEqual(t, "the service's error is logstore.ErrCorrupt", true, errors.Is(c.services[1].Err(), logstore.ErrCorrupt))
 				c.stopNode(1)
 				c.restartVoter(1)
 			}

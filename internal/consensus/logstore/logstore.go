@@ -31,10 +31,13 @@ const (
 
 const memTableBytes = 16 << 20
 
-// ErrCorrupt marks an Open error that is caused by the contents of the store.
-var ErrCorrupt = errors.New("log store is corrupt")
+// ErrCorrupt marks an error that is caused by the contents of a Pebble store.
+var ErrCorrupt = errors.New("store is corrupt")
 
-// Store is an open log store. It is not safe for concurrent use.
+// ErrNoEntry means that an entry was compacted or overwritten.
+var ErrNoEntry = errors.New("the log no longer contains the entry")
+
+// Store is an open log store. Only ReadEntry may run concurrently with Save.
 type Store struct {
 	db        *pebble.DB
 	lastIndex uint64
@@ -63,8 +66,10 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store, rep
 
 // IsPebbleCorruption reports whether the non-nil err from pebble.Open means damaged contents. Pebble does
 // not mark a missing or truncated file as corruption, although a copy of a running store can have both.
+// Nor does it mark a damaged comparer or merger name in its OPTIONS file.
 func IsPebbleCorruption(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || strings.Contains(err.Error(), "object size mismatch")
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) ||
+		strings.Contains(err.Error(), "object size mismatch") || strings.Contains(err.Error(), "name from file")
 }
 
 func readDisk(db *pebble.DB) (disk replica.Disk, err error) {
@@ -141,6 +146,25 @@ func (s *Store) Save(write replica.Write) error {
 		err = batch.Commit(pebble.Sync)
 	}
 	return errors.Join(err, batch.Close())
+}
+
+// ReadEntry returns the saved entry of term at index.
+func (s *Store) ReadEntry(term, index uint64) (*raftpb.Entry, error) {
+	value, closer, err := s.db.Get(getEntryKey(index))
+	switch {
+	case errors.Is(err, pebble.ErrNotFound):
+		return nil, ErrNoEntry
+	case pebble.IsCorruptionError(err):
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case err != nil:
+		return nil, err
+	}
+	defer closer.Close()
+	entry := &raftpb.Entry{}
+	if err = proto.Unmarshal(value, entry); err == nil && entry.GetTerm() != term {
+		err = ErrNoEntry
+	}
+	return entry, err
 }
 
 // Close closes the store.

@@ -122,3 +122,38 @@ func FuzzDecodeRecord(f *testing.F) {
 		}
 	})
 }
+
+// Any other error would keep a node from starting, and so from recovering the log from its peers.
+func TestOpenSucceedsOrReportsCorruptionAfterAnyInvertedByte(t *testing.T) {
+	original := vfs.NewMem()
+	for term := range uint64(3) {
+		store, _, err := Open(original, "log", discardLogger)
+		require.NoError(t, err)
+		require.NoError(t, store.Save(replica.Write{HardState: &raftpb.HardState{Term: &term}}))
+		require.NoError(t, store.Close())
+	}
+	names, err := original.List("log")
+	require.NoError(t, err)
+	for _, name := range names {
+		info, err := original.Stat("log/" + name)
+		require.NoError(t, err)
+		for offset := int64(0); offset < info.Size(); offset += 11 {
+			damaged, value := vfs.NewMem(), []byte{0}
+			_, err := vfs.Clone(original, damaged, "log", "log")
+			require.NoError(t, err)
+			file, err := damaged.OpenReadWrite("log/"+name, vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, readErr := file.ReadAt(value, offset)
+			_, writeErr := file.WriteAt([]byte{^value[0]}, offset)
+			require.NoError(t, errors.Join(readErr, writeErr, file.Close()))
+
+			store, disk, err := Open(damaged, "log", discardLogger)
+			if err == nil {
+				require.Less(t, disk.HardState.GetTerm(), uint64(3))
+				require.NoError(t, store.Close())
+			} else if !errors.Is(err, ErrCorrupt) {
+				t.Errorf("byte %d of %s: expected ErrCorrupt, actual %v", offset, name, err)
+			}
+		}
+	}
+}

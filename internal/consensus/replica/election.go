@@ -76,6 +76,9 @@ func (r *Replica) AdvanceTime(now units.Instant) {
 		if r.isLeading() && !r.isDiskStalled() {
 			r.node.Tick()
 			r.advanceMembership()
+			if r.isDiskSlowerThanMajority() {
+				r.resignLeadership()
+			}
 		}
 	}
 	r.processReady()

@@ -172,8 +172,16 @@ func (r *Replica) HasLocalDiskStall() bool {
 	return r.isDiskStalled() && r.now.Sub(r.heartbeatAt) < QuorumTimeout
 }
 
-func (r *Replica) isDiskStalled() bool {
-	return r.log.inFlight != nil && r.now.Sub(r.log.inFlight.startedAt) >= diskStallTimeout
+// isDiskSlowerThanMajority reports whether a write has lasted LeaderTimeout and the others have committed without it.
+// A leader in that state applies nothing, so it answers no client.
+func (r *Replica) isDiskSlowerThanMajority() bool {
+	return r.hasWriteOlderThan(LeaderTimeout) && r.node.BasicStatus().GetCommit() > r.log.getLastPosition().Index
+}
+
+func (r *Replica) isDiskStalled() bool { return r.hasWriteOlderThan(diskStallTimeout) }
+
+func (r *Replica) hasWriteOlderThan(age time.Duration) bool {
+	return r.log.inFlight != nil && r.now.Sub(r.log.inFlight.startedAt) >= age
 }
 
 func (l *durableLog) ensureQueuedWrite() *pendingWrite {

@@ -126,3 +126,11 @@ func TestDiskStallIsLocalOnlyWhileAnotherVoterLeads(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderWithSlowDiskResigns(t *testing.T) {
+	c := newSimulatedCluster(t, 1, 3)
+	leader, _ := c.waitForConvergence(5 * time.Second)
+	leader.writeDelay = time.Minute
+	require.NoError(t, c.proposeEntry(leader))
+	c.waitForLeader(leader.status.Term, LeaderTimeout+2*HeartbeatInterval)
+}

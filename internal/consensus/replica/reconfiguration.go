@@ -99,14 +99,18 @@ func (r *Replica) isLearnerCaughtUp(id units.NodeID) bool {
 
 func (r *Replica) removeMember(id units.NodeID) {
 	if id == r.config.ID {
-		if successor := r.SelectSuccessor(); successor != 0 {
-			r.node.TransferLeader(uint64(successor))
-		}
+		r.resignLeadership()
 		return
 	}
 	members := slices.DeleteFunc(slices.Clone(r.membership.Members), func(member Member) bool { return member.ID == id })
 	if contactAt := r.getMajorityContactTime(Membership{Members: members}.ListVoters()); r.now.Sub(contactAt) < LeaderTimeout {
 		_ = r.proposeMembers(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(id))}, members)
+	}
+}
+
+func (r *Replica) resignLeadership() {
+	if successor := r.SelectSuccessor(); successor != 0 {
+		r.node.TransferLeader(uint64(successor))
 	}
 }
 

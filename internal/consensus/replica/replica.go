@@ -50,6 +50,9 @@ type Config struct {
 	Random *rand.Rand
 	// RetainedLogBytes is the size of the log suffix that compaction keeps for lagging followers.
 	RetainedLogBytes int
+	// ResidentLogBytes, unless zero, limits the applied entries that keep their data in memory. The driver must then
+	// encode each message before the next input, and replace every entry for which IsEvicted is true from its disk.
+	ResidentLogBytes int
 }
 
 // Replica is one voter from one start to the next. It is not safe for concurrent use.
@@ -68,6 +71,7 @@ type Replica struct {
 	heartbeatAt units.Instant
 
 	log      durableLog
+	resident residentEntries
 	recovery recoveryState
 	election electionState
 	reads    readState

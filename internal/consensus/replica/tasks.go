@@ -47,6 +47,9 @@ func (r *Replica) CompleteTask(task Task) {
 	for _, response := range task.responses {
 		r.routeMessage(response)
 	}
+	if r.config.ResidentLogBytes > 0 {
+		r.resident.addEntries(task.Entries, r.config.ResidentLogBytes)
+	}
 	r.processReady()
 }
 
