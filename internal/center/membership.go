@@ -49,7 +49,8 @@ func (s *supervisor) run(ctx context.Context, shutdown <-chan struct{}, operator
 			if control.IsRemoved(n.Node.ID) && replica.FindMember(readings.Members, n.Node.ID) == nil {
 				return ErrRemoved
 			}
-			if control.IsRemoved(n.Node.ID) || n.group.HasLocalDiskStall() || s.readings.Group().HasLocalDiskStall() {
+			// A slow control disk delays this node's envelopes, so its limit is the shorter one.
+			if control.IsRemoved(n.Node.ID) || n.group.IsDiskSlowerThanMajority() || s.readings.Group().HasLocalDiskStall() {
 				s.drainNode()
 			} else {
 				n.admission.setDraining(false)

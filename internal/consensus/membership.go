@@ -57,3 +57,9 @@ func (g *Group) HasLocalDiskStall() (isStalled bool) {
 	g.runReplica(func() { isStalled = g.replica.HasLocalDiskStall() })
 	return isStalled
 }
+
+// IsDiskSlowerThanMajority reports whether this voter has waited replica.LeaderTimeout for a write that the others have committed.
+func (g *Group) IsDiskSlowerThanMajority() (isSlow bool) {
+	g.runReplica(func() { isSlow = g.replica.IsDiskSlowerThanMajority() })
+	return isSlow
+}

@@ -142,7 +142,12 @@ func TestFleetSurvivesReplacementRestoreAndForcedRecovery(t *testing.T) {
 	backupPath := filepath.Join(outputDirectory, "backup.zip")
 	f.runCommand(0, "cluster", "backup", backupPath)
 	f.runCommand(0, "reserve", "set", f.plan.Sites[0].ID, "35%", "--wait", "0s")
-	f.runCommand(0, "commitment", "set", "5MWh", "--wait", operationTimeout.String())
+	f.runCommand(0, "commitment", "set", "5MWh", "--wait", "0s")
+	f.waitUntil(func(t *assert.CollectT) { // The sites then hold higher shares than the backup.
+		status, err := f.api.GetFleetStatus(f.t.Context())
+		require.NoError(t, err)
+		require.True(t, status.Contingency.Met)
+	})
 	require.Contains(t, f.runRecoveryCommand(1, "force-recovery", f.getNodeFile(5)), "not the directory of a stopped voter")
 
 	firstEpoch := f.recoverCluster(8, "restore", backupPath)

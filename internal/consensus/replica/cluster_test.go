@@ -251,10 +251,6 @@ func (c *simulatedCluster) runTask(node *simulatedNode, task Task) {
 
 func (c *simulatedCluster) sendSnapshot(node *simulatedNode, message Message) {
 	state := node.state
-	if node.replica.getTerm() > message.Raft.GetTerm() && node.replica.restoredIndex > GetSnapshotPosition(message.Raft.Snapshot).Index {
-		node.replica.ReportSnapshot(message.To, false) // As in Group: a deposed leader has since restored a snapshot.
-		return
-	}
 	require.Equal(c.t, max(state.index, InitialIndex), GetSnapshotPosition(message.Raft.Snapshot).Index)
 	isDelivered := c.sendMessage(message, func(receiver *simulatedNode, message Message) {
 		if state.index > receiver.disk.checkpoint.index {

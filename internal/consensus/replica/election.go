@@ -76,7 +76,7 @@ func (r *Replica) AdvanceTime(now units.Instant) {
 		if r.isLeading() && !r.isDiskStalled() {
 			r.node.Tick()
 			r.advanceMembership()
-			if r.isDiskSlowerThanMajority() {
+			if r.IsDiskSlowerThanMajority() {
 				r.resignLeadership()
 			}
 		}

@@ -172,9 +172,9 @@ func (r *Replica) HasLocalDiskStall() bool {
 	return r.isDiskStalled() && r.now.Sub(r.heartbeatAt) < QuorumTimeout
 }
 
-// isDiskSlowerThanMajority reports whether a write has lasted LeaderTimeout and the others have committed without it.
-// A leader in that state applies nothing, so it answers no client.
-func (r *Replica) isDiskSlowerThanMajority() bool {
+// IsDiskSlowerThanMajority reports whether a write has lasted LeaderTimeout and the others have committed without it.
+// A replica in that state applies nothing, so it serves no client.
+func (r *Replica) IsDiskSlowerThanMajority() bool {
 	return r.hasWriteOlderThan(LeaderTimeout) && r.node.BasicStatus().GetCommit() > r.log.getLastPosition().Index
 }
 

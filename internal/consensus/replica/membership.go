@@ -14,8 +14,10 @@ import (
 // Membership is the configuration of a group from one log entry on. Its slices are never modified.
 type Membership struct {
 	// Index is that of the entry. It is zero for the list in Config.Members.
-	Index   uint64   `json:"index"`
-	Members []Member `json:"members"`
+	Index uint64 `json:"index"`
+	// PreviousIndex is the Index of the membership that this one changes.
+	PreviousIndex uint64   `json:"previous_index"`
+	Members       []Member `json:"members"`
 	// Removed lists the former members. Their IDs are never used again.
 	Removed []units.NodeID `json:"removed,omitempty"`
 }
@@ -95,7 +97,7 @@ func (h *membershipHistory) recordWrite(base *raftpb.Snapshot, entries []*raftpb
 		if err != nil {
 			return fmt.Errorf("decode the membership in entry %d: %w", entry.GetIndex(), err)
 		}
-		membership.Index = entry.GetIndex()
+		membership.Index, membership.PreviousIndex = entry.GetIndex(), (*h)[len(*h)-1].Index
 		*h = append(*h, membership)
 	}
 	return nil

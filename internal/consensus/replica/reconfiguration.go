@@ -125,11 +125,11 @@ func (r *Replica) SelectSuccessor() units.NodeID {
 	return best.ID
 }
 
-// applyConfChanges activates the memberships in committed entries. It precedes the update of r.applying.
-func (r *Replica) applyConfChanges(entries []*raftpb.Entry) {
+// applyConfChanges activates the memberships in committed entries, which follow an entry of previousTerm.
+func (r *Replica) applyConfChanges(entries []*raftpb.Entry, previousTerm uint64) {
 	for _, entry := range entries {
-		if entry.GetTerm() != r.applying.Term {
-			r.reconfigurationBarrier = entry.GetIndex()
+		if entry.GetTerm() != previousTerm {
+			r.reconfigurationBarrier, previousTerm = entry.GetIndex(), entry.GetTerm()
 		}
 		if entry.GetType() == raftpb.EntryConfChange {
 			change, err := decodeConfChange(entry)

@@ -106,9 +106,11 @@ func (r *Replica) hasEnoughResponses() bool {
 	for _, response := range r.recovery.responses {
 		memberships = append(memberships, response.Memberships...)
 	}
-	return FindMember(r.membership.Members, r.config.ID) != nil && !slices.ContainsFunc(memberships, func(membership Membership) bool {
-		return membership.Index >= r.membership.Index && !r.coversVoters(membership.ListVoters())
-	})
+	isUncoveredSuccessor := func(membership Membership) bool {
+		return membership.PreviousIndex >= max(r.membership.Index, InitialIndex) && !r.coversVoters(membership.ListVoters())
+	}
+	return FindMember(r.membership.Members, r.config.ID) != nil && r.coversVoters(r.membership.ListVoters()) &&
+		!slices.ContainsFunc(memberships, isUncoveredSuccessor)
 }
 
 // coversVoters reports whether the responders intersect every majority in a voter other than

@@ -191,6 +191,10 @@ func (r *Replica) Propose(term uint64, data []byte) error {
 	if !r.canPropose(term) {
 		return ErrNotLeader
 	}
+	if len(r.voters) == 2 && r.reconfiguringTerm == term {
+		// The learner in promotion sets vote floors, so it must get no later entry before it can campaign.
+		return ErrOverloaded
+	}
 	if err := r.node.Propose(data); err != nil {
 		return ErrOverloaded
 	}
@@ -247,9 +251,10 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 	case raft.LocalAppendThread:
 		r.queueAppend(message)
 	case raft.LocalApplyThread:
-		r.applyConfChanges(message.Entries)
+		previousTerm := r.applying.Term
 		r.applying = getEntryPosition(message.Entries[len(message.Entries)-1])
 		r.tasks = append(r.tasks, Task{Entries: message.Entries, responses: message.Responses})
+		r.applyConfChanges(message.Entries, previousTerm) // It can request a snapshot at r.applying.
 	case uint64(r.config.ID):
 		// A removed replica is unknown to its own library.
 		if err := r.node.Step(message); !errors.Is(err, raft.ErrStepPeerNotFound) {
