@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -147,7 +148,9 @@ func (m *Machine) RunCenter(ctx context.Context, nodeIndex int, dataDirectory st
 			return fmt.Errorf("initialize the data directory (--restart keeps it): %w", err)
 		}
 	}
-	return m.supervisePart(ctx, fmt.Sprint("center_", nodeIndex), scenario.Machine{}, func(ctx context.Context, target *deployment.Deployment, recorder history.Recorder) error {
+	// Each start has its own files, so a replacement machine does not overwrite the upload of its predecessor.
+	name := fmt.Sprintf("center_%d_%08x", nodeIndex, rand.Uint32())
+	return m.supervisePart(ctx, name, scenario.Machine{}, func(ctx context.Context, target *deployment.Deployment, recorder history.Recorder) error {
 		m.Announce(fmt.Sprintf("running node %d of %d", nodeIndex, len(target.Nodes)))
 		node := target.Nodes[nodeIndex]
 		node.SetDataDirectory(dataDirectory)
