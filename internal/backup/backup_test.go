@@ -49,6 +49,17 @@ func TestEachRecoveryTakesHigherEpochAndNewNodeIDs(t *testing.T) {
 	require.NoFileExists(t, config.GetNodeFile(otherDirectory, 4))
 }
 
+func TestIndexesOfLostSitesAreNotReused(t *testing.T) {
+	_, _, survivor := initCluster(t)
+	var snapshot bytes.Buffer
+	_, err := exportControlState(filepath.Join(survivor.DataDirectory, config.ControlDirectory), 2, &snapshot)
+	require.NoError(t, err)
+	var control controlState
+	require.NoError(t, control.readSnapshot(&snapshot))
+	require.Len(t, control.state.Sites, 2)
+	require.Zero(t, control.state.Ledger.ShareCapacity, "both sites must be retired")
+}
+
 func encodeArchive(t testing.TB) []byte {
 	export := func(writer io.Writer) (uint64, error) {
 		_, err := io.WriteString(writer, "the contents of a snapshot")

@@ -76,19 +76,31 @@ func ForceRecovery(clusterDirectory string, survivor *config.Node, spec config.C
 	if err != nil {
 		return Restored{}, err
 	}
+	var siteCount int
 	err = Write(file, survivor.ClusterID, Exporters{
 		Control: func(writer io.Writer) (uint64, error) {
-			directory := filepath.Join(workDirectory, config.ControlDirectory)
-			return consensus.ExportDirectory(directory, consensus.NewFileStateMachine(directory, &controlState{fleet.NewState()}), writer)
+			return exportControlState(filepath.Join(workDirectory, config.ControlDirectory), siteCount, writer)
 		},
-		Telemetry: func(writer io.Writer) (uint64, error) {
-			return telemetry.ExportDirectory(filepath.Join(workDirectory, config.TelemetryDirectory), telemetry.Retention(survivor.Retention), writer)
+		Telemetry: func(writer io.Writer) (index uint64, err error) {
+			index, siteCount, err = telemetry.ExportDirectory(filepath.Join(workDirectory, config.TelemetryDirectory), telemetry.Retention(survivor.Retention), writer)
+			return index, err
 		},
 	})
 	if err := errors.Join(err, file.Close()); err != nil {
 		return Restored{}, err
 	}
 	return Restore(clusterDirectory, file.Name(), spec)
+}
+
+// exportControlState writes the state in directory, with at least siteCount sites.
+func exportControlState(directory string, siteCount int, destination io.Writer) (uint64, error) {
+	control := &controlState{fleet.NewState()}
+	index, err := consensus.ExportDirectory(directory, consensus.NewFileStateMachine(directory, control), io.Discard)
+	if err != nil {
+		return 0, err
+	}
+	control.state.ReserveSiteIndexes(siteCount)
+	return index, control.state.WriteSnapshot(destination)
 }
 
 // controlState is the control log's consensus.MemoryState outside a running node.

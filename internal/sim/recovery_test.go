@@ -163,6 +163,7 @@ func TestFleetSurvivesReplacementRestoreAndForcedRecovery(t *testing.T) {
 	require.IsIncreasing(t, []uint64{1, firstEpoch, secondEpoch, thirdEpoch})
 	require.Subset(t, f.listSequences(len(sequences)+1), sequences)
 	f.runCommand(0, "sites", "show", "late")
+	require.NotContains(t, f.runCommand(0, "sites", "list"), "lost-")
 	f.waitUntil(func(attempt *assert.CollectT) { // Sites buffer their records.
 		applied := requireNoLoweringAfterRecovery(t, outputDirectory)
 		for _, site := range f.plan.Sites {

@@ -1,0 +1,37 @@
+# Starting from state that is older than the sites'
+
+## Problem
+
+A backup lacks later raises. An envelope is a site's whole state, so the first one in a higher epoch would lower every floor
+raised since, without E5 or E3. Zeroing `confirmed` does not prevent that.
+
+## Floors
+
+| Option | Result |
+| --- | --- |
+| The site keeps the maximum across an epoch (reasoned only) | The ledger never learns it, so nothing can release it, and a restart forgets it. |
+| Every status carries the floors (reasoned only) | Four more integers in each acknowledgement of an order. |
+| Chosen: a status carries them until the connection's first applied envelope | One byte otherwise. The ledger refuses to renew a row before it has adopted them. |
+
+Adoption alone is not enough. The commitment is old too, so the allocator sees a surplus and releases it, correctly by E3 and
+wrongly by the contract. Share lowerings therefore wait until an operator sets the commitment. A restarted site knows no floors,
+so its whole charge is kept. Removing any one of these three rules fails `TestRestoredStateLowersNothingWithoutEvidence`.
+
+## Epoch and identity
+
+"The backup's epoch plus one" repeats when a backup is restored twice, and sites would ignore the second cluster. The clock alone
+can step back, and a counter file can be an old copy. The epoch is the maximum of all three. Raising it automatically to any epoch that
+a site reports was rejected: two surviving clusters would raise it in turn without end.
+
+Recovered nodes get new IDs. With the old ones, a returning node with a higher term could overwrite the recovered log. Peer
+connections already check the ID in the certificate, so new IDs isolate the clusters with no protocol change.
+
+Forced recovery is an offline backup of the survivor followed by a restore, so there is one path. It includes the uncommitted
+suffix, because the commit index is saved lazily.
+
+Telemetry is keyed by site index. A backup takes telemetry first, so it never holds an index that the control state lacks. A
+survivor's disk gives no such order, so forced recovery fills those indexes with retired sites.
+
+## Measured
+
+With 40 sites, all were leased and the commitment was enforced 0.7 to 1.7 s after the new nodes started (11 recoveries).
