@@ -101,6 +101,21 @@ func (m *Machine) checkUnused(name string) error {
 	return nil
 }
 
+// lockOutputDirectory takes a flock of the given mode without waiting. Closing the file releases it.
+func (m *Machine) lockOutputDirectory(mode int) (*os.File, error) {
+	if err := os.MkdirAll(m.OutputDirectory, 0o755); err != nil {
+		return nil, err
+	}
+	directory, err := os.Open(m.OutputDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), mode|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", m.OutputDirectory, err), directory.Close())
+	}
+	return directory, nil
+}
+
 func checkIndex(name string, index, count int) error {
 	if index < 0 || index >= count {
 		return fmt.Errorf("%s index is %d, expected 0 to %d", name, index, count-1)
@@ -120,6 +135,11 @@ func (m *Machine) RunSites(ctx context.Context, machineIndex int) error {
 	if err := cmp.Or(checkIndex("machine", machineIndex, len(m.SiteMachines)), m.checkUnused(name)); err != nil {
 		return err
 	}
+	lock, err := m.lockOutputDirectory(syscall.LOCK_SH)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	return m.supervisePart(ctx, name, m.SiteMachines[machineIndex], func(ctx context.Context, target *deployment.Deployment, recorder history.Recorder) error {
 		m.Announce(fmt.Sprintf("running %d sites of region %s", len(target.Plan.Sites), m.SiteMachines[machineIndex].Region))
 		if err := target.StartSites(ctx); err != nil {
@@ -266,7 +286,13 @@ func (m *Machine) ServeCollector(ctx context.Context) error {
 	return m.Collector.Serve(ctx, m.getHistoryDirectory())
 }
 
-// UploadHistory sends this machine's history to the collector.
+// UploadHistory sends this machine's history to the collector. A running site fills its file in place,
+// so a copy of it could have gaps.
 func (m *Machine) UploadHistory(ctx context.Context) error {
+	lock, err := m.lockOutputDirectory(syscall.LOCK_EX)
+	if err != nil {
+		return fmt.Errorf("stop zephra sim sites before the upload: %w", err)
+	}
+	defer lock.Close()
 	return m.Collector.UploadHistory(ctx, m.getHistoryDirectory())
 }

@@ -88,10 +88,11 @@ func TestSeparateCommandsRecordOneHistory(t *testing.T) {
 	runOn("center3", 0, "mark", "--event", "0", "--phase", "end")
 	require.NoError(t, load.Wait())
 
+	require.Contains(t, runOn("sites0", 2, "upload"), "stop zephra sim sites")
 	for machine := range running {
 		if machine != "operator" {
-			runOn(machine, 0, "upload")
 			stopOn(machine)
+			runOn(machine, 0, "upload")
 		}
 	}
 	stopOn("operator")

@@ -25,6 +25,8 @@ type offsetBound struct {
 // battery's trajectory piecewise linear, so checks within one site stay exact. The zero value is the identity.
 type machineClock struct {
 	bounds []offsetBound
+	// faultSpans are the faults and marks on this clock, in reference time. Checker.mutex guards it.
+	faultSpans intervalSet
 	// The estimated offset at t is offset + drift × (t - origin).
 	origin        units.Instant
 	offset, drift float64
@@ -153,8 +155,19 @@ func (f *fileRecorder) Append(record history.Record) {
 			c.getSite(record.Site).setClock(f.clock)
 		}
 		f.clock.convertRecord(&record)
+		if record.Fault != nil {
+			f.addFaultSpan(getOuterInterval(record.Fault))
+		} else if record.Mark != nil {
+			f.addFaultSpan(interval{record.Time, record.Time})
+		}
 		c.Append(record)
 	}
+}
+
+func (f *fileRecorder) addFaultSpan(span interval) {
+	f.checker.mutex.Lock()
+	defer f.checker.mutex.Unlock()
+	f.clock.faultSpans = append(f.clock.faultSpans, span)
 }
 
 // probeRecorder passes the probes of one file to a Checker.
@@ -193,14 +206,17 @@ func (c *Checker) fitClocks() error {
 	return nil
 }
 
-// indexClocks sets the error bound of each site, and Report.Clocks.
+// indexClocks sets the error bound of each site, and Report.Clocks. The error of a clock without sites
+// matters only at its faults: a replacement machine has no probes for most of the run.
 func (a *analysis) indexClocks(clocks map[string]*machineClock) {
 	errorBounds := map[*machineClock]time.Duration{}
 	var probeErrors []float64
 	summary := &a.report.Clocks
 	for _, clock := range clocks {
 		errorBounds[clock] = clock.computeErrorBound(interval{a.run.Start, a.run.SettledAt})
-		a.maxClockError = max(a.maxClockError, errorBounds[clock])
+		for _, span := range mergeIntervals(clock.faultSpans) {
+			a.maxClockError = max(a.maxClockError, clock.computeErrorBound(span))
+		}
 		summary.MaxDriftPPM = max(summary.MaxDriftPPM, math.Round(math.Abs(clock.drift)*1e6))
 		for _, bound := range clock.bounds {
 			probeErrors = append(probeErrors, clock.getProbeError(bound))
@@ -208,6 +224,7 @@ func (a *analysis) indexClocks(clocks map[string]*machineClock) {
 	}
 	for _, s := range a.sites {
 		s.clockError = errorBounds[s.clock]
+		a.maxClockError = max(a.maxClockError, s.clockError)
 	}
 	summary.Count, summary.MaxErrorMS = len(clocks)+1, convertToMilliseconds(a.maxClockError)
 	if slices.Sort(probeErrors); len(probeErrors) > 0 {

@@ -127,6 +127,15 @@ func TestErrorBoundHoldsAcrossCutWithVaryingDrift(t *testing.T) {
 	}
 }
 
+func TestClockWithoutSitesMattersOnlyAtItsFaults(t *testing.T) {
+	clock := &machineClock{faultSpans: intervalSet{{getInstant(280), getInstant(290)}}}
+	clock.addProbe(getInstant(300), &history.Probe{SentAt: getInstant(300), ReferenceTime: getInstant(300)})
+	require.NoError(t, clock.fitProbes())
+	a := analysis{run: &history.Run{Start: runStart, SettledAt: getInstant(300)}, report: &Report{}}
+	a.indexClocks(map[string]*machineClock{"replacement": clock})
+	require.InDelta(t, 10, a.report.Clocks.MaxErrorMS, 0.1)
+}
+
 func TestSteppedMonotonicClockIsRefused(t *testing.T) {
 	var clock machineClock
 	clock.addProbe(getInstant(0.001), &history.Probe{SentAt: getInstant(0), ReferenceTime: getInstant(0)})
