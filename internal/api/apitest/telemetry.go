@@ -12,7 +12,7 @@ import (
 
 // StoredReading is the only stored reading of each site. It was taken a minute before StartTime, on a clock that is 5 s ahead.
 var StoredReading = telemetry.Reading{
-	Reading:            wire.Reading{BootID: math.MaxUint64, Sequence: 7, SiteUnixMilli: StartTime.Add(-55 * time.Second).UnixMilli(), Charge: 321_000},
+	Reading:            wire.Reading{BootID: math.MaxUint64, Sequence: 7, SiteUnixMilli: StartTime.Add(-55 * time.Second).UnixMilli(), SampledAt: units.Instant(59 * time.Minute), Charge: 321_000},
 	CorrectedUnixMilli: StartTime.Add(-time.Minute).UnixMilli(),
 }
 
