@@ -3,7 +3,7 @@ name: multi-machine-100k
 seed: 12
 duration: 130s
 replicas: 5
-gateways: 12
+gateways: 32
 commitment_mwh: 15000
 fleet:
   regions: {north: 30000, south: 22000, east: 22000, west: 20000, island: 6000}
@@ -12,7 +12,7 @@ fleet:
   clock_offset: [-5s, 5s]
   clock_drift_ppm: [-200, 200]
 load:
-  orders: {per_second: 1, power_mw: [-10000, 12000]}
+  orders: {per_second: 0.5, power_mw: [-10000, 12000]}
   reserve_changes: {per_second: 20, percent: [10, 40], zipf: 1.1}
   reads: {per_second: 200, zipf: 1.1}
 events:

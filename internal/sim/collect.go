@@ -21,6 +21,8 @@ const (
 	// stabilityInterval exceeds one round, in which the allocator releases any surplus.
 	stabilityInterval = lease.RenewalInterval + time.Second
 	readingPageSize   = 10_000
+	// readBackConcurrency hides the round trips of a center on other machines.
+	readBackConcurrency = 256
 )
 
 // Collect waits up to convergenceTimeout for the fleet to converge and its backlogs to drain, and then
@@ -35,7 +37,7 @@ func Collect(ctx context.Context, operator *load.Operator, plan *scenario.Plan, 
 	sites, err := listSites(ctx, operator.Client, plan)
 	recordFailure(operator.Recorder, "convergence", err)
 	operator.RecordSites(sentAt, sites)
-	recordFailure(operator.Recorder, "convergence", deployment.ForEach(sites, func(site client.Site) error {
+	recordFailure(operator.Recorder, "convergence", deployment.ForEachWithLimit(readBackConcurrency, sites, func(site client.Site) error {
 		var stored history.Stored
 		// Only the retries end with waitContext, so that every site is read back at least once.
 		err := waitUntil(waitContext, func() (err error) {

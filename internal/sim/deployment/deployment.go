@@ -139,8 +139,13 @@ func (d *Deployment) Stop() {
 
 // ForEach calls function on every item, with bounded parallelism, and returns the first error.
 func ForEach[T any](items []T, function func(T) error) error {
+	return ForEachWithLimit(max(16, 2*runtime.GOMAXPROCS(0)), items, function)
+}
+
+// ForEachWithLimit is ForEach with at most limit concurrent calls.
+func ForEachWithLimit[T any](limit int, items []T, function func(T) error) error {
 	var group errgroup.Group
-	group.SetLimit(max(16, 2*runtime.GOMAXPROCS(0)))
+	group.SetLimit(limit)
 	for _, item := range items {
 		group.Go(func() error { return function(item) })
 	}
