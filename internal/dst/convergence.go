@@ -166,7 +166,7 @@ func (s *simulation) comparePower(state *fleet.State) error {
 		var delivered, rated, dischargeRoom, chargeRoom units.Watts
 		for index, h := range s.registered {
 			region, battery := state.Ledger.Rows[index].Region, h.battery.ComputeState()
-			if target.Region != dispatch.FleetRegion && target.Region != region {
+			if h.isRetired || target.Region != dispatch.FleetRegion && target.Region != region {
 				continue
 			}
 			delivered, rated = delivered+battery.Power, rated+h.definition.RatedPower

@@ -6,6 +6,7 @@ import (
 
 	"zephra.example/zephra/internal/allocator"
 	"zephra.example/zephra/internal/dispatch"
+	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/fleet"
 	"zephra.example/zephra/internal/units"
 	"zephra.example/zephra/internal/wire"
@@ -127,11 +128,11 @@ func (l *leader) getReserveCost(index int, weight float64) float64 {
 }
 
 // predictFallbackPower returns the power with which a site in fallback holds its demand limit at its last
-// known load, or 0 if that exceeds sustainable.
+// known load, or 0 if that exceeds sustainable or the site has left the fleet.
 func (v *View) predictFallbackPower(index units.SiteIndex, status *wire.Status, sustainable units.Watts) units.Watts {
 	limit := v.State.GetPlan(index).FallbackDemand
 	power := min(max(status.Load-limit.Power, 0), v.State.Sites[index].RatedPower)
-	if !limit.IsSet || status.Mode == wire.ModeHold || power > sustainable {
+	if !limit.IsSet || status.Mode == wire.ModeHold || power > sustainable || v.State.Ledger.Rows[index].State == escrow.Retired {
 		return 0
 	}
 	return power

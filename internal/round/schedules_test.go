@@ -88,3 +88,16 @@ func TestRebalancePlacesReserveAtCheapSites(t *testing.T) {
 		require.Equal(t, index%2 == 0, row.Granted > 0, "site %d holds %d Wh", index, row.Granted)
 	}
 }
+
+func TestPeakShavingOfRetiredSiteCountsTowardNoOrder(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(units.WattHours(0))}}, "")
+	f.sites[39].status.Load = 100 * units.Kilowatt
+	f.commitCommand(&fleet.Command{Plans: fleet.SiteValues[fleet.SavedPlan]{{Site: 39, Value: fleet.SavedPlan{FallbackDemand: lease.MeterLimit{IsSet: true}}}}})
+	f.advanceTime(5 * time.Second)
+	f.assertOutcome(fleet.Change{RetireSite: "site-39"}, "")
+	f.sites[39].isCut = true
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt}}, "")
+	f.advanceTime(lease.Duration)
+	f.assertPower(39, units.Megawatt)
+}
