@@ -6,6 +6,7 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -16,7 +17,8 @@ import (
 // one host share it.
 func Now() units.Instant {
 	var value unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &value); err != nil {
+	// unix.ClockGettime counts as a blocking call, which wakes the runtime's monitor thread. See journal/site-wakeups.md.
+	if _, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&value)), 0); err != 0 {
 		panic(fmt.Sprintf("clock_gettime(CLOCK_BOOTTIME): %v", err))
 	}
 	return units.Instant(value.Nano())
