@@ -2,6 +2,7 @@ package history
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -94,13 +95,16 @@ func (w *Writer) Err() error {
 func (w *Writer) Close() error { return errors.Join(w.Err(), w.file.Close()) }
 
 // Decode appends every record of one file, headers included, to recorder.
-// It ignores a last line without a newline, which is a write that SIGKILL interrupted.
+// It ignores the writes that SIGKILL interrupted: a last line without a newline, and a line that is blank or starts with "#".
 func Decode(input io.Reader, recorder Recorder) error {
 	reader := bufio.NewReaderSize(input, 64<<10)
 	for lineNumber := 1; ; lineNumber++ {
 		line, err := reader.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
 			return nil
+		}
+		if err == nil && lineNumber > 1 && (line[0] == interruptedMark || len(bytes.TrimSpace(line)) == 0) {
+			continue
 		}
 		var record Record
 		if err == nil {

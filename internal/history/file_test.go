@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -77,21 +78,14 @@ func FuzzDecode(f *testing.F) {
 	f.Add(headerLine + `{"t":1,"site":"a","apply":{"v":[1,2],"share":3}}` + "\n{")
 	f.Fuzz(func(t *testing.T, input string) {
 		var records recordList
-		if err := Decode(strings.NewReader(input), &records); err == nil && len(records) != strings.Count(input, "\n") {
-			t.Errorf("record count: expected %d, actual %d", strings.Count(input, "\n"), len(records))
+		expectedCount := 0
+		for line := range strings.Lines(input) {
+			if strings.HasSuffix(line, "\n") && json.Valid([]byte(line)) {
+				expectedCount++
+			}
+		}
+		if err := Decode(strings.NewReader(input), &records); err == nil && len(records) != expectedCount {
+			t.Errorf("record count: expected %d, actual %d", expectedCount, len(records))
 		}
 	})
-}
-
-func BenchmarkAppend(b *testing.B) {
-	writer, err := OpenWriter(filepath.Join(b.TempDir(), "site"+Extension))
-	if err != nil {
-		b.Fatal(err)
-	}
-	for b.Loop() {
-		writer.Append(Record{Time: 1 << 42, Site: "north-1000", Apply: &Apply{Version: Version{1, 5000}, Share: 190_000, Setpoint: 120_000}})
-	}
-	if err := writer.Close(); err != nil {
-		b.Fatal(err)
-	}
 }

@@ -42,7 +42,7 @@ type Record struct {
 	Header *Header `json:"header,omitempty"`
 }
 
-// Recorder accepts records. Writer and verify.Checker implement it, and both are safe for concurrent use.
+// Recorder accepts records. Writer, Shard and verify.Checker implement it, and all are safe for concurrent use.
 type Recorder interface {
 	// Append adds record. The caller does not modify its Request, Fault or Run afterwards.
 	Append(record Record)
