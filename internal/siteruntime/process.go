@@ -18,6 +18,8 @@ import (
 )
 
 const (
+	// sitesPerShard makes it unlikely that two processors need the same history.Shard.
+	sitesPerShard = 16
 	// diskSlotCount bounds the threads and file descriptors that spools use.
 	diskSlotCount = 16
 	// maxSpareSocketCount bounds the sockets of attempts beyond one for each site.
@@ -32,7 +34,7 @@ type Process struct {
 	logger    *slog.Logger
 	batteries *simulated.StateFile
 	// history is nil without siteconfig.Config.HistoryFile.
-	history      *history.Writer
+	history      *history.MappedWriter
 	diskSlots    chan struct{}
 	spareSockets *semaphore.Weighted
 
@@ -58,12 +60,16 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 		diskSlots: make(chan struct{}, diskSlotCount), spareSockets: semaphore.NewWeighted(int64(spareCount)),
 	}
 	if config.HistoryFile != "" {
-		if p.history, err = history.OpenWriter(config.HistoryFile); err != nil {
+		if p.history, err = history.OpenMappedWriter(config.HistoryFile); err != nil {
 			return nil, errors.Join(err, p.Close())
 		}
 	}
+	var recorder history.Recorder
 	for index, settings := range config.Sites {
-		started, err := startRunner(ctx, p, settings)
+		if p.history != nil && index%sitesPerShard == 0 {
+			recorder = p.history.NewShard()
+		}
+		started, err := startRunner(ctx, p, settings, recorder)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("site %q: %w", settings.ID, err), p.Close())
 		}

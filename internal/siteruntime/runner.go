@@ -19,7 +19,11 @@ import (
 	"zephra.example/zephra/internal/site"
 	"zephra.example/zephra/internal/siteconfig"
 	"zephra.example/zephra/internal/spool"
+	"zephra.example/zephra/internal/units"
 )
+
+// timerResolution lets the sites of a process share wake-ups. A late step is safe, because commands end by themselves (S2).
+const timerResolution = units.Instant(10 * time.Millisecond)
 
 // runner drives one site.Site. It has a permanent goroutine for each connection.
 type runner struct {
@@ -29,19 +33,23 @@ type runner struct {
 	clock     *clock.Clock
 	tlsConfig *tls.Config
 	spool     *asyncSpool
+	// recorder is nil without siteconfig.Config.HistoryFile.
+	recorder history.Recorder
 	// mayOpenStandby is true if the process has set a file descriptor aside for a second connection.
 	mayOpenStandby bool
 
-	mutex     sync.Mutex // guards the fields below; never held during socket or spool I/O
-	battery   *simulated.Battery
-	site      *site.Site
-	timer     *time.Timer
+	mutex   sync.Mutex // guards the fields below; never held while waiting for a socket or the spool
+	battery *simulated.Battery
+	site    *site.Site
+	timer   *time.Timer
+	// deadline is the site's deadline for which timer is set, or zero.
+	deadline  units.Instant
 	isStopped bool
 }
 
-func startRunner(ctx context.Context, process *Process, settings siteconfig.Site) (*runner, error) {
+func startRunner(ctx context.Context, process *Process, settings siteconfig.Site, recorder history.Recorder) (*runner, error) {
 	r := &runner{
-		process: process, settings: settings, logger: process.logger.With("site", settings.ID),
+		process: process, settings: settings, recorder: recorder, logger: process.logger.With("site", settings.ID),
 		clock: clock.New(time.Duration(settings.ClockOffsetMillis)*time.Millisecond, settings.ClockDriftPPM),
 	}
 	credentials, err := auth.LoadCredentials(process.config.CAFile, settings.CertificateFile, settings.KeyFile)
@@ -56,10 +64,9 @@ func startRunner(ctx context.Context, process *Process, settings siteconfig.Site
 	}
 	r.spool = &asyncSpool{spool: store, diskSlots: process.diskSlots, callSite: r.callSite, logger: r.logger}
 
-	batteryConfig := simulated.Config{SiteID: settings.ID, Parameters: settings.Battery, Now: clock.Now, ConvertToTrue: r.clock.ConvertToHost}
-	batteryConfig.ReadWall = r.clock.ReadWall
-	if process.history != nil {
-		batteryConfig.Recorder = process.history
+	batteryConfig := simulated.Config{
+		SiteID: settings.ID, Parameters: settings.Battery, Recorder: recorder,
+		Now: clock.Now, ConvertToTrue: r.clock.ConvertToHost, ReadWall: r.clock.ReadWall,
 	}
 	if r.battery, err = process.batteries.OpenBattery(batteryConfig); err != nil {
 		return nil, err
@@ -67,7 +74,7 @@ func startRunner(ctx context.Context, process *Process, settings siteconfig.Site
 	r.callSite(func(now site.Time) {
 		bootID := lease.BootID(max(rand.Uint64(), 1))
 		r.site = site.New(now, site.Config{ID: settings.ID, BootID: bootID, Battery: r.battery, Spool: r.spool, Record: r.appendRecord})
-		r.timer = time.AfterFunc(lease.ReportInterval, func() { r.callSite(r.site.HandleTimer) })
+		r.timer = time.AfterFunc(lease.ReportInterval, r.handleTimer)
 	})
 	return r, nil
 }
@@ -80,7 +87,17 @@ func (r *runner) callSite(call func(site.Time)) {
 		return
 	}
 	call(r.readTime())
-	r.timer.Reset(r.clock.ConvertToHost(r.site.GetDeadline()).Sub(clock.Now()))
+	if deadline := r.site.GetDeadline(); deadline != r.deadline {
+		r.deadline = deadline
+		r.timer.Reset(((r.clock.ConvertToHost(deadline)/timerResolution + 1) * timerResolution).Sub(clock.Now()))
+	}
+}
+
+func (r *runner) handleTimer() {
+	r.callSite(func(now site.Time) {
+		r.deadline = 0
+		r.site.HandleTimer(now)
+	})
 }
 
 func (r *runner) readTime() site.Time {
@@ -88,9 +105,9 @@ func (r *runner) readTime() site.Time {
 }
 
 func (r *runner) appendRecord(record history.Record) {
-	if r.process.history != nil {
+	if r.recorder != nil {
 		record.Time, record.Site = clock.Now(), r.settings.ID
-		r.process.history.Append(record)
+		r.recorder.Append(record)
 	}
 }
 
@@ -106,5 +123,5 @@ func (r *runner) stopController() {
 	r.isStopped = true
 	r.timer.Stop()
 	r.mutex.Unlock()
-	r.spool.queue.waitUntilIdle()
+	r.spool.completeOperations()
 }

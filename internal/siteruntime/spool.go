@@ -23,13 +23,20 @@ type asyncSpool struct {
 	diskSlots chan struct{}
 	callSite  func(func(site.Time))
 	logger    *slog.Logger
+	// saved holds the confirmations since the last operation.
+	saved []wire.SequenceRange
 
 	isNearlyFull, hasAppendFailed atomic.Bool
 }
 
 func (a *asyncSpool) addOperation(operation func()) error {
+	saved := a.saved
+	a.saved = nil
 	isAdded := a.queue.addTask(func() {
 		a.diskSlots <- struct{}{}
+		if len(saved) > 0 {
+			a.logFailure(a.spool.ConfirmReadings(saved))
+		}
 		operation()
 		<-a.diskSlots
 		a.isNearlyFull.Store(a.spool.IsNearlyFull())
@@ -53,9 +60,15 @@ func (a *asyncSpool) handleAppendResult(err error) {
 	}
 }
 
-// ConfirmReadings only logs a failure, whose effect is that readings are sent again.
+// ConfirmReadings takes effect with the next operation, so it starts no goroutine. If that fails, readings are sent again.
 func (a *asyncSpool) ConfirmReadings(saved []wire.SequenceRange) {
-	a.logFailure(a.addOperation(func() { a.logFailure(a.spool.ConfirmReadings(saved)) }))
+	a.saved = append(a.saved, saved...)
+}
+
+// completeOperations returns once all earlier calls have taken effect. No other call may overlap it.
+func (a *asyncSpool) completeOperations() {
+	a.logFailure(a.addOperation(func() {}))
+	a.queue.waitUntilIdle()
 }
 
 func (a *asyncSpool) LoadBacklog(excluded []wire.SequenceRange, done func(site.Time, []wire.Reading, error)) error {

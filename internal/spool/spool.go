@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"zephra.example/zephra/internal/wire"
 )
@@ -68,10 +69,13 @@ func (s *Spool) writeRecord(target *segment, index uint64, reading wire.Reading)
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(s.getPath(target), os.O_WRONLY|os.O_CREATE, 0o600)
+	// os.OpenFile would spend five more system calls on offering the file to the runtime's poller.
+	path := s.getPath(target)
+	descriptor, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_CREAT|syscall.O_CLOEXEC, 0o600)
 	if err != nil {
-		return err
+		return &fs.PathError{Op: "open", Path: path, Err: err}
 	}
+	file := os.NewFile(uintptr(descriptor), path)
 	_, err = file.WriteAt(record, int64(index)*recordSize)
 	// Only a site with a backlog pays for fsync, once for each segment.
 	if err == nil && index == segmentLength-1 && target.pending != 0 {
