@@ -178,8 +178,8 @@ func (f *fixture) saveConfig() string {
 	return path
 }
 
-func (f *fixture) startProcess() *exec.Cmd {
-	command := exec.CommandContext(f.t.Context(), os.Args[0], "--config", f.saveConfig())
+func (f *fixture) startProcess(flags ...string) *exec.Cmd {
+	command := exec.CommandContext(f.t.Context(), os.Args[0], append(flags, "--config", f.saveConfig())...)
 	command.Env, command.Stderr = append(os.Environ(), mainVariable+"=1", "GORACE=halt_on_error=1"), f.t.Output()
 	f.requireSuccess(command.Start())
 	f.t.Cleanup(func() { _ = command.Wait() })

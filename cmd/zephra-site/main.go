@@ -17,6 +17,9 @@ import (
 
 func main() {
 	configPath := flag.String("config", "", "path of the JSON configuration `file` (required)")
+	// Off by default, because SIGTERM then skips the pending spool writes. It saves three threads, which matters
+	// when thousands of processes share a machine. See journal/site-wakeups.md.
+	fifoPath := flag.String("reload-fifo", "", "handle no signals, and reload at each write to the named pipe at `path`")
 	tokenPath := flag.String("enroll", "", "enroll with the one-time tokens in this `file` (- for standard input), and exit")
 	flag.Parse()
 	if *configPath == "" || flag.NArg() > 0 {
@@ -27,7 +30,7 @@ func main() {
 	if *tokenPath != "" {
 		err = enrollSites(*configPath, *tokenPath)
 	} else {
-		err = runSites(*configPath)
+		err = runSites(*configPath, *fifoPath)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "zephra-site:", err)
@@ -35,10 +38,14 @@ func main() {
 	}
 }
 
-func runSites(configPath string) error {
+func runSites(configPath, fifoPath string) error {
 	reloads, stops := make(chan os.Signal, 1), make(chan os.Signal, 1)
-	signal.Notify(reloads, syscall.SIGHUP)
-	signal.Notify(stops, syscall.SIGINT, syscall.SIGTERM)
+	if fifoPath == "" {
+		signal.Notify(reloads, syscall.SIGHUP)
+		signal.Notify(stops, syscall.SIGINT, syscall.SIGTERM)
+	} else if err := watchFIFO(fifoPath, reloads); err != nil {
+		return fmt.Errorf("--reload-fifo: %w", err)
+	}
 
 	config, err := siteconfig.Load(configPath)
 	if err != nil {

@@ -90,6 +90,21 @@ func TestSIGHUPInjectsFaultsAndSIGTERMExitsCleanly(t *testing.T) {
 	f.requireSuccess(process.Wait())
 }
 
+func TestWriteToReloadFIFOInjectsFaults(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1)
+	fifoPath := filepath.Join(f.directory, "reload")
+	f.requireSuccess(syscall.Mkfifo(fifoPath, 0o600))
+	f.startProcess("--reload-fifo", fifoPath)
+	f.waitForStatuses("delivers its setpoint", func(status wire.Status) bool { return status.Power == testSetpoint })
+	f.config.Sites[0].Battery.Events = []siteconfig.BatteryEvent{{Action: siteconfig.ActionFail}}
+	if err := watchFIFO(f.saveConfig(), nil); err == nil {
+		t.Error("watchFIFO accepted a regular file")
+	}
+	f.requireSuccess(os.WriteFile(fifoPath, []byte("\n"), 0))
+	f.waitForStatuses("shows the failure", func(status wire.Status) bool { return status.Flags&wire.FlagDeviceFault != 0 })
+}
+
 // relaySOCKS serves one SOCKS5 request for an IPv4 address, and connects it to nodeAddress.
 func relaySOCKS(socket net.Conn, nodeAddress string) error {
 	for _, reply := range [][]byte{{5, 0}, {5, 0, 0, 1, 0, 0, 0, 0, 0, 0}} {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/config"
@@ -118,7 +119,8 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 	target.configPath = filepath.Join(directory, "site.json")
 	target.dataDirectory = filepath.Join(directory, "data")
 	target.LogPath = filepath.Join(directory, "site.log")
-	target.Arguments = []string{d.options.getSiteExecutable(), "--config", target.configPath}
+	target.ReloadFIFO = filepath.Join(directory, "reload")
+	target.Arguments = []string{d.options.getSiteExecutable(), "--config", target.configPath, "--reload-fifo", target.ReloadFIFO}
 	// The runtime starts threads before main can lower GOMAXPROCS, and 4,000 processes would exhaust pid_max.
 	target.Environment = []string{fmt.Sprint("GOMAXPROCS=", siteconfig.ComputeProcessorCount(len(siteIndexes)))}
 	target.config.CAFile = config.GetCAFile(d.cluster.Directory)
@@ -130,7 +132,7 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 	for _, node := range d.Nodes {
 		target.config.Nodes = append(target.config.Nodes, node.addresses.Site)
 	}
-	if err := os.MkdirAll(target.dataDirectory, 0o700); err != nil {
+	if err := errors.Join(os.MkdirAll(target.dataDirectory, 0o700), syscall.Mkfifo(target.ReloadFIFO, 0o600)); err != nil {
 		return err
 	}
 	for _, index := range siteIndexes {

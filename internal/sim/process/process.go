@@ -32,6 +32,8 @@ type Process struct {
 	LogPath string
 	// Pipe, if not nil, is the standard input and output. Otherwise standard output goes to LogPath.
 	Pipe *os.File
+	// ReloadFIFO, if set, is the named pipe that the process reads instead of handling SIGHUP.
+	ReloadFIFO string
 
 	// mutex protects the fields below.
 	mutex                 sync.Mutex
@@ -129,11 +131,24 @@ func (p *Process) Resume() error {
 	return p.sendSignal(syscall.SIGCONT)
 }
 
-// Reload sends SIGHUP if the process is running.
+// Reload sends SIGHUP, or writes to ReloadFIFO, if the process is running.
 func (p *Process) Reload() error {
+	if p.ReloadFIFO != "" {
+		return notifyFIFO(p.ReloadFIFO)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.sendSignal(syscall.SIGHUP)
+}
+
+// notifyFIFO opens path for reading too, so that it neither blocks nor fails without a reader.
+func notifyFIFO(path string) error {
+	fifo, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	_, err = fifo.WriteString("\n")
+	return errors.Join(err, fifo.Close())
 }
 
 func (p *Process) sendSignal(signal syscall.Signal) error {
