@@ -3,6 +3,7 @@ package backtest
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -71,14 +72,26 @@ func computeOptimalSaving(s *Site, floorKWh float64, directory string) (float64,
 	var saving float64
 	for index, usage := range months {
 		from, to := int(usage.Start.Sub(loadKW.Start)/loadKW.Step), int(usage.End.Sub(loadKW.Start)/loadKW.Step)
-		program, constant := createMonthProgram(s, floorKWh, usage, calendar.Slice(from, to), loadKW.Values[from:to])
-		program.addGain(-boundaryPrices[index], "stored", 0)
-		program.addGain(boundaryPrices[index+1], "stored", to-from)
-		optimum, err := program.solve(directory)
-		if err != nil {
-			return 0, err
+		// Declining tiers make the bill the least of its tangent planes, so the optimum is the best of theirs.
+		monthSaving, previousRate := math.Inf(-1), math.Inf(-1)
+		for _, shavedKW := range []float64{0, s.RatedPower.KW() / 2, s.RatedPower.KW()} {
+			tangent := usage
+			tangent.PeakKW = max(usage.PeakKW-shavedKW, 0)
+			rates := measureRates(s.Tariff, tangent)
+			if math.Abs(rates.flatDemand-previousRate) < 1e-6 {
+				continue
+			}
+			program, constant := createMonthProgram(s, floorKWh, tangent, calendar.Slice(from, to), loadKW.Values[from:to])
+			program.addGain(-boundaryPrices[index], "stored", 0)
+			program.addGain(boundaryPrices[index+1], "stored", to-from)
+			optimum, err := program.solve(directory)
+			if err != nil {
+				return 0, err
+			}
+			constant += s.Tariff.ComputeCharges(usage).Total - s.Tariff.ComputeCharges(tangent).Total
+			monthSaving, previousRate = max(monthSaving, constant+optimum), rates.flatDemand
 		}
-		saving += constant + optimum
+		saving += monthSaving
 	}
 	return saving, nil
 }
@@ -89,7 +102,7 @@ type marginalRates struct {
 	flatDemand     float64
 }
 
-// measureRates differentiates the bill at the usage without a battery, which selects the tiers.
+// measureRates differentiates the bill at usage, which selects the tiers.
 func measureRates(rate *tariff.Tariff, usage tariff.Usage) marginalRates {
 	usage.ImportKWh, usage.PeriodPeakKW = slices.Clone(usage.ImportKWh), slices.Clone(usage.PeriodPeakKW)
 	measureSlope := func(quantity *float64) float64 {
@@ -110,7 +123,7 @@ func measureRates(rate *tariff.Tariff, usage tariff.Usage) marginalRates {
 	return rates
 }
 
-// createMonthProgram returns a program whose optimum, plus constant, is the month's net saving.
+// createMonthProgram returns a program whose optimum, plus constant, is the net saving relative to the bill of usage.
 // A slot's discharge is either consumed, which lowers the bill, or sold.
 func createMonthProgram(s *Site, floorKWh float64, usage tariff.Usage, calendar planner.Calendar, loadKW []float64) (p *linearProgram, constant float64) {
 	p = &linearProgram{}
@@ -129,18 +142,17 @@ func createMonthProgram(s *Site, floorKWh float64, usage tariff.Usage, calendar 
 		if !interval.HasPrice {
 			price = s.Tariff.Energy[periods.Energy][0].Sell
 		}
-		// Without this bound on the charging rate, the program would charge and sell at once in a price spike.
-		p.addGain(-hours*max(rate, (price-s.WearPerKWh)*s.Efficiency*s.Efficiency), "charged", slot)
+		p.addGain(-hours*rate, "charged", slot)
 		p.addGain(hours*(rate-s.WearPerKWh), "consumed", slot)
 		p.addGain(hours*(price-s.WearPerKWh), "sold", slot)
 		p.addConstraint("stored%[2]d - stored%[1]d - %[3]g charged%[1]d + %[4]g consumed%[1]d + %[4]g sold%[1]d = 0",
 			slot, slot+1, hours*s.Efficiency, hours/s.Efficiency)
 		p.addConstraint("peak%[2]d - charged%[1]d + consumed%[1]d >= %[3]g", slot, periods.Demand, loadKW[slot])
-		maxDischargeKW := s.RatedPower.KW()
+		// This lets a slot be divided between charge and discharge, which a plan never does.
+		p.addConstraint("charged%[1]d + consumed%[1]d + sold%[1]d <= %[2]g", slot, s.RatedPower.KW())
 		if s.Export.IsSet {
-			maxDischargeKW = min(maxDischargeKW, loadKW[slot]+s.Export.Power.KW())
+			p.addConstraint("consumed%[1]d + sold%[1]d <= %[2]g", slot, loadKW[slot]+s.Export.Power.KW())
 		}
-		p.addConstraint("consumed%[1]d + sold%[1]d <= %[2]g", slot, maxDischargeKW)
 		if s.Import.IsSet {
 			p.addConstraint("charged%[1]d - consumed%[1]d - sold%[1]d <= %[2]g", slot, s.Import.Power.KW()-loadKW[slot])
 		}

@@ -14,7 +14,7 @@ type History struct {
 
 // Observe adds the mean load and battery power of a finished slot. Calls are in time order, and may skip slots.
 func (h *History) Observe(calendar Calendar, slot int, loadKW, batteryKW float64) {
-	h.forecaster.addLoad(&calendar.Intervals[slot], calendar.Step, loadKW)
+	h.forecaster.addLoad(&calendar.Intervals[slot], calendar.Step, float32(loadKW))
 	h.usage.addImport(calendar, slot, loadKW-batteryKW)
 }
 
@@ -23,10 +23,12 @@ type monthUsage struct {
 	month            int
 	importKWh, hours float64
 	peaks            peakSet
-	// windowKW is the import of the demand window from windowStart, averaged over its whole length.
-	windowStart time.Time
-	windowKW    float64
+	windowStart      time.Time
+	window           demandWindow
 }
+
+// demandWindow is the import in the observed slots of one of the intervals over which a tariff averages demand.
+type demandWindow struct{ slotCount, meanKW float64 }
 
 func (u *monthUsage) addImport(calendar Calendar, slot int, importKW float64) {
 	if calendar.Tariff == nil {
@@ -40,12 +42,16 @@ func (u *monthUsage) addImport(calendar Calendar, slot int, importKW float64) {
 	u.hours += calendar.Step.Hours()
 
 	window := max(calendar.Tariff.DemandWindow, calendar.Step)
-	if start := interval.Start.Add(-(time.Duration(interval.minuteOfDay) * time.Minute % window)); !start.Equal(u.windowStart) {
-		u.windowStart, u.windowKW = start, 0
+	elapsed := time.Duration(interval.minuteOfDay) * time.Minute % window
+	if start := interval.Start.Add(-elapsed); !start.Equal(u.windowStart) {
+		u.windowStart, u.window = start, demandWindow{}
 	}
-	u.windowKW += importKW * float64(calendar.Step) / float64(window)
-	for _, key := range interval.getChargeKeys() {
-		u.peaks.raisePeak(key, u.windowKW)
+	u.window.slotCount++
+	u.window.meanKW += (importKW - u.window.meanKW) / u.window.slotCount
+	if elapsed+calendar.Step >= window {
+		for _, key := range interval.getChargeKeys() {
+			u.peaks.raisePeak(key, u.window.meanKW)
+		}
 	}
 }
 

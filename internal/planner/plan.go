@@ -71,7 +71,7 @@ func convertToLimit(powerKW float64) lease.MeterLimit {
 	return lease.MeterLimit{IsSet: true, Power: units.ConvertKW(powerKW)}
 }
 
-// setSchedule fills the plan from a solution of source and its dual values.
+// setSchedule fills the plan from a solution of source.
 func (p *Plan) setSchedule(source *problem, loadKW, limitsKW, storedKWh []float64) {
 	*p = Plan{Slots: resize(p.Slots, len(loadKW)), battery: source.battery, slotHours: source.slotHours}
 	chargeKWh := source.battery.ChargeKWh

@@ -20,9 +20,6 @@ const (
 	meanMonthHours = 730
 )
 
-// errorMargin is the multiple of the mean forecast error that must fit under the demand limits.
-var errorMargin = 1.0
-
 // Battery is a site's present state and ratings. CapacityKWh, PowerKW and Efficiency are positive.
 type Battery struct {
 	CapacityKWh, FloorKWh, ChargeKWh float64
@@ -41,7 +38,7 @@ type Planner struct {
 	model   cutModel
 	plan    Plan
 
-	loadKW, peakLoadKW                 []float64
+	loadKW, errorKW, peakLoadKW        []float64
 	lowerKW, upperKW, bestKW, gradient []float64
 	energyValues                       []float64
 }
@@ -49,13 +46,16 @@ type Planner struct {
 // PlanSite returns the cheapest schedule over calendar for the load that history predicts. calendar is
 // not empty. The Plan is valid until the next call.
 func (p *Planner) PlanSite(calendar Calendar, history *History, battery Battery) *Plan {
-	p.loadKW, p.peakLoadKW = resize(p.loadKW, len(calendar.Intervals)), resize(p.peakLoadKW, len(calendar.Intervals))
-	history.forecaster.predictLoad(calendar, p.loadKW, p.peakLoadKW)
-	for index, loadKW := range p.loadKW {
-		p.peakLoadKW[index] = loadKW + errorMargin*p.peakLoadKW[index]
+	p.loadKW, p.errorKW, p.peakLoadKW = p.loadKW[:0], p.errorKW[:0], p.peakLoadKW[:0]
+	for index := range calendar.Intervals {
+		loadKW, errorKW := history.forecaster.predictLoad(&calendar.Intervals[index])
+		p.loadKW, p.errorKW, p.peakLoadKW = append(p.loadKW, loadKW), append(p.errorKW, errorKW), append(p.peakLoadKW, loadKW+limitMargin*errorKW)
 	}
 	p.buildProblem(calendar, &history.usage, battery, p.loadKW, p.peakLoadKW)
-	return p.solveProblem(p.loadKW)
+	plan := p.solveProblem(p.loadKW)
+	plan.applyChargeMargin(&p.problem, p.errorKW)
+	plan.postponeCharge(&p.problem)
+	return plan
 }
 
 // PlanKnownLoad is PlanSite with perfect foresight: loadKW holds the load of each slot.

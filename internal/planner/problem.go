@@ -92,7 +92,7 @@ func (p *problem) addSlot(loadKW, peakLoadKW float64, rates energyRates, charges
 	slot.addPiece(costPiece{min(-loadKW, battery.PowerKW), rates.surplus * hours, hours * battery.Efficiency})
 	slot.addPiece(costPiece{battery.PowerKW, rates.imported * hours, hours * battery.Efficiency})
 	slot.makeConvex()
-	p.finalValuePerKWh = min(p.finalValuePerKWh, max(rates.imported, 0)/battery.Efficiency)
+	p.finalValuePerKWh = min(p.finalValuePerKWh, max(min(rates.imported, rates.consumed), 0)/battery.Efficiency)
 }
 
 func convertLimitToKW(limit lease.MeterLimit) float64 {

@@ -22,16 +22,23 @@ type Settlement struct {
 // It takes the rest too if the price exceeds the tariff's rate, except what holds down a billed peak.
 func Settle(calendar Calendar, loadKW, batteryKW []float64) Settlement {
 	settlement := Settlement{BilledKW: make([]float64, len(calendar.Intervals))}
+	windows := make([]*demandWindow, len(calendar.Intervals))
 	for start, end := 0, 0; start < len(calendar.Intervals); start = end {
 		var usage monthUsage
+		var window *demandWindow
 		for ; end < len(calendar.Intervals) && calendar.Intervals[end].month == calendar.Intervals[start].month; end++ {
-			if settlement.BilledKW[end] = loadKW[end] - batteryKW[end]; !math.IsNaN(settlement.BilledKW[end]) {
-				usage.addImport(calendar, end, settlement.BilledKW[end])
+			if settlement.BilledKW[end] = loadKW[end] - batteryKW[end]; math.IsNaN(settlement.BilledKW[end]) {
+				continue
 			}
+			usage.addImport(calendar, end, settlement.BilledKW[end])
+			if window == nil || usage.window.slotCount == 1 {
+				window = new(demandWindow)
+			}
+			*window, windows[end] = usage.window, window
 		}
 		for slot := start; slot < end; slot++ {
-			if interval := &calendar.Intervals[slot]; interval.HasPrice && !math.IsNaN(settlement.BilledKW[slot]) {
-				tradedKW := computeTradedPower(calendar, interval, &usage, settlement.BilledKW[slot], batteryKW[slot])
+			if interval := &calendar.Intervals[slot]; interval.HasPrice && windows[slot] != nil {
+				tradedKW := windows[slot].takeTradedPower(calendar, interval, &usage, settlement.BilledKW[slot], batteryKW[slot])
 				settlement.BilledKW[slot] += tradedKW
 				settlement.SoldKWh += max(tradedKW, 0) * calendar.Step.Hours()
 				settlement.Revenue += tradedKW * calendar.Step.Hours() * interval.PricePerKWh
@@ -41,22 +48,26 @@ func Settle(calendar Calendar, loadKW, batteryKW []float64) Settlement {
 	return settlement
 }
 
-// computeTradedPower returns the part of batteryKW that settles in the market.
-func computeTradedPower(calendar Calendar, interval *Interval, usage *monthUsage, gridKW, batteryKW float64) float64 {
+// takeTradedPower returns the part of one slot's batteryKW that settles in the market, and adds it to the
+// window's billed import.
+func (w *demandWindow) takeTradedPower(calendar Calendar, interval *Interval, usage *monthUsage, gridKW, batteryKW float64) float64 {
 	if calendar.Tariff == nil {
 		return batteryKW
 	}
-	var maxBilledKW float64
+	tradedKW := -gridKW
 	keys := interval.getChargeKeys()
 	if buy, _ := calendar.Tariff.GetEnergyRates(interval.Start, usage.importKWh, usage.peaks.getPeak(keys[1])); interval.PricePerKWh > buy {
-		maxBilledKW = math.Inf(1)
+		headroomKW := math.Inf(1)
 		for _, key := range keys {
 			if calendar.getDemandTiers(key) != nil {
-				maxBilledKW = min(maxBilledKW, usage.peaks.getPeak(key))
+				headroomKW = min(headroomKW, (usage.peaks.getPeak(key)-w.meanKW)*w.slotCount)
 			}
 		}
+		tradedKW = max(tradedKW, headroomKW)
 	}
-	return max(min(batteryKW, maxBilledKW-gridKW), 0)
+	tradedKW = max(min(batteryKW, tradedKW), 0)
+	w.meanKW += tradedKW / w.slotCount
+	return tradedKW
 }
 
 // getSettledRates returns the prices that Settle applies in a slot whose tariff rates are buy and sell.
@@ -70,5 +81,6 @@ func getSettledRates(calendar Calendar, interval *Interval, buy, sell float64) e
 	case interval.HasPrice:
 		return energyRates{imported: buy, surplus: sell, consumed: max(buy, price), exported: price}
 	}
-	return energyRates{imported: buy, surplus: sell, consumed: buy, exported: sell}
+	// Net metering credits exports only up to the month's imports, so no plan counts on that credit.
+	return energyRates{imported: buy, surplus: sell, consumed: buy, exported: min(calendar.Tariff.Energy[interval.periods.Energy][0].Sell, sell)}
 }
