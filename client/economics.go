@@ -55,7 +55,7 @@ type SiteTerms struct {
 	ExportLimit  Watts   `json:"export_limit_w" doc:"-1 for none."`
 	Efficiency   float64 `json:"efficiency"`
 	WearPerKWh   float64 `json:"wear_per_kwh"`
-	PlannedPower Watts   `json:"planned_power_w" doc:"The setpoint without an order."`
+	PlannedPower Watts   `json:"planned_power_w" doc:"The setpoint without an order. The demand limit overrides it."`
 	DemandLimit  Watts   `json:"demand_limit_w" doc:"The import that the plan holds; -1 for none."`
 	IsOverridden bool    `json:"demand_limit_overridden" doc:"An order cannot be met within the demand limits, and suspends this one."`
 }
@@ -83,7 +83,7 @@ type EarningsReport struct {
 	Month string `json:"month"`
 	Earnings
 	Sites    []SiteEarnings `json:"sites,omitempty"`
-	Coverage Coverage       `json:"coverage" doc:"Counts the sites with a tariff or prices, and those with readings in the month. The timestamp is the oldest among the starts of each site's last 5-minute interval."`
+	Coverage Coverage       `json:"coverage" doc:"Counts the sites with a tariff or prices, and those with readings in the month. The timestamp is the oldest among the newest stored readings of the unretired sites."`
 }
 
 // EarningsQuery selects a report.

@@ -1,24 +1,20 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"sync"
+	"encoding/csv"
 	"time"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/economics"
-	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/round"
 	"zephra.example/zephra/internal/units"
 )
 
-const (
-	monthLayout = "2006-01"
-	// A fleet report is reused for reuseFactor times its computation time, which bounds its share of the CPU.
-	// For as long again it is still served while its successor is computed.
-	reuseFactor = 50
-)
+const monthLayout = "2006-01"
 
 type earningsInput struct {
 	Month        string `query:"month" pattern:"^2[01][0-9][0-9]-(0[1-9]|1[0-2])$" doc:"Such as 2027-07. The present month by default."`
@@ -26,71 +22,7 @@ type earningsInput struct {
 	IncludeSites bool   `query:"include_sites" doc:"Add a row for each site."`
 }
 
-// reportKey identifies the inputs of a fleet report, other than readings.
-type reportKey struct {
-	month     time.Time
-	revision  lease.Version
-	siteCount int
-}
-
-// fleetReport is one computation of the earnings of all sites. The fields after done are set when it closes.
-type fleetReport struct {
-	key  reportKey
-	done chan struct{}
-
-	sites               []economics.Earnings
-	err                 error
-	refreshAt, expireAt time.Time
-}
-
-// reportCache runs at most one fleet report at a time, and keeps the newest.
-type reportCache struct {
-	mutex           sync.Mutex
-	newest, running *fleetReport
-}
-
-// getReport returns a recent result of compute for key.
-func (c *reportCache) getReport(ctx context.Context, key reportKey, compute func() ([]economics.Earnings, error)) ([]economics.Earnings, error) {
-	for {
-		report := c.selectReport(key, compute)
-		select {
-		case <-ctx.Done():
-			return nil, newRefusal(client.CodeTimeout, "the report is still being computed; repeat the request")
-		case <-report.done:
-		}
-		if report.key == key {
-			return report.sites, report.err
-		}
-	}
-}
-
-// selectReport returns the newest report if it is usable, or else the running one, which may have another key.
-func (c *reportCache) selectReport(key reportKey, compute func() ([]economics.Earnings, error)) *fleetReport {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := time.Now()
-	isUsable := c.newest != nil && c.newest.key == key && c.newest.err == nil && now.Before(c.newest.expireAt)
-	if c.running == nil && (!isUsable || now.After(c.newest.refreshAt)) {
-		report := &fleetReport{key: key, done: make(chan struct{})}
-		c.running = report
-		go func() {
-			report.sites, report.err = compute()
-			reuse := reuseFactor * time.Since(now)
-			report.refreshAt, report.expireAt = now.Add(reuse), now.Add(2*reuse)
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.newest, c.running = report, nil
-			close(report.done)
-		}()
-	}
-	if isUsable {
-		return c.newest
-	}
-	return c.running
-}
-
 func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.EarningsReport, error) {
-	readAt := time.Now()
 	inputs, err := readView(ctx, s.backend, func(view *round.View) (*economics.Inputs, error) {
 		if input.SiteID == "" {
 			return economics.CopyInputs(view, 0, units.SiteIndex(len(view.Records))), nil
@@ -112,24 +44,74 @@ func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.
 	if err != nil {
 		return report, err
 	}
-	readUsage, err := s.telemetry.OpenUsageReader(ctx)
-	if err != nil {
-		return report, convertBackendError(err)
-	}
-	var sites []economics.Earnings
-	compute := func() ([]economics.Earnings, error) { return economics.ComputeEarnings(inputs, month, readUsage) }
+	var result settlement
+	compute := func() (settlement, error) { return s.settleMonth(context.WithoutCancel(ctx), inputs, month) }
 	if input.SiteID == "" {
-		sites, err = s.reports.getReport(ctx, reportKey{month, inputs.Saved.Revision, len(inputs.Sites)}, compute)
+		result, err = s.reports.getReport(ctx, reportKey{month, inputs.Saved.Revision, len(inputs.Sites)}, compute)
 	} else {
-		sites, err = compute()
+		result, err = compute()
 	}
-	for _, site := range sites {
+	if report.Coverage = result.coverage; !report.Coverage.OldestTimestamp.IsZero() && report.Coverage.StalenessMS != client.UnknownStalenessMS {
+		report.Coverage.StalenessMS += time.Since(result.readAt).Milliseconds() + 1
+	}
+	for _, site := range result.sites {
 		addEarnings(&report, site, input.IncludeSites)
 	}
-	if report.Coverage.ReportingCount > 0 {
-		report.Coverage.StalenessMS = (inputs.Time.Sub(report.Coverage.OldestTimestamp) + time.Since(readAt)).Milliseconds() + 1
-	}
 	return report, err
+}
+
+type csvOutput struct {
+	ContentType string `header:"Content-Type"`
+	Body        []byte
+}
+
+func (s *Server) exportEarnings(ctx context.Context, input *earningsInput) (*csvOutput, error) {
+	input.IncludeSites = true
+	report, err := s.getEarnings(ctx, input)
+	if err != nil {
+		return nil, err
+	}
+	var body bytes.Buffer
+	err = csv.NewWriter(&body).WriteAll(report.ListRows())
+	return &csvOutput{ContentType: "text/csv; charset=utf-8", Body: body.Bytes()}, err
+}
+
+// settlement holds the earnings of some sites, and the timestamp and staleness of their readings at readAt.
+type settlement struct {
+	sites    []economics.Earnings
+	coverage client.Coverage
+	readAt   time.Time
+}
+
+func (s *Server) settleMonth(ctx context.Context, inputs *economics.Inputs, month time.Time) (settlement, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	result := settlement{readAt: time.Now()}
+	indexes := convertAll(inputs.Sites, func(site economics.Site) units.SiteIndex { return site.Index })
+	newest, err := s.telemetry.ListNewestReadings(ctx, indexes)
+	if err != nil {
+		return result, convertBackendError(err)
+	}
+	result.coverage, err = readView(ctx, s.backend, func(view *round.View) (oldest client.Coverage, _ error) {
+		for position, index := range indexes {
+			if newest[position].Sequence != 0 && view.State.Ledger.Rows[index].State != escrow.Retired {
+				site := siteLookup{record: view.Records[index], now: view.Now, fleetTime: view.Time, readAt: result.readAt}
+				if reading := site.convertStoredReading(newest[position]); reading.StalenessMS > oldest.StalenessMS {
+					oldest.OldestTimestamp, oldest.StalenessMS = reading.Timestamp, reading.StalenessMS
+				}
+			}
+		}
+		return oldest, nil
+	})
+	if err != nil {
+		return result, err
+	}
+	readUsage, err := s.telemetry.OpenUsageReader(ctx)
+	if err != nil {
+		return result, convertBackendError(err)
+	}
+	result.sites, err = economics.ComputeEarnings(inputs, month, readUsage)
+	return result, err
 }
 
 func addEarnings(report *client.EarningsReport, site economics.Earnings, includesRow bool) {
@@ -147,10 +129,7 @@ func addEarnings(report *client.EarningsReport, site economics.Earnings, include
 	report.Sold += row.Sold
 	report.Charged += row.Charged
 	report.Discharged += row.Discharged
-	coverage := &report.Coverage
-	if coverage.SiteCount++; !site.MeteredUntil.IsZero() {
-		if coverage.ReportingCount++; coverage.ReportingCount == 1 || site.MeteredUntil.Before(coverage.OldestTimestamp) {
-			coverage.OldestTimestamp = site.MeteredUntil.UTC()
-		}
+	if report.Coverage.SiteCount++; site.HasReadings {
+		report.Coverage.ReportingCount++
 	}
 }

@@ -53,6 +53,7 @@ type Telemetry interface {
 	ListSiteTotals(ctx context.Context, site units.SiteIndex, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error)
 	ListFleetTotals(ctx context.Context, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error)
 	GetSiteSummary(ctx context.Context, site units.SiteIndex) (telemetry.SiteSummary, error)
+	ListNewestReadings(ctx context.Context, sites []units.SiteIndex) ([]telemetry.Reading, error)
 	OpenUsageReader(ctx context.Context) (telemetry.UsageReader, error)
 }
 

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"encoding/csv"
-	"fmt"
 	"io"
 	"strings"
 
@@ -27,27 +26,12 @@ func newEarningsCommand() *cobra.Command {
 		}
 		report, err := call.api.GetEarnings(ctx, query)
 		if err == nil && *useCSV {
-			return csv.NewWriter(call.output).WriteAll(listEarningsRows(report))
+			return csv.NewWriter(call.output).WriteAll(report.ListRows())
 		}
 		return writeResult(call, writeEarnings, report, err)
 	})
 	command.MarkFlagsMutuallyExclusive("csv", "json")
 	return command
-}
-
-// listEarningsRows returns a header and the sites. Names start with a letter or digit, so no cell is a formula.
-func listEarningsRows(report client.EarningsReport) [][]string {
-	formatKWh := func(energy client.WattHours) string { return fmt.Sprintf("%.3f", float64(energy)/1000) }
-	rows := [][]string{{
-		"month", "site_id", "region", "tariff", "bill_without_battery", "bill_with_battery", "savings", "revenue", "sold_kwh", "charged_kwh", "discharged_kwh",
-	}}
-	for _, site := range report.Sites {
-		rows = append(rows, []string{
-			report.Month, site.SiteID, site.Region, site.Tariff, formatAmount(site.BillWithoutBattery), formatAmount(site.BillWithBattery),
-			formatAmount(site.Savings), formatAmount(site.Revenue), formatKWh(site.Sold), formatKWh(site.Charged), formatKWh(site.Discharged),
-		})
-	}
-	return rows
 }
 
 func writeEarnings(output io.Writer, report client.EarningsReport) {
@@ -66,7 +50,7 @@ func writeEarnings(output io.Writer, report client.EarningsReport) {
 	table.addRow("Readings", report.Coverage)
 	if len(report.Sites) > 0 {
 		table.addRow()
-		for _, row := range listEarningsRows(report) {
+		for _, row := range report.ListRows() {
 			table.addRow(strings.Join(row[1:], "\t"))
 		}
 	}

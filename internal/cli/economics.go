@@ -119,7 +119,7 @@ func writeTerms(output io.Writer, terms client.SiteTerms) {
 	table.addRow("Export limit", formatLimit(terms.ExportLimit))
 	table.addRow("Efficiency", terms.Efficiency)
 	table.addRow("Wear per kWh", terms.WearPerKWh)
-	table.addRow("Planned power", terms.PlannedPower)
+	table.addRow("Planned setpoint", terms.PlannedPower)
 	table.addRow("Demand limit", formatLimit(terms.DemandLimit))
 	if terms.IsOverridden {
 		table.addRow("An order that cannot be met otherwise suspends the demand limit.")

@@ -17,8 +17,7 @@ type Earnings struct {
 	BillWithoutBattery, BillWithBattery, Revenue float64
 	Sold                                         units.WattHours
 	Energy                                       telemetry.Energy
-	// MeteredUntil is the start of the last interval with readings. It is zero if the month has none.
-	MeteredUntil time.Time
+	HasReadings                                  bool
 }
 
 // ComputeEarnings settles, for each of inputs.Sites, the calendar month of month in the site's time zone.
@@ -58,7 +57,7 @@ func (e *Earnings) settleUsage(calendar planner.Calendar, intervals []telemetry.
 	}
 	settlement := planner.Settle(calendar, loadKW, batteryKW)
 	e.Revenue, e.Sold = settlement.Revenue, units.WattHours(math.Round(settlement.SoldKWh*float64(units.KilowattHour)))
-	e.MeteredUntil = calendar.Intervals[slotCount-1].Start
+	e.HasReadings = true
 	if calendar.Tariff != nil {
 		e.BillWithoutBattery = calendar.Tariff.ComputeBill(series.Series{Start: start, Step: calendar.Step, Values: loadKW}).Total
 		e.BillWithBattery = calendar.Tariff.ComputeBill(series.Series{Start: start, Step: calendar.Step, Values: settlement.BilledKW}).Total

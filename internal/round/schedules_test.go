@@ -1,11 +1,13 @@
 package round
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/contact"
 	"zephra.example/zephra/internal/dispatch"
 	"zephra.example/zephra/internal/fleet"
 	"zephra.example/zephra/internal/lease"
@@ -100,4 +102,28 @@ func TestPeakShavingOfRetiredSiteCountsTowardNoOrder(t *testing.T) {
 	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt}}, "")
 	f.advanceTime(lease.Duration)
 	f.assertPower(39, units.Megawatt)
+}
+
+// BenchmarkOrderWithSchedules times the planning of one order for 4,000 sites, without and with schedules.
+func BenchmarkOrderWithSchedules(b *testing.B) {
+	for _, hasSchedules := range []bool{false, true} {
+		b.Run(fmt.Sprint("schedules=", hasSchedules), func(b *testing.B) {
+			f := &testFleet{Replica: NewReplica(contact.NewExchange(1, 1)), now: units.Instant(time.Hour)}
+			f.electLeader()
+			definitions := make([]fleet.SiteDefinition, 4000)
+			for index := range definitions {
+				definitions[index] = fleet.SiteDefinition{ID: fmt.Sprint(index), Region: "north", Capacity: testCapacity, RatedPower: testRatedPower}
+			}
+			f.submitChange(fleet.Change{AddSites: definitions})
+			f.advanceTime(time.Second)
+			f.sites = make([]idealSite, len(definitions))
+			if f.advanceTime(time.Second); hasSchedules {
+				f.setSchedules(time.Hour)
+			}
+			for b.Loop() {
+				f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 600 * units.Megawatt}})
+				require.Len(b, f.leader.planDispatch(f.GetView(f.getTime())).Setpoints, len(definitions))
+			}
+		})
+	}
 }

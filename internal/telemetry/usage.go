@@ -29,3 +29,15 @@ func (s *Service) OpenUsageReader(ctx context.Context) (UsageReader, error) {
 	}
 	return s.store.listUsage, nil
 }
+
+// ListNewestReadings returns SiteSummary.Newest for each of sites.
+func (s *Service) ListNewestReadings(ctx context.Context, sites []units.SiteIndex) ([]Reading, error) {
+	if err := s.waitForRead(ctx); err != nil {
+		return nil, err
+	}
+	readings := make([]Reading, len(sites))
+	for index, site := range sites {
+		readings[index] = s.store.getSiteSummary(site).Newest
+	}
+	return readings, nil
+}

@@ -3,6 +3,7 @@ package apitest
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/telemetry"
@@ -58,4 +59,8 @@ func (f fixedTelemetry) OpenUsageReader(ctx context.Context) (telemetry.UsageRea
 		}
 		return intervals, err
 	}, nil
+}
+
+func (fixedTelemetry) ListNewestReadings(_ context.Context, sites []units.SiteIndex) ([]telemetry.Reading, error) {
+	return slices.Repeat([]telemetry.Reading{StoredReading}, len(sites)), nil
 }

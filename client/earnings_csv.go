@@ -1,0 +1,22 @@
+package client
+
+import "fmt"
+
+// ListRows returns the CSV form of the report's sites, with a header. Names start with a letter or
+// a digit, so a spreadsheet reads no cell as a formula.
+func (r EarningsReport) ListRows() [][]string {
+	rows := [][]string{{
+		"month", "site_id", "region", "tariff", "bill_without_battery", "bill_with_battery", "savings", "revenue", "sold_kwh", "charged_kwh", "discharged_kwh",
+	}}
+	for _, site := range r.Sites {
+		row := []string{r.Month, site.SiteID, site.Region, site.Tariff}
+		for _, amount := range []float64{site.BillWithoutBattery, site.BillWithBattery, site.Savings, site.Revenue} {
+			row = append(row, fmt.Sprintf("%.2f", amount))
+		}
+		for _, energy := range []WattHours{site.Sold, site.Charged, site.Discharged} {
+			row = append(row, fmt.Sprintf("%.3f", energy.KWh()))
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
