@@ -32,9 +32,9 @@ func TestTariffAndPriceWorkflow(t *testing.T) {
 	assertOutput(t, "prices set north ../../examples/prices.csv", `enforced`)
 	assertOutput(t, "prices show north --from 2027-07-18T12:00:00-07:00", `T19:00:00.000Z +-\d.*07-19T07:00:00.000Z +none\n$`)
 
-	// One interval with 120 kW of load and 12 kW of discharge saves 12 kW at 14 and 1 kWh at 0.09.
-	assertOutput(t, "earnings", `2027-07.*Savings +168.09.*1 of 1 sites`)
-	assertOutput(t, "earnings clinic --csv", `^month,site_id,.*\n2027-07,clinic,north,office,1680.92,1512.83,168.09,0.00,0.000,1.500,2.500\n$`)
+	// One interval with 120 kW of load and 12 kW of discharge saves 1 kWh at 0.09, and 1/8928 of 12 kW at 14.
+	assertOutput(t, "earnings", `2027-07.*Savings +0.11.*1 of 1 sites`)
+	assertOutput(t, "earnings clinic --csv", `^month,site_id,.*\n2027-07,clinic,north,office,1.11,1.00,0.11,0.00,0.000,1.500,2.500\n$`)
 	assertOutput(t, "earnings --month 2027-06", `Savings +0.00.*0 of 1 sites`)
 	assertOutput(t, "terms set clinic --tariff= --wait 0s", `saved`)
 	assertOutput(t, "tariffs delete office", `enforced`)

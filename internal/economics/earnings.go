@@ -59,7 +59,7 @@ func (e *Earnings) settleUsage(calendar planner.Calendar, intervals []telemetry.
 	e.Revenue, e.Sold = settlement.Revenue, units.WattHours(math.Round(settlement.SoldKWh*float64(units.KilowattHour)))
 	e.HasReadings = true
 	if calendar.Tariff != nil {
-		e.BillWithoutBattery = calendar.Tariff.ComputeBill(series.Series{Start: start, Step: calendar.Step, Values: loadKW}).Total
-		e.BillWithBattery = calendar.Tariff.ComputeBill(series.Series{Start: start, Step: calendar.Step, Values: settlement.BilledKW}).Total
+		e.BillWithoutBattery = calendar.Tariff.ComputeAccruedCost(series.Series{Start: start, Step: calendar.Step, Values: loadKW})
+		e.BillWithBattery = calendar.Tariff.ComputeAccruedCost(series.Series{Start: start, Step: calendar.Step, Values: settlement.BilledKW})
 	}
 }

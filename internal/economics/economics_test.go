@@ -94,6 +94,7 @@ func TestDischargeLandsInAFiveMinuteSpike(t *testing.T) {
 		inputs := newInputs(1)
 		inputs.Saved.Terms[0].Tariff = ""
 		inputs.setPrices(base, 900)
+		copy(inputs.Saved.Prices[0][0].PerMWh[20*12:], []float64{10, 10, 10}) // A known price to recharge at.
 		steps := computeSteps(t, &Replanner{}, inputs, newReader(inputs, func(time.Time) (int64, int64) { return -1, 0 }))
 		require.Zero(t, steps[0].Plan.Setpoint)
 		require.Equal(t, 200*units.Kilowatt, steps[1].Plan.Setpoint)

@@ -162,9 +162,6 @@ func (m *siteMemory) planSite(solver *planner.Planner, future planner.Calendar, 
 func convertSlot(plan *planner.Plan, calendar planner.Calendar, slot int) round.Step {
 	interval, limits, offer := &calendar.Intervals[slot], plan.GetMeterLimits(slot), plan.GetOffer(slot)
 	step := round.Step{End: fleet.UnixMilli(interval.Start.Add(calendar.Step).UnixMilli())}
-	if calendar.Tariff == nil && !interval.HasPrice {
-		return step // Energy has an unknown price.
-	}
 	step.Plan = fleet.SavedPlan{Setpoint: plan.GetSetpoint(slot), Demand: limits.Demand, FallbackDemand: limits.FallbackDemand}
 	step.Offer = dispatch.Offer{
 		DischargeCost: dispatch.ClassifyCost(offer.DischargeCostPerKWh), ChargeCost: dispatch.ClassifyCost(offer.ChargeCostPerKWh),

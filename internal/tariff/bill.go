@@ -98,7 +98,7 @@ func (t *Tariff) ComputeBill(gridKW series.Series) Bill {
 	var bill Bill
 	yearFraction := 0.0
 	for _, usage := range t.MeasureMonths(gridKW) {
-		charges := t.ComputeCharges(usage)
+		charges := t.computeCharges(usage, 1)
 		bill.add(charges)
 		bill.Months = append(bill.Months, MonthBill{Month: usage.Start.Format("2006-01"), Charges: charges})
 		yearFraction += usage.getMonthFraction() / 12
@@ -112,8 +112,16 @@ func (u Usage) getMonthFraction() float64 {
 	return float64(u.End.Sub(u.Start)) / float64(start.AddDate(0, 1, 0).Sub(start))
 }
 
-// ComputeCharges returns the bill of one month.
-func (t *Tariff) ComputeCharges(usage Usage) Charges {
+// ComputeAccruedCost returns the monthly bills of gridKW, with demand charges prorated in a partial month too.
+func (t *Tariff) ComputeAccruedCost(gridKW series.Series) (cost float64) {
+	for _, usage := range t.MeasureMonths(gridKW) {
+		cost += t.computeCharges(usage, usage.getMonthFraction()).Total
+	}
+	return cost
+}
+
+// computeCharges returns the bill of one month, with demandFraction of its demand charges.
+func (t *Tariff) computeCharges(usage Usage, demandFraction float64) Charges {
 	monthFraction := usage.getMonthFraction()
 	dayCount := monthFraction * countMonthDays(usage.Start)
 	charges := Charges{
@@ -124,6 +132,7 @@ func (t *Tariff) ComputeCharges(usage Usage) Charges {
 	for period, peakKW := range usage.PeriodPeakKW {
 		charges.Demand += t.Demand[period].ComputeCost(peakKW)
 	}
+	charges.Demand *= demandFraction
 	charges.Total = charges.Energy + charges.Demand + charges.Fixed
 	charges.applyMinimum(t.Minimum.PerDay*dayCount + t.Minimum.PerMonth*monthFraction)
 	return charges
