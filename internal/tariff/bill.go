@@ -98,7 +98,7 @@ func (t *Tariff) ComputeBill(gridKW series.Series) Bill {
 	var bill Bill
 	yearFraction := 0.0
 	for _, usage := range t.MeasureMonths(gridKW) {
-		charges := t.computeCharges(usage, 1)
+		charges := t.ComputeCharges(usage)
 		bill.add(charges)
 		bill.Months = append(bill.Months, MonthBill{Month: usage.Start.Format("2006-01"), Charges: charges})
 		yearFraction += usage.getMonthFraction() / 12
@@ -119,6 +119,9 @@ func (t *Tariff) ComputeAccruedCost(gridKW series.Series) (cost float64) {
 	}
 	return cost
 }
+
+// ComputeCharges returns the bill of one month.
+func (t *Tariff) ComputeCharges(usage Usage) Charges { return t.computeCharges(usage, 1) }
 
 // computeCharges returns the bill of one month, with demandFraction of its demand charges.
 func (t *Tariff) computeCharges(usage Usage, demandFraction float64) Charges {
