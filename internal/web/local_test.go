@@ -27,6 +27,7 @@ func TestLocalServerForwardsOnlyWithSessionToken(t *testing.T) {
 		expectedText              string
 	}{
 		{"GET", "/", "", "", 200, "<title>Zephra"},
+		{"GET", "/assets/0123456789abcdef/main.js", "", "", 404, "not found"},
 		{"GET", "/v1/fleet", "", "", 401, "session token"},
 		{"PUT", "/demo/cuts/north", "", "", 401, "session token"},
 		{"POST", "/v1/orders", cluster.Profile.Token, `{"power_w":2}`, 401, "session token"},

@@ -2,9 +2,14 @@
 package web
 
 import (
+	"archive/tar"
+	"crypto/sha256"
 	"embed"
+	"fmt"
+	"io"
 	"net/http"
 	"strings"
+	"sync"
 )
 
 const assetPrefix = "/assets/"
@@ -14,8 +19,19 @@ const assetPrefix = "/assets/"
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
 
-//go:embed index.html assets
-var files embed.FS
+//go:embed index.html
+var indexPage string
+
+//go:embed assets
+var assets embed.FS
+
+// getVersionedPrefix returns a path prefix with a hash of all assets. Browsers can then cache them
+// without expiry, and never mix the modules of two releases.
+var getVersionedPrefix = sync.OnceValue(func() string {
+	hash := sha256.New()
+	_ = tar.NewWriter(hash).AddFS(assets) // Neither an embedded file nor a hash fails.
+	return fmt.Sprintf("%s%.8x/", assetPrefix, hash.Sum(nil))
+})
 
 // IsAssetRequest reports whether request is for ServeAsset. Assets hold no fleet data and need no token.
 func IsAssetRequest(request *http.Request) bool {
@@ -29,6 +45,17 @@ func ServeAsset(writer http.ResponseWriter, request *http.Request) {
 	header.Set("Content-Security-Policy", contentSecurityPolicy)
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Referrer-Policy", "no-referrer")
-	header.Set("Cache-Control", "no-cache")
-	http.ServeFileFS(writer, request, files, request.URL.Path)
+	if request.URL.Path == "/" {
+		header.Set("Cache-Control", "no-cache")
+		header.Set("Content-Type", "text/html; charset=utf-8")
+		_, _ = io.WriteString(writer, strings.ReplaceAll(indexPage, assetPrefix, getVersionedPrefix()))
+		return
+	}
+	name, isCurrent := strings.CutPrefix(request.URL.Path, getVersionedPrefix())
+	if !isCurrent {
+		http.NotFound(writer, request)
+		return
+	}
+	header.Set("Cache-Control", "max-age=31536000, immutable")
+	http.ServeFileFS(writer, request, assets, assetPrefix+name)
 }
