@@ -99,6 +99,12 @@ func (p *Planner) buildProblem(calendar Calendar, usage *monthUsage, battery Bat
 	if len(p.problem.charges) > 0 {
 		p.problem.finalValuePerKWh += p.problem.getHoldingOffset(len(loadKW))
 	}
+	p.priceCharges(calendar)
+}
+
+// priceCharges sets the rate and search range of each demand charge. upperKW holds its highest load on entry.
+func (p *Planner) priceCharges(calendar Calendar) {
+	battery := &p.problem.battery
 	p.lowerKW = resize(p.lowerKW, len(p.upperKW))
 	for index, highestLoadKW := range p.upperKW {
 		charge := &p.problem.charges[index]
@@ -116,13 +122,18 @@ func (p *Planner) buildProblem(calendar Calendar, usage *monthUsage, battery Bat
 }
 
 func (p *Planner) findOrAddCharge(calendar Calendar, usage *monthUsage, key chargeKey) int {
-	if calendar.getDemandTiers(key) == nil {
+	tiers := calendar.getDemandTiers(key)
+	if tiers == nil {
 		return noCharge
 	}
 	if index := slices.IndexFunc(p.problem.charges, func(charge demandCharge) bool { return charge.key == key }); index >= 0 {
 		return index
 	}
-	p.problem.charges = append(p.problem.charges, demandCharge{key: key, peakKW: usage.peaks.getPeak(key)})
+	charge := demandCharge{key: key, peakKW: usage.peaks.getPeak(key)}
+	if tiers[0].Rate == 0 && !math.IsInf(tiers[0].Max, 1) {
+		charge.peakKW = max(charge.peakKW, tiers[0].Max)
+	}
+	p.problem.charges = append(p.problem.charges, charge)
 	p.upperKW = append(p.upperKW, 0)
 	return len(p.problem.charges) - 1
 }
@@ -130,6 +141,15 @@ func (p *Planner) findOrAddCharge(calendar Calendar, usage *monthUsage, key char
 func (p *Planner) solveProblem(loadKW []float64) *Plan {
 	p.searchLimits()
 	p.storage.solve(&p.problem, p.bestKW, p.gradient)
+	// The search leaves a limit too low if its rate is zero, or after maxCutCount cuts.
+	for index := range p.problem.slots {
+		slot := &p.problem.slots[index]
+		for _, charge := range slot.charges {
+			if charge != noCharge {
+				p.bestKW[charge] = max(p.bestKW[charge], slot.peakLoadKW+p.problem.convertToDraw(p.storage.storedKWh[index]))
+			}
+		}
+	}
 	p.plan.setSchedule(&p.problem, loadKW, p.bestKW, p.storage.storedKWh)
 
 	// The optimum lies where cuts meet, so its dual values are the weighted mean of theirs.
@@ -152,7 +172,7 @@ func (p *Planner) searchLimits() {
 	p.model.reset(p.lowerKW, p.upperKW, bestCost, p.gradient)
 	for range maxCutCount {
 		limitsKW, lowerBound := p.model.getMinimum()
-		if bestCost-lowerBound <= gapPerKW*p.problem.battery.PowerKW || math.IsNaN(bestCost) {
+		if bestCost-lowerBound <= gapPerKW*p.problem.battery.PowerKW {
 			return
 		}
 		cost := p.storage.solve(&p.problem, limitsKW, p.gradient)

@@ -98,6 +98,30 @@ func TestDemandLimitStartsFromThisMonthsPeak(t *testing.T) {
 	}
 }
 
+func TestPlanShavesNoPeakInAFreeDemandTier(t *testing.T) {
+	for expectedKW, tiers := range map[float64]tariff.Tiers{
+		280: {{Max: 280}, {Max: math.Inf(1), Rate: 10}},
+		300: {{Max: 100, Rate: 10}, {Max: math.Inf(1)}},
+	} {
+		rate := &tariff.Tariff{Energy: []tariff.Tiers{{{Rate: 0.1}}}, Demand: []tariff.Tiers{{{}}}, FlatDemand: []tariff.Tiers{tiers}}
+		plan := new(Planner).PlanKnownLoad(NewCalendar(rate, testStart, time.Hour, 24, nil), &History{}, testBattery, createPeakLoad())
+		assertNear(t, "demand limit", plan.Slots[17].DemandLimitKW, expectedKW, 0.01)
+	}
+}
+
+func TestEnergyTierFollowsTheMonthsConsumption(t *testing.T) {
+	// Only the second tier makes the hour from 17:00 expensive.
+	rate := &tariff.Tariff{
+		Energy: []tariff.Tiers{{{Rate: 0.1}}, {{Max: 100_000, Rate: 0.1}, {Max: math.Inf(1), Rate: 0.5}}},
+		Demand: []tariff.Tiers{{{}}}, FlatDemand: []tariff.Tiers{{{}}},
+	}
+	rate.EnergySchedule.Weekday[testStart.Month()-1][17] = 1
+	for loadKW, expectedKW := range map[float64]float64{120: 0, 150: 100} {
+		plan := new(Planner).PlanKnownLoad(NewCalendar(rate, testStart, time.Hour, 24, nil), &History{}, testBattery, slices.Repeat([]float64{loadKW}, 24))
+		assertNear(t, "power at 17:00", plan.Slots[17].PowerKW, expectedKW, 1e-6)
+	}
+}
+
 func TestMarginalCostsIncludeTheDemandCharges(t *testing.T) {
 	plan := new(Planner).PlanKnownLoad(createCalendar(t, testStart, time.Hour, 1, nil), &History{}, testBattery, createPeakLoad())
 	// A kWh that is missing in the 5-hour peak raises both peaks by 0.2 kW.
