@@ -58,6 +58,7 @@ func (s *Server) submitChange(ctx context.Context, change fleet.Change) (client.
 	if err != nil {
 		return client.Change{}, convertBackendError(err)
 	}
+	markAudited(ctx)
 	return convertResult(result, round.ProgressSaved)
 }
 

@@ -182,11 +182,12 @@ func (w *streamingWriter) Write(data []byte) (int, error) {
 	return w.ResponseWriter.Write(data)
 }
 
-func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request) {
+func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, actor string) {
 	if status, _ := s.backend.WatchStatus(); s.node.IsGateway() || !status.CaughtUp {
 		writeError(writer, newRefusal(client.CodeNoQuorum, "node %d is a gateway or has not caught up", s.node.ID))
 		return
 	}
+	s.auditRequest(request, actor, []byte("download started"), nil)
 	writer.Header().Set("Content-Type", backupMediaType)
 	body := &streamingWriter{ResponseWriter: writer}
 	if err := s.cluster.WriteBackup(request.Context(), body); err != nil {

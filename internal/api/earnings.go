@@ -60,6 +60,8 @@ func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.
 	return report, err
 }
 
+const csvMediaType = "text/csv; charset=utf-8"
+
 type csvOutput struct {
 	ContentType string `header:"Content-Type"`
 	Body        []byte
@@ -73,7 +75,7 @@ func (s *Server) exportEarnings(ctx context.Context, input *earningsInput) (*csv
 	}
 	var body bytes.Buffer
 	err = csv.NewWriter(&body).WriteAll(report.ListRows())
-	return &csvOutput{ContentType: "text/csv; charset=utf-8", Body: body.Bytes()}, err
+	return &csvOutput{ContentType: csvMediaType, Body: body.Bytes()}, err
 }
 
 // settlement holds the earnings of some sites, and the timestamp and staleness of their readings at readAt.

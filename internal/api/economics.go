@@ -32,10 +32,7 @@ func (s *Server) registerEconomics(api huma.API) {
 	register(api, http.MethodGet, "/v1/prices/{region}", "get-prices", "Wholesale prices of a region", s.getPrices)
 	register(api, http.MethodPatch, "/v1/prices/{region}", "set-prices", "Save wholesale prices of a region", s.setPrices)
 	register(api, http.MethodGet, "/v1/earnings", "get-earnings", "A month's savings and revenue of the fleet or a site", s.getEarnings)
-	huma.Register(api, huma.Operation{
-		Method: http.MethodGet, Path: "/v1/earnings.csv", OperationID: "export-earnings", Summary: "A month's savings and revenue as CSV, one row for each site",
-		Responses: map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{"text/csv": {}}}},
-	}, s.exportEarnings)
+	registerCSV(api, "/v1/earnings.csv", "export-earnings", "A month's savings and revenue as CSV, one row for each site", s.exportEarnings)
 }
 
 // TariffPath is the path parameter that names a tariff, and the headers of a change.

@@ -76,7 +76,7 @@ func (s *Server) RedeemToken(ctx context.Context, token enrollment.Token, keyHas
 		return err
 	}
 	body, _ := json.Marshal(enrollmentRequest{SiteID: token.SiteID, Secret: token.Secret, KeySHA256: keyHash}) // Encoding strings cannot fail.
-	switch _, failure := s.routeToLeader(request, body); {
+	switch _, failure := s.routeWithAudit(request, enrollmentActor, body); {
 	case failure == nil:
 		return nil
 	case failure.Final:

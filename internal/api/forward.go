@@ -32,6 +32,9 @@ func (s *Server) routeToLeader(request *http.Request, body []byte) (response []b
 			response, failure = s.executeLocally(request, body)
 		case leader != nil && leader.ID != s.node.ID && !isForwarded:
 			response, failure = s.forwardRequest(request, body, leader)
+			if failure == nil || failure.Final {
+				markAudited(ctx)
+			}
 		default:
 			failure = newRefusal(client.CodeNoQuorum, "node %d has no contact with a leader", s.node.ID)
 		}

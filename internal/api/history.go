@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	defaultEnergyPeriod = 24 * time.Hour
-	maxEnergyPeriod     = 366 * 24 * time.Hour
+	defaultPeriod   = 24 * time.Hour
+	maxEnergyPeriod = 366 * 24 * time.Hour
 )
 
 // Period is the query parameters of a half-open interval of corrected time.
@@ -35,16 +35,16 @@ func (p Period) resolveRange() (telemetry.TimeRange, error) {
 	return period, nil
 }
 
-// resolveEnergyRange applies the defaults and the limit of energy queries, which are not paged.
-func (p Period) resolveEnergyRange(now time.Time) (telemetry.TimeRange, error) {
+// resolveBoundedRange applies the defaults and the limit of a query that is not paged.
+func (p Period) resolveBoundedRange(now time.Time, maxLength time.Duration) (telemetry.TimeRange, error) {
 	if p.To.IsZero() {
 		p.To = now
 	}
 	if p.From.IsZero() {
-		p.From = p.To.Add(-defaultEnergyPeriod)
+		p.From = p.To.Add(-defaultPeriod)
 	}
-	if length := p.To.Sub(p.From); length > maxEnergyPeriod {
-		return telemetry.TimeRange{}, newFinalRefusal(client.CodeInvalid, "from and to span %s and the limit is %s", length, maxEnergyPeriod)
+	if length := p.To.Sub(p.From); length > maxLength {
+		return telemetry.TimeRange{}, newFinalRefusal(client.CodeInvalid, "from and to span %s and the limit is %s", length, maxLength)
 	}
 	return p.resolveRange()
 }
@@ -107,7 +107,7 @@ func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (his
 	if err != nil {
 		return history, err
 	}
-	period, err := input.resolveEnergyRange(site.fleetTime)
+	period, err := input.resolveBoundedRange(site.fleetTime, maxEnergyPeriod)
 	if err != nil {
 		return history, err
 	}
@@ -130,7 +130,7 @@ func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (his
 func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history client.EnergyHistory, err error) {
 	period, err := readView(ctx, s.backend, func(view *round.View) (telemetry.TimeRange, error) {
 		history.Coverage = summarizeFleet(view).fleet.Coverage
-		return input.resolveEnergyRange(view.Time)
+		return input.resolveBoundedRange(view.Time, maxEnergyPeriod)
 	})
 	if err != nil {
 		return history, err

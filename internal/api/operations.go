@@ -45,6 +45,10 @@ func (s *Server) registerOperations() *http.ServeMux {
 	register(api, http.MethodDelete, "/v1/orders/{order_id}", "cancel-order", "Cancel an order", s.cancelOrder)
 	register(api, http.MethodGet, "/v1/changes/{key}", "get-change", "Whether a change is saved, pending or enforced", s.getChange)
 	register(api, http.MethodGet, clusterPath, "get-cluster-status", "This node's view of the replicas", s.getClusterStatus)
+	register(api, http.MethodGet, "/v1/alarms", "list-alarms", "Active alarms", s.listAlarms)
+	register(api, http.MethodGet, "/v1/audit", "list-audit-records", "Saved and refused changes, newest first", s.listAuditRecords)
+	register(api, http.MethodGet, "/v1/standby-report", "get-standby-report", "Lowest reserve in each interval", s.getStandbyReport)
+	registerCSV(api, "/v1/standby-report.csv", "export-standby-report", "The standby report as CSV", s.exportStandbyReport)
 	s.registerImport(api)
 	s.registerEnrollment(api)
 	s.registerTokens(api)
@@ -70,6 +74,13 @@ func register[Input, Body any](api huma.API, method, path, id, summary string, h
 		body, err := handler(ctx, input)
 		return &output{Body: body}, err
 	})
+}
+
+func registerCSV[Input any](api huma.API, path, id, summary string, handler func(context.Context, *Input) (*csvOutput, error)) {
+	huma.Register(api, huma.Operation{
+		Method: http.MethodGet, Path: path, OperationID: id, Summary: summary,
+		Responses: map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{"text/csv": {}}}},
+	}, handler)
 }
 
 // readView converts a linearizable view. convert runs under the replica's read lock and must not retain the view.

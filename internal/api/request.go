@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/config"
@@ -28,21 +29,32 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 		s.operations.ServeHTTP(writer, request)
 		return
 	}
+	if request.URL.Path == healthPath || request.URL.Path == readinessPath {
+		s.serveProbe(writer, request)
+		return
+	}
 	actor, failure := s.authorizeRequest(request)
 	if failure != nil {
+		s.auditRequest(request, actor, nil, failure)
 		writeError(writer, failure)
 		return
 	}
-	if request.Method == http.MethodPost && request.URL.Path == backupPath {
-		s.serveBackup(writer, request)
+	if request.Method == http.MethodGet && request.URL.Path == metricsPath {
+		s.metrics.handler.ServeHTTP(writer, request)
 		return
 	}
-	if _, pattern := s.operations.Handler(request); pattern == "" {
+	if request.Method == http.MethodPost && request.URL.Path == backupPath {
+		s.serveBackup(writer, request, actor)
+		return
+	}
+	_, pattern := s.operations.Handler(request)
+	if pattern == "" {
 		writeError(writer, newFinalRefusal(client.CodeNotFound, "no operation %s %.200q; see %s.json", request.Method, request.URL.Path, openAPIPath))
 		return
 	}
 	body, failure := readBody(writer, request)
 	if failure != nil {
+		s.auditRequest(request, actor, nil, failure)
 		writeError(writer, failure)
 		return
 	}
@@ -58,13 +70,16 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 		// routeToLeader may send the change twice, so it needs a key.
 		request.Header.Set(client.HeaderIdempotencyKey, rand.Text())
 	}
-	response, failure := s.routeToLeader(request, body)
+	response, failure := s.routeWithAudit(request, actor, body)
 	s.setLeaderHeader(writer)
 	if failure != nil {
 		writeError(writer, failure)
 		return
 	}
 	writer.Header().Set("Content-Type", "application/json")
+	if strings.HasSuffix(pattern, ".csv") {
+		writer.Header().Set("Content-Type", csvMediaType)
+	}
 	_, _ = writer.Write(response)
 }
 
@@ -75,9 +90,9 @@ func (s *Server) authorizeRequest(request *http.Request) (actor string, failure 
 	}
 	switch token, failure := s.authenticateRequest(request); {
 	case failure != nil:
-		return "", failure
+		return token.Name, failure
 	case request.Method != http.MethodGet && config.Role(token.Role) != config.RoleOperator:
-		return "", newRefusal(client.CodeForbidden, "token %q has role %s; a change needs role %s", token.Name, token.Role, config.RoleOperator)
+		return token.Name, newRefusal(client.CodeForbidden, "token %q has role %s; a change needs role %s", token.Name, token.Role, config.RoleOperator)
 	default:
 		return token.Name, nil
 	}

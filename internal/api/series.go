@@ -48,11 +48,18 @@ func (s *Server) RunSampler(ctx context.Context) {
 	}
 }
 
-// RecordSample adds the present state to the fleet series. A failed read leaves a gap.
+// RecordSample adds the present state to the fleet series, and logs changes of alarms. A failed read leaves a gap.
 func (s *Server) RecordSample(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, sampleInterval)
 	defer cancel()
-	_ = s.backend.Read(ctx, func(view *round.View) { s.series.addSample(newFleetSample(view)) })
+	var alarms []client.Alarm
+	err := s.backend.Read(ctx, func(view *round.View) {
+		s.series.addSample(newFleetSample(view))
+		alarms = findAlarms(view)
+	})
+	if err == nil {
+		s.logAlarmChanges(alarms)
+	}
 }
 
 func newFleetSample(view *round.View) client.FleetSample {

@@ -13,6 +13,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/audit"
 	"zephra.example/zephra/internal/config"
 	"zephra.example/zephra/internal/consensus/replica"
 	"zephra.example/zephra/internal/fleet"
@@ -64,6 +68,7 @@ type Config struct {
 	Cluster Cluster
 	// Telemetry is unused on a gateway, which forwards reads too.
 	Telemetry Telemetry
+	Records   RecordStore
 	// ServerTLS serves the API. ClientTLS verifies the leader when a request is forwarded.
 	ServerTLS, ClientTLS *tls.Config
 	// Dial opens a TCP connection to another node.
@@ -82,6 +87,12 @@ type Server struct {
 	series     sampleBuffer
 	reports    reportCache
 
+	records      RecordStore
+	auditQueue   audit.Queue
+	metrics      serverMetrics
+	logger       *slog.Logger
+	loggedAlarms []client.Alarm
+
 	cluster Cluster
 	members atomic.Pointer[[]replica.Member]
 	// membershipMutex serializes the validation and saving of membership changes.
@@ -91,11 +102,11 @@ type Server struct {
 // New returns a Server that is ready for Serve.
 func New(settings Config) *Server {
 	s := &Server{node: settings.Node, backend: settings.Backend, telemetry: settings.Telemetry}
-	s.cluster = settings.Cluster
+	s.cluster, s.records, s.logger, s.metrics = settings.Cluster, settings.Records, settings.Logger, newServerMetrics(s)
 	s.SetMembers(settings.Node.ListVoters())
 	s.operations = s.registerOperations()
 	s.server = &http.Server{
-		Handler:           http.HandlerFunc(s.handleRequest),
+		Handler:           promhttp.InstrumentHandlerDuration(s.metrics.requestDuration, http.HandlerFunc(s.handleRequest)),
 		TLSConfig:         settings.ServerTLS.Clone(),
 		ReadHeaderTimeout: requestTimeout,
 		ReadTimeout:       transferTimeout,

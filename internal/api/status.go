@@ -24,7 +24,7 @@ func (s *Server) getFleetStatus(ctx context.Context, _ *struct{}) (client.FleetS
 			Settings:         convertSettings(state),
 			ActiveCommitment: ledger.ActiveCommitment,
 			CommitmentState:  client.ChangeState(view.GetProgress(&fleet.Result{Operation: fleet.OperationSetSettings})),
-			Deficit:          max(ledger.ActiveCommitment-ledger.Enforced, 0),
+			Deficit:          ledger.GetDeficit(),
 			Contingency:      convertContingency(ledger),
 			Split:            split != "",
 			AwaitsCommitment: state.AwaitsCommitment,

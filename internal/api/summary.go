@@ -55,9 +55,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	s.EnforcedReserve += row.Confirmed
 	if row.Counted {
 		s.ConfirmedReserve += row.Confirmed
-		if hasLease {
-			s.LeasedReserve += row.Confirmed
-		}
+		s.LeasedReserve += view.GetLeasedShare(index)
 	}
 	if hasLease {
 		s.LeasedCount++

@@ -82,7 +82,7 @@ func (s *Server) authenticateRequest(request *http.Request) (client.Token, *clie
 }
 
 // isNodeLocalPath reports whether path describes the responding node, and so must work without a quorum.
-func isNodeLocalPath(path string) bool { return path == clusterPath }
+func isNodeLocalPath(path string) bool { return path == clusterPath || path == metricsPath }
 
 // authenticateAtLeader overwrites request with a query for its token.
 func (s *Server) authenticateAtLeader(request *http.Request) (token client.Token, failure *client.Error) {

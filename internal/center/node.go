@@ -25,6 +25,7 @@ import (
 	"zephra.example/zephra/internal/gateway"
 	"zephra.example/zephra/internal/peer"
 	"zephra.example/zephra/internal/round"
+	"zephra.example/zephra/internal/standby"
 	"zephra.example/zephra/internal/telemetry"
 	"zephra.example/zephra/internal/units"
 )
@@ -71,10 +72,13 @@ type node struct {
 	// tokens holds the fleet.Tokens of the applied state.
 	tokens atomic.Value
 
-	// mutex protects replica and waiters.
+	// mutex protects replica, waiters and standby.
 	mutex   sync.RWMutex
 	replica *round.Replica
 	waiters map[changeIdentity]*waiter
+	standby standby.Tracker
+	// auditedSequence is the newest change that this node has saved in the audit log.
+	auditedSequence atomic.Uint64
 
 	planSignal signal
 	outbox     recordOutbox
@@ -157,7 +161,7 @@ func runNode(ctx context.Context, options Options) error {
 
 	cluster := &supervisor{node: n, readings: readings}
 	n.operatorAPI = api.New(api.Config{
-		Node: settings, Backend: n, Cluster: cluster, Telemetry: readings, Logger: n.Logger,
+		Node: settings, Backend: n, Cluster: cluster, Telemetry: readings, Records: readings, Logger: n.Logger,
 		ServerTLS: credentials.NewAPIServerConfig(), ClientTLS: credentials.NewClientConfig(),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return auth.DialTCP(ctx, address, n.Proxy, auth.FormatNodeName(settings.ID))
@@ -173,6 +177,9 @@ func runNode(ctx context.Context, options Options) error {
 	workerResults := make(chan error, 3)
 	workers.Go(func() { workerResults <- n.operatorAPI.Serve(apiListener) })
 	workers.Go(func() { n.operatorAPI.RunSampler(ctx) })
+	workers.Go(func() { n.operatorAPI.RunAuditWriter(ctx) })
+	workers.Go(func() { n.runRecordWriter(ctx, readings, n.saveAuditRecords) })
+	workers.Go(func() { n.runRecordWriter(ctx, readings, n.saveStandbyRecords) })
 	workers.Go(func() { n.runExchange(ctx) })
 	workers.Go(func() { n.runPlanner(ctx) })
 	workers.Go(func() { n.runReplanner(ctx, readings) })

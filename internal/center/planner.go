@@ -41,6 +41,7 @@ func (n *node) runPlanner(ctx context.Context) {
 
 func (n *node) proposeCommands(term uint64, commands []*fleet.Command) error {
 	for _, command := range commands {
+		command.AuditedSequence = n.auditedSequence.Load()
 		data, err := command.Encode()
 		if err != nil {
 			return err

@@ -21,6 +21,9 @@ func (n *node) Apply(entry consensus.Entry) error {
 	n.mutex.Lock()
 	effect := n.replica.Apply(entry.Index, entry.Term, command, clock.Now())
 	n.tokens.Store(n.replica.State.Tokens)
+	if command.Kind != fleet.KindDispatch {
+		n.observeReserve()
+	}
 	for _, result := range effect.Results {
 		n.completeWaiter(changeIdentity{key: result.Key, digest: result.Digest}, result)
 	}
@@ -76,6 +79,7 @@ func (n *node) setLeaderTerm(term uint64) {
 	for identity := range n.waiters {
 		n.completeWaiter(identity, nil)
 	}
+	n.standby.Spans = nil
 	if n.replica.StopLeading(); term != 0 {
 		n.replica.StartLeading(term, rand.Uint32(), clock.Now())
 		n.planSignal.notify()

@@ -128,6 +128,7 @@ func (n *node) requestPlan() {
 func (n *node) planRounds() {
 	term, plan := n.control.GetLeaderTerm(), n.control.Plan(n.readClocks())
 	for _, command := range plan.Commands {
+		command.AuditedSequence = n.control.State.Audit.LastSequence // The simulation has no audit log.
 		data, err := command.Encode()
 		requireNoError(err)
 		n.sim.checkProposal(n.control.State, command, data)

@@ -42,6 +42,9 @@ func (l *Ledger) Clone() Ledger {
 	return clone
 }
 
+// GetDeficit returns the part of the active commitment that the enforced reserve does not cover.
+func (l *Ledger) GetDeficit() units.WattHours { return max(l.ActiveCommitment-l.Enforced, 0) }
+
 func (l *Ledger) addToTotals(row *Row, sign units.WattHours) {
 	l.Enforced += sign * row.Confirmed
 	if row.Counted {

@@ -46,6 +46,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	t.applySetpoints()
 	t.applyPlans()
 	s.Ledger.Activate()
+	s.Audit.removeThrough(command.AuditedSequence)
 	return t.effect
 }
 

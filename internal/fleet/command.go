@@ -58,6 +58,8 @@ type Command struct {
 	Plans              SiteValues[SavedPlan]
 	// RegionPower is each region's power before this command. Orders that the command closes record it.
 	RegionPower []units.Watts
+	// AuditedSequence is the newest change of State.Audit that the audit log is known to hold.
+	AuditedSequence uint64
 }
 
 // IsEmpty reports whether the command would change nothing.

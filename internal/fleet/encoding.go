@@ -53,6 +53,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	c.Shares.code(coder, codec.Int)
 	codec.Uint(coder, &c.EvidenceTerm)
 	codec.Uint(coder, &c.RebalanceIndex)
+	codec.Uint(coder, &c.AuditedSequence)
 	codec.Slice(coder, &c.Goals, MaxSiteCount, codec.Int)
 	codec.Bool(coder, &c.FinishesRebalance)
 	c.Setpoints.code(coder, codec.Int)

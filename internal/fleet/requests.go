@@ -25,6 +25,7 @@ func (t *transaction) applyRequest(request *Request) {
 		result = saved
 	case saved != nil:
 		result.Refusal = newRefusal(RefusedConflict, "idempotency key %q was used for a different change", change.Key)
+		t.Audit.addChange(change, result)
 	default:
 		sites, isLowering := t.classifyChange(change)
 		if isLowering && (request.Evidence == nil || request.Evidence.Term != t.term) {
@@ -33,6 +34,7 @@ func (t *transaction) applyRequest(request *Request) {
 		}
 		result.Operation, result.Refusal = t.executeChange(change, request.Evidence, result)
 		t.Results.add(result)
+		t.Audit.addChange(change, result)
 	}
 	t.effect.Results = append(t.effect.Results, result)
 }

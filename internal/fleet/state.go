@@ -59,6 +59,7 @@ type State struct {
 	// Credentials is indexed by site, and may be shorter than Sites.
 	Credentials []SiteCredential
 	Tokens      Tokens
+	Audit       AuditOutbox
 
 	siteIndexes map[string]units.SiteIndex
 }

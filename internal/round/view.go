@@ -29,6 +29,14 @@ func (r *Replica) GetView(at contact.Time) *View {
 	return &View{State: r.State, Records: r.Contacts.Records[:len(r.State.Sites)], Now: at.Now, Time: r.Contacts.GetFleetTime(at)}
 }
 
+// GetLeasedShare returns a site's contribution to the leased reserve (E6).
+func (v *View) GetLeasedShare(site units.SiteIndex) units.WattHours {
+	if row := &v.State.Ledger.Rows[site]; row.Counted && v.Records[site].HasLease(v.Now) {
+		return row.Confirmed
+	}
+	return 0
+}
+
 // FindSplit describes the split among unreachable sites. It returns "" if there is none.
 func (v *View) FindSplit() string {
 	return v.findSplitBy(func(record *contact.Record) bool { return record.IsReachable(v.Now) })

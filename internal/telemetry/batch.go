@@ -1,6 +1,7 @@
 package telemetry
 
 import (
+	"bytes"
 	"fmt"
 
 	"zephra.example/zephra/internal/units"
@@ -18,6 +19,7 @@ type batchHeader struct {
 type batch struct {
 	batchHeader
 	submissions []int64
+	records     []storedRecord
 }
 
 // batchWriter encodes a log entry.
@@ -56,6 +58,9 @@ func (w *batchWriter) appendSubmission(site units.SiteIndex, readings []Reading)
 }
 
 func parseBatch(data []byte) (batch, error) {
+	if body, hasRecords := bytes.CutPrefix(data, []byte(recordEntryPrefix)); hasRecords {
+		return parseRecordBatch(body)
+	}
 	values, err := parseVersioned(data, 3)
 	if err != nil {
 		return batch{}, err
@@ -63,7 +68,7 @@ func parseBatch(data []byte) (batch, error) {
 	if uint64(values[2]) >= priorityCount {
 		return batch{}, fmt.Errorf("%w: batch priority is %d", errMalformed, values[2])
 	}
-	parsed := batch{batchHeader{units.NodeID(values[0]), uint64(values[1]), Priority(values[2])}, values[3:]}
+	parsed := batch{batchHeader: batchHeader{units.NodeID(values[0]), uint64(values[1]), Priority(values[2])}, submissions: values[3:]}
 	hasZeroSequence := false
 	remainingCount := parsed.visitReadings(func(_ units.SiteIndex, reading *Reading) {
 		hasZeroSequence = hasZeroSequence || reading.Sequence == 0

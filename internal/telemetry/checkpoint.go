@@ -118,10 +118,10 @@ type checkpointBuilder struct {
 	chunk      []byte
 }
 
-// addSite writes the state and the readings of site.
+// addSite writes the state and the readings of site, or the records of fleetIndex.
 func (b *checkpointBuilder) addSite(site units.SiteIndex, changes *siteChanges) error {
 	if site == fleetIndex {
-		return nil
+		return b.addRecords(changes.records)
 	}
 	rows, err := parseRows(changes.rows.data)
 	if err != nil {

@@ -21,7 +21,10 @@ const (
 )
 
 // keySizes maps a key's first byte to its length.
-var keySizes = map[byte]int{prefixChunk: 33, prefixMetadata: 1, prefixPartition: 18, prefixSite: 5, prefixTotals: 21}
+var keySizes = map[byte]int{
+	prefixChunk: 33, prefixMetadata: 1, prefixPartition: 18, prefixSite: 5, prefixTotals: 21,
+	byte(AuditRecords): recordKeySize, byte(StandbyRecords): recordKeySize,
+}
 
 const (
 	chunkPeriod        = time.Hour

@@ -51,6 +51,8 @@ type pendingBatch struct {
 	id        uint64
 	callbacks []func(error)
 	createdAt units.Instant
+	// hasRecords marks an entry of SaveRecords, which takes no readings. Each caller has at most one.
+	hasRecords bool
 	// resendAt is zero until the batch is sent, after which its content is fixed.
 	resendAt    units.Instant
 	resendDelay time.Duration
@@ -67,7 +69,7 @@ func (o *outbox) addSubmission(now units.Instant, site units.SiteIndex, priority
 		return fmt.Errorf("%w: %d readings are unconfirmed", ErrOverloaded, queue.readingCount)
 	}
 	last := len(queue.batches) - 1
-	if last < 0 || queue.batches[last].resendAt != 0 || queue.batches[last].readingCount >= fullBatchSize {
+	if last < 0 || queue.batches[last].hasRecords || queue.batches[last].resendAt != 0 || queue.batches[last].readingCount >= fullBatchSize {
 		o.lastBatchID++
 		writer := newBatchWriter(batchHeader{o.origin, o.lastBatchID, priority})
 		queue.batches = append(queue.batches, &pendingBatch{batchWriter: writer, id: o.lastBatchID, createdAt: now})

@@ -123,7 +123,7 @@ func (s *store) copyChanges(site units.SiteIndex) []siteChanges {
 	for _, source := range buffers {
 		if changes := source[site]; changes != nil {
 			// Row data is append-only, so the copy can share it.
-			copies = append(copies, siteChanges{rows: changes.rows, totals: slices.Clone(changes.totals)})
+			copies = append(copies, siteChanges{rows: changes.rows, records: changes.records, totals: slices.Clone(changes.totals)})
 		}
 	}
 	return copies

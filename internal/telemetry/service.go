@@ -149,6 +149,15 @@ func (s *Service) waitForRead(ctx context.Context) error {
 	return s.group.WaitForRead(ctx)
 }
 
+// IsCaughtUp reports whether a voter has caught up on the telemetry log. It is true on a gateway.
+func (s *Service) IsCaughtUp() bool {
+	if s.group == nil {
+		return true
+	}
+	status, _ := s.group.WatchStatus()
+	return status.CaughtUp
+}
+
 // SetVoters replaces the nodes among which the Service looks for the leader.
 func (s *Service) SetVoters(voters []consensus.Member) {
 	s.forwarder.mutex.Lock()

@@ -47,6 +47,8 @@ type buffer map[units.SiteIndex]*siteChanges
 type siteChanges struct {
 	rows   rowWriter
 	totals totalList
+	// records is append-only, and belongs to fleetIndex.
+	records []storedRecord
 	// state is the encoded SiteState. It is set when the buffer is sealed.
 	state []byte
 }
@@ -129,6 +131,7 @@ func (s *store) applyBatch(index uint64, entry *batch) {
 
 	var changes *siteChanges
 	fleet := getOrCreate(s.open, fleetIndex)
+	fleet.records = append(fleet.records, entry.records...)
 	record := func(interval int64, change Energy) {
 		changes.totals.addEnergy(interval, change)
 		fleet.totals.addEnergy(interval, change)

@@ -39,6 +39,7 @@ type Cluster struct {
 	InterceptSubmit func(ctx context.Context, node units.NodeID) error
 
 	servers []*api.Server
+	records memoryRecords
 
 	mutex   sync.Mutex
 	view    round.View
@@ -77,12 +78,13 @@ func StartCluster(t testing.TB) *Cluster {
 		node := &config.Node{ID: member.ID, Members: members[:GatewayID-1], Tokens: tokens}
 		server := api.New(api.Config{
 			Node: node, Cluster: fixedMembership{members: node.ListVoters()},
-			Backend: backend{Cluster: c, id: member.ID}, Telemetry: fixedTelemetry{},
+			Backend: backend{Cluster: c, id: member.ID}, Telemetry: fixedTelemetry{}, Records: &c.records,
 			ServerTLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}, ClientTLS: c.ClientTLS,
 			Dial:   func(_ context.Context, address string) (net.Conn, error) { return net.Dial("tcp", address) },
 			Logger: slog.New(slog.DiscardHandler),
 		})
 		c.servers = append(c.servers, server)
+		go server.RunAuditWriter(t.Context())
 		go func() { _ = server.Serve(listeners[index]) }()
 		t.Cleanup(func() { _ = server.Close() })
 	}
@@ -133,7 +135,9 @@ func (c *Cluster) RecordSamples(t testing.TB) {
 func (c *Cluster) ApplyCommand(command fleet.Command) (effect fleet.Effect) {
 	c.UpdateView(func(view *round.View) {
 		command.Time = fleet.UnixMilli(view.Time.UnixMilli())
+		command.AuditedSequence = view.State.Audit.LastSequence
 		effect = view.State.Apply(view.State.Version.Index+1, 1, &command)
+		c.records.addChanges(view.State.Audit.Changes)
 		view.Records = append(view.Records, make([]contact.Record, len(view.State.Sites)-len(view.Records))...)
 	})
 	return effect

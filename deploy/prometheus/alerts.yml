@@ -1,0 +1,37 @@
+# Example alerts. docs/operations.md has the response to each. Every voter exports the fleet's metrics, hence max.
+groups:
+  - name: zephra
+    rules:
+      - alert: ZephraCriticalAlarm
+        expr: max by (job, alarm, severity) (zephra_alarm_active{severity="critical"}) == 1
+        annotations: {summary: "Alarm {{ $labels.alarm }} is active"}
+      - alert: ZephraWarningAlarm
+        expr: max by (job, alarm, severity) (zephra_alarm_active{severity="warning"}) == 1
+        for: 1m
+        annotations: {summary: "Alarm {{ $labels.alarm }} is active"}
+      - alert: ZephraNoLeader
+        expr: absent(zephra_node_leader == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "No node leads, so no lease is renewed"}
+      - alert: ZephraNodeNotReady
+        expr: up{job="zephra"} unless on (job, instance) zephra_node_ready == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down, cut off or catching up"}
+      - alert: ZephraLeasedReserveLow
+        expr: max by (job) (sum without (region) (zephra_leased_reserve_watthours) - zephra_commitment_watthours) < 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The commitment depends on sites in fallback"}
+      - alert: ZephraOrderUnmet
+        expr: min by (job, region) (zephra_order_unmet) == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "Delivered power differs from an active order"}
+      - alert: ZephraAuditLogIncomplete
+        expr: >-
+          max by (job) (increase(zephra_audit_dropped_requests_total[10m]) > 0 or delta(zephra_audit_dropped_changes[10m]) > 0
+          or min_over_time(zephra_audit_pending_changes[5m]) > 1000)
+        labels: {severity: warning}
+        annotations: {summary: "Audit records are delayed or dropped"}

@@ -1,0 +1,85 @@
+package telemetry
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var lastRecordKey = NewRecordKey(math.MaxInt64, 0, 0, 0)
+
+func TestRecordScanMatchesModelAcrossCheckpoints(t *testing.T) {
+	const keyCount, keyDistance = 60, 7 * 3_600_000
+	s, random := openMemoryStore(t), rand.New(rand.NewPCG(1, 2))
+	buildKey := func(kind RecordKind, index int) []byte {
+		return kind.buildStoreKey(NewRecordKey(int64(index)*keyDistance, 0, 0, 0))
+	}
+	var model [keyCount]string
+	for step := range 300 {
+		index := random.IntN(keyCount)
+		model[index] = fmt.Sprint(step)
+		entry, err := json.Marshal(recordBatch{Records: []storedRecord{
+			{buildKey(AuditRecords, index), []byte(model[index])}, {buildKey(StandbyRecords, index), []byte("other kind")},
+		}})
+		require.NoError(t, err)
+		if s.applyEntry(append([]byte(recordEntryPrefix), entry...)); step%25 == 0 {
+			s.writeCheckpoint()
+		}
+		from, to, limit := random.IntN(keyCount/2), random.IntN(keyCount+1), 1+random.IntN(keyCount)
+		var expected, actual []string
+		for index := to - 1; index >= from && len(expected) < limit; index-- {
+			if model[index] != "" {
+				expected = append(expected, model[index])
+			}
+		}
+		require.NoError(t, s.scanRecords(buildKey(AuditRecords, from), buildKey(AuditRecords, to), func(_, value []byte) bool {
+			actual = append(actual, string(value))
+			return len(actual) < limit
+		}))
+		require.Equal(t, expected, actual, "step %d", step)
+	}
+
+	s.writeCheckpoint()
+	s.createdAt = s.createdAt.Add(-DefaultTotalRetention - 1)
+	s.writeCheckpoint()
+	require.NoError(t, s.scanRecords(buildKey(AuditRecords, 0), buildKey(AuditRecords, keyCount), func(key, _ []byte) bool {
+		t.Errorf("record %x outlived its retention", key)
+		return false
+	}))
+}
+
+func TestRecordBatchCannotWriteOtherKeys(t *testing.T) {
+	for _, key := range [][]byte{nil, {prefixMetadata}, RecordKind(prefixChunk).buildStoreKey(RecordKey{})} {
+		entry, err := json.Marshal(recordBatch{Records: []storedRecord{{Key: key}}})
+		require.NoError(t, err)
+		_, err = parseBatch(append([]byte(recordEntryPrefix), entry...))
+		require.ErrorIs(t, err, errMalformed)
+	}
+}
+
+func TestRecordsFromAGatewayReachAnEmptyDisk(t *testing.T) {
+	c := startCluster(t, 1<<20)
+	records := make([]Record, 50)
+	for index := range records {
+		records[index] = Record{NewRecordKey(int64(len(records)-index), 0, 0, 0), bytes.Repeat([]byte{byte(index)}, maxRecordSize)}
+	}
+	require.NoError(t, c.services[gatewayID].SaveRecords(c.ctx, AuditRecords, records))
+	leader := c.waitForLeader()
+	c.stopNode(leader)
+	c.directories[leader] = t.TempDir()
+	c.restartVoter(leader)
+	for !c.services[leader].IsCaughtUp() {
+		require.NoError(t, c.services[gatewayID].SaveRecords(c.ctx, AuditRecords, records[:1]))
+	}
+	var actual []Record
+	require.NoError(t, c.services[leader].ScanRecords(c.ctx, AuditRecords, RecordKey{}, lastRecordKey, func(record Record) bool {
+		actual = append(actual, Record{record.Key, bytes.Clone(record.Value)})
+		return true
+	}))
+	require.Equal(t, records, actual)
+}
