@@ -74,6 +74,9 @@ func (s *simulation) compareSites(state *fleet.State) error {
 			h.applied.ClientReserve != floors.ClientReserve || h.applied.MakerMinimum != floors.MakerMinimum {
 			return fmt.Errorf("%s has envelope %+v, expected a new lease with floors %+v", h.definition.ID, h.applied, floors)
 		}
+		if status := &s.findLeader().control.Contacts.Records[index].Status; status.Version.Index != h.applied.Version[1] {
+			return fmt.Errorf("the leader has an acknowledgement of version %v from %s, expected %v", status.Version, h.definition.ID, h.applied.Version)
+		}
 		missingCount := 0
 		for _, boot := range h.boots {
 			for _, reading := range boot.readings {

@@ -1,0 +1,65 @@
+# The deterministic simulation
+
+## Problem
+
+A scenario with real processes covers about a minute per minute and cannot be replayed. The ledger's risks are in rare
+interleavings and in states that take hours to reach. The budget was 100,000 seeds in about 10 minutes on 10 cores:
+60 ms for a seed.
+
+## Options
+
+Only the chosen options were built. The others were reasoned about.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What runs | The pure packages, behind small drivers that mirror `center`, `consensus.Group`, `gateway` and `siteruntime` | The real runtimes under `testing/synctest`: it gives virtual time, but goroutine order is not seeded, and TLS and Pebble exceed the budget. |
+| Consensus | The real Raft replica in every profile | An ideal log for long runs. Heartbeats are most of the cost of a day, but it would be a second driver, and defect 5 was between Raft and the sites. |
+| Floors in a 70 s run | Batteries that empty in 36 to 90 s | Starting every battery at its floor, which never covers "charge, then move the share". The price was defect 6, which no real battery can have. |
+| Checker | Checks at each step, which stop at the first violation | Package `verify`: it needs the whole history in memory, and allows for uncertain instants that are exact here. |
+| Where the client's energy ends | The active base that the center publishes, itself checked against the battery | Deriving it from the site alone. A site may skip the versions that lower and then raise its base, so the two would differ without any fault. |
+| Telemetry | The production state of one site (deduplication and totals) behind an ideal log that can fail either way | The Pebble store and a second Raft group for each voter. |
+
+A profile of the first version showed 36 ms a seed, 32% of it in allocation and no single hot function, so it was not tuned.
+
+## Defects found
+
+Frequencies are those of the version that found each defect. Any change of the code changes what a seed does, so
+each defect has a direct regression test.
+
+| | Defect | Frequency | Fix | Test |
+| --- | --- | --- | --- | --- |
+| 1 | A saved client reserve stayed pending forever. Base plus share exceeded the battery, the excess was needed for the contingency, and the fleet had no room to replace it. | 12 in about 1,160 seeds | A contingency beyond capacity yields to the base. The commitment never does. | `TestContingencyYieldsToBaseAtFullSite`, `TestShareAboveLimitIsWithdrawnIfContingencyExceedsCapacity` |
+| 2 | An expired site that had lost energy was renewed one entry before its loss was counted, so the enforced total was too high. | 7 in about 1,160 | The renewal carries the acknowledgement. | `TestRenewalOfExpiredSiteCountsItsLoss` |
+| 3 | A failed battery confirmed a new share. A site repeats its last held energy for 3 s, and in `overlapping` accounting the same energy covers a share below the base. The active commitment rose above what the fleet held. | 1 in about 1,160 | An acknowledgement at unknown charge can only lower. | `TestUnknownChargeConfirmsNoRaise` |
+| 4 | A retirement removed capacity that a pending commitment or a pending base needed. Both stayed pending forever. | 2 in 4,000 | It is refused, like any other target beyond capacity. | `TestRetirementKeepsCapacityForCommitment` |
+| 5 | A follower that heard the leader, but was not heard, kept its sites. They went to fallback although all other nodes were healthy. | 18 in 1,000 | A follower sends a read every second, and stops serving after 4 s without an answer. A flag in the heartbeat would have changed the wire format. | `TestFollowerWithOutgoingCutStopsServing` |
+| 6 | A 4 s discharge on a slow clock ended 1.4 Wh below the floor of an 80C battery. | 1 in 40,000 | The guard band is at least 1% of one command's energy. Nothing changes below 20C. | `TestGuardBandCoversClockDriftOfFastBattery` |
+| 7 | One slow Welcome set a receipt timeout of up to 23 s for the life of the connection. A later cut from that node alone then outlasted the lease. | 1 in about 4,000 | The timeout uses the connection's shortest round trip. | `TestSlowWelcomeDoesNotDelayLaterFailover` |
+| 8 | The predicted peak shaving of a retired site counted toward orders. One order stayed 19% short for 6 minutes. | 1 in at least 9,000 | A retired site's fallback power is not counted. | `TestPeakShavingOfRetiredSiteCountsTowardNoOrder` |
+
+Defects 5 and 7 went undetected in 44,000 seeds of the first version: fallback is safe, and everything converges once
+faults stop. They appeared when runs gained a last phase with one fault that never ends.
+
+Defect 1 also changed the allocator's property tests. They asserted that no bound that is met is ever given up, which
+is the rule that caused it. They now exempt a contingency that the sites' limits cannot hold.
+
+## Two wrong checks
+
+One day-long seed reported a charge 0.007 Wh below a pending floor. The site had restarted without contact, so it knew no
+floor and held its charge within 0.75 guard bands, while the checker let the pending floor follow each maximum. A
+pending floor now rises only while the controller has an envelope. An active floor binds as before.
+
+A related limit was only reasoned about. A restarted controller holds the charge that it finds, so self-discharge during
+several downtimes without contact in between can add up. The guard band covers their sum, not each of them.
+
+One seed in about 30,000 reported a fallback during the last phase. That fault had started 22 ms after a site applied
+its first new lease, and blocked the acknowledgement. The leader then restored the last acknowledged lease, as designed,
+and that lease was almost over. The cluster had not converged. Convergence now also requires the acknowledgement, and
+the check of the last phase is unchanged.
+
+## What it cannot detect
+
+Twenty single-line defects were injected, one at a time, into the rules L1 to L6, E1 to E5, S2, S3, R1, R2, T1, T2 and T4.
+The 300 default seeds detected 19. Removing the anchor comparison of L4 went undetected: one lease round is in flight at
+a time, so an expiry does not follow a renewal that its planner had not seen. Voting below the floor of R2 was detected
+by only 2 seeds. Both rules have direct tests.
