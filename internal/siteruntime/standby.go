@@ -75,8 +75,10 @@ func (r *runner) openStandby(ctx context.Context, nodeIndex int, request *wire.S
 		return nil, err
 	}
 	defer standby.abortWhenDone(ctx)()
-	// The first write runs the handshake.
-	if err := errors.Join(standby.socket.SetKeepAliveConfig(standbyKeepAlive), wire.WriteFrame(standby.stream, request)); err != nil {
+	// The first write runs the handshake. Its own goroutine keeps the caller's long-lived stack small.
+	written := make(chan error)
+	go func() { written <- wire.WriteFrame(standby.stream, request) }()
+	if err := errors.Join(standby.socket.SetKeepAliveConfig(standbyKeepAlive), <-written); err != nil {
 		standby.Abort(err)
 		return nil, err
 	}
