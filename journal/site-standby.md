@@ -1,0 +1,38 @@
+# One connection for each site, or two
+
+## Problem
+
+With one connection, the sites of a killed node all run a TLS handshake before they can apply an order. The sites of a paused node
+notice nothing until a receipt is overdue, 4 to 6 s later. A site that dials a paused node waited 10 s, because the kernel accepts TCP.
+
+## Measurement
+
+Both designs are in commit 68c1259; `fleet.disable_standby` selects one. Each run has 1,000 sites in one process, 3 replicas, 10 orders and
+20 reserve changes a second for 13 s, and loses its leader for 6 s. The four cases ran side by side, three times, on 32 cores at
+load 120 to 135. That load alone puts the median apply latency at 29 to 74 ms. No run had a violation.
+
+| Leader is | Standby | Apply p99 (ms) | Worst apply (ms) | Worst delivery (ms) | Site memory (KiB) |
+| --- | --- | --- | --- | --- | --- |
+| killed | on | 184, 195, 426 | 271, 294, 680 | 264, 289, 359 | 96 to 97 |
+| killed | off | 196, 305, 427 | 318, 436, 548 | 195, 421, 541 | 63 to 67 |
+| paused | on | 760, 804, 820 | 827, 906, 973 | 768, 796, 849 | 90 to 96 |
+| paused | off | 4,741, 4,799, 4,803 | 5,926, 5,977, 6,232 | 777, 819, 899 | 61 to 63 |
+
+The standby connection is on by default for the paused case: 6 times faster. Delivery is the same, because other sites make up the
+power while they have headroom. For a kill, 333 handshakes are lost in the noise. The gain there should grow with the fleet, which was not measured here.
+
+## Dialing past a paused node
+
+A site cannot tell a paused node from one with a long handshake queue. Only the last option was built.
+
+| Option | Outcome |
+| --- | --- |
+| A short handshake timeout | Once the queue is longer than the timeout, every handshake is abandoned and none completes. |
+| Dial all nodes at once | Multiplies each mass reconnect by the node count. |
+| Race a second node after 700 ms and a third 3.5 s later; abandon nothing for 10 s | Chosen. A site has at most two handshakes open in its first 4.2 s. |
+
+An attempt ends at Welcome, not at the handshake. Promoting a standby connection is therefore an ordinary attempt that skips two steps,
+and a dead one loses the same race. Two nodes may both receive Hello. The loser gets no report, so it creates no contact record.
+
+Without a Takeover, a missing receipt suggests that the site's own link is down. Hello would then wait in TCP's exponential backoff,
+while a new dial succeeds within 700 ms of the link's return. The site therefore closes the standby connection too.
