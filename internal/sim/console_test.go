@@ -51,6 +51,21 @@ func TestDemoConsoleInjectsFaults(t *testing.T) {
 
 	browser.ClickText("Cut off north")
 	browser.WaitForText("The fleet is split.* north 0 / 12")
+	browser.ClickText("Alarms")
+	browser.WaitForText("Warning Split ")
+	browser.ClickText("Dispatch")
+	browser.FillField("commitment_mwh", "1")
+	browser.ClickText("Set")
+	browser.ClickText("Confirm")
+	browser.WaitForText("Refused split")
+	browser.ClickText("Close")
+	browser.ClickText("Audit log")
+	browser.WaitForText("operator .* Refused .* split.* place_order .* Saved")
+	browser.ClickText("Standby report")
+	browser.WaitForText(`to \d\d:\d\d:\d\d 6 MWh `)
+	require.Regexp(t, `(?s)^start,end,.*,6000000,`, browser.DownloadFile("Download CSV"))
+
+	browser.ClickText("Fleet")
 	browser.ClickText("Kill the leader")
 	browser.WaitForText(`(?=.*:\d+ Leader).*:\d+ Unreachable`)
 	browser.ClickText("Heal north")
@@ -96,6 +111,9 @@ func TestMeasureConsole(t *testing.T) {
 			{name: "savings, after fleet", run: func() {}, expectedPattern: "Trading revenue"},
 			{name: "site", run: openRoute("/sites/detail?id=north-7"), expectedPattern: "Trading revenue .* Values at"},
 			{name: "dispatch", run: openRoute("/dispatch"), expectedPattern: "#1 Active"},
+			{name: "alarms", run: openRoute("/alarms"), expectedPattern: "Readings of"},
+			{name: "audit log", run: openRoute("/audit"), expectedPattern: "Outcome Reason"},
+			{name: "standby report", run: openRoute("/standby"), expectedPattern: "Lowest leased"},
 			{name: "sites", run: openRoute("/sites"), expectedPattern: "000 matching"},
 			{name: "next page", run: func() { browser.ClickText("Next") }, expectedPattern: `Reading \w+-50 `},
 			{name: "search", run: func() { browser.FillField("search", "west-699") }, expectedPattern: " 1 matching"},

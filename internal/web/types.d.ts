@@ -44,6 +44,18 @@ interface SitePage { sites: Site[]; match_count: number; next_page_token?: strin
 
 interface Earnings { month: string; savings: number; revenue: number; coverage: Coverage }
 
+interface Alarm { name: string; severity: "critical" | "warning"; message: string; site_count?: number; site_ids?: string[] }
+
+interface AuditPage {
+  records: { time: string; actor: string; operation: string; site_id?: string; detail?: string; outcome: string; reason?: string }[];
+  next_page_token?: string;
+}
+
+interface StandbyInterval {
+  start: string; end: string; unobserved_ms: number;
+  reserve?: { max_commitment_wh: number; min_enforced_wh: number; min_leased_wh: number; max_deficit_wh: number };
+}
+
 interface Change { state: "saved" | "pending" | "enforced"; version: { epoch: number; index: number } }
 
 interface ErrorBody { code: string; reason: string; outcome: "refused" | "unknown"; final?: boolean }
@@ -61,6 +73,7 @@ interface Page { title: string; element: HTMLElement; render(): void }
 /** The argument of a page's constructor. signal aborts when the user leaves the page. */
 interface PageContext {
   fleet: import("./assets/api.js").Resource<FleetStatus> & { value: FleetStatus };
+  alarms: import("./assets/api.js").Resource<{ alarms: Alarm[]; coverage: Coverage }>;
   signal: AbortSignal;
   query: URLSearchParams;
 }

@@ -51,22 +51,27 @@ export function buildPath(path, parameters) {
 }
 
 /**
- * @template T
+ * Returns a successful response, and throws for any other.
  * @param {string} method
  * @param {string} path
  * @param {{body?: object, key?: string}} [change] key is the idempotency key.
- * @returns {Promise<T>}
+ * @returns {Promise<Response>}
  */
-export async function sendRequest(method, path, { body, key } = {}) {
+export async function fetchResponse(method, path, { body, key } = {}) {
   const response = await fetch(path, {
     method,
     headers: { Authorization: `Bearer ${getToken()}`, ...(key && { "Idempotency-Key": key }) },
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(method === "GET" ? READ_TIMEOUT_MS : CHANGE_TIMEOUT_MS),
   });
+  if (response.ok) return response;
   const content = await response.json();
-  if (!response.ok) throw content.outcome ? new ApiError(content) : new Error(`HTTP status ${response.status}`);
-  return content;
+  throw content.outcome ? new ApiError(content) : new Error(`HTTP status ${response.status}`);
+}
+
+/** Decodes the result of fetchResponse. @template T @param {Parameters<typeof fetchResponse>} request @returns {Promise<T>} */
+export async function sendRequest(...request) {
+  return (await fetchResponse(...request)).json();
 }
 
 /**

@@ -2,12 +2,15 @@
 
 import { getToken, requestRender, Resource, setToken, updates } from "./api.js";
 import { startDemoControls } from "./demo.js";
-import { getElement, updateChildren } from "./dom.js";
+import { createHtml, getElement, updateChildren } from "./dom.js";
 import { formatDateTime, formatDuration } from "./format.js";
+import { createAlarmsPage } from "./pages/alarms.js";
+import { createAuditPage } from "./pages/audit.js";
 import { createDispatchPage } from "./pages/dispatch.js";
 import { createFleetPage } from "./pages/fleet.js";
 import { createSitePage } from "./pages/site.js";
 import { createSitesPage } from "./pages/sites.js";
+import { createStandbyPage } from "./pages/standby.js";
 import { RENDER_INTERVAL_MS } from "./readings.js";
 import { createBadge, createBanner, readFields } from "./widgets.js";
 
@@ -16,6 +19,9 @@ const ROUTES = new Map([
   ["/sites", createSitesPage],
   ["/sites/detail", createSitePage],
   ["/dispatch", createDispatchPage],
+  ["/alarms", createAlarmsPage],
+  ["/audit", createAuditPage],
+  ["/standby", createStandbyPage],
 ]);
 
 let session = new AbortController();
@@ -33,10 +39,17 @@ function renderConditions(fleet) {
       "raising a split threshold, and retiring a leased site. Orders and raises are accepted."));
 }
 
+/** @param {Alarm[]} alarms Critical ones first. @returns {void} */
+function renderAlarmCount(alarms) {
+  updateChildren(getElement("alarm-count"), alarms.length > 0 && createHtml("span", { class: `badge ${alarms[0].severity}` }, String(alarms.length)));
+}
+
 /** Polls the fleet and shows the page that the URL names, until signal aborts. @param {AbortSignal} signal @returns {void} */
 function runConsole(signal) {
   /** @type {Resource<FleetStatus>} */
   const fleet = new Resource(() => "/v1/fleet", { intervalMs: 1_000, signal });
+  /** @type {PageContext["alarms"]} */
+  const alarms = new Resource(() => "/v1/alarms", { intervalMs: 2_000, signal });
   const createDemoControls = startDemoControls(signal);
   /** @type {Page | undefined} */
   let page;
@@ -46,7 +59,8 @@ function runConsole(signal) {
   function openPage() {
     const [path, query] = location.hash.slice(1).split("?");
     const opened = (ROUTES.get(path) ?? createFleetPage)({
-      fleet: /** @type {PageContext["fleet"]} */ (fleet), signal: AbortSignal.any([signal, navigation.signal]), query: new URLSearchParams(query),
+      fleet: /** @type {PageContext["fleet"]} */ (fleet), alarms,
+      signal: AbortSignal.any([signal, navigation.signal]), query: new URLSearchParams(query),
     });
     const section = `#/${ROUTES.has(path) ? path.split("/")[1] : ""}`;
     for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.getAttribute("href") === section ? "page" : null;
@@ -58,6 +72,7 @@ function runConsole(signal) {
   updates.addEventListener("update", () => {
     if (fleet.error?.code === "unauthenticated") return restartSession("", fleet.error.reason);
     renderConditions(fleet);
+    renderAlarmCount(alarms.value?.alarms ?? []);
     updateChildren(getElement("demo"), createDemoControls(fleet.value));
     if (fleet.value) (page ??= openPage()).render();
   }, { signal });
@@ -75,7 +90,7 @@ function restartSession(token, errorText = "") {
   session.abort();
   session = new AbortController();
   setToken(token);
-  for (const id of ["connection", "demo", "banners", "page"]) getElement(id).replaceChildren();
+  for (const id of ["alarm-count", "connection", "demo", "banners", "page"]) getElement(id).replaceChildren();
   getElement("sign-in").hidden = token !== "";
   getElement("sign-out").hidden = token === "";
   getElement("sign-in-error").textContent = errorText;

@@ -90,6 +90,11 @@ export function createSelect(label, name, options, selected) {
     ...options.map(([value, text]) => createHtml("option", { value, selected: value === selected }, text))));
 }
 
+/** @param {string} label @param {string} name @param {string[]} states @param {string | null} selected @returns {HTMLElement} */
+export function createStateSelect(label, name, states, selected) {
+  return createSelect(label, name, [["", "Any"], ...states.map((state) => [state, formatName(state)])], selected);
+}
+
 /** @param {FleetStatus} status @param {string | null} [selected] @returns {HTMLElement} */
 export function createRegionSelect(status, selected) {
   return createSelect("Region", "region", [["", "Whole fleet"], ...status.regions.map(({ name }) => [name, name])], selected);

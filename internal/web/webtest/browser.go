@@ -4,12 +4,15 @@ package webtest
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	cdpbrowser "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 )
@@ -74,11 +77,28 @@ func (b *Browser) OpenURL(url string) {
 	RunAction(b, chromedp.Steps(chromedp.Navigate("about:blank"), chromedp.Navigate(url)))
 }
 
-// ClickText clicks the first link or enabled button whose text is text.
+// ClickText clicks the first link or enabled button whose first text node is text.
 func (b *Browser) ClickText(text string) {
 	b.t.Helper()
 	RunAction(b, chromedp.Click(chromedp.JSPath(
-		fmt.Sprintf(`[...document.querySelectorAll("a, button:enabled")].find((element) => element.textContent === %q)`, text))))
+		fmt.Sprintf(`[...document.querySelectorAll("a, button:enabled")].find((element) => element.firstChild?.nodeValue === %q)`, text))))
+}
+
+// DownloadFile calls ClickText, and returns the content of the CSV file that the browser then saves.
+func (b *Browser) DownloadFile(text string) string {
+	b.t.Helper()
+	directory := b.t.TempDir()
+	_, err := chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: directory})
+	require.NoError(b.t, err)
+	b.ClickText(text)
+	var content []byte
+	require.Eventually(b.t, func() bool {
+		if paths, _ := filepath.Glob(filepath.Join(directory, "*.csv")); len(paths) > 0 {
+			content, _ = os.ReadFile(paths[0])
+		}
+		return len(content) > 0
+	}, actionTimeout, 20*time.Millisecond, "the browser saved no CSV file")
+	return string(content)
 }
 
 // FillField sets the value of the form field named name, and emits its input event.

@@ -1,16 +1,14 @@
 // The site table. The API filters it.
 
-import { buildPath } from "../api.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { formatEnergy, formatInteger, formatName, formatPower } from "../format.js";
 import { Pager } from "../pager.js";
 import { createFreshness, getValidCharge } from "../readings.js";
 import {
-  createBadge, createBar, createCard, createErrorBanner, createForm, createGroup, createInput, createRegionSelect, createSelect,
-  createSiteLink, createTable, readFields,
+  createBadge, createBar, createCard, createErrorBanner, createGroup, createInput, createRegionSelect, createSiteLink, createStateSelect, createTable,
 } from "../widgets.js";
 
-const LEASE_OPTIONS = [["", "Any"], ...["live", "silent", "expired", "none", "retired"].map((state) => [state, formatName(state)])];
+const LEASE_STATES = ["live", "silent", "expired", "none", "retired"];
 
 /** @param {Site} site @returns {Child} */
 function createChargeCell({ reading, floor_wh: floor, capacity_wh: capacity }) {
@@ -21,24 +19,15 @@ function createChargeCell({ reading, floor_wh: floor, capacity_wh: capacity }) {
 
 /** @param {PageContext} context @returns {Page} */
 export function createSitesPage({ fleet, signal, query }) {
-  const filter = createForm("site-filter", applyFilter,
+  /** @type {Pager<SitePage>} */
+  const pager = new Pager("/v1/sites", signal,
     createInput("Search", { name: "search", type: "search", maxlength: 64, placeholder: "Part of a site ID", value: query.get("search") ?? "" }),
     createRegionSelect(fleet.value, query.get("region")),
-    createSelect("Lease", "lease", LEASE_OPTIONS, query.get("lease")));
-  filter.oninput = applyFilter;
-  /** @type {Pager<SitePage>} */
-  const pager = new Pager("/v1/sites", () => readFields(filter), signal);
-
-  /** @returns {void} */
-  function applyFilter() {
-    history.replaceState(null, "", buildPath("#/sites", readFields(filter)));
-    pager.openPage([]);
-  }
-
+    createStateSelect("Lease", "lease", LEASE_STATES, query.get("lease")));
   const table = createGroup("stack");
   return {
     title: "Sites",
-    element: createGroup("stack", createGroup("heading", createHtml("h1", {}, "Sites")), filter, table),
+    element: createGroup("stack", createHtml("h1", {}, "Sites"), pager.filter, table),
     render() {
       const { value, error } = pager.page;
       updateChildren(table, createErrorBanner("the sites", error),

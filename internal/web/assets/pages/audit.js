@@ -1,0 +1,35 @@
+// The audit log: who changed what, and what was refused.
+
+import { createHtml, updateChildren } from "../dom.js";
+import { formatDateTime } from "../format.js";
+import { Pager } from "../pager.js";
+import {
+  createBadge, createCard, createErrorBanner, createGroup, createInput, createSiteLink, createStateSelect, createTable,
+} from "../widgets.js";
+
+/** @param {PageContext} context @returns {Page} */
+export function createAuditPage({ signal, query }) {
+  /** @type {Pager<AuditPage>} */
+  const pager = new Pager("/v1/audit", signal,
+    createInput("Actor", { name: "actor", maxlength: 64, value: query.get("actor") ?? "" }),
+    createInput("Site ID", { name: "site_id", maxlength: 64, value: query.get("site_id") ?? "" }),
+    createStateSelect("Outcome", "outcome", ["saved", "refused", "unknown"], query.get("outcome")));
+  const table = createGroup("stack");
+  return {
+    title: "Audit log",
+    element: createGroup("stack", createHtml("h1", {}, "Audit log"), pager.filter, table),
+    render() {
+      const { value, error } = pager.page;
+      updateChildren(table, createErrorBanner("the audit log", error),
+        createCard("Newest first", pager.createControls(), createTable(value?.records, "No record on this page matches", [
+          ["Time", (record) => formatDateTime(record.time)],
+          ["Actor", (record) => record.actor],
+          ["Operation", (record) => record.operation],
+          ["Site", (record) => record.site_id && createSiteLink(record.site_id)],
+          ["Detail", (record) => record.detail, "wrap"],
+          ["Outcome", (record) => createBadge(record.outcome)],
+          ["Reason", (record) => record.reason, "wrap"],
+        ])));
+    },
+  };
+}

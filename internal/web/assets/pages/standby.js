@@ -1,0 +1,57 @@
+// The standby report of one UTC day.
+
+import { buildPath, describeError, fetchResponse, requestRender, Resource } from "../api.js";
+import { createHtml, updateChildren } from "../dom.js";
+import { formatDateTime, formatDuration, formatEnergy, formatTime } from "../format.js";
+import { createCard, createErrorBanner, createForm, createGroup, createInput, createNote, createTable, readFields } from "../widgets.js";
+
+const DAY_MS = 86_400_000;
+
+/** @param {string} path @param {string} day As YYYY-MM-DD. @returns {string} */
+function buildDayPath(path, day) {
+  return buildPath(path, { from: new Date(day).toISOString(), to: new Date(Date.parse(day) + DAY_MS).toISOString() });
+}
+
+/** @param {string} day As YYYY-MM-DD. @returns {Promise<void>} */
+async function downloadReport(day) {
+  const response = await fetchResponse("GET", buildDayPath("/v1/standby-report.csv", day));
+  const href = URL.createObjectURL(new Blob([await response.text()], { type: "text/csv" }));
+  createHtml("a", { href, download: `standby-${day}.csv` }).click();
+  URL.revokeObjectURL(href);
+}
+
+/** @param {PageContext} context @returns {Page} */
+export function createStandbyPage({ fleet, signal }) {
+  let day = fleet.value.time.slice(0, 10);
+  /** @type {ErrorBody | undefined} */
+  let downloadError;
+  /** @type {Resource<{intervals: StandbyInterval[]}>} */
+  const report = new Resource(() => buildDayPath("/v1/standby-report", day), { intervalMs: 5_000, signal });
+  const form = createForm("standby-form", async () => {
+    downloadError = await downloadReport(day).then(() => undefined, describeError);
+    requestRender();
+  }, createInput("Day (UTC)", { name: "day", type: "date", min: "2000-01-01", max: "9998-12-31", value: day, required: true }),
+  createHtml("button", {}, "Download CSV"));
+  form.oninput = () => {
+    if (form.checkValidity()) day = readFields(form).day;
+    void report.refreshValue();
+  };
+  const table = createGroup("stack");
+  return {
+    title: "Standby report",
+    element: createGroup("stack", createHtml("h1", {}, "Standby report"), form, table),
+    render() {
+      const intervals = report.value?.intervals.filter(({ start }) => Date.parse(start) <= Date.parse(fleet.value.time)).reverse();
+      updateChildren(table, createErrorBanner("the report", report.error ?? downloadError),
+        createCard("Newest first", createNote("The reserve may have been lower in unobserved time"), createTable(intervals, "No intervals on this day", [
+          ["Interval", ({ start, end }) => `${formatDateTime(start)} to ${formatTime(end)}`],
+          ["Commitment", ({ reserve }) => reserve && formatEnergy(reserve.max_commitment_wh), "number"],
+          ["Lowest enforced", ({ reserve }) => reserve && formatEnergy(reserve.min_enforced_wh), "number"],
+          ["Lowest leased", ({ reserve }) => reserve && formatEnergy(reserve.min_leased_wh), "number"],
+          ["Largest deficit", ({ reserve }) => reserve
+            && createHtml("span", { class: reserve.max_deficit_wh > 0 && "critical" }, formatEnergy(reserve.max_deficit_wh)), "number"],
+          ["Unobserved", (interval) => formatDuration(interval.unobserved_ms), "number"],
+        ])));
+    },
+  };
+}
