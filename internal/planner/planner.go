@@ -37,6 +37,8 @@ type Planner struct {
 	storage storageSolver
 	model   cutModel
 	plan    Plan
+	// workingDay is the calendar that anticipatePeaks used last.
+	workingDay Calendar
 
 	loadKW, errorKW, peakLoadKW        []float64
 	lowerKW, upperKW, bestKW, gradient []float64
@@ -46,12 +48,13 @@ type Planner struct {
 // PlanSite returns the cheapest schedule over calendar for the load that history predicts. calendar is
 // not empty. The Plan is valid until the next call.
 func (p *Planner) PlanSite(calendar Calendar, history *History, battery Battery) *Plan {
+	usage := p.anticipatePeaks(calendar, history, battery)
 	p.loadKW, p.errorKW, p.peakLoadKW = p.loadKW[:0], p.errorKW[:0], p.peakLoadKW[:0]
 	for index := range calendar.Intervals {
 		loadKW, errorKW := history.forecaster.predictLoad(&calendar.Intervals[index])
 		p.loadKW, p.errorKW, p.peakLoadKW = append(p.loadKW, loadKW), append(p.errorKW, errorKW), append(p.peakLoadKW, loadKW+limitMargin*errorKW)
 	}
-	p.buildProblem(calendar, &history.usage, battery, p.loadKW, p.peakLoadKW)
+	p.buildProblem(calendar, &usage, battery, p.loadKW, p.peakLoadKW)
 	plan := p.solveProblem(p.loadKW)
 	plan.applyChargeMargin(&p.problem, p.errorKW)
 	plan.postponeCharge(&p.problem)
