@@ -74,8 +74,8 @@ func (s *simulation) compareSites(state *fleet.State) error {
 			h.applied.ClientReserve != floors.ClientReserve || h.applied.MakerMinimum != floors.MakerMinimum {
 			return fmt.Errorf("%s has envelope %+v, expected a new lease with floors %+v", h.definition.ID, h.applied, floors)
 		}
-		if status := &s.findLeader().control.Contacts.Records[index].Status; status.Version.Index != h.applied.Version[1] {
-			return fmt.Errorf("the leader has an acknowledgement of version %v from %s, expected %v", status.Version, h.definition.ID, h.applied.Version)
+		if status := &s.findLeader().control.Contacts.Records[index].Status; status.Anchor.BootID != h.controller.bootID || status.LeaseSequence != h.applied.AnchorSequence {
+			return fmt.Errorf("%s has acknowledged the lease with anchor sequence %d, expected %d", h.definition.ID, status.LeaseSequence, h.applied.AnchorSequence)
 		}
 		missingCount := 0
 		for _, boot := range h.boots {

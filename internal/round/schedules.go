@@ -96,6 +96,8 @@ func (l *leader) applySchedule(view *View, index units.SiteIndex, now fleet.Unix
 	}
 	// The site reports its range under the limit that it holds now, which may be another or none.
 	lowest := max(-l.State.Sites[index].RatedPower, -max(l.State.Ledger.Rows[index].Capacity-status.Charge, 0).Over(sustainHorizon))
+	// The running power may continue. Otherwise each acknowledgement would shrink the range and cause another entry.
+	lowest = min(lowest, max(status.Power, -l.State.Sites[index].RatedPower))
 	if limit := l.State.Economics.GetTerms(index).Import; limit.IsSet {
 		lowest = max(lowest, status.Load-limit.Power)
 	}

@@ -127,3 +127,16 @@ func BenchmarkOrderWithSchedules(b *testing.B) {
 		})
 	}
 }
+
+func TestChargeAboveDemandLimitDoesNotTaper(t *testing.T) {
+	f := newTestFleet(t)
+	f.SetSchedules(f.term, []Schedule{{Steps: []Step{{End: 1, Plan: fleet.SavedPlan{Demand: lease.MeterLimit{IsSet: true}}}}}})
+	f.leader.startSchedules()
+	view := f.GetView(f.getTime())
+	status := &view.Records[0].Status
+	status.Charge, status.Power = testCapacity-units.KilowattHour, -testRatedPower
+	site := describeResponsiveSite(view, 0)
+	if f.leader.applySchedule(view, 0, 0, &site); site.Offer.PeakRoom != testRatedPower {
+		t.Fatalf("PeakRoom: expected %d W, actual %d W", testRatedPower, site.Offer.PeakRoom)
+	}
+}
