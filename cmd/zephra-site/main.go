@@ -1,4 +1,4 @@
-// Command zephra-site runs the controllers of one or more sites, each with a simulated battery.
+// Command zephra-site runs the controllers of one or more sites, each with a SunSpec inverter or a simulated battery.
 // See docs/site.md.
 package main
 

@@ -35,7 +35,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newVerifyCommand())
 	root.AddCommand(cli.NewCommands()...)
 	root.AddCommand(newCenterCommand())
-	root.AddCommand(newSimCommand(), newDemoCommand())
+	root.AddCommand(newSimCommand(), newDemoCommand(), newServeBatteryCommand())
 	return root
 }
 

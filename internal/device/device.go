@@ -26,6 +26,8 @@ type Nameplate struct {
 	Efficiency float64
 	// MeasurementError bounds the error of Sample.Charge, its resolution included.
 	MeasurementError units.WattHours
+	// MinTimeout is the shortest Command.Timeout with which the device can run at nonzero power.
+	MinTimeout time.Duration
 }
 
 // Sample is one measurement. The zero Sample has no valid field.

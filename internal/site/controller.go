@@ -6,7 +6,6 @@ package site
 import (
 	"slices"
 
-	"zephra.example/zephra/internal/device"
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/units"
@@ -46,9 +45,12 @@ type controller struct {
 	readingSequence uint64
 }
 
-func newController(now Time, bootID lease.BootID, battery device.Device, record func(history.Record)) *controller {
-	c := &controller{regulator: newRegulator(battery, bootID, now.Instant), bootID: bootID, record: record}
-	record(history.Record{Boot: &history.Boot{BootID: uint64(bootID)}})
+func newController(now Time, config Config) *controller {
+	c := &controller{regulator: newRegulator(config.Battery, config.BootID, now.Instant), bootID: config.BootID, record: config.Record}
+	if config.PreviousReading != nil {
+		c.regulator.resumeMeter(config.PreviousReading)
+	}
+	c.record(history.Record{Boot: &history.Boot{BootID: uint64(c.bootID)}})
 	for range startupStepCount {
 		c.runStep(now, false)
 	}

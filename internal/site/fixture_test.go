@@ -1,6 +1,7 @@
 package site
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -46,8 +47,9 @@ func assertInRange[T ~int64 | ~int](t failer, name string, actual, low, high T) 
 // faultyDevice injects faults between a controller and its battery.
 type faultyDevice struct {
 	*simulated.Battery
-	modifySample func(*device.Sample)
-	beforeWrite  func() error
+	modifySample  func(*device.Sample)
+	modifyCommand func(*device.Command)
+	beforeWrite   func() error
 }
 
 var errInjected = errors.New("injected fault")
@@ -65,6 +67,9 @@ func (d *faultyDevice) WriteCommand(command device.Command) error {
 		if err := d.beforeWrite(); err != nil {
 			return err
 		}
+	}
+	if d.modifyCommand != nil {
+		d.modifyCommand(&command)
 	}
 	return d.Battery.WriteCommand(command)
 }
@@ -127,6 +132,8 @@ type fixture struct {
 	records    []history.Record
 	bootCount  uint64
 	version    lease.Version
+	// driver, if set, is between the site and battery.
+	driver device.Device
 	// isNodeSilent suppresses the Receipt that otherwise follows each timer.
 	isNodeSilent bool
 }
@@ -159,7 +166,7 @@ func (f *fixture) getTime() Time { return Time{Instant: f.now, UnixMilli: int64(
 func (f *fixture) restartSite() {
 	f.bootCount++
 	bootID := lease.BootID(f.bootCount * 0x9e3779b97f4a7c15)
-	f.site = New(f.getTime(), Config{ID: "north-0", BootID: bootID, Battery: f.battery, Spool: f.spool, Record: f.Append})
+	f.site = New(f.getTime(), Config{ID: "north-0", BootID: bootID, Battery: cmp.Or[device.Device](f.driver, f.battery), Spool: f.spool, Record: f.Append})
 	f.connectSite(testClusterID)
 }
 

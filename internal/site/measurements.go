@@ -25,13 +25,15 @@ type measurements struct {
 
 	meter        outlierFilter[device.Meter]
 	isMeterValid bool
-	// localEpoch is the meter epoch of a device that supplies none. It starts at the random boot ID and
-	// is never stored: a disk cannot show whether the meter was reset after the disk was written (T2).
+	// localEpoch is the meter epoch of a device that supplies none. It is never on disk, because a disk
+	// cannot show whether the meter was reset after it was written (T2).
 	localEpoch uint64
+	// epochCounter starts at the random boot ID, and supplies each new localEpoch.
+	epochCounter uint64
 }
 
 func newMeasurements(nameplate device.Nameplate, bootID lease.BootID) *measurements {
-	m := &measurements{nameplate: nameplate, localEpoch: uint64(bootID)}
+	m := &measurements{nameplate: nameplate, localEpoch: uint64(bootID), epochCounter: uint64(bootID)}
 	m.charge.isReachable = func(earlier, later units.WattHours, elapsed time.Duration) bool {
 		return max(later-earlier, earlier-later) <= m.computeMaxChange(elapsed)
 	}
@@ -40,6 +42,12 @@ func newMeasurements(nameplate device.Nameplate, bootID lease.BootID) *measureme
 		return later.Epoch != earlier.Epoch || min(charged, discharged) >= 0 && max(charged, discharged) <= m.computeMaxChange(elapsed)
 	}
 	return m
+}
+
+// resumeMeter restores the meter filter, so that a restart has the effect of a pause.
+func (m *measurements) resumeMeter(previous *wire.Reading) {
+	m.localEpoch = previous.MeterEpoch
+	m.meter.accepted = observation[device.Meter]{device.Meter{Charged: previous.Charged, Discharged: previous.Discharged}, previous.SampledAt}
 }
 
 // computeDrain returns an upper bound on the charge that power takes from the battery in duration.
@@ -67,7 +75,8 @@ func (m *measurements) addSample(now Time, sample device.Sample) {
 	}
 	m.isMeterValid = result != verdictInvalid
 	if result == verdictStep {
-		m.localEpoch++
+		m.epochCounter++
+		m.localEpoch = m.epochCounter
 	}
 }
 

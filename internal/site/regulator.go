@@ -95,6 +95,9 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	if !isForced && command.Power != 0 && now.Instant < target.leaseEnd {
 		command.Timeout = min(command.Timeout, target.leaseEnd.Sub(now.Instant))
 	}
+	if command.Timeout < r.nameplate.MinTimeout {
+		command.Power, command.Timeout = 0, CommandTimeout
+	}
 
 	r.updateHeld(command, target)
 	if mustRewrite || !r.isCommandReusable(command) {

@@ -26,6 +26,9 @@ type Config struct {
 	Spool   Spool
 	// Record sets the Time and Site of a record, and saves it before it returns.
 	Record func(history.Record)
+	// PreviousReading, if set, must be the newest reading with a valid meter of all earlier boots, on the same
+	// clock. Its meter epoch continues if the registers do (T2).
+	PreviousReading *wire.Reading
 }
 
 // Site is one boot of a site controller. It is not safe for concurrent use.
@@ -41,7 +44,7 @@ type Site struct {
 
 // New stops the battery and spools the first reading.
 func New(now Time, config Config) *Site {
-	s := &Site{config: config, controller: newController(now, config.BootID, config.Battery, config.Record)}
+	s := &Site{config: config, controller: newController(now, config)}
 	// The random phase spreads the ticks of sites that start together.
 	s.nextTick = now.Instant + units.Instant(uint64(config.BootID)%uint64(lease.ReportInterval))
 	s.reportReading()

@@ -37,7 +37,9 @@ type Site struct {
 	// ClockOffsetMillis and ClockDriftPPM are the simulated errors of the wall and monotonic clocks.
 	ClockOffsetMillis int64   `json:"clock_offset_ms,omitempty"`
 	ClockDriftPPM     float64 `json:"clock_drift_ppm,omitempty"`
-	Battery           Battery `json:"battery"`
+	// Exactly one of Battery and SunSpec is set.
+	Battery Battery  `json:"battery,omitzero"`
+	SunSpec *SunSpec `json:"sunspec,omitempty"`
 }
 
 // Battery holds the parameters of a simulated battery.

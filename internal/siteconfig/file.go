@@ -25,7 +25,11 @@ func Load(path string) (Config, error) {
 	for index := range config.Sites {
 		site := &config.Sites[index]
 		paths = append(paths, &site.CertificateFile, &site.KeyFile, &site.DataDirectory)
-		site.Battery = site.Battery.WithDefaults()
+		if site.SunSpec == nil {
+			site.Battery = site.Battery.WithDefaults()
+		} else {
+			paths = append(paths, &site.SunSpec.RuntimeDirectory)
+		}
 	}
 	for _, field := range paths {
 		if *field != "" && !filepath.IsAbs(*field) {

@@ -23,7 +23,7 @@ func (c Config) validate() error {
 		return errors.New("nodes is empty, expected at least one HOST:PORT")
 	case c.CAFile == "":
 		return errors.New("ca_file is required")
-	case c.BatteryStateFile == "":
+	case c.BatteryStateFile == "" && c.HasSimulatedBattery():
 		return errors.New("battery_state_file is required")
 	case len(c.Sites) == 0 || len(c.Sites) > MaxSiteCount:
 		return fmt.Errorf("sites has %d entries, expected 1 to %d", len(c.Sites), MaxSiteCount)
@@ -47,7 +47,7 @@ func (c Config) validate() error {
 		}
 		ids[site.ID], directories[directory] = true, true
 	}
-	return nil
+	return c.checkDistinctInverters()
 }
 
 func (s Site) validate() error {
@@ -62,14 +62,17 @@ func (s Site) validate() error {
 		return errors.New("data_directory is required")
 	case math.Abs(s.ClockDriftPPM) > maxDriftPPM:
 		return fmt.Errorf("clock_drift_ppm is %g, expected -%d to %d", s.ClockDriftPPM, maxDriftPPM, maxDriftPPM)
+	case s.SunSpec != nil:
+		return s.validateSunSpec()
 	}
-	if err := s.Battery.validate(); err != nil {
+	if err := s.Battery.Validate(); err != nil {
 		return fmt.Errorf("battery: %w", err)
 	}
 	return nil
 }
 
-func (b Battery) validate() error {
+// Validate checks parameters that have their defaults.
+func (b Battery) Validate() error {
 	switch {
 	case b.Capacity <= 0:
 		return fmt.Errorf("capacity_wh is %d, expected a positive value", b.Capacity)

@@ -50,9 +50,12 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 		return nil, err
 	}
 	spareCount, standbyCount := divideDescriptors(int(min(limit.Cur, math.MaxInt32)), len(config.Sites))
-	batteries, err := simulated.OpenStateFile(config.BatteryStateFile)
-	if err != nil {
-		return nil, err
+	var batteries *simulated.StateFile
+	var err error
+	if config.HasSimulatedBattery() {
+		if batteries, err = simulated.OpenStateFile(config.BatteryStateFile); err != nil {
+			return nil, err
+		}
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &Process{
@@ -111,5 +114,8 @@ func (p *Process) Close() error {
 	if p.history != nil {
 		err = p.history.Close()
 	}
-	return errors.Join(err, p.batteries.Close())
+	if p.batteries != nil {
+		err = errors.Join(err, p.batteries.Close())
+	}
+	return err
 }

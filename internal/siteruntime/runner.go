@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/device/simulated"
+	"zephra.example/zephra/internal/device/sunspec"
 	"zephra.example/zephra/internal/enrollment"
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/lease"
@@ -37,11 +39,15 @@ type runner struct {
 	recorder history.Recorder
 	// mayOpenStandby is true if the process has set a file descriptor aside for a second connection.
 	mayOpenStandby bool
+	// directoryLock is set only for an inverter. A simulated battery has the lock of its state file.
+	directoryLock *os.File
 
-	mutex   sync.Mutex // guards the fields below; never held while waiting for a socket or the spool
-	battery *simulated.Battery
-	site    *site.Site
-	timer   *time.Timer
+	mutex sync.Mutex // guards the fields below; never held while waiting for a node or the spool
+	// Exactly one of battery and inverter is set.
+	battery  *simulated.Battery
+	inverter *sunspec.Driver
+	site     *site.Site
+	timer    *time.Timer
 	// deadline is the site's deadline for which timer is set, or zero.
 	deadline  units.Instant
 	isStopped bool
@@ -64,16 +70,12 @@ func startRunner(ctx context.Context, process *Process, settings siteconfig.Site
 	}
 	r.spool = &asyncSpool{spool: store, diskSlots: process.diskSlots, callSite: r.callSite, logger: r.logger}
 
-	batteryConfig := simulated.Config{
-		SiteID: settings.ID, Parameters: settings.Battery, Recorder: recorder,
-		Now: clock.Now, ConvertToTrue: r.clock.ConvertToHost, ReadWall: r.clock.ReadWall,
-	}
-	if r.battery, err = process.batteries.OpenBattery(batteryConfig); err != nil {
+	config := site.Config{ID: settings.ID, BootID: lease.BootID(max(rand.Uint64(), 1)), Spool: r.spool, Record: r.appendRecord}
+	if err := r.openDevice(&config); err != nil {
 		return nil, err
 	}
 	r.callSite(func(now site.Time) {
-		bootID := lease.BootID(max(rand.Uint64(), 1))
-		r.site = site.New(now, site.Config{ID: settings.ID, BootID: bootID, Battery: r.battery, Spool: r.spool, Record: r.appendRecord})
+		r.site = site.New(now, config)
 		r.timer = time.AfterFunc(lease.ReportInterval, r.handleTimer)
 	})
 	return r, nil
@@ -115,6 +117,9 @@ func (r *runner) injectFaults(settings siteconfig.Site) error {
 	r.clock.SetWallOffset(time.Duration(settings.ClockOffsetMillis) * time.Millisecond)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.battery == nil {
+		return nil
+	}
 	return r.battery.ApplyEvents(settings.Battery.Events)
 }
 
@@ -122,6 +127,10 @@ func (r *runner) stopController() {
 	r.mutex.Lock()
 	r.isStopped = true
 	r.timer.Stop()
+	if r.inverter != nil {
+		r.inverter.Close()
+		_ = r.directoryLock.Close()
+	}
 	r.mutex.Unlock()
 	r.spool.completeOperations()
 }

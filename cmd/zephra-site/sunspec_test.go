@@ -1,0 +1,105 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center"
+	"zephra.example/zephra/internal/clock"
+	"zephra.example/zephra/internal/config"
+	"zephra.example/zephra/internal/device/sunspec"
+	"zephra.example/zephra/internal/device/sunspec/sunspectest"
+	"zephra.example/zephra/internal/site"
+	"zephra.example/zephra/internal/siteconfig"
+	"zephra.example/zephra/internal/siteruntime"
+	"zephra.example/zephra/internal/units"
+)
+
+// startCluster runs three voters instead of the mock center, and issues the certificate of the first site.
+func (f *fixture) startCluster() *client.Client {
+	var spec config.ClusterSpec
+	for range 3 {
+		addresses := config.Addresses{API: sunspectest.ProbeAddress(f.t), Site: sunspectest.ProbeAddress(f.t), Peer: sunspectest.ProbeAddress(f.t)}
+		spec.Voters, f.config.Nodes = append(spec.Voters, addresses), append(f.config.Nodes, addresses.Site)
+	}
+	directory := f.t.TempDir()
+	f.requireSuccess(config.InitCluster(directory, spec))
+	for index := range spec.Voters {
+		node, err := config.LoadNode(config.GetNodeFile(directory, units.NodeID(index+1)))
+		f.requireSuccess(err)
+		options, result := center.Options{Node: node, WallClock: new(clock.Clock), Logger: slog.New(slog.DiscardHandler)}, make(chan error, 1)
+		go func() { result <- center.Run(f.t.Context(), options) }()
+		f.t.Cleanup(func() { f.requireSuccess(<-result) })
+	}
+	f.config.CAFile = config.GetCAFile(directory)
+	issuer, err := config.OpenSiteIssuer(directory)
+	f.requireSuccess(err)
+	f.requireSuccess(issuer.Issue(f.config.Sites[0].ID, f.config.Sites[0].CertificateFile, f.config.Sites[0].KeyFile))
+	profile, err := config.LoadProfile(config.GetProfileFile(directory))
+	f.requireSuccess(err)
+	profile.Timeout = time.Minute
+	api, err := client.New(profile)
+	f.requireSuccess(err)
+	f.t.Cleanup(api.Close)
+	return api
+}
+
+func TestSunSpecInverterStopsWhenItsControllerIsKilled(t *testing.T) {
+	const siteID, reserve = "north-0", 200 * units.KilowattHour
+	inverter := sunspectest.StartServer(t, clock.Now, reserve+4_000, sunspec.ScaleFactors{Setpoint: 1, Percent: -2})
+	f := &fixture{t: t, directory: t.TempDir()}
+	f.config.Sites = []siteconfig.Site{{
+		ID: siteID, CertificateFile: filepath.Join(f.directory, "site.pem"), KeyFile: filepath.Join(f.directory, "site.key"), DataDirectory: t.TempDir(),
+		SunSpec: &siteconfig.SunSpec{Address: inverter.Address, SoCErrorPercent: new(0.0), RuntimeDirectory: sunspectest.CreateRuntimeDirectory(t)},
+	}}
+	api := f.startCluster()
+	_, err := api.AddSites(t.Context(), []client.SiteSpec{{ID: siteID, Region: "north", Capacity: 600_000, RatedPower: 300_000, ClientReserve: 200_000}})
+	require.NoError(t, err)
+	waitForPower := func(expected units.Watts) {
+		f.waitUntil("the inverter has the expected power", func() bool { return inverter.ComputeState().Power == expected })
+	}
+
+	controller := f.startProcess()
+	f.waitUntil("the center has stored a reading", func() bool {
+		page, err := api.ListReadings(t.Context(), siteID, client.ReadingQuery{})
+		return err == nil && len(page.Readings) > 0
+	})
+	_, err = siteruntime.Start(f.config, slog.New(slog.DiscardHandler))
+	require.ErrorContains(t, err, "locked by another process")
+	_, err = api.PlaceOrder(t.Context(), client.OrderRequest{Power: 300_000})
+	require.NoError(t, err)
+	f.waitUntil("the discharge has outlasted one reversion timer", func() bool {
+		state := inverter.ComputeState()
+		return state.DischargedWh > 300 && state.Power == sunspectest.RatedPower
+	})
+
+	require.NoError(t, controller.Process.Kill())
+	require.ErrorContains(t, controller.Wait(), "killed")
+	atKill := inverter.ComputeState()
+	require.LessOrEqual(t, atKill.Until.Sub(atKill.Time), site.CommandTimeout)
+	waitForPower(0)
+	t.Logf("power ended %v after the kill, after %.0f Wh", atKill.Until.Sub(atKill.Time), inverter.ComputeState().DischargedWh-atKill.DischargedWh)
+
+	require.NoError(t, os.RemoveAll(f.config.Sites[0].DataDirectory))
+	f.startProcess()
+	waitForPower(sunspectest.RatedPower)
+	f.waitUntil("the site rests at its floor", func() bool {
+		status, err := api.GetSite(t.Context(), siteID)
+		return err == nil && status.Reading != nil && status.Reading.Power == 0 && status.Reading.Charge < 203_000 && len(status.Reading.Flags) == 0
+	})
+	f.waitUntil("the center's total equals the meter", func() bool {
+		energy, err := api.GetSiteEnergy(t.Context(), siteID, time.Time{}, time.Time{})
+		return err == nil && int64(energy.Lifetime.Discharged) == int64(inverter.ComputeState().DischargedWh)
+	})
+	final := inverter.ComputeState()
+	require.Zero(t, final.Power)
+	require.Zero(t, final.ChargedWh, "the final charge is the minimum only without a recharge")
+	require.Greater(t, final.ChargeWh, float64(reserve))
+	t.Logf("discharged %.0f Wh, and ended %.0f Wh above the floor", final.DischargedWh, final.ChargeWh-float64(reserve))
+}

@@ -1,0 +1,24 @@
+package sunspec
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func FuzzDecodeSample(f *testing.F) {
+	f.Add(make([]byte, 250), []byte{2, 201, 0, 7, 234, 96, 0, 0, 0, 75, 0, 100, 0, 0, 0, 1, 0, 0})
+	f.Add([]byte{2, 189, 0, 0}, []byte{})
+	f.Fuzz(func(t *testing.T, measurement, storage []byte) {
+		decodeBlock := func(data []byte) block {
+			registers := make([]uint16, len(data)/2)
+			_, err := binary.Decode(data, binary.BigEndian, registers)
+			require.NoError(t, err)
+			return registers
+		}
+		const capacity = 600_000
+		sample := decodeSample(decodeBlock(measurement), decodeBlock(storage), capacity)
+		require.True(t, min(sample.Charge, capacity-sample.Charge, sample.Meter.Charged, sample.Meter.Discharged) >= 0, "sample is %+v", sample)
+	})
+}
