@@ -54,3 +54,6 @@ from the sample time of each status, so an old sample would lengthen its timeout
 
 A packed site has 29 KiB of live heap, most of it TLS state and certificates. Running the standby handshake on a short-lived goroutine cut its
 resident memory from 91 to 85 KiB. Without a standby connection it is about 63 KiB.
+
+Garbage collection is the next suspect for a packed process's tail latency. With 8,000 sites at load 144, `gctrace` showed cycles 4 to 10 s
+apart, each with 240 to 330 ms of marking, and the apply p99 was 402 ms. A higher `GOGC` would trade memory for fewer cycles; it was not tried.
