@@ -36,3 +36,16 @@ and a dead one loses the same race. Two nodes may both receive Hello. The loser 
 
 Without a Takeover, a missing receipt suggests that the site's own link is down. Hello would then wait in TCP's exponential backoff,
 while a new dial succeeds within 700 ms of the link's return. The site therefore closes the standby connection too.
+
+## At full size, on an idle machine
+
+4,000 site processes under full load, with an order at the moment of each fault. Three alternating runs at 22acd5a.
+
+| | Leader paused: worst apply ms | Leader killed: worst delivery ms | Leader killed: worst apply ms | Refused changes | Center cores | Largest process MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| One connection | 6,031, 6,016, 6,008 | 254, 270, 246 | 941, 902, 887 | 40, 41, 40 | 2.35, 2.27, 2.26 | 205, 212, 218 |
+| With a standby | 864, 845, 844 | 200, 181, 200 | 203, 182, 214 | 0, 0, 0 | 2.57, 2.59, 2.62 | 240, 229, 226 |
+
+The standby is the default. Worst delivery after the pause was 0.82 to 0.85 s with both, because the other sites could make
+up that order; a larger one would have waited the 6 s. Sending every envelope on both connections was only reasoned about:
+it doubles the fan-out, which is the largest stage, and cannot deliver before the new leader is elected either.

@@ -126,3 +126,23 @@ func TestOrdersCombineReplaceAndComplete(t *testing.T) {
 	f.advanceTime(3 * time.Second)
 	f.assertPower(len(f.sites), 0)
 }
+
+func TestLateLeaderRenewsEverySite(t *testing.T) {
+	f := newTestFleet(t)
+	var definitions []fleet.SiteDefinition
+	for index := range 2 * minRenewalSliceSize {
+		definitions = append(definitions, fleet.SiteDefinition{ID: fmt.Sprint("added-", index), Region: "added", Capacity: testCapacity})
+	}
+	f.assertOutcome(fleet.Change{AddSites: definitions}, "")
+	f.sites = append(f.sites, make([]idealSite, len(definitions))...)
+	f.advanceTime(time.Second)
+	f.StopLeading()
+	f.advanceTime(6 * time.Second)
+	f.electLeader()
+	f.advanceTime(testStep)
+	for site, renewedAt := range f.anchorAppliedAt {
+		if renewedAt != f.now {
+			t.Fatalf("site %d: last renewed %v ago, expected a renewal in the first round", site, f.now.Sub(renewedAt))
+		}
+	}
+}

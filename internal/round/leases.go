@@ -16,6 +16,8 @@ const (
 	renewalSliceCount    = 10
 	minRenewalSliceSize  = 500
 	renewalAge           = lease.RenewalInterval - 2*renewalSliceInterval
+	// maxRenewalAge overrides the slice size. A leader that plans late would otherwise starve the last sites.
+	maxRenewalAge = lease.RenewalInterval + time.Second
 )
 
 // planLeases renews reachable sites (L6), saves their acknowledgements (E1, E2) and expires silent sites (L3).
@@ -32,7 +34,7 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 		isSameBoot := status.Anchor.BootID == row.Anchor.BootID
 		hasNewAnchor := !isSameBoot || status.Anchor.Sequence > row.Anchor.Sequence
 		isReturning := !isSameBoot || row.State != escrow.Leased || status.Mode != wire.ModeLeased || anchorAge > 2*lease.RenewalInterval
-		isDue := anchorAge >= renewalAge && len(command.Renewals) < renewalBudget
+		isDue := anchorAge >= renewalAge && len(command.Renewals) < renewalBudget || anchorAge >= maxRenewalAge
 		isLeaseResumed := false
 		switch {
 		case row.State == escrow.Retired:
