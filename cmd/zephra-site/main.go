@@ -9,11 +9,15 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"runtime/debug"
 	"syscall"
 
 	"zephra.example/zephra/internal/siteconfig"
 	"zephra.example/zephra/internal/siteruntime"
 )
+
+// packedGCPercent makes collections rarer in a process with many sites, where each one delays all of them.
+const packedGCPercent = 300
 
 func main() {
 	configPath := flag.String("config", "", "path of the JSON configuration `file` (required)")
@@ -53,6 +57,9 @@ func runSites(configPath, fifoPath string) error {
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(siteconfig.ComputeProcessorCount(len(config.Sites)))
+	}
+	if len(config.Sites) > 1 && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(packedGCPercent)
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	process, err := siteruntime.Start(config, logger)

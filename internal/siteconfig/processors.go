@@ -3,7 +3,7 @@ package siteconfig
 import "runtime"
 
 // sitesPerProcessor keeps the thread count of a small process low, because thousands may share a machine.
-const sitesPerProcessor = 250
+const sitesPerProcessor = 125
 
 // ComputeProcessorCount returns the GOMAXPROCS value for a process with siteCount sites.
 func ComputeProcessorCount(siteCount int) int {
