@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// With forecasts, every slot gets a new plan over forecastHorizon, as on a cluster.
-	forecastHorizon = 24 * time.Hour
+	forecastReplanInterval = 15 * time.Minute
+	forecastHorizon        = 24 * time.Hour
 	// With perfect foresight, a plan reaches the end of every billing month in which it is used.
 	foresightReplanInterval = 7 * 24 * time.Hour
 	foresightHorizon        = foresightReplanInterval + 32*24*time.Hour
@@ -125,9 +125,9 @@ func (s *Site) replay(floor units.WattHours, hasForesight bool) Outcome {
 	batteryKW := make([]float64, len(loadKW.Values))
 	for slot, actualKW := range loadKW.Values {
 		switch {
-		case !hasForesight:
+		case !hasForesight && slot%int(forecastReplanInterval/calendar.Step) == 0:
 			plan, planStart = sitePlanner.PlanSite(calendar.Slice(slot, slot+int(forecastHorizon/calendar.Step)), &history, battery), slot
-		case slot%int(foresightReplanInterval/calendar.Step) == 0:
+		case hasForesight && slot%int(foresightReplanInterval/calendar.Step) == 0:
 			horizon := calendar.Slice(slot, slot+int(foresightHorizon/calendar.Step))
 			plan, planStart = sitePlanner.PlanKnownLoad(horizon, &history, battery, loadKW.Values[slot:][:len(horizon.Intervals)]), slot
 		}

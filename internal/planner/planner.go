@@ -143,7 +143,7 @@ func (p *Planner) findOrAddCharge(calendar Calendar, usage *monthUsage, key char
 
 func (p *Planner) solveProblem(loadKW []float64) *Plan {
 	p.searchLimits()
-	p.storage.solve(&p.problem, p.bestKW, p.gradient)
+	p.restoreSolution(p.bestKW)
 	// The search leaves a limit too low if its rate is zero, or after maxCutCount cuts.
 	for index := range p.problem.slots {
 		slot := &p.problem.slots[index]
@@ -160,12 +160,19 @@ func (p *Planner) solveProblem(loadKW []float64) *Plan {
 	clear(p.energyValues)
 	for _, active := range p.model.edges {
 		if point := p.model.constraints[active.constraint].point; point != nil {
-			p.storage.solve(&p.problem, point, p.gradient)
+			p.restoreSolution(point)
 			addScaled(p.energyValues, active.getWeight(), p.storage.energyValues)
 		}
 	}
 	p.plan.setMarginalCosts(&p.problem, p.bestKW, p.energyValues)
 	return &p.plan
+}
+
+// restoreSolution makes storage hold the solution for limitsKW, which the newest search evaluated.
+func (p *Planner) restoreSolution(limitsKW []float64) {
+	if !slices.Equal(limitsKW, p.storage.limitsKW) {
+		p.storage.solve(&p.problem, limitsKW, p.gradient)
+	}
 }
 
 // searchLimits sets bestKW to the demand limits of least cost, by Kelley's cutting-plane method.

@@ -25,6 +25,8 @@ type storageSolver struct {
 	// acceptedCosts and rejectedCosts hold each slot's highest accepted and lowest rejected slope.
 	acceptedCosts, rejectedCosts []float64
 
+	// limitsKW are the demand limits of the solution.
+	limitsKW []float64
 	// storedKWh is the change of charge in each slot.
 	storedKWh []float64
 	// energyValues holds the dual value of a stored kWh in each slot, and after the last.
@@ -37,7 +39,7 @@ func (s *storageSolver) solve(p *problem, limitsKW, gradient []float64) float64 
 	slotCount := len(p.slots)
 	s.acceptedCosts, s.rejectedCosts = resize(s.acceptedCosts, slotCount), resize(s.rejectedCosts, slotCount)
 	s.storedKWh, s.energyValues = resize(s.storedKWh, slotCount), resize(s.energyValues, slotCount+1)
-	s.segments = s.segments[:0]
+	s.segments, s.limitsKW = s.segments[:0], append(s.limitsKW[:0], limitsKW...)
 
 	lowestKWh, highestKWh := p.battery.ChargeKWh, p.battery.ChargeKWh
 	for index := range p.slots {
