@@ -14,6 +14,9 @@ import (
 	"zephra.example/zephra/internal/units"
 )
 
+// minCapacity is the least capacity that the operator API accepts for a site.
+const minCapacity = units.KilowattHour
+
 // Plan is a scenario together with everything that its seed determines.
 type Plan struct {
 	*Scenario
@@ -116,7 +119,20 @@ func drawCapacities(distribution Lognormal, count int, random *rand.Rand) []unit
 		capacities[index] = 1 + cumulative - assigned
 		assigned = cumulative
 	}
+	raiseSmallCapacities(capacities)
 	return capacities
+}
+
+// raiseSmallCapacities raises every capacity to minCapacity and keeps the sum, at the expense of the first sites.
+func raiseSmallCapacities(capacities []units.WattHours) {
+	var deficit units.WattHours
+	for _, capacity := range capacities {
+		deficit += max(minCapacity-capacity, 0)
+	}
+	for index, capacity := range capacities {
+		capacities[index] = max(capacity-deficit, minCapacity)
+		deficit -= max(capacity-capacities[index], 0)
+	}
 }
 
 // FilterSites returns the ascending site indexes for which include is true.

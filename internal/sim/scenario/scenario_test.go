@@ -149,3 +149,17 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestWideDistributionKeepsMinimumCapacityAndMean(t *testing.T) {
+	for _, distribution := range []Lognormal{{Mean: 600, Sigma: 1.5}, {Mean: 600, Sigma: 5}, {Mean: 1, Sigma: 1}} {
+		var sum units.WattHours
+		for index, capacity := range drawCapacities(distribution, 4000, (&Scenario{}).NewRandom("fleet")) {
+			if sum += capacity; capacity < 1000 {
+				t.Fatalf("%+v: capacity %d is %d Wh, expected at least 1000", distribution, index, capacity)
+			}
+		}
+		if expected := units.WattHours(distribution.Mean) * 4000 * units.KilowattHour; sum != expected {
+			t.Errorf("%+v: the sum is %d Wh, expected %d", distribution, sum, expected)
+		}
+	}
+}
