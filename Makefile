@@ -4,10 +4,30 @@ TYPESCRIPT_VERSION := 7.1.2
 
 BENCHMARKS ?= steady-1000 steady-4000 steady-16000 churn replica-kill leader-silence rebalance slow-network
 
-.PHONY: bench build test seeds demo lint lint-console
+PREFIX ?= /usr/local
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
+BUILD := CGO_ENABLED=0 go build -trimpath
+PROGRAMS := ./cmd/zephra ./cmd/zephra-site
+
+.PHONY: install release lint-deploy bench build test seeds demo lint lint-console
 
 build:
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/zephra ./cmd/zephra-site
+	$(BUILD) -o bin/ $(PROGRAMS)
+
+install: build
+	install -D -t "$(DESTDIR)$(PREFIX)/bin" bin/zephra bin/zephra-site
+
+release:
+	$(if $(VERSION),,$(error set VERSION when building outside a git checkout))
+	rm -rf dist
+	set -e; for architecture in amd64 arm64; do \
+	  name="zephra-$(VERSION)-linux-$$architecture"; \
+	  GOOS=linux GOARCH=$$architecture $(BUILD) -ldflags '-s -w' -o "dist/$$name/bin/" $(PROGRAMS); \
+	  cp -R $(wildcard README.md) deploy docs examples scenarios "dist/$$name"; \
+	  tar -C dist --owner 0 --group 0 --exclude '*.go' -czf "dist/$$name.tar.gz" "$$name"; \
+	  rm -r "dist/$$name"; \
+	done
+	cd dist && sha256sum *.tar.gz > SHA256SUMS
 
 test:
 	go test -timeout 30m ./...
@@ -27,6 +47,10 @@ demo: build
 lint: $(GOLANGCI_LINT)
 	go vet ./...
 	$(GOLANGCI_LINT) run ./...
+
+lint-deploy:
+	promtool check config --syntax-only deploy/prometheus/prometheus.yml
+	promtool test rules deploy/prometheus/alerts_test.yml
 
 # Checks the console's JSDoc types. Only this target needs Node.js.
 lint-console:

@@ -61,7 +61,7 @@ func runSites(configPath, fifoPath string) error {
 	if len(config.Sites) > 1 && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(packedGCPercent)
 	}
-	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	logger := slog.New(slog.NewJSONHandler(os.Stderr, nil))
 	process, err := siteruntime.Start(config, logger)
 	if err != nil {
 		return err

@@ -54,7 +54,7 @@ func newInitClusterCommand() *cobra.Command {
 	var spec config.ClusterSpec
 	parseNodeFlags := addNodeFlags(command, &spec, defaultVoters)
 	command.Flags().DurationVar(&spec.Retention.Readings, "reading-retention", telemetry.DefaultReadingRetention, "retention of raw readings")
-	command.Flags().DurationVar(&spec.Retention.Totals, "total-retention", telemetry.DefaultTotalRetention, "retention of 5-minute energy totals")
+	command.Flags().DurationVar(&spec.Retention.Totals, "total-retention", telemetry.DefaultTotalRetention, "retention of 5-minute energy totals, the audit log and the standby report")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		directory := arguments[0]
 		if err := parseNodeFlags(); err != nil {
