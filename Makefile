@@ -5,8 +5,8 @@ TYPESCRIPT_VERSION := 7.1.2
 BENCHMARKS ?= steady-1000 steady-4000 steady-16000 churn replica-kill leader-silence rebalance slow-network
 
 PREFIX ?= /usr/local
-VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty)
-BUILD := CGO_ENABLED=0 go build -trimpath
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo development)
+BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '$(STRIP_FLAGS) -X main.version=$(VERSION)'
 PROGRAMS := ./cmd/zephra ./cmd/zephra-site
 
 .PHONY: install release lint-deploy bench build test seeds demo lint lint-console
@@ -17,12 +17,12 @@ build:
 install: build
 	install -D -t "$(DESTDIR)$(PREFIX)/bin" bin/zephra bin/zephra-site
 
+release: STRIP_FLAGS := -s -w
 release:
-	$(if $(VERSION),,$(error set VERSION when building outside a git checkout))
 	rm -rf dist
 	set -e; for architecture in amd64 arm64; do \
 	  name="zephra-$(VERSION)-linux-$$architecture"; \
-	  GOOS=linux GOARCH=$$architecture $(BUILD) -ldflags '-s -w' -o "dist/$$name/bin/" $(PROGRAMS); \
+	  GOOS=linux GOARCH=$$architecture $(BUILD) -o "dist/$$name/bin/" $(PROGRAMS); \
 	  cp -R $(wildcard README.md) deploy docs examples scenarios "dist/$$name"; \
 	  tar -C dist --owner 0 --group 0 --exclude '*.go' -czf "dist/$$name.tar.gz" "$$name"; \
 	  rm -r "dist/$$name"; \

@@ -7,13 +7,15 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/internal/cli"
 )
+
+// version is set by the Makefile.
+var version = "development"
 
 // exitError selects an exit code other than 1.
 type exitError struct {
@@ -29,11 +31,9 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "zephra",
 		Short:         "Dispatch a battery fleet while it keeps its reserves",
+		Version:       version,
 		SilenceUsage:  true,
 		SilenceErrors: true,
-	}
-	if build, ok := debug.ReadBuildInfo(); ok {
-		root.Version = build.Main.Version
 	}
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return exitError{code: 2, err: err} })
 	root.AddCommand(newVerifyCommand())
