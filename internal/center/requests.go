@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"zephra.example/zephra/internal/api"
 	"zephra.example/zephra/internal/consensus"
 	"zephra.example/zephra/internal/fleet"
 	"zephra.example/zephra/internal/round"
@@ -74,8 +75,10 @@ func (n *node) completeWaiter(identity changeIdentity, result *fleet.Result) {
 
 // Read implements api.Backend.
 func (n *node) Read(ctx context.Context, read func(*round.View)) error {
-	if err := n.group.WaitForRead(ctx); err != nil {
-		return err
+	if !api.HasReadIndex(ctx) {
+		if err := n.group.WaitForRead(ctx); err != nil {
+			return err
+		}
 	}
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
