@@ -86,7 +86,7 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	}
 	r.addSample(now, sample)
 	restLevel := r.updateRestLevel(target)
-	r.updateRecharge(restLevel)
+	r.updateRecharge(min(restLevel, max(r.nameplate.Capacity, target.floor+r.guardBand))) // A floor above capacity keeps the battery full.
 
 	command := device.Command{IssuedAt: now.Instant, MinimumReserve: target.floor}
 	var isForced bool
@@ -118,7 +118,7 @@ func (r *regulator) updateRestLevel(target goal) units.WattHours {
 
 // updateRecharge starts a slow recharge one deadband above the guard band, and a fast one inside it (E7).
 func (r *regulator) updateRecharge(restLevel units.WattHours) {
-	switch deficit := min(restLevel, r.nameplate.Capacity) - r.getCharge(); {
+	switch deficit := restLevel - r.getCharge(); {
 	case !r.isChargeValid():
 	case deficit > r.guardBand:
 		r.rechargePower = r.nameplate.RatedPower

@@ -204,3 +204,9 @@ func TestGuardBandCoversClockDriftOfFastBattery(t *testing.T) {
 	f.now = command.GetEnd()
 	assertInRange(t, "charge", f.getTrueCharge(), testFloor, testFloor+testCapacity/100)
 }
+
+func TestFloorAboveCapacityKeepsBatteryFull(t *testing.T) {
+	f := newFixture(t, testCapacity)
+	f.renewLease(2*testCapacity, 0, 6*time.Hour)
+	assertInRange(t, "lowest charge", f.computeMinCharge(), testCapacity-testGuardBand/3, testCapacity)
+}
