@@ -17,7 +17,8 @@ The first three were only reasoned about.
 | The device's own reset count | Exact across any restart. SunSpec has no such point. |
 | A random epoch for each boot, plus one at each lasting discontinuity | Never books false energy. Misses up to 6 s of power at a restart. |
 
-The last two are used: the device's epoch if it has one, otherwise the boot's. Nothing is stored.
+The last two are used: the device's epoch if it has one, otherwise the boot's. Nothing is stored on disk.
+[sunspec-driver.md](sunspec-driver.md) later added a checkpoint on tmpfs.
 
 ## Dips
 
