@@ -67,19 +67,21 @@ func (p *placement) computeLeastTotal() units.WattHours {
 type tier struct {
 	isLastResort bool
 	getCeiling   func(*Site) units.WattHours
+	// needsWholeStep leaves rooms below one step to later tiers, so that a preference causes no tiny changes.
+	needsWholeStep bool
 }
 
 var (
 	// retentionTiers order the shares to keep in a release. Headroom is not among them: it would
 	// spread each small release over all sites that are near their floors.
 	retentionTiers = []tier{
-		{false, (*Site).getPresentCeiling},
-		{true, (*Site).getPresentCeiling},
-		{false, (*Site).getChargedCeiling},
-		{true, (*Site).getChargedCeiling},
+		{getCeiling: (*Site).getPresentCeiling},
+		{isLastResort: true, getCeiling: (*Site).getPresentCeiling},
+		{getCeiling: (*Site).getChargedCeiling},
+		{isLastResort: true, getCeiling: (*Site).getChargedCeiling},
 	}
 	// grantTiers order the capacity for new shares.
-	grantTiers = append([]tier{{false, (*Site).getHeadroomCeiling}}, retentionTiers...)
+	grantTiers = append([]tier{{getCeiling: (*Site).getHeadroomCeiling, needsWholeStep: true}}, retentionTiers...)
 )
 
 // stepFunc returns the least amount that fill adds to a site, room permitting. fairShare is the
@@ -122,6 +124,9 @@ func (p *placement) fill(tiers []tier, getStep stepFunc) {
 		for index := range candidates {
 			c := &candidates[index]
 			c.step = max(1, getStep(levels[c.region]*c.proportion))
+		}
+		if t.needsWholeStep {
+			candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return float64(c.room) < c.step })
 		}
 		slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
 		for len(candidates) > 0 && d.amount > 0 {

@@ -76,8 +76,8 @@ func grantFirstShares(sites []Site, r Requirement, grants []units.WattHours) {
 func (p *placement) raiseWithinCharge(grants []units.WattHours, rebalancing bool) {
 	p.selectPresentBounds(grants)
 	if !p.constraints.areMetBy(p.shares) || (!rebalancing && p.computeMoveSaving() > p.requirement.getHysteresis()) {
-		// About 4 sites replace one site of their own size.
-		p.raiseGrants(grants, func(fairShare float64) float64 { return fairShare / 4 })
+		// About 2 sites replace one site of their own size.
+		p.raiseGrants(grants, func(fairShare float64) float64 { return fairShare / 2 })
 	}
 }
 

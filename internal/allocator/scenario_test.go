@@ -148,13 +148,18 @@ func TestRebalanceDoesNotWaitForUnnecessaryCharge(t *testing.T) {
 // TestChurn simulates 5 minutes in which 2% of the sites are offline, for 5 to 90 s each, while charge
 // and client reserves change.
 func TestChurn(t *testing.T) {
+	unequalRegions := []int{2000, 1000, 600, 300, 100}
 	for name, test := range map[string]struct {
-		siteCounts      []int
-		largeSiteFactor units.WattHours
+		siteCounts              []int
+		largeSiteFactor         units.WattHours
+		reserveChangesPerSecond float64
+		// hasMovingOptimum is true if reserve changes free charge in small regions, which lowers the least total.
+		hasMovingOptimum bool
 	}{
-		"standard":        {standardRegions, 1},
-		"large sites":     {standardRegions, 100},
-		"unequal regions": {[]int{2000, 1000, 600, 300, 100}, 1},
+		"standard":                               {standardRegions, 1, 20, false},
+		"large sites":                            {standardRegions, 100, 20, false},
+		"unequal regions":                        {unequalRegions, 1, 20, true},
+		"unequal regions with constant reserves": {unequalRegions, 1, 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newTestFleet(test.siteCounts...)
@@ -165,10 +170,19 @@ func TestChurn(t *testing.T) {
 			f.runUntilStable(t, false)
 			initialGoals := f.sumGoals()
 			churn := churnModel{random: rand.New(rand.NewPCG(4, 4)), outages: make([]outage, len(f.sites))}
-			changeCount := 0
+			changeCount, reversalCount, lastChanges := 0, 0, make([]units.WattHours, len(f.sites))
 			for round := range 300 * roundsPerSecond {
-				churn.updateSites(f.sites, round)
+				churn.updateSites(f.sites, round, test.reserveChangesPerSecond)
+				previousGrants := copyGrants(f.sites)
 				changeCount += f.runRound(t, false)
+				for index, previous := range previousGrants {
+					if change := f.sites[index].Granted - previous; change != 0 {
+						if change*lastChanges[index] < 0 {
+							reversalCount++
+						}
+						lastChanges[index] = change
+					}
+				}
 				f.assertAllBoundsMet(t)
 			}
 			finalGoals := f.sumGoals()
@@ -178,9 +192,14 @@ func TestChurn(t *testing.T) {
 			}
 			excess := f.sumConfirmed().computeTotal() - finalGoals.computeTotal()
 			t.Logf("expiries: %d, shift of regional goals: %.1f MWh, final excess: %.2f MWh", churn.expiryCount, goalShift.MWh(), excess.MWh())
-			// The limit is 5 changes for each expiry, and 1 for each 1/8 of a mean share that the regional goals moved.
-			step := finalGoals.computeTotal() / units.WattHours(8*len(f.sites))
-			assertCountWithin(t, "changes", 1, 5*churn.expiryCount+int(goalShift/step), changeCount)
+			maxChangeCount := 5 * churn.expiryCount
+			// A moving optimum justifies changes in one direction only. An expiry justifies a raise and its release.
+			assertCountWithin(t, "changes that reverse a site's previous one", 0, maxChangeCount/2, reversalCount)
+			if test.hasMovingOptimum {
+				// One more change is allowed for each 1/8 of a mean share that the regional goals moved.
+				maxChangeCount += int(goalShift / (finalGoals.computeTotal() / units.WattHours(8*len(f.sites))))
+			}
+			assertCountWithin(t, "changes", 1, maxChangeCount, changeCount)
 			assertNear(t, "final excess", 0, excess, f.requirement.Total/50)
 		})
 	}
@@ -206,9 +225,9 @@ type churnModel struct {
 	expiryCount int
 }
 
-func (m *churnModel) updateSites(sites []Site, round int) {
+func (m *churnModel) updateSites(sites []Site, round int, reserveChangesPerSecond float64) {
 	const outageProbability = 0.02 / (47.5 * roundsPerSecond)
-	const reserveChangeProbability = 20.0 / 4000 / roundsPerSecond
+	reserveChangeProbability := reserveChangesPerSecond / 4000 / roundsPerSecond
 	for index := range sites {
 		site, o := &sites[index], &m.outages[index]
 		switch {
