@@ -76,7 +76,20 @@ func requireNoError(err error) {
 
 // Run simulates one seed. It returns the first violation, or a panic of the production code, as an
 // error. If trace is not nil, it receives a line for each fault, change, entry and envelope.
-func Run(profile Profile, seed uint64, trace io.Writer) (summary Summary, err error) {
+func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
+	return runScript(profile, seed, trace, func(s *simulation) {
+		s.createFleet()
+		s.scheduleBurst(s.drawActions())
+		s.runUntil(s.faultsEnd)
+		s.waitForConvergence()
+		if s.drawBool(0.25) {
+			s.checkPersistentFault()
+		}
+	})
+}
+
+// runScript passes a new cluster without sites to script.
+func runScript(profile Profile, seed uint64, trace io.Writer, script func(*simulation)) (summary Summary, err error) {
 	s := &simulation{
 		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, uint64(profile.FaultPeriod))), now: 1},
 		profile:   profile, faultsEnd: units.Instant(profile.FaultPeriod), trace: trace, counts: map[string]int{}, log: newLogTruth(),
@@ -93,13 +106,7 @@ func Run(profile Profile, seed uint64, trace io.Writer) (summary Summary, err er
 		}
 	}()
 	s.createCluster()
-	s.createFleet()
-	s.scheduleBurst(s.drawActions())
-	s.runUntil(s.faultsEnd)
-	s.waitForConvergence()
-	if s.drawBool(0.25) {
-		s.checkPersistentFault()
-	}
+	script(s)
 	return summary, nil
 }
 

@@ -19,7 +19,6 @@ import (
 	"zephra.example/zephra/internal/tariff"
 	"zephra.example/zephra/internal/telemetry"
 	"zephra.example/zephra/internal/units"
-	"zephra.example/zephra/internal/wire"
 )
 
 const (
@@ -65,7 +64,7 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 			inputs.Sites = append(inputs.Sites, Site{
 				Index: index, ID: state.Sites[index].ID, Region: row.Region, Capacity: row.Capacity, Floor: state.GetFloors(index).Total(),
 				Charge: record.Status.Charge, RatedPower: state.Sites[index].RatedPower, Load: record.Status.Load,
-				HasStatus: record.IsKnown() && record.Status.Flags&wire.FlagChargeInvalid == 0 && row.State != escrow.Retired,
+				HasStatus: record.IsKnown() && !record.Status.HasLastingChargeFault() && row.State != escrow.Retired,
 			})
 		}
 	}

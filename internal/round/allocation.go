@@ -12,13 +12,15 @@ import (
 
 const (
 	// allocationStartDelay lets the sites of a failed leader reconnect before a new leader places shares.
-	allocationStartDelay      = 1500 * time.Millisecond
+	allocationStartDelay = 1500 * time.Millisecond
+	// reconnectTimeout bounds a new leader's wait for silent sites before it saves goals, which leave such sites unchanged.
+	reconnectTimeout          = 10 * time.Second
 	minAllocationInterval     = 200 * time.Millisecond
 	allocationIntervalPerSite = 10 * time.Microsecond
 )
 
 type allocationState struct {
-	nextAt units.Instant
+	nextAt, reconnectDeadline units.Instant
 	// check is the contact check for the next lowerings. Its firstToken is 0 if none was started.
 	check contactCheck
 	sites []allocator.Site
@@ -27,7 +29,8 @@ type allocationState struct {
 // planAllocation takes one step of "raise, confirm, lower" (E3).
 func (l *leader) planAllocation(view *View) *fleet.Command {
 	command, state, rebalance := newCommand(fleet.KindAllocation, view), &l.allocation, &l.State.Rebalance
-	needsGoals := rebalance.Running && !rebalance.HasGoals
+	isRebalancing := rebalance.Running && (rebalance.HasGoals || !l.awaitsReconnects(view))
+	needsGoals := isRebalancing && !rebalance.HasGoals
 	if view.Now < state.nextAt && !needsGoals {
 		return command
 	}
@@ -36,7 +39,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	policy := l.State.Ledger.Policy
 	requirement := allocator.Requirement{RegionCount: len(l.State.Regions), Commitment: policy.Commitment}
 	requirement.Total, requirement.OutsideRegion = policy.GetRequirement()
-	if rebalance.Running {
+	if isRebalancing {
 		command.RebalanceIndex = rebalance.Version.Index
 	}
 	if needsGoals {
@@ -45,26 +48,36 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 			sites[index].Goal = goal
 		}
 	}
-	for _, raise := range allocator.PlanRaises(sites, requirement, rebalance.Running) {
+	for _, raise := range allocator.PlanRaises(sites, requirement, isRebalancing) {
 		command.Shares.Add(raise.Site, raise.Share)
 		sites[raise.Site].Granted, sites[raise.Site].State = raise.Share, allocator.Frozen
 	}
 	switch {
 	case needsGoals:
 		state.check = l.checks.startCheck() // The rebalance has requested its lowerings.
-	case len(allocator.PlanLowerings(sites, requirement, rebalance.Running)) > 0:
-		l.planLowerings(view, requirement, command)
+	case len(allocator.PlanLowerings(sites, requirement, isRebalancing)) > 0:
+		l.planLowerings(view, requirement, isRebalancing, command)
 	default:
 		state.check = contactCheck{}
-		command.FinishesRebalance = rebalance.Running && len(command.Shares) == 0 && !slices.ContainsFunc(sites, func(site allocator.Site) bool {
+		command.FinishesRebalance = isRebalancing && len(command.Shares) == 0 && !slices.ContainsFunc(sites, func(site allocator.Site) bool {
 			return site.State == allocator.Active && site.CanRaise && site.Confirmed < site.Granted
 		})
 	}
 	return command
 }
 
+// awaitsReconnects reports whether this leader is new and a counted site is silent.
+func (l *leader) awaitsReconnects(view *View) bool {
+	for index := range view.Records {
+		if l.State.Ledger.Rows[index].Counted && !view.Records[index].IsReachable(view.Now) {
+			return view.Now < l.allocation.reconnectDeadline
+		}
+	}
+	return false
+}
+
 // planLowerings adds the lowerings that the allocator's contact check permits, or starts that check (E5).
-func (l *leader) planLowerings(view *View, requirement allocator.Requirement, command *fleet.Command) {
+func (l *leader) planLowerings(view *View, requirement allocator.Requirement, isRebalancing bool, command *fleet.Command) {
 	state := &l.allocation
 	switch {
 	case l.State.AwaitsCommitment || view.FindSplit() != "":
@@ -77,7 +90,7 @@ func (l *leader) planLowerings(view *View, requirement allocator.Requirement, co
 				site.State = allocator.Frozen
 			}
 		}
-		for _, lowering := range allocator.PlanLowerings(state.sites, requirement, l.State.Rebalance.Running) {
+		for _, lowering := range allocator.PlanLowerings(state.sites, requirement, isRebalancing) {
 			command.Shares.Add(lowering.Site, lowering.Share)
 		}
 		command.EvidenceTerm, state.check = l.term, contactCheck{}
@@ -92,7 +105,7 @@ func (l *leader) describeShares(view *View) []allocator.Site {
 		site := allocator.Site{
 			Region: row.Region, State: allocator.Active, Granted: row.Granted, Confirmed: row.Confirmed,
 			Limit: row.GetShareLimit(accounting), Goal: saved.Goal, Weight: saved.Weight, Cost: l.getReserveCost(index, saved.Weight),
-			CanRaise: !row.HasPendingBase() && record.Status.Flags&(wire.FlagChargeInvalid|wire.FlagDeviceFault) == 0,
+			CanRaise: !row.HasPendingBase() && !record.Status.HasLastingChargeFault() && record.Status.Flags&wire.FlagDeviceFault == 0,
 		}
 		site.Present = max(site.Limit-(row.Capacity-record.Status.Charge), min(row.Confirmed, site.Limit))
 		if !row.Counted {

@@ -36,23 +36,28 @@ type testFleet struct {
 	term, index uint64
 	sites       []idealSite
 	changeCount int
+	// beforeCommit, if set, receives each command before it is applied at index.
+	beforeCommit func(*fleet.Command)
 }
 
-func newTestFleet(t *testing.T) *testFleet {
+func newTestFleet(t *testing.T) *testFleet { return newScaledFleet(t, 1) }
+
+// newScaledFleet multiplies the size of each region, and the commitment, by scale.
+func newScaledFleet(t *testing.T, scale int) *testFleet {
 	t.Helper()
 	f := &testFleet{Replica: NewReplica(contact.NewExchange(1, 1)), t: t, now: units.Instant(time.Hour)}
 	f.electLeader()
 	var definitions []fleet.SiteDefinition
-	for index := range testRegionCount * testRegionSize {
+	for index := range testRegionCount * testRegionSize * scale {
 		definitions = append(definitions, fleet.SiteDefinition{
-			ID: fmt.Sprint("site-", index), Region: fmt.Sprint("region-", index/testRegionSize),
+			ID: fmt.Sprint("site-", index), Region: fmt.Sprint("region-", index/testRegionSize/scale),
 			Capacity: testCapacity, ClientReserve: testCapacity / 5, RatedPower: testRatedPower,
 		})
 	}
 	f.assertOutcome(fleet.Change{AddSites: definitions}, "")
 	f.sites = make([]idealSite, len(definitions))
 	f.advanceTime(time.Second)
-	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment)}}, "")
+	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment * units.WattHours(scale))}}, "")
 	f.advanceTime(5 * time.Second)
 	return f
 }
@@ -85,6 +90,9 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 
 func (f *testFleet) commitCommand(command *fleet.Command) {
 	f.index++
+	if f.beforeCommit != nil {
+		f.beforeCommit(command)
+	}
 	for _, site := range f.Apply(f.index, f.term, command, f.now).Updated {
 		if envelope, exists := f.State.GetEnvelope(1, site); exists {
 			f.sendStatus(site, func(status *wire.Status) {

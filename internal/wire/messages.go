@@ -107,6 +107,9 @@ type Status struct {
 	Flags     Flags
 }
 
+// HasLastingChargeFault is false after a lone invalid sample, which keeps Held and the last plausible Charge.
+func (s *Status) HasLastingChargeFault() bool { return s.Flags&FlagChargeInvalid != 0 && s.Held == 0 }
+
 // Hello is the first message from a site. SiteID must equal the identity in its certificate.
 type Hello struct {
 	ProtocolVersion uint64

@@ -1,0 +1,44 @@
+package economics
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/contact"
+	"zephra.example/zephra/internal/escrow"
+	"zephra.example/zephra/internal/fleet"
+	"zephra.example/zephra/internal/round"
+	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/wire"
+)
+
+// Operators have reported plans that ignore a changed minimum, and no plan at all below the minimum.
+func TestReserveRaisedWithinASlotChangesItsSetpoint(t *testing.T) {
+	inputs := newInputs(1)
+	inputs.Time, inputs.Saved.Terms[0].Tariff = testTime.Add(4*time.Minute), ""
+	inputs.setPrices(10, 900)
+	var replanner Replanner
+	planSetpoint := func(floor units.WattHours) units.Watts {
+		inputs.Time, inputs.Sites[0].Floor = inputs.Time.Add(time.Minute), floor
+		return computeSteps(t, &replanner, inputs, newReader(inputs, func(time.Time) (int64, int64) { return 100, 0 }))[0].Plan.Setpoint
+	}
+	site := inputs.Sites[0]
+	require.Equal(t, site.RatedPower, planSetpoint(site.Floor))
+	require.Zero(t, planSetpoint(site.Charge), "at the floor")
+	require.Negative(t, planSetpoint(site.Charge+site.Capacity/100), "below the floor")
+}
+
+// A site without a plan has no demand limit, so one bad sample could set the peak of the month.
+func TestLoneInvalidChargeKeepsThePlan(t *testing.T) {
+	state := fleet.NewState()
+	state.Sites, state.Ledger.Rows, state.Economics = make([]fleet.Site, 1), make([]escrow.Row, 1), newInputs(1).Saved
+	state.Economics.Revision.Index = 1
+	for held, expected := range map[units.WattHours]bool{100_000: true, 0: false} {
+		status := wire.Status{Sequence: 1, Flags: wire.FlagChargeInvalid, Held: held}
+		status.Anchor.BootID = 1
+		view := &round.View{State: state, Records: []contact.Record{{Node: 1, Status: status}}}
+		require.Equal(t, expected, CopyInputs(view, 0, 1).Sites[0].HasStatus, "Held=%d", held)
+	}
+}
