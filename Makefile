@@ -9,7 +9,7 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null
 BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '$(STRIP_FLAGS) -X main.version=$(VERSION)'
 PROGRAMS := ./cmd/zephra ./cmd/zephra-site
 
-.PHONY: install release lint-deploy bench build test seeds demo lint lint-console
+.PHONY: mutations install release lint-deploy bench build test seeds demo lint lint-console
 
 build:
 	$(BUILD) -o bin/ $(PROGRAMS)
@@ -37,6 +37,10 @@ PROFILE := minute
 SEEDS := 100000
 seeds:
 	go test ./internal/dst -run TestSeeds -v -count 1 -timeout 0 -profile $(PROFILE) -seeds $(SEEDS)
+
+# Breaks each safety rule in turn, and requires that a test fails. See docs/verification.md.
+mutations:
+	go test ./internal/mutation -run TestMutantsAreDetected -v -count 1 -timeout 60m -mutants
 
 bench: build
 	set -e; for name in $(BENCHMARKS); do bin/zephra sim run benchmarks/$$name.yaml --output out/bench/$$name; done
