@@ -41,6 +41,31 @@ The figures are share changes.
   regions gain charge above their floors, the total falls by about 20 MWh, and the regional goals shift by 66.9 MWh. The limit was
   widened by one change for each 1/8 of a mean share of that shift. The shift is 0.0 MWh for the other two fleets.
 
+## Independent review of the widened limit
+
+The reason for the allowance holds. In that run shares moved by 96 MWh, of which 72 MWh was net movement, and the total fell
+by 21 MWh. But the allowance nearly tripled the limit for the only fleet with unequal regions, and it hid a defect.
+
+The control was the same fleet with constant client reserves, where the goals shift by only 7.9 MWh. It made 2,814
+changes against the original limit of 1,285, and 1,051 of them were below 1 kWh. The second region sits at its trading
+headroom, where each site's changing charge opens a tiny room. A deficit filled all of those before it used the next tier.
+
+| Variant | Constant reserves, seeds 4, 5, 6 | Changing reserves, seeds 4, 5, 6 |
+| --- | --- | --- |
+| Before | 2,814, 2,445, 2,472 | 3,447, 3,346, 3,020 |
+| The headroom tier skips rooms below 2% of the limit | 1,741, 1,309, 1,504 | 3,370, 3,174, 2,926 |
+| It skips rooms below one step | 1,379, 1,080, 1,308 | 3,316, 3,124, 2,881 |
+| Steps of half a share instead of a quarter | 2,463, 2,232, 2,260 | 3,198, 3,197, 2,874 |
+| 2% and half steps | 1,400, 1,040, 1,257 | 3,127, 2,970, 2,772 |
+| One step and half steps (**chosen**) | 1,091, 907, 1,060 | 3,040, 2,855, 2,693 |
+
+The final totals changed by less than 0.1 MWh. The other two fleets went from 558 and 536 changes to 432 and 358.
+The price is that about two sites replace a lost one instead of four, and that a site can lose trading headroom while
+others still have rooms below one step.
+
+The control is now a case of `TestChurn`, with the original limit. Only the case whose optimum moves keeps the allowance.
+In every case at most 2.5 changes for each expiry may reverse a site's previous change, so the allowance cannot hide oscillation.
+
 ## Defects in the first version
 
 | Found by | Defect | Fix |

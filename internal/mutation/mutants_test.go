@@ -127,6 +127,6 @@ var mutants = []mutant{
 		{"telemetry/runs.go", "record(interval, Energy{}.subtract(gap))", ""},
 	}},
 	{"T2 site does not mark a reset", detector{"site", "TestMeterDiscontinuitiesAddNoEnergy", "register is"}, []replacement{
-		{"site/measurements.go", "m.localEpoch++", ""},
+		{"site/measurements.go", "result == verdictStep", "false"},
 	}},
 }

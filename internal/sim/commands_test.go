@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/sim/scenario"
 )
 
@@ -89,6 +90,13 @@ func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 			source, err := scenario.ReadFile(path)
 			requireNoError(t, err)
 			runProgram(t, 0, executable, "sim", "run", path, "--output", outputDirectory)
+			if name == "mass-reconnect" {
+				scanHistory(t, outputDirectory, func(record history.Record) {
+					if record.Fallback != nil && !strings.HasPrefix(record.Site, "north-") {
+						t.Errorf("site %q is in fallback although it was not cut off", record.Site)
+					}
+				})
+			}
 
 			data, err := os.ReadFile(filepath.Join(outputDirectory, "report.json"))
 			requireNoError(t, err)
