@@ -107,6 +107,8 @@ func TestMeasureConsole(t *testing.T) {
 			expectedPattern string
 			durations       []time.Duration
 		}{
+			// The sign-in page sends no API request, so it is a control for the machine's load.
+			{name: "sign-in", run: func() { browser.OpenURL("https://" + profile.Endpoints[0]) }, expectedPattern: "API token"},
 			{name: "fleet", run: openRoute("/"), expectedPattern: "Values at .* Leader"},
 			{name: "savings, after fleet", run: func() {}, expectedPattern: "Trading revenue"},
 			{name: "site", run: openRoute("/sites/detail?id=north-7"), expectedPattern: "Trading revenue .* Values at"},
