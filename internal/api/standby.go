@@ -13,7 +13,10 @@ import (
 	"zephra.example/zephra/internal/telemetry"
 )
 
-const maxStandbyPeriod = 93 * 24 * time.Hour
+const (
+	maxStandbyPeriod        = 93 * 24 * time.Hour
+	maxStandbyIntervalCount = 50_000
+)
 
 type standbyReportInput struct {
 	Period
@@ -30,13 +33,13 @@ func (s *Server) exportStandbyReport(ctx context.Context, input *standbyReportIn
 }
 
 func (s *Server) getStandbyReport(ctx context.Context, input *standbyReportInput) (client.StandbyReport, error) {
+	interval := time.Duration(input.IntervalMinutes) * time.Minute
 	period, err := readView(ctx, s.backend, func(view *round.View) (telemetry.TimeRange, error) {
-		return input.resolveBoundedRange(view.Time, maxStandbyPeriod)
+		return input.resolveBoundedRange(view.Time, min(maxStandbyPeriod, maxStandbyIntervalCount*interval))
 	})
 	if err != nil {
 		return client.StandbyReport{}, err
 	}
-	interval := time.Duration(input.IntervalMinutes) * time.Minute
 	from, to := time.UnixMilli(period.FromUnixMilli).Truncate(interval), time.UnixMilli(period.ToUnixMilli-1).Truncate(interval).Add(interval)
 	var spans []standby.Span
 	fromKey, toKey := telemetry.NewRecordKey(from.UnixMilli(), 0, 0, 0), telemetry.NewRecordKey(to.UnixMilli(), 0, 0, 0)

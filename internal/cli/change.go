@@ -30,8 +30,12 @@ var stateDescriptions = map[client.ChangeState]string{
 
 // bindChange makes command send one change, wait briefly for it to be enforced, and print its state.
 func bindChange(command *cobra.Command, submit action[client.Change]) *cobra.Command {
+	return bindChangeWithWait(command, 2*time.Second, submit)
+}
+
+func bindChangeWithWait(command *cobra.Command, defaultWait time.Duration, submit action[client.Change]) *cobra.Command {
 	givenKey := addKeyFlag(command)
-	waitTimeout := command.Flags().Duration("wait", 2*time.Second, "longest wait for the change to be enforced")
+	waitTimeout := command.Flags().Duration("wait", defaultWait, "longest wait for the change to be enforced")
 	return bindClient(command, func(ctx context.Context, call invocation) error {
 		return runChange(ctx, call, *givenKey, *waitTimeout, submit)
 	})

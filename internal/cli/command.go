@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -111,7 +112,8 @@ func writeResult[Result any](call invocation, writeText func(io.Writer, Result),
 	case call.useJSON:
 		return encoder.Encode(result)
 	default:
-		writeText(call.output, result)
-		return nil
+		buffered := bufio.NewWriterSize(call.output, 64<<10) // A table writes each cell separately.
+		writeText(buffered, result)
+		return buffered.Flush()
 	}
 }

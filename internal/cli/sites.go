@@ -119,7 +119,8 @@ func newAddSiteCommand() *cobra.Command {
 	addFlag(command, &makerMinimum, parseFloorAmount, "maker-minimum", "maker's minimum charge, an `amount` such as 30kWh or 5%")
 	addFlag(command, &clientReserve, parseFloorAmount, "client-reserve", "client's backup reserve, an `amount` such as 120kWh or 20%")
 	requireFlags(command, "region", "capacity", "power", "maker-minimum", "client-reserve")
-	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+	// There is no default wait for enforcement, because the site has yet to enroll.
+	return bindChangeWithWait(command, 0, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 		site.ID = arguments[0]
 		site.MakerMinimum, site.ClientReserve = makerMinimum.resolveEnergy(site.Capacity), clientReserve.resolveEnergy(site.Capacity)
 		return api.AddSites(ctx, []client.SiteSpec{site})
