@@ -29,6 +29,8 @@ type Site struct {
 	Limit units.WattHours
 	// Present is the share that the present charge could confirm at once.
 	Present units.WattHours
+	// Overlap is the share that raises no floor. It is zero under stacked accounting.
+	Overlap units.WattHours
 	// Goal is the saved result of ComputeGoals. It is read only during a rebalance.
 	Goal units.WattHours
 	// CanRaise is false while the site's base is pending or its battery has failed.
@@ -86,6 +88,9 @@ func (s *Site) getChargedCeiling() units.WattHours {
 	}
 	return max(0, s.Limit)
 }
+
+// getOverlapCeiling returns the largest share that costs the site nothing.
+func (s *Site) getOverlapCeiling() units.WattHours { return min(s.Present, s.Overlap) }
 
 // getHeadroomCeiling returns the largest share that leaves charge worth 10% of Limit free for trading.
 func (s *Site) getHeadroomCeiling() units.WattHours { return min(s.Present, s.Limit) - s.Limit/10 }

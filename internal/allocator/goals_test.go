@@ -45,3 +45,12 @@ func TestComputeGoals(t *testing.T) {
 		})
 	}
 }
+
+func TestGoalsUseEveryOverlapBeforeTheCheapestSite(t *testing.T) {
+	cheap := Site{State: Active, Limit: 1000, Present: 1000, Overlap: 200, CanRaise: true, Weight: 1}
+	expensive := cheap
+	expensive.Cost = 1
+	if goals := ComputeGoals([]Site{cheap, expensive}, Requirement{RegionCount: 1, Commitment: 500}); goals[0] != 300 || goals[1] != 200 {
+		t.Errorf("goals: expected [300 200], actual %v", goals)
+	}
+}

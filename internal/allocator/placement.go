@@ -81,7 +81,10 @@ var (
 		{isLastResort: true, getCeiling: (*Site).getChargedCeiling},
 	}
 	// grantTiers order the capacity for new shares.
-	grantTiers = append([]tier{{getCeiling: (*Site).getHeadroomCeiling, needsWholeStep: true}}, retentionTiers...)
+	grantTiers = append([]tier{
+		{getCeiling: (*Site).getOverlapCeiling, needsWholeStep: true},
+		{getCeiling: (*Site).getHeadroomCeiling, needsWholeStep: true},
+	}, retentionTiers...)
 )
 
 // stepFunc returns the least amount that fill adds to a site, room permitting. fairShare is the

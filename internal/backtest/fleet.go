@@ -108,7 +108,10 @@ func describeFleet(sites []Site, policy escrow.Policy) ([]allocator.Site, alloca
 			regionIndexes[site.Region] = len(regionIndexes)
 		}
 		limit := site.Capacity - policy.Accounting.GetShareOffset(site.Floors.Base())
-		candidates[index] = allocator.Site{Region: regionIndexes[site.Region], State: allocator.Active, Limit: limit, Present: limit, CanRaise: true, Weight: 1}
+		candidates[index] = allocator.Site{
+			Region: regionIndexes[site.Region], State: allocator.Active, CanRaise: true, Weight: 1,
+			Limit: limit, Present: limit, Overlap: policy.Accounting.GetOverlap(site.Floors.Base()),
+		}
 	}
 	requirement := allocator.Requirement{RegionCount: len(regionIndexes), Commitment: policy.Commitment}
 	requirement.Total, requirement.OutsideRegion = policy.GetRequirement()

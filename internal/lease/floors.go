@@ -21,6 +21,11 @@ func (a Accounting) GetShareOffset(base units.WattHours) units.WattHours {
 	return base
 }
 
+// GetOverlap returns the largest share that leaves the total floor at base.
+func (a Accounting) GetOverlap(base units.WattHours) units.WattHours {
+	return base - a.GetShareOffset(base)
+}
+
 // Floors are the three lower bounds on a site's charge.
 type Floors struct {
 	MakerMinimum  units.WattHours

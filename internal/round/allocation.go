@@ -107,6 +107,7 @@ func (l *leader) describeShares(view *View) []allocator.Site {
 			Limit: row.GetShareLimit(accounting), Goal: saved.Goal, Weight: saved.Weight, Cost: l.getReserveCost(index, saved.Weight),
 			CanRaise: !row.HasPendingBase() && !record.Status.HasLastingChargeFault() && record.Status.Flags&wire.FlagDeviceFault == 0,
 		}
+		site.Overlap = accounting.GetOverlap(row.GetFloors(accounting).Base())
 		site.Present = max(site.Limit-(row.Capacity-record.Status.Charge), min(row.Confirmed, site.Limit))
 		if !row.Counted {
 			site.State = allocator.Excluded
