@@ -64,7 +64,9 @@ func TestUnconfirmedPowerIncludesSitesInFallback(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
 	cluster.ReportSite(0, 40_000, -50_000)
 	// The site is below its floor, so it keeps recharging after its lease ends.
-	cluster.UpdateView(func(view *round.View) { view.Records[0].Status.Available.Max = -50_000 })
+	cluster.UpdateView(func(view *round.View) {
+		view.Records[0].Status.Available.Max, view.Records[0].Status.RestLevel = -50_000, 100_000
+	})
 	requireValue(operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 10_000}))(t)
 	cluster.AdvanceTime(time.Minute)
 	require.EqualValues(t, -50_000, requireValue(operator.GetOrder(t.Context(), 1))(t).Delivery.Unconfirmed)

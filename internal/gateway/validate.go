@@ -63,6 +63,8 @@ func (s Site) validateStatus(status *wire.Status) error {
 		return fmt.Errorf("status has an invalid anchor %+v, mode %d or power range %+v", status.Anchor, status.Mode, status.Available)
 	case status.Held < 0 || status.Held > s.Capacity*ratingTolerancePercent/100 || status.Held > status.Charge && status.Flags&wire.FlagChargeInvalid == 0:
 		return fmt.Errorf("held energy %d Wh is impossible with a charge of %d Wh", status.Held, status.Charge)
+	case status.RestLevel < 0 || status.RestLevel > 3*s.Capacity: // A base and a share may each be near the capacity.
+		return fmt.Errorf("rest level %d Wh is impossible for the registered capacity of %d Wh", status.RestLevel, s.Capacity)
 	case status.LeaseEnd > max(status.SampledAt, status.Echo.ReceivedAt).Add(lease.Duration):
 		return fmt.Errorf("a lease that ends %v after the sample is impossible", status.LeaseEnd.Sub(status.SampledAt))
 	}

@@ -76,7 +76,7 @@ func describeResponsiveSite(view *View, index units.SiteIndex) dispatch.Site {
 	row, site, status := &view.State.Ledger.Rows[index], &view.State.Sites[index], &view.Records[index].Status
 	rated := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}
 	available := lease.PowerRange{Min: rated.Clamp(status.Available.Min), Max: rated.Clamp(status.Available.Max)}
-	headroom := max(status.Charge-view.State.GetFloors(index).Total(), 0)
+	headroom := max(status.Charge-max(view.State.GetFloors(index).Total(), status.RestLevel), 0)
 	sustained := lease.PowerRange{
 		Min: available.Clamp(-max(row.Capacity-status.Charge, 0).Over(sustainHorizon)),
 		Max: available.Clamp(headroom.Over(sustainHorizon)),
@@ -101,7 +101,7 @@ func (l *leader) predictPower(view *View, index units.SiteIndex) units.Watts {
 func (v *View) PredictPower(index units.SiteIndex) units.Watts {
 	row, record := &v.State.Ledger.Rows[index], &v.Records[index]
 	status, age := &record.Status, v.Now.Sub(record.SampledAt)
-	headroom := status.Charge - v.State.GetFloors(index).Total()
+	headroom := status.Charge - status.RestLevel // Floors that were saved since have not reached the site.
 	switch {
 	case status.Available.Max < 0 && status.Available.Max > headroom.Over(age) && !record.HasLease(v.Now):
 		return status.Available.Max // The site recharges toward its floor in every mode (S2).

@@ -98,7 +98,7 @@ func (f *testFleet) commitCommand(command *fleet.Command) {
 			f.sendStatus(site, func(status *wire.Status) {
 				status.Version, status.LeaseSequence, status.Held = envelope.Version, envelope.Anchor.Sequence, envelope.Floors.Total()
 				status.Mode, status.LeaseEnd = wire.ModeLeased, lease.ComputeEnd(f.sites[site].reportedAt, envelope.Duration)
-				status.Setpoint, status.Power = envelope.Setpoint, envelope.Setpoint
+				status.Setpoint, status.Power, status.RestLevel = envelope.Setpoint, envelope.Setpoint, envelope.Floors.Total()
 			})
 		}
 	}

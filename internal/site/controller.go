@@ -138,7 +138,7 @@ func (c *controller) getStatus() wire.Status {
 	return wire.Status{
 		Anchor:  c.reports[len(c.reports)-1].anchor,
 		Version: c.envelope.Version, LeaseSequence: c.envelope.Anchor.Sequence, Setpoint: c.envelope.Setpoint,
-		LeaseEnd: c.leaseEnd, Mode: c.mode, Held: r.held,
+		LeaseEnd: c.leaseEnd, Mode: c.mode, Held: r.held, RestLevel: r.restLevel,
 		SampledAt: r.sampledAt.Instant, SiteUnixMilli: r.sampledAt.UnixMilli,
 		Charge: r.getCharge(), Load: r.load, Power: r.getPower(),
 		Available: r.available, Limit: r.limit, Flags: c.getFlags(),

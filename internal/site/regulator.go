@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// CommandTimeout is the longest time for which a battery runs without its controller. It lets one tick be missed.
+	// CommandTimeout is the time for which a new power must be sustainable, and the longest timeout of a
+	// command that depends on the building's load. It lets one tick be missed.
 	CommandTimeout = 2 * lease.ReportInterval
+	// maxRechargeTimeout is the longest timeout of a recharge toward the floor.
+	maxRechargeTimeout = 5 * time.Minute
 
 	// guardBandDivisor is the ratio of capacity to guard band, without the measurement error.
 	guardBandDivisor = 4000
@@ -31,6 +34,23 @@ type goal struct {
 	// fallbackPower applies from leaseEnd.
 	fallbackPower lease.PowerRange
 	meter         lease.MeterLimits
+}
+
+// getMaxTimeout returns the longest timeout of a command. A power that does not depend on the load runs
+// as long as it would under a controller without contact, because the center cannot distinguish a stopped
+// controller from a cut. See journal/promise-check.md.
+func (g goal) getMaxTimeout(now units.Instant, isForced bool) time.Duration {
+	timeout := CommandTimeout
+	if g.meter == (lease.MeterLimits{}) {
+		timeout = maxRechargeTimeout
+	}
+	switch {
+	case isForced:
+		return timeout
+	case now < g.leaseEnd:
+		return min(timeout, g.leaseEnd.Sub(now))
+	}
+	return CommandTimeout
 }
 
 // regulator turns goals into commands that are safe for their whole timeout (S2).
@@ -56,7 +76,8 @@ type regulator struct {
 	dischargePower units.Watts
 	dischargeEnd   units.Instant
 
-	// held, available and limit are the wire.Status fields that the newest step computed.
+	// restLevel, held, available and limit are the wire.Status fields that the newest step computed.
+	restLevel units.WattHours
 	held      units.WattHours
 	available lease.PowerRange
 	limit     wire.Limit
@@ -74,7 +95,7 @@ func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant)
 		deadband:     guardBand / 4,
 		// The last command of the previous boot is unknown.
 		dischargePower: nameplate.RatedPower,
-		dischargeEnd:   now.Add(CommandTimeout),
+		dischargeEnd:   lease.ComputeEnd(now, lease.Duration),
 	}
 }
 
@@ -91,14 +112,14 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	command := device.Command{IssuedAt: now.Instant, MinimumReserve: target.floor}
 	var isForced bool
 	command.Power, isForced = r.selectPower(now.Instant, target, restLevel)
-	command.Timeout = r.computeTimeout(now.Instant, command.Power, restLevel, isForced)
-	if !isForced && command.Power != 0 && now.Instant < target.leaseEnd {
-		command.Timeout = min(command.Timeout, target.leaseEnd.Sub(now.Instant))
+	if command.Power != 0 {
+		command.Timeout = min(r.computeTimeout(now.Instant, command.Power, restLevel, isForced), target.getMaxTimeout(now.Instant, isForced))
 	}
-	if command.Timeout < r.nameplate.MinTimeout {
+	if command.Power == 0 || command.Timeout < r.nameplate.MinTimeout {
 		command.Power, command.Timeout = 0, CommandTimeout
 	}
 
+	r.restLevel = restLevel
 	r.updateHeld(command, target)
 	if mustRewrite || !r.isCommandReusable(command) {
 		r.writeCommand(command)
@@ -170,36 +191,40 @@ func (r *regulator) computePowerLimit(distance units.WattHours, running units.Wa
 	return max(running, units.Watts(float64(distance.Over(CommandTimeout))*r.nameplate.Efficiency))
 }
 
-// computeTimeout returns the longest time, up to CommandTimeout, for which power does not pass its level.
+// computeTimeout returns the longest time for which a nonzero power does not pass its level.
 func (r *regulator) computeTimeout(now units.Instant, power units.Watts, restLevel units.WattHours, isForced bool) time.Duration {
 	charge := r.getCharge()
 	switch {
-	case power == 0:
-		return CommandTimeout
 	case isForced:
 		return computeTransferTime(min(restLevel, r.nameplate.Capacity)-charge, float64(-power)*r.nameplate.Efficiency)
 	case power < 0:
 		return computeTransferTime(r.nameplate.Capacity-charge, float64(-power))
 	}
 	remaining, drain := max(r.dischargeEnd.Sub(now), 0), float64(power)/r.nameplate.Efficiency
-	excess := r.computeDrain(max(r.dischargePower-power, 0), remaining)
+	excess := r.computeDrain(max(r.dischargePower-power, 0), remaining+computeDriftMargin(remaining))
 	// See computeOutstanding. During remaining, a lower power adds nothing to what the previous command may take.
 	return min(computeTransferTime(charge-restLevel, drain), max(computeTransferTime(charge-restLevel-excess, drain), remaining))
 }
 
 // computeOutstanding bounds the charge that can leave the battery after the newest sample. A pause before
 // the write lets the previous command run for any part of its remaining time, so the bound integrates the
-// higher of the two powers.
+// higher of the two powers until next ends, or the previous command alone if that takes more.
 func (r *regulator) computeOutstanding(next device.Command) units.WattHours {
 	power, remaining := max(next.Power, 0), max(r.dischargeEnd.Sub(next.IssuedAt), 0)
 	overlap := min(remaining, next.Timeout)
-	return r.computeDrain(max(power, r.dischargePower), overlap) +
-		r.computeDrain(power, next.Timeout-overlap) + r.computeDrain(r.dischargePower, remaining-overlap)
+	return max(r.computeDrain(max(power, r.dischargePower), overlap)+r.computeDrain(power, next.Timeout-overlap),
+		r.computeDrain(r.dischargePower, remaining+computeDriftMargin(remaining)))
 }
 
-// computeTransferTime returns energy/watts, limited to the range 0 to CommandTimeout.
+// computeDriftMargin bounds the time that a slow clock adds to timeout, beyond what the guard band covers.
+func computeDriftMargin(timeout time.Duration) time.Duration {
+	return max(timeout-CommandTimeout, 0) / 100
+}
+
+// computeTransferTime returns energy/watts, limited to the range 0 to maxRechargeTimeout, less the drift margin.
 func computeTransferTime(energy units.WattHours, watts float64) time.Duration {
-	return time.Duration(min(max(float64(energy)/watts*float64(time.Hour), 0), float64(CommandTimeout)))
+	duration := time.Duration(min(max(float64(energy)/watts*float64(time.Hour), 0), float64(maxRechargeTimeout)))
+	return duration - computeDriftMargin(duration)
 }
 
 func (r *regulator) addDischargeBound(command device.Command) {
@@ -227,8 +252,8 @@ func (r *regulator) updateHeld(command device.Command, target goal) {
 // isCommandReusable reports whether the present command can stand in for next until the next tick.
 func (r *regulator) isCommandReusable(next device.Command) bool {
 	isRecent := next.IssuedAt.Sub(r.command.IssuedAt) < lease.ReportInterval
-	next.IssuedAt = r.command.IssuedAt
-	return isRecent && next == r.command && next.Timeout == CommandTimeout
+	hasSameLimit := next.GetEnd() == r.command.GetEnd() || next.Timeout == r.command.Timeout
+	return isRecent && hasSameLimit && next.Timeout >= CommandTimeout && next.Power == r.command.Power && next.MinimumReserve == r.command.MinimumReserve
 }
 
 func (r *regulator) writeCommand(command device.Command) {

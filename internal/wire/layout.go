@@ -98,6 +98,7 @@ func CodeStatus(c *codec.Codec, status *Status) {
 		status.InheritedFloors = lease.Floors{}
 	}
 	codec.Int(c, &status.Held)
+	codec.Int(c, &status.RestLevel)
 	codec.Int(c, &status.SampledAt)
 	codec.Int(c, &status.SiteUnixMilli)
 	codec.Int(c, &status.Charge)

@@ -93,6 +93,8 @@ type Status struct {
 	// Held is the energy under the total floor, less the guard band and whatever an outstanding
 	// command can still discharge (E1). In ModeHold no floor caps it.
 	Held units.WattHours
+	// RestLevel is the charge at which a discharge or a recharge ends under the applied floors.
+	RestLevel units.WattHours
 	// SampledAt and SiteUnixMilli are the site's clocks before it read Charge.
 	SampledAt     units.Instant
 	SiteUnixMilli int64
