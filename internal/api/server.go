@@ -78,14 +78,15 @@ type Config struct {
 
 // Server is one node's operator API.
 type Server struct {
-	node       *config.Node
-	backend    Backend
-	telemetry  Telemetry
-	operations *http.ServeMux
-	server     *http.Server
-	transport  *http.Transport
-	series     sampleBuffer
-	reports    reportCache
+	node        *config.Node
+	backend     Backend
+	telemetry   Telemetry
+	operations  *http.ServeMux
+	server      *http.Server
+	transport   *http.Transport
+	series      sampleBuffer
+	reports     reportCache
+	fleetStatus batchedRead[client.FleetStatus]
 
 	records      RecordStore
 	auditQueue   audit.Queue

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/escrow"
@@ -9,7 +10,17 @@ import (
 	"zephra.example/zephra/internal/round"
 )
 
+// statusPausePerSite keeps the passes for status requests, which block orders, to about a tenth of the time.
+const statusPausePerSite = 700 * time.Nanosecond
+
 func (s *Server) getFleetStatus(ctx context.Context, _ *struct{}) (client.FleetStatus, error) {
+	return s.fleetStatus.getResult(func() (client.FleetStatus, time.Duration, error) {
+		status, err := s.computeFleetStatus(ctx)
+		return status, statusPausePerSite * time.Duration(status.SiteCount), err
+	})
+}
+
+func (s *Server) computeFleetStatus(ctx context.Context) (client.FleetStatus, error) {
 	return readView(ctx, s.backend, func(view *round.View) (client.FleetStatus, error) {
 		state, ledger := view.State, &view.State.Ledger
 		summary, split := summarizeFleet(view), view.FindSplit()

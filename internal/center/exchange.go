@@ -16,7 +16,11 @@ const (
 	minFlushInterval = 3 * time.Millisecond
 	// maxOutboxCount bounds the unpublished records. The site's next report replaces a dropped one.
 	maxOutboxCount = 1 << 18
+	// typicalRecordSize is the size of an encoded record in bytes.
+	typicalRecordSize = 144
 )
+
+var batchPool = sync.Pool{New: func() any { return new(contact.Batch) }}
 
 // recordOutbox holds what this node has yet to publish to the others.
 type recordOutbox struct {
@@ -81,7 +85,7 @@ func (n *node) runExchange(ctx context.Context) {
 		n.mutex.Unlock()
 		n.planSignal.notify()
 		for _, message := range outgoing {
-			n.transport.Send(message.To, channelStatus, codec.Append(nil, message.Batch.Code))
+			n.transport.Send(message.To, channelStatus, codec.Append(make([]byte, 0, typicalRecordSize*(len(message.Batch.Records)+1)), message.Batch.Code))
 		}
 		if probeToken != 0 {
 			n.sites.SendProbe(probeToken)
@@ -94,13 +98,14 @@ func (n *node) runExchange(ctx context.Context) {
 }
 
 func (n *node) handleBatch(from units.NodeID, payload []byte) {
-	var batch contact.Batch
+	batch := batchPool.Get().(*contact.Batch)
+	defer batchPool.Put(batch)
 	if err := codec.Decode(payload, batch.Code); err != nil {
 		n.Logger.Error("cannot decode a status batch", "from", from, "error", err)
 		return
 	}
 	n.mutex.Lock()
-	n.replica.Contacts.Receive(from, &batch, clock.Now())
+	n.replica.Contacts.Receive(from, batch, clock.Now())
 	n.mutex.Unlock()
 	n.planSignal.notify()
 	if batch.ProbeToken != 0 {

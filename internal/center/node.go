@@ -40,6 +40,9 @@ const (
 // keepaliveInterval is the period of TCP keepalives, which end dead standby connections and keep live ones open through NAT.
 const keepaliveInterval = time.Minute
 
+// controlCheckpointBytes is large, because no order is applied while a checkpoint encodes the state.
+const controlCheckpointBytes = 128 << 20
+
 // Options are the parameters of Run.
 type Options struct {
 	Node *config.Node
@@ -225,7 +228,7 @@ func (n *node) openControlLog() (err error) {
 	directory := filepath.Join(n.Node.DataDirectory, config.ControlDirectory)
 	n.group, err = consensus.Open(consensus.Config{
 		ID: n.Node.ID, Directory: directory, Members: members, Transport: n.transport, Channel: channelControl,
-		StateMachine: consensus.NewFileStateMachine(directory, n), OnStatus: n.handleStatus, Logger: logger,
+		StateMachine: consensus.NewFileStateMachine(directory, n), OnStatus: n.handleStatus, Logger: logger, CheckpointBytes: controlCheckpointBytes,
 	})
 	n.controlLog = n.group
 	return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/consensus"
@@ -21,7 +22,7 @@ func (n *node) Apply(entry consensus.Entry) error {
 	n.mutex.Lock()
 	effect := n.replica.Apply(entry.Index, entry.Term, command, clock.Now())
 	n.tokens.Store(n.replica.State.Tokens)
-	if command.Kind != fleet.KindDispatch {
+	if command.Kind == fleet.KindLease || command.Kind == fleet.KindAllocation || slices.ContainsFunc(effect.Results, changesReserve) {
 		n.observeReserve()
 	}
 	for _, result := range effect.Results {
@@ -38,6 +39,11 @@ func (n *node) Apply(entry consensus.Entry) error {
 	}
 	n.planSignal.notify()
 	return nil
+}
+
+// changesReserve reports whether an operator change can alter the commitment or a confirmed share.
+func changesReserve(result *fleet.Result) bool {
+	return result.Operation == fleet.OperationSetSettings || result.Operation == fleet.OperationRetireSite
 }
 
 // EncodeState returns a snapshot. It needs no lock, because only the calling goroutine changes the state.

@@ -27,6 +27,7 @@ type leader struct {
 	// orders and requests hold the changes for the next dispatch command and the next operator command.
 	orders, requests          []fleet.Request
 	nextScanAt, nextRenewalAt units.Instant
+	isScanPostponed           bool
 
 	deliveries []delivery
 	checks     contactChecks
@@ -77,9 +78,14 @@ func (l *leader) plan(view *View) (plan Plan) {
 			plan.Commands = append(plan.Commands, command)
 		}
 	}
+	scanInterval := l.scaleBySiteCount(5*time.Millisecond, time.Microsecond)
+	if len(l.orders) > 0 && !l.isScanPostponed {
+		// A scan would delay the order's proposal and its application. Each scan is postponed at most once.
+		l.nextScanAt, l.isScanPostponed = max(l.nextScanAt, view.Now.Add(scanInterval)), true
+	}
 	isScanDue := view.Now >= l.nextScanAt
 	if isScanDue {
-		l.nextScanAt = view.Now.Add(l.scaleBySiteCount(5*time.Millisecond, time.Microsecond))
+		l.nextScanAt, l.isScanPostponed = view.Now.Add(scanInterval), false
 	} else {
 		plan.WakeAt = l.nextScanAt
 	}
