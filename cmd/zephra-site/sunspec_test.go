@@ -15,6 +15,7 @@ import (
 	"zephra.example/zephra/internal/config"
 	"zephra.example/zephra/internal/device/sunspec"
 	"zephra.example/zephra/internal/device/sunspec/sunspectest"
+	"zephra.example/zephra/internal/loopback/loopbacktest"
 	"zephra.example/zephra/internal/site"
 	"zephra.example/zephra/internal/siteconfig"
 	"zephra.example/zephra/internal/siteruntime"
@@ -25,7 +26,7 @@ import (
 func (f *fixture) startCluster() *client.Client {
 	var spec config.ClusterSpec
 	for range 3 {
-		addresses := config.Addresses{API: sunspectest.ProbeAddress(f.t), Site: sunspectest.ProbeAddress(f.t), Peer: sunspectest.ProbeAddress(f.t)}
+		addresses := config.Addresses{API: loopbacktest.ReserveAddress(f.t), Site: loopbacktest.ReserveAddress(f.t), Peer: loopbacktest.ReserveAddress(f.t)}
 		spec.Voters, f.config.Nodes = append(spec.Voters, addresses), append(f.config.Nodes, addresses.Site)
 	}
 	directory := f.t.TempDir()

@@ -11,12 +11,12 @@ import (
 
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/device/sunspec"
-	"zephra.example/zephra/internal/device/sunspec/sunspectest"
+	"zephra.example/zephra/internal/loopback/loopbacktest"
 	"zephra.example/zephra/internal/siteconfig"
 )
 
 func TestServeBatteryAppliesItsFlags(t *testing.T) {
-	address, command, result := sunspectest.ProbeAddress(t), newRootCommand(), make(chan error, 1)
+	address, command, result := loopbacktest.ReserveAddress(t), newRootCommand(), make(chan error, 1)
 	command.SetArgs([]string{"serve-battery", "--listen", address, "--capacity-wh", "1000000", "--initial-charge-wh", "503000", "--soc-scale-factor", "0"})
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { result <- command.ExecuteContext(ctx) }()

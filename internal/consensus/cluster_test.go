@@ -94,7 +94,7 @@ func startCluster(t testing.TB, checkpointBytes int) *testCluster {
 }
 
 func (c *testCluster) startVoter(voter *testVoter) {
-	voter.state, voter.transport = &listState{}, c.startTransport(voter.id)
+	voter.state, voter.transport = &listState{}, c.StartTransport(voter.id)
 	group, err := Open(Config{ID: voter.id, Directory: voter.directory, Members: c.members, Transport: voter.transport, Channel: testChannel,
 		StateMachine: NewFileStateMachine(voter.directory, voter.state), CheckpointBytes: c.checkpointBytes, Logger: discardLogger})
 	require.NoError(c.t, err)

@@ -59,7 +59,7 @@ func (*discardingState) Apply(Entry) error { return nil }
 func BenchmarkUncompactedLog(b *testing.B) {
 	for b.Loop() {
 		network, directory := newTestNetwork(b), b.TempDir()
-		members, transport := network.members[:1], network.startTransport(1)
+		members, transport := network.members[:1], network.StartTransport(1)
 		require.NoError(b, Format(directory, members))
 		group, err := Open(Config{ID: 1, Directory: directory, Members: members, Transport: transport, Logger: discardLogger,
 			StateMachine: NewFileStateMachine(directory, &discardingState{}), CheckpointBytes: 256 << 20})

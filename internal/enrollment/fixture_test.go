@@ -29,6 +29,7 @@ import (
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/config"
 	"zephra.example/zephra/internal/enrollment"
+	"zephra.example/zephra/internal/loopback/loopbacktest"
 	"zephra.example/zephra/internal/site"
 	"zephra.example/zephra/internal/siteconfig"
 	"zephra.example/zephra/internal/units"
@@ -54,19 +55,8 @@ type cluster struct {
 
 func initCluster(t *testing.T) *cluster {
 	c := &cluster{T: t, directory: t.TempDir()}
-	var listeners []net.Listener
-	probeAddress := func() string {
-		// Outgoing connections use 127.0.0.1, so they cannot take the port of a stopped node.
-		listener, err := net.Listen("tcp", "127.0.0.77:0")
-		require.NoError(t, err)
-		listeners = append(listeners, listener)
-		return listener.Addr().String()
-	}
 	for range nodeCount {
-		c.addresses = append(c.addresses, config.Addresses{API: probeAddress(), Site: probeAddress(), Peer: probeAddress()})
-	}
-	for _, listener := range listeners {
-		require.NoError(t, listener.Close())
+		c.addresses = append(c.addresses, config.Addresses{API: loopbacktest.ReserveAddress(t), Site: loopbacktest.ReserveAddress(t), Peer: loopbacktest.ReserveAddress(t)})
 	}
 	require.NoError(t, config.InitCluster(c.directory, config.ClusterSpec{Voters: c.addresses[:voterCount], Gateways: c.addresses[voterCount:]}))
 	logFile, err := os.Create(filepath.Join(c.directory, "all.log"))

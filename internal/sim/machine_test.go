@@ -3,9 +3,7 @@ package sim_test
 import (
 	"bufio"
 	"encoding/json"
-	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/loopback/loopbacktest"
 	"zephra.example/zephra/internal/verify"
 )
 
@@ -56,11 +55,10 @@ func TestSeparateCommandsRecordOneHistory(t *testing.T) {
 		require.NoError(t, running[machine].Wait())
 	}
 
-	// A loopback address of its own keeps the fixed ports apart from those of concurrent tests.
-	host := fmt.Sprintf("127.1.%d.%d", rand.IntN(256), 1+rand.IntN(254))
+	addresses := loopbacktest.ReserveAddresses(t, 1+4*3) // A node uses three consecutive ports.
 	require.NoError(t, os.WriteFile(getPath("scenario.yaml"), []byte(multiMachineScenario), 0o600))
 	output := runProgram(t, 0, executable, "sim", "prepare", getPath("scenario.yaml"), "--bundle", getPath("bundle"), "--site-machines", "3",
-		"--collector", host+":7000", "--nodes", fmt.Sprintf("%[1]s:7010,%[1]s:7020,%[1]s:7030,%[1]s:7040", host))
+		"--collector", addresses[0], "--nodes", strings.Join([]string{addresses[1], addresses[4], addresses[7], addresses[10]}, ","))
 	require.Contains(t, output, "region south: site machines 1 to 1")
 	startOn("operator", "collect")
 	for _, index := range []string{"0", "1", "2", "3"} {

@@ -1,9 +1,6 @@
 package sim_test
 
 import (
-	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +14,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/config"
 	"zephra.example/zephra/internal/history"
+	"zephra.example/zephra/internal/loopback/loopbacktest"
 	"zephra.example/zephra/internal/sim/process"
 	"zephra.example/zephra/internal/units"
 )
@@ -60,25 +58,8 @@ func (o *clusterOperator) newClient(endpoints ...string) *client.Client {
 	return api
 }
 
-// reserveAddress returns the first of three loopback ports below those of deployments. Its UDP port is the lock.
-func (o *clusterOperator) reserveAddress() string {
-	for {
-		port, freeCount := 5000+3*rand.IntN(1600), 0
-		lock, err := net.ListenPacket("udp", fmt.Sprint("127.0.0.1:", port))
-		if err != nil {
-			continue
-		}
-		o.t.Cleanup(func() { lock.Close() })
-		for offset := range 3 {
-			if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port+offset)); err == nil && listener.Close() == nil {
-				freeCount++
-			}
-		}
-		if freeCount == 3 {
-			return lock.LocalAddr().String()
-		}
-	}
-}
+// reserveAddress returns the first of the three consecutive addresses of a node.
+func (o *clusterOperator) reserveAddress() string { return loopbacktest.ReserveAddresses(o.t, 3)[0] }
 
 func (o *clusterOperator) getNodeFile(id uint64) string {
 	return config.GetNodeFile(o.directory, units.NodeID(id))

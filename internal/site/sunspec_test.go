@@ -13,6 +13,7 @@ import (
 	"zephra.example/zephra/internal/device/sunspec"
 	"zephra.example/zephra/internal/device/sunspec/sunspectest"
 	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/loopback/loopbacktest"
 	"zephra.example/zephra/internal/siteconfig"
 	"zephra.example/zephra/internal/units"
 	"zephra.example/zephra/internal/wire"
@@ -20,7 +21,7 @@ import (
 
 // newSunSpecFixture returns a site that reaches its battery over Modbus TCP, on virtual time.
 func newSunSpecFixture(t *testing.T, charge units.WattHours, percentFactor int16) (*fixture, *sunspec.Inverter) {
-	f, address := newFixture(t, charge), sunspectest.ProbeAddress(t)
+	f, address := newFixture(t, charge), loopbacktest.ReserveAddress(t)
 	getNow := func() units.Instant { return f.now }
 	inverter, err := sunspec.NewInverter(f.battery, getNow, sunspec.ScaleFactors{Percent: percentFactor})
 	require.NoError(t, err)

@@ -3,14 +3,12 @@ package telemetry
 import (
 	"context"
 	"log/slog"
-	"net"
 	"sync"
 	"testing"
 	"time"
 
-	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/consensus"
-	"zephra.example/zephra/internal/peer"
+	"zephra.example/zephra/internal/peer/peertest"
 	"zephra.example/zephra/internal/units"
 )
 
@@ -24,7 +22,7 @@ const (
 type testCluster struct {
 	t               testing.TB
 	ctx             context.Context
-	authority       *auth.Authority
+	network         *peertest.Network
 	checkpointBytes int
 	members         []consensus.Member
 	directories     map[units.NodeID]string
@@ -32,51 +30,30 @@ type testCluster struct {
 }
 
 func startCluster(t testing.TB, checkpointBytes int) *testCluster {
-	authority, err := auth.NewAuthority()
-	requireNoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	c := &testCluster{t: t, ctx: ctx, authority: authority, checkpointBytes: checkpointBytes,
+	c := &testCluster{t: t, ctx: ctx, network: peertest.NewNetwork(t, voterCount), checkpointBytes: checkpointBytes,
 		directories: map[units.NodeID]string{}, services: map[units.NodeID]*Service{}}
-	listeners := map[units.NodeID]net.Listener{}
 	for id := units.NodeID(1); id <= voterCount; id++ {
-		listeners[id], c.directories[id] = c.openListener("127.0.0.1:0"), t.TempDir()
-		c.members = append(c.members, consensus.Member{ID: id, Address: listeners[id].Addr().String()})
+		c.directories[id] = t.TempDir()
+		c.members = append(c.members, consensus.Member{ID: id, Address: c.network.GetAddress(id)})
 	}
 	t.Cleanup(func() {
 		for id := range c.services {
 			c.stopNode(id)
 		}
 	})
-	for id, listener := range listeners {
-		requireNoError(t, Format(c.directories[id], c.members))
-		c.startNode(id, listener)
+	for id, directory := range c.directories {
+		requireNoError(t, Format(directory, c.members))
+		c.startNode(id)
 	}
-	c.startNode(gatewayID, nil)
+	c.startNode(gatewayID)
 	return c
 }
 
-func (c *testCluster) openListener(address string) net.Listener {
-	listener, err := new(net.ListenConfig).Listen(c.ctx, "tcp", address)
-	requireNoError(c.t, err)
-	return listener
-}
-
-func (c *testCluster) startNode(id units.NodeID, listener net.Listener) {
-	pair, err := c.authority.IssueNode(id, nil)
-	requireNoError(c.t, err)
-	credentials, err := auth.ParseCredentials(c.authority.Certificate, pair)
-	requireNoError(c.t, err)
-	logger := slog.New(slog.DiscardHandler)
-	transport := peer.Start(peer.Config{ID: id, Credentials: credentials, Listener: listener, Logger: logger})
-	addresses := map[units.NodeID]string{}
-	for _, member := range c.members {
-		addresses[member.ID] = member.Address
-	}
-	delete(addresses, id)
-	transport.SetPeers(addresses)
-	service, err := Open(Config{ID: id, Directory: c.directories[id], Members: c.members, Transport: transport,
-		ReplicationChannel: 1, IngestChannel: 2, Logger: logger, checkpointBytes: c.checkpointBytes})
+func (c *testCluster) startNode(id units.NodeID) {
+	service, err := Open(Config{ID: id, Directory: c.directories[id], Members: c.members, Transport: c.network.StartTransport(id),
+		ReplicationChannel: 1, IngestChannel: 2, Logger: slog.New(slog.DiscardHandler), checkpointBytes: c.checkpointBytes})
 	requireNoError(c.t, err)
 	c.services[id] = service
 }
@@ -86,10 +63,6 @@ func (c *testCluster) stopNode(id units.NodeID) {
 	requireNoError(c.t, c.services[id].config.Transport.Close())
 	requireNoError(c.t, c.services[id].Close())
 	delete(c.services, id)
-}
-
-func (c *testCluster) restartVoter(id units.NodeID) {
-	c.startNode(id, c.openListener(c.members[id-1].Address))
 }
 
 func (c *testCluster) waitForLeader() units.NodeID {

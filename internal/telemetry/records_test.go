@@ -72,7 +72,7 @@ func TestRecordsFromAGatewayReachAnEmptyDisk(t *testing.T) {
 	leader := c.waitForLeader()
 	c.stopNode(leader)
 	c.directories[leader] = t.TempDir()
-	c.restartVoter(leader)
+	c.startNode(leader)
 	for !c.services[leader].IsCaughtUp() {
 		require.NoError(t, c.services[gatewayID].SaveRecords(c.ctx, AuditRecords, records[:1]))
 	}

@@ -48,7 +48,7 @@ func TestLeaderReturnsWithIntactStaleOrEmptyDisk(t *testing.T) {
 		switch disk {
 		case "stale":
 			requireNoError(t, os.CopyFS(backup, os.DirFS(directory)))
-			c.restartVoter(leader)
+			c.startNode(leader)
 			submitMore()()
 			c.requireSaved(histories, savedCount)
 			c.stopNode(leader)
@@ -57,7 +57,7 @@ func TestLeaderReturnsWithIntactStaleOrEmptyDisk(t *testing.T) {
 			requireNoError(t, os.RemoveAll(directory))
 		}
 		submitMore()()
-		c.restartVoter(leader)
+		c.startNode(leader)
 		c.requireSaved(histories, savedCount)
 	}
 }
@@ -82,7 +82,7 @@ func TestNothingIsConfirmedWithoutAMajority(t *testing.T) {
 	}
 
 	for _, member := range c.members {
-		c.restartVoter(member.ID)
+		c.startNode(member.ID)
 	}
 	c.submitRange(gatewayID, Backlog, histories, 10, 20)()
 	c.requireSaved(histories, 20)
@@ -111,14 +111,14 @@ func TestCorruptStoreIsRecoveredFromOtherVoters(t *testing.T) {
 				requireNoError(t, os.WriteFile(path, data, 0o600))
 			}
 
-			c.restartVoter(1)
+			c.startNode(1)
 			if !isFoundAtOpen {
 				if _, err := c.services[1].ListReadings(c.ctx, ReadingQuery{Range: allTime, Limit: 1}); err == nil {
 					t.Fatal("a query of a corrupt block succeeded")
 				}
 				requireEqual(t, "the service's error is logstore.ErrCorrupt", true, errors.Is(c.services[1].Err(), logstore.ErrCorrupt))
 				c.stopNode(1)
-				c.restartVoter(1)
+				c.startNode(1)
 			}
 			c.requireSaved(histories, 300)
 			renamed, err := filepath.Glob(filepath.Join(c.directories[1], storeDirectoryName+".corrupt-*"))

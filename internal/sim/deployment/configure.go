@@ -3,8 +3,6 @@ package deployment
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,35 +15,6 @@ import (
 	"zephra.example/zephra/internal/units"
 )
 
-// Nodes listen below Linux's ephemeral port range, so that no outgoing connection takes the port of a killed node.
-const (
-	firstPort = 10_000
-	portCount = 22_000
-)
-
-// reserveAddresses returns count loopback addresses that can be bound now. It holds the UDP port of each
-// until Stop, as a lock against concurrent deployments while the TCP port is unbound.
-func (d *Deployment) reserveAddresses(count int) ([]string, error) {
-	var addresses []string
-	for _, offset := range rand.Perm(portCount) {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+offset)
-		lock, err := net.ListenPacket("udp", address)
-		if err != nil {
-			continue
-		}
-		d.portLocks = append(d.portLocks, lock)
-		listener, err := net.Listen("tcp", address)
-		if err != nil {
-			continue
-		}
-		_ = listener.Close()
-		if addresses = append(addresses, address); len(addresses) == count {
-			return addresses, nil
-		}
-	}
-	return nil, fmt.Errorf("could bind %d loopback ports, expected %d", len(addresses), count)
-}
-
 // GetProfilePath returns the operator profile with which the CLI reaches the cluster.
 func (d *Deployment) GetProfilePath() string {
 	return config.GetProfileFile(d.cluster.Directory)
@@ -56,7 +25,7 @@ func (d *Deployment) createCluster() error {
 		d.cluster = *d.options.Cluster
 		return nil
 	}
-	free, err := d.reserveAddresses(3 * (d.Plan.Replicas + d.Plan.Gateways))
+	free, err := d.ports.ReserveAddresses(3 * (d.Plan.Replicas + d.Plan.Gateways))
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -16,6 +15,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/clock"
+	"zephra.example/zephra/internal/loopback"
 	"zephra.example/zephra/internal/sim/process"
 	"zephra.example/zephra/internal/sim/relay"
 	"zephra.example/zephra/internal/sim/scenario"
@@ -51,7 +51,7 @@ type Deployment struct {
 	cluster        Cluster
 	siteProcesses  []*siteProcess
 	relayProcesses []*process.Process
-	portLocks      []net.PacketConn
+	ports          loopback.Reservation
 	// nodeRelay, and the element of siteRelays for a site index, are nil if that traffic is direct.
 	nodeRelay  *relay.Controller
 	siteRelays []*relay.Controller
@@ -132,9 +132,7 @@ func (d *Deployment) CheckExits() (err error) {
 // Stop kills every process and waits for it.
 func (d *Deployment) Stop() {
 	_ = ForEach(d.listProcesses(), func(child *process.Process) error { child.Kill(); return nil })
-	for _, lock := range d.portLocks {
-		_ = lock.Close()
-	}
+	d.ports.Close()
 }
 
 // ForEach calls function on every item, with bounded parallelism, and returns the first error.

@@ -2,8 +2,6 @@
 package sunspectest
 
 import (
-	"fmt"
-	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -14,6 +12,7 @@ import (
 
 	"zephra.example/zephra/internal/device/simulated"
 	"zephra.example/zephra/internal/device/sunspec"
+	"zephra.example/zephra/internal/loopback/loopbacktest"
 	"zephra.example/zephra/internal/siteconfig"
 	"zephra.example/zephra/internal/units"
 )
@@ -44,22 +43,11 @@ type Server struct {
 	battery *simulated.Battery
 }
 
-var probeCount atomic.Uint32
-
-// ProbeAddress returns a free loopback address. Its host differs from those of recent probes and of outgoing
-// connections, so they cannot take its port.
-func ProbeAddress(t testing.TB) string {
-	listener, err := net.Listen("tcp", fmt.Sprintf("127.0.78.%d:0", probeCount.Add(1)%250+1))
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
 // StartServer serves a battery until the end of the test.
 func StartServer(t testing.TB, now func() units.Instant, charge units.WattHours, factors sunspec.ScaleFactors) *Server {
 	battery, err := simulated.NewInMemory(siteconfig.Battery{Capacity: Capacity, RatedPower: RatedPower, InitialCharge: charge}, now)
 	require.NoError(t, err)
-	s := &Server{Address: ProbeAddress(t), battery: battery}
+	s := &Server{Address: loopbacktest.ReserveAddress(t), battery: battery}
 	s.Inverter, err = sunspec.NewInverter(battery, now, factors)
 	require.NoError(t, err)
 	s.SetInterceptor(s.ForwardRequest)
