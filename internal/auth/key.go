@@ -8,11 +8,6 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/pem"
-	"errors"
-	"os"
-	"path/filepath"
-
-	"github.com/google/renameio/v2"
 )
 
 // generateKey returns a new key and its PEM encoding.
@@ -37,16 +32,4 @@ func HashSecret(secret string) string {
 // HashPublicKey returns the fingerprint of certificate's key, which a renewal does not change.
 func HashPublicKey(certificate *x509.Certificate) string {
 	return HashSecret(string(certificate.RawSubjectPublicKeyInfo))
-}
-
-// ReplaceFile writes a key or certificate atomically and durably. Only its owner can read a new file.
-func ReplaceFile(path string, data []byte) error {
-	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

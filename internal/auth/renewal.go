@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"time"
+
+	"zephra.example/zephra/internal/atomicfile"
 )
 
 const (
@@ -62,7 +64,7 @@ func (r Renewal) replaceCertificate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := ReplaceFile(r.CertificateFile, chain); err != nil {
+	if err := atomicfile.Replace(r.CertificateFile, chain); err != nil {
 		return err
 	}
 	r.Credentials.certificate.Store(&certificate)

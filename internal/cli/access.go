@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/atomicfile"
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/config"
 	"zephra.example/zephra/internal/enrollment"
@@ -34,7 +35,7 @@ func bindSecretChange(command *cobra.Command, path *string, generate action[[]by
 		}
 		secrets, err := generate(ctx, api, arguments)
 		if err == nil {
-			err = auth.ReplaceFile(*path, secrets)
+			err = atomicfile.Replace(*path, secrets)
 		}
 		if err != nil {
 			return client.Change{}, err

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/atomicfile"
 	"zephra.example/zephra/internal/backup"
 	"zephra.example/zephra/internal/config"
 )
@@ -31,7 +32,10 @@ func newBackupCommand() *cobra.Command {
 		if manifest, err = backup.Verify(file.Name()); err != nil {
 			return manifest, err
 		}
-		return manifest, file.CloseAtomicallyReplace()
+		if err := file.CloseAtomicallyReplace(); err != nil {
+			return manifest, err
+		}
+		return manifest, atomicfile.SyncDirectory(filepath.Dir(arguments[0]))
 	})
 }
 

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
 
+	"zephra.example/zephra/internal/atomicfile"
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/units"
 )
@@ -32,7 +32,7 @@ func (r issuedRecord) saveFile(directory string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, issuedFileName), data, 0o600)
+	return atomicfile.Replace(filepath.Join(directory, issuedFileName), data)
 }
 
 // NodeIssuer writes further node directories into the directory from InitCluster, which it locks until Close.

@@ -12,7 +12,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"zephra.example/zephra/internal/atomicfile"
 )
 
 // A checkpoint file is: CRC-32 of the remainder (4 bytes), version (1), index (8), state. Integers are big-endian.
@@ -86,16 +86,9 @@ func (m *fileStateMachine) Restore(index uint64, source io.Reader) error {
 	return nil
 }
 
+// writeCheckpoint returns when the checkpoint is durable, so the log can then be compacted.
 func (m *fileStateMachine) writeCheckpoint(index uint64, data []byte) error {
-	directory, err := os.Open(filepath.Dir(m.path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	if err := renameio.WriteFile(m.path, encodeCheckpoint(index, data), 0o600, renameio.WithTempDir(directory.Name())); err != nil {
-		return err
-	}
-	return directory.Sync() // The rename must be durable before the log is compacted.
+	return atomicfile.Replace(m.path, encodeCheckpoint(index, data))
 }
 
 func encodeCheckpoint(index uint64, data []byte) []byte {

@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/atomicfile"
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/auth/authtest"
 	"zephra.example/zephra/internal/center"
@@ -227,7 +228,7 @@ func (c *cluster) setExpiry(certificateFile string, expiresAt time.Time) {
 	leaf.NotAfter = expiresAt
 	block.Bytes, err = x509.CreateCertificate(rand.Reader, leaf, root.Leaf, leaf.PublicKey, root.PrivateKey)
 	require.NoError(c, err)
-	require.NoError(c, auth.ReplaceFile(certificateFile, append(pem.EncodeToMemory(block), chain...)))
+	require.NoError(c, atomicfile.Replace(certificateFile, append(pem.EncodeToMemory(block), chain...)))
 }
 
 // requireOnlyHashStored stops the nodes, and searches their disks and logs.

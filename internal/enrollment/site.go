@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/atomicfile"
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/siteconfig"
 )
@@ -45,10 +46,10 @@ func EnrollSite(ctx context.Context, config siteconfig.Config, site siteconfig.S
 	if err != nil {
 		return err
 	}
-	if err := auth.ReplaceFile(site.CertificateFile, chain); err != nil {
+	if err := atomicfile.Replace(site.CertificateFile, chain); err != nil {
 		return err
 	}
-	if err := auth.ReplaceFile(site.KeyFile, keyData); err != nil {
+	if err := atomicfile.Replace(site.KeyFile, keyData); err != nil {
 		return err
 	}
 	return os.Remove(pendingFile)
@@ -64,7 +65,7 @@ func prepareKey(keyFile, pendingFile, secret string) ([]byte, error) {
 			return nil, err
 		}
 		if bytes.HasPrefix(data, header) {
-			return data, auth.ReplaceFile(pendingFile, data)
+			return data, atomicfile.Replace(pendingFile, data)
 		}
 	}
 	pair, err := auth.GenerateSelfSignedPair()
@@ -72,7 +73,7 @@ func prepareKey(keyFile, pendingFile, secret string) ([]byte, error) {
 		return nil, err
 	}
 	data := slices.Concat(header, pair.Key, pair.Certificate)
-	return data, auth.ReplaceFile(pendingFile, data)
+	return data, atomicfile.Replace(pendingFile, data)
 }
 
 // StartRenewal keeps the site's certificate valid until ctx ends. It does not wait for a node.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"zephra.example/zephra/internal/atomicfile"
 )
 
 // Load reads and validates the file at path, applies defaults and resolves relative paths.
@@ -50,10 +52,7 @@ func Save(path string, config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(path+".tmp", data, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".tmp", path)
+	return atomicfile.ReplaceWithoutSync(path, data)
 }
 
 // WithDefaults returns the parameters with each unset optional field at its default.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/atomicfile"
 	"zephra.example/zephra/internal/config"
 	"zephra.example/zephra/internal/sim/process"
 	"zephra.example/zephra/internal/sim/scenario"
@@ -99,8 +100,7 @@ func (n *Node) StepClock(offset time.Duration) error {
 	n.clockMutex.Lock()
 	defer n.clockMutex.Unlock()
 	n.clockOffset += offset
-	temporaryPath := n.clockOffsetPath + ".tmp"
-	return errors.Join(os.WriteFile(temporaryPath, []byte(n.clockOffset.String()), 0o600), os.Rename(temporaryPath, n.clockOffsetPath), n.Reload())
+	return errors.Join(atomicfile.ReplaceWithoutSync(n.clockOffsetPath, []byte(n.clockOffset.String())), n.Reload())
 }
 
 // siteProcess is a zephra-site process.
