@@ -2,6 +2,7 @@
 name: steady-1000
 seed: 11
 duration: 30s
+warm_up: 3s
 gateways: 0
 commitment_mwh: 150
 fleet:

@@ -2,6 +2,7 @@
 name: steady-16000
 seed: 11
 duration: 30s
+warm_up: 22s
 gateways: 0
 commitment_mwh: 2400
 fleet:

@@ -2,6 +2,7 @@
 name: steady-4000
 seed: 11
 duration: 30s
+warm_up: 7s
 gateways: 0
 commitment_mwh: 600
 fleet:

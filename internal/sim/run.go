@@ -74,6 +74,9 @@ func recordMembers(recorder history.Recorder, plan *scenario.Plan) {
 // measureRun applies the load and the events that includeEvent accepts, and records the final state and the run.
 func measureRun(ctx context.Context, target *deployment.Deployment, recorder history.Recorder, announce func(stage string), includeEvent func(index int) bool) error {
 	plan := target.Plan
+	if !load.SleepUntil(ctx, clock.Now().Add(plan.WarmUp)) {
+		return context.Cause(ctx)
+	}
 	status, err := target.Client.GetFleetStatus(ctx)
 	if err != nil {
 		return err

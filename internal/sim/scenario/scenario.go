@@ -27,6 +27,7 @@ type Scenario struct {
 	Name          string        `yaml:"name"`
 	Seed          int64         `yaml:"seed"`
 	Duration      time.Duration `yaml:"duration"`
+	WarmUp        time.Duration `yaml:"warm_up"`
 	StartTime     time.Time     `yaml:"start_time"`
 	Replicas      int           `yaml:"replicas"`
 	Gateways      int           `yaml:"gateways"`

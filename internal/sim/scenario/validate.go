@@ -50,6 +50,7 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 func (s *Scenario) Validate() error {
 	problems := []error{
 		checkBounds("duration", s.Duration, time.Second, maxDuration),
+		checkBounds("warm_up", s.WarmUp, 0, maxDuration),
 		checkChoice("replicas", s.Replicas, 3, 5),
 		checkBounds("gateways", s.Gateways, 0, maxGatewayCount),
 		checkBounds("commitment_mwh", s.CommitmentMWh, 0, maxMagnitude),
