@@ -4,73 +4,18 @@ import (
 	"bufio"
 	"encoding/json"
 	"io"
-	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/sim/scenario"
 )
-
-const moduleRoot = "../.."
-
-// buildPrograms builds both programs into a new directory and returns the path of zephra.
-func buildPrograms(t *testing.T) string {
-	t.Helper()
-	// The test cache tracks only the files that this process accesses, not those that the compiler reads.
-	for _, name := range []string{"client", "cmd", "internal"} {
-		requireNoError(t, filepath.Walk(filepath.Join(moduleRoot, name), func(_ string, _ fs.FileInfo, err error) error { return err }))
-	}
-	directory := t.TempDir()
-	if output, err := exec.Command("go", "build", "-C", moduleRoot, "-o", directory, "./cmd/zephra", "./cmd/zephra-site").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, output)
-	}
-	return filepath.Join(directory, "zephra")
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-// runProgram requires the exit code expectedCode and returns the output.
-func runProgram(t *testing.T, expectedCode int, executable string, arguments ...string) string {
-	t.Helper()
-	command := newCommand(t, executable, arguments...)
-	output, err := command.CombinedOutput()
-	if command.ProcessState.ExitCode() != expectedCode {
-		t.Fatalf("zephra %v: expected exit code %d, actual %v\n%s", arguments, expectedCode, err, output)
-	}
-	return string(output)
-}
-
-func newCommand(t *testing.T, executable string, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(t.Context(), executable, arguments...)
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	return command
-}
-
-// countProcesses returns the number of running processes whose program is beside executable.
-func countProcesses(t *testing.T, executable string) (count int) {
-	t.Helper()
-	processes, err := procfs.AllProcs()
-	requireNoError(t, err)
-	for _, process := range processes {
-		if path, _ := process.Executable(); filepath.Dir(path) == filepath.Dir(executable) {
-			count++
-		}
-	}
-	return count
-}
 
 func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 	if testing.Short() {
@@ -88,7 +33,7 @@ func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 			t.Parallel()
 			path, outputDirectory := filepath.Join(moduleRoot, "scenarios", "small", name+".yaml"), t.ArtifactDir()
 			source, err := scenario.ReadFile(path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			runProgram(t, 0, executable, "sim", "run", path, "--output", outputDirectory)
 			if name == "mass-reconnect" {
 				scanHistory(t, outputDirectory, func(record history.Record) {
@@ -99,14 +44,14 @@ func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 			}
 
 			data, err := os.ReadFile(filepath.Join(outputDirectory, "report.json"))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			var report struct {
 				SiteCount int                 `json:"site_count"`
 				Delivery  struct{ Count int } `json:"delivery_latency_ms"`
 				Readings  struct{ Stored int }
 				Windows   []json.RawMessage
 			}
-			requireNoError(t, json.Unmarshal(data, &report))
+			require.NoError(t, json.Unmarshal(data, &report))
 			if report.SiteCount != source.Fleet.CountSites() || len(report.Windows) != len(source.Events) || report.Delivery.Count == 0 || report.Readings.Stored == 0 {
 				t.Errorf("expected %d sites, %d windows, delivered orders and stored readings; actual report:\n%s", source.Fleet.CountSites(), len(source.Events), data)
 			}
@@ -129,13 +74,13 @@ func TestSimRunExitCodes(t *testing.T) {
 	} {
 		directory := t.TempDir()
 		path, existingPath := filepath.Join(directory, "scenario.yaml"), filepath.Join(directory, testCase.existingName)
-		requireNoError(t, os.WriteFile(path, []byte(testCase.file), 0o600))
-		requireNoError(t, os.Mkdir(existingPath, 0o700))
+		require.NoError(t, os.WriteFile(path, []byte(testCase.file), 0o600))
+		require.NoError(t, os.Mkdir(existingPath, 0o700))
 		if output := runProgram(t, testCase.expectedCode, executable, "sim", "run", path, "--output", directory); !strings.Contains(output, testCase.expectedOutput) {
 			t.Errorf("expected output containing %q, actual:\n%s", testCase.expectedOutput, output)
 		}
 		_, err := os.Stat(existingPath)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -147,8 +92,8 @@ func TestDemoLeavesNoProcess(t *testing.T) {
 		demo := newCommand(t, executable, "demo", "--sites", "20")
 		demo.Env, demo.Stderr = append(os.Environ(), "TMPDIR="+temporaryDirectory), t.Output()
 		output, err := demo.StdoutPipe()
-		requireNoError(t, err)
-		requireNoError(t, demo.Start())
+		require.NoError(t, err)
+		require.NoError(t, demo.Start())
 		profilePath := readProfilePath(t, output)
 		if status := runProgram(t, 0, executable, "status", "--profile", profilePath); !strings.Contains(status, "north") {
 			t.Errorf("expected the status to list the region north, actual:\n%s", status)
@@ -157,7 +102,7 @@ func TestDemoLeavesNoProcess(t *testing.T) {
 			t.Errorf("expected the demo, 3 replicas, 1 relay and 1 site process, actual %d processes", count)
 		}
 
-		requireNoError(t, demo.Process.Signal(signal))
+		require.NoError(t, demo.Process.Signal(signal))
 		err = demo.Wait()
 		if files, _ := os.ReadDir(temporaryDirectory); signal == syscall.SIGINT && (err != nil || len(files) > 0) {
 			t.Errorf("after SIGINT: expected exit code 0 and no files, actual %v and %v", err, files)

@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -102,22 +101,6 @@ func (o *clusterOperator) waitForVoters(expectedIDs ...uint64) {
 		}
 	})
 	o.t.Logf("voters %v after %v", expectedIDs, time.Since(startedAt))
-}
-
-type recorderFunc func(history.Record)
-
-func (f recorderFunc) Append(record history.Record) { f(record) }
-
-func scanHistory(t *testing.T, outputDirectory string, visit recorderFunc) {
-	paths, err := filepath.Glob(filepath.Join(outputDirectory, "history", "*"+history.Extension))
-	require.NoError(t, err)
-	require.NotEmpty(t, paths)
-	for _, path := range paths {
-		file, err := os.Open(path)
-		require.NoError(t, err)
-		require.NoError(t, history.Decode(file, visit))
-		require.NoError(t, file.Close())
-	}
 }
 
 func requireNoFallback(t *testing.T, outputDirectory string) {
