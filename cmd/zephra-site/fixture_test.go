@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/history"
@@ -51,17 +53,17 @@ type fixture struct {
 func newFixture(t *testing.T, siteCount int) *fixture {
 	f := &fixture{t: t, directory: t.TempDir(), statuses: map[string]wire.Status{}, stored: map[lease.Anchor]bool{}}
 	authority, err := auth.NewAuthority()
-	f.requireSuccess(err)
+	require.NoError(f.t, err)
 	pair, err := authority.IssueNode(1, nil)
-	f.requireSuccess(err)
+	require.NoError(f.t, err)
 	credentials, err := auth.ParseCredentials(authority.Certificate, pair)
-	f.requireSuccess(err)
+	require.NoError(f.t, err)
 	f.serverTLS = credentials.NewMutualServerConfig()
 	f.config = siteconfig.Config{CAFile: f.writeFile("ca.pem", authority.Certificate), BatteryStateFile: "batteries", HistoryFile: "history.jsonl"}
 	for index := range siteCount {
 		id := fmt.Sprintf("north-%d", index)
 		pair, err := authority.IssueSite(id)
-		f.requireSuccess(err)
+		require.NoError(f.t, err)
 		f.config.Sites = append(f.config.Sites, siteconfig.Site{
 			ID: id, CertificateFile: f.writeFile(id+".pem", pair.Certificate), KeyFile: f.writeFile(id+".key", pair.Key),
 			DataDirectory: id, ClockDriftPPM: 200,
@@ -72,15 +74,8 @@ func newFixture(t *testing.T, siteCount int) *fixture {
 	return f
 }
 
-func (f *fixture) requireSuccess(err error) {
-	f.t.Helper()
-	if err != nil {
-		f.t.Fatal(err)
-	}
-}
-
 func (f *fixture) writeFile(name string, data []byte) string {
-	f.requireSuccess(os.WriteFile(filepath.Join(f.directory, name), data, 0o600))
+	require.NoError(f.t, os.WriteFile(filepath.Join(f.directory, name), data, 0o600))
 	return name
 }
 
@@ -92,7 +87,7 @@ func (f *fixture) addNode(serve func(net.Conn) error) {
 // startListener calls serve for each connection to the returned address, and then closes the connection.
 func (f *fixture) startListener(serve func(net.Conn) error) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	f.requireSuccess(err)
+	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for {
@@ -174,14 +169,14 @@ func (f *fixture) setDropping(isDropping bool) {
 
 func (f *fixture) saveConfig() string {
 	path := filepath.Join(f.directory, "site.json")
-	f.requireSuccess(siteconfig.Save(path, f.config))
+	require.NoError(f.t, siteconfig.Save(path, f.config))
 	return path
 }
 
 func (f *fixture) startProcess(flags ...string) *exec.Cmd {
 	command := exec.CommandContext(f.t.Context(), os.Args[0], append(flags, "--config", f.saveConfig())...)
 	command.Env, command.Stderr = append(os.Environ(), mainVariable+"=1", "GORACE=halt_on_error=1"), f.t.Output()
-	f.requireSuccess(command.Start())
+	require.NoError(f.t, command.Start())
 	f.t.Cleanup(func() { _ = command.Wait() })
 	return command
 }

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/siteconfig"
@@ -25,13 +27,13 @@ func TestUnconfirmedReadingsSurviveSIGKILL(t *testing.T) {
 	f.setDropping(true)
 	process := f.startProcess()
 	f.waitForStatuses("has sent 4 readings", func(status wire.Status) bool { return status.Anchor.Sequence >= 4 })
-	f.requireSuccess(process.Process.Kill())
+	require.NoError(f.t, process.Process.Kill())
 	_ = process.Wait()
 
 	data, err := os.ReadFile(filepath.Join(f.directory, f.config.HistoryFile))
-	f.requireSuccess(err)
+	require.NoError(f.t, err)
 	produced := producedReadings{}
-	f.requireSuccess(history.Decode(bytes.NewReader(data), produced))
+	require.NoError(f.t, history.Decode(bytes.NewReader(data), produced))
 	if len(produced) != len(f.config.Sites) {
 		t.Fatalf("history has %d boots, expected %d", len(produced), len(f.config.Sites))
 	}
@@ -64,9 +66,9 @@ func TestStalledSpoolDelaysNoEnvelope(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	spoolDirectory := filepath.Join(f.directory, "north-0", "spool")
-	f.requireSuccess(os.MkdirAll(spoolDirectory, 0o700))
+	require.NoError(f.t, os.MkdirAll(spoolDirectory, 0o700))
 	// Opening a FIFO without a writer blocks, as a stalled disk does.
-	f.requireSuccess(syscall.Mkfifo(filepath.Join(spoolDirectory, fmt.Sprintf("%016x-%016x-%016x.v1", 1, 1, 1)), 0o600))
+	require.NoError(f.t, syscall.Mkfifo(filepath.Join(spoolDirectory, fmt.Sprintf("%016x-%016x-%016x.v1", 1, 1, 1)), 0o600))
 	f.startProcess()
 	f.waitForStatuses("is renewed while its backlog is blocked", func(status wire.Status) bool {
 		firstReading := lease.Anchor{BootID: status.Anchor.BootID, Sequence: 1}
@@ -82,26 +84,26 @@ func TestSIGHUPInjectsFaultsAndSIGTERMExitsCleanly(t *testing.T) {
 	f.config.Sites[0].ClockOffsetMillis = (2 * time.Hour).Milliseconds()
 	f.config.Sites[0].Battery.Events = []siteconfig.BatteryEvent{{Action: siteconfig.ActionFail}}
 	f.saveConfig()
-	f.requireSuccess(process.Process.Signal(syscall.SIGHUP))
+	require.NoError(f.t, process.Process.Signal(syscall.SIGHUP))
 	f.waitForStatuses("shows the clock step and the failure", func(status wire.Status) bool {
 		return time.Until(time.UnixMilli(status.SiteUnixMilli)) > time.Hour && status.Flags&wire.FlagDeviceFault != 0 && status.Power == 0
 	})
-	f.requireSuccess(process.Process.Signal(syscall.SIGTERM))
-	f.requireSuccess(process.Wait())
+	require.NoError(f.t, process.Process.Signal(syscall.SIGTERM))
+	require.NoError(f.t, process.Wait())
 }
 
 func TestWriteToReloadFIFOInjectsFaults(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1)
 	fifoPath := filepath.Join(f.directory, "reload")
-	f.requireSuccess(syscall.Mkfifo(fifoPath, 0o600))
+	require.NoError(f.t, syscall.Mkfifo(fifoPath, 0o600))
 	f.startProcess("--reload-fifo", fifoPath)
 	f.waitForStatuses("delivers its setpoint", func(status wire.Status) bool { return status.Power == testSetpoint })
 	f.config.Sites[0].Battery.Events = []siteconfig.BatteryEvent{{Action: siteconfig.ActionFail}}
 	if err := watchFIFO(f.saveConfig(), nil); err == nil {
 		t.Error("watchFIFO accepted a regular file")
 	}
-	f.requireSuccess(os.WriteFile(fifoPath, []byte("\n"), 0))
+	require.NoError(f.t, os.WriteFile(fifoPath, []byte("\n"), 0))
 	f.waitForStatuses("shows the failure", func(status wire.Status) bool { return status.Flags&wire.FlagDeviceFault != 0 })
 }
 

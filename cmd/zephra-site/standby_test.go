@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/site"
 	"zephra.example/zephra/internal/wire"
 )
@@ -86,7 +88,7 @@ func TestFailoverUsesOnlyALiveStandby(t *testing.T) {
 			f := newStandbyFixture(t)
 			primary, standby := f.connectSite()
 			injectedAt := time.Now()
-			f.requireSuccess(test.injectFault(primary, standby))
+			require.NoError(f.t, test.injectFault(primary, standby))
 			if isStandby := f.receiveConnection(f.hellos) == standby; isStandby != test.isStandbyExpected {
 				t.Errorf("Hello is on the standby connection: %v, expected %v", isStandby, test.isStandbyExpected)
 			}
@@ -105,8 +107,8 @@ func assertNoHandshakeTimeout(t *testing.T, start time.Time) {
 func TestStandbyIsReopenedUnlessTheNodeIsFull(t *testing.T) {
 	f := newStandbyFixture(t)
 	_, standby := f.connectSite()
-	f.requireSuccess(wire.WriteFrame(standby, &wire.Refusal{Reason: "no quorum"}))
-	f.requireSuccess(wire.WriteFrame(f.receiveConnection(f.standbys), &wire.Refusal{Reason: wire.ReasonStandbyFull}))
+	require.NoError(f.t, wire.WriteFrame(standby, &wire.Refusal{Reason: "no quorum"}))
+	require.NoError(f.t, wire.WriteFrame(f.receiveConnection(f.standbys), &wire.Refusal{Reason: wire.ReasonStandbyFull}))
 	f.assertNoStandby()
 }
 

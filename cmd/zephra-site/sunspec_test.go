@@ -30,23 +30,23 @@ func (f *fixture) startCluster() *client.Client {
 		spec.Voters, f.config.Nodes = append(spec.Voters, addresses), append(f.config.Nodes, addresses.Site)
 	}
 	directory := f.t.TempDir()
-	f.requireSuccess(config.InitCluster(directory, spec))
+	require.NoError(f.t, config.InitCluster(directory, spec))
 	for index := range spec.Voters {
 		node, err := config.LoadNode(config.GetNodeFile(directory, units.NodeID(index+1)))
-		f.requireSuccess(err)
+		require.NoError(f.t, err)
 		options, result := center.Options{Node: node, WallClock: new(clock.Clock), Logger: slog.New(slog.DiscardHandler)}, make(chan error, 1)
 		go func() { result <- center.Run(f.t.Context(), options) }()
-		f.t.Cleanup(func() { f.requireSuccess(<-result) })
+		f.t.Cleanup(func() { require.NoError(f.t, <-result) })
 	}
 	f.config.CAFile = config.GetCAFile(directory)
 	issuer, err := config.OpenSiteIssuer(directory)
-	f.requireSuccess(err)
-	f.requireSuccess(issuer.Issue(f.config.Sites[0].ID, f.config.Sites[0].CertificateFile, f.config.Sites[0].KeyFile))
+	require.NoError(f.t, err)
+	require.NoError(f.t, issuer.Issue(f.config.Sites[0].ID, f.config.Sites[0].CertificateFile, f.config.Sites[0].KeyFile))
 	profile, err := config.LoadProfile(config.GetProfileFile(directory))
-	f.requireSuccess(err)
+	require.NoError(f.t, err)
 	profile.Timeout = time.Minute
 	api, err := client.New(profile)
-	f.requireSuccess(err)
+	require.NoError(f.t, err)
 	f.t.Cleanup(api.Close)
 	return api
 }

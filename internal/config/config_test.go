@@ -6,16 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/units"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newTestSpec() ClusterSpec {
 	var nodes []Addresses
@@ -28,29 +23,29 @@ func newTestSpec() ClusterSpec {
 // initTestCluster returns the cluster directory and the content of the first node.yaml.
 func initTestCluster(t testing.TB) (directory, nodeText string) {
 	directory = t.TempDir()
-	requireNoError(t, InitCluster(directory, newTestSpec()))
+	require.NoError(t, InitCluster(directory, newTestSpec()))
 	data, err := os.ReadFile(GetNodeFile(directory, 1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return directory, string(data)
 }
 
 func TestNodeDirectoriesAreSelfContained(t *testing.T) {
 	directory, nodeText := initTestCluster(t)
 	operator, err := LoadProfile(GetProfileFile(directory))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reader, err := LoadProfile(filepath.Join(directory, "read-only.yaml"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if strings.Contains(nodeText, operator.Token) {
 		t.Error("node.yaml contains the operator's secret")
 	}
 	for id, isGateway := range map[units.NodeID]bool{1: false, 4: true} {
 		moved := filepath.Join(t.TempDir(), "moved")
-		requireNoError(t, os.Rename(filepath.Dir(GetNodeFile(directory, id)), moved))
+		require.NoError(t, os.Rename(filepath.Dir(GetNodeFile(directory, id)), moved))
 		node, err := LoadNode(filepath.Join(moved, "node.yaml"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		credentials, err := auth.LoadCredentials(node.CAFile, node.CertificateFile, node.KeyFile)
-		requireNoError(t, err)
-		requireNoError(t, credentials.GetCertificate().Leaf.VerifyHostname("127.0.0.1"))
+		require.NoError(t, err)
+		require.NoError(t, credentials.GetCertificate().Leaf.VerifyHostname("127.0.0.1"))
 		if _, err := os.Stat(filepath.Join(node.DataDirectory, ControlDirectory)); os.IsNotExist(err) != isGateway || node.IsGateway() != isGateway {
 			t.Errorf("node %d: expected gateway %t, actual %t with control directory error %v", id, isGateway, node.IsGateway(), err)
 		}
@@ -63,11 +58,11 @@ func TestNodeDirectoriesAreSelfContained(t *testing.T) {
 func TestSecretsAreReadableByOwnerOnly(t *testing.T) {
 	directory, _ := initTestCluster(t)
 	issuer, err := OpenSiteIssuer(directory)
-	requireNoError(t, err)
-	requireNoError(t, issuer.Issue("north-0", filepath.Join(directory, "site.pem"), filepath.Join(directory, "site-key.pem")))
+	require.NoError(t, err)
+	require.NoError(t, issuer.Issue("north-0", filepath.Join(directory, "site.pem"), filepath.Join(directory, "site-key.pem")))
 	for _, name := range []string{"ca-key.pem", "operator.yaml", "read-only.yaml", "node-1/node-key.pem", "site-key.pem"} {
 		info, err := os.Stat(filepath.Join(directory, name))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if info.Mode().Perm() != 0o600 {
 			t.Errorf("mode of %s: expected 0600, actual %v", name, info.Mode())
 		}
@@ -94,7 +89,7 @@ func TestInvalidSpecWritesNothing(t *testing.T) {
 
 func loadNodeText(t *testing.T, text string) (*Node, error) {
 	path := filepath.Join(t.TempDir(), "node.yaml")
-	requireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
 	return LoadNode(path)
 }
 

@@ -12,22 +12,17 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/units"
 )
 
 const testShardCount = 4
 
-func requireSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // appendConcurrently appends the times 1 to recordCount on each shard, and calls onAppend after each.
 func appendConcurrently(t *testing.T, path string, recordCount int, onAppend func(Record)) {
 	writer, err := OpenMappedWriter(path)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	var group sync.WaitGroup
 	for index := range testShardCount {
 		shard, record := writer.NewShard(), Record{Site: strings.Repeat("s", 1+300*index), Fallback: &Fallback{}}
@@ -40,15 +35,15 @@ func appendConcurrently(t *testing.T, path string, recordCount int, onAppend fun
 		})
 	}
 	group.Wait()
-	requireSuccess(t, writer.Close())
+	require.NoError(t, writer.Close())
 }
 
 // readLastTimes fails unless the times of each site count up from 1.
 func readLastTimes(t *testing.T, path string) (lastTimes map[string]units.Instant, content []byte) {
 	content, err := os.ReadFile(path)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	var records recordList
-	requireSuccess(t, Decode(bytes.NewReader(content), &records))
+	require.NoError(t, Decode(bytes.NewReader(content), &records))
 	lastTimes = map[string]units.Instant{}
 	for _, record := range records {
 		if record.Header != nil {
@@ -91,11 +86,11 @@ func TestAppendedRecordsSurviveSIGKILL(t *testing.T) {
 		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run", t.Name())
 		child.Env = append(os.Environ(), pathVariable+"="+path)
 		output, err := child.StdoutPipe()
-		requireSuccess(t, err)
-		requireSuccess(t, child.Start())
+		require.NoError(t, err)
+		require.NoError(t, child.Start())
 		site, _, err := bufio.NewReader(output).ReadLine()
-		requireSuccess(t, err)
-		requireSuccess(t, child.Process.Kill())
+		require.NoError(t, err)
+		require.NoError(t, child.Process.Kill())
 		_ = child.Wait()
 		appendToFile(t, path, Record{Time: 1, Site: "restarted", Fallback: &Fallback{}})
 		if lastTimes, _ := readLastTimes(t, path); lastTimes[string(site)] < acknowledgedCount || lastTimes["restarted"] != 1 {
@@ -110,7 +105,7 @@ func TestDecodeSkipsInterruptedLines(t *testing.T) {
 
 func TestOversizedRecordIsReportedByClose(t *testing.T) {
 	writer, err := OpenMappedWriter(filepath.Join(t.TempDir(), "site"+Extension))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	writer.NewShard().Append(Record{Site: strings.Repeat("s", blockSize)})
 	if err := writer.Close(); err == nil || !strings.Contains(err.Error(), "expected fewer than 32768") {
 		t.Errorf("error is %v, expected one that names the limit", err)
@@ -119,7 +114,7 @@ func TestOversizedRecordIsReportedByClose(t *testing.T) {
 
 func BenchmarkParallelAppend(b *testing.B) {
 	writer, err := OpenMappedWriter(filepath.Join(b.TempDir(), "site"+Extension))
-	requireSuccess(b, err)
+	require.NoError(b, err)
 	for name, createRecorder := range map[string]func() Recorder{
 		"write": func() Recorder { return writer.writer },
 		"mmap":  func() Recorder { return writer.NewShard() },
@@ -133,5 +128,5 @@ func BenchmarkParallelAppend(b *testing.B) {
 			})
 		})
 	}
-	requireSuccess(b, writer.Close())
+	require.NoError(b, writer.Close())
 }

@@ -76,7 +76,7 @@ func newCommand(t *testing.T, executable string, arguments ...string) *exec.Cmd 
 func countProcesses(t *testing.T, executable string) (count int) {
 	t.Helper()
 	processes, err := procfs.AllProcs()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, process := range processes {
 		if path, _ := process.Executable(); filepath.Dir(path) == filepath.Dir(executable) {
 			count++

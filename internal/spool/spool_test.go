@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"zephra.example/zephra/internal/lease"
@@ -25,13 +26,6 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func requireSuccess(t rapid.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func createReading(bootID lease.BootID, sequence uint64) wire.Reading {
 	return wire.Reading{
 		BootID: bootID, Sequence: sequence, SiteUnixMilli: 3, SampledAt: 4, Charge: units.WattHours(5 * sequence),
@@ -41,21 +35,21 @@ func createReading(bootID lease.BootID, sequence uint64) wire.Reading {
 
 func openSpool(t rapid.TB, directory string, capacity int) *Spool {
 	s, err := Open(directory, capacity)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return s
 }
 
 func appendReadings(t rapid.TB, s *Spool, bootID lease.BootID, first, count uint64) (readings []wire.Reading) {
 	for index := range count {
 		readings = append(readings, createReading(bootID, first+index))
-		requireSuccess(t, s.AppendReading(readings[index]))
+		require.NoError(t, s.AppendReading(readings[index]))
 	}
 	return readings
 }
 
 func loadAll(t rapid.TB, s *Spool, excluded ...wire.SequenceRange) []wire.Reading {
 	readings, err := s.LoadBacklog(excluded, math.MaxInt)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return readings
 }
 
@@ -63,7 +57,7 @@ func TestRecordFormatIsStable(t *testing.T) {
 	const expected = "0100000000000000" + "0200000000000000" + "0300000000000000" + "0400000000000000" + "0a00000000000000" +
 		"faffffffffffffff" + "0700000000000000" + "0800000000000000" + "0900000000000000" + "0a00000000000000" + "0b"
 	record, err := encodeRecord(createReading(1, 2))
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	if actual := hex.EncodeToString(record[:payloadSize]); actual != expected || len(record) != recordSize {
 		t.Fatalf("record is %x, expected payload %s: a change of wire.Reading needs a new format version", record, expected)
 	}
@@ -73,7 +67,7 @@ func TestBacklogEqualsTheUnconfirmedReadings(t *testing.T) {
 	parent := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		directory, err := os.MkdirTemp(parent, "")
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		s, bootID, next := openSpool(t, directory, testCapacity), lease.BootID(math.MaxUint64), uint64(1)
 		var expected []wire.Reading
 		var confirmed, resendable []wire.SequenceRange
@@ -88,7 +82,7 @@ func TestBacklogEqualsTheUnconfirmedReadings(t *testing.T) {
 				}
 				last := rapid.SampledFrom(expected).Draw(t, "last")
 				saved := wire.SequenceRange{BootID: last.BootID, First: rapid.Uint64Range(0, last.Sequence).Draw(t, "first"), Last: last.Sequence}
-				requireSuccess(t, s.ConfirmReadings([]wire.SequenceRange{saved}))
+				require.NoError(t, s.ConfirmReadings([]wire.SequenceRange{saved}))
 				confirmed = append(confirmed, saved)
 				expected = slices.DeleteFunc(expected, func(r wire.Reading) bool {
 					return r.BootID == saved.BootID && saved.First <= r.Sequence && r.Sequence <= saved.Last
@@ -106,7 +100,7 @@ func TestBacklogEqualsTheUnconfirmedReadings(t *testing.T) {
 func TestConfirmedSegmentsAreDeleted(t *testing.T) {
 	s := openSpool(t, t.TempDir(), testCapacity)
 	appendReadings(t, s, 1, 1, 200)
-	requireSuccess(t, s.ConfirmReadings([]wire.SequenceRange{{BootID: 1, Last: math.MaxUint64}}))
+	require.NoError(t, s.ConfirmReadings([]wire.SequenceRange{{BootID: 1, Last: math.MaxUint64}}))
 	if entries, _ := os.ReadDir(s.directory); len(entries) != 1 {
 		t.Fatalf("directory has %d files, expected only the newest segment", len(entries))
 	}
@@ -117,9 +111,9 @@ func TestTornAndCorruptRecordsLoseNoOtherReading(t *testing.T) {
 	written := appendReadings(t, s, 1, 1, 5)
 	path := s.getPath(&s.segments[0])
 	data, err := os.ReadFile(path)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	data[recordSize+40]++
-	requireSuccess(t, os.WriteFile(path, data[:len(data)-1], 0o600))
+	require.NoError(t, os.WriteFile(path, data[:len(data)-1], 0o600))
 
 	s = openSpool(t, s.directory, testCapacity)
 	expected := slices.Concat(written[:1], written[2:4], appendReadings(t, s, 2, 1, 1))
@@ -146,15 +140,15 @@ func TestFullSpoolWarnsAndThenDeletesItsOldestSegment(t *testing.T) {
 
 func FuzzSegment(f *testing.F) {
 	record, err := encodeRecord(createReading(1, 1))
-	requireSuccess(f, err)
+	require.NoError(f, err)
 	f.Add(record)
 	f.Add(make([]byte, 3*recordSize))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s := openSpool(t, t.TempDir(), testCapacity)
-		requireSuccess(t, os.WriteFile(s.getPath(&segment{ordinal: 1, bootID: 1, firstSequence: 1}), data, 0o600))
+		require.NoError(t, os.WriteFile(s.getPath(&segment{ordinal: 1, bootID: 1, firstSequence: 1}), data, 0o600))
 		for _, reading := range loadAll(t, openSpool(t, s.directory, testCapacity)) {
 			encoded, err := encodeRecord(reading)
-			requireSuccess(t, err)
+			require.NoError(t, err)
 			if !slices.Equal(encoded, data[(reading.Sequence-1)*recordSize:][:recordSize]) {
 				t.Fatalf("reading %v is not in the file", reading)
 			}
@@ -166,6 +160,6 @@ func BenchmarkAppendAndConfirm(b *testing.B) {
 	s := openSpool(b, b.TempDir(), testCapacity)
 	for sequence := uint64(1); b.Loop(); sequence++ {
 		saved := []wire.SequenceRange{{BootID: 1, First: sequence, Last: sequence}}
-		requireSuccess(b, errors.Join(s.AppendReading(createReading(1, sequence)), s.ConfirmReadings(saved)))
+		require.NoError(b, errors.Join(s.AppendReading(createReading(1, sequence)), s.ConfirmReadings(saved)))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/units"
@@ -145,7 +146,7 @@ func BenchmarkClusterLive(b *testing.B) {
 		b.ReportMetric(siteCount*reportCount/time.Since(start).Seconds(), "readings/s")
 		expected, _ := computeExpectedTotals(histories...)
 		actual, err := c.services[1].ListFleetTotals(c.ctx, allTime)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		requireEqualSlices(b, "fleet totals", expected, actual)
 	}
 }

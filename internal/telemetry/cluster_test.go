@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/consensus"
 	"zephra.example/zephra/internal/peer/peertest"
 	"zephra.example/zephra/internal/units"
@@ -44,7 +46,7 @@ func startCluster(t testing.TB, checkpointBytes int) *testCluster {
 		}
 	})
 	for id, directory := range c.directories {
-		requireNoError(t, Format(directory, c.members))
+		require.NoError(t, Format(directory, c.members))
 		c.startNode(id)
 	}
 	c.startNode(gatewayID)
@@ -54,14 +56,14 @@ func startCluster(t testing.TB, checkpointBytes int) *testCluster {
 func (c *testCluster) startNode(id units.NodeID) {
 	service, err := Open(Config{ID: id, Directory: c.directories[id], Members: c.members, Transport: c.network.StartTransport(id),
 		ReplicationChannel: 1, IngestChannel: 2, Logger: slog.New(slog.DiscardHandler), checkpointBytes: c.checkpointBytes})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.services[id] = service
 }
 
 // stopNode discards the node's memory buffers, as a crash does.
 func (c *testCluster) stopNode(id units.NodeID) {
-	requireNoError(c.t, c.services[id].config.Transport.Close())
-	requireNoError(c.t, c.services[id].Close())
+	require.NoError(c.t, c.services[id].config.Transport.Close())
+	require.NoError(c.t, c.services[id].Close())
 	delete(c.services, id)
 }
 
@@ -72,7 +74,7 @@ func (c *testCluster) waitForLeader() units.NodeID {
 				return id
 			}
 		}
-		requireNoError(c.t, c.ctx.Err())
+		require.NoError(c.t, c.ctx.Err())
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -91,7 +93,7 @@ func (c *testCluster) submitRange(id units.NodeID, priority Priority, histories 
 	return func() {
 		pending.Wait()
 		for _, err := range results {
-			requireNoError(c.t, err)
+			require.NoError(c.t, err)
 		}
 	}
 }
@@ -106,12 +108,12 @@ func (c *testCluster) requireSaved(histories [][]Reading, count int) {
 		for site, history := range histories {
 			saved = append(saved, history[:count])
 			page, err := service.ListReadings(c.ctx, ReadingQuery{Site: units.SiteIndex(site), Range: allTime, Limit: MaxPageSize})
-			requireNoError(c.t, err)
+			require.NoError(c.t, err)
 			requireEqualSlices(c.t, "readings", history[:count], page.Readings)
 		}
 		expected, _ := computeExpectedTotals(saved...)
 		actual, err := service.ListFleetTotals(c.ctx, allTime)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		requireEqualSlices(c.t, "fleet totals", expected, actual)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/units"
@@ -20,16 +21,10 @@ var (
 
 // tester is the part of testing.TB that rapid.T also has.
 type tester interface {
+	require.TestingT
 	Helper()
 	Fatalf(format string, args ...any)
 	Cleanup(func())
-}
-
-func requireNoError(t tester, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
 }
 
 func requireEqual[T comparable](t tester, name string, expected, actual T) {
@@ -140,13 +135,13 @@ func (silentLogger) Infof(string, ...any) {}
 func openTestStore(t tester, fs vfs.FS, directory string, retention Retention) *testStore {
 	t.Helper()
 	retention, err := retention.resolveDefaults()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	s := &testStore{t: t, now: 1}
 	s.store, err = openStore(directory, &pebble.Options{FS: fs, Logger: silentLogger{pebble.DefaultLogger}}, retention, func() units.Instant { return s.now })
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, s.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	_, err = s.Load()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return s
 }
 
@@ -156,7 +151,7 @@ func openMemoryStore(t tester) *testStore {
 
 func (s *testStore) applyEntry(data []byte) {
 	entry, err := parseBatch(data)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	s.applyBatch(s.appliedIndex+1, &entry)
 }
 
@@ -170,13 +165,13 @@ func encodeEntry(site units.SiteIndex, priority Priority, readings []Reading) []
 	return writer.data
 }
 
-func (s *testStore) writeCheckpoint() { requireNoError(s.t, s.PrepareCheckpoint()()) }
+func (s *testStore) writeCheckpoint() { require.NoError(s.t, s.PrepareCheckpoint()()) }
 
 func (s *testStore) readAllPages(query ReadingQuery) []Reading {
 	var readings []Reading
 	for {
 		page, err := s.listReadings(query)
-		requireNoError(s.t, err)
+		require.NoError(s.t, err)
 		readings = append(readings, page.Readings...)
 		if query.Cursor = page.NextCursor; query.Cursor == "" {
 			return readings
@@ -187,7 +182,7 @@ func (s *testStore) readAllPages(query ReadingQuery) []Reading {
 
 func (s *testStore) readAllTotals(site units.SiteIndex) []IntervalTotal {
 	totals, err := s.listTotals(site, allTime)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 	return totals
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"zephra.example/zephra/internal/units"
@@ -15,7 +16,7 @@ func TestChunkRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		expected := rapid.SliceOfN(rapid.Make[row](), 1, 20).Draw(t, "rows")
 		actual, err := parseChunk(nil, appendChunk(nil, expected))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqualSlices(t, "rows", expected, actual)
 	})
 }
@@ -34,7 +35,7 @@ func FuzzParseChunk(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if expected, err := parseChunk(nil, data); err == nil {
 			actual, err := parseChunk(nil, appendChunk(nil, expected))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqualSlices(t, "rows", expected, actual)
 		}
 	})
@@ -62,7 +63,7 @@ func FuzzParseSiteState(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if expected, err := parseSiteState(data); err == nil {
 			actual, err := parseSiteState(expected.encode())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "summary", expected.SiteSummary, actual.SiteSummary)
 			requireEqualSlices(t, "runs", expected.runs, actual.runs)
 		}
@@ -74,7 +75,7 @@ func FuzzMergeTotals(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var expected, actual totalList
 		if expected.MergeNewer(data) == nil {
-			requireNoError(t, actual.MergeOlder(expected.encode()))
+			require.NoError(t, actual.MergeOlder(expected.encode()))
 			requireEqualSlices(t, "totals", expected, actual)
 		}
 	})
@@ -86,7 +87,7 @@ func FuzzCursor(f *testing.F) {
 	s.applyReadings(0, Live, history...)
 	s.writeCheckpoint()
 	first, err := s.listReadings(ReadingQuery{Range: allTime, Limit: 5})
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(first.NextCursor)
 	f.Fuzz(func(t *testing.T, cursor string) {
 		if page, err := s.listReadings(ReadingQuery{Range: allTime, Limit: 20, Cursor: cursor}); err == nil {
@@ -101,7 +102,7 @@ func FuzzRestore(f *testing.F) {
 		s := openMemoryStore(t)
 		if s.Restore(4, bytes.NewReader(stream)) != nil {
 			index, err := s.Load()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "index after a failed restore", 0, index)
 		}
 	})
@@ -113,7 +114,7 @@ func FuzzParseMessage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if expected, err := parseMessage(data); err == nil {
 			actual, err := parseMessage(expected.encode())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "value", expected.value, actual.value)
 			requireEqualSlices(t, "entry", expected.entry, actual.entry)
 		}

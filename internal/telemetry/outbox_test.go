@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/units"
 )
 
@@ -15,7 +17,7 @@ func collectHeaders(t *testing.T, o *outbox, elapsed time.Duration) []batchHeade
 	var headers []batchHeader
 	for _, data := range o.collectDue(startInstant.Add(elapsed)) {
 		entry, err := parseBatch(data)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		headers = append(headers, entry.batchHeader)
 	}
 	return headers
@@ -23,7 +25,7 @@ func collectHeaders(t *testing.T, o *outbox, elapsed time.Duration) []batchHeade
 
 func TestOutboxResendsUntilTimeout(t *testing.T) {
 	o := &outbox{origin: 7}
-	requireNoError(t, o.addSubmission(startInstant, 0, Live, newReadingGenerator(1).generateReadings(1), nil))
+	require.NoError(t, o.addSubmission(startInstant, 0, Live, newReadingGenerator(1).generateReadings(1), nil))
 	for _, step := range []struct {
 		elapsed       time.Duration
 		leader        leadership
@@ -49,9 +51,9 @@ func TestOutboxResendsUntilTimeout(t *testing.T) {
 
 func TestOutboxConfirmsOnlySentReadings(t *testing.T) {
 	o, generator := &outbox{leader: leadership{1, 1}}, newReadingGenerator(1)
-	requireNoError(t, o.addSubmission(startInstant, 0, Live, generator.generateReadings(1), nil))
+	require.NoError(t, o.addSubmission(startInstant, 0, Live, generator.generateReadings(1), nil))
 	collectHeaders(t, o, 0)
-	requireNoError(t, o.addSubmission(startInstant, 0, Live, generator.generateReadings(1), nil))
+	require.NoError(t, o.addSubmission(startInstant, 0, Live, generator.generateReadings(1), nil))
 	requireEqual(t, "callbacks of the sent batch", 1, len(o.confirmBatch(1)))
 }
 
@@ -59,17 +61,17 @@ func TestFullBacklogQueueDoesNotDelayLiveReadings(t *testing.T) {
 	o := &outbox{leader: leadership{1, 1}}
 	readings := newReadingGenerator(1).generateReadings(fullBatchSize)
 	for range queueCapacity / fullBatchSize {
-		requireNoError(t, o.addSubmission(startInstant, 0, Backlog, readings, nil))
+		require.NoError(t, o.addSubmission(startInstant, 0, Backlog, readings, nil))
 	}
 	if err := o.addSubmission(startInstant, 0, Backlog, readings[:1], nil); !errors.Is(err, ErrOverloaded) {
 		t.Fatalf("submission to a full queue: expected ErrOverloaded, actual %v", err)
 	}
-	requireNoError(t, o.addSubmission(startInstant, 0, Live, readings[:1], nil))
+	require.NoError(t, o.addSubmission(startInstant, 0, Live, readings[:1], nil))
 	headers := collectHeaders(t, o, 0)
 	requireEqual(t, "priority of the first batch", Live, headers[0].priority)
 	requireEqual(t, "batches sent", 1+windowSizes[Backlog], len(headers))
 
 	o.confirmBatch(headers[1].id)
 	requireEqual(t, "batches sent after one confirmation", 1, len(collectHeaders(t, o, 0)))
-	requireNoError(t, o.addSubmission(startInstant, 0, Backlog, readings, nil))
+	require.NoError(t, o.addSubmission(startInstant, 0, Backlog, readings, nil))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 )
 
 // crashRecorder saves the state that a power loss would leave before each write to a file system.
@@ -94,17 +95,17 @@ func encodeSnapshot(t tester, history []Reading) []byte {
 	writeCheckpoint := source.PrepareCheckpoint()
 	source.applyLog(history[:4*entrySize])
 	view, err := source.OpenSnapshot()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	source.applyLog(history)
 	source.requireHistories(history)
-	requireNoError(t, writeCheckpoint())
+	require.NoError(t, writeCheckpoint())
 	source.writeCheckpoint()
 
 	var stream bytes.Buffer
 	size, err := view.WriteTo(&stream)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "snapshot size", int64(stream.Len()), size)
-	requireNoError(t, view.Close())
+	require.NoError(t, view.Close())
 	source.requireHistories(history)
 	return stream.Bytes()
 }
@@ -117,7 +118,7 @@ func TestPowerLossAtEachWriteOfARestore(t *testing.T) {
 	s.applyLog(history[:2*entrySize])
 	recorder.takeStates()
 
-	requireNoError(t, s.Restore(4, bytes.NewReader(encodeSnapshot(t, history))))
+	require.NoError(t, s.Restore(4, bytes.NewReader(encodeSnapshot(t, history))))
 	s.requireHistories(history[:4*entrySize])
 	requireRecovery(t, recorder.takeStates(), history, 1, 4)
 }
@@ -148,6 +149,6 @@ func TestQueriesDuringCheckpoints(t *testing.T) {
 		for isRunning := true; isRunning; isRunning = len(result) == 0 {
 			s.requireHistories(history[:size])
 		}
-		requireNoError(t, <-result)
+		require.NoError(t, <-result)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 var shortRetention = Retention{Readings: 8 * time.Hour, Totals: 48 * time.Hour}
@@ -48,7 +49,7 @@ func TestRetentionIgnoresWallClocksAndSurvivesRestart(t *testing.T) {
 	requireEqualSlices(t, "totals after expiry", nil, slices.Concat(s.readAllTotals(0), s.readAllTotals(fleetIndex)))
 	requireEqual(t, "lifetime energy", lifetime, s.getSiteSummary(0).Lifetime)
 	var prefixes []byte
-	requireNoError(t, scanRange(s.db, allKeys, func(key, _ []byte) error {
+	require.NoError(t, scanRange(s.db, allKeys, func(key, _ []byte) error {
 		prefixes = append(prefixes, key[0])
 		return nil
 	}))

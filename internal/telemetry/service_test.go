@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/consensus/logstore"
 	"zephra.example/zephra/internal/units"
 )
@@ -20,7 +22,7 @@ func TestEveryNodeIngestsAndEveryVoterAnswers(t *testing.T) {
 	}
 	_, lifetime := computeExpectedTotals(histories[3])
 	summary, err := c.services[1].GetSiteSummary(c.ctx, 3)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "summary", SiteSummary{histories[3][39], lifetime, 40}, summary)
 	_, err = c.services[gatewayID].GetSiteSummary(c.ctx, 3)
 	requireEqual(t, "a gateway's error is ErrNotVoter", true, errors.Is(err, ErrNotVoter))
@@ -47,14 +49,14 @@ func TestLeaderReturnsWithIntactStaleOrEmptyDisk(t *testing.T) {
 		directory, backup := c.directories[leader], filepath.Join(t.TempDir(), "backup")
 		switch disk {
 		case "stale":
-			requireNoError(t, os.CopyFS(backup, os.DirFS(directory)))
+			require.NoError(t, os.CopyFS(backup, os.DirFS(directory)))
 			c.startNode(leader)
 			submitMore()()
 			c.requireSaved(histories, savedCount)
 			c.stopNode(leader)
-			requireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(backup, directory)))
+			require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(backup, directory)))
 		case "empty":
-			requireNoError(t, os.RemoveAll(directory))
+			require.NoError(t, os.RemoveAll(directory))
 		}
 		submitMore()()
 		c.startNode(leader)
@@ -95,20 +97,20 @@ func TestCorruptStoreIsRecoveredFromOtherVoters(t *testing.T) {
 			c, histories := startCluster(t, 0), generateHistories(50, 300)
 			c.submitRange(1, Backlog, histories, 0, 300)()
 			c.requireSaved(histories, 300)
-			requireNoError(t, c.services[1].store.PrepareCheckpoint()())
+			require.NoError(t, c.services[1].store.PrepareCheckpoint()())
 			c.stopNode(1)
 
 			paths, err := filepath.Glob(filepath.Join(c.directories[1], storeDirectoryName, "*.sst"))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, path := range paths {
 				data, err := os.ReadFile(path)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if isFoundAtOpen {
 					data[len(data)-1]++
 				} else {
 					data[100]++
 				}
-				requireNoError(t, os.WriteFile(path, data, 0o600))
+				require.NoError(t, os.WriteFile(path, data, 0o600))
 			}
 
 			c.startNode(1)
@@ -122,7 +124,7 @@ func TestCorruptStoreIsRecoveredFromOtherVoters(t *testing.T) {
 			}
 			c.requireSaved(histories, 300)
 			renamed, err := filepath.Glob(filepath.Join(c.directories[1], storeDirectoryName+".corrupt-*"))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "renamed store count", 1, len(renamed))
 		})
 	}

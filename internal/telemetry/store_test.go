@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"zephra.example/zephra/internal/units"
@@ -185,7 +186,7 @@ func TestQueriesApplyHalfOpenRanges(t *testing.T) {
 
 	expected, _ := computeExpectedTotals(history)
 	actual, err := s.listTotals(0, TimeRange{expected[1].StartUnixMilli, expected[30].StartUnixMilli})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqualSlices(t, "totals", expected[1:30], actual)
 }
 

@@ -3,6 +3,8 @@ package telemetry
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/units"
 )
 
@@ -18,7 +20,7 @@ func TestUsageCountsEachLoadOnce(t *testing.T) {
 	s.writeCheckpoint()
 	s.applyReadings(0, Backlog, readings[:300]...)
 	intervals, err := s.listUsage(0, allTime)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "interval count", len(expected), len(intervals))
 	for _, usage := range intervals {
 		requireEqual(t, "load", expected[usage.StartUnixMilli], usage.Load)

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/device"
 	"zephra.example/zephra/internal/history"
 	"zephra.example/zephra/internal/siteconfig"
@@ -28,27 +30,20 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, path: filepath.Join(t.TempDir(), "batteries"), now: units.Instant(time.Hour)}
 	f.openFile()
-	t.Cleanup(func() { f.requireSuccess(f.file.Close()) })
+	t.Cleanup(func() { require.NoError(f.t, f.file.Close()) })
 	return f
 }
 
 func (f *fixture) Append(record history.Record) { f.records = append(f.records, record) }
 
-func (f *fixture) requireSuccess(err error) {
-	f.t.Helper()
-	if err != nil {
-		f.t.Fatal(err)
-	}
-}
-
 func (f *fixture) openFile() {
 	file, err := OpenStateFile(f.path)
-	f.requireSuccess(err)
+	require.NoError(f.t, err)
 	f.file = file
 }
 
 func (f *fixture) restartProcess() {
-	f.requireSuccess(f.file.Close())
+	require.NoError(f.t, f.file.Close())
 	f.openFile()
 }
 
@@ -61,12 +56,12 @@ func (f *fixture) openBattery(siteID string) *Battery {
 		Now:           func() units.Instant { return f.now },
 		ConvertToTrue: func(instant units.Instant) units.Instant { return instant },
 	})
-	f.requireSuccess(err)
+	require.NoError(f.t, err)
 	return battery
 }
 
 func (f *fixture) runCommand(battery *Battery, power units.Watts, timeout, duration time.Duration) {
-	f.requireSuccess(battery.WriteCommand(device.Command{Power: power, IssuedAt: f.now, Timeout: timeout, MinimumReserve: 190_000}))
+	require.NoError(f.t, battery.WriteCommand(device.Command{Power: power, IssuedAt: f.now, Timeout: timeout, MinimumReserve: 190_000}))
 	f.now = f.now.Add(duration)
 }
 

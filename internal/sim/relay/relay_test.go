@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/net/proxy"
 )
 
@@ -37,27 +38,20 @@ func newFixture(t testing.TB) *fixture {
 	t.Cleanup(func() { _ = commandWriter.Close() })
 	var err error
 	f.controller, err = NewController(commandWriter, replyReader)
-	f.requireNoError(err)
+	require.NoError(f, err)
 	return f
-}
-
-func (f *fixture) requireNoError(err error) {
-	f.Helper()
-	if err != nil {
-		f.Fatal(err)
-	}
 }
 
 func (f *fixture) openListener() net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	f.requireNoError(err)
+	require.NoError(f, err)
 	f.Cleanup(func() { _ = listener.Close() })
 	return listener
 }
 
 func (f *fixture) dialTarget(username string, target net.Listener, timeout time.Duration) (net.Conn, error) {
 	dialer, err := proxy.SOCKS5("tcp", f.controller.Address, &proxy.Auth{User: username, Password: "x"}, nil)
-	f.requireNoError(err)
+	require.NoError(f, err)
 	ctx, cancel := context.WithTimeout(f.Context(), timeout)
 	defer cancel()
 	return dialer.(proxy.ContextDialer).DialContext(ctx, "tcp", target.Addr().String())
@@ -65,28 +59,28 @@ func (f *fixture) dialTarget(username string, target net.Listener, timeout time.
 
 func (f *fixture) openConnection(username string) (client, target net.Conn) {
 	client, err := f.dialTarget(username, f.listener, deliveryTimeout)
-	f.requireNoError(err)
+	require.NoError(f, err)
 	target, err = f.listener.Accept()
-	f.requireNoError(err)
+	require.NoError(f, err)
 	f.Cleanup(func() { _, _ = client.Close(), target.Close() })
 	return client, target
 }
 
 func (f *fixture) addRule(rule Rule) func() error {
 	remove, err := f.controller.AddRule(rule)
-	f.requireNoError(err)
+	require.NoError(f, err)
 	return remove
 }
 
 func (f *fixture) sendText(connection net.Conn, text string) {
 	f.Helper()
 	_, err := io.WriteString(connection, text)
-	f.requireNoError(err)
+	require.NoError(f, err)
 }
 
 func (f *fixture) expectText(connection net.Conn, expected string) {
 	f.Helper()
-	f.requireNoError(connection.SetReadDeadline(time.Now().Add(deliveryTimeout)))
+	require.NoError(f, connection.SetReadDeadline(time.Now().Add(deliveryTimeout)))
 	actual := make([]byte, len(expected))
 	if _, err := io.ReadFull(connection, actual); err != nil || string(actual) != expected {
 		f.Fatalf("expected %q, actual %q, error %v", expected, actual, err)
@@ -95,7 +89,7 @@ func (f *fixture) expectText(connection net.Conn, expected string) {
 
 func (f *fixture) expectReadError(connection net.Conn, timeout time.Duration, expected error) {
 	f.Helper()
-	f.requireNoError(connection.SetReadDeadline(time.Now().Add(timeout)))
+	require.NoError(f, connection.SetReadDeadline(time.Now().Add(timeout)))
 	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, expected) {
 		f.Fatalf("read: expected %v, actual %v", expected, err)
 	}
@@ -113,7 +107,7 @@ func TestUplinkCutAffectsOneDirectionOfOneClient(t *testing.T) {
 	f.sendText(otherClient, "other")
 	f.expectText(otherTarget, "other")
 	f.expectReadError(target, silenceInterval, os.ErrDeadlineExceeded)
-	f.requireNoError(remove())
+	require.NoError(f, remove())
 	f.expectText(target, "up")
 }
 
@@ -123,11 +117,11 @@ func TestCloseCrossesOnlyAfterLastCutEnds(t *testing.T) {
 	cut := Rule{CutUplink: true, CutDownlink: true}
 	removeFirst, removeSecond := f.addRule(cut), f.addRule(cut)
 	f.sendText(client, "last")
-	f.requireNoError(client.Close())
+	require.NoError(f, client.Close())
 	f.sendText(target, "unread")
-	f.requireNoError(removeFirst())
+	require.NoError(f, removeFirst())
 	f.expectReadError(target, silenceInterval, os.ErrDeadlineExceeded)
-	f.requireNoError(removeSecond())
+	require.NoError(f, removeSecond())
 	f.expectText(target, "last")
 	f.expectReadError(target, deliveryTimeout, io.EOF)
 }
@@ -135,12 +129,12 @@ func TestCloseCrossesOnlyAfterLastCutEnds(t *testing.T) {
 func TestCutAppliesToNewConnections(t *testing.T) {
 	f := newFixture(t)
 	remove := f.addRule(Rule{CutDownlink: true})
-	f.requireNoError(f.listener.Close())
+	require.NoError(f, f.listener.Close())
 	var networkError net.Error
 	if _, err := f.dialTarget("north-0", f.listener, silenceInterval); !errors.As(err, &networkError) || !networkError.Timeout() {
 		t.Fatalf("dial during the cut: expected a timeout, actual %v", err)
 	}
-	f.requireNoError(remove())
+	require.NoError(f, remove())
 	if _, err := f.dialTarget("north-0", f.listener, deliveryTimeout); !errors.As(err, &networkError) || networkError.Timeout() {
 		t.Fatalf("dial after the cut: expected a refusal, actual %v", err)
 	}
@@ -195,10 +189,10 @@ func BenchmarkRoundTrip(b *testing.B) {
 	f := newFixture(b)
 	relayedClient, relayedTarget := f.openConnection("north-0")
 	directClient, err := net.Dial("tcp", f.listener.Addr().String())
-	f.requireNoError(err)
+	require.NoError(f, err)
 	defer directClient.Close()
 	directTarget, err := f.listener.Accept()
-	f.requireNoError(err)
+	require.NoError(f, err)
 	defer directTarget.Close()
 	for name, ends := range map[string][2]net.Conn{"direct": {directClient, directTarget}, "relayed": {relayedClient, relayedTarget}} {
 		b.Run(name, func(b *testing.B) {
