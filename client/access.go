@@ -56,25 +56,25 @@ type SiteCredential struct {
 
 // ListTokens returns the API tokens, without secrets or hashes.
 func (c *Client) ListTokens(ctx context.Context) (TokenList, error) {
-	return get[TokenList](ctx, c, "/v1/tokens", nil)
+	return getResource[TokenList](ctx, c, "/v1/tokens", nil)
 }
 
 // CreateToken creates an API token.
 func (c *Client) CreateToken(ctx context.Context, token TokenRequest) (Change, error) {
-	return c.submit(ctx, http.MethodPost, "/v1/tokens", token)
+	return c.submitChange(ctx, http.MethodPost, "/v1/tokens", token)
 }
 
 // RevokeToken revokes an API token permanently, unless it is the last with role operator.
 func (c *Client) RevokeToken(ctx context.Context, name string) (Change, error) {
-	return c.submit(ctx, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), nil)
+	return c.submitChange(ctx, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), nil)
 }
 
 // CreateEnrollmentTokens replaces the enrollment tokens of up to 100,000 sites: all of them or none.
 func (c *Client) CreateEnrollmentTokens(ctx context.Context, tokens []EnrollmentToken, lifetime time.Duration) (Change, error) {
-	return c.submit(ctx, http.MethodPost, "/v1/enrollment-tokens", EnrollmentTokensRequest{Tokens: tokens, LifetimeMS: lifetime.Milliseconds()})
+	return c.submitChange(ctx, http.MethodPost, "/v1/enrollment-tokens", EnrollmentTokensRequest{Tokens: tokens, LifetimeMS: lifetime.Milliseconds()})
 }
 
 // RevokeCertificate disconnects a site, and refuses its certificates and its enrollment token. It can enroll with a new token.
 func (c *Client) RevokeCertificate(ctx context.Context, siteID string) (Change, error) {
-	return c.submit(ctx, http.MethodDelete, getSitePath(siteID)+"/certificate", nil)
+	return c.submitChange(ctx, http.MethodDelete, getSitePath(siteID)+"/certificate", nil)
 }

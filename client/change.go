@@ -56,7 +56,7 @@ type Change struct {
 // GetChange returns the present state of the change with the given idempotency key. For a refused change it
 // returns the original Error. For a key without a saved result it returns CodeNotFound and OutcomeUnknown.
 func (c *Client) GetChange(ctx context.Context, key string) (Change, error) {
-	return get[Change](ctx, c, "/v1/changes/"+url.PathEscape(key), nil)
+	return getResource[Change](ctx, c, "/v1/changes/"+url.PathEscape(key), nil)
 }
 
 // SiteRefusal is the refusal of one site's part of a multi-site request.

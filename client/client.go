@@ -113,7 +113,7 @@ func WithIdempotencyKey(ctx context.Context, key string) context.Context {
 // parameters are query parameters. Zero values are omitted.
 type parameters map[string]any
 
-func get[Body any](ctx context.Context, c *Client, path string, query parameters) (Body, error) {
+func getResource[Body any](ctx context.Context, c *Client, path string, query parameters) (Body, error) {
 	values := url.Values{}
 	for name, value := range query {
 		if reflect.ValueOf(value).IsZero() {
@@ -127,10 +127,10 @@ func get[Body any](ctx context.Context, c *Client, path string, query parameters
 	if len(values) > 0 {
 		path += "?" + values.Encode()
 	}
-	return call[Body](ctx, c, request{method: http.MethodGet, path: path})
+	return callOperation[Body](ctx, c, request{method: http.MethodGet, path: path})
 }
 
-func (c *Client) submit(ctx context.Context, method, path string, body any) (Change, error) {
+func (c *Client) submitChange(ctx context.Context, method, path string, body any) (Change, error) {
 	key, _ := ctx.Value(idempotencyContextKey{}).(string)
 	change := request{method: method, path: path, idempotencyKey: cmp.Or(key, rand.Text())}
 	if body != nil {
@@ -139,10 +139,10 @@ func (c *Client) submit(ctx context.Context, method, path string, body any) (Cha
 			return Change{}, &Error{Code: CodeInvalid, Reason: err.Error(), Outcome: OutcomeRefused, Final: true}
 		}
 	}
-	return call[Change](ctx, c, change)
+	return callOperation[Change](ctx, c, change)
 }
 
-func call[Body any](ctx context.Context, c *Client, r request) (Body, error) {
+func callOperation[Body any](ctx context.Context, c *Client, r request) (Body, error) {
 	var body Body
 	data, failure := c.sendWithRetries(ctx, r)
 	if failure != nil {

@@ -98,37 +98,37 @@ type EarningsQuery struct {
 
 // GetEarnings returns the savings and revenue of the fleet or of one site.
 func (c *Client) GetEarnings(ctx context.Context, query EarningsQuery) (EarningsReport, error) {
-	return get[EarningsReport](ctx, c, "/v1/earnings", parameters{"month": query.Month, "site_id": query.SiteID, "include_sites": query.IncludeSites})
+	return getResource[EarningsReport](ctx, c, "/v1/earnings", parameters{"month": query.Month, "site_id": query.SiteID, "include_sites": query.IncludeSites})
 }
 
 // ListTariffs returns the saved tariffs.
 func (c *Client) ListTariffs(ctx context.Context) (TariffList, error) {
-	return get[TariffList](ctx, c, "/v1/tariffs", nil)
+	return getResource[TariffList](ctx, c, "/v1/tariffs", nil)
 }
 
 // SetTariff saves or replaces a tariff. document must marshal to JSON that contains one OpenEI URDB rate.
 func (c *Client) SetTariff(ctx context.Context, name string, document any) (Change, error) {
-	return c.submit(ctx, http.MethodPut, "/v1/tariffs/"+url.PathEscape(name), document)
+	return c.submitChange(ctx, http.MethodPut, "/v1/tariffs/"+url.PathEscape(name), document)
 }
 
 // DeleteTariff deletes a tariff that no site has.
 func (c *Client) DeleteTariff(ctx context.Context, name string) (Change, error) {
-	return c.submit(ctx, http.MethodDelete, "/v1/tariffs/"+url.PathEscape(name), nil)
+	return c.submitChange(ctx, http.MethodDelete, "/v1/tariffs/"+url.PathEscape(name), nil)
 }
 
 // GetSiteTerms returns a site's terms and present plan.
 func (c *Client) GetSiteTerms(ctx context.Context, siteID string) (SiteTerms, error) {
-	return get[SiteTerms](ctx, c, getSitePath(siteID)+"/terms", nil)
+	return getResource[SiteTerms](ctx, c, getSitePath(siteID)+"/terms", nil)
 }
 
 // UpdateTerms changes the terms of sites.
 func (c *Client) UpdateTerms(ctx context.Context, update TermsUpdate) (Change, error) {
-	return c.submit(ctx, http.MethodPatch, "/v1/terms", update)
+	return c.submitChange(ctx, http.MethodPatch, "/v1/terms", update)
 }
 
 // GetPrices returns a region's prices in [from, to) at 5 minutes. A zero from means now, and a zero to 24 hours after from.
 func (c *Client) GetPrices(ctx context.Context, region string, from, to time.Time) (Prices, error) {
-	return get[Prices](ctx, c, "/v1/prices/"+url.PathEscape(region), parameters{"from": from, "to": to})
+	return getResource[Prices](ctx, c, "/v1/prices/"+url.PathEscape(region), parameters{"from": from, "to": to})
 }
 
 // SetPrices saves a region's prices as one change for each MaxPriceCount, and returns the last. After an
@@ -145,5 +145,5 @@ func (c *Client) SetPrices(ctx context.Context, region string, prices Prices) (C
 			return change, err
 		}
 	}
-	return c.submit(ctx, http.MethodPatch, "/v1/prices/"+url.PathEscape(region), prices)
+	return c.submitChange(ctx, http.MethodPatch, "/v1/prices/"+url.PathEscape(region), prices)
 }

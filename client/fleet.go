@@ -142,20 +142,20 @@ type ClusterStatus struct {
 
 // GetFleetStatus returns the fleet summary.
 func (c *Client) GetFleetStatus(ctx context.Context) (FleetStatus, error) {
-	return get[FleetStatus](ctx, c, "/v1/fleet", nil)
+	return getResource[FleetStatus](ctx, c, "/v1/fleet", nil)
 }
 
 // UpdateSettings changes the commitment or other fleet settings: all given fields or none.
 func (c *Client) UpdateSettings(ctx context.Context, update SettingsUpdate) (Change, error) {
-	return c.submit(ctx, http.MethodPatch, "/v1/settings", update)
+	return c.submitChange(ctx, http.MethodPatch, "/v1/settings", update)
 }
 
 // Rebalance saves weights and starts a rebalance. FleetStatus.Rebalance shows its progress.
 func (c *Client) Rebalance(ctx context.Context, weights []SiteWeight) (Change, error) {
-	return c.submit(ctx, http.MethodPost, "/v1/rebalance", RebalanceRequest{Weights: weights})
+	return c.submitChange(ctx, http.MethodPost, "/v1/rebalance", RebalanceRequest{Weights: weights})
 }
 
 // GetClusterStatus returns the local view of the node that responds. It needs no quorum and is not linearizable.
 func (c *Client) GetClusterStatus(ctx context.Context) (ClusterStatus, error) {
-	return get[ClusterStatus](ctx, c, "/v1/cluster", nil)
+	return getResource[ClusterStatus](ctx, c, "/v1/cluster", nil)
 }

@@ -18,11 +18,11 @@ type ImportPreview struct {
 
 // ImportSites adds the sites of a CSV file: all of them or none. A refusal names rows and columns.
 func (c *Client) ImportSites(ctx context.Context, csv []byte) (Change, error) {
-	return c.submit(ctx, http.MethodPost, "/v1/site-imports", ImportRequest{CSV: csv})
+	return c.submitChange(ctx, http.MethodPost, "/v1/site-imports", ImportRequest{CSV: csv})
 }
 
 // PreviewImport checks a CSV file as ImportSites does, and saves nothing.
 func (c *Client) PreviewImport(ctx context.Context, csv []byte) (ImportPreview, error) {
 	body, _ := json.Marshal(ImportRequest{CSV: csv}) // Encoding a byte slice cannot fail.
-	return call[ImportPreview](ctx, c, request{method: http.MethodPost, path: "/v1/site-imports/dry-run", body: body})
+	return callOperation[ImportPreview](ctx, c, request{method: http.MethodPost, path: "/v1/site-imports/dry-run", body: body})
 }

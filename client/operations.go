@@ -91,12 +91,12 @@ func (r StandbyReport) WriteCSV(output io.Writer) error {
 
 // ListAlarms returns the active alarms.
 func (c *Client) ListAlarms(ctx context.Context) (AlarmList, error) {
-	return get[AlarmList](ctx, c, "/v1/alarms", nil)
+	return getResource[AlarmList](ctx, c, "/v1/alarms", nil)
 }
 
 // ListAuditRecords returns one page of the audit log.
 func (c *Client) ListAuditRecords(ctx context.Context, query AuditQuery) (AuditPage, error) {
-	return get[AuditPage](ctx, c, "/v1/audit", parameters{
+	return getResource[AuditPage](ctx, c, "/v1/audit", parameters{
 		"from": query.From, "to": query.To, "actor": query.Actor, "site_id": query.SiteID, "outcome": query.Outcome,
 		"limit": query.Limit, "page_token": query.PageToken,
 	})
@@ -104,5 +104,5 @@ func (c *Client) ListAuditRecords(ctx context.Context, query AuditQuery) (AuditP
 
 // GetStandbyReport returns the intervals that overlap [from, to). Zero arguments select the last 24 hours and 15 minutes.
 func (c *Client) GetStandbyReport(ctx context.Context, from, to time.Time, intervalMinutes int) (StandbyReport, error) {
-	return get[StandbyReport](ctx, c, "/v1/standby-report", parameters{"from": from, "to": to, "interval_minutes": intervalMinutes})
+	return getResource[StandbyReport](ctx, c, "/v1/standby-report", parameters{"from": from, "to": to, "interval_minutes": intervalMinutes})
 }

@@ -67,20 +67,20 @@ func (c *Client) PlaceOrder(ctx context.Context, order OrderRequest) (Change, er
 	if order.Source == "" && ctx.Value(idempotencyContextKey{}) == nil {
 		order.Source, order.Sequence = c.orderSource, c.orderSequence.Add(1)
 	}
-	return c.submit(ctx, http.MethodPost, "/v1/orders", order)
+	return c.submitChange(ctx, http.MethodPost, "/v1/orders", order)
 }
 
 // CancelOrder ends an active order.
 func (c *Client) CancelOrder(ctx context.Context, orderID uint64) (Change, error) {
-	return c.submit(ctx, http.MethodDelete, getOrderPath(orderID), nil)
+	return c.submitChange(ctx, http.MethodDelete, getOrderPath(orderID), nil)
 }
 
 // GetOrder returns an active or recently ended order.
 func (c *Client) GetOrder(ctx context.Context, orderID uint64) (Order, error) {
-	return get[Order](ctx, c, getOrderPath(orderID), nil)
+	return getResource[Order](ctx, c, getOrderPath(orderID), nil)
 }
 
 // ListOrders returns the active and scheduled orders, and the newest endedCount ended ones (at most 10,000).
 func (c *Client) ListOrders(ctx context.Context, endedCount int) (OrderList, error) {
-	return get[OrderList](ctx, c, "/v1/orders", parameters{"ended_count": endedCount})
+	return getResource[OrderList](ctx, c, "/v1/orders", parameters{"ended_count": endedCount})
 }

@@ -25,5 +25,5 @@ type FleetSeries struct {
 
 // GetFleetSeries returns the samples of the last hour that are later than after, which may be zero.
 func (c *Client) GetFleetSeries(ctx context.Context, after time.Time) (FleetSeries, error) {
-	return get[FleetSeries](ctx, c, "/v1/fleet/series", parameters{"after": after})
+	return getResource[FleetSeries](ctx, c, "/v1/fleet/series", parameters{"after": after})
 }

@@ -109,7 +109,7 @@ func getSitePath(siteID string) string { return "/v1/sites/" + url.PathEscape(si
 
 // ListSites returns one page of sites.
 func (c *Client) ListSites(ctx context.Context, query SiteQuery) (SitePage, error) {
-	return get[SitePage](ctx, c, "/v1/sites", parameters{
+	return getResource[SitePage](ctx, c, "/v1/sites", parameters{
 		"search": query.Search, "region": query.Region, "lease": query.Lease,
 		"limit": query.Limit, "page_token": query.PageToken,
 	})
@@ -117,21 +117,21 @@ func (c *Client) ListSites(ctx context.Context, query SiteQuery) (SitePage, erro
 
 // GetSite returns one site.
 func (c *Client) GetSite(ctx context.Context, siteID string) (Site, error) {
-	return get[Site](ctx, c, getSitePath(siteID), nil)
+	return getResource[Site](ctx, c, getSitePath(siteID), nil)
 }
 
 // AddSites adds up to 100,000 sites: all of them or none.
 func (c *Client) AddSites(ctx context.Context, sites []SiteSpec) (Change, error) {
-	return c.submit(ctx, http.MethodPost, "/v1/sites", AddSitesRequest{Sites: sites})
+	return c.submitChange(ctx, http.MethodPost, "/v1/sites", AddSitesRequest{Sites: sites})
 }
 
 // RetireSite removes a site from every total. The site keeps its floors (E5).
 func (c *Client) RetireSite(ctx context.Context, siteID string) (Change, error) {
-	return c.submit(ctx, http.MethodDelete, getSitePath(siteID), nil)
+	return c.submitChange(ctx, http.MethodDelete, getSitePath(siteID), nil)
 }
 
 // SetClientReserves sets up to 100,000 client reserves, each decided separately (E5). If all are refused
 // it returns an Error. If only some are, Change.RefusedSites lists them.
 func (c *Client) SetClientReserves(ctx context.Context, reserves []ClientReserve) (Change, error) {
-	return c.submit(ctx, http.MethodPost, "/v1/client-reserves", ClientReservesRequest{Reserves: reserves})
+	return c.submitChange(ctx, http.MethodPost, "/v1/client-reserves", ClientReservesRequest{Reserves: reserves})
 }

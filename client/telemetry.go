@@ -54,7 +54,7 @@ type EnergyHistory struct {
 
 // ListReadings returns one page of a site's stored readings.
 func (c *Client) ListReadings(ctx context.Context, siteID string, query ReadingQuery) (ReadingPage, error) {
-	return get[ReadingPage](ctx, c, getSitePath(siteID)+"/readings", parameters{
+	return getResource[ReadingPage](ctx, c, getSitePath(siteID)+"/readings", parameters{
 		"from": query.From, "to": query.To, "limit": query.Limit, "page_token": query.PageToken,
 	})
 }
@@ -62,10 +62,10 @@ func (c *Client) ListReadings(ctx context.Context, siteID string, query ReadingQ
 // GetSiteEnergy returns a site's lifetime energy and its 5-minute totals in [from, to).
 // A zero to means now, and a zero from means 24 hours before to.
 func (c *Client) GetSiteEnergy(ctx context.Context, siteID string, from, to time.Time) (EnergyHistory, error) {
-	return get[EnergyHistory](ctx, c, getSitePath(siteID)+"/energy", parameters{"from": from, "to": to})
+	return getResource[EnergyHistory](ctx, c, getSitePath(siteID)+"/energy", parameters{"from": from, "to": to})
 }
 
 // GetFleetEnergy returns the fleet's 5-minute totals in [from, to), with the defaults of GetSiteEnergy.
 func (c *Client) GetFleetEnergy(ctx context.Context, from, to time.Time) (EnergyHistory, error) {
-	return get[EnergyHistory](ctx, c, "/v1/fleet/energy", parameters{"from": from, "to": to})
+	return getResource[EnergyHistory](ctx, c, "/v1/fleet/energy", parameters{"from": from, "to": to})
 }

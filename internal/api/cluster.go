@@ -41,9 +41,9 @@ func (s *Server) findMember(id units.NodeID) *replica.Member {
 }
 
 func (s *Server) registerClusterOperations(api huma.API) {
-	register(api, http.MethodPost, clusterPath+"/members", "add-member", "Add or replace a replica", s.addMember)
-	register(api, http.MethodDelete, clusterPath+"/members/{node_id}", "remove-member", "Remove a replica", s.removeMember)
-	register(api, http.MethodPut, clusterPath+"/leader/{node_id}", "transfer-leadership", "Make a replica the leader", s.transferLeadership)
+	registerOperation(api, http.MethodPost, clusterPath+"/members", "add-member", "Add or replace a replica", s.addMember)
+	registerOperation(api, http.MethodDelete, clusterPath+"/members/{node_id}", "remove-member", "Remove a replica", s.removeMember)
+	registerOperation(api, http.MethodPut, clusterPath+"/leader/{node_id}", "transfer-leadership", "Make a replica the leader", s.transferLeadership)
 	api.OpenAPI().AddOperation(&huma.Operation{
 		Method: http.MethodPost, Path: backupPath, OperationID: "create-backup", Summary: "Stream a backup of both logs",
 		Responses: map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{backupMediaType: {}}}},

@@ -24,14 +24,14 @@ const (
 )
 
 func (s *Server) registerEconomics(api huma.API) {
-	register(api, http.MethodGet, "/v1/tariffs", "list-tariffs", "Saved tariffs", s.listTariffs)
-	register(api, http.MethodPut, "/v1/tariffs/{name}", "set-tariff", "Save or replace a tariff, given in OpenEI URDB form", s.setTariff)
-	register(api, http.MethodDelete, "/v1/tariffs/{name}", "delete-tariff", "Delete a tariff that no site has", s.deleteTariff)
-	register(api, http.MethodPatch, "/v1/terms", "update-terms", "Set the tariff, time zone and meter limits of sites", s.updateTerms)
-	register(api, http.MethodGet, "/v1/sites/{site_id}/terms", "get-site-terms", "Terms and present plan of a site", s.getSiteTerms)
-	register(api, http.MethodGet, "/v1/prices/{region}", "get-prices", "Wholesale prices of a region", s.getPrices)
-	register(api, http.MethodPatch, "/v1/prices/{region}", "set-prices", "Save wholesale prices of a region", s.setPrices)
-	register(api, http.MethodGet, "/v1/earnings", "get-earnings", "A month's savings and revenue of the fleet or a site", s.getEarnings)
+	registerOperation(api, http.MethodGet, "/v1/tariffs", "list-tariffs", "Saved tariffs", s.listTariffs)
+	registerOperation(api, http.MethodPut, "/v1/tariffs/{name}", "set-tariff", "Save or replace a tariff, given in OpenEI URDB form", s.setTariff)
+	registerOperation(api, http.MethodDelete, "/v1/tariffs/{name}", "delete-tariff", "Delete a tariff that no site has", s.deleteTariff)
+	registerOperation(api, http.MethodPatch, "/v1/terms", "update-terms", "Set the tariff, time zone and meter limits of sites", s.updateTerms)
+	registerOperation(api, http.MethodGet, "/v1/sites/{site_id}/terms", "get-site-terms", "Terms and present plan of a site", s.getSiteTerms)
+	registerOperation(api, http.MethodGet, "/v1/prices/{region}", "get-prices", "Wholesale prices of a region", s.getPrices)
+	registerOperation(api, http.MethodPatch, "/v1/prices/{region}", "set-prices", "Save wholesale prices of a region", s.setPrices)
+	registerOperation(api, http.MethodGet, "/v1/earnings", "get-earnings", "A month's savings and revenue of the fleet or a site", s.getEarnings)
 	registerCSV(api, "/v1/earnings.csv", "export-earnings", "A month's savings and revenue as CSV, one row for each site", s.exportEarnings)
 }
 

@@ -25,9 +25,9 @@ const (
 )
 
 func (s *Server) registerEnrollment(api huma.API) {
-	register(api, http.MethodPost, "/v1/enrollment-tokens", "create-enrollment-tokens", "Create one-time tokens for sites, all or none", s.createEnrollmentTokens)
-	register(api, http.MethodDelete, "/v1/sites/{site_id}/certificate", "revoke-certificate", "Revoke a site's certificates and token", s.revokeCertificate)
-	register(api, http.MethodPost, enrollmentPath, "enroll-site", "Redeem a one-time token; a node calls this for a site", s.enrollSite)
+	registerOperation(api, http.MethodPost, "/v1/enrollment-tokens", "create-enrollment-tokens", "Create one-time tokens for sites, all or none", s.createEnrollmentTokens)
+	registerOperation(api, http.MethodDelete, "/v1/sites/{site_id}/certificate", "revoke-certificate", "Revoke a site's certificates and token", s.revokeCertificate)
+	registerOperation(api, http.MethodPost, enrollmentPath, "enroll-site", "Redeem a one-time token; a node calls this for a site", s.enrollSite)
 	api.OpenAPI().Paths[enrollmentPath].Post.Security = []map[string][]string{{}}
 }
 

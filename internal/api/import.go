@@ -12,8 +12,8 @@ import (
 )
 
 func (s *Server) registerImport(api huma.API) {
-	register(api, http.MethodPost, "/v1/site-imports", "import-sites", "Add the sites of a CSV file, all or none", s.importSites)
-	register(api, http.MethodPost, "/v1/site-imports/dry-run", "preview-import", "Check a CSV file of sites and save nothing", s.previewImport)
+	registerOperation(api, http.MethodPost, "/v1/site-imports", "import-sites", "Add the sites of a CSV file, all or none", s.importSites)
+	registerOperation(api, http.MethodPost, "/v1/site-imports/dry-run", "preview-import", "Check a CSV file of sites and save nothing", s.previewImport)
 }
 
 // checkImport returns the sites of a file. If key has a saved result, the request is a retry, whose sites may exist (R3).

@@ -27,27 +27,27 @@ func (s *Server) registerOperations() *http.ServeMux {
 	mux := http.NewServeMux()
 	api := humago.New(mux, settings)
 
-	register(api, http.MethodGet, "/v1/fleet", "get-fleet-status", "Reserves, settings, regions and open orders", s.getFleetStatus)
-	register(api, http.MethodGet, "/v1/fleet/energy", "get-fleet-energy", "5-minute energy totals of the fleet", s.getFleetEnergy)
-	register(api, http.MethodGet, "/v1/fleet/series", "get-fleet-series", "Reserve and power in the last hour", s.getFleetSeries)
-	register(api, http.MethodPatch, "/v1/settings", "update-settings", "Change the commitment or other settings", s.updateSettings)
-	register(api, http.MethodPost, "/v1/rebalance", "start-rebalance", "Set weights and start a rebalance", s.startRebalance)
-	register(api, http.MethodGet, "/v1/sites", "list-sites", "Search and page through sites", s.listSites)
-	register(api, http.MethodPost, "/v1/sites", "add-sites", "Add sites, all or none", s.addSites)
-	register(api, http.MethodGet, "/v1/sites/{site_id}", "get-site", "Saved state and newest reading of a site", s.getSite)
-	register(api, http.MethodDelete, "/v1/sites/{site_id}", "retire-site", "Retire a site", s.retireSite)
-	register(api, http.MethodGet, "/v1/sites/{site_id}/readings", "list-readings", "Stored readings of a site", s.listReadings)
-	register(api, http.MethodGet, "/v1/sites/{site_id}/energy", "get-site-energy", "5-minute and lifetime energy of a site", s.getSiteEnergy)
-	register(api, http.MethodPost, "/v1/client-reserves", "set-client-reserves", "Set client reserves, site by site", s.setClientReserves)
-	register(api, http.MethodGet, "/v1/orders", "list-orders", "Open and recently ended orders", s.listOrders)
-	register(api, http.MethodPost, "/v1/orders", "place-order", "Place a fleet or regional order", s.placeOrder)
-	register(api, http.MethodGet, "/v1/orders/{order_id}", "get-order", "Requested and delivered power of an order", s.getOrder)
-	register(api, http.MethodDelete, "/v1/orders/{order_id}", "cancel-order", "Cancel an order", s.cancelOrder)
-	register(api, http.MethodGet, "/v1/changes/{key}", "get-change", "Whether a change is saved, pending or enforced", s.getChange)
-	register(api, http.MethodGet, clusterPath, "get-cluster-status", "This node's view of the replicas", s.getClusterStatus)
-	register(api, http.MethodGet, "/v1/alarms", "list-alarms", "Active alarms", s.listAlarms)
-	register(api, http.MethodGet, "/v1/audit", "list-audit-records", "Saved and refused changes, newest first", s.listAuditRecords)
-	register(api, http.MethodGet, "/v1/standby-report", "get-standby-report", "Lowest reserve in each interval", s.getStandbyReport)
+	registerOperation(api, http.MethodGet, "/v1/fleet", "get-fleet-status", "Reserves, settings, regions and open orders", s.getFleetStatus)
+	registerOperation(api, http.MethodGet, "/v1/fleet/energy", "get-fleet-energy", "5-minute energy totals of the fleet", s.getFleetEnergy)
+	registerOperation(api, http.MethodGet, "/v1/fleet/series", "get-fleet-series", "Reserve and power in the last hour", s.getFleetSeries)
+	registerOperation(api, http.MethodPatch, "/v1/settings", "update-settings", "Change the commitment or other settings", s.updateSettings)
+	registerOperation(api, http.MethodPost, "/v1/rebalance", "start-rebalance", "Set weights and start a rebalance", s.startRebalance)
+	registerOperation(api, http.MethodGet, "/v1/sites", "list-sites", "Search and page through sites", s.listSites)
+	registerOperation(api, http.MethodPost, "/v1/sites", "add-sites", "Add sites, all or none", s.addSites)
+	registerOperation(api, http.MethodGet, "/v1/sites/{site_id}", "get-site", "Saved state and newest reading of a site", s.getSite)
+	registerOperation(api, http.MethodDelete, "/v1/sites/{site_id}", "retire-site", "Retire a site", s.retireSite)
+	registerOperation(api, http.MethodGet, "/v1/sites/{site_id}/readings", "list-readings", "Stored readings of a site", s.listReadings)
+	registerOperation(api, http.MethodGet, "/v1/sites/{site_id}/energy", "get-site-energy", "5-minute and lifetime energy of a site", s.getSiteEnergy)
+	registerOperation(api, http.MethodPost, "/v1/client-reserves", "set-client-reserves", "Set client reserves, site by site", s.setClientReserves)
+	registerOperation(api, http.MethodGet, "/v1/orders", "list-orders", "Open and recently ended orders", s.listOrders)
+	registerOperation(api, http.MethodPost, "/v1/orders", "place-order", "Place a fleet or regional order", s.placeOrder)
+	registerOperation(api, http.MethodGet, "/v1/orders/{order_id}", "get-order", "Requested and delivered power of an order", s.getOrder)
+	registerOperation(api, http.MethodDelete, "/v1/orders/{order_id}", "cancel-order", "Cancel an order", s.cancelOrder)
+	registerOperation(api, http.MethodGet, "/v1/changes/{key}", "get-change", "Whether a change is saved, pending or enforced", s.getChange)
+	registerOperation(api, http.MethodGet, clusterPath, "get-cluster-status", "This node's view of the replicas", s.getClusterStatus)
+	registerOperation(api, http.MethodGet, "/v1/alarms", "list-alarms", "Active alarms", s.listAlarms)
+	registerOperation(api, http.MethodGet, "/v1/audit", "list-audit-records", "Saved and refused changes, newest first", s.listAuditRecords)
+	registerOperation(api, http.MethodGet, "/v1/standby-report", "get-standby-report", "Lowest reserve in each interval", s.getStandbyReport)
 	registerCSV(api, "/v1/standby-report.csv", "export-standby-report", "The standby report as CSV", s.exportStandbyReport)
 	s.registerImport(api)
 	s.registerEnrollment(api)
@@ -66,7 +66,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	return mux
 }
 
-func register[Input, Body any](api huma.API, method, path, id, summary string, handler func(context.Context, *Input) (Body, error)) {
+func registerOperation[Input, Body any](api huma.API, method, path, id, summary string, handler func(context.Context, *Input) (Body, error)) {
 	type output struct{ Body Body }
 	// handleRequest has already limited the size and transfer time of the body.
 	operation := huma.Operation{Method: method, Path: path, OperationID: id, Summary: summary, MaxBodyBytes: -1, BodyReadTimeout: -1}

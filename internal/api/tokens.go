@@ -19,10 +19,10 @@ import (
 const ownTokenPath = "/v1/token"
 
 func (s *Server) registerTokens(api huma.API) {
-	register(api, http.MethodGet, ownTokenPath, "get-own-token", "Name and role of the request's token", s.getOwnToken)
-	register(api, http.MethodGet, "/v1/tokens", "list-tokens", "All API tokens", s.listTokens)
-	register(api, http.MethodPost, "/v1/tokens", "create-token", "Create an API token from the hash of its secret", s.createToken)
-	register(api, http.MethodDelete, "/v1/tokens/{name}", "revoke-token", "Revoke an API token", s.revokeToken)
+	registerOperation(api, http.MethodGet, ownTokenPath, "get-own-token", "Name and role of the request's token", s.getOwnToken)
+	registerOperation(api, http.MethodGet, "/v1/tokens", "list-tokens", "All API tokens", s.listTokens)
+	registerOperation(api, http.MethodPost, "/v1/tokens", "create-token", "Create an API token from the hash of its secret", s.createToken)
+	registerOperation(api, http.MethodDelete, "/v1/tokens/{name}", "revoke-token", "Revoke an API token", s.revokeToken)
 }
 
 func (s *Server) listConfiguredTokens() fleet.Tokens {

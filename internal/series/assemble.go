@@ -96,9 +96,9 @@ func findStarts(row sample, location *time.Location, shift time.Duration) []time
 	return starts
 }
 
-// assemble orders samples in time. Of two rows with the same local time, the first in the file's own
+// assembleSeries orders samples in time. Of two rows with the same local time, the first in the file's own
 // direction is the earlier one.
-func assemble(samples []sample, location *time.Location, isEnding bool) (Series, error) {
+func assembleSeries(samples []sample, location *time.Location, isEnding bool) (Series, error) {
 	if slices.ContainsFunc(samples, func(row sample) bool { return row.hourNumber >= 0 }) {
 		if err := applyHourNumbers(samples, location); err != nil {
 			return Series{}, err

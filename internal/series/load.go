@@ -68,7 +68,7 @@ func ReadLoad(input io.Reader, options LoadOptions) (File, error) {
 		if !(factor > 0) || math.IsInf(factor, 0) {
 			return File{}, fmt.Errorf("a load of %g kWh cannot be scaled to %g kWh", sum*file.Step.Hours(), options.AnnualKWh)
 		}
-		file.scale(factor)
+		file.scaleValues(factor)
 	} else if math.Abs(sum-1) < 1e-3 {
 		file.addNote("the values sum to 1 and were read as kW; if they are fractions of a year's energy, set --annual-kwh")
 	}
@@ -110,7 +110,7 @@ func readLoadTable(input io.Reader, options LoadOptions) (File, error) {
 			if match[1] == "h" {
 				unit.factor /= file.Step.Hours()
 			}
-			if file.scale(unit.factor); unit.factor != 1 {
+			if file.scaleValues(unit.factor); unit.factor != 1 {
 				file.addNote("values of %q were multiplied by %g to give kW", columns.describeUnit(data), unit.factor)
 			}
 			break
@@ -196,9 +196,9 @@ func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) 
 // Without a location it takes a zone whose clock changes fit, since a bill depends on local times only.
 func assembleLoad(samples []sample, location *time.Location, isEnding bool) (Series, error) {
 	if location != nil {
-		result, err := assemble(slices.Clone(samples), location, isEnding)
+		result, err := assembleSeries(slices.Clone(samples), location, isEnding)
 		if err != nil && !samples[0].hasOffset {
-			if plain, plainErr := assemble(samples, time.UTC, isEnding); plainErr == nil {
+			if plain, plainErr := assembleSeries(samples, time.UTC, isEnding); plainErr == nil {
 				return plain.moveToZone(location), nil
 			}
 		}
@@ -216,7 +216,7 @@ func assembleLoad(samples []sample, location *time.Location, isEnding bool) (Ser
 		}) {
 			continue
 		}
-		result, err := assemble(slices.Clone(samples), candidate, isEnding)
+		result, err := assembleSeries(slices.Clone(samples), candidate, isEnding)
 		if err == nil && (best.Values == nil || result.CountGaps() < best.CountGaps()) {
 			if best = result; best.CountGaps() == 0 {
 				break
@@ -259,7 +259,7 @@ func (f *File) interpolateGaps() error {
 	return nil
 }
 
-func (s Series) scale(factor float64) {
+func (s Series) scaleValues(factor float64) {
 	for index := range s.Values {
 		s.Values[index] *= factor
 	}

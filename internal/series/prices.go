@@ -79,7 +79,7 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 		return File{}, fmt.Errorf("line %d: the timestamp has no UTC offset; set --price-time-zone", samples[index].line)
 	}
 	isEnding := file.detectEnding(data, columns, samples)
-	if file.Series, err = assemble(samples, cmp.Or(options.Location, time.UTC), isEnding); err != nil {
+	if file.Series, err = assembleSeries(samples, cmp.Or(options.Location, time.UTC), isEnding); err != nil {
 		return File{}, err
 	}
 	if unit := columns.describeUnit(data); strings.Contains(unit, "kwh") {
@@ -87,7 +87,7 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 		if centsPattern.MatchString(unit) {
 			factor = 10
 		}
-		file.scale(factor)
+		file.scaleValues(factor)
 		file.addNote("values of %q were multiplied by %g to give prices per MWh", unit, factor)
 	}
 	if gapCount := file.CountGaps(); gapCount > 0 {

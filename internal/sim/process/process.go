@@ -47,10 +47,10 @@ type Process struct {
 func (p *Process) Start() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.spawn()
+	return p.spawnChild()
 }
 
-func (p *Process) spawn() error {
+func (p *Process) spawnChild() error {
 	logFile, err := os.OpenFile(p.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -69,7 +69,7 @@ func (p *Process) spawn() error {
 	}
 	p.command = command
 	if p.pauseCount > 0 {
-		return p.suspend()
+		return p.suspendChild()
 	}
 	return nil
 }
@@ -98,7 +98,7 @@ func (p *Process) Restart() error {
 	if p.killCount > 0 {
 		return nil
 	}
-	return p.spawn()
+	return p.spawnChild()
 }
 
 // Pause sends SIGSTOP and waits until every thread of the process has stopped.
@@ -109,10 +109,10 @@ func (p *Process) Pause() error {
 	if p.command == nil {
 		return nil
 	}
-	return p.suspend()
+	return p.suspendChild()
 }
 
-func (p *Process) suspend() error {
+func (p *Process) suspendChild() error {
 	if err := p.sendSignal(syscall.SIGSTOP); err != nil {
 		return err
 	}
