@@ -15,10 +15,16 @@ import (
 // sustainHorizon is the time for which a site should be able to hold its setpoint.
 const sustainHorizon = time.Minute
 
+// slowRoundTripMargin is the round trip, beyond twice the fleet's shortest, from which a site is slow.
+// It grows with the fleet like the answer timeout, because a round trip includes the queues of a fan-out.
+const slowRoundTripMargin = 250 * time.Millisecond
+
 // dispatchBuffers are reused between rounds.
 type dispatchBuffers struct {
 	sites     []dispatch.Site
 	setpoints []units.Watts
+	// minRoundTrip is the shortest round trip of any responsive site in the previous round.
+	minRoundTrip time.Duration
 }
 
 // planDispatch saves the queued orders together with their setpoints, or else corrects the setpoints
@@ -34,7 +40,8 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	siteCount := len(view.Records)
 	sites := slices.Grow(l.dispatch.sites[:0], siteCount)[:siteCount]
 	setpoints := slices.Grow(l.dispatch.setpoints[:0], siteCount)[:siteCount]
-	l.dispatch = dispatchBuffers{sites: sites, setpoints: setpoints}
+	slowRoundTrip := 2*l.dispatch.minRoundTrip + l.scaleBySiteCount(slowRoundTripMargin, answerTimeoutPerSite)
+	l.dispatch = dispatchBuffers{sites: sites, setpoints: setpoints, minRoundTrip: lease.Duration}
 	hasSchedules := l.startSchedules()
 	var reverted fleet.SiteValues[units.Watts]
 	for index := range units.SiteIndex(siteCount) {
@@ -42,6 +49,11 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 		power := record.Status.Power
 		if row.State == escrow.Leased && record.Status.Mode == wire.ModeLeased && l.isResponsive(view, index) {
 			sites[index] = describeResponsiveSite(view, index)
+			l.dispatch.minRoundTrip = min(l.dispatch.minRoundTrip, record.GetRoundTrip())
+			if site := &sites[index]; record.GetRoundTrip() > slowRoundTrip {
+				// A slow site would delay the whole order, so it keeps its setpoint unless the others are exhausted.
+				site.Sustained = lease.PowerRange{Min: site.Current, Max: site.Current}
+			}
 			if hasSchedules {
 				l.applySchedule(view, index, command.Time, &sites[index])
 			}

@@ -26,6 +26,7 @@ type idealSite struct {
 	status     wire.Status
 	reportedAt units.Instant
 	isCut      bool
+	roundTrip  time.Duration
 }
 
 // testFleet is one replica that commits its own proposals, and its sites.
@@ -85,7 +86,7 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 	update(status)
 	status.Sequence++
 	status.SampledAt, status.Charge, status.Available = f.now, testCapacity*9/10, lease.PowerRange{Min: -testRatedPower, Max: testRatedPower}
-	f.Contacts.Store([]contact.Record{{Site: index, Status: *status, Node: 1, SampledAt: f.now, ContactAt: f.now, ReceivedAt: f.now}})
+	f.Contacts.Store([]contact.Record{{Site: index, Status: *status, Node: 1, SampledAt: f.now.Add(-f.sites[index].roundTrip), ContactAt: f.now, ReceivedAt: f.now}})
 }
 
 func (f *testFleet) commitCommand(command *fleet.Command) {

@@ -18,3 +18,14 @@ func TestRaiseThatCannotReachASiteDoesNotChangeItsPredictedPower(t *testing.T) {
 	f.advanceTime(time.Second)
 	f.assertPower(len(f.sites), power)
 }
+
+func TestSlowSiteChangesItsPowerOnlyIfTheOthersAreExhausted(t *testing.T) {
+	f := newTestFleet(t)
+	f.sites[0].roundTrip = 3 * time.Second
+	f.advanceTime(3 * time.Second)
+	for _, test := range []struct{ order, expected units.Watts }{{units.Megawatt, 0}, {8 * units.Megawatt, testRatedPower}} {
+		f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: test.order}}, "")
+		f.assertPower(len(f.sites), test.order)
+		f.assertPower(1, test.expected)
+	}
+}

@@ -20,6 +20,8 @@ const (
 	commandHorizon = 4500 * time.Millisecond
 	// guardFraction, of capacity, is the band above its floor that a site cannot discharge (S2).
 	guardFraction = 1.0 / 2000
+	// deadbandFraction, of capacity, is the charge above that band within which a site raises no discharge.
+	deadbandFraction = guardFraction / 8
 )
 
 // powerRange is a closed interval of power, in watts.
@@ -60,11 +62,11 @@ func (c *scope) matches(actualW, targetW float64) bool {
 	return math.Abs(actualW-targetW) <= max(orderTolerance*math.Abs(targetW), ratedTolerance*c.ratedW)
 }
 
-// findDelivery returns the first instant in window at which the power matches targetW, or endOfTime.
-func (c *scope) findDelivery(window interval, targetW float64) units.Instant {
+// findDelivery returns the first instant in window at which the power matches a value of targets, or endOfTime.
+func (c *scope) findDelivery(window interval, targets powerRange) units.Instant {
 	index := max(0, sort.Search(len(c.power), func(index int) bool { return c.power[index].time > window.start })-1)
 	for ; index < len(c.power) && c.power[index].time <= window.end; index++ {
-		if c.matches(c.power[index].value, targetW) {
+		if actualW := c.power[index].value; c.matches(actualW, targets.clamp(actualW)) {
 			return max(c.power[index].time, window.start)
 		}
 	}
@@ -97,15 +99,19 @@ func (a *analysis) measureScope(region string, byScope map[string][]request) (de
 			replacedAt = min(replacedAt, r.repliedAt)
 		}
 		getFeasible := func(t units.Instant) float64 { return a.computeFeasibleRange(region, t, byScope).clamp(targetW) }
-		deliveredAt := c.findDelivery(active, targetW)
+		deliveredAt := c.findDelivery(active, powerRange{targetW, targetW})
 		feasibleW := getFeasible(min(r.repliedAt, deliveredAt))
 		if !c.matches(feasibleW, targetW) {
 			a.report.InfeasibleOrderCount++
-			completedAt = min(completedAt, deliveredAt, c.findDelivery(active, feasibleW))
+			completedAt = min(completedAt, c.findDelivery(active, powerRange{min(feasibleW, targetW), max(feasibleW, targetW)}))
 			continue
 		}
 		final := interval{active.end.Add(-recoveryTime), active.end}
 		isOverdue := deliveredAt == endOfTime && r.Outcome == history.Saved && final.start > r.repliedAt && a.isStable(final)
+		if isOverdue {
+			unknownW := a.sumUnobservablePower(region, final.start)
+			isOverdue = c.findDelivery(final, powerRange{targetW - unknownW, targetW + unknownW}) == endOfTime
+		}
 		if a.countCheck(Delivery, isOverdue && findActiveOrder(byScope[region], final.start) == r.Order && c.matches(getFeasible(final.start), targetW)) {
 			a.addViolation(Delivery, active.end, "%s was saved and feasible, but not delivered within %s", r, active.end.Sub(r.repliedAt))
 		}
@@ -116,6 +122,25 @@ func (a *analysis) measureScope(region string, byScope map[string][]request) (de
 		deliveries = append(deliveries, interval{r.ScheduledAt, completedAt})
 	}
 	return deliveries
+}
+
+// sumUnobservablePower bounds the error at t of any prediction of the silent sites' power. A site is predictable
+// unless, since its last status, it restarted or applied an envelope, the center may have lost that status, or
+// its controller stopped under meter limits. The prediction is then that status's power or zero.
+func (a *analysis) sumUnobservablePower(region string, t units.Instant) (totalW float64) {
+	for _, s := range a.sites {
+		outage, isSilent := s.possibleOutages.findOverlap(interval{t, t})
+		if !isSilent || !s.isInScope(region) {
+			continue
+		}
+		silence := interval{outage.start, t}
+		hasChanged := slices.ContainsFunc(s.states[s.findStateIndex(outage.start)+1:s.findStateIndex(t)+1], func(next state) bool { return next.mode != modeFallback })
+		if hasChanged || a.quorumLosses.overlaps(silence) || s.findState(t).HasMeterLimits && s.stops.overlaps(silence) {
+			reported, actual := s.battery.findSegment(outage.start).power, s.battery.findSegment(t).power
+			totalW += float64(max(actual.Abs(), (actual - reported).Abs()))
+		}
+	}
+	return totalW
 }
 
 // getExpiry returns the latest end of an order's duration.
@@ -162,6 +187,10 @@ func (s *site) computeFeasibleRange(t units.Instant) powerRange {
 	}
 	charge := part.getCharge(t)
 	low := -min(rated, (capacity-charge)/commandHorizon.Hours())
-	high := (charge - s.findState(t).getTotalFloor() - guardFraction*capacity) / commandHorizon.Hours()
+	headroom := charge - s.findState(t).getTotalFloor() - guardFraction*capacity
+	if headroom <= deadbandFraction*capacity {
+		headroom = min(headroom, 0)
+	}
+	high := headroom / commandHorizon.Hours()
 	return powerRange{min(low, power), max(min(high, rated), power)}
 }

@@ -427,6 +427,28 @@ func TestNoDoubleCount(t *testing.T) {
 	})
 }
 
+// missOrder cuts off a site that charges at 250 kW, and orders 350 kW if it restarts, or else 600 kW.
+func missOrder(isRestarted bool, otherPower units.Watts) func(*scriptedFleet, *scriptedSite) {
+	return func(f *scriptedFleet, s *scriptedSite) {
+		s.commandBattery(-ratedPower, 25*time.Second)
+		f.advanceTo(2)
+		undoCut, order := f.cutSites(s), history.Order{Power: 600 * units.Kilowatt}
+		if f.advanceTo(3); isRestarted {
+			s.bootController()
+			s.commandBattery(0, 0)
+			order.Power -= ratedPower
+		}
+		f.placeOrder(order)
+		for f.now < getInstant(18) {
+			deliverPower(f.getNorth(), otherPower)
+			f.advanceTick()
+		}
+		f.placeOrder(history.Order{})
+		f.advanceTo(19)
+		undoCut()
+	}
+}
+
 func TestLiveness(t *testing.T) {
 	withholdRenewal := func(f *scriptedFleet, s *scriptedSite) {
 		s.cutCount++
@@ -444,6 +466,16 @@ func TestLiveness(t *testing.T) {
 		{"feasible order never delivered", "delivery: not delivered", func(f *scriptedFleet, _ *scriptedSite) {
 			f.placeOrder(history.Order{Power: units.Megawatt})
 			f.advanceTo(15)
+		}},
+		{"order ignores a silent site's power", "delivery: not delivered", missOrder(false, 600*units.Kilowatt)},
+		{"order misses the power of a site that restarted unseen", "", missOrder(true, 600*units.Kilowatt)},
+		{"order misses more than that power", "delivery: not delivered", missOrder(true, 800*units.Kilowatt)},
+		{"order needs charge within the deadband", "", func(f *scriptedFleet, _ *scriptedSite) {
+			for _, s := range f.getNorth() {
+				s.injectCharge(initialFloor + 560)
+			}
+			f.placeOrder(history.Order{Region: "north", Power: 500 * units.Kilowatt})
+			f.advanceTo(20)
 		}},
 		{"runner failure", "trigger: never fired", func(f *scriptedFleet, _ *scriptedSite) {
 			f.addRecord(history.Record{Failure: &history.Failure{Promise: "trigger", Detail: "never fired"}})
