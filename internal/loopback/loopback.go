@@ -14,7 +14,7 @@ const (
 	portCount = 22_000
 )
 
-// Reservation holds the UDP port of each reserved TCP port, as a lock against the reservations of all
+// Reservation holds an abstract Unix socket for each reserved port, as a lock against the reservations of all
 // processes. Its zero value is empty.
 type Reservation struct {
 	locks []net.PacketConn
@@ -41,7 +41,7 @@ func (r *Reservation) ReserveAddresses(count int) ([]string, error) {
 }
 
 func (r *Reservation) lockAddress(address string) error {
-	lock, err := net.ListenPacket("udp", address)
+	lock, err := net.ListenPacket("unixgram", "@zephra-port-"+address)
 	if err != nil {
 		return err
 	}
