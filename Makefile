@@ -6,7 +6,9 @@ BENCHMARKS ?= steady-1000 steady-4000 steady-16000 churn replica-kill leader-sil
 
 PREFIX ?= /usr/local
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo development)
-BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '$(STRIP_FLAGS) -X main.version=$(VERSION)'
+# Builds, tests and the linter use the same compiler settings, so each package is compiled once.
+export CGO_ENABLED := 0
+BUILD = go build $(BUILD_FLAGS) -ldflags '$(STRIP_FLAGS) -X main.version=$(VERSION)'
 PROGRAMS := ./cmd/zephra ./cmd/zephra-site
 
 .PHONY: mutations install release lint-deploy bench build test seeds demo lint lint-console
@@ -17,6 +19,7 @@ build:
 install: build
 	install -D -t "$(DESTDIR)$(PREFIX)/bin" bin/zephra bin/zephra-site
 
+release: BUILD_FLAGS := -trimpath
 release: STRIP_FLAGS := -s -w
 release:
 	rm -rf dist
@@ -29,8 +32,12 @@ release:
 	done
 	cd dist && sha256sum *.tar.gz > SHA256SUMS
 
+# These tests mostly wait, and check the product's deadlines in real time. They run after the others, which
+# use every core. A live cluster uses about a quarter of a core, so four of them fit on two cores.
+REAL_TIME_PACKAGES := ./internal/sim ./cmd/zephra-site ./internal/enrollment ./internal/gateway
 test:
-	go test -timeout 30m ./...
+	go test -vet=off $(filter-out $(shell go list $(REAL_TIME_PACKAGES)),$(shell go list ./...))
+	go test -vet=off -p 2 -parallel 4 -timeout 30m $(REAL_TIME_PACKAGES)
 
 # Runs many seeds of the deterministic simulation. See docs/simulation.md.
 PROFILE := minute
@@ -48,8 +55,8 @@ bench: build
 demo: build
 	bin/zephra demo
 
+# The linters include go vet.
 lint: $(GOLANGCI_LINT)
-	go vet ./...
 	$(GOLANGCI_LINT) run ./...
 
 lint-deploy:
@@ -61,4 +68,4 @@ lint-console:
 	npx --yes --package typescript@$(TYPESCRIPT_VERSION) tsc --project internal/web
 
 $(GOLANGCI_LINT):
-	GOBIN="$(CURDIR)/$(@D)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+	GOBIN="$(CURDIR)/$(@D)" go install -ldflags=-s github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
