@@ -39,6 +39,8 @@ func dependsOnLeader(event scenario.Event) bool {
 	return event.Replica == scenario.Leader || event.Replica == scenario.Follower
 }
 
+func disablesNode(event *firing) bool { return event.Action != scenario.StepClock }
+
 func isLeader(ctx context.Context, nodeClient *client.Client) bool {
 	status, err := nodeClient.GetClusterStatus(ctx)
 	return err == nil && status.LeaderID == status.NodeID && status.HasQuorum
@@ -47,7 +49,7 @@ func isLeader(ctx context.Context, nodeClient *client.Client) bool {
 // refreshLeader asks each voter directly. It skips voters under a fault, which may not know yet that they are deposed.
 func (r *roleTracker) refreshLeader(ctx context.Context) {
 	r.mutex.Lock()
-	candidates := r.listUnaffected(0, r.voterCount, func(event *firing) bool { return event.Action != scenario.StepClock })
+	candidates := r.listUnaffected(0, r.voterCount, disablesNode)
 	r.mutex.Unlock()
 	if len(candidates) <= r.voterCount/2 {
 		return
@@ -94,7 +96,9 @@ func (r *roleTracker) resolveReplica(replica scenario.Replica) []int {
 	case scenario.Leader:
 		return []int{r.leaderIndex}
 	case scenario.Follower:
-		candidates = slices.DeleteFunc(r.listUnaffected(0, r.voterCount, anyEvent), func(index int) bool { return index == r.leaderIndex })
+		// An election decides which voters are followers, so all of them may have a stepped clock.
+		candidates = append(r.listUnaffected(0, r.voterCount, anyEvent), r.listUnaffected(0, r.voterCount, disablesNode)...)
+		candidates = slices.DeleteFunc(candidates, func(index int) bool { return index == r.leaderIndex })
 	case scenario.Gateway:
 		candidates = append(r.listUnaffected(r.voterCount, len(r.nodes), anyEvent), r.voterCount)
 	default:

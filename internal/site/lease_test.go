@@ -109,3 +109,12 @@ func TestRestartRevivesNoLease(t *testing.T) {
 	assertEqual(t, "true power", f.getTruePower(), 0)
 	assertEqual(t, "Held", status.Held, f.getTrueCharge()-testGuardBand)
 }
+
+func TestRechargeWithoutItsControllerOutlastsTheLease(t *testing.T) {
+	for _, setpoint := range []units.Watts{0, -testPower} {
+		f := newFixture(t, testFloor-6*units.KilowattHour)
+		f.grantEnvelope(f.createEnvelope(testFloor, setpoint))
+		f.now = f.now.Add(2 * time.Minute)
+		assertInRange(t, "charge", f.getTrueCharge(), testFloor+testGuardBand, testFloor+2*testGuardBand)
+	}
+}

@@ -115,6 +115,10 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	if command.Power != 0 {
 		command.Timeout = min(r.computeTimeout(now.Instant, command.Power, restLevel, isForced), target.getMaxTimeout(now.Instant, isForced))
 	}
+	if r.rechargePower > 0 && command.Power == -r.rechargePower {
+		// A setpoint that equals the recharge power does not end the recharge with the lease.
+		command.Timeout = max(command.Timeout, min(r.computeTimeout(now.Instant, command.Power, restLevel, true), target.getMaxTimeout(now.Instant, true)))
+	}
 	if command.Power == 0 || command.Timeout < r.nameplate.MinTimeout {
 		command.Power, command.Timeout = 0, CommandTimeout
 	}

@@ -4,6 +4,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -20,6 +21,9 @@ type Operator struct {
 	// Calendar is the simulated wall clock.
 	Calendar *clock.Clock
 }
+
+// orderSource identifies the orders of this process, whose scheduled times are on one clock.
+var orderSource = rand.Text()
 
 // recordRequest completes request with the result of its call.
 func (o *Operator) recordRequest(request history.Request, version client.Version, err error) {
@@ -44,7 +48,10 @@ func (o *Operator) PlaceOrder(ctx context.Context, scheduledAt units.Instant, or
 	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Order: &order}
 	// Rounding up keeps a duration below 1 ms from becoming zero, which means unlimited.
 	durationMS := (order.Duration + time.Millisecond - 1).Milliseconds()
-	change, err := o.Client.PlaceOrder(ctx, client.OrderRequest{Power: order.Power, Region: order.Region, DurationMS: durationMS})
+	change, err := o.Client.PlaceOrder(ctx, client.OrderRequest{
+		Power: order.Power, Region: order.Region, DurationMS: durationMS,
+		Source: orderSource, Sequence: uint64(scheduledAt), // The goroutines of two orders may start in either order.
+	})
 	o.recordRequest(request, change.Version, err)
 }
 
