@@ -18,4 +18,5 @@ Replica changes, restores and offline commands were not timed.
 - `sites add` waited 2 s for a site that had yet to enroll. It no longer waits by default.
 - JSON looked like the cost of `sites list --all`, but `--json` was faster than the table: `tabwriter` made a system call for each cell. One buffer removed 0.8 s.
 - A standby report of 132,000 one-minute rows took 1.1 to 1.5 s, so a report now has at most 50,000. Reading 93 days of synthetic records takes 0.45 s.
+- The slow `reserve set` followed another lowering. That matches the minimum interval between contact probes, 1.2 s at 40,000 sites.
 - Three bulk commands still reach 1 s at 40,000 sites. Lists would be slower with every site live, because each row then has a reading.

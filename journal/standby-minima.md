@@ -16,3 +16,8 @@ The scan holds the replica's lock. If that matters at 100,000 sites, keep a runn
 A leader that resumes after a pause sees every lease as ended, so it saves observations only after a quorum has confirmed its term.
 Each record states the period that it covers, and the report gives the remainder as unobserved. Carrying the last value across an outage
 would claim leases that had ended.
+
+In the deployment rehearsal (two of five replicas killed, one of three sites paused), the report gave a leased minimum of 309 kWh. That was also the lowest of 665 polls of
+`zephra status`. One further poll showed 0 Wh: a restarted follower answered before it had any site status. Its first reads now wait
+for the statuses, at most 2.3 s, while clients use another node.
+A first regression test, which polled during the leader-crash scenario, passed without the fix and was dropped. Restarting a follower directly gave 12 wrong first answers in 20 before the fix, and none in 20 after.

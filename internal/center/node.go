@@ -71,7 +71,8 @@ type node struct {
 	sites     *gateway.Server
 	admission siteAdmission
 
-	operatorAPI *api.Server
+	operatorAPI   *api.Server
+	statusBarrier statusBarrier
 	// tokens holds the fleet.Tokens of the applied state.
 	tokens atomic.Value
 

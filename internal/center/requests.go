@@ -80,6 +80,9 @@ func (n *node) Read(ctx context.Context, read func(*round.View)) error {
 			return err
 		}
 	}
+	if err := n.waitForSiteStatuses(ctx); err != nil {
+		return err
+	}
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	read(n.replica.GetView(n.readClocks()))

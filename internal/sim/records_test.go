@@ -11,14 +11,23 @@ import (
 	"zephra.example/zephra/client"
 )
 
+func (o *clusterOperator) startEmptyCluster() (status client.ClusterStatus) {
+	runProgram(o.t, 0, o.executable, "cluster", "init", o.directory, "--voter", o.reserveAddress(), "--voter", o.reserveAddress(), "--voter", o.reserveAddress())
+	o.startNodes(1, 2, 3)
+	api := o.newClient()
+	o.waitUntil(func(t *assert.CollectT) {
+		status, _ = api.GetClusterStatus(o.t.Context())
+		require.True(t, status.CaughtUp && status.LeaderID != 0)
+	})
+	return status
+}
+
 // Each kill follows a saved change at once, before the leader's next write to the audit log.
 func TestAuditLogAndStandbyReportSurviveCrashes(t *testing.T) {
 	const downtime = 2 * time.Second
 	o := newClusterOperator(t, t.ArtifactDir())
-	runProgram(t, 0, o.executable, "cluster", "init", o.directory, "--voter", o.reserveAddress(), "--voter", o.reserveAddress(), "--voter", o.reserveAddress())
 	startedAt := time.Now()
-	o.startNodes(1, 2, 3)
-	o.waitForVoters(1, 2, 3)
+	status := o.startEmptyCluster()
 	api := o.newClient()
 	var expectedKeys []string
 	saveChanges := func() {
@@ -44,8 +53,6 @@ func TestAuditLogAndStandbyReportSurviveCrashes(t *testing.T) {
 		return observed
 	}
 
-	status, err := api.GetClusterStatus(t.Context())
-	require.NoError(t, err)
 	saveChanges()
 	o.nodes[status.LeaderID].Kill()
 	observedBefore := waitForObservedTime(3 * time.Second)
