@@ -107,7 +107,7 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	}
 	r.addSample(now, sample)
 	restLevel := r.updateRestLevel(target)
-	r.updateRecharge(min(restLevel, max(r.nameplate.Capacity, target.floor+r.guardBand))) // A floor above capacity keeps the battery full.
+	r.updateRecharge(restLevel) // A restLevel above capacity keeps the battery full.
 
 	command := device.Command{IssuedAt: now.Instant, MinimumReserve: target.floor}
 	var isForced bool

@@ -212,3 +212,9 @@ func TestFloorAboveCapacityKeepsBatteryFull(t *testing.T) {
 	f.renewLease(2*testCapacity, 0, 6*time.Hour)
 	assertInRange(t, "lowest charge", f.computeMinCharge(), testCapacity-testGuardBand/3, testCapacity)
 }
+
+func TestRestartedControllerKeepsBatteryFull(t *testing.T) {
+	f := newFixture(t, testCapacity)
+	f.advanceTime(6 * time.Hour)
+	assertInRange(t, "lowest charge", f.computeMinCharge(), testCapacity-testGuardBand/3, testCapacity)
+}
