@@ -173,7 +173,12 @@ func TestFleetSurvivesReplacementRestoreAndForcedRecovery(t *testing.T) {
 
 	f.corruptTelemetryTables(17)
 	f.waitUntil(func(t *assert.CollectT) {
-		page, err := f.newNodeClient(17).ListReadings(f.t.Context(), f.plan.Sites[0].ID, client.ReadingQuery{})
+		// The damaged block holds the oldest audit records, and also readings only if those records do not fill it.
+		api := f.newNodeClient(17)
+		audit, err := api.ListAuditRecords(f.t.Context(), client.AuditQuery{Limit: 10_000})
+		require.NoError(t, err)
+		require.NotEmpty(t, audit.Records)
+		page, err := api.ListReadings(f.t.Context(), f.plan.Sites[0].ID, client.ReadingQuery{})
 		require.NoError(t, err)
 		require.Greater(t, len(page.Readings), len(sequences))
 	})
