@@ -14,7 +14,7 @@ func Replace(path string, data []byte) error {
 	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
 		return err
 	}
-	return SyncDirectory(filepath.Dir(path))
+	return SyncPath(filepath.Dir(path))
 }
 
 // ReplaceWithoutSync is Replace without durability, for a file that has one writer.
@@ -25,11 +25,11 @@ func ReplaceWithoutSync(path string, data []byte) error {
 	return os.Rename(path+".tmp", path)
 }
 
-// SyncDirectory makes the entries of the directory at path durable.
-func SyncDirectory(path string) error {
-	directory, err := os.Open(path)
+// SyncPath makes the content of a file, or the entries of a directory, durable.
+func SyncPath(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(file.Sync(), file.Close())
 }

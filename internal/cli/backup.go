@@ -35,7 +35,7 @@ func newBackupCommand() *cobra.Command {
 		if err := file.CloseAtomicallyReplace(); err != nil {
 			return manifest, err
 		}
-		return manifest, atomicfile.SyncDirectory(filepath.Dir(arguments[0]))
+		return manifest, atomicfile.SyncPath(filepath.Dir(arguments[0]))
 	})
 }
 

@@ -1,11 +1,13 @@
 package deployment
 
 import (
+	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"zephra.example/zephra/internal/atomicfile"
 	"zephra.example/zephra/internal/config"
 	"zephra.example/zephra/internal/sim/scenario"
 	"zephra.example/zephra/internal/units"
@@ -43,6 +45,10 @@ func (c *Cluster) CopyInitialData(nodeIndex int, dataDirectory string) error {
 	if err := config.CreateEmptyDirectory(dataDirectory); err != nil || node.IsGateway() {
 		return err
 	}
-	defer unix.Sync()
-	return os.CopyFS(dataDirectory, os.DirFS(node.DataDirectory))
+	if err := os.CopyFS(dataDirectory, os.DirFS(node.DataDirectory)); err != nil {
+		return err
+	}
+	return filepath.WalkDir(dataDirectory, func(path string, _ fs.DirEntry, err error) error {
+		return errors.Join(err, atomicfile.SyncPath(path), atomicfile.SyncPath(filepath.Dir(path)))
+	})
 }
