@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 
 	"go.yaml.in/yaml/v3"
+
+	"zephra.example/zephra/internal/atomicfile"
 )
 
 const (
@@ -41,13 +43,13 @@ func readYAML(path string, target any, version *int) error {
 	return nil
 }
 
-// writeYAML writes a file that only its owner can read.
+// writeYAML replaces the file at path atomically and durably. Only its owner can read a new file.
 func writeYAML(path string, value any) error {
 	data, err := yaml.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, data, 0o600)
+	return atomicfile.Replace(path, data)
 }
 
 // resolvePaths makes each relative path start at the directory of filePath.

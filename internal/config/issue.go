@@ -11,9 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.yaml.in/yaml/v3"
 
-	"zephra.example/zephra/internal/atomicfile"
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/units"
 )
@@ -28,11 +26,7 @@ type issuedRecord struct {
 }
 
 func (r issuedRecord) saveFile(directory string) error {
-	data, err := yaml.Marshal(r)
-	if err != nil {
-		return err
-	}
-	return atomicfile.Replace(filepath.Join(directory, issuedFileName), data)
+	return writeYAML(filepath.Join(directory, issuedFileName), r)
 }
 
 // NodeIssuer writes further node directories into the directory from InitCluster, which it locks until Close.
