@@ -27,5 +27,11 @@ delay its standby connection; and a takeover needs a longer silence in a larger 
 
 ## Result
 
-The four changes were not measured one by one, and the overloaded start was not repeated. On separate machines 100,000 sites
+The four changes were not measured one by one. On separate machines 100,000 sites
 started, and 30,000 reconnected, with no missed renewal. The cost: 16,000 sites on three nodes take 10 s to connect from cold.
+
+## One host as 100,000 sites
+
+A later start on one busy machine stalled again, at 17,000 leases. This time the sites used the CPU: 52% of their samples were
+in the kernel's search for a free port, as 83,000 of them redialled every 700 ms. Real sites do not share a port table. The
+simulator now starts 2,000 sites a second, and nodes keep standby connections only up to two thirds of their descriptors.

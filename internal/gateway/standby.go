@@ -11,7 +11,7 @@ import (
 func readConnectionLimit() (int, error) {
 	var limit syscall.Rlimit
 	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	return int(min(limit.Cur, 1<<30)) * 4 / 5, err
+	return int(min(limit.Cur, 1<<30)) / 3 * 2, err
 }
 
 func (s *Server) evictStandby() {

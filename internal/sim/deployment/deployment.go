@@ -13,6 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"golang.org/x/time/rate"
+
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/loopback"
@@ -100,11 +102,19 @@ func (d *Deployment) StartNode(node *Node) error {
 	return node.Start()
 }
 
+// Sites start no faster, per second, than nodes accept them. Tens of thousands that redial from one host
+// would spend its CPU on the kernel's search for free ports.
+const (
+	siteStartRate  = 2000
+	siteStartBurst = 16_000
+)
+
 // StartSites starts the site processes.
 func (d *Deployment) StartSites(ctx context.Context) error {
+	limiter := rate.NewLimiter(siteStartRate, siteStartBurst)
 	return ForEach(d.siteProcesses, func(site *siteProcess) error {
-		if err := context.Cause(ctx); err != nil {
-			return err
+		if err := limiter.WaitN(ctx, min(len(site.config.Sites), siteStartBurst)); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
 		}
 		return site.Start()
 	})
