@@ -20,6 +20,8 @@ Only the chosen options were built. The others were reasoned about.
 | Telemetry | The production state of one site (deduplication and totals) behind an ideal log that can fail either way | The Pebble store and a second Raft group for each voter. |
 
 A profile of the first version showed 36 ms a seed, 32% of it in allocation and no single hot function, so it was not tuned.
+On a heavily loaded machine, one process with 10 threads got about 6.5 cores and took about 68 ms a seed. Ten processes
+with one thread each got 8.3 cores and took under 40 ms. The probable cause is garbage collection waiting for descheduled threads.
 
 ## Defects found
 
@@ -36,6 +38,9 @@ each defect has a direct regression test.
 | 6 | A 4 s discharge on a slow clock ended 1.4 Wh below the floor of an 80C battery. | 1 in 40,000 | The guard band is at least 1% of one command's energy. Nothing changes below 20C. | `TestGuardBandCoversClockDriftOfFastBattery` |
 | 7 | One slow Welcome set a receipt timeout of up to 23 s for the life of the connection. A later cut from that node alone then outlasted the lease. | 1 in about 4,000 | The timeout uses the connection's shortest round trip. | `TestSlowWelcomeDoesNotDelayLaterFailover` |
 | 8 | The predicted peak shaving of a retired site counted toward orders. One order stayed 19% short for 6 minutes. | 1 in at least 9,000 | A retired site's fallback power is not counted. | `TestPeakShavingOfRetiredSiteCountsTowardNoOrder` |
+| 9 | A nearly full site above its demand limit caused 30 log entries a second: each acknowledgement shrank its charge range, which caused the next envelope. | Seen in one trace; no check bounds the entry rate | The running power may continue. That seed fell from 2,882 entries in 160 s to 602 in 132 s. | `TestChargeAboveDemandLimitDoesNotTaper` |
+| 10 | With a pending floor above its capacity, a full battery self-discharged by up to 0.75 guard bands before it recharged. | 1 in about 8 day seeds | It recharges after one deadband. | `TestFloorAboveCapacityKeepsBatteryFull` |
+| 11 | The fix of defect 10 was too narrow: a restarted controller, which knows no floor, let a full battery fall in the same way. | 2 in 39 day seeds | The recharge threshold is never clamped to capacity. | `TestRestartedControllerKeepsBatteryFull` |
 
 Defects 5 and 7 went undetected in 44,000 seeds of the first version: fallback is safe, and everything converges once
 faults stop. They appeared when runs gained a last phase with one fault that never ends.
