@@ -38,4 +38,21 @@ The first version matched every published value and still misread these, without
 Three more layouts were refused: ERCOT's repeated load zones, ISO-NE's second header row, and a zone named in ENTSO-E's
 header. Thirty seconds of fuzzing for each parser found nothing. A `null` rate counts as absent, which URDB permits.
 
+## Files from the markets and utilities
+
+The layouts were written from memory, and later run on downloads that people had published. Row counts and sums were compared with `awk`.
+
+| File | Result |
+| --- | --- |
+| PJM day-ahead and real time (2,209 hours each); ENTSO-E Poland 2022 (8,760) | Correct |
+| ERCOT day-ahead and real time (a few rows) | Correct |
+| NYISO real time, 15-minute rows only | **15 minutes late**: only a row at :05 marked a file as real time |
+| SDG&E Green Button, hourly | The sum was correct by accident. The unit is in a title row and was ignored, so a 15-minute export would be **4 times too low**. `Generation` was ignored too. |
+| Smart Meter Texas (30,724 rows) | Refused: the repeated hour starts with `02:00,01:15` |
+| UC San Diego buildings | Refused: `RealPower` and `ReactivePower` both matched |
+| An R export with the timestamp `NA` in the skipped hour | Refused with the line number. Unchanged. |
+
+The others are fixed, and a sub-hourly load without a unit now gets a note. MISO's layout and PJM's superseded rows follow
+published excerpts and column names. Four more URDB rates from REopt.jl were accepted; their bills were not checked.
+
 Ratchets are named and not billed, because they need peaks from before the load file starts.

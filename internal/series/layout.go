@@ -28,16 +28,23 @@ type layout struct {
 	time      int // A timestamp, a date, or a range "start - end".
 	end       int // The end timestamp, beside a start timestamp.
 	clock     int // The time of day or the hour number, beside a date.
+	endClock  int // The time of day at which the interval ends, beside clock.
 	quarter   int // The quarter of the hour, from 1.
 	marker    int // A time zone abbreviation, or Y in the second occurrence of a repeated hour.
 	value     int
+	export    int // Subtracted from value.
 	isEnding  bool
 	isUTC     bool
 	unitRow   table.Row
+	titleUnit string
 	dateOrder DateOrder // The market's convention, which applies where the dates allow both orders.
 }
 
+// maxTitleRowCount bounds the search for a unit or for interval columns.
+const maxTitleRowCount = 50
+
 var (
+	unitNames     = []string{"unit", "units", "uom", "usage unit", "unit of measure"}
 	clockPattern  = regexp.MustCompile(`(?i)^\d\d?:\d\d(:\d\d)? *([AP]M)?$`)
 	endingPattern = regexp.MustCompile(`ending|^end|end(time|date|utc|gmt|local|$)|^he$|^settlementdate$`)
 )
@@ -97,13 +104,27 @@ func readTable(input io.Reader, options Options) (table.Table, layout, error) {
 	if err != nil {
 		return data, layout{}, err
 	}
+	if err := unpivotDays(&data, options.Zone); err != nil {
+		return data, layout{}, err
+	}
+	titleUnit := findTitleUnit(data.Rows)
 	unitRow, err := splitHeader(&data)
 	if err != nil {
 		return data, layout{}, err
 	}
 	columns, err := findTimeColumns(data, options)
-	columns.unitRow = unitRow
+	columns.unitRow, columns.titleUnit = unitRow, titleUnit
 	return data, columns, err
+}
+
+// findTitleUnit returns the unit that a title row such as "UOM,kWh" states, or "".
+func findTitleUnit(rows []table.Row) string {
+	for _, row := range rows[:min(len(rows), maxTitleRowCount)] {
+		if row.FindColumn(unitNames...) == 0 && row.GetCell(2) == "" {
+			return row.GetCell(1)
+		}
+	}
+	return ""
 }
 
 // splitHeader finds the first data row, and makes the widest row above it the header. Of equally wide
@@ -157,7 +178,7 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 	header, first := data.Header, data.Rows[0]
 	isEnding := func(column int) bool { return endingPattern.MatchString(table.NormalizeName(header.GetCell(column))) }
 	utcColumns, startColumns := findColumns(header, `(utc|gmt)($|\D)`), findColumns(header, `start|begin`)
-	columns := layout{time: -1, end: -1, clock: -1, quarter: -1}
+	columns := layout{time: -1, end: -1, clock: -1, quarter: -1, export: -1, endClock: -1}
 	namedColumns := findColumns(header, `date|time|start`)
 	bestScore := 0
 	for column, cell := range first.Cells {
@@ -184,6 +205,7 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 		if columns.clock = findColumn(header, `^(hour|hr)end|^he$`, `^(delivery|opr)?(hour|hr)(beginning)?$`); columns.clock < 0 {
 			columns.clock = slices.IndexFunc(first.Cells, clockPattern.MatchString)
 		}
+		columns.endClock = findColumn(header, `endtime$`)
 		columns.quarter = findColumn(header, `^deliveryinterval$`)
 	}
 	columns.isEnding = options.IsEnding || isEnding(columns.time) || isEnding(columns.clock)
@@ -265,7 +287,7 @@ func selectZone(data *table.Table, options Options) error {
 
 // describeUnit returns, in lower case, every text that may state the unit of the values.
 func (l layout) describeUnit(data table.Table) string {
-	unitCell := data.Rows[0].GetCell(data.Header.FindColumn("unit", "units", "uom"))
-	text := strings.Join([]string{data.Header.GetCell(l.value), l.unitRow.GetCell(l.value), unitCell}, " ")
+	unitCell := data.Rows[0].GetCell(data.Header.FindColumn(unitNames...))
+	text := strings.Join([]string{data.Header.GetCell(l.value), l.unitRow.GetCell(l.value), unitCell, l.titleUnit}, " ")
 	return strings.ToLower(strings.TrimSpace(strings.ReplaceAll(text, "_", " ")))
 }

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -25,8 +26,10 @@ type LoadOptions struct {
 	AnnualKWh float64
 }
 
+const importPattern = `^import(kwh?)?$`
+
 var (
-	loadColumnPatterns = []string{`^electricityfacility`, `kw($|[^h]|hourly)`, `kwh`, `load|demand|power|usage|consumption|value`}
+	loadColumnPatterns = []string{`^electricityfacility`, `^net(kwh?)?$`, importPattern, `kw($|[^h]|hourly)`, `kwh`, `^(real|active)power`, `load|demand|power|usage|consumption|value`}
 	// loadUnits convert to kW. A pattern's first group is "h" for energy.
 	loadUnits = []struct {
 		pattern *regexp.Regexp
@@ -101,6 +104,11 @@ func readLoadTable(input io.Reader, options LoadOptions) (File, error) {
 	if columns.time < 0 {
 		read = readLoadColumn
 	}
+	if options.ValueColumn == "" && columns.value == findColumn(data.Header, importPattern) {
+		if columns.export = findColumn(data.Header, `^export(kwh?)?$`); columns.export >= 0 && columns.time < 0 {
+			return File{}, errors.New("the file has import and export columns and no timestamps; set --load-column")
+		}
+	}
 	file, err := read(data, columns, options)
 	if err != nil {
 		return File{}, err
@@ -113,8 +121,11 @@ func readLoadTable(input io.Reader, options LoadOptions) (File, error) {
 			if file.scaleValues(unit.factor); unit.factor != 1 {
 				file.addNote("values of %q were multiplied by %g to give kW", columns.describeUnit(data), unit.factor)
 			}
-			break
+			return file, nil
 		}
+	}
+	if columns.time >= 0 && file.Step != time.Hour {
+		file.addNote("the file states no unit and was read as kW; if it holds energy, add kWh to the name of column %d", columns.value+1)
 	}
 	return file, nil
 }

@@ -19,6 +19,12 @@ var loadFiles = map[string]string{
 	"time,kW\n2023-11-05 01:00,1\n2023-11-05 01:00,2\n2023-11-05 02:00,3":                                               "11-05 01:00-04 1h0m0s [1 2 3]",
 	"time,kW\n2023-03-12 00:00,1\n2023-03-12 01:00,2\n2023-03-12 03:00,3":                                               "03-12 00:00-05 1h0m0s [1 2 3]",
 	"time,kW\n2023-12-31 22:00,1\n2023-12-31 23:00,2\n2024-01-01 00:00,3":                                               "12-31 22:00+00 1h0m0s [1 2]",
+
+	"UOM,kWh\nDate,Start Time,Consumption,Generation,Net\n1/14/2023,1:00 AM,1,,1\n1/14/2023,1:15 AM,1,3,-2":     "01-14 01:00+00 15m0s [4 -8]",
+	"DATE,START TIME,IMPORT (kWh),EXPORT (kWh)\n2023-01-15,00:00,1,0\n2023-01-15,00:15,0,2":                     "01-15 00:00+00 15m0s [4 -8]",
+	"DATE,START_TIME,END_TIME,KW\n2023-11-05,01:00,01:30,1\n2023-11-05,01:30,02:00,2\n2023-11-05,02:00,01:30,3": "11-05 01:00-04 30m0s [1 2 3]",
+	"DateTime,RealPower,ReactivePower\n1/16/2023 0:15,2,9\n1/16/2023 0:00,1,9":                                  "01-16 00:00+00 15m0s [1 2]",
+	"Date" + formatHours(",%d:00") + ",Total\n1/17/2023" + formatHours(",%d") + ",300":                          "01-17 00:00+00 1h0m0s [" + formatHours(" %d")[1:] + "]",
 }
 
 func TestReadLoadWithTimestamps(t *testing.T) {

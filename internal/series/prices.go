@@ -17,11 +17,12 @@ import (
 var priceColumnPatterns = []string{
 	`^(lb?mp|totallmp(da|rt)?|rrp|spp|settlementpointprice|locationalmarginalprice|(dayahead|spot)?price)(usd|eur|aud|gbp)?(per)?([mk]whr?)?$`,
 	`price|lb?mp`,
-	`^(prc|value|mw)$`,
+	`^(prc|(interval)?value|mw)$`,
 }
 
 var (
 	centsPattern      = regexp.MustCompile(`(¢|\b(c|ct|cents?|p)) ?(/|per)? ?kwh`)
+	offHourPattern    = regexp.MustCompile(` \d+:(\d5|[1-5]0)`)
 	fiveMinutePattern = regexp.MustCompile(` \d+:\d[05](:00)?\b($|[^:])`)
 )
 
@@ -69,6 +70,9 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 			break
 		}
 	}
+	if isMISO(data) {
+		options.Location, columns.dateOrder = cmp.Or(options.Location, mustLoadLocation("Etc/GMT+5")), MonthFirst
+	}
 	var file File
 	columns.isEnding = file.alignRealTimeRows(&data, columns) || columns.isEnding
 	samples, err := parseSamples(data, columns, options.DateOrder, 0)
@@ -101,7 +105,7 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 func (f *File) alignRealTimeRows(data *table.Table, columns layout) bool {
 	rowCount := len(data.Rows)
 	if data.Header.FindColumn("PTID") < 0 || !slices.ContainsFunc(data.Rows, func(row table.Row) bool {
-		return strings.Contains(fiveMinutePattern.FindString(row.GetCell(columns.time)), ":05")
+		return offHourPattern.MatchString(row.GetCell(columns.time))
 	}) {
 		return false
 	}
@@ -112,6 +116,11 @@ func (f *File) alignRealTimeRows(data *table.Table, columns layout) bool {
 	return true
 }
 
+// isMISO reports whether data is a MISO report, in which the column "Value" names the price component.
+func isMISO(data table.Table) bool {
+	return len(findColumns(data.Header, `^(node|type|value|intervalvalue)$`)) == 4
+}
+
 // dropComponents keeps the total price in a file that has one row for each price component.
 func dropComponents(data *table.Table) error {
 	// ERCOT repeats each load zone with an energy-weighted price.
@@ -120,7 +129,17 @@ func dropComponents(data *table.Table) error {
 	if slices.ContainsFunc(data.Rows, func(row table.Row) bool { return !isWeighted(row) }) {
 		data.Rows = slices.DeleteFunc(data.Rows, isWeighted)
 	}
+	// PJM keeps the superseded versions of a corrected price.
+	currentColumn := data.Header.FindColumn("row_is_current")
+	if isSuperseded := func(row table.Row) bool { return strings.EqualFold(row.GetCell(currentColumn), "false") }; slices.ContainsFunc(data.Rows, isSuperseded) {
+		if data.Rows = slices.DeleteFunc(data.Rows, isSuperseded); len(data.Rows) == 0 {
+			return errors.New("row_is_current is false in every row")
+		}
+	}
 	column := data.Header.FindColumn("LMP_TYPE", "XML_DATA_ITEM", "DATA_ITEM")
+	if isMISO(*data) {
+		column = data.Header.FindColumn("Value")
+	}
 	if column < 0 || len(data.Rows) == 0 {
 		return nil
 	}

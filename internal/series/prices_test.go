@@ -62,9 +62,29 @@ NSW1,2024/01/01 00:10:00,6651.09,-70.27,TRADE`, Options{}, "2023-12-31 14:00 5m0
 	{"25 numbered hours, a column for each zone", "Date;Hour;ES;PT\n27.10.2024;24;1,5;9\n27.10.2024;25;2,5;9",
 		Options{Zone: "ES", Location: mustLoadLocation("Europe/Madrid")}, "2024-10-27 21:00 1h0m0s [1.5 2.5]"},
 	{"bare midnight, prices per kWh", "start_utc,price ($/kWh)\n2024-01-01 23:30,0.5\n2024-01-02,(0.25)", Options{}, "2024-01-01 23:30 30m0s [500 -250]"},
+	{"NYISO real time at 15 minutes", "Time Stamp,Name,PTID,LBMP ($/MWHr)\n01/02/2024 00:15:00,WEST,1,10\n01/02/2024 00:30:00,WEST,1,20",
+		Options{}, "2024-01-02 05:00 15m0s [10 20]"},
+	{"PJM superseded row", "datetime_beginning_utc,total_lmp_rt,row_is_current\n1/2/2024 1:00,5,False\n1/2/2024 1:00,7,True\n1/2/2024 2:00,8,True",
+		Options{}, "2024-01-02 01:00 1h0m0s [7 8]"},
+	{"MISO, two concatenated days", createMISOReport("07/01/2024") + createMISOReport("07/02/2024"), Options{Zone: "b.hub"},
+		"2024-07-01 05:00 1h0m0s [" + strings.Repeat(formatHours(" %d"), 2)[1:] + "]"},
 	{"NYISO real time", `Time Stamp,Name,PTID,LBMP ($/MWHr)
 01/02/2024 00:05:00,WEST,1,10
 01/02/2024 00:10:00,WEST,1,20`, Options{}, "2024-01-02 05:00 5m0s [10 20]"},
+}
+
+// formatHours concatenates format for the hours 1 to 24.
+func formatHours(format string) string {
+	var text strings.Builder
+	for hour := range 24 {
+		fmt.Fprintf(&text, format, hour+1)
+	}
+	return text.String()
+}
+
+func createMISOReport(date string) string {
+	return "Day Ahead LMPs\n" + date + "\n\n,,,Hours end in EST\nNode,Type,Value" + formatHours(",HE %d") +
+		"\nA.HUB,Hub,LMP" + formatHours(",9%d") + "\nB.HUB,Hub,LMP" + formatHours(",%d") + "\nB.HUB,Hub,MCC" + formatHours(",-.%d") + "\n"
 }
 
 func TestReadPricesOfEachMarket(t *testing.T) {

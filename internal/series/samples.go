@@ -36,7 +36,7 @@ func parseValue(data table.Table, row table.Row, column int, format table.Number
 	if width := len(data.Header.Cells); width > 0 && row.GetCell(width) != "" {
 		return 0, fmt.Errorf("line %d has %d cells, but the header has %d; quote numbers that contain the delimiter", row.Line, len(row.Cells), width)
 	}
-	if missingPattern.MatchString(row.GetCell(column)) {
+	if column < 0 || missingPattern.MatchString(row.GetCell(column)) {
 		return math.NaN(), nil
 	}
 	value, err := format.Parse(row.GetCell(column))
@@ -97,6 +97,13 @@ func parseRows(data table.Table, columns layout, order DateOrder, defaultYear in
 		if parsed.value, err = parseValue(data, row, columns.value, format); err != nil {
 			return samples, err
 		}
+		exported, err := parseValue(data, row, columns.export, format)
+		if err != nil {
+			return samples, err
+		}
+		if !math.IsNaN(exported) {
+			parsed.value -= math.Abs(exported)
+		}
 		samples = append(samples, parsed)
 	}
 	return samples, nil
@@ -117,6 +124,9 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 	}
 	if parsed.timestamp, err = parseTimestamp(start, order, defaultYear); err != nil {
 		return parsed, err
+	}
+	if row.GetCell(columns.clock) == "02:00" && strings.HasPrefix(row.GetCell(columns.endClock), "01:") {
+		parsed.wall = parsed.wall.Add(-time.Hour) // Smart Meter Texas starts the repeated hour at the time before the clock change.
 	}
 	if !parsed.hasOffset && marker != "" {
 		parsed.offset, parsed.hasOffset = parseOffset(marker)
