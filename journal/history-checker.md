@@ -69,3 +69,10 @@ undelivered, and the checker had counted 23 as infeasible. The fleet was chargin
 The five small scenarios and the 4,000-site regional cut (100 sites a process, 262 MB of history, checked in 2.3 s) broke
 only P5. History reads understated the staleness of stored readings by 1 to 8 ms: 564 times in the large run. The
 tolerance stayed at the API's resolution of 1 ms. Adding the drift bound in the API left 2, both for readings under 0.3 s old.
+
+## Peak shaving in fallback
+
+The first rule for sites with meter limits only compared the discharge with the load. A review found that it passed any charge,
+any discharge up to the load and a command of any length, even with only an export limit set. A site that kept its setpoint in
+fallback would have passed. Floors were not affected, because their check is separate. The history now has the limit itself,
+and `TestFallback` has a case for each of the three.

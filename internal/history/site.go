@@ -49,6 +49,9 @@ type Apply struct {
 	Setpoint      units.Watts     `json:"w,omitempty"`
 	// HasMeterLimits is true if the site holds a limit at its grid connection in fallback.
 	HasMeterLimits bool `json:"meter_limits,omitempty"`
+	// HasImportLimit is true if the site holds its import under ImportLimit in fallback.
+	HasImportLimit bool        `json:"has_import_limit,omitempty"`
+	ImportLimit    units.Watts `json:"import_limit_w,omitempty"`
 	// AnchorSequence is the sequence number of the anchor's Reading in the current boot.
 	AnchorSequence uint64 `json:"anchor"`
 }

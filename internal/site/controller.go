@@ -91,12 +91,17 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope) {
 		c.regulator.runStep(now, transition, false)
 	}
 	c.mode, c.envelope, c.leaseEnd = wire.ModeLeased, envelope, leaseEnd
+	importLimit := envelope.Meter.Import
+	if demand := envelope.Meter.FallbackDemand; !importLimit.IsSet || demand.IsSet && demand.Power < importLimit.Power {
+		importLimit = demand
+	}
 	c.record(history.Record{Apply: &history.Apply{
 		Version:      history.Version{envelope.Version.Epoch, envelope.Version.Index},
 		MakerMinimum: floors.MakerMinimum, ClientReserve: floors.ClientReserve, Share: floors.Share,
 		Overlapping: floors.Accounting == lease.Overlapping,
 		Setpoint:    envelope.Setpoint, AnchorSequence: envelope.Anchor.Sequence,
-		HasMeterLimits: envelope.Meter.Import.IsSet || envelope.Meter.Export.IsSet || envelope.Meter.FallbackDemand.IsSet,
+		HasMeterLimits: importLimit.IsSet || envelope.Meter.Export.IsSet,
+		HasImportLimit: importLimit.IsSet, ImportLimit: importLimit.Power,
 	}})
 }
 

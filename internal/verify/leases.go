@@ -16,6 +16,8 @@ const (
 	fallbackLead = 3 * time.Second
 	// rechargeFraction, of capacity, bounds the charge above the floor at which a recharge may start (S2).
 	rechargeFraction = 0.02
+	// maxShavingTimeout bounds a command that depends on the load: two report intervals, and a margin for clock drift.
+	maxShavingTimeout = 5 * time.Second
 )
 
 // checkEnvelopes checks that versions only rise, that anchors are live (L1, L2), and that each
@@ -76,6 +78,7 @@ func (s *site) findContactLoss(fallback *state) units.Instant {
 
 // checkCommands checks that the battery follows a setpoint only under a live lease (L5, S2, S3).
 func (a *analysis) checkCommands(s *site) {
+	refillWh := map[*state]float64{}
 	for index := range s.battery {
 		part := &s.battery[index]
 		if part.power == 0 || part.start > a.run.SettledAt {
@@ -86,16 +89,34 @@ func (a *analysis) checkCommands(s *site) {
 		if part.power < 0 && (mayRecharge || part.isInjected) {
 			continue
 		}
-		if current.mode == modeFallback && current.HasMeterLimits {
-			if load := s.findHighestLoad(part.start); a.countCheck(Fallback, part.power > max(load, 0)) {
-				a.addViolation(Fallback, part.start, "site %s exported in fallback: it discharged %d W into a load of %d W", s.id, part.power, load)
+		if current.mode == modeFallback && current.HasImportLimit {
+			if part.power > 0 {
+				refillWh[current] = max(refillWh[current], part.chargeWh)
 			}
+			a.checkPeakShaving(s, index, current.ImportLimit, refillWh[current])
 			continue
 		}
 		isNewCommand := index == 0 || s.battery[index-1].power != part.power
 		if a.countCheck(Fallback, s.battery.getEnd(index) > current.getDeadline() || isNewCommand && current.mode != modeLeased) {
 			a.addViolation(Fallback, part.start, "site %s ran its battery at %d W without a live lease", s.id, part.power)
 		}
+	}
+}
+
+// checkPeakShaving checks a command in fallback (L5). It may discharge only the load above limit, and
+// recharge only to refillWh, the highest charge from which a discharge began in this fallback.
+func (a *analysis) checkPeakShaving(s *site, index int, limit units.Watts, refillWh float64) {
+	part := &s.battery[index]
+	load, duration := s.findHighestLoad(part.start), s.battery.getEnd(index).Sub(part.start)
+	switch {
+	case a.countCheck(Fallback, part.power > max(load, 0)):
+		a.addViolation(Fallback, part.start, "site %s exported in fallback: it discharged %d W into a load of %d W", s.id, part.power, load)
+	case part.power > max(load-limit, 0):
+		a.addViolation(Fallback, part.start, "site %s traded in fallback: it discharged %d W at a load of %d W and a limit of %d W", s.id, part.power, load, limit)
+	case part.power < 0 && part.chargeWh > refillWh:
+		a.addViolation(Fallback, part.start, "site %s traded in fallback: it charged at %.0f Wh, above the %.0f Wh that it had to restore", s.id, part.chargeWh, refillWh)
+	case duration > maxShavingTimeout:
+		a.addViolation(Fallback, part.start, "site %s ran one command for %s in fallback; the limit is %s", s.id, duration, maxShavingTimeout)
 	}
 }
 

@@ -267,13 +267,16 @@ func TestFallback(t *testing.T) {
 			s.commandBattery(power, 5*time.Second)
 		}
 	}
-	shaveLoad := func(load units.Watts) func(*scriptedFleet, *scriptedSite) {
+	// shaveLoad runs each of powers in fallback, for timeout or until the next starts a second later.
+	shaveLoad := func(load, limit units.Watts, timeout time.Duration, powers ...units.Watts) func(*scriptedFleet, *scriptedSite) {
 		return func(f *scriptedFleet, s *scriptedSite) {
-			s.load, s.envelope.HasMeterLimits = load, true
+			s.load, s.envelope.HasImportLimit, s.envelope.ImportLimit = load, true, limit
 			f.advanceTo(6)
 			duringCut(history.IsolateSites, func(f *scriptedFleet, s *scriptedSite) {
-				f.advanceTo(37)
-				s.commandBattery(ratedPower, time.Second)
+				for index, power := range powers {
+					f.advanceTo(37 + float64(index))
+					s.commandBattery(power, timeout)
+				}
 			})(f, s)
 		}
 	}
@@ -282,8 +285,12 @@ func TestFallback(t *testing.T) {
 		{"paused controller", "", duringCut(history.PauseSites, commandAt(1, ratedPower))},
 		{"command outlasts the lease", "P4: without a live lease", duringCut(history.IsolateSites, commandAt(26, ratedPower))},
 		{"charge setpoint in fallback", "P4: without a live lease", duringCut(history.IsolateSites, commandAt(32, -ratedPower))},
-		{"peak shaving in fallback", "", shaveLoad(ratedPower * 101 / 100)},
-		{"export in fallback", "P4: exported in fallback", shaveLoad(ratedPower * 99 / 100)},
+		{"peak shaving in fallback", "", shaveLoad(ratedPower*101/100, 0, time.Second, ratedPower)},
+		{"export in fallback", "P4: exported in fallback", shaveLoad(ratedPower*99/100, 0, time.Second, ratedPower)},
+		{"discharge below the limit", "P4: traded in fallback: it discharged", shaveLoad(2*ratedPower, ratedPower*101/100, time.Second, ratedPower)},
+		{"recharge after peak shaving", "", shaveLoad(2*ratedPower, ratedPower*99/100, time.Second, ratedPower, -ratedPower/2)},
+		{"charge without peak shaving", "P4: traded in fallback: it charged", shaveLoad(0, ratedPower, time.Second, -ratedPower)},
+		{"long command in fallback", "P4: ran one command", shaveLoad(2*ratedPower, ratedPower*99/100, 6*time.Second, ratedPower)},
 		{"recharge in fallback", "", duringCut(history.IsolateSites, func(f *scriptedFleet, s *scriptedSite) {
 			s.injectCharge(initialFloor + 300)
 			commandAt(32, -ratedPower)(f, s)
