@@ -3,6 +3,7 @@ package planner
 import (
 	"math"
 	"slices"
+	"sort"
 )
 
 // holdingBonusPerKWhHour breaks ties toward early charge and late discharge, which leaves the most
@@ -21,7 +22,8 @@ type segment struct {
 // segments in order of slope. A slot starts at full discharge and adds its segments. The floor then
 // accepts the cheapest segments, and the capacity rejects the most expensive.
 type storageSolver struct {
-	segments []segment
+	// segments is a window of segmentBuffer, which holds all that one solve can add.
+	segments, segmentBuffer []segment
 	// acceptedCosts and rejectedCosts hold each slot's highest accepted and lowest rejected slope.
 	acceptedCosts, rejectedCosts []float64
 
@@ -39,7 +41,8 @@ func (s *storageSolver) solve(p *problem, limitsKW, gradient []float64) float64 
 	slotCount := len(p.slots)
 	s.acceptedCosts, s.rejectedCosts = resize(s.acceptedCosts, slotCount), resize(s.rejectedCosts, slotCount)
 	s.storedKWh, s.energyValues = resize(s.storedKWh, slotCount), resize(s.energyValues, slotCount+1)
-	s.segments, s.limitsKW = s.segments[:0], append(s.limitsKW[:0], limitsKW...)
+	s.segmentBuffer = resize(s.segmentBuffer, 2*len(slotCost{}.pieces)*slotCount)
+	s.segments, s.limitsKW = s.segmentBuffer[:0], append(s.limitsKW[:0], limitsKW...)
 
 	lowestKWh, highestKWh := p.battery.ChargeKWh, p.battery.ChargeKWh
 	for index := range p.slots {
@@ -81,11 +84,13 @@ func (s *storageSolver) insertSegment(added segment) {
 	if added.lengthKWh <= 0 {
 		return
 	}
-	position := len(s.segments)
+	sorted := s.segments
 	s.segments = append(s.segments, added)
-	for ; position > 0 && s.segments[position-1].costPerKWh > added.costPerKWh; position-- {
-		s.segments[position] = s.segments[position-1]
+	if len(sorted) == 0 || sorted[len(sorted)-1].costPerKWh <= added.costPerKWh {
+		return
 	}
+	position := sort.Search(len(sorted), func(index int) bool { return sorted[index].costPerKWh > added.costPerKWh })
+	copy(s.segments[position+1:], sorted[position:])
 	s.segments[position] = added
 }
 
@@ -101,7 +106,7 @@ func (s *storageSolver) acceptCheapest(amountKWh float64) float64 {
 			count++
 		}
 	}
-	s.segments = slices.Delete(s.segments, 0, count)
+	s.segments = s.segments[count:]
 	return costPerKWh
 }
 

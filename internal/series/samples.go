@@ -29,6 +29,7 @@ type sample struct {
 var (
 	missingPattern    = regexp.MustCompile(`(?i)^(|[-–—]+|#?n/?[ae]|nan|null|none)$`)
 	hourNumberPattern = regexp.MustCompile(`(?i)^(?:HE ?)?(\d\d?)(?:\.0+)?([X*]?)$`)
+	yearFirstPattern  = regexp.MustCompile(`^[12]\d{3}[-/]\d+[-/]`)
 	midnightPattern   = regexp.MustCompile(`(?i)[ T](0?0:00(:00)?|12:00(:00)? AM)$`)
 )
 
@@ -59,6 +60,9 @@ func parseSamples(data table.Table, columns layout, order DateOrder, defaultYear
 		return nil, fmt.Errorf("date order %q is not %q or %q", order, MonthFirst, DayFirst)
 	}
 	monthFirst, monthFirstErr := parseRows(data, columns, MonthFirst, defaultYear)
+	if !slices.ContainsFunc(data.Rows, func(row table.Row) bool { return !yearFirstPattern.MatchString(row.GetCell(columns.time)) }) {
+		return monthFirst, monthFirstErr
+	}
 	dayFirst, dayFirstErr := parseRows(data, columns, DayFirst, defaultYear)
 	if len(dayFirst) > len(monthFirst) {
 		return dayFirst, dayFirstErr
