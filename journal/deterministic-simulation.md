@@ -62,6 +62,9 @@ its first new lease, and blocked the acknowledgement. The leader then restored t
 and that lease was almost over. The cluster had not converged. Convergence now also requires the acknowledgement, and
 the check of the last phase is unchanged.
 
+These two changes and the one for defect 1 had a second review, independent of their author. None relaxes an active
+floor or the commitment.
+
 ## What it cannot detect
 
 Twenty single-line defects were injected, one at a time, into the rules L1 to L6, E1 to E5, S2, S3, R1, R2, T1, T2 and T4.

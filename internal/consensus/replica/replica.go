@@ -261,6 +261,9 @@ func (r *Replica) routeMessage(message *raftpb.Message) {
 			requireNoError(err)
 		}
 	default:
+		if message.GetFrom() != uint64(r.config.ID) {
+			return // The library forwards another voter's read to the new leader. That voter retries by itself.
+		}
 		outgoing := Message{From: r.config.ID, To: units.NodeID(to), Kind: KindRaft, Raft: message}
 		if message.GetType() == raftpb.MsgSnap {
 			r.tasks = append(r.tasks, Task{SendSnapshot: new(outgoing)})
