@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/series"
+)
+
+func newPricesCommand() *cobra.Command {
+	return newGroup("prices", "Save and show the wholesale prices of regions", newSetPricesCommand(), newShowPricesCommand())
+}
+
+// ConvertPrices returns the API form of prices per MWh.
+func ConvertPrices(source series.Series) client.Prices {
+	prices := client.Prices{Start: source.Start, IntervalMinutes: int(source.Step.Minutes()), PerMWh: make([]*float64, len(source.Values))}
+	for index, price := range source.Values {
+		if !math.IsNaN(price) {
+			prices.PerMWh[index] = &price
+		}
+	}
+	return prices
+}
+
+func newSetPricesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "set REGION FILE", Short: "Save prices from a market's CSV; they replace saved prices of the same intervals", Args: cobra.ExactArgs(2),
+		Example: "  zephra prices set north day-ahead.csv --zone HB_NORTH",
+	}
+	var options series.Options
+	AddPriceFlags(command.Flags(), &options)
+	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		file, err := series.ReadPriceFile(arguments[1], options)
+		if err != nil {
+			return client.Change{}, err
+		}
+		summary := fmt.Sprintf("read %d intervals of %s from %s to %s", len(file.Values), file.Step, file.Start.Format(time.RFC3339), file.End().Format(time.RFC3339))
+		writeNotes(command, append(file.Notes, summary))
+		return api.SetPrices(ctx, arguments[0], ConvertPrices(file.Series))
+	})
+}
+
+func newShowPricesCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show REGION", Short: "Show saved prices, one row for each change", Args: cobra.ExactArgs(1)}
+	var from, to time.Time
+	addFlag(command, &from, parseTime, "from", "start `time`, in RFC 3339 or relative such as -1h; now by default")
+	addFlag(command, &to, parseTime, "to", "end `time`; 24 hours after --from by default")
+	return bindQuery(command, writePrices, func(ctx context.Context, api *client.Client, arguments []string) (client.Prices, error) {
+		return api.GetPrices(ctx, arguments[0], from, to)
+	})
+}
+
+func writePrices(output io.Writer, prices client.Prices) {
+	table := newTable(output)
+	defer table.Flush()
+	table.addRow("START", "PRICE PER MWH")
+	texts := slices.Repeat([]string{"none"}, len(prices.PerMWh))
+	for index, price := range prices.PerMWh {
+		if price != nil {
+			texts[index] = formatAmount(*price)
+		}
+		if index == 0 || texts[index] != texts[index-1] {
+			table.addRow(prices.Start.Add(time.Duration(index*prices.IntervalMinutes)*time.Minute), texts[index])
+		}
+	}
+}
