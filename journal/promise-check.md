@@ -1,0 +1,60 @@
+# Independent check of the promises
+
+## Method
+
+The built-in checker was written alongside the product, and had seen mostly single faults on similar sites. A second
+checker, in Python and outside the repository, read the raw histories and checked P1 to P6, the causes of refusals,
+and the report's reserve minimums and counts. A second HTTPS client read from every node directly, and sent the same
+idempotency key to all of them.
+
+The input was 23 written scenarios (70 to 90 s, 100 to 600 sites, nearly all with sigma 1.5, every action), 41 random
+ones with 5 to 12 overlapping events, and one with 4,000 sites. The 32-core machine was shared, at load averages up to
+1,300. Each figure below is from one run.
+
+Neither checker found a violation of P1 to P6. The defects were in delivery, renewal and the test harness.
+
+## Defects
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| A run with sigma 1.5 could not start | It drew a site of 732 Wh; the API requires 1 kWh | The generator raises such sites and keeps the mean |
+| Delivery p99 of 3.2 s with paused and killed controllers | Their batteries stopped after 4 s, but dispatch counted them until the lease end | Longer commands, see below: 0.43 s |
+| Delivery p99 of 3.7 s in a cut, with a constant error of 1 to 1.5 MW | The prediction used raised floors that the sites never received | A status carries the site's rest level: 0.43 s |
+| Every order took 1.5 s while one region was delayed by 1.5 s | Slow sites got their part of each order | They keep their setpoints until the others are exhausted: p50 20 ms, but one of 5 orders still took 1.5 s |
+| 453 `renewal` violations at 4,000 sites under CPU contention | A late acknowledgement reverted a renewal, and the next came a full interval later | It is repeated when the site answers. The rerun had none, but also less contention; a unit test reproduces the defect |
+| An order was never delivered | Two goroutines of the load generator numbered their orders in reverse | The scheduled time is the sequence number |
+| A delivery sample of 5.5 s in a saturated fleet | The checker counted charge inside the deadband as available | It uses the documented start level: 0.42 s |
+| `replica: follower` failed after a clock step of all nodes | No follower was unaffected | One with only a stepped clock is the last resort |
+
+## Stopped controllers
+
+The center cannot distinguish a paused controller from a cut. Options:
+
+1. Treat a closed connection as a stop after 4 s. This covers kills but not pauses. Only reasoned about.
+2. Let a site drop its setpoint after 4 s without contact. A short outage of the center would then end every order.
+   Only reasoned about.
+3. Let a command last as long as a cut-off site would continue it: to the lease end, the rest level or full charge.
+   S2 permits this. Chosen.
+
+The cost: a battery without its controller runs for up to 27.7 s instead of 4 s, or 5 minutes in a recharge. Sites with
+meter limits keep 4 s, because their power depends on the load, so dispatch still mispredicts them when they stop.
+The first version ended a recharge with the lease if the setpoint equalled the recharge power. A random scenario showed
+that as a constant error of 456 kW.
+
+## What remains
+
+- A silent site can change its power unseen: it receives a raise through an uplink cut, or restarts during a cut.
+  Delivery then misses by that power (samples of 11 and 17 s). Withholding the raise would trade a client's reserve for
+  revenue, so it is still sent. The `delivery` violation now allows for this power; the latency figures do not.
+- If present charge cannot meet the contingency, every site that counts toward it charges at rated power. Up to 85% of
+  a run's orders were infeasible after large cuts, and all of them with a commitment of half the capacity.
+- The allocator prefers present charge to the least total. With unequal regions the final excess was up to 5 MWh on a
+  commitment of 30 MWh, because the report's minimum assumes that small regions charge to their limits.
+- An order's duration runs on calendar time, so a clock step of most voters shortens or extends it.
+
+## Wrong guesses
+
+- Orders that took 2 to 3 s around a partition looked like an election defect. Reads in an unrelated run were slow in
+  the same seconds, which points to CPU starvation.
+- The second checker twice disagreed on the leased minimum. Its 100 ms grid had missed short gaps between leases.
+- It reported refusals as unjustified until it used the product's limit: floors may occupy 99% of a battery.
