@@ -22,6 +22,7 @@ Neither checker found a violation of P1 to P6. The defects were in delivery, ren
 | Delivery p99 of 3.7 s in a cut, with a constant error of 1 to 1.5 MW | The prediction used raised floors that the sites never received | A status carries the site's rest level: 0.43 s |
 | Every order took 1.5 s while one region was delayed by 1.5 s | Slow sites got their part of each order | They keep their setpoints until the others are exhausted: p50 20 ms, but one of 5 orders still took 1.5 s |
 | 453 `renewal` violations at 4,000 sites under CPU contention | A late acknowledgement reverted a renewal, and the next came a full interval later | It is repeated when the site answers. The rerun had none, but also less contention; a unit test reproduces the defect |
+| A run with low charge did not converge | A rebalance waited until batteries had charged for the contingency | It waits only for shares that present charge can confirm |
 | An order was never delivered | Two goroutines of the load generator numbered their orders in reverse | The scheduled time is the sequence number |
 | A delivery sample of 5.5 s in a saturated fleet | The checker counted charge inside the deadband as available | It uses the documented start level: 0.42 s |
 | `replica: follower` failed after a clock step of all nodes | No follower was unaffected | One with only a stepped clock is the last resort |

@@ -60,7 +60,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	default:
 		state.check = contactCheck{}
 		command.FinishesRebalance = isRebalancing && len(command.Shares) == 0 && !slices.ContainsFunc(sites, func(site allocator.Site) bool {
-			return site.State == allocator.Active && site.CanRaise && site.Confirmed < site.Granted
+			return site.State == allocator.Active && site.CanRaise && site.Confirmed < min(site.Granted, site.Present) // Charging may take hours (E7).
 		})
 	}
 	return command

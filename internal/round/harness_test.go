@@ -37,6 +37,8 @@ type testFleet struct {
 	term, index uint64
 	sites       []idealSite
 	changeCount int
+
+	isHeldLimitedByCharge bool
 	// beforeCommit, if set, receives each command before it is applied at index.
 	beforeCommit func(*fleet.Command)
 }
@@ -86,6 +88,9 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 	update(status)
 	status.Sequence++
 	status.SampledAt, status.Charge, status.Available = f.now, testCapacity*9/10, lease.PowerRange{Min: -testRatedPower, Max: testRatedPower}
+	if f.isHeldLimitedByCharge {
+		status.Held = min(status.Held, status.Charge)
+	}
 	f.Contacts.Store([]contact.Record{{Site: index, Status: *status, Node: 1, SampledAt: f.now.Add(-f.sites[index].roundTrip), ContactAt: f.now, ReceivedAt: f.now}})
 }
 
