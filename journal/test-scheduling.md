@@ -1,0 +1,35 @@
+# Running all tests on two cores
+
+**Problem.** CI must pass on a new 2-core machine within 15 minutes. The live tests check the product's deadlines in
+real time, so they fail when they get too little processor time. Their limits are promises and cannot be relaxed.
+
+Each figure is one run, pinned to two cores of a 32-core machine whose load average was between 20 and 800.
+
+| Option | Result |
+| --- | --- |
+| `go test ./...`: two packages and two live clusters at a time | Passed in 11 min 8 s from empty caches, without lint or mutants. `internal/sim` took 382 s. |
+| All 16 live tests at once | 118 s, and 178 s of CPU time. Five tests failed; see below. |
+| CPU-bound packages first, then four live clusters at a time, with the programs built once (chosen) | `internal/sim` passed in 183 s and 193 s. All of CI passed in 11 min 40 s from empty caches. |
+| Lint and mutants at low priority beside the live tests | Only reasoned about. Priority does not limit a compiler's disk writes, which delay fsync. |
+
+`make build` used `-trimpath` without cgo and the tests used the defaults, so each dependency was compiled twice, and the
+tests ran Pebble with a C zstd that no release contains. Both now use one setting. `go vet` ran three times: alone, in
+golangci-lint and in `go test`. It now runs in golangci-lint only. These two gains were not timed separately.
+
+## The five failures at 16 clusters
+
+| Test | Evidence | Action |
+| --- | --- | --- |
+| Rolling restart: sites in fallback | A SIGTERM took up to 5.8 s and the next came after 4 s, so several voters were down at once. | Starvation. None. |
+| Cluster commands: renewal after 10 s | The center had 0.11 cores. The 30 s scenario also ended before the last command. | Starvation. None. |
+| Every action: a trigger never fired | The trigger polls the fleet's status for 4 s, and the median read took 1.3 s. | Starvation. None. |
+| Recovery: a damaged block was not detected | The slower run made 130 audit records, which filled that block. The test read only readings. | It now also reads the audit log. |
+| Separate commands: no collector | A wrong guess in the port locks, below. | Fixed. |
+
+No history of that run that reached the checker violated P1 to P6.
+
+## Ports
+
+Three fixtures bound port 0, closed it and bound it again later, when another process could hold it. All now keep the
+listener open or use `internal/loopback`, which locks ports below the ephemeral range. The first lock was the UDP port of
+the same number, but the collector binds that for its clock probes. The lock is now an abstract Unix socket.
