@@ -55,8 +55,8 @@ bench: build
 demo: build
 	bin/zephra demo
 
-# The linters include go vet.
 lint: $(GOLANGCI_LINT)
+	go vet ./...
 	$(GOLANGCI_LINT) run ./...
 
 lint-deploy:
