@@ -2,7 +2,7 @@ GOLANGCI_LINT_VERSION := v2.16.0
 GOLANGCI_LINT := .tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 TYPESCRIPT_VERSION := 7.1.2
 
-BENCHMARKS ?= steady-1000 steady-4000 steady-16000 churn replica-kill leader-silence rebalance slow-network
+BENCHMARKS ?= steady-1000 steady-4000 steady-16000 churn reads replica-kill leader-silence reconnect rebalance slow-network
 
 PREFIX ?= /usr/local
 VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo development)

@@ -1,7 +1,7 @@
 # 4,000 site processes, 2% of them offline.
 name: churn
 seed: 12
-duration: 60s
+duration: 30s
 commitment_mwh: 600
 fleet:
   regions: {north: 1200, south: 1000, east: 800, west: 600, central: 400}
@@ -11,5 +11,5 @@ fleet:
 load:
   orders: {per_second: 1, power_mw: [-400, 600]}
   reserve_changes: {per_second: 20, percent: [10, 40], zipf: 1.1}
-  reads: {per_second: 200, zipf: 1.1}
+  reads: {per_second: 200, clients: 50, zipf: 1.1}
 churn: {offline_percent: 2, outage: [5s, 90s]}

@@ -1,7 +1,7 @@
 # An order follows a pause and a silent cut of the leader at once.
 name: leader-silence
 seed: 12
-duration: 40s
+duration: 24s
 commitment_mwh: 600
 fleet:
   regions: {north: 1200, south: 1000, east: 800, west: 600, central: 400}
@@ -15,5 +15,5 @@ load:
 events:
   - {at: 5s, action: pause_replica, replica: leader, for: 6s}
   - {at: 5s, action: order, power_mw: 650}
-  - {at: 22s, action: isolate_replica, replica: leader, for: 6s}
-  - {at: 22s, action: order, power_mw: -600}
+  - {at: 15s, action: isolate_replica, replica: leader, for: 6s}
+  - {at: 15s, action: order, power_mw: -600}

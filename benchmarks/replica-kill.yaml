@@ -1,7 +1,7 @@
 # An order follows each kill and each restart of a replica at once.
 name: replica-kill
 seed: 12
-duration: 40s
+duration: 27s
 commitment_mwh: 600
 fleet:
   regions: {north: 1200, south: 1000, east: 800, west: 600, central: 400}
@@ -16,6 +16,6 @@ events:
   - {at: 5s, action: kill_replica, replica: leader, for: 8s}
   - {at: 5s, action: order, power_mw: 650}
   - {at: 13.1s, action: order, power_mw: -600}
-  - {at: 22s, action: kill_replica, replica: follower, for: 8s}
-  - {at: 22s, action: order, power_mw: 650}
-  - {at: 30.1s, action: order, power_mw: -600}
+  - {at: 16s, action: kill_replica, replica: follower, for: 8s}
+  - {at: 16s, action: order, power_mw: 650}
+  - {at: 24.1s, action: order, power_mw: -600}

@@ -74,6 +74,9 @@ func recordMembers(recorder history.Recorder, plan *scenario.Plan) {
 // measureRun applies the load and the events that includeEvent accepts, and records the final state and the run.
 func measureRun(ctx context.Context, target *deployment.Deployment, recorder history.Recorder, announce func(stage string), includeEvent func(index int) bool) error {
 	plan := target.Plan
+	if err := deployment.ForEach(target.ReadClients, func(readClient *client.Client) error { return readClient.Connect(ctx) }); err != nil {
+		return fmt.Errorf("connect load.reads.clients: %w", err)
+	}
 	if !load.SleepUntil(ctx, clock.Now().Add(plan.WarmUp)) {
 		return context.Cause(ctx)
 	}
@@ -81,7 +84,7 @@ func measureRun(ctx context.Context, target *deployment.Deployment, recorder his
 	if err != nil {
 		return err
 	}
-	operator := &load.Operator{Client: target.Client, Recorder: recorder, Calendar: target.NewCalendar()}
+	operator := &load.Operator{Client: target.Client, ReadClients: target.ReadClients, Recorder: recorder, Calendar: target.NewCalendar()}
 	run := describeRun(plan, status.Settings)
 
 	announce(fmt.Sprintf("applying the load and %d events for %v", len(plan.Events), plan.Duration))

@@ -49,6 +49,13 @@ func (d *Deployment) configureNodes() error {
 		}
 		d.Nodes = append(d.Nodes, node)
 	}
+	for range d.Plan.Load.Reads.Clients {
+		readClient, err := client.New(profile)
+		if err != nil {
+			return err
+		}
+		d.ReadClients = append(d.ReadClients, readClient)
+	}
 	d.Client, err = client.New(profile)
 	return err
 }

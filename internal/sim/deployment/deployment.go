@@ -48,6 +48,8 @@ type Deployment struct {
 	Nodes []*Node
 	// Client is an operator's client of the voters.
 	Client *client.Client
+	// ReadClients are the clients of scenario.ReadLoad.Clients.
+	ReadClients []*client.Client
 
 	options        Options
 	cluster        Cluster

@@ -38,15 +38,17 @@ func Generate(ctx context.Context, operator *Operator, plan *scenario.Plan, star
 	})
 	group.Go(func() {
 		reads, random := plan.Load.Reads, plan.NewRandom("reads")
-		drawSite := newSiteSampler(plan, reads.Zipf, random)
+		drawSite, readCount := newSiteSampler(plan, reads.Zipf, random), 0
 		for scheduledAt := range waitForArrivals(ctx, random, reads.PerSecond, start, plan.Duration) {
+			reader := operator.selectReader(readCount)
+			readCount++
 			switch siteID := drawSite().ID; random.IntN(3) {
 			case 0:
-				group.Go(func() { operator.ReadSite(ctx, scheduledAt, siteID) })
+				group.Go(func() { reader.ReadSite(ctx, scheduledAt, siteID) })
 			case 1:
-				group.Go(func() { operator.ReadHistory(ctx, scheduledAt, siteID) })
+				group.Go(func() { reader.ReadHistory(ctx, scheduledAt, siteID) })
 			default:
-				group.Go(func() { operator.ReadFleet(ctx, scheduledAt, false) })
+				group.Go(func() { reader.ReadFleet(ctx, scheduledAt, false) })
 			}
 		}
 	})

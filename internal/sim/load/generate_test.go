@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/sim/scenario"
 )
@@ -42,6 +43,19 @@ func TestSiteSamplerFollowsZipfDistribution(t *testing.T) {
 		actual := slices.Sorted(maps.Values(counts))
 		if !slices.EqualFunc(expected, actual, func(a, b int) bool { return max(a-b, b-a) < 300 }) {
 			t.Errorf("exponent %g: expected about %v, actual %v", exponent, expected, actual)
+		}
+	}
+}
+
+func TestReadsRotateOverReadClients(t *testing.T) {
+	operator := &Operator{Client: new(client.Client)}
+	if operator.selectReader(1).Client != operator.Client {
+		t.Error("without ReadClients, expected a read to use Client")
+	}
+	operator.ReadClients = []*client.Client{{}, {}}
+	for readIndex, expectedIndex := range []int{0, 1, 0} {
+		if operator.selectReader(readIndex).Client != operator.ReadClients[expectedIndex] {
+			t.Errorf("read %d: expected ReadClients[%d]", readIndex, expectedIndex)
 		}
 	}
 }

@@ -20,6 +20,17 @@ type Operator struct {
 	Recorder history.Recorder
 	// Calendar is the simulated wall clock.
 	Calendar *clock.Clock
+	// ReadClients, if there are any, send the reads of Generate in turn.
+	ReadClients []*client.Client
+}
+
+// selectReader returns the Operator that sends the read at readIndex.
+func (o *Operator) selectReader(readIndex int) *Operator {
+	reader := *o
+	if len(o.ReadClients) > 0 {
+		reader.Client = o.ReadClients[readIndex%len(o.ReadClients)]
+	}
+	return &reader
 }
 
 // orderSource identifies the orders of this process, whose scheduled times are on one clock.

@@ -129,6 +129,7 @@ func (l *Load) validate() error {
 		l.ReserveChanges.Percent.check("load.reserve_changes.percent", 0, 100),
 		checkBounds("load.reserve_changes.zipf", l.ReserveChanges.Zipf, 0, 100),
 		checkBounds("load.reads.per_second", l.Reads.PerSecond, 0, maxRequestRate),
+		checkBounds("load.reads.clients", l.Reads.Clients, 0, 200),
 		checkBounds("load.reads.zipf", l.Reads.Zipf, 0, 100),
 	)
 }
