@@ -1,9 +1,9 @@
 # 1,200 sites are cut off just before an order, and return after their leases have expired.
-# The windows of the first and the last order compare the other sites before the cut and during the reconnect.
+# The windows of the orders at 0.1 s and 43.05 s compare the other sites before the cut and during the reconnect.
 name: reconnect
 seed: 12
-duration: 44s
-warm_up: 5s
+duration: 48s
+warm_up: 4s
 commitment_mwh: 600
 fleet:
   regions: {north: 1200, south: 1000, east: 800, west: 600, central: 400}
@@ -16,6 +16,7 @@ load:
   reads: {per_second: 200, zipf: 1.1}
 events:
   - {at: 0.1s, action: order, power_mw: 100, for: 1s}
-  - {at: 7s, action: isolate_sites, sites: {region: north}, for: 31s}
-  - {at: 7s, action: order, power_mw: 400}
-  - {at: 38.05s, action: order, power_mw: 100, for: 1s}
+  - {at: 12s, action: isolate_sites, sites: {region: north}, for: 31s}
+  - {at: 12s, action: order, power_mw: 400}
+  - {at: 43.05s, action: order, power_mw: 100, for: 1s}
+  - {at: 43.4s, action: order, power_mw: -100}
