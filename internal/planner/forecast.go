@@ -13,8 +13,12 @@ const (
 	maxLeadHours = 12
 
 	// The memories of the moving averages, in days. A profile follows a rising load faster than a falling one.
-	risingDayCount, fallingDayCount = 4, 5
-	regressionDayCount              = 12
+	risingDayCount, fallingDayCount = 3, 4
+	regressionDayCount              = 20
+	// trendHours is the memory of the mean residual from which a trend is measured.
+	trendHours = 3
+	// transferFraction is the part of a profile's change that applies to another day type with the same load.
+	transferFraction = 0.7
 	// startupDayCount is the number of days for which a bin takes any higher load at once.
 	startupDayCount = 3
 	// startupErrorFraction, of the load, is the assumed error before any is measured.
@@ -22,8 +26,10 @@ const (
 
 	// A residual beyond these multiples of the mean error is an outlier, such as a holiday.
 	lowOutlierFactor, highOutlierFactor = -2, 4
-	// priorWeight is the weight of the prior slope, relative to the measured one.
-	priorWeight = 2
+	// The weights of the prior slopes, relative to the measured ones.
+	levelPriorWeight, trendPriorWeight = 1, 2
+	// minLoadRatio bounds the ratio to a working day's load, from which a slot's weight in the regressions follows.
+	minLoadRatio = 0.3
 	// priorHalfLifeHours is the lead at which the prior slope is one half.
 	priorHalfLifeHours = 6
 )
@@ -31,7 +37,7 @@ const (
 // dayTypes maps each weekday to a profile: Sunday, working day or Saturday.
 var dayTypes = [...]int{0, 1, 1, 1, 1, 1, 2}
 
-// forecaster predicts load as a daily profile, corrected by a regression on the newest hour's residual.
+// forecaster predicts load as a daily profile, corrected by a regression on the newest hour's residual and its trend.
 type forecaster struct {
 	profiles [3][binCount]profileBin
 	// regressions is indexed by the predicted hour of the day and the lead in hours.
@@ -40,6 +46,8 @@ type forecaster struct {
 	residuals  [maxLeadHours + 1]hourResidual
 	lastHour   uint64
 	lastLoadKW float32
+	// smoothedKW is the mean residual over trendHours.
+	smoothedKW float32
 }
 
 // profileBin holds a quarter hour of a profile.
@@ -54,19 +62,36 @@ type profileBin struct {
 type hourResidual struct {
 	hour              uint64
 	slotCount, meanKW float32
+	// trendKW is meanKW less the mean residual over trendHours.
+	trendKW float32
 }
 
 // regression predicts a residual from an earlier one. It holds moving averages.
 type regression struct {
-	dayCount, covariance, variance, absoluteErrorKW float32
+	dayCount, absoluteErrorKW float32
+	// trend is fitted to the error that level leaves.
+	level, trend linearFit
 }
 
-// getSlope returns the least-squares slope, shrunk toward a prior that decays with the lead.
-func (r *regression) getSlope(leadHours uint64, loadKW float32) float32 {
+// linearFit is a least-squares line through the origin.
+type linearFit struct{ covariance, variance float32 }
+
+func (l *linearFit) addPoint(x, y, weight float32) {
+	l.covariance += weight * (x*y - l.covariance)
+	l.variance += weight * (x*x - l.variance)
+}
+
+// getSlope returns the slope, shrunk toward prior. It approaches prior while x stays below noise.
+func (l *linearFit) getSlope(prior, priorWeight, noise float32) float32 {
+	weight := priorWeight*l.variance + noise*noise
+	return (l.covariance + weight*prior) / (l.variance + weight)
+}
+
+// predictResidual returns the two terms of the residual leadHours after earlier.
+func (r *regression) predictResidual(earlier *hourResidual, leadHours uint64, loadKW float32) (levelKW, trendKW float32) {
 	prior := 1 / (1 + float32(leadHours*leadHours)/(priorHalfLifeHours*priorHalfLifeHours))
 	noiseKW := max(loadKW, -loadKW, 1) / 200
-	weight := priorWeight*r.variance + noiseKW*noiseKW
-	return (r.covariance + weight*prior) / (r.variance + weight)
+	return r.level.getSlope(prior, levelPriorWeight, noiseKW) * earlier.meanKW, r.trend.getSlope(0, trendPriorWeight, 2*noiseKW) * earlier.trendKW
 }
 
 func (f *forecaster) addLoad(interval *Interval, step time.Duration, loadKW float32) {
@@ -78,7 +103,7 @@ func (f *forecaster) addLoad(interval *Interval, step time.Duration, loadKW floa
 		residualKW = min(max(residualKW, lowOutlierFactor*errorKW), highOutlierFactor*errorKW)
 	}
 	if dayCount >= 2 {
-		f.updateRegressions(interval, float32(step.Hours()), residualKW)
+		f.updateRegressions(interval, float32(step.Hours())*f.computeWeight(interval, meanKW), residualKW)
 	}
 	newest := &f.residuals[interval.hour%uint64(len(f.residuals))]
 	if newest.hour != interval.hour {
@@ -86,14 +111,23 @@ func (f *forecaster) addLoad(interval *Interval, step time.Duration, loadKW floa
 	}
 	newest.slotCount++
 	newest.meanKW += (residualKW - newest.meanKW) / newest.slotCount
+	f.smoothedKW += (residualKW - f.smoothedKW) * float32(step.Hours()) / trendHours
+	newest.trendKW = newest.meanKW - f.smoothedKW
 
 	minutes := int(step / time.Minute)
 	for offset := 0; offset < minutes; offset += binMinutes {
-		bin := &profile[(interval.minuteOfDay+offset)/binMinutes%binCount]
+		binIndex := (interval.minuteOfDay + offset) / binMinutes % binCount
+		bin := &profile[binIndex]
 		if bin.dayCount == 0 {
 			bin.meanKW = meanKW
 		}
+		previousKW := bin.meanKW
 		bin.addResidual(residualKW, min(float32(minutes)/binMinutes, 1))
+		for dayType := range f.profiles {
+			if other := &f.profiles[dayType][binIndex]; other != bin && bin.dayCount > startupDayCount {
+				other.transferChange(previousKW, bin.meanKW)
+			}
+		}
 		if interval.minuteOfDay%binMinutes+minutes >= binMinutes {
 			bin.addExcess(loadKW - meanKW - residualKW)
 		}
@@ -112,9 +146,28 @@ func (b *profileBin) addResidual(residualKW, dayFraction float32) {
 	}
 }
 
+// transferChange applies part of another day type's change, so that a weekend's profile follows the season.
+func (b *profileBin) transferChange(fromKW, toKW float32) {
+	if min(b.meanKW, fromKW) > 0 {
+		ratio := min(b.meanKW/fromKW, fromKW/b.meanKW)
+		b.meanKW += transferFraction * ratio * ratio * (toKW - fromKW)
+	}
+}
+
 // addExcess takes high outliers on two consecutive days as a new level.
 func (b *profileBin) addExcess(excessKW float32) {
 	b.meanKW, b.excessKW = b.meanKW+max(min(excessKW, b.excessKW), 0), excessKW
+}
+
+// computeWeight returns the weight in the regressions of a slot whose profile has meanKW. It is low if the
+// building is closed, because those errors do not predict a working day's.
+func (f *forecaster) computeWeight(interval *Interval, meanKW float32) float32 {
+	workingKW := f.profiles[dayTypes[time.Monday]][interval.minuteOfDay/binMinutes].meanKW
+	if workingKW <= 0 {
+		return 1
+	}
+	ratio := min(max(meanKW/workingKW, minLoadRatio), 1)
+	return ratio * ratio * ratio * ratio
 }
 
 func (f *forecaster) updateRegressions(interval *Interval, hours, residualKW float32) {
@@ -125,10 +178,11 @@ func (f *forecaster) updateRegressions(interval *Interval, hours, residualKW flo
 		}
 		r := &f.regressions[interval.minuteOfDay/60][lead]
 		r.dayCount = min(r.dayCount+hours, regressionDayCount)
-		weight, errorKW := hours/r.dayCount, residualKW-r.getSlope(lead, f.lastLoadKW)*earlier.meanKW
+		levelKW, trendKW := r.predictResidual(&earlier, lead, f.lastLoadKW)
+		weight, errorKW := hours/r.dayCount, residualKW-levelKW-trendKW
 		r.absoluteErrorKW += weight * (max(errorKW, -errorKW) - r.absoluteErrorKW)
-		r.covariance += weight * (earlier.meanKW*residualKW - r.covariance)
-		r.variance += weight * (earlier.meanKW*earlier.meanKW - r.variance)
+		r.level.addPoint(earlier.meanKW, residualKW, weight)
+		r.trend.addPoint(earlier.trendKW, residualKW-levelKW, weight)
 	}
 }
 
@@ -148,7 +202,8 @@ func (f *forecaster) predictLoad(interval *Interval) (loadKW, errorKW float64) {
 	r := &f.regressions[interval.minuteOfDay/60][min(lead, maxLeadHours)]
 	loadKW = float64(f.getProfileLoad(interval))
 	if lead <= maxLeadHours {
-		loadKW += float64(r.getSlope(lead, f.lastLoadKW) * f.residuals[f.lastHour%uint64(len(f.residuals))].meanKW)
+		levelKW, trendKW := r.predictResidual(&f.residuals[f.lastHour%uint64(len(f.residuals))], lead, f.lastLoadKW)
+		loadKW += float64(levelKW + trendKW)
 	}
 	return loadKW, float64(r.absoluteErrorKW) + startupErrorFraction*math.Abs(loadKW)/float64(1+r.dayCount*r.dayCount)
 }

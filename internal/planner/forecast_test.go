@@ -36,3 +36,43 @@ func TestForecastOfAWorkingDay(t *testing.T) {
 		}
 	}
 }
+
+// forecastAfter observes hourCount hours of getLoad, and returns the forecast for leadHours after the last.
+func forecastAfter(t *testing.T, hourCount, leadHours int, getLoad func(day, hour int, isWorkingDay bool) float64) float64 {
+	calendar := createCalendar(t, testStart, time.Hour, hourCount/24+2, nil)
+	var history History
+	for slot, interval := range calendar.Intervals[:hourCount] {
+		history.Observe(calendar, slot, getLoad(slot/24, slot%24, dayTypes[interval.weekday] == 1), 0)
+	}
+	loadKW, _ := history.forecaster.predictLoad(&calendar.Intervals[hourCount-1+leadHours])
+	return loadKW
+}
+
+func TestSaturdayFollowsARiseOnWorkingDays(t *testing.T) {
+	const monday, saturday = 26, 31
+	actualKW := forecastAfter(t, saturday*24, 15, func(day, _ int, _ bool) float64 {
+		if day >= monday {
+			return 310
+		}
+		return 300
+	})
+	assertNear(t, "Saturday's forecast", actualKW, 307, 2)
+}
+
+func TestClosedDaysDoNotTrainTheCorrection(t *testing.T) {
+	const friday = 58
+	// A working day's deviation lasts all day. A closed day's reverses at noon.
+	actualKW := forecastAfter(t, friday*24+11, 3, func(day, hour int, isWorkingDay bool) float64 {
+		deviationKW := float64(day%2*20 - 10)
+		switch {
+		case day == friday:
+			return 330
+		case isWorkingDay:
+			return 300 + deviationKW
+		case hour < 12:
+			return 100 + deviationKW
+		}
+		return 100 - deviationKW
+	})
+	assertNear(t, "the afternoon's forecast", actualKW, 330, 4)
+}
