@@ -22,7 +22,7 @@ type segment struct {
 // segments in order of slope. A slot starts at full discharge and adds its segments. The floor then
 // accepts the cheapest segments, and the capacity rejects the most expensive.
 type storageSolver struct {
-	// segments is a window of segmentBuffer, which holds all that one solve can add.
+	// segments is a window of segmentBuffer, in which it can grow at either end.
 	segments, segmentBuffer []segment
 	// acceptedCosts and rejectedCosts hold each slot's highest accepted and lowest rejected slope.
 	acceptedCosts, rejectedCosts []float64
@@ -41,8 +41,9 @@ func (s *storageSolver) solve(p *problem, limitsKW, gradient []float64) float64 
 	slotCount := len(p.slots)
 	s.acceptedCosts, s.rejectedCosts = resize(s.acceptedCosts, slotCount), resize(s.rejectedCosts, slotCount)
 	s.storedKWh, s.energyValues = resize(s.storedKWh, slotCount), resize(s.energyValues, slotCount+1)
-	s.segmentBuffer = resize(s.segmentBuffer, 2*len(slotCost{}.pieces)*slotCount)
-	s.segments, s.limitsKW = s.segmentBuffer[:0], append(s.limitsKW[:0], limitsKW...)
+	maxSegmentCount := 2 * len(slotCost{}.pieces) * slotCount
+	s.segmentBuffer = resize(s.segmentBuffer, 2*maxSegmentCount)
+	s.segments, s.limitsKW = s.segmentBuffer[maxSegmentCount:maxSegmentCount], append(s.limitsKW[:0], limitsKW...)
 
 	lowestKWh, highestKWh := p.battery.ChargeKWh, p.battery.ChargeKWh
 	for index := range p.slots {
@@ -85,12 +86,18 @@ func (s *storageSolver) insertSegment(added segment) {
 		return
 	}
 	sorted := s.segments
-	s.segments = append(s.segments, added)
 	if len(sorted) == 0 || sorted[len(sorted)-1].costPerKWh <= added.costPerKWh {
+		s.segments = append(sorted, added)
 		return
 	}
 	position := sort.Search(len(sorted), func(index int) bool { return sorted[index].costPerKWh > added.costPerKWh })
-	copy(s.segments[position+1:], sorted[position:])
+	if start := cap(s.segmentBuffer) - cap(sorted); position < len(sorted)/2 {
+		s.segments = s.segmentBuffer[start-1 : start+len(sorted)]
+		copy(s.segments, sorted[:position])
+	} else {
+		s.segments = sorted[:len(sorted)+1]
+		copy(s.segments[position+1:], sorted[position:])
+	}
 	s.segments[position] = added
 }
 

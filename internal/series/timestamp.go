@@ -49,6 +49,9 @@ var (
 
 // parseTimestamp reads a date with an optional time and UTC offset. defaultYear applies to a date without a year.
 func parseTimestamp(text string, order DateOrder, defaultYear int) (timestamp, error) {
+	if wall, err := time.Parse(time.DateTime, text); err == nil && wall.Year() >= minYear && wall.Year() <= maxYear {
+		return timestamp{wall: wall.Round(time.Minute)}, nil // The most common layout needs no regular expression.
+	}
 	if serialDatePattern.MatchString(text) {
 		dayCount, _ := strconv.ParseFloat(text, 64)
 		return timestamp{wall: serialDateEpoch.Add(time.Duration(dayCount * float64(day))).Round(time.Minute)}, nil
