@@ -49,3 +49,48 @@ have a median of 77.0% and a mean of 78.6%. On four of them, margins of 0.15, 0.
 constant is not the cause. Traces show two kinds of loss: an afternoon far above the profile, which empties the battery before
 the peak; and a mild month after a hot one, whose first limit is too high. The warehouse loses 10.6 points in July alone.
 Both look like weather. A temperature forecast is the next input to try; none was available.
+
+## A second attempt
+
+The tuning set grew to 12 loads, three of them metered, with three tariffs each. It includes the five buildings above, which
+are therefore no longer held out. Figures are the mean in percent of the saving with foresight, from 80.6.
+
+Demand charges were 18.1 of the 19.4 lost points. In a version at 82.8, revealing the first week's load gave 84.5, and
+always revealing the next 24 hours gave 97.2. So the horizon and the start of a month cost little. The loss is the error of the same day's forecast.
+
+| Kept | Gain when added |
+| --- | --- |
+| A weaker prior slope (weight 0.7 measured against 2; 1 chosen) | 0.8 |
+| Closed days have a low weight in the regressions | 0.5 |
+| A second regressor, the residual's trend over 3 hours | 0.5 |
+| Other day types take part of a profile's change | 0.5 |
+| Profile memories of 3 and 4 days instead of 4 and 5 | 0.3 |
+| Regression memory of 20 days instead of 12 | 0.1 |
+| All together, since they overlap | 2.1 |
+
+| Rejected | Change |
+| --- | --- |
+| Carrying over yesterday's residual | 0.7 alone, 0.25 beside the others |
+| Similar days of the last 31 as the forecast; blended at half | -0.7; 0.1 |
+| Correction from the residual without outlier limits | -0.1 |
+| A prior slope pooled over all hours | -0.4 |
+| An error estimate from high residuals only | -1.5 |
+| The newest load as a minimum on the first working day; extrapolated | 0.1; -0.4 |
+| A higher limit, or anticipated peak, early in the month | -0.2 |
+| Keeping the limit low while charge is spare | 0.1 |
+| A limit margin that falls with the lead; that rises | -1.0; 0 |
+| Limit margin of 0.1; of 0.8; charge margin of 4 | -0.3; -0.6; -0.2 |
+
+The wrong guess was that the rule for choosing a limit had room to improve. No change to it gained.
+
+Ten loads were evaluated once, after the last change to the forecast: two metered UC San Diego buildings, and DOE profiles of an Albuquerque primary
+school, Las Vegas strip mall, Helena small hotel, Atlanta small office, Chicago apartment building, Duluth full-service restaurant, Minneapolis
+large office and Los Angeles retail store.
+
+| 70 cases, percent of the GLPK bound | Median | Mean | Worst |
+| --- | --- | --- | --- |
+| Before | 80.3 | 79.8 | 61.1 |
+| After | 81.2 | 80.1 | 64.3 |
+
+Most of the gain did not carry over, and three of the ten loads lost 0.8 to 2.3 points. The gain in the mean is within noise.
+The change stays for its better worst case in every set; it adds 2.5 KB for each site. The target is still missed.

@@ -44,3 +44,19 @@ nothing. Opportunity costs therefore use the weighted mean of the active cuts' d
 The setpoint omits the power that only serves the demand limit, because the site knows its load better than the forecast does.
 The import limit overrides a recharge, except for 0.5% of rated power: otherwise a long overload would let self-discharge breach
 the floor. The first version limited fallback commands to the expired lease. Their timeouts were negative, and the timer looped.
+
+## Backtests with 5-minute prices
+
+With 288 slots, the insertion sort of segments took 41% of a site-year. The input was the 15-minute metered load under B-19, with
+CAISO's 15-minute prices split into three and given 10% noise. The machine had about twice as many runnable threads as cores.
+
+| Version, four alternating runs | Seconds |
+| --- | --- |
+| Before | 7.6 to 9.3 |
+| Binary search, removal without a copy, and one parse of year-first dates instead of two | 4.8 to 5.3 |
+| Also no regular expression for plain timestamps (within noise) | 5.0 to 5.5 |
+| Also shifting the shorter side of the list (chosen) | 4.4 to 5.3 |
+| Instead of that, a 20 times wider optimality gap | 4.7 to 5.2 |
+
+Skipping empty segments and a struct copy gained nothing. Replanning every 30 minutes took about 3 s, but understated the
+saving by 1.1% in the mean of 12 cases and by 4.2% at worst, so it was rejected.
