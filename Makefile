@@ -37,7 +37,7 @@ release:
 REAL_TIME_PACKAGES := ./internal/sim ./cmd/zephra-site ./internal/enrollment ./internal/gateway
 test:
 	@go test -vet=off $(filter-out $(shell go list $(REAL_TIME_PACKAGES)),$(shell go list ./...))
-	go test -vet=off -p 2 -parallel 4 -timeout 30m $(REAL_TIME_PACKAGES)
+	go test -vet=off -p 4 -parallel 4 -timeout 30m $(REAL_TIME_PACKAGES)
 
 # Runs many seeds of the deterministic simulation. See docs/simulation.md.
 PROFILE := minute

@@ -28,6 +28,14 @@ golangci-lint and in `go test`. It now runs in golangci-lint only. These two gai
 
 No history of that run that reached the checker violated P1 to P6.
 
+## The last trigger of every-action
+
+"Starvation, no action" was too quick for this test: the trigger failed again in the second CI run, at four clusters, with a
+median read of 19 ms. The poll was not the cause. Every node restarts at 48 s, and a new leader waits up to 10 s for silent
+sites before it saves a rebalance's goals. Churn always leaves one silent. With free cores the trigger fired at 58.5 to
+58.6 s of 60 s (three runs), so an election that is 1.4 s slower fails the test. Four copies on two cores all failed that way.
+The scenario is unchanged, and now runs before the other live clusters instead of beside them.
+
 ## Ports
 
 Three fixtures bound port 0, closed it and bound it again later, when another process could hold it. All now keep the

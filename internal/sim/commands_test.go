@@ -17,18 +17,26 @@ import (
 	"zephra.example/zephra/internal/sim/scenario"
 )
 
+// This test is not parallel: its six nodes use twice the processor time of another live test, and its last
+// trigger fires only if they elect a leader within 2 s of their restart.
+func TestEveryActionKeepsEveryPromise(t *testing.T) { runSmallScenarios(t, "every-action") }
+
 func TestSmallScenariosKeepEveryPromise(t *testing.T) {
+	t.Parallel()
+	runSmallScenarios(t, "regional-cut", "mass-reconnect", "steady", "leader-crash", "earning", "replica-disks")
+}
+
+func runSmallScenarios(t *testing.T, names ...string) {
 	if testing.Short() {
 		t.Skip("each scenario runs in real time for up to 90 s")
 	}
-	t.Parallel()
 	executable := buildPrograms(t)
 	t.Cleanup(func() {
 		if count := countProcesses(t, executable); count > 0 {
 			t.Errorf("%d processes outlived their runs", count)
 		}
 	})
-	for _, name := range []string{"regional-cut", "mass-reconnect", "every-action", "steady", "leader-crash", "earning", "replica-disks"} {
+	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			path, outputDirectory := filepath.Join(moduleRoot, "scenarios", "small", name+".yaml"), t.ArtifactDir()
