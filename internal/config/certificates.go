@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"zephra.example/zephra/internal/atomicfile"
 	"zephra.example/zephra/internal/auth"
 )
 
@@ -39,4 +40,10 @@ func (i *SiteIssuer) Issue(siteID, certificateFile, keyFile string) error {
 
 func writeKeyPair(pair auth.KeyPair, certificateFile, keyFile string) error {
 	return errors.Join(os.WriteFile(certificateFile, pair.Certificate, 0o644), os.WriteFile(keyFile, pair.Key, 0o600))
+}
+
+// saveKeyPair is writeKeyPair for a key that must survive a power loss.
+func saveKeyPair(pair auth.KeyPair, certificateFile, keyFile string) error {
+	return errors.Join(writeKeyPair(pair, certificateFile, keyFile),
+		atomicfile.SyncPath(certificateFile), atomicfile.SyncPath(keyFile), atomicfile.SyncPath(filepath.Dir(keyFile)))
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"zephra.example/zephra/internal/atomicfile"
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/consensus"
 	"zephra.example/zephra/internal/lease"
@@ -73,7 +74,7 @@ func InitCluster(directory string, spec ClusterSpec) error {
 		return profile{Version: formatVersion, Endpoints: endpoints[:len(spec.Voters)], CAFile: caFileName, Token: secret}
 	}
 	return errors.Join(
-		writeKeyPair(authority.KeyPair, GetCAFile(directory), filepath.Join(directory, caKeyFileName)),
+		saveKeyPair(authority.KeyPair, GetCAFile(directory), filepath.Join(directory, caKeyFileName)),
 		issuedRecord{Version: formatVersion, LastNodeID: units.NodeID(len(nodes)), RecoveryEpoch: lease.FirstEpoch}.saveFile(directory),
 		writeYAML(GetProfileFile(directory), newProfile(operatorSecret)),
 		writeYAML(filepath.Join(directory, readOnlyProfileName), newProfile(readOnlySecret)),
@@ -147,7 +148,8 @@ func writeNode(path string, node Node, authority *auth.Authority, formatData fun
 		return err
 	}
 	node.resolvePaths(path)
-	err = errors.Join(os.WriteFile(node.CAFile, authority.Certificate, 0o644), writeKeyPair(pair, node.CertificateFile, node.KeyFile))
+	err = errors.Join(os.WriteFile(node.CAFile, authority.Certificate, 0o644), atomicfile.SyncPath(node.CAFile),
+		saveKeyPair(pair, node.CertificateFile, node.KeyFile))
 	if err != nil || node.IsGateway() {
 		return err
 	}
