@@ -35,6 +35,7 @@ median read of 19 ms. The poll was not the cause. Every node restarts at 48 s, a
 sites before it saves a rebalance's goals. Churn always leaves one silent. With free cores the trigger fired at 58.5 to
 58.6 s of 60 s (three runs), so an election that is 1.4 s slower fails the test. Four copies on two cores all failed that way.
 The scenario is unchanged, and now runs before the other live clusters instead of beside them.
+The cause was then fixed in the product: the wait is 3 s, and 10 s only while the fleet is split.
 
 ## Ports
 

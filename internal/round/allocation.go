@@ -14,13 +14,15 @@ const (
 	// allocationStartDelay lets the sites of a failed leader reconnect before a new leader places shares.
 	allocationStartDelay = 1500 * time.Millisecond
 	// reconnectTimeout bounds a new leader's wait for silent sites before it saves goals, which leave such sites unchanged.
-	reconnectTimeout          = 10 * time.Second
+	// Some sites are always silent, so the longer wait applies only while the fleet is split.
+	reconnectTimeout          = 3 * time.Second
+	splitReconnectTimeout     = 10 * time.Second
 	minAllocationInterval     = 200 * time.Millisecond
 	allocationIntervalPerSite = 10 * time.Microsecond
 )
 
 type allocationState struct {
-	nextAt, reconnectDeadline units.Instant
+	nextAt, electedAt units.Instant
 	// check is the contact check for the next lowerings. Its firstToken is 0 if none was started.
 	check contactCheck
 	sites []allocator.Site
@@ -70,7 +72,8 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 func (l *leader) awaitsReconnects(view *View) bool {
 	for index := range view.Records {
 		if l.State.Ledger.Rows[index].Counted && !view.Records[index].IsReachable(view.Now) {
-			return view.Now < l.allocation.reconnectDeadline
+			elapsed := view.Now.Sub(l.allocation.electedAt)
+			return elapsed < reconnectTimeout || elapsed < splitReconnectTimeout && view.FindSplit() != ""
 		}
 	}
 	return false

@@ -42,7 +42,7 @@ func newLeader(replica *Replica, term uint64, random uint32, now units.Instant) 
 		deliveries: make([]delivery, len(replica.State.Sites)),
 		checks:     contactChecks{token: uint64(random) << 31},
 		schedules:  scheduleState{savedUntil: now.Add(replanTimeout)},
-		allocation: allocationState{nextAt: now.Add(allocationStartDelay), reconnectDeadline: now.Add(reconnectTimeout)},
+		allocation: allocationState{nextAt: now.Add(allocationStartDelay), electedAt: now},
 	}
 }
 
