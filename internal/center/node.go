@@ -153,8 +153,12 @@ func runNode(ctx context.Context, options Options) error {
 		return fmt.Errorf("open the telemetry log: %w", err)
 	}
 	defer readings.Close()
+	descriptorLimit, err := gateway.ReadDescriptorLimit()
+	if err != nil {
+		return err
+	}
 	n.sites = gateway.New(gateway.Config{
-		ClusterID: settings.ClusterID, Node: settings.ID, Handler: n, Ingest: readings, Logger: n.Logger,
+		ClusterID: settings.ClusterID, Node: settings.ID, Handler: n, Ingest: readings, Logger: n.Logger, DescriptorLimit: descriptorLimit,
 		TLS: enrollment.NewListenerConfig(credentials), ServeEnrollment: enrollment.Server{Issuer: issuer, Registry: n}.ServeConnection,
 	})
 	n.admission.sites = n.sites

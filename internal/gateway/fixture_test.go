@@ -51,7 +51,9 @@ type fixture struct {
 	submissions chan submission
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T) *fixture { return startLimitedFixture(t, 20_000) }
+
+func startLimitedFixture(t *testing.T, descriptorLimit int) *fixture {
 	t.Parallel()
 	f := &fixture{
 		t: t, issuer: authtest.NewIssuer(t), listener: authtest.OpenListener(t),
@@ -59,6 +61,7 @@ func startFixture(t *testing.T) *fixture {
 	}
 	f.Server = gateway.New(gateway.Config{
 		ClusterID: 7, Node: 1, TLS: f.issuer.IssueNode(1).NewMutualServerConfig(), Handler: f, Ingest: f, Logger: slog.New(slog.DiscardHandler),
+		DescriptorLimit: descriptorLimit,
 	})
 	f.SetServing(true)
 	result := make(chan error, 1)

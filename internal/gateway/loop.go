@@ -26,10 +26,9 @@ var (
 // batches, each in parallel, and pending writes always go first.
 type loop struct {
 	*Server
-	poller          *netpoll.Poller[*session]
-	batch           []*session
-	connectionLimit int
-	acceptTokens    chan struct{}
+	poller       *netpoll.Poller[*session]
+	batch        []*session
+	acceptTokens chan struct{}
 }
 
 func (l *loop) run(ctx context.Context) {
@@ -76,7 +75,7 @@ func (l *loop) writeBatch() {
 	for _, session := range l.batch {
 		if session.heardAt == 0 {
 			session.heardAt, session.failure = clock.Now(), l.poller.Add(&session.socket, session)
-			if l.poller.Len() > l.connectionLimit {
+			if l.poller.Len() > l.getStandbyLimit() {
 				l.evictStandby()
 			}
 		}
@@ -108,6 +107,7 @@ func (l *loop) finishBatch() {
 
 func (l *loop) closeSession(session *session) {
 	l.poller.Remove(&session.socket)
+	l.connectionCount.Add(-1)
 	l.unregisterSession(session)
 	session.record.Disconnected, session.hasNewRecord, session.isRecordUrgent = true, session.record.IsKnown(), true
 }

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -59,6 +60,8 @@ type Config struct {
 	Handler   Handler
 	Ingest    Ingest
 	Logger    *slog.Logger
+	// DescriptorLimit is the result of ReadDescriptorLimit.
+	DescriptorLimit int
 	// ServeEnrollment serves a connection that negotiated an application protocol. It runs outside the loop and may block.
 	ServeEnrollment func(context.Context, *tls.Conn) error
 }
@@ -68,6 +71,8 @@ type Server struct {
 	config     Config
 	refusalLog rate.Sometimes
 	wake       chan struct{}
+	// connectionCount is the number of open sockets, handshakes included.
+	connectionCount atomic.Int64
 
 	// queueMutex protects queue, the sessions that the loop must write to.
 	queueMutex sync.Mutex
@@ -89,8 +94,7 @@ func New(config Config) *Server {
 
 // Serve accepts sites from a TCP listener until ctx ends, and then closes the listener and all connections.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	connectionLimit, err := readConnectionLimit()
-	if err = errors.Join(err, limitBacklog(listener)); err != nil {
+	if err := limitBacklog(listener); err != nil {
 		return err
 	}
 	poller, err := netpoll.NewPoller[*session]()
@@ -105,7 +109,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		defer markAuthenticated()
 		s.authenticateConnection(ctx, connection)
 	})
-	(&loop{Server: s, poller: poller, connectionLimit: connectionLimit, acceptTokens: acceptTokens}).run(ctx)
+	(&loop{Server: s, poller: poller, acceptTokens: acceptTokens}).run(ctx)
 	return nil
 }
 

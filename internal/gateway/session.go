@@ -71,7 +71,10 @@ func (s *Server) authenticateConnection(ctx context.Context, plain net.Conn) {
 	session := &session{server: s, socket: netpoll.Conn{Conn: plain}, limiter: rate.NewLimiter(unsolicitedRate, unsolicitedBurst)}
 	session.backlogLimiter = rate.NewLimiter(backlogRate, backlogBurst)
 	session.connection = tls.Server(&session.socket, s.config.TLS)
-	err := session.connection.HandshakeContext(ctx)
+	err := s.countConnection()
+	if err == nil {
+		err = session.connection.HandshakeContext(ctx)
+	}
 	if err == nil && session.connection.ConnectionState().NegotiatedProtocol != "" {
 		err = cmp.Or(s.config.ServeEnrollment(ctx, session.connection), io.EOF)
 	}
@@ -81,6 +84,7 @@ func (s *Server) authenticateConnection(ctx context.Context, plain net.Conn) {
 	if err != nil {
 		s.logRefusal(session, err)
 		_ = session.socket.Close()
+		s.connectionCount.Add(-1)
 		return
 	}
 	s.queueSession(session)

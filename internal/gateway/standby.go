@@ -1,18 +1,6 @@
 package gateway
 
-import (
-	"syscall"
-
-	"zephra.example/zephra/internal/units"
-)
-
-// readConnectionLimit returns the number of connections beyond which each new one displaces a standby
-// connection. The remaining descriptors serve handshakes, the API and storage.
-func readConnectionLimit() (int, error) {
-	var limit syscall.Rlimit
-	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	return int(min(limit.Cur, 1<<30)) / 3 * 2, err
-}
+import "zephra.example/zephra/internal/units"
 
 func (s *Server) evictStandby() {
 	s.mutex.Lock()

@@ -11,12 +11,12 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"golang.org/x/time/rate"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/clock"
+	"zephra.example/zephra/internal/gateway"
 	"zephra.example/zephra/internal/loopback"
 	"zephra.example/zephra/internal/sim/process"
 	"zephra.example/zephra/internal/sim/relay"
@@ -78,16 +78,16 @@ func (d *Deployment) checkMachine() error {
 	if _, err := os.Stat(d.options.getSiteExecutable()); err != nil {
 		return fmt.Errorf("zephra-site must be in the same directory as zephra (make build puts it there): %w", err)
 	}
-	var limit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+	limit, err := gateway.ReadDescriptorLimit()
+	if err != nil {
 		return err
 	}
 	const otherFileCount = 256
-	if count := len(d.Plan.Sites) / (d.Plan.Replicas + d.Plan.Gateways); uint64(count+otherFileCount) > limit.Max {
-		return fmt.Errorf("%d connections on each node exceed the open-file limit of %d; increase --gateways", count, limit.Max)
+	if count := len(d.Plan.Sites) / (d.Plan.Replicas + d.Plan.Gateways); count > gateway.ComputeConnectionLimit(limit) {
+		return fmt.Errorf("%d connections on each node exceed the open-file limit of %d; increase --gateways", count, limit)
 	}
-	if count := len(d.Plan.ProcessSites); uint64(count+otherFileCount) > limit.Max {
-		return fmt.Errorf("%d site processes exceed the open-file limit of %d; increase fleet.sites_per_process", count, limit.Max)
+	if count := len(d.Plan.ProcessSites); count+otherFileCount > limit {
+		return fmt.Errorf("%d site processes exceed the open-file limit of %d; increase fleet.sites_per_process", count, limit)
 	}
 	return nil
 }
