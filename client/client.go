@@ -114,6 +114,10 @@ func WithIdempotencyKey(ctx context.Context, key string) context.Context {
 type parameters map[string]any
 
 func getResource[Body any](ctx context.Context, c *Client, path string, query parameters) (Body, error) {
+	return callOperation[Body](ctx, c, newGetRequest(path, query))
+}
+
+func newGetRequest(path string, query parameters) request {
 	values := url.Values{}
 	for name, value := range query {
 		if reflect.ValueOf(value).IsZero() {
@@ -127,7 +131,7 @@ func getResource[Body any](ctx context.Context, c *Client, path string, query pa
 	if len(values) > 0 {
 		path += "?" + values.Encode()
 	}
-	return callOperation[Body](ctx, c, request{method: http.MethodGet, path: path})
+	return request{method: http.MethodGet, path: path}
 }
 
 func (c *Client) submitChange(ctx context.Context, method, path string, body any) (Change, error) {
@@ -148,8 +152,14 @@ func callOperation[Body any](ctx context.Context, c *Client, r request) (Body, e
 	if failure != nil {
 		return body, failure
 	}
-	if err := json.Unmarshal(data, &body); err != nil {
-		return body, &Error{Code: CodeInternal, Reason: fmt.Sprintf("decode response to %s: %v", r.path, err), Outcome: OutcomeUnknown}
+	err := json.Unmarshal(data, &body)
+	return body, wrapDecodeError(r, err)
+}
+
+// wrapDecodeError converts err, from decoding the response to r, to an Error. It returns nil if err is nil.
+func wrapDecodeError(r request, err error) error {
+	if err != nil {
+		return &Error{Code: CodeInternal, Reason: fmt.Sprintf("decode response to %s: %v", r.path, err), Outcome: OutcomeUnknown}
 	}
-	return body, nil
+	return nil
 }

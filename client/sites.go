@@ -83,9 +83,10 @@ type SiteQuery struct {
 
 // SitePage is one page of sites, in the order in which they were added.
 type SitePage struct {
+	// NextPageToken is encoded first, so that ListAllSites finds it without scanning Sites.
+	NextPageToken string `json:"next_page_token,omitempty"`
 	Sites         []Site `json:"sites"`
 	MatchCount    int    `json:"match_count" doc:"Matching sites on all pages."`
-	NextPageToken string `json:"next_page_token,omitempty"`
 }
 
 // AddSitesRequest is the body of Client.AddSites.
@@ -109,7 +110,11 @@ func getSitePath(siteID string) string { return "/v1/sites/" + url.PathEscape(si
 
 // ListSites returns one page of sites.
 func (c *Client) ListSites(ctx context.Context, query SiteQuery) (SitePage, error) {
-	return getResource[SitePage](ctx, c, "/v1/sites", parameters{
+	return callOperation[SitePage](ctx, c, newSitesRequest(query))
+}
+
+func newSitesRequest(query SiteQuery) request {
+	return newGetRequest("/v1/sites", parameters{
 		"search": query.Search, "region": query.Region, "lease": query.Lease,
 		"limit": query.Limit, "page_token": query.PageToken,
 	})

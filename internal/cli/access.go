@@ -119,7 +119,7 @@ func newEnrollmentTokensCommand() *cobra.Command {
 }
 
 func listNewSites(ctx context.Context, api *client.Client) (siteIDs []string, err error) {
-	page, err := listAllSites(ctx, api, client.SiteQuery{Lease: client.LeaseNone})
+	page, err := api.ListAllSites(ctx, client.SiteQuery{Lease: client.LeaseNone})
 	for _, site := range page.Sites {
 		if site.Credential.State == "unenrolled" && site.Credential.TokenExpiresAt.Before(time.Now()) {
 			siteIDs = append(siteIDs, site.ID)

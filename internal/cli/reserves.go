@@ -42,7 +42,7 @@ func newSetReserveCommand() *cobra.Command {
 
 func selectSites(ctx context.Context, api *client.Client, region string, siteIDs []string) (sites []client.Site, err error) {
 	if region != "" {
-		page, err := listAllSites(ctx, api, client.SiteQuery{Region: region})
+		page, err := api.ListAllSites(ctx, client.SiteQuery{Region: region})
 		return page.Sites, err
 	}
 	sites = make([]client.Site, len(siteIDs))

@@ -11,9 +11,6 @@ import (
 	"zephra.example/zephra/client"
 )
 
-// maxSitePageSize is the API's limit.
-const maxSitePageSize = 10_000
-
 func newListSitesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List and search sites", Args: cobra.NoArgs}
 	var query client.SiteQuery
@@ -26,22 +23,10 @@ func newListSitesCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("all", "limit")
 	return bindQuery(command, writeSites, func(ctx context.Context, api *client.Client, _ []string) (client.SitePage, error) {
 		if *listsAll {
-			return listAllSites(ctx, api, query)
+			return api.ListAllSites(ctx, query)
 		}
 		return api.ListSites(ctx, query)
 	})
-}
-
-func listAllSites(ctx context.Context, api *client.Client, query client.SiteQuery) (client.SitePage, error) {
-	query.Limit = maxSitePageSize
-	page, err := api.ListSites(ctx, query)
-	for err == nil && page.NextPageToken != "" {
-		earlierSites := page.Sites
-		query.PageToken = page.NextPageToken
-		page, err = api.ListSites(ctx, query)
-		page.Sites = append(earlierSites, page.Sites...)
-	}
-	return page, err
 }
 
 // formatCharge hides a charge that the site marked as invalid.

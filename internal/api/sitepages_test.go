@@ -1,0 +1,38 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/api/apitest"
+)
+
+func TestListAllSitesJoinsPagesInOrder(t *testing.T) {
+	operator, err := client.New(apitest.StartCluster(t).Profile)
+	require.NoError(t, err)
+	defer operator.Close()
+	sites := make([]client.SiteSpec, 10_002)
+	for index := range sites {
+		sites[index] = client.SiteSpec{ID: fmt.Sprint("site-", index), Region: fmt.Sprint("region-", index%2), Capacity: 600_000, RatedPower: 200_000}
+	}
+	_, err = operator.AddSites(t.Context(), sites)
+	require.NoError(t, err)
+	for region, stride := range map[string]int{"": 1, "region-0": 2} {
+		page, err := operator.ListAllSites(t.Context(), client.SiteQuery{Region: region})
+		require.NoError(t, err)
+		require.Equal(t, len(sites)/stride, page.MatchCount)
+		require.Len(t, page.Sites, page.MatchCount)
+		require.Empty(t, page.NextPageToken)
+		for index, site := range page.Sites {
+			require.Equal(t, sites[index*stride], site.SiteSpec)
+		}
+	}
+	page, err := operator.ListAllSites(t.Context(), client.SiteQuery{Search: "absent"})
+	require.NoError(t, err)
+	require.Equal(t, []client.Site{}, page.Sites)
+	_, err = operator.ListAllSites(t.Context(), client.SiteQuery{Region: "absent"})
+	require.ErrorContains(t, err, "does not exist")
+}
