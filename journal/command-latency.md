@@ -20,3 +20,28 @@ Replica changes, restores and offline commands were not timed.
 - A standby report of 132,000 one-minute rows took 1.1 to 1.5 s, so a report now has at most 50,000. Reading 93 days of synthetic records takes 0.45 s.
 - The slow `reserve set` followed another lowering. That matches the minimum interval between contact probes, 1.2 s at 40,000 sites.
 - Three bulk commands still reach 1 s at 40,000 sites. Lists would be slower with every site live, because each row then has a reading.
+
+## With 40,000 live sites
+
+The demo again failed to start 40,000 sites, this time within 60 s and from a load average below 30. Its 800 site processes and its relays
+raised that to 1,030, with over 70% of CPU time in the kernel. `benchmarks/steady-40000.yaml` (8 site processes, 3 gateways, no relays) was
+ready in 23 s, and gave the figures in [cli.md](../docs/cli.md#timings). Full lists were the slowest commands: their JSON is 39 MB.
+
+| Option | `sites list --all` | With `--json` | Decision |
+| --- | --- | --- | --- |
+| Request and decode pages of 10,000 in turn | 1.18 to 1.70 s, median 1.30 | 1.44 to 1.73 s, median 1.63 | Replaced |
+| Encode the page token first, and decode pages of 5,000 while requesting the next | 0.76 to 1.21 s, median 0.87 | 1.06 to 1.25 s, median 1.10 | Chosen |
+| That, with `GOGC=400` | Not timed | 1.01 to 1.11 s, against 1.03 to 1.23 s | Rejected: still above 1 s |
+| Another JSON library (reasoned only) | | | Rejected: a dependency for every user of the Go client |
+| No indentation in a pipe (reasoned only) | | | Rejected: it changes the output of every command |
+
+The first two rows are five alternating runs against one cluster, and the third is four. In three such runs, `sites create-tokens --new` took
+0.96 to 2.10 s before and 0.84 to 0.97 s after, which is too few to show a gain.
+
+Lowerings took 1.07 to 1.26 s when consecutive and 0.54 to 0.82 s after a pause of 1.5 s, which supports the probe interval as the cause.
+It stays, because it bounds the load of probes. The one slow `settings set` (1.11 s) lowered the churn margin just after a lowering of the commitment.
+
+## Console
+
+The first two runs of `TestMeasureConsole` had load averages of 97 to 1,042. One reached 1,814 ms at 40,000 sites and 2,976 ms at 100,000;
+the other's maximum was 749 ms. [console.md](../docs/console.md#timings) has a third run, with idle cores.
