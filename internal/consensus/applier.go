@@ -26,6 +26,7 @@ type applier struct {
 	checkpoint           *backgroundJob
 	snapshotTransfers    map[units.NodeID]*backgroundJob
 	feeds                []observerFeed
+	recent               recentEntries
 }
 
 func newApplier(group *Group, stateIndex uint64) *applier {
@@ -96,6 +97,7 @@ func (a *applier) applyEntries(committed []*raftpb.Entry) error {
 			a.publishUpdate(observerUpdate{Membership: new(a.group.Membership())})
 		}
 	}
+	a.recent.addEntries(entries, min(a.group.config.CheckpointBytes/2, maxResidentLogBytes))
 	a.publishUpdate(observerUpdate{Entries: entries}) // Observers apply in parallel with this voter.
 	return applyEntries(entries, &a.index, a.machine.Apply)
 }

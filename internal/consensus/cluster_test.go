@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,6 +32,9 @@ type listState struct {
 	values     []string
 	applyError error
 	valueCount watchedValue[int]
+	// encodeDelay is a time.Duration that EncodeState sleeps for.
+	encodeDelay  atomic.Int64
+	restoreCount atomic.Int64
 }
 
 func (s *listState) Apply(entry Entry) error {
@@ -44,6 +48,7 @@ func (s *listState) Apply(entry Entry) error {
 }
 
 func (s *listState) EncodeState() []byte {
+	time.Sleep(time.Duration(s.encodeDelay.Load()))
 	data, _ := json.Marshal(s.getValues()) // A string slice always encodes.
 	return data
 }
@@ -52,6 +57,7 @@ func (s *listState) RestoreState(_ uint64, data []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.values = nil
+	s.restoreCount.Add(1)
 	return json.Unmarshal(data, &s.values)
 }
 

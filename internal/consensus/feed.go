@@ -49,6 +49,9 @@ func (a *applier) startFeed(s *stream, observerIndex uint64) (job *backgroundJob
 	first, updates := observerUpdate{Status: a.group.Status(), Membership: new(a.group.Membership())}, make(chan observerUpdate, feedCapacity)
 	var snapshot Snapshot
 	if observerIndex < a.index {
+		first.Entries = a.recent.listEntries(observerIndex+1, a.index)
+	}
+	if observerIndex < a.index && first.Entries == nil {
 		if snapshot, err = a.machine.OpenSnapshot(); err != nil {
 			return nil, err
 		}

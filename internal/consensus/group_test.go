@@ -134,10 +134,7 @@ func TestFormatRefusesExistingLog(t *testing.T) {
 func TestObserverFollowsAcrossVoterFailures(t *testing.T) {
 	c := startCluster(t, smallCheckpointBytes)
 	c.saveValues(5, snapshotChunkSize/4)
-	state, transport := &listState{}, c.StartTransport(observerID)
-	defer transport.Close()
-	observer := StartObserver(ObserverConfig{Members: c.members, Transport: transport, Channel: testChannel, State: state, Logger: discardLogger})
-	defer observer.Close()
+	observer, state := c.startObserver()
 	for _, voter := range c.voters {
 		c.requireSavedValues()
 		c.stopVoter(voter)

@@ -23,7 +23,7 @@ type ObserverConfig struct {
 	Members   []Member
 	Transport *peer.Transport
 	Channel   peer.Channel
-	// State is restored at the start, and again whenever the Observer has missed entries.
+	// State is restored at the start, and again whenever the Observer has missed more entries than a voter keeps in memory.
 	State    MemoryState
 	OnStatus func(Status)
 	Logger   *slog.Logger
@@ -82,10 +82,15 @@ func (o *Observer) followVoter(voter units.NodeID) error {
 		return err
 	}
 	return useStream(o.ctx, connection, func(s *stream) error {
-		s.timeout = replica.LeaderTimeout
+		// An Observer that is not caught up waits for its snapshot. Each abandoned request would cost the
+		// voter one encoding, and so make the requests of other Observers time out too.
+		if o.Status().CaughtUp {
+			s.timeout = replica.LeaderTimeout
+		}
 		err := s.sendValue(streamRequest{Version: protocolVersion, ObserverIndex: o.index})
 		for err == nil {
 			err = o.receiveUpdate(s)
+			s.timeout = replica.LeaderTimeout
 		}
 		return err
 	})
