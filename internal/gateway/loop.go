@@ -26,6 +26,8 @@ var (
 // batches, each in parallel, and pending writes always go first.
 type loop struct {
 	*Server
+	budget       float64
+	budgetAt     time.Time
 	poller       *netpoll.Poller[*session]
 	batch        []*session
 	acceptTokens chan struct{}
@@ -70,7 +72,12 @@ func (l *loop) readBatch() (sessionCount int) {
 
 func (l *loop) writeBatch() {
 	l.queueMutex.Lock()
-	l.batch, l.queue = l.queue, l.batch[:0]
+	l.budget = min(1200, l.budget+time.Since(l.budgetAt).Seconds()*35000)
+	l.budgetAt = time.Now()
+	count := min(int(l.budget), len(l.queue))
+	l.budget -= float64(count)
+	l.batch = append(l.batch[:0], l.queue[:count]...)
+	l.queue = append(l.queue[:0], l.queue[count:]...)
 	l.queueMutex.Unlock()
 	for _, session := range l.batch {
 		if session.heardAt == 0 {
