@@ -26,8 +26,6 @@ var (
 // batches, each in parallel, and pending writes always go first.
 type loop struct {
 	*Server
-	budget       float64
-	budgetAt     time.Time
 	poller       *netpoll.Poller[*session]
 	batch        []*session
 	acceptTokens chan struct{}
@@ -72,12 +70,7 @@ func (l *loop) readBatch() (sessionCount int) {
 
 func (l *loop) writeBatch() {
 	l.queueMutex.Lock()
-	l.budget = min(1200, l.budget+time.Since(l.budgetAt).Seconds()*35000)
-	l.budgetAt = time.Now()
-	count := min(int(l.budget), len(l.queue))
-	l.budget -= float64(count)
-	l.batch = append(l.batch[:0], l.queue[:count]...)
-	l.queue = append(l.queue[:0], l.queue[count:]...)
+	l.batch, l.queue = l.queue, l.batch[:0]
 	l.queueMutex.Unlock()
 	for _, session := range l.batch {
 		if session.heardAt == 0 {
