@@ -45,3 +45,5 @@ It stays, because it bounds the load of probes. The one slow `settings set` (1.1
 
 The first two runs of `TestMeasureConsole` had load averages of 97 to 1,042. One reached 1,814 ms at 40,000 sites and 2,976 ms at 100,000;
 the other's maximum was 749 ms. [console.md](../docs/console.md#timings) has a third run, with idle cores.
+
+The demo with 40,000 sites (800 processes, three nodes) saturated the machine and was not ready after 60 s. Its limit is now 10,000.

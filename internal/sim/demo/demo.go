@@ -27,7 +27,8 @@ import (
 // Bounds of the siteCount parameter of Run.
 const (
 	minSiteCount = 10
-	maxSiteCount = 40_000
+	// maxSiteCount is what three nodes without gateways start with on one machine.
+	maxSiteCount = 10_000
 )
 
 const usageFormat = `
