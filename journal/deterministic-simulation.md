@@ -65,6 +65,22 @@ the check of the last phase is unchanged.
 These two changes and the one for defect 1 had a second review, independent of their author. None relaxes an active
 floor or the commitment.
 
+## A third check, outdated by longer commands
+
+In 100,000 seeds at 531a356, seed 27674 reported P1. A controller crashed during a discharge, the charge then stepped
+down by 60%, and the command ran on until its lease ended. The check excuses a command that was computed before a loss,
+and took 4.1 s as the longest command. Commands had since been lengthened to the lease's end, so that dispatch can
+predict stopped controllers (promise-check.md).
+
+| Option | Consequence |
+| --- | --- |
+| Return to 4 s commands | A paused controller looks like a cut but stops delivering: delivery p99 was 3.2 s instead of 0.43 s. |
+| Stop at the floor in the simulated battery | S1 forbids it: the P1 check could no longer fail. |
+| Excuse the running command until its own end, only while no controller has run | Chosen. The 4.1 s limit is unchanged for a running controller. |
+
+This check is weaker than before for that double fault, and the product's exposure is really larger: 28 s at rated power, or
+0.4% of a 2-hour battery, instead of 0.06%. docs/promises.md now states it as an assumption.
+
 ## What it cannot detect
 
 Twenty single-line defects were injected, one at a time, into the rules L1 to L6, E1 to E5, S2, S3, R1, R2, T1, T2 and T4.
