@@ -68,7 +68,7 @@ floor or the commitment.
 ## A third check, outdated by longer commands
 
 In 100,000 seeds at 531a356, seed 27674 reported P1. A controller crashed during a discharge, the charge then stepped
-down by 60%, and the command ran on until its lease ended. The check excuses a command that was computed before a loss,
+down by 60%, and the command ran on until its lease ended. At 43C that emptied the battery, client reserve included. The check excuses a command that was computed before a loss,
 and took 4.1 s as the longest command. Commands had since been lengthened to the lease's end, so that dispatch can
 predict stopped controllers (promise-check.md).
 
@@ -79,7 +79,8 @@ predict stopped controllers (promise-check.md).
 | Excuse the running command until its own end, only while no controller has run | Chosen. The 4.1 s limit is unchanged for a running controller. |
 
 This check is weaker than before for that double fault, and the product's exposure is really larger: 28 s at rated power, or
-0.4% of a 2-hour battery, instead of 0.06%. docs/promises.md now states it as an assumption.
+0.4% of a 2-hour battery, instead of 0.06%. docs/promises.md now states it as an assumption. An independent review accepted
+the change: two mutants in which a running controller keeps discharging fail the same 5 and 13 of 300 seeds with either check.
 
 ## What it cannot detect
 

@@ -198,3 +198,18 @@ func TestOtherSitesCoverAStepDownOfCharge(t *testing.T) {
 		require.GreaterOrEqual(t, s.reserve.published.Confirmed, s.reserve.published.Policy.Commitment)
 	})
 }
+
+func TestUnattendedDischargeAfterLossOfChargeEndsWithTheLease(t *testing.T) {
+	runOnConvergedFleet(t, scriptSeedCount, func(t *testing.T, s *simulation, h *siteHost) {
+		require.Positive(t, h.battery.ComputeState().Power)
+		h.controller.isStopped = true
+		h.recordEnergyLoss()
+		h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: h.getTotalFloor() + 1})
+		s.runUntil(h.leaseDeadline)
+		require.Zero(t, h.battery.ComputeState().Power)
+		require.Less(t, h.battery.ComputeState().ChargeWh, float64(h.getTotalFloor()))
+		h.startController()
+		s.runFor(time.Minute)
+		require.GreaterOrEqual(t, h.battery.ComputeState().ChargeWh, float64(h.getTotalFloor()))
+	})
+}
