@@ -30,3 +30,10 @@ each setpoint just before its acknowledgement arrived, forever.
 Sending status only to the leader saves one or three messages per batch. But a new leader would then know nothing of
 sites that went silent before the failover, which are exactly those whose power must be predicted, and it would have
 to wait for every node to resend before planning its first order.
+
+## Where "almost always" failed
+
+On 1,000 machines a cut began between a region's applying an order and its acknowledgements. Those sites had left the
+acknowledged state and never got the revert, so the fleet was up to 53 MW off for 26 s. A site could revert by itself when
+its acknowledgement is not confirmed, at the cost of a third message for each order; that moves the window but cannot close it.
+It was not built.
