@@ -59,3 +59,36 @@ that as a constant error of 456 kW.
   the same seconds, which points to CPU starvation.
 - The second checker twice disagreed on the leased minimum. Its 100 ms grid had missed short gaps between leases.
 - It reported refusals as unjustified until it used the product's limit: floors may occupy 99% of a battery.
+
+## Repetition at 531a356
+
+The 23 written scenarios and the one with 4,000 sites ran once each, with unchanged checkers. All 24 passed both
+checkers. The run with 4,000 sites had a delivery p50 of 50 ms and a p99 of 595 ms over 51 orders; 23 more were infeasible.
+
+To confirm that the second checker can fail, one passing history was mutated in 13 ways. It detected 12:
+
+| Promise | Detected mutations |
+| --- | --- |
+| P1 | A charge below the floor |
+| P2 | Halved shares |
+| P3 | An older version applied; a saved value never applied; saves without a majority |
+| P4 | A fallback 5 s late; lowerings saved in a split |
+| P5 | Zero staleness for a stored reading; for live readings |
+| P6 | A duplicated reading; a lost reading; a doubled energy total |
+
+It missed zero staleness in the fleet summary, which the built-in checker does not bound either. An additional check
+compared that value with the time since sites lost contact: none of 1,621 replies understated it, and with the value
+set to zero all 268 replies of one run failed.
+
+Eight scenarios had orders that took over 1 s although the second checker considered them feasible:
+
+| Scenarios | Largest reported p99 | Cause |
+| --- | --- | --- |
+| 2 | 19.8 s | No quorum: every replica was down, or one was down while another restarted with an old disk (R2) |
+| 4 | 17.0 s | A silent site received a raise, stopped or restarted; see "What remains". One site's unseen recharge caused an error of 1.7 to 2.0 MW for over 30 s |
+| 1 | 1.8 s | Saturation: in the traced order, the reachable sites with unused power were recharging or within 0.08% of capacity of their floors |
+| 1 | 1.6 s | Not traced; the scenario has a 300 ms round trip, 200 ms of jitter and two cuts |
+
+Not covered: the random scenarios (not repeated), several machines, power loss with unsynced writes, a sudden loss of
+charge, membership changes, backup and restore, enrollment, SunSpec, tariffs, meter limits and the console. The second
+checker does not verify when an expired share is replaced (the second sentence of P2, E4), only that the total holds.
