@@ -31,3 +31,8 @@ sends fewer requests during a stall and so hides it. At 200 reads a second few r
   the restart and the follower's kill (434 and 312 ms, against 183 and 129 ms). No gain over `baseline` (394 ms, one run) is shown.
 - In `site-cut`, 313 of 610 orders were infeasible. This was not traced.
 - The gain of ccbe629 alone was not measured.
+
+## Reads on an idle machine
+
+To separate host contention from a cause in the center, `churn` and `reads` ran three more times each on an idle machine, with no
+change to the product. Every run met its targets, with a read p99 of 9 to 17 ms. docs/performance.md lists both sets.
