@@ -42,3 +42,9 @@ The cause was then fixed in the product: the wait is 3 s, and 10 s only while th
 Three fixtures bound port 0, closed it and bound it again later, when another process could hold it. All now keep the
 listener open or use `internal/loopback`, which locks ports below the ephemeral range. The first lock was the UDP port of
 the same number, but the collector binds that for its clock probes. The lock is now an abstract Unix socket.
+
+## Reading a live history
+
+On two cores the recovery test once failed with "invalid character 'w' after top-level value". It decoded the history of
+running sites, whose files change in place, so one line could combine bytes from before and after a write. That cause is
+inferred; the failure was not reproduced. The test now decodes a file only once two successive reads agree.

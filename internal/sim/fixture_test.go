@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"os"
@@ -94,9 +95,22 @@ func scanHistory(t *testing.T, outputDirectory string, visit recorderFunc) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
-		file, err := os.Open(path)
-		require.NoError(t, err)
-		require.NoError(t, history.Decode(file, visit))
-		require.NoError(t, file.Close())
+		require.NoError(t, history.Decode(bytes.NewReader(readStableFile(t, path)), visit))
 	}
+}
+
+// readStableFile reads path until two successive reads agree, because a running site changes its history in place.
+func readStableFile(t *testing.T, path string) []byte {
+	const maxReadCount = 1000
+	var previous []byte
+	for range maxReadCount {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if bytes.Equal(content, previous) {
+			return content
+		}
+		previous = content
+	}
+	t.Fatalf("%s changed between each of %d reads", path, maxReadCount)
+	return nil
 }
