@@ -11,7 +11,7 @@ export CGO_ENABLED := 0
 BUILD = go build $(BUILD_FLAGS) -ldflags '$(STRIP_FLAGS) -X main.version=$(VERSION)'
 PROGRAMS := ./cmd/zephra ./cmd/zephra-site
 
-.PHONY: mutations install release lint-deploy bench build test seeds demo lint lint-console
+.PHONY: mutations install release lint-deploy bench timings build test seeds demo lint lint-console
 
 build:
 	$(BUILD) -o bin/ $(PROGRAMS)
@@ -51,6 +51,11 @@ mutations:
 
 bench: build
 	set -e; for name in $(BENCHMARKS); do bin/zephra sim run benchmarks/$$name.yaml --output out/bench/$$name; done
+
+# Times every command and console page on the fleet of benchmarks/steady-$(SITES).yaml. See docs/cli.md.
+SITES := 4000
+timings:
+	go test ./internal/sim -run TestMeasureTimings -v -count 1 -timing-sites $(SITES)
 
 demo: build
 	bin/zephra demo

@@ -59,7 +59,7 @@ func Run(ctx context.Context, executable string, siteCount int, output *os.File)
 		return err
 	}
 	defer os.RemoveAll(directory)
-	economics, err := readExamples()
+	economics, err := ReadExamples()
 	if err != nil {
 		return err
 	}

@@ -15,8 +15,8 @@ import (
 // exampleWeekCount is the number of weeks for which the demo has prices.
 const exampleWeekCount = 4
 
-// readExamples returns the embedded inputs, moved to the present week.
-func readExamples() ([]scenario.Economics, error) {
+// ReadExamples returns the embedded inputs, moved to the present week.
+func ReadExamples() ([]scenario.Economics, error) {
 	location, err := time.LoadLocation(examples.TimeZone)
 	options := series.Options{Location: location}
 	rate, tariffErr := tariff.Parse(examples.Tariff, "")
