@@ -112,15 +112,16 @@ func (s *store) readSite(site units.SiteIndex, timeRange TimeRange, read func(bu
 	return read(s.copyChanges(site))
 }
 
+// copyChanges returns the buffered changes of site, oldest first, so that a newer record replaces an older one.
 func (s *store) copyChanges(site units.SiteIndex) []siteChanges {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
-	buffers := []buffer{s.open}
+	var buffers []buffer
 	for _, sealed := range s.sealed {
 		buffers = append(buffers, sealed.changes)
 	}
 	var copies []siteChanges
-	for _, source := range buffers {
+	for _, source := range append(buffers, s.open) {
 		if changes := source[site]; changes != nil {
 			// Row data is append-only, so the copy can share it.
 			copies = append(copies, siteChanges{rows: changes.rows, records: changes.records, totals: slices.Clone(changes.totals)})

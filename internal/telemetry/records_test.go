@@ -83,3 +83,17 @@ func TestRecordsFromAGatewayReachAnEmptyDisk(t *testing.T) {
 	}))
 	require.Equal(t, records, actual)
 }
+
+func TestRecordScanShowsTheNewestValueDuringACheckpoint(t *testing.T) {
+	s, key := openMemoryStore(t), StandbyRecords.buildStoreKey(RecordKey{})
+	for _, expected := range []string{"first", "second", "third"} {
+		s.PrepareCheckpoint() // The buffer stays sealed, because the checkpoint is not written.
+		s.applyBatch(s.appliedIndex+1, &batch{records: []storedRecord{{key, []byte(expected)}}})
+		var actual []string
+		require.NoError(t, s.scanRecords(key, StandbyRecords.buildStoreKey(lastRecordKey), func(_, value []byte) bool {
+			actual = append(actual, string(value))
+			return true
+		}))
+		require.Equal(t, []string{expected}, actual)
+	}
+}
