@@ -124,7 +124,7 @@ var mutants = []mutant{
 		{"telemetry/runs.go", " && earlier.tail.epoch == later.head.epoch", ""},
 	}},
 	{"T2 backlog adds energy that a register difference covered", expectViolation("T2: "), []replacement{
-		{"telemetry/runs.go", "record(interval, Energy{}.subtract(gap))", ""},
+		{"telemetry/runs.go", "changes.addEnergy(interval, Energy{}.subtract(gap))", ""},
 	}},
 	{"T2 site does not mark a reset", detector{"site", "TestMeterDiscontinuitiesAddNoEnergy", "register is"}, []replacement{
 		{"site/measurements.go", "result == verdictStep", "false"},

@@ -3,6 +3,7 @@ package telemetry
 import (
 	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -148,5 +149,31 @@ func BenchmarkClusterLive(b *testing.B) {
 		actual, err := c.services[1].ListFleetTotals(c.ctx, allTime)
 		require.NoError(b, err)
 		requireEqualSlices(b, "fleet totals", expected, actual)
+	}
+}
+
+// BenchmarkBacklogAfterRestarts applies a 10-minute backlog of each of 100 sites that have restarted every 8 hours.
+func BenchmarkBacklogAfterRestarts(b *testing.B) {
+	const siteCount, backlogLength = 100, 300
+	for _, restartCount := range []int{1, 100, 1000} {
+		b.Run(strconv.Itoa(restartCount), func(b *testing.B) {
+			load := newFleetLoad(b, siteCount, Retention{})
+			for site, generator := range load.generators {
+				state := getOrCreate(load.sites, units.SiteIndex(site))
+				for range restartCount {
+					generator.restartSite()
+					generator.previous.CorrectedUnixMilli += generator.random.Int64N(16 * time.Hour.Milliseconds())
+					state.runs = append(state.runs, newRun(new(generator.generateReading())))
+				}
+			}
+			for b.Loop() {
+				for site, generator := range load.generators {
+					readings := generator.generateReadings(backlogLength + 1)
+					load.applyReadings(units.SiteIndex(site), Live, readings[backlogLength])
+					load.applyReadings(units.SiteIndex(site), Backlog, readings[:backlogLength]...)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*siteCount*backlogLength), "µs/reading")
+		})
 	}
 }

@@ -75,3 +75,15 @@ func TestInvalidRetentionIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestSiteRestartsDoNotExtendTheRetentionOfTotals(t *testing.T) {
+	const day = 24 * time.Hour
+	s, generator := openTestStore(t, vfs.NewMem(), "store", shortRetention), newReadingGenerator(1)
+	for range 10 {
+		generator.restartSite()
+		generator.previous.CorrectedUnixMilli += day.Milliseconds()
+		s.applyReadings(0, Live, generator.generateReadings(2)...)
+		s.advanceAndCheckpoint(day)
+	}
+	requireEqual(t, "days with totals", 3, len(s.readAllTotals(fleetIndex)))
+}

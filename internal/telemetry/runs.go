@@ -20,6 +20,11 @@ type meterPoint struct {
 	interval  int64
 }
 
+// exceeds reports whether p is in the epoch of other and has a greater register.
+func (p *meterPoint) exceeds(other *meterPoint) bool {
+	return p.epoch == other.epoch && p.registers.exceeds(other.registers)
+}
+
 // run is a maximal range of consecutive saved readings of one boot.
 type run struct {
 	bootID      lease.BootID
@@ -52,7 +57,10 @@ func (l *runList) insertReading(reading *Reading, record energyRecorder) bool {
 		return false
 	}
 
-	runs.recordGaps(func(interval int64, gap Energy) { record(interval, Energy{}.subtract(gap)) })
+	// Only net changes are recorded, because a write to an interval restarts the retention of its day.
+	var changes totalList
+	isAffected := runs.selectAffectedRuns(added)
+	runs.recordGaps(isAffected, func(interval int64, gap Energy) { changes.addEnergy(interval, Energy{}.subtract(gap)) })
 	runs = slices.DeleteFunc(runs, func(existing run) bool {
 		switch {
 		case existing.precedes(&added):
@@ -65,7 +73,10 @@ func (l *runList) insertReading(reading *Reading, record energyRecorder) bool {
 		return true
 	})
 	runs = append(runs, added)
-	runs.recordGaps(record)
+	runs.recordGaps(isAffected, changes.addEnergy)
+	for _, change := range changes {
+		record(change.interval, change.Energy)
+	}
 	if len(runs) > maxRunCount {
 		runs = slices.Delete(runs, 0, 1)
 	}
@@ -76,20 +87,30 @@ func (l *runList) insertReading(reading *Reading, record energyRecorder) bool {
 // canAppend reports whether added, a single reading, extends the last run and leaves every gap's energy unchanged.
 func (l runList) canAppend(added *run) bool {
 	current := &l[len(l)-1]
-	tail := current.tail
-	if !current.precedes(added) {
-		return false
-	}
-	if point := added.head; point.isValid && (!tail.isValid || point.epoch != tail.epoch || tail.registers.exceeds(point.registers)) {
-		return false
-	}
 	for index := range len(l) - 1 {
-		other := &l[index]
-		if added.precedes(other) || other.head.epoch == tail.epoch && other.head.registers.exceeds(tail.registers) {
+		if other := &l[index]; added.precedes(other) || other.head.exceeds(&current.tail) {
 			return false
 		}
 	}
-	return true
+	return current.isExtendedBy(added)
+}
+
+// selectAffectedRuns returns a filter for the runs that determine how added, a single reading, changes the gaps.
+// A reading that only raises a run's tail affects no run below that tail, so a backlog does not sort its site's history.
+func (l runList) selectAffectedRuns(added run) func(*run) bool {
+	var tail meterPoint
+	for index := range l {
+		if existing := &l[index]; added.precedes(existing) {
+			tail = meterPoint{}
+			break
+		} else if existing.isExtendedBy(&added) {
+			tail = existing.tail
+		}
+	}
+	return func(r *run) bool {
+		return !tail.isValid || r.contains(added.bootID, added.first-1) || r.head.exceeds(&tail) || r.tail.exceeds(&tail) ||
+			r.head.epoch == tail.epoch && r.tail.epoch != tail.epoch
+	}
 }
 
 // registerSpan is the range of one epoch's registers whose energy a run has counted.
@@ -100,15 +121,15 @@ type registerSpan struct {
 	interval int64
 }
 
-// recordGaps passes to record the energy between runs: the register ranges that no run covers.
-func (l runList) recordGaps(record energyRecorder) {
+// recordGaps passes to record the energy between the selected runs: the register ranges that none of them covers.
+func (l runList) recordGaps(isSelected func(*run) bool, record energyRecorder) {
 	// A run that contains a reset covers the end of its first epoch and the start of its last.
 	const unbounded = math.MaxInt64 / 4
 	spans := make([]registerSpan, 0, 8)
 	for index := range l {
 		head, tail := &l[index].head, &l[index].tail
 		switch {
-		case !head.isValid:
+		case !head.isValid || !isSelected(&l[index]):
 		case head.epoch == tail.epoch:
 			spans = append(spans, registerSpan{head.epoch, head.registers, tail.registers, head.interval})
 		default:
@@ -123,7 +144,9 @@ func (l runList) recordGaps(record energyRecorder) {
 		if index == 0 || span.epoch != spans[index-1].epoch {
 			covered = span.low
 		}
-		record(span.interval, covered.computeMax(span.low).subtract(covered))
+		if span.low.exceeds(covered) {
+			record(span.interval, covered.computeMax(span.low).subtract(covered))
+		}
 		covered = covered.computeMax(span.low).computeMax(span.high)
 	}
 }
@@ -154,6 +177,12 @@ func (r *run) contains(bootID lease.BootID, sequence uint64) bool {
 }
 
 func (r *run) precedes(next *run) bool { return r.bootID == next.bootID && r.last == next.first-1 }
+
+// isExtendedBy reports whether added, a single reading, follows r without a first valid register, a reset or a decrease.
+func (r *run) isExtendedBy(added *run) bool {
+	point := &added.head
+	return r.precedes(added) && (!point.isValid || r.tail.isValid && point.epoch == r.tail.epoch && !r.tail.exceeds(point))
+}
 
 // joinRuns concatenates two adjacent runs and records the energy between them. A decrease that the site
 // did not mark is recorded as negative energy, so that the register's return adds nothing to the total.
