@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/units"
@@ -70,4 +72,18 @@ func FuzzDecodeCommand(f *testing.F) {
 			assertRoundTrip(t, command)
 		}
 	})
+}
+
+// The leader matches a result to its waiting request by the digest.
+func TestDigestOfInvalidUTF8SurvivesTheLog(t *testing.T) {
+	for _, text := range []string{"caf\xe9", "caf\ufffd", `caf\ufffd`} {
+		change := Change{Key: "key", RetireSite: text}
+		expected, err := change.ComputeDigest()
+		require.NoError(t, err)
+		entry, err := (&Command{Requests: []Request{{Change: change}}}).Encode()
+		require.NoError(t, err)
+		command, err := DecodeCommand(entry)
+		require.NoError(t, err)
+		require.Equal(t, expected, NewState().Apply(1, 1, command).Results[0].Digest, "text %+q", text)
+	}
 }

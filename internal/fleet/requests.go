@@ -1,9 +1,11 @@
 package fleet
 
 import (
+	"bytes"
 	"encoding/json"
 	"hash/fnv"
 	"slices"
+	"strings"
 
 	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/units"
@@ -11,9 +13,17 @@ import (
 
 // ComputeDigest returns the hash that Result.Digest holds for this change.
 func (c *Change) ComputeDigest() (uint64, error) {
+	encoded, err := json.Marshal(c)
+	if err != nil {
+		return 0, err
+	}
+	// Invalid UTF-8 is encoded as this escape, but the character that replicas decode from it is encoded literally.
+	if bytes.Contains(encoded, []byte(`\ufffd`)) {
+		encoded = []byte(strings.NewReplacer(`\\`, `\\`, `\ufffd`, "\ufffd").Replace(string(encoded)))
+	}
 	hash := fnv.New64a()
-	err := json.NewEncoder(hash).Encode(c)
-	return hash.Sum64(), err
+	hash.Write(append(encoded, '\n'))
+	return hash.Sum64(), nil
 }
 
 func (t *transaction) applyRequest(request *Request) {
