@@ -2,7 +2,6 @@ package center
 
 import (
 	"context"
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -69,8 +68,7 @@ func (n *node) saveStandbyRecords(ctx context.Context, store *telemetry.Service)
 	}
 	records := make([]telemetry.Record, len(spans))
 	for index, span := range spans {
-		records[index].Key = telemetry.NewRecordKey(span.StartUnixMilli, uint64(n.Node.ID), term, 0)
-		records[index].Value, _ = json.Marshal(span) // Encoding integers cannot fail.
+		records[index] = span.EncodeRecord(n.Node.ID, term)
 	}
 	if err := store.SaveRecords(ctx, telemetry.StandbyRecords, records); err != nil {
 		return err

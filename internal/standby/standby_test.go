@@ -84,6 +84,19 @@ func TestCalendarStepsAddNoObservedTime(t *testing.T) {
 	f.requireRows(t, "40000,150,200,200,0")
 }
 
+func TestRepeatedMinuteDoesNotReplaceARecord(t *testing.T) {
+	f := newFixture(2)
+	f.observeRepeatedly(70, time.Second)
+	f.view.Time = f.view.Time.Add(-20 * time.Second)
+	f.observeRepeatedly(20, time.Second)
+	require.Len(t, f.Spans, 4)
+	first, repeated := f.Spans[1], f.Spans[3]
+	require.Equal(t, first.StartUnixMilli, repeated.StartUnixMilli)
+	require.NotEqual(t, first.EncodeRecord(1, 1).Key, repeated.EncodeRecord(1, 1).Key)
+	f.observeRepeatedly(1, time.Second)
+	require.Equal(t, repeated.EncodeRecord(1, 1).Key, f.Spans[3].EncodeRecord(1, 1).Key)
+}
+
 func TestSpanThatChangedDuringItsSaveIsKept(t *testing.T) {
 	f := newFixture(2)
 	f.observeRepeatedly(100, time.Second)

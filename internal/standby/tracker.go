@@ -2,10 +2,12 @@
 package standby
 
 import (
+	"encoding/json"
 	"time"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/round"
+	"zephra.example/zephra/internal/telemetry"
 	"zephra.example/zephra/internal/units"
 )
 
@@ -21,6 +23,14 @@ type Span struct {
 	StartUnixMilli int64 `json:"start"`
 	EndUnixMilli   int64 `json:"end"`
 	client.StandbyReserve
+	// ordinal distinguishes the spans of one Tracker. Two have the same start if calendar time repeats a minute.
+	ordinal uint32
+}
+
+// EncodeRecord returns the record of a span that node observed in term. It replaces the span's earlier records.
+func (s Span) EncodeRecord(node units.NodeID, term uint64) telemetry.Record {
+	value, _ := json.Marshal(s) // Encoding integers cannot fail.
+	return telemetry.Record{Key: telemetry.NewRecordKey(s.StartUnixMilli, uint64(node), term, s.ordinal), Value: value}
 }
 
 // Tracker holds the unsaved observations of one leader term. It performs no I/O and reads no clock.
@@ -30,6 +40,7 @@ type Tracker struct {
 
 	previous   client.StandbyReserve
 	observedAt units.Instant
+	spanCount  uint32
 }
 
 func measureReserve(view *round.View) client.StandbyReserve {
@@ -59,12 +70,17 @@ func (t *Tracker) ObserveView(view *round.View) {
 		boundary := time.UnixMilli(last.StartUnixMilli).Truncate(time.Minute).Add(time.Minute).UnixMilli()
 		last.EndUnixMilli, last.StandbyReserve = min(max(last.EndUnixMilli, now), boundary), mergeReserves(last.StandbyReserve, reserve)
 		if now >= boundary {
-			t.Spans = append(t.Spans, Span{boundary, now, mergeReserves(t.previous, reserve)})
+			t.addSpan(boundary, now, mergeReserves(t.previous, reserve))
 		}
 	} else {
-		t.Spans = append(t.Spans, Span{now, now, reserve})
+		t.addSpan(now, now, reserve)
 	}
 	t.Spans, t.previous, t.observedAt = t.Spans[max(len(t.Spans)-maxSpanCount, 0):], reserve, view.Now
+}
+
+func (t *Tracker) addSpan(startUnixMilli, endUnixMilli int64, reserve client.StandbyReserve) {
+	t.Spans = append(t.Spans, Span{startUnixMilli, endUnixMilli, reserve, t.spanCount})
+	t.spanCount++
 }
 
 // RemoveSpans forgets the spans in saved that can no longer change. saved is an earlier copy of Spans.
