@@ -49,7 +49,7 @@ type EnergyInterval struct {
 type EnergyHistory struct {
 	Intervals []EnergyInterval `json:"intervals" doc:"Intervals without energy are omitted."`
 	Lifetime  *Energy          `json:"lifetime,omitempty" doc:"Only for a site."`
-	Coverage  Coverage         `json:"coverage" doc:"For a site, its newest stored reading. For the fleet, the reachable sites; the others add their energy when they return."`
+	Coverage  Coverage         `json:"coverage" doc:"For a site, its newest stored reading. For the fleet, that of each reachable site; the others add their energy when they return."`
 }
 
 // ListReadings returns one page of a site's stored readings.

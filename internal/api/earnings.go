@@ -9,7 +9,6 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/economics"
-	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/round"
 	"zephra.example/zephra/internal/units"
 )
@@ -90,22 +89,7 @@ func (s *Server) settleMonth(ctx context.Context, inputs *economics.Inputs, mont
 	defer cancel()
 	result := settlement{readAt: time.Now()}
 	indexes := convertAll(inputs.Sites, func(site economics.Site) units.SiteIndex { return site.Index })
-	newest, err := s.telemetry.ListNewestReadings(ctx, indexes)
-	if err != nil {
-		return result, convertBackendError(err)
-	}
-	result.coverage, err = readView(ctx, s.backend, func(view *round.View) (oldest client.Coverage, _ error) {
-		for position, index := range indexes {
-			if newest[position].Sequence != 0 && view.State.Ledger.Rows[index].State != escrow.Retired {
-				site := siteLookup{record: view.Records[index], now: view.Now, fleetTime: view.Time, readAt: result.readAt}
-				if reading := site.convertStoredReading(newest[position]); reading.StalenessMS > oldest.StalenessMS {
-					oldest.OldestTimestamp, oldest.StalenessMS = reading.Timestamp, reading.StalenessMS
-				}
-			}
-		}
-		return oldest, nil
-	})
-	if err != nil {
+	if err := s.setStoredStaleness(ctx, &result.coverage, indexes); err != nil {
 		return result, err
 	}
 	readUsage, err := s.telemetry.OpenUsageReader(ctx)

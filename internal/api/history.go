@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/contact"
+	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/round"
 	"zephra.example/zephra/internal/telemetry"
 	"zephra.example/zephra/internal/units"
@@ -128,11 +129,20 @@ func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (his
 }
 
 func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history client.EnergyHistory, err error) {
+	var reachableSites []units.SiteIndex
 	period, err := readView(ctx, s.backend, func(view *round.View) (telemetry.TimeRange, error) {
 		history.Coverage = summarizeFleet(view).fleet.Coverage
+		for index := range units.SiteIndex(len(view.Records)) {
+			if view.Records[index].IsReachable(view.Now) {
+				reachableSites = append(reachableSites, index)
+			}
+		}
 		return input.resolveBoundedRange(view.Time, maxEnergyPeriod)
 	})
 	if err != nil {
+		return history, err
+	}
+	if err := s.setStoredStaleness(ctx, &history.Coverage, reachableSites); err != nil {
 		return history, err
 	}
 	totals, err := s.telemetry.ListFleetTotals(ctx, period)
@@ -141,4 +151,27 @@ func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history cli
 	}
 	history.Intervals = convertAll(totals, convertInterval)
 	return history, nil
+}
+
+// setStoredStaleness raises the staleness of coverage to that of the newest stored reading of each unretired site in sites.
+// Call it before reading the data that coverage describes.
+func (s *Server) setStoredStaleness(ctx context.Context, coverage *client.Coverage, sites []units.SiteIndex) error {
+	readAt := time.Now()
+	newest, err := s.telemetry.ListNewestReadings(ctx, sites)
+	if err != nil {
+		return convertBackendError(err)
+	}
+	*coverage, err = readView(ctx, s.backend, func(view *round.View) (client.Coverage, error) {
+		oldest := *coverage
+		for position, index := range sites {
+			if newest[position].Sequence != 0 && view.State.Ledger.Rows[index].State != escrow.Retired {
+				site := siteLookup{record: view.Records[index], now: view.Now, fleetTime: view.Time, readAt: readAt}
+				if reading := site.convertStoredReading(newest[position]); reading.StalenessMS > oldest.StalenessMS {
+					oldest.OldestTimestamp, oldest.StalenessMS = reading.Timestamp, reading.StalenessMS
+				}
+			}
+		}
+		return oldest, nil
+	})
+	return err
 }

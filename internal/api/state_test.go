@@ -121,7 +121,7 @@ func TestOrderExplainsDifference(t *testing.T) {
 }
 
 func TestStoredDataCarriesTimestampAndStaleness(t *testing.T) {
-	_, operator := startFleet(t, 1)
+	cluster, operator := startFleet(t, 1)
 	sampleTime := apitest.StartTime.Add(-time.Minute)
 	reading := requireValue(operator.ListReadings(t.Context(), "site-0", client.ReadingQuery{From: sampleTime.In(time.FixedZone("", 3600))}))(t).Readings[0]
 	assertEqual(t, "boot ID", math.MaxUint64, reading.BootID)
@@ -132,6 +132,11 @@ func TestStoredDataCarriesTimestampAndStaleness(t *testing.T) {
 	energy := requireValue(operator.GetSiteEnergy(t.Context(), "site-0", time.Time{}, time.Time{}))(t)
 	assertEqual(t, "interval energy", client.Energy(apitest.StoredEnergy), energy.Intervals[0].Energy)
 	assertEqual(t, "oldest input", sampleTime, energy.Coverage.OldestTimestamp)
+
+	cluster.ReportSite(0, 500_000, 0) // The live status is a minute newer than the stored reading.
+	coverage := requireValue(operator.GetFleetEnergy(t.Context(), time.Time{}, time.Time{}))(t).Coverage
+	assertEqual(t, "staleness of the fleet's energy exceeds a minute", true, coverage.StalenessMS > 60_000)
+	assertEqual(t, "oldest input of the fleet's energy", sampleTime, coverage.OldestTimestamp)
 }
 
 func TestSiteClockBeyondYear9999DoesNotFailListing(t *testing.T) {
