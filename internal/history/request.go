@@ -84,4 +84,6 @@ type ShownReading struct {
 	// UnixMilli is the timestamp shown, and zero if there was none.
 	UnixMilli int64         `json:"unix_ms"`
 	Staleness time.Duration `json:"staleness_ns"`
+	// ReportingCount is the number of sites that contribute to an aggregate.
+	ReportingCount int `json:"reporting_count,omitempty"`
 }

@@ -395,6 +395,27 @@ func TestStaleness(t *testing.T) {
 	})
 }
 
+func TestFleetSummaryStaleness(t *testing.T) {
+	// One site is cut off at 1 s and another at 8 s. The read is sent at 11 s.
+	readSummary := func(omittedCount int, staleness time.Duration) func(*scriptedFleet, *scriptedSite) {
+		return func(f *scriptedFleet, s *scriptedSite) {
+			defer f.startFault(history.Fault{Action: history.IsolateSites}, s)()
+			f.advanceTo(8)
+			defer f.startFault(history.Fault{Action: history.IsolateSites}, f.sites[0])()
+			f.advanceTo(10.9)
+			shown := history.ShownReading{UnixMilli: 1, Staleness: staleness, ReportingCount: len(f.sites) - omittedCount}
+			f.sendRequest(history.Answered, history.Request{Read: &history.Read{Kind: history.ReadFleet, Shown: []history.ShownReading{shown}}})
+		}
+	}
+	runCases(t, []historyCase{
+		{"exact staleness of all sites", "", readSummary(0, 10*time.Second)},
+		{"understated for all sites", "P5: a fleet read showed staleness 9.9s", readSummary(0, 9900*time.Millisecond)},
+		{"exact staleness without the oldest site", "", readSummary(1, 3*time.Second)},
+		{"understated without the oldest site", "P5: a fleet read showed staleness 2s", readSummary(1, 2*time.Second)},
+		{"connected sites only", "", readSummary(2, 0)},
+	})
+}
+
 func TestNoDoubleCount(t *testing.T) {
 	editStored := func(edit func(*history.Stored)) func(*scriptedFleet, *scriptedSite) {
 		return func(f *scriptedFleet, s *scriptedSite) {

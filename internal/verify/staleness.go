@@ -28,6 +28,7 @@ func (a *analysis) checkShownReading(r request, shown history.ShownReading) {
 		return
 	}
 	if r.Read.Kind == history.ReadFleet {
+		a.checkShownAggregate(r, shown)
 		return
 	}
 	s := a.sitesByID[r.Read.Site]
@@ -42,6 +43,21 @@ func (a *analysis) checkShownReading(r request, shown history.ShownReading) {
 	}
 	if age := r.SentAt.Sub(sampledBefore); shown.Staleness < age-stalenessResolution {
 		a.addViolation(Staleness, r.repliedAt, "site %s: a %s read showed staleness %s for a reading at least %s old", s.id, r.Read.Kind, shown.Staleness, age)
+	}
+}
+
+// checkShownAggregate requires that as many sites as an aggregate counts can have had a status within its staleness.
+// The reply does not name them, so the check assumes the newest ones.
+func (a *analysis) checkShownAggregate(r request, shown history.ShownReading) {
+	freshCount := 0
+	for _, s := range a.sites {
+		if r.SentAt.Sub(s.getNewestVisibleTime(r.repliedAt)) <= shown.Staleness+stalenessResolution {
+			freshCount++
+		}
+	}
+	if freshCount < shown.ReportingCount {
+		a.addViolation(Staleness, r.repliedAt, "a fleet read showed staleness %s for %d sites, but at most %d had a status that recent",
+			shown.Staleness, shown.ReportingCount, freshCount)
 	}
 }
 

@@ -65,7 +65,9 @@ func (o *Operator) ReadFleet(ctx context.Context, scheduledAt units.Instant, aux
 		read.ActiveCommitment = read.Commitment
 	}
 	if status.Coverage.ReportingCount > 0 {
-		read.Shown = append(read.Shown, newShownReading(status.Coverage.OldestTimestamp, status.Coverage.StalenessMS))
+		shown := newShownReading(status.Coverage.OldestTimestamp, status.Coverage.StalenessMS)
+		shown.ReportingCount = status.Coverage.ReportingCount
+		read.Shown = append(read.Shown, shown)
 	}
 	o.recordRequest(request, client.Version{}, err)
 }
