@@ -11,7 +11,6 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/auth"
-	"zephra.example/zephra/internal/config"
 	"zephra.example/zephra/internal/fleet"
 	"zephra.example/zephra/internal/round"
 )
@@ -25,15 +24,9 @@ func (s *Server) registerTokens(api huma.API) {
 	registerOperation(api, http.MethodDelete, "/v1/tokens/{name}", "revoke-token", "Revoke an API token", s.revokeToken)
 }
 
-func (s *Server) listConfiguredTokens() fleet.Tokens {
-	return convertAll(s.node.Tokens, func(token config.Token) fleet.Token {
-		return fleet.Token{Name: token.Name, Role: string(token.Role), SHA256: strings.ToLower(token.SHA256)}
-	})
-}
-
 // listLocalTokens returns the tokens as of this node's applied index.
 func (s *Server) listLocalTokens() fleet.Tokens {
-	return s.backend.GetTokens().MergeConfigured(s.listConfiguredTokens())
+	return s.backend.GetTokens().MergeConfigured(s.node.ListTokens())
 }
 
 func convertToken(token fleet.Token) client.Token {
@@ -118,7 +111,7 @@ func (s *Server) listTokens(context.Context, *struct{}) (client.TokenList, error
 
 func (s *Server) createToken(ctx context.Context, input *changeInput[client.TokenRequest]) (client.Change, error) {
 	token := &fleet.Token{Name: input.Body.Name, Role: input.Body.Role, SHA256: input.Body.SHA256}
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, Tokens: &fleet.TokenUpdate{Configured: s.listConfiguredTokens(), Create: token}})
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, Tokens: &fleet.TokenUpdate{Configured: s.node.ListTokens(), Create: token}})
 }
 
 type revokeTokenInput struct {
@@ -127,5 +120,5 @@ type revokeTokenInput struct {
 }
 
 func (s *Server) revokeToken(ctx context.Context, input *revokeTokenInput) (client.Change, error) {
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, Tokens: &fleet.TokenUpdate{Configured: s.listConfiguredTokens(), Revoke: input.Name}})
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, Tokens: &fleet.TokenUpdate{Configured: s.node.ListTokens(), Revoke: input.Name}})
 }

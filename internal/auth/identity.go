@@ -58,6 +58,10 @@ func GetNodeID(state tls.ConnectionState) (units.NodeID, error) {
 	if err != nil {
 		return 0, err
 	}
+	return parseNodeName(name)
+}
+
+func parseNodeName(name string) (units.NodeID, error) {
 	node, err := strconv.ParseUint(strings.TrimPrefix(name, nodeNamePrefix), 10, 64)
 	return units.NodeID(node), err
 }

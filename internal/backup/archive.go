@@ -13,13 +13,15 @@ import (
 	"zephra.example/zephra/internal/lease"
 )
 
-// A backup is a ZIP archive of a manifest and one snapshot for each log.
+// A backup is a ZIP archive of a manifest and one snapshot for each log. The telemetry is the store's
+// files, or its keys in a backup of keyStreamVersion.
 const (
-	formatVersion   = 1
-	manifestName    = "manifest.json"
-	controlName     = "control"
-	telemetryName   = "telemetry"
-	maxManifestSize = 4096
+	formatVersion    = 2
+	keyStreamVersion = 1
+	manifestName     = "manifest.json"
+	controlName      = "control"
+	telemetryName    = "telemetry"
+	maxManifestSize  = 4096
 )
 
 // Manifest describes a backup.
@@ -40,11 +42,11 @@ type Exporters struct {
 func Write(destination io.Writer, cluster lease.ClusterID, exporters Exporters) (err error) {
 	archive := zip.NewWriter(destination)
 	manifest := Manifest{FormatVersion: formatVersion, ClusterID: cluster, StartedAt: time.Now().UTC()}
-	// Telemetry goes first. If it were newer, it could hold readings under a site index that the control state would assign again.
-	if manifest.TelemetryIndex, err = writeSnapshot(archive, telemetryName, exporters.Telemetry); err != nil {
+	// The control state goes first, so each of its changes has an audit record in its outbox or in the telemetry.
+	if manifest.ControlIndex, err = writeSnapshot(archive, controlName, exporters.Control); err != nil {
 		return err
 	}
-	if manifest.ControlIndex, err = writeSnapshot(archive, controlName, exporters.Control); err != nil {
+	if manifest.TelemetryIndex, err = writeSnapshot(archive, telemetryName, exporters.Telemetry); err != nil {
 		return err
 	}
 	writer, err := archive.Create(manifestName)
@@ -55,7 +57,7 @@ func Write(destination io.Writer, cluster lease.ClusterID, exporters Exporters) 
 }
 
 func writeSnapshot(archive *zip.Writer, name string, export func(io.Writer) (uint64, error)) (index uint64, err error) {
-	writer, err := archive.Create(name)
+	writer, err := archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store}) // The store's files are compressed.
 	if err == nil {
 		index, err = export(writer)
 	}
@@ -66,18 +68,23 @@ func writeSnapshot(archive *zip.Writer, name string, export func(io.Writer) (uin
 }
 
 // Verify reads the whole backup at path, checks its checksums and returns its manifest.
-func Verify(path string) (manifest Manifest, err error) {
-	err = readEntry(path, manifestName, func(source io.Reader) error {
-		return json.NewDecoder(io.LimitReader(source, maxManifestSize)).Decode(&manifest)
-	})
+func Verify(path string) (Manifest, error) {
+	manifest, err := readManifest(path)
 	if err != nil {
 		return manifest, err
 	}
-	if manifest.FormatVersion != formatVersion {
-		return manifest, fmt.Errorf("backup %s has format version %d, expected %d", path, manifest.FormatVersion, formatVersion)
-	}
 	skipContents := func(io.Reader) error { return nil }
 	return manifest, errors.Join(readEntry(path, controlName, skipContents), readEntry(path, telemetryName, skipContents))
+}
+
+func readManifest(path string) (manifest Manifest, err error) {
+	err = readEntry(path, manifestName, func(source io.Reader) error {
+		return json.NewDecoder(io.LimitReader(source, maxManifestSize)).Decode(&manifest)
+	})
+	if err == nil && (manifest.FormatVersion < keyStreamVersion || manifest.FormatVersion > formatVersion) {
+		err = fmt.Errorf("backup %s has format version %d, expected %d to %d", path, manifest.FormatVersion, keyStreamVersion, formatVersion)
+	}
+	return manifest, err
 }
 
 // readEntry passes one entry of the archive to consume, and then reads to its end, which verifies its checksum.

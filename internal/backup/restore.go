@@ -12,95 +12,128 @@ import (
 	"zephra.example/zephra/internal/config"
 	"zephra.example/zephra/internal/consensus"
 	"zephra.example/zephra/internal/fleet"
+	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/telemetry"
 )
+
+// Options are the parameters of Restore and ForceRecovery.
+type Options struct {
+	config.ClusterSpec
+	// ClusterDirectory is the directory from config.InitCluster.
+	ClusterDirectory string
+	// KeptTokens names the API tokens that stay valid. All others are revoked, because a lost entry may have revoked them.
+	KeptTokens []string
+	// RevokedSites lists the sites whose certificates are revoked before the first node starts.
+	RevokedSites []string
+}
 
 // Restored describes a cluster that Restore or ForceRecovery has formed.
 type Restored struct {
 	Epoch uint64
 	Nodes []config.Node
+	// RevokedTokens names the API tokens that the recovery revoked.
+	RevokedTokens []string
 }
 
-// Restore forms a cluster in clusterDirectory from the backup at path, in a new recovery epoch. Its nodes
-// have new IDs, so no node of an earlier cluster can connect to them as a peer.
-func Restore(clusterDirectory, path string, spec config.ClusterSpec) (restored Restored, err error) {
-	issuer, err := config.OpenNodeIssuer(clusterDirectory)
+// source reads the two logs of a lost cluster. Each function receives a path at which it may create a work directory.
+type source struct {
+	clusterID      lease.ClusterID
+	readControl    func(workDirectory string, control *controlState) (index uint64, err error)
+	stageTelemetry func(workDirectory string) (*telemetry.StagedStore, error)
+}
+
+// Restore forms a cluster from the backup at path, in a new recovery epoch. Its nodes have new IDs,
+// and treat every earlier node as removed.
+func Restore(path string, options Options) (Restored, error) {
+	manifest, err := readManifest(path)
+	if err != nil {
+		return Restored{}, err
+	}
+	stage := telemetry.StageFiles
+	if manifest.FormatVersion == keyStreamVersion {
+		stage = telemetry.StageSnapshot
+	}
+	return recoverCluster(options, source{
+		clusterID: manifest.ClusterID,
+		readControl: func(_ string, control *controlState) (uint64, error) {
+			return manifest.ControlIndex, readEntry(path, controlName, control.readSnapshot)
+		},
+		stageTelemetry: func(workDirectory string) (staged *telemetry.StagedStore, err error) {
+			err = readEntry(path, telemetryName, func(entry io.Reader) (err error) {
+				staged, err = stage(workDirectory, manifest.TelemetryIndex, entry)
+				return err
+			})
+			return staged, err
+		},
+	})
+}
+
+// ForceRecovery is Restore from the stopped voter whose node.yaml is at path. It works on a copy and leaves that disk unchanged.
+func ForceRecovery(path string, options Options) (Restored, error) {
+	survivor, err := config.LoadNode(path)
+	if err != nil {
+		return Restored{}, err
+	}
+	return recoverCluster(options, source{
+		clusterID: survivor.ClusterID,
+		readControl: func(workDirectory string, control *controlState) (uint64, error) {
+			if err := consensus.CopyStoppedVoter(workDirectory, filepath.Join(survivor.DataDirectory, config.ControlDirectory)); err != nil {
+				return 0, err
+			}
+			return consensus.ReplayDirectory(workDirectory, consensus.NewFileStateMachine(workDirectory, control))
+		},
+		stageTelemetry: func(workDirectory string) (*telemetry.StagedStore, error) {
+			if err := consensus.CopyStoppedVoter(workDirectory, filepath.Join(survivor.DataDirectory, config.TelemetryDirectory)); err != nil {
+				return nil, err
+			}
+			return telemetry.StageVoter(workDirectory, telemetry.Retention(survivor.Retention))
+		},
+	})
+}
+
+func recoverCluster(options Options, data source) (restored Restored, err error) {
+	issuer, err := config.OpenNodeIssuer(options.ClusterDirectory)
 	if err != nil {
 		return restored, err
 	}
 	defer issuer.Close()
-	manifest, err := Verify(path)
+	if data.clusterID != issuer.Template.ClusterID {
+		return restored, fmt.Errorf("the data has cluster ID %d, expected %d of %s", data.clusterID, issuer.Template.ClusterID, options.ClusterDirectory)
+	}
+	workDirectory, err := os.MkdirTemp(options.ClusterDirectory, "recovery-")
 	if err != nil {
 		return restored, err
 	}
-	if manifest.ClusterID != issuer.Template.ClusterID {
-		return restored, fmt.Errorf("the data has cluster ID %d, expected %d of %s", manifest.ClusterID, issuer.Template.ClusterID, clusterDirectory)
-	}
-	var control controlState
-	if err := readEntry(path, controlName, control.readSnapshot); err != nil {
+	defer os.RemoveAll(workDirectory)
+
+	control := &controlState{fleet.NewState()}
+	controlIndex, err := data.readControl(filepath.Join(workDirectory, config.ControlDirectory), control)
+	if err != nil {
 		return restored, err
 	}
+	restored.RevokedTokens, err = control.state.RevokeTokensExcept(options.KeptTokens, issuer.Template.ListTokens())
+	if err := errors.Join(err, control.state.RevokeSiteKeys(options.RevokedSites)); err != nil {
+		return restored, err
+	}
+	readings, err := data.stageTelemetry(filepath.Join(workDirectory, config.TelemetryDirectory))
+	if err != nil {
+		return restored, err
+	}
+
 	now := time.Now()
 	if restored.Epoch, err = issuer.IssueEpoch(control.state.Version.Epoch, now); err != nil {
 		return restored, err
 	}
+	control.state.ReserveSiteIndexes(readings.SiteCount)
 	control.state.StartEpoch(restored.Epoch, fleet.UnixMilli(now.UnixMilli()))
-	snapshot := control.EncodeState()
-	restored.Nodes, err = issuer.IssueCluster(spec, func(node *config.Node) error {
-		directory := filepath.Join(node.DataDirectory, config.ControlDirectory)
-		machine := consensus.NewFileStateMachine(directory, &controlState{})
-		if err := consensus.ImportDirectory(directory, machine, node.ListVoters(), manifest.ControlIndex, bytes.NewReader(snapshot)); err != nil {
-			return err
-		}
-		return readEntry(path, telemetryName, func(source io.Reader) error {
-			return telemetry.ImportDirectory(filepath.Join(node.DataDirectory, config.TelemetryDirectory),
-				telemetry.Retention(node.Retention), node.ListVoters(), manifest.TelemetryIndex, source)
-		})
+	snapshot, earlierNodes := control.EncodeState(), issuer.ListIssuedNodes()
+	restored.Nodes, err = issuer.IssueCluster(options.ClusterSpec, options.KeptTokens, func(node *config.Node) error {
+		membership := consensus.Membership{Index: controlIndex, Members: node.ListVoters(), Removed: earlierNodes}
+		return errors.Join(
+			consensus.ImportState(filepath.Join(node.DataDirectory, config.ControlDirectory), membership, snapshot),
+			readings.WriteVoter(filepath.Join(node.DataDirectory, config.TelemetryDirectory), membership))
 	})
 	return restored, err
-}
-
-// ForceRecovery is Restore from the disk of a stopped voter. It works on a copy and leaves that disk unchanged.
-func ForceRecovery(clusterDirectory string, survivor *config.Node, spec config.ClusterSpec) (Restored, error) {
-	workDirectory, err := os.MkdirTemp(clusterDirectory, "recovery-")
-	if err != nil {
-		return Restored{}, err
-	}
-	defer os.RemoveAll(workDirectory)
-	for _, name := range []string{config.ControlDirectory, config.TelemetryDirectory} {
-		if err := consensus.CopyStoppedVoter(filepath.Join(workDirectory, name), filepath.Join(survivor.DataDirectory, name)); err != nil {
-			return Restored{}, err
-		}
-	}
-	file, err := os.Create(filepath.Join(workDirectory, "backup.zip"))
-	if err != nil {
-		return Restored{}, err
-	}
-	var siteCount int
-	err = Write(file, survivor.ClusterID, Exporters{
-		Control: func(writer io.Writer) (uint64, error) {
-			return exportControlState(filepath.Join(workDirectory, config.ControlDirectory), siteCount, writer)
-		},
-		Telemetry: func(writer io.Writer) (index uint64, err error) {
-			index, siteCount, err = telemetry.ExportDirectory(filepath.Join(workDirectory, config.TelemetryDirectory), telemetry.Retention(survivor.Retention), writer)
-			return index, err
-		},
-	})
-	if err := errors.Join(err, file.Close()); err != nil {
-		return Restored{}, err
-	}
-	return Restore(clusterDirectory, file.Name(), spec)
-}
-
-// exportControlState writes the state in directory, with at least siteCount sites.
-func exportControlState(directory string, siteCount int, destination io.Writer) (uint64, error) {
-	control := &controlState{fleet.NewState()}
-	index, err := consensus.ExportDirectory(directory, consensus.NewFileStateMachine(directory, control), io.Discard)
-	if err != nil {
-		return 0, err
-	}
-	control.state.ReserveSiteIndexes(siteCount)
-	return index, control.state.WriteSnapshot(destination)
 }
 
 // controlState is the control log's consensus.MemoryState outside a running node.

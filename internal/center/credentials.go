@@ -29,9 +29,12 @@ func (n *node) RedeemToken(ctx context.Context, token enrollment.Token, keyHash 
 	return n.operatorAPI.RedeemToken(ctx, token, keyHash)
 }
 
-// CheckSiteKey implements enrollment.Registry. Outdated state is harmless: a certificate for a revoked key admits nobody.
-func (n *node) CheckSiteKey(siteID, keyHash string) error {
-	_, err := n.AdmitSite(siteID, keyHash)
+// CheckSiteKey implements enrollment.Registry. An outdated node refuses, because it may have missed the removal of key.Issuer.
+func (n *node) CheckSiteKey(siteID string, key auth.SiteKey) error {
+	if status, _ := n.WatchStatus(); !status.CaughtUp {
+		return errors.New("the node has not caught up")
+	}
+	_, err := n.AdmitSite(siteID, key)
 	return err
 }
 

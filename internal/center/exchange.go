@@ -98,6 +98,9 @@ func (n *node) runExchange(ctx context.Context) {
 }
 
 func (n *node) handleBatch(from units.NodeID, payload []byte) {
+	if membership := n.membership.Load(); membership != nil && membership.IsRemoved(from) {
+		return
+	}
 	batch := batchPool.Get().(*contact.Batch)
 	defer batchPool.Put(batch)
 	if err := codec.Decode(payload, batch.Code); err != nil {

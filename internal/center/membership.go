@@ -40,6 +40,7 @@ func (s *supervisor) run(ctx context.Context, shutdown <-chan struct{}, operator
 		control, readings := s.GetMemberships()
 		if control.Index != s.controlIndex || readings.Index != s.telemetryIndex {
 			s.controlIndex, s.telemetryIndex = control.Index, readings.Index
+			n.membership.Store(&control)
 			peers := replica.MergeMembers(control.Members, readings.Members)
 			n.setVoters(control.Members, peers)
 			s.readings.SetVoters(peers)
@@ -132,6 +133,6 @@ func (s *supervisor) TransferLeadership(ctx context.Context, target units.NodeID
 func (s *supervisor) WriteBackup(ctx context.Context, destination io.Writer) error {
 	return backup.Write(destination, s.node.Node.ClusterID, backup.Exporters{
 		Control:   func(writer io.Writer) (uint64, error) { return s.node.group.ExportState(ctx, writer) },
-		Telemetry: func(writer io.Writer) (uint64, error) { return s.readings.Group().ExportState(ctx, writer) },
+		Telemetry: func(writer io.Writer) (uint64, error) { return s.readings.ExportFiles(ctx, writer) },
 	})
 }

@@ -75,6 +75,8 @@ type node struct {
 	statusBarrier statusBarrier
 	// tokens holds the fleet.Tokens of the applied state.
 	tokens atomic.Value
+	// membership is the supervisor's copy of the control log's membership, which status batches read without a lock.
+	membership atomic.Pointer[consensus.Membership]
 
 	// mutex protects replica, waiters and standby.
 	mutex   sync.RWMutex

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/contact"
 	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/gateway"
@@ -15,7 +16,8 @@ import (
 var errRetired = errors.New("the site is retired")
 
 // AdmitSite implements gateway.Handler.
-func (n *node) AdmitSite(id, keyHash string) (gateway.Site, error) {
+func (n *node) AdmitSite(id string, key auth.SiteKey) (gateway.Site, error) {
+	isIssuerRemoved := key.Issuer != 0 && n.Membership().IsRemoved(key.Issuer)
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	state := n.replica.State
@@ -26,8 +28,12 @@ func (n *node) AdmitSite(id, keyHash string) (gateway.Site, error) {
 	if state.Ledger.Rows[index].State == escrow.Retired {
 		return gateway.Site{}, errRetired
 	}
-	if !state.GetCredential(index).AdmitsKey(keyHash) {
+	credential := state.GetCredential(index)
+	if !credential.AdmitsKey(key.Hash) {
 		return gateway.Site{}, errKeyRefused
+	}
+	if credential.KeyHash == "" && isIssuerRemoved {
+		return gateway.Site{}, fmt.Errorf("the key is not enrolled, and its issuer, node %d, was removed: %w", key.Issuer, errKeyRefused)
 	}
 	return gateway.Site{Index: index, Capacity: state.Ledger.Rows[index].Capacity, RatedPower: state.Sites[index].RatedPower}, nil
 }

@@ -35,6 +35,8 @@ func (n *node) Apply(entry consensus.Entry) error {
 		return n.replica.State.GetEnvelope(n.Node.ClusterID, site)
 	})
 	for _, site := range effect.Dismissed {
+		// docs/recovery.md reads these lines to repeat the changes that a backup lacks.
+		n.Logger.Info("site key changed", "site", n.replica.State.Sites[site].ID, "index", entry.Index)
 		n.sites.Disconnect(site, errDismissed)
 	}
 	n.planSignal.notify()

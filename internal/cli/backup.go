@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -45,34 +46,32 @@ func newRestoreCommand() *cobra.Command {
 
 func newForceRecoveryCommand() *cobra.Command {
 	command := &cobra.Command{Use: "force-recovery NODE_FILE", Short: "Replace a lost majority with new nodes that start from a stopped survivor's disk"}
-	return bindRestore(command, func(clusterDirectory, path string, spec config.ClusterSpec) (backup.Restored, error) {
-		survivor, err := config.LoadNode(path)
-		if err != nil {
-			return backup.Restored{}, err
-		}
-		return backup.ForceRecovery(clusterDirectory, survivor, spec)
-	})
+	return bindRestore(command, backup.ForceRecovery)
 }
 
-func bindRestore(command *cobra.Command, restore func(clusterDirectory, path string, spec config.ClusterSpec) (backup.Restored, error)) *cobra.Command {
-	directory := command.Flags().String("cluster", "", "`directory` from zephra cluster init, which holds the CA key")
-	var spec config.ClusterSpec
-	parseNodeFlags := addNodeFlags(command, &spec, nil)
+func bindRestore(command *cobra.Command, restore func(path string, options backup.Options) (backup.Restored, error)) *cobra.Command {
+	var options backup.Options
+	command.Flags().StringVar(&options.ClusterDirectory, "cluster", "", "`directory` from zephra cluster init, which holds the CA key")
+	command.Flags().StringSliceVar(&options.KeptTokens, "keep-token", nil, "`NAME` of each API token that stays valid; all others are revoked")
+	command.Flags().StringSliceVar(&options.RevokedSites, "revoke-site", nil, "each `SITE` that was revoked, retired or enrolled again after the data was saved")
+	parseNodeFlags := addNodeFlags(command, &options.ClusterSpec, nil)
 	requireFlags(command, "cluster", "voter")
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := parseNodeFlags(); err != nil {
 			return err
 		}
-		restored, err := restore(*directory, arguments[0], spec)
+		restored, err := restore(arguments[0], options)
 		if err != nil {
 			return err
 		}
 		table := newTable(command.OutOrStdout())
 		table.addRow("Recovery epoch", fmt.Sprint(restored.Epoch))
 		for _, node := range restored.Nodes {
-			table.addRow(fmt.Sprint("Node ", node.ID), config.GetNodeFile(*directory, node.ID))
+			table.addRow(fmt.Sprint("Node ", node.ID), config.GetNodeFile(options.ClusterDirectory, node.ID))
 		}
+		table.addRow("New profile", config.GetProfileFile(options.ClusterDirectory))
+		table.addRow("Revoked tokens", strings.Join(restored.RevokedTokens, ", "))
 		table.addRow("Stop every earlier node, and then start these with `zephra center --config FILE`.")
 		table.addRow("Open orders are cancelled. No share is lowered until you run `zephra commitment set`.")
 		return table.Flush()

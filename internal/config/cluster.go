@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"zephra.example/zephra/internal/atomicfile"
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/consensus"
@@ -50,9 +52,8 @@ func GetCAFile(directory string) string { return filepath.Join(directory, caFile
 // InitCluster forms a cluster in directory, which must be absent or empty (R2). It writes a certificate
 // authority, two profiles and one self-contained directory for each node.
 func InitCluster(directory string, spec ClusterSpec) error {
-	operatorSecret, operatorToken := GenerateToken("operator", RoleOperator)
-	readOnlySecret, readOnlyToken := GenerateToken("read-only", RoleReadOnly)
-	nodes, err := spec.buildNodes([]Token{operatorToken, readOnlyToken})
+	secrets, tokens := generateProfileTokens("")
+	nodes, err := spec.buildNodes(tokens)
 	if err != nil {
 		return err
 	}
@@ -63,22 +64,37 @@ func InitCluster(directory string, spec ClusterSpec) error {
 	if err != nil {
 		return err
 	}
-	var endpoints []string
-	for _, node := range nodes {
-		if err := writeNode(GetNodeFile(directory, node.ID), node, authority, formatLogs); err != nil {
-			return fmt.Errorf("node %d: %w", node.ID, err)
-		}
-		endpoints = append(endpoints, node.Listen.API)
-	}
-	newProfile := func(secret string) profile {
-		return profile{Version: formatVersion, Endpoints: endpoints[:len(spec.Voters)], CAFile: caFileName, Token: secret}
+	if err := writeNodeDirectories(directory, nodes, authority, formatLogs); err != nil {
+		return err
 	}
 	return errors.Join(
 		saveKeyPair(authority.KeyPair, GetCAFile(directory), filepath.Join(directory, caKeyFileName)),
 		issuedRecord{Version: formatVersion, LastNodeID: units.NodeID(len(nodes)), RecoveryEpoch: lease.FirstEpoch}.saveFile(directory),
-		writeYAML(GetProfileFile(directory), newProfile(operatorSecret)),
-		writeYAML(filepath.Join(directory, readOnlyProfileName), newProfile(readOnlySecret)),
+		secrets.writeProfiles(directory, nodes[0].Members),
 	)
+}
+
+// profileSecrets are the tokens of the two profiles in a cluster directory.
+type profileSecrets struct{ operator, readOnly string }
+
+func generateProfileTokens(nameSuffix string) (profileSecrets, []Token) {
+	operatorSecret, operatorToken := GenerateToken("operator"+nameSuffix, RoleOperator)
+	readOnlySecret, readOnlyToken := GenerateToken("read-only"+nameSuffix, RoleReadOnly)
+	return profileSecrets{operatorSecret, readOnlySecret}, []Token{operatorToken, readOnlyToken}
+}
+
+func (s profileSecrets) writeProfiles(directory string, members []Member) error {
+	writeProfile := func(path, secret string) error {
+		return writeYAML(path, profile{Version: formatVersion, Endpoints: listEndpoints(members), CAFile: caFileName, Token: secret})
+	}
+	return errors.Join(writeProfile(GetProfileFile(directory), s.operator), writeProfile(filepath.Join(directory, readOnlyProfileName), s.readOnly))
+}
+
+func listEndpoints(members []Member) (endpoints []string) {
+	for _, member := range members {
+		endpoints = append(endpoints, member.API)
+	}
+	return endpoints
 }
 
 // CreateEmptyDirectory creates a private directory. It fails if the directory has content, so no key or log is overwritten.
@@ -133,6 +149,20 @@ func (s ClusterSpec) buildNodesFrom(node Node, firstID units.NodeID) (nodes []No
 		nodes = append(nodes, node)
 	}
 	return nodes, nil
+}
+
+// writeNodeDirectories writes the nodes concurrently, because each mostly waits for fsync.
+func writeNodeDirectories(directory string, nodes []Node, authority *auth.Authority, formatData func(*Node) error) error {
+	var writers errgroup.Group
+	for _, node := range nodes {
+		writers.Go(func() error {
+			if err := writeNode(GetNodeFile(directory, node.ID), node, authority, formatData); err != nil {
+				return fmt.Errorf("node %d: %w", node.ID, err)
+			}
+			return nil
+		})
+	}
+	return writers.Wait()
 }
 
 func writeNode(path string, node Node, authority *auth.Authority, formatData func(*Node) error) error {

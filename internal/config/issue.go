@@ -90,17 +90,28 @@ func (i *NodeIssuer) IssueVoter(members []Member, addresses Addresses) (units.No
 	return node.ID, i.writeNodes([]Node{node}, func(*Node) error { return nil })
 }
 
-// IssueCluster writes the nodes of spec under new IDs, and directs both profiles to its voters.
-// formatData fills the data directory of each voter.
-func (i *NodeIssuer) IssueCluster(spec ClusterSpec, formatData func(*Node) error) ([]Node, error) {
-	nodes, err := spec.buildNodesFrom(i.Template, i.issued.LastNodeID+1)
+// ListIssuedNodes returns every node ID that the directory has issued.
+func (i *NodeIssuer) ListIssuedNodes() (ids []units.NodeID) {
+	for index := range i.issued.LastNodeID {
+		ids = append(ids, index+1)
+	}
+	return ids
+}
+
+// IssueCluster writes the nodes of spec under new IDs, and both profiles with new tokens, whose names end with the
+// last result of IssueEpoch. Of the template's tokens only keptTokens remain. formatData fills the voters' data directories concurrently.
+func (i *NodeIssuer) IssueCluster(spec ClusterSpec, keptTokens []string, formatData func(*Node) error) ([]Node, error) {
+	template := i.Template
+	secrets, tokens := generateProfileTokens(fmt.Sprint("-", i.issued.RecoveryEpoch))
+	template.Tokens = append(tokens, slices.DeleteFunc(slices.Clone(template.Tokens), func(token Token) bool { return !slices.Contains(keptTokens, token.Name) })...)
+	nodes, err := spec.buildNodesFrom(template, i.issued.LastNodeID+1)
 	if err == nil {
 		err = i.writeNodes(nodes, formatData)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return nodes, i.UpdateProfiles(nodes[0].Members)
+	return nodes, secrets.writeProfiles(i.directory, nodes[0].Members)
 }
 
 // writeNodes writes all of nodes or, after an error, none.
@@ -112,8 +123,8 @@ func (i *NodeIssuer) writeNodes(nodes []Node, formatData func(*Node) error) erro
 	}
 	i.issued.LastNodeID = nodes[len(nodes)-1].ID
 	err := i.issued.saveFile(i.directory)
-	for index := 0; err == nil && index < len(nodes); index++ {
-		err = writeNode(GetNodeFile(i.directory, nodes[index].ID), nodes[index], i.authority, formatData)
+	if err == nil {
+		err = writeNodeDirectories(i.directory, nodes, i.authority, formatData)
 	}
 	if err != nil {
 		for _, node := range nodes {
@@ -137,10 +148,7 @@ func (i *NodeIssuer) UpdateProfiles(members []Member) error {
 		} else if err != nil {
 			return err
 		}
-		saved.Endpoints = nil
-		for _, member := range members {
-			saved.Endpoints = append(saved.Endpoints, member.API)
-		}
+		saved.Endpoints = listEndpoints(members)
 		if err := writeYAML(path, saved); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"strings"
 
 	"zephra.example/zephra/internal/auth"
 	"zephra.example/zephra/internal/fleet"
@@ -29,6 +30,15 @@ type Token struct {
 func GenerateToken(name string, role Role) (secret string, token Token) {
 	secret = auth.GenerateSecret()
 	return secret, Token{Name: name, Role: role, SHA256: auth.HashSecret(secret)}
+}
+
+// ListTokens returns the node's tokens in the form of the replicated state.
+func (n *Node) ListTokens() fleet.Tokens {
+	tokens := make(fleet.Tokens, len(n.Tokens))
+	for index, token := range n.Tokens {
+		tokens[index] = fleet.Token{Name: token.Name, Role: string(token.Role), SHA256: strings.ToLower(token.SHA256)}
+	}
+	return tokens
 }
 
 func (t Token) validate() error {

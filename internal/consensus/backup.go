@@ -12,12 +12,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"zephra.example/zephra/internal/atomicfile"
 	"zephra.example/zephra/internal/consensus/logstore"
 	"zephra.example/zephra/internal/consensus/replica"
 )
 
 // ExportState writes a linearizable snapshot to destination and returns its index. A voter runs one export at a time.
 func (g *Group) ExportState(ctx context.Context, destination io.Writer) (index uint64, err error) {
+	return g.ExportSnapshot(ctx, g.applier.machine.OpenSnapshot, destination)
+}
+
+// ExportSnapshot is ExportState with openSnapshot instead of StateMachine.OpenSnapshot.
+func (g *Group) ExportSnapshot(ctx context.Context, openSnapshot func() (Snapshot, error), destination io.Writer) (index uint64, err error) {
 	readContext, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
 	if err := g.WaitForRead(readContext); err != nil {
@@ -30,7 +36,7 @@ func (g *Group) ExportState(ctx context.Context, destination io.Writer) (index u
 		if g.applier.snapshotTransfers[g.config.ID].isRunning() {
 			return fmt.Errorf("node %d is already writing a backup", g.config.ID)
 		}
-		snapshot, err := g.applier.machine.OpenSnapshot()
+		snapshot, err := openSnapshot()
 		if err != nil {
 			return err
 		}
@@ -43,7 +49,7 @@ func (g *Group) ExportState(ctx context.Context, destination io.Writer) (index u
 		return nil
 	})
 	if err == nil {
-		_, err = io.Copy(destination, reader)
+		_, err = io.CopyBuffer(destination, reader, make([]byte, snapshotChunkSize))
 	}
 	return index, err
 }
@@ -57,10 +63,9 @@ func CopyStoppedVoter(destination, directory string) error {
 	return errors.Join(os.CopyFS(destination, os.DirFS(directory)), lock.Close())
 }
 
-// ExportDirectory applies the whole log in directory to machine, writes a snapshot to destination and returns
-// its index. Entries that are not known to be committed are included, because any of them may have been
-// confirmed as saved. No voter may use directory afterwards.
-func ExportDirectory(directory string, machine StateMachine, destination io.Writer) (index uint64, err error) {
+// ReplayDirectory applies the whole log in directory to machine and returns the last index. Entries that are not known
+// to be committed are included, because any of them may have been confirmed as saved. No voter may use directory afterwards.
+func ReplayDirectory(directory string, machine StateMachine) (index uint64, err error) {
 	if index, err = machine.Load(); err != nil {
 		return 0, err
 	}
@@ -78,21 +83,13 @@ func ExportDirectory(directory string, machine StateMachine, destination io.Writ
 			return 0, err
 		}
 	}
-	snapshot, err := machine.OpenSnapshot()
-	if err != nil {
-		return 0, err
-	}
-	_, err = snapshot.WriteTo(destination)
-	return index, errors.Join(err, snapshot.Close())
+	return index, nil
 }
 
-// ImportDirectory is Format for a cluster whose initial state is the snapshot at index in source.
-func ImportDirectory(directory string, machine StateMachine, members []Member, index uint64, source io.Reader) error {
-	if _, err := machine.Load(); err != nil {
+// ImportState is FormatAt for a voter that uses NewFileStateMachine. state is a result of MemoryState.EncodeState.
+func ImportState(directory string, membership Membership, state []byte) error {
+	if err := FormatAt(directory, membership); err != nil {
 		return err
 	}
-	if err := machine.Restore(index, source); err != nil {
-		return err
-	}
-	return formatLog(directory, members, index)
+	return atomicfile.Replace(filepath.Join(directory, checkpointFileName), encodeCheckpoint(membership.Index, state))
 }

@@ -19,11 +19,12 @@ const logDirectoryName = "log"
 // Format makes directory the disk of one voter of a new cluster. It must run exactly once for each
 // voter, before the first start. A voter that later loses its disk starts with an empty directory.
 func Format(directory string, members []Member) error {
-	return formatLog(directory, members, replica.InitialIndex)
+	return FormatAt(directory, Membership{Index: replica.InitialIndex, Members: members})
 }
 
-func formatLog(directory string, members []Member, index uint64) error {
-	write, err := replica.NewInitialWriteAt(index, members)
+// FormatAt is Format for a state machine that already contains membership.Index.
+func FormatAt(directory string, membership Membership) error {
+	write, err := replica.NewInitialWriteAt(membership)
 	if err != nil {
 		return err
 	}

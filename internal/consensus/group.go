@@ -179,6 +179,9 @@ func (g *Group) handleMessage(from units.NodeID, payload []byte) {
 
 func (g *Group) handleStream(from units.NodeID, connection net.Conn) {
 	err := useStream(g.ctx, connection, func(s *stream) error {
+		if g.Membership().IsRemoved(from) {
+			return fmt.Errorf("node %d was removed from the cluster", from)
+		}
 		var request streamRequest
 		if err := s.receiveValue(&request); err != nil {
 			return err

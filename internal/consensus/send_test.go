@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -34,14 +33,13 @@ func TestStoppedVoterExportsEverySavedValue(t *testing.T) {
 	c.stopVoter(leader) // Its disk does not record that the last entry is committed.
 	require.NoError(t, CopyStoppedVoter(directory, leader.directory))
 
-	var snapshot bytes.Buffer
-	index, err := ExportDirectory(directory, NewFileStateMachine(directory, &listState{}), &snapshot)
+	state := &listState{}
+	index, err := ReplayDirectory(directory, NewFileStateMachine(directory, state))
 	require.NoError(t, err)
 	for _, voter := range c.voters {
 		c.stopVoter(voter)
 		require.NoError(t, os.RemoveAll(voter.directory))
-		machine := NewFileStateMachine(voter.directory, &listState{})
-		require.NoError(t, ImportDirectory(voter.directory, machine, c.members, index, bytes.NewReader(snapshot.Bytes())))
+		require.NoError(t, ImportState(voter.directory, Membership{Index: index, Members: c.members}, state.EncodeState()))
 	}
 	for _, voter := range c.voters {
 		c.startVoter(voter)

@@ -80,9 +80,6 @@ func (g *Group) receiveSnapshot(s *stream, from units.NodeID, payload []byte) er
 	if err != nil {
 		return err
 	}
-	if g.Membership().IsRemoved(from) {
-		return fmt.Errorf("node %d sent a snapshot after its removal", from)
-	}
 	if message.Raft.GetSnapshot() == nil {
 		return fmt.Errorf("the snapshot message from node %d has no metadata", from)
 	}

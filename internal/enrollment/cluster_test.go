@@ -70,11 +70,7 @@ func TestInvalidTokensAreRefused(t *testing.T) {
 
 func TestRevocationClosesConnectionsOnEveryNode(t *testing.T) {
 	c := initCluster(t).startFleet()
-	offline := c.configureSite()
-	offline.Sites[0].KeyFile = filepath.Join(t.TempDir(), "site.key")
-	issuer, err := config.OpenSiteIssuer(c.directory)
-	require.NoError(t, err)
-	require.NoError(t, issuer.Issue(siteID, offline.Sites[0].CertificateFile, offline.Sites[0].KeyFile))
+	offline := c.configureOfflineSite(siteID)
 	var connections []*siteConnection
 	for index := range nodeCount {
 		connections = append(connections, c.waitForWelcome(offline, index), c.dialNode(offline, index, &wire.Standby{Primary: 9}))

@@ -50,8 +50,10 @@ type cluster struct {
 	*testing.T
 	directory string
 	addresses []config.Addresses
-	stopNode  [nodeCount]func()
-	logger    *slog.Logger
+	// idOffset is added to each node ID after a restore.
+	idOffset int
+	stopNode [nodeCount]func()
+	logger   *slog.Logger
 }
 
 func initCluster(t *testing.T) *cluster {
@@ -76,14 +78,16 @@ func (c *cluster) startFleet() *cluster {
 }
 
 func (c *cluster) loadNode(index int) *config.Node {
-	node, err := config.LoadNode(config.GetNodeFile(c.directory, units.NodeID(index+1)))
+	node, err := config.LoadNode(config.GetNodeFile(c.directory, units.NodeID(c.idOffset+index+1)))
 	require.NoError(c, err)
 	return node
 }
 
-func (c *cluster) startNode(index int) {
+func (c *cluster) startNode(index int) { c.runNode(index, c.loadNode(index)) }
+
+func (c *cluster) runNode(index int, node *config.Node) {
 	ctx, cancel := context.WithCancel(context.Background())
-	options, result := center.Options{Node: c.loadNode(index), WallClock: new(clock.Clock), Logger: c.logger}, make(chan error, 1)
+	options, result := center.Options{Node: node, WallClock: new(clock.Clock), Logger: c.logger}, make(chan error, 1)
 	go func() { result <- center.Run(ctx, options) }()
 	c.stopNode[index] = sync.OnceFunc(func() {
 		cancel()
@@ -154,6 +158,17 @@ func (c *cluster) configureSite() siteconfig.Config {
 	return settings
 }
 
+// configureOfflineSite returns the configuration of a controller whose certificate is from the CA key.
+func (c *cluster) configureOfflineSite(id string) siteconfig.Config {
+	settings := c.configureSite()
+	files := &settings.Sites[0]
+	files.ID, files.KeyFile = id, filepath.Join(c.TempDir(), "site.key")
+	issuer, err := config.OpenSiteIssuer(c.directory)
+	require.NoError(c, err)
+	require.NoError(c, issuer.Issue(id, files.CertificateFile, files.KeyFile))
+	return settings
+}
+
 func (c *cluster) enrollSite(settings siteconfig.Config, secret string) error {
 	return enrollment.EnrollSite(c.Context(), settings, settings.Sites[0], secret)
 }
@@ -191,7 +206,7 @@ func (c *cluster) dialNode(settings siteconfig.Config, nodeIndex int, first wire
 
 func (c *cluster) waitForWelcome(settings siteconfig.Config, nodeIndex int) (connection *siteConnection) {
 	c.waitForSuccess(func() error {
-		connection = c.dialNode(settings, nodeIndex, site.CreateHello(siteID))
+		connection = c.dialNode(settings, nodeIndex, site.CreateHello(settings.Sites[0].ID))
 		message, err := connection.reader.ReadFrame(connection.stream)
 		if err == nil {
 			_, err = site.ParseWelcome(message)

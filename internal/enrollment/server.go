@@ -15,7 +15,7 @@ type Registry interface {
 	// RedeemToken binds a site to a key. It succeeds again for the same secret and key.
 	RedeemToken(ctx context.Context, token Token, keyHash string) error
 	// CheckSiteKey fails unless the site may connect with the key.
-	CheckSiteKey(siteID, keyHash string) error
+	CheckSiteKey(siteID string, key auth.SiteKey) error
 }
 
 // Server issues site certificates on one node.
@@ -60,10 +60,11 @@ func (s Server) issueCertificate(ctx context.Context, connection *tls.Conn) (cha
 	if state.NegotiatedProtocol == protocolEnroll {
 		err = s.Registry.RedeemToken(ctx, Token(message), auth.HashPublicKey(leaf))
 	} else if message.SiteID, err = auth.GetSiteID(state); err == nil {
-		err = s.Registry.CheckSiteKey(message.SiteID, auth.HashPublicKey(leaf))
+		err = s.Registry.CheckSiteKey(message.SiteID, auth.GetSiteKey(state))
 	}
 	if err != nil {
 		return nil, err
 	}
-	return s.Issuer.CertifySiteKey(message.SiteID, leaf.PublicKey)
+	chain, err = s.Issuer.CertifySiteKey(message.SiteID, leaf.PublicKey)
+	return append(chain, auth.EncodeOfflineCertificate(state)...), err
 }

@@ -86,9 +86,9 @@ func (s *State) CheckEnrollment(enrollment *Enrollment, now UnixMilli) (isSaved 
 	}
 }
 
-func (t *transaction) editCredential(index units.SiteIndex) *SiteCredential {
-	t.Credentials = append(t.Credentials, make([]SiteCredential, len(t.Sites)-len(t.Credentials))...)
-	return &t.Credentials[index]
+func (s *State) editCredential(index units.SiteIndex) *SiteCredential {
+	s.Credentials = append(s.Credentials, make([]SiteCredential, len(s.Sites)-len(s.Credentials))...)
+	return &s.Credentials[index]
 }
 
 func (t *transaction) createEnrollmentTokens(request *EnrollmentTokens) *Refusal {

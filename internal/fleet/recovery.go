@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"slices"
 
 	"zephra.example/zephra/internal/units"
 )
@@ -22,6 +23,39 @@ func (s *State) StartEpoch(epoch uint64, now UnixMilli) {
 	for index := range s.Sites {
 		s.Sites[index].Setpoint = 0
 	}
+}
+
+// RevokeTokensExcept revokes each saved or configured API token whose name is not in keptNames, and returns their names.
+func (s *State) RevokeTokensExcept(keptNames []string, configured Tokens) (revokedNames []string, err error) {
+	tokens := slices.Clone(s.Tokens.MergeConfigured(configured))
+	for _, name := range keptNames {
+		if index := tokens.FindName(name); index < 0 || tokens[index].IsRevoked {
+			return nil, fmt.Errorf("cannot keep token %q: the recovered data has no valid token of that name", name)
+		}
+	}
+	for index, token := range tokens {
+		if !token.IsRevoked && !slices.Contains(keptNames, token.Name) {
+			tokens[index].IsRevoked, revokedNames = true, append(revokedNames, token.Name)
+		}
+	}
+	s.Tokens = tokens
+	return revokedNames, nil
+}
+
+// RevokeSiteKeys revokes the certificates of siteIDs in a state that no cluster runs yet.
+func (s *State) RevokeSiteKeys(siteIDs []string) error {
+	var unknownIDs []string
+	for _, id := range siteIDs {
+		if index, exists := s.FindSite(id); exists {
+			*s.editCredential(index) = SiteCredential{SiteKey: SiteKey{IsRevoked: true}}
+		} else {
+			unknownIDs = append(unknownIDs, id)
+		}
+	}
+	if len(unknownIDs) > 0 {
+		return fmt.Errorf("cannot revoke sites %q: the recovered data does not contain them", unknownIDs)
+	}
+	return nil
 }
 
 // ReserveSiteIndexes adds retired sites until there are siteCount. A survivor's telemetry can be newer

@@ -71,7 +71,7 @@ func startLimitedFixture(t *testing.T, descriptorLimit int) *fixture {
 	return f
 }
 
-func (f *fixture) AdmitSite(id, _ string) (gateway.Site, error) {
+func (f *fixture) AdmitSite(id string, _ auth.SiteKey) (gateway.Site, error) {
 	index := slices.Index(siteIDs, id)
 	if index < 0 {
 		return gateway.Site{}, fmt.Errorf("site %q is not registered", id)

@@ -38,8 +38,8 @@ type Site struct {
 
 // Handler is the control plane of the node. Its methods are called concurrently.
 type Handler interface {
-	// AdmitSite receives the identity and the auth.HashPublicKey of a verified certificate.
-	AdmitSite(id, keyHash string) (Site, error)
+	// AdmitSite receives the identity and the key of a verified certificate.
+	AdmitSite(id string, key auth.SiteKey) (Site, error)
 	GetEnvelope(site units.SiteIndex) (lease.Envelope, bool)
 	// HandleRecord receives each status and disconnect. isUrgent is false for a periodic report.
 	HandleRecord(record *contact.Record, isUrgent bool)

@@ -141,8 +141,8 @@ func (s *session) admitSite(message wire.Message) error {
 	default:
 		return fmt.Errorf("the first message is %T, expected Hello or Standby", message)
 	}
-	keyHash := auth.HashPublicKey(state.PeerCertificates[0])
-	site, err := config.Handler.AdmitSite(id, keyHash)
+	key := auth.GetSiteKey(state)
+	site, err := config.Handler.AdmitSite(id, key)
 	if err != nil {
 		return err
 	}
@@ -150,7 +150,7 @@ func (s *session) admitSite(message wire.Message) error {
 		return err
 	}
 	// A Disconnect between the first check and the registration has missed this session.
-	if _, err := config.Handler.AdmitSite(id, keyHash); err != nil || primary != 0 {
+	if _, err := config.Handler.AdmitSite(id, key); err != nil || primary != 0 {
 		return err
 	}
 	if envelope, exists := config.Handler.GetEnvelope(site.Index); exists {

@@ -87,7 +87,8 @@ func (f *recoveryFixture) recoverCluster(firstID uint64, command, path string) (
 
 func (f *recoveryFixture) runRecoveryCommand(expectedCode int, command, path string) string {
 	voters := strings.Join([]string{f.reserveAddress(), f.reserveAddress(), f.reserveAddress()}, ",")
-	return runProgram(f.t, expectedCode, f.executable, "cluster", command, path, "--cluster", f.directory, "--voter", voters, "--gateway", f.reserveAddress())
+	return runProgram(f.t, expectedCode, f.executable, "cluster", command, path, "--cluster", f.directory, "--voter", voters, "--gateway", f.reserveAddress(),
+		"--keep-token", "operator")
 }
 
 // listSequences returns the sequence numbers of the first site's stored readings, once there are minCount.

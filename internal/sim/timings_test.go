@@ -34,13 +34,13 @@ var timingStages = []struct {
 	{"console", measureConsole},
 	{"changes", measureChanges},
 	{"offline", measureOfflineCommands},
+	{"cluster", measureCluster},
 	{"enrollment", measureEnrollment},
 }
 
 // untimedCommands run until they are stopped, take the time of a scenario, or belong to the command-line library.
 var untimedCommands = []string{
 	"center", "demo", "serve-battery", "sim", "verify", "completion", "help",
-	"cluster add", "cluster backup", "cluster force-recovery", "cluster remove", "cluster replace", "cluster restore", "cluster transfer-leadership",
 }
 
 // timingRun is a running fleet and the durations measured on it.

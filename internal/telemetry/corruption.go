@@ -34,10 +34,17 @@ func openOrReplaceStore(config Config, stop func(error)) (*store, error) {
 	return openMonitoredStore(directory, config, stop)
 }
 
-// checkStore opens, loads and closes the store in directory.
-func checkStore(directory string, config Config) error {
+func checkCorruptionMarker(directory string) error {
 	if cause, err := os.ReadFile(filepath.Join(directory, corruptionMarkerName)); err == nil {
 		return fmt.Errorf("%w: %s", logstore.ErrCorrupt, cause)
+	}
+	return nil
+}
+
+// checkStore opens, loads and closes the store in directory.
+func checkStore(directory string, config Config) error {
+	if err := checkCorruptionMarker(directory); err != nil {
+		return err
 	}
 	checked, err := openMonitoredStore(directory, config, func(error) {})
 	if err != nil {

@@ -51,6 +51,9 @@ func (s *Service) sendMessage(to units.NodeID, m message) {
 }
 
 func (s *Service) handlePayload(from units.NodeID, payload []byte) {
+	if s.group != nil && s.group.Membership().IsRemoved(from) {
+		return
+	}
 	m, err := parseMessage(payload)
 	if err != nil {
 		s.config.Logger.Warn("discarded an invalid telemetry message", "from", from, "error", err)

@@ -2,6 +2,7 @@ package telemetry
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -73,7 +74,7 @@ func openStore(directory string, options *pebble.Options, retention Retention, r
 
 // Load implements consensus.StateMachine.
 func (s *store) Load() (uint64, error) {
-	if err := s.options.FS.RemoveAll(s.getRestoreDirectory()); err != nil {
+	if err := errors.Join(s.options.FS.RemoveAll(s.getRestoreDirectory()), s.options.FS.RemoveAll(s.getBackupDirectory())); err != nil {
 		return 0, err
 	}
 	loaded := residentState{sites: map[units.SiteIndex]*SiteState{}}

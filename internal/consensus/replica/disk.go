@@ -32,12 +32,12 @@ type Write struct {
 
 // NewInitialWrite returns the Write that makes an empty disk a voter of a new cluster.
 func NewInitialWrite(members []Member) (Write, error) {
-	return NewInitialWriteAt(InitialIndex, members)
+	return NewInitialWriteAt(Membership{Index: InitialIndex, Members: members})
 }
 
-// NewInitialWriteAt is NewInitialWrite for a state machine that already contains index.
-func NewInitialWriteAt(index uint64, members []Member) (Write, error) {
-	base := newBase(Position{Term: 1, Index: index}, Membership{Index: index, Members: members})
+// NewInitialWriteAt is NewInitialWrite for a state machine that already contains membership.Index.
+func NewInitialWriteAt(membership Membership) (Write, error) {
+	base, members := newBase(Position{Term: 1, Index: membership.Index}, membership), membership.Members
 	ids := slices.Compact(slices.Sorted(slices.Values(base.Metadata.ConfState.Voters)))
 	if len(ids) == 0 || len(ids) != len(members) || ids[0] == 0 {
 		return Write{}, fmt.Errorf("members %v must be a non-empty list with distinct, positive IDs", members)
