@@ -21,6 +21,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
 )
 
 // DefaultTimeout bounds a call, retries included, unless Config.Timeout is set.
@@ -152,8 +154,13 @@ func callOperation[Body any](ctx context.Context, c *Client, r request) (Body, e
 	if failure != nil {
 		return body, failure
 	}
-	err := json.Unmarshal(data, &body)
-	return body, wrapDecodeError(r, err)
+	err := decodeResponse(r, data, &body)
+	return body, err
+}
+
+// decodeResponse decodes data, the response to r, into body.
+func decodeResponse(r request, data []byte, body any) error {
+	return wrapDecodeError(r, jsonv2.Unmarshal(data, body))
 }
 
 // wrapDecodeError converts err, from decoding the response to r, to an Error. It returns nil if err is nil.

@@ -31,7 +31,7 @@ func (c *Client) ListAllSites(ctx context.Context, query SiteQuery) (SitePage, e
 		}
 		page := new(SitePage)
 		pages = append(pages, page)
-		decoders.Go(func() error { return wrapDecodeError(r, json.Unmarshal(data, page)) })
+		decoders.Go(func() error { return decodeResponse(r, data, page) })
 		var err error
 		if query.PageToken, err = readNextPageToken(data); err != nil {
 			return SitePage{}, wrapDecodeError(r, err)

@@ -2,8 +2,11 @@ package api
 
 import (
 	"bytes"
-	"encoding/json"
+	"errors"
 	"fmt"
+
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
 // maxElementCount is the limit of sites in one request. It is checked before the body is decoded.
@@ -12,40 +15,33 @@ const maxElementCount = 100_000
 // unmarshalBody rejects repeated field names. huma validates a generic decoding, in which the last field
 // wins, and then decodes into a struct, in which repeated objects merge: their values would escape validation.
 func unmarshalBody(data []byte, target any) error {
-	// json.Valid also bounds the depth of the recursion in checkStructure.
-	if _, isGeneric := target.(*any); isGeneric && json.Valid(data) {
-		if err := checkStructure(json.NewDecoder(bytes.NewReader(data))); err != nil {
+	if _, isGeneric := target.(*any); isGeneric {
+		if err := checkStructure(data); err != nil {
 			return err
 		}
 	}
-	return json.Unmarshal(data, target)
+	return jsonv1.Unmarshal(data, target)
 }
 
-// checkStructure consumes one JSON value. It fails at a repeated field, or at an element beyond maxElementCount.
-func checkStructure(decoder *json.Decoder) error {
-	first, err := decoder.Token()
-	if _, isContainer := first.(json.Delim); !isContainer {
-		return err
-	}
-	seen := map[json.Token]bool{}
-	for elementCount := 0; decoder.More(); elementCount++ {
-		if elementCount == maxElementCount {
+// checkStructure fails at a repeated field, or at an element beyond maxElementCount.
+// It accepts the same syntax as jsonv1.Unmarshal, and leaves syntax errors to it.
+func checkStructure(data []byte) error {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowInvalidUTF8(true))
+	for {
+		_, err := decoder.ReadToken()
+		if failure, ok := errors.AsType[*jsontext.SyntacticError](err); ok && errors.Is(err, jsontext.ErrDuplicateName) {
+			return fmt.Errorf("field %q appears twice in one object", failure.JSONPointer.LastToken())
+		}
+		if err != nil || decoder.StackDepth() == 0 {
+			break
+		}
+		kind, elementCount := decoder.StackIndex(decoder.StackDepth())
+		if kind == '{' {
+			elementCount /= 2 // Names and values are counted separately.
+		}
+		if elementCount > maxElementCount {
 			return fmt.Errorf("an array or object has more than %d elements", maxElementCount)
 		}
-		if first == json.Delim('{') {
-			name, err := decoder.Token()
-			if err != nil {
-				return err
-			}
-			if seen[name] {
-				return fmt.Errorf("field %q appears twice in one object", name)
-			}
-			seen[name] = true
-		}
-		if err := checkStructure(decoder); err != nil {
-			return err
-		}
 	}
-	_, err = decoder.Token()
-	return err
+	return nil
 }

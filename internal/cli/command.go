@@ -4,13 +4,15 @@ package cli
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
@@ -19,8 +21,9 @@ import (
 
 const (
 	// ProfileVariable is the environment variable that holds the default of --profile.
-	ProfileVariable = "ZEPHRA_PROFILE"
-	defaultTimeout  = 10 * time.Second
+	ProfileVariable  = "ZEPHRA_PROFILE"
+	defaultTimeout   = 10 * time.Second
+	outputBufferSize = 64 << 10
 )
 
 // NewCommands returns the operator commands.
@@ -102,18 +105,25 @@ func bindQuery[Result any](command *cobra.Command, writeText func(io.Writer, Res
 
 // writeResult prints result, or returns err. With --json it also prints an API error as JSON.
 func writeResult[Result any](call invocation, writeText func(io.Writer, Result), result Result, err error) error {
-	encoder := json.NewEncoder(call.output)
-	encoder.SetIndent("", "  ")
 	switch failure, isAPIError := errors.AsType[*client.Error](err); {
 	case isAPIError && call.useJSON:
-		return errors.Join(err, encoder.Encode(failure))
+		return errors.Join(err, writeJSON(call.output, failure))
 	case err != nil:
 		return err
 	case call.useJSON:
-		return encoder.Encode(result)
+		return writeJSON(call.output, result)
 	default:
-		buffered := bufio.NewWriterSize(call.output, 64<<10) // A table writes each cell separately.
+		buffered := bufio.NewWriterSize(call.output, outputBufferSize) // A table writes each cell separately.
 		writeText(buffered, result)
 		return buffered.Flush()
 	}
+}
+
+// writeJSON has the output format of an indenting encoding/json.Encoder, but streams it in one pass.
+func writeJSON(output io.Writer, value any) error {
+	buffered := bufio.NewWriterSize(output, outputBufferSize)
+	if err := json.MarshalEncode(jsontext.NewEncoder(buffered, jsonv1.DefaultOptionsV1(), jsontext.WithIndent("  ")), value); err != nil {
+		return err
+	}
+	return buffered.Flush()
 }

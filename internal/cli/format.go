@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -35,6 +36,8 @@ func (t table) addField(label, format string, values ...any) {
 
 func formatValue(value any) string {
 	switch value := value.(type) {
+	case string:
+		return value
 	case client.WattHours:
 		return formatQuantity(int64(value), "Wh")
 	case client.Watts:
@@ -67,12 +70,19 @@ func convertMilliseconds(milliseconds int64) time.Duration {
 func formatQuantity(value int64, unit string) string {
 	switch magnitude := max(value, -value); {
 	case magnitude >= 1_000_000:
-		return fmt.Sprintf("%.3f M%s", float64(value/1000)/1000, unit)
+		return formatDecimal(value/1000, 3, " M", unit)
 	case magnitude >= 1000:
-		return fmt.Sprintf("%.1f k%s", float64(value/100)/10, unit)
+		return formatDecimal(value/100, 1, " k", unit)
 	default:
 		return fmt.Sprintf("%d %s", value, unit)
 	}
+}
+
+// formatDecimal puts a decimal point before the last decimalCount digits of scaled, which must have more digits.
+func formatDecimal(scaled int64, decimalCount int, prefix, unit string) string {
+	digits := strconv.FormatInt(scaled, 10)
+	point := len(digits) - decimalCount
+	return digits[:point] + "." + digits[point:] + prefix + unit
 }
 
 func (t table) addNextPage(token string) {
