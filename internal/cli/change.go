@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	pollInterval = 100 * time.Millisecond
-	keyFlagName  = "idempotency-key"
+	pollInterval = 25 * time.Millisecond
+	// enforcementTimeout is the default of --wait. It covers a round trip to every connected site. A change that
+	// takes longer waits for charging, moving shares, a start time or a silent site, which can take hours.
+	enforcementTimeout = 500 * time.Millisecond
+	keyFlagName        = "idempotency-key"
 )
 
 // ErrUnknownOutcome is wrapped by the error of a command whose change may or may not be saved.
@@ -30,7 +33,7 @@ var stateDescriptions = map[client.ChangeState]string{
 
 // bindChange makes command send one change, wait briefly for it to be enforced, and print its state.
 func bindChange(command *cobra.Command, submit action[client.Change]) *cobra.Command {
-	return bindChangeWithWait(command, 2*time.Second, submit)
+	return bindChangeWithWait(command, enforcementTimeout, submit)
 }
 
 func bindChangeWithWait(command *cobra.Command, defaultWait time.Duration, submit action[client.Change]) *cobra.Command {

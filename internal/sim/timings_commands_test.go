@@ -56,12 +56,12 @@ func measureReads(r *timingRun) {
 }
 
 func measureChanges(r *timingRun) {
-	r.measureRepeatedly("orders place --power $N0MW", enforcedPattern)
+	r.measureRepeatedly("orders place --power $N0MW", savedPattern)
 	r.measureRepeatedly("orders place --power 5MW --start +$Nh", "State +saved ")
 	for index := range timingRepetitionCount {
 		orderID := 2 + 2*timingRepetitionCount + index
-		r.measureCommand("`orders place --region north`", "orders place --region north --power 5MW", fmt.Sprintf("Order +%d\n%s", orderID, enforcedPattern))
-		r.measureCommand("`orders cancel`", fmt.Sprint("orders cancel ", orderID), enforcedPattern)
+		r.measureCommand("`orders place --region north`", "orders place --region north --power 5MW", fmt.Sprintf("Order +%d\n%s", orderID, savedPattern))
+		r.measureCommand("`orders cancel`", fmt.Sprint("orders cancel ", orderID), savedPattern)
 	}
 	// Each value rises from first in equal steps, and then falls in consecutive lowerings.
 	for _, change := range []struct {
@@ -87,6 +87,7 @@ func measureChanges(r *timingRun) {
 	r.writeFile("prices.csv", examples.Prices)
 	r.measureRepeatedly("rebalance", savedPattern)
 	r.measureRepeatedly("rebalance north-$N=0", savedPattern)
+	r.runCommand(r.executable, "rebalance --wait 1m", enforcedPattern)
 	for _, commandLine := range []string{
 		"tariffs set rate-$N tariff.json",
 		"tariffs delete rate-$N",
@@ -96,7 +97,7 @@ func measureChanges(r *timingRun) {
 		"tokens create user-$N --output user-$N.yaml",
 		"tokens revoke user-$N",
 	} {
-		r.measureRepeatedly(commandLine, enforcedPattern)
+		r.measureRepeatedly(commandLine, savedPattern)
 	}
 }
 
@@ -112,7 +113,7 @@ func measureOfflineCommands(r *timingRun) {
 
 func measureEnrollment(r *timingRun) {
 	r.measureRepeatedly("sites add added-$N --region north --capacity 600kWh --power 250kW --maker-minimum 5% --client-reserve 20%", savedPattern)
-	r.measureRepeatedly("sites create-tokens added-$N --output added-$N.token", enforcedPattern)
+	r.measureRepeatedly("sites create-tokens added-$N --output added-$N.token", savedPattern)
 	for number := 1; number <= timingRepetitionCount; number++ {
 		id := fmt.Sprint("added-", number)
 		configuration, err := json.Marshal(map[string]any{
@@ -124,10 +125,11 @@ func measureEnrollment(r *timingRun) {
 		})
 		require.NoError(r.t, err)
 		r.writeFile("site.json", string(configuration))
-		r.addDuration("`zephra-site --enroll`", r.runCommand(r.executable+"-site", "--config site.json --enroll "+id+".token", "is enrolled"))
+		duration, _ := r.runCommand(r.executable+"-site", "--config site.json --enroll "+id+".token", "is enrolled")
+		r.addDuration("`zephra-site --enroll`", duration)
 	}
-	r.measureRepeatedly("sites revoke-certificate added-$N", enforcedPattern)
-	r.measureRepeatedly("sites retire added-$N", enforcedPattern)
+	r.measureRepeatedly("sites revoke-certificate added-$N", savedPattern)
+	r.measureRepeatedly("sites retire added-$N", savedPattern)
 
 	// An import doubles the fleet, so it runs once.
 	var file strings.Builder
@@ -139,7 +141,7 @@ func measureEnrollment(r *timingRun) {
 	r.measureRepeatedly("sites import sites.csv --dry-run", fmt.Sprintf("Sites +%d\n", r.siteCount))
 	r.measureCommand("`sites import` of as many new sites, once", "sites import sites.csv", savedPattern)
 	// These tokens expire at once, so each repetition finds the same new sites.
-	r.measureRepeatedly("sites create-tokens --new --valid-for 1ms --output tokens-$N.txt", enforcedPattern)
+	r.measureRepeatedly("sites create-tokens --new --valid-for 1ms --output tokens-$N.txt", savedPattern)
 	tokens, err := os.ReadFile(filepath.Join(r.directory, fmt.Sprintf("tokens-%d.txt", timingRepetitionCount)))
 	require.NoError(r.t, err)
 	require.Equal(r.t, r.siteCount, strings.Count(string(tokens), "imported-"))

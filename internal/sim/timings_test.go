@@ -54,6 +54,8 @@ type timingRun struct {
 
 	rowNames  []string
 	durations map[string][]time.Duration
+	// unenforcedCounts holds, for each row, the number of changes that were not yet enforced when --wait ended.
+	unenforcedCounts map[string]int
 	// commandLines holds the arguments of each timed command.
 	commandLines []string
 }
@@ -63,7 +65,10 @@ func TestMeasureTimings(t *testing.T) {
 	if *timingSiteCount == 0 {
 		t.Skip("make timings runs this measurement")
 	}
-	run := &timingRun{t: t, executable: buildPrograms(t), directory: t.TempDir(), siteCount: *timingSiteCount, durations: map[string][]time.Duration{}}
+	run := &timingRun{
+		t: t, executable: buildPrograms(t), directory: t.TempDir(), siteCount: *timingSiteCount,
+		durations: map[string][]time.Duration{}, unenforcedCounts: map[string]int{},
+	}
 	run.startFleet()
 	defer run.printTable()
 	completedCount := 0
@@ -90,7 +95,7 @@ func (r *timingRun) startFleet() {
 	r.t.Cleanup(r.target.Stop)
 	require.NoError(r.t, sim.Launch(r.t.Context(), r.target, func(step string) { r.t.Log(step) }))
 	r.t.Setenv(cli.ProfileVariable, r.target.GetProfilePath())
-	r.runCommand(r.executable, fmt.Sprintf("orders place --power %dkW --idempotency-key first-order", 50*r.siteCount), `Order +1\n`)
+	r.runCommand(r.executable, fmt.Sprintf("orders place --power %dkW --idempotency-key first-order --wait 1m", 50*r.siteCount), `Order +1\n`)
 }
 
 // readAddresses returns the addresses of node 1.
@@ -109,7 +114,7 @@ func (r *timingRun) addDuration(rowName string, duration time.Duration) {
 
 // runCommand returns the time from the start of a process to its exit, with its output in a pipe.
 // The test fails unless the exit code is 0 and the last 4 KiB of the output match expectedPattern.
-func (r *timingRun) runCommand(executable, commandLine, expectedPattern string) time.Duration {
+func (r *timingRun) runCommand(executable, commandLine, expectedPattern string) (_ time.Duration, outputTail string) {
 	r.t.Helper()
 	command := newCommand(r.t, executable, strings.Fields(commandLine)...)
 	var output tailWriter
@@ -120,7 +125,7 @@ func (r *timingRun) runCommand(executable, commandLine, expectedPattern string) 
 	if err != nil || !regexp.MustCompile(expectedPattern).Match(output.tail.Bytes()) {
 		r.t.Errorf("%s: expected exit code 0 and %q, actual error %v and\n%s", commandLine, expectedPattern, err, &output.tail)
 	}
-	return duration
+	return duration, output.tail.String()
 }
 
 // tailWriter keeps the last 4 KiB that it receives.
@@ -136,7 +141,11 @@ func (w *tailWriter) Write(data []byte) (int, error) {
 func (r *timingRun) measureCommand(rowName, commandLine, expectedPattern string) {
 	r.t.Helper()
 	r.commandLines = append(r.commandLines, commandLine)
-	r.addDuration(rowName, r.runCommand(r.executable, commandLine, expectedPattern))
+	duration, output := r.runCommand(r.executable, commandLine, expectedPattern)
+	r.addDuration(rowName, duration)
+	if regexp.MustCompile(`State +(saved|pending) `).MatchString(output) {
+		r.unenforcedCounts[rowName]++
+	}
 }
 
 // measureRepeatedly adds a row for a command that can be repeated. It replaces $N with the repetition's number, from 1.
@@ -166,6 +175,10 @@ func (r *timingRun) printTable() {
 	fmt.Printf("\n| Command or page | %d sites: median (maximum) in ms |\n| --- | --- |\n", r.siteCount)
 	for _, name := range r.rowNames {
 		durations := slices.Sorted(slices.Values(r.durations[name]))
-		fmt.Printf("| %s | %d (%d) |\n", name, durations[len(durations)/2].Milliseconds(), slices.Max(durations).Milliseconds())
+		note := ""
+		if count := r.unenforcedCounts[name]; count > 0 {
+			note = fmt.Sprintf(", %d not yet enforced", count)
+		}
+		fmt.Printf("| %s | %d (%d)%s |\n", name, durations[len(durations)/2].Milliseconds(), slices.Max(durations).Milliseconds(), note)
 	}
 }
