@@ -27,16 +27,17 @@ func ComputeEarnings(inputs *Inputs, month time.Time, readUsage telemetry.UsageR
 		start := time.Date(month.Year(), month.Month(), 1, 0, 0, 0, 0, sites.location)
 		end := start.AddDate(0, 1, 0)
 		calendar := sites.buildCalendar(start, end, telemetry.TotalInterval)
-		return func(positions []int) error {
+		return func(positions []int) (err error) {
+			var memory settlementMemory
+			var intervals []telemetry.IntervalUsage
 			for _, position := range positions {
 				site := &inputs.Sites[position]
-				intervals, err := readUsage(site.Index, newTimeRange(start, end))
-				if err != nil {
+				if intervals, err = readUsage(site.Index, newTimeRange(start, end), intervals); err != nil {
 					return fmt.Errorf("read the usage of site %q: %w", site.ID, err)
 				}
 				results[position] = Earnings{SiteID: site.ID, Region: inputs.Regions[site.Region], Tariff: inputs.Saved.GetTerms(site.Index).Tariff}
 				if len(intervals) > 0 {
-					results[position].settleUsage(calendar.Slice(findSlot(start, intervals[0]), findSlot(start, intervals[len(intervals)-1])+1), intervals)
+					results[position].settleUsage(calendar.Slice(findSlot(start, intervals[0]), findSlot(start, intervals[len(intervals)-1])+1), intervals, &memory)
 				}
 			}
 			return nil
@@ -45,17 +46,24 @@ func ComputeEarnings(inputs *Inputs, month time.Time, readUsage telemetry.UsageR
 	return results, err
 }
 
+// settlementMemory is reused from site to site, because garbage collection would compete with orders.
+type settlementMemory struct {
+	settler  planner.Settler
+	powersKW []float64
+}
+
 // settleUsage takes a calendar that runs from the first to the last of intervals.
-func (e *Earnings) settleUsage(calendar planner.Calendar, intervals []telemetry.IntervalUsage) {
+func (e *Earnings) settleUsage(calendar planner.Calendar, intervals []telemetry.IntervalUsage, memory *settlementMemory) {
 	start, slotCount := calendar.Intervals[0].Start, len(calendar.Intervals)
-	loadKW, batteryKW := make([]float64, slotCount), make([]float64, slotCount)
+	memory.powersKW = append(memory.powersKW[:0], make([]float64, 2*slotCount)...)
+	loadKW, batteryKW := memory.powersKW[:slotCount], memory.powersKW[slotCount:]
 	for _, usage := range intervals {
 		slot := findSlot(start, usage)
 		loadKW[slot], batteryKW[slot] = convertUsage(usage)
 		e.Energy.Charged += usage.Charged
 		e.Energy.Discharged += usage.Discharged
 	}
-	settlement := planner.Settle(calendar, loadKW, batteryKW)
+	settlement := memory.settler.Settle(calendar, loadKW, batteryKW)
 	e.Revenue, e.Sold = settlement.Revenue, units.WattHours(math.Round(settlement.SoldKWh*float64(units.KilowattHour)))
 	e.HasReadings = true
 	if calendar.Tariff != nil {

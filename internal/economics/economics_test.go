@@ -40,7 +40,7 @@ func (i *Inputs) setPrices(base, spike float64) {
 
 // newReader returns complete intervals up to inputs.Time, with the powers of getKW. A negative load is a gap.
 func newReader(inputs *Inputs, getKW func(time.Time) (load, battery int64)) telemetry.UsageReader {
-	return func(_ units.SiteIndex, period telemetry.TimeRange) (intervals []telemetry.IntervalUsage, _ error) {
+	return func(_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage) (intervals []telemetry.IntervalUsage, _ error) {
 		for start := period.FromUnixMilli; start < min(period.ToUnixMilli, inputs.Time.UnixMilli()); start += 300_000 {
 			if load, battery := getKW(time.UnixMilli(start).UTC()); load >= 0 {
 				usage := telemetry.IntervalUsage{Load: telemetry.LoadSamples{Sum: units.Watts(load * 150_000), Count: 150}}
@@ -123,8 +123,8 @@ func BenchmarkFleet(b *testing.B) {
 	inputs := newInputs(4000)
 	inputs.Time = testTime.AddDate(0, 0, 16)
 	generate := newReader(inputs, func(start time.Time) (int64, int64) { return 100 + 10*int64(start.Hour()) + start.Unix()%37, 0 })
-	stored, _ := generate(0, newTimeRange(inputs.Time.Truncate(time.Hour).Add(-historyLength), inputs.Time))
-	readUsage := func(_ units.SiteIndex, period telemetry.TimeRange) ([]telemetry.IntervalUsage, error) {
+	stored, _ := generate(0, newTimeRange(inputs.Time.Truncate(time.Hour).Add(-historyLength), inputs.Time), nil)
+	readUsage := func(_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
 		first := stored[0].StartUnixMilli
 		return stored[(period.FromUnixMilli-first)/300_000 : min((period.ToUnixMilli-first)/300_000, int64(len(stored)))], nil
 	}

@@ -113,7 +113,7 @@ func (m *siteMemory) observeUsage(site units.SiteIndex, past planner.Calendar, n
 	start := past.Intervals[0].Start
 	unread := newTimeRange(start, start.Add(historyLength))
 	unread.FromUnixMilli = max(unread.FromUnixMilli, m.readUntil.UnixMilli())
-	intervals, err := readUsage(site, unread)
+	intervals, err := readUsage(site, unread, nil)
 	if err != nil {
 		return err
 	}

@@ -21,27 +21,42 @@ type Settlement struct {
 // The tariff bills all charging. In a slot with a price, the market takes the discharge that is exported.
 // It takes the rest too if the price exceeds the tariff's rate, except what holds down a billed peak.
 func Settle(calendar Calendar, loadKW, batteryKW []float64) Settlement {
-	settlement := Settlement{BilledKW: make([]float64, len(calendar.Intervals))}
-	windows := make([]*demandWindow, len(calendar.Intervals))
+	return new(Settler).Settle(calendar, loadKW, batteryKW)
+}
+
+// Settler holds the memory of a settlement for reuse. The zero value is ready for use by one goroutine.
+type Settler struct {
+	billedKW []float64
+	// windows holds each demand window at the index of its first slot, and firstSlots that index for each slot.
+	windows    []demandWindow
+	firstSlots []int
+}
+
+// Settle is the function Settle. The next call overwrites the result's BilledKW.
+func (s *Settler) Settle(calendar Calendar, loadKW, batteryKW []float64) Settlement {
+	if count := len(calendar.Intervals); count > len(s.billedKW) {
+		*s = Settler{make([]float64, count), make([]demandWindow, count), make([]int, count)}
+	}
+	settlement, stepHours := Settlement{BilledKW: s.billedKW[:len(calendar.Intervals)]}, calendar.Step.Hours()
 	for start, end := 0, 0; start < len(calendar.Intervals); start = end {
 		var usage monthUsage
-		var window *demandWindow
+		firstSlot := start
 		for ; end < len(calendar.Intervals) && calendar.Intervals[end].month == calendar.Intervals[start].month; end++ {
 			if settlement.BilledKW[end] = loadKW[end] - batteryKW[end]; math.IsNaN(settlement.BilledKW[end]) {
 				continue
 			}
 			usage.addImport(calendar, end, settlement.BilledKW[end])
-			if window == nil || usage.window.slotCount == 1 {
-				window = new(demandWindow)
+			if usage.window.slotCount == 1 {
+				firstSlot = end
 			}
-			*window, windows[end] = usage.window, window
+			s.windows[firstSlot], s.firstSlots[end] = usage.window, firstSlot
 		}
 		for slot := start; slot < end; slot++ {
-			if interval := &calendar.Intervals[slot]; interval.HasPrice && windows[slot] != nil {
-				tradedKW := windows[slot].takeTradedPower(calendar, interval, &usage, settlement.BilledKW[slot], batteryKW[slot])
+			if interval := &calendar.Intervals[slot]; interval.HasPrice && !math.IsNaN(settlement.BilledKW[slot]) {
+				tradedKW := s.windows[s.firstSlots[slot]].takeTradedPower(calendar, interval, &usage, settlement.BilledKW[slot], batteryKW[slot])
 				settlement.BilledKW[slot] += tradedKW
-				settlement.SoldKWh += max(tradedKW, 0) * calendar.Step.Hours()
-				settlement.Revenue += tradedKW * calendar.Step.Hours() * interval.PricePerKWh
+				settlement.SoldKWh += max(tradedKW, 0) * stepHours
+				settlement.Revenue += tradedKW * stepHours * interval.PricePerKWh
 			}
 		}
 	}
@@ -53,6 +68,9 @@ func Settle(calendar Calendar, loadKW, batteryKW []float64) Settlement {
 func (w *demandWindow) takeTradedPower(calendar Calendar, interval *Interval, usage *monthUsage, gridKW, batteryKW float64) float64 {
 	if calendar.Tariff == nil {
 		return batteryKW
+	}
+	if batteryKW <= 0 {
+		return 0
 	}
 	tradedKW := -gridKW
 	keys := interval.getChargeKeys()

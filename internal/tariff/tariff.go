@@ -98,7 +98,10 @@ func (t *Tariff) GetPeriods(localTime time.Time) Periods {
 // in a month that ends with monthKWh imported and a peak of monthPeakKW.
 func (t *Tariff) GetEnergyRates(localTime time.Time, monthKWh, monthPeakKW float64) (buy, sell float64) {
 	tiers := t.Energy[t.GetPeriods(localTime).Energy]
-	buy = tiers.resolveLimits(countMonthDays(localTime), monthPeakKW).GetMarginalRate(monthKWh) + t.FuelAdjustments[localTime.Month()-1]
+	if len(tiers) > 1 { // One tier has no limit, and counting the days costs more than the rest of this function.
+		tiers = tiers.resolveLimits(countMonthDays(localTime), monthPeakKW)
+	}
+	buy = tiers.GetMarginalRate(monthKWh) + t.FuelAdjustments[localTime.Month()-1]
 	if t.NetMetering {
 		return buy, buy
 	}

@@ -74,8 +74,8 @@ func FuzzMergeTotals(f *testing.F) {
 	f.Add(appendVarints(nil, 100, 5, 0, -3, 2, 2))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var expected, actual totalList
-		if expected.MergeNewer(data) == nil {
-			require.NoError(t, actual.MergeOlder(expected.encode()))
+		if parseTotals(data, expected.addUsage) == nil {
+			require.NoError(t, parseTotals(expected.encode(), actual.addUsage))
 			requireEqualSlices(t, "totals", expected, actual)
 		}
 	})

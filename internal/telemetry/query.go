@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,7 +23,7 @@ func (s *store) getSiteSummary(site units.SiteIndex) SiteSummary {
 
 // listTotals returns the nonzero totals of site, or of fleetIndex, whose intervals start in timeRange.
 func (s *store) listTotals(site units.SiteIndex, timeRange TimeRange) ([]IntervalTotal, error) {
-	intervals, err := s.listUsage(site, timeRange)
+	intervals, err := s.listUsage(site, timeRange, nil)
 	var totals []IntervalTotal
 	for _, usage := range intervals {
 		if usage.Energy != (Energy{}) {
@@ -32,24 +33,30 @@ func (s *store) listTotals(site units.SiteIndex, timeRange TimeRange) ([]Interva
 	return totals, err
 }
 
+var totalListPool = sync.Pool{New: func() any { return new(totalList) }}
+
 // listUsage is a UsageReader.
-func (s *store) listUsage(site units.SiteIndex, timeRange TimeRange) ([]IntervalUsage, error) {
-	var sum totalList
+func (s *store) listUsage(site units.SiteIndex, timeRange TimeRange, buffer []IntervalUsage) ([]IntervalUsage, error) {
+	sum := totalListPool.Get().(*totalList)
+	defer totalListPool.Put(sum)
+	*sum = (*sum)[:0]
 	err := s.readSite(site, timeRange, func(buffered []siteChanges) error {
+		// The stored totals are older than most buffered ones, so this order appends instead of inserting.
+		err := scanRange(s.db, buildMarkerRange(prefixTotals, totalsPeriod, timeRange), func(marker, _ []byte) error {
+			return s.scanPartition(marker, site, func(_, value []byte) error { return parseTotals(value, sum.addUsage) })
+		})
 		for _, changes := range buffered {
 			for _, change := range changes.totals {
 				sum.addUsage(change.interval, change.Energy, change.load)
 			}
 		}
-		return scanRange(s.db, buildMarkerRange(prefixTotals, totalsPeriod, timeRange), func(marker, _ []byte) error {
-			return s.scanPartition(marker, site, func(_, value []byte) error { return sum.MergeNewer(value) })
-		})
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	totals := make([]IntervalUsage, 0, len(sum))
-	for _, total := range sum {
+	totals := slices.Grow(buffer[:0], len(*sum))
+	for _, total := range *sum {
 		if start := total.interval * TotalInterval.Milliseconds(); timeRange.contains(start) {
 			totals = append(totals, IntervalUsage{IntervalTotal{start, total.Energy}, total.load})
 		}

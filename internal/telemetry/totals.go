@@ -2,6 +2,7 @@ package telemetry
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
@@ -18,15 +19,14 @@ type intervalEnergy struct {
 	load LoadSamples
 }
 
-// totalList holds energy in ascending order of interval. It is the pebble.ValueMerger that sums stored lists.
+// totalList holds energy in ascending order of interval.
 type totalList []intervalEnergy
 
 // totalMerger lets a checkpoint add to a day's totals without reading them.
 var totalMerger = &pebble.Merger{
 	Name: "zephra.telemetry.totals",
 	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
-		sum := &totalList{}
-		return sum, sum.MergeNewer(value)
+		return &totalSum{first: slices.Clone(value)}, nil
 	},
 }
 
@@ -60,25 +60,41 @@ func (l *totalList) encode() []byte {
 	return data
 }
 
-// MergeNewer adds the encoded list in data to l.
-func (l *totalList) MergeNewer(data []byte) error {
-	values, err := parseVarints(data)
-	if err != nil {
-		return err
-	}
-	if len(values)%5 != 0 {
-		return fmt.Errorf("%w: totals have %d values, expected a multiple of 5", errMalformed, len(values))
-	}
+// parseTotals passes each interval of the encoded totalList in data to visit.
+func parseTotals(data []byte, visit func(interval int64, change Energy, load LoadSamples)) error {
 	var interval int64
-	for fields := range slices.Chunk(values, 5) {
+	for offset := 0; offset < len(data); {
+		var fields [5]int64
+		for index := range fields {
+			value, size := binary.Varint(data[offset:])
+			if size <= 0 {
+				return fmt.Errorf("%w: totals have a missing or invalid varint at offset %d", errMalformed, offset)
+			}
+			fields[index], offset = value, offset+size
+		}
 		interval += fields[0]
-		l.addUsage(interval, decodeEnergy(fields[1:]), LoadSamples{units.Watts(fields[3]), fields[4]})
+		visit(interval, decodeEnergy(fields[1:]), LoadSamples{units.Watts(fields[3]), fields[4]})
 	}
 	return nil
 }
 
+// totalSum is the pebble.ValueMerger that sums encoded lists. It does not decode a single operand, which a compacted day is.
+type totalSum struct {
+	first  []byte
+	others totalList
+}
+
+// MergeNewer adds the encoded list in data to s.
+func (s *totalSum) MergeNewer(data []byte) error { return parseTotals(data, s.others.addUsage) }
+
 // MergeOlder is MergeNewer, because addition is commutative.
-func (l *totalList) MergeOlder(data []byte) error { return l.MergeNewer(data) }
+func (s *totalSum) MergeOlder(data []byte) error { return s.MergeNewer(data) }
 
 // Finish returns the encoded sum.
-func (l *totalList) Finish(bool) ([]byte, io.Closer, error) { return l.encode(), nil, nil }
+func (s *totalSum) Finish(bool) ([]byte, io.Closer, error) {
+	if len(s.others) == 0 {
+		return s.first, nil, nil
+	}
+	err := s.MergeNewer(s.first)
+	return s.others.encode(), nil, err
+}

@@ -19,8 +19,8 @@ type IntervalUsage struct {
 }
 
 // UsageReader returns, in ascending order, the intervals with readings of site that start in timeRange.
-// It is safe for concurrent use.
-type UsageReader func(site units.SiteIndex, timeRange TimeRange) ([]IntervalUsage, error)
+// The result reuses the memory of buffer, which may be nil. It is safe for concurrent use.
+type UsageReader func(site units.SiteIndex, timeRange TimeRange, buffer []IntervalUsage) ([]IntervalUsage, error)
 
 // OpenUsageReader returns a reader that sees at least every reading saved before this call.
 func (s *Service) OpenUsageReader(ctx context.Context) (UsageReader, error) {

@@ -19,7 +19,7 @@ func TestUsageCountsEachLoadOnce(t *testing.T) {
 	s.applyReadings(0, Live, readings[200:]...)
 	s.writeCheckpoint()
 	s.applyReadings(0, Backlog, readings[:300]...)
-	intervals, err := s.listUsage(0, allTime)
+	intervals, err := s.listUsage(0, allTime, nil)
 	require.NoError(t, err)
 	requireEqual(t, "interval count", len(expected), len(intervals))
 	for _, usage := range intervals {

@@ -52,7 +52,7 @@ func (fixedTelemetry) GetSiteSummary(context.Context, units.SiteIndex) (telemetr
 }
 
 func (f fixedTelemetry) OpenUsageReader(ctx context.Context) (telemetry.UsageReader, error) {
-	return func(_ units.SiteIndex, period telemetry.TimeRange) (intervals []telemetry.IntervalUsage, _ error) {
+	return func(_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage) (intervals []telemetry.IntervalUsage, _ error) {
 		totals, err := f.ListFleetTotals(ctx, period)
 		for _, total := range totals {
 			intervals = append(intervals, telemetry.IntervalUsage{IntervalTotal: total, Load: telemetry.LoadSamples{Sum: 150 * 120 * units.Kilowatt, Count: 150}})
