@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/round"
+	"zephra.example/zephra/internal/telemetry"
 	"zephra.example/zephra/internal/units"
 )
 
@@ -21,21 +22,27 @@ type earningsInput struct {
 	IncludeSites bool   `query:"include_sites" doc:"Add a row for each site."`
 }
 
-func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.EarningsReport, error) {
-	inputs, err := readView(ctx, s.backend, func(view *round.View) (*economics.Inputs, error) {
-		if input.SiteID == "" {
+// readEarningsInputs copies the state of one site, or of all if siteID is empty.
+func (s *Server) readEarningsInputs(ctx context.Context, siteID string) (*economics.Inputs, error) {
+	return readView(ctx, s.backend, func(view *round.View) (*economics.Inputs, error) {
+		if siteID == "" {
 			return economics.CopyInputs(view, 0, units.SiteIndex(len(view.Records))), nil
 		}
-		index, err := (&SitePath{SiteID: input.SiteID}).findSite(view)
+		index, err := (&SitePath{SiteID: siteID}).findSite(view)
 		if err != nil {
 			return nil, err
 		}
 		return economics.CopyInputs(view, index, index+1), nil
 	})
+}
+
+func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.EarningsReport, error) {
+	inputs, err := s.readEarningsInputs(ctx, input.SiteID)
 	if err != nil {
 		return client.EarningsReport{}, err
 	}
-	report := client.EarningsReport{Month: cmp.Or(input.Month, inputs.GetEarliestLocalTime().Format(monthLayout))}
+	presentTime := inputs.GetEarliestLocalTime()
+	report := client.EarningsReport{Month: cmp.Or(input.Month, presentTime.Format(monthLayout))}
 	if len(inputs.Sites) == 0 {
 		return report, nil
 	}
@@ -43,20 +50,52 @@ func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.
 	if err != nil {
 		return report, err
 	}
-	var result settlement
-	compute := func() (settlement, error) { return s.settleMonth(context.WithoutCancel(ctx), inputs, month) }
+	cache := new(reportCache) // The report of one site is not reused.
 	if input.SiteID == "" {
-		result, err = s.reports.getReport(ctx, reportKey{month, inputs.Saved.Revision, len(inputs.Sites)}, compute)
-	} else {
-		result, err = compute()
+		cache = s.reports.selectCache(month, presentTime)
 	}
-	if report.Coverage = result.coverage; !report.Coverage.OldestTimestamp.IsZero() && report.Coverage.StalenessMS != client.UnknownStalenessMS {
-		report.Coverage.StalenessMS += time.Since(result.readAt).Milliseconds() + 1
+	result, err := cache.getReport(ctx, s.newSettleFunc(context.WithoutCancel(ctx), inputs, month))
+	if err != nil {
+		return report, err
 	}
-	for _, site := range result.sites {
+	report.Coverage = result.getCoverage()
+	for _, site := range result.Sites {
 		addEarnings(&report, site, input.IncludeSites)
 	}
-	return report, err
+	return report, nil
+}
+
+// RunReportRefresher keeps the fleet's earnings of the present and the previous month in the cache, until ctx ends.
+// It returns at once on a gateway.
+func (s *Server) RunReportRefresher(ctx context.Context) {
+	for ticks := time.Tick(refreshPollInterval); !s.node.IsGateway(); {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if err := s.refreshReports(ctx); err != nil && ctx.Err() == nil {
+			s.logger.Warn("earnings were not refreshed", "error", err)
+		}
+	}
+}
+
+func (s *Server) refreshReports(ctx context.Context) error {
+	readContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	inputs, err := s.readEarningsInputs(readContext, "")
+	if err != nil || len(inputs.Sites) == 0 {
+		return err
+	}
+	ctx = context.WithValue(ctx, readIndexKey{}, true)
+	presentTime := inputs.GetEarliestLocalTime()
+	for age := range time.Month(refreshedMonthCount) {
+		month := time.Date(presentTime.Year(), presentTime.Month()-age, 1, 0, 0, 0, 0, time.UTC)
+		if err := s.reports.selectCache(month, presentTime).refreshReport(ctx, s.newSettleFunc(ctx, inputs, month)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 const csvMediaType = "text/csv; charset=utf-8"
@@ -77,27 +116,28 @@ func (s *Server) exportEarnings(ctx context.Context, input *earningsInput) (*csv
 	return &csvOutput{ContentType: csvMediaType, Body: body.Bytes()}, err
 }
 
-// settlement holds the earnings of some sites, and the timestamp and staleness of their readings at readAt.
-type settlement struct {
-	sites    []economics.Earnings
-	coverage client.Coverage
-	readAt   time.Time
-}
-
-func (s *Server) settleMonth(ctx context.Context, inputs *economics.Inputs, month time.Time) (settlement, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	result := settlement{readAt: time.Now()}
-	indexes := convertAll(inputs.Sites, func(site economics.Site) units.SiteIndex { return site.Index })
-	if err := s.setStoredStaleness(ctx, &result.coverage, indexes); err != nil {
+func (s *Server) newSettleFunc(ctx context.Context, inputs *economics.Inputs, month time.Time) settleFunc {
+	return func(previous economics.Report, acceptsStale bool) (result settlement, err error) {
+		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		result.readAt = time.Now()
+		indexes := convertAll(inputs.Sites, func(site economics.Site) units.SiteIndex { return site.Index })
+		if err := s.setStoredStaleness(readContext, &result.coverage, indexes); err != nil {
+			return result, err
+		}
+		readUsage, err := s.telemetry.OpenUsageReader(readContext)
+		if err != nil {
+			return result, convertBackendError(err)
+		}
+		result.Report, err = economics.UpdateReport(previous, inputs, month, acceptsStale, s.telemetry.GetUsageVersion,
+			func(site units.SiteIndex, period telemetry.TimeRange, buffer []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
+				if ctx.Err() != nil {
+					return nil, ctx.Err()
+				}
+				return readUsage(site, period, buffer)
+			})
 		return result, err
 	}
-	readUsage, err := s.telemetry.OpenUsageReader(ctx)
-	if err != nil {
-		return result, convertBackendError(err)
-	}
-	result.sites, err = economics.ComputeEarnings(inputs, month, readUsage)
-	return result, err
 }
 
 func addEarnings(report *client.EarningsReport, site economics.Earnings, includesRow bool) {

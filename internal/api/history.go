@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -161,17 +162,22 @@ func (s *Server) setStoredStaleness(ctx context.Context, coverage *client.Covera
 	if err != nil {
 		return convertBackendError(err)
 	}
-	*coverage, err = readView(ctx, s.backend, func(view *round.View) (client.Coverage, error) {
-		oldest := *coverage
-		for position, index := range sites {
-			if newest[position].Sequence != 0 && view.State.Ledger.Rows[index].State != escrow.Retired {
-				site := siteLookup{record: view.Records[index], now: view.Now, fleetTime: view.Time, readAt: readAt}
-				if reading := site.convertStoredReading(newest[position]); reading.StalenessMS > oldest.StalenessMS {
-					oldest.OldestTimestamp, oldest.StalenessMS = reading.Timestamp, reading.StalenessMS
+	const sitesPerView = 1000 // A view holds the replica's lock, for which orders wait.
+	for chunk := range slices.Chunk(sites, sitesPerView) {
+		err := s.backend.Read(ctx, func(view *round.View) {
+			for position, index := range chunk {
+				if newest[position].Sequence != 0 && view.State.Ledger.Rows[index].State != escrow.Retired {
+					site := siteLookup{record: view.Records[index], now: view.Now, fleetTime: view.Time, readAt: readAt}
+					if reading := site.convertStoredReading(newest[position]); reading.StalenessMS > coverage.StalenessMS {
+						coverage.OldestTimestamp, coverage.StalenessMS = reading.Timestamp, reading.StalenessMS
+					}
 				}
 			}
+		})
+		if err != nil {
+			return convertBackendError(err)
 		}
-		return oldest, nil
-	})
-	return err
+		newest = newest[len(chunk):]
+	}
+	return nil
 }

@@ -3,75 +3,107 @@ package api
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/economics"
 )
 
-// A fleet report is reused for reuseFactor times its computation time, which bounds its share of the CPU.
-// For as long again it is still served while its successor is computed.
-const reuseFactor = 50
+const (
+	// A report of a running month is refreshed after reuseFactor times its computation time, which bounds its
+	// share of the CPU. It expires after twice that time.
+	reuseFactor = 50
+	// refreshPollInterval is such that only a report that takes less than 0.2 s can expire between polls.
+	refreshPollInterval = 10 * time.Second
+	// refreshedMonthCount covers the present and the previous month.
+	refreshedMonthCount = 2
+)
 
-// reportKey identifies the inputs of a fleet report, other than readings.
-type reportKey struct {
-	month     time.Time
-	revision  lease.Version
-	siteCount int
-}
+// settlement holds the earnings of some sites, and the timestamp and staleness of their readings at readAt.
+type settlement struct {
+	economics.Report
+	coverage client.Coverage
+	readAt   time.Time
 
-// fleetReport is one computation of the earnings of all sites. The fields after done are set when it closes.
-type fleetReport struct {
-	key  reportKey
-	done chan struct{}
-
-	result              settlement
-	err                 error
 	refreshAt, expireAt time.Time
 }
 
-// reportCache runs at most one fleet report at a time, and keeps the newest.
+// getCoverage returns the timestamp and the present staleness of the readings.
+func (s *settlement) getCoverage() client.Coverage {
+	coverage := s.coverage
+	if !coverage.OldestTimestamp.IsZero() && coverage.StalenessMS != client.UnknownStalenessMS {
+		coverage.StalenessMS += time.Since(s.readAt).Milliseconds() + 1
+	}
+	return coverage
+}
+
+// settleFunc calls economics.UpdateReport with the inputs of one request.
+type settleFunc func(previous economics.Report, acceptsStale bool) (settlement, error)
+
+// reportCaches has a cache for each refreshed month, and one that all other months share.
+type reportCaches [refreshedMonthCount + 1]reportCache
+
+func (c *reportCaches) selectCache(month, presentTime time.Time) *reportCache {
+	if age := (presentTime.Year()-month.Year())*12 + int(presentTime.Month()-month.Month()); age < 0 || age >= refreshedMonthCount {
+		return &c[refreshedMonthCount]
+	}
+	return &c[month.Month()%refreshedMonthCount]
+}
+
+// reportCache keeps the newest settlement, from which the next copies its unchanged sites.
 type reportCache struct {
-	mutex           sync.Mutex
-	newest, running *fleetReport
+	// mutex serializes getReport, so that concurrent requests compute each site once.
+	mutex  sync.Mutex
+	newest atomic.Pointer[settlement]
 }
 
-// getReport returns a recent result of compute for key.
-func (c *reportCache) getReport(ctx context.Context, key reportKey, compute func() (settlement, error)) (settlement, error) {
-	for {
-		report := c.selectReport(key, compute)
-		select {
-		case <-ctx.Done():
-			return settlement{}, newRefusal(client.CodeTimeout, "the report is still being computed; repeat the request")
-		case <-report.done:
+// getReport returns a result of settle that has not expired. A computation that has started continues after ctx ends.
+func (c *reportCache) getReport(ctx context.Context, settle settleFunc) (*settlement, error) {
+	var result *settlement
+	failures := make(chan error, 1)
+	go func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if err := ctx.Err(); err == nil {
+			result, err = c.updateReport(settle, true)
+			failures <- err
 		}
-		if report.key == key {
-			return report.result, report.err
-		}
+	}()
+	select {
+	case <-ctx.Done():
+		return nil, newRefusal(client.CodeTimeout, "the report is still being computed; repeat the request")
+	case err := <-failures:
+		return result, err
 	}
 }
 
-// selectReport returns the newest report if it is usable, or else the running one, which may have another key.
-func (c *reportCache) selectReport(key reportKey, compute func() (settlement, error)) *fleetReport {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := time.Now()
-	isUsable := c.newest != nil && c.newest.key == key && c.newest.err == nil && now.Before(c.newest.expireAt)
-	if c.running == nil && (!isUsable || now.After(c.newest.refreshAt)) {
-		report := &fleetReport{key: key, done: make(chan struct{})}
-		c.running = report
-		go func() {
-			report.result, report.err = compute()
-			reuse := reuseFactor * time.Since(now)
-			report.refreshAt, report.expireAt = now.Add(reuse), now.Add(2*reuse)
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.newest, c.running = report, nil
-			close(report.done)
-		}()
+// refreshReport calls getReport, and replaces a stale result before it expires. Requests do not wait for the replacement.
+func (c *reportCache) refreshReport(ctx context.Context, settle settleFunc) error {
+	result, err := c.getReport(ctx, settle)
+	if err == nil && result.IsStale && time.Now().After(result.refreshAt) {
+		_, err = c.updateReport(settle, false)
 	}
-	if isUsable {
-		return c.newest
+	return err
+}
+
+func (c *reportCache) updateReport(settle settleFunc, acceptsStale bool) (*settlement, error) {
+	c.newest.CompareAndSwap(nil, new(settlement))
+	previous, start := c.newest.Load(), time.Now()
+	result, err := settle(previous.Report, acceptsStale && start.Before(previous.expireAt))
+	switch {
+	case err != nil:
+		return nil, err
+	case result.IsStale:
+		result.refreshAt, result.expireAt = previous.refreshAt, previous.expireAt
+		if previous.coverage.OldestTimestamp.IsZero() || previous.getCoverage().StalenessMS >= result.getCoverage().StalenessMS {
+			result.coverage, result.readAt = previous.coverage, previous.readAt
+		}
+		c.newest.CompareAndSwap(previous, &result) // A concurrent refresh takes precedence.
+	default:
+		reuse := reuseFactor * time.Since(start)
+		result.refreshAt, result.expireAt = start.Add(reuse), start.Add(2*reuse)
+		c.newest.Store(&result)
 	}
-	return c.running
+	return &result, nil
 }

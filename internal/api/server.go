@@ -59,6 +59,7 @@ type Telemetry interface {
 	GetSiteSummary(ctx context.Context, site units.SiteIndex) (telemetry.SiteSummary, error)
 	ListNewestReadings(ctx context.Context, sites []units.SiteIndex) ([]telemetry.Reading, error)
 	OpenUsageReader(ctx context.Context) (telemetry.UsageReader, error)
+	GetUsageVersion(site units.SiteIndex) telemetry.UsageVersion
 }
 
 // Config holds the dependencies of a Server.
@@ -85,7 +86,7 @@ type Server struct {
 	server      *http.Server
 	transport   *http.Transport
 	series      sampleBuffer
-	reports     reportCache
+	reports     reportCaches
 	fleetStatus batchedRead[client.FleetStatus]
 
 	records      RecordStore

@@ -187,6 +187,7 @@ func runNode(ctx context.Context, options Options) error {
 	workerResults := make(chan error, 3)
 	workers.Go(func() { workerResults <- n.operatorAPI.Serve(apiListener) })
 	workers.Go(func() { n.operatorAPI.RunSampler(ctx) })
+	workers.Go(func() { n.operatorAPI.RunReportRefresher(ctx) })
 	workers.Go(func() { n.operatorAPI.RunAuditWriter(ctx) })
 	workers.Go(func() { n.runRecordWriter(ctx, readings, n.saveAuditRecords) })
 	workers.Go(func() { n.runRecordWriter(ctx, readings, n.saveStandbyRecords) })

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"zephra.example/zephra/internal/fleet"
 	"zephra.example/zephra/internal/planner"
 	"zephra.example/zephra/internal/series"
 	"zephra.example/zephra/internal/telemetry"
@@ -18,7 +19,15 @@ type Earnings struct {
 	Sold                                         units.WattHours
 	Energy                                       telemetry.Energy
 	HasReadings                                  bool
+
+	// The other fields decide whether UpdateReport can reuse the result. usageEnd is the end of the last interval with readings.
+	site                           units.SiteIndex
+	usageVersion                   telemetry.UsageVersion
+	monthStart, usageEnd, monthEnd fleet.UnixMilli
 }
+
+// earningsWorkers is a semaphore, with which concurrent reports use no more cores than one.
+var earningsWorkers = make(chan struct{}, computeWorkerCount())
 
 // ComputeEarnings settles, for each of inputs.Sites, the calendar month of month in the site's time zone.
 func ComputeEarnings(inputs *Inputs, month time.Time, readUsage telemetry.UsageReader) ([]Earnings, error) {
@@ -28,6 +37,8 @@ func ComputeEarnings(inputs *Inputs, month time.Time, readUsage telemetry.UsageR
 		end := start.AddDate(0, 1, 0)
 		calendar := sites.buildCalendar(start, end, telemetry.TotalInterval)
 		return func(positions []int) (err error) {
+			earningsWorkers <- struct{}{}
+			defer func() { <-earningsWorkers }()
 			var memory settlementMemory
 			var intervals []telemetry.IntervalUsage
 			for _, position := range positions {
@@ -35,7 +46,10 @@ func ComputeEarnings(inputs *Inputs, month time.Time, readUsage telemetry.UsageR
 				if intervals, err = readUsage(site.Index, newTimeRange(start, end), intervals); err != nil {
 					return fmt.Errorf("read the usage of site %q: %w", site.ID, err)
 				}
-				results[position] = Earnings{SiteID: site.ID, Region: inputs.Regions[site.Region], Tariff: inputs.Saved.GetTerms(site.Index).Tariff}
+				results[position] = Earnings{
+					SiteID: site.ID, Region: inputs.Regions[site.Region], Tariff: inputs.Saved.GetTerms(site.Index).Tariff,
+					site: site.Index, monthStart: fleet.UnixMilli(start.UnixMilli()), monthEnd: fleet.UnixMilli(end.UnixMilli()),
+				}
 				if len(intervals) > 0 {
 					results[position].settleUsage(calendar.Slice(findSlot(start, intervals[0]), findSlot(start, intervals[len(intervals)-1])+1), intervals, &memory)
 				}
@@ -65,7 +79,7 @@ func (e *Earnings) settleUsage(calendar planner.Calendar, intervals []telemetry.
 	}
 	settlement := memory.settler.Settle(calendar, loadKW, batteryKW)
 	e.Revenue, e.Sold = settlement.Revenue, units.WattHours(math.Round(settlement.SoldKWh*float64(units.KilowattHour)))
-	e.HasReadings = true
+	e.HasReadings, e.usageEnd = true, fleet.UnixMilli(intervals[len(intervals)-1].StartUnixMilli+calendar.Step.Milliseconds())
 	if calendar.Tariff != nil {
 		e.BillWithoutBattery = calendar.Tariff.ComputeAccruedCost(series.Series{Start: start, Step: calendar.Step, Values: loadKW})
 		e.BillWithBattery = calendar.Tariff.ComputeAccruedCost(series.Series{Start: start, Step: calendar.Step, Values: settlement.BilledKW})

@@ -130,15 +130,17 @@ func (g *group) buildCalendar(from, to time.Time, step time.Duration) planner.Ca
 	})
 }
 
+// computeWorkerCount returns a quarter of the cores, which leaves the others to orders.
+func computeWorkerCount() int { return max(runtime.GOMAXPROCS(0)/4, 1) }
+
 // processGroups calls prepare for each group, and the result concurrently for parts of the group's sites.
-// It uses a quarter of the cores, which leaves the others to orders.
 func (i *Inputs) processGroups(prepare func(*group) (process func(positions []int) error)) error {
 	groups, err := i.groupSites()
 	if err != nil {
 		return err
 	}
 	var tasks errgroup.Group
-	tasks.SetLimit(max(runtime.GOMAXPROCS(0)/4, 1))
+	tasks.SetLimit(computeWorkerCount())
 	for _, sites := range groups {
 		process := prepare(sites)
 		for positions := range slices.Chunk(sites.positions, sitesPerTask) {

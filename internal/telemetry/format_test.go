@@ -59,7 +59,7 @@ func FuzzApplyBatch(f *testing.F) {
 
 func FuzzParseSiteState(f *testing.F) {
 	reading := newReadingGenerator(1).generateReading()
-	f.Add((&SiteState{SiteSummary{Newest: reading}, runList{newRun(&reading)}}).encode())
+	f.Add((&SiteState{SiteSummary: SiteSummary{Newest: reading}, runs: runList{newRun(&reading)}}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if expected, err := parseSiteState(data); err == nil {
 			actual, err := parseSiteState(expected.encode())

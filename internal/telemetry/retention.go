@@ -51,6 +51,9 @@ func (s *store) applyRetention(batch *pebble.Batch, written map[partition]bool, 
 		if written[target] || age-time.Duration(values[0]) <= retention {
 			return nil
 		}
+		if target[0] == prefixTotals {
+			defer s.usageGeneration.Add(1)
+		}
 		// Excise releases disk space without a compaction, unlike DeleteRange (journal/telemetry-retention.md).
 		// After a crash before the commit of batch, the marker remains and the excise is repeated.
 		return errors.Join(s.db.Excise(context.Background(), buildPrefixRange(target[:]...)), batch.Delete(key, nil))

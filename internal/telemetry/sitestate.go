@@ -17,6 +17,8 @@ const maxLiveDelay = 2 * time.Minute
 type SiteState struct {
 	SiteSummary
 	runs runList
+	// usageVersion is not saved.
+	usageVersion UsageVersion
 }
 
 // AddReading counts reading, and passes each change of an interval's total to record.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +32,9 @@ type store struct {
 	diskMutex sync.RWMutex
 	db        *pebble.DB
 	isClosed  bool
+
+	// usageGeneration increases after a snapshot has replaced totals, or retention has deleted some.
+	usageGeneration atomic.Uint64
 
 	memoryMutex  sync.Mutex
 	appliedIndex uint64
@@ -122,6 +126,7 @@ func (s *store) installState(state residentState) {
 	defer s.memoryMutex.Unlock()
 	s.appliedIndex, s.sites, s.open, s.sealed = state.index, state.sites, buffer{}, nil
 	s.createdAt = s.readClock().Add(-state.age)
+	s.usageGeneration.Add(1)
 }
 
 // applyBatch applies the log entry at index.
@@ -131,18 +136,22 @@ func (s *store) applyBatch(index uint64, entry *batch) {
 	s.appliedIndex = index
 
 	var changes *siteChanges
+	var state *SiteState
 	fleet := getOrCreate(s.open, fleetIndex)
 	fleet.records = append(fleet.records, entry.records...)
 	record := func(interval int64, change Energy) {
 		changes.totals.addEnergy(interval, change)
 		fleet.totals.addEnergy(interval, change)
+		state.usageVersion.recordChange(interval)
 	}
 	entry.visitReadings(func(site units.SiteIndex, reading *Reading) {
-		changes = getOrCreate(s.open, site)
-		if getOrCreate(s.sites, site).AddReading(reading, entry.priority, record) {
+		changes, state = getOrCreate(s.open, site), getOrCreate(s.sites, site)
+		if state.AddReading(reading, entry.priority, record) {
 			changes.rows.appendReading(reading)
 			if reading.Flags&wire.FlagMeterInvalid == 0 {
-				changes.totals.addUsage(computePeriod(reading.CorrectedUnixMilli, TotalInterval), Energy{}, LoadSamples{reading.Load, 1})
+				interval := computePeriod(reading.CorrectedUnixMilli, TotalInterval)
+				changes.totals.addUsage(interval, Energy{}, LoadSamples{reading.Load, 1})
+				state.usageVersion.recordChange(interval)
 			}
 		}
 	})

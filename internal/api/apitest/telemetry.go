@@ -64,3 +64,7 @@ func (f fixedTelemetry) OpenUsageReader(ctx context.Context) (telemetry.UsageRea
 func (fixedTelemetry) ListNewestReadings(_ context.Context, sites []units.SiteIndex) ([]telemetry.Reading, error) {
 	return slices.Repeat([]telemetry.Reading{StoredReading}, len(sites)), nil
 }
+
+func (fixedTelemetry) GetUsageVersion(units.SiteIndex) telemetry.UsageVersion {
+	return telemetry.UsageVersion{}
+}

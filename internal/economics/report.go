@@ -1,0 +1,97 @@
+package economics
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/fleet"
+	"zephra.example/zephra/internal/telemetry"
+	"zephra.example/zephra/internal/units"
+)
+
+// Report holds the earnings of one month and their inputs. It is immutable, and the zero value has no sites.
+type Report struct {
+	// Sites is in ascending order of site index.
+	Sites []Earnings
+	// IsStale is true if some of Sites may omit readings that were saved after an earlier report.
+	IsStale bool
+
+	month time.Time
+	saved fleet.Economics
+}
+
+// UpdateReport returns the result of ComputeEarnings, but copies from previous each site whose inputs are unchanged.
+// If acceptsStale is true, new readings do not count as a change until the site's month has ended.
+func UpdateReport(previous Report, inputs *Inputs, month time.Time, acceptsStale bool,
+	getVersion func(units.SiteIndex) telemetry.UsageVersion, readUsage telemetry.UsageReader,
+) (Report, error) {
+	report := Report{Sites: make([]Earnings, len(inputs.Sites)), month: month, saved: inputs.Saved}
+	if !previous.month.Equal(month) {
+		previous = Report{}
+	}
+	changed, hasSameRates := *inputs, newRateComparison(&previous.saved, &inputs.Saved)
+	changed.Sites = nil
+	var changedPositions []int
+	for position, site := range inputs.Sites {
+		version := getVersion(site.Index) // The usage is read later, so it is at least as new as its version.
+		for len(previous.Sites) > 0 && previous.Sites[0].site < site.Index {
+			previous.Sites = previous.Sites[1:]
+		}
+		if len(previous.Sites) > 0 && previous.Sites[0].site == site.Index && hasSameRates(&previous.Sites[0], site.Region) {
+			earlier := &previous.Sites[0]
+			isUnchanged := version.IsUnchangedSince(earlier.usageVersion, earlier.monthEnd.Time())
+			if isUnchanged || acceptsStale && inputs.Time.Before(earlier.monthEnd.Time()) {
+				report.Sites[position], report.IsStale = *earlier, report.IsStale || !isUnchanged
+				continue
+			}
+		}
+		report.Sites[position].usageVersion = version
+		changed.Sites, changedPositions = append(changed.Sites, site), append(changedPositions, position)
+	}
+	results, err := ComputeEarnings(&changed, month, readUsage)
+	for index, position := range changedPositions {
+		results[index].usageVersion = report.Sites[position].usageVersion
+		report.Sites[position] = results[index]
+	}
+	return report, err
+}
+
+// newRateComparison returns a function that reports whether before and after have the same tariff, time zone and
+// prices for the metered period of earnings that were computed from before.
+func newRateComparison(before, after *fleet.Economics) func(earnings *Earnings, region int) bool {
+	sources, isSameTariff := map[string]string{}, map[string]bool{"": true}
+	for _, tariff := range before.Tariffs {
+		sources[tariff.Name] = tariff.Source
+	}
+	for _, tariff := range after.Tariffs {
+		isSameTariff[tariff.Name] = sources[tariff.Name] == tariff.Source
+	}
+	type regionMonth struct {
+		region     int
+		start, end fleet.UnixMilli
+	}
+	firstChanges := map[regionMonth]fleet.UnixMilli{}
+	return func(earnings *Earnings, region int) bool {
+		key, terms := regionMonth{region, earnings.monthStart, earnings.monthEnd}, after.GetTerms(earnings.site)
+		firstChange, exists := firstChanges[key]
+		if !exists {
+			firstChange = findPriceChange(before.GetPrices(region), after.GetPrices(region), key.start, key.end)
+			firstChanges[key] = firstChange
+		}
+		return terms.Tariff == earnings.Tariff && isSameTariff[terms.Tariff] &&
+			terms.TimeZone == before.GetTerms(earnings.site).TimeZone && firstChange >= earnings.usageEnd
+	}
+}
+
+// findPriceChange returns the start of the first interval from start whose price differs, or else end.
+func findPriceChange(before, after fleet.PriceBook, start, end fleet.UnixMilli) fleet.UnixMilli {
+	if len(before) == len(after) && (len(before) == 0 || &before[0] == &after[0]) {
+		return end // A change replaces the slice.
+	}
+	for ; start < end; start += fleet.UnixMilli(fleet.PriceInterval.Milliseconds()) {
+		priceBefore, existedBefore := before.GetPrice(start.Time(), fleet.PriceInterval)
+		if price, exists := after.GetPrice(start.Time(), fleet.PriceInterval); exists != existedBefore || exists && price != priceBefore {
+			break
+		}
+	}
+	return start
+}
