@@ -16,9 +16,9 @@ import (
 
 const (
 	pollInterval = 25 * time.Millisecond
-	// enforcementTimeout is the default of --wait. It covers a round trip to every connected site. A change that
-	// takes longer waits for charging, moving shares, a start time or a silent site, which can take hours.
-	enforcementTimeout = 500 * time.Millisecond
+	// enforcementTimeout is the default of --wait. It covers saving and a round trip to every connected site. A change
+	// that takes longer waits for charging, moving shares, a start time or a silent site, which can take hours.
+	enforcementTimeout = 700 * time.Millisecond
 	keyFlagName        = "idempotency-key"
 )
 
@@ -38,7 +38,7 @@ func bindChange(command *cobra.Command, submit action[client.Change]) *cobra.Com
 
 func bindChangeWithWait(command *cobra.Command, defaultWait time.Duration, submit action[client.Change]) *cobra.Command {
 	givenKey := addKeyFlag(command)
-	waitTimeout := command.Flags().Duration("wait", defaultWait, "longest wait for the change to be enforced")
+	waitTimeout := command.Flags().Duration("wait", defaultWait, "longest wait for the change to be enforced, from the start of the command")
 	return bindClient(command, func(ctx context.Context, call invocation) error {
 		return runChange(ctx, call, *givenKey, *waitTimeout, submit)
 	})
@@ -49,11 +49,11 @@ func addKeyFlag(command *cobra.Command) *string {
 }
 
 func runChange(ctx context.Context, call invocation, givenKey string, waitTimeout time.Duration, submit action[client.Change]) error {
-	key := cmp.Or(givenKey, rand.Text())
+	key, deadline := cmp.Or(givenKey, rand.Text()), time.Now().Add(waitTimeout)
 	change, err := submit(client.WithIdempotencyKey(ctx, key), call.api, call.arguments)
 	switch failure, isAPIError := errors.AsType[*client.Error](err); {
 	case err == nil:
-		change = waitUntilEnforced(ctx, call.api, change, waitTimeout)
+		change = waitUntilEnforced(ctx, call.api, change, deadline)
 	case isAPIError && failure.Outcome == client.OutcomeUnknown:
 		err = fmt.Errorf("%w (repeat the command with --idempotency-key %s): %w", ErrUnknownOutcome, key, err)
 	case isAPIError && len(failure.RefusedSites) > 1:
@@ -68,8 +68,8 @@ func runChange(ctx context.Context, call invocation, givenKey string, waitTimeou
 }
 
 // waitUntilEnforced returns the newest known state of change. A failed poll is ignored, because the change stays saved.
-func waitUntilEnforced(ctx context.Context, api *client.Client, change client.Change, timeout time.Duration) client.Change {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func waitUntilEnforced(ctx context.Context, api *client.Client, change client.Change, deadline time.Time) client.Change {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for change.State != client.StateEnforced {
 		select {
