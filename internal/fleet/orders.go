@@ -171,7 +171,9 @@ func (t *transaction) placeOrder(change *Change, result *Result) *Refusal {
 		return newRefusal(RefusedCapacity, "%d orders are open, which is the limit", len(book.Open))
 	}
 	isNewer := func(other Order) bool {
-		return other.Source == order.Source && other.Scope == order.Scope && other.Sequence > order.Sequence && other.Start <= order.Start
+		// Start alone does not decide, because calendar time can step back.
+		hasStarted := other.State != OrderScheduled && other.State != OrderCancelled || other.Start <= max(order.Start, other.ClosedAt)
+		return other.Source == order.Source && other.Scope == order.Scope && other.Sequence > order.Sequence && hasStarted
 	}
 	isSuperseded := isImmediate && order.Source != "" &&
 		(slices.ContainsFunc(book.Open, isNewer) || slices.ContainsFunc(book.getRecentlyClosed(), isNewer))
