@@ -22,15 +22,12 @@ const (
 	goalPollInterval = 5 * time.Millisecond
 )
 
-// The API names of the settings' enumerations, by value.
-var (
-	accountingNames  = []string{lease.Stacked: "stacked", lease.Overlapping: "overlapping"}
-	contingencyModes = []client.ContingencyMode{
-		escrow.ContingencyLargestRegion: client.ContingencyLargestRegion,
-		escrow.ContingencyNone:          client.ContingencyNone,
-		escrow.ContingencyFixed:         client.ContingencyFixed,
-	}
-)
+// contingencyModes holds the API name of each escrow.ContingencyKind.
+var contingencyModes = []client.ContingencyMode{
+	escrow.ContingencyLargestRegion: client.ContingencyLargestRegion,
+	escrow.ContingencyNone:          client.ContingencyNone,
+	escrow.ContingencyFixed:         client.ContingencyFixed,
+}
 
 // ChangeHeaders are the headers of every change. huma binds an embedded struct only if it is exported.
 type ChangeHeaders struct {
@@ -133,7 +130,7 @@ func (s *Server) updateSettings(ctx context.Context, input *changeInput[client.S
 		SplitFleetPercent: body.SplitFleetPercent, SplitRegionPercent: body.SplitRegionPercent,
 	}
 	if body.ReserveAccounting != nil {
-		update.Accounting = new(lease.Accounting(slices.Index(accountingNames, *body.ReserveAccounting)))
+		update.Accounting = new(lease.Accounting(slices.Index(lease.AccountingNames, *body.ReserveAccounting)))
 	}
 	if contingency := body.Contingency; contingency != nil {
 		if contingency.Mode != client.ContingencyFixed && contingency.Energy != 0 {

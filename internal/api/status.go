@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/fleet"
+	"zephra.example/zephra/internal/lease"
 	"zephra.example/zephra/internal/round"
 )
 
@@ -53,7 +54,7 @@ func convertSettings(state *fleet.State) client.Settings {
 	policy := state.Ledger.Policy
 	return client.Settings{
 		Commitment:         policy.Commitment,
-		ReserveAccounting:  accountingNames[policy.Accounting],
+		ReserveAccounting:  lease.AccountingNames[policy.Accounting],
 		Contingency:        client.Contingency{Mode: contingencyModes[policy.Contingency.Kind], Energy: policy.Contingency.Energy},
 		ChurnMarginPercent: policy.ChurnMarginPercent,
 		SplitFleetPercent:  state.Split.FleetPercent,

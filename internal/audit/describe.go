@@ -97,7 +97,7 @@ func formatValue(value any) string {
 		}
 		return fmt.Sprint(value.Power)
 	case lease.Accounting:
-		return [...]string{lease.Stacked: "stacked", lease.Overlapping: "overlapping"}[value]
+		return lease.AccountingNames[value]
 	case escrow.Contingency:
 		return [...]string{
 			escrow.ContingencyLargestRegion: "largest_region", escrow.ContingencyNone: "none", escrow.ContingencyFixed: fmt.Sprint(value.Energy, "Wh"),

@@ -57,8 +57,8 @@ func newBacktestCommand() *cobra.Command {
 }
 
 func parseAccounting(text string) (lease.Accounting, error) {
-	if accounting, exists := map[string]lease.Accounting{"stacked": lease.Stacked, "overlapping": lease.Overlapping}[text]; exists {
-		return accounting, nil
+	if index := slices.Index(lease.AccountingNames, text); index >= 0 {
+		return lease.Accounting(index), nil
 	}
 	return 0, fmt.Errorf("%q is neither stacked nor overlapping", text)
 }

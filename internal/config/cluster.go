@@ -189,6 +189,6 @@ func writeNode(path string, node Node, authority *auth.Authority, formatData fun
 func formatLogs(node *Node) error {
 	return errors.Join(
 		consensus.Format(filepath.Join(node.DataDirectory, ControlDirectory), node.ListVoters()),
-		telemetry.Format(filepath.Join(node.DataDirectory, TelemetryDirectory), node.ListVoters()),
+		consensus.Format(filepath.Join(node.DataDirectory, TelemetryDirectory), node.ListVoters()),
 	)
 }

@@ -12,6 +12,9 @@ const (
 	Overlapping
 )
 
+// AccountingNames holds the name that operators use for each Accounting, by value.
+var AccountingNames = []string{Stacked: "stacked", Overlapping: "overlapping"}
+
 // GetShareOffset returns the charge above which energy counts toward the share.
 // It is the only function that distinguishes the accounting modes.
 func (a Accounting) GetShareOffset(base units.WattHours) units.WattHours {

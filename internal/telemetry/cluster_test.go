@@ -46,7 +46,7 @@ func startCluster(t testing.TB, checkpointBytes int) *testCluster {
 		}
 	})
 	for id, directory := range c.directories {
-		require.NoError(t, Format(directory, c.members))
+		require.NoError(t, consensus.Format(directory, c.members))
 		c.startNode(id)
 	}
 	c.startNode(gatewayID)

@@ -47,11 +47,6 @@ type Service struct {
 	workers sync.WaitGroup
 }
 
-// Format prepares directory for one voter of a new cluster. See consensus.Format.
-func Format(directory string, members []consensus.Member) error {
-	return consensus.Format(directory, members)
-}
-
 // Open starts a Service.
 func Open(config Config) (*Service, error) {
 	retention, err := config.Retention.resolveDefaults()
