@@ -62,8 +62,6 @@ func TestSunSpecInverterStopsWhenItsControllerIsKilled(t *testing.T) {
 	api := f.startCluster()
 	_, err := api.AddSites(t.Context(), []client.SiteSpec{{ID: siteID, Region: "north", Capacity: 600_000, RatedPower: 300_000, ClientReserve: 200_000}})
 	require.NoError(t, err)
-	_, err = api.UpdateTerms(t.Context(), client.TermsUpdate{SiteIDs: []string{siteID}, ExportLimit: new(units.Megawatt)})
-	require.NoError(t, err) // A meter limit bounds each command by site.CommandTimeout.
 	waitForPower := func(expected units.Watts) {
 		f.waitUntil("the inverter has the expected power", func() bool { return inverter.ComputeState().Power == expected })
 	}

@@ -43,9 +43,6 @@ func (h *siteHost) computeHeldShare() float64 {
 
 // recordEnergyLoss runs before a fault that takes energy from the battery.
 func (h *siteHost) recordEnergyLoss() {
-	if state := h.battery.ComputeState(); state.Power > 0 {
-		h.unattendedUntil = state.Until
-	}
 	h.checkFloor()
 	h.sim.reserve.exemptWh += float64(h.applied.Share)
 	h.lossAt, h.isLossUnreported = h.sim.now, true

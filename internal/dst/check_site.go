@@ -13,7 +13,7 @@ import (
 // The checks restate the constants and formulas of docs/promises.md, so that a defect in package lease cannot hide itself.
 const (
 	leaseDuration = 30 * time.Second
-	// commandTimeout bounds the true time, on a slow clock, until a running controller replaces a command.
+	// commandTimeout bounds the true duration of a battery command on a slow clock.
 	commandTimeout = 4100 * time.Millisecond
 	// pendingGapFraction, of capacity, is how far a pending floor trails the charge: 3 hours of self-discharge.
 	pendingGapFraction = 1.0 / 8000
@@ -37,8 +37,6 @@ type siteTruth struct {
 	// lossAt is the time of the newest injected loss of energy. isLossUnreported is true until the center must know of it.
 	lossAt           units.Instant
 	isLossUnreported bool
-	// unattendedUntil is the end of the discharge that was running at the loss. It is zero once the controller has run again.
-	unattendedUntil units.Instant
 	// expiryIndex and baseIndex are the log indexes of the site's newest expiry and newest change of its base.
 	expiryIndex, baseIndex        uint64
 	isRetired, hasPersistentFault bool
@@ -58,12 +56,6 @@ func (t *siteTruth) getTotalFloor() units.WattHours {
 func (h *siteHost) checkFloor() {
 	state := h.battery.ComputeState()
 	reachedWh := state.ChargeWh - pendingGapFraction*float64(h.definition.Capacity)
-	if h.unattendedUntil != 0 {
-		h.activeFloorWh = min(h.activeFloorWh, reachedWh) // No controller has run since the loss, and the battery knows no floors (S1).
-		if h.sim.now >= h.unattendedUntil {
-			h.unattendedUntil = 0
-		}
-	}
 	if state.IsFailed || h.lossAt != 0 && h.sim.now.Sub(h.lossAt) <= commandTimeout {
 		h.activeFloorWh = 0 // The running command was computed for the charge before the loss.
 		return
@@ -80,6 +72,9 @@ func (h *siteHost) checkFloor() {
 func (h *siteHost) checkBatteryChange(next simulated.State) {
 	h.checkFloor()
 	h.sim.checkReserve()
+	if timeout := next.Until.Sub(h.sim.now); next.Power > 0 && timeout > commandTimeout {
+		reportViolation("S2", "%s has a discharge command with a timeout of %v, above %v", h.definition.ID, timeout, commandTimeout)
+	}
 	if next.Power > h.controller.getFallbackDischargeLimit() && !next.IsEventResult && (!h.isLeased || next.Until > h.leaseDeadline) {
 		reportViolation("S2", "%s discharges until %v with isLeased=%t and a lease deadline of %v",
 			h.definition.ID, time.Duration(next.Until), h.isLeased, time.Duration(h.leaseDeadline))
@@ -107,7 +102,6 @@ func (c *controller) checkRecord(record history.Record) {
 	case record.Reading != nil:
 		c.readings = append(c.readings, readingState{sampledAt: c.sim.now})
 		c.checkFloor()
-		c.unattendedUntil = 0
 		c.checkFallback()
 	}
 }

@@ -199,13 +199,13 @@ func TestOtherSitesCoverAStepDownOfCharge(t *testing.T) {
 	})
 }
 
-func TestUnattendedDischargeAfterLossOfChargeEndsWithTheLease(t *testing.T) {
+func TestUnattendedDischargeAfterLossOfChargeEndsWithinCommandTimeout(t *testing.T) {
 	runOnConvergedFleet(t, scriptSeedCount, func(t *testing.T, s *simulation, h *siteHost) {
 		require.Positive(t, h.battery.ComputeState().Power)
 		h.controller.isStopped = true
 		h.recordEnergyLoss()
 		h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: h.getTotalFloor() + 1})
-		s.runUntil(h.leaseDeadline)
+		s.runFor(commandTimeout)
 		require.Zero(t, h.battery.ComputeState().Power)
 		require.Less(t, h.battery.ComputeState().ChargeWh, float64(h.getTotalFloor()))
 		h.startController()

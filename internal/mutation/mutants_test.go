@@ -88,7 +88,7 @@ var mutants = []mutant{
 		{"fleet/apply.go", "command.EvidenceTerm != t.term || ", ""},
 	}},
 	{"S2 command outlasts the lease", expectViolation("S2: "), []replacement{
-		{"site/regulator.go", "min(timeout, g.leaseEnd.Sub(now))", "min(timeout, CommandTimeout)"},
+		{"site/regulator.go", "min(CommandTimeout, g.leaseEnd.Sub(now))", "CommandTimeout"},
 	}},
 	{"S2 command runs through the floor", expectViolation("P1: "), []replacement{
 		{"site/regulator.go", "r.computeTimeout(now.Instant, command.Power, restLevel, isForced)", "CommandTimeout"},

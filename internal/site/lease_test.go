@@ -79,22 +79,9 @@ func TestNewerEnvelopeWithOlderAnchorShortensTheLease(t *testing.T) {
 	assertEqual(t, "true power", f.getTruePower(), 0)
 }
 
-func TestBatteryWithoutItsControllerRunsExactlyUntilTheLeaseEnds(t *testing.T) {
+func TestBatteryStopsWithoutItsController(t *testing.T) {
 	f := newFixture(t, 2*testFloor)
-	f.grantEnvelope(f.createEnvelope(testFloor, testPower))
-	f.advanceTime(lease.RenewalInterval)
-	leaseEnd := f.grantEnvelope(f.createEnvelope(testFloor, testPower)).LeaseEnd
-	f.now = leaseEnd.Add(-time.Millisecond)
-	assertEqual(t, "true power before the lease ends", f.getTruePower(), testPower)
-	f.now = leaseEnd
-	assertEqual(t, "true power", f.getTruePower(), 0)
-}
-
-func TestBatteryWithMeterLimitsStopsWithoutItsController(t *testing.T) {
-	f := newFixture(t, 2*testFloor)
-	envelope := f.createEnvelope(testFloor, testPower)
-	envelope.Meter.Export.IsSet, envelope.Meter.Export.Power = true, testPower
-	assertEqual(t, "Power", f.grantEnvelope(envelope).Power, testPower)
+	assertEqual(t, "Power", f.grantEnvelope(f.createEnvelope(testFloor, testPower)).Power, testPower)
 	f.now = f.now.Add(CommandTimeout)
 	assertEqual(t, "true power", f.getTruePower(), 0)
 }

@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// CommandTimeout is the time for which a new power must be sustainable, and the longest timeout of a
-	// command that depends on the building's load. It lets one tick be missed.
+	// CommandTimeout is the longest time for which a battery discharges without its controller. It lets one tick be missed.
 	CommandTimeout = 2 * lease.ReportInterval
 	// maxRechargeTimeout is the longest timeout of a recharge toward the floor.
 	maxRechargeTimeout = 5 * time.Minute
@@ -36,19 +35,14 @@ type goal struct {
 	meter         lease.MeterLimits
 }
 
-// getMaxTimeout returns the longest timeout of a command. A power that does not depend on the load runs
-// as long as it would under a controller without contact, because the center cannot distinguish a stopped
-// controller from a cut. See journal/promise-check.md.
+// getMaxTimeout returns the longest timeout of a command. Only a recharge that does not depend on the load
+// may exceed CommandTimeout: the charge can fall at any time, and a stopped controller would not notice.
 func (g goal) getMaxTimeout(now units.Instant, isForced bool) time.Duration {
-	timeout := CommandTimeout
-	if g.meter == (lease.MeterLimits{}) {
-		timeout = maxRechargeTimeout
-	}
 	switch {
-	case isForced:
-		return timeout
-	case now < g.leaseEnd:
-		return min(timeout, g.leaseEnd.Sub(now))
+	case isForced && g.meter == (lease.MeterLimits{}):
+		return maxRechargeTimeout
+	case !isForced && now < g.leaseEnd:
+		return min(CommandTimeout, g.leaseEnd.Sub(now))
 	}
 	return CommandTimeout
 }
@@ -95,7 +89,7 @@ func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant)
 		deadband:     guardBand / 4,
 		// The last command of the previous boot is unknown.
 		dischargePower: nameplate.RatedPower,
-		dischargeEnd:   lease.ComputeEnd(now, lease.Duration),
+		dischargeEnd:   now.Add(CommandTimeout),
 	}
 }
 
@@ -205,30 +199,24 @@ func (r *regulator) computeTimeout(now units.Instant, power units.Watts, restLev
 		return computeTransferTime(r.nameplate.Capacity-charge, float64(-power))
 	}
 	remaining, drain := max(r.dischargeEnd.Sub(now), 0), float64(power)/r.nameplate.Efficiency
-	excess := r.computeDrain(max(r.dischargePower-power, 0), remaining+computeDriftMargin(remaining))
+	excess := r.computeDrain(max(r.dischargePower-power, 0), remaining)
 	// See computeOutstanding. During remaining, a lower power adds nothing to what the previous command may take.
 	return min(computeTransferTime(charge-restLevel, drain), max(computeTransferTime(charge-restLevel-excess, drain), remaining))
 }
 
 // computeOutstanding bounds the charge that can leave the battery after the newest sample. A pause before
 // the write lets the previous command run for any part of its remaining time, so the bound integrates the
-// higher of the two powers until next ends, or the previous command alone if that takes more.
+// higher of the two powers.
 func (r *regulator) computeOutstanding(next device.Command) units.WattHours {
 	power, remaining := max(next.Power, 0), max(r.dischargeEnd.Sub(next.IssuedAt), 0)
 	overlap := min(remaining, next.Timeout)
-	return max(r.computeDrain(max(power, r.dischargePower), overlap)+r.computeDrain(power, next.Timeout-overlap),
-		r.computeDrain(r.dischargePower, remaining+computeDriftMargin(remaining)))
+	return r.computeDrain(max(power, r.dischargePower), overlap) +
+		r.computeDrain(power, next.Timeout-overlap) + r.computeDrain(r.dischargePower, remaining-overlap)
 }
 
-// computeDriftMargin bounds the time that a slow clock adds to timeout, beyond what the guard band covers.
-func computeDriftMargin(timeout time.Duration) time.Duration {
-	return max(timeout-CommandTimeout, 0) / 100
-}
-
-// computeTransferTime returns energy/watts, limited to the range 0 to maxRechargeTimeout, less the drift margin.
+// computeTransferTime returns energy/watts, limited to the range 0 to maxRechargeTimeout.
 func computeTransferTime(energy units.WattHours, watts float64) time.Duration {
-	duration := time.Duration(min(max(float64(energy)/watts*float64(time.Hour), 0), float64(maxRechargeTimeout)))
-	return duration - computeDriftMargin(duration)
+	return time.Duration(min(max(float64(energy)/watts*float64(time.Hour), 0), float64(maxRechargeTimeout)))
 }
 
 func (r *regulator) addDischargeBound(command device.Command) {

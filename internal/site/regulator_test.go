@@ -97,9 +97,8 @@ func TestRefusedCommandCountsTheOutstandingDischarge(t *testing.T) {
 	status := f.grantEnvelope(f.createEnvelope(2*testFloor, 0))
 	assertEqual(t, "Flags", status.Flags, wire.FlagDeviceFault)
 	assertEqual(t, "Power", status.Power, testPower)
-	f.advanceTime(lease.Duration)
-	const driftMargin = 21 // Wh in 1% of 23.7 s at testPower
-	assertInRange(t, "charge above Held", f.getTrueCharge()-status.Held-driftMargin, testGuardBand-1, testGuardBand+2)
+	f.advanceTime(CommandTimeout)
+	assertInRange(t, "charge above Held", f.getTrueCharge()-status.Held, testGuardBand-1, testGuardBand+2)
 }
 
 func TestRefusedCommandAtBootCountsThePreviousBootsDischarge(t *testing.T) {
@@ -107,9 +106,8 @@ func TestRefusedCommandAtBootCountsThePreviousBootsDischarge(t *testing.T) {
 	f.grantEnvelope(f.createEnvelope(testFloor, testPower))
 	f.battery.beforeWrite = func() error { return errInjected }
 	f.restartSite()
-	f.now = f.now.Add(lease.Duration)
-	const driftMargin = 21
-	assertInRange(t, "charge above Held", f.getTrueCharge()-f.getStatus().Held-driftMargin, testGuardBand-1, testGuardBand+2)
+	f.now = f.now.Add(CommandTimeout)
+	assertInRange(t, "charge above Held", f.getTrueCharge()-f.getStatus().Held, testGuardBand-1, testGuardBand+2)
 }
 
 func (f *fixture) pauseBeforeNextWrite(duration time.Duration) {

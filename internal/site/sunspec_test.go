@@ -122,7 +122,7 @@ func TestPreviousReadingContinuesOnlyAContinuousMeter(t *testing.T) {
 		f.restartSite()
 		f.renewLease(testFloor, testPower, 10*time.Second)
 		reports := listMessages[*wire.Report](f.connection)
-		f.now, offset = reports[len(reports)-1].Reading.SampledAt.Add(CommandTimeout), offset+jump
+		f.now, offset = f.now.Add(10*time.Second), offset+jump
 		f.site = New(f.getTime(), Config{BootID: 1, Battery: f.driver, Spool: f.spool, Record: f.Append, PreviousReading: &reports[len(reports)-1].Reading})
 		f.connectSite(testClusterID)
 		f.renewLease(testFloor, 0, 10*time.Second)
