@@ -119,6 +119,8 @@ func (v *View) PredictPower(index units.SiteIndex) units.Watts {
 		return status.Available.Max // The site recharges toward its floor in every mode (S2).
 	case !record.HasLease(v.Now):
 		return v.predictFallbackPower(index, status, max(headroom, 0).Over(age))
+	case record.Disconnected && age > 2*lease.ReportInterval && status.Available.Max >= 0:
+		return 0 // A closed connection is taken as a killed controller, whose command has timed out.
 	case status.Power > max(headroom, 0).Over(age), -status.Power > (row.Capacity - status.Charge).Over(age):
 		return 0
 	default:
