@@ -18,7 +18,7 @@ var (
 	limitNames = [...]string{
 		wire.LimitNone: "none", wire.LimitFloor: "floor", wire.LimitRecharge: "recharge", wire.LimitFull: "full",
 		wire.LimitPower: "power", wire.LimitUnknownCharge: "unknown_charge", wire.LimitNoLease: "no_lease",
-		wire.LimitImport: "import", wire.LimitExport: "export", wire.LimitDemand: "demand",
+		wire.LimitImport: "import", wire.LimitExport: "export", wire.LimitDemand: "demand", wire.LimitNoContact: "no_contact",
 		"other",
 	}
 	flagNames = []struct {

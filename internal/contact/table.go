@@ -25,6 +25,8 @@ type Record struct {
 	// SampledAt is when the site read its battery, ContactAt when Node sent the message that the
 	// status echoes, and ReceivedAt when the status reached Node.
 	SampledAt, ContactAt, ReceivedAt units.Instant
+	// ReportedAt estimates when the site sent the report that Status.Anchor names. Table.Store sets it, and it is no bound.
+	ReportedAt units.Instant
 }
 
 // NewRecord returns the record of a status that node received at now.
@@ -97,7 +99,13 @@ func (t *Table) Store(records []Record) {
 		record := &records[index]
 		t.Grow(int(record.Site) + 1) // The sender may have applied more of the log than this node.
 		if stored := &t.Records[record.Site]; record.supersedes(stored) {
+			reportedAt := stored.ReportedAt
+			if !stored.IsKnown() || record.Status.Anchor != stored.Status.Anchor {
+				// The second term keeps the reports of a slow link from being overdue on arrival.
+				reportedAt = max(record.SampledAt, record.ReceivedAt.Add(-lease.ReportInterval/2))
+			}
 			*stored = *record
+			stored.ReportedAt = reportedAt
 		}
 	}
 }

@@ -69,6 +69,9 @@ func (c *controller) callSite(call func(site.Time)) {
 
 func (c *controller) receiveMessage(message wire.Message) {
 	c.receivedAt, c.received = c.sim.now, message
+	if _, isRefusal := message.(*wire.Refusal); isRefusal && !c.connection.isAdmitted {
+		c.recordRefusal(c.connection.node)
+	}
 	c.callSite(func(now site.Time) { c.logic.HandleMessage(now, message) })
 }
 
@@ -81,6 +84,7 @@ func (c *controller) dialNode() {
 	}
 	s.scheduleAfter(c.process, 2*c.latency, func() {
 		if n.isStopped {
+			c.recordRefusal(n)
 			s.scheduleAfter(c.process, c.schedule.EndAttempt(c.readClock(), false), c.dialNode)
 			return
 		}
@@ -91,6 +95,12 @@ func (c *controller) dialNode() {
 		}
 		c.callSite(func(now site.Time) { c.logic.HandleConnect(now, c.connection) })
 	})
+}
+
+func (c *controller) recordRefusal(n *node) {
+	if c.schedule.RecordRefusal(c.readClock(), n.address) {
+		c.callSite(c.logic.KeepSetpoint)
+	}
 }
 
 func (c *controller) endConnection() {

@@ -66,7 +66,7 @@ type Envelope struct {
 	Floors Floors
 	// Power bounds the battery's power during the lease.
 	Power PowerRange
-	// Setpoint is the requested battery power. It ends with the lease.
+	// Setpoint is the requested battery power. It ends with the lease, and is suspended after SetpointTimeout without contact.
 	Setpoint units.Watts
 	// FallbackPower bounds the battery's power after the lease ends.
 	FallbackPower PowerRange

@@ -13,6 +13,9 @@ const (
 	RenewalInterval = 5 * time.Second
 	// ReportInterval is the period of a site's reports and of its control tick.
 	ReportInterval = 2 * time.Second
+	// SetpointTimeout is the time after its last answered report at which a site's battery leaves the setpoint,
+	// whether the controller is cut off, paused or killed. See journal/silent-site-dispatch.md.
+	SetpointTimeout = 2 * ReportInterval
 	// ExpiryWait is the time after a replica first applies an anchor at which the lease has surely expired (L3).
 	ExpiryWait = Duration + Duration/driftDivisor + expiryGuard
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/contact"
 	"zephra.example/zephra/internal/dispatch"
 	"zephra.example/zephra/internal/escrow"
 	"zephra.example/zephra/internal/fleet"
@@ -18,6 +19,9 @@ const sustainHorizon = time.Minute
 // slowRoundTripMargin is the round trip, beyond twice the fleet's shortest, from which a site is slow.
 // It grows with the fleet like the answer timeout, because a round trip includes the queues of a fan-out.
 const slowRoundTripMargin = 250 * time.Millisecond
+
+// outageGracePeriod is the mean time for which a site that is still without a session keeps its setpoint after an outage of the center.
+const outageGracePeriod = 3 * time.Second
 
 // dispatchBuffers are reused between rounds.
 type dispatchBuffers struct {
@@ -58,10 +62,11 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 				l.applySchedule(view, index, command.Time, &sites[index])
 			}
 		} else {
-			power = l.predictPower(view, index)
+			var setpoint units.Watts
+			power, setpoint = l.planSilentSite(view, index)
 			fixed := lease.PowerRange{Min: power, Max: power}
 			sites[index] = dispatch.Site{Region: row.Region, Available: fixed, Sustained: fixed, Current: power}
-			reverted.Add(index, l.revertEnvelope(view, index, command))
+			reverted.Add(index, setpoint)
 		}
 		command.RegionPower[row.Region] += power
 	}
@@ -96,49 +101,45 @@ func describeResponsiveSite(view *View, index units.SiteIndex) dispatch.Site {
 	return dispatch.Site{Region: row.Region, Available: available, Sustained: sustained, Current: site.Setpoint}
 }
 
-// predictPower returns the power of a site that takes no new setpoint. It follows its last
-// acknowledged envelope until the lease ends or the battery reaches a limit.
-func (l *leader) predictPower(view *View, index units.SiteIndex) units.Watts {
-	row, record := &l.State.Ledger.Rows[index], &view.Records[index]
-	if !record.IsKnown() {
-		if row.State == escrow.Leased && view.Now < lease.ComputeEnd(l.anchorAppliedAt[index], lease.Duration) {
-			return l.State.Sites[index].Setpoint
-		}
-		return 0
+// planSilentSite returns the expected power of a site that takes no new setpoint, and the setpoint to save for it.
+// That is the last acknowledged one, so the site behaves as predicted whether or not envelopes still reach it.
+// It is zero once the site has surely suspended it, so the site returns without power that others have taken over.
+func (l *leader) planSilentSite(view *View, index units.SiteIndex) (power, setpoint units.Watts) {
+	record, saved, electedAt := &view.Records[index], l.State.Sites[index].Setpoint, l.allocation.electedAt
+	// No leader saved zero after this silence, so the center was down and the site has kept its setpoint.
+	followsOutage := saved != 0 && record.ReportedAt.Add(lease.SetpointTimeout) < electedAt && view.Now.Sub(electedAt) < outageGracePeriod
+	switch {
+	case followsOutage && l.State.Ledger.Rows[index].State == escrow.Leased && view.Now < lease.ComputeEnd(l.anchorAppliedAt[index], lease.Duration):
+		return saved, saved
+	case !record.IsKnown():
+		return 0, 0
+	case record.HasLease(view.Now) && view.Now.Sub(record.ReportedAt) < contact.Timeout:
+		setpoint = record.Status.Setpoint
 	}
-	return view.PredictPower(index)
+	return view.PredictPower(index), setpoint
 }
 
 // PredictPower extrapolates the power of a site from its last status, which must be known.
 func (v *View) PredictPower(index units.SiteIndex) units.Watts {
 	row, record := &v.State.Ledger.Rows[index], &v.Records[index]
 	status, age := &record.Status, v.Now.Sub(record.SampledAt)
-	headroom := status.Charge - status.RestLevel // Floors that were saved since have not reached the site.
+	headroom, freeCapacity := status.Charge-status.RestLevel, row.Capacity-status.Charge // Floors that were saved since have not reached the site.
+	power := status.Power
+	if v.Now.Sub(record.ReportedAt) >= lease.SetpointTimeout || !record.HasLease(v.Now) {
+		power = status.Available.Clamp(0)
+	}
+	if power < 0 && power == status.Available.Max && headroom < 0 { // The site recharges to its rest level in every mode (S2).
+		if float64(-power)*v.State.Economics.GetTerms(index).Efficiency < float64(min(-headroom, freeCapacity).Over(age)) {
+			return power
+		}
+		return 0
+	}
 	switch {
-	case status.Available.Max < 0 && status.Available.Max > headroom.Over(age) && !record.HasLease(v.Now):
-		return status.Available.Max // The site recharges toward its floor in every mode (S2).
 	case !record.HasLease(v.Now):
 		return v.predictFallbackPower(index, status, max(headroom, 0).Over(age))
-	case record.Disconnected && age > 2*lease.ReportInterval && status.Available.Max >= 0:
-		return 0 // A closed connection is taken as a killed controller, whose command has timed out.
-	case status.Power > max(headroom, 0).Over(age), -status.Power > (row.Capacity - status.Charge).Over(age):
+	case power > max(headroom, 0).Over(age), -power > freeCapacity.Over(age):
 		return 0
 	default:
-		return status.Power
+		return power
 	}
-}
-
-// revertEnvelope makes an unresponsive site's envelope equal to the last one that it acknowledged, and
-// returns that setpoint. The site then behaves as predicted whether or not envelopes still reach it.
-func (l *leader) revertEnvelope(view *View, index units.SiteIndex, command *fleet.Command) units.Watts {
-	site, record := &l.State.Sites[index], &view.Records[index]
-	switch {
-	case !record.IsKnown():
-		return l.predictPower(view, index)
-	case !record.HasLease(view.Now) || record.Status.Anchor.BootID != site.Anchor.BootID:
-		return 0
-	case record.Status.LeaseSequence < site.Anchor.Sequence:
-		command.Renewals.Add(index, lease.Anchor{BootID: site.Anchor.BootID, Sequence: record.Status.LeaseSequence})
-	}
-	return record.Status.Setpoint
 }

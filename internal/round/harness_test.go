@@ -25,6 +25,7 @@ const (
 type idealSite struct {
 	status     wire.Status
 	reportedAt units.Instant
+	answeredAt units.Instant
 	isCut      bool
 	roundTrip  time.Duration
 }
@@ -124,6 +125,7 @@ func (f *testFleet) advanceTime(duration time.Duration) {
 			if site := &f.sites[index]; f.now.Sub(site.reportedAt) >= lease.ReportInterval {
 				site.reportedAt = f.now
 				f.sendStatus(index, func(status *wire.Status) {
+					site.answeredAt = f.now
 					status.Anchor = lease.Anchor{BootID: 1, Sequence: status.Anchor.Sequence + 1}
 				})
 			}
@@ -162,7 +164,7 @@ func (f *testFleet) assertPower(siteCount int, expected units.Watts) {
 	f.t.Helper()
 	var actual units.Watts
 	for _, site := range f.sites[:siteCount] {
-		if f.now < site.status.LeaseEnd {
+		if f.now < min(site.status.LeaseEnd, site.answeredAt.Add(lease.SetpointTimeout)) {
 			actual += site.status.Power
 		}
 	}

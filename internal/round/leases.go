@@ -35,13 +35,11 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 		hasNewAnchor := !isSameBoot || status.Anchor.Sequence > row.Anchor.Sequence
 		isReturning := !isSameBoot || row.State != escrow.Leased || status.Mode != wire.ModeLeased || anchorAge > 2*lease.RenewalInterval
 		isDue := anchorAge >= renewalAge && len(command.Renewals) < renewalBudget || anchorAge >= maxRenewalAge
-		// A late answer made dispatch revert the last renewal. The site must not wait a second interval.
-		isReverted := row.State == escrow.Leased && isSameBoot && l.State.Sites[site].Anchor.Sequence < min(row.Anchor.Sequence, status.Anchor.Sequence)
 		isLeaseResumed := false
 		switch {
 		case row.State == escrow.Retired:
 			continue
-		case (isReverted || hasNewAnchor && (isReturning || isDue)) && l.isResponsive(view, site):
+		case hasNewAnchor && (isReturning || isDue) && l.isResponsive(view, site):
 			command.Renewals.Add(site, status.Anchor)
 			if row.AwaitsFloors {
 				command.Adoptions.Add(site, l.getEnforcedFloors(row, status))

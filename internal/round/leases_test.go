@@ -48,17 +48,11 @@ func TestUnknownChargeConfirmsNoRaise(t *testing.T) {
 	require.Equal(t, units.KilowattHour, row.Confirmed)
 }
 
-func TestRevertedRenewalIsRepeatedAsSoonAsTheSiteAnswers(t *testing.T) {
+func TestLateAcknowledgementDoesNotRevertARenewal(t *testing.T) {
 	f := newTestFleet(t)
 	f.advanceTime(2 * time.Second)
-	row, site := &f.State.Ledger.Rows[0], &f.State.Sites[0]
 	f.setCut(1, true)
 	f.commitCommand(&fleet.Command{Renewals: fleet.SiteValues[lease.Anchor]{{Site: 0, Value: f.sites[0].status.Anchor}}})
 	f.advanceTime(500 * time.Millisecond)
-	require.Less(t, site.Anchor.Sequence, row.Anchor.Sequence)
-
-	f.setCut(1, false)
-	f.sendStatus(0, func(status *wire.Status) { status.Version = f.State.Version })
-	f.advanceTime(2 * testStep)
-	require.Equal(t, row.Anchor.Sequence, f.sites[0].status.LeaseSequence)
+	require.Equal(t, f.sites[0].status.Anchor, f.State.Sites[0].Anchor)
 }

@@ -40,6 +40,11 @@ type controller struct {
 	mode     wire.Mode
 	envelope lease.Envelope
 	leaseEnd units.Instant
+	// reportedAt is the time of the step that produces the newest reading.
+	reportedAt units.Instant
+	// contactEnd is the time from which the setpoint is suspended. isSuspended is the result of the newest step.
+	contactEnd  units.Instant
+	isSuspended bool
 	// reports holds the live reports of the last lease.Duration, oldest first.
 	reports         []sentReading
 	readingSequence uint64
@@ -61,6 +66,7 @@ func (c *controller) getGoal() goal {
 	return goal{
 		hasFloor: c.mode != wire.ModeHold, floor: c.envelope.Floors.Total(),
 		setpoint: c.envelope.Setpoint, power: c.envelope.Power, leaseEnd: c.leaseEnd,
+		isSuspended: c.isSuspended, commandEnd: c.reportedAt.Add(lease.SetpointTimeout),
 		fallbackPower: c.envelope.FallbackPower, meter: c.envelope.Meter,
 	}
 }
@@ -71,7 +77,14 @@ func (c *controller) runStep(now Time, mustRewrite bool) {
 		c.mode = wire.ModeFallback
 		c.record(history.Record{Fallback: &history.Fallback{}})
 	}
+	c.isSuspended = c.mode == wire.ModeLeased && now.Instant >= c.contactEnd
 	c.regulator.runStep(now, c.getGoal(), mustRewrite)
+}
+
+// extendContact records an answer to the newest report. A late answer counts for receiptTimeout, which
+// covers the jitter of a slow link.
+func (c *controller) extendContact(now units.Instant) {
+	c.contactEnd = max(c.reportedAt.Add(lease.SetpointTimeout), now.Add(receiptTimeout))
 }
 
 // acceptEnvelope replaces the envelope if L1 and L2 permit it. The next runStep acts on its setpoint.
@@ -157,10 +170,13 @@ func (c *controller) getFlags() wire.Flags {
 	return c.regulator.getFlags()
 }
 
-// limitDeadline returns the earliest of deadline, the end of the lease and the end of a running command.
+// limitDeadline returns the earliest of deadline and the ends of the lease, of contact and of a running command.
 func (c *controller) limitDeadline(deadline units.Instant) units.Instant {
 	if c.mode == wire.ModeLeased {
 		deadline = min(deadline, c.leaseEnd)
+		if !c.isSuspended {
+			deadline = min(deadline, c.contactEnd)
+		}
 	}
 	if command := c.regulator.command; command.Power != 0 {
 		deadline = min(deadline, command.GetEnd())

@@ -30,6 +30,10 @@ type goal struct {
 	setpoint units.Watts
 	power    lease.PowerRange
 	leaseEnd units.Instant
+	// isSuspended replaces setpoint with the allowed power that is nearest to zero.
+	isSuspended bool
+	// commandEnd is the time at which the center expects the power to end if it receives no further report.
+	commandEnd units.Instant
 	// fallbackPower applies from leaseEnd.
 	fallbackPower lease.PowerRange
 	meter         lease.MeterLimits
@@ -42,7 +46,7 @@ func (g goal) getMaxTimeout(now units.Instant, isForced bool) time.Duration {
 	case isForced && g.meter == (lease.MeterLimits{}):
 		return maxRechargeTimeout
 	case !isForced && now < g.leaseEnd:
-		return min(CommandTimeout, g.leaseEnd.Sub(now))
+		return min(CommandTimeout, g.leaseEnd.Sub(now), max(g.commandEnd.Sub(now), lease.ReportInterval))
 	}
 	return CommandTimeout
 }
@@ -150,7 +154,7 @@ func (r *regulator) updateRecharge(restLevel units.WattHours) {
 
 // selectPower solves the constraints. isForced is true if recharge overrides the setpoint.
 func (r *regulator) selectPower(now units.Instant, target goal, restLevel units.WattHours) (power units.Watts, isForced bool) {
-	constraints := make([]constraint, 0, 10)
+	constraints := make([]constraint, 0, 11)
 	if !r.isChargeValid() {
 		constraints = append(constraints, constraint{name: wire.LimitUnknownCharge})
 	}
@@ -172,7 +176,11 @@ func (r *regulator) selectPower(now units.Instant, target goal, restLevel units.
 	}
 	r.refillLevel = 0
 	constraints = append(constraints, constraint{wire.LimitPower, target.power})
-	r.available, r.limit = solveConstraints(appendImportLimit(constraints, wire.LimitDemand, target.meter.Demand, r.load), target.setpoint)
+	constraints = appendImportLimit(constraints, wire.LimitDemand, target.meter.Demand, r.load)
+	if target.isSuspended {
+		constraints = append(constraints, constraint{name: wire.LimitNoContact})
+	}
+	r.available, r.limit = solveConstraints(constraints, target.setpoint)
 	return r.available.Clamp(target.setpoint), r.limit == wire.LimitRecharge
 }
 
@@ -244,8 +252,8 @@ func (r *regulator) updateHeld(command device.Command, target goal) {
 // isCommandReusable reports whether the present command can stand in for next until the next tick.
 func (r *regulator) isCommandReusable(next device.Command) bool {
 	isRecent := next.IssuedAt.Sub(r.command.IssuedAt) < lease.ReportInterval
-	hasSameLimit := next.GetEnd() == r.command.GetEnd() || next.Timeout == r.command.Timeout
-	return isRecent && hasSameLimit && next.Timeout >= CommandTimeout && next.Power == r.command.Power && next.MinimumReserve == r.command.MinimumReserve
+	hasSameLimit := next.GetEnd() == r.command.GetEnd() || next.Timeout == r.command.Timeout && next.Timeout >= CommandTimeout
+	return isRecent && hasSameLimit && next.Power == r.command.Power && next.MinimumReserve == r.command.MinimumReserve
 }
 
 func (r *regulator) writeCommand(command device.Command) {

@@ -78,6 +78,13 @@ func convertRefusal(refusal *wire.Refusal) error {
 // HandleDisconnect ends the session. The lease continues.
 func (s *Site) HandleDisconnect() { s.session = nil }
 
+// KeepSetpoint postpones the suspension of a running setpoint, as a Receipt does. The lease still limits it.
+func (s *Site) KeepSetpoint(now Time) {
+	if !s.controller.isSuspended {
+		s.controller.extendContact(now.Instant)
+	}
+}
+
 // HandleMessage processes a message of the current connection. It ignores messages after Abort.
 func (s *Site) HandleMessage(now Time, message wire.Message) {
 	if s.session == nil {
@@ -103,7 +110,9 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 		s.session.probeToken = message.Token
 	case *wire.Receipt:
 		s.handleReceipt(now, message)
-		return nil
+		if !s.controller.isSuspended {
+			return nil
+		}
 	case *wire.Refusal:
 		return convertRefusal(message)
 	default:
@@ -127,6 +136,8 @@ func (s *Site) handleWelcome(now Time, message wire.Message) error {
 	s.session.welcomedAt, s.session.clusterID = now.Instant, welcome.ClusterID
 	s.session.roundTrip = now.Instant.Sub(s.session.helloSentAt)
 	s.session.echo = lease.Echo{Stamp: welcome.Stamp, ReceivedAt: now.Instant}
+	s.controller.reportedAt = now.Instant
+	s.KeepSetpoint(now) // A suspended setpoint waits for the first Receipt, which follows the newest envelope.
 	s.controller.runStep(now, false)
 	s.reportReading()
 	s.continueBacklog()
@@ -134,6 +145,7 @@ func (s *Site) handleWelcome(now Time, message wire.Message) error {
 }
 
 func (s *Site) handleReceipt(now Time, receipt *wire.Receipt) {
+	s.controller.extendContact(now.Instant)
 	if since := s.session.unansweredSince; since != 0 {
 		s.session.roundTrip = min(s.session.roundTrip, now.Instant.Sub(since))
 	}

@@ -59,12 +59,13 @@ func (s *Site) HandleTimer(now Time) {
 	if now.Instant < s.GetDeadline() {
 		return
 	}
-	isTick := now.Instant >= s.nextTick
-	s.controller.runStep(now, isTick)
-	if !isTick {
+	if now.Instant < s.nextTick {
+		s.controller.runStep(now, false)
 		s.sendStatus()
 		return
 	}
+	s.controller.reportedAt = now.Instant
+	s.controller.runStep(now, true)
 	// Ticks that a pause skipped are not made up, and the phase stays.
 	s.nextTick = now.Instant.Add(lease.ReportInterval - now.Instant.Sub(s.nextTick)%lease.ReportInterval)
 	s.tickSession(now)

@@ -54,6 +54,7 @@ func (s *search) startAttempt(ctx context.Context, a *attempt) {
 		if a.err = s.runAttempt(attemptContext, a); a.err != nil && a.connection != nil {
 			a.connection.Abort(a.err)
 		}
+		a.isRefused = a.err != nil && attemptContext.Err() == nil && (a.isConnected.Load() || isConnectionRefused(a.err))
 		select {
 		case s.finished <- a:
 		case <-ctx.Done():
@@ -65,6 +66,9 @@ func (s *search) startAttempt(ctx context.Context, a *attempt) {
 }
 
 func (s *search) handleFailure(failed *attempt) {
+	if failed.isRefused && s.schedule.RecordRefusal(clock.Now(), failed.nodeIndex) {
+		s.callSite(func(now site.Time) { s.site.KeepSetpoint(now) })
+	}
 	if len(s.pending) > 0 && failed == s.pending[len(s.pending)-1] {
 		s.logFailure(failed.nodeIndex, failed.err)
 		s.nextAttempt.Reset(s.schedule.EndAttempt(clock.Now(), failed.isConnected.Load()))

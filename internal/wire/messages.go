@@ -35,6 +35,7 @@ const (
 	LimitImport
 	LimitExport
 	LimitDemand
+	LimitNoContact
 )
 
 // Flags mark the quality of a reading and the condition of its site.
