@@ -51,7 +51,7 @@ func ComputeEarnings(inputs *Inputs, month time.Time, readUsage telemetry.UsageR
 					site: site.Index, monthStart: fleet.UnixMilli(start.UnixMilli()), monthEnd: fleet.UnixMilli(end.UnixMilli()),
 				}
 				if len(intervals) > 0 {
-					results[position].settleUsage(calendar.Slice(findSlot(start, intervals[0]), findSlot(start, intervals[len(intervals)-1])+1), intervals, &memory)
+					results[position].settleUsage(site, calendar.Slice(findSlot(start, intervals[0]), findSlot(start, intervals[len(intervals)-1])+1), intervals, &memory)
 				}
 			}
 			return nil
@@ -67,13 +67,13 @@ type settlementMemory struct {
 }
 
 // settleUsage takes a calendar that runs from the first to the last of intervals.
-func (e *Earnings) settleUsage(calendar planner.Calendar, intervals []telemetry.IntervalUsage, memory *settlementMemory) {
+func (e *Earnings) settleUsage(site *Site, calendar planner.Calendar, intervals []telemetry.IntervalUsage, memory *settlementMemory) {
 	start, slotCount := calendar.Intervals[0].Start, len(calendar.Intervals)
 	memory.powersKW = append(memory.powersKW[:0], make([]float64, 2*slotCount)...)
 	loadKW, batteryKW := memory.powersKW[:slotCount], memory.powersKW[slotCount:]
 	for _, usage := range intervals {
 		slot := findSlot(start, usage)
-		loadKW[slot], batteryKW[slot] = convertUsage(usage)
+		loadKW[slot], batteryKW[slot] = site.convertUsage(usage)
 		e.Energy.Charged += usage.Charged
 		e.Energy.Discharged += usage.Discharged
 	}

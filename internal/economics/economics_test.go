@@ -118,6 +118,20 @@ func TestEnergyEarnsSavingsOrRevenueButNotBoth(t *testing.T) {
 	}
 }
 
+func TestEnergyOfAGapSetsNoDemandPeak(t *testing.T) {
+	inputs := newInputs(1)
+	sites, err := ComputeEarnings(inputs, testTime, newReader(inputs, func(start time.Time) (int64, int64) {
+		if start.Day() == 12 {
+			return -1, 0
+		}
+		// The first reading after the gap brings the 300 kWh that the 200 kW battery charged during it.
+		return 100, map[string]int64{"07-13 00:00": -3600}[start.Format("01-02 15:04")]
+	}))
+	require.NoError(t, err)
+	require.Equal(t, 300*units.KilowattHour, sites[0].Energy.Charged-sites[0].Energy.Discharged)
+	require.InDelta(t, sites[0].BillWithoutBattery, sites[0].BillWithBattery, 1e-6)
+}
+
 // BenchmarkFleet times 4,000 sites at the end of a month. The reader returns intervals from memory.
 func BenchmarkFleet(b *testing.B) {
 	inputs := newInputs(4000)

@@ -25,6 +25,8 @@ const (
 	readingsPerInterval = int64(telemetry.TotalInterval / lease.ReportInterval)
 	// minCompleteCount is the number of readings from which their mean stands for a whole interval.
 	minCompleteCount = readingsPerInterval * 9 / 10
+	// maxOverload is a ratio of mean power to rated power that no battery reaches, with the errors of its meter and clock.
+	maxOverload = 1.2
 	// sitesPerTask is the number of sites that one goroutine processes.
 	sitesPerTask = 64
 )
@@ -151,12 +153,16 @@ func (i *Inputs) processGroups(prepare func(*group) (process func(positions []in
 }
 
 // convertUsage returns an interval's mean powers. Time without readings has neither load nor battery power.
-func convertUsage(usage telemetry.IntervalUsage) (loadKW, batteryKW float64) {
+func (s *Site) convertUsage(usage telemetry.IntervalUsage) (loadKW, batteryKW float64) {
 	count := usage.Load.Count
 	if count < minCompleteCount {
 		count = readingsPerInterval
 	}
-	return usage.Load.Sum.KW() / float64(count), (usage.Discharged - usage.Charged).KWh() / telemetry.TotalInterval.Hours()
+	batteryKW = (usage.Discharged - usage.Charged).KWh() / telemetry.TotalInterval.Hours()
+	if math.Abs(batteryKW) > maxOverload*s.RatedPower.KW() {
+		batteryKW = 0 // The interval holds the energy of a preceding gap, which would set a false demand peak.
+	}
+	return usage.Load.Sum.KW() / float64(count), batteryKW
 }
 
 // findSlot returns the index of usage in a calendar of telemetry intervals from start.

@@ -84,7 +84,7 @@ func (r *Replanner) ComputeSchedules(ctx context.Context, inputs *Inputs, readUs
 					*memory = siteMemory{tariffSource: source, timeZone: zone}
 				}
 				if memory.readUntil.Before(pastEnd) {
-					if err := memory.observeUsage(site.Index, getPast(), inputs.Time, readUsage); err != nil {
+					if err := memory.observeUsage(site, getPast(), inputs.Time, readUsage); err != nil {
 						return fmt.Errorf("read the usage of site %q: %w", site.ID, err)
 					}
 				}
@@ -109,11 +109,11 @@ func (g *group) buildHorizon(now time.Time) planner.Calendar {
 }
 
 // observeUsage adds the unread part of past to the history.
-func (m *siteMemory) observeUsage(site units.SiteIndex, past planner.Calendar, now time.Time, readUsage telemetry.UsageReader) error {
+func (m *siteMemory) observeUsage(site *Site, past planner.Calendar, now time.Time, readUsage telemetry.UsageReader) error {
 	start := past.Intervals[0].Start
 	unread := newTimeRange(start, start.Add(historyLength))
 	unread.FromUnixMilli = max(unread.FromUnixMilli, m.readUntil.UnixMilli())
-	intervals, err := readUsage(site, unread, nil)
+	intervals, err := readUsage(site.Index, unread, nil)
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func (m *siteMemory) observeUsage(site units.SiteIndex, past planner.Calendar, n
 			continue
 		}
 		slot := findSlot(start, usage)
-		loadKW, batteryKW := convertUsage(usage)
+		loadKW, batteryKW := site.convertUsage(usage)
 		m.history.Observe(past, slot, loadKW, batteryKW)
 		if !m.readUntil.IsZero() && past.Intervals[slot].Start.After(m.observedUntil) {
 			m.rereadAt = now.Add(backlogDelay)
