@@ -76,7 +76,7 @@ To confirm that the second checker can fail, one passing history was mutated in 
 | P5 | Zero staleness for a stored reading; for live readings |
 | P6 | A duplicated reading; a lost reading; a doubled energy total |
 
-It missed zero staleness in the fleet summary, which the built-in checker does not bound either. An additional check
+It missed zero staleness in the fleet summary, which the built-in checker did not bound either ([it does now](code-review.md)). An additional check
 compared that value with the time since sites lost contact: none of 1,621 replies understated it, and with the value
 set to zero all 268 replies of one run failed.
 
