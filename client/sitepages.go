@@ -1,9 +1,7 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -11,60 +9,56 @@ import (
 
 const (
 	// bulkPageSize is the number of sites in each request of ListAllSites.
-	bulkPageSize = 5_000
-	// maxConcurrentDecodes bounds the pages that ListAllSites decodes at once. A further page waits.
-	maxConcurrentDecodes = 4
+	bulkPageSize = 2_000
+	// maxConcurrentPages bounds the requests that ListAllSites has in flight.
+	maxConcurrentPages = 4
 )
 
 // ListAllSites returns every site that matches query, from query.PageToken on, and ignores query.Limit.
-// It decodes each page while it requests the next. The pages are separate reads, not one snapshot.
+// It requests several pages at once. The pages are separate reads, not one snapshot.
 func (c *Client) ListAllSites(ctx context.Context, query SiteQuery) (SitePage, error) {
-	var pages []*SitePage
-	var decoders errgroup.Group
-	decoders.SetLimit(maxConcurrentDecodes)
 	query.Limit = bulkPageSize
-	for len(pages) == 0 || query.PageToken != "" {
-		r := newSitesRequest(query)
-		data, failure := c.sendWithRetries(ctx, r)
-		if failure != nil {
-			return SitePage{}, failure
+	return collectPages(query.PageToken, func(token string) (SitePage, error) {
+		pageQuery := query
+		pageQuery.PageToken = token
+		return c.ListSites(ctx, pageQuery)
+	})
+}
+
+func collectPages(firstToken string, getPage func(token string) (SitePage, error)) (SitePage, error) {
+	var result SitePage
+	var sitesByPage [][]Site
+	for tokens := []string{firstToken}; len(sitesByPage) == 0 || tokens[0] != ""; {
+		pages, err := getPages(tokens, getPage)
+		if err != nil {
+			return SitePage{}, err
 		}
-		page := new(SitePage)
-		pages = append(pages, page)
-		decoders.Go(func() error { return decodeResponse(r, data, page) })
-		var err error
-		if query.PageToken, err = readNextPageToken(data); err != nil {
-			return SitePage{}, wrapDecodeError(r, err)
+		for index, page := range pages {
+			sitesByPage, result.MatchCount = append(sitesByPage, page.Sites), page.MatchCount
+			// If the matches have changed since tokens was read, the later pages would repeat or skip sites.
+			if index == len(pages)-1 || page.NextPageToken != tokens[index+1] {
+				tokens = append([]string{page.NextPageToken}, page.LaterPageTokens...)
+				break
+			}
 		}
 	}
-	if err := decoders.Wait(); err != nil {
-		return SitePage{}, err
-	}
-	sitesByPage := make([][]Site, len(pages))
-	for index, page := range pages {
-		sitesByPage[index] = page.Sites
-	}
-	result := *pages[len(pages)-1]
-	if len(pages) > 1 { // Concat would turn an empty list into nil, which encodes as null.
-		result.Sites = slices.Concat(sitesByPage...)
+	if result.Sites = slices.Concat(sitesByPage...); result.Sites == nil {
+		result.Sites = []Site{} // nil would encode as null.
 	}
 	return result, nil
 }
 
-// readNextPageToken reads the JSON object in data only as far as next_page_token. It returns "" if that is absent.
-func readNextPageToken(data []byte) (pageToken string, err error) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	_, err = decoder.Token() // The opening brace.
-	for err == nil && decoder.More() {
-		var name json.Token
-		if name, err = decoder.Token(); err != nil {
-			break
-		}
-		if name == "next_page_token" {
-			err = decoder.Decode(&pageToken)
-			break
-		}
-		err = decoder.Decode(new(json.RawMessage))
+func getPages(tokens []string, getPage func(token string) (SitePage, error)) ([]SitePage, error) {
+	pages := make([]SitePage, len(tokens))
+	requests, failed := errgroup.WithContext(context.Background())
+	requests.SetLimit(maxConcurrentPages)
+	for index, token := range tokens {
+		requests.Go(func() (err error) {
+			if failed.Err() == nil {
+				pages[index], err = getPage(token)
+			}
+			return err
+		})
 	}
-	return pageToken, err
+	return pages, requests.Wait()
 }

@@ -1,40 +1,26 @@
 package client
 
 import (
-	"encoding/json"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestNextPageTokenIsFoundAtAnyPosition(t *testing.T) {
-	for body, expected := range map[string]string{
-		`{"next_page_token":"7","sites":[]}`:                         "7",
-		`{"sites":[{"id":"next_page_token"}],"next_page_token":"7"}`: "7",
-		`{"sites":[{"next_page_token":"7"}],"match_count":1}`:        "",
-	} {
-		actual, err := readNextPageToken([]byte(body))
-		require.NoError(t, err, body)
-		require.Equal(t, expected, actual, body)
+func TestOutdatedPageTokensNeitherRepeatNorSkipSites(t *testing.T) {
+	// Site 4 starts to match after the first page, and site 7 stops after the second.
+	pages := map[string]SitePage{
+		"":  {Sites: []Site{{Weight: 1}, {Weight: 2}}, NextPageToken: "3", LaterPageTokens: []string{"6", "8"}},
+		"3": {Sites: []Site{{Weight: 3}, {Weight: 4}}, NextPageToken: "5", LaterPageTokens: []string{"7"}},
+		"5": {Sites: []Site{{Weight: 5}, {Weight: 6}}, NextPageToken: "8"},
+		"6": {Sites: []Site{{Weight: 6}, {Weight: 7}}, NextPageToken: "8"},
+		"7": {Sites: []Site{{Weight: 8}}},
+		"8": {Sites: []Site{{Weight: 8}}},
 	}
-	for _, body := range []string{``, `{"sites":[`, `{"next_page_token":7}`} {
-		_, err := readNextPageToken([]byte(body))
-		require.Error(t, err, body)
-	}
-}
+	result, err := collectPages("", func(token string) (SitePage, error) { return pages[token], nil })
+	require.NoError(t, err)
+	require.Equal(t, SitePage{Sites: []Site{{Weight: 1}, {Weight: 2}, {Weight: 3}, {Weight: 4}, {Weight: 5}, {Weight: 6}, {Weight: 8}}}, result)
 
-func FuzzReadNextPageToken(f *testing.F) {
-	f.Add([]byte(`{"sites":[{"id":"a"}],"next_page_token":"7"}`))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = readNextPageToken(data) // Arbitrary data must not cause a panic.
-		var page SitePage
-		if json.Unmarshal(data, &page) != nil {
-			return
-		}
-		if encoded, err := json.Marshal(page); err == nil {
-			actual, err := readNextPageToken(encoded)
-			require.NoError(t, err)
-			require.Equal(t, page.NextPageToken, actual)
-		}
-	})
+	_, err = collectPages("", func(token string) (SitePage, error) { return pages[token], map[string]error{"5": io.EOF}[token] })
+	require.ErrorIs(t, err, io.EOF)
 }

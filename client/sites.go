@@ -83,10 +83,10 @@ type SiteQuery struct {
 
 // SitePage is one page of sites, in the order in which they were added.
 type SitePage struct {
-	// NextPageToken is encoded first, so that ListAllSites finds it without scanning Sites.
-	NextPageToken string `json:"next_page_token,omitempty"`
-	Sites         []Site `json:"sites"`
-	MatchCount    int    `json:"match_count" doc:"Matching sites on all pages."`
+	NextPageToken   string   `json:"next_page_token,omitempty"`
+	LaterPageTokens []string `json:"later_page_tokens,omitempty" doc:"Tokens of some pages after the next, for concurrent requests. Use such a page only if its token is the next_page_token of the page before it."`
+	Sites           []Site   `json:"sites"`
+	MatchCount      int      `json:"match_count" doc:"Matching sites on all pages."`
 }
 
 // AddSitesRequest is the body of Client.AddSites.

@@ -30,7 +30,10 @@ func TestListAllSitesJoinsPagesInOrder(t *testing.T) {
 			require.Equal(t, sites[index*stride], site.SiteSpec)
 		}
 	}
-	page, err := operator.ListAllSites(t.Context(), client.SiteQuery{Search: "absent"})
+	page, err := operator.ListSites(t.Context(), client.SiteQuery{Region: "region-0", Limit: 1500, PageToken: "1"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"3002", "6002", "9002"}, append([]string{page.NextPageToken}, page.LaterPageTokens...))
+	page, err = operator.ListAllSites(t.Context(), client.SiteQuery{Search: "absent"})
 	require.NoError(t, err)
 	require.Equal(t, []client.Site{}, page.Sites)
 	_, err = operator.ListAllSites(t.Context(), client.SiteQuery{Region: "absent"})

@@ -36,6 +36,9 @@ func (s *Server) getSite(ctx context.Context, input *SitePath) (client.Site, err
 	})
 }
 
+// maxLaterPageCount bounds the pages that a client requests in vain when the matches change.
+const maxLaterPageCount = 11
+
 type listSitesInput struct {
 	Search string            `query:"search" maxLength:"64" doc:"Substring of the site ID, in any case."`
 	Region string            `query:"region" maxLength:"64"`
@@ -54,6 +57,7 @@ func (s *Server) listSites(ctx context.Context, input *listSitesInput) (client.S
 		if input.Region != "" && region < 0 {
 			return page, newRefusal(client.CodeNotFound, "region %q does not exist", input.Region)
 		}
+		laterCount := 0 // The matches after the first site of the next page.
 		for index := range view.State.Sites {
 			row := &view.State.Ledger.Rows[index]
 			if region >= 0 && row.Region != region ||
@@ -69,6 +73,10 @@ func (s *Server) listSites(ctx context.Context, input *listSitesInput) (client.S
 				page.Sites = append(page.Sites, convertSite(view, units.SiteIndex(index)))
 			case page.NextPageToken == "":
 				page.NextPageToken = strconv.Itoa(index)
+			case len(page.LaterPageTokens) < maxLaterPageCount:
+				if laterCount++; laterCount%input.Limit == 0 {
+					page.LaterPageTokens = append(page.LaterPageTokens, strconv.Itoa(index))
+				}
 			}
 		}
 		return page, nil

@@ -25,7 +25,9 @@ func newListSitesCommand() *cobra.Command {
 		if *listsAll {
 			return api.ListAllSites(ctx, query)
 		}
-		return api.ListSites(ctx, query)
+		page, err := api.ListSites(ctx, query)
+		page.LaterPageTokens = nil
+		return page, err
 	})
 }
 
