@@ -38,3 +38,27 @@ higher token would then pass a new check. Each leader starts from a random value
 - Sites that never connected do not count as silent. Otherwise importing 500 sites would block all lowerings.
 - The 5 s age of evidence is enforced up to the proposal (4 s). Raft cannot bound the time from proposal to commit;
   the client of such an entry sees `unknown`.
+
+## The probe interval in large fleets
+
+At 30 µs for each site, probes were 1.2 s apart at 40,000 sites, so consecutive lowerings missed the limit of 1 s for a command.
+The cost cannot be avoided: a wait of at most L needs every site probed once in each L.
+
+| Option | Result |
+| --- | --- |
+| A token bucket with the old sustained rate (reasoned only) | Quick for a few commands, and as slow as before for a script. |
+| A continuous sweep instead of bursts (reasoned only) | At equal load every request waits a whole sweep, even in an idle fleet. |
+| Carry the token in envelopes (reasoned only) | Free only while orders arrive several times a second, and it changes the site protocol. |
+| 10 µs for each site (cd105ed) | Measured below. |
+
+`benchmarks/steady-40000.yaml` for 60 s with one order and 20 reserve changes a second, on 32 idle cores; three alternating runs.
+The host was contended during the first run at 30 µs.
+
+| Interval for each site | Reserve change p99 (ms) | Its maximum | Delivery p99 | Apply p99 | Center cores |
+| --- | --- | --- | --- | --- | --- |
+| 30 µs | 1,556; 1,398; 1,372 | 1,620; 1,505; 1,563 | 372; 191; 159 | 288; 179; 169 | 5.31; 4.51; 4.09 |
+| 10 µs | 655; 621; 641 | 795; 659; 789 | 285; 181; 177 | 194; 172; 160 | 6.20; 5.62; 5.64 |
+
+I had left the interval alone because I expected probes to delay orders. These runs show no such delay. A likely reason is that an
+envelope and a pending probe share one write. The price is 1.1 cores, paid only while operators lower reserves without pause.
+The allocator's probes and repeated probes keep 30 µs, so background load is unchanged. Fleets of up to 5,000 sites are unaffected.
