@@ -12,11 +12,12 @@ import (
 
 	"zephra.example/zephra/internal/consensus"
 	"zephra.example/zephra/internal/consensus/logstore"
+	"zephra.example/zephra/internal/units"
 )
 
 func TestExportedFilesFormClusterWithEverySavedReading(t *testing.T) {
 	t.Parallel()
-	c, histories := startCluster(t, 0), generateHistories(20, 90)
+	c, histories := startCluster(t, 0), generateHistories(20, 91)
 	var archive bytes.Buffer
 	c.submitRange(gatewayID, Live, histories, 0, 30)()
 	_, err := c.services[1].ExportFiles(c.ctx, io.Discard)
@@ -36,12 +37,17 @@ func TestExportedFilesFormClusterWithEverySavedReading(t *testing.T) {
 	}
 	for id := range c.directories {
 		c.directories[id] = t.TempDir()
-		require.NoError(t, staged.WriteVoter(c.directories[id], consensus.Membership{Members: c.members}))
+		require.NoError(t, staged.WriteVoter(c.directories[id], consensus.Membership{Members: c.members, Removed: []units.NodeID{gatewayID}}))
 	}
 	for id := range c.directories {
 		c.startNode(id)
 	}
 	c.requireSaved(histories, 60)
+
+	// The batch of a removed node is not saved.
+	refused := newBatchWriter(batchHeader{origin: gatewayID})
+	refused.appendSubmission(0, histories[0][90:])
+	c.services[c.waitForLeader()].handlePayload(gatewayID, message{kind: messageProposal, entry: refused.data}.encode())
 	c.submitRange(1, Backlog, histories, 50, 90)()
 	c.requireSaved(histories, 90)
 }
