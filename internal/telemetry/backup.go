@@ -36,7 +36,7 @@ type fileSnapshot struct {
 	writeCheckpoint func() error
 }
 
-func (s *store) openFileSnapshot() fileSnapshot { return fileSnapshot{s, s.PrepareCheckpoint()} }
+func (s *store) openFileSnapshot() fileSnapshot { return fileSnapshot{s, s.prepareUrgentCheckpoint()} }
 
 // getBackupDirectory returns the directory that holds hard links to the tables during a backup.
 func (s *store) getBackupDirectory() string { return s.options.FS.PathJoin(s.directory, "backup") }

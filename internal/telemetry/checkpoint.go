@@ -44,6 +44,16 @@ func (s *store) PrepareCheckpoint() func() error {
 	}
 }
 
+// prepareUrgentCheckpoint is PrepareCheckpoint for a command that waits for the result. It saves about half of the time.
+func (s *store) prepareUrgentCheckpoint() func() error {
+	writeCheckpoint := s.PrepareCheckpoint()
+	return func() error {
+		s.isFlushUrgent.Store(true)
+		defer s.isFlushUrgent.Store(false)
+		return writeCheckpoint()
+	}
+}
+
 func (s *store) sealBuffer(target *snapshot) *sealedBuffer {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()

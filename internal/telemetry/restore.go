@@ -67,7 +67,7 @@ func StageVoter(workDirectory string, retention Retention) (*StagedStore, error)
 		if _, err := consensus.ReplayDirectory(workDirectory, stateMachine{opened, func(batchHeader) {}}); err != nil {
 			return err
 		}
-		return opened.PrepareCheckpoint()()
+		return opened.prepareUrgentCheckpoint()()
 	})
 }
 

@@ -25,6 +25,9 @@ type store struct {
 	retention Retention
 	readClock func() units.Instant
 
+	// isFlushUrgent selects fast compression for new level-0 tables. Compactions then rewrite them with zstd.
+	isFlushUrgent atomic.Bool
+
 	// commitMutex orders the commits of sealed buffers.
 	commitMutex sync.Mutex
 
@@ -60,12 +63,17 @@ type siteChanges struct {
 
 // openStore opens or creates the store in directory. options supplies the file system and the logger.
 func openStore(directory string, options *pebble.Options, retention Retention, readClock func() units.Instant) (*store, error) {
+	s := &store{directory: directory, options: options, retention: retention, readClock: readClock}
 	options.DisableWAL = true
 	options.Merger = totalMerger
 	options.CacheSize = 32 << 20
 	options.Levels[0].BlockSize = 32 << 10
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
-		return pebble.UniformDBCompressionSettings(sstable.ZstdCompression)
+		settings := pebble.UniformDBCompressionSettings(sstable.ZstdCompression)
+		if s.isFlushUrgent.Load() {
+			settings.Levels[0] = sstable.SnappyCompression
+		}
+		return settings
 	})
 	options.FormatMajorVersion = pebble.FormatVirtualSSTables
 	options.EnsureDefaults()
@@ -73,7 +81,8 @@ func openStore(directory string, options *pebble.Options, retention Retention, r
 	if err != nil {
 		return nil, fmt.Errorf("open telemetry store %s: %w", directory, err)
 	}
-	return &store{directory: directory, options: options, retention: retention, readClock: readClock, db: db}, nil
+	s.db = db
+	return s, nil
 }
 
 // Load implements consensus.StateMachine.
