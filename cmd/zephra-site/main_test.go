@@ -107,9 +107,9 @@ func TestWriteToReloadFIFOInjectsFaults(t *testing.T) {
 	f.waitForStatuses("shows the failure", func(status wire.Status) bool { return status.Flags&wire.FlagDeviceFault != 0 })
 }
 
-// relaySOCKS serves one SOCKS5 request for an IPv4 address, and connects it to nodeAddress.
-func relaySOCKS(socket net.Conn, nodeAddress string) error {
-	for _, reply := range [][]byte{{5, 0}, {5, 0, 0, 1, 0, 0, 0, 0, 0, 0}} {
+// answerSOCKS answers one SOCKS5 request for an IPv4 address with replyCode.
+func answerSOCKS(socket net.Conn, replyCode byte) error {
+	for _, reply := range [][]byte{{5, 0}, {5, replyCode, 0, 1, 0, 0, 0, 0, 0, 0}} {
 		if _, err := socket.Read(make([]byte, 64)); err != nil {
 			return err
 		}
@@ -117,13 +117,69 @@ func relaySOCKS(socket net.Conn, nodeAddress string) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// relaySOCKS serves one SOCKS5 request, and connects it to nodeAddress.
+func relaySOCKS(socket net.Conn, nodeAddress string) error {
+	if err := answerSOCKS(socket, 0); err != nil {
+		return err
+	}
 	node, err := net.Dial("tcp", nodeAddress)
 	if err != nil {
 		return err
 	}
-	go func() { _, _ = io.Copy(socket, node) }()
+	go func() {
+		_, _ = io.Copy(socket, node)
+		_ = socket.Close()
+	}()
 	_, err = io.Copy(node, socket)
 	return errors.Join(err, node.Close())
+}
+
+func TestSetpointContinuesOnlyWhileTheCenterRefusesTheSite(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		replyCode     byte
+		expectedLimit wire.Limit
+	}{
+		"node closes the connection": {0, wire.LimitNone},
+		"connection refused":         {5, wire.LimitNone},
+		"network unreachable":        {3, wire.LimitNoContact},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, 1)
+			var isDown, hasReturned atomic.Bool
+			var firstStatus atomic.Pointer[wire.Status]
+			f.config.Nodes = nil
+			f.addNode(func(socket net.Conn) error {
+				return f.serveMessages(socket, func(message wire.Message) error {
+					if report, isReport := message.(*wire.Report); isReport && hasReturned.Load() {
+						firstStatus.CompareAndSwap(nil, &report.Status)
+					}
+					if _, isStatus := message.(*wire.Status); isStatus && !hasReturned.Load() {
+						isDown.Store(true)
+						time.AfterFunc(lease.SetpointTimeout+time.Second, func() { hasReturned.Store(true); isDown.Store(false) })
+					}
+					if isDown.Load() {
+						return io.EOF
+					}
+					return nil
+				})
+			})
+			f.config.Sites[0].Proxy = f.startListener(func(socket net.Conn) error {
+				if isDown.Load() && test.replyCode != 0 {
+					return answerSOCKS(socket, test.replyCode)
+				}
+				return relaySOCKS(socket, f.config.Nodes[0])
+			})
+			f.startProcess()
+			f.waitUntil("the site reports after the outage", func() bool { return firstStatus.Load() != nil })
+			require.Equal(t, test.expectedLimit, firstStatus.Load().Limit)
+			require.Equal(t, testSetpoint, firstStatus.Load().Setpoint)
+		})
+	}
 }
 
 func TestUnansweredDialNeitherBlocksNorIsAbandoned(t *testing.T) {

@@ -146,6 +146,10 @@ func (r *deliveryRun) raiseReserves(chargeTime time.Duration) {
 }
 
 func (r *deliveryRun) startRecharge() {
+	for _, h := range r.affected {
+		terms := &fleet.TermsUpdate{Sites: []string{h.definition.ID}, Efficiency: new(h.battery.GetNameplate().Efficiency)}
+		r.submitChange(fleet.Change{Economics: &fleet.EconomicsUpdate{SetTerms: terms}})
+	}
 	r.raiseReserves(25 * time.Second)
 	r.runFor(3 * time.Second)
 }
@@ -172,8 +176,8 @@ func TestDeliveryDuringFaults(t *testing.T) {
 		{"uplink cut", 3 * time.Second, func(r *deliveryRun) { r.cutAffectedSites(deliveryPeriod, 0) }},
 		{"downlink cut", 3 * time.Second, func(r *deliveryRun) { r.cutAffectedSites(0, deliveryPeriod) }},
 		{"cut before the acknowledgement", commandTimeout, (*deliveryRun).cutBeforeAcknowledgement},
-		{"recharge ends during a cut", 10 * time.Second, func(r *deliveryRun) { r.startRecharge(); r.cutBothWays() }},
-		{"recharge ends during a pause", 10 * time.Second, func(r *deliveryRun) { r.startRecharge(); r.pauseControllers() }},
+		{"recharge ends during a cut", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.cutBothWays() }},
+		{"recharge ends during a pause", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.pauseControllers() }},
 		{"cut and killed leader", 3 * time.Second, func(r *deliveryRun) { r.cutBothWays(); r.stopVoters([]*voter{r.findLeader().voter}, false) }},
 		{"isolated minority", commandTimeout, (*deliveryRun).isolateMinority},
 		{"silent leader", 3 * time.Second, func(r *deliveryRun) { r.stopVoters([]*voter{r.findLeader().voter}, true) }},
