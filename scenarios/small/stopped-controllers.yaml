@@ -1,4 +1,4 @@
-# Long orders while 20% of the controllers are paused and a region's are killed. Their batteries keep running.
+# Long orders while 20% of the controllers are paused and a region's are killed.
 name: stopped-controllers
 seed: 703
 duration: 70s
