@@ -29,7 +29,7 @@ func BenchmarkMonthEarnings(b *testing.B) {
 	}
 	for index := range units.SiteIndex(*monthSiteCount) {
 		inputs.Saved.Terms = append(inputs.Saved.Terms, fleet.Terms{Tariff: "sample", TimeZone: examples.TimeZone})
-		inputs.Sites = append(inputs.Sites, economics.Site{Index: index})
+		inputs.Sites = append(inputs.Sites, economics.Site{Index: index, RatedPower: 200 * units.Kilowatt})
 	}
 	b.ReportAllocs()
 	for b.Loop() {
