@@ -19,7 +19,9 @@ const (
 	// enforcementTimeout is the default of --wait. It covers saving and a round trip to every connected site. A change
 	// that takes longer waits for charging, moving shares, a start time or a silent site, which can take hours.
 	enforcementTimeout = 700 * time.Millisecond
-	keyFlagName        = "idempotency-key"
+	// minPollTimeout lets a change whose saving took all of --wait still report its state.
+	minPollTimeout = 100 * time.Millisecond
+	keyFlagName    = "idempotency-key"
 )
 
 // ErrUnknownOutcome is wrapped by the error of a command whose change may or may not be saved.
@@ -49,11 +51,11 @@ func addKeyFlag(command *cobra.Command) *string {
 }
 
 func runChange(ctx context.Context, call invocation, givenKey string, waitTimeout time.Duration, submit action[client.Change]) error {
-	key, deadline := cmp.Or(givenKey, rand.Text()), time.Now().Add(waitTimeout)
+	key, start := cmp.Or(givenKey, rand.Text()), time.Now()
 	change, err := submit(client.WithIdempotencyKey(ctx, key), call.api, call.arguments)
 	switch failure, isAPIError := errors.AsType[*client.Error](err); {
 	case err == nil:
-		change = waitUntilEnforced(ctx, call.api, change, deadline)
+		change = waitUntilEnforced(ctx, call.api, change, max(waitTimeout-time.Since(start), min(waitTimeout, minPollTimeout)))
 	case isAPIError && failure.Outcome == client.OutcomeUnknown:
 		err = fmt.Errorf("%w (repeat the command with --idempotency-key %s): %w", ErrUnknownOutcome, key, err)
 	case isAPIError && len(failure.RefusedSites) > 1:
@@ -68,14 +70,14 @@ func runChange(ctx context.Context, call invocation, givenKey string, waitTimeou
 }
 
 // waitUntilEnforced returns the newest known state of change. A failed poll is ignored, because the change stays saved.
-func waitUntilEnforced(ctx context.Context, api *client.Client, change client.Change, deadline time.Time) client.Change {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+func waitUntilEnforced(ctx context.Context, api *client.Client, change client.Change, timeout time.Duration) client.Change {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for change.State != client.StateEnforced {
+	for delay := time.Duration(0); change.State != client.StateEnforced && ctx.Err() == nil; delay = pollInterval {
 		select {
 		case <-ctx.Done():
 			return change
-		case <-time.After(pollInterval):
+		case <-time.After(delay):
 		}
 		if newest, err := api.GetChange(ctx, change.Key); err == nil {
 			change = newest
