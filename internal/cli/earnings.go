@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/csv"
 	"io"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -50,8 +49,11 @@ func writeEarnings(output io.Writer, report client.EarningsReport) {
 	table.addRow("Readings", report.Coverage)
 	if len(report.Sites) > 0 {
 		table.addRow()
-		for _, row := range report.ListRows() {
-			table.addRow(strings.Join(row[1:], "\t"))
+		_ = table.Flush()
+		rows := report.ListRows()
+		for index, row := range rows {
+			rows[index] = row[1:] // The month is printed above.
 		}
+		writeRows(output, rows)
 	}
 }

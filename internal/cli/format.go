@@ -7,16 +7,22 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode/utf8"
 
 	"zephra.example/zephra/client"
 )
 
-const timestampLayout = "2006-01-02T15:04:05.000Z07:00"
+const (
+	timestampLayout = "2006-01-02T15:04:05.000Z07:00"
+	columnPadding   = 2
+)
 
 // table aligns columns. A row without cells ends the alignment. The caller must call Flush.
 type table struct{ *tabwriter.Writer }
 
-func newTable(output io.Writer) table { return table{tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)} }
+func newTable(output io.Writer) table {
+	return table{tabwriter.NewWriter(output, 0, 0, columnPadding, ' ', 0)}
+}
 
 func (t table) addRow(values ...any) {
 	cells := make([]string, len(values))
@@ -32,6 +38,28 @@ func (t table) addField(label, format string, values ...any) {
 		values[index] = formatValue(value)
 	}
 	t.addRow(label, fmt.Sprintf(format, values...))
+}
+
+// writeRows aligns rows of equal length as a table does. It is several times faster, for listings of the whole fleet.
+func writeRows(output io.Writer, rows [][]string) {
+	widths := make([]int, len(rows[0])-1)
+	for _, row := range rows {
+		for column := range widths {
+			widths[column] = max(widths[column], utf8.RuneCountInString(row[column])+columnPadding)
+		}
+	}
+	var line []byte
+	for _, row := range rows {
+		line = line[:0]
+		for column, width := range widths {
+			line = append(line, row[column]...)
+			for range width - utf8.RuneCountInString(row[column]) {
+				line = append(line, ' ')
+			}
+		}
+		line = append(append(line, row[len(widths)]...), '\n')
+		_, _ = output.Write(line)
+	}
 }
 
 func formatValue(value any) string {

@@ -19,6 +19,18 @@ func TestQuantitiesAreTruncatedTowardZero(t *testing.T) {
 	}
 }
 
+func TestRowsAreAlignedLikeATable(t *testing.T) {
+	rows := [][]string{{"SITE", "AGE", "LAST"}, {"north-1000", "1µs", ""}, {"", "1m2.003s", "-"}}
+	var expected, actual strings.Builder
+	table := newTable(&expected)
+	for _, row := range rows {
+		table.addRow(row[0], row[1], row[2])
+	}
+	require.NoError(t, table.Flush())
+	writeRows(&actual, rows)
+	require.Equal(t, expected.String(), actual.String())
+}
+
 func TestJSONOutputEqualsThatOfTheStandardLibrary(t *testing.T) {
 	reading := &client.LiveReading{BootID: 1 << 63, Limit: "<\u2028>", Flags: []string{"a", "b"}, Freshness: client.Freshness{Timestamp: time.UnixMilli(1)}}
 	for _, value := range []any{

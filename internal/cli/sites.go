@@ -40,18 +40,21 @@ func formatCharge(charge client.WattHours, flags []string) string {
 }
 
 func writeSites(output io.Writer, page client.SitePage) {
+	rows := [][]string{{"SITE", "REGION", "LEASE", "CLIENT RESERVE", "STATE", "SHARE", "FLOOR", "CHARGE", "POWER", "TIMESTAMP", "AGE"}}
+	for _, site := range page.Sites {
+		charge, power, timestamp, age := "-", "-", "-", "-"
+		if reading := site.Reading; reading != nil {
+			charge, power = formatCharge(reading.Charge, reading.Flags), formatValue(reading.Power)
+			timestamp, age = formatValue(reading.Timestamp), convertMilliseconds(reading.StalenessMS).String()
+		}
+		rows = append(rows, []string{
+			site.ID, site.Region, string(site.Lease), formatValue(site.ClientReserve), string(site.ReserveState),
+			formatValue(site.ConfirmedShare), formatValue(site.Floor), charge, power, timestamp, age,
+		})
+	}
+	writeRows(output, rows)
 	table := newTable(output)
 	defer table.Flush()
-	table.addRow("SITE", "REGION", "LEASE", "CLIENT RESERVE", "STATE", "SHARE", "FLOOR", "CHARGE", "POWER", "TIMESTAMP", "AGE")
-	for _, site := range page.Sites {
-		row := []any{site.ID, site.Region, site.Lease, site.ClientReserve, site.ReserveState, site.ConfirmedShare, site.Floor}
-		if reading := site.Reading; reading != nil {
-			row = append(row, formatCharge(reading.Charge, reading.Flags), reading.Power, reading.Timestamp, convertMilliseconds(reading.StalenessMS))
-		} else {
-			row = append(row, "-", "-", "-", "-")
-		}
-		table.addRow(row...)
-	}
 	table.addRow(fmt.Sprintf("%d of %d matching sites", len(page.Sites), page.MatchCount))
 	table.addNextPage(page.NextPageToken)
 }
