@@ -33,6 +33,8 @@ type Site struct {
 	Overlap units.WattHours
 	// Goal is the saved result of ComputeGoals. It is read only during a rebalance.
 	Goal units.WattHours
+	// RatedPower is the power at which the site charges toward a share above Present (E7).
+	RatedPower units.Watts
 	// CanRaise is false while the site's base is pending or its battery has failed.
 	CanRaise bool
 	// Weight scales the site's part of the reserve. The default is 1, and 0 makes the site a last resort.

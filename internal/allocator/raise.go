@@ -15,7 +15,15 @@ import (
 // as soon as it is in Granted, so it is not repeated while its confirmation is outstanding.
 func PlanRaises(sites []Site, r Requirement, rebalancing bool) []Change {
 	grants := copyGrants(sites)
-	if rebalancing {
+	for index := 0; chargeVariant == "capacity" && index < len(sites); index++ {
+		sites[index].Present = sites[index].Limit
+	}
+	if IsSplit && isSplitAware {
+		sites, rebalancing = slices.Clone(sites), true
+		for index := range sites {
+			sites[index].Limit = max(sites[index].Limit, sites[index].Confirmed)
+		}
+	} else if rebalancing {
 		raiseToGoals(sites, grants)
 	} else {
 		grantFirstShares(sites, r, grants)
@@ -119,6 +127,9 @@ func (p *placement) raiseAboveCharge(grants []units.WattHours) {
 		share := min(grants[index], ceiling)
 		return bounds{floor: share, share: share, ceiling: ceiling}
 	})
+	if p.raiseExperimentally(grants) {
+		return
+	}
 	// Steps are small because sites charge in parallel.
 	p.raiseGrants(grants, func(fairShare float64) float64 { return fairShare / 64 })
 }

@@ -24,8 +24,9 @@ const (
 type allocationState struct {
 	nextAt, electedAt units.Instant
 	// check is the contact check for the next lowerings. Its firstToken is 0 if none was started.
-	check contactCheck
-	sites []allocator.Site
+	check   contactCheck
+	sites   []allocator.Site
+	isShort []bool
 }
 
 // planAllocation takes one step of "raise, confirm, lower" (E3).
@@ -41,6 +42,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	policy := l.State.Ledger.Policy
 	requirement := allocator.Requirement{RegionCount: len(l.State.Regions), Commitment: policy.Commitment}
 	requirement.Total, requirement.OutsideRegion = policy.GetRequirement()
+	l.updateExperiment(view, sites, requirement)
 	if isRebalancing {
 		command.RebalanceIndex = rebalance.Version.Index
 	}
@@ -106,7 +108,7 @@ func (l *leader) describeShares(view *View) []allocator.Site {
 	for index := range view.Records {
 		row, saved, record := &l.State.Ledger.Rows[index], &l.State.Sites[index], &view.Records[index]
 		site := allocator.Site{
-			Region: row.Region, State: allocator.Active, Granted: row.Granted, Confirmed: row.Confirmed,
+			Region: row.Region, State: allocator.Active, Granted: row.Granted, Confirmed: row.Confirmed, RatedPower: saved.RatedPower,
 			Limit: row.GetShareLimit(accounting), Goal: saved.Goal, Weight: saved.Weight, Cost: l.getReserveCost(index, saved.Weight),
 			CanRaise: !row.HasPendingBase() && !record.Status.HasLastingChargeFault() && record.Status.Flags&wire.FlagDeviceFault == 0,
 		}

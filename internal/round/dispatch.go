@@ -58,6 +58,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 				// A slow site would delay the whole order, so it keeps its setpoint unless the others are exhausted.
 				site.Sustained = lease.PowerRange{Min: site.Current, Max: site.Current}
 			}
+			l.steerExperimentally(view, index, &sites[index])
 			if hasSchedules {
 				l.applySchedule(view, index, command.Time, &sites[index])
 			}
