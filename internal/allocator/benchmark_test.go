@@ -10,6 +10,10 @@ func BenchmarkAllocator(b *testing.B) {
 	computeGoals := func(f *testFleet) { ComputeGoals(f.sites, f.requirement) }
 	planRaises := func(f *testFleet) { PlanRaises(f.sites, f.requirement, false) }
 	planLowerings := func(f *testFleet) { PlanLowerings(f.sites, f.requirement, false) }
+	requireCharging := func(f *testFleet) {
+		f.setRegionState(0, Excluded)
+		f.updateSites(func(site *Site) { site.Present = max(site.Confirmed, site.Present*8/10) })
+	}
 	for _, benchmark := range []struct {
 		name         string
 		prepare, run func(*testFleet)
@@ -22,6 +26,12 @@ func BenchmarkAllocator(b *testing.B) {
 		{"raises_fixed_point", func(*testFleet) {}, planRaises},
 		{"raises_site_expired", func(f *testFleet) { f.sites[0].State = Excluded }, planRaises},
 		{"raises_region_expired", func(f *testFleet) { f.setRegionState(0, Excluded) }, planRaises},
+		{"raises_above_charge", requireCharging, planRaises},
+		{"raises_while_charging", func(f *testFleet) {
+			requireCharging(f)
+			f.runUntilStable(b, false)
+		}, planRaises},
+		{"charge_effects", func(*testFleet) {}, func(f *testFleet) { ComputeChargeEffects(f.sites, f.requirement) }},
 		{"lowerings_fixed_point", func(*testFleet) {}, planLowerings},
 		{"lowerings_region_returned", func(f *testFleet) {
 			f.setRegionState(0, Excluded)

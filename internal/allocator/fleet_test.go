@@ -39,7 +39,7 @@ func newTestFleet(siteCounts ...int) *testFleet {
 			capacity := 600_000 * math.Exp(0.5*random.NormFloat64()-0.125)
 			base, charge := 0.1+0.2*random.Float64(), 0.6+0.35*random.Float64()
 			f.sites = append(f.sites, Site{
-				Region: region, State: Active, CanRaise: true, Weight: 1,
+				Region: region, State: Active, CanRaise: true, Weight: 1, RatedPower: units.Watts(capacity / 3),
 				Limit: units.WattHours(capacity * (1 - base)), Present: units.WattHours(capacity * (charge - base)),
 			})
 		}

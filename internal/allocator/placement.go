@@ -72,19 +72,17 @@ type tier struct {
 }
 
 var (
-	// retentionTiers order the shares to keep in a release. Headroom is not among them: it would
-	// spread each small release over all sites that are near their floors.
-	retentionTiers = []tier{
-		{getCeiling: (*Site).getPresentCeiling},
-		{isLastResort: true, getCeiling: (*Site).getPresentCeiling},
-		{getCeiling: (*Site).getChargedCeiling},
-		{isLastResort: true, getCeiling: (*Site).getChargedCeiling},
-	}
-	// grantTiers order the capacity for new shares.
-	grantTiers = append([]tier{
+	preferenceTiers = []tier{
 		{getCeiling: (*Site).getOverlapCeiling, needsWholeStep: true},
 		{getCeiling: (*Site).getHeadroomCeiling, needsWholeStep: true},
-	}, retentionTiers...)
+	}
+	presentTiers = []tier{{getCeiling: (*Site).getPresentCeiling}, {isLastResort: true, getCeiling: (*Site).getPresentCeiling}}
+	chargedTiers = []tier{{getCeiling: (*Site).getChargedCeiling}, {isLastResort: true, getCeiling: (*Site).getChargedCeiling}}
+	// retentionTiers order the shares to keep in a release. Headroom is not among them: it would
+	// spread each small release over all sites that are near their floors.
+	retentionTiers = slices.Concat(presentTiers, chargedTiers)
+	// grantTiers order the capacity for new shares.
+	grantTiers = slices.Concat(preferenceTiers, retentionTiers)
 )
 
 // stepFunc returns the least amount that fill adds to a site, room permitting. fairShare is the
@@ -114,11 +112,11 @@ type demand struct {
 }
 
 // fill solves the problem: by tier, then by cost, then in proportion to Weight x Limit. Share above a
-// region's quota stays, but does not count toward the least total.
-func (p *placement) fill(tiers []tier, getStep stepFunc) {
+// region's quota stays, but does not count toward the least total. It returns what did not fit in tiers.
+func (p *placement) fill(tiers []tier, getStep stepFunc) demand {
 	d := p.computeDemand()
 	if d.amount <= 0 {
-		return
+		return d
 	}
 	levels := computeLevels(p.sites, p.shares)
 	buffer := make([]candidate, 0, len(p.sites))
@@ -131,7 +129,7 @@ func (p *placement) fill(tiers []tier, getStep stepFunc) {
 		if t.needsWholeStep {
 			candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return float64(c.room) < c.step })
 		}
-		slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
+		sortByCost(candidates)
 		for len(candidates) > 0 && d.amount > 0 {
 			count := 1
 			for count < len(candidates) && candidates[count].cost == candidates[0].cost {
@@ -141,9 +139,14 @@ func (p *placement) fill(tiers []tier, getStep stepFunc) {
 			candidates = candidates[count:]
 		}
 		if d.amount == 0 {
-			return
+			break
 		}
 	}
+	return d
+}
+
+func sortByCost(candidates []candidate) {
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
 }
 
 func (p *placement) computeDemand() demand {

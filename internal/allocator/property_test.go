@@ -30,6 +30,7 @@ func drawFleet(t *rapid.T) *testFleet {
 			Weight:   rapid.SampledFrom([]float64{1, 1, 0, 0.3, 5, 1e-300, 1e300}).Draw(t, "weight"),
 			Cost:     rapid.SampledFrom([]float64{0, 0, 0.1, -2}).Draw(t, "cost"),
 		}
+		site.RatedPower = units.Watts(capacity) / units.Watts(1+site.Region)
 		site.Confirmed = site.Granted - drawEnergy(t, "unconfirmed", site.Granted)
 		return site
 	}), rapid.IntRange(0, 20).Draw(t, "minSiteCount"), 60).Draw(t, "sites")

@@ -9,29 +9,22 @@ import (
 
 // PlanRaises returns the raises to save now, at most one for each site, in index order.
 //
-// If rebalancing, it raises sites to their goals. Otherwise it gives a share to sites that have none,
-// and raises regions whose larger share would let PlanLowerings reduce the total. In both cases it
+// If rebalancing, it raises sites to their goals. Otherwise, unless r.IsSplit, it gives a share to sites that
+// have none, and raises regions whose larger share would let PlanLowerings reduce the total. In all cases it
 // covers every deficit, from present charge if possible. A raise that present charge can confirm counts
 // as soon as it is in Granted, so it is not repeated while its confirmation is outstanding.
 func PlanRaises(sites []Site, r Requirement, rebalancing bool) []Change {
 	grants := copyGrants(sites)
-	for index := 0; chargeVariant == "capacity" && index < len(sites); index++ {
-		sites[index].Present = sites[index].Limit
-	}
-	if IsSplit && isSplitAware {
-		sites, rebalancing = slices.Clone(sites), true
-		for index := range sites {
-			sites[index].Limit = max(sites[index].Limit, sites[index].Confirmed)
-		}
-	} else if rebalancing {
+	if rebalancing {
 		raiseToGoals(sites, grants)
-	} else {
+	} else if !r.IsSplit {
 		grantFirstShares(sites, r, grants)
 	}
 	p := newPlacement(sites, r)
-	p.raiseWithinCharge(grants, rebalancing)
+	p.raiseWithinCharge(grants, !rebalancing && !r.IsSplit)
 	if p.constraints.reducedCount > 0 {
-		p.raiseAboveCharge(grants)
+		raiseForCommitment(sites, r, grants)
+		p.raiseForContingency(grants)
 	}
 	return listChanges(sites, grants)
 }
@@ -80,12 +73,13 @@ func grantFirstShares(sites []Site, r Requirement, grants []units.WattHours) {
 }
 
 // raiseWithinCharge raises grants as far as present charge allows, if the shares that present charge
-// can confirm miss a bound or, outside a rebalance, are in the wrong regions.
-func (p *placement) raiseWithinCharge(grants []units.WattHours, rebalancing bool) {
+// can confirm miss a bound or, if allowsMoves, are in the wrong regions.
+func (p *placement) raiseWithinCharge(grants []units.WattHours, allowsMoves bool) {
 	p.selectPresentBounds(grants)
-	if !p.constraints.areMetBy(p.shares) || (!rebalancing && p.computeMoveSaving() > p.requirement.getHysteresis()) {
+	if !p.constraints.areMetBy(p.shares) || (allowsMoves && p.computeMoveSaving() > p.requirement.getHysteresis()) {
 		// About 2 sites replace one site of their own size.
-		p.raiseGrants(grants, func(fairShare float64) float64 { return fairShare / 2 })
+		p.fill(grantTiers, func(fairShare float64) float64 { return fairShare / 2 })
+		p.raiseGrants(grants)
 	}
 }
 
@@ -120,22 +114,7 @@ func (p *placement) computeMoveSaving() units.WattHours {
 	return newConstraints(p.requirement, p.shares).computeLeastTotal(p.floors) - p.computeLeastTotal()
 }
 
-// raiseAboveCharge covers the remaining deficit with the least energy that sites must charge (E7).
-func (p *placement) raiseAboveCharge(grants []units.WattHours) {
-	p.setBounds(getGranted, func(index int, site *Site) bounds {
-		ceiling := site.getChargedCeiling()
-		share := min(grants[index], ceiling)
-		return bounds{floor: share, share: share, ceiling: ceiling}
-	})
-	if p.raiseExperimentally(grants) {
-		return
-	}
-	// Steps are small because sites charge in parallel.
-	p.raiseGrants(grants, func(fairShare float64) float64 { return fairShare / 64 })
-}
-
-func (p *placement) raiseGrants(grants []units.WattHours, getStep stepFunc) {
-	p.fill(grantTiers, getStep)
+func (p *placement) raiseGrants(grants []units.WattHours) {
 	for index := range grants {
 		grants[index] = max(grants[index], p.bounds[index].share)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/allocator"
+	"zephra.example/zephra/internal/dispatch"
 	"zephra.example/zephra/internal/fleet"
 	"zephra.example/zephra/internal/units"
 	"zephra.example/zephra/internal/wire"
@@ -24,9 +25,10 @@ const (
 type allocationState struct {
 	nextAt, electedAt units.Instant
 	// check is the contact check for the next lowerings. Its firstToken is 0 if none was started.
-	check   contactCheck
-	sites   []allocator.Site
-	isShort []bool
+	check contactCheck
+	sites []allocator.Site
+	// chargeEffects is by region. It lacks the regions that were added since the last allocation.
+	chargeEffects []allocator.ChargeEffect
 }
 
 // planAllocation takes one step of "raise, confirm, lower" (E3).
@@ -38,11 +40,11 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 		return command
 	}
 	state.nextAt = view.Now.Add(l.scaleBySiteCount(minAllocationInterval, allocationIntervalPerSite))
-	sites := l.describeShares(view)
 	policy := l.State.Ledger.Policy
-	requirement := allocator.Requirement{RegionCount: len(l.State.Regions), Commitment: policy.Commitment}
+	requirement := allocator.Requirement{RegionCount: len(l.State.Regions), Commitment: policy.Commitment, IsSplit: view.FindSplit() != ""}
 	requirement.Total, requirement.OutsideRegion = policy.GetRequirement()
-	l.updateExperiment(view, sites, requirement)
+	sites := l.describeShares(view, requirement.IsSplit)
+	state.chargeEffects = allocator.ComputeChargeEffects(sites, requirement)
 	if isRebalancing {
 		command.RebalanceIndex = rebalance.Version.Index
 	}
@@ -85,7 +87,7 @@ func (l *leader) awaitsReconnects(view *View) bool {
 func (l *leader) planLowerings(view *View, requirement allocator.Requirement, isRebalancing bool, command *fleet.Command) {
 	state := &l.allocation
 	switch {
-	case l.State.AwaitsCommitment || view.FindSplit() != "":
+	case l.State.AwaitsCommitment || requirement.IsSplit:
 		state.check = contactCheck{}
 	case state.check.firstToken == 0 || state.check.getAge(view.Now) > checkTimeout:
 		state.check = l.checks.startCheck()
@@ -102,7 +104,20 @@ func (l *leader) planLowerings(view *View, requirement allocator.Requirement, is
 	}
 }
 
-func (l *leader) describeShares(view *View) []allocator.Site {
+// preferCharging makes a responsive site charge for the reserve with the power that orders leave free.
+// A smaller total alone overrides no plan and buys no energy: under a fleet order it comes from other regions.
+func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site *dispatch.Site) {
+	effects := l.allocation.chargeEffects
+	if site.Region >= len(effects) || effects[site.Region] == allocator.NoEffect ||
+		effects[site.Region] == allocator.ReducesTotal && (!hasFleetOrder || site.Offer != nil) {
+		return
+	}
+	if row := &l.State.Ledger.Rows[index]; l.State.Sites[index].Weight > 0 && row.Granted < row.GetShareLimit(l.State.Ledger.Policy.Accounting) {
+		site.Preferred = -l.State.Sites[index].RatedPower // Sustained.Min tapers, so each status would cause an entry.
+	}
+}
+
+func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 	accounting := l.State.Ledger.Policy.Accounting
 	sites := l.allocation.sites[:0]
 	for index := range view.Records {
@@ -114,6 +129,9 @@ func (l *leader) describeShares(view *View) []allocator.Site {
 		}
 		site.Overlap = accounting.GetOverlap(row.GetFloors(accounting).Base())
 		site.Present = max(site.Limit-(row.Capacity-record.Status.Charge), min(row.Confirmed, site.Limit))
+		if isSplit {
+			site.Limit = max(site.Limit, row.Confirmed) // The excess cannot be lowered (E5), so it needs no replacement yet.
+		}
 		if !row.Counted {
 			site.State = allocator.Excluded
 		} else if !record.IsReachable(view.Now) {

@@ -3,13 +3,12 @@ package round
 import (
 	"flag"
 	"math/rand/v2"
-	"os"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/allocator"
-	"zephra.example/zephra/internal/escrow"
-	"zephra.example/zephra/internal/fleet"
 	"zephra.example/zephra/internal/units"
 )
 
@@ -57,10 +56,6 @@ func (m *energyModel) computeExcess() units.WattHours {
 func (c lossCase) runModel(seed uint64) (result lossResult) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	m := newEnergyModel(c.modelFleet, random)
-	if os.Getenv("CHARGE") == "bound" {
-		m.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone}}})
-		m.runFor(10 * time.Second)
-	}
 	m.setRegionCut(0, true)
 	m.shareChangeCount = 0
 	rated, commitment := m.sumPower((*modelSite).getRatedPower), m.State.Ledger.Policy.Commitment
@@ -77,7 +72,7 @@ func (c lossCase) runModel(seed uint64) (result lossResult) {
 		isNewOrder := c.orderInterval > 0 && elapsed%c.orderInterval == 0
 		if isNewOrder {
 			order = units.Watts(float64(rated) * drawUniform(random, c.minOrder, c.maxOrder))
-			m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: order}})
+			m.placeOrder(order)
 			result.orderCount++
 		}
 		m.runStep()
@@ -102,6 +97,63 @@ func (c lossCase) runModel(seed uint64) (result lossResult) {
 	}
 	result.shareChangeCount = m.shareChangeCount
 	return result
+}
+
+// shortFleet lacks charge for the contingency once region 0 has expired.
+var shortFleet = modelFleet{[]int{30, 25, 20, 15, 10}, 0, 0.7, 0.8, 150 * units.KilowattHour}
+
+func TestOrdersStayFeasibleWhileContingencyCharges(t *testing.T) {
+	result := lossCase{modelFleet: shortFleet, minOrder: -0.5, maxOrder: 0.5, orderInterval: time.Second, cutDuration: time.Hour, duration: 3 * time.Minute}.runModel(1)
+	require.Greater(t, result.unmetTime, time.Minute)
+	require.LessOrEqual(t, result.infeasibleCount, 2, "only the orders before the cut is detected may miss")
+}
+
+func TestIdleFleetRestoresContingencyAtFullPower(t *testing.T) {
+	m := newEnergyModel(shortFleet, rand.New(rand.NewPCG(1, 0)))
+	m.setRegionCut(0, true)
+	m.runFor(time.Minute)
+	rated := m.sumPower((*modelSite).getRatedPower)
+	require.Less(t, m.sumPower((*modelSite).getForcedPower), rated/10)
+	require.Less(t, m.sumPower((*modelSite).getPower), -rated*4/10, "regions 2 to 4 have 45% of the sites")
+	m.runFor(10 * time.Minute)
+	require.Zero(t, m.State.Ledger.GetContingencyShortfall())
+	require.Equal(t, -m.sumPower((*modelSite).getForcedPower), m.sumPower((*modelSite).getPower))
+}
+
+func TestDisplacedShareIsNotReplacedInSplit(t *testing.T) {
+	m := newEnergyModel(modelFleet{[]int{10, 10, 10, 10}, 0, 0.9, 0.9, 150 * units.KilowattHour}, rand.New(rand.NewPCG(1, 0)))
+	m.setRegionCut(0, true)
+	m.runFor(time.Minute)
+	m.shareChangeCount = 0
+	m.submitChange(newReserveChange(90, "site-10"))
+	m.runFor(10 * time.Second)
+	require.Zero(t, m.shareChangeCount)
+	m.setRegionCut(0, false)
+	m.runFor(10 * time.Second)
+	row := &m.State.Ledger.Rows[10]
+	require.LessOrEqual(t, row.Granted, row.GetShareLimit(m.State.Ledger.Policy.Accounting))
+}
+
+func TestOrderRestoresBufferAndThenStopsCharging(t *testing.T) {
+	m := newEnergyModel(modelFleet{[]int{10}, 0, 0.9, 0.9, 0}, rand.New(rand.NewPCG(1, 0)))
+	site := &m.sites[0]
+	site.chargeWh = float64(site.status.RestLevel)
+	m.runFor(2 * time.Minute)
+	require.Equal(t, site.status.RestLevel, site.status.Charge, "a site under no order buys no energy")
+	m.placeOrder(200 * units.Kilowatt)
+	m.runFor(5 * time.Minute)
+	require.InEpsilon(t, float64(site.Capacity/100), float64(site.status.Charge-site.status.RestLevel), 0.1)
+}
+
+func TestFleetOrderMovesChargeToSmallRegions(t *testing.T) {
+	m := newEnergyModel(modelFleet{[]int{18, 12, 6, 4}, 0, 0.8, 0.8, 150 * units.KilowattHour}, rand.New(rand.NewPCG(1, 0)))
+	commitment := m.State.Ledger.Policy.Commitment
+	require.Greater(t, m.computeExcess(), commitment/20)
+	require.Zero(t, m.sumPower((*modelSite).getPower))
+	m.placeOrder(0)
+	m.runFor(time.Hour)
+	require.Less(t, m.computeExcess(), commitment/100)
+	require.Zero(t, m.State.Ledger.GetContingencyShortfall())
 }
 
 // BenchmarkRegionLoss reports the figures of journal/contingency-charging.md.

@@ -46,7 +46,8 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	setpoints := slices.Grow(l.dispatch.setpoints[:0], siteCount)[:siteCount]
 	slowRoundTrip := 2*l.dispatch.minRoundTrip + l.scaleBySiteCount(slowRoundTripMargin, answerTimeoutPerSite)
 	l.dispatch = dispatchBuffers{sites: sites, setpoints: setpoints, minRoundTrip: lease.Duration}
-	hasSchedules := l.startSchedules()
+	hasSchedules, targets := l.startSchedules(), l.State.ProjectTargets(command)
+	hasFleetOrder := slices.ContainsFunc(targets, func(target dispatch.Target) bool { return target.Region == dispatch.FleetRegion })
 	var reverted fleet.SiteValues[units.Watts]
 	for index := range units.SiteIndex(siteCount) {
 		row, record := &l.State.Ledger.Rows[index], &view.Records[index]
@@ -58,10 +59,10 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 				// A slow site would delay the whole order, so it keeps its setpoint unless the others are exhausted.
 				site.Sustained = lease.PowerRange{Min: site.Current, Max: site.Current}
 			}
-			l.steerExperimentally(view, index, &sites[index])
 			if hasSchedules {
 				l.applySchedule(view, index, command.Time, &sites[index])
 			}
+			l.preferCharging(index, hasFleetOrder, &sites[index])
 		} else {
 			var setpoint units.Watts
 			power, setpoint = l.planSilentSite(view, index)
@@ -72,8 +73,8 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 		command.RegionPower[row.Region] += power
 	}
 
-	targets := l.State.ProjectTargets(command)
-	if command.IssuesAllEnvelopes || l.schedules.needsSplit {
+	if command.IssuesAllEnvelopes || l.schedules.needsSplit || view.Now >= l.nextSplitAt {
+		l.nextSplitAt = view.Now.Add(sustainHorizon)
 		dispatch.Split(sites, targets, setpoints)
 	} else {
 		dispatch.Adjust(sites, targets, setpoints)
@@ -95,9 +96,12 @@ func describeResponsiveSite(view *View, index units.SiteIndex) dispatch.Site {
 	rated := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}
 	available := lease.PowerRange{Min: rated.Clamp(status.Available.Min), Max: rated.Clamp(status.Available.Max)}
 	headroom := max(status.Charge-max(view.State.GetFloors(index).Total(), status.RestLevel), 0)
+	// A site at its floor adds no power to a peak order, so dispatch keeps or restores the 1% of capacity that shares leave free.
+	buffer := row.Capacity - escrow.GetUsableCapacity(row.Capacity)
+	chargeRoom := max(row.Capacity-status.Charge, 0)
 	sustained := lease.PowerRange{
-		Min: available.Clamp(-max(row.Capacity-status.Charge, 0).Over(sustainHorizon)),
-		Max: available.Clamp(headroom.Over(sustainHorizon)),
+		Min: available.Clamp(-chargeRoom.Over(sustainHorizon)),
+		Max: available.Clamp(max(headroom-buffer, -chargeRoom).Over(sustainHorizon)),
 	}
 	return dispatch.Site{Region: row.Region, Available: available, Sustained: sustained, Current: site.Setpoint}
 }

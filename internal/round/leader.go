@@ -28,6 +28,8 @@ type leader struct {
 	orders, requests          []fleet.Request
 	nextScanAt, nextRenewalAt units.Instant
 	isScanPostponed           bool
+	// nextSplitAt is the time at which the sustained ranges behind the present setpoints are outdated.
+	nextSplitAt units.Instant
 
 	deliveries []delivery
 	checks     contactChecks
@@ -38,7 +40,7 @@ type leader struct {
 
 func newLeader(replica *Replica, term uint64, random uint32, now units.Instant) *leader {
 	return &leader{
-		Replica: replica, term: term,
+		Replica: replica, term: term, nextSplitAt: now.Add(sustainHorizon),
 		deliveries: make([]delivery, len(replica.State.Sites)),
 		checks:     contactChecks{token: uint64(random) << 31},
 		schedules:  scheduleState{savedUntil: now.Add(replanTimeout)},
