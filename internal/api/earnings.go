@@ -54,6 +54,8 @@ func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.
 	if input.SiteID == "" {
 		cache = s.reports.selectCache(month, presentTime)
 	}
+	cache.requestCount.Add(1)
+	defer cache.requestCount.Add(-1)
 	result, err := cache.getReport(ctx, s.newSettleFunc(context.WithoutCancel(ctx), inputs, month))
 	if err != nil {
 		return report, err
@@ -91,7 +93,9 @@ func (s *Server) refreshReports(ctx context.Context) error {
 	presentTime := inputs.GetEarliestLocalTime()
 	for age := range time.Month(refreshedMonthCount) {
 		month := time.Date(presentTime.Year(), presentTime.Month()-age, 1, 0, 0, 0, 0, time.UTC)
-		if err := s.reports.selectCache(month, presentTime).refreshReport(ctx, s.newSettleFunc(ctx, inputs, month)); err != nil {
+		cache, background := s.reports.selectCache(month, presentTime), *inputs
+		background.IsBackground = func() bool { return cache.requestCount.Load() == 0 }
+		if err := cache.refreshReport(ctx, s.newSettleFunc(ctx, &background, month)); err != nil {
 			return err
 		}
 	}

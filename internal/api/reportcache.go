@@ -56,6 +56,8 @@ type reportCache struct {
 	// mutex serializes getReport, so that concurrent requests compute each site once.
 	mutex  sync.Mutex
 	newest atomic.Pointer[settlement]
+	// requestCount is the number of API requests that wait for getReport.
+	requestCount atomic.Int32
 }
 
 // getReport returns a result of settle that has not expired. A computation that has started continues after ctx ends.
@@ -101,7 +103,7 @@ func (c *reportCache) updateReport(settle settleFunc, acceptsStale bool) (*settl
 		}
 		c.newest.CompareAndSwap(previous, &result) // A concurrent refresh takes precedence.
 	default:
-		reuse := reuseFactor * time.Since(start)
+		reuse := reuseFactor * result.ComputeTime
 		result.refreshAt, result.expireAt = start.Add(reuse), start.Add(2*reuse)
 		c.newest.Store(&result)
 	}

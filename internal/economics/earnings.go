@@ -3,6 +3,8 @@ package economics
 import (
 	"fmt"
 	"math"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/internal/fleet"
@@ -29,16 +31,25 @@ type Earnings struct {
 // earningsWorkers is a semaphore, with which concurrent reports use no more cores than one.
 var earningsWorkers = make(chan struct{}, computeWorkerCount())
 
-// ComputeEarnings settles, for each of inputs.Sites, the calendar month of month in the site's time zone.
-func ComputeEarnings(inputs *Inputs, month time.Time, readUsage telemetry.UsageReader) ([]Earnings, error) {
+// computeEarnings settles, for each of inputs.Sites, the calendar month of month in the site's time zone.
+// It adds the nanoseconds for which its workers run to busyTime.
+func computeEarnings(inputs *Inputs, month time.Time, readUsage telemetry.UsageReader, busyTime *atomic.Int64) ([]Earnings, error) {
 	results := make([]Earnings, len(inputs.Sites))
+	var backgroundMutex sync.Mutex
 	err := inputs.processGroups(func(sites *group) func([]int) error {
 		start := time.Date(month.Year(), month.Month(), 1, 0, 0, 0, 0, sites.location)
 		end := start.AddDate(0, 1, 0)
 		calendar := sites.buildCalendar(start, end, telemetry.TotalInterval)
 		return func(positions []int) (err error) {
+			if inputs.IsBackground != nil && inputs.IsBackground() {
+				backgroundMutex.Lock()
+				defer backgroundMutex.Unlock()
+			}
 			earningsWorkers <- struct{}{}
-			defer func() { <-earningsWorkers }()
+			defer func(start time.Time) {
+				busyTime.Add(int64(time.Since(start)))
+				<-earningsWorkers
+			}(time.Now())
 			var memory settlementMemory
 			var intervals []telemetry.IntervalUsage
 			for _, position := range positions {

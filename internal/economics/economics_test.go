@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,7 +111,7 @@ func TestEnergyEarnsSavingsOrRevenueButNotBoth(t *testing.T) {
 	})
 	for _, test := range []struct{ price, savings, revenue float64 }{{50, 10 * 0.09, 0}, {900, 0, 10 * 0.9}} {
 		inputs.setPrices(10, test.price)
-		sites, err := ComputeEarnings(inputs, testTime, readUsage)
+		sites, err := computeEarnings(inputs, testTime, readUsage, new(atomic.Int64))
 		require.NoError(t, err)
 		require.Equal(t, 10*units.KilowattHour, sites[0].Energy.Discharged)
 		require.InDelta(t, test.savings, sites[0].BillWithoutBattery-sites[0].BillWithBattery, 1e-6)
@@ -120,13 +121,13 @@ func TestEnergyEarnsSavingsOrRevenueButNotBoth(t *testing.T) {
 
 func TestEnergyOfAGapSetsNoDemandPeak(t *testing.T) {
 	inputs := newInputs(1)
-	sites, err := ComputeEarnings(inputs, testTime, newReader(inputs, func(start time.Time) (int64, int64) {
+	sites, err := computeEarnings(inputs, testTime, newReader(inputs, func(start time.Time) (int64, int64) {
 		if start.Day() == 12 {
 			return -1, 0
 		}
 		// The first reading after the gap brings the 300 kWh that the 200 kW battery charged during it.
 		return 100, map[string]int64{"07-13 00:00": -3600}[start.Format("01-02 15:04")]
-	}))
+	}), new(atomic.Int64))
 	require.NoError(t, err)
 	require.Equal(t, 300*units.KilowattHour, sites[0].Energy.Charged-sites[0].Energy.Discharged)
 	require.InDelta(t, sites[0].BillWithoutBattery, sites[0].BillWithBattery, 1e-6)
@@ -151,7 +152,7 @@ func BenchmarkFleet(b *testing.B) {
 					replanner = Replanner{}
 				}
 				if name == "earnings" {
-					_, err = ComputeEarnings(inputs, testTime, readUsage)
+					_, err = computeEarnings(inputs, testTime, readUsage, new(atomic.Int64))
 				} else {
 					_, err = replanner.ComputeSchedules(b.Context(), inputs, readUsage)
 				}

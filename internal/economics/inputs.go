@@ -50,6 +50,8 @@ type Inputs struct {
 	// Sites holds the sites that have a tariff or prices. FleetSize counts all.
 	Sites     []Site
 	FleetSize int
+	// IsBackground, unless nil, limits UpdateReport to one core for as long as it returns true.
+	IsBackground func() bool
 }
 
 // CopyInputs copies the sites with an index from first up to end.

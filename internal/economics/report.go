@@ -1,6 +1,7 @@
 package economics
 
 import (
+	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/internal/fleet"
@@ -14,12 +15,14 @@ type Report struct {
 	Sites []Earnings
 	// IsStale is true if some of Sites may omit readings that were saved after an earlier report.
 	IsStale bool
+	// ComputeTime is the time that the recomputed sites take on all workers.
+	ComputeTime time.Duration
 
 	month time.Time
 	saved fleet.Economics
 }
 
-// UpdateReport returns the result of ComputeEarnings, but copies from previous each site whose inputs are unchanged.
+// UpdateReport settles month for inputs.Sites, and copies from previous each site whose inputs are unchanged.
 // If acceptsStale is true, new readings do not count as a change until the site's month has ended.
 func UpdateReport(previous Report, inputs *Inputs, month time.Time, acceptsStale bool,
 	getVersion func(units.SiteIndex) telemetry.UsageVersion, readUsage telemetry.UsageReader,
@@ -47,7 +50,9 @@ func UpdateReport(previous Report, inputs *Inputs, month time.Time, acceptsStale
 		report.Sites[position].usageVersion = version
 		changed.Sites, changedPositions = append(changed.Sites, site), append(changedPositions, position)
 	}
-	results, err := ComputeEarnings(&changed, month, readUsage)
+	var busyTime atomic.Int64
+	results, err := computeEarnings(&changed, month, readUsage, &busyTime)
+	report.ComputeTime = time.Duration(busyTime.Load()) / time.Duration(cap(earningsWorkers))
 	for index, position := range changedPositions {
 		results[index].usageVersion = report.Sites[position].usageVersion
 		report.Sites[position] = results[index]

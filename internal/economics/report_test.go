@@ -83,3 +83,19 @@ func TestUpdatedReportEqualsANewOneAndReadsOnlyChangedSites(t *testing.T) {
 		require.Equal(t, step.expectedReadCount, readCount, step.name)
 	}
 }
+
+func TestBackgroundReportReadsOneSiteAtATime(t *testing.T) {
+	inputs := newInputs(4 * sitesPerTask)
+	inputs.IsBackground = func() bool { return true }
+	var activeCount, busyTime atomic.Int64
+	_, err := computeEarnings(inputs, testTime, func(units.SiteIndex, telemetry.TimeRange, []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
+		defer activeCount.Add(-1)
+		if count := activeCount.Add(1); count > 1 {
+			t.Errorf("concurrent reads: expected 1, actual %d", count)
+		}
+		time.Sleep(100 * time.Microsecond)
+		return nil, nil
+	}, &busyTime)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Duration(busyTime.Load()), 4*sitesPerTask*100*time.Microsecond)
+}

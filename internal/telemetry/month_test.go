@@ -31,10 +31,11 @@ func BenchmarkMonthEarnings(b *testing.B) {
 		inputs.Saved.Terms = append(inputs.Saved.Terms, fleet.Terms{Tariff: "sample", TimeZone: examples.TimeZone})
 		inputs.Sites = append(inputs.Sites, economics.Site{Index: index, RatedPower: 200 * units.Kilowatt})
 	}
+	getVersion := func(units.SiteIndex) telemetry.UsageVersion { return telemetry.UsageVersion{} }
 	b.ReportAllocs()
 	for b.Loop() {
-		sites, err := economics.ComputeEarnings(inputs, start, readUsage)
+		report, err := economics.UpdateReport(economics.Report{}, inputs, start, false, getVersion, readUsage)
 		require.NoError(b, err)
-		require.Positive(b, sites[len(sites)-1].Sold)
+		require.Positive(b, report.Sites[*monthSiteCount-1].Sold)
 	}
 }
