@@ -37,6 +37,9 @@ const (
 // session is one site's connection.
 type session struct {
 	server *Server
+	// id and key identify the site's certificate. identifySite sets them.
+	id  string
+	key auth.SiteKey
 	// site and primary change only under Server.mutex. primary is nonzero while the connection is a standby.
 	site    Site
 	primary units.NodeID
@@ -118,13 +121,27 @@ func (s *session) handleMessage(message wire.Message) error {
 	return s.ingestMessage(message)
 }
 
-func (s *session) admitSite(message wire.Message) error {
-	config := &s.server.config
+// identifySite reads the site's certificate once, and then releases it: it is 3 of a connection's 11 KiB.
+func (s *session) identifySite() (err error) {
+	if s.id != "" {
+		return nil
+	}
 	state := s.connection.ConnectionState()
-	id, err := auth.GetSiteID(state)
-	if err != nil {
+	if s.id, err = auth.GetSiteID(state); err != nil {
 		return err
 	}
+	s.key = auth.GetSiteKey(state)
+	// These slices share memory with this tls.Conn only, and a TLS 1.3 server does not read them after the handshake.
+	clear(state.PeerCertificates)
+	clear(state.VerifiedChains)
+	return nil
+}
+
+func (s *session) admitSite(message wire.Message) error {
+	if err := s.identifySite(); err != nil {
+		return err
+	}
+	config, id, key := &s.server.config, s.id, s.key
 	var primary units.NodeID
 	switch message := message.(type) {
 	case *wire.Hello:
@@ -141,7 +158,6 @@ func (s *session) admitSite(message wire.Message) error {
 	default:
 		return fmt.Errorf("the first message is %T, expected Hello or Standby", message)
 	}
-	key := auth.GetSiteKey(state)
 	site, err := config.Handler.AdmitSite(id, key)
 	if err != nil {
 		return err
