@@ -39,6 +39,9 @@ func (n *node) Apply(entry consensus.Entry) error {
 		n.Logger.Info("site key changed", "site", n.replica.State.Sites[site].ID, "index", entry.Index)
 		n.sites.Disconnect(site, errDismissed)
 	}
+	if len(n.replica.State.Sites) >= largeFleetSiteCount {
+		limitHeapGrowth()
+	}
 	n.planSignal.notify()
 	return nil
 }
