@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/clock"
@@ -29,6 +30,10 @@ type loop struct {
 	poller       *netpoll.Poller[*session]
 	batch        []*session
 	acceptTokens chan struct{}
+	// unwritten holds the sessions that wait for the window. A session is in it or in Server.queue at most once.
+	unwritten   []*session
+	window      sendWindow
+	windowRetry <-chan time.Time
 }
 
 func (l *loop) run(ctx context.Context) {
@@ -37,22 +42,24 @@ func (l *loop) run(ctx context.Context) {
 	for {
 		select {
 		case <-l.wake:
+		case <-l.windowRetry:
 		case <-poll.C:
 			l.grantAccepts(acceptsPerPoll)
 			l.handOverSites()
 			for l.readBatch() == netpoll.MaxBatchSize && ctx.Err() == nil {
-				l.writeBatch()
+				l.writeQueue()
 			}
 		case <-sweep.C:
 			l.refuseSilentSessions()
 		case <-ctx.Done():
-			l.writeBatch()
+			l.takeQueue()
+			l.writeBatch(len(l.unwritten))
 			for session := range l.poller.All {
 				l.closeSession(session)
 			}
 			return
 		}
-		l.writeBatch()
+		l.writeQueue()
 	}
 }
 
@@ -68,10 +75,29 @@ func (l *loop) readBatch() (sessionCount int) {
 	return len(l.batch)
 }
 
-func (l *loop) writeBatch() {
+// takeQueue moves the queued sessions to unwritten.
+func (l *loop) takeQueue() {
 	l.queueMutex.Lock()
 	l.batch, l.queue = l.queue, l.batch[:0]
 	l.queueMutex.Unlock()
+	l.unwritten = appendInWriteOrder(l.unwritten, l.batch)
+}
+
+// writeQueue writes to the queued sessions until the window is full.
+func (l *loop) writeQueue() {
+	for l.takeQueue(); len(l.unwritten) > 0; {
+		freeCount := l.window.countFreeSlots(clock.Now())
+		if freeCount == 0 {
+			l.windowRetry = time.After(windowRetryInterval)
+			return
+		}
+		l.writeBatch(min(freeCount, len(l.unwritten)))
+	}
+}
+
+func (l *loop) writeBatch(sessionCount int) {
+	l.batch = append(l.batch[:0], l.unwritten[:sessionCount]...)
+	l.unwritten = slices.Delete(l.unwritten, 0, sessionCount)
 	for _, session := range l.batch {
 		if session.heardAt == 0 {
 			session.heardAt, session.failure = clock.Now(), l.poller.Add(&session.socket, session)
@@ -88,6 +114,12 @@ func (l *loop) writeBatch() {
 		}
 		session.flushOutbox()
 	})
+	now := clock.Now()
+	for _, session := range l.batch {
+		if len(session.frames) > 0 && session.failure == nil {
+			l.window.recordWrite(&session.socket, now)
+		}
+	}
 	l.finishBatch()
 }
 

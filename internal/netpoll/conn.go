@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -89,6 +90,21 @@ func SendBytes(descriptor int, buffer []byte) (int, error) {
 		return count, errSendBufferFull
 	}
 	return count, err
+}
+
+// SendAcknowledgement sends a socket's pending TCP acknowledgement, and leaves later ones delayed.
+func SendAcknowledgement(descriptor int) {
+	value := int32(2) // With a nonzero even value, TCP_QUICKACK applies to the pending acknowledgement only.
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+}
+
+// ReadSendState returns whether the peer's TCP has acknowledged all data of a detached Conn, and the shortest
+// recent round trip. After Close it returns false and 0.
+func (c *Conn) ReadSendState() (isAcknowledged bool, minRoundTrip time.Duration) {
+	var info unix.TCPInfo
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(c.descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return errno == 0 && info.Unacked == 0 && info.Notsent_bytes == 0, time.Duration(info.Min_rtt) * time.Microsecond
 }
 
 // Close closes the socket, which also removes it from a Poller.
