@@ -3,9 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 )
 
@@ -49,23 +47,4 @@ func (c *Client) RemoveMember(ctx context.Context, nodeID uint64) (ClusterStatus
 // TransferLeadership makes an active voter the leader of the control log.
 func (c *Client) TransferLeadership(ctx context.Context, nodeID uint64) (ClusterStatus, error) {
 	return callOperation[ClusterStatus](ctx, c, request{method: http.MethodPut, path: fmt.Sprint("/v1/cluster/leader/", nodeID)})
-}
-
-// WriteBackup streams a backup of everything saved before the call. Only ctx limits its duration.
-// After an error, discard what was written.
-func (c *Client) WriteBackup(ctx context.Context, destination io.Writer) error {
-	var failures []error
-	for _, endpoint := range c.endpoints {
-		response, err := c.sendHTTPRequest(ctx, endpoint, request{method: http.MethodPost, path: "/v1/cluster/backup"})
-		if err == nil && response.StatusCode == http.StatusOK {
-			_, err = io.Copy(destination, response.Body)
-			return errors.Join(err, response.Body.Close())
-		}
-		if err == nil {
-			body, readErr := io.ReadAll(response.Body)
-			err = errors.Join(ParseError(response.StatusCode, body), readErr, response.Body.Close())
-		}
-		failures = append(failures, fmt.Errorf("endpoint %s: %w", endpoint, err))
-	}
-	return errors.Join(failures...)
 }

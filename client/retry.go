@@ -107,7 +107,7 @@ func (c *Client) sendAttempt(ctx context.Context, endpointIndex int, r request) 
 	endpoint := c.endpoints[endpointIndex]
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
-	response, err := c.sendHTTPRequest(ctx, endpoint, r)
+	response, err := c.sendHTTPRequest(ctx, c.transport, endpoint, r)
 	if err == nil {
 		result.body, err = io.ReadAll(response.Body)
 		_ = response.Body.Close()
@@ -128,7 +128,7 @@ func (c *Client) sendAttempt(ctx context.Context, endpointIndex int, r request) 
 	return result
 }
 
-func (c *Client) sendHTTPRequest(ctx context.Context, endpoint string, r request) (*http.Response, error) {
+func (c *Client) sendHTTPRequest(ctx context.Context, transport *http.Transport, endpoint string, r request) (*http.Response, error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, "https://"+endpoint+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err
@@ -138,5 +138,5 @@ func (c *Client) sendHTTPRequest(ctx context.Context, endpoint string, r request
 		httpRequest.Header.Set(HeaderIdempotencyKey, r.idempotencyKey)
 		httpRequest.Header.Set("Content-Type", "application/json")
 	}
-	return c.transport.RoundTrip(httpRequest)
+	return transport.RoundTrip(httpRequest)
 }

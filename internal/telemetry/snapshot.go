@@ -7,12 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"zephra.example/zephra/internal/consensus"
 	"zephra.example/zephra/internal/consensus/replica"
@@ -23,6 +23,8 @@ const (
 	// maxSnapshotFieldSize exceeds the largest chunk and the largest site state.
 	maxSnapshotFieldSize = 1 << 20
 	restoredTableSize    = 32 << 20
+	// tableWriterCount is the number of tables that a receiver compresses at once. One writer is four times slower than the sender.
+	tableWriterCount = 4
 )
 
 // snapshot streams the store as length-prefixed fields: the format version,
@@ -101,7 +103,7 @@ func (s *store) getRestoreDirectory() string { return s.options.FS.PathJoin(s.di
 
 // receiveTables writes the snapshot in source to table files, passes each record to visit, and returns the paths.
 func (s *store) receiveTables(source *bufio.Reader, visit keyVisitor) ([]string, error) {
-	header, err := readField(source, nil)
+	header, err := readField(source)
 	if err != nil {
 		return nil, err
 	}
@@ -112,40 +114,54 @@ func (s *store) receiveTables(source *bufio.Reader, visit keyVisitor) ([]string,
 		return nil, err
 	}
 	var paths []string
-	key, err := readField(source, nil)
-	for err == nil && len(key) > 0 {
-		path := s.options.FS.PathJoin(s.getRestoreDirectory(), fmt.Sprintf("%d.sst", len(paths)))
+	writers, ctx := errgroup.WithContext(context.Background())
+	writers.SetLimit(tableWriterCount)
+	records, err := readTableRecords(source, visit)
+	for ; err == nil && len(records) > 0 && ctx.Err() == nil; records, err = readTableRecords(source, visit) {
+		path, tableRecords := s.options.FS.PathJoin(s.getRestoreDirectory(), fmt.Sprint(len(paths), tableExtension)), records
 		paths = append(paths, path)
-		key, err = s.receiveTable(path, key, source, visit)
+		writers.Go(func() error { return s.writeTable(path, tableRecords) })
 	}
-	return paths, err
+	return paths, errors.Join(err, writers.Wait())
 }
 
-// receiveTable writes one table file that starts with key and returns the first key after it.
-func (s *store) receiveTable(path string, key []byte, source *bufio.Reader, visit keyVisitor) (nextKey []byte, err error) {
+type tableRecord struct{ key, value []byte }
+
+// readTableRecords returns the records of the next table, or none at the empty key, which it leaves in source.
+func readTableRecords(source *bufio.Reader, visit keyVisitor) (records []tableRecord, err error) {
+	for size := 0; size < restoredTableSize; {
+		var record tableRecord
+		if record.key, err = readField(source); err != nil {
+			return nil, err
+		}
+		if len(record.key) == 0 {
+			return records, source.UnreadByte()
+		}
+		if record.value, err = readField(source); err != nil {
+			return nil, err
+		}
+		if err := visit(record.key, record.value); err != nil {
+			return nil, err
+		}
+		records, size = append(records, record), size+len(record.key)+len(record.value)
+	}
+	return records, nil
+}
+
+func (s *store) writeTable(path string, records []tableRecord) error {
 	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
-	defer func() { err = errors.Join(err, table.Close()) }()
-	var value []byte
-	for size := 0; len(key) > 0 && size < restoredTableSize; size += len(value) {
-		if value, err = readField(source, value); err != nil {
-			return nil, err
-		}
-		if err = errors.Join(visit(key, value), table.Set(key, value)); err != nil {
-			return nil, err
-		}
-		if key, err = readField(source, key); err != nil {
-			return nil, err
-		}
+	for index := 0; err == nil && index < len(records); index++ {
+		err = table.Set(records[index].key, records[index].value)
 	}
-	return key, nil
+	return errors.Join(err, table.Close())
 }
 
-// readField reads one length-prefixed field, reusing the capacity of field.
-func readField(source *bufio.Reader, field []byte) ([]byte, error) {
+// readField reads one length-prefixed field.
+func readField(source *bufio.Reader) ([]byte, error) {
 	size, err := binary.ReadUvarint(source)
 	if err != nil {
 		return nil, err
@@ -153,7 +169,7 @@ func readField(source *bufio.Reader, field []byte) ([]byte, error) {
 	if size > maxSnapshotFieldSize {
 		return nil, fmt.Errorf("%w: snapshot field size %d exceeds %d", errMalformed, size, maxSnapshotFieldSize)
 	}
-	field = slices.Grow(field[:0], int(size))[:size]
+	field := make([]byte, size)
 	_, err = io.ReadFull(source, field)
 	return field, err
 }
