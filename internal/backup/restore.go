@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"zephra.example/zephra/internal/config"
 	"zephra.example/zephra/internal/consensus"
 	"zephra.example/zephra/internal/fleet"
@@ -35,7 +37,7 @@ type Restored struct {
 	RevokedTokens []string
 }
 
-// source reads the two logs of a lost cluster. Each function receives a path at which it may create a work directory.
+// source reads the two logs of a lost cluster. The functions run in order, and share an empty work directory.
 type source struct {
 	clusterID      lease.ClusterID
 	readControl    func(workDirectory string, control *controlState) (index uint64, err error)
@@ -74,21 +76,39 @@ func ForceRecovery(path string, options Options) (Restored, error) {
 	if err != nil {
 		return Restored{}, err
 	}
+	var staged *telemetry.StagedStore
 	return recoverCluster(options, source{
 		clusterID: survivor.ClusterID,
-		readControl: func(workDirectory string, control *controlState) (uint64, error) {
-			if err := consensus.CopyStoppedVoter(workDirectory, filepath.Join(survivor.DataDirectory, config.ControlDirectory)); err != nil {
-				return 0, err
-			}
-			return consensus.ReplayDirectory(workDirectory, consensus.NewFileStateMachine(workDirectory, control))
+		readControl: func(workDirectory string, control *controlState) (index uint64, err error) {
+			index, staged, err = replayLogs(survivor, workDirectory, control)
+			return index, err
 		},
-		stageTelemetry: func(workDirectory string) (*telemetry.StagedStore, error) {
-			if err := consensus.CopyStoppedVoter(workDirectory, filepath.Join(survivor.DataDirectory, config.TelemetryDirectory)); err != nil {
-				return nil, err
-			}
-			return telemetry.StageVoter(workDirectory, telemetry.Retention(survivor.Retention))
-		},
+		stageTelemetry: func(string) (*telemetry.StagedStore, error) { return staged, nil },
 	})
+}
+
+// replayLogs copies both logs of survivor to workDirectory, and applies them concurrently.
+func replayLogs(survivor *config.Node, workDirectory string, control *controlState) (controlIndex uint64, staged *telemetry.StagedStore, err error) {
+	var replays errgroup.Group
+	startReplay := func(name string, replay func(directory string) error) {
+		replays.Go(func() error {
+			directory := filepath.Join(workDirectory, name)
+			if err := consensus.CopyStoppedVoter(directory, filepath.Join(survivor.DataDirectory, name)); err != nil {
+				return err
+			}
+			return replay(directory)
+		})
+	}
+	startReplay(config.ControlDirectory, func(directory string) (err error) {
+		controlIndex, err = consensus.ReplayDirectory(directory, consensus.NewFileStateMachine(directory, control))
+		return err
+	})
+	startReplay(config.TelemetryDirectory, func(directory string) (err error) {
+		staged, err = telemetry.StageVoter(directory, telemetry.Retention(survivor.Retention))
+		return err
+	})
+	err = replays.Wait()
+	return controlIndex, staged, err
 }
 
 func recoverCluster(options Options, data source) (restored Restored, err error) {
@@ -107,7 +127,7 @@ func recoverCluster(options Options, data source) (restored Restored, err error)
 	defer os.RemoveAll(workDirectory)
 
 	control := &controlState{fleet.NewState()}
-	controlIndex, err := data.readControl(filepath.Join(workDirectory, config.ControlDirectory), control)
+	controlIndex, err := data.readControl(workDirectory, control)
 	if err != nil {
 		return restored, err
 	}
@@ -115,7 +135,7 @@ func recoverCluster(options Options, data source) (restored Restored, err error)
 	if err := errors.Join(err, control.state.RevokeSiteKeys(options.RevokedSites)); err != nil {
 		return restored, err
 	}
-	readings, err := data.stageTelemetry(filepath.Join(workDirectory, config.TelemetryDirectory))
+	readings, err := data.stageTelemetry(workDirectory)
 	if err != nil {
 		return restored, err
 	}
