@@ -178,6 +178,7 @@ func TestDeliveryDuringFaults(t *testing.T) {
 		{"cut before the acknowledgement", commandTimeout, (*deliveryRun).cutBeforeAcknowledgement},
 		{"recharge ends during a cut", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.cutBothWays() }},
 		{"recharge ends during a pause", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.pauseControllers() }},
+		{"restart during a cut and a recharge", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.restartDuringCut() }},
 		{"cut and killed leader", 3 * time.Second, func(r *deliveryRun) { r.cutBothWays(); r.stopVoters([]*voter{r.findLeader().voter}, false) }},
 		{"isolated minority", commandTimeout, (*deliveryRun).isolateMinority},
 		{"silent leader", 3 * time.Second, func(r *deliveryRun) { r.stopVoters([]*voter{r.findLeader().voter}, true) }},
@@ -185,10 +186,9 @@ func TestDeliveryDuringFaults(t *testing.T) {
 		{"killed center", 0, func(r *deliveryRun) { r.stopVoters(r.voters, false) }},
 		{"silent center", centerOutageDuration, func(r *deliveryRun) { r.stopVoters(r.voters, true) }},
 		{"round trip of 2 to 4 s", 10 * time.Second, (*deliveryRun).delaySites},
-		// These start or end a recharge that the leader cannot observe, so only the safety checks can fail.
+		// These can start a recharge that the leader cannot observe, so only the safety checks can fail.
 		{"restart during a cut", deliveryPeriod, (*deliveryRun).restartDuringCut},
 		{"raise through an uplink cut", deliveryPeriod, func(r *deliveryRun) { r.cutAffectedSites(deliveryPeriod, 0); r.raiseReserves(25 * time.Second) }},
-		{"restart during a cut and a recharge", deliveryPeriod, func(r *deliveryRun) { r.startRecharge(); r.restartDuringCut() }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

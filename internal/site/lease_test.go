@@ -160,3 +160,20 @@ func TestRechargeWithoutItsControllerOutlastsTheLease(t *testing.T) {
 		assertInRange(t, "charge", f.getTrueCharge(), testFloor+testGuardBand, testFloor+2*testGuardBand)
 	}
 }
+
+func TestRestartLetsARechargeReachTheFloor(t *testing.T) {
+	f := newFixture(t, testFloor-6*units.KilowattHour)
+	f.grantEnvelope(f.createEnvelope(testFloor, 0))
+	f.restartSite()
+	assertEqual(t, "Power", f.getStatus().Power, -testPower)
+	f.advanceTime(24 * time.Hour)
+	assertInRange(t, "charge", f.getTrueCharge(), testFloor, testFloor+3*testGuardBand)
+}
+
+func TestFirstEnvelopeReplacesAnInheritedRecharge(t *testing.T) {
+	f := newFixture(t, testFloor)
+	f.grantEnvelope(f.createEnvelope(2*testFloor, 0))
+	f.restartSite()
+	f.grantEnvelope(f.createEnvelope(testFloor/2, 0))
+	assertEqual(t, "true power", f.getTruePower(), 0)
+}

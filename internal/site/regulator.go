@@ -70,6 +70,8 @@ type regulator struct {
 	// command is the newest command. It is zero after a failed write.
 	command        device.Command
 	hasDeviceFault bool
+	// hasInheritedRecharge is true while the regulator lets the previous boot's command run to its timeout (E7).
+	hasInheritedRecharge bool
 	// dischargePower and dischargeEnd bound all commands that may still be in effect.
 	dischargePower units.Watts
 	dischargeEnd   units.Instant
@@ -92,8 +94,9 @@ func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant)
 		guardBand:    guardBand,
 		deadband:     guardBand / 4,
 		// The last command of the previous boot is unknown.
-		dischargePower: nameplate.RatedPower,
-		dischargeEnd:   now.Add(CommandTimeout),
+		dischargePower:       nameplate.RatedPower,
+		dischargeEnd:         now.Add(CommandTimeout),
+		hasInheritedRecharge: true,
 	}
 }
 
@@ -104,6 +107,10 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 		sample = device.Sample{}
 	}
 	r.addSample(now, sample)
+	// Only a charge at about rated power can be the previous boot's recharge toward a floor that this boot does not know.
+	if r.hasInheritedRecharge = r.hasInheritedRecharge && !target.hasFloor && r.power < -r.nameplate.RatedPower*9/10; r.hasInheritedRecharge {
+		r.holdLevel = max(r.holdLevel, r.getCharge())
+	}
 	restLevel := r.updateRestLevel(target)
 	r.updateRecharge(restLevel) // A restLevel above capacity keeps the battery full.
 
@@ -123,7 +130,7 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 
 	r.restLevel = restLevel
 	r.updateHeld(command, target)
-	if mustRewrite || !r.isCommandReusable(command) {
+	if !r.hasInheritedRecharge && (mustRewrite || !r.isCommandReusable(command)) {
 		r.writeCommand(command)
 	}
 }
@@ -272,9 +279,9 @@ func (r *regulator) getCommandedPower(now units.Instant) units.Watts {
 	return r.command.Power
 }
 
-// getPower returns the power under the newest command, or the measured power if the device refused it.
+// getPower returns the power under the newest command, or the measured power if that command is unknown.
 func (r *regulator) getPower() units.Watts {
-	if r.hasDeviceFault {
+	if r.hasDeviceFault || r.hasInheritedRecharge {
 		return r.power
 	}
 	return r.command.Power

@@ -42,7 +42,7 @@ type Site struct {
 	session *session
 }
 
-// New stops the battery and spools the first reading.
+// New stops the battery, unless it recharges, and spools the first reading.
 func New(now Time, config Config) *Site {
 	s := &Site{config: config, controller: newController(now, config)}
 	// The random phase spreads the ticks of sites that start together.
