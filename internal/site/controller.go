@@ -101,6 +101,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope) {
 	floors, transition, running := envelope.Floors, c.getGoal(), c.regulator.command
 	if running.Power > 0 && floors.Total() > transition.floor || running.Power != 0 && leaseEnd < running.GetEnd() {
 		transition.floor, transition.leaseEnd = max(transition.floor, floors.Total()), min(transition.leaseEnd, leaseEnd)
+		transition.isTransition = true
 		c.regulator.runStep(now, transition, false)
 	}
 	c.mode, c.envelope, c.leaseEnd = wire.ModeLeased, envelope, leaseEnd

@@ -26,6 +26,8 @@ type goal struct {
 	// floor is the total floor. It is unknown, and the regulator holds its charge, unless hasFloor (S3).
 	hasFloor bool
 	floor    units.WattHours
+	// isTransition is true if floor is not yet applied. It then limits discharge, but starts no recharge.
+	isTransition bool
 	// setpoint and power apply before leaseEnd.
 	setpoint units.Watts
 	power    lease.PowerRange
@@ -112,7 +114,9 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 		r.holdLevel = max(r.holdLevel, r.getCharge())
 	}
 	restLevel := r.updateRestLevel(target)
-	r.updateRecharge(restLevel) // A restLevel above capacity keeps the battery full.
+	if !target.isTransition {
+		r.updateRecharge(restLevel) // A restLevel above capacity keeps the battery full.
+	}
 
 	command := device.Command{IssuedAt: now.Instant, MinimumReserve: target.floor}
 	var isForced bool

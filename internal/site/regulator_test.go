@@ -129,12 +129,15 @@ func TestPauseBeforeALowerSetpointDoesNotSpendHeadroomTwice(t *testing.T) {
 }
 
 func TestRaisedFloorIsRecordedOnlyAfterDischargeHasStopped(t *testing.T) {
-	f := newFixture(t, 2*testFloor)
-	f.grantEnvelope(f.createEnvelope(testFloor, testPower))
-	f.records = nil
-	f.grantEnvelope(f.createEnvelope(2*testFloor-2*testGuardBand, testPower))
-	if len(f.records) != 2 || f.records[0].Battery == nil || f.records[0].Battery.Power != 0 || f.records[1].Apply == nil {
-		t.Fatalf("records are %+v, expected a battery record with zero power and then an apply record", f.records)
+	// The higher floor also starts a recharge, which must follow the record.
+	for floor, recordCount := range map[units.WattHours]int{2*testFloor - 2*testGuardBand: 2, testCapacity: 3} {
+		f := newFixture(t, 2*testFloor)
+		f.grantEnvelope(f.createEnvelope(testFloor, testPower))
+		f.records = nil
+		f.grantEnvelope(f.createEnvelope(floor, testPower))
+		if len(f.records) != recordCount || f.records[0].Battery == nil || f.records[0].Battery.Power != 0 || f.records[1].Apply == nil {
+			t.Fatalf("records at floor %d Wh are %+v, expected a battery record with zero power and then an apply record", floor, f.records)
+		}
 	}
 }
 
