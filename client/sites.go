@@ -46,7 +46,7 @@ type Site struct {
 }
 
 // UnknownStalenessMS, 100 years, is the staleness of a stored reading whose site has not reported since the
-// whole center last started.
+// whole center last started, or that has the flag time_estimated.
 const UnknownStalenessMS int64 = 100 * 365 * 24 * 60 * 60 * 1000
 
 // Freshness states when a reading was taken and how old it is (P5, T4).

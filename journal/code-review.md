@@ -48,6 +48,20 @@ faults, and requires that at least that many sites are within the staleness. Bou
 would be unsound: a probe also takes a sample, and writes no record. With the staleness halved, `small/regional-cut.yaml`
 had 35 violations; unchanged, it had none.
 
+## Readings spooled across a host restart
+
+Only the site's wall clock dates them. A controller without a battery-backed clock loses the whole power cut, so the staleness
+was understated by that time (P5). This was found by reading. All options but the last were only reasoned about.
+
+| Option | Result |
+| --- | --- |
+| State it as an assumption | Done first. But such controllers are common, and the answer stays wrong. |
+| Date them from a stored reading of the same boot | Exact, but it needs a new checkpoint format, and a boot without any contact has no such reading. |
+| Start the controller only after time synchronization | An offline site would have no controller. |
+| Flag them, and show the staleness as unknown | Chosen. The gateway sees that the site's two clocks disagree about the age, so no format changes. |
+
+The timestamp is still the best estimate, so the energy of those readings can fall into the wrong interval. Its total is right.
+
 ## Data of a release
 
 A log holds its members' addresses, so an archived cluster would dial fixed ports. The archive therefore has one voter.
@@ -55,8 +69,6 @@ It has no keys, because certificates expire; the test issues new ones and enroll
 
 ## Found by reading, not reproduced, and left
 
-- A reading that stays in the spool across a host restart is dated by the site's wall clock. If that clock lost time, the
-  staleness is understated. No monotonic clock spans the restart, so this became a stated assumption of P5.
 - A backup copies telemetry before the control state. A change between the two has no audit record after a restore.
 - A token change includes the leader's configured tokens in its digest. If nodes differ in them, a retry after a failover
   is refused as a conflict although the change was saved.

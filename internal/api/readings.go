@@ -29,6 +29,7 @@ var (
 		{wire.FlagMeterInvalid, "meter_invalid"},
 		{wire.FlagSpoolNearlyFull, "spool_nearly_full"},
 		{wire.FlagDeviceFault, "device_fault"},
+		{wire.FlagTimeEstimated, "time_estimated"},
 	}
 )
 

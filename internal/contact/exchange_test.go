@@ -110,6 +110,9 @@ func TestStoredReadingAgeDoesNotDependOnCalendarTime(t *testing.T) {
 	if age, _ := record.BoundReadingAge(&wire.Reading{BootID: 2, SampledAt: 90 * minute}, time.Hour, 51*minute); age <= time.Hour {
 		t.Errorf("before a host restart: expected more than 1h, actual %v", age)
 	}
+	if age, isBounded := record.BoundReadingAge(&wire.Reading{BootID: 2, Flags: wire.FlagTimeEstimated}, time.Minute, 51*minute); isBounded {
+		t.Errorf("dated by the site's wall clock: expected no bound, actual %v", age)
+	}
 	if age, isBounded := new(Record).BoundReadingAge(&wire.Reading{BootID: 1}, -time.Hour, minute); isBounded {
 		t.Errorf("without a live status: expected no bound, actual %v", age)
 	}

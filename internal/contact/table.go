@@ -56,9 +56,10 @@ func (r *Record) HasLease(now units.Instant) bool {
 // BoundReadingAge returns an upper bound of the age of one of the site's stored readings (T4).
 // calendarAge is the age according to the reading's corrected timestamp. It is needed only for a reading
 // of another boot, because the site's monotonic clock restarts if its host did. There is no bound until the
-// site has reported since the whole center last started: no monotonic clock spans that restart.
+// site has reported since the whole center last started: no monotonic clock spans that restart. Nor is there
+// one for a reading with wire.FlagTimeEstimated.
 func (r *Record) BoundReadingAge(reading *wire.Reading, calendarAge time.Duration, now units.Instant) (age time.Duration, isBounded bool) {
-	if !r.IsKnown() {
+	if !r.IsKnown() || reading.Flags&wire.FlagTimeEstimated != 0 {
 		return 0, false
 	}
 	earliest := lease.Echo{Stamp: r.SampledAt, ReceivedAt: r.Status.SampledAt}.ComputeEarliest(reading.SampledAt)

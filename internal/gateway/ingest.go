@@ -3,12 +3,16 @@ package gateway
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"zephra.example/zephra/internal/clock"
 	"zephra.example/zephra/internal/contact"
 	"zephra.example/zephra/internal/telemetry"
 	"zephra.example/zephra/internal/wire"
 )
+
+// maxClockDisagreement is the largest difference between a reading's ages on a site's two clocks that shows no restart or step.
+const maxClockDisagreement = time.Second
 
 func (s *session) ingestMessage(message wire.Message) error {
 	if _, isReport := message.(*wire.Report); !isReport && !s.record.IsKnown() {
@@ -70,10 +74,12 @@ func (s *session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 	status, statusTime := &s.record.Status, config.Handler.ConvertToFleetTime(s.record.SampledAt)
 	corrected := make([]telemetry.Reading, len(readings))
 	for index, reading := range readings {
-		// A reading of an earlier boot has no comparable monotonic time, so it takes the present wall offset (T4).
-		ageMilli := status.SiteUnixMilli - reading.SiteUnixMilli
-		if reading.BootID == status.Anchor.BootID {
-			ageMilli = status.SampledAt.Sub(reading.SampledAt).Milliseconds()
+		ageMilli := status.SampledAt.Sub(reading.SampledAt).Milliseconds()
+		// If the two clocks disagree across a boot, the host restarted or its wall clock stepped (T4).
+		wallAgeMilli := status.SiteUnixMilli - reading.SiteUnixMilli
+		if reading.BootID != status.Anchor.BootID && max(wallAgeMilli-ageMilli, ageMilli-wallAgeMilli) > maxClockDisagreement.Milliseconds() {
+			ageMilli = wallAgeMilli
+			reading.Flags |= wire.FlagTimeEstimated
 		}
 		corrected[index] = telemetry.Reading{Reading: reading, CorrectedUnixMilli: statusTime.UnixMilli() - max(ageMilli, 0)}
 	}

@@ -54,7 +54,7 @@ func TestBacklogGetsCorrectedTimesAndFlags(t *testing.T) {
 	require.Equal(t, f.ConvertToFleetTime(site.stamp).UnixMilli(), liveUnixMilli)
 
 	site.sendMessage(&wire.Backlog{Readings: []wire.Reading{
-		{BootID: 4, Sequence: 8, SiteUnixMilli: siteUnixMilli - 60_000, Charge: 5000},
+		{BootID: 4, Sequence: 8, SiteUnixMilli: siteUnixMilli - 60_000, SampledAt: siteInstant.Add(-time.Minute), Charge: 5000},
 		{BootID: 5, Sequence: 1, SiteUnixMilli: 1, SampledAt: siteInstant.Add(-20 * time.Second)},
 	}})
 	backlog := authtest.ReceiveValue(t, f.submissions)
@@ -65,6 +65,24 @@ func TestBacklogGetsCorrectedTimesAndFlags(t *testing.T) {
 	require.Zero(t, backlog.readings[1].Flags)
 	backlog.done(nil)
 	require.Equal(t, []wire.SequenceRange{{BootID: 4, First: 8, Last: 8}, {BootID: 5, First: 1, Last: 1}}, receiveMessage[*wire.Receipt](site).Saved)
+}
+
+func TestBacklogFromBeforeAHostRestartHasAnEstimatedTime(t *testing.T) {
+	f := startFixture(t)
+	site := f.connectSite(subjectIndex)
+	site.exchangeReport()
+	liveUnixMilli := authtest.ReceiveValue(t, f.submissions).readings[0].CorrectedUnixMilli
+
+	site.sendMessage(&wire.Backlog{Readings: []wire.Reading{
+		{BootID: 3, Sequence: 1, SiteUnixMilli: siteUnixMilli - 60_000, SampledAt: siteInstant.Add(time.Hour)},
+		{BootID: 4, Sequence: 1, SiteUnixMilli: siteUnixMilli - 60_000, SampledAt: siteInstant.Add(-62 * time.Second)},
+	}})
+	readings := authtest.ReceiveValue(t, f.submissions).readings
+	require.Len(t, readings, 2)
+	for _, reading := range readings {
+		require.Equal(t, liveUnixMilli-60_000, reading.CorrectedUnixMilli)
+		require.Equal(t, wire.FlagTimeEstimated, reading.Flags)
+	}
 }
 
 func TestNewerConnectionReplacesOlder(t *testing.T) {

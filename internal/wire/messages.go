@@ -50,6 +50,8 @@ const (
 	FlagSpoolNearlyFull
 	// FlagDeviceFault means that the device refused a command or did not retain it.
 	FlagDeviceFault
+	// FlagTimeEstimated means that only the site's wall clock dates the reading, so its age has no bound. The gateway sets it.
+	FlagTimeEstimated
 )
 
 // Reading is one telemetry sample. Its identity is (site, BootID, Sequence) (T1).
