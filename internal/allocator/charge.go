@@ -86,7 +86,7 @@ func (p *placement) raiseForContingency(grants []units.WattHours) {
 		if d.amount <= 0 {
 			break
 		}
-		candidates := p.appendCandidates(nil, t, d.regionRooms)
+		candidates := p.appendCandidates(make([]candidate, 0, len(p.sites)), t, d.regionRooms)
 		for index := range candidates {
 			c := &candidates[index]
 			site := &p.sites[c.index]
