@@ -29,7 +29,7 @@ sends fewer requests during a stall and so hides it. At 200 reads a second few r
   That window now includes the order at the silent cut, so the two faults are not separated. A cut node hands its sites over only after 1.5 s, which would explain it.
 - In `replica-kill` the worst delivery followed the leader's kill in one run (231 ms). In the other two it was in the overlapping windows of
   the restart and the follower's kill (434 and 312 ms, against 183 and 129 ms). No gain over `baseline` (394 ms, one run) is shown.
-- In `site-cut`, 313 of 610 orders were infeasible. This was not traced.
+- In `site-cut`, 313 of 610 orders were infeasible. [The causes](contingency-charging.md) were found later.
 - The gain of ccbe629 alone was not measured.
 
 ## Reads on an idle machine
