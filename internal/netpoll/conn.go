@@ -92,12 +92,6 @@ func SendBytes(descriptor int, buffer []byte) (int, error) {
 	return count, err
 }
 
-// SendAcknowledgement sends a socket's pending TCP acknowledgement, and leaves later ones delayed.
-func SendAcknowledgement(descriptor int) {
-	value := int32(2) // With a nonzero even value, TCP_QUICKACK applies to the pending acknowledgement only.
-	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
-}
-
 // ReadSendState returns whether the peer's TCP has acknowledged all data of a detached Conn, and the shortest
 // recent round trip. After Close it returns false and 0.
 func (c *Conn) ReadSendState() (isAcknowledged bool, minRoundTrip time.Duration) {

@@ -96,8 +96,5 @@ func (r *runner) runSession(ctx context.Context, c *connection) error {
 			return c.closeReason
 		}
 		r.callSite(func(now site.Time) { r.site.HandleMessage(now, message) })
-		if _, isReceipt := message.(*wire.Receipt); isReceipt {
-			c.socket.sendAcknowledgement()
-		}
 	}
 }

@@ -47,12 +47,6 @@ func (s *socket) Read(buffer []byte) (int, error) { return s.read.runCallback(s.
 // Write fails if the send buffer cannot take all of buffer.
 func (s *socket) Write(buffer []byte) (int, error) { return s.write.runCallback(s.raw.Write, buffer) }
 
-// sendAcknowledgement sends the pending TCP acknowledgement now, and leaves later ones delayed. If its timer
-// expired instead, Linux would acknowledge the next Grant in a packet of its own, just before the Status.
-func (s *socket) sendAcknowledgement() {
-	_ = s.raw.Control(func(descriptor uintptr) { netpoll.SendAcknowledgement(int(descriptor)) })
-}
-
 func (t *transfer) runCallback(run func(func(uintptr) bool) error, buffer []byte) (int, error) {
 	t.buffer = buffer
 	err := run(t.callback)
