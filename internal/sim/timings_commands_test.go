@@ -15,6 +15,7 @@ import (
 const (
 	savedPattern    = `State +(saved|pending|enforced) `
 	enforcedPattern = `State +enforced `
+	untilEnforced   = " --wait 1m"
 )
 
 func (r *timingRun) writeFile(name, content string) {
@@ -55,13 +56,14 @@ func measureReads(r *timingRun) {
 	}
 }
 
+// measureChanges times each change until it is enforced, because the default --wait would cap the figure.
 func measureChanges(r *timingRun) {
-	r.measureRepeatedly("orders place --power $N0MW", savedPattern)
+	r.measureRepeatedly("orders place --power $N0MW"+untilEnforced, enforcedPattern)
 	r.measureRepeatedly("orders place --power 5MW --start +$Nh", "State +saved ")
 	for index := range timingRepetitionCount {
 		orderID := 2 + 2*timingRepetitionCount + index
-		r.measureCommand("`orders place --region north`", "orders place --region north --power 5MW", fmt.Sprintf("Order +%d\n%s", orderID, savedPattern))
-		r.measureCommand("`orders cancel`", fmt.Sprint("orders cancel ", orderID), savedPattern)
+		r.measureCommand("`orders place --region north --wait 1m`", "orders place --region north --power 5MW"+untilEnforced, fmt.Sprintf("Order +%d\n%s", orderID, enforcedPattern))
+		r.measureCommand("`orders cancel --wait 1m`", fmt.Sprint("orders cancel ", orderID, untilEnforced), enforcedPattern)
 	}
 	// Each value rises from first in equal steps, and then falls in consecutive lowerings.
 	for _, change := range []struct {
@@ -74,7 +76,8 @@ func measureChanges(r *timingRun) {
 		{"settings set --churn-margin", "%", 2},
 	} {
 		measureValue := func(direction string, value int) {
-			r.measureCommand(fmt.Sprintf("`%s`, %s", change.command, direction), fmt.Sprintf("%s %d%s", change.command, value, change.unit), savedPattern)
+			rowName := fmt.Sprintf("`%s VALUE%s`, %s", change.command, untilEnforced, direction)
+			r.measureCommand(rowName, fmt.Sprint(change.command, " ", value, change.unit, untilEnforced), enforcedPattern)
 		}
 		for index := range timingRepetitionCount {
 			measureValue("raising", change.first+index+1)
@@ -86,9 +89,9 @@ func measureChanges(r *timingRun) {
 	r.writeFile("tariff.json", string(examples.Tariff))
 	r.writeFile("prices.csv", examples.Prices)
 	r.measureRepeatedly("rebalance", savedPattern)
-	r.measureRepeatedly("rebalance north-$N=0", savedPattern)
-	r.runCommand(r.executable, "rebalance --wait 1m", enforcedPattern)
 	for _, commandLine := range []string{
+		"rebalance",
+		"rebalance north-$N=0",
 		"tariffs set rate-$N tariff.json",
 		"tariffs delete rate-$N",
 		"terms set north-$N --export-limit 0kW",
@@ -97,7 +100,7 @@ func measureChanges(r *timingRun) {
 		"tokens create user-$N --output user-$N.yaml",
 		"tokens revoke user-$N",
 	} {
-		r.measureRepeatedly(commandLine, savedPattern)
+		r.measureRepeatedly(commandLine+untilEnforced, enforcedPattern)
 	}
 }
 
@@ -113,7 +116,7 @@ func measureOfflineCommands(r *timingRun) {
 
 func measureEnrollment(r *timingRun) {
 	r.measureRepeatedly("sites add added-$N --region north --capacity 600kWh --power 250kW --maker-minimum 5% --client-reserve 20%", savedPattern)
-	r.measureRepeatedly("sites create-tokens added-$N --output added-$N.token", savedPattern)
+	r.measureRepeatedly("sites create-tokens added-$N --output added-$N.token"+untilEnforced, enforcedPattern)
 	for number := 1; number <= timingRepetitionCount; number++ {
 		id := fmt.Sprint("added-", number)
 		configuration, err := json.Marshal(map[string]any{
@@ -128,8 +131,8 @@ func measureEnrollment(r *timingRun) {
 		duration, _ := r.runCommand(r.executable+"-site", "--config site.json --enroll "+id+".token", "is enrolled")
 		r.addDuration("`zephra-site --enroll`", duration)
 	}
-	r.measureRepeatedly("sites revoke-certificate added-$N", savedPattern)
-	r.measureRepeatedly("sites retire added-$N", savedPattern)
+	r.measureRepeatedly("sites revoke-certificate added-$N"+untilEnforced, enforcedPattern)
+	r.measureRepeatedly("sites retire added-$N"+untilEnforced, enforcedPattern)
 
 	// An import doubles the fleet, so it runs once.
 	var file strings.Builder
@@ -141,7 +144,7 @@ func measureEnrollment(r *timingRun) {
 	r.measureRepeatedly("sites import sites.csv --dry-run", fmt.Sprintf("Sites +%d\n", r.siteCount))
 	r.measureCommand("`sites import` of as many new sites, once", "sites import sites.csv", savedPattern)
 	// These tokens expire at once, so each repetition finds the same new sites.
-	r.measureRepeatedly("sites create-tokens --new --valid-for 1ms --output tokens-$N.txt", savedPattern)
+	r.measureRepeatedly("sites create-tokens --new --valid-for 1ms --output tokens-$N.txt"+untilEnforced, enforcedPattern)
 	tokens, err := os.ReadFile(filepath.Join(r.directory, fmt.Sprintf("tokens-%d.txt", timingRepetitionCount)))
 	require.NoError(r.t, err)
 	require.Equal(r.t, r.siteCount, strings.Count(string(tokens), "imported-"))

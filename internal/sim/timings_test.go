@@ -174,6 +174,9 @@ func (r *timingRun) checkCommandsAreTimed(path string) {
 func (r *timingRun) printTable() {
 	fmt.Printf("\n| Command or page | %d sites: median (maximum) in ms |\n| --- | --- |\n", r.siteCount)
 	for _, name := range r.rowNames {
+		if slices.Max(r.durations[name]) > time.Second {
+			defer r.t.Logf("%s, in order: %v", name, r.durations[name])
+		}
 		durations := slices.Sorted(slices.Values(r.durations[name]))
 		note := ""
 		if count := r.unenforcedCounts[name]; count > 0 {
