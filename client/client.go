@@ -154,19 +154,8 @@ func callOperation[Body any](ctx context.Context, c *Client, r request) (Body, e
 	if failure != nil {
 		return body, failure
 	}
-	err := decodeResponse(r, data, &body)
-	return body, err
-}
-
-// decodeResponse decodes data, the response to r, into body.
-func decodeResponse(r request, data []byte, body any) error {
-	return wrapDecodeError(r, jsonv2.Unmarshal(data, body))
-}
-
-// wrapDecodeError converts err, from decoding the response to r, to an Error. It returns nil if err is nil.
-func wrapDecodeError(r request, err error) error {
-	if err != nil {
-		return &Error{Code: CodeInternal, Reason: fmt.Sprintf("decode response to %s: %v", r.path, err), Outcome: OutcomeUnknown}
+	if err := jsonv2.Unmarshal(data, &body); err != nil {
+		return body, &Error{Code: CodeInternal, Reason: fmt.Sprintf("decode response to %s: %v", r.path, err), Outcome: OutcomeUnknown}
 	}
-	return nil
+	return body, nil
 }

@@ -89,6 +89,12 @@ type SitePage struct {
 	MatchCount      int      `json:"match_count" doc:"Matching sites on all pages."`
 }
 
+// SiteSelection holds what a bulk change needs of each matching site, in the order in which they were added.
+type SiteSelection struct {
+	SiteIDs    []string    `json:"site_ids"`
+	Capacities []WattHours `json:"capacities_wh" doc:"In the order of site_ids."`
+}
+
 // AddSitesRequest is the body of Client.AddSites.
 type AddSitesRequest struct {
 	Sites []SiteSpec `json:"sites" minItems:"1" maxItems:"100000" nullable:"false"`
@@ -110,14 +116,16 @@ func getSitePath(siteID string) string { return "/v1/sites/" + url.PathEscape(si
 
 // ListSites returns one page of sites.
 func (c *Client) ListSites(ctx context.Context, query SiteQuery) (SitePage, error) {
-	return callOperation[SitePage](ctx, c, newSitesRequest(query))
-}
-
-func newSitesRequest(query SiteQuery) request {
-	return newGetRequest("/v1/sites", parameters{
+	return getResource[SitePage](ctx, c, "/v1/sites", parameters{
 		"search": query.Search, "region": query.Region, "lease": query.Lease,
 		"limit": query.Limit, "page_token": query.PageToken,
 	})
+}
+
+// SelectSites returns the unretired sites of region, or of the fleet if region is empty. If isNew is true, it returns
+// only those that have never enrolled or connected, and have no valid enrollment token.
+func (c *Client) SelectSites(ctx context.Context, region string, isNew bool) (SiteSelection, error) {
+	return getResource[SiteSelection](ctx, c, "/v1/site-ids", parameters{"region": region, "new": isNew})
 }
 
 // GetSite returns one site.

@@ -33,6 +33,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	registerOperation(api, http.MethodPatch, "/v1/settings", "update-settings", "Change the commitment or other settings", s.updateSettings)
 	registerOperation(api, http.MethodPost, "/v1/rebalance", "start-rebalance", "Set weights and start a rebalance", s.startRebalance)
 	registerOperation(api, http.MethodGet, "/v1/sites", "list-sites", "Search and page through sites", s.listSites)
+	registerOperation(api, http.MethodGet, "/v1/site-ids", "select-sites", "IDs and capacities of sites, for a bulk change", s.selectSites)
 	registerOperation(api, http.MethodPost, "/v1/sites", "add-sites", "Add sites, all or none", s.addSites)
 	registerOperation(api, http.MethodGet, "/v1/sites/{site_id}", "get-site", "Saved state and newest reading of a site", s.getSite)
 	registerOperation(api, http.MethodDelete, "/v1/sites/{site_id}", "retire-site", "Retire a site", s.retireSite)

@@ -16,7 +16,7 @@ func TestListAllSitesJoinsPagesInOrder(t *testing.T) {
 	defer operator.Close()
 	sites := make([]client.SiteSpec, 10_002)
 	for index := range sites {
-		sites[index] = client.SiteSpec{ID: fmt.Sprint("site-", index), Region: fmt.Sprint("region-", index%2), Capacity: 600_000, RatedPower: 200_000}
+		sites[index] = client.SiteSpec{ID: fmt.Sprint("site-", index), Region: fmt.Sprint("region-", index%2), Capacity: client.WattHours(1000 + index), RatedPower: 200_000}
 	}
 	_, err = operator.AddSites(t.Context(), sites)
 	require.NoError(t, err)
@@ -26,7 +26,12 @@ func TestListAllSitesJoinsPagesInOrder(t *testing.T) {
 		require.Equal(t, len(sites)/stride, page.MatchCount)
 		require.Len(t, page.Sites, page.MatchCount)
 		require.Empty(t, page.NextPageToken)
+		selection, err := operator.SelectSites(t.Context(), region, true)
+		require.NoError(t, err)
+		require.Len(t, selection.SiteIDs, page.MatchCount)
 		for index, site := range page.Sites {
+			require.Equal(t, site.ID, selection.SiteIDs[index])
+			require.Equal(t, site.Capacity, selection.Capacities[index])
 			require.Equal(t, sites[index*stride], site.SiteSpec)
 		}
 	}

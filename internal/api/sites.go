@@ -53,9 +53,9 @@ func (s *Server) listSites(ctx context.Context, input *listSitesInput) (client.S
 	search := strings.ToLower(input.Search)
 	page := client.SitePage{Sites: make([]client.Site, 0, input.Limit)}
 	return readView(ctx, s.backend, func(view *round.View) (client.SitePage, error) {
-		region := slices.Index(view.State.Regions, input.Region)
-		if input.Region != "" && region < 0 {
-			return page, newRefusal(client.CodeNotFound, "region %q does not exist", input.Region)
+		region, err := findRegion(view, input.Region)
+		if err != nil {
+			return page, err
 		}
 		laterCount := 0 // The matches after the first site of the next page.
 		for index := range view.State.Sites {
@@ -81,6 +81,43 @@ func (s *Server) listSites(ctx context.Context, input *listSitesInput) (client.S
 		}
 		return page, nil
 	})
+}
+
+// findRegion returns the index of the region called name, or -1 if name is empty.
+func findRegion(view *round.View, name string) (int, error) {
+	region := slices.Index(view.State.Regions, name)
+	if name != "" && region < 0 {
+		return region, newRefusal(client.CodeNotFound, "region %q does not exist", name)
+	}
+	return region, nil
+}
+
+type selectSitesInput struct {
+	Region string `query:"region" maxLength:"64"`
+	IsNew  bool   `query:"new" doc:"Only sites that have never enrolled or connected, and have no valid enrollment token."`
+}
+
+func (s *Server) selectSites(ctx context.Context, input *selectSitesInput) (client.SiteSelection, error) {
+	return readView(ctx, s.backend, func(view *round.View) (client.SiteSelection, error) {
+		region, err := findRegion(view, input.Region)
+		if err != nil {
+			return client.SiteSelection{}, err
+		}
+		siteCount := len(view.State.Sites)
+		selection := client.SiteSelection{SiteIDs: make([]string, 0, siteCount), Capacities: make([]client.WattHours, 0, siteCount)}
+		for index := range units.SiteIndex(siteCount) {
+			row := &view.State.Ledger.Rows[index]
+			if (region < 0 || row.Region == region) && row.State != escrow.Retired && (!input.IsNew || isNewSite(view, index)) {
+				selection.SiteIDs, selection.Capacities = append(selection.SiteIDs, view.State.Sites[index].ID), append(selection.Capacities, row.Capacity)
+			}
+		}
+		return selection, nil
+	})
+}
+
+func isNewSite(view *round.View, index units.SiteIndex) bool {
+	credential := convertCredential(view.State.GetCredential(index))
+	return getLeaseState(view, index) == client.LeaseNone && credential.State == "unenrolled" && credential.TokenExpiresAt.Before(view.Time)
 }
 
 func getLeaseState(view *round.View, index units.SiteIndex) client.LeaseState {

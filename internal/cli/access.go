@@ -118,17 +118,12 @@ func newEnrollmentTokensCommand() *cobra.Command {
 	})
 }
 
-func listNewSites(ctx context.Context, api *client.Client) (siteIDs []string, err error) {
-	page, err := api.ListAllSites(ctx, client.SiteQuery{Lease: client.LeaseNone})
-	for _, site := range page.Sites {
-		if site.Credential.State == "unenrolled" && site.Credential.TokenExpiresAt.Before(time.Now()) {
-			siteIDs = append(siteIDs, site.ID)
-		}
-	}
-	if err == nil && len(siteIDs) == 0 {
+func listNewSites(ctx context.Context, api *client.Client) ([]string, error) {
+	sites, err := api.SelectSites(ctx, "", true)
+	if err == nil && len(sites.SiteIDs) == 0 {
 		err = errors.New("--new matches no site; name a site to replace its token")
 	}
-	return siteIDs, err
+	return sites.SiteIDs, err
 }
 
 func hashTokenFile(path string) (hashes []client.EnrollmentToken, err error) {

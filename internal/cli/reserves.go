@@ -32,24 +32,25 @@ func newSetReserveCommand() *cobra.Command {
 		if err != nil {
 			return client.Change{}, err
 		}
-		reserves := make([]client.ClientReserve, len(sites))
-		for index, site := range sites {
-			reserves[index] = client.ClientReserve{SiteID: site.ID, Reserve: amount.resolveEnergy(site.Capacity)}
+		reserves := make([]client.ClientReserve, len(sites.SiteIDs))
+		for index, siteID := range sites.SiteIDs {
+			reserves[index] = client.ClientReserve{SiteID: siteID, Reserve: amount.resolveEnergy(sites.Capacities[index])}
 		}
 		return api.SetClientReserves(ctx, reserves)
 	})
 }
 
-func selectSites(ctx context.Context, api *client.Client, region string, siteIDs []string) (sites []client.Site, err error) {
+func selectSites(ctx context.Context, api *client.Client, region string, siteIDs []string) (client.SiteSelection, error) {
 	if region != "" {
-		page, err := api.ListAllSites(ctx, client.SiteQuery{Region: region})
-		return page.Sites, err
+		return api.SelectSites(ctx, region, false)
 	}
-	sites = make([]client.Site, len(siteIDs))
-	for index, siteID := range siteIDs {
-		if sites[index], err = api.GetSite(ctx, siteID); err != nil {
-			return nil, err
+	sites := client.SiteSelection{SiteIDs: siteIDs}
+	for _, siteID := range siteIDs {
+		site, err := api.GetSite(ctx, siteID)
+		if err != nil {
+			return sites, err
 		}
+		sites.Capacities = append(sites.Capacities, site.Capacity)
 	}
 	return sites, nil
 }
