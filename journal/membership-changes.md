@@ -42,4 +42,4 @@ fails a scripted test.
 
 With 40 sites and seconds of telemetry, both logs finished a replacement 0.25 to 0.50 s after the new node started. One run with
 two additions, two replacements, a cancellation, two removals, a transfer and a backup had no violation, and its slowest of 72
-orders took 49 ms. Copying a large store was not measured.
+orders took 49 ms. [backup-speed.md](backup-speed.md) covers a large store.

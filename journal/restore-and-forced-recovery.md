@@ -26,11 +26,11 @@ a site reports was rejected: two surviving clusters would raise it in turn witho
 Recovered nodes get new IDs. With the old ones, a returning node with a higher term could overwrite the recovered log. Peer
 connections already check the ID in the certificate, so new IDs isolate the clusters with no protocol change.
 
-Forced recovery is an offline backup of the survivor followed by a restore, so there is one path. It includes the uncommitted
+Forced recovery and restore differ only in how they read the two logs. The first includes the uncommitted
 suffix, because the commit index is saved lazily.
 
-Telemetry is keyed by site index. A backup takes telemetry first, so it never holds an index that the control state lacks. A
-survivor's disk gives no such order, so forced recovery fills those indexes with retired sites.
+Telemetry is keyed by site index, and can hold an index that the control state lacks. A recovery fills those indexes with retired sites.
+Backups first avoided that case by taking telemetry before the control state. A change decided between the two then had no audit record, so the order is now reversed.
 
 ## Measured
 
