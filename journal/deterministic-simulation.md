@@ -65,22 +65,20 @@ the check of the last phase is unchanged.
 These two changes and the one for defect 1 had a second review, independent of their author. None relaxes an active
 floor or the commitment.
 
-## A third check, outdated by longer commands
+## A check that was weakened, and restored
 
 In 100,000 seeds at 531a356, seed 27674 reported P1. A controller crashed during a discharge, the charge then stepped
-down by 60%, and the command ran on until its lease ended. At 43C that emptied the battery, client reserve included. The check excuses a command that was computed before a loss,
-and took 4.1 s as the longest command. Commands had since been lengthened to the lease's end, so that dispatch can
-predict stopped controllers (promise-check.md).
+down by 60%, and the command ran on until its lease ended. At 43C that emptied the battery, client reserve included.
+The check allows 4.1 s for a command that was computed before a loss. Commands had been lengthened to the lease's end,
+so that dispatch could predict stopped controllers (promise-check.md).
 
-| Option | Consequence |
-| --- | --- |
-| Return to 4 s commands | A paused controller looks like a cut but stops delivering: delivery p99 was 3.2 s instead of 0.43 s. |
-| Stop at the floor in the simulated battery | S1 forbids it: the P1 check could no longer fail. |
-| Excuse the running command until its own end, only while no controller has run | Chosen. The 4.1 s limit is unchanged for a running controller. |
+The first response (571c27c) excused the running command until its own end. That was wrong: the check had found a real
+increase of the exposure, from 0.06% to 0.4% of a 2-hour battery, and it had been accepted for the sake of delivery.
 
-This check is weaker than before for that double fault, and the product's exposure is really larger: 28 s at rated power, or
-0.4% of a 2-hour battery, instead of 0.06%. docs/promises.md now states it as an assumption. An independent review accepted
-the change: two mutants in which a running controller keeps discharging fail the same 5 and 13 of 300 seeds with either check.
+cddfc22 restores the check unchanged and limits a discharge to 4 s again. With the restored check, the seed fails before that
+commit and passes at it, with the same crash and step. silent-site-dispatch.md has the effect on delivery.
+One seed in 100,000 is too rare to guard a rule, so the simulation now also checks the timeout of every discharge command,
+and the long command is one of the mutants.
 
 ## What it cannot detect
 

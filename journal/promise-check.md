@@ -35,7 +35,7 @@ The center cannot distinguish a paused controller from a cut. Options:
 2. Let a site drop its setpoint after 4 s without contact. A short outage of the center would then end every order.
    Only reasoned about.
 3. Let a command last as long as a cut-off site would continue it: to the lease end, the rest level or full charge.
-   S2 permits this. Chosen.
+   Chosen at the time, and later replaced by a form of option 2, because it broke P1: see silent-site-dispatch.md.
 
 The cost: a battery without its controller runs for up to 27.7 s instead of 4 s, or 5 minutes in a recharge. Sites with
 meter limits keep 4 s, because their power depends on the load, so dispatch still mispredicts them when they stop.

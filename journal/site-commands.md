@@ -32,6 +32,10 @@ The first bound was wrong. It counted only the old command's *excess power*, and
 2.25 s before the write, and the battery ends 7 Wh above the acknowledged energy instead of 151 Wh. After the fix 30,000 cases of
 200 steps passed.
 
+The step that stops a discharge before a raise is recorded also started the recharge. A controller that paused before its next tick then
+left a 5-minute charge that the recorded floors did not justify, and `verify` reported P4 in 3 of 5 runs of
+`stopped-controllers.yaml`. That step now only stops the discharge; three further runs passed, and a unit test checks the order.
+
 ## Levels
 
 If discharge ended at the edge of the guard band, self-discharge would lower the acknowledgement within minutes, and E2 would
