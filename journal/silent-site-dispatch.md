@@ -85,7 +85,9 @@ Short looks better than it is: an order counts as delivered if the power passes 
 
 With 4,000 sites, a 400 MW order held in every half-second sample while all replicas were killed for 10 s, and while the leader was paused (one run).
 
-STEADY
+Steady state with 4,000 sites and 3 orders a second, 9fead42 against 755b0a3, medians of nine alternating pairs on a shared machine: delivery p50
+27 and 25 ms, apply p99 46 and 47 ms (ranges 29 to 120 and 30 to 181), center CPU 0.84 and 0.82 cores.
+Three pairs of `steady-4000.yaml` had an apply p99 of 26, 40 and 36 ms against 29, 70 and 39 ms.
 
 ## Causes of wrong predictions
 
