@@ -25,7 +25,7 @@ Replica changes, restores and offline commands were not timed.
 
 The demo again failed to start 40,000 sites, this time within 60 s and from a load average below 30. Its 800 site processes and its relays
 raised that to 1,030, with over 70% of CPU time in the kernel. `benchmarks/steady-40000.yaml` (8 site processes, 3 gateways, no relays) was
-ready in 23 s, and gave the figures in [cli.md](../docs/cli.md#timings). Full lists were the slowest commands: their JSON is 39 MB.
+ready in 23 s, and gave the figures below. Full lists were the slowest commands: their JSON is 39 MB.
 
 | Option | `sites list --all` | With `--json` | Decision |
 | --- | --- | --- | --- |
@@ -44,6 +44,40 @@ It stays, because it bounds the load of probes. The one slow `settings set` (1.1
 ## Console
 
 The first two runs of `TestMeasureConsole` had load averages of 97 to 1,042. One reached 1,814 ms at 40,000 sites and 2,976 ms at 100,000;
-the other's maximum was 749 ms. [console.md](../docs/console.md#timings) has a third run, with idle cores.
+the other's maximum was 749 ms. A third run, with idle cores, stayed below 550 ms at 40,000 and 830 ms at 100,000. Only 4,000 sites were connected.
 
 The demo with 40,000 sites (800 processes, three nodes) saturated the machine and was not ready after 60 s. Its limit is now 10,000.
+
+## One benchmark for every command
+
+`make timings` replaced the timings by hand and `TestMeasureConsole`. With default flags it found misses that `--wait 0` had hidden.
+Each column is one run of five repetitions with 40,000 live sites on 16 cores, whose neighbors were busy. The runs did not alternate.
+
+| Median (maximum) in ms | Before | json/v2 | And concurrent pages | And `writeRows` | And `/v1/site-ids` |
+| --- | --- | --- | --- | --- | --- |
+| `sites list --all` | 808 (979) | 617 (748) | 580 (798) | 648 (853) | 456 (515); again, 545 (595) |
+| `sites list --all --json` | 1,038 (1,186) | 571 (597) | 474 (567) | 749 (976) | 544 (1,153); again, 505 (763) |
+| `sites create-tokens --new` | 1,330 (2,351) | Not run | 784 (891) | 1,171 (2,590) | 492 (566) |
+
+The last two steps do not affect `--json`, nor `writeRows` the tokens, so those columns also show the noise: in the fourth, the sign-in page was 40% slower than in the third.
+The cause of the single runs above 1 s was not isolated.
+
+| JSON of 5,000 sites, ms on a loaded machine | Encode | Decode | Encode indented | Decision |
+| --- | --- | --- | --- | --- |
+| `encoding/json` | 21 | 77 | 55 | Kept for responses and for the logs' formats |
+| `go-json-experiment/json` | 16 | 31 | 23 | Chosen: it is `encoding/json/v2` of Go 1.27, so the dependency will end |
+| `goccy/go-json` | 8 | 12 | 17 | Rejected: it rests on `unsafe`, and would parse requests inside a voter |
+| `segmentio/encoding` | 7 | 12 | 52 | Rejected: its output differed |
+
+- With the options that keep the old output, json/v2 encoded no faster (149 against 109 ms for 40,000 sites). It only decodes and indents.
+- Formatting 40,000 rows took 156 to 211 ms, 123 to 142 with integer formatting, and 60 to 66 without `tabwriter` (three alternating runs).
+- Concurrent pages gained less than the guessed 250 ms. Guessing page tokens on the client needs no API field, but one retired site
+  in a page defeats it (reasoned only). `GOGC=400` saved about 40 ms and was left out.
+- On an idle cluster, `create-tokens --new` took 140 to 260 ms to list whole sites, 60 for the secrets and 290 to 400 to validate, replicate and apply 4 MB.
+  That was first judged good enough; the fourth run disproved it. `/v1/site-ids` replaced the listing, also for regional lowerings: 1,017 (1,190) before, 555 (653) after.
+- A scheduled order took 2,037 ms and a rebalance 1,394 (2,096): they waited for enforcement. `--wait` is now 0.7 s from the command's start.
+  **That makes no rebalance faster**; the command prints `pending`, so the benchmark times changes with `--wait 1m`. Polling every 25 ms instead of 100 took
+  most other changes from about 140 ms to 55.
+- Counting from the start first made slow changes print `saved` without one poll, although they were in effect. They now get 100 ms.
+
+[earnings-reports.md](earnings-reports.md) covers long histories.
