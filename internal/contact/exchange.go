@@ -113,7 +113,7 @@ func (e *Exchange) Publish(records []Record, probeToken uint64, at Time) (outgoi
 		var selected []Record
 		switch isVoter := slices.Contains(e.voters, link.node); {
 		case isVoter && link.needsAllRecords:
-			selected, link.needsAllRecords = e.listOwnRecords(), false
+			selected, link.needsAllRecords = e.listRepeatedRecords(at.Now), false
 		case isVoter:
 			selected = records
 		case !link.isAlive(at.Now):
@@ -129,9 +129,11 @@ func (e *Exchange) Publish(records []Record, probeToken uint64, at Time) (outgoi
 	return outgoing
 }
 
-func (e *Exchange) listOwnRecords() (records []Record) {
+// listRepeatedRecords returns this node's own records, and those of unreachable sites whose power continues
+// without contact. The node that received those may have restarted since.
+func (e *Exchange) listRepeatedRecords(now units.Instant) (records []Record) {
 	for index := range e.Records {
-		if record := &e.Records[index]; record.Node == e.self {
+		if record := &e.Records[index]; record.Node == e.self || !record.IsReachable(now) && record.Status.Available.Clamp(0) != 0 {
 			records = append(records, *record)
 		}
 	}

@@ -154,6 +154,15 @@ func (r *deliveryRun) startRecharge() {
 	r.runFor(3 * time.Second)
 }
 
+func (r *deliveryRun) restartVotersInTurn() {
+	for index, v := range r.voters {
+		r.scheduleAfter(nil, time.Duration(7+3*index)*time.Second, func() {
+			r.stopNode(v.node, false)
+			r.startNode(v)
+		})
+	}
+}
+
 func (r *deliveryRun) delaySites() {
 	for _, h := range r.affected {
 		h.latency = time.Second
@@ -179,6 +188,7 @@ func TestDeliveryDuringFaults(t *testing.T) {
 		{"recharge ends during a cut", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.cutBothWays() }},
 		{"recharge ends during a pause", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.pauseControllers() }},
 		{"restart during a cut and a recharge", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.restartDuringCut() }},
+		{"rolling restart during a cut and a recharge", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.cutBothWays(); r.restartVotersInTurn() }},
 		{"cut and killed leader", 3 * time.Second, func(r *deliveryRun) { r.cutBothWays(); r.stopVoters([]*voter{r.findLeader().voter}, false) }},
 		{"isolated minority", commandTimeout, (*deliveryRun).isolateMinority},
 		{"silent leader", 3 * time.Second, func(r *deliveryRun) { r.stopVoters([]*voter{r.findLeader().voter}, true) }},
