@@ -59,7 +59,7 @@ The figures are the median seconds, of 40, for which the fleet was over 2% off i
 Closed fails in a downlink cut, because the site itself closes a connection on which it hears nothing. TCP acknowledgements
 could distinguish a paused process from a cut, but not through a proxy, and not a host that lost power (reasoned only).
 
-The chosen design needs no distinction. Its costs are the last two rows: a center that is wholly silent loses the order after 4 s
+The chosen design needs no distinction. Its largest costs are the last two rows: a center that is wholly silent loses the order after 4 s
 instead of 28 s, and so does a cut that the other sites cannot make up. Both lost it anyway if they lasted longer than a lease.
 With Closed, a single fault left a healthy center 19 to 25 s off its order without knowing it.
 
@@ -85,9 +85,25 @@ Short looks better than it is: an order counts as delivered if the power passes 
 
 With 4,000 sites, a 400 MW order held in every half-second sample while all replicas were killed for 10 s, and while the leader was paused (one run).
 
+The losing cases, with 200 sites and one constant order, one run each of 9fead42 and 899d320. The error is in seconds at the order's power.
+
+| Fault | Long: seconds off the order | Chosen: seconds off | Chosen: error |
+| --- | --- | --- | --- |
+| Round trip of 150 ms with 150 ms of jitter | 0 | 0 | 0 |
+| 30% of the sites delayed by 1 s each way, for 25 s | 0 | 0 | 0.03 |
+| The same by 2 s, and by 2.9 s | 0.2, 0 | 3.9, 3.6 | 0.6, 0.6 |
+| All replicas paused for 3, 5 and 20 s | 0, 0, 0 | 1.0, 3.1, 18.5 | 0.25, 2.1, 17.4 |
+| A regional order, and its region cut for 10 s | 0 | 8.2 | 7.3 |
+| 4,000 sites and the center on two shared cores | 0 | 0 | 0 |
+
+Packet loss and a stalled telemetry log were not run. A node answers a Report without waiting for that log.
+A paused center still accepts TCP, which a site could take as evidence that it is not cut off. It would have to dial most nodes within 2 s
+of an unanswered report, which adds connections to a center that is already late. That was not built.
+
 Steady state with 4,000 sites and 3 orders a second, 9fead42 against 755b0a3, medians of nine alternating pairs on a shared machine: delivery p50
 27 and 25 ms, apply p99 46 and 47 ms (ranges 29 to 120 and 30 to 181), center CPU 0.84 and 0.82 cores.
-Three pairs of `steady-4000.yaml` had an apply p99 of 26, 40 and 36 ms against 29, 70 and 39 ms.
+Three pairs of `steady-4000.yaml` had an apply p99 of 26, 40 and 36 ms against 29, 70 and 39 ms, and three more at 3 orders a second had 36, 98 and 31 ms
+against 43, 46 and 34 ms. On reserved cores the new p99 was the higher one in 8 of 9 pairs, by a median of 3 ms. No cause was found.
 
 ## Causes of wrong predictions
 
@@ -132,3 +148,6 @@ a maximum of 0.3 s, which looked like a complete fix. The power had passed throu
 Sending status only to the leader saves one or three messages per batch. But a new leader would then know nothing of
 sites that went silent before the failover, which are exactly those whose power must be predicted, and it would have
 to wait for every node to resend before planning its first order.
+
+A node first repeated only its own sites' statuses to a restarted voter, so a rolling restart lost the recharge of every cut-off site.
+It now also repeats those of unreachable sites whose power continues: 17.2 s off the order became 1.4 s (medians of 20 seeds).
