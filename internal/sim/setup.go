@@ -183,7 +183,7 @@ func listHeadroomSites(plan *scenario.Plan) []int {
 
 // injectHeadroom calls setInitialCharges and waits until the center has seen the new charges.
 func injectHeadroom(ctx context.Context, target *deployment.Deployment) error {
-	plan, siteIndexes := target.Plan, listHeadroomSites(target.Plan)
+	plan, siteIndexes, startedAt := target.Plan, listHeadroomSites(target.Plan), clock.Now()
 	charges, err := setInitialCharges(ctx, target)
 	if err != nil || len(siteIndexes) == 0 {
 		return err
@@ -194,12 +194,21 @@ func injectHeadroom(ctx context.Context, target *deployment.Deployment) error {
 			return err
 		}
 		for _, index := range siteIndexes {
-			// The tolerance covers a site that has already recharged out of its guard band.
-			site, tolerance := &sites[index], sites[index].Capacity/1000+10
-			if site.Reading == nil || site.Reading.Charge < charges[index]-tolerance || site.Reading.Charge > max(charges[index], site.Floor)+tolerance {
+			if site := &sites[index]; !hasReportedCharge(site, charges[index], clock.Now().Sub(startedAt)) {
 				return fmt.Errorf("site %s has not reported its initial charge of %d Wh", site.ID, charges[index])
 			}
 		}
 		return nil
 	})
+}
+
+// hasReportedCharge reports whether site's reading can follow from a charge that was set at most elapsed ago.
+// The site may have recharged out of its guard band since, and may be charging for the contingency.
+func hasReportedCharge(site *client.Site, charge units.WattHours, elapsed time.Duration) bool {
+	if site.Reading == nil {
+		return false
+	}
+	tolerance := site.Capacity/1000 + 10
+	charged := units.WattHours(float64(max(-site.Reading.Power, 0)) * elapsed.Hours())
+	return charge-tolerance <= site.Reading.Charge && site.Reading.Charge <= max(charge, site.Floor)+tolerance+charged
 }
