@@ -20,6 +20,8 @@ const (
 	splitReconnectTimeout     = 10 * time.Second
 	minAllocationInterval     = 200 * time.Millisecond
 	allocationIntervalPerSite = 10 * time.Microsecond
+	// rebalanceIntervalPerSite replaces allocationIntervalPerSite during a rebalance.
+	rebalanceIntervalPerSite = 5 * time.Microsecond
 )
 
 type allocationState struct {
@@ -39,7 +41,11 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	if view.Now < state.nextAt && !needsGoals {
 		return command
 	}
-	state.nextAt = view.Now.Add(l.scaleBySiteCount(minAllocationInterval, allocationIntervalPerSite))
+	intervalPerSite := allocationIntervalPerSite
+	if isRebalancing {
+		intervalPerSite = rebalanceIntervalPerSite
+	}
+	state.nextAt = view.Now.Add(l.scaleBySiteCount(minAllocationInterval, intervalPerSite))
 	policy := l.State.Ledger.Policy
 	requirement := allocator.Requirement{RegionCount: len(l.State.Regions), Commitment: policy.Commitment, IsSplit: view.FindSplit() != ""}
 	requirement.Total, requirement.OutsideRegion = policy.GetRequirement()

@@ -17,7 +17,7 @@ const (
 	// minProbeInterval and probeIntervalPerSite bound the load of probes on sites and nodes.
 	minProbeInterval     = 150 * time.Millisecond
 	probeIntervalPerSite = 30 * time.Microsecond
-	// operatorProbeIntervalPerSite replaces probeIntervalPerSite while an operator's request awaits a probe.
+	// operatorProbeIntervalPerSite replaces probeIntervalPerSite while an operator's lowering or rebalance awaits a probe.
 	operatorProbeIntervalPerSite = 10 * time.Microsecond
 	// probeRepeatInterval is the period of further probes for sites that connect during a check.
 	probeRepeatInterval = 500 * time.Millisecond
@@ -76,7 +76,7 @@ func (c *contactCheck) recordProbe(token uint64, now units.Instant) {
 func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 	checks := &l.checks
 	switch {
-	case checks.isProbeRequested && len(checks.lowerings) > 0:
+	case checks.isProbeRequested && (len(checks.lowerings) > 0 || l.State.Rebalance.Running):
 		dueAt = checks.probedAt.Add(l.scaleBySiteCount(minProbeInterval, operatorProbeIntervalPerSite))
 	case checks.isProbeRequested:
 		dueAt = checks.probedAt.Add(l.scaleBySiteCount(minProbeInterval, probeIntervalPerSite))
