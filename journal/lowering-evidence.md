@@ -62,3 +62,8 @@ The host was contended during the first run at 30 µs.
 I had left the interval alone because I expected probes to delay orders. These runs show no such delay. A likely reason is that an
 envelope and a pending probe share one write. The price is 1.1 cores, paid only while operators lower reserves without pause.
 The allocator's probes and repeated probes keep 30 µs, so background load is unchanged. Fleets of up to 5,000 sites are unaffected.
+
+A rebalance is an operator's request too, so it takes the shorter interval, and its steps are 5 µs instead of 10 µs for each site apart.
+The two changes were measured together. In three alternating runs of `make timings SITES=40000`, the medians until `enforced` fell from
+1,311 to 1,384 ms to 905 to 1,003 ms, and the maximum from 1,859 to 1,042 ms. What remains includes three round trips to every site
+(probe, raise and lowering); one took about 270 ms for an order in the same runs.
