@@ -96,6 +96,9 @@ The losing cases, with 200 sites and one constant order, one run each of 9fead42
 | A regional order, and its region cut for 10 s | 0 | 8.2 | 7.3 |
 | 4,000 sites and the center on two shared cores | 0 | 0 | 0 |
 
+Heavier starvation does cause false suspensions: in one run of the promise check at 7a57ef8, at a load average of 126 on 16 cores,
+up to 551 of 4,000 healthy sites were at zero at once, in bursts over about 15 s.
+
 Packet loss and a stalled telemetry log were not run. A node answers a Report without waiting for that log.
 A paused center still accepts TCP, which a site could take as evidence that it is not cut off. It would have to dial most nodes within 2 s
 of an unanswered report, which adds connections to a center that is already late. That was not built.
