@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/tls"
 	"io"
 	"net"
 	"sync/atomic"
@@ -18,6 +19,9 @@ type nodeConnection struct {
 	net.Conn
 	isSilent atomic.Bool
 }
+
+// endSession sends the end of the stream. The fixture closes the socket once the site has, so Close would race with it.
+func (c *nodeConnection) endSession() error { return c.Conn.(*tls.Conn).CloseWrite() }
 
 // standbyFixture is one site and two nodes. Its channels receive a connection at each Hello or Standby.
 type standbyFixture struct {
@@ -72,7 +76,7 @@ func TestFailoverUsesOnlyALiveStandby(t *testing.T) {
 		injectFault       func(primary, standby *nodeConnection) error
 		isStandbyExpected bool
 	}{
-		"reset":    {func(primary, _ *nodeConnection) error { return primary.Close() }, true},
+		"reset":    {func(primary, _ *nodeConnection) error { return primary.endSession() }, true},
 		"refusal":  {func(primary, _ *nodeConnection) error { return wire.WriteFrame(primary, &wire.Refusal{}) }, true},
 		"takeover": {func(_, standby *nodeConnection) error { return wire.WriteFrame(standby, &wire.Takeover{}) }, true},
 		"silent primary": {func(primary, _ *nodeConnection) error {
@@ -81,7 +85,7 @@ func TestFailoverUsesOnlyALiveStandby(t *testing.T) {
 		}, false},
 		"silent standby": {func(primary, standby *nodeConnection) error {
 			standby.isSilent.Store(true)
-			return primary.Close()
+			return primary.endSession()
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
