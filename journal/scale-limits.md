@@ -72,10 +72,8 @@ telemetry: 26% of the samples for applying it, and 12% for a checkpoint.
    last election. The two parts were not measured separately. At 100,000 sites the change gave no clear gain in latency. The largest
    gateway's peak memory through two leader kills fell from 681 to 556 MiB.
 
-## Still open at 100,000 sites
+## Later work
 
-- After a leader kill, the slowest site applied an order after 5.5 to 6.8 s. With 15 nodes the standby connections are at the limit of two
-  thirds of the descriptors, and some are dropped. I did not confirm that the slow sites are those without one.
-- A reserve change has a p99 of 3.8 s without faults, because a lowering waits for the next probe of the fleet.
-- The rebalance with the leader crash took 25 s.
-- The programs for the run "at aa91296" were built before its rebase, and lacked the changes to the client's site pages that precede it.
+fan-out-window.md and center-memory.md continue this entry. At aa91296 the slowest site applied an order 5.5 to 6.8 s after a leader kill,
+a reserve change had a p99 of 3.8 s, and the rebalance with the leader crash took 25 s. The programs for that run were built before
+its rebase, and lacked the changes to the client's site pages that precede it.
