@@ -92,3 +92,40 @@ Eight scenarios had orders that took over 1 s although the second checker consid
 Not covered: the random scenarios (not repeated), several machines, power loss with unsynced writes, a sudden loss of
 charge, membership changes, backup and restore, enrollment, SunSpec, tariffs, meter limits and the console. The second
 checker does not verify when an expired share is replaced (the second sentence of P2, E4), only that the total holds.
+
+## Repetition after 34f0332, with recovery and upgrades
+
+The second checker ran unchanged on the 24 scenarios, 4 new ones, and one with a fan-out window of 16 writes. New checks
+cover the 4 s limits, orders around silent sites, E4 and E6. A separate harness ran real processes with 96 sites through
+rolling upgrades from 34f0332 in both orders, restores and forced recoveries of both versions' data, a replaced node, and
+earnings across the end of a month. It also listed 27,000 sites during additions, retirements and leader kills.
+
+The commits were 790dbf3, 7a57ef8, 95f5637 and, without the recoveries, 45d8cfd. The runs shared 16 cores with other
+work, at load averages up to 335. No run violated P1 to P6, lost data that its source held, accepted a credential that
+the documents call refused, or returned a wrong report or list.
+
+| Finding | Cause | Result |
+| --- | --- | --- |
+| A scenario no longer started | Sites that charged for the contingency left the range in which setup expected their charge | Fixed in d0cf792 |
+| The fleet was 8.2 MW off its orders for 28 s; 1.5 MW after a rolling restart, at 34f0332 too | A restarted voter never received the last status of some cut-off sites, and predicted no recharge | Fixed in 8269547 |
+| With mixed versions, stopped controllers left the fleet 1.2 MW above or 0.8 MW below its order | One side assumes commands of 4 s, the other of a whole lease | In the changelog. The check still fails |
+| Up to 551 of 4,000 unaffected sites suspended their setpoints at once | Late Receipts under CPU starvation. In two more starved runs, 44 and 253 did after a leader kill; a traced site took 7 s to reconnect. The one run with less contention had none | Documented. The check still fails |
+| One renewal took 25.5 s, against a limit of 25 s, with the narrow window | Starvation: site ticks were 4.3 s apart, and voters lost their quorum | None. On two shared cores, that build, the normal one and 34f0332 had a delivery p99 of 1.2, 1.5 and 1.6 s |
+
+After a region expired, 0 of 43 orders were infeasible; 34f0332 had 15.
+
+All 22 mutations of histories were detected. So were 34f0332's long commands, infeasible orders and accepted credentials,
+a backup that lacked the last 22 s or more, a cache that ignored new readings, and a list that did not chain its pages.
+
+Mistakes in the checks themselves, each corrected without a second review:
+
+- An order counted as missed in a 24 ms fan-out. A deviation must now show in two samples 100 ms apart.
+- The unfiltered list was expected to include retired sites, and earnings to include sites without a tariff or prices.
+- Lowerings seemed to be saved for paused sites. The process had resumed when its process group was orphaned.
+  The first remedy, a session for each process, gave each its own scheduler share and starved the other runs.
+- A reading seemed lost in a forced recovery. The earlier cluster had confirmed it after the survivor was copied, and
+  the paused site read that Receipt only after the recovery.
+- The mutation for "a discharge ends above the floor" failed only the other P1 check. Each now has its own.
+
+Not covered: several machines, packet loss, power loss, a sudden loss of charge, SunSpec, meter limits, the console,
+restored standby records, and earnings of a fleet so large that a report is reused for minutes.
