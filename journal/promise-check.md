@@ -129,3 +129,43 @@ Mistakes in the checks themselves, each corrected without a second review:
 
 Not covered: several machines, packet loss, power loss, a sudden loss of charge, SunSpec, meter limits, the console,
 restored standby records, and earnings of a fleet so large that a report is reused for minutes.
+
+## Repetition at aacd3f9
+
+Someone who wrote neither the code nor the checks ran all 45 jobs once, unchanged, on 32 cores. 43 passed, and no run of
+this commit violated P1 to P6. All 22 mutations and 6 negative controls were detected. The gaps in coverage are the same.
+
+The 4,000 sites ran alone, on cores that were over 80% idle during the load. No unaffected site suspended its setpoint.
+Delivery had a p50 of 13 ms and a p99 of 451 ms over 74 orders. The failure under CPU starvation was not retested.
+
+Both upgrades fail the order check again. With mixed versions, stopped controllers left the fleet up to 1.2 MW above or
+0.8 MW below its order. That equals their power, as the changelog states.
+
+These misses failed no check:
+
+| Miss | Cause |
+| --- | --- |
+| 3.7 MW below the orders for 3 s after a failover. New, and not fixed at this commit | The leader was isolated about 5.7 s after paused sites last reported: after their power had ended (4 s), but before it saved zero (6 s). `planSilentSite` takes a nonzero setpoint as proof of an outage, so the new leader counted them again. Derived from the history and the source; no test reproduces it |
+| 3.7 MW below an order of 5 MW for 13 ms | Raised shares started recharges, and the next round compensated |
+| 2.0 MW below the orders for about 50 s; p99 of 8.3 s | One site recharged unseen during an uplink cut |
+| p99 of 34 s | Every node was down for 38 s |
+| p99 of 1.8 s | A clock step of all voters extended a regional order, so fleet orders could not use that region |
+
+Three more scenarios had a p99 over 1 s and were not traced again: rolling restarts (12.9 s) and two with network delays (1.4 and 1.1 s).
+
+### Review of the changed checks and tests
+
+| Change | Verdict |
+| --- | --- |
+| An order deviation must show in two samples | Weaker: it can miss one of under 200 ms, and one before a new order. Justified, because no document promises simultaneous steps. On the five new histories, without the known failures, the original check fails 1 of 1,700 samples: the 13 ms above. Exact power traces show no other deviation of 1 ms or more in the checked intervals |
+| Lists omit retired sites; earnings omit sites without a tariff or prices | Justified: the API of 34f0332 documents both |
+| Each process has its own process group | Stricter: the harness also asserts that a paused process is still stopped |
+| Sites run for 1 s after the earlier cluster stops | Justified: a reading confirmed after the copy is a documented loss, and all confirmed before it are still required |
+| One mutation for each P1 check | Stricter |
+| fb24097: `CloseWrite` replaces `Close` | As strict: the assertions are the same, and the site must react to the end of the TLS stream alone. Neither version forces the TCP reset that the case's name suggests |
+| 6bffec2: a backlog reading gets a monotonic time | As strict: the assertions are the same, and a new test requires the same timestamp and the new flag when the clocks disagree. Neither has a difference between 0 and 1 s |
+| cddfc22: commands of 4 s | Stricter: a P1 exemption and a drift margin are gone, every discharge timeout is checked, and a meter outage is longer with the same limit |
+| 755b0a3: suspended setpoints | 17 delivery limits that could not fail became real; two still cannot, and say so. The test of a reverted renewal went with that mechanism, and its replacement asserts that none is reverted |
+
+8d14499 later tightened two of those limits from 10 to 4.1 s, but also gave the center the batteries' true efficiency.
+These cases no longer cover a wrong efficiency.
