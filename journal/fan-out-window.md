@@ -93,3 +93,8 @@ Alternating runs of the benchmarks on loopback, with the window and the release 
 
 The one consistent cost is 2 ms of p99 at 4,000 sites on 16 cores. I suspected that a batch of 384 has too few workers. Four times as many
 gave 34, 98 and 30 ms against 47 and 28 on a busier machine, and used more CPU, so that was not kept.
+
+Four alternating runs on 32 idle cores compared 34f0332 with 45d8cfd, which also has the setpoint timeout and the new charging rules.
+The ranges of apply p99 overlap: 19 to 47 against 20 to 26 ms at 4,000 sites, and 54 to 120 against 60 to 107 ms at 16,000. Delivery p50 rose in
+every run: from 15 to 16 ms to 18 to 20 ms, and from 44 to 54 ms to 53 to 56 ms. Three runs with an unlimited window, on a noisier machine,
+did not show which change costs that.
