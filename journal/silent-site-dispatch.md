@@ -146,6 +146,21 @@ Not built:
 The last one leaves `unobservable-sites.yaml` 3.3 MW off its final order for 14 s. A wrong guess: the first run after the restart change had
 a maximum of 0.3 s, which looked like a complete fix. The power had passed through that order on its way; only 3 of 28 further runs showed the sample.
 
+## A failover is not an outage
+
+A new leader took a silent site's nonzero saved setpoint as proof that the center had been down, and counted that site for 3 s. The
+promise check found the fleet 3.74 MW short after an ordinary failover, because zero is saved only 2 s after the power ends.
+The calendar time of the previous leader's last command now decides; no safety rule depends on it. Seconds off the order in 100 seeds,
+as median (maximum), with the leader killed some time after 30% of the power was paused:
+
+| It was no outage if a command was planned | Killed after 2.5 s | After 3.5 s | After 4.5 s |
+| --- | --- | --- | --- |
+| No such rule | Not run | Not run | 3.3 (4.4) |
+| After the site's setpoint timeout | 0.3 (5.0) | 0.4 (5.0) | 0.2 (3.6) |
+| After its report was overdue (chosen) | 0.3 (3.0) | 0.3 (2.0) | 0.2 (1.4) |
+
+The other 21 faults gave the same figures as before. The first attempt changed nothing, because each term's empty entry reset that time to zero.
+
 ## Status goes to all voters
 
 Sending status only to the leader saves one or three messages per batch. But a new leader would then know nothing of

@@ -163,6 +163,12 @@ func (r *deliveryRun) restartVotersInTurn() {
 	}
 }
 
+// killLeaderAfterPause loses the leader after it has moved the power of paused sites, and before it has saved zero for all of them.
+func (r *deliveryRun) killLeaderAfterPause() {
+	r.pauseControllers()
+	r.scheduleAfter(nil, 4500*time.Millisecond, func() { r.stopVoters([]*voter{r.findLeader().voter}, false) })
+}
+
 func (r *deliveryRun) delaySites() {
 	for _, h := range r.affected {
 		h.latency = time.Second
@@ -190,6 +196,7 @@ func TestDeliveryDuringFaults(t *testing.T) {
 		{"restart during a cut and a recharge", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.restartDuringCut() }},
 		{"rolling restart during a cut and a recharge", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.cutBothWays(); r.restartVotersInTurn() }},
 		{"cut and killed leader", 3 * time.Second, func(r *deliveryRun) { r.cutBothWays(); r.stopVoters([]*voter{r.findLeader().voter}, false) }},
+		{"leader killed after paused controllers stop", 2 * time.Second, (*deliveryRun).killLeaderAfterPause},
 		{"isolated minority", commandTimeout, (*deliveryRun).isolateMinority},
 		{"silent leader", 3 * time.Second, func(r *deliveryRun) { r.stopVoters([]*voter{r.findLeader().voter}, true) }},
 		{"killed majority", 0, func(r *deliveryRun) { r.stopVoters(r.voters[len(r.voters)/2:], false) }},

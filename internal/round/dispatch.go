@@ -110,11 +110,9 @@ func describeResponsiveSite(view *View, index units.SiteIndex) dispatch.Site {
 // That is the last acknowledged one, so the site behaves as predicted whether or not envelopes still reach it.
 // It is zero once the site has surely suspended it, so the site returns without power that others have taken over.
 func (l *leader) planSilentSite(view *View, index units.SiteIndex) (power, setpoint units.Watts) {
-	record, saved, electedAt := &view.Records[index], l.State.Sites[index].Setpoint, l.allocation.electedAt
-	// No leader saved zero after this silence, so the center was down and the site has kept its setpoint.
-	followsOutage := saved != 0 && record.ReportedAt.Add(lease.SetpointTimeout) < electedAt && view.Now.Sub(electedAt) < outageGracePeriod
+	record, saved := &view.Records[index], l.State.Sites[index].Setpoint
 	switch {
-	case followsOutage && l.State.Ledger.Rows[index].State == escrow.Leased && view.Now < lease.ComputeEnd(l.anchorAppliedAt[index], lease.Duration):
+	case saved != 0 && l.followsOutage(view, record) && l.State.Ledger.Rows[index].State == escrow.Leased && view.Now < lease.ComputeEnd(l.anchorAppliedAt[index], lease.Duration):
 		return saved, saved
 	case !record.IsKnown():
 		return 0, 0
@@ -122,6 +120,17 @@ func (l *leader) planSilentSite(view *View, index units.SiteIndex) (power, setpo
 		setpoint = record.Status.Setpoint
 	}
 	return view.PredictPower(index), setpoint
+}
+
+// followsOutage reports whether this leader is new, and no earlier leader was active after the site's report was due.
+// The center was then down, so the site has kept its setpoint past its timeout.
+func (l *leader) followsOutage(view *View, record *contact.Record) bool {
+	electedAt := l.allocation.electedAt
+	if record.ReportedAt.Add(lease.SetpointTimeout) >= electedAt || view.Now.Sub(electedAt) >= outageGracePeriod {
+		return false
+	}
+	overdueAt := record.ReportedAt.Add(lease.ReportInterval + minAnswerTimeout)
+	return !record.IsKnown() || int64(l.plannedAt) < view.Time.Add(overdueAt.Sub(view.Now)).UnixMilli()
 }
 
 // PredictPower extrapolates the power of a site from its last status, which must be known.

@@ -15,6 +15,8 @@ type Replica struct {
 
 	// anchorAppliedAt holds the local time at which each site's newest anchor was first applied (L3).
 	anchorAppliedAt []units.Instant
+	// plannedAt is the calendar time of the newest command that was applied before this node's leadership, or 0.
+	plannedAt fleet.UnixMilli
 	// leader is nil unless this node leads.
 	leader *leader
 }
@@ -46,6 +48,8 @@ func (r *Replica) Apply(index, term uint64, command *fleet.Command, now units.In
 	}
 	if r.leader != nil {
 		r.leader.handleApplied(command, effect, now)
+	} else if command.Time != 0 { // A term starts with an empty entry.
+		r.plannedAt = command.Time
 	}
 	return effect
 }
