@@ -169,3 +169,15 @@ Three more scenarios had a p99 over 1 s and were not traced again: rolling resta
 
 8d14499 later tightened two of those limits from 10 to 4.1 s, but also gave the center the batteries' true efficiency.
 These cases no longer cover a wrong efficiency.
+
+## Repetition at fb57653
+
+Someone who wrote neither the code nor the checks ran all 45 jobs once, unchanged, on 32 cores. 43 passed, and no run of this
+commit violated P1 to P6. All 22 mutations and 6 negative controls were detected. Both upgrades fail only the order check, as before.
+The 4,000 sites ran beside 16 other jobs, on cores that were 35 to 58% idle: p50 of 27 ms and p99 of 451 ms over 74 orders.
+Seven scenarios had a p99 over 1 s (at most 30 s, with every node down) and were not traced again.
+
+The shortfall of 3.7 MW was absent, but that run proves nothing: the isolated replica was a follower this time. A copy of that
+scenario's first 20 s, which isolates the leader and kills no replica, was therefore run three times with and without the fix.
+At 1.6 and 3.2 s after the isolation, the fleet was 1.6 to 2.0 MW below its orders without the fix, and within 4 kW with it.
+The new simulation case also fails without the fix (3.4 s off the order, against 0.4 s).
