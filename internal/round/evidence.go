@@ -16,7 +16,7 @@ const (
 	maxEvidenceAge = 4 * time.Second
 	// minProbeInterval and probeIntervalPerSite bound the load of probes on sites and nodes.
 	minProbeInterval     = 150 * time.Millisecond
-	probeIntervalPerSite = 30 * time.Microsecond
+	probeIntervalPerSite = 10 * time.Microsecond
 	// probeRepeatInterval is the period of further probes for sites that connect during a check.
 	probeRepeatInterval = 500 * time.Millisecond
 )
