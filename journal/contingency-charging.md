@@ -106,3 +106,10 @@ The preference overrides no plan, and does nothing without a fleet order, becaus
 
 Three alternating runs, at 100,000 sites. `PlanRaises` for a new deficit above present charge took 27 to 32 ms before and 47 to 63 ms
 now, mostly for a sort. While sites charge it took 4.7 to 7.6 ms and now 6.8 to 9.4 ms. Planning an order for 4,000 sites took 0.44 to 0.53 ms before and 0.41 to 0.49 ms now.
+
+## Failures on the way
+
+- On overloaded cores `regional-cut` failed once before this change and once after it, each time with one unjustified refusal.
+  Both passed on quieter cores. The cause was not found, so this is open.
+- A scenario with initial headroom and an unmet contingency no longer started: its sites charged past the level that the set-up waited
+  to see. That wait now allows for the reported charging power (d0cf792). It precedes the measured run, whose checks are unchanged.

@@ -48,3 +48,8 @@ the same number, but the collector binds that for its clock probes. The lock is 
 On two cores the recovery test once failed with "invalid character 'w' after top-level value". It decoded the history of
 running sites, whose files change in place, so one line could combine bytes from before and after a write. That cause is
 inferred; the failure was not reproduced. The test now decodes a file only once two successive reads agree.
+
+## A race in the standby fixture
+
+`TestFailoverUsesOnlyALiveStandby` failed once under load while it injected its fault: `Close` found the socket already closed.
+From the source, the fixture closes it as soon as the site does. The test now only ends the stream (fb24097), with the same assertions.
