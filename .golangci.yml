@@ -8,11 +8,44 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - errorlint
     - nolintlint
     - unconvert
     - usestdlibvars
     - wastedassign
+  settings:
+    depguard:
+      rules:
+        center:
+          files: ["**/internal/center/**", "!$test"]
+          deny:
+            - {pkg: zephra.example/zephra/internal/site/, desc: center and site share code only through protocol}
+        site:
+          files: ["**/internal/site/**", "!$test"]
+          deny:
+            - {pkg: zephra.example/zephra/internal/center/, desc: center and site share code only through protocol}
+        # protocol and control perform no I/O, so they import only each other and packages without system calls.
+        pure:
+          files: ["**/internal/protocol/**", "**/internal/control/**", "!$test"]
+          list-mode: strict
+          allow:
+            - zephra.example/zephra/internal/protocol/
+            - zephra.example/zephra/internal/control/
+            - bytes
+            - cmp
+            - encoding/
+            - errors
+            - fmt
+            - hash/
+            - io$
+            - iter
+            - maps
+            - math
+            - slices
+            - strconv
+            - strings
+            - time
   exclusions:
     presets:
       # Permits unchecked errors from Close, Flush, os.Remove and printing.

@@ -34,7 +34,7 @@ release:
 
 # These tests mostly wait, and check the product's deadlines in real time. They run after the others, which
 # use every core. A live cluster uses about a quarter of a core, so four of them fit on two cores.
-REAL_TIME_PACKAGES := ./internal/sim ./cmd/zephra-site ./internal/enrollment ./internal/gateway
+REAL_TIME_PACKAGES := ./internal/simulation/runner ./cmd/zephra-site ./internal/identity/enrollment ./internal/center/gateway
 test:
 	@go test -vet=off $(filter-out $(shell go list $(REAL_TIME_PACKAGES)),$(shell go list ./...))
 	go test -vet=off -p 4 -parallel 4 -timeout 30m $(REAL_TIME_PACKAGES)
@@ -43,11 +43,11 @@ test:
 PROFILE := minute
 SEEDS := 100000
 seeds:
-	go test ./internal/dst -run TestSeeds -v -count 1 -timeout 0 -profile $(PROFILE) -seeds $(SEEDS)
+	go test ./internal/simulation/dst -run TestSeeds -v -count 1 -timeout 0 -profile $(PROFILE) -seeds $(SEEDS)
 
 # Breaks each safety rule in turn, and requires that a test fails. See docs/verification.md.
 mutations:
-	go test ./internal/mutation -run TestMutantsAreDetected -v -count 1 -timeout 60m -mutants
+	go test ./internal/simulation/mutation -run TestMutantsAreDetected -v -count 1 -timeout 60m -mutants
 
 bench: build
 	set -e; for name in $(BENCHMARKS); do bin/zephra sim run benchmarks/$$name.yaml --output out/bench/$$name; done
@@ -55,7 +55,7 @@ bench: build
 # Times every command and console page on the fleet of benchmarks/steady-$(SITES).yaml. See docs/cli.md.
 SITES := 4000
 timings:
-	go test ./internal/sim -run TestMeasureTimings -v -count 1 -timing-sites $(SITES)
+	go test ./internal/simulation/runner -run TestMeasureTimings -v -count 1 -timing-sites $(SITES)
 
 demo: build
 	bin/zephra demo
@@ -70,7 +70,7 @@ lint-deploy:
 
 # Checks the console's JSDoc types. Only this target needs Node.js.
 lint-console:
-	npx --yes --package typescript@$(TYPESCRIPT_VERSION) tsc --project internal/web
+	npx --yes --package typescript@$(TYPESCRIPT_VERSION) tsc --project internal/center/web
 
 $(GOLANGCI_LINT):
 	GOBIN="$(CURDIR)/$(@D)" go install -ldflags=-s github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

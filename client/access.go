@@ -6,7 +6,7 @@ import (
 	"net/url"
 	"time"
 
-	"zephra.example/zephra/internal/auth"
+	"zephra.example/zephra/internal/identity/auth"
 )
 
 // GenerateSecret returns the secret of a new token, and the hash with which to create the token.

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"net/url"
 
-	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // WattHours is an amount of energy.

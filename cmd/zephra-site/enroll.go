@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
-	"zephra.example/zephra/internal/enrollment"
-	"zephra.example/zephra/internal/siteconfig"
+	"zephra.example/zephra/internal/identity/enrollment"
+	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 // enrollSites enrolls each configured site that has a token in the file at tokenPath, or on standard input for "-".

@@ -12,8 +12,8 @@ import (
 	"runtime/debug"
 	"syscall"
 
-	"zephra.example/zephra/internal/siteconfig"
-	"zephra.example/zephra/internal/siteruntime"
+	"zephra.example/zephra/internal/site/siteconfig"
+	"zephra.example/zephra/internal/site/siteruntime"
 )
 
 // packedGCPercent makes collections rarer in a process with many sites, where each one delays all of them.

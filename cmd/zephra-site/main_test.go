@@ -15,10 +15,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/history"
-	"zephra.example/zephra/internal/lease"
-	"zephra.example/zephra/internal/siteconfig"
-	"zephra.example/zephra/internal/wire"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 func TestUnconfirmedReadingsSurviveSIGKILL(t *testing.T) {

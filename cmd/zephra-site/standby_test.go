@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/site"
-	"zephra.example/zephra/internal/wire"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/controller"
 )
 
 // nodeConnection is a mock node's end of a connection.
@@ -103,7 +103,7 @@ func TestFailoverUsesOnlyALiveStandby(t *testing.T) {
 
 func assertNoHandshakeTimeout(t *testing.T, start time.Time) {
 	t.Helper()
-	if elapsed := time.Since(start); elapsed >= site.HandshakeTimeout {
+	if elapsed := time.Since(start); elapsed >= controller.HandshakeTimeout {
 		t.Errorf("connecting took %v, expected less than the handshake timeout", elapsed)
 	}
 }
@@ -154,7 +154,7 @@ func TestSlowNodesGetOneHandshakeEach(t *testing.T) {
 	first, second := f.addPausedNode(), f.addPausedNode()
 	f.startProcess()
 	f.waitUntil("both nodes are dialed", func() bool { return first.Load() > 0 && second.Load() > 0 })
-	time.Sleep(site.BusyInterval + 2*site.DialInterval)
+	time.Sleep(controller.BusyInterval + 2*controller.DialInterval)
 	if count := first.Load() + second.Load(); count != 2 {
 		t.Errorf("connection count is %d, expected 2", count)
 	}

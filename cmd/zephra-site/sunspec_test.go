@@ -10,16 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center"
-	"zephra.example/zephra/internal/clock"
-	"zephra.example/zephra/internal/config"
-	"zephra.example/zephra/internal/device/sunspec"
-	"zephra.example/zephra/internal/device/sunspec/sunspectest"
-	"zephra.example/zephra/internal/loopback/loopbacktest"
-	"zephra.example/zephra/internal/site"
-	"zephra.example/zephra/internal/siteconfig"
-	"zephra.example/zephra/internal/siteruntime"
-	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/node"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/platform/loopback/loopbacktest"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/controller"
+	"zephra.example/zephra/internal/site/device/sunspec"
+	"zephra.example/zephra/internal/site/device/sunspec/sunspectest"
+	"zephra.example/zephra/internal/site/siteconfig"
+	"zephra.example/zephra/internal/site/siteruntime"
 )
 
 // startCluster runs three voters instead of the mock center, and issues the certificate of the first site.
@@ -32,10 +32,10 @@ func (f *fixture) startCluster() *client.Client {
 	directory := f.t.TempDir()
 	require.NoError(f.t, config.InitCluster(directory, spec))
 	for index := range spec.Voters {
-		node, err := config.LoadNode(config.GetNodeFile(directory, units.NodeID(index+1)))
+		nodeConfig, err := config.LoadNode(config.GetNodeFile(directory, units.NodeID(index+1)))
 		require.NoError(f.t, err)
-		options, result := center.Options{Node: node, WallClock: new(clock.Clock), Logger: slog.New(slog.DiscardHandler)}, make(chan error, 1)
-		go func() { result <- center.Run(f.t.Context(), options) }()
+		options, result := node.Options{Node: nodeConfig, WallClock: new(clock.Clock), Logger: slog.New(slog.DiscardHandler)}, make(chan error, 1)
+		go func() { result <- node.Run(f.t.Context(), options) }()
 		f.t.Cleanup(func() { require.NoError(f.t, <-result) })
 	}
 	f.config.CAFile = config.GetCAFile(directory)
@@ -66,7 +66,7 @@ func TestSunSpecInverterStopsWhenItsControllerIsKilled(t *testing.T) {
 		f.waitUntil("the inverter has the expected power", func() bool { return inverter.ComputeState().Power == expected })
 	}
 
-	controller := f.startProcess()
+	controllerProcess := f.startProcess()
 	f.waitUntil("the center has stored a reading", func() bool {
 		page, err := api.ListReadings(t.Context(), siteID, client.ReadingQuery{})
 		return err == nil && len(page.Readings) > 0
@@ -80,10 +80,10 @@ func TestSunSpecInverterStopsWhenItsControllerIsKilled(t *testing.T) {
 		return state.DischargedWh > 300 && state.Power == sunspectest.RatedPower
 	})
 
-	require.NoError(t, controller.Process.Kill())
-	require.ErrorContains(t, controller.Wait(), "killed")
+	require.NoError(t, controllerProcess.Process.Kill())
+	require.ErrorContains(t, controllerProcess.Wait(), "killed")
 	atKill := inverter.ComputeState()
-	require.LessOrEqual(t, atKill.Until.Sub(atKill.Time), site.CommandTimeout)
+	require.LessOrEqual(t, atKill.Until.Sub(atKill.Time), controller.CommandTimeout)
 	waitForPower(0)
 	t.Logf("power ended %v after the kill, after %.0f Wh", atKill.Until.Sub(atKill.Time), inverter.ComputeState().DischargedWh-atKill.DischargedWh)
 

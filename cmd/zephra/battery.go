@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zephra.example/zephra/internal/clock"
-	"zephra.example/zephra/internal/device/simulated"
-	"zephra.example/zephra/internal/device/sunspec"
-	"zephra.example/zephra/internal/siteconfig"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/site/device/simulated"
+	"zephra.example/zephra/internal/site/device/sunspec"
+	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 func newServeBatteryCommand() *cobra.Command {

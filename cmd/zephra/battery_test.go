@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/clock"
-	"zephra.example/zephra/internal/device/sunspec"
-	"zephra.example/zephra/internal/loopback/loopbacktest"
-	"zephra.example/zephra/internal/siteconfig"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/platform/loopback/loopbacktest"
+	"zephra.example/zephra/internal/site/device/sunspec"
+	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 func TestServeBatteryAppliesItsFlags(t *testing.T) {

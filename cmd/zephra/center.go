@@ -12,14 +12,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zephra.example/zephra/internal/center"
-	"zephra.example/zephra/internal/clock"
-	"zephra.example/zephra/internal/config"
+	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/node"
+	"zephra.example/zephra/internal/platform/clock"
 )
 
 func newCenterCommand() *cobra.Command {
 	var configPath, dataDirectory, offsetPath string
-	options := center.Options{WallClock: new(clock.Clock)}
+	options := node.Options{WallClock: new(clock.Clock)}
 	command := &cobra.Command{
 		Use:   "center --config FILE",
 		Short: "Run a replica or a gateway",
@@ -35,7 +35,7 @@ func newCenterCommand() *cobra.Command {
 					return err
 				}
 			}
-			if err = center.Run(command.Context(), options); errors.Is(err, center.ErrRemoved) {
+			if err = node.Run(command.Context(), options); errors.Is(err, node.ErrRemoved) {
 				options.Logger.Warn("stopping", "reason", err)
 				return nil // A service manager must not restart the node.
 			}
@@ -51,7 +51,7 @@ func newCenterCommand() *cobra.Command {
 }
 
 // followClockOffset loads the wall-clock offset at path, now and after each SIGHUP.
-func followClockOffset(path string, options center.Options) error {
+func followClockOffset(path string, options node.Options) error {
 	loadOffset := func() error {
 		text, err := os.ReadFile(path)
 		if err != nil {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zephra.example/zephra/internal/sim/demo"
+	"zephra.example/zephra/internal/simulation/demo"
 )
 
 func newDemoCommand() *cobra.Command {

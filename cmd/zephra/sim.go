@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zephra.example/zephra/internal/sim"
-	"zephra.example/zephra/internal/sim/relay"
-	"zephra.example/zephra/internal/sim/scenario"
+	"zephra.example/zephra/internal/simulation/relay"
+	"zephra.example/zephra/internal/simulation/runner"
+	"zephra.example/zephra/internal/simulation/scenario"
 )
 
 func newSimCommand() *cobra.Command {
@@ -62,7 +62,7 @@ func runScenario(command *cobra.Command, source *scenario.Scenario, outputDirect
 		return err
 	}
 	announce := newAnnouncer(command)
-	if err := sim.Run(command.Context(), scenario.NewPlan(source), executable, outputDirectory, announce); err != nil {
+	if err := runner.Run(command.Context(), scenario.NewPlan(source), executable, outputDirectory, announce); err != nil {
 		return err
 	}
 	announce("checking the history")

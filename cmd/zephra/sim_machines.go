@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zephra.example/zephra/internal/history"
-	"zephra.example/zephra/internal/sim"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/runner"
 )
 
 // newMachineCommands returns the commands of a run on several machines. See docs/multi-machine.md.
@@ -20,19 +20,19 @@ func newMachineCommands() []*cobra.Command {
 	var isRestart bool
 	var nodeIndexes []int
 
-	center := newMachineCommand("center", "run one replica or gateway until SIGTERM", func(machine *sim.Machine, ctx context.Context) error {
+	center := newMachineCommand("center", "run one replica or gateway until SIGTERM", func(machine *runner.Machine, ctx context.Context) error {
 		return machine.RunCenter(ctx, index, dataDirectory, isRestart)
 	})
 	center.Flags().IntVar(&index, "index", 0, "index of the node from 0, voters first")
 	center.Flags().StringVar(&dataDirectory, "data", "", "data directory of the node")
 	center.Flags().BoolVar(&isRestart, "restart", false, "the node has run before: take the data directory as it is, even if it is empty")
 
-	sites := newMachineCommand("sites", "run one machine's sites until SIGTERM", func(machine *sim.Machine, ctx context.Context) error {
+	sites := newMachineCommand("sites", "run one machine's sites until SIGTERM", func(machine *runner.Machine, ctx context.Context) error {
 		return machine.RunSites(ctx, index)
 	})
 	sites.Flags().IntVar(&index, "index", 0, "index of the site machine from 0")
 
-	mark := newMachineCommand("mark", "record one phase of an externally injected fault", func(machine *sim.Machine, _ context.Context) error {
+	mark := newMachineCommand("mark", "record one phase of an externally injected fault", func(machine *runner.Machine, _ context.Context) error {
 		return machine.MarkFault(index, history.Phase(phase), nodeIndexes)
 	})
 	mark.Flags().IntVar(&index, "event", 0, "index of the scenario's event from 0")
@@ -41,25 +41,25 @@ func newMachineCommands() []*cobra.Command {
 
 	return []*cobra.Command{
 		newPrepareCommand(), requireFlags(center, "index", "data"), requireFlags(sites, "index"), requireFlags(mark, "event", "phase"),
-		newMachineCommand("collect", "answer clock probes and receive history files until SIGTERM", (*sim.Machine).ServeCollector),
-		newMachineCommand("register", "add the fleet and wait until every site is leased", (*sim.Machine).RegisterSites),
-		newMachineCommand("load", "set the commitment, apply the load and read back the final state", (*sim.Machine).RunLoad),
-		newMachineCommand("upload", "send this machine's history to the collector", (*sim.Machine).UploadHistory),
+		newMachineCommand("collect", "answer clock probes and receive history files until SIGTERM", (*runner.Machine).ServeCollector),
+		newMachineCommand("register", "add the fleet and wait until every site is leased", (*runner.Machine).RegisterSites),
+		newMachineCommand("load", "set the commitment, apply the load and read back the final state", (*runner.Machine).RunLoad),
+		newMachineCommand("upload", "send this machine's history to the collector", (*runner.Machine).UploadHistory),
 	}
 }
 
-func newMachineCommand(name, summary string, run func(*sim.Machine, context.Context) error) *cobra.Command {
+func newMachineCommand(name, summary string, run func(*runner.Machine, context.Context) error) *cobra.Command {
 	var bundleDirectory, outputDirectory string
 	command := &cobra.Command{
 		Use:   name + " --bundle DIR --output DIR",
 		Short: "On several machines: " + summary,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			bundle, bundleError := sim.ReadBundle(bundleDirectory)
+			bundle, bundleError := runner.ReadBundle(bundleDirectory)
 			executable, executableError := os.Executable()
 			absoluteOutput, err := filepath.Abs(outputDirectory)
 			if err = errors.Join(bundleError, executableError, err); err == nil {
-				err = run(&sim.Machine{Bundle: bundle, Executable: executable, OutputDirectory: absoluteOutput, Announce: newAnnouncer(command)}, command.Context())
+				err = run(&runner.Machine{Bundle: bundle, Executable: executable, OutputDirectory: absoluteOutput, Announce: newAnnouncer(command)}, command.Context())
 			}
 			if err != nil {
 				return exitError{code: 2, err: err}
@@ -74,13 +74,13 @@ func newMachineCommand(name, summary string, run func(*sim.Machine, context.Cont
 
 func newPrepareCommand() *cobra.Command {
 	var bundleDirectory string
-	var layout sim.Layout
+	var layout runner.Layout
 	command := &cobra.Command{
 		Use:   "prepare FILE --bundle DIR",
 		Short: "On several machines: write the credentials and the plan that every machine needs",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			bundle, err := sim.WriteBundle(arguments[0], bundleDirectory, layout)
+			bundle, err := runner.WriteBundle(arguments[0], bundleDirectory, layout)
 			if err != nil {
 				return exitError{code: 2, err: err}
 			}

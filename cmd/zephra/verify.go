@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zephra.example/zephra/internal/verify"
+	"zephra.example/zephra/internal/simulation/verify"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/atomicfile"
-	"zephra.example/zephra/internal/auth"
-	"zephra.example/zephra/internal/config"
-	"zephra.example/zephra/internal/enrollment"
+	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/identity/enrollment"
+	"zephra.example/zephra/internal/platform/atomicfile"
 )
 
 const defaultEnrollmentLifetime = 7 * 24 * time.Hour

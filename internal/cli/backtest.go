@@ -12,9 +12,9 @@ import (
 	"golang.org/x/term"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/backtest"
-	"zephra.example/zephra/internal/escrow"
-	"zephra.example/zephra/internal/lease"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/economics/backtest"
+	"zephra.example/zephra/internal/protocol/lease"
 )
 
 func newBacktestCommand() *cobra.Command {

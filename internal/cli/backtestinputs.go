@@ -10,13 +10,13 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"zephra.example/zephra/internal/backtest"
-	"zephra.example/zephra/internal/fleet"
-	"zephra.example/zephra/internal/lease"
-	"zephra.example/zephra/internal/series"
-	csvtable "zephra.example/zephra/internal/table"
-	"zephra.example/zephra/internal/tariff"
-	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics/backtest"
+	"zephra.example/zephra/internal/economics/tariff"
+	"zephra.example/zephra/internal/importer/series"
+	csvtable "zephra.example/zephra/internal/importer/table"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // siteArguments holds the values of the flags that describe one site.

@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/atomicfile"
-	"zephra.example/zephra/internal/backup"
-	"zephra.example/zephra/internal/config"
+	"zephra.example/zephra/internal/center/backup"
+	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/platform/atomicfile"
 )
 
 func newBackupCommand() *cobra.Command {

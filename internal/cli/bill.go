@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"zephra.example/zephra/internal/series"
-	"zephra.example/zephra/internal/tariff"
+	"zephra.example/zephra/internal/economics/tariff"
+	"zephra.example/zephra/internal/importer/series"
 )
 
 const rateFlagUsage = "`label` or name of the rate, if the tariff file has several"

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/api/apitest"
-	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/center/api/apitest"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // startCluster starts API servers and selects them through the environment.

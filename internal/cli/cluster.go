@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/config"
-	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // addedReplica is the result of `cluster add` and `cluster replace`.

@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/config"
+	"zephra.example/zephra/internal/center/config"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zephra.example/zephra/internal/web"
+	"zephra.example/zephra/internal/center/web"
 )
 
 func newConsoleCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/siteimport"
+	"zephra.example/zephra/internal/importer/siteimport"
 )
 
 func newImportSitesCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/series"
+	"zephra.example/zephra/internal/importer/series"
 )
 
 func newPricesCommand() *cobra.Command {

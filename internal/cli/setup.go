@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zephra.example/zephra/internal/config"
-	"zephra.example/zephra/internal/telemetry"
-	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // defaultVoters form a cluster on loopback.

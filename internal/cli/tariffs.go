@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/tariff"
+	"zephra.example/zephra/internal/economics/tariff"
 )
 
 func newTariffsCommand() *cobra.Command {

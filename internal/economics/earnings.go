@@ -7,11 +7,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"zephra.example/zephra/internal/fleet"
-	"zephra.example/zephra/internal/planner"
-	"zephra.example/zephra/internal/series"
-	"zephra.example/zephra/internal/telemetry"
-	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics/planner"
+	"zephra.example/zephra/internal/importer/series"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // Earnings are one site's result for a month. The bills cover the period from its first to its last reading.

@@ -11,10 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/examples"
-	"zephra.example/zephra/internal/fleet"
-	"zephra.example/zephra/internal/round"
-	"zephra.example/zephra/internal/telemetry"
-	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // testTime is Wednesday 09:01 in the time zone of the examples.

@@ -11,14 +11,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"zephra.example/zephra/internal/escrow"
-	"zephra.example/zephra/internal/fleet"
-	"zephra.example/zephra/internal/lease"
-	"zephra.example/zephra/internal/planner"
-	"zephra.example/zephra/internal/round"
-	"zephra.example/zephra/internal/tariff"
-	"zephra.example/zephra/internal/telemetry"
-	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/economics/planner"
+	"zephra.example/zephra/internal/economics/tariff"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (

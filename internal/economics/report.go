@@ -4,9 +4,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"zephra.example/zephra/internal/fleet"
-	"zephra.example/zephra/internal/telemetry"
-	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // Report holds the earnings of one month and their inputs. It is immutable, and the zero value has no sites.

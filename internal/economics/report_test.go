@@ -10,9 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/fleet"
-	"zephra.example/zephra/internal/telemetry"
-	"zephra.example/zephra/internal/units"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 func TestUpdatedReportEqualsANewOneAndReadsOnlyChangedSites(t *testing.T) {

@@ -6,12 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/contact"
-	"zephra.example/zephra/internal/escrow"
-	"zephra.example/zephra/internal/fleet"
-	"zephra.example/zephra/internal/round"
-	"zephra.example/zephra/internal/units"
-	"zephra.example/zephra/internal/wire"
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // Operators have reported plans that ignore a changed minimum, and no plan at all below the minimum.

@@ -1,0 +1,224 @@
+// Package apitest runs real API servers on loopback for tests. They share one fleet.State in place of a replicated log.
+package apitest
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"log/slog"
+	"net"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/api"
+	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/replication/replica"
+)
+
+// GatewayID is the ID of the gateway. Nodes 1 to 3 are voters.
+const GatewayID = 4
+
+// Cluster is three voters and a gateway. Node 1 leads at first. Its clocks advance only through AdvanceTime.
+type Cluster struct {
+	// Profile has the operator token and the endpoints in order of node ID.
+	Profile       client.Config
+	ReadOnlyToken string
+	ClientTLS     *tls.Config
+	// InterceptSubmit, if set before the first request, runs after a change is applied and can fail the call.
+	InterceptSubmit func(ctx context.Context, node units.NodeID) error
+
+	servers []*api.Server
+	records memoryRecords
+
+	mutex   sync.Mutex
+	view    round.View
+	leader  units.NodeID
+	changed chan struct{}
+}
+
+// StartTime is the initial calendar time of a Cluster.
+var StartTime = time.Date(2027, 7, 14, 16, 0, 0, 0, time.UTC)
+
+// StartCluster starts the servers and stops them when the test ends.
+func StartCluster(t testing.TB) *Cluster {
+	t.Helper()
+	certificateSource := httptest.NewTLSServer(nil)
+	certificateSource.Close()
+	c := &Cluster{
+		ClientTLS: &tls.Config{RootCAs: x509.NewCertPool()},
+		view:      round.View{State: fleet.NewState(), Now: units.Instant(time.Hour), Time: StartTime},
+		leader:    1, changed: make(chan struct{}),
+	}
+	c.ClientTLS.RootCAs.AddCert(certificateSource.Certificate())
+	c.Profile.CACertificate = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw})
+	tokens := make([]config.Token, 2)
+	c.Profile.Token, tokens[0] = config.GenerateToken("dispatcher", config.RoleOperator)
+	c.ReadOnlyToken, tokens[1] = config.GenerateToken("analyst", config.RoleReadOnly)
+	listeners, members := make([]net.Listener, GatewayID), make([]config.Member, GatewayID)
+	for index := range listeners {
+		var err error
+		if listeners[index], err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			t.Fatal(err)
+		}
+		members[index].ID, members[index].API = units.NodeID(index+1), listeners[index].Addr().String()
+		c.Profile.Endpoints = append(c.Profile.Endpoints, members[index].API)
+	}
+	for index, member := range members {
+		node := &config.Node{ID: member.ID, Members: members[:GatewayID-1], Tokens: tokens}
+		server := api.New(api.Config{
+			Node: node, Cluster: fixedMembership{members: node.ListVoters()},
+			Backend: backend{Cluster: c, id: member.ID}, Telemetry: fixedTelemetry{}, Records: &c.records,
+			ServerTLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}, ClientTLS: c.ClientTLS,
+			Dial:   func(_ context.Context, address string) (net.Conn, error) { return net.Dial("tcp", address) },
+			Logger: slog.New(slog.DiscardHandler),
+		})
+		c.servers = append(c.servers, server)
+		go server.RunAuditWriter(t.Context())
+		go func() { _ = server.Serve(listeners[index]) }()
+		t.Cleanup(func() { _ = server.Close() })
+	}
+	return c
+}
+
+// NewClient returns an operator's client that uses one node only.
+func (c *Cluster) NewClient(t testing.TB, node units.NodeID) *client.Client {
+	t.Helper()
+	profile := c.Profile
+	profile.Endpoints, profile.Timeout = profile.Endpoints[node-1:node], time.Minute
+	operator, err := client.New(profile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(operator.Close)
+	return operator
+}
+
+// SetLeader changes the leader. Zero means that the quorum is lost.
+func (c *Cluster) SetLeader(leader units.NodeID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	close(c.changed)
+	c.leader, c.changed = leader, make(chan struct{})
+}
+
+// UpdateView calls update with exclusive access to the state.
+func (c *Cluster) UpdateView(update func(*round.View)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	update(&c.view)
+}
+
+// AdvanceTime advances both clocks.
+func (c *Cluster) AdvanceTime(duration time.Duration) {
+	c.UpdateView(func(view *round.View) { view.Now, view.Time = view.Now.Add(duration), view.Time.Add(duration) })
+}
+
+// RecordSamples makes each voter add a sample to its fleet series.
+func (c *Cluster) RecordSamples(t testing.TB) {
+	for _, server := range c.servers[:GatewayID-1] {
+		server.RecordSample(t.Context())
+	}
+}
+
+// ApplyCommand applies command as the next log entry.
+func (c *Cluster) ApplyCommand(command fleet.Command) (effect fleet.Effect) {
+	c.UpdateView(func(view *round.View) {
+		command.Time = fleet.UnixMilli(view.Time.UnixMilli())
+		command.AuditedSequence = view.State.Audit.LastSequence
+		effect = view.State.Apply(view.State.Version.Index+1, 1, &command)
+		c.records.addChanges(view.State.Audit.Changes)
+		view.Records = append(view.Records, make([]contact.Record, len(view.State.Sites)-len(view.Records))...)
+	})
+	return effect
+}
+
+// ReportSite renews a site's lease, and records its acknowledgement of the new envelope with the given charge and power.
+func (c *Cluster) ReportSite(site units.SiteIndex, charge units.WattHours, power units.Watts) {
+	var renewal, acknowledgement fleet.Command
+	c.UpdateView(func(view *round.View) {
+		renewal.Renewals.Add(site, lease.Anchor{BootID: 1, Sequence: view.State.Version.Index})
+	})
+	c.ApplyCommand(renewal)
+	c.UpdateView(func(view *round.View) {
+		envelope, _ := view.State.GetEnvelope(1, site)
+		status := wire.Status{
+			Anchor: envelope.Anchor, Version: envelope.Version, Setpoint: envelope.Setpoint, Available: envelope.Power,
+			Mode: wire.ModeLeased, SampledAt: view.Now, LeaseEnd: lease.ComputeEnd(view.Now, lease.Duration),
+			SiteUnixMilli: view.Time.UnixMilli(), Charge: charge, Power: power,
+		}
+		view.Records[site] = contact.Record{Site: site, Status: status, Node: 1, SampledAt: view.Now, ContactAt: view.Now}
+		acknowledgement.Acknowledgements.Add(site, escrow.Acknowledgement{Version: envelope.Version, Held: min(charge, envelope.Floors.Total())})
+	})
+	c.ApplyCommand(acknowledgement)
+}
+
+// fixedMembership supports only the queries of api.Cluster.
+type fixedMembership struct {
+	api.Cluster
+	members []replica.Member
+}
+
+func (f fixedMembership) GetMemberships() (control, telemetry replica.Membership) {
+	return replica.Membership{Members: f.members}, replica.Membership{Members: f.members}
+}
+
+type backend struct {
+	*Cluster
+	id units.NodeID
+}
+
+// Submit supplies evidence from the present reachability of the sites.
+func (b backend) Submit(ctx context.Context, change fleet.Change) (*fleet.Result, error) {
+	if status, _ := b.WatchStatus(); !status.IsLeader {
+		return nil, replica.ErrNotLeader
+	}
+	evidence := &fleet.Evidence{Term: 1}
+	b.UpdateView(func(view *round.View) {
+		if change.IsDispatch() {
+			return
+		}
+		evidence.Split = view.FindSplit()
+		for _, record := range view.Records {
+			if record.IsReachable(view.Now) {
+				evidence.Contacted = append(evidence.Contacted, record.Site)
+			}
+		}
+	})
+	result := b.ApplyCommand(fleet.Command{Requests: []fleet.Request{{Change: change, Evidence: evidence}}}).Results[0]
+	if b.InterceptSubmit != nil {
+		return result, b.InterceptSubmit(ctx, b.id)
+	}
+	return result, nil
+}
+
+func (b backend) Read(_ context.Context, read func(*round.View)) error {
+	if status, _ := b.WatchStatus(); !status.HasQuorum || b.id == GatewayID {
+		return replica.ErrNotLeader
+	}
+	b.UpdateView(read)
+	return nil
+}
+
+func (b backend) GetTokens() (tokens fleet.Tokens) {
+	b.UpdateView(func(view *round.View) { tokens = view.State.Tokens })
+	return tokens
+}
+
+func (b backend) WatchStatus() (replica.Status, <-chan struct{}) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return replica.Status{Leader: b.leader, Term: 1, IsLeader: b.leader == b.id, HasQuorum: b.leader != 0, CaughtUp: b.leader != 0}, b.changed
+}
+
+func (backend) Progress() replica.Progress { return replica.Progress{} }

@@ -1,0 +1,70 @@
+package apitest
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// StoredReading is the only stored reading of each site. It was taken a minute before StartTime, on a clock that is 5 s ahead.
+var StoredReading = telemetry.Reading{
+	Reading:            wire.Reading{BootID: math.MaxUint64, Sequence: 7, SiteUnixMilli: StartTime.Add(-55 * time.Second).UnixMilli(), SampledAt: units.Instant(59 * time.Minute), Charge: 321_000},
+	CorrectedUnixMilli: StartTime.Add(-time.Minute).UnixMilli(),
+}
+
+// StoredEnergy is the energy of the interval of StoredReading, and each site's lifetime energy.
+var StoredEnergy = telemetry.Energy{Charged: 1_500, Discharged: 2_500}
+
+type fixedTelemetry struct{}
+
+func includesStoredReading(period telemetry.TimeRange) bool {
+	return period.FromUnixMilli <= StoredReading.CorrectedUnixMilli && StoredReading.CorrectedUnixMilli < period.ToUnixMilli
+}
+
+func (fixedTelemetry) ListReadings(_ context.Context, query telemetry.ReadingQuery) (page telemetry.ReadingPage, err error) {
+	if query.Cursor != "" {
+		return page, telemetry.ErrInvalidArgument
+	}
+	if includesStoredReading(query.Range) {
+		page.Readings = append(page.Readings, StoredReading)
+	}
+	return page, nil
+}
+
+func (f fixedTelemetry) ListSiteTotals(ctx context.Context, _ units.SiteIndex, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error) {
+	return f.ListFleetTotals(ctx, period)
+}
+
+func (fixedTelemetry) ListFleetTotals(_ context.Context, period telemetry.TimeRange) (totals []telemetry.IntervalTotal, err error) {
+	if includesStoredReading(period) {
+		totals = append(totals, telemetry.IntervalTotal{StartUnixMilli: StartTime.Add(-telemetry.TotalInterval).UnixMilli(), Energy: StoredEnergy})
+	}
+	return totals, nil
+}
+
+func (fixedTelemetry) GetSiteSummary(context.Context, units.SiteIndex) (telemetry.SiteSummary, error) {
+	return telemetry.SiteSummary{Newest: StoredReading, Lifetime: StoredEnergy}, nil
+}
+
+func (f fixedTelemetry) OpenUsageReader(ctx context.Context) (telemetry.UsageReader, error) {
+	return func(_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage) (intervals []telemetry.IntervalUsage, _ error) {
+		totals, err := f.ListFleetTotals(ctx, period)
+		for _, total := range totals {
+			intervals = append(intervals, telemetry.IntervalUsage{IntervalTotal: total, Load: telemetry.LoadSamples{Sum: 150 * 120 * units.Kilowatt, Count: 150}})
+		}
+		return intervals, err
+	}, nil
+}
+
+func (fixedTelemetry) ListNewestReadings(_ context.Context, sites []units.SiteIndex) ([]telemetry.Reading, error) {
+	return slices.Repeat([]telemetry.Reading{StoredReading}, len(sites)), nil
+}
+
+func (fixedTelemetry) GetUsageVersion(units.SiteIndex) telemetry.UsageVersion {
+	return telemetry.UsageVersion{}
+}

@@ -1,0 +1,145 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/telemetry"
+)
+
+const (
+	auditFlushInterval = 500 * time.Millisecond
+	// maxAuditScanCount bounds the records that one page examines.
+	maxAuditScanCount = 250_000
+	// anonymousActor is not a valid name for a created token.
+	anonymousActor = "(anonymous)"
+)
+
+// RecordStore is the part of telemetry.Service that holds the audit log and the standby records.
+type RecordStore interface {
+	SaveRecords(ctx context.Context, kind telemetry.RecordKind, records []telemetry.Record) error
+	ScanRecords(ctx context.Context, kind telemetry.RecordKind, from, to telemetry.RecordKey, visit func(telemetry.Record) bool) error
+	IsCaughtUp() bool
+}
+
+// auditedKey is the context key of a flag that markAudited sets.
+type auditedKey struct{}
+
+// markAudited notes that the control log or the leader records the request's outcome, so this node must not.
+func markAudited(ctx context.Context) {
+	if isAudited, ok := ctx.Value(auditedKey{}).(*bool); ok {
+		*isAudited = true
+	}
+}
+
+// routeWithAudit calls routeToLeader, and records a change's outcome unless something else does.
+func (s *Server) routeWithAudit(request *http.Request, actor string, body []byte) ([]byte, *client.Error) {
+	isAudited := strings.HasSuffix(request.URL.Path, "/site-imports/dry-run")
+	response, failure := s.routeToLeader(request.WithContext(context.WithValue(request.Context(), auditedKey{}, &isAudited)), body)
+	isRetriedBySender := request.Header.Get(headerForwarded) != "" && failure != nil && !failure.Final
+	isRepeatedEnrollment := actor == enrollmentActor && failure == nil
+	if !isAudited && !isRetriedBySender && !isRepeatedEnrollment {
+		if failure != nil {
+			body = nil // An invalid body may hold a secret.
+		}
+		s.auditRequest(request, actor, body, failure)
+	}
+	return response, failure
+}
+
+// auditRequest records a change that the control log did not decide. It ignores reads.
+func (s *Server) auditRequest(request *http.Request, actor string, body []byte, failure *client.Error) {
+	if request.Method == http.MethodGet {
+		return
+	}
+	record := client.AuditRecord{
+		Time: time.Now(), Actor: cmp.Or(actor, anonymousActor), Operation: fmt.Sprintf("%.10s %.200s", request.Method, request.URL.EscapedPath()),
+		Detail: string(body), Outcome: client.OutcomeSaved, Key: fmt.Sprintf("%.128s", cmp.Or(request.Header.Get(client.HeaderIdempotencyKey), rand.Text())),
+	}
+	if failure != nil {
+		record.Outcome, record.Code, record.Reason = failure.Outcome, failure.Code, failure.Reason
+	}
+	if !s.auditQueue.AddRecord(record) {
+		s.metrics.droppedAuditCount.Inc()
+	}
+}
+
+// RunAuditWriter saves the records of auditRequest until ctx ends.
+func (s *Server) RunAuditWriter(ctx context.Context) {
+	for ticks := time.Tick(auditFlushInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		err := s.auditQueue.FlushRecords(func(records []telemetry.Record) error {
+			return s.records.SaveRecords(ctx, telemetry.AuditRecords, records)
+		})
+		if err != nil && ctx.Err() == nil {
+			s.logger.Warn("audit records not saved; retrying", "error", err)
+		}
+	}
+}
+
+type listAuditInput struct {
+	Period
+	Actor     string `query:"actor" maxLength:"64"`
+	SiteID    string `query:"site_id" maxLength:"64"`
+	Outcome   string `query:"outcome" enum:"saved,refused,unknown"`
+	Limit     int    `query:"limit" default:"100" minimum:"1" maximum:"10000"`
+	PageToken string `query:"page_token" pattern:"^[0-7][0-9a-f]{55}$"`
+}
+
+// matchesRecord searches the encoded record, which is several times faster than decoding it.
+// Quotes inside JSON strings are escaped, so only a field can match.
+func matchesRecord(encoded []byte, fields [][]byte) bool {
+	for _, field := range fields {
+		if !bytes.Contains(encoded, field) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Server) listAuditRecords(ctx context.Context, input *listAuditInput) (client.AuditPage, error) {
+	page := client.AuditPage{Records: []client.AuditRecord{}}
+	period, err := input.resolveRange()
+	if err != nil {
+		return page, err
+	}
+	from, to := telemetry.NewRecordKey(period.FromUnixMilli, 0, 0, 0), telemetry.NewRecordKey(period.ToUnixMilli, 0, 0, 0)
+	if token, _ := hex.DecodeString(input.PageToken); len(token) == len(to) && bytes.Compare(token, to[:]) < 0 {
+		to = telemetry.RecordKey(token)
+	}
+	var fields [][]byte
+	for name, value := range map[string]string{"actor": input.Actor, "site_id": input.SiteID, "outcome": input.Outcome} {
+		if encoded, _ := json.Marshal(value); value != "" {
+			fields = append(fields, fmt.Appendf(nil, "%q:%s", name, encoded))
+		}
+	}
+	scanCount, previousKey := 0, to
+	scanErr := s.records.ScanRecords(ctx, telemetry.AuditRecords, from, to, func(stored telemetry.Record) bool {
+		if len(page.Records) == input.Limit || scanCount == maxAuditScanCount {
+			page.NextPageToken = hex.EncodeToString(previousKey[:])
+			return false
+		}
+		if scanCount, previousKey = scanCount+1, stored.Key; matchesRecord(stored.Value, fields) {
+			page.Records = append(page.Records, client.AuditRecord{})
+			err = json.Unmarshal(stored.Value, &page.Records[len(page.Records)-1])
+		}
+		return err == nil
+	})
+	if scanErr != nil {
+		return page, convertBackendError(scanErr)
+	}
+	return page, err
+}

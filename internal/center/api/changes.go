@@ -1,0 +1,191 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/replication/replica"
+)
+
+const (
+	// maxChangeSize leaves room in a log entry for the evidence and the rest of the command.
+	maxChangeSize = replica.MaxEntrySize * 7 / 8
+	// goalTimeout and goalPollInterval apply to the wait for the first step of a rebalance.
+	goalTimeout      = time.Second
+	goalPollInterval = 5 * time.Millisecond
+)
+
+// contingencyModes holds the API name of each escrow.ContingencyKind.
+var contingencyModes = []client.ContingencyMode{
+	escrow.ContingencyLargestRegion: client.ContingencyLargestRegion,
+	escrow.ContingencyNone:          client.ContingencyNone,
+	escrow.ContingencyFixed:         client.ContingencyFixed,
+}
+
+// ChangeHeaders are the headers of every change. huma binds an embedded struct only if it is exported.
+type ChangeHeaders struct {
+	Key string `header:"Idempotency-Key" pattern:"^[A-Za-z0-9][A-Za-z0-9._:-]{0,127}$" doc:"A repeated key returns the first result. Random if absent."`
+}
+
+type changeInput[Body any] struct {
+	ChangeHeaders
+	Body Body
+}
+
+func (s *Server) submitChange(ctx context.Context, change fleet.Change) (client.Change, error) {
+	change.Actor, _ = ctx.Value(actorKey{}).(string)
+	if _, failure := s.checkActor(ctx); failure != nil && change.EnrollSite == nil {
+		return client.Change{}, failure
+	}
+	encoded, err := json.Marshal(change)
+	if err != nil {
+		return client.Change{}, err
+	}
+	if len(encoded) > maxChangeSize {
+		return client.Change{}, newFinalRefusal(client.CodeInvalid, "the change takes %d bytes in the log and the limit is %d: send fewer sites", len(encoded), maxChangeSize)
+	}
+	result, err := s.backend.Submit(ctx, change)
+	if err != nil {
+		return client.Change{}, convertBackendError(err)
+	}
+	markAudited(ctx)
+	return convertResult(result, round.ProgressSaved)
+}
+
+func convertResult(result *fleet.Result, progress round.Progress) (client.Change, error) {
+	refusedSites := convertAll(result.SiteRefusals, func(refusal fleet.Refusal) client.SiteRefusal {
+		return client.SiteRefusal{SiteID: refusal.Site, Code: client.Code(refusal.Code), Reason: refusal.Reason}
+	})
+	if result.Refusal != nil {
+		refusal := newFinalRefusal(client.Code(result.Refusal.Code), "%s", result.Refusal.Reason)
+		refusal.RefusedSites = refusedSites
+		return client.Change{}, refusal
+	}
+	return client.Change{
+		Key: result.Key, State: client.ChangeState(progress), Version: client.Version(result.Version),
+		OrderID: uint64(result.Order), RefusedSites: refusedSites,
+	}, nil
+}
+
+type changeKeyInput struct {
+	Key string `path:"key" maxLength:"128"`
+}
+
+func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.Change, error) {
+	return readView(ctx, s.backend, func(view *round.View) (client.Change, error) {
+		result := view.State.Results.Find(input.Key)
+		if result == nil {
+			failure := newRefusal(client.CodeNotFound, "no recent result is saved under idempotency key %q", input.Key)
+			failure.Outcome = client.OutcomeUnknown
+			return client.Change{}, failure
+		}
+		return convertResult(result, view.GetProgress(result))
+	})
+}
+
+func (s *Server) addSites(ctx context.Context, input *changeInput[client.AddSitesRequest]) (client.Change, error) {
+	sites := convertAll(input.Body.Sites, func(site client.SiteSpec) fleet.SiteDefinition {
+		return fleet.SiteDefinition{
+			ID: site.ID, Region: site.Region, Capacity: site.Capacity, RatedPower: site.RatedPower,
+			MakerMinimum: site.MakerMinimum, ClientReserve: site.ClientReserve,
+		}
+	})
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, AddSites: sites})
+}
+
+type retireSiteInput struct {
+	ChangeHeaders
+	SitePath
+}
+
+func (s *Server) retireSite(ctx context.Context, input *retireSiteInput) (client.Change, error) {
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, RetireSite: input.SiteID})
+}
+
+func (s *Server) setClientReserves(ctx context.Context, input *changeInput[client.ClientReservesRequest]) (client.Change, error) {
+	updates := convertAll(input.Body.Reserves, func(reserve client.ClientReserve) fleet.ReserveUpdate {
+		update := fleet.ReserveUpdate{Site: reserve.SiteID, ClientReserve: &fleet.Amount{Energy: reserve.Reserve}}
+		if reserve.MakerMinimum != nil {
+			update.MakerMinimum = &fleet.Amount{Energy: *reserve.MakerMinimum}
+		}
+		return update
+	})
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetReserves: updates})
+}
+
+func (s *Server) updateSettings(ctx context.Context, input *changeInput[client.SettingsUpdate]) (client.Change, error) {
+	body := input.Body
+	if body == (client.SettingsUpdate{}) {
+		return client.Change{}, newFinalRefusal(client.CodeInvalid, "the body names no setting")
+	}
+	update := &fleet.SettingsUpdate{
+		Commitment: body.Commitment, ChurnMarginPercent: body.ChurnMarginPercent,
+		SplitFleetPercent: body.SplitFleetPercent, SplitRegionPercent: body.SplitRegionPercent,
+	}
+	if body.ReserveAccounting != nil {
+		update.Accounting = new(lease.Accounting(slices.Index(lease.AccountingNames, *body.ReserveAccounting)))
+	}
+	if contingency := body.Contingency; contingency != nil {
+		if contingency.Mode != client.ContingencyFixed && contingency.Energy != 0 {
+			return client.Change{}, newFinalRefusal(client.CodeInvalid, "contingency.energy_wh %d needs mode fixed, not %s", contingency.Energy, contingency.Mode)
+		}
+		update.Contingency = &escrow.Contingency{Kind: escrow.ContingencyKind(slices.Index(contingencyModes, contingency.Mode)), Energy: contingency.Energy}
+	}
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetSettings: update})
+}
+
+// startRebalance returns once the goals are saved too, so that the next fleet status shows the share changes.
+func (s *Server) startRebalance(ctx context.Context, input *changeInput[client.RebalanceRequest]) (client.Change, error) {
+	weights := convertAll(input.Body.Weights, func(weight client.SiteWeight) fleet.SiteWeight {
+		return fleet.SiteWeight{Site: weight.SiteID, Weight: weight.Weight}
+	})
+	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, Rebalance: &fleet.RebalanceStart{Weights: weights}})
+	if err == nil {
+		s.waitForGoals(ctx)
+	}
+	return change, err
+}
+
+// waitForGoals ignores failures: the request is saved, so any leader saves the goals later.
+func (s *Server) waitForGoals(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, goalTimeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		hasGoals, err := readView(ctx, s.backend, func(view *round.View) (bool, error) { return view.State.Rebalance.HasGoals, nil })
+		if hasGoals || err != nil {
+			return
+		}
+		time.Sleep(goalPollInterval)
+	}
+}
+
+func (s *Server) placeOrder(ctx context.Context, input *changeInput[client.OrderRequest]) (client.Change, error) {
+	body := input.Body
+	order := &fleet.OrderRequest{
+		Region: body.Region, Power: body.Power, Duration: time.Duration(body.DurationMS) * time.Millisecond,
+		Source: body.Source, Sequence: body.Sequence,
+	}
+	if !body.Start.IsZero() {
+		if year := body.Start.UTC().Year(); year < 2000 || year > 2200 {
+			return client.Change{}, newFinalRefusal(client.CodeInvalid, "start: year %d is outside [2000, 2200]", year)
+		}
+		order.Start = fleet.UnixMilli(body.Start.UnixMilli())
+	}
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, PlaceOrder: order})
+}
+
+type cancelOrderInput struct {
+	ChangeHeaders
+	OrderPath
+}
+
+func (s *Server) cancelOrder(ctx context.Context, input *cancelOrderInput) (client.Change, error) {
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, CancelOrder: input.OrderID})
+}

@@ -1,0 +1,200 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/replication/replica"
+)
+
+const (
+	backupPath      = clusterPath + "/backup"
+	backupMediaType = "application/zip"
+	minVoterCount   = 3
+	maxVoterCount   = 7
+)
+
+// Cluster administers the node's two replicated logs.
+type Cluster interface {
+	GetMemberships() (control, telemetry replica.Membership)
+	// ChangeMembers saves the future voters of both logs. It and TransferLeadership need the control leader.
+	ChangeMembers(ctx context.Context, target []replica.Member) error
+	TransferLeadership(ctx context.Context, target units.NodeID) error
+	// WriteBackup needs a voter.
+	WriteBackup(ctx context.Context, destination io.Writer) error
+}
+
+// SetMembers replaces the members to which requests are forwarded.
+func (s *Server) SetMembers(members []replica.Member) { s.members.Store(&members) }
+
+func (s *Server) findMember(id units.NodeID) *replica.Member {
+	return replica.FindMember(*s.members.Load(), id)
+}
+
+func (s *Server) registerClusterOperations(api huma.API) {
+	registerOperation(api, http.MethodPost, clusterPath+"/members", "add-member", "Add or replace a replica", s.addMember)
+	registerOperation(api, http.MethodDelete, clusterPath+"/members/{node_id}", "remove-member", "Remove a replica", s.removeMember)
+	registerOperation(api, http.MethodPut, clusterPath+"/leader/{node_id}", "transfer-leadership", "Make a replica the leader", s.transferLeadership)
+	api.OpenAPI().AddOperation(&huma.Operation{
+		Method: http.MethodPost, Path: backupPath, OperationID: "create-backup", Summary: "Stream a backup of both logs",
+		Responses: map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{backupMediaType: {}}}},
+	})
+}
+
+type memberInput struct {
+	NodeID units.NodeID `path:"node_id" minimum:"1"`
+}
+
+func omitMember(members []replica.Member, id units.NodeID) []replica.Member {
+	return slices.DeleteFunc(slices.Clone(members), func(member replica.Member) bool { return member.ID == id })
+}
+
+func (s *Server) addMember(ctx context.Context, input *struct{ Body client.NewMember }) (client.ClusterStatus, error) {
+	body, replaced := input.Body, units.NodeID(input.Body.Replaces)
+	added := replica.Member{ID: units.NodeID(body.ID), Address: body.PeerAddress, APIAddress: body.APIAddress, SiteAddress: body.SiteAddress}
+	return s.changeMembers(ctx, func(current replica.Membership) ([]replica.Member, error) {
+		for _, address := range []string{added.Address, added.APIAddress, added.SiteAddress} {
+			if _, _, err := net.SplitHostPort(address); err != nil {
+				return nil, newFinalRefusal(client.CodeInvalid, "address %q is not HOST:PORT", address)
+			}
+		}
+		target := current.ListTargetVoters()
+		switch {
+		case slices.Contains(target, added) && replica.FindMember(target, replaced) == nil:
+			return target, nil // The request is a repetition.
+		case replica.FindMember(current.Members, added.ID) != nil || current.IsRemoved(added.ID):
+			return nil, newFinalRefusal(client.CodeConflict, "node ID %d is or was in use; IDs are not reused", added.ID)
+		case replaced != 0 && replica.FindMember(current.Members, replaced) == nil:
+			return nil, newFinalRefusal(client.CodeNotFound, "replaces: node %d is not a member", replaced)
+		}
+		return append(omitMember(target, replaced), added), checkNoChangeInProgress(current)
+	})
+}
+
+func (s *Server) removeMember(ctx context.Context, input *memberInput) (client.ClusterStatus, error) {
+	return s.changeMembers(ctx, func(current replica.Membership) ([]replica.Member, error) {
+		member, target := replica.FindMember(current.Members, input.NodeID), omitMember(current.Members, input.NodeID)
+		switch {
+		case member == nil && !current.IsRemoved(input.NodeID):
+			return nil, newFinalRefusal(client.CodeNotFound, "node %d is not a member", input.NodeID)
+		case member == nil || member.IsLeaving:
+			return current.ListTargetVoters(), nil // The request is a repetition.
+		case member.IsLearner:
+			return target, nil // This cancels the change, and keeps a member that was to be replaced.
+		}
+		activeCount := 0
+		for _, progress := range s.backend.Progress().Members {
+			if progress.IsActive && progress.ID != input.NodeID {
+				activeCount++
+			}
+		}
+		if activeCount <= len(target)/2 {
+			return nil, newFinalRefusal(client.CodeConflict, "only %d of the %d remaining voters are active", activeCount, len(target))
+		}
+		return target, checkNoChangeInProgress(current)
+	})
+}
+
+func checkNoChangeInProgress(current replica.Membership) error {
+	for _, member := range current.Members {
+		if member.IsLearner || member.IsLeaving {
+			return newFinalRefusal(client.CodeConflict, "node %d is still joining or leaving; wait, or remove the joining node to cancel", member.ID)
+		}
+	}
+	return nil
+}
+
+func (s *Server) changeMembers(ctx context.Context, computeTarget func(replica.Membership) ([]replica.Member, error)) (client.ClusterStatus, error) {
+	s.membershipMutex.Lock()
+	defer s.membershipMutex.Unlock()
+	// A deposed leader must not answer from its old membership.
+	if err := s.backend.Read(ctx, func(*round.View) {}); err != nil {
+		return client.ClusterStatus{}, convertBackendError(err)
+	}
+	current, _ := s.cluster.GetMemberships()
+	target, err := computeTarget(current)
+	if err == nil && (len(target) < minVoterCount || len(target) > maxVoterCount) {
+		err = newFinalRefusal(client.CodeConflict, "the cluster would have %d voters, expected %d to %d", len(target), minVoterCount, maxVoterCount)
+	}
+	if err != nil {
+		return client.ClusterStatus{}, err
+	}
+	if err := s.cluster.ChangeMembers(ctx, target); err != nil {
+		return client.ClusterStatus{}, convertBackendError(err)
+	}
+	return s.getClusterStatus(ctx, nil)
+}
+
+func (s *Server) transferLeadership(ctx context.Context, input *memberInput) (client.ClusterStatus, error) {
+	if !slices.ContainsFunc(s.backend.Progress().Members, func(member replica.MemberProgress) bool {
+		return member.ID == input.NodeID && member.IsActive && !member.IsLearner
+	}) {
+		return client.ClusterStatus{}, newFinalRefusal(client.CodeConflict, "node %d is not an active voter", input.NodeID)
+	}
+	if err := s.cluster.TransferLeadership(ctx, input.NodeID); err != nil {
+		return client.ClusterStatus{}, convertBackendError(err)
+	}
+	return s.getClusterStatus(ctx, nil)
+}
+
+// listMembers returns the members of either log.
+func (s *Server) listMembers(progress replica.Progress) []client.Member {
+	control, telemetry := s.cluster.GetMemberships()
+	members, target := replica.MergeMembers(control.Members, telemetry.Members), control.ListTargetVoters()
+	return convertAll(members, func(saved replica.Member) client.Member {
+		member := client.Member{
+			ID: uint64(saved.ID), APIAddress: saved.APIAddress, SiteAddress: saved.SiteAddress, PeerAddress: saved.Address, State: client.MemberVoter,
+		}
+		if replica.FindMember(target, saved.ID) == nil {
+			member.State = client.MemberLeaving
+		} else if saved.IsLearner || replica.FindMember(telemetry.ListVoters(), saved.ID) == nil {
+			member.State = client.MemberJoining
+		}
+		for _, replication := range progress.Members {
+			if replication.ID == saved.ID {
+				member.Active, member.MatchIndex = replication.IsActive, replication.MatchIndex
+			}
+		}
+		return member
+	})
+}
+
+// streamingWriter applies transferTimeout to each write, so that a large body may take longer.
+type streamingWriter struct {
+	http.ResponseWriter
+	hasWritten bool
+}
+
+func (w *streamingWriter) Write(data []byte) (int, error) {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+		return 0, err
+	}
+	w.hasWritten = true
+	return w.ResponseWriter.Write(data)
+}
+
+func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, actor string) {
+	if status, _ := s.backend.WatchStatus(); s.node.IsGateway() || !status.CaughtUp {
+		writeError(writer, newRefusal(client.CodeNoQuorum, "node %d is a gateway or has not caught up", s.node.ID))
+		return
+	}
+	s.auditRequest(request, actor, []byte("download started"), nil)
+	writer.Header().Set("Content-Type", backupMediaType)
+	body := &streamingWriter{ResponseWriter: writer}
+	if err := s.cluster.WriteBackup(request.Context(), body); err != nil {
+		if body.hasWritten {
+			s.server.ErrorLog.Printf("backup interrupted: %v", err)
+			panic(http.ErrAbortHandler) // The client must not see a complete body.
+		}
+		writeError(writer, newRefusal(client.CodeOverloaded, "%v", err))
+	}
+}

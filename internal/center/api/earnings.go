@@ -1,0 +1,165 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/csv"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const monthLayout = "2006-01"
+
+type earningsInput struct {
+	Month        string `query:"month" pattern:"^2[01][0-9][0-9]-(0[1-9]|1[0-2])$" doc:"Such as 2027-07. The present month by default."`
+	SiteID       string `query:"site_id" maxLength:"64" doc:"The whole fleet by default."`
+	IncludeSites bool   `query:"include_sites" doc:"Add a row for each site."`
+}
+
+// readEarningsInputs copies the state of one site, or of all if siteID is empty.
+func (s *Server) readEarningsInputs(ctx context.Context, siteID string) (*economics.Inputs, error) {
+	return readView(ctx, s.backend, func(view *round.View) (*economics.Inputs, error) {
+		if siteID == "" {
+			return economics.CopyInputs(view, 0, units.SiteIndex(len(view.Records))), nil
+		}
+		index, err := (&SitePath{SiteID: siteID}).findSite(view)
+		if err != nil {
+			return nil, err
+		}
+		return economics.CopyInputs(view, index, index+1), nil
+	})
+}
+
+func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.EarningsReport, error) {
+	inputs, err := s.readEarningsInputs(ctx, input.SiteID)
+	if err != nil {
+		return client.EarningsReport{}, err
+	}
+	presentTime := inputs.GetEarliestLocalTime()
+	report := client.EarningsReport{Month: cmp.Or(input.Month, presentTime.Format(monthLayout))}
+	if len(inputs.Sites) == 0 {
+		return report, nil
+	}
+	month, err := time.Parse(monthLayout, report.Month)
+	if err != nil {
+		return report, err
+	}
+	cache := new(reportCache) // The report of one site is not reused.
+	if input.SiteID == "" {
+		cache = s.reports.selectCache(month, presentTime)
+	}
+	cache.requestCount.Add(1)
+	defer cache.requestCount.Add(-1)
+	result, err := cache.getReport(ctx, s.newSettleFunc(context.WithoutCancel(ctx), inputs, month))
+	if err != nil {
+		return report, err
+	}
+	report.Coverage = result.getCoverage()
+	for _, site := range result.Sites {
+		addEarnings(&report, site, input.IncludeSites)
+	}
+	return report, nil
+}
+
+// RunReportRefresher keeps the fleet's earnings of the present and the previous month in the cache, until ctx ends.
+// It returns at once on a gateway.
+func (s *Server) RunReportRefresher(ctx context.Context) {
+	for ticks := time.Tick(refreshPollInterval); !s.node.IsGateway(); {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if err := s.refreshReports(ctx); err != nil && ctx.Err() == nil {
+			s.logger.Warn("earnings were not refreshed", "error", err)
+		}
+	}
+}
+
+func (s *Server) refreshReports(ctx context.Context) error {
+	readContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	inputs, err := s.readEarningsInputs(readContext, "")
+	if err != nil || len(inputs.Sites) == 0 {
+		return err
+	}
+	ctx = context.WithValue(ctx, readIndexKey{}, true)
+	presentTime := inputs.GetEarliestLocalTime()
+	for age := range time.Month(refreshedMonthCount) {
+		month := time.Date(presentTime.Year(), presentTime.Month()-age, 1, 0, 0, 0, 0, time.UTC)
+		cache, background := s.reports.selectCache(month, presentTime), *inputs
+		background.IsBackground = func() bool { return cache.requestCount.Load() == 0 }
+		if err := cache.refreshReport(ctx, s.newSettleFunc(ctx, &background, month)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+const csvMediaType = "text/csv; charset=utf-8"
+
+type csvOutput struct {
+	ContentType string `header:"Content-Type"`
+	Body        []byte
+}
+
+func (s *Server) exportEarnings(ctx context.Context, input *earningsInput) (*csvOutput, error) {
+	input.IncludeSites = true
+	report, err := s.getEarnings(ctx, input)
+	if err != nil {
+		return nil, err
+	}
+	var body bytes.Buffer
+	err = csv.NewWriter(&body).WriteAll(report.ListRows())
+	return &csvOutput{ContentType: csvMediaType, Body: body.Bytes()}, err
+}
+
+func (s *Server) newSettleFunc(ctx context.Context, inputs *economics.Inputs, month time.Time) settleFunc {
+	return func(previous economics.Report, acceptsStale bool) (result settlement, err error) {
+		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		result.readAt = time.Now()
+		indexes := convertAll(inputs.Sites, func(site economics.Site) units.SiteIndex { return site.Index })
+		if err := s.setStoredStaleness(readContext, &result.coverage, indexes); err != nil {
+			return result, err
+		}
+		readUsage, err := s.telemetry.OpenUsageReader(readContext)
+		if err != nil {
+			return result, convertBackendError(err)
+		}
+		result.Report, err = economics.UpdateReport(previous, inputs, month, acceptsStale, s.telemetry.GetUsageVersion,
+			func(site units.SiteIndex, period telemetry.TimeRange, buffer []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
+				if ctx.Err() != nil {
+					return nil, ctx.Err()
+				}
+				return readUsage(site, period, buffer)
+			})
+		return result, err
+	}
+}
+
+func addEarnings(report *client.EarningsReport, site economics.Earnings, includesRow bool) {
+	row := client.Earnings{
+		BillWithoutBattery: site.BillWithoutBattery, BillWithBattery: site.BillWithBattery, Savings: site.BillWithoutBattery - site.BillWithBattery,
+		Revenue: site.Revenue, Sold: site.Sold, Energy: client.Energy(site.Energy),
+	}
+	if includesRow {
+		report.Sites = append(report.Sites, client.SiteEarnings{SiteID: site.SiteID, Region: site.Region, Tariff: site.Tariff, Earnings: row})
+	}
+	report.BillWithoutBattery += row.BillWithoutBattery
+	report.BillWithBattery += row.BillWithBattery
+	report.Savings += row.Savings
+	report.Revenue += row.Revenue
+	report.Sold += row.Sold
+	report.Charged += row.Charged
+	report.Discharged += row.Discharged
+	if report.Coverage.SiteCount++; site.HasReadings {
+		report.Coverage.ReportingCount++
+	}
+}

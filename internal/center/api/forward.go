@@ -1,0 +1,122 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/replication/replica"
+)
+
+const (
+	// headerForwarded marks a forwarded request, which is never forwarded again.
+	headerForwarded = "Zephra-Forwarded"
+	// resendInterval is the delay between attempts while the node's view of the leader does not change.
+	resendInterval = 50 * time.Millisecond
+)
+
+// routeToLeader executes request on the leader, which may be this node, and returns the response body.
+// It repeats the request when the leader changes; the idempotency key makes that safe (R3).
+func (s *Server) routeToLeader(request *http.Request, body []byte) (response []byte, failure *client.Error) {
+	ctx := request.Context()
+	isForwarded := request.Header.Get(headerForwarded) != ""
+	for mayBeSaved := false; ; {
+		status, changed := s.backend.WatchStatus()
+		leader := s.findMember(status.Leader)
+		switch {
+		case status.IsLeader:
+			response, failure = s.executeLocally(request, body)
+		case leader != nil && leader.ID != s.node.ID && !isForwarded:
+			response, failure = s.forwardRequest(request, body, leader)
+			if failure == nil || failure.Final {
+				markAudited(ctx)
+			}
+		default:
+			failure = newRefusal(client.CodeNoQuorum, "node %d has no contact with a leader", s.node.ID)
+		}
+		if failure == nil || failure.Final {
+			return response, failure
+		}
+		if mayBeSaved = mayBeSaved || failure.Outcome == client.OutcomeUnknown; mayBeSaved {
+			failure.Outcome = client.OutcomeUnknown
+		}
+		if failure.Code != client.CodeNoQuorum || !status.HasQuorum || isForwarded && status.Leader != s.node.ID {
+			return nil, failure
+		}
+		select {
+		case <-changed:
+		case <-time.After(resendInterval):
+		case <-ctx.Done():
+			return nil, failure
+		}
+	}
+}
+
+// bufferedResponse holds a local response until routeToLeader has decided not to repeat the request.
+type bufferedResponse struct {
+	bytes.Buffer
+	header http.Header
+	status int
+}
+
+func (r *bufferedResponse) Header() http.Header { return r.header }
+
+func (r *bufferedResponse) WriteHeader(status int) { r.status = status }
+
+func (s *Server) executeLocally(request *http.Request, body []byte) ([]byte, *client.Error) {
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	// Bodies are always JSON, whatever type a tool such as curl declares by default.
+	request.Header.Set("Content-Type", "application/json")
+	response := bufferedResponse{header: http.Header{}, status: http.StatusOK}
+	s.operations.ServeHTTP(&response, request)
+	return parseResponse(response.status, response.Bytes())
+}
+
+func (s *Server) forwardRequest(request *http.Request, body []byte, leader *replica.Member) ([]byte, *client.Error) {
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	go func() {
+		defer cancel()
+		s.waitForLeaderChange(ctx, leader)
+	}()
+	forwarded, err := http.NewRequestWithContext(ctx, request.Method, "https://"+leader.APIAddress+request.URL.RequestURI(), bytes.NewReader(body))
+	if err != nil {
+		return nil, newRefusal(client.CodeInternal, "forward to node %d: %v", leader.ID, err)
+	}
+	for _, name := range []string{"Authorization", client.HeaderIdempotencyKey} {
+		forwarded.Header.Set(name, request.Header.Get(name))
+	}
+	forwarded.Header.Set(headerForwarded, "true")
+	response, err := s.transport.RoundTrip(forwarded)
+	if err != nil {
+		return nil, convertBackendError(fmt.Errorf("forward to node %d: %w", leader.ID, err))
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, convertBackendError(fmt.Errorf("read the response of node %d: %w", leader.ID, err))
+	}
+	return parseResponse(response.StatusCode, data)
+}
+
+// waitForLeaderChange returns when ctx ends or leader is deposed. A paused leader resets no connection.
+func (s *Server) waitForLeaderChange(ctx context.Context, leader *replica.Member) {
+	for status, changed := s.backend.WatchStatus(); status.Leader == leader.ID; status, changed = s.backend.WatchStatus() {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func parseResponse(status int, body []byte) ([]byte, *client.Error) {
+	if status == http.StatusOK {
+		return body, nil
+	}
+	return nil, client.ParseError(status, body)
+}

@@ -1,0 +1,183 @@
+package api
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	defaultPeriod   = 24 * time.Hour
+	maxEnergyPeriod = 366 * 24 * time.Hour
+)
+
+// Period is the query parameters of a half-open interval of corrected time.
+type Period struct {
+	From time.Time `query:"from" doc:"Inclusive, in RFC 3339."`
+	To   time.Time `query:"to" doc:"Exclusive, in RFC 3339."`
+}
+
+// resolveRange treats an absent bound as open.
+func (p Period) resolveRange() (telemetry.TimeRange, error) {
+	period := telemetry.TimeRange{FromUnixMilli: max(p.From.UnixMilli(), 0), ToUnixMilli: math.MaxInt64}
+	if !p.To.IsZero() {
+		period.ToUnixMilli = p.To.UnixMilli()
+	}
+	if period.FromUnixMilli > period.ToUnixMilli {
+		return period, newFinalRefusal(client.CodeInvalid, "from %s is after to %s", p.From.Format(time.RFC3339), p.To.Format(time.RFC3339))
+	}
+	return period, nil
+}
+
+// resolveBoundedRange applies the defaults and the limit of a query that is not paged.
+func (p Period) resolveBoundedRange(now time.Time, maxLength time.Duration) (telemetry.TimeRange, error) {
+	if p.To.IsZero() {
+		p.To = now
+	}
+	if p.From.IsZero() {
+		p.From = p.To.Add(-defaultPeriod)
+	}
+	if length := p.To.Sub(p.From); length > maxLength {
+		return telemetry.TimeRange{}, newFinalRefusal(client.CodeInvalid, "from and to span %s and the limit is %s", length, maxLength)
+	}
+	return p.resolveRange()
+}
+
+// siteLookup is a site's index, its live status, and a reading of the node's clocks.
+type siteLookup struct {
+	index     units.SiteIndex
+	record    contact.Record
+	now       units.Instant
+	fleetTime time.Time
+	readAt    time.Time
+}
+
+func (s *Server) lookUpSite(ctx context.Context, path *SitePath) (siteLookup, error) {
+	readAt := time.Now() // Taken before the view, so that the wait can only overstate staleness.
+	return readView(ctx, s.backend, func(view *round.View) (siteLookup, error) {
+		index, err := path.findSite(view)
+		if err != nil {
+			return siteLookup{}, err
+		}
+		return siteLookup{index: index, record: view.Records[index], now: view.Now, fleetTime: view.Time, readAt: readAt}, nil
+	})
+}
+
+type listReadingsInput struct {
+	SitePath
+	Period
+	Limit     int    `query:"limit" default:"1000" minimum:"1" maximum:"50000"`
+	PageToken string `query:"page_token" maxLength:"256" doc:"next_page_token of the previous page."`
+}
+
+func (s *Server) listReadings(ctx context.Context, input *listReadingsInput) (client.ReadingPage, error) {
+	period, err := input.resolveRange()
+	if err != nil {
+		return client.ReadingPage{}, err
+	}
+	site, err := s.lookUpSite(ctx, &input.SitePath)
+	if err != nil {
+		return client.ReadingPage{}, err
+	}
+	page, err := s.telemetry.ListReadings(ctx, telemetry.ReadingQuery{Site: site.index, Range: period, Cursor: input.PageToken, Limit: input.Limit})
+	if err != nil {
+		return client.ReadingPage{}, convertBackendError(err)
+	}
+	readings := convertAll(page.Readings, site.convertStoredReading)
+	return client.ReadingPage{Readings: readings, NextPageToken: page.NextCursor}, nil
+}
+
+func convertInterval(total telemetry.IntervalTotal) client.EnergyInterval {
+	return client.EnergyInterval{Start: convertUnixMilli(total.StartUnixMilli), Energy: client.Energy(total.Energy)}
+}
+
+type siteEnergyInput struct {
+	SitePath
+	Period
+}
+
+func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (history client.EnergyHistory, err error) {
+	site, err := s.lookUpSite(ctx, &input.SitePath)
+	if err != nil {
+		return history, err
+	}
+	period, err := input.resolveBoundedRange(site.fleetTime, maxEnergyPeriod)
+	if err != nil {
+		return history, err
+	}
+	summary, err := s.telemetry.GetSiteSummary(ctx, site.index)
+	if err != nil {
+		return history, convertBackendError(err)
+	}
+	totals, err := s.telemetry.ListSiteTotals(ctx, site.index, period)
+	if err != nil {
+		return history, convertBackendError(err)
+	}
+	coverage := client.Coverage{SiteCount: 1}
+	if summary.Newest.Sequence != 0 {
+		newest := site.convertStoredReading(summary.Newest)
+		coverage.OldestTimestamp, coverage.StalenessMS, coverage.ReportingCount = newest.Timestamp, newest.StalenessMS, 1
+	}
+	return client.EnergyHistory{Intervals: convertAll(totals, convertInterval), Lifetime: new(client.Energy(summary.Lifetime)), Coverage: coverage}, nil
+}
+
+func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history client.EnergyHistory, err error) {
+	var reachableSites []units.SiteIndex
+	period, err := readView(ctx, s.backend, func(view *round.View) (telemetry.TimeRange, error) {
+		history.Coverage = summarizeFleet(view).fleet.Coverage
+		for index := range units.SiteIndex(len(view.Records)) {
+			if view.Records[index].IsReachable(view.Now) {
+				reachableSites = append(reachableSites, index)
+			}
+		}
+		return input.resolveBoundedRange(view.Time, maxEnergyPeriod)
+	})
+	if err != nil {
+		return history, err
+	}
+	if err := s.setStoredStaleness(ctx, &history.Coverage, reachableSites); err != nil {
+		return history, err
+	}
+	totals, err := s.telemetry.ListFleetTotals(ctx, period)
+	if err != nil {
+		return history, convertBackendError(err)
+	}
+	history.Intervals = convertAll(totals, convertInterval)
+	return history, nil
+}
+
+// setStoredStaleness raises the staleness of coverage to that of the newest stored reading of each unretired site in sites.
+// Call it before reading the data that coverage describes.
+func (s *Server) setStoredStaleness(ctx context.Context, coverage *client.Coverage, sites []units.SiteIndex) error {
+	readAt := time.Now()
+	newest, err := s.telemetry.ListNewestReadings(ctx, sites)
+	if err != nil {
+		return convertBackendError(err)
+	}
+	const sitesPerView = 1000 // A view holds the replica's lock, for which orders wait.
+	for chunk := range slices.Chunk(sites, sitesPerView) {
+		err := s.backend.Read(ctx, func(view *round.View) {
+			for position, index := range chunk {
+				if newest[position].Sequence != 0 && view.State.Ledger.Rows[index].State != escrow.Retired {
+					site := siteLookup{record: view.Records[index], now: view.Now, fleetTime: view.Time, readAt: readAt}
+					if reading := site.convertStoredReading(newest[position]); reading.StalenessMS > coverage.StalenessMS {
+						coverage.OldestTimestamp, coverage.StalenessMS = reading.Timestamp, reading.StalenessMS
+					}
+				}
+			}
+		})
+		if err != nil {
+			return convertBackendError(err)
+		}
+		newest = newest[len(chunk):]
+	}
+	return nil
+}

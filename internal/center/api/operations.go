@@ -1,0 +1,102 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"zephra.example/zephra/internal/control/round"
+)
+
+const (
+	openAPIPath = "/openapi"
+	clusterPath = "/v1/cluster"
+)
+
+func (s *Server) registerOperations() *http.ServeMux {
+	settings := huma.DefaultConfig("Zephra operator API", "1")
+	// The documentation page would load scripts from a third party, and the hook would add $schema to each body.
+	settings.DocsPath, settings.SchemasPath, settings.CreateHooks = "", "", nil
+	settings.OpenAPIPath = openAPIPath
+	settings.Formats = map[string]huma.Format{"application/json": {Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshalBody}}
+	settings.RejectUnknownQueryParameters = true
+	settings.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
+	settings.Security = []map[string][]string{{"token": {}}}
+	mux := http.NewServeMux()
+	api := humago.New(mux, settings)
+
+	registerOperation(api, http.MethodGet, "/v1/fleet", "get-fleet-status", "Reserves, settings, regions and open orders", s.getFleetStatus)
+	registerOperation(api, http.MethodGet, "/v1/fleet/energy", "get-fleet-energy", "5-minute energy totals of the fleet", s.getFleetEnergy)
+	registerOperation(api, http.MethodGet, "/v1/fleet/series", "get-fleet-series", "Reserve and power in the last hour", s.getFleetSeries)
+	registerOperation(api, http.MethodPatch, "/v1/settings", "update-settings", "Change the commitment or other settings", s.updateSettings)
+	registerOperation(api, http.MethodPost, "/v1/rebalance", "start-rebalance", "Set weights and start a rebalance", s.startRebalance)
+	registerOperation(api, http.MethodGet, "/v1/sites", "list-sites", "Search and page through sites", s.listSites)
+	registerOperation(api, http.MethodGet, "/v1/site-ids", "select-sites", "IDs and capacities of sites, for a bulk change", s.selectSites)
+	registerOperation(api, http.MethodPost, "/v1/sites", "add-sites", "Add sites, all or none", s.addSites)
+	registerOperation(api, http.MethodGet, "/v1/sites/{site_id}", "get-site", "Saved state and newest reading of a site", s.getSite)
+	registerOperation(api, http.MethodDelete, "/v1/sites/{site_id}", "retire-site", "Retire a site", s.retireSite)
+	registerOperation(api, http.MethodGet, "/v1/sites/{site_id}/readings", "list-readings", "Stored readings of a site", s.listReadings)
+	registerOperation(api, http.MethodGet, "/v1/sites/{site_id}/energy", "get-site-energy", "5-minute and lifetime energy of a site", s.getSiteEnergy)
+	registerOperation(api, http.MethodPost, "/v1/client-reserves", "set-client-reserves", "Set client reserves, site by site", s.setClientReserves)
+	registerOperation(api, http.MethodGet, "/v1/orders", "list-orders", "Open and recently ended orders", s.listOrders)
+	registerOperation(api, http.MethodPost, "/v1/orders", "place-order", "Place a fleet or regional order", s.placeOrder)
+	registerOperation(api, http.MethodGet, "/v1/orders/{order_id}", "get-order", "Requested and delivered power of an order", s.getOrder)
+	registerOperation(api, http.MethodDelete, "/v1/orders/{order_id}", "cancel-order", "Cancel an order", s.cancelOrder)
+	registerOperation(api, http.MethodGet, "/v1/changes/{key}", "get-change", "Whether a change is saved, pending or enforced", s.getChange)
+	registerOperation(api, http.MethodGet, clusterPath, "get-cluster-status", "This node's view of the replicas", s.getClusterStatus)
+	registerOperation(api, http.MethodGet, "/v1/alarms", "list-alarms", "Active alarms", s.listAlarms)
+	registerOperation(api, http.MethodGet, "/v1/audit", "list-audit-records", "Saved and refused changes, newest first", s.listAuditRecords)
+	registerOperation(api, http.MethodGet, "/v1/standby-report", "get-standby-report", "Lowest reserve in each interval", s.getStandbyReport)
+	registerCSV(api, "/v1/standby-report.csv", "export-standby-report", "The standby report as CSV", s.exportStandbyReport)
+	s.registerImport(api)
+	s.registerEnrollment(api)
+	s.registerTokens(api)
+	s.registerEconomics(api)
+	s.registerClusterOperations(api)
+
+	// huma ignores the ",string" option, which keeps random 64-bit identifiers exact in JavaScript.
+	for _, schema := range api.OpenAPI().Components.Schemas.Map() {
+		for _, name := range []string{"boot_id", "meter_epoch"} {
+			if schema.Properties[name] != nil {
+				schema.Properties[name] = &huma.Schema{Type: huma.TypeString}
+			}
+		}
+	}
+	return mux
+}
+
+func registerOperation[Input, Body any](api huma.API, method, path, id, summary string, handler func(context.Context, *Input) (Body, error)) {
+	type output struct{ Body Body }
+	// handleRequest has already limited the size and transfer time of the body.
+	operation := huma.Operation{Method: method, Path: path, OperationID: id, Summary: summary, MaxBodyBytes: -1, BodyReadTimeout: -1}
+	huma.Register(api, operation, func(ctx context.Context, input *Input) (*output, error) {
+		body, err := handler(ctx, input)
+		return &output{Body: body}, err
+	})
+}
+
+func registerCSV[Input any](api huma.API, path, id, summary string, handler func(context.Context, *Input) (*csvOutput, error)) {
+	huma.Register(api, huma.Operation{
+		Method: http.MethodGet, Path: path, OperationID: id, Summary: summary,
+		Responses: map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{"text/csv": {}}}},
+	}, handler)
+}
+
+// readView converts a linearizable view. convert runs under the replica's read lock and must not retain the view.
+func readView[Body any](ctx context.Context, backend Backend, convert func(*round.View) (Body, error)) (body Body, err error) {
+	if readErr := backend.Read(ctx, func(view *round.View) { body, err = convert(view) }); readErr != nil {
+		return body, convertBackendError(readErr)
+	}
+	return body, err
+}
+
+// convertAll maps items to a slice that is never nil, so that JSON shows [] instead of null.
+func convertAll[From, To any](items []From, convert func(From) To) []To {
+	converted := make([]To, len(items))
+	for index, item := range items {
+		converted[index] = convert(item)
+	}
+	return converted
+}

@@ -1,0 +1,98 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// An order is delivered within 2% of its power, or 0.2% of its scope's rated power if that is more.
+const (
+	orderToleranceDivisor = 50
+	ratedToleranceDivisor = 500
+)
+
+// OrderPath is the path parameter that names an order.
+type OrderPath struct {
+	OrderID fleet.OrderID `path:"order_id" minimum:"1"`
+}
+
+func (s *Server) getOrder(ctx context.Context, input *OrderPath) (client.Order, error) {
+	return readView(ctx, s.backend, func(view *round.View) (client.Order, error) {
+		order := view.State.Orders.Find(input.OrderID)
+		if order == nil {
+			return client.Order{}, newRefusal(client.CodeNotFound, "order %d does not exist or is no longer kept", input.OrderID)
+		}
+		return summarizeFleet(view).convertOrder(*order), nil
+	})
+}
+
+type listOrdersInput struct {
+	EndedCount int `query:"ended_count" minimum:"0" maximum:"10000" doc:"Number of ended orders to include."`
+}
+
+func (s *Server) listOrders(ctx context.Context, input *listOrdersInput) (client.OrderList, error) {
+	return readView(ctx, s.backend, func(view *round.View) (client.OrderList, error) {
+		book := &view.State.Orders
+		orders := slices.Concat(book.Open, book.Closed[max(len(book.Closed)-input.EndedCount, 0):])
+		slices.Reverse(orders[len(book.Open):])
+		return client.OrderList{Orders: convertAll(orders, summarizeFleet(view).convertOrder)}, nil
+	})
+}
+
+func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
+	converted := client.Order{
+		ID: uint64(order.ID), State: client.OrderState(order.State), Region: order.Region, Requested: order.Power,
+		Actor: order.Actor, Version: client.Version(order.Version), Start: order.Start.Time(), DurationMS: order.Duration.Milliseconds(),
+	}
+	if order.ClosedAt != 0 {
+		converted.EndedAt, converted.FinalPower = order.ClosedAt.Time(), order.FinalPower
+	}
+	if order.State == fleet.OrderActive {
+		scope := &f.fleet
+		if order.Scope != dispatch.FleetRegion {
+			scope = &f.regions[order.Scope]
+		}
+		converted.Delivery = &client.Delivery{
+			Dispatched: scope.dispatchedPower, Delivered: scope.Power, Unconfirmed: scope.unconfirmedPower,
+			Coverage: scope.Coverage, Reasons: scope.explainDifference(order.Power),
+		}
+	}
+	return converted
+}
+
+// explainDifference lists the causes of a difference between requested and the scope's reported power.
+func (s *scopeSummary) explainDifference(requested units.Watts) (reasons []string) {
+	tolerance := max(requested.Abs()/orderToleranceDivisor, s.RatedPower/ratedToleranceDivisor)
+	if (requested - s.Power).Abs() <= tolerance {
+		return nil
+	}
+	addReason := func(format string, arguments ...any) { reasons = append(reasons, fmt.Sprintf(format, arguments...)) }
+	if unreachableCount := s.SiteCount - s.ReachableCount; unreachableCount > 0 {
+		addReason("%d of %d sites are unreachable; they are predicted to deliver %.3f MW", unreachableCount, s.SiteCount, s.unconfirmedPower.MW())
+	}
+	if remaining := requested - s.unconfirmedPower; s.available.Clamp(remaining) != remaining {
+		addReason("ratings, floors and charge limit the reachable sites to the range %.3f to %.3f MW", s.available.Min.MW(), s.available.Max.MW())
+	} else if (remaining - s.dispatchedPower).Abs() > tolerance {
+		addReason("%.3f MW is dispatched: a regional order takes precedence, or the next round has yet to run", s.dispatchedPower.MW())
+	}
+	if s.unacknowledgedCount > 0 {
+		addReason("%d of %d sites have not acknowledged their setpoints", s.unacknowledgedCount, s.SiteCount)
+	}
+	for limit, count := range s.countByLimit {
+		if count > 0 && wire.Limit(limit) != wire.LimitNone {
+			addReason("%d of %d sites report the limit %q", count, s.SiteCount, limitNames[limit])
+		}
+	}
+	if len(reasons) == 0 {
+		addReason("the batteries report %.3f MW for acknowledged setpoints of %.3f MW", s.Power.MW(), s.dispatchedPower.MW())
+	}
+	return reasons
+}

@@ -1,0 +1,94 @@
+package api
+
+import (
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// maxUnixMilli is the end of the year 9999, the last time that RFC 3339 can express.
+const maxUnixMilli = 253_402_300_799_999
+
+var (
+	modeNames  = map[wire.Mode]string{wire.ModeHold: "hold", wire.ModeLeased: "leased", wire.ModeFallback: "fallback"}
+	limitNames = [...]string{
+		wire.LimitNone: "none", wire.LimitFloor: "floor", wire.LimitRecharge: "recharge", wire.LimitFull: "full",
+		wire.LimitPower: "power", wire.LimitUnknownCharge: "unknown_charge", wire.LimitNoLease: "no_lease",
+		wire.LimitImport: "import", wire.LimitExport: "export", wire.LimitDemand: "demand", wire.LimitNoContact: "no_contact",
+		"other",
+	}
+	flagNames = []struct {
+		flag wire.Flags
+		name string
+	}{
+		{wire.FlagChargeInvalid, "charge_invalid"},
+		{wire.FlagMeterInvalid, "meter_invalid"},
+		{wire.FlagSpoolNearlyFull, "spool_nearly_full"},
+		{wire.FlagDeviceFault, "device_fault"},
+		{wire.FlagTimeEstimated, "time_estimated"},
+	}
+)
+
+// getLimitIndex returns the index of limit in limitNames. A limit that a newer site added maps to "other".
+func getLimitIndex(limit wire.Limit) int { return min(int(limit), len(limitNames)-1) }
+
+func convertFlags(flags wire.Flags) (names []string) {
+	for _, entry := range flagNames {
+		if flags&entry.flag != 0 {
+			names = append(names, entry.name)
+		}
+	}
+	return names
+}
+
+// convertUnixMilli clamps the value, so that one site with a broken clock cannot make a response unencodable.
+func convertUnixMilli(unixMilli int64) time.Time {
+	return time.UnixMilli(min(max(unixMilli, 0), maxUnixMilli)).UTC()
+}
+
+// describeAge returns the timestamp and staleness of data that has the given age at now.
+// It rounds the staleness up, so that it is never understated (T4).
+func describeAge(now time.Time, age time.Duration) (timestamp time.Time, stalenessMS int64) {
+	return convertUnixMilli(now.Add(-age).UnixMilli()), max(age, 0).Milliseconds() + 1
+}
+
+func newFreshness(now time.Time, age time.Duration, siteUnixMilli int64) client.Freshness {
+	timestamp, stalenessMS := describeAge(now, age)
+	return client.Freshness{Timestamp: timestamp, SiteTimestamp: convertUnixMilli(siteUnixMilli), StalenessMS: stalenessMS}
+}
+
+func convertLiveReading(view *round.View, record *contact.Record) *client.LiveReading {
+	if !record.IsKnown() {
+		return nil
+	}
+	status := &record.Status
+	return &client.LiveReading{
+		Freshness: newFreshness(view.Time, view.Now.Sub(record.SampledAt), status.SiteUnixMilli),
+		BootID:    uint64(status.Anchor.BootID), Sequence: status.Anchor.Sequence,
+		Charge: status.Charge, Power: status.Power, Load: status.Load,
+		Mode: modeNames[status.Mode], Limit: limitNames[getLimitIndex(status.Limit)], Flags: convertFlags(status.Flags),
+		Applied: client.Version(status.Version),
+	}
+}
+
+func (l *siteLookup) convertStoredReading(reading telemetry.Reading) client.Reading {
+	elapsed := time.Since(l.readAt)
+	now := l.fleetTime.Add(elapsed)
+	calendarAge := now.Sub(convertUnixMilli(reading.CorrectedUnixMilli))
+	freshness := newFreshness(now, calendarAge, reading.SiteUnixMilli)
+	freshness.StalenessMS = client.UnknownStalenessMS
+	if age, isBounded := l.record.BoundReadingAge(&reading.Reading, calendarAge, l.now.Add(elapsed)); isBounded {
+		_, freshness.StalenessMS = describeAge(now, age)
+	}
+	return client.Reading{
+		Freshness: freshness,
+		BootID:    uint64(reading.BootID), Sequence: reading.Sequence,
+		Charge: reading.Charge, Power: reading.Power, Load: reading.Load,
+		MeterEpoch: reading.MeterEpoch, Charged: reading.Charged, Discharged: reading.Discharged,
+		Flags: convertFlags(reading.Flags),
+	}
+}

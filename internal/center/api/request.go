@@ -1,0 +1,137 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/web"
+)
+
+// actorKey is the context key of the name of the request's token.
+type actorKey struct{}
+
+// readIndexKey is the context key of HasReadIndex.
+type readIndexKey struct{}
+
+// HasReadIndex reports whether ctx belongs to a read for which this node has already applied every earlier
+// commit. Backend.Read is then linearizable without another round trip to a majority.
+func HasReadIndex(ctx context.Context) bool {
+	hasReadIndex, _ := ctx.Value(readIndexKey{}).(bool)
+	return hasReadIndex
+}
+
+// handleRequest authorizes a request, then serves it on this node or on the leader.
+func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request) {
+	if web.IsAssetRequest(request) {
+		web.ServeAsset(writer, request)
+		return
+	}
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	if request.URL.Path == openAPIPath+".json" {
+		s.operations.ServeHTTP(writer, request)
+		return
+	}
+	if request.URL.Path == healthPath || request.URL.Path == readinessPath {
+		s.serveProbe(writer, request)
+		return
+	}
+	actor, failure := s.authorizeRequest(request)
+	if failure != nil {
+		s.auditRequest(request, actor, nil, failure)
+		writeError(writer, failure)
+		return
+	}
+	if request.Method == http.MethodGet && request.URL.Path == metricsPath {
+		s.metrics.handler.ServeHTTP(writer, request)
+		return
+	}
+	if request.Method == http.MethodPost && request.URL.Path == backupPath {
+		s.serveBackup(writer, request, actor)
+		return
+	}
+	_, pattern := s.operations.Handler(request)
+	if pattern == "" {
+		writeError(writer, newFinalRefusal(client.CodeNotFound, "no operation %s %.200q; see %s.json", request.Method, request.URL.Path, openAPIPath))
+		return
+	}
+	body, failure := readBody(writer, request)
+	if failure != nil {
+		s.auditRequest(request, actor, nil, failure)
+		writeError(writer, failure)
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), actorKey{}, actor), requestTimeout)
+	defer cancel()
+	request = request.Clone(ctx)
+	if request.Method == http.MethodGet && (!s.node.IsGateway() || request.URL.Path == clusterPath) {
+		s.setLeaderHeader(writer)
+		// authenticateRequest has waited for a read index, except on a node-local path.
+		s.operations.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, readIndexKey{}, !isNodeLocalPath(request.URL.Path))))
+		return
+	}
+	if request.Header.Get(client.HeaderIdempotencyKey) == "" {
+		// routeToLeader may send the change twice, so it needs a key.
+		request.Header.Set(client.HeaderIdempotencyKey, rand.Text())
+	}
+	response, failure := s.routeWithAudit(request, actor, body)
+	s.setLeaderHeader(writer)
+	if failure != nil {
+		writeError(writer, failure)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	if strings.HasSuffix(pattern, ".csv") {
+		writer.Header().Set("Content-Type", csvMediaType)
+	}
+	_, _ = writer.Write(response)
+}
+
+func (s *Server) authorizeRequest(request *http.Request) (actor string, failure *client.Error) {
+	if request.Method == http.MethodPost && request.URL.Path == enrollmentPath {
+		request.Body = http.MaxBytesReader(nil, request.Body, maxEnrollmentBodySize)
+		return enrollmentActor, nil
+	}
+	switch token, failure := s.authenticateRequest(request); {
+	case failure != nil:
+		return token.Name, failure
+	case request.Method != http.MethodGet && config.Role(token.Role) != config.RoleOperator:
+		return token.Name, newRefusal(client.CodeForbidden, "token %q has role %s; a change needs role %s", token.Name, token.Role, config.RoleOperator)
+	default:
+		return token.Name, nil
+	}
+}
+
+func readBody(writer http.ResponseWriter, request *http.Request) ([]byte, *client.Error) {
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBodySize))
+	if excess, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, newFinalRefusal(client.CodeInvalid, "the request body exceeds %d bytes", excess.Limit)
+	}
+	if err != nil {
+		return nil, newRefusal(client.CodeTimeout, "read the request body: %v", err)
+	}
+	return body, nil
+}
+
+func (s *Server) setLeaderHeader(writer http.ResponseWriter) {
+	status, _ := s.backend.WatchStatus()
+	if leader := s.findMember(status.Leader); leader != nil {
+		writer.Header().Set(client.HeaderLeader, leader.APIAddress)
+	}
+}
+
+func writeError(writer http.ResponseWriter, failure *client.Error) {
+	if failure.Code == client.CodeUnauthenticated {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(failure.Status)
+	_ = json.NewEncoder(writer).Encode(failure)
+}

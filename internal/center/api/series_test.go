@@ -1,0 +1,73 @@
+package api_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/api/apitest"
+	"zephra.example/zephra/internal/control/round"
+)
+
+func TestFleetSeriesSumsPowerOverOrderedScope(t *testing.T) {
+	cluster, operator := startFleet(t, 2)
+	cluster.ReportSite(0, 400_000, 30_000)
+	cluster.ReportSite(1, 400_000, 5_000)
+	for _, test := range []struct {
+		order             *client.OrderRequest
+		expectedOrdered   *client.Watts
+		expectedDelivered client.Watts
+	}{
+		{nil, nil, 35_000},
+		{&client.OrderRequest{Power: 9, Start: apitest.StartTime.Add(time.Hour)}, nil, 35_000},
+		{&client.OrderRequest{Power: 31_000, Region: "north"}, new(client.Watts(31_000)), 30_000},
+		{&client.OrderRequest{Power: 6_000, Region: "south"}, new(client.Watts(37_000)), 35_000},
+		{&client.OrderRequest{Power: 50_000}, new(client.Watts(50_000)), 35_000},
+	} {
+		if test.order != nil {
+			requireValue(operator.PlaceOrder(t.Context(), *test.order))(t)
+		}
+		cluster.RecordSamples(t)
+		samples := requireValue(operator.GetFleetSeries(t.Context(), time.Time{}))(t).Samples
+		require.Len(t, samples, 1, "a sample replaces one with the same time")
+		require.Equal(t, test.expectedOrdered, samples[0].Ordered)
+		require.Equal(t, test.expectedDelivered, samples[0].Delivered)
+	}
+}
+
+func TestFleetSeriesIsBoundedAndAscending(t *testing.T) {
+	cluster, operator := startFleet(t, 1)
+	listSamples := func(afterOffset time.Duration) []client.FleetSample {
+		return requireValue(operator.GetFleetSeries(t.Context(), apitest.StartTime.Add(afterOffset)))(t).Samples
+	}
+	for range 2_000 {
+		cluster.AdvanceTime(time.Second)
+		cluster.RecordSamples(t)
+	}
+	require.Len(t, listSamples(0), 1_800)
+	require.Len(t, listSamples(1_997*time.Second), 3)
+
+	cluster.UpdateView(func(view *round.View) { view.Time = view.Time.Add(-100 * time.Second) })
+	cluster.RecordSamples(t)
+	require.Len(t, listSamples(0), 1_700)
+
+	cluster.SetLeader(0)
+	cluster.AdvanceTime(time.Second)
+	cluster.RecordSamples(t)
+	cluster.SetLeader(1)
+	require.Empty(t, listSamples(1_900*time.Second), "a voter without a quorum must record nothing")
+}
+
+func TestUnconfirmedPowerIncludesSitesInFallback(t *testing.T) {
+	cluster, operator := startFleet(t, 1)
+	cluster.ReportSite(0, 40_000, -50_000)
+	// The site is below its floor, so it keeps recharging after its lease ends.
+	cluster.UpdateView(func(view *round.View) {
+		view.Records[0].Status.Available.Max, view.Records[0].Status.RestLevel = -50_000, 100_000
+	})
+	requireValue(operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 10_000}))(t)
+	cluster.AdvanceTime(time.Minute)
+	require.EqualValues(t, -50_000, requireValue(operator.GetOrder(t.Context(), 1))(t).Delivery.Unconfirmed)
+}

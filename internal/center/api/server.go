@@ -1,0 +1,146 @@
+// Package api serves the operator API: HTTPS and JSON, described by OpenAPI. It authenticates and validates
+// requests, routes changes to the leader, and converts replicated state to the types of package client.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/audit"
+	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/replication/replica"
+)
+
+const (
+	// requestTimeout bounds the processing of a request, and transferTimeout the transfer of a body.
+	requestTimeout  = 10 * time.Second
+	transferTimeout = time.Minute
+	idleTimeout     = time.Hour
+	// pingTimeout detects a silently cut connection to the leader.
+	pingTimeout   = 2 * time.Second
+	maxHeaderSize = 16 << 10
+	maxBodySize   = 32 << 20
+)
+
+// Backend is the node's replica of the control log.
+type Backend interface {
+	// Submit proposes change on the leader and returns its saved result. An error that wraps
+	// replica.ErrNotLeader or replica.ErrOverloaded means that this call can never save the change.
+	// After any other error the outcome is unknown.
+	Submit(ctx context.Context, change fleet.Change) (*fleet.Result, error)
+	// Read calls read once with a linearizable view, which is valid only during the call. It needs a voter.
+	Read(ctx context.Context, read func(*round.View)) error
+	// GetTokens returns the saved API tokens as of this node's applied index.
+	GetTokens() fleet.Tokens
+	// WatchStatus returns the status and a channel that is closed when it changes.
+	WatchStatus() (replica.Status, <-chan struct{})
+	Progress() replica.Progress
+}
+
+// Telemetry is the query side of telemetry.Service.
+type Telemetry interface {
+	ListReadings(ctx context.Context, query telemetry.ReadingQuery) (telemetry.ReadingPage, error)
+	ListSiteTotals(ctx context.Context, site units.SiteIndex, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error)
+	ListFleetTotals(ctx context.Context, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error)
+	GetSiteSummary(ctx context.Context, site units.SiteIndex) (telemetry.SiteSummary, error)
+	ListNewestReadings(ctx context.Context, sites []units.SiteIndex) ([]telemetry.Reading, error)
+	OpenUsageReader(ctx context.Context) (telemetry.UsageReader, error)
+	GetUsageVersion(site units.SiteIndex) telemetry.UsageVersion
+}
+
+// Config holds the dependencies of a Server.
+type Config struct {
+	Node    *config.Node
+	Backend Backend
+	Cluster Cluster
+	// Telemetry is unused on a gateway, which forwards reads too.
+	Telemetry Telemetry
+	Records   RecordStore
+	// ServerTLS serves the API. ClientTLS verifies the leader when a request is forwarded.
+	ServerTLS, ClientTLS *tls.Config
+	// Dial opens a TCP connection to another node.
+	Dial   func(ctx context.Context, address string) (net.Conn, error)
+	Logger *slog.Logger
+}
+
+// Server is one node's operator API.
+type Server struct {
+	node        *config.Node
+	backend     Backend
+	telemetry   Telemetry
+	operations  *http.ServeMux
+	server      *http.Server
+	transport   *http.Transport
+	series      sampleBuffer
+	reports     reportCaches
+	fleetStatus batchedRead[client.FleetStatus]
+
+	records      RecordStore
+	auditQueue   audit.Queue
+	metrics      serverMetrics
+	logger       *slog.Logger
+	loggedAlarms []client.Alarm
+
+	cluster Cluster
+	members atomic.Pointer[[]replica.Member]
+	// membershipMutex serializes the validation and saving of membership changes.
+	membershipMutex sync.Mutex
+}
+
+// New returns a Server that is ready for Serve.
+func New(settings Config) *Server {
+	s := &Server{node: settings.Node, backend: settings.Backend, telemetry: settings.Telemetry}
+	s.cluster, s.records, s.logger, s.metrics = settings.Cluster, settings.Records, settings.Logger, newServerMetrics(s)
+	s.SetMembers(settings.Node.ListVoters())
+	s.operations = s.registerOperations()
+	s.server = &http.Server{
+		Handler:           promhttp.InstrumentHandlerDuration(s.metrics.requestDuration, http.HandlerFunc(s.handleRequest)),
+		TLSConfig:         settings.ServerTLS.Clone(),
+		ReadHeaderTimeout: requestTimeout,
+		ReadTimeout:       transferTimeout,
+		WriteTimeout:      transferTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderSize,
+		ErrorLog:          slog.NewLogLogger(settings.Logger.Handler(), slog.LevelWarn),
+	}
+	s.transport = &http.Transport{
+		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+			defer cancel()
+			return settings.Dial(ctx, address)
+		},
+		TLSClientConfig:     settings.ClientTLS.Clone(),
+		TLSHandshakeTimeout: requestTimeout,
+		ForceAttemptHTTP2:   true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+	}
+	return s
+}
+
+// Serve accepts TCP connections from listener and serves HTTPS on them. It returns nil after Close.
+func (s *Server) Serve(listener net.Listener) error {
+	if err := s.server.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Close closes the listener and all connections. Clients repeat unfinished requests on other nodes.
+func (s *Server) Close() error {
+	defer s.transport.CloseIdleConnections()
+	return s.server.Close()
+}

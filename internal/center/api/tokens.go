@@ -1,0 +1,124 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/identity/auth"
+)
+
+const ownTokenPath = "/v1/token"
+
+func (s *Server) registerTokens(api huma.API) {
+	registerOperation(api, http.MethodGet, ownTokenPath, "get-own-token", "Name and role of the request's token", s.getOwnToken)
+	registerOperation(api, http.MethodGet, "/v1/tokens", "list-tokens", "All API tokens", s.listTokens)
+	registerOperation(api, http.MethodPost, "/v1/tokens", "create-token", "Create an API token from the hash of its secret", s.createToken)
+	registerOperation(api, http.MethodDelete, "/v1/tokens/{name}", "revoke-token", "Revoke an API token", s.revokeToken)
+}
+
+// listLocalTokens returns the tokens as of this node's applied index.
+func (s *Server) listLocalTokens() fleet.Tokens {
+	return s.backend.GetTokens().MergeConfigured(s.node.ListTokens())
+}
+
+func convertToken(token fleet.Token) client.Token {
+	return client.Token{Name: token.Name, Role: token.Role, IsRevoked: token.IsRevoked}
+}
+
+// acceptToken returns tokens[index], unless index is negative or the token is revoked.
+func acceptToken(tokens fleet.Tokens, index int) (client.Token, *client.Error) {
+	switch {
+	case index < 0:
+		return client.Token{}, newRefusal(client.CodeUnauthenticated, "the Authorization header has no valid bearer token")
+	case tokens[index].IsRevoked:
+		return convertToken(tokens[index]), newRefusal(client.CodeUnauthenticated, "token %q is revoked", tokens[index].Name)
+	default:
+		return convertToken(tokens[index]), nil
+	}
+}
+
+// authenticateRequest returns the request's token. Local state may lack a creation or a revocation, so it suffices
+// only to refuse a revoked token, to pass a request to the leader, which checks again, and to describe this node itself.
+func (s *Server) authenticateRequest(request *http.Request) (client.Token, *client.Error) {
+	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		return acceptToken(nil, -1)
+	}
+	// The comparison is of hashes, so its timing reveals nothing about a secret.
+	hash, tokens := auth.HashSecret(secret), s.listLocalTokens()
+	token, failure := acceptToken(tokens, tokens.FindHash(hash))
+	isRead := request.Method == http.MethodGet || request.URL.Path == backupPath
+	readsReplica := isRead && !s.node.IsGateway() && !isNodeLocalPath(request.URL.Path)
+	if token.IsRevoked || failure == nil && !readsReplica {
+		return token, failure
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+	defer cancel()
+	if s.node.IsGateway() {
+		return s.authenticateAtLeader(request.Clone(ctx))
+	}
+	if err := s.backend.Read(ctx, func(*round.View) {}); err != nil {
+		failure = convertBackendError(err)
+		failure.Outcome = client.OutcomeRefused
+		return token, failure
+	}
+	tokens = s.listLocalTokens()
+	return acceptToken(tokens, tokens.FindHash(hash))
+}
+
+// isNodeLocalPath reports whether path describes the responding node, and so must work without a quorum.
+func isNodeLocalPath(path string) bool { return path == clusterPath || path == metricsPath }
+
+// authenticateAtLeader overwrites request with a query for its token.
+func (s *Server) authenticateAtLeader(request *http.Request) (token client.Token, failure *client.Error) {
+	request.Method, request.URL = http.MethodGet, &url.URL{Path: ownTokenPath}
+	response, failure := s.routeToLeader(request, nil)
+	if failure != nil {
+		failure.Outcome = client.OutcomeRefused
+	} else if err := json.Unmarshal(response, &token); err != nil {
+		failure = newRefusal(client.CodeInternal, "decode the leader's response to %s: %v", ownTokenPath, err)
+	}
+	return token, failure
+}
+
+// checkActor checks the request's token again, because it may have been revoked while the body arrived.
+func (s *Server) checkActor(ctx context.Context) (client.Token, *client.Error) {
+	actor, _ := ctx.Value(actorKey{}).(string)
+	tokens := s.listLocalTokens()
+	return acceptToken(tokens, tokens.FindName(actor))
+}
+
+func (s *Server) getOwnToken(ctx context.Context, _ *struct{}) (client.Token, error) {
+	token, failure := s.checkActor(ctx)
+	if failure != nil {
+		return token, failure
+	}
+	return token, nil
+}
+
+// listTokens is linearizable, because authenticateRequest has waited for the read index.
+func (s *Server) listTokens(context.Context, *struct{}) (client.TokenList, error) {
+	return client.TokenList{Tokens: convertAll(s.listLocalTokens(), convertToken)}, nil
+}
+
+func (s *Server) createToken(ctx context.Context, input *changeInput[client.TokenRequest]) (client.Change, error) {
+	token := &fleet.Token{Name: input.Body.Name, Role: input.Body.Role, SHA256: input.Body.SHA256}
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, Tokens: &fleet.TokenUpdate{Configured: s.node.ListTokens(), Create: token}})
+}
+
+type revokeTokenInput struct {
+	ChangeHeaders
+	Name string `path:"name" maxLength:"64"`
+}
+
+func (s *Server) revokeToken(ctx context.Context, input *revokeTokenInput) (client.Change, error) {
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, Tokens: &fleet.TokenUpdate{Configured: s.node.ListTokens(), Revoke: input.Name}})
+}

@@ -1,0 +1,108 @@
+package audit
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"time"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+)
+
+// describeChange calls addPart at least once. It leaves out the hashes of secrets.
+func describeChange(change *fleet.Change, result *fleet.Result, addPart func(siteID, detail string)) {
+	switch {
+	case len(change.AddSites) > 0:
+		for _, site := range change.AddSites {
+			addPart(site.ID, formatFields("region", site.Region, "capacity_wh", site.Capacity, "rated_power_w", site.RatedPower,
+				"maker_minimum_wh", &site.MakerMinimum, "client_reserve_wh", &site.ClientReserve))
+		}
+	case len(change.SetReserves) > 0:
+		for _, update := range change.SetReserves {
+			addPart(update.Site, formatFields("client_reserve", update.ClientReserve, "maker_minimum", update.MakerMinimum))
+		}
+	case change.SetSettings != nil:
+		update := change.SetSettings
+		addPart("", formatFields("commitment_wh", update.Commitment, "reserve_accounting", update.Accounting, "contingency", update.Contingency,
+			"churn_margin_percent", update.ChurnMarginPercent, "split_fleet_percent", update.SplitFleetPercent, "split_region_percent", update.SplitRegionPercent))
+	case change.PlaceOrder != nil:
+		order := change.PlaceOrder
+		addPart("", formatFields("order_id", result.Order, "region", order.Region, "power_w", &order.Power, "start", order.Start, "duration", order.Duration))
+	case change.Rebalance != nil && len(change.Rebalance.Weights) > 0:
+		for _, weight := range change.Rebalance.Weights {
+			addPart(weight.Site, formatFields("weight", &weight.Weight))
+		}
+	case change.Economics != nil:
+		describeEconomics(change.Economics, addPart)
+	case change.Tokens != nil && change.Tokens.Create != nil:
+		addPart("", formatFields("name", change.Tokens.Create.Name, "role", change.Tokens.Create.Role))
+	case change.Tokens != nil:
+		addPart("", formatFields("name", change.Tokens.Revoke))
+	case change.EnrollmentTokens != nil && len(change.EnrollmentTokens.Tokens) > 0:
+		for _, token := range change.EnrollmentTokens.Tokens {
+			addPart(token.Site, formatFields("lifetime", change.EnrollmentTokens.Lifetime))
+		}
+	case change.EnrollSite != nil:
+		addPart(change.EnrollSite.Site, formatFields("key_sha256", change.EnrollSite.KeyHash))
+	default:
+		addPart(change.RetireSite+change.RevokeCertificate, formatFields("order_id", change.CancelOrder))
+	}
+}
+
+func describeEconomics(update *fleet.EconomicsUpdate, addPart func(siteID, detail string)) {
+	switch prices, terms := update.SetPrices, update.SetTerms; {
+	case prices != nil:
+		addPart("", formatFields("region", prices.Region, "start", prices.Start, "interval", prices.Interval, "price_count", len(prices.PerMWh)))
+	case terms != nil:
+		detail := formatFields("region", terms.Region, "tariff", terms.Tariff, "time_zone", terms.TimeZone, "import_limit_w", terms.Import,
+			"export_limit_w", terms.Export, "efficiency", terms.Efficiency, "wear_per_kwh", terms.WearPerKWh)
+		for _, site := range terms.Sites {
+			addPart(site, detail)
+		}
+		if len(terms.Sites) == 0 {
+			addPart("", detail)
+		}
+	case update.SetTariff != nil:
+		addPart("", formatFields("name", update.SetTariff.Name))
+	default:
+		addPart("", formatFields("name", update.DeleteTariff))
+	}
+}
+
+// formatFields joins alternating names and values. It omits zero values, but not pointers to them.
+func formatFields(pairs ...any) string {
+	var fields []string
+	for index := 0; index < len(pairs); index += 2 {
+		if value := reflect.ValueOf(pairs[index+1]); !value.IsZero() {
+			fields = append(fields, fmt.Sprint(pairs[index], "=", formatValue(reflect.Indirect(value).Interface())))
+		}
+	}
+	return strings.Join(fields, " ")
+}
+
+func formatValue(value any) string {
+	switch value := value.(type) {
+	case fleet.UnixMilli:
+		return time.UnixMilli(int64(value)).UTC().Format(time.RFC3339)
+	case fleet.Amount:
+		if value.Percent != 0 {
+			return fmt.Sprint(value.Percent, "%")
+		}
+		return fmt.Sprint(value.Energy, "Wh")
+	case lease.MeterLimit:
+		if !value.IsSet {
+			return "none"
+		}
+		return fmt.Sprint(value.Power)
+	case lease.Accounting:
+		return lease.AccountingNames[value]
+	case escrow.Contingency:
+		return [...]string{
+			escrow.ContingencyLargestRegion: "largest_region", escrow.ContingencyNone: "none", escrow.ContingencyFixed: fmt.Sprint(value.Energy, "Wh"),
+		}[value.Kind]
+	default:
+		return fmt.Sprint(value)
+	}
+}

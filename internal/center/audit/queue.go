@@ -1,0 +1,69 @@
+package audit
+
+import (
+	"math/rand/v2"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/telemetry"
+)
+
+const (
+	// maxQueueLength bounds the unsaved records of a node. Further ones are dropped.
+	maxQueueLength = 10_000
+	// refusalRate, in records a second, and refusalBurst apply to each actor, so that none can fill the queue or the disk.
+	refusalRate  = 1
+	refusalBurst = 200
+)
+
+// Queue holds the records of requests that the control log did not decide, until they are saved.
+// Its zero value is ready for concurrent use.
+type Queue struct {
+	mutex sync.Mutex
+	// records is keyed by the fields that all retries of one request share.
+	records  map[client.AuditRecord]telemetry.Record
+	limiters map[string]*rate.Limiter
+}
+
+// AddRecord returns false if it drops record.
+func (q *Queue) AddRecord(record client.AuditRecord) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.records == nil {
+		q.records, q.limiters = map[client.AuditRecord]telemetry.Record{}, map[string]*rate.Limiter{}
+	}
+	identity := client.AuditRecord{Actor: record.Actor, Operation: record.Operation, Key: record.Key, Outcome: record.Outcome, Code: record.Code}
+	if _, isRetry := q.records[identity]; isRetry {
+		return true
+	}
+	if q.limiters[record.Actor] == nil {
+		q.limiters[record.Actor] = rate.NewLimiter(refusalRate, refusalBurst)
+	}
+	if len(q.records) >= maxQueueLength || record.Outcome != client.OutcomeSaved && !q.limiters[record.Actor].AllowN(record.Time, 1) {
+		return false
+	}
+	q.records[identity] = encodeRecord(record, rand.Uint64(), rand.Uint64(), 0)
+	return true
+}
+
+// FlushRecords passes the queued records to save, and removes them if it succeeds.
+func (q *Queue) FlushRecords(save func([]telemetry.Record) error) error {
+	var identities []client.AuditRecord
+	var records []telemetry.Record
+	q.mutex.Lock()
+	for identity, record := range q.records {
+		identities, records = append(identities, identity), append(records, record)
+	}
+	q.mutex.Unlock()
+	if err := save(records); err != nil {
+		return err
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, identity := range identities {
+		delete(q.records, identity)
+	}
+	return nil
+}

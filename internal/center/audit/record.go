@@ -1,0 +1,64 @@
+// Package audit produces the records of the audit log. Package telemetry stores them.
+package audit
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+)
+
+// maxTextLength bounds each free-text field of a record, in characters.
+const maxTextLength = 1000
+
+// sanitizeText shortens text and replaces the characters that a terminal would interpret.
+func sanitizeText(text string) string {
+	return strings.Map(func(character rune) rune {
+		if !unicode.IsPrint(character) {
+			return ' '
+		}
+		return character
+	}, fmt.Sprintf("%.*s", maxTextLength, text))
+}
+
+func encodeRecord(record client.AuditRecord, source, sequence uint64, part uint32) telemetry.Record {
+	record.Time = record.Time.Truncate(time.Millisecond).UTC()
+	for _, text := range []*string{&record.Operation, &record.SiteID, &record.Detail, &record.Reason, &record.Key} {
+		*text = sanitizeText(*text)
+	}
+	value, _ := json.Marshal(record) // Only a year after 9999 fails.
+	return telemetry.Record{Key: telemetry.NewRecordKey(record.Time.UnixMilli(), source, sequence, part), Value: value}
+}
+
+// ConvertChange returns one record for each site that a change names, or else one record.
+// Every replica derives the same keys, so a new leader can save them again.
+func ConvertChange(decided fleet.DecidedChange) []telemetry.Record {
+	var change fleet.Change
+	_ = json.Unmarshal(decided.ChangeJSON, &change) // The outbox encoded it.
+	result, siteRefusals := decided.Result, map[string]*fleet.Refusal{}
+	for _, refusal := range result.SiteRefusals {
+		siteRefusals[refusal.Site] = &refusal
+	}
+	var records []telemetry.Record
+	describeChange(&change, result, func(siteID, detail string) {
+		record := client.AuditRecord{
+			Time: time.UnixMilli(int64(result.Time)), Actor: change.Actor, Operation: string(result.Operation), SiteID: siteID, Detail: detail,
+			Outcome: client.OutcomeSaved, Key: change.Key, Version: client.Version(result.Version),
+		}
+		if record.Operation == "" {
+			record.Operation = "reuse_idempotency_key"
+		}
+		for _, refusal := range []*fleet.Refusal{result.Refusal, siteRefusals[siteID]} {
+			if refusal != nil {
+				record.Outcome, record.Code, record.Reason = client.OutcomeRefused, client.Code(refusal.Code), refusal.Reason
+			}
+		}
+		records = append(records, encodeRecord(record, result.Version.Epoch, decided.Sequence, uint32(len(records))))
+	})
+	return records
+}

@@ -1,0 +1,182 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/replication/consensus"
+)
+
+// Options are the parameters of Restore and ForceRecovery.
+type Options struct {
+	config.ClusterSpec
+	// ClusterDirectory is the directory from config.InitCluster.
+	ClusterDirectory string
+	// KeptTokens names the API tokens that stay valid. All others are revoked, because a lost entry may have revoked them.
+	KeptTokens []string
+	// RevokedSites lists the sites whose certificates are revoked before the first node starts.
+	RevokedSites []string
+}
+
+// Restored describes a cluster that Restore or ForceRecovery has formed.
+type Restored struct {
+	Epoch uint64
+	Nodes []config.Node
+	// RevokedTokens names the API tokens that the recovery revoked.
+	RevokedTokens []string
+}
+
+// source reads the two logs of a lost cluster. The functions run in order, and share an empty work directory.
+type source struct {
+	clusterID      lease.ClusterID
+	readControl    func(workDirectory string, control *controlState) (index uint64, err error)
+	stageTelemetry func(workDirectory string) (*telemetry.StagedStore, error)
+}
+
+// Restore forms a cluster from the backup at path, in a new recovery epoch. Its nodes have new IDs,
+// and treat every earlier node as removed.
+func Restore(path string, options Options) (Restored, error) {
+	manifest, err := readManifest(path)
+	if err != nil {
+		return Restored{}, err
+	}
+	stage := telemetry.StageFiles
+	if manifest.FormatVersion == keyStreamVersion {
+		stage = telemetry.StageSnapshot
+	}
+	return recoverCluster(options, source{
+		clusterID: manifest.ClusterID,
+		readControl: func(_ string, control *controlState) (uint64, error) {
+			return manifest.ControlIndex, readEntry(path, controlName, control.readSnapshot)
+		},
+		stageTelemetry: func(workDirectory string) (staged *telemetry.StagedStore, err error) {
+			err = readEntry(path, telemetryName, func(entry io.Reader) (err error) {
+				staged, err = stage(workDirectory, manifest.TelemetryIndex, entry)
+				return err
+			})
+			return staged, err
+		},
+	})
+}
+
+// ForceRecovery is Restore from the stopped voter whose node.yaml is at path. It works on a copy and leaves that disk unchanged.
+func ForceRecovery(path string, options Options) (Restored, error) {
+	survivor, err := config.LoadNode(path)
+	if err != nil {
+		return Restored{}, err
+	}
+	var staged *telemetry.StagedStore
+	return recoverCluster(options, source{
+		clusterID: survivor.ClusterID,
+		readControl: func(workDirectory string, control *controlState) (index uint64, err error) {
+			index, staged, err = replayLogs(survivor, workDirectory, control)
+			return index, err
+		},
+		stageTelemetry: func(string) (*telemetry.StagedStore, error) { return staged, nil },
+	})
+}
+
+// replayLogs copies both logs of survivor to workDirectory, and applies them concurrently.
+func replayLogs(survivor *config.Node, workDirectory string, control *controlState) (controlIndex uint64, staged *telemetry.StagedStore, err error) {
+	var replays errgroup.Group
+	startReplay := func(name string, replay func(directory string) error) {
+		replays.Go(func() error {
+			directory := filepath.Join(workDirectory, name)
+			if err := consensus.CopyStoppedVoter(directory, filepath.Join(survivor.DataDirectory, name)); err != nil {
+				return err
+			}
+			return replay(directory)
+		})
+	}
+	startReplay(config.ControlDirectory, func(directory string) (err error) {
+		controlIndex, err = consensus.ReplayDirectory(directory, consensus.NewFileStateMachine(directory, control))
+		return err
+	})
+	startReplay(config.TelemetryDirectory, func(directory string) (err error) {
+		staged, err = telemetry.StageVoter(directory, telemetry.Retention(survivor.Retention))
+		return err
+	})
+	err = replays.Wait()
+	return controlIndex, staged, err
+}
+
+func recoverCluster(options Options, data source) (restored Restored, err error) {
+	issuer, err := config.OpenNodeIssuer(options.ClusterDirectory)
+	if err != nil {
+		return restored, err
+	}
+	defer issuer.Close()
+	if data.clusterID != issuer.Template.ClusterID {
+		return restored, fmt.Errorf("the data has cluster ID %d, expected %d of %s", data.clusterID, issuer.Template.ClusterID, options.ClusterDirectory)
+	}
+	workDirectory, err := os.MkdirTemp(options.ClusterDirectory, "recovery-")
+	if err != nil {
+		return restored, err
+	}
+	defer os.RemoveAll(workDirectory)
+
+	control := &controlState{fleet.NewState()}
+	controlIndex, err := data.readControl(workDirectory, control)
+	if err != nil {
+		return restored, err
+	}
+	restored.RevokedTokens, err = control.state.RevokeTokensExcept(options.KeptTokens, issuer.Template.ListTokens())
+	if err := errors.Join(err, control.state.RevokeSiteKeys(options.RevokedSites)); err != nil {
+		return restored, err
+	}
+	readings, err := data.stageTelemetry(workDirectory)
+	if err != nil {
+		return restored, err
+	}
+
+	now := time.Now()
+	if restored.Epoch, err = issuer.IssueEpoch(control.state.Version.Epoch, now); err != nil {
+		return restored, err
+	}
+	control.state.ReserveSiteIndexes(readings.SiteCount)
+	control.state.StartEpoch(restored.Epoch, fleet.UnixMilli(now.UnixMilli()))
+	snapshot, earlierNodes := control.EncodeState(), issuer.ListIssuedNodes()
+	restored.Nodes, err = issuer.IssueCluster(options.ClusterSpec, options.KeptTokens, func(node *config.Node) error {
+		membership := consensus.Membership{Index: controlIndex, Members: node.ListVoters(), Removed: earlierNodes}
+		return errors.Join(
+			consensus.ImportState(filepath.Join(node.DataDirectory, config.ControlDirectory), membership, snapshot),
+			readings.WriteVoter(filepath.Join(node.DataDirectory, config.TelemetryDirectory), membership))
+	})
+	return restored, err
+}
+
+// controlState is the control log's consensus.MemoryState outside a running node.
+type controlState struct{ state *fleet.State }
+
+func (c *controlState) Apply(entry consensus.Entry) error {
+	command, err := fleet.DecodeCommand(entry.Data)
+	if err == nil {
+		c.state.Apply(entry.Index, entry.Term, command)
+	}
+	return err
+}
+
+func (c *controlState) EncodeState() []byte { return c.state.EncodeSnapshot() }
+
+func (c *controlState) RestoreState(_ uint64, data []byte) error {
+	return c.readSnapshot(bytes.NewReader(data))
+}
+
+func (c *controlState) readSnapshot(source io.Reader) error {
+	state, err := fleet.ReadSnapshot(source)
+	if err == nil {
+		c.state = state
+	}
+	return err
+}

@@ -1,0 +1,157 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const issuedFileName = "issued.yaml"
+
+// issuedRecord holds the highest node ID and recovery epoch that a cluster directory has issued.
+type issuedRecord struct {
+	Version       int          `yaml:"version"`
+	LastNodeID    units.NodeID `yaml:"last_node_id"`
+	RecoveryEpoch uint64       `yaml:"recovery_epoch"`
+}
+
+func (r issuedRecord) saveFile(directory string) error {
+	return writeYAML(filepath.Join(directory, issuedFileName), r)
+}
+
+// NodeIssuer writes further node directories into the directory from InitCluster, which it locks until Close.
+type NodeIssuer struct {
+	io.Closer
+	// Template is the node.yaml with the highest ID. New nodes copy its cluster ID, tokens and retention.
+	Template Node
+
+	directory string
+	authority *auth.Authority
+	issued    issuedRecord
+}
+
+// OpenNodeIssuer opens a cluster directory that holds the CA key and at least one node.yaml.
+func OpenNodeIssuer(directory string) (*NodeIssuer, error) {
+	sites, err := OpenSiteIssuer(directory)
+	if err != nil {
+		return nil, err
+	}
+	issuer := &NodeIssuer{directory: directory, authority: sites.authority}
+	if issuer.Closer, err = vfs.Default.Lock(filepath.Join(directory, issuedFileName+".lock")); err != nil {
+		return nil, fmt.Errorf("lock the cluster directory %s: %w", directory, err)
+	}
+	if err := issuer.loadFiles(); err != nil {
+		return nil, errors.Join(err, issuer.Close())
+	}
+	return issuer, nil
+}
+
+func (i *NodeIssuer) loadFiles() error {
+	if err := readYAML(filepath.Join(i.directory, issuedFileName), &i.issued, &i.issued.Version); err != nil {
+		return err
+	}
+	for id := i.issued.LastNodeID; id > 0; id-- {
+		if err := readYAML(GetNodeFile(i.directory, id), &i.Template, &i.Template.Version); !errors.Is(err, fs.ErrNotExist) {
+			i.Template.setDefaultPaths()
+			return err
+		}
+	}
+	return fmt.Errorf("%s has no node-ID/node.yaml from which to copy the cluster ID and tokens", i.directory)
+}
+
+// IssueEpoch returns a recovery epoch above previous and above every epoch that this directory has issued.
+// It is at least the Unix time, so an old copy of the directory also issues a new one.
+func (i *NodeIssuer) IssueEpoch(previous uint64, now time.Time) (uint64, error) {
+	i.issued.RecoveryEpoch = max(previous+1, i.issued.RecoveryEpoch+1, uint64(max(now.Unix(), 0)))
+	return i.issued.RecoveryEpoch, i.issued.saveFile(i.directory)
+}
+
+// IssueVoter writes the directory of a voter that joins members. Its data directory is empty.
+func (i *NodeIssuer) IssueVoter(members []Member, addresses Addresses) (units.NodeID, error) {
+	node := i.Template
+	node.ID, node.Listen = i.issued.LastNodeID+1, addresses
+	for _, member := range members {
+		node.ID = max(node.ID, member.ID+1)
+	}
+	node.Members = append(slices.Clip(members), Member{ID: node.ID, Addresses: addresses})
+	if err := node.validate(); err != nil {
+		return 0, err
+	}
+	return node.ID, i.writeNodes([]Node{node}, func(*Node) error { return nil })
+}
+
+// ListIssuedNodes returns every node ID that the directory has issued.
+func (i *NodeIssuer) ListIssuedNodes() (ids []units.NodeID) {
+	for index := range i.issued.LastNodeID {
+		ids = append(ids, index+1)
+	}
+	return ids
+}
+
+// IssueCluster writes the nodes of spec under new IDs, and both profiles with new tokens, whose names end with the
+// last result of IssueEpoch. Of the template's tokens only keptTokens remain. formatData fills the voters' data directories concurrently.
+func (i *NodeIssuer) IssueCluster(spec ClusterSpec, keptTokens []string, formatData func(*Node) error) ([]Node, error) {
+	template := i.Template
+	secrets, tokens := generateProfileTokens(fmt.Sprint("-", i.issued.RecoveryEpoch))
+	template.Tokens = append(tokens, slices.DeleteFunc(slices.Clone(template.Tokens), func(token Token) bool { return !slices.Contains(keptTokens, token.Name) })...)
+	nodes, err := spec.buildNodesFrom(template, i.issued.LastNodeID+1)
+	if err == nil {
+		err = i.writeNodes(nodes, formatData)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return nodes, secrets.writeProfiles(i.directory, nodes[0].Members)
+}
+
+// writeNodes writes all of nodes or, after an error, none.
+func (i *NodeIssuer) writeNodes(nodes []Node, formatData func(*Node) error) error {
+	for _, node := range nodes {
+		if err := CreateEmptyDirectory(filepath.Dir(GetNodeFile(i.directory, node.ID))); err != nil {
+			return err
+		}
+	}
+	i.issued.LastNodeID = nodes[len(nodes)-1].ID
+	err := i.issued.saveFile(i.directory)
+	if err == nil {
+		err = writeNodeDirectories(i.directory, nodes, i.authority, formatData)
+	}
+	if err != nil {
+		for _, node := range nodes {
+			err = errors.Join(err, i.DeleteNode(node.ID))
+		}
+	}
+	return err
+}
+
+// DeleteNode deletes the directory of a node that was issued and never ran.
+func (i *NodeIssuer) DeleteNode(id units.NodeID) error {
+	return os.RemoveAll(filepath.Dir(GetNodeFile(i.directory, id)))
+}
+
+// UpdateProfiles sets the endpoints of those profiles from InitCluster that are still in the directory.
+func (i *NodeIssuer) UpdateProfiles(members []Member) error {
+	for _, path := range []string{GetProfileFile(i.directory), filepath.Join(i.directory, readOnlyProfileName)} {
+		var saved profile
+		if err := readYAML(path, &saved, &saved.Version); errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		saved.Endpoints = listEndpoints(members)
+		if err := writeYAML(path, saved); err != nil {
+			return err
+		}
+	}
+	return nil
+}

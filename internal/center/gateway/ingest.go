@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// maxClockDisagreement is the largest difference between a reading's ages on a site's two clocks that shows no restart or step.
+const maxClockDisagreement = time.Second
+
+func (s *session) ingestMessage(message wire.Message) error {
+	if _, isReport := message.(*wire.Report); !isReport && !s.record.IsKnown() {
+		return fmt.Errorf("%T precedes the first live report", message)
+	}
+	switch message := message.(type) {
+	case *wire.Status:
+		return s.handleStatus(message, true)
+	case *wire.Report:
+		if err := s.site.validateReading(&message.Reading); err != nil {
+			return err
+		}
+		if err := s.handleStatus(&message.Status, !s.record.IsKnown()); err != nil {
+			return err
+		}
+		s.submitReadings([]wire.Reading{message.Reading}, telemetry.Live)
+		s.isReportUnanswered = true
+		return nil
+	case *wire.Backlog:
+		return s.handleBacklog(message.Readings)
+	default:
+		return fmt.Errorf("a site may not send %T", message)
+	}
+}
+
+func (s *session) handleStatus(status *wire.Status, isUrgent bool) error {
+	now := clock.Now()
+	record := contact.NewRecord(s.site.Index, s.server.config.Node, status, now)
+	if record.ContactAt < s.welcomedAt || max(record.ContactAt, record.SampledAt) > now {
+		return fmt.Errorf("echo %+v and sample time %d contradict this connection's stamps", status.Echo, status.SampledAt)
+	}
+	if err := s.site.validateStatus(status); err != nil {
+		return err
+	}
+	s.record, s.hasNewRecord, s.isRecordUrgent = record, true, s.isRecordUrgent || isUrgent
+	return nil
+}
+
+func (s *session) handleBacklog(readings []wire.Reading) error {
+	if len(readings) == 0 || s.isBacklogInFlight {
+		return errors.New("the backlog is empty, or the previous one is unconfirmed")
+	}
+	s.isBacklogInFlight = true
+	for index := range readings {
+		if err := validateIdentity(&readings[index]); err != nil {
+			return err
+		}
+		// A refusal would make the site resend the reading forever, so it is stored as invalid.
+		if s.site.validateReading(&readings[index]) != nil {
+			readings[index].Flags |= wire.FlagChargeInvalid | wire.FlagMeterInvalid
+		}
+	}
+	s.submitReadings(readings, telemetry.Backlog)
+	return nil
+}
+
+func (s *session) submitReadings(readings []wire.Reading, priority telemetry.Priority) {
+	config := &s.server.config
+	status, statusTime := &s.record.Status, config.Handler.ConvertToFleetTime(s.record.SampledAt)
+	corrected := make([]telemetry.Reading, len(readings))
+	for index, reading := range readings {
+		ageMilli := status.SampledAt.Sub(reading.SampledAt).Milliseconds()
+		// If the two clocks disagree across a boot, the host restarted or its wall clock stepped (T4).
+		wallAgeMilli := status.SiteUnixMilli - reading.SiteUnixMilli
+		if reading.BootID != status.Anchor.BootID && max(wallAgeMilli-ageMilli, ageMilli-wallAgeMilli) > maxClockDisagreement.Milliseconds() {
+			ageMilli = wallAgeMilli
+			reading.Flags |= wire.FlagTimeEstimated
+		}
+		corrected[index] = telemetry.Reading{Reading: reading, CorrectedUnixMilli: statusTime.UnixMilli() - max(ageMilli, 0)}
+	}
+	config.Ingest.Submit(s.site.Index, priority, corrected, func(err error) {
+		s.updateOutbox(func(o *outbox) {
+			if err == nil {
+				o.receipt.Saved = wire.AppendRanges(o.receipt.Saved, readings)
+			} else {
+				o.receipt.Dropped = wire.AppendRanges(o.receipt.Dropped, readings)
+			}
+			if priority == telemetry.Backlog {
+				// Otherwise the answer waits for the next report's receipt, which slows the site down.
+				o.isReceiptDue = err == nil && s.backlogLimiter.Allow()
+				o.answersBacklog = true
+			}
+		})
+	})
+}

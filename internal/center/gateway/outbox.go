@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// outbox holds a session's unsent messages. A newer message replaces an older one, so its size is bounded.
+type outbox struct {
+	grant wire.Grant
+	// probe is due if its token is not zero.
+	probe wire.Probe
+	// receipt collects ranges until it is due.
+	receipt                                 wire.Receipt
+	isGrantDue, isReceiptDue, isTakeoverDue bool
+	answersBacklog                          bool
+	refusal                                 error
+}
+
+// updateOutbox runs update, and has the loop write the messages that are then due, at its next pass.
+func (s *session) updateOutbox(update func(*outbox)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	o := &s.outbox
+	if o.refusal != nil {
+		return
+	}
+	if update(o); max(len(o.receipt.Saved), len(o.receipt.Dropped)) > wire.MaxReceiptRanges {
+		o.refusal = errors.New("the readings form too many ranges for one receipt")
+	}
+	if o.isGrantDue || o.probe.Token != 0 || o.isReceiptDue || o.isTakeoverDue || o.refusal != nil {
+		s.server.queueSession(s)
+	}
+}
+
+// refuse sends reason and then closes the connection.
+func (s *session) refuse(reason error) { s.updateOutbox(func(o *outbox) { o.refusal = reason }) }
+
+func (s *session) queueEnvelope(envelope *lease.Envelope) {
+	s.updateOutbox(func(o *outbox) {
+		if o.grant.Envelope.Version.Before(envelope.Version) {
+			o.grant.Envelope, o.isGrantDue = *envelope, true
+		}
+	})
+}
+
+// drainOutbox appends the due frames to frames, and returns the reason if they end the session.
+func (s *session) drainOutbox(frames []byte) (_ []byte, refusal error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	o := &s.outbox
+	if o.refusal != nil {
+		return wire.AppendFrame(frames, &wire.Refusal{Reason: o.refusal.Error()}), o.refusal
+	}
+	stamp := clock.Now()
+	o.grant.Stamp, o.probe.Stamp, o.receipt.Stamp = stamp, stamp, stamp
+	if o.isTakeoverDue && s.welcomedAt == 0 {
+		frames = wire.AppendFrame(frames, &wire.Takeover{})
+	}
+	if o.isGrantDue {
+		frames = wire.AppendFrame(frames, &o.grant)
+		s.solicitedCount++
+	}
+	if o.probe.Token != 0 {
+		frames = wire.AppendFrame(frames, &o.probe)
+		s.solicitedCount++
+	}
+	if o.isReceiptDue || s.isReportUnanswered {
+		frames = wire.AppendFrame(frames, &o.receipt)
+		o.receipt.Saved, o.receipt.Dropped = o.receipt.Saved[:0], nil
+		s.isBacklogInFlight, o.answersBacklog = s.isBacklogInFlight && !o.answersBacklog, false
+	}
+	o.probe.Token, o.isGrantDue, o.isReceiptDue, o.isTakeoverDue, s.isReportUnanswered = 0, false, false, false, false
+	return frames, nil
+}
+
+func (s *session) flushOutbox() {
+	if s.failure != nil {
+		return
+	}
+	if s.frames, s.failure = s.drainOutbox(s.frames[:0]); len(s.frames) > 0 {
+		_, err := s.connection.Write(s.frames)
+		s.failure = cmp.Or(s.failure, err)
+	}
+}

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"sync"
+
+	"zephra.example/zephra/internal/center/gateway"
+)
+
+// siteAdmission serves sites while the control log is caught up and the node is not draining (R3).
+type siteAdmission struct {
+	sites *gateway.Server
+
+	// mutex protects the fields below, and orders the calls of SetServing.
+	mutex                  sync.Mutex
+	isCaughtUp, isDraining bool
+}
+
+func (a *siteAdmission) setCaughtUp(isCaughtUp bool) { a.updateFlag(&a.isCaughtUp, isCaughtUp) }
+
+func (a *siteAdmission) setDraining(isDraining bool) (isChanged bool) {
+	return a.updateFlag(&a.isDraining, isDraining)
+}
+
+func (a *siteAdmission) updateFlag(flag *bool, value bool) (isChanged bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if isChanged = *flag != value; isChanged {
+		*flag = value
+		a.sites.SetServing(a.isCaughtUp && !a.isDraining)
+	}
+	return isChanged
+}

@@ -1,0 +1,204 @@
+package node_test
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/replication/consensus"
+	"zephra.example/zephra/internal/site/spool"
+)
+
+var archivePath = flag.String("archive", "", "file to which TestWriteReleaseArchive writes this version's data")
+
+const (
+	manifestName = "manifest.json"
+	// archiveToken is the secret of an API token that each archive's control log holds.
+	archiveToken = "archive-token"
+)
+
+// manifest describes the data in an archive, according to the version that wrote it.
+type manifest struct {
+	Exchanges []exchange
+	// Spooled holds the readings that only the site has.
+	Spooled []wire.Reading
+}
+
+type exchange struct {
+	Request  request
+	Response json.RawMessage
+}
+
+// volatileFields depend on the time of the request, or on the entries of the new leader.
+var volatileFields = []string{"staleness_ms", "GET /v1/fleet.time", "GET /v1/fleet.version", "GET /v1/sites.sites[0].version", "GET /v1/sites.sites[0].setpoint_w"}
+
+// assertJSONSubset compares decoded JSON values. actual may have additional fields.
+func assertJSONSubset(t *testing.T, path string, expected, actual any) {
+	switch expected := expected.(type) {
+	case map[string]any:
+		require.IsType(t, expected, actual, path)
+		for name, value := range expected {
+			if !slices.Contains(volatileFields, name) && !slices.Contains(volatileFields, path+"."+name) {
+				assertJSONSubset(t, path+"."+name, value, actual.(map[string]any)[name])
+			}
+		}
+	case []any:
+		require.Len(t, actual, len(expected), path)
+		for index, value := range expected {
+			assertJSONSubset(t, fmt.Sprintf("%s[%d]", path, index), value, actual.([]any)[index])
+		}
+	case float64:
+		assert.InDelta(t, expected, actual, 1e-6, path) // Bills are sums of floating-point values.
+	default:
+		assert.Equal(t, expected, actual, path)
+	}
+}
+
+func TestDataOfEachReleaseOpensUnchanged(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.zip")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			f := newFixture(t)
+			expected := f.extractArchive(path)
+			f.startCenter()
+			quarantined, err := filepath.Glob(filepath.Join(f.node.DataDirectory, "*", "*.corrupt-*"))
+			require.NoError(t, err)
+			require.Empty(t, quarantined) // A replay of the log would hide an unreadable checkpoint.
+			for _, saved := range expected.Exchanges {
+				var expectedBody, actualBody any
+				require.NoError(t, errors.Join(json.Unmarshal(saved.Response, &expectedBody), json.Unmarshal(f.sendRequest(t, saved.Request), &actualBody)))
+				assertJSONSubset(t, saved.Request.Operation, expectedBody, actualBody)
+			}
+			f.startSite()
+			f.waitUntil(func(t *assert.CollectT) { requireSpoolAndBatteryState(t, expected.Spooled, f.listReadings(t)) })
+		})
+	}
+}
+
+func (f *fixture) extractArchive(path string) (contents manifest) {
+	archive, err := zip.OpenReader(path)
+	require.NoError(f.t, err)
+	defer archive.Close()
+	data, err := fs.ReadFile(archive, manifestName)
+	require.NoError(f.t, errors.Join(err, json.Unmarshal(data, &contents), os.CopyFS(f.dataDirectory, archive)))
+	f.token = archiveToken
+	return contents
+}
+
+// requireSpoolAndBatteryState requires every reading of the archived boot once, and a new boot that continues its meter.
+func requireSpoolAndBatteryState(t require.TestingT, spooled []wire.Reading, stored []client.Reading) {
+	last := spooled[len(spooled)-1]
+	var archived, later []client.Reading
+	for _, reading := range stored {
+		if reading.BootID == uint64(last.BootID) {
+			archived = append(archived, reading)
+		} else {
+			later = append(later, reading)
+		}
+	}
+	require.Len(t, archived, int(last.Sequence))
+	for _, expected := range spooled {
+		actual := archived[expected.Sequence-1]
+		require.Equal(t, []any{expected.Sequence, expected.SiteUnixMilli, expected.Charge, expected.Power, expected.MeterEpoch, expected.Discharged},
+			[]any{actual.Sequence, actual.SiteTimestamp.UnixMilli(), actual.Charge, actual.Power, actual.MeterEpoch, actual.Discharged})
+	}
+	require.NotEmpty(t, later)
+	require.Positive(t, last.Discharged)
+	require.GreaterOrEqual(t, later[0].Discharged, last.Discharged)
+}
+
+// TestWriteReleaseArchive takes 11 minutes, so that both logs have a checkpoint and entries after it.
+func TestWriteReleaseArchive(t *testing.T) {
+	if *archivePath == "" {
+		t.Skip("-archive is not set")
+	}
+	f, startedAt := newFixture(t), time.Now().UTC()
+	for _, name := range []string{config.ControlDirectory, config.TelemetryDirectory} {
+		require.NoError(t, consensus.Format(filepath.Join(f.node.DataDirectory, name), f.node.ListVoters()))
+	}
+	tariff, err := os.ReadFile("../../../examples/tariff.json")
+	require.NoError(t, err)
+	from := startedAt.Truncate(time.Hour).Format(time.RFC3339)
+	var requests []request
+	saveChange := func(operation, body string) {
+		requests = append(requests, request{operation, fmt.Sprint("key-", len(requests)), body})
+		f.sendRequest(t, requests[len(requests)-1])
+	}
+	stopCenter := f.startCenter()
+	f.sendRequest(t, request{Operation: "POST /v1/tokens", Body: `{"name":"archive","role":"operator","sha256":"` + auth.HashSecret(archiveToken) + `"}`})
+	f.token = archiveToken
+	f.sendRequest(t, request{Operation: "DELETE /v1/tokens/operator"})
+	for _, id := range []string{"clinic", "school", "depot"} {
+		saveChange("POST /v1/sites", `{"sites":[{"id":"`+id+`","region":"north","capacity_wh":600000,"rated_power_w":200000,"maker_minimum_wh":30000,"client_reserve_wh":90000}]}`)
+	}
+	stopSite := f.startSite()
+	saveChange("DELETE /v1/sites/depot", "")
+	saveChange("DELETE /v1/sites/school/certificate", "")
+	saveChange("PUT /v1/tariffs/office", string(tariff))
+	saveChange("PATCH /v1/terms", `{"region":"north","tariff":"office","time_zone":"UTC","import_limit_w":800000}`)
+	for index, pause := range []time.Duration{630 * time.Second, 10 * time.Second} {
+		saveChange("PATCH /v1/settings", fmt.Sprintf(`{"commitment_wh":%d,"contingency":{"mode":"fixed","energy_wh":5000}}`, 100_000+index))
+		saveChange("POST /v1/client-reserves", fmt.Sprintf(`{"reserves":[{"site_id":"clinic","client_reserve_wh":%d}]}`, 120_000-index))
+		saveChange("POST /v1/rebalance", fmt.Sprintf(`{"weights":[{"site_id":"clinic","weight":%d}]}`, 2+index))
+		saveChange("PATCH /v1/prices/north", fmt.Sprintf(`{"start":%q,"interval_minutes":60,"prices_per_mwh":[41.5,%d]}`, from, 50+index))
+		saveChange("POST /v1/orders", fmt.Sprintf(`{"power_w":%d}`, 100_000+index))
+		saveChange("POST /v1/orders", `{"power_w":-50000,"region":"north","start":"2199-01-01T00:00:00Z","duration_ms":60000}`)
+		time.Sleep(pause)
+	}
+	stopCenter()
+	time.Sleep(10 * time.Second)
+	stopSite()
+	require.FileExists(t, filepath.Join(f.node.DataDirectory, config.ControlDirectory, "checkpoint"))
+
+	// The archive holds the data from before the restart that answers the requests.
+	archiveDirectory, stoppedAt := t.TempDir(), time.Now().UTC()
+	require.NoError(t, os.CopyFS(archiveDirectory, os.DirFS(f.dataDirectory)))
+	period := "?from=" + from + "&to=" + stoppedAt.Format(time.RFC3339)
+	for _, path := range []string{
+		"fleet", "sites", "sites/depot", "sites/clinic/terms", "orders?ended_count=10", "tokens", "tariffs", "prices/north" + period, "audit" + period,
+		"sites/clinic/readings", "sites/clinic/energy" + period, "fleet/energy" + period, "earnings?month=" + startedAt.Format("2006-01"),
+		"standby-report?interval_minutes=1&from=" + from + "&to=" + stoppedAt.Truncate(time.Minute).Format(time.RFC3339),
+	} {
+		requests = append(requests, request{Operation: "GET /v1/" + path})
+	}
+	data, err := json.Marshal(f.recordManifest(requests))
+	require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(archiveDirectory, manifestName), data, 0o600)))
+	file, err := os.Create(*archivePath)
+	require.NoError(t, err)
+	archive := zip.NewWriter(file)
+	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(archiveDirectory)), archive.Close(), file.Close()))
+}
+
+// recordManifest starts the center and sends it requests. A repeated change returns its saved result.
+func (f *fixture) recordManifest(requests []request) (contents manifest) {
+	f.startCenter()
+	for _, r := range requests {
+		contents.Exchanges = append(contents.Exchanges, exchange{r, f.sendRequest(f.t, r)})
+	}
+	const maxReadingCount = 1000
+	readings, err := spool.Open(filepath.Join(f.site.Sites[0].DataDirectory, "spool"), maxReadingCount)
+	require.NoError(f.t, err)
+	spooled, err := readings.LoadBacklog(nil, maxReadingCount)
+	require.NoError(f.t, err)
+	storedCount := uint64(len(f.listReadings(f.t)))
+	contents.Spooled = slices.DeleteFunc(spooled, func(reading wire.Reading) bool { return reading.Sequence <= storedCount })
+	require.NotEmpty(f.t, contents.Spooled)
+	return contents
+}

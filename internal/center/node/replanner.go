@@ -1,0 +1,85 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	replanPollInterval = time.Second
+	// After an election or a change the time between plans doubles from minReplanInterval, so that
+	// sites that are still connecting get a plan soon.
+	minReplanInterval = 8 * time.Second
+	maxReplanInterval = time.Minute
+	usageReadTimeout  = 5 * time.Second
+)
+
+// replanTrigger holds the values whose change starts a plan at once.
+type replanTrigger struct {
+	term     uint64
+	revision lease.Version
+}
+
+// runReplanner computes schedules while this node leads a fleet that has tariffs or prices. It holds
+// the mutex only to copy its inputs and to hand over the result.
+func (n *node) runReplanner(ctx context.Context, readings *telemetry.Service) {
+	var replanner economics.Replanner
+	var planned replanTrigger
+	var plannedAt time.Time
+	var interval time.Duration
+	for ticks := time.Tick(replanPollInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		var inputs *economics.Inputs
+		n.mutex.RLock()
+		view := n.replica.GetView(n.readClocks())
+		trigger := replanTrigger{n.replica.GetLeaderTerm(), view.State.Economics.Revision}
+		isNewSlot := !view.Time.Truncate(fleet.PriceInterval).Equal(plannedAt.Truncate(fleet.PriceInterval))
+		if trigger.term != 0 && trigger.revision != (lease.Version{}) && (trigger != planned || isNewSlot || view.Time.Sub(plannedAt) >= interval) {
+			inputs = economics.CopyInputs(view, 0, units.SiteIndex(len(view.Records)))
+		}
+		n.mutex.RUnlock()
+		if trigger.term == 0 {
+			replanner = economics.Replanner{}
+		}
+		if inputs == nil {
+			continue
+		}
+		if interval = min(2*interval, maxReplanInterval); trigger != planned {
+			interval = minReplanInterval
+		}
+		planned, plannedAt = trigger, inputs.Time
+		if err := n.replanFleet(ctx, &replanner, trigger.term, inputs, readings); err != nil && ctx.Err() == nil {
+			n.Logger.Warn("sites were not replanned", "term", trigger.term, "error", err)
+		}
+	}
+}
+
+func (n *node) replanFleet(ctx context.Context, replanner *economics.Replanner, term uint64, inputs *economics.Inputs, readings *telemetry.Service) error {
+	startedAt := time.Now()
+	readContext, cancel := context.WithTimeout(ctx, usageReadTimeout)
+	defer cancel()
+	readUsage, err := readings.OpenUsageReader(readContext)
+	if err != nil {
+		return err
+	}
+	schedules, err := replanner.ComputeSchedules(ctx, inputs, readUsage)
+	if err != nil {
+		return err
+	}
+	n.mutex.Lock()
+	n.replica.SetSchedules(term, schedules)
+	n.mutex.Unlock()
+	n.planSignal.notify()
+	n.Logger.Info("sites replanned", "term", term, "site_count", len(inputs.Sites), "duration", time.Since(startedAt))
+	return nil
+}

@@ -1,0 +1,118 @@
+package standby
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+var startTime = time.Date(2027, 7, 14, 16, 0, 0, 0, time.UTC)
+
+type fixture struct {
+	Tracker
+	view round.View
+}
+
+// newFixture returns sites that each hold 100 Wh under a lease of one hour.
+func newFixture(siteCount int) *fixture {
+	f := &fixture{view: round.View{State: fleet.NewState(), Time: startTime}}
+	f.view.State.Ledger = escrow.Ledger{
+		Rows: slices.Repeat([]escrow.Row{{Confirmed: 100, Counted: true}}, siteCount), Enforced: units.WattHours(100 * siteCount), ActiveCommitment: 150,
+	}
+	f.view.Records = slices.Repeat([]contact.Record{{Status: wire.Status{Mode: wire.ModeLeased, LeaseEnd: units.Instant(time.Hour)}}}, siteCount)
+	f.ObserveView(&f.view)
+	return f
+}
+
+func (f *fixture) observeRepeatedly(count int, step time.Duration) {
+	for range count {
+		f.view.Now, f.view.Time = f.view.Now.Add(step), f.view.Time.Add(step)
+		f.ObserveView(&f.view)
+	}
+}
+
+// requireRows compares the CSV rows of one-minute intervals, without their times.
+func (f *fixture) requireRows(t *testing.T, expected ...string) {
+	t.Helper()
+	slices.SortFunc(f.Spans, func(a, b Span) int { return cmp.Compare(a.StartUnixMilli, b.StartUnixMilli) })
+	var output strings.Builder
+	require.NoError(t, BuildReport(f.Spans, startTime, startTime.Add(time.Duration(len(expected))*time.Minute), time.Minute).WriteCSV(&output))
+	var actual []string
+	for _, line := range strings.Fields(output.String())[1:] {
+		actual = append(actual, strings.SplitN(line, ",", 3)[2])
+	}
+	require.Equal(t, expected, actual)
+}
+
+func TestDecreaseOfOneMillisecondIsTheMinimumOfItsInterval(t *testing.T) {
+	f := newFixture(2)
+	f.observeRepeatedly(70, time.Second)
+	f.view.State.Ledger.Enforced, f.view.Records[0].Status.Mode = 140, wire.ModeFallback
+	f.observeRepeatedly(1, time.Millisecond)
+	f.view.State.Ledger.Enforced, f.view.Records[0].Status.Mode = 200, wire.ModeLeased
+	f.observeRepeatedly(110, time.Second)
+	f.requireRows(t, "0,150,200,200,0", "0,150,140,100,10", "0,150,200,200,0", "59999,150,200,200,0")
+}
+
+func TestPausedLeaderLeavesTimeUnobserved(t *testing.T) {
+	f := newFixture(2)
+	f.observeRepeatedly(20, time.Second)
+	f.observeRepeatedly(1, 2*time.Minute)
+	f.observeRepeatedly(5, time.Second)
+	f.requireRows(t, "40000,150,200,200,0", "60000,,,,", "55000,150,200,200,0")
+}
+
+func TestCalendarStepsAddNoObservedTime(t *testing.T) {
+	f := newFixture(2)
+	for _, step := range []time.Duration{0, -10 * time.Second, 20 * time.Second} {
+		f.view.Time = f.view.Time.Add(step)
+		f.ObserveView(&f.view)
+		f.observeRepeatedly(10, time.Second)
+	}
+	f.requireRows(t, "40000,150,200,200,0")
+}
+
+func TestRepeatedMinuteDoesNotReplaceARecord(t *testing.T) {
+	f := newFixture(2)
+	f.observeRepeatedly(70, time.Second)
+	f.view.Time = f.view.Time.Add(-20 * time.Second)
+	f.observeRepeatedly(20, time.Second)
+	require.Len(t, f.Spans, 4)
+	first, repeated := f.Spans[1], f.Spans[3]
+	require.Equal(t, first.StartUnixMilli, repeated.StartUnixMilli)
+	require.NotEqual(t, first.EncodeRecord(1, 1).Key, repeated.EncodeRecord(1, 1).Key)
+	f.observeRepeatedly(1, time.Second)
+	require.Equal(t, repeated.EncodeRecord(1, 1).Key, f.Spans[3].EncodeRecord(1, 1).Key)
+}
+
+func TestSpanThatChangedDuringItsSaveIsKept(t *testing.T) {
+	f := newFixture(2)
+	f.observeRepeatedly(100, time.Second)
+	saved := slices.Clone(f.Spans)
+	f.observeRepeatedly(30, time.Second)
+	f.RemoveSpans(saved)
+	f.requireRows(t, "60000,,,,", "0,150,200,200,0", "50000,150,200,200,0")
+}
+
+func BenchmarkObserveView(b *testing.B) {
+	for _, siteCount := range []int{4_000, 100_000} {
+		b.Run(fmt.Sprint(siteCount), func(b *testing.B) {
+			f := newFixture(siteCount)
+			for b.Loop() {
+				f.ObserveView(&f.view)
+			}
+		})
+	}
+}

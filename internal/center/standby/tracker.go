@@ -1,0 +1,93 @@
+// Package standby tracks the lowest fleet reserve in each minute, and builds the utility's report from those records.
+package standby
+
+import (
+	"encoding/json"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// maxObservationGap is the longest time between two observations that counts as observed.
+	maxObservationGap = 3 * time.Second
+	// maxSpanCount bounds the unsaved spans. The oldest is dropped, and its time is reported as unobserved.
+	maxSpanCount = 1440
+)
+
+// Span is a period within one minute that one leader observed without a gap. Its JSON is a disk format.
+type Span struct {
+	StartUnixMilli int64 `json:"start"`
+	EndUnixMilli   int64 `json:"end"`
+	client.StandbyReserve
+	// ordinal distinguishes the spans of one Tracker. Two have the same start if calendar time repeats a minute.
+	ordinal uint32
+}
+
+// EncodeRecord returns the record of a span that node observed in term. It replaces the span's earlier records.
+func (s Span) EncodeRecord(node units.NodeID, term uint64) telemetry.Record {
+	value, _ := json.Marshal(s) // Encoding integers cannot fail.
+	return telemetry.Record{Key: telemetry.NewRecordKey(s.StartUnixMilli, uint64(node), term, s.ordinal), Value: value}
+}
+
+// Tracker holds the unsaved observations of one leader term. It performs no I/O and reads no clock.
+type Tracker struct {
+	// Spans is in order of observation. Only the last one changes.
+	Spans []Span
+
+	previous   client.StandbyReserve
+	observedAt units.Instant
+	spanCount  uint32
+}
+
+func measureReserve(view *round.View) client.StandbyReserve {
+	ledger := &view.State.Ledger
+	reserve := client.StandbyReserve{MaxCommitment: ledger.ActiveCommitment, MinEnforced: ledger.Enforced, MaxDeficit: ledger.GetDeficit()}
+	for index := range units.SiteIndex(len(view.Records)) {
+		reserve.MinLeased += view.GetLeasedShare(index)
+	}
+	return reserve
+}
+
+func mergeReserves(a, b client.StandbyReserve) client.StandbyReserve {
+	return client.StandbyReserve{
+		MaxCommitment: max(a.MaxCommitment, b.MaxCommitment), MaxDeficit: max(a.MaxDeficit, b.MaxDeficit),
+		MinEnforced: min(a.MinEnforced, b.MinEnforced), MinLeased: min(a.MinLeased, b.MinLeased),
+	}
+}
+
+// ObserveView records the present reserve. Call it periodically, and after each log entry that can change a
+// share or renew a lease, so that a decrease is observed before the entry that reverses it.
+func (t *Tracker) ObserveView(view *round.View) {
+	reserve, now := measureReserve(view), view.Time.UnixMilli()
+	isContinuous := len(t.Spans) > 0 && view.Now.Sub(t.observedAt) <= maxObservationGap &&
+		view.Time.Sub(time.UnixMilli(t.Spans[len(t.Spans)-1].EndUnixMilli)).Abs() <= maxObservationGap
+	if isContinuous {
+		last := &t.Spans[len(t.Spans)-1]
+		boundary := time.UnixMilli(last.StartUnixMilli).Truncate(time.Minute).Add(time.Minute).UnixMilli()
+		last.EndUnixMilli, last.StandbyReserve = min(max(last.EndUnixMilli, now), boundary), mergeReserves(last.StandbyReserve, reserve)
+		if now >= boundary {
+			t.addSpan(boundary, now, mergeReserves(t.previous, reserve))
+		}
+	} else {
+		t.addSpan(now, now, reserve)
+	}
+	t.Spans, t.previous, t.observedAt = t.Spans[max(len(t.Spans)-maxSpanCount, 0):], reserve, view.Now
+}
+
+func (t *Tracker) addSpan(startUnixMilli, endUnixMilli int64, reserve client.StandbyReserve) {
+	t.Spans = append(t.Spans, Span{startUnixMilli, endUnixMilli, reserve, t.spanCount})
+	t.spanCount++
+}
+
+// RemoveSpans forgets the spans in saved that can no longer change. saved is an earlier copy of Spans.
+func (t *Tracker) RemoveSpans(saved []Span) {
+	for _, span := range saved {
+		if len(t.Spans) > 1 && t.Spans[0] == span {
+			t.Spans = t.Spans[1:]
+		}
+	}
+}

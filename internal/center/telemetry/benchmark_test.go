@@ -1,0 +1,179 @@
+package telemetry
+
+import (
+	"runtime"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// fleetLoad applies a fleet's reports to a store on disk, on virtual time, with the Service's checkpoint triggers.
+type fleetLoad struct {
+	*testStore
+	generators   []*readingGenerator
+	checkpointAt units.Instant
+	logSize      int
+
+	readingCount, entryBytes  int
+	applyTime, checkpointTime time.Duration
+}
+
+func newFleetLoad(b *testing.B, siteCount int, retention Retention) *fleetLoad {
+	load := &fleetLoad{testStore: openTestStore(b, vfs.Default, b.TempDir(), retention)}
+	for site := range siteCount {
+		load.generators = append(load.generators, newReadingGenerator(uint64(site)))
+	}
+	return load
+}
+
+func (l *fleetLoad) applyReports(duration time.Duration) {
+	for range duration / lease.ReportInterval {
+		var site units.SiteIndex
+		for generators := range slices.Chunk(l.generators, 1000) {
+			writer := newBatchWriter(batchHeader{})
+			for _, generator := range generators {
+				writer.appendSubmission(site, []Reading{generator.generateReading()})
+				site++
+			}
+			start := time.Now()
+			l.applyEntry(writer.data)
+			l.applyTime += time.Since(start)
+			l.logSize += len(writer.data)
+			l.entryBytes += len(writer.data)
+			l.readingCount += writer.readingCount
+		}
+		l.now = l.now.Add(lease.ReportInterval)
+		if l.now.Sub(l.checkpointAt) >= l.retention.computeCheckpointInterval() || l.logSize >= defaultCheckpointBytes {
+			start := time.Now()
+			l.writeCheckpoint()
+			l.checkpointTime += time.Since(start)
+			l.checkpointAt, l.logSize = l.now, 0
+		}
+	}
+}
+
+func (l *fleetLoad) reportCosts(b *testing.B) {
+	count, metrics := float64(l.readingCount), l.db.Metrics()
+	total := metrics.Total()
+	b.ReportMetric(float64(metrics.DiskSpaceUsage())/count, "disk-B/reading")
+	b.ReportMetric(float64(total.TableBytesFlushed-total.TableBytesIn+total.TableBytesCompacted)/count, "written-B/reading")
+	b.ReportMetric(float64(l.entryBytes)/count, "log-B/reading")
+	b.ReportMetric(float64(l.applyTime)/count, "apply-ns/reading")
+	b.ReportMetric(float64(l.checkpointTime)/count, "checkpoint-ns/reading")
+}
+
+func measureHeapBytes() float64 {
+	runtime.GC()
+	var statistics runtime.MemStats
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
+// BenchmarkFleetDay stores one day of 4,000 sites and then reads the whole day of 100 of them.
+func BenchmarkFleetDay(b *testing.B) {
+	for b.Loop() {
+		load := newFleetLoad(b, 4000, Retention{})
+		load.applyReports(24 * time.Hour)
+		load.reportCosts(b)
+		var latencies []float64
+		for site := units.SiteIndex(0); site < 4000; site += 40 {
+			start := time.Now()
+			actual := load.readAllPages(ReadingQuery{Site: site, Range: allTime, Limit: MaxPageSize})
+			latencies = append(latencies, time.Since(start).Seconds()*1000)
+			requireEqualSlices(b, "readings", newReadingGenerator(uint64(site)).generateReadings(43_200), actual)
+		}
+		slices.Sort(latencies)
+		b.ReportMetric(latencies[len(latencies)/2], "query-p50-ms")
+		b.ReportMetric(slices.Max(latencies), "query-max-ms")
+	}
+}
+
+// BenchmarkLargeFleet stores 10 minutes of 100,000 sites. It measures the heap shortly before the first checkpoint.
+func BenchmarkLargeFleet(b *testing.B) {
+	const siteCount = 100_000
+	for b.Loop() {
+		load := newFleetLoad(b, siteCount, Retention{})
+		initialHeap := measureHeapBytes()
+		for load.logSize < defaultCheckpointBytes*97/100 {
+			load.applyReports(lease.ReportInterval)
+		}
+		b.ReportMetric((measureHeapBytes()-initialHeap)/siteCount, "heap-B/site")
+		load.applyReports(10*time.Minute - load.now.Sub(load.createdAt))
+		load.writeCheckpoint()
+		load.reportCosts(b)
+	}
+}
+
+// BenchmarkRetention logs the disk and heap size of 1,000 sites over 8 retention periods.
+func BenchmarkRetention(b *testing.B) {
+	for b.Loop() {
+		load := newFleetLoad(b, 1000, Retention{Readings: 6 * time.Hour})
+		for period := 1; period <= 8; period++ {
+			load.applyReports(load.retention.Readings)
+			b.Logf("period %d: disk %.0f MB, heap %.1f MB", period, float64(load.db.Metrics().DiskSpaceUsage())/1e6, measureHeapBytes()/1e6)
+		}
+	}
+}
+
+// BenchmarkClusterBacklog saves 10 minutes of 1,200 sites through one gateway on three voters.
+func BenchmarkClusterBacklog(b *testing.B) {
+	for b.Loop() {
+		c, histories := startCluster(b, 0), generateHistories(1200, 300)
+		c.waitForLeader()
+		start := time.Now()
+		c.submitRange(gatewayID, Backlog, histories, 0, 300)()
+		b.ReportMetric(time.Since(start).Seconds(), "saved-s")
+		c.requireSaved(histories, 300)
+	}
+}
+
+// BenchmarkClusterLive saves 20 single reports from each of 100,000 sites through one gateway on three voters.
+func BenchmarkClusterLive(b *testing.B) {
+	const siteCount, reportCount = 100_000, 20
+	for b.Loop() {
+		c, histories := startCluster(b, 0), generateHistories(siteCount, reportCount)
+		c.waitForLeader()
+		start := time.Now()
+		for report := range reportCount {
+			c.submitRange(gatewayID, Live, histories, report, report+1)()
+		}
+		b.ReportMetric(siteCount*reportCount/time.Since(start).Seconds(), "readings/s")
+		expected, _ := computeExpectedTotals(histories...)
+		actual, err := c.services[1].ListFleetTotals(c.ctx, allTime)
+		require.NoError(b, err)
+		requireEqualSlices(b, "fleet totals", expected, actual)
+	}
+}
+
+// BenchmarkBacklogAfterRestarts applies a 10-minute backlog of each of 100 sites that have restarted every 8 hours.
+func BenchmarkBacklogAfterRestarts(b *testing.B) {
+	const siteCount, backlogLength = 100, 300
+	for _, restartCount := range []int{1, 100, 1000} {
+		b.Run(strconv.Itoa(restartCount), func(b *testing.B) {
+			load := newFleetLoad(b, siteCount, Retention{})
+			for site, generator := range load.generators {
+				state := getOrCreate(load.sites, units.SiteIndex(site))
+				for range restartCount {
+					generator.restartSite()
+					generator.previous.CorrectedUnixMilli += generator.random.Int64N(16 * time.Hour.Milliseconds())
+					state.runs = append(state.runs, newRun(new(generator.generateReading())))
+				}
+			}
+			for b.Loop() {
+				for site, generator := range load.generators {
+					readings := generator.generateReadings(backlogLength + 1)
+					load.applyReadings(units.SiteIndex(site), Live, readings[backlogLength])
+					load.applyReadings(units.SiteIndex(site), Backlog, readings[:backlogLength]...)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*siteCount*backlogLength), "µs/reading")
+		})
+	}
+}

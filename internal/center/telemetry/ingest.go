@@ -1,0 +1,81 @@
+package telemetry
+
+import (
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/replication/consensus"
+)
+
+// stateMachine completes a store's implementation of consensus.StateMachine.
+type stateMachine struct {
+	*store
+	confirmBatch func(batchHeader)
+}
+
+// Apply implements consensus.StateMachine.
+func (m stateMachine) Apply(entry consensus.Entry) error {
+	if len(entry.Data) == 0 {
+		m.applyBatch(entry.Index, &batch{})
+		return nil
+	}
+	parsed, err := parseBatch(entry.Data)
+	if err != nil {
+		return err
+	}
+	m.applyBatch(entry.Index, &parsed)
+	m.confirmBatch(parsed.batchHeader)
+	return nil
+}
+
+// confirmBatch reports an applied batch to its origin.
+func (s *Service) confirmBatch(header batchHeader) {
+	if header.origin == s.config.ID || s.leaderTerm.Load() != 0 {
+		s.sendMessage(header.origin, message{kind: messageConfirmation, value: header.id})
+	}
+}
+
+func (s *Service) handleStatus(status consensus.Status) {
+	var term uint64
+	if status.IsLeader {
+		term = status.Term
+	}
+	s.leaderTerm.Store(term)
+}
+
+// sendMessage never blocks and may lose m.
+func (s *Service) sendMessage(to units.NodeID, m message) {
+	if to == s.config.ID {
+		s.handleMessage(to, m)
+	} else {
+		s.config.Transport.Send(to, s.config.IngestChannel, m.encode())
+	}
+}
+
+func (s *Service) handlePayload(from units.NodeID, payload []byte) {
+	if s.group != nil && s.group.Membership().IsRemoved(from) {
+		return
+	}
+	m, err := parseMessage(payload)
+	if err != nil {
+		s.config.Logger.Warn("discarded an invalid telemetry message", "from", from, "error", err)
+		return
+	}
+	s.handleMessage(from, m)
+}
+
+func (s *Service) handleMessage(from units.NodeID, m message) {
+	term := s.leaderTerm.Load()
+	switch {
+	case m.kind == messageConfirmation:
+		s.forwarder.confirmBatch(m.value)
+	case m.kind == messageLeaderReply:
+		s.forwarder.setLeader(leadership{from, m.value})
+	case term == 0:
+		// The sender receives no confirmation and then queries the voters for the leader.
+	case m.kind == messageLeaderQuery:
+		s.sendMessage(from, message{kind: messageLeaderReply, value: term})
+	case m.kind == messageProposal:
+		if err := s.group.Propose(term, m.entry); err != nil {
+			s.config.Logger.Debug("telemetry batch was not proposed; its origin resends it", "origin", from, "error", err)
+		}
+	}
+}

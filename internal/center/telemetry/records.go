@@ -1,0 +1,179 @@
+package telemetry
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// RecordKind names a time-ordered collection of fleet-wide records. It is the first byte of their keys.
+type RecordKind byte
+
+// Values of RecordKind. Both are kept for Retention.Totals.
+const (
+	AuditRecords   RecordKind = 'a'
+	StandbyRecords RecordKind = 'r'
+)
+
+const (
+	// recordEntryPrefix starts a log entry that holds a recordBatch as JSON. Its digit is the format version.
+	recordEntryPrefix   = "R1"
+	maxRecordSize       = 64 << 10
+	maxRecordBatchBytes = 1 << 20
+	recordKeySize       = len(partition{}) + len(RecordKey{})
+)
+
+// RecordKey identifies a record, and sorts by its time.
+type RecordKey [28]byte
+
+// NewRecordKey returns a key. The other arguments order and distinguish the records of one millisecond.
+func NewRecordKey(unixMilli int64, source, sequence uint64, part uint32) (key RecordKey) {
+	binary.BigEndian.PutUint64(key[:], uint64(max(unixMilli, 0)))
+	binary.BigEndian.PutUint64(key[8:], source)
+	binary.BigEndian.PutUint64(key[16:], sequence)
+	binary.BigEndian.PutUint32(key[24:], part)
+	return key
+}
+
+// Record is a value that the store does not interpret. It replaces an earlier one with the same key.
+type Record struct {
+	Key   RecordKey
+	Value []byte
+}
+
+func (k RecordKind) buildStoreKey(key RecordKey) []byte {
+	day := newPartition(byte(k), computePeriod(int64(binary.BigEndian.Uint64(key[:])), totalsPeriod), 0)
+	return append(day[:], key[:]...)
+}
+
+type storedRecord struct{ Key, Value []byte }
+
+type recordBatch struct {
+	Origin  units.NodeID
+	ID      uint64
+	Records []storedRecord
+}
+
+func parseRecordBatch(data []byte) (batch, error) {
+	var decoded recordBatch
+	if err := json.Unmarshal(data, &decoded); err != nil {
+		return batch{}, fmt.Errorf("%w: record batch: %w", errMalformed, err)
+	}
+	for _, record := range decoded.Records {
+		if len(record.Key) != recordKeySize || keySizes[record.Key[0]] != recordKeySize || len(record.Value) > maxRecordSize {
+			return batch{}, fmt.Errorf("%w: record with key %.64x and %d bytes", errMalformed, record.Key, len(record.Value))
+		}
+	}
+	return batch{batchHeader: batchHeader{origin: decoded.Origin, id: decoded.ID}, records: decoded.Records}, nil
+}
+
+// SaveRecords returns nil once a majority of voters has saved records. After an error any of them may be saved.
+func (s *Service) SaveRecords(ctx context.Context, kind RecordKind, records []Record) error {
+	var pending []storedRecord
+	byteCount := 0
+	for index, record := range records {
+		if len(record.Value) > maxRecordSize {
+			return fmt.Errorf("%w: record size %d exceeds %d", ErrInvalidArgument, len(record.Value), maxRecordSize)
+		}
+		pending = append(pending, storedRecord{kind.buildStoreKey(record.Key), record.Value})
+		if byteCount += recordKeySize + len(record.Value); byteCount < maxRecordBatchBytes && index < len(records)-1 {
+			continue
+		}
+		select {
+		case err := <-s.forwarder.addRecords(pending):
+			if err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		pending, byteCount = nil, 0
+	}
+	return nil
+}
+
+// addRecords queues one log entry and returns a channel that receives its result.
+func (f *forwarder) addRecords(records []storedRecord) <-chan error {
+	result := make(chan error, 1)
+	f.mutex.Lock()
+	f.outbox.lastBatchID++
+	id := f.outbox.lastBatchID
+	f.mutex.Unlock()
+	encoded, _ := json.Marshal(recordBatch{f.outbox.origin, id, records}) // Encoding integers and bytes cannot fail.
+	pending := &pendingBatch{id: id, createdAt: clock.Now(), hasRecords: true, callbacks: []func(error){func(err error) { result <- err }}}
+	pending.data = append([]byte(recordEntryPrefix), encoded...)
+
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if queue := &f.outbox.queues[Live]; f.isStopped {
+		result <- ErrStopped
+	} else {
+		queue.batches = append(queue.batches, pending)
+	}
+	return result
+}
+
+func (b *checkpointBuilder) addRecords(records []storedRecord) error {
+	for _, record := range records {
+		b.partitions[partition(record.Key)] = true
+		if err := b.batch.Set(record.Key, record.Value, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ScanRecords calls visit for the records in [from, to), newest first, until it returns false. visit must not retain the value.
+func (s *Service) ScanRecords(ctx context.Context, kind RecordKind, from, to RecordKey, visit func(Record) bool) error {
+	if err := s.waitForRead(ctx); err != nil {
+		return err
+	}
+	return s.store.scanRecords(kind.buildStoreKey(from), kind.buildStoreKey(to), func(key, value []byte) bool {
+		return visit(Record{RecordKey(key[len(partition{}):]), value})
+	})
+}
+
+// scanRecords merges the buffered records with the database's, in descending key order.
+func (s *store) scanRecords(start, end []byte, visit func(key, value []byte) bool) error {
+	if bytes.Compare(start, end) >= 0 {
+		return nil
+	}
+	return s.readSite(fleetIndex, TimeRange{}, func(buffered []siteChanges) error {
+		values := map[string][]byte{}
+		for _, changes := range buffered {
+			for _, record := range changes.records {
+				if bytes.Compare(record.Key, start) >= 0 && bytes.Compare(record.Key, end) < 0 {
+					values[string(record.Key)] = record.Value
+				}
+			}
+		}
+		keys := slices.Sorted(maps.Keys(values))
+		slices.Reverse(keys)
+		iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+		if err != nil {
+			return err
+		}
+		iterator.Last()
+		for needsMore := true; needsMore && (len(keys) > 0 || iterator.Valid()); {
+			if len(keys) > 0 && (!iterator.Valid() || keys[0] > string(iterator.Key())) {
+				needsMore, keys = visit([]byte(keys[0]), values[keys[0]]), keys[1:]
+				continue
+			}
+			if _, isReplaced := values[string(iterator.Key())]; !isReplaced {
+				needsMore = visit(iterator.Key(), iterator.Value())
+			}
+			iterator.Prev()
+		}
+		return errors.Join(iterator.Error(), iterator.Close())
+	})
+}

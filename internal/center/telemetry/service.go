@@ -1,0 +1,185 @@
+package telemetry
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/replication/consensus"
+	"zephra.example/zephra/internal/replication/peer"
+)
+
+// Config holds the parameters of a Service.
+type Config struct {
+	// ID is this node. A node that is not in Members is a gateway: it has no disk and answers no query.
+	ID        units.NodeID
+	Directory string
+	Members   []consensus.Member
+	Transport *peer.Transport
+	// ReplicationChannel and IngestChannel are distinct channels that nothing else uses.
+	ReplicationChannel, IngestChannel peer.Channel
+	Retention                         Retention
+	Logger                            *slog.Logger
+
+	// checkpointBytes replaces defaultCheckpointBytes in tests.
+	checkpointBytes int
+}
+
+// Service is one node's part of the telemetry system. Its methods are safe for concurrent use.
+type Service struct {
+	config    Config
+	forwarder forwarder
+	// store and group are nil on a gateway.
+	store *store
+	group *consensus.Group
+	// leaderTerm is the term that this node leads, or zero.
+	leaderTerm atomic.Uint64
+
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+}
+
+// Open starts a Service.
+func Open(config Config) (*Service, error) {
+	retention, err := config.Retention.resolveDefaults()
+	if err != nil {
+		return nil, err
+	}
+	config.Retention, config.Logger = retention, cmp.Or(config.Logger, slog.Default())
+	ctx, stop := context.WithCancelCause(context.Background())
+	s := &Service{config: config, ctx: ctx, stop: stop}
+	s.forwarder = forwarder{voters: config.Members, sendMessage: s.sendMessage, outbox: outbox{origin: config.ID, lastBatchID: rand.Uint64()}}
+	if slices.ContainsFunc(config.Members, func(member consensus.Member) bool { return member.ID == config.ID }) {
+		if err := s.openReplica(); err != nil {
+			stop(err)
+			return nil, err
+		}
+	}
+	config.Transport.Handle(config.IngestChannel, s.handlePayload)
+	s.workers.Go(func() { s.forwarder.run(ctx) })
+	return s, nil
+}
+
+func (s *Service) openReplica() (err error) {
+	config := s.config
+	if s.store, err = openOrReplaceStore(config, s.stop); err != nil {
+		return err
+	}
+	s.group, err = consensus.Open(consensus.Config{
+		ID:                 config.ID,
+		Directory:          config.Directory,
+		Members:            config.Members,
+		Transport:          config.Transport,
+		Channel:            config.ReplicationChannel,
+		StateMachine:       stateMachine{s.store, s.confirmBatch},
+		CheckpointInterval: config.Retention.computeCheckpointInterval(),
+		CheckpointBytes:    cmp.Or(config.checkpointBytes, defaultCheckpointBytes),
+		OnStatus:           s.handleStatus,
+		Logger:             config.Logger,
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("open telemetry log in %s: %w", config.Directory, err), s.store.Close())
+	}
+	s.workers.Go(func() {
+		select {
+		case <-s.group.Done():
+			s.stop(cmp.Or(s.group.Err(), ErrStopped))
+		case <-s.Done():
+		}
+	})
+	return nil
+}
+
+// Submit saves readings of site on a majority of voters. It neither blocks nor retains readings. done is
+// called once, possibly before Submit returns, and must not block. A nil error means that the readings are saved.
+func (s *Service) Submit(site units.SiteIndex, priority Priority, readings []Reading, done func(error)) {
+	if len(readings) == 0 {
+		done(nil)
+	} else if err := s.forwarder.addSubmission(site, priority, readings, done); err != nil {
+		done(err)
+	}
+}
+
+// ListReadings returns one page of a site's readings. Like all queries, it is linearizable.
+func (s *Service) ListReadings(ctx context.Context, query ReadingQuery) (ReadingPage, error) {
+	if err := s.waitForRead(ctx); err != nil {
+		return ReadingPage{}, err
+	}
+	return s.store.listReadings(query)
+}
+
+// ListSiteTotals returns, in ascending order, the intervals that start in timeRange and in which site metered energy.
+func (s *Service) ListSiteTotals(ctx context.Context, site units.SiteIndex, timeRange TimeRange) ([]IntervalTotal, error) {
+	if err := s.waitForRead(ctx); err != nil {
+		return nil, err
+	}
+	return s.store.listTotals(site, timeRange)
+}
+
+// ListFleetTotals returns the sum of ListSiteTotals over all sites, retired ones included.
+func (s *Service) ListFleetTotals(ctx context.Context, timeRange TimeRange) ([]IntervalTotal, error) {
+	return s.ListSiteTotals(ctx, fleetIndex, timeRange)
+}
+
+// GetSiteSummary returns the newest reading and the lifetime totals of site. They are zero for a site without readings.
+func (s *Service) GetSiteSummary(ctx context.Context, site units.SiteIndex) (SiteSummary, error) {
+	if err := s.waitForRead(ctx); err != nil {
+		return SiteSummary{}, err
+	}
+	return s.store.getSiteSummary(site), nil
+}
+
+func (s *Service) waitForRead(ctx context.Context) error {
+	if s.group == nil {
+		return fmt.Errorf("%w: node %d is a gateway", ErrNotVoter, s.config.ID)
+	}
+	return s.group.WaitForRead(ctx)
+}
+
+// IsCaughtUp reports whether a voter has caught up on the telemetry log. It is true on a gateway.
+func (s *Service) IsCaughtUp() bool {
+	if s.group == nil {
+		return true
+	}
+	status, _ := s.group.WatchStatus()
+	return status.CaughtUp
+}
+
+// SetVoters replaces the nodes among which the Service looks for the leader.
+func (s *Service) SetVoters(voters []consensus.Member) {
+	s.forwarder.mutex.Lock()
+	defer s.forwarder.mutex.Unlock()
+	s.forwarder.voters = voters
+}
+
+// Group returns the telemetry Raft group, or nil on a gateway.
+func (s *Service) Group() *consensus.Group { return s.group }
+
+// Done returns a channel that is closed when the Service has failed or was closed.
+func (s *Service) Done() <-chan struct{} { return s.ctx.Done() }
+
+// Err returns the failure that closed Done, or nil if there was none.
+func (s *Service) Err() error {
+	if err := context.Cause(s.ctx); !errors.Is(err, ErrStopped) {
+		return err
+	}
+	return nil
+}
+
+// Close fails pending submissions with ErrStopped and closes the disk. Call it once.
+func (s *Service) Close() error {
+	s.stop(ErrStopped)
+	s.workers.Wait()
+	if s.group == nil {
+		return nil
+	}
+	return errors.Join(s.group.Close(), s.store.Close())
+}

@@ -1,0 +1,63 @@
+package telemetry
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func TestUsageCountsEachLoadOnce(t *testing.T) {
+	s, readings := openMemoryStore(t), newReadingGenerator(1).generateReadings(400)
+	expected := map[int64]LoadSamples{}
+	for index := range readings {
+		readings[index].Load = units.Watts(index)
+		start := computePeriod(readings[index].CorrectedUnixMilli, TotalInterval) * TotalInterval.Milliseconds()
+		expected[start] = LoadSamples{expected[start].Sum + units.Watts(index), expected[start].Count + 1}
+	}
+	s.applyReadings(0, Live, readings[200:]...)
+	s.writeCheckpoint()
+	s.applyReadings(0, Backlog, readings[:300]...)
+	intervals, err := s.listUsage(0, allTime, nil)
+	require.NoError(t, err)
+	requireEqual(t, "interval count", len(expected), len(intervals))
+	for _, usage := range intervals {
+		requireEqual(t, "load", expected[usage.StartUnixMilli], usage.Load)
+	}
+}
+
+func TestUsageVersionDetectsEachChangeOfAMonth(t *testing.T) {
+	for _, offsetHours := range []int{-12, 0, 14} {
+		monthEnd := time.Date(2027, time.August, 1, 0, 0, 0, 0, time.FixedZone("", offsetHours*3600))
+		s, generator := openTestStore(t, vfs.NewMem(), "store", shortRetention), newReadingGenerator(1)
+		generator.previous.CorrectedUnixMilli = monthEnd.Add(-10 * time.Minute).UnixMilli()
+		readings := generator.generateReadings(600) // Half are before monthEnd.
+		generator.previous.CorrectedUnixMilli += (72 * time.Hour).Milliseconds()
+		readings = append(readings, generator.generateReadings(400)...)
+		for _, step := range []struct {
+			name        string
+			change      func()
+			isUnchanged bool
+		}{
+			{"first readings", func() { s.applyReadings(0, Live, readings[:100]...) }, false},
+			{"duplicates", func() { s.applyReadings(0, Backlog, readings[:100]...) }, true},
+			{"another site", func() { s.applyReadings(1, Live, readings[:100]...) }, true},
+			{"last readings of the month", func() { s.applyReadings(0, Live, readings[200:400]...) }, false},
+			{"next month", func() { s.applyReadings(0, Live, readings[400:650]...) }, true},
+			{"backlog of the month", func() { s.applyReadings(0, Backlog, readings[100:200]...) }, false},
+			{"gap in the next month", func() { s.applyReadings(0, Live, readings[900:]...) }, true},
+			{"backlog of the next month", func() { s.applyReadings(0, Backlog, readings[650:900]...) }, true},
+			{"checkpoint", s.writeCheckpoint, true},
+			{"retention", func() { s.advanceAndCheckpoint(2 * shortRetention.Totals) }, false},
+			{"snapshot", func() { s.installState(residentState{}) }, false},
+			{"second snapshot", func() { s.installState(residentState{}) }, false},
+		} {
+			earlier := s.getUsageVersion(0)
+			step.change()
+			require.Equal(t, step.isUnchanged, s.getUsageVersion(0).IsUnchangedSince(earlier, monthEnd), "%s at offset %d h", step.name, offsetHours)
+		}
+	}
+}

@@ -1,0 +1,137 @@
+// Package allocator decides which sites hold the fleet reserve. Its functions are deterministic, keep
+// no state and do not modify their arguments. They only propose changes: the ledger enforces E1 to E5.
+package allocator
+
+import "zephra.example/zephra/internal/protocol/units"
+
+// State says how a site takes part in allocation.
+type State uint8
+
+const (
+	// Excluded is the state of an expired, retired or never leased site. It counts nothing and is never changed.
+	Excluded State = iota
+	// Frozen is the state of a silent, unexpired site. It counts in full and is neither changed nor replaced (E4).
+	Frozen
+	// Active is the state of a site whose share may change.
+	Active
+)
+
+// Site is the allocator's input for one ledger row. Its position in a slice is its units.SiteIndex.
+type Site struct {
+	// Region is in [0, Requirement.RegionCount), unless the site is Excluded.
+	Region int
+	State  State
+	// Granted is the newest saved share.
+	Granted units.WattHours
+	// Confirmed is the part of Granted that the ledger counts.
+	Confirmed units.WattHours
+	// Limit is the largest share that the capacity can hold. It may drop below Granted.
+	Limit units.WattHours
+	// Present is the share that the present charge could confirm at once.
+	Present units.WattHours
+	// Overlap is the share that raises no floor. It is zero under stacked accounting.
+	Overlap units.WattHours
+	// Goal is the saved result of ComputeGoals. It is read only during a rebalance.
+	Goal units.WattHours
+	// RatedPower is the power at which the site charges toward a share above Present (E7).
+	RatedPower units.Watts
+	// CanRaise is false while the site's base is pending or its battery has failed.
+	CanRaise bool
+	// Weight scales the site's part of the reserve. The default is 1, and 0 makes the site a last resort.
+	Weight float64
+	// Cost is the opportunity cost per kWh of reserve.
+	Cost float64
+}
+
+// Requirement is the set of lower bounds on sums of shares.
+type Requirement struct {
+	RegionCount int
+	// Commitment is the reserve promised to the utility.
+	Commitment units.WattHours
+	// Total is the bound on the sum of all shares. A value below Commitment means Commitment.
+	Total units.WattHours
+	// OutsideRegion is the bound on the sum outside each region (E6), or 0 for none.
+	OutsideRegion units.WattHours
+	// IsSplit is true while E5 refuses all lowerings. A raise that only prepares one would then lock energy for nothing.
+	IsSplit bool
+}
+
+// Change is a new value of Granted for one site.
+type Change struct {
+	Site  units.SiteIndex
+	Share units.WattHours
+}
+
+// hysteresisDivisor sets the saving below which no share is released or moved: 0.5% of the required total.
+const hysteresisDivisor = 200
+
+func (r Requirement) getTotal() units.WattHours { return max(r.Total, r.Commitment) }
+
+func (r Requirement) getHysteresis() units.WattHours { return r.getTotal() / hysteresisDivisor }
+
+// getHeld returns the confirmed share that the site can keep.
+func (s *Site) getHeld() units.WattHours { return max(0, min(s.Confirmed, s.Limit)) }
+
+// getPresentCeiling returns the largest share that the site can confirm without charging.
+func (s *Site) getPresentCeiling() units.WattHours {
+	return max(s.getHeld(), min(s.Present, s.getChargedCeiling()))
+}
+
+// getPreferredCeiling is getPresentCeiling, but 0 for a last-resort site.
+func (s *Site) getPreferredCeiling() units.WattHours {
+	if s.isLastResort() {
+		return 0
+	}
+	return s.getPresentCeiling()
+}
+
+// getChargedCeiling returns the largest share that the site can confirm after charging.
+func (s *Site) getChargedCeiling() units.WattHours {
+	if !s.CanRaise {
+		return s.getHeld()
+	}
+	return max(0, s.Limit)
+}
+
+// getOverlapCeiling returns the largest share that costs the site nothing.
+func (s *Site) getOverlapCeiling() units.WattHours { return min(s.Present, s.Overlap) }
+
+// getHeadroomCeiling returns the largest share that leaves charge worth 10% of Limit free for trading.
+func (s *Site) getHeadroomCeiling() units.WattHours { return min(s.Present, s.Limit) - s.Limit/10 }
+
+// getMinimumRoom returns the least unused charge, 2% of Limit, for which a site is raised while others
+// have room. Without it a share would follow a rising charge in every call.
+func (s *Site) getMinimumRoom() units.WattHours { return max(1, s.Limit/50) }
+
+func (s *Site) isRaisable() bool { return s.State == Active && s.CanRaise }
+
+func (s *Site) isLastResort() bool { return !(s.Weight > 0) }
+
+// getProportion returns Weight x Limit, or Limit for a last-resort site. Weight is clamped so that
+// sums and quotients of proportions stay finite.
+func (s *Site) getProportion() float64 {
+	const minWeight, maxWeight = 1e-9, 1e9
+	if s.isLastResort() {
+		return float64(s.Limit)
+	}
+	return min(max(s.Weight, minWeight), maxWeight) * float64(s.Limit)
+}
+
+func copyGrants(sites []Site) []units.WattHours {
+	grants := make([]units.WattHours, len(sites))
+	for index := range sites {
+		grants[index] = sites[index].Granted
+	}
+	return grants
+}
+
+// listChanges returns a Change for each element of grants that differs from its site's Granted.
+func listChanges(sites []Site, grants []units.WattHours) []Change {
+	var changes []Change
+	for index, grant := range grants {
+		if grant != sites[index].Granted {
+			changes = append(changes, Change{Site: units.SiteIndex(index), Share: grant})
+		}
+	}
+	return changes
+}

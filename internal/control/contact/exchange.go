@@ -1,0 +1,183 @@
+package contact
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// FlushInterval is the longest time between two batches to the same node.
+	FlushInterval = 100 * time.Millisecond
+	// nodeTimeout is the silence after which a node is considered down.
+	nodeTimeout = 6 * FlushInterval
+	// fleetTimeError is the assumed bound of the difference between two nodes' fleet times.
+	fleetTimeError = time.Second
+	// maxBatchRecordCount bounds the size of one message.
+	maxBatchRecordCount = 4096
+)
+
+// link is the state of the exchange with one other node.
+type link struct {
+	node        units.NodeID
+	incarnation uint64
+	// echo holds the stamp and arrival time of the node's newest batch.
+	echo lease.Echo
+	// wallOffset is the node's wall clock minus the local monotonic clock.
+	wallOffset time.Duration
+	isReset    bool
+	// suspectedAt is when this node, hearing a majority, first missed the other. isLost is set once that is reported.
+	suspectedAt units.Instant
+	isLost      bool
+	// needsAllRecords is set when the node may have missed batches.
+	needsAllRecords bool
+}
+
+func (l *link) isAlive(now units.Instant) bool {
+	return l.incarnation != 0 && !l.isReset && now.Sub(l.echo.ReceivedAt) < nodeTimeout
+}
+
+// Time is one reading of a node's two clocks.
+type Time struct {
+	Now  units.Instant
+	Wall time.Time
+}
+
+// Outgoing is a batch and its destination.
+type Outgoing struct {
+	To    units.NodeID
+	Batch Batch
+}
+
+// Exchange is one node's side of the status exchange. Batches double as heartbeats between nodes.
+type Exchange struct {
+	Table
+
+	self        units.NodeID
+	incarnation uint64
+	voters      []units.NodeID
+	links       []*link
+	// checkedAt is the time of the last DetectLostNodes, and recentStall the decayed maximum of its lateness.
+	checkedAt   units.Instant
+	recentStall time.Duration
+}
+
+// NewExchange returns the exchange of node self. incarnation is random and nonzero; it keeps the stamps
+// of an earlier process, whose clock may differ, from being used.
+func NewExchange(self units.NodeID, incarnation uint64) *Exchange {
+	return &Exchange{self: self, incarnation: incarnation}
+}
+
+// SetVoters sets the nodes that receive records.
+func (e *Exchange) SetVoters(voters []units.NodeID) {
+	e.voters = voters
+	for _, voter := range voters {
+		if voter != e.self {
+			e.getLink(voter)
+		}
+	}
+}
+
+func (e *Exchange) findLink(node units.NodeID) *link {
+	for _, link := range e.links {
+		if link.node == node {
+			return link
+		}
+	}
+	return nil
+}
+
+func (e *Exchange) getLink(node units.NodeID) *link {
+	if e.findLink(node) == nil {
+		e.links = append(e.links, &link{node: node})
+	}
+	return e.findLink(node)
+}
+
+// IsNodeAlive reports whether node has been heard from recently.
+func (e *Exchange) IsNodeAlive(node units.NodeID, now units.Instant) bool {
+	link := e.findLink(node)
+	return node == e.self || link != nil && link.isAlive(now)
+}
+
+// HandleReset marks node as down until its next batch.
+func (e *Exchange) HandleReset(node units.NodeID) { e.getLink(node).isReset = true }
+
+// Publish stores records from this node's own connections and returns the batches to send.
+// Call it at least every FlushInterval. The batches share memory with records.
+func (e *Exchange) Publish(records []Record, probeToken uint64, at Time) (outgoing []Outgoing) {
+	e.Store(records)
+	for _, link := range e.links {
+		var selected []Record
+		switch isVoter := slices.Contains(e.voters, link.node); {
+		case isVoter && link.needsAllRecords:
+			selected, link.needsAllRecords = e.listRepeatedRecords(at.Now), false
+		case isVoter:
+			selected = records
+		case !link.isAlive(at.Now):
+			continue
+		}
+		batch := Batch{Incarnation: e.incarnation, Stamp: at.Now, UnixNano: at.Wall.UnixNano(), EchoIncarnation: link.incarnation, Echo: link.echo, ProbeToken: probeToken}
+		for start := 0; start == 0 || start < len(selected); start += maxBatchRecordCount {
+			batch.Records = selected[start:min(start+maxBatchRecordCount, len(selected))]
+			outgoing = append(outgoing, Outgoing{To: link.node, Batch: batch})
+			batch.ProbeToken = 0
+		}
+	}
+	return outgoing
+}
+
+// listRepeatedRecords returns this node's own records, and those of unreachable sites whose power continues
+// without contact. The node that received those may have restarted since.
+func (e *Exchange) listRepeatedRecords(now units.Instant) (records []Record) {
+	for index := range e.Records {
+		if record := &e.Records[index]; record.Node == e.self || !record.IsReachable(now) && record.Status.Available.Clamp(0) != 0 {
+			records = append(records, *record)
+		}
+	}
+	return records
+}
+
+// Receive converts the batch's records to the local clock, in place, and stores them.
+func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) {
+	link := e.getLink(from)
+	link.needsAllRecords = link.needsAllRecords || !link.isAlive(now) || link.incarnation != batch.Incarnation
+	link.incarnation, link.isReset = batch.Incarnation, false
+	link.echo = lease.Echo{Stamp: batch.Stamp, ReceivedAt: now}
+	if offset := time.Duration(batch.UnixNano - int64(now)); offset > link.wallOffset || link.wallOffset-offset > fleetTimeError/2 {
+		link.wallOffset = offset
+	} else {
+		link.wallOffset -= (link.wallOffset - offset) / 256 // A small decrease is usually transit delay, not drift.
+	}
+	if batch.EchoIncarnation != e.incarnation {
+		return // The age of the records is unbounded. The sender repeats them once it has heard this process.
+	}
+	for index := range batch.Records {
+		record := &batch.Records[index]
+		record.Node = from
+		for _, instant := range []*units.Instant{&record.SampledAt, &record.ContactAt, &record.ReceivedAt} {
+			*instant = batch.Echo.ComputeEarliest(*instant)
+		}
+	}
+	e.Store(batch.Records)
+}
+
+// GetFleetTime returns the median of the voters' wall clocks, which a minority of wrong clocks cannot
+// move far. A voter that is down keeps its last offset, so a failover does not move the time either.
+func (e *Exchange) GetFleetTime(at Time) time.Time {
+	unixNanos := make([]int64, 0, len(e.voters))
+	for _, voter := range e.voters {
+		if voter == e.self {
+			unixNanos = append(unixNanos, at.Wall.UnixNano())
+		} else if link := e.findLink(voter); link.incarnation != 0 {
+			unixNanos = append(unixNanos, int64(at.Now.Add(link.wallOffset)))
+		}
+	}
+	if len(unixNanos) == 0 {
+		return at.Wall
+	}
+	slices.Sort(unixNanos)
+	return time.Unix(0, unixNanos[len(unixNanos)/2])
+}

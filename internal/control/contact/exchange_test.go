@@ -1,0 +1,138 @@
+package contact
+
+import (
+	"testing"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/codec"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// testNode has a monotonic clock that is its ID in hours ahead of true time.
+type testNode struct {
+	*Exchange
+	wallOffset time.Duration
+}
+
+func newTestNode(id units.NodeID, incarnation uint64) *testNode {
+	node := &testNode{Exchange: NewExchange(id, incarnation)}
+	node.SetVoters([]units.NodeID{1, 2, 3})
+	node.Grow(1)
+	return node
+}
+
+func (n *testNode) getTime(elapsed time.Duration) Time {
+	return Time{Now: units.Instant(time.Duration(n.self)*time.Hour + elapsed), Wall: time.Unix(0, 0).Add(elapsed + n.wallOffset)}
+}
+
+func (n *testNode) newRecord(boot lease.BootID, sequence uint64, elapsed time.Duration) []Record {
+	now := n.getTime(elapsed).Now
+	status := wire.Status{Anchor: lease.Anchor{BootID: boot}, Sequence: sequence, Echo: lease.Echo{Stamp: now}}
+	return []Record{NewRecord(0, n.self, &status, now)}
+}
+
+func deliverBatches(t *testing.T, from, to *testNode, records []Record, sentAt, receivedAt time.Duration) {
+	t.Helper()
+	for _, message := range from.Publish(records, 0, from.getTime(sentAt)) {
+		var batch Batch
+		if err := codec.Decode(codec.Append(nil, message.Batch.Code), batch.Code); err != nil {
+			t.Fatal(err)
+		}
+		if message.To == to.self {
+			to.Receive(from.self, &batch, to.getTime(receivedAt).Now)
+		}
+	}
+}
+
+func TestDelayedBatchDoesNotUnderstateAge(t *testing.T) {
+	sender, receiver := newTestNode(1, 1), newTestNode(2, 1)
+	deliverBatches(t, receiver, sender, nil, 0, time.Millisecond)
+	deliverBatches(t, sender, receiver, sender.newRecord(1, 1, time.Second), time.Second, 21*time.Second)
+	record, now := &receiver.Records[0], receiver.getTime(21*time.Second).Now
+	if age := now.Sub(record.SampledAt); age < 20*time.Second || age > 20100*time.Millisecond || record.IsReachable(now) {
+		t.Fatalf("age: expected 20 s to 20.1 s and an unreachable site, actual %v", age)
+	}
+}
+
+func TestRestartedVoterReceivesAllRecordsOnceItsClockIsKnown(t *testing.T) {
+	sender, receiver := newTestNode(1, 1), newTestNode(2, 2)
+	deliverBatches(t, newTestNode(2, 1), sender, nil, 0, 0)
+	deliverBatches(t, sender, receiver, sender.newRecord(1, 1, 0), 0, 0)
+	if receiver.Records[0].IsKnown() {
+		t.Fatal("a record was dated with the stamp of an earlier process")
+	}
+	deliverBatches(t, receiver, sender, nil, 1, 1)
+	deliverBatches(t, sender, receiver, nil, 2, 2)
+	if !receiver.Records[0].IsKnown() {
+		t.Fatal("the record was not repeated")
+	}
+}
+
+func TestOlderStatusNeverReplacesNewer(t *testing.T) {
+	node := newTestNode(1, 1)
+	node.Store(node.newRecord(7, 50, 1))
+	node.Store(node.newRecord(8, 2, 4))
+	node.Store(node.newRecord(8, 1, 3))
+	node.Store(node.newRecord(7, 51, 2))
+	if status := node.Records[0].Status; status.Anchor.BootID != 8 || status.Sequence != 2 {
+		t.Fatalf("expected boot 8 and sequence 2, actual %+v", status)
+	}
+}
+
+func TestFleetTimeIgnoresOneSteppedClock(t *testing.T) {
+	stepped := newTestNode(1, 1)
+	stepped.wallOffset = time.Hour
+	deliverBatches(t, newTestNode(2, 1), stepped, nil, 0, 0)
+	deliverBatches(t, newTestNode(3, 1), stepped, nil, 0, 0)
+	if actual := stepped.GetFleetTime(stepped.getTime(time.Second)); !actual.Equal(time.Unix(1, 0)) {
+		t.Fatalf("fleet time: expected 1 s after the epoch, actual %v", actual)
+	}
+}
+
+func FuzzBatch(f *testing.F) {
+	f.Add(codec.Append(nil, (&Batch{Records: make([]Record, 2)}).Code))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var batch Batch
+		if codec.Decode(data, batch.Code) == nil && len(codec.Append(nil, batch.Code)) > len(data) {
+			t.Fatalf("batch %+v encodes to more than its %d input bytes", batch, len(data))
+		}
+	})
+}
+
+func TestStoredReadingAgeDoesNotDependOnCalendarTime(t *testing.T) {
+	const minute = units.Instant(time.Minute)
+	record := Record{Node: 1, SampledAt: 50 * minute, Status: wire.Status{Anchor: lease.Anchor{BootID: 1}, SampledAt: 3 * minute}}
+	if age, _ := record.BoundReadingAge(&wire.Reading{BootID: 1, SampledAt: 2 * minute}, -time.Hour, 51*minute); age != 120600*time.Millisecond {
+		t.Errorf("same boot: expected 2m0.6s, actual %v", age)
+	}
+	if age, _ := record.BoundReadingAge(&wire.Reading{BootID: 2, SampledAt: 90 * minute}, time.Hour, 51*minute); age <= time.Hour {
+		t.Errorf("before a host restart: expected more than 1h, actual %v", age)
+	}
+	if age, isBounded := record.BoundReadingAge(&wire.Reading{BootID: 2, Flags: wire.FlagTimeEstimated}, time.Minute, 51*minute); isBounded {
+		t.Errorf("dated by the site's wall clock: expected no bound, actual %v", age)
+	}
+	if age, isBounded := new(Record).BoundReadingAge(&wire.Reading{BootID: 1}, -time.Hour, minute); isBounded {
+		t.Errorf("without a live status: expected no bound, actual %v", age)
+	}
+}
+
+func TestOnlyNodeWithMajorityReportsLoss(t *testing.T) {
+	isolated, observer, other := newTestNode(1, 1), newTestNode(2, 1), newTestNode(3, 1)
+	deliverBatches(t, isolated, observer, nil, 0, 0)
+	deliverBatches(t, observer, isolated, nil, 0, 0)
+	deliverBatches(t, other, isolated, nil, 0, FlushInterval)
+	var lost []units.NodeID
+	for elapsed := FlushInterval; elapsed < 2*time.Second; elapsed += FlushInterval {
+		deliverBatches(t, other, observer, nil, elapsed, elapsed)
+		lost = append(lost, observer.DetectLostNodes(observer.getTime(elapsed).Now)...)
+		lost = append(lost, isolated.DetectLostNodes(isolated.getTime(elapsed).Now)...)
+		if elapsed <= nodeTimeout && len(lost) > 0 {
+			t.Fatalf("nodes %v are reported after only %v", lost, elapsed)
+		}
+	}
+	if len(lost) != 1 || lost[0] != 1 {
+		t.Fatalf("lost nodes: expected node 1 once, actual %v", lost)
+	}
+}

@@ -1,0 +1,112 @@
+// Package contact tracks the newest live status of every site, and carries those statuses from the
+// node that holds a site's connection to all voters. Nothing in it is replicated or durable.
+package contact
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// Timeout is the age of Record.ContactAt beyond which a site is unreachable (L6). A report echoes the
+// answer to the previous report, so a healthy site reaches two report intervals plus a round trip.
+const Timeout = 3 * lease.ReportInterval
+
+// Record is a site's newest status. Its instants are on the clock of the node that holds the Record.
+// They are lower bounds, so ages are never understated (T4).
+type Record struct {
+	Site   units.SiteIndex
+	Status wire.Status
+	// Node received the status. Disconnected is set once that connection has ended.
+	Node         units.NodeID
+	Disconnected bool
+	// SampledAt is when the site read its battery, ContactAt when Node sent the message that the
+	// status echoes, and ReceivedAt when the status reached Node.
+	SampledAt, ContactAt, ReceivedAt units.Instant
+	// ReportedAt estimates when the site sent the report that Status.Anchor names. Table.Store sets it, and it is no bound.
+	ReportedAt units.Instant
+}
+
+// NewRecord returns the record of a status that node received at now.
+func NewRecord(site units.SiteIndex, node units.NodeID, status *wire.Status, now units.Instant) Record {
+	return Record{
+		Site: site, Status: *status, Node: node,
+		SampledAt: status.Echo.ComputeEarliest(status.SampledAt), ContactAt: status.Echo.Stamp, ReceivedAt: now,
+	}
+}
+
+// IsKnown reports whether any status of the site has arrived.
+func (r *Record) IsKnown() bool { return r.Node != 0 }
+
+// IsReachable reports whether the site has had recent two-way contact (L6).
+func (r *Record) IsReachable(now units.Instant) bool {
+	return r.IsKnown() && now.Sub(r.ContactAt) < Timeout
+}
+
+// GetRoundTrip returns an upper bound of the round trip between Node and the site.
+func (r *Record) GetRoundTrip() time.Duration { return r.ReceivedAt.Sub(r.SampledAt) }
+
+// HasLease reports whether the lease in the status has yet to end.
+func (r *Record) HasLease(now units.Instant) bool {
+	return r.Status.Mode == wire.ModeLeased && now.Sub(r.SampledAt) < r.Status.LeaseEnd.Sub(r.Status.SampledAt)
+}
+
+// BoundReadingAge returns an upper bound of the age of one of the site's stored readings (T4).
+// calendarAge is the age according to the reading's corrected timestamp. It is needed only for a reading
+// of another boot, because the site's monotonic clock restarts if its host did. There is no bound until the
+// site has reported since the whole center last started: no monotonic clock spans that restart. Nor is there
+// one for a reading with wire.FlagTimeEstimated.
+func (r *Record) BoundReadingAge(reading *wire.Reading, calendarAge time.Duration, now units.Instant) (age time.Duration, isBounded bool) {
+	if !r.IsKnown() || reading.Flags&wire.FlagTimeEstimated != 0 {
+		return 0, false
+	}
+	earliest := lease.Echo{Stamp: r.SampledAt, ReceivedAt: r.Status.SampledAt}.ComputeEarliest(reading.SampledAt)
+	if reading.BootID != r.Status.Anchor.BootID {
+		earliest = min(earliest, lease.Echo{Stamp: now, ReceivedAt: now}.ComputeEarliest(now.Add(-calendarAge-fleetTimeError)))
+	}
+	return now.Sub(earliest), true
+}
+
+func (r *Record) supersedes(stored *Record) bool {
+	switch {
+	case !stored.IsKnown():
+		return true
+	case r.Status.Anchor.BootID != stored.Status.Anchor.BootID:
+		return r.ContactAt > stored.ContactAt
+	case r.Status.Sequence == stored.Status.Sequence:
+		return r.Disconnected
+	default:
+		return r.Status.Sequence > stored.Status.Sequence
+	}
+}
+
+// Table holds one Record for each site, by site index.
+type Table struct {
+	Records []Record
+}
+
+// Grow extends the table to at least siteCount records.
+func (t *Table) Grow(siteCount int) {
+	if missingCount := siteCount - len(t.Records); missingCount > 0 {
+		t.Records = append(t.Records, make([]Record, missingCount)...)
+	}
+}
+
+// Store saves each record that is newer than the stored one.
+func (t *Table) Store(records []Record) {
+	for index := range records {
+		record := &records[index]
+		t.Grow(int(record.Site) + 1) // The sender may have applied more of the log than this node.
+		if stored := &t.Records[record.Site]; record.supersedes(stored) {
+			reportedAt := stored.ReportedAt
+			if !stored.IsKnown() || record.Status.Anchor != stored.Status.Anchor {
+				// The second term keeps the reports of a slow link from being overdue on arrival.
+				reportedAt = max(record.SampledAt, record.ReceivedAt.Add(-lease.ReportInterval/2))
+			}
+			*stored = *record
+			stored.ReportedAt = reportedAt
+		}
+	}
+}

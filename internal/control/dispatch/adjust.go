@@ -1,0 +1,45 @@
+package dispatch
+
+import (
+	"math/bits"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// A scope's deadband is the larger of 0.25% of its target and 0.02% of the width of its Available ranges.
+const (
+	targetDeadbandDivisor = 400
+	widthDeadbandDivisor  = 5000
+)
+
+// Adjust writes a correction of the present setpoints to setpoints, which must be as long as sites.
+// It starts from Current clamped to Available. A scope whose error is within its deadband stays so.
+// A larger error is removed as far as feasible by changing few sites, first within Sustained and then
+// within Available. Sites under no order get Preferred. Offers apply as in Split.
+func Adjust(sites []Site, targets []Target, setpoints []units.Watts) {
+	solveScopes(sites, targets, setpoints,
+		func(site *Site) units.Watts { return site.Available.Clamp(site.Current) },
+		func(s *scope) {
+			if s.shortfall.Abs() > max(s.target.Power.Abs()/targetDeadbandDivisor, s.width/widthDeadbandDivisor) {
+				s.removeShortfall(selectLargest)
+			}
+		})
+}
+
+// selectLargest takes amount from the largest rooms. It groups them by bit length instead of sorting,
+// so it runs in linear time and uses at most twice the least possible number of rooms.
+func selectLargest(rooms []units.Watts, _, amount units.Watts) {
+	var budgets [64]units.Watts
+	for _, room := range rooms {
+		budgets[bits.Len64(uint64(room))] += room
+	}
+	for length := len(budgets) - 1; length > 0; length-- {
+		budgets[length] = min(budgets[length], amount)
+		amount -= budgets[length]
+	}
+	for position, room := range rooms {
+		budget := &budgets[bits.Len64(uint64(room))]
+		rooms[position] = min(room, *budget)
+		*budget -= rooms[position]
+	}
+}

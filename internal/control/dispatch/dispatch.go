@@ -1,0 +1,162 @@
+// Package dispatch divides power orders among sites. Its functions are deterministic, keep no state
+// and take time linear in the number of sites.
+package dispatch
+
+import (
+	"fmt"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// FleetRegion is the Region of a Target for the whole fleet.
+const FleetRegion = -1
+
+// Site is the dispatcher's input for one site.
+type Site struct {
+	// Region is not negative.
+	Region int
+	// Available is the power that the site can deliver now. Min equals Max for a site that cannot be
+	// steered, and Max is negative for a site that must charge.
+	Available lease.PowerRange
+	// Sustained is the part of Available that the site can hold for about a minute. It is used first.
+	Sustained lease.PowerRange
+	// Preferred is the site's power without an order.
+	Preferred units.Watts
+	// Current is the site's present setpoint.
+	Current units.Watts
+	// Offer is nil for a site without a plan, whose power costs nothing.
+	Offer *Offer
+}
+
+// Target is an order for the summed battery power of a scope. A regional order counts toward the
+// fleet's: the regions without their own order make up the rest. Of several targets for one scope the
+// last applies.
+type Target struct {
+	// Region is a region's index, or FleetRegion.
+	Region int
+	Power  units.Watts
+}
+
+// scope is one order and the sites that it steers.
+type scope struct {
+	target Target
+	// members are indexes of sites and setpoints.
+	members   []units.SiteIndex
+	sites     []Site
+	setpoints []units.Watts
+	// shortfall is target.Power less the sum of all setpoints that count toward it.
+	shortfall units.Watts
+	// width is the summed width of Available over the same sites.
+	width units.Watts
+	// hasOffers is set if any member has an Offer.
+	hasOffers bool
+}
+
+// tiers are the ranges that a scope uses up, in order.
+var tiers = []func(*Site) lease.PowerRange{(*Site).getSustained, (*Site).getAvailable}
+
+func (s *Site) getAvailable() lease.PowerRange { return s.Available }
+
+func (s *Site) getSustained() lease.PowerRange {
+	return lease.PowerRange{Min: s.Available.Clamp(s.Sustained.Min), Max: s.Available.Clamp(s.Sustained.Max)}
+}
+
+// solveScopes sets each site under an order to getStart and every other site to Preferred. It then
+// calls solve for each regional order, and last for the fleet order.
+func solveScopes(sites []Site, targets []Target, setpoints []units.Watts, getStart func(*Site) units.Watts, solve func(*scope)) {
+	if len(setpoints) != len(sites) {
+		panic(fmt.Sprintf("dispatch: len(setpoints) %d differs from len(sites) %d", len(setpoints), len(sites)))
+	}
+	fleet, regions := createScopes(sites, targets, setpoints)
+	for index := range sites {
+		site, s := &sites[index], fleet
+		if site.Region < len(regions) && regions[site.Region] != nil {
+			s = regions[site.Region]
+		}
+		if s == nil {
+			setpoints[index] = site.getPhysical().Clamp(site.Preferred) // The site itself holds its demand limit.
+			continue
+		}
+		setpoints[index] = getStart(site)
+		s.members = append(s.members, units.SiteIndex(index))
+		s.shortfall -= setpoints[index]
+		s.hasOffers = s.hasOffers || site.Offer != nil
+		s.width += site.Available.Max - site.Available.Min
+	}
+	for _, s := range regions {
+		if s == nil {
+			continue
+		}
+		solve(s)
+		if fleet != nil {
+			fleet.shortfall -= s.target.Power - s.shortfall
+			fleet.width += s.width
+		}
+	}
+	if fleet != nil {
+		solve(fleet)
+	}
+}
+
+// createScopes returns scopes without members. A scope without a target is nil.
+func createScopes(sites []Site, targets []Target, setpoints []units.Watts) (fleet *scope, regions []*scope) {
+	for _, target := range targets {
+		s := &scope{target: target, sites: sites, setpoints: setpoints, shortfall: target.Power}
+		if target.Region == FleetRegion {
+			fleet = s
+			continue
+		}
+		for len(regions) <= target.Region {
+			regions = append(regions, nil)
+		}
+		regions[target.Region] = s
+	}
+	if fleet != nil {
+		fleet.members = make([]units.SiteIndex, 0, len(sites))
+	}
+	return fleet, regions
+}
+
+// selectFunc is a policy that chooses the sites within a tier. It reduces the elements of rooms, whose
+// sum is roomSum, until they sum to amount. 0 < amount < roomSum.
+type selectFunc func(rooms []units.Watts, roomSum, amount units.Watts)
+
+// removeShortfall moves setpoints, tier by tier, until s.shortfall is zero or every member is saturated.
+func (s *scope) removeShortfall(selectRooms selectFunc) {
+	rooms := make([]units.Watts, len(s.members))
+	ranges := tiers
+	if s.hasOffers {
+		ranges = offerTiers
+	}
+	for _, getRange := range ranges {
+		s.useTier(getRange, rooms, selectRooms)
+	}
+	if s.hasOffers {
+		s.useTier((*Site).getPhysical, rooms, selectLargest) // As few clients as possible get a new peak.
+	}
+}
+
+// useTier removes as much of s.shortfall as the range of each member allows. It overwrites rooms.
+func (s *scope) useTier(getRange func(*Site) lease.PowerRange, rooms []units.Watts, selectRooms selectFunc) {
+	if s.shortfall == 0 {
+		return
+	}
+	sign := s.shortfall / s.shortfall.Abs()
+	var roomSum units.Watts
+	for position, index := range s.members {
+		limits, setpoint := getRange(&s.sites[index]), s.setpoints[index]
+		rooms[position] = max(0, sign*(limits.Max-setpoint), sign*(limits.Min-setpoint))
+		roomSum += rooms[position]
+	}
+	amount := min(s.shortfall.Abs(), roomSum)
+	if amount < roomSum && s.hasOffers {
+		s.selectCheapest(rooms, amount, sign, selectRooms)
+	} else if amount < roomSum {
+		selectRooms(rooms, roomSum, amount)
+	}
+	for position, index := range s.members {
+		s.setpoints[index] += sign * rooms[position]
+	}
+	s.shortfall -= sign * amount
+}

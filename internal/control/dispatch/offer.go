@@ -1,0 +1,85 @@
+package dispatch
+
+import (
+	"math"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// CostClass is a rounded opportunity cost. Classes replace a sort, so that dispatch stays linear.
+type CostClass int8
+
+// ClassifyCost returns the class of a cost per kWh. It never falls as the cost rises, and is 0 for no cost.
+// Classes are 0.002 apart near zero, and 9% apart far from it.
+func ClassifyCost(costPerKWh float64) CostClass {
+	return CostClass(min(max(math.Round(12*math.Asinh(costPerKWh/0.02)), math.MinInt8), math.MaxInt8))
+}
+
+// Offer is what it costs a site to depart from its plan.
+type Offer struct {
+	// DischargeCost applies to more power than planned, and ChargeCost to less.
+	DischargeCost, ChargeCost CostClass
+	// SpareMax is the highest power that leaves the energy for the site's planned peaks.
+	SpareMax units.Watts
+	// PeakRoom is the power below Available.Min that the site can reach by exceeding its demand limit.
+	PeakRoom units.Watts
+}
+
+// offerTiers replace tiers in a scope with offers. removeShortfall uses PeakRoom after all of them.
+var offerTiers = append([]func(*Site) lease.PowerRange{(*Site).getSpare}, tiers...)
+
+func (s *Site) getSpare() lease.PowerRange {
+	limits := s.getSustained()
+	if s.Offer != nil {
+		limits.Max = limits.Clamp(s.Offer.SpareMax)
+	}
+	return limits
+}
+
+// getPhysical returns Available without the demand limit.
+func (s *Site) getPhysical() lease.PowerRange {
+	if s.Offer == nil {
+		return s.Available
+	}
+	return lease.PowerRange{Min: s.Available.Min - s.Offer.PeakRoom, Max: s.Available.Max}
+}
+
+// getCostIndex returns the site's cost class for a change of power with the given sign, counted from 0.
+func (s *Site) getCostIndex(sign units.Watts) int {
+	switch {
+	case s.Offer == nil:
+		return -math.MinInt8
+	case sign > 0:
+		return int(s.Offer.DischargeCost) - math.MinInt8
+	default:
+		return int(s.Offer.ChargeCost) - math.MinInt8
+	}
+}
+
+// selectCheapest is a selectFunc that keeps the rooms of the cheapest classes whole, and leaves the
+// choice within the marginal class to selectRooms.
+func (s *scope) selectCheapest(rooms []units.Watts, amount, sign units.Watts, selectRooms selectFunc) {
+	var sums [1 << 8]units.Watts
+	for position, index := range s.members {
+		sums[s.sites[index].getCostIndex(sign)] += rooms[position]
+	}
+	marginal := 0
+	for ; sums[marginal] < amount; marginal++ {
+		amount -= sums[marginal]
+	}
+	marginalRooms := make([]units.Watts, len(rooms))
+	for position, index := range s.members {
+		if class := s.sites[index].getCostIndex(sign); class == marginal {
+			marginalRooms[position], rooms[position] = rooms[position], 0
+		} else if class > marginal {
+			rooms[position] = 0
+		}
+	}
+	if amount < sums[marginal] {
+		selectRooms(marginalRooms, sums[marginal], amount)
+	}
+	for position, room := range marginalRooms {
+		rooms[position] += room
+	}
+}

@@ -1,0 +1,212 @@
+// Package escrow implements the ledger of reserve shares (E1 to E4, E6, E7). It is a deterministic
+// state machine: a method that returns an error has changed nothing.
+package escrow
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Causes of a rejected ledger operation.
+var (
+	ErrCapacity    = errors.New("insufficient capacity")
+	ErrCommitment  = errors.New("confirmed reserve would be below the commitment")
+	ErrContingency = errors.New("a contingency that is met would be given up")
+	ErrSiteState   = errors.New("site state does not allow the change")
+)
+
+// Ledger holds one row for each site. Fields are exported for reading and snapshots; only methods change them.
+type Ledger struct {
+	Rows   []Row
+	Policy Policy
+	// ActiveCommitment follows Confirmed up to Policy.Commitment (E7).
+	ActiveCommitment units.WattHours
+	// ActiveAccounting is the mode in which shares are counted. It differs from Policy.Accounting
+	// while sites charge toward the floors of a new mode.
+	ActiveAccounting lease.Accounting
+	// Confirmed and RegionConfirmed sum the counted rows. Enforced also includes sites in fallback (E6).
+	Confirmed, Enforced units.WattHours
+	RegionConfirmed     []units.WattHours
+	// ShareCapacity sums the share limits of all sites that are not retired.
+	ShareCapacity units.WattHours
+}
+
+// Clone returns an independent copy.
+func (l *Ledger) Clone() Ledger {
+	clone := *l
+	clone.Rows, clone.RegionConfirmed = slices.Clone(l.Rows), slices.Clone(l.RegionConfirmed)
+	return clone
+}
+
+// GetDeficit returns the part of the active commitment that the enforced reserve does not cover.
+func (l *Ledger) GetDeficit() units.WattHours { return max(l.ActiveCommitment-l.Enforced, 0) }
+
+func (l *Ledger) addToTotals(row *Row, sign units.WattHours) {
+	l.Enforced += sign * row.Confirmed
+	if row.Counted {
+		l.Confirmed += sign * row.Confirmed
+		l.RegionConfirmed[row.Region] += sign * row.Confirmed
+	}
+}
+
+// updateRow applies update to one row and keeps the totals consistent with it.
+func (l *Ledger) updateRow(site units.SiteIndex, update func(*Row)) {
+	row := &l.Rows[site]
+	l.addToTotals(row, -1)
+	update(row)
+	l.addToTotals(row, 1)
+}
+
+// ValidateBase returns ErrCapacity if a battery of the given capacity cannot hold base.
+func ValidateBase(capacity, base units.WattHours) error {
+	if usable := GetUsableCapacity(capacity); base > usable {
+		return fmt.Errorf("%w: a floor of %d Wh exceeds the usable %d Wh (%d%% of capacity)", ErrCapacity, base, usable, usablePercent)
+	}
+	return nil
+}
+
+// AddSite appends a row. The caller has checked the floors with ValidateBase.
+func (l *Ledger) AddSite(region int, capacity, makerMinimum, clientReserve units.WattHours, version lease.Version) {
+	row := Row{Region: region, Capacity: capacity, MakerMinimum: makerMinimum, ClientReserve: clientReserve, FloorsVersion: version}
+	// A site that is added to a recovered cluster may have been a member of the lost one.
+	row.ActiveBase, row.AwaitsFloors = row.GetBase(), version.Epoch > lease.FirstEpoch
+	l.Rows = append(l.Rows, row)
+	l.ShareCapacity += row.GetShareLimit(l.Policy.Accounting)
+	for len(l.RegionConfirmed) <= region {
+		l.RegionConfirmed = append(l.RegionConfirmed, 0)
+	}
+}
+
+// Renew records anchor and reports whether it is newer than the row's.
+func (l *Ledger) Renew(site units.SiteIndex, anchor lease.Anchor) bool {
+	row := &l.Rows[site]
+	if row.State == Retired || row.AwaitsFloors || anchor.BootID == row.Anchor.BootID && anchor.Sequence <= row.Anchor.Sequence {
+		return false
+	}
+	row.State, row.Anchor = Leased, anchor
+	return true
+}
+
+// Expire stops counting a site, unless it was renewed after anchor (L4). The site keeps its share (E4).
+func (l *Ledger) Expire(site units.SiteIndex, anchor lease.Anchor, version lease.Version) {
+	l.updateRow(site, func(row *Row) {
+		if row.State == Leased && row.Anchor == anchor {
+			row.State, row.Counted, row.FloorsVersion = Expired, false, version
+		}
+	})
+}
+
+// Acknowledge applies a site's acknowledgement (E1, E2).
+func (l *Ledger) Acknowledge(site units.SiteIndex, ack Acknowledgement) {
+	l.updateRow(site, func(row *Row) { row.acknowledge(ack, l.ActiveAccounting) })
+}
+
+// IsChangedBy reports whether Acknowledge would change anything that the ledger counts.
+func (l *Ledger) IsChangedBy(site units.SiteIndex, ack Acknowledgement) bool {
+	before := &l.Rows[site]
+	after := *before
+	after.acknowledge(ack, l.ActiveAccounting)
+	return after.Confirmed != before.Confirmed || after.Counted != before.Counted ||
+		after.ActiveBase != before.ActiveBase || after.Acknowledged.Held != before.Acknowledged.Held
+}
+
+// SetShare saves a share. A raise is counted by Acknowledge (E1); a lowering is counted at once (E2, E3).
+func (l *Ledger) SetShare(site units.SiteIndex, share units.WattHours, version lease.Version) error {
+	row := &l.Rows[site]
+	isRaise := share > row.Granted
+	switch limit := row.GetShareLimit(l.Policy.Accounting); {
+	case row.State != Leased:
+		return fmt.Errorf("%w: site %d has no lease", ErrSiteState, site)
+	case isRaise && row.HasPendingBase():
+		// The share precedes the pending base, so the raise would take energy that is due to the client.
+		return fmt.Errorf("%w: site %d has a pending base", ErrSiteState, site)
+	case share < 0 || isRaise && share > limit:
+		return fmt.Errorf("%w: share %d Wh of site %d is outside [0, %d] Wh", ErrCapacity, share, site, limit)
+	case share < row.Confirmed && share >= limit:
+		// The excess over limit keeps the site from its base, and the contingency holds only as far as capacity allows (E6).
+		if err := l.checkCommitment(row, share); err != nil {
+			return err
+		}
+	case share < row.Confirmed:
+		if err := errors.Join(l.checkCommitment(row, share), l.checkContingency(row, share)); err != nil {
+			return err
+		}
+	}
+	l.updateRow(site, func(row *Row) {
+		row.Granted, row.Confirmed = share, min(row.Confirmed, share)
+		l.recordFloorChange(row, version)
+	})
+	return nil
+}
+
+// SetBase saves a site's own floors. A raise is pending until the site acknowledges the charge (E7).
+func (l *Ledger) SetBase(site units.SiteIndex, makerMinimum, clientReserve units.WattHours, version lease.Version) error {
+	row, base, accounting := &l.Rows[site], max(makerMinimum, clientReserve), l.Policy.Accounting
+	if err := ValidateBase(row.Capacity, base); err != nil {
+		return err
+	}
+	shareCapacity := l.ShareCapacity + accounting.GetShareOffset(row.GetBase()) - accounting.GetShareOffset(base)
+	if err := ValidateTarget(l.Policy.Commitment, shareCapacity); err != nil && shareCapacity < l.ShareCapacity {
+		return err
+	}
+	l.ShareCapacity = shareCapacity
+	row.MakerMinimum, row.ClientReserve = makerMinimum, clientReserve
+	row.ActiveBase = min(row.ActiveBase, row.GetBase())
+	l.recordFloorChange(row, version)
+	return nil
+}
+
+func (l *Ledger) recordFloorChange(row *Row, version lease.Version) {
+	row.FloorsVersion = version
+	row.Acknowledged.Held = min(row.Acknowledged.Held, row.GetFloors(l.Policy.Accounting).Total())
+}
+
+// Retire removes a site from every total, subject to E3 and E7. The site keeps its floors.
+func (l *Ledger) Retire(site units.SiteIndex) error {
+	if row := &l.Rows[site]; row.Confirmed > 0 {
+		if err := l.checkCommitment(row, 0); err != nil {
+			return err
+		}
+	}
+	shareCapacity := l.ShareCapacity - l.Rows[site].GetShareLimit(l.Policy.Accounting)
+	if err := ValidateTarget(l.Policy.Commitment, shareCapacity); err != nil {
+		return err
+	}
+	l.ShareCapacity = shareCapacity
+	l.updateRow(site, func(row *Row) { row.State, row.Confirmed, row.Counted = Retired, 0, false })
+	return nil
+}
+
+// getCountedDecrease returns the decrease of Ledger.Confirmed if the row's Confirmed fell to confirmed.
+func getCountedDecrease(row *Row, confirmed units.WattHours) units.WattHours {
+	if !row.Counted {
+		return 0
+	}
+	return row.Confirmed - confirmed
+}
+
+func (l *Ledger) checkCommitment(row *Row, confirmed units.WattHours) error {
+	if remaining := l.Confirmed - getCountedDecrease(row, confirmed); remaining < l.Policy.Commitment {
+		return fmt.Errorf("%w: %d Wh would remain of %d Wh", ErrCommitment, remaining, l.Policy.Commitment)
+	}
+	return nil
+}
+
+func (l *Ledger) checkContingency(row *Row, confirmed units.WattHours) error {
+	decrease := getCountedDecrease(row, confirmed)
+	isGivenUp := func(actual, required units.WattHours) bool { return actual >= required && actual-decrease < required }
+	total, outsideRegion := l.Policy.GetRequirement()
+	if isGivenUp(l.Confirmed, total) {
+		return fmt.Errorf("%w: the total would be below %d Wh", ErrContingency, total)
+	}
+	for region, regionConfirmed := range l.RegionConfirmed {
+		if region != row.Region && isGivenUp(l.Confirmed-regionConfirmed, outsideRegion) {
+			return fmt.Errorf("%w: the total outside region %d would be below %d Wh", ErrContingency, region, outsideRegion)
+		}
+	}
+	return nil
+}

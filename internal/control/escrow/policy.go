@@ -1,0 +1,135 @@
+package escrow
+
+import (
+	"fmt"
+	"math"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// ContingencyKind selects what loss of contact the leased reserve must survive (E6).
+type ContingencyKind uint8
+
+// Values of ContingencyKind.
+const (
+	ContingencyLargestRegion ContingencyKind = iota
+	ContingencyNone
+	ContingencyFixed
+)
+
+// Contingency is the standing reserve beyond the commitment.
+type Contingency struct {
+	Kind ContingencyKind
+	// Energy applies to ContingencyFixed.
+	Energy units.WattHours
+}
+
+// DefaultChurnMarginPercent is the ChurnMarginPercent of a new fleet.
+const DefaultChurnMarginPercent = 3
+
+// Policy holds the operator's settings for the fleet reserve.
+type Policy struct {
+	Commitment  units.WattHours
+	Accounting  lease.Accounting
+	Contingency Contingency
+	// ChurnMarginPercent, of the commitment, covers sites that are offline one by one. ContingencyNone omits it.
+	ChurnMarginPercent float64
+}
+
+// GetRequirement returns the confirmed reserve that the policy requires in total and outside every region.
+func (p Policy) GetRequirement() (total, outsideRegion units.WattHours) {
+	withMargin := p.Commitment + units.WattHours(math.Ceil(float64(p.Commitment)*p.ChurnMarginPercent/100))
+	switch p.Contingency.Kind {
+	case ContingencyLargestRegion:
+		return withMargin, withMargin
+	case ContingencyFixed:
+		return withMargin + p.Contingency.Energy, 0
+	default:
+		return p.Commitment, 0
+	}
+}
+
+// IsLoweredBy reports whether next can lower a reserve, so that it needs evidence (E5).
+func (p Policy) IsLoweredBy(next Policy) bool {
+	return next.Commitment < p.Commitment || next.Accounting != p.Accounting ||
+		next.ChurnMarginPercent < p.ChurnMarginPercent || next.Contingency.Energy < p.Contingency.Energy ||
+		next.Contingency.Kind != p.Contingency.Kind && p.Contingency.Kind != ContingencyNone
+}
+
+// SetPolicy saves a policy. A raised commitment and a new accounting mode are pending until Activate (E7).
+func (l *Ledger) SetPolicy(policy Policy, version lease.Version) error {
+	isNewMode := policy.Accounting != l.Policy.Accounting
+	shareCapacity := l.computeShareCapacity(policy.Accounting)
+	if isNewMode || policy.Commitment > l.Policy.Commitment || policy.Contingency.Energy > l.Policy.Contingency.Energy {
+		if err := ValidateTarget(policy.Commitment+policy.Contingency.Energy, shareCapacity); err != nil {
+			return err
+		}
+	}
+	l.Policy, l.ShareCapacity, l.ActiveCommitment = policy, shareCapacity, min(l.ActiveCommitment, policy.Commitment)
+	if isNewMode {
+		for site := range l.Rows {
+			l.recordFloorChange(&l.Rows[site], version)
+		}
+		if policy.Accounting == lease.Overlapping {
+			// Energy that is held above the base is also held above zero, so every Confirmed stays valid.
+			l.ActiveAccounting = lease.Overlapping
+		}
+	}
+	return nil
+}
+
+// ValidateTarget returns ErrCapacity if shareCapacity cannot hold a fleet reserve of target (E7).
+func ValidateTarget(target, shareCapacity units.WattHours) error {
+	if target > shareCapacity {
+		return fmt.Errorf("%w: a fleet reserve of %.3f MWh exceeds the %.3f MWh that the sites can hold",
+			ErrCapacity, target.MWh(), shareCapacity.MWh())
+	}
+	return nil
+}
+
+func (l *Ledger) computeShareCapacity(accounting lease.Accounting) (total units.WattHours) {
+	for site := range l.Rows {
+		if row := &l.Rows[site]; row.State != Retired {
+			total += row.GetShareLimit(accounting)
+		}
+	}
+	return total
+}
+
+// Activate advances the pending commitment and accounting mode. Call it at the end of each log entry.
+func (l *Ledger) Activate() {
+	if l.ActiveAccounting != l.Policy.Accounting {
+		l.activateAccounting()
+	}
+	l.ActiveCommitment = max(l.ActiveCommitment, min(l.Confirmed, l.Policy.Commitment))
+}
+
+func (l *Ledger) activateAccounting() {
+	recount := func(row *Row) units.WattHours {
+		return min(row.Confirmed, row.computeHeldShare(row.Acknowledged.Held, l.Policy.Accounting))
+	}
+	var total units.WattHours
+	for site := range l.Rows {
+		if row := &l.Rows[site]; row.Counted {
+			total += recount(row)
+		}
+	}
+	if total < l.Policy.Commitment {
+		return
+	}
+	l.ActiveAccounting = l.Policy.Accounting
+	for site := range units.SiteIndex(len(l.Rows)) {
+		l.updateRow(site, func(row *Row) { row.Confirmed = recount(row) })
+	}
+}
+
+// GetContingencyShortfall returns the confirmed energy that is missing for the policy's requirement, or 0 if it is met.
+func (l *Ledger) GetContingencyShortfall() units.WattHours {
+	total, outsideRegion := l.Policy.GetRequirement()
+	shortfall := max(total-l.Confirmed, 0)
+	for _, regionConfirmed := range l.RegionConfirmed {
+		shortfall = max(shortfall, outsideRegion-(l.Confirmed-regionConfirmed))
+	}
+	return shortfall
+}

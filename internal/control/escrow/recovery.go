@@ -1,0 +1,47 @@
+package escrow
+
+import (
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// StartEpoch prepares a ledger that may be older than the sites' envelopes. Nothing stays confirmed, and
+// no site is renewed before AdoptFloors.
+func (l *Ledger) StartEpoch(version lease.Version) {
+	for site := range units.SiteIndex(len(l.Rows)) {
+		l.updateRow(site, func(row *Row) {
+			if row.State == Leased {
+				row.State = Expired
+			}
+			row.Confirmed, row.Counted, row.Acknowledged = 0, false, Acknowledgement{}
+			row.Anchor, row.FloorsVersion, row.AwaitsFloors = lease.Anchor{}, version, true
+		})
+	}
+}
+
+// AdoptFloors raises a row that awaits them to the floors that the site enforces, so that its next
+// envelope lowers no floor and no total. A saved base above the site's is pending (E7).
+func (l *Ledger) AdoptFloors(site units.SiteIndex, enforced lease.Floors, version lease.Version) {
+	row, accounting := &l.Rows[site], l.Policy.Accounting
+	if !row.AwaitsFloors || row.State == Retired {
+		return
+	}
+	l.ShareCapacity -= row.GetShareLimit(accounting)
+	row.MakerMinimum = max(row.MakerMinimum, enforced.MakerMinimum)
+	row.ClientReserve = max(row.ClientReserve, enforced.ClientReserve)
+	row.Granted = max(row.Granted, enforced.Share)
+	if row.GetFloors(accounting).Total() < enforced.Total() { // The accounting modes differ.
+		row.Granted = enforced.Total() - accounting.GetShareOffset(row.GetBase())
+	}
+	row.ActiveBase, row.AwaitsFloors = enforced.Base(), false
+	l.ShareCapacity += row.GetShareLimit(accounting)
+	l.recordFloorChange(row, version)
+}
+
+// ComputeFloorsHolding returns the row's floors with the share that covers held, as far as capacity allows.
+// They stand for the unknown floors of a site that has restarted (S3).
+func (r *Row) ComputeFloorsHolding(held units.WattHours, accounting lease.Accounting) lease.Floors {
+	floors := r.GetFloors(accounting)
+	floors.Share = max(min(held-accounting.GetShareOffset(floors.Base()), r.GetShareLimit(accounting)), 0)
+	return floors
+}

@@ -1,0 +1,122 @@
+package fleet
+
+import (
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Effect lists what the caller must do after a command has been applied.
+type Effect struct {
+	// Updated lists the sites that have a new envelope, and Renewed those that have a newer anchor (L3).
+	Updated, Renewed []units.SiteIndex
+	// Dismissed lists the sites whose connections must close: they are retired, or their key is revoked or replaced.
+	Dismissed []units.SiteIndex
+	// Results holds the outcome of each decided request.
+	Results []*Result
+	// Undecided holds the requests that lower a reserve and had no evidence. They changed nothing.
+	Undecided []Lowering
+}
+
+// Lowering is a change that needs a contact check, and the sites that the check must reach.
+type Lowering struct {
+	Change Change
+	Sites  []units.SiteIndex
+}
+
+// transaction is the application of one command.
+type transaction struct {
+	*State
+	command *Command
+	term    uint64
+	effect  Effect
+}
+
+// Apply executes the command of the log entry at index and term. A part of a command that the rules
+// forbid is skipped, so a planner with outdated information cannot break a promise (E3).
+func (s *State) Apply(index, term uint64, command *Command) Effect {
+	s.Version.Index = index
+	t := transaction{State: s, command: command, term: term}
+	if command.Kind == KindDispatch {
+		s.Orders.advance(command)
+	}
+	t.applyLeases()
+	for index := range command.Requests {
+		t.applyRequest(&command.Requests[index])
+	}
+	t.applyAllocation()
+	t.applySetpoints()
+	t.applyPlans()
+	s.Ledger.Activate()
+	s.Audit.removeThrough(command.AuditedSequence)
+	return t.effect
+}
+
+// issueEnvelope gives a site's envelope the version of this entry.
+func (t *transaction) issueEnvelope(index units.SiteIndex) {
+	if site := &t.Sites[index]; site.Version != t.Version {
+		site.Version = t.Version
+		t.effect.Updated = append(t.effect.Updated, index)
+	}
+}
+
+func (t *transaction) issueAllEnvelopes() {
+	for index := range units.SiteIndex(len(t.Sites)) {
+		t.issueEnvelope(index)
+	}
+}
+
+func (t *transaction) applyLeases() {
+	for _, adoption := range t.command.Adoptions {
+		t.Ledger.AdoptFloors(adoption.Site, adoption.Value, t.Version)
+	}
+	for _, renewal := range t.command.Renewals {
+		if t.Ledger.Renew(renewal.Site, renewal.Value) {
+			t.effect.Renewed = append(t.effect.Renewed, renewal.Site)
+		}
+		t.Sites[renewal.Site].Anchor = renewal.Value
+		t.issueEnvelope(renewal.Site)
+	}
+	for _, ack := range t.command.Acknowledgements {
+		t.Ledger.Acknowledge(ack.Site, ack.Value)
+	}
+	for _, expiry := range t.command.Expiries {
+		t.Ledger.Expire(expiry.Site, expiry.Value, t.Version)
+	}
+}
+
+func (t *transaction) applyAllocation() {
+	command, rebalance := t.command, &t.Rebalance
+	isCurrentRebalance := rebalance.Running && command.RebalanceIndex == rebalance.Version.Index
+	if isCurrentRebalance && !rebalance.HasGoals {
+		rebalance.HasGoals = true
+		for index, goal := range command.Goals {
+			site := &t.Sites[index]
+			if site.Goal, site.AwaitsMove = goal, goal != t.Ledger.Rows[index].Granted; site.AwaitsMove {
+				rebalance.TotalCount++
+			}
+		}
+	}
+	for _, share := range command.Shares {
+		lacksEvidence := share.Value < t.Ledger.Rows[share.Site].Granted && (command.EvidenceTerm != t.term || t.AwaitsCommitment)
+		if lacksEvidence || t.Ledger.SetShare(share.Site, share.Value, t.Version) != nil {
+			continue
+		}
+		t.issueEnvelope(share.Site)
+		if site := &t.Sites[share.Site]; isCurrentRebalance && site.AwaitsMove {
+			site.AwaitsMove = false
+			rebalance.SavedCount++
+		}
+	}
+	if isCurrentRebalance && command.FinishesRebalance {
+		rebalance.Running, rebalance.FinishedAt = false, command.Time
+	}
+}
+
+func (t *transaction) applySetpoints() {
+	if t.command.IssuesAllEnvelopes {
+		t.issueAllEnvelopes()
+	}
+	for _, setpoint := range t.command.Setpoints {
+		t.Sites[setpoint.Site].Setpoint = setpoint.Value
+		t.issueEnvelope(setpoint.Site)
+	}
+}

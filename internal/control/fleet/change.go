@@ -1,0 +1,90 @@
+package fleet
+
+import (
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Change is one operator request. Exactly one operation is set. The control log stores it as JSON,
+// so field names are part of the disk format. The API validates syntax and ranges before submitting it.
+type Change struct {
+	// Key is the idempotency key (R3). A repeated key returns the first result.
+	Key string
+	// Actor is the name of the operator's token.
+	Actor string
+
+	AddSites    []SiteDefinition `json:",omitempty"`
+	RetireSite  string           `json:",omitempty"`
+	SetReserves []ReserveUpdate  `json:",omitempty"`
+	SetSettings *SettingsUpdate  `json:",omitempty"`
+	Rebalance   *RebalanceStart  `json:",omitempty"`
+	PlaceOrder  *OrderRequest    `json:",omitempty"`
+	Economics   *EconomicsUpdate `json:",omitempty"`
+	CancelOrder OrderID          `json:",omitempty"`
+
+	Tokens            *TokenUpdate      `json:",omitempty"`
+	EnrollmentTokens  *EnrollmentTokens `json:",omitempty"`
+	EnrollSite        *Enrollment       `json:",omitempty"`
+	RevokeCertificate string            `json:",omitempty"`
+}
+
+// IsDispatch reports whether the change places or cancels an order.
+func (c *Change) IsDispatch() bool { return c.PlaceOrder != nil || c.CancelOrder != 0 }
+
+// SiteDefinition describes a new site. One change adds all of its sites or none.
+type SiteDefinition struct {
+	ID, Region                            string
+	Capacity, MakerMinimum, ClientReserve units.WattHours
+	RatedPower                            units.Watts
+}
+
+// Amount is an energy, given directly or, if Percent is not zero, as a percentage of a site's capacity.
+type Amount struct {
+	Energy  units.WattHours `json:",omitempty"`
+	Percent float64         `json:",omitempty"`
+}
+
+// ReserveUpdate changes the floors of one site. A nil field keeps its value.
+type ReserveUpdate struct {
+	Site          string
+	ClientReserve *Amount `json:",omitempty"`
+	MakerMinimum  *Amount `json:",omitempty"`
+}
+
+// SettingsUpdate changes fleet settings. A nil field keeps its value.
+type SettingsUpdate struct {
+	Commitment         *units.WattHours    `json:",omitempty"`
+	Accounting         *lease.Accounting   `json:",omitempty"`
+	Contingency        *escrow.Contingency `json:",omitempty"`
+	ChurnMarginPercent *float64            `json:",omitempty"`
+	SplitFleetPercent  *float64            `json:",omitempty"`
+	SplitRegionPercent *float64            `json:",omitempty"`
+}
+
+// RebalanceStart sets the allocation weights of the named sites, if any, and starts a rebalance.
+type RebalanceStart struct {
+	Weights []SiteWeight `json:",omitempty"`
+}
+
+// SiteWeight is an operator's preference for placing reserve at a site. The default is 1.
+type SiteWeight struct {
+	Site   string
+	Weight float64
+}
+
+// Evidence is the result of a contact check that started after a lowering was requested (E5).
+type Evidence struct {
+	// Term is the Raft term of the check. Evidence in an entry of another term is void.
+	Term uint64
+	// Split describes the split that the check found. It is empty if there was none.
+	Split string `json:",omitempty"`
+	// Contacted lists, in ascending order, the sites of the request that answered the check.
+	Contacted []units.SiteIndex `json:",omitempty"`
+}
+
+// Request is a change as the leader proposes it.
+type Request struct {
+	Change   Change
+	Evidence *Evidence `json:",omitempty"`
+}

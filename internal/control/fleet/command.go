@@ -1,0 +1,69 @@
+package fleet
+
+import (
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Kind names the planner that produced a command.
+type Kind uint8
+
+// Values of Kind.
+const (
+	KindOperator Kind = iota
+	KindDispatch
+	KindLease
+	KindAllocation
+	KindCount
+)
+
+// SiteValue is one site's item in a command.
+type SiteValue[T any] struct {
+	Site  units.SiteIndex
+	Value T
+}
+
+// SiteValues is a list of items for distinct sites.
+type SiteValues[T any] []SiteValue[T]
+
+// Add appends an item.
+func (v *SiteValues[T]) Add(site units.SiteIndex, value T) {
+	*v = append(*v, SiteValue[T]{Site: site, Value: value})
+}
+
+// Command is one entry of the control log: a round for many sites, operator requests, or both.
+type Command struct {
+	Kind     Kind
+	Time     UnixMilli
+	Requests []Request
+
+	// Renewals set the anchors of envelopes. Expiries name the anchor whose lease has surely expired (L4).
+	Renewals, Expiries SiteValues[lease.Anchor]
+	Acknowledgements   SiteValues[escrow.Acknowledgement]
+	// Adoptions are the floors that sites enforce at their first renewal in a recovery epoch.
+	Adoptions SiteValues[lease.Floors]
+
+	// Shares are saved in order. A lowering needs EvidenceTerm to equal the entry's term (E5).
+	Shares       SiteValues[units.WattHours]
+	EvidenceTerm uint64
+	// Goals, by site index, and FinishesRebalance apply to the rebalance that was requested at RebalanceIndex.
+	RebalanceIndex    uint64
+	Goals             []units.WattHours
+	FinishesRebalance bool
+
+	// Setpoints lists the setpoints that change. IssuesAllEnvelopes gives the other sites this version too.
+	Setpoints          SiteValues[units.Watts]
+	IssuesAllEnvelopes bool
+	Plans              SiteValues[SavedPlan]
+	// RegionPower is each region's power before this command. Orders that the command closes record it.
+	RegionPower []units.Watts
+	// AuditedSequence is the newest change of State.Audit that the audit log is known to hold.
+	AuditedSequence uint64
+}
+
+// IsEmpty reports whether the command would change nothing.
+func (c *Command) IsEmpty() bool {
+	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) + len(c.Setpoints) + len(c.Plans)
+	return itemCount == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IssuesAllEnvelopes
+}

@@ -1,0 +1,215 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// UnixMilli is calendar time in milliseconds. It schedules orders and labels records; no safety rule uses it.
+type UnixMilli int64
+
+// Time converts the value to UTC.
+func (t UnixMilli) Time() time.Time { return time.UnixMilli(int64(t)).UTC() }
+
+// OrderID numbers orders from 1, in the order in which they were saved.
+type OrderID uint64
+
+// OrderState is the stage of an order.
+type OrderState string
+
+// Values of OrderState.
+const (
+	OrderScheduled OrderState = "scheduled"
+	OrderActive    OrderState = "active"
+	OrderReplaced  OrderState = "replaced"
+	OrderCancelled OrderState = "cancelled"
+	OrderCompleted OrderState = "completed"
+)
+
+const (
+	maxScheduledOrderCount = 1_000
+	maxClosedOrderCount    = 10_000
+	// reorderWindow is the number of closed orders that are searched for a client's newer order.
+	reorderWindow = 64
+)
+
+// OrderRequest asks for a summed battery power in the fleet or in one region.
+type OrderRequest struct {
+	// Region is empty for the fleet.
+	Region string `json:",omitempty"`
+	Power  units.Watts
+	// Start is zero for an immediate order.
+	Start UnixMilli `json:",omitempty"`
+	// Duration is zero for an order that lasts until it is replaced or cancelled.
+	Duration time.Duration `json:",omitempty"`
+	// Source and Sequence keep a client's delayed order from replacing its newer one.
+	Source   string `json:",omitempty"`
+	Sequence uint64 `json:",omitempty"`
+}
+
+// Order is a saved OrderRequest. Start is always set.
+type Order struct {
+	OrderRequest
+	ID      OrderID
+	Actor   string
+	Version lease.Version
+	State   OrderState
+	// Scope is the index of Region, or dispatch.FleetRegion.
+	Scope int
+	// ClosedAt and FinalPower are the time at which the order ended and the power that its scope then delivered.
+	ClosedAt   UnixMilli
+	FinalPower units.Watts
+}
+
+// GetEnd returns the time at which the order completes, or 0 if it has no duration.
+func (o *Order) GetEnd() UnixMilli {
+	if o.Duration == 0 {
+		return 0
+	}
+	return o.Start + UnixMilli(o.Duration.Milliseconds())
+}
+
+// OrderBook holds the scheduled and active orders by start time, and the newest closed ones by closing time.
+type OrderBook struct {
+	Open, Closed []Order
+	LastID       OrderID
+}
+
+// Find returns the order with the given ID, or nil.
+func (b *OrderBook) Find(id OrderID) *Order {
+	for _, orders := range [][]Order{b.Open, b.Closed} {
+		for index := len(orders) - 1; index >= 0; index-- {
+			if orders[index].ID == id {
+				return &orders[index]
+			}
+		}
+	}
+	return nil
+}
+
+// GetTargets returns the active orders as dispatch targets.
+func (b *OrderBook) GetTargets() (targets []dispatch.Target) {
+	for index := range b.Open {
+		if order := &b.Open[index]; order.State == OrderActive {
+			targets = append(targets, dispatch.Target{Region: order.Scope, Power: order.Power})
+		}
+	}
+	return targets
+}
+
+// GetNextTransition returns the earliest time at which an order starts or completes, or 0 if none will.
+func (b *OrderBook) GetNextTransition() (next UnixMilli) {
+	for index := range b.Open {
+		order := &b.Open[index]
+		transition := order.GetEnd()
+		if order.State == OrderScheduled {
+			transition = order.Start
+		}
+		if transition != 0 && (next == 0 || transition < next) {
+			next = transition
+		}
+	}
+	return next
+}
+
+func (b *OrderBook) getRecentlyClosed() []Order {
+	return b.Closed[max(len(b.Closed)-reorderWindow, 0):]
+}
+
+// closeOrders moves the open orders that match to Closed.
+func (b *OrderBook) closeOrders(command *Command, state OrderState, matches func(*Order) bool) {
+	b.Open = slices.DeleteFunc(b.Open, func(order Order) bool {
+		if !matches(&order) {
+			return false
+		}
+		for region, power := range command.RegionPower {
+			if order.State == OrderActive && (order.Scope == dispatch.FleetRegion || order.Scope == region) {
+				order.FinalPower += power
+			}
+		}
+		order.State, order.ClosedAt = state, command.Time
+		b.Closed = append(b.Closed[max(len(b.Closed)+1-maxClosedOrderCount, 0):], order)
+		return true
+	})
+}
+
+// advance starts and completes orders up to the command's time. A starting order replaces the active one of its scope.
+func (b *OrderBook) advance(command *Command) {
+	for {
+		index := slices.IndexFunc(b.Open, func(order Order) bool { return order.State == OrderScheduled })
+		if index < 0 || b.Open[index].Start > command.Time {
+			break
+		}
+		b.Open[index].State = OrderActive
+		started := b.Open[index]
+		b.closeOrders(command, OrderReplaced, func(order *Order) bool {
+			return order.State == OrderActive && order.Scope == started.Scope && order.ID != started.ID
+		})
+	}
+	b.closeOrders(command, OrderCompleted, func(order *Order) bool { return order.Duration != 0 && order.GetEnd() <= command.Time })
+}
+
+func (t *transaction) placeOrder(change *Change, result *Result) *Refusal {
+	book := &t.Orders
+	order := Order{OrderRequest: *change.PlaceOrder, Actor: change.Actor, Version: t.Version, State: OrderScheduled, Scope: dispatch.FleetRegion}
+	if order.Region != "" {
+		if order.Scope = slices.Index(t.Regions, order.Region); order.Scope < 0 {
+			return newRefusal(RefusedNotFound, "region %q does not exist", order.Region)
+		}
+	}
+	isImmediate := order.Start == 0
+	order.Start = cmp.Or(order.Start, t.command.Time)
+	if end := order.GetEnd(); end != 0 && end <= t.command.Time {
+		return newRefusal(RefusedInvalid, "the order ends at %s, which has passed", end.Time().Format(time.RFC3339))
+	}
+	if order.Start > t.command.Time && len(book.Open) >= maxScheduledOrderCount {
+		return newRefusal(RefusedCapacity, "%d orders are open, which is the limit", len(book.Open))
+	}
+	isNewer := func(other Order) bool {
+		// Start alone does not decide, because calendar time can step back.
+		hasStarted := other.State != OrderScheduled && other.State != OrderCancelled || other.Start <= max(order.Start, other.ClosedAt)
+		return other.Source == order.Source && other.Scope == order.Scope && other.Sequence > order.Sequence && hasStarted
+	}
+	isSuperseded := isImmediate && order.Source != "" &&
+		(slices.ContainsFunc(book.Open, isNewer) || slices.ContainsFunc(book.getRecentlyClosed(), isNewer))
+	book.LastID++
+	order.ID, result.Order = book.LastID, book.LastID
+	book.Open = append(book.Open, order)
+	slices.SortStableFunc(book.Open, func(a, b Order) int { return cmp.Compare(a.Start, b.Start) })
+	if isSuperseded {
+		book.closeOrders(t.command, OrderReplaced, func(open *Order) bool { return open.ID == order.ID })
+	}
+	book.advance(t.command)
+	return nil
+}
+
+func (t *transaction) cancelOrder(id OrderID, result *Result) *Refusal {
+	switch order := t.Orders.Find(id); {
+	case order == nil:
+		return newRefusal(RefusedNotFound, "order %d does not exist", id)
+	case order.ClosedAt != 0:
+		return newRefusal(RefusedConflict, "order %d is already %s", id, order.State)
+	}
+	result.Order = id
+	t.Orders.closeOrders(t.command, OrderCancelled, func(order *Order) bool { return order.ID == id })
+	return nil
+}
+
+// ProjectTargets returns the dispatch targets that would hold after command, without changing the state.
+// All requests of command must satisfy Change.IsDispatch.
+func (s *State) ProjectTargets(command *Command) []dispatch.Target {
+	book := OrderBook{Open: slices.Clone(s.Orders.Open), Closed: slices.Clone(s.Orders.getRecentlyClosed()), LastID: s.Orders.LastID}
+	projection := transaction{State: &State{Regions: s.Regions, Orders: book}, command: command}
+	projection.Orders.advance(command)
+	for index := range command.Requests {
+		if request := &command.Requests[index]; s.Results.Find(request.Change.Key) == nil {
+			projection.applyRequest(request)
+		}
+	}
+	return projection.Orders.GetTargets()
+}

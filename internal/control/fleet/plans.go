@@ -1,0 +1,56 @@
+package fleet
+
+import (
+	"zephra.example/zephra/internal/protocol/codec"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// SavedPlan is the part of a site's plan that its envelope needs, and that a new leader follows until it has replanned.
+type SavedPlan struct {
+	// Setpoint is the site's power without an order.
+	Setpoint               units.Watts
+	Demand, FallbackDemand lease.MeterLimit
+	// IsOverridden suspends Demand, for an order that cannot be met otherwise.
+	IsOverridden bool
+}
+
+func codePlan(coder *codec.Codec, plan *SavedPlan) {
+	codec.Int(coder, &plan.Setpoint)
+	for _, limit := range []*lease.MeterLimit{&plan.Demand, &plan.FallbackDemand} {
+		codec.Bool(coder, &limit.IsSet)
+		codec.Int(coder, &limit.Power)
+	}
+	codec.Bool(coder, &plan.IsOverridden)
+}
+
+// GetPlan returns the saved plan of a site. It is zero for a site without one.
+func (s *State) GetPlan(site units.SiteIndex) SavedPlan {
+	if int(site) < len(s.Plans) {
+		return s.Plans[site]
+	}
+	return SavedPlan{}
+}
+
+func (s *State) getMeterLimits(site units.SiteIndex) (limits lease.MeterLimits) {
+	if int(site) < len(s.Economics.Terms) {
+		limits.Import, limits.Export = s.Economics.Terms[site].Import, s.Economics.Terms[site].Export
+	}
+	if int(site) < len(s.Plans) {
+		plan := &s.Plans[site]
+		if limits.FallbackDemand = plan.FallbackDemand; !plan.IsOverridden {
+			limits.Demand = plan.Demand
+		}
+	}
+	return limits
+}
+
+func (t *transaction) applyPlans() {
+	for _, plan := range t.command.Plans {
+		t.Plans = append(t.Plans, make([]SavedPlan, len(t.Sites)-len(t.Plans))...)
+		previous := t.getMeterLimits(plan.Site)
+		if t.Plans[plan.Site] = plan.Value; t.getMeterLimits(plan.Site) != previous {
+			t.issueEnvelope(plan.Site)
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// StartEpoch turns a backup, or the state of a surviving replica, into the initial state of a recovered
+// cluster. Any later change is lost, so it cancels the open orders, which may have been cancelled since,
+// and suspends share lowerings, because the commitment may have been raised since.
+func (s *State) StartEpoch(epoch uint64, now UnixMilli) {
+	s.Version.Epoch, s.AwaitsCommitment = epoch, true
+	s.Ledger.StartEpoch(s.Version)
+	s.Orders.closeOrders(&Command{Time: now}, OrderCancelled, func(*Order) bool { return true })
+	if s.Rebalance.Running {
+		s.Rebalance.Running, s.Rebalance.FinishedAt = false, now
+	}
+	for index := range s.Credentials {
+		s.Credentials[index].TokenHash = "" // A lost entry may have used or revoked the token.
+	}
+	for index := range s.Sites {
+		s.Sites[index].Setpoint = 0
+	}
+}
+
+// RevokeTokensExcept revokes each saved or configured API token whose name is not in keptNames, and returns their names.
+func (s *State) RevokeTokensExcept(keptNames []string, configured Tokens) (revokedNames []string, err error) {
+	tokens := slices.Clone(s.Tokens.MergeConfigured(configured))
+	for _, name := range keptNames {
+		if index := tokens.FindName(name); index < 0 || tokens[index].IsRevoked {
+			return nil, fmt.Errorf("cannot keep token %q: the recovered data has no valid token of that name", name)
+		}
+	}
+	for index, token := range tokens {
+		if !token.IsRevoked && !slices.Contains(keptNames, token.Name) {
+			tokens[index].IsRevoked, revokedNames = true, append(revokedNames, token.Name)
+		}
+	}
+	s.Tokens = tokens
+	return revokedNames, nil
+}
+
+// RevokeSiteKeys revokes the certificates of siteIDs in a state that no cluster runs yet.
+func (s *State) RevokeSiteKeys(siteIDs []string) error {
+	var unknownIDs []string
+	for _, id := range siteIDs {
+		if index, exists := s.FindSite(id); exists {
+			*s.editCredential(index) = SiteCredential{SiteKey: SiteKey{IsRevoked: true}}
+		} else {
+			unknownIDs = append(unknownIDs, id)
+		}
+	}
+	if len(unknownIDs) > 0 {
+		return fmt.Errorf("cannot revoke sites %q: the recovered data does not contain them", unknownIDs)
+	}
+	return nil
+}
+
+// ReserveSiteIndexes adds retired sites until there are siteCount. A survivor's telemetry can be newer
+// than its control state, and a site that took one of those indexes would show another site's readings.
+func (s *State) ReserveSiteIndexes(siteCount int) {
+	for index := len(s.Sites); index < siteCount; index++ {
+		definition := SiteDefinition{ID: fmt.Sprintf("lost-%v-%d", s.Version, index), Region: "lost", Capacity: units.KilowattHour, RatedPower: 1}
+		if len(s.Regions) > 0 {
+			definition.Region = s.Regions[0]
+		}
+		t := transaction{State: s, command: &Command{}}
+		if t.addSites([]SiteDefinition{definition}, &Result{}) == nil {
+			t.retireSite(definition.ID, nil)
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package fleet
+
+import (
+	"bytes"
+	"encoding/json"
+	"hash/fnv"
+	"slices"
+	"strings"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// ComputeDigest returns the hash that Result.Digest holds for this change.
+func (c *Change) ComputeDigest() (uint64, error) {
+	encoded, err := json.Marshal(c)
+	if err != nil {
+		return 0, err
+	}
+	// Invalid UTF-8 is encoded as this escape, but the character that replicas decode from it is encoded literally.
+	if bytes.Contains(encoded, []byte(`\ufffd`)) {
+		encoded = []byte(strings.NewReplacer(`\\`, `\\`, `\ufffd`, "\ufffd").Replace(string(encoded)))
+	}
+	hash := fnv.New64a()
+	hash.Write(append(encoded, '\n'))
+	return hash.Sum64(), nil
+}
+
+func (t *transaction) applyRequest(request *Request) {
+	change := &request.Change
+	digest, _ := change.ComputeDigest() // The change was encoded as JSON before it entered the log.
+	result := &Result{Key: change.Key, Digest: digest, Version: t.Version, Time: t.command.Time}
+	switch saved := t.Results.Find(change.Key); {
+	case saved != nil && saved.Digest == digest:
+		result = saved
+	case saved != nil:
+		result.Refusal = newRefusal(RefusedConflict, "idempotency key %q was used for a different change", change.Key)
+		t.Audit.addChange(change, result)
+	default:
+		sites, isLowering := t.classifyChange(change)
+		if isLowering && (request.Evidence == nil || request.Evidence.Term != t.term) {
+			t.effect.Undecided = append(t.effect.Undecided, Lowering{Change: *change, Sites: sites})
+			return
+		}
+		result.Operation, result.Refusal = t.executeChange(change, request.Evidence, result)
+		t.Results.add(result)
+		t.Audit.addChange(change, result)
+	}
+	t.effect.Results = append(t.effect.Results, result)
+}
+
+// classifyChange reports whether a change needs evidence in the present state (E5), and for which sites.
+func (t *transaction) classifyChange(change *Change) (sites []units.SiteIndex, isLowering bool) {
+	for _, update := range change.SetReserves {
+		if index, refusal := t.findActiveSite(update.Site); refusal == nil {
+			sites = append(sites, index)
+			_, _, isSiteLowered := update.resolveFloors(&t.Ledger.Rows[index])
+			isLowering = isLowering || isSiteLowered
+		}
+	}
+	if index, exists := t.FindSite(change.RetireSite); exists && t.Ledger.Rows[index].State == escrow.Leased {
+		return []units.SiteIndex{index}, true
+	}
+	if change.SetSettings != nil {
+		_, _, isLowering = t.resolveSettings(change.SetSettings)
+	}
+	return sites, isLowering
+}
+
+// executeChange applies a change. evidence is valid whenever classifyChange reported a lowering.
+func (t *transaction) executeChange(change *Change, evidence *Evidence, result *Result) (Operation, *Refusal) {
+	switch {
+	case change.PlaceOrder != nil:
+		return OperationPlaceOrder, t.placeOrder(change, result)
+	case change.CancelOrder != 0:
+		return OperationCancelOrder, t.cancelOrder(change.CancelOrder, result)
+	case len(change.SetReserves) > 0:
+		return OperationSetReserves, t.setReserves(change.SetReserves, evidence, result)
+	case len(change.AddSites) > 0:
+		return OperationAddSites, t.addSites(change.AddSites, result)
+	case change.RetireSite != "":
+		return OperationRetireSite, t.retireSite(change.RetireSite, evidence)
+	case change.SetSettings != nil:
+		return OperationSetSettings, t.setSettings(change.SetSettings, evidence)
+	case change.Economics != nil:
+		return t.updateEconomics(change.Economics, result)
+	case change.Tokens != nil:
+		return t.updateTokens(change.Tokens)
+	case change.EnrollmentTokens != nil:
+		return OperationCreateEnrollmentTokens, t.createEnrollmentTokens(change.EnrollmentTokens)
+	case change.EnrollSite != nil:
+		return OperationEnrollSite, t.enrollSite(change.EnrollSite)
+	case change.RevokeCertificate != "":
+		return OperationRevokeCertificate, t.revokeCertificate(change.RevokeCertificate)
+	case change.Rebalance != nil:
+		return OperationRebalance, t.startRebalance(change.Rebalance.Weights)
+	default:
+		return "", newRefusal(RefusedInvalid, "the change has no operation")
+	}
+}
+
+// checkEvidence returns the reason why evidence does not permit a lowering at sites, or nil.
+func (t *transaction) checkEvidence(evidence *Evidence, sites ...units.SiteIndex) *Refusal {
+	if evidence.Split != "" {
+		return newRefusal(RefusedSplit, "no reserve is lowered while the fleet is split: %s", evidence.Split)
+	}
+	for _, index := range sites {
+		// A site that never had a lease enforces no floor yet.
+		if _, isContacted := slices.BinarySearch(evidence.Contacted, index); !isContacted && t.Ledger.Rows[index].State != escrow.NeverLeased {
+			return newRefusal(RefusedNoContact, "site %q did not answer the contact check that a lowering needs", t.Sites[index].ID)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// RefusalCode classifies a refusal.
+type RefusalCode string
+
+// Values of RefusalCode.
+const (
+	RefusedSplit      RefusalCode = "split"
+	RefusedNoContact  RefusalCode = "no_contact"
+	RefusedCapacity   RefusalCode = "capacity"
+	RefusedCommitment RefusalCode = "commitment"
+	RefusedNotFound   RefusalCode = "not_found"
+	RefusedConflict   RefusalCode = "conflict"
+	RefusedInvalid    RefusalCode = "invalid"
+)
+
+// Refusal is the reason why a change, or one site's part of it, was not saved.
+type Refusal struct {
+	// Site is empty if the refusal concerns no single site.
+	Site   string
+	Code   RefusalCode
+	Reason string
+}
+
+func newRefusal(code RefusalCode, format string, arguments ...any) *Refusal {
+	return &Refusal{Code: code, Reason: fmt.Sprintf(format, arguments...)}
+}
+
+// convertLedgerError returns nil for a nil error.
+func convertLedgerError(err error) *Refusal {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, escrow.ErrCapacity):
+		return newRefusal(RefusedCapacity, "%v", err)
+	default:
+		return newRefusal(RefusedCommitment, "%v", err)
+	}
+}
+
+// Result is the saved outcome of a change.
+type Result struct {
+	Key string
+	// Digest is a hash of the change. It detects the reuse of Key for another change.
+	Digest  uint64
+	Version lease.Version
+	Time    UnixMilli
+	// Refusal is set if nothing was saved.
+	Refusal *Refusal
+	// SiteRefusals lists the refused sites of a change that is decided site by site.
+	SiteRefusals []Refusal
+	// Sites lists the sites that the change added, or whose floors it saved.
+	Sites []units.SiteIndex
+	// Order is the order that the change placed or cancelled.
+	Order OrderID
+	// Operation is the name of the change's operation, such as "place_order".
+	Operation Operation
+}
+
+// Operation names the kind of a change.
+type Operation string
+
+// Values of Operation.
+const (
+	OperationAddSites    Operation = "add_sites"
+	OperationRetireSite  Operation = "retire_site"
+	OperationSetReserves Operation = "set_reserves"
+	OperationSetSettings Operation = "set_settings"
+	OperationRebalance   Operation = "rebalance"
+	OperationPlaceOrder  Operation = "place_order"
+	OperationCancelOrder Operation = "cancel_order"
+)
+
+const (
+	// maxResultCount and maxResultSiteCount bound the results kept for idempotency, and the sites that they list.
+	maxResultCount     = 100_000
+	maxResultSiteCount = 2_000_000
+)
+
+// ResultLog holds the newest results, oldest first.
+type ResultLog struct {
+	Results []*Result
+
+	byKey     map[string]*Result
+	siteCount int
+}
+
+// Find returns the result saved under key, or nil. The caller must not modify it.
+func (l *ResultLog) Find(key string) *Result { return l.byKey[key] }
+
+func (l *ResultLog) add(result *Result) {
+	if l.byKey == nil {
+		l.byKey = map[string]*Result{}
+	}
+	l.Results, l.byKey[result.Key] = append(l.Results, result), result
+	l.siteCount += len(result.Sites) + len(result.SiteRefusals)
+	for len(l.Results) > maxResultCount || l.siteCount > maxResultSiteCount {
+		oldest := l.Results[0]
+		l.Results[0], l.Results = nil, l.Results[1:]
+		l.siteCount -= len(oldest.Sites) + len(oldest.SiteRefusals)
+		delete(l.byKey, oldest.Key)
+	}
+}

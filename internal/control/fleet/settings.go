@@ -1,0 +1,42 @@
+package fleet
+
+import "zephra.example/zephra/internal/control/escrow"
+
+func assignIfSet[T any](target, value *T) {
+	if value != nil {
+		*target = *value
+	}
+}
+
+// resolveSettings returns the settings after update. Raising a split threshold counts as a lowering,
+// because it would otherwise end a split by definition.
+func (t *transaction) resolveSettings(update *SettingsUpdate) (policy escrow.Policy, split SplitThresholds, isLowering bool) {
+	policy, split = t.Ledger.Policy, t.Split
+	assignIfSet(&policy.Commitment, update.Commitment)
+	assignIfSet(&policy.Accounting, update.Accounting)
+	assignIfSet(&policy.Contingency, update.Contingency)
+	assignIfSet(&policy.ChurnMarginPercent, update.ChurnMarginPercent)
+	assignIfSet(&split.FleetPercent, update.SplitFleetPercent)
+	assignIfSet(&split.RegionPercent, update.SplitRegionPercent)
+	isLowering = t.Ledger.Policy.IsLoweredBy(policy) || split.FleetPercent > t.Split.FleetPercent || split.RegionPercent > t.Split.RegionPercent
+	// After a recovery, any commitment may be below the lost one.
+	return policy, split, isLowering || t.AwaitsCommitment && update.Commitment != nil
+}
+
+func (t *transaction) setSettings(update *SettingsUpdate, evidence *Evidence) *Refusal {
+	policy, split, isLowering := t.resolveSettings(update)
+	if isLowering {
+		if refusal := t.checkEvidence(evidence); refusal != nil {
+			return refusal
+		}
+	}
+	isNewMode := policy.Accounting != t.Ledger.Policy.Accounting
+	if err := t.Ledger.SetPolicy(policy, t.Version); err != nil {
+		return convertLedgerError(err)
+	}
+	t.Split, t.AwaitsCommitment = split, t.AwaitsCommitment && update.Commitment == nil
+	if isNewMode {
+		t.issueAllEnvelopes()
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package fleet
+
+import (
+	"math"
+	"slices"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Limits of a fleet. Retired sites count toward MaxSiteCount.
+const (
+	MaxSiteCount   = 1_000_000
+	MaxRegionCount = 256
+)
+
+func (t *transaction) findActiveSite(id string) (units.SiteIndex, *Refusal) {
+	index, exists := t.FindSite(id)
+	switch {
+	case !exists:
+		return 0, newRefusal(RefusedNotFound, "site %q does not exist", id)
+	case t.Ledger.Rows[index].State == escrow.Retired:
+		return 0, newRefusal(RefusedConflict, "site %q is retired", id)
+	default:
+		return index, nil
+	}
+}
+
+// checkUniqueSites refuses a request that names a site twice.
+func checkUniqueSites[T any](items []T, getID func(T) string) *Refusal {
+	seen := make(map[string]bool, len(items))
+	for _, item := range items {
+		id := getID(item)
+		if seen[id] {
+			return newRefusal(RefusedInvalid, "the request names site %q twice", id)
+		}
+		seen[id] = true
+	}
+	return nil
+}
+
+func (t *transaction) addSites(definitions []SiteDefinition, result *Result) *Refusal {
+	if refusal := checkUniqueSites(definitions, func(d SiteDefinition) string { return d.ID }); refusal != nil {
+		return refusal
+	}
+	if count := len(t.Sites) + len(definitions); count > MaxSiteCount {
+		return newRefusal(RefusedInvalid, "%d sites exceed the limit of %d", count, MaxSiteCount)
+	}
+	regions := slices.Clone(t.Regions)
+	for _, definition := range definitions {
+		if _, exists := t.FindSite(definition.ID); exists {
+			return newRefusal(RefusedConflict, "site %q already exists or was retired; IDs are not reused", definition.ID)
+		}
+		if err := escrow.ValidateBase(definition.Capacity, max(definition.MakerMinimum, definition.ClientReserve)); err != nil {
+			return newRefusal(RefusedCapacity, "site %q: %v", definition.ID, err)
+		}
+		if !slices.Contains(regions, definition.Region) {
+			if regions = append(regions, definition.Region); len(regions) > MaxRegionCount {
+				return newRefusal(RefusedInvalid, "region %q exceeds the limit of %d regions", definition.Region, MaxRegionCount)
+			}
+		}
+	}
+	t.Regions = regions
+	for _, definition := range definitions {
+		index := units.SiteIndex(len(t.Sites))
+		t.siteIndexes[definition.ID] = index
+		t.Sites = append(t.Sites, Site{ID: definition.ID, RatedPower: definition.RatedPower, Weight: 1})
+		t.Ledger.AddSite(slices.Index(regions, definition.Region), definition.Capacity, definition.MakerMinimum, definition.ClientReserve, t.Version)
+		result.Sites = append(result.Sites, index)
+	}
+	return nil
+}
+
+func (t *transaction) retireSite(id string, evidence *Evidence) *Refusal {
+	index, refusal := t.findActiveSite(id)
+	if refusal == nil && t.Ledger.Rows[index].State == escrow.Leased {
+		refusal = t.checkEvidence(evidence, index)
+	}
+	if refusal != nil {
+		return refusal
+	}
+	if refusal = convertLedgerError(t.Ledger.Retire(index)); refusal != nil {
+		refusal.Reason += "; first lower the commitment, or move the share by a rebalance with weight 0 for this site"
+		return refusal
+	}
+	t.effect.Dismissed = append(t.effect.Dismissed, index)
+	return nil
+}
+
+func (a *Amount) resolveEnergy(capacity, current units.WattHours) units.WattHours {
+	switch {
+	case a == nil:
+		return current
+	case a.Percent != 0:
+		return units.WattHours(math.Round(float64(capacity) * a.Percent / 100))
+	default:
+		return a.Energy
+	}
+}
+
+func (u ReserveUpdate) resolveFloors(row *escrow.Row) (makerMinimum, clientReserve units.WattHours, isLowering bool) {
+	makerMinimum = u.MakerMinimum.resolveEnergy(row.Capacity, row.MakerMinimum)
+	clientReserve = u.ClientReserve.resolveEnergy(row.Capacity, row.ClientReserve)
+	return makerMinimum, clientReserve, makerMinimum < row.MakerMinimum || clientReserve < row.ClientReserve
+}
+
+// setReserves decides each site by itself (E5). It returns a refusal only if every site was refused.
+func (t *transaction) setReserves(updates []ReserveUpdate, evidence *Evidence, result *Result) *Refusal {
+	if refusal := checkUniqueSites(updates, func(u ReserveUpdate) string { return u.Site }); refusal != nil {
+		return refusal
+	}
+	for _, update := range updates {
+		if refusal := t.setReserve(update, evidence, result); refusal != nil {
+			refusal.Site = update.Site
+			result.SiteRefusals = append(result.SiteRefusals, *refusal)
+		}
+	}
+	if len(result.Sites) == 0 {
+		return &result.SiteRefusals[0]
+	}
+	return nil
+}
+
+func (t *transaction) setReserve(update ReserveUpdate, evidence *Evidence, result *Result) *Refusal {
+	index, refusal := t.findActiveSite(update.Site)
+	if refusal != nil {
+		return refusal
+	}
+	makerMinimum, clientReserve, isLowering := update.resolveFloors(&t.Ledger.Rows[index])
+	if isLowering {
+		if refusal = t.checkEvidence(evidence, index); refusal != nil {
+			return refusal
+		}
+	}
+	if err := t.Ledger.SetBase(index, makerMinimum, clientReserve, t.Version); err != nil {
+		return convertLedgerError(err)
+	}
+	t.issueEnvelope(index)
+	result.Sites = append(result.Sites, index)
+	return nil
+}
+
+func (t *transaction) startRebalance(weights []SiteWeight) *Refusal {
+	for _, weight := range weights {
+		if _, refusal := t.findActiveSite(weight.Site); refusal != nil {
+			return refusal
+		}
+	}
+	for _, weight := range weights {
+		t.Sites[t.siteIndexes[weight.Site]].Weight = weight.Weight
+	}
+	t.Rebalance = Rebalance{Version: t.Version, Running: true, StartedAt: t.command.Time}
+	return nil
+}

@@ -1,0 +1,96 @@
+// Package fleet implements the replicated state machine of the control log: sites, settings, orders
+// and the escrow ledger. Every replica applies the same commands and derives the same envelopes.
+package fleet
+
+import (
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Site holds what the center saves about a site besides its ledger row.
+type Site struct {
+	ID         string
+	RatedPower units.Watts
+	Weight     float64
+	// Goal is the site's share at the end of the newest rebalance. AwaitsMove is set until that rebalance first changes the share.
+	Goal       units.WattHours
+	AwaitsMove bool
+	// Version, Anchor and Setpoint belong to the site's newest envelope.
+	Version  lease.Version
+	Anchor   lease.Anchor
+	Setpoint units.Watts
+}
+
+// SplitThresholds are the percentages of silent sites above which the fleet is split (E5).
+type SplitThresholds struct {
+	FleetPercent, RegionPercent float64
+}
+
+// Rebalance is the progress of the newest rebalance.
+type Rebalance struct {
+	// Version is that of the request. It is zero if there has been none.
+	Version lease.Version
+	Running bool
+	// HasGoals is false between the request and the entry that saves the goals.
+	HasGoals bool
+	// SavedCount of the TotalCount sites whose share must move have had a share change saved.
+	SavedCount, TotalCount int
+	StartedAt, FinishedAt  UnixMilli
+}
+
+// State is the replicated state. Fields are exported for reading and snapshots; only Apply changes them.
+type State struct {
+	// Version holds the recovery epoch and the applied log index.
+	Version lease.Version
+	Ledger  escrow.Ledger
+	// Sites is indexed like Ledger.Rows, and Regions by Row.Region.
+	Sites     []Site
+	Regions   []string
+	Split     SplitThresholds
+	Orders    OrderBook
+	Rebalance Rebalance
+	Results   ResultLog
+	Economics Economics
+	// Plans is indexed by site. It is empty until a site has a plan.
+	Plans []SavedPlan
+	// AwaitsCommitment is set from StartEpoch until an operator sets the commitment. No share is lowered meanwhile.
+	AwaitsCommitment bool
+	// Credentials is indexed by site, and may be shorter than Sites.
+	Credentials []SiteCredential
+	Tokens      Tokens
+	Audit       AuditOutbox
+
+	siteIndexes map[string]units.SiteIndex
+}
+
+// NewState returns the state of a new cluster, with default settings and no sites.
+func NewState() *State {
+	return &State{
+		Version:     lease.Version{Epoch: lease.FirstEpoch},
+		Ledger:      escrow.Ledger{Policy: escrow.Policy{ChurnMarginPercent: escrow.DefaultChurnMarginPercent}},
+		Split:       SplitThresholds{FleetPercent: 10, RegionPercent: 50},
+		siteIndexes: map[string]units.SiteIndex{},
+	}
+}
+
+// FindSite returns the index of the site with the given ID, which may be retired.
+func (s *State) FindSite(id string) (units.SiteIndex, bool) {
+	index, exists := s.siteIndexes[id]
+	return index, exists
+}
+
+// GetFloors returns a site's saved floors.
+func (s *State) GetFloors(index units.SiteIndex) lease.Floors {
+	return s.Ledger.Rows[index].GetFloors(s.Ledger.Policy.Accounting)
+}
+
+// GetEnvelope returns a site's newest envelope. It returns false for a site without a lease.
+func (s *State) GetEnvelope(cluster lease.ClusterID, index units.SiteIndex) (lease.Envelope, bool) {
+	site := &s.Sites[index]
+	rated := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}
+	return lease.Envelope{
+		ClusterID: cluster, Version: site.Version, Anchor: site.Anchor, Duration: lease.Duration,
+		Floors: s.GetFloors(index), Power: rated, Setpoint: site.Setpoint, FallbackPower: rated, Meter: s.getMeterLimits(index),
+	}, s.Ledger.Rows[index].State == escrow.Leased
+}

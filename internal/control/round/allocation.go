@@ -1,0 +1,150 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/allocator"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+const (
+	// allocationStartDelay lets the sites of a failed leader reconnect before a new leader places shares.
+	allocationStartDelay = 1500 * time.Millisecond
+	// reconnectTimeout bounds a new leader's wait for silent sites before it saves goals, which leave such sites unchanged.
+	// Some sites are always silent, so the longer wait applies only while the fleet is split.
+	reconnectTimeout          = 3 * time.Second
+	splitReconnectTimeout     = 10 * time.Second
+	minAllocationInterval     = 200 * time.Millisecond
+	allocationIntervalPerSite = 10 * time.Microsecond
+	// rebalanceIntervalPerSite replaces allocationIntervalPerSite during a rebalance.
+	rebalanceIntervalPerSite = 5 * time.Microsecond
+)
+
+type allocationState struct {
+	nextAt, electedAt units.Instant
+	// check is the contact check for the next lowerings. Its firstToken is 0 if none was started.
+	check contactCheck
+	sites []allocator.Site
+	// chargeEffects is by region. It lacks the regions that were added since the last allocation.
+	chargeEffects []allocator.ChargeEffect
+}
+
+// planAllocation takes one step of "raise, confirm, lower" (E3).
+func (l *leader) planAllocation(view *View) *fleet.Command {
+	command, state, rebalance := newCommand(fleet.KindAllocation, view), &l.allocation, &l.State.Rebalance
+	isRebalancing := rebalance.Running && (rebalance.HasGoals || !l.awaitsReconnects(view))
+	needsGoals := isRebalancing && !rebalance.HasGoals
+	if view.Now < state.nextAt && !needsGoals {
+		return command
+	}
+	intervalPerSite := allocationIntervalPerSite
+	if isRebalancing {
+		intervalPerSite = rebalanceIntervalPerSite
+	}
+	state.nextAt = view.Now.Add(l.scaleBySiteCount(minAllocationInterval, intervalPerSite))
+	policy := l.State.Ledger.Policy
+	requirement := allocator.Requirement{RegionCount: len(l.State.Regions), Commitment: policy.Commitment, IsSplit: view.FindSplit() != ""}
+	requirement.Total, requirement.OutsideRegion = policy.GetRequirement()
+	sites := l.describeShares(view, requirement.IsSplit)
+	state.chargeEffects = allocator.ComputeChargeEffects(sites, requirement)
+	if isRebalancing {
+		command.RebalanceIndex = rebalance.Version.Index
+	}
+	if needsGoals {
+		command.Goals = allocator.ComputeGoals(sites, requirement)
+		for index, goal := range command.Goals {
+			sites[index].Goal = goal
+		}
+	}
+	for _, raise := range allocator.PlanRaises(sites, requirement, isRebalancing) {
+		command.Shares.Add(raise.Site, raise.Share)
+		sites[raise.Site].Granted, sites[raise.Site].State = raise.Share, allocator.Frozen
+	}
+	switch {
+	case needsGoals:
+		state.check = l.checks.startCheck() // The rebalance has requested its lowerings.
+	case len(allocator.PlanLowerings(sites, requirement, isRebalancing)) > 0:
+		l.planLowerings(view, requirement, isRebalancing, command)
+	default:
+		state.check = contactCheck{}
+		command.FinishesRebalance = isRebalancing && len(command.Shares) == 0 && !slices.ContainsFunc(sites, func(site allocator.Site) bool {
+			return site.State == allocator.Active && site.CanRaise && site.Confirmed < min(site.Granted, site.Present) // Charging may take hours (E7).
+		})
+	}
+	return command
+}
+
+// awaitsReconnects reports whether this leader is new and a counted site is silent.
+func (l *leader) awaitsReconnects(view *View) bool {
+	for index := range view.Records {
+		if l.State.Ledger.Rows[index].Counted && !view.Records[index].IsReachable(view.Now) {
+			elapsed := view.Now.Sub(l.allocation.electedAt)
+			return elapsed < reconnectTimeout || elapsed < splitReconnectTimeout && view.FindSplit() != ""
+		}
+	}
+	return false
+}
+
+// planLowerings adds the lowerings that the allocator's contact check permits, or starts that check (E5).
+func (l *leader) planLowerings(view *View, requirement allocator.Requirement, isRebalancing bool, command *fleet.Command) {
+	state := &l.allocation
+	switch {
+	case l.State.AwaitsCommitment || requirement.IsSplit:
+		state.check = contactCheck{}
+	case state.check.firstToken == 0 || state.check.getAge(view.Now) > checkTimeout:
+		state.check = l.checks.startCheck()
+	case l.checks.findSplit(state.check, view) == "":
+		for index := range state.sites {
+			if site := &state.sites[index]; site.State == allocator.Active && !l.checks.hasAnswered(state.check, &view.Records[index]) {
+				site.State = allocator.Frozen
+			}
+		}
+		for _, lowering := range allocator.PlanLowerings(state.sites, requirement, isRebalancing) {
+			command.Shares.Add(lowering.Site, lowering.Share)
+		}
+		command.EvidenceTerm, state.check = l.term, contactCheck{}
+	}
+}
+
+// preferCharging makes a responsive site charge for the reserve with the power that orders leave free.
+// A smaller total alone overrides no plan and buys no energy: under a fleet order it comes from other regions.
+func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site *dispatch.Site) {
+	effects := l.allocation.chargeEffects
+	if site.Region >= len(effects) || effects[site.Region] == allocator.NoEffect ||
+		effects[site.Region] == allocator.ReducesTotal && (!hasFleetOrder || site.Offer != nil) {
+		return
+	}
+	if row := &l.State.Ledger.Rows[index]; l.State.Sites[index].Weight > 0 && row.Granted < row.GetShareLimit(l.State.Ledger.Policy.Accounting) {
+		site.Preferred = -l.State.Sites[index].RatedPower // Sustained.Min tapers, so each status would cause an entry.
+	}
+}
+
+func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
+	accounting := l.State.Ledger.Policy.Accounting
+	sites := l.allocation.sites[:0]
+	for index := range view.Records {
+		row, saved, record := &l.State.Ledger.Rows[index], &l.State.Sites[index], &view.Records[index]
+		site := allocator.Site{
+			Region: row.Region, State: allocator.Active, Granted: row.Granted, Confirmed: row.Confirmed, RatedPower: saved.RatedPower,
+			Limit: row.GetShareLimit(accounting), Goal: saved.Goal, Weight: saved.Weight, Cost: l.getReserveCost(index, saved.Weight),
+			CanRaise: !row.HasPendingBase() && !record.Status.HasLastingChargeFault() && record.Status.Flags&wire.FlagDeviceFault == 0,
+		}
+		site.Overlap = accounting.GetOverlap(row.GetFloors(accounting).Base())
+		site.Present = max(site.Limit-(row.Capacity-record.Status.Charge), min(row.Confirmed, site.Limit))
+		if isSplit {
+			site.Limit = max(site.Limit, row.Confirmed) // The excess cannot be lowered (E5), so it needs no replacement yet.
+		}
+		if !row.Counted {
+			site.State = allocator.Excluded
+		} else if !record.IsReachable(view.Now) {
+			site.State = allocator.Frozen
+		}
+		sites = append(sites, site)
+	}
+	l.allocation.sites = sites
+	return sites
+}

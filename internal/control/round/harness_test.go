@@ -1,0 +1,188 @@
+package round
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+const (
+	testRegionCount = 4
+	testRegionSize  = 10
+	testCapacity    = 600 * units.KilowattHour
+	testRatedPower  = 200 * units.Kilowatt
+	testCommitment  = 6 * units.MegawattHour
+	testStep        = 20 * time.Millisecond
+)
+
+// idealSite applies every envelope at once and always has charge.
+type idealSite struct {
+	status     wire.Status
+	reportedAt units.Instant
+	answeredAt units.Instant
+	isCut      bool
+	roundTrip  time.Duration
+}
+
+// testFleet is one replica that commits its own proposals, and its sites.
+type testFleet struct {
+	*Replica
+	t           *testing.T
+	now         units.Instant
+	term, index uint64
+	sites       []idealSite
+	changeCount int
+
+	isHeldLimitedByCharge bool
+	// beforeCommit, if set, receives each command before it is applied at index.
+	beforeCommit func(*fleet.Command)
+}
+
+func newTestFleet(t *testing.T) *testFleet { return newScaledFleet(t, 1) }
+
+// newScaledFleet multiplies the size of each region, and the commitment, by scale.
+func newScaledFleet(t *testing.T, scale int) *testFleet {
+	t.Helper()
+	f := &testFleet{Replica: NewReplica(contact.NewExchange(1, 1)), t: t, now: units.Instant(time.Hour)}
+	f.electLeader()
+	var definitions []fleet.SiteDefinition
+	for index := range testRegionCount * testRegionSize * scale {
+		definitions = append(definitions, fleet.SiteDefinition{
+			ID: fmt.Sprint("site-", index), Region: fmt.Sprint("region-", index/testRegionSize/scale),
+			Capacity: testCapacity, ClientReserve: testCapacity / 5, RatedPower: testRatedPower,
+		})
+	}
+	f.assertOutcome(fleet.Change{AddSites: definitions}, "")
+	f.sites = make([]idealSite, len(definitions))
+	f.advanceTime(time.Second)
+	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment * units.WattHours(scale))}}, "")
+	f.advanceTime(5 * time.Second)
+	return f
+}
+
+func (f *testFleet) electLeader() {
+	f.term++
+	f.StartLeading(f.term, uint32(f.term), f.now)
+}
+
+func (f *testFleet) getTime() contact.Time {
+	return contact.Time{Now: f.now, Wall: time.Unix(1_800_000_000, int64(f.now))}
+}
+
+func (f *testFleet) setCut(siteCount int, isCut bool) {
+	for index := range siteCount {
+		f.sites[index].isCut = isCut
+	}
+}
+
+func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status)) {
+	if int(index) >= len(f.sites) || f.sites[index].isCut {
+		return
+	}
+	status := &f.sites[index].status
+	update(status)
+	status.Sequence++
+	status.SampledAt, status.Charge, status.Available = f.now, testCapacity*9/10, lease.PowerRange{Min: -testRatedPower, Max: testRatedPower}
+	if f.isHeldLimitedByCharge {
+		status.Held = min(status.Held, status.Charge)
+	}
+	f.Contacts.Store([]contact.Record{{Site: index, Status: *status, Node: 1, SampledAt: f.now.Add(-f.sites[index].roundTrip), ContactAt: f.now, ReceivedAt: f.now}})
+}
+
+func (f *testFleet) commitCommand(command *fleet.Command) {
+	f.index++
+	if f.beforeCommit != nil {
+		f.beforeCommit(command)
+	}
+	for _, site := range f.Apply(f.index, f.term, command, f.now).Updated {
+		if envelope, exists := f.State.GetEnvelope(1, site); exists {
+			f.sendStatus(site, func(status *wire.Status) {
+				status.Version, status.LeaseSequence, status.Held = envelope.Version, envelope.Anchor.Sequence, envelope.Floors.Total()
+				status.Mode, status.LeaseEnd = wire.ModeLeased, lease.ComputeEnd(f.sites[site].reportedAt, envelope.Duration)
+				status.Setpoint, status.Power, status.RestLevel = envelope.Setpoint, envelope.Setpoint, envelope.Floors.Total()
+			})
+		}
+	}
+}
+
+func (f *testFleet) advanceTime(duration time.Duration) {
+	for range duration / testStep {
+		f.now = f.now.Add(testStep)
+		plan := f.Plan(f.getTime())
+		for _, command := range plan.Commands {
+			f.commitCommand(command)
+		}
+		for index := range units.SiteIndex(len(f.sites)) {
+			if plan.ProbeToken != 0 {
+				f.sendStatus(index, func(status *wire.Status) { status.ProbeToken = plan.ProbeToken })
+			}
+			if site := &f.sites[index]; f.now.Sub(site.reportedAt) >= lease.ReportInterval {
+				site.reportedAt = f.now
+				f.sendStatus(index, func(status *wire.Status) {
+					site.answeredAt = f.now
+					status.Anchor = lease.Anchor{BootID: 1, Sequence: status.Anchor.Sequence + 1}
+				})
+			}
+		}
+	}
+}
+
+func (f *testFleet) submitChange(change fleet.Change) string {
+	if f.changeCount++; change.Key == "" {
+		change.Key = fmt.Sprint("key-", f.changeCount)
+	}
+	f.Submit(change)
+	return change.Key
+}
+
+// assertOutcome submits a change and compares its refusal code, which is empty for a saved change.
+func (f *testFleet) assertOutcome(change fleet.Change, expected fleet.RefusalCode) *fleet.Result {
+	f.t.Helper()
+	key := f.submitChange(change)
+	for deadline := f.now.Add(3 * time.Second); f.State.Results.Find(key) == nil; f.advanceTime(testStep) {
+		if f.now > deadline {
+			f.t.Fatalf("change %q has no result after 3 s", key)
+		}
+	}
+	result, actual := f.State.Results.Find(key), fleet.Refusal{}
+	if result.Refusal != nil {
+		actual = *result.Refusal
+	}
+	if actual.Code != expected {
+		f.t.Fatalf("refusal: expected code %q, actual %+v", expected, actual)
+	}
+	return result
+}
+
+func (f *testFleet) assertPower(siteCount int, expected units.Watts) {
+	f.t.Helper()
+	var actual units.Watts
+	for _, site := range f.sites[:siteCount] {
+		if f.now < min(site.status.LeaseEnd, site.answeredAt.Add(lease.SetpointTimeout)) {
+			actual += site.status.Power
+		}
+	}
+	if (actual - expected).Abs() > expected.Abs()/200 {
+		f.t.Fatalf("power of the first %d sites: expected %d W, actual %d W", siteCount, expected, actual)
+	}
+}
+
+func (f *testFleet) sumGranted() (total units.WattHours) {
+	for _, row := range f.State.Ledger.Rows {
+		total += row.Granted
+	}
+	return total
+}
+
+func newReserveChange(percent float64, sites ...string) (change fleet.Change) {
+	for _, site := range sites {
+		change.SetReserves = append(change.SetReserves, fleet.ReserveUpdate{Site: site, ClientReserve: &fleet.Amount{Percent: percent}})
+	}
+	return change
+}

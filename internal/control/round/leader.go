@@ -1,0 +1,118 @@
+package round
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Plan is what the leader asks its node to do.
+type Plan struct {
+	// Commands are proposed in order. If one is not accepted, the node must call StopLeading.
+	Commands []*fleet.Command
+	// ProbeToken, if not zero, is sent to every site through every node (E5).
+	ProbeToken uint64
+	// WakeAt, if not zero, is the latest time for the next Plan.
+	WakeAt units.Instant
+}
+
+// leader is the volatile state of one term's leader. A new leader needs none of it.
+type leader struct {
+	*Replica
+	term uint64
+	// isInFlight marks the kinds of round that await their commit. Each kind plans from applied state,
+	// and kinds are independent, so lease and allocation rounds never delay an order.
+	isInFlight [fleet.KindCount]bool
+	// orders and requests hold the changes for the next dispatch command and the next operator command.
+	orders, requests          []fleet.Request
+	nextScanAt, nextRenewalAt units.Instant
+	isScanPostponed           bool
+	// nextSplitAt is the time at which the sustained ranges behind the present setpoints are outdated.
+	nextSplitAt units.Instant
+
+	deliveries []delivery
+	checks     contactChecks
+	allocation allocationState
+	dispatch   dispatchBuffers
+	schedules  scheduleState
+}
+
+func newLeader(replica *Replica, term uint64, random uint32, now units.Instant) *leader {
+	return &leader{
+		Replica: replica, term: term, nextSplitAt: now.Add(sustainHorizon),
+		deliveries: make([]delivery, len(replica.State.Sites)),
+		checks:     contactChecks{token: uint64(random) << 31},
+		schedules:  scheduleState{savedUntil: now.Add(replanTimeout)},
+		allocation: allocationState{nextAt: now.Add(allocationStartDelay), electedAt: now},
+	}
+}
+
+// scaleBySiteCount returns the larger of minimum and perSite for every site, so that periodic passes
+// over the fleet take a bounded part of a core.
+func (l *leader) scaleBySiteCount(minimum, perSite time.Duration) time.Duration {
+	return max(minimum, perSite*time.Duration(len(l.State.Sites)))
+}
+
+func (l *leader) submit(change fleet.Change) {
+	if change.IsDispatch() {
+		l.orders = append(l.orders, fleet.Request{Change: change})
+	} else {
+		l.requests = append(l.requests, fleet.Request{Change: change})
+	}
+}
+
+func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now units.Instant) {
+	l.isInFlight[command.Kind] = false
+	l.deliveries = append(l.deliveries, make([]delivery, len(l.State.Sites)-len(l.deliveries))...)
+	for _, site := range effect.Updated {
+		l.deliveries[site].recordSend(l.State.Version, now)
+	}
+	for _, lowering := range effect.Undecided {
+		l.checks.lowerings = append(l.checks.lowerings, pendingLowering{Lowering: lowering, check: l.checks.startCheck()})
+	}
+}
+
+func (l *leader) plan(view *View) (plan Plan) {
+	propose := func(command *fleet.Command) {
+		if !command.IsEmpty() {
+			l.isInFlight[command.Kind] = true
+			plan.Commands = append(plan.Commands, command)
+		}
+	}
+	scanInterval := l.scaleBySiteCount(5*time.Millisecond, time.Microsecond)
+	if len(l.orders) > 0 && !l.isScanPostponed {
+		// A scan would delay the order's proposal and its application. Each scan is postponed at most once.
+		l.nextScanAt, l.isScanPostponed = max(l.nextScanAt, view.Now.Add(scanInterval)), true
+	}
+	isScanDue := view.Now >= l.nextScanAt
+	if isScanDue {
+		l.nextScanAt, l.isScanPostponed = view.Now.Add(scanInterval), false
+	} else {
+		plan.WakeAt = l.nextScanAt
+	}
+	if !l.isInFlight[fleet.KindDispatch] && (isScanDue || len(l.orders) > 0) {
+		propose(l.planDispatch(view))
+	}
+	if isScanDue {
+		if !l.isInFlight[fleet.KindLease] {
+			propose(l.planLeases(view))
+		}
+		if !l.isInFlight[fleet.KindAllocation] {
+			propose(l.planAllocation(view))
+		}
+		l.decideLowerings(view)
+		plan.ProbeToken, plan.WakeAt = l.planProbe(view)
+	}
+	for index := range l.requests {
+		command := newCommand(fleet.KindOperator, view)
+		command.Requests = l.requests[index : index+1]
+		propose(command)
+	}
+	l.requests = nil
+	return plan
+}
+
+func newCommand(kind fleet.Kind, view *View) *fleet.Command {
+	return &fleet.Command{Kind: kind, Time: fleet.UnixMilli(view.Time.UnixMilli())}
+}

@@ -1,0 +1,88 @@
+// Package round holds a node's control logic between the replicated log and the network: it applies
+// entries and, on the leader, plans the next ones. It performs no I/O and reads no clock.
+package round
+
+import (
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Replica is the control state of one node. It is not safe for concurrent use.
+type Replica struct {
+	State    *fleet.State
+	Contacts *contact.Exchange
+
+	// anchorAppliedAt holds the local time at which each site's newest anchor was first applied (L3).
+	anchorAppliedAt []units.Instant
+	// plannedAt is the calendar time of the newest command that was applied before this node's leadership, or 0.
+	plannedAt fleet.UnixMilli
+	// leader is nil unless this node leads.
+	leader *leader
+}
+
+// NewReplica returns a replica with the state of a new cluster.
+func NewReplica(contacts *contact.Exchange) *Replica {
+	return &Replica{State: fleet.NewState(), Contacts: contacts}
+}
+
+// Restore replaces the state with a snapshot. Its anchors count as applied now (L3).
+func (r *Replica) Restore(state *fleet.State, now units.Instant) {
+	r.State, r.anchorAppliedAt, r.leader = state, nil, nil
+	r.growToSiteCount(now)
+}
+
+func (r *Replica) growToSiteCount(now units.Instant) {
+	for len(r.anchorAppliedAt) < len(r.State.Sites) {
+		r.anchorAppliedAt = append(r.anchorAppliedAt, now)
+	}
+	r.Contacts.Grow(len(r.State.Sites))
+}
+
+// Apply applies the committed command at index and term.
+func (r *Replica) Apply(index, term uint64, command *fleet.Command, now units.Instant) fleet.Effect {
+	effect := r.State.Apply(index, term, command)
+	r.growToSiteCount(now)
+	for _, site := range effect.Renewed {
+		r.anchorAppliedAt[site] = now
+	}
+	if r.leader != nil {
+		r.leader.handleApplied(command, effect, now)
+	} else if command.Time != 0 { // A term starts with an empty entry.
+		r.plannedAt = command.Time
+	}
+	return effect
+}
+
+// StartLeading makes this replica plan rounds. It must have applied an entry of term.
+func (r *Replica) StartLeading(term uint64, random uint32, now units.Instant) {
+	r.leader = newLeader(r, term, random, now)
+}
+
+// StopLeading discards all undecided changes. A lowering is never carried into another term (E5).
+func (r *Replica) StopLeading() { r.leader = nil }
+
+// GetLeaderTerm returns the term in which this replica leads, or 0.
+func (r *Replica) GetLeaderTerm() uint64 {
+	if r.leader == nil {
+		return 0
+	}
+	return r.leader.term
+}
+
+// Submit queues a change for the next Plan. It returns false if this replica does not lead.
+// The result appears in the Effect of a later Apply, unless leadership ends first.
+func (r *Replica) Submit(change fleet.Change) bool {
+	if r.leader != nil {
+		r.leader.submit(change)
+	}
+	return r.leader != nil
+}
+
+// Plan returns the leader's next actions. Call it after each Submit, Apply and batch of records, and at Plan.WakeAt.
+func (r *Replica) Plan(at contact.Time) Plan {
+	if r.leader == nil {
+		return Plan{}
+	}
+	return r.leader.plan(r.GetView(at))
+}

@@ -1,0 +1,142 @@
+package round
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// setSchedules plans 10 kW at each site under a demand limit of 50 kW. Sites with an odd index cost more.
+func (f *testFleet) setSchedules(duration time.Duration) {
+	schedules, limit := make([]Schedule, len(f.sites)), lease.MeterLimit{IsSet: true, Power: 50 * units.Kilowatt}
+	for index := range schedules {
+		schedules[index] = Schedule{ReserveCostPerKWhDay: float64(index % 2), Steps: []Step{{
+			End:   fleet.UnixMilli(f.getTime().Wall.Add(duration).UnixMilli()),
+			Plan:  fleet.SavedPlan{Setpoint: 10 * units.Kilowatt, Demand: limit, FallbackDemand: limit},
+			Offer: dispatch.Offer{DischargeCost: dispatch.CostClass(index % 2), SpareMax: testRatedPower},
+		}}}
+	}
+	f.SetSchedules(f.term, schedules)
+	f.advanceTime(time.Second)
+}
+
+func (f *testFleet) countDemandLimits() (count int) {
+	for index := range units.SiteIndex(len(f.sites)) {
+		if envelope, _ := f.State.GetEnvelope(1, index); envelope.Meter.Demand.IsSet {
+			count++
+		}
+	}
+	return count
+}
+
+func TestOrdersOverridePlansAndThenReleaseThem(t *testing.T) {
+	f := newTestFleet(t)
+	f.setSchedules(time.Hour)
+	for _, test := range []struct {
+		power      units.Watts
+		limitCount int
+	}{{2 * units.Megawatt, 40}, {-2 * units.Megawatt, 40}, {-2600 * units.Kilowatt, 36}} {
+		f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: test.power, Duration: 5 * time.Second}}, "")
+		f.advanceTime(3 * time.Second)
+		f.assertPower(40, test.power)
+		require.Equal(t, test.limitCount, f.countDemandLimits())
+		require.LessOrEqual(t, f.sites[1].status.Power, 10*units.Kilowatt, "an expensive site discharges for the order")
+		f.advanceTime(3 * time.Second)
+		f.assertPower(40, 400*units.Kilowatt)
+		require.Equal(t, 40, f.countDemandLimits())
+	}
+}
+
+func TestNewLeaderFollowsSavedPlansUntilItsTimeout(t *testing.T) {
+	f := newTestFleet(t)
+	f.setSchedules(time.Hour)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt, Duration: time.Second}}, "")
+	f.electLeader()
+	f.SetSchedules(f.term-1, make([]Schedule, 40))
+	f.advanceTime(5 * time.Second)
+	f.assertPower(40, 400*units.Kilowatt)
+	f.advanceTime(replanTimeout)
+	f.assertPower(40, 0)
+	require.Equal(t, 40, f.countDemandLimits())
+}
+
+func TestExpiredAndRemovedSchedules(t *testing.T) {
+	f := newTestFleet(t)
+	f.setSchedules(2 * time.Second)
+	f.advanceTime(2 * time.Second)
+	f.assertPower(40, 0)
+	require.Equal(t, 40, f.countDemandLimits())
+	f.SetSchedules(f.term, make([]Schedule, 40))
+	f.advanceTime(time.Second)
+	require.Zero(t, f.countDemandLimits())
+}
+
+func TestRebalancePlacesReserveAtCheapSites(t *testing.T) {
+	f := newTestFleet(t)
+	f.setSchedules(time.Hour)
+	// The cheap sites alone can hold half of the commitment.
+	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment / 2)}}, "")
+	f.assertOutcome(fleet.Change{Rebalance: &fleet.RebalanceStart{}}, "")
+	f.advanceTime(10 * time.Second)
+	for index, row := range f.State.Ledger.Rows {
+		require.Equal(t, index%2 == 0, row.Granted > 0, "site %d holds %d Wh", index, row.Granted)
+	}
+}
+
+func TestPeakShavingOfRetiredSiteCountsTowardNoOrder(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(units.WattHours(0))}}, "")
+	f.sites[39].status.Load = 100 * units.Kilowatt
+	f.commitCommand(&fleet.Command{Plans: fleet.SiteValues[fleet.SavedPlan]{{Site: 39, Value: fleet.SavedPlan{FallbackDemand: lease.MeterLimit{IsSet: true}}}}})
+	f.advanceTime(5 * time.Second)
+	f.assertOutcome(fleet.Change{RetireSite: "site-39"}, "")
+	f.sites[39].isCut = true
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt}}, "")
+	f.advanceTime(lease.Duration)
+	f.assertPower(39, units.Megawatt)
+}
+
+// BenchmarkOrderWithSchedules times the planning of one order for 4,000 sites, without and with schedules.
+func BenchmarkOrderWithSchedules(b *testing.B) {
+	for _, hasSchedules := range []bool{false, true} {
+		b.Run(fmt.Sprint("schedules=", hasSchedules), func(b *testing.B) {
+			f := &testFleet{Replica: NewReplica(contact.NewExchange(1, 1)), now: units.Instant(time.Hour)}
+			f.electLeader()
+			definitions := make([]fleet.SiteDefinition, 4000)
+			for index := range definitions {
+				definitions[index] = fleet.SiteDefinition{ID: fmt.Sprint(index), Region: "north", Capacity: testCapacity, RatedPower: testRatedPower}
+			}
+			f.submitChange(fleet.Change{AddSites: definitions})
+			f.advanceTime(time.Second)
+			f.sites = make([]idealSite, len(definitions))
+			if f.advanceTime(time.Second); hasSchedules {
+				f.setSchedules(time.Hour)
+			}
+			for b.Loop() {
+				f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 600 * units.Megawatt}})
+				require.Len(b, f.leader.planDispatch(f.GetView(f.getTime())).Setpoints, len(definitions))
+			}
+		})
+	}
+}
+
+func TestChargeAboveDemandLimitDoesNotTaper(t *testing.T) {
+	f := newTestFleet(t)
+	f.SetSchedules(f.term, []Schedule{{Steps: []Step{{End: 1, Plan: fleet.SavedPlan{Demand: lease.MeterLimit{IsSet: true}}}}}})
+	f.leader.startSchedules()
+	view := f.GetView(f.getTime())
+	status := &view.Records[0].Status
+	status.Charge, status.Power = testCapacity-units.KilowattHour, -testRatedPower
+	site := describeResponsiveSite(view, 0)
+	if f.leader.applySchedule(view, 0, 0, &site); site.Offer.PeakRoom != testRatedPower {
+		t.Fatalf("PeakRoom: expected %d W, actual %d W", testRatedPower, site.Offer.PeakRoom)
+	}
+}

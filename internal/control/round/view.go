@@ -1,0 +1,134 @@
+package round
+
+import (
+	"fmt"
+	"time"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// minSplitRegionSize is the smallest region whose silence can split the fleet (E5).
+const minSplitRegionSize = 10
+
+// View is read-only access to a replica at one instant. It is valid until the replica next changes.
+type View struct {
+	State *fleet.State
+	// Records holds each site's newest live status, by site index.
+	Records []contact.Record
+	// Now is on the clock of the instants in Records. Time is the fleet's calendar time.
+	Now  units.Instant
+	Time time.Time
+}
+
+// GetView returns a view of the replica.
+func (r *Replica) GetView(at contact.Time) *View {
+	return &View{State: r.State, Records: r.Contacts.Records[:len(r.State.Sites)], Now: at.Now, Time: r.Contacts.GetFleetTime(at)}
+}
+
+// GetLeasedShare returns a site's contribution to the leased reserve (E6).
+func (v *View) GetLeasedShare(site units.SiteIndex) units.WattHours {
+	if row := &v.State.Ledger.Rows[site]; row.Counted && v.Records[site].HasLease(v.Now) {
+		return row.Confirmed
+	}
+	return 0
+}
+
+// FindSplit describes the split among unreachable sites. It returns "" if there is none.
+func (v *View) FindSplit() string {
+	return v.findSplitBy(func(record *contact.Record) bool { return record.IsReachable(v.Now) })
+}
+
+// findSplitBy applies the split thresholds to the sites that have ever had a lease and are not retired.
+func (v *View) findSplitBy(hasContact func(*contact.Record) bool) string {
+	type tally struct{ siteCount, silentCount int }
+	var total tally
+	regions := make([]tally, len(v.State.Regions))
+	for index := range v.Records {
+		row := &v.State.Ledger.Rows[index]
+		if row.State == escrow.NeverLeased || row.State == escrow.Retired {
+			continue
+		}
+		total.siteCount++
+		regions[row.Region].siteCount++
+		if !hasContact(&v.Records[index]) {
+			total.silentCount++
+			regions[row.Region].silentCount++
+		}
+	}
+	exceeds := func(t tally, percent float64) bool { return float64(t.silentCount)*100 > float64(t.siteCount)*percent }
+	if exceeds(total, v.State.Split.FleetPercent) {
+		return fmt.Sprintf("%d of %d sites are out of contact", total.silentCount, total.siteCount)
+	}
+	for index, region := range regions {
+		if region.siteCount >= minSplitRegionSize && exceeds(region, v.State.Split.RegionPercent) {
+			return fmt.Sprintf("%d of %d sites in region %q are out of contact", region.silentCount, region.siteCount, v.State.Regions[index])
+		}
+	}
+	return ""
+}
+
+// Progress is the stage of a saved change.
+type Progress string
+
+// Values of Progress.
+const (
+	// ProgressSaved means that a site that the change concerns has yet to apply it.
+	ProgressSaved Progress = "saved"
+	// ProgressPending means that batteries must still charge, or shares must still move (E7).
+	ProgressPending Progress = "pending"
+	// ProgressEnforced means that the change is in effect.
+	ProgressEnforced Progress = "enforced"
+)
+
+// GetSiteProgress returns the stage, at one site, of the floors saved at version.
+func (v *View) GetSiteProgress(site units.SiteIndex, version lease.Version) Progress {
+	row := &v.State.Ledger.Rows[site]
+	switch {
+	case v.Records[site].Status.Version.Before(version) && row.Acknowledged.Version.Before(version):
+		return ProgressSaved
+	case row.HasPendingBase() || row.Acknowledged.Held < row.GetBase():
+		return ProgressPending
+	default:
+		return ProgressEnforced
+	}
+}
+
+// GetProgress returns the stage of a saved change: the least advanced stage among its sites.
+func (v *View) GetProgress(result *fleet.Result) Progress {
+	ledger, isPending := &v.State.Ledger, false
+	switch result.Operation {
+	case fleet.OperationSetSettings:
+		isPending = ledger.ActiveCommitment < ledger.Policy.Commitment || ledger.ActiveAccounting != ledger.Policy.Accounting
+	case fleet.OperationRebalance:
+		isPending = v.State.Rebalance.Running
+	case fleet.OperationPlaceOrder, fleet.OperationCancelOrder:
+		if order := v.State.Orders.Find(result.Order); order != nil && order.State == fleet.OrderScheduled || !v.isAppliedByReachableSites(result.Version) {
+			return ProgressSaved
+		}
+	default:
+		for _, site := range result.Sites {
+			progress := v.GetSiteProgress(site, result.Version)
+			if progress == ProgressSaved {
+				return ProgressSaved
+			}
+			isPending = isPending || progress == ProgressPending
+		}
+	}
+	if isPending {
+		return ProgressPending
+	}
+	return ProgressEnforced
+}
+
+func (v *View) isAppliedByReachableSites(version lease.Version) bool {
+	for index := range v.Records {
+		if record := &v.Records[index]; record.IsReachable(v.Now) && !record.Disconnected && record.Status.Version.Before(version) {
+			return false
+		}
+	}
+	return true
+}

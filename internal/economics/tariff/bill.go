@@ -1,0 +1,162 @@
+package tariff
+
+import (
+	"math"
+	"time"
+
+	"zephra.example/zephra/internal/importer/series"
+)
+
+// Usage is what the meter recorded in one calendar month, or in a part of it.
+type Usage struct {
+	Start, End           time.Time
+	ImportKWh, ExportKWh []float64 // By energy period.
+	PeriodPeakKW         []float64 // By demand period.
+	PeakKW               float64
+}
+
+// Charges are the parts of a bill and their sum.
+type Charges struct {
+	Energy  float64 `json:"energy"`
+	Demand  float64 `json:"demand"`
+	Fixed   float64 `json:"fixed"`
+	Minimum float64 `json:"minimum"` // The amount that raises the bill to the rate's minimum charge.
+	Total   float64 `json:"total"`
+}
+
+func (c *Charges) add(other Charges) {
+	*c = Charges{c.Energy + other.Energy, c.Demand + other.Demand, c.Fixed + other.Fixed, c.Minimum + other.Minimum, c.Total + other.Total}
+}
+
+func (c *Charges) applyMinimum(minimum float64) {
+	if minimum > 0 && c.Total < minimum {
+		c.add(Charges{Minimum: minimum - c.Total, Total: minimum - c.Total})
+	}
+}
+
+// MonthBill is the bill of one month.
+type MonthBill struct {
+	Month string `json:"month"` // As 2024-03.
+	Charges
+}
+
+// Bill is the bill of a whole series.
+type Bill struct {
+	Charges
+	Months []MonthBill `json:"months"`
+}
+
+// MeasureMonths returns the usage of each month that gridKW touches. Positive power is import, and a gap
+// counts as no energy. gridKW.Step must divide an hour.
+func (t *Tariff) MeasureMonths(gridKW series.Series) []Usage {
+	var months []Usage
+	for index := 0; index < len(gridKW.Values); {
+		start := gridKW.GetTime(index)
+		remaining := GetMonthStart(start).AddDate(0, 1, 0).Sub(start)
+		end := min(index+max(1, int((remaining+gridKW.Step-1)/gridKW.Step)), len(gridKW.Values))
+		months = append(months, t.measureMonth(series.Series{Start: start, Step: gridKW.Step, Values: gridKW.Values[index:end]}))
+		index = end
+	}
+	return months
+}
+
+func (t *Tariff) measureMonth(gridKW series.Series) Usage {
+	usage := Usage{
+		Start: gridKW.Start, End: gridKW.End(), PeriodPeakKW: make([]float64, len(t.Demand)),
+		ImportKWh: make([]float64, len(t.Energy)), ExportKWh: make([]float64, len(t.Energy)),
+	}
+	// Periods change on the hour only, so one lookup serves all intervals of an hour.
+	intoHour := time.Duration(gridKW.Start.Minute()) * time.Minute
+	periods := make([]Periods, (intoHour+usage.End.Sub(usage.Start))/time.Hour+1)
+	for hour := range periods {
+		periods[hour] = t.GetPeriods(gridKW.Start.Add(time.Duration(hour)*time.Hour - intoHour))
+	}
+	stepHours := gridKW.Step.Hours()
+	for index, power := range gridKW.Values {
+		if !math.IsNaN(power) {
+			period := periods[(intoHour+time.Duration(index)*gridKW.Step)/time.Hour].Energy
+			usage.ImportKWh[period] += max(power, 0) * stepHours
+			usage.ExportKWh[period] += max(-power, 0) * stepHours
+		}
+	}
+	if gridKW.Step < t.DemandWindow {
+		start := gridKW.Start.Add(-(intoHour % t.DemandWindow))
+		intoHour -= intoHour % t.DemandWindow
+		gridKW = gridKW.Resample(start, t.DemandWindow, int((usage.End.Sub(start)+t.DemandWindow-1)/t.DemandWindow))
+	}
+	for index, power := range gridKW.Values {
+		if period := periods[(intoHour+time.Duration(index)*gridKW.Step)/time.Hour].Demand; power > usage.PeriodPeakKW[period] {
+			usage.PeriodPeakKW[period], usage.PeakKW = power, max(usage.PeakKW, power)
+		}
+	}
+	return usage
+}
+
+// ComputeBill returns the bill for gridKW, as MeasureMonths reads it. In a partial month, fixed and minimum
+// charges are prorated and demand charges are not.
+func (t *Tariff) ComputeBill(gridKW series.Series) Bill {
+	var bill Bill
+	yearFraction := 0.0
+	for _, usage := range t.MeasureMonths(gridKW) {
+		charges := t.ComputeCharges(usage)
+		bill.add(charges)
+		bill.Months = append(bill.Months, MonthBill{Month: usage.Start.Format("2006-01"), Charges: charges})
+		yearFraction += usage.getMonthFraction() / 12
+	}
+	bill.applyMinimum(t.AnnualMinimum * yearFraction)
+	return bill
+}
+
+func (u Usage) getMonthFraction() float64 {
+	start := GetMonthStart(u.Start)
+	return float64(u.End.Sub(u.Start)) / float64(start.AddDate(0, 1, 0).Sub(start))
+}
+
+// ComputeAccruedCost returns the monthly bills of gridKW, with demand charges prorated in a partial month too.
+func (t *Tariff) ComputeAccruedCost(gridKW series.Series) (cost float64) {
+	for _, usage := range t.MeasureMonths(gridKW) {
+		cost += t.computeCharges(usage, usage.getMonthFraction()).Total
+	}
+	return cost
+}
+
+// ComputeCharges returns the bill of one month.
+func (t *Tariff) ComputeCharges(usage Usage) Charges { return t.computeCharges(usage, 1) }
+
+// computeCharges returns the bill of one month, with demandFraction of its demand charges.
+func (t *Tariff) computeCharges(usage Usage, demandFraction float64) Charges {
+	monthFraction := usage.getMonthFraction()
+	dayCount := monthFraction * countMonthDays(usage.Start)
+	charges := Charges{
+		Energy: t.computeEnergyCharge(usage, dayCount),
+		Demand: t.FlatDemand[t.GetPeriods(usage.Start).FlatDemand].ComputeCost(usage.PeakKW),
+		Fixed:  t.Fixed.PerDay*dayCount + t.Fixed.PerMonth*monthFraction,
+	}
+	for period, peakKW := range usage.PeriodPeakKW {
+		charges.Demand += t.Demand[period].ComputeCost(peakKW)
+	}
+	charges.Demand *= demandFraction
+	charges.Total = charges.Energy + charges.Demand + charges.Fixed
+	charges.applyMinimum(t.Minimum.PerDay*dayCount + t.Minimum.PerMonth*monthFraction)
+	return charges
+}
+
+// computeEnergyCharge applies tier limits to the month's total, and gives each period its share of every tier.
+func (t *Tariff) computeEnergyCharge(usage Usage, dayCount float64) float64 {
+	charge, totalKWh, billedKWh := 0.0, 0.0, make([]float64, len(t.Energy))
+	for period, tiers := range t.Energy {
+		nettedKWh := 0.0
+		if t.NetMetering {
+			nettedKWh = min(usage.ImportKWh[period], usage.ExportKWh[period])
+		}
+		billedKWh[period] = usage.ImportKWh[period] - nettedKWh
+		totalKWh += billedKWh[period]
+		charge -= (usage.ExportKWh[period] - nettedKWh) * tiers[0].Sell
+	}
+	for period, tiers := range t.Energy {
+		if billedKWh[period] > 0 {
+			charge += tiers.resolveLimits(dayCount, usage.PeakKW).ComputeCost(totalKWh) * billedKWh[period] / totalKWh
+		}
+	}
+	return charge + totalKWh*t.FuelAdjustments[usage.Start.Month()-1]
+}

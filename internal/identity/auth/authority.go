@@ -1,0 +1,152 @@
+package auth
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	authorityLifetime = 20 * 365 * 24 * time.Hour
+	leafLifetime      = 365 * 24 * time.Hour
+	// backdating makes a new certificate valid on a clock that is behind.
+	backdating = 7 * 24 * time.Hour
+)
+
+// KeyPair is a PEM certificate and its PEM private key.
+type KeyPair struct {
+	Certificate, Key []byte
+}
+
+// Authority issues the certificates of one cluster. It is safe for concurrent use.
+type Authority struct {
+	KeyPair
+	certificate *x509.Certificate
+	key         crypto.PrivateKey
+	// chain follows each issued certificate. It is empty for the root, and the issuer's own certificate on a node.
+	chain []byte
+}
+
+// NewAuthority creates a self-signed authority.
+func NewAuthority() (*Authority, error) {
+	template := &x509.Certificate{
+		Subject: newSubject(kindAuthority, "Zephra cluster"), KeyUsage: x509.KeyUsageCertSign,
+		IsCA: true, BasicConstraintsValid: true, MaxPathLen: 1,
+	}
+	pair, err := new(Authority).issueKeyPair(template)
+	if err != nil {
+		return nil, err
+	}
+	return ParseAuthority(pair)
+}
+
+// ParseAuthority loads an authority from its KeyPair.
+func ParseAuthority(pair KeyPair) (*Authority, error) {
+	parsed, err := tls.X509KeyPair(pair.Certificate, pair.Key)
+	if err != nil {
+		return nil, fmt.Errorf("parse certificate authority: %w", err)
+	}
+	return &Authority{KeyPair: pair, certificate: parsed.Leaf, key: parsed.PrivateKey}, nil
+}
+
+// IssueNode creates a node's key and certificate. hosts are the names and IP addresses of its HTTPS API.
+// A second certificate for the same key makes the node an intermediate authority; see Credentials.OpenIssuer.
+func (a *Authority) IssueNode(node units.NodeID, hosts []string) (KeyPair, error) {
+	template := &x509.Certificate{
+		Subject: newSubject(kindNode, FormatNodeName(node)), DNSNames: []string{NodeServerName},
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	for _, host := range hosts {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return a.issueKeyPair(template, &x509.Certificate{
+		Subject: newSubject(kindIssuer, FormatNodeName(node)), KeyUsage: x509.KeyUsageCertSign,
+		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
+	})
+}
+
+// OpenIssuer returns a node's intermediate authority, which certifies sites and that node itself.
+func (c *Credentials) OpenIssuer() (*Authority, error) {
+	own := c.GetCertificate()
+	if len(own.Certificate) < 2 {
+		return nil, errors.New("certificate_file has no issuer certificate after the node's own")
+	}
+	certificate, err := x509.ParseCertificate(own.Certificate[1])
+	return &Authority{certificate: certificate, key: own.PrivateKey, chain: encodeCertificate(own.Certificate[1])}, err
+}
+
+func newSiteTemplate(siteID string) *x509.Certificate {
+	return &x509.Certificate{
+		Subject: newSubject(kindSite, siteID), KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+}
+
+// IssueSite creates a site's key and certificate.
+func (a *Authority) IssueSite(siteID string) (KeyPair, error) {
+	return a.issueKeyPair(newSiteTemplate(siteID))
+}
+
+// GenerateSelfSignedPair creates a key, and a certificate that serves only to prove possession of it in a handshake.
+func GenerateSelfSignedPair() (KeyPair, error) { return new(Authority).IssueSite("unenrolled") }
+
+// CertifySiteKey returns the PEM chain for a key that a site generated.
+func (a *Authority) CertifySiteKey(siteID string, key crypto.PublicKey) ([]byte, error) {
+	return a.signCertificate(newSiteTemplate(siteID), key)
+}
+
+// RenewCertificate returns a PEM chain with the key, names and usages of previous, and a new validity period.
+func (a *Authority) RenewCertificate(previous *x509.Certificate) ([]byte, error) {
+	return a.signCertificate(&x509.Certificate{
+		Subject: previous.Subject, DNSNames: previous.DNSNames, IPAddresses: previous.IPAddresses,
+		KeyUsage: previous.KeyUsage, ExtKeyUsage: previous.ExtKeyUsage,
+	}, previous.PublicKey)
+}
+
+// issueKeyPair signs each template for one new key. The zero Authority signs with that key itself.
+func (a *Authority) issueKeyPair(templates ...*x509.Certificate) (KeyPair, error) {
+	key, encodedKey, err := generateKey()
+	if err != nil {
+		return KeyPair{}, err
+	}
+	signer, pair := a, KeyPair{Key: encodedKey}
+	if a.certificate == nil {
+		signer = &Authority{certificate: templates[0], key: key}
+	}
+	for _, template := range templates {
+		certificate, err := signer.signCertificate(template, key.Public())
+		if err != nil {
+			return KeyPair{}, err
+		}
+		pair.Certificate = append(pair.Certificate, certificate...)
+	}
+	return pair, nil
+}
+
+func (a *Authority) signCertificate(template *x509.Certificate, key crypto.PublicKey) ([]byte, error) {
+	lifetime := leafLifetime
+	if template.IsCA {
+		lifetime = authorityLifetime
+	}
+	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(lifetime)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, a.certificate, key, a.key)
+	if err != nil {
+		return nil, fmt.Errorf("issue certificate %q: %w", template.Subject.CommonName, err)
+	}
+	return append(encodeCertificate(certificate), a.chain...), nil
+}
+
+func encodeCertificate(certificate []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
+}

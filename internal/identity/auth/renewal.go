@@ -1,0 +1,72 @@
+package auth
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"zephra.example/zephra/internal/platform/atomicfile"
+)
+
+const (
+	// renewalMargin is the remaining validity at which renewal starts, and so the longest tolerated outage.
+	renewalMargin = leafLifetime * 2 / 3
+	// expiryCheckInterval bounds the delay after a step of the wall clock.
+	expiryCheckInterval = 24 * time.Hour
+	renewalRetryDelay   = 5 * time.Minute
+)
+
+// Renewal keeps the certificate of a node or site valid. The key stays the same.
+type Renewal struct {
+	Credentials     *Credentials
+	CertificateFile string
+	// RequestCertificate returns a new PEM chain for the key of Credentials.
+	RequestCertificate func(context.Context) ([]byte, error)
+	Logger             *slog.Logger
+}
+
+// Start renews the certificate before it returns, if that is due, and from then on whenever it is due, until ctx ends.
+// Between checks it holds a timer and no goroutine.
+func (r Renewal) Start(ctx context.Context) {
+	switch {
+	case ctx.Err() != nil:
+	case time.Until(r.Credentials.GetCertificate().Leaf.NotAfter) > renewalMargin:
+		r.scheduleCheck(ctx, expiryCheckInterval)
+	default:
+		r.attemptRenewal(ctx)
+	}
+}
+
+func (r Renewal) scheduleCheck(ctx context.Context, delay time.Duration) {
+	time.AfterFunc(delay, func() { r.Start(ctx) })
+}
+
+func (r Renewal) attemptRenewal(ctx context.Context) {
+	err := r.replaceCertificate(ctx)
+	logger := r.Logger.With("expires_at", r.Credentials.GetCertificate().Leaf.NotAfter)
+	if err != nil {
+		logger.Warn("cannot renew the certificate", "error", err)
+		r.scheduleCheck(ctx, renewalRetryDelay+rand.N(renewalRetryDelay))
+		return
+	}
+	logger.Info("certificate renewed")
+	r.scheduleCheck(ctx, expiryCheckInterval)
+}
+
+func (r Renewal) replaceCertificate(ctx context.Context) error {
+	chain, err := r.RequestCertificate(ctx)
+	if err != nil {
+		return err
+	}
+	certificate, err := tls.X509KeyPair(chain, r.Credentials.key)
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Replace(r.CertificateFile, chain); err != nil {
+		return err
+	}
+	r.Credentials.certificate.Store(&certificate)
+	return nil
+}

@@ -1,0 +1,94 @@
+package enrollment_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/backup"
+	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/identity/enrollment"
+	"zephra.example/zephra/internal/site/controller"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+func (c *cluster) addSite(id string) {
+	c.requireCommand("sites add " + id + " --region test --capacity 600kWh --power 250kW --maker-minimum 5% --client-reserve 10% --wait 0s")
+}
+
+func (c *cluster) enrollNewKey(id string) siteconfig.Config {
+	settings := c.configureSite()
+	settings.Sites[0].ID = id
+	require.NoError(c, c.enrollSite(settings, c.createSecret(id)))
+	return settings
+}
+
+func (c *cluster) waitForLogLines(text string, minCount int) {
+	c.waitForSuccess(func() error {
+		log, err := os.ReadFile(filepath.Join(c.directory, "all.log"))
+		if count := strings.Count(string(log), text); err == nil && count < minCount {
+			err = fmt.Errorf("the log has %q %d times, expected %d", text, count, minCount)
+		}
+		return err
+	})
+}
+
+func TestRestoreAcceptsNoCredentialThatMayHaveBeenRevoked(t *testing.T) {
+	t.Parallel()
+	c := initCluster(t).startFleet()
+	for _, id := range []string{"enrolled", "revoked", "enrolled-later", "offline"} {
+		c.addSite(id)
+	}
+	enrolled, revoked, offline := c.enrollNewKey("enrolled"), c.enrollNewKey("revoked"), c.configureOfflineSite("offline")
+	files := offline.Sites[0]
+	c.setExpiry(files.CertificateFile, time.Now().Add(time.Hour))
+	enrollment.StartRenewal(t.Context(), offline, files, c.loadCredentials(files.CertificateFile, files.KeyFile), c.logger)
+	c.waitForLogLines("certificate renewed", 1) // Its issuer is now a node.
+	revokedProfile, keptProfile, backupPath := filepath.Join(c.directory, "alice.yaml"), filepath.Join(c.directory, "bob.yaml"), filepath.Join(t.TempDir(), "backup.zip")
+	c.requireCommand("tokens create alice --role operator --output " + revokedProfile)
+	c.requireCommand("tokens create bob --output " + keptProfile)
+	initialOperator, earlierGateway := c.newClient(config.GetProfileFile(c.directory), 0), c.loadNode(voterCount)
+
+	c.requireCommand("cluster backup " + backupPath)
+	enrolledLater := c.enrollNewKey("enrolled-later")
+	for _, line := range []string{"tokens revoke alice", "sites revoke-certificate revoked", "sites revoke-certificate enrolled-later"} {
+		c.requireCommand(line)
+	}
+	c.waitForLogLines(`msg="site key changed" site=revoked index=`, nodeCount+1)
+	c.stopAllNodes()
+	restored, err := backup.Restore(backupPath, backup.Options{
+		ClusterSpec:      config.ClusterSpec{Voters: c.addresses[:voterCount], Gateways: c.addresses[voterCount:]},
+		ClusterDirectory: c.directory, KeptTokens: []string{"bob"}, RevokedSites: []string{"revoked"},
+	})
+	require.NoError(t, err)
+	c.idOffset = nodeCount
+	for index := range nodeCount {
+		c.startNode(index)
+	}
+
+	for index := range nodeCount {
+		_, err = c.newClient(keptProfile, index).ListTokens(t.Context())
+		require.NoError(t, err)
+		c.waitForWelcome(enrolled, index)
+		c.waitForWelcome(offline, index)
+		for _, refused := range []siteconfig.Config{revoked, enrolledLater} {
+			c.requireRevocation(c.dialNode(refused, index, controller.CreateHello(refused.Sites[0].ID)))
+		}
+		_, err = c.newClient(revokedProfile, index).PlaceOrder(t.Context(), client.OrderRequest{Power: 1})
+		require.ErrorContains(t, err, `token "alice" is revoked`)
+	}
+	_, err = initialOperator.ListTokens(t.Context())
+	require.ErrorContains(t, err, `token "operator" is revoked`)
+	c.waitForWelcome(c.enrollNewKey("enrolled-later"), 0) // This uses the new profile.
+
+	c.stopNode[voterCount]()
+	earlierGateway.Members = restored.Nodes[0].Members
+	c.runNode(voterCount, earlierGateway)
+	c.waitForLogLines(fmt.Sprintf("node %d was removed from the cluster", earlierGateway.ID), 1)
+}

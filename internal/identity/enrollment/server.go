@@ -1,0 +1,70 @@
+package enrollment
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"zephra.example/zephra/internal/identity/auth"
+)
+
+// Registry is the replicated record of the sites' keys. keyHash comes from auth.HashPublicKey.
+type Registry interface {
+	// RedeemToken binds a site to a key. It succeeds again for the same secret and key.
+	RedeemToken(ctx context.Context, token Token, keyHash string) error
+	// CheckSiteKey fails unless the site may connect with the key.
+	CheckSiteKey(siteID string, key auth.SiteKey) error
+}
+
+// Server issues site certificates on one node.
+type Server struct {
+	Issuer   *auth.Authority
+	Registry Registry
+}
+
+// NewListenerConfig returns the TLS configuration of a site listener. A connection that negotiates
+// an application protocol belongs to ServeConnection.
+func NewListenerConfig(credentials *auth.Credentials) *tls.Config {
+	verified, unverified := credentials.NewMutualServerConfig(), credentials.NewMutualServerConfig()
+	verified.NextProtos = []string{protocolRenew}
+	unverified.NextProtos, unverified.ClientAuth = []string{protocolEnroll}, tls.RequireAnyClientCert
+	verified.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, protocolEnroll) {
+			return unverified, nil
+		}
+		return verified, nil
+	}
+	return verified
+}
+
+// ServeConnection answers one request after the handshake. It may wait for a commit until ctx ends.
+func (s Server) ServeConnection(ctx context.Context, connection *tls.Conn) error {
+	defer context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() })()
+	chain, err := s.issueCertificate(ctx, connection)
+	reply := response{Certificate: string(chain)}
+	if err != nil {
+		reply = response{Error: err.Error(), IsFinal: errors.As(err, new(RefusalError))}
+	}
+	return errors.Join(err, json.NewEncoder(connection).Encode(reply))
+}
+
+func (s Server) issueCertificate(ctx context.Context, connection *tls.Conn) (chain []byte, err error) {
+	var message request
+	if err := readMessage(connection, &message); err != nil {
+		return nil, err
+	}
+	state := connection.ConnectionState()
+	leaf := state.PeerCertificates[0]
+	if state.NegotiatedProtocol == protocolEnroll {
+		err = s.Registry.RedeemToken(ctx, Token(message), auth.HashPublicKey(leaf))
+	} else if message.SiteID, err = auth.GetSiteID(state); err == nil {
+		err = s.Registry.CheckSiteKey(message.SiteID, auth.GetSiteKey(state))
+	}
+	if err != nil {
+		return nil, err
+	}
+	chain, err = s.Issuer.CertifySiteKey(message.SiteID, leaf.PublicKey)
+	return append(chain, auth.EncodeOfflineCertificate(state)...), err
+}

@@ -1,0 +1,138 @@
+package enrollment
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/platform/atomicfile"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// exchangeTimeout bounds the attempt at one node. It exceeds a node's timeout for a commit.
+const exchangeTimeout = 15 * time.Second
+
+// EnrollSite generates a key, has the cluster certify it in exchange for secret, and writes the site's key
+// and certificate files. After any failure, or after success, it can be repeated with the same secret.
+func EnrollSite(ctx context.Context, config siteconfig.Config, site siteconfig.Site, secret string) error {
+	authority, err := os.ReadFile(config.CAFile)
+	if err != nil {
+		return fmt.Errorf("ca_file: %w", err)
+	}
+	if err := errors.Join(os.MkdirAll(filepath.Dir(site.KeyFile), 0o700), os.MkdirAll(filepath.Dir(site.CertificateFile), 0o700)); err != nil {
+		return err
+	}
+	pendingFile := site.KeyFile + ".pending"
+	keyData, err := prepareKey(site.KeyFile, pendingFile, secret)
+	if err != nil {
+		return err
+	}
+	credentials, err := auth.ParseCredentials(authority, auth.KeyPair{Certificate: keyData, Key: keyData})
+	if err != nil {
+		return fmt.Errorf("load %s and %s: %w", config.CAFile, pendingFile, err)
+	}
+	chain, err := newClient(config, site, credentials).requestCertificate(ctx, protocolEnroll, request{SiteID: site.ID, Secret: secret})
+	if err != nil {
+		return err
+	}
+	if err := atomicfile.Replace(site.CertificateFile, chain); err != nil {
+		return err
+	}
+	if err := atomicfile.Replace(site.KeyFile, keyData); err != nil {
+		return err
+	}
+	return os.Remove(pendingFile)
+}
+
+// prepareKey saves the key for secret, with a self-signed certificate, in pendingFile. A first line ties the key to
+// its token: a retry presents the same key, and a new token never certifies an old, possibly revoked, one.
+func prepareKey(keyFile, pendingFile, secret string) ([]byte, error) {
+	header := fmt.Appendf(nil, "Enrollment token SHA-256: %s\n", auth.HashSecret(secret))
+	for _, path := range []string{keyFile, pendingFile} {
+		data, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if bytes.HasPrefix(data, header) {
+			return data, atomicfile.Replace(pendingFile, data)
+		}
+	}
+	pair, err := auth.GenerateSelfSignedPair()
+	if err != nil {
+		return nil, err
+	}
+	data := slices.Concat(header, pair.Key, pair.Certificate)
+	return data, atomicfile.Replace(pendingFile, data)
+}
+
+// StartRenewal keeps the site's certificate valid until ctx ends. It does not wait for a node.
+func StartRenewal(ctx context.Context, config siteconfig.Config, site siteconfig.Site, credentials *auth.Credentials, logger *slog.Logger) {
+	client := newClient(config, site, credentials)
+	go auth.Renewal{
+		Credentials: credentials, CertificateFile: site.CertificateFile, Logger: logger,
+		RequestCertificate: func(ctx context.Context) ([]byte, error) {
+			return client.requestCertificate(ctx, protocolRenew, request{})
+		},
+	}.Start(ctx)
+}
+
+type client struct {
+	nodes         []string
+	siteID, proxy string
+	credentials   *auth.Credentials
+}
+
+func newClient(config siteconfig.Config, site siteconfig.Site, credentials *auth.Credentials) client {
+	return client{nodes: config.Nodes, siteID: site.ID, proxy: site.Proxy, credentials: credentials}
+}
+
+// requestCertificate tries each node once, in random order.
+func (c client) requestCertificate(ctx context.Context, protocol string, message request) ([]byte, error) {
+	var failures []error
+	for _, index := range rand.Perm(len(c.nodes)) {
+		reply, err := c.exchangeMessages(ctx, c.nodes[index], protocol, message)
+		switch {
+		case err != nil:
+		case reply.Error == "":
+			return []byte(reply.Certificate), nil
+		case reply.IsFinal:
+			return nil, RefusalError(reply.Error)
+		default:
+			err = errors.New(reply.Error)
+		}
+		failures = append(failures, fmt.Errorf("node %s: %w", c.nodes[index], err))
+	}
+	return nil, errors.Join(failures...)
+}
+
+// exchangeMessages verifies the node against the cluster's CA before it sends message.
+func (c client) exchangeMessages(ctx context.Context, address, protocol string, message request) (reply response, err error) {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	plain, err := auth.DialTCP(ctx, address, c.proxy, c.siteID)
+	if err != nil {
+		return reply, err
+	}
+	context.AfterFunc(ctx, func() { _ = plain.Close() })
+	config := c.credentials.NewClientConfig()
+	config.NextProtos = []string{protocol}
+	connection := tls.Client(plain, config)
+	if err = json.NewEncoder(connection).Encode(message); err == nil {
+		err = readMessage(connection, &reply)
+	}
+	if err != nil && ctx.Err() != nil {
+		err = ctx.Err()
+	}
+	return reply, err
+}

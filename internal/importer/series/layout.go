@@ -1,0 +1,293 @@
+package series
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"zephra.example/zephra/internal/importer/table"
+)
+
+// Options override what the readers infer from a file. Every field is optional.
+type Options struct {
+	Location    *time.Location // Time zone of the result, and of timestamps that state none.
+	TimeColumn  string
+	ValueColumn string
+	ZoneColumn  string
+	Zone        string // The pricing zone, node or meter to read from a file that has several.
+	DateOrder   DateOrder
+	IsEnding    bool // Timestamps mark the end of their interval.
+}
+
+// layout holds the column indexes of a table, -1 where absent.
+type layout struct {
+	time      int // A timestamp, a date, or a range "start - end".
+	end       int // The end timestamp, beside a start timestamp.
+	clock     int // The time of day or the hour number, beside a date.
+	endClock  int // The time of day at which the interval ends, beside clock.
+	quarter   int // The quarter of the hour, from 1.
+	marker    int // A time zone abbreviation, or Y in the second occurrence of a repeated hour.
+	value     int
+	export    int // Subtracted from value.
+	isEnding  bool
+	isUTC     bool
+	unitRow   table.Row
+	titleUnit string
+	dateOrder DateOrder // The market's convention, which applies where the dates allow both orders.
+}
+
+// maxTitleRowCount bounds the search for a unit or for interval columns.
+const maxTitleRowCount = 50
+
+var (
+	unitNames     = []string{"unit", "units", "uom", "usage unit", "unit of measure"}
+	clockPattern  = regexp.MustCompile(`(?i)^\d\d?:\d\d(:\d\d)? *([AP]M)?$`)
+	endingPattern = regexp.MustCompile(`ending|^end|end(time|date|utc|gmt|local|$)|^he$|^settlementdate$`)
+)
+
+// findColumns returns the columns whose normalized name matches the first of patterns that has a match.
+func findColumns(header table.Row, patterns ...string) []int {
+	var columns []int
+	for _, pattern := range patterns {
+		expression := regexp.MustCompile(pattern)
+		for column, name := range header.Cells {
+			if expression.MatchString(table.NormalizeName(name)) {
+				columns = append(columns, column)
+			}
+		}
+		if len(columns) > 0 {
+			break
+		}
+	}
+	return columns
+}
+
+// findColumn returns the first result of findColumns, or -1.
+func findColumn(header table.Row, patterns ...string) int {
+	return append(findColumns(header, patterns...), -1)[0]
+}
+
+func requireColumn(header table.Row, name string) (int, error) {
+	column := header.FindColumn(name)
+	if column < 0 {
+		return 0, fmt.Errorf("no column is named %q; the header is %s", name, listNames(header.Cells))
+	}
+	return column, nil
+}
+
+func listNames(names []string) string {
+	const limit = 20
+	if len(names) > limit {
+		return fmt.Sprintf("%.60q and %d more", names[:limit], len(names)-limit)
+	}
+	return fmt.Sprintf("%.60q", names)
+}
+
+// isTimestamp excludes dates that are plain numbers.
+func isTimestamp(cell string) bool { return !table.IsNumber(cell) && canParseTimestamp(cell) }
+
+func canParseTimestamp(cell string) bool {
+	start, _, _ := strings.Cut(cell, " - ")
+	return slices.ContainsFunc([]DateOrder{MonthFirst, DayFirst}, func(order DateOrder) bool {
+		_, err := parseTimestamp(start, order, 2000)
+		return err == nil
+	})
+}
+
+// readTable returns a table with at least one row, and its time columns.
+func readTable(input io.Reader, options Options) (table.Table, layout, error) {
+	data, err := table.Read(input, nil)
+	if err != nil {
+		return data, layout{}, err
+	}
+	if err := unpivotDays(&data, options.Zone); err != nil {
+		return data, layout{}, err
+	}
+	titleUnit := findTitleUnit(data.Rows)
+	unitRow, err := splitHeader(&data)
+	if err != nil {
+		return data, layout{}, err
+	}
+	columns, err := findTimeColumns(data, options)
+	columns.unitRow, columns.titleUnit = unitRow, titleUnit
+	return data, columns, err
+}
+
+// findTitleUnit returns the unit that a title row such as "UOM,kWh" states, or "".
+func findTitleUnit(rows []table.Row) string {
+	for _, row := range rows[:min(len(rows), maxTitleRowCount)] {
+		if row.FindColumn(unitNames...) == 0 && row.GetCell(2) == "" {
+			return row.GetCell(1)
+		}
+	}
+	return ""
+}
+
+// splitHeader finds the first data row, and makes the widest row above it the header. Of equally wide
+// rows, such as names and units, it prefers the first. It drops the rows after the last data row that hold
+// a total or no number. It returns the row between the header and the data, if there is one.
+func splitHeader(data *table.Table) (unitRow table.Row, _ error) {
+	first := slices.IndexFunc(data.Rows, func(row table.Row) bool {
+		return slices.ContainsFunc(row.Cells, table.IsNumber) && slices.ContainsFunc(row.Cells, isTimestamp)
+	})
+	for first > 0 && slices.IndexFunc(data.Rows[first-1].Cells, isTimestamp) == slices.IndexFunc(data.Rows[first].Cells, isTimestamp) {
+		first-- // A leading row without a value.
+	}
+	if first < 0 {
+		first = slices.IndexFunc(data.Rows, func(row table.Row) bool { return slices.ContainsFunc(row.Cells, table.IsNumber) })
+	}
+	if first < 0 {
+		return unitRow, errors.New("the file has no row with a number")
+	}
+	header, headerWidth := -1, 0
+	namesValue := func(row table.Row) bool { return findColumn(row, `kw|mw|price|load`) >= 0 }
+	for index, row := range data.Rows[:first] {
+		width := len(slices.DeleteFunc(slices.Clone(row.Cells), func(cell string) bool { return cell == "" }))
+		if width > headerWidth || headerWidth == 1 || width == headerWidth && namesValue(row) && !namesValue(data.Rows[header]) {
+			header, headerWidth = index, width
+		}
+	}
+	last := len(data.Rows) - 1
+	for last > first && isFooter(data.Rows[last]) {
+		last--
+	}
+	if data.Rows = data.Rows[:last+1]; header >= 0 {
+		for first > header+1 && slices.ContainsFunc(data.Rows[first-1].Cells, table.IsNumber) {
+			first-- // A leading row with an invalid timestamp.
+		}
+		if first > header+1 {
+			unitRow = data.Rows[header+1]
+		}
+		data.Rows = slices.Delete(data.Rows, header+1, first)
+		data.SetHeader(header)
+	}
+	return unitRow, nil
+}
+
+func isFooter(row table.Row) bool {
+	return !slices.ContainsFunc(row.Cells, isTimestamp) &&
+		(!slices.ContainsFunc(row.Cells, table.IsNumber) || findColumn(row, `total|^sum$|^average$`) >= 0)
+}
+
+// findTimeColumns fills every field but value. It prefers start to end timestamps, and UTC to local ones.
+func findTimeColumns(data table.Table, options Options) (layout, error) {
+	header, first := data.Header, data.Rows[0]
+	isEnding := func(column int) bool { return endingPattern.MatchString(table.NormalizeName(header.GetCell(column))) }
+	utcColumns, startColumns := findColumns(header, `(utc|gmt)($|\D)`), findColumns(header, `start|begin`)
+	columns := layout{time: -1, end: -1, clock: -1, quarter: -1, export: -1, endClock: -1}
+	namedColumns := findColumns(header, `date|time|start`)
+	bestScore := 0
+	for column, cell := range first.Cells {
+		score := 1
+		for weight, isMet := range []bool{slices.Contains(startColumns, column), !isEnding(column), slices.Contains(utcColumns, column)} {
+			if isMet {
+				score += 1 << weight
+			}
+		}
+		if score > bestScore && (isTimestamp(cell) || slices.Contains(namedColumns, column) && canParseTimestamp(cell)) {
+			columns.time, bestScore = column, score
+		}
+	}
+	if options.TimeColumn != "" {
+		var err error
+		if columns.time, err = requireColumn(header, options.TimeColumn); err != nil {
+			return layout{}, err
+		}
+	}
+	hasTimeOfDay := slices.ContainsFunc(data.Rows, func(row table.Row) bool {
+		return strings.Contains(row.GetCell(columns.time), ":") && !midnightPattern.MatchString(row.GetCell(columns.time))
+	})
+	if !hasTimeOfDay {
+		if columns.clock = findColumn(header, `^(hour|hr)end|^he$`, `^(delivery|opr)?(hour|hr)(beginning)?$`); columns.clock < 0 {
+			columns.clock = slices.IndexFunc(first.Cells, clockPattern.MatchString)
+		}
+		columns.endClock = findColumn(header, `endtime$`)
+		columns.quarter = findColumn(header, `^deliveryinterval$`)
+	}
+	columns.isEnding = options.IsEnding || isEnding(columns.time) || isEnding(columns.clock)
+	columns.isUTC = slices.Contains(utcColumns, columns.time)
+	if columns.marker = -1; !columns.isUTC {
+		columns.marker = findColumn(header, `^(dstflag|repeatedhourflag|timezone)$`)
+	}
+	for column, cell := range first.Cells {
+		if columns.clock < 0 && !columns.isEnding && isEnding(column) && slices.Contains(utcColumns, column) == columns.isUTC && isTimestamp(cell) {
+			columns.end = column
+		}
+	}
+	return columns, nil
+}
+
+// findValueColumn returns the column called name, or the only numeric column that matches the first of
+// patterns with a numeric match, or the only numeric column.
+func findValueColumn(data table.Table, columns layout, name, flag string, patterns []string) (int, error) {
+	if name != "" {
+		return requireColumn(data.Header, name)
+	}
+	var candidates []int
+	for column := range max(len(data.Header.Cells), len(data.Rows[0].Cells)) {
+		hasNumber := slices.ContainsFunc(data.Rows, func(row table.Row) bool { return table.IsNumber(row.GetCell(column)) })
+		if hasNumber && column != columns.time && column != columns.clock && column != columns.quarter {
+			candidates = append(candidates, column)
+		}
+	}
+	for _, pattern := range patterns {
+		matches := slices.DeleteFunc(findColumns(data.Header, pattern), func(column int) bool { return !slices.Contains(candidates, column) })
+		if len(matches) > 0 {
+			candidates = matches
+			break
+		}
+	}
+	if len(candidates) != 1 {
+		return 0, fmt.Errorf("%d columns could hold the values; set %s to one name of the header %s", len(candidates), flag, listNames(data.Header.Cells))
+	}
+	return candidates[0], nil
+}
+
+// selectZone keeps the rows of options.Zone. Without that option the file must have one zone only.
+func selectZone(data *table.Table, options Options) error {
+	column := findColumn(data.Header, `^(settlementpoint|settlementlocation|pnode|location|node|zone)name$`,
+		`^(settlementpoint|settlementlocation|location|node|name)$`, `^(zone|region|regionid|area|mapcode|hub|pnodeid|nodeid)$`)
+	if options.ZoneColumn != "" {
+		var err error
+		if column, err = requireColumn(data.Header, options.ZoneColumn); err != nil {
+			return err
+		}
+	}
+	var zones []string
+	for _, row := range data.Rows {
+		zones = append(zones, strings.ToUpper(row.GetCell(column)))
+	}
+	slices.Sort(zones)
+	zones = slices.Compact(zones)
+	if options.Zone == "" {
+		if len(zones) > 1 {
+			return fmt.Errorf("column %q has %d zones; set --zone to one of %s", data.Header.GetCell(column), len(zones), listNames(zones))
+		}
+		return nil
+	}
+	if data.Header.FindColumn("BZN|"+options.Zone) >= 0 {
+		return nil // ENTSO-E names the file's only zone in the header.
+	}
+	isZone := func(cell string) bool {
+		return strings.EqualFold(cell, options.Zone) || strings.EqualFold(cell, "BZN|"+options.Zone)
+	}
+	useColumn := options.ZoneColumn != "" || slices.ContainsFunc(zones, isZone)
+	data.Rows = slices.DeleteFunc(data.Rows, func(row table.Row) bool {
+		return !isZone(row.GetCell(column)) && (useColumn || !slices.ContainsFunc(row.Cells, isZone))
+	})
+	if len(data.Rows) == 0 {
+		return fmt.Errorf("no row has zone %q; the zones are %s", options.Zone, listNames(zones))
+	}
+	return nil
+}
+
+// describeUnit returns, in lower case, every text that may state the unit of the values.
+func (l layout) describeUnit(data table.Table) string {
+	unitCell := data.Rows[0].GetCell(data.Header.FindColumn(unitNames...))
+	text := strings.Join([]string{data.Header.GetCell(l.value), l.unitRow.GetCell(l.value), unitCell, l.titleUnit}, " ")
+	return strings.ToLower(strings.TrimSpace(strings.ReplaceAll(text, "_", " ")))
+}

@@ -1,0 +1,154 @@
+package series
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"zephra.example/zephra/internal/importer/table"
+)
+
+// priceColumnPatterns match the total price before its components.
+var priceColumnPatterns = []string{
+	`^(lb?mp|totallmp(da|rt)?|rrp|spp|settlementpointprice|locationalmarginalprice|(dayahead|spot)?price)(usd|eur|aud|gbp)?(per)?([mk]whr?)?$`,
+	`price|lb?mp`,
+	`^(prc|(interval)?value|mw)$`,
+}
+
+var (
+	centsPattern      = regexp.MustCompile(`(¢|\b(c|ct|cents?|p)) ?(/|per)? ?kwh`)
+	offHourPattern    = regexp.MustCompile(` \d+:(\d5|[1-5]0)`)
+	fiveMinutePattern = regexp.MustCompile(` \d+:\d[05](:00)?\b($|[^:])`)
+)
+
+// marketConventions gives the time zone and date order that a column name implies. The first match applies.
+var marketConventions = []struct {
+	columnPattern string
+	location      string
+	dateOrder     DateOrder
+}{
+	{`^ptid$|^lbmp|^datetime(beginning|ending)(ept|utc)$|^locationalmarginalprice$`, "America/New_York", MonthFirst}, // NYISO, PJM, ISO-NE
+	{`^settlementpoint|^settlementlocation$`, "America/Chicago", MonthFirst},                                         // ERCOT, SPP
+	{`^oprdt$`, "America/Los_Angeles", MonthFirst},                                                                   // CAISO
+	{`^rrp$`, "Australia/Brisbane", DayFirst},                                                                        // AEMO
+	{`^mtu.*eet`, "Europe/Helsinki", DayFirst},                                                                       // ENTSO-E
+	{`^mtu.*wet`, "Europe/Lisbon", DayFirst},
+	{`^mtu.*(cet|utc)`, "Europe/Brussels", DayFirst},
+}
+
+// ReadPriceFile calls ReadPrices on the file at path.
+func ReadPriceFile(path string, options Options) (File, error) {
+	return readFile(path, options, ReadPrices)
+}
+
+// ReadPrices reads wholesale prices per MWh from a market's CSV. Intervals without a price are NaN.
+func ReadPrices(input io.Reader, options Options) (File, error) {
+	data, columns, err := readTable(input, options)
+	if err != nil {
+		return File{}, err
+	}
+	if columns.time < 0 {
+		return File{}, fmt.Errorf("line %d: timestamp such as 2024-03-31 14:00 expected among %s", data.Rows[0].Line, listNames(data.Rows[0].Cells))
+	}
+	if options.ValueColumn == "" && data.Header.FindColumn(options.Zone) >= 0 {
+		options.ValueColumn, options.Zone = options.Zone, "" // One column for each zone.
+	}
+	if err := errors.Join(selectZone(&data, options), dropComponents(&data)); err != nil {
+		return File{}, err
+	}
+	if columns.value, err = findValueColumn(data, columns, options.ValueColumn, "--price-column", priceColumnPatterns); err != nil {
+		return File{}, err
+	}
+	for _, market := range marketConventions {
+		if findColumn(data.Header, market.columnPattern) >= 0 {
+			options.Location, columns.dateOrder = cmp.Or(options.Location, mustLoadLocation(market.location)), market.dateOrder
+			break
+		}
+	}
+	if isMISO(data) {
+		options.Location, columns.dateOrder = cmp.Or(options.Location, mustLoadLocation("Etc/GMT+5")), MonthFirst
+	}
+	var file File
+	columns.isEnding = file.alignRealTimeRows(&data, columns) || columns.isEnding
+	samples, err := parseSamples(data, columns, options.DateOrder, 0)
+	if err != nil {
+		return File{}, err
+	}
+	if index := slices.IndexFunc(samples, func(row sample) bool { return !row.hasOffset }); index >= 0 && options.Location == nil {
+		return File{}, fmt.Errorf("line %d: the timestamp has no UTC offset; set --price-time-zone", samples[index].line)
+	}
+	isEnding := file.detectEnding(data, columns, samples)
+	if file.Series, err = assembleSeries(samples, cmp.Or(options.Location, time.UTC), isEnding); err != nil {
+		return File{}, err
+	}
+	if unit := columns.describeUnit(data); strings.Contains(unit, "kwh") {
+		factor := 1000.0
+		if centsPattern.MatchString(unit) {
+			factor = 10
+		}
+		file.scaleValues(factor)
+		file.addNote("values of %q were multiplied by %g to give prices per MWh", unit, factor)
+	}
+	if gapCount := file.CountGaps(); gapCount > 0 {
+		file.addNote("%d of %d intervals have no price", gapCount, len(file.Values))
+	}
+	return file, nil
+}
+
+// alignRealTimeRows reports whether data holds NYISO's real-time prices, which are labelled by interval end.
+// It drops their extra dispatch runs between the 5-minute marks.
+func (f *File) alignRealTimeRows(data *table.Table, columns layout) bool {
+	rowCount := len(data.Rows)
+	if data.Header.FindColumn("PTID") < 0 || !slices.ContainsFunc(data.Rows, func(row table.Row) bool {
+		return offHourPattern.MatchString(row.GetCell(columns.time))
+	}) {
+		return false
+	}
+	data.Rows = slices.DeleteFunc(data.Rows, func(row table.Row) bool { return !fiveMinutePattern.MatchString(row.GetCell(columns.time)) })
+	if len(data.Rows) < rowCount {
+		f.addNote("%d rows between the 5-minute marks were omitted", rowCount-len(data.Rows))
+	}
+	return true
+}
+
+// isMISO reports whether data is a MISO report, in which the column "Value" names the price component.
+func isMISO(data table.Table) bool {
+	return len(findColumns(data.Header, `^(node|type|value|intervalvalue)$`)) == 4
+}
+
+// dropComponents keeps the total price in a file that has one row for each price component.
+func dropComponents(data *table.Table) error {
+	// ERCOT repeats each load zone with an energy-weighted price.
+	typeColumn := data.Header.FindColumn("SettlementPointType")
+	isWeighted := func(row table.Row) bool { return strings.HasSuffix(row.GetCell(typeColumn), "EW") }
+	if slices.ContainsFunc(data.Rows, func(row table.Row) bool { return !isWeighted(row) }) {
+		data.Rows = slices.DeleteFunc(data.Rows, isWeighted)
+	}
+	// PJM keeps the superseded versions of a corrected price.
+	currentColumn := data.Header.FindColumn("row_is_current")
+	if isSuperseded := func(row table.Row) bool { return strings.EqualFold(row.GetCell(currentColumn), "false") }; slices.ContainsFunc(data.Rows, isSuperseded) {
+		if data.Rows = slices.DeleteFunc(data.Rows, isSuperseded); len(data.Rows) == 0 {
+			return errors.New("row_is_current is false in every row")
+		}
+	}
+	column := data.Header.FindColumn("LMP_TYPE", "XML_DATA_ITEM", "DATA_ITEM")
+	if isMISO(*data) {
+		column = data.Header.FindColumn("Value")
+	}
+	if column < 0 || len(data.Rows) == 0 {
+		return nil
+	}
+	data.Rows = slices.DeleteFunc(data.Rows, func(row table.Row) bool {
+		component := table.NormalizeName(row.GetCell(column))
+		return component != "lmp" && component != "lmpprc"
+	})
+	if len(data.Rows) == 0 {
+		return fmt.Errorf("column %q has no row with the total price, LMP", data.Header.GetCell(column))
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+// Package siteimport reads a list of sites from a CSV file as a spreadsheet saves it. Errors name row and column.
+package siteimport
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/importer/table"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// MaxFileSize is the largest file, in bytes.
+	MaxFileSize  = 16 << 20
+	maxSiteCount = 100_000
+	// maxLineCount is the height of a spreadsheet, which may save its empty rows.
+	maxLineCount     = 1 << 20
+	maxReportedCount = 20
+)
+
+// namePattern is the rule of client.SiteSpec for site IDs and regions.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// File is a parsed list of sites.
+type File struct {
+	// Sites has one element for each row below the header.
+	Sites []client.SiteSpec
+
+	table        table.Table
+	columns      [fieldCount]column
+	numberFormat table.NumberFormat
+	// failures holds the first maxReportedCount of failureCount errors.
+	failures     []error
+	failureCount int
+}
+
+// ParseFile parses and validates data. The error lists up to 20 invalid cells.
+func ParseFile(data []byte) (*File, error) {
+	if len(data) > MaxFileSize || max(bytes.Count(data, []byte("\n")), bytes.Count(data, []byte("\r"))) > maxLineCount {
+		return nil, fmt.Errorf("the file exceeds the limit of %d MiB or of %d lines", MaxFileSize>>20, maxLineCount)
+	}
+	content, err := table.Read(bytes.NewReader(data), isHeader)
+	if err != nil {
+		return nil, err
+	}
+	f := &File{table: content}
+	if err := f.locateColumns(); err != nil {
+		return nil, err
+	}
+	if len(content.Rows) == 0 || len(content.Rows) > maxSiteCount {
+		return nil, fmt.Errorf("the file has %d rows below its header, expected 1 to %d", len(content.Rows), maxSiteCount)
+	}
+	f.numberFormat = f.detectNumberFormat()
+	linesByID := make(map[string]int, len(content.Rows))
+	for _, row := range content.Rows {
+		site := f.parseRow(row)
+		if line, exists := linesByID[site.ID]; exists && site.ID != "" {
+			f.addFailure(row, f.columns[fieldID], "site %.80q is also in row %d", site.ID, line)
+		}
+		f.Sites, linesByID[site.ID] = append(f.Sites, site), row.Line
+	}
+	return f, f.joinFailures()
+}
+
+// CheckConflicts fails if state has one of the sites, if a limit of the fleet is exceeded, or if a region has two spellings.
+func (f *File) CheckConflicts(state *fleet.State) error {
+	if count := len(state.Sites) + len(f.Sites); count > fleet.MaxSiteCount {
+		return fmt.Errorf("the fleet would have %d sites, and the limit is %d", count, fleet.MaxSiteCount)
+	}
+	regions := map[string]string{}
+	for _, region := range state.Regions {
+		regions[normalizeRegion(region)] = region
+	}
+	regionCount := len(state.Regions)
+	for index, site := range f.Sites {
+		row, key := f.table.Rows[index], normalizeRegion(site.Region)
+		if _, exists := state.FindSite(site.ID); exists {
+			f.addFailure(row, f.columns[fieldID], "site %q already exists or was retired", site.ID)
+		}
+		switch similar, exists := regions[key]; {
+		case !exists && regionCount < fleet.MaxRegionCount:
+			regions[key], regionCount = site.Region, regionCount+1
+		case !exists:
+			f.addFailure(row, f.columns[fieldRegion], "region %q exceeds the limit of %d regions", site.Region, fleet.MaxRegionCount)
+		case similar != site.Region && !slices.Contains(state.Regions, site.Region):
+			f.addFailure(row, f.columns[fieldRegion], "region %q differs from region %q only in case or trailing punctuation", site.Region, similar)
+		}
+	}
+	return f.joinFailures()
+}
+
+// normalizeRegion maps spellings of one region to one key. A region split by a typing error would understate the contingency.
+func normalizeRegion(region string) string { return strings.ToLower(strings.TrimRight(region, "._-")) }
+
+func (f *File) parseRow(row table.Row) client.SiteSpec {
+	earlierFailureCount := f.failureCount
+	site := client.SiteSpec{ID: f.readName(row, fieldID), Region: f.readName(row, fieldRegion)}
+	readQuantity := func(fieldIndex int, minimum float64) int64 {
+		value, err := f.parseQuantity(row.GetCell(f.columns[fieldIndex].index), fieldIndex, minimum, site.Capacity)
+		if err != nil {
+			f.addFailure(row, f.columns[fieldIndex], "%v", err)
+		}
+		return value
+	}
+	readFloor := func(fieldIndex int) units.WattHours {
+		floor := units.WattHours(readQuantity(fieldIndex, 0))
+		if err := escrow.ValidateBase(site.Capacity, floor); err != nil && f.failureCount == earlierFailureCount {
+			f.addFailure(row, f.columns[fieldIndex], "%v", err)
+		}
+		return floor
+	}
+	site.Capacity, site.RatedPower = units.WattHours(readQuantity(fieldCapacity, 1000)), units.Watts(readQuantity(fieldPower, 1))
+	site.MakerMinimum, site.ClientReserve = readFloor(fieldMakerMinimum), readFloor(fieldClientReserve)
+	for index := len(f.table.Header.Cells); index < len(row.Cells); index++ {
+		if row.Cells[index] != "" {
+			f.addFailure(row, column{index: index}, "%.40q is beyond the header; put a cell that contains the delimiter in quotes", row.Cells[index])
+		}
+	}
+	return site
+}
+
+func (f *File) readName(row table.Row, fieldIndex int) string {
+	name := row.GetCell(f.columns[fieldIndex].index)
+	if !namePattern.MatchString(name) {
+		f.addFailure(row, f.columns[fieldIndex], "%.80q is not 1 to 64 ASCII letters, digits, '.', '_' or '-' that start with a letter or digit", name)
+	}
+	return name
+}
+
+func (f *File) addFailure(row table.Row, column column, format string, arguments ...any) {
+	if f.failureCount++; f.failureCount <= maxReportedCount {
+		f.failures = append(f.failures, fmt.Errorf("row %d, %s: %s", row.Line, f.describeColumn(column.index), fmt.Sprintf(format, arguments...)))
+	}
+}
+
+func (f *File) joinFailures() error {
+	err := errors.Join(f.failures...)
+	if f.failureCount > maxReportedCount {
+		return fmt.Errorf("%w\nand %d more errors", err, f.failureCount-maxReportedCount)
+	}
+	return err
+}

@@ -1,0 +1,70 @@
+package siteimport
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"strings"
+	"unicode"
+
+	"zephra.example/zephra/internal/importer/table"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// maxQuantity is the limit of client.SiteSpec, in watts or watt-hours.
+const maxQuantity = 1e12
+
+var ambiguousPointPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2}\.\d{3}$`)
+
+// splitUnit separates a cell such as "600 kWh" or "20%" into its number and its normalized unit.
+func splitUnit(cell string) (number, unit string) {
+	number = strings.TrimRightFunc(cell, func(character rune) bool {
+		return unicode.IsLetter(character) || unicode.IsSpace(character) || character == '%'
+	})
+	return number, normalizeLabel(cell[len(number):])
+}
+
+func (f *File) detectNumberFormat() table.NumberFormat {
+	for _, row := range f.table.Rows {
+		for _, column := range f.columns[fieldCapacity:] {
+			if number, _ := splitUnit(row.GetCell(column.index)); strings.ContainsAny(number, ".,") {
+				sample := table.Table{Rows: []table.Row{{Cells: []string{number}}}}
+				if format := sample.DetectNumberFormat(0); format != table.UnknownSeparator {
+					return format
+				}
+			}
+		}
+	}
+	return table.UnknownSeparator
+}
+
+// parseQuantity returns a cell's value, rounded to watts or watt-hours. A percentage refers to capacity.
+func (f *File) parseQuantity(cell string, fieldIndex int, minimum float64, capacity units.WattHours) (int64, error) {
+	if cell == "" {
+		return 0, errors.New("the cell is empty, expected a number")
+	}
+	number, cellUnit := splitUnit(cell)
+	value, err := f.numberFormat.Parse(number)
+	unit := cmp.Or(cellUnit, f.columns[fieldIndex].unit)
+	factor := fields[fieldIndex].factors[unit]
+	switch {
+	case err != nil && !table.IsNumber(number):
+		return 0, fmt.Errorf("%.40q is not a number", cell)
+	case err != nil:
+		return 0, err
+	case f.numberFormat == table.UnknownSeparator && ambiguousPointPattern.MatchString(number):
+		return 0, fmt.Errorf("the point in %q may separate decimals or thousands; remove it, or append a 0 to the decimals", cell)
+	case factor == 0:
+		return 0, fmt.Errorf("%.40q has no valid unit; give one in the cell, or in a header such as %s", cell, fields[fieldIndex].example)
+	case unit == unitPercent && cellUnit == "" && value > 0 && value < 1:
+		return 0, fmt.Errorf("%.40q may be a fraction or a percentage; write it with a %% sign", cell)
+	case unit == unitPercent:
+		factor *= float64(capacity)
+	}
+	if value = math.Round(value * factor); value < minimum || value > maxQuantity {
+		return 0, fmt.Errorf("%.40q is outside the range from %g to %g W or Wh", cell, minimum, maxQuantity)
+	}
+	return int64(value), nil
+}

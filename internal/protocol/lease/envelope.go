@@ -1,0 +1,75 @@
+// Package lease defines the envelope that the center grants to a site, and the floor and timing
+// rules that both sides apply to it. It performs no I/O and reads no clock.
+package lease
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// ClusterID is the random identifier that a cluster receives when it is formed.
+type ClusterID uint64
+
+// BootID is the random, nonzero identifier of one run of a site controller.
+type BootID uint64
+
+// FirstEpoch is the recovery epoch of a cluster that has never been recovered.
+const FirstEpoch = 1
+
+// Version orders envelopes (L1). The zero Version precedes every envelope.
+type Version struct {
+	// Epoch increases with each forced recovery.
+	Epoch uint64
+	// Index is the control log index of the entry that produced the envelope.
+	Index uint64
+}
+
+// Compare returns -1, 0 or 1 as v is older than, equal to or newer than other.
+func (v Version) Compare(other Version) int {
+	if v.Epoch != other.Epoch {
+		return cmp.Compare(v.Epoch, other.Epoch)
+	}
+	return cmp.Compare(v.Index, other.Index)
+}
+
+// Before reports whether v is older than other.
+func (v Version) Before(other Version) bool { return v.Compare(other) < 0 }
+
+func (v Version) String() string { return fmt.Sprintf("%d.%d", v.Epoch, v.Index) }
+
+// Anchor names the live report from whose send time a lease is measured (L2).
+type Anchor struct {
+	BootID BootID
+	// Sequence is the sequence number of the reading in that report.
+	Sequence uint64
+}
+
+// PowerRange is a closed interval of battery power.
+type PowerRange struct {
+	Min, Max units.Watts
+}
+
+// Clamp returns the value in the range that is nearest to power.
+func (r PowerRange) Clamp(power units.Watts) units.Watts { return min(max(power, r.Min), r.Max) }
+
+// Envelope is a site's whole granted state, never a delta.
+type Envelope struct {
+	ClusterID ClusterID
+	Version   Version
+	Anchor    Anchor
+	// Duration is the nominal lease length. ComputeEnd subtracts the safety margins.
+	Duration time.Duration
+	// Floors hold during the lease and in fallback (L5).
+	Floors Floors
+	// Power bounds the battery's power during the lease.
+	Power PowerRange
+	// Setpoint is the requested battery power. It ends with the lease, and is suspended after SetpointTimeout without contact.
+	Setpoint units.Watts
+	// FallbackPower bounds the battery's power after the lease ends.
+	FallbackPower PowerRange
+	// Meter bounds the power through the grid connection.
+	Meter MeterLimits
+}

@@ -1,0 +1,45 @@
+package lease
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// Duration is the nominal length of a lease.
+	Duration = 30 * time.Second
+	// RenewalInterval is the period of the rounds that renew leases and resend setpoints.
+	RenewalInterval = 5 * time.Second
+	// ReportInterval is the period of a site's reports and of its control tick.
+	ReportInterval = 2 * time.Second
+	// SetpointTimeout is the time after its last answered report at which a site's battery leaves the setpoint,
+	// whether the controller is cut off, paused or killed. See journal/silent-site-dispatch.md.
+	SetpointTimeout = 2 * ReportInterval
+	// ExpiryWait is the time after a replica first applies an anchor at which the lease has surely expired (L3).
+	ExpiryWait = Duration + Duration/driftDivisor + expiryGuard
+
+	// driftDivisor bounds the rate difference of any two monotonic clocks to 1%.
+	driftDivisor = 100
+	expiryGuard  = 5 * time.Second
+)
+
+// ComputeEnd returns the end of a lease, on the site's clock, whose anchor was sent at anchorSentAt (L2).
+func ComputeEnd(anchorSentAt units.Instant, duration time.Duration) units.Instant {
+	return anchorSentAt.Add(duration - duration/driftDivisor - ReportInterval)
+}
+
+// Echo relates two monotonic clocks through one message. The receiver of the message returns the Echo
+// to its sender, which can then bound the age of the receiver's data without a wall clock (T4).
+type Echo struct {
+	// Stamp is the sender's clock before it sent the message.
+	Stamp units.Instant
+	// ReceivedAt is the receiver's clock after the message arrived.
+	ReceivedAt units.Instant
+}
+
+// ComputeEarliest returns a lower bound, on the clock of Stamp, for remote, an instant on the clock of ReceivedAt.
+func (e Echo) ComputeEarliest(remote units.Instant) units.Instant {
+	elapsed := remote.Sub(e.ReceivedAt)
+	return e.Stamp.Add(elapsed - elapsed.Abs()/driftDivisor)
+}

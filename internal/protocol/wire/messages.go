@@ -1,0 +1,198 @@
+// Package wire defines the messages between a site and a center node, and their encoding.
+package wire
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Mode is the state of a site controller.
+type Mode uint8
+
+const (
+	// ModeHold means that the site has applied no envelope in this boot and holds its charge (S3).
+	ModeHold Mode = iota
+	// ModeLeased means that the site has a live lease.
+	ModeLeased
+	// ModeFallback means that the lease has ended (L5).
+	ModeFallback
+)
+
+// Limit names the constraint that keeps a battery from its setpoint.
+type Limit uint8
+
+// Values of Limit.
+const (
+	LimitNone Limit = iota
+	LimitFloor
+	LimitRecharge
+	LimitFull
+	LimitPower
+	LimitUnknownCharge
+	LimitNoLease
+	LimitImport
+	LimitExport
+	LimitDemand
+	LimitNoContact
+)
+
+// Flags mark the quality of a reading and the condition of its site.
+type Flags uint8
+
+const (
+	// FlagChargeInvalid means that the device returned no charge, or an implausible one.
+	FlagChargeInvalid Flags = 1 << iota
+	// FlagMeterInvalid means that the meter registers must not enter energy totals.
+	FlagMeterInvalid
+	// FlagSpoolNearlyFull means that the site's spool is close to its size limit.
+	FlagSpoolNearlyFull
+	// FlagDeviceFault means that the device refused a command or did not retain it.
+	FlagDeviceFault
+	// FlagTimeEstimated means that only the site's wall clock dates the reading, so its age has no bound. The gateway sets it.
+	FlagTimeEstimated
+)
+
+// Reading is one telemetry sample. Its identity is (site, BootID, Sequence) (T1).
+type Reading struct {
+	BootID lease.BootID
+	// Sequence starts at 1 in each boot and has no gaps.
+	Sequence uint64
+	// SiteUnixMilli and SampledAt are the site's wall and monotonic clocks before it read the device.
+	SiteUnixMilli int64
+	SampledAt     units.Instant
+	Charge        units.WattHours
+	Power         units.Watts
+	// Load is the building's consumption, without the battery.
+	Load units.Watts
+	// MeterEpoch changes when the cumulative registers Charged and Discharged are reset (T2).
+	MeterEpoch          uint64
+	Charged, Discharged units.WattHours
+	Flags               Flags
+}
+
+// Status is a site's live control state. The site sends it alone to acknowledge an Envelope or a Probe.
+type Status struct {
+	// Anchor names the newest live Report of this boot.
+	Anchor lease.Anchor
+	// Sequence orders all Status values of one boot.
+	Sequence uint64
+	// Echo returns the newest Stamp received on this connection.
+	Echo lease.Echo
+	// ProbeToken is the token of the newest Probe received.
+	ProbeToken uint64
+	// Version, LeaseSequence and Setpoint are the version, anchor sequence and setpoint of the
+	// applied envelope. They are zero in ModeHold.
+	Version       lease.Version
+	LeaseSequence uint64
+	Setpoint      units.Watts
+	// LeaseEnd is the end of the applied lease on the site's clock.
+	LeaseEnd units.Instant
+	Mode     Mode
+	// InheritedFloors are the applied floors until the site applies an envelope from this connection, and
+	// zero afterwards. A recovered cluster adopts them.
+	InheritedFloors lease.Floors
+	// Held is the energy under the total floor, less the guard band and whatever an outstanding
+	// command can still discharge (E1). In ModeHold no floor caps it.
+	Held units.WattHours
+	// RestLevel is the charge at which a discharge or a recharge ends under the applied floors.
+	RestLevel units.WattHours
+	// SampledAt and SiteUnixMilli are the site's clocks before it read Charge.
+	SampledAt     units.Instant
+	SiteUnixMilli int64
+	Charge        units.WattHours
+	Load          units.Watts
+	// Power is the battery's power under the newest command.
+	Power units.Watts
+	// Available is the range of setpoints that the site would deliver now under a live lease.
+	// Available.Max is negative while the site must recharge.
+	Available lease.PowerRange
+	Limit     Limit
+	Flags     Flags
+}
+
+// HasLastingChargeFault is false after a lone invalid sample, which keeps Held and the last plausible Charge.
+func (s *Status) HasLastingChargeFault() bool { return s.Flags&FlagChargeInvalid != 0 && s.Held == 0 }
+
+// Hello is the first message from a site. SiteID must equal the identity in its certificate.
+type Hello struct {
+	ProtocolVersion uint64
+	SiteID          string
+}
+
+// Standby replaces Hello as the first message of a spare connection. The site sends Hello on it when
+// its session with the node Primary ends, and so changes nodes without a handshake.
+type Standby struct {
+	Primary units.NodeID
+}
+
+// Takeover tells a site, on its standby connection, that the cluster has lost its primary node.
+type Takeover struct{}
+
+// Report is a live reading. The site sends one after Welcome and then every lease.ReportInterval.
+type Report struct {
+	Status  Status
+	Reading Reading
+}
+
+// Backlog carries spooled readings, oldest first. At most one is unconfirmed on a connection (T3).
+type Backlog struct {
+	Readings []Reading
+}
+
+// Welcome is the first message from a node that accepts a site.
+type Welcome struct {
+	ClusterID lease.ClusterID
+	Node      units.NodeID
+	Stamp     units.Instant
+	// StandbyDelay is the least mean delay before each attempt to open a standby connection.
+	StandbyDelay time.Duration
+}
+
+// Refusal is the last message from a node that closes a connection.
+type Refusal struct {
+	Reason string
+}
+
+// ReasonStandbyFull is the Refusal.Reason after which a site opens no standby connection for minutes.
+const ReasonStandbyFull = "this node has no file descriptors for standby connections"
+
+// Grant delivers a committed envelope.
+type Grant struct {
+	Stamp    units.Instant
+	Envelope lease.Envelope
+}
+
+// Probe asks for a Status at once, as evidence of two-way contact (E5).
+type Probe struct {
+	Stamp units.Instant
+	Token uint64
+}
+
+// SequenceRange is the closed interval [First, Last] of one boot's readings.
+type SequenceRange struct {
+	BootID      lease.BootID
+	First, Last uint64
+}
+
+// AppendRanges appends the identities of readings to ranges, and merges consecutive ones.
+func AppendRanges(ranges []SequenceRange, readings []Reading) []SequenceRange {
+	for _, reading := range readings {
+		if last := len(ranges) - 1; last >= 0 && ranges[last].BootID == reading.BootID && ranges[last].Last+1 == reading.Sequence {
+			ranges[last].Last++
+		} else {
+			ranges = append(ranges, SequenceRange{BootID: reading.BootID, First: reading.Sequence, Last: reading.Sequence})
+		}
+	}
+	return ranges
+}
+
+// Receipt answers each Report at once, and each Backlog when it is saved.
+type Receipt struct {
+	Stamp units.Instant
+	// Saved lists the readings that a majority has saved since the previous Receipt.
+	Saved []SequenceRange
+	// Dropped lists readings that the node could not save. The site sends them again in a Backlog.
+	Dropped []SequenceRange
+}

@@ -1,0 +1,65 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/replication/replica"
+)
+
+const membershipPollInterval = 10 * time.Millisecond
+
+// Membership returns the newest membership that this voter knows to be committed.
+func (g *Group) Membership() Membership {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.replica.GetMembership()
+}
+
+// HaveSameIDs reports whether two lists of distinct members name the same nodes.
+func HaveSameIDs(first, second []Member) bool {
+	return len(first) == len(second) && !slices.ContainsFunc(first, func(member Member) bool { return replica.FindMember(second, member.ID) == nil })
+}
+
+// ChangeMembers, on the leader, saves target as the future voters. The leader and its successors then
+// copy the state to the new members, promote them and remove the others. After an error the outcome is unknown.
+func (g *Group) ChangeMembers(ctx context.Context, target []Member) error {
+	for term := g.Status().Term; !HaveSameIDs(g.Membership().ListTargetVoters(), target); {
+		err := ErrStopped
+		if g.runReplica(func() { err = g.replica.ChangeMembers(term, target) }); err != nil && !errors.Is(err, ErrOverloaded) {
+			// Wrapping ErrNotLeader would claim that no earlier proposal can be applied.
+			return errors.New("the membership change was interrupted: " + err.Error())
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(membershipPollInterval):
+		}
+	}
+	return nil
+}
+
+// ResignLeadership transfers leadership to the most advanced follower. It does nothing unless this
+// voter leads and has an active follower.
+func (g *Group) ResignLeadership(ctx context.Context) error {
+	var successor units.NodeID
+	if g.runReplica(func() { successor = g.replica.SelectSuccessor() }); successor == 0 {
+		return nil
+	}
+	return g.TransferLeadership(ctx, successor)
+}
+
+// HasLocalDiskStall reports whether this voter's disk is stalled while another voter leads.
+func (g *Group) HasLocalDiskStall() (isStalled bool) {
+	g.runReplica(func() { isStalled = g.replica.HasLocalDiskStall() })
+	return isStalled
+}
+
+// IsDiskSlowerThanMajority reports whether this voter has waited replica.LeaderTimeout for a write that the others have committed.
+func (g *Group) IsDiskSlowerThanMajority() (isSlow bool) {
+	g.runReplica(func() { isSlow = g.replica.IsDiskSlowerThanMajority() })
+	return isSlow
+}

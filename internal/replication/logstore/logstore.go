@@ -1,0 +1,187 @@
+// Package logstore keeps a replica's Raft log and hard state in Pebble.
+package logstore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"zephra.example/zephra/internal/replication/replica"
+)
+
+const formatVersion = "1"
+
+// Keys. An entry's key is entryPrefix and its big-endian index. Values are Raft's protocol buffers.
+const (
+	versionKey   = 'V' // Sorts first, so that it is checked before any other value is decoded.
+	baseKey      = 'b'
+	entryPrefix  = 'e'
+	hardStateKey = 'h'
+)
+
+const memTableBytes = 16 << 20
+
+// ErrCorrupt marks an error that is caused by the contents of a Pebble store.
+var ErrCorrupt = errors.New("store is corrupt")
+
+// ErrNoEntry means that an entry was compacted or overwritten.
+var ErrNoEntry = errors.New("the log no longer contains the entry")
+
+// Store is an open log store. Only ReadEntry may run concurrently with Save.
+type Store struct {
+	db        *pebble.DB
+	lastIndex uint64
+}
+
+// Open opens or creates the store in directory and returns its contents.
+func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store, replica.Disk, error) {
+	db, err := pebble.Open(directory, &pebble.Options{FS: fileSystem, Logger: PebbleLogger{logger},
+		MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatWALSyncChunks,
+		// The default listener panics. The read that found the corruption also returns it as an error.
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			logger.Error("log file is corrupt", "path", info.Path, "error", info.Details)
+		}}})
+	var disk replica.Disk
+	if err == nil {
+		if disk, err = readDisk(db); err == nil {
+			return &Store{db: db, lastIndex: getLastIndex(disk)}, disk, nil
+		}
+		_ = db.Close() // The read error is the one to report.
+	}
+	if IsPebbleCorruption(err) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return nil, replica.Disk{}, fmt.Errorf("open log store %s: %w", directory, err)
+}
+
+// IsPebbleCorruption reports whether the non-nil err from pebble.Open means damaged contents. Pebble does
+// not mark a missing or truncated file as corruption, although a copy of a running store can have both.
+// Nor does it mark a damaged comparer or merger name in its OPTIONS file.
+func IsPebbleCorruption(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) ||
+		strings.Contains(err.Error(), "object size mismatch") || strings.Contains(err.Error(), "name from file")
+}
+
+func readDisk(db *pebble.DB) (disk replica.Disk, err error) {
+	iterator, err := db.NewIter(nil)
+	if err != nil {
+		return disk, err
+	}
+	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+		err = decodeRecord(&disk, iterator.Key(), iterator.Value())
+	}
+	if err := cmp.Or(iterator.Close(), err); err != nil {
+		return disk, err
+	}
+	commitIndex, baseIndex := disk.HardState.GetCommit(), replica.GetSnapshotPosition(disk.Base).Index
+	if commitIndex < baseIndex || commitIndex > getLastIndex(disk) {
+		return disk, fmt.Errorf("%w: commit index %d is outside [%d, %d]", ErrCorrupt, commitIndex, baseIndex, getLastIndex(disk))
+	}
+	return disk, nil
+}
+
+// decodeRecord adds one record to disk. Records must be passed in key order.
+func decodeRecord(disk *replica.Disk, key, value []byte) error {
+	err := errors.New("unknown key")
+	switch string(key[:min(len(key), 1)]) {
+	case string(versionKey):
+		if string(value) != formatVersion {
+			return fmt.Errorf("format version is %q, expected %q", value, formatVersion)
+		}
+		return nil
+	case string(baseKey):
+		disk.Base = &raftpb.Snapshot{}
+		err = proto.Unmarshal(value, disk.Base)
+	case string(hardStateKey):
+		disk.HardState = &raftpb.HardState{}
+		err = proto.Unmarshal(value, disk.HardState)
+	case string(entryPrefix):
+		entry := &raftpb.Entry{}
+		disk.Entries = append(disk.Entries, entry)
+		if err = proto.Unmarshal(value, entry); err == nil && entry.GetIndex() != getLastIndex(*disk) {
+			err = fmt.Errorf("entry index is %d, expected %d", entry.GetIndex(), getLastIndex(*disk))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w: key %x: %w", ErrCorrupt, key, err)
+	}
+	return nil
+}
+
+// Save makes write durable with one fsync. After an error the store can only be closed.
+func (s *Store) Save(write replica.Write) error {
+	batch := s.db.NewBatch()
+	errs := []error{setMessage(batch, []byte{hardStateKey}, write.HardState), batch.Set([]byte{versionKey}, []byte(formatVersion), nil)}
+	deleteEntries := func(firstIndex, endIndex uint64) {
+		errs = append(errs, batch.DeleteRange(getEntryKey(firstIndex), getEntryKey(endIndex), nil))
+	}
+	baseIndex := replica.GetSnapshotPosition(write.Base).Index
+	if write.ClearLog {
+		deleteEntries(0, math.MaxUint64)
+		s.lastIndex = baseIndex
+	}
+	if write.Base != nil {
+		deleteEntries(0, baseIndex+1)
+		errs = append(errs, setMessage(batch, []byte{baseKey}, write.Base))
+	}
+	for _, entry := range write.Entries {
+		if entry.GetIndex() <= s.lastIndex {
+			deleteEntries(entry.GetIndex(), s.lastIndex+1)
+		}
+		s.lastIndex = entry.GetIndex()
+		errs = append(errs, setMessage(batch, getEntryKey(s.lastIndex), entry))
+	}
+	err := errors.Join(errs...)
+	if err == nil {
+		err = batch.Commit(pebble.Sync)
+	}
+	return errors.Join(err, batch.Close())
+}
+
+// ReadEntry returns the saved entry of term at index.
+func (s *Store) ReadEntry(term, index uint64) (*raftpb.Entry, error) {
+	value, closer, err := s.db.Get(getEntryKey(index))
+	switch {
+	case errors.Is(err, pebble.ErrNotFound):
+		return nil, ErrNoEntry
+	case pebble.IsCorruptionError(err):
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case err != nil:
+		return nil, err
+	}
+	defer closer.Close()
+	entry := &raftpb.Entry{}
+	if err = proto.Unmarshal(value, entry); err == nil && entry.GetTerm() != term {
+		err = ErrNoEntry
+	}
+	return entry, err
+}
+
+// Close closes the store.
+func (s *Store) Close() error { return s.db.Close() }
+
+func setMessage(batch *pebble.Batch, key []byte, message proto.Message) error {
+	value, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return batch.Set(key, value, nil)
+}
+
+func getEntryKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{entryPrefix}, index)
+}
+
+func getLastIndex(disk replica.Disk) uint64 {
+	return replica.GetSnapshotPosition(disk.Base).Index + uint64(len(disk.Entries))
+}

@@ -1,0 +1,205 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// HeartbeatInterval is the period of heartbeats and of all retransmissions.
+	HeartbeatInterval = 100 * time.Millisecond
+	// LeaderTimeout is the silence after which a follower considers its leader failed.
+	LeaderTimeout = 800 * time.Millisecond
+	// QuorumTimeout is the time without quorum contact after which Status.HasQuorum is false.
+	QuorumTimeout = 1500 * time.Millisecond
+
+	// checkQuorumTicks is the period of the library's CheckQuorum, in heartbeat intervals.
+	checkQuorumTicks = 10
+	// campaignStagger separates the first campaigns of a failed leader's followers, to avoid split votes.
+	campaignStagger = 40 * time.Millisecond
+	// campaignInterval is the minimum time between campaigns. It doubles with each vote that elects
+	// no leader, at most maxBackoffExponent times, so that elections also succeed on slow disks.
+	campaignInterval   = 150 * time.Millisecond
+	maxBackoffExponent = 4
+)
+
+// electionState holds the election timers. The library's own timer uses an unseeded random source,
+// so only a leader ticks the library.
+type electionState struct {
+	// leader and votedTerm are the values at the last observeElection.
+	leader    units.NodeID
+	votedTerm uint64
+	// yieldedTerm is the last term for which this replica postponed its campaign after a pre-vote request.
+	yieldedTerm uint64
+	// voteCount is the number of votes cast since a leader was last known.
+	voteCount int
+
+	tickAt     units.Instant
+	campaignAt units.Instant
+	// quorumExpiresAt is QuorumTimeout after the last evidence of a connected majority.
+	quorumExpiresAt units.Instant
+	// heardAt is the time of each peer's last message in the then current term.
+	heardAt map[units.NodeID]units.Instant
+}
+
+// AdvanceTime sets the replica's monotonic time and runs the timers that are due.
+func (r *Replica) AdvanceTime(now units.Instant) {
+	r.now = now
+	if now < r.GetDeadline() {
+		return
+	}
+	state := &r.election
+	switch {
+	case r.isLeading():
+		if !r.hasQuorum() {
+			// The library counts ticks, so it does not notice that this process was paused.
+			r.raiseTerm(r.getTerm() + 1)
+		}
+	case now < state.campaignAt:
+	case state.leader != 0:
+		r.abandonLeader()
+	default:
+		r.postponeCampaign(campaignInterval)
+		if r.recovery.isComplete && !r.isDiskStalled() {
+			requireNoError(r.node.Campaign())
+		}
+	}
+	r.observeElection()
+	if now >= state.tickAt {
+		state.tickAt = now.Add(HeartbeatInterval)
+		r.retryRecovery()
+		if r.isLeading() && !r.isDiskStalled() {
+			r.node.Tick()
+			r.advanceMembership()
+			if r.IsDiskSlowerThanMajority() {
+				r.resignLeadership()
+			}
+		}
+	}
+	r.processReady()
+}
+
+// GetDeadline returns the time of the next timer. Any input can change it.
+func (r *Replica) GetDeadline() units.Instant {
+	if r.isLeading() {
+		return r.election.tickAt
+	}
+	return min(r.election.tickAt, r.election.campaignAt)
+}
+
+// ReportPeerDown reports that the connection to peer was reset or refused. If peer is the leader, an
+// election starts without LeaderTimeout. A false report is harmless: the pre-vote fails.
+func (r *Replica) ReportPeerDown(peer units.NodeID) {
+	if r.isLeading() {
+		r.node.ReportUnreachable(uint64(peer))
+	} else if peer == r.election.leader {
+		r.abandonLeader()
+	}
+	r.processReady()
+}
+
+// abandonLeader lets this replica vote again, and schedules its campaign by its rank among the followers.
+func (r *Replica) abandonLeader() {
+	var delay time.Duration
+	for _, member := range r.voters {
+		if member.ID < r.config.ID && member.ID != r.election.leader {
+			delay += campaignStagger
+		}
+	}
+	requireNoError(r.node.ForgetLeader())
+	r.election.leader, r.election.campaignAt = 0, r.now.Add(delay)
+}
+
+// postponeCampaign schedules the next campaign after a random delay in [minimum, 2*minimum).
+func (r *Replica) postponeCampaign(minimum time.Duration) {
+	r.election.campaignAt = r.now.Add(minimum + time.Duration(r.config.Random.Int64N(int64(minimum))))
+}
+
+// observeElection updates the timers after the library has changed its leader or cast a vote.
+func (r *Replica) observeElection() {
+	state, current := &r.election, r.node.BasicStatus()
+	previousLeader := state.leader
+	state.leader = units.NodeID(current.Lead)
+	switch {
+	case state.leader != 0:
+		if state.leader != previousLeader {
+			state.voteCount, state.votedTerm = 0, current.GetTerm()
+			r.recordLeaderContact()
+			r.reads.retryAt = 0
+		}
+	case current.GetVote() != raft.None && current.GetTerm() > max(state.votedTerm, r.recovery.fenceTerm):
+		r.postponeCampaign(campaignInterval << min(state.voteCount, maxBackoffExponent))
+		state.votedTerm = current.GetTerm()
+		state.voteCount++
+		if state.voteCount == 1 && r.hasQuorum() {
+			state.quorumExpiresAt = r.now.Add(QuorumTimeout) // A majority granted the pre-vote.
+		}
+	case previousLeader == r.config.ID:
+		// A peer's restart deposed this leader (R2). It has the longest log, so it campaigns first.
+		state.campaignAt = r.now
+	case previousLeader != 0:
+		r.postponeCampaign(campaignInterval)
+	}
+}
+
+// recordContact updates the timers after the library has processed message.
+func (r *Replica) recordContact(from units.NodeID, message *raftpb.Message) {
+	r.observeElection()
+	state := &r.election
+	if message.GetType() == raftpb.MsgPreVote {
+		candidate := Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		isViable := message.GetTerm() > r.getTerm() && !candidate.isBehind(r.log.getLastPosition())
+		// Yielding only once in a term keeps a candidate that cannot win from delaying the others forever.
+		if state.leader == 0 && isViable && message.GetTerm() > state.yieldedTerm {
+			state.yieldedTerm = message.GetTerm()
+			r.postponeCampaign(campaignInterval)
+		}
+		return
+	}
+	if message.GetTerm() != r.getTerm() {
+		return
+	}
+	state.heardAt[from] = r.now
+	if from == state.leader {
+		r.recordLeaderContact()
+	} else if r.isLeading() {
+		state.quorumExpiresAt = max(state.quorumExpiresAt, r.getMajorityContactTime(r.voters).Add(QuorumTimeout))
+	}
+}
+
+func (r *Replica) recordLeaderContact() {
+	r.election.campaignAt, r.election.quorumExpiresAt = r.now.Add(LeaderTimeout), r.now.Add(QuorumTimeout)
+}
+
+// getMajorityContactTime returns the latest time since which a majority of voters has been heard.
+func (r *Replica) getMajorityContactTime(voters []Member) units.Instant {
+	times := make([]units.Instant, len(voters))
+	for i, member := range voters {
+		times[i] = r.getContactTime(member.ID)
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
+}
+
+func (r *Replica) getContactTime(id units.NodeID) units.Instant {
+	if id == r.config.ID {
+		return r.now
+	}
+	return r.election.heardAt[id]
+}
+
+func (r *Replica) isActive(id units.NodeID) bool {
+	heardAt := r.getContactTime(id)
+	return heardAt != 0 && r.now.Sub(heardAt) < LeaderTimeout
+}
+
+func (r *Replica) isLeading() bool { return r.election.leader == r.config.ID }
+
+func (r *Replica) hasQuorum() bool {
+	return r.now < r.election.quorumExpiresAt || len(r.voters) == 1 && r.isLeading()
+}

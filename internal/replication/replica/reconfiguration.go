@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// maxLearnerLag is the number of committed entries that a learner may lack at its promotion.
+const maxLearnerLag = 256
+
+// GetMembership returns the newest membership that this replica knows to be committed. Peers can
+// report one that is ahead of its log.
+func (r *Replica) GetMembership() Membership { return r.membership }
+
+// ChangeMembers proposes target as the future voters, if this replica leads term. The entry adds the
+// first missing node as a learner and marks the surplus members as leaving. Any leader completes the
+// change from there. Nothing is proposed if target is already saved.
+func (r *Replica) ChangeMembers(term uint64, target []Member) error {
+	if !r.canPropose(term) || r.applying.Term != term {
+		return ErrNotLeader
+	}
+	change, members := &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum()}, slices.Clone(r.membership.Members)
+	for i := range members {
+		members[i].IsLeaving = FindMember(target, members[i].ID) == nil
+	}
+	for _, member := range target {
+		if r.membership.IsRemoved(member.ID) {
+			return fmt.Errorf("node ID %d was removed and cannot be used again", member.ID)
+		}
+		if FindMember(members, member.ID) == nil && change.NodeId == nil {
+			member.IsLearner = true
+			members = append(members, member)
+			change.Type, change.NodeId = raftpb.ConfChangeAddLearnerNode.Enum(), new(uint64(member.ID))
+		}
+	}
+	if slices.Equal(members, r.membership.Members) {
+		return nil
+	}
+	defer r.processReady()
+	return r.proposeMembers(change, members)
+}
+
+// proposeMembers allows one unapplied change at a time. Each changes at most one voter, so the
+// majorities before and after it intersect.
+func (r *Replica) proposeMembers(change *raftpb.ConfChange, members []Member) error {
+	if r.reconfiguringTerm == r.getTerm() || r.appliedIndex < r.reconfigurationBarrier {
+		return ErrOverloaded
+	}
+	next := Membership{Members: members, Removed: slices.Clip(r.membership.Removed)}
+	if change.GetType() == raftpb.ConfChangeRemoveNode {
+		next.Removed = append(next.Removed, units.NodeID(change.GetNodeId()))
+	}
+	change.Context = next.encodeJSON()
+	if r.node.ProposeConfChange(change) != nil {
+		return ErrOverloaded
+	}
+	r.reconfiguringTerm = r.getTerm()
+	return nil
+}
+
+// advanceMembership is the leader's next step of a change. No voter leaves before every learner has caught up.
+// An inactive voter leaves before the promotion and an active one after it, so the majority stays reachable.
+// A refused proposal is repeated at the next heartbeat.
+func (r *Replica) advanceMembership() {
+	if !r.canPropose(r.applying.Term) {
+		return
+	}
+	var learner, leaving Member
+	for _, member := range r.membership.Members {
+		if member.IsLearner && !learner.IsLeaving {
+			learner = member
+		}
+		if member.IsLeaving && (leaving.ID == 0 || !r.isActive(member.ID)) {
+			leaving = member
+		}
+	}
+	switch {
+	case learner.IsLeaving:
+		r.removeMember(learner.ID)
+	case learner.ID != 0 && !r.isLearnerCaughtUp(learner.ID):
+	case leaving.ID != 0 && (learner.ID == 0 || !r.isActive(leaving.ID)):
+		r.removeMember(leaving.ID)
+	case learner.ID != 0:
+		members := slices.Clone(r.membership.Members)
+		FindMember(members, learner.ID).IsLearner = false
+		_ = r.proposeMembers(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(learner.ID))}, members)
+	}
+}
+
+func (r *Replica) isLearnerCaughtUp(id units.NodeID) bool {
+	state := r.node.Status()
+	matchIndex := state.Progress[uint64(id)].Match
+	return r.isActive(id) && matchIndex >= r.membership.Index && matchIndex+maxLearnerLag >= state.GetCommit()
+}
+
+func (r *Replica) removeMember(id units.NodeID) {
+	if id == r.config.ID {
+		r.resignLeadership()
+		return
+	}
+	members := slices.DeleteFunc(slices.Clone(r.membership.Members), func(member Member) bool { return member.ID == id })
+	if contactAt := r.getMajorityContactTime(Membership{Members: members}.ListVoters()); r.now.Sub(contactAt) < LeaderTimeout {
+		_ = r.proposeMembers(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(id))}, members)
+	}
+}
+
+func (r *Replica) resignLeadership() {
+	if successor := r.SelectSuccessor(); successor != 0 {
+		r.node.TransferLeader(uint64(successor))
+	}
+}
+
+// SelectSuccessor returns, on the leader, the active and remaining follower with the longest log, or zero.
+func (r *Replica) SelectSuccessor() units.NodeID {
+	var best MemberProgress
+	for _, member := range r.GetProgress().Members {
+		if member.ID != r.config.ID && member.IsActive && !member.IsLearner && !member.IsLeaving && member.MatchIndex > best.MatchIndex {
+			best = member
+		}
+	}
+	return best.ID
+}
+
+// applyConfChanges activates the memberships in committed entries, which follow an entry of previousTerm.
+func (r *Replica) applyConfChanges(entries []*raftpb.Entry, previousTerm uint64) {
+	for _, entry := range entries {
+		if entry.GetTerm() != previousTerm {
+			r.reconfigurationBarrier, previousTerm = entry.GetIndex(), entry.GetTerm()
+		}
+		if entry.GetType() == raftpb.EntryConfChange {
+			change, err := decodeConfChange(entry)
+			requireNoError(err)
+			r.node.ApplyConfChange(change)
+			r.activateMembership(entry.GetIndex())
+		}
+	}
+}
+
+func (r *Replica) activateMembership(index uint64) {
+	membership := r.log.memberships.getAt(index)
+	r.voters, r.reconfiguringTerm, r.reconfigurationBarrier = membership.ListVoters(), 0, index
+	r.learnMembership(membership)
+}
+
+func (r *Replica) learnMembership(committed Membership) {
+	if committed.Index > r.membership.Index {
+		r.membership = committed
+	}
+}

@@ -1,0 +1,144 @@
+package deployment
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"zephra.example/zephra/internal/simulation/process"
+	"zephra.example/zephra/internal/simulation/relay"
+	"zephra.example/zephra/internal/simulation/scenario"
+)
+
+// sitesPerRelay keeps a relay below 20,000 open files while its sites retry during a cut.
+const sitesPerRelay = 2_500
+
+// Undo is a list of steps that end a fault.
+type Undo []func() error
+
+// Run runs every step, even after one fails.
+func (u Undo) Run() error { return ForEach(u, func(step func() error) error { return step() }) }
+
+// startRelays routes through relays only the traffic that the plan cuts or delays.
+func (d *Deployment) startRelays() (err error) {
+	plan := d.Plan
+	allSitesRelayed, nodesRelayed := plan.Network.RoundTrip+plan.Network.Jitter > 0, plan.Network.ReplicaRoundTrip > 0
+	siteRelayed := make([]bool, len(plan.Sites))
+	for _, outage := range plan.Outages {
+		siteRelayed[outage.SiteIndex] = true
+	}
+	for eventIndex, event := range plan.Events {
+		switch event.Action {
+		case scenario.IsolateMinority:
+			allSitesRelayed, nodesRelayed = true, true
+		case scenario.IsolateReplica:
+			nodesRelayed = true
+		case scenario.IsolateSites, scenario.DelaySites:
+			for _, siteIndex := range plan.EventSites[eventIndex] {
+				siteRelayed[siteIndex] = true
+			}
+		}
+	}
+	if nodesRelayed {
+		if d.nodeRelay, err = d.startRelay(relay.Rule{Delay: plan.Network.ReplicaRoundTrip / 2}); err != nil {
+			return err
+		}
+	}
+	d.siteRelays = make([]*relay.Controller, len(plan.Sites))
+	relayedSites := plan.FilterSites(func(index int) bool { return allSitesRelayed || siteRelayed[index] })
+	for group := range slices.Chunk(relayedSites, sitesPerRelay) {
+		controller, err := d.startRelay(relay.Rule{Delay: plan.Network.RoundTrip / 2, Jitter: plan.Network.Jitter / 2})
+		if err != nil {
+			return err
+		}
+		for _, siteIndex := range group {
+			d.siteRelays[siteIndex] = controller
+		}
+	}
+	return nil
+}
+
+// startRelay starts a relay process that can reach only the nodes, with latency as a permanent rule.
+func (d *Deployment) startRelay(latency relay.Rule) (*relay.Controller, error) {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	parentEnd, childEnd := os.NewFile(uintptr(descriptors[0]), "relay"), os.NewFile(uintptr(descriptors[1]), "relay")
+	child := &process.Process{
+		Arguments: []string{d.options.Executable, "sim", "relay"},
+		LogPath:   filepath.Join(d.options.Directory, "relay.log"),
+		Pipe:      childEnd,
+	}
+	for _, node := range d.Nodes {
+		child.Arguments = append(child.Arguments, node.addresses.Peer, node.addresses.Site, node.addresses.API)
+	}
+	d.relayProcesses = append(d.relayProcesses, child)
+	if err := errors.Join(child.Start(), childEnd.Close()); err != nil {
+		return nil, err
+	}
+	controller, err := relay.NewController(parentEnd, parentEnd)
+	if err != nil {
+		return nil, err
+	}
+	_, err = controller.AddRule(latency)
+	return controller, err
+}
+
+// ImpairSites applies rule to the connections of the given sites. The Undo is valid even with an error.
+func (d *Deployment) ImpairSites(siteIndexes []int, rule relay.Rule) (Undo, error) {
+	clients := map[*relay.Controller][]string{}
+	for _, siteIndex := range siteIndexes {
+		controller := d.siteRelays[siteIndex]
+		clients[controller] = append(clients[controller], d.Plan.Sites[siteIndex].ID)
+	}
+	var undo Undo
+	for controller, siteIDs := range clients {
+		rule.Clients = siteIDs
+		remove, err := controller.AddRule(rule)
+		if err != nil {
+			return undo, err
+		}
+		undo = append(undo, remove)
+	}
+	return undo, nil
+}
+
+// Partition silently cuts the given nodes off from the other nodes. With divideSites, the given sites
+// (ascending) reach only those nodes, and all other sites reach only the other nodes.
+// The Undo is valid even with an error.
+func (d *Deployment) Partition(nodeIndexes, siteIndexes []int, divideSites bool) (Undo, error) {
+	var undo Undo
+	for _, inside := range []bool{true, false} {
+		nodeCut := relay.Rule{CutUplink: true, CutDownlink: true}
+		siteCut := nodeCut
+		for index, node := range d.Nodes {
+			if slices.Contains(nodeIndexes, index) == inside {
+				nodeCut.Clients = append(nodeCut.Clients, node.relayUsername)
+			} else {
+				nodeCut.Targets = append(nodeCut.Targets, node.addresses.Peer, node.addresses.API)
+				siteCut.Targets = append(siteCut.Targets, node.addresses.Site)
+			}
+		}
+		if len(nodeCut.Clients) > 0 && len(nodeCut.Targets) > 0 {
+			remove, err := d.nodeRelay.AddRule(nodeCut)
+			if err != nil {
+				return undo, err
+			}
+			undo = append(undo, remove)
+		}
+		if divideSites && len(siteCut.Targets) > 0 {
+			steps, err := d.ImpairSites(d.Plan.FilterSites(func(index int) bool {
+				_, found := slices.BinarySearch(siteIndexes, index)
+				return found == inside
+			}), siteCut)
+			if undo = append(undo, steps...); err != nil {
+				return undo, err
+			}
+		}
+	}
+	return undo, nil
+}

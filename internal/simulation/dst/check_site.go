@@ -1,0 +1,148 @@
+package dst
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/site/device/simulated"
+)
+
+// The checks restate the constants and formulas of docs/promises.md, so that a defect in package lease cannot hide itself.
+const (
+	leaseDuration = 30 * time.Second
+	// commandTimeout bounds the true duration of a battery command on a slow clock.
+	commandTimeout = 4100 * time.Millisecond
+	// pendingGapFraction, of capacity, is how far a pending floor trails the charge: 3 hours of self-discharge.
+	pendingGapFraction = 1.0 / 8000
+	// restLevelDivisor is the ratio of capacity to an upper bound of the charge that a site keeps above its floor.
+	restLevelDivisor = 350
+	// floatErrorWh and clockError bound the rounding errors of the battery model and of convertToTrue.
+	floatErrorWh = 1e-3
+	clockError   = 10 * time.Nanosecond
+)
+
+// siteTruth is what a site and its battery did, in true time. It survives restarts of the controller.
+type siteTruth struct {
+	applied history.Apply
+	// leaseDeadline is leaseDuration after the anchor of applied. isLeased is false after a fallback or a restart.
+	leaseDeadline units.Instant
+	isLeased      bool
+	// activeFloorWh is the part of the total floor that the charge has reached (E7).
+	activeFloorWh float64
+	// contactAt is the newest time at which the site received a message and a node then received its status.
+	contactAt units.Instant
+	// lossAt is the time of the newest injected loss of energy. isLossUnreported is true until the center must know of it.
+	lossAt           units.Instant
+	isLossUnreported bool
+	// expiryIndex and baseIndex are the log indexes of the site's newest expiry and newest change of its base.
+	expiryIndex, baseIndex        uint64
+	isRetired, hasPersistentFault bool
+}
+
+func (t *siteTruth) isAvailable() bool { return !t.isRetired && !t.hasPersistentFault }
+
+func (t *siteTruth) getTotalFloor() units.WattHours {
+	base := max(t.applied.MakerMinimum, t.applied.ClientReserve)
+	if t.applied.Overlapping {
+		return max(base, t.applied.Share)
+	}
+	return base + t.applied.Share
+}
+
+// checkFloor checks P1. Between two calls the charge has no minimum, and the floors are constant.
+func (h *siteHost) checkFloor() {
+	state := h.battery.ComputeState()
+	reachedWh := state.ChargeWh - pendingGapFraction*float64(h.definition.Capacity)
+	if state.IsFailed || h.lossAt != 0 && h.sim.now.Sub(h.lossAt) <= commandTimeout {
+		h.activeFloorWh = 0 // The running command was computed for the charge before the loss.
+		return
+	}
+	if state.ChargeWh < h.activeFloorWh-floatErrorWh {
+		reportViolation("P1", "%s has charge %.3f Wh, below its active floor of %.3f Wh", h.definition.ID, state.ChargeWh, h.activeFloorWh)
+	}
+	if h.controller.envelope != nil { // A restarted controller cannot know that a floor is pending.
+		h.activeFloorWh = min(float64(h.getTotalFloor()), max(h.activeFloorWh, reachedWh))
+	}
+}
+
+// checkBatteryChange runs before next replaces the battery's trajectory.
+func (h *siteHost) checkBatteryChange(next simulated.State) {
+	h.checkFloor()
+	h.sim.checkReserve()
+	if timeout := next.Until.Sub(h.sim.now); next.Power > 0 && timeout > commandTimeout {
+		reportViolation("S2", "%s has a discharge command with a timeout of %v, above %v", h.definition.ID, timeout, commandTimeout)
+	}
+	if next.Power > h.controller.getFallbackDischargeLimit() && !next.IsEventResult && (!h.isLeased || next.Until > h.leaseDeadline) {
+		reportViolation("S2", "%s discharges until %v with isLeased=%t and a lease deadline of %v",
+			h.definition.ID, time.Duration(next.Until), h.isLeased, time.Duration(h.leaseDeadline))
+	}
+}
+
+// getFallbackDischargeLimit returns the power that holds the fallback demand limit, or 0 if none applies (L5).
+func (c *siteProcess) getFallbackDischargeLimit() units.Watts {
+	if c.envelope == nil || !c.envelope.Meter.FallbackDemand.IsSet {
+		return 0
+	}
+	return max(c.load-c.envelope.Meter.FallbackDemand.Power, 0)
+}
+
+// checkRecord receives the controller's history records.
+func (c *siteProcess) checkRecord(record history.Record) {
+	switch {
+	case record.Boot != nil:
+		c.isLeased = false
+	case record.Fallback != nil:
+		c.isLeased = false
+		c.sim.recordEvent("fallback", "%s", c.definition.ID)
+	case record.Apply != nil:
+		c.checkEnvelope(record.Apply)
+	case record.Reading != nil:
+		c.readings = append(c.readings, readingState{sampledAt: c.sim.now})
+		c.checkFloor()
+		c.checkFallback()
+	}
+}
+
+// checkFallback checks P4 after a control step. Without a lease a battery charges only to its floor, or after peak shaving (L5).
+func (c *siteProcess) checkFallback() {
+	if c.sim.now <= c.leaseDeadline {
+		return
+	}
+	state, restLevel := c.battery.ComputeState(), c.getTotalFloor()+c.definition.Capacity/restLevelDivisor
+	if c.isLeased || c.envelope != nil && c.getFallbackDischargeLimit() == 0 && state.Power < 0 && state.ChargeWh > float64(restLevel) {
+		reportViolation("P4", "%s has isLeased=%t and power %d W after its lease deadline of %v", c.definition.ID, c.isLeased, state.Power, time.Duration(c.leaseDeadline))
+	}
+}
+
+func (c *siteProcess) checkEnvelope(next *history.Apply) {
+	id, index := c.definition.ID, next.Version[1]
+	if c.sim.trace != nil {
+		c.sim.writeTrace("%s applies %+v at %.1f Wh", id, *next, c.battery.ComputeState().ChargeWh)
+	}
+	if index <= c.applied.Version[1] {
+		reportViolation("P3", "%s applies version %v after %v", id, next.Version, c.applied.Version)
+	}
+	grant, isGrant := c.received.(*wire.Grant)
+	if !isGrant || grant.Envelope.Anchor.BootID != c.bootID {
+		reportViolation("S3", "%s applies version %v, which is not anchored in boot %d", id, next.Version, c.bootID)
+	}
+	deadline := c.readings[next.AnchorSequence-1].sampledAt.Add(leaseDuration)
+	if deadline < c.sim.now || index < c.expiryIndex {
+		reportViolation("L2", "%s applies version %v after its deadline of %v or its expiry at index %d", id, next.Version, time.Duration(deadline), c.expiryIndex)
+	}
+	c.checkFloor()
+	c.applied, c.leaseDeadline, c.isLeased, c.envelope = *next, deadline, true, &grant.Envelope
+	c.checkFloor()
+	c.sim.checkReserve()
+}
+
+// checkStaleness checks that n does not understate the age of record (P5).
+func (s *simulation) checkStaleness(n *node, record *contact.Record) {
+	source := s.registered[record.Site].boots[record.Status.Anchor.BootID]
+	if excess := n.convertToTrue(record.SampledAt).Sub(source.convertToTrue(record.Status.SampledAt)); excess > clockError {
+		reportViolation("P5", "node %d understates the age of a status of %s by %v", n.id, source.definition.ID, excess)
+	}
+}

@@ -1,0 +1,194 @@
+package dst
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"reflect"
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// recoveryTimeout is the time after the last fault in which everything that needs no charging must recover.
+const recoveryTimeout = 90 * time.Second
+
+// waitForConvergence runs without faults until the cluster has recovered, and then until reserve and power are as requested.
+func (s *simulation) waitForConvergence() {
+	s.waitUntil(recoveryTimeout, func(state *fleet.State) error {
+		return cmp.Or(s.compareReplicas(state), s.compareRequests(state), s.compareSites(state))
+	})
+	s.waitUntil(recoveryTimeout+3*s.profile.MaxChargeTime, func(state *fleet.State) error {
+		return cmp.Or(s.compareReserve(state), s.comparePower(state))
+	})
+}
+
+// waitUntil runs until compare returns nil for the leader's state.
+func (s *simulation) waitUntil(timeout time.Duration, compare func(*fleet.State) error) {
+	for deadline := s.now.Add(timeout); ; s.runUntil(s.now.Add(s.drawDuration(time.Second))) {
+		err := errors.New("no node leads")
+		if leader := s.findLeader(); leader != nil {
+			err = compare(leader.control.State)
+		}
+		if err == nil {
+			return
+		}
+		if s.now > deadline {
+			reportViolation("convergence", "%v after the last fault: %v", s.now.Sub(s.faultsEnd), err)
+		}
+	}
+}
+
+func (s *simulation) compareReplicas(expected *fleet.State) error {
+	for _, v := range s.voters {
+		state := v.node.control.State
+		if !v.node.status.CaughtUp || state.Version.Index != s.log.getLastIndex() || state.Version != expected.Version {
+			return fmt.Errorf("node %d has status %+v at index %d of %d", v.id, v.node.status, state.Version.Index, s.log.getLastIndex())
+		}
+		if !reflect.DeepEqual([]any{state.Ledger, state.Sites, state.Rebalance, state.Orders.GetTargets()},
+			[]any{expected.Ledger, expected.Sites, expected.Rebalance, expected.Orders.GetTargets()}) {
+			reportViolation("P3", "node %d and the leader have different states at version %v", v.id, state.Version)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) compareRequests(state *fleet.State) error {
+	for _, r := range s.requests {
+		if saved := state.Results.Find(r.change.Key); r.result == nil || saved == nil || saved.Version != r.result.Version {
+			return fmt.Errorf("request %s returned %+v, and the leader has %+v", r.change.Key, r.result, saved)
+		}
+	}
+	return nil
+}
+
+func (s *simulation) compareSites(state *fleet.State) error {
+	for index, h := range s.registered[:len(state.Sites)] {
+		if h.isRetired {
+			continue
+		}
+		if floors := state.GetFloors(units.SiteIndex(index)); !h.isLeased || h.leaseDeadline < s.faultsEnd.Add(leaseDuration) ||
+			h.applied.ClientReserve != floors.ClientReserve || h.applied.MakerMinimum != floors.MakerMinimum {
+			return fmt.Errorf("%s has envelope %+v, expected a new lease with floors %+v", h.definition.ID, h.applied, floors)
+		}
+		if status := &s.findLeader().control.Contacts.Records[index].Status; status.Anchor.BootID != h.controller.bootID || status.LeaseSequence != h.applied.AnchorSequence {
+			return fmt.Errorf("%s has acknowledged the lease with anchor sequence %d, expected %d", h.definition.ID, status.LeaseSequence, h.applied.AnchorSequence)
+		}
+		missingCount := 0
+		for _, boot := range h.boots {
+			for _, reading := range boot.readings {
+				if reading.sampledAt <= s.faultsEnd && !reading.isStored && !reading.isErased {
+					missingCount++
+				}
+			}
+		}
+		if metered := h.sumMeteredEnergy(); missingCount > 0 || h.store.Lifetime != metered {
+			return fmt.Errorf("the store lacks %d readings of %s and counts %+v, expected %+v", missingCount, h.definition.ID, h.store.Lifetime, metered)
+		}
+	}
+	return nil
+}
+
+// compareReserve requires that nothing is pending, and that the reserve is neither too small nor too large.
+func (s *simulation) compareReserve(state *fleet.State) error {
+	ledger := &state.Ledger
+	for index, h := range s.registered {
+		row, energyWh := &ledger.Rows[index], h.computeProtectedEnergy()
+		if !h.isRetired && (energyWh != float64(state.GetFloors(h.index).Total()) || row.HasPendingBase() || row.Confirmed != row.Granted) {
+			return fmt.Errorf("%s protects %.0f Wh and has the pending row %+v", h.definition.ID, energyWh, *row)
+		}
+	}
+	if state.Rebalance.Running || ledger.ActiveCommitment != ledger.Policy.Commitment || ledger.ActiveAccounting != ledger.Policy.Accounting {
+		return fmt.Errorf("rebalance %+v or policy %+v is pending", state.Rebalance, ledger.Policy)
+	}
+	sums := s.sumReserve(state)
+	return cmp.Or(sums.compareBounds(ledger.Policy), sums.compareSurplus(ledger.Policy))
+}
+
+// reserveSums holds the shares that the available sites truly hold, and their share limits, in total and by region.
+type reserveSums struct {
+	held, limit             units.WattHours
+	regionHeld, regionLimit []units.WattHours
+}
+
+func (s *simulation) sumReserve(state *fleet.State) reserveSums {
+	sums := reserveSums{regionHeld: make([]units.WattHours, len(state.Regions)), regionLimit: make([]units.WattHours, len(state.Regions))}
+	for index, h := range s.registered {
+		if row := &state.Ledger.Rows[index]; h.isAvailable() {
+			held, limit := units.WattHours(h.computeHeldShare()), row.GetShareLimit(state.Ledger.Policy.Accounting)
+			sums.held, sums.limit = sums.held+held, sums.limit+limit
+			sums.regionHeld[row.Region] += held
+			sums.regionLimit[row.Region] += limit
+		}
+	}
+	return sums
+}
+
+// compareBounds requires each bound of E6 as far as capacity allows.
+func (r reserveSums) compareBounds(policy escrow.Policy) error {
+	total, outsideRegion := policy.GetRequirement()
+	if r.held < min(total, r.limit) {
+		return fmt.Errorf("the sites hold %d Wh, expected %d Wh", r.held, min(total, r.limit))
+	}
+	for region := range r.regionHeld {
+		if outside, expected := r.held-r.regionHeld[region], min(outsideRegion, r.limit-r.regionLimit[region]); outside < expected {
+			return fmt.Errorf("the sites outside region %d hold %d Wh, expected %d Wh", region, outside, expected)
+		}
+	}
+	return nil
+}
+
+// compareSurplus requires that no region could release more than 1% of the required total, plus 1 Wh for each site.
+func (r reserveSums) compareSurplus(policy escrow.Policy) error {
+	total, outsideRegion := policy.GetRequirement()
+	for region := range r.regionHeld {
+		surplus := min(r.regionHeld[region], r.held-total)
+		for other := range r.regionHeld {
+			if other != region && outsideRegion > 0 {
+				surplus = min(surplus, r.held-r.regionHeld[other]-outsideRegion)
+			}
+		}
+		if surplus > total/100+maxSiteCount {
+			return fmt.Errorf("region %d holds a surplus of %d Wh, above 1%% of the required %d Wh", region, surplus, total)
+		}
+	}
+	return nil
+}
+
+// comparePower requires that the batteries deliver each active order, unless none that it steers can do more.
+func (s *simulation) comparePower(state *fleet.State) error {
+	targets := state.Orders.GetTargets()
+	hasOrder := map[int]bool{}
+	for _, target := range targets {
+		hasOrder[target.Region] = true
+	}
+	for _, target := range targets {
+		var delivered, rated, dischargeRoom, chargeRoom units.Watts
+		for index, h := range s.registered {
+			region, battery := state.Ledger.Rows[index].Region, h.battery.ComputeState()
+			if h.isRetired || target.Region != dispatch.FleetRegion && target.Region != region {
+				continue
+			}
+			delivered, rated = delivered+battery.Power, rated+h.definition.RatedPower
+			if !h.isAvailable() || target.Region != region && hasOrder[region] {
+				continue
+			}
+			// A battery that is further than marginWh from a limit can run at its rated power.
+			marginWh := float64(h.definition.RatedPower)*2*commandTimeout.Hours() + float64(h.definition.Capacity)/restLevelDivisor
+			if battery.ChargeWh > float64(h.getTotalFloor())+marginWh {
+				dischargeRoom += h.definition.RatedPower - battery.Power
+			}
+			if battery.ChargeWh < float64(h.definition.Capacity)-marginWh {
+				chargeRoom += h.definition.RatedPower + battery.Power
+			}
+		}
+		shortfall, tolerance := target.Power-delivered, target.Power.Abs()/100+rated/1000
+		if min(shortfall, dischargeRoom) > tolerance || min(-shortfall, chargeRoom) > tolerance {
+			return fmt.Errorf("the batteries deliver %d W of the order %+v", delivered, target)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+// Package dst is the deterministic simulation test. It runs the production logic of the center and the
+// sites on one goroutine and on virtual time, under faults drawn from a seed. See docs/simulation.md.
+package dst
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/replication/replica"
+)
+
+// Profile sets the time scale and the size of a run.
+type Profile struct {
+	Name string
+	// FaultPeriod is the time for which faults and operator changes occur.
+	FaultPeriod time.Duration
+	// BurstCount is the mean number of bursts, each of up to 4 faults or changes, in FaultPeriod.
+	BurstCount int
+	// MaxChargeTime is the highest ratio of a battery's capacity to its rated power.
+	MaxChargeTime time.Duration
+	MaxSiteCount  int
+}
+
+// The profiles. Batteries are faster in the shorter ones, so that they reach their floors in all three.
+var (
+	Minute = Profile{Name: "minute", FaultPeriod: 70 * time.Second, BurstCount: 14, MaxChargeTime: 90 * time.Second, MaxSiteCount: 12}
+	Hour   = Profile{Name: "hour", FaultPeriod: time.Hour, BurstCount: 120, MaxChargeTime: 30 * time.Minute, MaxSiteCount: 28}
+	Day    = Profile{Name: "day", FaultPeriod: 24 * time.Hour, BurstCount: 200, MaxChargeTime: 4 * time.Hour, MaxSiteCount: 12}
+)
+
+// Summary describes a run. It depends only on the profile, the seed and the code.
+type Summary struct {
+	VirtualTime time.Duration
+	EventCount  int
+	// LogDigest is a hash of every committed entry and of the ledger totals after each.
+	LogDigest uint64
+	// Counts holds the number of faults, changes and notable protocol events, by name.
+	Counts map[string]int
+}
+
+type simulation struct {
+	scheduler
+	profile   Profile
+	faultsEnd units.Instant
+	trace     io.Writer
+	counts    map[string]int
+
+	members              []replica.Member
+	voters               []*voter
+	checkpointEntryCount uint64
+	regionCount          int
+	// sites is in order of creation. registered is indexed by units.SiteIndex.
+	sites, registered []*siteHost
+	requests          []*request
+
+	log     logTruth
+	reserve reserveTruth
+}
+
+// violation is the panic value that ends a run at its first failed check.
+type violation string
+
+func reportViolation(rule, format string, arguments ...any) {
+	panic(violation(rule + ": " + fmt.Sprintf(format, arguments...)))
+}
+
+func requireNoError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// Run simulates one seed. It returns the first violation, or a panic of the production code, as an
+// error. If trace is not nil, it receives a line for each fault, change, entry and envelope.
+func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
+	return runScript(profile, seed, trace, func(s *simulation) {
+		s.createFleet()
+		s.scheduleBurst(s.drawActions())
+		s.runUntil(s.faultsEnd)
+		s.waitForConvergence()
+		if s.drawBool(0.25) {
+			s.checkPersistentFault()
+		}
+	})
+}
+
+// runScript passes a new cluster without sites to script.
+func runScript(profile Profile, seed uint64, trace io.Writer, script func(*simulation)) (summary Summary, err error) {
+	s := &simulation{
+		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, uint64(profile.FaultPeriod))), now: 1},
+		profile:   profile, faultsEnd: units.Instant(profile.FaultPeriod), trace: trace, counts: map[string]int{}, log: newLogTruth(),
+	}
+	defer func() {
+		summary = Summary{VirtualTime: time.Duration(s.now), EventCount: s.eventCount, LogDigest: s.log.digests[s.log.getLastIndex()], Counts: s.counts}
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			err = fmt.Errorf("at %v: %s", summary.VirtualTime, cause)
+			s.traceState()
+		default:
+			err = fmt.Errorf("at %v: panic: %v\n%s", summary.VirtualTime, cause, debug.Stack())
+		}
+	}()
+	s.createCluster()
+	script(s)
+	return summary, nil
+}
+
+// recordEvent counts an event under name, and traces it.
+func (s *simulation) recordEvent(name, format string, arguments ...any) {
+	s.counts[name]++
+	s.writeTrace(name+": "+format, arguments...)
+}
+
+func (s *simulation) writeTrace(format string, arguments ...any) {
+	if s.trace != nil {
+		_, _ = fmt.Fprintf(s.trace, "%12.6f %s\n", time.Duration(s.now).Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (s *simulation) traceState() {
+	ledger := s.reserve.published
+	for index, h := range s.registered {
+		s.writeTrace("%s has row %d %+v, envelope %+v, battery %+v", h.definition.ID, index, ledger.Rows[index], h.applied, h.battery.ComputeState())
+	}
+	ledger.Rows = nil
+	s.writeTrace("ledger %+v", ledger)
+}

@@ -1,0 +1,122 @@
+package dst
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	defaultSeedCount = 300
+	// maxFailureCount ends a run of many seeds early.
+	maxFailureCount = 20
+)
+
+// expectedEvents keeps a change of the fault generator from making the checks vacuous.
+var expectedEvents = []string{
+	"fallback", "lease expired", "site lowering", "share raised above charge", "discharge stopped at floor", "snapshot restored",
+	"old voter disk", "empty voter disk", "read answered", "refused as split", "refused as no_contact", "refused as capacity",
+	"refused as commitment", "saved rebalance", "saved retire_site", "saved cancel_order",
+}
+
+var (
+	profileName = flag.String("profile", Minute.Name, "profile of TestSeeds: minute, hour or day")
+	firstSeed   = flag.Uint64("seed", 0, "first seed of TestSeeds")
+	seedCount   = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
+	isTraced    = flag.Bool("events", false, "print every fault, change, entry and envelope")
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(1600) // The live heap of a run is about 1 MB.
+	os.Exit(m.Run())
+}
+
+// runSeeds runs count seeds from first on all processors, and returns their summed event counts.
+func runSeeds(t *testing.T, profile Profile, first, count uint64) map[string]int {
+	t.Helper()
+	var trace io.Writer
+	if *isTraced {
+		trace = os.Stdout
+	}
+	var (
+		workers                    sync.WaitGroup
+		startedCount, failureCount atomic.Uint64
+		mutex                      sync.Mutex
+		counts                     = map[string]int{}
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < maxFailureCount; offset = startedCount.Add(1) - 1 {
+				summary, err := Run(profile, first+offset, trace)
+				if err != nil {
+					failureCount.Add(1)
+					t.Errorf("seed %d %v\nreplay: %s", first+offset, err, formatReplayCommand(profile, first+offset))
+				}
+				mutex.Lock()
+				counts["seeds"]++
+				counts["events"] += summary.EventCount
+				counts["virtual seconds"] += int(summary.VirtualTime.Seconds())
+				for name, eventCount := range summary.Counts {
+					counts[name] += eventCount
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return counts
+}
+
+func formatReplayCommand(profile Profile, seed uint64) string {
+	return fmt.Sprintf("go test ./internal/simulation/dst -run TestSeeds -v -profile %s -seed %d -seeds 1 -events", profile.Name, seed)
+}
+
+func TestSeeds(t *testing.T) {
+	profiles := map[string]Profile{Minute.Name: Minute, Hour.Name: Hour, Day.Name: Day}
+	require.Contains(t, profiles, *profileName)
+	counts := runSeeds(t, profiles[*profileName], *firstSeed, *seedCount)
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%12d %s", counts[name], name)
+	}
+	if *seedCount >= defaultSeedCount && !t.Failed() {
+		require.Subset(t, slices.Collect(maps.Keys(counts)), expectedEvents, "the seeds must reach these states")
+	}
+}
+
+func TestLongProfiles(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes about 30 s of CPU time")
+	}
+	for profile, count := range map[Profile]uint64{Hour: 4, Day: 1} {
+		t.Run(profile.Name, func(t *testing.T) {
+			t.Parallel()
+			runSeeds(t, profile, 0, count)
+		})
+	}
+}
+
+func TestRunIsDeterministic(t *testing.T) {
+	digests := map[uint64]bool{}
+	for seed := range uint64(10) {
+		var firstTrace, secondTrace bytes.Buffer
+		first, _ := Run(Minute, seed, &firstTrace)
+		second, _ := Run(Minute, seed, &secondTrace)
+		untraced, _ := Run(Minute, seed, nil)
+		require.Equal(t, firstTrace.String(), secondTrace.String(), "seed %d", seed)
+		require.Equal(t, first, second, "seed %d", seed)
+		require.Equal(t, first, untraced, "seed %d", seed)
+		digests[first.LogDigest] = true
+	}
+	require.Len(t, digests, 10)
+}

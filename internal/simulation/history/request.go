@@ -1,0 +1,89 @@
+package history
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Outcome is the result of an operator request.
+type Outcome string
+
+// Values of Outcome. A change is Saved, Refused or Unknown. A read is Answered or Unknown.
+const (
+	Saved    Outcome = "saved"
+	Refused  Outcome = "refused"
+	Unknown  Outcome = "unknown"
+	Answered Outcome = "answered"
+)
+
+// Request is one operator request, retries included, with its reply. Record.Time is read after the
+// reply or the timeout. Exactly one field from Order to Read is set.
+type Request struct {
+	// ScheduledAt is the planned send time, from which latency counts. SentAt is read before the first attempt.
+	ScheduledAt units.Instant `json:"scheduled_at"`
+	SentAt      units.Instant `json:"sent_at"`
+	Outcome     Outcome       `json:"outcome"`
+	// Reason is the text of a refusal or of an error.
+	Reason string `json:"reason,omitempty"`
+	// Version is the version of a saved change.
+	Version Version `json:"version,omitzero"`
+
+	Order      *Order           `json:"order,omitempty"`
+	Reserve    *ReserveChange   `json:"reserve,omitempty"`
+	Commitment *units.WattHours `json:"commitment_wh,omitempty"`
+	Rebalance  bool             `json:"rebalance,omitempty"`
+	Read       *Read            `json:"read,omitempty"`
+}
+
+// Order sets the summed battery power of a region, or of the fleet if Region is empty.
+type Order struct {
+	Region string      `json:"region,omitempty"`
+	Power  units.Watts `json:"w"`
+	// Duration is zero for an order that lasts until it is replaced.
+	Duration time.Duration `json:"duration_ns,omitempty"`
+}
+
+// ReserveChange sets one site's client reserve. A bulk request is recorded as one Request for each site.
+type ReserveChange struct {
+	Site          string          `json:"site"`
+	ClientReserve units.WattHours `json:"client"`
+}
+
+// ReadKind names a read operation.
+type ReadKind string
+
+// Values of ReadKind.
+const (
+	ReadSite    ReadKind = "site"
+	ReadHistory ReadKind = "history"
+	ReadFleet   ReadKind = "fleet"
+)
+
+// Read is a read operation and the checked parts of its reply. A nil field was not in the reply.
+type Read struct {
+	Kind ReadKind `json:"kind"`
+	Site string   `json:"site,omitempty"`
+	// Auxiliary is true for a read that is not part of the load, such as the final read of each
+	// site. It is checked, but excluded from the latency figures.
+	Auxiliary bool `json:"auxiliary,omitempty"`
+	// ClientReserve and Commitment are the saved targets, whether or not they are still pending.
+	ClientReserve *units.WattHours `json:"client,omitempty"`
+	Commitment    *units.WattHours `json:"commitment_wh,omitempty"`
+	// ActiveCommitment is the part of Commitment that the center shows as no longer pending.
+	ActiveCommitment *units.WattHours `json:"active_commitment_wh,omitempty"`
+	// Shown lists the readings in the reply. For ReadFleet it is the aggregate's oldest input.
+	Shown []ShownReading `json:"shown,omitempty"`
+}
+
+// ShownReading is a reading as an operator saw it (P5).
+type ShownReading struct {
+	// BootID and Sequence identify a stored reading. They are zero for a live status or an aggregate.
+	BootID   uint64 `json:"boot,omitempty"`
+	Sequence uint64 `json:"seq,omitempty"`
+	// UnixMilli is the timestamp shown, and zero if there was none.
+	UnixMilli int64         `json:"unix_ms"`
+	Staleness time.Duration `json:"staleness_ns"`
+	// ReportingCount is the number of sites that contribute to an aggregate.
+	ReportingCount int `json:"reporting_count,omitempty"`
+}

@@ -1,0 +1,83 @@
+package history
+
+import "zephra.example/zephra/internal/protocol/units"
+
+// BatteryEvent names an injected change that no controller can prevent.
+type BatteryEvent string
+
+// Values of BatteryEvent.
+const (
+	EventSetCharge  BatteryEvent = "set_charge"
+	EventFail       BatteryEvent = "fail"
+	EventMeterReset BatteryEvent = "meter_reset"
+)
+
+// Battery is a battery's state at Record.Time and its trajectory until its next record: it runs at
+// Power until Until, then idles. The battery writes it when it is created, and before a command or
+// an event takes effect. A command that leaves the trajectory unchanged needs no record.
+type Battery struct {
+	ChargeWh float64     `json:"wh"`
+	Power    units.Watts `json:"w,omitempty"`
+	// Until is the end of Power: the command timeout, or the earlier time at which the battery is full or empty.
+	Until units.Instant `json:"until,omitempty"`
+	// DrainW and IdleDrainW are the rates at which ChargeWh falls before and after Until, with all
+	// losses and self-discharge. DrainW is negative while the battery charges. Charge stops at zero.
+	DrainW     float64 `json:"drain_w,omitempty"`
+	IdleDrainW float64 `json:"idle_w,omitempty"`
+	// ChargedWh and DischargedWh are the cumulative meter registers of MeterEpoch.
+	ChargedWh    float64 `json:"in_wh,omitempty"`
+	DischargedWh float64 `json:"out_wh,omitempty"`
+	MeterEpoch   uint64  `json:"epoch,omitempty"`
+	// Failed is true while the battery accepts no command.
+	Failed bool `json:"failed,omitempty"`
+	// Event is set only on the record that an injected event causes.
+	Event BatteryEvent `json:"event,omitempty"`
+}
+
+// Boot is the start of a controller, before its first command or reading.
+type Boot struct {
+	BootID uint64 `json:"id"`
+}
+
+// Apply is an applied envelope. The site writes it before it commands the battery or acknowledges.
+type Apply struct {
+	Version       Version         `json:"v"`
+	MakerMinimum  units.WattHours `json:"maker"`
+	ClientReserve units.WattHours `json:"client"`
+	Share         units.WattHours `json:"share"`
+	Overlapping   bool            `json:"overlapping,omitempty"`
+	Setpoint      units.Watts     `json:"w,omitempty"`
+	// HasMeterLimits is true if the site holds a limit at its grid connection in fallback.
+	HasMeterLimits bool `json:"meter_limits,omitempty"`
+	// HasImportLimit is true if the site holds its import under ImportLimit in fallback.
+	HasImportLimit bool        `json:"has_import_limit,omitempty"`
+	ImportLimit    units.Watts `json:"import_limit_w,omitempty"`
+	// AnchorSequence is the sequence number of the anchor's Reading in the current boot.
+	AnchorSequence uint64 `json:"anchor"`
+}
+
+// Fallback is the change from a live lease to the fallback envelope.
+type Fallback struct{}
+
+// Reading is a telemetry sample. The site writes it just before it spools and sends the sample.
+// Record.Time is not earlier than the time of the sample.
+type Reading struct {
+	BootID     uint64          `json:"boot"`
+	Sequence   uint64          `json:"seq"`
+	Charge     units.WattHours `json:"wh"`
+	Charged    units.WattHours `json:"in_wh,omitempty"`
+	Discharged units.WattHours `json:"out_wh,omitempty"`
+	MeterEpoch uint64          `json:"epoch,omitempty"`
+	// Load is the building's consumption.
+	Load units.Watts `json:"load_w,omitempty"`
+	// MeterInvalid is true if the site flagged the registers as unusable for energy totals.
+	MeterInvalid bool `json:"meter_invalid,omitempty"`
+}
+
+// Confirmed is a closed range of readings that the center confirmed as saved.
+// The site writes it before it removes them from its spool.
+type Confirmed struct {
+	BootID uint64 `json:"boot"`
+	First  uint64 `json:"first"`
+	Last   uint64 `json:"last"`
+}

@@ -1,0 +1,135 @@
+package mutation
+
+// mutants use the simulation as their detector, unless another safeguard hides the defect from it or few seeds reach it.
+var mutants = []mutant{
+	{"L1 site applies an older version", expectViolation("P3: .* applies version"), []replacement{
+		{"site/controller/controller.go", "!c.envelope.Version.Before(envelope.Version)", "c.envelope.Version == envelope.Version"},
+	}},
+	{"L1 version order ignores the epoch", detector{"site/controller", "TestInadmissibleEnvelopeIsAnsweredButNotApplied", "Version is 0.1000"}, []replacement{
+		{"protocol/lease/envelope.go", "v.Epoch != other.Epoch", "false"},
+	}},
+	{"L1 leader applies a round before its commit", expectViolation("P3: node"), []replacement{
+		{"control/round/leader.go", "plan.Commands = append(plan.Commands, command)", "plan.Commands = append(plan.Commands, command); if command.Kind == fleet.KindLease { l.State.Apply(l.State.Version.Index, l.term, command) }"},
+	}},
+	{"L2 lease starts at receipt", expectViolation("S2: .* discharges until|P4: .* after its lease deadline"), []replacement{
+		{"site/controller/controller.go", "lease.ComputeEnd(c.reports[index].sentAt,", "lease.ComputeEnd(now.Instant,"},
+	}},
+	{"L2 lease has no margin for drift", expectViolation("S2: .* discharges until"), []replacement{
+		{"protocol/lease/timing.go", "duration - duration/driftDivisor - ReportInterval", "duration"},
+	}},
+	{"L2 site applies an expired envelope", detector{"site/controller", "TestInadmissibleEnvelopeIsAnsweredButNotApplied", "Version is 1.2"}, []replacement{
+		{"site/controller/controller.go", "if now.Instant >= leaseEnd {", "if false {"},
+	}},
+	{"L3 expiry after 25 s", expectViolation("L3: "), []replacement{
+		{"protocol/lease/timing.go", "Duration + Duration/driftDivisor + expiryGuard", "Duration - expiryGuard"},
+	}},
+	{"L3 only the leader notes anchors", expectViolation("L3: "), []replacement{
+		{"control/round/replica.go", "r.anchorAppliedAt[site] = now", "if r.leader != nil { r.anchorAppliedAt[site] = now }"},
+	}},
+	{"L3 failover restarts the wait", detector{"simulation/dst", "TestLeaderChangesDoNotPostponeExpiry", "lease state 45 s after the cut"}, []replacement{
+		{"control/round/replica.go", "r.leader = newLeader(r, term, random, now)", "r.Restore(r.State, now); r.leader = newLeader(r, term, random, now)"},
+	}},
+	{"L3 snapshot skips the wait", detector{"control/round", "TestRestoredReplicaWaitsAFullLease", "lease state before the full wait"}, []replacement{
+		{"control/round/replica.go", "r.anchorAppliedAt = append(r.anchorAppliedAt, now)", "r.anchorAppliedAt = append(r.anchorAppliedAt, 0)"},
+	}},
+	{"L4 expiry ignores its anchor", detector{"control/round", "TestRenewalSurvivesExpiryAndReassignmentInEveryOrder", "the site holds a live lease"}, []replacement{
+		{"control/escrow/ledger.go", " && row.Anchor == anchor", ""},
+	}},
+	{"L5 fallback drops the share", expectViolation("P1: |E1: "), []replacement{
+		{"site/controller/controller.go", "c.mode = wire.ModeFallback", "c.mode, c.envelope.Floors.Share = wire.ModeFallback, 0"},
+	}},
+	{"L5 fallback keeps the setpoint", expectViolation("S2: .* isLeased=false"), []replacement{
+		{"site/controller/regulator.go", "if now >= target.leaseEnd {", "if !target.hasFloor {"},
+	}},
+	{"E1 raise counts when granted", expectViolation("E1: "), []replacement{
+		{"control/escrow/ledger.go", "= share, min(row.Confirmed, share)", "= share, share"},
+	}},
+	{"E1 acknowledgement of superseded floors counts", detector{"control/escrow", "TestLoweringCountsAtOnceAndVoidsOlderAcknowledgements", "expected 400, 400 Wh, actual 600"}, []replacement{
+		{"control/escrow/row.go", " || ack.Version.Before(r.FloorsVersion)", ""},
+	}},
+	{"E1 client energy counts as share", expectViolation("E1: "), []replacement{
+		{"control/escrow/row.go", "held-accounting.GetShareOffset(r.ActiveBase)", "held"},
+	}},
+	{"E1 held energy includes outstanding discharge", detector{"site/controller", "TestRefusedCommandCountsTheOutstandingDischarge", "charge above Held"}, []replacement{
+		{"site/controller/regulator.go", "-r.computeOutstanding(command)", ""},
+	}},
+	{"E2 lowering counts when acknowledged", expectViolation("E1: "), []replacement{
+		{"control/escrow/ledger.go", "= share, min(row.Confirmed, share)", "= share, row.Confirmed"},
+	}},
+	{"E2 reported loss is ignored", expectViolation("E1: "), []replacement{
+		{"control/escrow/row.go", "heldShare := r.computeHeldShare(ack.Held, accounting)", "heldShare := max(r.Confirmed, r.computeHeldShare(ack.Held, accounting))"},
+	}},
+	{"E3 retirement ignores the commitment", detector{"control/escrow", "TestLoweringStopsAtCommitment", "below the commitment, actual <nil>"}, []replacement{
+		{"control/escrow/ledger.go", "row.Confirmed > 0 {", "false {"},
+	}},
+	{"E3 ledger ignores the contingency", detector{"control/escrow", "TestLoweringKeepsContingencyThatWasMet", "expected a contingency that is met"}, []replacement{
+		{"control/escrow/ledger.go", "actual >= required && actual-decrease < required", "decrease < 0"},
+	}},
+	{"E3 ledger trusts an allocator that releases too much", expectViolation("P2: "), []replacement{
+		{"control/escrow/ledger.go", "isRaise := share > row.Granted", "isRaise := share > row.Granted; l.updateRow(site, func(r *Row) { r.Confirmed = min(r.Confirmed, share) })"},
+		{"control/allocator/lower.go", "l.grants[index] = b.share", "l.grants[index] = b.share / 2"},
+	}},
+	{"E4 expiry removes the share", expectViolation("E4: "), []replacement{
+		{"control/escrow/ledger.go", "= Expired, false, version", "= Expired, false, version; row.Granted = 0"},
+	}},
+	{"E4 silent site is replaced before its expiry", detector{"control/round", "TestSharesMoveOnlyAfterSureExpiryDespiteElections", "before sure expiry"}, []replacement{
+		{"control/round/allocation.go", "if !row.Counted {", "if !row.Counted || !record.IsReachable(view.Now) {"},
+	}},
+	{"E5 contact before the request counts", expectViolation("E5: .* without contact"), []replacement{
+		{"control/round/evidence.go", "check.firstToken <= record.Status.ProbeToken && record.Status.ProbeToken <= c.token", "true"},
+	}},
+	{"E5 lowering is saved in a split", expectViolation("P4: a lowering is saved"), []replacement{
+		{"control/fleet/requests.go", `if evidence.Split != "" {`, "if false {"},
+	}},
+	{"E5 evidence of an earlier term counts", detector{"control/round", "TestEvidenceOfAnotherTermIsVoid", "row: expected"}, []replacement{
+		{"control/fleet/requests.go", " || request.Evidence.Term != t.term", ""},
+	}},
+	{"E5 allocator needs no evidence", detector{"control/round", "TestEvidenceOfAnotherTermIsVoid", "row: expected"}, []replacement{
+		{"control/fleet/apply.go", "command.EvidenceTerm != t.term || ", ""},
+	}},
+	{"S2 command outlasts the lease", expectViolation("S2: "), []replacement{
+		{"site/controller/regulator.go", "g.leaseEnd.Sub(now), ", ""},
+	}},
+	{"S2 discharge lasts until the lease ends", expectViolation("S2: "), []replacement{
+		{"site/controller/regulator.go", "min(CommandTimeout, g.leaseEnd.Sub(now), max(g.commandEnd.Sub(now), lease.ReportInterval))", "g.leaseEnd.Sub(now)"},
+	}},
+	{"S2 command runs through the floor", expectViolation("P1: "), []replacement{
+		{"site/controller/regulator.go", "r.computeTimeout(now.Instant, command.Power, restLevel, isForced)", "CommandTimeout"},
+	}},
+	{"S2 unknown charge permits discharge", detector{"site/controller", "TestLastingLossOfChargeLowersHeld", "true power is"}, []replacement{
+		{"site/controller/regulator.go", "if !r.isChargeValid() {", "if false {"},
+	}},
+	{"S3 anchor of another boot is accepted", detector{"site/controller", "TestRestartRevivesNoLease", "Mode is"}, []replacement{
+		{"site/controller/controller.go", "report.anchor == envelope.Anchor", "report.anchor.Sequence == envelope.Anchor.Sequence"},
+	}},
+	{"S3 restarted site assumes a floor of zero", detector{"site/controller", "TestSelfDischargeNeverEntersTheGuardBandWithoutALease", "lowest charge is"}, []replacement{
+		{"site/controller/controller.go", "hasFloor: c.mode != wire.ModeHold", "hasFloor: true"},
+	}},
+	{"R2 voter trusts its disk", expectViolation("P3: |R2: |panic: tocommit"), []replacement{
+		{"replication/replica/replica.go", "r.startRecoveryRound(KindTermRequest)", "r.recovery.isFenced, r.recovery.isComplete = true, true"},
+	}},
+	{"R2 voter elects a log behind its vote floor", detector{"replication/replica", "TestOldDiskDoesNotElectLaggingVoter", "applied index .* with digest"}, []replacement{
+		{"replication/replica/recovery.go", " && (s.isComplete || !candidate.isBehind(s.voteFloor))", " && !candidate.isBehind(Position{})"},
+	}},
+	{"R2 voter votes in its fence term", detector{"replication/replica", "TestRestartedVoterVotesOnlyAboveFenceTerm", "Should be false"}, []replacement{
+		{"replication/replica/recovery.go", " && message.GetTerm() > s.fenceTerm", ""},
+	}},
+	{"R2 response to an earlier process counts", detector{"replication/replica", "TestResponsesToEarlierProcessAreIgnored", "Should be false"}, []replacement{
+		{"replication/replica/recovery.go", " && message.Nonce == state.nonce", ""},
+	}},
+	{"T1 duplicate reading is stored", expectViolation("T1: the store counts"), []replacement{
+		{"center/telemetry/runs.go", "r.contains(added.bootID, added.first)", "false"},
+	}},
+	{"T1 site discards a dropped reading", expectViolation("T1: "), []replacement{
+		{"site/controller/session.go", "s.session.upload.handleReceipt(receipt)", "s.config.Spool.ConfirmReadings(receipt.Dropped); s.session.upload.handleReceipt(receipt)"},
+	}},
+	{"T2 difference spans two meter epochs", detector{"center/telemetry", "TestMeterFaultsAddNoEnergy", "totals.*: expected"}, []replacement{
+		{"center/telemetry/runs.go", " && earlier.tail.epoch == later.head.epoch", ""},
+	}},
+	{"T2 backlog adds energy that a register difference covered", expectViolation("T2: "), []replacement{
+		{"center/telemetry/runs.go", "changes.addEnergy(interval, Energy{}.subtract(gap))", ""},
+	}},
+	{"T2 site does not mark a reset", detector{"site/controller", "TestMeterDiscontinuitiesAddNoEnergy", "register is"}, []replacement{
+		{"site/controller/measurements.go", "result == verdictStep", "false"},
+	}},
+}

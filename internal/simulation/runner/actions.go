@@ -1,0 +1,106 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/simulation/deployment"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/relay"
+	"zephra.example/zephra/internal/simulation/scenario"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// applyFault injects a fault. The Undo is valid even with an error.
+func (s *scheduler) applyFault(event *firing) (deployment.Undo, error) {
+	hosts := s.deployment.GetSiteHosts(event.siteIndexes)
+	for _, index := range event.nodeIndexes {
+		hosts = append(hosts, &s.deployment.Nodes[index].Host)
+	}
+	switch event.Action {
+	case scenario.IsolateSites:
+		return s.deployment.ImpairSites(event.siteIndexes,
+			relay.Rule{CutUplink: event.Direction != scenario.Downlink, CutDownlink: event.Direction != scenario.Uplink})
+	case scenario.DelaySites:
+		return s.deployment.ImpairSites(event.siteIndexes, relay.Rule{Delay: *event.Delay})
+	case scenario.IsolateReplica:
+		return s.isolateNodes(event.nodeIndexes)
+	case scenario.IsolateMinority:
+		return s.deployment.Partition(event.nodeIndexes, event.siteIndexes, true)
+	case scenario.KillSites, scenario.KillReplica:
+		return applyToHosts(hosts,
+			func(host *deployment.Host) error { return host.KillWithCause(event.Cause) },
+			func(host *deployment.Host) error { return host.RestartWithDisk(event.Disk) })
+	case scenario.PauseSites, scenario.PauseReplica:
+		return applyToHosts(hosts, (*deployment.Host).Pause, (*deployment.Host).Resume)
+	case scenario.StepClock:
+		return deployment.Undo{func() error { return s.stepClocks(event, -*event.Offset) }}, s.stepClocks(event, *event.Offset)
+	}
+	return nil, fmt.Errorf("action %s is not a fault", event.Action)
+}
+
+func applyToHosts(hosts []*deployment.Host, apply, undo func(*deployment.Host) error) (deployment.Undo, error) {
+	return deployment.Undo{func() error { return deployment.ForEach(hosts, undo) }}, deployment.ForEach(hosts, apply)
+}
+
+// isolateNodes cuts each given node off from every other node.
+func (s *scheduler) isolateNodes(nodeIndexes []int) (undo deployment.Undo, err error) {
+	for _, index := range nodeIndexes {
+		steps, partitionError := s.deployment.Partition([]int{index}, nil, false)
+		undo, err = append(undo, steps...), errors.Join(err, partitionError)
+	}
+	return undo, err
+}
+
+func (s *scheduler) stepClocks(event *firing, offset time.Duration) error {
+	return errors.Join(
+		deployment.ForEach(event.nodeIndexes, func(index int) error { return s.deployment.Nodes[index].StepClock(offset) }),
+		s.deployment.UpdateSites(event.siteIndexes, func(_ int, site *siteconfig.Site) { site.ClockOffsetMillis += offset.Milliseconds() }),
+	)
+}
+
+// applyRequest sends an operator request, whose outcome goes to the history. An order ends by itself.
+// Undoing any other request restores the scenario's initial values.
+func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.Undo {
+	sendInitial := func() {}
+	switch event.Action {
+	case scenario.Order:
+		s.operator.PlaceOrder(ctx, event.scheduledAt, history.Order{Region: event.Region, Power: scenario.ConvertMW(*event.PowerMW), Duration: event.For})
+	case scenario.SetCommitment:
+		s.operator.SetCommitment(ctx, event.scheduledAt, scenario.ConvertMWh(*event.CommitmentMWh))
+		sendInitial = func() { s.operator.SetCommitment(ctx, clock.Now(), scenario.ConvertMWh(s.plan.CommitmentMWh)) }
+	case scenario.SetClientReserve:
+		var changed, initial []client.ClientReserve
+		for _, index := range event.siteIndexes {
+			site := &s.plan.Sites[index]
+			changed = append(changed, client.ClientReserve{SiteID: site.ID, Reserve: site.ScaleCapacity(*event.Percent)})
+			initial = append(initial, client.ClientReserve{SiteID: site.ID, Reserve: site.ClientReserve})
+		}
+		s.operator.SetClientReserves(ctx, event.scheduledAt, changed)
+		sendInitial = func() { s.operator.SetClientReserves(ctx, clock.Now(), initial) }
+	case scenario.Rebalance:
+		random := s.plan.NewRandom("weights of " + event.name)
+		var changed, initial []client.SiteWeight
+		for _, site := range s.plan.Sites {
+			changed = append(changed, client.SiteWeight{SiteID: site.ID, Weight: drawWeight(&site, random)})
+			initial = append(initial, client.SiteWeight{SiteID: site.ID, Weight: 1})
+		}
+		s.operator.Rebalance(ctx, event.scheduledAt, changed)
+		sendInitial = func() { s.operator.Rebalance(ctx, clock.Now(), initial) }
+	}
+	return deployment.Undo{func() error { sendInitial(); return nil }}
+}
+
+// drawWeight returns an allocation weight near the charged fraction of the site's capacity above its base.
+// A share that is limited by charge changes only if its weight is low.
+func drawWeight(site *scenario.Site, random *rand.Rand) float64 {
+	base := lease.Floors{MakerMinimum: site.MakerMinimum, ClientReserve: site.ClientReserve}.Base()
+	chargedFraction := float64(site.InitialCharge-base) / float64(max(1, site.Capacity-base))
+	return max(0.05, chargedFraction) * scenario.Range[float64]{Min: 0.75, Max: 1.25}.Draw(random)
+}

@@ -1,0 +1,136 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/deployment"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/load"
+	"zephra.example/zephra/internal/simulation/scenario"
+)
+
+const (
+	convergenceTimeout = 60 * time.Second
+	// stabilityInterval exceeds one round, in which the allocator releases any surplus.
+	stabilityInterval = lease.RenewalInterval + time.Second
+	readingPageSize   = 10_000
+	// readBackConcurrency hides the round trips of a center on other machines.
+	readBackConcurrency = 256
+)
+
+// Collect waits up to convergenceTimeout for the fleet to converge and its backlogs to drain, and then
+// records the center's final state. Every fault must be undone. It sets DrainedAt and SettledAt of run.
+func Collect(ctx context.Context, operator *load.Operator, plan *scenario.Plan, run *history.Run) {
+	run.DrainedAt = clock.Now()
+	waitContext, cancel := context.WithTimeout(ctx, convergenceTimeout)
+	defer cancel()
+	recordFailure(operator.Recorder, "convergence", waitForConvergence(waitContext, operator.Client, run.DrainedAt))
+
+	sentAt := clock.Now()
+	sites, err := listSites(ctx, operator.Client, plan)
+	recordFailure(operator.Recorder, "convergence", err)
+	operator.RecordSites(sentAt, sites)
+	recordFailure(operator.Recorder, "convergence", deployment.ForEachWithLimit(readBackConcurrency, sites, func(site client.Site) error {
+		var stored history.Stored
+		// Only the retries end with waitContext, so that every site is read back at least once.
+		err := waitUntil(waitContext, func() (err error) {
+			stored, err = readStored(ctx, operator.Client, site.ID)
+			return cmp.Or(err, checkDrained(&site, stored.Readings))
+		})
+		operator.Recorder.Append(history.Record{Time: clock.Now(), Site: site.ID, Stored: &stored})
+		return err
+	}))
+	operator.ReadFleet(ctx, clock.Now(), true)
+	run.SettledAt = clock.Now()
+}
+
+// waitForConvergence returns when, for stabilityInterval, the fleet has passed checkSettled and has released no surplus.
+func waitForConvergence(ctx context.Context, api *client.Client, drainedAt units.Instant) error {
+	stableSince := clock.Now()
+	var peakGranted units.WattHours
+	var lastProblem error
+	return waitUntil(ctx, func() error {
+		sentAt := clock.Now()
+		status, err := api.GetFleetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		err = checkSettled(&status)
+		if status.GrantedReserve < peakGranted-peakGranted/1000 {
+			err, peakGranted = fmt.Errorf("granted reserve fell from %.3f to %.3f MWh", peakGranted.MWh(), status.GrantedReserve.MWh()), 0
+		}
+		peakGranted = max(peakGranted, status.GrantedReserve)
+		if err != nil {
+			stableSince, lastProblem = sentAt, err
+		}
+		if sentAt.Sub(stableSince) < stabilityInterval {
+			return cmp.Or(lastProblem, fmt.Errorf("the fleet was observed for less than %v", stabilityInterval))
+		}
+		if staleness := time.Duration(status.Coverage.StalenessMS) * time.Millisecond; staleness > sentAt.Sub(drainedAt) {
+			return fmt.Errorf("the oldest site status has a staleness of %v", staleness)
+		}
+		return nil
+	})
+}
+
+// checkSettled does not require confirmed shares, because a raise may be pending for hours while batteries charge (E7).
+func checkSettled(status *client.FleetStatus) error {
+	if progress := status.Rebalance; progress.Active {
+		return fmt.Errorf("the rebalance has saved %d of %d share changes", progress.SavedChangeCount, progress.TotalChangeCount)
+	}
+	if status.GrantedReserve < status.Settings.Commitment {
+		return fmt.Errorf("granted reserve is %.3f MWh, expected at least %.3f", status.GrantedReserve.MWh(), status.Settings.Commitment.MWh())
+	}
+	return checkLeases(status)
+}
+
+// checkDrained requires every reading of the site's current boot up to its live status. A backlog is
+// sent oldest first, so the readings of earlier boots precede those.
+func checkDrained(site *client.Site, stored []history.Reading) error {
+	if site.Reading == nil {
+		return fmt.Errorf("site %s has no live status", site.ID)
+	}
+	var storedCount uint64
+	for _, reading := range stored {
+		if reading.BootID == site.Reading.BootID && reading.Sequence <= site.Reading.Sequence {
+			storedCount++
+		}
+	}
+	if storedCount < site.Reading.Sequence {
+		return fmt.Errorf("site %s: %d of the %d readings of its current boot are stored", site.ID, storedCount, site.Reading.Sequence)
+	}
+	return nil
+}
+
+func readStored(ctx context.Context, api *client.Client, siteID string) (stored history.Stored, err error) {
+	for query := (client.ReadingQuery{Limit: readingPageSize}); ; {
+		page, err := api.ListReadings(ctx, siteID, query)
+		if err != nil {
+			return stored, fmt.Errorf("list readings of site %s: %w", siteID, err)
+		}
+		for _, reading := range page.Readings {
+			stored.Readings = append(stored.Readings, history.Reading{
+				BootID: reading.BootID, Sequence: reading.Sequence, Charge: reading.Charge,
+				Charged: reading.Charged, Discharged: reading.Discharged, MeterEpoch: reading.MeterEpoch,
+			})
+		}
+		if query.PageToken = page.NextPageToken; query.PageToken == "" {
+			break
+		}
+	}
+	energy, err := api.GetSiteEnergy(ctx, siteID, time.Time{}, time.Time{})
+	if err != nil {
+		return stored, fmt.Errorf("get energy of site %s: %w", siteID, err)
+	}
+	if energy.Lifetime != nil {
+		stored.Totals = &history.EnergyTotals{Charged: energy.Lifetime.Charged, Discharged: energy.Lifetime.Discharged}
+	}
+	return stored, nil
+}

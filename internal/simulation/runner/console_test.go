@@ -1,0 +1,74 @@
+package runner_test
+
+import (
+	"bufio"
+	"io"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/center/web/webtest"
+)
+
+// startDemo runs zephra demo until the test ends, and returns the console URL that it prints.
+func startDemo(t *testing.T, siteCount int) (consoleURL string) {
+	t.Helper()
+	demo := newCommand(t, buildPrograms(t), "demo", "--sites", strconv.Itoa(siteCount))
+	demo.Stderr = t.Output()
+	demo.Cancel = func() error { return demo.Process.Signal(syscall.SIGINT) }
+	pipe, err := demo.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, demo.Start())
+	t.Cleanup(func() { _ = demo.Wait() })
+	output := bufio.NewReader(pipe)
+	consoleURL = readConsoleURL(t, output)
+	go func() { _, _ = io.Copy(io.Discard, output) }()
+	return consoleURL
+}
+
+func readConsoleURL(t *testing.T, output *bufio.Reader) (consoleURL string) {
+	t.Helper()
+	for found := false; !found; {
+		line, err := output.ReadString('\n')
+		require.NoError(t, err)
+		consoleURL, found = strings.CutPrefix(strings.TrimSpace(line), "Open the console: ")
+	}
+	return consoleURL
+}
+
+func TestDemoConsoleInjectsFaults(t *testing.T) {
+	t.Parallel()
+	browser := webtest.StartBrowser(t)
+	consoleURL := startDemo(t, 40)
+	browser.OpenURL(consoleURL)
+	browser.WaitForText("north 12 / 12")
+	require.NotContains(t, webtest.RunAction(browser, chromedp.Location()), "token")
+
+	browser.ClickText("Cut off north")
+	browser.WaitForText("The fleet is split.* north 0 / 12")
+	browser.ClickText("Alarms")
+	browser.WaitForText("Warning Split ")
+	browser.ClickText("Dispatch")
+	browser.FillField("commitment_mwh", "1")
+	browser.ClickText("Set")
+	browser.ClickText("Confirm")
+	browser.WaitForText("Refused split")
+	browser.ClickText("Close")
+	browser.ClickText("Audit log")
+	browser.WaitForText("operator .* Refused .* split.* place_order .* Saved")
+	browser.ClickText("Standby report")
+	browser.WaitForText(`to \d\d:\d\d:\d\d 6 MWh `)
+	require.Regexp(t, `(?s)^start,end,.*,6000000,`, browser.DownloadFile("Download CSV"))
+
+	browser.ClickText("Fleet")
+	browser.ClickText("Kill the leader")
+	browser.WaitForText(`(?=.*:\d+ Leader).*:\d+ Unreachable`)
+	browser.ClickText("Heal north")
+	browser.WaitForText("north 12 / 12")
+	webtest.RunAction(browser, chromedp.Click(`//button[starts-with(., "Restart node")]`))
+	browser.WaitForText("Follower .* Follower")
+}

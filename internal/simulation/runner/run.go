@@ -1,0 +1,166 @@
+// Package runner runs a scenario on real processes and records its history. Run composes the stages
+// deployment.Prepare, Launch, load.Generate, RunEvents and Collect. load.Generate and Collect use only
+// the operator API.
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/simulation/deployment"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/load"
+	"zephra.example/zephra/internal/simulation/scenario"
+	"zephra.example/zephra/internal/simulation/verify"
+)
+
+// runnerHistoryName is the history file that Run writes. It also marks a directory as the output of a run.
+const runnerHistoryName = "runner" + history.Extension
+
+// Run executes plan with the zephra program at executable, and writes the history to outputDirectory/history.
+// It calls announce before each stage. An error means that the run could not start or was interrupted;
+// failures of the system under test go to the history. No child process remains when it returns.
+func Run(ctx context.Context, plan *scenario.Plan, executable, outputDirectory string, announce func(stage string)) (err error) {
+	// Children inherit this disposition, so a clock step cannot kill one that has no SIGHUP handler yet.
+	signal.Ignore(syscall.SIGHUP)
+	options, err := resetOutputDirectory(outputDirectory)
+	if err != nil {
+		return err
+	}
+	options.Executable = executable
+	writer, err := history.OpenWriter(filepath.Join(options.HistoryDirectory, runnerHistoryName))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, writer.Close()) }()
+	recordMembers(writer, plan)
+
+	announce("writing certificates and configuration")
+	target, err := deployment.Prepare(plan, options)
+	if err != nil {
+		return err
+	}
+	defer target.Stop()
+	if err := Launch(ctx, target, announce); err != nil {
+		return err
+	}
+	usageContext, stopUsage := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	for _, node := range target.Nodes {
+		group.Go(func() { recordUsage(usageContext, node, writer) })
+	}
+	defer group.Wait()
+	defer stopUsage()
+	return measureRun(ctx, target, writer, announce, includeAllEvents)
+}
+
+func recordMembers(recorder history.Recorder, plan *scenario.Plan) {
+	for _, site := range plan.Sites {
+		recorder.Append(history.Record{Time: clock.Now(), Site: site.ID, Member: &history.Member{
+			Region: site.Region, Capacity: site.Capacity, RatedPower: site.RatedPower, MakerMinimum: site.MakerMinimum, ClientReserve: site.ClientReserve,
+		}})
+	}
+}
+
+// measureRun applies the load and the events that includeEvent accepts, and records the final state and the run.
+func measureRun(ctx context.Context, target *deployment.Deployment, recorder history.Recorder, announce func(stage string), includeEvent func(index int) bool) error {
+	plan := target.Plan
+	if err := deployment.ForEach(target.ReadClients, func(readClient *client.Client) error { return readClient.Connect(ctx) }); err != nil {
+		return fmt.Errorf("connect load.reads.clients: %w", err)
+	}
+	if !load.SleepUntil(ctx, clock.Now().Add(plan.WarmUp)) {
+		return context.Cause(ctx)
+	}
+	status, err := target.Client.GetFleetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	operator := &load.Operator{Client: target.Client, ReadClients: target.ReadClients, Recorder: recorder, Calendar: target.NewCalendar()}
+	run := describeRun(plan, status.Settings)
+
+	announce(fmt.Sprintf("applying the load and %d events for %v", len(plan.Events), plan.Duration))
+	run.Start = clock.Now()
+	run.End = run.Start.Add(plan.Duration)
+	var group sync.WaitGroup
+	group.Go(func() { load.Generate(ctx, operator, plan, run.Start) })
+	RunEvents(ctx, target, operator, run.Start, includeEvent)
+	if group.Wait(); ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+
+	announce("waiting for convergence and reading back telemetry")
+	nodeContext, cancel := context.WithTimeout(ctx, convergenceTimeout)
+	defer cancel()
+	Collect(ctx, operator, plan, run)
+	recordFailure(recorder, "convergence", waitUntil(nodeContext, func() error { return checkNodes(ctx, target) }))
+	recordFailure(recorder, "process", target.CheckExits())
+	if ctx.Err() == nil {
+		recorder.Append(history.Record{Time: clock.Now(), Run: run})
+	}
+	return context.Cause(ctx)
+}
+
+// recordUsage records the node's resource use every second until ctx ends.
+func recordUsage(ctx context.Context, node *deployment.Node, recorder history.Recorder) {
+	since, previous := clock.Now(), node.GetUsage()
+	for load.SleepUntil(ctx, since.Add(time.Second)) {
+		now, current := clock.Now(), node.GetUsage()
+		recorder.Append(history.Record{Time: now, Usage: &history.Usage{
+			Since: since, CPUTime: current.CPUTime - previous.CPUTime, MaxRSSBytes: current.MaxRSSBytes, DiskBytes: node.MeasureDiskBytes(),
+		}})
+		since, previous = now, current
+	}
+}
+
+func describeRun(plan *scenario.Plan, settings client.Settings) *history.Run {
+	return &history.Run{
+		Name:             plan.Name,
+		Seed:             uint64(plan.Seed),
+		ReplicaCount:     plan.Replicas,
+		SiteProcessCount: len(plan.ProcessSites),
+		RoundTrip:        plan.Network.RoundTrip + plan.Network.Jitter,
+		EventCount:       len(plan.Events),
+		Commitment:       scenario.ConvertMWh(plan.CommitmentMWh),
+		Settings: history.Settings{
+			LargestRegion:      settings.Contingency.Mode == client.ContingencyLargestRegion,
+			Contingency:        settings.Contingency.Energy,
+			ChurnMarginPercent: settings.ChurnMarginPercent,
+			SplitFleetPercent:  settings.SplitFleetPercent,
+			SplitRegionPercent: settings.SplitRegionPercent,
+		},
+	}
+}
+
+// resetOutputDirectory removes the output of an earlier run. It refuses to remove files that no run wrote.
+func resetOutputDirectory(directory string) (options deployment.Options, err error) {
+	if directory, err = filepath.Abs(directory); err != nil {
+		return options, err
+	}
+	options = deployment.Options{Directory: filepath.Join(directory, "deployment"), HistoryDirectory: filepath.Join(directory, verify.HistoryDirectory)}
+	_, markerError := os.Stat(filepath.Join(options.HistoryDirectory, runnerHistoryName))
+	for _, path := range []string{filepath.Join(directory, verify.ReportFile), options.Directory, options.HistoryDirectory} {
+		if _, err := os.Lstat(path); err == nil && markerError != nil {
+			return options, fmt.Errorf("%s exists and is not the output of an earlier run; choose another output directory", path)
+		}
+		if err := os.RemoveAll(path); err != nil {
+			return options, err
+		}
+	}
+	return options, os.MkdirAll(options.HistoryDirectory, 0o755)
+}
+
+// recordFailure records err, unless it is nil, as a violation of promise.
+func recordFailure(recorder history.Recorder, promise string, err error) {
+	if err != nil {
+		recorder.Append(history.Record{Time: clock.Now(), Failure: &history.Failure{Promise: promise, Detail: err.Error()}})
+	}
+}

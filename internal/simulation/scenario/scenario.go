@@ -1,0 +1,213 @@
+// Package scenario parses and validates scenario files, and derives from the seed everything that is
+// known before a run: the fleet, the sites of each event and the churn schedule.
+package scenario
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const maxFileBytes = 1 << 20
+
+// Scenario is the content of a scenario file. docs/scenarios.md describes each field.
+type Scenario struct {
+	Name          string        `yaml:"name"`
+	Seed          int64         `yaml:"seed"`
+	Duration      time.Duration `yaml:"duration"`
+	WarmUp        time.Duration `yaml:"warm_up"`
+	StartTime     time.Time     `yaml:"start_time"`
+	Replicas      int           `yaml:"replicas"`
+	Gateways      int           `yaml:"gateways"`
+	CommitmentMWh float64       `yaml:"commitment_mwh"`
+	Settings      Settings      `yaml:"settings"`
+	Fleet         Fleet         `yaml:"fleet"`
+	Economics     []Economics   `yaml:"economics"`
+	Network       Network       `yaml:"network"`
+	Churn         Churn         `yaml:"churn"`
+	Load          Load          `yaml:"load"`
+	Events        []Event       `yaml:"events"`
+}
+
+// Settings overrides fleet settings. A nil field keeps the product's default.
+type Settings struct {
+	ReserveAccounting *string `yaml:"reserve_accounting"`
+	// Contingency is "largest_region", "none" or a number of MWh.
+	Contingency        *string  `yaml:"contingency"`
+	ChurnMarginPercent *float64 `yaml:"churn_margin_percent"`
+	SplitFleetPercent  *float64 `yaml:"split_fleet_percent"`
+	SplitRegionPercent *float64 `yaml:"split_region_percent"`
+}
+
+// Fleet holds the distributions from which sites are drawn.
+type Fleet struct {
+	Regions              map[string]int       `yaml:"regions"`
+	SitesPerProcess      int                  `yaml:"sites_per_process"`
+	DisableStandby       bool                 `yaml:"disable_standby"`
+	CapacityKWh          Lognormal            `yaml:"capacity_kwh"`
+	DurationHours        Range[float64]       `yaml:"duration_hours"`
+	MakerMinimumPercent  Range[float64]       `yaml:"maker_minimum_percent"`
+	ClientReservePercent Range[float64]       `yaml:"client_reserve_percent"`
+	InitialSOCPercent    Range[float64]       `yaml:"initial_soc_percent"`
+	InitialHeadroomKWh   *Range[float64]      `yaml:"initial_headroom_kwh"`
+	ClockOffset          Range[time.Duration] `yaml:"clock_offset"`
+	ClockDriftPPM        Range[float64]       `yaml:"clock_drift_ppm"`
+}
+
+// Lognormal is a lognormal distribution whose samples are rescaled to exactly Mean.
+type Lognormal struct {
+	Mean  float64 `yaml:"mean"`
+	Sigma float64 `yaml:"sigma"`
+}
+
+// Network is the latency of a network without faults.
+type Network struct {
+	RoundTrip        time.Duration `yaml:"round_trip"`
+	Jitter           time.Duration `yaml:"jitter"`
+	ReplicaRoundTrip time.Duration `yaml:"replica_round_trip"`
+}
+
+// Churn is background loss of contact.
+type Churn struct {
+	OfflinePercent float64              `yaml:"offline_percent"`
+	Outage         Range[time.Duration] `yaml:"outage"`
+}
+
+// Load is the open-loop operator traffic. A zero rate disables an entry.
+type Load struct {
+	Orders         OrderLoad   `yaml:"orders"`
+	ReserveChanges ReserveLoad `yaml:"reserve_changes"`
+	Reads          ReadLoad    `yaml:"reads"`
+}
+
+// OrderLoad is a stream of fleet orders.
+type OrderLoad struct {
+	PerSecond float64        `yaml:"per_second"`
+	PowerMW   Range[float64] `yaml:"power_mw"`
+}
+
+// ReserveLoad is a stream of changes to the client reserve of one site.
+type ReserveLoad struct {
+	PerSecond float64        `yaml:"per_second"`
+	Percent   Range[float64] `yaml:"percent"`
+	Zipf      float64        `yaml:"zipf"`
+}
+
+// ReadLoad is a stream of reads of site state, site history and the fleet summary.
+type ReadLoad struct {
+	// Clients is the number of API clients that take turns, each with its own connections. With 0, reads share the client of the changes.
+	Clients   int     `yaml:"clients"`
+	PerSecond float64 `yaml:"per_second"`
+	Zipf      float64 `yaml:"zipf"`
+}
+
+// Override changes a decoded scenario before it is validated.
+type Override func(*Scenario)
+
+// ReadFile parses and validates the scenario file at path.
+func ReadFile(path string, overrides ...Override) (*Scenario, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	scenario, err := Parse(data, overrides...)
+	if err == nil {
+		err = scenario.readEconomics(filepath.Dir(path))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", path, err)
+	}
+	return scenario, nil
+}
+
+var unknownFieldMessage = regexp.MustCompile(`field (\S+) not found in type \S+`)
+
+// Parse decodes and validates a scenario. An unknown field is an error that names it.
+func Parse(data []byte, overrides ...Override) (*Scenario, error) {
+	if len(data) > maxFileBytes {
+		return nil, fmt.Errorf("file exceeds the limit of %d bytes", maxFileBytes)
+	}
+	scenario := NewDefault()
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder.KnownFields(true)
+	if err := acceptZeroDurations(decoder.Decode(scenario)); errors.Is(err, io.EOF) {
+		return nil, errors.New("file is empty")
+	} else if err != nil {
+		return nil, errors.New(unknownFieldMessage.ReplaceAllString(err.Error(), `unknown field "$1"`))
+	}
+	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
+		return nil, errors.New("file holds more than one YAML document")
+	}
+	for _, override := range overrides {
+		override(scenario)
+	}
+	if err := scenario.Validate(); err != nil {
+		return nil, err
+	}
+	return scenario, nil
+}
+
+// acceptZeroDurations removes from a decoding error the complaints about a duration written as 0, which
+// is valid Go syntax. The decoder leaves such a field unchanged.
+func acceptZeroDurations(err error) error {
+	if typeError, isTypeError := errors.AsType[*yaml.TypeError](err); isTypeError {
+		typeError.Errors = slices.DeleteFunc(typeError.Errors, func(message string) bool {
+			return strings.HasSuffix(message, "`0` into time.Duration")
+		})
+		if len(typeError.Errors) == 0 {
+			return nil
+		}
+	}
+	return err
+}
+
+// NewDefault returns the values of omitted fields. Duration and Fleet.Regions have no default.
+func NewDefault() *Scenario {
+	return &Scenario{
+		Replicas: 3,
+		Fleet: Fleet{
+			SitesPerProcess:      1,
+			CapacityKWh:          Lognormal{Mean: 600},
+			DurationHours:        Range[float64]{2, 4},
+			MakerMinimumPercent:  Range[float64]{5, 10},
+			ClientReservePercent: Range[float64]{10, 30},
+			InitialSOCPercent:    Range[float64]{60, 95},
+		},
+		Churn: Churn{Outage: Range[time.Duration]{5 * time.Second, 90 * time.Second}},
+		Load:  Load{ReserveChanges: ReserveLoad{Percent: Range[float64]{10, 40}}},
+	}
+}
+
+// CountSites returns the number of sites in all regions.
+func (f *Fleet) CountSites() int {
+	siteCount := 0
+	for _, count := range f.Regions {
+		siteCount += count
+	}
+	return siteCount
+}
+
+// ConvertMWh returns mwh in watt-hours.
+func ConvertMWh(mwh float64) units.WattHours {
+	return units.WattHours(math.Round(mwh * float64(units.MegawattHour)))
+}
+
+// ConvertMW returns mw in watts.
+func ConvertMW(mw float64) units.Watts { return units.Watts(math.Round(mw * float64(units.Megawatt))) }

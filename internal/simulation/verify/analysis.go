@@ -1,0 +1,130 @@
+package verify
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/history"
+)
+
+// maxListedViolations bounds the violations that a report lists for each promise. All are counted.
+const maxListedViolations = 100
+
+// analysis is the indexed history and the report under construction.
+type analysis struct {
+	run       *history.Run
+	sites     []*site // by ID
+	sitesByID map[string]*site
+	regions   []string
+	requests  []request // by ScheduledAt
+	// events are the scenario's events by start time, without churn.
+	events     []*history.Fault
+	commitment register
+	nodeFaults
+	// maxClockError bounds the error of every time in the run. It is zero with one clock.
+	maxClockError time.Duration
+	report        *Report
+}
+
+func newAnalysis(c *Checker) (*analysis, error) {
+	switch run := c.run; {
+	case c.err != nil:
+		return nil, c.err
+	case run == nil:
+		return nil, errors.New("the history has no run record; the run did not finish")
+	case run.Start <= 0 || run.End <= run.Start || run.DrainedAt < run.End || run.SettledAt < run.DrainedAt:
+		return nil, fmt.Errorf("run record: expected 0 < start < end <= drained_at <= settled_at, actual %d, %d, %d, %d",
+			run.Start, run.End, run.DrainedAt, run.SettledAt)
+	}
+	a := &analysis{run: c.run, sitesByID: map[string]*site{}, commitment: register{initial: c.run.Commitment}}
+	for _, value := range c.sites.Range {
+		s, _ := value.(*site)
+		a.sites, a.sitesByID[s.id] = append(a.sites, s), s
+	}
+	slices.SortFunc(a.sites, func(x, y *site) int { return cmp.Compare(x.id, y.id) })
+	a.report = newReport(c.run, len(a.sites))
+	for _, s := range a.sites {
+		if err := s.buildIndexes(); err != nil {
+			return nil, fmt.Errorf("site %s: %w", s.id, err)
+		}
+		if s.region = slices.Index(a.regions, s.Region); s.region < 0 {
+			s.region, a.regions = len(a.regions), append(a.regions, s.Region)
+		}
+	}
+	a.indexClocks(c.clocks)
+	markedFaults, err := assembleFaults(c.marks)
+	return a, errors.Join(err, a.indexFaults(slices.Concat(c.faults, markedFaults)), a.indexRequests(c.requests))
+}
+
+func (a *analysis) findSite(id string) (*site, error) {
+	if s := a.sitesByID[id]; s != nil {
+		return s, nil
+	}
+	return nil, fmt.Errorf("site %q has no member record", id)
+}
+
+// indexRequests assigns each request to the registers that it writes or reads.
+func (a *analysis) indexRequests(requests []request) error {
+	slices.SortStableFunc(requests, func(x, y request) int { return cmp.Compare(x.ScheduledAt, y.ScheduledAt) })
+	a.requests = requests
+	for _, r := range requests {
+		switch {
+		case r.repliedAt < r.SentAt:
+			return fmt.Errorf("request record: t=%d precedes sent_at=%d", r.repliedAt, r.SentAt)
+		case r.Commitment != nil:
+			a.commitment.addWrite(r, *r.Commitment)
+		case r.Reserve != nil:
+			s, err := a.findSite(r.Reserve.Site)
+			if err != nil {
+				return err
+			}
+			s.clientReserve.addWrite(r, r.Reserve.ClientReserve)
+		case r.Read != nil && r.Read.Kind == history.ReadFleet:
+			a.commitment.addRead(r, r.Read.Commitment)
+		case r.Read != nil:
+			s, err := a.findSite(r.Read.Site)
+			if err != nil {
+				return err
+			}
+			s.clientReserve.addRead(r, r.Read.ClientReserve)
+		}
+	}
+	return nil
+}
+
+// getSeconds returns the time from the start of the run to t.
+func (a *analysis) getSeconds(t units.Instant) float64 { return t.Sub(a.run.Start).Seconds() }
+
+// countCheck counts one observation of promise and returns isViolated.
+func (a *analysis) countCheck(promise Promise, isViolated bool) bool {
+	a.report.Checked[promise]++
+	return isViolated
+}
+
+func (a *analysis) addViolation(promise Promise, t units.Instant, format string, arguments ...any) {
+	if a.report.ViolationCounts[promise]++; a.report.ViolationCounts[promise] <= maxListedViolations {
+		violation := Violation{Promise: promise, Time: a.getSeconds(t), Detail: fmt.Sprintf(format, arguments...)}
+		a.report.Violations = append(a.report.Violations, violation)
+	}
+}
+
+func (a *analysis) sortViolations() {
+	slices.SortStableFunc(a.report.Violations, func(x, y Violation) int { return cmp.Compare(x.Time, y.Time) })
+}
+
+// checkCoverage reports each promise that the run exercised but that had no observation, and missing events.
+func (a *analysis) checkCoverage() {
+	if len(a.events) < a.run.EventCount {
+		a.addViolation(Event, a.run.End, "the history has %d of the scenario's %d events", len(a.events), a.run.EventCount)
+	}
+	hasReads := slices.ContainsFunc(a.requests, func(r request) bool { return r.Read != nil && !r.Read.Auxiliary })
+	for _, promise := range []Promise{SiteFloor, FleetReserve, SavedAndOrdered, Fallback, Staleness, NoDoubleCount} {
+		if a.report.Checked[promise] == 0 && (promise != Staleness || hasReads) {
+			a.addViolation(promise, a.run.SettledAt, "the history has no observation of this promise")
+		}
+	}
+}

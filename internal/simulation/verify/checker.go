@@ -1,0 +1,136 @@
+// Package verify checks a recorded history against the promises P1 to P6 and computes the figures of
+// report.json. It imports no protocol logic and reads nothing from the center's ledger, so it restates
+// the few constants that it needs. docs/history.md defines each check.
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/history"
+)
+
+const (
+	// leaseDuration is the longest time from an anchor to fallback (P4).
+	leaseDuration = 30 * time.Second
+	// recoveryTime is how long after its end a fault still explains a refusal or a delay.
+	recoveryTime = 10 * time.Second
+	// reconnectTime is the time that a site has to reconnect after a cut.
+	reconnectTime = time.Second
+	// roundingWh covers the rounding of integer watt-hours and of floating-point sums.
+	roundingWh = 1.0
+)
+
+// Checker collects the records of one run. The zero value is ready for use.
+type Checker struct {
+	sites sync.Map // site ID to *site
+
+	mutex         sync.Mutex               // guards the fields below
+	clock         string                   // the reference clock
+	clocks        map[string]*machineClock // the others; constant after fitClocks
+	marks, usages []history.Record
+	run           *history.Run
+	requests      []request
+	faults        []*history.Fault
+	failures      []history.Record
+	err           error
+}
+
+// request is an operator request with the time of its reply.
+type request struct {
+	*history.Request
+	repliedAt units.Instant
+}
+
+func (r request) getInterval() interval { return interval{r.SentAt, r.repliedAt} }
+
+// Append adds one record. It is safe for concurrent use.
+func (c *Checker) Append(record history.Record) {
+	if record.Site != "" {
+		c.getSite(record.Site).appendRecord(&record)
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case record.Header != nil:
+		c.setReferenceClock(record.Header.Clock)
+	case record.Mark != nil:
+		c.marks = append(c.marks, record)
+	case record.Usage != nil:
+		c.usages = append(c.usages, record)
+	case record.Request != nil:
+		c.requests = append(c.requests, request{record.Request, record.Time})
+	case record.Fault != nil:
+		c.faults = append(c.faults, record.Fault)
+	case record.Failure != nil:
+		c.failures = append(c.failures, record)
+	case record.Run != nil:
+		if c.run != nil {
+			c.err = errors.New("the history has more than one run record")
+		}
+		c.run = record.Run
+	default:
+		c.err = fmt.Errorf("the record at t=%d has no site and no known type", record.Time)
+	}
+}
+
+// setReferenceClock requires that the caller holds mutex.
+func (c *Checker) setReferenceClock(id string) {
+	if c.clock != "" && c.clock != id {
+		c.err = fmt.Errorf("the history has the clocks %q and %q, expected one host clock or probes that relate them", c.clock, id)
+	}
+	c.clock = id
+}
+
+func (c *Checker) setError(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.err = err
+}
+
+func (c *Checker) getSite(id string) *site {
+	value, exists := c.sites.Load(id)
+	if !exists {
+		value, _ = c.sites.LoadOrStore(id, &site{id: id, clock: &machineClock{}, readingIndexes: map[readingID]int{}})
+	}
+	found, _ := value.(*site)
+	return found
+}
+
+// Check runs every check. Call it once, after the last Append. It returns an error only for a history
+// that is too incomplete to check. The report does not depend on the order in which files were read.
+func (c *Checker) Check() (*Report, error) {
+	a, err := newAnalysis(c)
+	if err != nil {
+		return nil, err
+	}
+	for _, record := range c.failures {
+		a.addViolation(Promise(record.Failure.Promise), record.Time, "%s", record.Failure.Detail)
+	}
+	var changes []reserveChange
+	for _, s := range a.sites {
+		changes = s.appendUncertainty(a.checkFloors(s, changes), len(changes))
+		a.checkEnvelopes(s)
+		a.checkFallback(s)
+		a.checkCommands(s)
+		a.checkRenewals(s)
+		a.checkReadings(s)
+		a.checkEnergy(s)
+		a.checkLinearizability("the client reserve of site "+s.id, &s.clientReserve)
+	}
+	a.checkLinearizability("the commitment", &a.commitment)
+	a.checkReserve(changes)
+	a.checkAllocation()
+	a.checkRequests()
+	a.checkStaleness()
+	a.measureLatencies()
+	a.measureReconnects()
+	a.measureUsage(c.usages)
+	a.checkCoverage()
+	a.sortViolations()
+	return a.report, nil
+}

@@ -1,0 +1,170 @@
+package verify
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/history"
+)
+
+// minSplitRegionSize is the least number of sites with which one region can split the fleet (E5).
+const minSplitRegionSize = 10
+
+// A fault excuses the system during its outer interval, and obliges it only during its inner one.
+func getOuterInterval(f *history.Fault) interval { return interval{f.Start, f.End} }
+func getInnerInterval(f *history.Fault) interval { return interval{f.AppliedAt, f.UndoAt} }
+
+// siteFaults are the faults of one site.
+type siteFaults struct {
+	faults []*history.Fault
+	// possibleOutages are the times at which two-way contact may fail, start-up included.
+	// During sureOutages it is impossible.
+	possibleOutages, sureOutages intervalSet
+	// stops are the times at which the controller may be killed or paused.
+	stops intervalSet
+}
+
+// nodeFaults are the faults of the center.
+type nodeFaults struct {
+	// disruptions are the times at which a node may have no leader or may lose its sites.
+	disruptions intervalSet
+	// quorumLosses are the times at which the cluster may be unable to save.
+	quorumLosses intervalSet
+}
+
+func (a *analysis) indexFaults(faults []*history.Fault) error {
+	for index, fault := range faults {
+		faults[index] = a.widenFault(*fault)
+	}
+	slices.SortStableFunc(faults, func(x, y *history.Fault) int { return cmp.Compare(x.Start, y.Start) })
+	for _, fault := range faults {
+		if !fault.Churn {
+			a.events = append(a.events, fault)
+		}
+		if !a.preventsContact(fault) && fault.Action != history.DelaySites && fault.Action != history.IsolateMinority {
+			continue
+		}
+		for _, id := range fault.Sites {
+			s, err := a.findSite(id)
+			if err != nil {
+				return err
+			}
+			s.faults = append(s.faults, fault)
+		}
+	}
+	for _, s := range a.sites {
+		a.indexSiteFaults(s)
+	}
+	a.indexNodeFaults()
+	return nil
+}
+
+// preventsContact reports whether the fault's sites can have no two-way contact with a leader.
+func (a *analysis) preventsContact(fault *history.Fault) bool {
+	return fault.Action == history.IsolateSites || stopsSites(fault) ||
+		fault.Action == history.IsolateMinority && !a.breaksQuorum(fault.Nodes)
+}
+
+func stopsSites(fault *history.Fault) bool {
+	return fault.Action == history.KillSites || fault.Action == history.PauseSites
+}
+
+func disablesNodes(fault *history.Fault) bool {
+	return fault.Action == history.KillReplica || fault.Action == history.PauseReplica ||
+		fault.Action == history.IsolateReplica || fault.Action == history.IsolateMinority
+}
+
+// breaksQuorum reports whether the voters outside nodes are no majority.
+func (a *analysis) breaksQuorum(nodes []int) bool {
+	distinct := slices.Compact(slices.Sorted(slices.Values(nodes)))
+	voterCount, _ := slices.BinarySearch(distinct, a.run.ReplicaCount)
+	return 2*voterCount >= a.run.ReplicaCount
+}
+
+func (a *analysis) indexSiteFaults(s *site) {
+	s.possibleOutages = intervalSet{{0, min(s.findApplyTime(1, history.Version{}), a.run.Start.Add(recoveryTime))}}
+	for _, fault := range s.faults {
+		s.possibleOutages = append(s.possibleOutages, getOuterInterval(fault))
+		if a.preventsContact(fault) {
+			s.sureOutages = append(s.sureOutages, getInnerInterval(fault))
+		}
+		if stopsSites(fault) {
+			s.stops = append(s.stops, getOuterInterval(fault))
+		}
+	}
+	s.possibleOutages, s.sureOutages, s.stops = mergeIntervals(s.possibleOutages), mergeIntervals(s.sureOutages), mergeIntervals(s.stops)
+}
+
+// isDisturbed reports whether a fault other than excluded, or the reconnect after it, overlaps window.
+func (s *site) isDisturbed(window interval, excluded *history.Fault) bool {
+	return slices.ContainsFunc(s.faults, func(fault *history.Fault) bool {
+		return fault != excluded && getOuterInterval(fault).overlaps(window.extendBack(reconnectTime))
+	})
+}
+
+// indexNodeFaults treats a chain of overlapping faults as simultaneous, because a restarted voter
+// waits for peers that are still down (R2).
+func (a *analysis) indexNodeFaults() {
+	var chainNodes []int
+	var chainEnd units.Instant
+	for _, fault := range a.events {
+		if !disablesNodes(fault) {
+			continue
+		}
+		if fault.Action == history.KillReplica {
+			a.disruptions = append(a.disruptions, interval{fault.Start, fault.AppliedAt}, interval{fault.UndoAt, fault.End})
+		} else {
+			a.disruptions = append(a.disruptions, getOuterInterval(fault))
+		}
+		if fault.Start > chainEnd.Add(recoveryTime) {
+			chainNodes = nil
+		}
+		chainNodes, chainEnd = append(chainNodes, fault.Nodes...), max(chainEnd, fault.End)
+		if a.breaksQuorum(chainNodes) {
+			a.quorumLosses = append(a.quorumLosses, interval{fault.Start, chainEnd})
+		}
+	}
+	a.quorumLosses = mergeIntervals(a.quorumLosses)
+	a.disruptions = mergeIntervals(append(a.disruptions, a.quorumLosses...))
+}
+
+// lacksQuorum reports whether no majority can have communicated at any time in window.
+func (a *analysis) lacksQuorum(window interval) bool {
+	var nodes []int
+	for _, fault := range a.events {
+		isConnectedMajority := fault.Action == history.IsolateMinority && a.breaksQuorum(fault.Nodes)
+		if disablesNodes(fault) && !isConnectedMajority && getInnerInterval(fault).contains(window) {
+			nodes = append(nodes, fault.Nodes...)
+		}
+	}
+	return a.breaksQuorum(nodes)
+}
+
+// findSplits returns the times at which the outages, each extended by extension, split the fleet (E5).
+func (a *analysis) findSplits(getOutages func(*site) intervalSet, extension time.Duration) intervalSet {
+	var splits intervalSet
+	addSplits := func(changes []step, siteCount int, percent float64) {
+		counts := accumulateSteps(changes)
+		for index := 1; index < len(counts); index++ {
+			if counts[index-1].value*100 > percent*float64(siteCount) {
+				splits = append(splits, interval{counts[index-1].time, counts[index].time})
+			}
+		}
+	}
+	changes, siteCounts := make([][]step, len(a.regions)), make([]int, len(a.regions))
+	for _, s := range a.sites {
+		siteCounts[s.region]++
+		for _, outage := range extendIntervals(getOutages(s), extension) {
+			changes[s.region] = append(changes[s.region], step{outage.start, 1}, step{outage.end, -1})
+		}
+	}
+	addSplits(slices.Concat(changes...), len(a.sites), a.run.Settings.SplitFleetPercent)
+	for region, siteCount := range siteCounts {
+		if siteCount >= minSplitRegionSize {
+			addSplits(changes[region], siteCount, a.run.Settings.SplitRegionPercent)
+		}
+	}
+	return mergeIntervals(splits)
+}

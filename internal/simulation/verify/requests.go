@@ -1,0 +1,156 @@
+package verify
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/history"
+)
+
+// evidenceAge bounds the true age of the evidence for a lowering: 5 s (E5) and 1 s for drift and queuing.
+const evidenceAge = 6 * time.Second
+
+// requestAudit decides whether the outcome of each change was permitted.
+type requestAudit struct {
+	*analysis
+	sureSplits, possibleSplits intervalSet
+	// shareCapacityWh is a sum of shares that the fleet can hold throughout the run.
+	shareCapacityWh float64
+}
+
+func (a *analysis) checkRequests() {
+	audit := requestAudit{
+		analysis:       a,
+		sureSplits:     a.findSplits(func(s *site) intervalSet { return s.sureOutages }, 0),
+		possibleSplits: a.findSplits(func(s *site) intervalSet { return s.possibleOutages }, recoveryTime),
+	}
+	for _, s := range a.sites {
+		highest := *s.findState(a.run.SettledAt)
+		_, highest.ClientReserve = s.clientReserve.getRange(interval{0, endOfTime}, nil)
+		audit.shareCapacityWh += s.getShareLimit(&highest)
+		audit.checkShareLowerings(s)
+	}
+	var saved []request
+	for _, r := range a.requests {
+		switch counts := &a.report.Requests; {
+		case r.Read != nil:
+			if r.Outcome != history.Answered {
+				counts.FailedReads++
+			}
+		case r.Outcome == history.Saved:
+			counts.Saved++
+			saved = append(saved, r)
+			audit.checkLowering(r)
+		case r.Outcome == history.Refused:
+			counts.Refused++
+			audit.checkLowering(r)
+			if a.countCheck(Refusal, !audit.isRefusalJustified(r)) {
+				counts.UnjustifiedRefusals++
+				a.addViolation(Refusal, r.repliedAt, "%s was refused without a split, lost contact, lost quorum or capacity limit: %s", r, r.Reason)
+			}
+		default:
+			counts.Unknown++
+		}
+	}
+	a.checkSavedVersions(saved)
+}
+
+func (r request) String() string {
+	switch {
+	case r.Order != nil:
+		return fmt.Sprintf("the order of %.3f MW", r.Order.Power.MW())
+	case r.Reserve != nil:
+		return fmt.Sprintf("the client reserve of %d Wh for site %s", r.Reserve.ClientReserve, r.Reserve.Site)
+	case r.Commitment != nil:
+		return fmt.Sprintf("the commitment of %.3f MWh", r.Commitment.MWh())
+	default:
+		return "the rebalance"
+	}
+}
+
+// getDecreaseRange bounds the amount by which r lowers a reserve. A raise is negative.
+func (a *analysis) getDecreaseRange(r request) (least, greatest units.WattHours) {
+	var target *register
+	var value units.WattHours
+	switch {
+	case r.Reserve != nil:
+		target, value = &a.sitesByID[r.Reserve.Site].clientReserve, r.Reserve.ClientReserve
+	case r.Commitment != nil:
+		target, value = &a.commitment, *r.Commitment
+	default:
+		return 0, 0
+	}
+	lowest, highest := target.getRange(r.getInterval(), r.Request)
+	return lowest - value, highest - value
+}
+
+// checkLowering checks that a lowering was refused if no evidence for it can have existed (E5).
+func (u *requestAudit) checkLowering(r request) {
+	span := r.getInterval()
+	isSiteSilent := r.Reserve != nil && u.sitesByID[r.Reserve.Site].sureOutages.contains(span)
+	if !isSiteSilent && !u.sureSplits.contains(span) {
+		return
+	}
+	if least, _ := u.getDecreaseRange(r); least > 0 {
+		u.report.Requests.ForbiddenLowerings++
+		if u.countCheck(Fallback, r.Outcome == history.Saved) {
+			u.addViolation(Fallback, r.repliedAt, "%s, a lowering, was saved during a split or without contact with its site", r)
+		}
+	}
+}
+
+// checkShareLowerings checks the allocator's lowerings. Each was proposed after the anchor of the site's
+// previous envelope, and before the site applied it.
+func (u *requestAudit) checkShareLowerings(s *site) {
+	for index := 1; index < len(s.states); index++ {
+		previous, current := &s.states[index-1], &s.states[index]
+		evidenceWindow := interval{previous.anchoredAt.Add(-evidenceAge), current.start}
+		if current.Share < previous.Share && u.countCheck(Fallback, u.sureSplits.contains(evidenceWindow)) {
+			u.addViolation(Fallback, current.start, "site %s: the share was lowered from %d Wh to %d Wh during a split", s.id, previous.Share, current.Share)
+		}
+	}
+}
+
+func (u *requestAudit) isRefusalJustified(r request) bool {
+	window := r.getInterval().extendBack(recoveryTime)
+	least, greatest := u.getDecreaseRange(r)
+	lacksContact := u.possibleSplits.overlaps(r.getInterval())
+	_, commitment := u.commitment.getRange(window, nil)
+	exceedsCapacity := false
+	switch {
+	case r.Commitment != nil:
+		exceedsCapacity = u.getRequirement(float64(*r.Commitment)) > u.shareCapacityWh
+	case r.Reserve != nil:
+		s := u.sitesByID[r.Reserve.Site]
+		lacksContact = lacksContact || s.possibleOutages.overlaps(window)
+		target := *s.findState(r.repliedAt)
+		target.ClientReserve = r.Reserve.ClientReserve
+		exceedsCapacity = target.getTotalFloor() > s.getUsableCapacity() || u.getRequirement(float64(commitment)) > u.shareCapacityWh+float64(least)
+	}
+	return u.disruptions.overlaps(window) || greatest > 0 && lacksContact || least < 0 && exceedsCapacity
+}
+
+// checkSavedVersions checks that each saved change had a majority, and a version above that of every
+// change saved before it was sent. A log that lost a saved entry reuses its version.
+func (a *analysis) checkSavedVersions(saved []request) {
+	replied := slices.Clone(saved)
+	slices.SortStableFunc(replied, func(x, y request) int { return cmp.Compare(x.repliedAt, y.repliedAt) })
+	slices.SortStableFunc(saved, func(x, y request) int { return cmp.Compare(x.SentAt, y.SentAt) })
+	var newest history.Version
+	for _, r := range saved {
+		for ; replied[0].repliedAt < r.SentAt; replied = replied[1:] {
+			if newest.Before(replied[0].Version) {
+				newest = replied[0].Version
+			}
+		}
+		if a.countCheck(SavedAndOrdered, !newest.Before(r.Version)) {
+			a.addViolation(SavedAndOrdered, r.repliedAt, "%s was saved at version %v, although version %v was saved before it was sent", r, r.Version, newest)
+		}
+		if a.lacksQuorum(r.getInterval()) {
+			a.addViolation(SavedAndOrdered, r.repliedAt, "%s was saved without a majority of the %d replicas", r, a.run.ReplicaCount)
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package verify
+
+import (
+	"math"
+	"slices"
+
+	"zephra.example/zephra/internal/simulation/history"
+)
+
+// checkReadings compares the readings that the site produced with those that the center returned (T1).
+func (a *analysis) checkReadings(s *site) {
+	counts := &a.report.Readings
+	for _, stored := range s.stored {
+		produced := s.findReading(stored.BootID, stored.Sequence)
+		if produced == nil {
+			a.addViolation(NoDoubleCount, a.run.SettledAt, "site %s: stored reading %d of boot %d was never produced", s.id, stored.Sequence, stored.BootID)
+			continue
+		}
+		stored.MeterInvalid = produced.MeterInvalid // The flag is not read back; checkEnergy covers its effect.
+		stored.Load = produced.Load                 // It is not read back either.
+		if stored != produced.Reading {
+			a.addViolation(NoDoubleCount, produced.producedAt, "site %s: a stored reading differs: expected %+v, actual %+v", s.id, produced.Reading, stored)
+		}
+		if produced.storedCount++; produced.storedCount > 1 {
+			counts.Duplicated++
+			a.addViolation(NoDoubleCount, produced.producedAt, "site %s: reading %d of boot %d is duplicated", s.id, stored.Sequence, stored.BootID)
+		}
+	}
+	for index := 0; index < len(s.readings) && s.readings[index].producedAt < a.run.DrainedAt.Add(-s.clockError); index++ {
+		counts.Produced++
+		switch r := &s.readings[index]; {
+		case !a.countCheck(NoDoubleCount, r.storedCount == 0):
+			counts.Stored++
+		case s.isLossExcused(index):
+			counts.Excused++
+		default:
+			counts.Lost++
+			a.addViolation(NoDoubleCount, r.producedAt, "site %s: reading %d of boot %d is lost (confirmed: %t)", s.id, r.Sequence, r.BootID, r.confirmedAt != 0)
+		}
+	}
+}
+
+// isLossExcused reports whether the reading at index was unconfirmed when the site's disk was wiped or
+// rolled back, or whether SIGKILL may have come between its record and its spool write.
+func (s *site) isLossExcused(index int) bool {
+	r := &s.readings[index]
+	if r.confirmedAt != 0 || r.BootID == s.bootID {
+		return false
+	}
+	isLastOfBoot := index+1 == len(s.readings) || s.readings[index+1].BootID != r.BootID
+	return slices.ContainsFunc(s.faults, func(fault *history.Fault) bool {
+		return fault.Action == history.KillSites && r.producedAt <= fault.UndoAt && (isLastOfBoot || fault.Disk != "" && fault.Disk != "intact")
+	})
+}
+
+// checkEnergy compares the center's totals with the registers in the site's readings, and those with
+// the battery's own meter (T2).
+func (a *analysis) checkEnergy(s *site) {
+	if s.totals == nil {
+		a.addViolation(NoDoubleCount, a.run.SettledAt, "site %s: no energy totals were read back", s.id)
+		return
+	}
+	errorWh := max(a.computeTotalsError(s), s.computeRegisterError())
+	a.report.EnergyErrorWh = max(a.report.EnergyErrorWh, errorWh)
+	if a.countCheck(NoDoubleCount, errorWh > 0) {
+		a.addViolation(NoDoubleCount, s.totalsReadAt, "site %s: the energy totals (%d Wh charged, %d Wh discharged) or their readings differ from the meter by %.0f Wh",
+			s.id, s.totals.Charged, s.totals.Discharged, errorWh)
+	}
+}
+
+// computeTotalsError returns the least difference between the center's totals and the metered energy up
+// to any reading that may have been its newest. The site keeps reporting while the totals are read.
+func (a *analysis) computeTotalsError(s *site) float64 {
+	var metered history.EnergyTotals
+	var previous *reading
+	getError := func() float64 {
+		return max(math.Abs(float64(s.totals.Charged-metered.Charged)), math.Abs(float64(s.totals.Discharged-metered.Discharged)))
+	}
+	leastError := getError()
+	for index := 0; index < len(s.readings) && s.readings[index].producedAt <= s.totalsReadAt.Add(s.clockError); index++ {
+		r := &s.readings[index]
+		isDrained := r.producedAt < a.run.DrainedAt.Add(-s.clockError)
+		if r.MeterInvalid || isDrained && r.storedCount == 0 {
+			continue
+		}
+		if previous != nil && previous.MeterEpoch == r.MeterEpoch {
+			metered.Charged += r.Charged - previous.Charged
+			metered.Discharged += r.Discharged - previous.Discharged
+		}
+		previous = r
+		if isDrained || getError() < leastError {
+			leastError = getError()
+		}
+	}
+	return leastError
+}
+
+// computeRegisterError returns the largest distance of a reading's registers from the values that the
+// meter had between the previous reading and this one.
+func (s *site) computeRegisterError() (errorWh float64) {
+	getDistance := func(value, low, high float64) float64 {
+		return max(math.Floor(low-floatErrorWh)-value, value-math.Ceil(high))
+	}
+	span := interval{end: s.battery[0].start}
+	for index := range s.readings {
+		r := &s.readings[index]
+		if span = (interval{span.end, r.producedAt}); r.MeterInvalid || s.battery.hasInjectedEvent(span) {
+			continue
+		}
+		low, high := s.battery.findSegment(span.start).getMeters(span.start, s.clock.drift), s.battery.findSegment(span.end).getMeters(span.end, s.clock.drift)
+		errorWh = max(errorWh, getDistance(float64(r.Charged), low.chargedWh, high.chargedWh),
+			getDistance(float64(r.Discharged), low.dischargedWh, high.dischargedWh))
+	}
+	return errorWh
+}

@@ -1,0 +1,186 @@
+// Package controller holds the logic of a site controller: leases, battery commands, readings and the session
+// with a center node. It starts no goroutine and reads no clock; package siteruntime drives it.
+// See docs/site.md.
+package controller
+
+import (
+	"slices"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/simulation/history"
+)
+
+const (
+	// startupStepCount lets two samples agree despite one outlier, before the first reading.
+	startupStepCount = 4
+	// maxFloor keeps sums of floors far from overflow.
+	maxFloor units.WattHours = 1 << 40
+)
+
+// Time is a site's monotonic and wall clock, read before the call that receives it.
+type Time struct {
+	Instant   units.Instant
+	UnixMilli int64
+}
+
+// sentReading is the identity and send time of a reading.
+type sentReading struct {
+	anchor lease.Anchor
+	sentAt units.Instant
+}
+
+// controller applies envelopes (L1, L2, L5). It stores nothing, so every boot starts in wire.ModeHold (S3).
+type controller struct {
+	regulator *regulator
+	bootID    lease.BootID
+	record    func(history.Record)
+
+	mode     wire.Mode
+	envelope lease.Envelope
+	leaseEnd units.Instant
+	// reportedAt is the time of the step that produces the newest reading.
+	reportedAt units.Instant
+	// contactEnd is the time from which the setpoint is suspended. isSuspended is the result of the newest step.
+	contactEnd  units.Instant
+	isSuspended bool
+	// reports holds the live reports of the last lease.Duration, oldest first.
+	reports         []sentReading
+	readingSequence uint64
+}
+
+func newController(now Time, config Config) *controller {
+	c := &controller{regulator: newRegulator(config.Battery, config.BootID, now.Instant), bootID: config.BootID, record: config.Record}
+	if config.PreviousReading != nil {
+		c.regulator.resumeMeter(config.PreviousReading)
+	}
+	c.record(history.Record{Boot: &history.Boot{BootID: uint64(c.bootID)}})
+	for range startupStepCount {
+		c.runStep(now, false)
+	}
+	return c
+}
+
+func (c *controller) getGoal() goal {
+	return goal{
+		hasFloor: c.mode != wire.ModeHold, floor: c.envelope.Floors.Total(),
+		setpoint: c.envelope.Setpoint, power: c.envelope.Power, leaseEnd: c.leaseEnd,
+		isSuspended: c.isSuspended, commandEnd: c.reportedAt.Add(lease.SetpointTimeout),
+		fallbackPower: c.envelope.FallbackPower, meter: c.envelope.Meter,
+	}
+}
+
+// runStep ends an expired lease, and then samples and commands the battery.
+func (c *controller) runStep(now Time, mustRewrite bool) {
+	if c.mode == wire.ModeLeased && now.Instant >= c.leaseEnd {
+		c.mode = wire.ModeFallback
+		c.record(history.Record{Fallback: &history.Fallback{}})
+	}
+	c.isSuspended = c.mode == wire.ModeLeased && now.Instant >= c.contactEnd
+	c.regulator.runStep(now, c.getGoal(), mustRewrite)
+}
+
+// extendContact records an answer to the newest report. A late answer counts for receiptTimeout, which
+// covers the jitter of a slow link.
+func (c *controller) extendContact(now units.Instant) {
+	c.contactEnd = max(c.reportedAt.Add(lease.SetpointTimeout), now.Add(receiptTimeout))
+}
+
+// acceptEnvelope replaces the envelope if L1 and L2 permit it. The next runStep acts on its setpoint.
+func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope) {
+	index := slices.IndexFunc(c.reports, func(report sentReading) bool { return report.anchor == envelope.Anchor })
+	if index < 0 || !c.envelope.Version.Before(envelope.Version) || !isEnvelopeValid(envelope) {
+		return
+	}
+	leaseEnd := lease.ComputeEnd(c.reports[index].sentAt, min(envelope.Duration, lease.Duration))
+	if now.Instant >= leaseEnd {
+		return
+	}
+	// The running command must obey the new floor and lease end before they count as applied.
+	floors, transition, running := envelope.Floors, c.getGoal(), c.regulator.command
+	if running.Power > 0 && floors.Total() > transition.floor || running.Power != 0 && leaseEnd < running.GetEnd() {
+		transition.floor, transition.leaseEnd = max(transition.floor, floors.Total()), min(transition.leaseEnd, leaseEnd)
+		transition.isTransition = true
+		c.regulator.runStep(now, transition, false)
+	}
+	c.mode, c.envelope, c.leaseEnd = wire.ModeLeased, envelope, leaseEnd
+	importLimit := envelope.Meter.Import
+	if demand := envelope.Meter.FallbackDemand; !importLimit.IsSet || demand.IsSet && demand.Power < importLimit.Power {
+		importLimit = demand
+	}
+	c.record(history.Record{Apply: &history.Apply{
+		Version:      history.Version{envelope.Version.Epoch, envelope.Version.Index},
+		MakerMinimum: floors.MakerMinimum, ClientReserve: floors.ClientReserve, Share: floors.Share,
+		Overlapping: floors.Accounting == lease.Overlapping,
+		Setpoint:    envelope.Setpoint, AnchorSequence: envelope.Anchor.Sequence,
+		HasMeterLimits: importLimit.IsSet || envelope.Meter.Export.IsSet,
+		HasImportLimit: importLimit.IsSet, ImportLimit: importLimit.Power,
+	}})
+}
+
+func isEnvelopeValid(envelope lease.Envelope) bool {
+	floors := envelope.Floors
+	return min(floors.MakerMinimum, floors.ClientReserve, floors.Share) >= 0 && max(floors.Base(), floors.Share) <= maxFloor &&
+		envelope.Power.Min <= envelope.Power.Max && envelope.Duration > 0 && areMeterLimitsValid(envelope.Meter)
+}
+
+// createReading returns the sample of the newest step as the next reading.
+func (c *controller) createReading() wire.Reading {
+	c.readingSequence++
+	r := c.regulator
+	meter := r.getMeter()
+	c.record(history.Record{Reading: &history.Reading{
+		BootID: uint64(c.bootID), Sequence: c.readingSequence, Charge: r.getCharge(), Load: r.load,
+		Charged: meter.Charged, Discharged: meter.Discharged, MeterEpoch: meter.Epoch, MeterInvalid: !r.isMeterValid,
+	}})
+	return wire.Reading{
+		BootID: c.bootID, Sequence: c.readingSequence,
+		SiteUnixMilli: r.sampledAt.UnixMilli, SampledAt: r.sampledAt.Instant,
+		Charge: r.getCharge(), Power: r.power, Load: r.load,
+		MeterEpoch: meter.Epoch, Charged: meter.Charged, Discharged: meter.Discharged,
+		Flags: c.getFlags(),
+	}
+}
+
+// addAnchor notes that reading is sent live. The lease counts from its sample time, which precedes the send.
+func (c *controller) addAnchor(reading wire.Reading) {
+	c.reports = slices.DeleteFunc(c.reports, func(report sentReading) bool {
+		return reading.SampledAt.Sub(report.sentAt) > lease.Duration
+	})
+	c.reports = append(c.reports, sentReading{lease.Anchor{BootID: c.bootID, Sequence: reading.Sequence}, reading.SampledAt})
+}
+
+// getStatus returns the state after the newest step, without the fields of the session. It needs an anchor.
+func (c *controller) getStatus() wire.Status {
+	r := c.regulator
+	return wire.Status{
+		Anchor:  c.reports[len(c.reports)-1].anchor,
+		Version: c.envelope.Version, LeaseSequence: c.envelope.Anchor.Sequence, Setpoint: c.envelope.Setpoint,
+		LeaseEnd: c.leaseEnd, Mode: c.mode, Held: r.held, RestLevel: r.restLevel,
+		SampledAt: r.sampledAt.Instant, SiteUnixMilli: r.sampledAt.UnixMilli,
+		Charge: r.getCharge(), Load: r.load, Power: r.getPower(),
+		Available: r.available, Limit: r.limit, Flags: c.getFlags(),
+	}
+}
+
+func (c *controller) getFlags() wire.Flags {
+	if c.regulator.hasDeviceFault {
+		return c.regulator.getFlags() | wire.FlagDeviceFault
+	}
+	return c.regulator.getFlags()
+}
+
+// limitDeadline returns the earliest of deadline and the ends of the lease, of contact and of a running command.
+func (c *controller) limitDeadline(deadline units.Instant) units.Instant {
+	if c.mode == wire.ModeLeased {
+		deadline = min(deadline, c.leaseEnd)
+		if !c.isSuspended {
+			deadline = min(deadline, c.contactEnd)
+		}
+	}
+	if command := c.regulator.command; command.Power != 0 {
+		deadline = min(deadline, command.GetEnd())
+	}
+	return deadline
+}

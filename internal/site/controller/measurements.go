@@ -1,0 +1,106 @@
+package controller
+
+import (
+	"math"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/device"
+)
+
+// samplingDelay is the tolerated time from reading the clock to the device's measurement.
+const samplingDelay = 500 * time.Millisecond
+
+// measurements holds the newest plausible values of a device.
+type measurements struct {
+	nameplate   device.Nameplate
+	sampledAt   Time
+	power, load units.Watts
+
+	charge outlierFilter[units.WattHours]
+	// chargeInvalidSince is the start of the present run of invalid charge samples, or zero.
+	chargeInvalidSince units.Instant
+
+	meter        outlierFilter[device.Meter]
+	isMeterValid bool
+	// localEpoch is the meter epoch of a device that supplies none. It is never on disk, because a disk
+	// cannot show whether the meter was reset after it was written (T2).
+	localEpoch uint64
+	// epochCounter starts at the random boot ID, and supplies each new localEpoch.
+	epochCounter uint64
+}
+
+func newMeasurements(nameplate device.Nameplate, bootID lease.BootID) *measurements {
+	m := &measurements{nameplate: nameplate, localEpoch: uint64(bootID), epochCounter: uint64(bootID)}
+	m.charge.isReachable = func(earlier, later units.WattHours, elapsed time.Duration) bool {
+		return max(later-earlier, earlier-later) <= m.computeMaxChange(elapsed)
+	}
+	m.meter.isReachable = func(earlier, later device.Meter, elapsed time.Duration) bool {
+		charged, discharged := later.Charged-earlier.Charged, later.Discharged-earlier.Discharged
+		return later.Epoch != earlier.Epoch || min(charged, discharged) >= 0 && max(charged, discharged) <= m.computeMaxChange(elapsed)
+	}
+	return m
+}
+
+// resumeMeter restores the meter filter, so that a restart has the effect of a pause.
+func (m *measurements) resumeMeter(previous *wire.Reading) {
+	m.localEpoch = previous.MeterEpoch
+	m.meter.accepted = observation[device.Meter]{device.Meter{Charged: previous.Charged, Discharged: previous.Discharged}, previous.SampledAt}
+}
+
+// computeDrain returns an upper bound on the charge that power takes from the battery in duration.
+func (m *measurements) computeDrain(power units.Watts, duration time.Duration) units.WattHours {
+	return units.WattHours(math.Ceil(float64(power) * duration.Hours() / m.nameplate.Efficiency))
+}
+
+func (m *measurements) computeMaxChange(elapsed time.Duration) units.WattHours {
+	return m.computeDrain(m.nameplate.RatedPower, elapsed+samplingDelay) + 2*m.nameplate.MeasurementError
+}
+
+func (m *measurements) addSample(now Time, sample device.Sample) {
+	m.sampledAt, m.power, m.load = now, sample.Power, sample.Load
+
+	isInRange := sample.HasCharge && sample.Charge >= 0 && sample.Charge <= m.nameplate.Capacity
+	if isInRange && m.charge.addValue(now.Instant, sample.Charge) != verdictInvalid {
+		m.chargeInvalidSince = 0
+	} else if m.chargeInvalidSince == 0 {
+		m.chargeInvalidSince = now.Instant
+	}
+
+	result := verdictInvalid
+	if sample.HasMeter && min(sample.Meter.Charged, sample.Meter.Discharged) >= 0 {
+		result = m.meter.addValue(now.Instant, sample.Meter)
+	}
+	m.isMeterValid = result != verdictInvalid
+	if result == verdictStep {
+		m.epochCounter++
+		m.localEpoch = m.epochCounter
+	}
+}
+
+// getCharge returns the newest plausible charge. It is the present one only if isChargeValid.
+func (m *measurements) getCharge() units.WattHours { return m.charge.accepted.value }
+
+func (m *measurements) isChargeValid() bool { return m.chargeInvalidSince == 0 }
+
+// getMeter returns the newest plausible registers, with a nonzero epoch.
+func (m *measurements) getMeter() device.Meter {
+	meter := m.meter.accepted.value
+	if meter.Epoch == 0 {
+		meter.Epoch = m.localEpoch
+	}
+	return meter
+}
+
+func (m *measurements) getFlags() wire.Flags {
+	var flags wire.Flags
+	if !m.isChargeValid() {
+		flags |= wire.FlagChargeInvalid
+	}
+	if !m.isMeterValid {
+		flags |= wire.FlagMeterInvalid
+	}
+	return flags
+}

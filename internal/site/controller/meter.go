@@ -1,0 +1,59 @@
+package controller
+
+import (
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// minRechargeDivisor is the ratio of rated power to the recharge that overrides the import limit, so that
+// self-discharge cannot breach a floor (S2).
+const minRechargeDivisor = 200
+
+// ApplyMeterLimits returns the power at which a leased site runs under load, within what its battery allows.
+func ApplyMeterLimits(limits lease.MeterLimits, battery lease.PowerRange, load, setpoint units.Watts) units.Watts {
+	constraints := append(make([]constraint, 0, 4), constraint{wire.LimitPower, battery})
+	constraints = appendImportLimit(appendConnectionLimits(constraints, limits, load), wire.LimitDemand, limits.Demand, load)
+	allowed, _ := solveConstraints(constraints, setpoint)
+	return allowed.Clamp(setpoint)
+}
+
+func appendConnectionLimits(constraints []constraint, limits lease.MeterLimits, load units.Watts) []constraint {
+	if limits.Export.IsSet {
+		constraints = append(constraints, requireAtMost(wire.LimitExport, load+limits.Export.Power))
+	}
+	return appendImportLimit(constraints, wire.LimitImport, limits.Import, load)
+}
+
+func appendImportLimit(constraints []constraint, name wire.Limit, limit lease.MeterLimit, load units.Watts) []constraint {
+	if limit.IsSet {
+		constraints = append(constraints, requireAtLeast(name, load-limit.Power))
+	}
+	return constraints
+}
+
+// areMeterLimitsValid rejects negative limits, with which a site would export in fallback.
+func areMeterLimitsValid(limits lease.MeterLimits) bool {
+	return min(limits.Import.Power, limits.Export.Power, limits.Demand.Power, limits.FallbackDemand.Power) >= 0
+}
+
+// selectFallbackPower is selectPower without a lease (L5). The site discharges only to hold a limit, and then
+// returns to the charge that it had before. constraints holds the limits that apply in every mode.
+func (r *regulator) selectFallbackPower(constraints []constraint, target goal) (power units.Watts, isForced bool) {
+	r.available, _ = solveConstraints(constraints, 0)
+	var setpoint units.Watts
+	if r.getCharge()+r.deadband < r.refillLevel {
+		setpoint = target.fallbackPower.Min
+	} else {
+		r.refillLevel = 0
+	}
+	constraints = append(constraints, constraint{wire.LimitPower, target.fallbackPower})
+	allowed, binding := solveConstraints(appendImportLimit(constraints, wire.LimitDemand, target.meter.FallbackDemand, r.load), setpoint)
+	if r.limit = binding; binding == wire.LimitNone {
+		r.limit = wire.LimitNoLease
+	}
+	if power = min(allowed.Clamp(setpoint), max(r.load, 0)); power > 0 {
+		r.refillLevel = max(r.refillLevel, r.getCharge())
+	}
+	return power, binding == wire.LimitRecharge
+}

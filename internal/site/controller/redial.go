@@ -1,0 +1,86 @@
+package controller
+
+import (
+	"hash/fnv"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// DialInterval is the longest time between the starts of two connection attempts while no node answers.
+const DialInterval = 700 * time.Millisecond
+
+// BusyInterval replaces DialInterval while the nodes seem busy and not paused: one has completed its
+// handshake, or two have accepted TCP.
+const BusyInterval = 5 * DialInterval
+
+// DialSchedule chooses the node and the time of each connection attempt.
+type DialSchedule struct {
+	random *rand.Rand
+	// order is the site's own permutation of the nodes, so the sites of a failed node spread over all others.
+	order        []int
+	attemptCount int
+	startedAt    units.Instant
+	// failureCount is the number of attempts since the last one that outlasted DialInterval.
+	failureCount int
+	// refusedUntil holds, by node index, the time until which the node's newest refusal counts.
+	refusedUntil []units.Instant
+}
+
+// NewDialSchedule returns the schedule of a site. It depends only on the arguments.
+func NewDialSchedule(siteID string, nodeCount int) *DialSchedule {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(siteID))
+	random := rand.New(rand.NewPCG(hash.Sum64(), hash.Sum64()))
+	return &DialSchedule{random: random, order: random.Perm(nodeCount), refusedUntil: make([]units.Instant, nodeCount)}
+}
+
+// StartAttempt returns the index of the node to dial.
+func (d *DialSchedule) StartAttempt(now units.Instant) int {
+	d.attemptCount++
+	d.startedAt = now
+	return d.order[d.attemptCount%len(d.order)]
+}
+
+// SetAttempt makes an attempt at nodeIndex the last one, so that the schedule continues with the other nodes.
+func (d *DialSchedule) SetAttempt(startedAt units.Instant, nodeIndex int) {
+	d.attemptCount, d.startedAt = slices.Index(d.order, nodeIndex), startedAt
+}
+
+// ListOtherNodes returns the indexes of all nodes but that of the last attempt, in the order of the next attempts.
+func (d *DialSchedule) ListOtherNodes() []int {
+	last := d.attemptCount % len(d.order)
+	return slices.Concat(d.order[last+1:], d.order[:last])
+}
+
+// RecordRefusal notes that a node answered an attempt without accepting it. It reports whether most nodes have
+// recently done so. The center is then down, no leader replaces the site's power, and the caller calls Site.KeepSetpoint.
+func (d *DialSchedule) RecordRefusal(now units.Instant, nodeIndex int) (isCenterDown bool) {
+	d.refusedUntil[nodeIndex] = now.Add(lease.SetpointTimeout)
+	refusalCount := 0
+	for _, end := range d.refusedUntil {
+		if now < end {
+			refusalCount++
+		}
+	}
+	return 2*refusalCount > len(d.refusedUntil)
+}
+
+// EndAttempt returns the delay before the next attempt, once the last one has failed or its session has
+// ended. Each node is tried once without delay. After that, each DialInterval has at most two passes over
+// nodes that refuse TCP, or two handshakes.
+func (d *DialSchedule) EndAttempt(now units.Instant, startedHandshake bool) time.Duration {
+	elapsed := now.Sub(d.startedAt)
+	if elapsed >= DialInterval {
+		d.failureCount = 0
+		return 0
+	}
+	d.failureCount++
+	if d.failureCount%len(d.order) != 0 && (d.failureCount < len(d.order) || !startedHandshake) {
+		return 0
+	}
+	return max(DialInterval-time.Duration(d.random.Int64N(int64(DialInterval/2)))-elapsed, 0)
+}

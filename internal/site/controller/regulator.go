@@ -1,0 +1,292 @@
+package controller
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/device"
+)
+
+const (
+	// CommandTimeout is the longest time for which a battery discharges without its controller. It lets one tick be missed.
+	CommandTimeout = 2 * lease.ReportInterval
+	// maxRechargeTimeout is the longest timeout of a recharge toward the floor.
+	maxRechargeTimeout = 5 * time.Minute
+
+	// guardBandDivisor is the ratio of capacity to guard band, without the measurement error.
+	guardBandDivisor = 4000
+	// maintenanceDivisor is the ratio of rated power to the power that replaces self-discharge.
+	maintenanceDivisor = 20
+)
+
+// goal is the input of one regulator step.
+type goal struct {
+	// floor is the total floor. It is unknown, and the regulator holds its charge, unless hasFloor (S3).
+	hasFloor bool
+	floor    units.WattHours
+	// isTransition is true if floor is not yet applied. It then limits discharge, but starts no recharge.
+	isTransition bool
+	// setpoint and power apply before leaseEnd.
+	setpoint units.Watts
+	power    lease.PowerRange
+	leaseEnd units.Instant
+	// isSuspended replaces setpoint with the allowed power that is nearest to zero.
+	isSuspended bool
+	// commandEnd is the time at which the center expects the power to end if it receives no further report.
+	commandEnd units.Instant
+	// fallbackPower applies from leaseEnd.
+	fallbackPower lease.PowerRange
+	meter         lease.MeterLimits
+}
+
+// getMaxTimeout returns the longest timeout of a command. Only a recharge that does not depend on the load
+// may exceed CommandTimeout: the charge can fall at any time, and a stopped controller would not notice.
+func (g goal) getMaxTimeout(now units.Instant, isForced bool) time.Duration {
+	switch {
+	case isForced && g.meter == (lease.MeterLimits{}):
+		return maxRechargeTimeout
+	case !isForced && now < g.leaseEnd:
+		return min(CommandTimeout, g.leaseEnd.Sub(now), max(g.commandEnd.Sub(now), lease.ReportInterval))
+	}
+	return CommandTimeout
+}
+
+// regulator turns goals into commands that are safe for their whole timeout (S2).
+//
+// Discharge ends, and recharge ends, at the rest level: two guard bands above the floor.
+type regulator struct {
+	*measurements
+	device    device.Device
+	guardBand units.WattHours
+	// deadband is the distance from the rest level, or from full, within which no command toward it starts.
+	deadband units.WattHours
+	// holdLevel is the charge to keep while the floor is unknown.
+	holdLevel units.WattHours
+	// rechargePower is the magnitude of the forced charge, or zero.
+	rechargePower units.Watts
+	// refillLevel is the charge before a discharge in fallback that is not yet replaced, or zero.
+	refillLevel units.WattHours
+
+	// command is the newest command. It is zero after a failed write.
+	command        device.Command
+	hasDeviceFault bool
+	// hasInheritedRecharge is true while the regulator lets the previous boot's command run to its timeout (E7).
+	hasInheritedRecharge bool
+	// dischargePower and dischargeEnd bound all commands that may still be in effect.
+	dischargePower units.Watts
+	dischargeEnd   units.Instant
+
+	// restLevel, held, available and limit are the wire.Status fields that the newest step computed.
+	restLevel units.WattHours
+	held      units.WattHours
+	available lease.PowerRange
+	limit     wire.Limit
+}
+
+func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant) *regulator {
+	nameplate := battery.GetNameplate()
+	measured := newMeasurements(nameplate, bootID)
+	// On a slow clock a command lasts up to 1% longer than computed. That is the larger term above about 20C.
+	guardBand := max(nameplate.Capacity/guardBandDivisor, measured.computeDrain(nameplate.RatedPower, CommandTimeout/100)) + nameplate.MeasurementError
+	return &regulator{
+		measurements: measured,
+		device:       battery,
+		guardBand:    guardBand,
+		deadband:     guardBand / 4,
+		// The last command of the previous boot is unknown.
+		dischargePower:       nameplate.RatedPower,
+		dischargeEnd:         now.Add(CommandTimeout),
+		hasInheritedRecharge: true,
+	}
+}
+
+// runStep samples the device and commands it. An unchanged command is written only if mustRewrite.
+func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
+	sample, err := r.device.ReadSample()
+	if err != nil {
+		sample = device.Sample{}
+	}
+	r.addSample(now, sample)
+	// Only a charge at about rated power can be the previous boot's recharge toward a floor that this boot does not know.
+	if r.hasInheritedRecharge = r.hasInheritedRecharge && !target.hasFloor && r.power < -r.nameplate.RatedPower*9/10; r.hasInheritedRecharge {
+		r.holdLevel = max(r.holdLevel, r.getCharge())
+	}
+	restLevel := r.updateRestLevel(target)
+	if !target.isTransition {
+		r.updateRecharge(restLevel) // A restLevel above capacity keeps the battery full.
+	}
+
+	command := device.Command{IssuedAt: now.Instant, MinimumReserve: target.floor}
+	var isForced bool
+	command.Power, isForced = r.selectPower(now.Instant, target, restLevel)
+	if command.Power != 0 {
+		command.Timeout = min(r.computeTimeout(now.Instant, command.Power, restLevel, isForced), target.getMaxTimeout(now.Instant, isForced))
+	}
+	if r.rechargePower > 0 && command.Power == -r.rechargePower {
+		// A setpoint that equals the recharge power does not end the recharge with the lease.
+		command.Timeout = max(command.Timeout, min(r.computeTimeout(now.Instant, command.Power, restLevel, true), target.getMaxTimeout(now.Instant, true)))
+	}
+	if command.Power == 0 || command.Timeout < r.nameplate.MinTimeout {
+		command.Power, command.Timeout = 0, CommandTimeout
+	}
+
+	r.restLevel = restLevel
+	r.updateHeld(command, target)
+	if !r.hasInheritedRecharge && (mustRewrite || !r.isCommandReusable(command)) {
+		r.writeCommand(command)
+	}
+}
+
+func (r *regulator) updateRestLevel(target goal) units.WattHours {
+	if target.hasFloor {
+		return target.floor + 2*r.guardBand
+	}
+	if r.holdLevel == 0 {
+		r.holdLevel = r.getCharge()
+	}
+	// This puts the recharge threshold at holdLevel, so repeated restarts cannot lower the charge in steps.
+	return r.holdLevel + r.guardBand - r.deadband
+}
+
+// updateRecharge starts a slow recharge one deadband above the guard band, and a fast one inside it (E7).
+func (r *regulator) updateRecharge(restLevel units.WattHours) {
+	switch deficit := restLevel - r.getCharge(); {
+	case !r.isChargeValid():
+	case deficit > r.guardBand:
+		r.rechargePower = r.nameplate.RatedPower
+	case deficit > r.guardBand-r.deadband:
+		r.rechargePower = max(r.rechargePower, r.nameplate.RatedPower/maintenanceDivisor)
+	case deficit <= r.deadband:
+		r.rechargePower = 0
+	}
+}
+
+// selectPower solves the constraints. isForced is true if recharge overrides the setpoint.
+func (r *regulator) selectPower(now units.Instant, target goal, restLevel units.WattHours) (power units.Watts, isForced bool) {
+	constraints := make([]constraint, 0, 11)
+	if !r.isChargeValid() {
+		constraints = append(constraints, constraint{name: wire.LimitUnknownCharge})
+	}
+	rated, running := r.nameplate.RatedPower, r.getCommandedPower(now)
+	constraints = append(constraints,
+		constraint{wire.LimitPower, lease.PowerRange{Min: -rated, Max: rated}},
+		requireAtLeast(wire.LimitFull, -r.computePowerLimit(r.nameplate.Capacity-r.getCharge(), -running)),
+		requireAtMost(wire.LimitFloor, r.computePowerLimit(r.getCharge()-restLevel, running)),
+	)
+	if r.rechargePower > 0 {
+		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -max(rated/minRechargeDivisor, 1)))
+	}
+	constraints = appendConnectionLimits(constraints, target.meter, r.load)
+	if r.rechargePower > 0 {
+		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -r.rechargePower))
+	}
+	if now >= target.leaseEnd {
+		return r.selectFallbackPower(constraints, target)
+	}
+	r.refillLevel = 0
+	constraints = append(constraints, constraint{wire.LimitPower, target.power})
+	constraints = appendImportLimit(constraints, wire.LimitDemand, target.meter.Demand, r.load)
+	if target.isSuspended {
+		constraints = append(constraints, constraint{name: wire.LimitNoContact})
+	}
+	r.available, r.limit = solveConstraints(constraints, target.setpoint)
+	return r.available.Clamp(target.setpoint), r.limit == wire.LimitRecharge
+}
+
+// computePowerLimit returns the largest power toward a level that is distance away. A higher power
+// must be sustainable for CommandTimeout. The running power may continue up to the level, so the
+// power falls there in one step and does not taper.
+func (r *regulator) computePowerLimit(distance units.WattHours, running units.Watts) units.Watts {
+	switch {
+	case distance <= r.nameplate.MeasurementError:
+		return 0
+	case distance <= r.deadband:
+		return max(running, 0)
+	}
+	return max(running, units.Watts(float64(distance.Over(CommandTimeout))*r.nameplate.Efficiency))
+}
+
+// computeTimeout returns the longest time for which a nonzero power does not pass its level.
+func (r *regulator) computeTimeout(now units.Instant, power units.Watts, restLevel units.WattHours, isForced bool) time.Duration {
+	charge := r.getCharge()
+	switch {
+	case isForced:
+		return computeTransferTime(min(restLevel, r.nameplate.Capacity)-charge, float64(-power)*r.nameplate.Efficiency)
+	case power < 0:
+		return computeTransferTime(r.nameplate.Capacity-charge, float64(-power))
+	}
+	remaining, drain := max(r.dischargeEnd.Sub(now), 0), float64(power)/r.nameplate.Efficiency
+	excess := r.computeDrain(max(r.dischargePower-power, 0), remaining)
+	// See computeOutstanding. During remaining, a lower power adds nothing to what the previous command may take.
+	return min(computeTransferTime(charge-restLevel, drain), max(computeTransferTime(charge-restLevel-excess, drain), remaining))
+}
+
+// computeOutstanding bounds the charge that can leave the battery after the newest sample. A pause before
+// the write lets the previous command run for any part of its remaining time, so the bound integrates the
+// higher of the two powers.
+func (r *regulator) computeOutstanding(next device.Command) units.WattHours {
+	power, remaining := max(next.Power, 0), max(r.dischargeEnd.Sub(next.IssuedAt), 0)
+	overlap := min(remaining, next.Timeout)
+	return r.computeDrain(max(power, r.dischargePower), overlap) +
+		r.computeDrain(power, next.Timeout-overlap) + r.computeDrain(r.dischargePower, remaining-overlap)
+}
+
+// computeTransferTime returns energy/watts, limited to the range 0 to maxRechargeTimeout.
+func computeTransferTime(energy units.WattHours, watts float64) time.Duration {
+	return time.Duration(min(max(float64(energy)/watts*float64(time.Hour), 0), float64(maxRechargeTimeout)))
+}
+
+func (r *regulator) addDischargeBound(command device.Command) {
+	if command.IssuedAt >= r.dischargeEnd {
+		r.dischargePower = 0
+	}
+	if command.Power > 0 {
+		r.dischargePower, r.dischargeEnd = max(r.dischargePower, command.Power), max(r.dischargeEnd, command.GetEnd())
+	}
+}
+
+// updateHeld computes the acknowledgement of E1. A transient invalid charge cannot raise it.
+func (r *regulator) updateHeld(command device.Command, target goal) {
+	switch {
+	case r.isChargeValid():
+		r.held = max(r.getCharge()-r.guardBand-r.computeOutstanding(command), 0)
+	case command.IssuedAt.Sub(r.chargeInvalidSince) >= confirmationTime:
+		r.held = 0
+	}
+	if target.hasFloor {
+		r.held = min(r.held, target.floor)
+	}
+}
+
+// isCommandReusable reports whether the present command can stand in for next until the next tick.
+func (r *regulator) isCommandReusable(next device.Command) bool {
+	isRecent := next.IssuedAt.Sub(r.command.IssuedAt) < lease.ReportInterval
+	hasSameLimit := next.GetEnd() == r.command.GetEnd() || next.Timeout == r.command.Timeout && next.Timeout >= CommandTimeout
+	return isRecent && hasSameLimit && next.Power == r.command.Power && next.MinimumReserve == r.command.MinimumReserve
+}
+
+func (r *regulator) writeCommand(command device.Command) {
+	if r.hasDeviceFault = r.device.WriteCommand(command) != nil; r.hasDeviceFault {
+		r.command, r.available = device.Command{}, lease.PowerRange{}
+	} else {
+		r.command, r.dischargePower, r.dischargeEnd = command, 0, 0
+	}
+	r.addDischargeBound(command)
+}
+
+func (r *regulator) getCommandedPower(now units.Instant) units.Watts {
+	if now >= r.command.GetEnd() {
+		return 0
+	}
+	return r.command.Power
+}
+
+// getPower returns the power under the newest command, or the measured power if that command is unknown.
+func (r *regulator) getPower() units.Watts {
+	if r.hasDeviceFault || r.hasInheritedRecharge {
+		return r.power
+	}
+	return r.command.Power
+}

@@ -1,0 +1,235 @@
+package controller
+
+import (
+	"fmt"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/simulation/history"
+)
+
+const (
+	// HandshakeTimeout limits the TLS handshake, and then the wait for Welcome. It is long, because
+	// abandoning handshakes that a busy node has queued would add to its load.
+	HandshakeTimeout = 10 * time.Second
+	// receiptTimeout, plus twice session.roundTrip, is the wait for the Receipt of a Report.
+	// It is checked on ticks.
+	receiptTimeout = 3 * time.Second
+)
+
+// Connection is an authenticated, ordered stream to a node. Its methods do not block or call the Site.
+type Connection interface {
+	Send(wire.Message)
+	// Abort ends the connection.
+	Abort(reason error)
+}
+
+// SilenceError is the reason for aborting a connection on which a Report got no Receipt.
+type SilenceError struct{ timeout time.Duration }
+
+func (e SilenceError) Error() string { return fmt.Sprintf("no Receipt within %v", e.timeout) }
+
+// session is the state of one connection.
+type session struct {
+	connection  Connection
+	helloSentAt units.Instant
+	// welcomedAt is zero until the node accepts the site.
+	welcomedAt units.Instant
+	clusterID  lease.ClusterID
+	echo       lease.Echo
+	probeToken uint64
+	// inheritedVersion is the version of the envelope that was applied before this connection.
+	inheritedVersion lease.Version
+	// roundTrip is the shortest wait for a Welcome or a Receipt, so one slow answer does not delay every later failover.
+	roundTrip time.Duration
+	// unansweredSince is the time of the first Report after the newest Receipt, or zero.
+	unansweredSince units.Instant
+	upload          upload
+}
+
+// HandleConnect starts a session. The previous one must have ended.
+func (s *Site) HandleConnect(now Time, connection Connection) {
+	s.session = &session{connection: connection, helloSentAt: now.Instant, upload: upload{mayHaveBacklog: true}}
+	connection.Send(CreateHello(s.config.ID))
+}
+
+// CreateHello returns the first message of a session.
+func CreateHello(siteID string) *wire.Hello {
+	return &wire.Hello{ProtocolVersion: wire.ProtocolVersion, SiteID: siteID}
+}
+
+// ParseWelcome returns an error unless message, a node's answer to Hello, accepts the site.
+func ParseWelcome(message wire.Message) (*wire.Welcome, error) {
+	switch message := message.(type) {
+	case *wire.Welcome:
+		return message, nil
+	case *wire.Refusal:
+		return nil, convertRefusal(message)
+	}
+	return nil, fmt.Errorf("first message is %T, expected Welcome or Refusal", message)
+}
+
+func convertRefusal(refusal *wire.Refusal) error {
+	return fmt.Errorf("node refused the site: %q", refusal.Reason)
+}
+
+// HandleDisconnect ends the session. The lease continues.
+func (s *Site) HandleDisconnect() { s.session = nil }
+
+// KeepSetpoint postpones the suspension of a running setpoint, as a Receipt does. The lease still limits it.
+func (s *Site) KeepSetpoint(now Time) {
+	if !s.controller.isSuspended {
+		s.controller.extendContact(now.Instant)
+	}
+}
+
+// HandleMessage processes a message of the current connection. It ignores messages after Abort.
+func (s *Site) HandleMessage(now Time, message wire.Message) {
+	if s.session == nil {
+		return
+	}
+	if err := s.dispatchMessage(now, message); err != nil {
+		s.abortSession(err)
+	}
+}
+
+func (s *Site) dispatchMessage(now Time, message wire.Message) error {
+	if !s.isWelcomed() {
+		return s.handleWelcome(now, message)
+	}
+	switch message := message.(type) {
+	case *wire.Grant:
+		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}
+		if message.Envelope.ClusterID == s.session.clusterID {
+			s.controller.acceptEnvelope(now, message.Envelope)
+		}
+	case *wire.Probe:
+		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}
+		s.session.probeToken = message.Token
+	case *wire.Receipt:
+		s.handleReceipt(now, message)
+		if !s.controller.isSuspended {
+			return nil
+		}
+	case *wire.Refusal:
+		return convertRefusal(message)
+	default:
+		return fmt.Errorf("received %T after Welcome, expected Grant, Probe, Receipt or Refusal", message)
+	}
+	s.controller.runStep(now, false)
+	s.sendStatus()
+	return nil
+}
+
+func (s *Site) handleWelcome(now Time, message wire.Message) error {
+	welcome, err := ParseWelcome(message)
+	if err != nil {
+		return err
+	}
+	// Versions of different clusters are not comparable (L1).
+	if applied := s.controller.envelope.ClusterID; s.controller.mode != wire.ModeHold && welcome.ClusterID != applied {
+		return fmt.Errorf("node has cluster ID %x, expected %x of the applied envelope", welcome.ClusterID, applied)
+	}
+	s.session.inheritedVersion = s.controller.envelope.Version
+	s.session.welcomedAt, s.session.clusterID = now.Instant, welcome.ClusterID
+	s.session.roundTrip = now.Instant.Sub(s.session.helloSentAt)
+	s.session.echo = lease.Echo{Stamp: welcome.Stamp, ReceivedAt: now.Instant}
+	s.controller.reportedAt = now.Instant
+	s.KeepSetpoint(now) // A suspended setpoint waits for the first Receipt, which follows the newest envelope.
+	s.controller.runStep(now, false)
+	s.reportReading()
+	s.continueBacklog()
+	return nil
+}
+
+func (s *Site) handleReceipt(now Time, receipt *wire.Receipt) {
+	s.controller.extendContact(now.Instant)
+	if since := s.session.unansweredSince; since != 0 {
+		s.session.roundTrip = min(s.session.roundTrip, now.Instant.Sub(since))
+	}
+	s.session.echo, s.session.unansweredSince = lease.Echo{Stamp: receipt.Stamp, ReceivedAt: now.Instant}, 0
+	for _, saved := range receipt.Saved {
+		s.config.Record(history.Record{Confirmed: &history.Confirmed{BootID: uint64(saved.BootID), First: saved.First, Last: saved.Last}})
+	}
+	if len(receipt.Saved) > 0 {
+		s.config.Spool.ConfirmReadings(receipt.Saved)
+	}
+	s.session.upload.handleReceipt(receipt)
+	s.continueBacklog()
+}
+
+// continueBacklog sends the next Backlog if flow control permits one.
+func (s *Site) continueBacklog() {
+	requester, upload := s.session, &s.session.upload
+	if !upload.canLoadBacklog() {
+		return
+	}
+	err := s.config.Spool.LoadBacklog(upload.listLiveRanges(), func(now Time, readings []wire.Reading, err error) {
+		upload.handleLoad(now.Instant, readings, err)
+		if s.session == requester && len(readings) > 0 {
+			requester.connection.Send(&wire.Backlog{Readings: readings})
+		}
+	})
+	if err == nil {
+		upload.isLoading, upload.mayHaveBacklog = true, false
+	}
+}
+
+// tickSession enforces the timeouts of the session, and retries dropped readings.
+func (s *Site) tickSession(now Time) {
+	switch current := s.session; {
+	case current == nil:
+	case !s.isWelcomed():
+		if now.Instant.Sub(current.helloSentAt) > HandshakeTimeout {
+			s.abortSession(fmt.Errorf("no Welcome within %v", HandshakeTimeout))
+		}
+	case current.unansweredSince != 0 && now.Instant.Sub(current.unansweredSince) > current.getReceiptTimeout():
+		s.abortSession(SilenceError{current.getReceiptTimeout()})
+	case current.upload.isOverdue(now.Instant):
+		s.abortSession(fmt.Errorf("readings neither saved nor dropped within %v", uploadTimeout))
+	default:
+		current.upload.isDeferred = false
+		s.continueBacklog()
+	}
+}
+
+func (s *session) getReceiptTimeout() time.Duration {
+	return receiptTimeout + 2*s.roundTrip
+}
+
+func (s *Site) abortSession(reason error) {
+	s.session.connection.Abort(reason)
+	s.session = nil
+}
+
+func (s *Site) isWelcomed() bool { return s.session != nil && s.session.welcomedAt != 0 }
+
+func (s *Site) sendReport(reading wire.Reading) {
+	s.controller.addAnchor(reading)
+	status := s.createStatus()
+	s.session.upload.live = append(s.session.upload.live, sentReading{status.Anchor, reading.SampledAt})
+	if s.session.unansweredSince == 0 {
+		s.session.unansweredSince = reading.SampledAt
+	}
+	s.session.connection.Send(&wire.Report{Status: status, Reading: reading})
+}
+
+func (s *Site) sendStatus() {
+	if s.isWelcomed() {
+		status := s.createStatus()
+		s.session.connection.Send(&status)
+	}
+}
+
+func (s *Site) createStatus() wire.Status {
+	s.statusSequence++
+	status := s.controller.getStatus()
+	status.Sequence, status.Echo, status.ProbeToken = s.statusSequence, s.session.echo, s.session.probeToken
+	if status.Version == s.session.inheritedVersion {
+		status.InheritedFloors = s.controller.envelope.Floors
+	}
+	status.Flags |= s.getSpoolFlags()
+	return status
+}

@@ -1,0 +1,142 @@
+package controller
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+func listRanges(readings []wire.Reading) []wire.SequenceRange {
+	var ranges []wire.SequenceRange
+	for _, reading := range readings {
+		ranges = append(ranges, wire.SequenceRange{BootID: reading.BootID, First: reading.Sequence, Last: reading.Sequence})
+	}
+	return ranges
+}
+
+func (f *fixture) listBacklogs() []*wire.Backlog {
+	f.completeLoads()
+	return listMessages[*wire.Backlog](f.connection)
+}
+
+func TestProbeIsAnsweredWithItsTokenAndStamp(t *testing.T) {
+	f := newFixture(t, testFloor)
+	f.deliverMessage(&wire.Probe{Stamp: 99, Token: 5})
+	assertEqual(t, "ProbeToken", f.getStatus().ProbeToken, 5)
+	assertEqual(t, "Echo", f.getStatus().Echo, lease.Echo{Stamp: 99, ReceivedAt: f.now})
+	f.connectSite(testClusterID)
+	assertEqual(t, "ProbeToken on the next connection", f.getStatus().ProbeToken, 0)
+}
+
+func TestBacklogFollowsTheLiveReportOneBatchAtATime(t *testing.T) {
+	f := newFixture(t, testFloor)
+	f.site.HandleDisconnect()
+	f.advanceTime(time.Minute)
+	f.restartSite()
+	f.completeLoads()
+	_, isReport := f.connection.messages[1].(*wire.Report)
+	assertEqual(t, "Report follows Hello", isReport, true)
+	expectedCount, sentCount := len(f.spool.readings)-1, 0
+	for index := 0; len(f.spool.readings) > 0; index++ {
+		f.advanceTime(2 * lease.ReportInterval)
+		backlogs := f.listBacklogs()
+		assertEqual(t, "Backlog count", len(backlogs), index+1)
+		sentCount += len(backlogs[index].Readings)
+		f.deliverMessage(&wire.Receipt{Saved: listRanges(backlogs[index].Readings)})
+	}
+	assertEqual(t, "count of backlog readings", sentCount, expectedCount)
+}
+
+func TestDroppedReadingIsSentAgainAfterTheNextTick(t *testing.T) {
+	f := newFixture(t, testFloor)
+	f.deliverMessage(&wire.Receipt{Saved: listRanges(f.listBacklogs()[0].Readings)})
+	// The drop arrives while a load that excludes the reading is in progress.
+	live := listMessages[*wire.Report](f.connection)[0].Reading
+	f.deliverMessage(&wire.Receipt{Dropped: listRanges([]wire.Reading{live})})
+	assertEqual(t, "Backlog count before the tick", len(f.listBacklogs()), 1)
+	f.advanceTime(lease.ReportInterval)
+	assertEqual(t, "resent reading", f.listBacklogs()[1].Readings[0], live)
+}
+
+func TestSessionIsAbortedWithItsCause(t *testing.T) {
+	for expected, inject := range map[string]func(*fixture){
+		`node refused the site: "no quorum"`: func(f *fixture) { f.deliverMessage(&wire.Refusal{Reason: "no quorum"}) },
+		"no Receipt within 3s": func(f *fixture) {
+			f.isNodeSilent = true
+			f.advanceTime(5 * time.Second)
+		},
+		"no Welcome within 10s": func(f *fixture) {
+			f.site.HandleConnect(f.getTime(), f.connection)
+			f.advanceTime(12 * time.Second)
+		},
+		"readings neither saved nor dropped within 1m0s": func(f *fixture) {
+			f.completeLoads()
+			f.advanceTime(62 * time.Second)
+		},
+		"node has cluster ID 8, expected 7 of the applied envelope": func(f *fixture) {
+			f.grantEnvelope(f.createEnvelope(0, 0))
+			f.connectSite(8)
+		},
+		"received *wire.Hello after Welcome, expected Grant, Probe, Receipt or Refusal": func(f *fixture) {
+			f.deliverMessage(&wire.Hello{})
+		},
+	} {
+		f := newFixture(t, testFloor)
+		inject(f)
+		assertEqual(t, "abort reason", fmt.Sprint(f.connection.abortReason), expected)
+	}
+}
+
+func TestReceiptTimeoutGrowsWithTheRoundTrip(t *testing.T) {
+	f := newFixture(t, testFloor)
+	f.isNodeSilent = true
+	f.site.HandleConnect(f.getTime(), f.connection)
+	f.advanceTime(6 * time.Second)
+	f.deliverMessage(&wire.Welcome{})
+	f.advanceTime(14 * time.Second)
+	assertEqual(t, "abort reason", f.connection.abortReason, nil)
+}
+
+func TestSlowWelcomeDoesNotDelayLaterFailover(t *testing.T) {
+	f := newFixture(t, testFloor)
+	f.site.HandleConnect(f.getTime(), f.connection)
+	f.advanceTime(9 * time.Second)
+	f.deliverMessage(&wire.Welcome{})
+	f.advanceTime(10 * time.Second)
+	assertEqual(t, "abort reason", f.connection.abortReason, nil)
+	f.isNodeSilent = true
+	f.advanceTime(6 * time.Second)
+	assertEqual[error](t, "abort reason", f.connection.abortReason, SilenceError{receiptTimeout})
+}
+
+func TestSitesSpreadEvenlyOverFirstAndSecondNodes(t *testing.T) {
+	counts := map[[2]int]int{}
+	for index := range 6000 {
+		schedule := NewDialSchedule(fmt.Sprintf("north-%d", index), 3)
+		counts[[2]int{schedule.StartAttempt(1), schedule.StartAttempt(2)}]++
+	}
+	assertEqual(t, "count of node pairs", len(counts), 6)
+	for pair, count := range counts {
+		assertInRange(t, fmt.Sprint("site count of ", pair), count, 900, 1100)
+	}
+}
+
+func TestDialRateIsBoundedOnBothSides(t *testing.T) {
+	for startedHandshake, maxAttemptCount := range map[bool]int{true: 3 + 200, false: 3 * 200} {
+		schedule, attemptCount := NewDialSchedule("north-0", 3), 0
+		for now := units.Instant(1); now < units.Instant(100*DialInterval); attemptCount++ {
+			schedule.StartAttempt(now)
+			delay := schedule.EndAttempt(now, startedHandshake)
+			assertInRange(t, "delay", delay, 0, DialInterval)
+			if attemptCount < 2 {
+				assertEqual(t, "delay in the first pass", delay, 0)
+			}
+			now = now.Add(delay)
+		}
+		assertInRange(t, "attempt count", attemptCount, 100, maxAttemptCount)
+	}
+}

@@ -1,0 +1,90 @@
+package controller
+
+import (
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/site/device"
+)
+
+// Spool is a site's store of unconfirmed readings. Its methods do not block, and take effect in call order.
+type Spool interface {
+	AppendReading(wire.Reading)
+	ConfirmReadings([]wire.SequenceRange)
+	// LoadBacklog later calls done, serialized with the methods of Site, with the oldest unconfirmed
+	// readings outside excluded. It does not call done if it returns an error.
+	LoadBacklog(excluded []wire.SequenceRange, done func(Time, []wire.Reading, error)) error
+	IsNearlyFull() bool
+}
+
+// Config holds the dependencies of a Site.
+type Config struct {
+	ID      string
+	BootID  lease.BootID
+	Battery device.Device
+	Spool   Spool
+	// Record sets the Time and Site of a record, and saves it before it returns.
+	Record func(history.Record)
+	// PreviousReading, if set, must be the newest reading with a valid meter of all earlier boots, on the same
+	// clock. Its meter epoch continues if the registers do (T2).
+	PreviousReading *wire.Reading
+}
+
+// Site is one boot of a site controller. It is not safe for concurrent use.
+// After each call the caller arranges a call of HandleTimer at GetDeadline.
+type Site struct {
+	config         Config
+	controller     *controller
+	nextTick       units.Instant
+	statusSequence uint64
+	// session is nil without a connection.
+	session *session
+}
+
+// New stops the battery, unless it recharges, and spools the first reading.
+func New(now Time, config Config) *Site {
+	s := &Site{config: config, controller: newController(now, config)}
+	// The random phase spreads the ticks of sites that start together.
+	s.nextTick = now.Instant + units.Instant(uint64(config.BootID)%uint64(lease.ReportInterval))
+	s.reportReading()
+	return s
+}
+
+// GetDeadline returns the time of the next call of HandleTimer.
+func (s *Site) GetDeadline() units.Instant { return s.controller.limitDeadline(s.nextTick) }
+
+// HandleTimer runs the control step that is due. An early call does nothing.
+func (s *Site) HandleTimer(now Time) {
+	if now.Instant < s.GetDeadline() {
+		return
+	}
+	if now.Instant < s.nextTick {
+		s.controller.runStep(now, false)
+		s.sendStatus()
+		return
+	}
+	s.controller.reportedAt = now.Instant
+	s.controller.runStep(now, true)
+	// Ticks that a pause skipped are not made up, and the phase stays.
+	s.nextTick = now.Instant.Add(lease.ReportInterval - now.Instant.Sub(s.nextTick)%lease.ReportInterval)
+	s.tickSession(now)
+	s.reportReading()
+}
+
+// reportReading spools the newest sample, and sends it live if a node has accepted the site.
+func (s *Site) reportReading() {
+	reading := s.controller.createReading()
+	reading.Flags |= s.getSpoolFlags()
+	s.config.Spool.AppendReading(reading)
+	if s.isWelcomed() {
+		s.sendReport(reading)
+	}
+}
+
+func (s *Site) getSpoolFlags() wire.Flags {
+	if s.config.Spool.IsNearlyFull() {
+		return wire.FlagSpoolNearlyFull
+	}
+	return 0
+}

@@ -1,0 +1,154 @@
+package controller
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/simonvetter/modbus"
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/platform/loopback/loopbacktest"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/device"
+	"zephra.example/zephra/internal/site/device/sunspec"
+	"zephra.example/zephra/internal/site/device/sunspec/sunspectest"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// newSunSpecFixture returns a site that reaches its battery over Modbus TCP, on virtual time.
+func newSunSpecFixture(t *testing.T, charge units.WattHours, percentFactor int16) (*fixture, *sunspec.Inverter) {
+	f, address := newFixture(t, charge), loopbacktest.ReserveAddress(t)
+	getNow := func() units.Instant { return f.now }
+	inverter, err := sunspec.NewInverter(f.battery, getNow, sunspec.ScaleFactors{Percent: percentFactor})
+	require.NoError(t, err)
+	stop, err := sunspec.StartServer(address, inverter)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, stop()) })
+	driver, err := sunspec.Open(siteconfig.SunSpec{Address: address, SoCErrorPercent: new(0.0)}, getNow, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(driver.Close)
+	f.driver, f.records = driver, nil
+	f.restartSite()
+	return f, inverter
+}
+
+func TestSunSpecKeepsTheFloorAtEachResolution(t *testing.T) {
+	for percentFactor := int16(-2); percentFactor <= 0; percentFactor++ {
+		for _, charge := range []units.WattHours{testFloor + 30_000, testFloor - 5_000} {
+			t.Run(fmt.Sprintf("factor %d from %d Wh", percentFactor, charge), func(t *testing.T) {
+				f, _ := newSunSpecFixture(t, charge, percentFactor)
+				for range 500 {
+					status := f.grantEnvelope(f.createEnvelope(testFloor, testPower))
+					assertEqual(t, "Flags", status.Flags, 0)
+					assertEqual(t, "Power", status.Power, f.getTruePower())
+					f.advanceTime(900 * time.Millisecond)
+					assertInRange(t, "Held", status.Held, 0, f.getTrueCharge())
+				}
+				assertEqual(t, "Held", f.getStatus().Held, testFloor)
+				assertEqual(t, "Limit", f.getStatus().Limit, wire.LimitFloor)
+				assertEqual(t, "true power", f.getTruePower(), 0)
+				guardBand := f.site.controller.regulator.guardBand
+				assertInRange(t, "true charge", f.getTrueCharge(), testFloor+guardBand, testFloor+4*guardBand)
+				t.Logf("guard band %d Wh, at rest %d Wh above the floor", guardBand, f.getTrueCharge()-testFloor)
+			})
+		}
+	}
+}
+
+func TestSunSpecPowerEndsBeforeTheLease(t *testing.T) {
+	const step = 100 * time.Millisecond
+	for shortening := time.Duration(0); shortening < lease.ReportInterval; shortening += step {
+		f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+		envelope := f.createEnvelope(testFloor, testPower)
+		envelope.Duration -= shortening
+		leaseEnd := f.grantEnvelope(envelope).LeaseEnd
+		for ; f.now < leaseEnd.Add(CommandTimeout); f.advanceTime(step) {
+			assertEqual(t, "Flags", f.getStatus().Flags, 0)
+			if remaining := leaseEnd.Sub(f.now); remaining > 2*time.Second {
+				assertEqual(t, "true power during the lease", f.getTruePower(), testPower)
+			} else if remaining < 500*time.Millisecond {
+				assertEqual(t, "true power at the end of the lease", f.getTruePower(), 0)
+			}
+		}
+	}
+}
+
+// Operators have reported holds that ended unnoticed, through an owner's timer or a reset of the inverter.
+func TestChangedRegistersAreRewrittenAndFlagged(t *testing.T) {
+	for name, change := range map[string]struct {
+		address uint16
+		values  []uint16
+	}{
+		"discharge without a timer": {sunspectest.AddressWSet, []uint16{1, 0, 0, 0, 0, 0, 1, 0, 0}},
+		"setpoint":                  {sunspectest.AddressWSet, []uint16{1, 0}},
+		"reversion setpoint":        {sunspectest.AddressWSet + 2, []uint16{1, 0}},
+		"control disabled":          {sunspectest.AddressWSetEna, []uint16{0}},
+		"reset":                     {sunspectest.AddressWSetEna, make([]uint16, 11)},
+		"minimum reserve":           {sunspectest.AddressSoCRsvMin, []uint16{500}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, inverter := newSunSpecFixture(t, 2*testFloor, -2)
+			accessRegisters := func(values []uint16) []uint16 {
+				registers, err := inverter.HandleHoldingRegisters(&modbus.HoldingRegistersRequest{
+					UnitId: 1, Addr: change.address, Quantity: uint16(len(change.values)), IsWrite: values != nil, Args: values,
+				})
+				require.NoError(t, err)
+				return registers
+			}
+			f.renewLease(testFloor, 0, 10*time.Second)
+			assertEqual(t, "Flags before the change", f.getStatus().Flags, 0)
+			expected := accessRegisters(nil)
+			require.NotEqual(t, expected, accessRegisters(change.values))
+			f.advanceTime(lease.ReportInterval)
+			require.Equal(t, expected, accessRegisters(nil))
+			assertEqual(t, "true power", f.getTruePower(), 0)
+			f.renewLease(testFloor, 0, 25*time.Second)
+			assertEqual(t, "Flags", f.getStatus().Flags, wire.FlagDeviceFault)
+			f.renewLease(testFloor, 0, 10*time.Second)
+			assertEqual(t, "Flags after 37 s", f.getStatus().Flags, 0)
+		})
+	}
+}
+
+func TestPreviousReadingContinuesOnlyAContinuousMeter(t *testing.T) {
+	for _, jump := range []units.WattHours{0, -units.MegawattHour, units.MegawattHour} {
+		f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+		offset := units.MegawattHour
+		f.battery.modifySample = func(s *device.Sample) { s.Meter.Discharged += offset }
+		f.restartSite()
+		f.renewLease(testFloor, testPower, 10*time.Second)
+		reports := listMessages[*wire.Report](f.connection)
+		f.now, offset = f.now.Add(10*time.Second), offset+jump
+		f.site = New(f.getTime(), Config{BootID: 1, Battery: f.driver, Spool: f.spool, Record: f.Append, PreviousReading: &reports[len(reports)-1].Reading})
+		f.connectSite(testClusterID)
+		f.renewLease(testFloor, 0, 10*time.Second)
+		missed := units.WattHours(f.battery.ComputeState().DischargedWh) - f.sumDischarged()
+		t.Logf("jump %d Wh: missed %d Wh", jump, missed)
+		if jump == 0 {
+			assertEqual(t, "missed energy", missed, 0)
+		} else {
+			assertInRange(t, "missed energy", missed, 1, 417) // 5 s at testPower
+		}
+	}
+}
+
+func TestSunSpecReportsMeasuredPowerIfItDeviates(t *testing.T) {
+	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
+	f.battery.modifyCommand = func(command *device.Command) { command.Power /= 2 }
+	f.renewLease(testFloor, testPower, 10*time.Second)
+	assertEqual(t, "Flags", f.getStatus().Flags, wire.FlagDeviceFault)
+	assertEqual(t, "Power", f.getStatus().Power, testPower/2)
+}
+
+func TestSunSpecWithTheOppositeSignIsStopped(t *testing.T) {
+	f, _ := newSunSpecFixture(t, testFloor+900, -2)
+	f.battery.modifyCommand = func(command *device.Command) { command.Power = -command.Power }
+	f.renewLease(testFloor, 0, 5*time.Minute)
+	assertEqual(t, "Flags", f.getStatus().Flags, wire.FlagDeviceFault)
+	assertEqual(t, "true power", f.getTruePower(), 0)
+	assertInRange(t, "true charge", f.getTrueCharge(), testFloor, testFloor+800)
+}

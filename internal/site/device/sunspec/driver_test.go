@@ -1,0 +1,219 @@
+package sunspec_test
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/simonvetter/modbus"
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/device"
+	"zephra.example/zephra/internal/site/device/sunspec"
+	"zephra.example/zephra/internal/site/device/sunspec/sunspectest"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+const (
+	testCharge  = 450 * units.KilowattHour
+	testReserve = 200 * units.KilowattHour
+	testPower   = 123_400 * units.Watts(1)
+)
+
+type request = modbus.HoldingRegistersRequest
+
+// fixture is an inverter on virtual time, behind a real socket.
+type fixture struct {
+	*sunspectest.Server
+	t       *testing.T
+	elapsed atomic.Int64
+	driver  *sunspec.Driver
+}
+
+func newFixture(t *testing.T, setpointFactor int16) *fixture {
+	f := &fixture{t: t}
+	f.Server = sunspectest.StartServer(t, f.getNow, testCharge, sunspec.ScaleFactors{Setpoint: setpointFactor, Percent: -2})
+	require.NoError(t, f.openDriver())
+	return f
+}
+
+func (f *fixture) getNow() units.Instant { return units.Instant(int64(time.Hour) + f.elapsed.Load()) }
+
+func (f *fixture) openDriver() (err error) {
+	if f.driver, err = sunspec.Open(siteconfig.SunSpec{Address: f.Address}, f.getNow, slog.New(slog.DiscardHandler)); err == nil {
+		f.t.Cleanup(f.driver.Close)
+	}
+	return err
+}
+
+func (f *fixture) createCommand(power units.Watts) device.Command {
+	return device.Command{Power: power, IssuedAt: f.getNow(), Timeout: 4 * time.Second, MinimumReserve: testReserve}
+}
+
+// overrideRegister makes each read of address return value.
+func (f *fixture) overrideRegister(address, value uint16) {
+	f.SetInterceptor(func(r *request) ([]uint16, error) {
+		registers, err := f.ForwardRequest(r)
+		if index := int(address) - int(r.Addr); index >= 0 && index < len(registers) {
+			registers[index] = value
+		}
+		return registers, err
+	})
+}
+
+func (f *fixture) canReadSample() bool {
+	_, err := f.driver.ReadSample()
+	return err == nil
+}
+
+func TestDiscoveryFindsEachBaseAddress(t *testing.T) {
+	f := newFixture(t, 0)
+	require.NoError(t, f.driver.WriteCommand(f.createCommand(-testPower)))
+	f.elapsed.Add(int64(2 * time.Second))
+	for _, base := range []uint16{40000, 0, 50000} {
+		f.SetInterceptor(func(r *request) ([]uint16, error) {
+			r.Addr += 40000 - base
+			return f.ForwardRequest(r)
+		})
+		require.NoError(t, f.openDriver())
+		require.Equal(t, device.Nameplate{
+			Capacity: 600_000, RatedPower: 300_000, Efficiency: 0.9, MeasurementError: 6000 + 60 + 741, MinTimeout: 2 * time.Second,
+		}, f.driver.GetNameplate())
+		sample, err := f.driver.ReadSample()
+		require.NoError(t, err)
+		require.Equal(t, device.Sample{HasCharge: true, Charge: testCharge + 60, Power: -testPower, HasMeter: true, Meter: device.Meter{Charged: 68}}, sample)
+	}
+}
+
+func TestUnsupportedDeviceIsRefusedWithTheCause(t *testing.T) {
+	f := newFixture(t, 0)
+	for message, register := range map[string][2]uint16{
+		`no marker "SunS"`:                  {40000, 0},
+		"device has no model 704":           {40277, 64001},
+		"exceeds the address space":         {40003, 0xFFFF},
+		"model 704 does not implement WSet": {40277 + 55, 0x8000},
+		"model 713 does not implement SoC":  {40344 + 4, 0xFFFF},
+		"capacity is 0 Wh":                  {40344 + 2, 0},
+	} {
+		f.overrideRegister(register[0], register[1])
+		require.ErrorContains(t, f.openDriver(), message)
+	}
+}
+
+func TestDeviceWithoutModel802AcceptsCommands(t *testing.T) {
+	f := newFixture(t, 0)
+	f.overrideRegister(40353, 64001)
+	require.NoError(t, f.openDriver())
+	require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)))
+	require.Equal(t, testPower, f.ComputeState().Power)
+}
+
+func TestChargeUsesStateOfHealthAndRejectsInvalidPercentages(t *testing.T) {
+	f := newFixture(t, 0)
+	for register, expected := range map[[2]uint16]units.WattHours{
+		{40344 + 5, 8000}: testCharge * 8 / 10, {40344 + 5, 0xFFFF}: testCharge, {40344 + 4, 0xFFFF}: 0, {40344 + 4, 10001}: 0, {40344 + 8, 0x8000}: 0,
+	} {
+		f.overrideRegister(register[0], register[1])
+		sample, err := f.driver.ReadSample()
+		require.NoError(t, err)
+		require.Equal(t, expected, sample.Charge, register)
+		require.Equal(t, expected != 0, sample.HasCharge, register)
+	}
+}
+
+func TestPowerNeverOutlastsItsCommand(t *testing.T) {
+	f := newFixture(t, 0)
+	f.SetInterceptor(func(r *request) ([]uint16, error) {
+		if r.IsWrite {
+			f.elapsed.Add(int64(499 * time.Millisecond))
+		}
+		return f.ForwardRequest(r)
+	})
+	for pause := time.Duration(0); pause < 6*time.Second; pause += 100 * time.Millisecond {
+		command := f.createCommand(testPower)
+		f.elapsed.Add(int64(pause))
+		err, state := f.driver.WriteCommand(command), f.ComputeState()
+		if pause <= 2500*time.Millisecond {
+			require.NoError(t, err, pause)
+			require.Equal(t, testPower, state.Power, pause)
+			require.LessOrEqual(t, state.Until, command.GetEnd(), pause)
+		} else {
+			require.ErrorContains(t, err, "expected at least 1.5s", pause)
+			require.Zero(t, state.Power, pause)
+		}
+	}
+}
+
+func TestEachWrittenPointIsReadBack(t *testing.T) {
+	for name, address := range map[string]uint16{
+		"WSetEna": 40299, "WSetMod": 40300, "WSet": 40302, "WSetRvrt": 40304, "WSetEnaRvrt": 40307, "WSetRvrtTms": 40309, "WSetRvrtRem": 40311, "SoCRsvMin": 40363,
+	} {
+		f := newFixture(t, 0)
+		f.overrideRegister(address, 60)
+		require.ErrorContains(t, f.driver.WriteCommand(f.createCommand(testPower)), "read back: "+name+" is ")
+		require.Equal(t, name == "SoCRsvMin", f.ComputeState().Power != 0, name)
+	}
+}
+
+func TestDeviceThatDropsItsTimerIsStoppedAndGetsNoMoreSetpoints(t *testing.T) {
+	f := newFixture(t, 0)
+	require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)))
+	var setpointCount atomic.Int64
+	f.SetInterceptor(func(r *request) ([]uint16, error) {
+		if r.IsWrite {
+			clear(r.Args[9:])
+			if r.Args[3] != 0 {
+				setpointCount.Add(1)
+			}
+		}
+		return f.ForwardRequest(r)
+	})
+	for range 3 {
+		require.ErrorContains(t, f.driver.WriteCommand(f.createCommand(testPower)), "WSetRvrtTms is 0, expected 3")
+		require.Zero(t, f.ComputeState().Power)
+	}
+	require.EqualValues(t, 1, setpointCount.Load())
+}
+
+func TestHungDeviceBlocksOneRequestAndReconnects(t *testing.T) {
+	f := newFixture(t, 0)
+	f.SetInterceptor(func(*request) ([]uint16, error) {
+		<-t.Context().Done()
+		return nil, modbus.ErrServerDeviceBusy
+	})
+	_, err := f.driver.ReadSample()
+	require.ErrorIs(t, err, modbus.ErrRequestTimedOut)
+	require.ErrorIs(t, f.driver.WriteCommand(f.createCommand(testPower)), sunspec.ErrDisconnected)
+	f.SetInterceptor(f.ForwardRequest)
+	require.Eventually(t, f.canReadSample, time.Minute, 10*time.Millisecond)
+	require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)))
+}
+
+func TestReconnectionRefusesAnotherSerialNumber(t *testing.T) {
+	f := newFixture(t, 0)
+	f.overrideRegister(40070, 702)
+	_, err := f.driver.ReadSample()
+	require.ErrorContains(t, err, "model ID has changed")
+	f.overrideRegister(40002+50, '2'<<8)
+	for range 20 {
+		time.Sleep(100 * time.Millisecond)
+		require.False(t, f.canReadSample())
+	}
+	f.SetInterceptor(f.ForwardRequest)
+	require.Eventually(t, f.canReadSample, time.Minute, 10*time.Millisecond)
+}
+
+func BenchmarkControlStep(b *testing.B) {
+	f := &fixture{}
+	server := sunspectest.StartServer(b, f.getNow, testCharge, sunspec.ScaleFactors{})
+	driver, err := sunspec.Open(siteconfig.SunSpec{Address: server.Address}, f.getNow, slog.New(slog.DiscardHandler))
+	require.NoError(b, err)
+	defer driver.Close()
+	for b.Loop() {
+		_, err := driver.ReadSample()
+		require.NoError(b, err)
+		require.NoError(b, driver.WriteCommand(f.createCommand(testPower)))
+	}
+}

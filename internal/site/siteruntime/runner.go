@@ -1,0 +1,136 @@
+package siteruntime
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/identity/enrollment"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/site/controller"
+	"zephra.example/zephra/internal/site/device/simulated"
+	"zephra.example/zephra/internal/site/device/sunspec"
+	"zephra.example/zephra/internal/site/siteconfig"
+	"zephra.example/zephra/internal/site/spool"
+)
+
+// timerResolution lets the sites of a process share wake-ups. A late step is safe, because commands end by themselves (S2).
+const timerResolution = units.Instant(10 * time.Millisecond)
+
+// runner drives one site.Site. It has a permanent goroutine for each connection.
+type runner struct {
+	process   *Process
+	settings  siteconfig.Site
+	logger    *slog.Logger
+	clock     *clock.Clock
+	tlsConfig *tls.Config
+	spool     *asyncSpool
+	// recorder is nil without siteconfig.Config.HistoryFile.
+	recorder history.Recorder
+	// mayOpenStandby is true if the process has set a file descriptor aside for a second connection.
+	mayOpenStandby bool
+	// directoryLock is set only for an inverter. A simulated battery has the lock of its state file.
+	directoryLock *os.File
+
+	mutex sync.Mutex // guards the fields below; never held while waiting for a node or the spool
+	// Exactly one of battery and inverter is set.
+	battery  *simulated.Battery
+	inverter *sunspec.Driver
+	site     *controller.Site
+	timer    *time.Timer
+	// deadline is the site's deadline for which timer is set, or zero.
+	deadline  units.Instant
+	isStopped bool
+}
+
+func startRunner(ctx context.Context, process *Process, settings siteconfig.Site, recorder history.Recorder) (*runner, error) {
+	r := &runner{
+		process: process, settings: settings, recorder: recorder, logger: process.logger.With("site", settings.ID),
+		clock: clock.New(time.Duration(settings.ClockOffsetMillis)*time.Millisecond, settings.ClockDriftPPM),
+	}
+	credentials, err := auth.LoadCredentials(process.config.CAFile, settings.CertificateFile, settings.KeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate and key, which --enroll creates: %w", err)
+	}
+	r.tlsConfig = credentials.NewClientConfig()
+	enrollment.StartRenewal(ctx, process.config, settings, credentials, r.logger)
+	store, err := spool.Open(filepath.Join(settings.DataDirectory, "spool"), spoolCapacity)
+	if err != nil {
+		return nil, err
+	}
+	r.spool = &asyncSpool{spool: store, diskSlots: process.diskSlots, callSite: r.callSite, logger: r.logger}
+
+	config := controller.Config{ID: settings.ID, BootID: lease.BootID(max(rand.Uint64(), 1)), Spool: r.spool, Record: r.appendRecord}
+	if err := r.openDevice(&config); err != nil {
+		return nil, err
+	}
+	r.callSite(func(now controller.Time) {
+		r.site = controller.New(now, config)
+		r.timer = time.AfterFunc(lease.ReportInterval, r.handleTimer)
+	})
+	return r, nil
+}
+
+// callSite runs call with exclusive access to the site, and then sets the timer to the site's deadline.
+func (r *runner) callSite(call func(controller.Time)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped {
+		return
+	}
+	call(r.readTime())
+	if deadline := r.site.GetDeadline(); deadline != r.deadline {
+		r.deadline = deadline
+		r.timer.Reset(((r.clock.ConvertToHost(deadline)/timerResolution + 1) * timerResolution).Sub(clock.Now()))
+	}
+}
+
+func (r *runner) handleTimer() {
+	r.callSite(func(now controller.Time) {
+		r.deadline = 0
+		r.site.HandleTimer(now)
+	})
+}
+
+func (r *runner) readTime() controller.Time {
+	return controller.Time{Instant: r.clock.Now(), UnixMilli: r.clock.ReadWall().UnixMilli()}
+}
+
+func (r *runner) appendRecord(record history.Record) {
+	if r.recorder != nil {
+		record.Time, record.Site = clock.Now(), r.settings.ID
+		r.recorder.Append(record)
+	}
+}
+
+func (r *runner) injectFaults(settings siteconfig.Site) error {
+	r.clock.SetWallOffset(time.Duration(settings.ClockOffsetMillis) * time.Millisecond)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.battery == nil {
+		return nil
+	}
+	return r.battery.ApplyEvents(settings.Battery.Events)
+}
+
+func (r *runner) stopController() {
+	r.mutex.Lock()
+	r.isStopped = true
+	r.timer.Stop()
+	if r.inverter != nil {
+		r.inverter.Close()
+		_ = r.directoryLock.Close()
+	}
+	r.mutex.Unlock()
+	r.spool.completeOperations()
+}

@@ -1,0 +1,158 @@
+// Package spool keeps a site's readings on disk until the center confirms them (T1).
+//
+// No file stays open between calls. Confirmations are stored only by deleting whole segments, so a
+// reopened spool offers some confirmed readings again; storing a reading is idempotent.
+package spool
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+	"math/bits"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// Spool is a bounded queue of readings in one directory. It is not safe for concurrent use.
+type Spool struct {
+	directory       string
+	maxSegmentCount int
+	// segments is in ordinal order. Only the last one is appended to.
+	segments []segment
+}
+
+// ErrOverflow means that the spool was at its capacity, and deleted its oldest unconfirmed readings.
+var ErrOverflow = errors.New("spool is full: deleted its oldest unconfirmed readings")
+
+// Open opens or creates a spool for about capacity readings. It ignores files that are not segments.
+func Open(directory string, capacity int) (*Spool, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	s := &Spool{directory: directory, maxSegmentCount: capacity/segmentLength + 1}
+	for _, entry := range entries {
+		if found, isValid := parseName(entry.Name()); isValid {
+			// LoadBacklog clears the bits of records that do not exist.
+			found.pending = math.MaxUint64
+			s.segments = append(s.segments, found)
+		}
+	}
+	return s, nil
+}
+
+// AppendReading writes reading, which then survives SIGKILL. Sequence numbers of a boot must increase.
+// The error wraps ErrOverflow if older readings were deleted to make room.
+func (s *Spool) AppendReading(reading wire.Reading) error {
+	index := (reading.Sequence - 1) % segmentLength
+	var newest segment
+	if len(s.segments) > 0 {
+		newest = s.segments[len(s.segments)-1]
+	}
+	var err error
+	if newest.bootID != reading.BootID || newest.firstSequence != reading.Sequence-index {
+		s.segments = append(s.segments, segment{ordinal: newest.ordinal + 1, bootID: reading.BootID, firstSequence: reading.Sequence - index})
+		err = s.enforceCapacity()
+	}
+	return errors.Join(err, s.writeRecord(&s.segments[len(s.segments)-1], index, reading))
+}
+
+func (s *Spool) writeRecord(target *segment, index uint64, reading wire.Reading) error {
+	record, err := encodeRecord(reading)
+	if err != nil {
+		return err
+	}
+	// os.OpenFile would spend five more system calls on offering the file to the runtime's poller.
+	path := s.getPath(target)
+	descriptor, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_CREAT|syscall.O_CLOEXEC, 0o600)
+	if err != nil {
+		return &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	file := os.NewFile(uintptr(descriptor), path)
+	_, err = file.WriteAt(record, int64(index)*recordSize)
+	// Only a site with a backlog pays for fsync, once for each segment.
+	if err == nil && index == segmentLength-1 && target.pending != 0 {
+		err = file.Sync()
+	}
+	target.pending |= 1 << index
+	return errors.Join(err, file.Close())
+}
+
+func (s *Spool) enforceCapacity() error {
+	err := s.removeConfirmedSegments()
+	if len(s.segments) <= s.maxSegmentCount {
+		return err
+	}
+	for index := range len(s.segments) - s.maxSegmentCount {
+		s.segments[index].pending = 0
+	}
+	return errors.Join(err, ErrOverflow, s.removeConfirmedSegments())
+}
+
+// ConfirmReadings removes the readings in saved. It ignores readings that it does not hold.
+func (s *Spool) ConfirmReadings(saved []wire.SequenceRange) error {
+	for index := range s.segments {
+		s.segments[index].pending &^= s.segments[index].computeMask(saved)
+	}
+	return s.removeConfirmedSegments()
+}
+
+// removeConfirmedSegments deletes every segment without a pending record, except the newest.
+func (s *Spool) removeConfirmedSegments() error {
+	if len(s.segments) == 0 {
+		return nil
+	}
+	var result error
+	newest := s.segments[len(s.segments)-1]
+	s.segments = slices.DeleteFunc(s.segments, func(candidate segment) bool {
+		if candidate.pending != 0 || candidate == newest {
+			return false
+		}
+		if err := os.Remove(s.getPath(&candidate)); !errors.Is(err, fs.ErrNotExist) {
+			result = errors.Join(result, err)
+		}
+		return true
+	})
+	return result
+}
+
+// LoadBacklog returns up to maxCount unconfirmed readings outside excluded, oldest first. It drops torn
+// and corrupt records. If a file is unreadable, it returns the error and the readings of other files.
+func (s *Spool) LoadBacklog(excluded []wire.SequenceRange, maxCount int) ([]wire.Reading, error) {
+	var readings []wire.Reading
+	var readErr error
+	for segmentIndex := 0; segmentIndex < len(s.segments) && len(readings) < maxCount; segmentIndex++ {
+		source := &s.segments[segmentIndex]
+		mask := source.pending &^ source.computeMask(excluded)
+		if mask == 0 {
+			continue
+		}
+		data, err := os.ReadFile(s.getPath(source))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			readErr = err
+			continue
+		}
+		for ; mask != 0 && len(readings) < maxCount; mask &= mask - 1 {
+			index := bits.TrailingZeros64(mask)
+			reading, isValid := decodeRecord(data, index)
+			if isValid && reading.BootID == source.bootID && reading.Sequence == source.firstSequence+uint64(index) {
+				readings = append(readings, reading)
+			} else {
+				source.pending &^= 1 << index
+			}
+		}
+	}
+	return readings, readErr
+}
+
+// IsNearlyFull reports whether the spool uses over 80% of its capacity.
+func (s *Spool) IsNearlyFull() bool { return 5*len(s.segments) > 4*s.maxSegmentCount }
+
+func (s *Spool) getPath(file *segment) string { return filepath.Join(s.directory, file.formatName()) }
