@@ -37,11 +37,13 @@ linters:
             - encoding/
             - errors
             - fmt
+            - google.golang.org/protobuf/encoding/protowire
             - hash/
             - io$
             - iter
             - maps
             - math
+            - reflect
             - slices
             - strconv
             - strings

@@ -17,7 +17,7 @@ const (
 	// maxOutboxCount bounds the unpublished records. The site's next report replaces a dropped one.
 	maxOutboxCount = 1 << 18
 	// typicalRecordSize is the size of an encoded record in bytes.
-	typicalRecordSize = 144
+	typicalRecordSize = 192
 )
 
 var batchPool = sync.Pool{New: func() any { return new(contact.Batch) }}

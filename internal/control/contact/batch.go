@@ -21,23 +21,25 @@ type Batch struct {
 	Records    []Record
 }
 
-const batchFormatVersion = 1
+const batchFormatVersion = 2
 
 // Code is the batch's wire layout.
 func (b *Batch) Code(c *codec.Codec) {
 	codec.FormatVersion(c, batchFormatVersion)
-	codec.Uint(c, &b.Incarnation)
-	codec.Int(c, &b.Stamp)
-	codec.Int(c, &b.UnixNano)
-	codec.Uint(c, &b.EchoIncarnation)
-	wire.CodeEcho(c, &b.Echo)
-	codec.Uint(c, &b.ProbeToken)
-	codec.Slice(c, &b.Records, maxBatchRecordCount, func(c *codec.Codec, record *Record) {
-		codec.Uint(c, &record.Site)
-		wire.CodeStatus(c, &record.Status)
-		codec.Bool(c, &record.Disconnected)
-		codec.Int(c, &record.SampledAt)
-		codec.Int(c, &record.ContactAt)
-		codec.Int(c, &record.ReceivedAt)
-	})
+	codec.Uint(c, 1, &b.Incarnation)
+	codec.Int(c, 2, &b.Stamp)
+	codec.Int(c, 3, &b.UnixNano)
+	codec.Uint(c, 4, &b.EchoIncarnation)
+	codec.Struct(c, 5, &b.Echo, wire.CodeEcho)
+	codec.Uint(c, 6, &b.ProbeToken)
+	codec.List(c, 7, &b.Records, maxBatchRecordCount, codeRecord)
+}
+
+func codeRecord(c *codec.Codec, record *Record) {
+	codec.Uint(c, 1, &record.Site)
+	codec.Struct(c, 2, &record.Status, wire.CodeStatus)
+	codec.Bool(c, 3, &record.Disconnected)
+	codec.Int(c, 4, &record.SampledAt)
+	codec.Int(c, 5, &record.ContactAt)
+	codec.Int(c, 6, &record.ReceivedAt)
 }

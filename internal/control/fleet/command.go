@@ -37,6 +37,8 @@ type Command struct {
 	Kind     Kind
 	Time     UnixMilli
 	Requests []Request
+	// IsFormat1 marks an entry of log format 1. Apply must give it the effect that it had when it was written.
+	IsFormat1 bool
 
 	// Renewals set the anchors of envelopes. Expiries name the anchor whose lease has surely expired (L4).
 	Renewals, Expiries SiteValues[lease.Anchor]

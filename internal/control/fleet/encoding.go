@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"strings"
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/codec"
@@ -11,65 +12,103 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-const commandFormatVersion = 1
+// commandFormatVersion is the first byte of a log entry.
+const commandFormatVersion = 2
 
-// Encode returns the command's log entry. Rounds are varints; the rare and varied requests are JSON.
+// Encode returns the command's log entry. Rounds are tagged fields; the rare and varied requests are JSON.
 func (c *Command) Encode() ([]byte, error) {
-	encodedRequests, err := json.Marshal(c.Requests)
-	if err != nil {
-		return nil, fmt.Errorf("encode requests: %w", err)
+	var requests string
+	if len(c.Requests) > 0 {
+		encoded, err := json.Marshal(c.Requests)
+		if err != nil {
+			return nil, fmt.Errorf("encode requests: %w", err)
+		}
+		requests = string(encoded)
 	}
-	requests := string(encodedRequests)
-	return codec.Append(make([]byte, 0, 256+4*len(c.Setpoints)), func(coder *codec.Codec) { c.code(coder, &requests) }), nil
+	buffer := make([]byte, 0, 256+len(requests)+4*len(c.Setpoints))
+	return codec.Append(buffer, func(coder *codec.Codec) { c.code(coder, &requests) }), nil
 }
 
 // DecodeCommand decodes a log entry. The empty entry that starts a term is an empty command.
+// An unknown field or operation is an error, because a replica that ignored it would diverge (R4).
 func DecodeCommand(data []byte) (*Command, error) {
-	command, requests := &Command{}, ""
 	if len(data) == 0 {
-		return command, nil
+		return &Command{}, nil
 	}
-	if err := codec.Decode(data, func(coder *codec.Codec) { command.code(coder, &requests) }); err != nil {
+	command := &Command{IsFormat1: data[0] == 1}
+	layout := command.code
+	if command.IsFormat1 {
+		layout = command.codeFormat1
+	}
+	var requests string
+	err := codec.DecodeStrict(data, func(coder *codec.Codec) { layout(coder, &requests) })
+	if err != nil {
 		return nil, err
 	}
-	return command, json.Unmarshal([]byte(requests), &command.Requests)
+	if command.Kind >= KindCount {
+		return nil, fmt.Errorf("%w: unknown command kind %d", codec.ErrMalformed, command.Kind)
+	}
+	if requests == "" {
+		return command, nil
+	}
+	decoder := json.NewDecoder(strings.NewReader(requests))
+	decoder.DisallowUnknownFields()
+	return command, decoder.Decode(&command.Requests)
 }
 
 func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.FormatVersion(coder, commandFormatVersion)
-	if codec.Uint(coder, &c.Kind); c.Kind >= KindCount {
-		coder.Fail("unknown command kind %d", c.Kind)
-	}
-	codec.Int(coder, &c.Time)
-	codec.String(coder, requests, math.MaxInt32)
-	c.Renewals.code(coder, wire.CodeAnchor)
-	c.Expiries.code(coder, wire.CodeAnchor)
-	c.Acknowledgements.code(coder, func(coder *codec.Codec, ack *escrow.Acknowledgement) {
-		wire.CodeVersion(coder, &ack.Version)
-		codec.Uint(coder, &ack.Sequence)
-		codec.Int(coder, &ack.Held)
-	})
-	c.Adoptions.code(coder, wire.CodeFloors)
-	c.Shares.code(coder, codec.Int)
-	codec.Uint(coder, &c.EvidenceTerm)
-	codec.Uint(coder, &c.RebalanceIndex)
-	codec.Uint(coder, &c.AuditedSequence)
-	codec.Slice(coder, &c.Goals, MaxSiteCount, codec.Int)
-	codec.Bool(coder, &c.FinishesRebalance)
-	c.Setpoints.code(coder, codec.Int)
-	codec.Bool(coder, &c.IssuesAllEnvelopes)
-	c.Plans.code(coder, codePlan)
-	codec.Slice(coder, &c.RegionPower, MaxRegionCount, codec.Int)
+	codec.Uint(coder, 1, &c.Kind)
+	codec.Int(coder, 2, &c.Time)
+	codec.String(coder, 3, requests, math.MaxInt32)
+	codeSiteStructs(coder, 4, &c.Renewals, wire.CodeAnchor)
+	codeSiteStructs(coder, 5, &c.Expiries, wire.CodeAnchor)
+	codeSiteStructs(coder, 6, &c.Acknowledgements, codeAcknowledgement)
+	codeSiteStructs(coder, 7, &c.Adoptions, wire.CodeFloors)
+	codeSiteInts(coder, 8, &c.Shares)
+	codec.Uint(coder, 9, &c.EvidenceTerm)
+	codec.Uint(coder, 10, &c.RebalanceIndex)
+	codec.Uint(coder, 11, &c.AuditedSequence)
+	codec.IntList(coder, 12, &c.Goals, MaxSiteCount)
+	codec.Bool(coder, 13, &c.FinishesRebalance)
+	codeSiteInts(coder, 14, &c.Setpoints)
+	codec.Bool(coder, 15, &c.IssuesAllEnvelopes)
+	codeSiteStructs(coder, 16, &c.Plans, codePlan)
+	codec.IntList(coder, 17, &c.RegionPower, MaxRegionCount)
 }
 
-// code stores each site index as its difference, modulo 2^32, from the previous one.
-func (v *SiteValues[T]) code(coder *codec.Codec, codeValue func(*codec.Codec, *T)) {
+func codeAcknowledgement(coder *codec.Codec, acknowledgement *escrow.Acknowledgement) {
+	codec.Struct(coder, 1, &acknowledgement.Version, wire.CodeVersion)
+	codec.Uint(coder, 2, &acknowledgement.Sequence)
+	codec.Int(coder, 3, &acknowledgement.Held)
+}
+
+func codePlan(coder *codec.Codec, plan *SavedPlan) {
+	codec.Int(coder, 1, &plan.Setpoint)
+	codec.Struct(coder, 2, &plan.Demand, wire.CodeMeterLimit)
+	codec.Struct(coder, 3, &plan.FallbackDemand, wire.CodeMeterLimit)
+	codec.Bool(coder, 4, &plan.IsOverridden)
+}
+
+func codeSiteInts[T codec.Signed](coder *codec.Codec, tag codec.Tag, values *SiteValues[T]) {
+	codec.PackedList(coder, tag, values, MaxSiteCount, newSiteValueLayout(codec.UntaggedInt[T]))
+}
+
+func codeSiteStructs[T any](coder *codec.Codec, tag codec.Tag, values *SiteValues[T], layout func(*codec.Codec, *T)) {
+	codec.PackedList(coder, tag, values, MaxSiteCount, newSiteValueLayout(func(coder *codec.Codec, value *T) {
+		codec.Struct(coder, codec.Untagged, value, layout)
+	}))
+}
+
+// newSiteValueLayout returns the layout of the items of one list. It stores each site index as its difference,
+// modulo 2^32, from the previous one.
+func newSiteValueLayout[T any](codeValue func(*codec.Codec, *T)) func(*codec.Codec, *SiteValue[T]) {
 	var previous units.SiteIndex
-	codec.Slice(coder, v, MaxSiteCount, func(coder *codec.Codec, item *SiteValue[T]) {
+	return func(coder *codec.Codec, item *SiteValue[T]) {
 		difference := item.Site - previous
-		codec.Uint(coder, &difference)
+		codec.Uint(coder, codec.Untagged, &difference)
 		previous += difference
 		item.Site = previous
 		codeValue(coder, &item.Value)
-	})
+	}
 }

@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -13,15 +12,6 @@ type SavedPlan struct {
 	Demand, FallbackDemand lease.MeterLimit
 	// IsOverridden suspends Demand, for an order that cannot be met otherwise.
 	IsOverridden bool
-}
-
-func codePlan(coder *codec.Codec, plan *SavedPlan) {
-	codec.Int(coder, &plan.Setpoint)
-	for _, limit := range []*lease.MeterLimit{&plan.Demand, &plan.FallbackDemand} {
-		codec.Bool(coder, &limit.IsSet)
-		codec.Int(coder, &limit.Power)
-	}
-	codec.Bool(coder, &plan.IsOverridden)
 }
 
 // GetPlan returns the saved plan of a site. It is zero for a site without one.

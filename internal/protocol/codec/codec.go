@@ -1,22 +1,35 @@
-// Package codec is a compact binary encoding in which one function describes a layout for both
-// encoding and decoding. Integers are varints; strings and slices have a length prefix.
+// Package codec is a compact binary encoding with tagged fields, in the wire format of Protocol Buffers.
+//
+// One layout function describes a type for both encoding and decoding. It lists the fields in ascending tag order.
+// A zero value is omitted, and an absent field decodes as zero. To add a field, give it the next tag. Never reuse
+// the tag of a removed field.
 package codec
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // ErrMalformed is wrapped by every decoding error.
 var ErrMalformed = errors.New("malformed data")
 
-// Codec encodes to or decodes from a buffer. After the first error, decoding changes nothing.
+// Tag identifies a field within its layout. Tags 1 to 15 take one byte.
+type Tag = protowire.Number
+
+// Untagged codes a value by its position, even if it is zero. Such values precede the tagged fields of a layout,
+// and can never be added or removed.
+const Untagged Tag = 0
+
+// Codec encodes to or decodes from a buffer. After an error, the decoded values are unspecified.
 type Codec struct {
-	buffer     []byte
-	isDecoding bool
-	err        error
+	buffer []byte
+	// lastTag is the tag of the previous field of the current struct.
+	lastTag              Tag
+	isDecoding, isStrict bool
+	err                  error
 }
 
 // Append appends the encoding of layout to buffer.
@@ -26,12 +39,19 @@ func Append(buffer []byte, layout func(*Codec)) []byte {
 	return c.buffer
 }
 
-// Decode fills the fields of layout from data, which it must consume exactly.
+// Decode fills the fields of layout from data, and skips the fields that layout does not list.
 func Decode(data []byte, layout func(*Codec)) error {
-	c := Codec{buffer: data, isDecoding: true}
-	if layout(&c); len(c.buffer) > 0 {
-		c.Fail("%d trailing bytes", len(c.buffer))
-	}
+	return (&Codec{buffer: data, isDecoding: true}).decode(layout)
+}
+
+// DecodeStrict is like Decode, but refuses a field that layout does not list.
+func DecodeStrict(data []byte, layout func(*Codec)) error {
+	return (&Codec{buffer: data, isDecoding: true, isStrict: true}).decode(layout)
+}
+
+func (c *Codec) decode(layout func(*Codec)) error {
+	layout(c)
+	c.skipRemainingFields()
 	return c.err
 }
 
@@ -40,84 +60,136 @@ func (c *Codec) IsDecoding() bool { return c.isDecoding }
 
 // Fail records a decoding error, unless there is an earlier one.
 func (c *Codec) Fail(format string, arguments ...any) {
-	if c.isDecoding && c.err == nil {
-		c.err, c.buffer = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...)), nil
-	}
-}
-
-// Uint codes an unsigned integer.
-func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, field *T) {
 	if !c.isDecoding {
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(*field))
 		return
 	}
-	value, size := binary.Uvarint(c.buffer)
-	if size <= 0 || uint64(T(value)) != value {
-		c.Fail("an unsigned integer is truncated or out of range")
-		return
+	c.buffer = nil
+	if c.err == nil {
+		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
 	}
-	*field, c.buffer = T(value), c.buffer[size:]
 }
 
-// Int codes a signed integer.
-func Int[T ~int | ~int32 | ~int64](c *Codec, field *T) {
+// checkTagOrder panics on a layout that the decoder could not follow.
+func (c *Codec) checkTagOrder(tag Tag) {
+	if c.lastTag != Untagged && tag <= c.lastTag {
+		panic("codec: the tags of a layout must ascend")
+	}
+	c.lastTag = tag
+}
+
+func (c *Codec) appendTag(tag Tag, wireType protowire.Type) {
+	if tag != Untagged {
+		c.buffer = protowire.AppendTag(c.buffer, tag, wireType)
+	}
+}
+
+// seekField skips the unknown fields before tag, and reports whether the buffer then starts with the value of tag.
+func (c *Codec) seekField(tag Tag, expectedType protowire.Type) bool {
+	if tag == Untagged {
+		return true
+	}
+	for len(c.buffer) > 0 {
+		next, wireType, size := protowire.ConsumeTag(c.buffer)
+		if size < 0 || next <= c.lastTag || next > protowire.MaxValidNumber {
+			c.Fail("the tag after field %d is truncated, invalid or out of order", c.lastTag)
+			return false
+		}
+		if next > tag {
+			return false
+		}
+		c.lastTag = next
+		c.buffer = c.buffer[size:]
+		switch {
+		case next == tag && wireType == expectedType:
+			return true
+		case next == tag:
+			c.Fail("field %d has wire type %d, expected %d", tag, wireType, expectedType)
+		case c.isStrict:
+			c.Fail("unknown field %d", next)
+		case wireType == protowire.StartGroupType:
+			c.Fail("field %d is a group", next)
+		default:
+			c.discardBytes(protowire.ConsumeFieldValue(next, wireType, c.buffer))
+		}
+	}
+	return false
+}
+
+func (c *Codec) skipRemainingFields() { c.seekField(protowire.MaxValidNumber+1, protowire.VarintType) }
+
+// discardBytes advances by the result of a protowire function, which is negative after an error.
+func (c *Codec) discardBytes(size int) {
+	if size < 0 {
+		c.Fail("a value is truncated or invalid")
+		return
+	}
+	c.buffer = c.buffer[size:]
+}
+
+// codeVarint encodes value, or returns the decoded one.
+func (c *Codec) codeVarint(tag Tag, value uint64) uint64 {
 	if !c.isDecoding {
-		c.buffer = binary.AppendVarint(c.buffer, int64(*field))
-		return
+		c.checkTagOrder(tag)
+		if value != 0 || tag == Untagged {
+			c.appendTag(tag, protowire.VarintType)
+			c.buffer = protowire.AppendVarint(c.buffer, value)
+		}
+		return value
 	}
-	value, size := binary.Varint(c.buffer)
-	if size <= 0 || int64(T(value)) != value {
-		c.Fail("a signed integer is truncated or out of range")
-		return
-	}
-	*field, c.buffer = T(value), c.buffer[size:]
-}
-
-// Bool codes a boolean.
-func Bool(c *Codec, field *bool) {
-	var value uint8
-	if *field {
-		value = 1
-	}
-	if Uint(c, &value); c.isDecoding {
-		*field = value != 0
-	}
-}
-
-// FormatVersion codes a version number and fails to decode any other.
-func FormatVersion(c *Codec, expected uint64) {
-	actual := expected
-	if Uint(c, &actual); actual != expected {
-		c.Fail("format version is %d, expected %d", actual, expected)
-	}
-}
-
-// codeLength codes the length of a sequence whose elements take at least one byte each.
-func (c *Codec) codeLength(length, limit int) int {
-	value := uint64(length)
-	if Uint(c, &value); c.isDecoding && (c.err != nil || value > uint64(min(limit, len(c.buffer)))) {
-		c.Fail("length %d exceeds the limit of %d or the remaining %d bytes", value, limit, len(c.buffer))
+	if !c.seekField(tag, protowire.VarintType) {
 		return 0
 	}
-	return int(value)
+	value, size := protowire.ConsumeVarint(c.buffer)
+	c.discardBytes(size)
+	return value
 }
 
-// String codes a string of at most limit bytes.
-func String(c *Codec, field *string, limit int) {
-	if length := c.codeLength(len(*field), limit); c.isDecoding {
-		*field, c.buffer = string(c.buffer[:length]), c.buffer[length:]
+// decodeBytes returns the content of a length-delimited field, which shares memory with the input.
+func (c *Codec) decodeBytes(tag Tag) []byte {
+	if !c.seekField(tag, protowire.BytesType) {
+		return nil
+	}
+	content, size := protowire.ConsumeBytes(c.buffer)
+	c.discardBytes(size)
+	return content
+}
+
+// codeDelimited codes a length-delimited field, whose content has its own tags.
+func (c *Codec) codeDelimited(tag Tag, codeContent func()) {
+	if c.isDecoding {
+		c.decodeDelimited(tag, codeContent)
 	} else {
-		c.buffer = append(c.buffer, *field...)
+		c.encodeDelimited(tag, codeContent)
 	}
 }
 
-// Slice codes a slice of at most limit elements. Decoding reuses the field's capacity.
-func Slice[S ~[]T, T any](c *Codec, field *S, limit int, layout func(*Codec, *T)) {
-	if length := c.codeLength(len(*field), limit); c.isDecoding {
-		*field = slices.Grow((*field)[:0], length)[:length]
-		clear(*field)
+func (c *Codec) decodeDelimited(tag Tag, decodeContent func()) {
+	content := c.decodeBytes(tag)
+	remaining, lastTag := c.buffer, c.lastTag
+	c.buffer, c.lastTag = content, Untagged
+	decodeContent()
+	c.skipRemainingFields()
+	if c.err == nil {
+		c.buffer, c.lastTag = remaining, lastTag
 	}
-	for index := range *field {
-		layout(c, &(*field)[index])
+}
+
+func (c *Codec) encodeDelimited(tag Tag, encodeContent func()) {
+	c.checkTagOrder(tag)
+	fieldStart := len(c.buffer)
+	c.appendTag(tag, protowire.BytesType)
+	c.buffer = append(c.buffer, 0) // Most lengths fit in this byte.
+	contentStart := len(c.buffer)
+	c.lastTag = Untagged
+	encodeContent()
+	c.lastTag = tag
+	switch size := uint64(len(c.buffer) - contentStart); {
+	case size == 0 && tag != Untagged:
+		c.buffer = c.buffer[:fieldStart]
+	case protowire.SizeVarint(size) == 1:
+		c.buffer[contentStart-1] = byte(size)
+	default:
+		prefix := protowire.AppendVarint(make([]byte, 0, 8), size)
+		c.buffer = slices.Replace(c.buffer, contentStart-1, contentStart, prefix...)
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 // The protocol's version and limits. A message within the other limits fits in MaxFrameSize.
 const (
-	ProtocolVersion    = 1
+	ProtocolVersion    = 2
 	MaxFrameSize       = 32 << 10
 	MaxSiteIDLength    = 64
 	MaxBacklogReadings = 256
@@ -88,7 +88,7 @@ func ReadFrame(reader io.Reader) (Message, error) { return new(FrameReader).Read
 type FrameReader struct {
 	// frame holds the bytes read so far, in storage if they fit.
 	frame   []byte
-	storage [192]byte
+	storage [256]byte
 }
 
 // ReadFrame is like the function ReadFrame. After an error of reader, the next call continues the same frame.

@@ -7,153 +7,149 @@ import (
 
 // CodeVersion is the layout of a version.
 func CodeVersion(c *codec.Codec, version *lease.Version) {
-	codec.Uint(c, &version.Epoch)
-	codec.Uint(c, &version.Index)
+	codec.Uint(c, 1, &version.Epoch)
+	codec.Uint(c, 2, &version.Index)
 }
 
 // CodeAnchor is the layout of an anchor.
 func CodeAnchor(c *codec.Codec, anchor *lease.Anchor) {
-	codec.Uint(c, &anchor.BootID)
-	codec.Uint(c, &anchor.Sequence)
+	codec.Uint(c, 1, &anchor.BootID)
+	codec.Uint(c, 2, &anchor.Sequence)
 }
 
 // CodeEcho is the layout of an echo.
 func CodeEcho(c *codec.Codec, echo *lease.Echo) {
-	codec.Int(c, &echo.Stamp)
-	codec.Int(c, &echo.ReceivedAt)
+	codec.Int(c, 1, &echo.Stamp)
+	codec.Int(c, 2, &echo.ReceivedAt)
 }
 
 func codePowerRange(c *codec.Codec, power *lease.PowerRange) {
-	codec.Int(c, &power.Min)
-	codec.Int(c, &power.Max)
+	codec.Int(c, 1, &power.Min)
+	codec.Int(c, 2, &power.Max)
 }
 
 // CodeFloors is the layout of a site's floors.
 func CodeFloors(c *codec.Codec, floors *lease.Floors) {
-	codec.Int(c, &floors.MakerMinimum)
-	codec.Int(c, &floors.ClientReserve)
-	codec.Int(c, &floors.Share)
-	codec.Uint(c, &floors.Accounting)
+	codec.Int(c, 1, &floors.MakerMinimum)
+	codec.Int(c, 2, &floors.ClientReserve)
+	codec.Int(c, 3, &floors.Share)
+	codec.Uint(c, 4, &floors.Accounting)
 }
 
 func codeEnvelope(c *codec.Codec, envelope *lease.Envelope) {
-	codec.Uint(c, &envelope.ClusterID)
-	CodeVersion(c, &envelope.Version)
-	CodeAnchor(c, &envelope.Anchor)
-	codec.Int(c, &envelope.Duration)
-	CodeFloors(c, &envelope.Floors)
-	codePowerRange(c, &envelope.Power)
-	codec.Int(c, &envelope.Setpoint)
-	codePowerRange(c, &envelope.FallbackPower)
-	CodeMeterLimits(c, &envelope.Meter)
+	codec.Uint(c, 1, &envelope.ClusterID)
+	codec.Struct(c, 2, &envelope.Version, CodeVersion)
+	codec.Struct(c, 3, &envelope.Anchor, CodeAnchor)
+	codec.Int(c, 4, &envelope.Duration)
+	codec.Struct(c, 5, &envelope.Floors, CodeFloors)
+	codec.Struct(c, 6, &envelope.Power, codePowerRange)
+	codec.Int(c, 7, &envelope.Setpoint)
+	codec.Struct(c, 8, &envelope.FallbackPower, codePowerRange)
+	codec.Struct(c, 9, &envelope.Meter, CodeMeterLimits)
 }
 
 // CodeMeterLimits is the layout of a site's meter limits.
 func CodeMeterLimits(c *codec.Codec, limits *lease.MeterLimits) {
-	codeMeterLimit(c, &limits.Import)
-	codeMeterLimit(c, &limits.Export)
-	codeMeterLimit(c, &limits.Demand)
-	codeMeterLimit(c, &limits.FallbackDemand)
+	codec.Struct(c, 1, &limits.Import, CodeMeterLimit)
+	codec.Struct(c, 2, &limits.Export, CodeMeterLimit)
+	codec.Struct(c, 3, &limits.Demand, CodeMeterLimit)
+	codec.Struct(c, 4, &limits.FallbackDemand, CodeMeterLimit)
 }
 
-func codeMeterLimit(c *codec.Codec, limit *lease.MeterLimit) {
-	codec.Bool(c, &limit.IsSet)
-	if limit.IsSet {
-		codec.Int(c, &limit.Power)
-	} else if c.IsDecoding() {
-		limit.Power = 0
-	}
+// CodeMeterLimit is the layout of one meter limit.
+func CodeMeterLimit(c *codec.Codec, limit *lease.MeterLimit) {
+	codec.Bool(c, 1, &limit.IsSet)
+	codec.Int(c, 2, &limit.Power)
 }
 
 // CodeReading is the layout of a reading.
 func CodeReading(c *codec.Codec, reading *Reading) {
-	codec.Uint(c, &reading.BootID)
-	codec.Uint(c, &reading.Sequence)
-	codec.Int(c, &reading.SiteUnixMilli)
-	codec.Int(c, &reading.SampledAt)
-	codec.Int(c, &reading.Charge)
-	codec.Int(c, &reading.Power)
-	codec.Int(c, &reading.Load)
-	codec.Uint(c, &reading.MeterEpoch)
-	codec.Int(c, &reading.Charged)
-	codec.Int(c, &reading.Discharged)
-	codec.Uint(c, &reading.Flags)
+	codec.Uint(c, 1, &reading.BootID)
+	codec.Uint(c, 2, &reading.Sequence)
+	codec.Int(c, 3, &reading.SiteUnixMilli)
+	codec.Int(c, 4, &reading.SampledAt)
+	codec.Int(c, 5, &reading.Charge)
+	codec.Int(c, 6, &reading.Power)
+	codec.Int(c, 7, &reading.Load)
+	codec.Uint(c, 8, &reading.MeterEpoch)
+	codec.Int(c, 9, &reading.Charged)
+	codec.Int(c, 10, &reading.Discharged)
+	codec.Uint(c, 11, &reading.Flags)
 }
 
 // CodeStatus is the layout of a status.
 func CodeStatus(c *codec.Codec, status *Status) {
-	CodeAnchor(c, &status.Anchor)
-	codec.Uint(c, &status.Sequence)
-	CodeEcho(c, &status.Echo)
-	codec.Uint(c, &status.ProbeToken)
-	CodeVersion(c, &status.Version)
-	codec.Uint(c, &status.LeaseSequence)
-	codec.Int(c, &status.Setpoint)
-	codec.Int(c, &status.LeaseEnd)
-	codec.Uint(c, &status.Mode)
-	hasFloors := status.InheritedFloors != lease.Floors{}
-	if codec.Bool(c, &hasFloors); hasFloors {
-		CodeFloors(c, &status.InheritedFloors)
-	} else if c.IsDecoding() {
-		status.InheritedFloors = lease.Floors{}
-	}
-	codec.Int(c, &status.Held)
-	codec.Int(c, &status.RestLevel)
-	codec.Int(c, &status.SampledAt)
-	codec.Int(c, &status.SiteUnixMilli)
-	codec.Int(c, &status.Charge)
-	codec.Int(c, &status.Load)
-	codec.Int(c, &status.Power)
-	codePowerRange(c, &status.Available)
-	codec.Uint(c, &status.Limit)
-	codec.Uint(c, &status.Flags)
+	codec.Struct(c, 1, &status.Anchor, CodeAnchor)
+	codec.Uint(c, 2, &status.Sequence)
+	codec.Struct(c, 3, &status.Echo, CodeEcho)
+	codec.Uint(c, 4, &status.ProbeToken)
+	codec.Struct(c, 5, &status.Version, CodeVersion)
+	codec.Uint(c, 6, &status.LeaseSequence)
+	codec.Int(c, 7, &status.Setpoint)
+	codec.Int(c, 8, &status.LeaseEnd)
+	codec.Uint(c, 9, &status.Mode)
+	codec.Struct(c, 10, &status.InheritedFloors, CodeFloors)
+	codec.Int(c, 11, &status.Held)
+	codec.Int(c, 12, &status.RestLevel)
+	codec.Int(c, 13, &status.SampledAt)
+	codec.Int(c, 14, &status.SiteUnixMilli)
+	codec.Int(c, 15, &status.Charge)
+	codec.Int(c, 16, &status.Load)
+	codec.Int(c, 17, &status.Power)
+	codec.Struct(c, 18, &status.Available, codePowerRange)
+	codec.Uint(c, 19, &status.Limit)
+	codec.Uint(c, 20, &status.Flags)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {
-	codec.Uint(c, &sequences.BootID)
-	codec.Uint(c, &sequences.First)
-	codec.Uint(c, &sequences.Last)
+	codec.Uint(c, codec.Untagged, &sequences.BootID)
+	codec.Uint(c, codec.Untagged, &sequences.First)
+	codec.Uint(c, codec.Untagged, &sequences.Last)
 }
 
+// The untagged values of Hello and Refusal are the same in every protocol version, so that a node can tell a site of
+// any version why it is refused.
 func (m *Hello) code(c *codec.Codec) {
-	codec.Uint(c, &m.ProtocolVersion)
-	codec.String(c, &m.SiteID, MaxSiteIDLength)
+	codec.Uint(c, codec.Untagged, &m.ProtocolVersion)
+	codec.String(c, codec.Untagged, &m.SiteID, MaxSiteIDLength)
 }
 
-func (m *Standby) code(c *codec.Codec) { codec.Uint(c, &m.Primary) }
+func (m *Standby) code(c *codec.Codec) { codec.Uint(c, 1, &m.Primary) }
 
 func (*Takeover) code(*codec.Codec) {}
 
 func (m *Report) code(c *codec.Codec) {
-	CodeStatus(c, &m.Status)
-	CodeReading(c, &m.Reading)
+	codec.Struct(c, 1, &m.Status, CodeStatus)
+	codec.Struct(c, 2, &m.Reading, CodeReading)
 }
 
 func (m *Status) code(c *codec.Codec) { CodeStatus(c, m) }
 
-func (m *Backlog) code(c *codec.Codec) { codec.Slice(c, &m.Readings, MaxBacklogReadings, CodeReading) }
-
-func (m *Welcome) code(c *codec.Codec) {
-	codec.Uint(c, &m.ClusterID)
-	codec.Uint(c, &m.Node)
-	codec.Int(c, &m.Stamp)
-	codec.Int(c, &m.StandbyDelay)
+func (m *Backlog) code(c *codec.Codec) {
+	codec.List(c, 1, &m.Readings, MaxBacklogReadings, CodeReading)
 }
 
-func (m *Refusal) code(c *codec.Codec) { codec.String(c, &m.Reason, MaxFrameSize) }
+func (m *Welcome) code(c *codec.Codec) {
+	codec.Uint(c, 1, &m.ClusterID)
+	codec.Uint(c, 2, &m.Node)
+	codec.Int(c, 3, &m.Stamp)
+	codec.Int(c, 4, &m.StandbyDelay)
+}
+
+func (m *Refusal) code(c *codec.Codec) { codec.String(c, codec.Untagged, &m.Reason, MaxFrameSize) }
 
 func (m *Grant) code(c *codec.Codec) {
-	codec.Int(c, &m.Stamp)
-	codeEnvelope(c, &m.Envelope)
+	codec.Int(c, 1, &m.Stamp)
+	codec.Struct(c, 2, &m.Envelope, codeEnvelope)
 }
 
 func (m *Probe) code(c *codec.Codec) {
-	codec.Int(c, &m.Stamp)
-	codec.Uint(c, &m.Token)
+	codec.Int(c, 1, &m.Stamp)
+	codec.Uint(c, 2, &m.Token)
 }
 
 func (m *Receipt) code(c *codec.Codec) {
-	codec.Int(c, &m.Stamp)
-	codec.Slice(c, &m.Saved, MaxReceiptRanges, codeSequenceRange)
-	codec.Slice(c, &m.Dropped, MaxReceiptRanges, codeSequenceRange)
+	codec.Int(c, 1, &m.Stamp)
+	codec.PackedList(c, 2, &m.Saved, MaxReceiptRanges, codeSequenceRange)
+	codec.PackedList(c, 3, &m.Dropped, MaxReceiptRanges, codeSequenceRange)
 }
