@@ -33,7 +33,7 @@ func TestBadFirstFrameIsRefused(t *testing.T) {
 
 func TestUnregisteredIdentityIsRefused(t *testing.T) {
 	f := startFixture(t)
-	for _, message := range []wire.Message{newHello("node-2"), &wire.Standby{Primary: 3}} {
+	for _, message := range []wire.Message{newHello("node-2"), &wire.Spare{Primary: 3}} {
 		node, site := f.dialServer(f.issuer.IssueNode(2)), f.dialServer(f.issuer.IssueSite("node-2"))
 		node.sendMessage(message)
 		node.requireRefusal("not a site certificate")

@@ -12,8 +12,8 @@ func ReadDescriptorLimit() (int, error) {
 	return int(min(limit.Cur, 1<<30)), err
 }
 
-// getStandbyLimit returns the number of connections beyond which each new one displaces a standby connection.
-func (s *Server) getStandbyLimit() int { return s.config.DescriptorLimit / 3 * 2 }
+// getSpareLimit returns the number of connections beyond which each new one displaces a spare connection.
+func (s *Server) getSpareLimit() int { return s.config.DescriptorLimit / 3 * 2 }
 
 // ComputeConnectionLimit returns the maximum number of site connections of a node. It reserves a tenth of
 // descriptorLimit for storage, peers and the API, because a voter that cannot open a log file exits.

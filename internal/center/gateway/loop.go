@@ -19,8 +19,8 @@ const (
 )
 
 var (
-	errSilent      = errors.New("the site has sent nothing for 15 s")
-	errStandbyFull = errors.New(wire.ReasonStandbyFull)
+	errSilent    = errors.New("the site has sent nothing for 15 s")
+	errSpareFull = errors.New(wire.ReasonSpareFull)
 )
 
 // loop owns the sockets of all authenticated connections. It alternates between writing and reading
@@ -101,8 +101,8 @@ func (l *loop) writeBatch(sessionCount int) {
 	for _, session := range l.batch {
 		if session.heardAt == 0 {
 			session.heardAt, session.failure = clock.Now(), l.poller.Add(&session.socket, session)
-			if l.poller.Len() > l.getStandbyLimit() {
-				l.evictStandby()
+			if l.poller.Len() > l.getSpareLimit() {
+				l.evictSpare()
 			}
 		}
 	}

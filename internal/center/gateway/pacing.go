@@ -15,8 +15,8 @@ const (
 	handoversPerPoll = 32
 	// listenBacklog keeps the wait for an accept near one second. Further sites retry, which costs no cryptography.
 	listenBacklog = 1024
-	// standbyDelayPerSession spreads the standby handshakes of a node's sites to about 400 a second.
-	standbyDelayPerSession = 2500 * time.Microsecond
+	// spareDelayPerSession spreads the spare handshakes of a node's sites to about 400 a second.
+	spareDelayPerSession = 2500 * time.Microsecond
 )
 
 // pacedListener takes a token for each connection.
@@ -61,9 +61,9 @@ func (l *loop) handOverSites() {
 	}
 }
 
-// getStandbyDelay returns Welcome.StandbyDelay.
-func (s *Server) getStandbyDelay() time.Duration {
+// getSpareDelay returns Welcome.SpareDelay.
+func (s *Server) getSpareDelay() time.Duration {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return standbyDelayPerSession * time.Duration(len(s.sessions))
+	return spareDelayPerSession * time.Duration(len(s.sessions))
 }

@@ -79,16 +79,16 @@ type Server struct {
 	queue      []*session
 
 	// mutex protects the fields below.
-	mutex              sync.RWMutex
-	sessions, standbys map[units.SiteIndex]*session
-	isServing          bool
+	mutex            sync.RWMutex
+	sessions, spares map[units.SiteIndex]*session
+	isServing        bool
 }
 
 // New returns a Server that is ready for Serve.
 func New(config Config) *Server {
 	return &Server{
 		config: config, refusalLog: rate.Sometimes{Interval: time.Second}, wake: make(chan struct{}, 1),
-		sessions: map[units.SiteIndex]*session{}, standbys: map[units.SiteIndex]*session{},
+		sessions: map[units.SiteIndex]*session{}, spares: map[units.SiteIndex]*session{},
 	}
 }
 
@@ -148,7 +148,7 @@ func (s *Server) SetServing(isServing bool) {
 func (s *Server) Disconnect(site units.SiteIndex, reason error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for _, session := range []*session{s.sessions[site], s.standbys[site]} {
+	for _, session := range []*session{s.sessions[site], s.spares[site]} {
 		if session != nil {
 			session.refuse(reason)
 		}
@@ -182,7 +182,7 @@ func (s *Server) SendProbe(token uint64) {
 	s.wakeLoop()
 }
 
-// registerSession makes added the site's session or, if primary is not zero, its standby connection.
+// registerSession makes added the site's session or, if primary is not zero, its spare connection.
 func (s *Server) registerSession(added *session, site Site, primary units.NodeID) error {
 	s.unregisterSession(added)
 	s.mutex.Lock()
@@ -192,7 +192,7 @@ func (s *Server) registerSession(added *session, site Site, primary units.NodeID
 	}
 	sessions := s.sessions
 	if primary != 0 {
-		sessions = s.standbys
+		sessions = s.spares
 	}
 	if previous := sessions[site.Index]; previous != nil {
 		previous.refuse(errors.New("the site has opened a newer connection to this node"))
@@ -204,7 +204,7 @@ func (s *Server) registerSession(added *session, site Site, primary units.NodeID
 func (s *Server) unregisterSession(removed *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, sessions := range []map[units.SiteIndex]*session{s.sessions, s.standbys} {
+	for _, sessions := range []map[units.SiteIndex]*session{s.sessions, s.spares} {
 		if sessions[removed.site.Index] == removed {
 			delete(sessions, removed.site.Index)
 		}

@@ -40,7 +40,7 @@ type session struct {
 	// id and key identify the site's certificate. identifySite sets them.
 	id  string
 	key auth.SiteKey
-	// site and primary change only under Server.mutex. primary is nonzero while the connection is a standby.
+	// site and primary change only under Server.mutex. primary is nonzero while the connection is a spare.
 	site    Site
 	primary units.NodeID
 
@@ -151,12 +151,12 @@ func (s *session) admitSite(message wire.Message) error {
 		if message.SiteID != id {
 			return fmt.Errorf("site ID %q differs from the certificate's identity %q", message.SiteID, id)
 		}
-	case *wire.Standby:
+	case *wire.Spare:
 		if primary = message.Primary; primary == 0 {
-			return errors.New("the standby connection names no primary node")
+			return errors.New("the spare connection names no primary node")
 		}
 	default:
-		return fmt.Errorf("the first message is %T, expected Hello or Standby", message)
+		return fmt.Errorf("the first message is %T, expected Hello or Spare", message)
 	}
 	site, err := config.Handler.AdmitSite(id, key)
 	if err != nil {
@@ -173,5 +173,5 @@ func (s *session) admitSite(message wire.Message) error {
 		s.queueEnvelope(&envelope)
 	}
 	s.welcomedAt = clock.Now()
-	return wire.WriteFrame(s.connection, &wire.Welcome{ClusterID: config.ClusterID, Node: config.Node, Stamp: s.welcomedAt, StandbyDelay: s.server.getStandbyDelay()})
+	return wire.WriteFrame(s.connection, &wire.Welcome{ClusterID: config.ClusterID, Node: config.Node, Stamp: s.welcomedAt, SpareDelay: s.server.getSpareDelay()})
 }

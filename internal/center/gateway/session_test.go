@@ -102,13 +102,13 @@ func TestNodeWithoutQuorumRefusesSites(t *testing.T) {
 	site.requireRefusal("no quorum")
 }
 
-func TestStandbyConnectionBecomesASession(t *testing.T) {
+func TestSpareConnectionBecomesASession(t *testing.T) {
 	f := startFixture(t)
 	// The refusal of the replaced connection shows that the other one is registered.
 	sites, messages := make(chan *testSite, 2), make(chan wire.Message, 2)
 	for range 2 {
 		site := f.dialServer(f.issuer.IssueSite("subject"))
-		site.sendMessage(&wire.Standby{Primary: 3})
+		site.sendMessage(&wire.Spare{Primary: 3})
 		go func() {
 			message, _ := wire.ReadFrame(site)
 			sites <- site

@@ -73,7 +73,7 @@ func TestRevocationClosesConnectionsOnEveryNode(t *testing.T) {
 	offline := c.configureOfflineSite(siteID)
 	var connections []*siteConnection
 	for index := range nodeCount {
-		connections = append(connections, c.waitForWelcome(offline, index), c.dialNode(offline, index, &wire.Standby{Primary: 9}))
+		connections = append(connections, c.waitForWelcome(offline, index), c.dialNode(offline, index, &wire.Spare{Primary: 9}))
 	}
 	c.requireCommand("sites revoke-certificate " + siteID)
 	for _, connection := range connections {

@@ -37,7 +37,7 @@ const (
 	typeGrant
 	typeProbe
 	typeReceipt
-	typeStandby
+	typeSpare
 	typeTakeover
 )
 
@@ -50,7 +50,7 @@ func (*Refusal) getType() byte  { return typeRefusal }
 func (*Grant) getType() byte    { return typeGrant }
 func (*Probe) getType() byte    { return typeProbe }
 func (*Receipt) getType() byte  { return typeReceipt }
-func (*Standby) getType() byte  { return typeStandby }
+func (*Spare) getType() byte    { return typeSpare }
 func (*Takeover) getType() byte { return typeTakeover }
 
 var constructors = [256]func() Message{
@@ -63,7 +63,7 @@ var constructors = [256]func() Message{
 	typeGrant:    func() Message { return new(Grant) },
 	typeProbe:    func() Message { return new(Probe) },
 	typeReceipt:  func() Message { return new(Receipt) },
-	typeStandby:  func() Message { return new(Standby) },
+	typeSpare:    func() Message { return new(Spare) },
 	typeTakeover: func() Message { return new(Takeover) },
 }
 

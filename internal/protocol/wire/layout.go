@@ -114,7 +114,7 @@ func (m *Hello) code(c *codec.Codec) {
 	codec.String(c, codec.Untagged, &m.SiteID, MaxSiteIDLength)
 }
 
-func (m *Standby) code(c *codec.Codec) { codec.Uint(c, 1, &m.Primary) }
+func (m *Spare) code(c *codec.Codec) { codec.Uint(c, 1, &m.Primary) }
 
 func (*Takeover) code(*codec.Codec) {}
 
@@ -133,7 +133,7 @@ func (m *Welcome) code(c *codec.Codec) {
 	codec.Uint(c, 1, &m.ClusterID)
 	codec.Uint(c, 2, &m.Node)
 	codec.Int(c, 3, &m.Stamp)
-	codec.Int(c, 4, &m.StandbyDelay)
+	codec.Int(c, 4, &m.SpareDelay)
 }
 
 func (m *Refusal) code(c *codec.Codec) { codec.String(c, codec.Untagged, &m.Reason, MaxFrameSize) }

@@ -121,13 +121,13 @@ type Hello struct {
 	SiteID          string
 }
 
-// Standby replaces Hello as the first message of a spare connection. The site sends Hello on it when
+// Spare replaces Hello as the first message of a spare connection. The site sends Hello on it when
 // its session with the node Primary ends, and so changes nodes without a handshake.
-type Standby struct {
+type Spare struct {
 	Primary units.NodeID
 }
 
-// Takeover tells a site, on its standby connection, that the cluster has lost its primary node.
+// Takeover tells a site, on its spare connection, that the cluster has lost its primary node.
 type Takeover struct{}
 
 // Report is a live reading. The site sends one after Welcome and then every lease.ReportInterval.
@@ -146,8 +146,8 @@ type Welcome struct {
 	ClusterID lease.ClusterID
 	Node      units.NodeID
 	Stamp     units.Instant
-	// StandbyDelay is the least mean delay before each attempt to open a standby connection.
-	StandbyDelay time.Duration
+	// SpareDelay is the least mean delay before each attempt to open a spare connection.
+	SpareDelay time.Duration
 }
 
 // Refusal is the last message from a node that closes a connection.
@@ -155,8 +155,8 @@ type Refusal struct {
 	Reason string
 }
 
-// ReasonStandbyFull is the Refusal.Reason after which a site opens no standby connection for minutes.
-const ReasonStandbyFull = "this node has no file descriptors for standby connections"
+// ReasonSpareFull is the Refusal.Reason after which a site opens no spare connection for minutes.
+const ReasonSpareFull = "this node has no file descriptors for spare connections"
 
 // Grant delivers a committed envelope.
 type Grant struct {

@@ -101,7 +101,7 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 	target.Environment = []string{fmt.Sprint("GOMAXPROCS=", siteconfig.ComputeProcessorCount(len(siteIndexes)))}
 	target.config.CAFile = config.GetCAFile(d.cluster.Directory)
 	target.config.BatteryStateFile = filepath.Join(directory, "batteries")
-	target.config.DisableStandby = d.Plan.Fleet.DisableStandby
+	target.config.DisableSpare = d.Plan.Fleet.DisableSpare
 	if d.options.HistoryDirectory != "" {
 		target.config.HistoryFile = filepath.Join(d.options.HistoryDirectory, name+history.Extension)
 	}

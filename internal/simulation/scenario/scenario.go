@@ -55,7 +55,7 @@ type Settings struct {
 type Fleet struct {
 	Regions              map[string]int       `yaml:"regions"`
 	SitesPerProcess      int                  `yaml:"sites_per_process"`
-	DisableStandby       bool                 `yaml:"disable_standby"`
+	DisableSpare         bool                 `yaml:"disable_standby"`
 	CapacityKWh          Lognormal            `yaml:"capacity_kwh"`
 	DurationHours        Range[float64]       `yaml:"duration_hours"`
 	MakerMinimumPercent  Range[float64]       `yaml:"maker_minimum_percent"`

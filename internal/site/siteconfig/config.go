@@ -19,10 +19,10 @@ type Config struct {
 	BatteryStateFile string `json:"battery_state_file"`
 	// HistoryFile, if set, receives the records of all sites and batteries. A restart appends to it.
 	HistoryFile string `json:"history_file,omitempty"`
-	// DisableStandby halves the sockets of sites and nodes. It is off because a failover then needs a handshake,
+	// DisableSpare halves the sockets of sites and nodes. It is off because a failover then needs a handshake,
 	// and a paused node is left only after a timeout. Set it where nodes lack memory. See journal/site-standby.md.
-	DisableStandby bool   `json:"disable_standby,omitempty"`
-	Sites          []Site `json:"sites"`
+	DisableSpare bool   `json:"disable_standby,omitempty"`
+	Sites        []Site `json:"sites"`
 }
 
 // Site describes one site controller and its battery.

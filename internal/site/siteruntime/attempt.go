@@ -19,7 +19,7 @@ type attempt struct {
 	// isConnected is set once TCP is established, and hasAnswered once the node has proved to be running.
 	isConnected, hasAnswered atomic.Bool
 
-	// connection is set from the start if the attempt promotes a standby connection.
+	// connection is set from the start if the attempt promotes a spare connection.
 	connection *connection
 	err        error
 	// isRefused is true if err is an answer from the node or its host, and no timeout or routing failure.
@@ -33,8 +33,8 @@ func isConnectionRefused(err error) bool {
 
 // runAttempt returns nil once a.connection is welcomed. The caller closes a.connection.
 func (r *runner) runAttempt(ctx context.Context, a *attempt) (err error) {
-	isStandby := a.connection != nil
-	if !isStandby {
+	isSpare := a.connection != nil
+	if !isSpare {
 		if a.connection, err = r.dialNode(ctx, a.nodeIndex); err != nil {
 			return err
 		}
@@ -44,7 +44,7 @@ func (r *runner) runAttempt(ctx context.Context, a *attempt) (err error) {
 	if err := a.connection.stream.Handshake(); err != nil {
 		return fmt.Errorf("TLS handshake: %w", cmp.Or(ctx.Err(), err))
 	}
-	a.hasAnswered.Store(!isStandby)
+	a.hasAnswered.Store(!isSpare)
 	if err := a.connection.exchangeHello(r.readTime(), r.settings.ID); err != nil {
 		return fmt.Errorf("wait for Welcome: %w", cmp.Or(ctx.Err(), err))
 	}

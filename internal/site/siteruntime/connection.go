@@ -49,7 +49,7 @@ func (c *connection) exchangeHello(now controller.Time, siteID string) error {
 		return err
 	}
 	message, err := c.reader.ReadFrame(c.stream)
-	if _, isTakeover := message.(*wire.Takeover); isTakeover { // It crossed Hello on a standby connection.
+	if _, isTakeover := message.(*wire.Takeover); isTakeover { // It crossed Hello on a spare connection.
 		message, err = c.reader.ReadFrame(c.stream)
 	}
 	if err == nil {

@@ -26,19 +26,19 @@ func (r *runner) maintainConnection(ctx context.Context) {
 	nodeCount := len(r.process.config.Nodes)
 	d := &dialer{runner: r, schedule: controller.NewDialSchedule(r.settings.ID, nodeCount), loggedAt: make([]units.Instant, nodeCount)}
 	for primary := d.findNode(ctx, nil, 0); primary != nil; {
-		takeStandby := r.startStandby(ctx, primary, d.schedule.ListOtherNodes())
+		takeSpare := r.startSpare(ctx, primary, d.schedule.ListOtherNodes())
 		err := r.runSession(ctx, primary)
-		standby := takeStandby()
+		spare := takeSpare()
 		// Silence without a Takeover means that the site's own link is down, for both connections.
-		if standby != nil && (errors.As(err, new(controller.SilenceError)) || ctx.Err() != nil) {
-			standby.Abort(err)
-			standby = nil
+		if spare != nil && (errors.As(err, new(controller.SilenceError)) || ctx.Err() != nil) {
+			spare.Abort(err)
+			spare = nil
 		}
 		if ctx.Err() != nil {
 			return
 		}
 		d.logFailure(primary.nodeIndex, err)
-		primary = d.findNode(ctx, standby, d.schedule.EndAttempt(clock.Now(), true))
+		primary = d.findNode(ctx, spare, d.schedule.EndAttempt(clock.Now(), true))
 	}
 }
 

@@ -22,8 +22,8 @@ const (
 	sitesPerShard = 16
 	// diskSlotCount bounds the threads and file descriptors that spools use.
 	diskSlotCount = 16
-	// maxSpareSocketCount bounds the sockets of attempts beyond one for each site.
-	maxSpareSocketCount = 2048
+	// maxExtraSocketCount bounds the sockets of attempts beyond one for each site.
+	maxExtraSocketCount = 2048
 	// reservedDescriptorCount covers the spools, the process's own files and sockets that are being closed.
 	reservedDescriptorCount = 256
 )
@@ -36,7 +36,7 @@ type Process struct {
 	// history is nil without siteconfig.Config.HistoryFile.
 	history      *history.MappedWriter
 	diskSlots    chan struct{}
-	spareSockets *semaphore.Weighted
+	extraSockets *semaphore.Weighted
 
 	runners      map[string]*runner
 	cancel       context.CancelFunc
@@ -49,7 +49,7 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return nil, err
 	}
-	spareCount, standbyCount := divideDescriptors(int(min(limit.Cur, math.MaxInt32)), len(config.Sites))
+	extraCount, spareCount := divideDescriptors(int(min(limit.Cur, math.MaxInt32)), len(config.Sites))
 	var batteries *simulated.StateFile
 	var err error
 	if config.HasSimulatedBattery() {
@@ -60,7 +60,7 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &Process{
 		config: config, logger: logger, batteries: batteries, runners: map[string]*runner{}, cancel: cancel,
-		diskSlots: make(chan struct{}, diskSlotCount), spareSockets: semaphore.NewWeighted(int64(spareCount)),
+		diskSlots: make(chan struct{}, diskSlotCount), extraSockets: semaphore.NewWeighted(int64(extraCount)),
 	}
 	if config.HistoryFile != "" {
 		if p.history, err = history.OpenMappedWriter(config.HistoryFile); err != nil {
@@ -76,7 +76,7 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("site %q: %w", settings.ID, err), p.Close())
 		}
-		started.mayOpenStandby = !config.DisableStandby && index < standbyCount
+		started.mayOpenSpare = !config.DisableSpare && index < spareCount
 		p.runners[settings.ID] = started
 		p.connectLoops.Go(func() { started.maintainConnection(ctx) })
 	}
@@ -84,10 +84,10 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 }
 
 // divideDescriptors shares out the file descriptors that remain after one socket for each site.
-func divideDescriptors(limit, siteCount int) (spareCount, standbyCount int) {
+func divideDescriptors(limit, siteCount int) (extraCount, spareCount int) {
 	freeCount := max(limit-siteCount-reservedDescriptorCount, 0)
-	spareCount = min(freeCount/2, maxSpareSocketCount)
-	return spareCount, freeCount - spareCount
+	extraCount = min(freeCount/2, maxExtraSocketCount)
+	return extraCount, freeCount - extraCount
 }
 
 // InjectFaults applies the clock offsets and battery events of config to the running sites.

@@ -37,8 +37,8 @@ type runner struct {
 	spool     *asyncSpool
 	// recorder is nil without siteconfig.Config.HistoryFile.
 	recorder history.Recorder
-	// mayOpenStandby is true if the process has set a file descriptor aside for a second connection.
-	mayOpenStandby bool
+	// mayOpenSpare is true if the process has set a file descriptor aside for a second connection.
+	mayOpenSpare bool
 	// directoryLock is set only for an inverter. A simulated battery has the lock of its state file.
 	directoryLock *os.File
 

@@ -13,22 +13,22 @@ import (
 // one at each node, so slow nodes do not multiply their own load. See journal/site-standby.md.
 type search struct {
 	*dialer
-	// pending is in start order. Each attempt beyond one holds one of Process.spareSockets.
+	// pending is in start order. Each attempt beyond one holds one of Process.extraSockets.
 	pending     []*attempt
 	finished    chan *attempt
 	nextAttempt *time.Timer
 }
 
 // findNode returns the first connection that is welcomed, or nil once ctx ends.
-// It starts with standby at once or, if that is nil, dials after delay.
-func (d *dialer) findNode(ctx context.Context, standby *connection, delay time.Duration) *connection {
+// It starts with spare at once or, if that is nil, dials after delay.
+func (d *dialer) findNode(ctx context.Context, spare *connection, delay time.Duration) *connection {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := &search{dialer: d, finished: make(chan *attempt), nextAttempt: time.NewTimer(delay)}
 	defer s.removeAttempts(func(*attempt) bool { return true })
-	if standby != nil {
-		d.schedule.SetAttempt(clock.Now(), standby.nodeIndex)
-		s.startAttempt(ctx, &attempt{nodeIndex: standby.nodeIndex, connection: standby})
+	if spare != nil {
+		d.schedule.SetAttempt(clock.Now(), spare.nodeIndex)
+		s.startAttempt(ctx, &attempt{nodeIndex: spare.nodeIndex, connection: spare})
 	}
 	for {
 		select {
@@ -109,12 +109,12 @@ func (s *search) dialNextNode(ctx context.Context) {
 }
 
 func (s *search) reserveSocket() bool {
-	return len(s.pending) == 0 || s.process.spareSockets.TryAcquire(1)
+	return len(s.pending) == 0 || s.process.extraSockets.TryAcquire(1)
 }
 
 // removeAttempts cancels the pending attempts that match.
 func (s *search) removeAttempts(isMatch func(*attempt) bool) {
-	spareCount := max(len(s.pending)-1, 0)
+	extraCount := max(len(s.pending)-1, 0)
 	s.pending = slices.DeleteFunc(s.pending, func(a *attempt) bool {
 		if !isMatch(a) {
 			return false
@@ -122,5 +122,5 @@ func (s *search) removeAttempts(isMatch func(*attempt) bool) {
 		a.cancel()
 		return true
 	})
-	s.process.spareSockets.Release(int64(spareCount - max(len(s.pending)-1, 0)))
+	s.process.extraSockets.Release(int64(extraCount - max(len(s.pending)-1, 0)))
 }

@@ -23,15 +23,15 @@ type nodeConnection struct {
 // endSession sends the end of the stream. The fixture closes the socket once the site has, so Close would race with it.
 func (c *nodeConnection) endSession() error { return c.Conn.(*tls.Conn).CloseWrite() }
 
-// standbyFixture is one site and two nodes. Its channels receive a connection at each Hello or Standby.
-type standbyFixture struct {
+// spareFixture is one site and two nodes. Its channels receive a connection at each Hello or Spare.
+type spareFixture struct {
 	*fixture
-	hellos, standbys chan *nodeConnection
+	hellos, spares chan *nodeConnection
 }
 
-func newStandbyFixture(t *testing.T) *standbyFixture {
+func newSpareFixture(t *testing.T) *spareFixture {
 	t.Parallel()
-	f := &standbyFixture{newFixture(t, 1), make(chan *nodeConnection, 100), make(chan *nodeConnection, 100)}
+	f := &spareFixture{newFixture(t, 1), make(chan *nodeConnection, 100), make(chan *nodeConnection, 100)}
 	f.config.Nodes = nil
 	for range 2 {
 		f.addNode(func(socket net.Conn) error {
@@ -43,8 +43,8 @@ func newStandbyFixture(t *testing.T) *standbyFixture {
 				switch message.(type) {
 				case *wire.Hello:
 					f.hellos <- connection
-				case *wire.Standby:
-					f.standbys <- connection
+				case *wire.Spare:
+					f.spares <- connection
 				}
 				return t.Context().Err()
 			})
@@ -53,48 +53,48 @@ func newStandbyFixture(t *testing.T) *standbyFixture {
 	return f
 }
 
-func (f *standbyFixture) receiveConnection(connections <-chan *nodeConnection) *nodeConnection {
+func (f *spareFixture) receiveConnection(connections <-chan *nodeConnection) *nodeConnection {
 	f.t.Helper()
-	f.waitUntil("the site sends Hello or Standby", func() bool { return len(connections) > 0 })
+	f.waitUntil("the site sends Hello or Spare", func() bool { return len(connections) > 0 })
 	return <-connections
 }
 
-func (f *standbyFixture) connectSite() (primary, standby *nodeConnection) {
+func (f *spareFixture) connectSite() (primary, spare *nodeConnection) {
 	f.startProcess()
-	return f.receiveConnection(f.hellos), f.receiveConnection(f.standbys)
+	return f.receiveConnection(f.hellos), f.receiveConnection(f.spares)
 }
 
-func (f *standbyFixture) assertNoStandby() {
+func (f *spareFixture) assertNoSpare() {
 	f.t.Helper()
-	if time.Sleep(4 * time.Second); len(f.standbys) > 0 {
-		f.t.Error("the site opened a standby connection, expected none")
+	if time.Sleep(4 * time.Second); len(f.spares) > 0 {
+		f.t.Error("the site opened a spare connection, expected none")
 	}
 }
 
-func TestFailoverUsesOnlyALiveStandby(t *testing.T) {
+func TestFailoverUsesOnlyALiveSpare(t *testing.T) {
 	for name, test := range map[string]struct {
-		injectFault       func(primary, standby *nodeConnection) error
-		isStandbyExpected bool
+		injectFault     func(primary, spare *nodeConnection) error
+		isSpareExpected bool
 	}{
 		"reset":    {func(primary, _ *nodeConnection) error { return primary.endSession() }, true},
 		"refusal":  {func(primary, _ *nodeConnection) error { return wire.WriteFrame(primary, &wire.Refusal{}) }, true},
-		"takeover": {func(_, standby *nodeConnection) error { return wire.WriteFrame(standby, &wire.Takeover{}) }, true},
+		"takeover": {func(_, spare *nodeConnection) error { return wire.WriteFrame(spare, &wire.Takeover{}) }, true},
 		"silent primary": {func(primary, _ *nodeConnection) error {
 			primary.isSilent.Store(true)
 			return nil
 		}, false},
-		"silent standby": {func(primary, standby *nodeConnection) error {
-			standby.isSilent.Store(true)
+		"silent spare": {func(primary, spare *nodeConnection) error {
+			spare.isSilent.Store(true)
 			return primary.endSession()
 		}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newStandbyFixture(t)
-			primary, standby := f.connectSite()
+			f := newSpareFixture(t)
+			primary, spare := f.connectSite()
 			injectedAt := time.Now()
-			require.NoError(f.t, test.injectFault(primary, standby))
-			if isStandby := f.receiveConnection(f.hellos) == standby; isStandby != test.isStandbyExpected {
-				t.Errorf("Hello is on the standby connection: %v, expected %v", isStandby, test.isStandbyExpected)
+			require.NoError(f.t, test.injectFault(primary, spare))
+			if isSpare := f.receiveConnection(f.hellos) == spare; isSpare != test.isSpareExpected {
+				t.Errorf("Hello is on the spare connection: %v, expected %v", isSpare, test.isSpareExpected)
 			}
 			assertNoHandshakeTimeout(t, injectedAt)
 		})
@@ -108,20 +108,20 @@ func assertNoHandshakeTimeout(t *testing.T, start time.Time) {
 	}
 }
 
-func TestStandbyIsReopenedUnlessTheNodeIsFull(t *testing.T) {
-	f := newStandbyFixture(t)
-	_, standby := f.connectSite()
-	require.NoError(f.t, wire.WriteFrame(standby, &wire.Refusal{Reason: "no quorum"}))
-	require.NoError(f.t, wire.WriteFrame(f.receiveConnection(f.standbys), &wire.Refusal{Reason: wire.ReasonStandbyFull}))
-	f.assertNoStandby()
+func TestSpareIsReopenedUnlessTheNodeIsFull(t *testing.T) {
+	f := newSpareFixture(t)
+	_, spare := f.connectSite()
+	require.NoError(f.t, wire.WriteFrame(spare, &wire.Refusal{Reason: "no quorum"}))
+	require.NoError(f.t, wire.WriteFrame(f.receiveConnection(f.spares), &wire.Refusal{Reason: wire.ReasonSpareFull}))
+	f.assertNoSpare()
 }
 
-func TestStandbyCanBeDisabled(t *testing.T) {
-	f := newStandbyFixture(t)
-	f.config.DisableStandby = true
+func TestSpareCanBeDisabled(t *testing.T) {
+	f := newSpareFixture(t)
+	f.config.DisableSpare = true
 	f.startProcess()
 	f.receiveConnection(f.hellos)
-	f.assertNoStandby()
+	f.assertNoSpare()
 }
 
 // addPausedNode adds a node that accepts TCP and never answers. It returns the count of its connections.
