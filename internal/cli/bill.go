@@ -64,10 +64,19 @@ func newBillCommand() *cobra.Command {
 	label := command.Flags().String("rate", "", rateFlagUsage)
 	loadPath := command.Flags().String("load", "", "load `file`: CSV with timestamps, or one column of kW for a whole year")
 	useJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
+	var earlier tariff.Carryover
+	command.Flags().Float64SliceVar(&earlier.PeaksKW, "earlier-peaks", nil,
+		"for a demand ratchet: peaks in `kW` of the months before the load, oldest first, such as 410,385")
+	command.Flags().Lookup("earlier-peaks").DefValue = ""
 	var options series.LoadOptions
 	AddLoadFlags(command.Flags(), &options)
 	requireFlags(command, "tariff", "load")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		for _, peakKW := range earlier.PeaksKW {
+			if !(peakKW >= 0) || math.IsInf(peakKW, 1) {
+				return fmt.Errorf("--earlier-peaks: %g is not a power of at least 0 kW", peakKW)
+			}
+		}
 		rate, err := tariff.ReadFile(*tariffPath, *label)
 		if err != nil {
 			return err
@@ -77,9 +86,10 @@ func newBillCommand() *cobra.Command {
 			return err
 		}
 		report := billReport{
-			Tariff: rate.Name, From: load.Start, To: load.End(), Bill: rate.ComputeBill(load.Series),
+			Tariff: rate.Name, From: load.Start, To: load.End(), Bill: rate.ComputeBillAfter(earlier, load.Series),
 			Unbilled: append([]string{}, rate.Unbilled...), Notes: append([]string{}, load.Notes...),
 		}
+		report.Notes = append(report.Notes, describeCarryover(rate, earlier, report.Months)...)
 		roundCharges(&report.Charges)
 		for index := range report.Months {
 			roundCharges(&report.Months[index].Charges)
@@ -87,6 +97,24 @@ func newBillCommand() *cobra.Command {
 		return writeResult(invocation{output: command.OutOrStdout(), useJSON: *useJSON}, writeBill, report, nil)
 	}
 	return command
+}
+
+// describeCarryover returns notes on ratchets and net metering credit. months is not empty.
+func describeCarryover(rate *tariff.Tariff, earlier tariff.Carryover, months []tariff.MonthBill) (notes []string) {
+	if monthCount := rate.GetLookbackMonthCount(); len(earlier.PeaksKW) < monthCount {
+		notes = append(notes, fmt.Sprintf("the demand ratchet covers %d months, and the peaks of %d months before "+
+			"the load count as 0 kW; set --earlier-peaks", monthCount, monthCount-len(earlier.PeaksKW)))
+	}
+	for _, month := range months {
+		if month.BillingDemandKW > month.PeakKW {
+			notes = append(notes, fmt.Sprintf("%s: the demand ratchet raises billing demand from %.1f kW to %.1f kW",
+				month.Month, month.PeakKW, month.BillingDemandKW))
+		}
+	}
+	if last := months[len(months)-1]; last.CreditKWh > 0 {
+		notes = append(notes, fmt.Sprintf("%.1f kWh of net metering credit remain after %s", last.CreditKWh, last.Month))
+	}
+	return notes
 }
 
 func roundCharges(charges *tariff.Charges) {

@@ -111,7 +111,7 @@ func TestEnergyEarnsSavingsOrRevenueButNotBoth(t *testing.T) {
 	})
 	for _, test := range []struct{ price, savings, revenue float64 }{{50, 10 * 0.09, 0}, {900, 0, 10 * 0.9}} {
 		inputs.setPrices(10, test.price)
-		sites, err := computeEarnings(inputs, testTime, readUsage, new(atomic.Int64))
+		sites, err := computeEarnings(inputs, testTime, nil, readUsage, new(atomic.Int64))
 		require.NoError(t, err)
 		require.Equal(t, 10*units.KilowattHour, sites[0].Energy.Discharged)
 		require.InDelta(t, test.savings, sites[0].BillWithoutBattery-sites[0].BillWithBattery, 1e-6)
@@ -121,7 +121,7 @@ func TestEnergyEarnsSavingsOrRevenueButNotBoth(t *testing.T) {
 
 func TestEnergyOfAGapSetsNoDemandPeak(t *testing.T) {
 	inputs := newInputs(1)
-	sites, err := computeEarnings(inputs, testTime, newReader(inputs, func(start time.Time) (int64, int64) {
+	sites, err := computeEarnings(inputs, testTime, nil, newReader(inputs, func(start time.Time) (int64, int64) {
 		if start.Day() == 12 {
 			return -1, 0
 		}
@@ -152,7 +152,7 @@ func BenchmarkFleet(b *testing.B) {
 					replanner = Replanner{}
 				}
 				if name == "earnings" {
-					_, err = computeEarnings(inputs, testTime, readUsage, new(atomic.Int64))
+					_, err = computeEarnings(inputs, testTime, nil, readUsage, new(atomic.Int64))
 				} else {
 					_, err = replanner.ComputeSchedules(b.Context(), inputs, readUsage)
 				}

@@ -113,7 +113,7 @@ func (i *Inputs) groupSites() ([]*group, error) {
 		if byKey[key] == nil {
 			location, err := time.LoadLocation(terms.TimeZone)
 			if err == nil && terms.Tariff != "" && tariffs[terms.Tariff] == nil {
-				tariffs[terms.Tariff], err = tariff.Parse([]byte(i.Saved.Tariffs[i.Saved.FindTariff(terms.Tariff)].Source), "")
+				tariffs[terms.Tariff], err = tariff.ParseSaved(i.Saved.Tariffs[i.Saved.FindTariff(terms.Tariff)].Source)
 			}
 			if err != nil {
 				return nil, fmt.Errorf("terms of site %q: %w", site.ID, err)

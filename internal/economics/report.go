@@ -34,6 +34,7 @@ func UpdateReport(previous Report, inputs *Inputs, month time.Time, acceptsStale
 	changed, hasSameRates := *inputs, newRateComparison(&previous.saved, &inputs.Saved)
 	changed.Sites = nil
 	var changedPositions []int
+	cached := map[units.SiteIndex]carryovers{}
 	for position, site := range inputs.Sites {
 		version := getVersion(site.Index) // The usage is read later, so it is at least as new as its version.
 		for len(previous.Sites) > 0 && previous.Sites[0].site < site.Index {
@@ -46,12 +47,15 @@ func UpdateReport(previous Report, inputs *Inputs, month time.Time, acceptsStale
 				report.Sites[position], report.IsStale = *earlier, report.IsStale || !isUnchanged
 				continue
 			}
+			if version.IsUnchangedSince(earlier.usageVersion, earlier.monthStart.Time()) {
+				cached[site.Index] = earlier.carryovers
+			}
 		}
 		report.Sites[position].usageVersion = version
 		changed.Sites, changedPositions = append(changed.Sites, site), append(changedPositions, position)
 	}
 	var busyTime atomic.Int64
-	results, err := computeEarnings(&changed, month, readUsage, &busyTime)
+	results, err := computeEarnings(&changed, month, cached, readUsage, &busyTime)
 	report.ComputeTime = time.Duration(busyTime.Load()) / time.Duration(cap(earningsWorkers))
 	for index, position := range changedPositions {
 		results[index].usageVersion = report.Sites[position].usageVersion
@@ -76,7 +80,7 @@ func newRateComparison(before, after *fleet.Economics) func(earnings *Earnings, 
 	}
 	firstChanges := map[regionMonth]fleet.UnixMilli{}
 	return func(earnings *Earnings, region int) bool {
-		key, terms := regionMonth{region, earnings.monthStart, earnings.monthEnd}, after.GetTerms(earnings.site)
+		key, terms := regionMonth{region, earnings.carryoverStart, earnings.monthEnd}, after.GetTerms(earnings.site)
 		firstChange, exists := firstChanges[key]
 		if !exists {
 			firstChange = findPriceChange(before.GetPrices(region), after.GetPrices(region), key.start, key.end)

@@ -88,7 +88,7 @@ func TestBackgroundReportReadsOneSiteAtATime(t *testing.T) {
 	inputs := newInputs(4 * sitesPerTask)
 	inputs.IsBackground = func() bool { return true }
 	var activeCount, busyTime atomic.Int64
-	_, err := computeEarnings(inputs, testTime, func(units.SiteIndex, telemetry.TimeRange, []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
+	_, err := computeEarnings(inputs, testTime, nil, func(units.SiteIndex, telemetry.TimeRange, []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
 		defer activeCount.Add(-1)
 		if count := activeCount.Add(1); count > 1 {
 			t.Errorf("concurrent reads: expected 1, actual %d", count)

@@ -74,7 +74,7 @@ func (s *Server) listTariffs(ctx context.Context, _ *struct{}) (client.TariffLis
 		siteCounts[terms.Tariff]++
 	}
 	for _, entry := range saved.Tariffs {
-		rate, err := tariff.Parse([]byte(entry.Source), "")
+		rate, err := tariff.ParseSaved(entry.Source)
 		if err != nil {
 			return list, err
 		}

@@ -38,6 +38,11 @@ func (c *Charges) applyMinimum(minimum float64) {
 type MonthBill struct {
 	Month string `json:"month"` // As 2024-03.
 	Charges
+	// BillingDemandKW exceeds PeakKW if a ratchet applies.
+	PeakKW          float64 `json:"peak_kw"`
+	BillingDemandKW float64 `json:"billing_demand_kw"`
+	// CreditKWh is the net metering credit that passes to the next month.
+	CreditKWh float64 `json:"credit_kwh"`
 }
 
 // Bill is the bill of a whole series.
@@ -92,15 +97,27 @@ func (t *Tariff) measureMonth(gridKW series.Series) Usage {
 	return usage
 }
 
-// ComputeBill returns the bill for gridKW, as MeasureMonths reads it. In a partial month, fixed and minimum
-// charges are prorated and demand charges are not.
+// ComputeBill returns the bill of a new account for gridKW, as MeasureMonths reads it. In a partial month, fixed
+// and minimum charges are prorated and demand charges are not.
 func (t *Tariff) ComputeBill(gridKW series.Series) Bill {
+	return t.ComputeBillAfter(Carryover{}, gridKW)
+}
+
+// ComputeBillAfter is ComputeBill for an account with earlier months.
+func (t *Tariff) ComputeBillAfter(earlier Carryover, gridKW series.Series) Bill {
 	var bill Bill
 	yearFraction := 0.0
 	for _, usage := range t.MeasureMonths(gridKW) {
-		charges := t.ComputeCharges(usage)
-		bill.add(charges)
-		bill.Months = append(bill.Months, MonthBill{Month: usage.Start.Format("2006-01"), Charges: charges})
+		month := MonthBill{
+			Month: usage.Start.Format("2006-01"), Charges: t.computeCharges(earlier, usage, 1),
+			PeakKW: usage.PeakKW, BillingDemandKW: t.getBillingDemandKW(earlier, usage),
+		}
+		earlier = t.CarryForward(earlier, usage)
+		for _, creditKWh := range earlier.CreditKWh {
+			month.CreditKWh += creditKWh
+		}
+		bill.add(month.Charges)
+		bill.Months = append(bill.Months, month)
 		yearFraction += usage.getMonthFraction() / 12
 	}
 	bill.applyMinimum(t.AnnualMinimum * yearFraction)
@@ -113,23 +130,28 @@ func (u Usage) getMonthFraction() float64 {
 }
 
 // ComputeAccruedCost returns the monthly bills of gridKW, with demand charges prorated in a partial month too.
-func (t *Tariff) ComputeAccruedCost(gridKW series.Series) (cost float64) {
+func (t *Tariff) ComputeAccruedCost(earlier Carryover, gridKW series.Series) (cost float64) {
 	for _, usage := range t.MeasureMonths(gridKW) {
-		cost += t.computeCharges(usage, usage.getMonthFraction()).Total
+		cost += t.computeCharges(earlier, usage, usage.getMonthFraction()).Total
+		earlier = t.CarryForward(earlier, usage)
 	}
 	return cost
 }
 
-// ComputeCharges returns the bill of one month.
-func (t *Tariff) ComputeCharges(usage Usage) Charges { return t.computeCharges(usage, 1) }
+// ComputeCharges returns the bill of a new account for one month.
+func (t *Tariff) ComputeCharges(usage Usage) Charges { return t.computeCharges(Carryover{}, usage, 1) }
+
+func (t *Tariff) getBillingDemandKW(earlier Carryover, usage Usage) float64 {
+	return max(usage.PeakKW, t.GetDemandFloorKW(usage.Start.Month(), earlier.PeaksKW))
+}
 
 // computeCharges returns the bill of one month, with demandFraction of its demand charges.
-func (t *Tariff) computeCharges(usage Usage, demandFraction float64) Charges {
+func (t *Tariff) computeCharges(earlier Carryover, usage Usage, demandFraction float64) Charges {
 	monthFraction := usage.getMonthFraction()
 	dayCount := monthFraction * countMonthDays(usage.Start)
 	charges := Charges{
-		Energy: t.computeEnergyCharge(usage, dayCount),
-		Demand: t.FlatDemand[t.GetPeriods(usage.Start).FlatDemand].ComputeCost(usage.PeakKW),
+		Energy: t.computeEnergyCharge(earlier, usage, dayCount),
+		Demand: t.FlatDemand[t.GetPeriods(usage.Start).FlatDemand].ComputeCost(t.getBillingDemandKW(earlier, usage)),
 		Fixed:  t.Fixed.PerDay*dayCount + t.Fixed.PerMonth*monthFraction,
 	}
 	for period, peakKW := range usage.PeriodPeakKW {
@@ -142,20 +164,20 @@ func (t *Tariff) computeCharges(usage Usage, demandFraction float64) Charges {
 }
 
 // computeEnergyCharge applies tier limits to the month's total, and gives each period its share of every tier.
-func (t *Tariff) computeEnergyCharge(usage Usage, dayCount float64) float64 {
+func (t *Tariff) computeEnergyCharge(earlier Carryover, usage Usage, dayCount float64) float64 {
 	charge, totalKWh, billedKWh := 0.0, 0.0, make([]float64, len(t.Energy))
 	for period, tiers := range t.Energy {
-		nettedKWh := 0.0
-		if t.NetMetering {
-			nettedKWh = min(usage.ImportKWh[period], usage.ExportKWh[period])
-		}
-		billedKWh[period] = usage.ImportKWh[period] - nettedKWh
+		var surplusKWh float64
+		billedKWh[period], surplusKWh = t.netEnergy(earlier, usage, period)
 		totalKWh += billedKWh[period]
-		charge -= (usage.ExportKWh[period] - nettedKWh) * tiers[0].Sell
+		if !t.carriesCredit(usage.Start.Month()) {
+			charge -= surplusKWh * tiers[0].Sell
+		}
 	}
+	demandKW := t.getBillingDemandKW(earlier, usage)
 	for period, tiers := range t.Energy {
 		if billedKWh[period] > 0 {
-			charge += tiers.resolveLimits(dayCount, usage.PeakKW).ComputeCost(totalKWh) * billedKWh[period] / totalKWh
+			charge += tiers.resolveLimits(dayCount, demandKW).ComputeCost(totalKWh) * billedKWh[period] / totalKWh
 		}
 	}
 	return charge + totalKWh*t.FuelAdjustments[usage.Start.Month()-1]

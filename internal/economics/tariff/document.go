@@ -39,7 +39,13 @@ func ReadFile(path, label string) (*Tariff, error) {
 
 // Parse reads the URDB rate anywhere in a JSON document: bare, in an array or in an API reply.
 // If the document has several, label must be the label or the name of one.
-func Parse(data []byte, label string) (*Tariff, error) {
+func Parse(data []byte, label string) (*Tariff, error) { return parseDocument(data, label, false) }
+
+// ParseSaved reads the Source of a saved tariff. An earlier release may have accepted a field that Parse refuses;
+// Unbilled names each such field.
+func ParseSaved(source string) (*Tariff, error) { return parseDocument([]byte(source), "", true) }
+
+func parseDocument(data []byte, label string, isSaved bool) (*Tariff, error) {
 	if len(data) > MaxFileSize {
 		return nil, fmt.Errorf("the tariff exceeds the limit of %d MiB", MaxFileSize>>20)
 	}
@@ -68,7 +74,7 @@ func Parse(data []byte, label string) (*Tariff, error) {
 	if len(rates) != 1 {
 		return nil, fmt.Errorf("%d rates match label %q; set --rate to one of %s", len(rates), label, strings.Join(labels, ", "))
 	}
-	return convertRate(rates[0])
+	return convertRate(rates[0], isSaved)
 }
 
 // chargeKeys identify an object as a rate.
@@ -92,6 +98,10 @@ func (o object) getText(key string) string {
 	return strings.TrimSpace(text)
 }
 
+func (o object) isRate() bool {
+	return slices.ContainsFunc(chargeKeys, func(key string) bool { return o[key] != nil })
+}
+
 func findRates(value any) []object {
 	var rates []object
 	switch value := value.(type) {
@@ -106,8 +116,11 @@ func findRates(value any) []object {
 		}
 	case map[string]any:
 		members := newObject(value)
-		if slices.ContainsFunc(chargeKeys, func(key string) bool { return members[key] != nil }) {
+		if members.isRate() {
 			return []object{members}
+		}
+		if rate := convertBulkRate(members); rate.isRate() {
+			return []object{rate}
 		}
 		for _, key := range slices.Sorted(maps.Keys(members)) {
 			rates = append(rates, findRates(members[key])...)

@@ -9,8 +9,10 @@ type Tier struct {
 	Max  float64 // Cumulative kWh or kW; +Inf in the last tier.
 	Rate float64 // Per kWh or kW, adjustment included.
 	Sell float64 // Per exported kWh.
-	// IsDaily and IsPerKW multiply the Max of an energy tier by the billed days and by the month's peak.
+	// IsDaily and IsPerKW multiply the Max of an energy tier by the billed days and by the billing demand.
 	IsDaily, IsPerKW bool
+	// Block, unless nil, is the kWh/kW tier that contains this tier, and so bounds its Max.
+	Block *Tier
 }
 
 // Tiers is the price of one period. It is never empty.
@@ -44,12 +46,7 @@ func (t Tiers) resolveLimits(dayCount, peakKW float64) Tiers {
 	}
 	resolved := append(Tiers(nil), t...)
 	for index, tier := range t[:len(t)-1] {
-		if tier.IsDaily {
-			resolved[index].Max *= dayCount
-		}
-		if tier.IsPerKW {
-			resolved[index].Max *= peakKW
-		}
+		resolved[index].Max = tier.resolveLimit(dayCount, peakKW)
 	}
 	return resolved
 }
@@ -71,7 +68,8 @@ type Tariff struct {
 	FuelAdjustments [12]float64
 	// DemandWindow is the interval over which demand is averaged.
 	DemandWindow time.Duration
-	// NetMetering offsets exports against the imports of the same period and month.
+	Ratchets     []Ratchet
+	// NetMetering offsets exports against the imports of the same period, in that month or later in the year.
 	NetMetering    bool
 	Fixed, Minimum Recurring
 	AnnualMinimum  float64

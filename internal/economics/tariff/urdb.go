@@ -27,8 +27,6 @@ var (
 	unbilledReasons       = map[string]string{
 		"coincidentratestructure":   "it needs the time of the utility's own peak",
 		"demandreactivepowercharge": "it needs reactive power readings",
-		"demandratchetpercentage":   "demand ratchets are not supported",
-		"lookbackpercent":           "demand ratchets are not supported",
 		"fixedchargeeaaddl":         "a site has one meter",
 	}
 )
@@ -36,13 +34,14 @@ var (
 // converter reads the fields of a rate, and keeps the first error.
 type converter struct {
 	rate     object // The fields that are not yet billed.
+	isSaved  bool
 	unbilled []string
 	err      error
 }
 
-func convertRate(rate object) (*Tariff, error) {
+func convertRate(rate object, isSaved bool) (*Tariff, error) {
 	source, err := json.Marshal(rate)
-	c := &converter{rate: rate, err: err}
+	c := &converter{rate: rate, isSaved: isSaved, err: err}
 	tariff := &Tariff{Name: rate.getText("name"), Utility: rate.getText("utility"), Source: source}
 	tariff.Energy = c.readStructure("energyratestructure", "kWh")
 	tariff.EnergySchedule = c.readSchedule("energy", len(tariff.Energy))
@@ -52,6 +51,7 @@ func convertRate(rate object) (*Tariff, error) {
 	if len(tariff.FlatDemand) > 1 || hasAmount(rate["flatdemandmonths"]) {
 		c.readPeriods(tariff.FlatDemandMonths[:], "flatdemandmonths", rate["flatdemandmonths"], len(tariff.FlatDemand))
 	}
+	tariff.Ratchets = c.readRatchets(tariff)
 	if adjustments := c.takeField("fueladjustmentsmonthly"); hasAmount(adjustments) {
 		for month, value := range c.readArray("fueladjustmentsmonthly", adjustments, 12, 12) {
 			tariff.FuelAdjustments[month] = c.readAmount("fueladjustmentsmonthly", value)
@@ -94,6 +94,15 @@ func convertRate(rate object) (*Tariff, error) {
 
 func (c *converter) setError(format string, values ...any) {
 	c.err = cmp.Or(c.err, fmt.Errorf(format, values...))
+}
+
+// refuseUnlessSaved reports an invalid field that a saved tariff may contain.
+func (c *converter) refuseUnlessSaved(format string, values ...any) {
+	if c.isSaved {
+		c.addUnbilled("not billed: "+format, values...)
+	} else {
+		c.setError(format, values...)
+	}
 }
 
 func (c *converter) addUnbilled(format string, values ...any) {
@@ -167,17 +176,20 @@ func (c *converter) readStructure(key, defaultUnit string) []Tiers {
 				tier.Max = math.Inf(1)
 			}
 			if index > 0 {
-				switch previous := tiers[index-1]; {
-				case math.IsInf(previous.Max, 1):
-					c.addUnbilled("%s is not billed: the tier before it has no max", path)
-				case tier.Max < previous.Max && tier.IsDaily == previous.IsDaily && tier.IsPerKW == previous.IsPerKW:
+				previous := tiers[index-1]
+				hasSameUnit := tier.IsDaily == previous.IsDaily && tier.IsPerKW == previous.IsPerKW
+				if hasSameUnit && tier.Max < previous.Max && !previous.isUnbounded() {
 					c.setError("%s.max %g is less than the previous tier's max %g", path, tier.Max, previous.Max)
 				}
 			}
 			tiers = append(tiers, tier)
 		}
-		// Tiers after an unbounded one are unreachable.
-		periods = append(periods, tiers[:1+slices.IndexFunc(tiers, func(tier Tier) bool { return math.IsInf(tier.Max, 1) })])
+		tiers = c.nestTiers(fmt.Sprintf("%s[%d]", key, period), tiers)
+		reachableCount := 1 + slices.IndexFunc(tiers, Tier.isUnbounded)
+		if reachableCount < len(tiers) {
+			c.addUnbilled("%s[%d] has tiers that are not billed: a tier before them has no max", key, period)
+		}
+		periods = append(periods, tiers[:reachableCount])
 	}
 	if len(periods) == 0 {
 		return []Tiers{{{Max: math.Inf(1)}}}
@@ -191,6 +203,11 @@ func (c *converter) readTier(key, path string, value any, defaultUnit string) Ti
 		c.setError("%s is not an object", path)
 	}
 	fields := newObject(members)
+	for name, member := range members {
+		if member == nil && strings.EqualFold(strings.TrimSpace(name), "rate") {
+			c.refuseUnlessSaved("%s.rate is null; set it to the price, or to 0 if the tier is free", path)
+		}
+	}
 	tier := Tier{
 		Max:  math.Inf(1),
 		Rate: c.readAmount(path+".rate", fields["rate"]) + c.readAmount(path+".adj", fields["adj"]),
