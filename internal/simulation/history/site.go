@@ -15,6 +15,7 @@ const (
 // Battery is a battery's state at Record.Time and its trajectory until its next record: it runs at
 // Power until Until, then idles. The battery writes it when it is created, and before a command or
 // an event takes effect. A command that leaves the trajectory unchanged needs no record.
+// Each step of a ramp has its own record, which may follow later records of the controller in the file.
 type Battery struct {
 	ChargeWh float64     `json:"wh"`
 	Power    units.Watts `json:"w,omitempty"`
@@ -30,6 +31,8 @@ type Battery struct {
 	MeterEpoch   uint64  `json:"epoch,omitempty"`
 	// Failed is true while the battery accepts no command.
 	Failed bool `json:"failed,omitempty"`
+	// Islanded is true while the grid has failed. Power then supplies the building, and none reaches the grid.
+	Islanded bool `json:"islanded,omitempty"`
 	// Event is set only on the record that an injected event causes.
 	Event BatteryEvent `json:"event,omitempty"`
 }

@@ -4,14 +4,17 @@ package device
 import (
 	"time"
 
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // Device is a battery behind an inverter. A controller makes one call at a time.
 type Device interface {
 	// GetNameplate returns the ratings. They do not change.
 	GetNameplate() Nameplate
-	// ReadSample measures the present state. It never returns a cached value.
+	// ReadSample measures the present state. It never returns a cached measurement.
+	// With an error, only Sample.Faults is valid.
 	ReadSample() (Sample, error)
 	// WriteCommand replaces the previous command. It returns nil only if the device has retained
 	// the command. After an error either command may be in effect.
@@ -28,16 +31,32 @@ type Nameplate struct {
 	MeasurementError units.WattHours
 	// MinTimeout is the shortest Command.Timeout with which the device can run at nonzero power.
 	MinTimeout time.Duration
+	// ResponseDelay is the expected time from a command until Sample.Power starts to follow it.
+	ResponseDelay time.Duration
 }
 
 // Sample is one measurement. The zero Sample has no valid field.
 type Sample struct {
+	// MeasuredAt is the driver's monotonic clock at the measurement, which a stall can separate from the call.
+	MeasuredAt units.Instant
 	// HasCharge is false if the device reports Charge as unavailable.
 	HasCharge bool
 	Charge    units.WattHours
-	Power     units.Watts
-	// Load is the building's consumption, without the battery.
+	// Capacity is the present charge of a full battery. It is valid with HasCharge.
+	Capacity units.WattHours
+	Power    units.Watts
+	// PowerLimits is the range that the device's ratings and present settings allow.
+	PowerLimits lease.PowerRange
+	Faults      wire.Faults
+	// IsIslanded is true while the device supplies the building without the grid.
+	IsIslanded bool
+	// HasLoad is false without a valid reading of a building meter.
+	HasLoad bool
+	// Load is the building's consumption less its solar production, without the battery.
 	Load units.Watts
+	// Solar is the measured solar production. It is valid with HasSolar.
+	HasSolar bool
+	Solar    units.Watts
 	// HasMeter is false if the device reports Meter as unavailable.
 	HasMeter bool
 	Meter    Meter
@@ -54,6 +73,9 @@ type Meter struct {
 // Command sets the battery's power for a limited time, after which the power reverts to zero.
 type Command struct {
 	Power units.Watts
+	// IsBackup makes Power the limit up to which an islanded device supplies the building. Such a command moves no
+	// power on the grid, and no other command moves power in an island.
+	IsBackup bool
 	// Timeout counts from IssuedAt, on the controller's clock. A driver subtracts the time that has
 	// passed since, and rounds down, so that a paused controller cannot extend a command.
 	IssuedAt units.Instant

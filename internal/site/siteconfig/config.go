@@ -52,6 +52,10 @@ type Battery struct {
 	Efficiency float64 `json:"efficiency,omitempty"`
 	// SelfDischargePercentPerDay is relative to Capacity. Zero selects DefaultSelfDischargePercentPerDay.
 	SelfDischargePercentPerDay float64 `json:"self_discharge_percent_per_day,omitempty"`
+	// RampPercentPerSecond limits each increase of the power's magnitude, relative to RatedPower. Zero sets no limit.
+	RampPercentPerSecond float64 `json:"ramp_percent_per_second,omitempty"`
+	// ResponseDelayMillis is the time from a command until such an increase starts.
+	ResponseDelayMillis int64 `json:"response_delay_ms,omitempty"`
 	// Load is the building's constant consumption.
 	Load units.Watts `json:"load_w,omitempty"`
 	// LoadProfile, if set, adds to Load. It follows the site's wall clock.
@@ -71,6 +75,8 @@ type BatteryEvent struct {
 	Action BatteryAction `json:"action"`
 	// Charge is the parameter of ActionSetCharge.
 	Charge units.WattHours `json:"charge_wh,omitempty"`
+	// Load is the parameter of ActionBlackout.
+	Load units.Watts `json:"load_w,omitempty"`
 }
 
 // BatteryAction is the kind of a BatteryEvent.
@@ -85,4 +91,7 @@ const (
 	ActionRepair BatteryAction = "repair"
 	// ActionResetMeter sets both cumulative meter registers to zero.
 	ActionResetMeter BatteryAction = "reset_meter"
+	// ActionBlackout islands the battery with a constant load until ActionRestoreGrid.
+	ActionBlackout    BatteryAction = "blackout"
+	ActionRestoreGrid BatteryAction = "restore_grid"
 )

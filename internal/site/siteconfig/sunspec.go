@@ -49,6 +49,9 @@ func (s Site) validateSunSpec() error {
 	switch _, _, err := net.SplitHostPort(settings.Address); {
 	case !reflect.ValueOf(s.Battery).IsZero():
 		return errors.New("battery and sunspec are both set, expected one")
+	case s.ClockOffsetMillis != 0 || s.ClockDriftPPM != 0:
+		return fmt.Errorf("clock_offset_ms is %d and clock_drift_ppm is %g, expected no simulated clock error with sunspec",
+			s.ClockOffsetMillis, s.ClockDriftPPM)
 	case err != nil:
 		return fmt.Errorf("sunspec.address is %q, expected HOST:PORT", settings.Address)
 	case settings.Efficiency < 0.5 || settings.Efficiency > 1:

@@ -9,6 +9,9 @@ import (
 
 func TestInvalidSunSpecSettingsAreRefused(t *testing.T) {
 	for message, modify := range map[string]func(*Site){
+		"clock_offset_ms is 5":             func(s *Site) { s.ClockOffsetMillis = 5 },
+		"clock_drift_ppm is -200":          func(s *Site) { s.ClockDriftPPM = -200 },
+		"battery and sunspec":              func(s *Site) { s.Battery.Events = []BatteryEvent{{Action: ActionFail}} },
 		"both set":                         func(s *Site) { s.Battery.Capacity = 1 },
 		`sunspec.address is "b"`:           func(s *Site) { s.SunSpec.Address = "b" },
 		"sunspec.efficiency is 90":         func(s *Site) { s.SunSpec.Efficiency = 90 },

@@ -86,12 +86,20 @@ func (b Battery) Validate() error {
 		return fmt.Errorf("efficiency is %g, expected 0.5 to 1", b.Efficiency)
 	case b.SelfDischargePercentPerDay < 0 || b.SelfDischargePercentPerDay > 10:
 		return fmt.Errorf("self_discharge_percent_per_day is %g, expected 0 to 10", b.SelfDischargePercentPerDay)
+	case b.RampPercentPerSecond != 0 && (b.RampPercentPerSecond < 1 || b.RampPercentPerSecond > 1000):
+		return fmt.Errorf("ramp_percent_per_second is %g, expected 0, or 1 to 1000", b.RampPercentPerSecond)
+	case b.ResponseDelayMillis < 0 || b.ResponseDelayMillis > 10_000:
+		return fmt.Errorf("response_delay_ms is %d, expected 0 to 10000", b.ResponseDelayMillis)
 	}
 	for index, event := range b.Events {
 		switch event.Action {
-		case ActionSetCharge, ActionFail, ActionRepair, ActionResetMeter:
+		case ActionSetCharge, ActionFail, ActionRepair, ActionResetMeter, ActionBlackout, ActionRestoreGrid:
 		default:
-			return fmt.Errorf("events[%d]: action is %q, expected set_charge, fail, repair or reset_meter", index, event.Action)
+			return fmt.Errorf("events[%d]: action is %q, expected set_charge, fail, repair, reset_meter, "+
+				"blackout or restore_grid", index, event.Action)
+		}
+		if event.Load < 0 {
+			return fmt.Errorf("events[%d]: load_w is %d, expected at least 0", index, event.Load)
 		}
 		if event.Charge < 0 || event.Charge > b.Capacity {
 			return fmt.Errorf("events[%d]: charge_wh is %d, expected 0 to capacity_wh %d", index, event.Charge, b.Capacity)

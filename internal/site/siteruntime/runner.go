@@ -113,13 +113,14 @@ func (r *runner) appendRecord(record history.Record) {
 	}
 }
 
+// injectFaults has no effect on a site with a real inverter.
 func (r *runner) injectFaults(settings siteconfig.Site) error {
-	r.clock.SetWallOffset(time.Duration(settings.ClockOffsetMillis) * time.Millisecond)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.battery == nil {
 		return nil
 	}
+	r.clock.SetWallOffset(time.Duration(settings.ClockOffsetMillis) * time.Millisecond)
 	return r.battery.ApplyEvents(settings.Battery.Events)
 }
 

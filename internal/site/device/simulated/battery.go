@@ -3,11 +3,14 @@
 package simulated
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/site/device"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -42,6 +45,7 @@ type Battery struct {
 // New resumes a battery from saved, or creates one if saved is the zero State. It applies the
 // configured events that have not taken effect.
 func New(config Config, saved State) (*Battery, error) {
+	saved.Target = cmp.Or(saved.Target, saved.Power) // The first release stored no Target.
 	b := &Battery{config: config, physics: physics(config.Parameters.WithDefaults()), state: saved}
 	now := config.Now()
 	switch {
@@ -55,7 +59,11 @@ func New(config Config, saved State) (*Battery, error) {
 		// SIGKILL can fall between SaveState and the record. A repeated record changes nothing.
 		b.recordState()
 	}
-	if err := b.commitState(b.physics.advanceState(b.state, now)); err != nil {
+	state, err := b.commitRampSteps(now)
+	if err != nil {
+		return nil, err
+	}
+	if err := b.commitState(state); err != nil {
 		return nil, err
 	}
 	return b, b.ApplyEvents(config.Parameters.Events)
@@ -65,37 +73,70 @@ func New(config Config, saved State) (*Battery, error) {
 func (b *Battery) GetNameplate() device.Nameplate {
 	return device.Nameplate{
 		Capacity: b.physics.Capacity, RatedPower: b.physics.RatedPower, Efficiency: b.physics.Efficiency,
-		MeasurementError: 1,
+		MeasurementError: 1, ResponseDelay: b.physics.getResponseDelay(),
 	}
 }
 
 // ComputeState returns the exact present state.
 func (b *Battery) ComputeState() State { return b.physics.advanceState(b.state, b.config.Now()) }
 
+// commitRampSteps saves and records each step of a ramp up to now, at its own time. It returns the state at now.
+func (b *Battery) commitRampSteps(now units.Instant) (State, error) {
+	for b.state.hasStepBy(now) {
+		if err := b.commitState(b.physics.applyRampStep(b.state)); err != nil {
+			return State{}, err
+		}
+	}
+	return b.physics.integratePower(b.state, now), nil
+}
+
 // ReadSample implements device.Device. It rounds energy down.
 func (b *Battery) ReadSample() (device.Sample, error) {
-	state := b.ComputeState()
-	load := b.physics.Load
-	if profile := b.physics.LoadProfile; profile != nil {
-		load += profile.GetLoad(b.config.ReadWall())
+	state, err := b.commitRampSteps(b.config.Now())
+	if err != nil {
+		return device.Sample{}, err
 	}
-	return device.Sample{
-		HasCharge: !state.IsFailed, Charge: units.WattHours(state.ChargeWh),
-		Power: state.Power, Load: load,
+	sample := device.Sample{
+		MeasuredAt: state.Time,
+		HasCharge:  !state.IsFailed, Charge: units.WattHours(state.ChargeWh), Capacity: b.physics.Capacity,
+		Power: state.Power, PowerLimits: lease.PowerRange{Min: -b.physics.RatedPower, Max: b.physics.RatedPower},
+		IsIslanded: state.IsIslanded && !state.IsFailed, HasLoad: true, Load: b.getLoad(state),
 		HasMeter: true,
 		Meter: device.Meter{
-			Charged: units.WattHours(state.ChargedWh), Discharged: units.WattHours(state.DischargedWh), Epoch: state.MeterEpoch,
+			Charged: units.WattHours(state.ChargedWh), Discharged: units.WattHours(state.DischargedWh),
+			Epoch: state.MeterEpoch,
 		},
-	}, nil
+	}
+	if state.IsFailed {
+		sample.Faults = wire.FaultTripped
+	}
+	return sample, nil
+}
+
+func (b *Battery) getLoad(state State) units.Watts {
+	switch {
+	case state.IsIslanded:
+		return state.IslandLoad
+	case b.physics.LoadProfile != nil:
+		return b.physics.Load + b.physics.LoadProfile.GetLoad(b.config.ReadWall())
+	}
+	return b.physics.Load
 }
 
 // WriteCommand implements device.Device. It ignores MinimumReserve, so that only the controller keeps P1.
 func (b *Battery) WriteCommand(command device.Command) error {
-	state := b.ComputeState()
-	if state.IsFailed {
+	state, err := b.commitRampSteps(b.config.Now())
+	switch {
+	case err != nil:
+		return err
+	case state.IsFailed:
 		return ErrFailed
+	case command.IsBackup != state.IsIslanded:
+		command.Power = 0
+	case command.IsBackup:
+		command.Power = min(command.Power, state.IslandLoad)
 	}
-	next := b.physics.setPower(state, command.Power, b.config.ConvertToTrue(command.GetEnd()))
+	next := b.physics.setTarget(state, command.Power, b.config.ConvertToTrue(command.GetEnd()))
 	if next == state {
 		return nil
 	}
@@ -106,7 +147,10 @@ func (b *Battery) WriteCommand(command device.Command) error {
 func (b *Battery) ApplyEvents(events []siteconfig.BatteryEvent) error {
 	b.config.Parameters.Events = events
 	for b.state.EventCount < uint64(len(events)) {
-		state := b.ComputeState()
+		state, err := b.commitRampSteps(b.config.Now())
+		if err != nil {
+			return err
+		}
 		switch event := events[state.EventCount]; event.Action {
 		case siteconfig.ActionSetCharge:
 			state.ChargeWh = float64(event.Charge)
@@ -115,6 +159,9 @@ func (b *Battery) ApplyEvents(events []siteconfig.BatteryEvent) error {
 		case siteconfig.ActionResetMeter:
 			state.ChargedWh, state.DischargedWh = 0, 0
 			state.MeterEpoch++
+		case siteconfig.ActionBlackout, siteconfig.ActionRestoreGrid:
+			state = stopPower(state)
+			state.IsIslanded, state.IslandLoad = event.Action == siteconfig.ActionBlackout, event.Load
 		}
 		state.EventCount++
 		state.IsEventResult = true
@@ -149,7 +196,7 @@ func (b *Battery) recordState() {
 		ChargeWh: state.ChargeWh, Power: state.Power, Until: state.Until,
 		DrainW: b.physics.computeDrain(state.Power), IdleDrainW: b.physics.computeDrain(0),
 		ChargedWh: state.ChargedWh, DischargedWh: state.DischargedWh, MeterEpoch: state.MeterEpoch,
-		Failed: state.IsFailed,
+		Failed: state.IsFailed, Islanded: state.IsIslanded,
 	}
 	if events := b.config.Parameters.Events; state.IsEventResult && state.EventCount-1 < uint64(len(events)) {
 		record.Event = historyEvents[events[state.EventCount-1].Action]

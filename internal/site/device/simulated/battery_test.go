@@ -25,6 +25,9 @@ type fixture struct {
 	now     units.Instant
 	events  []siteconfig.BatteryEvent
 	records []history.Record
+
+	rampPercentPerSecond float64
+	responseDelayMillis  int64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -52,6 +55,7 @@ func (f *fixture) openBattery(siteID string) *Battery {
 		SiteID: siteID, Recorder: f,
 		Parameters: siteconfig.Battery{
 			Capacity: 240_000, RatedPower: 100_000, InitialCharge: 200_000, Efficiency: 0.8, SelfDischargePercentPerDay: 1, Events: f.events,
+			RampPercentPerSecond: f.rampPercentPerSecond, ResponseDelayMillis: f.responseDelayMillis,
 		},
 		Now:           func() units.Instant { return f.now },
 		ConvertToTrue: func(instant units.Instant) units.Instant { return instant },
@@ -142,4 +146,43 @@ func FuzzOpenStateFile(f *testing.F) {
 			t.Fatalf("accepted slot version %d", data[0])
 		}
 	})
+}
+
+func TestRampAndDelayAreRecordedEvenAcrossARestart(t *testing.T) {
+	f := newFixture(t)
+	f.rampPercentPerSecond, f.responseDelayMillis = 100, 500
+	start := f.now
+	battery := f.openBattery("a")
+	f.runCommand(battery, 20_000, time.Minute, 550*time.Millisecond)
+	require.Zero(t, battery.ComputeState().Power)
+	f.runCommand(battery, 35_000, time.Minute, time.Second)
+	require.EqualValues(t, 35_000, battery.ComputeState().Power)
+	f.restartProcess()
+	battery = f.openBattery("a")
+	f.runCommand(battery, -5_000, time.Second, 2*time.Second)
+	_, err := battery.ReadSample()
+	require.NoError(t, err)
+	actual := map[int64]units.Watts{}
+	for _, record := range f.records {
+		actual[record.Time.Sub(start).Milliseconds()] = record.Battery.Power
+	}
+	require.Equal(t, map[int64]units.Watts{
+		0: 0, 550: 0, 600: 10_000, 700: 20_000, 800: 30_000, 900: 35_000, 1550: 0, 2150: -5_000,
+	}, actual)
+	require.InDelta(t, (60_000*0.1+35_000*0.65)/3600, battery.ComputeState().DischargedWh, 1e-6)
+	require.InDelta(t, 5_000*0.4/3600, battery.ComputeState().ChargedWh, 1e-6)
+}
+
+func TestIslandedBatteryRunsOnlyUnderABackupCommand(t *testing.T) {
+	f := newFixture(t)
+	battery := f.openBattery("a")
+	getPower := func(isBackup bool) units.Watts {
+		command := device.Command{Power: 90_000, IsBackup: isBackup, IssuedAt: f.now, Timeout: time.Second}
+		require.NoError(t, battery.WriteCommand(command))
+		return battery.ComputeState().Power
+	}
+	require.Zero(t, getPower(true))
+	require.NoError(t, battery.ApplyEvents([]siteconfig.BatteryEvent{{Action: siteconfig.ActionBlackout, Load: 30_000}}))
+	require.Zero(t, getPower(false))
+	require.EqualValues(t, 30_000, getPower(true))
 }

@@ -1,0 +1,63 @@
+package wire
+
+// Faults is a set of conditions that keep a site's equipment from normal operation.
+type Faults uint32
+
+// Members of Faults, in the order of faultDescriptions.
+const (
+	FaultUnreachable Faults = 1 << iota
+	FaultCommandRefused
+	FaultTripped
+	FaultStopped
+	FaultDisconnected
+	FaultReplaced
+	FaultTimerUntested
+	FaultTimerFailed
+	FaultOppositeSign
+	FaultUncontrolled
+	FaultConflict
+	FaultShortfall
+	FaultWarning
+	FaultMeterLost
+	FaultSolarLost
+)
+
+const (
+	// FaultsWithoutReserve make a battery's energy undeliverable, so it confirms no share (E8).
+	FaultsWithoutReserve = FaultTripped | FaultStopped | FaultDisconnected | FaultReplaced | FaultTimerFailed |
+		FaultOppositeSign | FaultUncontrolled
+	// FaultsWithoutPower make a site command zero power and offer none.
+	FaultsWithoutPower = FaultsWithoutReserve | FaultUnreachable | FaultTimerUntested | FaultConflict
+)
+
+// FaultDescription is the text that operators see for one member of Faults.
+type FaultDescription struct{ Name, Cause string }
+
+var faultDescriptions = []FaultDescription{
+	{"inverter_unreachable", "the inverter does not answer"},
+	{"command_refused", "the inverter refuses commands or does not retain them"},
+	{"tripped", "the inverter or battery has tripped on a fault"},
+	{"stopped", "the inverter is switched off or under local control"},
+	{"disconnected", "the inverter is disconnected from the grid or the battery"},
+	{"replaced", "the inverter's serial number or ratings have changed, so the controller needs a restart"},
+	{"timer_untested", "the test of the reversion timer has not finished"},
+	{"timer_failed", "the reversion timer does not stop the inverter"},
+	{"opposite_sign", "the inverter runs in the direction opposite to its setpoint"},
+	{"uncontrolled", "the inverter runs at a power that was not commanded"},
+	{"conflict", "the inverter was reset or has another client"},
+	{"shortfall", "the inverter discharges less than commanded"},
+	{"warning", "the inverter or battery reports a warning"},
+	{"meter_lost", "the building meter gives no valid reading"},
+	{"solar_lost", "the solar inverter gives no valid reading"},
+}
+
+// ListDescriptions describes each member of f. It omits members that only a newer release defines.
+func (f Faults) ListDescriptions() []FaultDescription {
+	var descriptions []FaultDescription
+	for index, description := range faultDescriptions {
+		if f&(1<<index) != 0 {
+			descriptions = append(descriptions, description)
+		}
+	}
+	return descriptions
+}
