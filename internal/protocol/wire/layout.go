@@ -99,6 +99,12 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Struct(c, 18, &status.Available, codePowerRange)
 	codec.Uint(c, 19, &status.Limit)
 	codec.Uint(c, 20, &status.Flags)
+	codec.Uint(c, 21, &status.Faults)
+	codec.Int(c, 22, &status.Capacity)
+	codec.Int(c, 23, &status.RatedPower)
+	codec.Int(c, 24, &status.Derating)
+	codec.Bool(c, 25, &status.HasSolar)
+	codec.Int(c, 26, &status.Solar)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {

@@ -48,10 +48,16 @@ const (
 	FlagMeterInvalid
 	// FlagSpoolNearlyFull means that the site's spool is close to its size limit.
 	FlagSpoolNearlyFull
-	// FlagDeviceFault means that the device refused a command or did not retain it.
+	// FlagDeviceFault means that a fault keeps the device from following setpoints. Status.Faults names it.
 	FlagDeviceFault
 	// FlagTimeEstimated means that only the site's wall clock dates the reading, so its age has no bound. The gateway sets it.
 	FlagTimeEstimated
+	// FlagLoadUnknown means that the site has no building meter or has lost it. Load is then the last valid value.
+	FlagLoadUnknown
+	// FlagIslanded means that the grid has failed and the battery supplies the building (S4).
+	FlagIslanded
+	// FlagRefilling means that the site has yet to replace the reserve that it used in an island.
+	FlagRefilling
 )
 
 // Reading is one telemetry sample. Its identity is (site, BootID, Sequence) (T1).
@@ -103,13 +109,23 @@ type Status struct {
 	SiteUnixMilli int64
 	Charge        units.WattHours
 	Load          units.Watts
-	// Power is the battery's power under the newest command.
+	// Power is the battery's measured power. The site reports again while it settles.
 	Power units.Watts
 	// Available is the range of setpoints that the site would deliver now under a live lease.
 	// Available.Max is negative while the site must recharge.
 	Available lease.PowerRange
 	Limit     Limit
 	Flags     Flags
+	Faults    Faults
+	// Capacity and RatedPower are those of the installed battery, which may differ from the registered ones.
+	// They are zero if the site does not know them.
+	Capacity   units.WattHours
+	RatedPower units.Watts
+	// Derating is the part of RatedPower that the battery cannot discharge, by its settings or as measured.
+	Derating units.Watts
+	// Solar is the production that Load already subtracts. It is valid with HasSolar.
+	HasSolar bool
+	Solar    units.Watts
 }
 
 // HasLastingChargeFault is false after a lone invalid sample, which keeps Held and the last plausible Charge.

@@ -123,6 +123,8 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 			Battery:           siteconfig.Battery{Capacity: planned.Capacity, RatedPower: planned.RatedPower, InitialCharge: planned.InitialCharge},
 		}
 		site.Battery.LoadProfile = planned.LoadProfile
+		site.Battery.RampPercentPerSecond = planned.RampPercentPerSecond
+		site.Battery.ResponseDelayMillis = planned.ResponseDelay.Milliseconds()
 		if controller := d.siteRelays[index]; controller != nil {
 			site.Proxy = controller.Address
 		}

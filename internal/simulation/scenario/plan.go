@@ -39,6 +39,9 @@ type Site struct {
 	Headroom      *units.WattHours
 	ClockOffset   time.Duration
 	ClockDriftPPM float64
+	// RampPercentPerSecond and ResponseDelay are zero for a battery that follows each command at once.
+	RampPercentPerSecond float64
+	ResponseDelay        time.Duration
 	// LoadProfile is nil for a site without a building load.
 	LoadProfile *siteconfig.LoadProfile
 }
@@ -78,6 +81,7 @@ func (p *Plan) groupSites() [][]int {
 func generateSites(scenario *Scenario) []Site {
 	fleet, random := &scenario.Fleet, scenario.NewRandom("fleet")
 	capacities := drawCapacities(fleet.CapacityKWh, fleet.CountSites(), random)
+	responseRandom := scenario.NewRandom("battery responses")
 	sites := make([]Site, 0, len(capacities))
 	for _, region := range slices.Sorted(maps.Keys(fleet.Regions)) {
 		for number := range fleet.Regions[region] {
@@ -91,6 +95,8 @@ func generateSites(scenario *Scenario) []Site {
 			site.MakerMinimum = site.ScaleCapacity(fleet.MakerMinimumPercent.Draw(random))
 			site.ClientReserve = site.ScaleCapacity(fleet.ClientReservePercent.Draw(random))
 			site.InitialCharge = site.ScaleCapacity(fleet.InitialSOCPercent.Draw(random))
+			site.RampPercentPerSecond = fleet.RampPercentPerSecond.Draw(responseRandom)
+			site.ResponseDelay = fleet.ResponseDelay.Draw(responseRandom)
 			sites = append(sites, site)
 		}
 	}

@@ -64,6 +64,8 @@ type Fleet struct {
 	InitialHeadroomKWh   *Range[float64]      `yaml:"initial_headroom_kwh"`
 	ClockOffset          Range[time.Duration] `yaml:"clock_offset"`
 	ClockDriftPPM        Range[float64]       `yaml:"clock_drift_ppm"`
+	RampPercentPerSecond Range[float64]       `yaml:"ramp_percent_per_second"`
+	ResponseDelay        Range[time.Duration] `yaml:"response_delay"`
 }
 
 // Lognormal is a lognormal distribution whose samples are rescaled to exactly Mean.

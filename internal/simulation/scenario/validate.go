@@ -108,6 +108,10 @@ func (f *Fleet) validate() error {
 		f.InitialSOCPercent.check("fleet.initial_soc_percent", 0, 100),
 		f.ClockOffset.check("fleet.clock_offset", -maxClockError, maxClockError),
 		f.ClockDriftPPM.check("fleet.clock_drift_ppm", -10_000, 10_000),
+		f.ResponseDelay.check("fleet.response_delay", 0, 10*time.Second),
+	}
+	if f.RampPercentPerSecond != (Range[float64]{}) {
+		problems = append(problems, f.RampPercentPerSecond.check("fleet.ramp_percent_per_second", 1, 1000))
 	}
 	if f.InitialHeadroomKWh != nil {
 		problems = append(problems, f.InitialHeadroomKWh.check("fleet.initial_headroom_kwh", 0, maxMagnitude))
