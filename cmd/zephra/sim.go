@@ -32,7 +32,7 @@ func newSimRunCommand() *cobra.Command {
 		Use:   "run FILE --output DIR",
 		Short: "Run a scenario, check its history against every promise, and write DIR/report.json",
 		Long: "Run a scenario, check its history against every promise, and write DIR/report.json.\n" +
-			"The exit code is 0 with no violation, 1 with a violation, and 2 for bad input or a run that could not start.",
+			"The exit code is 0 with no violation, 1 with a violation, and 2 for bad input or a failure of the runner.",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) != 1 || outputDirectory == "" {
 				return exitError{code: 2, err: errors.New("expected one scenario FILE and --output DIR")}

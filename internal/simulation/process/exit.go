@@ -12,6 +12,9 @@ import (
 // exitTimeout is how long a process may take to exit by itself.
 const exitTimeout = 15 * time.Second
 
+// ErrWrongExit means that a process did not react to Terminate or FillDisk as it must.
+var ErrWrongExit = errors.New("wrong exit")
+
 // Terminate is Kill with SIGTERM. It fails unless the process exits with code 0.
 func (p *Process) Terminate() error {
 	return p.induceExit(true, func(pid int) error { return unix.Kill(pid, syscall.SIGTERM) })
@@ -38,8 +41,8 @@ func (p *Process) induceExit(expectsSuccess bool, induce func(pid int) error) er
 	_ = command.Wait() // ProcessState holds the exit status.
 	p.command = nil
 	if state := command.ProcessState; !state.Exited() || state.Success() != expectsSuccess {
-		err = errors.Join(err, fmt.Errorf("%s ended with %v, expected an exit within %v with success %t; see %s",
-			p.Arguments[0], state, exitTimeout, expectsSuccess, p.LogPath))
+		err = errors.Join(err, fmt.Errorf("%w: %s ended with %v, expected an exit within %v with success %t; see %s",
+			ErrWrongExit, p.Arguments[0], state, exitTimeout, expectsSuccess, p.LogPath))
 	}
 	return err
 }

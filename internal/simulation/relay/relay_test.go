@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 
@@ -153,6 +154,27 @@ func TestDelayAppliesToEachDirection(t *testing.T) {
 			t.Errorf("expected a delay of at least %v, actual %v", delay, elapsed)
 		}
 	}
+}
+
+// A listener that accepts nothing and has a backlog of zero drops handshakes, as a paused node does.
+func TestAbandonedAttemptsReleaseTheirDescriptors(t *testing.T) {
+	f := newFixture(t)
+	socket, err := f.listener.(*net.TCPListener).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, socket.Control(func(descriptor uintptr) { require.NoError(t, syscall.Listen(int(descriptor), 0)) }))
+	countDescriptors := func() int {
+		entries, _ := os.ReadDir("/proc/self/fd")
+		return len(entries)
+	}
+	queued, err := f.dialTarget("north-0", f.listener, deliveryTimeout)
+	require.NoError(t, err)
+	defer queued.Close()
+	initialCount := countDescriptors()
+	for range 20 {
+		_, err := f.dialTarget("north-0", f.listener, 20*time.Millisecond)
+		require.Error(t, err)
+	}
+	require.Eventually(t, func() bool { return countDescriptors() <= initialCount }, deliveryTimeout, time.Millisecond)
 }
 
 func TestUnlistedTargetIsRejected(t *testing.T) {

@@ -5,12 +5,12 @@ package relay
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"slices"
 	"time"
 )
@@ -35,6 +35,8 @@ type command struct {
 type server struct {
 	allowedTargets []string
 	rules          *ruleTable
+	// stop makes Serve return its argument.
+	stop context.CancelCauseFunc
 }
 
 // Serve relays connections from an ephemeral loopback port to allowedTargets until commands ends.
@@ -49,11 +51,15 @@ func Serve(allowedTargets []string, commands io.Reader, replies io.Writer) error
 	if err := encoder.Encode(listener.Addr().String()); err != nil {
 		return err
 	}
-	relay := &server{allowedTargets: allowedTargets, rules: newRuleTable()}
-	results := make(chan error, 2)
-	go func() { results <- relay.acceptConnections(listener) }()
-	go func() { results <- relay.applyCommands(json.NewDecoder(commands), encoder) }()
-	return <-results
+	ctx, stop := context.WithCancelCause(context.Background())
+	relay := &server{allowedTargets: allowedTargets, rules: newRuleTable(), stop: stop}
+	go func() { stop(relay.acceptConnections(listener)) }()
+	go func() { stop(relay.applyCommands(json.NewDecoder(commands), encoder)) }()
+	<-ctx.Done()
+	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
 }
 
 func (s *server) applyCommands(decoder *json.Decoder, encoder *json.Encoder) error {
@@ -82,8 +88,12 @@ func (s *server) acceptConnections(listener net.Listener) error {
 			return err
 		}
 		go func() {
-			if s.connectClient(client) != nil {
+			err := s.connectClient(client)
+			if err != nil {
 				_ = client.Close()
+			}
+			if isResourceExhaustion(err) {
+				s.stop(err)
 			}
 		}()
 	}
@@ -99,41 +109,18 @@ func (s *server) connectClient(client net.Conn) error {
 	if !slices.Contains(s.allowedTargets, route.target) {
 		return fmt.Errorf("target %s is not allowed", route.target)
 	}
-	if err := s.waitForRoundTrip(client, route); err != nil {
-		return err
-	}
-	target, err := net.DialTimeout("tcp", route.target, handshakeTimeout)
+	target, err := dialWhileClientWaits(client, func(ctx context.Context) (net.Conn, error) {
+		return s.dialAfterRoundTrip(ctx, route)
+	})
 	if err != nil {
 		return errors.Join(err, writeReply(client, replyRefused))
 	}
 	if err := writeReply(client, replySuccess); err != nil {
 		return errors.Join(err, target.Close())
 	}
-	_ = client.SetReadDeadline(time.Time{})
 	go s.forwardStream(client, target, route, func(current conditions) bool { return current.cutUplink })
 	go s.forwardStream(target, client, route, func(current conditions) bool { return current.cutDownlink })
 	return nil
-}
-
-// waitForRoundTrip models the TCP handshake, which needs one round trip with neither direction cut.
-// It returns an error if the client abandons the attempt first.
-func (s *server) waitForRoundTrip(client net.Conn, route route) error {
-	for delayed := false; ; {
-		current := s.rules.getConditions(route)
-		wait := synRetransmitInterval
-		switch {
-		case current.cutUplink || current.cutDownlink:
-			delayed = false
-		case delayed || current.delay == 0:
-			return nil
-		default:
-			wait, delayed = 2*current.delay, true
-		}
-		_ = client.SetReadDeadline(time.Now().Add(wait))
-		if _, err := client.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
-			return errors.New("client did not wait for the SOCKS5 reply")
-		}
-	}
 }
 
 // segment is data in transit. A segment without data is the end of the stream.

@@ -14,6 +14,7 @@ import (
 	"zephra.example/zephra/internal/simulation/deployment"
 	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/load"
+	"zephra.example/zephra/internal/simulation/process"
 	"zephra.example/zephra/internal/simulation/scenario"
 )
 
@@ -36,6 +37,8 @@ type scheduler struct {
 	roles      *roleTracker
 	end        units.Instant
 	running    sync.WaitGroup
+	// abort ends RunEvents with the given error.
+	abort context.CancelCauseFunc
 
 	// armedMutex protects armed, the events that are due and wait for their trigger.
 	armedMutex sync.Mutex
@@ -45,10 +48,15 @@ type scheduler struct {
 func includeAllEvents(int) bool { return true }
 
 // RunEvents applies the churn of the deployment's plan, and the events that includeEvent accepts, timed from start.
-// It returns after the plan's duration, when every fault is undone.
-func RunEvents(ctx context.Context, target *deployment.Deployment, operator *load.Operator, start units.Instant, includeEvent func(index int) bool) {
+// It returns after the plan's duration, when every fault is undone, or with an error as soon as it cannot apply one.
+func RunEvents(
+	ctx context.Context, target *deployment.Deployment, operator *load.Operator,
+	start units.Instant, includeEvent func(index int) bool,
+) error {
 	plan := target.Plan
 	s := &scheduler{plan: plan, deployment: target, operator: operator, roles: newRoleTracker(ctx, target), end: start.Add(plan.Duration)}
+	ctx, s.abort = context.WithCancelCause(ctx)
+	defer s.abort(nil)
 	schedule := map[time.Duration][]*firing{plan.Duration: nil}
 	for index, event := range plan.Events {
 		if !includeEvent(index) {
@@ -68,6 +76,7 @@ func RunEvents(ctx context.Context, target *deployment.Deployment, operator *loa
 		s.running.Go(func() { s.fireEvents(ctx, immediate, start.Add(offset)) })
 	}
 	s.running.Wait()
+	return context.Cause(ctx)
 }
 
 // armTriggeredEvents arms the events that have a trigger, and returns the others.
@@ -115,8 +124,15 @@ func (s *scheduler) fireEvents(ctx context.Context, events []*firing, scheduledA
 		event.scheduledAt = scheduledAt
 		s.running.Go(func() {
 			defer s.roles.releaseNodes(event)
-			if err := s.runEvent(ctx, event); err != nil {
-				recordFailure(s.operator.Recorder, "event", fmt.Errorf("%s: %s: %w", event.name, event.Action, err))
+			err := s.runEvent(ctx, event)
+			if err == nil {
+				return
+			}
+			err = fmt.Errorf("%s: %s: %w", event.name, event.Action, err)
+			if errors.Is(err, process.ErrWrongExit) {
+				recordFailure(s.operator.Recorder, "event", err)
+			} else {
+				s.abort(err)
 			}
 		})
 	}

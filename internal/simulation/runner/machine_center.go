@@ -6,7 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"zephra.example/zephra/internal/simulation/deployment"
 	"zephra.example/zephra/internal/simulation/history"
@@ -34,22 +35,23 @@ func (m *Machine) RunCenter(ctx context.Context, nodeIndex int, dataDirectory st
 		if err := target.StartNode(node); err != nil {
 			return err
 		}
-		var group sync.WaitGroup
-		group.Go(func() { recordUsage(ctx, node, recorder) })
+		group, ctx := errgroup.WithContext(ctx)
 		if !isRestart {
-			m.runLeaderEvents(ctx, target, nodeIndex, recorder)
+			group.Go(func() error { return m.runLeaderEvents(ctx, target, nodeIndex, recorder) })
 		}
-		group.Wait()
-		return nil
+		recordUsage(ctx, node, recorder)
+		return group.Wait()
 	})
 }
 
 // runLeaderEvents applies each fault with a trigger if this node leads when the trigger is armed.
 // If the leader were resolved when the trigger fires, its successor could apply the fault again.
-func (m *Machine) runLeaderEvents(ctx context.Context, target *deployment.Deployment, nodeIndex int, recorder history.Recorder) {
+func (m *Machine) runLeaderEvents(
+	ctx context.Context, target *deployment.Deployment, nodeIndex int, recorder history.Recorder,
+) error {
 	start, err := waitForStart(ctx, target, pollInterval)
 	if err != nil {
-		return
+		return err
 	}
 	operator := &load.Operator{Client: target.Nodes[nodeIndex].Client, Recorder: recorder}
 	target.Plan.Events, target.Plan.EventSites = slices.Clone(m.plan.Events), make([][]int, len(m.plan.Events))
@@ -57,13 +59,14 @@ func (m *Machine) runLeaderEvents(ctx context.Context, target *deployment.Deploy
 		target.Plan.Events[index].At -= armingLead
 		target.Plan.Events[index].Replica = scenario.Replica(strconv.Itoa(nodeIndex))
 	}
-	var group sync.WaitGroup
+	var group errgroup.Group
 	for eventIndex, event := range target.Plan.Events {
-		group.Go(func() {
+		group.Go(func() error {
 			if isAppliedByLeader(event) && load.SleepUntil(ctx, start.Add(event.At)) && isLeader(ctx, operator.Client) {
-				RunEvents(ctx, target, operator, start, func(index int) bool { return index == eventIndex })
+				return RunEvents(ctx, target, operator, start, func(index int) bool { return index == eventIndex })
 			}
+			return nil
 		})
 	}
-	group.Wait()
+	return group.Wait()
 }

@@ -34,7 +34,6 @@ func (m *Machine) RunSites(ctx context.Context, machineIndex int) error {
 		if _, err := setInitialCharges(ctx, target); err != nil {
 			return err
 		}
-		RunEvents(ctx, target, &load.Operator{Client: target.Client, Recorder: recorder}, start, includeAllEvents)
-		return nil
+		return RunEvents(ctx, target, &load.Operator{Client: target.Client, Recorder: recorder}, start, includeAllEvents)
 	})
 }

@@ -4,6 +4,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/platform/clock"
@@ -27,8 +30,8 @@ import (
 const runnerHistoryName = "runner" + history.Extension
 
 // Run executes plan with the zephra program at executable, and writes the history to outputDirectory/history.
-// It calls announce before each stage. An error means that the run could not start or was interrupted;
-// failures of the system under test go to the history. No child process remains when it returns.
+// It calls announce before each stage. An error means that the run could not start, was interrupted or failed
+// by itself; failures of the system under test go to the history. No child process remains when it returns.
 func Run(ctx context.Context, plan *scenario.Plan, executable, outputDirectory string, announce func(stage string)) (err error) {
 	// Children inherit this disposition, so a clock step cannot kill one that has no SIGHUP handler yet.
 	signal.Ignore(syscall.SIGHUP)
@@ -50,6 +53,8 @@ func Run(ctx context.Context, plan *scenario.Plan, executable, outputDirectory s
 		return err
 	}
 	defer target.Stop()
+	ctx, stopWatching := target.WatchRelays(ctx)
+	defer stopWatching()
 	if err := Launch(ctx, target, announce); err != nil {
 		return err
 	}
@@ -90,11 +95,12 @@ func measureRun(ctx context.Context, target *deployment.Deployment, recorder his
 	announce(fmt.Sprintf("applying the load and %d events for %v", len(plan.Events), plan.Duration))
 	run.Start = clock.Now()
 	run.End = run.Start.Add(plan.Duration)
-	var group sync.WaitGroup
-	group.Go(func() { load.Generate(ctx, operator, plan, run.Start) })
-	RunEvents(ctx, target, operator, run.Start, includeEvent)
-	if group.Wait(); ctx.Err() != nil {
-		return context.Cause(ctx)
+	group, loadContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return RunEvents(ctx, target, operator, run.Start, includeEvent) })
+	load.Generate(loadContext, operator, plan, run.Start)
+	err = cmp.Or(group.Wait(), context.Cause(ctx))
+	if err != nil {
+		return cmp.Or(target.CheckRelays(), err)
 	}
 
 	announce("waiting for convergence and reading back telemetry")
@@ -102,6 +108,9 @@ func measureRun(ctx context.Context, target *deployment.Deployment, recorder his
 	defer cancel()
 	Collect(ctx, operator, plan, run)
 	recordFailure(recorder, "convergence", waitUntil(nodeContext, func() error { return checkNodes(ctx, target) }))
+	if err := target.CheckRelays(); err != nil {
+		return err
+	}
 	recordFailure(recorder, "process", target.CheckExits())
 	if ctx.Err() == nil {
 		recorder.Append(history.Record{Time: clock.Now(), Run: run})
