@@ -42,15 +42,27 @@ const (
 	StatePending ChangeState = "pending"
 	// StateEnforced means that the sites have confirmed the change.
 	StateEnforced ChangeState = "enforced"
+	// StatePartlySuperseded means that later changes overwrote some of its values, and the others are in effect.
+	StatePartlySuperseded ChangeState = "partly_superseded"
+	// StateSuperseded means that later changes overwrote all of its values, or replaced its order.
+	StateSuperseded ChangeState = "superseded"
+	// StateCancelled means that the order that the change placed was cancelled.
+	StateCancelled ChangeState = "cancelled"
+	// StateCompleted means that the order that the change placed has reached its end.
+	StateCompleted ChangeState = "completed"
 )
+
+// IsInProgress reports whether the change has yet to take effect, so that waiting for it is useful.
+func (s ChangeState) IsInProgress() bool { return s == StateSaved || s == StatePending }
 
 // Change is the result of a saved change.
 type Change struct {
 	Key          string        `json:"idempotency_key"`
-	State        ChangeState   `json:"state" enum:"saved,pending,enforced"`
+	State        ChangeState   `json:"state" enum:"saved,pending,enforced,partly_superseded,superseded,cancelled,completed"`
 	Version      Version       `json:"version" doc:"Log entry that saved the change."`
 	OrderID      uint64        `json:"order_id,omitempty" doc:"Set when the change placed or cancelled an order."`
 	RefusedSites []SiteRefusal `json:"refused_sites,omitempty" doc:"Parts of a multi-site request that were refused. All other parts are saved."`
+	Warnings     []string      `json:"warnings,omitempty" doc:"What limits the change's effect, for people to read."`
 }
 
 // GetChange returns the present state of the change with the given idempotency key. For a refused change it

@@ -38,11 +38,28 @@ type Order struct {
 	Requested  Watts      `json:"requested_w"`
 	Actor      string     `json:"actor" doc:"Name of the token that placed the order."`
 	Version    Version    `json:"version"`
-	Start      time.Time  `json:"start"`
-	DurationMS int64      `json:"duration_ms,omitempty"`
+	Start      time.Time  `json:"start" doc:"The requested start, or the time of saving if that is later."`
+	DurationMS int64      `json:"duration_ms,omitempty" doc:"From start to the requested end."`
 	EndedAt    time.Time  `json:"ended_at,omitzero"`
 	FinalPower Watts      `json:"final_power_w,omitempty" doc:"Power of the scope at ended_at."`
 	Delivery   *Delivery  `json:"delivery,omitempty" doc:"Only for an active order."`
+
+	Run          *OrderRun     `json:"run,omitempty" doc:"Only for an ended order whose power was observed."`
+	Interruption *Interruption `json:"interruption,omitempty" doc:"Only for an open order that another will cut short."`
+}
+
+// OrderRun is what the scope of an ended order delivered. It adds up the power that sites reported and, for silent
+// sites, the power that dispatch expected. It is not metered energy.
+type OrderRun struct {
+	MeanPower    Watts     `json:"mean_power_w"`
+	Energy       WattHours `json:"energy_wh" doc:"Discharge less charge."`
+	UnobservedMS int64     `json:"unobserved_ms" doc:"Time without a leader, which the other fields exclude."`
+}
+
+// Interruption names the scheduled order that will replace another before its end.
+type Interruption struct {
+	OrderID uint64    `json:"order_id"`
+	At      time.Time `json:"at"`
 }
 
 // Delivery compares an active order with what its sites report.

@@ -31,6 +31,11 @@ var stateDescriptions = map[client.ChangeState]string{
 	client.StateSaved:    "a majority of replicas has it; not every site has applied it",
 	client.StatePending:  "saved; batteries must still charge or shares must still move",
 	client.StateEnforced: "saved and in effect",
+
+	client.StatePartlySuperseded: "later changes overwrote a part of it; the rest is in effect",
+	client.StateSuperseded:       "no longer in effect; a later change replaced it",
+	client.StateCancelled:        "the order was cancelled",
+	client.StateCompleted:        "the order has reached its end",
 }
 
 // bindChange makes command send one change, wait briefly for it to be enforced, and print its state.
@@ -73,7 +78,7 @@ func runChange(ctx context.Context, call invocation, givenKey string, waitTimeou
 func waitUntilEnforced(ctx context.Context, api *client.Client, change client.Change, timeout time.Duration) client.Change {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for delay := time.Duration(0); change.State != client.StateEnforced && ctx.Err() == nil; delay = pollInterval {
+	for delay := time.Duration(0); change.State.IsInProgress() && ctx.Err() == nil; delay = pollInterval {
 		select {
 		case <-ctx.Done():
 			return change
@@ -87,7 +92,7 @@ func waitUntilEnforced(ctx context.Context, api *client.Client, change client.Ch
 }
 
 func newShowChangeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show KEY", Short: "Show whether a change is saved, pending or enforced", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "show KEY", Short: "Show whether a change is saved, in effect or superseded", Args: cobra.ExactArgs(1)}
 	return bindQuery(command, writeChange, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 		return api.GetChange(ctx, arguments[0])
 	})
@@ -102,6 +107,9 @@ func writeChange(output io.Writer, change client.Change) {
 	table.addField("State", "%v (%v)", change.State, stateDescriptions[change.State])
 	table.addRow("Version", change.Version)
 	table.addRow("Key", change.Key)
+	for _, warning := range change.Warnings {
+		table.addRow("Warning", warning)
+	}
 	for _, refusal := range change.RefusedSites {
 		table.addField("Refused", "%v: %v: %v", refusal.SiteID, refusal.Code, refusal.Reason)
 	}

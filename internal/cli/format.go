@@ -125,3 +125,11 @@ func formatStaleness(stalenessMS int64) string {
 	}
 	return formatValue(convertMilliseconds(stalenessMS))
 }
+
+// formatSum formats a sum over the readings of siteCount sites. Without readings it is unknown, not zero.
+func formatSum(sum any, siteCount int) string {
+	if siteCount == 0 {
+		return "unknown"
+	}
+	return formatValue(sum)
+}

@@ -80,16 +80,35 @@ func writeOrders(output io.Writer, list client.OrderList) {
 			duration = convertMilliseconds(order.DurationMS)
 		}
 		if order.Delivery != nil {
-			delivered, coverage = order.Delivery.Delivered, order.Delivery.Coverage
+			coverage = order.Delivery.Coverage
+			delivered = formatSum(order.Delivery.Delivered, order.Delivery.Coverage.ReportingCount)
 			for _, reason := range order.Delivery.Reasons {
 				reasons = append(reasons, fmt.Sprintf("Order %d differs: %s", order.ID, reason))
 			}
 		} else if !order.EndedAt.IsZero() {
-			delivered, coverage = order.FinalPower, "at its end, "+formatValue(order.EndedAt)
+			delivered, coverage = formatOrderRun(order)
+		}
+		if next := order.Interruption; next != nil {
+			reasons = append(reasons,
+				fmt.Sprintf("Order %d ends early: order %d replaces it at %s", order.ID, next.OrderID, formatValue(next.At)))
 		}
 		table.addRow(order.ID, cmp.Or(order.Region, "(fleet)"), order.State, order.Start, duration, order.Requested, delivered, coverage)
 	}
 	for _, reason := range reasons {
 		table.addRow(reason)
 	}
+}
+
+// formatOrderRun describes what an ended order delivered, and the time that this covers.
+func formatOrderRun(order client.Order) (delivered, coverage string) {
+	run, coverage := order.Run, "ended "+formatValue(order.EndedAt)
+	switch {
+	case !order.EndedAt.After(order.Start):
+		return "-", coverage + ", before its start"
+	case run == nil:
+		return "unknown", coverage
+	case run.UnobservedMS > 0:
+		coverage += fmt.Sprintf(", %s unobserved", convertMilliseconds(run.UnobservedMS))
+	}
+	return fmt.Sprintf("%s mean, %s", formatValue(run.MeanPower), formatValue(run.Energy)), coverage
 }

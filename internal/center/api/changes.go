@@ -56,10 +56,10 @@ func (s *Server) submitChange(ctx context.Context, change fleet.Change) (client.
 		return client.Change{}, convertBackendError(err)
 	}
 	markAudited(ctx)
-	return convertResult(result, round.ProgressSaved)
+	return convertResult(result, round.ProgressSaved, describeInterruption(result.Interruption))
 }
 
-func convertResult(result *fleet.Result, progress round.Progress) (client.Change, error) {
+func convertResult(result *fleet.Result, progress round.Progress, warnings []string) (client.Change, error) {
 	refusedSites := convertAll(result.SiteRefusals, func(refusal fleet.Refusal) client.SiteRefusal {
 		return client.SiteRefusal{SiteID: refusal.Site, Code: client.Code(refusal.Code), Reason: refusal.Reason}
 	})
@@ -70,7 +70,7 @@ func convertResult(result *fleet.Result, progress round.Progress) (client.Change
 	}
 	return client.Change{
 		Key: result.Key, State: client.ChangeState(progress), Version: client.Version(result.Version),
-		OrderID: uint64(result.Order), RefusedSites: refusedSites,
+		OrderID: uint64(result.Order), RefusedSites: refusedSites, Warnings: warnings,
 	}, nil
 }
 
@@ -86,7 +86,7 @@ func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.C
 			failure.Outcome = client.OutcomeUnknown
 			return client.Change{}, failure
 		}
-		return convertResult(result, view.GetProgress(result))
+		return convertResult(result, view.GetProgress(result), listWarnings(view, result))
 	})
 }
 

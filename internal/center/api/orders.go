@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/dispatch"
@@ -30,7 +31,7 @@ func (s *Server) getOrder(ctx context.Context, input *OrderPath) (client.Order, 
 		if order == nil {
 			return client.Order{}, newRefusal(client.CodeNotFound, "order %d does not exist or is no longer kept", input.OrderID)
 		}
-		return summarizeFleet(view).convertOrder(*order), nil
+		return summarizeFleet(view).convertOrders(&view.State.Orders, *order)[0], nil
 	})
 }
 
@@ -43,17 +44,33 @@ func (s *Server) listOrders(ctx context.Context, input *listOrdersInput) (client
 		book := &view.State.Orders
 		orders := slices.Concat(book.Open, book.Closed[max(len(book.Closed)-input.EndedCount, 0):])
 		slices.Reverse(orders[len(book.Open):])
-		return client.OrderList{Orders: convertAll(orders, summarizeFleet(view).convertOrder)}, nil
+		return client.OrderList{Orders: summarizeFleet(view).convertOrders(book, orders...)}, nil
+	})
+}
+
+// convertOrders converts orders of book, each with the order that will cut it short.
+func (f *fleetSummary) convertOrders(book *fleet.OrderBook, orders ...fleet.Order) []client.Order {
+	return convertAll(orders, func(order fleet.Order) client.Order {
+		converted := f.convertOrder(order)
+		if next := book.FindInterruption(&order); next.Order != 0 {
+			converted.Interruption = &client.Interruption{OrderID: uint64(next.Order), At: next.At.Time()}
+		}
+		return converted
 	})
 }
 
 func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
 	converted := client.Order{
-		ID: uint64(order.ID), State: client.OrderState(order.State), Region: order.Region, Requested: order.Power,
-		Actor: order.Actor, Version: client.Version(order.Version), Start: order.Start.Time(), DurationMS: order.Duration.Milliseconds(),
+		ID: uint64(order.ID), State: client.OrderState(order.GetReportedState()), Region: order.Region,
+		Requested: order.Power, Actor: order.Actor, Version: client.Version(order.Version),
+		Start: order.GetRunStart().Time(),
+	}
+	if order.Duration != 0 {
+		converted.DurationMS = int64(order.GetEnd() - order.GetRunStart())
 	}
 	if order.ClosedAt != 0 {
-		converted.EndedAt, converted.FinalPower = order.ClosedAt.Time(), order.FinalPower
+		converted.EndedAt, converted.FinalPower = order.GetRunEnd().Time(), order.FinalPower
+		converted.Run = convertOrderRun(order.Run, converted.EndedAt.Sub(converted.Start))
 	}
 	if order.State == fleet.OrderActive {
 		scope := &f.fleet
@@ -66,6 +83,16 @@ func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
 		}
 	}
 	return converted
+}
+
+// convertOrderRun returns nil for a run of which nothing was observed.
+func convertOrderRun(run fleet.OrderRun, length time.Duration) *client.OrderRun {
+	if run.Observed == 0 {
+		return nil
+	}
+	return &client.OrderRun{
+		MeanPower: run.GetMeanPower(), Energy: run.GetEnergy(), UnobservedMS: max(length-run.Observed, 0).Milliseconds(),
+	}
 }
 
 // explainDifference lists the causes of a difference between requested and the scope's reported power.

@@ -45,7 +45,7 @@ func (s *Server) computeFleetStatus(ctx context.Context) (client.FleetStatus, er
 				Active: state.Rebalance.Running, SavedChangeCount: state.Rebalance.SavedCount, TotalChangeCount: state.Rebalance.TotalCount,
 			},
 			Regions: regions,
-			Orders:  convertAll(state.Orders.Open, summary.convertOrder),
+			Orders:  summary.convertOrders(&state.Orders, state.Orders.Open...),
 		}, nil
 	})
 }

@@ -64,6 +64,9 @@ type Order struct {
 	// ClosedAt and FinalPower are the time at which the order ended and the power that its scope then delivered.
 	ClosedAt   UnixMilli
 	FinalPower units.Watts
+	// SavedAt is the time of the entry that saved the order. It and Run are zero for an entry in format 1.
+	SavedAt UnixMilli
+	Run     OrderRun
 }
 
 // GetEnd returns the time at which the order completes, or 0 if it has no duration.
@@ -127,10 +130,8 @@ func (b *OrderBook) closeOrders(command *Command, state OrderState, matches func
 		if !matches(&order) {
 			return false
 		}
-		for region, power := range command.RegionPower {
-			if order.State == OrderActive && (order.Scope == dispatch.FleetRegion || order.Scope == region) {
-				order.FinalPower += power
-			}
+		if order.State == OrderActive {
+			order.FinalPower = order.sumScopePower(command.RegionPower)
 		}
 		order.State, order.ClosedAt = state, command.Time
 		b.Closed = append(b.Closed[max(len(b.Closed)+1-maxClosedOrderCount, 0):], order)
@@ -177,6 +178,9 @@ func (t *transaction) placeOrder(change *Change, result *Result) *Refusal {
 	}
 	isSuperseded := isImmediate && order.Source != "" &&
 		(slices.ContainsFunc(book.Open, isNewer) || slices.ContainsFunc(book.getRecentlyClosed(), isNewer))
+	if t.keepsHistory() {
+		order.SavedAt = t.command.Time
+	}
 	book.LastID++
 	order.ID, result.Order = book.LastID, book.LastID
 	book.Open = append(book.Open, order)
@@ -185,6 +189,9 @@ func (t *transaction) placeOrder(change *Change, result *Result) *Refusal {
 		book.closeOrders(t.command, OrderReplaced, func(open *Order) bool { return open.ID == order.ID })
 	}
 	book.advance(t.command)
+	if t.keepsHistory() {
+		result.Interruption = book.FindInterruption(&order)
+	}
 	return nil
 }
 

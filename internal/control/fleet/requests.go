@@ -35,16 +35,18 @@ func (t *transaction) applyRequest(request *Request) {
 		result = saved
 	case saved != nil:
 		result.Refusal = newRefusal(RefusedConflict, "idempotency key %q was used for a different change", change.Key)
-		t.Audit.addChange(change, result)
+		t.Audit.addChange(change, result, nil)
 	default:
 		sites, isLowering := t.classifyChange(change)
 		if isLowering && (request.Evidence == nil || request.Evidence.Term != t.term) {
 			t.effect.Undecided = append(t.effect.Undecided, Lowering{Change: *change, Sites: sites})
 			return
 		}
+		previous := t.readPreviousValues(change)
 		result.Operation, result.Refusal = t.executeChange(change, request.Evidence, result)
+		result.Writes = t.listWrites(change, result)
 		t.Results.add(result)
-		t.Audit.addChange(change, result)
+		t.Audit.addChange(change, result, previous)
 	}
 	t.effect.Results = append(t.effect.Results, result)
 }

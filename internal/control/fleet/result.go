@@ -64,6 +64,19 @@ type Result struct {
 	Order OrderID
 	// Operation is the name of the change's operation, such as "place_order".
 	Operation Operation
+	// Writes lists the values that the change set.
+	Writes []Write
+	// Interruption is the order that, when the change was saved, was due to cut the placed order short.
+	Interruption Interruption
+}
+
+// countItems returns the size of the result's lists.
+func (r *Result) countItems() int {
+	rangeCount := 0
+	for _, write := range r.Writes {
+		rangeCount += len(write.Items)
+	}
+	return max(len(r.Sites), rangeCount) + len(r.SiteRefusals)
 }
 
 // Operation names the kind of a change.
@@ -102,11 +115,11 @@ func (l *ResultLog) add(result *Result) {
 		l.byKey = map[string]*Result{}
 	}
 	l.Results, l.byKey[result.Key] = append(l.Results, result), result
-	l.siteCount += len(result.Sites) + len(result.SiteRefusals)
+	l.siteCount += result.countItems()
 	for len(l.Results) > maxResultCount || l.siteCount > maxResultSiteCount {
 		oldest := l.Results[0]
 		l.Results[0], l.Results = nil, l.Results[1:]
-		l.siteCount -= len(oldest.Sites) + len(oldest.SiteRefusals)
+		l.siteCount -= oldest.countItems()
 		delete(l.byKey, oldest.Key)
 	}
 }

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -17,7 +18,20 @@ const (
 	ProgressPending Progress = "pending"
 	// ProgressEnforced means that the change is in effect.
 	ProgressEnforced Progress = "enforced"
+	// ProgressPartlySuperseded means that later changes overwrote some of its values, and the others are in effect.
+	ProgressPartlySuperseded Progress = "partly_superseded"
+	// ProgressSuperseded means that later changes overwrote all of its values, or replaced its order.
+	ProgressSuperseded Progress = "superseded"
+	// ProgressCancelled and ProgressCompleted are the other ends of a placed order.
+	ProgressCancelled Progress = "cancelled"
+	ProgressCompleted Progress = "completed"
 )
+
+// progressByOrderState holds the stage of a change whose order is not active.
+var progressByOrderState = map[fleet.OrderState]Progress{
+	fleet.OrderScheduled: ProgressSaved, fleet.OrderReplaced: ProgressSuperseded,
+	fleet.OrderCancelled: ProgressCancelled, fleet.OrderCompleted: ProgressCompleted,
+}
 
 // GetSiteProgress returns the stage, at one site, of the floors saved at version.
 func (v *View) GetSiteProgress(site units.SiteIndex, version lease.Version) Progress {
@@ -32,25 +46,38 @@ func (v *View) GetSiteProgress(site units.SiteIndex, version lease.Version) Prog
 	}
 }
 
-// GetProgress returns the stage of a saved change: the least advanced stage among its sites.
+// GetProgress returns the stage of a saved change.
 func (v *View) GetProgress(result *fleet.Result) Progress {
+	if result.Order != 0 {
+		return v.getOrderProgress(result)
+	}
+	overwrite := v.State.Results.FindOverwrite(result)
+	switch progress := v.getValueProgress(result, &overwrite); {
+	case overwrite.OverwrittenCount > 0 && overwrite.OverwrittenCount == overwrite.ValueCount:
+		return ProgressSuperseded
+	case overwrite.OverwrittenCount > 0 && progress == ProgressEnforced:
+		return ProgressPartlySuperseded
+	default:
+		return progress
+	}
+}
+
+// getValueProgress returns the least advanced stage among the values of a change. An overwritten one is not pending.
+func (v *View) getValueProgress(result *fleet.Result, overwrite *fleet.Overwrite) Progress {
 	ledger, isPending := &v.State.Ledger, false
 	switch result.Operation {
 	case fleet.OperationSetSettings:
-		isPending = ledger.ActiveCommitment < ledger.Policy.Commitment || ledger.ActiveAccounting != ledger.Policy.Accounting
+		isPending = ledger.ActiveCommitment < ledger.Policy.Commitment ||
+			ledger.ActiveAccounting != ledger.Policy.Accounting
 	case fleet.OperationRebalance:
 		isPending = v.State.Rebalance.Running
-	case fleet.OperationPlaceOrder, fleet.OperationCancelOrder:
-		if order := v.State.Orders.Find(result.Order); order != nil && order.State == fleet.OrderScheduled || !v.isAppliedByReachableSites(result.Version) {
-			return ProgressSaved
-		}
 	default:
 		for _, site := range result.Sites {
 			progress := v.GetSiteProgress(site, result.Version)
 			if progress == ProgressSaved {
 				return ProgressSaved
 			}
-			isPending = isPending || progress == ProgressPending
+			isPending = isPending || progress == ProgressPending && !overwrite.CoversItem(uint32(site))
 		}
 	}
 	if isPending {
@@ -59,11 +86,35 @@ func (v *View) GetProgress(result *fleet.Result) Progress {
 	return ProgressEnforced
 }
 
-func (v *View) isAppliedByReachableSites(version lease.Version) bool {
-	for index := range v.Records {
-		if record := &v.Records[index]; record.IsReachable(v.Now) && !record.Disconnected && record.Status.Version.Before(version) {
-			return false
-		}
+// getOrderProgress returns the stage of a change that placed or cancelled an order. The reachable sites make up for
+// the others, so it is enforced once they have it, provided that some site of its scope has confirmed it.
+func (v *View) getOrderProgress(result *fleet.Result) Progress {
+	order, isCancellation := v.State.Orders.Find(result.Order), result.Operation == fleet.OperationCancelOrder
+	switch {
+	case order == nil && isCancellation:
+		return ProgressEnforced
+	case order == nil: // The book drops an order only after thousands of later ones have ended.
+		return ProgressSuperseded
+	case order.State != fleet.OrderActive && !isCancellation:
+		return progressByOrderState[order.GetReportedState()]
 	}
-	return true
+	isConfirmed, hasLease := false, false
+	for index := range v.Records {
+		if order.Scope != dispatch.FleetRegion && order.Scope != v.State.Ledger.Rows[index].Region {
+			continue
+		}
+		record := &v.Records[index]
+		hasApplied := !record.Status.Version.Before(result.Version)
+		hasNewEnvelope := !v.State.Sites[index].Version.Before(result.Version)
+		if hasNewEnvelope && !hasApplied && record.IsReachable(v.Now) && !record.Disconnected {
+			return ProgressSaved
+		}
+		isConfirmed = isConfirmed || hasApplied && (isCancellation || record.IsReachable(v.Now))
+		hasLease = hasLease || record.HasLease(v.Now)
+	}
+	// A site without a lease follows no order, so a cancellation need not reach it.
+	if isConfirmed || isCancellation && !hasLease {
+		return ProgressEnforced
+	}
+	return ProgressSaved
 }

@@ -1,0 +1,108 @@
+package fleet
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// PowerSampleInterval is the period at which a leader saves Command.RegionPower while an order is active.
+	PowerSampleInterval = time.Second
+	// maxPowerSampleGap is the longest time that one sample stands for. It covers a failover, but not an outage.
+	maxPowerSampleGap = 5 * time.Second
+)
+
+// OrderRun is the integral of a scope's power over the time for which an order was active.
+type OrderRun struct {
+	// SampledUntil is the time of the newest sample.
+	SampledUntil UnixMilli
+	// Observed is the part of the run that WattSeconds covers.
+	Observed    time.Duration
+	WattSeconds int64
+}
+
+// GetEnergy returns the net energy over the observed time. Positive is discharge.
+func (r OrderRun) GetEnergy() units.WattHours {
+	return units.WattHours(r.WattSeconds / int64(time.Hour/time.Second))
+}
+
+// GetMeanPower returns the mean power over the observed time, which must not be zero.
+func (r OrderRun) GetMeanPower() units.Watts {
+	return units.ConvertKW(units.Watts(r.WattSeconds).KW() / r.Observed.Seconds())
+}
+
+// GetRunStart returns the time from which the order applies. An order cannot apply before it was saved.
+func (o *Order) GetRunStart() UnixMilli { return max(o.Start, o.SavedAt) }
+
+// GetRunEnd returns the time at which a closed order ended. The entry that closes it can be later than its end.
+func (o *Order) GetRunEnd() UnixMilli { return o.limitToEnd(o.ClosedAt) }
+
+func (o *Order) limitToEnd(at UnixMilli) UnixMilli {
+	if o.Duration == 0 {
+		return at
+	}
+	return min(at, o.GetEnd())
+}
+
+// GetReportedState returns State, except that an order whose successor closed it at or after its end is completed.
+func (o *Order) GetReportedState() OrderState {
+	if o.State == OrderReplaced && o.Duration != 0 && o.GetEnd() <= o.ClosedAt {
+		return OrderCompleted
+	}
+	return o.State
+}
+
+// sumScopePower returns the part of regionPower that is in the order's scope.
+func (o *Order) sumScopePower(regionPower []units.Watts) (total units.Watts) {
+	for region, power := range regionPower {
+		if o.Scope == dispatch.FleetRegion || o.Scope == region {
+			total += power
+		}
+	}
+	return total
+}
+
+// recordOrderPower adds the command's power to the run of each active order. A sample is the power before its
+// command changes any setpoint, so it stands for the time since the previous sample.
+func (t *transaction) recordOrderPower() {
+	if len(t.command.RegionPower) == 0 || !t.keepsHistory() {
+		return
+	}
+	for index := range t.Orders.Open {
+		order := &t.Orders.Open[index]
+		run, until := &order.Run, order.limitToEnd(t.command.Time)
+		elapsed := until.Time().Sub(max(run.SampledUntil, order.GetRunStart()).Time())
+		if order.State != OrderActive || elapsed <= 0 {
+			continue
+		}
+		run.SampledUntil = until
+		if elapsed <= maxPowerSampleGap {
+			run.Observed += elapsed
+			run.WattSeconds += int64(order.sumScopePower(t.command.RegionPower)) * elapsed.Milliseconds() / 1000
+		}
+	}
+}
+
+// Interruption names the scheduled order that will replace another before its end. The zero value names none.
+type Interruption struct {
+	Order OrderID
+	At    UnixMilli
+}
+
+// FindInterruption returns the first scheduled order that will replace the open order before its end.
+func (b *OrderBook) FindInterruption(order *Order) Interruption {
+	isLater := false
+	for index := range b.Open {
+		other := &b.Open[index]
+		if isLater && other.Scope == order.Scope {
+			if order.Duration != 0 && other.Start >= order.GetEnd() {
+				break
+			}
+			return Interruption{Order: other.ID, At: other.Start}
+		}
+		isLater = isLater || other.ID == order.ID
+	}
+	return Interruption{}
+}
