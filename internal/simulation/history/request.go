@@ -40,6 +40,8 @@ type Request struct {
 type Order struct {
 	Region string      `json:"region,omitempty"`
 	Power  units.Watts `json:"w"`
+	// Start is the requested start time, and zero for an order that starts at once.
+	Start units.Instant `json:"start,omitempty"`
 	// Duration is zero for an order that lasts until it is replaced.
 	Duration time.Duration `json:"duration_ns,omitempty"`
 }

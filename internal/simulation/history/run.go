@@ -93,6 +93,8 @@ type Run struct {
 	// Commitment is the commitment at Start. Settings hold for the whole run.
 	Commitment units.WattHours `json:"commitment_wh"`
 	Settings   Settings        `json:"settings"`
+	// HasPlans is true if sites have tariffs or prices, and so may have a power of their own without an order.
+	HasPlans bool `json:"has_plans,omitempty"`
 	// EventCount is the least number of faults, other than churn, that the history must have.
 	EventCount int `json:"event_count,omitempty"`
 }

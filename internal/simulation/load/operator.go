@@ -59,8 +59,12 @@ func (o *Operator) PlaceOrder(ctx context.Context, scheduledAt units.Instant, or
 	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Order: &order}
 	// Rounding up keeps a duration below 1 ms from becoming zero, which means unlimited.
 	durationMS := (order.Duration + time.Millisecond - 1).Milliseconds()
+	var start time.Time
+	if order.Start != 0 {
+		start = o.Calendar.ReadWall().Add(order.Start.Sub(clock.Now()))
+	}
 	change, err := o.Client.PlaceOrder(ctx, client.OrderRequest{
-		Power: order.Power, Region: order.Region, DurationMS: durationMS,
+		Power: order.Power, Region: order.Region, Start: start, DurationMS: durationMS,
 		Source: orderSource, Sequence: uint64(scheduledAt), // The goroutines of two orders may start in either order.
 	})
 	o.recordRequest(request, change.Version, err)

@@ -71,7 +71,11 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 	sendInitial := func() {}
 	switch event.Action {
 	case scenario.Order:
-		s.operator.PlaceOrder(ctx, event.scheduledAt, history.Order{Region: event.Region, Power: scenario.ConvertMW(*event.PowerMW), Duration: event.For})
+		order := history.Order{Region: event.Region, Power: scenario.ConvertMW(*event.PowerMW), Duration: event.For}
+		if event.Start != nil {
+			order.Start = s.end.Add(*event.Start - s.plan.Duration)
+		}
+		s.operator.PlaceOrder(ctx, event.scheduledAt, order)
 	case scenario.SetCommitment:
 		s.operator.SetCommitment(ctx, event.scheduledAt, scenario.ConvertMWh(*event.CommitmentMWh))
 		sendInitial = func() { s.operator.SetCommitment(ctx, clock.Now(), scenario.ConvertMWh(s.plan.CommitmentMWh)) }

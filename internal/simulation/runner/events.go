@@ -155,6 +155,9 @@ func (s *scheduler) runEvent(ctx context.Context, event *firing) (err error) {
 	fault.UndoAt, fault.End = fault.AppliedAt, fault.AppliedAt
 
 	undoAt := event.scheduledAt.Add(event.For)
+	if event.Start != nil {
+		undoAt = undoAt.Add(*event.Start - event.At)
+	}
 	lasting := event.For == 0 || undoAt > s.end
 	if lasting {
 		undoAt = s.end

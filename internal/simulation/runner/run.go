@@ -137,6 +137,7 @@ func describeRun(plan *scenario.Plan, settings client.Settings) *history.Run {
 		ReplicaCount:     plan.Replicas,
 		SiteProcessCount: len(plan.ProcessSites),
 		RoundTrip:        plan.Network.RoundTrip + plan.Network.Jitter,
+		HasPlans:         len(plan.Economics) > 0,
 		EventCount:       len(plan.Events),
 		Commitment:       scenario.ConvertMWh(plan.CommitmentMWh),
 		Settings: history.Settings{

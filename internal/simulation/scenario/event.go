@@ -87,16 +87,18 @@ type Event struct {
 	At     time.Duration `yaml:"at"`
 	Action Action        `yaml:"action"`
 	// For is the time after which the action is undone. Zero means that it lasts.
-	For           time.Duration  `yaml:"for"`
-	Trigger       string         `yaml:"trigger"`
-	Sites         *SiteSelector  `yaml:"sites"`
-	Replica       Replica        `yaml:"replica"`
-	Direction     Direction      `yaml:"direction"`
-	Disk          Disk           `yaml:"disk"`
-	Cause         Cause          `yaml:"cause"`
-	Delay         *time.Duration `yaml:"delay"`
-	Offset        *time.Duration `yaml:"offset"`
-	PowerMW       *float64       `yaml:"power_mw"`
+	For       time.Duration  `yaml:"for"`
+	Trigger   string         `yaml:"trigger"`
+	Sites     *SiteSelector  `yaml:"sites"`
+	Replica   Replica        `yaml:"replica"`
+	Direction Direction      `yaml:"direction"`
+	Disk      Disk           `yaml:"disk"`
+	Cause     Cause          `yaml:"cause"`
+	Delay     *time.Duration `yaml:"delay"`
+	Offset    *time.Duration `yaml:"offset"`
+	PowerMW   *float64       `yaml:"power_mw"`
+	// Start is the future start of an order, counted like At. For then counts from it.
+	Start         *time.Duration `yaml:"start"`
 	Region        string         `yaml:"region"`
 	CommitmentMWh *float64       `yaml:"commitment_mwh"`
 	Percent       *float64       `yaml:"percent"`

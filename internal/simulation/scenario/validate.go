@@ -40,7 +40,7 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 	PauseReplica:     {required: []string{"replica"}},
 	IsolateReplica:   {required: []string{"replica"}},
 	IsolateMinority:  {required: []string{"replica", "sites"}},
-	Order:            {required: []string{"power_mw"}, optional: []string{"region"}},
+	Order:            {required: []string{"power_mw"}, optional: []string{"region", "start"}},
 	SetCommitment:    {required: []string{"commitment_mwh"}},
 	SetClientReserve: {required: []string{"sites", "percent"}},
 	Rebalance:        {},
@@ -149,6 +149,7 @@ func (s *Scenario) validateEvent(event *Event) error {
 		checkChoice("direction", cmp.Or(event.Direction, Both), Both, Uplink, Downlink),
 		checkChoice("disk", cmp.Or(event.Disk, Intact), Intact, Empty, Stale, Corrupt),
 		checkChoice("cause", cmp.Or(event.Cause, SIGKILL), SIGKILL, SIGTERM, FullDisk),
+		checkOptional("start", event.Start, event.At, s.Duration),
 		checkOptional("delay", event.Delay, 0, maxDuration),
 		checkOptional("offset", event.Offset, -maxClockError, maxClockError),
 		checkOptional("power_mw", event.PowerMW, -maxMagnitude, maxMagnitude),
@@ -165,6 +166,7 @@ func (e *Event) checkParameterNames() error {
 		"sites": e.Sites != nil, "replica": e.Replica != "", "direction": e.Direction != "", "disk": e.Disk != "",
 		"delay": e.Delay != nil, "offset": e.Offset != nil, "power_mw": e.PowerMW != nil, "region": e.Region != "",
 		"commitment_mwh": e.CommitmentMWh != nil, "percent": e.Percent != nil, "cause": e.Cause != "",
+		"start": e.Start != nil,
 	}
 	parameters := actionParameters[e.Action]
 	for _, name := range slices.Sorted(maps.Keys(present)) {

@@ -20,6 +20,8 @@ const (
 	recoveryTime = 10 * time.Second
 	// reconnectTime is the time that a site has to reconnect after a cut.
 	reconnectTime = time.Second
+	// electionTime is the time that a majority has to elect a leader once it can communicate.
+	electionTime = 2 * time.Second
 	// roundingWh covers the rounding of integer watt-hours and of floating-point sums.
 	roundingWh = 1.0
 )
@@ -127,7 +129,9 @@ func (c *Checker) Check() (*Report, error) {
 	a.checkAllocation()
 	a.checkRequests()
 	a.checkStaleness()
-	a.measureLatencies()
+	fleet := a.buildFleet()
+	a.measureLatencies(fleet)
+	a.checkTracking(fleet)
 	a.measureReconnects()
 	a.measureUsage(c.usages)
 	a.checkCoverage()

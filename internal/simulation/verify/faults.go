@@ -104,11 +104,8 @@ func (s *site) isDisturbed(window interval, excluded *history.Fault) bool {
 	})
 }
 
-// indexNodeFaults treats a chain of overlapping faults as simultaneous, because a restarted voter
-// waits for peers that are still down (R2).
 func (a *analysis) indexNodeFaults() {
-	var chainNodes []int
-	var chainEnd units.Instant
+	downtimes := make([]intervalSet, a.run.ReplicaCount)
 	for _, fault := range a.events {
 		if !disablesNodes(fault) {
 			continue
@@ -118,17 +115,33 @@ func (a *analysis) indexNodeFaults() {
 		} else {
 			a.disruptions = append(a.disruptions, getOuterInterval(fault))
 		}
-		if fault.Start > chainEnd.Add(recoveryTime) {
-			chainNodes = nil
-		}
-		chainNodes, chainEnd = append(chainNodes, fault.Nodes...), max(chainEnd, fault.End)
-		if a.breaksQuorum(chainNodes) {
-			a.quorumLosses = append(a.quorumLosses, interval{fault.Start, chainEnd})
+		for _, node := range fault.Nodes {
+			if node >= 0 && node < len(downtimes) {
+				downtimes[node] = append(downtimes[node], interval{fault.Start, a.findRejoinTime(fault)})
+			}
 		}
 	}
-	a.quorumLosses = mergeIntervals(a.quorumLosses)
+	var changes []step
+	for _, downtime := range downtimes {
+		changes = appendPulses(changes, extendIntervals(downtime, electionTime), 1)
+	}
+	a.quorumLosses = findExcess(changes, float64((a.run.ReplicaCount-1)/2))
 	a.disruptions = mergeIntervals(append(a.disruptions, a.quorumLosses...))
 }
+
+// findRejoinTime returns when the nodes of fault can vote again. A voter that cannot prove that its disk is current
+// waits for the peers that are still down (R2).
+func (a *analysis) findRejoinTime(fault *history.Fault) units.Instant {
+	rejoinAt := fault.End
+	for _, other := range a.events {
+		if !hasIntactDisk(fault) && disablesNodes(other) && other.Start <= rejoinAt.Add(electionTime) {
+			rejoinAt = max(rejoinAt, other.End)
+		}
+	}
+	return rejoinAt
+}
+
+func hasIntactDisk(fault *history.Fault) bool { return fault.Disk == "" || fault.Disk == "intact" }
 
 // lacksQuorum reports whether no majority can have communicated at any time in window.
 func (a *analysis) lacksQuorum(window interval) bool {

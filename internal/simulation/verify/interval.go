@@ -2,16 +2,16 @@ package verify
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/tracking"
 )
 
 // endOfTime is later than every record, and leaves room to add a duration.
-const endOfTime = units.Instant(math.MaxInt64 / 2)
+const endOfTime = tracking.Never
 
 // interval is a closed time interval.
 type interval struct{ start, end units.Instant }
@@ -85,4 +85,23 @@ func accumulateSteps(changes []step) []step {
 		}
 	}
 	return sums
+}
+
+// appendPulses appends changes that add height during each interval of set.
+func appendPulses(changes []step, set intervalSet, height float64) []step {
+	for _, element := range set {
+		changes = append(changes, step{element.start, height}, step{element.end, -height})
+	}
+	return changes
+}
+
+// findExcess returns the times at which the running sum of changes, which it overwrites, is above limit.
+func findExcess(changes []step, limit float64) (excess intervalSet) {
+	sums := accumulateSteps(changes)
+	for index := 1; index < len(sums); index++ {
+		if sums[index-1].value > limit {
+			excess = append(excess, interval{sums[index-1].time, sums[index].time})
+		}
+	}
+	return mergeIntervals(excess)
 }

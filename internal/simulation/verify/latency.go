@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/tracking"
 )
 
 // samples holds one interval for each measurement, from the scheduled send time to completion.
 type samples []interval
 
-func (a *analysis) measureLatencies() {
-	var applies, reserveChanges, reads samples
+func (a *analysis) measureLatencies(fleet *tracking.Fleet) {
+	var deliveries, applies, reserveChanges, reads samples
 	var orders []request
 	for _, r := range a.requests {
 		switch {
@@ -26,12 +27,14 @@ func (a *analysis) measureLatencies() {
 	}
 	for _, s := range a.sites {
 		for _, r := range orders {
-			if s.isInScope(r.Order.Region) {
+			if s.isInScope(r.Order.Region) && r.Order.Start == 0 {
 				applies = a.appendApplySample(applies, r, s)
 			}
 		}
 	}
-	deliveries := a.measureDeliveries(orders)
+	for _, scope := range fleet.Scopes {
+		deliveries = append(deliveries, a.measureDeliveries(fleet, scope, orders)...)
+	}
 	for _, set := range []samples{deliveries, applies, reserveChanges, reads} {
 		slices.SortFunc(set, func(x, y interval) int { return cmp.Compare(x.end-x.start, y.end-y.start) })
 	}
@@ -42,13 +45,17 @@ func (a *analysis) measureLatencies() {
 	for _, event := range a.events {
 		a.report.Windows = append(a.report.Windows, Window{
 			Action: event.Action, StartS: a.getSeconds(event.Start), EndS: a.getSeconds(event.End),
-			Latencies: summarizeWindow(interval{event.Start, event.End.Add(recoveryTime)}.extendBack(schedulingSlack)),
+			Latencies: summarizeWindow(getReportWindow(event)),
 		})
 	}
 }
 
 // schedulingSlack lets a window include a request that was scheduled for the same instant as its event.
 const schedulingSlack = 50 * time.Millisecond
+
+func getReportWindow(event *history.Fault) interval {
+	return interval{event.Start, event.End.Add(recoveryTime)}.extendBack(schedulingSlack)
+}
 
 func (s *site) isInScope(region string) bool { return region == "" || region == s.Region }
 
@@ -79,6 +86,11 @@ func (s samples) summarize(window interval) Latency {
 			durations = append(durations, sample.end.Sub(sample.start))
 		}
 	}
+	return summarizeDurations(durations)
+}
+
+// summarizeDurations returns the nearest-rank percentiles of durations, which are sorted.
+func summarizeDurations(durations []time.Duration) Latency {
 	if len(durations) == 0 {
 		return Latency{}
 	}

@@ -321,6 +321,15 @@ func TestLoweringsAndRefusals(t *testing.T) {
 			s.requestReserve(outcome, reserve)
 		}
 	}
+	refuseAfterRestart := func(disk string) func(*scriptedFleet, *scriptedSite) {
+		return func(f *scriptedFleet, _ *scriptedSite) {
+			defer f.startFault(history.Fault{Action: history.KillReplica, Nodes: []int{0}})()
+			f.startFault(history.Fault{Action: history.KillReplica, Nodes: []int{1}, Disk: disk})()
+			f.advanceTo(20)
+			f.sendRequest(history.Refused, history.Request{Order: &history.Order{}})
+			f.advanceTick()
+		}
+	}
 	refuseAfterCut := func(seconds float64) func(*scriptedFleet, *scriptedSite) {
 		return func(f *scriptedFleet, s *scriptedSite) {
 			requestDuringCut(0, 7, history.Refused, 100*kWh)(f, s)
@@ -357,13 +366,8 @@ func TestLoweringsAndRefusals(t *testing.T) {
 			f.advanceTo(15)
 			f.setShares([]*scriptedSite{s}, initialShare-1)
 		}},
-		{"order refused without a quorum", "", func(f *scriptedFleet, _ *scriptedSite) {
-			defer f.startFault(history.Fault{Action: history.KillReplica, Nodes: []int{0}})()
-			f.startFault(history.Fault{Action: history.KillReplica, Nodes: []int{1}})()
-			f.advanceTo(20)
-			f.sendRequest(history.Refused, history.Request{Order: &history.Order{}})
-			f.advanceTick()
-		}},
+		{"order refused while an emptied voter waits for a dead one", "", refuseAfterRestart("empty")},
+		{"order refused after a voter restarted intact", "refusal: the order", refuseAfterRestart("intact")},
 		{"order refused long after one kill", "refusal: the order", func(f *scriptedFleet, _ *scriptedSite) {
 			defer f.startFault(history.Fault{Action: history.KillReplica, Nodes: []int{0}})()
 			f.advanceTo(20)
@@ -455,28 +459,6 @@ func TestNoDoubleCount(t *testing.T) {
 	})
 }
 
-// missOrder cuts off a site that charges at 250 kW, and orders 350 kW if it restarts, or else 600 kW.
-func missOrder(isRestarted bool, otherPower units.Watts) func(*scriptedFleet, *scriptedSite) {
-	return func(f *scriptedFleet, s *scriptedSite) {
-		s.commandBattery(-ratedPower, 25*time.Second)
-		f.advanceTo(2)
-		undoCut, order := f.cutSites(s), history.Order{Power: 600 * units.Kilowatt}
-		if f.advanceTo(3); isRestarted {
-			s.bootController()
-			s.commandBattery(0, 0)
-			order.Power -= ratedPower
-		}
-		f.placeOrder(order)
-		for f.now < getInstant(18) {
-			deliverPower(f.getNorth(), otherPower)
-			f.advanceTick()
-		}
-		f.placeOrder(history.Order{})
-		f.advanceTo(19)
-		undoCut()
-	}
-}
-
 func TestLiveness(t *testing.T) {
 	withholdRenewal := func(f *scriptedFleet, s *scriptedSite) {
 		s.cutCount++
@@ -491,13 +473,10 @@ func TestLiveness(t *testing.T) {
 			withholdRenewal(f, s)
 		}},
 		{"no lease at the end", "convergence: no live lease", func(_ *scriptedFleet, s *scriptedSite) { s.bootController() }},
-		{"feasible order never delivered", "delivery: not delivered", func(f *scriptedFleet, _ *scriptedSite) {
+		{"feasible order never delivered", offTarget, func(f *scriptedFleet, _ *scriptedSite) {
 			f.placeOrder(history.Order{Power: units.Megawatt})
 			f.advanceTo(15)
 		}},
-		{"order ignores a silent site's power", "delivery: not delivered", missOrder(false, 600*units.Kilowatt)},
-		{"order misses the power of a site that restarted unseen", "", missOrder(true, 600*units.Kilowatt)},
-		{"order misses more than that power", "delivery: not delivered", missOrder(true, 800*units.Kilowatt)},
 		{"order needs charge within the deadband", "", func(f *scriptedFleet, _ *scriptedSite) {
 			for _, s := range f.getNorth() {
 				s.injectCharge(initialFloor + 560)

@@ -20,10 +20,10 @@ const (
 
 	Allocation  Promise = "allocation"
 	Convergence Promise = "convergence"
-	Delivery    Promise = "delivery"
 	Event       Promise = "event"
 	Refusal     Promise = "refusal"
 	Renewal     Promise = "renewal"
+	Tracking    Promise = "tracking"
 )
 
 // Report is the content of report.json.
@@ -36,6 +36,7 @@ type Report struct {
 	Checked          map[Promise]int `json:"checked"`
 	SiteCount        int             `json:"site_count"`
 	SiteProcessCount int             `json:"site_process_count"`
+	Tracking         TrackingReport  `json:"tracking"`
 	Latencies
 	InfeasibleOrderCount int `json:"infeasible_order_count"`
 	// UndeliveredOrderCount counts the delivery samples that end with the order's duration or with the run.
@@ -102,11 +103,12 @@ type Latencies struct {
 	Read          Latency `json:"read_latency_ms"`
 }
 
-// Window holds the latencies of the requests scheduled from an event's start until 10 s after its end.
+// Window holds the tracking, and the latencies of the requests scheduled, from an event's start until 10 s after its end.
 type Window struct {
-	Action history.Action `json:"action"`
-	StartS float64        `json:"start_s"`
-	EndS   float64        `json:"end_s"`
+	Action   history.Action  `json:"action"`
+	StartS   float64         `json:"start_s"`
+	EndS     float64         `json:"end_s"`
+	Tracking TrackingFigures `json:"tracking"`
 	Latencies
 }
 

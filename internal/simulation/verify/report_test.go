@@ -54,11 +54,12 @@ func TestLatencies(t *testing.T) {
 		deliverPower(f.sites, -3*units.Megawatt)
 
 		// The fleet is rated at 15 MW, and at 9 MW while north is ordered to -1 MW.
-		f.advanceTo(20)
+		f.holdPower(20, -units.Megawatt, -2*units.Megawatt)
 		f.placeOrder(history.Order{Power: 16 * units.Megawatt})
 		f.placeOrder(history.Order{Region: "north", Power: -units.Megawatt})
 		deliverPower(f.getNorth(), -units.Megawatt)
 		f.placeOrder(history.Order{Power: 10 * units.Megawatt})
+		deliverPower(f.getOtherRegions(), 10*units.Megawatt)
 
 		s.requestReserve(history.Saved, 300*kWh).ScheduledAt -= units.Instant(time.Second)
 		s.readSite(history.Read{Shown: []history.ShownReading{{UnixMilli: 1}}})

@@ -10,11 +10,18 @@ var summaryTemplate = template.Must(template.New("summary").Parse(`
 {{.Name}} (seed {{.Seed}}): {{.SiteCount}} sites in {{.SiteProcessCount}} processes
 
 Latency (ms)       count       p50       p99       max
+settling       {{template "latency" .Tracking.Settling}}
+known changes  {{template "latency" .Tracking.KnownSettling}}
 delivery       {{template "latency" .Delivery}}
 apply          {{template "latency" .Apply}}
 reserve change {{template "latency" .ReserveChange}}
 read           {{template "latency" .Read}}
 
+{{with .Tracking -}}
+Tracking:  {{printf "off target for %.1f s, at most %.2f s at a time" .OffTargetS .LongestOffTargetS -}}
+           {{printf "; infeasible for %.1f s; %d excused intervals" .InfeasibleS (len .Excused)}}
+Error:     {{printf "%.4f of the target's energy; overshoot of at most %.3f MW" .ErrorEnergyFraction .WorstOvershootMW}}
+{{end -}}
 Orders:    {{.InfeasibleOrderCount}} infeasible, {{.UndeliveredOrderCount}} undelivered
 Changes:   {{.Requests.Saved}} saved, {{.Requests.Refused}} refused, {{.Requests.Unknown}} unknown
 Reserve:   {{printf "at least %.3f MWh enforced and %.3f MWh leased" .MinEnforcedReserveMWh .MinLeasedReserveMWh}}

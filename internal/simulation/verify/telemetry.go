@@ -49,7 +49,7 @@ func (s *site) isLossExcused(index int) bool {
 	}
 	isLastOfBoot := index+1 == len(s.readings) || s.readings[index+1].BootID != r.BootID
 	return slices.ContainsFunc(s.faults, func(fault *history.Fault) bool {
-		return fault.Action == history.KillSites && r.producedAt <= fault.UndoAt && (isLastOfBoot || fault.Disk != "" && fault.Disk != "intact")
+		return fault.Action == history.KillSites && r.producedAt <= fault.UndoAt && (isLastOfBoot || !hasIntactDisk(fault))
 	})
 }
 

@@ -1,0 +1,138 @@
+package tracking
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Site is one battery with its controller.
+type Site struct {
+	Region   string
+	GetState func(units.Instant) SiteState
+}
+
+// SiteState is the truth about a site at one time.
+type SiteState struct {
+	Power units.Watts
+	// Range is the power that the battery's rating, its meter limits and the floors that it has reached permit.
+	Range    PowerRange
+	IsLeased bool
+	// MustCharge is true while the site recharges to a floor that the center did not raise above its charge.
+	MustCharge bool
+	// IsStopped is true while the controller is killed or paused.
+	IsStopped bool
+	// SilentSince is the time since which the run's faults have kept new setpoints from the site, or else zero.
+	SilentSince units.Instant
+	// HasHiddenStop is true if the controller stopped in this silence, the center has no evidence of that, and the
+	// lease that the site then held has not ended.
+	HasHiddenStop bool
+	// Doubt bounds the site's power less the power that the center must assume, if the silence began while a step was
+	// being confirmed.
+	Doubt PowerRange
+}
+
+// limits bounds the power of a set of sites at one time. Each range adds a restriction to the one before.
+type limits struct {
+	// feasible holds sites without a lease at their power.
+	feasible PowerRange
+	// permitted also holds the sites that must charge.
+	permitted PowerRange
+	// reachable also holds the silent sites.
+	reachable PowerRange
+	// silentError and stopError bound the errors that silent sites and hidden stops add to the reachable power.
+	silentError, stopError PowerRange
+	// uncontrolledFall is how far power can have just fallen at sites that do not follow the center.
+	uncontrolledFall units.Watts
+	hasLapsedLease   bool
+}
+
+func (l *limits) add(other limits) {
+	l.feasible = l.feasible.add(other.feasible)
+	l.permitted = l.permitted.add(other.permitted)
+	l.reachable = l.reachable.add(other.reachable)
+	l.silentError = l.silentError.add(other.silentError)
+	l.stopError = l.stopError.add(other.stopError)
+	l.uncontrolledFall += other.uncontrolledFall
+	l.hasLapsedLease = l.hasLapsedLease || other.hasLapsedLease
+}
+
+// ComputeFeasiblePower returns the power nearest to target that the leased batteries of scope can deliver at t.
+func (f *Fleet) ComputeFeasiblePower(scope *Scope, t units.Instant, target units.Watts) units.Watts {
+	return f.computeLimits(scope, t).feasible.clamp(target)
+}
+
+// computeLimits sums the limits of the scope's sites. In the fleet, a region with a target is held at that target.
+func (f *Fleet) computeLimits(scope *Scope, t units.Instant) (total limits) {
+	newest := scope.findTarget(t)
+	heldRegions := map[string]bool{}
+	for _, region := range f.Scopes {
+		if scope.Region != "" || region == scope {
+			continue
+		}
+		target := region.findTarget(t)
+		newest.AnnouncedAt, newest.Start = max(newest.AnnouncedAt, target.AnnouncedAt), max(newest.Start, target.Start)
+		if target.Kind == Active {
+			regional := f.computeLimits(region, t)
+			for _, bound := range []*PowerRange{&regional.feasible, &regional.permitted, &regional.reachable} {
+				*bound = newPoint(bound.clamp(target.Power))
+			}
+			total.add(regional)
+			heldRegions[region.Region] = true
+		}
+	}
+	for _, site := range f.Sites {
+		if site.Region == scope.Region || scope.Region == "" && !heldRegions[site.Region] {
+			total.add(site.computeLimits(t, newest))
+		}
+	}
+	return total
+}
+
+// transitionTime bounds how long before or after its start a change known in advance is under way.
+const transitionTime = time.Second
+
+func (s Site) computeLimits(t units.Instant, target Target) limits {
+	state := s.GetState(t)
+	actual := newPoint(state.Power)
+	l := limits{feasible: actual, permitted: actual}
+	if state.IsLeased {
+		l.feasible = state.Range.include(state.Power)
+	}
+	if !state.MustCharge {
+		l.permitted = l.feasible
+	}
+	l.reachable = l.permitted
+	if state.SilentSince != 0 || state.Power >= l.permitted.High {
+		l.uncontrolledFall = max(0, max(0, s.GetState(t.Add(-MaxOffTarget)).Power)-state.Power)
+	}
+	if state.SilentSince == 0 {
+		return l
+	}
+
+	// assigned is what the site's lease may ask of it now.
+	before := s.GetState(state.SilentSince - 1)
+	assigned := newPoint(before.Power)
+	isNew := target.AnnouncedAt > state.SilentSince.Add(-MaxOffTarget)
+	isInTimetable := target.isKnownInAdvance() && target.Start > state.SilentSince.Add(-transitionTime)
+	if isInTimetable {
+		assigned = before.Range.include(before.Power)
+	}
+	switch {
+	case isNew || state.IsStopped && !isInTimetable:
+		l.reachable = actual
+	case isInTimetable:
+		if state.IsStopped {
+			l.reachable = actual
+		}
+		l.silentError = PowerRange{min(0, l.reachable.High-assigned.High), max(0, l.reachable.Low-assigned.Low)}
+	default:
+		l.reachable = newPoint(l.permitted.clamp(before.Power))
+	}
+	l.silentError = l.silentError.add(state.Doubt)
+	l.hasLapsedLease = !isNew && !state.IsLeased
+	if state.HasHiddenStop {
+		l.stopError = PowerRange{state.Power - assigned.High, state.Power - assigned.Low}.include(0)
+	}
+	return l
+}

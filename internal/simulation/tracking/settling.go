@@ -1,0 +1,88 @@
+package tracking
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// settling is the settling time of one feasible change of target.
+type settling struct {
+	target   Target
+	duration time.Duration
+}
+
+// boundary is an event, or a change of target in any scope.
+type boundary struct {
+	time             units.Instant
+	isKnownInAdvance bool
+}
+
+func (f *Fleet) listBoundaries() []boundary {
+	boundaries := []boundary{{time: f.End}}
+	for _, t := range f.Events {
+		boundaries = append(boundaries, boundary{time: t})
+	}
+	for _, scope := range f.Scopes {
+		for _, target := range scope.Targets {
+			boundaries = append(boundaries, boundary{target.Start, target.isKnownInAdvance()})
+		}
+	}
+	slices.SortFunc(boundaries, func(x, y boundary) int { return cmp.Compare(x.time, y.time) })
+	return boundaries
+}
+
+// findLastGroup returns the interval of the last group that starts before t, or the zero value.
+func findLastGroup(groups []spanGroup, t units.Instant) Interval {
+	count := sort.Search(len(groups), func(index int) bool { return groups[index][0].Start >= t })
+	if count == 0 {
+		return Interval{}
+	}
+	return groups[count-1].getInterval()
+}
+
+// findDeparture returns the time at which power left its target for b. That precedes b if sites began a change known in
+// advance early.
+func (b boundary) findDeparture(offTarget []spanGroup) units.Instant {
+	if last := findLastGroup(offTarget, b.time); b.isKnownInAdvance && last.End >= b.time &&
+		b.time.Sub(last.Start) < transitionTime {
+		return last.Start
+	}
+	return b.time
+}
+
+// findSettlingTime returns the time in p from which power stays on target until a boundary, or Never.
+func (p *period) findSettlingTime(offTarget []spanGroup, boundaries []boundary) units.Instant {
+	first := sort.Search(len(boundaries), func(index int) bool { return boundaries[index].time > p.Start })
+	for _, next := range boundaries[first:] {
+		if next.time > p.End {
+			break
+		}
+		end := next.findDeparture(offTarget)
+		if settledAt := max(findLastGroup(offTarget, end).End, p.Start); settledAt < end {
+			return settledAt
+		}
+	}
+	return Never
+}
+
+// measureSettling visits the periods newest first, because an unsettled change runs on until its successor is met.
+func (f *Fleet) measureSettling(scope *Scope, periods []period, offTarget []spanGroup) (settlings []settling) {
+	boundaries := f.listBoundaries()
+	var settledAt units.Instant
+	for index, p := range slices.Backward(periods) {
+		if index+1 == len(periods) || periods[index+1].Start > p.End {
+			settledAt = p.End
+		}
+		settledAt = min(settledAt, p.findSettlingTime(offTarget, boundaries))
+		shortfall := f.ComputeFeasiblePower(scope, p.Start, p.target.Power) - p.target.Power
+		if shortfall.Abs() <= scope.getTolerance(p.target.Power) {
+			departure := boundary{p.Start, p.target.isKnownInAdvance()}.findDeparture(offTarget)
+			settlings = append(settlings, settling{p.target, max(settledAt.Sub(p.Start), p.Start.Sub(departure))})
+		}
+	}
+	return settlings
+}

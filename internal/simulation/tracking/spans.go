@@ -1,0 +1,159 @@
+package tracking
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// limitsInterval is the longest time off target that one evaluation of the limits covers. Power itself is exact.
+	limitsInterval = 100 * time.Millisecond
+	// maxSpanDuration is the longest span on target. A window takes a proportional part of a span's error.
+	maxSpanDuration = time.Second
+)
+
+// period is the time for which one target applies.
+type period struct {
+	Interval
+	target Target
+}
+
+// span is a part of a period in which the power stays on target, off target, or importing against the target.
+type span struct {
+	Interval
+	period             *period
+	isOff, isImporting bool
+	// power is the power at Start.
+	power, overshoot units.Watts
+	errorWattSeconds float64
+	isInfeasible     bool
+	// excuse is the reason for which being off target is no violation, and importExcuse that for importing.
+	excuse, importExcuse Reason
+}
+
+// spanGroup is a sequence of adjacent spans.
+type spanGroup []span
+
+func (g spanGroup) getInterval() Interval { return Interval{g[0].Start, g[len(g)-1].End} }
+
+// groupSpans returns the longest sequences of adjacent spans that isIncluded accepts.
+func groupSpans(spans []span, isIncluded func(*span) bool) (groups []spanGroup) {
+	for index := range spans {
+		switch last := len(groups) - 1; {
+		case !isIncluded(&spans[index]):
+		case last >= 0 && groups[last].getInterval().End == spans[index].Start:
+			groups[last] = spans[index-len(groups[last]) : index+1]
+		default:
+			groups = append(groups, spans[index:index+1])
+		}
+	}
+	return groups
+}
+
+// listPeriods returns the periods of the scope's targets, and of the endings that can be judged.
+func (f *Fleet) listPeriods(scope *Scope) (periods []period) {
+	for index, target := range scope.Targets {
+		next := period{Interval{target.Start, f.End}, target}
+		if index+1 < len(scope.Targets) {
+			next.End = min(f.End, scope.Targets[index+1].Start)
+		}
+		switch {
+		case next.End <= next.Start:
+		case target.Kind == Active:
+			periods = append(periods, next)
+		case index > 0 && scope.Targets[index-1].Kind == Active && target.isKnownInAdvance():
+			next.End = min(next.End, f.findOtherClaim(scope, next.Start))
+			if next.End > next.Start {
+				next.target.Kind = ending
+				next.End = scope.findStop(next.Interval, scope.Targets[index-1].Power)
+				periods = append(periods, next)
+			}
+		}
+	}
+	return periods
+}
+
+// findOtherClaim returns the first time from t at which a plan or another scope's target applies to sites of scope.
+func (f *Fleet) findOtherClaim(scope *Scope, t units.Instant) units.Instant {
+	if f.HasPlans {
+		return t
+	}
+	first := Never
+	for _, other := range f.Scopes {
+		if (other.Region == "") == (scope.Region == "") {
+			continue
+		}
+		if other.findTarget(t).Kind == Active {
+			return t
+		}
+		if index := slices.IndexFunc(other.Targets, func(next Target) bool { return next.Start > t }); index >= 0 {
+			first = min(first, other.Targets[index].Start)
+		}
+	}
+	return first
+}
+
+// findStop returns the first time in window at which no power is left in the direction of ended, or else its end.
+func (s *Scope) findStop(window Interval, ended units.Watts) units.Instant {
+	for part, power := range s.IteratePower(window) {
+		if newPoint(0).include(ended).clamp(power).Abs() <= s.getTolerance(ended) {
+			return part.Start
+		}
+	}
+	return window.End
+}
+
+func (f *Fleet) measureSpans(scope *Scope, periods []period) (spans []span) {
+	// expected covers zero, the last target that was met, and every target since.
+	var expected PowerRange
+	for index := range periods {
+		p, firstIndex := &periods[index], len(spans)
+		tolerance := scope.getTolerance(p.target.Power)
+		for part, power := range scope.IteratePower(p.Interval) {
+			switch last := len(spans) - 1; {
+			case last >= firstIndex:
+			case last < 0 || spans[last].End < p.Start:
+				expected = newPoint(0).include(power)
+			case !spans[last].isOff:
+				expected = newPoint(0).include(spans[last].period.target.Power)
+			}
+			expected = expected.include(p.target.Power)
+			spans = appendSpans(spans, span{
+				Interval: part, period: p, power: power, overshoot: expected.getDistance(power),
+				isOff:       (power - p.target.Power).Abs() > tolerance,
+				isImporting: p.target.Power > 0 && power < -scope.getTolerance(0),
+			})
+		}
+	}
+	for index := range spans {
+		if spans[index].isOff {
+			f.classifySpan(scope, &spans[index])
+		}
+	}
+	return spans
+}
+
+// appendSpans adds next, a time of constant power, to the last span as far as possible, and to new spans after that.
+func appendSpans(spans []span, next span) []span {
+	maxDuration := maxSpanDuration
+	if next.isOff {
+		maxDuration = limitsInterval
+	}
+	canExtend := func(last *span) bool {
+		return last.period == next.period && last.isOff == next.isOff && last.isImporting == next.isImporting &&
+			last.getDuration() < maxDuration
+	}
+	for next.Start < next.End {
+		if len(spans) == 0 || !canExtend(&spans[len(spans)-1]) {
+			spans = append(spans, next)
+		}
+		last := &spans[len(spans)-1]
+		last.End = min(next.End, last.Start.Add(maxDuration))
+		last.overshoot = max(last.overshoot, next.overshoot)
+		last.errorWattSeconds += float64((next.power - next.period.target.Power).Abs()) * last.End.Sub(next.Start).Seconds()
+		next.Start = last.End
+	}
+	return spans
+}

@@ -1,0 +1,160 @@
+// Package tracking compares the batteries' true power with the targets of a fleet and of its regions. It performs no
+// I/O and imports no dispatch logic. The history checker and the deterministic simulation both use it.
+// docs/history.md defines its figures, violations and excuses.
+package tracking
+
+import (
+	"iter"
+	"math"
+	"sort"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// MaxOffTarget is the longest time for which power may be off a feasible target without an excuse.
+	MaxOffTarget = 3 * time.Second
+	// Never is later than every time of a run, and leaves room to add a duration.
+	Never = units.Instant(math.MaxInt64 / 2)
+
+	// The tolerance is targetTolerance of the target, and at least ratedTolerance of the scope's rated power.
+	targetTolerance = 0.01
+	ratedTolerance  = 0.0005
+)
+
+// Fleet is the record of one run.
+type Fleet struct {
+	// End is the end of the evaluated time.
+	End units.Instant
+	// Scopes has one element for the fleet, if it ever has a target, and one for each region that does.
+	Scopes []*Scope
+	Sites  []Site
+	// Events are the times at which the run applied or undid an action. Settling is judged up to the next one.
+	Events []units.Instant
+	// ResponseTime is the time that the run's network needs to carry a new target to the batteries.
+	ResponseTime time.Duration
+	// HasPlans is true if sites may have a power of their own while no target applies to them.
+	HasPlans bool
+	// LacksQuorum reports whether the run's faults prevent a quorum at a time.
+	LacksQuorum func(units.Instant) bool
+	// LacksReserve reports whether the commitment can be restored only by charging at a time.
+	LacksReserve func(units.Instant) bool
+}
+
+// Scope is the fleet or one region.
+type Scope struct {
+	// Region is empty for the fleet.
+	Region     string
+	RatedPower units.Watts
+	// Power is the summed true power of the scope's batteries, by time. It is zero before the first step.
+	Power []Step
+	// Targets is the timeline of targets, by Start. Each lasts until the next. See ResolveOrders.
+	Targets []Target
+}
+
+// Step is the power from Time until the next step.
+type Step struct {
+	Time  units.Instant
+	Power units.Watts
+}
+
+// TargetKind says what a Target requires.
+type TargetKind uint8
+
+// Values of TargetKind.
+const (
+	// NoTarget requires nothing.
+	NoTarget TargetKind = iota
+	// Active requires Target.Power.
+	Active
+	// ending requires that the power of the previous target stops.
+	ending
+)
+
+// Target is one element of a scope's timeline.
+type Target struct {
+	Kind  TargetKind
+	Power units.Watts
+	// AnnouncedAt is the scheduled send time of the request. It precedes Start for a change known in advance.
+	AnnouncedAt, Start units.Instant
+}
+
+func (t Target) isKnownInAdvance() bool { return t.AnnouncedAt < t.Start }
+
+// Interval is the time from Start to End.
+type Interval struct{ Start, End units.Instant }
+
+func (i Interval) getDuration() time.Duration { return i.End.Sub(i.Start) }
+
+func (i Interval) getOverlap(other Interval) time.Duration {
+	return max(0, min(i.End, other.End).Sub(max(i.Start, other.Start)))
+}
+
+// PowerRange is a closed interval of power.
+type PowerRange struct{ Low, High units.Watts }
+
+func newPoint(power units.Watts) PowerRange { return PowerRange{power, power} }
+
+func (p PowerRange) clamp(power units.Watts) units.Watts { return min(max(power, p.Low), p.High) }
+
+func (p PowerRange) getDistance(power units.Watts) units.Watts { return (power - p.clamp(power)).Abs() }
+
+func (p PowerRange) add(other PowerRange) PowerRange {
+	return PowerRange{p.Low + other.Low, p.High + other.High}
+}
+
+func (p PowerRange) include(power units.Watts) PowerRange {
+	return PowerRange{min(p.Low, power), max(p.High, power)}
+}
+
+func (s *Scope) getTolerance(target units.Watts) units.Watts {
+	return units.Watts(max(targetTolerance*float64(target.Abs()), ratedTolerance*float64(s.RatedPower)))
+}
+
+// IteratePower returns the parts of window in which the power is constant, with that power.
+func (s *Scope) IteratePower(window Interval) iter.Seq2[Interval, units.Watts] {
+	return func(yield func(Interval, units.Watts) bool) {
+		next := sort.Search(len(s.Power), func(index int) bool { return s.Power[index].Time > window.Start })
+		for start := window.Start; start < window.End; next++ {
+			end, power := window.End, units.Watts(0)
+			if next > 0 {
+				power = s.Power[next-1].Power
+			}
+			if next < len(s.Power) {
+				end = min(end, s.Power[next].Time)
+			}
+			if end > start && !yield(Interval{start, end}, power) {
+				return
+			}
+			start = end
+		}
+	}
+}
+
+func (s *Scope) findTarget(t units.Instant) Target {
+	count := sort.Search(len(s.Targets), func(index int) bool { return s.Targets[index].Start > t })
+	if count == 0 {
+		return Target{}
+	}
+	return s.Targets[count-1]
+}
+
+// Evaluate judges every scope.
+func (f *Fleet) Evaluate() *Result {
+	result := &Result{}
+	for _, scope := range f.Scopes {
+		periods := f.listPeriods(scope)
+		spans := f.measureSpans(scope, periods)
+		offTarget := groupSpans(spans, func(s *span) bool { return s.isOff })
+		result.CheckedCount += len(periods)
+		result.spans = append(result.spans, spans...)
+		result.offTarget = append(result.offTarget, offTarget...)
+		result.settlings = append(result.settlings, f.measureSettling(scope, periods, offTarget)...)
+		for _, excursion := range listExcursions(spans) {
+			f.judgeExcursion(scope, excursion, result)
+		}
+	}
+	result.Excuses = mergeExcuses(result.Excuses)
+	return result
+}

@@ -1,0 +1,113 @@
+package verify
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/tracking"
+)
+
+const (
+	// commandHorizon is the time for which a site must be able to sustain a power to offer it (S2):
+	// the command timeout of 4 s, and an allowance for losses.
+	commandHorizon = 4500 * time.Millisecond
+	// guardFraction, of capacity, is the band above its floor that a site cannot discharge (S2).
+	guardFraction = 1.0 / 2000
+	// deadbandFraction, of capacity, is the charge above that band within which a site raises no discharge.
+	deadbandFraction = guardFraction / 8
+	// deliverableFraction is the least part of a battery's charge that reaches the grid (E8).
+	deliverableFraction = 0.92
+)
+
+// capability says what one site could have delivered at any time.
+type capability struct {
+	*site
+	// reachedShares holds, for each state, the newest share that the charge had covered by its start.
+	reachedShares []units.WattHours
+	// silences are the times at which the run's faults keep new setpoints from the site.
+	silences intervalSet
+	// hiddenStops last from a stop that leaves no evidence until contact returns or the lease ends.
+	hiddenStops intervalSet
+}
+
+func (a *analysis) newCapability(s *site) *capability {
+	c := &capability{site: s, silences: mergeIntervals(slices.Concat(s.possibleOutages, a.quorumLosses))}
+	var reached units.WattHours
+	for index := range s.states {
+		current := &s.states[index]
+		updateReached := func(t units.Instant) {
+			if current.Share < reached || s.getCharge(t) >= current.getTotalFloor() {
+				reached = current.Share
+			}
+		}
+		updateReached(current.start)
+		c.reachedShares = append(c.reachedShares, reached)
+		updateReached(s.getStateEnd(index))
+	}
+	for _, fault := range s.faults {
+		// A kill closes the site's connection, which is evidence if it can reach a quorum. A pause looks like a cut.
+		onset := interval{fault.Start, fault.AppliedAt}
+		isEvident := fault.Action == history.KillSites && !s.isDisturbed(onset, fault) && !a.quorumLosses.overlaps(onset)
+		if silence, _ := c.silences.findOverlap(onset); stopsSites(fault) && !isEvident {
+			end := min(silence.end, s.findState(fault.AppliedAt).getDeadline())
+			c.hiddenStops = append(c.hiddenStops, interval{fault.Start, max(fault.Start, end)})
+		}
+	}
+	c.hiddenStops = mergeIntervals(c.hiddenStops)
+	return c
+}
+
+func (s *site) getCharge(t units.Instant) float64 { return s.battery.findSegment(t).getCharge(t) }
+
+func (c *capability) getState(t units.Instant) tracking.SiteState {
+	part, stateIndex, now := c.battery.findSegment(t), c.findStateIndex(t), interval{t, t}
+	result := tracking.SiteState{
+		Power: part.power, IsLeased: c.leases.overlaps(now),
+		IsStopped: c.stops.overlaps(now), HasHiddenStop: c.hiddenStops.overlaps(now),
+	}
+	if silence, isSilent := c.silences.findOverlap(now); isSilent {
+		result.SilentSince = max(silence.start, 1)
+	}
+	if part.isFailed {
+		return result
+	}
+	current, charge, capacity := c.states[stateIndex], part.getCharge(t), float64(c.Capacity)
+	if charge < current.getTotalFloor() {
+		current.Share = c.reachedShares[stateIndex]
+	}
+	getSustainedPower := func(energyWh float64) units.Watts {
+		if energyWh <= deadbandFraction*capacity {
+			return 0
+		}
+		return min(c.RatedPower, units.Watts(energyWh/commandHorizon.Hours()))
+	}
+	headroom := charge - current.getTotalFloor() - guardFraction*capacity
+	result.MustCharge = headroom < 0 && part.power < 0
+	result.Range = tracking.PowerRange{Low: -getSustainedPower(capacity - charge), High: getSustainedPower(headroom)}
+	if current.HasImportLimit {
+		result.Range.Low = min(max(result.Range.Low, c.findHighestLoad(t)-current.ImportLimit), result.Range.High)
+	}
+	return result
+}
+
+// lacksReserve reports whether all charge above the bases, at the sites that hold a lease or could get one, is less
+// than the commitment. After an outage of the center, sites first have one lease period to return (D1).
+func (a *analysis) lacksReserve(t units.Instant) bool {
+	now := interval{t, t}
+	var availableWh float64
+	hasAbsentSite := false
+	for _, s := range a.sites {
+		if !s.leases.overlaps(now) && s.possibleOutages.overlaps(now) {
+			hasAbsentSite = true
+		} else if current := s.findState(t); !s.battery.findSegment(t).isFailed {
+			availableWh += max(0, s.getCharge(t)-current.getShareOffset(current.getBase()))
+		}
+	}
+	if hasAbsentSite && a.quorumLosses.overlaps(now.extendBack(leaseDuration-electionTime)) {
+		return false
+	}
+	_, commitment := a.commitment.getRange(now, nil)
+	return deliverableFraction*availableWh < float64(commitment)
+}
