@@ -19,6 +19,10 @@ const rateFlagUsage = "`label` or name of the rate, if the tariff file has sever
 func AddLoadFlags(flags *pflag.FlagSet, options *series.LoadOptions) {
 	addSeriesFlags(flags, "load", &options.Options)
 	addLocationFlag(flags, &options.Location, "time-zone", "the site's time `zone`, such as America/Chicago; by default the load file's own clock")
+	flags.StringVar(&options.Unit, "load-unit", "", "`unit` of the load: kW, kWh, W, Wh, MW or MWh; by default the file's")
+	flags.StringVar(&options.ExportColumn, "export-column", "", "`name` of a column to subtract from --load-column")
+	flags.StringVar((*string)(&options.ValueKind), "load-values", "",
+		"`kind` of energy values: interval, or cumulative for meter readings; by default what the file states")
 	flags.IntVar(&options.Year, "year", 0, "calendar year; required if the load file states none")
 	flags.Float64Var(&options.AnnualKWh, "annual-kwh", 0, "scale the load to this total energy")
 }
@@ -27,12 +31,16 @@ func AddLoadFlags(flags *pflag.FlagSet, options *series.LoadOptions) {
 func AddPriceFlags(flags *pflag.FlagSet, options *series.Options) {
 	addSeriesFlags(flags, "price", options)
 	addLocationFlag(flags, &options.Location, "price-time-zone", "time `zone` of the price file; by default that of the market whose columns it has")
+	flags.StringVar(&options.Unit, "price-unit", "", "`unit` of the prices: MWh, kWh or cents/kWh; by default the file's")
 	flags.StringVar(&options.Zone, "zone", "", "pricing zone or node, if the price file has several")
 	flags.StringVar(&options.ZoneColumn, "zone-column", "", "`name` of the column with the zone; detected by default")
 }
 
 func addSeriesFlags(flags *pflag.FlagSet, kind string, options *series.Options) {
-	flags.StringVar(&options.ValueColumn, kind+"-column", "", "`name` of the column with the "+kind+"; detected by default")
+	flags.StringVar(&options.ValueColumn, kind+"-column", "",
+		"`name` or number of the column with the "+kind+"; detected by default")
+	flags.StringVar(&options.DecimalSeparator, kind+"-decimal-separator", "",
+		"point or comma, for numbers such as 1.250; detected by default")
 	flags.StringVar(&options.TimeColumn, kind+"-time-column", "", "`name` of the "+kind+" file's timestamp column; detected by default")
 	flags.StringVar((*string)(&options.DateOrder), kind+"-date-order", "", "mdy or dmy, for dates such as 01/02/2024; detected by default")
 	flags.BoolVar(&options.IsEnding, kind+"-interval-ending", false, "the "+kind+" file's timestamps mark the ends of intervals")

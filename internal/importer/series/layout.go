@@ -1,9 +1,9 @@
 package series
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,13 +14,15 @@ import (
 
 // Options override what the readers infer from a file. Every field is optional.
 type Options struct {
-	Location    *time.Location // Time zone of the result, and of timestamps that state none.
-	TimeColumn  string
-	ValueColumn string
-	ZoneColumn  string
-	Zone        string // The pricing zone, node or meter to read from a file that has several.
-	DateOrder   DateOrder
-	IsEnding    bool // Timestamps mark the end of their interval.
+	Location         *time.Location // Time zone of the result, and of timestamps that state none.
+	TimeColumn       string
+	ValueColumn      string
+	ZoneColumn       string
+	Zone             string // The pricing zone, node or meter to read from a file that has several.
+	DateOrder        DateOrder
+	IsEnding         bool   // Timestamps mark the end of their interval.
+	Unit             string // The unit of the values, such as kWh or cents/kWh.
+	DecimalSeparator string // "point" or "comma".
 }
 
 // layout holds the column indexes of a table, -1 where absent.
@@ -31,12 +33,13 @@ type layout struct {
 	endClock  int // The time of day at which the interval ends, beside clock.
 	quarter   int // The quarter of the hour, from 1.
 	marker    int // A time zone abbreviation, or Y in the second occurrence of a repeated hour.
-	value     int
-	export    int // Subtracted from value.
 	isEnding  bool
 	isUTC     bool
 	unitRow   table.Row
-	titleUnit string
+	isHourly  bool
+	captions  []table.Row // The rows above the header and below the data.
+	cellUnits map[cellPosition]string
+	fileKind  string    // "load" or "price", as in the names of flags.
 	dateOrder DateOrder // The market's convention, which applies where the dates allow both orders.
 }
 
@@ -44,9 +47,12 @@ type layout struct {
 const maxTitleRowCount = 50
 
 var (
-	unitNames     = []string{"unit", "units", "uom", "usage unit", "unit of measure"}
-	clockPattern  = regexp.MustCompile(`(?i)^\d\d?:\d\d(:\d\d)? *([AP]M)?$`)
-	endingPattern = regexp.MustCompile(`ending|^end|end(time|date|utc|gmt|local|$)|^he$|^settlementdate$`)
+	unitNames    = []string{"unit", "units", "uom", "usage unit", "unit of measure"}
+	clockPattern = regexp.MustCompile(`(?i)^\d\d?:\d\d(:\d\d)? *([AP]M)?( *(-|–|to) *\d\d?:\d\d.*)?$`)
+	// rangePattern matches a start and an end, and has a group for each. The group of an end without a date is empty.
+	rangePattern      = regexp.MustCompile(`(?i)^(.*?)(?: (?:-|–|to) (?:\d\d?:\d\d(?::\d\d)? *(?:[AP]M)?|(.+)))$`)
+	clockRangePattern = regexp.MustCompile(`^(\d\d?:\d\d)[-–]\d\d?:\d\d$`)
+	endingPattern     = regexp.MustCompile(`ending|^end|end(time|date|utc|gmt|local|$)|^(he|settlementdate|to|bis|fin)$`)
 )
 
 // findColumns returns the columns whose normalized name matches the first of patterns that has a match.
@@ -71,12 +77,38 @@ func findColumn(header table.Row, patterns ...string) int {
 	return append(findColumns(header, patterns...), -1)[0]
 }
 
-func requireColumn(header table.Row, name string) (int, error) {
-	column := header.FindColumn(name)
-	if column < 0 {
-		return 0, fmt.Errorf("no column is named %q; the header is %s", name, listNames(header.Cells))
+// requireColumn returns the only column called name, or else the column whose number, from 1, is name.
+func requireColumn(data table.Table, name string) (int, error) {
+	matches := findColumns(data.Header, "^"+table.NormalizeName(name)+"$")
+	matches = prefer(matches, func(column int) bool { return data.Header.Cells[column] == name })
+	switch number := parseInteger(name); {
+	case len(matches) == 1:
+		return matches[0], nil
+	case len(matches) > 1:
+		return 0, fmt.Errorf("columns %d and %d are both named %q; give the number of one", matches[0]+1, matches[1]+1, name)
+	case number >= 1 && number <= countColumns(data):
+		return number - 1, nil
+	default:
+		return 0, fmt.Errorf("no column is named %q; the header is %s", name, listNames(data.Header.Cells))
 	}
-	return column, nil
+}
+
+func countColumns(data table.Table) int { return max(len(data.Header.Cells), len(data.Rows[0].Cells)) }
+
+// cutRange splits a cell such as "START to END". end is empty unless it has a date.
+func cutRange(cell string) (start, end string) {
+	if strings.Contains(cell, " - ") || strings.ContainsAny(cell, "–oO") {
+		if match := rangePattern.FindStringSubmatch(cell); match != nil {
+			if !strings.Contains(match[1], ":") && match[2] == "" {
+				return strings.Replace(cell, " - ", " ", 1), "" // A date and its time of day.
+			}
+			return match[1], match[2]
+		}
+	}
+	if match := clockRangePattern.FindStringSubmatch(cell); match != nil {
+		return match[1], ""
+	}
+	return cell, ""
 }
 
 func listNames(names []string) string {
@@ -91,40 +123,32 @@ func listNames(names []string) string {
 func isTimestamp(cell string) bool { return !table.IsNumber(cell) && canParseTimestamp(cell) }
 
 func canParseTimestamp(cell string) bool {
-	start, _, _ := strings.Cut(cell, " - ")
+	start, _ := cutRange(cell)
 	return slices.ContainsFunc([]DateOrder{MonthFirst, DayFirst}, func(order DateOrder) bool {
 		_, err := parseTimestamp(start, order, 2000)
 		return err == nil
 	})
 }
 
-// readTable returns a table with at least one row, and its time columns.
-func readTable(input io.Reader, options Options) (table.Table, layout, error) {
-	data, err := table.Read(input, nil)
+// findLayout reduces data to its header and at least one data row, and returns its time columns.
+func findLayout(data *table.Table, options Options, fileKind string) (layout, error) {
+	if err := unpivotDays(data, options.Zone); err != nil {
+		return layout{}, err
+	}
+	cellUnits := cutCellUnits(data.Rows)
+	edgeCount := min(len(data.Rows), maxTitleRowCount)
+	edgeRows := slices.Concat(data.Rows[:edgeCount], data.Rows[len(data.Rows)-edgeCount:])
+	unitRow, err := splitHeader(data)
 	if err != nil {
-		return data, layout{}, err
+		return layout{}, err
 	}
-	if err := unpivotDays(&data, options.Zone); err != nil {
-		return data, layout{}, err
-	}
-	titleUnit := findTitleUnit(data.Rows)
-	unitRow, err := splitHeader(&data)
-	if err != nil {
-		return data, layout{}, err
-	}
-	columns, err := findTimeColumns(data, options)
-	columns.unitRow, columns.titleUnit = unitRow, titleUnit
-	return data, columns, err
-}
-
-// findTitleUnit returns the unit that a title row such as "UOM,kWh" states, or "".
-func findTitleUnit(rows []table.Row) string {
-	for _, row := range rows[:min(len(rows), maxTitleRowCount)] {
-		if row.FindColumn(unitNames...) == 0 && row.GetCell(2) == "" {
-			return row.GetCell(1)
-		}
-	}
-	return ""
+	columns, err := findTimeColumns(*data, options)
+	columns.unitRow, columns.cellUnits, columns.fileKind = unitRow, cellUnits, fileKind
+	firstLine, lastLine := cmp.Or(data.Header.Line, data.Rows[0].Line), data.Rows[len(data.Rows)-1].Line
+	columns.captions = slices.DeleteFunc(edgeRows, func(row table.Row) bool {
+		return row.Line >= firstLine && row.Line <= lastLine
+	})
+	return columns, err
 }
 
 // splitHeader finds the first data row, and makes the widest row above it the header. Of equally wide
@@ -173,12 +197,12 @@ func isFooter(row table.Row) bool {
 		(!slices.ContainsFunc(row.Cells, table.IsNumber) || findColumn(row, `total|^sum$|^average$`) >= 0)
 }
 
-// findTimeColumns fills every field but value. It prefers start to end timestamps, and UTC to local ones.
+// findTimeColumns prefers start to end timestamps, and UTC to local ones.
 func findTimeColumns(data table.Table, options Options) (layout, error) {
 	header, first := data.Header, data.Rows[0]
 	isEnding := func(column int) bool { return endingPattern.MatchString(table.NormalizeName(header.GetCell(column))) }
 	utcColumns, startColumns := findColumns(header, `(utc|gmt)($|\D)`), findColumns(header, `start|begin`)
-	columns := layout{time: -1, end: -1, clock: -1, quarter: -1, export: -1, endClock: -1}
+	columns := layout{time: -1, end: -1, clock: -1, quarter: -1, endClock: -1}
 	namedColumns := findColumns(header, `date|time|start`)
 	bestScore := 0
 	for column, cell := range first.Cells {
@@ -194,7 +218,7 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 	}
 	if options.TimeColumn != "" {
 		var err error
-		if columns.time, err = requireColumn(header, options.TimeColumn); err != nil {
+		if columns.time, err = requireColumn(data, options.TimeColumn); err != nil {
 			return layout{}, err
 		}
 	}
@@ -221,30 +245,32 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 	return columns, nil
 }
 
-// findValueColumn returns the column called name, or the only numeric column that matches the first of
-// patterns with a numeric match, or the only numeric column.
-func findValueColumn(data table.Table, columns layout, name, flag string, patterns []string) (int, error) {
-	if name != "" {
-		return requireColumn(data.Header, name)
-	}
-	var candidates []int
-	for column := range max(len(data.Header.Cells), len(data.Rows[0].Cells)) {
-		hasNumber := slices.ContainsFunc(data.Rows, func(row table.Row) bool { return table.IsNumber(row.GetCell(column)) })
-		if hasNumber && column != columns.time && column != columns.clock && column != columns.quarter {
-			candidates = append(candidates, column)
+// findNumericColumns returns the columns that have a number and are no part of the time.
+func (l layout) findNumericColumns(data table.Table) (columns []int) {
+	for column := range countColumns(data) {
+		hasNumber := func(row table.Row) bool { return table.IsNumber(row.GetCell(column)) }
+		isTime := slices.Contains([]int{l.time, l.end, l.clock, l.quarter}, column)
+		if !isTime && slices.ContainsFunc(data.Rows, hasNumber) {
+			columns = append(columns, column)
 		}
 	}
+	return columns
+}
+
+// preferNames returns those of columns that match the first of patterns with a match, or else all of them.
+func preferNames(header table.Row, columns []int, patterns ...string) []int {
 	for _, pattern := range patterns {
-		matches := slices.DeleteFunc(findColumns(data.Header, pattern), func(column int) bool { return !slices.Contains(candidates, column) })
-		if len(matches) > 0 {
-			candidates = matches
-			break
+		isOther := func(column int) bool { return !slices.Contains(columns, column) }
+		if matches := slices.DeleteFunc(findColumns(header, pattern), isOther); len(matches) > 0 {
+			return matches
 		}
 	}
-	if len(candidates) != 1 {
-		return 0, fmt.Errorf("%d columns could hold the values; set %s to one name of the header %s", len(candidates), flag, listNames(data.Header.Cells))
-	}
-	return candidates[0], nil
+	return columns
+}
+
+func newColumnError(header table.Row, candidates []int, flag string) error {
+	return fmt.Errorf("%d columns could hold the values; set %s to a name of the header %s, or to a column number",
+		len(candidates), flag, listNames(header.Cells))
 }
 
 // selectZone keeps the rows of options.Zone. Without that option the file must have one zone only.
@@ -253,7 +279,7 @@ func selectZone(data *table.Table, options Options) error {
 		`^(settlementpoint|settlementlocation|location|node|name)$`, `^(zone|region|regionid|area|mapcode|hub|pnodeid|nodeid)$`)
 	if options.ZoneColumn != "" {
 		var err error
-		if column, err = requireColumn(data.Header, options.ZoneColumn); err != nil {
+		if column, err = requireColumn(*data, options.ZoneColumn); err != nil {
 			return err
 		}
 	}
@@ -283,11 +309,4 @@ func selectZone(data *table.Table, options Options) error {
 		return fmt.Errorf("no row has zone %q; the zones are %s", options.Zone, listNames(zones))
 	}
 	return nil
-}
-
-// describeUnit returns, in lower case, every text that may state the unit of the values.
-func (l layout) describeUnit(data table.Table) string {
-	unitCell := data.Rows[0].GetCell(data.Header.FindColumn(unitNames...))
-	text := strings.Join([]string{data.Header.GetCell(l.value), l.unitRow.GetCell(l.value), unitCell, l.titleUnit}, " ")
-	return strings.ToLower(strings.TrimSpace(strings.ReplaceAll(text, "_", " ")))
 }

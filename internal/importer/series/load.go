@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -24,21 +23,15 @@ type LoadOptions struct {
 	Year int
 	// AnnualKWh, unless zero, scales the load to this total.
 	AnnualKWh float64
+	// ExportColumn is subtracted from ValueColumn.
+	ExportColumn string
+	ValueKind    ValueKind
 }
 
-const importPattern = `^import(kwh?)?$`
-
-var (
-	loadColumnPatterns = []string{`^electricityfacility`, `^net(kwh?)?$`, importPattern, `kw($|[^h]|hourly)`, `kwh`, `^(real|active)power`, `load|demand|power|usage|consumption|value`}
-	// loadUnits convert to kW. A pattern's first group is "h" for energy.
-	loadUnits = []struct {
-		pattern *regexp.Regexp
-		factor  float64
-	}{{regexp.MustCompile(`k ?w(h?)\b`), 1}, {regexp.MustCompile(`m ?w(h?)\b`), 1e3}, {regexp.MustCompile(`\bw(h?)([\])]|$)`), 1e-3}}
-	// daylightSavingZones has one zone for each common combination of UTC offset and clock change dates.
-	daylightSavingZones = strings.Fields(`America/New_York America/Chicago America/Denver America/Los_Angeles America/Anchorage
-		America/Halifax Europe/Brussels Europe/London Europe/Helsinki Australia/Sydney Australia/Adelaide Pacific/Auckland`)
-)
+// daylightSavingZones has one zone for each common combination of UTC offset and clock change dates.
+var daylightSavingZones = strings.Fields(`America/New_York America/Chicago America/Denver America/Los_Angeles
+	America/Anchorage America/Halifax Europe/Brussels Europe/London Europe/Helsinki Australia/Sydney
+	Australia/Adelaide Pacific/Auckland`)
 
 // ReadLoadFile calls ReadLoad on the file at path.
 func ReadLoadFile(path string, options LoadOptions) (File, error) {
@@ -46,7 +39,7 @@ func ReadLoadFile(path string, options LoadOptions) (File, error) {
 }
 
 // ReadLoad reads a building's load in kW, without gaps. The input is a table with timestamps, one column
-// for a whole year, or a REopt scenario in JSON.
+// for a whole year, a NEM12 file, or a REopt scenario in JSON.
 func ReadLoad(input io.Reader, options LoadOptions) (File, error) {
 	if options.Year != 0 && (options.Year < minYear || options.Year > maxYear) {
 		return File{}, fmt.Errorf("year %d is not from %d to %d", options.Year, minYear, maxYear)
@@ -93,51 +86,52 @@ func readLoadJSON(input io.Reader, options LoadOptions) (File, error) {
 }
 
 func readLoadTable(input io.Reader, options LoadOptions) (File, error) {
-	data, columns, err := readTable(input, options.Options)
+	data, err := table.Read(input, nil)
 	if err != nil {
 		return File{}, err
 	}
-	if columns.value, err = findValueColumn(data, columns, options.ValueColumn, "--load-column", loadColumnPatterns); err != nil {
-		return File{}, err
+	read := readLoadRows
+	if isNEM12(data) {
+		read = readNEM12
 	}
-	read := readTimestampedLoad
-	if columns.time < 0 {
-		read = readLoadColumn
+	file, err := read(data, options)
+	if err == nil && options.Year != 0 {
+		err = file.selectYear(options.Year)
 	}
-	if options.ValueColumn == "" && columns.value == findColumn(data.Header, importPattern) {
-		if columns.export = findColumn(data.Header, `^export(kwh?)?$`); columns.export >= 0 && columns.time < 0 {
-			return File{}, errors.New("the file has import and export columns and no timestamps; set --load-column")
-		}
-	}
-	file, err := read(data, columns, options)
-	if err != nil {
-		return File{}, err
-	}
-	for _, unit := range loadUnits {
-		if match := unit.pattern.FindStringSubmatch(columns.describeUnit(data)); match != nil {
-			if match[1] == "h" {
-				unit.factor /= file.Step.Hours()
-			}
-			if file.scaleValues(unit.factor); unit.factor != 1 {
-				file.addNote("values of %q were multiplied by %g to give kW", columns.describeUnit(data), unit.factor)
-			}
-			return file, nil
-		}
-	}
-	if columns.time >= 0 && file.Step != time.Hour {
-		file.addNote("the file states no unit and was read as kW; if it holds energy, add kWh to the name of column %d", columns.value+1)
-	}
-	return file, nil
+	return file, err
 }
 
-func readLoadColumn(data table.Table, columns layout, options LoadOptions) (_ File, err error) {
-	format, values := data.DetectNumberFormat(columns.value), make([]float64, len(data.Rows))
-	for index, row := range data.Rows {
-		if values[index], err = parseValue(data, row, columns.value, format); err != nil {
-			return File{}, err
-		}
+func readLoadRows(data table.Table, options LoadOptions) (File, error) {
+	columns, err := findLayout(&data, options.Options, "load")
+	if err != nil {
+		return File{}, err
 	}
-	return spreadOverYear(values, options)
+	if columns.time < 0 {
+		return readLoadColumn(data, columns, options)
+	}
+	return readTimestampedLoad(data, columns, options)
+}
+
+func readLoadColumn(data table.Table, columns layout, options LoadOptions) (File, error) {
+	var notes File
+	parsed, err := notes.parseReadings(data, columns, options)
+	if err != nil {
+		return File{}, err
+	}
+	isCumulative := options.ValueKind == CumulativeValues ||
+		options.ValueKind == "" && registerPattern.MatchString(splitWords(parsed.channels[0].name))
+	if isCumulative {
+		return File{}, errors.New("cumulative meter readings need timestamps; for other values set --load-values interval")
+	}
+	if len(parsed.channels) > 1 {
+		return File{}, errors.New("the file has import and export columns and no timestamps; set --load-column")
+	}
+	file, err := spreadOverYear(parsed.channels[0].values, options)
+	if parsed.quantity == energy {
+		file.scaleValues(1 / file.Step.Hours())
+	}
+	file.Notes = append(notes.Notes, file.Notes...)
+	return file, err
 }
 
 // spreadOverYear dates values that cover a year of 24-hour days.
@@ -174,33 +168,66 @@ func (s Series) moveToZone(location *time.Location) Series {
 }
 
 func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) (File, error) {
-	samples, err := parseSamples(data, columns, options.DateOrder, options.Year)
+	rowSamples, err := parseSamples(data, columns, options.DateOrder, options.Year)
 	if err != nil {
 		return File{}, err
 	}
-	var file File
-	isEnding := file.detectEnding(data, columns, samples)
-	if file.Series, err = assembleLoad(samples, options.Location, isEnding); err != nil {
+	step, err := findStep(rowSamples)
+	if err != nil {
 		return File{}, err
+	}
+	columns.isHourly = step == time.Hour
+	var file File
+	parsed, err := file.parseReadings(data, columns, options)
+	if err != nil {
+		return File{}, err
+	}
+	isCumulative, err := parsed.detectRegisters(rowSamples, options.ValueKind)
+	if err != nil {
+		return File{}, err
+	}
+	samples := parsed.netChannels(rowSamples, isCumulative)
+	isIntervalEnergy, statesLengths := parsed.quantity == energy && !isCumulative, samples[0].length != 0
+	for index, row := range samples {
+		if isIntervalEnergy && row.length > step {
+			samples[index].value *= float64(step) / float64(row.length) // The row fills several intervals.
+		}
+	}
+	isEnding := file.detectEnding(data, columns, samples)
+	file.Series, err = assembleLoad(samples, options.Location, isEnding)
+	if err == nil && isCumulative {
+		err = file.subtractRegisters(isEnding || statesLengths)
+	}
+	if err == nil && isIntervalEnergy && !statesLengths {
+		err = file.checkConstantStep()
+	}
+	if err != nil {
+		return File{}, err
+	}
+	if parsed.quantity == energy {
+		file.scaleValues(1 / file.Step.Hours())
 	}
 	if options.Location == nil && samples[0].hasOffset && file.Start.Location() == time.UTC {
 		file.addNote("the timestamps are in UTC, which was taken as the site's time zone; set --time-zone if it is not")
 	}
-	if options.Year != 0 {
-		findIndex := func(year int) int {
-			elapsed := time.Date(year, time.January, 1, 0, 0, 0, 0, file.Start.Location()).Sub(file.Start)
-			return min(max(int(elapsed/file.Step), 0), len(file.Values))
-		}
-		from, to := findIndex(options.Year), findIndex(options.Year+1)
-		if from == to {
-			return File{}, fmt.Errorf("the file covers %s to %s, and no part of year %d", file.Start.Format(time.DateOnly), file.End().Format(time.DateOnly), options.Year)
-		}
-		if to-from < len(file.Values) {
-			file.addNote("%d intervals outside year %d were omitted", len(file.Values)-(to-from), options.Year)
-		}
-		file.Start, file.Values = file.GetTime(from), file.Values[from:to]
-	}
 	return file, nil
+}
+
+func (f *File) selectYear(year int) error {
+	findIndex := func(year int) int {
+		elapsed := time.Date(year, time.January, 1, 0, 0, 0, 0, f.Start.Location()).Sub(f.Start)
+		return min(max(int(elapsed/f.Step), 0), len(f.Values))
+	}
+	from, to := findIndex(year), findIndex(year+1)
+	if from == to {
+		return fmt.Errorf("the file covers %s to %s, and no part of year %d",
+			f.Start.Format(time.DateOnly), f.End().Format(time.DateOnly), year)
+	}
+	if to-from < len(f.Values) {
+		f.addNote("%d intervals outside year %d were omitted", len(f.Values)-(to-from), year)
+	}
+	f.Start, f.Values = f.GetTime(from), f.Values[from:to]
+	return nil
 }
 
 // assembleLoad reads local timestamps with the clock changes of location or, if they do not fit, with none.

@@ -64,6 +64,10 @@ func FuzzReadLoad(f *testing.F) {
 	for text := range loadFiles {
 		f.Add(text)
 	}
+	for _, text := range equivalentLoads {
+		f.Add(strings.ReplaceAll(expandTimes(text), "2025", "2023"))
+	}
+	f.Add(nem12File)
 	f.Fuzz(func(t *testing.T, text string) {
 		if file, err := ReadLoad(strings.NewReader(text), LoadOptions{Year: 2023}); err == nil {
 			require.NotEmpty(t, file.Values)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -12,6 +13,8 @@ import (
 
 	"zephra.example/zephra/internal/importer/table"
 )
+
+const priceUnitHint = "--price-unit to MWh, kWh or cents/kWh"
 
 // priceColumnPatterns match the total price before its components.
 var priceColumnPatterns = []string{
@@ -21,7 +24,6 @@ var priceColumnPatterns = []string{
 }
 
 var (
-	centsPattern      = regexp.MustCompile(`(¢|\b(c|ct|cents?|p)) ?(/|per)? ?kwh`)
 	offHourPattern    = regexp.MustCompile(` \d+:(\d5|[1-5]0)`)
 	fiveMinutePattern = regexp.MustCompile(` \d+:\d[05](:00)?\b($|[^:])`)
 )
@@ -48,7 +50,11 @@ func ReadPriceFile(path string, options Options) (File, error) {
 
 // ReadPrices reads wholesale prices per MWh from a market's CSV. Intervals without a price are NaN.
 func ReadPrices(input io.Reader, options Options) (File, error) {
-	data, columns, err := readTable(input, options)
+	data, err := table.Read(input, nil)
+	if err != nil {
+		return File{}, err
+	}
+	columns, err := findLayout(&data, options, "price")
 	if err != nil {
 		return File{}, err
 	}
@@ -59,9 +65,6 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 		options.ValueColumn, options.Zone = options.Zone, "" // One column for each zone.
 	}
 	if err := errors.Join(selectZone(&data, options), dropComponents(&data)); err != nil {
-		return File{}, err
-	}
-	if columns.value, err = findValueColumn(data, columns, options.ValueColumn, "--price-column", priceColumnPatterns); err != nil {
 		return File{}, err
 	}
 	for _, market := range marketConventions {
@@ -82,22 +85,74 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 	if index := slices.IndexFunc(samples, func(row sample) bool { return !row.hasOffset }); index >= 0 && options.Location == nil {
 		return File{}, fmt.Errorf("line %d: the timestamp has no UTC offset; set --price-time-zone", samples[index].line)
 	}
+	if err := file.parsePrices(data, columns, options, samples); err != nil {
+		return File{}, err
+	}
 	isEnding := file.detectEnding(data, columns, samples)
 	if file.Series, err = assembleSeries(samples, cmp.Or(options.Location, time.UTC), isEnding); err != nil {
 		return File{}, err
-	}
-	if unit := columns.describeUnit(data); strings.Contains(unit, "kwh") {
-		factor := 1000.0
-		if centsPattern.MatchString(unit) {
-			factor = 10
-		}
-		file.scaleValues(factor)
-		file.addNote("values of %q were multiplied by %g to give prices per MWh", unit, factor)
 	}
 	if gapCount := file.CountGaps(); gapCount > 0 {
 		file.addNote("%d of %d intervals have no price", gapCount, len(file.Values))
 	}
 	return file, nil
+}
+
+// parsePrices sets the value of each of samples, which correspond to the rows of data.
+func (f *File) parsePrices(data table.Table, columns layout, options Options, samples []sample) error {
+	column, err := findPriceColumn(data, columns, options.ValueColumn)
+	if err != nil {
+		return err
+	}
+	format, err := f.findNumberFormat(data, []int{column}, options.DecimalSeparator)
+	if err != nil {
+		return err
+	}
+	values, err := parseValues(data, column, format, "--price-decimal-separator")
+	if err != nil {
+		return err
+	}
+	units, err := columns.resolveUnits(data, column, values, unitRules{parsePriceUnit, options.Unit, priceUnitHint})
+	switch isKnownMarket := columns.dateOrder != ""; {
+	case err != nil:
+		return err
+	case units == nil && !isKnownMarket && resemblePricesPerKWh(values):
+		return fmt.Errorf("the file states no unit, and most prices are below 1, as if per kWh; set %s", priceUnitHint)
+	case units == nil && !isKnownMarket:
+		f.addNote("the file states no unit, and the prices were read as per MWh; --price-unit sets another")
+	case units != nil && cmp.Or(units...).factor != 1:
+		f.addNote("the values were multiplied by %g to give prices per MWh", cmp.Or(units...).factor)
+	}
+	for index, value := range values {
+		samples[index].value = value
+		if units != nil {
+			samples[index].value *= units[index].factor
+		}
+	}
+	return nil
+}
+
+func findPriceColumn(data table.Table, columns layout, name string) (int, error) {
+	if name != "" {
+		return requireColumn(data, name)
+	}
+	candidates := preferNames(data.Header, columns.findNumericColumns(data), priceColumnPatterns...)
+	if len(candidates) != 1 {
+		return 0, newColumnError(data.Header, candidates, "--price-column")
+	}
+	return candidates[0], nil
+}
+
+func resemblePricesPerKWh(values []float64) bool {
+	smallCount, largeCount := 0, 0
+	for _, value := range values {
+		if math.Abs(value) >= 1 {
+			largeCount++
+		} else if math.Abs(value) > 0 {
+			smallCount++
+		}
+	}
+	return smallCount > largeCount
 }
 
 // alignRealTimeRows reports whether data holds NYISO's real-time prices, which are labelled by interval end.

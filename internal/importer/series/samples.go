@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -12,9 +11,6 @@ import (
 
 	"zephra.example/zephra/internal/importer/table"
 )
-
-// maxMagnitude bounds a value in a file, so that sums stay finite.
-const maxMagnitude = 1e9
 
 // sample is a parsed row.
 type sample struct {
@@ -27,30 +23,12 @@ type sample struct {
 }
 
 var (
-	missingPattern    = regexp.MustCompile(`(?i)^(|[-–—]+|#?n/?[ae]|nan|null|none)$`)
 	hourNumberPattern = regexp.MustCompile(`(?i)^(?:HE ?)?(\d\d?)(?:\.0+)?([X*]?)$`)
 	yearFirstPattern  = regexp.MustCompile(`^[12]\d{3}[-/]\d+[-/]`)
 	midnightPattern   = regexp.MustCompile(`(?i)[ T](0?0:00(:00)?|12:00(:00)? AM)$`)
 )
 
-func parseValue(data table.Table, row table.Row, column int, format table.NumberFormat) (float64, error) {
-	if width := len(data.Header.Cells); width > 0 && row.GetCell(width) != "" {
-		return 0, fmt.Errorf("line %d has %d cells, but the header has %d; quote numbers that contain the delimiter", row.Line, len(row.Cells), width)
-	}
-	if column < 0 || missingPattern.MatchString(row.GetCell(column)) {
-		return math.NaN(), nil
-	}
-	value, err := format.Parse(row.GetCell(column))
-	if math.Abs(value) > maxMagnitude {
-		err = fmt.Errorf("the magnitude of %g exceeds %g", value, maxMagnitude)
-	}
-	if err != nil {
-		return 0, fmt.Errorf("line %d, column %d: %w", row.Line, column+1, err)
-	}
-	return value, nil
-}
-
-// parseSamples reads every row. Without an order it takes the only valid one, or else the one that
+// parseSamples reads the time of every row. Without an order it takes the only valid one, or else the one that
 // gives the shorter period.
 func parseSamples(data table.Table, columns layout, order DateOrder, defaultYear int) ([]sample, error) {
 	if order == MonthFirst || order == DayFirst {
@@ -79,8 +57,8 @@ func parseSamples(data table.Table, columns layout, order DateOrder, defaultYear
 	if columns.dateOrder != "" {
 		return parseRows(data, columns, columns.dateOrder, defaultYear)
 	}
-	return nil, fmt.Errorf("line %d: date %q may start with the month or the day; set the date order option to %s or %s",
-		data.Rows[0].Line, data.Rows[0].GetCell(columns.time), MonthFirst, DayFirst)
+	return nil, fmt.Errorf("line %d: date %q may start with the month or the day; set --%s-date-order to %s or %s",
+		data.Rows[0].Line, data.Rows[0].GetCell(columns.time), columns.fileKind, MonthFirst, DayFirst)
 }
 
 func compareWallTimes(a, b sample) int { return a.wall.Compare(b.wall) }
@@ -91,22 +69,11 @@ func measureSpan(samples []sample) time.Duration {
 
 // parseRows returns, with an error, the samples before the invalid row.
 func parseRows(data table.Table, columns layout, order DateOrder, defaultYear int) ([]sample, error) {
-	format := data.DetectNumberFormat(columns.value)
 	samples := make([]sample, 0, len(data.Rows))
 	for _, row := range data.Rows {
 		parsed, err := parseRowTime(row, columns, order, defaultYear)
 		if err != nil {
 			return samples, fmt.Errorf("line %d: %w", row.Line, err)
-		}
-		if parsed.value, err = parseValue(data, row, columns.value, format); err != nil {
-			return samples, err
-		}
-		exported, err := parseValue(data, row, columns.export, format)
-		if err != nil {
-			return samples, err
-		}
-		if !math.IsNaN(exported) {
-			parsed.value -= math.Abs(exported)
 		}
 		samples = append(samples, parsed)
 	}
@@ -116,7 +83,7 @@ func parseRows(data table.Table, columns layout, order DateOrder, defaultYear in
 func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear int) (parsed sample, err error) {
 	marker := strings.ToUpper(row.GetCell(columns.marker))
 	parsed = sample{line: row.Line, hourNumber: -1, isRepeat: marker == "Y" || marker == "TRUE"}
-	start, end, _ := strings.Cut(row.GetCell(columns.time), " - ")
+	start, end := cutRange(row.GetCell(columns.time))
 	if match := hourNumberPattern.FindStringSubmatch(row.GetCell(columns.clock)); match != nil {
 		parsed.hourNumber, parsed.length = parseInteger(match[1]), time.Hour
 		parsed.isRepeat = parsed.isRepeat || match[2] != ""
@@ -124,7 +91,8 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 		if row.GetCell(columns.clock) == "" {
 			return parsed, errors.New("the time of day is empty")
 		}
-		start = midnightPattern.ReplaceAllString(start, "") + " " + row.GetCell(columns.clock)
+		clock, _ := cutRange(row.GetCell(columns.clock))
+		start = midnightPattern.ReplaceAllString(start, "") + " " + clock
 	}
 	if parsed.timestamp, err = parseTimestamp(start, order, defaultYear); err != nil {
 		return parsed, err
@@ -144,7 +112,8 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 		parsed.length = time.Hour / 4
 		parsed.wall = parsed.wall.Add(time.Duration(quarter-1) * parsed.length)
 	}
-	if end = cmp.Or(end, row.GetCell(columns.end)); end != "" {
+	end = cmp.Or(end, row.GetCell(columns.end))
+	if end != "" {
 		endTime, err := parseTimestamp(end, order, defaultYear)
 		if err != nil {
 			return parsed, err
@@ -152,6 +121,9 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 		if parsed.length = endTime.wall.Sub(parsed.wall); parsed.length <= 2*time.Hour {
 			// A clock change inside the interval shifts its end by an hour.
 			parsed.length = cmp.Or((parsed.length+time.Hour)%time.Hour, time.Hour)
+		}
+		if (parsed.length+time.Minute)%(5*time.Minute) == 0 {
+			parsed.length += time.Minute // The end is the interval's last minute, as in 00:00 to 00:14.
 		}
 	}
 	return parsed, nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"regexp"
 	"strings"
 	"unicode"
 
@@ -15,8 +14,6 @@ import (
 
 // maxQuantity is the limit of client.SiteSpec, in watts or watt-hours.
 const maxQuantity = 1e12
-
-var ambiguousPointPattern = regexp.MustCompile(`^\+?[1-9]\d{0,2}\.\d{3}$`)
 
 // splitUnit separates a cell such as "600 kWh" or "20%" into its number and its normalized unit.
 func splitUnit(cell string) (number, unit string) {
@@ -52,10 +49,10 @@ func (f *File) parseQuantity(cell string, fieldIndex int, minimum float64, capac
 	switch {
 	case err != nil && !table.IsNumber(number):
 		return 0, fmt.Errorf("%.40q is not a number", cell)
+	case errors.Is(err, table.ErrAmbiguousSeparator):
+		return 0, fmt.Errorf("%w; remove it, or append a 0 to the decimals", err)
 	case err != nil:
 		return 0, err
-	case f.numberFormat == table.UnknownSeparator && ambiguousPointPattern.MatchString(number):
-		return 0, fmt.Errorf("the point in %q may separate decimals or thousands; remove it, or append a 0 to the decimals", cell)
 	case factor == 0:
 		return 0, fmt.Errorf("%.40q has no valid unit; give one in the cell, or in a header such as %s", cell, fields[fieldIndex].example)
 	case unit == unitPercent && cellUnit == "" && value > 0 && value < 1:

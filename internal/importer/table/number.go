@@ -1,6 +1,7 @@
 package table
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -12,23 +13,30 @@ type NumberFormat uint8
 
 // The number formats.
 const (
-	// UnknownSeparator reads a point as the decimal separator, and refuses a number such as 1,234.
+	// UnknownSeparator reads a point as the decimal separator, and refuses a number such as 1,234 or 1.234.
 	UnknownSeparator NumberFormat = iota
 	DecimalPoint
 	DecimalComma
 )
 
+// ErrAmbiguousSeparator is wrapped by the error for a number that has a different value in each format.
+var ErrAmbiguousSeparator = errors.New("may separate decimals or thousands")
+
 var (
-	numberPattern  = regexp.MustCompile(`^[-+]?(\d*|[1-9]\d{0,2}([, ]\d{3})+)(\.\d*)?([eE][-+]?\d+)?$`)
-	symbolReplacer = strings.NewReplacer("$", "", "€", "", "£", "", "\u2212", "-", "\u00a0", " ", "\u202f", " ", "'", " ", "’", " ")
-	separatorSwap  = strings.NewReplacer(",", ".", ".", ",")
-	groupRemover   = strings.NewReplacer(",", "", " ", "")
+	ambiguousPointPattern = regexp.MustCompile(`^\D*[1-9]\d{0,2}\.\d{3}\D*$`)
+	numberPattern         = regexp.MustCompile(`^[-+]?(\d*|[1-9]\d{0,2}([, ]\d{3})+)(\.\d*)?([eE][-+]?\d+)?$`)
+	symbolReplacer        = strings.NewReplacer("$", "", "€", "", "£", "", "\u2212", "-", "\u00a0", " ", "\u202f", " ", "'", " ", "’", " ")
+	separatorSwap         = strings.NewReplacer(",", ".", ".", ",")
+	groupRemover          = strings.NewReplacer(",", "", " ", "")
 )
 
 // DetectNumberFormat returns the format of the first cell in columns that is valid in one format only.
 func (t Table) DetectNumberFormat(columns ...int) NumberFormat {
 	for _, row := range t.Rows {
 		for _, column := range columns {
+			if !strings.ContainsAny(row.GetCell(column), ".,") {
+				continue
+			}
 			_, isPoint := parseNumber(row.GetCell(column), DecimalPoint)
 			_, isComma := parseNumber(row.GetCell(column), DecimalComma)
 			if isPoint && !isComma {
@@ -60,12 +68,17 @@ func (f NumberFormat) Parse(cell string) (float64, error) {
 	case !isValid:
 		return 0, fmt.Errorf("%.40q is not a number", cell)
 	case f == UnknownSeparator && strings.Contains(cell, ","):
-		return 0, fmt.Errorf("the comma in %q may separate decimals or thousands; write the number without it", cell)
+		return 0, fmt.Errorf("the comma in %q %w", cell, ErrAmbiguousSeparator)
+	case f == UnknownSeparator && strings.Contains(cell, ".") && ambiguousPointPattern.MatchString(cell):
+		return 0, fmt.Errorf("the point in %q %w", cell, ErrAmbiguousSeparator)
 	}
 	return value, nil
 }
 
 func parseNumber(cell string, format NumberFormat) (float64, bool) {
+	if !strings.ContainsAny(cell, "0123456789") || strings.ContainsAny(cell, ":/") {
+		return 0, false
+	}
 	text := strings.TrimSpace(symbolReplacer.Replace(cell))
 	if strings.HasPrefix(text, "(") && strings.HasSuffix(text, ")") {
 		text = "-" + text[1:len(text)-1]

@@ -40,6 +40,8 @@ func (r Row) GetCell(column int) string {
 type Table struct {
 	Header Row // Without cells if the input has no header.
 	Rows   []Row
+	// Delimiter is a tab if no row has two cells.
+	Delimiter rune
 }
 
 // Read parses input. The header is the first leading row that satisfies isHeader; rows above it and
@@ -57,14 +59,18 @@ func Read(input io.Reader, isHeader func(Row) bool) (Table, error) {
 		return Table{}, errors.New("the file is not UTF-8 text; save it as CSV UTF-8")
 	}
 	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data))
-	rows, err := parseRows(text, detectDelimiter(text), len(text))
+	if strings.HasPrefix(strings.TrimSpace(text), "<?xml") {
+		return Table{}, errors.New("the file is XML; download or save it as CSV")
+	}
+	delimiter := detectDelimiter(text)
+	rows, err := parseRows(text, delimiter, len(text))
 	if err != nil {
 		return Table{}, err
 	}
 	if len(rows) == 0 {
 		return Table{}, errors.New("the file has no rows")
 	}
-	table := Table{Rows: rows}
+	table := Table{Rows: rows, Delimiter: delimiter}
 	if isHeader != nil {
 		if index := slices.IndexFunc(rows[:min(len(rows), sampleRowCount)], isHeader); index >= 0 {
 			table.SetHeader(index)
@@ -103,7 +109,7 @@ func NormalizeName(name string) string {
 // detectDelimiter returns the delimiter that splits the most leading rows. The comma loses a tie,
 // because it is also a decimal separator.
 func detectDelimiter(text string) rune {
-	best, bestCount := ';', 0
+	best, bestCount := '\t', 0
 	for _, delimiter := range "\t;|," {
 		rows, _ := parseRows(text, delimiter, sampleRowCount) // Rows after a syntax error do not count.
 		rows = slices.DeleteFunc(rows, func(row Row) bool { return len(row.Cells) < 2 })

@@ -1,0 +1,209 @@
+package series
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"zephra.example/zephra/internal/importer/table"
+)
+
+// unit converts a value to kW, to kWh or to a price per MWh. The zero value means that no unit is stated.
+type unit struct {
+	quantity quantity
+	factor   float64
+}
+
+type quantity uint8
+
+const (
+	power quantity = iota + 1
+	energy
+	price
+	// unrelated is anything else that a meter exports, such as reactive energy, gas or a cost per kWh.
+	unrelated
+)
+
+var (
+	wordBoundaryPattern = regexp.MustCompile(`([a-z]{2}|W[Hh]|[kKM]W)([A-Z][a-z]{2}|[kKM]W|\d)`)
+	// wattPattern has a group for the prefix and a group for the hours. A bare W must end the text or a bracket.
+	wattPattern          = regexp.MustCompile(`(k ?|kilo-?|\bm ?|mega-?|\b)(?:watts?|w)([ ·*-]?(?:hours?|hrs?|stunden?|h))?\b`)
+	bareWattPattern      = regexp.MustCompile(`\bw([\])]|$)`)
+	unrelatedUnitPattern = regexp.MustCompile(`\b([km]va|[km]?(var|vah|varh)|therms?|[cm]cf|m3|volts?|gal(lons)?)\b|m³`)
+	perUnitPattern       = regexp.MustCompile(`(/|\bper) ?(kw|mw|kilo|mega)`)
+	centsPattern         = regexp.MustCompile(`¢|[öø]re\b|(cents?|\b(c|ct|cts|eurct|p|pence|ore))\b`)
+	amountPattern        = regexp.MustCompile(`(?i)\d ?([km]?wh?)\b`)
+	unitColumnPattern    = regexp.MustCompile(`\b(units?|uom|einheit|eenheid|unidad)\b`)
+)
+
+// splitWords returns text in lower case, with spaces between the words of names such as loadKW or load_kw.
+func splitWords(text string) string {
+	return strings.ToLower(strings.ReplaceAll(wordBoundaryPattern.ReplaceAllString(text, "$1 $2"), "_", " "))
+}
+
+// findWattUnit returns the last unit of power or energy in words.
+func findWattUnit(words string) (result unit) {
+	for _, match := range wattPattern.FindAllStringSubmatch(words, -1) {
+		if match[0] == "w" && !bareWattPattern.MatchString(words) {
+			continue
+		}
+		result = unit{quantity: power, factor: 1e-3}
+		if match[1] != "" {
+			result.factor = map[byte]float64{'k': 1, 'm': 1e3}[match[1][0]]
+		}
+		if match[2] != "" && !strings.Contains(words, "wh/h") {
+			result.quantity = energy
+		}
+	}
+	return result
+}
+
+func parseLoadUnit(text string) unit {
+	words := splitWords(text)
+	if unrelatedUnitPattern.MatchString(words) || perUnitPattern.MatchString(words) {
+		return unit{quantity: unrelated}
+	}
+	return findWattUnit(words)
+}
+
+func parsePriceUnit(text string) unit {
+	words := splitWords(text)
+	denominator := findWattUnit(words)
+	switch {
+	case denominator.quantity != energy:
+		return unit{}
+	case denominator.factor == 1 && centsPattern.MatchString(words):
+		return unit{quantity: price, factor: 10}
+	default:
+		return unit{quantity: price, factor: 1e3 / denominator.factor}
+	}
+}
+
+// memoizeLabels returns classify for the cells of a table. The result is zero for a number or a timestamp.
+func memoizeLabels[Class any](classify func(string) Class) func(string) Class {
+	classes := map[string]Class{}
+	return func(cell string) (class Class) {
+		if cell == "" || strings.IndexByte("0123456789-+.", cell[0]) >= 0 {
+			return class
+		}
+		class, isKnown := classes[cell]
+		if !isKnown {
+			class = classify(cell)
+			classes[cell] = class
+		}
+		return class
+	}
+}
+
+// unitRules say how to find the unit of a load or of a price.
+type unitRules struct {
+	parse  func(string) unit
+	option string // Overrides the file unless it is empty.
+	hint   string // Names the option and its values.
+}
+
+// resolveUnits returns the unit of each of the values of column, or nil if the file states none. The value's own
+// cell states it, or else the header or another cell of the row, which must agree, or else a caption.
+func (l layout) resolveUnits(data table.Table, column int, values []float64, rules unitRules) ([]unit, error) {
+	if rules.option != "" {
+		if rules.parse(rules.option).factor == 0 {
+			return nil, fmt.Errorf("%q is not a unit; set %s", rules.option, rules.hint)
+		}
+		return slices.Repeat([]unit{rules.parse(rules.option)}, len(values)), nil
+	}
+	heading := l.getHeading(data, column)
+	headingUnit, captionUnit, parseCell := rules.parse(heading), l.findCaptionUnit(rules.parse), memoizeLabels(rules.parse)
+	unitColumn, units := findUnitColumn(data, column, parseCell), make([]unit, len(data.Rows))
+	lineWithoutUnit := 0
+	for index, row := range data.Rows {
+		rowUnit := parseCell(row.GetCell(unitColumn))
+		if rowUnit.factor != 0 && headingUnit.factor != 0 && rowUnit != headingUnit {
+			return nil, fmt.Errorf("line %d: %.60q and the header %.60q state different units; set %s",
+				row.Line, row.GetCell(unitColumn), heading, rules.hint)
+		}
+		units[index] = cmp.Or(parseCell(l.cellUnits[cellPosition{row.Line, column}]), rowUnit, headingUnit, captionUnit)
+		if units[index] == (unit{}) && !math.IsNaN(values[index]) {
+			lineWithoutUnit = cmp.Or(lineWithoutUnit, row.Line)
+		}
+	}
+	if cmp.Or(units...) == (unit{}) {
+		return nil, nil
+	}
+	if lineWithoutUnit != 0 {
+		return nil, fmt.Errorf("line %d states no known unit, unlike other lines; set %s", lineWithoutUnit, rules.hint)
+	}
+	return units, nil
+}
+
+// getHeading returns the header of column, with the row of units below it.
+func (l layout) getHeading(data table.Table, column int) string {
+	return strings.TrimSpace(data.Header.GetCell(column) + " " + l.unitRow.GetCell(column))
+}
+
+// findUnitColumn returns the column with units that is nearest to valueColumn, or -1. A tie goes to the right.
+func findUnitColumn(data table.Table, valueColumn int, parseCell func(string) unit) int {
+	for distance := 1; distance < countColumns(data); distance++ {
+		for _, column := range []int{valueColumn + distance, valueColumn - distance} {
+			isNamed := unitColumnPattern.MatchString(splitWords(data.Header.GetCell(column)))
+			if slices.ContainsFunc(data.Rows, func(row table.Row) bool {
+				cell := row.GetCell(column) // A single letter is a quality flag unless the header says otherwise.
+				return (isNamed || len(cell) > 1) && parseCell(cell) != unit{}
+			}) {
+				return column
+			}
+		}
+	}
+	return -1
+}
+
+// findCaptionUnit returns the unit of a caption such as "UOM,kWh", or else the only unit that the captions name.
+// The unit of an amount, such as "Contract demand: 500 kW", says nothing about the values.
+func (l layout) findCaptionUnit(parseUnit func(string) unit) unit {
+	var units []unit
+	for _, row := range l.captions {
+		text := strings.TrimSpace(strings.Join(row.Cells, " "))
+		stated := parseUnit(text)
+		if stated == (unit{}) || amountPattern.MatchString(text) {
+			continue
+		}
+		if unitColumnPattern.MatchString(splitWords(text)) {
+			return stated
+		}
+		if stated.quantity != unrelated && !slices.ContainsFunc(row.Cells, table.IsNumber) {
+			units = append(units, stated)
+		}
+	}
+	if len(slices.Compact(units)) != 1 {
+		return unit{}
+	}
+	return units[0]
+}
+
+type cellPosition struct{ line, column int }
+
+// cutCellUnits removes the units from cells such as "1.5 kWh" and returns them. The middle row shows their columns.
+func cutCellUnits(rows []table.Row) map[cellPosition]string {
+	cutUnit := func(cell string) (number, suffix string) {
+		match := amountPattern.FindStringSubmatchIndex(cell)
+		if match == nil || match[3] < len(cell) || !table.IsNumber(cell[:match[2]]) {
+			return cell, ""
+		}
+		return strings.TrimSpace(cell[:match[2]]), cell[match[2]:]
+	}
+	units, middle := map[cellPosition]string{}, rows[len(rows)/2]
+	timeColumn := slices.IndexFunc(middle.Cells, isTimestamp)
+	for column, cell := range middle.Cells {
+		if _, suffix := cutUnit(cell); suffix == "" {
+			continue
+		}
+		for _, row := range rows {
+			if column < len(row.Cells) && isTimestamp(row.GetCell(timeColumn)) {
+				row.Cells[column], units[cellPosition{row.Line, column}] = cutUnit(row.Cells[column])
+			}
+		}
+	}
+	return units
+}
