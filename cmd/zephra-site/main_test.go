@@ -137,20 +137,14 @@ func relaySOCKS(socket net.Conn, nodeAddress string) error {
 	return errors.Join(err, node.Close())
 }
 
-func TestSetpointContinuesOnlyWhileTheCenterRefusesTheSite(t *testing.T) {
+func TestSetpointContinuesAfterAnyConnectionError(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct {
-		replyCode     byte
-		expectedLimit wire.Limit
-	}{
-		"node closes the connection": {0, wire.LimitNone},
-		"connection refused":         {5, wire.LimitNone},
-		"network unreachable":        {3, wire.LimitNoContact},
-	} {
+	for name, replyCode := range map[string]byte{"node closes the connection": 0, "connection refused": 5, "network unreachable": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, 1)
 			var isDown, hasReturned atomic.Bool
+			var statusCount atomic.Int32
 			var firstStatus atomic.Pointer[wire.Status]
 			f.config.Nodes = nil
 			f.addNode(func(socket net.Conn) error {
@@ -158,9 +152,10 @@ func TestSetpointContinuesOnlyWhileTheCenterRefusesTheSite(t *testing.T) {
 					if report, isReport := message.(*wire.Report); isReport && hasReturned.Load() {
 						firstStatus.CompareAndSwap(nil, &report.Status)
 					}
-					if _, isStatus := message.(*wire.Status); isStatus && !hasReturned.Load() {
+					// The first Status acknowledges the step, and the second follows the Receipt that confirms it.
+					if _, isStatus := message.(*wire.Status); isStatus && statusCount.Add(1) == 2 {
 						isDown.Store(true)
-						time.AfterFunc(lease.SetpointTimeout+time.Second, func() { hasReturned.Store(true); isDown.Store(false) })
+						time.AfterFunc(2*lease.ReportInterval+time.Second, func() { hasReturned.Store(true); isDown.Store(false) })
 					}
 					if isDown.Load() {
 						return io.EOF
@@ -169,15 +164,15 @@ func TestSetpointContinuesOnlyWhileTheCenterRefusesTheSite(t *testing.T) {
 				})
 			})
 			f.config.Sites[0].Proxy = f.startListener(func(socket net.Conn) error {
-				if isDown.Load() && test.replyCode != 0 {
-					return answerSOCKS(socket, test.replyCode)
+				if isDown.Load() && replyCode != 0 {
+					return answerSOCKS(socket, replyCode)
 				}
 				return relaySOCKS(socket, f.config.Nodes[0])
 			})
 			f.startProcess()
 			f.waitUntil("the site reports after the outage", func() bool { return firstStatus.Load() != nil })
-			require.Equal(t, test.expectedLimit, firstStatus.Load().Limit)
-			require.Equal(t, testSetpoint, firstStatus.Load().Setpoint)
+			require.Equal(t, wire.LimitNone, firstStatus.Load().Limit)
+			require.Equal(t, testSetpoint, firstStatus.Load().Power)
 		})
 	}
 }

@@ -65,7 +65,7 @@ func TestUnconfirmedPowerIncludesSitesInFallback(t *testing.T) {
 	cluster.ReportSite(0, 40_000, -50_000)
 	// The site is below its floor, so it keeps recharging after its lease ends.
 	cluster.UpdateView(func(view *round.View) {
-		view.Records[0].Status.Available.Max, view.Records[0].Status.RestLevel = -50_000, 100_000
+		view.Records[0].Status.Statement.Power.Initial = -50_000
 	})
 	requireValue(operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 10_000}))(t)
 	cluster.AdvanceTime(time.Minute)

@@ -67,9 +67,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 		s.PendingCount++
 	}
 	if !record.IsReachable(view.Now) {
-		if record.IsKnown() {
-			s.unconfirmedPower += view.PredictPower(index)
-		}
+		s.unconfirmedPower += view.GetStatedPower(index, 0).Expected
 		return
 	}
 	s.ReachableCount++

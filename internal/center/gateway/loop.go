@@ -3,9 +3,12 @@ package gateway
 import (
 	"context"
 	"errors"
+	"io"
 	"slices"
+	"syscall"
 	"time"
 
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/platform/netpoll"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -141,7 +144,19 @@ func (l *loop) closeSession(session *session) {
 	l.poller.Remove(&session.socket)
 	l.connectionCount.Add(-1)
 	l.unregisterSession(session)
-	session.record.Disconnected, session.hasNewRecord, session.isRecordUrgent = true, session.record.IsKnown(), true
+	session.record.RecordDisconnect(classifyClosure(session.failure), clock.Now())
+	session.hasNewRecord, session.isRecordUrgent = session.record.IsKnown(), true
+}
+
+// classifyClosure returns what the failure of a session proves about the site's controller.
+func classifyClosure(failure error) contact.Closure {
+	switch {
+	case errors.Is(failure, ErrRevoked):
+		return contact.ClosureRevoked
+	case errors.Is(failure, io.EOF), errors.Is(failure, syscall.ECONNRESET), errors.Is(failure, syscall.EPIPE):
+		return contact.ClosureStopped
+	}
+	return contact.ClosureInconclusive
 }
 
 func (l *loop) refuseSilentSessions() {

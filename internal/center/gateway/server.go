@@ -6,12 +6,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,7 +25,13 @@ import (
 // MaxHandshakeCount is the number of newer connections that evict one that has yet to authenticate.
 const MaxHandshakeCount = 8192
 
-var errNotServing = errors.New("this node has no quorum or has not caught up")
+// ErrRevoked is wrapped by the reason for refusing a site that must end its lease (D2).
+var ErrRevoked = errors.New("access revoked")
+
+var (
+	errNotServing = errors.New("this node has no quorum or has not caught up")
+	errGoodbye    = errors.New("the site has ended the session")
+)
 
 // Site is an admitted site and the ratings that bound its readings.
 type Site struct {
@@ -38,7 +42,7 @@ type Site struct {
 
 // Handler is the control plane of the node. Its methods are called concurrently.
 type Handler interface {
-	// AdmitSite receives the identity and the key of a verified certificate.
+	// AdmitSite receives the identity and the key of a verified certificate. With ErrRevoked it still returns Site.Index.
 	AdmitSite(id string, key auth.SiteKey) (Site, error)
 	GetEnvelope(site units.SiteIndex) (lease.Envelope, bool)
 	// HandleRecord receives each status and disconnect. isUrgent is false for a periodic report.
@@ -114,7 +118,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) logRefusal(session *session, err error) {
-	if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, errNotServing) {
+	if classifyClosure(err) != contact.ClosureStopped && !errors.Is(err, errGoodbye) && !errors.Is(err, errNotServing) {
 		s.refusalLog.Do(func() {
 			s.config.Logger.Warn("site connection ended", "address", session.socket.RemoteAddr(), "error", err)
 		})

@@ -115,6 +115,9 @@ func (s *session) handleMessage(message wire.Message) error {
 	} else if !s.limiter.Allow() {
 		return fmt.Errorf("the site exceeds %d unsolicited messages per second", unsolicitedRate)
 	}
+	if _, isGoodbye := message.(*wire.Goodbye); isGoodbye {
+		return errGoodbye
+	}
 	if s.welcomedAt == 0 {
 		return s.admitSite(message)
 	}
@@ -159,6 +162,9 @@ func (s *session) admitSite(message wire.Message) error {
 		return fmt.Errorf("the first message is %T, expected Hello or Spare", message)
 	}
 	site, err := config.Handler.AdmitSite(id, key)
+	if errors.Is(err, ErrRevoked) && primary == 0 {
+		config.Handler.HandleRecord(new(contact.NewRevocationRecord(site.Index, clock.Now())), true)
+	}
 	if err != nil {
 		return err
 	}

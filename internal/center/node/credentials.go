@@ -3,15 +3,17 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 
+	"zephra.example/zephra/internal/center/gateway"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/identity/enrollment"
 )
 
 var (
-	errKeyRefused = errors.New("the site's certificate is revoked or replaced; enroll the site with a new token")
-	errDismissed  = errors.New("the site is retired, or its certificate is revoked or replaced")
+	errKeyRefused = fmt.Errorf("%w: the site's certificate is revoked or replaced; enroll the site with a new token", gateway.ErrRevoked)
+	errDismissed  = fmt.Errorf("%w: the site is retired, or its certificate is revoked or replaced", gateway.ErrRevoked)
 )
 
 // startRenewal keeps the node's own certificate valid until ctx ends. It needs no other node.

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-var errRetired = errors.New("the site is retired")
+var errRetired = fmt.Errorf("%w: the site is retired", gateway.ErrRevoked)
 
 // AdmitSite implements gateway.Handler.
 func (n *node) AdmitSite(id string, key auth.SiteKey) (gateway.Site, error) {
@@ -26,14 +25,14 @@ func (n *node) AdmitSite(id string, key auth.SiteKey) (gateway.Site, error) {
 		return gateway.Site{}, fmt.Errorf("site %q is not registered", id)
 	}
 	if state.Ledger.Rows[index].State == escrow.Retired {
-		return gateway.Site{}, errRetired
+		return gateway.Site{Index: index}, errRetired
 	}
 	credential := state.GetCredential(index)
 	if !credential.AdmitsKey(key.Hash) {
-		return gateway.Site{}, errKeyRefused
+		return gateway.Site{Index: index}, errKeyRefused
 	}
 	if credential.KeyHash == "" && isIssuerRemoved {
-		return gateway.Site{}, fmt.Errorf("the key is not enrolled, and its issuer, node %d, was removed: %w", key.Issuer, errKeyRefused)
+		return gateway.Site{Index: index}, fmt.Errorf("the key is not enrolled, and its issuer, node %d, was removed: %w", key.Issuer, errKeyRefused)
 	}
 	return gateway.Site{Index: index, Capacity: state.Ledger.Rows[index].Capacity, RatedPower: state.Sites[index].RatedPower}, nil
 }

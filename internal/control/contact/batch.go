@@ -42,4 +42,5 @@ func codeRecord(c *codec.Codec, record *Record) {
 	codec.Int(c, 4, &record.SampledAt)
 	codec.Int(c, 5, &record.ContactAt)
 	codec.Int(c, 6, &record.ReceivedAt)
+	codec.Uint(c, 7, &record.Closure)
 }

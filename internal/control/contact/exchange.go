@@ -129,11 +129,11 @@ func (e *Exchange) Publish(records []Record, probeToken uint64, at Time) (outgoi
 	return outgoing
 }
 
-// listRepeatedRecords returns this node's own records, and those of unreachable sites whose power continues
-// without contact. The node that received those may have restarted since.
+// listRepeatedRecords returns this node's own records, and the statements of silent sites.
+// The node that received those may have restarted since.
 func (e *Exchange) listRepeatedRecords(now units.Instant) (records []Record) {
 	for index := range e.Records {
-		if record := &e.Records[index]; record.Node == e.self || !record.IsReachable(now) && record.Status.Available.Clamp(0) != 0 {
+		if record := &e.Records[index]; record.Node == e.self || record.IsKnown() && now.Sub(record.ReceivedAt) > lease.ReportInterval {
 			records = append(records, *record)
 		}
 	}

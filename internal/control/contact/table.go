@@ -22,11 +22,12 @@ type Record struct {
 	// Node received the status. Disconnected is set once that connection has ended.
 	Node         units.NodeID
 	Disconnected bool
+	Closure      Closure
 	// SampledAt is when the site read its battery, ContactAt when Node sent the message that the
 	// status echoes, and ReceivedAt when the status reached Node.
 	SampledAt, ContactAt, ReceivedAt units.Instant
-	// ReportedAt estimates when the site sent the report that Status.Anchor names. Table.Store sets it, and it is no bound.
-	ReportedAt units.Instant
+	// Table.Store sets clockOffset.
+	clockOffset clockOffset
 }
 
 // NewRecord returns the record of a status that node received at now.
@@ -76,7 +77,7 @@ func (r *Record) supersedes(stored *Record) bool {
 	case r.Status.Anchor.BootID != stored.Status.Anchor.BootID:
 		return r.ContactAt > stored.ContactAt
 	case r.Status.Sequence == stored.Status.Sequence:
-		return r.Disconnected
+		return r.Disconnected && r.Closure >= stored.Closure
 	default:
 		return r.Status.Sequence > stored.Status.Sequence
 	}
@@ -99,14 +100,16 @@ func (t *Table) Store(records []Record) {
 	for index := range records {
 		record := &records[index]
 		t.Grow(int(record.Site) + 1) // The sender may have applied more of the log than this node.
-		if stored := &t.Records[record.Site]; record.supersedes(stored) {
-			reportedAt := stored.ReportedAt
-			if !stored.IsKnown() || record.Status.Anchor != stored.Status.Anchor {
-				// The second term keeps the reports of a slow link from being overdue on arrival.
-				reportedAt = max(record.SampledAt, record.ReceivedAt.Add(-lease.ReportInterval/2))
+		switch stored := &t.Records[record.Site]; {
+		case record.Status.Sequence == 0 && record.Closure == ClosureRevoked:
+			// The refused key may be an old one of a site that still reports with its new key.
+			if stored.Disconnected || record.ReceivedAt.Sub(stored.ReceivedAt) > EvidenceTimeout {
+				stored.Closure = ClosureRevoked
 			}
+		case record.supersedes(stored):
+			offset := record.estimateClockOffset(stored)
 			*stored = *record
-			stored.ReportedAt = reportedAt
+			stored.clockOffset = offset
 		}
 	}
 }

@@ -6,10 +6,10 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// A scope's deadband is the larger of 0.25% of its target and 0.02% of the width of its Available ranges.
+// A scope's deadband is the larger of 0.25% of its target and 0.005% of the width of its Available ranges.
 const (
 	targetDeadbandDivisor = 400
-	widthDeadbandDivisor  = 5000
+	widthDeadbandDivisor  = 20_000
 )
 
 // Adjust writes a correction of the present setpoints to setpoints, which must be as long as sites.

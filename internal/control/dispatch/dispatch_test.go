@@ -48,8 +48,8 @@ func TestExamples(t *testing.T) {
 		{"split skips sites without an order", Split, []Site{scheduled, large}, []Target{{1, 50}, {7, 10}}, watts{600, 50}},
 		{"adjust at the deadband", Adjust, []Site{small, large}, []Target{{FleetRegion, 2005}}, watts{500, 1500}},
 		{"adjust beyond the deadband", Adjust, []Site{small, large}, []Target{{FleetRegion, 2006}}, watts{500, 1506}},
-		{"adjust at the width deadband", Adjust, []Site{nearFloor}, []Target{{FleetRegion, 2}}, watts{0}},
-		{"adjust beyond the width deadband", Adjust, []Site{nearFloor}, []Target{{FleetRegion, 3}}, watts{3}},
+		{"adjust at the width deadband", Adjust, []Site{newSite(0, 100, 20_000, 0)}, []Target{{FleetRegion, 2}}, watts{0}},
+		{"adjust beyond the width deadband", Adjust, []Site{newSite(0, 100, 20_000, 0)}, []Target{{FleetRegion, 3}}, watts{3}},
 		{"adjust replaces a silent site", Adjust, []Site{small, silent, nearFloor, large}, []Target{{FleetRegion, 2700}}, watts{500, 0, 0, 2200}},
 	} {
 		t.Run(test.name, func(t *testing.T) {

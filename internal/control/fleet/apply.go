@@ -36,7 +36,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	s.Version.Index = index
 	t := transaction{State: s, command: command, term: term}
 	if command.Kind == KindDispatch {
-		s.Orders.advance(command)
+		s.advanceTargets(command)
 	}
 	t.applyLeases()
 	for index := range command.Requests {
@@ -74,6 +74,9 @@ func (t *transaction) applyLeases() {
 		}
 		t.Sites[renewal.Site].Anchor = renewal.Value
 		t.issueEnvelope(renewal.Site)
+	}
+	for _, anchorTime := range t.command.AnchorTimes {
+		t.Sites[anchorTime.Site].AnchorTime = anchorTime.Value
 	}
 	for _, ack := range t.command.Acknowledgements {
 		t.Ledger.Acknowledge(ack.Site, ack.Value)
@@ -116,7 +119,11 @@ func (t *transaction) applySetpoints() {
 		t.issueAllEnvelopes()
 	}
 	for _, setpoint := range t.command.Setpoints {
-		t.Sites[setpoint.Site].Setpoint = setpoint.Value
+		site := &t.Sites[setpoint.Site]
+		site.Setpoint, site.Changes = setpoint.Value, nil
 		t.issueEnvelope(setpoint.Site)
+	}
+	for _, changes := range t.command.SetpointChanges {
+		t.Sites[changes.Site].Changes = changes.Value
 	}
 }

@@ -43,6 +43,8 @@ type Command struct {
 	// Renewals set the anchors of envelopes. Expiries name the anchor whose lease has surely expired (L4).
 	Renewals, Expiries SiteValues[lease.Anchor]
 	Acknowledgements   SiteValues[escrow.Acknowledgement]
+	// AnchorTimes estimate when the anchors of Renewals were sent.
+	AnchorTimes SiteValues[UnixMilli]
 	// Adoptions are the floors that sites enforce at their first renewal in a recovery epoch.
 	Adoptions SiteValues[lease.Floors]
 
@@ -58,6 +60,8 @@ type Command struct {
 	Setpoints          SiteValues[units.Watts]
 	IssuesAllEnvelopes bool
 	Plans              SiteValues[SavedPlan]
+	// SetpointChanges holds Site.Changes for those sites of Setpoints that have any.
+	SetpointChanges SiteValues[[]lease.PowerChange]
 	// RegionPower is each region's power before this command. Orders that the command closes record it.
 	RegionPower []units.Watts
 	// AuditedSequence is the newest change of State.Audit that the audit log is known to hold.

@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/codec"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -75,6 +76,10 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.Bool(coder, 15, &c.IssuesAllEnvelopes)
 	codeSiteStructs(coder, 16, &c.Plans, codePlan)
 	codec.IntList(coder, 17, &c.RegionPower, MaxRegionCount)
+	codeSiteStructs(coder, 18, &c.SetpointChanges, func(coder *codec.Codec, changes *[]lease.PowerChange) {
+		codec.PackedList(coder, 1, changes, lease.MaxChangeCount, wire.CodePowerChange)
+	})
+	codeSiteInts(coder, 19, &c.AnchorTimes)
 }
 
 func codeAcknowledgement(coder *codec.Codec, acknowledgement *escrow.Acknowledgement) {

@@ -206,17 +206,3 @@ func (t *transaction) cancelOrder(id OrderID, result *Result) *Refusal {
 	t.Orders.closeOrders(t.command, OrderCancelled, func(order *Order) bool { return order.ID == id })
 	return nil
 }
-
-// ProjectTargets returns the dispatch targets that would hold after command, without changing the state.
-// All requests of command must satisfy Change.IsDispatch.
-func (s *State) ProjectTargets(command *Command) []dispatch.Target {
-	book := OrderBook{Open: slices.Clone(s.Orders.Open), Closed: slices.Clone(s.Orders.getRecentlyClosed()), LastID: s.Orders.LastID}
-	projection := transaction{State: &State{Regions: s.Regions, Orders: book}, command: command}
-	projection.Orders.advance(command)
-	for index := range command.Requests {
-		if request := &command.Requests[index]; s.Results.Find(request.Change.Key) == nil {
-			projection.applyRequest(request)
-		}
-	}
-	return projection.Orders.GetTargets()
-}

@@ -20,6 +20,14 @@ type Site struct {
 	Version  lease.Version
 	Anchor   lease.Anchor
 	Setpoint units.Watts
+	// Changes are the later setpoints, with their origin at the Unix epoch. AnchorTime relates them to Anchor (D2).
+	Changes    []lease.PowerChange
+	AnchorTime UnixMilli
+}
+
+// GetSetpoint returns the setpoint of the site's timetable at the given time.
+func (s *Site) GetSetpoint(at UnixMilli) units.Watts {
+	return lease.FindPower(s.Setpoint, s.Changes, at.GetOffset())
 }
 
 // SplitThresholds are the percentages of silent sites above which the fleet is split (E5).
@@ -89,8 +97,10 @@ func (s *State) GetFloors(index units.SiteIndex) lease.Floors {
 func (s *State) GetEnvelope(cluster lease.ClusterID, index units.SiteIndex) (lease.Envelope, bool) {
 	site := &s.Sites[index]
 	rated := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}
+	timetable := lease.NewTimetable(site.Setpoint, site.Changes, site.AnchorTime.GetOffset())
 	return lease.Envelope{
 		ClusterID: cluster, Version: site.Version, Anchor: site.Anchor, Duration: lease.Duration,
-		Floors: s.GetFloors(index), Power: rated, Setpoint: site.Setpoint, FallbackPower: rated, Meter: s.getMeterLimits(index),
+		Floors: s.GetFloors(index), Power: rated, FallbackPower: rated, Meter: s.getMeterLimits(index),
+		Setpoint: timetable.Initial, Changes: timetable.Changes,
 	}, s.Ledger.Rows[index].State == escrow.Leased
 }

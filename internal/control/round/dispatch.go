@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -13,82 +12,157 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// sustainHorizon is the time for which a site should be able to hold its setpoint.
-const sustainHorizon = time.Minute
+const (
+	// sustainHorizon is the time for which a site should be able to hold its setpoint.
+	sustainHorizon = time.Minute
+	// slowRoundTripMargin is the round trip, beyond twice the fleet's shortest, from which a site is slow.
+	// It grows with the fleet like the answer timeout, because a round trip includes the queues of a fan-out.
+	slowRoundTripMargin = 250 * time.Millisecond
+	// intervalGuard is the distance from a change of target at which statements are evaluated. It covers the error
+	// of the site clock estimate, so that a site's own part of that change is counted on the right side.
+	intervalGuard = 100 * time.Millisecond
+)
 
-// slowRoundTripMargin is the round trip, beyond twice the fleet's shortest, from which a site is slow.
-// It grows with the fleet like the answer timeout, because a round trip includes the queues of a fan-out.
-const slowRoundTripMargin = 250 * time.Millisecond
-
-// outageGracePeriod is the mean time for which a site that is still without a session keeps its setpoint after an outage of the center.
-const outageGracePeriod = 3 * time.Second
-
-// dispatchBuffers are reused between rounds.
-type dispatchBuffers struct {
+// dispatchState is the leader's memory between dispatch rounds.
+type dispatchState struct {
+	// sites, and setpoints for each target interval, are buffers by site index.
 	sites     []dispatch.Site
-	setpoints []units.Watts
+	setpoints [fleet.MaxIntervalCount][]units.Watts
+	// unresponsive lists the sites that are counted at their statements, and slow those that keep their setpoints if possible.
+	unresponsive, slow []units.SiteIndex
 	// minRoundTrip is the shortest round trip of any responsive site in the previous round.
 	minRoundTrip time.Duration
+	// nextSplitAt is the time at which the sustained ranges behind the present setpoints are outdated.
+	nextSplitAt units.Instant
+	// plannedUntil is the start of the last interval that the saved timetables hold.
+	plannedUntil fleet.UnixMilli
+	// targetChangedAt is the time of the newest change of target that was known in advance.
+	targetChangedAt units.Instant
+	// wakeAt is the time of the next known change of a target or a statement.
+	wakeAt units.Instant
 }
 
-// planDispatch saves the queued orders together with their setpoints, or else corrects the setpoints
-// for power that sites have not acknowledged or do not deliver.
+// planDispatch saves the queued orders together with their timetables, or else corrects the timetables
+// for the power that unresponsive sites have stated and that responsive ones can no longer deliver.
 func (l *leader) planDispatch(view *View) *fleet.Command {
-	command := newCommand(fleet.KindDispatch, view)
+	state, command := &l.dispatch, newCommand(fleet.KindDispatch, view)
 	command.Requests, l.orders = l.orders, nil
-	command.RegionPower = make([]units.Watts, len(l.State.Regions))
-	transition := l.State.Orders.GetNextTransition()
-	command.IssuesAllEnvelopes = transition != 0 && transition <= command.Time ||
-		slices.ContainsFunc(command.Requests, func(request fleet.Request) bool { return l.State.Results.Find(request.Change.Key) == nil })
-
-	siteCount := len(view.Records)
-	sites := slices.Grow(l.dispatch.sites[:0], siteCount)[:siteCount]
-	setpoints := slices.Grow(l.dispatch.setpoints[:0], siteCount)[:siteCount]
-	slowRoundTrip := 2*l.dispatch.minRoundTrip + l.scaleBySiteCount(slowRoundTripMargin, answerTimeoutPerSite)
-	l.dispatch = dispatchBuffers{sites: sites, setpoints: setpoints, minRoundTrip: lease.Duration}
-	hasSchedules, targets := l.startSchedules(), l.State.ProjectTargets(command)
-	hasFleetOrder := slices.ContainsFunc(targets, func(target dispatch.Target) bool { return target.Region == dispatch.FleetRegion })
-	var reverted fleet.SiteValues[units.Watts]
-	for index := range units.SiteIndex(siteCount) {
-		row, record := &l.State.Ledger.Rows[index], &view.Records[index]
-		power := record.Status.Power
-		if row.State == escrow.Leased && record.Status.Mode == wire.ModeLeased && l.isResponsive(view, index) {
-			sites[index] = describeResponsiveSite(view, index)
-			l.dispatch.minRoundTrip = min(l.dispatch.minRoundTrip, record.GetRoundTrip())
-			if site := &sites[index]; record.GetRoundTrip() > slowRoundTrip {
-				// A slow site would delay the whole order, so it keeps its setpoint unless the others are exhausted.
-				site.Sustained = lease.PowerRange{Min: site.Current, Max: site.Current}
-			}
-			if hasSchedules {
-				l.applySchedule(view, index, command.Time, &sites[index])
-			}
-			l.preferCharging(index, hasFleetOrder, &sites[index])
-		} else {
-			var setpoint units.Watts
-			power, setpoint = l.planSilentSite(view, index)
-			fixed := lease.PowerRange{Min: power, Max: power}
-			sites[index] = dispatch.Site{Region: row.Region, Available: fixed, Sustained: fixed, Current: power}
-			reverted.Add(index, setpoint)
-		}
-		command.RegionPower[row.Region] += power
+	hasNewRequest := slices.ContainsFunc(command.Requests, func(request fleet.Request) bool {
+		return l.State.Results.Find(request.Change.Key) == nil
+	})
+	dueChange := l.State.GetDueTargetChange(command.Time)
+	if dueChange != 0 {
+		state.targetChangedAt = view.Now
 	}
-
-	if command.IssuesAllEnvelopes || l.schedules.needsSplit || view.Now >= l.nextSplitAt {
-		l.nextSplitAt = view.Now.Add(sustainHorizon)
-		dispatch.Split(sites, targets, setpoints)
+	command.IssuesAllEnvelopes = hasNewRequest || dueChange != 0
+	intervals := l.State.ProjectTargets(command)
+	l.describeSites(view, command, intervals[0].Targets)
+	if hasNewRequest || dueChange > state.plannedUntil || l.schedules.needsSplit || view.Now >= state.nextSplitAt {
+		state.nextSplitAt, state.plannedUntil = view.Now.Add(sustainHorizon), 0
 	} else {
-		dispatch.Adjust(sites, targets, setpoints)
+		state.plannedUntil = max(state.plannedUntil, command.Time)
 	}
-	l.savePlans(targets, command)
-	for _, setpoint := range reverted {
-		setpoints[setpoint.Site] = setpoint.Value
+	state.wakeAt = state.nextSplitAt
+	for position, interval := range intervals {
+		l.describeInterval(view, intervals, position)
+		setpoints := slices.Grow(state.setpoints[position][:0], len(state.sites))[:len(state.sites)]
+		if interval.Start > state.plannedUntil {
+			dispatch.Split(state.sites, interval.Targets, setpoints)
+		} else {
+			dispatch.Adjust(state.sites, interval.Targets, setpoints)
+		}
+		state.setpoints[position] = setpoints
 	}
+	state.plannedUntil = intervals[len(intervals)-1].Start
+	l.savePlans(intervals[0].Targets, command)
+	l.saveTimetables(intervals, command)
+	return command
+}
+
+// describeSites fills the parts of dispatchState.sites that hold in every interval, and the command's RegionPower.
+func (l *leader) describeSites(view *View, command *fleet.Command, targets []dispatch.Target) {
+	state, siteCount := &l.dispatch, len(view.Records)
+	state.sites = slices.Grow(state.sites[:0], siteCount)[:siteCount]
+	state.unresponsive, state.slow = state.unresponsive[:0], state.slow[:0]
+	slowRoundTrip := 2*state.minRoundTrip + l.scaleBySiteCount(slowRoundTripMargin, answerTimeoutPerSite)
+	state.minRoundTrip = lease.Duration
+	command.RegionPower = make([]units.Watts, len(l.State.Regions))
+	hasSchedules := l.startSchedules()
+	hasFleetOrder := slices.ContainsFunc(targets, func(target dispatch.Target) bool { return target.Region == dispatch.FleetRegion })
 	for index := range units.SiteIndex(siteCount) {
-		if setpoints[index] != l.State.Sites[index].Setpoint {
-			command.Setpoints.Add(index, setpoints[index])
+		row, record, site := &l.State.Ledger.Rows[index], &view.Records[index], &state.sites[index]
+		followsEnvelope := record.Status.Mode == wire.ModeLeased && record.Status.Limit != wire.LimitNoContact
+		if row.State != escrow.Leased || !followsEnvelope || !l.isResponsive(view, index) {
+			state.unresponsive = append(state.unresponsive, index)
+			command.RegionPower[row.Region] += view.GetStatedPower(index, 0).Expected
+			continue
+		}
+		command.RegionPower[row.Region] += record.Status.Power
+		*site = describeResponsiveSite(view, index)
+		state.minRoundTrip = min(state.minRoundTrip, record.GetRoundTrip())
+		if record.GetRoundTrip() > slowRoundTrip {
+			state.slow = append(state.slow, index)
+		}
+		if hasSchedules {
+			l.applySchedule(view, index, command.Time, site)
+		}
+		l.preferCharging(index, hasFleetOrder, site)
+	}
+}
+
+// describeInterval completes dispatchState.sites for the interval at position.
+func (l *leader) describeInterval(view *View, intervals []fleet.TargetInterval, position int) {
+	state, now, start := &l.dispatch, intervals[0].Start, intervals[position].Start
+	for index := range state.sites {
+		state.sites[index].Current = l.State.Sites[index].GetSetpoint(start)
+	}
+	for _, index := range state.slow {
+		// A slow site would delay the whole order, so it keeps its setpoint unless the others are exhausted.
+		site := &state.sites[index]
+		site.Sustained = lease.PowerRange{Min: site.Current, Max: site.Current}
+	}
+	// A correction takes half a round trip to reach the other sites, so it answers the statements of that later time.
+	var leadTime time.Duration
+	if len(state.unresponsive) < len(state.sites) {
+		leadTime = state.minRoundTrip / 2
+	}
+	delay := max(leadTime, state.targetChangedAt.Add(intervalGuard).Sub(view.Now))
+	if position > 0 {
+		delay = (start - now).GetOffset() + intervalGuard
+	}
+	if position+1 < len(intervals) {
+		remaining := (intervals[position+1].Start - now).GetOffset()
+		delay, state.wakeAt = min(delay, remaining-intervalGuard), min(state.wakeAt, view.Now.Add(remaining))
+	}
+	for _, index := range state.unresponsive {
+		stated := view.GetStatedPower(index, delay)
+		fixed := lease.PowerRange{Min: stated.Expected, Max: stated.Expected}
+		state.sites[index] = dispatch.Site{Region: l.State.Ledger.Rows[index].Region, Available: fixed, Sustained: fixed, Current: stated.Expected}
+		if position == 0 {
+			state.wakeAt = min(state.wakeAt, view.Now.Add(stated.ChangesIn))
 		}
 	}
-	return command
+}
+
+// saveTimetables adds the timetables that differ from the saved ones to command.
+func (l *leader) saveTimetables(intervals []fleet.TargetInterval, command *fleet.Command) {
+	setpoints := &l.dispatch.setpoints
+	changes := make([]lease.PowerChange, 0, fleet.MaxIntervalCount)
+	for index := range units.SiteIndex(len(l.dispatch.sites)) {
+		changes = changes[:0]
+		for position := 1; position < len(intervals); position++ {
+			if power := setpoints[position][index]; power != setpoints[position-1][index] {
+				changes = append(changes, lease.PowerChange{Offset: intervals[position].Start.GetOffset(), Power: power})
+			}
+		}
+		if saved := &l.State.Sites[index]; setpoints[0][index] == saved.Setpoint && slices.Equal(changes, saved.Changes) {
+			continue
+		}
+		command.Setpoints.Add(index, setpoints[0][index])
+		if len(changes) > 0 {
+			command.SetpointChanges.Add(index, slices.Clone(changes))
+		}
+	}
 }
 
 func describeResponsiveSite(view *View, index units.SiteIndex) dispatch.Site {
@@ -104,56 +178,4 @@ func describeResponsiveSite(view *View, index units.SiteIndex) dispatch.Site {
 		Max: available.Clamp(max(headroom-buffer, -chargeRoom).Over(sustainHorizon)),
 	}
 	return dispatch.Site{Region: row.Region, Available: available, Sustained: sustained, Current: site.Setpoint}
-}
-
-// planSilentSite returns the expected power of a site that takes no new setpoint, and the setpoint to save for it.
-// That is the last acknowledged one, so the site behaves as predicted whether or not envelopes still reach it.
-// It is zero once the site has surely suspended it, so the site returns without power that others have taken over.
-func (l *leader) planSilentSite(view *View, index units.SiteIndex) (power, setpoint units.Watts) {
-	record, saved := &view.Records[index], l.State.Sites[index].Setpoint
-	switch {
-	case saved != 0 && l.followsOutage(view, record) && l.State.Ledger.Rows[index].State == escrow.Leased && view.Now < lease.ComputeEnd(l.anchorAppliedAt[index], lease.Duration):
-		return saved, saved
-	case !record.IsKnown():
-		return 0, 0
-	case record.HasLease(view.Now) && view.Now.Sub(record.ReportedAt) < contact.Timeout:
-		setpoint = record.Status.Setpoint
-	}
-	return view.PredictPower(index), setpoint
-}
-
-// followsOutage reports whether this leader is new, and no earlier leader was active after the site's report was due.
-// The center was then down, so the site has kept its setpoint past its timeout.
-func (l *leader) followsOutage(view *View, record *contact.Record) bool {
-	electedAt := l.allocation.electedAt
-	if record.ReportedAt.Add(lease.SetpointTimeout) >= electedAt || view.Now.Sub(electedAt) >= outageGracePeriod {
-		return false
-	}
-	overdueAt := record.ReportedAt.Add(lease.ReportInterval + minAnswerTimeout)
-	return !record.IsKnown() || int64(l.plannedAt) < view.Time.Add(overdueAt.Sub(view.Now)).UnixMilli()
-}
-
-// PredictPower extrapolates the power of a site from its last status, which must be known.
-func (v *View) PredictPower(index units.SiteIndex) units.Watts {
-	row, record := &v.State.Ledger.Rows[index], &v.Records[index]
-	status, age := &record.Status, v.Now.Sub(record.SampledAt)
-	headroom, freeCapacity := status.Charge-status.RestLevel, row.Capacity-status.Charge // Floors that were saved since have not reached the site.
-	power := status.Power
-	if v.Now.Sub(record.ReportedAt) >= lease.SetpointTimeout || !record.HasLease(v.Now) {
-		power = status.Available.Clamp(0)
-	}
-	if power < 0 && power == status.Available.Max && headroom < 0 { // The site recharges to its rest level in every mode (S2).
-		if float64(-power)*v.State.Economics.GetTerms(index).Efficiency < float64(min(-headroom, freeCapacity).Over(age)) {
-			return power
-		}
-		return 0
-	}
-	switch {
-	case !record.HasLease(v.Now):
-		return v.predictFallbackPower(index, status, max(headroom, 0).Over(age))
-	case power > max(headroom, 0).Over(age), -power > freeCapacity.Over(age):
-		return 0
-	default:
-		return power
-	}
 }

@@ -104,7 +104,8 @@ func (s *modelSite) updateStatus(now units.Instant) {
 	if status.Charge < status.RestLevel-guardBand {
 		status.Available.Max = status.Available.Min
 	}
-	if status.Power = status.Available.Clamp(status.Setpoint); now.Sub(s.reportedAt) >= lease.SetpointTimeout {
+	status.Power = status.Available.Clamp(status.Setpoint)
+	if now >= status.LeaseEnd {
 		status.Power = status.Available.Clamp(0)
 	}
 }
@@ -113,6 +114,7 @@ func (m *energyModel) sendStatus(index units.SiteIndex) {
 	site := &m.sites[index]
 	if site.updateStatus(m.now); !site.isCut {
 		site.status.Sequence, site.status.SampledAt = site.status.Sequence+1, m.now
+		site.status.Statement = newLeaseStatement(&site.status)
 		m.Contacts.Store([]contact.Record{{Site: index, Status: site.status, Node: 1, SampledAt: m.now, ContactAt: m.now, ReceivedAt: m.now}})
 	}
 }

@@ -25,7 +25,6 @@ const (
 type idealSite struct {
 	status     wire.Status
 	reportedAt units.Instant
-	answeredAt units.Instant
 	isCut      bool
 	roundTrip  time.Duration
 }
@@ -92,7 +91,15 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 	if f.isHeldLimitedByCharge {
 		status.Held = min(status.Held, status.Charge)
 	}
+	status.Statement = newLeaseStatement(status)
 	f.Contacts.Store([]contact.Record{{Site: index, Status: *status, Node: 1, SampledAt: f.now.Add(-f.sites[index].roundTrip), ContactAt: f.now, ReceivedAt: f.now}})
+}
+
+// newLeaseStatement states the present power until the lease ends.
+func newLeaseStatement(status *wire.Status) (statement wire.Statement) {
+	statement.Power.Initial = status.Power
+	statement.Power.SetPowerFrom(status.LeaseEnd.Sub(status.SampledAt), 0)
+	return statement
 }
 
 func (f *testFleet) commitCommand(command *fleet.Command) {
@@ -125,7 +132,6 @@ func (f *testFleet) advanceTime(duration time.Duration) {
 			if site := &f.sites[index]; f.now.Sub(site.reportedAt) >= lease.ReportInterval {
 				site.reportedAt = f.now
 				f.sendStatus(index, func(status *wire.Status) {
-					site.answeredAt = f.now
 					status.Anchor = lease.Anchor{BootID: 1, Sequence: status.Anchor.Sequence + 1}
 				})
 			}
@@ -164,7 +170,7 @@ func (f *testFleet) assertPower(siteCount int, expected units.Watts) {
 	f.t.Helper()
 	var actual units.Watts
 	for _, site := range f.sites[:siteCount] {
-		if f.now < min(site.status.LeaseEnd, site.answeredAt.Add(lease.SetpointTimeout)) {
+		if f.now < site.status.LeaseEnd {
 			actual += site.status.Power
 		}
 	}

@@ -28,19 +28,18 @@ type leader struct {
 	orders, requests          []fleet.Request
 	nextScanAt, nextRenewalAt units.Instant
 	isScanPostponed           bool
-	// nextSplitAt is the time at which the sustained ranges behind the present setpoints are outdated.
-	nextSplitAt units.Instant
 
 	deliveries []delivery
 	checks     contactChecks
 	allocation allocationState
-	dispatch   dispatchBuffers
+	dispatch   dispatchState
 	schedules  scheduleState
 }
 
 func newLeader(replica *Replica, term uint64, random uint32, now units.Instant) *leader {
 	return &leader{
-		Replica: replica, term: term, nextSplitAt: now.Add(sustainHorizon),
+		Replica: replica, term: term,
+		dispatch:   dispatchState{nextSplitAt: now.Add(sustainHorizon)},
 		deliveries: make([]delivery, len(replica.State.Sites)),
 		checks:     contactChecks{token: uint64(random) << 31},
 		schedules:  scheduleState{savedUntil: now.Add(replanTimeout)},
@@ -103,6 +102,9 @@ func (l *leader) plan(view *View) (plan Plan) {
 		}
 		l.decideLowerings(view)
 		plan.ProbeToken, plan.WakeAt = l.planProbe(view)
+		if wakeAt := l.dispatch.wakeAt; wakeAt > view.Now && (plan.WakeAt == 0 || wakeAt < plan.WakeAt) {
+			plan.WakeAt = wakeAt
+		}
 	}
 	for index := range l.requests {
 		command := newCommand(fleet.KindOperator, view)

@@ -41,6 +41,8 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 			continue
 		case hasNewAnchor && (isReturning || isDue) && l.isResponsive(view, site):
 			command.Renewals.Add(site, status.Anchor)
+			anchorTime := view.Time.Add(record.ConvertSiteInstant(status.SampledAt.Add(-status.AnchorAge)).Sub(view.Now))
+			command.AnchorTimes.Add(site, fleet.UnixMilli(anchorTime.UnixMilli()))
 			if row.AwaitsFloors {
 				command.Adoptions.Add(site, l.getEnforcedFloors(row, status))
 			}

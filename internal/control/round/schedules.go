@@ -6,7 +6,6 @@ import (
 
 	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/dispatch"
-	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -36,9 +35,9 @@ type scheduleState struct {
 	bySite []Schedule
 	// savedUntil is the end of replanTimeout.
 	savedUntil units.Instant
-	// steps holds, by site, the step of the newest dispatch round. steered lists the sites that it applied to.
-	steps   []Step
-	steered []units.SiteIndex
+	// steps holds, by site, the step of the newest dispatch round. appliedSites lists the sites that it applied to.
+	steps        []Step
+	appliedSites []units.SiteIndex
 	// needsSplit is set when costs have changed since the active orders were last split.
 	needsSplit bool
 }
@@ -53,7 +52,7 @@ func (r *Replica) SetSchedules(term uint64, schedules []Schedule) {
 // startSchedules begins a dispatch round, and reports whether any site can have a plan.
 func (l *leader) startSchedules() bool {
 	state := &l.schedules
-	state.steered = state.steered[:0]
+	state.appliedSites = state.appliedSites[:0]
 	if state.bySite == nil && len(l.State.Plans) == 0 {
 		return false
 	}
@@ -86,7 +85,7 @@ func (l *leader) getStep(view *View, index units.SiteIndex, now fleet.UnixMilli)
 // applySchedule adds the plan of a responsive site to its description.
 func (l *leader) applySchedule(view *View, index units.SiteIndex, now fleet.UnixMilli, site *dispatch.Site) {
 	step, status := &l.schedules.steps[index], &view.Records[index].Status
-	*step, l.schedules.steered = l.getStep(view, index, now), append(l.schedules.steered, index)
+	*step, l.schedules.appliedSites = l.getStep(view, index, now), append(l.schedules.appliedSites, index)
 	if *step == (Step{}) {
 		return
 	}
@@ -110,9 +109,9 @@ func (l *leader) applySchedule(view *View, index units.SiteIndex, now fleet.Unix
 // savePlans adds the changed plans to command. It suspends a demand limit that an order's setpoint exceeds.
 func (l *leader) savePlans(targets []dispatch.Target, command *fleet.Command) {
 	l.schedules.needsSplit = false
-	for _, index := range l.schedules.steered {
+	for _, index := range l.schedules.appliedSites {
 		site, plan := &l.dispatch.sites[index], l.schedules.steps[index].Plan
-		plan.IsOverridden = l.dispatch.setpoints[index] < site.Available.Min && slices.ContainsFunc(targets, func(target dispatch.Target) bool {
+		plan.IsOverridden = l.dispatch.setpoints[0][index] < site.Available.Min && slices.ContainsFunc(targets, func(target dispatch.Target) bool {
 			return target.Region == dispatch.FleetRegion || target.Region == site.Region
 		})
 		if plan != l.State.GetPlan(index) {
@@ -127,15 +126,4 @@ func (l *leader) getReserveCost(index int, weight float64) float64 {
 		return 0
 	}
 	return allocator.ClassifyCost(l.schedules.bySite[index].ReserveCostPerKWhDay / weight)
-}
-
-// predictFallbackPower returns the power with which a site in fallback holds its demand limit at its last
-// known load, or 0 if that exceeds sustainable or the site has left the fleet.
-func (v *View) predictFallbackPower(index units.SiteIndex, status *wire.Status, sustainable units.Watts) units.Watts {
-	limit := v.State.GetPlan(index).FallbackDemand
-	power := min(max(status.Load-limit.Power, 0), v.State.Sites[index].RatedPower)
-	if !limit.IsSet || status.Mode == wire.ModeHold || power > sustainable || v.State.Ledger.Rows[index].State == escrow.Retired {
-		return 0
-	}
-	return power
 }

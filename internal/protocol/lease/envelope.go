@@ -66,10 +66,17 @@ type Envelope struct {
 	Floors Floors
 	// Power bounds the battery's power during the lease.
 	Power PowerRange
-	// Setpoint is the requested battery power. It ends with the lease, and is suspended after SetpointTimeout without contact.
+	// Setpoint is the requested battery power until the first of Changes, whose origin is the send time of Anchor.
+	// The site follows them without contact until the lease ends (D2).
 	Setpoint units.Watts
+	Changes  PowerChanges
 	// FallbackPower bounds the battery's power after the lease ends.
 	FallbackPower PowerRange
 	// Meter bounds the power through the grid connection.
 	Meter MeterLimits
+}
+
+// GetTimetable returns the setpoints, with their origin at the send time of Anchor.
+func (e *Envelope) GetTimetable() Timetable {
+	return Timetable{Initial: e.Setpoint, Changes: e.Changes}
 }

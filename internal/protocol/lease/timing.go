@@ -13,9 +13,6 @@ const (
 	RenewalInterval = 5 * time.Second
 	// ReportInterval is the period of a site's reports and of its control tick.
 	ReportInterval = 2 * time.Second
-	// SetpointTimeout is the time after its last answered report at which a site's battery leaves the setpoint,
-	// whether the controller is cut off, paused or killed. See journal/silent-site-dispatch.md.
-	SetpointTimeout = 2 * ReportInterval
 	// ExpiryWait is the time after a replica first applies an anchor at which the lease has surely expired (L3).
 	ExpiryWait = Duration + Duration/driftDivisor + expiryGuard
 
@@ -41,5 +38,8 @@ type Echo struct {
 // ComputeEarliest returns a lower bound, on the clock of Stamp, for remote, an instant on the clock of ReceivedAt.
 func (e Echo) ComputeEarliest(remote units.Instant) units.Instant {
 	elapsed := remote.Sub(e.ReceivedAt)
-	return e.Stamp.Add(elapsed - elapsed.Abs()/driftDivisor)
+	return e.Stamp.Add(elapsed - BoundDrift(elapsed))
 }
+
+// BoundDrift returns the largest difference between two monotonic clocks' measurements of elapsed.
+func BoundDrift(elapsed time.Duration) time.Duration { return elapsed.Abs() / driftDivisor }

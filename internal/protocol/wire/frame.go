@@ -39,6 +39,7 @@ const (
 	typeReceipt
 	typeSpare
 	typeTakeover
+	typeGoodbye
 )
 
 func (*Hello) getType() byte    { return typeHello }
@@ -52,6 +53,7 @@ func (*Probe) getType() byte    { return typeProbe }
 func (*Receipt) getType() byte  { return typeReceipt }
 func (*Spare) getType() byte    { return typeSpare }
 func (*Takeover) getType() byte { return typeTakeover }
+func (*Goodbye) getType() byte  { return typeGoodbye }
 
 var constructors = [256]func() Message{
 	typeHello:    func() Message { return new(Hello) },
@@ -65,6 +67,7 @@ var constructors = [256]func() Message{
 	typeReceipt:  func() Message { return new(Receipt) },
 	typeSpare:    func() Message { return new(Spare) },
 	typeTakeover: func() Message { return new(Takeover) },
+	typeGoodbye:  func() Message { return new(Goodbye) },
 }
 
 // AppendFrame appends the frame of message to buffer.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 	"testing/quick"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,13 +32,19 @@ func generateMessages(t testing.TB, count int) (messages []Message) {
 	return messages
 }
 
-// normalizeValue zeroes empty slices and unset optional values, as decoding does, and truncates strings.
+// normalizeValue zeroes empty slices and unset optional values, as decoding does, and truncates strings and durations.
 func normalizeValue(value reflect.Value) {
 	if value.Kind() == reflect.String {
 		value.SetString(value.String()[:min(value.Len(), MaxSiteIDLength)])
 	}
 	if value.Kind() == reflect.Slice && value.Len() == 0 {
 		value.SetZero()
+	}
+	if duration, isDuration := value.Interface().(time.Duration); isDuration {
+		value.SetInt(int64(duration.Truncate(time.Millisecond)))
+	}
+	for index := 0; value.Kind() == reflect.Array && index < value.Len(); index++ {
+		normalizeValue(value.Index(index))
 	}
 	if value.Kind() != reflect.Struct {
 		return

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/lease"
 )
@@ -46,6 +48,41 @@ func codeEnvelope(c *codec.Codec, envelope *lease.Envelope) {
 	codec.Int(c, 7, &envelope.Setpoint)
 	codec.Struct(c, 8, &envelope.FallbackPower, codePowerRange)
 	codec.Struct(c, 9, &envelope.Meter, CodeMeterLimits)
+	codePowerChanges(c, 10, &envelope.Changes)
+}
+
+// CodePowerChange is the layout of an item in a packed list of changes.
+func CodePowerChange(c *codec.Codec, change *lease.PowerChange) {
+	codeMilliseconds(c, codec.Untagged, &change.Offset)
+	codec.Int(c, codec.Untagged, &change.Power)
+}
+
+func codePowerChanges(c *codec.Codec, tag codec.Tag, changes *lease.PowerChanges) {
+	list := changes.List()
+	codec.PackedList(c, tag, &list, lease.MaxChangeCount, CodePowerChange)
+	if c.IsDecoding() {
+		clear(changes[copy(changes[:], list):])
+	}
+}
+
+func codeMilliseconds(c *codec.Codec, tag codec.Tag, duration *time.Duration) {
+	milliseconds := duration.Milliseconds()
+	codec.Int(c, tag, &milliseconds)
+	if c.IsDecoding() {
+		*duration = time.Duration(milliseconds) * time.Millisecond
+		if duration.Milliseconds() != milliseconds {
+			c.Fail("a duration of %d ms is out of range", milliseconds)
+		}
+	}
+}
+
+func codeStatement(c *codec.Codec, statement *Statement) {
+	codec.Int(c, 1, &statement.Power.Initial)
+	codePowerChanges(c, 2, &statement.Power.Changes)
+	codec.Bool(c, 3, &statement.IsInDoubt)
+	codec.Int(c, 4, &statement.PowerWithoutReceipt.Initial)
+	codePowerChanges(c, 5, &statement.PowerWithoutReceipt.Changes)
+	codeMilliseconds(c, 6, &statement.CommandTimeout)
 }
 
 // CodeMeterLimits is the layout of a site's meter limits.
@@ -105,6 +142,8 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Int(c, 24, &status.Derating)
 	codec.Bool(c, 25, &status.HasSolar)
 	codec.Int(c, 26, &status.Solar)
+	codeMilliseconds(c, 27, &status.AnchorAge)
+	codec.Struct(c, 28, &status.Statement, codeStatement)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {
@@ -124,6 +163,8 @@ func (m *Spare) code(c *codec.Codec) { codec.Uint(c, 1, &m.Primary) }
 
 func (*Takeover) code(*codec.Codec) {}
 
+func (*Goodbye) code(*codec.Codec) {}
+
 func (m *Report) code(c *codec.Codec) {
 	codec.Struct(c, 1, &m.Status, CodeStatus)
 	codec.Struct(c, 2, &m.Reading, CodeReading)
@@ -142,7 +183,10 @@ func (m *Welcome) code(c *codec.Codec) {
 	codec.Int(c, 4, &m.SpareDelay)
 }
 
-func (m *Refusal) code(c *codec.Codec) { codec.String(c, codec.Untagged, &m.Reason, MaxFrameSize) }
+func (m *Refusal) code(c *codec.Codec) {
+	codec.String(c, codec.Untagged, &m.Reason, MaxFrameSize)
+	codec.Bool(c, 1, &m.IsRevocation)
+}
 
 func (m *Grant) code(c *codec.Codec) {
 	codec.Int(c, 1, &m.Stamp)

@@ -88,7 +88,7 @@ type Status struct {
 	Echo lease.Echo
 	// ProbeToken is the token of the newest Probe received.
 	ProbeToken uint64
-	// Version, LeaseSequence and Setpoint are the version, anchor sequence and setpoint of the
+	// Version, LeaseSequence and Setpoint are the version, anchor sequence and present setpoint of the
 	// applied envelope. They are zero in ModeHold.
 	Version       lease.Version
 	LeaseSequence uint64
@@ -116,6 +116,9 @@ type Status struct {
 	Available lease.PowerRange
 	Limit     Limit
 	Flags     Flags
+	// AnchorAge is the time from the send of Anchor to SampledAt.
+	AnchorAge time.Duration
+	Statement Statement
 	Faults    Faults
 	// Capacity and RatedPower are those of the installed battery, which may differ from the registered ones.
 	// They are zero if the site does not know them.
@@ -126,6 +129,17 @@ type Status struct {
 	// Solar is the production that Load already subtracts. It is valid with HasSolar.
 	HasSolar bool
 	Solar    units.Watts
+}
+
+// Statement is what a site will do if it hears nothing more from the center (D3). Its origin is Status.SampledAt.
+type Statement struct {
+	// Power is the battery's power at the present load, through the end of the lease and in fallback.
+	Power lease.Timetable
+	// IsInDoubt is true if Power depends on a Receipt that has yet to arrive. PowerWithoutReceipt applies if it is lost.
+	IsInDoubt           bool
+	PowerWithoutReceipt lease.Timetable
+	// CommandTimeout is the time after which the battery stops if the controller has stopped.
+	CommandTimeout time.Duration
 }
 
 // HasLastingChargeFault is false after a lone invalid sample, which keeps Held and the last plausible Charge.
@@ -145,6 +159,10 @@ type Spare struct {
 
 // Takeover tells a site, on its spare connection, that the cluster has lost its primary node.
 type Takeover struct{}
+
+// Goodbye precedes the close of a connection by a controller that keeps running. Without it, a close shows
+// that the controller has stopped (D3).
+type Goodbye struct{}
 
 // Report is a live reading. The site sends one after Welcome and then every lease.ReportInterval.
 type Report struct {
@@ -169,6 +187,8 @@ type Welcome struct {
 // Refusal is the last message from a node that closes a connection.
 type Refusal struct {
 	Reason string
+	// IsRevocation means that the site is retired or its key is revoked. No other refusal ends a lease (D2).
+	IsRevocation bool
 }
 
 // ReasonSpareFull is the Refusal.Reason after which a site opens no spare connection for minutes.

@@ -35,7 +35,7 @@ func (c *connection) Send(message wire.Message) {
 
 // Abort implements site.Connection.
 func (c *connection) Abort(error) {
-	c.sim.sendOnStream(&c.toNode, c.closeAtNode)
+	c.sim.sendOnStream(&c.toNode, func() { c.closeWithEvidence(contact.ClosureStopped) })
 	c.controller.endConnection()
 }
 
@@ -61,6 +61,8 @@ func (c *connection) receiveAtNode(message wire.Message, contactAt units.Instant
 		c.handleStatus(&message.Status, contactAt, !c.record.IsKnown())
 		c.submitReadings([]wire.Reading{message.Reading}, telemetry.Live)
 		c.sendReceipt()
+	case *wire.Goodbye:
+		c.closeAtNode()
 	case *wire.Backlog:
 		c.submitReadings(message.Readings, telemetry.Backlog)
 	}
@@ -69,8 +71,13 @@ func (c *connection) receiveAtNode(message wire.Message, contactAt units.Instant
 func (c *connection) admitSite() {
 	state := c.node.control.State
 	index, exists := state.FindSite(c.controller.definition.ID)
-	if c.isAdmitted || !exists || state.Ledger.Rows[index].State == escrow.Retired || !c.node.status.CaughtUp {
+	if c.isAdmitted || !exists || !c.node.status.CaughtUp {
 		c.closeAtNode()
+		return
+	}
+	if state.Ledger.Rows[index].State == escrow.Retired {
+		c.node.addRecord(contact.NewRevocationRecord(index, c.node.readClock()), true)
+		c.closeWithEvidence(contact.ClosureRevoked)
 		return
 	}
 	if previous := c.node.connections[index]; previous != nil {
@@ -121,18 +128,21 @@ func (c *connection) sendEnvelope() {
 	}
 }
 
-func (c *connection) closeAtNode() {
+func (c *connection) closeAtNode() { c.closeWithEvidence(contact.ClosureInconclusive) }
+
+func (c *connection) closeWithEvidence(closure contact.Closure) {
 	if c.isClosedAtNode {
 		return
 	}
-	c.isClosedAtNode, c.record.Disconnected = true, true
+	c.isClosedAtNode = true
+	c.record.RecordDisconnect(closure, c.node.readClock())
 	if c.isAdmitted {
 		c.node.connections[c.controller.index] = nil
 	}
 	if c.record.IsKnown() {
 		c.node.addRecord(c.record, true)
 	}
-	c.sendToSite(&wire.Refusal{Reason: "connection closed"})
+	c.sendToSite(&wire.Refusal{Reason: "connection closed", IsRevocation: closure == contact.ClosureRevoked})
 }
 
 func (n *node) closeConnections() {

@@ -69,9 +69,6 @@ func (c *siteProcess) callSite(call func(controller.Time)) {
 
 func (c *siteProcess) receiveMessage(message wire.Message) {
 	c.receivedAt, c.received = c.sim.now, message
-	if _, isRefusal := message.(*wire.Refusal); isRefusal && !c.connection.isAdmitted {
-		c.recordRefusal(c.connection.node)
-	}
 	c.callSite(func(now controller.Time) { c.logic.HandleMessage(now, message) })
 }
 
@@ -84,7 +81,6 @@ func (c *siteProcess) dialNode() {
 	}
 	s.scheduleAfter(c.process, 2*c.latency, func() {
 		if n.isStopped {
-			c.recordRefusal(n)
 			s.scheduleAfter(c.process, c.schedule.EndAttempt(c.readClock(), false), c.dialNode)
 			return
 		}
@@ -95,12 +91,6 @@ func (c *siteProcess) dialNode() {
 		}
 		c.callSite(func(now controller.Time) { c.logic.HandleConnect(now, c.connection) })
 	})
-}
-
-func (c *siteProcess) recordRefusal(n *node) {
-	if c.schedule.RecordRefusal(c.readClock(), n.address) {
-		c.callSite(c.logic.KeepSetpoint)
-	}
 }
 
 func (c *siteProcess) endConnection() {
@@ -141,4 +131,12 @@ func containsReading(ranges []wire.SequenceRange, reading *wire.Reading) bool {
 	return slices.ContainsFunc(ranges, func(r wire.SequenceRange) bool {
 		return r.BootID == reading.BootID && r.First <= reading.Sequence && reading.Sequence <= r.Last
 	})
+}
+
+// killProcess stops the process. Its host closes the connection.
+func (c *siteProcess) killProcess() {
+	c.isStopped = true
+	if c.connection != nil {
+		c.connection.Abort(nil)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
@@ -90,8 +91,7 @@ func (r *deliveryRun) pauseControllers() {
 
 func (r *deliveryRun) killControllers() {
 	for _, h := range r.affected {
-		h.controller.connection.Abort(nil)
-		h.controller.isStopped = true
+		h.controller.killProcess()
 	}
 }
 
@@ -184,10 +184,8 @@ func TestDeliveryDuringFaults(t *testing.T) {
 		injectFault   func(*deliveryRun)
 	}{
 		{"killed controllers", 1500 * time.Millisecond, (*deliveryRun).killControllers},
-		{"paused controllers", 1500 * time.Millisecond, (*deliveryRun).pauseControllers},
-		{"pause after an order", 1500 * time.Millisecond, func(r *deliveryRun) { r.setOrder(-r.order); r.runFor(500 * time.Millisecond); r.pauseControllers() }},
 		{"cut", 3 * time.Second, (*deliveryRun).cutBothWays},
-		{"cut of 10 s", 3 * time.Second, func(r *deliveryRun) { r.cutAffectedSites(10*time.Second, 10*time.Second) }},
+		{"cut of 10 s", 0, func(r *deliveryRun) { r.cutAffectedSites(10*time.Second, 10*time.Second) }},
 		{"uplink cut", 3 * time.Second, func(r *deliveryRun) { r.cutAffectedSites(deliveryPeriod, 0) }},
 		{"downlink cut", 3 * time.Second, func(r *deliveryRun) { r.cutAffectedSites(0, deliveryPeriod) }},
 		{"cut before the acknowledgement", commandTimeout, (*deliveryRun).cutBeforeAcknowledgement},
@@ -196,13 +194,16 @@ func TestDeliveryDuringFaults(t *testing.T) {
 		{"restart during a cut and a recharge", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.restartDuringCut() }},
 		{"rolling restart during a cut and a recharge", commandTimeout, func(r *deliveryRun) { r.startRecharge(); r.cutBothWays(); r.restartVotersInTurn() }},
 		{"cut and killed leader", 3 * time.Second, func(r *deliveryRun) { r.cutBothWays(); r.stopVoters([]*voter{r.findLeader().voter}, false) }},
-		{"leader killed after paused controllers stop", 2 * time.Second, (*deliveryRun).killLeaderAfterPause},
 		{"isolated minority", commandTimeout, (*deliveryRun).isolateMinority},
-		{"silent leader", 3 * time.Second, func(r *deliveryRun) { r.stopVoters([]*voter{r.findLeader().voter}, true) }},
+		{"silent leader", 0, func(r *deliveryRun) { r.stopVoters([]*voter{r.findLeader().voter}, true) }},
 		{"killed majority", 0, func(r *deliveryRun) { r.stopVoters(r.voters[len(r.voters)/2:], false) }},
 		{"killed center", 0, func(r *deliveryRun) { r.stopVoters(r.voters, false) }},
-		{"silent center", centerOutageDuration, func(r *deliveryRun) { r.stopVoters(r.voters, true) }},
-		{"round trip of 2 to 4 s", 10 * time.Second, (*deliveryRun).delaySites},
+		{"silent center", 0, func(r *deliveryRun) { r.stopVoters(r.voters, true) }},
+		{"round trip of 2 to 4 s", time.Second, (*deliveryRun).delaySites},
+		// A frozen controller leaves no evidence, so it is counted as running until its lease ends (D3).
+		{"paused controllers", lease.Duration - commandTimeout, (*deliveryRun).pauseControllers},
+		{"pause after an order", lease.Duration - commandTimeout, func(r *deliveryRun) { r.setOrder(-r.order); r.runFor(500 * time.Millisecond); r.pauseControllers() }},
+		{"leader killed after paused controllers stop", lease.Duration - commandTimeout, (*deliveryRun).killLeaderAfterPause},
 		// These can start a recharge that the leader cannot observe, so only the safety checks can fail.
 		{"restart during a cut", deliveryPeriod, (*deliveryRun).restartDuringCut},
 		{"raise through an uplink cut", deliveryPeriod, func(r *deliveryRun) { r.cutAffectedSites(deliveryPeriod, 0); r.raiseReserves(25 * time.Second) }},

@@ -88,10 +88,10 @@ var mutants = []mutant{
 		{"control/fleet/apply.go", "command.EvidenceTerm != t.term || ", ""},
 	}},
 	{"S2 command outlasts the lease", expectViolation("S2: "), []replacement{
-		{"site/controller/regulator.go", "g.leaseEnd.Sub(now), ", ""},
+		{"site/controller/regulator.go", "min(CommandTimeout, g.leaseEnd.Sub(now))", "CommandTimeout"},
 	}},
 	{"S2 discharge lasts until the lease ends", expectViolation("S2: "), []replacement{
-		{"site/controller/regulator.go", "min(CommandTimeout, g.leaseEnd.Sub(now), max(g.commandEnd.Sub(now), lease.ReportInterval))", "g.leaseEnd.Sub(now)"},
+		{"site/controller/regulator.go", "min(CommandTimeout, g.leaseEnd.Sub(now))", "g.leaseEnd.Sub(now)"},
 	}},
 	{"S2 command runs through the floor", expectViolation("P1: "), []replacement{
 		{"site/controller/regulator.go", "r.computeTimeout(now.Instant, command.Power, restLevel, isForced)", "CommandTimeout"},

@@ -4,7 +4,9 @@
 package controller
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -37,14 +39,10 @@ type controller struct {
 	bootID    lease.BootID
 	record    func(history.Record)
 
-	mode     wire.Mode
-	envelope lease.Envelope
-	leaseEnd units.Instant
-	// reportedAt is the time of the step that produces the newest reading.
-	reportedAt units.Instant
-	// contactEnd is the time from which the setpoint is suspended. isSuspended is the result of the newest step.
-	contactEnd  units.Instant
-	isSuspended bool
+	mode       wire.Mode
+	envelope   lease.Envelope
+	leaseEnd   units.Instant
+	timetables timetableSelector
 	// reports holds the live reports of the last lease.Duration, oldest first.
 	reports         []sentReading
 	readingSequence uint64
@@ -62,11 +60,10 @@ func newController(now Time, config Config) *controller {
 	return c
 }
 
-func (c *controller) getGoal() goal {
+func (c *controller) getGoal(now units.Instant) goal {
 	return goal{
 		hasFloor: c.mode != wire.ModeHold, floor: c.envelope.Floors.Total(),
-		setpoint: c.envelope.Setpoint, power: c.envelope.Power, leaseEnd: c.leaseEnd,
-		isSuspended: c.isSuspended, commandEnd: c.reportedAt.Add(lease.SetpointTimeout),
+		setpoint: c.timetables.getFollowed(now).getRemainder(now).Initial, power: c.envelope.Power, leaseEnd: c.leaseEnd,
 		fallbackPower: c.envelope.FallbackPower, meter: c.envelope.Meter,
 	}
 }
@@ -77,18 +74,17 @@ func (c *controller) runStep(now Time, mustRewrite bool) {
 		c.mode = wire.ModeFallback
 		c.record(history.Record{Fallback: &history.Fallback{}})
 	}
-	c.isSuspended = c.mode == wire.ModeLeased && now.Instant >= c.contactEnd
-	c.regulator.runStep(now, c.getGoal(), mustRewrite)
+	c.regulator.runStep(now, c.getGoal(now.Instant), mustRewrite)
 }
 
-// extendContact records an answer to the newest report. A late answer counts for receiptTimeout, which
-// covers the jitter of a slow link.
-func (c *controller) extendContact(now units.Instant) {
-	c.contactEnd = max(c.reportedAt.Add(lease.SetpointTimeout), now.Add(receiptTimeout))
+// endLease ends the lease and its setpoints at once. The floors stay (L5).
+func (c *controller) endLease(now Time) {
+	c.leaseEnd, c.timetables = min(c.leaseEnd, now.Instant), timetableSelector{}
+	c.runStep(now, false)
 }
 
 // acceptEnvelope replaces the envelope if L1 and L2 permit it. The next runStep acts on its setpoint.
-func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope) {
+func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, nextTick units.Instant, receiptWait time.Duration) {
 	index := slices.IndexFunc(c.reports, func(report sentReading) bool { return report.anchor == envelope.Anchor })
 	if index < 0 || !c.envelope.Version.Before(envelope.Version) || !isEnvelopeValid(envelope) {
 		return
@@ -98,13 +94,15 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope) {
 		return
 	}
 	// The running command must obey the new floor and lease end before they count as applied.
-	floors, transition, running := envelope.Floors, c.getGoal(), c.regulator.command
+	floors, transition, running := envelope.Floors, c.getGoal(now.Instant), c.regulator.command
 	if running.Power > 0 && floors.Total() > transition.floor || running.Power != 0 && leaseEnd < running.GetEnd() {
 		transition.floor, transition.leaseEnd = max(transition.floor, floors.Total()), min(transition.leaseEnd, leaseEnd)
 		transition.isTransition = true
 		c.regulator.runStep(now, transition, false)
 	}
 	c.mode, c.envelope, c.leaseEnd = wire.ModeLeased, envelope, leaseEnd
+	timetable := leasedTimetable{version: envelope.Version, origin: c.reports[index].sentAt, end: leaseEnd, setpoints: envelope.GetTimetable()}
+	c.timetables.applyTimetable(now.Instant, timetable, nextTick, receiptWait)
 	importLimit := envelope.Meter.Import
 	if demand := envelope.Meter.FallbackDemand; !importLimit.IsSet || demand.IsSet && demand.Power < importLimit.Power {
 		importLimit = demand
@@ -120,9 +118,10 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope) {
 }
 
 func isEnvelopeValid(envelope lease.Envelope) bool {
-	floors := envelope.Floors
+	floors, timetable := envelope.Floors, envelope.GetTimetable()
 	return min(floors.MakerMinimum, floors.ClientReserve, floors.Share) >= 0 && max(floors.Base(), floors.Share) <= maxFloor &&
-		envelope.Power.Min <= envelope.Power.Max && envelope.Duration > 0 && areMeterLimitsValid(envelope.Meter)
+		envelope.Power.Min <= envelope.Power.Max && envelope.Duration > 0 && areMeterLimitsValid(envelope.Meter) &&
+		timetable.IsValid(math.MaxInt64)
 }
 
 // createReading returns the sample of the newest step as the next reading.
@@ -153,14 +152,18 @@ func (c *controller) addAnchor(reading wire.Reading) {
 
 // getStatus returns the state after the newest step, without the fields of the session. It needs an anchor.
 func (c *controller) getStatus() wire.Status {
-	r := c.regulator
+	r, report := c.regulator, c.reports[len(c.reports)-1]
+	now, limit := r.sampledAt.Instant, r.limit
+	if c.timetables.isStepWithdrawn(now) {
+		limit = wire.LimitNoContact
+	}
 	return wire.Status{
-		Anchor:  c.reports[len(c.reports)-1].anchor,
-		Version: c.envelope.Version, LeaseSequence: c.envelope.Anchor.Sequence, Setpoint: c.envelope.Setpoint,
+		Anchor: report.anchor, AnchorAge: now.Sub(report.sentAt), Statement: c.createStatement(),
+		Version: c.envelope.Version, LeaseSequence: c.envelope.Anchor.Sequence, Setpoint: c.getGoal(now).setpoint,
 		LeaseEnd: c.leaseEnd, Mode: c.mode, Held: r.held, RestLevel: r.restLevel,
 		SampledAt: r.sampledAt.Instant, SiteUnixMilli: r.sampledAt.UnixMilli,
 		Charge: r.getCharge(), Load: r.load, Power: r.getPower(),
-		Available: r.available, Limit: r.limit, Flags: c.getFlags(),
+		Available: r.available, Limit: limit, Flags: c.getFlags(),
 	}
 }
 
@@ -171,13 +174,13 @@ func (c *controller) getFlags() wire.Flags {
 	return c.regulator.getFlags()
 }
 
-// limitDeadline returns the earliest of deadline and the ends of the lease, of contact and of a running command.
+// limitDeadline returns the earliest of deadline and the next change of the setpoint, and the ends of the lease and of a running command.
 func (c *controller) limitDeadline(deadline units.Instant) units.Instant {
 	if c.mode == wire.ModeLeased {
 		deadline = min(deadline, c.leaseEnd)
-		if !c.isSuspended {
-			deadline = min(deadline, c.contactEnd)
-		}
+		steppedAt := c.regulator.sampledAt.Instant
+		setpoints := c.timetables.getSetpoints(steppedAt, &c.timetables.confirmed)
+		deadline = min(deadline, steppedAt.Add(setpoints.GetNextChange(0)))
 	}
 	if command := c.regulator.command; command.Power != 0 {
 		deadline = min(deadline, command.GetEnd())

@@ -7,7 +7,6 @@ import (
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
-	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 func TestGrantIsAcknowledgedAfterTheCommand(t *testing.T) {
@@ -85,60 +84,6 @@ func TestBatteryStopsWithoutItsController(t *testing.T) {
 	assertEqual(t, "Power", f.grantEnvelope(f.createEnvelope(testFloor, testPower)).Power, testPower)
 	f.now = f.now.Add(CommandTimeout)
 	assertEqual(t, "true power", f.getTruePower(), 0)
-}
-
-func TestCutAndStoppedControllerEndThePowerAtTheSameTime(t *testing.T) {
-	for _, setpoint := range []units.Watts{testPower, -testPower} {
-		for _, advanceTime := range []func(*fixture, time.Duration){
-			(*fixture).advanceTime,
-			func(f *fixture, duration time.Duration) { f.now = f.now.Add(duration) },
-		} {
-			f := newFixture(t, 2*testFloor)
-			f.advanceTime(f.site.nextTick.Sub(f.now) + time.Second)
-			f.grantEnvelope(f.createEnvelope(testFloor, setpoint))
-			f.isNodeSilent = true
-			advanceTime(f, 3*time.Second-1)
-			assertEqual(t, "true power before the timeout", f.getTruePower(), setpoint)
-			advanceTime(f, 1)
-			assertEqual(t, "true power 4 s after the last answered report", f.getTruePower(), 0)
-		}
-	}
-}
-
-func TestOnlyAReceiptResumesASuspendedSetpoint(t *testing.T) {
-	f := newFixture(t, 2*testFloor)
-	f.grantEnvelope(f.createEnvelope(testFloor, testPower))
-	f.isNodeSilent = true
-	f.advanceTime(10 * time.Second)
-	f.site.KeepSetpoint(f.getTime())
-	f.connectSite(testClusterID)
-	status := f.getStatus()
-	assertEqual(t, "true power", f.getTruePower(), 0)
-	assertEqual(t, "Mode", status.Mode, wire.ModeLeased)
-	assertEqual(t, "Limit", status.Limit, wire.LimitNoContact)
-	assertEqual(t, "Available", status.Available, lease.PowerRange{})
-	f.deliverMessage(&wire.Receipt{Stamp: f.now})
-	assertEqual(t, "true power after the Receipt", f.getTruePower(), testPower)
-	assertEqual(t, "Power", f.getStatus().Power, testPower)
-}
-
-func TestSuspendedSiteHoldsItsDemandLimit(t *testing.T) {
-	f := newFixtureWithBattery(t, siteconfig.Battery{Capacity: testCapacity, RatedPower: testPower, InitialCharge: 2 * testFloor, Load: testPower})
-	envelope := f.createEnvelope(testFloor, testPower)
-	envelope.Meter.Demand = lease.MeterLimit{IsSet: true, Power: testPower * 3 / 4}
-	f.grantEnvelope(envelope)
-	f.isNodeSilent = true
-	f.advanceTime(10 * time.Second)
-	assertEqual(t, "true power", f.getTruePower(), testPower/4)
-}
-
-func TestCenterIsDownOnlyIfMostNodesRefusedRecently(t *testing.T) {
-	schedule, now := NewDialSchedule("north-0", 3), units.Instant(time.Hour)
-	for range 2 {
-		assertEqual(t, "isCenterDown after refusals of one node", schedule.RecordRefusal(now, 0), false)
-	}
-	assertEqual(t, "isCenterDown after refusals of two nodes", schedule.RecordRefusal(now, 1), true)
-	assertEqual(t, "isCenterDown after the first has expired", schedule.RecordRefusal(now.Add(lease.SetpointTimeout), 1), false)
 }
 
 func TestRestartRevivesNoLease(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -26,8 +25,6 @@ type DialSchedule struct {
 	startedAt    units.Instant
 	// failureCount is the number of attempts since the last one that outlasted DialInterval.
 	failureCount int
-	// refusedUntil holds, by node index, the time until which the node's newest refusal counts.
-	refusedUntil []units.Instant
 }
 
 // NewDialSchedule returns the schedule of a site. It depends only on the arguments.
@@ -35,7 +32,7 @@ func NewDialSchedule(siteID string, nodeCount int) *DialSchedule {
 	hash := fnv.New64a()
 	_, _ = hash.Write([]byte(siteID))
 	random := rand.New(rand.NewPCG(hash.Sum64(), hash.Sum64()))
-	return &DialSchedule{random: random, order: random.Perm(nodeCount), refusedUntil: make([]units.Instant, nodeCount)}
+	return &DialSchedule{random: random, order: random.Perm(nodeCount)}
 }
 
 // StartAttempt returns the index of the node to dial.
@@ -54,19 +51,6 @@ func (d *DialSchedule) SetAttempt(startedAt units.Instant, nodeIndex int) {
 func (d *DialSchedule) ListOtherNodes() []int {
 	last := d.attemptCount % len(d.order)
 	return slices.Concat(d.order[last+1:], d.order[:last])
-}
-
-// RecordRefusal notes that a node answered an attempt without accepting it. It reports whether most nodes have
-// recently done so. The center is then down, no leader replaces the site's power, and the caller calls Site.KeepSetpoint.
-func (d *DialSchedule) RecordRefusal(now units.Instant, nodeIndex int) (isCenterDown bool) {
-	d.refusedUntil[nodeIndex] = now.Add(lease.SetpointTimeout)
-	refusalCount := 0
-	for _, end := range d.refusedUntil {
-		if now < end {
-			refusalCount++
-		}
-	}
-	return 2*refusalCount > len(d.refusedUntil)
 }
 
 // EndAttempt returns the delay before the next attempt, once the last one has failed or its session has

@@ -32,10 +32,6 @@ type goal struct {
 	setpoint units.Watts
 	power    lease.PowerRange
 	leaseEnd units.Instant
-	// isSuspended replaces setpoint with the allowed power that is nearest to zero.
-	isSuspended bool
-	// commandEnd is the time at which the center expects the power to end if it receives no further report.
-	commandEnd units.Instant
 	// fallbackPower applies from leaseEnd.
 	fallbackPower lease.PowerRange
 	meter         lease.MeterLimits
@@ -48,7 +44,7 @@ func (g goal) getMaxTimeout(now units.Instant, isForced bool) time.Duration {
 	case isForced && g.meter == (lease.MeterLimits{}):
 		return maxRechargeTimeout
 	case !isForced && now < g.leaseEnd:
-		return min(CommandTimeout, g.leaseEnd.Sub(now), max(g.commandEnd.Sub(now), lease.ReportInterval))
+		return min(CommandTimeout, g.leaseEnd.Sub(now))
 	}
 	return CommandTimeout
 }
@@ -188,9 +184,6 @@ func (r *regulator) selectPower(now units.Instant, target goal, restLevel units.
 	r.refillLevel = 0
 	constraints = append(constraints, constraint{wire.LimitPower, target.power})
 	constraints = appendImportLimit(constraints, wire.LimitDemand, target.meter.Demand, r.load)
-	if target.isSuspended {
-		constraints = append(constraints, constraint{name: wire.LimitNoContact})
-	}
 	r.available, r.limit = solveConstraints(constraints, target.setpoint)
 	return r.available.Clamp(target.setpoint), r.limit == wire.LimitRecharge
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	// It is checked on ticks.
 	receiptTimeout = 3 * time.Second
 )
+
+// ErrRevoked is wrapped by the error for a Refusal with IsRevocation.
+var ErrRevoked = errors.New("the site is no longer part of the fleet")
 
 // Connection is an authenticated, ordered stream to a node. Its methods do not block or call the Site.
 type Connection interface {
@@ -44,6 +48,8 @@ type session struct {
 	inheritedVersion lease.Version
 	// roundTrip is the shortest wait for a Welcome or a Receipt, so one slow answer does not delay every later failover.
 	roundTrip time.Duration
+	// receiptWait is the newest such wait.
+	receiptWait time.Duration
 	// unansweredSince is the time of the first Report after the newest Receipt, or zero.
 	unansweredSince units.Instant
 	upload          upload
@@ -72,16 +78,19 @@ func ParseWelcome(message wire.Message) (*wire.Welcome, error) {
 }
 
 func convertRefusal(refusal *wire.Refusal) error {
+	if refusal.IsRevocation {
+		return fmt.Errorf("%w: %q", ErrRevoked, refusal.Reason)
+	}
 	return fmt.Errorf("node refused the site: %q", refusal.Reason)
 }
 
 // HandleDisconnect ends the session. The lease continues.
 func (s *Site) HandleDisconnect() { s.session = nil }
 
-// KeepSetpoint postpones the suspension of a running setpoint, as a Receipt does. The lease still limits it.
-func (s *Site) KeepSetpoint(now Time) {
-	if !s.controller.isSuspended {
-		s.controller.extendContact(now.Instant)
+// HandleFailure takes the reason why a connection or an attempt ended. Only ErrRevoked has an effect: it ends the lease (D2).
+func (s *Site) HandleFailure(now Time, reason error) {
+	if errors.Is(reason, ErrRevoked) {
+		s.controller.endLease(now)
 	}
 }
 
@@ -91,6 +100,7 @@ func (s *Site) HandleMessage(now Time, message wire.Message) {
 		return
 	}
 	if err := s.dispatchMessage(now, message); err != nil {
+		s.HandleFailure(now, err)
 		s.abortSession(err)
 	}
 }
@@ -103,14 +113,15 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 	case *wire.Grant:
 		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}
 		if message.Envelope.ClusterID == s.session.clusterID {
-			s.controller.acceptEnvelope(now, message.Envelope)
+			s.controller.acceptEnvelope(now, message.Envelope, s.nextTick, s.session.receiptWait)
 		}
 	case *wire.Probe:
 		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}
 		s.session.probeToken = message.Token
 	case *wire.Receipt:
 		s.handleReceipt(now, message)
-		if !s.controller.isSuspended {
+		resolvesDoubt := s.controller.timetables.confirmReported(now.Instant)
+		if !resolvesDoubt {
 			return nil
 		}
 	case *wire.Refusal:
@@ -136,8 +147,7 @@ func (s *Site) handleWelcome(now Time, message wire.Message) error {
 	s.session.welcomedAt, s.session.clusterID = now.Instant, welcome.ClusterID
 	s.session.roundTrip = now.Instant.Sub(s.session.helloSentAt)
 	s.session.echo = lease.Echo{Stamp: welcome.Stamp, ReceivedAt: now.Instant}
-	s.controller.reportedAt = now.Instant
-	s.KeepSetpoint(now) // A suspended setpoint waits for the first Receipt, which follows the newest envelope.
+	s.session.receiptWait = s.session.roundTrip
 	s.controller.runStep(now, false)
 	s.reportReading()
 	s.continueBacklog()
@@ -145,9 +155,9 @@ func (s *Site) handleWelcome(now Time, message wire.Message) error {
 }
 
 func (s *Site) handleReceipt(now Time, receipt *wire.Receipt) {
-	s.controller.extendContact(now.Instant)
 	if since := s.session.unansweredSince; since != 0 {
-		s.session.roundTrip = min(s.session.roundTrip, now.Instant.Sub(since))
+		s.session.receiptWait = now.Instant.Sub(since)
+		s.session.roundTrip = min(s.session.roundTrip, s.session.receiptWait)
 	}
 	s.session.echo, s.session.unansweredSince = lease.Echo{Stamp: receipt.Stamp, ReceivedAt: now.Instant}, 0
 	for _, saved := range receipt.Saved {
@@ -200,6 +210,7 @@ func (s *session) getReceiptTimeout() time.Duration {
 }
 
 func (s *Site) abortSession(reason error) {
+	s.session.connection.Send(&wire.Goodbye{})
 	s.session.connection.Abort(reason)
 	s.session = nil
 }
@@ -208,6 +219,8 @@ func (s *Site) isWelcomed() bool { return s.session != nil && s.session.welcomed
 
 func (s *Site) sendReport(reading wire.Reading) {
 	s.controller.addAnchor(reading)
+	since := s.session.unansweredSince
+	s.controller.timetables.recordReport(since == 0 || reading.SampledAt.Sub(since) < confirmationGrace+s.session.receiptWait)
 	status := s.createStatus()
 	s.session.upload.live = append(s.session.upload.live, sentReading{status.Anchor, reading.SampledAt})
 	if s.session.unansweredSince == 0 {

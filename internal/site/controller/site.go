@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"cmp"
+
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -52,7 +54,9 @@ func New(now Time, config Config) *Site {
 }
 
 // GetDeadline returns the time of the next call of HandleTimer.
-func (s *Site) GetDeadline() units.Instant { return s.controller.limitDeadline(s.nextTick) }
+func (s *Site) GetDeadline() units.Instant {
+	return s.controller.limitDeadline(min(s.nextTick, cmp.Or(s.controller.timetables.earlyReportAt, s.nextTick)))
+}
 
 // HandleTimer runs the control step that is due. An early call does nothing.
 func (s *Site) HandleTimer(now Time) {
@@ -61,10 +65,13 @@ func (s *Site) HandleTimer(now Time) {
 	}
 	if now.Instant < s.nextTick {
 		s.controller.runStep(now, false)
-		s.sendStatus()
+		if due := s.controller.timetables.earlyReportAt; due != 0 && now.Instant >= due {
+			s.reportReading()
+		} else {
+			s.sendStatus()
+		}
 		return
 	}
-	s.controller.reportedAt = now.Instant
 	s.controller.runStep(now, true)
 	// Ticks that a pause skipped are not made up, and the phase stays.
 	s.nextTick = now.Instant.Add(lease.ReportInterval - now.Instant.Sub(s.nextTick)%lease.ReportInterval)
@@ -74,6 +81,7 @@ func (s *Site) HandleTimer(now Time) {
 
 // reportReading spools the newest sample, and sends it live if a node has accepted the site.
 func (s *Site) reportReading() {
+	s.controller.timetables.earlyReportAt = 0
 	reading := s.controller.createReading()
 	reading.Flags |= s.getSpoolFlags()
 	s.config.Spool.AppendReading(reading)

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 	"sync/atomic"
-	"syscall"
 
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -22,13 +20,6 @@ type attempt struct {
 	// connection is set from the start if the attempt promotes a spare connection.
 	connection *connection
 	err        error
-	// isRefused is true if err is an answer from the node or its host, and no timeout or routing failure.
-	isRefused bool
-}
-
-// isConnectionRefused compares text, because the SOCKS5 client has no typed error for a proxy's reply.
-func isConnectionRefused(err error) bool {
-	return strings.HasSuffix(err.Error(), syscall.ECONNREFUSED.Error())
 }
 
 // runAttempt returns nil once a.connection is welcomed. The caller closes a.connection.

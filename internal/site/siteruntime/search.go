@@ -54,7 +54,6 @@ func (s *search) startAttempt(ctx context.Context, a *attempt) {
 		if a.err = s.runAttempt(attemptContext, a); a.err != nil && a.connection != nil {
 			a.connection.Abort(a.err)
 		}
-		a.isRefused = a.err != nil && attemptContext.Err() == nil && (a.isConnected.Load() || isConnectionRefused(a.err))
 		select {
 		case s.finished <- a:
 		case <-ctx.Done():
@@ -66,9 +65,7 @@ func (s *search) startAttempt(ctx context.Context, a *attempt) {
 }
 
 func (s *search) handleFailure(failed *attempt) {
-	if failed.isRefused && s.schedule.RecordRefusal(clock.Now(), failed.nodeIndex) {
-		s.callSite(func(now controller.Time) { s.site.KeepSetpoint(now) })
-	}
+	s.callSite(func(now controller.Time) { s.site.HandleFailure(now, failed.err) })
 	if len(s.pending) > 0 && failed == s.pending[len(s.pending)-1] {
 		s.logFailure(failed.nodeIndex, failed.err)
 		s.nextAttempt.Reset(s.schedule.EndAttempt(clock.Now(), failed.isConnected.Load()))
@@ -76,7 +73,7 @@ func (s *search) handleFailure(failed *attempt) {
 	s.removeAttempts(func(a *attempt) bool { return a == failed })
 }
 
-// dialNextNode starts an attempt, unless the pending ones deserve more time or no descriptor is free.
+// dialNextNode starts an attempt, unless the pending ones have not reached controller.BusyInterval or no descriptor is free.
 func (s *search) dialNextNode(ctx context.Context) {
 	s.nextAttempt.Reset(controller.DialInterval)
 	var connectedNodes []int

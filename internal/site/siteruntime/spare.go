@@ -54,6 +54,7 @@ func (r *runner) maintainSpare(ctx context.Context, primary *connection, nodeInd
 		}
 		message, err := spare.readUntilDone(ctx)
 		if _, isTakeover := message.(*wire.Takeover); isTakeover {
+			_ = wire.WriteFrame(primary.stream, &wire.Goodbye{})
 			primary.Abort(errTakeover)
 			return spare
 		}

@@ -1,0 +1,34 @@
+package contact
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// clockOffset bounds the local monotonic clock less a site's. It times timetables; no safety rule uses it.
+type clockOffset struct{ min, max time.Duration }
+
+// estimateClockOffset intersects the bounds of one status with those of earlier ones, so that a message that was
+// delayed in transit does not move the estimate.
+func (r *Record) estimateClockOffset(previous *Record) clockOffset {
+	offset := clockOffset{min: r.SampledAt.Sub(r.Status.SampledAt), max: r.ReceivedAt.Sub(r.Status.SampledAt)}
+	if !previous.IsKnown() || previous.Status.Anchor.BootID != r.Status.Anchor.BootID {
+		return offset
+	}
+	drift := lease.BoundDrift(r.Status.SampledAt.Sub(previous.Status.SampledAt))
+	narrowed := clockOffset{
+		min: max(offset.min, previous.clockOffset.min-drift),
+		max: min(offset.max, previous.clockOffset.max+drift),
+	}
+	if narrowed.min > narrowed.max {
+		return offset
+	}
+	return narrowed
+}
+
+// ConvertSiteInstant estimates the local time of an instant on the site's clock. It needs a record from a Table.
+func (r *Record) ConvertSiteInstant(instant units.Instant) units.Instant {
+	return instant.Add(r.clockOffset.min + (r.clockOffset.max-r.clockOffset.min)/2)
+}

@@ -1,0 +1,72 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/lease"
+)
+
+const (
+	// TargetHorizon is the time ahead for which envelopes hold the known changes of target (D2).
+	TargetHorizon = lease.Duration
+	// MaxIntervalCount bounds the intervals of a timetable. The other changes of a lease.Timetable are for the
+	// site's statement, which adds the end of a provisional step, a level of charge and the end of the lease.
+	MaxIntervalCount = lease.MaxChangeCount - 2
+)
+
+// TargetInterval holds the targets of all scopes from Start to the start of the next interval.
+type TargetInterval struct {
+	Start   UnixMilli
+	Targets []dispatch.Target
+}
+
+// GetOffset returns the time since the Unix epoch, which is the origin of saved timetables.
+func (t UnixMilli) GetOffset() time.Duration { return time.Duration(t) * time.Millisecond }
+
+// ProjectTargets returns the targets that would hold from command on, without changing the state. The first interval
+// starts at the command's time. All requests of command must satisfy Change.IsDispatch.
+func (s *State) ProjectTargets(command *Command) (intervals []TargetInterval) {
+	projection := transaction{State: s.cloneTargetSources(), command: command}
+	projection.advanceTargets(command)
+	for index := range command.Requests {
+		if request := &command.Requests[index]; s.Results.Find(request.Change.Key) == nil {
+			projection.applyRequest(request)
+		}
+	}
+	horizonEnd := command.Time + UnixMilli(TargetHorizon.Milliseconds())
+	for start := command.Time; ; {
+		intervals = append(intervals, TargetInterval{Start: start, Targets: projection.GetTargets(start)})
+		start = projection.GetNextTargetChange(start)
+		if start == 0 || start > horizonEnd || len(intervals) == MaxIntervalCount {
+			return intervals
+		}
+		projection.advanceTargets(&Command{Time: start})
+	}
+}
+
+// GetDueTargetChange returns the first change of a target that is due at now and that no entry has recorded, or 0.
+func (s *State) GetDueTargetChange(now UnixMilli) UnixMilli {
+	if next := s.GetNextTargetChange(0); next <= now {
+		return next
+	}
+	return 0
+}
+
+// The four functions below are the only ones that know where targets come from.
+
+// cloneTargetSources returns a state with a private copy of everything that a dispatch request changes.
+func (s *State) cloneTargetSources() *State {
+	book := OrderBook{Open: slices.Clone(s.Orders.Open), Closed: slices.Clone(s.Orders.getRecentlyClosed()), LastID: s.Orders.LastID}
+	return &State{Regions: s.Regions, Orders: book}
+}
+
+// advanceTargets starts and ends everything that is due at the command's time.
+func (s *State) advanceTargets(command *Command) { s.Orders.advance(command) }
+
+// GetTargets returns the target of each scope that has one. The state must have advanced to the given time.
+func (s *State) GetTargets(UnixMilli) []dispatch.Target { return s.Orders.GetTargets() }
+
+// GetNextTargetChange returns the first change of a target after the given time, to which the state has advanced, or 0.
+func (s *State) GetNextTargetChange(UnixMilli) UnixMilli { return s.Orders.GetNextTransition() }

@@ -1,0 +1,87 @@
+package controller
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+const (
+	// maxProjectionStepCount covers every change of a timetable, and a level that is reached after each.
+	maxProjectionStepCount = 2 * (lease.MaxChangeCount + 2)
+	// projectionHorizon exceeds the time in which a battery charges or empties at a relevant power.
+	projectionHorizon = 24 * time.Hour
+)
+
+// createStatement returns the battery's power from the newest step on, if the site hears nothing more (D3).
+func (c *controller) createStatement() wire.Statement {
+	r, selector := c.regulator, &c.timetables
+	now := r.sampledAt.Instant
+	statement := wire.Statement{
+		Power:          r.projectPower(c.getGoal(now), selector.getSetpoints(now, &selector.reported)),
+		IsInDoubt:      selector.isInDoubt(now),
+		CommandTimeout: max(r.command.GetEnd().Sub(now), 0),
+	}
+	if statement.IsInDoubt {
+		statement.PowerWithoutReceipt = r.projectPower(c.getGoal(now), selector.getSetpoints(now, &selector.confirmed))
+	}
+	return statement
+}
+
+// projectPower runs a copy of the regulator from its newest sample, at a constant load, from each change of
+// setpoints or of the binding level to the next. The origin of both timetables is that sample.
+func (r *regulator) projectPower(target goal, setpoints lease.Timetable) (result lease.Timetable) {
+	if r.hasDeviceFault || r.hasInheritedRecharge {
+		result.Initial = r.power // The running command is unknown, and no command lasts longer than this.
+		result.SetPowerFrom(target.getMaxTimeout(r.sampledAt.Instant, r.hasInheritedRecharge).Round(time.Millisecond), 0)
+		return result
+	}
+	projected, measured := *r, *r.measurements
+	projected.measurements = &measured
+	start, offset := r.sampledAt.Instant, time.Duration(0)
+	for range maxProjectionStepCount {
+		now := start.Add(offset)
+		target.setpoint = setpoints.GetPower(offset)
+		projected.updateRecharge(r.restLevel)
+		power, isForced := projected.selectPower(now, target, r.restLevel)
+		result.SetPowerFrom(offset.Round(time.Millisecond), power)
+
+		next, isLeased := setpoints.GetNextChange(offset), now < target.leaseEnd
+		if isLeased {
+			next = min(next, target.leaseEnd.Sub(start))
+		}
+		level := r.nameplate.Capacity
+		if power > 0 || isForced {
+			level = min(level, r.restLevel)
+		} else if !isLeased && projected.refillLevel != 0 {
+			level = projected.refillLevel
+		}
+		offset += projected.transferCharge(power, level, next-offset)
+		if offset >= projectionHorizon {
+			break
+		}
+		projected.command.Power, projected.command.IssuedAt = power, start.Add(offset)
+	}
+	return result
+}
+
+// transferCharge changes the charge as power does, up to level or for maxDuration, and returns the time that it took.
+func (m *measurements) transferCharge(power units.Watts, level units.WattHours, maxDuration time.Duration) time.Duration {
+	if power == 0 {
+		return maxDuration
+	}
+	gainPerHour := -float64(power) * m.nameplate.Efficiency
+	if power > 0 {
+		gainPerHour = -float64(power) / m.nameplate.Efficiency
+	}
+	charge := &m.charge.accepted.value
+	hoursToLevel := max(float64(level-*charge)/gainPerHour, 0)
+	if hoursToLevel > maxDuration.Hours() {
+		*charge += units.WattHours(gainPerHour * maxDuration.Hours())
+		return maxDuration
+	}
+	*charge = level
+	return time.Duration(hoursToLevel * float64(time.Hour))
+}
