@@ -53,6 +53,7 @@ func TestLastingLossOfChargeLowersHeld(t *testing.T) {
 	} {
 		f := newFixture(t, 2*testFloor)
 		f.grantEnvelope(f.createEnvelope(testFloor, testPower))
+		f.advanceTime(lease.ReportInterval) // The early report of the step would be an additional sample.
 		assertEqual(t, "error", f.battery.ApplyEvents([]siteconfig.BatteryEvent{event}), nil)
 		f.advanceTime(lease.ReportInterval)
 		assertEqual(t, "true power", f.getTruePower(), 0)
