@@ -40,6 +40,8 @@ var alarmRules = []alarmRule{
 		}
 		return "the cluster was recovered, and lowers no share until the commitment is set again"
 	}},
+	{name: "replica_divergence", severity: "critical", describeFleet: describeDivergences},
+	{name: "upgrade_incomplete", severity: "critical", describeFleet: describeOutdatedVoters},
 }
 
 func describeShortfall(format string, shortfall client.WattHours) string {
@@ -91,22 +93,7 @@ func containsAlarm(alarms []client.Alarm, name string) bool {
 }
 
 func (s *Server) listAlarms(ctx context.Context, _ *struct{}) (client.AlarmList, error) {
-	return readView(ctx, s.backend, func(view *round.View) (client.AlarmList, error) {
+	return readAppliedView(s.backend, func(view *round.View) (client.AlarmList, error) {
 		return client.AlarmList{Time: convertUnixMilli(view.Time.UnixMilli()), Alarms: findAlarms(view), Coverage: summarizeFleet(view).fleet.Coverage}, nil
 	})
-}
-
-// logAlarmChanges logs the differences from the previous call. Only the sampler calls it.
-func (s *Server) logAlarmChanges(alarms []client.Alarm) {
-	for _, alarm := range alarms {
-		if !containsAlarm(s.loggedAlarms, alarm.Name) {
-			s.logger.Warn("alarm raised", "alarm", alarm.Name, "severity", alarm.Severity, "detail", alarm.Message, "sites", alarm.SiteIDs)
-		}
-	}
-	for _, alarm := range s.loggedAlarms {
-		if !containsAlarm(alarms, alarm.Name) {
-			s.logger.Info("alarm cleared", "alarm", alarm.Name)
-		}
-	}
-	s.loggedAlarms = alarms
 }

@@ -13,21 +13,19 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/center/recordstore"
 )
 
 const (
-	auditFlushInterval = 500 * time.Millisecond
 	// maxAuditScanCount bounds the records that one page examines.
 	maxAuditScanCount = 250_000
 	// anonymousActor is not a valid name for a created token.
 	anonymousActor = "(anonymous)"
 )
 
-// RecordStore is the part of telemetry.Service that holds the audit log and the standby records.
+// RecordStore holds the audit log and the standby records.
 type RecordStore interface {
-	SaveRecords(ctx context.Context, kind telemetry.RecordKind, records []telemetry.Record) error
-	ScanRecords(ctx context.Context, kind telemetry.RecordKind, from, to telemetry.RecordKey, visit func(telemetry.Record) bool) error
+	recordstore.Reader
 	IsCaughtUp() bool
 }
 
@@ -73,23 +71,6 @@ func (s *Server) auditRequest(request *http.Request, actor string, body []byte, 
 	}
 }
 
-// RunAuditWriter saves the records of auditRequest until ctx ends.
-func (s *Server) RunAuditWriter(ctx context.Context) {
-	for ticks := time.Tick(auditFlushInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
-		err := s.auditQueue.FlushRecords(func(records []telemetry.Record) error {
-			return s.records.SaveRecords(ctx, telemetry.AuditRecords, records)
-		})
-		if err != nil && ctx.Err() == nil {
-			s.logger.Warn("audit records not saved; retrying", "error", err)
-		}
-	}
-}
-
 type listAuditInput struct {
 	Period
 	Actor     string `query:"actor" maxLength:"64"`
@@ -116,9 +97,9 @@ func (s *Server) listAuditRecords(ctx context.Context, input *listAuditInput) (c
 	if err != nil {
 		return page, err
 	}
-	from, to := telemetry.NewRecordKey(period.FromUnixMilli, 0, 0, 0), telemetry.NewRecordKey(period.ToUnixMilli, 0, 0, 0)
+	from, to := recordstore.NewKey(period.FromUnixMilli, 0, 0, 0), recordstore.NewKey(period.ToUnixMilli, 0, 0, 0)
 	if token, _ := hex.DecodeString(input.PageToken); len(token) == len(to) && bytes.Compare(token, to[:]) < 0 {
-		to = telemetry.RecordKey(token)
+		to = recordstore.Key(token)
 	}
 	var fields [][]byte
 	for name, value := range map[string]string{"actor": input.Actor, "site_id": input.SiteID, "outcome": input.Outcome} {
@@ -127,7 +108,7 @@ func (s *Server) listAuditRecords(ctx context.Context, input *listAuditInput) (c
 		}
 	}
 	scanCount, previousKey := 0, to
-	scanErr := s.records.ScanRecords(ctx, telemetry.AuditRecords, from, to, func(stored telemetry.Record) bool {
+	scanErr := s.records.ScanRecords(ctx, recordstore.Audit, from, to, func(stored recordstore.Item) bool {
 		if len(page.Records) == input.Limit || scanCount == maxAuditScanCount {
 			page.NextPageToken = hex.EncodeToString(previousKey[:])
 			return false

@@ -11,7 +11,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
 )
@@ -117,7 +116,7 @@ func (s *Server) changeMembers(ctx context.Context, computeTarget func(replica.M
 	s.membershipMutex.Lock()
 	defer s.membershipMutex.Unlock()
 	// A deposed leader must not answer from its old membership.
-	if err := s.backend.Read(ctx, func(*round.View) {}); err != nil {
+	if err := s.backend.WaitForRead(ctx); err != nil {
 		return client.ClusterStatus{}, convertBackendError(err)
 	}
 	current, _ := s.cluster.GetMemberships()

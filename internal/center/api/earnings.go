@@ -23,8 +23,8 @@ type earningsInput struct {
 }
 
 // readEarningsInputs copies the state of one site, or of all if siteID is empty.
-func (s *Server) readEarningsInputs(ctx context.Context, siteID string) (*economics.Inputs, error) {
-	return readView(ctx, s.backend, func(view *round.View) (*economics.Inputs, error) {
+func (s dataSources) readEarningsInputs(siteID string) (*economics.Inputs, error) {
+	return readAppliedView(s.backend, func(view *round.View) (*economics.Inputs, error) {
 		if siteID == "" {
 			return economics.CopyInputs(view, 0, units.SiteIndex(len(view.Records))), nil
 		}
@@ -37,7 +37,7 @@ func (s *Server) readEarningsInputs(ctx context.Context, siteID string) (*econom
 }
 
 func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.EarningsReport, error) {
-	inputs, err := s.readEarningsInputs(ctx, input.SiteID)
+	inputs, err := s.readEarningsInputs(input.SiteID)
 	if err != nil {
 		return client.EarningsReport{}, err
 	}
@@ -52,7 +52,7 @@ func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.
 	}
 	cache := new(reportCache) // The report of one site is not reused.
 	if input.SiteID == "" {
-		cache = s.reports.selectCache(month, presentTime)
+		cache = s.reports.caches.selectCache(month, presentTime)
 	}
 	cache.requestCount.Add(1)
 	defer cache.requestCount.Add(-1)
@@ -65,41 +65,6 @@ func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.
 		addEarnings(&report, site, input.IncludeSites)
 	}
 	return report, nil
-}
-
-// RunReportRefresher keeps the fleet's earnings of the present and the previous month in the cache, until ctx ends.
-// It returns at once on a gateway.
-func (s *Server) RunReportRefresher(ctx context.Context) {
-	for ticks := time.Tick(refreshPollInterval); !s.node.IsGateway(); {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
-		if err := s.refreshReports(ctx); err != nil && ctx.Err() == nil {
-			s.logger.Warn("earnings were not refreshed", "error", err)
-		}
-	}
-}
-
-func (s *Server) refreshReports(ctx context.Context) error {
-	readContext, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	inputs, err := s.readEarningsInputs(readContext, "")
-	if err != nil || len(inputs.Sites) == 0 {
-		return err
-	}
-	ctx = context.WithValue(ctx, readIndexKey{}, true)
-	presentTime := inputs.GetEarliestLocalTime()
-	for age := range time.Month(refreshedMonthCount) {
-		month := time.Date(presentTime.Year(), presentTime.Month()-age, 1, 0, 0, 0, 0, time.UTC)
-		cache, background := s.reports.selectCache(month, presentTime), *inputs
-		background.IsBackground = func() bool { return cache.requestCount.Load() == 0 }
-		if err := cache.refreshReport(ctx, s.newSettleFunc(ctx, &background, month)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 const csvMediaType = "text/csv; charset=utf-8"
@@ -120,7 +85,7 @@ func (s *Server) exportEarnings(ctx context.Context, input *earningsInput) (*csv
 	return &csvOutput{ContentType: csvMediaType, Body: body.Bytes()}, err
 }
 
-func (s *Server) newSettleFunc(ctx context.Context, inputs *economics.Inputs, month time.Time) settleFunc {
+func (s dataSources) newSettleFunc(ctx context.Context, inputs *economics.Inputs, month time.Time) settleFunc {
 	return func(previous economics.Report, acceptsStale bool) (result settlement, err error) {
 		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()

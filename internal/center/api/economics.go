@@ -65,7 +65,7 @@ func (s *Server) deleteTariff(ctx context.Context, input *TariffPath) (client.Ch
 
 func (s *Server) listTariffs(ctx context.Context, _ *struct{}) (client.TariffList, error) {
 	list := client.TariffList{Tariffs: []client.Tariff{}}
-	saved, err := readView(ctx, s.backend, func(view *round.View) (fleet.Economics, error) { return view.State.Economics, nil })
+	saved, err := readAppliedView(s.backend, func(view *round.View) (fleet.Economics, error) { return view.State.Economics, nil })
 	if err != nil {
 		return list, err
 	}
@@ -122,7 +122,7 @@ func (s *Server) updateTerms(ctx context.Context, input *changeInput[client.Term
 }
 
 func (s *Server) getSiteTerms(ctx context.Context, input *SitePath) (client.SiteTerms, error) {
-	return readView(ctx, s.backend, func(view *round.View) (client.SiteTerms, error) {
+	return readAppliedView(s.backend, func(view *round.View) (client.SiteTerms, error) {
 		index, err := input.findSite(view)
 		terms, plan := view.State.Economics.GetTerms(index), view.State.GetPlan(index)
 		return client.SiteTerms{
@@ -167,7 +167,7 @@ type getPricesInput struct {
 
 func (s *Server) getPrices(ctx context.Context, input *getPricesInput) (client.Prices, error) {
 	prices := client.Prices{IntervalMinutes: int(fleet.PriceInterval.Minutes())}
-	book, err := readView(ctx, s.backend, func(view *round.View) (fleet.PriceBook, error) {
+	book, err := readAppliedView(s.backend, func(view *round.View) (fleet.PriceBook, error) {
 		prices.Start = cmp.Or(input.From, view.Time).Truncate(fleet.PriceInterval).UTC()
 		region := slices.Index(view.State.Regions, input.Region)
 		if region < 0 {

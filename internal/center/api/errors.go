@@ -17,6 +17,9 @@ import (
 // maxDetailCount bounds the validation failures that one response lists.
 const maxDetailCount = 5
 
+// ErrUpgradeIncomplete means that the cluster saves nothing, because a member could not decode the entry (R4).
+var ErrUpgradeIncomplete = errors.New("the cluster saves no change until every voter is upgraded")
+
 var statusByCode = map[client.Code]int{
 	client.CodeInvalid:         http.StatusUnprocessableEntity,
 	client.CodeUnauthenticated: http.StatusUnauthorized,
@@ -87,7 +90,7 @@ func convertBackendError(err error) *client.Error {
 	switch {
 	case errors.Is(err, telemetry.ErrInvalidArgument):
 		return newFinalRefusal(client.CodeInvalid, "%v", err)
-	case errors.Is(err, replica.ErrNotLeader):
+	case errors.Is(err, replica.ErrNotLeader), errors.Is(err, ErrUpgradeIncomplete):
 		return newRefusal(client.CodeNoQuorum, "%v", err)
 	case errors.Is(err, replica.ErrOverloaded):
 		return newRefusal(client.CodeOverloaded, "%v", err)

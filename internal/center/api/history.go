@@ -60,9 +60,9 @@ type siteLookup struct {
 	readAt    time.Time
 }
 
-func (s *Server) lookUpSite(ctx context.Context, path *SitePath) (siteLookup, error) {
+func (s *Server) lookUpSite(path *SitePath) (siteLookup, error) {
 	readAt := time.Now() // Taken before the view, so that the wait can only overstate staleness.
-	return readView(ctx, s.backend, func(view *round.View) (siteLookup, error) {
+	return readAppliedView(s.backend, func(view *round.View) (siteLookup, error) {
 		index, err := path.findSite(view)
 		if err != nil {
 			return siteLookup{}, err
@@ -83,7 +83,7 @@ func (s *Server) listReadings(ctx context.Context, input *listReadingsInput) (cl
 	if err != nil {
 		return client.ReadingPage{}, err
 	}
-	site, err := s.lookUpSite(ctx, &input.SitePath)
+	site, err := s.lookUpSite(&input.SitePath)
 	if err != nil {
 		return client.ReadingPage{}, err
 	}
@@ -105,7 +105,7 @@ type siteEnergyInput struct {
 }
 
 func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (history client.EnergyHistory, err error) {
-	site, err := s.lookUpSite(ctx, &input.SitePath)
+	site, err := s.lookUpSite(&input.SitePath)
 	if err != nil {
 		return history, err
 	}
@@ -131,7 +131,7 @@ func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (his
 
 func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history client.EnergyHistory, err error) {
 	var reachableSites []units.SiteIndex
-	period, err := readView(ctx, s.backend, func(view *round.View) (telemetry.TimeRange, error) {
+	period, err := readAppliedView(s.backend, func(view *round.View) (telemetry.TimeRange, error) {
 		history.Coverage = summarizeFleet(view).fleet.Coverage
 		for index := range units.SiteIndex(len(view.Records)) {
 			if view.Records[index].IsReachable(view.Now) {
@@ -156,7 +156,7 @@ func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history cli
 
 // setStoredStaleness raises the staleness of coverage to that of the newest stored reading of each unretired site in sites.
 // Call it before reading the data that coverage describes.
-func (s *Server) setStoredStaleness(ctx context.Context, coverage *client.Coverage, sites []units.SiteIndex) error {
+func (s dataSources) setStoredStaleness(ctx context.Context, coverage *client.Coverage, sites []units.SiteIndex) error {
 	readAt := time.Now()
 	newest, err := s.telemetry.ListNewestReadings(ctx, sites)
 	if err != nil {
@@ -164,7 +164,7 @@ func (s *Server) setStoredStaleness(ctx context.Context, coverage *client.Covera
 	}
 	const sitesPerView = 1000 // A view holds the replica's lock, for which orders wait.
 	for chunk := range slices.Chunk(sites, sitesPerView) {
-		err := s.backend.Read(ctx, func(view *round.View) {
+		s.backend.ReadApplied(func(view *round.View) {
 			for position, index := range chunk {
 				if newest[position].Sequence != 0 && view.State.Ledger.Rows[index].State != escrow.Retired {
 					site := siteLookup{record: view.Records[index], now: view.Now, fleetTime: view.Time, readAt: readAt}
@@ -174,9 +174,6 @@ func (s *Server) setStoredStaleness(ctx context.Context, coverage *client.Covera
 				}
 			}
 		})
-		if err != nil {
-			return convertBackendError(err)
-		}
 		newest = newest[len(chunk):]
 	}
 	return nil

@@ -77,16 +77,17 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
 	defer cancel()
+	if c.backend.WaitForRead(ctx) != nil {
+		return
+	}
 	if fleet, err := c.getFleetStatus(ctx, nil); err == nil {
 		gauges.writeFleet(fleet)
 	}
 	var alarms []client.Alarm
 	var pendingCount, droppedCount float64
-	if err := c.backend.Read(ctx, func(view *round.View) {
+	c.backend.ReadApplied(func(view *round.View) {
 		alarms, pendingCount, droppedCount = findAlarms(view), float64(len(view.State.Audit.Changes)), float64(view.State.Audit.DroppedCount)
-	}); err != nil {
-		return
-	}
+	})
 	gauges.writeValue("audit_pending_changes", "Decided changes that the control state holds for the audit log.", pendingCount, nil)
 	gauges.writeValue("audit_dropped_changes", "Decided changes that overflowed before they reached the audit log.", droppedCount, nil)
 	for _, rule := range alarmRules {

@@ -6,8 +6,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-
-	"zephra.example/zephra/internal/control/round"
 )
 
 const (
@@ -82,14 +80,6 @@ func registerCSV[Input any](api huma.API, path, id, summary string, handler func
 		Method: http.MethodGet, Path: path, OperationID: id, Summary: summary,
 		Responses: map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{"text/csv": {}}}},
 	}, handler)
-}
-
-// readView converts a linearizable view. convert runs under the replica's read lock and must not retain the view.
-func readView[Body any](ctx context.Context, backend Backend, convert func(*round.View) (Body, error)) (body Body, err error) {
-	if readErr := backend.Read(ctx, func(view *round.View) { body, err = convert(view) }); readErr != nil {
-		return body, convertBackendError(readErr)
-	}
-	return body, err
 }
 
 // convertAll maps items to a slice that is never nil, so that JSON shows [] instead of null.

@@ -14,8 +14,8 @@ const (
 	// A report of a running month is refreshed after reuseFactor times its computation time, which bounds its
 	// share of the CPU. It expires after twice that time.
 	reuseFactor = 50
-	// refreshPollInterval is such that only a report that takes less than 0.2 s can expire between polls.
-	refreshPollInterval = 10 * time.Second
+	// RefreshPollInterval is such that only a report that takes less than 0.2 s can expire between polls.
+	RefreshPollInterval = 10 * time.Second
 	// refreshedMonthCount covers the present and the previous month.
 	refreshedMonthCount = 2
 )

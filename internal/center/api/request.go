@@ -17,16 +17,6 @@ import (
 // actorKey is the context key of the name of the request's token.
 type actorKey struct{}
 
-// readIndexKey is the context key of HasReadIndex.
-type readIndexKey struct{}
-
-// HasReadIndex reports whether ctx belongs to a read for which this node has already applied every earlier
-// commit. Backend.Read is then linearizable without another round trip to a majority.
-func HasReadIndex(ctx context.Context) bool {
-	hasReadIndex, _ := ctx.Value(readIndexKey{}).(bool)
-	return hasReadIndex
-}
-
 // handleRequest authorizes a request, then serves it on this node or on the leader.
 func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request) {
 	if web.IsAssetRequest(request) {
@@ -74,7 +64,7 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 	if request.Method == http.MethodGet && (!s.node.IsGateway() || request.URL.Path == clusterPath) {
 		s.setLeaderHeader(writer)
 		// authenticateRequest has waited for a read index, except on a node-local path.
-		s.operations.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, readIndexKey{}, !isNodeLocalPath(request.URL.Path))))
+		s.operations.ServeHTTP(writer, request)
 		return
 	}
 	if request.Header.Get(client.HeaderIdempotencyKey) == "" {

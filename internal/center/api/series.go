@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	sampleInterval = 2 * time.Second
-	maxSampleCount = int(time.Hour / sampleInterval)
+	// SampleInterval is the period of Sampler.RecordSample.
+	SampleInterval = 2 * time.Second
+	maxSampleCount = int(time.Hour / SampleInterval)
 )
 
 // sampleBuffer holds the newest maxSampleCount samples in ascending time order.
@@ -34,32 +35,6 @@ func (b *sampleBuffer) listSamples(after time.Time) []client.FleetSample {
 	defer b.mutex.Unlock()
 	start := sort.Search(len(b.samples), func(index int) bool { return b.samples[index].Time.After(after) })
 	return append([]client.FleetSample{}, b.samples[start:]...)
-}
-
-// RunSampler calls RecordSample periodically until ctx ends. It returns at once on a gateway.
-func (s *Server) RunSampler(ctx context.Context) {
-	for ticks := time.Tick(sampleInterval); !s.node.IsGateway(); {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-			s.RecordSample(ctx)
-		}
-	}
-}
-
-// RecordSample adds the present state to the fleet series, and logs changes of alarms. A failed read leaves a gap.
-func (s *Server) RecordSample(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, sampleInterval)
-	defer cancel()
-	var alarms []client.Alarm
-	err := s.backend.Read(ctx, func(view *round.View) {
-		s.series.addSample(newFleetSample(view))
-		alarms = findAlarms(view)
-	})
-	if err == nil {
-		s.logAlarmChanges(alarms)
-	}
 }
 
 func newFleetSample(view *round.View) client.FleetSample {
@@ -97,5 +72,5 @@ type fleetSeriesInput struct {
 }
 
 func (s *Server) getFleetSeries(_ context.Context, input *fleetSeriesInput) (client.FleetSeries, error) {
-	return client.FleetSeries{IntervalMS: sampleInterval.Milliseconds(), Samples: s.series.listSamples(input.After)}, nil
+	return client.FleetSeries{IntervalMS: SampleInterval.Milliseconds(), Samples: s.sampler.series.listSamples(input.After)}, nil
 }

@@ -39,11 +39,14 @@ const (
 // Backend is the node's replica of the control log.
 type Backend interface {
 	// Submit proposes change on the leader and returns its saved result. An error that wraps
-	// replica.ErrNotLeader or replica.ErrOverloaded means that this call can never save the change.
+	// replica.ErrNotLeader, replica.ErrOverloaded or ErrUpgradeIncomplete means that this call saves nothing.
 	// After any other error the outcome is unknown.
 	Submit(ctx context.Context, change fleet.Change) (*fleet.Result, error)
-	// Read calls read once with a linearizable view, which is valid only during the call. It needs a voter.
-	Read(ctx context.Context, read func(*round.View)) error
+	// WaitForRead returns once this node has applied every entry that was committed before the call. It needs a voter.
+	WaitForRead(ctx context.Context) error
+	// ReadApplied calls read with a view of this node's applied state, which is valid only during the call.
+	// The view is linearizable if the same request has called WaitForRead.
+	ReadApplied(read func(*round.View))
 	// GetTokens returns the saved API tokens as of this node's applied index.
 	GetTokens() fleet.Tokens
 	// WatchStatus returns the status and a channel that is closed when it changes.
@@ -70,6 +73,10 @@ type Config struct {
 	// Telemetry is unused on a gateway, which forwards reads too.
 	Telemetry Telemetry
 	Records   RecordStore
+	// The server reads Sampler and Reports, and fills AuditQueue. The caller runs their periodic work.
+	Sampler    *Sampler
+	Reports    *ReportRefresher
+	AuditQueue *audit.Queue
 	// ServerTLS serves the API. ClientTLS verifies the leader when a request is forwarded.
 	ServerTLS, ClientTLS *tls.Config
 	// Dial opens a TCP connection to another node.
@@ -77,23 +84,26 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// dataSources are the node's replicas of the two logs.
+type dataSources struct {
+	backend   Backend
+	telemetry Telemetry
+}
+
 // Server is one node's operator API.
 type Server struct {
+	dataSources
 	node        *config.Node
-	backend     Backend
-	telemetry   Telemetry
 	operations  *http.ServeMux
 	server      *http.Server
 	transport   *http.Transport
-	series      sampleBuffer
-	reports     reportCaches
+	sampler     *Sampler
+	reports     *ReportRefresher
 	fleetStatus batchedRead[client.FleetStatus]
 
-	records      RecordStore
-	auditQueue   audit.Queue
-	metrics      serverMetrics
-	logger       *slog.Logger
-	loggedAlarms []client.Alarm
+	records    RecordStore
+	auditQueue *audit.Queue
+	metrics    serverMetrics
 
 	cluster Cluster
 	members atomic.Pointer[[]replica.Member]
@@ -103,8 +113,11 @@ type Server struct {
 
 // New returns a Server that is ready for Serve.
 func New(settings Config) *Server {
-	s := &Server{node: settings.Node, backend: settings.Backend, telemetry: settings.Telemetry}
-	s.cluster, s.records, s.logger, s.metrics = settings.Cluster, settings.Records, settings.Logger, newServerMetrics(s)
+	s := &Server{
+		dataSources: dataSources{settings.Backend, settings.Telemetry}, node: settings.Node, cluster: settings.Cluster,
+		records: settings.Records, auditQueue: settings.AuditQueue, sampler: settings.Sampler, reports: settings.Reports,
+	}
+	s.metrics = newServerMetrics(s)
 	s.SetMembers(settings.Node.ListVoters())
 	s.operations = s.registerOperations()
 	s.server = &http.Server{

@@ -27,7 +27,7 @@ func (p *SitePath) findSite(view *round.View) (units.SiteIndex, error) {
 }
 
 func (s *Server) getSite(ctx context.Context, input *SitePath) (client.Site, error) {
-	return readView(ctx, s.backend, func(view *round.View) (client.Site, error) {
+	return readAppliedView(s.backend, func(view *round.View) (client.Site, error) {
 		index, err := input.findSite(view)
 		if err != nil {
 			return client.Site{}, err
@@ -52,7 +52,7 @@ func (s *Server) listSites(ctx context.Context, input *listSitesInput) (client.S
 	firstIndex, _ := strconv.Atoi(input.PageToken) // The pattern admits only numbers.
 	search := strings.ToLower(input.Search)
 	page := client.SitePage{Sites: make([]client.Site, 0, input.Limit)}
-	return readView(ctx, s.backend, func(view *round.View) (client.SitePage, error) {
+	return readAppliedView(s.backend, func(view *round.View) (client.SitePage, error) {
 		region, err := findRegion(view, input.Region)
 		if err != nil {
 			return page, err
@@ -98,7 +98,7 @@ type selectSitesInput struct {
 }
 
 func (s *Server) selectSites(ctx context.Context, input *selectSitesInput) (client.SiteSelection, error) {
-	return readView(ctx, s.backend, func(view *round.View) (client.SiteSelection, error) {
+	return readAppliedView(s.backend, func(view *round.View) (client.SiteSelection, error) {
 		region, err := findRegion(view, input.Region)
 		if err != nil {
 			return client.SiteSelection{}, err

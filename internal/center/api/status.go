@@ -16,13 +16,13 @@ const statusPausePerSite = 700 * time.Nanosecond
 
 func (s *Server) getFleetStatus(ctx context.Context, _ *struct{}) (client.FleetStatus, error) {
 	return s.fleetStatus.getResult(func() (client.FleetStatus, time.Duration, error) {
-		status, err := s.computeFleetStatus(ctx)
+		status, err := s.computeFleetStatus()
 		return status, statusPausePerSite * time.Duration(status.SiteCount), err
 	})
 }
 
-func (s *Server) computeFleetStatus(ctx context.Context) (client.FleetStatus, error) {
-	return readView(ctx, s.backend, func(view *round.View) (client.FleetStatus, error) {
+func (s *Server) computeFleetStatus() (client.FleetStatus, error) {
+	return readAppliedView(s.backend, func(view *round.View) (client.FleetStatus, error) {
 		state, ledger := view.State, &view.State.Ledger
 		summary, split := summarizeFleet(view), view.FindSplit()
 		regions := make([]client.Region, len(state.Regions))

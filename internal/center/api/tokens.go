@@ -11,7 +11,6 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/identity/auth"
 )
 
@@ -65,7 +64,7 @@ func (s *Server) authenticateRequest(request *http.Request) (client.Token, *clie
 	if s.node.IsGateway() {
 		return s.authenticateAtLeader(request.Clone(ctx))
 	}
-	if err := s.backend.Read(ctx, func(*round.View) {}); err != nil {
+	if err := s.backend.WaitForRead(ctx); err != nil {
 		failure = convertBackendError(err)
 		failure.Outcome = client.OutcomeRefused
 		return token, failure

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -9,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -38,6 +39,12 @@ func TestDescriptionsNameValuesAndOmitSecretHashes(t *testing.T) {
 	}
 }
 
+type writerFunc func([]recordstore.Item) error
+
+func (f writerFunc) SaveRecords(_ context.Context, _ recordstore.Kind, records []recordstore.Item) error {
+	return f(records)
+}
+
 func TestQueueMergesRetriesLimitsEachActorAndKeepsUnsavedRecords(t *testing.T) {
 	var queue Queue
 	record := client.AuditRecord{Time: time.Unix(1, 0), Actor: "first", Outcome: client.OutcomeRefused, Reason: "a\x1b\nb"}
@@ -47,14 +54,15 @@ func TestQueueMergesRetriesLimitsEachActorAndKeepsUnsavedRecords(t *testing.T) {
 	}
 	record.Actor = "second"
 	require.True(t, queue.AddRecord(record))
-	require.Error(t, queue.FlushRecords(func([]telemetry.Record) error { return errors.New("no quorum") }))
+	failingWriter := writerFunc(func([]recordstore.Item) error { return errors.New("no quorum") })
+	require.Error(t, queue.SaveRecords(t.Context(), failingWriter))
 	for _, expectedCount := range []int{refusalBurst + 1, 0} {
-		require.NoError(t, queue.FlushRecords(func(records []telemetry.Record) error {
+		require.NoError(t, queue.SaveRecords(t.Context(), writerFunc(func(records []recordstore.Item) error {
 			require.Len(t, records, expectedCount)
 			for _, record := range records {
 				require.Contains(t, string(record.Value), `"reason":"a  b"`)
 			}
 			return nil
-		}))
+		})))
 	}
 }

@@ -1,12 +1,14 @@
 package audit
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 
 	"golang.org/x/time/rate"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/center/telemetry"
 )
 
@@ -48,8 +50,8 @@ func (q *Queue) AddRecord(record client.AuditRecord) bool {
 	return true
 }
 
-// FlushRecords passes the queued records to save, and removes them if it succeeds.
-func (q *Queue) FlushRecords(save func([]telemetry.Record) error) error {
+// SaveRecords writes the queued records to store, and removes them if that succeeds.
+func (q *Queue) SaveRecords(ctx context.Context, store recordstore.Writer) error {
 	var identities []client.AuditRecord
 	var records []telemetry.Record
 	q.mutex.Lock()
@@ -57,7 +59,7 @@ func (q *Queue) FlushRecords(save func([]telemetry.Record) error) error {
 		identities, records = append(identities, identity), append(records, record)
 	}
 	q.mutex.Unlock()
-	if err := save(records); err != nil {
+	if err := store.SaveRecords(ctx, recordstore.Audit, records); err != nil {
 		return err
 	}
 	q.mutex.Lock()

@@ -2,13 +2,19 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"zephra.example/zephra/internal/center/gateway"
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/replication/consensus"
+	"zephra.example/zephra/internal/replication/peer"
 )
 
 const (
@@ -50,68 +56,107 @@ func (o *recordOutbox) addProbe(token uint64) {
 	o.urgent.notify()
 }
 
-// takeAll empties the outbox, which then reuses the memory of spare.
-func (o *recordOutbox) takeAll(spare []contact.Record) (records []contact.Record, probeToken uint64) {
+// takeAll empties the outbox, which then reuses the memory of buffer.
+func (o *recordOutbox) takeAll(buffer []contact.Record) (records []contact.Record, probeToken uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	records, probeToken, o.records, o.probeToken = o.records, o.probeToken, spare[:0], 0
+	records, probeToken, o.records, o.probeToken = o.records, o.probeToken, buffer[:0], 0
 	return records, probeToken
 }
 
-// runExchange publishes this node's records and the leader's probes.
-func (n *node) runExchange(ctx context.Context) {
-	n.transport.Handle(channelStatus, n.handleBatch)
-	n.transport.HandleDisconnect(channelStatus, func(node units.NodeID) {
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		n.replica.Contacts.HandleReset(node)
+// statusExchange carries site statuses, the leader's probes and state hashes between this node and the others.
+type statusExchange struct {
+	replica   *sharedReplica
+	transport *peer.Transport
+	sites     *gateway.Server
+	logger    *slog.Logger
+
+	outbox recordOutbox
+	// membership is the supervisor's copy of the control log's membership, which batches read without a lock.
+	membership atomic.Pointer[consensus.Membership]
+	// fleetTimeOffset is fleet time minus monotonic time, in nanoseconds.
+	fleetTimeOffset atomic.Int64
+}
+
+func (e *statusExchange) run(ctx context.Context) {
+	e.transport.Handle(channelStatus, e.handleBatch)
+	e.transport.HandleDisconnect(channelStatus, func(node units.NodeID) {
+		e.replica.Lock()
+		defer e.replica.Unlock()
+		e.replica.Contacts.HandleReset(node)
 	})
 	var records []contact.Record
 	for timer := time.NewTimer(0); ; time.Sleep(minFlushInterval) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-n.outbox.urgent:
+		case <-e.outbox.urgent:
 		case <-timer.C:
 		}
 		timer.Reset(contact.FlushInterval)
 		var probeToken uint64
-		records, probeToken = n.outbox.takeAll(records)
-		n.mutex.Lock()
-		at := n.readClocks()
-		outgoing := n.replica.Contacts.Publish(records, probeToken, at)
-		lostNodes := n.replica.Contacts.DetectLostNodes(at.Now)
-		n.fleetTimeOffset.Store(n.replica.Contacts.GetFleetTime(at).UnixNano() - int64(at.Now))
-		n.mutex.Unlock()
-		n.planSignal.notify()
+		records, probeToken = e.outbox.takeAll(records)
+		e.replica.Lock()
+		at := e.replica.readClocks()
+		outgoing := e.replica.Contacts.Publish(records, probeToken, at)
+		for index := range outgoing {
+			e.replica.Agreement.FillBatch(&outgoing[index].Batch, uint32(fleet.SupportedVersion))
+		}
+		lostNodes := e.replica.Contacts.DetectLostNodes(at.Now)
+		e.fleetTimeOffset.Store(e.replica.Contacts.GetFleetTime(at).UnixNano() - int64(at.Now))
+		e.replica.Unlock()
+		e.replica.changed.notify()
 		for _, message := range outgoing {
-			n.transport.Send(message.To, channelStatus, codec.Append(make([]byte, 0, typicalRecordSize*(len(message.Batch.Records)+1)), message.Batch.Code))
+			buffer := make([]byte, 0, typicalRecordSize*(len(message.Batch.Records)+1))
+			e.transport.Send(message.To, channelStatus, codec.Append(buffer, message.Batch.Code))
 		}
 		if probeToken != 0 {
-			n.sites.SendProbe(probeToken)
+			e.sites.SendProbe(probeToken)
 		}
 		for _, node := range lostNodes {
-			n.Logger.Warn("node lost; taking over its sites", "lost_node", node)
-			n.sites.TakeOverSites(node)
+			e.logger.Warn("node lost; taking over its sites", "lost_node", node)
+			e.sites.TakeOverSites(node)
 		}
 	}
 }
 
-func (n *node) handleBatch(from units.NodeID, payload []byte) {
-	if membership := n.membership.Load(); membership != nil && membership.IsRemoved(from) {
+func (e *statusExchange) handleBatch(from units.NodeID, payload []byte) {
+	if membership := e.membership.Load(); membership != nil && membership.IsRemoved(from) {
 		return
 	}
 	batch := batchPool.Get().(*contact.Batch)
 	defer batchPool.Put(batch)
 	if err := codec.Decode(payload, batch.Code); err != nil {
-		n.Logger.Error("cannot decode a status batch", "from", from, "error", err)
+		e.logger.Error("cannot decode a status batch", "from", from, "error", err)
 		return
 	}
-	n.mutex.Lock()
-	n.replica.Contacts.Receive(from, batch, clock.Now())
-	n.mutex.Unlock()
-	n.planSignal.notify()
+	e.replica.Lock()
+	e.replica.Contacts.Receive(from, batch, clock.Now())
+	divergences := e.replica.Agreement.HandleBatch(from, batch)
+	e.replica.Unlock()
+	logDivergences(e.logger, divergences)
+	e.replica.changed.notify()
 	if batch.ProbeToken != 0 {
-		n.sites.SendProbe(batch.ProbeToken)
+		e.sites.SendProbe(batch.ProbeToken)
+	}
+}
+
+// setMembership sets the nodes that receive status records, and the peers that this node dials.
+func (e *statusExchange) setMembership(membership consensus.Membership, peers []consensus.Member) {
+	e.membership.Store(&membership)
+	var voters []units.NodeID
+	addresses := map[units.NodeID]string{}
+	for _, member := range membership.Members {
+		voters = append(voters, member.ID)
+	}
+	for _, member := range peers {
+		addresses[member.ID] = member.Address
+	}
+	e.transport.SetPeers(addresses)
+	e.replica.Lock()
+	defer e.replica.Unlock()
+	e.replica.Contacts.SetVoters(voters)
+	for _, node := range membership.Removed {
+		e.replica.Agreement.ForgetNode(node)
 	}
 }

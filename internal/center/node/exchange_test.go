@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/contact"
-	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/units"
@@ -14,10 +13,10 @@ import (
 )
 
 func TestStatusBatchOfRemovedNodeIsIgnored(t *testing.T) {
-	n, now := &node{replica: round.NewReplica(contact.NewExchange(1, 1))}, clock.Now()
-	n.membership.Store(&consensus.Membership{Removed: []units.NodeID{2}})
+	exchange, now := &statusExchange{replica: newSharedReplica(contact.NewExchange(1, 1), nil)}, clock.Now()
+	exchange.membership.Store(&consensus.Membership{Removed: []units.NodeID{2}})
 	for from, isAccepted := range map[units.NodeID]bool{2: false, 3: true} {
-		n.handleBatch(from, codec.Append(nil, (&contact.Batch{Incarnation: 1}).Code))
-		require.Equal(t, isAccepted, n.replica.Contacts.IsNodeAlive(from, now), "node %d", from)
+		exchange.handleBatch(from, codec.Append(nil, (&contact.Batch{Incarnation: 1}).Code))
+		require.Equal(t, isAccepted, exchange.replica.Contacts.IsNodeAlive(from, now), "node %d", from)
 	}
 }

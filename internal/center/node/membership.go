@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/center/api"
 	"zephra.example/zephra/internal/center/backup"
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 	"zephra.example/zephra/internal/replication/replica"
@@ -27,34 +29,37 @@ var ErrRemoved = errors.New("this node was removed from the cluster")
 
 // supervisor makes a node follow the membership and the health of both logs. It implements api.Cluster.
 type supervisor struct {
-	node     *node
-	readings *telemetry.Service
+	clusterID lease.ClusterID
+	nodeID    units.NodeID
+	log       *controlLog
+	exchange  *statusExchange
+	admission *siteAdmission
+	logger    *slog.Logger
+	readings  *telemetry.Service
 	// controlIndex and telemetryIndex identify the memberships whose addresses are in use.
 	controlIndex, telemetryIndex uint64
 }
 
 // run returns ErrRemoved, or nil when ctx ends or the handover after shutdown is complete.
 func (s *supervisor) run(ctx context.Context, shutdown <-chan struct{}, operatorAPI *api.Server) error {
-	n := s.node
 	for ticks := time.Tick(supervisionInterval); ; {
 		control, readings := s.GetMemberships()
 		if control.Index != s.controlIndex || readings.Index != s.telemetryIndex {
 			s.controlIndex, s.telemetryIndex = control.Index, readings.Index
-			n.membership.Store(&control)
 			peers := replica.MergeMembers(control.Members, readings.Members)
-			n.setVoters(control.Members, peers)
+			s.exchange.setMembership(control, peers)
 			s.readings.SetVoters(peers)
 			operatorAPI.SetMembers(control.Members)
 		}
-		if n.group != nil {
-			if control.IsRemoved(n.Node.ID) && replica.FindMember(readings.Members, n.Node.ID) == nil {
+		if s.log.group != nil {
+			if control.IsRemoved(s.nodeID) && replica.FindMember(readings.Members, s.nodeID) == nil {
 				return ErrRemoved
 			}
 			// A slow control disk delays this node's envelopes, so its limit is the shorter one.
-			if control.IsRemoved(n.Node.ID) || n.group.IsDiskSlowerThanMajority() || s.readings.Group().HasLocalDiskStall() {
+			if control.IsRemoved(s.nodeID) || s.log.group.IsDiskSlowerThanMajority() || s.readings.Group().HasLocalDiskStall() {
 				s.drainNode()
 			} else {
-				n.admission.setDraining(false)
+				s.admission.setDraining(false)
 			}
 		}
 		select {
@@ -70,7 +75,7 @@ func (s *supervisor) run(ctx context.Context, shutdown <-chan struct{}, operator
 
 // reconcileTelemetryMembers makes the telemetry leader copy the control log's target voters.
 func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
-	for ticks := time.Tick(supervisionInterval); s.node.group != nil; {
+	for ticks := time.Tick(supervisionInterval); s.log.group != nil; {
 		select {
 		case <-ctx.Done():
 			return
@@ -81,39 +86,38 @@ func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
 			continue
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, handoverTimeout)
-		err := s.node.group.WaitForRead(attemptContext) // This node's control log may be old.
+		err := s.log.group.WaitForRead(attemptContext) // This node's control log may be old.
 		if err == nil {
-			err = s.readings.Group().ChangeMembers(attemptContext, s.node.group.Membership().ListTargetVoters())
+			err = s.readings.Group().ChangeMembers(attemptContext, s.log.group.Membership().ListTargetVoters())
 		}
 		if cancel(); err != nil {
-			s.node.Logger.Warn("telemetry membership not changed; retrying", "error", err)
+			s.logger.Warn("telemetry membership not changed; retrying", "error", err)
 		}
 	}
 }
 
 // drainNode sends this node's sites to other nodes, and transfers its leadership of either log.
 func (s *supervisor) drainNode() {
-	n := s.node
-	if n.admission.setDraining(true) {
-		n.Logger.Warn("handing over sites and leadership")
+	if s.admission.setDraining(true) {
+		s.logger.Warn("handing over sites and leadership")
 	}
-	if n.group == nil {
+	if s.log.group == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
 	defer cancel()
 	var transfers errgroup.Group
-	transfers.Go(func() error { return n.group.ResignLeadership(ctx) })
+	transfers.Go(func() error { return s.log.group.ResignLeadership(ctx) })
 	transfers.Go(func() error { return s.readings.Group().ResignLeadership(ctx) })
 	if err := transfers.Wait(); err != nil {
-		n.Logger.Warn("leadership not transferred", "error", err)
+		s.logger.Warn("leadership not transferred", "error", err)
 	}
 }
 
 // GetMemberships implements api.Cluster.
 func (s *supervisor) GetMemberships() (control, readings consensus.Membership) {
-	control = s.node.Membership()
-	if s.node.group == nil {
+	control = s.log.Membership()
+	if s.log.group == nil {
 		return control, control
 	}
 	return control, s.readings.Group().Membership()
@@ -121,18 +125,18 @@ func (s *supervisor) GetMemberships() (control, readings consensus.Membership) {
 
 // ChangeMembers implements api.Cluster.
 func (s *supervisor) ChangeMembers(ctx context.Context, target []consensus.Member) error {
-	return s.node.group.ChangeMembers(ctx, target)
+	return s.log.group.ChangeMembers(ctx, target)
 }
 
 // TransferLeadership implements api.Cluster.
 func (s *supervisor) TransferLeadership(ctx context.Context, target units.NodeID) error {
-	return s.node.group.TransferLeadership(ctx, target)
+	return s.log.group.TransferLeadership(ctx, target)
 }
 
 // WriteBackup implements api.Cluster.
 func (s *supervisor) WriteBackup(ctx context.Context, destination io.Writer) error {
-	return backup.Write(destination, s.node.Node.ClusterID, backup.Exporters{
-		Control:   func(writer io.Writer) (uint64, error) { return s.node.group.ExportState(ctx, writer) },
+	return backup.Write(destination, s.clusterID, backup.Exporters{
+		Control:   func(writer io.Writer) (uint64, error) { return s.log.group.ExportState(ctx, writer) },
 		Telemetry: func(writer io.Writer) (uint64, error) { return s.readings.ExportFiles(ctx, writer) },
 	})
 }

@@ -1,9 +1,10 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime/debug"
-	"sync"
+	"time"
 )
 
 // From largeFleetSiteCount sites on, the heap may grow by largeFleetGCPercent between collections, and not by Go's 100%.
@@ -13,9 +14,23 @@ const (
 	largeFleetGCPercent = 40
 )
 
-// limitHeapGrowth applies largeFleetGCPercent, unless the operator has set GOGC.
-var limitHeapGrowth = sync.OnceFunc(func() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(largeFleetGCPercent)
+// heapCheckInterval is the period of limitHeapGrowth.
+const heapCheckInterval = time.Second
+
+// limitHeapGrowth applies largeFleetGCPercent once the fleet is large, unless the operator has set GOGC.
+func limitHeapGrowth(ctx context.Context, replica *sharedReplica) {
+	for ticks := time.Tick(heapCheckInterval); os.Getenv("GOGC") == ""; {
+		replica.RLock()
+		siteCount := len(replica.State.Sites)
+		replica.RUnlock()
+		if siteCount >= largeFleetSiteCount {
+			debug.SetGCPercent(largeFleetGCPercent)
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
 	}
-})
+}

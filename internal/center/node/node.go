@@ -11,20 +11,17 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/internal/center/api"
+	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/center/gateway"
-	"zephra.example/zephra/internal/center/standby"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
-	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/identity/enrollment"
 	"zephra.example/zephra/internal/platform/clock"
-	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 	"zephra.example/zephra/internal/replication/logstore"
 	"zephra.example/zephra/internal/replication/peer"
@@ -53,57 +50,46 @@ type Options struct {
 	Logger    *slog.Logger
 }
 
-// controlLog is what a consensus.Group and a consensus.Observer have in common.
-type controlLog interface {
-	WatchStatus() (consensus.Status, <-chan struct{})
-	Membership() consensus.Membership
-	Done() <-chan struct{}
-	Err() error
-	Close() error
-}
-
+// node connects the parts of a running node, each of which has one job, and starts their workers.
 type node struct {
 	Options
-	controlLog
-	// group is nil on a gateway.
-	group     *consensus.Group
-	transport *peer.Transport
-	sites     *gateway.Server
-	admission siteAdmission
+	credentials *auth.Credentials
+	issuer      *auth.Authority
+	transport   *peer.Transport
+	readings    *telemetry.Service
+	log         controlLog
 
-	operatorAPI   *api.Server
-	statusBarrier statusBarrier
-	// tokens holds the fleet.Tokens of the applied state.
-	tokens atomic.Value
-	// membership is the supervisor's copy of the control log's membership, which status batches read without a lock.
-	membership atomic.Pointer[consensus.Membership]
+	replica    *sharedReplica
+	machine    *stateMachine
+	exchange   *statusExchange
+	proposer   *proposer
+	supervisor *supervisor
+	backend    *apiBackend
 
-	// mutex protects replica, waiters and standby.
-	mutex   sync.RWMutex
-	replica *round.Replica
-	waiters map[changeIdentity]*waiter
-	standby standby.Tracker
-	// auditedSequence is the newest change that this node has saved in the audit log.
-	auditedSequence atomic.Uint64
-
-	planSignal signal
-	outbox     recordOutbox
-	// fleetTimeOffset is fleet time minus monotonic time, in nanoseconds.
-	fleetTimeOffset atomic.Int64
+	operatorAPI *api.Server
+	sites       *gateway.Server
+	jobs        []periodicJob
 }
 
-// signal wakes one goroutine. Signals that it has yet to receive are merged.
-type signal chan struct{}
+// periodicJob is background work that the next period repeats, also after a failure.
+type periodicJob struct {
+	interval time.Duration
+	runOnce  func(context.Context) error
+	// failureMessage is logged with each error.
+	failureMessage string
+}
 
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
+func (j periodicJob) run(ctx context.Context, logger *slog.Logger) {
+	for ticks := time.Tick(j.interval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if err := j.runOnce(ctx); err != nil && ctx.Err() == nil {
+			logger.Warn(j.failureMessage, "error", err)
+		}
 	}
-}
-
-func (n *node) readClocks() contact.Time {
-	return contact.Time{Now: clock.Now(), Wall: n.WallClock.ReadWall()}
 }
 
 // Run serves until a replicated log fails or the node is removed. When ctx ends, it hands over its sites and leadership and returns nil.
@@ -138,15 +124,16 @@ func runNode(ctx context.Context, options Options) error {
 	}
 	peerListener, siteListener, apiListener := listeners[0], listeners[1], listeners[2]
 
-	n := &node{
-		Options: options, replica: round.NewReplica(contact.NewExchange(settings.ID, rand.Uint64()|1)),
-		waiters: map[changeIdentity]*waiter{}, planSignal: make(signal, 1), outbox: recordOutbox{urgent: make(signal, 1)},
-	}
+	n := &node{Options: options, credentials: credentials, issuer: issuer}
 	n.transport = peer.Start(peer.Config{ID: settings.ID, Credentials: credentials, Listener: peerListener, Proxy: n.Proxy, Logger: n.Logger})
 	defer n.transport.Close()
-	n.setVoters(settings.ListVoters(), settings.ListVoters())
+	n.replica = newSharedReplica(contact.NewExchange(settings.ID, rand.Uint64()|1), n.WallClock)
+	n.exchange = &statusExchange{
+		replica: n.replica, transport: n.transport, logger: n.Logger, outbox: recordOutbox{urgent: make(signal, 1)},
+	}
+	n.exchange.setMembership(consensus.Membership{Members: settings.ListVoters()}, settings.ListVoters())
 
-	readings, err := telemetry.Open(telemetry.Config{
+	n.readings, err = telemetry.Open(telemetry.Config{
 		ID: settings.ID, Directory: filepath.Join(settings.DataDirectory, config.TelemetryDirectory), Members: settings.ListVoters(),
 		Transport: n.transport, ReplicationChannel: channelTelemetry, IngestChannel: channelIngest,
 		Retention: telemetry.Retention(settings.Retention), Logger: n.Logger.With("log", "telemetry"),
@@ -154,90 +141,129 @@ func runNode(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("open the telemetry log: %w", err)
 	}
-	defer readings.Close()
+	defer n.readings.Close()
+	n.createControlParts()
+	n.createOperatorAPI()
+	if err := n.createSiteServer(); err != nil {
+		return err
+	}
+	if err := n.openControlLog(); err != nil {
+		return fmt.Errorf("open the control log: %w", err)
+	}
+	defer n.log.Close()
+	return n.runWorkers(ctx, siteListener, apiListener)
+}
+
+func (n *node) createControlParts() {
+	replica, log, admission := n.replica, &n.log, &siteAdmission{}
+	changes := &changeQueue{replica: replica, waiters: map[changeIdentity]*waiter{}}
+	auditLog := &auditRecorder{replica: replica, log: log, store: n.readings}
+	standbyLog := &standbyRecorder{replica: replica, log: log, store: n.readings, nodeID: n.Node.ID}
+	n.backend = &apiBackend{
+		changeQueue: changes, controlLog: log, replica: replica, barrier: statusBarrier{replica: replica, log: log},
+	}
+	n.machine = &stateMachine{
+		replica: replica, clusterID: n.Node.ClusterID, admission: admission, changes: changes, standby: standbyLog,
+		hasher: stateHasher{replica: replica, logger: n.Logger}, tokens: &n.backend.tokens, logger: n.Logger,
+	}
+	n.proposer = &proposer{
+		replica: replica, log: log, outbox: &n.exchange.outbox, audit: auditLog,
+		restartLeader: n.machine.restartLeader, logger: n.Logger,
+	}
+	n.supervisor = &supervisor{
+		clusterID: n.Node.ClusterID, nodeID: n.Node.ID, log: log, readings: n.readings,
+		exchange: n.exchange, admission: admission, logger: n.Logger,
+	}
+	n.jobs = append(n.jobs,
+		periodicJob{recordInterval, auditLog.saveRecords, "audit records of changes not saved; retrying"},
+		periodicJob{recordInterval, standbyLog.saveRecords, "standby records not saved; retrying"})
+}
+
+func (n *node) createOperatorAPI() {
+	sampler, reports := api.NewSampler(n.backend, n.Logger), api.NewReportRefresher(n.backend, n.readings)
+	auditQueue := &audit.Queue{}
+	n.operatorAPI = api.New(api.Config{
+		Node: n.Node, Backend: n.backend, Cluster: n.supervisor, Telemetry: n.readings, Records: n.readings,
+		Sampler: sampler, Reports: reports, AuditQueue: auditQueue, Logger: n.Logger,
+		ServerTLS: n.credentials.NewAPIServerConfig(), ClientTLS: n.credentials.NewClientConfig(),
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			return auth.DialTCP(ctx, address, n.Proxy, auth.FormatNodeName(n.Node.ID))
+		},
+	})
+	saveRequests := func(ctx context.Context) error { return auditQueue.SaveRecords(ctx, n.readings) }
+	n.jobs = append(n.jobs, periodicJob{recordInterval, saveRequests, "audit records of requests not saved; retrying"})
+	if !n.Node.IsGateway() {
+		n.jobs = append(n.jobs,
+			periodicJob{api.SampleInterval, sampler.RecordSample, "the fleet series has a gap"},
+			periodicJob{api.RefreshPollInterval, reports.RefreshReports, "earnings were not refreshed"})
+	}
+}
+
+func (n *node) createSiteServer() error {
 	descriptorLimit, err := gateway.ReadDescriptorLimit()
 	if err != nil {
 		return err
 	}
+	handler := &siteHandler{replica: n.replica, log: &n.log, exchange: n.exchange, clusterID: n.Node.ClusterID}
+	registry := &keyRegistry{sites: handler, log: &n.log, operatorAPI: n.operatorAPI}
 	n.sites = gateway.New(gateway.Config{
-		ClusterID: settings.ClusterID, Node: settings.ID, Handler: n, Ingest: readings, Logger: n.Logger, DescriptorLimit: descriptorLimit,
-		TLS: enrollment.NewListenerConfig(credentials), ServeEnrollment: enrollment.Server{Issuer: issuer, Registry: n}.ServeConnection,
+		ClusterID: n.Node.ClusterID, Node: n.Node.ID, Handler: handler, Ingest: n.readings, Logger: n.Logger,
+		DescriptorLimit: descriptorLimit, TLS: enrollment.NewListenerConfig(n.credentials),
+		ServeEnrollment: enrollment.Server{Issuer: n.issuer, Registry: registry}.ServeConnection,
 	})
-	n.admission.sites = n.sites
-	if err := n.openControlLog(); err != nil {
-		return fmt.Errorf("open the control log: %w", err)
-	}
-	defer n.Close()
+	n.machine.sites, n.machine.admission.sites, n.exchange.sites = n.sites, n.sites, n.sites
+	return nil
+}
 
-	cluster := &supervisor{node: n, readings: readings}
-	n.operatorAPI = api.New(api.Config{
-		Node: settings, Backend: n, Cluster: cluster, Telemetry: readings, Records: readings, Logger: n.Logger,
-		ServerTLS: credentials.NewAPIServerConfig(), ClientTLS: credentials.NewClientConfig(),
-		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			return auth.DialTCP(ctx, address, n.Proxy, auth.FormatNodeName(settings.ID))
-		},
-	})
+// runWorkers returns when a worker or a log fails, or when ctx has ended and the handover is complete.
+func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Listener) error {
 	shutdown := ctx.Done()
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx)) // The workers run until the handover is complete.
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer n.operatorAPI.Close()
 	defer cancel()
-	n.startRenewal(ctx, credentials, issuer)
+	startRenewal(ctx, n.Options, n.credentials, n.issuer)
+	for _, job := range n.jobs {
+		workers.Go(func() { job.run(ctx, n.Logger) })
+	}
+	replanner := &replanWorker{replica: n.replica, readings: n.readings, logger: n.Logger}
+	workers.Go(func() { replanner.run(ctx) })
+	workers.Go(func() { n.exchange.run(ctx) })
+	workers.Go(func() { n.proposer.run(ctx) })
+	workers.Go(func() { n.supervisor.reconcileTelemetryMembers(ctx) })
+	workers.Go(func() { limitHeapGrowth(ctx, n.replica) })
 	workerResults := make(chan error, 3)
 	workers.Go(func() { workerResults <- n.operatorAPI.Serve(apiListener) })
-	workers.Go(func() { n.operatorAPI.RunSampler(ctx) })
-	workers.Go(func() { n.operatorAPI.RunReportRefresher(ctx) })
-	workers.Go(func() { n.operatorAPI.RunAuditWriter(ctx) })
-	workers.Go(func() { n.runRecordWriter(ctx, readings, n.saveAuditRecords) })
-	workers.Go(func() { n.runRecordWriter(ctx, readings, n.saveStandbyRecords) })
-	workers.Go(func() { n.runExchange(ctx) })
-	workers.Go(func() { n.runPlanner(ctx) })
-	workers.Go(func() { n.runReplanner(ctx, readings) })
-	workers.Go(func() { workerResults <- cluster.run(ctx, shutdown, n.operatorAPI) })
-	workers.Go(func() { cluster.reconcileTelemetryMembers(ctx) })
+	workers.Go(func() { workerResults <- n.supervisor.run(ctx, shutdown, n.operatorAPI) })
 	workers.Go(func() { workerResults <- n.sites.Serve(ctx, siteListener) })
-	n.Logger.Info("node started", "gateway", settings.IsGateway(), "api", settings.Listen.API, "sites", settings.Listen.Site)
+	n.Logger.Info("node started", "gateway", n.Node.IsGateway(), "api", n.Node.Listen.API, "sites", n.Node.Listen.Site)
 
 	select {
 	case err := <-workerResults:
 		return err
-	case <-n.Done():
-		return fmt.Errorf("control log: %w", n.Err())
-	case <-readings.Done():
-		return fmt.Errorf("telemetry log: %w", readings.Err())
+	case <-n.log.Done():
+		return fmt.Errorf("control log: %w", n.log.Err())
+	case <-n.readings.Done():
+		return fmt.Errorf("telemetry log: %w", n.readings.Err())
 	}
-}
-
-// setVoters sets the nodes that receive status records, and the peers that this node dials.
-func (n *node) setVoters(members, peers []consensus.Member) {
-	var voters []units.NodeID
-	addresses := map[units.NodeID]string{}
-	for _, member := range members {
-		voters = append(voters, member.ID)
-	}
-	for _, member := range peers {
-		addresses[member.ID] = member.Address
-	}
-	n.transport.SetPeers(addresses)
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.replica.Contacts.SetVoters(voters)
 }
 
 func (n *node) openControlLog() (err error) {
 	members, logger := n.Node.ListVoters(), n.Logger.With("log", "control")
 	if n.Node.IsGateway() {
-		n.controlLog = consensus.StartObserver(consensus.ObserverConfig{
-			Members: members, Transport: n.transport, Channel: channelControl, State: n, OnStatus: n.handleStatus, Logger: logger,
+		n.log.logReader = consensus.StartObserver(consensus.ObserverConfig{
+			Members: members, Transport: n.transport, Channel: channelControl,
+			State: n.machine, OnStatus: n.machine.handleStatus, Logger: logger,
 		})
 		return nil
 	}
 	directory := filepath.Join(n.Node.DataDirectory, config.ControlDirectory)
-	n.group, err = consensus.Open(consensus.Config{
+	n.log.group, err = consensus.Open(consensus.Config{
 		ID: n.Node.ID, Directory: directory, Members: members, Transport: n.transport, Channel: channelControl,
-		StateMachine: consensus.NewFileStateMachine(directory, n), OnStatus: n.handleStatus, Logger: logger, CheckpointBytes: controlCheckpointBytes,
+		StateMachine: consensus.NewFileStateMachine(directory, n.machine), OnStatus: n.machine.handleStatus,
+		Logger: logger, CheckpointBytes: controlCheckpointBytes,
 	})
-	n.controlLog = n.group
+	n.log.logReader = n.log.group
 	return err
 }

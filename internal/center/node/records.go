@@ -3,78 +3,94 @@ package node
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/internal/center/audit"
+	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/center/standby"
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
-// recordInterval is the period at which the leader saves audit and standby records.
+// recordInterval is the period at which a node saves audit and standby records.
 const recordInterval = 500 * time.Millisecond
 
-// runRecordWriter calls save periodically while this node leads, until ctx ends.
-func (n *node) runRecordWriter(ctx context.Context, store *telemetry.Service, save func(context.Context, *telemetry.Service) error) {
-	for ticks := time.Tick(recordInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
-		if status, _ := n.WatchStatus(); !status.IsLeader {
-			continue
-		}
-		if err := save(ctx, store); err != nil && ctx.Err() == nil {
-			n.Logger.Warn("audit or standby records not saved; retrying", "error", err)
-		}
-	}
+// auditRecorder copies decided changes from the control state to the audit log.
+type auditRecorder struct {
+	replica *sharedReplica
+	log     *controlLog
+	store   *telemetry.Service
+	// savedSequence is the newest change that this node has saved. The next log entry removes it from the state.
+	savedSequence atomic.Uint64
 }
 
-// saveAuditRecords copies the audit outbox to store. The next log entry then removes the copied changes.
-func (n *node) saveAuditRecords(ctx context.Context, store *telemetry.Service) error {
-	n.mutex.RLock()
-	changes, lastSequence := slices.Clone(n.replica.State.Audit.Changes), n.replica.State.Audit.LastSequence
-	n.mutex.RUnlock()
-	var records []telemetry.Record
+// saveRecords does nothing unless this node leads.
+func (r *auditRecorder) saveRecords(ctx context.Context) error {
+	if !r.log.getStatus().IsLeader {
+		return nil
+	}
+	r.replica.RLock()
+	changes, lastSequence := slices.Clone(r.replica.State.Audit.Changes), r.replica.State.Audit.LastSequence
+	r.replica.RUnlock()
+	var records []recordstore.Item
 	for _, change := range changes {
-		if change.Sequence > n.auditedSequence.Load() {
+		if change.Sequence > r.savedSequence.Load() {
 			records = append(records, audit.ConvertChange(change)...)
 		}
 	}
-	err := store.SaveRecords(ctx, telemetry.AuditRecords, records)
+	err := r.store.SaveRecords(ctx, recordstore.Audit, records)
 	if err == nil {
-		n.auditedSequence.Store(lastSequence)
+		r.savedSequence.Store(lastSequence)
 	}
 	return err
 }
 
-// observeReserve adds the present reserve to the leader's standby spans. The caller holds the mutex.
-func (n *node) observeReserve() {
-	if n.replica.GetLeaderTerm() != 0 {
-		n.standby.ObserveView(n.replica.GetView(n.readClocks()))
+// standbyRecorder saves the leader's observations of the reserve, from which the standby report is computed.
+type standbyRecorder struct {
+	replica *sharedReplica
+	log     *controlLog
+	store   *telemetry.Service
+	nodeID  units.NodeID
+	// tracker is protected by the replica's lock.
+	tracker standby.Tracker
+}
+
+// observeReserve adds the present reserve to the leader's spans. The caller holds the replica's lock.
+func (r *standbyRecorder) observeReserve() {
+	if r.replica.GetLeaderTerm() != 0 {
+		r.tracker.ObserveView(r.replica.getPresentView())
 	}
 }
 
-func (n *node) saveStandbyRecords(ctx context.Context, store *telemetry.Service) error {
-	n.mutex.Lock()
-	n.observeReserve()
-	term, spans := n.replica.GetLeaderTerm(), slices.Clone(n.standby.Spans)
-	n.mutex.Unlock()
-	// A deposed leader's observations are out of date, so a quorum must confirm the term after them.
-	if err := n.group.WaitForRead(ctx); err != nil {
-		return err
-	}
-	if status, _ := n.WatchStatus(); status.Term != term {
+// discardSpans drops the observations of a term that has ended. The caller holds the replica's lock.
+func (r *standbyRecorder) discardSpans() { r.tracker.Spans = nil }
+
+// saveRecords does nothing unless this node leads.
+func (r *standbyRecorder) saveRecords(ctx context.Context) error {
+	if !r.log.getStatus().IsLeader {
 		return nil
 	}
-	records := make([]telemetry.Record, len(spans))
-	for index, span := range spans {
-		records[index] = span.EncodeRecord(n.Node.ID, term)
-	}
-	if err := store.SaveRecords(ctx, telemetry.StandbyRecords, records); err != nil {
+	r.replica.Lock()
+	r.observeReserve()
+	term, spans := r.replica.GetLeaderTerm(), slices.Clone(r.tracker.Spans)
+	r.replica.Unlock()
+	// A deposed leader's observations are out of date, so a quorum must confirm the term after them.
+	if err := r.log.group.WaitForRead(ctx); err != nil {
 		return err
 	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.standby.RemoveSpans(spans)
+	if r.log.getStatus().Term != term {
+		return nil
+	}
+	records := make([]recordstore.Item, len(spans))
+	for index, span := range spans {
+		records[index] = span.EncodeRecord(r.nodeID, term)
+	}
+	if err := r.store.SaveRecords(ctx, recordstore.Standby, records); err != nil {
+		return err
+	}
+	r.replica.Lock()
+	defer r.replica.Unlock()
+	r.tracker.RemoveSpans(spans)
 	return nil
 }

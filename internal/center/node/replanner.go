@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"zephra.example/zephra/internal/center/telemetry"
@@ -26,9 +27,15 @@ type replanTrigger struct {
 	revision lease.Version
 }
 
-// runReplanner computes schedules while this node leads a fleet that has tariffs or prices. It holds
-// the mutex only to copy its inputs and to hand over the result.
-func (n *node) runReplanner(ctx context.Context, readings *telemetry.Service) {
+// replanWorker computes schedules while this node leads a fleet that has tariffs or prices. It holds
+// the replica's lock only to copy its inputs and to hand over the result.
+type replanWorker struct {
+	replica  *sharedReplica
+	readings *telemetry.Service
+	logger   *slog.Logger
+}
+
+func (r *replanWorker) run(ctx context.Context) {
 	var replanner economics.Replanner
 	var planned replanTrigger
 	var plannedAt time.Time
@@ -40,14 +47,14 @@ func (n *node) runReplanner(ctx context.Context, readings *telemetry.Service) {
 		case <-ticks:
 		}
 		var inputs *economics.Inputs
-		n.mutex.RLock()
-		view := n.replica.GetView(n.readClocks())
-		trigger := replanTrigger{n.replica.GetLeaderTerm(), view.State.Economics.Revision}
+		r.replica.RLock()
+		view := r.replica.getPresentView()
+		trigger := replanTrigger{r.replica.GetLeaderTerm(), view.State.Economics.Revision}
 		isNewSlot := !view.Time.Truncate(fleet.PriceInterval).Equal(plannedAt.Truncate(fleet.PriceInterval))
 		if trigger.term != 0 && trigger.revision != (lease.Version{}) && (trigger != planned || isNewSlot || view.Time.Sub(plannedAt) >= interval) {
 			inputs = economics.CopyInputs(view, 0, units.SiteIndex(len(view.Records)))
 		}
-		n.mutex.RUnlock()
+		r.replica.RUnlock()
 		if trigger.term == 0 {
 			replanner = economics.Replanner{}
 		}
@@ -58,17 +65,17 @@ func (n *node) runReplanner(ctx context.Context, readings *telemetry.Service) {
 			interval = minReplanInterval
 		}
 		planned, plannedAt = trigger, inputs.Time
-		if err := n.replanFleet(ctx, &replanner, trigger.term, inputs, readings); err != nil && ctx.Err() == nil {
-			n.Logger.Warn("sites were not replanned", "term", trigger.term, "error", err)
+		if err := r.replanFleet(ctx, &replanner, trigger.term, inputs); err != nil && ctx.Err() == nil {
+			r.logger.Warn("sites were not replanned", "term", trigger.term, "error", err)
 		}
 	}
 }
 
-func (n *node) replanFleet(ctx context.Context, replanner *economics.Replanner, term uint64, inputs *economics.Inputs, readings *telemetry.Service) error {
+func (r *replanWorker) replanFleet(ctx context.Context, replanner *economics.Replanner, term uint64, inputs *economics.Inputs) error {
 	startedAt := time.Now()
 	readContext, cancel := context.WithTimeout(ctx, usageReadTimeout)
 	defer cancel()
-	readUsage, err := readings.OpenUsageReader(readContext)
+	readUsage, err := r.readings.OpenUsageReader(readContext)
 	if err != nil {
 		return err
 	}
@@ -76,10 +83,10 @@ func (n *node) replanFleet(ctx context.Context, replanner *economics.Replanner, 
 	if err != nil {
 		return err
 	}
-	n.mutex.Lock()
-	n.replica.SetSchedules(term, schedules)
-	n.mutex.Unlock()
-	n.planSignal.notify()
-	n.Logger.Info("sites replanned", "term", term, "site_count", len(inputs.Sites), "duration", time.Since(startedAt))
+	r.replica.Lock()
+	r.replica.SetSchedules(term, schedules)
+	r.replica.Unlock()
+	r.replica.changed.notify()
+	r.logger.Info("sites replanned", "term", term, "site_count", len(inputs.Sites), "duration", time.Since(startedAt))
 	return nil
 }

@@ -3,10 +3,10 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"zephra.example/zephra/internal/center/api"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/replication/consensus"
 )
 
@@ -26,9 +26,16 @@ type waiter struct {
 	result *fleet.Result
 }
 
+// changeQueue hands operator changes to the leader, and their results back to the waiting requests.
+type changeQueue struct {
+	replica *sharedReplica
+	// waiters is protected by the replica's lock.
+	waiters map[changeIdentity]*waiter
+}
+
 // Submit implements api.Backend.
-func (n *node) Submit(ctx context.Context, change fleet.Change) (*fleet.Result, error) {
-	pending, err := n.queueChange(change)
+func (q *changeQueue) Submit(ctx context.Context, change fleet.Change) (*fleet.Result, error) {
+	pending, err := q.queueChange(change)
 	if err != nil {
 		return nil, err
 	}
@@ -43,58 +50,49 @@ func (n *node) Submit(ctx context.Context, change fleet.Change) (*fleet.Result, 
 	return pending.result, nil
 }
 
-func (n *node) queueChange(change fleet.Change) (*waiter, error) {
+func (q *changeQueue) queueChange(change fleet.Change) (*waiter, error) {
 	digest, err := change.ComputeDigest()
 	if err != nil {
 		return nil, err
 	}
 	identity := changeIdentity{key: change.Key, digest: digest}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	q.replica.Lock()
+	defer q.replica.Unlock()
 	switch {
-	case n.waiters[identity] != nil:
-	case len(n.waiters) >= maxWaiterCount && !change.IsDispatch(), len(n.waiters) >= 2*maxWaiterCount:
+	case q.waiters[identity] != nil:
+	case len(q.waiters) >= maxWaiterCount && !change.IsDispatch(), len(q.waiters) >= 2*maxWaiterCount:
 		return nil, consensus.ErrOverloaded
-	case !n.replica.Submit(change):
+	case !q.replica.CanWriteEntries():
+		return nil, fmt.Errorf("%w: nodes %d are down or run an older version",
+			api.ErrUpgradeIncomplete, q.replica.ListOutdatedVoters())
+	case !q.replica.Submit(change):
 		return nil, consensus.ErrNotLeader
 	default:
-		n.waiters[identity] = &waiter{done: make(chan struct{})}
-		n.planSignal.notify()
+		q.waiters[identity] = &waiter{done: make(chan struct{})}
+		q.replica.changed.notify()
 	}
-	return n.waiters[identity], nil
+	return q.waiters[identity], nil
 }
 
-// completeWaiter delivers result to the change's waiter, if any. The caller holds the mutex.
-func (n *node) completeWaiter(identity changeIdentity, result *fleet.Result) {
-	if pending := n.waiters[identity]; pending != nil {
+// deliverResults completes the changes that an entry has decided. The caller holds the replica's lock.
+func (q *changeQueue) deliverResults(results []*fleet.Result) {
+	for _, result := range results {
+		q.completeWaiter(changeIdentity{key: result.Key, digest: result.Digest}, result)
+	}
+}
+
+// abandonAll ends every waiting change with an unknown outcome. The caller holds the replica's lock.
+func (q *changeQueue) abandonAll() {
+	for identity := range q.waiters {
+		q.completeWaiter(identity, nil)
+	}
+}
+
+// completeWaiter delivers result to the change's waiter, if any. The caller holds the replica's lock.
+func (q *changeQueue) completeWaiter(identity changeIdentity, result *fleet.Result) {
+	if pending := q.waiters[identity]; pending != nil {
 		pending.result = result
 		close(pending.done)
-		delete(n.waiters, identity)
+		delete(q.waiters, identity)
 	}
-}
-
-// Read implements api.Backend.
-func (n *node) Read(ctx context.Context, read func(*round.View)) error {
-	if !api.HasReadIndex(ctx) {
-		if err := n.group.WaitForRead(ctx); err != nil {
-			return err
-		}
-	}
-	if err := n.waitForSiteStatuses(ctx); err != nil {
-		return err
-	}
-	n.mutex.RLock()
-	defer n.mutex.RUnlock()
-	read(n.replica.GetView(n.readClocks()))
-	return nil
-}
-
-// Progress implements api.Backend.
-func (n *node) Progress() consensus.Progress {
-	if n.group != nil {
-		return n.group.Progress()
-	}
-	n.mutex.RLock()
-	defer n.mutex.RUnlock()
-	return consensus.Progress{CommitIndex: n.replica.State.Version.Index, AppliedIndex: n.replica.State.Version.Index}
 }

@@ -14,12 +14,20 @@ import (
 
 var errRetired = fmt.Errorf("%w: the site is retired", gateway.ErrRevoked)
 
+// siteHandler answers the site connections from the replica. It implements gateway.Handler.
+type siteHandler struct {
+	replica   *sharedReplica
+	log       *controlLog
+	exchange  *statusExchange
+	clusterID lease.ClusterID
+}
+
 // AdmitSite implements gateway.Handler.
-func (n *node) AdmitSite(id string, key auth.SiteKey) (gateway.Site, error) {
-	isIssuerRemoved := key.Issuer != 0 && n.Membership().IsRemoved(key.Issuer)
-	n.mutex.RLock()
-	defer n.mutex.RUnlock()
-	state := n.replica.State
+func (h *siteHandler) AdmitSite(id string, key auth.SiteKey) (gateway.Site, error) {
+	isIssuerRemoved := key.Issuer != 0 && h.log.Membership().IsRemoved(key.Issuer)
+	h.replica.RLock()
+	defer h.replica.RUnlock()
+	state := h.replica.State
 	index, exists := state.FindSite(id)
 	if !exists {
 		return gateway.Site{}, fmt.Errorf("site %q is not registered", id)
@@ -38,18 +46,18 @@ func (n *node) AdmitSite(id string, key auth.SiteKey) (gateway.Site, error) {
 }
 
 // GetEnvelope implements gateway.Handler.
-func (n *node) GetEnvelope(site units.SiteIndex) (lease.Envelope, bool) {
-	n.mutex.RLock()
-	defer n.mutex.RUnlock()
-	return n.replica.State.GetEnvelope(n.Node.ClusterID, site)
+func (h *siteHandler) GetEnvelope(site units.SiteIndex) (lease.Envelope, bool) {
+	h.replica.RLock()
+	defer h.replica.RUnlock()
+	return h.replica.State.GetEnvelope(h.clusterID, site)
 }
 
 // HandleRecord implements gateway.Handler.
-func (n *node) HandleRecord(record *contact.Record, isUrgent bool) {
-	n.outbox.addRecord(record, isUrgent)
+func (h *siteHandler) HandleRecord(record *contact.Record, isUrgent bool) {
+	h.exchange.outbox.addRecord(record, isUrgent)
 }
 
 // ConvertToFleetTime implements gateway.Handler.
-func (n *node) ConvertToFleetTime(instant units.Instant) time.Time {
-	return time.Unix(0, int64(instant)+n.fleetTimeOffset.Load())
+func (h *siteHandler) ConvertToFleetTime(instant units.Instant) time.Time {
+	return time.Unix(0, int64(instant)+h.exchange.fleetTimeOffset.Load())
 }

@@ -19,18 +19,19 @@ const (
 
 // statusBarrier is the state of waitForSiteStatuses.
 type statusBarrier struct {
+	replica  *sharedReplica
+	log      *controlLog
 	deadline atomic.Int64
 	isPassed atomic.Bool
 }
 
 // waitForSiteStatuses delays a restarted follower's first reads, which would otherwise show live sites as
 // unreachable. The leader never waits, so a client always has a node that answers.
-func (n *node) waitForSiteStatuses(ctx context.Context) error {
-	barrier := &n.statusBarrier
-	for !barrier.isPassed.Load() && ctx.Err() == nil {
-		barrier.deadline.CompareAndSwap(0, int64(clock.Now().Add(statusTimeout)))
-		if status, _ := n.WatchStatus(); status.IsLeader || int64(clock.Now()) >= barrier.deadline.Load() || n.hasAllSiteStatuses() {
-			barrier.isPassed.Store(true)
+func (b *statusBarrier) waitForSiteStatuses(ctx context.Context) error {
+	for !b.isPassed.Load() && ctx.Err() == nil {
+		b.deadline.CompareAndSwap(0, int64(clock.Now().Add(statusTimeout)))
+		if b.log.getStatus().IsLeader || int64(clock.Now()) >= b.deadline.Load() || b.hasAllSiteStatuses() {
+			b.isPassed.Store(true)
 		} else {
 			time.Sleep(statusPollInterval)
 		}
@@ -38,11 +39,11 @@ func (n *node) waitForSiteStatuses(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (n *node) hasAllSiteStatuses() bool {
-	n.mutex.RLock()
-	defer n.mutex.RUnlock()
-	for index := range n.replica.State.Ledger.Rows {
-		if n.replica.State.Ledger.Rows[index].State == escrow.Leased && !n.replica.Contacts.Records[index].IsKnown() {
+func (b *statusBarrier) hasAllSiteStatuses() bool {
+	b.replica.RLock()
+	defer b.replica.RUnlock()
+	for index := range b.replica.State.Ledger.Rows {
+		if b.replica.State.Ledger.Rows[index].State == escrow.Leased && !b.replica.Contacts.Records[index].IsKnown() {
 			return false
 		}
 	}

@@ -3,9 +3,12 @@ package node
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
+	"zephra.example/zephra/internal/center/gateway"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -13,36 +16,49 @@ import (
 	"zephra.example/zephra/internal/replication/consensus"
 )
 
+// stateMachine passes the entries, snapshots and status of the control log to the replica, and their effects to the
+// other parts of the node. It implements consensus.MemoryState.
+type stateMachine struct {
+	replica   *sharedReplica
+	clusterID lease.ClusterID
+	sites     *gateway.Server
+	admission *siteAdmission
+	changes   *changeQueue
+	standby   *standbyRecorder
+	hasher    stateHasher
+	logger    *slog.Logger
+	// tokens holds the fleet.Tokens of the applied state.
+	tokens *atomic.Value
+}
+
 // Apply applies a committed entry and sends the resulting envelopes to this node's sites (L1).
-func (n *node) Apply(entry consensus.Entry) error {
+func (m *stateMachine) Apply(entry consensus.Entry) error {
 	command, err := fleet.DecodeCommand(entry.Data)
 	if err != nil {
-		return fmt.Errorf("decode control entry %d: %w", entry.Index, err)
+		return fmt.Errorf("cannot decode control entry %d, which may need a newer program: %w", entry.Index, err)
 	}
-	n.mutex.Lock()
-	effect := n.replica.Apply(entry.Index, entry.Term, command, clock.Now())
-	n.tokens.Store(n.replica.State.Tokens)
-	if command.Kind == fleet.KindLease || command.Kind == fleet.KindAllocation || slices.ContainsFunc(effect.Results, changesReserve) {
-		n.observeReserve()
+	m.replica.Lock()
+	effect := m.replica.Apply(entry.Index, entry.Term, command, clock.Now())
+	m.tokens.Store(m.replica.State.Tokens)
+	isReserveRound := command.Kind == fleet.KindLease || command.Kind == fleet.KindAllocation
+	if isReserveRound || slices.ContainsFunc(effect.Results, changesReserve) {
+		m.standby.observeReserve()
 	}
-	for _, result := range effect.Results {
-		n.completeWaiter(changeIdentity{key: result.Key, digest: result.Digest}, result)
-	}
-	n.mutex.Unlock()
+	m.changes.deliverResults(effect.Results)
+	m.replica.Unlock()
 
-	// Only this goroutine changes the state, so it reads it without the mutex.
-	n.sites.SendEnvelopes(effect.Updated, func(site units.SiteIndex) (lease.Envelope, bool) {
-		return n.replica.State.GetEnvelope(n.Node.ClusterID, site)
+	// Only this goroutine changes the state, so it reads it without the lock.
+	state := m.replica.State
+	m.sites.SendEnvelopes(effect.Updated, func(site units.SiteIndex) (lease.Envelope, bool) {
+		return state.GetEnvelope(m.clusterID, site)
 	})
 	for _, site := range effect.Dismissed {
 		// docs/recovery.md reads these lines to repeat the changes that a backup lacks.
-		n.Logger.Info("site key changed", "site", n.replica.State.Sites[site].ID, "index", entry.Index)
-		n.sites.Disconnect(site, errDismissed)
+		m.logger.Info("site key changed", "site", state.Sites[site].ID, "index", entry.Index)
+		m.sites.Disconnect(site, errDismissed)
 	}
-	if len(n.replica.State.Sites) >= largeFleetSiteCount {
-		limitHeapGrowth()
-	}
-	n.planSignal.notify()
+	m.replica.changed.notify()
+	m.hasher.hashIfDue(command)
 	return nil
 }
 
@@ -52,47 +68,56 @@ func changesReserve(result *fleet.Result) bool {
 }
 
 // EncodeState returns a snapshot. It needs no lock, because only the calling goroutine changes the state.
-func (n *node) EncodeState() []byte {
-	return n.replica.State.EncodeSnapshot()
+func (m *stateMachine) EncodeState() []byte {
+	return m.replica.State.EncodeSnapshot()
 }
 
 // RestoreState replaces the state with a snapshot. Connected sites get their envelopes with the next renewal.
-func (n *node) RestoreState(_ uint64, data []byte) error {
+func (m *stateMachine) RestoreState(_ uint64, data []byte) error {
 	state, err := fleet.ReadSnapshot(bytes.NewReader(data))
 	if err != nil {
 		return err
 	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.setLeaderTerm(0)
-	n.tokens.Store(state.Tokens)
-	for _, site := range state.ListDismissedSites(n.replica.State) {
-		n.sites.Disconnect(site, errDismissed)
+	m.replica.Lock()
+	defer m.replica.Unlock()
+	m.setLeaderTerm(0)
+	m.tokens.Store(state.Tokens)
+	for _, site := range state.ListDismissedSites(m.replica.State) {
+		m.sites.Disconnect(site, errDismissed)
 	}
-	n.replica.Restore(state, clock.Now())
+	m.replica.Restore(state, clock.Now())
 	return nil
 }
 
-func (n *node) handleStatus(status consensus.Status) {
-	n.Logger.Info("control log status", "leader", status.Leader, "term", status.Term, "quorum", status.HasQuorum, "caught_up", status.CaughtUp)
-	n.admission.setCaughtUp(status.CaughtUp)
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+func (m *stateMachine) handleStatus(status consensus.Status) {
+	m.logger.Info("control log status",
+		"leader", status.Leader, "term", status.Term, "quorum", status.HasQuorum, "caught_up", status.CaughtUp)
+	m.admission.setCaughtUp(status.CaughtUp)
+	m.replica.Lock()
+	defer m.replica.Unlock()
 	if !status.IsLeader {
-		n.setLeaderTerm(0)
-	} else if n.replica.GetLeaderTerm() != status.Term {
-		n.setLeaderTerm(status.Term)
+		m.setLeaderTerm(0)
+	} else if m.replica.GetLeaderTerm() != status.Term {
+		m.setLeaderTerm(status.Term)
 	}
 }
 
-// setLeaderTerm discards the leader's volatile state, and leads term unless it is 0. The caller holds the mutex.
-func (n *node) setLeaderTerm(term uint64) {
-	for identity := range n.waiters {
-		n.completeWaiter(identity, nil)
+// restartLeader makes the leader of term forget its rounds in flight. Waiting requests are then repeated.
+func (m *stateMachine) restartLeader(term uint64) {
+	m.replica.Lock()
+	defer m.replica.Unlock()
+	if m.replica.GetLeaderTerm() == term {
+		m.setLeaderTerm(term)
 	}
-	n.standby.Spans = nil
-	if n.replica.StopLeading(); term != 0 {
-		n.replica.StartLeading(term, rand.Uint32(), clock.Now())
-		n.planSignal.notify()
+}
+
+// setLeaderTerm discards the leader's volatile state, and leads term unless it is 0. The caller holds the lock.
+func (m *stateMachine) setLeaderTerm(term uint64) {
+	m.changes.abandonAll()
+	m.standby.discardSpans()
+	m.replica.StopLeading()
+	if term != 0 {
+		m.replica.StartLeading(term, rand.Uint32(), clock.Now())
+		m.replica.changed.notify()
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -21,10 +22,13 @@ const (
 )
 
 // keySizes maps a key's first byte to its length.
-var keySizes = map[byte]int{
-	prefixChunk: 33, prefixMetadata: 1, prefixPartition: 18, prefixSite: 5, prefixTotals: 21,
-	byte(AuditRecords): recordKeySize, byte(StandbyRecords): recordKeySize,
-}
+var keySizes = func() map[byte]int {
+	sizes := map[byte]int{prefixChunk: 33, prefixMetadata: 1, prefixPartition: 18, prefixSite: 5, prefixTotals: 21}
+	for _, kind := range recordstore.Kinds {
+		sizes[byte(kind)] = recordKeySize
+	}
+	return sizes
+}()
 
 const (
 	chunkPeriod        = time.Hour

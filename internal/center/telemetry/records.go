@@ -12,17 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/units"
-)
-
-// RecordKind names a time-ordered collection of fleet-wide records. It is the first byte of their keys.
-type RecordKind byte
-
-// Values of RecordKind. Both are kept for Retention.Totals.
-const (
-	AuditRecords   RecordKind = 'a'
-	StandbyRecords RecordKind = 'r'
 )
 
 const (
@@ -30,29 +22,11 @@ const (
 	recordEntryPrefix   = "R1"
 	maxRecordSize       = 64 << 10
 	maxRecordBatchBytes = 1 << 20
-	recordKeySize       = len(partition{}) + len(RecordKey{})
+	recordKeySize       = len(partition{}) + len(recordstore.Key{})
 )
 
-// RecordKey identifies a record, and sorts by its time.
-type RecordKey [28]byte
-
-// NewRecordKey returns a key. The other arguments order and distinguish the records of one millisecond.
-func NewRecordKey(unixMilli int64, source, sequence uint64, part uint32) (key RecordKey) {
-	binary.BigEndian.PutUint64(key[:], uint64(max(unixMilli, 0)))
-	binary.BigEndian.PutUint64(key[8:], source)
-	binary.BigEndian.PutUint64(key[16:], sequence)
-	binary.BigEndian.PutUint32(key[24:], part)
-	return key
-}
-
-// Record is a value that the store does not interpret. It replaces an earlier one with the same key.
-type Record struct {
-	Key   RecordKey
-	Value []byte
-}
-
-func (k RecordKind) buildStoreKey(key RecordKey) []byte {
-	day := newPartition(byte(k), computePeriod(int64(binary.BigEndian.Uint64(key[:])), totalsPeriod), 0)
+func buildStoreKey(kind recordstore.Kind, key recordstore.Key) []byte {
+	day := newPartition(byte(kind), computePeriod(int64(binary.BigEndian.Uint64(key[:])), totalsPeriod), 0)
 	return append(day[:], key[:]...)
 }
 
@@ -77,15 +51,15 @@ func parseRecordBatch(data []byte) (batch, error) {
 	return batch{batchHeader: batchHeader{origin: decoded.Origin, id: decoded.ID}, records: decoded.Records}, nil
 }
 
-// SaveRecords returns nil once a majority of voters has saved records. After an error any of them may be saved.
-func (s *Service) SaveRecords(ctx context.Context, kind RecordKind, records []Record) error {
+// SaveRecords implements recordstore.Writer. Records are kept for Retention.Totals.
+func (s *Service) SaveRecords(ctx context.Context, kind recordstore.Kind, records []recordstore.Item) error {
 	var pending []storedRecord
 	byteCount := 0
 	for index, record := range records {
 		if len(record.Value) > maxRecordSize {
 			return fmt.Errorf("%w: record size %d exceeds %d", ErrInvalidArgument, len(record.Value), maxRecordSize)
 		}
-		pending = append(pending, storedRecord{kind.buildStoreKey(record.Key), record.Value})
+		pending = append(pending, storedRecord{buildStoreKey(kind, record.Key), record.Value})
 		if byteCount += recordKeySize + len(record.Value); byteCount < maxRecordBatchBytes && index < len(records)-1 {
 			continue
 		}
@@ -133,13 +107,13 @@ func (b *checkpointBuilder) addRecords(records []storedRecord) error {
 	return nil
 }
 
-// ScanRecords calls visit for the records in [from, to), newest first, until it returns false. visit must not retain the value.
-func (s *Service) ScanRecords(ctx context.Context, kind RecordKind, from, to RecordKey, visit func(Record) bool) error {
+// ScanRecords implements recordstore.Reader.
+func (s *Service) ScanRecords(ctx context.Context, kind recordstore.Kind, from, to recordstore.Key, visit func(recordstore.Item) bool) error {
 	if err := s.waitForRead(ctx); err != nil {
 		return err
 	}
-	return s.store.scanRecords(kind.buildStoreKey(from), kind.buildStoreKey(to), func(key, value []byte) bool {
-		return visit(Record{RecordKey(key[len(partition{}):]), value})
+	return s.store.scanRecords(buildStoreKey(kind, from), buildStoreKey(kind, to), func(key, value []byte) bool {
+		return visit(recordstore.Item{Key: recordstore.Key(key[len(partition{}):]), Value: value})
 	})
 }
 

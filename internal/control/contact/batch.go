@@ -19,6 +19,9 @@ type Batch struct {
 	// ProbeToken, if not zero, asks the receiver to probe its sites (E5).
 	ProbeToken uint64
 	Records    []Record
+	// SupportedVersion is the highest cluster version that the sender can apply, and StateHash its newest hash (R4).
+	SupportedVersion uint32
+	StateHash        StateHash
 }
 
 const batchFormatVersion = 2
@@ -33,6 +36,9 @@ func (b *Batch) Code(c *codec.Codec) {
 	codec.Struct(c, 5, &b.Echo, wire.CodeEcho)
 	codec.Uint(c, 6, &b.ProbeToken)
 	codec.List(c, 7, &b.Records, maxBatchRecordCount, codeRecord)
+	codec.Uint(c, 8, &b.SupportedVersion)
+	codec.Uint(c, 9, &b.StateHash.Index)
+	codec.Uint(c, 10, &b.StateHash.Value)
 }
 
 func codeRecord(c *codec.Codec, record *Record) {

@@ -34,6 +34,10 @@ type transaction struct {
 // forbid is skipped, so a planner with outdated information cannot break a promise (E3).
 func (s *State) Apply(index, term uint64, command *Command) Effect {
 	s.Version.Index = index
+	if command.isTermStart {
+		return Effect{}
+	}
+	s.raiseClusterVersion(command)
 	t := transaction{State: s, command: command, term: term}
 	if command.Kind == KindDispatch {
 		s.advanceTargets(command)

@@ -39,6 +39,10 @@ type Command struct {
 	Requests []Request
 	// IsFormat1 marks an entry of log format 1. Apply must give it the effect that it had when it was written.
 	IsFormat1 bool
+	// isTermStart marks the entry without data that every version writes at the start of a term.
+	isTermStart bool
+	// ClusterVersion, if it is higher than the state's, raises it before the rest of the command is applied.
+	ClusterVersion ClusterVersion
 
 	// Renewals set the anchors of envelopes. Expiries name the anchor whose lease has surely expired (L4).
 	Renewals, Expiries SiteValues[lease.Anchor]

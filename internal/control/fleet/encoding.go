@@ -34,7 +34,7 @@ func (c *Command) Encode() ([]byte, error) {
 // An unknown field or operation is an error, because a replica that ignored it would diverge (R4).
 func DecodeCommand(data []byte) (*Command, error) {
 	if len(data) == 0 {
-		return &Command{}, nil
+		return &Command{isTermStart: true}, nil
 	}
 	command := &Command{IsFormat1: data[0] == 1}
 	layout := command.code
@@ -49,6 +49,9 @@ func DecodeCommand(data []byte) (*Command, error) {
 	if command.Kind >= KindCount {
 		return nil, fmt.Errorf("%w: unknown command kind %d", codec.ErrMalformed, command.Kind)
 	}
+	if err := command.ClusterVersion.checkSupport(); err != nil {
+		return nil, err
+	}
 	if requests == "" {
 		return command, nil
 	}
@@ -59,6 +62,7 @@ func DecodeCommand(data []byte) (*Command, error) {
 
 func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.FormatVersion(coder, commandFormatVersion)
+	codec.Uint(coder, codec.Untagged, &c.ClusterVersion)
 	codec.Uint(coder, 1, &c.Kind)
 	codec.Int(coder, 2, &c.Time)
 	codec.String(coder, 3, requests, math.MaxInt32)

@@ -68,6 +68,7 @@ func FuzzDecodeCommand(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if command, err := DecodeCommand(data); err == nil {
+			command.IsFormat1, command.isTermStart = false, false
 			command.Requests = nil // JSON does not distinguish empty from absent lists.
 			assertRoundTrip(t, command)
 		}

@@ -5,20 +5,25 @@ import (
 	"encoding/gob"
 	"fmt"
 	"io"
+	"slices"
 
+	"zephra.example/zephra/internal/control/statehash"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// snapshotFormatVersion precedes the gob encoding of State in a snapshot.
-const snapshotFormatVersion = 1
+// A snapshot is a sequence of gob values: snapshotFormatVersion, the State and, since format 2, the paths of the
+// state's nonzero fields. Gob silently drops a field that the reader lacks, and the paths reveal that.
+const snapshotFormatVersion = 2
 
 // WriteSnapshot encodes the state.
 func (s *State) WriteSnapshot(writer io.Writer) error {
 	encoder := gob.NewEncoder(writer)
-	if err := encoder.Encode(snapshotFormatVersion); err != nil {
-		return err
+	for _, value := range []any{snapshotFormatVersion, s, statehash.ListUsedFields(s)} {
+		if err := encoder.Encode(value); err != nil {
+			return err
+		}
 	}
-	return encoder.Encode(s)
+	return nil
 }
 
 // EncodeSnapshot returns what WriteSnapshot writes.
@@ -30,27 +35,68 @@ func (s *State) EncodeSnapshot() []byte {
 	return buffer.Bytes()
 }
 
-// ReadSnapshot decodes a state that WriteSnapshot wrote.
+// ReadSnapshot decodes a state that WriteSnapshot wrote. It refuses one that this program cannot hold in full, or
+// that breaks an invariant (R4).
 func ReadSnapshot(reader io.Reader) (*State, error) {
-	decoder := gob.NewDecoder(reader)
-	var formatVersion int
-	if err := decoder.Decode(&formatVersion); err != nil {
-		return nil, fmt.Errorf("decode control snapshot header: %w", err)
-	}
-	if formatVersion != snapshotFormatVersion {
-		return nil, fmt.Errorf("control snapshot has format version %d, expected %d", formatVersion, snapshotFormatVersion)
-	}
-	state := &State{siteIndexes: map[string]units.SiteIndex{}}
-	if err := decoder.Decode(state); err != nil {
+	state, err := decodeSnapshot(gob.NewDecoder(reader))
+	if err != nil {
 		return nil, fmt.Errorf("decode control snapshot: %w", err)
 	}
-	for index := range units.SiteIndex(len(state.Sites)) {
-		state.siteIndexes[state.Sites[index].ID] = index
-	}
-	results := state.Results.Results
-	state.Results = ResultLog{}
-	for _, result := range results {
-		state.Results.add(result)
+	state.rebuildIndexes()
+	if err := state.CheckInvariants(); err != nil {
+		return nil, fmt.Errorf("control snapshot at index %d is inconsistent: %w", state.Version.Index, err)
 	}
 	return state, nil
+}
+
+func decodeSnapshot(decoder *gob.Decoder) (*State, error) {
+	var formatVersion int
+	if err := decoder.Decode(&formatVersion); err != nil {
+		return nil, err
+	}
+	if formatVersion < 1 || formatVersion > snapshotFormatVersion {
+		return nil, fmt.Errorf("format version is %d, expected 1 to %d", formatVersion, snapshotFormatVersion)
+	}
+	state := &State{}
+	if err := decoder.Decode(state); err != nil {
+		return nil, err
+	}
+	if formatVersion == 1 {
+		state.ClusterVersion = format1ClusterVersion
+		return state, nil
+	}
+	var savedFields []string
+	if err := decoder.Decode(&savedFields); err != nil {
+		return nil, err
+	}
+	unknownFields := slices.DeleteFunc(savedFields, statehash.HasField[State])
+	if len(unknownFields) > 0 {
+		return nil, fmt.Errorf("unknown fields %q; upgrade this program", unknownFields)
+	}
+	return state, state.ClusterVersion.checkSupport()
+}
+
+// rebuildIndexes derives the unexported fields, which a snapshot omits.
+func (s *State) rebuildIndexes() {
+	s.siteIndexes = map[string]units.SiteIndex{}
+	for index := range units.SiteIndex(len(s.Sites)) {
+		s.siteIndexes[s.Sites[index].ID] = index
+	}
+	results := s.Results.Results
+	s.Results = ResultLog{}
+	for _, result := range results {
+		s.Results.add(result)
+	}
+}
+
+// CheckInvariants returns an error for a state that no sequence of commands produces.
+func (s *State) CheckInvariants() error {
+	if len(s.Ledger.Rows) != len(s.Sites) || len(s.siteIndexes) != len(s.Sites) {
+		return fmt.Errorf("%d sites have %d distinct IDs and %d ledger rows",
+			len(s.Sites), len(s.siteIndexes), len(s.Ledger.Rows))
+	}
+	if len(s.Ledger.RegionConfirmed) != len(s.Regions) {
+		return fmt.Errorf("%d regions have %d ledger totals", len(s.Regions), len(s.Ledger.RegionConfirmed))
+	}
+	return s.Ledger.CheckInvariants()
 }

@@ -49,6 +49,8 @@ type Rebalance struct {
 
 // State is the replicated state. Fields are exported for reading and snapshots; only Apply changes them.
 type State struct {
+	// ClusterVersion is the highest version that every member has been known to support (R4).
+	ClusterVersion ClusterVersion
 	// Version holds the recovery epoch and the applied log index.
 	Version lease.Version
 	Ledger  escrow.Ledger

@@ -12,6 +12,8 @@ import (
 type Replica struct {
 	State    *fleet.State
 	Contacts *contact.Exchange
+	// Agreement holds the versions and state hashes of the other nodes.
+	Agreement contact.Agreement
 
 	// anchorAppliedAt holds the local time at which each site's newest anchor was first applied (L3).
 	anchorAppliedAt []units.Instant
@@ -84,5 +86,5 @@ func (r *Replica) Plan(at contact.Time) Plan {
 	if r.leader == nil {
 		return Plan{}
 	}
-	return r.leader.plan(r.GetView(at))
+	return r.leader.planWithVersion(r.GetView(at))
 }

@@ -21,11 +21,17 @@ type View struct {
 	// Now is on the clock of the instants in Records. Time is the fleet's calendar time.
 	Now  units.Instant
 	Time time.Time
+	// Divergences lists the nodes whose state differs from this one's, and OutdatedVoters those that await an upgrade.
+	Divergences    []contact.Divergence
+	OutdatedVoters []units.NodeID
 }
 
 // GetView returns a view of the replica.
 func (r *Replica) GetView(at contact.Time) *View {
-	return &View{State: r.State, Records: r.Contacts.Records[:len(r.State.Sites)], Now: at.Now, Time: r.Contacts.GetFleetTime(at)}
+	return &View{
+		State: r.State, Records: r.Contacts.Records[:len(r.State.Sites)], Now: at.Now, Time: r.Contacts.GetFleetTime(at),
+		Divergences: r.Agreement.Divergences, OutdatedVoters: r.ListOutdatedVoters(),
+	}
 }
 
 // GetLeasedShare returns a site's contribution to the leased reserve (E6).

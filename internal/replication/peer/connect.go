@@ -14,7 +14,7 @@ import (
 
 // A connection starts with three bytes: the protocol version, the channel and the mode.
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 	modeMessages    = 0
 	modeStream      = 1
 

@@ -15,6 +15,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api"
+	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/escrow"
@@ -38,8 +39,8 @@ type Cluster struct {
 	// InterceptSubmit, if set before the first request, runs after a change is applied and can fail the call.
 	InterceptSubmit func(ctx context.Context, node units.NodeID) error
 
-	servers []*api.Server
-	records memoryRecords
+	samplers []*api.Sampler
+	records  memoryRecords
 
 	mutex   sync.Mutex
 	view    round.View
@@ -76,19 +77,28 @@ func StartCluster(t testing.TB) *Cluster {
 	}
 	for index, member := range members {
 		node := &config.Node{ID: member.ID, Members: members[:GatewayID-1], Tokens: tokens}
+		replica, logger := backend{Cluster: c, id: member.ID}, slog.New(slog.DiscardHandler)
+		sampler, auditQueue := api.NewSampler(replica, logger), &audit.Queue{}
 		server := api.New(api.Config{
 			Node: node, Cluster: fixedMembership{members: node.ListVoters()},
-			Backend: backend{Cluster: c, id: member.ID}, Telemetry: fixedTelemetry{}, Records: &c.records,
+			Backend: replica, Telemetry: fixedTelemetry{}, Records: &c.records,
 			ServerTLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}, ClientTLS: c.ClientTLS,
-			Dial:   func(_ context.Context, address string) (net.Conn, error) { return net.Dial("tcp", address) },
-			Logger: slog.New(slog.DiscardHandler),
+			Dial:    func(_ context.Context, address string) (net.Conn, error) { return net.Dial("tcp", address) },
+			Sampler: sampler, Reports: api.NewReportRefresher(replica, fixedTelemetry{}),
+			AuditQueue: auditQueue, Logger: logger,
 		})
-		c.servers = append(c.servers, server)
-		go server.RunAuditWriter(t.Context())
+		c.samplers = append(c.samplers, sampler)
+		go c.saveAuditRecords(t.Context(), auditQueue)
 		go func() { _ = server.Serve(listeners[index]) }()
 		t.Cleanup(func() { _ = server.Close() })
 	}
 	return c
+}
+
+func (c *Cluster) saveAuditRecords(ctx context.Context, queue *audit.Queue) {
+	for ctx.Err() == nil && queue.SaveRecords(ctx, &c.records) == nil {
+		time.Sleep(500 * time.Millisecond)
+	}
 }
 
 // NewClient returns an operator's client that uses one node only.
@@ -126,8 +136,8 @@ func (c *Cluster) AdvanceTime(duration time.Duration) {
 
 // RecordSamples makes each voter add a sample to its fleet series.
 func (c *Cluster) RecordSamples(t testing.TB) {
-	for _, server := range c.servers[:GatewayID-1] {
-		server.RecordSample(t.Context())
+	for _, sampler := range c.samplers[:GatewayID-1] {
+		_ = sampler.RecordSample(t.Context()) // Without a quorum the series has a gap.
 	}
 }
 
@@ -202,13 +212,14 @@ func (b backend) Submit(ctx context.Context, change fleet.Change) (*fleet.Result
 	return result, nil
 }
 
-func (b backend) Read(_ context.Context, read func(*round.View)) error {
+func (b backend) WaitForRead(context.Context) error {
 	if status, _ := b.WatchStatus(); !status.HasQuorum || b.id == GatewayID {
 		return replica.ErrNotLeader
 	}
-	b.UpdateView(read)
 	return nil
 }
+
+func (b backend) ReadApplied(read func(*round.View)) { b.UpdateView(read) }
 
 func (b backend) GetTokens() (tokens fleet.Tokens) {
 	b.UpdateView(func(view *round.View) { tokens = view.State.Tokens })

@@ -1,0 +1,24 @@
+package api
+
+import (
+	"context"
+
+	"zephra.example/zephra/internal/control/round"
+)
+
+// readView is a linearizable read: it waits until this node has applied every earlier commit, and converts a view.
+func readView[Body any](ctx context.Context, backend Backend, convert func(*round.View) (Body, error)) (Body, error) {
+	if err := backend.WaitForRead(ctx); err != nil {
+		var empty Body
+		return empty, convertBackendError(err)
+	}
+	return readAppliedView(backend, convert)
+}
+
+// readAppliedView converts a view without a round trip to a majority. It is linearizable in the handler of a GET
+// request, because authenticateRequest has called Backend.WaitForRead. Other callers use readView.
+// convert runs under the replica's read lock and must not retain the view.
+func readAppliedView[Body any](backend Backend, convert func(*round.View) (Body, error)) (body Body, err error) {
+	backend.ReadApplied(func(view *round.View) { body, err = convert(view) })
+	return body, err
+}

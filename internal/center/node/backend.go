@@ -1,0 +1,41 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/replication/consensus"
+)
+
+// apiBackend implements api.Backend.
+type apiBackend struct {
+	*changeQueue
+	*controlLog
+	replica *sharedReplica
+	barrier statusBarrier
+	// tokens holds the fleet.Tokens of the applied state.
+	tokens atomic.Value
+}
+
+func (b *apiBackend) WaitForRead(ctx context.Context) error {
+	if err := b.group.WaitForRead(ctx); err != nil {
+		return err
+	}
+	return b.barrier.waitForSiteStatuses(ctx)
+}
+
+func (b *apiBackend) ReadApplied(read func(*round.View)) {
+	b.replica.RLock()
+	defer b.replica.RUnlock()
+	read(b.replica.getPresentView())
+}
+
+func (b *apiBackend) Progress() consensus.Progress {
+	if b.group != nil {
+		return b.group.Progress()
+	}
+	b.replica.RLock()
+	defer b.replica.RUnlock()
+	return consensus.Progress{CommitIndex: b.replica.State.Version.Index, AppliedIndex: b.replica.State.Version.Index}
+}

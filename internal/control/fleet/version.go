@@ -1,0 +1,31 @@
+package fleet
+
+import "fmt"
+
+// ClusterVersion numbers the sets of log entries that a program can apply. A release that adds a field or an
+// operation to the log takes the next number, and uses the addition only once State.ClusterVersion has reached it.
+// Zero is the version of a cluster that has saved nothing.
+type ClusterVersion uint32
+
+const (
+	// format1ClusterVersion is the version of every cluster that wrote log format 1 or snapshot format 1.
+	format1ClusterVersion ClusterVersion = 1
+	// MinWritableVersion is the lowest version for which this program can write entries.
+	MinWritableVersion ClusterVersion = 2
+	// SupportedVersion is the highest version that this program can apply.
+	SupportedVersion ClusterVersion = 2
+)
+
+func (s *State) raiseClusterVersion(command *Command) {
+	s.ClusterVersion = max(s.ClusterVersion, command.ClusterVersion)
+	if command.IsFormat1 {
+		s.ClusterVersion = max(s.ClusterVersion, format1ClusterVersion)
+	}
+}
+
+func (v ClusterVersion) checkSupport() error {
+	if v > SupportedVersion {
+		return fmt.Errorf("cluster version is %d, and this program supports at most %d", v, SupportedVersion)
+	}
+	return nil
+}

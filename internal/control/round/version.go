@@ -1,0 +1,39 @@
+package round
+
+import (
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// ListOutdatedVoters returns the members that keep the cluster below this program's version: they run an older
+// program, or have not been reachable since this node started. A cluster that has saved nothing waits for no member.
+func (r *Replica) ListOutdatedVoters() []units.NodeID {
+	if r.State.ClusterVersion == 0 || r.State.ClusterVersion == fleet.SupportedVersion {
+		return nil
+	}
+	return r.Contacts.ListVotersBelow(&r.Agreement, uint32(fleet.SupportedVersion))
+}
+
+// CanWriteEntries reports whether every member can decode the entries that this program writes (R4).
+func (r *Replica) CanWriteEntries() bool {
+	return r.State.ClusterVersion >= fleet.MinWritableVersion || len(r.ListOutdatedVoters()) == 0
+}
+
+// planWithVersion plans nothing that a member cannot decode, and raises the cluster version once all support it.
+func (l *leader) planWithVersion(view *View) Plan {
+	if !l.CanWriteEntries() {
+		return Plan{}
+	}
+	plan := l.plan(view)
+	if l.State.ClusterVersion == fleet.SupportedVersion || len(l.ListOutdatedVoters()) > 0 {
+		return plan
+	}
+	if len(plan.Commands) == 0 && l.State.ClusterVersion != 0 && !l.isInFlight[fleet.KindOperator] {
+		l.isInFlight[fleet.KindOperator] = true
+		plan.Commands = append(plan.Commands, newCommand(fleet.KindOperator, view))
+	}
+	for _, command := range plan.Commands {
+		command.ClusterVersion = fleet.SupportedVersion
+	}
+	return plan
+}

@@ -1,0 +1,190 @@
+// Package statehash hashes the exported fields of any value, which are the fields that a snapshot stores.
+//
+// A zero field contributes nothing, and an empty slice equals a nil one. Two program versions therefore compute the
+// same hash until one of them uses a field that the other lacks.
+package statehash
+
+import (
+	"encoding"
+	"hash/crc64"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// WindowLength is the number of elements of each slice that HashSample reads.
+const WindowLength = 512
+
+var (
+	checksumTable  = crc64.MakeTable(crc64.ECMA)
+	containerKinds = []reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map}
+)
+
+// Hash returns the hash of all of value.
+func Hash(value any) uint64 {
+	return hashValue(value, hasher{windowLength: math.MaxInt32}).sum
+}
+
+// HashSample is like Hash, but reads only one window of each slice, so its cost does not grow with their lengths.
+// The seed selects the windows.
+func HashSample(value any, seed uint64) uint64 {
+	return hashValue(value, hasher{windowLength: WindowLength, seed: seed}).sum
+}
+
+// ListUsedFields returns the paths, such as ".Ledger.Rows.Granted", of the fields that are not zero somewhere in value.
+func ListUsedFields(value any) []string {
+	return hashValue(value, hasher{windowLength: math.MaxInt32, listsOnly: true}).root.appendUsedPaths(nil)
+}
+
+// HasField reports whether T has the field at a path from ListUsedFields.
+func HasField[T any](path string) bool {
+	current := reflect.TypeFor[T]()
+	for name := range strings.SplitSeq(strings.TrimPrefix(path, "."), ".") {
+		for slices.Contains(containerKinds, current.Kind()) {
+			current = current.Elem()
+		}
+		if current.Kind() != reflect.Struct {
+			return false
+		}
+		member, exists := current.FieldByName(name)
+		if !exists {
+			return false
+		}
+		current = member.Type
+	}
+	return true
+}
+
+// field describes one struct field, for all elements of the slices and maps that lead to it.
+type field struct {
+	path     string
+	pathHash uint64
+	index    int
+	isUsed   bool
+	// children is filled when the first struct is visited.
+	children []field
+}
+
+func (f *field) listChildren(structType reflect.Type) []field {
+	if f.children != nil {
+		return f.children
+	}
+	for member := range structType.Fields() {
+		if member.IsExported() {
+			path := f.path + "." + member.Name
+			f.children = append(f.children, field{path: path, pathHash: hashBytes([]byte(path)), index: member.Index[0]})
+		}
+	}
+	return f.children
+}
+
+func (f *field) appendUsedPaths(paths []string) []string {
+	if f.isUsed && f.path != "" {
+		paths = append(paths, f.path)
+	}
+	for _, child := range f.children {
+		paths = child.appendUsedPaths(paths)
+	}
+	return paths
+}
+
+// hasher sums a term for each nonzero value, so the iteration order of a map does not matter.
+type hasher struct {
+	windowLength int
+	seed         uint64
+	// listsOnly skips the contents of strings and byte slices.
+	listsOnly bool
+
+	root field
+	sum  uint64
+}
+
+func hashValue(value any, h hasher) *hasher {
+	h.visitValue(&h.root, 0, reflect.ValueOf(value))
+	return &h
+}
+
+func hashBytes(data []byte) uint64 { return crc64.Checksum(data, checksumTable) }
+
+// mixWords combines two words with the finalizer of SplitMix64.
+func mixWords(first, second uint64) uint64 {
+	word := (first+1)*0x9e3779b97f4a7c15 + second
+	word = (word ^ word>>30) * 0xbf58476d1ce4e5b9
+	word = (word ^ word>>27) * 0x94d049bb133111eb
+	return word ^ word>>31
+}
+
+func (h *hasher) addWord(f *field, position, word uint64) {
+	if word != 0 {
+		f.isUsed = true
+		h.sum += mixWords(f.pathHash^position, word)
+	}
+}
+
+// visitValue adds value, which belongs to f. position is a hash of the indexes and keys that lead to it.
+func (h *hasher) visitValue(f *field, position uint64, value reflect.Value) {
+	switch kind := value.Kind(); {
+	case value.CanInt():
+		h.addWord(f, position, uint64(value.Int()))
+	case value.CanUint():
+		h.addWord(f, position, value.Uint())
+	case kind == reflect.Struct:
+		h.visitStruct(f, position, value)
+	case value.IsZero():
+	case value.CanFloat():
+		h.addWord(f, position, math.Float64bits(value.Float()))
+	case kind == reflect.Bool, kind == reflect.String && h.listsOnly:
+		h.addWord(f, position, 1)
+	case kind == reflect.Slice, kind == reflect.Array, kind == reflect.String:
+		h.visitSlice(f, position, value)
+	case kind == reflect.Map:
+		for key, element := range value.Seq2() {
+			keyPosition := mixWords(position, Hash(key.Interface()))
+			h.addWord(f, ^keyPosition, 1)
+			h.visitValue(f, keyPosition, element)
+		}
+	default: // A pointer to zero differs from a nil pointer.
+		h.addWord(f, ^position, 1)
+		h.visitValue(f, position, value.Elem())
+	}
+}
+
+func (h *hasher) visitStruct(f *field, position uint64, value reflect.Value) {
+	children := f.listChildren(value.Type())
+	for index := range children {
+		h.visitValue(&children[index], position, value.Field(children[index].index))
+	}
+	if len(children) > 0 || value.IsZero() {
+		return
+	}
+	// A type such as time.Time has no exported field, and encodes itself.
+	if marshaler, isMarshaler := reflect.TypeAssert[encoding.BinaryMarshaler](value); isMarshaler {
+		data, _ := marshaler.MarshalBinary() // Writing a snapshot reports this error.
+		h.addWord(f, position, hashBytes(data))
+	}
+}
+
+// visitSlice adds a slice, an array or a string.
+func (h *hasher) visitSlice(f *field, position uint64, value reflect.Value) {
+	length := value.Len()
+	if length == 0 {
+		return
+	}
+	if value.Kind() != reflect.Array {
+		h.addWord(f, position, uint64(length))
+	}
+	windowCount := (length-1)/h.windowLength + 1
+	start := h.windowLength * int(mixWords(position, h.seed)%uint64(windowCount))
+	end := start + min(h.windowLength, length-start)
+	switch {
+	case value.Kind() == reflect.String:
+		h.addWord(f, ^position, hashBytes([]byte(value.String()[start:end])))
+	case value.Kind() != reflect.Slice || value.Type().Elem().Kind() != reflect.Uint8:
+		for index := start; index < end; index++ {
+			h.visitValue(f, mixWords(position, uint64(index)), value.Index(index))
+		}
+	case !h.listsOnly:
+		h.addWord(f, ^position, hashBytes(value.Bytes()[start:end]))
+	}
+}
