@@ -37,6 +37,11 @@ type fixture struct {
 	transport     *http.Transport
 	token         string
 	logger        *slog.Logger
+	// clusterDirectory was formed from spec.
+	clusterDirectory string
+	spec             config.ClusterSpec
+	// configurationFiles are the paths of node.yaml, operator.yaml and site.json.
+	configurationFiles []string
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -67,23 +72,36 @@ func newFixture(t *testing.T) *fixture {
 	}))
 	f.site, err = siteconfig.Load(sitePath)
 	require.NoError(t, err)
+	f.clusterDirectory, f.spec = clusterDirectory, spec
+	f.configurationFiles = []string{
+		config.GetNodeFile(clusterDirectory, 1), config.GetProfileFile(clusterDirectory), sitePath,
+	}
 	return f
 }
 
 // startCenter returns once the center is ready.
 func (f *fixture) startCenter() (stopCenter func()) {
+	stop := f.startNode(f.node)
+	f.waitUntilReady()
+	return stop
+}
+
+func (f *fixture) startNode(settings *config.Node) (stopNode func()) {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	result := make(chan error)
 	go func() {
-		result <- node.Run(ctx, node.Options{Node: f.node, WallClock: clock.New(0, 0), Logger: f.logger})
+		result <- node.Run(ctx, node.Options{Node: settings, WallClock: clock.New(0, 0), Logger: f.logger})
 	}()
-	stopCenter = sync.OnceFunc(func() {
+	stopNode = sync.OnceFunc(func() {
 		cancel()
 		assert.NoError(f.t, <-result)
 	})
-	f.t.Cleanup(stopCenter)
+	f.t.Cleanup(stopNode)
+	return stopNode
+}
+
+func (f *fixture) waitUntilReady() {
 	f.waitUntil(func(t *assert.CollectT) { f.sendRequest(t, request{Operation: "GET /readyz"}) })
-	return stopCenter
 }
 
 // startSite enrolls the site with a new key, and starts it.

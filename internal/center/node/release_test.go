@@ -28,6 +28,7 @@ var archivePath = flag.String("archive", "", "file to which TestWriteReleaseArch
 
 const (
 	manifestName = "manifest.json"
+	backupName   = "backup.zip"
 	// archiveToken is the secret of an API token that each archive's control log holds.
 	archiveToken = "archive-token"
 )
@@ -70,25 +71,44 @@ func assertJSONSubset(t *testing.T, path string, expected, actual any) {
 }
 
 func TestDataOfEachReleaseOpensUnchanged(t *testing.T) {
+	runForEachArchiveWith(t, manifestName, func(f *fixture, expected manifest) {
+		f.startCenter()
+		quarantined, err := filepath.Glob(filepath.Join(f.node.DataDirectory, "*", "*.corrupt-*"))
+		require.NoError(f.t, err)
+		require.Empty(f.t, quarantined) // A replay of the log would hide an unreadable checkpoint.
+		f.assertResponses(expected.Exchanges)
+		f.startSite()
+		f.waitUntil(func(t *assert.CollectT) { requireSpoolAndBatteryState(t, expected.Spooled, f.listReadings(t)) })
+	})
+}
+
+// runForEachArchiveWith runs a subtest on each release archive that has the named file. There must be one.
+func runForEachArchiveWith(t *testing.T, name string, test func(*fixture, manifest)) {
 	paths, err := filepath.Glob("testdata/*.zip")
 	require.NoError(t, err)
+	paths = slices.DeleteFunc(paths, func(path string) bool {
+		archive, err := zip.OpenReader(path)
+		require.NoError(t, err)
+		defer archive.Close()
+		_, err = fs.Stat(archive, name)
+		return err != nil
+	})
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			f := newFixture(t)
-			expected := f.extractArchive(path)
-			f.startCenter()
-			quarantined, err := filepath.Glob(filepath.Join(f.node.DataDirectory, "*", "*.corrupt-*"))
-			require.NoError(t, err)
-			require.Empty(t, quarantined) // A replay of the log would hide an unreadable checkpoint.
-			for _, saved := range expected.Exchanges {
-				var expectedBody, actualBody any
-				require.NoError(t, errors.Join(json.Unmarshal(saved.Response, &expectedBody), json.Unmarshal(f.sendRequest(t, saved.Request), &actualBody)))
-				assertJSONSubset(t, saved.Request.Operation, expectedBody, actualBody)
-			}
-			f.startSite()
-			f.waitUntil(func(t *assert.CollectT) { requireSpoolAndBatteryState(t, expected.Spooled, f.listReadings(t)) })
+			test(f, f.extractArchive(path))
 		})
+	}
+}
+
+// assertResponses repeats saved requests, and expects every field of their saved responses.
+func (f *fixture) assertResponses(exchanges []exchange) {
+	for _, saved := range exchanges {
+		var expected, actual any
+		require.NoError(f.t, json.Unmarshal(saved.Response, &expected))
+		require.NoError(f.t, json.Unmarshal(f.sendRequest(f.t, saved.Request), &actual))
+		assertJSONSubset(f.t, saved.Request.Operation, expected, actual)
 	}
 }
 
@@ -180,6 +200,13 @@ func TestWriteReleaseArchive(t *testing.T) {
 	}
 	data, err := json.Marshal(f.recordManifest(requests))
 	require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(archiveDirectory, manifestName), data, 0o600)))
+	backupData := f.sendRequest(t, request{Operation: "POST /v1/cluster/backup"})
+	require.NoError(t, os.WriteFile(filepath.Join(archiveDirectory, backupName), backupData, 0o600))
+	for _, path := range f.configurationFiles {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(archiveDirectory, filepath.Base(path)), data, 0o600))
+	}
 	file, err := os.Create(*archivePath)
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
