@@ -33,6 +33,7 @@ type Request struct {
 	Reserve    *ReserveChange   `json:"reserve,omitempty"`
 	Commitment *units.WattHours `json:"commitment_wh,omitempty"`
 	Rebalance  bool             `json:"rebalance,omitempty"`
+	Dismissal  *Dismissal       `json:"dismissal,omitempty"`
 	Read       *Read            `json:"read,omitempty"`
 }
 
@@ -50,6 +51,12 @@ type Order struct {
 type ReserveChange struct {
 	Site          string          `json:"site"`
 	ClientReserve units.WattHours `json:"client"`
+}
+
+// Dismissal retires one site, or revokes its certificate.
+type Dismissal struct {
+	Site         string `json:"site"`
+	IsRetirement bool   `json:"retire,omitempty"`
 }
 
 // ReadKind names a read operation.

@@ -38,6 +38,7 @@ const (
 	DelaySites      Action = "delay_sites"
 	KillSites       Action = "kill_sites"
 	PauseSites      Action = "pause_sites"
+	StepClock       Action = "step_clock"
 	KillReplica     Action = "kill_replica"
 	PauseReplica    Action = "pause_replica"
 	IsolateReplica  Action = "isolate_replica"
@@ -61,6 +62,8 @@ type Fault struct {
 	// Direction is "both" (or empty), "uplink" or "downlink".
 	Direction string        `json:"direction,omitempty"`
 	Delay     time.Duration `json:"delay_ns,omitempty"`
+	// Offset is the size of a clock step.
+	Offset time.Duration `json:"offset_ns,omitempty"`
 	// Disk is "intact" (or empty), "empty" or "stale".
 	Disk string `json:"disk,omitempty"`
 	// Churn is true for a background outage, which has the action IsolateSites and no report window.
@@ -80,6 +83,8 @@ type Run struct {
 	// Start is when the runner first saw the commitment confirmed. End is when the load stopped.
 	Start units.Instant `json:"start"`
 	End   units.Instant `json:"end"`
+	// StartUnixMilli is the simulated calendar time at Start.
+	StartUnixMilli int64 `json:"start_unix_ms,omitempty"`
 	// DrainedAt is an instant after every Fault.End such that the runner waited for all readings
 	// produced before it to be saved. Later readings may be absent from the Stored records.
 	DrainedAt units.Instant `json:"drained_at"`

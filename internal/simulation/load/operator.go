@@ -84,6 +84,17 @@ func (o *Operator) Rebalance(ctx context.Context, scheduledAt units.Instant, wei
 	o.recordRequest(request, change.Version, err)
 }
 
+// DismissSite retires a site, or revokes its certificate.
+func (o *Operator) DismissSite(ctx context.Context, scheduledAt units.Instant, dismissal history.Dismissal) {
+	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Dismissal: &dismissal}
+	sendRequest := o.Client.RevokeCertificate
+	if dismissal.IsRetirement {
+		sendRequest = o.Client.RetireSite
+	}
+	change, err := sendRequest(ctx, dismissal.Site)
+	o.recordRequest(request, change.Version, err)
+}
+
 // SetClientReserves sends reserves in one request, and records the outcome of each site separately.
 func (o *Operator) SetClientReserves(ctx context.Context, scheduledAt units.Instant, reserves []client.ClientReserve) {
 	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now()}

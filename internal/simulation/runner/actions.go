@@ -39,6 +39,11 @@ func (s *scheduler) applyFault(event *firing) (deployment.Undo, error) {
 			func(host *deployment.Host) error { return host.RestartWithDisk(event.Disk) })
 	case scenario.PauseSites, scenario.PauseReplica:
 		return applyToHosts(hosts, (*deployment.Host).Pause, (*deployment.Host).Resume)
+	case scenario.FailBatteries:
+		repair := func() error {
+			return s.injectBatteryEvent(event, siteconfig.BatteryEvent{Action: siteconfig.ActionRepair})
+		}
+		return deployment.Undo{repair}, s.injectBatteryEvent(event, siteconfig.BatteryEvent{Action: siteconfig.ActionFail})
 	case scenario.StepClock:
 		return deployment.Undo{func() error { return s.stepClocks(event, -*event.Offset) }}, s.stepClocks(event, *event.Offset)
 	}
@@ -47,6 +52,12 @@ func (s *scheduler) applyFault(event *firing) (deployment.Undo, error) {
 
 func applyToHosts(hosts []*deployment.Host, apply, undo func(*deployment.Host) error) (deployment.Undo, error) {
 	return deployment.Undo{func() error { return deployment.ForEach(hosts, undo) }}, deployment.ForEach(hosts, apply)
+}
+
+func (s *scheduler) injectBatteryEvent(event *firing, injected siteconfig.BatteryEvent) error {
+	return s.deployment.UpdateSites(event.siteIndexes, func(_ int, site *siteconfig.Site) {
+		site.Battery.Events = append(site.Battery.Events, injected)
+	})
 }
 
 // isolateNodes cuts each given node off from every other node.
@@ -65,8 +76,8 @@ func (s *scheduler) stepClocks(event *firing, offset time.Duration) error {
 	)
 }
 
-// applyRequest sends an operator request, whose outcome goes to the history. An order ends by itself.
-// Undoing any other request restores the scenario's initial values.
+// applyRequest sends an operator request, whose outcome goes to the history. An order ends by itself, and a
+// dismissal is permanent. Undoing any other request restores the scenario's initial values.
 func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.Undo {
 	sendInitial := func() {}
 	switch event.Action {
@@ -88,6 +99,12 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 		}
 		s.operator.SetClientReserves(ctx, event.scheduledAt, changed)
 		sendInitial = func() { s.operator.SetClientReserves(ctx, clock.Now(), initial) }
+	case scenario.RetireSites, scenario.RevokeSites:
+		_ = deployment.ForEach(event.siteIndexes, func(index int) error {
+			dismissal := history.Dismissal{Site: s.plan.Sites[index].ID, IsRetirement: event.Action == scenario.RetireSites}
+			s.operator.DismissSite(ctx, event.scheduledAt, dismissal)
+			return nil
+		})
 	case scenario.Rebalance:
 		random := s.plan.NewRandom("weights of " + event.name)
 		var changed, initial []client.SiteWeight

@@ -31,7 +31,9 @@ func Collect(ctx context.Context, operator *load.Operator, plan *scenario.Plan, 
 	run.DrainedAt = clock.Now()
 	waitContext, cancel := context.WithTimeout(ctx, convergenceTimeout)
 	defer cancel()
-	recordFailure(operator.Recorder, "convergence", waitForConvergence(waitContext, operator.Client, run.DrainedAt))
+	revoked := findSelectedSites(plan, scenario.RevokeSites)
+	err := waitForConvergence(waitContext, operator.Client, run.DrainedAt, len(revoked))
+	recordFailure(operator.Recorder, "convergence", err)
 
 	sentAt := clock.Now()
 	sites, err := listSites(ctx, operator.Client, plan)
@@ -42,6 +44,9 @@ func Collect(ctx context.Context, operator *load.Operator, plan *scenario.Plan, 
 		// Only the retries end with waitContext, so that every site is read back at least once.
 		err := waitUntil(waitContext, func() (err error) {
 			stored, err = readStored(ctx, operator.Client, site.ID)
+			if revoked[site.ID] || site.Lease == client.LeaseRetired {
+				return err
+			}
 			return cmp.Or(err, checkDrained(&site, stored.Readings))
 		})
 		operator.Recorder.Append(history.Record{Time: clock.Now(), Site: site.ID, Stored: &stored})
@@ -51,8 +56,22 @@ func Collect(ctx context.Context, operator *load.Operator, plan *scenario.Plan, 
 	run.SettledAt = clock.Now()
 }
 
+// findSelectedSites returns the IDs of the sites that the plan's events with action select.
+func findSelectedSites(plan *scenario.Plan, action scenario.Action) map[string]bool {
+	selected := map[string]bool{}
+	for eventIndex, event := range plan.Events {
+		if event.Action == action {
+			for _, index := range plan.EventSites[eventIndex] {
+				selected[plan.Sites[index].ID] = true
+			}
+		}
+	}
+	return selected
+}
+
 // waitForConvergence returns when, for stabilityInterval, the fleet has passed checkSettled and has released no surplus.
-func waitForConvergence(ctx context.Context, api *client.Client, drainedAt units.Instant) error {
+// Up to revokedCount sites never return.
+func waitForConvergence(ctx context.Context, api *client.Client, drainedAt units.Instant, revokedCount int) error {
 	stableSince := clock.Now()
 	var peakGranted units.WattHours
 	var lastProblem error
@@ -62,6 +81,7 @@ func waitForConvergence(ctx context.Context, api *client.Client, drainedAt units
 		if err != nil {
 			return err
 		}
+		status.SiteCount -= revokedCount
 		err = checkSettled(&status)
 		if status.GrantedReserve < peakGranted-peakGranted/1000 {
 			err, peakGranted = fmt.Errorf("granted reserve fell from %.3f to %.3f MWh", peakGranted.MWh(), status.GrantedReserve.MWh()), 0
@@ -73,7 +93,8 @@ func waitForConvergence(ctx context.Context, api *client.Client, drainedAt units
 		if sentAt.Sub(stableSince) < stabilityInterval {
 			return cmp.Or(lastProblem, fmt.Errorf("the fleet was observed for less than %v", stabilityInterval))
 		}
-		if staleness := time.Duration(status.Coverage.StalenessMS) * time.Millisecond; staleness > sentAt.Sub(drainedAt) {
+		staleness := time.Duration(status.Coverage.StalenessMS) * time.Millisecond
+		if revokedCount == 0 && staleness > sentAt.Sub(drainedAt) {
 			return fmt.Errorf("the oldest site status has a staleness of %v", staleness)
 		}
 		return nil

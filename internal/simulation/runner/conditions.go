@@ -72,18 +72,15 @@ func checkLeases(status *client.FleetStatus) error {
 	return nil
 }
 
-// listSites returns the center's view of every site, in the order of plan.Sites.
+// listSites returns the center's view of every site, in the order of plan.Sites but with retired sites last.
 func listSites(ctx context.Context, api *client.Client, plan *scenario.Plan) ([]client.Site, error) {
 	var sites []client.Site
-	for query := (client.SiteQuery{Limit: sitePageSize}); ; {
-		page, err := api.ListSites(ctx, query)
+	for _, state := range []client.LeaseState{"", client.LeaseRetired} {
+		page, err := api.ListAllSites(ctx, client.SiteQuery{Limit: sitePageSize, Lease: state})
 		if err != nil {
 			return nil, fmt.Errorf("list sites: %w", err)
 		}
 		sites = append(sites, page.Sites...)
-		if query.PageToken = page.NextPageToken; query.PageToken == "" {
-			break
-		}
 	}
 	if len(sites) != len(plan.Sites) {
 		return nil, fmt.Errorf("the center lists %d sites, expected %d", len(sites), len(plan.Sites))

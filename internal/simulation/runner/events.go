@@ -176,6 +176,9 @@ func describeEvent(plan *scenario.Plan, event *firing) *history.Fault {
 		Action: history.Action(event.Action), Nodes: event.nodeIndexes,
 		Direction: string(event.Direction), Disk: string(event.Disk), Churn: event.churn,
 	}
+	if event.Offset != nil {
+		fault.Offset = *event.Offset
+	}
 	if event.Delay != nil {
 		fault.Delay = *event.Delay
 	}

@@ -94,6 +94,7 @@ func measureRun(ctx context.Context, target *deployment.Deployment, recorder his
 
 	announce(fmt.Sprintf("applying the load and %d events for %v", len(plan.Events), plan.Duration))
 	run.Start = clock.Now()
+	run.StartUnixMilli = operator.Calendar.ReadWall().UnixMilli()
 	run.End = run.Start.Add(plan.Duration)
 	group, loadContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return RunEvents(ctx, target, operator, run.Start, includeEvent) })

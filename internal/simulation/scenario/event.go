@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"slices"
 	"strconv"
 	"time"
 )
@@ -14,6 +15,7 @@ const (
 	DelaySites       Action = "delay_sites"
 	KillSites        Action = "kill_sites"
 	PauseSites       Action = "pause_sites"
+	FailBatteries    Action = "fail_batteries"
 	StepClock        Action = "step_clock"
 	KillReplica      Action = "kill_replica"
 	PauseReplica     Action = "pause_replica"
@@ -22,12 +24,14 @@ const (
 	Order            Action = "order"
 	SetCommitment    Action = "set_commitment"
 	SetClientReserve Action = "set_client_reserve"
+	RetireSites      Action = "retire_sites"
+	RevokeSites      Action = "revoke_sites"
 	Rebalance        Action = "rebalance"
 )
 
 // IsRequest reports whether the action is an operator request, as opposed to a fault.
 func (a Action) IsRequest() bool {
-	return a == Order || a == SetCommitment || a == SetClientReserve || a == Rebalance
+	return slices.Contains([]Action{Order, SetCommitment, SetClientReserve, RetireSites, RevokeSites, Rebalance}, a)
 }
 
 // Direction selects the traffic that IsolateSites cuts. The empty value means Both.

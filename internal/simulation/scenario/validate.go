@@ -43,6 +43,9 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 	Order:            {required: []string{"power_mw"}, optional: []string{"region", "start"}},
 	SetCommitment:    {required: []string{"commitment_mwh"}},
 	SetClientReserve: {required: []string{"sites", "percent"}},
+	FailBatteries:    {required: []string{"sites"}},
+	RetireSites:      {required: []string{"sites"}},
+	RevokeSites:      {required: []string{"sites"}},
 	Rebalance:        {},
 }
 

@@ -27,8 +27,8 @@ type SiteState struct {
 	// HasHiddenStop is true if the controller stopped in this silence, the center has no evidence of that, and the
 	// lease that the site then held has not ended.
 	HasHiddenStop bool
-	// Doubt bounds the site's power less the power that the center must assume, if the silence began while a step was
-	// being confirmed.
+	// Doubt bounds the site's power less the power that the center must assume, if the silence hides a
+	// change other than a stop of the controller.
 	Doubt PowerRange
 }
 

@@ -17,6 +17,8 @@ type Order struct {
 	// or, with IsUnknown, it may or may not be in effect.
 	FailedAt  units.Instant
 	IsUnknown bool
+	// IsCancelled is true if End is a cancellation, which is not known in advance.
+	IsCancelled bool
 }
 
 // ResolveOrders sets Targets from the scope's orders. Where the sender cannot know which of several targets is in
@@ -39,9 +41,7 @@ func (s *Scope) ResolveOrders(orders []Order) {
 		open = removeReplaced(open, t, func(o *Order) bool { return o.FailedAt == 0 })
 		candidates := listCandidates(open, t)
 		for part, power := range s.IteratePower(Interval{t, times[index+1]}) {
-			nearest := slices.MinFunc(candidates, func(x, y candidate) int {
-				return cmp.Compare((x.getPower() - power).Abs(), (y.getPower() - power).Abs())
-			})
+			nearest := s.selectCandidate(candidates, power)
 			if nearest != current {
 				s.Targets = append(s.Targets, nearest.newTarget(current, part.Start))
 				current = nearest
@@ -87,20 +87,29 @@ func listCandidates(open []*Order, t units.Instant) (candidates []candidate) {
 	return candidates
 }
 
-func (c candidate) getPower() units.Watts {
-	if !c.isActive {
-		return 0
+// selectCandidate returns the active order that is nearest to power. If power misses it, and the scope may have no
+// active order, it has none.
+func (s *Scope) selectCandidate(candidates []candidate, power units.Watts) candidate {
+	getExcess := func(c candidate) units.Watts {
+		if !c.isActive {
+			return 0
+		}
+		return (c.order.Power - power).Abs() - s.getTolerance(c.order.Power)
 	}
-	return c.order.Power
+	return slices.MinFunc(candidates, func(x, y candidate) int { return cmp.Compare(getExcess(x), getExcess(y)) })
 }
 
-// newTarget returns the change from previous to c at t. A return to an older order is not known in advance.
+// newTarget returns the change from previous to c at t. It is known in advance only if its time was.
 func (c candidate) newTarget(previous candidate, t units.Instant) Target {
-	target := Target{Power: c.getPower(), AnnouncedAt: t, Start: t}
+	target := Target{AnnouncedAt: t, Start: t}
+	var bound Interval
 	if c.isActive {
-		target.Kind = Active
+		target.Kind, target.Power, bound = Active, c.order.Power, c.order.Start
+	} else if c.order == previous.order && c.order.End.End.Sub(t) < transitionTime {
+		target.Kind, bound = Ending, c.order.End
 	}
-	if c.isActive && t <= c.order.Start.End || !c.isActive && c.order == previous.order {
+	isCancellation := target.Kind == Ending && c.order.IsCancelled
+	if !isCancellation && t <= bound.End && bound.getDuration() < transitionTime {
 		target.AnnouncedAt = c.order.AnnouncedAt
 	}
 	return target

@@ -15,9 +15,10 @@ type Result struct {
 	// CheckedCount is the number of targets that were judged.
 	CheckedCount int
 
-	spans     []span
-	offTarget []spanGroup
-	settlings []settling
+	spans      []span
+	offTarget  []spanGroup
+	excursions []Interval
+	settlings  []settling
 }
 
 // Figures summarize the tracking of all scopes in a window. Times of different scopes add up.
@@ -28,7 +29,7 @@ type Figures struct {
 	OffTargetFraction            float64
 	OffTarget, LongestOffTarget  time.Duration
 	ErrorEnergyFraction, ErrorWh float64
-	WorstOvershoot               units.Watts
+	WorstOvershoot, WorstImport  units.Watts
 	Infeasible                   time.Duration
 }
 
@@ -48,6 +49,9 @@ func (r *Result) Summarize(window Interval) (figures Figures) {
 		figures.WorstOvershoot = max(figures.WorstOvershoot, s.overshoot)
 		if s.isOff {
 			figures.OffTarget += overlap
+		}
+		if s.isImporting {
+			figures.WorstImport = max(figures.WorstImport, -s.lowestPower)
 		}
 		if s.isInfeasible {
 			figures.Infeasible += overlap
@@ -76,4 +80,14 @@ func (r *Result) Summarize(window Interval) (figures Figures) {
 	slices.Sort(figures.Settling)
 	slices.Sort(figures.KnownSettling)
 	return figures
+}
+
+// MeasureRecovery returns the time from t until every scope that is then off target has first met its target.
+func (r *Result) MeasureRecovery(t units.Instant) (recovery time.Duration) {
+	for _, excursion := range r.excursions {
+		if excursion.Start <= t {
+			recovery = max(recovery, excursion.End.Sub(t))
+		}
+	}
+	return recovery
 }

@@ -26,9 +26,9 @@ type span struct {
 	period             *period
 	isOff, isImporting bool
 	// power is the power at Start.
-	power, overshoot units.Watts
-	errorWattSeconds float64
-	isInfeasible     bool
+	power, lowestPower, overshoot units.Watts
+	errorWattSeconds              float64
+	isInfeasible                  bool
 	// excuse is the reason for which being off target is no violation, and importExcuse that for importing.
 	excuse, importExcuse Reason
 }
@@ -63,10 +63,9 @@ func (f *Fleet) listPeriods(scope *Scope) (periods []period) {
 		case next.End <= next.Start:
 		case target.Kind == Active:
 			periods = append(periods, next)
-		case index > 0 && scope.Targets[index-1].Kind == Active && target.isKnownInAdvance():
+		case target.Kind == Ending:
 			next.End = min(next.End, f.findOtherClaim(scope, next.Start))
 			if next.End > next.Start {
-				next.target.Kind = ending
 				next.End = scope.findStop(next.Interval, scope.Targets[index-1].Power)
 				periods = append(periods, next)
 			}
@@ -121,7 +120,7 @@ func (f *Fleet) measureSpans(scope *Scope, periods []period) (spans []span) {
 			}
 			expected = expected.include(p.target.Power)
 			spans = appendSpans(spans, span{
-				Interval: part, period: p, power: power, overshoot: expected.getDistance(power),
+				Interval: part, period: p, power: power, lowestPower: power, overshoot: expected.getDistance(power),
 				isOff:       (power - p.target.Power).Abs() > tolerance,
 				isImporting: p.target.Power > 0 && power < -scope.getTolerance(0),
 			})
@@ -151,6 +150,7 @@ func appendSpans(spans []span, next span) []span {
 		}
 		last := &spans[len(spans)-1]
 		last.End = min(next.End, last.Start.Add(maxDuration))
+		last.lowestPower = min(last.lowestPower, next.power)
 		last.overshoot = max(last.overshoot, next.overshoot)
 		last.errorWattSeconds += float64((next.power - next.period.target.Power).Abs()) * last.End.Sub(next.Start).Seconds()
 		next.Start = last.End

@@ -68,8 +68,8 @@ const (
 	NoTarget TargetKind = iota
 	// Active requires Target.Power.
 	Active
-	// ending requires that the power of the previous target stops.
-	ending
+	// Ending follows an Active target, and requires only that its power stops.
+	Ending
 )
 
 // Target is one element of a scope's timeline.
@@ -152,6 +152,7 @@ func (f *Fleet) Evaluate() *Result {
 		result.offTarget = append(result.offTarget, offTarget...)
 		result.settlings = append(result.settlings, f.measureSettling(scope, periods, offTarget)...)
 		for _, excursion := range listExcursions(spans) {
+			result.excursions = append(result.excursions, excursion.getInterval())
 			f.judgeExcursion(scope, excursion, result)
 		}
 	}

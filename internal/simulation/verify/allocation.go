@@ -17,6 +17,8 @@ const (
 	allocationTolerance = 0.02
 	// replacementFactor bounds the share that replaces one lost watt-hour: it may be needed in two regions.
 	replacementFactor = 2
+	// raisePause is longer than the time between two batches of raises of one rebalance.
+	raisePause = 2 * time.Second
 	// earlyReplacementFraction, of the silent sites' shares, is the unexplained raise that counts as replacing them.
 	earlyReplacementFraction = 0.25
 )
@@ -73,7 +75,7 @@ func (a *analysis) isStable(window interval) bool {
 // getHeldShare returns the part of the site's share that its charge covers above the whole base.
 func (s *site) getHeldShare(t units.Instant) float64 {
 	current, part := s.findState(t), s.battery.findSegment(t)
-	if part.isFailed {
+	if part.isFailed || t >= s.retiredAt {
 		return 0
 	}
 	return min(max(part.getCharge(t)-current.getShareOffset(current.getBase()), 0), float64(current.Share))
@@ -83,19 +85,18 @@ func (s *site) getHeldShare(t units.Instant) float64 {
 // every other cause from the fleet's net raise and compares the remainder with the silent sites' shares.
 func (a *analysis) checkEarlyReplacement(fault *history.Fault) {
 	window := interval{fault.AppliedAt, min(fault.UndoAt, fault.AppliedAt.Add(expiryWait))}
-	if slices.ContainsFunc(a.requests, func(r request) bool {
-		return (r.Rebalance || r.Commitment != nil) && r.Outcome != history.Refused && r.getInterval().overlaps(window.extendBack(leaseDuration))
-	}) {
-		return
-	}
 	var silentWh float64
 	for _, id := range fault.Sites {
 		silentWh += float64(a.sitesByID[id].findState(window.start).Share)
 	}
-	_, commitment := a.commitment.getRange(window, nil)
-	changes := []step{{window.start, -replacementFactor * a.computeDeficit(window.start, float64(commitment))}}
+	lowest, commitment := a.commitment.getRange(window.extendBack(recoveryTime), nil)
+	deficitWh := max(a.computeDeficit(window.start, float64(commitment)), float64(commitment-lowest))
+	changes := a.explainRebalances(window)
+	// The lowerings of a rebalance belong to its own raises, and must not conceal others.
+	countsLowerings := len(changes) == 0
+	changes = append(changes, step{window.start, -replacementFactor * deficitWh})
 	for _, s := range a.sites {
-		changes = s.appendUnexplainedRaises(changes, window, a.getFaultMargin())
+		changes = s.appendUnexplainedRaises(changes, window, a.getFaultMargin(), countsLowerings)
 	}
 	limit := earlyReplacementFraction*silentWh + allocationTolerance*float64(commitment)
 	for _, raise := range accumulateSteps(changes) {
@@ -105,6 +106,53 @@ func (a *analysis) checkEarlyReplacement(fault *history.Fault) {
 			return
 		}
 	}
+}
+
+// explainRebalances returns a negative step for each recent rebalance: the raises in window that it explains. A
+// rebalance only moves share, so they are at most what the sites in contact that it did not raise can give up.
+func (a *analysis) explainRebalances(window interval) (changes []step) {
+	for _, r := range a.requests {
+		if !r.Rebalance || r.Outcome == history.Refused {
+			continue
+		}
+		phase := a.findRaisePhase(r)
+		if !phase.overlaps(window.extendBack(recoveryTime)) {
+			continue
+		}
+		var raisedWh, movableWh float64
+		for _, s := range a.sites {
+			raisedWh += s.sumRaises(interval{max(phase.start, window.start), phase.end})
+			if s.sumRaises(phase) == 0 && !s.sureOutages.contains(window) {
+				movableWh += s.getGrantedShare(phase.start)
+			}
+		}
+		changes = append(changes, step{phase.start, -min(raisedWh, movableWh)})
+	}
+	return changes
+}
+
+// findRaisePhase returns the time in which a rebalance raised shares. It ends with the first raisePause in which the
+// center is undisturbed and no more than routine raises arrive.
+func (a *analysis) findRaisePhase(rebalance request) interval {
+	phase := interval{rebalance.SentAt - a.getFaultMargin(), rebalance.repliedAt.Add(a.run.RoundTrip)}
+	for phase.end < a.run.SettledAt {
+		next := interval{phase.end, phase.end.Add(raisePause)}
+		raised := a.sumByRegion(func(s *site) float64 { return s.sumRaises(next) })
+		isRoutine := raised.sumOutside(noRegion) <= allocationTolerance/4*float64(a.run.Commitment)
+		if isRoutine && !a.disruptions.overlaps(next.extendBack(evidenceAge)) {
+			break
+		}
+		phase.end = next.end
+	}
+	return phase
+}
+
+// sumRaises returns the sum of the share raises that the site applied in window.
+func (s *site) sumRaises(window interval) (raisedWh float64) {
+	for index := s.findStateIndex(window.start) + 1; index <= s.findStateIndex(window.end); index++ {
+		raisedWh += float64(max(0, s.states[index].Share-s.states[index-1].Share))
+	}
+	return raisedWh
 }
 
 // computeDeficit returns the largest amount by which the held shares miss a bound of the settings at t.
@@ -119,7 +167,9 @@ func (a *analysis) computeDeficit(t units.Instant, commitmentWh float64) (defici
 // appendUnexplainedRaises appends the site's share changes in window, less the raises elsewhere that its
 // expiry, its battery events or a base that displaces its share can cause. A first share replaces nothing.
 // On different clocks, a raise may appear to precede its cause by clockMargin.
-func (s *site) appendUnexplainedRaises(changes []step, window interval, clockMargin units.Instant) []step {
+func (s *site) appendUnexplainedRaises(
+	changes []step, window interval, clockMargin units.Instant, countsLowerings bool,
+) []step {
 	var explainedWh float64
 	explainLoss := func(t units.Instant, lossWh float64) {
 		if t -= clockMargin; t <= window.end && lossWh > explainedWh {
@@ -129,13 +179,19 @@ func (s *site) appendUnexplainedRaises(changes []step, window interval, clockMar
 	if s.battery.hasInjectedEvent(window.extendBack(replacementTimeout)) {
 		explainLoss(window.start, float64(s.findState(window.start).Share))
 	}
+	if s.mayBeRetired && s.dismissedAt > window.start.Add(-recoveryTime) {
+		explainLoss(s.dismissedAt, float64(s.findState(window.start).Share))
+	}
 	for index := s.findStateIndex(window.start.Add(-recoveryTime)); index <= s.findStateIndex(window.end); index++ {
 		current := &s.states[index]
 		explainLoss(current.start, float64(current.Share)-s.getShareLimit(current))
 		if expiry := current.anchoredAt.Add(expiryWait); expiry < s.getStateEnd(index) {
 			explainLoss(expiry, float64(current.Share))
 		}
-		if index > 0 && current.start > window.start && s.states[index-1].Share > 0 {
+		if index == 0 || current.start <= window.start || s.states[index-1].Share == 0 {
+			continue
+		}
+		if countsLowerings || current.Share > s.states[index-1].Share {
 			changes = append(changes, step{current.start, float64(current.Share - s.states[index-1].Share)})
 		}
 	}
@@ -175,7 +231,12 @@ func (a *analysis) checkReplacement(window interval) {
 func (a *analysis) checkSurplus() {
 	end := a.run.SettledAt
 	_, commitment := a.commitment.getRange(interval{end, end}, nil)
-	held := a.sumByRegion(func(s *site) float64 { return s.getHeldShare(end) })
+	held := a.sumByRegion(func(s *site) float64 {
+		if s.mayBeDismissed() {
+			return 0
+		}
+		return s.getHeldShare(end)
+	})
 	leastTotal := a.computeLeastTotal(float64(commitment), held)
 	if surplus := held.sumOutside(noRegion) - leastTotal; a.countCheck(Allocation, surplus > allocationTolerance*leastTotal+roundingWh) {
 		a.addViolation(Allocation, end, "a surplus of %.6f MWh above the required %.6f MWh was not released", convertToMWh(surplus), convertToMWh(leastTotal))

@@ -27,6 +27,8 @@ type analysis struct {
 	nodeFaults
 	// maxClockError bounds the error of every time in the run. It is zero with one clock.
 	maxClockError time.Duration
+	// calendarStart is the wall time of the center at Run.Start.
+	calendarStart time.Time
 	report        *Report
 }
 
@@ -51,13 +53,16 @@ func newAnalysis(c *Checker) (*analysis, error) {
 		if err := s.buildIndexes(); err != nil {
 			return nil, fmt.Errorf("site %s: %w", s.id, err)
 		}
+		s.confirmedSince = c.run.Start
 		if s.region = slices.Index(a.regions, s.Region); s.region < 0 {
 			s.region, a.regions = len(a.regions), append(a.regions, s.Region)
 		}
 	}
 	a.indexClocks(c.clocks)
 	markedFaults, err := assembleFaults(c.marks)
-	return a, errors.Join(err, a.indexFaults(slices.Concat(c.faults, markedFaults)), a.indexRequests(c.requests))
+	dismissals, dismissalError := a.indexDismissals(c.requests)
+	faultError := a.indexFaults(slices.Concat(c.faults, markedFaults, dismissals))
+	return a, errors.Join(err, dismissalError, faultError, a.indexRequests(c.requests))
 }
 
 func (a *analysis) findSite(id string) (*site, error) {

@@ -17,6 +17,8 @@ const (
 	guardFraction = 1.0 / 2000
 	// deadbandFraction, of capacity, is the charge above that band within which a site raises no discharge.
 	deadbandFraction = guardFraction / 8
+	// reportInterval is the longest time from a device fault to the site's report of it.
+	reportInterval = 2 * time.Second
 	// deliverableFraction is the least part of a battery's charge that reaches the grid (E8).
 	deliverableFraction = 0.92
 )
@@ -69,6 +71,10 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	}
 	if silence, isSilent := c.silences.findOverlap(now); isSilent {
 		result.SilentSince = max(silence.start, 1)
+		// The center cannot know that a battery failed after the site's last report.
+		if reported := c.battery.findSegment(silence.start.Add(-reportInterval)); part.isFailed && result.IsLeased {
+			result.Doubt = tracking.PowerRange{Low: min(0, -reported.power), High: max(0, -reported.power)}
+		}
 	}
 	if part.isFailed {
 		return result
@@ -77,17 +83,14 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	if charge < current.getTotalFloor() {
 		current.Share = c.reachedShares[stateIndex]
 	}
-	getSustainedPower := func(energyWh float64) units.Watts {
-		if energyWh <= deadbandFraction*capacity {
-			return 0
-		}
-		return min(c.RatedPower, units.Watts(energyWh/commandHorizon.Hours()))
+	battery := tracking.Battery{
+		RatedPower: c.RatedPower, HeadroomWh: charge - current.getTotalFloor() - guardFraction*capacity,
+		RoomWh: capacity - charge, DeadbandWh: deadbandFraction * capacity, Horizon: commandHorizon,
 	}
-	headroom := charge - current.getTotalFloor() - guardFraction*capacity
-	result.MustCharge = headroom < 0 && part.power < 0
-	result.Range = tracking.PowerRange{Low: -getSustainedPower(capacity - charge), High: getSustainedPower(headroom)}
+	result.MustCharge = battery.HeadroomWh < 0 && part.power < 0
+	result.Range = battery.ComputeRange()
 	if current.HasImportLimit {
-		result.Range.Low = min(max(result.Range.Low, c.findHighestLoad(t)-current.ImportLimit), result.Range.High)
+		result.Range = result.Range.LimitImport(c.findHighestLoad(t), current.ImportLimit)
 	}
 	return result
 }

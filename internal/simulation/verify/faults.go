@@ -3,14 +3,10 @@ package verify
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
 )
-
-// minSplitRegionSize is the least number of sites with which one region can split the fleet (E5).
-const minSplitRegionSize = 10
 
 // A fault excuses the system during its outer interval, and obliges it only during its inner one.
 func getOuterInterval(f *history.Fault) interval { return interval{f.Start, f.End} }
@@ -153,31 +149,4 @@ func (a *analysis) lacksQuorum(window interval) bool {
 		}
 	}
 	return a.breaksQuorum(nodes)
-}
-
-// findSplits returns the times at which the outages, each extended by extension, split the fleet (E5).
-func (a *analysis) findSplits(getOutages func(*site) intervalSet, extension time.Duration) intervalSet {
-	var splits intervalSet
-	addSplits := func(changes []step, siteCount int, percent float64) {
-		counts := accumulateSteps(changes)
-		for index := 1; index < len(counts); index++ {
-			if counts[index-1].value*100 > percent*float64(siteCount) {
-				splits = append(splits, interval{counts[index-1].time, counts[index].time})
-			}
-		}
-	}
-	changes, siteCounts := make([][]step, len(a.regions)), make([]int, len(a.regions))
-	for _, s := range a.sites {
-		siteCounts[s.region]++
-		for _, outage := range extendIntervals(getOutages(s), extension) {
-			changes[s.region] = append(changes[s.region], step{outage.start, 1}, step{outage.end, -1})
-		}
-	}
-	addSplits(slices.Concat(changes...), len(a.sites), a.run.Settings.SplitFleetPercent)
-	for region, siteCount := range siteCounts {
-		if siteCount >= minSplitRegionSize {
-			addSplits(changes[region], siteCount, a.run.Settings.SplitRegionPercent)
-		}
-	}
-	return mergeIntervals(splits)
 }

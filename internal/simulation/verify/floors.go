@@ -37,9 +37,12 @@ func (a *analysis) checkFloors(s *site, changes []reserveChange) []reserveChange
 		segmentIndex, stateIndex := s.battery.findIndex(t), s.findStateIndex(t)
 		part, current := &s.battery[segmentIndex], &s.states[stateIndex]
 		span := interval{t, min(s.battery.getEnd(segmentIndex), s.getStateEnd(stateIndex), a.run.SettledAt)}
-		isLeased := current.mode == modeLeased && t < current.getDeadline()
+		isLeased := current.mode == modeLeased && t < current.getDeadline() && t < s.retiredAt
 		if isLeased {
 			span.end = min(span.end, current.getDeadline())
+		}
+		if t < s.retiredAt {
+			span.end = min(span.end, s.retiredAt)
 		}
 		tracker.updateFloors(segmentIndex, current, span)
 		a.checkMargin(&tracker, part, span)
@@ -83,7 +86,7 @@ func (a *analysis) checkMargin(f *floorTracker, part *segment, span interval) {
 // recordHeldShare records the charge above the active base, clamped to [0, share], during span.
 func (f *floorTracker) recordHeldShare(part *segment, current *state, span interval, isLeased bool) {
 	offset, share := current.getShareOffset(f.activeBase), float64(current.Share)
-	if part.isFailed {
+	if part.isFailed || span.start >= f.site.retiredAt {
 		share = 0
 	}
 	if part.isInjected && part.start == span.start {

@@ -109,6 +109,8 @@ type Window struct {
 	StartS   float64         `json:"start_s"`
 	EndS     float64         `json:"end_s"`
 	Tracking TrackingFigures `json:"tracking"`
+	// RecoveryMS is the time from EndS until power is back on target.
+	RecoveryMS float64 `json:"recovery_ms"`
 	Latencies
 }
 

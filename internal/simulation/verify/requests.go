@@ -13,6 +13,9 @@ import (
 // evidenceAge bounds the true age of the evidence for a lowering: 5 s (E5) and 1 s for drift and queuing.
 const evidenceAge = 6 * time.Second
 
+// envelopeDelay bounds the time from a proposal to its envelope, on a network without delay.
+const envelopeDelay = 500 * time.Millisecond
+
 // requestAudit decides whether the outcome of each change was permitted.
 type requestAudit struct {
 	*analysis
@@ -24,8 +27,8 @@ type requestAudit struct {
 func (a *analysis) checkRequests() {
 	audit := requestAudit{
 		analysis:       a,
-		sureSplits:     a.findSplits(func(s *site) intervalSet { return s.sureOutages }, 0),
-		possibleSplits: a.findSplits(func(s *site) intervalSet { return s.possibleOutages }, recoveryTime),
+		sureSplits:     a.findSureSplits(),
+		possibleSplits: a.findPossibleSplits(),
 	}
 	for _, s := range a.sites {
 		highest := *s.findState(a.run.SettledAt)
@@ -66,6 +69,8 @@ func (r request) String() string {
 		return fmt.Sprintf("the client reserve of %d Wh for site %s", r.Reserve.ClientReserve, r.Reserve.Site)
 	case r.Commitment != nil:
 		return fmt.Sprintf("the commitment of %.3f MWh", r.Commitment.MWh())
+	case r.Dismissal != nil:
+		return "the retirement or revocation of site " + r.Dismissal.Site
 	default:
 		return "the rebalance"
 	}
@@ -80,6 +85,12 @@ func (a *analysis) getDecreaseRange(r request) (least, greatest units.WattHours)
 		target, value = &a.sitesByID[r.Reserve.Site].clientReserve, r.Reserve.ClientReserve
 	case r.Commitment != nil:
 		target, value = &a.commitment, *r.Commitment
+	case r.Dismissal != nil && r.Dismissal.IsRetirement:
+		// A retirement is a lowering unless the site's lease has expired, whatever its share.
+		if a.sitesByID[r.Dismissal.Site].leases.contains(r.getInterval()) {
+			return 1, 1
+		}
+		return 0, 1
 	default:
 		return 0, 0
 	}
@@ -87,10 +98,22 @@ func (a *analysis) getDecreaseRange(r request) (least, greatest units.WattHours)
 	return lowest - value, highest - value
 }
 
+// findChangedSite returns the site that r changes, or nil for a change of the fleet.
+func (a *analysis) findChangedSite(r request) *site {
+	switch {
+	case r.Reserve != nil:
+		return a.sitesByID[r.Reserve.Site]
+	case r.Dismissal != nil:
+		return a.sitesByID[r.Dismissal.Site]
+	}
+	return nil
+}
+
 // checkLowering checks that a lowering was refused if no evidence for it can have existed (E5).
 func (u *requestAudit) checkLowering(r request) {
 	span := r.getInterval()
-	isSiteSilent := r.Reserve != nil && u.sitesByID[r.Reserve.Site].sureOutages.contains(span)
+	s := u.findChangedSite(r)
+	isSiteSilent := s != nil && s.sureOutages.contains(span)
 	if !isSiteSilent && !u.sureSplits.contains(span) {
 		return
 	}
@@ -102,13 +125,19 @@ func (u *requestAudit) checkLowering(r request) {
 	}
 }
 
-// checkShareLowerings checks the allocator's lowerings. Each was proposed after the anchor of the site's
-// previous envelope, and before the site applied it.
+// checkShareLowerings checks the allocator's lowerings. Each was proposed after the anchor of the site's previous
+// envelope, and before the site applied it. Unless a fault delayed it, that took at most envelopeDelay.
 func (u *requestAudit) checkShareLowerings(s *site) {
 	for index := 1; index < len(s.states); index++ {
 		previous, current := &s.states[index-1], &s.states[index]
-		evidenceWindow := interval{previous.anchoredAt.Add(-evidenceAge), current.start}
-		if current.Share < previous.Share && u.countCheck(Fallback, u.sureSplits.contains(evidenceWindow)) {
+		if current.Share >= previous.Share {
+			continue
+		}
+		proposal := interval{previous.anchoredAt, current.start}
+		if !s.isDisturbed(proposal, nil) && !u.disruptions.overlaps(proposal.extendBack(electionTime)) {
+			proposal.start = max(proposal.start, current.start.Add(-envelopeDelay-u.run.RoundTrip))
+		}
+		if u.countCheck(Fallback, u.sureSplits.contains(proposal.extendBack(evidenceAge))) {
 			u.addViolation(Fallback, current.start, "site %s: the share was lowered from %d Wh to %d Wh during a split", s.id, previous.Share, current.Share)
 		}
 	}
@@ -118,19 +147,31 @@ func (u *requestAudit) isRefusalJustified(r request) bool {
 	window := r.getInterval().extendBack(recoveryTime)
 	least, greatest := u.getDecreaseRange(r)
 	lacksContact := u.possibleSplits.overlaps(r.getInterval())
+	s := u.findChangedSite(r)
+	if s != nil && s.mayBeRetired && s.dismissedAt <= r.repliedAt {
+		return true
+	}
+	lacksContact = lacksContact || u.disruptions.overlaps(window) || s != nil && s.possibleOutages.overlaps(window)
 	_, commitment := u.commitment.getRange(window, nil)
 	exceedsCapacity := false
 	switch {
 	case r.Commitment != nil:
 		exceedsCapacity = u.getRequirement(float64(*r.Commitment)) > u.shareCapacityWh
+	case r.Dismissal != nil && r.Dismissal.IsRetirement:
+		remaining := u.sumByRegion(func(other *site) float64 {
+			if other == s || other.possibleOutages.overlaps(window) {
+				return 0
+			}
+			return other.getLeastConfirmedShare(r.repliedAt)
+		})
+		return lacksContact || deliverableFraction*remaining.sumOutside(noRegion) < float64(commitment)
 	case r.Reserve != nil:
-		s := u.sitesByID[r.Reserve.Site]
-		lacksContact = lacksContact || s.possibleOutages.overlaps(window)
 		target := *s.findState(r.repliedAt)
 		target.ClientReserve = r.Reserve.ClientReserve
 		exceedsCapacity = target.getTotalFloor() > s.getUsableCapacity() || u.getRequirement(float64(commitment)) > u.shareCapacityWh+float64(least)
 	}
-	return u.disruptions.overlaps(window) || greatest > 0 && lacksContact || least < 0 && exceedsCapacity
+	return u.quorumLosses.overlaps(r.getInterval().extendBack(recoveryTime-electionTime)) ||
+		greatest > 0 && lacksContact || least < 0 && exceedsCapacity
 }
 
 // checkSavedVersions checks that each saved change had a majority, and a version above that of every

@@ -74,7 +74,10 @@ type site struct {
 	states  []state
 	// leases are the times with a live lease.
 	leases intervalSet
+	// confirmedSince is Run.Start, by when the center had confirmed the first shares.
+	confirmedSince units.Instant
 	siteFaults
+	dismissal
 	clientReserve register
 
 	bootID         uint64

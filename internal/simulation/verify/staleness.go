@@ -13,6 +13,7 @@ const stalenessResolution = time.Millisecond
 // checkStaleness checks P5. The center computed each staleness after the request was sent, so the
 // reading's age at that instant is a lower bound.
 func (a *analysis) checkStaleness() {
+	a.calendarStart = a.findCalendarStart()
 	for _, r := range a.requests {
 		if r.Read != nil && r.Outcome == history.Answered {
 			for _, shown := range r.Read.Shown {
@@ -27,7 +28,9 @@ func (a *analysis) checkShownReading(r request, shown history.ShownReading) {
 		a.addViolation(Staleness, r.repliedAt, "a %s read (site %q) showed timestamp %d ms and staleness %s", r.Read.Kind, r.Read.Site, shown.UnixMilli, shown.Staleness)
 		return
 	}
+	sampled := interval{r.SentAt.Add(-shown.Staleness), r.repliedAt}
 	if r.Read.Kind == history.ReadFleet {
+		a.checkTimestamp(r, shown, nil, sampled)
 		a.checkShownAggregate(r, shown)
 		return
 	}
@@ -40,7 +43,9 @@ func (a *analysis) checkShownReading(r request, shown history.ShownReading) {
 			return
 		}
 		sampledBefore = produced.producedAt.Add(s.clockError)
+		sampled = s.getSampleTimes(produced.producedAt)
 	}
+	a.checkTimestamp(r, shown, s, sampled)
 	if age := r.SentAt.Sub(sampledBefore); shown.Staleness < age-stalenessResolution {
 		a.addViolation(Staleness, r.repliedAt, "site %s: a %s read showed staleness %s for a reading at least %s old", s.id, r.Read.Kind, shown.Staleness, age)
 	}

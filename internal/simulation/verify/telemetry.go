@@ -40,12 +40,12 @@ func (a *analysis) checkReadings(s *site) {
 	}
 }
 
-// isLossExcused reports whether the reading at index was unconfirmed when the site's disk was wiped or
-// rolled back, or whether SIGKILL may have come between its record and its spool write.
+// isLossExcused reports whether the reading at index was unconfirmed when the site was dismissed or its disk was
+// wiped or rolled back, or whether SIGKILL may have come between its record and its spool write.
 func (s *site) isLossExcused(index int) bool {
 	r := &s.readings[index]
 	if r.confirmedAt != 0 || r.BootID == s.bootID {
-		return false
+		return r.confirmedAt == 0 && s.mayBeDismissed()
 	}
 	isLastOfBoot := index+1 == len(s.readings) || s.readings[index+1].BootID != r.BootID
 	return slices.ContainsFunc(s.faults, func(fault *history.Fault) bool {

@@ -24,6 +24,7 @@ type TrackingFigures struct {
 	ErrorEnergyFraction float64 `json:"error_energy_fraction"`
 	ErrorEnergyMWh      float64 `json:"error_energy_mwh"`
 	WorstOvershootMW    float64 `json:"worst_overshoot_mw"`
+	WorstImportMW       float64 `json:"worst_import_mw"`
 	InfeasibleS         float64 `json:"infeasible_s"`
 }
 
@@ -55,6 +56,7 @@ func (a *analysis) checkTracking(fleet *tracking.Fleet) {
 	}
 	for index, event := range a.events {
 		a.report.Windows[index].Tracking = summarizeTracking(result, getReportWindow(event))
+		a.report.Windows[index].RecoveryMS = convertToMilliseconds(result.MeasureRecovery(event.End))
 	}
 }
 
@@ -69,6 +71,7 @@ func summarizeTracking(result *tracking.Result, window interval) TrackingFigures
 		ErrorEnergyFraction: figures.ErrorEnergyFraction,
 		ErrorEnergyMWh:      convertToMWh(figures.ErrorWh),
 		WorstOvershootMW:    figures.WorstOvershoot.MW(),
+		WorstImportMW:       figures.WorstImport.MW(),
 		InfeasibleS:         figures.Infeasible.Seconds(),
 	}
 }

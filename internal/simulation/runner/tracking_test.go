@@ -1,0 +1,98 @@
+package runner_test
+
+import (
+	"flag"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/simulation/tracking"
+	"zephra.example/zephra/internal/simulation/verify"
+)
+
+var isFullSize = flag.Bool("full-size", false, "run the scenarios of TestFleetTracksOrders with 4,000 site processes")
+
+// trackingExpectations holds what each scenario's report must show, besides no violation.
+var trackingExpectations = map[string]func(*testing.T, *verify.Report){
+	"held-order": func(t *testing.T, report *verify.Report) {
+		for _, window := range report.Windows {
+			assert.LessOrEqual(t, window.Tracking.OffTargetS, 1.0, "%s at %.0f s", window.Action, window.StartS)
+		}
+		assert.Equal(t, 4, report.Tracking.KnownSettling.Count)
+		assert.LessOrEqual(t, report.Tracking.KnownSettling.Max, selectLatencyLimit(150))
+	},
+	"long-outage": func(t *testing.T, report *verify.Report) {
+		for _, outage := range report.Windows[1:] {
+			// No lease ends before the outage has lasted this long.
+			const leasedSeconds = 20
+			assert.LessOrEqual(t, outage.Tracking.OffTargetS, outage.EndS-outage.StartS-leasedSeconds+3)
+			assert.LessOrEqual(t, outage.RecoveryMS, 3000.0, "%s at %.0f s", outage.Action, outage.StartS)
+		}
+		assert.Zero(t, report.Tracking.WorstImportMW)
+		assertExcusedOnlyAs(t, report, tracking.LapsedLease)
+	},
+	"two-regions-cut": func(t *testing.T, report *verify.Report) {
+		assertExcusedOnlyAs(t, report, tracking.Commitment)
+	},
+	"partial-losses": func(t *testing.T, report *verify.Report) {
+		assert.Equal(t, 1, report.Requests.ForbiddenLowerings)
+		assert.Equal(t, 1, report.Requests.Refused)
+		assert.Zero(t, report.Requests.Unknown)
+		assert.Zero(t, report.Tracking.InfeasibleS)
+		assertExcusedOnlyAs(t, report, tracking.HiddenStop)
+	},
+	"three-failures": assertOrdersSettle,
+	"long-cut":       assertOrdersSettle,
+}
+
+func assertOrdersSettle(t *testing.T, report *verify.Report) {
+	assert.LessOrEqual(t, report.Tracking.Settling.P50, selectLatencyLimit(1000))
+	assert.Zero(t, report.Tracking.InfeasibleS)
+	assert.Zero(t, report.InfeasibleOrderCount)
+	if *isFullSize { // In a small fleet, one churning site exceeds the tolerance.
+		assert.LessOrEqual(t, report.Tracking.Settling.P99, 1000.0)
+	}
+}
+
+// selectLatencyLimit returns fullSizeMS for a run that has the machine to itself. The small scenarios share a few cores,
+// so their limit only tells a change that was prepared from one that waited for the end of a fault.
+func selectLatencyLimit(fullSizeMS float64) float64 {
+	if *isFullSize {
+		return fullSizeMS
+	}
+	return 1000
+}
+
+func assertExcusedOnlyAs(t *testing.T, report *verify.Report, expected tracking.Reason) {
+	for _, excused := range report.Tracking.Excused {
+		assert.Equal(t, expected, excused.Reason, "from %.1f s to %.1f s", excused.StartS, excused.EndS)
+	}
+}
+
+func TestFleetTracksOrders(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each scenario runs in real time for up to 100 s")
+	}
+	t.Parallel()
+	executable := buildPrograms(t)
+	for name, assertReport := range trackingExpectations {
+		t.Run(name, func(t *testing.T) {
+			directory := filepath.Join(moduleRoot, "scenarios")
+			if !*isFullSize {
+				if name == "long-cut" {
+					t.Skip("runs for 10 minutes; three-failures has a shorter cut")
+				}
+				t.Parallel()
+				directory = filepath.Join(directory, "small")
+			}
+			outputDirectory := t.ArtifactDir()
+			t.Log(runProgram(t, 0, executable, "sim", "run", filepath.Join(directory, name+".yaml"), "--output", outputDirectory))
+			report, err := verify.CheckDirectory(outputDirectory)
+			require.NoError(t, err)
+			require.NotZero(t, report.Tracking.Settling.Count)
+			assertReport(t, report)
+		})
+	}
+}

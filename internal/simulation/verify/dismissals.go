@@ -1,0 +1,50 @@
+package verify
+
+import (
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/history"
+)
+
+// dismissal is the end of a site's service. Its times are endOfTime for a site that stays in service.
+type dismissal struct {
+	// dismissedAt is the earliest time at which the site may have been retired or revoked.
+	dismissedAt units.Instant
+	// retiredAt is the time from which the site is surely retired, and counts toward no reserve total.
+	retiredAt    units.Instant
+	mayBeRetired bool
+}
+
+func (d dismissal) mayBeDismissed() bool { return d.dismissedAt != endOfTime }
+
+// indexDismissals returns, for each retirement or revocation that was not refused, the endless loss of contact that it
+// causes. The loss is sure only after a saved request.
+func (a *analysis) indexDismissals(requests []request) (outages []*history.Fault, err error) {
+	for _, s := range a.sites {
+		s.dismissal = dismissal{dismissedAt: endOfTime, retiredAt: endOfTime}
+	}
+	for _, r := range requests {
+		if r.Dismissal == nil {
+			continue
+		}
+		s, err := a.findSite(r.Dismissal.Site)
+		if err != nil {
+			return nil, err
+		}
+		if r.Outcome == history.Refused {
+			continue
+		}
+		savedAt := endOfTime
+		if r.Outcome == history.Saved {
+			savedAt = r.repliedAt
+		}
+		s.dismissedAt = min(s.dismissedAt, r.SentAt)
+		if r.Dismissal.IsRetirement {
+			s.retiredAt, s.mayBeRetired = min(s.retiredAt, savedAt), true
+		}
+		outages = append(outages, &history.Fault{
+			Action: history.IsolateSites, Sites: []string{s.id}, Churn: true,
+			Start: r.SentAt, AppliedAt: min(savedAt.Add(evidenceAge), endOfTime), UndoAt: endOfTime, End: endOfTime,
+		})
+	}
+	return outages, nil
+}

@@ -1,0 +1,89 @@
+package verify
+
+import (
+	"slices"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// minSplitRegionSize is the least number of sites with which one region can split the fleet (E5).
+const minSplitRegionSize = 10
+
+// splitBound takes one side of each uncertainty in the rule for a split.
+type splitBound struct {
+	getOutages func(*site) intervalSet
+	// getSilentShare and getCountedShare bound a site's confirmed share in the silent part and in the total.
+	getSilentShare, getCountedShare func(*site, units.Instant) float64
+}
+
+// findSureSplits returns the times at which the fleet was split, whatever the center had confirmed.
+func (a *analysis) findSureSplits() intervalSet {
+	getOutages := func(s *site) intervalSet {
+		if s.mayBeRetired {
+			return nil
+		}
+		return s.sureOutages
+	}
+	return a.findSplits(splitBound{getOutages, (*site).getLeastConfirmedShare, (*site).getGrantedShare})
+}
+
+// findPossibleSplits returns the times at which a split may explain a refusal.
+func (a *analysis) findPossibleSplits() intervalSet {
+	getOutages := func(s *site) (outages intervalSet) {
+		for _, outage := range s.possibleOutages {
+			if outage.start < s.retiredAt {
+				outages = append(outages, interval{outage.start, min(outage.end, s.retiredAt)})
+			}
+		}
+		return extendIntervals(outages, recoveryTime)
+	}
+	return a.findSplits(splitBound{getOutages, (*site).getGrantedShare, (*site).getLeastConfirmedShare})
+}
+
+func (s *site) getGrantedShare(t units.Instant) float64 {
+	if t >= s.retiredAt {
+		return 0
+	}
+	return float64(s.findState(t).Share)
+}
+
+// getLeastConfirmedShare returns the share that the site has held for long enough to have reported it.
+func (s *site) getLeastConfirmedShare(t units.Instant) float64 {
+	return min(s.getHeldShare(t), s.getHeldShare(max(t.Add(-evidenceAge), s.confirmedSince)))
+}
+
+// findSplits returns the times at which the silent sites are too large a part of the fleet, by count or by share, or of
+// a region (E5).
+func (a *analysis) findSplits(bound splitBound) intervalSet {
+	settings := &a.run.Settings
+	// Each sum is 100 times the silent part, less the percentage times the total.
+	var byCount, byShare []step
+	byRegion, regionSizes := make([][]step, len(a.regions)), make([]int, len(a.regions))
+	for _, s := range a.sites {
+		outages, service := bound.getOutages(s), intervalSet{{0, s.retiredAt}}
+		regionSizes[s.region]++
+		byCount = appendPulses(byCount, outages, 100)
+		byCount = appendPulses(byCount, service, -settings.SplitFleetPercent)
+		byRegion[s.region] = appendPulses(byRegion[s.region], outages, 100)
+		byRegion[s.region] = appendPulses(byRegion[s.region], service, -settings.SplitRegionPercent)
+		for _, outage := range outages {
+			byShare = appendPulses(byShare, intervalSet{outage}, 100*bound.getSilentShare(s, outage.start))
+		}
+		var countedWh float64
+		for index := range s.states {
+			t := s.states[index].start
+			if shareWh := bound.getCountedShare(s, t); shareWh != countedWh {
+				byShare = append(byShare, step{t, settings.SplitFleetPercent * (countedWh - shareWh)})
+				countedWh = shareWh
+			}
+		}
+	}
+	const countError = 1e-3
+	splits := slices.Concat(findExcess(byCount, countError), findExcess(byShare, roundingWh))
+	for region, size := range regionSizes {
+		if size >= minSplitRegionSize {
+			splits = append(splits, findExcess(byRegion[region], countError)...)
+		}
+	}
+	return mergeIntervals(splits)
+}

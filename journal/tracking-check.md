@@ -1,0 +1,50 @@
+# Checking that power stays on the order
+
+## Problem
+
+`zephra verify` counted the first instant at which power passed through an order. It called an order infeasible when the
+center's own charging was in the way, and it allowed for whatever the center could not observe. It also accepted a clean
+history after five kinds of corruption.
+
+## The same histories under both checks
+
+Each row is one run of the programs of 74a05a9, on a shared 32-core machine. The first four use the scenario of that name with
+400 sites in 20 processes; `held-order` lacks its two future starts, which that commit cannot express. The old check passed
+those four.
+
+| Scenario | Old check | Off target | Error energy | Overshoot | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `held-order` (25 MW) | p99 43 ms | 30.0 s, longest 12.7 s | 20.0% | 6.9 MW | 3: zero power in a 14 s pause and a 13 s cut, 2.6 MW in a 2 s delay |
+| `long-outage` (25 MW) | 25 ms | 88.0 s, 40.2 s of it infeasible | 73.7% | 32.6 MW | 3: zero power under live leases, twice; an import of 271 ms at the return |
+| `two-regions-cut` (25 MW) | 35 ms | 36.1 s | 53.3% | 15.1 MW | 2: -7.9 MW for 35 s |
+| `three-failures` | p99 635 ms, 8 infeasible | 22.4 s, none infeasible; settling p99 2,477 ms | 18.4% | 5.3 MW | 1: 4.1 s at the crash |
+| `small/regional-cut` | | 14.0 s | 18.2% | 0.5 MW | 1: charging for a second contingency |
+| `small/every-action` | | 45.9 s; settling p50 4,487 ms | 12.4% | 1.7 MW | 2 |
+| `small/stopped-controllers` | | 24.5 s | 14.4% | 2.1 MW | 2 |
+| `small/steady` | | 1.1 s; settling p99 3,550 ms, first crossing 23 ms | 0.6% | 0.5 MW | none |
+
+## Decisions
+
+- **One evaluator.** Package `tracking` takes targets, power and a function that gives a site's state at a time. The history
+  checker and the deterministic simulation differ only in how they fill those in.
+- **Limits are evaluated only off target**, at most every 100 ms. A target that is met is feasible. Exact ranges for all
+  times would need a sweep over every battery segment, for a figure that is judged in seconds.
+- **An excuse bounds power, not only time.** Excusing the time of a fault would have passed the first row. Holding a silent
+  site at its actual power, as the old check did, passes it too. A silent site is therefore held at the power that it had
+  when it fell silent, unless the target is newer than the silence.
+- **A pause is a stop without evidence**, because the center sees what it sees in a cut. A kill is not, unless the site was
+  already out of contact. The excuse ends with the lease.
+- **Replaced targets do not count toward the 3 s.** At 500 orders a second no fleet meets any of them. They still count in
+  every figure, and they pause the 3 s without restarting it, so that halved orders are found.
+- **An import may last for the response time.** Moving power between sites is not atomic. The old swing at a mass reconnect
+  lasted 271 ms, which is near that limit, so the report also has `worst_import_mw`, and the test requires zero.
+
+## The five corruptions
+
+| Corruption | Why it passed | Now |
+| --- | --- | --- |
+| Orders halved | Only an order undelivered for 10 s was a violation | Time off target runs on across changes |
+| Timestamps in 1970 | Only their presence was checked | Each is compared with the true time of its reading |
+| Orders refused with a quorum | Any fault of one node justified any refusal, and faults within 10 s of each other counted as simultaneous | Only a lost majority does |
+| A share lowered 8 s into a split | The proposal was dated by the previous anchor, up to 7 s earlier | Without a fault it is at most 0.5 s older than its envelope |
+| Shares raised 3 s into a cut | The check was off for 30 s after a rebalance or a commitment change | A rebalance explains only its own phase of raises, up to what the other sites can give up |

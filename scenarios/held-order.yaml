@@ -1,0 +1,22 @@
+# Orders are held, started and ended while the network or the whole center fails for up to 15 s.
+name: held-order
+seed: 11
+duration: 72s
+commitment_mwh: 600
+fleet:
+  regions: {north: 1200, south: 700, east: 700, west: 700, central: 700}
+  sites_per_process: 1
+  capacity_kwh: {mean: 600, sigma: 0.5}
+  clock_offset: [-5s, 5s]
+  clock_drift_ppm: [-200, 200]
+events:
+  - {at: 0s, action: order, power_mw: 250}
+  - {at: 4s, action: isolate_sites, sites: {percent: 100}, for: 1500ms}
+  - {at: 8s, action: isolate_sites, sites: {percent: 100}, for: 3s}
+  - {at: 14s, action: delay_sites, sites: {percent: 100}, delay: 2s, for: 4s}
+  - {at: 22s, action: kill_replica, replica: all, for: 4s}
+  - {at: 31s, action: order, power_mw: 150, start: 38s, for: 6s}
+  - {at: 35s, action: pause_replica, replica: all, for: 14s}
+  - {at: 53s, action: order, region: north, power_mw: 80}
+  - {at: 53500ms, action: order, region: north, power_mw: -40, start: 62s, for: 5s}
+  - {at: 57s, action: isolate_sites, sites: {region: north}, for: 13s}

@@ -1,0 +1,15 @@
+# ../long-outage.yaml with 1% of the fleet.
+name: long-outage-small
+seed: 12
+duration: 92s
+commitment_mwh: 6
+fleet:
+  regions: {north: 12, south: 7, east: 7, west: 7, central: 7}
+  sites_per_process: 1
+  capacity_kwh: {mean: 600, sigma: 0.5}
+  clock_offset: [-5s, 5s]
+  clock_drift_ppm: [-200, 200]
+events:
+  - {at: 0s, action: order, power_mw: 2.5}
+  - {at: 4s, action: pause_replica, replica: all, for: 38s}
+  - {at: 48s, action: isolate_sites, sites: {percent: 100}, for: 38s}
