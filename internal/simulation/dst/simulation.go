@@ -23,6 +23,8 @@ type Profile struct {
 	// MaxChargeTime is the highest ratio of a battery's capacity to its rated power.
 	MaxChargeTime time.Duration
 	MaxSiteCount  int
+	// ChecksTracking enables the check of true power against the orders.
+	ChecksTracking bool
 }
 
 // The profiles. Batteries are faster in the shorter ones, so that they reach their floors in all three.
@@ -78,6 +80,10 @@ func requireNoError(err error) {
 // error. If trace is not nil, it receives a line for each fault, change, entry and envelope.
 func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 	return runScript(profile, seed, trace, func(s *simulation) {
+		checkTracking := func() {}
+		if profile.ChecksTracking {
+			checkTracking = s.startTracking().checkTracking
+		}
 		s.createFleet()
 		s.scheduleBurst(s.drawActions())
 		s.runUntil(s.faultsEnd)
@@ -85,6 +91,7 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 		if s.drawBool(0.25) {
 			s.checkPersistentFault()
 		}
+		checkTracking()
 	})
 }
 

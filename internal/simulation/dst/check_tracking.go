@@ -1,0 +1,126 @@
+package dst
+
+import (
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/tracking"
+)
+
+const (
+	// trackingInterval is the time between two samples of the true power and of the faults.
+	trackingInterval = 100 * time.Millisecond
+	// responseTime covers two round trips on the slowest link, and one trackingInterval.
+	responseTime = 600 * time.Millisecond
+)
+
+// timeline is a value that changes in steps. It is the zero value before the first step.
+type timeline[T comparable] struct {
+	times  []units.Instant
+	values []T
+}
+
+func (l *timeline[T]) setValue(t units.Instant, value T) {
+	if len(l.values) == 0 || l.values[len(l.values)-1] != value {
+		l.times = append(l.times, t)
+		l.values = append(l.values, value)
+	}
+}
+
+func (l *timeline[T]) getValue(t units.Instant) (value T) {
+	if count := sort.Search(len(l.times), func(index int) bool { return l.times[index] > t }); count > 0 {
+		value = l.values[count-1]
+	}
+	return value
+}
+
+// trackingRecorder samples a simulation for package tracking. It changes nothing and draws no random number.
+type trackingRecorder struct {
+	sim                       *simulation
+	center                    centerObserver
+	orders                    orderObserver
+	sites                     []*siteObserver
+	lacksQuorum, lacksReserve timeline[bool]
+}
+
+func (s *simulation) startTracking() *trackingRecorder {
+	r := &trackingRecorder{sim: s, center: centerObserver{sim: s}, orders: orderObserver{sim: s}}
+	r.takeSample()
+	return r
+}
+
+func (r *trackingRecorder) takeSample() {
+	s := r.sim
+	for _, h := range s.sites[len(r.sites):] {
+		r.sites = append(r.sites, &siteObserver{siteHost: h, center: &r.center})
+	}
+	r.center.takeSample()
+	r.orders.takeSample()
+	var reserveWh float64
+	for _, site := range r.sites {
+		reserveWh += site.takeSample()
+	}
+	r.lacksQuorum.setValue(s.now, r.center.lacksQuorum())
+	r.lacksReserve.setValue(s.now, reserveWh < float64(s.reserve.published.Policy.Commitment))
+	s.scheduleAfter(nil, trackingInterval, r.takeSample)
+}
+
+// checkTracking reports the first violation of the time up to now.
+func (r *trackingRecorder) checkTracking() {
+	s := r.sim
+	fleet := tracking.Fleet{
+		End: s.now, ResponseTime: responseTime, HasPlans: s.counts["schedules set"] > 0,
+		LacksQuorum: r.lacksQuorum.getValue, LacksReserve: r.lacksReserve.getValue,
+	}
+	for _, site := range r.sites {
+		fleet.Sites = append(fleet.Sites, tracking.Site{Region: site.definition.Region, GetState: site.states.getValue})
+	}
+	orders := r.orders.listOrders()
+	for _, region := range slices.Sorted(maps.Keys(orders)) {
+		scope := r.buildScope(region)
+		scope.ResolveOrders(orders[region])
+		fleet.Scopes = append(fleet.Scopes, scope)
+	}
+	result := fleet.Evaluate()
+	s.counts["tracked target"] += result.CheckedCount
+	for _, excuse := range result.Excuses {
+		s.counts["excused as "+string(excuse.Reason)]++
+	}
+	for _, violation := range result.Violations {
+		r.traceSites(violation.Interval)
+		reportViolation("tracking", "from %v, %s", time.Duration(violation.Start), violation.Detail)
+	}
+}
+
+func (r *trackingRecorder) buildScope(region string) *tracking.Scope {
+	scope := &tracking.Scope{Region: region}
+	changes := map[units.Instant]units.Watts{}
+	for _, site := range r.sites {
+		if region != "" && region != site.definition.Region {
+			continue
+		}
+		scope.RatedPower += site.definition.RatedPower
+		var previous units.Watts
+		for index, state := range site.states.values {
+			changes[site.states.times[index]] += state.Power - previous
+			previous = state.Power
+		}
+	}
+	var power units.Watts
+	for _, t := range slices.Sorted(maps.Keys(changes)) {
+		power += changes[t]
+		scope.Power = append(scope.Power, tracking.Step{Time: t, Power: power})
+	}
+	return scope
+}
+
+func (r *trackingRecorder) traceSites(violation tracking.Interval) {
+	middle := (violation.Start + violation.End) / 2
+	for _, site := range r.sites {
+		r.sim.writeTrace("%s of %s had %+v at %v",
+			site.definition.ID, site.definition.Region, site.states.getValue(middle), time.Duration(middle))
+	}
+}

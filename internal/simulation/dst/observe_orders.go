@@ -1,0 +1,99 @@
+package dst
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/tracking"
+)
+
+// orderObserver converts the saved orders from calendar time to true time.
+type orderObserver struct {
+	sim *simulation
+	// orders is indexed by order ID less 1. Those in open may still start or end.
+	orders, open []*observedOrder
+	// leaderOffsets holds, for each wall clock offset of a leader, the newest time at which it was in use.
+	leaderOffsets map[time.Duration]units.Instant
+}
+
+type observedOrder struct {
+	tracking.Order
+	saved fleet.Order
+}
+
+func (o *orderObserver) takeSample() {
+	s := o.sim
+	o.updateOffsets()
+	newest := slices.MaxFunc(s.voters, func(x, y *voter) int {
+		return int(x.node.getAppliedIndex()) - int(y.node.getAppliedIndex())
+	})
+	book := &newest.node.control.State.Orders
+	never := tracking.Interval{Start: tracking.Never, End: tracking.Never}
+	for id := fleet.OrderID(len(o.orders) + 1); id <= book.LastID; id++ {
+		saved := book.Find(id)
+		order := &observedOrder{tracking.Order{Power: saved.Power, AnnouncedAt: s.now, Start: never, End: never}, *saved}
+		o.orders = append(o.orders, order)
+		o.open = append(o.open, order)
+	}
+	o.open = slices.DeleteFunc(o.open, func(order *observedOrder) bool {
+		if saved := book.Find(order.saved.ID); saved != nil {
+			order.saved = *saved
+		}
+		o.updateBounds(order)
+		return order.End.End != tracking.Never
+	})
+}
+
+// updateOffsets keeps each offset for as long as a lease with a timetable on that clock can last.
+func (o *orderObserver) updateOffsets() {
+	if o.leaderOffsets == nil {
+		o.leaderOffsets = map[time.Duration]units.Instant{}
+	}
+	if leader := o.sim.findLeader(); leader != nil {
+		o.leaderOffsets[leader.wallOffset] = o.sim.now
+	}
+	for offset, usedAt := range o.leaderOffsets {
+		if o.sim.now.Sub(usedAt) > leaseDuration {
+			delete(o.leaderOffsets, offset)
+		}
+	}
+}
+
+func (o *orderObserver) updateBounds(order *observedOrder) {
+	state := order.saved.State
+	hasEnded := state != fleet.OrderScheduled && state != fleet.OrderActive
+	o.updateBound(&order.Start, order.saved.Start, state != fleet.OrderScheduled && state != fleet.OrderCancelled)
+	o.updateBound(&order.End, order.saved.GetEnd(), hasEnded)
+	if state == fleet.OrderCancelled && order.Start.End == tracking.Never {
+		order.FailedAt = o.sim.now
+	}
+}
+
+// updateBound sets bound.Start once the clock of some recent leader has reached deadline, and bound.End once all have.
+// The log can show earlier that it has passed. A deadline of zero is never reached.
+func (o *orderObserver) updateBound(bound *tracking.Interval, deadline fleet.UnixMilli, hasPassed bool) {
+	now, reachedCount := o.sim.now, 0
+	for offset := range o.leaderOffsets {
+		if deadline != 0 && !calendarOrigin.Add(time.Duration(now)+offset).Before(deadline.Time()) {
+			reachedCount++
+		}
+	}
+	if hasPassed || reachedCount > 0 {
+		bound.Start = min(bound.Start, now)
+	}
+	if hasPassed || reachedCount > 0 && reachedCount == len(o.leaderOffsets) {
+		bound.End = min(bound.End, now)
+	}
+}
+
+// listOrders returns the orders by region.
+func (o *orderObserver) listOrders() map[string][]tracking.Order {
+	byRegion := map[string][]tracking.Order{}
+	for _, order := range o.orders {
+		order.IsCancelled = order.saved.State == fleet.OrderCancelled
+		byRegion[order.saved.Region] = append(byRegion[order.saved.Region], order.Order)
+	}
+	return byRegion
+}

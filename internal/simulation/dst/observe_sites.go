@@ -1,0 +1,119 @@
+package dst
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/tracking"
+	"zephra.example/zephra/internal/site/device/simulated"
+)
+
+const (
+	// minEfficiency is below the efficiency of every simulated battery.
+	minEfficiency = 0.8
+	// confirmationTime bounds the time from a step until the receipt of the site's next report (D3).
+	confirmationTime = 2*time.Second + responseTime
+)
+
+// siteObserver records what one site did, and what it could have done.
+type siteObserver struct {
+	*siteHost
+	center *centerObserver
+	states timeline[tracking.SiteState]
+
+	// previous, version and batteryEventCount are from the previous sample.
+	previous          tracking.SiteState
+	version           history.Version
+	batteryEventCount int
+	// reachedShare is the newest share that the charge has covered.
+	reachedShare units.WattHours
+	// faultAt is the newest time at which a fault affected the controller or one of its links.
+	faultAt units.Instant
+	// hiddenUntil is the end of the lease under which the controller stopped.
+	hiddenUntil units.Instant
+	// Until unconfirmedUntil, a silence leaves the steps that sum to unconfirmedPower in doubt.
+	unconfirmedUntil units.Instant
+	unconfirmedPower units.Watts
+	// Until distrustedUntil, the controller may distrust its battery after an injected event.
+	distrustedUntil units.Instant
+}
+
+// takeSample returns the energy that the site could add to the fleet reserve without charging.
+func (o *siteObserver) takeSample() (reserveWh float64) {
+	now, battery := o.sim.now, o.battery.ComputeState()
+	state := tracking.SiteState{
+		Power: battery.Power, IsStopped: !o.controller.isRunning(),
+		IsLeased: o.isLeased && now < o.leaseDeadline && !o.isRetired,
+	}
+	if len(o.batteryEvents) > o.batteryEventCount || state.IsStopped && now < o.distrustedUntil {
+		o.distrustedUntil = now.Add(lossDetectionTime)
+	}
+	o.measureRange(&state, battery)
+	o.measureSilence(&state)
+	o.states.setValue(now, state)
+	o.previous, o.version, o.batteryEventCount = state, o.applied.Version, len(o.batteryEvents)
+	if o.isRetired || battery.IsFailed || now < o.distrustedUntil || !state.IsLeased && state.SilentSince != 0 {
+		return 0
+	}
+	return minEfficiency * max(0, o.computeHeadroom(battery, 0))
+}
+
+// computeHeadroom returns the charge that the site could discharge if it had the given share.
+func (o *siteObserver) computeHeadroom(battery simulated.State, share units.WattHours) float64 {
+	truth := siteTruth{applied: o.applied}
+	truth.applied.Share = share
+	return battery.ChargeWh - float64(truth.getTotalFloor()+o.definition.Capacity/restLevelDivisor)
+}
+
+func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated.State) {
+	if o.applied.Share < o.reachedShare || battery.ChargeWh >= float64(o.getTotalFloor()) {
+		o.reachedShare = o.applied.Share
+	}
+	if battery.IsFailed || o.sim.now < o.distrustedUntil {
+		state.MustCharge = state.Power < 0
+		return
+	}
+	capacity := float64(o.definition.Capacity)
+	limits := tracking.Battery{
+		RatedPower: o.definition.RatedPower, HeadroomWh: o.computeHeadroom(battery, o.reachedShare),
+		RoomWh: capacity - battery.ChargeWh, DeadbandWh: capacity / restLevelDivisor / 8,
+		Horizon: time.Duration(float64(commandTimeout) / minEfficiency),
+	}
+	state.MustCharge = limits.HeadroomWh < 0 && state.Power < 0
+	state.Range = limits.ComputeRange()
+	if envelope := o.controller.envelope; envelope != nil && envelope.Meter.Demand.IsSet {
+		state.Range = state.Range.LimitImport(o.load, envelope.Meter.Demand.Power)
+	}
+}
+
+func (o *siteObserver) measureSilence(state *tracking.SiteState) {
+	s := o.sim
+	if state.IsStopped || slices.ContainsFunc(s.voters, func(v *voter) bool { return !s.isLinkIntact(&o.host, &v.host) }) {
+		o.faultAt = s.now
+	}
+	if o.previous.SilentSince == 0 && s.now > o.unconfirmedUntil {
+		o.unconfirmedPower = 0
+	}
+	if step := (state.Power - o.previous.Power).Abs(); step > 0 && (o.applied.Version != o.version || s.now < o.distrustedUntil) {
+		o.unconfirmedPower += step
+		o.unconfirmedUntil = s.now.Add(confirmationTime)
+	}
+	hasRecentFault := s.now.Sub(o.faultAt) < failoverTime || o.center.hasRecentFault()
+	if !hasRecentFault || o.center.canCommand(o.controller) {
+		o.hiddenUntil = 0
+		return
+	}
+	state.SilentSince = o.previous.SilentSince
+	if state.SilentSince == 0 {
+		state.SilentSince = s.now
+	}
+	if state.IsStopped {
+		o.hiddenUntil = o.leaseDeadline
+	}
+	state.HasHiddenStop = s.now < o.hiddenUntil
+	if s.now < o.leaseDeadline {
+		state.Doubt = tracking.PowerRange{Low: -o.unconfirmedPower, High: o.unconfirmedPower}
+	}
+}
