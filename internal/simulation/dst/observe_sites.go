@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -105,14 +106,13 @@ func (o *siteObserver) measureSilence(state *tracking.SiteState) {
 		o.hiddenUntil = 0
 		return
 	}
-	state.SilentSince = o.previous.SilentSince
-	if state.SilentSince == 0 {
-		state.SilentSince = s.now
-	}
+	state.SilentSince = cmp.Or(o.previous.SilentSince, s.now)
 	if state.IsStopped {
 		o.hiddenUntil = o.leaseDeadline
 	}
-	state.HasHiddenStop = s.now < o.hiddenUntil
+	if s.now < o.hiddenUntil {
+		state.HiddenStopAt = cmp.Or(o.previous.HiddenStopAt, s.now)
+	}
 	if s.now < o.leaseDeadline {
 		state.Doubt = tracking.PowerRange{Low: -o.unconfirmedPower, High: o.unconfirmedPower}
 	}

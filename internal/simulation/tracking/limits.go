@@ -24,9 +24,9 @@ type SiteState struct {
 	IsStopped bool
 	// SilentSince is the time since which the run's faults have kept new setpoints from the site, or else zero.
 	SilentSince units.Instant
-	// HasHiddenStop is true if the controller stopped in this silence, the center has no evidence of that, and the
-	// lease that the site then held has not ended.
-	HasHiddenStop bool
+	// HiddenStopAt is the time at which the controller stopped in this silence without leaving evidence. It is zero
+	// if it did not, and once the lease that the site then held has ended.
+	HiddenStopAt units.Instant
 	// Doubt bounds the site's power less the power that the center must assume, if the silence hides a
 	// change other than a stop of the controller.
 	Doubt PowerRange
@@ -62,37 +62,66 @@ func (f *Fleet) ComputeFeasiblePower(scope *Scope, t units.Instant, target units
 	return f.computeLimits(scope, t).feasible.clamp(target)
 }
 
+// targetAge holds the newest times at which the targets of a site changed.
+type targetAge struct {
+	// announcedAt is when the present targets became known, and scheduledAt when a change known in advance took place.
+	announcedAt, scheduledAt units.Instant
+}
+
+// include returns the later of a and the times of scope at t.
+func (a targetAge) include(scope *Scope, t units.Instant) targetAge {
+	target := scope.findTarget(t)
+	a.announcedAt = max(a.announcedAt, target.AnnouncedAt)
+	if target.isStartUncertain {
+		a.announcedAt = max(a.announcedAt, target.Start)
+	}
+	for !target.isKnownInAdvance() && target.Start > max(0, t.Add(-leaseDuration)) {
+		target = scope.findTarget(target.Start - 1)
+	}
+	if target.isKnownInAdvance() {
+		a.scheduledAt = max(a.scheduledAt, target.Start)
+	}
+	return a
+}
+
 // computeLimits sums the limits of the scope's sites. In the fleet, a region with a target is held at that target.
 func (f *Fleet) computeLimits(scope *Scope, t units.Instant) (total limits) {
-	newest := scope.findTarget(t)
+	age := targetAge{}.include(scope, t)
 	heldRegions := map[string]bool{}
 	for _, region := range f.Scopes {
 		if scope.Region != "" || region == scope {
 			continue
 		}
-		target := region.findTarget(t)
-		newest.AnnouncedAt, newest.Start = max(newest.AnnouncedAt, target.AnnouncedAt), max(newest.Start, target.Start)
-		if target.Kind == Active {
-			regional := f.computeLimits(region, t)
-			for _, bound := range []*PowerRange{&regional.feasible, &regional.permitted, &regional.reachable} {
-				*bound = newPoint(bound.clamp(target.Power))
-			}
-			total.add(regional)
-			heldRegions[region.Region] = true
+		age = age.include(region, t)
+		target, isAmbiguous := region.findTarget(t), region.findCandidates(t) != nil
+		if target.Kind != Active && !isAmbiguous {
+			continue
 		}
+		if isAmbiguous {
+			target.Power = region.getPower(t)
+		}
+		regional := f.computeLimits(region, t)
+		for _, bound := range []*PowerRange{&regional.feasible, &regional.permitted, &regional.reachable} {
+			*bound = newPoint(bound.clamp(target.Power))
+		}
+		total.add(regional)
+		heldRegions[region.Region] = true
 	}
 	for _, site := range f.Sites {
 		if site.Region == scope.Region || scope.Region == "" && !heldRegions[site.Region] {
-			total.add(site.computeLimits(t, newest))
+			total.add(site.computeLimits(t, age))
 		}
 	}
 	return total
 }
 
+// leaseDuration is the longest time for which a silent site follows its timetable.
+const leaseDuration = 30 * time.Second
+
 // transitionTime bounds how long before or after its start a change known in advance is under way.
 const transitionTime = time.Second
 
-func (s Site) computeLimits(t units.Instant, target Target) limits {
+func (s Site) computeLimits(t units.Instant, age targetAge) limits {
 	state := s.GetState(t)
 	actual := newPoint(state.Power)
 	l := limits{feasible: actual, permitted: actual}
@@ -113,8 +142,8 @@ func (s Site) computeLimits(t units.Instant, target Target) limits {
 	// assigned is what the site's lease may ask of it now.
 	before := s.GetState(state.SilentSince - 1)
 	assigned := newPoint(before.Power)
-	isNew := target.AnnouncedAt > state.SilentSince.Add(-MaxOffTarget)
-	isInTimetable := target.isKnownInAdvance() && target.Start > state.SilentSince.Add(-transitionTime)
+	isNew := age.announcedAt > state.SilentSince.Add(-MaxOffTarget)
+	isInTimetable := age.scheduledAt > state.SilentSince.Add(-transitionTime)
 	if isInTimetable {
 		assigned = before.Range.include(before.Power)
 	}
@@ -131,7 +160,8 @@ func (s Site) computeLimits(t units.Instant, target Target) limits {
 	}
 	l.silentError = l.silentError.add(state.Doubt)
 	l.hasLapsedLease = !isNew && !state.IsLeased
-	if state.HasHiddenStop {
+	if state.HiddenStopAt != 0 {
+		assigned = assigned.include(s.GetState(state.HiddenStopAt - 1).Power)
 		l.stopError = PowerRange{state.Power - assigned.High, state.Power - assigned.Low}.include(0)
 	}
 	return l

@@ -3,6 +3,7 @@ package tracking
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -40,7 +41,11 @@ func (s *Scope) ResolveOrders(orders []Order) {
 		open = slices.DeleteFunc(open, func(o *Order) bool { return o.hasFailed(t) && !o.IsUnknown })
 		open = removeReplaced(open, t, func(o *Order) bool { return o.FailedAt == 0 })
 		candidates := listCandidates(open, t)
-		for part, power := range s.IteratePower(Interval{t, times[index+1]}) {
+		window := Interval{t, times[index+1]}
+		if len(candidates) > 1 {
+			s.ambiguities = append(s.ambiguities, ambiguity{window, candidates})
+		}
+		for part, power := range s.IteratePower(window) {
 			nearest := s.selectCandidate(candidates, power)
 			if nearest != current {
 				s.Targets = append(s.Targets, nearest.newTarget(current, part.Start))
@@ -67,6 +72,21 @@ func removeReplaced(open []*Order, t units.Instant, isBinding func(*Order) bool)
 type candidate struct {
 	order    *Order
 	isActive bool
+}
+
+// ambiguity is a time in which the sender cannot know which candidate is in effect.
+type ambiguity struct {
+	Interval
+	candidates []candidate
+}
+
+// findCandidates returns nil if the scope's target at t is certain.
+func (s *Scope) findCandidates(t units.Instant) []candidate {
+	index := sort.Search(len(s.ambiguities), func(index int) bool { return s.ambiguities[index].End > t })
+	if index == len(s.ambiguities) || s.ambiguities[index].Start > t {
+		return nil
+	}
+	return s.ambiguities[index].candidates
 }
 
 // listCandidates returns at least one candidate, newest first.
@@ -99,7 +119,7 @@ func (s *Scope) selectCandidate(candidates []candidate, power units.Watts) candi
 	return slices.MinFunc(candidates, func(x, y candidate) int { return cmp.Compare(getExcess(x), getExcess(y)) })
 }
 
-// newTarget returns the change from previous to c at t. It is known in advance only if its time was.
+// newTarget returns the change from previous to c at t. A return to an older order is not known in advance.
 func (c candidate) newTarget(previous candidate, t units.Instant) Target {
 	target := Target{AnnouncedAt: t, Start: t}
 	var bound Interval
@@ -108,9 +128,8 @@ func (c candidate) newTarget(previous candidate, t units.Instant) Target {
 	} else if c.order == previous.order && c.order.End.End.Sub(t) < transitionTime {
 		target.Kind, bound = Ending, c.order.End
 	}
-	isCancellation := target.Kind == Ending && c.order.IsCancelled
-	if !isCancellation && t <= bound.End && bound.getDuration() < transitionTime {
-		target.AnnouncedAt = c.order.AnnouncedAt
+	if isCancellation := target.Kind == Ending && c.order.IsCancelled; !isCancellation && t <= bound.End {
+		target.AnnouncedAt, target.isStartUncertain = c.order.AnnouncedAt, bound.getDuration() >= transitionTime
 	}
 	return target
 }

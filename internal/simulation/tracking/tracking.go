@@ -51,6 +51,8 @@ type Scope struct {
 	Power []Step
 	// Targets is the timeline of targets, by Start. Each lasts until the next. See ResolveOrders.
 	Targets []Target
+
+	ambiguities []ambiguity // by time
 }
 
 // Step is the power from Time until the next step.
@@ -78,6 +80,8 @@ type Target struct {
 	Power units.Watts
 	// AnnouncedAt is the scheduled send time of the request. It precedes Start for a change known in advance.
 	AnnouncedAt, Start units.Instant
+	// isStartUncertain is true if sites may have been told a different Start.
+	isStartUncertain bool
 }
 
 func (t Target) isKnownInAdvance() bool { return t.AnnouncedAt < t.Start }
@@ -130,6 +134,13 @@ func (s *Scope) IteratePower(window Interval) iter.Seq2[Interval, units.Watts] {
 			start = end
 		}
 	}
+}
+
+func (s *Scope) getPower(t units.Instant) units.Watts {
+	for _, power := range s.IteratePower(Interval{t, t + 1}) {
+		return power
+	}
+	return 0
 }
 
 func (s *Scope) findTarget(t units.Instant) Target {

@@ -29,11 +29,8 @@ func newFleet(orders []Order, steps ...[2]float64) *Fleet {
 		scope.Power = append(scope.Power, Step{getInstant(step[0]), units.Watts(step[1])})
 	}
 	scope.ResolveOrders(orders)
-	getState := func(t units.Instant) (state SiteState) {
-		for _, power := range scope.IteratePower(Interval{t, t + 1}) {
-			state = SiteState{Power: power, Range: PowerRange{-scope.RatedPower, scope.RatedPower}, IsLeased: true}
-		}
-		return state
+	getState := func(t units.Instant) SiteState {
+		return SiteState{Power: scope.getPower(t), Range: PowerRange{-scope.RatedPower, scope.RatedPower}, IsLeased: true}
 	}
 	returnFalse := func(units.Instant) bool { return false }
 	return &Fleet{

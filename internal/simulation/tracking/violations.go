@@ -42,9 +42,19 @@ type Violation struct {
 	Detail string
 }
 
-// classifySpan decides whether the target of s, which is off target, is feasible, and finds its excuses.
+// classifySpan decides whether the target of s, which is off target, is feasible, and finds its excuses. Of several
+// possible targets, it takes the first that explains the power.
 func (f *Fleet) classifySpan(scope *Scope, s *span) {
-	target, l := s.period.target.Power, f.computeLimits(scope, s.Start)
+	l := f.computeLimits(scope, s.Start)
+	f.explainPower(scope, s, s.period.target.Power, l)
+	for _, c := range scope.findCandidates(s.Start) {
+		if c.isActive && s.excuse == "" && !s.isInfeasible {
+			f.explainPower(scope, s, c.order.Power, l)
+		}
+	}
+}
+
+func (f *Fleet) explainPower(scope *Scope, s *span, target units.Watts, l limits) {
 	tolerance := scope.getTolerance(target)
 	// A restriction explains only power between the target and the best that is possible under it.
 	isExplained := func(possible, errorBound PowerRange) bool {

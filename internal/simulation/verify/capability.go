@@ -67,7 +67,10 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	part, stateIndex, now := c.battery.findSegment(t), c.findStateIndex(t), interval{t, t}
 	result := tracking.SiteState{
 		Power: part.power, IsLeased: c.leases.overlaps(now),
-		IsStopped: c.stops.overlaps(now), HasHiddenStop: c.hiddenStops.overlaps(now),
+		IsStopped: c.stops.overlaps(now),
+	}
+	if stop, isHidden := c.hiddenStops.findOverlap(now); isHidden {
+		result.HiddenStopAt = stop.start
 	}
 	if silence, isSilent := c.silences.findOverlap(now); isSilent {
 		result.SilentSince = max(silence.start, 1)
