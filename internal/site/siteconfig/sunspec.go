@@ -29,6 +29,46 @@ type SunSpec struct {
 	// misses up to 5 s of power. It has no default because no tmpfs path is private and writable on every host.
 	// Set it in production. See journal/sunspec-driver.md.
 	RuntimeDirectory string `json:"runtime_directory,omitempty"`
+	// Meter, if set, measures the power through the grid connection.
+	Meter *Meter `json:"meter,omitempty"`
+	// Solar, if set, is a solar inverter behind that meter.
+	Solar *Endpoint `json:"solar,omitempty"`
+}
+
+// Endpoint locates a Modbus TCP device. An unset field has the value of the battery's inverter.
+type Endpoint struct {
+	Address string `json:"address,omitempty"`
+	UnitID  uint8  `json:"unit_id,omitempty"`
+}
+
+// Meter is a SunSpec meter at the grid connection.
+type Meter struct {
+	Endpoint
+	// PositiveDirection is the flow that the meter reports as positive. It has no default, because makers differ.
+	PositiveDirection Direction `json:"positive_direction"`
+}
+
+// Direction is a direction of power through the grid connection.
+type Direction string
+
+// Values of Direction.
+const (
+	DirectionImport Direction = "import"
+	DirectionExport Direction = "export"
+)
+
+// GetEndpoint returns the location of the battery's inverter.
+func (s SunSpec) GetEndpoint() Endpoint { return Endpoint{s.Address, cmp.Or(s.UnitID, DefaultUnitID)} }
+
+func (e Endpoint) withDefaults(inverter Endpoint) Endpoint {
+	return Endpoint{cmp.Or(e.Address, inverter.Address), cmp.Or(e.UnitID, inverter.UnitID)}
+}
+
+func (e Endpoint) validate(field string) error {
+	if _, _, err := net.SplitHostPort(e.Address); err != nil {
+		return fmt.Errorf("%s.address is %q, expected HOST:PORT", field, e.Address)
+	}
+	return nil
 }
 
 // WithDefaults returns the parameters with each unset optional field at its default.
@@ -36,6 +76,12 @@ func (s SunSpec) WithDefaults() SunSpec {
 	s.UnitID = cmp.Or(s.UnitID, DefaultUnitID)
 	s.Efficiency = cmp.Or(s.Efficiency, DefaultInverterEfficiency)
 	s.SoCErrorPercent = cmp.Or(s.SoCErrorPercent, new(DefaultSoCErrorPercent))
+	if s.Meter != nil {
+		s.Meter = &Meter{s.Meter.withDefaults(s.GetEndpoint()), s.Meter.PositiveDirection}
+	}
+	if s.Solar != nil {
+		s.Solar = new(s.Solar.withDefaults(s.GetEndpoint()))
+	}
 	return s
 }
 
@@ -46,30 +92,48 @@ func (c Config) HasSimulatedBattery() bool {
 
 func (s Site) validateSunSpec() error {
 	settings := s.SunSpec.WithDefaults()
-	switch _, _, err := net.SplitHostPort(settings.Address); {
+	switch {
 	case !reflect.ValueOf(s.Battery).IsZero():
 		return errors.New("battery and sunspec are both set, expected one")
 	case s.ClockOffsetMillis != 0 || s.ClockDriftPPM != 0:
 		return fmt.Errorf("clock_offset_ms is %d and clock_drift_ppm is %g, expected no simulated clock error with sunspec",
 			s.ClockOffsetMillis, s.ClockDriftPPM)
-	case err != nil:
-		return fmt.Errorf("sunspec.address is %q, expected HOST:PORT", settings.Address)
 	case settings.Efficiency < 0.5 || settings.Efficiency > 1:
 		return fmt.Errorf("sunspec.efficiency is %g, expected 0.5 to 1", settings.Efficiency)
 	case *settings.SoCErrorPercent < 0 || *settings.SoCErrorPercent > 10:
 		return fmt.Errorf("sunspec.soc_error_percent is %g, expected 0 to 10", *settings.SoCErrorPercent)
 	}
-	return nil
+	return cmp.Or(settings.GetEndpoint().validate("sunspec"), settings.validateMeter(), settings.validateSolar())
+}
+
+func (s SunSpec) validateMeter() error {
+	if s.Meter == nil {
+		return nil
+	}
+	if direction := s.Meter.PositiveDirection; direction != DirectionImport && direction != DirectionExport {
+		return fmt.Errorf("sunspec.meter.positive_direction is %q, expected import or export", direction)
+	}
+	return s.Meter.validate("sunspec.meter")
+}
+
+func (s SunSpec) validateSolar() error {
+	if s.Solar == nil {
+		return nil
+	}
+	if *s.Solar == s.GetEndpoint() {
+		return errors.New("sunspec.solar has the address and unit_id of the battery's inverter, expected another device")
+	}
+	return s.Solar.validate("sunspec.solar")
 }
 
 // checkDistinctInverters refuses two sites on one inverter, whose energy would count twice (P6).
 func (c Config) checkDistinctInverters() error {
-	owners := map[SunSpec]string{}
+	owners := map[Endpoint]string{}
 	for index, site := range c.Sites {
 		if site.SunSpec == nil {
 			continue
 		}
-		key := SunSpec{Address: site.SunSpec.Address, UnitID: site.SunSpec.WithDefaults().UnitID}
+		key := site.SunSpec.GetEndpoint()
 		if owner, exists := owners[key]; exists {
 			return fmt.Errorf("sites[%d]: site %q already uses sunspec.address %s with unit_id %d", index, owner, key.Address, key.UnitID)
 		}

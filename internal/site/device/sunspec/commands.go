@@ -16,9 +16,8 @@ const (
 	minTimeout = time.Second + 2*requestTimeout
 	// idleTimeout is the reversion timer of a zero setpoint. A timer of zero would disable reversion.
 	idleTimeout = 3 * time.Second
-	// faultDuration lets a metrics scrape observe the alarm of a single event.
-	faultDuration   = 30 * time.Second
-	conflictMessage = "inverter was reset or has another client"
+	// conflictDuration lets a metrics scrape observe the alarm of a single event.
+	conflictDuration = 30 * time.Second
 )
 
 // listControlPoints returns the points that a command sets. The first is pointSetpoint.
@@ -27,45 +26,63 @@ func listControlPoints() []point {
 }
 
 func (d *Driver) applySetpoint(command device.Command) error {
-	current, err := d.connection.readBlock(modelControls)
-	if err != nil {
+	if err := d.connection.readBlocks(d.blocks, modelControls); err != nil {
 		return err
 	}
-	setpoint, _ := current.getValue(pointSetpoint)
-	d.checkTracking(units.Watts(setpoint))
-	if d.controls != nil {
-		points := listControlPoints()
-		if setpoint == 0 {
-			points = points[1:] // Reversion is no conflict.
-		}
-		d.holdFault(conflictMessage, current.comparePoints(d.controls, points...))
+	points := listControlPoints()
+	if setpoint, _ := d.blocks[modelControls].getValue(pointSetpoint); setpoint == 0 {
+		points = points[1:] // Reversion is no conflict.
 	}
-	if d.signError != nil {
-		return errors.Join(d.signError, d.writeControls(current, 0, idleTimeout))
+	d.detectConflict(d.blocks[modelControls], d.controls, points...)
+	switch {
+	case d.timerTest.fault != 0 && command.Power != 0:
+		return fmt.Errorf("power is %d W, expected 0 until the reversion timer has passed its test", command.Power)
+	case d.timerTest.fault != 0:
+		return d.continueTimerTest()
+	case command.Power == 0:
+		return d.writeControls(0, idleTimeout)
 	}
-	// A device receives a nonzero setpoint only after it has retained a reversion timer (S2).
-	if d.controls == nil || command.Power == 0 {
-		if err := d.writeControls(current, 0, idleTimeout); err != nil || command.Power == 0 {
+	// The device may start its timer as late as requestTimeout from now.
+	return d.writePower(command.Power, func() time.Duration { return command.GetEnd().Sub(d.now()) - requestTimeout })
+}
+
+// writePower writes a nonzero setpoint only to a device that has retained a timer, and zero after a failure (S2).
+func (d *Driver) writePower(power units.Watts, getTimeout func() time.Duration) (err error) {
+	if d.controls == nil {
+		if err := d.writeControls(0, idleTimeout); err != nil {
 			return err
 		}
 	}
-	// The device may start its timer as late as requestTimeout from now.
-	remaining := command.GetEnd().Sub(d.now())
-	if timeout := (remaining - requestTimeout).Truncate(time.Second); timeout > 0 {
-		err = d.writeControls(current, command.Power, timeout)
+	if timeout := getTimeout(); timeout >= time.Second {
+		err = d.writeControls(power, timeout.Truncate(time.Second))
 	} else {
-		err = fmt.Errorf("command has %v left, expected at least %v", remaining, time.Second+requestTimeout)
+		err = fmt.Errorf("command has %v left, expected at least %v", timeout+requestTimeout, time.Second+requestTimeout)
 	}
 	if err != nil && !d.connection.isClosed {
-		return errors.Join(err, d.writeControls(current, 0, idleTimeout))
+		return errors.Join(err, d.writeControls(0, idleTimeout))
 	}
 	return err
 }
 
-// writeControls sets the power and its timer in one request, so that a killed controller cannot leave one without
-// the other. Control stays enabled after reversion, because the inverter's own mode might discharge.
-func (d *Driver) writeControls(current block, power units.Watts, timeout time.Duration) error {
+// listControlWrites returns one request for the power and its timer, so that a killed controller cannot leave one
+// without the other. A device may refuse a write to the percent points between them unless it implements those. It
+// gets two requests, in the order in which neither power can run under the longer timer.
+func listControlWrites(current block, power units.Watts, timeout time.Duration) []pointRange {
+	if current.requirePoints(pointPercent, pointReversionPercent) == nil {
+		return []pointRange{{pointEnable, pointReversionTimeout}}
+	}
+	ranges := []pointRange{{pointEnable, pointReversionSetpoint}, {pointReversionEnable, pointReversionTimeout}}
+	if seconds, _ := current.getValue(pointReversionTimeout); power != 0 && timeout.Seconds() < seconds {
+		slices.Reverse(ranges)
+	}
+	return ranges
+}
+
+// writeControls sets the power and its timer. Control stays enabled after reversion, because the inverter's own mode
+// might discharge.
+func (d *Driver) writeControls(power units.Watts, timeout time.Duration) error {
 	d.controls = nil
+	current := d.blocks[modelControls]
 	expected := slices.Clone(current)
 	clear(expected[pointEnable.offset:pointReversionTimeout.offset])
 	expected.setBits(pointEnable, valueEnabled)
@@ -75,16 +92,19 @@ func (d *Driver) writeControls(current block, power units.Watts, timeout time.Du
 	if err := expected.setValue(pointSetpoint, float64(power), math.Trunc); err != nil {
 		return err
 	}
-	actual, err := d.connection.writePoints(expected, pointEnable, pointReversionTimeout)
+	actual, err := d.connection.writePoints(expected, listControlWrites(current, power, timeout)...)
 	if err != nil {
 		return err
 	}
+	d.blocks[modelControls] = actual
 	if err := actual.comparePoints(expected, listControlPoints()...); err != nil {
 		return fmt.Errorf("read back: %w", err)
 	}
 	seconds := timeout.Seconds()
-	if remaining, isImplemented := actual.getValue(pointReversionRemaining); isImplemented && (remaining > seconds || remaining < seconds-1) {
-		return fmt.Errorf("read back: %s is %g, expected %g or %g", pointReversionRemaining.name, remaining, seconds-1, seconds)
+	remaining, isImplemented := actual.getValue(pointReversionRemaining)
+	if isImplemented && (remaining > seconds || remaining < seconds-1) {
+		return fmt.Errorf("read back: %s is %g, expected %g or %g",
+			pointReversionRemaining.name, remaining, seconds-1, seconds)
 	}
 	d.controls = actual
 	return nil
@@ -95,22 +115,16 @@ func (d *Driver) applyReserve(reserve units.WattHours) error {
 	if reserve == 0 || !d.ratings.hasMinimumReserve {
 		return nil
 	}
-	actual, err := d.connection.readBlock(modelBattery)
-	if err != nil {
-		return err
-	}
-	if d.reserve != nil {
-		d.holdFault(conflictMessage, actual.comparePoints(d.reserve, pointMinimumReserve))
-	}
+	actual := d.blocks[modelBattery]
+	d.detectConflict(actual, d.reserve, pointMinimumReserve)
 	d.reserve = nil
 	expected := slices.Clone(actual)
-	if err := expected.setValue(pointMinimumReserve, min(100*float64(reserve)/d.ratings.capacity, 100), math.Ceil); err != nil {
-		return err
+	err := expected.setValue(pointMinimumReserve, min(100*float64(reserve)/d.ratings.capacity, 100), math.Ceil)
+	if err == nil && !slices.Equal(actual, expected) {
+		actual, err = d.connection.writePoints(expected, pointRange{pointMinimumReserve, pointMinimumReserve})
 	}
-	if !slices.Equal(actual, expected) {
-		if actual, err = d.connection.writePoints(expected, pointMinimumReserve, pointMinimumReserve); err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
 	if err := actual.comparePoints(expected, pointMinimumReserve); err != nil {
 		return fmt.Errorf("read back: %w", err)
@@ -119,13 +133,15 @@ func (d *Driver) applyReserve(reserve units.WattHours) error {
 	return nil
 }
 
-// holdFault makes WriteCommand fail for faultDuration, unless cause is nil.
-func (d *Driver) holdFault(message string, cause error) {
-	if cause == nil {
+// detectConflict starts wire.FaultConflict if one of points differs from written, the last verified write or nil.
+func (d *Driver) detectConflict(actual, written block, points ...point) {
+	if written == nil {
 		return
 	}
-	if d.now() >= d.faultEnd {
-		d.logger.Warn(message, "error", cause)
+	if cause := actual.comparePoints(written, points...); cause != nil {
+		if d.now() >= d.conflictEnd {
+			d.logger.Warn("inverter was reset or has another client", "error", cause)
+		}
+		d.conflictEnd = d.now().Add(conflictDuration)
 	}
-	d.fault, d.faultEnd = fmt.Errorf("%s: %w", message, cause), d.now().Add(faultDuration)
 }

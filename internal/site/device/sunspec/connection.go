@@ -20,8 +20,8 @@ const (
 	maxModelCount = 100
 )
 
-// connection is one Modbus TCP connection. The first failed request closes it, so that no write is
-// queued behind a request that the device has not answered.
+// connection is one Modbus TCP connection. The first unanswered request closes it, so that no write is
+// queued behind that request.
 type connection struct {
 	client   *modbus.ModbusClient
 	models   map[uint16]registerRange
@@ -33,25 +33,40 @@ type registerRange struct{ address, count uint16 }
 // newDiscardLogger keeps the Modbus library from printing to standard output.
 func newDiscardLogger() *log.Logger { return log.New(io.Discard, "", 0) }
 
-// openConnection connects, discovers the models and reads the ratings.
-func openConnection(settings siteconfig.SunSpec) (*connection, ratings, error) {
-	client, err := modbus.NewClient(&modbus.ClientConfiguration{URL: "tcp://" + settings.Address, Timeout: requestTimeout, Logger: newDiscardLogger()})
+// openConnection connects, discovers the models and lets checkDevice accept the device.
+func openConnection(endpoint siteconfig.Endpoint, checkDevice func(*connection) error) (*connection, error) {
+	client, err := modbus.NewClient(&modbus.ClientConfiguration{
+		URL: "tcp://" + endpoint.Address, Timeout: requestTimeout, Logger: newDiscardLogger(),
+	})
 	if err != nil {
-		return nil, ratings{}, err
+		return nil, err
 	}
-	if err := errors.Join(client.SetUnitId(settings.UnitID), client.Open()); err != nil {
-		return nil, ratings{}, err
+	if err := errors.Join(client.SetUnitId(endpoint.UnitID), client.Open()); err != nil {
+		return nil, err
 	}
 	c := &connection{client: client, models: map[uint16]registerRange{}}
-	var found ratings
-	if err = c.discoverModels(); err == nil {
-		found, err = c.readRatings()
+	err = c.discoverModels()
+	if err == nil {
+		err = checkDevice(c)
 	}
 	if err != nil {
 		c.closeSocket()
-		return nil, ratings{}, err
+		return nil, err
 	}
-	return c, found, nil
+	return c, nil
+}
+
+// isException reports whether the device answered a request with a refusal.
+func isException(err error) bool {
+	return slices.ContainsFunc([]error{
+		modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue, modbus.ErrServerDeviceFailure,
+	}, func(exception error) bool { return errors.Is(err, exception) })
+}
+
+func (c *connection) closeUnlessAnswered(err error) {
+	if !isException(err) {
+		c.closeSocket()
+	}
 }
 
 func (c *connection) closeSocket() {
@@ -71,7 +86,8 @@ func (c *connection) findMarker() (uint16, error) {
 	return 0, errors.Join(slices.Compact(failures)...)
 }
 
-// discoverModels records the first instance of each model.
+// discoverModels records the first instance of each model. Some devices have no end marker: their chain ends at a
+// model ID of zero, or with their last register.
 func (c *connection) discoverModels() error {
 	address, err := c.findMarker()
 	if err != nil {
@@ -80,18 +96,21 @@ func (c *connection) discoverModels() error {
 	address += headerSize
 	for range maxModelCount {
 		header, err := c.client.ReadRegisters(address, headerSize, modbus.HOLDING_REGISTER)
+		if isException(err) {
+			return nil
+		}
 		if err != nil {
 			return fmt.Errorf("read the model header at register %d: %w", address, err)
 		}
 		id, length := header[0], header[1]
-		if id == modelEnd {
+		if id == modelEnd || id == 0 {
 			return nil
 		}
 		if int(address)+headerSize+int(length) > math.MaxUint16 {
 			return fmt.Errorf("model %d at register %d has length %d, which exceeds the address space", id, address, length)
 		}
 		if !c.hasModel(id) {
-			c.models[id] = registerRange{address, min(headerSize+length, maxBlockSize)}
+			c.models[id] = registerRange{address, headerSize + length}
 		}
 		address += headerSize + length
 	}
@@ -100,28 +119,55 @@ func (c *connection) discoverModels() error {
 
 func (c *connection) hasModel(id uint16) bool { return c.models[id].count > 0 }
 
-// readBlock reads a model's values and their scale factors in one request.
-func (c *connection) readBlock(id uint16) (block, error) {
+// readRegisters reads up to count registers of a model. The first request holds each value with its scale factor.
+func (c *connection) readRegisters(id, count uint16) (block, error) {
 	if !c.hasModel(id) {
 		return nil, fmt.Errorf("device has no model %d", id)
 	}
-	registers, err := c.client.ReadRegisters(c.models[id].address, c.models[id].count, modbus.HOLDING_REGISTER)
-	if err == nil && registers[0] != id {
-		err = fmt.Errorf("model ID has changed to %d", registers[0])
-	}
-	if err != nil {
-		c.closeSocket()
-		return nil, fmt.Errorf("read model %d: %w", id, err)
+	var registers block
+	count = min(count, c.models[id].count)
+	for offset := uint16(0); offset < count; offset += maxBlockSize {
+		address := c.models[id].address + offset
+		part, err := c.client.ReadRegisters(address, min(count-offset, maxBlockSize), modbus.HOLDING_REGISTER)
+		registers = append(registers, part...)
+		if err == nil && registers[0] != id {
+			err = fmt.Errorf("model ID has changed to %d", registers[0])
+		}
+		if err != nil {
+			c.closeUnlessAnswered(err)
+			return nil, fmt.Errorf("read model %d: %w", id, err)
+		}
 	}
 	return registers, nil
 }
 
-// writePoints writes the points of source from first to last in one request, and reads the model back.
-func (c *connection) writePoints(source block, first, last point) (block, error) {
-	id := source[0]
-	if err := c.client.WriteRegisters(c.models[id].address+first.offset, source[first.offset:last.offset+last.size]); err != nil {
-		c.closeSocket()
-		return nil, fmt.Errorf("write model %d from %s: %w", id, first.name, err)
+// readBlocks stores one request's registers of each model in blocks. Only modelBattery may be absent.
+func (c *connection) readBlocks(blocks modelBlocks, ids ...uint16) error {
+	for _, id := range ids {
+		if id == modelBattery && !c.hasModel(id) {
+			continue
+		}
+		registers, err := c.readRegisters(id, maxBlockSize)
+		if err != nil {
+			return err
+		}
+		blocks[id] = registers
 	}
-	return c.readBlock(id)
+	return nil
+}
+
+// pointRange is the registers of consecutive points.
+type pointRange struct{ first, last point }
+
+// writePoints writes each range of source in one request, and then reads the model back.
+func (c *connection) writePoints(source block, ranges ...pointRange) (block, error) {
+	id := source[0]
+	for _, points := range ranges {
+		values := source[points.first.offset : points.last.offset+points.last.size]
+		if err := c.client.WriteRegisters(c.models[id].address+points.first.offset, values); err != nil {
+			c.closeUnlessAnswered(err)
+			return nil, fmt.Errorf("write model %d from %s: %w", id, points.first.name, err)
+		}
+	}
+	return c.readRegisters(id, maxBlockSize)
 }

@@ -5,152 +5,125 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
-
-	"golang.org/x/time/rate"
+	"sync/atomic"
 
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/device"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
-const (
-	reconnectInterval  = 500 * time.Millisecond
-	failureLogInterval = time.Minute
-)
-
-// ErrDisconnected is the immediate result of each call while the Driver reconnects.
-var ErrDisconnected = errors.New("inverter is disconnected")
-
-// Driver is a device.Device. A call ends at its first failed request, and reconnection runs in the background.
+// Driver is a device.Device for one inverter, with its optional building meter and solar inverter.
 type Driver struct {
-	settings   siteconfig.SunSpec
-	now        func() units.Instant
-	logger     *slog.Logger
-	failureLog rate.Sometimes
-	ratings    ratings
-	nameplate  device.Nameplate
+	*link
+	// meter and solar are nil unless they are configured. meter may be the inverter's own link.
+	meter, solar *link
+	cancel       context.CancelFunc
+	settings     siteconfig.SunSpec
+	now          func() units.Instant
+	ratings      ratings
+	nameplate    device.Nameplate
+	// isReplaced is true if the newest reconnection found another device.
+	isReplaced atomic.Bool
 
-	// connection is nil from a failed request until reconnected delivers the next one.
-	connection  *connection
-	reconnected chan *connection
-	ctx         context.Context
-	cancel      context.CancelFunc
-
+	// blocks holds the newest read of each model. Settings are read only with a command, which they must not delay.
+	blocks modelBlocks
 	// controls and reserve are the blocks of the last verified writes, or nil.
 	controls, reserve block
-	// fault is the result of WriteCommand until faultEnd.
-	fault    error
-	faultEnd units.Instant
-
-	// measuredPower, deviatesSince and signError are the state of checkTracking.
-	measuredPower *units.Watts
-	deviatesSince units.Instant
-	signError     error
+	// conflictEnd is the end of wire.FaultConflict.
+	conflictEnd units.Instant
+	timerTest   timerTest
+	// condition is the newest result of decodeCondition.
+	condition condition
 }
 
 // Open connects to an inverter and reads its nameplate. now is the clock of device.Command.IssuedAt.
 func Open(settings siteconfig.SunSpec, now func() units.Instant, logger *slog.Logger) (*Driver, error) {
 	settings = settings.WithDefaults()
-	opened, found, err := openConnection(settings)
+	d := &Driver{settings: settings, now: now}
+	opened, err := openConnection(settings.GetEndpoint(), func(c *connection) (err error) {
+		d.blocks, d.ratings, err = c.readRatings()
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("SunSpec inverter at %s, unit_id %d: %w", settings.Address, settings.UnitID, err)
 	}
-	d := &Driver{
-		settings: settings, now: now, logger: logger.With("inverter", settings.Address), failureLog: rate.Sometimes{Interval: failureLogInterval},
-		ratings: found, nameplate: found.computeNameplate(settings.Efficiency, *settings.SoCErrorPercent),
-		connection: opened, reconnected: make(chan *connection),
-	}
-	d.ctx, d.cancel = context.WithCancel(context.Background())
-	d.logger.Info("inverter connected", "capacity_wh", int64(d.nameplate.Capacity), "rated_power_w", int64(d.nameplate.RatedPower),
-		"measurement_error_wh", int64(d.nameplate.MeasurementError), "has_minimum_reserve", found.hasMinimumReserve)
+	ctx, cancel := context.WithCancel(context.Background())
+	d.link = newLink(ctx, settings.GetEndpoint(), logger.With("device", "inverter"), d.checkIdentity)
+	d.connection, d.cancel = opened, cancel
+	d.nameplate = d.ratings.computeNameplate(settings.Efficiency, *settings.SoCErrorPercent)
+	d.timerTest = newTimerTest(d.ratings)
+	d.logger.Info("inverter connected", "capacity_wh", int64(d.nameplate.Capacity),
+		"rated_power_w", int64(d.nameplate.RatedPower), "ramp_percent_per_second", d.ratings.rampPercent,
+		"measurement_error_wh", int64(d.nameplate.MeasurementError), "has_minimum_reserve", d.ratings.hasMinimumReserve)
+	d.openMeters(logger)
 	return d, nil
 }
 
-// Close ends the connection. The last command runs until its timeout.
+// checkIdentity refuses a device for which the controller's safety margins were not computed.
+func (d *Driver) checkIdentity(c *connection) error {
+	_, found, err := c.readRatings()
+	if err != nil {
+		return err
+	}
+	d.isReplaced.Store(found.identity != d.ratings.identity)
+	if d.isReplaced.Load() {
+		return errors.New("serial number, firmware, ratings or resolution have changed: restart the controller")
+	}
+	return nil
+}
+
+// Close ends the connections. The last command runs until its timeout.
 func (d *Driver) Close() {
 	d.cancel()
-	if d.connection != nil {
-		d.connection.closeSocket()
-	}
+	d.closeConnection()
+	d.meter.closeConnection()
+	d.solar.closeConnection()
 }
 
 // GetNameplate implements device.Device.
 func (d *Driver) GetNameplate() device.Nameplate { return d.nameplate }
 
-// ReadSample implements device.Device. The models in use have no building load and no meter epoch.
+// ReadSample implements device.Device. The models in use have no meter epoch.
 func (d *Driver) ReadSample() (device.Sample, error) {
-	var measurement, storage block
-	err := d.useConnection(func() (err error) {
-		if measurement, err = d.connection.readBlock(modelMeasurement); err == nil {
-			storage, err = d.connection.readBlock(modelStorage)
-		}
-		return err
-	})
-	if err != nil {
-		return device.Sample{}, err
+	ids := []uint16{modelStorage, modelMeasurement}
+	if d.timerTest.isRunning() {
+		ids = append(ids, modelControls)
 	}
-	sample := decodeSample(measurement, storage, d.nameplate.Capacity)
-	d.measuredPower = new(sample.Power)
+	if err := d.useConnection(func() error { return d.connection.readBlocks(d.blocks, ids...) }); err != nil {
+		return device.Sample{Faults: d.getConnectionFault()}, err
+	}
+	sample := decodeSample(d.blocks, d.nameplate)
+	sample.MeasuredAt = d.now()
+	d.condition = decodeCondition(d.blocks)
+	d.observeTimerTest(sample)
+	sample.IsIslanded, sample.Faults = d.condition.isIslanded, d.condition.faults|d.timerTest.fault
+	if sample.MeasuredAt < d.conflictEnd {
+		sample.Faults |= wire.FaultConflict
+	}
+	d.readMeters(&sample)
 	return sample, nil
 }
 
-// WriteCommand implements device.Device. For faultDuration after a register changed or the power
-// deviated, it writes the command and still returns an error, which raises the site's device fault.
+func (d *Driver) getConnectionFault() wire.Faults {
+	if d.isReplaced.Load() {
+		return wire.FaultReplaced
+	}
+	return wire.FaultUnreachable
+}
+
+// WriteCommand implements device.Device.
 func (d *Driver) WriteCommand(command device.Command) error {
-	err := d.useConnection(func() error {
+	if command.IsBackup {
+		command.Power = 0 // A grid-forming inverter follows the load by itself, down to its minimum reserve.
+	}
+	return d.useConnection(func() error {
 		if err := d.applySetpoint(command); err != nil {
+			return err
+		}
+		if err := d.connection.readBlocks(d.blocks, modelRatings, modelBattery); err != nil {
 			return err
 		}
 		return d.applyReserve(command.MinimumReserve)
 	})
-	if err == nil && d.now() < d.faultEnd {
-		return d.fault
-	}
-	return err
-}
-
-func (d *Driver) useConnection(operation func() error) error {
-	if d.connection == nil {
-		select {
-		case d.connection = <-d.reconnected:
-		default:
-			return ErrDisconnected
-		}
-	}
-	err := operation()
-	if err != nil {
-		d.failureLog.Do(func() { d.logger.Error("inverter operation failed", "error", err) })
-	}
-	if d.connection.isClosed {
-		d.connection = nil
-		go d.restoreConnection()
-	}
-	return err
-}
-
-func (d *Driver) restoreConnection() {
-	failureLog := rate.Sometimes{Interval: failureLogInterval}
-	for {
-		select {
-		case <-time.After(reconnectInterval):
-		case <-d.ctx.Done():
-			return
-		}
-		opened, found, err := openConnection(d.settings)
-		if err == nil && found.identity != d.ratings.identity {
-			opened.closeSocket()
-			err = errors.New("serial number, ratings or resolution have changed: restart the controller to accept them")
-		}
-		if err != nil {
-			failureLog.Do(func() { d.logger.Error("inverter reconnection failed", "error", err) })
-			continue
-		}
-		select {
-		case d.reconnected <- opened:
-		case <-d.ctx.Done():
-			opened.closeSocket()
-		}
-		return
-	}
 }

@@ -15,13 +15,15 @@ const (
 	// device executes after its request timed out, and 5 s for the age of the SoC register. It also keeps every
 	// command toward a level longer than minTimeout. See journal/sunspec-driver.md.
 	latencyAllowance = 8 * time.Second
+	// responseDelay covers an inverter that updates its measurements once a second.
+	responseDelay = time.Second
 	// maxQuantity, in watts or watt-hours, keeps conversions from float64 exact.
 	maxQuantity = 1 << 53
 )
 
 // identity holds the values that must be the same after a reconnection.
 type identity struct {
-	serialNumber            [serialNumberEnd - serialNumberOffset]uint16
+	versionAndSerialNumber  [serialNumberEnd - versionOffset]uint16
 	ratedEnergy, ratedPower float64
 	// percentResolution is that of SoC, and meterResolution is in watt-hours.
 	percentResolution, meterResolution float64
@@ -32,15 +34,21 @@ type ratings struct {
 	// capacity is ratedEnergy × SoH, in watt-hours.
 	capacity          float64
 	hasMinimumReserve bool
+	// powerResolution is the coarser of those of W and WSet. rampPercent is WRmp, or zero.
+	powerResolution, rampPercent float64
 }
 
-func (c *connection) readRatings() (found ratings, err error) {
-	blocks := map[uint16]block{}
-	for _, id := range []uint16{modelCommon, modelMeasurement, modelRatings, modelControls, modelStorage, modelBattery} {
-		if blocks[id], err = c.readBlock(id); err != nil && (id != modelBattery || c.hasModel(id)) {
-			return found, err
-		}
+func (c *connection) readRatings() (modelBlocks, ratings, error) {
+	blocks := modelBlocks{}
+	err := c.readBlocks(blocks, modelCommon, modelMeasurement, modelRatings, modelControls, modelStorage, modelBattery)
+	if err != nil {
+		return nil, ratings{}, err
 	}
+	found, err := decodeRatings(blocks)
+	return blocks, found, err
+}
+
+func decodeRatings(blocks modelBlocks) (found ratings, err error) {
 	storage, measurement := blocks[modelStorage], blocks[modelMeasurement]
 	if err := errors.Join(
 		measurement.requirePoints(pointPower, pointCharged, pointDischarged), blocks[modelRatings].requirePoints(pointRatedPower),
@@ -49,7 +57,7 @@ func (c *connection) readRatings() (found ratings, err error) {
 		return found, err
 	}
 	common := blocks[modelCommon]
-	copy(found.serialNumber[:], common[min(serialNumberOffset, len(common)):])
+	copy(found.versionAndSerialNumber[:], common[min(versionOffset, len(common)):])
 	found.ratedEnergy, _ = storage.getValue(pointRatedEnergy)
 	found.ratedPower = maxQuantity
 	for _, p := range []point{pointRatedPower, pointRatedCharge, pointRatedDischarge} {
@@ -58,6 +66,8 @@ func (c *connection) readRatings() (found ratings, err error) {
 		}
 	}
 	found.percentResolution, found.meterResolution = storage.getResolution(pointStateOfCharge), measurement.getResolution(pointCharged)
+	found.powerResolution = max(measurement.getResolution(pointPower), blocks[modelControls].getResolution(pointSetpoint))
+	found.rampPercent, _ = blocks[modelControls].getValue(pointRamp)
 	found.capacity = computeCapacity(storage)
 	_, found.hasMinimumReserve = blocks[modelBattery].getValue(pointMinimumReserve)
 	if found.capacity < 1 || found.ratedPower < 1 {
@@ -76,22 +86,29 @@ func computeCapacity(storage block) float64 {
 }
 
 func (r ratings) computeNameplate(efficiency, errorPercent float64) device.Nameplate {
-	chargeError := r.capacity*(r.percentResolution+errorPercent)/100 + r.ratedPower*latencyAllowance.Hours()/efficiency
+	allowance := latencyAllowance
+	if r.rampPercent > 0 {
+		// A device may also ramp down. From rated power that takes 100/rampPercent seconds, at half the power on average.
+		allowance += time.Duration(50 / r.rampPercent * float64(time.Second))
+	}
+	chargeError := r.capacity*(r.percentResolution+errorPercent)/100 + r.ratedPower*allowance.Hours()/efficiency
 	return device.Nameplate{
 		Capacity: units.WattHours(r.capacity), RatedPower: units.Watts(r.ratedPower), Efficiency: efficiency,
 		// The controller applies the same tolerance to the meter, whose every step would otherwise start an epoch.
 		MeasurementError: units.WattHours(math.Ceil(max(chargeError, r.meterResolution))),
-		MinTimeout:       minTimeout,
+		MinTimeout:       minTimeout, ResponseDelay: responseDelay,
 	}
 }
 
-// decodeSample limits the charge to maxCharge, because SoH can rise after the nameplate was read.
-func decodeSample(measurement, storage block, maxCharge units.WattHours) device.Sample {
+// decodeSample computes the charge from at most the nameplate's capacity, which can rise after it was read.
+func decodeSample(blocks modelBlocks, nameplate device.Nameplate) device.Sample {
+	measurement, storage := blocks[modelMeasurement], blocks[modelStorage]
 	power, _ := measurement.getValue(pointPower)
-	sample := device.Sample{Power: units.Watts(power)}
-	capacity := computeCapacity(storage)
+	sample := device.Sample{Power: units.Watts(power), PowerLimits: decodePowerLimits(blocks, nameplate.RatedPower)}
+	capacity := min(computeCapacity(storage), maxQuantity)
 	if percent, isImplemented := storage.getValue(pointStateOfCharge); isImplemented && percent <= 100 && capacity > 0 {
-		sample.HasCharge, sample.Charge = true, units.WattHours(min(capacity, float64(maxCharge))*percent/100)
+		sample.HasCharge, sample.Capacity = true, units.WattHours(capacity)
+		sample.Charge = units.WattHours(min(capacity, float64(nameplate.Capacity)) * percent / 100)
 	}
 	charged, hasCharged := measurement.getValue(pointCharged)
 	discharged, hasDischarged := measurement.getValue(pointDischarged)

@@ -29,18 +29,19 @@ const (
 	valueModeWatts = 1
 )
 
-// format is the encoding of an integer point, high word first.
+// format is the encoding of a point, high word first.
 type format struct {
-	size     uint16
-	isSigned bool
+	size              uint16
+	isSigned, isFloat bool
 }
 
 var (
-	formatUint16 = format{size: 1}
-	formatUint32 = format{size: 2}
-	formatUint64 = format{size: 4}
-	formatInt16  = format{size: 1, isSigned: true}
-	formatInt32  = format{size: 2, isSigned: true}
+	formatUint16  = format{size: 1}
+	formatUint32  = format{size: 2}
+	formatUint64  = format{size: 4}
+	formatInt16   = format{size: 1, isSigned: true}
+	formatInt32   = format{size: 2, isSigned: true}
+	formatFloat32 = format{size: 2, isFloat: true}
 )
 
 // point is a number in a model. Offsets count from the model's ID. A scaleOffset of zero means no scale factor.
@@ -53,35 +54,55 @@ type point struct {
 // The points in use, as defined by github.com/sunspec/models at commit 90b4a33.
 var (
 	// modelMeasurement
-	pointPower      = point{"W", formatInt16, 10, 116}
-	pointDischarged = point{"TotWhInj", formatUint64, 19, 120}
-	pointCharged    = point{"TotWhAbs", formatUint64, 23, 120}
+	pointOperatingState  = point{"St", formatUint16, 3, 0}
+	pointInverterState   = point{"InvSt", formatUint16, 4, 0}
+	pointConnectionState = point{"ConnSt", formatUint16, 5, 0}
+	pointAlarms          = point{"Alrm", formatUint32, 6, 0}
+	pointOperatingMode   = point{"DERMode", formatUint32, 8, 0}
+	pointPower           = point{"W", formatInt16, 10, 116}
+	pointDischarged      = point{"TotWhInj", formatUint64, 19, 120}
+	pointCharged         = point{"TotWhAbs", formatUint64, 23, 120}
 	// modelRatings
 	pointRatedPower     = point{"WMaxRtg", formatUint16, 2, 45}
 	pointRatedCharge    = point{"WChaRteMaxRtg", formatUint16, 10, 45}
 	pointRatedDischarge = point{"WDisChaRteMaxRtg", formatUint16, 11, 45}
+	pointMaxPower       = point{"WMax", formatUint16, 26, 45}
+	pointMaxCharge      = point{"WChaRteMax", formatUint16, 34, 45}
+	pointMaxDischarge   = point{"WDisChaRteMax", formatUint16, 35, 45}
 	// modelControls
+	pointLimitEnable        = point{"WMaxLimPctEna", formatUint16, 14, 0}
+	pointLimitPercent       = point{"WMaxLimPct", formatUint16, 15, 54}
 	pointEnable             = point{"WSetEna", formatUint16, 22, 0}
 	pointMode               = point{"WSetMod", formatUint16, 23, 0}
 	pointSetpoint           = point{"WSet", formatInt32, 24, 55}
 	pointReversionSetpoint  = point{"WSetRvrt", formatInt32, 26, 55}
+	pointPercent            = point{"WSetPct", formatInt16, 28, 0}
+	pointReversionPercent   = point{"WSetPctRvrt", formatInt16, 29, 0}
 	pointReversionEnable    = point{"WSetEnaRvrt", formatUint16, 30, 0}
 	pointReversionTimeout   = point{"WSetRvrtTms", formatUint32, 31, 0}
 	pointReversionRemaining = point{"WSetRvrtRem", formatUint32, 33, 0}
+	pointRamp               = point{"WRmp", formatUint16, 49, 0}
 	// modelStorage
 	pointRatedEnergy   = point{"WHRtg", formatUint16, 2, 7}
 	pointStateOfCharge = point{"SoC", formatUint16, 4, 8}
 	pointStateOfHealth = point{"SoH", formatUint16, 5, 8}
+	pointStorageStatus = point{"Sta", formatUint16, 6, 0}
 	// modelBattery
+	pointControlMode    = point{"LocRemCtl", formatUint16, 17, 0}
+	pointBatteryState   = point{"State", formatUint16, 22, 0}
 	pointMinimumReserve = point{"SoCRsvMin", formatUint16, 10, 56}
 )
 
-// The register range of SN in modelCommon.
-const serialNumberOffset, serialNumberEnd = 50, 66
+// The offsets in modelCommon of Vr, of SN, which follows it, and of the end of SN.
+const versionOffset, serialNumberOffset, serialNumberEnd = 42, 50, 66
 
-// block holds the first registers of a model, from its ID: as many as one Modbus request can return.
+// block holds the first registers of a model, from its ID.
 type block []uint16
 
+// modelBlocks holds blocks by model ID.
+type modelBlocks map[uint16]block
+
+// maxBlockSize is the number of registers that one Modbus request can return.
 const maxBlockSize = 125
 
 // getUnimplemented returns the bit pattern that means "not implemented".
@@ -128,12 +149,24 @@ func (b block) getValue(p point) (value float64, isImplemented bool) {
 		bits = bits<<16 | uint64(register)
 	}
 	switch unusedBitCount := 64 - 16*p.size; {
+	case p.isFloat:
+		value = float64(math.Float32frombits(uint32(bits)))
+		if math.IsNaN(value) {
+			return 0, false
+		}
+		return value, true
 	case bits == p.getUnimplemented():
 		return 0, false
 	case p.isSigned:
 		return scaleValue(float64(int64(bits<<unusedBitCount)>>unusedBitCount), factor), true
 	}
 	return scaleValue(float64(bits), factor), true
+}
+
+// getBitfield returns the bits of p, or zero if p is not implemented.
+func (b block) getBitfield(p point) uint32 {
+	value, _ := b.getValue(p)
+	return uint32(value)
 }
 
 // setValue stores value in p, after round has made it a multiple of the resolution.

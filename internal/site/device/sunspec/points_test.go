@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/device"
 )
 
 func FuzzDecodeSample(f *testing.F) {
@@ -18,7 +21,10 @@ func FuzzDecodeSample(f *testing.F) {
 			return registers
 		}
 		const capacity = 600_000
-		sample := decodeSample(decodeBlock(measurement), decodeBlock(storage), capacity)
+		blocks := modelBlocks{modelMeasurement: decodeBlock(measurement), modelStorage: decodeBlock(storage)}
+		sample := decodeSample(blocks, device.Nameplate{Capacity: capacity})
+		c := decodeCondition(blocks)
+		require.False(t, c.isIslanded && c.faults&wire.FaultsWithoutPower != 0, "condition is %+v", c)
 		require.True(t, min(sample.Charge, capacity-sample.Charge, sample.Meter.Charged, sample.Meter.Discharged) >= 0, "sample is %+v", sample)
 	})
 }
