@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,7 +93,8 @@ func TestSunSpecInverterStopsWhenItsControllerIsKilled(t *testing.T) {
 	waitForPower(sunspectest.RatedPower)
 	f.waitUntil("the site rests at its floor", func() bool {
 		status, err := api.GetSite(t.Context(), siteID)
-		return err == nil && status.Reading != nil && status.Reading.Power == 0 && status.Reading.Charge < 203_000 && len(status.Reading.Flags) == 0
+		return err == nil && status.Reading != nil && status.Reading.Power == 0 && status.Reading.Charge < 203_000 &&
+			slices.Equal(status.Reading.Flags, []string{"load_unknown"})
 	})
 	f.waitUntil("the center's total equals the meter", func() bool {
 		energy, err := api.GetSiteEnergy(t.Context(), siteID, time.Time{}, time.Time{})
@@ -100,7 +102,7 @@ func TestSunSpecInverterStopsWhenItsControllerIsKilled(t *testing.T) {
 	})
 	final := inverter.ComputeState()
 	require.Zero(t, final.Power)
-	require.Zero(t, final.ChargedWh, "the final charge is the minimum only without a recharge")
-	require.Greater(t, final.ChargeWh, float64(reserve))
+	require.Less(t, final.ChargedWh, 7.0, "only the two timer tests charge")
+	require.Greater(t, final.ChargeWh-final.ChargedWh, float64(reserve))
 	t.Logf("discharged %.0f Wh, and ended %.0f Wh above the floor", final.DischargedWh, final.ChargeWh-float64(reserve))
 }

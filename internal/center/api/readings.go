@@ -19,6 +19,7 @@ var (
 		wire.LimitNone: "none", wire.LimitFloor: "floor", wire.LimitRecharge: "recharge", wire.LimitFull: "full",
 		wire.LimitPower: "power", wire.LimitUnknownCharge: "unknown_charge", wire.LimitNoLease: "no_lease",
 		wire.LimitImport: "import", wire.LimitExport: "export", wire.LimitDemand: "demand", wire.LimitNoContact: "no_contact",
+		wire.LimitDevice: "device", wire.LimitUnknownLoad: "unknown_load", wire.LimitIsland: "island",
 		"other",
 	}
 	flagNames = []struct {
@@ -30,6 +31,9 @@ var (
 		{wire.FlagSpoolNearlyFull, "spool_nearly_full"},
 		{wire.FlagDeviceFault, "device_fault"},
 		{wire.FlagTimeEstimated, "time_estimated"},
+		{wire.FlagLoadUnknown, "load_unknown"},
+		{wire.FlagIslanded, "islanded"},
+		{wire.FlagRefilling, "refilling"},
 	}
 )
 

@@ -144,6 +144,7 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Int(c, 26, &status.Solar)
 	codeMilliseconds(c, 27, &status.AnchorAge)
 	codec.Struct(c, 28, &status.Statement, codeStatement)
+	codec.Int(c, 29, &status.BackupPower)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {

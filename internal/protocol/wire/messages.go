@@ -36,6 +36,9 @@ const (
 	LimitExport
 	LimitDemand
 	LimitNoContact
+	LimitDevice
+	LimitUnknownLoad
+	LimitIsland
 )
 
 // Flags mark the quality of a reading and the condition of its site.
@@ -109,8 +112,9 @@ type Status struct {
 	SiteUnixMilli int64
 	Charge        units.WattHours
 	Load          units.Watts
-	// Power is the battery's measured power. The site reports again while it settles.
-	Power units.Watts
+	// Power is the battery's measured power on the grid. The site reports again while it settles.
+	// BackupPower replaces it while the site is islanded.
+	Power, BackupPower units.Watts
 	// Available is the range of setpoints that the site would deliver now under a live lease.
 	// Available.Max is negative while the site must recharge.
 	Available lease.PowerRange

@@ -94,7 +94,7 @@ var mutants = []mutant{
 		{"site/controller/regulator.go", "min(CommandTimeout, g.leaseEnd.Sub(now))", "g.leaseEnd.Sub(now)"},
 	}},
 	{"S2 command runs through the floor", expectViolation("P1: "), []replacement{
-		{"site/controller/regulator.go", "r.computeTimeout(now.Instant, command.Power, restLevel, isForced)", "CommandTimeout"},
+		{"site/controller/regulator.go", "r.computeTimeout(now, command.Power, isForced)", "CommandTimeout"},
 	}},
 	{"S2 unknown charge permits discharge", detector{"site/controller", "TestLastingLossOfChargeLowersHeld", "true power is"}, []replacement{
 		{"site/controller/regulator.go", "if !r.isChargeValid() {", "if false {"},

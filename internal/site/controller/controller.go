@@ -46,6 +46,8 @@ type controller struct {
 	// reports holds the live reports of the last lease.Duration, oldest first.
 	reports         []sentReading
 	readingSequence uint64
+	// appliedAt is the time at which envelope was applied.
+	appliedAt units.Instant
 }
 
 func newController(now Time, config Config) *controller {
@@ -65,6 +67,7 @@ func (c *controller) getGoal(now units.Instant) goal {
 		hasFloor: c.mode != wire.ModeHold, floor: c.envelope.Floors.Total(),
 		setpoint: c.timetables.getFollowed(now).getRemainder(now).Initial, power: c.envelope.Power, leaseEnd: c.leaseEnd,
 		fallbackPower: c.envelope.FallbackPower, meter: c.envelope.Meter,
+		floors: c.envelope.Floors, appliedAt: c.appliedAt,
 	}
 }
 
@@ -97,12 +100,13 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, nextTick 
 	floors, transition, running := envelope.Floors, c.getGoal(now.Instant), c.regulator.command
 	if running.Power > 0 && floors.Total() > transition.floor || running.Power != 0 && leaseEnd < running.GetEnd() {
 		transition.floor, transition.leaseEnd = max(transition.floor, floors.Total()), min(transition.leaseEnd, leaseEnd)
-		transition.isTransition = true
+		transition.floors, transition.isTransition = raiseFloors(transition.floors, floors), true
 		c.regulator.runStep(now, transition, false)
 	}
 	c.mode, c.envelope, c.leaseEnd = wire.ModeLeased, envelope, leaseEnd
 	timetable := leasedTimetable{version: envelope.Version, origin: c.reports[index].sentAt, end: leaseEnd, setpoints: envelope.GetTimetable()}
 	c.timetables.applyTimetable(now.Instant, timetable, nextTick, receiptWait)
+	c.appliedAt = now.Instant
 	importLimit := envelope.Meter.Import
 	if demand := envelope.Meter.FallbackDemand; !importLimit.IsSet || demand.IsSet && demand.Power < importLimit.Power {
 		importLimit = demand
@@ -115,6 +119,14 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, nextTick 
 		HasMeterLimits: importLimit.IsSet || envelope.Meter.Export.IsSet,
 		HasImportLimit: importLimit.IsSet, ImportLimit: importLimit.Power,
 	}})
+}
+
+// raiseFloors returns the floors that keep more energy in an island.
+func raiseFloors(present, next lease.Floors) lease.Floors {
+	if getIslandFloor(next) > getIslandFloor(present) {
+		return next
+	}
+	return present
 }
 
 func isEnvelopeValid(envelope lease.Envelope) bool {
@@ -138,7 +150,7 @@ func (c *controller) createReading() wire.Reading {
 		SiteUnixMilli: r.sampledAt.UnixMilli, SampledAt: r.sampledAt.Instant,
 		Charge: r.getCharge(), Power: r.power, Load: r.load,
 		MeterEpoch: meter.Epoch, Charged: meter.Charged, Discharged: meter.Discharged,
-		Flags: c.getFlags(),
+		Flags: r.getFlags(),
 	}
 }
 
@@ -157,21 +169,16 @@ func (c *controller) getStatus() wire.Status {
 	if c.timetables.isStepWithdrawn(now) {
 		limit = wire.LimitNoContact
 	}
-	return wire.Status{
+	status := wire.Status{
 		Anchor: report.anchor, AnchorAge: now.Sub(report.sentAt), Statement: c.createStatement(),
 		Version: c.envelope.Version, LeaseSequence: c.envelope.Anchor.Sequence, Setpoint: c.getGoal(now).setpoint,
 		LeaseEnd: c.leaseEnd, Mode: c.mode, Held: r.held, RestLevel: r.restLevel,
 		SampledAt: r.sampledAt.Instant, SiteUnixMilli: r.sampledAt.UnixMilli,
-		Charge: r.getCharge(), Load: r.load, Power: r.getPower(),
-		Available: r.available, Limit: limit, Flags: c.getFlags(),
+		Charge: r.getCharge(), Load: r.load,
+		Available: r.available, Limit: limit, Flags: r.getFlags(),
 	}
-}
-
-func (c *controller) getFlags() wire.Flags {
-	if c.regulator.hasDeviceFault {
-		return c.regulator.getFlags() | wire.FlagDeviceFault
-	}
-	return c.regulator.getFlags()
+	r.describeDevice(&status)
+	return status
 }
 
 // limitDeadline returns the earliest of deadline and the next change of the setpoint, and the ends of the lease and of a running command.
@@ -182,8 +189,5 @@ func (c *controller) limitDeadline(deadline units.Instant) units.Instant {
 		setpoints := c.timetables.getSetpoints(steppedAt, &c.timetables.confirmed)
 		deadline = min(deadline, steppedAt.Add(setpoints.GetNextChange(0)))
 	}
-	if command := c.regulator.command; command.Power != 0 {
-		deadline = min(deadline, command.GetEnd())
-	}
-	return deadline
+	return c.regulator.limitDeadline(deadline)
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -13,11 +14,30 @@ import (
 // samplingDelay is the tolerated time from reading the clock to the device's measurement.
 const samplingDelay = 500 * time.Millisecond
 
+const (
+	// maxLoadAge is the longest time for which a changing battery power postpones a new value of the load.
+	maxLoadAge = 2 * lease.ReportInterval
+	// steadyPowerDivisor is the ratio of rated power to the largest change between two samples of a steady power.
+	steadyPowerDivisor = 100
+)
+
 // measurements holds the newest plausible values of a device.
 type measurements struct {
-	nameplate   device.Nameplate
-	sampledAt   Time
-	power, load units.Watts
+	nameplate device.Nameplate
+	sampledAt Time
+	power     units.Watts
+	// powerChangedAt is the time of the newest sample whose power was not steady.
+	powerChangedAt units.Instant
+	powerLimits    lease.PowerRange
+	capacity       units.WattHours
+	deviceFaults   wire.Faults
+
+	// load is the value of loadSampledAt. hasLoad describes the newest sample.
+	load, solar       units.Watts
+	hasLoad, hasSolar bool
+	loadSampledAt     units.Instant
+	// meterLostSince is the start of the present run of samples with wire.FaultMeterLost, or zero.
+	meterLostSince units.Instant
 
 	charge outlierFilter[units.WattHours]
 	// chargeInvalidSince is the start of the present run of invalid charge samples, or zero.
@@ -34,6 +54,8 @@ type measurements struct {
 
 func newMeasurements(nameplate device.Nameplate, bootID lease.BootID) *measurements {
 	m := &measurements{nameplate: nameplate, localEpoch: uint64(bootID), epochCounter: uint64(bootID)}
+	m.powerLimits = lease.PowerRange{Min: -nameplate.RatedPower, Max: nameplate.RatedPower}
+	m.capacity = nameplate.Capacity
 	m.charge.isReachable = func(earlier, later units.WattHours, elapsed time.Duration) bool {
 		return max(later-earlier, earlier-later) <= m.computeMaxChange(elapsed)
 	}
@@ -60,24 +82,49 @@ func (m *measurements) computeMaxChange(elapsed time.Duration) units.WattHours {
 }
 
 func (m *measurements) addSample(now Time, sample device.Sample) {
-	m.sampledAt, m.power, m.load = now, sample.Power, sample.Load
-
-	isInRange := sample.HasCharge && sample.Charge >= 0 && sample.Charge <= m.nameplate.Capacity
-	if isInRange && m.charge.addValue(now.Instant, sample.Charge) != verdictInvalid {
-		m.chargeInvalidSince = 0
-	} else if m.chargeInvalidSince == 0 {
-		m.chargeInvalidSince = now.Instant
+	if (sample.Power - m.power).Abs() > m.nameplate.RatedPower/steadyPowerDivisor {
+		m.powerChangedAt = now.Instant
 	}
+	m.sampledAt, m.power, m.deviceFaults = now, sample.Power, sample.Faults
+	m.addLoad(now.Instant, sample)
+	if sample.HasCharge {
+		m.capacity, m.powerLimits = sample.Capacity, sample.PowerLimits
+	}
+
+	// A stall of the process after it read now would make a true change look faster than rated power allows.
+	measuredAt := cmp.Or(sample.MeasuredAt, now.Instant)
+	isInRange := sample.HasCharge && sample.Charge >= 0 && sample.Charge <= m.nameplate.Capacity
+	isValid := isInRange && m.charge.addValue(measuredAt, sample.Charge) != verdictInvalid
+	m.chargeInvalidSince = updateRunStart(m.chargeInvalidSince, now.Instant, !isValid)
 
 	result := verdictInvalid
 	if sample.HasMeter && min(sample.Meter.Charged, sample.Meter.Discharged) >= 0 {
-		result = m.meter.addValue(now.Instant, sample.Meter)
+		result = m.meter.addValue(measuredAt, sample.Meter)
 	}
 	m.isMeterValid = result != verdictInvalid
 	if result == verdictStep {
 		m.epochCounter++
 		m.localEpoch = m.epochCounter
 	}
+}
+
+// addLoad waits for a steady battery. The load is the sum of two instruments' powers, so while one lags behind a
+// change of the battery's power, that change would appear in the load and feed back through the meter limits.
+func (m *measurements) addLoad(now units.Instant, sample device.Sample) {
+	m.hasLoad, m.hasSolar, m.solar = sample.HasLoad, sample.HasSolar, sample.Solar
+	m.meterLostSince = updateRunStart(m.meterLostSince, now, sample.Faults&wire.FaultMeterLost != 0)
+	isSteady := now.Sub(m.powerChangedAt) >= m.nameplate.ResponseDelay
+	if sample.HasLoad && (isSteady || now.Sub(m.loadSampledAt) >= maxLoadAge) {
+		m.load, m.loadSampledAt = sample.Load, now
+	}
+}
+
+// updateRunStart returns the time since which a condition has held without interruption, or zero if it does not hold.
+func updateRunStart(start, now units.Instant, holds bool) units.Instant {
+	if !holds {
+		return 0
+	}
+	return cmp.Or(start, now)
 }
 
 // getCharge returns the newest plausible charge. It is the present one only if isChargeValid.
@@ -101,6 +148,9 @@ func (m *measurements) getFlags() wire.Flags {
 	}
 	if !m.isMeterValid {
 		flags |= wire.FlagMeterInvalid
+	}
+	if !m.hasLoad {
+		flags |= wire.FlagLoadUnknown
 	}
 	return flags
 }

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"math"
+
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -23,6 +25,18 @@ func appendConnectionLimits(constraints []constraint, limits lease.MeterLimits, 
 		constraints = append(constraints, requireAtMost(wire.LimitExport, load+limits.Export.Power))
 	}
 	return appendImportLimit(constraints, wire.LimitImport, limits.Import, load)
+}
+
+// limitWithoutMeter stops each direction of power that an unknown load could take beyond one of limits.
+func limitWithoutMeter(limits lease.MeterLimits) constraint {
+	limit := constraint{wire.LimitUnknownLoad, lease.PowerRange{Min: math.MinInt64, Max: math.MaxInt64}}
+	if limits.Export.IsSet {
+		limit.power.Max = 0
+	}
+	if limits.Import.IsSet || limits.Demand.IsSet || limits.FallbackDemand.IsSet {
+		limit.power.Min = 0
+	}
+	return limit
 }
 
 func appendImportLimit(constraints []constraint, name wire.Limit, limit lease.MeterLimit, load units.Watts) []constraint {

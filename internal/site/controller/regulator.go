@@ -19,6 +19,8 @@ const (
 	guardBandDivisor = 4000
 	// maintenanceDivisor is the ratio of rated power to the power that replaces self-discharge.
 	maintenanceDivisor = 20
+
+	maxConstraintCount = 14
 )
 
 // goal is the input of one regulator step.
@@ -26,6 +28,9 @@ type goal struct {
 	// floor is the total floor. It is unknown, and the regulator holds its charge, unless hasFloor (S3).
 	hasFloor bool
 	floor    units.WattHours
+	// floors and appliedAt are those of the newest envelope. An island releases a part of floors.
+	floors    lease.Floors
+	appliedAt units.Instant
 	// isTransition is true if floor is not yet applied. It then limits discharge, but starts no recharge.
 	isTransition bool
 	// setpoint and power apply before leaseEnd.
@@ -55,6 +60,8 @@ func (g goal) getMaxTimeout(now units.Instant, isForced bool) time.Duration {
 type regulator struct {
 	*measurements
 	device    device.Device
+	tracker   powerTracker
+	island    island
 	guardBand units.WattHours
 	// deadband is the distance from the rest level, or from full, within which no command toward it starts.
 	deadband units.WattHours
@@ -66,8 +73,11 @@ type regulator struct {
 	refillLevel units.WattHours
 
 	// command is the newest command. It is zero after a failed write.
-	command        device.Command
-	hasDeviceFault bool
+	command device.Command
+	// expectedPower is command.Power without the tracker's trim.
+	expectedPower units.Watts
+	// refusedSince is the start of the present run of failed writes, or zero.
+	refusedSince units.Instant
 	// hasInheritedRecharge is true while the regulator lets the previous boot's command run to its timeout (E7).
 	hasInheritedRecharge bool
 	// dischargePower and dischargeEnd bound all commands that may still be in effect.
@@ -89,6 +99,7 @@ func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant)
 	return &regulator{
 		measurements: measured,
 		device:       battery,
+		tracker:      newPowerTracker(nameplate),
 		guardBand:    guardBand,
 		deadband:     guardBand / 4,
 		// The last command of the previous boot is unknown.
@@ -100,39 +111,45 @@ func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant)
 
 // runStep samples the device and commands it. An unchanged command is written only if mustRewrite.
 func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
-	sample, err := r.device.ReadSample()
-	if err != nil {
-		sample = device.Sample{}
-	}
-	r.addSample(now, sample)
+	r.sampleDevice(now)
 	// Only a charge at about rated power can be the previous boot's recharge toward a floor that this boot does not know.
-	if r.hasInheritedRecharge = r.hasInheritedRecharge && !target.hasFloor && r.power < -r.nameplate.RatedPower*9/10; r.hasInheritedRecharge {
+	r.hasInheritedRecharge = r.hasInheritedRecharge && !target.hasFloor && r.power < -r.nameplate.RatedPower*9/10
+	if r.hasInheritedRecharge {
 		r.holdLevel = max(r.holdLevel, r.getCharge())
 	}
-	restLevel := r.updateRestLevel(target)
+	target.floor = r.island.releaseFloors(now.Instant, target)
+	r.restLevel = r.updateRestLevel(target)
 	if !target.isTransition {
-		r.updateRecharge(restLevel) // A restLevel above capacity keeps the battery full.
+		r.updateRecharge(r.restLevel) // A restLevel above capacity keeps the battery full.
 	}
+	command, expectedPower := r.planCommand(now.Instant, target)
+	r.updateHeld(command, target)
+	if !r.hasInheritedRecharge && (mustRewrite || !r.isCommandReusable(command) || expectedPower != r.expectedPower) {
+		r.writeCommand(command, expectedPower)
+	}
+}
 
-	command := device.Command{IssuedAt: now.Instant, MinimumReserve: target.floor}
-	var isForced bool
-	command.Power, isForced = r.selectPower(now.Instant, target, restLevel)
-	if command.Power != 0 {
-		command.Timeout = min(r.computeTimeout(now.Instant, command.Power, restLevel, isForced), target.getMaxTimeout(now.Instant, isForced))
+// planCommand returns the next command, and the power that the device should deliver under it.
+func (r *regulator) planCommand(now units.Instant, target goal) (device.Command, units.Watts) {
+	command := device.Command{IssuedAt: now, MinimumReserve: target.floor, IsBackup: r.island.isActive()}
+	safeRange, _ := solveConstraints(r.appendBatteryLimits(make([]constraint, 0, maxConstraintCount), now), 0)
+	power, isForced := r.selectPower(now, target)
+	command.Power = safeRange.Clamp(r.tracker.computeCommand(now, power))
+	if command.IsBackup {
+		command.Power, target.leaseEnd = safeRange.Max, 0 // Backup needs no lease.
 	}
-	if r.rechargePower > 0 && command.Power == -r.rechargePower {
+	if command.Power != 0 {
+		command.Timeout = min(r.computeTimeout(now, command.Power, isForced), target.getMaxTimeout(now, isForced))
+	}
+	if power < 0 && power == -r.getRechargePower(now, target) {
 		// A setpoint that equals the recharge power does not end the recharge with the lease.
-		command.Timeout = max(command.Timeout, min(r.computeTimeout(now.Instant, command.Power, restLevel, true), target.getMaxTimeout(now.Instant, true)))
+		rechargeTimeout := min(r.computeTimeout(now, command.Power, true), target.getMaxTimeout(now, true))
+		command.Timeout = max(command.Timeout, rechargeTimeout)
 	}
 	if command.Power == 0 || command.Timeout < r.nameplate.MinTimeout {
-		command.Power, command.Timeout = 0, CommandTimeout
+		command.Power, command.Timeout, power = 0, CommandTimeout, 0
 	}
-
-	r.restLevel = restLevel
-	r.updateHeld(command, target)
-	if !r.hasInheritedRecharge && (mustRewrite || !r.isCommandReusable(command)) {
-		r.writeCommand(command)
-	}
+	return command, power
 }
 
 func (r *regulator) updateRestLevel(target goal) units.WattHours {
@@ -157,26 +174,47 @@ func (r *regulator) updateRecharge(restLevel units.WattHours) {
 	case deficit <= r.deadband:
 		r.rechargePower = 0
 	}
+	if r.rechargePower == 0 && r.isChargeValid() && !r.island.isActive() {
+		r.island.isRefilling = false
+	}
 }
 
-// selectPower solves the constraints. isForced is true if recharge overrides the setpoint.
-func (r *regulator) selectPower(now units.Instant, target goal, restLevel units.WattHours) (power units.Watts, isForced bool) {
-	constraints := make([]constraint, 0, 11)
+// appendBatteryLimits appends the constraints that also bind a trimmed command.
+func (r *regulator) appendBatteryLimits(constraints []constraint, now units.Instant) []constraint {
 	if !r.isChargeValid() {
 		constraints = append(constraints, constraint{name: wire.LimitUnknownCharge})
 	}
+	if r.getFaults()&wire.FaultsWithoutPower != 0 {
+		constraints = append(constraints, constraint{name: wire.LimitDevice})
+	}
 	rated, running := r.nameplate.RatedPower, r.getCommandedPower(now)
-	constraints = append(constraints,
+	return append(constraints,
 		constraint{wire.LimitPower, lease.PowerRange{Min: -rated, Max: rated}},
+		constraint{wire.LimitDevice, r.powerLimits},
 		requireAtLeast(wire.LimitFull, -r.computePowerLimit(r.nameplate.Capacity-r.getCharge(), -running)),
-		requireAtMost(wire.LimitFloor, r.computePowerLimit(r.getCharge()-restLevel, running)),
+		requireAtMost(wire.LimitFloor, r.computePowerLimit(r.getCharge()-r.restLevel, running)),
 	)
+}
+
+// selectPower returns the power that the grid should see. isForced is true if recharge overrides the setpoint.
+func (r *regulator) selectPower(now units.Instant, target goal) (power units.Watts, isForced bool) {
+	if r.island.isActive() {
+		r.available, r.limit = lease.PowerRange{}, wire.LimitIsland
+		return 0, false
+	}
+	constraints := r.appendBatteryLimits(make([]constraint, 0, maxConstraintCount), now)
+	constraints = append(constraints, constraint{wire.LimitDevice, r.getDeliverable()})
 	if r.rechargePower > 0 {
-		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -max(rated/minRechargeDivisor, 1)))
+		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -max(r.nameplate.RatedPower/minRechargeDivisor, 1)))
+	}
+	rechargePower := r.getRechargePower(now, target)
+	if r.meterLostSince != 0 {
+		constraints = append(constraints, limitWithoutMeter(target.meter))
+		target.meter = lease.MeterLimits{}
 	}
 	constraints = appendConnectionLimits(constraints, target.meter, r.load)
 	if r.rechargePower > 0 {
-		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -r.rechargePower))
+		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -rechargePower))
 	}
 	if now >= target.leaseEnd {
 		return r.selectFallbackPower(constraints, target)
@@ -202,8 +240,8 @@ func (r *regulator) computePowerLimit(distance units.WattHours, running units.Wa
 }
 
 // computeTimeout returns the longest time for which a nonzero power does not pass its level.
-func (r *regulator) computeTimeout(now units.Instant, power units.Watts, restLevel units.WattHours, isForced bool) time.Duration {
-	charge := r.getCharge()
+func (r *regulator) computeTimeout(now units.Instant, power units.Watts, isForced bool) time.Duration {
+	charge, restLevel := r.getCharge(), r.restLevel
 	switch {
 	case isForced:
 		return computeTransferTime(min(restLevel, r.nameplate.Capacity)-charge, float64(-power)*r.nameplate.Efficiency)
@@ -243,6 +281,8 @@ func (r *regulator) addDischargeBound(command device.Command) {
 // updateHeld computes the acknowledgement of E1. A transient invalid charge cannot raise it.
 func (r *regulator) updateHeld(command device.Command, target goal) {
 	switch {
+	case !r.canDeliverReserve(command.IssuedAt, target.meter):
+		r.held = 0
 	case r.isChargeValid():
 		r.held = max(r.getCharge()-r.guardBand-r.computeOutstanding(command), 0)
 	case command.IssuedAt.Sub(r.chargeInvalidSince) >= confirmationTime:
@@ -260,26 +300,24 @@ func (r *regulator) isCommandReusable(next device.Command) bool {
 	return isRecent && hasSameLimit && next.Power == r.command.Power && next.MinimumReserve == r.command.MinimumReserve
 }
 
-func (r *regulator) writeCommand(command device.Command) {
-	if r.hasDeviceFault = r.device.WriteCommand(command) != nil; r.hasDeviceFault {
-		r.command, r.available = device.Command{}, lease.PowerRange{}
+func (r *regulator) writeCommand(command device.Command, expectedPower units.Watts) {
+	isChange := command.Power != r.getCommandedPower(command.IssuedAt) || command.IsBackup != r.command.IsBackup
+	err := r.device.WriteCommand(command)
+	r.refusedSince = updateRunStart(r.refusedSince, command.IssuedAt, err != nil)
+	if err != nil {
+		r.command, r.expectedPower, r.available = device.Command{}, 0, lease.PowerRange{}
 	} else {
-		r.command, r.dischargePower, r.dischargeEnd = command, 0, 0
+		r.command, r.expectedPower, r.dischargePower, r.dischargeEnd = command, expectedPower, 0, 0
 	}
 	r.addDischargeBound(command)
+	if err == nil && isChange {
+		r.followCommand()
+	}
 }
 
 func (r *regulator) getCommandedPower(now units.Instant) units.Watts {
 	if now >= r.command.GetEnd() {
 		return 0
-	}
-	return r.command.Power
-}
-
-// getPower returns the power under the newest command, or the measured power if that command is unknown.
-func (r *regulator) getPower() units.Watts {
-	if r.hasDeviceFault || r.hasInheritedRecharge {
-		return r.power
 	}
 	return r.command.Power
 }

@@ -33,7 +33,7 @@ func (c *controller) createStatement() wire.Statement {
 // projectPower runs a copy of the regulator from its newest sample, at a constant load, from each change of
 // setpoints or of the binding level to the next. The origin of both timetables is that sample.
 func (r *regulator) projectPower(target goal, setpoints lease.Timetable) (result lease.Timetable) {
-	if r.hasDeviceFault || r.hasInheritedRecharge {
+	if r.refusedSince != 0 && !r.island.isActive() || r.hasInheritedRecharge {
 		result.Initial = r.power // The running command is unknown, and no command lasts longer than this.
 		result.SetPowerFrom(target.getMaxTimeout(r.sampledAt.Instant, r.hasInheritedRecharge).Round(time.Millisecond), 0)
 		return result
@@ -45,7 +45,7 @@ func (r *regulator) projectPower(target goal, setpoints lease.Timetable) (result
 		now := start.Add(offset)
 		target.setpoint = setpoints.GetPower(offset)
 		projected.updateRecharge(r.restLevel)
-		power, isForced := projected.selectPower(now, target, r.restLevel)
+		power, isForced := projected.selectPower(now, target)
 		result.SetPowerFrom(offset.Round(time.Millisecond), power)
 
 		next, isLeased := setpoints.GetNextChange(offset), now < target.leaseEnd

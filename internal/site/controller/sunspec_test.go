@@ -33,6 +33,7 @@ func newSunSpecFixture(t *testing.T, charge units.WattHours, percentFactor int16
 	t.Cleanup(driver.Close)
 	f.driver, f.records = driver, nil
 	f.restartSite()
+	f.advanceTime(3 * time.Second) // The driver tests the reversion timer.
 	return f, inverter
 }
 
@@ -42,9 +43,12 @@ func TestSunSpecKeepsTheFloorAtEachResolution(t *testing.T) {
 			t.Run(fmt.Sprintf("factor %d from %d Wh", percentFactor, charge), func(t *testing.T) {
 				f, _ := newSunSpecFixture(t, charge, percentFactor)
 				for range 500 {
+					previousPower := f.getTruePower()
 					status := f.grantEnvelope(f.createEnvelope(testFloor, testPower))
-					assertEqual(t, "Flags", status.Flags, 0)
-					assertEqual(t, "Power", status.Power, f.getTruePower())
+					assertEqual(t, "Faults", status.Faults, 0)
+					assertEqual(t, "Flags", status.Flags, wire.FlagLoadUnknown)
+					powerError := min((status.Power - previousPower).Abs(), (status.Power - f.getTruePower()).Abs())
+					assertInRange(t, "error of Power", powerError, 0, 5) // W has steps of 10 W.
 					f.advanceTime(900 * time.Millisecond)
 					assertInRange(t, "Held", status.Held, 0, f.getTrueCharge())
 				}
@@ -67,7 +71,7 @@ func TestSunSpecPowerEndsBeforeTheLease(t *testing.T) {
 		envelope.Duration -= shortening
 		leaseEnd := f.grantEnvelope(envelope).LeaseEnd
 		for ; f.now < leaseEnd.Add(CommandTimeout); f.advanceTime(step) {
-			assertEqual(t, "Flags", f.getStatus().Flags, 0)
+			assertEqual(t, "Flags", f.getStatus().Flags, wire.FlagLoadUnknown)
 			if remaining := leaseEnd.Sub(f.now); remaining > 2*time.Second {
 				assertEqual(t, "true power during the lease", f.getTruePower(), testPower)
 			} else if remaining < 500*time.Millisecond {
@@ -100,16 +104,17 @@ func TestChangedRegistersAreRewrittenAndFlagged(t *testing.T) {
 				return registers
 			}
 			f.renewLease(testFloor, 0, 10*time.Second)
-			assertEqual(t, "Flags before the change", f.getStatus().Flags, 0)
+			assertEqual(t, "Flags before the change", f.getStatus().Flags, wire.FlagLoadUnknown)
 			expected := accessRegisters(nil)
 			require.NotEqual(t, expected, accessRegisters(change.values))
 			f.advanceTime(lease.ReportInterval)
 			require.Equal(t, expected, accessRegisters(nil))
 			assertEqual(t, "true power", f.getTruePower(), 0)
 			f.renewLease(testFloor, 0, 25*time.Second)
-			assertEqual(t, "Flags", f.getStatus().Flags, wire.FlagDeviceFault)
+			assertEqual(t, "Flags", f.getStatus().Flags, wire.FlagDeviceFault|wire.FlagLoadUnknown)
+			assertEqual(t, "Faults", f.getStatus().Faults, wire.FaultConflict)
 			f.renewLease(testFloor, 0, 10*time.Second)
-			assertEqual(t, "Flags after 37 s", f.getStatus().Flags, 0)
+			assertEqual(t, "Flags after 37 s", f.getStatus().Flags, wire.FlagLoadUnknown)
 		})
 	}
 }
@@ -140,15 +145,16 @@ func TestSunSpecReportsMeasuredPowerIfItDeviates(t *testing.T) {
 	f, _ := newSunSpecFixture(t, 2*testFloor, -2)
 	f.battery.modifyCommand = func(command *device.Command) { command.Power /= 2 }
 	f.renewLease(testFloor, testPower, 10*time.Second)
-	assertEqual(t, "Flags", f.getStatus().Flags, wire.FlagDeviceFault)
-	assertEqual(t, "Power", f.getStatus().Power, testPower/2)
+	assertEqual(t, "Faults", f.getStatus().Faults, wire.FaultShortfall)
+	assertInRange(t, "Power", f.getStatus().Power, f.getTruePower()-5, f.getTruePower()+5)
+	assertInRange(t, "Available.Max", f.getStatus().Available.Max, 1, testPower/2)
 }
 
 func TestSunSpecWithTheOppositeSignIsStopped(t *testing.T) {
 	f, _ := newSunSpecFixture(t, testFloor+900, -2)
 	f.battery.modifyCommand = func(command *device.Command) { command.Power = -command.Power }
 	f.renewLease(testFloor, 0, 5*time.Minute)
-	assertEqual(t, "Flags", f.getStatus().Flags, wire.FlagDeviceFault)
+	assertEqual(t, "Faults", f.getStatus().Faults, wire.FaultOppositeSign)
 	assertEqual(t, "true power", f.getTruePower(), 0)
 	assertInRange(t, "true charge", f.getTrueCharge(), testFloor, testFloor+800)
 }

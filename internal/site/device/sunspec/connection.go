@@ -149,6 +149,7 @@ func (c *connection) readBlocks(blocks modelBlocks, ids ...uint16) error {
 		}
 		registers, err := c.readRegisters(id, maxBlockSize)
 		if err != nil {
+			c.closeSocket() // The next discovery finds a model that has moved.
 			return err
 		}
 		blocks[id] = registers

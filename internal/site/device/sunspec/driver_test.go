@@ -9,7 +9,9 @@ import (
 	"github.com/simonvetter/modbus"
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/device"
 	"zephra.example/zephra/internal/site/device/sunspec"
 	"zephra.example/zephra/internal/site/device/sunspec/sunspectest"
@@ -27,22 +29,45 @@ type request = modbus.HoldingRegistersRequest
 // fixture is an inverter on virtual time, behind a real socket.
 type fixture struct {
 	*sunspectest.Server
-	t       *testing.T
+	t       testing.TB
 	elapsed atomic.Int64
 	driver  *sunspec.Driver
 }
 
-func newFixture(t *testing.T, setpointFactor int16) *fixture {
+func newFixture(t testing.TB, setpointFactor int16) *fixture {
 	f := &fixture{t: t}
 	f.Server = sunspectest.StartServer(t, f.getNow, testCharge, sunspec.ScaleFactors{Setpoint: setpointFactor, Percent: -2})
 	require.NoError(t, f.openDriver())
 	return f
 }
 
+// runSteps runs control steps at zero power, 500 ms apart, and returns the last sample.
+func (f *fixture) runSteps(duration time.Duration) (sample device.Sample) {
+	for range duration/(500*time.Millisecond) + 1 {
+		var err error
+		sample, err = f.driver.ReadSample()
+		require.NoError(f.t, err)
+		require.NoError(f.t, f.driver.WriteCommand(device.Command{}))
+		f.elapsed.Add(int64(500 * time.Millisecond))
+	}
+	return sample
+}
+
 func (f *fixture) getNow() units.Instant { return units.Instant(int64(time.Hour) + f.elapsed.Load()) }
 
-func (f *fixture) openDriver() (err error) {
-	if f.driver, err = sunspec.Open(siteconfig.SunSpec{Address: f.Address}, f.getNow, slog.New(slog.DiscardHandler)); err == nil {
+// openDriver connects, and completes the test of the reversion timer.
+func (f *fixture) openDriver() error {
+	err := f.connectDriver(siteconfig.SunSpec{})
+	if err == nil {
+		require.Zero(f.t, f.runSteps(2*time.Second).Faults)
+	}
+	return err
+}
+
+func (f *fixture) connectDriver(settings siteconfig.SunSpec) (err error) {
+	settings.Address = f.Address
+	f.driver, err = sunspec.Open(settings, f.getNow, slog.New(slog.DiscardHandler))
+	if err == nil {
 		f.t.Cleanup(f.driver.Close)
 	}
 	return err
@@ -54,10 +79,16 @@ func (f *fixture) createCommand(power units.Watts) device.Command {
 
 // overrideRegister makes each read of address return value.
 func (f *fixture) overrideRegister(address, value uint16) {
+	f.overrideRegisters(map[uint16]uint16{address: value})
+}
+
+func (f *fixture) overrideRegisters(values map[uint16]uint16) {
 	f.SetInterceptor(func(r *request) ([]uint16, error) {
 		registers, err := f.ForwardRequest(r)
-		if index := int(address) - int(r.Addr); index >= 0 && index < len(registers) {
-			registers[index] = value
+		for address, value := range values {
+			if index := int(address) - int(r.Addr); index >= 0 && index < len(registers) {
+				registers[index] = value
+			}
 		}
 		return registers, err
 	})
@@ -77,13 +108,18 @@ func TestDiscoveryFindsEachBaseAddress(t *testing.T) {
 			r.Addr += 40000 - base
 			return f.ForwardRequest(r)
 		})
-		require.NoError(t, f.openDriver())
+		require.NoError(t, f.connectDriver(siteconfig.SunSpec{}))
 		require.Equal(t, device.Nameplate{
-			Capacity: 600_000, RatedPower: 300_000, Efficiency: 0.9, MeasurementError: 6000 + 60 + 741, MinTimeout: 2 * time.Second,
+			Capacity: 600_000, RatedPower: 300_000, Efficiency: 0.9, MeasurementError: 6000 + 60 + 741,
+			MinTimeout: 2 * time.Second, ResponseDelay: time.Second,
 		}, f.driver.GetNameplate())
 		sample, err := f.driver.ReadSample()
 		require.NoError(t, err)
-		require.Equal(t, device.Sample{HasCharge: true, Charge: testCharge + 60, Power: -testPower, HasMeter: true, Meter: device.Meter{Charged: 68}}, sample)
+		require.Equal(t, device.Sample{
+			MeasuredAt: f.getNow(), HasCharge: true, Charge: testCharge + 60, Capacity: 600_000, Power: -testPower,
+			PowerLimits: lease.PowerRange{Min: -300_000, Max: 300_000}, Faults: wire.FaultTimerUntested,
+			HasMeter: true, Meter: device.Meter{Charged: 68 + 3}, // The first driver's timer test charged 3 Wh.
+		}, sample)
 	}
 }
 
@@ -201,19 +237,18 @@ func TestReconnectionRefusesAnotherSerialNumber(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		require.False(t, f.canReadSample())
 	}
+	require.Eventually(t, func() bool {
+		sample, _ := f.driver.ReadSample()
+		return sample.Faults == wire.FaultReplaced
+	}, time.Minute, 10*time.Millisecond)
 	f.SetInterceptor(f.ForwardRequest)
 	require.Eventually(t, f.canReadSample, time.Minute, 10*time.Millisecond)
 }
 
 func BenchmarkControlStep(b *testing.B) {
-	f := &fixture{}
-	server := sunspectest.StartServer(b, f.getNow, testCharge, sunspec.ScaleFactors{})
-	driver, err := sunspec.Open(siteconfig.SunSpec{Address: server.Address}, f.getNow, slog.New(slog.DiscardHandler))
-	require.NoError(b, err)
-	defer driver.Close()
+	f := newFixture(b, 0)
 	for b.Loop() {
-		_, err := driver.ReadSample()
-		require.NoError(b, err)
-		require.NoError(b, driver.WriteCommand(f.createCommand(testPower)))
+		require.True(b, f.canReadSample())
+		require.NoError(b, f.driver.WriteCommand(f.createCommand(testPower)))
 	}
 }

@@ -61,5 +61,5 @@ func TestRawRegistersMatchInMbpoll(t *testing.T) {
 	})
 	f.requireRegisters(typeInt32, map[int]int{40000: 0x53756E53, 40303: 0, 40308: 3, 40310: 2}) // marker, WSetRvrt, WSetRvrtTms, WSetRvrtRem
 	f.elapsed.Add(int64(2 * time.Second))
-	f.requireRegisters(typeInt32, map[int]int{40301: 0, 40310: 0, 40091: 102, 40095: 0}) // WSet, WSetRvrtRem, low halves of TotWhInj and TotWhAbs
+	f.requireRegisters(typeInt32, map[int]int{40301: 0, 40310: 0, 40091: 102, 40095: 3}) // WSet, WSetRvrtRem, low halves of TotWhInj and TotWhAbs
 }

@@ -1,0 +1,114 @@
+package controller
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/device"
+)
+
+// settlingInterval is the period of steps, and so of statuses, while the device's power or self-test settles.
+const settlingInterval = 500 * time.Millisecond
+
+// sampleDevice reads the device, and compares its power with the command in effect.
+func (r *regulator) sampleDevice(now Time) {
+	// After a longer gap, a device whose timer rounds down may have stopped before the end of its command.
+	isCommandKnown := now.Instant.Sub(r.sampledAt.Instant) <= lease.ReportInterval+samplingDelay &&
+		r.refusedSince == 0 && !r.hasInheritedRecharge && !r.command.IsBackup
+	sample, err := r.device.ReadSample()
+	if err != nil {
+		sample = device.Sample{Faults: sample.Faults}
+	} else {
+		r.island.addSample(now.Instant, sample.IsIslanded)
+	}
+	r.addSample(now, sample)
+	if isCommandKnown && err == nil && !sample.IsIslanded && sample.Faults&wire.FaultsWithoutReserve == 0 {
+		r.tracker.addSample(now.Instant, r.power, r.getExpectedPower(now.Instant))
+	} else {
+		r.tracker.resetDeviation()
+	}
+}
+
+// followCommand starts to watch the power after a command has changed it.
+func (r *regulator) followCommand() {
+	if r.nameplate.ResponseDelay == 0 {
+		if sample, err := r.device.ReadSample(); err == nil {
+			r.power = sample.Power
+		}
+	}
+	r.tracker.isSettling = r.power != r.expectedPower && !r.command.IsBackup
+}
+
+// getExpectedPower returns the power that the newest command should deliver at now.
+func (r *regulator) getExpectedPower(now units.Instant) units.Watts {
+	if r.getCommandedPower(now) == 0 {
+		return 0
+	}
+	return r.expectedPower
+}
+
+// limitDeadline returns the earliest of deadline, the end of a running command and the next sample while settling.
+func (r *regulator) limitDeadline(deadline units.Instant) units.Instant {
+	if r.command.Power != 0 {
+		deadline = min(deadline, r.command.GetEnd())
+	}
+	isTesting := r.getFaults()&wire.FaultsWithoutPower == wire.FaultTimerUntested && !r.island.isActive()
+	if r.tracker.isSettling || isTesting {
+		deadline = min(deadline, r.sampledAt.Instant.Add(settlingInterval))
+	}
+	return deadline
+}
+
+func (r *regulator) getFaults() wire.Faults {
+	faults := r.deviceFaults | r.tracker.getFaults(r.sampledAt.Instant)
+	if r.refusedSince != 0 && faults&(wire.FaultsWithoutReserve|wire.FaultUnreachable) == 0 {
+		faults |= wire.FaultCommandRefused
+	}
+	return faults
+}
+
+// getDeliverable returns the range of power that the device can deliver, whatever its charge.
+func (r *regulator) getDeliverable() lease.PowerRange {
+	return r.tracker.getDeliverable(r.sampledAt.Instant, r.powerLimits)
+}
+
+// canDeliverReserve reports whether the battery's energy can reach the grid (E8).
+func (r *regulator) canDeliverReserve(now units.Instant, limits lease.MeterLimits) bool {
+	switch {
+	case r.getFaults()&wire.FaultsWithoutReserve != 0, r.island.isActive():
+		return false
+	case r.refusedSince != 0 && now.Sub(r.refusedSince) >= confirmationTime:
+		return false
+	case limits.Export.IsSet && r.meterLostSince != 0 && now.Sub(r.meterLostSince) >= confirmationTime:
+		return false
+	}
+	return r.getDeliverable().Max > r.tracker.getTolerance(0)
+}
+
+func (r *regulator) getFlags() wire.Flags {
+	flags := r.measurements.getFlags()
+	if r.refusedSince != 0 || r.getFaults()&wire.FaultsWithoutPower&^wire.FaultTimerUntested != 0 {
+		flags |= wire.FlagDeviceFault
+	}
+	switch {
+	case r.island.isActive():
+		flags |= wire.FlagIslanded
+	case r.island.isRefilling:
+		flags |= wire.FlagRefilling
+	}
+	return flags
+}
+
+// describeDevice sets the fields of status that describe the site's equipment.
+func (r *regulator) describeDevice(status *wire.Status) {
+	status.Faults, status.Capacity, status.RatedPower = r.getFaults(), r.capacity, r.nameplate.RatedPower
+	status.Derating = r.nameplate.RatedPower - r.getDeliverable().Max
+	status.HasSolar, status.Solar = r.hasSolar, r.solar
+	if r.island.isActive() {
+		status.BackupPower = r.power
+	} else {
+		status.Power = r.power
+	}
+}

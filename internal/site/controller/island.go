@@ -1,0 +1,72 @@
+package controller
+
+import (
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// shareReleaseDelay is the time after its last envelope from which a site knows that the center has stopped
+	// counting on its lease. The center may have saved later renewals that never arrived (L3).
+	shareReleaseDelay = lease.ExpiryWait + 3*lease.RenewalInterval
+	// refillDivisor is the ratio of rated power to the recharge after an island, at a site without a demand limit.
+	refillDivisor = 4
+)
+
+// island decides which floors apply while the grid has failed (S4).
+type island struct {
+	// since is the first of the present run of islanded samples, or zero.
+	since units.Instant
+	// isShareReleased lasts until the grid returns, because an islanded site confirms no share.
+	isShareReleased bool
+	// isRefilling is true from a confirmed island until the charge is back above the total floor.
+	isRefilling bool
+}
+
+func (i *island) isActive() bool { return i.since != 0 }
+
+func (i *island) addSample(now units.Instant, isIslanded bool) {
+	switch {
+	case !isIslanded:
+		i.since, i.isShareReleased = 0, false
+	case i.since == 0:
+		i.since = now
+	}
+}
+
+// releaseFloors returns the floor that applies under target. Only an island that has lasted releases any energy.
+func (i *island) releaseFloors(now units.Instant, target goal) units.WattHours {
+	if !target.hasFloor || !i.isActive() || now.Sub(i.since) < confirmationTime {
+		return target.floor
+	}
+	i.isRefilling = true
+	i.isShareReleased = i.isShareReleased || now.Sub(target.appliedAt) >= shareReleaseDelay
+	if i.isShareReleased {
+		target.floors.Share = 0
+	}
+	return max(getIslandFloor(target.floors), 1) // Zero would leave the device's own minimum reserve unchanged.
+}
+
+func getIslandFloor(floors lease.Floors) units.WattHours {
+	floors.ClientReserve = 0
+	return floors.Total()
+}
+
+// getRechargePower returns the magnitude of the forced charge. After an island it sets no demand peak.
+func (r *regulator) getRechargePower(now units.Instant, target goal) units.Watts {
+	demand := target.meter.Demand
+	if now >= target.leaseEnd {
+		demand = target.meter.FallbackDemand
+	}
+	power := r.rechargePower
+	if target.power.Min < 0 {
+		power = min(power, -target.power.Min) // The registered rating may be below that of a replaced inverter.
+	}
+	switch {
+	case !r.island.isRefilling:
+		return power
+	case demand.IsSet:
+		return min(power, max(demand.Power-r.load, 0))
+	}
+	return min(power, r.nameplate.RatedPower/refillDivisor)
+}

@@ -1,0 +1,109 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/device"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+const (
+	islandLoad, gridLoad = testPower / 2, testPower / 3
+	// islandTotalFloor is the total of islandFloors. The island's load uses 2.6 kWh a minute.
+	islandTotalFloor = 30 * units.KilowattHour
+)
+
+var (
+	islandFloors = lease.Floors{MakerMinimum: 10_000, ClientReserve: 20_000, Share: 10_000}
+	gridEvents   = []siteconfig.BatteryEvent{
+		{Action: siteconfig.ActionBlackout, Load: islandLoad}, {Action: siteconfig.ActionRestoreGrid},
+	}
+)
+
+// newIslandFixture returns a site at its rest level, after the first eventCount of gridEvents.
+func newIslandFixture(t *testing.T, eventCount int) *fixture {
+	f := newFixtureWithBattery(t, siteconfig.Battery{
+		Capacity: testCapacity, RatedPower: testPower, InitialCharge: islandTotalFloor + 2*testGuardBand, Load: gridLoad,
+	})
+	f.renewFloors(islandFloors, lease.MeterLimit{}, lease.RenewalInterval)
+	assertEqual(t, "error", f.battery.ApplyEvents(gridEvents[:eventCount]), nil)
+	return f
+}
+
+// renewFloors grants floors and demand, with a setpoint of rated power, for duration.
+func (f *fixture) renewFloors(floors lease.Floors, demand lease.MeterLimit, duration time.Duration) {
+	for range duration / lease.RenewalInterval {
+		envelope := f.createEnvelope(0, testPower)
+		envelope.Floors, envelope.Meter.Demand = floors, demand
+		f.grantEnvelope(envelope)
+		f.advanceTime(lease.RenewalInterval)
+	}
+}
+
+func (f *fixture) assertRestsAt(floor units.WattHours) {
+	f.t.Helper()
+	assertInRange(f.t, "lowest charge", f.computeMinCharge(), floor+testGuardBand, floor+3*testGuardBand)
+}
+
+func TestIslandKeepsTheShareUntilTheCenterLowersIt(t *testing.T) {
+	f, floors := newIslandFixture(t, 1), islandFloors
+	f.renewFloors(floors, lease.MeterLimit{}, 10*time.Second)
+	status := f.getStatus()
+	assertEqual(t, "BackupPower", status.BackupPower, islandLoad)
+	assertEqual(t, "Power", status.Power, 0)
+	assertEqual(t, "stated power", status.Statement.Power, lease.Timetable{})
+	assertEqual(t, "Flags", status.Flags, wire.FlagIslanded)
+	assertEqual(t, "Held", status.Held, 0)
+	assertEqual(t, "Available", status.Available, lease.PowerRange{})
+	f.renewFloors(floors, lease.MeterLimit{}, 10*time.Minute)
+	f.assertRestsAt(floors.MakerMinimum + floors.Share)
+	floors.Share = 0
+	f.renewFloors(floors, lease.MeterLimit{}, 10*time.Minute)
+	f.assertRestsAt(floors.MakerMinimum)
+	assertEqual(t, "Faults", f.getStatus().Faults, 0)
+}
+
+func TestIslandWithoutContactKeepsTheShareUntilTheLeaseHasSurelyExpired(t *testing.T) {
+	f := newIslandFixture(t, 0)
+	floors := lease.Floors{MakerMinimum: 20_000, Share: 10_000}
+	f.renewFloors(floors, lease.MeterLimit{}, lease.RenewalInterval)
+	assertEqual(t, "error", f.battery.ApplyEvents(gridEvents[:1]), nil)
+	f.site.HandleDisconnect()
+	f.advanceTime(lease.ExpiryWait + lease.RenewalInterval)
+	f.assertRestsAt(islandTotalFloor)
+	f.advanceTime(10 * time.Minute)
+	f.assertRestsAt(floors.MakerMinimum)
+}
+
+func TestBriefEvidenceOfAnIslandReleasesNothing(t *testing.T) {
+	f := newIslandFixture(t, 0)
+	f.battery.modifySample = func(s *device.Sample) { s.IsIslanded = time.Duration(f.now)%(5*time.Second) < 2*time.Second }
+	f.battery.modifyCommand = func(c *device.Command) { assertEqual(t, "MinimumReserve", c.MinimumReserve, islandTotalFloor) }
+	f.renewFloors(islandFloors, lease.MeterLimit{}, time.Minute)
+}
+
+func TestRefillAfterAnIslandSetsNoDemandPeak(t *testing.T) {
+	for demand, expected := range map[lease.MeterLimit]units.Watts{
+		{IsSet: true, Power: gridLoad + 40_000}: -40_000,
+		{}:                                      -testPower / 4,
+	} {
+		f := newIslandFixture(t, 1)
+		f.renewFloors(islandFloors, demand, 2*time.Minute)
+		assertEqual(t, "error", f.battery.ApplyEvents(gridEvents), nil)
+		f.renewFloors(islandFloors, demand, time.Minute)
+		assertEqual(t, "Flags", f.getStatus().Flags, wire.FlagRefilling)
+		assertEqual(t, "true power", f.getTruePower(), expected)
+		f.renewFloors(islandFloors, demand, 10*time.Minute)
+		assertEqual(t, "final Flags", f.getStatus().Flags, 0)
+		assertEqual(t, "final Held", f.getStatus().Held, islandTotalFloor)
+		for _, record := range f.records {
+			if record.Battery != nil {
+				assertInRange(t, "recorded power", record.Battery.Power, expected, testPower)
+			}
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package controller
+
+import (
+	"cmp"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/device"
+)
+
+// Each of these divisors is the ratio of rated power to the power that it names.
+const (
+	toleranceDivisor = 500
+	maxTrimDivisor   = 10
+	// Below this power a shortfall shows no limit, because an inverter may ignore small setpoints.
+	limitEvidenceDivisor = 10
+	// A command at an observed limit exceeds it by this power, which shows when the limit ends.
+	limitProbeDivisor = 32
+	// A deviation above this power that no trim removes is a fault.
+	faultDivisor = 20
+)
+
+const (
+	// relativeToleranceDivisor is the ratio of the expected power to its tolerance, where that is the larger one.
+	relativeToleranceDivisor = 200
+	// limitDuration is the time for which an observed limit outlasts its evidence.
+	limitDuration = 5 * time.Minute
+	// uncontrolledDuration is the same for wire.FaultUncontrolled.
+	uncontrolledDuration = 30 * time.Second
+)
+
+// response is what a device was observed to do in one direction. Its powers are magnitudes.
+type response struct {
+	// trim is added to a command of at least trimmedPower, and in proportion to a smaller one. It therefore
+	// overcorrects neither an offset nor a gain error.
+	trim, trimmedPower units.Watts
+	// limit is the highest power that the device delivers. It applies before limitEnd.
+	limit    units.Watts
+	limitEnd units.Instant
+}
+
+// deviation is a run of samples on one side of the expected power, without progress toward it.
+type deviation struct {
+	start observation[units.Watts]
+	// least is the difference, expected less measured, that was nearest to zero.
+	least units.Watts
+}
+
+// powerTracker makes a device deliver the power that the center counts on. It acts only on a deviation that has
+// stopped shrinking, so a ramp or a delay cannot make it oscillate. It corrects a small deviation with a trim, and
+// reports any other shortfall as a limit.
+type powerTracker struct {
+	rated units.Watts
+	// stallTime is the duration from which a deviation is lasting.
+	stallTime         time.Duration
+	discharge, charge response
+	deviation         deviation
+	// trialTrim is the last change of a trim, until the power responds to it.
+	trialTrim units.Watts
+	// isSettling is true from a change of the command until the power has followed it or has stalled.
+	isSettling      bool
+	uncontrolledEnd units.Instant
+	hasOppositeSign bool
+}
+
+func newPowerTracker(nameplate device.Nameplate) powerTracker {
+	return powerTracker{rated: nameplate.RatedPower, stallTime: confirmationTime + nameplate.ResponseDelay}
+}
+
+func getSign(power units.Watts) units.Watts { return units.Watts(cmp.Compare(power, 0)) }
+
+func (t *powerTracker) getResponse(power units.Watts) *response {
+	if power < 0 {
+		return &t.charge
+	}
+	return &t.discharge
+}
+
+func (t *powerTracker) getTolerance(power units.Watts) units.Watts {
+	return max(t.rated/toleranceDivisor, power.Abs()/relativeToleranceDivisor)
+}
+
+func (t *powerTracker) isAtLimit(now units.Instant, power units.Watts) bool {
+	observed := t.getResponse(power)
+	return power != 0 && now < observed.limitEnd && power.Abs() >= observed.limit-t.getTolerance(power)
+}
+
+// getDeliverable returns the power that the device delivers under commands within limits.
+func (t *powerTracker) getDeliverable(now units.Instant, limits lease.PowerRange) lease.PowerRange {
+	reduceLimit := func(limit units.Watts, observed response) units.Watts {
+		limit = max(limit-max(observed.trim, 0), 0)
+		if now < observed.limitEnd {
+			return min(limit, observed.limit)
+		}
+		return limit
+	}
+	return lease.PowerRange{Min: -reduceLimit(-limits.Min, t.charge), Max: reduceLimit(limits.Max, t.discharge)}
+}
+
+// computeCommand returns the command under which the device delivers power.
+func (t *powerTracker) computeCommand(now units.Instant, power units.Watts) units.Watts {
+	observed := t.getResponse(power)
+	trim := observed.getTrim(power.Abs())
+	if t.isAtLimit(now, power) {
+		trim += t.rated / limitProbeDivisor
+	}
+	return power + getSign(power)*trim
+}
+
+func (r *response) getTrim(magnitude units.Watts) units.Watts {
+	if magnitude >= r.trimmedPower {
+		return r.trim
+	}
+	return r.trim * magnitude / r.trimmedPower
+}
+
+// resetDeviation discards the present deviation, because the command in effect is unknown.
+func (t *powerTracker) resetDeviation() {
+	t.deviation, t.trialTrim, t.isSettling = deviation{}, 0, false
+}
+
+// addSample compares the measured power with the one that the command in effect should deliver.
+func (t *powerTracker) addSample(now units.Instant, measured, expected units.Watts) {
+	if observed := t.getResponse(expected); t.isAtLimit(now, expected) {
+		observed.limitEnd = now.Add(limitDuration)
+		delivered := measured * getSign(expected)
+		if delivered > observed.limit+t.rated/limitProbeDivisor/2 {
+			observed.limitEnd = 0
+		}
+		observed.limit = max(observed.limit, delivered)
+	}
+	difference, tolerance := expected-measured, t.getTolerance(expected)
+	side, restarted := getSign(difference), deviation{observation[units.Watts]{measured, now}, difference}
+	switch run := &t.deviation; {
+	case difference.Abs() <= tolerance:
+		t.resetDeviation()
+	case side != getSign(run.least) || side*(measured-run.start.value) > tolerance:
+		t.deviation, t.trialTrim = restarted, 0
+	default:
+		run.least = side * min(difference.Abs(), run.least.Abs())
+		if now.Sub(run.start.time) >= t.stallTime {
+			t.correctDeviation(now, side*max(side*measured, side*run.start.value), expected)
+			t.deviation, t.isSettling = restarted, false
+		}
+	}
+}
+
+// correctDeviation acts on a lasting deviation.
+func (t *powerTracker) correctDeviation(now units.Instant, measured, expected units.Watts) {
+	observed, direction, difference := t.getResponse(expected), getSign(expected), t.deviation.least
+	shortfall, failedTrim := direction*difference, t.trialTrim
+	observed.trim -= failedTrim
+	t.trialTrim = 0
+	trim, isLarge := observed.getTrim(expected.Abs())+shortfall, difference.Abs() > t.rated/faultDivisor
+	switch {
+	case expected != 0 && failedTrim == 0 && trim.Abs() <= min(t.rated/maxTrimDivisor, expected.Abs()):
+		observed.trim, observed.trimmedPower, t.trialTrim = trim, expected.Abs(), shortfall
+	case isLarge && (measured+expected).Abs() <= expected.Abs()/2:
+		t.hasOppositeSign = true // A recharge would empty the battery, so this lasts until a restart.
+	case shortfall > 0 && (measured+difference).Abs() >= t.rated/limitEvidenceDivisor:
+		observed.limit, observed.limitEnd = max(direction*measured, 0), now.Add(limitDuration)
+	case shortfall <= 0 && isLarge:
+		t.uncontrolledEnd = now.Add(uncontrolledDuration)
+	}
+}
+
+// getFaults reports no limit of the charge power, because a healthy battery tapers its charge.
+func (t *powerTracker) getFaults(now units.Instant) (faults wire.Faults) {
+	if t.hasOppositeSign {
+		faults |= wire.FaultOppositeSign
+	}
+	if now < t.uncontrolledEnd {
+		faults |= wire.FaultUncontrolled
+	}
+	if now < t.discharge.limitEnd {
+		faults |= wire.FaultShortfall
+	}
+	return faults
+}
