@@ -46,6 +46,7 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	now, battery := o.sim.now, o.battery.ComputeState()
 	state := tracking.SiteState{
 		Power: battery.Power, IsStopped: !o.controller.isRunning(),
+		Base:     max(o.applied.MakerMinimum, o.applied.ClientReserve),
 		IsLeased: o.isLeased && now < o.leaseDeadline && !o.isRetired,
 	}
 	if len(o.batteryEvents) > o.batteryEventCount || state.IsStopped && now < o.distrustedUntil {

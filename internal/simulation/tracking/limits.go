@@ -18,6 +18,8 @@ type SiteState struct {
 	// Range is the power that the battery's rating, its meter limits and the floors that it has reached permit.
 	Range    PowerRange
 	IsLeased bool
+	// Base is the higher of the maker's minimum and the client's reserve in the site's newest envelope.
+	Base units.WattHours
 	// MustCharge is true while the site recharges to a floor that the center did not raise above its charge.
 	MustCharge bool
 	// IsStopped is true while the controller is killed or paused.
@@ -159,6 +161,10 @@ func (s Site) computeLimits(t units.Instant, age targetAge) limits {
 		l.reachable = newPoint(l.permitted.clamp(before.Power))
 	}
 	l.silentError = l.silentError.add(state.Doubt)
+	if state.MustCharge && state.Base > before.Base {
+		// The site heard of a higher floor of its own and charges for it, but the center cannot know that it did.
+		l.silentError.Low += state.Power - max(0, assigned.High)
+	}
 	l.hasLapsedLease = !isNew && !state.IsLeased
 	if state.HiddenStopAt != 0 {
 		assigned = assigned.include(s.GetState(state.HiddenStopAt - 1).Power)

@@ -158,6 +158,9 @@ func (s *Scope) isImportInherited(delayStart, t units.Instant) bool {
 
 // judgeImport permits an import for ResponseTime, because sites do not apply the setpoints of one round at one instant.
 func (f *Fleet) judgeImport(scope *Scope, episode spanGroup, result *Result) {
+	if episode.getInterval().getDuration() <= f.ResponseTime {
+		return
+	}
 	for _, s := range episode {
 		result.addExcuse(Excuse{s.Interval, scope.Region, s.importExcuse})
 	}

@@ -90,6 +90,7 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 		RatedPower: c.RatedPower, HeadroomWh: charge - current.getTotalFloor() - guardFraction*capacity,
 		RoomWh: capacity - charge, DeadbandWh: deadbandFraction * capacity, Horizon: commandHorizon,
 	}
+	result.Base = units.WattHours(current.getBase())
 	result.MustCharge = battery.HeadroomWh < 0 && part.power < 0
 	result.Range = battery.ComputeRange()
 	if current.HasImportLimit {
