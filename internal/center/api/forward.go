@@ -91,7 +91,11 @@ func (s *Server) forwardRequest(request *http.Request, body []byte, leader *repl
 		forwarded.Header.Set(name, request.Header.Get(name))
 	}
 	forwarded.Header.Set(headerForwarded, "true")
-	response, err := s.transport.RoundTrip(forwarded)
+	transport := s.transport
+	if len(body) > maxSmallBodySize {
+		transport = s.bulkTransport
+	}
+	response, err := transport.RoundTrip(forwarded)
 	if err != nil {
 		return nil, convertBackendError(fmt.Errorf("forward to node %d: %w", leader.ID, err))
 	}

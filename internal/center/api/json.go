@@ -12,6 +12,9 @@ import (
 // maxElementCount is the limit of sites in one request. It is checked before the body is decoded.
 const maxElementCount = 100_000
 
+// maxTokenCount bounds the memory of a decoded body. It allows maxElementCount objects of 11 fields.
+const maxTokenCount = 25 * maxElementCount
+
 // unmarshalBody rejects repeated field names. huma validates a generic decoding, in which the last field
 // wins, and then decodes into a struct, in which repeated objects merge: their values would escape validation.
 func unmarshalBody(data []byte, target any) error {
@@ -23,17 +26,17 @@ func unmarshalBody(data []byte, target any) error {
 	return jsonv1.Unmarshal(data, target)
 }
 
-// checkStructure fails at a repeated field, or at an element beyond maxElementCount.
+// checkStructure fails at a repeated field, or beyond maxElementCount or maxTokenCount.
 // It accepts the same syntax as jsonv1.Unmarshal, and leaves syntax errors to it.
 func checkStructure(data []byte) error {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowInvalidUTF8(true))
-	for {
+	for range maxTokenCount {
 		_, err := decoder.ReadToken()
 		if failure, ok := errors.AsType[*jsontext.SyntacticError](err); ok && errors.Is(err, jsontext.ErrDuplicateName) {
 			return fmt.Errorf("field %q appears twice in one object", failure.JSONPointer.LastToken())
 		}
 		if err != nil || decoder.StackDepth() == 0 {
-			break
+			return nil
 		}
 		kind, elementCount := decoder.StackIndex(decoder.StackDepth())
 		if kind == '{' {
@@ -43,5 +46,5 @@ func checkStructure(data []byte) error {
 			return fmt.Errorf("an array or object has more than %d elements", maxElementCount)
 		}
 	}
-	return nil
+	return fmt.Errorf("the body has more than %d JSON tokens", maxTokenCount)
 }

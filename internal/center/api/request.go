@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 	"strings"
 
@@ -52,8 +50,11 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 		writeError(writer, newFinalRefusal(client.CodeNotFound, "no operation %s %.200q; see %s.json", request.Method, request.URL.Path, openAPIPath))
 		return
 	}
-	body, failure := readBody(writer, request)
+	var body requestBody
+	defer body.releaseMemory()
+	failure = s.bodies.readBody(request, getBodyLimit(actor), &body)
 	if failure != nil {
+		s.discardBody(writer, request)
 		s.auditRequest(request, actor, nil, failure)
 		writeError(writer, failure)
 		return
@@ -71,7 +72,8 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 		// routeToLeader may send the change twice, so it needs a key.
 		request.Header.Set(client.HeaderIdempotencyKey, rand.Text())
 	}
-	response, failure := s.routeWithAudit(request, actor, body)
+	response, failure := s.routeWithAudit(request, actor, body.Bytes())
+	body.isRefused = failure != nil && failure.Final
 	s.setLeaderHeader(writer)
 	if failure != nil {
 		writeError(writer, failure)
@@ -86,7 +88,6 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 
 func (s *Server) authorizeRequest(request *http.Request) (actor string, failure *client.Error) {
 	if request.Method == http.MethodPost && request.URL.Path == enrollmentPath {
-		request.Body = http.MaxBytesReader(nil, request.Body, maxEnrollmentBodySize)
 		return enrollmentActor, nil
 	}
 	switch token, failure := s.authenticateRequest(request); {
@@ -99,15 +100,12 @@ func (s *Server) authorizeRequest(request *http.Request) (actor string, failure 
 	}
 }
 
-func readBody(writer http.ResponseWriter, request *http.Request) ([]byte, *client.Error) {
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBodySize))
-	if excess, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, newFinalRefusal(client.CodeInvalid, "the request body exceeds %d bytes", excess.Limit)
+// getBodyLimit keeps a request without a token from reserving memory.
+func getBodyLimit(actor string) int64 {
+	if actor == enrollmentActor {
+		return maxEnrollmentBodySize
 	}
-	if err != nil {
-		return nil, newRefusal(client.CodeTimeout, "read the request body: %v", err)
-	}
-	return body, nil
+	return maxBodySize
 }
 
 func (s *Server) setLeaderHeader(writer http.ResponseWriter) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/audit"
@@ -33,7 +34,9 @@ const (
 	// pingTimeout detects a silently cut connection to the leader.
 	pingTimeout   = 2 * time.Second
 	maxHeaderSize = 16 << 10
-	maxBodySize   = 32 << 20
+	// connectionWindowSize exceeds the 1 MiB of unread body that HTTP/2 allows one request, so that a request that
+	// waits for admission does not block the orders on its connection.
+	connectionWindowSize = 4<<20 - 1
 )
 
 // Backend is the node's replica of the control log.
@@ -93,13 +96,16 @@ type dataSources struct {
 // Server is one node's operator API.
 type Server struct {
 	dataSources
-	node        *config.Node
-	operations  *http.ServeMux
-	server      *http.Server
-	transport   *http.Transport
-	sampler     *Sampler
-	reports     *ReportRefresher
-	fleetStatus batchedRead[client.FleetStatus]
+	node           *config.Node
+	operations     *http.ServeMux
+	server         *http.Server
+	bodies         bodyAdmission
+	discardLimiter *rate.Limiter
+	// bulkTransport forwards all but small bodies, so that they share no connection with orders.
+	transport, bulkTransport *http.Transport
+	sampler                  *Sampler
+	reports                  *ReportRefresher
+	fleetStatus              batchedRead[client.FleetStatus]
 
 	records    RecordStore
 	auditQueue *audit.Queue
@@ -116,6 +122,7 @@ func New(settings Config) *Server {
 	s := &Server{
 		dataSources: dataSources{settings.Backend, settings.Telemetry}, node: settings.Node, cluster: settings.Cluster,
 		records: settings.Records, auditQueue: settings.AuditQueue, sampler: settings.Sampler, reports: settings.Reports,
+		bodies: newBodyAdmission(), discardLimiter: rate.NewLimiter(discardRate, discardBurst),
 	}
 	s.metrics = newServerMetrics(s)
 	s.SetMembers(settings.Node.ListVoters())
@@ -128,6 +135,7 @@ func New(settings Config) *Server {
 		WriteTimeout:      transferTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
+		HTTP2:             &http.HTTP2Config{MaxReceiveBufferPerConnection: connectionWindowSize},
 		ErrorLog:          slog.NewLogLogger(settings.Logger.Handler(), slog.LevelWarn),
 	}
 	s.transport = &http.Transport{
@@ -141,6 +149,7 @@ func New(settings Config) *Server {
 		ForceAttemptHTTP2:   true,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
 	}
+	s.bulkTransport = s.transport.Clone()
 	return s
 }
 
@@ -154,6 +163,7 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // Close closes the listener and all connections. Clients repeat unfinished requests on other nodes.
 func (s *Server) Close() error {
+	defer s.bulkTransport.CloseIdleConnections()
 	defer s.transport.CloseIdleConnections()
 	return s.server.Close()
 }
