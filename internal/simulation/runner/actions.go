@@ -44,6 +44,11 @@ func (s *scheduler) applyFault(event *firing) (deployment.Undo, error) {
 			return s.injectBatteryEvent(event, siteconfig.BatteryEvent{Action: siteconfig.ActionRepair})
 		}
 		return deployment.Undo{repair}, s.injectBatteryEvent(event, siteconfig.BatteryEvent{Action: siteconfig.ActionFail})
+	case scenario.Blackout:
+		restoreGrid := func() error {
+			return s.injectBatteryEvent(event, siteconfig.BatteryEvent{Action: siteconfig.ActionRestoreGrid})
+		}
+		return deployment.Undo{restoreGrid}, s.startBlackout(event)
 	case scenario.StepClock:
 		return deployment.Undo{func() error { return s.stepClocks(event, -*event.Offset) }}, s.stepClocks(event, *event.Offset)
 	}
@@ -57,6 +62,14 @@ func applyToHosts(hosts []*deployment.Host, apply, undo func(*deployment.Host) e
 func (s *scheduler) injectBatteryEvent(event *firing, injected siteconfig.BatteryEvent) error {
 	return s.deployment.UpdateSites(event.siteIndexes, func(_ int, site *siteconfig.Site) {
 		site.Battery.Events = append(site.Battery.Events, injected)
+	})
+}
+
+func (s *scheduler) startBlackout(event *firing) error {
+	return s.deployment.UpdateSites(event.siteIndexes, func(_ int, site *siteconfig.Site) {
+		blackout := siteconfig.BatteryEvent{Action: siteconfig.ActionBlackout}
+		blackout.Load = scenario.ConvertMW(site.Battery.RatedPower.MW() * *event.LoadPercent / 100)
+		site.Battery.Events = append(site.Battery.Events, blackout)
 	})
 }
 

@@ -16,6 +16,7 @@ const (
 	KillSites        Action = "kill_sites"
 	PauseSites       Action = "pause_sites"
 	FailBatteries    Action = "fail_batteries"
+	Blackout         Action = "blackout"
 	StepClock        Action = "step_clock"
 	KillReplica      Action = "kill_replica"
 	PauseReplica     Action = "pause_replica"
@@ -106,6 +107,7 @@ type Event struct {
 	Region        string         `yaml:"region"`
 	CommitmentMWh *float64       `yaml:"commitment_mwh"`
 	Percent       *float64       `yaml:"percent"`
+	LoadPercent   *float64       `yaml:"load_percent"`
 }
 
 // SiteSelector selects a region, a random percentage of the fleet or of a region, or the largest sites.

@@ -44,6 +44,7 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 	SetCommitment:    {required: []string{"commitment_mwh"}},
 	SetClientReserve: {required: []string{"sites", "percent"}},
 	FailBatteries:    {required: []string{"sites"}},
+	Blackout:         {required: []string{"sites", "load_percent"}},
 	RetireSites:      {required: []string{"sites"}},
 	RevokeSites:      {required: []string{"sites"}},
 	Rebalance:        {},
@@ -158,6 +159,7 @@ func (s *Scenario) validateEvent(event *Event) error {
 		checkOptional("power_mw", event.PowerMW, -maxMagnitude, maxMagnitude),
 		checkOptional("commitment_mwh", event.CommitmentMWh, 0, maxMagnitude),
 		checkOptional("percent", event.Percent, 0, 100),
+		checkOptional("load_percent", event.LoadPercent, 0, 100),
 		s.checkRegion("region", event.Region),
 		s.checkSelector(event.Sites),
 		s.checkReplica(cmp.Or(event.Replica, All)),
@@ -169,7 +171,7 @@ func (e *Event) checkParameterNames() error {
 		"sites": e.Sites != nil, "replica": e.Replica != "", "direction": e.Direction != "", "disk": e.Disk != "",
 		"delay": e.Delay != nil, "offset": e.Offset != nil, "power_mw": e.PowerMW != nil, "region": e.Region != "",
 		"commitment_mwh": e.CommitmentMWh != nil, "percent": e.Percent != nil, "cause": e.Cause != "",
-		"start": e.Start != nil,
+		"start": e.Start != nil, "load_percent": e.LoadPercent != nil,
 	}
 	parameters := actionParameters[e.Action]
 	for _, name := range slices.Sorted(maps.Keys(present)) {
