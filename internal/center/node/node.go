@@ -136,7 +136,8 @@ func runNode(ctx context.Context, options Options) error {
 	n.readings, err = telemetry.Open(telemetry.Config{
 		ID: settings.ID, Directory: filepath.Join(settings.DataDirectory, config.TelemetryDirectory), Members: settings.ListVoters(),
 		Transport: n.transport, ReplicationChannel: channelTelemetry, IngestChannel: channelIngest,
-		Retention: telemetry.Retention(settings.Retention), Logger: n.Logger.With("log", "telemetry"),
+		WitnessPath: settings.GetWitnessPath(config.TelemetryDirectory),
+		Retention:   telemetry.Retention(settings.Retention), Logger: n.Logger.With("log", "telemetry"),
 	})
 	if err != nil {
 		return fmt.Errorf("open the telemetry log: %w", err)
@@ -263,6 +264,7 @@ func (n *node) openControlLog() (err error) {
 		ID: n.Node.ID, Directory: directory, Members: members, Transport: n.transport, Channel: channelControl,
 		StateMachine: consensus.NewFileStateMachine(directory, n.machine), OnStatus: n.machine.handleStatus,
 		Logger: logger, CheckpointBytes: controlCheckpointBytes,
+		WitnessPath: n.Node.GetWitnessPath(config.ControlDirectory),
 	})
 	n.log.logReader = n.log.group
 	return err

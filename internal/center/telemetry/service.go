@@ -23,6 +23,8 @@ type Config struct {
 	Directory string
 	Members   []consensus.Member
 	Transport *peer.Transport
+	// WitnessPath is as in consensus.Config.
+	WitnessPath string
 	// ReplicationChannel and IngestChannel are distinct channels that nothing else uses.
 	ReplicationChannel, IngestChannel peer.Channel
 	Retention                         Retention
@@ -76,6 +78,7 @@ func (s *Service) openReplica() (err error) {
 	s.group, err = consensus.Open(consensus.Config{
 		ID:                 config.ID,
 		Directory:          config.Directory,
+		WitnessPath:        config.WitnessPath,
 		Members:            config.Members,
 		Transport:          config.Transport,
 		Channel:            config.ReplicationChannel,

@@ -51,6 +51,8 @@ type Config struct {
 	ID units.NodeID
 	// Directory holds the log in its subdirectory "log". The state machine may use other names in it.
 	Directory string
+	// WitnessPath is a result of witness.GetPath. If it is empty, every start needs a recovery from the peers (R2).
+	WitnessPath string
 	// Members are the voters to recover from if the log is empty. Otherwise the log's list is used.
 	Members   []Member
 	Transport *peer.Transport

@@ -10,8 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/replication/logstore"
 	"zephra.example/zephra/internal/replication/replica"
+	"zephra.example/zephra/internal/replication/witness"
 )
 
 const logDirectoryName = "log"
@@ -53,6 +55,18 @@ func openLog(directory string, stateIndex uint64, logger *slog.Logger) (*logstor
 		return nil, replica.Disk{}, err
 	}
 	return logstore.Open(vfs.Default, path, logger)
+}
+
+// openWitness returns a nil file if path is empty or unusable. The voter then runs without a witness.
+func openWitness(path string, logger *slog.Logger) (*witness.File, replica.Witness) {
+	if path == "" {
+		return nil, replica.Witness{}
+	}
+	file, previous, err := witness.Open(path, clock.Now())
+	if err != nil {
+		logger.Warn("running without a witness; each restart will need a recovery from the other voters", "error", err)
+	}
+	return file, previous
 }
 
 // QuarantinePath renames an unusable file or directory to path.corrupt-TIMESTAMP and logs cause.

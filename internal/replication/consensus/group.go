@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -13,11 +14,12 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/logstore"
 	"zephra.example/zephra/internal/replication/replica"
+	"zephra.example/zephra/internal/replication/witness"
 )
 
 // Group is one voter of a replicated state machine. Its methods are safe for concurrent use.
 //
-// Each input runs the replica on the caller's goroutine, under a mutex and without I/O. One goroutine
+// Each input runs the replica on the caller's goroutine, under a mutex and without disk I/O. One goroutine
 // writes the log and another runs the state machine.
 type Group struct {
 	*lifecycle
@@ -32,6 +34,7 @@ type Group struct {
 	// mutex protects the fields below.
 	mutex   sync.Mutex
 	replica *replica.Replica
+	witness *witness.File
 	timer   *time.Timer
 	// diskAppendCounts holds the number of each follower's messages that are in diskAppends or being read.
 	diskAppendCounts map[units.NodeID]int
@@ -49,17 +52,18 @@ func Open(config Config) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	core, err := replica.New(replica.Config{ID: config.ID, Members: config.Members,
+	witnessFile, previousWitness := openWitness(config.WitnessPath, config.Logger)
+	closeStore := sync.OnceValue(func() error { return errors.Join(witnessFile.Close(), store.Close()) })
+	core, err := replica.New(replica.Config{ID: config.ID, Members: config.Members, Witness: previousWitness,
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		RetainedLogBytes: min(config.CheckpointBytes, maxRetainedLogBytes),
 		ResidentLogBytes: min(config.CheckpointBytes/2, maxResidentLogBytes),
 	}, disk, stateIndex, clock.Now())
 	if err != nil {
-		store.Close()
-		return nil, err
+		return nil, errors.Join(err, closeStore())
 	}
-	g := &Group{lifecycle: newLifecycle(config.OnStatus), config: config, replica: core, closeStore: sync.OnceValue(store.Close),
-		writeSignal: make(chan struct{}, 1), taskSignal: make(chan struct{}, 1),
+	g := &Group{lifecycle: newLifecycle(config.OnStatus), config: config, replica: core, closeStore: closeStore,
+		witness: witnessFile, writeSignal: make(chan struct{}, 1), taskSignal: make(chan struct{}, 1),
 		diskAppends: make(chan replica.Message, diskAppendCapacity), diskAppendCounts: map[units.NodeID]int{}}
 	g.applier = newApplier(g, stateIndex)
 	g.mutex.Lock()
@@ -130,6 +134,10 @@ func (g *Group) runReplica(input func()) (isRunning bool) {
 	now := clock.Now()
 	g.replica.AdvanceTime(now)
 	input()
+	if err := g.witness.Store(g.replica.GetWitness(), now); err != nil {
+		g.stop(fmt.Errorf("store the witness: %w", err))
+		return false
+	}
 	sendSignal(g.writeSignal, g.replica.HasWrite())
 	sendSignal(g.taskSignal, g.replica.HasTasks())
 	for _, message := range g.replica.TakeMessages() {
@@ -158,7 +166,8 @@ func (g *Group) writeLog(store *logstore.Store) error {
 		}
 		var write replica.Write
 		var exists bool
-		if g.runReplica(func() { write, exists = g.replica.TakeWrite() }); !exists {
+		isRunning := g.runReplica(func() { write, exists = g.replica.TakeWrite() })
+		if !isRunning || !exists {
 			continue
 		}
 		if err := store.Save(write); err != nil {

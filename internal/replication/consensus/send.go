@@ -21,12 +21,7 @@ func (g *Group) dispatchMessage(message replica.Message) {
 	case message.Raft.GetType() != raftpb.MsgApp || g.diskAppendCounts[message.To] == 0 && !slices.ContainsFunc(message.Raft.Entries, replica.IsEvicted):
 		g.sendMessage(message)
 	case len(g.diskAppends) < diskAppendCapacity:
-		// The replica may evict a shared entry at any time, so the queue gets copies.
-		entries := make([]*raftpb.Entry, len(message.Raft.Entries))
-		for i, entry := range message.Raft.Entries {
-			entries[i] = &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entry.Type, Data: entry.Data}
-		}
-		message.Raft.Entries = entries
+		message.Raft.Entries = slices.Clone(message.Raft.Entries) // loadEvictedEntries replaces elements.
 		g.diskAppendCounts[message.To]++
 		g.diskAppends <- message
 	}

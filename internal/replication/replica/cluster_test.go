@@ -30,6 +30,8 @@ type simulatedDisk struct {
 type simulatedNode struct {
 	id           units.NodeID
 	disk, backup simulatedDisk
+	// witness outlives a process, but not a reboot.
+	witness Witness
 	// isRolledBack is true from a restart with an old or empty disk until recovery is complete.
 	isRolledBack           bool
 	writeDelay, applyDelay time.Duration
@@ -122,9 +124,16 @@ func (c *simulatedCluster) killNode(node *simulatedNode) {
 	c.reportNodeDown(node)
 }
 
-// startNode starts a new process, and kills the previous one if it is running.
+// startNode boots the node's host, which loses the witness, and starts a process.
 func (c *simulatedCluster) startNode(node *simulatedNode) {
+	node.witness = Witness{}
+	c.startProcess(node)
+}
+
+// startProcess starts a new process, and kills the previous one if it is running.
+func (c *simulatedCluster) startProcess(node *simulatedNode) {
 	config := Config{ID: node.id, Members: c.members, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), RetainedLogBytes: 1000}
+	config.Witness = node.witness
 	replica, err := New(config, node.disk.log, node.disk.checkpoint.index, c.now)
 	require.NoError(c.t, err)
 	node.replica, node.state, node.indexAtStart = replica, node.disk.checkpoint, c.highestIndex
@@ -134,7 +143,7 @@ func (c *simulatedCluster) startNode(node *simulatedNode) {
 
 func (c *simulatedCluster) restartWithDisk(node *simulatedNode, disk simulatedDisk) {
 	node.disk, node.isRolledBack = disk, true
-	c.startNode(node)
+	c.startProcess(node)
 }
 
 func (c *simulatedCluster) scheduleEvent(delay time.Duration, run func()) {
@@ -198,6 +207,7 @@ func (c *simulatedCluster) runInput(node *simulatedNode, input func()) {
 		c.scheduleInput(node, node.writeDelay, replica.CompleteWrite)
 		node.writeCount++
 	}
+	node.witness = replica.GetWitness()
 	if !node.isApplying && replica.HasTasks() {
 		tasks := replica.TakeTasks()
 		node.isApplying = true

@@ -76,9 +76,7 @@ func (r *Replica) AdvanceTime(now units.Instant) {
 		if r.isLeading() && !r.isDiskStalled() {
 			r.node.Tick()
 			r.advanceMembership()
-			if r.IsDiskSlowerThanMajority() {
-				r.resignLeadership()
-			}
+			r.resignIfDiskLags()
 		}
 	}
 	r.processReady()

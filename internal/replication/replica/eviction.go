@@ -1,30 +1,65 @@
 package replica
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"slices"
 
-// evictedData replaces the data of evicted entries. The replacement keeps the entry's length, on which
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// evictedData stands for the data of evicted entries. A placeholder keeps the entry's length, on which
 // the library's flow control and compaction depend. It is never written, so it takes no physical memory.
 var evictedData [MaxEntrySize]byte
 
-// residentEntries are the applied entries whose data is still in memory, oldest first.
-type residentEntries struct {
-	entries   []*raftpb.Entry
-	byteCount int
-}
-
-// addEntries adds applied entries, and evicts the data of the oldest beyond maxBytes.
-func (r *residentEntries) addEntries(applied []*raftpb.Entry, maxBytes int) {
-	for _, entry := range applied {
-		r.entries, r.byteCount = append(r.entries, entry), r.byteCount+GetEntrySize(entry)
+// createPlaceholders returns copies of entries for which IsEvicted is true, unless they have no data.
+func createPlaceholders(entries []*raftpb.Entry) []*raftpb.Entry {
+	placeholders := make([]*raftpb.Entry, len(entries))
+	for i, entry := range entries {
+		data := evictedData[:len(entry.Data)]
+		placeholders[i] = &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entry.Type, Data: data}
 	}
-	for ; r.byteCount > maxBytes; r.entries = r.entries[1:] {
-		oldest := r.entries[0]
-		r.byteCount -= GetEntrySize(oldest)
-		oldest.Data = evictedData[:len(oldest.Data)]
-	}
+	return placeholders
 }
 
 // IsEvicted reports whether the data of entry is only on disk.
 func IsEvicted(entry *raftpb.Entry) bool {
 	return len(entry.Data) > 0 && &entry.Data[0] == &evictedData[0]
+}
+
+// residentEntries is the suffix of the log whose data is in memory. The library and the driver share
+// the entries, so an eviction only drops a reference and never modifies one.
+type residentEntries struct {
+	entries   []*raftpb.Entry
+	byteCount int
+}
+
+// appendEntries replaces the suffix from the first index in entries.
+func (r *residentEntries) appendEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		for last := len(r.entries) - 1; last >= 0 && r.entries[last].GetIndex() >= entry.GetIndex(); last-- {
+			r.byteCount -= GetEntrySize(r.entries[last])
+			r.entries = r.entries[:last]
+		}
+		r.byteCount += GetEntrySize(entry)
+		r.entries = append(r.entries, entry)
+	}
+}
+
+// evictEntries drops the oldest entries up to lastIndex, until at most maxBytes remain.
+func (r *residentEntries) evictEntries(lastIndex uint64, maxBytes int) {
+	for r.byteCount > maxBytes && r.entries[0].GetIndex() <= lastIndex {
+		r.byteCount -= GetEntrySize(r.entries[0])
+		r.entries[0] = nil
+		r.entries = r.entries[1:]
+	}
+}
+
+// replacePlaceholders returns a copy of placeholders in which the resident entries have their data.
+func (r *residentEntries) replacePlaceholders(placeholders []*raftpb.Entry) []*raftpb.Entry {
+	entries := slices.Clone(placeholders)
+	for i, entry := range entries {
+		if len(r.entries) > 0 && entry.GetIndex() >= r.entries[0].GetIndex() {
+			entries[i] = r.entries[entry.GetIndex()-r.entries[0].GetIndex()]
+		}
+	}
+	return entries
 }

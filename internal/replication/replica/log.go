@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,9 +13,6 @@ import (
 )
 
 const (
-	// diskStallTimeout is the duration of a Write after which the replica stops taking part, so that
-	// the others elect a new leader and its own clients move.
-	diskStallTimeout = 5 * time.Second
 	// catchUpRetentionFactor multiplies Config.RetainedLogBytes for entries that an active follower
 	// still needs. Otherwise the log could be compacted past a large snapshot during its transfer.
 	catchUpRetentionFactor = 64
@@ -25,13 +21,17 @@ const (
 )
 
 // durableLog mirrors the disk in memory, so that Raft never waits for a read, and groups writes.
+// Memory is ahead of the disk by the pending writes. A replica therefore applies the entries that a majority
+// has saved without waiting for its own disk. Only its acknowledgements and votes wait (R1).
 type durableLog struct {
-	// memory and memberships hold only what is durable.
+	// memory holds a placeholder for every entry, and resident the newest entries themselves.
 	memory      *raft.MemoryStorage
+	resident    residentEntries
 	memberships membershipHistory
-	// hardState and baseIndex include the writes that are not yet durable.
-	hardState *raftpb.HardState
-	baseIndex uint64
+	hardState   *raftpb.HardState
+	baseIndex   uint64
+	// saved is the state of the disk. writing is its state after inFlight, and equals saved if there is none.
+	saved, writing DiskState
 	// queued accumulates changes while inFlight is being written. Each can be nil.
 	queued, inFlight *pendingWrite
 }
@@ -47,15 +47,13 @@ type pendingWrite struct {
 func GetEntrySize(entry *raftpb.Entry) int { return len(entry.Data) + entryOverheadBytes }
 
 func (r *Replica) loadDisk(disk Disk, stateIndex uint64) error {
-	r.log = durableLog{memory: raft.NewMemoryStorage(), hardState: disk.HardState, baseIndex: GetSnapshotPosition(disk.Base).Index}
+	contents := Write{HardState: disk.HardState, ClearLog: true, Base: disk.Base, Entries: disk.Entries}
+	saved := DiskState{}.applyWrite(contents)
+	r.log = durableLog{memory: raft.NewMemoryStorage(), hardState: disk.HardState, saved: saved, writing: saved}
 	r.log.memberships = membershipHistory{r.membership}
-	if err := r.log.memberships.recordWrite(disk.Base, disk.Entries); err != nil {
+	if err := r.log.appendEntries(disk.Base, disk.Entries); err != nil {
 		return err
 	}
-	if disk.Base != nil {
-		requireNoError(r.log.memory.ApplySnapshot(disk.Base))
-	}
-	requireNoError(r.log.memory.Append(disk.Entries))
 	requireNoError(r.log.memory.SetHardState(disk.HardState))
 	r.appliedIndex = max(r.log.baseIndex, min(stateIndex, disk.HardState.GetCommit()))
 	r.applying = r.log.getPosition(r.appliedIndex)
@@ -75,6 +73,7 @@ func (r *Replica) TakeWrite() (write Write, exists bool) {
 	pending := r.log.queued
 	pending.HardState, pending.startedAt = r.log.hardState, r.now
 	r.log.inFlight, r.log.queued = pending, nil
+	r.log.writing = r.log.saved.applyWrite(pending.Write)
 	return pending.Write, true
 }
 
@@ -82,15 +81,7 @@ func (r *Replica) TakeWrite() (write Write, exists bool) {
 func (r *Replica) CompleteWrite() {
 	write := r.log.inFlight
 	r.log.inFlight = nil
-	if write.ClearLog {
-		requireNoError(r.log.memory.ApplySnapshot(write.Base))
-		r.applying = GetSnapshotPosition(write.Base)
-		r.appliedIndex = r.applying.Index
-		requireNoError(r.log.memberships.recordWrite(write.Base, nil))
-		r.activateMembership(r.appliedIndex)
-	}
-	requireNoError(r.log.memberships.recordWrite(nil, write.Entries))
-	requireNoError(r.log.memory.Append(write.Entries))
+	r.log.saved = r.log.writing
 	r.checkRecoveryComplete()
 	for _, callback := range write.callbacks {
 		callback()
@@ -107,19 +98,25 @@ func (r *Replica) queueAppend(message *raftpb.Message) {
 		}
 		r.log.hardState = &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}
 	}
+	requireNoError(r.log.appendEntries(message.Snapshot, message.Entries))
 	if message.Snapshot != nil {
 		r.log.ensureQueuedWrite().Write = Write{ClearLog: true, Base: message.Snapshot}
-		r.log.baseIndex = GetSnapshotPosition(message.Snapshot).Index
+		r.applying = GetSnapshotPosition(message.Snapshot)
+		r.appliedIndex = r.applying.Index
+		r.activateMembership(r.appliedIndex)
 	}
 	if len(message.Entries) > 0 {
 		write := r.log.ensureQueuedWrite()
 		write.Entries = overwriteEntries(write.Entries, message.Entries)
 	}
-	r.runWhenDurable(func() {
-		for _, response := range message.Responses {
+	for _, response := range message.Responses {
+		if response.GetType() == raftpb.MsgStorageAppendResp {
+			// It only tells the library that its Storage has the entries. A leader acknowledges them to itself separately.
 			r.routeMessage(response)
+		} else {
+			r.runWhenDurable(func() { r.routeMessage(response) })
 		}
-	})
+	}
 }
 
 // runWhenDurable runs callback once all changes queued so far are durable.
@@ -134,7 +131,7 @@ func (r *Replica) runWhenDurable(callback func()) {
 // CompactLog reports that the state machine is durable up to checkpointIndex, and deletes the entries
 // up to that index that are outside the retention limits.
 func (r *Replica) CompactLog(checkpointIndex uint64) {
-	lastIndex := min(checkpointIndex, r.appliedIndex)
+	lastIndex := min(checkpointIndex, r.appliedIndex, r.log.getLastSavedIndex())
 	if lastIndex <= r.log.baseIndex {
 		return
 	}
@@ -150,6 +147,7 @@ func (r *Replica) CompactLog(checkpointIndex uint64) {
 			r.log.baseIndex = entry.GetIndex()
 			r.log.ensureQueuedWrite().Base = newBase(getEntryPosition(entry), r.log.memberships.getAt(entry.GetIndex()))
 			requireNoError(r.log.memory.Compact(r.log.baseIndex))
+			r.log.resident.evictEntries(r.log.baseIndex, 0)
 			return
 		}
 	}
@@ -166,22 +164,27 @@ func (r *Replica) getSlowestFollowerIndex() uint64 {
 	return index
 }
 
-// HasLocalDiskStall reports whether the disk is stalled while another voter leads. It is false if
-// all disks are stalled, when moving clients to another node would not help them.
-func (r *Replica) HasLocalDiskStall() bool {
-	return r.isDiskStalled() && r.now.Sub(r.heartbeatAt) < QuorumTimeout
+// getLastSavedIndex returns the highest index up to which the disk has the same entries as memory.
+func (l *durableLog) getLastSavedIndex() uint64 {
+	index := l.saved.Last.Index
+	for _, write := range []*pendingWrite{l.inFlight, l.queued} {
+		if write != nil && len(write.Entries) > 0 {
+			index = min(index, write.Entries[0].GetIndex()-1)
+		}
+	}
+	return index
 }
 
-// IsDiskSlowerThanMajority reports whether a write has lasted LeaderTimeout and the others have committed without it.
-// A replica in that state applies nothing, so it serves no client.
-func (r *Replica) IsDiskSlowerThanMajority() bool {
-	return r.hasWriteOlderThan(LeaderTimeout) && r.node.BasicStatus().GetCommit() > r.log.getLastPosition().Index
-}
-
-func (r *Replica) isDiskStalled() bool { return r.hasWriteOlderThan(diskStallTimeout) }
-
-func (r *Replica) hasWriteOlderThan(age time.Duration) bool {
-	return r.log.inFlight != nil && r.now.Sub(r.log.inFlight.startedAt) >= age
+// appendEntries adds to memory an optional base that replaces the log, then entries that overwrite its suffix.
+func (l *durableLog) appendEntries(base *raftpb.Snapshot, entries []*raftpb.Entry) error {
+	if base != nil {
+		requireNoError(l.memory.ApplySnapshot(base))
+		l.baseIndex = GetSnapshotPosition(base).Index
+		l.resident = residentEntries{}
+	}
+	requireNoError(l.memory.Append(createPlaceholders(entries)))
+	l.resident.appendEntries(entries)
+	return l.memberships.recordWrite(base, entries)
 }
 
 func (l *durableLog) ensureQueuedWrite() *pendingWrite {
@@ -209,13 +212,19 @@ type raftStorage struct {
 	replica *Replica
 }
 
+// Entries returns placeholders for the evicted entries.
+func (s raftStorage) Entries(firstIndex, endIndex, maxBytes uint64) ([]*raftpb.Entry, error) {
+	placeholders, err := s.MemoryStorage.Entries(firstIndex, endIndex, maxBytes)
+	return s.replica.log.resident.replacePlaceholders(placeholders), err
+}
+
 // Snapshot describes the state that the state machine will have when it reaches the resulting
 // Task.SendSnapshot. That state can be ahead of the commit index, which is saved lazily. It must not
 // wait for a commit, because the majority can depend on the follower that needs the snapshot.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	r := s.replica
 	if r.log.getLastPosition().Term != r.getTerm() {
-		return nil, raft.ErrSnapshotTemporarilyUnavailable // The durable log may still lack committed entries.
+		return nil, raft.ErrSnapshotTemporarilyUnavailable // The log may still lack committed entries.
 	}
 	index := max(r.applying.Index, r.restoredIndex)
 	return newBase(r.log.getPosition(index), r.log.memberships.getAt(index)), nil

@@ -60,6 +60,15 @@ func TestRandomFaultsDuringMembershipChanges(t *testing.T) {
 	}
 }
 
+func TestRandomProcessRestartsDuringMembershipChanges(t *testing.T) {
+	for seed := range *seedCount / 4 {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaults(t, seed, (*simulatedCluster).requestRandomChange, restartRandomProcess)
+		})
+	}
+}
+
 func TestFailedVoterIsReplaced(t *testing.T) {
 	c := newSimulatedCluster(t, 1, 3)
 	c.waitForConvergence(5 * time.Second)

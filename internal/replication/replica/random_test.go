@@ -116,6 +116,23 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// restartRandomProcess restarts a process without a reboot, often during a write or an election.
+func restartRandomProcess(c *simulatedCluster) {
+	node := c.nodes[c.random.IntN(len(c.nodes))]
+	if node.replica != nil && c.random.IntN(8) == 0 {
+		c.scheduleEvent(c.drawDuration(3*time.Millisecond, 200*time.Millisecond), func() { c.startProcess(node) })
+	}
+}
+
+func TestRandomFaultsWithProcessRestarts(t *testing.T) {
+	for seed := range *seedCount / 4 {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaults(t, seed, restartRandomProcess)
+		})
+	}
+}
+
 func TestRandomFaultsAreReproducible(t *testing.T) {
 	first, second := runRandomFaults(t, 1), runRandomFaults(t, 1)
 	require.Equal(t, first.digests, second.digests)

@@ -23,6 +23,8 @@ type readState struct {
 	nonce                                 uint64
 	requested, sent, confirmed, completed uint64
 	retryAt, confirmedAt                  units.Instant
+	// confirmedIndex is the leader's commit index in its newest response.
+	confirmedIndex uint64
 	// unapplied holds confirmed requests in sequence order, until their index is queued for applying.
 	unapplied []confirmedRead
 	// catchUpSequence is the read that establishes Status.CaughtUp. It is zero without a quorum.
@@ -78,6 +80,7 @@ func (r *Replica) confirmReads(responses []raft.ReadState) {
 			continue
 		}
 		state.confirmed, state.confirmedAt = sequence, r.now
+		state.confirmedIndex = response.Index
 		// On overflow the newest request replaces its predecessor, whose reads it covers.
 		state.unapplied = append(state.unapplied[:min(len(state.unapplied), maxUnappliedReads-1)], confirmedRead{sequence, response.Index})
 	}

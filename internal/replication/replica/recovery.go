@@ -13,8 +13,8 @@ import (
 // from peers that are themselves recovering.
 const allPeersTimeout = time.Second
 
-// recoveryState implements R2. A replica cannot detect that its disk is old, so it assumes so at
-// every start.
+// recoveryState implements R2. A replica assumes that its disk is old at every start, unless
+// a Witness proves otherwise.
 type recoveryState struct {
 	startedAt units.Instant
 	// fenceTerm is at least every term in which an earlier process of this voter can have voted, and
@@ -43,6 +43,11 @@ func (s *recoveryState) allowsMessage(message *raftpb.Message) bool {
 		return s.isComplete
 	}
 	return s.isFenced
+}
+
+func (r *Replica) startRecovery() {
+	r.recovery = recoveryState{startedAt: r.now}
+	r.startRecoveryRound(KindTermRequest)
 }
 
 func (r *Replica) startRecoveryRound(requestKind Kind) {
@@ -88,7 +93,7 @@ func (r *Replica) receiveRecoveryMessage(message Message) {
 
 func (r *Replica) sendRecoveryResponse(request Message, kind Kind) {
 	r.messages = append(r.messages, Message{From: r.config.ID, To: request.From, Kind: kind, Nonce: request.Nonce,
-		Term: r.getTerm(), Last: r.log.getLastPosition(), IsRecovering: !r.recovery.isComplete, Memberships: r.listMemberships()})
+		Term: r.getTerm(), Last: r.log.saved.Last, IsRecovering: !r.recovery.isComplete, Memberships: r.listMemberships()})
 }
 
 // listMemberships returns the value of Message.Memberships.
@@ -174,7 +179,7 @@ func (r *Replica) finishRecoveryRound() {
 // checkRecoveryComplete ends recovery once the log has reached voteFloor. An empty log never does,
 // so unformatted voters cannot form a cluster.
 func (r *Replica) checkRecoveryComplete() {
-	if last := r.log.getLastPosition(); r.recovery.isFenced && last.Index > 0 && !last.isBehind(r.recovery.voteFloor) {
+	if last := r.log.saved.Last; r.recovery.isFenced && last.Index > 0 && !last.isBehind(r.recovery.voteFloor) {
 		r.recovery.isComplete, r.recovery.requestKind = true, 0
 	}
 }

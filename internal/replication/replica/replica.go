@@ -3,7 +3,7 @@
 //
 // A driver calls AdvanceTime before every other input and no later than GetDeadline. After an input
 // it collects three independent outputs: TakeMessages for the network, TakeWrite for the disk and
-// TakeTasks for the state machine.
+// TakeTasks for the state machine. It stores GetWitness before it acts on any of them.
 package replica
 
 import (
@@ -25,7 +25,7 @@ const MaxEntrySize = 16 << 20
 // Flow control limits. Together with diskStallTimeout they bound the write and task queues.
 const (
 	maxAppendBytes      = 1 << 20
-	maxInflightMessages = 256
+	maxInflightMessages = 4096
 	maxInflightBytes    = 8 << 20
 	maxApplyingBytes    = 8 << 20
 	maxUnappliedReads   = 64
@@ -50,9 +50,11 @@ type Config struct {
 	Random *rand.Rand
 	// RetainedLogBytes is the size of the log suffix that compaction keeps for lagging followers.
 	RetainedLogBytes int
-	// ResidentLogBytes, unless zero, limits the applied entries that keep their data in memory. The driver must then
-	// encode each message before the next input, and replace every entry for which IsEvicted is true from its disk.
+	// ResidentLogBytes, unless zero, limits the saved and applied entries that keep their data in memory.
+	// In each message, the driver must then replace every entry for which IsEvicted is true from its disk.
 	ResidentLogBytes int
+	// Witness is the last result of GetWitness in the previous process, or zero if that is lost.
+	Witness Witness
 }
 
 // Replica is one voter from one start to the next. It is not safe for concurrent use.
@@ -71,7 +73,7 @@ type Replica struct {
 	heartbeatAt units.Instant
 
 	log      durableLog
-	resident residentEntries
+	diskLag  diskLag
 	recovery recoveryState
 	election electionState
 	reads    readState
@@ -124,8 +126,11 @@ func New(config Config, disk Disk, stateIndex uint64, now units.Instant) (*Repli
 	}
 	r.election.heardAt = map[units.NodeID]units.Instant{}
 	r.reads.nonce = config.Random.Uint64()
-	r.startRecoveryRound(KindTermRequest)
-	r.recovery.startedAt = now
+	if config.Witness.provesCurrent(r.log.saved) {
+		r.resumeFromWitness(config.Witness)
+	} else {
+		r.startRecovery()
+	}
 	r.AdvanceTime(now)
 	return r, nil
 }
@@ -166,6 +171,11 @@ func (r *Replica) ReceiveSnapshot(message Message) {
 
 func (r *Replica) receiveRaftMessage(from units.NodeID, message *raftpb.Message) {
 	if !r.recovery.allowsMessage(message) {
+		return
+	}
+	if r.provesLostEntries(message) {
+		r.abandonLeader()
+		r.startRecovery()
 		return
 	}
 	kind := message.GetType()

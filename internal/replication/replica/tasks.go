@@ -48,7 +48,7 @@ func (r *Replica) CompleteTask(task Task) {
 		r.routeMessage(response)
 	}
 	if r.config.ResidentLogBytes > 0 {
-		r.resident.addEntries(task.Entries, r.config.ResidentLogBytes)
+		r.log.resident.evictEntries(min(r.appliedIndex, r.log.getLastSavedIndex()), r.config.ResidentLogBytes)
 	}
 	r.processReady()
 }

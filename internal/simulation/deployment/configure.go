@@ -64,6 +64,7 @@ func (d *Deployment) configureNode(id units.NodeID, addresses config.Addresses, 
 	configPath := config.GetNodeFile(d.cluster.Directory, id)
 	dataDirectory := config.GetDataDirectory(d.options.getClusterDirectory(), id)
 	node = &Node{
+		configPath:      configPath,
 		relayUsername:   fmt.Sprintf("node-%d", id),
 		addresses:       addresses,
 		clockOffsetPath: filepath.Join(filepath.Dir(dataDirectory), "clock-offset"),

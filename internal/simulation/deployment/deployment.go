@@ -101,6 +101,7 @@ func (d *Deployment) StartNode(node *Node) error {
 	if d.nodeRelay != nil {
 		node.Arguments = append(node.Arguments, "--proxy", d.nodeRelay.Address)
 	}
+	node.isStarted = true
 	return node.Start()
 }
 
@@ -144,6 +145,9 @@ func (d *Deployment) CheckExits() (err error) {
 // Stop kills every process and waits for it.
 func (d *Deployment) Stop() {
 	_ = ForEach(d.listProcesses(), func(child *process.Process) error { child.Kill(); return nil })
+	for _, node := range d.Nodes {
+		node.removeWitnesses()
+	}
 	d.ports.Close()
 }
 

@@ -83,6 +83,8 @@ type Node struct {
 	// Client sends requests to this node only.
 	Client *client.Client
 
+	configPath    string
+	isStarted     bool
 	relayUsername string
 	addresses     config.Addresses
 

@@ -61,6 +61,7 @@ func (s *simulation) startNode(v *voter) {
 func (s *simulation) stopNode(n *node, isSilent bool) {
 	n.isStopped = true
 	if isSilent {
+		n.witness = replica.Witness{}
 		return
 	}
 	n.closeConnections()

@@ -32,6 +32,8 @@ type voter struct {
 	host
 	id           units.NodeID
 	disk, backup voterDisk
+	// witness outlives a process and a rollback of the disk, but not a power loss.
+	witness replica.Witness
 	// highestSavedIndex is the highest index that any write has made durable. A rollback does not lower it.
 	highestSavedIndex uint64
 	// isRolledBack is true from the loss of disk contents until the node has caught up.
@@ -56,9 +58,13 @@ func (n *node) startConsensus() {
 		n.restoreCheckpoint(n.disk.checkpoint)
 	}
 	config := replica.Config{ID: n.id, Members: n.sim.members, Random: rand.New(rand.NewPCG(n.sim.random.Uint64(), 0)), RetainedLogBytes: retainedLogBytes}
+	config.Witness = n.witness
 	var err error
 	n.consensus, err = replica.New(config, n.disk.log, n.disk.checkpoint.index, n.readClock())
 	requireNoError(err)
+	if n.consensus.GetWitness() != (replica.Witness{}) {
+		n.sim.recordEvent("start with a witness", "node %d", n.id)
+	}
 	n.runConsensus(func() {})
 }
 
@@ -75,6 +81,7 @@ func (n *node) runConsensus(input func()) {
 		n.sim.scheduleAfter(n.process, delay/2, func() { n.saveWrite(write) })
 		n.sim.scheduleAfter(n.process, delay, func() { n.runConsensus(n.consensus.CompleteWrite) })
 	}
+	n.witness = n.consensus.GetWitness()
 	if n.consensus.HasTasks() && n.taskTimer.dueAt == 0 {
 		n.taskTimer.requestCallAfter(n.drawDelay(200*time.Microsecond, n.maxApplyDelay))
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/simulation/verify"
 )
 
@@ -47,4 +48,5 @@ func TestRelayFailureIsExitCodeTwoWithoutReport(t *testing.T) {
 	require.EqualError(t, command.Wait(), "exit status 2")
 	require.Contains(t, string(output), "the fault relay failed")
 	require.NoFileExists(t, filepath.Join(outputDirectory, verify.ReportFile))
+	requireNoWitness(t, config.GetNodeFile(filepath.Join(outputDirectory, "deployment", "cluster"), 1))
 }
