@@ -13,7 +13,9 @@ type ImportRequest struct {
 
 // ImportPreview lists the sites that an import would add.
 type ImportPreview struct {
-	Sites []SiteSpec `json:"sites"`
+	Sites    []SiteSpec    `json:"sites"`
+	Terms    []TermsUpdate `json:"terms,omitempty" doc:"One element for each site whose row states a term."`
+	Warnings []string      `json:"warnings,omitempty" doc:"The columns that the import ignores."`
 }
 
 // ImportSites adds the sites of a CSV file: all of them or none. A refusal names rows and columns.

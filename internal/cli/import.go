@@ -16,8 +16,10 @@ import (
 func newImportSitesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "import FILE", Short: "Add the sites of a CSV file, all or none", Args: cobra.ExactArgs(1),
-		Long: "Add the sites of a CSV file, all or none. Other columns than these are ignored:\n\n" +
-			"  site_id,region,capacity_kwh,rated_power_kw,maker_minimum_kwh,client_reserve_percent\n  clinic-7,north,600,250,30,40",
+		Long: "Add the sites of a CSV file, all or none. These columns are required:\n\n" +
+			"  site_id,region,capacity_kwh,rated_power_kw,maker_minimum_kwh,client_reserve_percent\n  clinic-7,north,600,250,30,40\n\n" +
+			"Optional: tariff, time_zone, import_limit_kw, export_limit_kw, efficiency and wear_per_kwh.\n" +
+			"A warning names each other column.",
 	}
 	isDryRun := command.Flags().Bool("dry-run", false, "check the file against the fleet, print its totals and save nothing")
 	givenKey := addKeyFlag(command)
@@ -59,5 +61,9 @@ func writePreview(output io.Writer, preview client.ImportPreview) {
 	table.addField("Batteries", "%v, %v", total.Capacity, total.RatedPower)
 	table.addRow("Maker minimums", total.MakerMinimum)
 	table.addRow("Client reserves", total.ClientReserve)
+	table.addRow("Sites with terms", len(preview.Terms))
+	for _, warning := range preview.Warnings {
+		table.addRow("Warning", warning)
+	}
 	table.addRow("The file is valid. Nothing was saved.")
 }

@@ -90,13 +90,15 @@ func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.C
 	})
 }
 
+func parseSiteSpec(site client.SiteSpec) fleet.SiteDefinition {
+	return fleet.SiteDefinition{
+		ID: site.ID, Region: site.Region, Capacity: site.Capacity, RatedPower: site.RatedPower,
+		MakerMinimum: site.MakerMinimum, ClientReserve: site.ClientReserve,
+	}
+}
+
 func (s *Server) addSites(ctx context.Context, input *changeInput[client.AddSitesRequest]) (client.Change, error) {
-	sites := convertAll(input.Body.Sites, func(site client.SiteSpec) fleet.SiteDefinition {
-		return fleet.SiteDefinition{
-			ID: site.ID, Region: site.Region, Capacity: site.Capacity, RatedPower: site.RatedPower,
-			MakerMinimum: site.MakerMinimum, ClientReserve: site.ClientReserve,
-		}
-	})
+	sites := convertAll(input.Body.Sites, parseSiteSpec)
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, AddSites: sites})
 }
 

@@ -100,6 +100,13 @@ func convertMeterLimit(limit lease.MeterLimit) client.Watts {
 	return limit.Power
 }
 
+func parseTermsUpdate(body client.TermsUpdate) *fleet.TermsUpdate {
+	return &fleet.TermsUpdate{
+		Sites: body.SiteIDs, Region: body.Region, Tariff: body.Tariff, TimeZone: body.TimeZone, Efficiency: body.Efficiency,
+		Import: parseMeterLimit(body.ImportLimit), Export: parseMeterLimit(body.ExportLimit), WearPerKWh: body.WearPerKWh,
+	}
+}
+
 func (s *Server) updateTerms(ctx context.Context, input *changeInput[client.TermsUpdate]) (client.Change, error) {
 	body := input.Body
 	if (len(body.SiteIDs) == 0) == (body.Region == "") {
@@ -114,10 +121,7 @@ func (s *Server) updateTerms(ctx context.Context, input *changeInput[client.Term
 			return client.Change{}, newFinalRefusal(client.CodeInvalid, "time_zone %q is not an IANA name such as America/Chicago", *zone)
 		}
 	}
-	update := &fleet.TermsUpdate{
-		Sites: body.SiteIDs, Region: body.Region, Tariff: body.Tariff, TimeZone: body.TimeZone, Efficiency: body.Efficiency,
-		Import: parseMeterLimit(body.ImportLimit), Export: parseMeterLimit(body.ExportLimit), WearPerKWh: body.WearPerKWh,
-	}
+	update := parseTermsUpdate(body)
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, Economics: &fleet.EconomicsUpdate{SetTerms: update}})
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/importer/siteimport"
 )
@@ -16,31 +17,46 @@ func (s *Server) registerImport(api huma.API) {
 	registerOperation(api, http.MethodPost, "/v1/site-imports/dry-run", "preview-import", "Check a CSV file of sites and save nothing", s.previewImport)
 }
 
-// checkImport returns the sites of a file. If key has a saved result, the request is a retry, whose sites may exist (R3).
-func (s *Server) checkImport(ctx context.Context, csv []byte, key string) ([]client.SiteSpec, error) {
+// checkImport parses and checks a file. If key has a saved result, the request is a retry, whose sites may exist (R3).
+func (s *Server) checkImport(ctx context.Context, csv []byte, key string) (*siteimport.File, error) {
 	file, err := siteimport.ParseFile(csv)
 	if err != nil {
 		return nil, newFinalRefusal(client.CodeInvalid, "%v", err)
 	}
-	return readView(ctx, s.backend, func(view *round.View) ([]client.SiteSpec, error) {
+	return readView(ctx, s.backend, func(view *round.View) (*siteimport.File, error) {
 		if view.State.Results.Find(key) == nil {
 			if err := file.CheckConflicts(view.State); err != nil {
 				return nil, newFinalRefusal(client.CodeConflict, "%v", err)
 			}
 		}
-		return file.Sites, nil
+		return file, nil
 	})
 }
 
 func (s *Server) previewImport(ctx context.Context, input *struct{ Body client.ImportRequest }) (client.ImportPreview, error) {
-	sites, err := s.checkImport(ctx, input.Body.CSV, "")
-	return client.ImportPreview{Sites: sites}, err
+	file, err := s.checkImport(ctx, input.Body.CSV, "")
+	if err != nil {
+		return client.ImportPreview{}, err
+	}
+	return client.ImportPreview{Sites: file.Sites, Terms: file.Terms, Warnings: file.Warnings}, nil
 }
 
 func (s *Server) importSites(ctx context.Context, input *changeInput[client.ImportRequest]) (client.Change, error) {
-	sites, err := s.checkImport(ctx, input.Body.CSV, input.Key)
+	file, err := s.checkImport(ctx, input.Body.CSV, input.Key)
 	if err != nil {
 		return client.Change{}, err
 	}
-	return s.addSites(ctx, &changeInput[client.AddSitesRequest]{ChangeHeaders: input.ChangeHeaders, Body: client.AddSitesRequest{Sites: sites}})
+	termsByID := map[string]*fleet.TermsUpdate{}
+	for _, terms := range file.Terms {
+		siteID := terms.SiteIDs[0]
+		terms.SiteIDs = nil
+		termsByID[siteID] = parseTermsUpdate(terms)
+	}
+	sites := convertAll(file.Sites, parseSiteSpec)
+	for index, site := range sites {
+		sites[index].Terms = termsByID[site.ID]
+	}
+	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, AddSites: sites})
+	change.Warnings = append(change.Warnings, file.Warnings...)
+	return change, err
 }

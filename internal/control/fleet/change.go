@@ -37,6 +37,8 @@ type SiteDefinition struct {
 	ID, Region                            string
 	Capacity, MakerMinimum, ClientReserve units.WattHours
 	RatedPower                            units.Watts
+	// Terms, unless nil, replaces some of DefaultTerms. It selects no sites.
+	Terms *TermsUpdate `json:",omitempty"`
 }
 
 // Amount is an energy, given directly or, if Percent is not zero, as a percentage of a site's capacity.

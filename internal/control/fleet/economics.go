@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 
 	"zephra.example/zephra/internal/control/escrow"
@@ -120,30 +121,67 @@ func (t *transaction) deleteTariff(name string) *Refusal {
 }
 
 func (t *transaction) setTerms(update *TermsUpdate, result *Result) *Refusal {
-	if update.Tariff != nil && *update.Tariff != "" && t.Economics.FindTariff(*update.Tariff) < 0 {
-		return newRefusal(RefusedNotFound, "tariff %q does not exist", *update.Tariff)
+	if refusal := t.checkTariffExists(update.Tariff); refusal != nil {
+		return refusal
 	}
 	sites, refusal := t.selectSites(update.Sites, update.Region)
 	if refusal != nil {
 		return refusal
 	}
-	all := slices.Concat(t.Economics.Terms, slices.Repeat([]Terms{DefaultTerms}, len(t.Sites)-len(t.Economics.Terms)))
+	all := t.Economics.copyTerms(len(t.Sites))
 	for _, site := range sites {
-		terms := &all[site]
-		assignIfSet(&terms.Tariff, update.Tariff)
-		assignIfSet(&terms.TimeZone, update.TimeZone)
-		assignIfSet(&terms.Import, update.Import)
-		assignIfSet(&terms.Export, update.Export)
-		assignIfSet(&terms.Efficiency, update.Efficiency)
-		assignIfSet(&terms.WearPerKWh, update.WearPerKWh)
-		if terms.Tariff != "" && terms.TimeZone == "" {
-			return newRefusal(RefusedInvalid, "site %q needs a time zone for tariff %q", t.Sites[site].ID, terms.Tariff)
+		refusal := update.applyTo(&all[site], t.Sites[site].ID)
+		if refusal != nil {
+			return refusal
 		}
 	}
 	t.Economics.Terms, result.Sites = all, sites
 	for _, site := range sites {
 		t.issueEnvelope(site)
 	}
+	return nil
+}
+
+// copyTerms returns the terms of siteCount sites, which is at least the length of Terms.
+func (e *Economics) copyTerms(siteCount int) []Terms {
+	return slices.Concat(e.Terms, slices.Repeat([]Terms{DefaultTerms}, siteCount-len(e.Terms)))
+}
+
+func (t *transaction) checkTariffExists(name *string) *Refusal {
+	if name != nil && *name != "" && t.Economics.FindTariff(*name) < 0 {
+		return newRefusal(RefusedNotFound, "tariff %q does not exist", *name)
+	}
+	return nil
+}
+
+func (u *TermsUpdate) applyTo(terms *Terms, siteID string) *Refusal {
+	assignIfSet(&terms.Tariff, u.Tariff)
+	assignIfSet(&terms.TimeZone, u.TimeZone)
+	assignIfSet(&terms.Import, u.Import)
+	assignIfSet(&terms.Export, u.Export)
+	assignIfSet(&terms.Efficiency, u.Efficiency)
+	assignIfSet(&terms.WearPerKWh, u.WearPerKWh)
+	if terms.Tariff != "" && terms.TimeZone == "" {
+		return newRefusal(RefusedInvalid, "site %q needs a time zone for tariff %q", siteID, terms.Tariff)
+	}
+	return nil
+}
+
+// setInitialTerms saves the terms of the sites that are added next. A refusal changes nothing.
+func (t *transaction) setInitialTerms(definitions []SiteDefinition) *Refusal {
+	if !slices.ContainsFunc(definitions, func(d SiteDefinition) bool { return d.Terms != nil }) {
+		return nil
+	}
+	all := t.Economics.copyTerms(len(t.Sites) + len(definitions))
+	for index, definition := range definitions {
+		if update := definition.Terms; update != nil {
+			refusal := cmp.Or(t.checkTariffExists(update.Tariff), update.applyTo(&all[len(t.Sites)+index], definition.ID))
+			if refusal != nil {
+				return refusal
+			}
+		}
+	}
+	t.Economics.Terms, t.Economics.Revision = all, t.Version
 	return nil
 }
 

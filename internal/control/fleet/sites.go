@@ -60,6 +60,10 @@ func (t *transaction) addSites(definitions []SiteDefinition, result *Result) *Re
 			}
 		}
 	}
+	refusal := t.setInitialTerms(definitions)
+	if refusal != nil {
+		return refusal
+	}
 	t.Regions = regions
 	for _, definition := range definitions {
 		index := units.SiteIndex(len(t.Sites))

@@ -186,7 +186,7 @@ func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) 
 	if err != nil {
 		return File{}, err
 	}
-	samples := parsed.netChannels(rowSamples, isCumulative)
+	samples := file.netChannels(parsed, rowSamples, isCumulative)
 	isIntervalEnergy, statesLengths := parsed.quantity == energy && !isCumulative, samples[0].length != 0
 	for index, row := range samples {
 		if isIntervalEnergy && row.length > step {

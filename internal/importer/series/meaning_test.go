@@ -31,7 +31,7 @@ var equivalentLoads = map[string]string{
 	"maximum and price":     "time,Max demand (kW),Usage (kWh),Rate ($/kWh)|@0,9,1,3|@1,9,2,3",
 	"net column":            "time,Import kWh,Export kWh,Net usage kWh|@0,3,2,1|@1,2,0,2",
 	"export column":         "time;Bezug (kWh);Einspeisung (Wh)|@0;1,5;500|@1;2;",
-	"negative exports":      "time,Consumption kWh,Feed-in|@0,2,-1|@1,2,0",
+	"negative exports":      "time,Consumption kWh,Feed-in|@0,2,-1|@1,3,1-",
 	"generation column":     "time,Consumption kW,Generation kW,Export kW|@0,7,3,0|@1,8,0,0",
 	"meter and generation":  "time,From grid kW,To grid kW,Solar kW,Consumption kW|@0,5,1,9,13|@1,8,0,9,17",
 	"export rows":           "time,kWh,Type|@0,3,Consumption|@1,2,Consumption|@0,2,Surplus Generation",

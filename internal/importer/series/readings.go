@@ -113,13 +113,14 @@ func (f *File) assumeLoadUnits(data table.Table, columns layout, column int) ([]
 
 // netChannels returns imports less exports for each interval. rowSamples has the time of each row of the table.
 // An empty cell is a gap if the interval has no other value, or if the values are cumulative.
-func (r readings) netChannels(rowSamples []sample, isCumulative bool) []sample {
+func (f *File) netChannels(r readings, rowSamples []sample, isCumulative bool) []sample {
 	type intervalKey struct {
 		start      int64
 		hourNumber int
 		isRepeat   bool
 	}
 	samples, indexesByKey := make([]sample, 0, len(rowSamples)), map[intervalKey][]int{}
+	partialCount := 0
 	for _, source := range r.channels {
 		// A local time occurs twice when the clock changes, so the channels are matched by occurrence.
 		occurrenceCounts := map[intervalKey]int{}
@@ -140,10 +141,14 @@ func (r readings) netChannels(rowSamples []sample, isCumulative bool) []sample {
 			switch total := &samples[indexesByKey[key][occurrence]].value; {
 			case isCumulative || !math.IsNaN(*total+row.value):
 				*total += row.value
-			case math.IsNaN(*total) && row.value != 0:
+			case math.IsNaN(*total) && math.Abs(row.value) > 0:
 				*total = row.value
+				partialCount++
 			}
 		}
+	}
+	if partialCount > 0 {
+		f.addNote("%d missing imports count as 0, because their intervals have another value", partialCount)
 	}
 	return samples
 }

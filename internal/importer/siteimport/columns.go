@@ -16,6 +16,12 @@ const (
 	fieldPower
 	fieldMakerMinimum
 	fieldClientReserve
+	fieldTariff // This field and those after it are optional.
+	fieldTimeZone
+	fieldImportLimit
+	fieldExportLimit
+	fieldEfficiency
+	fieldWear
 	fieldCount
 )
 
@@ -44,6 +50,12 @@ var fields = [fieldCount]field{
 	fieldPower:         {"rated_power_kw", []string{"ratedpower", "power"}, powerFactors},
 	fieldMakerMinimum:  {"maker_minimum_kwh", []string{"makerminimum", "makersminimum"}, floorFactors},
 	fieldClientReserve: {"client_reserve_percent", []string{"clientreserve", "backupreserve"}, floorFactors},
+	fieldTariff:        {"tariff", []string{"tariff", "tariffname"}, nil},
+	fieldTimeZone:      {"time_zone", []string{"timezone", "tz"}, nil},
+	fieldImportLimit:   {"import_limit_kw", []string{"importlimit"}, powerFactors},
+	fieldExportLimit:   {"export_limit_kw", []string{"exportlimit"}, powerFactors},
+	fieldEfficiency:    {"efficiency", []string{"efficiency"}, map[string]float64{"": 1, unitPercent: 0.01}},
+	fieldWear:          {"wear_per_kwh", []string{"wearperkwh", "wearcostperkwh"}, map[string]float64{"": 1}},
 }
 
 // column is the position of a field in one file, and the unit of its cells that have none.
@@ -71,20 +83,23 @@ func (f field) findColumns(header table.Row) (columns []column) {
 // isHeader requires several fields, because a title row may name one.
 func isHeader(row table.Row) bool {
 	isAbsent := func(f field) bool { return len(f.findColumns(row)) == 0 }
-	return len(slices.DeleteFunc(slices.Clone(fields[:]), isAbsent)) >= fieldCount/2
+	return len(slices.DeleteFunc(slices.Clone(fields[:fieldTariff]), isAbsent)) >= fieldTariff/2
 }
 
 func (f *File) locateColumns() error {
 	header := f.table.Header
 	if header.Cells == nil {
 		var examples []string
-		for _, field := range fields {
+		for _, field := range fields[:fieldTariff] {
 			examples = append(examples, field.example)
 		}
 		return fmt.Errorf("the file has no header row such as %s", strings.Join(examples, ","))
 	}
 	for index, field := range fields {
 		columns := field.findColumns(header)
+		if len(columns) == 0 && index >= fieldTariff {
+			columns = []column{{index: -1}}
+		}
 		if len(columns) == 0 {
 			return fmt.Errorf("row %d: the header has no column such as %s", header.Line, field.example)
 		}
@@ -95,6 +110,22 @@ func (f *File) locateColumns() error {
 		f.columns[index] = columns[0]
 	}
 	return nil
+}
+
+// listIgnoredColumns returns a warning for each column that holds no field and is not empty.
+func (f *File) listIgnoredColumns() (warnings []string) {
+	isIgnored := make([]bool, len(f.table.Header.Cells))
+	for _, row := range append([]table.Row{f.table.Header}, f.table.Rows...) {
+		for index, cell := range row.Cells[:min(len(row.Cells), len(isIgnored))] {
+			isIgnored[index] = isIgnored[index] || cell != ""
+		}
+	}
+	for index := range isIgnored {
+		if isIgnored[index] && !slices.ContainsFunc(f.columns[:], func(c column) bool { return c.index == index }) {
+			warnings = append(warnings, f.describeColumn(index)+" is ignored")
+		}
+	}
+	return warnings
 }
 
 // describeColumn returns a column's letters, as in a spreadsheet, and its header.

@@ -32,10 +32,15 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 type File struct {
 	// Sites has one element for each row below the header.
 	Sites []client.SiteSpec
+	// Terms has one element for each site whose row states a term.
+	Terms []client.TermsUpdate
+	// Warnings name the columns that the import ignores.
+	Warnings []string
 
-	table        table.Table
-	columns      [fieldCount]column
-	numberFormat table.NumberFormat
+	table           table.Table
+	columns         [fieldCount]column
+	numberFormat    table.NumberFormat
+	isValidTimeZone map[string]bool
 	// failures holds the first maxReportedCount of failureCount errors.
 	failures     []error
 	failureCount int
@@ -50,17 +55,18 @@ func ParseFile(data []byte) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{table: content}
+	f := &File{table: content, isValidTimeZone: map[string]bool{}}
 	if err := f.locateColumns(); err != nil {
 		return nil, err
 	}
 	if len(content.Rows) == 0 || len(content.Rows) > maxSiteCount {
 		return nil, fmt.Errorf("the file has %d rows below its header, expected 1 to %d", len(content.Rows), maxSiteCount)
 	}
-	f.numberFormat = f.detectNumberFormat()
+	f.numberFormat, f.Warnings = f.detectNumberFormat(), f.listIgnoredColumns()
 	linesByID := make(map[string]int, len(content.Rows))
 	for _, row := range content.Rows {
 		site := f.parseRow(row)
+		f.parseTerms(row, site.ID)
 		if line, exists := linesByID[site.ID]; exists && site.ID != "" {
 			f.addFailure(row, f.columns[fieldID], "site %.80q is also in row %d", site.ID, line)
 		}
@@ -69,7 +75,8 @@ func ParseFile(data []byte) (*File, error) {
 	return f, f.joinFailures()
 }
 
-// CheckConflicts fails if state has one of the sites, if a limit of the fleet is exceeded, or if a region has two spellings.
+// CheckConflicts fails if state has one of the sites or lacks one of the tariffs, if a limit of the fleet is
+// exceeded, or if a region has two spellings.
 func (f *File) CheckConflicts(state *fleet.State) error {
 	if count := len(state.Sites) + len(f.Sites); count > fleet.MaxSiteCount {
 		return fmt.Errorf("the fleet would have %d sites, and the limit is %d", count, fleet.MaxSiteCount)
@@ -83,6 +90,9 @@ func (f *File) CheckConflicts(state *fleet.State) error {
 		row, key := f.table.Rows[index], normalizeRegion(site.Region)
 		if _, exists := state.FindSite(site.ID); exists {
 			f.addFailure(row, f.columns[fieldID], "site %q already exists or was retired", site.ID)
+		}
+		if name := row.GetCell(f.columns[fieldTariff].index); name != "" && state.Economics.FindTariff(name) < 0 {
+			f.addFailure(row, f.columns[fieldTariff], "tariff %.80q does not exist; save it first", name)
 		}
 		switch similar, exists := regions[key]; {
 		case !exists && regionCount < fleet.MaxRegionCount:

@@ -55,6 +55,25 @@ func TestSpreadsheetFormsGiveTheSameSite(t *testing.T) {
 	}
 }
 
+func TestTermsAreReadAndOtherColumnsAreNamed(t *testing.T) {
+	const termsHeader = "Notes,Tariff,Time zone,Import limit,Export limit (kW),Efficiency,Wear per kWh," + header
+	file, err := ParseFile([]byte(termsHeader + "x,office,Asia/Tokyo,none,0,95%,0.03,a,n,9,1,0,0\n,,,,,,,b,n,9,1,0,0"))
+	require.NoError(t, err)
+	require.Equal(t, []client.TermsUpdate{{
+		SiteIDs: []string{"a"}, Tariff: new("office"), TimeZone: new("Asia/Tokyo"), ImportLimit: new(client.NoLimit),
+		ExportLimit: new(client.Watts(0)), Efficiency: new(0.95), WearPerKWh: new(0.03),
+	}}, file.Terms)
+	require.Equal(t, []string{`column A ("Notes") is ignored`}, file.Warnings)
+	require.Regexp(t, `row 2, column B .*"office" does not exist`, file.CheckConflicts(fleet.NewState()))
+	for cells, pattern := range map[string]string{
+		",office,,,,,": "column B .*time_zone", ",,Pacific,,,,": "column C .*IANA", ",,,80,,,": "column D .*no valid unit",
+		",,,,-1,,": "column E .*outside", ",,,,,95,": "column F .*0.5 to 1", ",,,,,,2 ct": "column G .*not a number",
+	} {
+		_, err := ParseFile([]byte(termsHeader + cells + ",a,n,9,1,0,0"))
+		require.Regexp(t, pattern, err)
+	}
+}
+
 func TestErrorsNameRowAndColumn(t *testing.T) {
 	for text, pattern := range invalidFiles {
 		_, err := ParseFile([]byte(text))

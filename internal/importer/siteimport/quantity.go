@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -25,7 +26,7 @@ func splitUnit(cell string) (number, unit string) {
 
 func (f *File) detectNumberFormat() table.NumberFormat {
 	for _, row := range f.table.Rows {
-		for _, column := range f.columns[fieldCapacity:] {
+		for _, column := range slices.Concat(f.columns[fieldCapacity:fieldTariff], f.columns[fieldImportLimit:]) {
 			if number, _ := splitUnit(row.GetCell(column.index)); strings.ContainsAny(number, ".,") {
 				sample := table.Table{Rows: []table.Row{{Cells: []string{number}}}}
 				if format := sample.DetectNumberFormat(0); format != table.UnknownSeparator {
@@ -37,20 +38,28 @@ func (f *File) detectNumberFormat() table.NumberFormat {
 	return table.UnknownSeparator
 }
 
+// parseNumber returns the number in a cell, and the unit after it.
+func (f *File) parseNumber(cell string) (value float64, unit string, err error) {
+	number, unit := splitUnit(cell)
+	value, err = f.numberFormat.Parse(number)
+	switch {
+	case err != nil && !table.IsNumber(number):
+		err = fmt.Errorf("%.40q is not a number", cell)
+	case errors.Is(err, table.ErrAmbiguousSeparator):
+		err = fmt.Errorf("%w; remove it, or append a 0 to the decimals", err)
+	}
+	return value, unit, err
+}
+
 // parseQuantity returns a cell's value, rounded to watts or watt-hours. A percentage refers to capacity.
 func (f *File) parseQuantity(cell string, fieldIndex int, minimum float64, capacity units.WattHours) (int64, error) {
 	if cell == "" {
 		return 0, errors.New("the cell is empty, expected a number")
 	}
-	number, cellUnit := splitUnit(cell)
-	value, err := f.numberFormat.Parse(number)
+	value, cellUnit, err := f.parseNumber(cell)
 	unit := cmp.Or(cellUnit, f.columns[fieldIndex].unit)
 	factor := fields[fieldIndex].factors[unit]
 	switch {
-	case err != nil && !table.IsNumber(number):
-		return 0, fmt.Errorf("%.40q is not a number", cell)
-	case errors.Is(err, table.ErrAmbiguousSeparator):
-		return 0, fmt.Errorf("%w; remove it, or append a 0 to the decimals", err)
 	case err != nil:
 		return 0, err
 	case factor == 0:

@@ -59,7 +59,8 @@ func IsNumber(cell string) bool {
 	return isValid
 }
 
-// Parse returns the finite number in cell, which may have digit groups, a currency sign, or parentheses for a negative value.
+// Parse returns the finite number in cell, which may have digit groups, a currency sign, and parentheses
+// or a trailing minus for a negative value.
 func (f NumberFormat) Parse(cell string) (float64, error) {
 	value, isValid := parseNumber(cell, f)
 	switch {
@@ -82,6 +83,9 @@ func parseNumber(cell string, format NumberFormat) (float64, bool) {
 	text := strings.TrimSpace(symbolReplacer.Replace(cell))
 	if strings.HasPrefix(text, "(") && strings.HasSuffix(text, ")") {
 		text = "-" + text[1:len(text)-1]
+	}
+	if number, isNegative := strings.CutSuffix(text, "-"); isNegative && strings.TrimRight(number, ".,") == number {
+		text = "-" + number
 	}
 	if format == DecimalComma {
 		text = separatorSwap.Replace(text)

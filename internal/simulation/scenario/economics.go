@@ -28,9 +28,11 @@ type Economics struct {
 	Rate          string          `yaml:"rate"`
 	LoadFile      string          `yaml:"load_file"`
 	LoadColumn    string          `yaml:"load_column"`
+	LoadUnit      string          `yaml:"load_unit"`
 	PeakLoadRatio *Range[float64] `yaml:"peak_load_ratio"`
 	PriceFile     string          `yaml:"price_file"`
 	PriceColumn   string          `yaml:"price_column"`
+	PriceUnit     string          `yaml:"price_unit"`
 	PriceZone     string          `yaml:"price_zone"`
 	PriceTimeZone string          `yaml:"price_time_zone"`
 
@@ -102,14 +104,15 @@ func (e *Economics) readFiles(directory string, start time.Time) error {
 		return err
 	}
 	if e.LoadFile != "" {
-		options := series.LoadOptions{Options: series.Options{Location: location, ValueColumn: e.LoadColumn}, Year: start.In(location).Year()}
+		options := series.LoadOptions{Year: start.In(location).Year()}
+		options.Options = series.Options{Location: location, ValueColumn: e.LoadColumn, Unit: e.LoadUnit}
 		file, err := series.ReadLoadFile(resolvePath(e.LoadFile), options)
 		if e.Load = file.Series; err != nil {
 			return err
 		}
 	}
 	if e.PriceFile != "" {
-		options := series.Options{ValueColumn: e.PriceColumn, Zone: e.PriceZone}
+		options := series.Options{ValueColumn: e.PriceColumn, Zone: e.PriceZone, Unit: e.PriceUnit}
 		if e.PriceTimeZone != "" {
 			if options.Location, err = time.LoadLocation(e.PriceTimeZone); err != nil {
 				return err
