@@ -31,8 +31,8 @@ var directionPatterns = []struct {
 		`einspeis|teruglever|vertid|\brec\b|^b\d$|\b2\.(8|29)\.\d`), exported},
 	{regexp.MustCompile(`generat|produc(tion|ed)|solar|\bpv\b`), generated},
 	{regexp.MustCompile(`\bnet\b`), netted},
-	{regexp.MustCompile(`import|delivered|purchased|forward|soutir|bezug|levering|afname|\bdel\b|^e\d$`), imported},
-	{regexp.MustCompile(`cons[uo]m|usage|verbrauch`), consumed},
+	{regexp.MustCompile(`import|delivered|purchased|offtake|forward|soutir|bezug|levering|afname|\bdel\b|^e\d$`), imported},
+	{regexp.MustCompile(`cons[uo]m|usage|verbrauch|verbruik`), consumed},
 }
 
 var (
@@ -104,8 +104,12 @@ func (f *File) findLoadColumns(data table.Table, columns layout, options LoadOpt
 			imports = append(imports, column)
 		}
 	}
-	imports, exports = narrowColumns(data.Header, names, imports), narrowColumns(data.Header, names, exports)
-	if len(imports) == 0 || !isOneChannel(names, imports) {
+	imports, exports = narrowColumns(data, names, imports), narrowColumns(data, names, exports)
+	if len(imports) == 0 {
+		return nil, nil, fmt.Errorf("no numeric column of the header %s names an electric load or import; "+
+			"set --load-column", listNames(data.Header.Cells))
+	}
+	if !isOneChannel(names, imports) {
 		return nil, nil, newColumnError(data.Header, imports, "--load-column")
 	}
 	if !isOneChannel(names, exports) {
@@ -130,11 +134,11 @@ func requireLoadColumns(data table.Table, options LoadOptions) (imports, exports
 }
 
 // narrowColumns drops each of the columns of one direction that another column describes better.
-func narrowColumns(header table.Row, names []string, columns []int) []int {
+func narrowColumns(data table.Table, names []string, columns []int) []int {
 	has := func(expected quantity) func(int) bool {
 		return func(column int) bool { return parseLoadUnit(names[column]).quantity == expected }
 	}
-	columns = preferNames(header, columns, `^electricityfacility`)
+	columns = preferNames(data.Header, columns, `^electricityfacility`)
 	columns = prefer(columns, func(column int) bool {
 		return !has(power)(column) || !extremePattern.MatchString(names[column])
 	})
@@ -144,7 +148,9 @@ func narrowColumns(header table.Row, names []string, columns []int) []int {
 			return prefer(columns, has(expected))
 		}
 	}
-	return preferNames(header, columns, loadColumnPatterns...)
+	return prefer(preferNames(data.Header, columns, loadColumnPatterns...), func(column int) bool {
+		return unitColumnPattern.MatchString(splitWords(data.Header.GetCell(column + 1)))
+	})
 }
 
 // isOneChannel reports whether the names of columns differ, and only in their time-of-use register.
@@ -169,7 +175,7 @@ func formatSum(header table.Row, imports, exports []int) string {
 }
 
 // findRowSigns returns 1 for each row to add, -1 for each row to subtract and 0 for each row to omit.
-func (f *File) findRowSigns(data table.Table) ([]float64, error) {
+func (f *File) findRowSigns(data table.Table, options LoadOptions) ([]float64, error) {
 	parseCell, directions := memoizeLabels(parseDirection), make([]direction, len(data.Rows))
 	namedColumns := findColumns(data.Header, `type|direction|channel|flow|register`)
 	for column := range countColumns(data) {
@@ -178,8 +184,8 @@ func (f *File) findRowSigns(data table.Table) ([]float64, error) {
 		}
 		inflow, outflow, hasOutflow := pairDirections(directions)
 		hasOnlyOutflow := !slices.ContainsFunc(directions, func(actual direction) bool { return !actual.isOutflow() })
-		if hasOnlyOutflow && slices.Contains(namedColumns, column) {
-			return nil, fmt.Errorf("column %q marks every row as an export, such as %.60q; the file has no load",
+		if hasOnlyOutflow && options.ValueColumn == "" && slices.Contains(namedColumns, column) {
+			return nil, fmt.Errorf("column %q marks every row as an export, such as %.60q; set --load-column if not",
 				data.Header.GetCell(column), data.Rows[0].GetCell(column))
 		}
 		hasInflow := inflow != unstated || slices.Contains(namedColumns, column) && slices.Contains(directions, unstated)
@@ -191,10 +197,10 @@ func (f *File) findRowSigns(data table.Table) ([]float64, error) {
 				data.Rows[index].Line, data.Rows[index].GetCell(column), column+1)
 		}
 		getLabel := func(actual direction) string { return data.Rows[slices.Index(directions, actual)].GetCell(column) }
-		signsByDirection, note := map[direction]float64{inflow: 1}, fmt.Sprintf("the rows %.60q", getLabel(inflow))
+		signsByDirection, note := map[direction]float64{inflow: 1}, fmt.Sprintf("rows such as %.60q", getLabel(inflow))
 		if hasOutflow {
 			signsByDirection[outflow] = -1
-			note += fmt.Sprintf(" less the rows %.60q", getLabel(outflow))
+			note += fmt.Sprintf(" less rows such as %.60q", getLabel(outflow))
 		}
 		f.addNote("the load is %s", note)
 		signs := make([]float64, len(data.Rows))

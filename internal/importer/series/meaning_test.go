@@ -20,27 +20,32 @@ func expandTimes(text string) string {
 
 // equivalentLoads all state 4 kW and then 8 kW, for a quarter of an hour each.
 var equivalentLoads = map[string]string{
-	"unit in a title":       "Interval usage in kWh|Contract demand: 500 kW|time,value|@0,1|@1,2",
-	"unit in a label":       "Meter,7|Unit of measure:,Wh|Peak (kW),8|time,value,flag|@0,1000,W|@1,2000,A",
-	"unit in a footer":      "time,value|@0,1|@1,2|All values are in kilowatt hours",
-	"unit in each cell":     "time,value|@0,1 kWh|@1,2000Wh",
-	"unit of each row":      "time,value,measure|@0,1,kWh|@1,0.002,MWh",
-	"unit in camel case":    "time,kWhDelivered,kWhReceived|@0,2,1|@1,2,0",
-	"several unit columns":  "time,Usage,Usage Unit,Reactive,Reactive Unit|@0,1,kWh,9,kVARh|@1,2,kWh,9,kVARh",
-	"rows of other units":   "time,value,uom|@0,1,KWH|@0,7,KVARH|@0,9,KW|@1,2,KWH|@1,7,KVARH|@1,9,KW",
-	"maximum and price":     "time,Max demand (kW),Usage (kWh),Rate ($/kWh)|@0,9,1,3|@1,9,2,3",
-	"net column":            "time,Import kWh,Export kWh,Net usage kWh|@0,3,2,1|@1,2,0,2",
-	"export column":         "time;Bezug (kWh);Einspeisung (Wh)|@0;1,5;500|@1;2;",
-	"negative exports":      "time,Consumption kWh,Feed-in|@0,2,-1|@1,3,1-",
-	"generation column":     "time,Consumption kW,Generation kW,Export kW|@0,7,3,0|@1,8,0,0",
-	"meter and generation":  "time,From grid kW,To grid kW,Solar kW,Consumption kW|@0,5,1,9,13|@1,8,0,9,17",
-	"export rows":           "time,kWh,Type|@0,3,Consumption|@1,2,Consumption|@0,2,Surplus Generation",
-	"interleaved rows":      "End time,Value,Type|@2,0,Export (kW)|@2,8,Import (kW)|@1,1,Export (kW)|@1,5,Import (kW)",
-	"stated register":       "time,Meter reading (kWh)|@2,903|@1,901|@0,900",
-	"register beside usage": "time,Register kWh,Usage kWh|@0,901,1|@1,903,2",
-	"period":                "period,kWh|@0 to @1,1|@1 to @2,2",
-	"period without a date": "date,period,kWh|2025-05-20,00:00-00:15,1|2025-05-20,00:15 - 00:30,2",
-	"inclusive end":         "start,end,kWh|@0,2025-05-20 00:14,1|@1,2025-05-20 00:29,2",
+	"unit in a title":         "Interval usage in kWh|Contract demand: 500 kW|time,value|@0,1|@1,2",
+	"unit in a label":         "Meter,7|Unit of measure:,Wh|Peak (kW),8|time,value,flag|@0,1000,W|@1,2000,A",
+	"unit in a footer":        "time,value|@0,1|@1,2|All values are in kilowatt hours",
+	"unit in each cell":       "time,value|@0,1 kWh|@1,2000Wh",
+	"unit of each row":        "time,value,measure|@0,1,kWh|@1,0.002,MWh",
+	"unit in camel case":      "time,kWhDelivered,kWhReceived|@0,2,1|@1,2,0",
+	"several unit columns":    "time,Usage,Usage Unit,Reactive,Reactive Unit|@0,1,kWh,9,kVARh|@1,2,kWh,9,kVARh",
+	"rows of other units":     "time,value,uom|@0,1,KWH|@0,7,KVARH|@0,9,KW|@1,2,KWH|@1,7,KVARH|@1,9,KW",
+	"maximum and price":       "time,Max demand (kW),Usage (kWh),Rate ($/kWh)|@0,9,1,3|@1,9,2,3",
+	"net column":              "time,Import kWh,Export kWh,Net usage kWh|@0,3,2,1|@1,2,0,2",
+	"export column":           "time;Bezug (kWh);Einspeisung (Wh)|@0;1,5;500|@1;2;",
+	"negative exports":        "time,Consumption kWh,Feed-in|@0,2,-1|@1,3,1-",
+	"generation column":       "time,Consumption kW,Generation kW,Export kW|@0,7,3,0|@1,8,0,0",
+	"meter and generation":    "time,From grid kW,To grid kW,Solar kW,Consumption kW|@0,5,1,9,13|@1,8,0,9,17",
+	"export rows":             "time,kWh,Type|@0,3,Consumption|@1,2,Consumption|@0,2,Surplus Generation",
+	"interleaved rows":        "End time,Value,Type|@2,0,Export (kW)|@2,8,Import (kW)|@1,1,Export (kW)|@1,5,Import (kW)",
+	"stated register":         "time,Meter reading (kWh)|@2,903|@1,901|@0,900",
+	"register beside usage":   "time,Register kWh,Usage kWh|@0,901,1|@1,903,2",
+	"amount in a text column": "UOM,kWh|time,value,rate|@0,1,Above 500 kW|@1,2,Above 500 kW",
+	"unit of another column":  "time,kWh,Reactive,Unit|@0,1,9,kVARh|@1,2,9,kVARh",
+	"value before its unit":   "Anlage;Zeit;Wert;Einheit|77;@0;1;KWH|77;@1;2;KWH",
+	"identifier formula":      `Date;Time;EAN;Volume;Unit|20-05-2025;00:00;="54";1;kWh|20-05-2025;00:15;="54";2;kWh`,
+	"Unix time":               "time,WattHours|1747699200,1000|1747700100000,2000",
+	"period":                  "period,kWh|@0 to @1,1|@1 to @2,2",
+	"period without a date":   "date,period,kWh|2025-05-20,00:00-00:15,1|2025-05-20,00:15 - 00:30,2",
+	"inclusive end":           "start,end,kWh|@0,2025-05-20 00:14,1|@1,2025-05-20 00:29,2",
 }
 
 func TestReadLoadFindsWhatTheFileStates(t *testing.T) {
@@ -73,6 +78,7 @@ func TestAmbiguousLoadNeedsItsOption(t *testing.T) {
 		{"time,kWh|@0,0|@1,1|@2,2|@3,3|@4,4|@5,5|@6,6|@7,8", "register", cumulative, []float64{4, 4, 4, 4, 4, 4, 8}},
 		{"time,Import T1 kWh,Import T2 kWh,Export T1 kWh,Export T2 kWh|@0,90,70,5,6|@1,91,70,5,6|@2,91,73,5,7",
 			"register", cumulative, []float64{4, 8}},
+		{"time,Import kWh,Export kWh|@0,50,0|@1,50,1|@2,50,1", "register", cumulative, []float64{-4, 0}},
 		{"time,kWh|@0,700|@1,701|@2,702", "register", LoadOptions{ValueKind: IntervalValues}, []float64{2800, 2804, 2808}},
 	} {
 		_, err := ReadLoad(strings.NewReader(expandTimes(test.text)), LoadOptions{})
@@ -128,6 +134,10 @@ func TestReadLoadNetsTheChannelsOfNEM12(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "2023-05-20T00:00:00+10:00", file.Start.Format(time.RFC3339))
 	require.Equal(t, "[5"+strings.Repeat(" 5", 47)+"]", fmt.Sprint(file.Values))
+	_, withoutHeader, _ := strings.Cut(nem12File, "\n")
+	same, err := ReadLoad(strings.NewReader(withoutHeader), LoadOptions{})
+	require.NoError(t, err)
+	require.Equal(t, file.Values, same.Values)
 }
 
 func TestReadPricesFindsTheUnit(t *testing.T) {

@@ -24,8 +24,11 @@ const (
 	nem12Offset          = 10 * time.Hour
 )
 
+// isNEM12 does not require the record 100, which some distributors omit.
 func isNEM12(data table.Table) bool {
-	return data.Rows[0].GetCell(0) == "100" && strings.EqualFold(data.Rows[0].GetCell(1), "NEM12")
+	first, second := data.Rows[0], data.Rows[min(1, len(data.Rows)-1)]
+	return first.GetCell(0) == "100" && strings.EqualFold(first.GetCell(1), "NEM12") ||
+		first.GetCell(0) == "200" && second.GetCell(0) == "300" && len(second.Cells) > len(first.Cells)
 }
 
 // readNEM12 returns the import channels (E) less the export channels (B) of one meter.

@@ -39,7 +39,7 @@ func (f *File) parseReadings(data table.Table, columns layout, options LoadOptio
 	}
 	valueColumns := slices.Concat(imports, exports)
 	format, formatErr := f.findNumberFormat(data, valueColumns, options.DecimalSeparator)
-	signs, signErr := f.findRowSigns(data)
+	signs, signErr := f.findRowSigns(data, options)
 	if err := cmp.Or(formatErr, signErr); err != nil {
 		return result, err
 	}

@@ -65,9 +65,18 @@ func (c channel) measureTrend(rowSamples []sample) (result trend) {
 	return result
 }
 
-func (t trend) resemblesRegister() bool {
-	isLarge := t.valueCount > 2 && t.riseCount > 0 && t.firstValue >= minRegisterRatio*t.largestRise
-	return t.riseCount >= minRisesPerFall*t.fallCount && (t.riseCount >= minRiseCount || isLarge)
+// resembleRegisters reports whether one channel rises for long, or no channel falls and the rises are small.
+func resembleRegisters(trends []trend) bool {
+	var total trend
+	for _, next := range trends {
+		if next.riseCount >= max(minRiseCount, minRisesPerFall*next.fallCount) {
+			return true
+		}
+		total.fallCount += next.fallCount
+		total.firstValue, total.largestRise = max(total.firstValue, next.firstValue), max(total.largestRise, next.largestRise)
+	}
+	hasSmallRises := total.largestRise > 0 && total.firstValue >= minRegisterRatio*total.largestRise
+	return trends[0].valueCount > 2 && total.fallCount == 0 && hasSmallRises
 }
 
 // detectRegisters reports whether the values are cumulative. It fails if they resemble a register, and neither
@@ -83,15 +92,17 @@ func (r readings) detectRegisters(rowSamples []sample, kind ValueKind) (bool, er
 	}
 	name := splitWords(r.channels[0].name)
 	isCumulative := kind == CumulativeValues || r.quantity == energy && registerPattern.MatchString(name)
-	for _, source := range r.channels {
-		switch trend := source.measureTrend(rowSamples); {
-		case isCumulative && trend.fallCount > 0:
+	trends := make([]trend, len(r.channels))
+	for index, source := range r.channels {
+		trends[index] = source.measureTrend(rowSamples)
+		if isCumulative && trends[index].fallCount > 0 {
 			return false, fmt.Errorf("line %d: the cumulative register %.60q decreases; split the file at a meter "+
-				"reset, or set --load-values %s", trend.firstFallLine, source.name, IntervalValues)
-		case !isCumulative && !strings.Contains(name, "interval") && trend.resemblesRegister():
-			return false, fmt.Errorf("the values of column %.60q rise like a cumulative meter register; "+
-				"set --load-values to %s or %s", source.name, CumulativeValues, IntervalValues)
+				"reset, or set --load-values %s", trends[index].firstFallLine, source.name, IntervalValues)
 		}
+	}
+	if !isCumulative && !strings.Contains(name, "interval") && resembleRegisters(trends) {
+		return false, fmt.Errorf("the values rise like the readings of a cumulative meter register; "+
+			"set --load-values to %s or %s", CumulativeValues, IntervalValues)
 	}
 	return isCumulative, nil
 }

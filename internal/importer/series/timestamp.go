@@ -33,15 +33,18 @@ type timestamp struct {
 var (
 	timestampPattern = regexp.MustCompile(`^(?:(?:MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*,? +)?` +
 		`(\d{8}|(?:\d+|[A-Z]{3,})[-/. ]+(?:\d+|[A-Z]{3,})(?:[-/., ]+\d+)??)` +
-		`(?:(?:T|[, ]+)(\d\d?):(\d\d)(?::(\d\d(?:\.\d+)?))? *([AP]M)?)? *\(?([A-Z]{1,4}|[-+]\d\d:?\d\d)?\)?$`)
+		`(?:(?:T|[, ]+)(\d\d?):(\d\d)(?::(\d\d(?:\.\d+)?))? *([AP]M)?` +
+		` *\(?([A-Z]{1,4}|[-+]\d\d:?\d\d)?\)?| *\(?([A-Z]{1,4}|[-+]\d\d:\d\d)\)?)?$`)
 	dateFieldPattern = regexp.MustCompile(`\d+|[A-Z]+`)
 	// shortOffsetPattern matches a UTC offset without minutes.
 	shortOffsetPattern = regexp.MustCompile(`:\d\d[-+]\d\d$`)
 	// serialDatePattern matches a spreadsheet's day count, for the years 1982 to 2064.
 	serialDatePattern = regexp.MustCompile(`^[345]\d{4}(\.\d+)?$`)
-	serialDateEpoch   = time.Date(1899, time.December, 30, 0, 0, 0, 0, time.UTC)
-	monthNames        = strings.Fields("JAN FEB MAR APR MAY JUN JUL AUG SEP OCT NOV DEC")
-	offsetHours       = map[string]time.Duration{
+	// unixTimePattern matches Unix seconds or milliseconds, for the years 2001 to 2065.
+	unixTimePattern = regexp.MustCompile(`^([12]\d{9})(000)?$`)
+	serialDateEpoch = time.Date(1899, time.December, 30, 0, 0, 0, 0, time.UTC)
+	monthNames      = strings.Fields("JAN FEB MAR APR MAY JUN JUL AUG SEP OCT NOV DEC")
+	offsetHours     = map[string]time.Duration{
 		"Z": 0, "UTC": 0, "GMT": 0, "WET": 0, "WEST": 1, "BST": 1, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "AEST": 10, "AEDT": 11,
 		"EDT": -4, "EST": -5, "CDT": -5, "CST": -6, "MDT": -6, "MST": -7, "PDT": -7, "PST": -8,
 	}
@@ -55,6 +58,10 @@ func parseTimestamp(text string, order DateOrder, defaultYear int) (timestamp, e
 	if serialDatePattern.MatchString(text) {
 		dayCount, _ := strconv.ParseFloat(text, 64)
 		return timestamp{wall: serialDateEpoch.Add(time.Duration(dayCount * float64(day))).Round(time.Minute)}, nil
+	}
+	if match := unixTimePattern.FindStringSubmatch(text); match != nil {
+		seconds, _ := strconv.ParseInt(match[1], 10, 64)
+		return timestamp{wall: time.Unix(seconds, 0).UTC().Round(time.Minute), hasOffset: true}, nil
 	}
 	if shortOffsetPattern.MatchString(text) {
 		text += ":00"
@@ -83,7 +90,7 @@ func parseTimestamp(text string, order DateOrder, defaultYear int) (timestamp, e
 		hour = hour%12 + 12
 	}
 	result.wall = date.Add(time.Duration(hour*3600+minute*60+int(seconds)) * time.Second).Round(time.Minute)
-	if zone := match[6]; zone != "" {
+	if zone := match[6] + match[7]; zone != "" {
 		if result.offset, result.hasOffset = parseOffset(zone); !result.hasOffset {
 			return timestamp{}, fmt.Errorf("timestamp %q has the unknown time zone %q", text, zone)
 		}

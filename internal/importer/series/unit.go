@@ -35,7 +35,7 @@ var (
 	unrelatedUnitPattern = regexp.MustCompile(`\b([km]va|[km]?(var|vah|varh)|therms?|[cm]cf|m3|volts?|gal(lons)?)\b|m³`)
 	perUnitPattern       = regexp.MustCompile(`(/|\bper) ?(kw|mw|kilo|mega)`)
 	centsPattern         = regexp.MustCompile(`¢|[öø]re\b|(cents?|\b(c|ct|cts|eurct|p|pence|ore))\b`)
-	amountPattern        = regexp.MustCompile(`(?i)\d ?([km]?wh?)\b`)
+	amountPattern        = regexp.MustCompile(`(?i)\b\d+ ?([km]?wh?)\b`)
 	unitColumnPattern    = regexp.MustCompile(`\b(units?|uom|einheit|eenheid|unidad)\b`)
 )
 
@@ -116,8 +116,12 @@ func (l layout) resolveUnits(data table.Table, column int, values []float64, rul
 	}
 	heading := l.getHeading(data, column)
 	headingUnit, captionUnit, parseCell := rules.parse(heading), l.findCaptionUnit(rules.parse), memoizeLabels(rules.parse)
-	unitColumn, units := findUnitColumn(data, column, parseCell), make([]unit, len(data.Rows))
-	lineWithoutUnit := 0
+	unitColumn := findUnitColumn(data, column, memoizeLabels(func(cell string) bool {
+		stated := rules.parse(cell)
+		describesOtherColumn := stated.quantity == unrelated && headingUnit.factor != 0
+		return stated != unit{} && !describesOtherColumn && !amountPattern.MatchString(cell)
+	}))
+	units, lineWithoutUnit := make([]unit, len(data.Rows)), 0
 	for index, row := range data.Rows {
 		rowUnit := parseCell(row.GetCell(unitColumn))
 		if rowUnit.factor != 0 && headingUnit.factor != 0 && rowUnit != headingUnit {
@@ -144,13 +148,13 @@ func (l layout) getHeading(data table.Table, column int) string {
 }
 
 // findUnitColumn returns the column with units that is nearest to valueColumn, or -1. A tie goes to the right.
-func findUnitColumn(data table.Table, valueColumn int, parseCell func(string) unit) int {
+func findUnitColumn(data table.Table, valueColumn int, statesUnit func(string) bool) int {
 	for distance := 1; distance < countColumns(data); distance++ {
 		for _, column := range []int{valueColumn + distance, valueColumn - distance} {
 			isNamed := unitColumnPattern.MatchString(splitWords(data.Header.GetCell(column)))
 			if slices.ContainsFunc(data.Rows, func(row table.Row) bool {
 				cell := row.GetCell(column) // A single letter is a quality flag unless the header says otherwise.
-				return (isNamed || len(cell) > 1) && parseCell(cell) != unit{}
+				return (isNamed || len(cell) > 1) && statesUnit(cell)
 			}) {
 				return column
 			}

@@ -9,8 +9,9 @@ import (
 	"zephra.example/zephra/internal/importer/table"
 )
 
-// intervalColumnPattern matches a column name such as "HE 1", "Hour 1" or "00:15".
-var intervalColumnPattern = regexp.MustCompile(`(?i)^(?:(?:HE|HR?|Hour)[ _]?(\d\d?)|(\d\d?:\d\d(?::00)? *(?:[AP]M)?))$`)
+// intervalColumnPattern matches a column name such as "HE 1", "Hour 1", "00:15" or "00:00-00:15".
+var intervalColumnPattern = regexp.MustCompile(
+	`(?i)^(?:(?:HE|HR?|Hour)[ _]?(\d\d?)|(\d\d?:\d\d(?::00)? *(?:[AP]M)?)(?: *- *\d\d?:\d\d)?)$`)
 
 // findIntervalColumns returns the range of columns that name the intervals of a day. It is empty unless row has at least 24.
 func findIntervalColumns(row table.Row) (from, to int) {

@@ -22,6 +22,10 @@ const (
 	sampleRowCount = 50
 )
 
+// syntaxReplacer converts line breaks, and the formula ="123" with which exports keep an identifier as text.
+var syntaxReplacer = strings.NewReplacer("\r\n=\"", "\n\"", "\n=\"", "\n\"", "\r\n", "\n", "\r", "\n",
+	`,="`, `,"`, `;="`, `;"`, "\t=\"", "\t\"")
+
 // Row is a record with at least one non-empty cell. Cells have no surrounding white space.
 type Row struct {
 	Line  int // Line number in the input, from 1.
@@ -58,7 +62,7 @@ func Read(input io.Reader, isHeader func(Row) bool) (Table, error) {
 	if slices.Contains(data, 0) {
 		return Table{}, errors.New("the file is not UTF-8 text; save it as CSV UTF-8")
 	}
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(data))
+	text := syntaxReplacer.Replace(string(data))
 	if strings.HasPrefix(strings.TrimSpace(text), "<?xml") {
 		return Table{}, errors.New("the file is XML; download or save it as CSV")
 	}
