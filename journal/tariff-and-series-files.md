@@ -55,4 +55,42 @@ The layouts were written from memory, and later run on downloads that people had
 The others are fixed, and a sub-hourly load without a unit now gets a note. MISO's layout and PJM's superseded rows follow
 published excerpts and column names. Four more URDB rates from REopt.jl were accepted; their bills were not checked.
 
-Ratchets are named and not billed, because they need peaks from before the load file starts.
+## From guessing to reading what the file states
+
+At 74a05a9 a note replaced a refusal, and the bill was still wrong by 4 times or more. The reader now classifies every
+text near a value by unit and by direction, and nets the resulting channels. Options for what remains ambiguous:
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Rising values | Subtracting them automatically, which is another guess | Subtract if the header names a register; otherwise refuse |
+| No unit | Refusing always: in hourly data kW and kWh agree, and a year in one column is documented as kW | Refuse under an hour, unless a name says power or energy |
+| `1.250` | Refusing always: meters commonly print three decimals | Decimals between commas; refused between semicolons or beside whole numbers; otherwise a note |
+| Prices without a unit | Refusing always, which breaks the documented default | A note; refused if most are below 1. Cents per kWh get only the note. |
+
+About 330 re-saved variants of six files showed one fault: a missing import beside an export counted as 0 without a note.
+108 published sample files from three public repositories found more. Many are daily, solar-only or invalid on purpose.
+74a05a9 billed 28 of them. Of those, 2 were 4 times too low, 4 were registers (one billed 20 million kWh), 3 held only
+exports and 2 had no unit. Now 41 are billed, and the other 17 totals are unchanged. Five totals were compared with `awk`.
+
+| Wrong guess in the new reader | Found by |
+| --- | --- |
+| Each register shows by itself that it is one | A meter with a constant import register and a few small exports. The rule now considers all channels. |
+| NEM12 starts with a record 100 | Four files without it |
+| `25-01-2024` is a date | It was read as 25 January at UTC-20:24, as at 74a05a9 |
+
+Ten years of 15-minute imports and exports (350,400 rows) take 2.5, 2.7 and 2.9 s, against 2.0, 2.3 and 1.9 s at
+74a05a9, timed alternately on a busy machine, with equal bills. One year takes 0.24 s.
+
+## Ratchets, nested tiers and net metering
+
+REopt applies a lookback to a cyclic year, so that December's peak raises the preceding January. SAM takes the previous
+year's peaks as an input. We follow SAM, since a plan and a real bill cannot depend on the future. With the same peaks given
+as the earlier year, all 24 monthly billing demands of REopt.jl's test "Lookback Demand Charges" match. Both tools apply the
+ratchet to flat demand. SAM lists `demandratchetpercentage` as unused, so our reading of it (by billed month, over 11 months)
+has no reference. Nested tiers follow SAM's source; kWh tiers before the first block are our inference. SAM itself was not run.
+
+Net metering credit ends in December and not after twelve months of the load, so that a bill and the cluster's
+earnings agree. Earnings recompute earlier months from telemetry instead of saving peaks in the log: a late backlog or a
+replaced tariff then needs no correction. That costs one settlement for each month of the lookback, and a refresh of the running month reuses the result.
+
+A `null` rate is now refused, but a saved tariff may contain one, so `ParseSaved` names it instead of failing every plan.
