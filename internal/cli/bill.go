@@ -19,7 +19,8 @@ const rateFlagUsage = "`label` or name of the rate, if the tariff file has sever
 func AddLoadFlags(flags *pflag.FlagSet, options *series.LoadOptions) {
 	addSeriesFlags(flags, "load", &options.Options)
 	addLocationFlag(flags, &options.Location, "time-zone", "the site's time `zone`, such as America/Chicago; by default the load file's own clock")
-	flags.StringVar(&options.Unit, "load-unit", "", "`unit` of the load: kW, kWh, W, Wh, MW or MWh; by default the file's")
+	flags.StringVar(&options.Unit, "load-unit", "",
+		"`unit` of the load: kW, kWh, W, Wh, MW or MWh; by default the file's")
 	flags.StringVar(&options.ExportColumn, "export-column", "", "`name` of a column to subtract from --load-column")
 	flags.StringVar((*string)(&options.ValueKind), "load-values", "",
 		"`kind` of energy values: interval, or cumulative for meter readings; by default what the file states")
@@ -31,7 +32,8 @@ func AddLoadFlags(flags *pflag.FlagSet, options *series.LoadOptions) {
 func AddPriceFlags(flags *pflag.FlagSet, options *series.Options) {
 	addSeriesFlags(flags, "price", options)
 	addLocationFlag(flags, &options.Location, "price-time-zone", "time `zone` of the price file; by default that of the market whose columns it has")
-	flags.StringVar(&options.Unit, "price-unit", "", "`unit` of the prices: MWh, kWh or cents/kWh; by default the file's")
+	flags.StringVar(&options.Unit, "price-unit", "",
+		"`unit` of the prices: MWh, kWh or cents/kWh; by default the file's")
 	flags.StringVar(&options.Zone, "zone", "", "pricing zone or node, if the price file has several")
 	flags.StringVar(&options.ZoneColumn, "zone-column", "", "`name` of the column with the zone; detected by default")
 }
@@ -120,7 +122,8 @@ func describeCarryover(rate *tariff.Tariff, earlier tariff.Carryover, months []t
 		}
 	}
 	if last := months[len(months)-1]; last.CreditKWh > 0 {
-		notes = append(notes, fmt.Sprintf("%.1f kWh of net metering credit remain after %s", last.CreditKWh, last.Month))
+		notes = append(notes,
+			fmt.Sprintf("%.1f kWh of net metering credit remain after %s", last.CreditKWh, last.Month))
 	}
 	return notes
 }

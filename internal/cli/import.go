@@ -17,7 +17,8 @@ func newImportSitesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "import FILE", Short: "Add the sites of a CSV file, all or none", Args: cobra.ExactArgs(1),
 		Long: "Add the sites of a CSV file, all or none. These columns are required:\n\n" +
-			"  site_id,region,capacity_kwh,rated_power_kw,maker_minimum_kwh,client_reserve_percent\n  clinic-7,north,600,250,30,40\n\n" +
+			"  site_id,region,capacity_kwh,rated_power_kw,maker_minimum_kwh,client_reserve_percent\n" +
+			"  clinic-7,north,600,250,30,40\n\n" +
 			"Optional: tariff, time_zone, import_limit_kw, export_limit_kw, efficiency and wear_per_kwh.\n" +
 			"A warning names each other column.",
 	}

@@ -15,7 +15,8 @@ func TestEarningsApplyTheRatchetOfEachBill(t *testing.T) {
 	inputs.Saved.Terms[0].TimeZone = "UTC"
 	inputs.Saved.Tariffs[0].Source = `{"flatdemandstructure": [[{"rate": 10}]],
 		"lookbackpercent": 0.5, "lookbackrange": 3}`
-	// The load is 100 kW. In one hour of March it is 500 kW, of which the battery supplies 120 kW. April has no readings.
+	// The load is 100 kW. In one hour of March it is 500 kW, of which the battery supplies 120 kW.
+	// April has no readings.
 	peakHour := time.Date(2027, time.March, 9, 12, 0, 0, 0, time.UTC)
 	readUsage := func(_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage,
 	) (intervals []telemetry.IntervalUsage, _ error) {

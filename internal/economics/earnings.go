@@ -47,7 +47,9 @@ func computeEarnings(inputs *Inputs, month time.Time, cached map[units.SiteIndex
 		end := start.AddDate(0, 1, 0)
 		calendar := sites.buildCalendar(start, end, telemetry.TotalInterval)
 		carryoverStart := sites.getCarryoverStart(start)
-		getEarlierMonths := sync.OnceValue(func() []planner.Calendar { return sites.buildMonths(carryoverStart, start) })
+		getEarlierMonths := sync.OnceValue(func() []planner.Calendar {
+			return sites.buildMonths(carryoverStart, start)
+		})
 		return func(positions []int) (err error) {
 			if inputs.IsBackground != nil && inputs.IsBackground() {
 				backgroundMutex.Lock()

@@ -175,7 +175,8 @@ func (t *transaction) setInitialTerms(definitions []SiteDefinition) *Refusal {
 	all := t.Economics.copyTerms(len(t.Sites) + len(definitions))
 	for index, definition := range definitions {
 		if update := definition.Terms; update != nil {
-			refusal := cmp.Or(t.checkTariffExists(update.Tariff), update.applyTo(&all[len(t.Sites)+index], definition.ID))
+			terms := &all[len(t.Sites)+index]
+			refusal := cmp.Or(t.checkTariffExists(update.Tariff), update.applyTo(terms, definition.ID))
 			if refusal != nil {
 				return refusal
 			}

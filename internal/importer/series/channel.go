@@ -31,7 +31,8 @@ var directionPatterns = []struct {
 		`einspeis|teruglever|vertid|\brec\b|^b\d$|\b2\.(8|29)\.\d`), exported},
 	{regexp.MustCompile(`generat|produc(tion|ed)|solar|\bpv\b`), generated},
 	{regexp.MustCompile(`\bnet\b`), netted},
-	{regexp.MustCompile(`import|delivered|purchased|offtake|forward|soutir|bezug|levering|afname|\bdel\b|^e\d$`), imported},
+	{regexp.MustCompile(`import|delivered|purchased|offtake|forward|soutir|bezug|levering|afname|\bdel\b|^e\d$`),
+		imported},
 	{regexp.MustCompile(`cons[uo]m|usage|verbrauch|verbruik`), consumed},
 }
 
@@ -83,7 +84,8 @@ func pairDirections(present []direction) (inflow, outflow direction, hasOutflow 
 }
 
 // findLoadColumns returns the columns to add and the columns to subtract.
-func (f *File) findLoadColumns(data table.Table, columns layout, options LoadOptions) (imports, exports []int, _ error) {
+func (f *File) findLoadColumns(data table.Table, columns layout, options LoadOptions,
+) (imports, exports []int, _ error) {
 	if options.ValueColumn != "" || options.ExportColumn != "" {
 		return requireLoadColumns(data, options)
 	}
@@ -188,12 +190,14 @@ func (f *File) findRowSigns(data table.Table, options LoadOptions) ([]float64, e
 			return nil, fmt.Errorf("column %q marks every row as an export, such as %.60q; set --load-column if not",
 				data.Header.GetCell(column), data.Rows[0].GetCell(column))
 		}
-		hasInflow := inflow != unstated || slices.Contains(namedColumns, column) && slices.Contains(directions, unstated)
+		hasInflow := inflow != unstated ||
+			slices.Contains(namedColumns, column) && slices.Contains(directions, unstated)
 		if !hasInflow || !slices.ContainsFunc(directions, direction.isOutflow) {
 			continue
 		}
 		if index := slices.Index(directions, unstated); index >= 0 && inflow != unstated {
-			return nil, fmt.Errorf("line %d: %.60q in column %d is neither an import nor an export; rename it or remove its rows",
+			return nil, fmt.Errorf("line %d: %.60q in column %d is neither an import nor an export; "+
+				"rename it or remove its rows",
 				data.Rows[index].Line, data.Rows[index].GetCell(column), column+1)
 		}
 		getLabel := func(actual direction) string { return data.Rows[slices.Index(directions, actual)].GetCell(column) }

@@ -47,12 +47,12 @@ type layout struct {
 const maxTitleRowCount = 50
 
 var (
-	unitNames    = []string{"unit", "units", "uom", "usage unit", "unit of measure"}
 	clockPattern = regexp.MustCompile(`(?i)^\d\d?:\d\d(:\d\d)? *([AP]M)?( *(-|–|to) *\d\d?:\d\d.*)?$`)
 	// rangePattern matches a start and an end, and has a group for each. The group of an end without a date is empty.
 	rangePattern      = regexp.MustCompile(`(?i)^(.*?)(?: (?:-|–|to) (?:\d\d?:\d\d(?::\d\d)? *(?:[AP]M)?|(.+)))$`)
 	clockRangePattern = regexp.MustCompile(`^(\d\d?:\d\d)[-–]\d\d?:\d\d$`)
-	endingPattern     = regexp.MustCompile(`ending|^end|end(time|date|utc|gmt|local|$)|^(he|settlementdate|to|bis|fin)$`)
+	endingPattern     = regexp.MustCompile(
+		`ending|^end|end(time|date|utc|gmt|local|$)|^(he|settlementdate|to|bis|fin)$`)
 )
 
 // findColumns returns the columns whose normalized name matches the first of patterns that has a match.
@@ -85,7 +85,8 @@ func requireColumn(data table.Table, name string) (int, error) {
 	case len(matches) == 1:
 		return matches[0], nil
 	case len(matches) > 1:
-		return 0, fmt.Errorf("columns %d and %d are both named %q; give the number of one", matches[0]+1, matches[1]+1, name)
+		return 0, fmt.Errorf("columns %d and %d are both named %q; give the number of one",
+			matches[0]+1, matches[1]+1, name)
 	case number >= 1 && number <= countColumns(data):
 		return number - 1, nil
 	default:

@@ -121,7 +121,8 @@ func readLoadColumn(data table.Table, columns layout, options LoadOptions) (File
 	isCumulative := options.ValueKind == CumulativeValues ||
 		options.ValueKind == "" && registerPattern.MatchString(splitWords(parsed.channels[0].name))
 	if isCumulative {
-		return File{}, errors.New("cumulative meter readings need timestamps; for other values set --load-values interval")
+		return File{}, errors.New(
+			"cumulative meter readings need timestamps; for other values set --load-values interval")
 	}
 	if len(parsed.channels) > 1 {
 		return File{}, errors.New("the file has import and export columns and no timestamps; set --load-column")

@@ -35,7 +35,7 @@ var equivalentLoads = map[string]string{
 	"generation column":       "time,Consumption kW,Generation kW,Export kW|@0,7,3,0|@1,8,0,0",
 	"meter and generation":    "time,From grid kW,To grid kW,Solar kW,Consumption kW|@0,5,1,9,13|@1,8,0,9,17",
 	"export rows":             "time,kWh,Type|@0,3,Consumption|@1,2,Consumption|@0,2,Surplus Generation",
-	"interleaved rows":        "End time,Value,Type|@2,0,Export (kW)|@2,8,Import (kW)|@1,1,Export (kW)|@1,5,Import (kW)",
+	"interleaved rows":        "End,Value,Type|@2,0,Export (kW)|@2,8,Import (kW)|@1,1,Export (kW)|@1,5,Import (kW)",
 	"stated register":         "time,Meter reading (kWh)|@2,903|@1,901|@0,900",
 	"register beside usage":   "time,Register kWh,Usage kWh|@0,901,1|@1,903,2",
 	"amount in a text column": "UOM,kWh|time,value,rate|@0,1,Above 500 kW|@1,2,Above 500 kW",
@@ -79,7 +79,8 @@ func TestAmbiguousLoadNeedsItsOption(t *testing.T) {
 		{"time,Import T1 kWh,Import T2 kWh,Export T1 kWh,Export T2 kWh|@0,90,70,5,6|@1,91,70,5,6|@2,91,73,5,7",
 			"register", cumulative, []float64{4, 8}},
 		{"time,Import kWh,Export kWh|@0,50,0|@1,50,1|@2,50,1", "register", cumulative, []float64{-4, 0}},
-		{"time,kWh|@0,700|@1,701|@2,702", "register", LoadOptions{ValueKind: IntervalValues}, []float64{2800, 2804, 2808}},
+		{"time,kWh|@0,700|@1,701|@2,702",
+			"register", LoadOptions{ValueKind: IntervalValues}, []float64{2800, 2804, 2808}},
 	} {
 		_, err := ReadLoad(strings.NewReader(expandTimes(test.text)), LoadOptions{})
 		require.Regexp(t, test.expectedError, err, test.text)

@@ -56,7 +56,8 @@ func readNEM12(data table.Table, options LoadOptions) (File, error) {
 		for _, next := range days[key] {
 			step = cmp.Or(step, next.length)
 			if next.length != step {
-				return File{}, fmt.Errorf("the NEM12 file has intervals of %s and %s; split the file", step, next.length)
+				return File{}, fmt.Errorf("the NEM12 file has intervals of %s and %s; split the file",
+					step, next.length)
 			}
 			start := next.wall.Add(-nem12Offset).Unix()
 			if total := byStart[start]; total != nil {

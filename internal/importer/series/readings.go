@@ -107,7 +107,8 @@ func (f *File) assumeLoadUnits(data table.Table, columns layout, column int) ([]
 		f.addNote("column %d states no unit and was read as kW; --load-unit sets another", column+1)
 		return slices.Repeat([]unit{{quantity: power, factor: 1}}, len(data.Rows)), nil
 	default:
-		return nil, fmt.Errorf("column %d states no unit, so it may hold power or energy; set %s", column+1, loadUnitHint)
+		return nil, fmt.Errorf("column %d states no unit, so it may hold power or energy; set %s",
+			column+1, loadUnitHint)
 	}
 }
 

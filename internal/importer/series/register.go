@@ -73,7 +73,8 @@ func resembleRegisters(trends []trend) bool {
 			return true
 		}
 		total.fallCount += next.fallCount
-		total.firstValue, total.largestRise = max(total.firstValue, next.firstValue), max(total.largestRise, next.largestRise)
+		total.firstValue = max(total.firstValue, next.firstValue)
+		total.largestRise = max(total.largestRise, next.largestRise)
 	}
 	hasSmallRises := total.largestRise > 0 && total.firstValue >= minRegisterRatio*total.largestRise
 	return trends[0].valueCount > 2 && total.fallCount == 0 && hasSmallRises
@@ -142,8 +143,8 @@ func (s Series) checkConstantStep() error {
 		}
 		repeatCount++
 		if distance > 1 && repeatCount == minRepeatCount {
-			return fmt.Errorf("the interval of the energy values changes from %s to %s at %s; split the file there", s.Step,
-				time.Duration(distance)*s.Step, s.GetTime(index-minRepeatCount*distance).Format(time.DateTime))
+			return fmt.Errorf("the interval of the energy values changes from %s to %s at %s; split the file there",
+				s.Step, time.Duration(distance)*s.Step, s.GetTime(index-minRepeatCount*distance).Format(time.DateTime))
 		}
 		previousIndex, previousDistance = index, distance
 	}

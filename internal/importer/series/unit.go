@@ -30,13 +30,15 @@ const (
 var (
 	wordBoundaryPattern = regexp.MustCompile(`([a-z]{2}|W[Hh]|[kKM]W)([A-Z][a-z]{2}|[kKM]W|\d)`)
 	// wattPattern has a group for the prefix and a group for the hours. A bare W must end the text or a bracket.
-	wattPattern          = regexp.MustCompile(`(k ?|kilo-?|\bm ?|mega-?|\b)(?:watts?|w)([ ·*-]?(?:hours?|hrs?|stunden?|h))?\b`)
+	wattPattern = regexp.MustCompile(
+		`(k ?|kilo-?|\bm ?|mega-?|\b)(?:watts?|w)([ ·*-]?(?:hours?|hrs?|stunden?|h))?\b`)
 	bareWattPattern      = regexp.MustCompile(`\bw([\])]|$)`)
-	unrelatedUnitPattern = regexp.MustCompile(`\b([km]va|[km]?(var|vah|varh)|therms?|[cm]cf|m3|volts?|gal(lons)?)\b|m³`)
-	perUnitPattern       = regexp.MustCompile(`(/|\bper) ?(kw|mw|kilo|mega)`)
-	centsPattern         = regexp.MustCompile(`¢|[öø]re\b|(cents?|\b(c|ct|cts|eurct|p|pence|ore))\b`)
-	amountPattern        = regexp.MustCompile(`(?i)\b\d+ ?([km]?wh?)\b`)
-	unitColumnPattern    = regexp.MustCompile(`\b(units?|uom|einheit|eenheid|unidad)\b`)
+	unrelatedUnitPattern = regexp.MustCompile(
+		`\b([km]va|[km]?(var|vah|varh)|therms?|[cm]cf|m3|volts?|gal(lons)?)\b|m³`)
+	perUnitPattern    = regexp.MustCompile(`(/|\bper) ?(kw|mw|kilo|mega)`)
+	centsPattern      = regexp.MustCompile(`¢|[öø]re\b|(cents?|\b(c|ct|cts|eurct|p|pence|ore))\b`)
+	amountPattern     = regexp.MustCompile(`(?i)\b\d+ ?([km]?wh?)\b`)
+	unitColumnPattern = regexp.MustCompile(`\b(units?|uom|einheit|eenheid|unidad)\b`)
 )
 
 // splitWords returns text in lower case, with spaces between the words of names such as loadKW or load_kw.
@@ -115,7 +117,8 @@ func (l layout) resolveUnits(data table.Table, column int, values []float64, rul
 		return slices.Repeat([]unit{rules.parse(rules.option)}, len(values)), nil
 	}
 	heading := l.getHeading(data, column)
-	headingUnit, captionUnit, parseCell := rules.parse(heading), l.findCaptionUnit(rules.parse), memoizeLabels(rules.parse)
+	headingUnit, captionUnit := rules.parse(heading), l.findCaptionUnit(rules.parse)
+	parseCell := memoizeLabels(rules.parse)
 	unitColumn := findUnitColumn(data, column, memoizeLabels(func(cell string) bool {
 		stated := rules.parse(cell)
 		describesOtherColumn := stated.quantity == unrelated && headingUnit.factor != 0

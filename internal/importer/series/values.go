@@ -56,7 +56,8 @@ func parseValues(data table.Table, column int, format table.NumberFormat, separa
 	values := make([]float64, len(data.Rows))
 	for index, row := range data.Rows {
 		if width := len(data.Header.Cells); width > 0 && row.GetCell(width) != "" {
-			return nil, fmt.Errorf("line %d has %d cells, but the header has %d; quote numbers that contain the delimiter",
+			return nil, fmt.Errorf(
+				"line %d has %d cells, but the header has %d; quote numbers that contain the delimiter",
 				row.Line, len(row.Cells), width)
 		}
 		value, err := parseValue(row.GetCell(column), format)

@@ -66,7 +66,8 @@ func TestTermsAreReadAndOtherColumnsAreNamed(t *testing.T) {
 	require.Equal(t, []string{`column A ("Notes") is ignored`}, file.Warnings)
 	require.Regexp(t, `row 2, column B .*"office" does not exist`, file.CheckConflicts(fleet.NewState()))
 	for cells, pattern := range map[string]string{
-		",office,,,,,": "column B .*time_zone", ",,Pacific,,,,": "column C .*IANA", ",,,80,,,": "column D .*no valid unit",
+		",office,,,,,": "column B .*time_zone", ",,Pacific,,,,": "column C .*IANA",
+		",,,80,,,": "column D .*no valid unit",
 		",,,,-1,,": "column E .*outside", ",,,,,95,": "column F .*0.5 to 1", ",,,,,,2 ct": "column G .*not a number",
 	} {
 		_, err := ParseFile([]byte(termsHeader + cells + ",a,n,9,1,0,0"))

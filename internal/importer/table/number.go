@@ -25,9 +25,10 @@ var ErrAmbiguousSeparator = errors.New("may separate decimals or thousands")
 var (
 	ambiguousPointPattern = regexp.MustCompile(`^\D*[1-9]\d{0,2}\.\d{3}\D*$`)
 	numberPattern         = regexp.MustCompile(`^[-+]?(\d*|[1-9]\d{0,2}([, ]\d{3})+)(\.\d*)?([eE][-+]?\d+)?$`)
-	symbolReplacer        = strings.NewReplacer("$", "", "€", "", "£", "", "\u2212", "-", "\u00a0", " ", "\u202f", " ", "'", " ", "’", " ")
-	separatorSwap         = strings.NewReplacer(",", ".", ".", ",")
-	groupRemover          = strings.NewReplacer(",", "", " ", "")
+	symbolReplacer        = strings.NewReplacer(
+		"$", "", "€", "", "£", "", "\u2212", "-", "\u00a0", " ", "\u202f", " ", "'", " ", "’", " ")
+	separatorSwap = strings.NewReplacer(",", ".", ".", ",")
+	groupRemover  = strings.NewReplacer(",", "", " ", "")
 )
 
 // DetectNumberFormat returns the format of the first cell in columns that is valid in one format only.
