@@ -34,6 +34,8 @@ const (
 // requests cannot exclude smaller ones.
 type bodyClass struct {
 	maxSize int64
+	// minReservation bounds the number of requests in progress.
+	minReservation int64
 	// budget is nil for a class without a bound.
 	budget *semaphore.Weighted
 }
@@ -43,9 +45,9 @@ type bodyAdmission []bodyClass
 
 func newBodyAdmission() bodyAdmission {
 	return bodyAdmission{
-		{maxSmallBodySize, nil},
-		{maxMediumBodySize, semaphore.NewWeighted(mediumBodyBudget)},
-		{maxBodySize, semaphore.NewWeighted(maxBodySize)},
+		{maxSize: maxSmallBodySize},
+		{maxSize: maxMediumBodySize, budget: semaphore.NewWeighted(mediumBodyBudget)},
+		{maxSize: maxBodySize, minReservation: maxBodySize / 2, budget: semaphore.NewWeighted(maxBodySize)},
 	}
 }
 
@@ -70,7 +72,7 @@ func (a bodyAdmission) readBody(request *http.Request, limit int64, body *reques
 		if request.ContentLength >= 0 {
 			size = request.ContentLength
 		}
-		if !body.reserveMemory(request.Context(), class.budget, size) {
+		if !body.reserveMemory(request.Context(), class.budget, max(size, class.minReservation)) {
 			return newRefusal(client.CodeOverloaded,
 				"the node is busy with other request bodies of up to %d bytes; repeat the request later", class.maxSize)
 		}
@@ -78,13 +80,28 @@ func (a bodyAdmission) readBody(request *http.Request, limit int64, body *reques
 		_, err := io.CopyN(body, request.Body, size+1-int64(body.Len()))
 		if errors.Is(err, io.EOF) {
 			body.receivedAt = time.Now()
-			return nil
+			return body.checkJSONLimits()
 		}
 		if err != nil {
 			return newRefusal(client.CodeTimeout, "read the request body: %v", err)
 		}
 	}
 	return newFinalRefusal(client.CodeInvalid, "the request body exceeds %d bytes", limit)
+}
+
+// checkJSONLimits refuses a large body before it is copied, forwarded or decoded.
+func (b *requestBody) checkJSONLimits() *client.Error {
+	if b.Len() <= maxMediumBodySize {
+		return nil
+	}
+	err := checkStructure(b.Bytes())
+	if err == nil {
+		return nil
+	}
+	b.isRefused = true
+	refusal := newFinalRefusal(client.CodeInvalid, "body: %.200v", err)
+	refusal.Status = http.StatusBadRequest
+	return refusal
 }
 
 // reserveMemory replaces the body's reservation.

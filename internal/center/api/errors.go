@@ -90,7 +90,9 @@ func convertBackendError(err error) *client.Error {
 	switch {
 	case errors.Is(err, telemetry.ErrInvalidArgument):
 		return newFinalRefusal(client.CodeInvalid, "%v", err)
-	case errors.Is(err, replica.ErrNotLeader), errors.Is(err, ErrUpgradeIncomplete):
+	case errors.Is(err, ErrUpgradeIncomplete):
+		return newRefusal(client.CodeConflict, "%v", err)
+	case errors.Is(err, replica.ErrNotLeader):
 		return newRefusal(client.CodeNoQuorum, "%v", err)
 	case errors.Is(err, replica.ErrOverloaded):
 		return newRefusal(client.CodeOverloaded, "%v", err)
