@@ -22,9 +22,11 @@ const (
 	mediumBodyBudget = 4 << 20
 	// admissionTimeout bounds the wait for a budget. It also spaces the attempts of a client that retries at once.
 	admissionTimeout = time.Second
-	// A refused request keeps its reservation for refusalDelayFactor times its processing time, so that repeated
-	// refusals take only a part of the processor time that their budget could.
+	// A refused request keeps its reservation for refusalDelayFactor times as long again, within these bounds, so that
+	// repeated refusals leave the processors mostly idle.
 	refusalDelayFactor = 3
+	minRefusalDelay    = admissionTimeout / 2
+	maxRefusalDelay    = 5 * time.Second
 	// discardRate, in bodies a second, and discardBurst limit discardBody.
 	discardRate  = 1
 	discardBurst = 8
@@ -56,7 +58,7 @@ type requestBody struct {
 	bytes.Buffer
 	budget       *semaphore.Weighted
 	reservedSize int64
-	receivedAt   time.Time
+	reservedAt   time.Time
 	// isRefused delays the release of the reservation.
 	isRefused bool
 }
@@ -79,7 +81,6 @@ func (a bodyAdmission) readBody(request *http.Request, limit int64, body *reques
 		body.Grow(int(max(request.ContentLength, 0)) + bytes.MinRead)
 		_, err := io.CopyN(body, request.Body, size+1-int64(body.Len()))
 		if errors.Is(err, io.EOF) {
-			body.receivedAt = time.Now()
 			return body.checkJSONLimits()
 		}
 		if err != nil {
@@ -115,7 +116,7 @@ func (b *requestBody) reserveMemory(ctx context.Context, budget *semaphore.Weigh
 		return false
 	}
 	b.releaseMemory()
-	b.budget, b.reservedSize = budget, size
+	b.budget, b.reservedSize, b.reservedAt = budget, size, time.Now()
 	return true
 }
 
@@ -124,7 +125,8 @@ func (b *requestBody) releaseMemory() {
 	switch {
 	case budget == nil:
 	case b.isRefused:
-		time.AfterFunc(refusalDelayFactor*time.Since(b.receivedAt), func() { budget.Release(size) })
+		delay := min(max(refusalDelayFactor*time.Since(b.reservedAt), minRefusalDelay), maxRefusalDelay)
+		time.AfterFunc(delay, func() { budget.Release(size) })
 	default:
 		budget.Release(size)
 	}
