@@ -31,6 +31,15 @@ type Totals struct {
 	Tradable         WattHours `json:"tradable_wh" doc:"Charge above the floors, summed over reachable sites; see coverage."`
 	Power            Watts     `json:"power_w" doc:"Sum over reachable sites; see coverage."`
 	Coverage         Coverage  `json:"coverage"`
+
+	UnknownChargeCount int      `json:"unknown_charge_count" doc:"Reachable sites that charge_wh and tradable_wh omit."`
+	LastContact        *Contact `json:"last_contact,omitempty" doc:"The newest contact with any site, if none is reachable."`
+}
+
+// Contact is the time of a two-way contact with a site.
+type Contact struct {
+	Timestamp   time.Time `json:"timestamp"`
+	StalenessMS int64     `json:"staleness_ms"`
 }
 
 // Region is one region's totals.
@@ -80,6 +89,8 @@ type ContingencyStatus struct {
 	Required WattHours `json:"required_wh"`
 	Held     WattHours `json:"held_wh"`
 	Met      bool      `json:"met"`
+	// Shortfall exceeds Required less Held while the confirmed reserve is below the commitment.
+	Shortfall WattHours `json:"shortfall_wh" doc:"Confirmed reserve that is missing, as in the alarm."`
 }
 
 // RebalanceStatus is the progress of the newest rebalance.

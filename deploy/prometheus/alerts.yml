@@ -31,7 +31,8 @@ groups:
         annotations: {summary: "Delivered power differs from an active order"}
       - alert: ZephraAuditLogIncomplete
         expr: >-
-          max by (job) (increase(zephra_audit_dropped_requests_total[10m]) > 0 or delta(zephra_audit_dropped_changes[10m]) > 0
+          max by (job) (increase(zephra_audit_dropped_requests_total[10m]) > 0
+          or increase(zephra_audit_dropped_changes_total[10m]) > 0
           or min_over_time(zephra_audit_pending_changes[5m]) > 1000)
         labels: {severity: warning}
         annotations: {summary: "Audit records are delayed or dropped"}

@@ -15,6 +15,7 @@ import (
 	"zephra.example/zephra/internal/economics/tariff"
 	"zephra.example/zephra/internal/importer/series"
 	csvtable "zephra.example/zephra/internal/importer/table"
+	"zephra.example/zephra/internal/platform/quantity"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -22,7 +23,7 @@ import (
 // siteArguments holds the values of the flags that describe one site.
 type siteArguments struct {
 	site                        backtest.Site
-	makerMinimum, clientReserve floorAmount
+	makerMinimum, clientReserve quantity.Floor
 	tariff                      fileSource[string]
 	load                        fileSource[series.LoadOptions]
 	prices                      fileSource[series.Options]
@@ -60,8 +61,8 @@ func newBacktestInputs() *backtestInputs {
 	addFlag(&command, &site.RatedPower, parsePower, "power", "the battery's rated `power` (default 200kW)")
 	flags.Float64Var(&site.Efficiency, "efficiency", fleet.DefaultTerms.Efficiency, "efficiency of each direction")
 	flags.Float64Var(&site.WearPerKWh, "wear-per-kwh", fleet.DefaultTerms.WearPerKWh, "cost of each discharged kWh")
-	addFlag(&command, &arguments.makerMinimum, parseFloorAmount, "maker-minimum", "`energy` or percent of capacity (default 0%)")
-	addFlag(&command, &arguments.clientReserve, parseFloorAmount, "client-reserve", "`energy` or percent of capacity (default 0%)")
+	addFlag(&command, &arguments.makerMinimum, quantity.ParseFloor, "maker-minimum", "`energy` or percent of capacity (default 0%)")
+	addFlag(&command, &arguments.clientReserve, quantity.ParseFloor, "client-reserve", "`energy` or percent of capacity (default 0%)")
 	addFlag(&command, &site.Import, parseConnectionLimit, "import-limit", "highest `power` from the grid")
 	addFlag(&command, &site.Export, parseConnectionLimit, "export-limit", "highest `power` into the grid")
 	return inputs
@@ -138,8 +139,8 @@ func (b *backtestInputs) buildRowSite(row csvtable.Row, flagNames []string, dire
 
 func (b *backtestInputs) buildSite() (backtest.Site, error) {
 	arguments, site := &b.arguments, b.arguments.site
-	site.Floors.MakerMinimum = arguments.makerMinimum.resolveEnergy(site.Capacity)
-	site.Floors.ClientReserve = arguments.clientReserve.resolveEnergy(site.Capacity)
+	site.Floors.MakerMinimum = arguments.makerMinimum.ResolveEnergy(site.Capacity)
+	site.Floors.ClientReserve = arguments.clientReserve.ResolveEnergy(site.Capacity)
 	rate, tariffErr := readCached(b.files, arguments.tariff, tariff.ReadFile)
 	load, loadErr := readCached(b.files, arguments.load, series.ReadLoadFile)
 	prices, pricesErr := readCached(b.files, arguments.prices, series.ReadPriceFile)

@@ -53,6 +53,9 @@ func writeAuditRecords(output io.Writer, page client.AuditPage) {
 	defer table.Flush()
 	table.addRow("TIME", "ACTOR", "OPERATION", "SITE", "OUTCOME", "DETAIL")
 	for _, record := range page.Records {
+		if record.Previous != "" {
+			record.Detail += " (was " + record.Previous + ")"
+		}
 		if record.Code != "" {
 			record.Detail = strings.TrimSpace(record.Detail + " [" + string(record.Code) + ": " + record.Reason + "]")
 		}
@@ -81,13 +84,22 @@ func newStandbyReportCommand() *cobra.Command {
 func writeStandbyReport(output io.Writer, report client.StandbyReport) {
 	table := newTable(output)
 	defer table.Flush()
-	table.addRow("START", "UNOBSERVED", "COMMITMENT", "MIN ENFORCED", "MIN LEASED", "MAX DEFICIT")
+	if report.Note != "" {
+		table.addRow(report.Note)
+		return
+	}
+	table.addRow("START", "UNOBSERVED", "COMMITMENT", "MIN ENFORCED", "MIN LEASED", "MAX DEFICIT", "STATUS")
 	for _, interval := range report.Intervals {
 		unobserved := time.Duration(interval.UnobservedMS) * time.Millisecond
 		if reserve := interval.Reserve; reserve != nil {
-			table.addRow(interval.Start, unobserved, reserve.MaxCommitment, reserve.MinEnforced, reserve.MinLeased, reserve.MaxDeficit)
+			commitment := formatValue(reserve.MaxCommitment)
+			if reserve.MinCommitment < reserve.MaxCommitment {
+				commitment = formatValue(reserve.MinCommitment) + " to " + commitment
+			}
+			table.addRow(interval.Start, unobserved, commitment,
+				reserve.MinEnforced, reserve.MinLeased, reserve.MaxDeficit, interval.Status)
 		} else {
-			table.addRow(interval.Start, unobserved, "-", "-", "-", "-")
+			table.addRow(interval.Start, unobserved, "-", "-", "-", "-", interval.Status)
 		}
 	}
 }

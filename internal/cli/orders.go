@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/platform/quantity"
 )
 
 func newPlaceOrderCommand() *cobra.Command {
@@ -22,13 +23,11 @@ func newPlaceOrderCommand() *cobra.Command {
 	addFlag(command, &order.Power, parsePower, "power", "`power` such as 5MW; negative charges")
 	addFlag(command, &order.Start, parseTime, "start", "start `time`, in RFC 3339 or relative such as +15m; at once by default")
 	command.Flags().StringVar(&order.Region, "region", "", "region; the whole fleet by default")
-	duration := command.Flags().Duration("for", 0, "duration; until replaced or cancelled by default")
+	var duration time.Duration
+	addFlag(command, &duration, quantity.ParseDuration, "for", "`duration`; until replaced or cancelled by default")
 	requireFlags(command, "power")
 	return bindChange(command, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
-		// The API reads a zero duration as unlimited and an empty region as the fleet.
-		if command.Flags().Changed("for") && *duration < time.Millisecond {
-			return client.Change{}, fmt.Errorf("--for %s must be at least 1ms", *duration)
-		}
+		// The API reads an empty region as the fleet.
 		if command.Flags().Changed("region") && order.Region == "" {
 			return client.Change{}, fmt.Errorf("--region %q is empty; omit it to order from the whole fleet", order.Region)
 		}

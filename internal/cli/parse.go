@@ -2,8 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"math/big"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -11,59 +9,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/platform/quantity"
 )
 
-var (
-	quantityPattern = regexp.MustCompile(`^([+-]?\d{1,18}(?:\.\d{1,18})?) ?([kKMG]?)([A-Za-z]+)$`)
-	prefixFactors   = map[string]int64{"": 1, "k": 1e3, "K": 1e3, "M": 1e6, "G": 1e9}
-)
+func parseEnergy(text string) (client.WattHours, error) { return quantity.ParseEnergy(text) }
 
-// parseQuantity converts a decimal number with a unit exactly. The unit is required, because a wrong
-// default would be wrong by a factor of 1,000 or more.
-func parseQuantity[Quantity ~int64](text, unit string) (Quantity, error) {
-	match := quantityPattern.FindStringSubmatch(text)
-	if match == nil || !strings.EqualFold(match[3], unit) {
-		return 0, fmt.Errorf("%q is not a number with the unit %[2]s, k%[2]s, M%[2]s or G%[2]s", text, unit)
-	}
-	value, _ := new(big.Rat).SetString(match[1]) // The pattern admits only decimal numbers.
-	value.Mul(value, big.NewRat(prefixFactors[match[2]], 1))
-	if !value.IsInt() || !value.Num().IsInt64() {
-		return 0, fmt.Errorf("%q is not a whole number of %s that fits in 64 bits", text, unit)
-	}
-	return Quantity(value.Num().Int64()), nil
-}
+func parsePower(text string) (client.Watts, error) { return quantity.ParsePower(text) }
 
-func parseEnergy(text string) (client.WattHours, error) {
-	return parseQuantity[client.WattHours](text, "Wh")
-}
-
-func parsePower(text string) (client.Watts, error) { return parseQuantity[client.Watts](text, "W") }
-
-func parsePercent(text string) (float64, error) {
-	if percent, err := strconv.ParseFloat(strings.TrimSuffix(text, "%"), 64); err == nil && percent >= 0 && percent <= 100 {
-		return percent, nil
-	}
-	return 0, fmt.Errorf("%q is not a percentage from 0 to 100", text)
-}
-
-// floorAmount is an energy or a percentage of a site's capacity. At most one field is nonzero.
-type floorAmount struct {
-	energy  client.WattHours
-	percent float64
-}
-
-func parseFloorAmount(text string) (amount floorAmount, err error) {
-	if strings.HasSuffix(text, "%") {
-		amount.percent, err = parsePercent(text)
-	} else {
-		amount.energy, err = parseEnergy(text)
-	}
-	return amount, err
-}
-
-func (a floorAmount) resolveEnergy(capacity client.WattHours) client.WattHours {
-	return a.energy + client.WattHours(float64(capacity)*a.percent/100+0.5)
-}
+func parsePercent(text string) (float64, error) { return quantity.ParsePercent(text) }
 
 func parseContingency(text string) (client.Contingency, error) {
 	if mode := client.ContingencyMode(text); mode == client.ContingencyLargestRegion || mode == client.ContingencyNone {

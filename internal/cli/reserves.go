@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/platform/quantity"
 )
 
 func newSetReserveCommand() *cobra.Command {
@@ -21,7 +22,7 @@ func newSetReserveCommand() *cobra.Command {
 		if (len(siteIDs) == 0) == (*region == "") {
 			return client.Change{}, errors.New("expected either SITE... AMOUNT or --region REGION AMOUNT")
 		}
-		amount, err := parseFloorAmount(arguments[len(siteIDs)])
+		amount, err := quantity.ParseFloor(arguments[len(siteIDs)])
 		if err != nil {
 			return client.Change{}, err
 		}
@@ -34,7 +35,7 @@ func newSetReserveCommand() *cobra.Command {
 		}
 		reserves := make([]client.ClientReserve, len(sites.SiteIDs))
 		for index, siteID := range sites.SiteIDs {
-			reserves[index] = client.ClientReserve{SiteID: siteID, Reserve: amount.resolveEnergy(sites.Capacities[index])}
+			reserves[index] = client.ClientReserve{SiteID: siteID, Reserve: amount.ResolveEnergy(sites.Capacities[index])}
 		}
 		return api.SetClientReserves(ctx, reserves)
 	})

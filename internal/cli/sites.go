@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/platform/quantity"
 )
 
 func newListSitesCommand() *cobra.Command {
@@ -102,17 +103,17 @@ func newAddSiteCommand() *cobra.Command {
 		Example: "  zephra sites add clinic-7 --region north --capacity 600kWh --power 250kW --maker-minimum 5% --client-reserve 20%",
 	}
 	var site client.SiteSpec
-	var makerMinimum, clientReserve floorAmount
+	var makerMinimum, clientReserve quantity.Floor
 	command.Flags().StringVar(&site.Region, "region", "", "region, which is created if it is new")
 	addFlag(command, &site.Capacity, parseEnergy, "capacity", "battery capacity, an `energy` such as 600kWh")
 	addFlag(command, &site.RatedPower, parsePower, "power", "rated `power` such as 250kW")
-	addFlag(command, &makerMinimum, parseFloorAmount, "maker-minimum", "maker's minimum charge, an `amount` such as 30kWh or 5%")
-	addFlag(command, &clientReserve, parseFloorAmount, "client-reserve", "client's backup reserve, an `amount` such as 120kWh or 20%")
+	addFlag(command, &makerMinimum, quantity.ParseFloor, "maker-minimum", "maker's minimum charge, an `amount` such as 30kWh or 5%")
+	addFlag(command, &clientReserve, quantity.ParseFloor, "client-reserve", "client's backup reserve, an `amount` such as 120kWh or 20%")
 	requireFlags(command, "region", "capacity", "power", "maker-minimum", "client-reserve")
 	// There is no default wait for enforcement, because the site has yet to enroll.
 	return bindChangeWithWait(command, 0, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 		site.ID = arguments[0]
-		site.MakerMinimum, site.ClientReserve = makerMinimum.resolveEnergy(site.Capacity), clientReserve.resolveEnergy(site.Capacity)
+		site.MakerMinimum, site.ClientReserve = makerMinimum.ResolveEnergy(site.Capacity), clientReserve.ResolveEnergy(site.Capacity)
 		return api.AddSites(ctx, []client.SiteSpec{site})
 	})
 }

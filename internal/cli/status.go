@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -26,13 +27,13 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 	table.addField("Reserve", "%v enforced, %v leased", status.EnforcedReserve, status.LeasedReserve)
 	contingencyState := "met"
 	if !status.Contingency.Met {
-		contingencyState = "NOT MET"
+		contingencyState = "NOT MET by " + formatValue(status.Contingency.Shortfall)
 	}
 	table.addField("Contingency", "%v, %v: %v held, %v required",
 		status.Settings.Contingency, contingencyState, status.Contingency.Held, status.Contingency.Required)
-	table.addField("Charge", "%v of %v", status.Charge, status.Capacity)
-	table.addField("Power", "%v of %v rated", status.Power, status.RatedPower)
-	table.addRow("Readings", status.Coverage)
+	table.addField("Charge", "%v of %v", formatTotalCharge(status.Totals), status.Capacity)
+	table.addField("Power", "%v of %v rated", formatSum(status.Power, status.ReachableCount), status.RatedPower)
+	table.addRow("Readings", formatReadings(status.Totals))
 	if status.Rebalance.Active {
 		table.addField("Rebalance", "%v of %v share changes saved", status.Rebalance.SavedChangeCount, status.Rebalance.TotalChangeCount)
 	}
@@ -48,12 +49,28 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 	table.addRow()
 	table.addRow("REGION", "ENFORCED", "LEASED", "CHARGE", "POWER", "READINGS")
 	for _, region := range status.Regions {
-		table.addRow(region.Name, region.EnforcedReserve, region.LeasedReserve, region.Charge, region.Power, region.Coverage)
+		table.addRow(region.Name, region.EnforcedReserve, region.LeasedReserve,
+			formatTotalCharge(region.Totals), formatSum(region.Power, region.ReachableCount), formatReadings(region.Totals))
 	}
 	if len(status.Orders) > 0 {
 		table.addRow()
 		writeOrders(table, client.OrderList{Orders: status.Orders})
 	}
+}
+
+func formatTotalCharge(totals client.Totals) string {
+	return formatSum(totals.Charge, totals.ReachableCount-totals.UnknownChargeCount)
+}
+
+func formatReadings(totals client.Totals) string {
+	text := formatValue(totals.Coverage)
+	if last := totals.LastContact; last != nil {
+		text += fmt.Sprintf(", last contact %s (age %s)", formatValue(last.Timestamp), formatStaleness(last.StalenessMS))
+	}
+	if totals.UnknownChargeCount > 0 {
+		text += fmt.Sprintf(", %d with an unknown charge", totals.UnknownChargeCount)
+	}
+	return text
 }
 
 func newClusterStatusCommand() *cobra.Command {

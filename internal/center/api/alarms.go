@@ -28,7 +28,8 @@ var alarmRules = []alarmRule{
 		return describeShortfall("the enforced reserve is %.3f kWh below the active commitment", view.State.Ledger.GetDeficit())
 	}},
 	{name: "site_below_floor", severity: "critical", affectsSite: isBelowFloor, siteCondition: "charge is below the enforced floor"},
-	{name: "split", severity: "warning", describeFleet: (*round.View).FindSplit},
+	{name: "split", severity: "warning", describeFleet: describeSplit},
+	{name: "region_cut_off", severity: "warning", describeFleet: describeCutRegions},
 	{name: "contingency_unmet", severity: "warning", describeFleet: func(view *round.View) string {
 		return describeShortfall("the confirmed reserve is %.3f kWh below the contingency requirement", view.State.Ledger.GetContingencyShortfall())
 	}},

@@ -22,6 +22,9 @@ const (
 	scrapeTimeout = 2 * time.Second
 )
 
+var droppedChangesMetric = prometheus.NewDesc("zephra_audit_dropped_changes_total",
+	"Decided changes that overflowed before they reached the audit log.", nil, nil)
+
 type serverMetrics struct {
 	handler           http.Handler
 	requestDuration   *prometheus.HistogramVec
@@ -89,7 +92,8 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		alarms, pendingCount, droppedCount = findAlarms(view), float64(len(view.State.Audit.Changes)), float64(view.State.Audit.DroppedCount)
 	})
 	gauges.writeValue("audit_pending_changes", "Decided changes that the control state holds for the audit log.", pendingCount, nil)
-	gauges.writeValue("audit_dropped_changes", "Decided changes that overflowed before they reached the audit log.", droppedCount, nil)
+	output <- prometheus.MustNewConstMetric(droppedChangesMetric, prometheus.CounterValue, droppedCount)
+	gauges.writeValue("audit_dropped_changes", "Deprecated: use zephra_audit_dropped_changes_total.", droppedCount, nil)
 	for _, rule := range alarmRules {
 		gauges.writeFlag("alarm_active", "Whether the alarm is active.", containsAlarm(alarms, rule.name), prometheus.Labels{"alarm": rule.name, "severity": rule.severity})
 	}
@@ -118,7 +122,13 @@ func (w gaugeWriter) writeFleet(fleet client.FleetStatus) {
 		w.writeValue("leased_sites", "Sites with a live lease.", float64(region.LeasedCount), labels)
 		w.writeValue("enforced_reserve_watthours", "Confirmed shares, sites in fallback included.", float64(region.EnforcedReserve), labels)
 		w.writeValue("leased_reserve_watthours", "Confirmed shares under a live lease.", float64(region.LeasedReserve), labels)
-		w.writeValue("tradable_watthours", "Charge above the floors at reachable sites.", float64(region.Tradable), labels)
+		// A sum without readings is unknown, so it has no sample.
+		if region.ReachableCount > region.UnknownChargeCount {
+			w.writeValue("tradable_watthours", "Charge above the floors at reachable sites.", float64(region.Tradable), labels)
+		}
+		if region.ReachableCount == 0 {
+			continue
+		}
 		w.writeValue("power_watts", "Battery power of reachable sites. Positive is discharge.", float64(region.Power), labels)
 		w.writeValue("reading_staleness_seconds", "Upper bound on the age of the oldest reading of a reachable site.", float64(region.Coverage.StalenessMS)/1000, labels)
 	}
@@ -126,7 +136,9 @@ func (w gaugeWriter) writeFleet(fleet client.FleetStatus) {
 		if order.State == client.OrderActive {
 			labels := prometheus.Labels{"region": order.Region}
 			w.writeValue("order_requested_watts", "Power of the active order. The fleet order has no region.", float64(order.Requested), labels)
-			w.writeValue("order_delivered_watts", "Power of the reachable sites in the order's scope.", float64(order.Delivery.Delivered), labels)
+			if order.Delivery.Coverage.ReportingCount > 0 {
+				w.writeValue("order_delivered_watts", "Power of the reachable sites in the order's scope.", float64(order.Delivery.Delivered), labels)
+			}
 			w.writeFlag("order_unmet", "Whether delivered power is outside the order's tolerance.", len(order.Delivery.Reasons) > 0, labels)
 		}
 	}

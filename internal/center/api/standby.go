@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"slices"
 	"time"
 
@@ -34,19 +33,29 @@ func (s *Server) exportStandbyReport(ctx context.Context, input *standbyReportIn
 
 func (s *Server) getStandbyReport(ctx context.Context, input *standbyReportInput) (client.StandbyReport, error) {
 	interval := time.Duration(input.IntervalMinutes) * time.Minute
-	period, err := readView(ctx, s.backend, func(view *round.View) (telemetry.TimeRange, error) {
-		return input.resolveBoundedRange(view.Time, min(maxStandbyPeriod, maxStandbyIntervalCount*interval))
+	period, err := readView(ctx, s.backend, func(view *round.View) (standby.Period, error) {
+		requested, err := input.resolveBoundedRange(view.Time, min(maxStandbyPeriod, maxStandbyIntervalCount*interval))
+		return standby.Period{
+			From: time.UnixMilli(requested.FromUnixMilli).Truncate(interval),
+			To:   time.UnixMilli(requested.ToUnixMilli - 1).Truncate(interval).Add(interval),
+			Now:  view.Time, Interval: interval,
+		}, err
 	})
 	if err != nil {
 		return client.StandbyReport{}, err
 	}
-	from, to := time.UnixMilli(period.FromUnixMilli).Truncate(interval), time.UnixMilli(period.ToUnixMilli-1).Truncate(interval).Add(interval)
 	var spans []standby.Span
-	fromKey, toKey := telemetry.NewRecordKey(from.UnixMilli(), 0, 0, 0), telemetry.NewRecordKey(to.UnixMilli(), 0, 0, 0)
+	fromKey, toKey := telemetry.RecordKey{}, telemetry.NewRecordKey(period.To.UnixMilli(), 0, 0, 0)
+	// The scan runs backward in time, and ends at the first span before the period.
 	scanErr := s.records.ScanRecords(ctx, telemetry.StandbyRecords, fromKey, toKey, func(stored telemetry.Record) bool {
-		spans = append(spans, standby.Span{})
-		err = json.Unmarshal(stored.Value, &spans[len(spans)-1])
-		return err == nil
+		var span standby.Span
+		span, err = standby.DecodeSpan(stored.Value)
+		period.HasEarlierSpans = span.StartUnixMilli < period.From.UnixMilli()
+		if err != nil || period.HasEarlierSpans {
+			return false
+		}
+		spans = append(spans, span)
+		return true
 	})
 	if scanErr != nil {
 		err = convertBackendError(scanErr)
@@ -55,5 +64,5 @@ func (s *Server) getStandbyReport(ctx context.Context, input *standbyReportInput
 		return client.StandbyReport{}, err
 	}
 	slices.Reverse(spans)
-	return standby.BuildReport(spans, from, to, interval), nil
+	return standby.BuildReport(spans, period), nil
 }

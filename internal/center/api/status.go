@@ -24,7 +24,8 @@ func (s *Server) getFleetStatus(ctx context.Context, _ *struct{}) (client.FleetS
 func (s *Server) computeFleetStatus() (client.FleetStatus, error) {
 	return readAppliedView(s.backend, func(view *round.View) (client.FleetStatus, error) {
 		state, ledger := view.State, &view.State.Ledger
-		summary, split := summarizeFleet(view), view.FindSplit()
+		summary, split := summarizeFleet(view), describeSplit(view)
+		summary.addGaps(view)
 		regions := make([]client.Region, len(state.Regions))
 		for index, name := range state.Regions {
 			regions[index] = client.Region{Name: name, Totals: summary.regions[index].Totals}
@@ -70,8 +71,11 @@ func convertContingency(ledger *escrow.Ledger) client.ContingencyStatus {
 			required = max(required, outsideRegion+regionConfirmed)
 		}
 	}
-	commitment := ledger.Policy.Commitment
-	return client.ContingencyStatus{Required: required - commitment, Held: max(ledger.Confirmed-commitment, 0), Met: ledger.GetContingencyShortfall() == 0}
+	commitment, shortfall := ledger.Policy.Commitment, ledger.GetContingencyShortfall()
+	return client.ContingencyStatus{
+		Required: required - commitment, Held: max(ledger.Confirmed-commitment, 0),
+		Met: shortfall == 0, Shortfall: shortfall,
+	}
 }
 
 func (s *Server) getClusterStatus(context.Context, *struct{}) (client.ClusterStatus, error) {

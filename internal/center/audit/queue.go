@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxQueueLength bounds the unsaved records of a node. Further ones are dropped.
+	// maxQueueLength bounds the requests whose records a node has yet to save. Further ones are dropped.
 	maxQueueLength = 10_000
-	// refusalRate, in records a second, and refusalBurst apply to each actor, so that none can fill the queue or the disk.
+	// refusalRate, in requests a second, and refusalBurst apply to each actor, so that none can fill the queue or the disk.
 	refusalRate  = 1
 	refusalBurst = 200
 )
@@ -25,16 +25,19 @@ const (
 type Queue struct {
 	mutex sync.Mutex
 	// records is keyed by the fields that all retries of one request share.
-	records  map[client.AuditRecord]telemetry.Record
+	records  map[client.AuditRecord][]telemetry.Record
 	limiters map[string]*rate.Limiter
 }
 
-// AddRecord returns false if it drops record.
-func (q *Queue) AddRecord(record client.AuditRecord) bool {
+// AddRecord is AddRequest for a request without a body.
+func (q *Queue) AddRecord(record client.AuditRecord) bool { return q.AddRequest(record, nil) }
+
+// AddRequest queues record with the sites and values of the request's body. It returns false if it drops record.
+func (q *Queue) AddRequest(record client.AuditRecord, body []byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.records == nil {
-		q.records, q.limiters = map[client.AuditRecord]telemetry.Record{}, map[string]*rate.Limiter{}
+		q.records, q.limiters = map[client.AuditRecord][]telemetry.Record{}, map[string]*rate.Limiter{}
 	}
 	identity := client.AuditRecord{Actor: record.Actor, Operation: record.Operation, Key: record.Key, Outcome: record.Outcome, Code: record.Code}
 	if _, isRetry := q.records[identity]; isRetry {
@@ -46,7 +49,10 @@ func (q *Queue) AddRecord(record client.AuditRecord) bool {
 	if len(q.records) >= maxQueueLength || record.Outcome != client.OutcomeSaved && !q.limiters[record.Actor].AllowN(record.Time, 1) {
 		return false
 	}
-	q.records[identity] = encodeRecord(record, rand.Uint64(), rand.Uint64(), 0)
+	source, sequence := rand.Uint64(), rand.Uint64()
+	for index, part := range describeRequest(record, body) {
+		q.records[identity] = append(q.records[identity], encodeRecord(part, source, sequence, uint32(index)))
+	}
 	return true
 }
 
@@ -55,8 +61,8 @@ func (q *Queue) SaveRecords(ctx context.Context, store recordstore.Writer) error
 	var identities []client.AuditRecord
 	var records []telemetry.Record
 	q.mutex.Lock()
-	for identity, record := range q.records {
-		identities, records = append(identities, identity), append(records, record)
+	for identity, parts := range q.records {
+		identities, records = append(identities, identity), append(records, parts...)
 	}
 	q.mutex.Unlock()
 	if err := store.SaveRecords(ctx, recordstore.Audit, records); err != nil {

@@ -4,6 +4,8 @@ package audit
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -28,7 +30,7 @@ func sanitizeText(text string) string {
 
 func encodeRecord(record client.AuditRecord, source, sequence uint64, part uint32) telemetry.Record {
 	record.Time = record.Time.Truncate(time.Millisecond).UTC()
-	for _, text := range []*string{&record.Operation, &record.SiteID, &record.Detail, &record.Reason, &record.Key} {
+	for _, text := range []*string{&record.Operation, &record.SiteID, &record.Detail, &record.Previous, &record.Reason, &record.Key} {
 		*text = sanitizeText(*text)
 	}
 	value, _ := json.Marshal(record) // Only a year after 9999 fails.
@@ -45,10 +47,12 @@ func ConvertChange(decided fleet.DecidedChange) []telemetry.Record {
 		siteRefusals[refusal.Site] = &refusal
 	}
 	var records []telemetry.Record
+	previous := describePrevious(decided.PreviousJSON)
 	describeChange(&change, result, func(siteID, detail string) {
 		record := client.AuditRecord{
 			Time: time.UnixMilli(int64(result.Time)), Actor: change.Actor, Operation: string(result.Operation), SiteID: siteID, Detail: detail,
 			Outcome: client.OutcomeSaved, Key: change.Key, Version: client.Version(result.Version),
+			Previous: previous[siteID],
 		}
 		if record.Operation == "" {
 			record.Operation = "reuse_idempotency_key"
@@ -61,4 +65,18 @@ func ConvertChange(decided fleet.DecidedChange) []telemetry.Record {
 		records = append(records, encodeRecord(record, result.Version.Epoch, decided.Sequence, uint32(len(records))))
 	})
 	return records
+}
+
+// describePrevious returns the previous values by site ID. The empty ID has the distinct values of all sites.
+func describePrevious(previousJSON []byte) map[string]string {
+	var changes []fleet.Change
+	_ = json.Unmarshal(previousJSON, &changes) // It is empty for a change without previous values.
+	details := map[string]string{}
+	for _, change := range changes {
+		describeChange(&change, &fleet.Result{Order: change.CancelOrder}, func(siteID, detail string) {
+			details[siteID] = detail
+		})
+	}
+	details[""] = strings.Join(slices.Compact(slices.Sorted(maps.Values(details))), " or ")
+	return details
 }

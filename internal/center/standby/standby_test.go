@@ -43,15 +43,17 @@ func (f *fixture) observeRepeatedly(count int, step time.Duration) {
 	}
 }
 
-// requireRows compares the CSV rows of one-minute intervals, without their times.
+// requireRows compares the CSV rows of one-minute intervals, from unobserved_ms to max_deficit_wh.
 func (f *fixture) requireRows(t *testing.T, expected ...string) {
 	t.Helper()
 	slices.SortFunc(f.Spans, func(a, b Span) int { return cmp.Compare(a.StartUnixMilli, b.StartUnixMilli) })
 	var output strings.Builder
-	require.NoError(t, BuildReport(f.Spans, startTime, startTime.Add(time.Duration(len(expected))*time.Minute), time.Minute).WriteCSV(&output))
+	end := startTime.Add(time.Duration(len(expected)) * time.Minute)
+	report := BuildReport(f.Spans, Period{From: startTime, To: end, Interval: time.Minute, Now: end})
+	require.NoError(t, report.WriteCSV(&output))
 	var actual []string
 	for _, line := range strings.Fields(output.String())[1:] {
-		actual = append(actual, strings.SplitN(line, ",", 3)[2])
+		actual = append(actual, strings.Join(strings.Split(line, ",")[2:7], ","))
 	}
 	require.Equal(t, expected, actual)
 }
@@ -104,6 +106,12 @@ func TestSpanThatChangedDuringItsSaveIsKept(t *testing.T) {
 	f.observeRepeatedly(30, time.Second)
 	f.RemoveSpans(saved)
 	f.requireRows(t, "60000,,,,", "0,150,200,200,0", "50000,150,200,200,0")
+}
+
+func TestOlderRecordWithARaisedCommitmentIsNoBreach(t *testing.T) {
+	span, err := DecodeSpan([]byte(`{"start":1,"end":2,"max_commitment_wh":130,"min_enforced_wh":115,"max_deficit_wh":0}`))
+	require.NoError(t, err)
+	require.EqualValues(t, 115, span.MinCommitment)
 }
 
 func BenchmarkObserveView(b *testing.B) {

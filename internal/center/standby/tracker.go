@@ -33,6 +33,17 @@ func (s Span) EncodeRecord(node units.NodeID, term uint64) telemetry.Record {
 	return telemetry.Record{Key: telemetry.NewRecordKey(s.StartUnixMilli, uint64(node), term, s.ordinal), Value: value}
 }
 
+// DecodeSpan decodes the value of a record. An older record has no lowest commitment, and gets the highest that its
+// other fields allow: that of the moment of its lowest reserve.
+func DecodeSpan(value []byte) (Span, error) {
+	span := Span{StandbyReserve: client.StandbyReserve{MinCommitment: -1}}
+	err := json.Unmarshal(value, &span)
+	if span.MinCommitment < 0 {
+		span.MinCommitment = min(span.MaxCommitment, span.MinEnforced+span.MaxDeficit)
+	}
+	return span, err
+}
+
 // Tracker holds the unsaved observations of one leader term. It performs no I/O and reads no clock.
 type Tracker struct {
 	// Spans is in order of observation. Only the last one changes.
@@ -45,7 +56,10 @@ type Tracker struct {
 
 func measureReserve(view *round.View) client.StandbyReserve {
 	ledger := &view.State.Ledger
-	reserve := client.StandbyReserve{MaxCommitment: ledger.ActiveCommitment, MinEnforced: ledger.Enforced, MaxDeficit: ledger.GetDeficit()}
+	reserve := client.StandbyReserve{
+		MinCommitment: ledger.ActiveCommitment, MaxCommitment: ledger.ActiveCommitment,
+		MinEnforced: ledger.Enforced, MaxDeficit: ledger.GetDeficit(),
+	}
 	for index := range units.SiteIndex(len(view.Records)) {
 		reserve.MinLeased += view.GetLeasedShare(index)
 	}
@@ -56,6 +70,7 @@ func mergeReserves(a, b client.StandbyReserve) client.StandbyReserve {
 	return client.StandbyReserve{
 		MaxCommitment: max(a.MaxCommitment, b.MaxCommitment), MaxDeficit: max(a.MaxDeficit, b.MaxDeficit),
 		MinEnforced: min(a.MinEnforced, b.MinEnforced), MinLeased: min(a.MinLeased, b.MinLeased),
+		MinCommitment: min(a.MinCommitment, b.MinCommitment),
 	}
 }
 
