@@ -32,6 +32,10 @@ type Totals struct {
 	Power            Watts     `json:"power_w" doc:"Sum over reachable sites; see coverage."`
 	Coverage         Coverage  `json:"coverage"`
 
+	MinPower     Watts     `json:"min_power_w" doc:"Lowest power that the reachable sites offer now."`
+	MaxPower     Watts     `json:"max_power_w" doc:"Highest power that the reachable sites offer now."`
+	FreeCapacity WattHours `json:"free_capacity_wh" doc:"Capacity above the charge, summed over reachable sites."`
+
 	UnknownChargeCount int      `json:"unknown_charge_count" doc:"Reachable sites that charge_wh and tradable_wh omit."`
 	LastContact        *Contact `json:"last_contact,omitempty" doc:"The newest contact with any site, if none is reachable."`
 }
@@ -110,6 +114,7 @@ type FleetStatus struct {
 	CommitmentState  ChangeState       `json:"commitment_state" enum:"pending,enforced"`
 	Deficit          WattHours         `json:"deficit_wh" doc:"Part of the active commitment that the enforced reserve does not cover."`
 	Contingency      ContingencyStatus `json:"contingency"`
+	ShareCapacity    WattHours         `json:"share_capacity_wh" doc:"Largest reserve that the sites can hold."`
 	Split            bool              `json:"split" doc:"Too many sites are unreachable, so lowerings are refused."`
 	AwaitsCommitment bool              `json:"awaits_commitment" doc:"The cluster was recovered, and lowers no share until the commitment is set again."`
 	SplitReason      string            `json:"split_reason,omitempty"`

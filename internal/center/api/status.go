@@ -25,7 +25,7 @@ func (s *Server) computeFleetStatus() (client.FleetStatus, error) {
 	return readAppliedView(s.backend, func(view *round.View) (client.FleetStatus, error) {
 		state, ledger := view.State, &view.State.Ledger
 		summary, split := summarizeFleet(view), describeSplit(view)
-		summary.addGaps(view)
+		summary.addLiveDetails(view)
 		regions := make([]client.Region, len(state.Regions))
 		for index, name := range state.Regions {
 			regions[index] = client.Region{Name: name, Totals: summary.regions[index].Totals}
@@ -39,6 +39,7 @@ func (s *Server) computeFleetStatus() (client.FleetStatus, error) {
 			CommitmentState:  client.ChangeState(view.GetProgress(&fleet.Result{Operation: fleet.OperationSetSettings})),
 			Deficit:          ledger.GetDeficit(),
 			Contingency:      convertContingency(ledger),
+			ShareCapacity:    ledger.ShareCapacity,
 			Split:            split != "",
 			AwaitsCommitment: state.AwaitsCommitment,
 			SplitReason:      split,

@@ -2,6 +2,7 @@ package web
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/json"
@@ -17,6 +18,8 @@ import (
 const (
 	maxBodySize = 1 << 20
 	readTimeout = time.Minute
+	// queryTimeout is below the browser's timeout of 5 s, so that the page learns why no node answered.
+	queryTimeout = 4500 * time.Millisecond
 )
 
 // LocalServer serves the console over HTTP on loopback, and forwards API requests to whichever node responds.
@@ -67,7 +70,13 @@ func forwardRequest(api *client.Client, writer http.ResponseWriter, request *htt
 		WriteRefusal(writer, http.StatusBadRequest, client.CodeInvalid, "read the request body: "+err.Error())
 		return
 	}
-	response, failure := api.SendRequest(request.Context(), request.Method, request.URL, request.Header.Get(client.HeaderIdempotencyKey), body)
+	ctx, key := request.Context(), request.Header.Get(client.HeaderIdempotencyKey)
+	if request.Method == http.MethodGet {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
+	}
+	response, failure := api.SendRequest(ctx, request.Method, request.URL, key, body)
 	if failure != nil {
 		writeError(writer, failure)
 		return

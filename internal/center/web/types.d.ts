@@ -6,11 +6,13 @@ interface Totals {
   site_count: number; reachable_count: number; leased_count: number; expired_count: number;
   capacity_wh: number; charge_wh: number; tradable_wh: number; power_w: number;
   enforced_reserve_wh: number; leased_reserve_wh: number; coverage: Coverage;
+  min_power_w: number; max_power_w: number; free_capacity_wh: number; unknown_charge_count: number;
+  last_contact?: { timestamp: string; staleness_ms: number };
 }
 
 interface FleetStatus extends Totals {
   time: string; settings: { commitment_wh: number }; active_commitment_wh: number; commitment_state: string; deficit_wh: number;
-  contingency: { required_wh: number; held_wh: number; met: boolean };
+  contingency: { required_wh: number; held_wh: number; met: boolean; shortfall_wh: number }; share_capacity_wh: number;
   awaits_commitment?: boolean; split: boolean; split_reason?: string;
   rebalance: { active: boolean; saved_change_count: number; total_change_count: number };
   regions: (Totals & { name: string })[]; orders: Order[];
@@ -18,11 +20,13 @@ interface FleetStatus extends Totals {
 
 interface FleetSample {
   time: string; active_commitment_wh: number; enforced_reserve_wh: number; leased_reserve_wh: number;
-  ordered_w?: number; delivered_w: number; unconfirmed_w: number;
+  ordered_w?: number; delivered_w: number; unconfirmed_w: number; coverage: Coverage;
 }
 
 interface Order {
   id: number; state: string; region?: string; requested_w: number; actor: string; start: string; duration_ms?: number;
+  ended_at?: string; run?: { mean_power_w: number; energy_wh: number; unobserved_ms: number };
+  interruption?: { order_id: number; at: string };
   delivery?: { delivered_w: number; unconfirmed_w: number; coverage: Coverage; reasons?: string[] };
 }
 
@@ -40,6 +44,8 @@ interface Site {
   reading?: Reading & { mode: string; limit: string };
 }
 
+type Floors = Pick<Site, "floor_wh" | "client_reserve_wh" | "maker_minimum_wh">;
+
 interface SitePage { sites: Site[]; match_count: number; next_page_token?: string }
 
 interface Earnings { month: string; savings: number; revenue: number; coverage: Coverage }
@@ -47,16 +53,26 @@ interface Earnings { month: string; savings: number; revenue: number; coverage: 
 interface Alarm { name: string; severity: "critical" | "warning"; message: string; site_count?: number; site_ids?: string[] }
 
 interface AuditPage {
-  records: { time: string; actor: string; operation: string; site_id?: string; detail?: string; outcome: string; reason?: string }[];
+  records: {
+    time: string; actor: string; operation: string; site_id?: string; detail?: string; previous?: string;
+    outcome: string; reason?: string;
+  }[];
   next_page_token?: string;
 }
 
-interface StandbyInterval {
-  start: string; end: string; unobserved_ms: number;
-  reserve?: { max_commitment_wh: number; min_enforced_wh: number; min_leased_wh: number; max_deficit_wh: number };
+interface StandbyReserve {
+  min_commitment_wh: number; max_commitment_wh: number;
+  min_enforced_wh: number; min_leased_wh: number; max_deficit_wh: number;
 }
 
-interface Change { state: "saved" | "pending" | "enforced"; version: { epoch: number; index: number } }
+interface StandbyInterval {
+  start: string; end: string; status: string; unobserved_ms: number; reserve?: StandbyReserve;
+}
+
+interface Change {
+  state: "saved" | "pending" | "enforced" | "partly_superseded" | "superseded" | "cancelled" | "completed";
+  version: { epoch: number; index: number }; warnings?: string[];
+}
 
 interface ErrorBody { code: string; reason: string; outcome: "refused" | "unknown"; final?: boolean }
 
@@ -74,6 +90,7 @@ interface Page { title: string; element: HTMLElement; render(): void }
 interface PageContext {
   fleet: import("./assets/api.js").Resource<FleetStatus> & { value: FleetStatus };
   alarms: import("./assets/api.js").Resource<{ alarms: Alarm[]; coverage: Coverage }>;
+  cluster: import("./assets/api.js").Resource<ClusterStatus>;
   signal: AbortSignal;
   query: URLSearchParams;
 }

@@ -98,6 +98,14 @@ export class Resource {
     void this.refreshValue();
   }
 
+  /** Forgets the value and error of another path, and requests the present one. @returns {void} */
+  resetValue() {
+    this.value = undefined;
+    this.error = undefined;
+    requestRender();
+    void this.refreshValue();
+  }
+
   /** Sends the request now, and discards the response to any earlier one. @returns {Promise<void>} */
   async refreshValue() {
     const { intervalMs, signal, onValue } = this.options;

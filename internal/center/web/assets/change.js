@@ -1,60 +1,125 @@
-// The dialog that confirms a change, sends it, and shows it as saved, pending, enforced, refused or unknown (R3).
+// The dialog that confirms a change, sends it, and follows its outcome: saved, refused or unknown (R3).
 
 import { describeError, Resource, sendRequest } from "./api.js";
+import { ACTIVATION_DELAY_MS } from "./clicks.js";
 import { createHtml, getElement, updateChildren } from "./dom.js";
+import { formatExactQuantity } from "./format.js";
 import { createBadge, createButton, createGroup } from "./widgets.js";
 
 const EXPLANATIONS = {
   saved: "A majority of replicas has the change. Sites have yet to apply it.",
   pending: "The change is saved. Batteries must still charge, or shares must still move.",
   enforced: "The change is in effect.",
+  partly_superseded: "Later changes overwrote a part of the change. The rest is in effect.",
+  superseded: "The change is no longer in effect. A later change replaced it.",
+  cancelled: "The order was cancelled.",
+  completed: "The order has reached its end.",
 };
 
 /**
- * @param {string} description
- * @param {string} method
- * @param {string} path
- * @param {object} [body]
- * @returns {void}
+ * @typedef {object} Proposal
+ * @property {string} title
+ * @property {string} method
+ * @property {string} path
+ * @property {object} [body]
+ * @property {object} [numbering] Fields of the body that differ between otherwise equal changes.
+ * @property {Child[]} [details] What the change does, such as its old and new values.
+ * @property {Child[]} [warnings] What the operator may not intend.
  */
-export function proposeChange(description, method, path, body) {
-  const dialog = /** @type {HTMLDialogElement} */ (getElement("change"));
-  const key = crypto.randomUUID();
-  const closed = new AbortController();
-  let mayBeSaved = false;
 
-  /** @param {string | undefined} state @param {string} text @param {string} [sendLabel] @returns {void} */
-  function showState(state, text, sendLabel) {
+/**
+ * Returns the details and warnings of a change of a reserve.
+ * @param {string} name
+ * @param {number} oldWh
+ * @param {number} newWh
+ * @param {Child[]} warnings
+ * @returns {Pick<Proposal, "details" | "warnings">}
+ */
+export function describeReserveChange(name, oldWh, newWh, ...warnings) {
+  const lowering = newWh < oldWh && `This lowers the ${name} by ${formatExactQuantity(oldWh - newWh, "Wh")}.`;
+  return {
+    details: [`From ${formatExactQuantity(oldWh, "Wh")} to ${formatExactQuantity(newWh, "Wh")}.`],
+    warnings: [lowering, ...warnings],
+  };
+}
+
+/** @param {Child[]} texts @param {string} [className] @returns {HTMLElement[]} */
+function createParagraphs(texts, className) {
+  return texts.filter(Boolean).map((text) => createHtml("p", { class: className }, text));
+}
+
+/** @param {Proposal} proposal @returns {void} */
+export function proposeChange({ title, method, path, body, numbering, details = [], warnings = [] }) {
+  const dialog = /** @type {HTMLDialogElement} */ (getElement("change"));
+  if (dialog.open) return;
+  // The tab keeps a request until its outcome is known. An equal change repeats it, even after a reload.
+  const storageKey = `zephra.unresolved ${method} ${path} ${JSON.stringify(body)}`;
+  const unresolved = sessionStorage.getItem(storageKey);
+  /** @type {{key: string, body?: object}} */
+  const request = unresolved
+    ? JSON.parse(unresolved) : { key: crypto.randomUUID(), body: body && { ...body, ...numbering } };
+  const closed = new AbortController();
+  let mayBeSaved = unresolved !== null;
+  let activationTimer = 0;
+  const content = createGroup("stack");
+  const actions = createHtml("fieldset", { class: "actions" });
+
+  /** Disables the buttons until enableButtons. @returns {void} */
+  function disableButtons() {
+    clearTimeout(activationTimer);
+    actions.disabled = true;
+  }
+
+  /** Shows the buttons, and enables them after a delay. @param {string} closeLabel @param {string} [sendLabel] */
+  function enableButtons(closeLabel, sendLabel) {
+    updateChildren(actions, createButton(closeLabel, () => dialog.close(), { id: "close-change" }),
+      sendLabel && createButton(sendLabel, sendChange, { id: "send-change", class: "primary" }));
+    activationTimer = setTimeout(() => actions.removeAttribute("disabled"), ACTIVATION_DELAY_MS);
+  }
+
+  /** @param {string} state @param {string} text @param {string[]} [stateWarnings] @returns {void} */
+  function showState(state, text, stateWarnings = []) {
     if (closed.signal.aborted) return;
-    const isSending = state === "sending";
-    dialog.oncancel = (event) => void (isSending && event.preventDefault());
-    updateChildren(dialog, createHtml("h2", {}, description), createHtml("p", {}, state && createBadge(state), " ", text),
-      createGroup("actions",
-        createButton(state ? "Close" : "Back", () => dialog.close(), { id: "close-change", disabled: isSending }),
-        sendLabel && createButton(sendLabel, sendChange, { id: "send-change", class: "primary" })));
+    dialog.oncancel = state === "sending" ? (event) => event.preventDefault() : null;
+    updateChildren(content, createHtml("p", {}, createBadge(state), " ", text),
+      ...createParagraphs(stateWarnings.map((warning) => `Warning: ${warning}.`), "banner warning"));
   }
 
   /** @param {Change} change @returns {void} */
-  function showProgress({ state, version }) {
-    showState(state, `${EXPLANATIONS[state]} Version ${version.epoch}.${version.index}.`);
+  function showProgress(change) {
+    const { state, version } = change;
+    showState(state, `${EXPLANATIONS[state]} Version ${version.epoch}.${version.index}.`, change.warnings);
   }
 
   /** @returns {Promise<void>} */
   async function sendChange() {
+    disableButtons();
     showState("sending", "Waiting for the center.");
+    sessionStorage.setItem(storageKey, JSON.stringify(request));
     try {
-      showProgress(await sendRequest(method, path, { body, key }));
-      new Resource(() => `/v1/changes/${key}`, { intervalMs: 500, signal: closed.signal, onValue: showProgress });
+      showProgress(await sendRequest(method, path, request));
+      mayBeSaved = false;
+      new Resource(() => `/v1/changes/${request.key}`,
+        { intervalMs: 500, signal: closed.signal, onValue: showProgress });
     } catch (error) {
       const { code, reason, outcome, final } = describeError(error);
       // A refusal that is not final does not cover an earlier attempt.
       mayBeSaved = !final && (mayBeSaved || outcome === "unknown");
-      if (mayBeSaved) showState("unknown", `${code}: ${reason}. The change may be saved. A retry cannot apply it twice.`, "Retry");
-      else showState("refused", `${code}: ${reason}`);
+      const advice = mayBeSaved ? ". The change may be saved. A retry cannot apply it twice." : "";
+      showState(mayBeSaved ? "unknown" : "refused", `${code}: ${reason}${advice}`);
     }
+    if (!mayBeSaved) sessionStorage.removeItem(storageKey);
+    enableButtons("Close", mayBeSaved ? "Retry" : undefined);
   }
 
-  dialog.onclose = () => void (dialog.open || closed.abort());
-  showState(undefined, "Send this change to the fleet?", "Confirm");
+  const repetition = mayBeSaved
+    && "This change was sent before, with an unknown outcome. Confirm repeats that request, and cannot apply it twice.";
+  updateChildren(content, ...createParagraphs(details),
+    ...createParagraphs([repetition, ...warnings], "banner warning"));
+  dialog.replaceChildren(createHtml("h2", {}, title), content, actions);
+  dialog.oncancel = null;
+  dialog.addEventListener("close", () => closed.abort(), { once: true });
+  disableButtons();
+  enableButtons("Back", "Confirm");
   dialog.showModal();
 }

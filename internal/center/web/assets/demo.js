@@ -1,6 +1,7 @@
 // Fault controls. Only the server of `zephra demo` has the routes under /demo/.
 
 import { describeError, requestRender, Resource, sendRequest } from "./api.js";
+import { ACTIVATION_DELAY_MS } from "./clicks.js";
 import { createHtml } from "./dom.js";
 import { createButton, createGroup } from "./widgets.js";
 
@@ -13,6 +14,7 @@ export function startDemoControls(signal) {
   /** @type {Resource<DemoFaults> | undefined} */
   let faults;
   let errorText = "";
+  let isDisabled = false;
   sendRequest("GET", "/demo/faults").then(() => {
     faults = new Resource(() => "/demo/faults", { intervalMs: 2_000, signal });
   }, () => {});
@@ -20,10 +22,14 @@ export function startDemoControls(signal) {
   /** @param {string} label @param {string} method @param {string} path @returns {HTMLElement} */
   function createControl(label, method, path) {
     return createButton(label, async () => {
-      errorText = await sendRequest(method, path).then(() => "", (error) => describeError(error).reason);
+      isDisabled = true;
       requestRender();
+      errorText = await sendRequest(method, path).then(() => "", (error) => describeError(error).reason);
       await faults?.refreshValue();
-    }, { class: method === "DELETE" && "primary" });
+      await new Promise((resolve) => setTimeout(resolve, ACTIVATION_DELAY_MS));
+      isDisabled = false;
+      requestRender();
+    }, { class: method === "DELETE" && "primary", disabled: isDisabled });
   }
 
   return (status) => {

@@ -2,15 +2,31 @@
 
 const integerFormat = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0, signDisplay: "negative" });
 const quantityFormat = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 4, signDisplay: "negative" });
+const exactFormat = new Intl.NumberFormat("en-US", {
+  maximumFractionDigits: 6, signDisplay: "negative", useGrouping: false,
+});
 
 /** @param {number} value @returns {string} */
 export function formatInteger(value) {
   return integerFormat.format(value);
 }
 
-/** @param {number} value @param {string} unit @returns {string} */
-function formatQuantity(value, unit) {
-  return Math.abs(value) >= 1e6 ? `${quantityFormat.format(value / 1e6)} M${unit}` : `${quantityFormat.format(value / 1e3)} k${unit}`;
+/** @param {number} value @param {string} unit @param {Intl.NumberFormat} [format] @returns {string} */
+function formatQuantity(value, unit, format = quantityFormat) {
+  return Math.abs(value) >= 1e6 ? `${format.format(value / 1e6)} M${unit}` : `${format.format(value / 1e3)} k${unit}`;
+}
+
+/** Does not round, as a confirmation needs. @param {number} value @param {"W" | "Wh"} unit @returns {string} */
+export function formatExactQuantity(value, unit) {
+  return formatQuantity(value, unit, exactFormat);
+}
+
+/** Does not round, as an order needs. @param {number} durationMs Positive. @returns {string} */
+export function formatExactDuration(durationMs) {
+  const parts = {
+    h: Math.floor(durationMs / 3_600_000), min: Math.floor(durationMs / 60_000) % 60, s: (durationMs % 60_000) / 1000,
+  };
+  return Object.entries(parts).flatMap(([unit, count]) => (count > 0 ? `${count} ${unit}` : [])).join(" ");
 }
 
 /** @param {number} wattHours @returns {string} */

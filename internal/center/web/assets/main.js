@@ -1,6 +1,7 @@
 // Sign-in, routing and the render loop.
 
 import { getToken, requestRender, Resource, setToken, updates } from "./api.js";
+import { ignoreRepeatedClicks } from "./clicks.js";
 import { startDemoControls } from "./demo.js";
 import { createHtml, getElement, updateChildren } from "./dom.js";
 import { formatDateTime, formatDuration } from "./format.js";
@@ -26,14 +27,22 @@ const ROUTES = new Map([
 
 let session = new AbortController();
 
-/** @param {Resource<FleetStatus>} fleet @returns {void} */
-function renderConditions(fleet) {
+/** @param {ErrorBody} error @param {Resource<ClusterStatus>} cluster @returns {string} */
+function describeOutage(error, cluster) {
+  const lacksQuorum = error.code === "no_quorum" || (!cluster.error && cluster.value?.has_quorum === false);
+  return lacksQuorum ? "no quorum. Most replicas are down or cut off" : error.reason;
+}
+
+/** @param {Resource<FleetStatus>} fleet @param {Resource<ClusterStatus>} cluster @param {Alarm[]} alarms */
+function renderConditions(fleet, cluster, alarms) {
   const { value: status, error } = fleet;
+  const cutRegions = alarms.find((alarm) => alarm.name === "region_cut_off");
   updateChildren(getElement("connection"), createBadge(error ? "disconnected" : status ? "live" : "connecting"), status && `${formatDateTime(status.time)} UTC`);
   updateChildren(getElement("banners"),
-    error && createBanner("critical", `No current data from the center: ${error.reason}`,
+    error && createBanner("critical", `No current data from the center: ${describeOutage(error, cluster)}`,
       status && `This page shows the state of ${formatDuration(fleet.getElapsedMs() + RENDER_INTERVAL_MS)} ago. `, "Sites keep their floors without the center."),
     status?.awaits_commitment && createBanner("warning", "The cluster was restored from an older state", "Set the commitment again on the Dispatch page."),
+    cutRegions && createBanner("warning", `No contact: ${cutRegions.message}`, "The sites there keep their floors."),
     status?.split && createBanner("warning", `The fleet is split: ${status.split_reason}`,
       "Refused until contact returns: lowering a reserve, a share, the commitment or the contingency, changing the accounting mode, ",
       "raising a split threshold, and retiring a leased site. Orders and raises are accepted."));
@@ -50,6 +59,8 @@ function runConsole(signal) {
   const fleet = new Resource(() => "/v1/fleet", { intervalMs: 1_000, signal });
   /** @type {PageContext["alarms"]} */
   const alarms = new Resource(() => "/v1/alarms", { intervalMs: 2_000, signal });
+  /** @type {Resource<ClusterStatus>} */
+  const cluster = new Resource(() => "/v1/cluster", { intervalMs: 1_000, signal });
   const createDemoControls = startDemoControls(signal);
   /** @type {Page | undefined} */
   let page;
@@ -59,7 +70,7 @@ function runConsole(signal) {
   function openPage() {
     const [path, query] = location.hash.slice(1).split("?");
     const opened = (ROUTES.get(path) ?? createFleetPage)({
-      fleet: /** @type {PageContext["fleet"]} */ (fleet), alarms,
+      fleet: /** @type {PageContext["fleet"]} */ (fleet), alarms, cluster,
       signal: AbortSignal.any([signal, navigation.signal]), query: new URLSearchParams(query),
     });
     const section = `#/${ROUTES.has(path) ? path.split("/")[1] : ""}`;
@@ -71,7 +82,7 @@ function runConsole(signal) {
 
   updates.addEventListener("update", () => {
     if (fleet.error?.code === "unauthenticated") return restartSession("", fleet.error.reason);
-    renderConditions(fleet);
+    renderConditions(fleet, cluster, alarms.value?.alarms ?? []);
     renderAlarmCount(alarms.value?.alarms ?? []);
     updateChildren(getElement("demo"), createDemoControls(fleet.value));
     if (fleet.value) (page ??= openPage()).render();
@@ -115,6 +126,7 @@ addEventListener("hashchange", () => {
   const token = extractUrlToken();
   if (token) restartSession(token);
 });
+ignoreRepeatedClicks();
 addEventListener("resize", requestRender);
 document.addEventListener("visibilitychange", requestRender);
 setInterval(requestRender, RENDER_INTERVAL_MS);

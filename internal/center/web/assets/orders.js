@@ -1,52 +1,66 @@
-// The table of orders, and the form that places one.
+// The table of orders.
 
 import { proposeChange } from "./change.js";
 import { createHtml } from "./dom.js";
-import { formatDateTime, formatDuration, formatName, formatPower } from "./format.js";
-import { createCoverage, formatSiteCoverage } from "./readings.js";
-import { createBadge, createButton, createForm, createInput, createNote, createRegionSelect, createSelect, createTable } from "./widgets.js";
+import {
+  formatDateTime, formatDuration, formatEnergy, formatExactDuration, formatExactQuantity, formatPower,
+} from "./format.js";
+import { createCoverage, formatSiteCoverage, formatSum, getCurrentState } from "./readings.js";
+import { createBadge, createButton, createNote, createTable } from "./widgets.js";
 
-// Orders are numbered, so that a delayed one cannot replace a newer one from this tab.
-const source = crypto.randomUUID();
-let sequence = 0;
-
-/** @param {Order[] | undefined} orders @param {import("./readings.js").Source} resource @returns {HTMLElement} */
-export function createOrderTable(orders, resource) {
-  return createTable(orders, "No orders", [
-    ["Order", (order) => `#${order.id}`],
-    ["State", (order) => createBadge(order.state)],
-    ["Scope", (order) => order.region ?? "Whole fleet"],
-    ["Ordered", (order) => formatPower(order.requested_w), "number"],
-    ["Delivered", ({ delivery }) => delivery && formatPower(delivery.delivered_w), "number"],
-    ["Oldest reading", ({ delivery }) => delivery && createHtml("div", {},
-      createNote(createCoverage(delivery.coverage, resource), ` · ${formatSiteCoverage(delivery.coverage)}`),
-      ...(delivery.reasons ?? []).map((reason) => createHtml("p", { class: "note warning" }, reason))), "wrap"],
-    ["Start", (order) => formatDateTime(order.start)],
-    ["Duration", (order) => (order.duration_ms ? formatDuration(order.duration_ms) : "Unlimited")],
-    ["Actor", (order) => order.actor],
-    ["", ({ id, state }) => ["active", "scheduled"].includes(state)
-      && createButton("Cancel", () => proposeChange(`Cancel order #${id}`, "DELETE", `/v1/orders/${id}`)), "number"],
-  ]);
+/**
+ * @param {{requested_w: number, region?: string, start?: string, duration_ms?: number}} order
+ * @returns {string}
+ */
+export function describeOrder({ requested_w: power, region, start, duration_ms: durationMs }) {
+  return [
+    `${power < 0 ? "Charge" : "Discharge"} ${formatExactQuantity(Math.abs(power), "W")}`,
+    `in ${region || "the whole fleet"}`,
+    start && `from ${formatDateTime(start)} UTC`,
+    durationMs ? `for ${formatExactDuration(durationMs)}` : "until cancelled",
+  ].filter(Boolean).join(" ");
 }
 
-/** @param {Record<string, string>} fields @returns {void} */
-function proposeOrder({ direction, power_mw: powerMw, region, minutes, start }) {
-  const description = `${formatName(direction)} ${powerMw} MW in ${region || "the whole fleet"}${start && ` from ${formatDateTime(`${start}Z`)} UTC`}`;
-  proposeChange(`${description} ${minutes ? `for ${minutes} min` : "until cancelled"}`, "POST", "/v1/orders", {
-    power_w: Math.round(Number(powerMw) * (direction === "charge" ? -1e6 : 1e6)),
-    duration_ms: Number(minutes) * 60_000,
-    start: start ? new Date(`${start}Z`).toISOString() : undefined,
-    region, source, sequence: ++sequence,
+/** @param {Order} order @returns {Child} */
+function createDeliveredCell({ delivery, run, start, ended_at: endedAt }) {
+  if (delivery) return formatSum(formatPower, delivery.delivered_w, delivery.coverage.reporting_site_count);
+  if (!run) return endedAt && Date.parse(endedAt) > Date.parse(start) ? "Unknown" : undefined;
+  return createHtml("div", {}, `${formatPower(run.mean_power_w)} mean`, createNote(formatEnergy(run.energy_wh)));
+}
+
+/** @param {Order} order @param {import("./readings.js").Source} source @returns {Child} */
+function createDetailCell({ delivery, run, interruption, ended_at: endedAt }, source) {
+  const warnings = [
+    ...(delivery?.reasons ?? []),
+    interruption && `Order #${interruption.order_id} replaces it early, at ${formatDateTime(interruption.at)}`,
+    run && run.unobserved_ms > 0 && `Excludes ${formatDuration(run.unobserved_ms)} that the center did not observe`,
+  ];
+  return createHtml("div", {},
+    delivery && createNote(createCoverage(delivery.coverage, source), ` · ${formatSiteCoverage(delivery.coverage)}`),
+    endedAt && createNote(`Ended ${formatDateTime(endedAt)}`),
+    ...warnings.map((warning) => warning && createHtml("p", { class: "note warning" }, warning)));
+}
+
+/** @param {Order} order @returns {void} */
+function proposeCancellation(order) {
+  proposeChange({
+    title: `Cancel order #${order.id}`, method: "DELETE", path: `/v1/orders/${order.id}`,
+    details: [`${describeOrder(order)}. It is ${order.state}, and was placed by ${order.actor}.`],
   });
 }
 
-/** @param {FleetStatus} status @returns {HTMLElement} */
-export function createOrderForm(status) {
-  return createForm("order-form", proposeOrder,
-    createSelect("Direction", "direction", [["discharge", "Discharge"], ["charge", "Charge"]]),
-    createInput("Power (MW)", { name: "power_mw", type: "number", min: 0, max: 1e6, step: "any", required: true }),
-    createRegionSelect(status),
-    createInput("Duration (min)", { name: "minutes", type: "number", min: 1, max: 525_600, value: 15, placeholder: "Unlimited" }),
-    createInput("Start (UTC; empty for now)", { name: "start", type: "datetime-local", max: "9999-12-31T23:59" }),
-    createHtml("button", { class: "primary" }, "Place order"));
+/** @param {Order[] | undefined} orders @param {import("./readings.js").Source} source @returns {HTMLElement} */
+export function createOrderTable(orders, source) {
+  return createTable(orders, "No orders", [
+    ["Order", (order) => `#${order.id}`],
+    ["State", (order) => createBadge(order.ended_at ? order.state : getCurrentState(order.state, source))],
+    ["Scope", (order) => order.region ?? "Whole fleet"],
+    ["Ordered", (order) => formatPower(order.requested_w), "number"],
+    ["Delivered", createDeliveredCell, "number"],
+    ["Details", (order) => createDetailCell(order, source), "wrap"],
+    ["Start", (order) => formatDateTime(order.start)],
+    ["Duration", (order) => (order.duration_ms ? formatExactDuration(order.duration_ms) : "Unlimited")],
+    ["Actor", (order) => order.actor],
+    ["", (order) => !order.ended_at && createButton("Cancel", () => proposeCancellation(order)), "number"],
+  ]);
 }

@@ -28,7 +28,7 @@ export class Pager {
   /** @param {string[]} pageTokens Empty for the first page. @returns {void} */
   openPage(pageTokens) {
     this.#pageTokens = pageTokens;
-    void this.page.refreshValue();
+    this.page.resetValue();
   }
 
   /** @returns {HTMLElement} */
@@ -36,7 +36,9 @@ export class Pager {
     const tokens = this.#pageTokens;
     const nextToken = this.page.value?.next_page_token ?? "";
     return createGroup("actions", `Page ${tokens.length + 1}`,
-      createButton("Previous", () => this.openPage(tokens.slice(0, -1)), { disabled: tokens.length === 0 }),
-      createButton("Next", () => this.openPage([...tokens, nextToken]), { disabled: !nextToken || tokens.includes(nextToken) }));
+      createButton("Previous", () => this.openPage(tokens.slice(0, -1)),
+        { class: "repeatable", disabled: tokens.length === 0 }),
+      createButton("Next", () => this.openPage([...tokens, nextToken]),
+        { class: "repeatable", disabled: !nextToken || tokens.includes(nextToken) }));
   }
 }

@@ -14,7 +14,7 @@ const UNKNOWN_STALENESS_MS = 3_153_600_000_000;
 /** Beyond this age a timestamp includes its date. */
 const DATED_AGE_MS = 3_600_000;
 
-/** @typedef {{getElapsedMs(): number}} Source The resource whose response holds the reading. */
+/** @typedef {{getElapsedMs(): number, error?: ErrorBody}} Source The resource whose response holds the reading. */
 
 /** @param {{timestamp: string, staleness_ms: number} | undefined} reading @param {Source} source @param {number} [staleAgeMs] @returns {HTMLElement} */
 export function createFreshness(reading, source, staleAgeMs = STALE_AGE_MS) {
@@ -23,6 +23,38 @@ export function createFreshness(reading, source, staleAgeMs = STALE_AGE_MS) {
   const ageText = ageMs >= UNKNOWN_STALENESS_MS ? "age unknown" : `≤ ${formatDuration(ageMs)} old`;
   return createHtml("time", { class: ageMs > staleAgeMs ? "freshness stale" : "freshness", datetime: reading.timestamp, title: reading.timestamp },
     `${(ageMs > DATED_AGE_MS ? formatDateTime : formatTime)(reading.timestamp)} · ${ageText}`);
+}
+
+/**
+ * Returns state, or "unknown" if it may have changed unnoticed since source last answered.
+ * @param {string} state
+ * @param {Source} source
+ * @returns {string}
+ */
+export function getCurrentState(state, source) {
+  return source.error || source.getElapsedMs() > STALE_AGE_MS ? "unknown" : state;
+}
+
+/** Describes the age of the center's own figures. @param {PageContext["fleet"]} fleet @returns {HTMLElement} */
+export function createStatusAge(fleet) {
+  return createFreshness({ timestamp: fleet.value.time, staleness_ms: 0 }, fleet);
+}
+
+/** Describes a scope's oldest reading, or else its last contact. @param {Totals} totals @param {Source} source */
+export function createTotalsAge({ coverage, last_contact: lastContact }, source) {
+  if (!lastContact) return createCoverage(coverage, source);
+  return createHtml("span", { class: "freshness stale" }, "Last contact ", createFreshness(lastContact, source, 0));
+}
+
+/**
+ * Formats a sum over the readings of siteCount sites. Without readings it is unknown, not zero.
+ * @param {(value: number) => string} formatValue
+ * @param {number} sum
+ * @param {number} siteCount
+ * @returns {string}
+ */
+export function formatSum(formatValue, sum, siteCount) {
+  return siteCount > 0 ? formatValue(sum) : "Unknown";
 }
 
 /** Describes the oldest input of a sum. @param {Coverage} coverage @param {Source} source @param {number} [staleAgeMs] @returns {HTMLElement} */
@@ -38,6 +70,15 @@ export function formatSiteCoverage(coverage) {
 /** @param {Reading | undefined} reading @returns {number | undefined} */
 export function getValidCharge(reading) {
   return reading?.flags?.includes("charge_invalid") ? undefined : reading?.charge_wh;
+}
+
+/**
+ * Returns reading, unless its device gave neither a charge nor a meter value. Its power and load are then unknown.
+ * @param {Reading | undefined} reading
+ * @returns {Reading | undefined}
+ */
+export function getMeasuredReading(reading) {
+  return ["charge_invalid", "meter_invalid"].every((flag) => reading?.flags?.includes(flag)) ? undefined : reading;
 }
 
 /** @param {import("./api.js").Resource<Earnings>} earnings @returns {HTMLElement} */

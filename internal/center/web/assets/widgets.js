@@ -9,6 +9,7 @@ import { formatName } from "./format.js";
 const SEVERITY_BY_STATE = {
   live: "good", enforced: "good", active: "good", leader: "good", met: "good", saved: "good",
   silent: "warning", pending: "warning", unknown: "warning", unmet: "warning", warning: "warning",
+  unobserved: "warning", met_while_observed: "warning", partly_superseded: "warning",
   expired: "critical", refused: "critical", unreachable: "critical", deficit: "critical", critical: "critical", disconnected: "critical",
 };
 

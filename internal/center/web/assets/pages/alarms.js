@@ -20,7 +20,7 @@ export function createAlarmsPage({ alarms }) {
       const { value, error } = alarms;
       updateChildren(element, createHtml("h1", {}, "Alarms"), createErrorBanner("the alarms", error),
         createCard("Active alarms", value && createNote(`Readings of ${formatSiteCoverage(value.coverage)} · `, createCoverage(value.coverage, alarms)),
-          createTable(value?.alarms, "No active alarms", [
+          createTable(value?.alarms, error ? "The alarms are unknown" : "No active alarms", [
             ["Severity", (alarm) => createBadge(alarm.severity)],
             ["Alarm", (alarm) => formatName(alarm.name)],
             ["Message", (alarm) => alarm.message, "wrap"],

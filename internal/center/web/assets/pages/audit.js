@@ -27,6 +27,7 @@ export function createAuditPage({ signal, query }) {
           ["Operation", (record) => record.operation],
           ["Site", (record) => record.site_id && createSiteLink(record.site_id)],
           ["Detail", (record) => record.detail, "wrap"],
+          ["Previous", (record) => record.previous, "wrap"],
           ["Outcome", (record) => createBadge(record.outcome)],
           ["Reason", (record) => record.reason, "wrap"],
         ])));

@@ -1,15 +1,33 @@
 // Orders and the standby commitment.
 
 import { Resource } from "../api.js";
-import { proposeChange } from "../change.js";
+import { describeReserveChange, proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
-import { formatEnergy } from "../format.js";
-import { createOrderForm, createOrderTable } from "../orders.js";
-import { createBadge, createButton, createCard, createErrorBanner, createForm, createGroup, createInput, createNote } from "../widgets.js";
+import { formatEnergy, formatExactQuantity } from "../format.js";
+import { createOrderForm } from "../order-form.js";
+import { createOrderTable } from "../orders.js";
+import { createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
+import { getCurrentState } from "../readings.js";
+import { createBadge, createButton, createCard, createErrorBanner, createGroup, createNote } from "../widgets.js";
 
-/** @param {Record<string, string>} fields @returns {void} */
-function proposeCommitment({ commitment_mwh: commitmentMwh }) {
-  proposeChange(`Set the commitment to ${commitmentMwh} MWh`, "PATCH", "/v1/settings", { commitment_wh: Math.round(Number(commitmentMwh) * 1e6) });
+/** @param {string} text @param {PageContext["fleet"]} fleet @returns {Promise<void>} */
+async function proposeCommitment(text, fleet) {
+  const commitment = await parseQuantity(text, "MWh");
+  const { settings, share_capacity_wh: capacity } = fleet.value;
+  proposeChange({
+    title: `Set the commitment to ${formatExactQuantity(commitment, "Wh")}`,
+    method: "PATCH", path: "/v1/settings", body: { commitment_wh: commitment },
+    ...describeReserveChange("commitment", settings.commitment_wh, commitment,
+      commitment > capacity && `This exceeds the ${formatEnergy(capacity)} that the sites can hold.`),
+  });
+}
+
+/** @returns {void} */
+function proposeRebalance() {
+  proposeChange({
+    title: "Rebalance the shares of all sites", method: "POST", path: "/v1/rebalance", body: {},
+    details: ["Shares move between sites. The commitment does not change."],
+  });
 }
 
 /** @param {PageContext} context @returns {Page} */
@@ -18,19 +36,21 @@ export function createDispatchPage({ fleet, signal }) {
   const orders = new Resource(() => "/v1/orders?ended_count=25", { intervalMs: 1_000, signal });
   const commitment = createNote();
   const table = createGroup("stack");
-  const commitmentForm = createForm("commitment-form", proposeCommitment,
-    createInput("Commitment (MWh)", { name: "commitment_mwh", type: "number", min: 0, max: 1e9, step: "any", required: true }),
+  const commitmentForm = createQuantityForm("commitment-form",
+    (fields) => proposeCommitment(fields.commitment_mwh, fleet),
+    createQuantityInput("Commitment (MWh)", { name: "commitment_mwh", placeholder: "600 or 0.6GWh", required: true }),
     createHtml("button", { class: "primary" }, "Set"),
-    createButton("Rebalance", () => proposeChange("Rebalance the shares of all sites", "POST", "/v1/rebalance", {})));
+    createButton("Rebalance", proposeRebalance));
   return {
     title: "Dispatch",
     element: createGroup("stack", createGroup("heading", createHtml("h1", {}, "Dispatch"), createNote("Positive power is discharge")),
       createGroup("columns uneven",
-        createCard("New order", createNote("Replaces the active order of the same scope"), createOrderForm(fleet.value)),
+        createCard("New order", createNote("Replaces the active order of the same scope"), createOrderForm(fleet)),
         createCard("Standby commitment", commitment, commitmentForm)),
       table),
     render() {
-      updateChildren(commitment, `${formatEnergy(fleet.value.settings.commitment_wh)} `, createBadge(fleet.value.commitment_state));
+      updateChildren(commitment, `${formatEnergy(fleet.value.settings.commitment_wh)} `,
+        createBadge(getCurrentState(fleet.value.commitment_state, fleet)));
       updateChildren(table, createErrorBanner("the orders", orders.error), createCard("Orders", undefined, createOrderTable(orders.value?.orders, orders)));
     },
   };

@@ -5,8 +5,22 @@ import { createChart, createWindowSelector, getTimeWindow, MAX_WINDOW_MS } from 
 import { createHtml, updateChildren } from "../dom.js";
 import { formatEnergy, formatInteger, formatPower } from "../format.js";
 import { createOrderTable } from "../orders.js";
-import { createCoverage, createEarningsMetric, formatSiteCoverage } from "../readings.js";
+import {
+  createEarningsMetric, createStatusAge, createTotalsAge, formatSiteCoverage, formatSum, getCurrentState,
+} from "../readings.js";
 import { createBadge, createBar, createCard, createGroup, createMetric, createNote, createTable } from "../widgets.js";
+
+const LEASE_DURATION_MS = 30_000;
+
+/** @param {Totals} totals @returns {number} */
+function countKnownCharges(totals) {
+  return totals.reachable_count - totals.unknown_charge_count;
+}
+
+/** @param {number} energy @param {Totals} totals @returns {string} */
+function formatChargeSum(energy, totals) {
+  return formatSum(formatEnergy, energy, countKnownCharges(totals));
+}
 
 /** @param {PageContext["fleet"]} fleet @returns {HTMLElement[]} */
 function createMetrics(fleet) {
@@ -15,21 +29,32 @@ function createMetrics(fleet) {
   const activeOrders = status.orders.filter((order) => order.state === "active");
   const fleetOrder = activeOrders.find((order) => !order.region);
   const leasedSurplus = status.leased_reserve_wh - status.active_commitment_wh;
+  const enforcedState = status.deficit_wh > 0 ? "deficit" : status.commitment_state === "pending" ? "pending" : "met";
+  /** @type {(title: string, state: string, energy: number, ...notes: Child[]) => HTMLElement} */
+  const createReserveMetric = (title, state, energy, ...notes) =>
+    createMetric(title, getCurrentState(state, fleet), formatEnergy(energy), ...notes, createStatusAge(fleet));
+  const unconfirmedCommitment = contingency.shortfall_wh - (contingency.required_wh - contingency.held_wh);
   return [
-    createMetric("Enforced reserve", status.deficit_wh > 0 ? "deficit" : status.commitment_state === "pending" ? "pending" : "met",
-      formatEnergy(status.enforced_reserve_wh), `Commitment ${formatEnergy(status.active_commitment_wh)}`,
+    createReserveMetric("Enforced reserve", enforcedState, status.enforced_reserve_wh,
+      `Commitment ${formatEnergy(status.active_commitment_wh)}`,
       settings.commitment_wh > status.active_commitment_wh && `Rising to ${formatEnergy(settings.commitment_wh)}`,
       status.deficit_wh > 0 ? `Deficit ${formatEnergy(status.deficit_wh)}` : "Includes sites in fallback"),
-    createMetric("Leased reserve", leasedSurplus < 0 ? "unmet" : "met", formatEnergy(status.leased_reserve_wh),
-      `${formatEnergy(Math.abs(leasedSurplus))} ${leasedSurplus < 0 ? "below" : "above"} commitment`,
-      `${formatInteger(status.leased_count)} leased, ${formatInteger(status.expired_count)} expired`),
-    createMetric("Contingency", contingency.met ? "met" : "unmet", formatEnergy(contingency.held_wh),
-      `Required ${formatEnergy(contingency.required_wh)}`, "Held beyond the commitment"),
-    createMetric("Fleet power", undefined, formatPower(status.power_w),
+    fleet.getElapsedMs() > LEASE_DURATION_MS
+      ? createMetric("Leased reserve", "unknown", "Unknown", "Every known lease has run out", createStatusAge(fleet))
+      : createReserveMetric("Leased reserve", leasedSurplus < 0 ? "unmet" : "met", status.leased_reserve_wh,
+        `${formatEnergy(Math.abs(leasedSurplus))} ${leasedSurplus < 0 ? "below" : "above"} commitment`,
+        `${formatInteger(status.leased_count)} leased, ${formatInteger(status.expired_count)} expired`),
+    createReserveMetric("Contingency", contingency.met ? "met" : "unmet", contingency.held_wh,
+      `Required ${formatEnergy(contingency.required_wh)}`,
+      contingency.met ? "Held beyond the commitment" : `Short by ${formatEnergy(contingency.shortfall_wh)}`,
+      !contingency.met && unconfirmedCommitment > 0 && `${formatEnergy(unconfirmedCommitment)} of it is commitment`),
+    createMetric("Fleet power", undefined, formatSum(formatPower, status.power_w, status.reachable_count),
       fleetOrder ? `Ordered ${formatPower(fleetOrder.requested_w)}` : activeOrders.length > 0 ? "Regional orders only" : "No active order",
-      formatSiteCoverage(status.coverage), createCoverage(status.coverage, fleet)),
-    createMetric("Tradable energy", undefined, formatEnergy(status.tradable_wh), `Of ${formatEnergy(status.charge_wh)} stored`,
-      formatSiteCoverage(status.coverage), createCoverage(status.coverage, fleet)),
+      formatSiteCoverage(status.coverage), createTotalsAge(status, fleet)),
+    createMetric("Tradable energy", undefined, formatChargeSum(status.tradable_wh, status),
+      countKnownCharges(status) > 0 && `Of ${formatEnergy(status.charge_wh)} stored`,
+      formatSiteCoverage({ ...status.coverage, reporting_site_count: countKnownCharges(status) }),
+      createTotalsAge(status, fleet)),
   ];
 }
 
@@ -45,9 +70,9 @@ function createRegionCard(fleet) {
       createBar(count / total, count < 0.9 * total ? "warning" : "good"), `${formatInteger(count)} / ${formatInteger(total)}`)],
     ["Enforced", (region) => formatEnergy(region.enforced_reserve_wh), "number"],
     ["Leased", (region) => formatEnergy(region.leased_reserve_wh), "number"],
-    ["Tradable", (region) => (region.reachable_count ? formatEnergy(region.tradable_wh) : undefined), "number"],
-    ["Power", (region) => (region.reachable_count ? formatPower(region.power_w) : undefined), "number"],
-    ["Oldest reading", (region) => createCoverage(region.coverage, fleet)],
+    ["Tradable", (region) => formatChargeSum(region.tradable_wh, region), "number"],
+    ["Power", (region) => formatSum(formatPower, region.power_w, region.reachable_count), "number"],
+    ["Oldest reading", (region) => createTotalsAge(region, fleet)],
   ]));
 }
 
@@ -72,7 +97,7 @@ function createReplicaCard({ value: status, error }) {
 }
 
 /** @param {PageContext} context @returns {Page} */
-export function createFleetPage({ fleet, signal }) {
+export function createFleetPage({ fleet, cluster, signal }) {
   /** @type {FleetSample[]} */
   let samples = [];
   /** @param {{samples: FleetSample[]}} series @returns {void} */
@@ -82,8 +107,6 @@ export function createFleetPage({ fleet, signal }) {
     samples = samples.filter(({ time }) => Date.parse(time) > endMs - MAX_WINDOW_MS && Date.parse(time) < endMs + 5_000).concat(series.samples);
   }
   new Resource(() => buildPath("/v1/fleet/series", { after: samples.at(-1)?.time }), { intervalMs: 1_000, signal, onValue: appendSamples });
-  /** @type {Resource<ClusterStatus>} */
-  const cluster = new Resource(() => "/v1/cluster", { intervalMs: 1_000, signal });
   /** @type {Resource<Earnings>} */
   const earnings = new Resource(() => "/v1/earnings", { intervalMs: 10_000, signal });
 
@@ -95,7 +118,10 @@ export function createFleetPage({ fleet, signal }) {
     ]),
     createChart("Power", formatPower, (/** @type {FleetSample} */ sample) => sample.time, [
       { label: "Ordered", className: "series-reference dashed", getValue: (sample) => sample.ordered_w },
-      { label: "Delivered", className: "series-1", getValue: (sample) => sample.delivered_w },
+      {
+        label: "Delivered", className: "series-1",
+        getValue: (sample) => (sample.coverage.reporting_site_count > 0 ? sample.delivered_w : undefined),
+      },
       { label: "With unreachable (predicted)", className: "series-3", getValue: (sample) => sample.delivered_w + sample.unconfirmed_w },
     ]),
   ];

@@ -1,13 +1,17 @@
 // One site: its charge against its floors, its lease and its binding limit.
 
 import { buildPath, Resource } from "../api.js";
-import { proposeChange } from "../change.js";
+import { describeReserveChange, proposeChange } from "../change.js";
 import { createChart, createWindowSelector, getTimeWindow } from "../chart.js";
 import { createHtml, updateChildren } from "../dom.js";
-import { formatEnergy, formatName, formatPower } from "../format.js";
-import { createEarningsMetric, createFreshness, getValidCharge } from "../readings.js";
+import { FloorHistory } from "../floor-history.js";
+import { formatEnergy, formatExactQuantity, formatName, formatPower } from "../format.js";
+import { createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
 import {
-  createBadge, createBanner, createCard, createErrorBanner, createForm, createGroup, createInput, createMetric, createNote, createTable,
+  createEarningsMetric, createFreshness, getCurrentState, getMeasuredReading, getValidCharge,
+} from "../readings.js";
+import {
+  createBadge, createBanner, createCard, createErrorBanner, createGroup, createMetric, createNote, createTable,
 } from "../widgets.js";
 
 /** @type {Record<string, string>} */
@@ -38,11 +42,16 @@ const LIMIT_EXPLANATIONS = {
 function createMetrics(site, source) {
   const { reading } = site;
   const charge = getValidCharge(reading);
+  const power = getMeasuredReading(reading)?.power_w;
+  const lease = getCurrentState(site.lease, source);
   return [
-    createMetric("Charge", undefined, charge === undefined ? "–" : formatEnergy(charge), `Floor ${formatEnergy(site.floor_wh)}`, createFreshness(reading, source)),
-    createMetric("Power", undefined, reading ? formatPower(reading.power_w) : "–", `Setpoint ${formatPower(site.setpoint_w)}`, createFreshness(reading, source)),
+    createMetric("Charge", undefined, charge === undefined ? "Unknown" : formatEnergy(charge),
+      `Floor ${formatEnergy(site.floor_wh)}`, createFreshness(reading, source)),
+    createMetric("Power", undefined, power === undefined ? "Unknown" : formatPower(power),
+      `Setpoint ${formatPower(site.setpoint_w)}`, createFreshness(reading, source)),
     createMetric("Binding limit", undefined, formatName(reading?.limit ?? "–"), reading && LIMIT_EXPLANATIONS[reading.limit], createFreshness(reading, source)),
-    createMetric("Lease", undefined, formatName(site.lease), LEASE_EXPLANATIONS[site.lease], reading && `Last reported mode: ${reading.mode}`),
+    createMetric("Lease", undefined, formatName(lease), LEASE_EXPLANATIONS[lease],
+      reading && `Last reported mode: ${reading.mode}`),
   ];
 }
 
@@ -61,13 +70,25 @@ function createFloorTable(site) {
   ]);
 }
 
-/** @param {string} siteId @returns {HTMLElement} */
-function createReserveForm(siteId) {
-  /** @type {(fields: Record<string, string>) => void} */
-  const proposeReserve = ({ reserve_kwh: reserveKwh }) => proposeChange(`Set the client reserve of ${siteId} to ${reserveKwh} kWh`,
-    "POST", "/v1/client-reserves", { reserves: [{ site_id: siteId, client_reserve_wh: Math.round(Number(reserveKwh) * 1e3) }] });
-  return createForm("reserve-form", proposeReserve,
-    createInput("Client reserve (kWh)", { name: "reserve_kwh", type: "number", min: 0, max: 1e9, step: "any", required: true }),
+/** @param {string} text @param {Site} site @returns {Promise<void>} */
+async function proposeReserve(text, site) {
+  const reserve = await parseQuantity(text, "kWh", site.capacity_wh);
+  const charge = getValidCharge(site.reading) ?? Infinity;
+  const excess = reserve > site.capacity_wh
+    ? `This exceeds the battery's capacity of ${formatEnergy(site.capacity_wh)}.`
+    : reserve > charge && `This exceeds the charge of ${formatEnergy(charge)}, so the battery must charge first.`;
+  proposeChange({
+    title: `Set the client reserve of ${site.id} to ${formatExactQuantity(reserve, "Wh")}`,
+    method: "POST", path: "/v1/client-reserves", body: { reserves: [{ site_id: site.id, client_reserve_wh: reserve }] },
+    ...describeReserveChange("client reserve", site.client_reserve_wh, reserve, excess),
+  });
+}
+
+/** @param {Resource<Site>} site @returns {HTMLElement} */
+function createReserveForm(site) {
+  return createQuantityForm("reserve-form",
+    async (fields) => site.value && proposeReserve(fields.reserve_kwh, site.value),
+    createQuantityInput("Client reserve (kWh)", { name: "reserve_kwh", placeholder: "150 or 20%", required: true }),
     createHtml("button", { class: "primary" }, "Set reserve"),
     createNote("A reserve above the charge is pending until the battery has charged. A lowering needs contact with the site, and no split."));
 }
@@ -76,8 +97,11 @@ function createReserveForm(siteId) {
 export function createSitePage({ fleet, signal, query }) {
   const siteId = query.get("id") ?? "";
   const path = `/v1/sites/${encodeURIComponent(siteId)}`;
+  const floorHistory = new FloorHistory();
   /** @type {Resource<Site>} */
-  const site = new Resource(() => path, { intervalMs: 1_000, signal });
+  const site = new Resource(() => path, {
+    intervalMs: 1_000, signal, onValue: (value) => floorHistory.addFloors(value, getTimeWindow(fleet).endMs),
+  });
   /** @type {Resource<{readings: Reading[]}>} */
   const readings = new Resource(
     () => buildPath(`${path}/readings`, { from: new Date(getTimeWindow(fleet).startMs).toISOString(), limit: "10000" }), { intervalMs: 4_000, signal });
@@ -85,20 +109,20 @@ export function createSitePage({ fleet, signal, query }) {
   const earnings = new Resource(() => buildPath("/v1/earnings", { site_id: siteId }), { intervalMs: 10_000, signal });
 
   const charts = [
-    createChart("Charge and present floors", formatEnergy, (/** @type {Reading} */ reading) => reading.timestamp, [
+    createChart("Charge and floors", formatEnergy, (/** @type {Reading} */ reading) => reading.timestamp, [
       { label: "Charge", className: "series-1", getValue: getValidCharge },
-      { label: "Total", className: "series-limit dashed", getValue: () => site.value?.floor_wh },
-      { label: "Client", className: "series-3 dashed", getValue: () => site.value?.client_reserve_wh },
-      { label: "Maker", className: "series-reference dashed", getValue: () => site.value?.maker_minimum_wh },
+      floorHistory.createLine("Total", "series-limit dashed", "floor_wh"),
+      floorHistory.createLine("Client", "series-3 dashed", "client_reserve_wh"),
+      floorHistory.createLine("Maker", "series-reference dashed", "maker_minimum_wh"),
     ]),
     createChart("Power", formatPower, (/** @type {Reading} */ reading) => reading.timestamp, [
-      { label: "Battery", className: "series-1", getValue: (reading) => reading.power_w },
-      { label: "Site load", className: "series-2", getValue: (reading) => reading.load_w },
+      { label: "Battery", className: "series-1", getValue: (reading) => getMeasuredReading(reading)?.power_w },
+      { label: "Site load", className: "series-2", getValue: (reading) => getMeasuredReading(reading)?.load_w },
     ]),
   ];
   const [heading, banners, metrics, floors] = ["heading", "stack", "metrics", "stack"].map((className) => createGroup(className));
   const details = createGroup("stack", metrics, createGroup("columns", ...charts.map((chart) => chart.element)),
-    createGroup("columns", createCard("Floors", undefined, floors), createCard("Change the client reserve", undefined, createReserveForm(siteId))));
+    createGroup("columns", createCard("Floors", undefined, floors), createCard("Change the client reserve", undefined, createReserveForm(site))));
   return {
     title: siteId,
     element: createGroup("stack", heading, banners, details),
@@ -106,7 +130,7 @@ export function createSitePage({ fleet, signal, query }) {
       const { value } = site;
       const flags = value?.reading?.flags;
       details.hidden = !value;
-      updateChildren(heading, createHtml("h1", {}, siteId), value && createBadge(value.lease),
+      updateChildren(heading, createHtml("h1", {}, siteId), value && createBadge(getCurrentState(value.lease, site)),
         createNote(value && `Region ${value.region} · ${formatEnergy(value.capacity_wh)} · ${formatPower(value.rated_power_w)}`),
         value && createWindowSelector(() => readings.refreshValue()));
       updateChildren(banners, createErrorBanner("the site", site.error) ?? createErrorBanner("the stored readings", readings.error),

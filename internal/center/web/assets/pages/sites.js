@@ -3,7 +3,7 @@
 import { createHtml, updateChildren } from "../dom.js";
 import { formatEnergy, formatInteger, formatName, formatPower } from "../format.js";
 import { Pager } from "../pager.js";
-import { createFreshness, getValidCharge } from "../readings.js";
+import { createFreshness, getCurrentState, getMeasuredReading, getValidCharge } from "../readings.js";
 import {
   createBadge, createBar, createCard, createErrorBanner, createGroup, createInput, createRegionSelect, createSiteLink, createStateSelect, createTable,
 } from "../widgets.js";
@@ -34,12 +34,12 @@ export function createSitesPage({ fleet, signal, query }) {
         createCard(value ? `${formatInteger(value.match_count)} matching` : "Sites", pager.createControls(), createTable(value?.sites, "No site matches", [
           ["Site", (site) => createSiteLink(site.id)],
           ["Region", (site) => site.region],
-          ["Lease", (site) => createBadge(site.lease)],
+          ["Lease", (site) => createBadge(getCurrentState(site.lease, pager.page))],
           ["Charge", createChargeCell],
           ["Floor", (site) => formatEnergy(site.floor_wh), "number"],
           ["Share", (site) => formatEnergy(site.confirmed_share_wh), "number"],
           ["Capacity", (site) => formatEnergy(site.capacity_wh), "number"],
-          ["Power", ({ reading }) => reading && formatPower(reading.power_w), "number"],
+          ["Power", ({ reading }) => reading && getMeasuredReading(reading) && formatPower(reading.power_w), "number"],
           ["Limit", ({ reading }) => reading && formatName(reading.limit)],
           ["Reading", (site) => createFreshness(site.reading, pager.page)],
         ])));

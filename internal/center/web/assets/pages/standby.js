@@ -3,9 +3,17 @@
 import { buildPath, describeError, fetchResponse, requestRender, Resource } from "../api.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { formatDateTime, formatDuration, formatEnergy, formatTime } from "../format.js";
-import { createCard, createErrorBanner, createForm, createGroup, createInput, createNote, createTable, readFields } from "../widgets.js";
+import {
+  createBadge, createCard, createErrorBanner, createForm, createGroup, createInput, createNote, createTable, readFields,
+} from "../widgets.js";
 
 const DAY_MS = 86_400_000;
+const EXPLANATION = "Each moment is compared with its own commitment. Unobserved time may hide a lower reserve.";
+
+/** @param {StandbyReserve} reserve @returns {string} */
+function formatCommitment({ min_commitment_wh: minimum, max_commitment_wh: maximum }) {
+  return minimum < maximum ? `${formatEnergy(minimum)} to ${formatEnergy(maximum)}` : formatEnergy(maximum);
+}
 
 /** @param {string} path @param {string} day As YYYY-MM-DD. @returns {string} */
 function buildDayPath(path, day) {
@@ -25,27 +33,33 @@ export function createStandbyPage({ fleet, signal }) {
   let day = fleet.value.time.slice(0, 10);
   /** @type {ErrorBody | undefined} */
   let downloadError;
-  /** @type {Resource<{intervals: StandbyInterval[]}>} */
+  /** @type {Resource<{intervals: StandbyInterval[], note?: string}>} */
   const report = new Resource(() => buildDayPath("/v1/standby-report", day), { intervalMs: 5_000, signal });
   const form = createForm("standby-form", async () => {
-    downloadError = await downloadReport(day).then(() => undefined, describeError);
+    const requestedDay = day;
+    const error = await downloadReport(day).then(() => undefined, describeError);
+    if (day === requestedDay) downloadError = error;
     requestRender();
   }, createInput("Day (UTC)", { name: "day", type: "date", min: "2000-01-01", max: "9998-12-31", value: day, required: true }),
   createHtml("button", {}, "Download CSV"));
   form.oninput = () => {
     if (form.checkValidity()) day = readFields(form).day;
-    void report.refreshValue();
+    downloadError = undefined;
+    report.resetValue();
   };
   const table = createGroup("stack");
   return {
     title: "Standby report",
     element: createGroup("stack", createHtml("h1", {}, "Standby report"), form, table),
     render() {
-      const intervals = report.value?.intervals.filter(({ start }) => Date.parse(start) <= Date.parse(fleet.value.time)).reverse();
+      if (!form.checkValidity()) return updateChildren(table, createNote("Choose a day from the year 2000 on."));
+      const { note = "" } = report.value ?? {};
+      const intervals = note ? [] : report.value?.intervals.toReversed();
       updateChildren(table, createErrorBanner("the report", report.error ?? downloadError),
-        createCard("Newest first", createNote("The reserve may have been lower in unobserved time"), createTable(intervals, "No intervals on this day", [
+        createCard("Newest first", createNote(EXPLANATION), createTable(intervals, note, [
           ["Interval", ({ start, end }) => `${formatDateTime(start)} to ${formatTime(end)}`],
-          ["Commitment", ({ reserve }) => reserve && formatEnergy(reserve.max_commitment_wh), "number"],
+          ["Status", (interval) => createBadge(interval.status)],
+          ["Commitment", ({ reserve }) => reserve && formatCommitment(reserve), "number"],
           ["Lowest enforced", ({ reserve }) => reserve && formatEnergy(reserve.min_enforced_wh), "number"],
           ["Lowest leased", ({ reserve }) => reserve && formatEnergy(reserve.min_leased_wh), "number"],
           ["Largest deficit", ({ reserve }) => reserve

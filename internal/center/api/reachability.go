@@ -11,24 +11,35 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// addGaps adds to each scope's totals what its sums leave out, so that an unknown sum is not taken for zero.
-func (f *fleetSummary) addGaps(view *round.View) {
+// addLiveDetails adds to each scope's totals what only the fleet status shows: what its sites can still do, and
+// what its sums leave out, so that an unknown sum is not taken for zero.
+func (f *fleetSummary) addLiveDetails(view *round.View) {
 	for index := range view.Records {
 		row, record := &view.State.Ledger.Rows[index], &view.Records[index]
-		if row.State != escrow.Retired && record.IsKnown() {
-			addGap(&f.fleet.Totals, view, record)
-			addGap(&f.regions[row.Region].Totals, view, record)
+		if row.State == escrow.Retired || !record.IsKnown() {
+			continue
+		}
+		for _, totals := range [...]*client.Totals{&f.fleet.Totals, &f.regions[row.Region].Totals} {
+			if record.IsReachable(view.Now) {
+				addOffer(totals, row, &record.Status)
+			} else if totals.ReachableCount == 0 {
+				addLastContact(totals, view, record)
+			}
 		}
 	}
 }
 
-func addGap(totals *client.Totals, view *round.View, record *contact.Record) {
-	if record.Status.Flags&wire.FlagChargeInvalid != 0 && record.IsReachable(view.Now) {
+func addOffer(totals *client.Totals, row *escrow.Row, status *wire.Status) {
+	totals.MinPower += status.Available.Min
+	totals.MaxPower += status.Available.Max
+	if status.Flags&wire.FlagChargeInvalid != 0 {
 		totals.UnknownChargeCount++
+	} else {
+		totals.FreeCapacity += max(row.Capacity-status.Charge, 0)
 	}
-	if totals.ReachableCount > 0 {
-		return
-	}
+}
+
+func addLastContact(totals *client.Totals, view *round.View, record *contact.Record) {
 	timestamp, stalenessMS := describeAge(view.Time, view.Now.Sub(record.ContactAt))
 	if totals.LastContact == nil || stalenessMS < totals.LastContact.StalenessMS {
 		totals.LastContact = &client.Contact{Timestamp: timestamp, StalenessMS: stalenessMS}

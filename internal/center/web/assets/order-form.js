@@ -1,0 +1,76 @@
+// The form that places an order, and what its confirmation says.
+
+import { proposeChange } from "./change.js";
+import { createHtml } from "./dom.js";
+import { formatDateTime, formatEnergy, formatPower } from "./format.js";
+import { describeOrder } from "./orders.js";
+import { createQuantityForm, createQuantityInput, parseQuantity } from "./quantities.js";
+import { createInput, createRegionSelect, createSelect } from "./widgets.js";
+
+const HOUR_MS = 3_600_000;
+
+// Orders are numbered, so that a delayed one cannot replace a newer one from this tab.
+const source = crypto.randomUUID();
+let sequence = 0;
+
+/** @typedef {{power_w: number, region: string, start?: string, duration_ms: number}} OrderRequest */
+
+/** Compares an order with the present sites of its scope. @param {OrderRequest} order @param {Totals} scope */
+function listLimitWarnings({ power_w: power, duration_ms: durationMs }, scope) {
+  if (scope.reachable_count === 0) return ["No site in this scope is in contact."];
+  const neededWh = (Math.abs(power) * durationMs) / HOUR_MS;
+  const availableWh = power < 0 ? scope.free_capacity_wh : scope.tradable_wh;
+  const availableW = Math.max(power < 0 ? -scope.min_power_w : scope.max_power_w, 0);
+  return [
+    Math.abs(power) > availableW && `This exceeds the ${formatPower(availableW)} that the sites in contact offer now.`,
+    neededWh > availableWh
+      && `This needs ${formatEnergy(neededWh)}, and the sites in contact offer ${formatEnergy(availableWh)} now.`,
+  ];
+}
+
+/** Names the orders that overlap order. @param {OrderRequest} order @param {FleetStatus} status @returns {Child[]} */
+function listTimeWarnings(order, status) {
+  /** @type {(startMs: number, durationMs?: number) => number} */
+  const getEndMs = (startMs, durationMs) => (durationMs ? startMs + durationMs : Infinity);
+  const nowMs = Date.parse(status.time);
+  const requestedStartMs = order.start ? Date.parse(order.start) : nowMs;
+  const startMs = Math.max(requestedStartMs, nowMs);
+  const others = status.orders.filter((other) => (other.region ?? "") === order.region);
+  const earlier = others.findLast((other) => Date.parse(other.start) <= startMs);
+  const later = others.find((other) => Date.parse(other.start) > startMs);
+  return [
+    requestedStartMs < nowMs && "The start has passed. The order starts now, and keeps its end.",
+    earlier && getEndMs(Date.parse(earlier.start), earlier.duration_ms) > startMs
+      && `This replaces order #${earlier.id}: ${describeOrder(earlier)}.`,
+    later && Date.parse(later.start) < getEndMs(requestedStartMs, order.duration_ms)
+      && `Order #${later.id} will cut this short: ${describeOrder(later)}.`,
+  ];
+}
+
+/** @param {Record<string, string>} fields @param {PageContext["fleet"]} fleet @returns {Promise<void>} */
+async function proposeOrder({ direction, power_mw: power, region, minutes, start }, fleet) {
+  const body = {
+    power_w: (await parseQuantity(power, "MW")) * (direction === "charge" ? -1 : 1),
+    duration_ms: minutes ? await parseQuantity(minutes, "min") : 0,
+    start: start ? new Date(`${start}Z`).toISOString() : undefined,
+    region,
+  };
+  const scope = fleet.value.regions.find(({ name }) => name === region) ?? fleet.value;
+  sequence += 1;
+  proposeChange({
+    title: describeOrder({ ...body, requested_w: body.power_w }),
+    method: "POST", path: "/v1/orders", body, numbering: { source, sequence },
+    warnings: [...listLimitWarnings(body, scope), ...listTimeWarnings(body, fleet.value)],
+  });
+}
+
+/** @param {PageContext["fleet"]} fleet @returns {HTMLElement} */
+export function createOrderForm(fleet) {
+  return createQuantityForm("order-form", (fields) => proposeOrder(fields, fleet),
+    createSelect("Direction", "direction", [["discharge", "Discharge"], ["charge", "Charge"]]),
+    createQuantityInput("Power (MW)", { name: "power_mw", placeholder: "1.5 or 500kW", required: true }),
+    createRegionSelect(fleet.value),
+    createQuantityInput("Duration (min)", { name: "minutes", value: 15, placeholder: "Unlimited" }),
+    createInput("Start (UTC; empty for now)", { name: "start", type: "datetime-local", max: "9999-12-31T23:59" }),
+    createHtml("button", { class: "primary" }, "Place order"));
+}

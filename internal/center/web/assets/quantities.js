@@ -1,0 +1,56 @@
+// Forms with quantities. The center reads each with the parser of the command line, so both accept the same units.
+
+import { buildPath, describeError, sendRequest } from "./api.js";
+import { createHtml } from "./dom.js";
+import { createForm, createInput } from "./widgets.js";
+
+/** The reason why a form cannot be sent. */
+export class FieldError extends Error {}
+
+/**
+ * Returns a text field, because a number field silently drops the characters that it does not understand.
+ * @param {string} label
+ * @param {import("./dom.js").Attributes} attributes
+ * @returns {HTMLElement}
+ */
+export function createQuantityInput(label, attributes) {
+  return createInput(label, { class: "quantity", spellcheck: "false", ...attributes });
+}
+
+/**
+ * Returns the watts, watt-hours or milliseconds of text, which must not be negative. It throws a FieldError.
+ * @param {string} text
+ * @param {"MW" | "kWh" | "MWh" | "min"} unit The unit of a bare number, which the field's label states.
+ * @param {number} [capacityWh] If given, text may be a percentage of it.
+ * @returns {Promise<number>}
+ */
+export async function parseQuantity(text, unit, capacityWh) {
+  const path = buildPath("/v1/quantity", { text, unit, capacity_wh: capacityWh?.toString() });
+  const { value } = await /** @type {Promise<{value: number}>} */ (sendRequest("GET", path)).catch((error) => {
+    throw new FieldError(describeError(error).reason);
+  });
+  if (value < 0) throw new FieldError(`"${text}" must not be negative`);
+  return value;
+}
+
+/**
+ * Returns a form that shows the FieldError of onSubmit until a field changes.
+ * @param {string} id
+ * @param {(fields: Record<string, string>) => Promise<void>} onSubmit
+ * @param {Child[]} children
+ * @returns {HTMLFormElement}
+ */
+export function createQuantityForm(id, onSubmit, ...children) {
+  const message = createHtml("p", { class: "note critical", role: "alert" });
+  const form = createForm(id, async (fields) => {
+    message.textContent = "";
+    try {
+      await onSubmit(fields);
+    } catch (error) {
+      if (!(error instanceof FieldError)) throw error;
+      message.textContent = `Not sent: ${error.message}`;
+    }
+  }, ...children, message);
+  form.oninput = () => message.replaceChildren();
+  return form;
+}
