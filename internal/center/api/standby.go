@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/center/standby"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/round"
 )
 
@@ -45,9 +45,9 @@ func (s *Server) getStandbyReport(ctx context.Context, input *standbyReportInput
 		return client.StandbyReport{}, err
 	}
 	var spans []standby.Span
-	fromKey, toKey := telemetry.RecordKey{}, telemetry.NewRecordKey(period.To.UnixMilli(), 0, 0, 0)
+	fromKey, toKey := recordstore.Key{}, recordstore.NewKey(period.To.UnixMilli(), 0, 0, 0)
 	// The scan runs backward in time, and ends at the first span before the period.
-	scanErr := s.records.ScanRecords(ctx, telemetry.StandbyRecords, fromKey, toKey, func(stored telemetry.Record) bool {
+	scanErr := s.records.ScanRecords(ctx, recordstore.Standby, fromKey, toKey, func(stored recordstore.Item) bool {
 		var span standby.Span
 		span, err = standby.DecodeSpan(stored.Value)
 		period.HasEarlierSpans = span.StartUnixMilli < period.From.UnixMilli()

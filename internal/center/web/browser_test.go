@@ -99,7 +99,7 @@ func TestSiteTablePagesFiltersAndLinks(t *testing.T) {
 	webtest.RunAction(f.Browser, chromedp.Reload())
 	f.WaitForText("16 matching Page 1 ")
 	f.ClickText("site-1")
-	f.WaitForText("Charge 60 kWh Floor 100 kWh .* Binding limit None .* Lease Live .* Charge 321 kWh Total 100 kWh")
+	f.WaitForText("Charge 60 kWh Floor 100 kWh .* Binding limit None .* Lease Live .* Charge 321 kWh Total – ")
 }
 
 func TestOrderFormConvertsUnitsAndRetriesWithOneKey(t *testing.T) {
@@ -118,7 +118,7 @@ func TestOrderFormConvertsUnitsAndRetriesWithOneKey(t *testing.T) {
 	}
 	f.ClickText("Place order")
 	f.ClickText("Confirm")
-	f.WaitForText(`Charge 0\.15 MW in south for 5 min Unknown `)
+	f.WaitForText(`Charge 150 kW in south for 5 min Unknown `)
 	f.ClickText("Retry")
 	f.WaitForText("Unknown no_quorum: node 1 has no contact with a leader")
 	f.cluster.SetLeader(1)

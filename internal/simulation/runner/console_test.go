@@ -49,7 +49,7 @@ func TestDemoConsoleInjectsFaults(t *testing.T) {
 	require.NotContains(t, webtest.RunAction(browser, chromedp.Location()), "token")
 
 	browser.ClickText("Cut off north")
-	browser.WaitForText("The fleet is split.* north 0 / 12")
+	browser.WaitForText(`The fleet is split.* region "north" is cut off.* north 0 / 12 [^/]* Last contact `)
 	browser.ClickText("Alarms")
 	browser.WaitForText("Warning Split ")
 	browser.ClickText("Dispatch")
@@ -65,8 +65,9 @@ func TestDemoConsoleInjectsFaults(t *testing.T) {
 	require.Regexp(t, `(?s)^start,end,.*,6000000,`, browser.DownloadFile("Download CSV"))
 
 	browser.ClickText("Fleet")
-	browser.ClickText("Kill the leader")
+	browser.ClickTwice("Kill the leader", "Kill the leader")
 	browser.WaitForText(`(?=.*:\d+ Leader).*:\d+ Unreachable`)
+	browser.WaitForText(`Restart node \d (?!and)`)
 	browser.ClickText("Heal north")
 	browser.WaitForText("north 12 / 12")
 	webtest.RunAction(browser, chromedp.Click(`//button[starts-with(., "Restart node")]`))

@@ -11,10 +11,10 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 )
 
-// memoryRecords is an api.RecordStore that holds audit records only.
+// memoryRecords is an api.RecordStore in memory.
 type memoryRecords struct {
 	mutex   sync.Mutex
-	records []recordstore.Item
+	records map[recordstore.Kind][]recordstore.Item
 	changes []fleet.DecidedChange
 }
 
@@ -24,24 +24,29 @@ func (m *memoryRecords) addChanges(changes []fleet.DecidedChange) {
 	m.changes = append(m.changes, changes...)
 }
 
-func (m *memoryRecords) SaveRecords(_ context.Context, _ recordstore.Kind, records []recordstore.Item) error {
+func (m *memoryRecords) SaveRecords(_ context.Context, kind recordstore.Kind, records []recordstore.Item) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.records = append(m.records, records...)
+	if m.records == nil {
+		m.records = map[recordstore.Kind][]recordstore.Item{}
+	}
+	m.records[kind] = append(m.records[kind], records...)
 	return nil
 }
 
 func (m *memoryRecords) ScanRecords(_ context.Context, kind recordstore.Kind, from, to recordstore.Key, visit func(recordstore.Item) bool) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	records := slices.Clone(m.records)
-	for _, change := range m.changes {
-		records = append(records, audit.ConvertChange(change)...)
+	records := slices.Clone(m.records[kind])
+	if kind == recordstore.Audit {
+		for _, change := range m.changes {
+			records = append(records, audit.ConvertChange(change)...)
+		}
 	}
 	slices.SortFunc(records, func(a, b recordstore.Item) int { return bytes.Compare(b.Key[:], a.Key[:]) })
 	for _, record := range records {
 		isInRange := bytes.Compare(record.Key[:], from[:]) >= 0 && bytes.Compare(record.Key[:], to[:]) < 0
-		if kind == recordstore.Audit && isInRange && !visit(record) {
+		if isInRange && !visit(record) {
 			break
 		}
 	}

@@ -118,7 +118,7 @@ export function proposeChange({ title, method, path, body, numbering, details = 
     ...createParagraphs([repetition, ...warnings], "banner warning"));
   dialog.replaceChildren(createHtml("h2", {}, title), content, actions);
   dialog.oncancel = null;
-  dialog.addEventListener("close", () => closed.abort(), { once: true });
+  dialog.onclose = () => void (dialog.open || closed.abort());
   disableButtons();
   enableButtons("Back", "Confirm");
   dialog.showModal();

@@ -2,7 +2,7 @@
 
 import { proposeChange } from "./change.js";
 import { createHtml } from "./dom.js";
-import { formatDateTime, formatEnergy, formatPower } from "./format.js";
+import { formatEnergy, formatPower } from "./format.js";
 import { describeOrder } from "./orders.js";
 import { createQuantityForm, createQuantityInput, parseQuantity } from "./quantities.js";
 import { createInput, createRegionSelect, createSelect } from "./widgets.js";

@@ -80,8 +80,40 @@ func (b *Browser) OpenURL(url string) {
 // ClickText clicks the first link or enabled button whose first text node is text.
 func (b *Browser) ClickText(text string) {
 	b.t.Helper()
-	RunAction(b, chromedp.Click(chromedp.JSPath(
-		fmt.Sprintf(`[...document.querySelectorAll("a, button:enabled")].find((element) => element.firstChild?.nodeValue === %q)`, text))))
+	RunAction(b, chromedp.Click(chromedp.JSPath(selectText(text))))
+}
+
+// selectText returns the JavaScript expression for the element that ClickText clicks.
+func selectText(text string) string {
+	return fmt.Sprintf(`[...document.querySelectorAll("a, button:enabled")]
+		.find((element) => element.firstChild?.nodeValue === %q)`, text)
+}
+
+// ClickTwice clicks like ClickText, and then clicks the button with secondText as soon as it exists. That is a
+// double click in any layout that puts the second button under the pointer.
+func (b *Browser) ClickTwice(text, secondText string) {
+	b.t.Helper()
+	b.WaitForScript(fmt.Sprintf(`() => {
+		const first = %s;
+		if (!first) return false;
+		const timer = setInterval(() => {
+			const second = [...document.querySelectorAll("button")]
+				.find((button) => button.textContent === %q && button.checkVisibility());
+			if (second) clearInterval(timer);
+			second?.click();
+			window.hasClickedTwice = second !== undefined;
+		}, 10);
+		window.hasClickedTwice = false;
+		first.click();
+		return true;
+	}`, selectText(text), secondText))
+	b.WaitForScript(`() => window.hasClickedTwice`)
+}
+
+// WaitForScript waits until the JavaScript function returns true.
+func (b *Browser) WaitForScript(function string) {
+	b.t.Helper()
+	RunAction(b, chromedp.PollFunction[chromedp.Void](function, chromedp.WithPollingTimeout(0)))
 }
 
 // DownloadFile calls ClickText, and returns the content of the CSV file that the browser then saves.

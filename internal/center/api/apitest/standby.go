@@ -1,0 +1,24 @@
+package apitest
+
+import (
+	"context"
+	"time"
+
+	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/center/standby"
+)
+
+// ObserveReserve advances the clocks by duration, and saves the standby records that a leader would save meanwhile.
+func (c *Cluster) ObserveReserve(duration time.Duration) {
+	var tracker standby.Tracker
+	c.UpdateView(tracker.ObserveView)
+	for range duration / time.Second {
+		c.AdvanceTime(time.Second)
+		c.UpdateView(tracker.ObserveView)
+	}
+	var records []recordstore.Item
+	for _, span := range tracker.Spans {
+		records = append(records, span.EncodeRecord(1, 1))
+	}
+	_ = c.records.SaveRecords(context.Background(), recordstore.Standby, records) // Memory does not fail.
+}
