@@ -39,6 +39,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	}
 	s.raiseClusterVersion(command)
 	t := transaction{State: s, command: command, term: term}
+	t.recordOrderPower()
 	if command.Kind == KindDispatch {
 		s.advanceTargets(command)
 	}

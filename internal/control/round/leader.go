@@ -28,6 +28,8 @@ type leader struct {
 	orders, requests          []fleet.Request
 	nextScanAt, nextRenewalAt units.Instant
 	isScanPostponed           bool
+	// nextPowerSampleAt is the earliest time for the next command of planPowerSample.
+	nextPowerSampleAt units.Instant
 
 	deliveries []delivery
 	checks     contactChecks
@@ -39,7 +41,6 @@ type leader struct {
 func newLeader(replica *Replica, term uint64, random uint32, now units.Instant) *leader {
 	return &leader{
 		Replica: replica, term: term,
-		dispatch:   dispatchState{nextSplitAt: now.Add(sustainHorizon)},
 		deliveries: make([]delivery, len(replica.State.Sites)),
 		checks:     contactChecks{token: uint64(random) << 31},
 		schedules:  scheduleState{savedUntil: now.Add(replanTimeout)},
@@ -91,7 +92,9 @@ func (l *leader) plan(view *View) (plan Plan) {
 		plan.WakeAt = l.nextScanAt
 	}
 	if !l.isInFlight[fleet.KindDispatch] && (isScanDue || len(l.orders) > 0) {
-		propose(l.planDispatch(view))
+		command := l.planDispatch(view)
+		propose(command)
+		plan.Commands = append(plan.Commands, l.planPowerSample(view, command)...)
 	}
 	if isScanDue {
 		if !l.isInFlight[fleet.KindLease] {
