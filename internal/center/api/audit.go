@@ -8,11 +8,13 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/recordstore"
 )
 
@@ -46,9 +48,6 @@ func (s *Server) routeWithAudit(request *http.Request, actor string, body []byte
 	isRetriedBySender := request.Header.Get(headerForwarded) != "" && failure != nil && !failure.Final
 	isRepeatedEnrollment := actor == enrollmentActor && failure == nil
 	if !isAudited && !isRetriedBySender && !isRepeatedEnrollment {
-		if failure != nil {
-			body = nil // An invalid body may hold a secret.
-		}
 		s.auditRequest(request, actor, body, failure)
 	}
 	return response, failure
@@ -61,14 +60,39 @@ func (s *Server) auditRequest(request *http.Request, actor string, body []byte, 
 	}
 	record := client.AuditRecord{
 		Time: time.Now(), Actor: cmp.Or(actor, anonymousActor), Operation: fmt.Sprintf("%.10s %.200s", request.Method, request.URL.EscapedPath()),
-		Detail: string(body), Outcome: client.OutcomeSaved, Key: fmt.Sprintf("%.128s", cmp.Or(request.Header.Get(client.HeaderIdempotencyKey), rand.Text())),
+		SiteID: findPathSite(request), Outcome: client.OutcomeSaved, Key: fmt.Sprintf("%.128s", cmp.Or(request.Header.Get(client.HeaderIdempotencyKey), rand.Text())),
+	}
+	if request.URL.Path == backupPath && failure == nil {
+		record.Detail = "download started"
 	}
 	if failure != nil {
 		record.Outcome, record.Code, record.Reason = failure.Outcome, failure.Code, failure.Reason
 	}
-	if !s.auditQueue.AddRecord(record) {
+	if !s.auditQueue.AddRequest(record, selectAuditedBody(request, actor, body, failure)) {
 		s.metrics.droppedAuditCount.Inc()
 	}
+}
+
+// findPathSite returns the ID of the site that the request's path names, or "".
+func findPathSite(request *http.Request) string {
+	_, sitePath, _ := strings.Cut(request.URL.Path, "/v1/sites/")
+	siteID, _, _ := strings.Cut(sitePath, "/")
+	return siteID
+}
+
+// selectAuditedBody returns the body whose values the audit record shows. Only a known token's values are shown.
+func selectAuditedBody(request *http.Request, actor string, body []byte, failure *client.Error) []byte {
+	switch {
+	case failure == nil:
+		return body
+	case actor == "" || actor == enrollmentActor:
+		return nil
+	case failure.Code == client.CodeInvalid || failure.Code == client.CodeUnauthenticated:
+		return nil // An invalid body may hold a secret in any field.
+	case body == nil: // The request was refused before its body was read.
+		body, _ = io.ReadAll(io.LimitReader(request.Body, audit.MaxBodySize)) // The record notes an incomplete body.
+	}
+	return body
 }
 
 type listAuditInput struct {

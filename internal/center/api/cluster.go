@@ -186,7 +186,7 @@ func (s *Server) serveBackup(writer http.ResponseWriter, request *http.Request, 
 		writeError(writer, newRefusal(client.CodeNoQuorum, "node %d is a gateway or has not caught up", s.node.ID))
 		return
 	}
-	s.auditRequest(request, actor, []byte("download started"), nil)
+	s.auditRequest(request, actor, nil, nil)
 	writer.Header().Set("Content-Type", backupMediaType)
 	body := &streamingWriter{ResponseWriter: writer}
 	if err := s.cluster.WriteBackup(request.Context(), body); err != nil {

@@ -50,10 +50,10 @@ func TestQueueMergesRetriesLimitsEachActorAndKeepsUnsavedRecords(t *testing.T) {
 	record := client.AuditRecord{Time: time.Unix(1, 0), Actor: "first", Outcome: client.OutcomeRefused, Reason: "a\x1b\nb"}
 	for index := range 2 * (refusalBurst + 5) {
 		record.Key = fmt.Sprint(index / 2)
-		require.Equal(t, index/2 < refusalBurst, queue.AddRecord(record))
+		require.Equal(t, index/2 < refusalBurst, queue.AddRequest(record, nil))
 	}
 	record.Actor = "second"
-	require.True(t, queue.AddRecord(record))
+	require.True(t, queue.AddRequest(record, nil))
 	failingWriter := writerFunc(func([]recordstore.Item) error { return errors.New("no quorum") })
 	require.Error(t, queue.SaveRecords(t.Context(), failingWriter))
 	for _, expectedCount := range []int{refusalBurst + 1, 0} {

@@ -9,7 +9,6 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/recordstore"
-	"zephra.example/zephra/internal/center/telemetry"
 )
 
 const (
@@ -25,19 +24,16 @@ const (
 type Queue struct {
 	mutex sync.Mutex
 	// records is keyed by the fields that all retries of one request share.
-	records  map[client.AuditRecord][]telemetry.Record
+	records  map[client.AuditRecord][]recordstore.Item
 	limiters map[string]*rate.Limiter
 }
-
-// AddRecord is AddRequest for a request without a body.
-func (q *Queue) AddRecord(record client.AuditRecord) bool { return q.AddRequest(record, nil) }
 
 // AddRequest queues record with the sites and values of the request's body. It returns false if it drops record.
 func (q *Queue) AddRequest(record client.AuditRecord, body []byte) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.records == nil {
-		q.records, q.limiters = map[client.AuditRecord][]telemetry.Record{}, map[string]*rate.Limiter{}
+		q.records, q.limiters = map[client.AuditRecord][]recordstore.Item{}, map[string]*rate.Limiter{}
 	}
 	identity := client.AuditRecord{Actor: record.Actor, Operation: record.Operation, Key: record.Key, Outcome: record.Outcome, Code: record.Code}
 	if _, isRetry := q.records[identity]; isRetry {
@@ -59,7 +55,7 @@ func (q *Queue) AddRequest(record client.AuditRecord, body []byte) bool {
 // SaveRecords writes the queued records to store, and removes them if that succeeds.
 func (q *Queue) SaveRecords(ctx context.Context, store recordstore.Writer) error {
 	var identities []client.AuditRecord
-	var records []telemetry.Record
+	var records []recordstore.Item
 	q.mutex.Lock()
 	for identity, parts := range q.records {
 		identities, records = append(identities, identity), append(records, parts...)

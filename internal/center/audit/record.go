@@ -11,7 +11,7 @@ import (
 	"unicode"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/fleet"
 )
 
@@ -28,25 +28,25 @@ func sanitizeText(text string) string {
 	}, fmt.Sprintf("%.*s", maxTextLength, text))
 }
 
-func encodeRecord(record client.AuditRecord, source, sequence uint64, part uint32) telemetry.Record {
+func encodeRecord(record client.AuditRecord, source, sequence uint64, part uint32) recordstore.Item {
 	record.Time = record.Time.Truncate(time.Millisecond).UTC()
 	for _, text := range []*string{&record.Operation, &record.SiteID, &record.Detail, &record.Previous, &record.Reason, &record.Key} {
 		*text = sanitizeText(*text)
 	}
 	value, _ := json.Marshal(record) // Only a year after 9999 fails.
-	return telemetry.Record{Key: telemetry.NewRecordKey(record.Time.UnixMilli(), source, sequence, part), Value: value}
+	return recordstore.Item{Key: recordstore.NewKey(record.Time.UnixMilli(), source, sequence, part), Value: value}
 }
 
 // ConvertChange returns one record for each site that a change names, or else one record.
 // Every replica derives the same keys, so a new leader can save them again.
-func ConvertChange(decided fleet.DecidedChange) []telemetry.Record {
+func ConvertChange(decided fleet.DecidedChange) []recordstore.Item {
 	var change fleet.Change
 	_ = json.Unmarshal(decided.ChangeJSON, &change) // The outbox encoded it.
 	result, siteRefusals := decided.Result, map[string]*fleet.Refusal{}
 	for _, refusal := range result.SiteRefusals {
 		siteRefusals[refusal.Site] = &refusal
 	}
-	var records []telemetry.Record
+	var records []recordstore.Item
 	previous := describePrevious(decided.PreviousJSON)
 	describeChange(&change, result, func(siteID, detail string) {
 		record := client.AuditRecord{

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -28,9 +28,9 @@ type Span struct {
 }
 
 // EncodeRecord returns the record of a span that node observed in term. It replaces the span's earlier records.
-func (s Span) EncodeRecord(node units.NodeID, term uint64) telemetry.Record {
+func (s Span) EncodeRecord(node units.NodeID, term uint64) recordstore.Item {
 	value, _ := json.Marshal(s) // Encoding integers cannot fail.
-	return telemetry.Record{Key: telemetry.NewRecordKey(s.StartUnixMilli, uint64(node), term, s.ordinal), Value: value}
+	return recordstore.Item{Key: recordstore.NewKey(s.StartUnixMilli, uint64(node), term, s.ordinal), Value: value}
 }
 
 // DecodeSpan decodes the value of a record. An older record has no lowest commitment, and gets the highest that its

@@ -77,7 +77,7 @@ func (b *Browser) OpenURL(url string) {
 	RunAction(b, chromedp.Steps(chromedp.Navigate("about:blank"), chromedp.Navigate(url)))
 }
 
-// ClickText clicks the first link or enabled button whose first text node is text.
+// ClickText clicks the first visible link or enabled button whose first text node is text.
 func (b *Browser) ClickText(text string) {
 	b.t.Helper()
 	RunAction(b, chromedp.Click(chromedp.JSPath(selectText(text))))
@@ -86,7 +86,7 @@ func (b *Browser) ClickText(text string) {
 // selectText returns the JavaScript expression for the element that ClickText clicks.
 func selectText(text string) string {
 	return fmt.Sprintf(`[...document.querySelectorAll("a, button:enabled")]
-		.find((element) => element.firstChild?.nodeValue === %q)`, text)
+		.find((element) => element.firstChild?.nodeValue === %q && element.checkVisibility())`, text)
 }
 
 // ClickTwice clicks like ClickText, and then clicks the button with secondText as soon as it exists. That is a
