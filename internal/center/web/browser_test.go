@@ -139,7 +139,7 @@ func TestSplitRefusesLoweringAndAcceptsRaise(t *testing.T) {
 	f.cluster.AdvanceTime(20 * time.Second)
 	f.cluster.ReportSite(0, 400_000, 0)
 	f.signIn(1, "/sites/detail?id=site-0", f.cluster.Profile.Token)
-	f.WaitForText("The fleet is split: 1 of 2 sites are out of contact Refused until")
+	f.WaitForText(`The fleet is split: 1 of 2 sites are out of contact; region "south" is cut off Refused until`)
 	f.FillField("reserve_kwh", "50")
 	f.confirmChange("Set reserve", "Refused split: no reserve is lowered")
 	f.FillField("reserve_kwh", "150.5")
