@@ -61,8 +61,17 @@ func TestDemoConsoleInjectsFaults(t *testing.T) {
 	browser.ClickText("Audit log")
 	browser.WaitForText("operator .* Refused .* split.* place_order .* Saved")
 	browser.ClickText("Standby report")
-	browser.WaitForText(`to \d\d:\d\d:\d\d 6 MWh `)
+	browser.WaitForText(`to \d\d:\d\d:\d\d In progress ([\d.]+ [kM]Wh to )?6 MWh `)
 	require.Regexp(t, `(?s)^start,end,.*,6000000,`, browser.DownloadFile("Download CSV"))
+
+	browser.ClickText("Dispatch")
+	browser.FillField("power_mw", "900kW")
+	browser.FillField("minutes", "12s")
+	browser.ClickText("Place order")
+	browser.WaitForText("This replaces order #1")
+	browser.ClickText("Confirm")
+	browser.WaitForText("Enforced The change is in effect")
+	browser.ClickText("Close")
 
 	browser.ClickText("Fleet")
 	browser.ClickTwice("Kill the leader", "Kill the leader")
@@ -72,4 +81,7 @@ func TestDemoConsoleInjectsFaults(t *testing.T) {
 	browser.WaitForText("north 12 / 12")
 	webtest.RunAction(browser, chromedp.Click(`//button[starts-with(., "Restart node")]`))
 	browser.WaitForText("Follower .* Follower")
+	browser.ClickText("Dispatch")
+	// The order ran across the failover. Its full energy is 3 kWh.
+	browser.WaitForText(`#2 Completed Whole fleet 900 kW (8[6-9]|9[0-3])\d(\.\d)? kW mean (2\.[89]\d*|3(\.[01]\d*)?) kWh`)
 }
