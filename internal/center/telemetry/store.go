@@ -13,6 +13,7 @@ import (
 
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/replication/logstore"
 )
 
 // store holds a voter's telemetry. Applied entries accumulate in a memory buffer, for which the Raft log
@@ -77,7 +78,7 @@ func openStore(directory string, options *pebble.Options, retention Retention, r
 	})
 	options.FormatMajorVersion = pebble.FormatVirtualSSTables
 	options.EnsureDefaults()
-	db, err := pebble.Open(directory, options)
+	db, err := logstore.OpenPebble(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open telemetry store %s: %w", directory, err)
 	}

@@ -6,10 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,7 +43,7 @@ type Store struct {
 
 // Open opens or creates the store in directory and returns its contents.
 func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store, replica.Disk, error) {
-	db, err := pebble.Open(directory, &pebble.Options{FS: fileSystem, Logger: PebbleLogger{logger},
+	db, err := OpenPebble(directory, &pebble.Options{FS: fileSystem, Logger: PebbleLogger{logger},
 		MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatWALSyncChunks,
 		// The default listener panics. The read that found the corruption also returns it as an error.
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -58,18 +56,10 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store, rep
 		}
 		_ = db.Close() // The read error is the one to report.
 	}
-	if IsPebbleCorruption(err) {
+	if IsPebbleCorruption(err) && !errors.Is(err, ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return nil, replica.Disk{}, fmt.Errorf("open log store %s: %w", directory, err)
-}
-
-// IsPebbleCorruption reports whether the non-nil err from pebble.Open means damaged contents. Pebble does
-// not mark a missing or truncated file as corruption, although a copy of a running store can have both.
-// Nor does it mark a damaged comparer or merger name in its OPTIONS file.
-func IsPebbleCorruption(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) ||
-		strings.Contains(err.Error(), "object size mismatch") || strings.Contains(err.Error(), "name from file")
 }
 
 func readDisk(db *pebble.DB) (disk replica.Disk, err error) {

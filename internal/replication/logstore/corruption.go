@@ -1,0 +1,67 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// OpenPebble calls pebble.Open, and wraps ErrCorrupt in an error that damaged contents caused.
+// Pebble has no typed error for a table of the wrong size or a damaged OPTIONS file, so they are tested for.
+func OpenPebble(directory string, options *pebble.Options) (*pebble.DB, error) {
+	db, err := pebble.Open(directory, options)
+	if err == nil {
+		return db, nil
+	}
+	options = options.Clone()
+	options.EnsureDefaults()
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	if IsPebbleCorruption(err) ||
+		!isSystemError && (hasDamagedOptions(directory, options) || hasInconsistentTables(directory, options)) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return nil, err
+}
+
+// IsPebbleCorruption reports whether err from Pebble means damaged contents. Pebble does not mark a missing file as
+// corruption, although a copy of a running store can lack one.
+func IsPebbleCorruption(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)
+}
+
+// hasDamagedOptions reports whether a readable OPTIONS file in directory contradicts options.
+func hasDamagedOptions(directory string, options *pebble.Options) bool {
+	names, _ := options.FS.List(directory) // An unreadable directory is no evidence of damage.
+	for _, name := range names {
+		if !strings.HasPrefix(name, "OPTIONS-") {
+			continue
+		}
+		file, err := options.FS.Open(options.FS.PathJoin(directory, name))
+		if err != nil {
+			continue
+		}
+		content, err := io.ReadAll(file)
+		_ = file.Close()
+		if err == nil && options.CheckCompatibility(directory, string(content)) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// hasInconsistentTables reports whether the store opens only without Pebble's comparison of its tables with its
+// manifest. It changes options, and no file.
+func hasInconsistentTables(directory string, options *pebble.Options) bool {
+	options.ReadOnly, options.DisableTableStats = true, true
+	canOpen := func(skipsComparison bool) bool {
+		options.DisableConsistencyCheck = skipsComparison
+		db, err := pebble.Open(directory, options)
+		return err == nil && db.Close() == nil
+	}
+	return canOpen(true) && !canOpen(false)
+}
