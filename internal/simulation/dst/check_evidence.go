@@ -41,11 +41,16 @@ func (s *simulation) checkProposal(state *fleet.State, command *fleet.Command, d
 	// The last element of each slice is for the whole fleet.
 	fleetIndex := len(state.Regions)
 	siteCounts, silentCounts := make([]float64, fleetIndex+1), make([]float64, fleetIndex+1)
+	var shareWh, silentShareWh float64
 	for index := range state.Ledger.Rows {
 		row := &state.Ledger.Rows[index]
 		evidence.isSilent[index] = s.registered[index].contactAt < since
 		if row.State == escrow.NeverLeased || row.State == escrow.Retired {
 			continue
+		}
+		shareWh += float64(row.Confirmed)
+		if evidence.isSilent[index] {
+			silentShareWh += float64(row.Confirmed)
 		}
 		for _, scope := range []int{row.Region, fleetIndex} {
 			siteCounts[scope]++
@@ -54,7 +59,8 @@ func (s *simulation) checkProposal(state *fleet.State, command *fleet.Command, d
 			}
 		}
 	}
-	evidence.isSplit = 100*silentCounts[fleetIndex] > state.Split.FleetPercent*siteCounts[fleetIndex]
+	evidence.isSplit = 100*silentCounts[fleetIndex] > state.Split.FleetPercent*siteCounts[fleetIndex] ||
+		100*silentShareWh > state.Split.FleetPercent*shareWh
 	for region, siteCount := range siteCounts[:fleetIndex] {
 		evidence.isSplit = evidence.isSplit || siteCount >= minSplitRegionSize && 100*silentCounts[region] > state.Split.RegionPercent*siteCount
 	}

@@ -81,6 +81,9 @@ var mutants = []mutant{
 	{"E5 lowering is saved in a split", expectViolation("P4: a lowering is saved"), []replacement{
 		{"control/fleet/requests.go", `if evidence.Split != "" {`, "if false {"},
 	}},
+	{"E5 split ignores the silent share", expectViolation("P4: a lowering is saved"), []replacement{
+		{"control/round/split.go", "shares.exceeds(v.State.Split.FleetPercent)", "false"},
+	}},
 	{"E5 evidence of an earlier term counts", detector{"control/round", "TestEvidenceOfAnotherTermIsVoid", "row: expected"}, []replacement{
 		{"control/fleet/requests.go", " || request.Evidence.Term != t.term", ""},
 	}},

@@ -1,0 +1,63 @@
+package round
+
+import (
+	"fmt"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// minSplitRegionSize is the smallest region whose silence can split the fleet (E5).
+const minSplitRegionSize = 10
+
+// silentFraction sums one quantity over a set of sites, and over those of them that are out of contact.
+type silentFraction[T int | units.WattHours] struct{ silent, total T }
+
+func (f *silentFraction[T]) add(amount T, isSilent bool) {
+	f.total += amount
+	if isSilent {
+		f.silent += amount
+	}
+}
+
+func (f *silentFraction[T]) exceeds(percent float64) bool {
+	return float64(f.silent)*100 > float64(f.total)*percent
+}
+
+// FindSplit describes the split among unreachable sites. It returns "" if there is none.
+func (v *View) FindSplit() string {
+	return v.findSplitBy(func(record *contact.Record) bool { return record.IsReachable(v.Now) })
+}
+
+// findSplitBy applies the split thresholds to the sites that have ever had a lease and are not retired.
+// The fleet's threshold applies to their number and to their confirmed share (E5).
+func (v *View) findSplitBy(hasContact func(*contact.Record) bool) string {
+	var sites silentFraction[int]
+	var shares silentFraction[units.WattHours]
+	regions := make([]silentFraction[int], len(v.State.Regions))
+	for index := range v.Records {
+		row := &v.State.Ledger.Rows[index]
+		if row.State == escrow.NeverLeased || row.State == escrow.Retired {
+			continue
+		}
+		isSilent := !hasContact(&v.Records[index])
+		sites.add(1, isSilent)
+		shares.add(row.Confirmed, isSilent)
+		regions[row.Region].add(1, isSilent)
+	}
+	if sites.exceeds(v.State.Split.FleetPercent) {
+		return fmt.Sprintf("%d of %d sites are out of contact", sites.silent, sites.total)
+	}
+	for index, region := range regions {
+		if region.total >= minSplitRegionSize && region.exceeds(v.State.Split.RegionPercent) {
+			return fmt.Sprintf("%d of %d sites in region %q are out of contact",
+				region.silent, region.total, v.State.Regions[index])
+		}
+	}
+	if shares.exceeds(v.State.Split.FleetPercent) {
+		return fmt.Sprintf("sites that hold %.3f of %.3f MWh of confirmed shares are out of contact",
+			shares.silent.MWh(), shares.total.MWh())
+	}
+	return ""
+}
