@@ -15,6 +15,7 @@ type Coverage struct {
 }
 
 // Totals are sums over the unretired sites of the fleet or of a region.
+// A reserve is the energy that the shares would deliver to the grid, after losses and within the call duration.
 type Totals struct {
 	SiteCount        int       `json:"site_count"`
 	ReachableCount   int       `json:"reachable_count"`
@@ -76,6 +77,8 @@ type Settings struct {
 	ChurnMarginPercent float64     `json:"churn_margin_percent"`
 	SplitFleetPercent  float64     `json:"split_fleet_percent"`
 	SplitRegionPercent float64     `json:"split_region_percent"`
+	// CallDurationMS is the time within which a site must be able to deliver its share.
+	CallDurationMS int64 `json:"call_duration_ms"`
 }
 
 // SettingsUpdate changes the settings whose fields are not nil.
@@ -86,6 +89,8 @@ type SettingsUpdate struct {
 	ChurnMarginPercent *float64     `json:"churn_margin_percent,omitempty" minimum:"0" maximum:"100"`
 	SplitFleetPercent  *float64     `json:"split_fleet_percent,omitempty" minimum:"0" maximum:"100"`
 	SplitRegionPercent *float64     `json:"split_region_percent,omitempty" minimum:"0" maximum:"100"`
+
+	CallDurationMS *int64 `json:"call_duration_ms,omitempty" minimum:"10000" maximum:"604800000"`
 }
 
 // ContingencyStatus compares the reserve beyond the commitment with what the setting requires (E6).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -94,7 +95,13 @@ func newSetSettingsCommand() *cobra.Command {
 	addOptionalFlag(command, &update.ChurnMarginPercent, parsePercent, "churn-margin", "extra reserve, in `percent` of the commitment")
 	addOptionalFlag(command, &update.SplitFleetPercent, parsePercent, "split-fleet", "`percent` of all sites out of contact above which the fleet is split")
 	addOptionalFlag(command, &update.SplitRegionPercent, parsePercent, "split-region", "`percent` of a region out of contact above which the fleet is split")
+	var callDuration *time.Duration
+	addOptionalFlag(command, &callDuration, time.ParseDuration, "call-duration",
+		"`duration` within which each site must be able to deliver its share")
 	return bindChange(command, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
+		if callDuration != nil {
+			update.CallDurationMS = new(callDuration.Milliseconds())
+		}
 		return api.UpdateSettings(ctx, update)
 	})
 }
@@ -115,4 +122,5 @@ func writeSettings(output io.Writer, settings client.Settings) {
 	table.addRow("Contingency", settings.Contingency)
 	table.addField("Churn margin", "%v%%", settings.ChurnMarginPercent)
 	table.addField("Split threshold", "%v%% of the fleet, or %v%% of a region", settings.SplitFleetPercent, settings.SplitRegionPercent)
+	table.addRow("Call duration", convertMilliseconds(settings.CallDurationMS))
 }

@@ -148,6 +148,8 @@ func (m *siteMemory) planSite(solver *planner.Planner, future planner.Calendar, 
 		Efficiency: terms.Efficiency, WearPerKWh: terms.WearPerKWh, Import: terms.Import, Export: terms.Export,
 	})
 	schedule.ReserveCostPerKWhDay = plan.ReserveCostPerKWhDay
+	peakKWh := (plan.Slots[0].ChargeKWh-site.Floor.KWh())*terms.Efficiency - plan.GetOffer(0).SpareKWh
+	schedule.PeakEnergy = units.WattHours(max(peakKWh, 0) * float64(units.KilowattHour))
 	for slot := range stepCount {
 		schedule.Steps = append(schedule.Steps, convertSlot(plan, future, slot))
 	}

@@ -27,6 +27,10 @@ var alarmRules = []alarmRule{
 	{name: "reserve_deficit", severity: "critical", describeFleet: func(view *round.View) string {
 		return describeShortfall("the enforced reserve is %.3f kWh below the active commitment", view.State.Ledger.GetDeficit())
 	}},
+	{name: "reserve_overrides_orders", severity: "critical", describeFleet: func(view *round.View) string {
+		return describeShortfall("the unexpired sites lack %.3f kWh of charge for the active commitment, "+
+			"so charging takes precedence over orders", view.GetUncoveredCommitment())
+	}},
 	{name: "site_below_floor", severity: "critical", affectsSite: isBelowFloor, siteCondition: "charge is below the enforced floor"},
 	{name: "split", severity: "warning", describeFleet: describeSplit},
 	{name: "region_cut_off", severity: "warning", describeFleet: describeCutRegions},

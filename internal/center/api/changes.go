@@ -131,6 +131,9 @@ func (s *Server) updateSettings(ctx context.Context, input *changeInput[client.S
 		Commitment: body.Commitment, ChurnMarginPercent: body.ChurnMarginPercent,
 		SplitFleetPercent: body.SplitFleetPercent, SplitRegionPercent: body.SplitRegionPercent,
 	}
+	if body.CallDurationMS != nil {
+		update.CallDuration = new(time.Duration(*body.CallDurationMS) * time.Millisecond)
+	}
 	if body.ReserveAccounting != nil {
 		update.Accounting = new(lease.Accounting(slices.Index(lease.AccountingNames, *body.ReserveAccounting)))
 	}

@@ -44,7 +44,7 @@ func TestAlarmsFollowTheirConditions(t *testing.T) {
 	requireAlarms()
 
 	cluster.ReportSite(0, 99_999, 0)
-	requireAlarms("reserve_deficit", "site_below_floor", "site-0", "contingency_unmet")
+	requireAlarms("reserve_deficit", "reserve_overrides_orders", "site_below_floor", "site-0", "contingency_unmet")
 	cluster.ReportSite(0, 400_000, 0)
 	cluster.UpdateView(func(view *round.View) {
 		view.Records[1].Status.Charge, view.Records[1].Status.Flags = 0, wire.FlagSpoolNearlyFull|wire.FlagChargeInvalid

@@ -61,6 +61,7 @@ func convertSettings(state *fleet.State) client.Settings {
 		ChurnMarginPercent: policy.ChurnMarginPercent,
 		SplitFleetPercent:  state.Split.FleetPercent,
 		SplitRegionPercent: state.Split.RegionPercent,
+		CallDurationMS:     state.Standby.GetCallDuration().Milliseconds(),
 	}
 }
 

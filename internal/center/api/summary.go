@@ -51,10 +51,10 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	s.SiteCount++
 	s.Capacity += row.Capacity
 	s.RatedPower += site.RatedPower
-	s.GrantedReserve += row.Granted
-	s.EnforcedReserve += row.Confirmed
+	s.GrantedReserve += row.Delivery.ComputeReserve(row.Granted)
+	s.EnforcedReserve += row.GetReserve()
 	if row.Counted {
-		s.ConfirmedReserve += row.Confirmed
+		s.ConfirmedReserve += row.GetReserve()
 		s.LeasedReserve += view.GetLeasedShare(index)
 	}
 	if hasLease {

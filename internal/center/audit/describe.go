@@ -26,7 +26,8 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 	case change.SetSettings != nil:
 		update := change.SetSettings
 		addPart("", formatFields("commitment_wh", update.Commitment, "reserve_accounting", update.Accounting, "contingency", update.Contingency,
-			"churn_margin_percent", update.ChurnMarginPercent, "split_fleet_percent", update.SplitFleetPercent, "split_region_percent", update.SplitRegionPercent))
+			"churn_margin_percent", update.ChurnMarginPercent, "split_fleet_percent", update.SplitFleetPercent, "split_region_percent", update.SplitRegionPercent,
+			"call_duration", update.CallDuration))
 	case change.PlaceOrder != nil:
 		order := change.PlaceOrder
 		addPart("", formatFields("order_id", result.Order, "region", order.Region, "power_w", &order.Power, "start", order.Start, "duration", order.Duration))

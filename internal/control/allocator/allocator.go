@@ -27,14 +27,16 @@ type Site struct {
 	Confirmed units.WattHours
 	// Limit is the largest share that the capacity can hold. It may drop below Granted.
 	Limit units.WattHours
-	// Present is the share that the present charge could confirm at once.
+	// Present is the share that the present charge could confirm at once, without Buffer.
 	Present units.WattHours
+	// Claimed is the part of Present that orders and demand limits need. They outrank restoring a contingency (D1).
+	Claimed units.WattHours
+	// Buffer is the further charge that lets the site add its power to a peak. Only the commitment takes it.
+	Buffer units.WattHours
 	// Overlap is the share that raises no floor. It is zero under stacked accounting.
 	Overlap units.WattHours
 	// Goal is the saved result of ComputeGoals. It is read only during a rebalance.
 	Goal units.WattHours
-	// RatedPower is the power at which the site charges toward a share above Present (E7).
-	RatedPower units.Watts
 	// CanRaise is false while the site's base is pending or its battery has failed.
 	CanRaise bool
 	// Weight scales the site's part of the reserve. The default is 1, and 0 makes the site a last resort.
@@ -62,6 +64,9 @@ type Change struct {
 	Share units.WattHours
 }
 
+// HeadroomDivisor is the ratio of a site's Limit to its headroom: the charge that shares leave free if they can.
+const HeadroomDivisor = 10
+
 // hysteresisDivisor sets the saving below which no share is released or moved: 0.5% of the required total.
 const hysteresisDivisor = 200
 
@@ -72,9 +77,20 @@ func (r Requirement) getHysteresis() units.WattHours { return r.getTotal() / hys
 // getHeld returns the confirmed share that the site can keep.
 func (s *Site) getHeld() units.WattHours { return max(0, min(s.Confirmed, s.Limit)) }
 
-// getPresentCeiling returns the largest share that the site can confirm without charging.
-func (s *Site) getPresentCeiling() units.WattHours {
-	return max(s.getHeld(), min(s.Present, s.getChargedCeiling()))
+// clampShare returns the share nearest to share that lowers nothing and that the site can hold.
+func (s *Site) clampShare(share units.WattHours) units.WattHours {
+	return max(s.getHeld(), min(share, s.getChargedCeiling()))
+}
+
+// getConfirmableCeiling returns the largest share that the site can confirm without charging.
+func (s *Site) getConfirmableCeiling() units.WattHours { return s.clampShare(s.Present + s.Buffer) }
+
+// getPresentCeiling is getConfirmableCeiling without Buffer.
+func (s *Site) getPresentCeiling() units.WattHours { return s.clampShare(s.Present) }
+
+// getUnclaimedCeiling is getPresentCeiling without Claimed. It includes a grant that awaits its confirmation.
+func (s *Site) getUnclaimedCeiling() units.WattHours {
+	return s.clampShare(max(s.Present-s.Claimed, min(s.Granted, s.Present+s.Buffer)))
 }
 
 // getPreferredCeiling is getPresentCeiling, but 0 for a last-resort site.
@@ -96,8 +112,10 @@ func (s *Site) getChargedCeiling() units.WattHours {
 // getOverlapCeiling returns the largest share that costs the site nothing.
 func (s *Site) getOverlapCeiling() units.WattHours { return min(s.Present, s.Overlap) }
 
-// getHeadroomCeiling returns the largest share that leaves charge worth 10% of Limit free for trading.
-func (s *Site) getHeadroomCeiling() units.WattHours { return min(s.Present, s.Limit) - s.Limit/10 }
+// getHeadroomCeiling returns the largest share that leaves Claimed, and at least the headroom, free for trading.
+func (s *Site) getHeadroomCeiling() units.WattHours {
+	return min(s.Present, s.Limit) - max(s.Limit/HeadroomDivisor, s.Claimed)
+}
 
 // getMinimumRoom returns the least unused charge, 2% of Limit, for which a site is raised while others
 // have room. Without it a share would follow a rising charge in every call.

@@ -1,14 +1,6 @@
 package allocator
 
-import (
-	"slices"
-
-	"zephra.example/zephra/internal/protocol/units"
-)
-
-// forcedPowerFraction is the part of the active sites' rated power that floors force to charge for the
-// contingency. Orders lose twice that power. See journal/contingency-charging.md.
-const forcedPowerFraction = 0.05
+import "zephra.example/zephra/internal/protocol/units"
 
 // ChargeEffect is what more charge in a region would achieve once PlanRaises has reserved it.
 type ChargeEffect uint8
@@ -18,7 +10,7 @@ const (
 	NoEffect ChargeEffect = iota
 	// ReducesTotal means that the other regions could release more than the region takes over.
 	ReducesTotal
-	// ReducesDeficit means that the region counts toward a bound that present charge cannot meet.
+	// ReducesDeficit means that the region counts toward a bound that unclaimed charge cannot meet.
 	ReducesDeficit
 )
 
@@ -27,7 +19,7 @@ func ComputeChargeEffects(sites []Site, r Requirement) []ChargeEffect {
 	presentSums, chargedSums, floors := make(regionSums, r.RegionCount), make(regionSums, r.RegionCount), make(regionSums, r.RegionCount)
 	for index := range sites {
 		if site := &sites[index]; site.State == Active {
-			presentSums[site.Region] += site.getPresentCeiling()
+			presentSums[site.Region] += site.getUnclaimedCeiling()
 			chargedSums[site.Region] += site.getChargedCeiling()
 		} else if site.State == Frozen {
 			presentSums[site.Region] += site.Granted
@@ -49,56 +41,14 @@ func ComputeChargeEffects(sites []Site, r Requirement) []ChargeEffect {
 	return effects
 }
 
-// getChargingStep is small, so that many sites charge in parallel.
-func getChargingStep(fairShare float64) float64 { return fairShare / 64 }
-
-// raiseForCommitment divides the charge that the commitment lacks among all sites (E7). Grants above present
-// charge do not count, because the few sites that raiseForContingency chose may need an hour for them.
-func raiseForCommitment(sites []Site, r Requirement, grants []units.WattHours) {
-	p := newPlacement(sites, Requirement{RegionCount: r.RegionCount, Commitment: r.Commitment})
-	p.setBounds(getGranted, func(_ int, site *Site) bounds {
-		share := max(site.Confirmed, site.getPresentCeiling())
-		return bounds{floor: share, share: share, ceiling: max(share, site.getChargedCeiling())}
-	})
-	p.fill(chargedTiers, getChargingStep)
-	for index, b := range p.bounds {
-		if isCharging := grants[index] > b.floor; !isCharging && b.share > b.floor {
-			grants[index] = b.share
-		}
+// GetCoverage returns the most that the site can contribute to the commitment without charging.
+func (s *Site) GetCoverage() units.WattHours {
+	switch s.State {
+	case Active:
+		return s.getConfirmableCeiling()
+	case Frozen:
+		return s.Granted
+	default:
+		return 0
 	}
-}
-
-// raiseForContingency covers the remaining deficit with the least energy that sites must charge (E7).
-// A charging site is lost to orders, so the sites that can charge longest take that energy, at forcedPowerFraction
-// if their capacity allows.
-func (p *placement) raiseForContingency(grants []units.WattHours) {
-	var pending units.WattHours
-	var ratedPower units.Watts
-	p.setBounds(getGranted, func(index int, site *Site) bounds {
-		ceiling := site.getChargedCeiling()
-		share := min(grants[index], ceiling)
-		pending, ratedPower = pending+max(0, share-site.getPresentCeiling()), ratedPower+site.RatedPower
-		return bounds{floor: share, share: share, ceiling: ceiling}
-	})
-	d := p.fill(slices.Concat(preferenceTiers, presentTiers), getChargingStep)
-	hours := float64(pending+d.amount) / (forcedPowerFraction * float64(max(ratedPower, 1)))
-	for _, t := range chargedTiers {
-		if d.amount <= 0 {
-			break
-		}
-		candidates := p.appendCandidates(make([]candidate, 0, len(p.sites)), t, d.regionRooms)
-		for index := range candidates {
-			c := &candidates[index]
-			site := &p.sites[c.index]
-			present, power := site.getPresentCeiling(), float64(max(site.RatedPower, 1))
-			step := power*hours - float64(p.bounds[c.index].share-present)
-			c.step, c.cost = max(step, float64(site.getMinimumRoom())), -float64(site.Limit-present)/power
-			if step <= 0 {
-				c.cost = 0 // The site already charges for that long, so it is used last.
-			}
-		}
-		sortByCost(candidates)
-		p.distribute(candidates, &d)
-	}
-	p.raiseGrants(grants)
 }

@@ -8,49 +8,23 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// computeForcedFraction returns the part of the active sites' rated power that must charge for a grant.
-func (f *testFleet) computeForcedFraction() float64 {
-	var forced, rated units.Watts
-	for _, site := range f.sites {
-		if site.State == Active {
-			if rated += site.RatedPower; site.Granted > site.Present {
-				forced += site.RatedPower
-			}
-		}
+func TestOnlyTheCommitmentTakesClaimedCharge(t *testing.T) {
+	site := Site{State: Active, CanRaise: true, Weight: 1, Limit: 1000, Present: 600, Claimed: 200, Buffer: 10}
+	for name, test := range map[string]struct{ commitment, total, expectedShare units.WattHours }{
+		"contingency":              {500, 1500, 400},
+		"commitment within claims": {1000, 1500, 500},
+		"commitment above charge":  {1500, 1500, 610},
+	} {
+		requirement := Requirement{RegionCount: 1, Commitment: test.commitment, Total: test.total}
+		expected := []Change{{0, test.expectedShare}, {1, test.expectedShare}}
+		require.Equal(t, expected, PlanRaises([]Site{site, site}, requirement, false), name)
 	}
-	return float64(forced) / float64(rated)
 }
 
-// newShortFleet returns a fleet whose present charge misses the contingency after region 0 has expired in batches.
-func newShortFleet(t *testing.T) *testFleet {
-	f := newAllocatedFleet(t, 300, 270, 200, 130, 100)
-	for index := range 300 {
-		if f.sites[index].State = Excluded; index%10 == 9 {
-			f.runRound(t, false)
-		}
-	}
-	return f
-}
-
-func TestContingencyForcesFewSitesToCharge(t *testing.T) {
-	f := newShortFleet(t)
-	f.runUntilStable(t, false)
-	require.InDelta(t, 0.05, f.computeForcedFraction(), 0.02)
-	f.updateSites(chargeToGrant)
-	f.updateSites(confirmShare)
-	f.assertAllBoundsMet(t)
-}
-
-func TestCommitmentDeficitForcesAllSitesToCharge(t *testing.T) {
-	f := newAllocatedFleet(t, 500, 500)
-	var present units.WattHours
-	f.updateSites(func(site *Site) { present += site.Present })
-	f.requirement.Total = present * 105 / 100
-	f.runUntilStable(t, false)
-	require.Less(t, f.computeForcedFraction(), 0.1)
-	f.requirement.Commitment = present * 104 / 100
-	f.runUntilStable(t, false)
-	require.Greater(t, f.computeForcedFraction(), 0.99, "the grants for Total already cover Commitment, but on few sites")
+func TestGrantAboveChargeIsWithdrawnOnceCommitmentIsMet(t *testing.T) {
+	sites := []Site{{State: Active, CanRaise: true, Weight: 1, Limit: 1000, Granted: 900, Confirmed: 600, Present: 600}}
+	requirement := Requirement{RegionCount: 1, Commitment: 600, Total: 900}
+	require.Equal(t, []Change{{0, 600}}, PlanLowerings(sites, requirement, false))
 }
 
 func TestSplitPreventsRaisesThatOnlyMoveShare(t *testing.T) {

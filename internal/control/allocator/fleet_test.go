@@ -39,7 +39,7 @@ func newTestFleet(siteCounts ...int) *testFleet {
 			capacity := 600_000 * math.Exp(0.5*random.NormFloat64()-0.125)
 			base, charge := 0.1+0.2*random.Float64(), 0.6+0.35*random.Float64()
 			f.sites = append(f.sites, Site{
-				Region: region, State: Active, CanRaise: true, Weight: 1, RatedPower: units.Watts(capacity / 3),
+				Region: region, State: Active, CanRaise: true, Weight: 1,
 				Limit: units.WattHours(capacity * (1 - base)), Present: units.WattHours(capacity * (charge - base)),
 			})
 		}
@@ -89,7 +89,7 @@ func (f *testFleet) applyRaises(t rapid.TB, rebalancing bool) (changeCount int) 
 	changes := PlanRaises(f.sites, f.requirement, rebalancing)
 	for _, change := range changes {
 		site := &f.sites[change.Site]
-		if site.State != Active || !site.CanRaise || change.Share <= site.Granted || change.Share > site.Limit {
+		if site.State != Active || !site.CanRaise || change.Share <= site.Granted || change.Share > min(site.Limit, site.Present+site.Buffer) {
 			t.Fatalf("invalid raise %+v of site %+v", change, *site)
 		}
 		site.Granted = change.Share
@@ -123,7 +123,7 @@ func (f *testFleet) applyLowerings(t rapid.TB, rebalancing bool) (changeCount in
 
 func confirmShare(site *Site) {
 	if site.State == Active && site.CanRaise {
-		site.Confirmed = max(site.Confirmed, min(site.Granted, site.Present, site.Limit))
+		site.Confirmed = max(site.Confirmed, min(site.Granted, site.Present+site.Buffer, site.Limit))
 	}
 }
 

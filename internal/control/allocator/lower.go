@@ -6,7 +6,7 @@ import "zephra.example/zephra/internal/protocol/units"
 //
 // If rebalancing, it lowers sites toward their goals. Otherwise it releases surplus that exceeds the
 // hysteresis, from the most over-allocated sites. In both cases it withdraws grants that a site cannot
-// hold, or would have to charge for without need.
+// hold, or would have to charge for (D1).
 //
 // No subset of the result takes the sum of Confirmed below r.Commitment or gives up a bound of r that
 // was met and is within capacity. The result is empty while that sum is below r.Commitment (E3).
@@ -28,7 +28,6 @@ func PlanLowerings(sites []Site, r Requirement, rebalancing bool) []Change {
 	l := lowering{placement: newPlacement(sites, r), grants: copyGrants(sites), rebalancing: rebalancing}
 	if len(unheldIndexes) > 0 {
 		l.lowerToCapacity(unheldIndexes, confirmed)
-		l.releaseUncharged()
 	}
 	l.releaseConfirmed()
 	return listChanges(sites, l.grants)
@@ -41,8 +40,8 @@ type lowering struct {
 	rebalancing bool
 }
 
-// lowerToCapacity withdraws the part of a grant that its site cannot hold, once no bound that is met
-// depends on it. It subtracts the loss from confirmed.
+// lowerToCapacity withdraws the part of a grant that its site's capacity or charge cannot hold, once no bound
+// that is met depends on it. It subtracts the loss from confirmed.
 func (l *lowering) lowerToCapacity(indexes []int, confirmed regionSums) {
 	capacity := make(regionSums, len(confirmed))
 	for index := range l.sites {
@@ -55,7 +54,7 @@ func (l *lowering) lowerToCapacity(indexes []int, confirmed regionSums) {
 		loss := site.Confirmed - site.getHeld()
 		if loss == 0 || !l.breaksBound(confirmed, capacity, site.Region, loss) {
 			confirmed[site.Region] -= loss
-			l.grants[index] = min(site.Granted, site.getChargedCeiling())
+			l.grants[index] = min(site.Granted, site.getConfirmableCeiling())
 		}
 	}
 }
@@ -71,13 +70,6 @@ func (l *lowering) breaksBound(confirmed, capacity regionSums, lossRegion int, l
 		}
 	}
 	return totalCapacity >= r.Total && crossesBound(total, r.Total) || crossesBound(total, r.Commitment)
-}
-
-// releaseUncharged withdraws grants above present charge that the requirement does not need.
-func (l *lowering) releaseUncharged() {
-	l.release(getUnlimitedStep, func(index int, site *Site) (floor, ceiling units.WattHours) {
-		return site.getPresentCeiling(), min(l.grants[index], site.getChargedCeiling())
-	})
 }
 
 // releaseConfirmed withdraws confirmed shares that the requirement does not need.

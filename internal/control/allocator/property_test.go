@@ -30,7 +30,6 @@ func drawFleet(t *rapid.T) *testFleet {
 			Weight:   rapid.SampledFrom([]float64{1, 1, 0, 0.3, 5, 1e-300, 1e300}).Draw(t, "weight"),
 			Cost:     rapid.SampledFrom([]float64{0, 0, 0.1, -2}).Draw(t, "cost"),
 		}
-		site.RatedPower = units.Watts(capacity) / units.Watts(1+site.Region)
 		site.Confirmed = site.Granted - drawEnergy(t, "unconfirmed", site.Granted)
 		return site
 	}), rapid.IntRange(0, 20).Draw(t, "minSiteCount"), 60).Draw(t, "sites")
@@ -47,7 +46,15 @@ func drawFleet(t *rapid.T) *testFleet {
 	return &testFleet{sites: sites, requirement: r}
 }
 
-func chargeToGrant(site *Site) { site.Present = max(site.Present, min(site.Granted, site.Limit)) }
+// chargeForDeficit adds up to 1/divisor of Limit to each site whose charge would reduce a deficit.
+func (f *testFleet) chargeForDeficit(divisor units.WattHours) {
+	effects := ComputeChargeEffects(f.sites, f.requirement)
+	f.updateSites(func(site *Site) {
+		if effects[site.Region] == ReducesDeficit {
+			site.Present = max(site.Present, min(site.Limit, max(site.Present, 0)+site.Limit/divisor))
+		}
+	})
+}
 
 // listFeasibleBounds is listMetBounds with every raisable site confirmed at getShare.
 func (f *testFleet) listFeasibleBounds(getShare func(*Site) units.WattHours) []bool {
@@ -88,7 +95,7 @@ func TestPlansMeetEveryFeasibleBound(t *testing.T) {
 		f.runUntilStable(t, rebalancing)
 		f.assertFeasibleBoundsMet(t, func(site *Site) units.WattHours { return site.Present })
 		for range 3 {
-			f.updateSites(chargeToGrant)
+			f.chargeForDeficit(1)
 			f.runUntilStable(t, rebalancing)
 		}
 		f.assertFeasibleBoundsMet(t, func(site *Site) units.WattHours { return site.Limit })
@@ -99,7 +106,10 @@ func TestPlansAreSafeAndConvergeWithDelayedConfirmations(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := drawFleet(t)
 		rebalancing := rapid.Bool().Draw(t, "rebalancing")
-		f.updateSites(func(site *Site) { site.Goal = drawEnergy(t, "staleGoal", 2*site.Limit) })
+		f.updateSites(func(site *Site) {
+			site.Goal = drawEnergy(t, "staleGoal", 2*site.Limit)
+			site.Claimed, site.Buffer = drawEnergy(t, "claimed", site.Present), drawEnergy(t, "buffer", site.Limit/100)
+		})
 		period := rapid.IntRange(1, 4).Draw(t, "confirmationPeriod")
 		const roundCount, stableRoundCount = 60, 10
 		for round := range roundCount {

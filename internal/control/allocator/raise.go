@@ -11,29 +11,61 @@ import (
 //
 // If rebalancing, it raises sites to their goals. Otherwise, unless r.IsSplit, it gives a share to sites that
 // have none, and raises regions whose larger share would let PlanLowerings reduce the total. In all cases it
-// covers every deficit, from present charge if possible. A raise that present charge can confirm counts
-// as soon as it is in Granted, so it is not repeated while its confirmation is outstanding.
+// covers the contingency from unclaimed charge, and the commitment from any charge. No raise makes a site
+// charge (D1). A raise counts as soon as it is in Granted, so it is not repeated before its confirmation.
 func PlanRaises(sites []Site, r Requirement, rebalancing bool) []Change {
 	grants := copyGrants(sites)
 	if rebalancing {
-		raiseToGoals(sites, grants)
+		raiseToGoals(sites, r, grants)
 	} else if !r.IsSplit {
 		grantFirstShares(sites, r, grants)
 	}
 	p := newPlacement(sites, r)
 	p.raiseWithinCharge(grants, !rebalancing && !r.IsSplit)
 	if p.constraints.reducedCount > 0 {
-		raiseForCommitment(sites, r, grants)
-		p.raiseForContingency(grants)
+		raiseForCommitment(sites, r.Commitment, grants)
 	}
 	return listChanges(sites, grants)
 }
 
-// raiseToGoals raises sites toward Goal within present charge. Only a deficit justifies forced charging.
-func raiseToGoals(sites []Site, grants []units.WattHours) {
+// raiseForCommitment covers what grants lack of commitment from claimed charge and buffers. Every site gives the
+// same fraction of its free charge, so that all keep their power for as long as any does.
+func raiseForCommitment(sites []Site, commitment units.WattHours, grants []units.WattHours) {
+	// While charge is short, a share follows it in steps of 0.1% of Limit.
+	const stepDivisor = 1000
+	rooms := make([]units.WattHours, len(sites))
+	deficit, roomSum := commitment, units.WattHours(0)
+	for index := range sites {
+		coverage := sites[index].GetCoverage()
+		rooms[index] = max(coverage-grants[index], 0)
+		deficit -= coverage - rooms[index]
+		roomSum += rooms[index]
+	}
+	isShort := deficit > roomSum
+	for index, room := range rooms {
+		if deficit <= 0 {
+			return
+		}
+		limit := sites[index].Limit
+		if room == 0 || isShort && room < min(limit/stepDivisor, limit-grants[index]) {
+			continue
+		}
+		amount := min(room, units.WattHours(math.Ceil(float64(room)*(float64(deficit)/float64(roomSum)))))
+		grants[index] += amount
+		deficit -= amount
+		roomSum -= room
+	}
+}
+
+// raiseToGoals raises sites toward Goal within present charge. In a split no lowering returns that charge to
+// orders, so their claims apply.
+func raiseToGoals(sites []Site, r Requirement, grants []units.WattHours) {
 	for index := range sites {
 		site := &sites[index]
 		share := min(site.Goal, site.getPresentCeiling())
+		if r.IsSplit {
+			share = min(share, site.getUnclaimedCeiling())
+		}
 		if site.isRaisable() && (share == site.Goal || share-site.Granted >= site.getMinimumRoom()) {
 			grants[index] = max(site.Granted, share)
 		}
@@ -72,7 +104,7 @@ func grantFirstShares(sites []Site, r Requirement, grants []units.WattHours) {
 	}
 }
 
-// raiseWithinCharge raises grants as far as present charge allows, if the shares that present charge
+// raiseWithinCharge raises grants as far as unclaimed charge allows, if the shares that present charge
 // can confirm miss a bound or, if allowsMoves, are in the wrong regions.
 func (p *placement) raiseWithinCharge(grants []units.WattHours, allowsMoves bool) {
 	p.selectPresentBounds(grants)
@@ -83,13 +115,13 @@ func (p *placement) raiseWithinCharge(grants []units.WattHours, allowsMoves bool
 	}
 }
 
-// selectPresentBounds limits raises to present charge. It includes last-resort sites only if a bound
-// needs them, and rooms below getMinimumRoom only if they complete a bound.
+// selectPresentBounds limits raises to unclaimed charge. It includes last-resort sites only if a bound
+// needs them, and rooms below getMinimumRoom only if they complete a bound or fill a site.
 func (p *placement) selectPresentBounds(grants []units.WattHours) {
 	includeRooms := func(isIncluded func(site *Site, room units.WattHours) bool) (reducedCount int) {
 		p.setBounds(getGranted, func(index int, site *Site) bounds {
-			ceiling := site.getPresentCeiling()
-			share := min(grants[index], ceiling)
+			share := min(grants[index], site.getConfirmableCeiling())
+			ceiling := max(share, site.getUnclaimedCeiling())
 			if !isIncluded(site, ceiling-share) {
 				ceiling = share
 			}
@@ -98,7 +130,9 @@ func (p *placement) selectPresentBounds(grants []units.WattHours) {
 		return p.constraints.reducedCount
 	}
 	isAny := func(*Site, units.WattHours) bool { return true }
-	isLarge := func(site *Site, room units.WattHours) bool { return room >= site.getMinimumRoom() }
+	isLarge := func(site *Site, room units.WattHours) bool {
+		return room >= site.getMinimumRoom() || site.Present-site.Claimed >= site.Limit
+	}
 	isPreferred := func(site *Site, room units.WattHours) bool { return isLarge(site, room) && !site.isLastResort() }
 	if includeRooms(isPreferred) == 0 {
 		return

@@ -77,7 +77,7 @@ func TestSmallDeficitChangesFewSites(t *testing.T) {
 	}
 }
 
-func TestCommitmentAboveChargeIsGrantedOnceAndReleased(t *testing.T) {
+func TestCommitmentAboveChargeFollowsChargeAndIsReleased(t *testing.T) {
 	f := newAllocatedFleet(t, standardRegions...)
 	original := f.requirement
 	f.requirement.Total, f.requirement.OutsideRegion = 1200*units.MegawattHour, 1200*units.MegawattHour
@@ -85,11 +85,12 @@ func TestCommitmentAboveChargeIsGrantedOnceAndReleased(t *testing.T) {
 	f.runUntilStable(t, false)
 	changeCount := 0
 	for range 100 {
-		f.updateSites(func(site *Site) { site.Present = max(site.Present, min(site.Granted, site.Present+site.Limit/100)) })
+		f.chargeForDeficit(100)
 		changeCount += f.runRound(t, false)
 	}
-	assertCountWithin(t, "changes while charging", 0, 4000, changeCount)
-	f.assertTotalForRegions(t, 5)
+	// A share follows the charge in steps of 2% of Limit or more, and no site charges 20% of Limit.
+	assertCountWithin(t, "changes while charging", 1, 4000*10, changeCount)
+	f.assertAllBoundsMet(t)
 	f.requirement = original
 	f.runUntilStable(t, false)
 	f.assertTotalForRegions(t, 5)

@@ -24,6 +24,8 @@ type Offer struct {
 	SpareMax units.Watts
 	// PeakRoom is the power below Available.Min that the site can reach by exceeding its demand limit.
 	PeakRoom units.Watts
+	// ExceedsDemandLimit is set if Available.Min already does so, for a claim that outranks that limit.
+	ExceedsDemandLimit bool
 }
 
 // offerTiers replace tiers in a scope with offers. removeShortfall uses PeakRoom after all of them.

@@ -1,4 +1,4 @@
-// Package escrow implements the ledger of reserve shares (E1 to E4, E6, E7). It is a deterministic
+// Package escrow implements the ledger of reserve shares (E1 to E4, E6 to E8). It is a deterministic
 // state machine: a method that returns an error has changed nothing.
 package escrow
 
@@ -20,6 +20,7 @@ var (
 )
 
 // Ledger holds one row for each site. Fields are exported for reading and snapshots; only methods change them.
+// Its totals and the policy are energy that reaches the grid (E8).
 type Ledger struct {
 	Rows   []Row
 	Policy Policy
@@ -46,10 +47,11 @@ func (l *Ledger) Clone() Ledger {
 func (l *Ledger) GetDeficit() units.WattHours { return max(l.ActiveCommitment-l.Enforced, 0) }
 
 func (l *Ledger) addToTotals(row *Row, sign units.WattHours) {
-	l.Enforced += sign * row.Confirmed
+	reserve := sign * row.GetReserve()
+	l.Enforced += reserve
 	if row.Counted {
-		l.Confirmed += sign * row.Confirmed
-		l.RegionConfirmed[row.Region] += sign * row.Confirmed
+		l.Confirmed += reserve
+		l.RegionConfirmed[row.Region] += reserve
 	}
 }
 
@@ -75,7 +77,7 @@ func (l *Ledger) AddSite(region int, capacity, makerMinimum, clientReserve units
 	// A site that is added to a recovered cluster may have been a member of the lost one.
 	row.ActiveBase, row.AwaitsFloors = row.GetBase(), version.Epoch > lease.FirstEpoch
 	l.Rows = append(l.Rows, row)
-	l.ShareCapacity += row.GetShareLimit(l.Policy.Accounting)
+	l.ShareCapacity += row.getReserveLimit(l.Policy.Accounting)
 	for len(l.RegionConfirmed) <= region {
 		l.RegionConfirmed = append(l.RegionConfirmed, 0)
 	}
@@ -118,6 +120,7 @@ func (l *Ledger) IsChangedBy(site units.SiteIndex, ack Acknowledgement) bool {
 func (l *Ledger) SetShare(site units.SiteIndex, share units.WattHours, version lease.Version) error {
 	row := &l.Rows[site]
 	isRaise := share > row.Granted
+	isDecrease := row.Delivery.ComputeReserve(share) < row.GetReserve()
 	switch limit := row.GetShareLimit(l.Policy.Accounting); {
 	case row.State != Leased:
 		return fmt.Errorf("%w: site %d has no lease", ErrSiteState, site)
@@ -126,12 +129,12 @@ func (l *Ledger) SetShare(site units.SiteIndex, share units.WattHours, version l
 		return fmt.Errorf("%w: site %d has a pending base", ErrSiteState, site)
 	case share < 0 || isRaise && share > limit:
 		return fmt.Errorf("%w: share %d Wh of site %d is outside [0, %d] Wh", ErrCapacity, share, site, limit)
-	case share < row.Confirmed && share >= limit:
+	case isDecrease && row.Delivery.ComputeReserve(share) >= row.Delivery.ComputeReserve(limit):
 		// The excess over limit keeps the site from its base, and the contingency holds only as far as capacity allows (E6).
 		if err := l.checkCommitment(row, share); err != nil {
 			return err
 		}
-	case share < row.Confirmed:
+	case isDecrease:
 		if err := errors.Join(l.checkCommitment(row, share), l.checkContingency(row, share)); err != nil {
 			return err
 		}
@@ -149,12 +152,13 @@ func (l *Ledger) SetBase(site units.SiteIndex, makerMinimum, clientReserve units
 	if err := ValidateBase(row.Capacity, base); err != nil {
 		return err
 	}
-	shareCapacity := l.ShareCapacity + accounting.GetShareOffset(row.GetBase()) - accounting.GetShareOffset(base)
+	next := *row
+	next.MakerMinimum, next.ClientReserve = makerMinimum, clientReserve
+	shareCapacity := l.ShareCapacity - row.getReserveLimit(accounting) + next.getReserveLimit(accounting)
 	if err := ValidateTarget(l.Policy.Commitment, shareCapacity); err != nil && shareCapacity < l.ShareCapacity {
 		return err
 	}
-	l.ShareCapacity = shareCapacity
-	row.MakerMinimum, row.ClientReserve = makerMinimum, clientReserve
+	l.ShareCapacity, *row = shareCapacity, next
 	row.ActiveBase = min(row.ActiveBase, row.GetBase())
 	l.recordFloorChange(row, version)
 	return nil
@@ -172,7 +176,7 @@ func (l *Ledger) Retire(site units.SiteIndex) error {
 			return err
 		}
 	}
-	shareCapacity := l.ShareCapacity - l.Rows[site].GetShareLimit(l.Policy.Accounting)
+	shareCapacity := l.ShareCapacity - l.Rows[site].getReserveLimit(l.Policy.Accounting)
 	if err := ValidateTarget(l.Policy.Commitment, shareCapacity); err != nil {
 		return err
 	}
@@ -186,7 +190,7 @@ func getCountedDecrease(row *Row, confirmed units.WattHours) units.WattHours {
 	if !row.Counted {
 		return 0
 	}
-	return row.Confirmed - confirmed
+	return row.GetReserve() - row.Delivery.ComputeReserve(confirmed)
 }
 
 func (l *Ledger) checkCommitment(row *Row, confirmed units.WattHours) error {

@@ -91,7 +91,7 @@ func ValidateTarget(target, shareCapacity units.WattHours) error {
 func (l *Ledger) computeShareCapacity(accounting lease.Accounting) (total units.WattHours) {
 	for site := range l.Rows {
 		if row := &l.Rows[site]; row.State != Retired {
-			total += row.GetShareLimit(accounting)
+			total += row.getReserveLimit(accounting)
 		}
 	}
 	return total
@@ -112,7 +112,7 @@ func (l *Ledger) activateAccounting() {
 	var total units.WattHours
 	for site := range l.Rows {
 		if row := &l.Rows[site]; row.Counted {
-			total += recount(row)
+			total += row.Delivery.ComputeReserve(recount(row))
 		}
 	}
 	if total < l.Policy.Commitment {

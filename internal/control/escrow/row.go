@@ -51,6 +51,8 @@ type Row struct {
 	Acknowledged  Acknowledgement
 	// AwaitsFloors is set, in a recovered cluster, until the floors that the site enforces are adopted.
 	AwaitsFloors bool
+	// Delivery converts the row's shares, which are stored energy, for the ledger's totals.
+	Delivery Delivery
 }
 
 // GetUsableCapacity returns the highest total floor that a battery of the given capacity can hold.

@@ -50,6 +50,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	t.applyAllocation()
 	t.applySetpoints()
 	t.applyPlans()
+	t.updateDeliveries()
 	s.Ledger.Activate()
 	s.Audit.removeThrough(command.AuditedSequence)
 	return t.effect

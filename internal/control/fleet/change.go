@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"time"
+
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -62,6 +64,7 @@ type SettingsUpdate struct {
 	ChurnMarginPercent *float64            `json:",omitempty"`
 	SplitFleetPercent  *float64            `json:",omitempty"`
 	SplitRegionPercent *float64            `json:",omitempty"`
+	CallDuration       *time.Duration      `json:",omitempty"`
 }
 
 // RebalanceStart sets the allocation weights of the named sites, if any, and starts a rebalance.

@@ -19,8 +19,19 @@ func (t *transaction) resolveSettings(update *SettingsUpdate) (policy escrow.Pol
 	assignIfSet(&split.FleetPercent, update.SplitFleetPercent)
 	assignIfSet(&split.RegionPercent, update.SplitRegionPercent)
 	isLowering = t.Ledger.Policy.IsLoweredBy(policy) || split.FleetPercent > t.Split.FleetPercent || split.RegionPercent > t.Split.RegionPercent
+	isLowering = isLowering || t.resolveContract(update) != t.Standby
 	// After a recovery, any commitment may be below the lost one.
 	return policy, split, isLowering || t.AwaitsCommitment && update.Commitment != nil
+}
+
+// resolveContract returns the standby contract after update. Any new call duration counts as a lowering: a shorter
+// one counts less of a share, and a longer one lets slower sites hold the reserve.
+func (t *transaction) resolveContract(update *SettingsUpdate) StandbyContract {
+	contract := t.Standby
+	if update.CallDuration != nil && *update.CallDuration != contract.GetCallDuration() {
+		contract.CallDuration = *update.CallDuration
+	}
+	return contract
 }
 
 func (t *transaction) setSettings(update *SettingsUpdate, evidence *Evidence) *Refusal {
@@ -30,11 +41,19 @@ func (t *transaction) setSettings(update *SettingsUpdate, evidence *Evidence) *R
 			return refusal
 		}
 	}
+	contract := t.resolveContract(update)
+	if duration := contract.GetCallDuration(); duration < t.Standby.GetCallDuration() {
+		err := escrow.ValidateTarget(policy.Commitment, t.projectLedger(duration).ShareCapacity)
+		if err != nil {
+			return newRefusal(RefusedCapacity, "with a call duration of %s: %v", duration, err)
+		}
+	}
 	isNewMode := policy.Accounting != t.Ledger.Policy.Accounting
 	if err := t.Ledger.SetPolicy(policy, t.Version); err != nil {
 		return convertLedgerError(err)
 	}
 	t.Split, t.AwaitsCommitment = split, t.AwaitsCommitment && update.Commitment == nil
+	t.Standby = contract
 	if isNewMode {
 		t.issueAllEnvelopes()
 	}

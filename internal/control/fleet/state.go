@@ -70,6 +70,7 @@ type State struct {
 	Credentials []SiteCredential
 	Tokens      Tokens
 	Audit       AuditOutbox
+	Standby     StandbyContract
 
 	siteIndexes map[string]units.SiteIndex
 }

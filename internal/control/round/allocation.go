@@ -5,10 +5,8 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/allocator"
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/protocol/wire"
 )
 
 const (
@@ -27,10 +25,9 @@ const (
 type allocationState struct {
 	nextAt, electedAt units.Instant
 	// check is the contact check for the next lowerings. Its firstToken is 0 if none was started.
-	check contactCheck
-	sites []allocator.Site
-	// chargeEffects is by region. It lacks the regions that were added since the last allocation.
-	chargeEffects []allocator.ChargeEffect
+	check    contactCheck
+	sites    []allocator.Site
+	charging chargingState
 }
 
 // planAllocation takes one step of "raise, confirm, lower" (E3).
@@ -50,7 +47,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	requirement := allocator.Requirement{RegionCount: len(l.State.Regions), Commitment: policy.Commitment, IsSplit: view.FindSplit() != ""}
 	requirement.Total, requirement.OutsideRegion = policy.GetRequirement()
 	sites := l.describeShares(view, requirement.IsSplit)
-	state.chargeEffects = allocator.ComputeChargeEffects(sites, requirement)
+	l.planCharging(view, sites, requirement)
 	if isRebalancing {
 		command.RebalanceIndex = rebalance.Version.Index
 	}
@@ -58,10 +55,11 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 		command.Goals = allocator.ComputeGoals(sites, requirement)
 		for index, goal := range command.Goals {
 			sites[index].Goal = goal
+			command.Goals[index] = view.convertToShare(units.SiteIndex(index), goal)
 		}
 	}
 	for _, raise := range allocator.PlanRaises(sites, requirement, isRebalancing) {
-		command.Shares.Add(raise.Site, raise.Share)
+		command.Shares.Add(raise.Site, view.convertToShare(raise.Site, raise.Share))
 		sites[raise.Site].Granted, sites[raise.Site].State = raise.Share, allocator.Frozen
 	}
 	switch {
@@ -104,47 +102,8 @@ func (l *leader) planLowerings(view *View, requirement allocator.Requirement, is
 			}
 		}
 		for _, lowering := range allocator.PlanLowerings(state.sites, requirement, isRebalancing) {
-			command.Shares.Add(lowering.Site, lowering.Share)
+			command.Shares.Add(lowering.Site, view.convertToShare(lowering.Site, lowering.Share))
 		}
 		command.EvidenceTerm, state.check = l.term, contactCheck{}
 	}
-}
-
-// preferCharging makes a responsive site charge for the reserve with the power that orders leave free.
-// A smaller total alone overrides no plan and buys no energy: under a fleet order it comes from other regions.
-func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site *dispatch.Site) {
-	effects := l.allocation.chargeEffects
-	if site.Region >= len(effects) || effects[site.Region] == allocator.NoEffect ||
-		effects[site.Region] == allocator.ReducesTotal && (!hasFleetOrder || site.Offer != nil) {
-		return
-	}
-	if row := &l.State.Ledger.Rows[index]; l.State.Sites[index].Weight > 0 && row.Granted < row.GetShareLimit(l.State.Ledger.Policy.Accounting) {
-		site.Preferred = -l.State.Sites[index].RatedPower // Sustained.Min tapers, so each status would cause an entry.
-	}
-}
-
-func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
-	accounting := l.State.Ledger.Policy.Accounting
-	sites := l.allocation.sites[:0]
-	for index := range view.Records {
-		row, saved, record := &l.State.Ledger.Rows[index], &l.State.Sites[index], &view.Records[index]
-		site := allocator.Site{
-			Region: row.Region, State: allocator.Active, Granted: row.Granted, Confirmed: row.Confirmed, RatedPower: saved.RatedPower,
-			Limit: row.GetShareLimit(accounting), Goal: saved.Goal, Weight: saved.Weight, Cost: l.getReserveCost(index, saved.Weight),
-			CanRaise: !row.HasPendingBase() && !record.Status.HasLastingChargeFault() && record.Status.Flags&wire.FlagDeviceFault == 0,
-		}
-		site.Overlap = accounting.GetOverlap(row.GetFloors(accounting).Base())
-		site.Present = max(site.Limit-(row.Capacity-record.Status.Charge), min(row.Confirmed, site.Limit))
-		if isSplit {
-			site.Limit = max(site.Limit, row.Confirmed) // The excess cannot be lowered (E5), so it needs no replacement yet.
-		}
-		if !row.Counted {
-			site.State = allocator.Excluded
-		} else if !record.IsReachable(view.Now) {
-			site.State = allocator.Frozen
-		}
-		sites = append(sites, site)
-	}
-	l.allocation.sites = sites
-	return sites
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/allocator"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -113,7 +114,7 @@ func TestIdleFleetRestoresContingencyAtFullPower(t *testing.T) {
 	m.setRegionCut(0, true)
 	m.runFor(time.Minute)
 	rated := m.sumPower((*modelSite).getRatedPower)
-	require.Less(t, m.sumPower((*modelSite).getForcedPower), rated/10)
+	require.Zero(t, m.sumPower((*modelSite).getForcedPower))
 	require.Less(t, m.sumPower((*modelSite).getPower), -rated*4/10, "regions 2 to 4 have 45% of the sites")
 	m.runFor(10 * time.Minute)
 	require.Zero(t, m.State.Ledger.GetContingencyShortfall())
@@ -152,6 +153,8 @@ func TestFleetOrderMovesChargeToSmallRegions(t *testing.T) {
 	require.Zero(t, m.sumPower((*modelSite).getPower))
 	m.placeOrder(0)
 	m.runFor(time.Hour)
+	m.submitChange(fleet.Change{CancelOrder: 1}) // The order has kept each site's headroom free.
+	m.runFor(10 * time.Second)
 	require.Less(t, m.computeExcess(), commitment/100)
 	require.Zero(t, m.State.Ledger.GetContingencyShortfall())
 }

@@ -68,7 +68,8 @@ func (v *View) getValueProgress(result *fleet.Result, overwrite *fleet.Overwrite
 	switch result.Operation {
 	case fleet.OperationSetSettings:
 		isPending = ledger.ActiveCommitment < ledger.Policy.Commitment ||
-			ledger.ActiveAccounting != ledger.Policy.Accounting
+			ledger.ActiveAccounting != ledger.Policy.Accounting ||
+			v.State.Standby.CallDuration != 0 && v.State.Standby.HasPendingCallDuration()
 	case fleet.OperationRebalance:
 		isPending = v.State.Rebalance.Running
 	default:

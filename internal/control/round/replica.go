@@ -19,6 +19,7 @@ type Replica struct {
 	anchorAppliedAt []units.Instant
 	// plannedAt is the calendar time of the newest command that was applied before this node's leadership, or 0.
 	plannedAt fleet.UnixMilli
+	outages   outageClock
 	// leader is nil unless this node leads.
 	leader *leader
 }
@@ -47,6 +48,7 @@ func (r *Replica) Apply(index, term uint64, command *fleet.Command, now units.In
 	r.growToSiteCount(now)
 	for _, site := range effect.Renewed {
 		r.anchorAppliedAt[site] = now
+		r.outages.recordRenewal(now)
 	}
 	if r.leader != nil {
 		r.leader.handleApplied(command, effect, now)

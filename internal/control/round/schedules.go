@@ -27,6 +27,8 @@ type Step struct {
 type Schedule struct {
 	Steps                []Step
 	ReserveCostPerKWhDay float64
+	// PeakEnergy is the energy above the floor that the plan needs in order to hold its demand limits.
+	PeakEnergy units.WattHours
 }
 
 // scheduleState is the leader's use of schedules.
@@ -114,6 +116,7 @@ func (l *leader) savePlans(targets []dispatch.Target, command *fleet.Command) {
 		plan.IsOverridden = l.dispatch.setpoints[0][index] < site.Available.Min && slices.ContainsFunc(targets, func(target dispatch.Target) bool {
 			return target.Region == dispatch.FleetRegion || target.Region == site.Region
 		})
+		plan.IsOverridden = plan.IsOverridden || l.schedules.steps[index].Offer.ExceedsDemandLimit
 		if plan != l.State.GetPlan(index) {
 			command.Plans.Add(index, plan)
 		}

@@ -32,7 +32,7 @@ func (r *Replica) GetView(at contact.Time) *View {
 // GetLeasedShare returns a site's contribution to the leased reserve (E6).
 func (v *View) GetLeasedShare(site units.SiteIndex) units.WattHours {
 	if row := &v.State.Ledger.Rows[site]; row.Counted && v.Records[site].HasLease(v.Now) {
-		return row.Confirmed
+		return row.GetReserve()
 	}
 	return 0
 }

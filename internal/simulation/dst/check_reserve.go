@@ -57,13 +57,13 @@ func (s *simulation) checkReserve() {
 		if confirmed := ledger.Rows[index].Confirmed; heldWh < float64(confirmed)-floatErrorWh && !h.isLossUnreported {
 			reportViolation("E1", "%s holds a share of %.3f Wh, but the ledger counts %d Wh", h.definition.ID, heldWh, confirmed)
 		}
-		totalWh, isAnyLossUnreported = totalWh+heldWh, isAnyLossUnreported || h.isLossUnreported && !h.isRetired
+		totalWh, isAnyLossUnreported = totalWh+heldWh*fleet.DefaultTerms.Efficiency, isAnyLossUnreported || h.isLossUnreported && !h.isRetired
 	}
 	if !isAnyLossUnreported && ledger.Confirmed >= ledger.ActiveCommitment {
 		s.reserve.exemptWh = 0
 	}
 	if totalWh+s.reserve.exemptWh < float64(ledger.ActiveCommitment)-floatErrorWh {
-		reportViolation("P2", "the sites hold %.3f Wh and faults took %.0f Wh, but the active commitment is %d Wh", totalWh, s.reserve.exemptWh, ledger.ActiveCommitment)
+		reportViolation("P2", "the sites hold %.3f Wh after losses and faults took %.0f Wh, but the active commitment is %d Wh", totalWh, s.reserve.exemptWh, ledger.ActiveCommitment)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -22,8 +23,28 @@ func (s *simulation) waitForConvergence() {
 		return cmp.Or(s.compareReplicas(state), s.compareRequests(state), s.compareSites(state))
 	})
 	s.waitUntil(recoveryTimeout+3*s.profile.MaxChargeTime, func(state *fleet.State) error {
+		return cmp.Or(s.compareRequests(state), s.compareActiveCommitment(state), s.comparePower(state))
+	})
+	claimsEnd := s.now.Add(recoveryTimeout)
+	s.waitUntil(recoveryTimeout, func(state *fleet.State) error {
+		if s.now < claimsEnd {
+			return s.compareReserve(state)
+		}
+		s.removeOrdersAndPlans()
+		return nil
+	})
+	s.waitUntil(recoveryTimeout+3*s.profile.MaxChargeTime, func(state *fleet.State) error {
 		return cmp.Or(s.compareReserve(state), s.comparePower(state))
 	})
+}
+
+// removeOrdersAndPlans ends the claims that may delay a pending commitment or a contingency (D1). A node must lead.
+func (s *simulation) removeOrdersAndPlans() {
+	leader := s.findLeader()
+	leader.control.SetSchedules(leader.status.Term, make([]round.Schedule, len(leader.control.State.Sites)))
+	for _, order := range leader.control.State.Orders.Open {
+		s.submitChange(fleet.Change{CancelOrder: order.ID})
+	}
 }
 
 // waitUntil runs until compare returns nil for the leader's state.
@@ -92,6 +113,13 @@ func (s *simulation) compareSites(state *fleet.State) error {
 	return nil
 }
 
+// compareActiveCommitment requires the active commitment as far as capacity allows, whatever orders are open.
+func (s *simulation) compareActiveCommitment(state *fleet.State) error {
+	return s.sumReserve(state).compareBounds(escrow.Policy{
+		Commitment: state.Ledger.ActiveCommitment, Contingency: escrow.Contingency{Kind: escrow.ContingencyNone},
+	})
+}
+
 // compareReserve requires that nothing is pending, and that the reserve is neither too small nor too large.
 func (s *simulation) compareReserve(state *fleet.State) error {
 	ledger := &state.Ledger
@@ -118,7 +146,8 @@ func (s *simulation) sumReserve(state *fleet.State) reserveSums {
 	sums := reserveSums{regionHeld: make([]units.WattHours, len(state.Regions)), regionLimit: make([]units.WattHours, len(state.Regions))}
 	for index, h := range s.registered {
 		if row := &state.Ledger.Rows[index]; h.isAvailable() {
-			held, limit := units.WattHours(h.computeHeldShare()), row.GetShareLimit(state.Ledger.Policy.Accounting)
+			held := row.Delivery.ComputeReserve(units.WattHours(h.computeHeldShare()))
+			limit := row.Delivery.ComputeReserve(row.GetShareLimit(state.Ledger.Policy.Accounting))
 			sums.held, sums.limit = sums.held+held, sums.limit+limit
 			sums.regionHeld[row.Region] += held
 			sums.regionLimit[row.Region] += limit

@@ -36,7 +36,11 @@ func (s *simulation) checkPersistentFault() {
 				return fmt.Errorf("%s is unavailable and still counts %d Wh", h.definition.ID, row.Confirmed)
 			}
 		}
-		return cmp.Or(s.compareRequests(state), s.sumReserve(state).compareBounds(state.Ledger.Policy), s.comparePower(state))
+		return cmp.Or(s.compareRequests(state), s.compareActiveCommitment(state), s.comparePower(state))
+	})
+	s.removeOrdersAndPlans()
+	s.waitUntil(recoveryTimeout+3*s.profile.MaxChargeTime, func(state *fleet.State) error {
+		return s.sumReserve(state).compareBounds(state.Ledger.Policy)
 	})
 }
 

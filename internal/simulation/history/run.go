@@ -113,4 +113,8 @@ type Settings struct {
 	ChurnMarginPercent float64         `json:"churn_margin_percent"`
 	SplitFleetPercent  float64         `json:"split_fleet_percent"`
 	SplitRegionPercent float64         `json:"split_region_percent"`
+	// Reserve counts after the batteries' DischargeLoss, a fraction, and as far as CallDuration delivers it (E8).
+	// A history without them counts stored energy.
+	DischargeLoss float64       `json:"discharge_loss,omitempty"`
+	CallDuration  time.Duration `json:"call_duration_ns,omitempty"`
 }

@@ -73,7 +73,7 @@ var mutants = []mutant{
 		{"control/escrow/ledger.go", "= Expired, false, version", "= Expired, false, version; row.Granted = 0"},
 	}},
 	{"E4 silent site is replaced before its expiry", detector{"control/round", "TestSharesMoveOnlyAfterSureExpiryDespiteElections", "before sure expiry"}, []replacement{
-		{"control/round/allocation.go", "if !row.Counted {", "if !row.Counted || !record.IsReachable(view.Now) {"},
+		{"control/round/shares.go", "if !row.Counted {", "if !row.Counted || !record.IsReachable(v.Now) {"},
 	}},
 	{"E5 contact before the request counts", expectViolation("E5: .* without contact"), []replacement{
 		{"control/round/evidence.go", "check.firstToken <= record.Status.ProbeToken && record.Status.ProbeToken <= c.token", "true"},
@@ -89,6 +89,18 @@ var mutants = []mutant{
 	}},
 	{"E5 allocator needs no evidence", detector{"control/round", "TestEvidenceOfAnotherTermIsVoid", "row: expected"}, []replacement{
 		{"control/fleet/apply.go", "command.EvidenceTerm != t.term || ", ""},
+	}},
+	{"E8 reserve is counted before losses", expectViolation("P2: "), []replacement{
+		{"control/fleet/delivery.go", "escrow.NewDelivery(terms.Efficiency,", "escrow.NewDelivery(1,"},
+	}},
+	{"E8 export limit is ignored", detector{"control/round", "TestOnlyDeliverableEnergyIsReserve", "share of site"}, []replacement{
+		{"control/fleet/delivery.go", "if terms.Export.IsSet {", "if false {"},
+	}},
+	{"D1 first sites back replace the others", detector{"control/round", "TestFirstSitesBackKeepTheirFreeCharge", "share changes"}, []replacement{
+		{"control/round/shares.go", " || now.Sub(c.endedAt) < lease.Duration", ""},
+	}},
+	{"D1 contingency takes an order's charge", detector{"control/round", "TestHeldOrderOutranksRestoringTheContingency", "power after"}, []replacement{
+		{"control/round/shares.go", "l.addClaims(view, sites)", ""},
 	}},
 	{"S2 command outlasts the lease", expectViolation("S2: "), []replacement{
 		{"site/controller/regulator.go", "min(CommandTimeout, g.leaseEnd.Sub(now))", "CommandTimeout"},

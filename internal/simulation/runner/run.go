@@ -24,6 +24,7 @@ import (
 	"zephra.example/zephra/internal/simulation/load"
 	"zephra.example/zephra/internal/simulation/scenario"
 	"zephra.example/zephra/internal/simulation/verify"
+	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 // runnerHistoryName is the history file that Run writes. It also marks a directory as the output of a run.
@@ -147,6 +148,8 @@ func describeRun(plan *scenario.Plan, settings client.Settings) *history.Run {
 			ChurnMarginPercent: settings.ChurnMarginPercent,
 			SplitFleetPercent:  settings.SplitFleetPercent,
 			SplitRegionPercent: settings.SplitRegionPercent,
+			DischargeLoss:      1 - siteconfig.DefaultEfficiency,
+			CallDuration:       time.Duration(settings.CallDurationMS) * time.Millisecond,
 		},
 	}
 }

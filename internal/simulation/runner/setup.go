@@ -150,6 +150,9 @@ func newSettingsUpdate(source *scenario.Scenario) client.SettingsUpdate {
 		SplitFleetPercent:  settings.SplitFleetPercent,
 		SplitRegionPercent: settings.SplitRegionPercent,
 	}
+	if settings.CallDuration != nil {
+		update.CallDurationMS = new(settings.CallDuration.Milliseconds())
+	}
 	if settings.Contingency != nil {
 		update.Contingency = &client.Contingency{Mode: client.ContingencyMode(*settings.Contingency)}
 		if mwh, err := strconv.ParseFloat(*settings.Contingency, 64); err == nil {

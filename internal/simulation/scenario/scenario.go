@@ -49,6 +49,8 @@ type Settings struct {
 	ChurnMarginPercent *float64 `yaml:"churn_margin_percent"`
 	SplitFleetPercent  *float64 `yaml:"split_fleet_percent"`
 	SplitRegionPercent *float64 `yaml:"split_region_percent"`
+
+	CallDuration *time.Duration `yaml:"call_duration"`
 }
 
 // Fleet holds the distributions from which sites are drawn.

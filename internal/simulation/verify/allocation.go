@@ -198,35 +198,6 @@ func (s *site) appendUnexplainedRaises(
 	return changes
 }
 
-// checkReplacement checks that the sites that were silent throughout window have been replaced at its
-// end, as far as capacity allows.
-func (a *analysis) checkReplacement(window interval) {
-	granted, limits := make(regionSums, len(a.regions)), make(regionSums, len(a.regions))
-	for _, s := range a.sites {
-		if s.sureOutages.contains(window) {
-			continue
-		}
-		current := s.findState(window.end)
-		limit := float64(current.Share)
-		granted[s.region] += limit
-		isPending := s.battery.findSegment(window.end).getCharge(window.end) < current.getTotalFloor()
-		if !isPending && !s.isDisturbed(window, nil) && !s.battery.hasInjectedEvent(window) {
-			limit = s.getShareLimit(current)
-		}
-		limits[s.region] += limit
-	}
-	commitment, _ := a.commitment.getRange(window, nil)
-	for _, excluded := range a.listExclusions() {
-		expected := min(float64(commitment+a.run.Settings.Contingency), limits.sumOutside(excluded))
-		actual := granted.sumOutside(excluded)
-		if a.countCheck(Allocation, actual < expected-allocationTolerance*float64(commitment)-roundingWh) {
-			a.addViolation(Allocation, window.end, "expired shares were not reassigned within %s: a bound of %.6f MWh is covered by %.6f MWh",
-				replacementTimeout, convertToMWh(expected), convertToMWh(actual))
-			return
-		}
-	}
-}
-
 // checkSurplus checks that lowerings alone could release no more than the tolerance at the end of the run.
 func (a *analysis) checkSurplus() {
 	end := a.run.SettledAt

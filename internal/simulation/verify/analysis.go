@@ -53,7 +53,7 @@ func newAnalysis(c *Checker) (*analysis, error) {
 		if err := s.buildIndexes(); err != nil {
 			return nil, fmt.Errorf("site %s: %w", s.id, err)
 		}
-		s.confirmedSince = c.run.Start
+		s.confirmedSince, s.maxShareWh = c.run.Start, a.computeMaxShare(s)
 		if s.region = slices.Index(a.regions, s.Region); s.region < 0 {
 			s.region, a.regions = len(a.regions), append(a.regions, s.Region)
 		}

@@ -1,5 +1,7 @@
 package verify
 
+import "math"
+
 // noRegion is the exclusion that leaves the whole fleet.
 const noRegion = -1
 
@@ -41,9 +43,22 @@ func (a *analysis) getChurnMargin(commitmentWh float64) float64 {
 	return 0
 }
 
-// getRequirement returns the reserve that the settings require under each exclusion.
+// addLosses returns the stored energy that delivers deliveredWh to the grid (E8).
+func (a *analysis) addLosses(deliveredWh float64) float64 {
+	return deliveredWh / (1 - a.run.Settings.DischargeLoss)
+}
+
+// computeMaxShare returns the largest share that the site's rated power delivers within the call duration (E8).
+func (a *analysis) computeMaxShare(s *site) float64 {
+	if a.run.Settings.CallDuration == 0 {
+		return math.Inf(1)
+	}
+	return math.Ceil(a.addLosses(float64(s.RatedPower) * a.run.Settings.CallDuration.Hours()))
+}
+
+// getRequirement returns the stored energy that the settings require under each exclusion.
 func (a *analysis) getRequirement(commitmentWh float64) float64 {
-	return commitmentWh + a.getChurnMargin(commitmentWh) + float64(a.run.Settings.Contingency)
+	return a.addLosses(commitmentWh + a.getChurnMargin(commitmentWh) + float64(a.run.Settings.Contingency))
 }
 
 // computeLeastTotal returns the least sum of shares, within limits, that meets the settings as far as limits allow.

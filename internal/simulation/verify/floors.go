@@ -85,7 +85,7 @@ func (a *analysis) checkMargin(f *floorTracker, part *segment, span interval) {
 
 // recordHeldShare records the charge above the active base, clamped to [0, share], during span.
 func (f *floorTracker) recordHeldShare(part *segment, current *state, span interval, isLeased bool) {
-	offset, share := current.getShareOffset(f.activeBase), float64(current.Share)
+	offset, share := current.getShareOffset(f.activeBase), min(float64(current.Share), f.site.maxShareWh)
 	if part.isFailed || span.start >= f.site.retiredAt {
 		share = 0
 	}

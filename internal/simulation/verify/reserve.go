@@ -55,7 +55,7 @@ type reserveSweep struct {
 	reserveTotals
 	uncertainty
 	bounds []contingencyBound
-	// requiredWh is the part of the commitment that is surely saved and no longer pending (E7).
+	// requiredWh is the stored energy for the commitment that is surely saved and no longer pending (E7).
 	requiredWh float64
 	excusedWh  float64
 	excusedAt  units.Instant
@@ -67,7 +67,8 @@ type reserveSweep struct {
 }
 
 func (a *analysis) checkReserve(changes []reserveChange) {
-	sweep := reserveSweep{analysis: a, requiredWh: float64(a.run.Commitment), leastTotals: map[units.WattHours]float64{}}
+	sweep := reserveSweep{analysis: a, leastTotals: map[units.WattHours]float64{}}
+	sweep.requiredWh = a.addLosses(float64(a.run.Commitment))
 	for _, excluded := range a.listExclusions() {
 		sweep.bounds = append(sweep.bounds, contingencyBound{excluded: excluded, budgetWh: math.Inf(-1)})
 	}
@@ -151,7 +152,7 @@ func (w *reserveSweep) applyChange(change *reserveChange) {
 	if change.excusedWh > 0 {
 		w.excusedWh, w.excusedAt = w.excusedWh+change.excusedWh, w.time
 	}
-	w.raiseRequirement(change.shownWh)
+	w.raiseRequirement(w.addLosses(change.shownWh))
 }
 
 func (w *reserveSweep) raiseRequirement(requiredWh float64) {
@@ -166,15 +167,16 @@ func (w *reserveSweep) raiseRequirement(requiredWh float64) {
 func (w *reserveSweep) updateRequirement() {
 	now := interval{w.time, w.time}
 	// One lease after a raise, no leased site can still receive a lowering that was saved before it.
-	if settled, _ := w.commitment.getRange(now.extendBack(leaseDuration), nil); w.leased.valueWh-w.belowWh >= float64(settled) {
-		w.raiseRequirement(float64(settled))
+	settled, _ := w.commitment.getRange(now.extendBack(leaseDuration), nil)
+	if settledWh := w.addLosses(float64(settled)); w.leased.valueWh-w.belowWh >= settledWh {
+		w.raiseRequirement(settledWh)
 	}
 	lowest, _ := w.commitment.getRange(now, nil)
-	w.requiredWh = min(w.requiredWh, float64(lowest))
+	w.requiredWh = min(w.requiredWh, w.addLosses(float64(lowest)))
 	if w.time > w.excusedAt.Add(replacementTimeout) && w.enforced.valueWh-w.belowWh >= w.requiredWh {
 		w.excusedWh = 0
 	}
-	fixed := float64(w.run.Settings.Contingency)
+	fixed := w.addLosses(float64(w.run.Settings.Contingency))
 	for index := range w.bounds {
 		bound := &w.bounds[index]
 		if surplus := bound.leased.valueWh - w.belowWh - w.requiredWh + roundingWh; surplus >= fixed {

@@ -72,6 +72,8 @@ type site struct {
 	region  int
 	battery trajectory
 	states  []state
+	// maxShareWh is the largest share that the rated power delivers within the call duration (E8).
+	maxShareWh float64
 	// leases are the times with a live lease.
 	leases intervalSet
 	// confirmedSince is Run.Start, by when the center had confirmed the first shares.
@@ -213,5 +215,5 @@ func (s *site) getUsableCapacity() float64 { return 0.98 * float64(s.Capacity) }
 
 // getShareLimit returns the share that the site can surely hold beside the base of current.
 func (s *site) getShareLimit(current *state) float64 {
-	return max(0, s.getUsableCapacity()-current.getShareOffset(current.getBase()))
+	return min(max(0, s.getUsableCapacity()-current.getShareOffset(current.getBase())), s.maxShareWh)
 }

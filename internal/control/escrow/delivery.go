@@ -1,0 +1,67 @@
+package escrow
+
+import (
+	"math"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const partsPerMillion = 1_000_000
+
+// Delivery says how much of a site's stored energy reaches the grid in a standby call. Only that is reserve (E8).
+// The zero value delivers everything. The arithmetic is in integers, so that every replica gets the same totals.
+type Delivery struct {
+	// LossPPM is the discharge loss in parts per million. It is below one million.
+	LossPPM int64
+	// MaxEnergy, if HasMaxEnergy, is the most that the site can export within the call duration.
+	HasMaxEnergy bool
+	MaxEnergy    units.WattHours
+}
+
+// NewDelivery returns the delivery of a site with a one-way efficiency that exports up to power for duration.
+func NewDelivery(efficiency float64, power units.Watts, duration time.Duration) Delivery {
+	return Delivery{
+		LossPPM:      partsPerMillion - int64(math.Round(efficiency*partsPerMillion)),
+		HasMaxEnergy: true,
+		MaxEnergy:    units.WattHours(float64(power) * duration.Hours()),
+	}
+}
+
+// SubtractLoss returns the energy that discharging stored yields, rounded toward zero.
+func (d Delivery) SubtractLoss(stored units.WattHours) units.WattHours {
+	return stored * units.WattHours(partsPerMillion-d.LossPPM) / partsPerMillion
+}
+
+// AddLoss returns the least stored energy for which SubtractLoss returns delivered, which is not negative.
+func (d Delivery) AddLoss(delivered units.WattHours) units.WattHours {
+	efficiencyPPM := units.WattHours(partsPerMillion - d.LossPPM)
+	return (delivered*partsPerMillion + efficiencyPPM - 1) / efficiencyPPM
+}
+
+// ComputeReserve returns the part of share that reaches the grid within the call duration.
+func (d Delivery) ComputeReserve(share units.WattHours) units.WattHours {
+	if d.HasMaxEnergy {
+		return min(d.SubtractLoss(share), d.MaxEnergy)
+	}
+	return d.SubtractLoss(share)
+}
+
+// GetReserve returns what the row's confirmed share adds to the ledger's totals.
+func (r *Row) GetReserve() units.WattHours { return r.Delivery.ComputeReserve(r.Confirmed) }
+
+func (r *Row) getReserveLimit(accounting lease.Accounting) units.WattHours {
+	return r.Delivery.ComputeReserve(r.GetShareLimit(accounting))
+}
+
+// SetDelivery counts a site's share by delivery from now on. Like any physical loss, a decrease counts at once (E2).
+func (l *Ledger) SetDelivery(site units.SiteIndex, delivery Delivery) {
+	l.updateRow(site, func(row *Row) {
+		if row.State != Retired {
+			l.ShareCapacity -= row.getReserveLimit(l.Policy.Accounting)
+			row.Delivery = delivery
+			l.ShareCapacity += row.getReserveLimit(l.Policy.Accounting)
+		}
+	})
+}

@@ -1,0 +1,82 @@
+package fleet
+
+import (
+	"cmp"
+	"time"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// DefaultCallDuration is the time within which the reserve must be deliverable, unless an operator sets another.
+const DefaultCallDuration = 4 * time.Hour
+
+// StandbyContract holds the settings of the contract with the utility, besides the commitment.
+type StandbyContract struct {
+	// CallDuration is zero for DefaultCallDuration.
+	CallDuration time.Duration
+	// ActiveCallDuration is the duration by which the ledger counts. It follows CallDuration once the shares have
+	// moved. It is zero in a state of log format 1, whose ledger counts stored energy.
+	ActiveCallDuration time.Duration
+}
+
+// GetCallDuration returns the time within which the reserve must be deliverable (E8).
+func (c *StandbyContract) GetCallDuration() time.Duration {
+	return cmp.Or(c.CallDuration, DefaultCallDuration)
+}
+
+// HasPendingCallDuration reports whether the ledger still counts by an earlier call duration.
+func (c *StandbyContract) HasPendingCallDuration() bool {
+	return c.ActiveCallDuration != c.GetCallDuration()
+}
+
+// GetDelivery returns the delivery for which shares are allocated to a site. It equals that of the site's ledger
+// row unless the call duration is pending.
+func (s *State) GetDelivery(site units.SiteIndex) escrow.Delivery {
+	if s.Standby.HasPendingCallDuration() {
+		return s.computeDelivery(site, s.Standby.GetCallDuration())
+	}
+	return s.Ledger.Rows[site].Delivery
+}
+
+func (s *State) computeDelivery(site units.SiteIndex, callDuration time.Duration) escrow.Delivery {
+	terms, power := s.Economics.GetTerms(site), s.Sites[site].RatedPower
+	if terms.Export.IsSet {
+		power = min(power, terms.Export.Power)
+	}
+	return escrow.NewDelivery(terms.Efficiency, power, callDuration)
+}
+
+// projectLedger returns a copy of the ledger that counts by callDuration.
+func (s *State) projectLedger(callDuration time.Duration) escrow.Ledger {
+	ledger := s.Ledger.Clone()
+	for site := range units.SiteIndex(len(s.Sites)) {
+		ledger.SetDelivery(site, s.computeDelivery(site, callDuration))
+	}
+	return ledger
+}
+
+// updateDeliveries follows the entry's changes to the power and terms of sites, and activates a pending call
+// duration unless that would take the totals below a requirement that moving shares can meet.
+func (t *transaction) updateDeliveries() {
+	contract := &t.Standby
+	if t.command.IsFormat1 {
+		return
+	}
+	for _, result := range t.effect.Results {
+		for _, site := range result.Sites {
+			if contract.ActiveCallDuration != 0 {
+				t.Ledger.SetDelivery(site, t.computeDelivery(site, contract.ActiveCallDuration))
+			}
+		}
+	}
+	if !contract.HasPendingCallDuration() || t.command.Kind == KindDispatch {
+		return
+	}
+	current, next := &t.Ledger, t.projectLedger(contract.GetCallDuration())
+	required, _ := current.Policy.GetRequirement()
+	isCovered := next.Enforced >= min(current.Enforced, required) && next.Confirmed >= min(current.Confirmed, required)
+	if isCovered || next.ShareCapacity < required {
+		t.Ledger, contract.ActiveCallDuration = next, contract.GetCallDuration()
+	}
+}

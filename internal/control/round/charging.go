@@ -1,0 +1,138 @@
+package round
+
+import (
+	"math"
+	"time"
+
+	"zephra.example/zephra/internal/control/allocator"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// overrideRampTime is the time in which charging against orders moves a site by its rated power.
+	overrideRampTime = time.Minute
+	// overrideStepInterval is the period of the ramp's steps. Each step changes every setpoint.
+	overrideStepInterval = time.Second
+	// commitmentChargeTime is the time in which a commitment should be charged. Sites exceed their demand limits for it
+	// only if the power under those limits is too low for that, or is below minChargeFraction of their rated power.
+	commitmentChargeTime = 12 * time.Hour
+	minChargeFraction    = 0.02
+)
+
+// chargingState is the leader's decision on where sites charge for the reserve. No share makes them do so (D1).
+type chargingState struct {
+	// effects is by region. It lacks the regions that were added since the last allocation.
+	effects []allocator.ChargeEffect
+	// overridesSince is the time at which charging began to override orders, or 0.
+	overridesSince units.Instant
+	// maxFraction is the highest power of any site during an override, as a fraction of its rated power.
+	// It falls from startFraction to -1.
+	startFraction, maxFraction float64
+	// peakFraction is the part of its rated power at which any site may charge even above its demand limit.
+	peakFraction float64
+}
+
+// GetUncoveredCommitment returns the part of the active commitment that the unexpired sites cannot hold without
+// charging. Only that deficit charges against orders (D1).
+func (v *View) GetUncoveredCommitment() units.WattHours {
+	deficit := v.State.Ledger.ActiveCommitment
+	if v.State.Ledger.Confirmed >= deficit {
+		return 0
+	}
+	for index := range units.SiteIndex(len(v.Records)) {
+		site := v.describeShare(index)
+		deficit -= site.GetCoverage()
+	}
+	return max(deficit, 0)
+}
+
+// planCharging updates the charging state for the allocator's input.
+func (l *leader) planCharging(view *View, sites []allocator.Site, requirement allocator.Requirement) {
+	state := &l.allocation.charging
+	state.effects = allocator.ComputeChargeEffects(sites, requirement)
+	state.peakFraction = view.computePeakFraction(sites, requirement.Commitment)
+	if l.outages.awaitsSites(view.Now) || view.GetUncoveredCommitment() == 0 {
+		state.overridesSince = 0
+		return
+	}
+	if state.overridesSince == 0 {
+		// Starting from the present power also continues the ramp of an earlier leader.
+		state.overridesSince, state.startFraction = view.Now, -1
+		for index := range sites {
+			if sites[index].State == allocator.Active && canChargeForShare(&sites[index]) {
+				fraction := float64(view.Records[index].Status.Power) / float64(max(l.State.Sites[index].RatedPower, 1))
+				state.startFraction = max(state.startFraction, fraction)
+			}
+		}
+	}
+	elapsed := view.Now.Sub(state.overridesSince).Truncate(overrideStepInterval)
+	state.maxFraction = max(state.startFraction-float64(elapsed)/float64(overrideRampTime), -1)
+	state.peakFraction = max(state.peakFraction, -state.maxFraction)
+}
+
+// computePeakFraction returns chargingState.peakFraction for a commitment that is not urgent.
+func (v *View) computePeakFraction(sites []allocator.Site, commitment units.WattHours) float64 {
+	deficit := commitment
+	var ratedPower, powerUnderLimits units.Watts
+	for index := range units.SiteIndex(len(sites)) {
+		deficit -= sites[index].GetCoverage()
+		if sites[index].State != allocator.Active || !canChargeForShare(&sites[index]) {
+			continue
+		}
+		power := v.State.Sites[index].RatedPower
+		ratedPower += power
+		if limit := v.State.GetPlan(index).Demand; limit.IsSet {
+			power = min(power, max(limit.Power-v.Records[index].Status.Load, 0))
+		}
+		powerUnderLimits += power
+	}
+	fraction := max(float64(deficit.Over(commitmentChargeTime))/float64(max(ratedPower, 1)), minChargeFraction)
+	if deficit <= 0 || float64(powerUnderLimits) >= fraction*float64(ratedPower) {
+		return 0
+	}
+	return math.Ceil(fraction*100) / 100 // Whole percents keep the setpoints steady.
+}
+
+func canChargeForShare(site *allocator.Site) bool { return site.CanRaise && site.Granted < site.Limit }
+
+// preferCharging makes a responsive site charge for the reserve, within its demand limit. It has no other effect.
+//
+// For a contingency or a pending commitment the site only prefers to charge, so it gets the power that orders leave.
+// A smaller total alone overrides no plan and buys no energy: under a fleet order it comes from other regions.
+func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site *dispatch.Site) {
+	state, shares := &l.allocation.charging, l.allocation.sites
+	if int(index) >= len(shares) || state.effects[site.Region] == allocator.NoEffect || !canChargeForShare(&shares[index]) {
+		return
+	}
+	ratedPower := l.State.Sites[index].RatedPower
+	preferred := -ratedPower // Sustained.Min tapers, so each status would cause an entry.
+	if exceedDemandLimit(site, units.Watts(-state.peakFraction*float64(ratedPower))) {
+		preferred = site.Available.Min
+	}
+	if state.overridesSince != 0 {
+		limit := site.Available.Clamp(units.Watts(state.maxFraction * float64(ratedPower)))
+		site.Available.Max = limit
+		site.Sustained = lease.PowerRange{Min: min(site.Sustained.Min, limit), Max: min(site.Sustained.Max, limit)}
+	}
+	// Only its plan tells a site with a tariff which import sets a demand peak.
+	awaitsPlan := site.Offer == nil && l.State.Economics.GetTerms(index).Tariff != ""
+	reducesTotal := hasFleetOrder && site.Offer == nil && shares[index].Weight > 0
+	if !awaitsPlan && (state.effects[site.Region] == allocator.ReducesDeficit || reducesTotal) {
+		site.Preferred = preferred
+	}
+}
+
+// exceedDemandLimit extends the site's ranges down to a negative power, and reports whether that suspends its limit.
+func exceedDemandLimit(site *dispatch.Site, power units.Watts) bool {
+	if power == 0 || site.Offer == nil || site.Offer.PeakRoom == 0 || power >= site.Available.Min {
+		return false
+	}
+	excess := min(site.Available.Min-power, site.Offer.PeakRoom)
+	site.Available.Min -= excess
+	site.Sustained.Min = site.Available.Min
+	site.Offer.PeakRoom -= excess
+	site.Offer.ExceedsDemandLimit = true
+	return true
+}

@@ -1,0 +1,106 @@
+package round
+
+import (
+	"zephra.example/zephra/internal/control/allocator"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+const (
+	// minOutageDuration is the time without any renewal that counts as an outage of the center or of all sites.
+	// After a shorter one, sites have half a lease left in which to return.
+	minOutageDuration = lease.Duration / 2
+	// restMarginDivisor is the ratio of capacity to the charge above a floor at which a site does not recharge (S2).
+	restMarginDivisor = 1000
+)
+
+// outageClock notes the outages in which no site was renewed. The start of a replica ends one.
+type outageClock struct{ renewedAt, endedAt units.Instant }
+
+func (c *outageClock) recordRenewal(now units.Instant) {
+	if c.isInOutage(now) {
+		c.endedAt = now
+	}
+	c.renewedAt = now
+}
+
+func (c *outageClock) isInOutage(now units.Instant) bool {
+	return c.renewedAt == 0 || now.Sub(c.renewedAt) > minOutageDuration
+}
+
+// awaitsSites reports whether expired sites still have time, one lease period, to return from an outage (D1).
+func (c *outageClock) awaitsSites(now units.Instant) bool {
+	return c.isInOutage(now) || now.Sub(c.endedAt) < lease.Duration
+}
+
+// describeShares returns the allocator's input, in a buffer that the next call reuses.
+func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
+	sites, awaitsSites := l.allocation.sites[:0], l.outages.awaitsSites(view.Now)
+	for index := range units.SiteIndex(len(view.Records)) {
+		site := view.describeShare(index)
+		site.Cost = l.getReserveCost(int(index), site.Weight)
+		if isSplit {
+			// The excess cannot be lowered (E5), so it needs no replacement yet.
+			site.Limit = max(site.Limit, site.Confirmed)
+		}
+		if site.State == allocator.Excluded && awaitsSites {
+			// The site still enforces its share, so the first sites to return need not replace it.
+			site.State, site.Granted, site.Confirmed = allocator.Frozen, site.Confirmed, 0
+		}
+		sites = append(sites, site)
+	}
+	l.allocation.sites = sites
+	l.addClaims(view, sites)
+	return sites
+}
+
+// describeShare returns a site for the allocator, which works in energy that reaches the grid (E8).
+func (v *View) describeShare(index units.SiteIndex) allocator.Site {
+	row, saved, record := &v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
+	accounting, delivery, status := v.State.Ledger.Policy.Accounting, v.State.GetDelivery(index), &record.Status
+	present, confirmable := computePresentShares(row, status, accounting)
+	site := allocator.Site{
+		Region: row.Region, State: allocator.Active, Weight: saved.Weight,
+		CanRaise:  !row.HasPendingBase() && !status.HasLastingChargeFault() && status.Flags&wire.FlagDeviceFault == 0,
+		Granted:   delivery.SubtractLoss(row.Granted), // A grant above Limit is visible, so that it is withdrawn.
+		Confirmed: delivery.ComputeReserve(row.Confirmed),
+		Limit:     delivery.ComputeReserve(row.GetShareLimit(accounting)),
+		Present:   delivery.SubtractLoss(present),
+		Buffer:    delivery.SubtractLoss(confirmable) - delivery.SubtractLoss(present),
+		Overlap:   delivery.SubtractLoss(accounting.GetOverlap(row.GetBase())),
+		Goal:      delivery.SubtractLoss(saved.Goal),
+	}
+	if !row.Counted {
+		site.State = allocator.Excluded
+	} else if !record.IsReachable(v.Now) {
+		site.State, site.Granted = allocator.Frozen, delivery.ComputeReserve(row.Granted)
+	}
+	return site
+}
+
+// computePresentShares returns the stored energy that a site can hold as a share without charging: present leaves
+// the buffer that floors never occupy in a full battery, and confirmable only what the site needs to come to rest.
+func computePresentShares(
+	row *escrow.Row, status *wire.Status, accounting lease.Accounting,
+) (present, confirmable units.WattHours) {
+	limit, buffer := row.GetShareLimit(accounting), row.Capacity-escrow.GetUsableCapacity(row.Capacity)
+	present = limit
+	if missing := row.Capacity - status.Charge; missing > buffer/2 { // A battery stops charging just short of full.
+		present = max(limit-missing, min(row.Confirmed, limit))
+	}
+	restMargin := max(row.Capacity/restMarginDivisor, status.RestLevel-status.Held)
+	rampEnergy := units.WattHours(float64(max(status.Power, 0)) * overrideRampTime.Hours())
+	confirmable = status.Charge - accounting.GetShareOffset(row.GetBase()) - restMargin - rampEnergy
+	return present, max(present, confirmable)
+}
+
+// convertToShare returns the stored energy for a result of the allocator.
+func (v *View) convertToShare(index units.SiteIndex, delivered units.WattHours) units.WattHours {
+	delivery, granted := v.State.GetDelivery(index), v.State.Ledger.Rows[index].Granted
+	if delivered == delivery.SubtractLoss(granted) {
+		return granted
+	}
+	return delivery.AddLoss(delivered)
+}
