@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"slices"
@@ -64,6 +65,7 @@ func startLimitedFixture(t *testing.T, descriptorLimit int) *fixture {
 		DescriptorLimit: descriptorLimit,
 	})
 	f.SetServing(true)
+	f.SetPublishedThrough(math.MaxInt64)
 	result := make(chan error, 1)
 	go func() { result <- f.Serve(t.Context(), f.listener) }()
 	t.Cleanup(func() { require.NoError(t, authtest.ReceiveValue(t, result)) })

@@ -25,11 +25,11 @@ func (s *session) ingestMessage(message wire.Message) error {
 		if err := s.site.validateReading(&message.Reading); err != nil {
 			return err
 		}
-		if err := s.handleStatus(&message.Status, !s.record.IsKnown()); err != nil {
+		if err := s.handleStatus(&message.Status, !s.record.IsKnown() || message.Status.Statement.IsInDoubt); err != nil {
 			return err
 		}
 		s.submitReadings([]wire.Reading{message.Reading}, telemetry.Live)
-		s.isReportUnanswered = true
+		s.isReportUnanswered, s.receiptThreshold = true, s.record.GetReceiptThreshold()
 		return nil
 	case *wire.Backlog:
 		return s.handleBacklog(message.Readings)

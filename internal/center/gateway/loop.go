@@ -37,6 +37,8 @@ type loop struct {
 	unwritten   []*session
 	window      sendWindow
 	windowRetry <-chan time.Time
+	// held holds the sessions whose Receipt waits for the publication of their report.
+	held []*session
 }
 
 func (l *loop) run(ctx context.Context) {
@@ -62,8 +64,20 @@ func (l *loop) run(ctx context.Context) {
 			}
 			return
 		}
+		l.releaseReceipts()
 		l.writeQueue()
 	}
+}
+
+func (l *loop) releaseReceipts() {
+	l.held = slices.DeleteFunc(l.held, func(session *session) bool {
+		if session.failure == nil && !session.isReportPublished() {
+			return false
+		}
+		session.isReceiptHeld = false
+		l.queueSession(session)
+		return true
+	})
 }
 
 func (l *loop) readBatch() (sessionCount int) {
@@ -132,6 +146,9 @@ func (l *loop) finishBatch() {
 		if session.failure != nil && !session.record.Disconnected {
 			l.logRefusal(session, session.failure)
 			l.closeSession(session)
+		}
+		if session.isReportUnanswered && !session.isReceiptHeld && session.failure == nil {
+			session.isReceiptHeld, l.held = true, append(l.held, session)
 		}
 		if session.hasNewRecord {
 			l.config.Handler.HandleRecord(&session.record, session.isRecordUrgent)

@@ -6,6 +6,7 @@ import (
 
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
@@ -69,13 +70,18 @@ func (s *session) drainOutbox(frames []byte) (_ []byte, refusal error) {
 		frames = wire.AppendFrame(frames, &o.probe)
 		s.solicitedCount++
 	}
-	if o.isReceiptDue || s.isReportUnanswered {
+	if (o.isReceiptDue || s.isReportUnanswered) && s.isReportPublished() {
 		frames = wire.AppendFrame(frames, &o.receipt)
 		o.receipt.Saved, o.receipt.Dropped = o.receipt.Saved[:0], nil
 		s.isBacklogInFlight, o.answersBacklog = s.isBacklogInFlight && !o.answersBacklog, false
+		o.isReceiptDue, s.isReportUnanswered = false, false
 	}
-	o.probe.Token, o.isGrantDue, o.isReceiptDue, o.isTakeoverDue, s.isReportUnanswered = 0, false, false, false, false
+	o.probe.Token, o.isGrantDue, o.isTakeoverDue = 0, false, false
 	return frames, nil
+}
+
+func (s *session) isReportPublished() bool {
+	return s.receiptThreshold <= units.Instant(s.server.publishedThrough.Load())
 }
 
 func (s *session) flushOutbox() {

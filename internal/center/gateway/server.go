@@ -78,6 +78,9 @@ type Server struct {
 	// connectionCount is the number of open sockets, handshakes included.
 	connectionCount atomic.Int64
 
+	// publishedThrough is the argument of SetPublishedThrough, or zero.
+	publishedThrough atomic.Int64
+
 	// queueMutex protects queue, the sessions that the loop must write to.
 	queueMutex sync.Mutex
 	queue      []*session
@@ -146,6 +149,13 @@ func (s *Server) SetServing(isServing bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isServing = isServing
+}
+
+// SetPublishedThrough releases the Receipts that wait for contact.Exchange.GetPublishedThrough to reach instant.
+func (s *Server) SetPublishedThrough(instant units.Instant) {
+	if s.publishedThrough.Swap(int64(instant)) < int64(instant) {
+		s.wakeLoop()
+	}
 }
 
 // Disconnect sends reason to the site, if it is connected, and closes its connection.

@@ -54,6 +54,10 @@ type session struct {
 	record                        contact.Record
 	hasNewRecord, isRecordUrgent  bool
 	isStarted, isReportUnanswered bool
+	// receiptThreshold is that of the newest report.
+	receiptThreshold units.Instant
+	// isReceiptHeld is true while the session is in loop.held.
+	isReceiptHeld bool
 	// failure is set when the connection must be closed.
 	failure error
 	// solicitedCount is the number of messages that the site may send outside the rate limit.

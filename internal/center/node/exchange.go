@@ -102,6 +102,7 @@ func (e *statusExchange) run(ctx context.Context) {
 		for index := range outgoing {
 			e.replica.Agreement.FillBatch(&outgoing[index].Batch, uint32(fleet.SupportedVersion))
 		}
+		e.sites.SetPublishedThrough(e.replica.Contacts.GetPublishedThrough(at.Now))
 		lostNodes := e.replica.Contacts.DetectLostNodes(at.Now)
 		e.fleetTimeOffset.Store(e.replica.Contacts.GetFleetTime(at).UnixNano() - int64(at.Now))
 		e.replica.Unlock()
@@ -131,11 +132,16 @@ func (e *statusExchange) handleBatch(from units.NodeID, payload []byte) {
 		return
 	}
 	e.replica.Lock()
-	e.replica.Contacts.Receive(from, batch, clock.Now())
+	now := clock.Now()
+	e.replica.Contacts.Receive(from, batch, now)
+	e.sites.SetPublishedThrough(e.replica.Contacts.GetPublishedThrough(now))
 	divergences := e.replica.Agreement.HandleBatch(from, batch)
 	e.replica.Unlock()
 	logDivergences(e.logger, divergences)
 	e.replica.changed.notify()
+	if batch.AwaitsEcho() {
+		e.outbox.urgent.notify()
+	}
 	if batch.ProbeToken != 0 {
 		e.sites.SendProbe(batch.ProbeToken)
 	}

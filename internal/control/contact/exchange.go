@@ -25,6 +25,8 @@ type link struct {
 	incarnation uint64
 	// echo holds the stamp and arrival time of the node's newest batch.
 	echo lease.Echo
+	// publishedThrough is the newest of this node's stamps that the other has echoed.
+	publishedThrough units.Instant
 	// wallOffset is the node's wall clock minus the local monotonic clock.
 	wallOffset time.Duration
 	isReset    bool
@@ -154,6 +156,7 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) {
 	if batch.EchoIncarnation != e.incarnation {
 		return // The age of the records is unbounded. The sender repeats them once it has heard this process.
 	}
+	link.publishedThrough = max(link.publishedThrough, batch.Echo.Stamp)
 	for index := range batch.Records {
 		record := &batch.Records[index]
 		record.Node = from

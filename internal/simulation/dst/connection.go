@@ -25,6 +25,8 @@ type connection struct {
 	isAdmitted, isClosedAtNode bool
 	record                     contact.Record
 	receipt                    wire.Receipt
+	receiptThreshold           units.Instant
+	isReceiptHeld              bool
 }
 
 // Send implements site.Connection.
@@ -58,7 +60,8 @@ func (c *connection) receiveAtNode(message wire.Message, contactAt units.Instant
 	case *wire.Status:
 		c.handleStatus(message, contactAt, true)
 	case *wire.Report:
-		c.handleStatus(&message.Status, contactAt, !c.record.IsKnown())
+		c.handleStatus(&message.Status, contactAt, !c.record.IsKnown() || message.Status.Statement.IsInDoubt)
+		c.receiptThreshold = c.record.GetReceiptThreshold()
 		c.submitReadings([]wire.Reading{message.Reading}, telemetry.Live)
 		c.sendReceipt()
 	case *wire.Goodbye:
@@ -117,6 +120,10 @@ func (c *connection) submitReadings(readings []wire.Reading, priority telemetry.
 }
 
 func (c *connection) sendReceipt() {
+	c.isReceiptHeld = c.node.control.Contacts.GetPublishedThrough(c.node.readClock()) < c.receiptThreshold
+	if c.isReceiptHeld {
+		return
+	}
 	receipt := c.receipt
 	receipt.Stamp, c.receipt = c.node.readClock(), wire.Receipt{}
 	c.sendToSite(&receipt)
@@ -149,6 +156,18 @@ func (n *node) closeConnections() {
 	for _, c := range n.connections {
 		if c != nil {
 			c.closeAtNode()
+		}
+	}
+}
+
+// releaseReceipts follows the arrival of batch.
+func (n *node) releaseReceipts(batch *contact.Batch) {
+	if batch.AwaitsEcho() {
+		n.flushTimer.requestCallAfter(urgentFlushDelay)
+	}
+	for _, c := range n.connections {
+		if c != nil && c.isReceiptHeld {
+			c.sendReceipt()
 		}
 	}
 }
