@@ -79,6 +79,7 @@ func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
 		}
 		converted.Delivery = &client.Delivery{
 			Dispatched: scope.dispatchedPower, Delivered: scope.Power, Unconfirmed: scope.unconfirmedPower,
+			UnconfirmedMin: scope.unconfirmedRange.Min, UnconfirmedMax: scope.unconfirmedRange.Max,
 			Coverage: scope.Coverage, Reasons: scope.explainDifference(order.Power),
 		}
 	}
@@ -103,7 +104,8 @@ func (s *scopeSummary) explainDifference(requested units.Watts) (reasons []strin
 	}
 	addReason := func(format string, arguments ...any) { reasons = append(reasons, fmt.Sprintf(format, arguments...)) }
 	if unreachableCount := s.SiteCount - s.ReachableCount; unreachableCount > 0 {
-		addReason("%d of %d sites are unreachable; they are predicted to deliver %.3f MW", unreachableCount, s.SiteCount, s.unconfirmedPower.MW())
+		addReason("%d of %d sites are unreachable; they stated %.3f MW, and deliver %.3f to %.3f MW",
+			unreachableCount, s.SiteCount, s.unconfirmedPower.MW(), s.unconfirmedRange.Min.MW(), s.unconfirmedRange.Max.MW())
 	}
 	if remaining := requested - s.unconfirmedPower; s.available.Clamp(remaining) != remaining {
 		addReason("ratings, floors and charge limit the reachable sites to the range %.3f to %.3f MW", s.available.Min.MW(), s.available.Max.MW())

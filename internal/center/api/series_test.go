@@ -69,5 +69,6 @@ func TestUnconfirmedPowerIncludesSitesInFallback(t *testing.T) {
 	})
 	requireValue(operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 10_000}))(t)
 	cluster.AdvanceTime(time.Minute)
-	require.EqualValues(t, -50_000, requireValue(operator.GetOrder(t.Context(), 1))(t).Delivery.Unconfirmed)
+	delivery := requireValue(operator.GetOrder(t.Context(), 1))(t).Delivery
+	require.Equal(t, []client.Watts{-50_000, -50_000, 0}, []client.Watts{delivery.Unconfirmed, delivery.UnconfirmedMin, delivery.UnconfirmedMax})
 }

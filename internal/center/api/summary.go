@@ -14,8 +14,9 @@ import (
 // scopeSummary aggregates the sites of the fleet or of one region.
 type scopeSummary struct {
 	client.Totals
-	// unconfirmedPower is the power that dispatch predicts for unreachable sites.
+	// unconfirmedPower is the power that unreachable sites have stated, and unconfirmedRange what it may really be.
 	unconfirmedPower units.Watts
+	unconfirmedRange lease.PowerRange
 	// The remaining fields cover reachable sites only.
 	oldestAge           time.Duration
 	dispatchedPower     units.Watts
@@ -67,7 +68,10 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 		s.PendingCount++
 	}
 	if !record.IsReachable(view.Now) {
-		s.unconfirmedPower += view.GetStatedPower(index, 0).Expected
+		stated := view.GetStatedPower(index, 0)
+		s.unconfirmedPower += stated.Expected
+		s.unconfirmedRange.Min += stated.Range.Min
+		s.unconfirmedRange.Max += stated.Range.Max
 		return
 	}
 	s.ReachableCount++

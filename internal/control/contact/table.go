@@ -41,9 +41,9 @@ func NewRecord(site units.SiteIndex, node units.NodeID, status *wire.Status, now
 // IsKnown reports whether any status of the site has arrived.
 func (r *Record) IsKnown() bool { return r.Node != 0 }
 
-// IsReachable reports whether the site has had recent two-way contact (L6).
+// IsReachable reports whether the site has had recent two-way contact, and is not known to have left since (L6).
 func (r *Record) IsReachable(now units.Instant) bool {
-	return r.IsKnown() && now.Sub(r.ContactAt) < Timeout
+	return r.IsKnown() && r.Closure == ClosureInconclusive && now.Sub(r.ContactAt) < Timeout
 }
 
 // GetRoundTrip returns an upper bound of the round trip between Node and the site.

@@ -1,0 +1,79 @@
+package contact
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+const (
+	testSampleTime = units.Instant(time.Hour)
+	siteClockLead  = 5 * time.Hour
+)
+
+// newStatingRecord returns a record that states 100 W for 20 s. Its status took uplinkDelay to arrive.
+func newStatingRecord(sequence uint64, sampledAt units.Instant, uplinkDelay time.Duration) Record {
+	siteTime := sampledAt.Add(siteClockLead)
+	status := wire.Status{
+		Sequence: sequence, SampledAt: siteTime, Echo: lease.Echo{Stamp: sampledAt.Add(-40 * time.Millisecond), ReceivedAt: siteTime},
+		Statement: wire.Statement{
+			Power:          lease.Timetable{Initial: 100, Changes: lease.PowerChanges{{Offset: 20 * time.Second}}},
+			CommandTimeout: 4 * time.Second,
+		},
+	}
+	return NewRecord(0, 1, &status, sampledAt.Add(uplinkDelay))
+}
+
+func TestDelayedStatusDoesNotMoveTheSiteClock(t *testing.T) {
+	var table Table
+	sampledAt := testSampleTime.Add(lease.ReportInterval)
+	table.Store([]Record{newStatingRecord(1, testSampleTime, 40*time.Millisecond), newStatingRecord(2, sampledAt, 3*time.Second)})
+	estimate := table.Records[0].ConvertSiteInstant(sampledAt.Add(siteClockLead))
+	require.LessOrEqual(t, estimate.Sub(sampledAt).Abs(), 10*time.Millisecond)
+}
+
+func TestOnlyATimelyClosureIsEvidence(t *testing.T) {
+	for name, test := range map[string]struct {
+		closure Closure
+		delay   time.Duration
+		// expected is the power 3, 10 and 25 s after the sample.
+		expected [3]units.Watts
+	}{
+		"goodbye":         {ClosureInconclusive, time.Second, [3]units.Watts{100, 100, 0}},
+		"stop":            {ClosureStopped, time.Second, [3]units.Watts{100, 0, 0}},
+		"late reset":      {ClosureStopped, 6 * time.Second, [3]units.Watts{100, 100, 0}},
+		"revocation":      {ClosureRevoked, time.Second, [3]units.Watts{}},
+		"lost revocation": {ClosureRevoked, 6 * time.Second, [3]units.Watts{100, 100, 0}},
+	} {
+		var table Table
+		record := newStatingRecord(1, testSampleTime, 40*time.Millisecond)
+		record.RecordDisconnect(test.closure, testSampleTime.Add(test.delay))
+		table.Store([]Record{record})
+		for index, age := range []time.Duration{3 * time.Second, 10 * time.Second, 25 * time.Second} {
+			require.Equal(t, test.expected[index], table.Records[0].GetStatedPower(testSampleTime.Add(age)).Expected, "%s, %v", name, age)
+		}
+	}
+}
+
+func TestRefusedKeyCountsOnlyForASilentSite(t *testing.T) {
+	var table Table
+	table.Store([]Record{newStatingRecord(1, testSampleTime, 0), NewRevocationRecord(0, testSampleTime.Add(time.Second))})
+	require.Equal(t, ClosureInconclusive, table.Records[0].Closure)
+	table.Store([]Record{NewRevocationRecord(0, testSampleTime.Add(10*time.Second))})
+	require.Equal(t, ClosureRevoked, table.Records[0].Closure)
+}
+
+func TestPublicationNeedsAMajority(t *testing.T) {
+	exchange := NewExchange(1, 7)
+	exchange.SetVoters([]units.NodeID{1, 2, 3, 4, 5})
+	exchange.Receive(2, &Batch{Incarnation: 1, EchoIncarnation: 7, Echo: lease.Echo{Stamp: 90}}, 100)
+	exchange.Receive(3, &Batch{Incarnation: 1, EchoIncarnation: 6, Echo: lease.Echo{Stamp: 95}}, 100)
+	require.Zero(t, exchange.GetPublishedThrough(100))
+	exchange.Receive(4, &Batch{Incarnation: 1, EchoIncarnation: 7, Echo: lease.Echo{Stamp: 80}}, 100)
+	require.EqualValues(t, 80, exchange.GetPublishedThrough(100))
+}
