@@ -16,7 +16,7 @@ func (v *View) GetStatedPower(index units.SiteIndex, delay time.Duration) contac
 	// Statements are only in memory. After a restart of all voters, a site is taken to follow its saved envelope.
 	envelope, isLeased := v.State.GetEnvelope(0, index)
 	timetable := envelope.GetTimetable()
-	timetable.SetPowerFrom(lease.ComputeEnd(0, envelope.Duration).Sub(0), 0)
+	timetable.SetPowerFrom(lease.RenewalInterval/2+lease.ContactDuration, 0) // This is the mean end of its lease.
 	if !isLeased {
 		timetable = lease.Timetable{}
 	}

@@ -39,10 +39,12 @@ type controller struct {
 	bootID    lease.BootID
 	record    func(history.Record)
 
-	mode       wire.Mode
-	envelope   lease.Envelope
-	leaseEnd   units.Instant
-	timetables timetableSelector
+	mode     wire.Mode
+	envelope lease.Envelope
+	leaseEnd units.Instant
+	// leaseEnd is the earlier of grantedEnd, from the envelope, and contactEnd. The next Receipt sets contactEnd to reportedEnd.
+	grantedEnd, contactEnd, reportedEnd units.Instant
+	timetables                          timetableSelector
 	// reports holds the live reports of the last lease.Duration, oldest first.
 	reports         []sentReading
 	readingSequence uint64
@@ -75,14 +77,36 @@ func (c *controller) getGoal(now units.Instant) goal {
 func (c *controller) runStep(now Time, mustRewrite bool) {
 	if c.mode == wire.ModeLeased && now.Instant >= c.leaseEnd {
 		c.mode = wire.ModeFallback
+		c.timetables = timetableSelector{}
 		c.record(history.Record{Fallback: &history.Fallback{}})
 	}
 	c.regulator.runStep(now, c.getGoal(now.Instant), mustRewrite)
 }
 
+// recordReport notes what the next Receipt confirms. If none is expected, a late one confirms nothing new,
+// so that the statement in the report is certain.
+func (c *controller) recordReport(now units.Instant, expectsReceipt bool) {
+	c.timetables.reported, c.reportedEnd = c.timetables.confirmed, c.contactEnd
+	if expectsReceipt {
+		c.timetables.reported, c.reportedEnd = c.timetables.applied, max(c.contactEnd, now.Add(lease.ContactDuration))
+	}
+}
+
+// confirmReport handles a Receipt, and reports whether the statement or the running command is now outdated.
+// A Receipt revives no lease that has ended.
+func (c *controller) confirmReport(now units.Instant) (needsStep bool) {
+	if now >= c.leaseEnd {
+		return false
+	}
+	previousEnd, wasInDoubt := c.leaseEnd, c.timetables.isInDoubt(now)
+	c.timetables.confirmed, c.contactEnd = c.timetables.reported, c.reportedEnd
+	c.leaseEnd = min(c.grantedEnd, c.contactEnd)
+	return wasInDoubt || c.leaseEnd > previousEnd && previousEnd.Sub(now) < CommandTimeout
+}
+
 // endLease ends the lease and its setpoints at once. The floors stay (L5).
 func (c *controller) endLease(now Time) {
-	c.leaseEnd, c.timetables = min(c.leaseEnd, now.Instant), timetableSelector{}
+	c.leaseEnd = min(c.leaseEnd, now.Instant)
 	c.runStep(now, false)
 }
 
@@ -103,10 +127,13 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, nextTick 
 		transition.floors, transition.isTransition = raiseFloors(transition.floors, floors), true
 		c.regulator.runStep(now, transition, false)
 	}
-	c.mode, c.envelope, c.leaseEnd = wire.ModeLeased, envelope, leaseEnd
-	timetable := leasedTimetable{version: envelope.Version, origin: c.reports[index].sentAt, end: leaseEnd, setpoints: envelope.GetTimetable()}
-	c.timetables.applyTimetable(now.Instant, timetable, nextTick, receiptWait)
-	c.appliedAt = now.Instant
+	timetable := anchoredTimetable{version: envelope.Version, origin: c.reports[index].sentAt, setpoints: envelope.GetTimetable()}
+	c.timetables.applyTimetable(now.Instant, nextTick, timetable, receiptWait)
+	if c.mode != wire.ModeLeased {
+		c.contactEnd, c.reportedEnd = leaseEnd, leaseEnd
+	}
+	c.mode, c.envelope, c.appliedAt = wire.ModeLeased, envelope, now.Instant
+	c.grantedEnd, c.leaseEnd = leaseEnd, min(leaseEnd, c.contactEnd)
 	importLimit := envelope.Meter.Import
 	if demand := envelope.Meter.FallbackDemand; !importLimit.IsSet || demand.IsSet && demand.Power < importLimit.Power {
 		importLimit = demand

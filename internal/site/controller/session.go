@@ -120,8 +120,8 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 		s.session.probeToken = message.Token
 	case *wire.Receipt:
 		s.handleReceipt(now, message)
-		resolvesDoubt := s.controller.timetables.confirmReported(now.Instant)
-		if !resolvesDoubt {
+		needsStep := s.controller.confirmReport(now.Instant)
+		if !needsStep {
 			return nil
 		}
 	case *wire.Refusal:
@@ -220,7 +220,8 @@ func (s *Site) isWelcomed() bool { return s.session != nil && s.session.welcomed
 func (s *Site) sendReport(reading wire.Reading) {
 	s.controller.addAnchor(reading)
 	since := s.session.unansweredSince
-	s.controller.timetables.recordReport(since == 0 || reading.SampledAt.Sub(since) < confirmationGrace+s.session.receiptWait)
+	expectsReceipt := since == 0 || reading.SampledAt.Sub(since) < confirmationGrace+s.session.receiptWait
+	s.controller.recordReport(reading.SampledAt, expectsReceipt)
 	status := s.createStatus()
 	s.session.upload.live = append(s.session.upload.live, sentReading{status.Anchor, reading.SampledAt})
 	if s.session.unansweredSince == 0 {

@@ -19,13 +19,20 @@ const (
 func (c *controller) createStatement() wire.Statement {
 	r, selector := c.regulator, &c.timetables
 	now := r.sampledAt.Instant
+	project := func(final *anchoredTimetable, contactEnd units.Instant) lease.Timetable {
+		target := c.getGoal(now)
+		if c.mode == wire.ModeLeased {
+			target.leaseEnd = min(c.grantedEnd, contactEnd)
+		}
+		return r.projectPower(target, selector.getSetpoints(now, final))
+	}
 	statement := wire.Statement{
-		Power:          r.projectPower(c.getGoal(now), selector.getSetpoints(now, &selector.reported)),
+		Power:          project(&selector.reported, c.reportedEnd),
 		IsInDoubt:      selector.isInDoubt(now),
 		CommandTimeout: max(r.command.GetEnd().Sub(now), 0),
 	}
 	if statement.IsInDoubt {
-		statement.PowerWithoutReceipt = r.projectPower(c.getGoal(now), selector.getSetpoints(now, &selector.confirmed))
+		statement.PowerWithoutReceipt = project(&selector.confirmed, c.contactEnd)
 	}
 	return statement
 }

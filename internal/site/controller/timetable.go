@@ -22,102 +22,79 @@ const (
 	changeTimeTolerance = 250 * time.Millisecond
 )
 
-// leasedTimetable is the timetable of one envelope on the site's clock. The zero value holds zero power.
-type leasedTimetable struct {
-	version     lease.Version
-	origin, end units.Instant
-	setpoints   lease.Timetable
+// anchoredTimetable is the timetable of one envelope on the site's clock. The zero value holds zero power.
+type anchoredTimetable struct {
+	version   lease.Version
+	origin    units.Instant
+	setpoints lease.Timetable
 }
 
-// getRemainder returns the setpoints with their origin at now, and zero from the end of the lease.
-func (l *leasedTimetable) getRemainder(now units.Instant) lease.Timetable {
-	remainder := l.setpoints.MoveOrigin(now.Sub(l.origin))
-	remainder.SetPowerFrom(l.end.Sub(now), 0)
-	return remainder
+// getRemainder returns the setpoints with their origin at now.
+func (a *anchoredTimetable) getRemainder(now units.Instant) lease.Timetable {
+	return a.setpoints.MoveOrigin(now.Sub(a.origin))
 }
 
-// differsFrom reports whether the setpoints from now on differ in more than the end of a live lease.
-func (l *leasedTimetable) differsFrom(other *leasedTimetable, now units.Instant) bool {
-	first, second := l.getRemainder(now), other.getRemainder(now)
-	if commonEnd := min(l.end, other.end).Sub(now); commonEnd > 0 {
-		first.SetPowerFrom(commonEnd, 0)
-		second.SetPowerFrom(commonEnd, 0)
+// differsFrom reports whether the setpoints from now on differ.
+func (a *anchoredTimetable) differsFrom(other *anchoredTimetable, now units.Instant) bool {
+	if a.version == other.version {
+		return false
 	}
+	first, second := a.getRemainder(now), other.getRemainder(now)
 	return first.Initial != second.Initial ||
-		!slices.EqualFunc(first.Changes.List(), second.Changes.List(), func(a, b lease.PowerChange) bool {
-			return a.Power == b.Power && (a.Offset-b.Offset).Abs() <= changeTimeTolerance
+		!slices.EqualFunc(first.Changes.List(), second.Changes.List(), func(x, y lease.PowerChange) bool {
+			return x.Power == y.Power && (x.Offset-y.Offset).Abs() <= changeTimeTolerance
 		})
 }
 
-// timetableSelector decides which timetable the site follows. A new timetable takes effect at once, but is provisional
-// until a Receipt answers a report that named it. Without that Receipt the site returns to the confirmed timetable, which
-// it follows without contact to the end of its lease (D2, D3). See journal/site-statements.md.
+// timetableSelector decides which timetable the site follows. A step, which is an envelope with other setpoints, takes
+// effect at once, but is provisional until a Receipt answers a later report. Without that Receipt the site returns to
+// the confirmed timetable, which it follows without contact (D2, D3). See journal/site-statements.md.
 type timetableSelector struct {
 	// applied is from the newest envelope, and reported is the one that the next Receipt confirms.
-	applied, reported, confirmed leasedTimetable
+	applied, reported, confirmed anchoredTimetable
 	// provisionalEnd is the time from which confirmed replaces applied.
 	provisionalEnd units.Instant
-	// steppedAt is the time of the newest envelope that changed the setpoints.
+	// steppedAt is the time of the newest step.
 	steppedAt units.Instant
 	// earlyReportAt is the time of an additional report that confirms an isolated step, or zero.
 	earlyReportAt units.Instant
 }
 
 // applyTimetable starts to follow next. receiptWait is the time that the previous Receipt took.
-func (s *timetableSelector) applyTimetable(now units.Instant, next leasedTimetable, nextTick units.Instant, receiptWait time.Duration) {
+func (s *timetableSelector) applyTimetable(now, nextTick units.Instant, next anchoredTimetable, receiptWait time.Duration) {
 	isStep := next.differsFrom(s.getFollowed(now), now)
-	isStepPending := now < s.provisionalEnd && s.applied.differsFrom(&s.confirmed, now)
 	s.applied = next
-	s.reported.end, s.confirmed.end = min(s.reported.end, next.end), min(s.confirmed.end, next.end)
-	if !isStep && isStepPending {
-		return // The center may miss this acknowledgement, so a renewal does not move the stated end of a step.
+	if !isStep {
+		return
 	}
 	reportWait := lease.ReportInterval
-	if isStep && (s.steppedAt == 0 || now.Sub(s.steppedAt) >= isolatedStepInterval) {
+	if s.steppedAt == 0 || now.Sub(s.steppedAt) >= isolatedStepInterval {
 		reportWait = min(max(earlyRoundTripCount*receiptWait, minEarlyReportWindow), maxEarlyReportWindow)
 		s.earlyReportAt = now.Add(max(nextTick.Sub(now), 0) * reportWait / lease.ReportInterval)
 	}
-	if isStep {
-		s.steppedAt = now
-	}
+	s.steppedAt = now
 	s.provisionalEnd = now.Add(reportWait + confirmationGrace + min(receiptWait, lease.ReportInterval))
 }
 
-func (s *timetableSelector) getFollowed(now units.Instant) *leasedTimetable {
+func (s *timetableSelector) getFollowed(now units.Instant) *anchoredTimetable {
 	if now < s.provisionalEnd {
 		return &s.applied
 	}
 	return &s.confirmed
 }
 
-// recordReport notes that a report is sent. If no Receipt is expected, a late one confirms nothing new, so that
-// the statement in the report is certain.
-func (s *timetableSelector) recordReport(expectsReceipt bool) {
-	s.reported = s.confirmed
-	if expectsReceipt {
-		s.reported = s.applied
-	}
-}
-
-// confirmReported handles a Receipt, and reports whether the newest statement was in doubt.
-func (s *timetableSelector) confirmReported(now units.Instant) (wasInDoubt bool) {
-	wasInDoubt = s.isInDoubt(now)
-	s.confirmed = s.reported
-	return wasInDoubt
-}
-
 // isInDoubt reports whether the setpoints depend on the arrival of a Receipt.
 func (s *timetableSelector) isInDoubt(now units.Instant) bool {
-	return s.reported.version != s.confirmed.version && s.reported.differsFrom(&s.confirmed, now)
+	return s.reported.differsFrom(&s.confirmed, now)
 }
 
 // isStepWithdrawn reports whether the site has left the setpoints of its newest envelope for lack of a Receipt.
 func (s *timetableSelector) isStepWithdrawn(now units.Instant) bool {
-	return now >= s.provisionalEnd && s.applied.version != s.confirmed.version && s.applied.differsFrom(&s.confirmed, now)
+	return s.applied.differsFrom(s.getFollowed(now), now)
 }
 
 // getSetpoints returns the setpoints, with their origin at now, if final follows the provisional timetable.
-func (s *timetableSelector) getSetpoints(now units.Instant, final *leasedTimetable) lease.Timetable {
+func (s *timetableSelector) getSetpoints(now units.Instant, final *anchoredTimetable) lease.Timetable {
 	setpoints, finalSetpoints := s.applied.getRemainder(now), final.getRemainder(now)
 	setpoints.ReplaceFrom(s.provisionalEnd.Sub(now), &finalSetpoints)
 	return setpoints
