@@ -168,6 +168,7 @@ func (n *node) flushRecords() {
 func (n *node) receiveBatch(from units.NodeID, batch contact.Batch) {
 	batch.Records = slices.Clone(batch.Records)
 	n.control.Contacts.Receive(from, &batch, n.readClock())
+	n.releaseReceipts(&batch)
 	n.sendProbe(batch.ProbeToken)
 	for index := range batch.Records {
 		if site, stored := batch.Records[index].Site, n.control.Contacts.Records; int(site) < len(stored) && stored[site].IsKnown() {
