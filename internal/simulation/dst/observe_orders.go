@@ -14,7 +14,7 @@ type orderObserver struct {
 	sim *simulation
 	// orders is indexed by order ID less 1. Those in open may still start or end.
 	orders, open []*observedOrder
-	// leaderOffsets holds, for each wall clock offset of a leader, the newest time at which it was in use.
+	// leaderOffsets holds, for each error of a leader's calendar time, the newest time at which it was in use.
 	leaderOffsets map[time.Duration]units.Instant
 }
 
@@ -52,7 +52,8 @@ func (o *orderObserver) updateOffsets() {
 		o.leaderOffsets = map[time.Duration]units.Instant{}
 	}
 	if leader := o.sim.findLeader(); leader != nil {
-		o.leaderOffsets[leader.wallOffset] = o.sim.now
+		offset := leader.control.Contacts.GetFleetTime(leader.readClocks()).Sub(calendarOrigin) - time.Duration(o.sim.now)
+		o.leaderOffsets[offset.Round(trackingInterval)] = o.sim.now
 	}
 	for offset, usedAt := range o.leaderOffsets {
 		if o.sim.now.Sub(usedAt) > leaseDuration {
@@ -93,6 +94,7 @@ func (o *orderObserver) listOrders() map[string][]tracking.Order {
 	byRegion := map[string][]tracking.Order{}
 	for _, order := range o.orders {
 		order.IsCancelled = order.saved.State == fleet.OrderCancelled
+		o.sim.writeTrace("order %d of scope %q had %+v", order.saved.ID, order.saved.Region, order.Order)
 		byRegion[order.saved.Region] = append(byRegion[order.saved.Region], order.Order)
 	}
 	return byRegion
