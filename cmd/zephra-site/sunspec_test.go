@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -93,8 +92,7 @@ func TestSunSpecInverterStopsWhenItsControllerIsKilled(t *testing.T) {
 	waitForPower(sunspectest.RatedPower)
 	f.waitUntil("the site rests at its floor", func() bool {
 		status, err := api.GetSite(t.Context(), siteID)
-		return err == nil && status.Reading != nil && status.Reading.Power == 0 && status.Reading.Charge < 203_000 &&
-			slices.Equal(status.Reading.Flags, []string{"load_unknown"})
+		return err == nil && status.Reading != nil && status.Reading.Power == 0 && status.Reading.Charge < 203_000 && len(status.Reading.Flags) == 0
 	})
 	f.waitUntil("the center's total equals the meter", func() bool {
 		energy, err := api.GetSiteEnergy(t.Context(), siteID, time.Time{}, time.Time{})

@@ -145,6 +145,7 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codeMilliseconds(c, 27, &status.AnchorAge)
 	codec.Struct(c, 28, &status.Statement, codeStatement)
 	codec.Int(c, 29, &status.BackupPower)
+	codec.Bool(c, 30, &status.IsUnmetered)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {

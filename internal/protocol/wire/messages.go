@@ -55,7 +55,7 @@ const (
 	FlagDeviceFault
 	// FlagTimeEstimated means that only the site's wall clock dates the reading, so its age has no bound. The gateway sets it.
 	FlagTimeEstimated
-	// FlagLoadUnknown means that the site has no building meter or has lost it. Load is then the last valid value.
+	// FlagLoadUnknown means that the site has lost its building meter. Load is then the last valid value.
 	FlagLoadUnknown
 	// FlagIslanded means that the grid has failed and the battery supplies the building (S4).
 	FlagIslanded
@@ -130,6 +130,8 @@ type Status struct {
 	RatedPower units.Watts
 	// Derating is the part of RatedPower that the battery cannot discharge, by its settings or as measured.
 	Derating units.Watts
+	// IsUnmetered is true at a site without a building meter, whose Load is always zero.
+	IsUnmetered bool
 	// Solar is the production that Load already subtracts. It is valid with HasSolar.
 	HasSolar bool
 	Solar    units.Watts

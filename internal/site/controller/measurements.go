@@ -149,7 +149,7 @@ func (m *measurements) getFlags() wire.Flags {
 	if !m.isMeterValid {
 		flags |= wire.FlagMeterInvalid
 	}
-	if !m.hasLoad {
+	if !m.hasLoad && !m.nameplate.IsUnmetered {
 		flags |= wire.FlagLoadUnknown
 	}
 	return flags

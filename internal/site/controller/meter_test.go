@@ -8,6 +8,7 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/device"
+	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 func createLimit(powerKW units.Watts) lease.MeterLimit {
@@ -81,4 +82,51 @@ func TestEnvelopeWithANegativeMeterLimitIsIgnored(t *testing.T) {
 	f := newFixture(t, testCapacity)
 	f.grantMeterLimits(0, lease.MeterLimits{FallbackDemand: createLimit(-1)})
 	assertEqual(t, "Mode", f.getStatus().Mode, wire.ModeHold)
+}
+
+func TestLostMeterStopsThePowerThatCouldBreakALimit(t *testing.T) {
+	limit := lease.MeterLimit{IsSet: true, Power: testPower / 3}
+	for limits, expected := range map[lease.MeterLimits]lease.PowerRange{
+		{}:              {Min: -testPower, Max: testPower},
+		{Demand: limit}: {Max: testPower},
+		{Import: limit}: {Max: testPower},
+		{Export: limit}: {Min: -testPower},
+	} {
+		f := newFixtureWithBattery(t, siteconfig.Battery{
+			Capacity: testCapacity, RatedPower: testPower, InitialCharge: 2 * testFloor, Load: testPower / 2,
+		})
+		f.battery.modifySample = func(s *device.Sample) { s.HasLoad, s.Load, s.Faults = false, 0, wire.FaultMeterLost }
+		envelope := f.createEnvelope(testFloor, 0)
+		envelope.Meter = limits
+		f.grantEnvelope(envelope)
+		f.advanceTime(3 * lease.ReportInterval)
+		status := f.getStatus()
+		assertEqual(t, "Available", status.Available, expected)
+		assertEqual(t, "Load", status.Load, testPower/2)
+		assertEqual(t, "Flags", status.Flags, wire.FlagLoadUnknown)
+		assertEqual(t, "confirms a share", status.Held > 0, expected.Max > 0)
+	}
+}
+
+func TestLaggingMeterDoesNotFeedBack(t *testing.T) {
+	const load, meterLag = 100 * units.Kilowatt, 900 * time.Millisecond
+	f := newFixtureWithBattery(t, siteconfig.Battery{
+		Capacity: testCapacity, RatedPower: testPower, InitialCharge: 2 * testFloor, Load: load, ResponseDelayMillis: 1000,
+	})
+	f.battery.modifySample = func(s *device.Sample) {
+		var meteredPower units.Watts
+		for _, record := range f.records {
+			if record.Battery != nil && f.now.Sub(record.Time) >= meterLag {
+				meteredPower = record.Battery.Power
+			}
+		}
+		s.Load += s.Power - meteredPower
+	}
+	for range 200 {
+		envelope := f.createEnvelope(testFloor, 0)
+		envelope.Meter.Demand = lease.MeterLimit{IsSet: true, Power: load / 4}
+		f.grantEnvelope(envelope)
+		f.advanceTime(200 * time.Millisecond)
+		assertEqual(t, "commanded power", f.site.controller.regulator.command.Power, load*3/4)
+	}
 }

@@ -46,7 +46,7 @@ func TestSunSpecKeepsTheFloorAtEachResolution(t *testing.T) {
 					previousPower := f.getTruePower()
 					status := f.grantEnvelope(f.createEnvelope(testFloor, testPower))
 					assertEqual(t, "Faults", status.Faults, 0)
-					assertEqual(t, "Flags", status.Flags, wire.FlagLoadUnknown)
+					assertEqual(t, "Flags", status.Flags, 0)
 					powerError := min((status.Power - previousPower).Abs(), (status.Power - f.getTruePower()).Abs())
 					assertInRange(t, "error of Power", powerError, 0, 5) // W has steps of 10 W.
 					f.advanceTime(900 * time.Millisecond)
@@ -71,7 +71,7 @@ func TestSunSpecPowerEndsBeforeTheLease(t *testing.T) {
 		envelope.Duration -= shortening
 		leaseEnd := f.grantEnvelope(envelope).LeaseEnd
 		for ; f.now < leaseEnd.Add(CommandTimeout); f.advanceTime(step) {
-			assertEqual(t, "Flags", f.getStatus().Flags, wire.FlagLoadUnknown)
+			assertEqual(t, "Flags", f.getStatus().Flags, 0)
 			if remaining := leaseEnd.Sub(f.now); remaining > 2*time.Second {
 				assertEqual(t, "true power during the lease", f.getTruePower(), testPower)
 			} else if remaining < 500*time.Millisecond {
@@ -104,17 +104,17 @@ func TestChangedRegistersAreRewrittenAndFlagged(t *testing.T) {
 				return registers
 			}
 			f.renewLease(testFloor, 0, 10*time.Second)
-			assertEqual(t, "Flags before the change", f.getStatus().Flags, wire.FlagLoadUnknown)
+			assertEqual(t, "Flags before the change", f.getStatus().Flags, 0)
 			expected := accessRegisters(nil)
 			require.NotEqual(t, expected, accessRegisters(change.values))
 			f.advanceTime(lease.ReportInterval)
 			require.Equal(t, expected, accessRegisters(nil))
 			assertEqual(t, "true power", f.getTruePower(), 0)
 			f.renewLease(testFloor, 0, 25*time.Second)
-			assertEqual(t, "Flags", f.getStatus().Flags, wire.FlagDeviceFault|wire.FlagLoadUnknown)
+			assertEqual(t, "Flags", f.getStatus().Flags, wire.FlagDeviceFault)
 			assertEqual(t, "Faults", f.getStatus().Faults, wire.FaultConflict)
 			f.renewLease(testFloor, 0, 10*time.Second)
-			assertEqual(t, "Flags after 37 s", f.getStatus().Flags, wire.FlagLoadUnknown)
+			assertEqual(t, "Flags after 37 s", f.getStatus().Flags, 0)
 		})
 	}
 }

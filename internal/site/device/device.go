@@ -33,6 +33,8 @@ type Nameplate struct {
 	MinTimeout time.Duration
 	// ResponseDelay is the expected time from a command until Sample.Power starts to follow it.
 	ResponseDelay time.Duration
+	// IsUnmetered is true if no Sample has a load.
+	IsUnmetered bool
 }
 
 // Sample is one measurement. The zero Sample has no valid field.

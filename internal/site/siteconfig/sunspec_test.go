@@ -12,6 +12,8 @@ func TestInvalidSunSpecSettingsAreRefused(t *testing.T) {
 		"clock_offset_ms is 5":             func(s *Site) { s.ClockOffsetMillis = 5 },
 		"clock_drift_ppm is -200":          func(s *Site) { s.ClockDriftPPM = -200 },
 		"battery and sunspec":              func(s *Site) { s.Battery.Events = []BatteryEvent{{Action: ActionFail}} },
+		"positive_direction is \"\"":       func(s *Site) { s.SunSpec.Meter = &Meter{} },
+		"expected another device":          func(s *Site) { s.SunSpec.Solar = &Endpoint{} },
 		"both set":                         func(s *Site) { s.Battery.Capacity = 1 },
 		`sunspec.address is "b"`:           func(s *Site) { s.SunSpec.Address = "b" },
 		"sunspec.efficiency is 90":         func(s *Site) { s.SunSpec.Efficiency = 90 },

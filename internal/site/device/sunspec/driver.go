@@ -52,6 +52,7 @@ func Open(settings siteconfig.SunSpec, now func() units.Instant, logger *slog.Lo
 	d.link = newLink(ctx, settings.GetEndpoint(), logger.With("device", "inverter"), d.checkIdentity)
 	d.connection, d.cancel = opened, cancel
 	d.nameplate = d.ratings.computeNameplate(settings.Efficiency, *settings.SoCErrorPercent)
+	d.nameplate.IsUnmetered = settings.Meter == nil
 	d.timerTest = newTimerTest(d.ratings)
 	d.logger.Info("inverter connected", "capacity_wh", int64(d.nameplate.Capacity),
 		"rated_power_w", int64(d.nameplate.RatedPower), "ramp_percent_per_second", d.ratings.rampPercent,

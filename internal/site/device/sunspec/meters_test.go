@@ -1,0 +1,87 @@
+package sunspec_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/simonvetter/modbus"
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// appendModel serves a model after the inverter's last one. values holds its registers by offset.
+func (f *fixture) appendModel(id, length uint16, values registers) {
+	model := slices.Concat([]uint16{id, length}, make([]uint16, length), []uint16{0xFFFF, 0})
+	for offset, value := range values {
+		model[offset] = value
+	}
+	f.SetInterceptor(func(r *request) ([]uint16, error) {
+		if r.Addr < chainEnd {
+			return f.ForwardRequest(r)
+		}
+		return model[r.Addr-chainEnd:][:r.Quantity], nil
+	})
+}
+
+func encodeFloat(offset uint16, value float32) registers {
+	bits := math.Float32bits(value)
+	return registers{offset: uint16(bits >> 16), offset + 1: uint16(bits)}
+}
+
+func TestMeterModelsGiveTheLoadOrAFault(t *testing.T) {
+	f := newFixture(t, 0)
+	for name, test := range map[string]struct {
+		firstID, length uint16
+		values          registers
+		direction       siteconfig.Direction
+		// expected is zero for an invalid reading.
+		expected units.Watts
+	}{
+		"integer":                {201, 105, registers{18: 1234, 22: 2}, siteconfig.DirectionImport, 123_400},
+		"positive export":        {201, 105, registers{18: 1234, 22: 2}, siteconfig.DirectionExport, -123_400},
+		"unimplemented":          {201, 105, registers{18: 0x8000}, siteconfig.DirectionImport, 0},
+		"integer, missing phase": {201, 105, registers{18: 1, 106: 128}, siteconfig.DirectionImport, 0},
+		"float":                  {211, 124, encodeFloat(28, -5000.25), siteconfig.DirectionImport, -5000},
+		"NaN":                    {211, 124, registers{28: 0x7FC0}, siteconfig.DirectionImport, 0},
+		"infinity":               {211, 124, registers{28: 0x7F80}, siteconfig.DirectionImport, 0},
+		"float, missing phase":   {211, 124, registers{125: 128}, siteconfig.DirectionImport, 0},
+	} {
+		for id := test.firstID; id < test.firstID+4; id++ {
+			f.driver.Close()
+			f.appendModel(id, test.length, test.values)
+			require.NoError(t, f.connectDriver(siteconfig.SunSpec{Meter: &siteconfig.Meter{PositiveDirection: test.direction}}))
+			sample, err := f.driver.ReadSample()
+			require.NoError(t, err)
+			require.Equal(t, test.expected, sample.Load, "%s, model %d", name, id)
+			require.Equal(t, test.expected != 0, sample.HasLoad, name)
+			require.Equal(t, test.expected == 0, sample.Faults&wire.FaultMeterLost != 0, name)
+		}
+	}
+}
+
+func TestSolarIsReadAndItsLossLeavesTheBatteryRunning(t *testing.T) {
+	for id, values := range map[uint16]registers{103: {14: 420, 15: 2}, 111: encodeFloat(22, 42_000)} {
+		f := newFixture(t, 0)
+		require.NoError(t, f.connectDriver(siteconfig.SunSpec{Solar: &siteconfig.Endpoint{UnitID: 2}}))
+		require.Equal(t, wire.FaultSolarLost, f.runSteps(2*time.Second).Faults)
+		require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)))
+		solar := newFixture(t, 0)
+		solar.appendModel(id, 60, values)
+		f.SetInterceptor(func(r *modbus.HoldingRegistersRequest) ([]uint16, error) {
+			if r.UnitId == 1 {
+				return f.ForwardRequest(r)
+			}
+			r.UnitId = 1
+			return solar.HandleHoldingRegisters(r)
+		})
+		require.Eventually(t, func() bool {
+			sample, _ := f.driver.ReadSample()
+			return sample.Faults == 0 && sample.HasSolar && sample.Solar == 42_000
+		}, time.Minute, 10*time.Millisecond)
+	}
+}
