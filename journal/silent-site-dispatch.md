@@ -1,5 +1,7 @@
 # Dispatch around silent sites
 
+The design chosen here was later replaced; see site-statements.md.
+
 ## Problem
 
 A silent site may be cut off in either direction, paused or killed. The leader sees the same silence in each case, and has to

@@ -201,9 +201,9 @@ func TestDeliveryDuringFaults(t *testing.T) {
 		{"silent center", 0, func(r *deliveryRun) { r.stopVoters(r.voters, true) }},
 		{"round trip of 2 to 4 s", time.Second, (*deliveryRun).delaySites},
 		// A frozen controller leaves no evidence, so it is counted as running until its lease ends (D3).
-		{"paused controllers", lease.Duration - commandTimeout, (*deliveryRun).pauseControllers},
-		{"pause after an order", lease.Duration - commandTimeout, func(r *deliveryRun) { r.setOrder(-r.order); r.runFor(500 * time.Millisecond); r.pauseControllers() }},
-		{"leader killed after paused controllers stop", lease.Duration - commandTimeout, (*deliveryRun).killLeaderAfterPause},
+		{"paused controllers", lease.ContactDuration, (*deliveryRun).pauseControllers},
+		{"pause after an order", lease.ContactDuration, func(r *deliveryRun) { r.setOrder(-r.order); r.runFor(500 * time.Millisecond); r.pauseControllers() }},
+		{"leader killed after paused controllers stop", lease.ContactDuration, (*deliveryRun).killLeaderAfterPause},
 		// These can start a recharge that the leader cannot observe, so only the safety checks can fail.
 		{"restart during a cut", deliveryPeriod, (*deliveryRun).restartDuringCut},
 		{"raise through an uplink cut", deliveryPeriod, func(r *deliveryRun) { r.cutAffectedSites(deliveryPeriod, 0); r.raiseReserves(25 * time.Second) }},
