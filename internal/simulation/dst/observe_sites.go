@@ -115,6 +115,6 @@ func (o *siteObserver) measureSilence(state *tracking.SiteState) {
 		state.HiddenStopAt = cmp.Or(o.previous.HiddenStopAt, s.now)
 	}
 	if s.now < o.leaseDeadline {
-		state.Doubt = tracking.PowerRange{Low: -o.unconfirmedPower, High: o.unconfirmedPower}
+		state.StepInDoubt = o.unconfirmedPower
 	}
 }

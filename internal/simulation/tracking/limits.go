@@ -29,9 +29,8 @@ type SiteState struct {
 	// HiddenStopAt is the time at which the controller stopped in this silence without leaving evidence. It is zero
 	// if it did not, and once the lease that the site then held has ended.
 	HiddenStopAt units.Instant
-	// Doubt bounds the site's power less the power that the center must assume, if the silence hides a
-	// change other than a stop of the controller.
-	Doubt PowerRange
+	// StepInDoubt is the size of a step whose confirmation was in transit when the silence began (D3).
+	StepInDoubt units.Watts
 }
 
 // limits bounds the power of a set of sites at one time. Each range adds a restriction to the one before.
@@ -42,8 +41,8 @@ type limits struct {
 	permitted PowerRange
 	// reachable also holds the silent sites.
 	reachable PowerRange
-	// silentError and stopError bound the errors that silent sites and hidden stops add to the reachable power.
-	silentError, stopError PowerRange
+	// These bound the errors that silent sites, hidden stops and steps in doubt add to the reachable power.
+	silentError, stopError, doubt PowerRange
 	// uncontrolledFall is how far power can have just fallen at sites that do not follow the center.
 	uncontrolledFall units.Watts
 	hasLapsedLease   bool
@@ -55,6 +54,7 @@ func (l *limits) add(other limits) {
 	l.reachable = l.reachable.add(other.reachable)
 	l.silentError = l.silentError.add(other.silentError)
 	l.stopError = l.stopError.add(other.stopError)
+	l.doubt = l.doubt.add(other.doubt)
 	l.uncontrolledFall += other.uncontrolledFall
 	l.hasLapsedLease = l.hasLapsedLease || other.hasLapsedLease
 }
@@ -160,7 +160,7 @@ func (s Site) computeLimits(t units.Instant, age targetAge) limits {
 	default:
 		l.reachable = newPoint(l.permitted.clamp(before.Power))
 	}
-	l.silentError = l.silentError.add(state.Doubt)
+	l.doubt = PowerRange{-state.StepInDoubt, state.StepInDoubt}
 	if state.MustCharge && state.Base > before.Base {
 		// The site heard of a higher floor of its own and charges for it, but the center cannot know that it did.
 		l.silentError.Low += state.Power - max(0, assigned.High)

@@ -25,6 +25,8 @@ const (
 	LapsedLease Reason = "lapsed_lease"
 	// HiddenStop: the error is at most the power of controllers that stopped without evidence, within their leases.
 	HiddenStop Reason = "stop_without_evidence"
+	// ReceiptInTransit: the error is at most the steps that were being confirmed when contact ended.
+	ReceiptInTransit Reason = "receipt_in_transit"
 	// Replaced: the target was replaced within Fleet.ResponseTime.
 	Replaced Reason = "replaced"
 )
@@ -69,6 +71,8 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target units.Watts, l limits
 		s.excuse = f.getSilenceReason(l, s.Start)
 	case isExplained(l.reachable, l.silentError.add(l.stopError)):
 		s.excuse = HiddenStop
+	case isExplained(l.reachable, l.silentError.add(l.stopError).add(l.doubt)):
+		s.excuse = ReceiptInTransit
 	case s.power < target && f.LacksReserve(s.Start):
 		s.excuse = Commitment
 	case s.period.target.Kind == Active && s.period.getDuration() < f.ResponseTime:

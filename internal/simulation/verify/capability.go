@@ -2,6 +2,7 @@ package verify
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -32,10 +33,14 @@ type capability struct {
 	silences intervalSet
 	// hiddenStops last from a stop that leaves no evidence until contact returns or the lease ends.
 	hiddenStops intervalSet
+	// receiptTime bounds the time from a report to its receipt, and onsetError that from the start of a silence until
+	// it takes effect.
+	receiptTime, onsetError time.Duration
 }
 
 func (a *analysis) newCapability(s *site) *capability {
 	c := &capability{site: s, silences: mergeIntervals(slices.Concat(s.possibleOutages, a.quorumLosses))}
+	c.receiptTime, c.onsetError = processingTime+a.run.RoundTrip, schedulingSlack+2*time.Duration(a.getFaultMargin())
 	var reached units.WattHours
 	for index := range s.states {
 		current := &s.states[index]
@@ -74,9 +79,12 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	}
 	if silence, isSilent := c.silences.findOverlap(now); isSilent {
 		result.SilentSince = max(silence.start, 1)
-		// The center cannot know that a battery failed after the site's last report.
-		if reported := c.battery.findSegment(silence.start.Add(-reportInterval)); part.isFailed && result.IsLeased {
-			result.Doubt = tracking.PowerRange{Low: min(0, -reported.power), High: max(0, -reported.power)}
+		if t < c.findState(silence.start).getDeadline() {
+			result.StepInDoubt = c.findStepInDoubt(silence.start)
+			// A battery that fails after the site's last report has stopped without evidence.
+			if reportedAt := silence.start.Add(-reportInterval); part.isFailed && !c.battery.findSegment(reportedAt).isFailed {
+				result.HiddenStopAt = reportedAt
+			}
 		}
 	}
 	if part.isFailed {
@@ -97,6 +105,18 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 		result.Range = result.Range.LimitImport(c.findHighestLoad(t), current.ImportLimit)
 	}
 	return result
+}
+
+// findStepInDoubt returns the change of power between the site's last two reports before silentSince, if the receipt of
+// the last one can have been in transit then. No protocol lets the center know whether that receipt arrived.
+func (c *capability) findStepInDoubt(silentSince units.Instant) units.Watts {
+	isLater := func(index int) bool { return c.readings[index].producedAt > silentSince.Add(c.onsetError) }
+	last := sort.Search(len(c.readings), isLater) - 1
+	if last < 1 || silentSince.Sub(c.readings[last].producedAt) > c.receiptTime {
+		return 0
+	}
+	getReportedPower := func(index int) units.Watts { return c.battery.findSegment(c.readings[index].producedAt).power }
+	return (getReportedPower(last) - getReportedPower(last-1)).Abs()
 }
 
 // lacksReserve reports whether all charge above the bases, at the sites that hold a lease or could get one, is less

@@ -85,6 +85,23 @@ func TestTrackingInFaults(t *testing.T) {
 	})
 }
 
+func TestTrackingWithAReceiptInTransit(t *testing.T) {
+	// North steps by 0.5 MW at 7 s and reports that at 8 s. From the cut on, the fleet misses its order by shortfall.
+	cutAfterStep := func(seconds float64, shortfall units.Watts) func(*scriptedFleet, *scriptedSite) {
+		return scriptHeldOrder(func(f *scriptedFleet) {
+			f.holdPower(7, megawatt, 2*megawatt)
+			f.holdPower(seconds, 3*megawatt/2, 3*megawatt/2)
+			defer f.cutSites(f.getNorth()...)()
+			f.holdPower(16, 3*megawatt/2, 3*megawatt/2-shortfall)
+		})
+	}
+	runCases(t, []historyCase{
+		{"error of that step", "", cutAfterStep(8, megawatt/2)},
+		{"larger error", offTarget, cutAfterStep(8, megawatt*6/10)},
+		{"cut after the receipt", offTarget, cutAfterStep(8.2, megawatt/2)},
+	})
+}
+
 func TestTrackingAtFloors(t *testing.T) {
 	runCases(t, []historyCase{
 		{"charging for a share that the center raised", "tracking: imported", scriptHeldOrder(func(f *scriptedFleet) {
