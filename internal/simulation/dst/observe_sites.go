@@ -49,6 +49,9 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 		Base:     max(o.applied.MakerMinimum, o.applied.ClientReserve),
 		IsLeased: o.isLeased && now < o.leaseDeadline && !o.isRetired,
 	}
+	if o.isRetired && !o.isLeased {
+		state.Power = 0 // The site has left the fleet.
+	}
 	if len(o.batteryEvents) > o.batteryEventCount || state.IsStopped && now < o.distrustedUntil {
 		o.distrustedUntil = now.Add(lossDetectionTime)
 	}

@@ -65,8 +65,8 @@ func (f *Fleet) listPeriods(scope *Scope) (periods []period) {
 			periods = append(periods, next)
 		case target.Kind == Ending:
 			next.End = min(next.End, f.findOtherClaim(scope, next.Start))
-			if next.End > next.Start {
-				next.End = scope.findStop(next.Interval, scope.Targets[index-1].Power)
+			next.End = scope.findStop(next.Interval, scope.Targets[index-1].Power)
+			if next.End != Never {
 				periods = append(periods, next)
 			}
 		}
@@ -94,14 +94,22 @@ func (f *Fleet) findOtherClaim(scope *Scope, t units.Instant) units.Instant {
 	return first
 }
 
-// findStop returns the first time in window at which no power is left in the direction of ended, or else its end.
+// findStop returns the first time in window at which no power is left in the direction of ended, or else its end. It
+// returns Never if there is nothing to judge: window is empty, or a charge order gives way to other charging, which a
+// scope without a target is free to do.
 func (s *Scope) findStop(window Interval, ended units.Watts) units.Instant {
+	tolerance, stoppedAt, deadline := s.getTolerance(ended), window.End, window.Start.Add(MaxOffTarget)
 	for part, power := range s.IteratePower(window) {
-		if newPoint(0).include(ended).clamp(power).Abs() <= s.getTolerance(ended) {
-			return part.Start
+		if newPoint(0).include(ended).clamp(power).Abs() <= tolerance {
+			stoppedAt = part.Start
+			break
 		}
 	}
-	return window.End
+	isOtherCharging := ended < 0 && stoppedAt > deadline && (s.getPower(deadline)-ended).Abs() > tolerance
+	if window.End <= window.Start || isOtherCharging {
+		return Never
+	}
+	return stoppedAt
 }
 
 func (f *Fleet) measureSpans(scope *Scope, periods []period) (spans []span) {

@@ -69,6 +69,9 @@ func (a *analysis) newCapability(s *site) *capability {
 func (s *site) getCharge(t units.Instant) float64 { return s.battery.findSegment(t).getCharge(t) }
 
 func (c *capability) getState(t units.Instant) tracking.SiteState {
+	if t >= c.retiredAt && t >= c.getDepartureTime() {
+		return tracking.SiteState{}
+	}
 	part, stateIndex, now := c.battery.findSegment(t), c.findStateIndex(t), interval{t, t}
 	result := tracking.SiteState{
 		Power: part.power, IsLeased: c.leases.overlaps(now),
@@ -115,7 +118,9 @@ func (c *capability) findStepInDoubt(silentSince units.Instant) units.Watts {
 	if last < 1 || silentSince.Sub(c.readings[last].producedAt) > c.receiptTime {
 		return 0
 	}
-	getReportedPower := func(index int) units.Watts { return c.battery.findSegment(c.readings[index].producedAt).power }
+	getReportedPower := func(index int) units.Watts {
+		return c.battery.findSegment(c.readings[index].producedAt - 1).power
+	}
 	return (getReportedPower(last) - getReportedPower(last-1)).Abs()
 }
 

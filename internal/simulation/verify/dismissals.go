@@ -48,3 +48,11 @@ func (a *analysis) indexDismissals(requests []request) (outages []*history.Fault
 	}
 	return outages, nil
 }
+
+// getDepartureTime returns the time from which the site's power is not the fleet's: it is retired and has no lease.
+func (s *site) getDepartureTime() units.Instant {
+	if lease, isLeased := s.leases.findOverlap(interval{s.retiredAt, s.retiredAt}); isLeased {
+		return lease.end
+	}
+	return s.retiredAt
+}

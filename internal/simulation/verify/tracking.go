@@ -147,11 +147,15 @@ func (a *analysis) buildScope(region string) *tracking.Scope {
 		}
 		scope.RatedPower += s.RatedPower
 		var power units.Watts
+		leftAt := s.getDepartureTime()
 		for index := range s.battery {
-			if part := &s.battery[index]; part.power != power {
+			if part := &s.battery[index]; part.power != power && part.start < leftAt {
 				changes = append(changes, step{part.start, float64(part.power - power)})
 				power = part.power
 			}
+		}
+		if power != 0 {
+			changes = append(changes, step{leftAt, float64(-power)})
 		}
 	}
 	for _, sum := range accumulateSteps(changes) {
