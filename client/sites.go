@@ -59,6 +59,7 @@ type Freshness struct {
 // LiveReading is the newest status that a site has sent.
 type LiveReading struct {
 	Freshness
+	Equipment
 	BootID   uint64    `json:"boot_id,string"`
 	Sequence uint64    `json:"sequence" doc:"Sequence of the site's newest reading when it sent this status."`
 	Charge   WattHours `json:"charge_wh"`

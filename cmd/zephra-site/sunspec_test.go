@@ -3,7 +3,6 @@ package main
 import (
 	"log/slog"
 	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -52,16 +51,11 @@ func (f *fixture) startCluster() *client.Client {
 }
 
 func TestSunSpecInverterStopsWhenItsControllerIsKilled(t *testing.T) {
-	const siteID, reserve = "north-0", 200 * units.KilowattHour
+	const siteID, reserve = sunSpecSiteID, 200 * units.KilowattHour
 	inverter := sunspectest.StartServer(t, clock.Now, reserve+4_000, sunspec.ScaleFactors{Setpoint: 1, Percent: -2})
-	f := &fixture{t: t, directory: t.TempDir()}
-	f.config.Sites = []siteconfig.Site{{
-		ID: siteID, CertificateFile: filepath.Join(f.directory, "site.pem"), KeyFile: filepath.Join(f.directory, "site.key"), DataDirectory: t.TempDir(),
-		SunSpec: &siteconfig.SunSpec{Address: inverter.Address, SoCErrorPercent: new(0.0), RuntimeDirectory: sunspectest.CreateRuntimeDirectory(t)},
-	}}
-	api := f.startCluster()
-	_, err := api.AddSites(t.Context(), []client.SiteSpec{{ID: siteID, Region: "north", Capacity: 600_000, RatedPower: 300_000, ClientReserve: 200_000}})
-	require.NoError(t, err)
+	f, api := newSunSpecFixture(t, &siteconfig.SunSpec{
+		Address: inverter.Address, SoCErrorPercent: new(0.0), RuntimeDirectory: sunspectest.CreateRuntimeDirectory(t),
+	})
 	waitForPower := func(expected units.Watts) {
 		f.waitUntil("the inverter has the expected power", func() bool { return inverter.ComputeState().Power == expected })
 	}
@@ -71,7 +65,7 @@ func TestSunSpecInverterStopsWhenItsControllerIsKilled(t *testing.T) {
 		page, err := api.ListReadings(t.Context(), siteID, client.ReadingQuery{})
 		return err == nil && len(page.Readings) > 0
 	})
-	_, err = siteruntime.Start(f.config, slog.New(slog.DiscardHandler))
+	_, err := siteruntime.Start(f.config, slog.New(slog.DiscardHandler))
 	require.ErrorContains(t, err, "locked by another process")
 	_, err = api.PlaceOrder(t.Context(), client.OrderRequest{Power: 300_000})
 	require.NoError(t, err)

@@ -48,7 +48,7 @@ func writeReadings(output io.Writer, page client.ReadingPage) {
 	table.addRow("TIMESTAMP", "AGE", "CHARGE", "POWER", "LOAD", "METER CHARGED", "METER DISCHARGED", "FLAGS")
 	for _, reading := range page.Readings {
 		table.addRow(reading.Timestamp, formatStaleness(reading.StalenessMS), formatCharge(reading.Charge, reading.Flags),
-			reading.Power, reading.Load, reading.Charged, reading.Discharged, reading.Flags)
+			reading.Power, formatLoad(reading.Load, reading.Flags), reading.Charged, reading.Discharged, reading.Flags)
 	}
 	if len(page.Readings) == 0 {
 		table.addRow("No readings in this period. --from selects an earlier start.")

@@ -90,7 +90,9 @@ func writeSite(output io.Writer, site client.Site) {
 	table.addField("Reading", "%v (age %v; site clock %v)", reading.Timestamp, convertMilliseconds(reading.StalenessMS), reading.SiteTimestamp)
 	table.addRow("  Charge", formatCharge(reading.Charge, reading.Flags))
 	table.addField("  Power", "%v, limit: %v", reading.Power, reading.Limit)
-	table.addRow("  Load", reading.Load)
+	for _, row := range listEquipmentRows(reading) {
+		table.addRow("  "+row[0], row[1])
+	}
 	table.addField("  Mode", "%v, applied version %v", reading.Mode, reading.Applied)
 	if len(reading.Flags) > 0 {
 		table.addRow("  Flags", reading.Flags)

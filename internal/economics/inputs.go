@@ -19,6 +19,7 @@ import (
 	"zephra.example/zephra/internal/economics/tariff"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 const (
@@ -66,9 +67,11 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 		row, record := &state.Ledger.Rows[index], &view.Records[index]
 		if inputs.Saved.GetTerms(index).Tariff != "" || len(inputs.Saved.GetPrices(row.Region)) > 0 {
 			inputs.Sites = append(inputs.Sites, Site{
-				Index: index, ID: state.Sites[index].ID, Region: row.Region, Capacity: row.Capacity, Floor: state.GetFloors(index).Total(),
+				Index: index, ID: state.Sites[index].ID, Region: row.Region,
+				Capacity: view.GetCapacity(index), Floor: state.GetFloors(index).Total(),
 				Charge: record.Status.Charge, RatedPower: state.Sites[index].RatedPower, Load: record.Status.Load,
-				HasStatus: record.IsKnown() && !record.Status.HasLastingChargeFault() && row.State != escrow.Retired,
+				HasStatus: record.IsKnown() && !record.Status.HasLastingChargeFault() && row.State != escrow.Retired &&
+					record.Status.Flags&wire.FlagLoadUnknown == 0 && !view.LacksMeter(index),
 			})
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
@@ -19,8 +20,10 @@ type alarmRule struct {
 	name, severity string
 	// describeFleet returns "" while the alarm is inactive.
 	describeFleet func(*round.View) string
-	affectsSite   func(*escrow.Ledger, *escrow.Row, *wire.Status) bool
+	affectsSite   func(*round.View, units.SiteIndex) bool
 	siteCondition string
+	// describeCause, if set, explains the condition of an affected site.
+	describeCause func(*round.View, units.SiteIndex) string
 }
 
 var alarmRules = []alarmRule{
@@ -38,7 +41,16 @@ var alarmRules = []alarmRule{
 		return describeShortfall("the confirmed reserve is %.3f kWh below the contingency requirement", view.State.Ledger.GetContingencyShortfall())
 	}},
 	{name: "spool_nearly_full", severity: "warning", affectsSite: matchFlags(wire.FlagSpoolNearlyFull), siteCondition: "the spool of unconfirmed readings is nearly full"},
-	{name: "device_fault", severity: "warning", affectsSite: matchFlags(wire.FlagDeviceFault | wire.FlagChargeInvalid), siteCondition: "the battery reports a fault or an invalid charge"},
+	{name: "device_fault", severity: "warning", affectsSite: hasDeviceFault, describeCause: describeDeviceFault,
+		siteCondition: "the battery has a fault"},
+	{name: "battery_mismatch", severity: "warning", affectsSite: hasBatteryMismatch,
+		describeCause: describeBatteryMismatch, siteCondition: "the battery differs from the registered one"},
+	{name: "meter_lost", severity: "warning", affectsSite: hasLostMeter, describeCause: describeLostMeter,
+		siteCondition: "a meter is lost"},
+	{name: "meter_missing", severity: "warning", affectsSite: (*round.View).LacksMeter,
+		siteCondition: "a tariff or an import limit has no building meter"},
+	{name: "site_islanded", severity: "warning", affectsSite: matchFlags(wire.FlagIslanded),
+		siteCondition: "the grid has failed and the battery supplies the building"},
 	{name: "awaits_commitment", severity: "warning", describeFleet: func(view *round.View) string {
 		if !view.State.AwaitsCommitment {
 			return ""
@@ -56,26 +68,29 @@ func describeShortfall(format string, shortfall client.WattHours) string {
 	return fmt.Sprintf(format, float64(shortfall)/1000)
 }
 
-// isBelowFloor ignores a raise toward which the site is still charging (E7).
-func isBelowFloor(ledger *escrow.Ledger, row *escrow.Row, status *wire.Status) bool {
+// isBelowFloor ignores a raise toward which the site is still charging (E7), and a reserve that a blackout used (S4).
+func isBelowFloor(view *round.View, site units.SiteIndex) bool {
+	ledger, status := &view.State.Ledger, &view.Records[site].Status
+	row := &ledger.Rows[site]
 	floors := lease.Floors{ClientReserve: row.ActiveBase, Share: row.Confirmed, Accounting: ledger.ActiveAccounting}
-	return status.Flags&wire.FlagChargeInvalid == 0 && status.Charge < floors.Total()
+	return status.Flags&(wire.FlagChargeInvalid|wire.FlagIslanded|wire.FlagRefilling) == 0 &&
+		status.Charge < floors.Total()
 }
 
-func matchFlags(flags wire.Flags) func(*escrow.Ledger, *escrow.Row, *wire.Status) bool {
-	return func(_ *escrow.Ledger, _ *escrow.Row, status *wire.Status) bool { return status.Flags&flags != 0 }
+func matchFlags(flags wire.Flags) func(*round.View, units.SiteIndex) bool {
+	return func(view *round.View, site units.SiteIndex) bool { return view.Records[site].Status.Flags&flags != 0 }
 }
 
 // findAlarms returns the active alarms, in the order of alarmRules.
 func findAlarms(view *round.View) []client.Alarm {
 	alarms, ledger := make([]client.Alarm, len(alarmRules)), &view.State.Ledger
-	for site := range view.Records {
+	for site := range units.SiteIndex(len(view.Records)) {
 		row, record := &ledger.Rows[site], &view.Records[site]
 		if row.State == escrow.Retired || !record.IsReachable(view.Now) {
 			continue
 		}
 		for index := range alarmRules {
-			if alarm, affectsSite := &alarms[index], alarmRules[index].affectsSite; affectsSite != nil && affectsSite(ledger, row, &record.Status) {
+			if alarm, affectsSite := &alarms[index], alarmRules[index].affectsSite; affectsSite != nil && affectsSite(view, site) {
 				if alarm.SiteCount++; alarm.SiteCount <= maxAlarmSiteCount {
 					alarm.SiteIDs = append(alarm.SiteIDs, view.State.Sites[site].ID)
 				}
@@ -88,9 +103,26 @@ func findAlarms(view *round.View) []client.Alarm {
 			alarm.Message = rule.describeFleet(view)
 		} else if alarm.SiteCount > 0 {
 			alarm.Message = fmt.Sprintf("%s at %d of the reachable sites", rule.siteCondition, alarm.SiteCount)
+			alarm.Message += rule.listCauses(view, alarm.SiteIDs)
 		}
 	}
 	return slices.DeleteFunc(alarms, func(alarm client.Alarm) bool { return alarm.Message == "" })
+}
+
+// listCauses returns a suffix for the alarm's message: each distinct cause, with the first of siteIDs that has it.
+func (r *alarmRule) listCauses(view *round.View, siteIDs []string) (suffix string) {
+	if r.describeCause == nil {
+		return ""
+	}
+	var causes []string
+	for _, id := range siteIDs {
+		site, _ := view.State.FindSite(id)
+		if cause := r.describeCause(view, site); !slices.Contains(causes, cause) {
+			causes = append(causes, cause)
+			suffix += fmt.Sprintf("; at %s, %s", id, cause)
+		}
+	}
+	return suffix
 }
 
 func containsAlarm(alarms []client.Alarm, name string) bool {

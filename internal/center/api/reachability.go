@@ -21,7 +21,7 @@ func (f *fleetSummary) addLiveDetails(view *round.View) {
 		}
 		for _, totals := range [...]*client.Totals{&f.fleet.Totals, &f.regions[row.Region].Totals} {
 			if record.IsReachable(view.Now) {
-				addOffer(totals, row, &record.Status)
+				addOffer(totals, view.GetCapacity(record.Site), &record.Status)
 			} else if totals.ReachableCount == 0 {
 				addLastContact(totals, view, record)
 			}
@@ -29,13 +29,13 @@ func (f *fleetSummary) addLiveDetails(view *round.View) {
 	}
 }
 
-func addOffer(totals *client.Totals, row *escrow.Row, status *wire.Status) {
+func addOffer(totals *client.Totals, capacity client.WattHours, status *wire.Status) {
 	totals.MinPower += status.Available.Min
 	totals.MaxPower += status.Available.Max
 	if status.Flags&wire.FlagChargeInvalid != 0 {
 		totals.UnknownChargeCount++
 	} else {
-		totals.FreeCapacity += max(row.Capacity-status.Charge, 0)
+		totals.FreeCapacity += max(capacity-status.Charge, 0)
 	}
 }
 

@@ -5,8 +5,8 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/telemetry"
-	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
@@ -65,7 +65,8 @@ func newFreshness(now time.Time, age time.Duration, siteUnixMilli int64) client.
 	return client.Freshness{Timestamp: timestamp, SiteTimestamp: convertUnixMilli(siteUnixMilli), StalenessMS: stalenessMS}
 }
 
-func convertLiveReading(view *round.View, record *contact.Record) *client.LiveReading {
+func convertLiveReading(view *round.View, site units.SiteIndex) *client.LiveReading {
+	record := &view.Records[site]
 	if !record.IsKnown() {
 		return nil
 	}
@@ -73,8 +74,9 @@ func convertLiveReading(view *round.View, record *contact.Record) *client.LiveRe
 	return &client.LiveReading{
 		Freshness: newFreshness(view.Time, view.Now.Sub(record.SampledAt), status.SiteUnixMilli),
 		BootID:    uint64(status.Anchor.BootID), Sequence: status.Anchor.Sequence,
-		Charge: status.Charge, Power: status.Power, Load: status.Load,
-		Mode: modeNames[status.Mode], Limit: limitNames[getLimitIndex(status.Limit)], Flags: convertFlags(status.Flags),
+		Charge: status.Charge, Power: status.Power + status.BackupPower, Load: status.Load,
+		Equipment: convertEquipment(view, site),
+		Mode:      modeNames[status.Mode], Limit: limitNames[getLimitIndex(status.Limit)], Flags: convertFlags(status.Flags),
 		Applied: client.Version(status.Version),
 	}
 }

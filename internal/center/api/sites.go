@@ -160,6 +160,6 @@ func convertSite(view *round.View, index units.SiteIndex) client.Site {
 		ConfirmedShare: row.Confirmed,
 		Floor:          view.State.GetFloors(index).Total(),
 		Setpoint:       site.Setpoint,
-		Reading:        convertLiveReading(view, &view.Records[index]),
+		Reading:        convertLiveReading(view, index),
 	}
 }

@@ -50,7 +50,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	site, row, record := &view.State.Sites[index], &view.State.Ledger.Rows[index], &view.Records[index]
 	status, hasLease := &record.Status, record.HasLease(view.Now)
 	s.SiteCount++
-	s.Capacity += row.Capacity
+	s.Capacity += view.GetCapacity(index)
 	s.RatedPower += site.RatedPower
 	s.GrantedReserve += row.Delivery.ComputeReserve(row.Granted)
 	s.EnforcedReserve += row.GetReserve()

@@ -22,7 +22,7 @@ func (s *session) ingestMessage(message wire.Message) error {
 	case *wire.Status:
 		return s.handleStatus(message, true)
 	case *wire.Report:
-		if err := s.site.validateReading(&message.Reading); err != nil {
+		if err := s.site.withInstalledRatings(&message.Status).validateReading(&message.Reading); err != nil {
 			return err
 		}
 		if err := s.handleStatus(&message.Status, !s.record.IsKnown() || message.Status.Statement.IsInDoubt); err != nil {
@@ -44,9 +44,10 @@ func (s *session) handleStatus(status *wire.Status, isUrgent bool) error {
 	if record.ContactAt < s.welcomedAt || max(record.ContactAt, record.SampledAt) > now {
 		return fmt.Errorf("echo %+v and sample time %d contradict this connection's stamps", status.Echo, status.SampledAt)
 	}
-	if err := s.site.validateStatus(status); err != nil {
+	if err := s.site.withInstalledRatings(status).validateStatus(status); err != nil {
 		return err
 	}
+	s.site.limitToRatings(&record.Status)
 	s.record, s.hasNewRecord, s.isRecordUrgent = record, true, s.isRecordUrgent || isUrgent
 	return nil
 }
@@ -61,7 +62,7 @@ func (s *session) handleBacklog(readings []wire.Reading) error {
 			return err
 		}
 		// A refusal would make the site resend the reading forever, so it is stored as invalid.
-		if s.site.validateReading(&readings[index]) != nil {
+		if s.site.withInstalledRatings(&s.record.Status).validateReading(&readings[index]) != nil {
 			readings[index].Flags |= wire.FlagChargeInvalid | wire.FlagMeterInvalid
 		}
 	}

@@ -65,13 +65,18 @@ func (s Site) validateStatus(status *wire.Status) error {
 		return fmt.Errorf("held energy %d Wh is impossible with a charge of %d Wh", status.Held, status.Charge)
 	case status.RestLevel < 0 || status.RestLevel > 3*s.Capacity: // A base and a share may each be near the capacity.
 		return fmt.Errorf("rest level %d Wh is impossible for the registered capacity of %d Wh", status.RestLevel, s.Capacity)
+	case status.Capacity < 0 || status.Capacity > s.Capacity || status.RatedPower > s.RatedPower ||
+		status.Derating < 0 || status.Derating > status.RatedPower:
+		return fmt.Errorf("installed capacity %d Wh, power %d W or derating %d W is impossible",
+			status.Capacity, status.RatedPower, status.Derating)
 	case status.AnchorAge < 0:
 		return fmt.Errorf("anchor age %v is negative", status.AnchorAge)
 	case status.LeaseEnd > max(status.SampledAt, status.Echo.ReceivedAt).Add(lease.Duration):
 		return fmt.Errorf("a lease that ends %v after the sample is impossible", status.LeaseEnd.Sub(status.SampledAt))
 	}
 	return errors.Join(validateSample(status.Load, status.SampledAt), s.validateStatement(&status.Statement),
-		s.validateMeasurement(status.Charge, status.Power, status.Setpoint, status.Available.Min, status.Available.Max))
+		s.validateMeasurement(status.Charge, status.Power, status.BackupPower, status.Setpoint,
+			status.Available.Min, status.Available.Max))
 }
 
 func (s Site) validateStatement(statement *wire.Statement) error {

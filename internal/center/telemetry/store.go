@@ -160,7 +160,7 @@ func (s *store) applyBatch(index uint64, entry *batch) {
 			changes.rows.appendReading(reading)
 			if reading.Flags&wire.FlagMeterInvalid == 0 {
 				interval := computePeriod(reading.CorrectedUnixMilli, TotalInterval)
-				changes.totals.addUsage(interval, Energy{}, LoadSamples{reading.Load, 1})
+				changes.totals.addUsage(interval, Energy{}, newLoadSamples(&reading.Reading))
 				state.usageVersion.recordChange(interval)
 			}
 		}

@@ -5,12 +5,21 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // LoadSamples sums the building load of distinct readings.
 type LoadSamples struct {
 	Sum   units.Watts
 	Count int64
+}
+
+// newLoadSamples returns no sample for a reading whose site had lost its meter.
+func newLoadSamples(reading *wire.Reading) LoadSamples {
+	if reading.Flags&wire.FlagLoadUnknown != 0 {
+		return LoadSamples{}
+	}
+	return LoadSamples{reading.Load, 1}
 }
 
 // IntervalUsage is a site's metered battery energy and sampled building load in one TotalInterval.

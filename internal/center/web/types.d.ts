@@ -37,11 +37,16 @@ interface ClusterStatus {
 
 interface Reading { timestamp: string; staleness_ms: number; charge_wh: number; power_w: number; load_w: number; flags?: string[] }
 
+interface Equipment {
+  installed_capacity_wh?: number; installed_power_w?: number; derating_w?: number;
+  faults?: { name: string; cause: string }[]; solar_w?: number; backup_hours?: number;
+}
+
 interface Site {
   id: string; region: string; capacity_wh: number; rated_power_w: number; lease: string; setpoint_w: number;
   maker_minimum_wh: number; client_reserve_wh: number; reserve_state: string;
   granted_share_wh: number; confirmed_share_wh: number; floor_wh: number;
-  reading?: Reading & { mode: string; limit: string };
+  reading?: Reading & Equipment & { mode: string; limit: string };
 }
 
 type Floors = Pick<Site, "floor_wh" | "client_reserve_wh" | "maker_minimum_wh">;

@@ -28,6 +28,8 @@ type transaction struct {
 	command *Command
 	term    uint64
 	effect  Effect
+	// equipment is that of the request being applied.
+	equipment SiteEquipment
 }
 
 // Apply executes the command of the log entry at index and term. A part of a command that the rules

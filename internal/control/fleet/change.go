@@ -90,6 +90,7 @@ type Evidence struct {
 
 // Request is a change as the leader proposes it.
 type Request struct {
-	Change   Change
-	Evidence *Evidence `json:",omitempty"`
+	Change    Change
+	Evidence  *Evidence     `json:",omitempty"`
+	Equipment SiteEquipment `json:",omitempty"`
 }

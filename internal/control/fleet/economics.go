@@ -125,6 +125,9 @@ func (t *transaction) setTerms(update *TermsUpdate, result *Result) *Refusal {
 		return refusal
 	}
 	sites, refusal := t.selectSites(update.Sites, update.Region)
+	if refusal == nil {
+		refusal = t.checkMeters(update, sites)
+	}
 	if refusal != nil {
 		return refusal
 	}

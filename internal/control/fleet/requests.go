@@ -28,6 +28,7 @@ func (c *Change) ComputeDigest() (uint64, error) {
 
 func (t *transaction) applyRequest(request *Request) {
 	change := &request.Change
+	t.equipment = request.Equipment
 	digest, _ := change.ComputeDigest() // The change was encoded as JSON before it entered the log.
 	result := &Result{Key: change.Key, Digest: digest, Version: t.Version, Time: t.command.Time}
 	switch saved := t.Results.Find(change.Key); {

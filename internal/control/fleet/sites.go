@@ -136,6 +136,9 @@ func (t *transaction) setReserve(update ReserveUpdate, evidence *Evidence, resul
 			return refusal
 		}
 	}
+	if refusal := t.checkInstalledCapacity(index, max(makerMinimum, clientReserve)); refusal != nil {
+		return refusal
+	}
 	if err := t.Ledger.SetBase(index, makerMinimum, clientReserve, t.Version); err != nil {
 		return convertLedgerError(err)
 	}

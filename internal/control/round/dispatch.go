@@ -171,8 +171,9 @@ func describeResponsiveSite(view *View, index units.SiteIndex) dispatch.Site {
 	available := lease.PowerRange{Min: rated.Clamp(status.Available.Min), Max: rated.Clamp(status.Available.Max)}
 	headroom := max(status.Charge-max(view.State.GetFloors(index).Total(), status.RestLevel), 0)
 	// A site at its floor adds no power to a peak order, so dispatch keeps or restores the 1% of capacity that shares leave free.
-	buffer := row.Capacity - escrow.GetUsableCapacity(row.Capacity)
-	chargeRoom := max(row.Capacity-status.Charge, 0)
+	capacity := view.GetCapacity(index)
+	buffer := capacity - escrow.GetUsableCapacity(capacity)
+	chargeRoom := max(capacity-status.Charge, 0)
 	sustained := lease.PowerRange{
 		Min: available.Clamp(-chargeRoom.Over(sustainHorizon)),
 		Max: available.Clamp(max(headroom-buffer, -chargeRoom).Over(sustainHorizon)),

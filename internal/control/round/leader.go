@@ -111,6 +111,7 @@ func (l *leader) plan(view *View) (plan Plan) {
 	}
 	for index := range l.requests {
 		command := newCommand(fleet.KindOperator, view)
+		l.requests[index].Equipment = view.describeEquipment(&l.requests[index].Change)
 		command.Requests = l.requests[index : index+1]
 		propose(command)
 	}

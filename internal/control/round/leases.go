@@ -50,9 +50,9 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 		case row.State == escrow.Leased && anchorAge >= lease.ExpiryWait:
 			command.Expiries.Add(site, row.Anchor)
 		}
-		ack := escrow.Acknowledgement{Version: status.Version, Sequence: status.Sequence, Held: status.Held}
-		if status.Flags&wire.FlagChargeInvalid != 0 {
-			ack.Version = lease.Version{} // Held predates the failure, so it may lower the count but confirms no newer floors.
+		ack := escrow.Acknowledgement{Version: status.Version, Sequence: status.Sequence, Held: view.getCountableEnergy(site)}
+		if status.Flags&wire.FlagChargeInvalid != 0 || status.Faults&wire.FaultTimerUntested != 0 {
+			ack.Version = lease.Version{} // Held is unproven, so it may lower the count but confirms no newer floors.
 		}
 		if isLeaseResumed || record.IsReachable(view.Now) && l.State.Ledger.IsChangedBy(site, ack) {
 			command.Acknowledgements.Add(site, ack)

@@ -58,12 +58,13 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 
 // describeShare returns a site for the allocator, which works in energy that reaches the grid (E8).
 func (v *View) describeShare(index units.SiteIndex) allocator.Site {
-	row, saved, record := &v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
-	accounting, delivery, status := v.State.Ledger.Policy.Accounting, v.State.GetDelivery(index), &record.Status
-	present, confirmable := computePresentShares(row, status, accounting)
+	row, saved, record := v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
+	row.Capacity = v.GetCapacity(index)
+	accounting, delivery, status := v.State.Ledger.Policy.Accounting, v.getInstalledDelivery(index), &record.Status
+	present, confirmable := computePresentShares(&row, status, accounting)
 	site := allocator.Site{
 		Region: row.Region, State: allocator.Active, Weight: saved.Weight,
-		CanRaise:  !row.HasPendingBase() && !status.HasLastingChargeFault() && status.Flags&wire.FlagDeviceFault == 0,
+		CanRaise:  !row.HasPendingBase() && v.canHoldShare(index),
 		Granted:   delivery.SubtractLoss(row.Granted), // A grant above Limit is visible, so that it is withdrawn.
 		Confirmed: delivery.ComputeReserve(row.Confirmed),
 		Limit:     delivery.ComputeReserve(row.GetShareLimit(accounting)),

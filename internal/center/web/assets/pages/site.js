@@ -4,6 +4,7 @@ import { buildPath, Resource } from "../api.js";
 import { describeReserveChange, proposeChange } from "../change.js";
 import { createChart, createWindowSelector, getTimeWindow } from "../chart.js";
 import { createHtml, updateChildren } from "../dom.js";
+import { createEquipmentBanners, createEquipmentMetrics, getValidLoad } from "../equipment.js";
 import { FloorHistory } from "../floor-history.js";
 import { formatEnergy, formatExactQuantity, formatName, formatPower } from "../format.js";
 import { createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
@@ -11,7 +12,7 @@ import {
   createEarningsMetric, createFreshness, getCurrentState, getMeasuredReading, getValidCharge,
 } from "../readings.js";
 import {
-  createBadge, createBanner, createCard, createErrorBanner, createGroup, createMetric, createNote, createTable,
+  createBadge, createCard, createErrorBanner, createGroup, createMetric, createNote, createTable,
 } from "../widgets.js";
 
 /** @type {Record<string, string>} */
@@ -36,6 +37,9 @@ const LIMIT_EXPLANATIONS = {
   import: "At the import limit",
   export: "At the export limit",
   demand: "Holding the demand limit",
+  device: "The inverter's settings or a fault limit the power",
+  unknown_load: "Without its meter the site cannot hold a limit",
+  island: "No setpoint without the grid",
 };
 
 /** @param {Site} site @param {import("../readings.js").Source} source @returns {HTMLElement[]} */
@@ -117,7 +121,7 @@ export function createSitePage({ fleet, signal, query }) {
     ]),
     createChart("Power", formatPower, (/** @type {Reading} */ reading) => reading.timestamp, [
       { label: "Battery", className: "series-1", getValue: (reading) => getMeasuredReading(reading)?.power_w },
-      { label: "Site load", className: "series-2", getValue: (reading) => getMeasuredReading(reading)?.load_w },
+      { label: "Site load", className: "series-2", getValue: getValidLoad },
     ]),
   ];
   const [heading, banners, metrics, floors] = ["heading", "stack", "metrics", "stack"].map((className) => createGroup(className));
@@ -128,16 +132,16 @@ export function createSitePage({ fleet, signal, query }) {
     element: createGroup("stack", heading, banners, details),
     render() {
       const { value } = site;
-      const flags = value?.reading?.flags;
       details.hidden = !value;
       updateChildren(heading, createHtml("h1", {}, siteId), value && createBadge(getCurrentState(value.lease, site)),
         createNote(value && `Region ${value.region} · ${formatEnergy(value.capacity_wh)} · ${formatPower(value.rated_power_w)}`),
         value && createWindowSelector(() => readings.refreshValue()));
       updateChildren(banners, createErrorBanner("the site", site.error) ?? createErrorBanner("the stored readings", readings.error),
-        flags && createBanner("warning", "The site reports a fault", flags.map(formatName).join(", ")));
+        ...createEquipmentBanners(value?.reading));
       if (!value) return;
       for (const chart of charts) chart.render(readings.value?.readings ?? [], getTimeWindow(fleet));
-      updateChildren(metrics, ...createMetrics(value, site), createEarningsMetric(earnings));
+      updateChildren(metrics, ...createMetrics(value, site), ...createEquipmentMetrics(value, site),
+        createEarningsMetric(earnings));
       updateChildren(floors, createFloorTable(value));
     },
   };

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// maxRating, in watts or watt-hours, is the largest rating with which a site can be registered.
+const maxRating = 1_000_000_000_000
+
+// withInstalledRatings returns the site with the ratings of a larger battery, if status reports one.
+func (s Site) withInstalledRatings(status *wire.Status) Site {
+	s.Capacity = max(s.Capacity, min(status.Capacity, maxRating))
+	s.RatedPower = max(s.RatedPower, min(status.RatedPower, maxRating))
+	return s
+}
+
+// limitToRatings reduces a valid status of a larger battery to the registered ratings. A site therefore cannot add
+// to the fleet's totals by what it states about itself.
+func (s Site) limitToRatings(status *wire.Status) {
+	if status.Capacity > s.Capacity {
+		status.Charge, status.Held = min(status.Charge, s.Capacity), min(status.Held, s.Capacity)
+		floors := &status.InheritedFloors
+		for _, floor := range []*units.WattHours{&floors.MakerMinimum, &floors.ClientReserve, &floors.Share} {
+			*floor = min(*floor, s.Capacity)
+		}
+	}
+	if status.RatedPower <= s.RatedPower {
+		return
+	}
+	rated := lease.PowerRange{Min: -s.RatedPower, Max: s.RatedPower}
+	status.Power, status.Setpoint = rated.Clamp(status.Power), rated.Clamp(status.Setpoint)
+	status.Available = lease.PowerRange{Min: rated.Clamp(status.Available.Min), Max: rated.Clamp(status.Available.Max)}
+	for _, timetable := range []*lease.Timetable{&status.Statement.Power, &status.Statement.PowerWithoutReceipt} {
+		timetable.Initial = rated.Clamp(timetable.Initial)
+		for index, change := range timetable.Changes {
+			timetable.Changes[index].Power = rated.Clamp(change.Power)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package fleet
+
+import (
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Equipment is what a site has reported to lack. The leader adds it to a request, because statuses are not replicated.
+type Equipment struct {
+	// Capacity is that of an installed battery that is smaller than the registered one, or zero.
+	Capacity    units.WattHours `json:",omitempty"`
+	IsUnmetered bool            `json:",omitempty"`
+}
+
+// SiteEquipment holds the Equipment that can affect one request.
+type SiteEquipment map[units.SiteIndex]Equipment
+
+// NeedsMeter reports whether the terms depend on the building's load. An export limit is also safe without it.
+func (t Terms) NeedsMeter() bool { return t.Tariff != "" || t.Import.IsSet }
+
+// NeedsMeter reports whether the update sets a term that depends on the building's load.
+func (u *TermsUpdate) NeedsMeter() bool {
+	var terms Terms
+	assignIfSet(&terms.Tariff, u.Tariff)
+	assignIfSet(&terms.Import, u.Import)
+	return terms.NeedsMeter()
+}
+
+// checkInstalledCapacity refuses a raise of the base that the site's installed battery cannot hold (E7).
+func (t *transaction) checkInstalledCapacity(site units.SiteIndex, base units.WattHours) *Refusal {
+	row, capacity := &t.Ledger.Rows[site], t.equipment[site].Capacity
+	if capacity == 0 || base <= max(row.GetBase(), escrow.GetUsableCapacity(capacity)) {
+		return nil
+	}
+	return newRefusal(RefusedCapacity, "the installed battery of %d Wh cannot hold %d Wh; it is registered with %d Wh",
+		capacity, base, row.Capacity)
+}
+
+func (t *transaction) checkMeters(update *TermsUpdate, sites []units.SiteIndex) *Refusal {
+	for _, site := range sites {
+		if t.equipment[site].IsUnmetered && update.NeedsMeter() {
+			return newRefusal(RefusedConflict, "site %q has no building meter, which a tariff or an import limit needs; "+
+				"set sunspec.meter in its configuration", t.Sites[site].ID)
+		}
+	}
+	return nil
+}

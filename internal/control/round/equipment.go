@@ -1,0 +1,76 @@
+package round
+
+import (
+	"cmp"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// GetCapacity returns the smaller of a site's registered and installed capacities.
+func (v *View) GetCapacity(site units.SiteIndex) units.WattHours {
+	registered := v.State.Ledger.Rows[site].Capacity
+	return min(registered, cmp.Or(v.Records[site].Status.Capacity, registered))
+}
+
+// getInstalledDelivery returns the delivery of a site's share at the power that its battery can discharge now (E8).
+func (v *View) getInstalledDelivery(site units.SiteIndex) escrow.Delivery {
+	delivery, status := v.State.GetDelivery(site), &v.Records[site].Status
+	if status.RatedPower != 0 {
+		installed := escrow.NewDelivery(1, status.RatedPower-status.Derating, v.State.Standby.GetCallDuration())
+		delivery.MaxEnergy = min(delivery.MaxEnergy, installed.MaxEnergy)
+	}
+	return delivery
+}
+
+// getCountableEnergy returns the energy that a site holds, less the part of its share that it cannot deliver (E8).
+func (v *View) getCountableEnergy(site units.SiteIndex) units.WattHours {
+	row, status := &v.State.Ledger.Rows[site], &v.Records[site].Status
+	if status.RatedPower == 0 || status.RatedPower-status.Derating >= v.State.Sites[site].RatedPower {
+		return status.Held
+	}
+	delivery := v.getInstalledDelivery(site)
+	if share := delivery.AddLoss(delivery.MaxEnergy); share < row.Granted {
+		return min(status.Held, v.State.Ledger.ActiveAccounting.GetShareOffset(row.ActiveBase)+share)
+	}
+	return status.Held
+}
+
+// canHoldShare reports whether a site's equipment would let it confirm a larger share.
+func (v *View) canHoldShare(site units.SiteIndex) bool {
+	status := &v.Records[site].Status
+	if status.Faults&wire.FaultMeterLost != 0 && v.State.Economics.GetTerms(site).Export.IsSet {
+		return false
+	}
+	return !status.HasLastingChargeFault() && status.Faults&wire.FaultTimerUntested == 0 &&
+		status.Flags&(wire.FlagDeviceFault|wire.FlagIslanded|wire.FlagRefilling) == 0
+}
+
+// LacksMeter reports whether a site has terms that need a building meter, and no such meter.
+func (v *View) LacksMeter(site units.SiteIndex) bool {
+	return v.Records[site].Status.IsUnmetered && v.State.Economics.GetTerms(site).NeedsMeter()
+}
+
+// describeEquipment returns the reported equipment for which the state machine may have to refuse change.
+func (v *View) describeEquipment(change *fleet.Change) fleet.SiteEquipment {
+	equipment := fleet.SiteEquipment{}
+	for _, update := range change.SetReserves {
+		site, exists := v.State.FindSite(update.Site)
+		if exists && v.GetCapacity(site) < v.State.Ledger.Rows[site].Capacity {
+			equipment[site] = fleet.Equipment{Capacity: v.GetCapacity(site)}
+		}
+	}
+	if update := change.Economics; update != nil && update.SetTerms != nil && update.SetTerms.NeedsMeter() {
+		for site := range units.SiteIndex(len(v.Records)) {
+			if v.Records[site].Status.IsUnmetered {
+				equipment[site] = fleet.Equipment{IsUnmetered: true}
+			}
+		}
+	}
+	if len(equipment) == 0 {
+		return nil
+	}
+	return equipment
+}
