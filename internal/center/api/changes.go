@@ -78,8 +78,8 @@ type changeKeyInput struct {
 	Key string `path:"key" maxLength:"128"`
 }
 
-func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.Change, error) {
-	return readView(ctx, s.backend, func(view *round.View) (client.Change, error) {
+func (s *Server) getChange(_ context.Context, input *changeKeyInput) (client.Change, error) {
+	return readAppliedView(s.backend, func(view *round.View) (client.Change, error) {
 		result := view.State.Results.Find(input.Key)
 		if result == nil {
 			failure := newRefusal(client.CodeNotFound, "no recent result is saved under idempotency key %q", input.Key)

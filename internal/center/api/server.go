@@ -37,8 +37,6 @@ const (
 	// connectionWindowSize exceeds the 1 MiB of unread body that HTTP/2 allows one request, so that a request that
 	// waits for admission does not block the orders on its connection.
 	connectionWindowSize = 4<<20 - 1
-	// maxFrameSize bounds the read buffer that each HTTP/2 connection keeps.
-	maxFrameSize = 16 << 10
 )
 
 // Backend is the node's replica of the control log.
@@ -138,7 +136,7 @@ func New(settings Config) *Server {
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
 		HTTP2: &http.HTTP2Config{
-			MaxReceiveBufferPerConnection: connectionWindowSize, MaxReadFrameSize: maxFrameSize,
+			MaxReceiveBufferPerConnection: connectionWindowSize,
 		},
 		ErrorLog: slog.NewLogLogger(settings.Logger.Handler(), slog.LevelWarn),
 	}

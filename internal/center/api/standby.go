@@ -33,7 +33,7 @@ func (s *Server) exportStandbyReport(ctx context.Context, input *standbyReportIn
 
 func (s *Server) getStandbyReport(ctx context.Context, input *standbyReportInput) (client.StandbyReport, error) {
 	interval := time.Duration(input.IntervalMinutes) * time.Minute
-	period, err := readView(ctx, s.backend, func(view *round.View) (standby.Period, error) {
+	period, err := readAppliedView(s.backend, func(view *round.View) (standby.Period, error) {
 		requested, err := input.resolveBoundedRange(view.Time, min(maxStandbyPeriod, maxStandbyIntervalCount*interval))
 		return standby.Period{
 			From: time.UnixMilli(requested.FromUnixMilli).Truncate(interval),

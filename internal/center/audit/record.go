@@ -1,4 +1,4 @@
-// Package audit produces the records of the audit log. Package telemetry stores them.
+// Package audit produces the records of the audit log.
 package audit
 
 import (

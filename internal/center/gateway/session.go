@@ -128,7 +128,7 @@ func (s *session) handleMessage(message wire.Message) error {
 	return s.ingestMessage(message)
 }
 
-// identifySite reads the site's certificate once, and then releases it: it is 3 of a connection's 11 KiB.
+// identifySite reads the site's certificate once for each connection.
 func (s *session) identifySite() (err error) {
 	if s.id != "" {
 		return nil
@@ -138,9 +138,6 @@ func (s *session) identifySite() (err error) {
 		return err
 	}
 	s.key = auth.GetSiteKey(state)
-	// These slices share memory with this tls.Conn only, and a TLS 1.3 server does not read them after the handshake.
-	clear(state.PeerCertificates)
-	clear(state.VerifiedChains)
 	return nil
 }
 

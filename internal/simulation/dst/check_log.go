@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/statehash"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
@@ -21,6 +22,9 @@ type logTruth struct {
 	evidence map[string]*contactEvidence
 }
 
+// stateHashInterval is the number of entries between comparisons of the replicas' whole states (R4).
+const stateHashInterval = 16
+
 func newLogTruth() logTruth {
 	return logTruth{digests: make([]uint64, replica.InitialIndex+1), leaders: map[uint64]*node{}, evidence: map[string]*contactEvidence{}}
 }
@@ -31,6 +35,9 @@ func (l *logTruth) getLastIndex() uint64 { return uint64(len(l.digests) - 1) }
 func (s *simulation) checkEntry(n *node, entry *raftpb.Entry, command *fleet.Command) {
 	index, ledger := entry.GetIndex(), &n.control.State.Ledger
 	totals := uint64(ledger.Confirmed + 3*ledger.Enforced + 5*ledger.ActiveCommitment + 7*ledger.ShareCapacity)
+	if index%stateHashInterval == 0 {
+		totals += statehash.Hash(n.control.State)
+	}
 	digest := crc64.Update(s.log.digests[index-1]+entry.GetTerm()+totals, digestTable, entry.Data)
 	if index <= s.log.getLastIndex() {
 		if digest != s.log.digests[index] {

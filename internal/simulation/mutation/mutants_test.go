@@ -147,6 +147,19 @@ var mutants = []mutant{
 	{"R2 response to an earlier process counts", detector{"replication/replica", "TestResponsesToEarlierProcessAreIgnored", "Should be false"}, []replacement{
 		{"replication/replica/recovery.go", " && message.Nonce == state.nonce", ""},
 	}},
+	{"R4 leader writes before every member is upgraded", detector{
+		"control/round", "TestClusterVersionRisesOnlyOnceEveryMemberSupportsIt", "commands while a member",
+	}, []replacement{
+		{"control/round/version.go", "if !l.CanWriteEntries() {", "if false {"},
+	}},
+	{"R4 entry with an unknown field is applied", detector{
+		"control/fleet", "TestEntryOfANewerVersionIsRefused", "An error is expected",
+	}, []replacement{
+		{"control/fleet/encoding.go", "decoder.DisallowUnknownFields()", ""},
+	}},
+	{"R4 snapshot loses a field", expectViolation("P3: node . has digest"), []replacement{
+		{"control/fleet/snapshot.go", "state.rebuildIndexes()", "state.rebuildIndexes(); state.Audit.LastSequence = 0"},
+	}},
 	{"T1 duplicate reading is stored", expectViolation("T1: the store counts"), []replacement{
 		{"center/telemetry/runs.go", "r.contains(added.bootID, added.first)", "false"},
 	}},
