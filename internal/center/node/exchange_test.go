@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/center/gateway"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/codec"
@@ -13,7 +14,8 @@ import (
 )
 
 func TestStatusBatchOfRemovedNodeIsIgnored(t *testing.T) {
-	exchange, now := &statusExchange{replica: newSharedReplica(contact.NewExchange(1, 1), nil)}, clock.Now()
+	replica, now := newSharedReplica(contact.NewExchange(1, 1), nil), clock.Now()
+	exchange := &statusExchange{replica: replica, sites: gateway.New(gateway.Config{})}
 	exchange.membership.Store(&consensus.Membership{Removed: []units.NodeID{2}})
 	for from, isAccepted := range map[units.NodeID]bool{2: false, 3: true} {
 		exchange.handleBatch(from, codec.Append(nil, (&contact.Batch{Incarnation: 1}).Code))
