@@ -1,12 +1,16 @@
 package client
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // ListRows returns the CSV form of the report's sites, with a header. Names start with a letter or
 // a digit, so a spreadsheet reads no cell as a formula.
 func (r EarningsReport) ListRows() [][]string {
 	rows := [][]string{{
 		"month", "site_id", "region", "tariff", "bill_without_battery", "bill_with_battery", "savings", "revenue", "sold_kwh", "charged_kwh", "discharged_kwh",
+		"metered_minutes", "period_minutes", "data",
 	}}
 	for _, site := range r.Sites {
 		row := []string{r.Month, site.SiteID, site.Region, site.Tariff}
@@ -16,7 +20,14 @@ func (r EarningsReport) ListRows() [][]string {
 		for _, energy := range []WattHours{site.Sold, site.Charged, site.Discharged} {
 			row = append(row, fmt.Sprintf("%.3f", energy.KWh()))
 		}
-		rows = append(rows, row)
+		for _, milliseconds := range []int64{site.MeteredMS, site.PeriodMS} {
+			row = append(row, fmt.Sprintf("%.1f", (time.Duration(milliseconds)*time.Millisecond).Minutes()))
+		}
+		completeness := "incomplete"
+		if site.IsComplete {
+			completeness = "complete"
+		}
+		rows = append(rows, append(row, completeness))
 	}
 	return rows
 }

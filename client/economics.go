@@ -76,6 +76,9 @@ type SiteEarnings struct {
 	Region string `json:"region"`
 	Tariff string `json:"tariff"`
 	Earnings
+	MeteredMS  int64 `json:"metered_ms" doc:"Time for which the site has readings."`
+	PeriodMS   int64 `json:"period_ms" doc:"Elapsed part of the month, from the report's first reading."`
+	IsComplete bool  `json:"complete" doc:"False if readings are missing for more than 1% of the period."`
 }
 
 // EarningsReport covers a calendar month, or its elapsed part, in each site's time zone.

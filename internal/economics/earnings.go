@@ -22,6 +22,7 @@ type Earnings struct {
 	Sold                                         units.WattHours
 	Energy                                       telemetry.Energy
 	HasReadings                                  bool
+	extent                                       readingExtent
 
 	// The other fields decide whether UpdateReport can reuse the result. usageEnd is the end of the last interval with readings.
 	site                           units.SiteIndex
@@ -78,6 +79,7 @@ func computeEarnings(inputs *Inputs, month time.Time, cached map[units.SiteIndex
 					SiteID: site.ID, Region: inputs.Regions[site.Region], Tariff: inputs.Saved.GetTerms(site.Index).Tariff,
 					site: site.Index, monthStart: fleet.UnixMilli(start.UnixMilli()), monthEnd: fleet.UnixMilli(end.UnixMilli()),
 					carryoverStart: fleet.UnixMilli(carryoverStart.UnixMilli()), carryovers: earlier,
+					extent: measureExtent(memory.intervals, inputs.Time),
 				}
 				if len(metered.loadKW.Values) > 0 {
 					results[position].setAmounts(sites.tariff, metered)

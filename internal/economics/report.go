@@ -45,6 +45,9 @@ func UpdateReport(previous Report, inputs *Inputs, month time.Time, acceptsStale
 			isUnchanged := version.IsUnchangedSince(earlier.usageVersion, earlier.monthEnd.Time())
 			if isUnchanged || acceptsStale && inputs.Time.Before(earlier.monthEnd.Time()) {
 				report.Sites[position], report.IsStale = *earlier, report.IsStale || !isUnchanged
+				if isUnchanged {
+					report.Sites[position].extent.checkedAt = fleet.UnixMilli(inputs.Time.UnixMilli())
+				}
 				continue
 			}
 			if version.IsUnchangedSince(earlier.usageVersion, earlier.monthStart.Time()) {

@@ -64,6 +64,13 @@ func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.
 	for _, site := range result.Sites {
 		addEarnings(&report, site, input.IncludeSites)
 	}
+	if input.IncludeSites {
+		for index, completeness := range result.ListCompleteness() {
+			row := &report.Sites[index]
+			row.MeteredMS, row.PeriodMS = completeness.Metered.Milliseconds(), completeness.Period.Milliseconds()
+			row.IsComplete = completeness.IsComplete()
+		}
+	}
 	return report, nil
 }
 

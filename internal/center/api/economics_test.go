@@ -18,7 +18,7 @@ func TestEconomicsRequestsOnAFollower(t *testing.T) {
 		{prices + ` {"start": "2027-07-14T15:01:00Z", "interval_minutes": 60, "prices_per_mwh": [1]}`, "not a multiple of 5m"},
 		{prices + ` {"start": "2027-07-14T15:00:00Z", "interval_minutes": 7, "prices_per_mwh": [1]}`, "body.interval_minutes"},
 		{prices + ` {"start": "2027-07-14T14:00:00Z", "interval_minutes": 60, "prices_per_mwh": [null, -2000]}`, `"state":"saved"`},
-		{"GET /v1/earnings.csv", ",0.00,0.00,0.00,-2.00,1.000,1.500,2.500\n"},
+		{"GET /v1/earnings.csv", ",0.00,0.00,0.00,-2.00,1.000,1.500,2.500,5.0,5.0,complete\n"},
 		{"GET /v1/earnings?month=2027-13", "query.month"},
 	} {
 		_, body := sendRequest(t, cluster, 2, cluster.Profile.Token, test.request)

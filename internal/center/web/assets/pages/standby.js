@@ -15,6 +15,13 @@ function formatCommitment({ min_commitment_wh: minimum, max_commitment_wh: maxim
   return minimum < maximum ? `${formatEnergy(minimum)} to ${formatEnergy(maximum)}` : formatEnergy(maximum);
 }
 
+/** Lists intervals newest first, with one row for all before the records. @param {StandbyInterval[]} intervals */
+function listRows(intervals) {
+  const firstIndex = intervals.findLastIndex(({ status }) => status === "before_records");
+  if (firstIndex < 0) return intervals.toReversed();
+  return [{ ...intervals[firstIndex], start: intervals[0].start }, ...intervals.slice(firstIndex + 1)].reverse();
+}
+
 /** @param {string} path @param {string} day As YYYY-MM-DD. @returns {string} */
 function buildDayPath(path, day) {
   return buildPath(path, { from: new Date(day).toISOString(), to: new Date(Date.parse(day) + DAY_MS).toISOString() });
@@ -54,7 +61,7 @@ export function createStandbyPage({ fleet, signal }) {
     render() {
       if (!form.checkValidity()) return updateChildren(table, createNote("Choose a day from the year 2000 on."));
       const { note = "" } = report.value ?? {};
-      const intervals = note ? [] : report.value?.intervals.toReversed();
+      const intervals = note ? [] : report.value && listRows(report.value.intervals);
       updateChildren(table, createErrorBanner("the report", report.error ?? downloadError),
         createCard("Newest first", createNote(EXPLANATION), createTable(intervals, note, [
           ["Interval", ({ start, end }) => `${formatDateTime(start)} to ${formatTime(end)}`],
@@ -64,7 +71,7 @@ export function createStandbyPage({ fleet, signal }) {
           ["Lowest leased", ({ reserve }) => reserve && formatEnergy(reserve.min_leased_wh), "number"],
           ["Largest deficit", ({ reserve }) => reserve
             && createHtml("span", { class: reserve.max_deficit_wh > 0 && "critical" }, formatEnergy(reserve.max_deficit_wh)), "number"],
-          ["Unobserved", (interval) => formatDuration(interval.unobserved_ms), "number"],
+          ["Unobserved", (row) => (row.status === "before_records" ? "–" : formatDuration(row.unobserved_ms)), "number"],
         ])));
     },
   };

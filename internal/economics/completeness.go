@@ -1,0 +1,65 @@
+package economics
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+)
+
+// A site's data is complete if it lacks at most 1% of the period, or at most the time that readings take to be saved.
+const (
+	maxMissingDivisor = 100
+	maxSavingDelay    = 30 * time.Second
+)
+
+// readingExtent describes the readings from which a site's month was settled.
+type readingExtent struct {
+	count int64
+	// firstAt is the latest possible time of the first reading.
+	firstAt fleet.UnixMilli
+	// checkedAt is the newest time at which no other reading was stored.
+	checkedAt fleet.UnixMilli
+}
+
+func measureExtent(intervals []telemetry.IntervalUsage, now time.Time) readingExtent {
+	extent := readingExtent{checkedAt: fleet.UnixMilli(now.UnixMilli())}
+	for _, usage := range intervals {
+		extent.count += usage.Load.Count
+	}
+	if len(intervals) > 0 {
+		end := min(intervals[0].StartUnixMilli+telemetry.TotalInterval.Milliseconds(), now.UnixMilli())
+		extent.firstAt = fleet.UnixMilli(end - intervals[0].Load.Count*lease.ReportInterval.Milliseconds())
+	}
+	return extent
+}
+
+// Completeness compares the time for which a site has readings with the period of its report.
+type Completeness struct {
+	Metered, Period time.Duration
+}
+
+// IsComplete reports whether the site's earnings stand for the whole period.
+func (c Completeness) IsComplete() bool {
+	return c.Metered > 0 && c.Period-c.Metered <= max(c.Period/maxMissingDivisor, maxSavingDelay)
+}
+
+// ListCompleteness returns one element for each of Sites. The period is the elapsed part of the month from the first
+// reading of any of Sites, so that the days before a fleet began do not count as missing.
+func (r Report) ListCompleteness() []Completeness {
+	var firstAt fleet.UnixMilli
+	for index := range r.Sites {
+		if extent := r.Sites[index].extent; extent.count > 0 && (firstAt == 0 || extent.firstAt < firstAt) {
+			firstAt = extent.firstAt
+		}
+	}
+	list := make([]Completeness, len(r.Sites))
+	for index := range r.Sites {
+		site := &r.Sites[index]
+		start, end := max(firstAt, site.monthStart), min(site.extent.checkedAt, site.monthEnd)
+		period := max(end.Time().Sub(start.Time()), 0)
+		list[index] = Completeness{Period: period, Metered: min(time.Duration(site.extent.count)*lease.ReportInterval, period)}
+	}
+	return list
+}
