@@ -15,12 +15,7 @@ import (
 
 func newSimCommand() *cobra.Command {
 	command := &cobra.Command{Use: "sim", Short: "Test a real cluster and a simulated fleet under load and faults"}
-	command.AddCommand(newSimRunCommand(), &cobra.Command{
-		Use:    "relay TARGET...",
-		Short:  "Relay connections to the given addresses, under fault rules from standard input",
-		Hidden: true,
-		RunE:   func(_ *cobra.Command, targets []string) error { return relay.Serve(targets, os.Stdin, os.Stdout) },
-	})
+	command.AddCommand(newSimRunCommand(), newRelayCommand())
 	command.AddCommand(newMachineCommands()...)
 	return command
 }
@@ -42,6 +37,9 @@ func newSimRunCommand() *cobra.Command {
 					source.Gateways = gatewayCount
 				}
 			})
+			if err == nil && source.Network.HasLoss() && !relay.IsInPrivateNetwork() {
+				return rerunInPrivateNetwork(command)
+			}
 			if err == nil {
 				err = runScenario(command, source, outputDirectory)
 			}

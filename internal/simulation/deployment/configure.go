@@ -3,6 +3,7 @@ package deployment
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/relay"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
@@ -32,6 +34,9 @@ func (d *Deployment) createCluster() error {
 	d.cluster = NewCluster(d.Plan.Scenario)
 	d.cluster.Directory = d.options.getClusterDirectory()
 	for group := range slices.Chunk(free, 3) {
+		if d.Plan.Network.HasLoss() {
+			group[1] = netip.AddrPortFrom(relay.CenterAddress, netip.MustParseAddrPort(group[1]).Port()).String()
+		}
 		d.cluster.Nodes = append(d.cluster.Nodes, config.Addresses{Peer: group[0], Site: group[1], API: group[2]})
 	}
 	return d.cluster.Initialize(d.Plan.Replicas)
@@ -126,7 +131,9 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 		site.Battery.LoadProfile = planned.LoadProfile
 		site.Battery.RampPercentPerSecond = planned.RampPercentPerSecond
 		site.Battery.ResponseDelayMillis = planned.ResponseDelay.Milliseconds()
-		if controller := d.siteRelays[index]; controller != nil {
+		if d.Plan.Network.HasLoss() {
+			site.NodeHost = d.getRelayClient(index)
+		} else if controller := d.siteRelays[index]; controller != nil {
 			site.Proxy = controller.Address
 		}
 		if err := issuer.Issue(site.ID, site.CertificateFile, site.KeyFile); err != nil {

@@ -26,6 +26,7 @@ func (u Undo) Run() error { return ForEach(u, func(step func() error) error { re
 func (d *Deployment) startRelays() (err error) {
 	plan := d.Plan
 	allSitesRelayed, nodesRelayed := plan.Network.RoundTrip+plan.Network.Jitter > 0, plan.Network.ReplicaRoundTrip > 0
+	allSitesRelayed = allSitesRelayed || plan.Network.HasLoss()
 	siteRelayed := make([]bool, len(plan.Sites))
 	for _, outage := range plan.Outages {
 		siteRelayed[outage.SiteIndex] = true
@@ -49,8 +50,14 @@ func (d *Deployment) startRelays() (err error) {
 	}
 	d.siteRelays = make([]*relay.Controller, len(plan.Sites))
 	relayedSites := plan.FilterSites(func(index int) bool { return allSitesRelayed || siteRelayed[index] })
-	for group := range slices.Chunk(relayedSites, sitesPerRelay) {
-		controller, err := d.startRelay(relay.Rule{Delay: plan.Network.RoundTrip / 2, Jitter: plan.Network.Jitter / 2})
+	link := relay.Rule{Delay: plan.Network.RoundTrip / 2, Jitter: plan.Network.Jitter / 2}
+	link.Loss = relay.Loss{Fraction: plan.Network.LossPercent / 100, MeanBurstLength: plan.Network.LossBurst}
+	groupSize, flags := sitesPerRelay, []string(nil)
+	if plan.Network.HasLoss() {
+		groupSize, flags = len(plan.Sites), []string{"--packets"}
+	}
+	for group := range slices.Chunk(relayedSites, groupSize) {
+		controller, err := d.startRelay(link, flags...)
 		if err != nil {
 			return err
 		}
@@ -61,15 +68,15 @@ func (d *Deployment) startRelays() (err error) {
 	return nil
 }
 
-// startRelay starts a relay process that can reach only the nodes, with latency as a permanent rule.
-func (d *Deployment) startRelay(latency relay.Rule) (*relay.Controller, error) {
+// startRelay starts a relay process that can reach only the nodes, with link as a permanent rule.
+func (d *Deployment) startRelay(link relay.Rule, flags ...string) (*relay.Controller, error) {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
 	parentEnd, childEnd := os.NewFile(uintptr(descriptors[0]), "relay"), os.NewFile(uintptr(descriptors[1]), "relay")
 	child := &process.Process{
-		Arguments: []string{d.options.Executable, "sim", "relay"},
+		Arguments: append([]string{d.options.Executable, "sim", "relay"}, flags...),
 		LogPath:   filepath.Join(d.options.Directory, "relay.log"),
 		Pipe:      childEnd,
 	}
@@ -82,10 +89,18 @@ func (d *Deployment) startRelay(latency relay.Rule) (*relay.Controller, error) {
 	}
 	controller, err := relay.NewController(parentEnd, parentEnd)
 	if err != nil {
-		return nil, err
+		return nil, describeRelayFailure(child, err)
 	}
-	_, err = controller.AddRule(latency)
+	_, err = controller.AddRule(link)
 	return controller, err
+}
+
+// getRelayClient returns the name of a site in relay.Rule.Clients.
+func (d *Deployment) getRelayClient(siteIndex int) string {
+	if d.Plan.Network.HasLoss() {
+		return relay.GetLinkAddress(siteIndex).String()
+	}
+	return d.Plan.Sites[siteIndex].ID
 }
 
 // ImpairSites applies rule to the connections of the given sites. The Undo is valid even with an error.
@@ -93,7 +108,7 @@ func (d *Deployment) ImpairSites(siteIndexes []int, rule relay.Rule) (Undo, erro
 	clients := map[*relay.Controller][]string{}
 	for _, siteIndex := range siteIndexes {
 		controller := d.siteRelays[siteIndex]
-		clients[controller] = append(clients[controller], d.Plan.Sites[siteIndex].ID)
+		clients[controller] = append(clients[controller], d.getRelayClient(siteIndex))
 	}
 	var undo Undo
 	for controller, siteIDs := range clients {

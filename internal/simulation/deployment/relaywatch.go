@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"zephra.example/zephra/internal/simulation/process"
 )
 
 const relayPollInterval = 100 * time.Millisecond
@@ -15,12 +17,16 @@ const relayPollInterval = 100 * time.Millisecond
 func (d *Deployment) CheckRelays() error {
 	for _, child := range d.relayProcesses {
 		if err := child.CheckExit(); err != nil {
-			output, _ := os.ReadFile(child.LogPath) // err names the file in any case.
-			cause, _, _ := bytes.Cut(output, []byte("\n"))
-			return fmt.Errorf("the fault relay failed with output %q: %w", cause, err)
+			return describeRelayFailure(child, err)
 		}
 	}
 	return nil
+}
+
+func describeRelayFailure(child *process.Process, err error) error {
+	output, _ := os.ReadFile(child.LogPath) // Without the file, err is the only known cause.
+	cause, _, _ := bytes.Cut(output, []byte("\n"))
+	return fmt.Errorf("the fault relay failed with output %q: %w", cause, err)
 }
 
 // WatchRelays returns a context that also ends when CheckRelays fails, with that error as its cause.

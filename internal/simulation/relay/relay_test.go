@@ -31,16 +31,23 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{TB: t}
 	f.listener = f.openListener()
+	f.startRelay(Serve, f.listener.Addr().String())
+	return f
+}
+
+func (f *fixture) startRelay(serve func([]string, io.Reader, io.Writer) error, target string) {
 	commandReader, commandWriter := io.Pipe()
 	replyReader, replyWriter := io.Pipe()
 	go func() {
-		replyWriter.CloseWithError(Serve([]string{f.listener.Addr().String()}, commandReader, replyWriter))
+		replyWriter.CloseWithError(serve([]string{target}, commandReader, replyWriter))
 	}()
-	t.Cleanup(func() { _ = commandWriter.Close() })
+	f.Cleanup(func() { _ = commandWriter.Close() })
 	var err error
 	f.controller, err = NewController(commandWriter, replyReader)
+	if errors.Is(err, os.ErrPermission) {
+		f.Skipf("the relay lacks a privilege: %v", err)
+	}
 	require.NoError(f, err)
-	return f
 }
 
 func (f *fixture) openListener() net.Listener {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -9,7 +10,7 @@ import (
 
 // Rule impairs the connections from some clients to some targets. Rules that overlap add up.
 type Rule struct {
-	// Clients holds SOCKS5 usernames. Empty matches every client.
+	// Clients holds SOCKS5 usernames, or link addresses for ServePackets. Empty matches every client.
 	Clients []string `json:"clients,omitempty"`
 	// Targets holds destination addresses. Empty matches every destination.
 	Targets []string `json:"targets,omitempty"`
@@ -19,6 +20,8 @@ type Rule struct {
 	// Delay, plus a uniform random time below Jitter, is added in each direction.
 	Delay  time.Duration `json:"delay_ns,omitempty"`
 	Jitter time.Duration `json:"jitter_ns,omitempty"`
+	// Loss applies only in ServePackets. It does not add up: one matching rule sets it.
+	Loss Loss `json:"loss,omitzero"`
 }
 
 // route identifies the two ends of a connection.
@@ -30,6 +33,7 @@ type route struct {
 type conditions struct {
 	cutUplink, cutDownlink bool
 	delay                  time.Duration
+	loss                   Loss
 	// ruleRemoved is closed when any rule is next removed.
 	ruleRemoved <-chan struct{}
 }
@@ -87,6 +91,7 @@ func (t *ruleTable) getConditions(route route) conditions {
 			}
 			result.cutUplink = result.cutUplink || rule.CutUplink
 			result.cutDownlink = result.cutDownlink || rule.CutDownlink
+			result.loss = cmp.Or(result.loss, rule.Loss)
 			result.delay += rule.Delay + time.Duration(rand.Float64()*float64(rule.Jitter))
 		}
 	}

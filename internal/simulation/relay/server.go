@@ -1,6 +1,6 @@
-// Package relay is a SOCKS5 proxy that cuts and delays connections on command, so that network faults
-// happen outside the code under test. A cut is silent: it holds data and closes alike, and delivers
-// them when it ends, as TCP retransmission does.
+// Package relay cuts and delays traffic on command, so that network faults happen outside the code under test.
+// Serve is a SOCKS5 proxy that needs no privileges. Its cuts hold data and closes alike, and deliver them when
+// they end, as TCP retransmission does. ServePackets relays IP packets, and can also lose them.
 package relay
 
 import (
@@ -47,13 +47,23 @@ func Serve(allowedTargets []string, commands io.Reader, replies io.Writer) error
 		return err
 	}
 	defer listener.Close()
+	return runServer(listener.Addr().String(), allowedTargets, commands, replies, func(_ context.Context, s *server) error {
+		return s.acceptConnections(listener)
+	})
+}
+
+// runServer announces address, and then runs relayTraffic until it fails or commands ends.
+func runServer(
+	address string, allowedTargets []string, commands io.Reader, replies io.Writer,
+	relayTraffic func(context.Context, *server) error,
+) error {
 	encoder := json.NewEncoder(replies)
-	if err := encoder.Encode(listener.Addr().String()); err != nil {
+	if err := encoder.Encode(address); err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancelCause(context.Background())
 	relay := &server{allowedTargets: allowedTargets, rules: newRuleTable(), stop: stop}
-	go func() { stop(relay.acceptConnections(listener)) }()
+	go func() { stop(relayTraffic(ctx, relay)) }()
 	go func() { stop(relay.applyCommands(json.NewDecoder(commands), encoder)) }()
 	<-ctx.Done()
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {

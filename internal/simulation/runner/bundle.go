@@ -98,6 +98,9 @@ func checkDistributable(source *scenario.Scenario) error {
 	if source.CommitmentMWh == 0 {
 		return errors.New("commitment_mwh is 0, expected a positive value: its confirmation starts the run on every machine")
 	}
+	if source.Network.HasLoss() {
+		return errors.New("network.loss_percent works only on one machine; set the loss in the network between machines")
+	}
 	for index, event := range source.Events {
 		stopsLeader := event.Replica == scenario.Leader && (event.Action == scenario.KillReplica || event.Action == scenario.PauseReplica)
 		if isAppliedByLeader(event) && (!stopsLeader || event.Disk == scenario.Stale) {

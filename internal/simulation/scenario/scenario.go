@@ -76,12 +76,18 @@ type Lognormal struct {
 	Sigma float64 `yaml:"sigma"`
 }
 
-// Network is the latency of a network without faults.
+// Network is the latency and the packet loss of a network without faults.
 type Network struct {
 	RoundTrip        time.Duration `yaml:"round_trip"`
 	Jitter           time.Duration `yaml:"jitter"`
 	ReplicaRoundTrip time.Duration `yaml:"replica_round_trip"`
+	// LossPercent and LossBurst apply to each direction between a site and the center.
+	LossPercent float64 `yaml:"loss_percent"`
+	LossBurst   float64 `yaml:"loss_burst"`
 }
+
+// HasLoss reports whether the sites' traffic must be relayed as packets, in a private network namespace.
+func (n Network) HasLoss() bool { return n.LossPercent > 0 }
 
 // Churn is background loss of contact.
 type Churn struct {

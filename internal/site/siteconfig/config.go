@@ -34,6 +34,8 @@ type Site struct {
 	DataDirectory string `json:"data_directory"`
 	// Proxy, if set, is the HOST:PORT of a SOCKS5 proxy for all connections of the site.
 	Proxy string `json:"proxy,omitempty"`
+	// NodeHost, if set, replaces the host of every node address. A simulated network tells sites apart by it.
+	NodeHost string `json:"node_host,omitempty"`
 	// ClockOffsetMillis and ClockDriftPPM are the simulated errors of the wall and monotonic clocks.
 	ClockOffsetMillis int64   `json:"clock_offset_ms,omitempty"`
 	ClockDriftPPM     float64 `json:"clock_drift_ppm,omitempty"`

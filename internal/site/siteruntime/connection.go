@@ -30,7 +30,8 @@ type connection struct {
 
 // dialNode returns a connection that has not started its TLS handshake.
 func (r *runner) dialNode(ctx context.Context, nodeIndex int) (*connection, error) {
-	plain, err := auth.DialTCP(ctx, r.process.config.Nodes[nodeIndex], r.settings.Proxy, r.settings.ID)
+	address := r.settings.GetDialAddress(r.process.config.Nodes[nodeIndex])
+	plain, err := auth.DialTCP(ctx, address, r.settings.Proxy, r.settings.ID)
 	if err != nil {
 		return nil, err
 	}

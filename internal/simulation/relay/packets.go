@@ -1,0 +1,143 @@
+package relay
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/net/ipv4"
+	"golang.org/x/sys/unix"
+)
+
+// The offsets of the two addresses in an IPv4 header.
+const (
+	sourceOffset      = 12
+	destinationOffset = 16
+)
+
+// linkDirection is one direction of a site's link. All of the site's connections share it.
+type linkDirection struct {
+	client   string
+	isUplink bool
+}
+
+type linkState struct {
+	wasPreviousLost bool
+	// previousDelivered is closed once the newest packet is delivered. It is nil before the first packet.
+	previousDelivered <-chan struct{}
+}
+
+// packetRelay reflects packets: a site sends to its own link address, the kernel routes that to the TUN device,
+// and the relay writes the packet back with its two addresses exchanged. The packet then arrives at CenterAddress
+// from the link address, and the answer takes the same path. Exchanging addresses changes no checksum.
+type packetRelay struct {
+	*server
+	device int
+	links  map[linkDirection]linkState
+}
+
+// ServePackets is Serve for TCP and UDP packets instead of streams, so the endpoints' own timers run. It needs a
+// private network namespace. Rule.Clients holds results of GetLinkAddress, and a cut drops packets.
+func ServePackets(allowedTargets []string, commands io.Reader, replies io.Writer) error {
+	device, err := openDevice()
+	if err != nil {
+		return err
+	}
+	return runServer(CenterAddress.String(), allowedTargets, commands, replies, func(ctx context.Context, s *server) error {
+		go func() { s.stop(watchDeviceQueue(ctx)) }()
+		return (&packetRelay{server: s, device: device, links: map[linkDirection]linkState{}}).readPackets()
+	})
+}
+
+// watchDeviceQueue fails once the kernel has dropped a packet, which adds loss that no rule describes.
+func watchDeviceQueue(ctx context.Context) error {
+	for ; ctx.Err() == nil; time.Sleep(time.Second) {
+		self, err := procfs.Self()
+		if err != nil {
+			return err
+		}
+		devices, err := self.NetDev()
+		if err != nil {
+			return err
+		}
+		if count := devices[deviceName].TxDropped; count > 0 {
+			return fmt.Errorf("the relay is overloaded: device %s dropped %d packets", deviceName, count)
+		}
+	}
+	return nil
+}
+
+func (r *packetRelay) readPackets() error {
+	buffer := make([]byte, maxBufferBytes)
+	for {
+		length, err := unix.Read(r.device, buffer)
+		if err != nil {
+			return fmt.Errorf("read from device %s: %w", deviceName, err)
+		}
+		r.relayPacket(bytes.Clone(buffer[:length]))
+	}
+}
+
+// relayPacket drops packet, or delivers it after its delay and after the link's earlier packets.
+func (r *packetRelay) relayPacket(packet []byte) {
+	route, isUplink, isValid := classifyPacket(packet, r.allowedTargets)
+	if !isValid {
+		return
+	}
+	current := r.rules.getConditions(route)
+	if isUplink && current.cutUplink || !isUplink && current.cutDownlink {
+		return
+	}
+	direction := linkDirection{route.client, isUplink}
+	link := r.links[direction]
+	if rand.Float64() < current.loss.getProbability(link.wasPreviousLost) {
+		r.links[direction] = linkState{wasPreviousLost: true, previousDelivered: link.previousDelivered}
+		return
+	}
+	delivered := make(chan struct{})
+	r.links[direction] = linkState{previousDelivered: delivered}
+	exchangeAddresses(packet)
+	time.AfterFunc(current.delay, func() {
+		defer close(delivered)
+		if link.previousDelivered != nil {
+			<-link.previousDelivered
+		}
+		if _, err := unix.Write(r.device, packet); err != nil {
+			r.stop(fmt.Errorf("write to device %s: %w", deviceName, err))
+		}
+	})
+}
+
+// classifyPacket accepts an unfragmented TCP or UDP packet from or to a port of targets.
+func classifyPacket(packet []byte, targets []string) (result route, isUplink, isValid bool) {
+	const portsLength = 4
+	header, err := ipv4.ParseHeader(packet)
+	if err != nil || header.Version != ipv4.Version || len(packet) < header.Len+portsLength {
+		return route{}, false, false
+	}
+	isFragment := header.FragOff != 0 || header.Flags&ipv4.MoreFragments != 0
+	if isFragment || header.Protocol != unix.IPPROTO_TCP && header.Protocol != unix.IPPROTO_UDP {
+		return route{}, false, false
+	}
+	formatTarget := func(portOffset int) string {
+		return netip.AddrPortFrom(CenterAddress, binary.BigEndian.Uint16(packet[header.Len+portOffset:])).String()
+	}
+	result = route{client: header.Dst.String(), target: formatTarget(2)}
+	if slices.Contains(targets, result.target) {
+		return result, true, true
+	}
+	result.target = formatTarget(0)
+	return result, false, slices.Contains(targets, result.target)
+}
+
+func exchangeAddresses(packet []byte) {
+	source, destination := (*[4]byte)(packet[sourceOffset:]), (*[4]byte)(packet[destinationOffset:])
+	*source, *destination = *destination, *source
+}
