@@ -74,6 +74,9 @@ type testVoter struct {
 	group     *Group
 	state     *listState
 	transport *peer.Transport
+	// syncDelay is a time.Duration. See newFileSystem.
+	syncDelay atomic.Int64
+	syncMutex sync.Mutex
 }
 
 // testCluster is three voters with real disks and mutual TLS on loopback.
@@ -102,6 +105,7 @@ func startCluster(t testing.TB, checkpointBytes int) *testCluster {
 func (c *testCluster) startVoter(voter *testVoter) {
 	voter.state, voter.transport = &listState{}, c.StartTransport(voter.id)
 	group, err := Open(Config{ID: voter.id, Directory: voter.directory, Members: c.members, Transport: voter.transport, Channel: testChannel,
+		fileSystem:   voter.newFileSystem(),
 		StateMachine: NewFileStateMachine(voter.directory, voter.state), CheckpointBytes: c.checkpointBytes, Logger: discardLogger})
 	require.NoError(c.t, err)
 	voter.group = group

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/peer"
 	"zephra.example/zephra/internal/replication/replica"
@@ -67,4 +69,7 @@ type Config struct {
 	// Both may call any method of the Group that does not block.
 	OnStatus func(Status)
 	Logger   *slog.Logger
+
+	// fileSystem, if set, replaces the log's file system in tests.
+	fileSystem vfs.FS
 }

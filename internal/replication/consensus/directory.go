@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -40,11 +41,12 @@ func FormatAt(directory string, membership Membership) error {
 	return errors.Join(store.Save(write), store.Close())
 }
 
-// openLog opens the log in directory. A log that is corrupt, or was compacted past the state machine's
+// openLog opens the log in config.Directory. A log that is corrupt, or was compacted past the state machine's
 // stateIndex, is renamed and replaced by an empty one, which the replica refills from its peers (R2).
-func openLog(directory string, stateIndex uint64, logger *slog.Logger) (*logstore.Store, replica.Disk, error) {
-	path := filepath.Join(directory, logDirectoryName)
-	store, disk, err := logstore.Open(vfs.Default, path, logger)
+func openLog(config Config, stateIndex uint64) (*logstore.Store, replica.Disk, error) {
+	path := filepath.Join(config.Directory, logDirectoryName)
+	fileSystem, logger := cmp.Or(config.fileSystem, vfs.Default), config.Logger
+	store, disk, err := logstore.Open(fileSystem, path, logger)
 	if err == nil && !disk.CanReplayFrom(stateIndex) {
 		err = errors.Join(fmt.Errorf("log starts after index %d, but the state ends at index %d",
 			replica.GetSnapshotPosition(disk.Base).Index, stateIndex), store.Close())
@@ -54,7 +56,7 @@ func openLog(directory string, stateIndex uint64, logger *slog.Logger) (*logstor
 	if err := QuarantinePath(path, err, logger); err != nil {
 		return nil, replica.Disk{}, err
 	}
-	return logstore.Open(vfs.Default, path, logger)
+	return logstore.Open(fileSystem, path, logger)
 }
 
 // openWitness returns a nil file if path is empty or unusable. The voter then runs without a witness.

@@ -48,7 +48,7 @@ func Open(config Config) (*Group, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the state in %s: %w", config.Directory, err)
 	}
-	store, disk, err := openLog(config.Directory, stateIndex, config.Logger)
+	store, disk, err := openLog(config, stateIndex)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,47 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// newFileSystem returns the real file system, with each sync of a file's data delayed by syncDelay and by syncMutex.
+func (v *testVoter) newFileSystem() vfs.FS {
+	return errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileSync {
+			v.syncMutex.Lock()
+			defer v.syncMutex.Unlock()
+			time.Sleep(time.Duration(v.syncDelay.Load()))
+		}
+		return nil
+	}))
+}
+
+func TestVoterAppliesEntriesWhileItsDiskIsBlocked(t *testing.T) {
+	c := startCluster(t, 0)
+	c.saveValues(1, 100)
+	c.requireSavedValues()
+	_, followers := c.waitForLeader()
+	followers[0].syncMutex.Lock()
+	defer followers[0].syncMutex.Unlock()
+	c.saveValues(3, 100)
+	c.requireSavedValues()
+}
+
+// Each write takes less than replica.LeaderTimeout.
+func TestLeaderWithSlowDiskIsReplaced(t *testing.T) {
+	c := startCluster(t, 0)
+	slow, _ := c.waitForLeader()
+	slow.syncDelay.Store(int64(300 * time.Millisecond))
+	defer slow.syncDelay.Store(0)
+	for startedAt := time.Now(); slow.group.Status().IsLeader; time.Sleep(20 * time.Millisecond) {
+		require.Less(t, time.Since(startedAt), testTimeout)
+		c.saveValues(1, 100)
+	}
+	c.saveValues(1, 100)
+	c.requireSavedValues()
+}
