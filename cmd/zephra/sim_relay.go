@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -28,12 +27,13 @@ func newRelayCommand() *cobra.Command {
 
 // rerunInPrivateNetwork repeats this command line in a new network namespace, and exits with its exit code.
 func rerunInPrivateNetwork(command *cobra.Command) error {
+	if err := relay.CheckPrivileges(command.Context()); err != nil {
+		return exitError{code: 2, err: err}
+	}
 	child := relay.NewPrivateNetworkCommand(command.Context(), os.Args[1:]...)
 	child.Stdout, child.Stderr = command.OutOrStdout(), command.ErrOrStderr()
 	err := child.Run()
-	if child.ProcessState == nil {
-		err = fmt.Errorf("network.loss_percent needs a network namespace; run as root or allow user namespaces: %w", err)
-	} else if child.ProcessState.Exited() {
+	if child.ProcessState != nil && child.ProcessState.Exited() {
 		os.Exit(child.ProcessState.ExitCode()) // The child has printed its own error.
 	}
 	return exitError{code: 2, err: err}

@@ -122,6 +122,7 @@ var mutants = []mutant{
 	}},
 	{"R2 voter trusts its disk", expectViolation("P3: |R2: |panic: tocommit"), []replacement{
 		{"replication/replica/recovery.go", "r.startRecoveryRound(KindTermRequest)", "r.recovery.isFenced, r.recovery.isComplete = true, true"},
+		{"replication/replica/replica.go", "r.provesLostEntries(message)", "false"},
 	}},
 	{"R2 witness matches any disk", expectViolation("P3: |R2: |panic: "), []replacement{
 		{"replication/replica/witness.go", "(state == w.Saved || state == w.Writing)", "state.Last.Index > 0"},

@@ -15,6 +15,7 @@ import (
 const (
 	// namespaceVariable is set in the environment of the processes in a private network namespace.
 	namespaceVariable = "ZEPHRA_PRIVATE_NETWORK"
+	devicePath        = "/dev/net/tun"
 	deviceName        = "zephra0"
 	// deviceQueueLength holds the packets of one round to 32,000 sites. Some kernels refuse longer queues.
 	deviceQueueLength = 1<<15 - 1
@@ -48,15 +49,28 @@ func NewPrivateNetworkCommand(ctx context.Context, arguments ...string) *exec.Cm
 	return command
 }
 
+// CheckPrivileges returns an error unless this process may open a TUN device and create a network namespace.
+func CheckPrivileges(ctx context.Context) error {
+	if err := unix.Access(devicePath, unix.R_OK|unix.W_OK); err != nil {
+		return fmt.Errorf("packet loss needs read and write access to %s: %w", devicePath, err)
+	}
+	probe := NewPrivateNetworkCommand(ctx, "--help")
+	err := probe.Run()
+	if probe.ProcessState == nil {
+		return fmt.Errorf("packet loss needs a network namespace; run as root or allow user namespaces: %w", err)
+	}
+	return nil
+}
+
 // openDevice creates the TUN device, and starts it and the loopback interface. It returns a blocking descriptor,
 // because an os.File would serialize the writes, in which the kernel does the receiver's TCP processing.
 func openDevice() (descriptor int, err error) {
 	if !IsInPrivateNetwork() {
 		return 0, errors.New("a packet relay runs only in the private network namespace of zephra sim run")
 	}
-	descriptor, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	descriptor, err = unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return 0, fmt.Errorf("packet loss needs access to /dev/net/tun: %w", err)
+		return 0, fmt.Errorf("open %s: %w", devicePath, err)
 	}
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {

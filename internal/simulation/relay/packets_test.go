@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 )
 
 const targetPort = 7001
@@ -50,14 +49,10 @@ func FuzzClassifyPacket(f *testing.F) {
 
 // rerunInPrivateNetwork runs the current test in a child process, or skips it if this host does not permit that.
 func rerunInPrivateNetwork(t *testing.T) {
-	if err := unix.Access("/dev/net/tun", unix.R_OK|unix.W_OK); err != nil {
-		t.Skipf("no access to /dev/net/tun: %v", err)
+	if err := CheckPrivileges(t.Context()); err != nil {
+		t.Skip(err)
 	}
-	command := NewPrivateNetworkCommand(t.Context(), "-test.run=^"+t.Name()+"$")
-	output, err := command.CombinedOutput()
-	if command.ProcessState == nil {
-		t.Skipf("cannot create a network namespace: %v", err)
-	}
+	output, err := NewPrivateNetworkCommand(t.Context(), "-test.run=^"+t.Name()+"$").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
 

@@ -1,0 +1,25 @@
+package runner_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/simulation/relay"
+)
+
+// The checker reports understated staleness unless the scenario's cut really stops the sites' packets.
+func TestScenarioWithPacketLossKeepsEveryPromise(t *testing.T) {
+	if err := relay.CheckPrivileges(t.Context()); err != nil {
+		t.Skip(err)
+	}
+	t.Parallel()
+	command := newCommand(t, buildPrograms(t), "sim", "run", "testdata/packet-loss.yaml", "--output", t.ArtifactDir())
+	output, err := command.CombinedOutput()
+	if command.ProcessState.ExitCode() == 2 && strings.Contains(string(output), syscall.EPERM.Error()) {
+		t.Skipf("this host grants no capabilities in a user namespace: %s", output)
+	}
+	require.NoError(t, err, "%s", output)
+}
