@@ -48,6 +48,7 @@ func (s *session) handleStatus(status *wire.Status, isUrgent bool) error {
 		return err
 	}
 	s.site.limitToRatings(&record.Status)
+	s.siteClock.addRecord(&record)
 	s.record, s.hasNewRecord, s.isRecordUrgent = record, true, s.isRecordUrgent || isUrgent
 	return nil
 }
@@ -71,8 +72,12 @@ func (s *session) handleBacklog(readings []wire.Reading) error {
 }
 
 func (s *session) submitReadings(readings []wire.Reading, priority telemetry.Priority) {
+	if !s.siteClock.isKnown {
+		s.answerReadings(readings, priority, errClockUncertain)
+		return
+	}
 	config := &s.server.config
-	status, statusTime := &s.record.Status, config.Handler.ConvertToFleetTime(s.record.SampledAt)
+	status, statusTime := &s.record.Status, config.Handler.ConvertToFleetTime(s.siteClock.bound.Stamp)
 	corrected := make([]telemetry.Reading, len(readings))
 	for index, reading := range readings {
 		ageMilli := status.SampledAt.Sub(reading.SampledAt).Milliseconds()
@@ -84,18 +89,21 @@ func (s *session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 		}
 		corrected[index] = telemetry.Reading{Reading: reading, CorrectedUnixMilli: statusTime.UnixMilli() - max(ageMilli, 0)}
 	}
-	config.Ingest.Submit(s.site.Index, priority, corrected, func(err error) {
-		s.updateOutbox(func(o *outbox) {
-			if err == nil {
-				o.receipt.Saved = wire.AppendRanges(o.receipt.Saved, readings)
-			} else {
-				o.receipt.Dropped = wire.AppendRanges(o.receipt.Dropped, readings)
-			}
-			if priority == telemetry.Backlog {
-				// Otherwise the answer waits for the next report's receipt, which slows the site down.
-				o.isReceiptDue = err == nil && s.backlogLimiter.Allow()
-				o.answersBacklog = true
-			}
-		})
+	config.Ingest.Submit(s.site.Index, priority, corrected, func(err error) { s.answerReadings(readings, priority, err) })
+}
+
+// answerReadings adds readings to the next Receipt: as saved if err is nil, and otherwise as dropped.
+func (s *session) answerReadings(readings []wire.Reading, priority telemetry.Priority, err error) {
+	s.updateOutbox(func(o *outbox) {
+		if err == nil {
+			o.receipt.Saved = wire.AppendRanges(o.receipt.Saved, readings)
+		} else {
+			o.receipt.Dropped = wire.AppendRanges(o.receipt.Dropped, readings)
+		}
+		if priority == telemetry.Backlog {
+			// Otherwise the answer waits for the next report's receipt, which slows the site down.
+			o.isReceiptDue = err == nil && s.backlogLimiter.Allow()
+			o.answersBacklog = true
+		}
 	})
 }

@@ -52,6 +52,7 @@ type session struct {
 	limiter, backlogLimiter       *rate.Limiter
 	welcomedAt, heardAt           units.Instant
 	record                        contact.Record
+	siteClock                     siteClock
 	hasNewRecord, isRecordUrgent  bool
 	isStarted, isReportUnanswered bool
 	// receiptThreshold is that of the newest report.

@@ -10,7 +10,6 @@ import (
 	"zephra.example/zephra/internal/simulation/relay"
 )
 
-// The checker reports understated staleness unless the scenario's cut really stops the sites' packets.
 func TestScenarioWithPacketLossKeepsEveryPromise(t *testing.T) {
 	if err := relay.CheckPrivileges(t.Context()); err != nil {
 		t.Skip(err)

@@ -1,0 +1,22 @@
+# Dating a reading after a delayed message
+
+## Problem
+
+One reading that was taken at a reconnect was dated 7.8 s early, before its predecessors. A node dated each reading
+from the one message that the report echoed, as if that message had arrived at once. A Welcome or a Receipt that a cut
+or a pause had held therefore moved the date back by the whole delay. Two gateway tests that hold either message for
+3 s showed an error of 3.00 s. The history of the original run was not available.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| The middle of the round trip (reasoned only) | Halves the error. The date can then be too late, and the staleness of a reading from before a host's reboot rests on that date alone. |
+| The arrival time (reasoned only) | Wrong by the same amount when the uplink holds the report. The first report cannot tell the two cases apart. |
+| The best lower bound of the connection, widened by 1% for drift (chosen) | Fixes a held Receipt. It cannot fix a held Welcome, which has no predecessor. |
+| Also return the readings as dropped while the only round trip exceeds 1 s (chosen) | The site sends them again as a backlog, one report later. No protocol change. |
+
+## Left
+
+A link whose delay stays above 2 s for two round trips after a reconnect still dates its readings early by that delay,
+so the first can precede the last of the previous connection. No lower bound of that connection can be better.
