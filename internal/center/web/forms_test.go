@@ -55,7 +55,7 @@ func TestFieldsAcceptUnitsAndRefuseAmbiguousText(t *testing.T) {
 	}
 	for text, expected := range map[string]string{
 		"0.02GWh": "Set the commitment to 20 MWh From 0 kWh to 20 MWh. Back",
-		"50":      "to 50 MWh. This exceeds the 47.4 MWh that the sites can hold.",
+		"50":      "to 50 MWh. This exceeds the 45.03 MWh that the sites can hold.",
 		"80%":     `Not sent: "80%" is not a number with the unit Wh`,
 	} {
 		f.typeField("commitment_mwh", text)

@@ -16,6 +16,7 @@ import (
 )
 
 // setCommitment saves commitment with a contingency of 10 kWh, and makes site-0 hold a share of 200 kWh.
+// Discharge losses leave 95% of a share as reserve.
 func (f fixture) setCommitment(t *testing.T, commitment client.WattHours) {
 	t.Helper()
 	_, err := f.operator.UpdateSettings(t.Context(), client.SettingsUpdate{
@@ -63,12 +64,12 @@ func TestAlarmsPageAgreesWithTheFleetPage(t *testing.T) {
 		view.Records[1].Status.Flags = wire.FlagSpoolNearlyFull | wire.FlagDeviceFault
 	})
 	f.signIn(1, "/", f.cluster.ReadOnlyToken)
-	f.WaitForText("was restored .* Enforced reserve Deficit .* Deficit 40 kWh .* Contingency Unmet .* Short by 53 kWh")
+	f.WaitForText("was restored .* Enforced reserve Deficit .* Deficit 43 kWh .* Contingency Unmet .* Short by 56 kWh")
 	f.ClickText("Alarms")
 	for _, pattern := range []string{
-		`Critical Reserve deficit the enforced reserve is 40\.000 kWh below`,
+		`Critical Reserve deficit the enforced reserve is 43\.000 kWh below`,
 		`Critical Site below floor [^A-Z]* site-1 `,
-		`Warning Contingency unmet the confirmed reserve is 53\.000 kWh below`,
+		`Warning Contingency unmet the confirmed reserve is 56\.000 kWh below`,
 		`Warning Spool nearly full [^A-Z]* site-1 `,
 		`Warning Device fault [^A-Z]* site-1 `,
 		`Warning Awaits commitment `,
@@ -90,9 +91,9 @@ func TestStandbyReportSeparatesADeficitFromOtherIntervals(t *testing.T) {
 	f.cluster.AdvanceTime(21 * time.Minute)
 	f.signIn(1, "/standby", f.cluster.ReadOnlyToken)
 	f.WaitForText("Unobserved 2027-07-14 17:00:00 to 17:15:00 In progress .* 17:00:00 Unobserved – .* " +
-		"16:45:00 Deficit 150 kWh 60 kWh 0 kWh 90 kWh 5 min .* 16:30:00 Met 100 kWh to 150 kWh .* " +
-		"16:15:00 Met 100 kWh 200 kWh .* 16:00:00 Before records")
-	require.Regexp(t, `,300000,150000,60000,0,90000,150000,deficit\n.*,900000,,,,,,unobserved\n`+
+		"16:45:00 Deficit 150 kWh 57 kWh 0 kWh 93 kWh 5 min .* 16:30:00 Met 100 kWh to 150 kWh .* " +
+		"16:15:00 Met 100 kWh 190 kWh .* 16:00:00 Before records")
+	require.Regexp(t, `,300000,150000,57000,0,93000,150000,deficit\n.*,900000,,,,,,unobserved\n`+
 		`.*T17:15:00Z,60000,,,,,,in_progress\n$`, f.DownloadFile("Download CSV"))
 
 	f.FillField("day", "2027-07-15")
