@@ -71,6 +71,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 		} else {
 			dispatch.Adjust(state.sites, interval.Targets, setpoints)
 		}
+		l.clearForcedCharges(view, interval.Targets, setpoints)
 		state.setpoints[position] = setpoints
 	}
 	state.plannedUntil = intervals[len(intervals)-1].Start
@@ -140,6 +141,25 @@ func (l *leader) describeInterval(view *View, intervals []fleet.TargetInterval, 
 		state.sites[index] = dispatch.Site{Region: l.State.Ledger.Rows[index].Region, Available: fixed, Sustained: fixed, Current: stated.Expected}
 		if position == 0 {
 			state.wakeAt = min(state.wakeAt, view.Now.Add(stated.ChangesIn))
+		}
+	}
+}
+
+// clearForcedCharges gives a setpoint of zero to each responsive site that recharges to its floor against a discharge
+// target. The site recharges without a setpoint, and with one it would go on charging after it has reached the floor.
+func (l *leader) clearForcedCharges(view *View, targets []dispatch.Target, setpoints []units.Watts) {
+	for index := range units.SiteIndex(len(setpoints)) {
+		forcedPower := view.Records[index].Status.Available.Max
+		if forcedPower >= 0 || setpoints[index] != forcedPower {
+			continue
+		}
+		isDischarge := func(target dispatch.Target) bool {
+			region := l.dispatch.sites[index].Region
+			return target.Power > 0 && (target.Region == region || target.Region == dispatch.FleetRegion)
+		}
+		_, isUnresponsive := slices.BinarySearch(l.dispatch.unresponsive, index)
+		if !isUnresponsive && slices.ContainsFunc(targets, isDischarge) {
+			setpoints[index] = 0
 		}
 	}
 }
