@@ -91,6 +91,10 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant) (total limits) {
 	age := targetAge{}.include(scope, t)
 	heldRegions := map[string]bool{}
 	for _, region := range f.Scopes {
+		if region.Region == "" {
+			// A change of the fleet's target may be in the timetables of any region.
+			age.scheduledAt = age.include(region, t).scheduledAt
+		}
 		if scope.Region != "" || region == scope {
 			continue
 		}

@@ -48,8 +48,12 @@ type Violation struct {
 // possible targets, it takes the first that explains the power.
 func (f *Fleet) classifySpan(scope *Scope, s *span) {
 	l := f.computeLimits(scope, s.Start)
+	candidates := scope.findCandidates(s.Start)
+	if slices.ContainsFunc(candidates, func(c candidate) bool { return c.isActive && c.order.Power < 0 }) {
+		s.isImporting = false
+	}
 	f.explainPower(scope, s, s.period.target.Power, l)
-	for _, c := range scope.findCandidates(s.Start) {
+	for _, c := range candidates {
 		if c.isActive && s.excuse == "" && !s.isInfeasible {
 			f.explainPower(scope, s, c.order.Power, l)
 		}
@@ -204,9 +208,11 @@ func (r *Result) addViolation(scope *Scope, group spanGroup, description string)
 	if scope.Region != "" {
 		name = "region " + scope.Region
 	}
-	middle, interval := group[len(group)/2], group.getInterval()
+	getError := func(s span) units.Watts { return (s.power - s.period.target.Power).Abs() }
+	byError := slices.SortedFunc(slices.Values(group), func(x, y span) int { return cmp.Compare(getError(x), getError(y)) })
+	median, interval := byError[len(group)/2], group.getInterval()
 	detail := fmt.Sprintf("%s %s for %v: after %v, expected %.3f MW, actual %.3f MW", name, description,
-		interval.getDuration().Round(time.Millisecond), middle.Start.Sub(interval.Start).Round(time.Millisecond),
-		middle.period.target.Power.MW(), middle.power.MW())
+		interval.getDuration().Round(time.Millisecond), median.Start.Sub(interval.Start).Round(time.Millisecond),
+		median.period.target.Power.MW(), median.power.MW())
 	r.Violations = append(r.Violations, Violation{interval, detail})
 }
