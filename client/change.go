@@ -61,6 +61,7 @@ type Change struct {
 	State        ChangeState   `json:"state" enum:"saved,pending,enforced,partly_superseded,superseded,cancelled,completed"`
 	Version      Version       `json:"version" doc:"Log entry that saved the change."`
 	OrderID      uint64        `json:"order_id,omitempty" doc:"Set when the change placed or cancelled an order."`
+	CallID       uint64        `json:"call_id,omitempty" doc:"Set when the change placed or ended a standby call."`
 	RefusedSites []SiteRefusal `json:"refused_sites,omitempty" doc:"Parts of a multi-site request that were refused. All other parts are saved."`
 	Warnings     []string      `json:"warnings,omitempty" doc:"What limits the change's effect, for people to read."`
 }

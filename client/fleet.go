@@ -79,6 +79,8 @@ type Settings struct {
 	SplitRegionPercent float64     `json:"split_region_percent"`
 	// CallDurationMS is the time within which a site must be able to deliver its share.
 	CallDurationMS int64 `json:"call_duration_ms"`
+	// StandbyCallInSplit lets a call in a split spend the shares of the sites in contact.
+	StandbyCallInSplit bool `json:"standby_call_in_split"`
 }
 
 // SettingsUpdate changes the settings whose fields are not nil.
@@ -90,7 +92,8 @@ type SettingsUpdate struct {
 	SplitFleetPercent  *float64     `json:"split_fleet_percent,omitempty" minimum:"0" maximum:"100"`
 	SplitRegionPercent *float64     `json:"split_region_percent,omitempty" minimum:"0" maximum:"100"`
 
-	CallDurationMS *int64 `json:"call_duration_ms,omitempty" minimum:"10000" maximum:"604800000"`
+	CallDurationMS     *int64 `json:"call_duration_ms,omitempty" minimum:"10000" maximum:"604800000"`
+	StandbyCallInSplit *bool  `json:"standby_call_in_split,omitempty"`
 }
 
 // ContingencyStatus compares the reserve beyond the commitment with what the setting requires (E6).
@@ -124,6 +127,7 @@ type FleetStatus struct {
 	AwaitsCommitment bool              `json:"awaits_commitment" doc:"The cluster was recovered, and lowers no share until the commitment is set again."`
 	SplitReason      string            `json:"split_reason,omitempty"`
 	Rebalance        RebalanceStatus   `json:"rebalance"`
+	Refill           *Refill           `json:"refill,omitempty" doc:"What standby calls have spent of the commitment."`
 	Regions          []Region          `json:"regions"`
 	Orders           []Order           `json:"orders" doc:"Active and scheduled orders."`
 }

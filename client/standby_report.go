@@ -15,6 +15,7 @@ type StandbyReserve struct {
 	MinLeased     WattHours `json:"min_leased_wh"`
 	MaxDeficit    WattHours `json:"max_deficit_wh" doc:"Against the commitment of the same moment."`
 	MinCommitment WattHours `json:"min_commitment_wh" doc:"Below max_commitment_wh if the commitment changed."`
+	MaxCalled     WattHours `json:"max_called_wh" doc:"Commitment that standby calls had spent, until refilled."`
 }
 
 // StandbyStatus is the verdict on one interval of a StandbyReport.
@@ -24,6 +25,8 @@ type StandbyStatus string
 const (
 	// StandbyDeficit means that the enforced reserve was below the commitment at some moment.
 	StandbyDeficit StandbyStatus = "deficit"
+	// StandbyCalled means that a standby call had spent a part of the commitment, and that the rest was met.
+	StandbyCalled StandbyStatus = "called"
 	// StandbyInProgress means that the interval has not ended.
 	StandbyInProgress StandbyStatus = "in_progress"
 	// StandbyBeforeRecords means that the cluster did not exist yet, or that its records have expired.
@@ -40,7 +43,7 @@ const (
 type StandbyInterval struct {
 	Start  time.Time     `json:"start"`
 	End    time.Time     `json:"end"`
-	Status StandbyStatus `json:"status" enum:"deficit,in_progress,before_records,unobserved,met_while_observed,met"`
+	Status StandbyStatus `json:"status" enum:"deficit,called,in_progress,before_records,unobserved,met_while_observed,met"`
 
 	UnobservedMS int64           `json:"unobserved_ms" doc:"Past time for which no leader saved an observation."`
 	Reserve      *StandbyReserve `json:"reserve,omitempty" doc:"Over the observed time. Absent if there is none."`
@@ -56,7 +59,7 @@ type StandbyReport struct {
 func (r StandbyReport) WriteCSV(output io.Writer) error {
 	rows := [][]string{{
 		"start", "end", "unobserved_ms", "max_commitment_wh", "min_enforced_wh", "min_leased_wh", "max_deficit_wh",
-		"min_commitment_wh", "status",
+		"min_commitment_wh", "max_called_wh", "status",
 	}}
 	for _, interval := range r.Intervals {
 		row := []string{
@@ -70,9 +73,10 @@ func (r StandbyReport) WriteCSV(output io.Writer) error {
 
 // formatCells returns empty cells for a nil reserve.
 func (r *StandbyReserve) formatCells() []string {
-	cells := make([]string, 5)
+	cells := make([]string, 6)
 	if r != nil {
-		for index, energy := range []WattHours{r.MaxCommitment, r.MinEnforced, r.MinLeased, r.MaxDeficit, r.MinCommitment} {
+		energies := []WattHours{r.MaxCommitment, r.MinEnforced, r.MinLeased, r.MaxDeficit, r.MinCommitment, r.MaxCalled}
+		for index, energy := range energies {
 			cells[index] = fmt.Sprint(int64(energy))
 		}
 	}

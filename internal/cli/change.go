@@ -34,8 +34,8 @@ var stateDescriptions = map[client.ChangeState]string{
 
 	client.StatePartlySuperseded: "later changes overwrote a part of it; the rest is in effect",
 	client.StateSuperseded:       "no longer in effect; a later change replaced it",
-	client.StateCancelled:        "the order was cancelled",
-	client.StateCompleted:        "the order has reached its end",
+	client.StateCancelled:        "the order or call was cancelled",
+	client.StateCompleted:        "the order or call has reached its end",
 }
 
 // bindChange makes command send one change, wait briefly for it to be enforced, and print its state.
@@ -103,6 +103,9 @@ func writeChange(output io.Writer, change client.Change) {
 	defer table.Flush()
 	if change.OrderID != 0 {
 		table.addRow("Order", change.OrderID)
+	}
+	if change.CallID != 0 {
+		table.addRow("Call", change.CallID)
 	}
 	table.addField("State", "%v (%v)", change.State, stateDescriptions[change.State])
 	table.addRow("Version", change.Version)

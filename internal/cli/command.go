@@ -33,7 +33,7 @@ func NewCommands() []*cobra.Command {
 		newGroup("sites", "List, show, add, import, enroll and retire sites",
 			newListSitesCommand(), newShowSiteCommand(), newAddSiteCommand(), newRetireSiteCommand(), newHistoryCommand(), newIssueCertificateCommand(),
 			newImportSitesCommand(), newEnrollmentTokensCommand(), newRevokeCertificateCommand()),
-		newTokensCommand(), newAlarmsCommand(), newAuditCommand(), newStandbyReportCommand(),
+		newTokensCommand(), newAlarmsCommand(), newAuditCommand(), newStandbyReportCommand(), newCallsCommand(),
 		newEnergyCommand(),
 		newBillCommand(), newBacktestCommand(), newTariffsCommand(), newTermsCommand(), newPricesCommand(), newEarningsCommand(),
 		newGroup("reserve", "Set clients' backup reserves", newSetReserveCommand()),

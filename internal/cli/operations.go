@@ -88,7 +88,7 @@ func writeStandbyReport(output io.Writer, report client.StandbyReport) {
 		table.addRow(report.Note)
 		return
 	}
-	table.addRow("START", "UNOBSERVED", "COMMITMENT", "MIN ENFORCED", "MIN LEASED", "MAX DEFICIT", "STATUS")
+	table.addRow("START", "UNOBSERVED", "COMMITMENT", "MIN ENFORCED", "MIN LEASED", "MAX DEFICIT", "CALLED", "STATUS")
 	for _, interval := range report.Intervals {
 		unobserved := time.Duration(interval.UnobservedMS) * time.Millisecond
 		if reserve := interval.Reserve; reserve != nil {
@@ -97,9 +97,9 @@ func writeStandbyReport(output io.Writer, report client.StandbyReport) {
 				commitment = formatValue(reserve.MinCommitment) + " to " + commitment
 			}
 			table.addRow(interval.Start, unobserved, commitment,
-				reserve.MinEnforced, reserve.MinLeased, reserve.MaxDeficit, interval.Status)
+				reserve.MinEnforced, reserve.MinLeased, reserve.MaxDeficit, reserve.MaxCalled, interval.Status)
 		} else {
-			table.addRow(interval.Start, unobserved, "-", "-", "-", "-", interval.Status)
+			table.addRow(interval.Start, unobserved, "-", "-", "-", "-", "-", interval.Status)
 		}
 	}
 }

@@ -14,6 +14,8 @@ import (
 	"zephra.example/zephra/internal/platform/quantity"
 )
 
+const startFlagUsage = "start `time`, in RFC 3339 or relative such as +15m; at once by default"
+
 func newPlaceOrderCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "place", Short: "Order a summed battery power; replaces the active order of the same scope", Args: cobra.NoArgs,
@@ -21,7 +23,7 @@ func newPlaceOrderCommand() *cobra.Command {
 	}
 	var order client.OrderRequest
 	addFlag(command, &order.Power, parsePower, "power", "`power` such as 5MW; negative charges")
-	addFlag(command, &order.Start, parseTime, "start", "start `time`, in RFC 3339 or relative such as +15m; at once by default")
+	addFlag(command, &order.Start, parseTime, "start", startFlagUsage)
 	command.Flags().StringVar(&order.Region, "region", "", "region; the whole fleet by default")
 	var duration time.Duration
 	addFlag(command, &duration, quantity.ParseDuration, "for", "`duration`; until replaced or cancelled by default")
@@ -36,20 +38,22 @@ func newPlaceOrderCommand() *cobra.Command {
 	})
 }
 
-// bindOrderID returns an action that calls method with the order ID in the first argument.
-func bindOrderID[Result any](method func(*client.Client, context.Context, uint64) (Result, error)) action[Result] {
+// bindID returns an action that calls method with the first argument, the ID of a thing called noun.
+func bindID[Result any](
+	noun string, method func(*client.Client, context.Context, uint64) (Result, error),
+) action[Result] {
 	return func(ctx context.Context, api *client.Client, arguments []string) (result Result, err error) {
-		orderID, err := strconv.ParseUint(arguments[0], 10, 64)
+		id, err := strconv.ParseUint(arguments[0], 10, 64)
 		if err != nil {
-			return result, fmt.Errorf("order ID %q is not a positive integer", arguments[0])
+			return result, fmt.Errorf("%s ID %q is not a positive integer", noun, arguments[0])
 		}
-		return method(api, ctx, orderID)
+		return method(api, ctx, id)
 	}
 }
 
 func newCancelOrderCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cancel ORDER", Short: "Cancel an active or scheduled order", Args: cobra.ExactArgs(1)}
-	return bindChange(command, bindOrderID((*client.Client).CancelOrder))
+	return bindChange(command, bindID("order", (*client.Client).CancelOrder))
 }
 
 func newShowOrderCommand() *cobra.Command {
@@ -57,7 +61,7 @@ func newShowOrderCommand() *cobra.Command {
 	writeOrder := func(output io.Writer, order client.Order) {
 		writeOrders(output, client.OrderList{Orders: []client.Order{order}})
 	}
-	return bindQuery(command, writeOrder, bindOrderID((*client.Client).GetOrder))
+	return bindQuery(command, writeOrder, bindID("order", (*client.Client).GetOrder))
 }
 
 func newListOrdersCommand() *cobra.Command {

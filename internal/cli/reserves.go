@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -95,8 +96,10 @@ func newSetSettingsCommand() *cobra.Command {
 	addOptionalFlag(command, &update.ChurnMarginPercent, parsePercent, "churn-margin", "extra reserve, in `percent` of the commitment")
 	addOptionalFlag(command, &update.SplitFleetPercent, parsePercent, "split-fleet", "`percent` of all sites out of contact above which the fleet is split")
 	addOptionalFlag(command, &update.SplitRegionPercent, parsePercent, "split-region", "`percent` of a region out of contact above which the fleet is split")
+	addOptionalFlag(command, &update.StandbyCallInSplit, strconv.ParseBool, "standby-call-in-split",
+		"`true` lets a standby call in a split spend the shares of the sites in contact")
 	var callDuration *time.Duration
-	addOptionalFlag(command, &callDuration, time.ParseDuration, "call-duration",
+	addOptionalFlag(command, &callDuration, quantity.ParseDuration, "call-duration",
 		"`duration` within which each site must be able to deliver its share")
 	return bindChange(command, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
 		if callDuration != nil {
@@ -122,5 +125,6 @@ func writeSettings(output io.Writer, settings client.Settings) {
 	table.addRow("Contingency", settings.Contingency)
 	table.addField("Churn margin", "%v%%", settings.ChurnMarginPercent)
 	table.addField("Split threshold", "%v%% of the fleet, or %v%% of a region", settings.SplitFleetPercent, settings.SplitRegionPercent)
+	table.addRow("Standby call in split", strconv.FormatBool(settings.StandbyCallInSplit))
 	table.addRow("Call duration", convertMilliseconds(settings.CallDurationMS))
 }

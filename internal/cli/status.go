@@ -40,6 +40,9 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 	if status.Deficit > 0 {
 		table.addField("DEFICIT", "the enforced reserve is %v below the commitment", status.Deficit)
 	}
+	if status.Refill != nil {
+		table.addRow("Refill", formatRefill(status.Refill))
+	}
 	if status.AwaitsCommitment {
 		table.addRow("RECOVERED", "no share is lowered until `zephra commitment set` states the commitment again")
 	}

@@ -31,9 +31,11 @@ var alarmRules = []alarmRule{
 		return describeShortfall("the enforced reserve is %.3f kWh below the active commitment", view.State.Ledger.GetDeficit())
 	}},
 	{name: "reserve_overrides_orders", severity: "critical", describeFleet: func(view *round.View) string {
-		return describeShortfall("the unexpired sites lack %.3f kWh of charge for the active commitment, "+
+		return describeShortfall("the unexpired sites lack %.3f kWh of charge for the commitment, "+
 			"so charging takes precedence over orders", view.GetUncoveredCommitment())
 	}},
+	{name: "standby_call_short", severity: "critical", describeFleet: describeCallShortfall},
+	{name: "refill_overdue", severity: "critical", describeFleet: describeOverdueRefill},
 	{name: "site_below_floor", severity: "critical", affectsSite: isBelowFloor, siteCondition: "charge is below the enforced floor"},
 	{name: "split", severity: "warning", describeFleet: describeSplit},
 	{name: "region_cut_off", severity: "warning", describeFleet: describeCutRegions},

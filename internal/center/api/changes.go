@@ -70,7 +70,7 @@ func convertResult(result *fleet.Result, progress round.Progress, warnings []str
 	}
 	return client.Change{
 		Key: result.Key, State: client.ChangeState(progress), Version: client.Version(result.Version),
-		OrderID: uint64(result.Order), RefusedSites: refusedSites, Warnings: warnings,
+		OrderID: uint64(result.Order), CallID: uint64(result.Call), RefusedSites: refusedSites, Warnings: warnings,
 	}, nil
 }
 
@@ -130,6 +130,7 @@ func (s *Server) updateSettings(ctx context.Context, input *changeInput[client.S
 	update := &fleet.SettingsUpdate{
 		Commitment: body.Commitment, ChurnMarginPercent: body.ChurnMarginPercent,
 		SplitFleetPercent: body.SplitFleetPercent, SplitRegionPercent: body.SplitRegionPercent,
+		AllowsCallInSplit: body.StandbyCallInSplit,
 	}
 	if body.CallDurationMS != nil {
 		update.CallDuration = new(time.Duration(*body.CallDurationMS) * time.Millisecond)
@@ -171,17 +172,26 @@ func (s *Server) waitForGoals(ctx context.Context) {
 	}
 }
 
+// parseStart returns 0 for the zero time, which means "at once".
+func parseStart(start time.Time) (fleet.UnixMilli, error) {
+	if start.IsZero() {
+		return 0, nil
+	}
+	if year := start.UTC().Year(); year < 2000 || year > 2200 {
+		return 0, newFinalRefusal(client.CodeInvalid, "start: year %d is outside [2000, 2200]", year)
+	}
+	return fleet.UnixMilli(start.UnixMilli()), nil
+}
+
 func (s *Server) placeOrder(ctx context.Context, input *changeInput[client.OrderRequest]) (client.Change, error) {
 	body := input.Body
+	start, err := parseStart(body.Start)
+	if err != nil {
+		return client.Change{}, err
+	}
 	order := &fleet.OrderRequest{
 		Region: body.Region, Power: body.Power, Duration: time.Duration(body.DurationMS) * time.Millisecond,
-		Source: body.Source, Sequence: body.Sequence,
-	}
-	if !body.Start.IsZero() {
-		if year := body.Start.UTC().Year(); year < 2000 || year > 2200 {
-			return client.Change{}, newFinalRefusal(client.CodeInvalid, "start: year %d is outside [2000, 2200]", year)
-		}
-		order.Start = fleet.UnixMilli(body.Start.UnixMilli())
+		Start: start, Source: body.Source, Sequence: body.Sequence,
 	}
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, PlaceOrder: order})
 }

@@ -123,9 +123,9 @@ func TestAuditLogHasOneRecordForEachOutcome(t *testing.T) {
 func TestStandbyReportAlignsAndLimitsItsPeriod(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
 	_, body := sendRequest(t, cluster, apitest.GatewayID, cluster.ReadOnlyToken, "GET /v1/standby-report.csv?from=2027-07-14T08:20:00-07:00&to=2027-07-14T15:45:00Z")
-	require.Equal(t, "start,end,unobserved_ms,max_commitment_wh,min_enforced_wh,min_leased_wh,max_deficit_wh,min_commitment_wh,status\n"+
-		"2027-07-14T15:15:00Z,2027-07-14T15:30:00Z,900000,,,,,,before_records\n"+
-		"2027-07-14T15:30:00Z,2027-07-14T15:45:00Z,900000,,,,,,before_records\n", string(body))
+	require.Equal(t, "start,end,unobserved_ms,max_commitment_wh,min_enforced_wh,min_leased_wh,max_deficit_wh,min_commitment_wh,max_called_wh,status\n"+
+		"2027-07-14T15:15:00Z,2027-07-14T15:30:00Z,900000,,,,,,,before_records\n"+
+		"2027-07-14T15:30:00Z,2027-07-14T15:45:00Z,900000,,,,,,,before_records\n", string(body))
 	_, err := operator.GetStandbyReport(t.Context(), time.Time{}, time.Time{}, 7)
 	assertRefused(t, client.CodeInvalid, err)
 	_, err = operator.GetStandbyReport(t.Context(), apitest.StartTime.AddDate(0, 0, -94), time.Time{}, 0)

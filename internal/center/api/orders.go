@@ -77,10 +77,18 @@ func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
 		if order.Scope != dispatch.FleetRegion {
 			scope = &f.regions[order.Scope]
 		}
+		if call := f.calls.GetActive(); call != nil && order.Scope == dispatch.FleetRegion {
+			scope = new(*scope) // The call's power is not the order's.
+			scope.Power, scope.dispatchedPower = scope.Power-call.Power, scope.dispatchedPower-call.Power
+			scope.available.Max -= call.Power
+		}
 		converted.Delivery = &client.Delivery{
 			Dispatched: scope.dispatchedPower, Delivered: scope.Power, Unconfirmed: scope.unconfirmedPower,
 			UnconfirmedMin: scope.unconfirmedRange.Min, UnconfirmedMax: scope.unconfirmedRange.Max,
 			Coverage: scope.Coverage, Reasons: scope.explainDifference(order.Power),
+		}
+		if suspension := describeSuspension(f.calls, &order); suspension != "" {
+			converted.Delivery = &client.Delivery{Coverage: scope.Coverage, Reasons: []string{suspension}}
 		}
 	}
 	return converted

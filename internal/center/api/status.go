@@ -46,6 +46,7 @@ func (s *Server) computeFleetStatus() (client.FleetStatus, error) {
 			Rebalance: client.RebalanceStatus{
 				Active: state.Rebalance.Running, SavedChangeCount: state.Rebalance.SavedCount, TotalChangeCount: state.Rebalance.TotalCount,
 			},
+			Refill:  convertRefill(state),
 			Regions: regions,
 			Orders:  summary.convertOrders(&state.Orders, state.Orders.Open...),
 		}, nil
@@ -62,6 +63,7 @@ func convertSettings(state *fleet.State) client.Settings {
 		SplitFleetPercent:  state.Split.FleetPercent,
 		SplitRegionPercent: state.Split.RegionPercent,
 		CallDurationMS:     state.Standby.GetCallDuration().Milliseconds(),
+		StandbyCallInSplit: state.Standby.AllowsCallInSplit,
 	}
 }
 

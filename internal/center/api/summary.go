@@ -5,6 +5,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -29,10 +30,11 @@ type scopeSummary struct {
 type fleetSummary struct {
 	fleet   scopeSummary
 	regions []scopeSummary
+	calls   fleet.CallLog
 }
 
 func summarizeFleet(view *round.View) *fleetSummary {
-	summary := &fleetSummary{regions: make([]scopeSummary, len(view.State.Regions))}
+	summary := &fleetSummary{regions: make([]scopeSummary, len(view.State.Regions)), calls: view.State.Calls}
 	for index := range units.SiteIndex(len(view.State.Sites)) {
 		if row := &view.State.Ledger.Rows[index]; row.State != escrow.Retired {
 			summary.fleet.addSite(view, index)

@@ -15,6 +15,9 @@ func listWarnings(view *round.View, result *fleet.Result) []string {
 		return []string{fmt.Sprintf("%d of its %d values were overwritten, the last by change %s",
 			overwrite.OverwrittenCount, overwrite.ValueCount, overwrite.Key)}
 	}
+	if call := view.State.Calls.GetOpen(); call != nil && call.ID == result.Call {
+		return appendText(nil, describeCallShortfall(view))
+	}
 	order := view.State.Orders.Find(result.Order)
 	if order == nil {
 		return nil
@@ -23,7 +26,15 @@ func listWarnings(view *round.View, result *fleet.Result) []string {
 	if order.State == fleet.OrderActive && !hasReachableSite(view, order.Scope) {
 		warnings = append(warnings, "no site in the order's scope is in contact")
 	}
-	return warnings
+	return appendText(warnings, describeSuspension(view.State.Calls, order))
+}
+
+// appendText appends text unless it is empty.
+func appendText(texts []string, text string) []string {
+	if text == "" {
+		return texts
+	}
+	return append(texts, text)
 }
 
 func describeInterruption(next fleet.Interruption) []string {

@@ -27,7 +27,13 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 		update := change.SetSettings
 		addPart("", formatFields("commitment_wh", update.Commitment, "reserve_accounting", update.Accounting, "contingency", update.Contingency,
 			"churn_margin_percent", update.ChurnMarginPercent, "split_fleet_percent", update.SplitFleetPercent, "split_region_percent", update.SplitRegionPercent,
-			"call_duration", update.CallDuration))
+			"call_duration", update.CallDuration, "standby_call_in_split", update.AllowsCallInSplit))
+	case change.PlaceCall != nil:
+		call := change.PlaceCall
+		addPart("", formatFields("call_id", result.Call, "power_w", call.Power, "start", call.Start,
+			"duration", call.Duration, "refill", call.RefillTime, "reference", call.Reference))
+	case change.EndCall != 0:
+		addPart("", formatFields("call_id", change.EndCall))
 	case change.PlaceOrder != nil:
 		order := change.PlaceOrder
 		addPart("", formatFields("order_id", result.Order, "region", order.Region, "power_w", &order.Power, "start", order.Start, "duration", order.Duration))

@@ -58,7 +58,7 @@ func measureReserve(view *round.View) client.StandbyReserve {
 	ledger := &view.State.Ledger
 	reserve := client.StandbyReserve{
 		MinCommitment: ledger.ActiveCommitment, MaxCommitment: ledger.ActiveCommitment,
-		MinEnforced: ledger.Enforced, MaxDeficit: ledger.GetDeficit(),
+		MinEnforced: ledger.Enforced, MaxDeficit: ledger.GetDeficit(), MaxCalled: view.State.GetCalledEnergy(),
 	}
 	for index := range units.SiteIndex(len(view.Records)) {
 		reserve.MinLeased += view.GetLeasedShare(index)
@@ -70,7 +70,7 @@ func mergeReserves(a, b client.StandbyReserve) client.StandbyReserve {
 	return client.StandbyReserve{
 		MaxCommitment: max(a.MaxCommitment, b.MaxCommitment), MaxDeficit: max(a.MaxDeficit, b.MaxDeficit),
 		MinEnforced: min(a.MinEnforced, b.MinEnforced), MinLeased: min(a.MinLeased, b.MinLeased),
-		MinCommitment: min(a.MinCommitment, b.MinCommitment),
+		MinCommitment: min(a.MinCommitment, b.MinCommitment), MaxCalled: max(a.MaxCalled, b.MaxCalled),
 	}
 }
 

@@ -25,7 +25,7 @@ func NewDelivery(efficiency float64, power units.Watts, duration time.Duration) 
 	return Delivery{
 		LossPPM:      partsPerMillion - int64(math.Round(efficiency*partsPerMillion)),
 		HasMaxEnergy: true,
-		MaxEnergy:    units.WattHours(float64(power) * duration.Hours()),
+		MaxEnergy:    power.For(duration),
 	}
 }
 

@@ -194,13 +194,16 @@ func getCountedDecrease(row *Row, confirmed units.WattHours) units.WattHours {
 }
 
 func (l *Ledger) checkCommitment(row *Row, confirmed units.WattHours) error {
-	if remaining := l.Confirmed - getCountedDecrease(row, confirmed); remaining < l.Policy.Commitment {
-		return fmt.Errorf("%w: %d Wh would remain of %d Wh", ErrCommitment, remaining, l.Policy.Commitment)
+	if remaining := l.Confirmed - getCountedDecrease(row, confirmed); remaining < l.Policy.GetCommitment() {
+		return fmt.Errorf("%w: %d Wh would remain of %d Wh", ErrCommitment, remaining, l.Policy.GetCommitment())
 	}
 	return nil
 }
 
 func (l *Ledger) checkContingency(row *Row, confirmed units.WattHours) error {
+	if l.Policy.IsCalled { // The contingency exists so that a call is delivered although sites are lost.
+		return nil
+	}
 	decrease := getCountedDecrease(row, confirmed)
 	isGivenUp := func(actual, required units.WattHours) bool { return actual >= required && actual-decrease < required }
 	total, outsideRegion := l.Policy.GetRequirement()

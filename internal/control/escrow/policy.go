@@ -35,18 +35,22 @@ type Policy struct {
 	Contingency Contingency
 	// ChurnMarginPercent, of the commitment, covers sites that are offline one by one. ContingencyNone omits it.
 	ChurnMarginPercent float64
+	// IsCalled is set while a standby call spends the commitment. Uncalled is the part that the call leaves.
+	IsCalled bool
+	Uncalled units.WattHours
 }
 
 // GetRequirement returns the confirmed reserve that the policy requires in total and outside every region.
 func (p Policy) GetRequirement() (total, outsideRegion units.WattHours) {
-	withMargin := p.Commitment + units.WattHours(math.Ceil(float64(p.Commitment)*p.ChurnMarginPercent/100))
+	commitment := p.GetCommitment()
+	withMargin := commitment + units.WattHours(math.Ceil(float64(commitment)*p.ChurnMarginPercent/100))
 	switch p.Contingency.Kind {
 	case ContingencyLargestRegion:
 		return withMargin, withMargin
 	case ContingencyFixed:
 		return withMargin + p.Contingency.Energy, 0
 	default:
-		return p.Commitment, 0
+		return commitment, 0
 	}
 }
 
@@ -102,7 +106,7 @@ func (l *Ledger) Activate() {
 	if l.ActiveAccounting != l.Policy.Accounting {
 		l.activateAccounting()
 	}
-	l.ActiveCommitment = max(l.ActiveCommitment, min(l.Confirmed, l.Policy.Commitment))
+	l.ActiveCommitment = max(l.ActiveCommitment, min(l.Confirmed, l.Policy.GetCommitment()))
 }
 
 func (l *Ledger) activateAccounting() {

@@ -42,6 +42,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	s.raiseClusterVersion(command)
 	t := transaction{State: s, command: command, term: term}
 	t.recordOrderPower()
+	t.recordCallPower()
 	if command.Kind == KindDispatch {
 		s.advanceTargets(command)
 	}
@@ -49,11 +50,16 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	for index := range command.Requests {
 		t.applyRequest(&command.Requests[index])
 	}
-	t.applyAllocation()
+	if command.Call.ID != 0 {
+		t.applyCallRound()
+	} else {
+		t.applyAllocation()
+	}
 	t.applySetpoints()
 	t.applyPlans()
 	t.updateDeliveries()
 	s.Ledger.Activate()
+	t.updateRefill()
 	s.Audit.removeThrough(command.AuditedSequence)
 	return t.effect
 }

@@ -24,6 +24,8 @@ type Change struct {
 	PlaceOrder  *OrderRequest    `json:",omitempty"`
 	Economics   *EconomicsUpdate `json:",omitempty"`
 	CancelOrder OrderID          `json:",omitempty"`
+	PlaceCall   *CallRequest     `json:",omitempty"`
+	EndCall     CallID           `json:",omitempty"`
 
 	Tokens            *TokenUpdate      `json:",omitempty"`
 	EnrollmentTokens  *EnrollmentTokens `json:",omitempty"`
@@ -31,8 +33,10 @@ type Change struct {
 	RevokeCertificate string            `json:",omitempty"`
 }
 
-// IsDispatch reports whether the change places or cancels an order.
-func (c *Change) IsDispatch() bool { return c.PlaceOrder != nil || c.CancelOrder != 0 }
+// IsDispatch reports whether the change changes a target.
+func (c *Change) IsDispatch() bool {
+	return c.PlaceOrder != nil || c.CancelOrder != 0 || c.PlaceCall != nil || c.EndCall != 0
+}
 
 // SiteDefinition describes a new site. One change adds all of its sites or none.
 type SiteDefinition struct {
@@ -65,6 +69,7 @@ type SettingsUpdate struct {
 	SplitFleetPercent  *float64            `json:",omitempty"`
 	SplitRegionPercent *float64            `json:",omitempty"`
 	CallDuration       *time.Duration      `json:",omitempty"`
+	AllowsCallInSplit  *bool               `json:",omitempty"`
 }
 
 // RebalanceStart sets the allocation weights of the named sites, if any, and starts a rebalance.

@@ -59,6 +59,8 @@ type Command struct {
 	RebalanceIndex    uint64
 	Goals             []units.WattHours
 	FinishesRebalance bool
+	// Call, if it names a call, makes Shares apply only while that call is active.
+	Call CallRound
 
 	// Setpoints lists the setpoints that change. IssuesAllEnvelopes gives the other sites this version too.
 	Setpoints          SiteValues[units.Watts]
@@ -75,5 +77,5 @@ type Command struct {
 // IsEmpty reports whether the command would change nothing.
 func (c *Command) IsEmpty() bool {
 	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) + len(c.Setpoints) + len(c.Plans)
-	return itemCount == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IssuesAllEnvelopes
+	return itemCount == 0 && c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IssuesAllEnvelopes
 }

@@ -18,11 +18,19 @@ type StandbyContract struct {
 	// ActiveCallDuration is the duration by which the ledger counts. It follows CallDuration once the shares have
 	// moved. It is zero in a state of log format 1, whose ledger counts stored energy.
 	ActiveCallDuration time.Duration
+	// AllowsCallInSplit lets a call in a split spend the shares of the sites that answer a contact check (D5).
+	AllowsCallInSplit bool
 }
 
 // GetCallDuration returns the time within which the reserve must be deliverable (E8).
 func (c *StandbyContract) GetCallDuration() time.Duration {
 	return cmp.Or(c.CallDuration, DefaultCallDuration)
+}
+
+// isLoweredBy reports whether next needs evidence (E5). Any new call duration does: a shorter one counts less of a
+// share, and a longer one lets slower sites hold the reserve.
+func (c *StandbyContract) isLoweredBy(next StandbyContract) bool {
+	return next.CallDuration != c.CallDuration || next.AllowsCallInSplit && !c.AllowsCallInSplit
 }
 
 // HasPendingCallDuration reports whether the ledger still counts by an earlier call duration.

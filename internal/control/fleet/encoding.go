@@ -84,6 +84,13 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 		codec.PackedList(coder, 1, changes, lease.MaxChangeCount, wire.CodePowerChange)
 	})
 	codeSiteInts(coder, 19, &c.AnchorTimes)
+	codec.Struct(coder, 30, &c.Call, codeCallRound)
+}
+
+func codeCallRound(coder *codec.Codec, round *CallRound) {
+	codec.Uint(coder, 1, &round.ID)
+	codec.Bool(coder, 2, &round.Spends)
+	codec.Bool(coder, 3, &round.SuspendsOrders)
 }
 
 func codeAcknowledgement(coder *codec.Codec, acknowledgement *escrow.Acknowledgement) {

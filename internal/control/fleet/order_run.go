@@ -33,6 +33,19 @@ func (r OrderRun) GetMeanPower() units.Watts {
 	return units.ConvertKW(units.Watts(r.WattSeconds).KW() / r.Observed.Seconds())
 }
 
+// addSample counts power for the time from the previous sample, or else from start, to until.
+func (r *OrderRun) addSample(start, until UnixMilli, power units.Watts) {
+	elapsed := (until - max(r.SampledUntil, start)).GetOffset()
+	if elapsed <= 0 {
+		return
+	}
+	r.SampledUntil = until
+	if elapsed <= maxPowerSampleGap {
+		r.Observed += elapsed
+		r.WattSeconds += int64(power) * elapsed.Milliseconds() / 1000
+	}
+}
+
 // GetRunStart returns the time from which the order applies. An order cannot apply before it was saved.
 func (o *Order) GetRunStart() UnixMilli { return max(o.Start, o.SavedAt) }
 
@@ -54,10 +67,10 @@ func (o *Order) GetReportedState() OrderState {
 	return o.State
 }
 
-// sumScopePower returns the part of regionPower that is in the order's scope.
-func (o *Order) sumScopePower(regionPower []units.Watts) (total units.Watts) {
+// sumScopePower returns the part of regionPower that is in scope.
+func sumScopePower(scope int, regionPower []units.Watts) (total units.Watts) {
 	for region, power := range regionPower {
-		if o.Scope == dispatch.FleetRegion || o.Scope == region {
+		if scope == dispatch.FleetRegion || scope == region {
 			total += power
 		}
 	}
@@ -71,16 +84,9 @@ func (t *transaction) recordOrderPower() {
 		return
 	}
 	for index := range t.Orders.Open {
-		order := &t.Orders.Open[index]
-		run, until := &order.Run, order.limitToEnd(t.command.Time)
-		elapsed := until.Time().Sub(max(run.SampledUntil, order.GetRunStart()).Time())
-		if order.State != OrderActive || elapsed <= 0 {
-			continue
-		}
-		run.SampledUntil = until
-		if elapsed <= maxPowerSampleGap {
-			run.Observed += elapsed
-			run.WattSeconds += int64(order.sumScopePower(t.command.RegionPower)) * elapsed.Milliseconds() / 1000
+		if order := &t.Orders.Open[index]; order.State == OrderActive {
+			power := t.Calls.GetTradedPower(order.Scope, t.command.RegionPower)
+			order.Run.addSample(order.GetRunStart(), order.limitToEnd(t.command.Time), power)
 		}
 	}
 }

@@ -131,7 +131,7 @@ func (b *OrderBook) closeOrders(command *Command, state OrderState, matches func
 			return false
 		}
 		if order.State == OrderActive {
-			order.FinalPower = order.sumScopePower(command.RegionPower)
+			order.FinalPower = sumScopePower(order.Scope, command.RegionPower)
 		}
 		order.State, order.ClosedAt = state, command.Time
 		b.Closed = append(b.Closed[max(len(b.Closed)+1-maxClosedOrderCount, 0):], order)

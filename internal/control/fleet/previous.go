@@ -15,7 +15,7 @@ func (t *transaction) readPreviousValues(change *Change) []Change {
 	case change.SetSettings != nil:
 		return []Change{{SetSettings: selectFields(change.SetSettings, t.Ledger.Policy, SettingsUpdate{
 			SplitFleetPercent: &t.Split.FleetPercent, SplitRegionPercent: &t.Split.RegionPercent,
-			CallDuration: new(t.Standby.GetCallDuration()),
+			CallDuration: new(t.Standby.GetCallDuration()), AllowsCallInSplit: &t.Standby.AllowsCallInSplit,
 		})}}
 	case change.Rebalance != nil:
 		return []Change{{Rebalance: &RebalanceStart{Weights: t.readWeights(change.Rebalance.Weights)}}}

@@ -77,6 +77,10 @@ func (t *transaction) executeChange(change *Change, evidence *Evidence, result *
 		return OperationPlaceOrder, t.placeOrder(change, result)
 	case change.CancelOrder != 0:
 		return OperationCancelOrder, t.cancelOrder(change.CancelOrder, result)
+	case change.PlaceCall != nil:
+		return OperationPlaceCall, t.placeCall(change, result)
+	case change.EndCall != 0:
+		return OperationEndCall, t.endCall(change.EndCall, result)
 	case len(change.SetReserves) > 0:
 		return OperationSetReserves, t.setReserves(change.SetReserves, evidence, result)
 	case len(change.AddSites) > 0:

@@ -62,6 +62,8 @@ type Result struct {
 	Sites []units.SiteIndex
 	// Order is the order that the change placed or cancelled.
 	Order OrderID
+	// Call is the standby call that the change placed or ended.
+	Call CallID
 	// Operation is the name of the change's operation, such as "place_order".
 	Operation Operation
 	// Writes lists the values that the change set.

@@ -19,18 +19,18 @@ func (t *transaction) resolveSettings(update *SettingsUpdate) (policy escrow.Pol
 	assignIfSet(&split.FleetPercent, update.SplitFleetPercent)
 	assignIfSet(&split.RegionPercent, update.SplitRegionPercent)
 	isLowering = t.Ledger.Policy.IsLoweredBy(policy) || split.FleetPercent > t.Split.FleetPercent || split.RegionPercent > t.Split.RegionPercent
-	isLowering = isLowering || t.resolveContract(update) != t.Standby
+	isLowering = isLowering || t.Standby.isLoweredBy(t.resolveContract(update))
 	// After a recovery, any commitment may be below the lost one.
 	return policy, split, isLowering || t.AwaitsCommitment && update.Commitment != nil
 }
 
-// resolveContract returns the standby contract after update. Any new call duration counts as a lowering: a shorter
-// one counts less of a share, and a longer one lets slower sites hold the reserve.
+// resolveContract returns the standby contract after update.
 func (t *transaction) resolveContract(update *SettingsUpdate) StandbyContract {
 	contract := t.Standby
 	if update.CallDuration != nil && *update.CallDuration != contract.GetCallDuration() {
 		contract.CallDuration = *update.CallDuration
 	}
+	assignIfSet(&contract.AllowsCallInSplit, update.AllowsCallInSplit)
 	return contract
 }
 

@@ -71,6 +71,8 @@ type State struct {
 	Tokens      Tokens
 	Audit       AuditOutbox
 	Standby     StandbyContract
+	Calls       CallLog
+	Refill      Refill
 
 	siteIndexes map[string]units.SiteIndex
 }

@@ -54,19 +54,29 @@ func (s *State) GetDueTargetChange(now UnixMilli) UnixMilli {
 	return 0
 }
 
+// GetTargets returns the target of each scope that has one. The state must have advanced to the given time.
+func (s *State) GetTargets(at UnixMilli) []dispatch.Target {
+	return s.Calls.mergeTargets(s.GetTradingTargets(at))
+}
+
 // The four functions below are the only ones that know where targets come from.
 
 // cloneTargetSources returns a state with a private copy of everything that a dispatch request changes.
 func (s *State) cloneTargetSources() *State {
 	book := OrderBook{Open: slices.Clone(s.Orders.Open), Closed: slices.Clone(s.Orders.getRecentlyClosed()), LastID: s.Orders.LastID}
-	return &State{Regions: s.Regions, Orders: book}
+	return &State{Regions: s.Regions, Orders: book, Calls: s.Calls.cloneLast()}
 }
 
 // advanceTargets starts and ends everything that is due at the command's time.
-func (s *State) advanceTargets(command *Command) { s.Orders.advance(command) }
+func (s *State) advanceTargets(command *Command) {
+	s.Orders.advance(command)
+	s.Calls.advance(command.Time)
+}
 
-// GetTargets returns the target of each scope that has one. The state must have advanced to the given time.
-func (s *State) GetTargets(UnixMilli) []dispatch.Target { return s.Orders.GetTargets() }
+// GetTradingTargets is GetTargets without the standby call.
+func (s *State) GetTradingTargets(UnixMilli) []dispatch.Target { return s.Orders.GetTargets() }
 
 // GetNextTargetChange returns the first change of a target after the given time, to which the state has advanced, or 0.
-func (s *State) GetNextTargetChange(UnixMilli) UnixMilli { return s.Orders.GetNextTransition() }
+func (s *State) GetNextTargetChange(UnixMilli) UnixMilli {
+	return s.Calls.mergeNextChange(s.Orders.GetNextTransition())
+}

@@ -28,14 +28,16 @@ type allocationState struct {
 	check    contactCheck
 	sites    []allocator.Site
 	charging chargingState
+	call     callState
 }
 
 // planAllocation takes one step of "raise, confirm, lower" (E3).
 func (l *leader) planAllocation(view *View) *fleet.Command {
 	command, state, rebalance := newCommand(fleet.KindAllocation, view), &l.allocation, &l.State.Rebalance
-	isRebalancing := rebalance.Running && (rebalance.HasGoals || !l.awaitsReconnects(view))
+	call, hasCallChanged := l.State.Calls.GetActive(), l.updateCallState()
+	isRebalancing := call == nil && rebalance.Running && (rebalance.HasGoals || !l.awaitsReconnects(view))
 	needsGoals := isRebalancing && !rebalance.HasGoals
-	if view.Now < state.nextAt && !needsGoals {
+	if view.Now < state.nextAt && !needsGoals && !hasCallChanged {
 		return command
 	}
 	intervalPerSite := allocationIntervalPerSite
@@ -44,7 +46,9 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	}
 	state.nextAt = view.Now.Add(l.scaleBySiteCount(minAllocationInterval, intervalPerSite))
 	policy := l.State.Ledger.Policy
-	requirement := allocator.Requirement{RegionCount: len(l.State.Regions), Commitment: policy.Commitment, IsSplit: view.FindSplit() != ""}
+	requirement := allocator.Requirement{RegionCount: len(l.State.Regions), Commitment: policy.GetCommitment()}
+	// During a call, as in a split, the allocator lowers nothing: only the called energy is released (D5).
+	requirement.IsSplit = call != nil || view.FindSplit() != ""
 	requirement.Total, requirement.OutsideRegion = policy.GetRequirement()
 	sites := l.describeShares(view, requirement.IsSplit)
 	l.planCharging(view, sites, requirement)
@@ -63,6 +67,8 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 		sites[raise.Site].Granted, sites[raise.Site].State = raise.Share, allocator.Frozen
 	}
 	switch {
+	case call != nil:
+		l.planCall(view, call, command)
 	case needsGoals:
 		state.check = l.checks.startCheck() // The rebalance has requested its lowerings.
 	case len(allocator.PlanLowerings(sites, requirement, isRebalancing)) > 0:

@@ -27,18 +27,21 @@ type chargingState struct {
 	effects []allocator.ChargeEffect
 	// overridesSince is the time at which charging began to override orders, or 0.
 	overridesSince units.Instant
-	// maxFraction is the highest power of any site during an override, as a fraction of its rated power.
-	// It falls from startFraction to -1.
+	// maxFraction is the highest power of any site, as a fraction of its rated power.
+	// During an override it falls from startFraction to -1.
 	startFraction, maxFraction float64
 	// peakFraction is the part of its rated power at which any site may charge even above its demand limit.
 	peakFraction float64
 }
 
 // GetUncoveredCommitment returns the part of the active commitment that the unexpired sites cannot hold without
-// charging. Only that deficit charges against orders (D1).
+// charging, with a refill whose deadline is near. Only that deficit charges against orders (D1), never against a call.
 func (v *View) GetUncoveredCommitment() units.WattHours {
 	deficit := v.State.Ledger.ActiveCommitment
-	if v.State.Ledger.Confirmed >= deficit {
+	if overridesAt := v.State.Refill.OverridesAt; overridesAt != 0 && !v.Time.Before(overridesAt.Time()) {
+		deficit += v.State.GetCalledEnergy()
+	}
+	if v.State.Ledger.Confirmed >= deficit || v.State.Calls.GetActive() != nil {
 		return 0
 	}
 	for index := range units.SiteIndex(len(v.Records)) {
@@ -52,7 +55,14 @@ func (v *View) GetUncoveredCommitment() units.WattHours {
 func (l *leader) planCharging(view *View, sites []allocator.Site, requirement allocator.Requirement) {
 	state := &l.allocation.charging
 	state.effects = allocator.ComputeChargeEffects(sites, requirement)
-	state.peakFraction = view.computePeakFraction(sites, requirement.Commitment)
+	deficit := requirement.Commitment
+	for index := range sites {
+		deficit -= sites[index].GetCoverage()
+	}
+	state.peakFraction, state.maxFraction = view.computePeakFraction(sites, deficit), 1
+	if deficit > 0 && l.State.GetCalledEnergy() > 0 {
+		state.maxFraction = 0 // No order or plan takes the energy that a call has left (D5).
+	}
 	if l.outages.awaitsSites(view.Now) || view.GetUncoveredCommitment() == 0 {
 		state.overridesSince = 0
 		return
@@ -72,12 +82,13 @@ func (l *leader) planCharging(view *View, sites []allocator.Site, requirement al
 	state.peakFraction = max(state.peakFraction, -state.maxFraction)
 }
 
-// computePeakFraction returns chargingState.peakFraction for a commitment that is not urgent.
-func (v *View) computePeakFraction(sites []allocator.Site, commitment units.WattHours) float64 {
-	deficit := commitment
+// computePeakFraction returns chargingState.peakFraction for a deficit of the commitment that is not urgent.
+func (v *View) computePeakFraction(sites []allocator.Site, deficit units.WattHours) float64 {
+	if deficit <= 0 {
+		return 0
+	}
 	var ratedPower, powerUnderLimits units.Watts
 	for index := range units.SiteIndex(len(sites)) {
-		deficit -= sites[index].GetCoverage()
 		if sites[index].State != allocator.Active || !canChargeForShare(&sites[index]) {
 			continue
 		}
@@ -89,7 +100,7 @@ func (v *View) computePeakFraction(sites []allocator.Site, commitment units.Watt
 		powerUnderLimits += power
 	}
 	fraction := max(float64(deficit.Over(commitmentChargeTime))/float64(max(ratedPower, 1)), minChargeFraction)
-	if deficit <= 0 || float64(powerUnderLimits) >= fraction*float64(ratedPower) {
+	if float64(powerUnderLimits) >= fraction*float64(ratedPower) {
 		return 0
 	}
 	return math.Ceil(fraction*100) / 100 // Whole percents keep the setpoints steady.
@@ -102,6 +113,10 @@ func canChargeForShare(site *allocator.Site) bool { return site.CanRaise && site
 // For a contingency or a pending commitment the site only prefers to charge, so it gets the power that orders leave.
 // A smaller total alone overrides no plan and buys no energy: under a fleet order it comes from other regions.
 func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site *dispatch.Site) {
+	if l.State.Calls.GetActive() != nil {
+		l.spreadCall(index, site)
+		return
+	}
 	state, shares := &l.allocation.charging, l.allocation.sites
 	if int(index) >= len(shares) || state.effects[site.Region] == allocator.NoEffect || !canChargeForShare(&shares[index]) {
 		return
@@ -111,7 +126,7 @@ func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site 
 	if exceedDemandLimit(site, units.Watts(-state.peakFraction*float64(ratedPower))) {
 		preferred = site.Available.Min
 	}
-	if state.overridesSince != 0 {
+	if state.maxFraction < 1 {
 		limit := site.Available.Clamp(units.Watts(state.maxFraction * float64(ratedPower)))
 		site.Available.Max = limit
 		site.Sustained = lease.PowerRange{Min: min(site.Sustained.Min, limit), Max: min(site.Sustained.Max, limit)}

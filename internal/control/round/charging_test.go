@@ -80,8 +80,7 @@ func TestUncoveredCommitmentChargesAgainstOrderOnARamp(t *testing.T) {
 		previous = power
 	}
 	require.Less(t, previous, -rated*4/10)
-	view := &View{State: m.State, Records: m.Contacts.Records, Now: m.now}
-	require.Positive(t, view.GetUncoveredCommitment())
+	require.Positive(t, m.GetView(m.getTime()).GetUncoveredCommitment())
 	m.runFor(30 * time.Minute)
 	require.GreaterOrEqual(t, ledger.Confirmed, ledger.Policy.Commitment)
 	require.GreaterOrEqual(t, m.sumPower((*modelSite).getPower), units.Watts(0), "the contingency overrides no order")

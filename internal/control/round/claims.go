@@ -5,6 +5,7 @@ import (
 
 	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -41,7 +42,10 @@ func (v *View) sumOrderedEnergy() map[int]units.WattHours {
 		if order.Duration != 0 {
 			remaining = min(order.Duration, max(order.GetEnd().Time().Sub(v.Time), 0))
 		}
-		energies[order.Scope] += units.WattHours(float64(max(order.Power, 0)) * remaining.Hours())
+		energies[order.Scope] += max(order.Power, 0).For(remaining)
+	}
+	if call := v.State.Calls.GetActive(); call != nil {
+		energies[dispatch.FleetRegion] += call.GetRemainingEnergy(fleet.UnixMilli(v.Time.UnixMilli()))
 	}
 	return energies
 }

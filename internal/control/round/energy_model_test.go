@@ -119,12 +119,16 @@ func (m *energyModel) sendStatus(index units.SiteIndex) {
 	}
 }
 
+func (m *energyModel) getTime() contact.Time {
+	return contact.Time{Now: m.now, Wall: time.Unix(1_800_000_000, int64(m.now))}
+}
+
 // runStep plans twice, so that dispatch corrects for new floors, and then integrates power over modelStep.
 func (m *energyModel) runStep() {
 	end := m.now.Add(modelStep)
 	for range 2 {
 		m.now = m.now.Add(testStep)
-		plan := m.Plan(contact.Time{Now: m.now, Wall: time.Unix(1_800_000_000, int64(m.now))})
+		plan := m.Plan(m.getTime())
 		for _, command := range plan.Commands {
 			m.commitCommand(command)
 		}

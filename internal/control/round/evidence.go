@@ -76,7 +76,7 @@ func (c *contactCheck) recordProbe(token uint64, now units.Instant) {
 func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 	checks := &l.checks
 	switch {
-	case checks.isProbeRequested && (len(checks.lowerings) > 0 || l.State.Rebalance.Running):
+	case checks.isProbeRequested && (len(checks.lowerings) > 0 || l.State.Rebalance.Running || l.allocation.call.id != 0):
 		dueAt = checks.probedAt.Add(l.scaleBySiteCount(minProbeInterval, operatorProbeIntervalPerSite))
 	case checks.isProbeRequested:
 		dueAt = checks.probedAt.Add(l.scaleBySiteCount(minProbeInterval, probeIntervalPerSite))

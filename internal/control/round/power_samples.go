@@ -6,7 +6,7 @@ import "zephra.example/zephra/internal/control/fleet"
 // of the active orders. A round that is proposed saves its power itself. The sample is no dispatch round, so an
 // order never waits for its commit.
 func (l *leader) planPowerSample(view *View, planned *fleet.Command) []*fleet.Command {
-	if !planned.IsEmpty() || view.Now < l.nextPowerSampleAt || len(l.State.Orders.GetTargets()) == 0 {
+	if !planned.IsEmpty() || view.Now < l.nextPowerSampleAt || len(l.State.GetTargets(planned.Time)) == 0 {
 		return nil
 	}
 	l.nextPowerSampleAt = view.Now.Add(fleet.PowerSampleInterval)

@@ -51,6 +51,9 @@ func (v *View) GetProgress(result *fleet.Result) Progress {
 	if result.Order != 0 {
 		return v.getOrderProgress(result)
 	}
+	if result.Call != 0 {
+		return v.getCallProgress(result)
+	}
 	overwrite := v.State.Results.FindOverwrite(result)
 	switch progress := v.getValueProgress(result, &overwrite); {
 	case overwrite.OverwrittenCount > 0 && overwrite.OverwrittenCount == overwrite.ValueCount:
@@ -99,14 +102,19 @@ func (v *View) getOrderProgress(result *fleet.Result) Progress {
 	case order.State != fleet.OrderActive && !isCancellation:
 		return progressByOrderState[order.GetReportedState()]
 	}
+	return v.getTargetProgress(order.Scope, result.Version, isCancellation)
+}
+
+// getTargetProgress returns the stage of a target of scope that was saved, or cancelled, at version.
+func (v *View) getTargetProgress(scope int, version lease.Version, isCancellation bool) Progress {
 	isConfirmed, hasLease := false, false
 	for index := range v.Records {
-		if order.Scope != dispatch.FleetRegion && order.Scope != v.State.Ledger.Rows[index].Region {
+		if scope != dispatch.FleetRegion && scope != v.State.Ledger.Rows[index].Region {
 			continue
 		}
 		record := &v.Records[index]
-		hasApplied := !record.Status.Version.Before(result.Version)
-		hasNewEnvelope := !v.State.Sites[index].Version.Before(result.Version)
+		hasApplied := !record.Status.Version.Before(version)
+		hasNewEnvelope := !v.State.Sites[index].Version.Before(version)
 		if hasNewEnvelope && !hasApplied && record.IsReachable(v.Now) && !record.Disconnected {
 			return ProgressSaved
 		}
@@ -118,4 +126,22 @@ func (v *View) getOrderProgress(result *fleet.Result) Progress {
 		return ProgressEnforced
 	}
 	return ProgressSaved
+}
+
+// getCallProgress returns the stage of a change that placed or ended a standby call.
+func (v *View) getCallProgress(result *fleet.Result) Progress {
+	switch call := v.State.Calls.Find(result.Call); {
+	case result.Operation == fleet.OperationEndCall:
+		return v.getTargetProgress(dispatch.FleetRegion, result.Version, true)
+	case call == nil || call.State == fleet.CallCompleted:
+		return ProgressCompleted
+	case call.State == fleet.CallScheduled:
+		return ProgressSaved
+	case call.State != fleet.CallActive:
+		return ProgressCancelled
+	case !call.HasSpent:
+		return ProgressPending
+	default:
+		return v.getTargetProgress(dispatch.FleetRegion, result.Version, false)
+	}
 }

@@ -92,7 +92,7 @@ func computePresentShares(
 		present = max(limit-missing, min(row.Confirmed, limit))
 	}
 	restMargin := max(row.Capacity/restMarginDivisor, status.RestLevel-status.Held)
-	rampEnergy := units.WattHours(float64(max(status.Power, 0)) * overrideRampTime.Hours())
+	rampEnergy := max(status.Power, 0).For(overrideRampTime)
 	confirmable = status.Charge - accounting.GetShareOffset(row.GetBase()) - restMargin - rampEnergy
 	return present, max(present, confirmable)
 }

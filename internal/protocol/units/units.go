@@ -29,6 +29,9 @@ func (e WattHours) MWh() float64 { return float64(e) / float64(MegawattHour) }
 // Over returns the constant power that transfers the energy in duration, rounded toward zero.
 func (e WattHours) Over(duration time.Duration) Watts { return Watts(float64(e) / duration.Hours()) }
 
+// For returns the energy that the power transfers in duration, rounded toward zero.
+func (p Watts) For(duration time.Duration) WattHours { return WattHours(float64(p) * duration.Hours()) }
+
 // ConvertKW returns powerKW kilowatts, rounded to the nearest watt.
 func ConvertKW(powerKW float64) Watts { return Watts(math.Round(powerKW * float64(Kilowatt))) }
 

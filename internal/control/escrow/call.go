@@ -1,0 +1,20 @@
+package escrow
+
+import "zephra.example/zephra/internal/protocol/units"
+
+// GetCommitment returns the reserve that shares must hold now: Commitment, less what a standby call spends (D5).
+func (p Policy) GetCommitment() units.WattHours {
+	if p.IsCalled {
+		return min(p.Commitment, p.Uncalled)
+	}
+	return p.Commitment
+}
+
+// SpendCommitment lowers the active commitment by the energy of a standby call, until RestoreCommitment.
+func (l *Ledger) SpendCommitment(energy units.WattHours) {
+	l.ActiveCommitment = max(l.ActiveCommitment-energy, 0)
+	l.Policy.IsCalled, l.Policy.Uncalled = true, l.ActiveCommitment
+}
+
+// RestoreCommitment makes the spent part of the commitment a pending raise (E7).
+func (l *Ledger) RestoreCommitment() { l.Policy.IsCalled, l.Policy.Uncalled = false, 0 }

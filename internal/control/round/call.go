@@ -1,0 +1,101 @@
+package round
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// minCallCheckInterval is the period at which the leader looks at the contact check that a call waits for.
+	minCallCheckInterval = 10 * time.Millisecond
+	// splitAnswerTime is the time for which a call in a split gathers answers, so that the first sites to answer
+	// do not give all of its energy.
+	splitAnswerTime = 300 * time.Millisecond
+	// Orders run beside a call while every site keeps orderSuspendMargin at its rated power beyond its part of the
+	// call. Once suspended, they need orderResumeMargin.
+	orderSuspendMargin = 10 * time.Second
+	orderResumeMargin  = time.Minute
+	// callSplitDivisor is the ratio of a call's remaining time to the period at which its power is divided anew.
+	callSplitDivisor = 10
+)
+
+// callState is the leader's memory of the active standby call (D5).
+type callState struct {
+	// id is that of the call that was active in the newest allocation round, or 0.
+	id          fleet.CallID
+	nextSplitAt units.Instant
+	// sustainedPowers holds, by site, the power at which its free energy lasts until the end of the call.
+	sustainedPowers []units.Watts
+}
+
+// updateCallState reports whether a call has started or ended since the newest allocation round.
+func (l *leader) updateCallState() bool {
+	var id fleet.CallID
+	if call := l.State.Calls.GetActive(); call != nil {
+		id = call.ID
+	}
+	if id == l.allocation.call.id {
+		return false
+	}
+	// Evidence must be newer than the request (E5).
+	l.allocation.call, l.allocation.check = callState{id: id}, contactCheck{}
+	return true
+}
+
+// planCall releases shares for the active call, and decides whether orders can run beside it.
+func (l *leader) planCall(view *View, call *fleet.Call, command *fleet.Command) {
+	supply, state := view.computeCallSupply(call), &l.allocation
+	round := fleet.CallRound{ID: call.ID, SuspendsOrders: call.SuspendsOrders}
+	if len(command.Shares) == 0 { // A command names a site only once.
+		round.Spends = l.planRelease(view, supply, command)
+	}
+	if awaitsFirstRelease := !call.HasSpent && state.check.firstToken != 0; !awaitsFirstRelease {
+		round.SuspendsOrders = !supply.canServeOrders()
+	}
+	if round.Spends || round.SuspendsOrders != call.SuspendsOrders {
+		command.Call = round
+	}
+	state.call.sustainedPowers = supply.listSustainedPowers()
+	if round.Spends {
+		state.call.nextSplitAt = view.Now.Add(minAllocationInterval) // By then most sites have their new floors.
+	} else if view.Now >= state.call.nextSplitAt {
+		state.call.nextSplitAt = view.Now.Add(max(supply.remainingTime/callSplitDivisor, time.Second))
+		l.schedules.needsSplit = true
+	}
+}
+
+// planRelease adds the lowerings for the call to command, or works on their contact check (E5).
+// It reports whether the check has passed.
+func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Command) bool {
+	state, allowsSplit := &l.allocation, l.State.Standby.AllowsCallInSplit
+	switch age := state.check.getAge(view.Now); {
+	case !supply.needsRelease() || l.State.AwaitsCommitment || !allowsSplit && view.FindSplit() != "":
+		state.check = contactCheck{}
+		return false
+	case state.check.firstToken == 0 || age > checkTimeout:
+		state.check = l.checks.startCheck()
+	case allowsSplit && age >= splitAnswerTime || l.checks.findSplit(state.check, view) == "":
+		for index := range supply.sites {
+			if !l.checks.hasAnswered(state.check, &view.Records[index]) {
+				supply.sites[index].releasable = 0
+			}
+		}
+		if command.Shares = supply.releaseShares(); len(command.Shares) > 0 || !supply.call.HasSpent {
+			command.EvidenceTerm, state.check = l.term, contactCheck{}
+			return true
+		}
+	}
+	state.nextAt = view.Now.Add(l.scaleBySiteCount(minCallCheckInterval, rebalanceIntervalPerSite))
+	return false
+}
+
+// spreadCall makes dispatch take a call from each site in proportion to its free energy, so that none runs out early.
+func (l *leader) spreadCall(index units.SiteIndex, site *dispatch.Site) {
+	if powers := l.allocation.call.sustainedPowers; int(index) < len(powers) {
+		site.Sustained = lease.PowerRange{Min: site.Available.Clamp(0), Max: site.Available.Clamp(powers[index])}
+	}
+}
