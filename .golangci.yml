@@ -34,7 +34,7 @@ linters:
             - zephra.example/zephra/internal/control/
             - bytes
             - cmp
-            - encoding/
+            - encoding
             - errors
             - fmt
             - google.golang.org/protobuf/encoding/protowire

@@ -16,7 +16,7 @@ Go's collector then doubles all of it.
 
 | Option | Gain by itself | Outcome |
 | --- | --- | --- |
-| Release the certificate after admission (21ba3f3) | A connection takes 7 KiB. Largest node at 16,000 sites: 569, 574, 577 MB before and 502, 509, 498 after. | Kept |
+| Release the certificate after admission (21ba3f3) | A connection takes 7 KiB. Largest node at 16,000 sites: 569, 574, 577 MB before and 502, 509, 498 after. | Kept at first, then reverted |
 | A lower `GOGC` | In one run of 99,000 sites, gateways had 398 to 400 MiB at 100 and 270 to 272 MiB at 35. The collector took 1% of their core at 35. | Kept, as 40 from 50,000 sites (9fc8e3e) |
 | A contact table of only a gateway's own sites | About 5 KiB for each site, by calculation | Reasoned only. All readers index the table by site. |
 | X25519 without ML-KEM | The ClientHello of 1.5 KB sets the size of both TLS buffers. | Reasoned only. It weakens the key exchange. |
@@ -29,6 +29,8 @@ Smaller fleets keep Go's default: their nodes have under 600 MB, and their CPU t
 `crypto/tls` has no call that releases the peer's certificates, and says not to modify those of `ConnectionState`. The node
 clears the two slices and leaves the certificates themselves alone. In Go 1.26's source a server allocates both slices for each
 connection, and without session tickets it never reads them after the handshake. If a later version copies them, the gain is lost.
+The clearing was later removed, because it relied on behavior that `crypto/tls` does not promise. That returns about 3 KiB
+for each connection, or 6 KiB for each site. The figures above were not measured again.
 
 ## Still open
 

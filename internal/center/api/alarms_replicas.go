@@ -11,7 +11,8 @@ import (
 
 func describeDivergences(view *round.View) string {
 	return strings.Join(convertAll(view.Divergences, func(divergence contact.Divergence) string {
-		return fmt.Sprintf("the state of node %d differs from this node's at log index %d", divergence.Node, divergence.Index)
+		return fmt.Sprintf("the state of node %d differs from this node's at log index %d",
+			divergence.Node, divergence.Index)
 	}), "; ")
 }
 

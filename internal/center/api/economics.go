@@ -65,7 +65,9 @@ func (s *Server) deleteTariff(ctx context.Context, input *TariffPath) (client.Ch
 
 func (s *Server) listTariffs(ctx context.Context, _ *struct{}) (client.TariffList, error) {
 	list := client.TariffList{Tariffs: []client.Tariff{}}
-	saved, err := readAppliedView(s.backend, func(view *round.View) (fleet.Economics, error) { return view.State.Economics, nil })
+	saved, err := readAppliedView(s.backend, func(view *round.View) (fleet.Economics, error) {
+		return view.State.Economics, nil
+	})
 	if err != nil {
 		return list, err
 	}

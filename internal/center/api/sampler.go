@@ -39,7 +39,8 @@ func (s *Sampler) RecordSample(ctx context.Context) error {
 func (s *Sampler) logAlarmChanges(alarms []client.Alarm) {
 	for _, alarm := range alarms {
 		if !containsAlarm(s.loggedAlarms, alarm.Name) {
-			s.logger.Warn("alarm raised", "alarm", alarm.Name, "severity", alarm.Severity, "detail", alarm.Message, "sites", alarm.SiteIDs)
+			s.logger.Warn("alarm raised",
+				"alarm", alarm.Name, "severity", alarm.Severity, "detail", alarm.Message, "sites", alarm.SiteIDs)
 		}
 	}
 	for _, alarm := range s.loggedAlarms {

@@ -72,5 +72,6 @@ type fleetSeriesInput struct {
 }
 
 func (s *Server) getFleetSeries(_ context.Context, input *fleetSeriesInput) (client.FleetSeries, error) {
-	return client.FleetSeries{IntervalMS: SampleInterval.Milliseconds(), Samples: s.sampler.series.listSamples(input.After)}, nil
+	samples := s.sampler.series.listSamples(input.After)
+	return client.FleetSeries{IntervalMS: SampleInterval.Milliseconds(), Samples: samples}, nil
 }

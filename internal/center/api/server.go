@@ -121,7 +121,8 @@ type Server struct {
 func New(settings Config) *Server {
 	s := &Server{
 		dataSources: dataSources{settings.Backend, settings.Telemetry}, node: settings.Node, cluster: settings.Cluster,
-		records: settings.Records, auditQueue: settings.AuditQueue, sampler: settings.Sampler, reports: settings.Reports,
+		records: settings.Records, auditQueue: settings.AuditQueue,
+		sampler: settings.Sampler, reports: settings.Reports,
 		bodies: newBodyAdmission(), discardLimiter: rate.NewLimiter(discardRate, discardBurst),
 	}
 	s.metrics = newServerMetrics(s)

@@ -56,7 +56,8 @@ func (s *supervisor) run(ctx context.Context, shutdown <-chan struct{}, operator
 				return ErrRemoved
 			}
 			// A slow control disk delays this node's envelopes, so its limit is the shorter one.
-			if control.IsRemoved(s.nodeID) || s.log.group.IsDiskSlowerThanMajority() || s.readings.Group().HasLocalDiskStall() {
+			isDiskSlow := s.log.group.IsDiskSlowerThanMajority() || s.readings.Group().HasLocalDiskStall()
+			if control.IsRemoved(s.nodeID) || isDiskSlow {
 				s.drainNode()
 			} else {
 				s.admission.setDraining(false)

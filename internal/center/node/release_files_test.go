@@ -20,7 +20,8 @@ import (
 func TestConfigurationOfEachReleaseLoads(t *testing.T) {
 	runForEachArchiveWith(t, "node.yaml", func(f *fixture, _ manifest) {
 		nodeFile, siteFile := filepath.Join(f.dataDirectory, "node.yaml"), filepath.Join(f.dataDirectory, "site.json")
-		require.NoError(f.t, os.Link(f.node.CAFile, config.GetCAFile(f.dataDirectory))) // An archive holds no certificate.
+		// An archive holds no certificate.
+		require.NoError(f.t, os.Link(f.node.CAFile, config.GetCAFile(f.dataDirectory)))
 		settings, err := config.LoadNode(nodeFile)
 		require.NoError(f.t, err)
 		require.Len(f.t, settings.ListVoters(), 3)

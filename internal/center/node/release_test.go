@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -48,8 +49,15 @@ type exchange struct {
 // volatileFields depend on the time of the request, or on the entries of the new leader.
 var volatileFields = []string{"staleness_ms", "GET /v1/fleet.time", "GET /v1/fleet.version", "GET /v1/sites.sites[0].version", "GET /v1/sites.sites[0].setpoint_w"}
 
+// explanationPath matches sentences about present contact with the sites. They are not stored, and may be reworded.
+var explanationPath = regexp.MustCompile(`\.split_reason$|\.delivery\.reasons\[`)
+
 // assertJSONSubset compares decoded JSON values. actual may have additional fields.
 func assertJSONSubset(t *testing.T, path string, expected, actual any) {
+	if explanationPath.MatchString(path) {
+		assert.NotEmpty(t, actual, path)
+		return
+	}
 	switch expected := expected.(type) {
 	case map[string]any:
 		require.IsType(t, expected, actual, path)

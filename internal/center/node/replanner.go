@@ -71,7 +71,9 @@ func (r *replanWorker) run(ctx context.Context) {
 	}
 }
 
-func (r *replanWorker) replanFleet(ctx context.Context, replanner *economics.Replanner, term uint64, inputs *economics.Inputs) error {
+func (r *replanWorker) replanFleet(
+	ctx context.Context, replanner *economics.Replanner, term uint64, inputs *economics.Inputs,
+) error {
 	startedAt := time.Now()
 	readContext, cancel := context.WithTimeout(ctx, usageReadTimeout)
 	defer cancel()

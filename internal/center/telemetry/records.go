@@ -108,7 +108,9 @@ func (b *checkpointBuilder) addRecords(records []storedRecord) error {
 }
 
 // ScanRecords implements recordstore.Reader.
-func (s *Service) ScanRecords(ctx context.Context, kind recordstore.Kind, from, to recordstore.Key, visit func(recordstore.Item) bool) error {
+func (s *Service) ScanRecords(
+	ctx context.Context, kind recordstore.Kind, from, to recordstore.Key, visit func(recordstore.Item) bool,
+) error {
 	if err := s.waitForRead(ctx); err != nil {
 		return err
 	}

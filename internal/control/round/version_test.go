@@ -22,7 +22,8 @@ func startLeaderOfVersion(version fleet.ClusterVersion) *Replica {
 func TestClusterVersionRisesOnlyOnceEveryMemberSupportsIt(t *testing.T) {
 	replica, at := startLeaderOfVersion(fleet.MinWritableVersion-1), contact.Time{Now: 1, Wall: time.Unix(1, 0)}
 	announceVersion := func(node units.NodeID, version fleet.ClusterVersion) {
-		replica.Agreement.HandleBatch(node, &contact.Batch{Incarnation: uint64(version), SupportedVersion: uint32(version)})
+		batch := &contact.Batch{Incarnation: uint64(version), SupportedVersion: uint32(version)}
+		replica.Agreement.HandleBatch(node, batch)
 	}
 	replica.Submit(fleet.Change{Key: "order", PlaceOrder: &fleet.OrderRequest{}})
 	announceVersion(2, fleet.SupportedVersion)

@@ -73,7 +73,8 @@ func (f *field) listChildren(structType reflect.Type) []field {
 	for member := range structType.Fields() {
 		if member.IsExported() {
 			path := f.path + "." + member.Name
-			f.children = append(f.children, field{path: path, pathHash: hashBytes([]byte(path)), index: member.Index[0]})
+			child := field{path: path, pathHash: hashBytes([]byte(path)), index: member.Index[0]}
+			f.children = append(f.children, child)
 		}
 	}
 	return f.children

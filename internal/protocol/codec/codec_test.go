@@ -63,7 +63,8 @@ func TestZeroValuesAreOmittedAndOverwriteAReusedTarget(t *testing.T) {
 func TestUnknownFieldsAreSkippedUnlessDecodingIsStrict(t *testing.T) {
 	for _, noteLength := range []int{1, 127, 128, 1 << 14} {
 		newer := record{Count: 7, Items: []item{{Size: -1, Note: strings.Repeat("n", noteLength)}, {Size: 2}}}
-		require.ErrorContains(t, codec.DecodeStrict(codec.Append(nil, newer.code), new(record).codeOlder), "unknown field 2")
+		err := codec.DecodeStrict(codec.Append(nil, newer.code), new(record).codeOlder)
+		require.ErrorContains(t, err, "unknown field 2")
 		newer.IsSet, newer.Name, newer.Values = true, "abc", []int32{1}
 		data := codec.Append(nil, newer.code)
 		var older, actual record

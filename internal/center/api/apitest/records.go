@@ -34,7 +34,9 @@ func (m *memoryRecords) SaveRecords(_ context.Context, kind recordstore.Kind, re
 	return nil
 }
 
-func (m *memoryRecords) ScanRecords(_ context.Context, kind recordstore.Kind, from, to recordstore.Key, visit func(recordstore.Item) bool) error {
+func (m *memoryRecords) ScanRecords(
+	_ context.Context, kind recordstore.Kind, from, to recordstore.Key, visit func(recordstore.Item) bool,
+) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	records := slices.Clone(m.records[kind])
