@@ -153,14 +153,18 @@ func (s Site) computeLimits(t units.Instant, age targetAge) limits {
 	if isInTimetable {
 		assigned = before.Range.include(before.Power)
 	}
+	hasRecharged := before.MustCharge && !state.MustCharge
 	switch {
-	case isNew || state.IsStopped && !isInTimetable:
+	case isNew || (state.IsStopped || hasRecharged) && !isInTimetable:
 		l.reachable = actual
 	case isInTimetable:
 		if state.IsStopped {
 			l.reachable = actual
 		}
 		l.silentError = PowerRange{min(0, l.reachable.High-assigned.High), max(0, l.reachable.Low-assigned.Low)}
+		if hasRecharged {
+			l.silentError = l.silentError.include(-before.Power)
+		}
 	default:
 		l.reachable = newPoint(l.permitted.clamp(before.Power))
 	}

@@ -77,7 +77,7 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target units.Watts, l limits
 		s.excuse = HiddenStop
 	case isExplained(l.reachable, l.silentError.add(l.stopError).add(l.doubt)):
 		s.excuse = ReceiptInTransit
-	case s.power < target && f.LacksReserve(s.Start):
+	case s.power < target && (f.LacksReserve(s.Start) || f.LacksReserve(s.Start.Add(-MaxOffTarget))):
 		s.excuse = Commitment
 	case s.period.target.Kind == Active && s.period.getDuration() < f.ResponseTime:
 		s.excuse = Replaced
