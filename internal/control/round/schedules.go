@@ -84,6 +84,9 @@ func (l *leader) getStep(view *View, index units.SiteIndex, now fleet.UnixMilli)
 	return Step{Plan: plan}
 }
 
+// commandHorizon is the time for which a battery must be able to hold a power to offer it: one command, with losses.
+const commandHorizon = 5 * time.Second
+
 // applySchedule adds the plan of a responsive site to its description.
 func (l *leader) applySchedule(view *View, index units.SiteIndex, now fleet.UnixMilli, site *dispatch.Site) {
 	step, status := &l.schedules.steps[index], &view.Records[index].Status
@@ -96,7 +99,8 @@ func (l *leader) applySchedule(view *View, index units.SiteIndex, now fleet.Unix
 		return
 	}
 	// The site reports its range under the limit that it holds now, which may be another or none.
-	lowest := max(-l.State.Sites[index].RatedPower, -max(l.State.Ledger.Rows[index].Capacity-status.Charge, 0).Over(sustainHorizon))
+	chargeRoom := max(l.State.Ledger.Rows[index].Capacity-status.Charge, 0)
+	lowest := max(-l.State.Sites[index].RatedPower, -chargeRoom.Over(commandHorizon))
 	// The running power may continue. Otherwise each acknowledgement would shrink the range and cause another entry.
 	lowest = min(lowest, max(status.Power, -l.State.Sites[index].RatedPower))
 	if limit := l.State.Economics.GetTerms(index).Import; limit.IsSet {
