@@ -24,7 +24,7 @@ func (r *Range[T]) UnmarshalYAML(node *yaml.Node) error {
 		return fmt.Errorf("line %d: expected [min, max] or a single value", node.Line)
 	}
 	*r = Range[T]{}
-	return cmp.Or(acceptZeroDurations(minNode.Decode(&r.Min)), acceptZeroDurations(maxNode.Decode(&r.Max)))
+	return cmp.Or(decodeNode(minNode, &r.Min), decodeNode(maxNode, &r.Max))
 }
 
 // Draw returns one sample.

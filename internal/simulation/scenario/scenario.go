@@ -10,9 +10,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
-	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -147,8 +144,6 @@ func ReadFile(path string, overrides ...Override) (*Scenario, error) {
 	return scenario, nil
 }
 
-var unknownFieldMessage = regexp.MustCompile(`field (\S+) not found in type \S+`)
-
 // Parse decodes and validates a scenario. An unknown field is an error that names it.
 func Parse(data []byte, overrides ...Override) (*Scenario, error) {
 	if len(data) > maxFileBytes {
@@ -156,11 +151,14 @@ func Parse(data []byte, overrides ...Override) (*Scenario, error) {
 	}
 	scenario := NewDefault()
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
-	decoder.KnownFields(true)
-	if err := acceptZeroDurations(decoder.Decode(scenario)); errors.Is(err, io.EOF) {
+	var document yaml.Node
+	if err := decoder.Decode(&document); errors.Is(err, io.EOF) {
 		return nil, errors.New("file is empty")
 	} else if err != nil {
-		return nil, errors.New(unknownFieldMessage.ReplaceAllString(err.Error(), `unknown field "$1"`))
+		return nil, err
+	}
+	if err := decodeNode(document.Content[0], scenario); err != nil {
+		return nil, err
 	}
 	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
 		return nil, errors.New("file holds more than one YAML document")
@@ -172,20 +170,6 @@ func Parse(data []byte, overrides ...Override) (*Scenario, error) {
 		return nil, err
 	}
 	return scenario, nil
-}
-
-// acceptZeroDurations removes from a decoding error the complaints about a duration written as 0, which
-// is valid Go syntax. The decoder leaves such a field unchanged.
-func acceptZeroDurations(err error) error {
-	if typeError, isTypeError := errors.AsType[*yaml.TypeError](err); isTypeError {
-		typeError.Errors = slices.DeleteFunc(typeError.Errors, func(message string) bool {
-			return strings.HasSuffix(message, "`0` into time.Duration")
-		})
-		if len(typeError.Errors) == 0 {
-			return nil
-		}
-	}
-	return err
 }
 
 // NewDefault returns the values of omitted fields. Duration and Fleet.Regions have no default.
