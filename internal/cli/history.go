@@ -48,7 +48,8 @@ func writeReadings(output io.Writer, page client.ReadingPage) {
 	table.addRow("TIMESTAMP", "AGE", "CHARGE", "POWER", "LOAD", "METER CHARGED", "METER DISCHARGED", "FLAGS")
 	for _, reading := range page.Readings {
 		table.addRow(reading.Timestamp, formatStaleness(reading.StalenessMS), formatCharge(reading.Charge, reading.Flags),
-			reading.Power, formatLoad(reading.Load, reading.Flags), reading.Charged, reading.Discharged, reading.Flags)
+			formatPower(reading.Power, reading.Flags), formatLoad(reading.Load, reading.Flags),
+			reading.Charged, reading.Discharged, reading.Flags)
 	}
 	if len(page.Readings) == 0 {
 		table.addRow("No readings in this period. --from selects an earlier start.")

@@ -40,12 +40,20 @@ func formatCharge(charge client.WattHours, flags []string) string {
 	return formatValue(charge)
 }
 
+// formatPower hides the power of a device that gave neither a charge nor a meter value.
+func formatPower(power client.Watts, flags []string) string {
+	if slices.Contains(flags, "charge_invalid") && slices.Contains(flags, "meter_invalid") {
+		return "unknown"
+	}
+	return formatValue(power)
+}
+
 func writeSites(output io.Writer, page client.SitePage) {
 	rows := [][]string{{"SITE", "REGION", "LEASE", "CLIENT RESERVE", "STATE", "SHARE", "FLOOR", "CHARGE", "POWER", "TIMESTAMP", "AGE"}}
 	for _, site := range page.Sites {
 		charge, power, timestamp, age := "-", "-", "-", "-"
 		if reading := site.Reading; reading != nil {
-			charge, power = formatCharge(reading.Charge, reading.Flags), formatValue(reading.Power)
+			charge, power = formatCharge(reading.Charge, reading.Flags), formatPower(reading.Power, reading.Flags)
 			timestamp, age = formatValue(reading.Timestamp), convertMilliseconds(reading.StalenessMS).String()
 		}
 		rows = append(rows, []string{
@@ -89,7 +97,7 @@ func writeSite(output io.Writer, site client.Site) {
 	}
 	table.addField("Reading", "%v (age %v; site clock %v)", reading.Timestamp, convertMilliseconds(reading.StalenessMS), reading.SiteTimestamp)
 	table.addRow("  Charge", formatCharge(reading.Charge, reading.Flags))
-	table.addField("  Power", "%v, limit: %v", reading.Power, reading.Limit)
+	table.addField("  Power", "%v, limit: %v", formatPower(reading.Power, reading.Flags), reading.Limit)
 	for _, row := range listEquipmentRows(reading) {
 		table.addRow("  "+row[0], row[1])
 	}
