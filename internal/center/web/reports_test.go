@@ -59,7 +59,13 @@ func TestAlarmsPageAgreesWithTheFleetPage(t *testing.T) {
 	f := startFixture(t)
 	f.setCommitment(t, 100_000)
 	f.cluster.ReportSite(0, 160_000, 0)
+	_, err := f.operator.UpdateTerms(t.Context(), client.TermsUpdate{Region: "north", ImportLimit: new(units.Megawatt)})
+	require.NoError(t, err)
 	f.cluster.UpdateView(func(view *round.View) {
+		status := &view.Records[0].Status
+		status.Flags, status.Faults = wire.FlagIslanded, wire.FaultMeterLost
+		status.IsUnmetered, status.RatedPower = true, 200_000
+		view.Divergences, view.OutdatedVoters = []contact.Divergence{{Node: 2, Index: 7}}, []units.NodeID{3}
 		view.State.AwaitsCommitment = true
 		view.Records[1].Status.Flags = wire.FlagSpoolNearlyFull | wire.FlagDeviceFault
 	})
@@ -73,6 +79,13 @@ func TestAlarmsPageAgreesWithTheFleetPage(t *testing.T) {
 		`Warning Spool nearly full [^A-Z]* site-1 `,
 		`Warning Device fault [^A-Z]* site-1 `,
 		`Warning Awaits commitment `,
+		`Critical Reserve overrides orders `,
+		`Warning Battery mismatch .* 200 kW are installed`,
+		`Warning Meter lost [^A-Z]* site-0 `,
+		`Warning Meter missing [^A-Z]* site-0 `,
+		`Warning Site islanded [^A-Z]* site-0 `,
+		`Critical Replica divergence the state of node 2 `,
+		`Critical Upgrade incomplete `,
 	} {
 		f.WaitForText(pattern)
 	}

@@ -27,7 +27,10 @@ interface Order {
   id: number; state: string; region?: string; requested_w: number; actor: string; start: string; duration_ms?: number;
   ended_at?: string; run?: { mean_power_w: number; energy_wh: number; unobserved_ms: number };
   interruption?: { order_id: number; at: string };
-  delivery?: { delivered_w: number; unconfirmed_w: number; coverage: Coverage; reasons?: string[] };
+  delivery?: {
+    delivered_w: number; unconfirmed_w: number; unconfirmed_min_w: number; unconfirmed_max_w: number;
+    coverage: Coverage; reasons?: string[];
+  };
 }
 
 interface ClusterStatus {

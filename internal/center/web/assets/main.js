@@ -45,7 +45,7 @@ function renderConditions(fleet, cluster, alarms) {
     cutRegions && createBanner("warning", `No contact: ${cutRegions.message}`, "The sites there keep their floors."),
     status?.split && createBanner("warning", `The fleet is split: ${status.split_reason}`,
       "Refused until contact returns: lowering a reserve, a share, the commitment or the contingency, changing the accounting mode, ",
-      "raising a split threshold, and retiring a leased site. Orders and raises are accepted."));
+      "raising a split threshold, and retiring a leased site. ", !error && "Orders and raises are accepted."));
 }
 
 /** @param {Alarm[]} alarms Critical ones first. @returns {void} */

@@ -21,9 +21,18 @@ export function describeOrder({ requested_w: power, region, start, duration_ms: 
   ].filter(Boolean).join(" ");
 }
 
+/** Gives the range of the power that is missing from a sum of readings. @param {Order["delivery"]} delivery */
+export function describeSilentPower(delivery) {
+  if (!delivery?.unconfirmed_min_w && !delivery?.unconfirmed_max_w) return undefined;
+  return `Silent sites add ${formatPower(delivery.unconfirmed_min_w)} to ${formatPower(delivery.unconfirmed_max_w)}`;
+}
+
 /** @param {Order} order @returns {Child} */
 function createDeliveredCell({ delivery, run, start, ended_at: endedAt }) {
-  if (delivery) return formatSum(formatPower, delivery.delivered_w, delivery.coverage.reporting_site_count);
+  if (delivery) {
+    return createHtml("div", {}, formatSum(formatPower, delivery.delivered_w, delivery.coverage.reporting_site_count),
+      createNote(describeSilentPower(delivery)));
+  }
   if (!run) return endedAt && Date.parse(endedAt) > Date.parse(start) ? "Unknown" : undefined;
   return createHtml("div", {}, `${formatPower(run.mean_power_w)} mean`, createNote(formatEnergy(run.energy_wh)));
 }

@@ -4,7 +4,7 @@ import { buildPath, requestRender, Resource } from "../api.js";
 import { createChart, createWindowSelector, getTimeWindow, MAX_WINDOW_MS } from "../chart.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { formatEnergy, formatInteger, formatPower } from "../format.js";
-import { createOrderTable } from "../orders.js";
+import { createOrderTable, describeSilentPower } from "../orders.js";
 import {
   createEarningsMetric, createStatusAge, createTotalsAge, formatSiteCoverage, formatSum, getCurrentState,
 } from "../readings.js";
@@ -50,6 +50,7 @@ function createMetrics(fleet) {
       !contingency.met && unconfirmedCommitment > 0 && `${formatEnergy(unconfirmedCommitment)} of it is commitment`),
     createMetric("Fleet power", undefined, formatSum(formatPower, status.power_w, status.reachable_count),
       fleetOrder ? `Ordered ${formatPower(fleetOrder.requested_w)}` : activeOrders.length > 0 ? "Regional orders only" : "No active order",
+      describeSilentPower(fleetOrder?.delivery),
       formatSiteCoverage(status.coverage), createTotalsAge(status, fleet)),
     createMetric("Tradable energy", undefined, formatChargeSum(status.tradable_wh, status),
       countKnownCharges(status) > 0 && `Of ${formatEnergy(status.charge_wh)} stored`,
