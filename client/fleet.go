@@ -38,7 +38,7 @@ type Totals struct {
 	FreeCapacity WattHours `json:"free_capacity_wh" doc:"Capacity above the charge, summed over reachable sites."`
 
 	UnknownChargeCount int      `json:"unknown_charge_count" doc:"Reachable sites that charge_wh and tradable_wh omit."`
-	LastContact        *Contact `json:"last_contact,omitempty" doc:"The newest contact with any site, if none is reachable."`
+	LastContact        *Contact `json:"last_contact,omitempty" doc:"Set while no site is reachable."`
 }
 
 // Contact is the time of a two-way contact with a site.

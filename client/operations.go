@@ -7,7 +7,7 @@ import (
 
 // Alarm is a condition that needs an operator's attention.
 type Alarm struct {
-	Name      string   `json:"name" enum:"reserve_deficit,site_below_floor,split,region_cut_off,contingency_unmet,spool_nearly_full,device_fault,battery_mismatch,meter_lost,meter_missing,site_islanded,awaits_commitment"`
+	Name      string   `json:"name" enum:"reserve_deficit,reserve_overrides_orders,replica_divergence,upgrade_incomplete,site_below_floor,split,region_cut_off,contingency_unmet,spool_nearly_full,device_fault,battery_mismatch,meter_lost,meter_missing,site_islanded,awaits_commitment"`
 	Severity  string   `json:"severity" enum:"critical,warning"`
 	Message   string   `json:"message"`
 	SiteCount int      `json:"site_count,omitempty"`

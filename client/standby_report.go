@@ -83,7 +83,9 @@ func (r *StandbyReserve) formatCells() []string {
 	return cells
 }
 
-// GetStandbyReport returns the intervals that overlap [from, to). Zero arguments select the last 24 hours and 15 minutes.
+// GetStandbyReport returns the intervals that overlap [from, to).
+// Zero arguments select the last 24 hours and 15 minutes.
 func (c *Client) GetStandbyReport(ctx context.Context, from, to time.Time, intervalMinutes int) (StandbyReport, error) {
-	return getResource[StandbyReport](ctx, c, "/v1/standby-report", parameters{"from": from, "to": to, "interval_minutes": intervalMinutes})
+	query := parameters{"from": from, "to": to, "interval_minutes": intervalMinutes}
+	return getResource[StandbyReport](ctx, c, "/v1/standby-report", query)
 }

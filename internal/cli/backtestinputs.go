@@ -61,8 +61,10 @@ func newBacktestInputs() *backtestInputs {
 	addFlag(&command, &site.RatedPower, parsePower, "power", "the battery's rated `power` (default 200kW)")
 	flags.Float64Var(&site.Efficiency, "efficiency", fleet.DefaultTerms.Efficiency, "efficiency of each direction")
 	flags.Float64Var(&site.WearPerKWh, "wear-per-kwh", fleet.DefaultTerms.WearPerKWh, "cost of each discharged kWh")
-	addFlag(&command, &arguments.makerMinimum, quantity.ParseFloor, "maker-minimum", "`energy` or percent of capacity (default 0%)")
-	addFlag(&command, &arguments.clientReserve, quantity.ParseFloor, "client-reserve", "`energy` or percent of capacity (default 0%)")
+	addFlag(&command, &arguments.makerMinimum, quantity.ParseFloor, "maker-minimum",
+		"`energy` or percent of capacity (default 0%)")
+	addFlag(&command, &arguments.clientReserve, quantity.ParseFloor, "client-reserve",
+		"`energy` or percent of capacity (default 0%)")
 	addFlag(&command, &site.Import, parseConnectionLimit, "import-limit", "highest `power` from the grid")
 	addFlag(&command, &site.Export, parseConnectionLimit, "export-limit", "highest `power` into the grid")
 	return inputs

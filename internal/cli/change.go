@@ -92,7 +92,7 @@ func waitUntilEnforced(ctx context.Context, api *client.Client, change client.Ch
 }
 
 func newShowChangeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show KEY", Short: "Show whether a change is saved, in effect or superseded", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "show KEY", Short: "Show the state of a change", Args: cobra.ExactArgs(1)}
 	return bindQuery(command, writeChange, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 		return api.GetChange(ctx, arguments[0])
 	})

@@ -117,13 +117,16 @@ func newAddSiteCommand() *cobra.Command {
 	command.Flags().StringVar(&site.Region, "region", "", "region, which is created if it is new")
 	addFlag(command, &site.Capacity, parseEnergy, "capacity", "battery capacity, an `energy` such as 600kWh")
 	addFlag(command, &site.RatedPower, parsePower, "power", "rated `power` such as 250kW")
-	addFlag(command, &makerMinimum, quantity.ParseFloor, "maker-minimum", "maker's minimum charge, an `amount` such as 30kWh or 5%")
-	addFlag(command, &clientReserve, quantity.ParseFloor, "client-reserve", "client's backup reserve, an `amount` such as 120kWh or 20%")
+	addFlag(command, &makerMinimum, quantity.ParseFloor, "maker-minimum",
+		"maker's minimum charge, an `amount` such as 30kWh or 5%")
+	addFlag(command, &clientReserve, quantity.ParseFloor, "client-reserve",
+		"client's backup reserve, an `amount` such as 120kWh or 20%")
 	requireFlags(command, "region", "capacity", "power", "maker-minimum", "client-reserve")
 	// There is no default wait for enforcement, because the site has yet to enroll.
 	return bindChangeWithWait(command, 0, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 		site.ID = arguments[0]
-		site.MakerMinimum, site.ClientReserve = makerMinimum.ResolveEnergy(site.Capacity), clientReserve.ResolveEnergy(site.Capacity)
+		site.MakerMinimum = makerMinimum.ResolveEnergy(site.Capacity)
+		site.ClientReserve = clientReserve.ResolveEnergy(site.Capacity)
 		return api.AddSites(ctx, []client.SiteSpec{site})
 	})
 }

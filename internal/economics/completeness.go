@@ -59,7 +59,8 @@ func (r Report) ListCompleteness() []Completeness {
 		site := &r.Sites[index]
 		start, end := max(firstAt, site.monthStart), min(site.extent.checkedAt, site.monthEnd)
 		period := max(end.Time().Sub(start.Time()), 0)
-		list[index] = Completeness{Period: period, Metered: min(time.Duration(site.extent.count)*lease.ReportInterval, period)}
+		metered := time.Duration(site.extent.count) * lease.ReportInterval
+		list[index] = Completeness{Period: period, Metered: min(metered, period)}
 	}
 	return list
 }

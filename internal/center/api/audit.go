@@ -60,7 +60,8 @@ func (s *Server) auditRequest(request *http.Request, actor string, body []byte, 
 	}
 	record := client.AuditRecord{
 		Time: time.Now(), Actor: cmp.Or(actor, anonymousActor), Operation: fmt.Sprintf("%.10s %.200s", request.Method, request.URL.EscapedPath()),
-		SiteID: findPathSite(request), Outcome: client.OutcomeSaved, Key: fmt.Sprintf("%.128s", cmp.Or(request.Header.Get(client.HeaderIdempotencyKey), rand.Text())),
+		SiteID: findPathSite(request), Outcome: client.OutcomeSaved,
+		Key: fmt.Sprintf("%.128s", cmp.Or(request.Header.Get(client.HeaderIdempotencyKey), rand.Text())),
 	}
 	if request.URL.Path == backupPath && failure == nil {
 		record.Detail = "download started"

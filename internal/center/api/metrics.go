@@ -137,7 +137,8 @@ func (w gaugeWriter) writeFleet(fleet client.FleetStatus) {
 			labels := prometheus.Labels{"region": order.Region}
 			w.writeValue("order_requested_watts", "Power of the active order. The fleet order has no region.", float64(order.Requested), labels)
 			if order.Delivery.Coverage.ReportingCount > 0 {
-				w.writeValue("order_delivered_watts", "Power of the reachable sites in the order's scope.", float64(order.Delivery.Delivered), labels)
+				w.writeValue("order_delivered_watts", "Power of the reachable sites in the order's scope.",
+					float64(order.Delivery.Delivered), labels)
 			}
 			w.writeFlag("order_unmet", "Whether delivered power is outside the order's tolerance.", len(order.Delivery.Reasons) > 0, labels)
 		}

@@ -14,7 +14,8 @@ import (
 const (
 	// maxQueueLength bounds the requests whose records a node has yet to save. Further ones are dropped.
 	maxQueueLength = 10_000
-	// refusalRate, in requests a second, and refusalBurst apply to each actor, so that none can fill the queue or the disk.
+	// refusalRate, in requests a second, and refusalBurst apply to each actor,
+	// so that none can fill the queue or the disk.
 	refusalRate  = 1
 	refusalBurst = 200
 )

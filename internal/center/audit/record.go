@@ -30,7 +30,8 @@ func sanitizeText(text string) string {
 
 func encodeRecord(record client.AuditRecord, source, sequence uint64, part uint32) recordstore.Item {
 	record.Time = record.Time.Truncate(time.Millisecond).UTC()
-	for _, text := range []*string{&record.Operation, &record.SiteID, &record.Detail, &record.Previous, &record.Reason, &record.Key} {
+	texts := []*string{&record.Operation, &record.SiteID, &record.Detail, &record.Previous, &record.Reason, &record.Key}
+	for _, text := range texts {
 		*text = sanitizeText(*text)
 	}
 	value, _ := json.Marshal(record) // Only a year after 9999 fails.

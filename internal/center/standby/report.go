@@ -23,7 +23,8 @@ func BuildReport(spans []Span, period Period) client.StandbyReport {
 		period.Now = time.UnixMilli(max(period.Now.UnixMilli(), span.EndUnixMilli, span.StartUnixMilli+1))
 	}
 	rows := []client.StandbyInterval{}
-	for start := period.From.UTC(); start.Before(period.To) && start.Before(period.Now); start = start.Add(period.Interval) {
+	end := time.UnixMilli(min(period.To.UnixMilli(), period.Now.UnixMilli()))
+	for start := period.From.UTC(); start.Before(end); start = start.Add(period.Interval) {
 		rows = append(rows, client.StandbyInterval{
 			Start: start, End: start.Add(period.Interval),
 			UnobservedMS: min(period.Interval, period.Now.Sub(start)).Milliseconds(),

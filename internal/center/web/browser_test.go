@@ -56,6 +56,18 @@ func (f fixture) confirmChange(buttonText, expectedPattern string) {
 	f.ClickText("Close")
 }
 
+// loseQuorumAfterNextCommit saves the next change, but leaves its outcome unknown.
+func (f fixture) loseQuorumAfterNextCommit() {
+	var hasFailed atomic.Bool
+	f.cluster.InterceptSubmit = func(context.Context, units.NodeID) error {
+		if hasFailed.Swap(true) {
+			return nil
+		}
+		f.cluster.SetLeader(0)
+		return errors.New("leadership lost after the commit")
+	}
+}
+
 func TestGatewayServesConsoleWithTokenRights(t *testing.T) {
 	f := startFixture(t)
 	f.signIn(apitest.GatewayID, "/dispatch", "invalid")
@@ -104,14 +116,7 @@ func TestSiteTablePagesFiltersAndLinks(t *testing.T) {
 
 func TestOrderFormConvertsUnitsAndRetriesWithOneKey(t *testing.T) {
 	f := startFixture(t)
-	var hasFailed atomic.Bool
-	f.cluster.InterceptSubmit = func(context.Context, units.NodeID) error {
-		if hasFailed.Swap(true) {
-			return nil
-		}
-		f.cluster.SetLeader(0)
-		return errors.New("leadership lost after the commit")
-	}
+	f.loseQuorumAfterNextCommit()
 	f.signIn(1, "/dispatch", f.cluster.Profile.Token)
 	for name, value := range map[string]string{"direction": "charge", "power_mw": "0.15", "region": "south", "minutes": "5"} {
 		f.FillField(name, value)

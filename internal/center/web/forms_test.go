@@ -1,10 +1,7 @@
 package web_test
 
 import (
-	"context"
-	"errors"
 	"regexp"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,7 +11,6 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/center/web/webtest"
-	"zephra.example/zephra/internal/protocol/units"
 )
 
 // typeField sends key events, because a browser can drop a typed character that it would not drop from a set value.
@@ -110,14 +106,7 @@ func TestDoubleClickNeitherConfirmsNorClosesTheOutcome(t *testing.T) {
 
 func TestOrderThatIsSentAgainAfterAnUnknownOutcomeIsSavedOnce(t *testing.T) {
 	f := startFixture(t)
-	var hasFailed atomic.Bool
-	f.cluster.InterceptSubmit = func(context.Context, units.NodeID) error {
-		if hasFailed.Swap(true) {
-			return nil
-		}
-		f.cluster.SetLeader(0)
-		return errors.New("leadership lost after the commit")
-	}
+	f.loseQuorumAfterNextCommit()
 	f.signIn(1, "/dispatch", f.cluster.Profile.Token)
 	f.FillField("power_mw", "0.1")
 	f.confirmChange("Place order", "Unknown no_quorum")

@@ -9,6 +9,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/web/webtest"
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"

@@ -126,7 +126,8 @@ export function createSitePage({ fleet, signal, query }) {
   ];
   const [heading, banners, metrics, floors] = ["heading", "stack", "metrics", "stack"].map((className) => createGroup(className));
   const details = createGroup("stack", metrics, createGroup("columns", ...charts.map((chart) => chart.element)),
-    createGroup("columns", createCard("Floors", undefined, floors), createCard("Change the client reserve", undefined, createReserveForm(site))));
+    createGroup("columns", createCard("Floors", undefined, floors),
+      createCard("Change the client reserve", undefined, createReserveForm(site))));
   return {
     title: siteId,
     element: createGroup("stack", heading, banners, details),

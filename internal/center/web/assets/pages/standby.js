@@ -71,7 +71,8 @@ export function createStandbyPage({ fleet, signal }) {
           ["Lowest leased", ({ reserve }) => reserve && formatEnergy(reserve.min_leased_wh), "number"],
           ["Largest deficit", ({ reserve }) => reserve
             && createHtml("span", { class: reserve.max_deficit_wh > 0 && "critical" }, formatEnergy(reserve.max_deficit_wh)), "number"],
-          ["Unobserved", (row) => (row.status === "before_records" ? "–" : formatDuration(row.unobserved_ms)), "number"],
+          ["Unobserved",
+            (row) => (row.status === "before_records" ? "–" : formatDuration(row.unobserved_ms)), "number"],
         ])));
     },
   };
