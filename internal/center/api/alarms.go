@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -83,7 +84,7 @@ func matchFlags(flags wire.Flags) func(*round.View, units.SiteIndex) bool {
 	return func(view *round.View, site units.SiteIndex) bool { return view.Records[site].Status.Flags&flags != 0 }
 }
 
-// findAlarms returns the active alarms, in the order of alarmRules.
+// findAlarms returns the active alarms: critical ones first, and then in the order of alarmRules.
 func findAlarms(view *round.View) []client.Alarm {
 	alarms, ledger := make([]client.Alarm, len(alarmRules)), &view.State.Ledger
 	for site := range units.SiteIndex(len(view.Records)) {
@@ -108,6 +109,7 @@ func findAlarms(view *round.View) []client.Alarm {
 			alarm.Message += rule.listCauses(view, alarm.SiteIDs)
 		}
 	}
+	slices.SortStableFunc(alarms, func(a, b client.Alarm) int { return cmp.Compare(a.Severity, b.Severity) })
 	return slices.DeleteFunc(alarms, func(alarm client.Alarm) bool { return alarm.Message == "" })
 }
 
