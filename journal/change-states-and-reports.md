@@ -31,6 +31,9 @@ entries replay to, and would leave stored orders wrong. The reported state is de
 Splitting a row where the commitment changes was rejected: a pending raise changes it in every round, and the utility expects
 fixed intervals. A row has the commitment's range and a status instead, in new last columns.
 
+The first version kept the running interval's full length and only left its future out of `unobserved_ms`. A client that subtracts
+that from the length then counted the future as observed, which the crash test of the report caught. The row now ends at the present.
+
 ## Missing readings in earnings
 
 Against the whole elapsed month, every site of a new fleet is incomplete for its first month, which hides the one that is.

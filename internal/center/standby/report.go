@@ -44,6 +44,9 @@ func BuildReport(spans []Span, period Period) client.StandbyReport {
 	for index, row := range rows {
 		hasRecords = hasRecords || row.Reserve != nil
 		rows[index].Status = classifyInterval(row, period.Now, hasRecords)
+		if row.End.After(period.Now) { // The observed time stays the row's length less UnobservedMS.
+			rows[index].End = period.Now.Truncate(time.Millisecond).UTC()
+		}
 	}
 	report := client.StandbyReport{Intervals: rows}
 	if len(spans) == 0 {
