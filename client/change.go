@@ -57,13 +57,15 @@ func (s ChangeState) IsInProgress() bool { return s == StateSaved || s == StateP
 
 // Change is the result of a saved change.
 type Change struct {
-	Key          string        `json:"idempotency_key"`
-	State        ChangeState   `json:"state" enum:"saved,pending,enforced,partly_superseded,superseded,cancelled,completed"`
-	Version      Version       `json:"version" doc:"Log entry that saved the change."`
-	OrderID      uint64        `json:"order_id,omitempty" doc:"Set when the change placed or cancelled an order."`
-	CallID       uint64        `json:"call_id,omitempty" doc:"Set when the change placed or ended a standby call."`
-	RefusedSites []SiteRefusal `json:"refused_sites,omitempty" doc:"Parts of a multi-site request that were refused. All other parts are saved."`
-	Warnings     []string      `json:"warnings,omitempty" doc:"What limits the change's effect, for people to read."`
+	Key          string         `json:"idempotency_key"`
+	State        ChangeState    `json:"state" enum:"saved,pending,enforced,partly_superseded,superseded,cancelled,completed"`
+	Version      Version        `json:"version" doc:"Log entry that saved the change."`
+	OrderID      uint64         `json:"order_id,omitempty" doc:"Set when the change placed or cancelled an order."`
+	CallID       uint64         `json:"call_id,omitempty" doc:"Set when the change placed or ended a standby call."`
+	ScheduleID   uint64         `json:"schedule_id,omitempty" doc:"Set when the change saved or withdrew a schedule."`
+	Estimate     *OrderEstimate `json:"estimate,omitempty" doc:"In the response to an order, unless the leader is busy."`
+	RefusedSites []SiteRefusal  `json:"refused_sites,omitempty" doc:"Parts of a multi-site request that were refused. All other parts are saved."`
+	Warnings     []string       `json:"warnings,omitempty" doc:"What limits the change's effect, for people to read."`
 }
 
 // GetChange returns the present state of the change with the given idempotency key. For a refused change it
@@ -121,6 +123,7 @@ type Error struct {
 	Outcome      Outcome       `json:"outcome" enum:"refused,unknown" doc:"Whether this request may still be saved."`
 	Final        bool          `json:"final,omitempty" doc:"The refusal also holds for every other attempt with this idempotency key."`
 	RefusedSites []SiteRefusal `json:"refused_sites,omitempty" doc:"Set when every site of a multi-site request was refused."`
+	Fit          *ScheduleFit  `json:"fit,omitempty" doc:"Set when the fleet cannot deliver a schedule."`
 }
 
 // ParseError decodes an error response. A body that no node produced, such as a proxy's, has OutcomeUnknown.

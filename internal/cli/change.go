@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,8 +35,8 @@ var stateDescriptions = map[client.ChangeState]string{
 
 	client.StatePartlySuperseded: "later changes overwrote a part of it; the rest is in effect",
 	client.StateSuperseded:       "no longer in effect; a later change replaced it",
-	client.StateCancelled:        "the order or call was cancelled",
-	client.StateCompleted:        "the order or call has reached its end",
+	client.StateCancelled:        "the order, schedule or call was cancelled",
+	client.StateCompleted:        "the order, schedule or call has reached its end",
 }
 
 // bindChange makes command send one change, wait briefly for it to be enforced, and print its state.
@@ -78,6 +79,7 @@ func runChange(ctx context.Context, call invocation, givenKey string, waitTimeou
 func waitUntilEnforced(ctx context.Context, api *client.Client, change client.Change, timeout time.Duration) client.Change {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	savedWarnings := change.Warnings // Those of an estimate are only in the first response.
 	for delay := time.Duration(0); change.State.IsInProgress() && ctx.Err() == nil; delay = pollInterval {
 		select {
 		case <-ctx.Done():
@@ -85,7 +87,8 @@ func waitUntilEnforced(ctx context.Context, api *client.Client, change client.Ch
 		case <-time.After(delay):
 		}
 		if newest, err := api.GetChange(ctx, change.Key); err == nil {
-			change = newest
+			change.State = newest.State
+			change.Warnings = slices.Compact(slices.Sorted(slices.Values(append(newest.Warnings, savedWarnings...))))
 		}
 	}
 	return change
@@ -106,6 +109,12 @@ func writeChange(output io.Writer, change client.Change) {
 	}
 	if change.CallID != 0 {
 		table.addRow("Call", change.CallID)
+	}
+	if change.ScheduleID != 0 {
+		table.addRow("Schedule", change.ScheduleID)
+	}
+	if estimate := change.Estimate; estimate != nil {
+		table.addField("Deliverable", "%v for %v", estimate.Power, convertMilliseconds(estimate.DurationMS))
 	}
 	table.addField("State", "%v (%v)", change.State, stateDescriptions[change.State])
 	table.addRow("Version", change.Version)

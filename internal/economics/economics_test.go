@@ -55,9 +55,9 @@ func newReader(inputs *Inputs, getKW func(time.Time) (load, battery int64)) tele
 
 func computeSteps(t *testing.T, replanner *Replanner, inputs *Inputs, readUsage telemetry.UsageReader) []round.Step {
 	t.Helper()
-	schedules, err := replanner.ComputeSchedules(t.Context(), inputs, readUsage)
+	plans, err := replanner.ComputePlans(t.Context(), inputs, readUsage)
 	require.NoError(t, err)
-	return schedules[0].Steps
+	return plans[0].Steps
 }
 
 func TestDemandLimitIsThePeakOfTheLocalMonth(t *testing.T) {
@@ -69,7 +69,7 @@ func TestDemandLimitIsThePeakOfTheLocalMonth(t *testing.T) {
 	require.InDelta(t, 500, steps[0].Plan.Demand.Power.KW(), 0.01)
 }
 
-func TestNewLeaderComputesTheSameSchedule(t *testing.T) {
+func TestNewLeaderComputesTheSamePlan(t *testing.T) {
 	inputs, hasBacklog := newInputs(1), true
 	readUsage := newReader(inputs, func(start time.Time) (int64, int64) {
 		if start.Format("01-02 15") != "07-14 17" {
@@ -154,7 +154,7 @@ func BenchmarkFleet(b *testing.B) {
 				if name == "earnings" {
 					_, err = computeEarnings(inputs, testTime, nil, readUsage, new(atomic.Int64))
 				} else {
-					_, err = replanner.ComputeSchedules(b.Context(), inputs, readUsage)
+					_, err = replanner.ComputePlans(b.Context(), inputs, readUsage)
 				}
 				require.NoError(b, err)
 			}

@@ -1,5 +1,5 @@
 // Package economics applies the planner to a running fleet: it turns saved terms, prices and telemetry
-// into schedules and earnings. It works on a copy of the node's state, and so holds no lock.
+// into plans and earnings. It works on a copy of the node's state, and so holds no lock.
 package economics
 
 import (

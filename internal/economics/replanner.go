@@ -19,7 +19,7 @@ import (
 const (
 	horizon     = 24 * time.Hour
 	defaultStep = 15 * time.Minute
-	// stepCount is the length of a schedule. The second step starts on time whenever the next plan arrives.
+	// stepCount is the length of a plan. The second step starts on time whenever the next plan arrives.
 	stepCount = 2
 	// historyLength covers the billing month.
 	historyLength = 32 * 24 * time.Hour
@@ -30,7 +30,7 @@ const (
 	spareDuration = 5 * time.Minute
 )
 
-// Replanner computes schedules. It keeps only what it can recompute from telemetry, so a new leader starts
+// Replanner computes plans. It keeps only what it can recompute from telemetry, so a new leader starts
 // with the zero value. It is not safe for concurrent use.
 type Replanner struct {
 	sites []siteMemory
@@ -58,10 +58,10 @@ type setpointBasis struct {
 	floor    units.WattHours
 }
 
-// ComputeSchedules returns a schedule for each site of the fleet.
-func (r *Replanner) ComputeSchedules(ctx context.Context, inputs *Inputs, readUsage telemetry.UsageReader) ([]round.Schedule, error) {
+// ComputePlans returns a plan for each site of the fleet.
+func (r *Replanner) ComputePlans(ctx context.Context, inputs *Inputs, readUsage telemetry.UsageReader) ([]round.SitePlan, error) {
 	r.sites = append(r.sites, make([]siteMemory, inputs.FleetSize-len(r.sites))...)
-	schedules := make([]round.Schedule, inputs.FleetSize)
+	plans := make([]round.SitePlan, inputs.FleetSize)
 	pastEnd := inputs.Time.Add(-ingestDelay).Truncate(telemetry.TotalInterval)
 	err := inputs.processGroups(func(sites *group) func([]int) error {
 		future, source := sites.buildHorizon(inputs.Time), ""
@@ -88,12 +88,12 @@ func (r *Replanner) ComputeSchedules(ctx context.Context, inputs *Inputs, readUs
 						return fmt.Errorf("read the usage of site %q: %w", site.ID, err)
 					}
 				}
-				schedules[site.Index] = memory.planSite(&solver, future, site, &inputs.Saved)
+				plans[site.Index] = memory.planSite(&solver, future, site, inputs)
 			}
 			return nil
 		}
 	})
-	return schedules, err
+	return plans, err
 }
 
 // buildHorizon returns quarter hours from the running one, or 5-minute slots if a price changes within a quarter hour.
@@ -133,10 +133,13 @@ func (m *siteMemory) observeUsage(site *Site, past planner.Calendar, now time.Ti
 	return nil
 }
 
-func (m *siteMemory) planSite(solver *planner.Planner, future planner.Calendar, site *Site, saved *fleet.Economics) round.Schedule {
-	schedule := round.Schedule{Steps: make([]round.Step, 0, stepCount)}
+func (m *siteMemory) planSite(
+	solver *planner.Planner, future planner.Calendar, site *Site, inputs *Inputs,
+) round.SitePlan {
+	saved := &inputs.Saved
+	sitePlan := round.SitePlan{Steps: make([]round.Step, 0, stepCount)}
 	if !site.HasStatus {
-		return schedule
+		return sitePlan
 	}
 	history, terms := &m.history, saved.GetTerms(site.Index)
 	if m.observedUntil.IsZero() {
@@ -147,18 +150,19 @@ func (m *siteMemory) planSite(solver *planner.Planner, future planner.Calendar, 
 		CapacityKWh: site.Capacity.KWh(), FloorKWh: site.Floor.KWh(), ChargeKWh: site.Charge.KWh(), PowerKW: site.RatedPower.KW(),
 		Efficiency: terms.Efficiency, WearPerKWh: terms.WearPerKWh, Import: terms.Import, Export: terms.Export,
 	})
-	schedule.ReserveCostPerKWhDay = plan.ReserveCostPerKWhDay
+	sitePlan.ReserveCostPerKWhDay = plan.ReserveCostPerKWhDay
+	sitePlan.Outlook = buildOutlook(plan, future, site, inputs)
 	peakKWh := (plan.Slots[0].ChargeKWh-site.Floor.KWh())*terms.Efficiency - plan.GetOffer(0).SpareKWh
-	schedule.PeakEnergy = units.WattHours(max(peakKWh, 0) * float64(units.KilowattHour))
+	sitePlan.PeakEnergy = units.WattHours(max(peakKWh, 0) * float64(units.KilowattHour))
 	for slot := range stepCount {
-		schedule.Steps = append(schedule.Steps, convertSlot(plan, future, slot))
+		sitePlan.Steps = append(sitePlan.Steps, convertSlot(plan, future, slot))
 	}
-	running := &schedule.Steps[0]
+	running := &sitePlan.Steps[0]
 	if basis := (setpointBasis{running.End, saved.Revision, site.Floor}); basis != m.basis {
 		m.basis, m.setpoint = basis, running.Plan.Setpoint
 	}
 	running.Plan.Setpoint = m.setpoint
-	return schedule
+	return sitePlan
 }
 
 func convertSlot(plan *planner.Plan, calendar planner.Calendar, slot int) round.Step {

@@ -38,6 +38,7 @@ var alarmRules = []alarmRule{
 	{name: "standby_call_short", severity: "critical", describeFleet: describeCallShortfall},
 	{name: "refill_overdue", severity: "critical", describeFleet: describeOverdueRefill},
 	{name: "site_below_floor", severity: "critical", affectsSite: isBelowFloor, siteCondition: "charge is below the enforced floor"},
+	{name: "schedule_at_risk", severity: "critical", describeFleet: describeSchedulesAtRisk},
 	{name: "split", severity: "warning", describeFleet: describeSplit},
 	{name: "region_cut_off", severity: "warning", describeFleet: describeCutRegions},
 	{name: "contingency_unmet", severity: "warning", describeFleet: func(view *round.View) string {

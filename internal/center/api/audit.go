@@ -43,7 +43,7 @@ func markAudited(ctx context.Context) {
 
 // routeWithAudit calls routeToLeader, and records a change's outcome unless something else does.
 func (s *Server) routeWithAudit(request *http.Request, actor string, body []byte) ([]byte, *client.Error) {
-	isAudited := strings.HasSuffix(request.URL.Path, "/site-imports/dry-run")
+	isAudited := strings.HasSuffix(request.URL.Path, "/site-imports/dry-run") || request.URL.Path == scheduleFilePath
 	response, failure := s.routeToLeader(request.WithContext(context.WithValue(request.Context(), auditedKey{}, &isAudited)), body)
 	isRetriedBySender := request.Header.Get(headerForwarded) != "" && failure != nil && !failure.Final
 	isRepeatedEnrollment := actor == enrollmentActor && failure == nil

@@ -65,12 +65,13 @@ func convertResult(result *fleet.Result, progress round.Progress, warnings []str
 	})
 	if result.Refusal != nil {
 		refusal := newFinalRefusal(client.Code(result.Refusal.Code), "%s", result.Refusal.Reason)
-		refusal.RefusedSites = refusedSites
+		refusal.RefusedSites, refusal.Fit = refusedSites, convertScheduleFit(result.Refusal.Fit)
 		return client.Change{}, refusal
 	}
 	return client.Change{
 		Key: result.Key, State: client.ChangeState(progress), Version: client.Version(result.Version),
-		OrderID: uint64(result.Order), CallID: uint64(result.Call), RefusedSites: refusedSites, Warnings: warnings,
+		OrderID: uint64(result.Order), CallID: uint64(result.Call), RefusedSites: refusedSites,
+		ScheduleID: uint64(result.Schedule), Warnings: slices.Concat(result.Warnings, warnings),
 	}, nil
 }
 
@@ -193,7 +194,11 @@ func (s *Server) placeOrder(ctx context.Context, input *changeInput[client.Order
 		Region: body.Region, Power: body.Power, Duration: time.Duration(body.DurationMS) * time.Millisecond,
 		Start: start, Source: body.Source, Sequence: body.Sequence,
 	}
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, PlaceOrder: order})
+	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, PlaceOrder: order})
+	if err == nil {
+		s.addOrderEstimate(ctx, &change)
+	}
+	return change, err
 }
 
 type cancelOrderInput struct {

@@ -62,7 +62,8 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), actorKey{}, actor), requestTimeout)
 	defer cancel()
 	request = request.Clone(ctx)
-	if request.Method == http.MethodGet && (!s.node.IsGateway() || request.URL.Path == clusterPath) {
+	hasData := !s.node.IsGateway() && !needsPlans(pattern) || request.URL.Path == clusterPath
+	if request.Method == http.MethodGet && hasData {
 		s.setLeaderHeader(writer)
 		// authenticateRequest has waited for a read index, except on a node-local path.
 		s.operations.ServeHTTP(writer, request)

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 )
 
@@ -45,24 +47,18 @@ func newFleetSample(view *round.View) client.FleetSample {
 		EnforcedReserve: total.EnforcedReserve, LeasedReserve: total.LeasedReserve,
 		Delivered: total.Power, Unconfirmed: total.unconfirmedPower, Coverage: total.Coverage,
 	}
-	var regionalOrders []client.Order
-	for _, order := range convertAll(view.State.Orders.Open, summary.convertOrder) {
-		switch {
-		case order.State != client.OrderActive:
-		case order.Region == "":
-			sample.Ordered = new(order.Requested)
-			return sample
-		default:
-			regionalOrders = append(regionalOrders, order)
-		}
+	targets := view.State.GetTargets(fleet.UnixMilli(view.Time.UnixMilli()))
+	if target := dispatch.FindTarget(targets, dispatch.FleetRegion); target != nil {
+		sample.Ordered = &target.Power
+		return sample
 	}
-	if len(regionalOrders) > 0 {
+	if len(targets) > 0 {
 		sample.Ordered, sample.Delivered, sample.Unconfirmed = new(client.Watts), 0, 0
 	}
-	for _, order := range regionalOrders {
-		*sample.Ordered += order.Requested
-		sample.Delivered += order.Delivery.Delivered
-		sample.Unconfirmed += order.Delivery.Unconfirmed
+	for _, target := range targets {
+		*sample.Ordered += target.Power
+		sample.Delivered += summary.regions[target.Region].Power
+		sample.Unconfirmed += summary.regions[target.Region].unconfirmedPower
 	}
 	return sample
 }

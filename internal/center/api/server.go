@@ -106,6 +106,7 @@ type Server struct {
 	sampler                  *Sampler
 	reports                  *ReportRefresher
 	fleetStatus              batchedRead[client.FleetStatus]
+	capabilityLimiter        capabilityLimiter
 
 	records    RecordStore
 	auditQueue *audit.Queue
@@ -125,6 +126,7 @@ func New(settings Config) *Server {
 		sampler: settings.Sampler, reports: settings.Reports,
 		bodies: newBodyAdmission(), discardLimiter: rate.NewLimiter(discardRate, discardBurst),
 	}
+	s.capabilityLimiter = newCapabilityLimiter()
 	s.metrics = newServerMetrics(s)
 	s.SetMembers(settings.Node.ListVoters())
 	s.operations = s.registerOperations()

@@ -28,6 +28,13 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 		addPart("", formatFields("commitment_wh", update.Commitment, "reserve_accounting", update.Accounting, "contingency", update.Contingency,
 			"churn_margin_percent", update.ChurnMarginPercent, "split_fleet_percent", update.SplitFleetPercent, "split_region_percent", update.SplitRegionPercent,
 			"call_duration", update.CallDuration, "standby_call_in_split", update.AllowsCallInSplit))
+	case change.SetSchedule != nil:
+		addPart("", describeSchedule(change.SetSchedule, result))
+	case change.WithdrawSchedule != 0:
+		addPart("", formatFields("schedule_id", change.WithdrawSchedule))
+	case change.SetSignal != nil:
+		value := change.SetSignal
+		addPart("", formatFields("region", value.Region, "power_w", &value.Power, "timeout", value.Timeout))
 	case change.PlaceCall != nil:
 		call := change.PlaceCall
 		addPart("", formatFields("call_id", result.Call, "power_w", call.Power, "start", call.Start,
@@ -56,6 +63,26 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 	default:
 		addPart(change.RetireSite+change.RevokeCertificate, formatFields("order_id", change.CancelOrder))
 	}
+}
+
+// describeSchedule lists the start of each run of adjacent intervals of one length, and then their powers.
+func describeSchedule(request *fleet.ScheduleRequest, result *fleet.Result) string {
+	text := []byte(formatFields("schedule_id", max(request.ID, result.Schedule), "reference", request.Reference,
+		"region", request.Region))
+	if request.Price.IsSet {
+		text = fmt.Append(text, " price_per_mwh=", request.Price.PerMWh)
+	}
+	var previous fleet.ScheduleInterval
+	for _, interval := range request.Intervals {
+		if length := interval.End - interval.Start; interval.Start == previous.End && length == previous.End-previous.Start {
+			text = fmt.Append(text, ",", interval.Power)
+		} else {
+			fields := formatFields("start", interval.Start, "interval", length.GetOffset(), "powers_w", &interval.Power)
+			text = fmt.Append(text, " ", fields)
+		}
+		previous = interval
+	}
+	return strings.TrimSpace(string(text))
 }
 
 func describeEconomics(update *fleet.EconomicsUpdate, addPart func(siteID, detail string)) {

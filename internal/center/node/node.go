@@ -195,6 +195,7 @@ func (n *node) createOperatorAPI() {
 	n.jobs = append(n.jobs, periodicJob{recordInterval, saveRequests, "audit records of requests not saved; retrying"})
 	if !n.Node.IsGateway() {
 		n.jobs = append(n.jobs,
+			periodicJob{salesPollInterval, n.replica.runSalesTask, "schedules were not checked"},
 			periodicJob{api.SampleInterval, sampler.RecordSample, "the fleet series has a gap"},
 			periodicJob{api.RefreshPollInterval, reports.RefreshReports, "earnings were not refreshed"})
 	}

@@ -27,7 +27,7 @@ type replanTrigger struct {
 	revision lease.Version
 }
 
-// replanWorker computes schedules while this node leads a fleet that has tariffs or prices. It holds
+// replanWorker computes plans while this node leads a fleet that has tariffs or prices. It holds
 // the replica's lock only to copy its inputs and to hand over the result.
 type replanWorker struct {
 	replica  *sharedReplica
@@ -81,12 +81,12 @@ func (r *replanWorker) replanFleet(
 	if err != nil {
 		return err
 	}
-	schedules, err := replanner.ComputeSchedules(ctx, inputs, readUsage)
+	plans, err := replanner.ComputePlans(ctx, inputs, readUsage)
 	if err != nil {
 		return err
 	}
 	r.replica.Lock()
-	r.replica.SetSchedules(term, schedules)
+	r.replica.SetSitePlans(term, plans)
 	r.replica.Unlock()
 	r.replica.changed.notify()
 	r.logger.Info("sites replanned", "term", term, "site_count", len(inputs.Sites), "duration", time.Since(startedAt))

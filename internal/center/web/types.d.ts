@@ -102,3 +102,32 @@ interface PageContext {
   signal: AbortSignal;
   query: URLSearchParams;
 }
+
+interface ScheduleInterval { start: string; end: string; power_w: number }
+
+interface Schedule {
+  id: number; state: string; reference: string; region?: string; price_per_mwh?: number; actor: string;
+  start?: string; end?: string; discharge_wh: number; charge_wh: number;
+  risk?: { at: string; shortfall_w: number }; intervals?: ScheduleInterval[];
+}
+
+interface Signal {
+  region?: string; power_w: number; actor: string; started_at: string; saved_at: string; expires_at: string;
+}
+
+interface FirmPower { power_w: number; peak_safe_power_w: number; cost: number; limit: string }
+
+interface CapabilityPeriod { start: string; up: FirmPower; down: FirmPower }
+
+interface Capability {
+  time: string; margin_percent: number; coverage: Coverage; block: CapabilityPeriod; intervals: CapabilityPeriod[];
+  longest_duration_ms?: number;
+}
+
+interface SitePlan {
+  planned_at: string;
+  intervals: {
+    start: string; load_w: number; power_w: number; charge_wh: number; min_charge_wh?: number; sold?: boolean;
+    demand_limit_w?: number;
+  }[];
+}

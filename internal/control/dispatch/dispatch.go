@@ -4,6 +4,7 @@ package dispatch
 
 import (
 	"fmt"
+	"slices"
 
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -36,6 +37,14 @@ type Target struct {
 	// Region is a region's index, or FleetRegion.
 	Region int
 	Power  units.Watts
+}
+
+// FindTarget returns the element of targets for the scope region, or nil.
+func FindTarget(targets []Target, region int) *Target {
+	if index := slices.IndexFunc(targets, func(target Target) bool { return target.Region == region }); index >= 0 {
+		return &targets[index]
+	}
+	return nil
 }
 
 // scope is one order and the sites that it steers.

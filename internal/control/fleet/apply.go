@@ -14,6 +14,8 @@ type Effect struct {
 	Results []*Result
 	// Undecided holds the requests that lower a reserve and had no evidence. They changed nothing.
 	Undecided []Lowering
+	// Unadmitted holds the schedule requests that had no valid Admission. They changed nothing.
+	Unadmitted []Change
 }
 
 // Lowering is a change that needs a contact check, and the sites that the check must reach.

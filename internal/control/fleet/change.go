@@ -27,6 +27,10 @@ type Change struct {
 	PlaceCall   *CallRequest     `json:",omitempty"`
 	EndCall     CallID           `json:",omitempty"`
 
+	SetSchedule      *ScheduleRequest `json:",omitempty"`
+	WithdrawSchedule ScheduleID       `json:",omitempty"`
+	SetSignal        *SignalValue     `json:",omitempty"`
+
 	Tokens            *TokenUpdate      `json:",omitempty"`
 	EnrollmentTokens  *EnrollmentTokens `json:",omitempty"`
 	EnrollSite        *Enrollment       `json:",omitempty"`
@@ -35,7 +39,8 @@ type Change struct {
 
 // IsDispatch reports whether the change changes a target.
 func (c *Change) IsDispatch() bool {
-	return c.PlaceOrder != nil || c.CancelOrder != 0 || c.PlaceCall != nil || c.EndCall != 0
+	return c.PlaceOrder != nil || c.CancelOrder != 0 || c.PlaceCall != nil || c.EndCall != 0 ||
+		c.SetSchedule != nil || c.WithdrawSchedule != 0 || c.SetSignal != nil
 }
 
 // SiteDefinition describes a new site. One change adds all of its sites or none.
@@ -98,4 +103,5 @@ type Request struct {
 	Change    Change
 	Evidence  *Evidence     `json:",omitempty"`
 	Equipment SiteEquipment `json:",omitempty"`
+	Admission *Admission    `json:",omitempty"`
 }

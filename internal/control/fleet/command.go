@@ -70,6 +70,9 @@ type Command struct {
 	SetpointChanges SiteValues[[]lease.PowerChange]
 	// RegionPower is each region's power before this command. Orders that the command closes record it.
 	RegionPower []units.Watts
+	// Risks replaces ScheduleBook.Risks if SetsRisks.
+	SetsRisks bool
+	Risks     []ScheduleRisk
 	// AuditedSequence is the newest change of State.Audit that the audit log is known to hold.
 	AuditedSequence uint64
 }
@@ -77,5 +80,6 @@ type Command struct {
 // IsEmpty reports whether the command would change nothing.
 func (c *Command) IsEmpty() bool {
 	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) + len(c.Setpoints) + len(c.Plans)
-	return itemCount == 0 && c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IssuesAllEnvelopes
+	return itemCount == 0 && c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IssuesAllEnvelopes &&
+		!c.SetsRisks
 }

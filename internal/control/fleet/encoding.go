@@ -85,6 +85,14 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	})
 	codeSiteInts(coder, 19, &c.AnchorTimes)
 	codec.Struct(coder, 30, &c.Call, codeCallRound)
+	codec.Bool(coder, 40, &c.SetsRisks)
+	codec.List(coder, 41, &c.Risks, maxOpenScheduleCount, codeScheduleRisk)
+}
+
+func codeScheduleRisk(coder *codec.Codec, risk *ScheduleRisk) {
+	codec.Uint(coder, 1, &risk.Schedule)
+	codec.Int(coder, 2, &risk.At)
+	codec.Int(coder, 3, &risk.Shortfall)
 }
 
 func codeCallRound(coder *codec.Codec, round *CallRound) {

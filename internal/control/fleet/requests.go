@@ -37,6 +37,11 @@ func (t *transaction) applyRequest(request *Request) {
 	case saved != nil:
 		result.Refusal = newRefusal(RefusedConflict, "idempotency key %q was used for a different change", change.Key)
 		t.Audit.addChange(change, result, nil)
+	case change.SetSignal != nil:
+		t.applySignalValue(change, result)
+	case t.lacksAdmission(request):
+		t.effect.Unadmitted = append(t.effect.Unadmitted, *change)
+		return
 	default:
 		sites, isLowering := t.classifyChange(change)
 		if isLowering && (request.Evidence == nil || request.Evidence.Term != t.term) {
@@ -44,7 +49,7 @@ func (t *transaction) applyRequest(request *Request) {
 			return
 		}
 		previous := t.readPreviousValues(change)
-		result.Operation, result.Refusal = t.executeChange(change, request.Evidence, result)
+		result.Operation, result.Refusal = t.executeChange(request, result)
 		result.Writes = t.listWrites(change, result)
 		t.Results.add(result)
 		t.Audit.addChange(change, result, previous)
@@ -70,13 +75,18 @@ func (t *transaction) classifyChange(change *Change) (sites []units.SiteIndex, i
 	return sites, isLowering
 }
 
-// executeChange applies a change. evidence is valid whenever classifyChange reported a lowering.
-func (t *transaction) executeChange(change *Change, evidence *Evidence, result *Result) (Operation, *Refusal) {
+// executeChange applies a request. Its evidence is valid whenever classifyChange reported a lowering.
+func (t *transaction) executeChange(request *Request, result *Result) (Operation, *Refusal) {
+	change, evidence := &request.Change, request.Evidence
 	switch {
 	case change.PlaceOrder != nil:
 		return OperationPlaceOrder, t.placeOrder(change, result)
 	case change.CancelOrder != 0:
 		return OperationCancelOrder, t.cancelOrder(change.CancelOrder, result)
+	case change.SetSchedule != nil:
+		return t.setSchedule(request, result)
+	case change.WithdrawSchedule != 0:
+		return OperationWithdrawSchedule, t.withdrawSchedule(change, result)
 	case change.PlaceCall != nil:
 		return OperationPlaceCall, t.placeCall(change, result)
 	case change.EndCall != 0:

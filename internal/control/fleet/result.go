@@ -29,6 +29,8 @@ type Refusal struct {
 	Site   string
 	Code   RefusalCode
 	Reason string
+	// Fit is set for a schedule that the fleet cannot deliver.
+	Fit *ScheduleFit `json:",omitempty"`
 }
 
 func newRefusal(code RefusalCode, format string, arguments ...any) *Refusal {
@@ -64,6 +66,9 @@ type Result struct {
 	Order OrderID
 	// Call is the standby call that the change placed or ended.
 	Call CallID
+	// Schedule is the schedule that the change saved or withdrew. Warnings are those of its Admission.
+	Schedule ScheduleID
+	Warnings []string
 	// Operation is the name of the change's operation, such as "place_order".
 	Operation Operation
 	// Writes lists the values that the change set.

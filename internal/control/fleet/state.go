@@ -73,6 +73,8 @@ type State struct {
 	Standby     StandbyContract
 	Calls       CallLog
 	Refill      Refill
+	Schedules   ScheduleBook
+	Signals     Signals
 
 	siteIndexes map[string]units.SiteIndex
 }

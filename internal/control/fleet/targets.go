@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -35,14 +36,22 @@ func (s *State) ProjectTargets(command *Command) (intervals []TargetInterval) {
 			projection.applyRequest(request)
 		}
 	}
-	horizonEnd := command.Time + UnixMilli(TargetHorizon.Milliseconds())
-	for start := command.Time; ; {
-		intervals = append(intervals, TargetInterval{Start: start, Targets: projection.GetTargets(start)})
-		start = projection.GetNextTargetChange(start)
-		if start == 0 || start > horizonEnd || len(intervals) == MaxIntervalCount {
-			return intervals
+	for interval := range projection.iterateTargets(command.Time) {
+		if interval.Start > command.Time.Add(TargetHorizon) || len(intervals) == MaxIntervalCount {
+			break
 		}
-		projection.advanceTargets(&Command{Time: start})
+		intervals = append(intervals, interval)
+	}
+	return intervals
+}
+
+// iterateTargets returns every interval from start, to which s has advanced. It advances s further.
+func (s *State) iterateTargets(start UnixMilli) iter.Seq[TargetInterval] {
+	return func(yield func(TargetInterval) bool) {
+		for start != 0 && yield(TargetInterval{Start: start, Targets: s.GetTargets(start)}) {
+			start = s.GetNextTargetChange(start)
+			s.advanceTargets(&Command{Time: start})
+		}
 	}
 }
 
@@ -64,19 +73,28 @@ func (s *State) GetTargets(at UnixMilli) []dispatch.Target {
 // cloneTargetSources returns a state with a private copy of everything that a dispatch request changes.
 func (s *State) cloneTargetSources() *State {
 	book := OrderBook{Open: slices.Clone(s.Orders.Open), Closed: slices.Clone(s.Orders.getRecentlyClosed()), LastID: s.Orders.LastID}
-	return &State{Regions: s.Regions, Orders: book, Calls: s.Calls.cloneLast()}
+	return &State{
+		Regions: s.Regions, Orders: book, Calls: s.Calls.cloneLast(),
+		Schedules: s.Schedules.cloneOpen(), Signals: slices.Clone(s.Signals),
+	}
 }
 
 // advanceTargets starts and ends everything that is due at the command's time.
 func (s *State) advanceTargets(command *Command) {
 	s.Orders.advance(command)
 	s.Calls.advance(command.Time)
+	s.Schedules.advance(command.Time)
+	s.Signals.advance(command.Time)
 }
 
-// GetTradingTargets is GetTargets without the standby call.
-func (s *State) GetTradingTargets(UnixMilli) []dispatch.Target { return s.Orders.GetTargets() }
+// GetTradingTargets is GetTargets without the standby call. A scope's target is its active order, or else the sum of
+// its schedules, plus its signal (D4).
+func (s *State) GetTradingTargets(at UnixMilli) []dispatch.Target {
+	return s.Signals.mergeTargets(s.Schedules.mergeTargets(s.Orders.GetTargets(), at))
+}
 
 // GetNextTargetChange returns the first change of a target after the given time, to which the state has advanced, or 0.
 func (s *State) GetNextTargetChange(UnixMilli) UnixMilli {
-	return s.Calls.mergeNextChange(s.Orders.GetNextTransition())
+	next := s.Schedules.mergeNextChange(s.Orders.GetNextTransition())
+	return s.Calls.mergeNextChange(s.Signals.mergeNextChange(next))
 }

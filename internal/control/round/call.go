@@ -64,7 +64,7 @@ func (l *leader) planCall(view *View, call *fleet.Call, command *fleet.Command) 
 		state.call.nextSplitAt = view.Now.Add(minAllocationInterval) // By then most sites have their new floors.
 	} else if view.Now >= state.call.nextSplitAt {
 		state.call.nextSplitAt = view.Now.Add(max(supply.remainingTime/callSplitDivisor, time.Second))
-		l.schedules.needsSplit = true
+		l.sitePlans.needsSplit = true
 	}
 }
 

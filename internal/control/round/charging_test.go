@@ -182,7 +182,7 @@ func TestOnlyTheCommitmentChargesAboveDemandLimits(t *testing.T) {
 			for index := range f.sites {
 				f.sites[index].status.Load = test.load
 			}
-			f.setSchedules(time.Hour)
+			f.setSitePlans(time.Hour)
 			f.assertOutcome(fleet.Change{SetSettings: &test.update}, "")
 			f.advanceTime(3 * time.Second)
 			require.Equal(t, test.expectedLimitCount, f.countDemandLimits())

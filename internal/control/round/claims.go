@@ -1,24 +1,20 @@
 package round
 
 import (
-	"time"
-
 	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// openEndedOrderHorizon is the time for which an order without a duration claims energy.
-const openEndedOrderHorizon = time.Hour
-
 // addClaims sets the charge of each site that outranks restoring a contingency (D1): what its plan needs for its
 // demand limit, its part of the energy of the open orders, and under any order the headroom that keeps its power.
 func (l *leader) addClaims(view *View, sites []allocator.Site) {
-	for index := range min(len(sites), len(l.schedules.bySite)) {
-		sites[index].Claimed = l.schedules.bySite[index].PeakEnergy
+	for index := range min(len(sites), len(l.sitePlans.bySite)) {
+		sites[index].Claimed = l.sitePlans.bySite[index].PeakEnergy
 	}
 	energies := view.sumOrderedEnergy()
+	hasEscrow := l.addScheduledEnergy(view, energies)
 	_, hasFleetOrder := energies[dispatch.FleetRegion]
 	hasOrder := make([]bool, len(view.State.Regions))
 	for region := range hasOrder {
@@ -32,13 +28,33 @@ func (l *leader) addClaims(view *View, sites []allocator.Site) {
 	for scope := len(hasOrder) - 1; scope >= dispatch.FleetRegion; scope-- {
 		view.claimEnergy(sites, scope, energies[scope])
 	}
+	if hasEscrow {
+		for _, sold := range l.sales.escrow.Energies {
+			sites[sold.Site].Claimed += sold.Value
+		}
+	}
+}
+
+// addScheduledEnergy reports whether an escrow says what each site must keep for the open schedules. Until one does,
+// they claim all that they have yet to discharge.
+func (l *leader) addScheduledEnergy(view *View, energies map[int]units.WattHours) (hasEscrow bool) {
+	book := &l.State.Schedules
+	if l.sales.escrow != nil && l.sales.revision == book.Revision {
+		return len(book.Open) > 0
+	}
+	for _, schedule := range book.Open {
+		for _, interval := range schedule.ListRemaining(fleet.UnixMilli(view.Time.UnixMilli())) {
+			energies[schedule.Scope] += max(interval.GetEnergy(), 0)
+		}
+	}
+	return false
 }
 
 // sumOrderedEnergy returns the energy that open orders have yet to discharge, for each scope that has such an order.
 func (v *View) sumOrderedEnergy() map[int]units.WattHours {
 	energies := map[int]units.WattHours{}
 	for index := range v.State.Orders.Open {
-		order, remaining := &v.State.Orders.Open[index], openEndedOrderHorizon
+		order, remaining := &v.State.Orders.Open[index], fleet.OpenEndedOrderHorizon
 		if order.Duration != 0 {
 			remaining = min(order.Duration, max(order.GetEnd().Time().Sub(v.Time), 0))
 		}

@@ -30,6 +30,9 @@ type dispatchState struct {
 	setpoints [fleet.MaxIntervalCount][]units.Watts
 	// unresponsive lists the sites that are counted at their statements, and slow those that keep their setpoints if possible.
 	unresponsive, slow []units.SiteIndex
+	// unrestricted is sites before the allowances of any interval. hasNewAllowances is set by a new escrow.
+	unrestricted     []dispatch.Site
+	hasNewAllowances bool
 	// minRoundTrip is the shortest round trip of any responsive site in the previous round.
 	minRoundTrip time.Duration
 	// nextSplitAt is the time at which the sustained ranges behind the present setpoints are outdated.
@@ -57,7 +60,8 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	command.IssuesAllEnvelopes = hasNewRequest || dueChange != 0
 	intervals := l.State.ProjectTargets(command)
 	l.describeSites(view, command, intervals[0].Targets)
-	if hasNewRequest || dueChange > state.plannedUntil || l.schedules.needsSplit || view.Now >= state.nextSplitAt {
+	needsSplit := l.prepareAllowances(command.Time) || l.sitePlans.needsSplit
+	if hasNewRequest || dueChange > state.plannedUntil || needsSplit || view.Now >= state.nextSplitAt {
 		state.nextSplitAt, state.plannedUntil = view.Now.Add(sustainHorizon), 0
 	} else {
 		state.plannedUntil = max(state.plannedUntil, command.Time)
@@ -88,7 +92,7 @@ func (l *leader) describeSites(view *View, command *fleet.Command, targets []dis
 	slowRoundTrip := 2*state.minRoundTrip + l.scaleBySiteCount(slowRoundTripMargin, answerTimeoutPerSite)
 	state.minRoundTrip = lease.Duration
 	command.RegionPower = make([]units.Watts, len(l.State.Regions))
-	hasSchedules := l.startSchedules()
+	hasPlans := l.startSitePlans()
 	hasFleetOrder := slices.ContainsFunc(targets, func(target dispatch.Target) bool { return target.Region == dispatch.FleetRegion })
 	for index := range units.SiteIndex(siteCount) {
 		row, record, site := &l.State.Ledger.Rows[index], &view.Records[index], &state.sites[index]
@@ -104,8 +108,8 @@ func (l *leader) describeSites(view *View, command *fleet.Command, targets []dis
 		if record.GetRoundTrip() > slowRoundTrip {
 			state.slow = append(state.slow, index)
 		}
-		if hasSchedules {
-			l.applySchedule(view, index, command.Time, site)
+		if hasPlans {
+			l.applySitePlan(view, index, command.Time, site)
 		}
 		l.preferCharging(index, hasFleetOrder, site)
 	}
@@ -114,6 +118,7 @@ func (l *leader) describeSites(view *View, command *fleet.Command, targets []dis
 // describeInterval completes dispatchState.sites for the interval at position.
 func (l *leader) describeInterval(view *View, intervals []fleet.TargetInterval, position int) {
 	state, now, start := &l.dispatch, intervals[0].Start, intervals[position].Start
+	l.applyAllowances(start)
 	for index := range state.sites {
 		state.sites[index].Current = l.State.Sites[index].GetSetpoint(start)
 	}

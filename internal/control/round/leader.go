@@ -35,7 +35,8 @@ type leader struct {
 	checks     contactChecks
 	allocation allocationState
 	dispatch   dispatchState
-	schedules  scheduleState
+	sitePlans  sitePlanState
+	sales      salesState
 }
 
 func newLeader(replica *Replica, term uint64, random uint32, now units.Instant) *leader {
@@ -43,7 +44,7 @@ func newLeader(replica *Replica, term uint64, random uint32, now units.Instant) 
 		Replica: replica, term: term,
 		deliveries: make([]delivery, len(replica.State.Sites)),
 		checks:     contactChecks{token: uint64(random) << 31},
-		schedules:  scheduleState{savedUntil: now.Add(replanTimeout)},
+		sitePlans:  sitePlanState{savedUntil: now.Add(replanTimeout)},
 		allocation: allocationState{nextAt: now.Add(allocationStartDelay), electedAt: now},
 	}
 }
@@ -55,15 +56,19 @@ func (l *leader) scaleBySiteCount(minimum, perSite time.Duration) time.Duration 
 }
 
 func (l *leader) submit(change fleet.Change) {
-	if change.IsDispatch() {
+	switch {
+	case change.SetSchedule != nil && l.State.Results.Find(change.Key) == nil:
+		l.sales.unadmitted = append(l.sales.unadmitted, change)
+	case change.IsDispatch():
 		l.orders = append(l.orders, fleet.Request{Change: change})
-	} else {
+	default:
 		l.requests = append(l.requests, fleet.Request{Change: change})
 	}
 }
 
 func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now units.Instant) {
 	l.isInFlight[command.Kind] = false
+	l.sales.handleApplied(command, effect)
 	l.deliveries = append(l.deliveries, make([]delivery, len(l.State.Sites)-len(l.deliveries))...)
 	for _, site := range effect.Updated {
 		l.deliveries[site].recordSend(l.State.Version, now)
@@ -109,6 +114,7 @@ func (l *leader) plan(view *View) (plan Plan) {
 			plan.WakeAt = wakeAt
 		}
 	}
+	propose(l.planRisks(view))
 	for index := range l.requests {
 		command := newCommand(fleet.KindOperator, view)
 		l.requests[index].Equipment = view.describeEquipment(&l.requests[index].Change)

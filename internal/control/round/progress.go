@@ -54,6 +54,9 @@ func (v *View) GetProgress(result *fleet.Result) Progress {
 	if result.Call != 0 {
 		return v.getCallProgress(result)
 	}
+	if result.Schedule != 0 {
+		return v.getScheduleProgress(result)
+	}
 	overwrite := v.State.Results.FindOverwrite(result)
 	switch progress := v.getValueProgress(result, &overwrite); {
 	case overwrite.OverwrittenCount > 0 && overwrite.OverwrittenCount == overwrite.ValueCount:
@@ -143,5 +146,24 @@ func (v *View) getCallProgress(result *fleet.Result) Progress {
 		return ProgressPending
 	default:
 		return v.getTargetProgress(dispatch.FleetRegion, result.Version, false)
+	}
+}
+
+// getScheduleProgress returns the stage of a change of a schedule. One that has yet to start is in effect once it is
+// saved, because its energy is then escrowed.
+func (v *View) getScheduleProgress(result *fleet.Result) Progress {
+	switch schedule := v.State.Schedules.Find(result.Schedule); {
+	case schedule == nil:
+		return ProgressCompleted
+	case schedule.Version != result.Version && schedule.IsWithdrawn:
+		return ProgressCancelled
+	case schedule.Version != result.Version:
+		return ProgressSuperseded
+	case !schedule.IsWithdrawn && !v.State.Schedules.IsOpen(schedule.ID):
+		return ProgressCompleted
+	case len(schedule.Intervals) == 0 || schedule.Intervals[0].Start.Time().After(v.Time):
+		return ProgressEnforced
+	default:
+		return v.getTargetProgress(schedule.Scope, result.Version, schedule.IsWithdrawn)
 	}
 }

@@ -19,6 +19,9 @@ type View struct {
 	// Divergences lists the nodes whose state differs from this one's, and OutdatedVoters those that await an upgrade.
 	Divergences    []contact.Divergence
 	OutdatedVoters []units.NodeID
+
+	// leader is nil unless this node leads.
+	leader *leader
 }
 
 // GetView returns a view of the replica.
@@ -26,7 +29,7 @@ func (r *Replica) GetView(at contact.Time) *View {
 	return &View{
 		State: r.State, Records: r.Contacts.Records[:len(r.State.Sites)],
 		Now: at.Now, Time: r.Contacts.GetFleetTime(at),
-		Divergences: r.Agreement.Divergences, OutdatedVoters: r.ListOutdatedVoters(),
+		Divergences: r.Agreement.Divergences, OutdatedVoters: r.ListOutdatedVoters(), leader: r.leader,
 	}
 }
 

@@ -50,16 +50,9 @@ func ReadPriceFile(path string, options Options) (File, error) {
 
 // ReadPrices reads wholesale prices per MWh from a market's CSV. Intervals without a price are NaN.
 func ReadPrices(input io.Reader, options Options) (File, error) {
-	data, err := table.Read(input, nil)
+	data, columns, err := readTimedTable(input, options, "price")
 	if err != nil {
 		return File{}, err
-	}
-	columns, err := findLayout(&data, options, "price")
-	if err != nil {
-		return File{}, err
-	}
-	if columns.time < 0 {
-		return File{}, fmt.Errorf("line %d: timestamp such as 2024-03-31 14:00 expected among %s", data.Rows[0].Line, listNames(data.Rows[0].Cells))
 	}
 	if options.ValueColumn == "" && data.Header.FindColumn(options.Zone) >= 0 {
 		options.ValueColumn, options.Zone = options.Zone, "" // One column for each zone.
@@ -78,12 +71,9 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 	}
 	var file File
 	columns.isEnding = file.alignRealTimeRows(&data, columns) || columns.isEnding
-	samples, err := parseSamples(data, columns, options.DateOrder, 0)
+	samples, err := parseZonedSamples(data, columns, options)
 	if err != nil {
 		return File{}, err
-	}
-	if index := slices.IndexFunc(samples, func(row sample) bool { return !row.hasOffset }); index >= 0 && options.Location == nil {
-		return File{}, fmt.Errorf("line %d: the timestamp has no UTC offset; set --price-time-zone", samples[index].line)
 	}
 	if err := file.parsePrices(data, columns, options, samples); err != nil {
 		return File{}, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -151,4 +152,29 @@ func applyHourNumbers(samples []sample, location *time.Location) error {
 		row.wall = row.wall.Add(time.Duration(row.hourNumber-firstNumber) * time.Hour)
 	}
 	return nil
+}
+
+// readTimedTable reads a table whose rows must have timestamps.
+func readTimedTable(input io.Reader, options Options, fileKind string) (table.Table, layout, error) {
+	data, err := table.Read(input, nil)
+	if err != nil {
+		return data, layout{}, err
+	}
+	columns, err := findLayout(&data, options, fileKind)
+	if err == nil && columns.time < 0 {
+		err = fmt.Errorf("line %d: timestamp such as 2024-03-31 14:00 expected among %s",
+			data.Rows[0].Line, listNames(data.Rows[0].Cells))
+	}
+	return data, columns, err
+}
+
+// parseZonedSamples is parseSamples for a file whose rows or options must state the time zone.
+func parseZonedSamples(data table.Table, columns layout, options Options) ([]sample, error) {
+	samples, err := parseSamples(data, columns, options.DateOrder, 0)
+	index := slices.IndexFunc(samples, func(row sample) bool { return !row.hasOffset })
+	if err == nil && index >= 0 && options.Location == nil {
+		err = fmt.Errorf("line %d: the timestamp has no UTC offset; set --%s-time-zone",
+			samples[index].line, columns.fileKind)
+	}
+	return samples, err
 }

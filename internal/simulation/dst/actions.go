@@ -28,7 +28,7 @@ var actions = []action{
 	{4, (*simulation).readStatus},
 	{6, (*simulation).placeOrder},
 	{1, (*simulation).cancelOrder},
-	{2, (*simulation).setSchedules},
+	{2, (*simulation).setSitePlans},
 	{6, (*simulation).setReserves},
 	{3, (*simulation).setCommitment},
 	{2, (*simulation).setAccounting},

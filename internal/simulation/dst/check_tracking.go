@@ -72,7 +72,7 @@ func (r *trackingRecorder) takeSample() {
 func (r *trackingRecorder) checkTracking() {
 	s := r.sim
 	fleet := tracking.Fleet{
-		End: s.now, ResponseTime: responseTime, HasPlans: s.counts["schedules set"] > 0,
+		End: s.now, ResponseTime: responseTime, HasPlans: s.counts["plans set"] > 0,
 		LacksQuorum: r.lacksQuorum.getValue, LacksReserve: r.lacksReserve.getValue,
 	}
 	for _, site := range r.sites {

@@ -41,7 +41,7 @@ func (s *simulation) waitForConvergence() {
 // removeOrdersAndPlans ends the claims that may delay a pending commitment or a contingency (D1). A node must lead.
 func (s *simulation) removeOrdersAndPlans() {
 	leader := s.findLeader()
-	leader.control.SetSchedules(leader.status.Term, make([]round.Schedule, len(leader.control.State.Sites)))
+	leader.control.SetSitePlans(leader.status.Term, make([]round.SitePlan, len(leader.control.State.Sites)))
 	for _, order := range leader.control.State.Orders.Open {
 		s.submitChange(fleet.Change{CancelOrder: order.ID})
 	}

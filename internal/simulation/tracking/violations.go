@@ -49,13 +49,13 @@ type Violation struct {
 func (f *Fleet) classifySpan(scope *Scope, s *span) {
 	l := f.computeLimits(scope, s.Start)
 	candidates := scope.findCandidates(s.Start)
-	if slices.ContainsFunc(candidates, func(c candidate) bool { return c.isActive && c.order.Power < 0 }) {
+	if slices.ContainsFunc(candidates, func(c candidate) bool { return c.isActive && c.power < 0 }) {
 		s.isImporting = false
 	}
 	f.explainPower(scope, s, s.period.target.Power, l)
 	for _, c := range candidates {
 		if c.isActive && s.excuse == "" && !s.isInfeasible {
-			f.explainPower(scope, s, c.order.Power, l)
+			f.explainPower(scope, s, c.power, l)
 		}
 	}
 }

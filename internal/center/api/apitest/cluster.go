@@ -188,13 +188,17 @@ type backend struct {
 	id units.NodeID
 }
 
-// Submit supplies evidence from the present reachability of the sites.
+// Submit supplies evidence and admissions from the present state of the sites.
 func (b backend) Submit(ctx context.Context, change fleet.Change) (*fleet.Result, error) {
 	if status, _ := b.WatchStatus(); !status.IsLeader {
 		return nil, replica.ErrNotLeader
 	}
 	evidence := &fleet.Evidence{Term: 1}
+	request := fleet.Request{Change: change, Evidence: evidence}
 	b.UpdateView(func(view *round.View) {
+		if change.SetSchedule != nil {
+			request.Admission = new(view.CopyCapability().AdmitSchedule(*change.SetSchedule))
+		}
 		if change.IsDispatch() {
 			return
 		}
@@ -205,7 +209,7 @@ func (b backend) Submit(ctx context.Context, change fleet.Change) (*fleet.Result
 			}
 		}
 	})
-	result := b.ApplyCommand(fleet.Command{Requests: []fleet.Request{{Change: change, Evidence: evidence}}}).Results[0]
+	result := b.ApplyCommand(fleet.Command{Requests: []fleet.Request{request}}).Results[0]
 	if b.InterceptSubmit != nil {
 		return result, b.InterceptSubmit(ctx, b.id)
 	}

@@ -61,6 +61,8 @@ export function proposeChange({ title, method, path, body, numbering, details = 
   const closed = new AbortController();
   let mayBeSaved = unresolved !== null;
   let activationTimer = 0;
+  /** Those of an order's estimate are only in the first response. @type {string[] | undefined} */
+  let savedWarnings;
   const content = createGroup("stack");
   const actions = createHtml("fieldset", { class: "actions" });
 
@@ -88,7 +90,9 @@ export function proposeChange({ title, method, path, body, numbering, details = 
   /** @param {Change} change @returns {void} */
   function showProgress(change) {
     const { state, version } = change;
-    showState(state, `${EXPLANATIONS[state]} Version ${version.epoch}.${version.index}.`, change.warnings);
+    savedWarnings ??= change.warnings ?? [];
+    const texts = [...savedWarnings, ...(change.warnings ?? [])];
+    showState(state, `${EXPLANATIONS[state]} Version ${version.epoch}.${version.index}.`, [...new Set(texts)]);
   }
 
   /** @returns {Promise<void>} */

@@ -12,6 +12,7 @@ import { createFleetPage } from "./pages/fleet.js";
 import { createSitePage } from "./pages/site.js";
 import { createSitesPage } from "./pages/sites.js";
 import { createStandbyPage } from "./pages/standby.js";
+import { createTradingPage } from "./pages/trading.js";
 import { RENDER_INTERVAL_MS } from "./readings.js";
 import { createBadge, createBanner, readFields } from "./widgets.js";
 
@@ -20,6 +21,7 @@ const ROUTES = new Map([
   ["/sites", createSitesPage],
   ["/sites/detail", createSitePage],
   ["/dispatch", createDispatchPage],
+  ["/trading", createTradingPage],
   ["/alarms", createAlarmsPage],
   ["/audit", createAuditPage],
   ["/standby", createStandbyPage],

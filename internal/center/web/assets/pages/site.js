@@ -11,6 +11,7 @@ import { createQuantityForm, createQuantityInput, parseQuantity } from "../quant
 import {
   createEarningsMetric, createFreshness, getCurrentState, getMeasuredReading, getValidCharge,
 } from "../readings.js";
+import { createPlanCard } from "../site-plan.js";
 import {
   createBadge, createCard, createErrorBanner, createGroup, createMetric, createNote, createTable,
 } from "../widgets.js";
@@ -102,6 +103,7 @@ export function createSitePage({ fleet, signal, query }) {
   const siteId = query.get("id") ?? "";
   const path = `/v1/sites/${encodeURIComponent(siteId)}`;
   const floorHistory = new FloorHistory();
+  const plan = createPlanCard(path, signal);
   /** @type {Resource<Site>} */
   const site = new Resource(() => path, {
     intervalMs: 1_000, signal, onValue: (value) => floorHistory.addFloors(value, getTimeWindow(fleet).endMs),
@@ -127,7 +129,8 @@ export function createSitePage({ fleet, signal, query }) {
   const [heading, banners, metrics, floors] = ["heading", "stack", "metrics", "stack"].map((className) => createGroup(className));
   const details = createGroup("stack", metrics, createGroup("columns", ...charts.map((chart) => chart.element)),
     createGroup("columns", createCard("Floors", undefined, floors),
-      createCard("Change the client reserve", undefined, createReserveForm(site))));
+      createCard("Change the client reserve", undefined, createReserveForm(site))),
+    plan.element);
   return {
     title: siteId,
     element: createGroup("stack", heading, banners, details),
@@ -140,6 +143,7 @@ export function createSitePage({ fleet, signal, query }) {
       updateChildren(banners, createErrorBanner("the site", site.error) ?? createErrorBanner("the stored readings", readings.error),
         ...createEquipmentBanners(value?.reading));
       if (!value) return;
+      plan.render();
       for (const chart of charts) chart.render(readings.value?.readings ?? [], getTimeWindow(fleet));
       updateChildren(metrics, ...createMetrics(value, site), ...createEquipmentMetrics(value, site),
         createEarningsMetric(earnings));

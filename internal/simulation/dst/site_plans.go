@@ -8,20 +8,20 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// setSchedules gives the leader random plans in place of the planner's. No plan may break a promise or delay an order.
-func (s *simulation) setSchedules() {
+// setSitePlans gives the leader random plans in place of the planner's. No plan may break a promise or delay an order.
+func (s *simulation) setSitePlans() {
 	leader := s.findLeader()
 	if leader == nil {
 		return
 	}
-	schedules := make([]round.Schedule, len(leader.control.State.Sites))
-	for index := range schedules {
+	plans := make([]round.SitePlan, len(leader.control.State.Sites))
+	for index := range plans {
 		if s.drawBool(0.6) {
-			schedules[index] = round.Schedule{Steps: []round.Step{s.drawStep(s.registered[index])}, ReserveCostPerKWhDay: s.drawFloat(0, 0.1)}
+			plans[index] = round.SitePlan{Steps: []round.Step{s.drawStep(s.registered[index])}, ReserveCostPerKWhDay: s.drawFloat(0, 0.1)}
 		}
 	}
-	s.recordEvent("schedules set", "%+v", schedules)
-	leader.control.SetSchedules(leader.status.Term, schedules)
+	s.recordEvent("plans set", "%+v", plans)
+	leader.control.SetSitePlans(leader.status.Term, plans)
 }
 
 func (s *simulation) drawStep(h *siteHost) round.Step {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/allocator"
+	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
@@ -12,29 +13,31 @@ import (
 )
 
 const (
-	// replanTimeout is the time for which a new leader without schedules follows the saved setpoints.
+	// replanTimeout is the time for which a new leader without plans follows the saved setpoints.
 	replanTimeout = 2 * time.Minute
 )
 
-// Step is one interval of a site's schedule.
+// Step is one interval of a site's plan.
 type Step struct {
 	End   fleet.UnixMilli
 	Plan  fleet.SavedPlan
 	Offer dispatch.Offer
 }
 
-// Schedule is the start of a site's plan. It is zero for a site without a tariff or prices.
-type Schedule struct {
+// SitePlan is the start of a site's plan. It is zero for a site without a tariff or prices.
+type SitePlan struct {
 	Steps                []Step
 	ReserveCostPerKWhDay float64
 	// PeakEnergy is the energy above the floor that the plan needs in order to hold its demand limits.
 	PeakEnergy units.WattHours
+	// Outlook is nil for a site without a reading.
+	Outlook *capability.Outlook
 }
 
-// scheduleState is the leader's use of schedules.
-type scheduleState struct {
-	// bySite is nil until the first SetSchedules of the term.
-	bySite []Schedule
+// sitePlanState is the leader's use of plans.
+type sitePlanState struct {
+	// bySite is nil until the first SetSitePlans of the term.
+	bySite []SitePlan
 	// savedUntil is the end of replanTimeout.
 	savedUntil units.Instant
 	// steps holds, by site, the step of the newest dispatch round. appliedSites lists the sites that it applied to.
@@ -44,16 +47,16 @@ type scheduleState struct {
 	needsSplit bool
 }
 
-// SetSchedules replaces the schedules, by site index, if this replica still leads term. It takes ownership of them.
-func (r *Replica) SetSchedules(term uint64, schedules []Schedule) {
+// SetSitePlans replaces the plans, by site index, if this replica still leads term. It takes ownership of them.
+func (r *Replica) SetSitePlans(term uint64, plans []SitePlan) {
 	if r.leader != nil && r.leader.term == term {
-		r.leader.schedules.bySite, r.leader.schedules.needsSplit = schedules, true
+		r.leader.sitePlans.bySite, r.leader.sitePlans.needsSplit = plans, true
 	}
 }
 
-// startSchedules begins a dispatch round, and reports whether any site can have a plan.
-func (l *leader) startSchedules() bool {
-	state := &l.schedules
+// startSitePlans begins a dispatch round, and reports whether any site can have a plan.
+func (l *leader) startSitePlans() bool {
+	state := &l.sitePlans
 	state.appliedSites = state.appliedSites[:0]
 	if state.bySite == nil && len(l.State.Plans) == 0 {
 		return false
@@ -62,19 +65,19 @@ func (l *leader) startSchedules() bool {
 	return true
 }
 
-// getStep returns the present step of a site. Without a current schedule the site keeps its demand limit and rests.
+// getStep returns the present step of a site. Without a current plan the site keeps its demand limit and rests.
 func (l *leader) getStep(view *View, index units.SiteIndex, now fleet.UnixMilli) Step {
-	state := &l.schedules
+	state := &l.sitePlans
 	if int(index) < len(state.bySite) {
-		schedule := &state.bySite[index]
-		if schedule.Steps == nil {
+		sitePlan := &state.bySite[index]
+		if sitePlan.Steps == nil {
 			return Step{}
 		}
-		for len(schedule.Steps) > 0 && schedule.Steps[0].End <= now {
-			schedule.Steps, state.needsSplit = schedule.Steps[1:], true
+		for len(sitePlan.Steps) > 0 && sitePlan.Steps[0].End <= now {
+			sitePlan.Steps, state.needsSplit = sitePlan.Steps[1:], true
 		}
-		if len(schedule.Steps) > 0 {
-			return schedule.Steps[0]
+		if len(sitePlan.Steps) > 0 {
+			return sitePlan.Steps[0]
 		}
 	}
 	plan := l.State.GetPlan(index)
@@ -87,10 +90,10 @@ func (l *leader) getStep(view *View, index units.SiteIndex, now fleet.UnixMilli)
 // commandHorizon is the time for which a battery must be able to hold a power to offer it: one command, with losses.
 const commandHorizon = 5 * time.Second
 
-// applySchedule adds the plan of a responsive site to its description.
-func (l *leader) applySchedule(view *View, index units.SiteIndex, now fleet.UnixMilli, site *dispatch.Site) {
-	step, status := &l.schedules.steps[index], &view.Records[index].Status
-	*step, l.schedules.appliedSites = l.getStep(view, index, now), append(l.schedules.appliedSites, index)
+// applySitePlan adds the plan of a responsive site to its description.
+func (l *leader) applySitePlan(view *View, index units.SiteIndex, now fleet.UnixMilli, site *dispatch.Site) {
+	step, status := &l.sitePlans.steps[index], &view.Records[index].Status
+	*step, l.sitePlans.appliedSites = l.getStep(view, index, now), append(l.sitePlans.appliedSites, index)
 	if *step == (Step{}) {
 		return
 	}
@@ -114,13 +117,13 @@ func (l *leader) applySchedule(view *View, index units.SiteIndex, now fleet.Unix
 
 // savePlans adds the changed plans to command. It suspends a demand limit that an order's setpoint exceeds.
 func (l *leader) savePlans(targets []dispatch.Target, command *fleet.Command) {
-	l.schedules.needsSplit = false
-	for _, index := range l.schedules.appliedSites {
-		site, plan := &l.dispatch.sites[index], l.schedules.steps[index].Plan
+	l.sitePlans.needsSplit = false
+	for _, index := range l.sitePlans.appliedSites {
+		site, plan := &l.dispatch.sites[index], l.sitePlans.steps[index].Plan
 		plan.IsOverridden = l.dispatch.setpoints[0][index] < site.Available.Min && slices.ContainsFunc(targets, func(target dispatch.Target) bool {
 			return target.Region == dispatch.FleetRegion || target.Region == site.Region
 		})
-		plan.IsOverridden = plan.IsOverridden || l.schedules.steps[index].Offer.ExceedsDemandLimit
+		plan.IsOverridden = plan.IsOverridden || l.sitePlans.steps[index].Offer.ExceedsDemandLimit
 		if plan != l.State.GetPlan(index) {
 			command.Plans.Add(index, plan)
 		}
@@ -129,8 +132,8 @@ func (l *leader) savePlans(targets []dispatch.Target, command *fleet.Command) {
 
 // getReserveCost returns the allocator's cost for a site. A higher weight makes the site cheaper.
 func (l *leader) getReserveCost(index int, weight float64) float64 {
-	if index >= len(l.schedules.bySite) || weight == 0 {
+	if index >= len(l.sitePlans.bySite) || weight == 0 {
 		return 0
 	}
-	return allocator.ClassifyCost(l.schedules.bySite[index].ReserveCostPerKWhDay / weight)
+	return allocator.ClassifyCost(l.sitePlans.bySite[index].ReserveCostPerKWhDay / weight)
 }

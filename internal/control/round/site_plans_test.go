@@ -14,17 +14,17 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// setSchedules plans 10 kW at each site under a demand limit of 50 kW. Sites with an odd index cost more.
-func (f *testFleet) setSchedules(duration time.Duration) {
-	schedules, limit := make([]Schedule, len(f.sites)), lease.MeterLimit{IsSet: true, Power: 50 * units.Kilowatt}
-	for index := range schedules {
-		schedules[index] = Schedule{ReserveCostPerKWhDay: float64(index % 2), Steps: []Step{{
+// setSitePlans plans 10 kW at each site under a demand limit of 50 kW. Sites with an odd index cost more.
+func (f *testFleet) setSitePlans(duration time.Duration) {
+	plans, limit := make([]SitePlan, len(f.sites)), lease.MeterLimit{IsSet: true, Power: 50 * units.Kilowatt}
+	for index := range plans {
+		plans[index] = SitePlan{ReserveCostPerKWhDay: float64(index % 2), Steps: []Step{{
 			End:   fleet.UnixMilli(f.getTime().Wall.Add(duration).UnixMilli()),
 			Plan:  fleet.SavedPlan{Setpoint: 10 * units.Kilowatt, Demand: limit, FallbackDemand: limit},
 			Offer: dispatch.Offer{DischargeCost: dispatch.CostClass(index % 2), SpareMax: testRatedPower},
 		}}}
 	}
-	f.SetSchedules(f.term, schedules)
+	f.SetSitePlans(f.term, plans)
 	f.advanceTime(time.Second)
 }
 
@@ -39,7 +39,7 @@ func (f *testFleet) countDemandLimits() (count int) {
 
 func TestOrdersOverridePlansAndThenReleaseThem(t *testing.T) {
 	f := newTestFleet(t)
-	f.setSchedules(time.Hour)
+	f.setSitePlans(time.Hour)
 	for _, test := range []struct {
 		power      units.Watts
 		limitCount int
@@ -57,10 +57,10 @@ func TestOrdersOverridePlansAndThenReleaseThem(t *testing.T) {
 
 func TestNewLeaderFollowsSavedPlansUntilItsTimeout(t *testing.T) {
 	f := newTestFleet(t)
-	f.setSchedules(time.Hour)
+	f.setSitePlans(time.Hour)
 	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt, Duration: time.Second}}, "")
 	f.electLeader()
-	f.SetSchedules(f.term-1, make([]Schedule, 40))
+	f.SetSitePlans(f.term-1, make([]SitePlan, 40))
 	f.advanceTime(5 * time.Second)
 	f.assertPower(40, 400*units.Kilowatt)
 	f.advanceTime(replanTimeout)
@@ -68,20 +68,20 @@ func TestNewLeaderFollowsSavedPlansUntilItsTimeout(t *testing.T) {
 	require.Equal(t, 40, f.countDemandLimits())
 }
 
-func TestExpiredAndRemovedSchedules(t *testing.T) {
+func TestExpiredAndRemovedPlans(t *testing.T) {
 	f := newTestFleet(t)
-	f.setSchedules(2 * time.Second)
+	f.setSitePlans(2 * time.Second)
 	f.advanceTime(2 * time.Second)
 	f.assertPower(40, 0)
 	require.Equal(t, 40, f.countDemandLimits())
-	f.SetSchedules(f.term, make([]Schedule, 40))
+	f.SetSitePlans(f.term, make([]SitePlan, 40))
 	f.advanceTime(time.Second)
 	require.Zero(t, f.countDemandLimits())
 }
 
 func TestRebalancePlacesReserveAtCheapSites(t *testing.T) {
 	f := newTestFleet(t)
-	f.setSchedules(time.Hour)
+	f.setSitePlans(time.Hour)
 	// The cheap sites alone can hold half of the commitment.
 	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment / 2)}}, "")
 	f.assertOutcome(fleet.Change{Rebalance: &fleet.RebalanceStart{}}, "")
@@ -104,10 +104,10 @@ func TestPeakShavingOfRetiredSiteCountsTowardNoOrder(t *testing.T) {
 	f.assertPower(39, units.Megawatt)
 }
 
-// BenchmarkOrderWithSchedules times the planning of one order for 4,000 sites, without and with schedules.
-func BenchmarkOrderWithSchedules(b *testing.B) {
-	for _, hasSchedules := range []bool{false, true} {
-		b.Run(fmt.Sprint("schedules=", hasSchedules), func(b *testing.B) {
+// BenchmarkOrderWithPlans times the planning of one order for 4,000 sites, without and with plans.
+func BenchmarkOrderWithPlans(b *testing.B) {
+	for _, hasPlans := range []bool{false, true} {
+		b.Run(fmt.Sprint("plans=", hasPlans), func(b *testing.B) {
 			f := &testFleet{Replica: NewReplica(contact.NewExchange(1, 1)), now: units.Instant(time.Hour)}
 			f.electLeader()
 			definitions := make([]fleet.SiteDefinition, 4000)
@@ -117,8 +117,8 @@ func BenchmarkOrderWithSchedules(b *testing.B) {
 			f.submitChange(fleet.Change{AddSites: definitions})
 			f.advanceTime(time.Second)
 			f.sites = make([]idealSite, len(definitions))
-			if f.advanceTime(time.Second); hasSchedules {
-				f.setSchedules(time.Hour)
+			if f.advanceTime(time.Second); hasPlans {
+				f.setSitePlans(time.Hour)
 			}
 			for b.Loop() {
 				f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 600 * units.Megawatt}})
@@ -130,13 +130,13 @@ func BenchmarkOrderWithSchedules(b *testing.B) {
 
 func TestChargeAboveDemandLimitDoesNotTaper(t *testing.T) {
 	f := newTestFleet(t)
-	f.SetSchedules(f.term, []Schedule{{Steps: []Step{{End: 1, Plan: fleet.SavedPlan{Demand: lease.MeterLimit{IsSet: true}}}}}})
-	f.leader.startSchedules()
+	f.SetSitePlans(f.term, []SitePlan{{Steps: []Step{{End: 1, Plan: fleet.SavedPlan{Demand: lease.MeterLimit{IsSet: true}}}}}})
+	f.leader.startSitePlans()
 	view := f.GetView(f.getTime())
 	status := &view.Records[0].Status
 	status.Charge, status.Power = testCapacity-units.KilowattHour, -testRatedPower
 	site := describeResponsiveSite(view, 0)
-	if f.leader.applySchedule(view, 0, 0, &site); site.Offer.PeakRoom != testRatedPower {
+	if f.leader.applySitePlan(view, 0, 0, &site); site.Offer.PeakRoom != testRatedPower {
 		t.Fatalf("PeakRoom: expected %d W, actual %d W", testRatedPower, site.Offer.PeakRoom)
 	}
 }

@@ -1,0 +1,181 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+)
+
+const minScheduleInterval = time.Second
+
+func (s *Server) registerTrading(api huma.API) {
+	const path, itemPath = "/v1/schedules", "/v1/schedules/{schedule_id}"
+	registerOperation(api, http.MethodGet, path, "list-schedules", "Open and recently ended schedules", s.listSchedules)
+	registerOperation(api, http.MethodPost, path, "submit-schedule", "Sell firm power", s.submitSchedule)
+	registerOperation(api, http.MethodGet, itemPath, "get-schedule", "A schedule and its intervals", s.getSchedule)
+	registerOperation(api, http.MethodPut, itemPath, "amend-schedule", "Replace the rest of a schedule", s.amendSchedule)
+	registerOperation(api, http.MethodDelete, itemPath, "withdraw-schedule", "End a schedule now", s.withdrawSchedule)
+	registerOperation(api, http.MethodPost, scheduleFilePath, "parse-schedule-file",
+		"Read the intervals of a CSV file and save nothing", parseScheduleFile)
+	registerOperation(api, http.MethodGet, "/v1/signals", "list-signals", "Present regulation signals", s.listSignals)
+	registerOperation(api, http.MethodPost, "/v1/signals", "send-signal", "Set a regulation signal", s.sendSignal)
+	registerOperation(api, http.MethodGet, capabilityPath, "get-capability", "What can be sold", s.getCapability)
+	registerOperation(api, http.MethodGet, sitePlanPath, "get-site-plan", "The 24-hour plan of a site", s.getSitePlan)
+}
+
+// SchedulePath is the path parameter that names a schedule.
+type SchedulePath struct {
+	ScheduleID fleet.ScheduleID `path:"schedule_id" minimum:"1"`
+}
+
+type amendScheduleInput struct {
+	ChangeHeaders
+	SchedulePath
+	Body client.ScheduleRequest
+}
+
+type withdrawScheduleInput struct {
+	ChangeHeaders
+	SchedulePath
+}
+
+func (s *Server) submitSchedule(
+	ctx context.Context, input *changeInput[client.ScheduleRequest],
+) (client.Change, error) {
+	if strings.TrimSpace(input.Body.Reference) == "" {
+		return client.Change{}, newFinalRefusal(client.CodeInvalid, "reference is empty, expected the trade's name")
+	}
+	return s.amendSchedule(ctx, &amendScheduleInput{ChangeHeaders: input.ChangeHeaders, Body: input.Body})
+}
+
+func (s *Server) amendSchedule(ctx context.Context, input *amendScheduleInput) (client.Change, error) {
+	request, err := parseScheduleRequest(input.Body)
+	if err != nil {
+		return client.Change{}, newFinalRefusal(client.CodeInvalid, "%v", err)
+	}
+	request.ID = input.ScheduleID
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetSchedule: request})
+}
+
+func (s *Server) withdrawSchedule(ctx context.Context, input *withdrawScheduleInput) (client.Change, error) {
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, WithdrawSchedule: input.ScheduleID})
+}
+
+func parseScheduleRequest(body client.ScheduleRequest) (*fleet.ScheduleRequest, error) {
+	request := &fleet.ScheduleRequest{Reference: strings.TrimSpace(body.Reference), Region: body.Region}
+	if strings.ContainsFunc(request.Reference, unicode.IsControl) {
+		return nil, fmt.Errorf("reference %q contains a control character", request.Reference)
+	}
+	if body.PricePerMWh != nil {
+		request.Price = fleet.TradePrice{IsSet: true, PerMWh: *body.PricePerMWh + 0} // The sum is never -0.
+	}
+	for index, interval := range body.Intervals {
+		problem := ""
+		switch {
+		case interval.End.Sub(interval.Start) < minScheduleInterval:
+			problem = "must last at least " + minScheduleInterval.String()
+		case index > 0 && interval.Start.Before(body.Intervals[index-1].End):
+			problem = "starts before the previous interval ends"
+		case interval.End.Sub(body.Intervals[0].Start) > fleet.MaxScheduleLength:
+			problem = "ends more than a week after the schedule starts"
+		}
+		if problem != "" {
+			return nil, fmt.Errorf("interval %d, from %s to %s, %s",
+				index+1, interval.Start.Format(time.RFC3339), interval.End.Format(time.RFC3339), problem)
+		}
+		request.Intervals = append(request.Intervals, fleet.ScheduleInterval{
+			Start: fleet.UnixMilli(interval.Start.UnixMilli()), End: fleet.UnixMilli(interval.End.UnixMilli()),
+			Power: interval.Power,
+		})
+	}
+	return request, nil
+}
+
+func (s *Server) getSchedule(_ context.Context, input *SchedulePath) (client.Schedule, error) {
+	return readAppliedView(s.backend, func(view *round.View) (client.Schedule, error) {
+		schedule := view.State.Schedules.Find(input.ScheduleID)
+		if schedule == nil {
+			return client.Schedule{},
+				newRefusal(client.CodeNotFound, "schedule %d does not exist or is no longer kept", input.ScheduleID)
+		}
+		converted := convertSchedule(view, *schedule)
+		converted.Intervals = convertAll(schedule.Intervals, convertScheduleInterval)
+		return converted, nil
+	})
+}
+
+type listSchedulesInput struct {
+	EndedCount int `query:"ended_count" minimum:"0" maximum:"10000" doc:"Number of ended schedules to include."`
+}
+
+func (s *Server) listSchedules(_ context.Context, input *listSchedulesInput) (client.ScheduleList, error) {
+	return readAppliedView(s.backend, func(view *round.View) (client.ScheduleList, error) {
+		book := &view.State.Schedules
+		schedules := slices.Concat(book.Open, book.Closed[max(len(book.Closed)-input.EndedCount, 0):])
+		slices.Reverse(schedules[len(book.Open):])
+		convert := func(schedule fleet.Schedule) client.Schedule { return convertSchedule(view, schedule) }
+		return client.ScheduleList{Schedules: convertAll(schedules, convert)}, nil
+	})
+}
+
+func convertSchedule(view *round.View, schedule fleet.Schedule) client.Schedule {
+	converted := client.Schedule{
+		ID: uint64(schedule.ID), State: client.ScheduleAccepted, Reference: schedule.Reference, Region: schedule.Region,
+		Actor: schedule.Actor, Version: client.Version(schedule.Version),
+	}
+	if schedule.Price.IsSet {
+		converted.PricePerMWh = &schedule.Price.PerMWh
+	}
+	if len(schedule.Intervals) > 0 {
+		converted.Start, converted.End = schedule.Intervals[0].Start.Time(), schedule.GetEnd().Time()
+	}
+	for _, interval := range schedule.Intervals {
+		converted.Discharge += max(interval.GetEnergy(), 0)
+		converted.Charge += max(-interval.GetEnergy(), 0)
+	}
+	if risk := view.State.Schedules.FindRisk(schedule.ID); risk != nil {
+		converted.Risk = &client.ScheduleRisk{At: risk.At.Time(), Shortfall: risk.Shortfall}
+	}
+	switch {
+	case schedule.IsWithdrawn:
+		converted.State = client.ScheduleWithdrawn
+	case !view.Time.Before(converted.End):
+		converted.State = client.ScheduleCompleted
+	case !view.Time.Before(converted.Start):
+		converted.State = client.ScheduleActive
+	}
+	return converted
+}
+
+func convertScheduleInterval(interval fleet.ScheduleInterval) client.ScheduleInterval {
+	return client.ScheduleInterval{Start: interval.Start.Time(), End: interval.End.Time(), Power: interval.Power}
+}
+
+// convertScheduleFit returns nil for nil.
+func convertScheduleFit(fit *fleet.ScheduleFit) *client.ScheduleFit {
+	if fit == nil {
+		return nil
+	}
+	return &client.ScheduleFit{Interval: convertScheduleInterval(fit.Interval), Power: fit.Power, Percent: fit.Percent}
+}
+
+func describeRisks(book *fleet.ScheduleBook, risks []fleet.ScheduleRisk) []string {
+	return convertAll(risks, func(risk fleet.ScheduleRisk) string {
+		return fmt.Sprintf("schedule %d (%q) is expected to fall %.3f MW short from %s",
+			risk.Schedule, book.Find(risk.Schedule).Reference, risk.Shortfall.MW(), risk.At.FormatRFC3339())
+	})
+}
+
+func describeSchedulesAtRisk(view *round.View) string {
+	return strings.Join(describeRisks(&view.State.Schedules, view.State.Schedules.Risks), "; ")
+}

@@ -1,0 +1,49 @@
+// Sold schedules, regulation signals, and what can still be sold.
+
+import { Resource } from "../api.js";
+import { createCapabilityCard } from "../capability.js";
+import { createHtml, updateChildren } from "../dom.js";
+import { formatDateTime, formatPower } from "../format.js";
+import { createIntervalTable, createScheduleForm, createScheduleTable } from "../schedules.js";
+import { createCard, createErrorBanner, createGroup, createNote, createTable } from "../widgets.js";
+
+/** @param {Signal[] | undefined} signals @returns {HTMLElement} */
+function createSignalTable(signals) {
+  return createTable(signals, "No signal is being sent", [
+    ["Scope", (signal) => signal.region ?? "Whole fleet"],
+    ["Power", (signal) => formatPower(signal.power_w), "number"],
+    ["Received", (signal) => formatDateTime(signal.saved_at)],
+    ["Returns to zero", (signal) => formatDateTime(signal.expires_at)],
+    ["Started", (signal) => formatDateTime(signal.started_at)],
+    ["Actor", (signal) => signal.actor],
+  ]);
+}
+
+/** @param {PageContext} context @returns {Page} */
+export function createTradingPage({ fleet, signal, query }) {
+  const selectedId = query.get("schedule");
+  /** @type {Resource<{schedules: Schedule[]}>} */
+  const list = new Resource(() => "/v1/schedules?ended_count=10", { intervalMs: 1_000, signal });
+  /** @type {Resource<{signals: Signal[]}>} */
+  const signals = new Resource(() => "/v1/signals", { intervalMs: 1_000, signal });
+  /** @type {Resource<Schedule> | undefined} */
+  const selected = selectedId
+    ? new Resource(() => `/v1/schedules/${encodeURIComponent(selectedId)}`, { intervalMs: 5_000, signal }) : undefined;
+  const tables = createGroup("stack");
+  return {
+    title: "Trading",
+    element: createGroup("stack",
+      createGroup("heading", createHtml("h1", {}, "Trading"), createNote("Positive power is discharge")),
+      createCard("New schedule", createNote("The reference of an open schedule amends that schedule"),
+        createScheduleForm(fleet.value, () => list.value?.schedules ?? [])),
+      tables, createCapabilityCard(fleet.value)),
+    render() {
+      const intervals = selected?.value && (selected.value.intervals ?? []);
+      updateChildren(tables,
+        createErrorBanner("the schedules and signals", list.error ?? signals.error ?? selected?.error),
+        createCard("Schedules", undefined, createScheduleTable(list.value?.schedules, list)),
+        intervals && createCard(`Intervals of schedule #${selectedId}`, undefined, createIntervalTable(intervals)),
+        createCard("Regulation signals", undefined, createSignalTable(signals.value?.signals)));
+    },
+  };
+}

@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+)
+
+func newSchedulesCommand() *cobra.Command {
+	return newGroup("schedules", "Submit, amend, withdraw, list and show sold schedules",
+		newSubmitScheduleCommand(), newAmendScheduleCommand(), newWithdrawScheduleCommand(),
+		newListSchedulesCommand(), newShowScheduleCommand())
+}
+
+// addRegionFlag refuses an empty region, which the API would read as the whole fleet.
+func addRegionFlag(command *cobra.Command, region *string) {
+	addFlag(command, region, func(text string) (string, error) {
+		if text == "" {
+			return "", errors.New("the region is empty; omit the flag for the whole fleet")
+		}
+		return text, nil
+	}, "region", "`region`; the whole fleet by default")
+}
+
+// scheduleFlags holds the flags that submitting and amending share.
+type scheduleFlags struct {
+	command *cobra.Command
+	request client.ScheduleRequest
+	file    client.ScheduleFile
+}
+
+func addScheduleFlags(command *cobra.Command) *scheduleFlags {
+	values, flags := &scheduleFlags{command: command}, command.Flags()
+	parsePrice := func(text string) (float64, error) { return strconv.ParseFloat(text, 64) }
+	addOptionalFlag(command, &values.request.PricePerMWh, parsePrice, "price", "the trade's `price` per MWh")
+	flags.StringVar(&values.file.TimeZone, "schedule-time-zone", "", "time `zone` of timestamps without a UTC offset")
+	flags.StringVar(&values.file.Column, "schedule-column", "", "`name` or number of the column with the power")
+	flags.StringVar(&values.file.Unit, "schedule-unit", "", "MW, kW, MWh or kWh; by default the file's")
+	flags.StringVar(&values.file.DateOrder, "schedule-date-order", "", "mdy or dmy, for dates such as 01/02/2027")
+	flags.StringVar(&values.file.DecimalSeparator, "schedule-decimal-separator", "",
+		"point or comma, for numbers such as 1.250")
+	return values
+}
+
+// readRequest reads a file with the API's JSON body, or a CSV file. The flags override the file.
+func (f *scheduleFlags) readRequest(
+	ctx context.Context, api *client.Client, path string,
+) (request client.ScheduleRequest, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return request, err
+	}
+	if text := bytes.TrimLeft(data, "\ufeff \t\r\n"); bytes.HasPrefix(text, []byte("{")) {
+		err = json.Unmarshal(text, &request, json.RejectUnknownMembers(true))
+	} else {
+		var parsed client.ParsedSchedule
+		f.file.CSV = data
+		parsed, err = api.ParseScheduleFile(ctx, f.file)
+		request.Intervals = parsed.Intervals
+		writeNotes(f.command, parsed.Notes)
+	}
+	if err != nil {
+		return request, fmt.Errorf("%s: %w", path, err)
+	}
+	request.Reference = cmp.Or(f.request.Reference, request.Reference)
+	request.Region = cmp.Or(f.request.Region, request.Region)
+	request.PricePerMWh = cmp.Or(f.request.PricePerMWh, request.PricePerMWh)
+	return request, nil
+}
+
+func newSubmitScheduleCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "submit FILE", Short: "Sell the firm power of a CSV or JSON file, all or none", Args: cobra.ExactArgs(1),
+		Example: "  zephra schedules submit day-ahead.csv --reference DA-0715 --schedule-time-zone America/Chicago",
+	}
+	flags := addScheduleFlags(command)
+	command.Flags().StringVar(&flags.request.Reference, "reference", "", "the trade's `name`; unique among open schedules")
+	addRegionFlag(command, &flags.request.Region)
+	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		request, err := flags.readRequest(ctx, api, arguments[0])
+		if err != nil {
+			return client.Change{}, err
+		}
+		return api.SubmitSchedule(ctx, request)
+	})
+}
+
+func newAmendScheduleCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "amend SCHEDULE FILE", Short: "Replace the rest of a schedule with a file", Args: cobra.ExactArgs(2),
+	}
+	flags := addScheduleFlags(command)
+	amendSchedule := func(api *client.Client, ctx context.Context, scheduleID uint64) (client.Change, error) {
+		request, err := flags.readRequest(ctx, api, command.Flags().Arg(1))
+		if err != nil {
+			return client.Change{}, err
+		}
+		return api.AmendSchedule(ctx, scheduleID, request)
+	}
+	return bindChange(command, bindID("schedule", amendSchedule))
+}
+
+func newWithdrawScheduleCommand() *cobra.Command {
+	command := &cobra.Command{Use: "withdraw SCHEDULE", Short: "Remove the rest of a schedule", Args: cobra.ExactArgs(1)}
+	return bindChange(command, bindID("schedule", (*client.Client).WithdrawSchedule))
+}
+
+func newListSchedulesCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List open schedules and the newest ended ones", Args: cobra.NoArgs}
+	endedCount := command.Flags().Int("ended", 10, "number of ended schedules to list")
+	listSchedules := func(ctx context.Context, api *client.Client, _ []string) (client.ScheduleList, error) {
+		return api.ListSchedules(ctx, *endedCount)
+	}
+	return bindQuery(command, writeSchedules, listSchedules)
+}
+
+func newShowScheduleCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show SCHEDULE", Short: "Show a schedule's intervals", Args: cobra.ExactArgs(1)}
+	return bindQuery(command, writeSchedule, bindID("schedule", (*client.Client).GetSchedule))
+}
+
+func writeSchedule(output io.Writer, schedule client.Schedule) {
+	writeSchedules(output, client.ScheduleList{Schedules: []client.Schedule{schedule}})
+	table := newTable(output)
+	defer table.Flush()
+	table.addRow()
+	table.addRow("START", "END", "POWER")
+	for _, interval := range schedule.Intervals {
+		table.addRow(interval.Start, interval.End, interval.Power)
+	}
+}
+
+func writeSchedules(output io.Writer, list client.ScheduleList) {
+	table := newTable(output)
+	defer table.Flush()
+	table.addRow("SCHEDULE", "REFERENCE", "SCOPE", "STATE", "START", "END", "DISCHARGE", "CHARGE", "PRICE PER MWH")
+	for _, schedule := range list.Schedules {
+		var start, end, price any = "-", "-", "-"
+		if !schedule.Start.IsZero() {
+			start, end = schedule.Start, schedule.End
+		}
+		if schedule.PricePerMWh != nil {
+			price = formatAmount(*schedule.PricePerMWh)
+		}
+		table.addRow(schedule.ID, schedule.Reference, cmp.Or(schedule.Region, "(fleet)"), schedule.State, start, end,
+			schedule.Discharge, schedule.Charge, price)
+	}
+	for _, schedule := range list.Schedules {
+		if risk := schedule.Risk; risk != nil {
+			table.addRow(fmt.Sprintf("Schedule %d is at risk: %s short from %s",
+				schedule.ID, formatValue(risk.Shortfall), formatValue(risk.At)))
+		}
+	}
+}

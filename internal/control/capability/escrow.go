@@ -1,0 +1,166 @@
+package capability
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// allowanceHorizon and maxAllowanceSlotCount bound the slots for which an Escrow holds allowances.
+	allowanceHorizon      = 3 * time.Minute
+	maxAllowanceSlotCount = 16
+)
+
+// Escrow says what each site must keep so that the fleet can deliver its claims (D4). It is immutable.
+type Escrow struct {
+	// Risks lists the schedules that the sites cannot deliver even without the margin.
+	Risks []fleet.ScheduleRisk
+	// OverridesDemandLimits is true if the claims do not fit under the demand limits of the sites' plans.
+	OverridesDemandLimits bool
+	// Energies holds the most energy above its floor that each site must have at any time, after losses.
+	Energies fleet.SiteValues[units.WattHours]
+
+	sites    []Site
+	solution *solution
+	// allowances is indexed like the first of solution.slots.
+	allowances [][]Allowance
+}
+
+// Allowance is the power that leaves a site enough charge, and enough room, for its part of all claims.
+type Allowance struct {
+	Site  units.SiteIndex
+	Power lease.PowerRange
+}
+
+// ComputeEscrow divides the fleet's claims among its sites.
+func (f *Fleet) ComputeEscrow() *Escrow {
+	escrow := &Escrow{sites: f.Sites}
+	// The margin exists to be used, so it goes before any demand limit does.
+	for _, variant := range []assumptions{peakSafe, {targetFactor: 1, keepsPeaks: true}, firm, exact} {
+		escrow.solution = f.solveClaims(f.Claims, variant)
+		if len(escrow.solution.shortfalls) == 0 {
+			break
+		}
+	}
+	escrow.OverridesDemandLimits = !escrow.solution.keepsPeaks
+	escrow.Risks = escrow.solution.listRisks(f.Claims.GetSchedules().Open)
+	escrow.computeAllowances()
+	return escrow
+}
+
+// listRisks returns the first shortfall within each of schedules that has one.
+func (s *solution) listRisks(schedules []fleet.Schedule) (risks []fleet.ScheduleRisk) {
+	for _, schedule := range schedules {
+		for _, found := range s.shortfalls {
+			if _, isSold := schedule.FindPower(found.at); isSold && found.target.Region == schedule.Scope {
+				risks = append(risks, fleet.ScheduleRisk{Schedule: schedule.ID, At: found.at, Shortfall: found.missing.Abs()})
+				break
+			}
+		}
+	}
+	return risks
+}
+
+// computeAllowances lets each site go to either end of its required range in every slot. So the allowances of a later
+// slot hold whatever the site did within those of the earlier ones.
+func (e *Escrow) computeAllowances() {
+	slots := e.solution.slots
+	for index := range min(len(slots), maxAllowanceSlotCount) {
+		if slots[index].start < slots[0].start.Add(allowanceHorizon) {
+			e.allowances = append(e.allowances, make([]Allowance, len(e.sites)))
+		}
+	}
+	var steps []siteStep
+	for position := range e.sites {
+		site := &e.sites[position]
+		steps = e.solution.traceSite(site, steps)
+		e.Energies.Add(site.Index, e.solution.computeMaxEnergy(site, steps))
+		state := reach{site.getEnergy(), site.getEnergy()}
+		for index, allowances := range e.allowances {
+			required, hours := steps[index].required, slots[index].hours
+			if required.low == 0 {
+				state.low = max(state.low, 0) // No sale makes a site below its floor charge.
+			}
+			power := lease.PowerRange{
+				Min: site.Power.Clamp(units.Watts(site.computePower(state.high-required.high, hours))),
+				Max: site.Power.Clamp(units.Watts(site.computePower(state.low-required.low, hours))),
+			}
+			power.Min = min(power.Min, power.Max)
+			allowances[position] = Allowance{Site: site.Index, Power: power}
+			state.low -= site.computeDrain(float64(power.Max), hours)
+			state.high -= site.computeDrain(float64(power.Min), hours)
+		}
+	}
+}
+
+func (s *solution) computeMaxEnergy(site *Site, steps []siteStep) units.WattHours {
+	var energy float64
+	for index := range steps {
+		energy = max(energy, steps[index].required.low+site.computeDrain(steps[index].power, s.slots[index].hours))
+	}
+	return units.WattHours(energy * site.Efficiency)
+}
+
+// ListAllowances returns the allowances at the given time. It returns nil after the time that e covers.
+func (e *Escrow) ListAllowances(at fleet.UnixMilli) []Allowance {
+	for index, allowances := range e.allowances {
+		if at < e.solution.slots[index].end {
+			return allowances
+		}
+	}
+	return nil
+}
+
+// CountSteps returns the product of the sites and the slots, to which the time of ComputeEscrow is proportional.
+func (e *Escrow) CountSteps() int { return len(e.sites) * len(e.solution.slots) }
+
+// Duty is a site's part of the claims in one interval.
+type Duty struct {
+	// MinCharge is the charge that the site must have at the end of the interval. It is zero if nothing is sold.
+	MinCharge units.WattHours
+	// IsSold is true if the site is under a target throughout the interval. Power is then its mean power.
+	IsSold bool
+	Power  units.Watts
+}
+
+// ListDuties returns a site's duties in count intervals of length step from start, or nil if it has none.
+// e may be nil.
+func (e *Escrow) ListDuties(index units.SiteIndex, start fleet.UnixMilli, step time.Duration, count int) []Duty {
+	if e == nil {
+		return nil
+	}
+	position, exists := slices.BinarySearchFunc(e.sites, index, func(site Site, index units.SiteIndex) int {
+		return cmp.Compare(site.Index, index)
+	})
+	if !exists {
+		return nil
+	}
+	site, duties := &e.sites[position], make([]Duty, count)
+	soldTimes := make([]time.Duration, count)
+	for slotIndex, traced := range e.solution.traceSite(site, nil) {
+		current := &e.solution.slots[slotIndex]
+		last := min(int(((current.end-start).GetOffset()-1)/step), count-1)
+		for dutyIndex := max(int((current.start-start).GetOffset()/step), 0); dutyIndex <= last; dutyIndex++ {
+			duty, end := &duties[dutyIndex], start.Add(time.Duration(dutyIndex+1)*step)
+			from := max(end.Add(-step), e.solution.slots[0].start)
+			overlap := max(min(end, current.end)-max(from, current.start), 0).GetOffset()
+			lowestPower := traced.minPower
+			if traced.hasTarget {
+				soldTimes[dutyIndex] += overlap
+				duty.IsSold = soldTimes[dutyIndex] == (end - from).GetOffset()
+				duty.Power += units.Watts(traced.power * float64(overlap) / float64((end - from).GetOffset()))
+				lowestPower = traced.power
+			}
+			energy := traced.required.low + site.computeDrain(lowestPower, (current.end-end).GetOffset().Hours())
+			if end <= current.end && energy > 0 {
+				duty.MinCharge = site.Floor + units.WattHours(energy)
+			}
+		}
+	}
+	return duties
+}

@@ -1,0 +1,139 @@
+// Package capability decides what power a fleet can sell ahead, and what each site must keep for the power that it
+// has sold (D4). It performs no I/O and reads no clock. docs/trading.md describes its model.
+//
+// Unexported quantities are float64 watts and watt-hours. Energy is stored energy above a site's floor.
+package capability
+
+import (
+	"math"
+	"time"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// MarginPercent is the part of the reachable fleet that accepted schedules can do without.
+	MarginPercent = 3
+	// marginFactor scales every target, which is the same as removing MarginPercent of every site.
+	marginFactor = 100.0 / (100 - MarginPercent)
+
+	// OutlookStep is the length of an OutlookSlot.
+	OutlookStep = 15 * time.Minute
+	// OutlookSlotCount is the number of slots in a day.
+	OutlookSlotCount = int(24 * time.Hour / OutlookStep)
+)
+
+// Fleet is the input of every computation. No method changes it.
+type Fleet struct {
+	// Sites lists the sites that can be steered now, by ascending Index.
+	Sites  []Site
+	Claims fleet.Claims
+}
+
+// Site is the present state of one battery.
+type Site struct {
+	Index  units.SiteIndex
+	Region int
+	// Floor includes the site's part of a commitment that is still pending. Charge may be below it.
+	Floor, Charge, Capacity units.WattHours
+	Power                   lease.PowerRange
+	// Efficiency applies to each direction.
+	Efficiency     float64
+	Import, Export lease.MeterLimit
+	Load           units.Watts
+	// Outlook is nil for a site without a plan.
+	Outlook *Outlook
+}
+
+// Outlook is a site's plan for the 24 hours from Start. Later days are taken to repeat it. It is immutable.
+type Outlook struct {
+	PlannedAt fleet.UnixMilli
+	// Slots is indexed by FindOutlookSlot.
+	Slots [OutlookSlotCount]OutlookSlot
+}
+
+// OutlookSlot is one quarter hour of an Outlook.
+type OutlookSlot struct {
+	// DemandLimitKW is +Inf if no demand charge applies. PeakKWh is the energy above the floor that later slots
+	// need at the end of this one, in order to hold their demand limits.
+	LoadKW, DemandLimitKW, PeakKWh float32
+	// ChargeKWh is the charge at the end of the slot.
+	PowerKW, ChargeKWh float32
+	// DischargeCostPerKWh and ChargeCostPerKWh are the marginal costs of more and of less power than PowerKW.
+	DischargeCostPerKWh, ChargeCostPerKWh float32
+}
+
+// FindOutlookSlot returns the index in Outlook.Slots for the given time.
+func FindOutlookSlot(at fleet.UnixMilli) int {
+	return int(at.GetOffset()/OutlookStep) % OutlookSlotCount
+}
+
+// limits bound one site in one slot, whatever its charge.
+type limits struct {
+	// minPower is positive if the load exceeds an import limit.
+	minPower, maxPower float64
+	// peakEnergy may not be sold.
+	peakEnergy float64
+}
+
+// getLimits returns the site's limits in a quarter hour. They include its demand limit if keepsPeaks.
+func (s *Site) getLimits(outlookSlot int, keepsPeaks bool) limits {
+	result := limits{minPower: float64(s.Power.Min), maxPower: float64(s.Power.Max)}
+	if !s.Import.IsSet && !s.Export.IsSet && !keepsPeaks {
+		return result
+	}
+	// Without a forecast, the present load may last or end.
+	lowLoad, highLoad, maxImport := float64(min(s.Load, 0)), float64(max(s.Load, 0)), math.Inf(1)
+	if s.Outlook != nil {
+		slot := &s.Outlook.Slots[outlookSlot]
+		lowLoad, highLoad = convertKilo(slot.LoadKW), convertKilo(slot.LoadKW)
+		if keepsPeaks {
+			maxImport, result.peakEnergy = convertKilo(slot.DemandLimitKW), convertKilo(slot.PeakKWh)
+		}
+	}
+	if s.Import.IsSet {
+		maxImport = min(maxImport, float64(s.Import.Power))
+	}
+	if s.Export.IsSet {
+		result.maxPower = clamp(lowLoad+float64(s.Export.Power), result.minPower, result.maxPower)
+	}
+	result.minPower = clamp(highLoad-maxImport, result.minPower, result.maxPower)
+	return result
+}
+
+func (s *Site) getEnergy() float64 {
+	return float64(min(s.Charge, s.Capacity) - min(s.Floor, s.Capacity))
+}
+
+func (s *Site) getUsableCapacity() float64 { return float64(max(s.Capacity-s.Floor, 0)) }
+
+// computeDrain returns the energy that power takes from the battery in the given time. A charge is negative.
+func (s *Site) computeDrain(power, hours float64) float64 {
+	if power > 0 {
+		return power * hours / s.Efficiency
+	}
+	return power * hours * s.Efficiency
+}
+
+// computePower is the inverse of computeDrain.
+func (s *Site) computePower(drain, hours float64) float64 {
+	if drain > 0 {
+		return drain * s.Efficiency / hours
+	}
+	return drain / (hours * s.Efficiency)
+}
+
+func convertKilo(value float32) float64 { return float64(value) * 1000 }
+
+// clamp is faster than the built-in min and max, which also order NaN and signed zeros.
+func clamp(value, lower, upper float64) float64 {
+	if value < lower {
+		value = lower
+	}
+	if value > upper {
+		return upper
+	}
+	return value
+}

@@ -1,0 +1,220 @@
+package capability
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Limit names what keeps a scope from selling more.
+type Limit uint8
+
+// Values of Limit.
+const (
+	// LimitPower is the batteries' rated power.
+	LimitPower Limit = iota
+	// LimitMeter is the import or export limit of the grid connections.
+	LimitMeter
+	// LimitEnergy is the charge above the floors, or the room below the capacity.
+	LimitEnergy
+	// LimitSold is the power or energy that other schedules and orders need.
+	LimitSold
+	limitCount
+)
+
+// Window is a future time in a scope, divided into intervals. The last interval may be shorter than Step.
+type Window struct {
+	// Scope is the index of Region, or dispatch.FleetRegion.
+	Region     string
+	Scope      int
+	Start, End fleet.UnixMilli
+	Step       time.Duration
+}
+
+// Offer is the most power that a new schedule can sell in one direction. Its powers are negative for a charge.
+type Offer struct {
+	Power units.Watts
+	// PeakSafePower is the part of Power that raises no client's demand peak.
+	PeakSafePower units.Watts
+	// Cost is what the sites' plans would lose at Power, by their marginal costs. It leaves out new demand peaks.
+	Cost  float64
+	Limit Limit
+}
+
+// IntervalOffers holds the offers for one interval, if nothing else in its window is sold.
+type IntervalOffers struct {
+	Start, End fleet.UnixMilli
+	Up, Down   Offer
+}
+
+// period is a range of slots for which offers are computed.
+type period struct{ first, end int }
+
+// ComputeOffers returns the offers for each interval of window, and for a constant power throughout it.
+func (f *Fleet) ComputeOffers(window Window) (intervals []IntervalOffers, block IntervalOffers) {
+	var boundaries []fleet.UnixMilli
+	for start := window.Start; start < window.End; start = start.Add(window.Step) {
+		intervals = append(intervals, IntervalOffers{Start: start, End: min(start.Add(window.Step), window.End)})
+		boundaries = append(boundaries, start)
+	}
+	all := append(intervals, IntervalOffers{Start: window.Start, End: window.End})
+	boundaries = append(boundaries, window.End)
+	firmOffers := f.sumOffers(f.solveClaims(f.Claims, firm, boundaries...), window.Scope, all)
+	safeOffers := f.sumOffers(f.solveClaims(f.Claims, peakSafe, boundaries...), window.Scope, all)
+	for _, side := range []direction{discharge, charge} {
+		f.refineBlock(window, side, firmOffers)
+		for index := range all {
+			offer, safePower := &firmOffers[index][side], safeOffers[index][side].Power
+			offer.PeakSafePower = units.Watts(side.getSign()) * min(safePower.Abs(), offer.Power.Abs())
+		}
+	}
+	for index := range all {
+		all[index].Up, all[index].Down = firmOffers[index][discharge], firmOffers[index][charge]
+	}
+	return all[:len(intervals)], all[len(intervals)]
+}
+
+// refineBlock replaces the power of the last of offers with the most that AdmitSchedule accepts. The sum over sites
+// is too low if their limits vary, because they can then take turns.
+func (f *Fleet) refineBlock(window Window, side direction, offers [][2]Offer) {
+	block := &offers[len(offers)-1][side]
+	bound := block.Power
+	for _, interval := range offers {
+		if interval[side].Power.Abs() > bound.Abs() {
+			bound = interval[side].Power
+		}
+	}
+	if bound == 0 {
+		return
+	}
+	power := scalePower(bound, searchFraction(float64(block.Power)/float64(bound), func(fraction float64) bool {
+		return f.findFailure(window.newBlock(scalePower(bound, fraction), window.End), firm) == nil
+	}))
+	block.Cost *= float64(power.Abs()) / float64(max(block.Power.Abs(), 1))
+	block.Power = power
+}
+
+// newBlock returns a request for a constant power from the window's start.
+func (w Window) newBlock(power units.Watts, end fleet.UnixMilli) fleet.ScheduleRequest {
+	interval := fleet.ScheduleInterval{Start: w.Start, End: end, Power: power}
+	return fleet.ScheduleRequest{Region: w.Region, Intervals: []fleet.ScheduleInterval{interval}}
+}
+
+// FindLongestDuration returns the longest time from the start of window, and within it, for which power can be sold.
+func (f *Fleet) FindLongestDuration(window Window, power units.Watts) time.Duration {
+	length := (window.End - window.Start).GetOffset()
+	failure := f.findFailure(window.newBlock(power, window.End), firm)
+	if failure == nil {
+		return length
+	}
+	scaleLength := func(fraction float64) time.Duration {
+		return time.Duration(fraction * float64(length)).Truncate(time.Second)
+	}
+	estimate := float64(failure.at-window.Start) / float64(window.End-window.Start)
+	return scaleLength(searchFraction(estimate, func(fraction float64) bool {
+		return f.findFailure(window.newBlock(power, window.Start.Add(scaleLength(fraction))), firm) == nil
+	}))
+}
+
+// offerSum adds up the sites' parts of an Offer.
+type offerSum struct {
+	power, cost float64
+	// ratingByLimit holds the rated power of the sites at which each limit binds.
+	ratingByLimit [limitCount]units.Watts
+}
+
+// sumOffers returns, for each of intervals and each direction, the constant power that the sites of scope can add
+// to solved without taking anything from a later slot.
+func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffers) [][2]Offer {
+	periods, sums := make([]period, len(intervals)), make([][2]offerSum, len(intervals))
+	for index, interval := range intervals {
+		periods[index] = period{solved.countSlotsBefore(interval.Start), solved.countSlotsBefore(interval.End)}
+	}
+	var steps []siteStep
+	for position := range f.Sites {
+		site := &f.Sites[position]
+		if scope != dispatch.FleetRegion && scope != site.Region {
+			continue
+		}
+		steps = solved.traceSite(site, steps)
+		for index, slots := range periods {
+			for side := range sums[index] {
+				sums[index][side].addSite(site, scope, direction(side), solved.slots[slots.first:slots.end], steps[slots.first:])
+			}
+		}
+	}
+	offers := make([][2]Offer, len(intervals))
+	for index := range offers {
+		for side, sum := range sums[index] {
+			offers[index][side] = Offer{
+				Power: units.Watts(direction(side).getSign() * sum.power / solved.targetFactor),
+				Cost:  sum.cost / solved.targetFactor,
+				Limit: Limit(slices.Index(sum.ratingByLimit[:], slices.Max(sum.ratingByLimit[:]))),
+			}
+		}
+	}
+	return offers
+}
+
+func (s *solution) countSlotsBefore(at fleet.UnixMilli) int {
+	count, _ := slices.BinarySearchFunc(s.slots, at, func(current slot, at fleet.UnixMilli) int {
+		return int(current.start - at)
+	})
+	return count
+}
+
+// addSite adds the most constant power that site can add throughout slots. steps starts with the first of them.
+func (o *offerSum) addSite(site *Site, scope int, side direction, slots []slot, steps []siteStep) {
+	power, binding, sign := math.Inf(1), LimitPower, side.getSign()
+	applyLimit := func(limit Limit, bound float64) {
+		if sign*bound < power-1 {
+			power, binding = sign*bound, limit
+		}
+	}
+	var hours, soldDrain float64
+	for index := range slots {
+		current, step := &slots[index], &steps[index]
+		hours += current.hours
+		soldDrain += site.computeDrain(step.power, current.hours)
+		rating, meter, start, end, required := site.Power.Max, step.maxPower, steps[0].before.high, 0.0, step.required.low
+		if side == charge {
+			rating, meter, start = site.Power.Min, step.minPower, steps[0].before.low
+			end, required = site.getUsableCapacity(), step.required.high
+		}
+		applyLimit(LimitPower, float64(rating))
+		applyLimit(LimitMeter, meter)
+		applyLimit(LimitEnergy, site.computePower(start-end, hours))
+		applyLimit(LimitSold, meter-step.power)
+		applyLimit(LimitSold, site.computePower(start-soldDrain-required, hours))
+		if step.hasTarget && current.targets[current.targetByRegion[site.Region]].Region > scope {
+			applyLimit(LimitSold, 0) // The site follows its region's target, whatever the fleet's is.
+		}
+	}
+	power = max(power, 0)
+	o.power += power
+	o.ratingByLimit[binding] += site.Power.Max
+	for index := range slots {
+		sold := steps[index].power
+		o.cost += site.computeCost(&slots[index], sold+sign*power)
+		if steps[index].hasTarget {
+			o.cost -= site.computeCost(&slots[index], sold)
+		}
+	}
+}
+
+// computeCost returns what the site's plan loses if the site runs at power in a slot.
+func (s *Site) computeCost(current *slot, power float64) float64 {
+	if s.Outlook == nil {
+		return 0
+	}
+	planned := &s.Outlook.Slots[current.outlookSlot]
+	extraKWh := (power - convertKilo(planned.PowerKW)) * current.hours / float64(units.KilowattHour)
+	if extraKWh > 0 {
+		return extraKWh * float64(planned.DischargeCostPerKWh)
+	}
+	return -extraKWh * float64(planned.ChargeCostPerKWh)
+}

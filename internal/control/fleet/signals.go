@@ -1,0 +1,95 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// OperationStartSignal is the Operation of a signal value. Only the first of a run is audited.
+const OperationStartSignal Operation = "start_signal"
+
+// SignalValue is one value of a regulation signal.
+type SignalValue struct {
+	// Region is empty for the fleet.
+	Region string `json:",omitempty"`
+	Power  units.Watts
+	// Timeout is the time after which the signal returns to zero unless another value follows (D4).
+	Timeout time.Duration
+	// Source and Sequence keep a client's delayed value from replacing its newer one.
+	Source   string `json:",omitempty"`
+	Sequence uint64 `json:",omitempty"`
+}
+
+// Signal is the newest value of one scope.
+type Signal struct {
+	SignalValue
+	// Scope is the index of Region, or dispatch.FleetRegion.
+	Scope int
+	// Key and Actor are those of the value's change.
+	Key, Actor string
+	// StartedAt is the time of the first value since the signal last expired or changed its actor.
+	StartedAt, SavedAt UnixMilli
+	IsExpired          bool
+}
+
+// GetExpiry returns the time at which the signal returns to zero.
+func (s *Signal) GetExpiry() UnixMilli { return s.SavedAt.Add(s.Timeout) }
+
+// Signals holds one element for each scope that has ever had a signal.
+type Signals []Signal
+
+// mergeTargets adds each signal to the target of its scope.
+func (s Signals) mergeTargets(targets []dispatch.Target) []dispatch.Target {
+	for _, signal := range s {
+		if !signal.IsExpired {
+			targets = addToTarget(targets, signal.Scope, signal.Power)
+		}
+	}
+	return targets
+}
+
+// mergeNextChange returns the earlier of next and the first expiry.
+func (s Signals) mergeNextChange(next UnixMilli) UnixMilli {
+	for _, signal := range s {
+		if !signal.IsExpired {
+			next = selectEarlier(next, signal.GetExpiry())
+		}
+	}
+	return next
+}
+
+func (s Signals) advance(now UnixMilli) {
+	for index := range s {
+		s[index].IsExpired = s[index].IsExpired || s[index].GetExpiry() <= now
+	}
+}
+
+// applySignalValue saves a value in place of the previous one. Its result is not kept, so the state does not grow.
+func (t *transaction) applySignalValue(change *Change, result *Result) {
+	value, now := change.SetSignal, t.command.Time
+	scope, refusal := t.FindScope(value.Region)
+	result.Operation, result.Refusal = OperationStartSignal, refusal
+	if refusal != nil {
+		t.Audit.addChange(change, result, nil)
+		return
+	}
+	index := slices.IndexFunc(t.Signals, func(signal Signal) bool { return signal.Scope == scope })
+	if index < 0 {
+		index = len(t.Signals)
+		t.Signals = append(t.Signals, Signal{Scope: scope, IsExpired: true})
+	}
+	signal := &t.Signals[index]
+	isOutdated := value.Source != "" && value.Source == signal.Source && value.Sequence < signal.Sequence
+	if isOutdated || change.Key == signal.Key {
+		return
+	}
+	if signal.IsExpired || signal.Actor != change.Actor {
+		signal.StartedAt = now
+		t.Audit.addChange(change, result, nil)
+	}
+	signal.SignalValue, signal.Key, signal.Actor = *value, change.Key, change.Actor
+	signal.SavedAt, signal.IsExpired = now, false
+}

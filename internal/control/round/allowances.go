@@ -1,0 +1,61 @@
+package round
+
+import (
+	"cmp"
+	"slices"
+
+	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// allowanceToleranceDivisor is the ratio of rated power to the power beyond allowances that causes a new split.
+const allowanceToleranceDivisor = 2000
+
+// listAllowances returns the limits that sold energy puts on the sites at the given time. A standby call outranks it.
+func (l *leader) listAllowances(at fleet.UnixMilli) []capability.Allowance {
+	if l.sales.escrow == nil || l.State.Calls.GetActive() != nil {
+		return nil
+	}
+	return l.sales.escrow.ListAllowances(at)
+}
+
+// prepareAllowances completes describeSites. It reports whether the setpoints exceed the allowances of a new escrow.
+func (l *leader) prepareAllowances(now fleet.UnixMilli) (needsSplit bool) {
+	state := &l.dispatch
+	var excess, ratedPower units.Watts
+	for _, allowance := range l.listAllowances(now) {
+		site, saved := &state.sites[allowance.Site], &l.State.Sites[allowance.Site]
+		if _, isUnresponsive := slices.BinarySearch(state.unresponsive, allowance.Site); isUnresponsive {
+			continue
+		}
+		// Sold energy outranks a demand limit (D1). A power of zero would mean no limit.
+		if l.sales.escrow.OverridesDemandLimits && exceedDemandLimit(site, cmp.Or(allowance.Power.Max, -1)) {
+			site.Preferred = site.Available.Min
+		}
+		setpoint := saved.GetSetpoint(now)
+		excess += (setpoint - site.Available.Clamp(allowance.Power.Clamp(setpoint))).Abs()
+		ratedPower += saved.RatedPower
+	}
+	if l.sales.escrow != nil {
+		state.unrestricted = append(state.unrestricted[:0], state.sites...)
+	}
+	needsSplit = state.hasNewAllowances && excess > ratedPower/allowanceToleranceDivisor
+	state.hasNewAllowances = false
+	return needsSplit
+}
+
+// applyAllowances keeps each site's plan within its allowance at the given time, so that the site charges for sold
+// energy and does not spend it (D4). A target exceeds an allowance only when all others are used up.
+func (l *leader) applyAllowances(at fleet.UnixMilli) {
+	if l.sales.escrow == nil {
+		return
+	}
+	copy(l.dispatch.sites, l.dispatch.unrestricted)
+	for _, allowance := range l.listAllowances(at) {
+		site, power := &l.dispatch.sites[allowance.Site], allowance.Power
+		site.Preferred = power.Clamp(site.Preferred)
+		site.Sustained = lease.PowerRange{Min: power.Clamp(site.Sustained.Min), Max: power.Clamp(site.Sustained.Max)}
+	}
+}

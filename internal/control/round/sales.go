@@ -1,0 +1,108 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// minEscrowInterval and escrowIntervalPerStep give the period of the escrow, which so takes a bounded part of a core.
+	minEscrowInterval     = 5 * time.Second
+	escrowIntervalPerStep = time.Microsecond
+	maxEscrowInterval     = time.Minute
+	// A saved risk is replaced when its time moves by riskTimeTolerance, or its shortfall by 1/riskShortfallDivisor.
+	riskTimeTolerance    = time.Minute
+	riskShortfallDivisor = 10
+)
+
+// salesState is the leader's admission of schedules, and its escrow of the energy that they have sold (D4).
+type salesState struct {
+	// unadmitted holds the changes that await a verdict, oldest first.
+	unadmitted []fleet.Change
+	// awaitsEntry is set from the start of an admission until its entry is applied. The next one needs that state.
+	awaitsEntry bool
+	// escrow is nil while nothing is sold ahead, and until a new leader has computed it for revision.
+	escrow       *capability.Escrow
+	revision     uint64
+	nextEscrowAt units.Instant
+	// hasNewRisks is set while the risks of escrow have yet to be proposed.
+	hasNewRisks bool
+}
+
+// SalesTask is a computation that is too slow for a round. The node runs one at a time, without the replica's lock.
+type SalesTask struct {
+	leader *leader
+	inputs *capability.Fleet
+	// request is the change to admit. Without one, the task computes escrow.
+	request *fleet.Request
+	escrow  *capability.Escrow
+}
+
+// Run performs the computation. It uses only the task's own copy of the state.
+func (t *SalesTask) Run() {
+	if t.request == nil {
+		t.escrow = t.inputs.ComputeEscrow()
+		return
+	}
+	t.request.Admission = new(t.inputs.AdmitSchedule(*t.request.Change.SetSchedule))
+}
+
+// StartSalesTask returns the task that is due, or nil. The caller runs it and passes it to FinishSalesTask.
+func (r *Replica) StartSalesTask(view *View) *SalesTask {
+	if r.leader == nil {
+		return nil
+	}
+	state := &r.leader.sales
+	isEscrowDue := view.Now >= state.nextEscrowAt
+	switch hasSoldEnergy := r.State.HasSoldEnergy(); {
+	case len(state.unadmitted) > 0 && !state.awaitsEntry && (!isEscrowDue || !hasSoldEnergy):
+		request := &fleet.Request{Change: state.unadmitted[0]}
+		state.unadmitted, state.awaitsEntry = state.unadmitted[1:], true
+		return &SalesTask{leader: r.leader, inputs: view.CopyCapability(), request: request}
+	case !hasSoldEnergy:
+		state.escrow, state.nextEscrowAt = nil, 0
+	case isEscrowDue || state.revision != r.State.Schedules.Revision:
+		return &SalesTask{leader: r.leader, inputs: view.CopyCapability()}
+	}
+	return nil
+}
+
+// FinishSalesTask hands the result of task to the leader that started it. Call Plan afterwards.
+func (r *Replica) FinishSalesTask(task *SalesTask, now units.Instant) {
+	l := task.leader
+	if task.request != nil {
+		l.orders = append(l.orders, *task.request)
+		return
+	}
+	interval := escrowIntervalPerStep * time.Duration(task.escrow.CountSteps())
+	l.sales.escrow, l.sales.revision = task.escrow, task.inputs.Claims.GetSchedules().Revision
+	l.sales.nextEscrowAt = now.Add(min(max(interval, minEscrowInterval), maxEscrowInterval))
+	l.sales.hasNewRisks = !slices.EqualFunc(r.State.Schedules.Risks, task.escrow.Risks, isSameRisk)
+	l.dispatch.hasNewAllowances = true
+}
+
+func isSameRisk(saved, found fleet.ScheduleRisk) bool {
+	return saved.Schedule == found.Schedule && (saved.At-found.At).GetOffset().Abs() < riskTimeTolerance &&
+		(saved.Shortfall-found.Shortfall).Abs() <= saved.Shortfall/riskShortfallDivisor
+}
+
+func (s *salesState) handleApplied(command *fleet.Command, effect fleet.Effect) {
+	if slices.ContainsFunc(command.Requests, func(request fleet.Request) bool { return request.Admission != nil }) {
+		s.awaitsEntry = false
+	}
+	s.unadmitted = append(s.unadmitted, effect.Unadmitted...)
+}
+
+// planRisks saves the risks of a new escrow, so that every node can report them.
+func (l *leader) planRisks(view *View) *fleet.Command {
+	command := newCommand(fleet.KindOperator, view)
+	if l.sales.hasNewRisks && l.sales.escrow != nil {
+		command.SetsRisks, command.Risks = true, l.sales.escrow.Risks
+	}
+	l.sales.hasNewRisks = false
+	return command
+}

@@ -1,0 +1,28 @@
+package economics
+
+import (
+	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics/planner"
+)
+
+// buildOutlook returns plan in quarter hours. It averages the slots of a finer calendar.
+func buildOutlook(plan *planner.Plan, calendar planner.Calendar, site *Site, inputs *Inputs) *capability.Outlook {
+	outlook := &capability.Outlook{PlannedAt: fleet.UnixMilli(inputs.Time.UnixMilli())}
+	efficiency := inputs.Saved.GetTerms(site.Index).Efficiency
+	var counts [capability.OutlookSlotCount]float32
+	for index := range calendar.Intervals {
+		planned, offer := &plan.Slots[index], plan.GetOffer(index)
+		position := capability.FindOutlookSlot(fleet.UnixMilli(calendar.Intervals[index].Start.UnixMilli()))
+		slot := &outlook.Slots[position]
+		counts[position]++
+		updateMean := func(mean *float32, value float64) { *mean += (float32(value) - *mean) / counts[position] }
+		updateMean(&slot.LoadKW, planned.LoadKW)
+		updateMean(&slot.PowerKW, planned.PowerKW)
+		updateMean(&slot.DischargeCostPerKWh, offer.DischargeCostPerKWh)
+		updateMean(&slot.ChargeCostPerKWh, offer.ChargeCostPerKWh)
+		slot.ChargeKWh, slot.DemandLimitKW = float32(planned.ChargeKWh), float32(planned.DemandLimitKW)
+		slot.PeakKWh = float32(max(planned.ChargeKWh-site.Floor.KWh()-offer.SpareKWh/efficiency, 0))
+	}
+	return outlook
+}
