@@ -18,16 +18,25 @@ func GenerateSecret() (secret, sha256 string) {
 
 // TokenRequest describes an API token to create.
 type TokenRequest struct {
-	Name   string `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"`
-	Role   string `json:"role" enum:"operator,read-only"`
-	SHA256 string `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of a secret with at least 128 random bits."`
+	Name    string   `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"`
+	Role    string   `json:"role" enum:"operator,read-only,trader,client"`
+	SHA256  string   `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of a secret with at least 128 random bits."`
+	SiteIDs []string `json:"site_ids,omitempty" maxItems:"1000" doc:"Required for role client, and refused otherwise."`
 }
 
 // Token describes an API token.
 type Token struct {
-	Name      string `json:"name"`
-	Role      string `json:"role" enum:"operator,read-only"`
-	IsRevoked bool   `json:"revoked"`
+	Name      string   `json:"name"`
+	Role      string   `json:"role" enum:"operator,read-only,trader,client"`
+	IsRevoked bool     `json:"revoked"`
+	SiteIDs   []string `json:"site_ids,omitempty" doc:"The sites that a token with role client may read."`
+}
+
+// OwnToken describes the token of a request.
+type OwnToken struct {
+	Token
+	Operations []string  `json:"operations" doc:"IDs of the operations that the token may use."`
+	Time       time.Time `json:"time" doc:"The center's calendar time."`
 }
 
 // TokenList holds all API tokens, oldest first.
@@ -52,6 +61,11 @@ type SiteCredential struct {
 	State          string    `json:"state" enum:"unenrolled,enrolled,revoked" doc:"An unenrolled site may connect with a certificate that was issued offline."`
 	KeySHA256      string    `json:"key_sha256,omitempty" doc:"Fingerprint of the enrolled key."`
 	TokenExpiresAt time.Time `json:"token_expires_at,omitzero" doc:"Set while the site has an unused enrollment token."`
+}
+
+// GetOwnToken returns the name and the rights of this client's token.
+func (c *Client) GetOwnToken(ctx context.Context) (OwnToken, error) {
+	return getResource[OwnToken](ctx, c, "/v1/token", nil)
 }
 
 // ListTokens returns the API tokens, without secrets or hashes.

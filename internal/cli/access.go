@@ -63,18 +63,20 @@ func newTokensCommand() *cobra.Command {
 func writeTokens(output io.Writer, list client.TokenList) {
 	table := newTable(output)
 	defer table.Flush()
-	table.addRow("NAME", "ROLE", "REVOKED")
+	table.addRow("NAME", "ROLE", "REVOKED", "SITES")
 	for _, token := range list.Tokens {
-		table.addRow(token.Name, token.Role, token.IsRevoked)
+		table.addRow(token.Name, token.Role, token.IsRevoked, token.SiteIDs)
 	}
 }
 
 func newCreateTokenCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "create NAME", Short: "Create an API token and write a profile that holds it", Args: cobra.ExactArgs(1),
-		Example: "  zephra tokens create alice --role operator --output alice.yaml",
+		Example: "  zephra tokens create alice --role operator --output alice.yaml\n" +
+			"  zephra tokens create clinics --role client --sites clinic-7,clinic-8 --output clinics.yaml",
 	}
-	role := command.Flags().String("role", string(config.RoleReadOnly), "operator or read-only")
+	role := command.Flags().String("role", string(config.RoleReadOnly), "operator, read-only, trader or client")
+	siteIDs := command.Flags().StringSlice("sites", nil, "the `IDs` of the sites that role client may read")
 	path := command.Flags().String("output", "", "new profile `file`")
 	generate := func(context.Context, *client.Client, []string) ([]byte, error) {
 		return config.DeriveProfile(command.Flag("profile").Value.String(), *path, auth.GenerateSecret())
@@ -84,7 +86,9 @@ func newCreateTokenCommand() *cobra.Command {
 		if err != nil {
 			return client.Change{}, err
 		}
-		return api.CreateToken(ctx, client.TokenRequest{Name: arguments[0], Role: *role, SHA256: auth.HashSecret(profile.Token)})
+		return api.CreateToken(ctx, client.TokenRequest{
+			Name: arguments[0], Role: *role, SHA256: auth.HashSecret(profile.Token), SiteIDs: *siteIDs,
+		})
 	})
 }
 

@@ -18,15 +18,22 @@ const monthLayout = "2006-01"
 
 type earningsInput struct {
 	Month        string `query:"month" pattern:"^2[01][0-9][0-9]-(0[1-9]|1[0-2])$" doc:"Such as 2027-07. The present month by default."`
-	SiteID       string `query:"site_id" maxLength:"64" doc:"The whole fleet by default."`
+	SiteID       string `query:"site_id" maxLength:"64" doc:"By default, every site that the token may read."`
 	IncludeSites bool   `query:"include_sites" doc:"Add a row for each site."`
 }
 
-// readEarningsInputs copies the state of one site, or of all if siteID is empty.
-func (s dataSources) readEarningsInputs(siteID string) (*economics.Inputs, error) {
+// readEarningsInputs copies the state of the site siteID, or else of permittedSites, or else of all sites.
+func (s dataSources) readEarningsInputs(siteID string, permittedSites []units.SiteIndex) (*economics.Inputs, error) {
 	return readAppliedView(s.backend, func(view *round.View) (*economics.Inputs, error) {
-		if siteID == "" {
+		if siteID == "" && permittedSites == nil {
 			return economics.CopyInputs(view, 0, units.SiteIndex(len(view.Records))), nil
+		}
+		if siteID == "" {
+			inputs := economics.CopyInputs(view, 0, 0)
+			for _, index := range permittedSites {
+				inputs.Sites = append(inputs.Sites, economics.CopyInputs(view, index, index+1).Sites...)
+			}
+			return inputs, nil
 		}
 		index, err := (&SitePath{SiteID: siteID}).findSite(view)
 		if err != nil {
@@ -37,7 +44,8 @@ func (s dataSources) readEarningsInputs(siteID string) (*economics.Inputs, error
 }
 
 func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.EarningsReport, error) {
-	inputs, err := s.readEarningsInputs(input.SiteID)
+	permittedSites := s.listPermittedSites(ctx)
+	inputs, err := s.readEarningsInputs(input.SiteID, permittedSites)
 	if err != nil {
 		return client.EarningsReport{}, err
 	}
@@ -50,8 +58,8 @@ func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.
 	if err != nil {
 		return report, err
 	}
-	cache := new(reportCache) // The report of one site is not reused.
-	if input.SiteID == "" {
+	cache := new(reportCache) // Only the report of the whole fleet is reused.
+	if input.SiteID == "" && permittedSites == nil {
 		cache = s.reports.caches.selectCache(month, presentTime)
 	}
 	cache.requestCount.Add(1)

@@ -24,6 +24,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	settings.Security = []map[string][]string{{"token": {}}}
 	mux := http.NewServeMux()
 	api := humago.New(mux, settings)
+	s.enablePermissions(api)
 
 	registerOperation(api, http.MethodGet, "/v1/fleet", "get-fleet-status", "Reserves, settings, regions and open orders", s.getFleetStatus)
 	registerOperation(api, http.MethodGet, "/v1/fleet/energy", "get-fleet-energy", "5-minute energy totals of the fleet", s.getFleetEnergy)

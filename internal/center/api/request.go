@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/center/web"
 )
 
@@ -91,14 +90,11 @@ func (s *Server) authorizeRequest(request *http.Request) (actor string, failure 
 	if request.Method == http.MethodPost && request.URL.Path == enrollmentPath {
 		return enrollmentActor, nil
 	}
-	switch token, failure := s.authenticateRequest(request); {
-	case failure != nil:
-		return token.Name, failure
-	case request.Method != http.MethodGet && config.Role(token.Role) != config.RoleOperator:
-		return token.Name, newRefusal(client.CodeForbidden, "token %q has role %s; a change needs role %s", token.Name, token.Role, config.RoleOperator)
-	default:
-		return token.Name, nil
+	token, failure := s.authenticateRequest(request)
+	if failure == nil {
+		failure = s.checkRole(token, request)
 	}
+	return token.Name, failure
 }
 
 // getBodyLimit keeps a request without a token from reserving memory.

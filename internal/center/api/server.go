@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
@@ -116,6 +117,9 @@ type Server struct {
 	members atomic.Pointer[[]replica.Member]
 	// membershipMutex serializes the validation and saving of membership changes.
 	membershipMutex sync.Mutex
+
+	// operationsByPattern is keyed by the patterns of the field operations.
+	operationsByPattern map[string]huma.Operation
 }
 
 // New returns a Server that is ready for Serve.

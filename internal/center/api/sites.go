@@ -51,6 +51,7 @@ type listSitesInput struct {
 func (s *Server) listSites(ctx context.Context, input *listSitesInput) (client.SitePage, error) {
 	firstIndex, _ := strconv.Atoi(input.PageToken) // The pattern admits only numbers.
 	search := strings.ToLower(input.Search)
+	permittedSites := s.listPermittedSites(ctx)
 	page := client.SitePage{Sites: make([]client.Site, 0, input.Limit)}
 	return readAppliedView(s.backend, func(view *round.View) (client.SitePage, error) {
 		region, err := findRegion(view, input.Region)
@@ -60,7 +61,8 @@ func (s *Server) listSites(ctx context.Context, input *listSitesInput) (client.S
 		laterCount := 0 // The matches after the first site of the next page.
 		for index := range view.State.Sites {
 			row := &view.State.Ledger.Rows[index]
-			if region >= 0 && row.Region != region ||
+			_, isListed := slices.BinarySearch(permittedSites, units.SiteIndex(index))
+			if permittedSites != nil && !isListed || region >= 0 && row.Region != region ||
 				input.Lease == "" && row.State == escrow.Retired ||
 				input.Lease != "" && input.Lease != getLeaseState(view, units.SiteIndex(index)) ||
 				search != "" && !strings.Contains(strings.ToLower(view.State.Sites[index].ID), search) {

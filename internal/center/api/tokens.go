@@ -10,14 +10,16 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/identity/auth"
 )
 
 const ownTokenPath = "/v1/token"
 
 func (s *Server) registerTokens(api huma.API) {
-	registerOperation(api, http.MethodGet, ownTokenPath, "get-own-token", "Name and role of the request's token", s.getOwnToken)
+	registerOperation(api, http.MethodGet, ownTokenPath, "get-own-token", "Rights of this token", s.getOwnToken)
 	registerOperation(api, http.MethodGet, "/v1/tokens", "list-tokens", "All API tokens", s.listTokens)
 	registerOperation(api, http.MethodPost, "/v1/tokens", "create-token", "Create an API token from the hash of its secret", s.createToken)
 	registerOperation(api, http.MethodDelete, "/v1/tokens/{name}", "revoke-token", "Revoke an API token", s.revokeToken)
@@ -29,7 +31,7 @@ func (s *Server) listLocalTokens() fleet.Tokens {
 }
 
 func convertToken(token fleet.Token) client.Token {
-	return client.Token{Name: token.Name, Role: token.Role, IsRevoked: token.IsRevoked}
+	return client.Token{Name: token.Name, Role: token.Role, SiteIDs: token.Sites, IsRevoked: token.IsRevoked}
 }
 
 // acceptToken returns tokens[index], unless index is negative or the token is revoked.
@@ -95,12 +97,14 @@ func (s *Server) checkActor(ctx context.Context) (client.Token, *client.Error) {
 	return acceptToken(tokens, tokens.FindName(actor))
 }
 
-func (s *Server) getOwnToken(ctx context.Context, _ *struct{}) (client.Token, error) {
+func (s *Server) getOwnToken(ctx context.Context, _ *struct{}) (client.OwnToken, error) {
 	token, failure := s.checkActor(ctx)
 	if failure != nil {
-		return token, failure
+		return client.OwnToken{}, failure
 	}
-	return token, nil
+	own := client.OwnToken{Token: token, Operations: s.listPermittedOperations(token)}
+	s.backend.ReadApplied(func(view *round.View) { own.Time = convertUnixMilli(view.Time.UnixMilli()) })
+	return own, nil
 }
 
 // listTokens is linearizable, because authenticateRequest has waited for the read index.
@@ -109,7 +113,12 @@ func (s *Server) listTokens(context.Context, *struct{}) (client.TokenList, error
 }
 
 func (s *Server) createToken(ctx context.Context, input *changeInput[client.TokenRequest]) (client.Change, error) {
-	token := &fleet.Token{Name: input.Body.Name, Role: input.Body.Role, SHA256: input.Body.SHA256}
+	body := input.Body
+	if (config.Role(body.Role) == config.RoleClient) != (len(body.SiteIDs) > 0) {
+		return client.Change{}, newFinalRefusal(client.CodeInvalid,
+			"expected sites with role client and with no other, actual role %s with %d sites", body.Role, len(body.SiteIDs))
+	}
+	token := &fleet.Token{Name: body.Name, Role: body.Role, SHA256: body.SHA256, Sites: body.SiteIDs}
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, Tokens: &fleet.TokenUpdate{Configured: s.node.ListTokens(), Create: token}})
 }
 

@@ -51,7 +51,11 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 	case change.Economics != nil:
 		describeEconomics(change.Economics, addPart)
 	case change.Tokens != nil && change.Tokens.Create != nil:
-		addPart("", formatFields("name", change.Tokens.Create.Name, "role", change.Tokens.Create.Role))
+		detail := formatFields("name", change.Tokens.Create.Name, "role", change.Tokens.Create.Role)
+		addPart("", detail)
+		for _, siteID := range change.Tokens.Create.Sites {
+			addPart(siteID, detail)
+		}
 	case change.Tokens != nil:
 		addPart("", formatFields("name", change.Tokens.Revoke))
 	case change.EnrollmentTokens != nil && len(change.EnrollmentTokens.Tokens) > 0:

@@ -17,6 +17,9 @@ type Role string
 const (
 	RoleReadOnly Role = "read-only"
 	RoleOperator Role = fleet.RoleOperator
+	// A node's configuration cannot hold tokens with the restricted roles. The API creates them.
+	RoleTrader Role = "trader"
+	RoleClient Role = "client"
 )
 
 // Token is a node's record of an operator token. It holds a hash, never the secret.

@@ -2,7 +2,7 @@ package fleet
 
 import "slices"
 
-// RoleOperator is the role of a token that may make changes.
+// RoleOperator is the role of a token that may make every change.
 const RoleOperator = "operator"
 
 // maxTokenCount bounds the operator tokens, revoked ones included.
@@ -18,6 +18,8 @@ const (
 type Token struct {
 	Name, Role, SHA256 string
 	IsRevoked          bool `json:",omitempty"`
+	// Sites holds the IDs of the sites that a client's token may read.
+	Sites []string `json:",omitempty"`
 }
 
 // Tokens is never modified in place, so a reader may retain it. Names and hashes are unique.
@@ -69,6 +71,11 @@ func (t *transaction) createToken(tokens Tokens, token Token) *Refusal {
 	}
 	if len(tokens) >= maxTokenCount {
 		return newRefusal(RefusedCapacity, "the cluster has reached its limit of %d tokens", maxTokenCount)
+	}
+	for _, siteID := range token.Sites {
+		if _, exists := t.FindSite(siteID); !exists {
+			return newRefusal(RefusedNotFound, "site %q does not exist", siteID)
+		}
 	}
 	t.Tokens = slices.Concat(tokens, Tokens{token})
 	return nil

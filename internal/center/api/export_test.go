@@ -1,0 +1,4 @@
+package api
+
+// RestrictedRoles exposes the table of permissions to the test of every route.
+var RestrictedRoles = restrictedRoles
