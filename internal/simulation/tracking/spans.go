@@ -98,18 +98,20 @@ func (f *Fleet) findOtherClaim(scope *Scope, t units.Instant) units.Instant {
 // returns Never if there is nothing to judge: window is empty, or a charge order gives way to other charging, which a
 // scope without a target is free to do.
 func (s *Scope) findStop(window Interval, ended units.Watts) units.Instant {
-	tolerance, stoppedAt, deadline := s.getTolerance(ended), window.End, window.Start.Add(MaxOffTarget)
+	tolerance, hasChanged := s.getTolerance(ended), false
 	for part, power := range s.IteratePower(window) {
 		if newPoint(0).include(ended).clamp(power).Abs() <= tolerance {
-			stoppedAt = part.Start
-			break
+			return part.Start
+		}
+		hasChanged = hasChanged || (power-ended).Abs() > tolerance && part.Start.Sub(window.Start) < MaxOffTarget
+		if ended < 0 && hasChanged && part.End.Sub(window.Start) > MaxOffTarget {
+			return Never
 		}
 	}
-	isOtherCharging := ended < 0 && stoppedAt > deadline && (s.getPower(deadline)-ended).Abs() > tolerance
-	if window.End <= window.Start || isOtherCharging {
+	if window.End <= window.Start {
 		return Never
 	}
-	return stoppedAt
+	return window.End
 }
 
 func (f *Fleet) measureSpans(scope *Scope, periods []period) (spans []span) {
