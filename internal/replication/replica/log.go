@@ -111,7 +111,7 @@ func (r *Replica) queueAppend(message *raftpb.Message) {
 	}
 	for _, response := range message.Responses {
 		if response.GetType() == raftpb.MsgStorageAppendResp {
-			// It only tells the library that its Storage has the entries. A leader acknowledges them to itself separately.
+			// It only says that memory has the entries. A leader acknowledges them to itself separately.
 			r.routeMessage(response)
 		} else {
 			r.runWhenDurable(func() { r.routeMessage(response) })

@@ -71,7 +71,7 @@ func (m Membership) encodeJSON() []byte {
 	return data
 }
 
-// membershipHistory holds the membership at the base of the durable log and at each later change, committed or not.
+// membershipHistory holds the membership at the base of the log and at each later change, committed or not.
 type membershipHistory []Membership
 
 // recordWrite follows a change of the log: an optional base that replaces it, then entries that overwrite its suffix.

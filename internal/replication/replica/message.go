@@ -32,7 +32,7 @@ type Message struct {
 	Last Position
 	// IsRecovering is true while the responder's own log may lack entries that it once acknowledged.
 	IsRecovering bool
-	// Memberships holds the responder's newest committed membership, then the later ones in its durable log.
+	// Memberships holds the responder's newest committed membership, then the later ones in its log.
 	Memberships []Membership
 }
 

@@ -93,7 +93,8 @@ func (r *Replica) receiveRecoveryMessage(message Message) {
 
 func (r *Replica) sendRecoveryResponse(request Message, kind Kind) {
 	r.messages = append(r.messages, Message{From: r.config.ID, To: request.From, Kind: kind, Nonce: request.Nonce,
-		Term: r.getTerm(), Last: r.log.saved.Last, IsRecovering: !r.recovery.isComplete, Memberships: r.listMemberships()})
+		Term: r.getTerm(), Last: r.log.saved.Last, IsRecovering: !r.recovery.isComplete,
+		Memberships: r.listMemberships()})
 }
 
 // listMemberships returns the value of Message.Memberships.

@@ -68,7 +68,10 @@ func TestFollowerReportsDiskThatMakesLeaderWithholdEntries(t *testing.T) {
 }
 
 func TestEvictionLeavesSharedEntriesUnchanged(t *testing.T) {
-	entries := []*raftpb.Entry{{Index: new(uint64(2)), Data: []byte("old")}, {Index: new(uint64(3)), Data: []byte("new")}}
+	entries := []*raftpb.Entry{
+		{Index: new(uint64(2)), Data: []byte("old")},
+		{Index: new(uint64(3)), Data: []byte("new")},
+	}
 	var resident residentEntries
 	resident.appendEntries(entries)
 	resident.evictEntries(2, 0)

@@ -94,7 +94,8 @@ func openPrivateFile(path string) (*os.File, error) {
 	var status unix.Stat_t
 	err = unix.Fstat(int(file.Fd()), &status)
 	if err == nil && (int(status.Uid) != os.Geteuid() || status.Mode != unix.S_IFREG|0o600) {
-		err = fmt.Errorf("%s has owner %d and mode %o, expected a private file of this user", path, status.Uid, status.Mode)
+		err = fmt.Errorf("%s has owner %d and mode %o, expected a private file of this user",
+			path, status.Uid, status.Mode)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())

@@ -50,7 +50,8 @@ func ServePackets(allowedTargets []string, commands io.Reader, replies io.Writer
 	if err != nil {
 		return err
 	}
-	return runServer(CenterAddress.String(), allowedTargets, commands, replies, func(ctx context.Context, s *server) error {
+	address := CenterAddress.String()
+	return runServer(address, allowedTargets, commands, replies, func(ctx context.Context, s *server) error {
 		go func() { s.stop(watchDeviceQueue(ctx)) }()
 		return (&packetRelay{server: s, device: device, links: map[linkDirection]linkState{}}).readPackets()
 	})

@@ -168,7 +168,8 @@ func TestAbandonedAttemptsReleaseTheirDescriptors(t *testing.T) {
 	f := newFixture(t)
 	socket, err := f.listener.(*net.TCPListener).SyscallConn()
 	require.NoError(t, err)
-	require.NoError(t, socket.Control(func(descriptor uintptr) { require.NoError(t, syscall.Listen(int(descriptor), 0)) }))
+	clearBacklog := func(descriptor uintptr) { require.NoError(t, syscall.Listen(int(descriptor), 0)) }
+	require.NoError(t, socket.Control(clearBacklog))
 	countDescriptors := func() int {
 		entries, _ := os.ReadDir("/proc/self/fd")
 		return len(entries)

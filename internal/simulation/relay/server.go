@@ -47,7 +47,8 @@ func Serve(allowedTargets []string, commands io.Reader, replies io.Writer) error
 		return err
 	}
 	defer listener.Close()
-	return runServer(listener.Addr().String(), allowedTargets, commands, replies, func(_ context.Context, s *server) error {
+	address := listener.Addr().String()
+	return runServer(address, allowedTargets, commands, replies, func(_ context.Context, s *server) error {
 		return s.acceptConnections(listener)
 	})
 }
