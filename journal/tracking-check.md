@@ -48,3 +48,36 @@ those four.
 | Orders refused with a quorum | Any fault of one node justified any refusal, and faults within 10 s of each other counted as simultaneous | Only a lost majority does |
 | A share lowered 8 s into a split | The proposal was dated by the previous anchor, up to 7 s earlier | Without a fault it is at most 0.5 s older than its envelope |
 | Shares raised 3 s into a cut | The check was off for 30 s after a rebalance or a commitment change | A rebalance explains only its own phase of raises, up to what the other sites can give up |
+
+## Cost
+
+On a scripted history of 4,002 sites and 600 orders in 10 minutes, the evaluation took 7.0 s, and 11.6 s with the fleet off
+target throughout. Each is one run on a busy machine.
+
+## The excuse for a receipt in transit
+
+With timetables, `three-failures` at 400 sites kept an error of 142 kW, and in a second run 121 kW, from the cut until the north's
+leases ended. Its tolerance is 45 kW. In the second run, two sites had reported within 0.1 s before the cut, and they explain 57 kW.
+The rest is not explained. No protocol can tell whether such a report's receipt arrived, so that step is excused. The first
+version of this excuse read a report's power at the report's own instant, which in a scripted history included the fault's
+effect. Four tests of the checker then failed.
+
+## In the deterministic simulation
+
+| State | Seeds until about 20 had failed |
+| --- | --- |
+| Before timetables | 53 |
+| With timetables and statements | 84 |
+| With shares granted against present charge | 215 |
+| Checker: a charge order may be followed by other charging; a retired site leaves the sum | 380 |
+| Product: a recharging site gets no setpoint. Its setpoint had equalled the forced power, so it imported for up to 2 s after reaching its floor | 697 |
+| Product: an order may use all charging power above a demand limit, not only what lasts a minute | 859 |
+| Checker: a silent site's recharge may end; charging for the commitment has 3 s to stop | 1,422 |
+
+Other changes landed between these rows. Two early guesses of the checker were wrong. It timed orders by the leader's wall clock,
+where the fleet uses the voters' median. Of several orders that may be in effect, it judged only the nearest, although another
+can be in effect and infeasible.
+
+About half of the last 20 failures begin within 4 s of an election, and in seeds 262 and 1418 the error equals the power of silent
+sites. A new leader therefore seems to lack their newest statements. Seed 1238 is a false alarm: charging for the reserve
+happened to equal the charge order that had just ended. The others are not traced.

@@ -20,5 +20,5 @@ events:
   - {at: 30s, action: kill_replica, replica: follower, for: 1s}
   - {at: 39s, action: kill_sites, sites: {percent: 5}, for: 6s}
   - {at: 47s, action: fail_batteries, sites: {percent: 5}, for: 4s}
-  - {at: 52s, action: retire_sites, sites: {percent: 5}}
-  - {at: 54s, action: revoke_sites, sites: {percent: 5}}
+  - {at: 52s, action: retire_sites, sites: {region: east, percent: 25}}
+  - {at: 54s, action: revoke_sites, sites: {region: west, percent: 25}}

@@ -95,7 +95,7 @@ func TestVerifyRejectsCorruptedHistories(t *testing.T) {
 		},
 		"orders refused with a quorum":    {verify.Refusal, "was refused", refuseOrdersDuringFollowerPause},
 		"shares lowered 8 s into a split": {verify.Fallback, "during a split", scaleSharesInCut(8*time.Second, 0.999)},
-		"shares raised 3 s into a cut":    {verify.FleetReserve, "had surely expired", scaleSharesInCut(3*time.Second, 1.2)},
+		"shares raised 3 s into a cut":    {verify.FleetReserve, "unexplained", scaleSharesInCut(3*time.Second, 1.2)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var records []history.Record
@@ -108,8 +108,10 @@ func TestVerifyRejectsCorruptedHistories(t *testing.T) {
 			}
 			report, err := checker.Check()
 			require.NoError(t, err)
-			isExpected := func(v verify.Violation) bool { return v.Promise == c.promise && strings.Contains(v.Detail, c.detail) }
-			require.True(t, slices.ContainsFunc(report.Violations, isExpected), "actual violations: %v", report.Violations)
+			isDetected := slices.ContainsFunc(report.Violations, func(v verify.Violation) bool {
+				return v.Promise == c.promise && strings.Contains(v.Detail, c.detail)
+			})
+			require.True(t, isDetected, "actual violations: %v", report.Violations)
 		})
 	}
 }

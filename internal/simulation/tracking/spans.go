@@ -162,7 +162,8 @@ func appendSpans(spans []span, next span) []span {
 		last.End = min(next.End, last.Start.Add(maxDuration))
 		last.lowestPower = min(last.lowestPower, next.power)
 		last.overshoot = max(last.overshoot, next.overshoot)
-		last.errorWattSeconds += float64((next.power - next.period.target.Power).Abs()) * last.End.Sub(next.Start).Seconds()
+		powerError := (next.power - next.period.target.Power).Abs()
+		last.errorWattSeconds += float64(powerError) * last.End.Sub(next.Start).Seconds()
 		next.Start = last.End
 	}
 	return spans

@@ -30,7 +30,8 @@ func newFleet(orders []Order, steps ...[2]float64) *Fleet {
 	}
 	scope.ResolveOrders(orders)
 	getState := func(t units.Instant) SiteState {
-		return SiteState{Power: scope.getPower(t), Range: PowerRange{-scope.RatedPower, scope.RatedPower}, IsLeased: true}
+		rated := PowerRange{-scope.RatedPower, scope.RatedPower}
+		return SiteState{Power: scope.getPower(t), Range: rated, IsLeased: true}
 	}
 	returnFalse := func(units.Instant) bool { return false }
 	return &Fleet{
@@ -41,7 +42,8 @@ func newFleet(orders []Order, steps ...[2]float64) *Fleet {
 
 func TestFigures(t *testing.T) {
 	orders := []Order{newOrder(1, 1000), newOrder(11, 12_000), newOrder(16, 2000)}
-	result := newFleet(orders, [][2]float64{{1.1, 1000}, {1.2, 1500}, {2, 1005}, {11, 10_000}, {16.5, 2000}}...).Evaluate()
+	power := [][2]float64{{1.1, 1000}, {1.2, 1500}, {2, 1005}, {11, 10_000}, {16.5, 2000}}
+	result := newFleet(orders, power...).Evaluate()
 	figures := result.Summarize(wholeRun)
 	assert.Empty(t, result.Violations)
 	assert.Equal(t, []time.Duration{500 * time.Millisecond, time.Second}, figures.Settling)
@@ -94,12 +96,16 @@ func TestViolations(t *testing.T) {
 		"import of the previous order": {
 			"", []Order{newOrder(1, -1000), newOrder(9, 1000)}, [][2]float64{{1, -1000}, {11, 1000}},
 		},
-		"ends within its bounds":       {"", []Order{limited}, [][2]float64{{1, 1000}, {5, 0}}},
-		"outlasts its end":             {"off a feasible", []Order{limited}, [][2]float64{{1, 1000}, {11.1, 0}}},
-		"unknown order never applies":  {"", []Order{held[0], unknown}, [][2]float64{{1, 1000}}},
-		"unknown order applies late":   {"", []Order{held[0], unknown}, [][2]float64{{1, 1000}, {12, 2000}}},
-		"neither order applies":        {"off a feasible", []Order{held[0], unknown}, [][2]float64{{1, 1000}, {12, 1500}}},
-		"refused order applies anyway": {"off a feasible", []Order{held[0], refused}, [][2]float64{{1, 1000}, {12, 2000}}},
+		"ends within its bounds":      {"", []Order{limited}, [][2]float64{{1, 1000}, {5, 0}}},
+		"outlasts its end":            {"off a feasible", []Order{limited}, [][2]float64{{1, 1000}, {11.1, 0}}},
+		"unknown order never applies": {"", []Order{held[0], unknown}, [][2]float64{{1, 1000}}},
+		"unknown order applies late":  {"", []Order{held[0], unknown}, [][2]float64{{1, 1000}, {12, 2000}}},
+		"neither order applies": {
+			"off a feasible", []Order{held[0], unknown}, [][2]float64{{1, 1000}, {12, 1500}},
+		},
+		"refused order applies anyway": {
+			"off a feasible", []Order{held[0], refused}, [][2]float64{{1, 1000}, {12, 2000}},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			violations := newFleet(c.orders, c.power...).Evaluate().Violations

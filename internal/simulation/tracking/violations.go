@@ -209,7 +209,8 @@ func (r *Result) addViolation(scope *Scope, group spanGroup, description string)
 		name = "region " + scope.Region
 	}
 	getError := func(s span) units.Watts { return (s.power - s.period.target.Power).Abs() }
-	byError := slices.SortedFunc(slices.Values(group), func(x, y span) int { return cmp.Compare(getError(x), getError(y)) })
+	byError := slices.Clone(group)
+	slices.SortFunc(byError, func(x, y span) int { return cmp.Compare(getError(x), getError(y)) })
 	median, interval := byError[len(group)/2], group.getInterval()
 	detail := fmt.Sprintf("%s %s for %v: after %v, expected %.3f MW, actual %.3f MW", name, description,
 		interval.getDuration().Round(time.Millisecond), median.Start.Sub(interval.Start).Round(time.Millisecond),

@@ -35,7 +35,7 @@ func (a *analysis) checkTimestamp(r request, shown history.ShownReading, s *site
 	convertTime := func(t units.Instant) time.Time { return a.calendarStart.Add(t.Sub(a.run.Start)) }
 	distance := max(convertTime(sampled.start).Sub(timestamp), timestamp.Sub(convertTime(sampled.end)))
 	if distance > timestampTolerance && distance > a.getTimestampError(s, interval{sampled.start, r.repliedAt}) {
-		a.addViolation(Staleness, r.repliedAt, "a %s read (site %q) showed timestamp %s, %s from the time of reading %d",
+		a.addViolation(Staleness, r.repliedAt, "a %s read (site %q) showed timestamp %s, %s from that of reading %d",
 			r.Read.Kind, r.Read.Site, timestamp.UTC().Format(time.RFC3339Nano), distance, shown.Sequence)
 	}
 }

@@ -46,7 +46,8 @@ func scriptFault(action history.Action, order, northPower, otherPower units.Watt
 			defer f.startFault(history.Fault{Action: action}, f.getNorth()...)()
 		}
 		sent := history.Request{
-			ScheduledAt: f.now, SentAt: f.now, Outcome: outcome, Version: f.version, Order: &history.Order{Power: order},
+			ScheduledAt: f.now, SentAt: f.now, Outcome: outcome, Version: f.version,
+			Order: &history.Order{Power: order},
 		}
 		f.holdPower(16, northPower, otherPower)
 		if order != 0 {
