@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/protocol/wire"
-	"zephra.example/zephra/internal/site/controller"
+	"zephra.example/zephra/internal/site/dialer"
 )
 
 // nodeConnection is a mock node's end of a connection.
@@ -103,7 +103,7 @@ func TestFailoverUsesOnlyALiveSpare(t *testing.T) {
 
 func assertNoHandshakeTimeout(t *testing.T, start time.Time) {
 	t.Helper()
-	if elapsed := time.Since(start); elapsed >= controller.HandshakeTimeout {
+	if elapsed := time.Since(start); elapsed >= dialer.HandshakeTimeout {
 		t.Errorf("connecting took %v, expected less than the handshake timeout", elapsed)
 	}
 }
@@ -112,7 +112,7 @@ func TestSpareIsReopenedUnlessTheNodeIsFull(t *testing.T) {
 	f := newSpareFixture(t)
 	_, spare := f.connectSite()
 	require.NoError(f.t, wire.WriteFrame(spare, &wire.Refusal{Reason: "no quorum"}))
-	require.NoError(f.t, wire.WriteFrame(f.receiveConnection(f.spares), &wire.Refusal{Reason: wire.ReasonSpareFull}))
+	require.NoError(f.t, wire.WriteFrame(f.receiveConnection(f.spares), &wire.Refusal{IsSpareLimit: true}))
 	f.assertNoSpare()
 }
 
@@ -154,7 +154,7 @@ func TestSlowNodesGetOneHandshakeEach(t *testing.T) {
 	first, second := f.addPausedNode(), f.addPausedNode()
 	f.startProcess()
 	f.waitUntil("both nodes are dialed", func() bool { return first.Load() > 0 && second.Load() > 0 })
-	time.Sleep(controller.BusyInterval + 2*controller.DialInterval)
+	time.Sleep(dialer.BusyInterval + 2*dialer.DialInterval)
 	if count := first.Load() + second.Load(); count != 2 {
 		t.Errorf("connection count is %d, expected 2", count)
 	}

@@ -11,7 +11,6 @@ import (
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/platform/netpoll"
-	"zephra.example/zephra/internal/protocol/wire"
 )
 
 const (
@@ -23,7 +22,7 @@ const (
 
 var (
 	errSilent    = errors.New("the site has sent nothing for 15 s")
-	errSpareFull = errors.New(wire.ReasonSpareFull)
+	errSpareFull = errors.New("this node has no file descriptors for spare connections")
 )
 
 // loop owns the sockets of all authenticated connections. It alternates between writing and reading

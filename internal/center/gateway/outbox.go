@@ -55,7 +55,7 @@ func (s *session) drainOutbox(frames []byte) (_ []byte, refusal error) {
 	defer s.mutex.Unlock()
 	o := &s.outbox
 	if o.refusal != nil {
-		return wire.AppendFrame(frames, &wire.Refusal{Reason: o.refusal.Error(), IsRevocation: errors.Is(o.refusal, ErrRevoked)}), o.refusal
+		return wire.AppendFrame(frames, &wire.Refusal{Reason: o.refusal.Error(), IsRevocation: errors.Is(o.refusal, ErrRevoked), IsSpareLimit: errors.Is(o.refusal, errSpareFull)}), o.refusal
 	}
 	stamp := clock.Now()
 	o.grant.Stamp, o.probe.Stamp, o.receipt.Stamp = stamp, stamp, stamp

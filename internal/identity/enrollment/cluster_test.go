@@ -14,7 +14,6 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/protocol/wire"
-	"zephra.example/zephra/internal/site/controller"
 	"zephra.example/zephra/internal/site/siteruntime"
 )
 
@@ -84,7 +83,7 @@ func TestRevocationClosesConnectionsOnEveryNode(t *testing.T) {
 	require.NoError(t, c.enrollSite(enrolled, c.createSecret(siteID)))
 	for index := range nodeCount {
 		connections[index] = c.waitForWelcome(enrolled, index)
-		c.requireRevocation(c.dialNode(offline, index, controller.CreateHello(siteID)))
+		c.requireRevocation(c.dialNode(offline, index, wire.NewHello(siteID)))
 	}
 
 	// A new token in the same directory replaces the key, and so closes the old key's connections.

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"net"
@@ -33,7 +34,6 @@ import (
 	"zephra.example/zephra/internal/platform/loopback/loopbacktest"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
-	"zephra.example/zephra/internal/site/controller"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
@@ -206,10 +206,10 @@ func (c *cluster) dialNode(settings siteconfig.Config, nodeIndex int, first wire
 
 func (c *cluster) waitForWelcome(settings siteconfig.Config, nodeIndex int) (connection *siteConnection) {
 	c.waitForSuccess(func() error {
-		connection = c.dialNode(settings, nodeIndex, controller.CreateHello(settings.Sites[0].ID))
+		connection = c.dialNode(settings, nodeIndex, wire.NewHello(settings.Sites[0].ID))
 		message, err := connection.reader.ReadFrame(connection.stream)
-		if err == nil {
-			_, err = controller.ParseWelcome(message)
+		if _, isWelcome := message.(*wire.Welcome); err == nil && !isWelcome {
+			err = fmt.Errorf("the first message is %+v, expected Welcome", message)
 		}
 		return err
 	})

@@ -14,7 +14,7 @@ import (
 	"zephra.example/zephra/internal/center/backup"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/identity/enrollment"
-	"zephra.example/zephra/internal/site/controller"
+	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
@@ -78,7 +78,7 @@ func TestRestoreAcceptsNoCredentialThatMayHaveBeenRevoked(t *testing.T) {
 		c.waitForWelcome(enrolled, index)
 		c.waitForWelcome(offline, index)
 		for _, refused := range []siteconfig.Config{revoked, enrolledLater} {
-			c.requireRevocation(c.dialNode(refused, index, controller.CreateHello(refused.Sites[0].ID)))
+			c.requireRevocation(c.dialNode(refused, index, wire.NewHello(refused.Sites[0].ID)))
 		}
 		_, err = c.newClient(revokedProfile, index).PlaceOrder(t.Context(), client.OrderRequest{Power: 1})
 		require.ErrorContains(t, err, `token "alice" is revoked`)

@@ -188,6 +188,7 @@ func (m *Welcome) code(c *codec.Codec) {
 func (m *Refusal) code(c *codec.Codec) {
 	codec.String(c, codec.Untagged, &m.Reason, MaxFrameSize)
 	codec.Bool(c, 1, &m.IsRevocation)
+	codec.Bool(c, 2, &m.IsSpareLimit)
 }
 
 func (m *Grant) code(c *codec.Codec) {

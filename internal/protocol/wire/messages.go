@@ -157,6 +157,9 @@ type Hello struct {
 	SiteID          string
 }
 
+// NewHello returns the Hello of this protocol version.
+func NewHello(siteID string) *Hello { return &Hello{ProtocolVersion: ProtocolVersion, SiteID: siteID} }
+
 // Spare replaces Hello as the first message of a spare connection. The site sends Hello on it when
 // its session with the node Primary ends, and so changes nodes without a handshake.
 type Spare struct {
@@ -195,10 +198,9 @@ type Refusal struct {
 	Reason string
 	// IsRevocation means that the site is retired or its key is revoked. No other refusal ends a lease (D2).
 	IsRevocation bool
+	// IsSpareLimit means that the node has no room for spare connections, so the site opens none for minutes.
+	IsSpareLimit bool
 }
-
-// ReasonSpareFull is the Refusal.Reason after which a site opens no spare connection for minutes.
-const ReasonSpareFull = "this node has no file descriptors for spare connections"
 
 // Grant delivers a committed envelope.
 type Grant struct {

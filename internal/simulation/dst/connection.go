@@ -1,6 +1,8 @@
 package dst
 
 import (
+	"slices"
+	"syscall"
 	"time"
 
 	"zephra.example/zephra/internal/center/telemetry"
@@ -9,6 +11,8 @@ import (
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/controller"
+	"zephra.example/zephra/internal/site/dialer"
 )
 
 const clusterID lease.ClusterID = 1
@@ -20,6 +24,8 @@ type connection struct {
 	controller     *siteProcess
 	node           *node
 	toNode, toSite stream
+	link           *dialer.Link
+	isClosedAtSite bool
 
 	// The fields below are the node's state of the session.
 	isAdmitted, isClosedAtNode bool
@@ -37,16 +43,50 @@ func (c *connection) Send(message wire.Message) {
 
 // Abort implements site.Connection.
 func (c *connection) Abort(error) {
-	c.sim.sendOnStream(&c.toNode, func() { c.closeWithEvidence(contact.ClosureStopped) })
-	c.controller.endConnection()
+	c.isClosedAtSite = true
+	c.controller.connections = slices.DeleteFunc(c.controller.connections, func(open *connection) bool { return open == c })
+	if c.node != nil {
+		c.sim.sendOnStream(&c.toNode, func() { c.closeWithEvidence(contact.ClosureStopped) })
+	}
+}
+
+// sendSYN opens the TCP connection, which needs only the node's host. The TLS handshake then needs its process.
+func (c *connection) sendSYN() {
+	s, site, n := c.sim, c.controller, c.sim.voters[c.link.NodeIndex].node
+	if s.isCut(&site.host, &n.host) || s.isCut(&n.host, &site.host) {
+		s.scheduleAfter(site.process, time.Second, c.bindToSite(func(controller.Time) { c.sendSYN() }))
+		return
+	}
+	s.scheduleAfter(site.process, 2*site.latency, c.bindToSite(func(now controller.Time) {
+		if n.isStopped {
+			site.dialer.HandleClose(now, c.link, syscall.ECONNREFUSED)
+			return
+		}
+		c.node = n
+		c.toNode = stream{from: &site.host, to: &n.host, receiver: n.process}
+		c.toSite = stream{from: &n.host, to: &site.host, receiver: site.process}
+		site.dialer.HandleConnect(c.link)
+		s.scheduleAt(n.process, s.drawArrival(&site.host, &n.host), func() {
+			s.scheduleAt(site.process, s.drawArrival(&n.host, &site.host),
+				c.bindToSite(func(now controller.Time) { site.dialer.HandleHandshake(now, c.link) }))
+		})
+	}))
+}
+
+// bindToSite returns an event that makes call in the site's process, unless the site has closed the connection.
+func (c *connection) bindToSite(call func(controller.Time)) func() {
+	return func() {
+		if !c.isClosedAtSite {
+			c.controller.callSite(call)
+		}
+	}
 }
 
 func (c *connection) sendToSite(message wire.Message) {
-	c.sim.sendOnStream(&c.toSite, func() {
-		if c.controller.connection == c {
-			c.controller.receiveMessage(message)
-		}
-	})
+	c.sim.sendOnStream(&c.toSite, c.bindToSite(func(now controller.Time) {
+		c.controller.receivedAt, c.controller.received = c.sim.now, message
+		c.controller.dialer.HandleMessage(now, c.link, message)
+	}))
 }
 
 // receiveAtNode handles a message whose sender had last heard from a node at the true time contactAt.

@@ -10,6 +10,7 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/controller"
 	"zephra.example/zephra/internal/site/device/simulated"
+	"zephra.example/zephra/internal/site/dialer"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
@@ -37,11 +38,12 @@ type siteHost struct {
 type siteProcess struct {
 	*siteHost
 	*process
-	bootID     lease.BootID
-	logic      *controller.Site
-	stepTimer  timer
-	schedule   *controller.DialSchedule
-	connection *connection
+	bootID    lease.BootID
+	logic     *controller.Site
+	stepTimer timer
+	dialer    *dialer.Dialer
+	// connections holds those that this process has not closed.
+	connections []*connection
 	// receivedAt is the true time of the newest message from a node, and received is that message.
 	receivedAt units.Instant
 	received   wire.Message
@@ -53,49 +55,45 @@ type siteProcess struct {
 
 func (h *siteHost) startController() {
 	s := h.sim
-	c := &siteProcess{siteHost: h, process: s.newProcess(), bootID: lease.BootID(s.random.Uint64() | 1), schedule: controller.NewDialSchedule(h.definition.ID, len(s.voters))}
+	c := &siteProcess{siteHost: h, process: s.newProcess(), bootID: lease.BootID(s.random.Uint64() | 1)}
 	h.controller, h.boots[c.bootID] = c, c
-	c.stepTimer = timer{owner: c.process, run: func() { c.callSite(c.logic.HandleTimer) }}
+	c.stepTimer = timer{owner: c.process, run: func() { c.callSite(c.dialer.HandleTimer) }}
 	c.callSite(func(now controller.Time) {
-		c.logic = controller.New(now, controller.Config{ID: h.definition.ID, BootID: c.bootID, Battery: h.battery, Spool: c, Record: c.checkRecord})
+		c.logic = controller.New(now, controller.Config{BootID: c.bootID, Battery: h.battery, Spool: c, Record: c.checkRecord})
+		c.dialer = dialer.New(now.Instant, dialer.Config{SiteID: h.definition.ID, NodeCount: len(s.voters), Site: c.logic, Network: c})
 	})
-	c.dialNode()
 }
 
 func (c *siteProcess) callSite(call func(controller.Time)) {
 	call(controller.Time{Instant: c.readClock(), UnixMilli: c.sim.readWallClock(&c.host).UnixMilli()})
-	c.stepTimer.requestCallAt(c.convertToTrue(c.logic.GetDeadline()))
+	c.stepTimer.requestCallAt(c.convertToTrue(c.dialer.GetDeadline()))
 }
 
-func (c *siteProcess) receiveMessage(message wire.Message) {
-	c.receivedAt, c.received = c.sim.now, message
-	c.callSite(func(now controller.Time) { c.logic.HandleMessage(now, message) })
+// getSession returns the connection of the site's session, or nil.
+func (c *siteProcess) getSession() *connection {
+	session, _ := c.dialer.GetSession().(*connection)
+	return session
 }
 
-func (c *siteProcess) dialNode() {
-	s := c.sim
-	n := s.voters[c.schedule.StartAttempt(c.readClock())].node
-	if s.isCut(&c.host, &n.host) || s.isCut(&n.host, &c.host) {
-		s.scheduleAfter(c.process, controller.DialInterval, c.dialNode)
-		return
+// Dial implements dialer.Network.
+func (c *siteProcess) Dial(link *dialer.Link) controller.Connection {
+	opened := &connection{sim: c.sim, controller: c, link: link}
+	c.connections = append(c.connections, opened)
+	opened.sendSYN()
+	return opened
+}
+
+// ReserveSocket implements dialer.Network.
+func (c *siteProcess) ReserveSocket() bool { return true }
+
+// ReleaseSocket implements dialer.Network.
+func (c *siteProcess) ReleaseSocket() {}
+
+// ReportFailure implements dialer.Network.
+func (c *siteProcess) ReportFailure(nodeIndex int, reason error) {
+	if c.sim.trace != nil {
+		c.sim.writeTrace("%s has lost address %d: %v", c.definition.ID, nodeIndex, reason)
 	}
-	s.scheduleAfter(c.process, 2*c.latency, func() {
-		if n.isStopped {
-			s.scheduleAfter(c.process, c.schedule.EndAttempt(c.readClock(), false), c.dialNode)
-			return
-		}
-		c.connection = &connection{
-			sim: s, controller: c, node: n,
-			toNode: stream{from: &c.host, to: &n.host, receiver: n.process},
-			toSite: stream{from: &n.host, to: &c.host, receiver: c.process},
-		}
-		c.callSite(func(now controller.Time) { c.logic.HandleConnect(now, c.connection) })
-	})
-}
-
-func (c *siteProcess) endConnection() {
-	c.connection = nil
-	c.sim.scheduleAfter(c.process, c.schedule.EndAttempt(c.readClock(), true), c.dialNode)
 }
 
 // AppendReading implements site.Spool.
@@ -136,7 +134,7 @@ func containsReading(ranges []wire.SequenceRange, reading *wire.Reading) bool {
 // killProcess stops the process. Its host closes the connection.
 func (c *siteProcess) killProcess() {
 	c.isStopped = true
-	if c.connection != nil {
-		c.connection.Abort(nil)
+	for len(c.connections) > 0 {
+		c.connections[0].Abort(nil)
 	}
 }

@@ -61,7 +61,7 @@ func (o *centerObserver) lacksQuorum() bool { return o.leader == nil && o.hasRec
 
 // canCommand reports whether a new setpoint would reach the controller, and its status the leader, without delay.
 func (o *centerObserver) canCommand(c *siteProcess) bool {
-	s, link := o.sim, c.connection
+	s, link := o.sim, c.getSession()
 	return o.leader != nil && c.isRunning() && link != nil && link.isAdmitted && !link.isClosedAtNode &&
 		s.isFollowing(link.node, o.leader) && s.isLinkIntact(&c.host, &link.node.host) &&
 		max(link.toNode.lastArrival, link.toSite.lastArrival) < s.now.Add(responseTime)

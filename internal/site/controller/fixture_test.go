@@ -166,15 +166,14 @@ func (f *fixture) getTime() Time { return Time{Instant: f.now, UnixMilli: int64(
 func (f *fixture) restartSite() {
 	f.bootCount++
 	bootID := lease.BootID(f.bootCount * 0x9e3779b97f4a7c15)
-	f.site = New(f.getTime(), Config{ID: "north-0", BootID: bootID, Battery: cmp.Or[device.Device](f.driver, f.battery), Spool: f.spool, Record: f.Append})
+	f.site = New(f.getTime(), Config{BootID: bootID, Battery: cmp.Or[device.Device](f.driver, f.battery), Spool: f.spool, Record: f.Append})
 	f.connectSite(testClusterID)
 }
 
 func (f *fixture) connectSite(clusterID lease.ClusterID) {
 	f.site.HandleDisconnect()
 	f.connection = &memoryConnection{}
-	f.site.HandleConnect(f.getTime(), f.connection)
-	f.deliverMessage(&wire.Welcome{ClusterID: clusterID, Stamp: f.now})
+	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{ClusterID: clusterID, Stamp: f.now}, 0)
 }
 
 func (f *fixture) deliverMessage(message wire.Message) { f.site.HandleMessage(f.getTime(), message) }
@@ -191,7 +190,7 @@ func (f *fixture) advanceTime(duration time.Duration) {
 	for f.site.GetDeadline() <= end {
 		f.now = max(f.now, f.site.GetDeadline())
 		f.site.HandleTimer(f.getTime())
-		if !f.isNodeSilent && f.site.isWelcomed() {
+		if !f.isNodeSilent && f.site.session != nil {
 			f.deliverMessage(&wire.Receipt{Stamp: f.now, Saved: f.site.session.upload.listLiveRanges()})
 		}
 	}

@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// HandshakeTimeout limits the TLS handshake, and then the wait for Welcome. It is long, because
-	// abandoning handshakes that a busy node has queued would add to its load.
-	HandshakeTimeout = 10 * time.Second
 	// receiptTimeout, plus twice session.roundTrip, is the wait for the Receipt of a Report.
 	// It is checked on ticks.
 	receiptTimeout = 3 * time.Second
@@ -37,10 +34,7 @@ func (e SilenceError) Error() string { return fmt.Sprintf("no Receipt within %v"
 
 // session is the state of one connection.
 type session struct {
-	connection  Connection
-	helloSentAt units.Instant
-	// welcomedAt is zero until the node accepts the site.
-	welcomedAt units.Instant
+	connection Connection
 	clusterID  lease.ClusterID
 	echo       lease.Echo
 	probeToken uint64
@@ -55,29 +49,26 @@ type session struct {
 	upload          upload
 }
 
-// HandleConnect starts a session. The previous one must have ended.
-func (s *Site) HandleConnect(now Time, connection Connection) {
-	s.session = &session{connection: connection, helloSentAt: now.Instant, upload: upload{mayHaveBacklog: true}}
-	connection.Send(CreateHello(s.config.ID))
-}
-
-// CreateHello returns the first message of a session.
-func CreateHello(siteID string) *wire.Hello {
-	return &wire.Hello{ProtocolVersion: wire.ProtocolVersion, SiteID: siteID}
-}
-
-// ParseWelcome returns an error unless message, a node's answer to Hello, accepts the site.
-func ParseWelcome(message wire.Message) (*wire.Welcome, error) {
-	switch message := message.(type) {
-	case *wire.Welcome:
-		return message, nil
-	case *wire.Refusal:
-		return nil, convertRefusal(message)
+// StartSession takes over a connection whose node has sent welcome, roundTrip after Hello.
+// The previous session must have ended.
+func (s *Site) StartSession(now Time, connection Connection, welcome *wire.Welcome, roundTrip time.Duration) {
+	s.session = &session{
+		connection: connection, clusterID: welcome.ClusterID, inheritedVersion: s.controller.envelope.Version,
+		echo:      lease.Echo{Stamp: welcome.Stamp, ReceivedAt: now.Instant},
+		roundTrip: roundTrip, receiptWait: roundTrip, upload: upload{mayHaveBacklog: true},
 	}
-	return nil, fmt.Errorf("first message is %T, expected Welcome or Refusal", message)
+	// Versions of different clusters are not comparable (L1).
+	if applied := s.controller.envelope.ClusterID; s.controller.mode != wire.ModeHold && welcome.ClusterID != applied {
+		s.abortSession(fmt.Errorf("node has cluster ID %x, expected %x of the applied envelope", welcome.ClusterID, applied))
+		return
+	}
+	s.controller.runStep(now, false)
+	s.reportReading()
+	s.continueBacklog()
 }
 
-func convertRefusal(refusal *wire.Refusal) error {
+// ConvertRefusal returns the error for HandleFailure.
+func ConvertRefusal(refusal *wire.Refusal) error {
 	if refusal.IsRevocation {
 		return fmt.Errorf("%w: %q", ErrRevoked, refusal.Reason)
 	}
@@ -106,9 +97,6 @@ func (s *Site) HandleMessage(now Time, message wire.Message) {
 }
 
 func (s *Site) dispatchMessage(now Time, message wire.Message) error {
-	if !s.isWelcomed() {
-		return s.handleWelcome(now, message)
-	}
 	switch message := message.(type) {
 	case *wire.Grant:
 		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}
@@ -125,32 +113,12 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 			return nil
 		}
 	case *wire.Refusal:
-		return convertRefusal(message)
+		return ConvertRefusal(message)
 	default:
 		return fmt.Errorf("received %T after Welcome, expected Grant, Probe, Receipt or Refusal", message)
 	}
 	s.controller.runStep(now, false)
 	s.sendStatus()
-	return nil
-}
-
-func (s *Site) handleWelcome(now Time, message wire.Message) error {
-	welcome, err := ParseWelcome(message)
-	if err != nil {
-		return err
-	}
-	// Versions of different clusters are not comparable (L1).
-	if applied := s.controller.envelope.ClusterID; s.controller.mode != wire.ModeHold && welcome.ClusterID != applied {
-		return fmt.Errorf("node has cluster ID %x, expected %x of the applied envelope", welcome.ClusterID, applied)
-	}
-	s.session.inheritedVersion = s.controller.envelope.Version
-	s.session.welcomedAt, s.session.clusterID = now.Instant, welcome.ClusterID
-	s.session.roundTrip = now.Instant.Sub(s.session.helloSentAt)
-	s.session.echo = lease.Echo{Stamp: welcome.Stamp, ReceivedAt: now.Instant}
-	s.session.receiptWait = s.session.roundTrip
-	s.controller.runStep(now, false)
-	s.reportReading()
-	s.continueBacklog()
 	return nil
 }
 
@@ -191,10 +159,6 @@ func (s *Site) continueBacklog() {
 func (s *Site) tickSession(now Time) {
 	switch current := s.session; {
 	case current == nil:
-	case !s.isWelcomed():
-		if now.Instant.Sub(current.helloSentAt) > HandshakeTimeout {
-			s.abortSession(fmt.Errorf("no Welcome within %v", HandshakeTimeout))
-		}
 	case current.unansweredSince != 0 && now.Instant.Sub(current.unansweredSince) > current.getReceiptTimeout():
 		s.abortSession(SilenceError{current.getReceiptTimeout()})
 	case current.upload.isOverdue(now.Instant):
@@ -215,8 +179,6 @@ func (s *Site) abortSession(reason error) {
 	s.session = nil
 }
 
-func (s *Site) isWelcomed() bool { return s.session != nil && s.session.welcomedAt != 0 }
-
 func (s *Site) sendReport(reading wire.Reading) {
 	s.controller.addAnchor(reading)
 	since := s.session.unansweredSince
@@ -231,7 +193,7 @@ func (s *Site) sendReport(reading wire.Reading) {
 }
 
 func (s *Site) sendStatus() {
-	if s.isWelcomed() {
+	if s.session != nil {
 		status := s.createStatus()
 		s.session.connection.Send(&status)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
-	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
@@ -69,10 +68,6 @@ func TestSessionIsAbortedWithItsCause(t *testing.T) {
 			f.isNodeSilent = true
 			f.advanceTime(5 * time.Second)
 		},
-		"no Welcome within 10s": func(f *fixture) {
-			f.site.HandleConnect(f.getTime(), f.connection)
-			f.advanceTime(12 * time.Second)
-		},
 		"readings neither saved nor dropped within 1m0s": func(f *fixture) {
 			f.completeLoads()
 			f.advanceTime(62 * time.Second)
@@ -94,49 +89,17 @@ func TestSessionIsAbortedWithItsCause(t *testing.T) {
 func TestReceiptTimeoutGrowsWithTheRoundTrip(t *testing.T) {
 	f := newFixture(t, testFloor)
 	f.isNodeSilent = true
-	f.site.HandleConnect(f.getTime(), f.connection)
-	f.advanceTime(6 * time.Second)
-	f.deliverMessage(&wire.Welcome{})
+	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{}, 6*time.Second)
 	f.advanceTime(14 * time.Second)
 	assertEqual(t, "abort reason", f.connection.abortReason, nil)
 }
 
 func TestSlowWelcomeDoesNotDelayLaterFailover(t *testing.T) {
 	f := newFixture(t, testFloor)
-	f.site.HandleConnect(f.getTime(), f.connection)
-	f.advanceTime(9 * time.Second)
-	f.deliverMessage(&wire.Welcome{})
+	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{}, 9*time.Second)
 	f.advanceTime(10 * time.Second)
 	assertEqual(t, "abort reason", f.connection.abortReason, nil)
 	f.isNodeSilent = true
 	f.advanceTime(6 * time.Second)
 	assertEqual[error](t, "abort reason", f.connection.abortReason, SilenceError{receiptTimeout})
-}
-
-func TestSitesSpreadEvenlyOverFirstAndSecondNodes(t *testing.T) {
-	counts := map[[2]int]int{}
-	for index := range 6000 {
-		schedule := NewDialSchedule(fmt.Sprintf("north-%d", index), 3)
-		counts[[2]int{schedule.StartAttempt(1), schedule.StartAttempt(2)}]++
-	}
-	assertEqual(t, "count of node pairs", len(counts), 6)
-	for pair, count := range counts {
-		assertInRange(t, fmt.Sprint("site count of ", pair), count, 900, 1100)
-	}
-}
-
-func TestDialRateIsBoundedOnBothSides(t *testing.T) {
-	for startedHandshake, maxAttemptCount := range map[bool]int{true: 3 + 200, false: 3 * 200} {
-		schedule, attemptCount := NewDialSchedule("north-0", 3), 0
-		for now := units.Instant(1); now < units.Instant(100*DialInterval); attemptCount++ {
-			schedule.StartAttempt(now)
-			delay := schedule.EndAttempt(now, startedHandshake)
-			assertInRange(t, "delay", delay, 0, DialInterval)
-			if attemptCount < 2 {
-				assertEqual(t, "delay in the first pass", delay, 0)
-			}
-			now = now.Add(delay)
-		}
-		assertInRange(t, "attempt count", attemptCount, 100, maxAttemptCount)
-	}
 }

@@ -22,7 +22,6 @@ type Spool interface {
 
 // Config holds the dependencies of a Site.
 type Config struct {
-	ID      string
 	BootID  lease.BootID
 	Battery device.Device
 	Spool   Spool
@@ -85,7 +84,7 @@ func (s *Site) reportReading() {
 	reading := s.controller.createReading()
 	reading.Flags |= s.getSpoolFlags()
 	s.config.Spool.AppendReading(reading)
-	if s.isWelcomed() {
+	if s.session != nil {
 		s.sendReport(reading)
 	}
 }

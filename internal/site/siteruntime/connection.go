@@ -1,101 +1,115 @@
 package siteruntime
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
-	"sync"
+	"time"
 
 	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/controller"
+	"zephra.example/zephra/internal/site/dialer"
 )
 
-// connection is a site.Connection to the node at nodeIndex of siteconfig.Config.Nodes.
+// failureLogInterval is the least time between two log records of one site about one node.
+const failureLogInterval = time.Minute
+
+// spareKeepAlive keeps an idle connection in NAT tables, and finds a node that has lost power.
+var spareKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 10 * time.Second, Count: 3}
+
+// network is the dialer.Network of one site. Its connections end with ctx.
+type network struct {
+	*runner
+	ctx context.Context
+	// loggedAt has an entry for each node.
+	loggedAt []units.Instant
+}
+
+func (n *network) Dial(link *dialer.Link) controller.Connection {
+	ctx, cancel := context.WithCancelCause(n.ctx)
+	c := &connection{runner: n.runner, link: link, cancel: cancel}
+	go func() {
+		if err := c.openStream(ctx); err != nil {
+			c.reportClose(ctx, err)
+			return
+		}
+		go c.readMessages(ctx) // A new goroutine does not keep the large stack of the handshake.
+	}()
+	return c
+}
+
+func (n *network) ReserveSocket() bool { return n.process.extraSockets.TryAcquire(1) }
+
+func (n *network) ReleaseSocket() { n.process.extraSockets.Release(1) }
+
+func (n *network) ReportFailure(nodeIndex int, reason error) {
+	if now, last := clock.Now(), n.loggedAt[nodeIndex]; last == 0 || now.Sub(last) >= failureLogInterval {
+		n.loggedAt[nodeIndex] = now
+		n.logger.Warn("connection failed", "node", n.process.config.Nodes[nodeIndex], "error", reason)
+	}
+}
+
+// connection is the TLS stream of a dialer.Link.
 type connection struct {
-	nodeIndex int
-	socket    *socket
-	stream    *tls.Conn
-	reader    wire.FrameReader
+	*runner
+	link   *dialer.Link
+	cancel context.CancelCauseFunc
+	// stream is set before the handshake is reported, and so before the first Send.
+	stream *tls.Conn
 	// frameStorage holds each outgoing frame that fits.
-	frameStorage [256]byte
-
-	// helloSentAt and welcome are set by exchangeHello.
-	helloSentAt controller.Time
-	welcome     *wire.Welcome
-
-	closeOnce   sync.Once
-	closeReason error
+	frameStorage [320]byte
 }
 
-// dialNode returns a connection that has not started its TLS handshake.
-func (r *runner) dialNode(ctx context.Context, nodeIndex int) (*connection, error) {
-	address := r.settings.GetDialAddress(r.process.config.Nodes[nodeIndex])
-	plain, err := auth.DialTCP(ctx, address, r.settings.Proxy, r.settings.ID)
+func (c *connection) openStream(ctx context.Context) error {
+	address := c.settings.GetDialAddress(c.process.config.Nodes[c.link.NodeIndex])
+	plain, err := auth.DialTCP(ctx, address, c.settings.Proxy, c.settings.ID)
 	if err != nil {
-		return nil, err
-	}
-	socket, err := newSocket(plain.(*net.TCPConn))
-	if err != nil {
-		_ = plain.Close()
-		return nil, err
-	}
-	return &connection{nodeIndex: nodeIndex, socket: socket, stream: tls.Client(socket, r.tlsConfig)}, nil
-}
-
-// exchangeHello sends Hello and reads Welcome.
-func (c *connection) exchangeHello(now controller.Time, siteID string) error {
-	c.helloSentAt = now
-	if err := wire.WriteFrame(c.stream, controller.CreateHello(siteID)); err != nil {
 		return err
 	}
-	message, err := c.reader.ReadFrame(c.stream)
-	if _, isTakeover := message.(*wire.Takeover); isTakeover { // It crossed Hello on a spare connection.
-		message, err = c.reader.ReadFrame(c.stream)
+	context.AfterFunc(ctx, func() { _ = plain.Close() })
+	socket, err := newSocket(plain.(*net.TCPConn))
+	if err == nil && c.link.IsSpare {
+		err = socket.SetKeepAliveConfig(spareKeepAlive)
 	}
-	if err == nil {
-		c.welcome, err = controller.ParseWelcome(message)
+	if err != nil {
+		return err
 	}
-	return err
+	c.callSite(func(controller.Time) { c.dialer.HandleConnect(c.link) })
+	c.stream = tls.Client(socket, c.tlsConfig)
+	if err := c.stream.Handshake(); err != nil {
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	c.callSite(func(now controller.Time) { c.dialer.HandleHandshake(now, c.link) })
+	return nil
 }
 
-// Send omits Hello, because a connection reaches the site only after exchangeHello.
-func (c *connection) Send(message wire.Message) {
-	if _, isHello := message.(*wire.Hello); isHello {
-		return
+func (c *connection) readMessages(ctx context.Context) {
+	var reader wire.FrameReader
+	for {
+		message, err := reader.ReadFrame(c.stream)
+		if err != nil {
+			c.reportClose(ctx, err)
+			return
+		}
+		c.callSite(func(now controller.Time) { c.dialer.HandleMessage(now, c.link, message) })
 	}
+}
+
+func (c *connection) reportClose(ctx context.Context, err error) {
+	c.callSite(func(now controller.Time) { c.dialer.HandleClose(now, c.link, cmp.Or(context.Cause(ctx), err)) })
+}
+
+// Send implements controller.Connection.
+func (c *connection) Send(message wire.Message) {
 	if _, err := c.stream.Write(wire.AppendFrame(c.frameStorage[:0], message)); err != nil {
 		c.Abort(err)
 	}
 }
 
-// Abort closes the socket without a TLS alert. The first reason stays in closeReason.
-func (c *connection) Abort(reason error) {
-	c.closeOnce.Do(func() {
-		c.closeReason = reason
-		_ = c.socket.Close()
-	})
-}
-
-// abortWhenDone aborts the connection if ctx ends before the call of stop.
-func (c *connection) abortWhenDone(ctx context.Context) (stop func() bool) {
-	return context.AfterFunc(ctx, func() { c.Abort(ctx.Err()) })
-}
-
-// runSession passes the messages of a welcomed connection to the site. It returns why the session ended.
-func (r *runner) runSession(ctx context.Context, c *connection) error {
-	defer c.abortWhenDone(ctx)()
-	r.callSite(func(now controller.Time) {
-		r.site.HandleConnect(c.helloSentAt, c)
-		r.site.HandleMessage(now, c.welcome)
-	})
-	defer r.callSite(func(controller.Time) { r.site.HandleDisconnect() })
-	for {
-		message, err := c.reader.ReadFrame(c.stream)
-		if err != nil {
-			c.Abort(err)
-			return c.closeReason
-		}
-		r.callSite(func(now controller.Time) { r.site.HandleMessage(now, message) })
-	}
-}
+// Abort closes the socket without a TLS alert.
+func (c *connection) Abort(reason error) { c.cancel(reason) }

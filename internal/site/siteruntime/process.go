@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"sync"
 	"syscall"
 
 	"golang.org/x/sync/semaphore"
@@ -38,9 +37,8 @@ type Process struct {
 	diskSlots    chan struct{}
 	extraSockets *semaphore.Weighted
 
-	runners      map[string]*runner
-	cancel       context.CancelFunc
-	connectLoops sync.WaitGroup
+	runners map[string]*runner
+	cancel  context.CancelFunc
 }
 
 // Start starts all sites of config, which must come from siteconfig.Load.
@@ -72,13 +70,11 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 		if p.history != nil && index%sitesPerShard == 0 {
 			recorder = p.history.NewShard()
 		}
-		started, err := startRunner(ctx, p, settings, recorder)
+		started, err := startRunner(ctx, p, settings, recorder, !config.DisableSpare && index < spareCount)
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("site %q: %w", settings.ID, err), p.Close())
 		}
-		started.mayOpenSpare = !config.DisableSpare && index < spareCount
 		p.runners[settings.ID] = started
-		p.connectLoops.Go(func() { started.maintainConnection(ctx) })
 	}
 	return p, nil
 }
@@ -105,11 +101,10 @@ func (p *Process) InjectFaults(config siteconfig.Config) error {
 
 // Close stops the sites and completes their spool writes. Each battery stops at its command timeout.
 func (p *Process) Close() error {
-	p.cancel()
-	p.connectLoops.Wait()
 	for _, running := range p.runners {
 		running.stopController()
 	}
+	p.cancel()
 	var err error
 	if p.history != nil {
 		err = p.history.Close()

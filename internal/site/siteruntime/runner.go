@@ -20,6 +20,7 @@ import (
 	"zephra.example/zephra/internal/site/controller"
 	"zephra.example/zephra/internal/site/device/simulated"
 	"zephra.example/zephra/internal/site/device/sunspec"
+	"zephra.example/zephra/internal/site/dialer"
 	"zephra.example/zephra/internal/site/siteconfig"
 	"zephra.example/zephra/internal/site/spool"
 )
@@ -27,7 +28,7 @@ import (
 // timerResolution lets the sites of a process share wake-ups. A late step is safe, because commands end by themselves (S2).
 const timerResolution = units.Instant(10 * time.Millisecond)
 
-// runner drives one site.Site. It has a permanent goroutine for each connection.
+// runner drives one controller.Site and its dialer. It has a permanent goroutine for each connection.
 type runner struct {
 	process   *Process
 	settings  siteconfig.Site
@@ -37,8 +38,6 @@ type runner struct {
 	spool     *asyncSpool
 	// recorder is nil without siteconfig.Config.HistoryFile.
 	recorder history.Recorder
-	// mayOpenSpare is true if the process has set a file descriptor aside for a second connection.
-	mayOpenSpare bool
 	// directoryLock is set only for an inverter. A simulated battery has the lock of its state file.
 	directoryLock *os.File
 
@@ -47,13 +46,14 @@ type runner struct {
 	battery  *simulated.Battery
 	inverter *sunspec.Driver
 	site     *controller.Site
+	dialer   *dialer.Dialer
 	timer    *time.Timer
 	// deadline is the site's deadline for which timer is set, or zero.
 	deadline  units.Instant
 	isStopped bool
 }
 
-func startRunner(ctx context.Context, process *Process, settings siteconfig.Site, recorder history.Recorder) (*runner, error) {
+func startRunner(ctx context.Context, process *Process, settings siteconfig.Site, recorder history.Recorder, hasSpare bool) (*runner, error) {
 	r := &runner{
 		process: process, settings: settings, recorder: recorder, logger: process.logger.With("site", settings.ID),
 		clock: clock.New(time.Duration(settings.ClockOffsetMillis)*time.Millisecond, settings.ClockDriftPPM),
@@ -70,12 +70,17 @@ func startRunner(ctx context.Context, process *Process, settings siteconfig.Site
 	}
 	r.spool = &asyncSpool{spool: store, diskSlots: process.diskSlots, callSite: r.callSite, logger: r.logger}
 
-	config := controller.Config{ID: settings.ID, BootID: lease.BootID(max(rand.Uint64(), 1)), Spool: r.spool, Record: r.appendRecord}
+	config := controller.Config{BootID: lease.BootID(max(rand.Uint64(), 1)), Spool: r.spool, Record: r.appendRecord}
 	if err := r.openDevice(&config); err != nil {
 		return nil, err
 	}
 	r.callSite(func(now controller.Time) {
 		r.site = controller.New(now, config)
+		nodeCount := len(process.config.Nodes)
+		r.dialer = dialer.New(now.Instant, dialer.Config{
+			SiteID: settings.ID, NodeCount: nodeCount, HasSpare: hasSpare, Site: r.site,
+			Network: &network{runner: r, ctx: ctx, loggedAt: make([]units.Instant, nodeCount)},
+		})
 		r.timer = time.AfterFunc(lease.ReportInterval, r.handleTimer)
 	})
 	return r, nil
@@ -89,7 +94,7 @@ func (r *runner) callSite(call func(controller.Time)) {
 		return
 	}
 	call(r.readTime())
-	if deadline := r.site.GetDeadline(); deadline != r.deadline {
+	if deadline := r.dialer.GetDeadline(); deadline != r.deadline {
 		r.deadline = deadline
 		r.timer.Reset(((r.clock.ConvertToHost(deadline)/timerResolution + 1) * timerResolution).Sub(clock.Now()))
 	}
@@ -98,7 +103,7 @@ func (r *runner) callSite(call func(controller.Time)) {
 func (r *runner) handleTimer() {
 	r.callSite(func(now controller.Time) {
 		r.deadline = 0
-		r.site.HandleTimer(now)
+		r.dialer.HandleTimer(now)
 	})
 }
 

@@ -1,4 +1,4 @@
-package controller
+package dialer
 
 import (
 	"hash/fnv"
@@ -16,8 +16,8 @@ const DialInterval = 700 * time.Millisecond
 // handshake, or two have accepted TCP.
 const BusyInterval = 5 * DialInterval
 
-// DialSchedule chooses the node and the time of each connection attempt.
-type DialSchedule struct {
+// schedule chooses the node and the time of each connection attempt.
+type schedule struct {
 	random *rand.Rand
 	// order is the site's own permutation of the nodes, so the sites of a failed node spread over all others.
 	order        []int
@@ -27,36 +27,36 @@ type DialSchedule struct {
 	failureCount int
 }
 
-// NewDialSchedule returns the schedule of a site. It depends only on the arguments.
-func NewDialSchedule(siteID string, nodeCount int) *DialSchedule {
+// newSchedule returns the schedule of a site. It depends only on the arguments.
+func newSchedule(siteID string, nodeCount int) *schedule {
 	hash := fnv.New64a()
 	_, _ = hash.Write([]byte(siteID))
 	random := rand.New(rand.NewPCG(hash.Sum64(), hash.Sum64()))
-	return &DialSchedule{random: random, order: random.Perm(nodeCount)}
+	return &schedule{random: random, order: random.Perm(nodeCount)}
 }
 
-// StartAttempt returns the index of the node to dial.
-func (d *DialSchedule) StartAttempt(now units.Instant) int {
+// startAttempt returns the index of the node to dial.
+func (d *schedule) startAttempt(now units.Instant) int {
 	d.attemptCount++
 	d.startedAt = now
 	return d.order[d.attemptCount%len(d.order)]
 }
 
-// SetAttempt makes an attempt at nodeIndex the last one, so that the schedule continues with the other nodes.
-func (d *DialSchedule) SetAttempt(startedAt units.Instant, nodeIndex int) {
+// setAttempt makes an attempt at nodeIndex the last one, so that the schedule continues with the other nodes.
+func (d *schedule) setAttempt(startedAt units.Instant, nodeIndex int) {
 	d.attemptCount, d.startedAt = slices.Index(d.order, nodeIndex), startedAt
 }
 
-// ListOtherNodes returns the indexes of all nodes but that of the last attempt, in the order of the next attempts.
-func (d *DialSchedule) ListOtherNodes() []int {
+// listOtherNodes returns the indexes of all nodes but that of the last attempt, in the order of the next attempts.
+func (d *schedule) listOtherNodes() []int {
 	last := d.attemptCount % len(d.order)
 	return slices.Concat(d.order[last+1:], d.order[:last])
 }
 
-// EndAttempt returns the delay before the next attempt, once the last one has failed or its session has
+// endAttempt returns the delay before the next attempt, once the last one has failed or its session has
 // ended. Each node is tried once without delay. After that, each DialInterval has at most two passes over
 // nodes that refuse TCP, or two handshakes.
-func (d *DialSchedule) EndAttempt(now units.Instant, startedHandshake bool) time.Duration {
+func (d *schedule) endAttempt(now units.Instant, startedHandshake bool) time.Duration {
 	elapsed := now.Sub(d.startedAt)
 	if elapsed >= DialInterval {
 		d.failureCount = 0

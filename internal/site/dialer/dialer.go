@@ -1,0 +1,178 @@
+// Package dialer keeps a site connected to the center: it races attempts at the nodes, holds a spare connection,
+// and passes the messages of the session to the controller. It performs no I/O and reads no clock.
+// See journal/site-standby.md.
+package dialer
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/controller"
+)
+
+// HandshakeTimeout limits the time from a dial to Welcome. It is long, because abandoning handshakes that a busy node
+// has queued would add to its load.
+const HandshakeTimeout = 10 * time.Second
+
+// Network opens connections. Its methods do not block or call the Dialer.
+type Network interface {
+	// Dial starts a connection to link.NodeIndex, and later passes its events to the Dialer's Handle methods.
+	Dial(link *Link) controller.Connection
+	// ReserveSocket asks for a file descriptor for an attempt that runs beside another.
+	ReserveSocket() bool
+	ReleaseSocket()
+	// ReportFailure receives the reason why a session or an attempt has ended.
+	ReportFailure(nodeIndex int, reason error)
+}
+
+// Config holds the dependencies of a Dialer.
+type Config struct {
+	SiteID    string
+	NodeCount int
+	HasSpare  bool
+	Site      *controller.Site
+	Network   Network
+}
+
+// Link is one connection to a node. It is the controller.Connection of a session.
+type Link struct {
+	NodeIndex int
+	// IsSpare is true if the link was opened as a spare connection.
+	IsSpare bool
+
+	connection             controller.Connection
+	startedAt, helloSentAt units.Instant
+	// isConnected is set once TCP is established, and isAuthenticated after the TLS handshake.
+	isConnected, isAuthenticated bool
+	// closeReason is nil while the link is open.
+	closeReason error
+}
+
+// Send implements controller.Connection.
+func (l *Link) Send(message wire.Message) { l.connection.Send(message) }
+
+// Abort implements controller.Connection.
+func (l *Link) Abort(reason error) {
+	if l.closeReason == nil {
+		l.closeReason = reason
+		l.connection.Abort(reason)
+	}
+}
+
+// Dialer is not safe for concurrent use. After each call the caller arranges a call of HandleTimer at GetDeadline.
+// Events of a link that is already closed are ignored.
+type Dialer struct {
+	config   Config
+	schedule *schedule
+	// session is nil while the dialer searches for a node.
+	session *Link
+	// attempts is in start order. Each attempt beyond one holds a reserved socket.
+	attempts      []*Link
+	nextAttemptAt units.Instant
+	spare         spareState
+}
+
+// New returns a Dialer whose first attempt is due at now.
+func New(now units.Instant, config Config) *Dialer {
+	return &Dialer{config: config, schedule: newSchedule(config.SiteID, config.NodeCount), nextAttemptAt: now}
+}
+
+// GetSession returns the Network's connection of the present session, or nil.
+func (d *Dialer) GetSession() controller.Connection {
+	if d.session == nil {
+		return nil
+	}
+	return d.session.connection
+}
+
+// GetDeadline returns the time of the next call of HandleTimer. It includes the deadline of the site.
+func (d *Dialer) GetDeadline() units.Instant {
+	deadline := d.config.Site.GetDeadline()
+	if d.session == nil {
+		deadline = min(deadline, d.nextAttemptAt)
+	}
+	if len(d.attempts) > 0 {
+		deadline = min(deadline, d.attempts[0].startedAt.Add(HandshakeTimeout))
+	}
+	if d.spare.deadline != 0 {
+		deadline = min(deadline, d.spare.deadline)
+	}
+	return deadline
+}
+
+// HandleTimer runs whatever is due in the site and in the dialer.
+func (d *Dialer) HandleTimer(now controller.Time) {
+	d.config.Site.HandleTimer(now)
+	d.replaceClosedSession(now)
+	if d.session == nil {
+		d.continueSearch(now)
+	} else if d.spare.deadline != 0 && now.Instant >= d.spare.deadline {
+		d.handleSpareTimer(now.Instant)
+	}
+}
+
+// HandleConnect notes that link has a TCP connection.
+func (d *Dialer) HandleConnect(link *Link) { link.isConnected = true }
+
+// HandleHandshake sends the first message on link.
+func (d *Dialer) HandleHandshake(now controller.Time, link *Link) {
+	link.isAuthenticated = true
+	if link == d.spare.link {
+		d.spare.deadline = 0
+		link.Send(&wire.Spare{Primary: d.spare.primary})
+	} else if link.closeReason == nil {
+		d.sendHello(now.Instant, link)
+	}
+}
+
+// HandleMessage processes a message from the node of link.
+func (d *Dialer) HandleMessage(now controller.Time, link *Link, message wire.Message) {
+	switch {
+	case link.closeReason != nil:
+	case link == d.session:
+		d.config.Site.HandleMessage(now, message)
+	case link == d.spare.link:
+		d.handleSpareMessage(now.Instant, message)
+	default:
+		d.handleAnswer(now, link, message)
+	}
+	d.replaceClosedSession(now)
+}
+
+// HandleClose notes that link has failed.
+func (d *Dialer) HandleClose(now controller.Time, link *Link, reason error) {
+	switch {
+	case link == d.session:
+		link.Abort(reason)
+		d.replaceClosedSession(now)
+	case link == d.spare.link:
+		d.closeSpare(now.Instant, reason, spareRetryDelay)
+	case slices.Contains(d.attempts, link):
+		d.failAttempt(now, link, reason)
+	}
+}
+
+// replaceClosedSession starts a search if the session has ended. The spare connection is its first attempt.
+func (d *Dialer) replaceClosedSession(now controller.Time) {
+	closed, spare := d.session, d.spare.link
+	if closed == nil || closed.closeReason == nil {
+		return
+	}
+	d.session, d.spare = nil, spareState{}
+	d.config.Site.HandleDisconnect()
+	d.config.Network.ReportFailure(closed.NodeIndex, closed.closeReason)
+	d.nextAttemptAt = now.Instant.Add(d.schedule.endAttempt(now.Instant, true))
+	switch {
+	case spare == nil:
+	case !spare.isAuthenticated, errors.As(closed.closeReason, new(controller.SilenceError)):
+		// Silence without a Takeover means that the site's own link is down, for both connections.
+		spare.Abort(closed.closeReason)
+	default:
+		d.schedule.setAttempt(now.Instant, spare.NodeIndex)
+		d.addAttempt(now.Instant, spare)
+		d.sendHello(now.Instant, spare)
+	}
+}

@@ -1,0 +1,120 @@
+package dialer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/controller"
+)
+
+var (
+	errHandshakeTimeout = fmt.Errorf("the node did not accept the connection within %v", HandshakeTimeout)
+	errCancelled        = errors.New("another attempt has replaced this one")
+)
+
+// continueSearch ends the attempts that have timed out, and starts one if it is due. It never abandons a handshake
+// for a newer one, and has at most one at each node, so slow nodes do not multiply their own load.
+func (d *Dialer) continueSearch(now controller.Time) {
+	for len(d.attempts) > 0 && now.Instant.Sub(d.attempts[0].startedAt) >= HandshakeTimeout {
+		d.failAttempt(now, d.attempts[0], errHandshakeTimeout)
+	}
+	if now.Instant >= d.nextAttemptAt {
+		d.nextAttemptAt = now.Instant.Add(DialInterval)
+		d.dialNextNode(now.Instant)
+	}
+}
+
+// dialNextNode starts an attempt, unless the connected ones have not reached BusyInterval or no socket is free.
+func (d *Dialer) dialNextNode(now units.Instant) {
+	var connectedNodes []int
+	var isRecent, hasAnswered bool
+	var oldestDial *Link
+	for _, attempt := range d.attempts {
+		if attempt.isConnected {
+			connectedNodes = append(connectedNodes, attempt.NodeIndex)
+			isRecent = now.Sub(attempt.startedAt) < BusyInterval
+			hasAnswered = attempt.isAuthenticated && !attempt.IsSpare
+		} else if oldestDial == nil {
+			oldestDial = attempt
+		}
+	}
+	if len(connectedNodes) >= d.config.NodeCount || isRecent && (hasAnswered || len(connectedNodes) > 1) {
+		return
+	}
+	// The oldest unanswered dial continues, so that a link with a round trip above DialInterval connects too.
+	d.cancelAttempts(func(attempt *Link) bool { return attempt != oldestDial && !attempt.isConnected })
+	if !d.reserveSocket() {
+		d.cancelAttempts(func(attempt *Link) bool { return attempt == oldestDial })
+		if !d.reserveSocket() {
+			return
+		}
+	}
+	link := &Link{NodeIndex: d.schedule.startAttempt(now)}
+	for slices.Contains(connectedNodes, link.NodeIndex) {
+		link.NodeIndex = d.schedule.startAttempt(now)
+	}
+	link.connection = d.config.Network.Dial(link)
+	d.addAttempt(now, link)
+}
+
+func (d *Dialer) reserveSocket() bool {
+	return len(d.attempts) == 0 || d.config.Network.ReserveSocket()
+}
+
+func (d *Dialer) addAttempt(now units.Instant, link *Link) {
+	link.startedAt = now
+	d.attempts = append(d.attempts, link)
+	d.nextAttemptAt = now.Add(DialInterval)
+}
+
+func (d *Dialer) removeAttempt(link *Link) {
+	if len(d.attempts) > 1 {
+		d.config.Network.ReleaseSocket()
+	}
+	d.attempts = slices.DeleteFunc(d.attempts, func(attempt *Link) bool { return attempt == link })
+}
+
+func (d *Dialer) cancelAttempts(isMatch func(*Link) bool) {
+	for _, attempt := range slices.Clone(d.attempts) {
+		if isMatch(attempt) {
+			attempt.Abort(errCancelled)
+			d.removeAttempt(attempt)
+		}
+	}
+}
+
+func (d *Dialer) failAttempt(now controller.Time, link *Link, reason error) {
+	link.Abort(reason)
+	d.config.Site.HandleFailure(now, reason)
+	if link == d.attempts[len(d.attempts)-1] {
+		d.config.Network.ReportFailure(link.NodeIndex, reason)
+		d.nextAttemptAt = now.Instant.Add(d.schedule.endAttempt(now.Instant, link.isConnected))
+	}
+	d.removeAttempt(link)
+}
+
+func (d *Dialer) sendHello(now units.Instant, link *Link) {
+	link.helloSentAt = now
+	link.Send(wire.NewHello(d.config.SiteID))
+}
+
+// handleAnswer processes a message on an attempt. The first Welcome ends the search.
+func (d *Dialer) handleAnswer(now controller.Time, link *Link, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Takeover: // It crossed Hello on a spare connection.
+	case *wire.Refusal:
+		d.failAttempt(now, link, controller.ConvertRefusal(message))
+	case *wire.Welcome:
+		d.removeAttempt(link)
+		d.cancelAttempts(func(*Link) bool { return true })
+		d.schedule.setAttempt(link.startedAt, link.NodeIndex)
+		d.session, d.spare = link, spareState{primary: message.Node, minDelay: message.SpareDelay}
+		d.scheduleSpare(now.Instant, spareFirstDelay)
+		d.config.Site.StartSession(now, link, message, now.Instant.Sub(link.helloSentAt))
+	default:
+		d.failAttempt(now, link, fmt.Errorf("first message is %T, expected Welcome or Refusal", message))
+	}
+}
