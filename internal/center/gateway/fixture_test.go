@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/center/gateway"
+	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/identity/auth"
@@ -61,7 +62,8 @@ func startLimitedFixture(t *testing.T, descriptorLimit int) *fixture {
 		records: make(chan contact.Record, 4096), submissions: make(chan submission, 4096),
 	}
 	f.Server = gateway.New(gateway.Config{
-		ClusterID: 7, Node: 1, TLS: f.issuer.IssueNode(1).NewMutualServerConfig(), Handler: f, Ingest: f, Logger: slog.New(slog.DiscardHandler),
+		Sessions: session.Config{ClusterID: 7, Node: 1, Handler: f, Ingest: f},
+		TLS:      f.issuer.IssueNode(1).NewMutualServerConfig(), Logger: slog.New(slog.DiscardHandler),
 		DescriptorLimit: descriptorLimit,
 	})
 	f.SetServing(true)
@@ -73,12 +75,12 @@ func startLimitedFixture(t *testing.T, descriptorLimit int) *fixture {
 	return f
 }
 
-func (f *fixture) AdmitSite(id string, _ auth.SiteKey) (gateway.Site, error) {
+func (f *fixture) AdmitSite(id string, _ auth.SiteKey) (session.Site, error) {
 	index := slices.Index(siteIDs, id)
 	if index < 0 {
-		return gateway.Site{}, fmt.Errorf("site %q is not registered", id)
+		return session.Site{}, fmt.Errorf("site %q is not registered", id)
 	}
-	return gateway.Site{Index: units.SiteIndex(index), Capacity: 1000, RatedPower: 100}, nil
+	return session.Site{Index: units.SiteIndex(index), Capacity: 1000, RatedPower: 100}, nil
 }
 
 func (f *fixture) GetEnvelope(units.SiteIndex) (lease.Envelope, bool) {

@@ -2,42 +2,30 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"io"
 	"slices"
-	"syscall"
 	"time"
 
-	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/platform/netpoll"
 )
 
 const (
 	// pollInterval is the period at which sites' messages are read. Writes do not wait for it.
-	pollInterval   = 10 * time.Millisecond
-	sweepInterval  = time.Second
-	silenceTimeout = 15 * time.Second
-)
-
-var (
-	errSilent    = errors.New("the site has sent nothing for 15 s")
-	errSpareFull = errors.New("this node has no file descriptors for spare connections")
+	pollInterval  = 10 * time.Millisecond
+	sweepInterval = time.Second
 )
 
 // loop owns the sockets of all authenticated connections. It alternates between writing and reading
 // batches, each in parallel, and pending writes always go first.
 type loop struct {
 	*Server
-	poller       *netpoll.Poller[*session]
-	batch        []*session
+	poller       *netpoll.Poller[*connection]
+	batch        []*connection
 	acceptTokens chan struct{}
-	// unwritten holds the sessions that wait for the window. A session is in it or in Server.queue at most once.
-	unwritten   []*session
+	// unwritten holds the connections that wait for the window. A connection is in it or in Server.queue at most once.
+	unwritten   []*connection
 	window      sendWindow
 	windowRetry <-chan time.Time
-	// held holds the sessions whose Receipt waits for the publication of their report.
-	held []*session
 }
 
 func (l *loop) run(ctx context.Context) {
@@ -49,7 +37,7 @@ func (l *loop) run(ctx context.Context) {
 		case <-l.windowRetry:
 		case <-poll.C:
 			l.grantAccepts(acceptsPerPoll)
-			l.handOverSites()
+			l.HandOverSites(handoversPerPoll)
 			for l.readBatch() == netpoll.MaxBatchSize && ctx.Err() == nil {
 				l.writeQueue()
 			}
@@ -58,48 +46,34 @@ func (l *loop) run(ctx context.Context) {
 		case <-ctx.Done():
 			l.takeQueue()
 			l.writeBatch(len(l.unwritten))
-			for session := range l.poller.All {
-				l.closeSession(session)
+			for c := range l.poller.All {
+				l.closeConnection(c)
 			}
 			return
 		}
-		l.releaseReceipts()
 		l.writeQueue()
 	}
 }
 
-func (l *loop) releaseReceipts() {
-	l.held = slices.DeleteFunc(l.held, func(session *session) bool {
-		if session.failure == nil && !session.isReportPublished() {
-			return false
-		}
-		session.isReceiptHeld = false
-		l.queueSession(session)
-		return true
-	})
-}
-
-func (l *loop) readBatch() (sessionCount int) {
+func (l *loop) readBatch() (count int) {
 	l.batch = l.poller.Poll(l.batch[:0])
-	now := clock.Now()
-	netpoll.ForEach(l.batch, func(session *session) {
-		session.heardAt = now
-		session.readMessages()
-		session.flushOutbox()
+	netpoll.ForEach(l.batch, func(c *connection) {
+		c.readMessages()
+		c.flushOutbox()
 	})
 	l.finishBatch()
 	return len(l.batch)
 }
 
-// takeQueue moves the queued sessions to unwritten.
+// takeQueue moves the queued connections to unwritten.
 func (l *loop) takeQueue() {
 	l.queueMutex.Lock()
 	l.batch, l.queue = l.queue, l.batch[:0]
 	l.queueMutex.Unlock()
-	l.unwritten = appendInWriteOrder(l.unwritten, l.batch)
+	l.unwritten = appendInWriteOrder(l.unwritten, l.batch, (*connection).getSiteIndex)
 }
 
-// writeQueue writes to the queued sessions until the window is full.
+// writeQueue writes to the queued connections until the window is full.
 func (l *loop) writeQueue() {
 	for l.takeQueue(); len(l.unwritten) > 0; {
 		freeCount := l.window.countFreeSlots(clock.Now())
@@ -111,75 +85,56 @@ func (l *loop) writeQueue() {
 	}
 }
 
-func (l *loop) writeBatch(sessionCount int) {
-	l.batch = append(l.batch[:0], l.unwritten[:sessionCount]...)
-	l.unwritten = slices.Delete(l.unwritten, 0, sessionCount)
-	for _, session := range l.batch {
-		if session.heardAt == 0 {
-			session.heardAt, session.failure = clock.Now(), l.poller.Add(&session.socket, session)
+func (l *loop) writeBatch(count int) {
+	l.batch = append(l.batch[:0], l.unwritten[:count]...)
+	l.unwritten = slices.Delete(l.unwritten, 0, count)
+	for _, c := range l.batch {
+		if !c.isPolled {
+			c.isPolled = true
+			c.failure = l.poller.Add(&c.socket, c)
 			if l.poller.Len() > l.getSpareLimit() {
-				l.evictSpare()
+				l.EvictSpare()
 			}
 		}
 	}
-	netpoll.ForEach(l.batch, func(session *session) {
-		session.isQueued.Store(false)
-		if !session.isStarted {
-			session.isStarted = true
-			session.readMessages() // The handshake may have buffered the first messages.
+	netpoll.ForEach(l.batch, func(c *connection) {
+		c.isQueued.Store(false)
+		if !c.isStarted {
+			c.isStarted = true
+			c.readMessages() // The handshake may have buffered the first messages.
 		}
-		session.flushOutbox()
+		c.flushOutbox()
 	})
 	now := clock.Now()
-	for _, session := range l.batch {
-		if len(session.frames) > 0 && session.failure == nil {
-			l.window.recordWrite(&session.socket, now)
+	for _, c := range l.batch {
+		if len(c.frames) > 0 && c.failure == nil {
+			l.window.recordWrite(&c.socket, now)
 		}
 	}
 	l.finishBatch()
 }
 
-// finishBatch closes the sessions that failed, and hands the new records to the control plane.
+// finishBatch hands the new records to the control plane, and closes the connections that failed.
 func (l *loop) finishBatch() {
-	for _, session := range l.batch {
-		if session.failure != nil && !session.record.Disconnected {
-			l.logRefusal(session, session.failure)
-			l.closeSession(session)
+	for _, c := range l.batch {
+		if c.failure != nil && !c.isClosed {
+			l.logRefusal(c, c.failure)
+			l.closeConnection(c)
 		}
-		if session.isReportUnanswered && !session.isReceiptHeld && session.failure == nil {
-			session.isReceiptHeld, l.held = true, append(l.held, session)
-		}
-		if session.hasNewRecord {
-			l.config.Handler.HandleRecord(&session.record, session.isRecordUrgent)
-			session.hasNewRecord, session.isRecordUrgent = false, false
-		}
+		c.session.PublishRecord()
 	}
 }
 
-func (l *loop) closeSession(session *session) {
-	l.poller.Remove(&session.socket)
+func (l *loop) closeConnection(c *connection) {
+	c.isClosed = true
+	l.poller.Remove(&c.socket)
 	l.connectionCount.Add(-1)
-	l.unregisterSession(session)
-	session.record.RecordDisconnect(classifyClosure(session.failure), clock.Now())
-	session.hasNewRecord, session.isRecordUrgent = session.record.IsKnown(), true
-}
-
-// classifyClosure returns what the failure of a session proves about the site's controller.
-func classifyClosure(failure error) contact.Closure {
-	switch {
-	case errors.Is(failure, ErrRevoked):
-		return contact.ClosureRevoked
-	case errors.Is(failure, io.EOF), errors.Is(failure, syscall.ECONNRESET), errors.Is(failure, syscall.EPIPE):
-		return contact.ClosureStopped
-	}
-	return contact.ClosureInconclusive
+	c.session.Close(clock.Now(), c.failure)
 }
 
 func (l *loop) refuseSilentSessions() {
 	now := clock.Now()
-	for session := range l.poller.All {
-		if session.primary == 0 && now.Sub(session.heardAt) > silenceTimeout {
-			session.refuse(errSilent)
-		}
+	for c := range l.poller.All {
+		c.session.RefuseIfSilent(now)
 	}
 }

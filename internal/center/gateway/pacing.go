@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"syscall"
-	"time"
 )
 
 // A handshake costs as much CPU as a hundred reports. These rates are per pass of the loop, so they fall
@@ -15,8 +14,6 @@ const (
 	handoversPerPoll = 32
 	// listenBacklog keeps the wait for an accept near one second. Further sites retry, which costs no cryptography.
 	listenBacklog = 1024
-	// spareDelayPerSession spreads the spare handshakes of a node's sites to about 400 a second.
-	spareDelayPerSession = 2500 * time.Microsecond
 )
 
 // pacedListener takes a token for each connection.
@@ -43,27 +40,4 @@ func (l *loop) grantAccepts(count int) {
 	for range min(count, acceptBurst-len(l.acceptTokens)) {
 		l.acceptTokens <- struct{}{}
 	}
-}
-
-// handOverSites refuses some sessions of a node that does not serve. After a short outage most are still connected.
-func (l *loop) handOverSites() {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	if l.isServing {
-		return
-	}
-	refusedCount := 0
-	for _, session := range l.sessions {
-		session.refuse(errNotServing)
-		if refusedCount++; refusedCount == handoversPerPoll {
-			return
-		}
-	}
-}
-
-// getSpareDelay returns Welcome.SpareDelay.
-func (s *Server) getSpareDelay() time.Duration {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return spareDelayPerSession * time.Duration(len(s.sessions))
 }

@@ -19,7 +19,7 @@ const (
 	sampleTimeout = 50 * time.Millisecond
 	// windowRetryInterval is the period at which a full window is checked.
 	windowRetryInterval = time.Millisecond
-	// writeGroupSize is the number of sessions with adjacent site indexes that are written consecutively.
+	// writeGroupSize is the number of connections with adjacent site indexes that are written consecutively.
 	writeGroupSize = 64
 )
 
@@ -67,12 +67,12 @@ func (w *sendWindow) countFreeSlots(now units.Instant) int {
 	return max(freeCount, 0)
 }
 
-// appendInWriteOrder sorts sessions, and appends them to ordered in groups. Sites with adjacent indexes tend to
+// appendInWriteOrder sorts connections, and appends them to ordered in groups. Sites with adjacent indexes tend to
 // share a route, on which a tunnel forwards consecutive packets faster. They also tend to be unreachable
 // together, so the groups are in random order.
-func appendInWriteOrder(ordered, sessions []*session) []*session {
-	slices.SortFunc(sessions, func(a, b *session) int { return cmp.Compare(a.site.Index, b.site.Index) })
-	groups := slices.Collect(slices.Chunk(sessions, writeGroupSize))
+func appendInWriteOrder[T any](ordered, connections []T, getIndex func(T) units.SiteIndex) []T {
+	slices.SortFunc(connections, func(a, b T) int { return cmp.Compare(getIndex(a), getIndex(b)) })
+	groups := slices.Collect(slices.Chunk(connections, writeGroupSize))
 	for _, index := range rand.Perm(len(groups)) {
 		ordered = append(ordered, groups[index]...)
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,17 +60,14 @@ func TestWindowLimitsOnlyQueuedWrites(t *testing.T) {
 }
 
 func TestWriteOrderHasEverySessionOnce(t *testing.T) {
-	var sessions []*session
-	for _, index := range rand.New(rand.NewPCG(1, 2)).Perm(5*writeGroupSize + 1) {
-		sessions = append(sessions, &session{site: Site{Index: units.SiteIndex(index)}})
-	}
-	ordered, seen, gapCount := appendInWriteOrder(nil, sessions), map[*session]bool{}, 0
-	for index, session := range ordered {
-		if seen[session] = true; index > 0 && session.site.Index != ordered[index-1].site.Index+1 {
+	sites := rand.New(rand.NewPCG(1, 2)).Perm(5*writeGroupSize + 1)
+	ordered := appendInWriteOrder(nil, slices.Clone(sites), func(site int) units.SiteIndex { return units.SiteIndex(site) })
+	gapCount := 0
+	for index, site := range ordered {
+		if index > 0 && site != ordered[index-1]+1 {
 			gapCount++
 		}
 	}
-	require.Len(t, ordered, len(sessions))
-	require.Len(t, seen, len(sessions))
+	require.ElementsMatch(t, sites, ordered)
 	require.LessOrEqual(t, gapCount, 5)
 }

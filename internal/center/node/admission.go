@@ -3,12 +3,12 @@ package node
 import (
 	"sync"
 
-	"zephra.example/zephra/internal/center/gateway"
+	"zephra.example/zephra/internal/center/session"
 )
 
 // siteAdmission serves sites while the control log is caught up and the node is not draining (R3).
 type siteAdmission struct {
-	sites *gateway.Server
+	sites *session.Table
 
 	// mutex protects the fields below, and orders the calls of SetServing.
 	mutex                  sync.Mutex

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/replication/consensus"
 )
@@ -12,7 +13,7 @@ import (
 type apiBackend struct {
 	*changeQueue
 	*controlLog
-	replica *sharedReplica
+	replica *controlplane.Node
 	barrier statusBarrier
 	// tokens holds the fleet.Tokens of the applied state.
 	tokens atomic.Value
@@ -28,7 +29,7 @@ func (b *apiBackend) WaitForRead(ctx context.Context) error {
 func (b *apiBackend) ReadApplied(read func(*round.View)) {
 	b.replica.RLock()
 	defer b.replica.RUnlock()
-	read(b.replica.getPresentView())
+	read(b.replica.GetPresentView())
 }
 
 func (b *apiBackend) Progress() consensus.Progress {

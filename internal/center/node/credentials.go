@@ -2,16 +2,9 @@ package node
 
 import (
 	"context"
-	"fmt"
 
-	"zephra.example/zephra/internal/center/gateway"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/identity/auth"
-)
-
-var (
-	errKeyRefused = fmt.Errorf("%w: the site's certificate is revoked or replaced; enroll the site with a new token", gateway.ErrRevoked)
-	errDismissed  = fmt.Errorf("%w: the site is retired, or its certificate is revoked or replaced", gateway.ErrRevoked)
 )
 
 // startRenewal keeps the node's own certificate valid until ctx ends. It needs no other node.

@@ -5,13 +5,14 @@ import (
 	"errors"
 
 	"zephra.example/zephra/internal/center/api"
+	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/identity/enrollment"
 )
 
 // keyRegistry implements enrollment.Registry.
 type keyRegistry struct {
-	sites       *siteHandler
+	sites       *controlplane.Node
 	log         *controlLog
 	operatorAPI *api.Server
 }

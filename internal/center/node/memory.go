@@ -5,6 +5,8 @@ import (
 	"os"
 	"runtime/debug"
 	"time"
+
+	"zephra.example/zephra/internal/center/controlplane"
 )
 
 // From largeFleetSiteCount sites on, the heap may grow by largeFleetGCPercent between collections, and not by Go's 100%.
@@ -18,7 +20,7 @@ const (
 const heapCheckInterval = time.Second
 
 // limitHeapGrowth applies largeFleetGCPercent once the fleet is large, unless the operator has set GOGC.
-func limitHeapGrowth(ctx context.Context, replica *sharedReplica) {
+func limitHeapGrowth(ctx context.Context, replica *controlplane.Node) {
 	for ticks := time.Tick(heapCheckInterval); os.Getenv("GOGC") == ""; {
 		replica.RLock()
 		siteCount := len(replica.State.Sites)

@@ -16,7 +16,9 @@ import (
 	"zephra.example/zephra/internal/center/api"
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/center/gateway"
+	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/identity/auth"
@@ -59,7 +61,8 @@ type node struct {
 	readings    *telemetry.Service
 	log         controlLog
 
-	replica    *sharedReplica
+	replica    *controlplane.Node
+	host       *controlHost
 	machine    *stateMachine
 	exchange   *statusExchange
 	proposer   *proposer
@@ -127,9 +130,10 @@ func runNode(ctx context.Context, options Options) error {
 	n := &node{Options: options, credentials: credentials, issuer: issuer}
 	n.transport = peer.Start(peer.Config{ID: settings.ID, Credentials: credentials, Listener: peerListener, Proxy: n.Proxy, Logger: n.Logger})
 	defer n.transport.Close()
-	n.replica = newSharedReplica(contact.NewExchange(settings.ID, rand.Uint64()|1), n.WallClock)
+	n.host = &controlHost{}
+	n.replica = controlplane.New(settings.ClusterID, contact.NewExchange(settings.ID, rand.Uint64()|1), n.host, n.Logger)
 	n.exchange = &statusExchange{
-		replica: n.replica, transport: n.transport, logger: n.Logger, outbox: recordOutbox{urgent: make(signal, 1)},
+		replica: n.replica, transport: n.transport, logger: n.Logger, flushRequests: make(signal, 1),
 	}
 	n.exchange.setMembership(consensus.Membership{Members: settings.ListVoters()}, settings.ListVoters())
 
@@ -163,13 +167,11 @@ func (n *node) createControlParts() {
 	n.backend = &apiBackend{
 		changeQueue: changes, controlLog: log, replica: replica, barrier: statusBarrier{replica: replica, log: log},
 	}
-	n.machine = &stateMachine{
-		replica: replica, clusterID: n.Node.ClusterID, admission: admission, changes: changes, standby: standbyLog,
-		hasher: stateHasher{replica: replica, logger: n.Logger}, tokens: &n.backend.tokens, logger: n.Logger,
-	}
-	n.proposer = &proposer{
-		replica: replica, log: log, outbox: &n.exchange.outbox, audit: auditLog,
-		restartLeader: n.machine.restartLeader, logger: n.Logger,
+	n.machine = &stateMachine{replica: replica, admission: admission, tokens: &n.backend.tokens, logger: n.Logger}
+	n.proposer = &proposer{replica: replica, log: log, audit: auditLog, planRequests: make(signal, 1), logger: n.Logger}
+	*n.host = controlHost{
+		statusExchange: n.exchange, proposer: n.proposer, wallClock: n.WallClock,
+		changes: changes, standby: standbyLog, tokens: &n.backend.tokens,
 	}
 	n.supervisor = &supervisor{
 		clusterID: n.Node.ClusterID, nodeID: n.Node.ID, log: log, readings: n.readings,
@@ -195,7 +197,7 @@ func (n *node) createOperatorAPI() {
 	n.jobs = append(n.jobs, periodicJob{recordInterval, saveRequests, "audit records of requests not saved; retrying"})
 	if !n.Node.IsGateway() {
 		n.jobs = append(n.jobs,
-			periodicJob{salesPollInterval, n.replica.runSalesTask, "schedules were not checked"},
+			periodicJob{salesPollInterval, n.replica.RunSalesTask, "schedules were not checked"},
 			periodicJob{api.SampleInterval, sampler.RecordSample, "the fleet series has a gap"},
 			periodicJob{api.RefreshPollInterval, reports.RefreshReports, "earnings were not refreshed"})
 	}
@@ -206,14 +208,14 @@ func (n *node) createSiteServer() error {
 	if err != nil {
 		return err
 	}
-	handler := &siteHandler{replica: n.replica, log: &n.log, exchange: n.exchange, clusterID: n.Node.ClusterID}
-	registry := &keyRegistry{sites: handler, log: &n.log, operatorAPI: n.operatorAPI}
+	registry := &keyRegistry{sites: n.replica, log: &n.log, operatorAPI: n.operatorAPI}
 	n.sites = gateway.New(gateway.Config{
-		ClusterID: n.Node.ClusterID, Node: n.Node.ID, Handler: handler, Ingest: n.readings, Logger: n.Logger,
+		Sessions:        session.Config{ClusterID: n.Node.ClusterID, Node: n.Node.ID, Handler: n.replica, Ingest: n.readings},
+		Logger:          n.Logger,
 		DescriptorLimit: descriptorLimit, TLS: enrollment.NewListenerConfig(n.credentials),
 		ServeEnrollment: enrollment.Server{Issuer: n.issuer, Registry: registry}.ServeConnection,
 	})
-	n.machine.sites, n.machine.admission.sites, n.exchange.sites = n.sites, n.sites, n.sites
+	n.replica.Sessions, n.machine.admission.sites = n.sites.Table, n.sites.Table
 	return nil
 }
 

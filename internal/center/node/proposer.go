@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/platform/clock"
 )
@@ -12,15 +13,16 @@ import (
 // proposalRetryDelay spaces plans while the log refuses proposals, as it does during a leadership transfer.
 const proposalRetryDelay = 10 * time.Millisecond
 
+// salesPollInterval is the longest time for which a submitted schedule waits on an idle leader.
+const salesPollInterval = 25 * time.Millisecond
+
 // proposer appends the leader's rounds to the control log.
 type proposer struct {
-	replica *sharedReplica
-	log     *controlLog
-	outbox  *recordOutbox
-	audit   *auditRecorder
-	// restartLeader is called when the log has refused a proposal of term.
-	restartLeader func(term uint64)
-	logger        *slog.Logger
+	replica      *controlplane.Node
+	log          *controlLog
+	audit        *auditRecorder
+	planRequests signal
+	logger       *slog.Logger
 }
 
 // run returns when ctx ends. The status exchange wakes it at least every contact.FlushInterval.
@@ -30,37 +32,27 @@ func (p *proposer) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-p.replica.changed:
+		case <-p.planRequests:
 		case <-timer.C:
 		}
-		p.replica.Lock()
-		term, plan := p.replica.GetLeaderTerm(), p.replica.Plan(p.replica.readClocks())
-		p.replica.Unlock()
-		if err := p.proposeCommands(term, plan.Commands); err != nil {
-			p.logger.Warn("round not proposed", "term", term, "error", err)
+		wakeAt, err := p.replica.PlanRounds()
+		if err != nil {
+			p.logger.Warn("round not proposed", "error", err)
 			time.Sleep(proposalRetryDelay)
-			p.restartLeader(term)
-			continue
 		}
-		if plan.ProbeToken != 0 {
-			p.outbox.addProbe(plan.ProbeToken)
-		}
-		if plan.WakeAt != 0 {
-			timer.Reset(plan.WakeAt.Sub(clock.Now()))
+		if wakeAt != 0 {
+			timer.Reset(wakeAt.Sub(clock.Now()))
 		}
 	}
 }
 
-func (p *proposer) proposeCommands(term uint64, commands []*fleet.Command) error {
-	for _, command := range commands {
-		command.AuditedSequence = p.audit.savedSequence.Load()
-		data, err := command.Encode()
-		if err != nil {
-			return err
-		}
-		if err := p.log.group.Propose(term, data); err != nil {
-			return err
-		}
+func (p *proposer) RequestPlan() { p.planRequests.notify() }
+
+func (p *proposer) ProposeCommand(term uint64, command *fleet.Command) error {
+	command.AuditedSequence = p.audit.savedSequence.Load()
+	data, err := command.Encode()
+	if err != nil {
+		return err
 	}
-	return nil
+	return p.log.group.Propose(term, data)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/center/audit"
+	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/center/standby"
 	"zephra.example/zephra/internal/center/telemetry"
@@ -18,7 +19,7 @@ const recordInterval = 500 * time.Millisecond
 
 // auditRecorder copies decided changes from the control state to the audit log.
 type auditRecorder struct {
-	replica *sharedReplica
+	replica *controlplane.Node
 	log     *controlLog
 	store   *telemetry.Service
 	// savedSequence is the newest change that this node has saved. The next log entry removes it from the state.
@@ -48,7 +49,7 @@ func (r *auditRecorder) saveRecords(ctx context.Context) error {
 
 // standbyRecorder saves the leader's observations of the reserve, from which the standby report is computed.
 type standbyRecorder struct {
-	replica *sharedReplica
+	replica *controlplane.Node
 	log     *controlLog
 	store   *telemetry.Service
 	nodeID  units.NodeID
@@ -59,7 +60,7 @@ type standbyRecorder struct {
 // observeReserve adds the present reserve to the leader's spans. The caller holds the replica's lock.
 func (r *standbyRecorder) observeReserve() {
 	if r.replica.GetLeaderTerm() != 0 {
-		r.tracker.ObserveView(r.replica.getPresentView())
+		r.tracker.ObserveView(r.replica.GetPresentView())
 	}
 }
 

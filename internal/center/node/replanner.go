@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics"
@@ -30,7 +31,7 @@ type replanTrigger struct {
 // replanWorker computes plans while this node leads a fleet that has tariffs or prices. It holds
 // the replica's lock only to copy its inputs and to hand over the result.
 type replanWorker struct {
-	replica  *sharedReplica
+	replica  *controlplane.Node
 	readings *telemetry.Service
 	logger   *slog.Logger
 }
@@ -48,7 +49,7 @@ func (r *replanWorker) run(ctx context.Context) {
 		}
 		var inputs *economics.Inputs
 		r.replica.RLock()
-		view := r.replica.getPresentView()
+		view := r.replica.GetPresentView()
 		trigger := replanTrigger{r.replica.GetLeaderTerm(), view.State.Economics.Revision}
 		isNewSlot := !view.Time.Truncate(fleet.PriceInterval).Equal(plannedAt.Truncate(fleet.PriceInterval))
 		if trigger.term != 0 && trigger.revision != (lease.Version{}) && (trigger != planned || isNewSlot || view.Time.Sub(plannedAt) >= interval) {
@@ -88,7 +89,7 @@ func (r *replanWorker) replanFleet(
 	r.replica.Lock()
 	r.replica.SetSitePlans(term, plans)
 	r.replica.Unlock()
-	r.replica.changed.notify()
+	r.replica.RequestPlan()
 	r.logger.Info("sites replanned", "term", term, "site_count", len(inputs.Sites), "duration", time.Since(startedAt))
 	return nil
 }

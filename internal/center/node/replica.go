@@ -1,34 +1,8 @@
 package node
 
 import (
-	"sync"
-
-	"zephra.example/zephra/internal/control/contact"
-	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/replication/consensus"
 )
-
-// sharedReplica is the node's round.Replica with the lock under which all parts of the node use it.
-type sharedReplica struct {
-	sync.RWMutex
-	*round.Replica
-
-	wallClock *clock.Clock
-	// changed wakes the proposer. It needs no lock.
-	changed signal
-}
-
-func newSharedReplica(contacts *contact.Exchange, wallClock *clock.Clock) *sharedReplica {
-	return &sharedReplica{Replica: round.NewReplica(contacts), wallClock: wallClock, changed: make(signal, 1)}
-}
-
-func (r *sharedReplica) readClocks() contact.Time {
-	return contact.Time{Now: clock.Now(), Wall: r.wallClock.ReadWall()}
-}
-
-// getPresentView returns a view that is valid while the caller holds the lock.
-func (r *sharedReplica) getPresentView() *round.View { return r.GetView(r.readClocks()) }
 
 // signal wakes one goroutine. Signals that it has yet to receive are merged.
 type signal chan struct{}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"zephra.example/zephra/internal/center/api"
+	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/replication/consensus"
 )
@@ -28,7 +29,7 @@ type waiter struct {
 
 // changeQueue hands operator changes to the leader, and their results back to the waiting requests.
 type changeQueue struct {
-	replica *sharedReplica
+	replica *controlplane.Node
 	// waiters is protected by the replica's lock.
 	waiters map[changeIdentity]*waiter
 }
@@ -69,7 +70,7 @@ func (q *changeQueue) queueChange(change fleet.Change) (*waiter, error) {
 		return nil, consensus.ErrNotLeader
 	default:
 		q.waiters[identity] = &waiter{done: make(chan struct{})}
-		q.replica.changed.notify()
+		q.replica.RequestPlan()
 	}
 	return q.waiters[identity], nil
 }

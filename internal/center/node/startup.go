@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/platform/clock"
@@ -19,7 +20,7 @@ const (
 
 // statusBarrier is the state of waitForSiteStatuses.
 type statusBarrier struct {
-	replica  *sharedReplica
+	replica  *controlplane.Node
 	log      *controlLog
 	deadline atomic.Int64
 	isPassed atomic.Bool

@@ -24,7 +24,7 @@ func (n *node) completeReads(sequence uint64) {
 		if n.getAppliedIndex() < n.reads[0].minIndex {
 			reportViolation("R3", "node %d answers a read at index %d, expected at least %d", n.id, n.getAppliedIndex(), n.reads[0].minIndex)
 		}
-		n.sim.checkProgress(n.control.GetView(n.readClocks()))
+		n.sim.checkProgress(n.control.GetView(n.ReadClocks()))
 	}
 }
 

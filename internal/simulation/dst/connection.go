@@ -1,13 +1,17 @@
 package dst
 
 import (
+	"bytes"
+	"io"
+	"net"
 	"slices"
 	"syscall"
 	"time"
 
+	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
-	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -17,8 +21,8 @@ import (
 
 const clusterID lease.ClusterID = 1
 
-// connection links one site process to one node process. It is the site's site.Connection, and on
-// the node it stands in for a session of package gateway.
+// connection links one site process to one node process. It is the site's controller.Connection, and the
+// session.Output of the node.
 type connection struct {
 	sim            *simulation
 	controller     *siteProcess
@@ -29,16 +33,14 @@ type connection struct {
 
 	// The fields below are the node's state of the session.
 	isAdmitted, isClosedAtNode bool
-	record                     contact.Record
-	receipt                    wire.Receipt
-	receiptThreshold           units.Instant
-	isReceiptHeld              bool
+	isDrainRequested           bool
+	session                    *session.Session
 }
 
 // Send implements site.Connection.
 func (c *connection) Send(message wire.Message) {
-	receivedAt := c.controller.receivedAt
-	c.sim.sendOnStream(&c.toNode, func() { c.receiveAtNode(message, receivedAt) })
+	receivedAt, frame := c.controller.receivedAt, wire.AppendFrame(make([]byte, 0, 320), message)
+	c.sim.sendOnStream(&c.toNode, func() { c.receiveAtNode(frame, receivedAt) })
 }
 
 // Abort implements site.Connection.
@@ -46,7 +48,7 @@ func (c *connection) Abort(error) {
 	c.isClosedAtSite = true
 	c.controller.connections = slices.DeleteFunc(c.controller.connections, func(open *connection) bool { return open == c })
 	if c.node != nil {
-		c.sim.sendOnStream(&c.toNode, func() { c.closeWithEvidence(contact.ClosureStopped) })
+		c.sim.sendOnStream(&c.toNode, func() { c.closeAtNode(io.EOF) })
 	}
 }
 
@@ -67,6 +69,7 @@ func (c *connection) sendSYN() {
 		c.toSite = stream{from: &n.host, to: &site.host, receiver: site.process}
 		site.dialer.HandleConnect(c.link)
 		s.scheduleAt(n.process, s.drawArrival(&site.host, &n.host), func() {
+			c.acceptAtNode()
 			s.scheduleAt(site.process, s.drawArrival(&n.host, &site.host),
 				c.bindToSite(func(now controller.Time) { site.dialer.HandleHandshake(now, c.link) }))
 		})
@@ -89,137 +92,112 @@ func (c *connection) sendToSite(message wire.Message) {
 	}))
 }
 
+func (c *connection) acceptAtNode() {
+	if !c.isClosedAtNode {
+		c.session = c.node.control.Sessions.OpenSession(c.node.readClock(), c.controller.definition.ID, auth.SiteKey{}, c)
+		c.node.connections = append(c.node.connections, c)
+	}
+}
+
 // receiveAtNode handles a message whose sender had last heard from a node at the true time contactAt.
-func (c *connection) receiveAtNode(message wire.Message, contactAt units.Instant) {
+func (c *connection) receiveAtNode(frame []byte, contactAt units.Instant) {
 	if c.isClosedAtNode {
 		return
 	}
-	switch message := message.(type) {
-	case *wire.Hello:
-		c.admitSite()
-	case *wire.Status:
-		c.handleStatus(message, contactAt, true)
-	case *wire.Report:
-		c.handleStatus(&message.Status, contactAt, !c.record.IsKnown() || message.Status.Statement.IsInDoubt)
-		c.receiptThreshold = c.record.GetReceiptThreshold()
-		c.submitReadings([]wire.Reading{message.Reading}, telemetry.Live)
-		c.sendReceipt()
-	case *wire.Goodbye:
-		c.closeAtNode()
-	case *wire.Backlog:
-		c.submitReadings(message.Readings, telemetry.Backlog)
+	message, err := wire.ReadFrame(bytes.NewReader(frame))
+	requireNoError(err)
+	switch message.(type) {
+	case *wire.Status, *wire.Report:
+		c.controller.contactAt = max(c.controller.contactAt, contactAt)
+	}
+	if err := c.session.HandleMessage(c.node.readClock(), message); err != nil {
+		c.session.Refuse(err)
+	}
+	c.session.PublishRecord()
+	c.drainOutbox()
+}
+
+// RequestDrain implements session.Output.
+func (c *connection) RequestDrain() {
+	if !c.isDrainRequested {
+		c.isDrainRequested = true
+		c.sim.scheduleAfter(c.node.process, 0, c.drainOutbox)
 	}
 }
 
-func (c *connection) admitSite() {
-	state := c.node.control.State
-	index, exists := state.FindSite(c.controller.definition.ID)
-	if c.isAdmitted || !exists || !c.node.status.CaughtUp {
-		c.closeAtNode()
+func (c *connection) drainOutbox() {
+	c.isDrainRequested = false
+	if c.isClosedAtNode {
 		return
 	}
-	if state.Ledger.Rows[index].State == escrow.Retired {
-		c.node.addRecord(contact.NewRevocationRecord(index, c.node.readClock()), true)
-		c.closeWithEvidence(contact.ClosureRevoked)
-		return
-	}
-	if previous := c.node.connections[index]; previous != nil {
-		previous.closeAtNode()
-	}
-	c.isAdmitted, c.node.connections[index] = true, c
-	c.sendToSite(&wire.Welcome{ClusterID: clusterID, Node: c.node.id, Stamp: c.node.readClock()})
-	c.sendEnvelope()
-}
-
-func (c *connection) handleStatus(status *wire.Status, contactAt units.Instant, isUrgent bool) {
-	c.controller.contactAt = max(c.controller.contactAt, contactAt)
-	if status.Limit == wire.LimitFloor && status.Power == 0 && c.record.Status.Power > 0 {
-		c.sim.recordEvent("discharge stopped at floor", "%s", c.controller.definition.ID)
-	}
-	c.record = contact.NewRecord(c.controller.index, c.node.id, status, c.node.readClock())
-	c.sim.checkStaleness(c.node, &c.record)
-	c.node.addRecord(c.record, isUrgent)
-}
-
-// submitReadings stands in for the telemetry log. A submission that fails may have been saved.
-func (c *connection) submitReadings(readings []wire.Reading, priority telemetry.Priority) {
-	hasFailed := c.node.status.Leader == 0 || c.sim.now < c.sim.faultsEnd && c.sim.drawBool(0.02)
-	c.sim.scheduleAfter(c.node.process, c.node.drawDelay(20*time.Millisecond, c.node.maxWriteDelay), func() {
-		if !hasFailed || c.sim.drawBool(0.5) {
-			c.controller.storeReadings(readings, priority)
+	frames, refusal := c.session.DrainOutbox(c.node.readClock(), nil)
+	for reader := bytes.NewReader(frames); reader.Len() > 0; {
+		message, err := wire.ReadFrame(reader)
+		requireNoError(err)
+		_, isWelcome := message.(*wire.Welcome)
+		c.isAdmitted = c.isAdmitted || isWelcome
+		if _, isTakeover := message.(*wire.Takeover); isTakeover {
+			c.sim.recordEvent("takeover", "%s to node %d", c.controller.definition.ID, c.node.id)
 		}
-		if hasFailed {
-			c.receipt.Dropped = wire.AppendRanges(c.receipt.Dropped, readings)
-			return
-		}
-		c.receipt.Saved = wire.AppendRanges(c.receipt.Saved, readings)
-		if priority == telemetry.Backlog && !c.isClosedAtNode {
-			c.sendReceipt()
-		}
-	})
-}
-
-func (c *connection) sendReceipt() {
-	c.isReceiptHeld = c.node.control.Contacts.GetPublishedThrough(c.node.readClock()) < c.receiptThreshold
-	if c.isReceiptHeld {
-		return
+		c.sendToSite(message)
 	}
-	receipt := c.receipt
-	receipt.Stamp, c.receipt = c.node.readClock(), wire.Receipt{}
-	c.sendToSite(&receipt)
-}
-
-func (c *connection) sendEnvelope() {
-	if envelope, exists := c.node.control.State.GetEnvelope(clusterID, c.controller.index); exists {
-		c.sendToSite(&wire.Grant{Stamp: c.node.readClock(), Envelope: envelope})
+	if refusal != nil {
+		c.closeAtNode(refusal)
 	}
 }
 
-func (c *connection) closeAtNode() { c.closeWithEvidence(contact.ClosureInconclusive) }
-
-func (c *connection) closeWithEvidence(closure contact.Closure) {
+func (c *connection) closeAtNode(failure error) {
 	if c.isClosedAtNode {
 		return
 	}
 	c.isClosedAtNode = true
-	c.record.RecordDisconnect(closure, c.node.readClock())
-	if c.isAdmitted {
-		c.node.connections[c.controller.index] = nil
+	c.node.connections = slices.DeleteFunc(c.node.connections, func(open *connection) bool { return open == c })
+	if c.session != nil {
+		c.session.Close(c.node.readClock(), failure)
 	}
-	if c.record.IsKnown() {
-		c.node.addRecord(c.record, true)
-	}
-	c.sendToSite(&wire.Refusal{Reason: "connection closed", IsRevocation: closure == contact.ClosureRevoked})
+	c.sim.sendOnStream(&c.toSite, c.bindToSite(func(now controller.Time) {
+		c.controller.dialer.HandleClose(now, c.link, io.EOF)
+	}))
 }
 
+// closeConnections is the work of the kernel after the end of the process.
 func (n *node) closeConnections() {
-	for _, c := range n.connections {
-		if c != nil {
-			c.closeAtNode()
-		}
+	for len(n.connections) > 0 {
+		n.connections[0].closeAtNode(net.ErrClosed)
 	}
 }
 
-// releaseReceipts follows the arrival of batch.
-func (n *node) releaseReceipts(batch *contact.Batch) {
-	if batch.AwaitsEcho() {
-		n.flushTimer.requestCallAfter(urgentFlushDelay)
-	}
-	for _, c := range n.connections {
-		if c != nil && c.isReceiptHeld {
-			c.sendReceipt()
-		}
-	}
+// checkedHandler checks each record before the control plane receives it.
+type checkedHandler struct {
+	session.Handler
+	node *node
 }
 
-// sendProbe does nothing if token is 0.
-func (n *node) sendProbe(token uint64) {
-	if token == 0 {
-		return
+func (h checkedHandler) HandleRecord(record *contact.Record, isUrgent bool) {
+	s, stored := h.node.sim, h.node.control.Contacts.Records[record.Site].Status.Power
+	if record.Status.Limit == wire.LimitFloor && record.Status.Power == 0 && stored > 0 {
+		s.recordEvent("discharge stopped at floor", "%s", s.registered[record.Site].definition.ID)
 	}
-	for _, c := range n.connections {
-		if c != nil {
-			c.sendToSite(&wire.Probe{Stamp: n.readClock(), Token: token})
+	if record.IsKnown() {
+		s.checkStaleness(h.node, record)
+	}
+	h.Handler.HandleRecord(record, isUrgent)
+}
+
+// Submit stands in for the telemetry log. A submission that fails may have been saved.
+func (n *node) Submit(site units.SiteIndex, priority telemetry.Priority, dated []telemetry.Reading, done func(error)) {
+	s, readings := n.sim, make([]wire.Reading, len(dated))
+	for index := range dated {
+		readings[index] = dated[index].Reading
+	}
+	var err error
+	if n.status.Leader == 0 || s.now < s.faultsEnd && s.drawBool(0.02) {
+		err = telemetry.ErrOverloaded
+	}
+	s.scheduleAfter(n.process, n.drawDelay(20*time.Millisecond, n.maxWriteDelay), func() {
+		if err == nil || s.drawBool(0.5) {
+			s.registered[site].controller.storeReadings(readings, priority)
 		}
-	}
+		done(err)
+	})
 }

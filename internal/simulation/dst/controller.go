@@ -60,7 +60,9 @@ func (h *siteHost) startController() {
 	c.stepTimer = timer{owner: c.process, run: func() { c.callSite(c.dialer.HandleTimer) }}
 	c.callSite(func(now controller.Time) {
 		c.logic = controller.New(now, controller.Config{BootID: c.bootID, Battery: h.battery, Spool: c, Record: c.checkRecord})
-		c.dialer = dialer.New(now.Instant, dialer.Config{SiteID: h.definition.ID, NodeCount: len(s.voters), Site: c.logic, Network: c})
+		c.dialer = dialer.New(now.Instant, dialer.Config{
+			SiteID: h.definition.ID, NodeCount: len(s.voters), HasSpare: true, Site: c.logic, Network: c,
+		})
 	})
 }
 

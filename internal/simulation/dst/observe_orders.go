@@ -52,7 +52,7 @@ func (o *orderObserver) updateOffsets() {
 		o.leaderOffsets = map[time.Duration]units.Instant{}
 	}
 	if leader := o.sim.findLeader(); leader != nil {
-		offset := leader.control.Contacts.GetFleetTime(leader.readClocks()).Sub(calendarOrigin) - time.Duration(o.sim.now)
+		offset := leader.control.Contacts.GetFleetTime(leader.ReadClocks()).Sub(calendarOrigin) - time.Duration(o.sim.now)
 		o.leaderOffsets[offset.Round(trackingInterval)] = o.sim.now
 	}
 	for offset, usedAt := range o.leaderOffsets {

@@ -40,7 +40,7 @@ func (s *simulation) findRequest(key string) *request {
 func (s *simulation) sendRequest(r *request) {
 	for _, v := range s.voters {
 		if v.node.isRunning() && v.node.control.Submit(r.change) {
-			v.node.requestPlan()
+			v.node.RequestPlan()
 			if r.acceptedAt == 0 {
 				r.acceptedAt = s.now
 			}

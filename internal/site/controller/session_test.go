@@ -37,8 +37,8 @@ func TestBacklogFollowsTheLiveReportOneBatchAtATime(t *testing.T) {
 	f.advanceTime(time.Minute)
 	f.restartSite()
 	f.completeLoads()
-	_, isReport := f.connection.messages[1].(*wire.Report)
-	assertEqual(t, "Report follows Hello", isReport, true)
+	_, isReport := f.connection.messages[0].(*wire.Report)
+	assertEqual(t, "the session starts with a Report", isReport, true)
 	expectedCount, sentCount := len(f.spool.readings)-1, 0
 	for index := 0; len(f.spool.readings) > 0; index++ {
 		f.advanceTime(2 * lease.ReportInterval)

@@ -69,6 +69,9 @@ func (r *regulator) projectPower(target goal, setpoints lease.Timetable) (result
 		if offset >= projectionHorizon {
 			break
 		}
+		if start.Add(offset) == target.leaseEnd {
+			power = 0 // No setpoint command outlasts the lease.
+		}
 		projected.command.Power, projected.command.IssuedAt = power, start.Add(offset)
 	}
 	return result

@@ -1,4 +1,4 @@
-package gateway
+package session
 
 import (
 	"zephra.example/zephra/internal/protocol/lease"

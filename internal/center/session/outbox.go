@@ -1,10 +1,8 @@
-package gateway
+package session
 
 import (
-	"cmp"
 	"errors"
 
-	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -18,12 +16,12 @@ type outbox struct {
 	// receipt collects ranges until it is due.
 	receipt                                 wire.Receipt
 	isGrantDue, isReceiptDue, isTakeoverDue bool
-	answersBacklog                          bool
+	answersBacklog, isBacklogWithinRate     bool
 	refusal                                 error
 }
 
-// updateOutbox runs update, and has the loop write the messages that are then due, at its next pass.
-func (s *session) updateOutbox(update func(*outbox)) {
+// updateOutbox runs update, and requests a drain if messages are then due.
+func (s *Session) updateOutbox(update func(*outbox)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	o := &s.outbox
@@ -34,14 +32,14 @@ func (s *session) updateOutbox(update func(*outbox)) {
 		o.refusal = errors.New("the readings form too many ranges for one receipt")
 	}
 	if o.isGrantDue || o.probe.Token != 0 || o.isReceiptDue || o.isTakeoverDue || o.refusal != nil {
-		s.server.queueSession(s)
+		s.output.RequestDrain()
 	}
 }
 
-// refuse sends reason and then closes the connection.
-func (s *session) refuse(reason error) { s.updateOutbox(func(o *outbox) { o.refusal = reason }) }
+// Refuse sends reason and then closes the connection.
+func (s *Session) Refuse(reason error) { s.updateOutbox(func(o *outbox) { o.refusal = reason }) }
 
-func (s *session) queueEnvelope(envelope *lease.Envelope) {
+func (s *Session) queueEnvelope(envelope *lease.Envelope) {
 	s.updateOutbox(func(o *outbox) {
 		if o.grant.Envelope.Version.Before(envelope.Version) {
 			o.grant.Envelope, o.isGrantDue = *envelope, true
@@ -49,16 +47,20 @@ func (s *session) queueEnvelope(envelope *lease.Envelope) {
 	})
 }
 
-// drainOutbox appends the due frames to frames, and returns the reason if they end the session.
-func (s *session) drainOutbox(frames []byte) (_ []byte, refusal error) {
+// DrainOutbox appends the due frames to frames, and returns the reason if they end the session.
+func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refusal error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	o := &s.outbox
-	if o.refusal != nil {
-		return wire.AppendFrame(frames, &wire.Refusal{Reason: o.refusal.Error(), IsRevocation: errors.Is(o.refusal, ErrRevoked), IsSpareLimit: errors.Is(o.refusal, errSpareFull)}), o.refusal
+	if s.welcome != nil {
+		frames = wire.AppendFrame(frames, s.welcome)
+		s.welcome = nil
 	}
-	stamp := clock.Now()
-	o.grant.Stamp, o.probe.Stamp, o.receipt.Stamp = stamp, stamp, stamp
+	if o.refusal != nil {
+		return wire.AppendFrame(frames, &wire.Refusal{Reason: o.refusal.Error(),
+			IsRevocation: errors.Is(o.refusal, ErrRevoked), IsSpareLimit: errors.Is(o.refusal, errSpareFull)}), o.refusal
+	}
+	o.grant.Stamp, o.probe.Stamp, o.receipt.Stamp = now, now, now
 	if o.isTakeoverDue && s.welcomedAt == 0 {
 		frames = wire.AppendFrame(frames, &wire.Takeover{})
 	}
@@ -70,7 +72,7 @@ func (s *session) drainOutbox(frames []byte) (_ []byte, refusal error) {
 		frames = wire.AppendFrame(frames, &o.probe)
 		s.solicitedCount++
 	}
-	if (o.isReceiptDue || s.isReportUnanswered) && s.isReportPublished() {
+	if (o.isReceiptDue || s.isReportUnanswered) && !s.table.holdReceipt(s) {
 		frames = wire.AppendFrame(frames, &o.receipt)
 		o.receipt.Saved, o.receipt.Dropped = o.receipt.Saved[:0], nil
 		s.isBacklogInFlight, o.answersBacklog = s.isBacklogInFlight && !o.answersBacklog, false
@@ -78,18 +80,4 @@ func (s *session) drainOutbox(frames []byte) (_ []byte, refusal error) {
 	}
 	o.probe.Token, o.isGrantDue, o.isTakeoverDue = 0, false, false
 	return frames, nil
-}
-
-func (s *session) isReportPublished() bool {
-	return s.receiptThreshold <= units.Instant(s.server.publishedThrough.Load())
-}
-
-func (s *session) flushOutbox() {
-	if s.failure != nil {
-		return
-	}
-	if s.frames, s.failure = s.drainOutbox(s.frames[:0]); len(s.frames) > 0 {
-		_, err := s.connection.Write(s.frames)
-		s.failure = cmp.Or(s.failure, err)
-	}
 }

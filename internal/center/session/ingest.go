@@ -1,4 +1,4 @@
-package gateway
+package session
 
 import (
 	"errors"
@@ -7,40 +7,39 @@ import (
 
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
-	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // maxClockDisagreement is the largest difference between a reading's ages on a site's two clocks that shows no restart or step.
 const maxClockDisagreement = time.Second
 
-func (s *session) ingestMessage(message wire.Message) error {
+func (s *Session) ingestMessage(now units.Instant, message wire.Message) error {
 	if _, isReport := message.(*wire.Report); !isReport && !s.record.IsKnown() {
 		return fmt.Errorf("%T precedes the first live report", message)
 	}
 	switch message := message.(type) {
 	case *wire.Status:
-		return s.handleStatus(message, true)
+		return s.handleStatus(now, message, true)
 	case *wire.Report:
 		if err := s.site.withInstalledRatings(&message.Status).validateReading(&message.Reading); err != nil {
 			return err
 		}
-		if err := s.handleStatus(&message.Status, !s.record.IsKnown() || message.Status.Statement.IsInDoubt); err != nil {
+		if err := s.handleStatus(now, &message.Status, !s.record.IsKnown() || message.Status.Statement.IsInDoubt); err != nil {
 			return err
 		}
 		s.submitReadings([]wire.Reading{message.Reading}, telemetry.Live)
 		s.isReportUnanswered, s.receiptThreshold = true, s.record.GetReceiptThreshold()
 		return nil
 	case *wire.Backlog:
-		return s.handleBacklog(message.Readings)
+		return s.handleBacklog(now, message.Readings)
 	default:
 		return fmt.Errorf("a site may not send %T", message)
 	}
 }
 
-func (s *session) handleStatus(status *wire.Status, isUrgent bool) error {
-	now := clock.Now()
-	record := contact.NewRecord(s.site.Index, s.server.config.Node, status, now)
+func (s *Session) handleStatus(now units.Instant, status *wire.Status, isUrgent bool) error {
+	record := contact.NewRecord(s.site.Index, s.table.config.Node, status, now)
 	if record.ContactAt < s.welcomedAt || max(record.ContactAt, record.SampledAt) > now {
 		return fmt.Errorf("echo %+v and sample time %d contradict this connection's stamps", status.Echo, status.SampledAt)
 	}
@@ -53,11 +52,13 @@ func (s *session) handleStatus(status *wire.Status, isUrgent bool) error {
 	return nil
 }
 
-func (s *session) handleBacklog(readings []wire.Reading) error {
+func (s *Session) handleBacklog(now units.Instant, readings []wire.Reading) error {
 	if len(readings) == 0 || s.isBacklogInFlight {
 		return errors.New("the backlog is empty, or the previous one is unconfirmed")
 	}
 	s.isBacklogInFlight = true
+	isWithinRate := takeToken(s.backlogLimiter, now)
+	s.updateOutbox(func(o *outbox) { o.isBacklogWithinRate = isWithinRate })
 	for index := range readings {
 		if err := validateIdentity(&readings[index]); err != nil {
 			return err
@@ -71,12 +72,12 @@ func (s *session) handleBacklog(readings []wire.Reading) error {
 	return nil
 }
 
-func (s *session) submitReadings(readings []wire.Reading, priority telemetry.Priority) {
+func (s *Session) submitReadings(readings []wire.Reading, priority telemetry.Priority) {
 	if !s.siteClock.isKnown {
 		s.answerReadings(readings, priority, errClockUncertain)
 		return
 	}
-	config := &s.server.config
+	config := &s.table.config
 	status, statusTime := &s.record.Status, config.Handler.ConvertToFleetTime(s.siteClock.bound.Stamp)
 	corrected := make([]telemetry.Reading, len(readings))
 	for index, reading := range readings {
@@ -93,7 +94,7 @@ func (s *session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 }
 
 // answerReadings adds readings to the next Receipt: as saved if err is nil, and otherwise as dropped.
-func (s *session) answerReadings(readings []wire.Reading, priority telemetry.Priority, err error) {
+func (s *Session) answerReadings(readings []wire.Reading, priority telemetry.Priority, err error) {
 	s.updateOutbox(func(o *outbox) {
 		if err == nil {
 			o.receipt.Saved = wire.AppendRanges(o.receipt.Saved, readings)
@@ -102,7 +103,7 @@ func (s *session) answerReadings(readings []wire.Reading, priority telemetry.Pri
 		}
 		if priority == telemetry.Backlog {
 			// Otherwise the answer waits for the next report's receipt, which slows the site down.
-			o.isReceiptDue = err == nil && s.backlogLimiter.Allow()
+			o.isReceiptDue = err == nil && o.isBacklogWithinRate
 			o.answersBacklog = true
 		}
 	})

@@ -1,0 +1,146 @@
+// Package controlplane is the logic of one node between the control log, its sites' sessions and the other nodes.
+// It starts no goroutine and performs no I/O; package node and the deterministic simulation drive it.
+package controlplane
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"zephra.example/zephra/internal/center/session"
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Host is the environment of a Node.
+type Host interface {
+	ReadClocks() contact.Time
+	DrawRandom() uint32
+	// RequestPlan and RequestFlush ask for a call of PlanRounds or FlushRecords soon. They do not block.
+	RequestPlan()
+	RequestFlush()
+	// SendBatch does not retain batch.
+	SendBatch(to units.NodeID, batch *contact.Batch)
+	ProposeCommand(term uint64, command *fleet.Command) error
+	IsNodeRemoved(node units.NodeID) bool
+	// HandleEntry and HandleLeaderReset run under the node's lock: after each entry, and whenever the leader's
+	// volatile state, with its undecided changes, is discarded.
+	HandleEntry(command *fleet.Command, effect *fleet.Effect)
+	HandleLeaderReset()
+}
+
+// Node is safe for concurrent use, but one goroutine must call ApplyEntry and RestoreState, and one FlushRecords.
+// Other users of Replica hold the lock.
+type Node struct {
+	sync.RWMutex
+	*round.Replica
+	// Sessions must be set, to a table whose Handler is this node, before any method but SetVoters is called.
+	Sessions *session.Table
+
+	clusterID lease.ClusterID
+	host      Host
+	logger    *slog.Logger
+	outbox    recordOutbox
+	// fleetTimeOffset is fleet time minus monotonic time, in nanoseconds.
+	fleetTimeOffset atomic.Int64
+	lastHashPeriod  fleet.UnixMilli
+}
+
+// New returns a node with the state of a new cluster.
+func New(clusterID lease.ClusterID, contacts *contact.Exchange, host Host, logger *slog.Logger) *Node {
+	return &Node{Replica: round.NewReplica(contacts), clusterID: clusterID, host: host, logger: logger}
+}
+
+// GetPresentView returns a view that is valid while the caller holds the lock.
+func (n *Node) GetPresentView() *round.View { return n.GetView(n.host.ReadClocks()) }
+
+// RequestPlan is called after a change of the leader's input.
+func (n *Node) RequestPlan() { n.host.RequestPlan() }
+
+// ApplyEntry applies a committed entry and sends the resulting envelopes to this node's sites (L1).
+func (n *Node) ApplyEntry(index, term uint64, data []byte) error {
+	command, err := fleet.DecodeCommand(data)
+	if err != nil {
+		return fmt.Errorf("cannot decode control entry %d, which may need a newer program: %w", index, err)
+	}
+	n.Lock()
+	effect := n.Apply(index, term, command, n.host.ReadClocks().Now)
+	n.host.HandleEntry(command, &effect)
+	n.Unlock()
+
+	// Only this goroutine changes the state, so it reads it without the lock.
+	n.Sessions.SendEnvelopes(effect.Updated, func(site units.SiteIndex) (lease.Envelope, bool) {
+		return n.State.GetEnvelope(n.clusterID, site)
+	})
+	for _, site := range effect.Dismissed {
+		// docs/recovery.md reads these lines to repeat the changes that a backup lacks.
+		n.logger.Info("site key changed", "site", n.State.Sites[site].ID, "index", index)
+		n.Sessions.Disconnect(site, errDismissed)
+	}
+	n.host.RequestPlan()
+	n.hashStateIfDue(command)
+	return nil
+}
+
+// RestoreState replaces the state with a snapshot. Connected sites get their envelopes with the next renewal.
+func (n *Node) RestoreState(state *fleet.State) {
+	n.Lock()
+	defer n.Unlock()
+	n.setLeaderTerm(0)
+	for _, site := range state.ListDismissedSites(n.State) {
+		n.Sessions.Disconnect(site, errDismissed)
+	}
+	n.Restore(state, n.host.ReadClocks().Now)
+}
+
+// SetLeadership passes on the status of the control log.
+func (n *Node) SetLeadership(isLeader bool, term uint64) {
+	n.Lock()
+	defer n.Unlock()
+	if !isLeader {
+		n.setLeaderTerm(0)
+	} else if n.GetLeaderTerm() != term {
+		n.setLeaderTerm(term)
+	}
+}
+
+// setLeaderTerm discards the leader's volatile state, and leads term unless it is 0. The caller holds the lock.
+func (n *Node) setLeaderTerm(term uint64) {
+	n.host.HandleLeaderReset()
+	n.StopLeading()
+	if term != 0 {
+		n.StartLeading(term, n.host.DrawRandom(), n.host.ReadClocks().Now)
+		n.host.RequestPlan()
+	}
+}
+
+// PlanRounds proposes the leader's next entries, and returns the latest time for the next call, or 0.
+// If the log refuses one, the leader forgets its rounds in flight, and waiting requests are repeated.
+func (n *Node) PlanRounds() (wakeAt units.Instant, err error) {
+	n.Lock()
+	term, plan := n.GetLeaderTerm(), n.Plan(n.host.ReadClocks())
+	n.Unlock()
+	for _, command := range plan.Commands {
+		if err := n.host.ProposeCommand(term, command); err != nil {
+			n.restartLeader(term)
+			return 0, fmt.Errorf("propose a round in term %d: %w", term, err)
+		}
+	}
+	if plan.ProbeToken != 0 {
+		n.outbox.addProbe(plan.ProbeToken)
+		n.host.RequestFlush()
+	}
+	return plan.WakeAt, nil
+}
+
+func (n *Node) restartLeader(term uint64) {
+	n.Lock()
+	defer n.Unlock()
+	if n.GetLeaderTerm() == term {
+		n.setLeaderTerm(term)
+	}
+}

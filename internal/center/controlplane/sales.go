@@ -1,0 +1,22 @@
+package controlplane
+
+import (
+	"context"
+)
+
+// RunSalesTask admits a schedule or computes the escrow, if either is due. It holds the lock only to copy the inputs
+// and to hand over the result, so that orders do not wait for it.
+func (n *Node) RunSalesTask(context.Context) error {
+	n.Lock()
+	task := n.StartSalesTask(n.GetPresentView())
+	n.Unlock()
+	if task == nil {
+		return nil
+	}
+	task.Run()
+	n.Lock()
+	n.FinishSalesTask(task, n.host.ReadClocks().Now)
+	n.Unlock()
+	n.host.RequestPlan()
+	return nil
+}

@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"zephra.example/zephra/internal/center/session"
+	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/platform/netpoll"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// handshakeTimeout is long, because abandoning handshakes under load would multiply them.
+const handshakeTimeout = 30 * time.Second
+
+// connection is the TLS stream of one session. After the handshake, the loop owns it.
+type connection struct {
+	server  *Server
+	session *session.Session
+
+	socket netpoll.Conn
+	stream *tls.Conn
+	reader wire.FrameReader
+	frames []byte
+	// isPolled is set once the socket is in the poller, and isStarted once its buffered messages are read.
+	isPolled, isStarted, isClosed bool
+	// failure is set when the connection must be closed.
+	failure error
+
+	isQueued atomic.Bool
+}
+
+// authenticateConnection runs the TLS handshake, and passes the connection to the loop.
+func (s *Server) authenticateConnection(ctx context.Context, plain net.Conn) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	c := &connection{server: s, socket: netpoll.Conn{Conn: plain}}
+	c.stream = tls.Server(&c.socket, s.config.TLS)
+	if err := c.openSession(ctx); err != nil {
+		s.logRefusal(c, err)
+		_ = c.socket.Close()
+		s.connectionCount.Add(-1)
+		return
+	}
+	c.RequestDrain()
+}
+
+func (c *connection) openSession(ctx context.Context) error {
+	if err := c.server.countConnection(); err != nil {
+		return err
+	}
+	if err := c.stream.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	state := c.stream.ConnectionState()
+	if state.NegotiatedProtocol != "" {
+		return cmp.Or(c.server.config.ServeEnrollment(ctx, c.stream), io.EOF)
+	}
+	id, err := auth.GetSiteID(state)
+	if err != nil {
+		return errors.Join(err, wire.WriteFrame(c.stream, &wire.Refusal{Reason: err.Error()}))
+	}
+	c.session = c.server.OpenSession(clock.Now(), id, auth.GetSiteKey(state), c)
+	return c.socket.Detach()
+}
+
+// RequestDrain implements session.Output.
+func (c *connection) RequestDrain() {
+	if !c.isQueued.Swap(true) {
+		c.server.queueMutex.Lock()
+		c.server.queue = append(c.server.queue, c)
+		c.server.queueMutex.Unlock()
+	}
+}
+
+func (c *connection) readMessages() {
+	for c.failure == nil {
+		message, err := c.reader.ReadFrame(c.stream)
+		if errors.Is(err, netpoll.ErrWouldBlock) {
+			return
+		}
+		if err == nil {
+			err = c.session.HandleMessage(clock.Now(), message)
+		}
+		if err != nil {
+			c.session.Refuse(err)
+			return
+		}
+	}
+}
+
+func (c *connection) flushOutbox() {
+	if c.failure != nil {
+		return
+	}
+	c.frames, c.failure = c.session.DrainOutbox(clock.Now(), c.frames[:0])
+	if len(c.frames) > 0 {
+		_, err := c.stream.Write(c.frames)
+		c.failure = cmp.Or(c.failure, err)
+	}
+}
+
+func (c *connection) getSiteIndex() units.SiteIndex { return c.session.GetSiteIndex() }

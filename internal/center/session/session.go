@@ -1,0 +1,186 @@
+package session
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+const (
+	// unsolicitedRate and unsolicitedBurst limit the messages per second that answer no Grant or Probe.
+	unsolicitedRate   = 10
+	unsolicitedBurst  = 100
+	maxSolicitedCount = 4096
+	// backlogRate and backlogBurst limit the Backlog messages per second that are answered at once.
+	backlogRate    = 2
+	backlogBurst   = 16
+	silenceTimeout = 15 * time.Second
+)
+
+var (
+	errGoodbye = errors.New("the site has ended the session")
+	errSilent  = errors.New("the site has sent nothing for 15 s")
+)
+
+// Output is the connection of a Session.
+type Output interface {
+	// RequestDrain asks for a call of Session.DrainOutbox. It is called from any goroutine, and does not block.
+	RequestDrain()
+}
+
+// Session is one authenticated connection of a site. Only Refuse may be called concurrently with its other methods.
+type Session struct {
+	table  *Table
+	output Output
+	// id and key identify the site's certificate.
+	id  string
+	key auth.SiteKey
+	// site and primary change only under Table.mutex. primary is nonzero while the connection is a spare.
+	site    Site
+	primary units.NodeID
+
+	limiter                   *rate.Limiter
+	welcomedAt, lastMessageAt units.Instant
+	// welcome is the unsent Welcome, or nil.
+	welcome                      *wire.Welcome
+	record                       contact.Record
+	siteClock                    siteClock
+	hasNewRecord, isRecordUrgent bool
+	isReportUnanswered           bool
+	// receiptThreshold is that of the newest report.
+	receiptThreshold units.Instant
+	// solicitedCount is the number of messages that the site may send outside the rate limit.
+	solicitedCount    int
+	backlogLimiter    *rate.Limiter
+	isBacklogInFlight bool
+
+	// mutex protects outbox.
+	mutex  sync.Mutex
+	outbox outbox
+}
+
+// OpenSession returns the session of a connection whose certificate has the given identity and key.
+func (t *Table) OpenSession(now units.Instant, id string, key auth.SiteKey, output Output) *Session {
+	return &Session{
+		table: t, output: output, id: id, key: key, lastMessageAt: now,
+		limiter:        rate.NewLimiter(unsolicitedRate, unsolicitedBurst),
+		backlogLimiter: rate.NewLimiter(backlogRate, backlogBurst),
+	}
+}
+
+// GetSiteIndex returns the index of the admitted site, or 0.
+func (s *Session) GetSiteIndex() units.SiteIndex { return s.site.Index }
+
+// HandleMessage processes a message from the site. After an error, the caller passes that to Refuse and reads no more.
+// After a batch of messages it calls DrainOutbox and PublishRecord.
+func (s *Session) HandleMessage(now units.Instant, message wire.Message) error {
+	s.lastMessageAt = now
+	if s.solicitedCount > 0 {
+		s.solicitedCount = min(s.solicitedCount-1, maxSolicitedCount)
+	} else if !takeToken(s.limiter, now) {
+		return fmt.Errorf("the site exceeds %d unsolicited messages per second", unsolicitedRate)
+	}
+	if _, isGoodbye := message.(*wire.Goodbye); isGoodbye {
+		return errGoodbye
+	}
+	if s.welcomedAt == 0 {
+		return s.admitSite(now, message)
+	}
+	return s.ingestMessage(now, message)
+}
+
+func takeToken(limiter *rate.Limiter, now units.Instant) bool {
+	return limiter.AllowN(time.Unix(0, int64(now)), 1)
+}
+
+func (s *Session) admitSite(now units.Instant, message wire.Message) error {
+	config := &s.table.config
+	var primary units.NodeID
+	switch message := message.(type) {
+	case *wire.Hello:
+		if message.ProtocolVersion != wire.ProtocolVersion {
+			return fmt.Errorf("protocol version is %d, expected %d", message.ProtocolVersion, wire.ProtocolVersion)
+		}
+		if message.SiteID != s.id {
+			return fmt.Errorf("site ID %q differs from the certificate's identity %q", message.SiteID, s.id)
+		}
+	case *wire.Spare:
+		primary = message.Primary
+		if primary == 0 {
+			return errors.New("the spare connection names no primary node")
+		}
+	default:
+		return fmt.Errorf("the first message is %T, expected Hello or Spare", message)
+	}
+	site, err := config.Handler.AdmitSite(s.id, s.key)
+	if errors.Is(err, ErrRevoked) && primary == 0 {
+		config.Handler.HandleRecord(new(contact.NewRevocationRecord(site.Index, now)), true)
+	}
+	if err != nil {
+		return err
+	}
+	spareDelay, err := s.table.registerSession(s, site, primary)
+	if err != nil {
+		return err
+	}
+	// A Disconnect between the first check and the registration has missed this session.
+	if _, err := config.Handler.AdmitSite(s.id, s.key); err != nil || primary != 0 {
+		return err
+	}
+	if envelope, exists := config.Handler.GetEnvelope(site.Index); exists {
+		s.queueEnvelope(&envelope)
+	}
+	s.welcomedAt = now
+	s.welcome = &wire.Welcome{ClusterID: config.ClusterID, Node: config.Node, Stamp: now, SpareDelay: spareDelay}
+	return nil
+}
+
+// RefuseIfSilent ends a session, but not a spare connection, that has been silent for too long.
+func (s *Session) RefuseIfSilent(now units.Instant) {
+	if s.primary == 0 && now.Sub(s.lastMessageAt) > silenceTimeout {
+		s.Refuse(errSilent)
+	}
+}
+
+// PublishRecord passes the newest status to the Handler, unless it already has.
+func (s *Session) PublishRecord() {
+	if s.hasNewRecord {
+		s.table.config.Handler.HandleRecord(&s.record, s.isRecordUrgent)
+		s.hasNewRecord, s.isRecordUrgent = false, false
+	}
+}
+
+// Close notes that the connection has ended because of failure.
+func (s *Session) Close(now units.Instant, failure error) {
+	s.table.unregisterSession(s)
+	s.record.RecordDisconnect(classifyClosure(failure), now)
+	s.hasNewRecord, s.isRecordUrgent = s.record.IsKnown(), true
+	s.PublishRecord()
+}
+
+// classifyClosure returns what the failure of a session proves about the site's controller.
+func classifyClosure(failure error) contact.Closure {
+	switch {
+	case errors.Is(failure, ErrRevoked):
+		return contact.ClosureRevoked
+	case errors.Is(failure, io.EOF), errors.Is(failure, syscall.ECONNRESET), errors.Is(failure, syscall.EPIPE):
+		return contact.ClosureStopped
+	}
+	return contact.ClosureInconclusive
+}
+
+// IsRoutine reports whether failure is an ordinary end of a session, which needs no log record.
+func IsRoutine(failure error) bool {
+	return classifyClosure(failure) == contact.ClosureStopped || errors.Is(failure, errGoodbye) ||
+		errors.Is(failure, errNotServing)
+}

@@ -1,0 +1,262 @@
+// Package session is a node's side of the site protocol. It admits sites, queues their envelopes, probes and receipts,
+// validates what they send, and passes statuses to the control plane and readings to telemetry. It performs no I/O and
+// reads no clock; package gateway and the deterministic simulation drive it.
+package session
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// spareDelayPerSession spreads the spare handshakes of a node's sites to about 400 a second.
+const spareDelayPerSession = 2500 * time.Microsecond
+
+// ErrRevoked is wrapped by the reason for refusing a site that must end its lease (D2).
+var ErrRevoked = errors.New("access revoked")
+
+var (
+	errNotServing = errors.New("this node has no quorum or has not caught up")
+	errSpareFull  = errors.New("this node has no file descriptors for spare connections")
+)
+
+// Site is an admitted site and the ratings that bound its readings.
+type Site struct {
+	Index      units.SiteIndex
+	Capacity   units.WattHours
+	RatedPower units.Watts
+}
+
+// Handler is the control plane of the node. Its methods are called concurrently.
+type Handler interface {
+	// AdmitSite receives the identity and the key of a verified certificate. With ErrRevoked it still returns Site.Index.
+	AdmitSite(id string, key auth.SiteKey) (Site, error)
+	GetEnvelope(site units.SiteIndex) (lease.Envelope, bool)
+	// HandleRecord receives each status and disconnect. isUrgent is false for a periodic report.
+	HandleRecord(record *contact.Record, isUrgent bool)
+	// ConvertToFleetTime returns the calendar time of an instant on the host's monotonic clock.
+	ConvertToFleetTime(instant units.Instant) time.Time
+}
+
+// Ingest saves readings on a majority, as telemetry.Service does.
+type Ingest interface {
+	Submit(site units.SiteIndex, priority telemetry.Priority, readings []telemetry.Reading, done func(error))
+}
+
+// Config holds the dependencies of a Table.
+type Config struct {
+	ClusterID lease.ClusterID
+	Node      units.NodeID
+	Handler   Handler
+	Ingest    Ingest
+	// FlushOutput is called after calls of Output.RequestDrain that should not wait for the next poll.
+	FlushOutput func()
+}
+
+// sessionSet holds at most one session for each site.
+type sessionSet struct {
+	bySite []*Session
+	count  int
+}
+
+func (s *sessionSet) getSession(site units.SiteIndex) *Session {
+	if int(site) >= len(s.bySite) {
+		return nil
+	}
+	return s.bySite[site]
+}
+
+func (s *sessionSet) addSession(added *Session) {
+	index := added.site.Index
+	if previous := s.getSession(index); previous != nil {
+		s.removeSession(previous)
+		previous.Refuse(errors.New("the site has opened a newer connection to this node"))
+	}
+	s.bySite = append(s.bySite, make([]*Session, max(int(index)+1-len(s.bySite), 0))...)
+	s.bySite[index] = added
+	s.count++
+}
+
+func (s *sessionSet) removeSession(removed *Session) {
+	if s.getSession(removed.site.Index) == removed {
+		s.bySite[removed.site.Index] = nil
+		s.count--
+	}
+}
+
+func (s *sessionSet) iterateSessions(yield func(*Session) bool) {
+	for _, session := range s.bySite {
+		if session != nil && !yield(session) {
+			return
+		}
+	}
+}
+
+// Table holds the sessions of one node. It refuses sites until SetServing(true). It is safe for concurrent use.
+type Table struct {
+	config Config
+
+	// mutex protects the fields below.
+	mutex             sync.RWMutex
+	primaries, spares sessionSet
+	isServing         bool
+
+	// heldMutex protects the fields below. held lists the sessions whose Receipt waits for publishedThrough.
+	heldMutex        sync.Mutex
+	publishedThrough units.Instant
+	held             []heldReceipt
+}
+
+type heldReceipt struct {
+	session   *Session
+	threshold units.Instant
+}
+
+// NewTable returns a table without sessions.
+func NewTable(config Config) *Table { return &Table{config: config} }
+
+// SetServing admits sites or, with false, lets HandOverSites send all of them to other nodes (R3).
+func (t *Table) SetServing(isServing bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isServing = isServing
+}
+
+// HandOverSites refuses up to count sessions of a node that does not serve.
+// If it is called periodically, most sites are still connected after a short outage.
+func (t *Table) HandOverSites(count int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isServing || t.primaries.count == 0 {
+		return
+	}
+	for session := range t.primaries.iterateSessions {
+		if count == 0 {
+			return
+		}
+		t.primaries.removeSession(session)
+		session.Refuse(errNotServing)
+		count--
+	}
+}
+
+// EvictSpare refuses one spare connection, if there is any.
+func (t *Table) EvictSpare() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for session := range t.spares.iterateSessions {
+		t.spares.removeSession(session)
+		session.Refuse(errSpareFull)
+		return
+	}
+}
+
+// TakeOverSites tells the sites of the node primary that have a spare connection here to move to it.
+func (t *Table) TakeOverSites(primary units.NodeID) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for session := range t.spares.iterateSessions {
+		if session.primary == primary {
+			session.updateOutbox(func(o *outbox) { o.isTakeoverDue = true })
+		}
+	}
+	t.config.FlushOutput()
+}
+
+// SetPublishedThrough releases the Receipts that wait for contact.Exchange.GetPublishedThrough to reach instant.
+func (t *Table) SetPublishedThrough(instant units.Instant) {
+	t.heldMutex.Lock()
+	defer t.heldMutex.Unlock()
+	heldCount := len(t.held)
+	t.publishedThrough = instant
+	t.held = slices.DeleteFunc(t.held, func(held heldReceipt) bool {
+		if held.threshold <= instant {
+			held.session.output.RequestDrain()
+		}
+		return held.threshold <= instant
+	})
+	if len(t.held) < heldCount {
+		t.config.FlushOutput()
+	}
+}
+
+// holdReceipt reports whether the session's Receipt must wait. SetPublishedThrough then requests its next drain.
+func (t *Table) holdReceipt(session *Session) bool {
+	t.heldMutex.Lock()
+	defer t.heldMutex.Unlock()
+	if session.receiptThreshold <= t.publishedThrough {
+		return false
+	}
+	t.held = append(t.held, heldReceipt{session, session.receiptThreshold})
+	return true
+}
+
+// Disconnect sends reason to the site, if it is connected, and closes its connections.
+func (t *Table) Disconnect(site units.SiteIndex, reason error) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, session := range []*Session{t.primaries.getSession(site), t.spares.getSession(site)} {
+		if session != nil {
+			session.Refuse(reason)
+		}
+	}
+}
+
+// SendEnvelopes sends those of sites that are connected the committed envelope that getEnvelope returns.
+// It does not wait for the writes. An envelope replaces an older unsent one.
+func (t *Table) SendEnvelopes(sites []units.SiteIndex, getEnvelope func(units.SiteIndex) (lease.Envelope, bool)) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, site := range sites {
+		if session := t.primaries.getSession(site); session != nil {
+			if envelope, exists := getEnvelope(site); exists {
+				session.queueEnvelope(&envelope)
+			}
+		}
+	}
+	if len(sites) > 0 {
+		t.config.FlushOutput()
+	}
+}
+
+// SendProbe asks every connected site for a status that echoes token (E5).
+func (t *Table) SendProbe(token uint64) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for session := range t.primaries.iterateSessions {
+		session.updateOutbox(func(o *outbox) { o.probe.Token = token })
+	}
+	t.config.FlushOutput()
+}
+
+// registerSession makes added the site's session or, if primary is not zero, its spare connection.
+// It returns Welcome.SpareDelay.
+func (t *Table) registerSession(added *Session, site Site, primary units.NodeID) (time.Duration, error) {
+	t.unregisterSession(added)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.isServing {
+		return 0, errNotServing
+	}
+	added.site, added.primary = site, primary
+	if primary == 0 {
+		t.primaries.addSession(added)
+	} else {
+		t.spares.addSession(added)
+	}
+	return spareDelayPerSession * time.Duration(t.primaries.count), nil
+}
+
+func (t *Table) unregisterSession(removed *Session) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.primaries.removeSession(removed)
+	t.spares.removeSession(removed)
+}
