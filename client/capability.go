@@ -24,7 +24,7 @@ type Capability struct {
 	MarginPercent     float64            `json:"margin_percent" doc:"Part of the reachable sites that is not sold."`
 	Coverage          Coverage           `json:"coverage"`
 	Block             CapabilityPeriod   `json:"block" doc:"For a constant power throughout the window."`
-	Intervals         []CapabilityPeriod `json:"intervals" doc:"Each holds if nothing else in the window is sold."`
+	Intervals         []CapabilityPeriod `json:"intervals" doc:"Each sold alone. Estimates beside other sales."`
 	LongestDurationMS *int64             `json:"longest_duration_ms,omitempty" doc:"For power_w, within the window."`
 }
 

@@ -10,14 +10,8 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-const (
-	// maxTimelineLength bounds the future changes of target, and so the time of every computation.
-	maxTimelineLength = 4_096
-	// searchPrecision is the relative error of a power that a search finds, and minSearchFraction the part of its
-	// range below which the result is zero.
-	searchPrecision   = 0.004
-	minSearchFraction = 1e-5
-)
+// maxTimelineLength bounds the future changes of target, and so the time of every computation.
+const maxTimelineLength = 4_096
 
 // AdmitSchedule decides whether the fleet can deliver request with its margin, and at no cost to an earlier claim.
 func (f *Fleet) AdmitSchedule(request fleet.ScheduleRequest) fleet.Admission {
@@ -89,18 +83,18 @@ func (f *Fleet) findNewShortfall(before, after fleet.Claims, variant assumptions
 // explainFailure returns a refusal that names the first interval of request that does not fit, and what would.
 func (f *Fleet) explainFailure(request fleet.ScheduleRequest, failure *shortfall) *fleet.Refusal {
 	intervals := request.Intervals
-	canDeliver := func(candidate []fleet.ScheduleInterval) bool {
+	canDeliver := func(sites *Fleet, candidate []fleet.ScheduleInterval) bool {
 		request.Intervals = candidate
-		return f.findFailure(request, firm) == nil
+		return sites.findFailure(request, firm) == nil
 	}
-	index := findFailingInterval(intervals, failure.at, canDeliver)
+	index := findFailingInterval(intervals, failure.at, func(count int) bool { return canDeliver(f, intervals[:count]) })
 	failing := intervals[index]
 	estimate := 1 - float64(failure.missing.Abs())/float64(max(failing.Power.Abs(), 1))
-	intervalFraction := searchFraction(estimate, func(fraction float64) bool {
-		return canDeliver(slices.Concat(intervals[:index], scaleIntervals(intervals[index:index+1], fraction)))
+	intervalFraction := f.searchFraction(estimate, func(sites *Fleet, fraction float64) bool {
+		return canDeliver(sites, slices.Concat(intervals[:index], scaleIntervals(intervals[index:index+1], fraction)))
 	})
-	scheduleFraction := searchFraction(intervalFraction, func(fraction float64) bool {
-		return canDeliver(scaleIntervals(intervals, fraction))
+	scheduleFraction := f.searchFraction(intervalFraction, func(sites *Fleet, fraction float64) bool {
+		return canDeliver(sites, scaleIntervals(intervals, fraction))
 	})
 	fit := &fleet.ScheduleFit{
 		Interval: failing, Power: scalePower(failing.Power, intervalFraction),
@@ -119,14 +113,14 @@ func (f *Fleet) explainFailure(request fleet.ScheduleRequest, failure *shortfall
 // findFailingInterval returns the index of an interval that does not fit although those before it do. It can end long
 // before failedAt, if it takes the energy of a later claim.
 func findFailingInterval(
-	intervals []fleet.ScheduleInterval, failedAt fleet.UnixMilli, canDeliver func([]fleet.ScheduleInterval) bool,
+	intervals []fleet.ScheduleInterval, failedAt fleet.UnixMilli, canDeliverFirst func(count int) bool,
 ) int {
 	fittingCount, failingCount := 0, 1
 	for failingCount < len(intervals) && intervals[failingCount].Start <= failedAt {
 		failingCount++
 	}
 	for count := failingCount - 1; count > fittingCount; count = (fittingCount + failingCount) / 2 {
-		if canDeliver(intervals[:count]) {
+		if canDeliverFirst(count) {
 			fittingCount = count
 		} else {
 			failingCount = count
@@ -145,29 +139,4 @@ func scaleIntervals(intervals []fleet.ScheduleInterval, fraction float64) []flee
 		scaled[index].Power = scalePower(scaled[index].Power, fraction)
 	}
 	return scaled
-}
-
-// searchFraction returns about the largest fraction from 0 to 1 that satisfies canDeliver, or 0 if it finds none.
-// A good estimate ends the search in two steps.
-func searchFraction(estimate float64, canDeliver func(fraction float64) bool) float64 {
-	lower, upper := 0.0, 1.0
-	narrowRange := func(fraction float64) {
-		switch {
-		case fraction <= lower || fraction > upper:
-		case canDeliver(fraction):
-			lower = fraction
-		default:
-			upper = fraction
-		}
-	}
-	narrowRange(min(estimate*(1+searchPrecision/3), 1))
-	narrowRange(estimate * (1 - searchPrecision/3))
-	for upper-lower > searchPrecision*upper && upper > minSearchFraction {
-		if lower == 0 {
-			narrowRange(upper * min(upper, 0.5))
-		} else {
-			narrowRange(math.Sqrt(lower * upper))
-		}
-	}
-	return lower
 }

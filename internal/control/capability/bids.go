@@ -33,21 +33,25 @@ type side struct {
 	// room is the most power that the site can hold throughout the slot, and rating what its limits alone allow.
 	// stock is the power that would empty or fill it in the slot.
 	room, rating, stock float64
+	// weight is the part of stock that the site keeps for each unit of a level.
+	weight float64
 }
 
-// level divides a target. Each site runs until it could last only slotCount further slots at its rating. Drawing on
-// the sites that can last longest keeps the most power for later, and is optimal for any sequence in one direction.
+// level divides a target: each site keeps a stock in proportion to its weight, and gives the rest.
+//
+// A discharge weighs sites by rating, and so draws on those that can last longest. That is optimal for any sequence of
+// discharges. A charge weighs them by capacity, so that sites with a short duration are full for the next discharge.
 type level struct {
 	direction direction
-	slotCount float64
+	height    float64
 }
 
-func (s *side) getPower(slotCount float64) float64 {
-	return clamp(s.stock-slotCount*s.rating, 0, s.room)
+func (s *side) getPower(height float64) float64 {
+	return clamp(s.stock-height*s.weight, 0, s.room)
 }
 
 func (b *bid) getPower(at level) float64 {
-	return b.base + at.direction.getSign()*b.sides[at.direction].getPower(at.slotCount)
+	return b.base + at.direction.getSign()*b.sides[at.direction].getPower(at.height)
 }
 
 func (s *Site) computeBid(state reach, bounds limits, hours float64) bid {
@@ -59,8 +63,8 @@ func (s *Site) computeBid(state reach, bounds limits, hours float64) bid {
 	maxPower := clamp(clamp(emptying, minPower, bounds.maxPower), minPower, math.MaxFloat64)
 	base := clamp(0, minPower, maxPower)
 	return bid{base: base, sides: [2]side{
-		discharge: {room: maxPower - base, rating: bounds.maxPower - base, stock: emptying - base},
-		charge:    {room: base - minPower, rating: base - bounds.minPower, stock: base - filling},
+		discharge: {maxPower - base, bounds.maxPower - base, emptying - base, bounds.maxPower - base},
+		charge:    {base - minPower, base - bounds.minPower, base - filling, s.getUsableCapacity() + 1},
 	}}
 }
 
@@ -88,9 +92,11 @@ func (g *bidGroup) findLevel(power float64) (found level, delivered float64) {
 	for index := range g.bids {
 		if offered := &g.bids[index].sides[found.direction]; offered.room > 0 && offered.rating > 0 {
 			g.sides = append(g.sides, *offered)
-			total = side{total.room + offered.room, total.rating + offered.rating, total.stock + offered.stock}
-			if offered.stock > upper*offered.rating {
-				upper = offered.stock / offered.rating
+			total.room += offered.room
+			total.stock += offered.stock
+			total.weight += offered.weight
+			if offered.stock > upper*offered.weight {
+				upper = offered.stock / offered.weight
 			}
 		}
 	}
@@ -99,36 +105,36 @@ func (g *bidGroup) findLevel(power float64) (found level, delivered float64) {
 		return found, g.base + found.direction.getSign()*total.room
 	}
 	// Newton's method on a piecewise linear sum, which falls from total.room at lower to zero at upper.
-	found.slotCount = (total.stock - amount) / total.rating
+	found.height = (total.stock - amount) / total.weight
 	if amount == 0 {
-		found.slotCount = upper
+		found.height = upper
 	}
 	for range maxLevelStepCount {
-		sum, slope := sumSides(g.sides, found.slotCount)
+		sum, slope := sumSides(g.sides, found.height)
 		if math.Abs(sum-amount) <= levelTolerance*(amount+1) {
 			break
 		}
 		if sum > amount {
-			lower = found.slotCount
+			lower = found.height
 		} else {
-			upper = found.slotCount
+			upper = found.height
 		}
-		found.slotCount += (sum - amount) / slope
-		if found.slotCount <= lower || found.slotCount >= upper {
-			found.slotCount = (lower + upper) / 2
+		found.height += (sum - amount) / slope
+		if found.height <= lower || found.height >= upper {
+			found.height = (lower + upper) / 2
 		}
 	}
 	return found, power
 }
 
 // sumSides returns the power of sides at a level, and the rate at which it falls as the level rises.
-func sumSides(sides []side, slotCount float64) (sum, slope float64) {
+func sumSides(sides []side, height float64) (sum, slope float64) {
 	for _, offered := range sides {
-		if power := offered.stock - slotCount*offered.rating; power >= offered.room {
+		if power := offered.stock - height*offered.weight; power >= offered.room {
 			sum += offered.room
 		} else if power > 0 {
 			sum += power
-			slope += offered.rating
+			slope += offered.weight
 		}
 	}
 	return sum, slope

@@ -25,11 +25,17 @@ const (
 	OutlookSlotCount = int(24 * time.Hour / OutlookStep)
 )
 
-// Fleet is the input of every computation. No method changes it.
+// Fleet is the input of every computation. Sites and Claims must not change after the first. It is not safe for
+// concurrent use.
 type Fleet struct {
 	// Sites lists the sites that can be steered now, by ascending Index.
 	Sites  []Site
 	Claims fleet.Claims
+
+	// sample, limitsBySlot and newest save work in a search, which solves many similar timelines.
+	sample       *Fleet
+	limitsBySlot [OutlookSlotCount][]limits
+	newest       *solution
 }
 
 // Site is the present state of one battery.
@@ -47,7 +53,7 @@ type Site struct {
 	Outlook *Outlook
 }
 
-// Outlook is a site's plan for the 24 hours from Start. Later days are taken to repeat it. It is immutable.
+// Outlook is a site's plan for the 24 hours from PlannedAt. Later days are taken to repeat it. It is immutable.
 type Outlook struct {
 	PlannedAt fleet.UnixMilli
 	// Slots is indexed by FindOutlookSlot.
@@ -76,6 +82,21 @@ type limits struct {
 	minPower, maxPower float64
 	// peakEnergy may not be sold.
 	peakEnergy float64
+}
+
+// listLimits returns the limits of all sites. It keeps those without demand limits, and otherwise reuses buffer.
+func (f *Fleet) listLimits(outlookSlot int, keepsPeaks bool, buffer []limits) []limits {
+	if !keepsPeaks {
+		if f.limitsBySlot[outlookSlot] != nil {
+			return f.limitsBySlot[outlookSlot]
+		}
+		buffer = make([]limits, len(f.Sites))
+		f.limitsBySlot[outlookSlot] = buffer
+	}
+	for index := range f.Sites {
+		buffer[index] = f.Sites[index].getLimits(outlookSlot, keepsPeaks)
+	}
+	return buffer
 }
 
 // getLimits returns the site's limits in a quarter hour. They include its demand limit if keepsPeaks.

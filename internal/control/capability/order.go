@@ -47,7 +47,7 @@ func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
 	if first != nil && first.at < start.Add(minDeliveryTime) {
 		order.Power = min(max(order.Power-first.missing, min(order.Power, 0)), max(order.Power, 0))
 		// At exactly their summed ratings, the first site to run out would end the estimate.
-		order.Power = scalePower(order.Power, 1-searchPrecision)
+		order.Power = scalePower(order.Power, 1-searchPrecision/2)
 		first = findShortfall(f.solveClaims(f.Claims.ReplaceOrders(orders), exact))
 	}
 	if first != nil {

@@ -55,6 +55,7 @@ type IntervalOffers struct {
 type period struct{ first, end int }
 
 // ComputeOffers returns the offers for each interval of window, and for a constant power throughout it.
+// AdmitSchedule accepts the latter. The former are estimates if there are other claims, which it may divide differently.
 func (f *Fleet) ComputeOffers(window Window) (intervals []IntervalOffers, block IntervalOffers) {
 	var boundaries []fleet.UnixMilli
 	for start := window.Start; start < window.End; start = start.Add(window.Step) {
@@ -91,8 +92,9 @@ func (f *Fleet) refineBlock(window Window, side direction, offers [][2]Offer) {
 	if bound == 0 {
 		return
 	}
-	power := scalePower(bound, searchFraction(float64(block.Power)/float64(bound), func(fraction float64) bool {
-		return f.findFailure(window.newBlock(scalePower(bound, fraction), window.End), firm) == nil
+	estimate := float64(block.Power) / float64(bound)
+	power := scalePower(bound, f.searchFraction(estimate, func(sites *Fleet, fraction float64) bool {
+		return sites.findFailure(window.newBlock(scalePower(bound, fraction), window.End), firm) == nil
 	}))
 	block.Cost *= float64(power.Abs()) / float64(max(block.Power.Abs(), 1))
 	block.Power = power
@@ -115,8 +117,8 @@ func (f *Fleet) FindLongestDuration(window Window, power units.Watts) time.Durat
 		return time.Duration(fraction * float64(length)).Truncate(time.Second)
 	}
 	estimate := float64(failure.at-window.Start) / float64(window.End-window.Start)
-	return scaleLength(searchFraction(estimate, func(fraction float64) bool {
-		return f.findFailure(window.newBlock(power, window.Start.Add(scaleLength(fraction))), firm) == nil
+	return scaleLength(f.searchFraction(estimate, func(sites *Fleet, fraction float64) bool {
+		return sites.findFailure(window.newBlock(power, window.Start.Add(scaleLength(fraction))), firm) == nil
 	}))
 }
 
@@ -134,6 +136,7 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 	for index, interval := range intervals {
 		periods[index] = period{solved.countSlotsBefore(interval.Start), solved.countSlotsBefore(interval.End)}
 	}
+	soldPowers := make([]float64, len(solved.slots))
 	var steps []siteStep
 	for position := range f.Sites {
 		site := &f.Sites[position]
@@ -141,6 +144,9 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 			continue
 		}
 		steps = solved.traceSite(site, steps)
+		for index := range steps {
+			soldPowers[index] += steps[index].power
+		}
 		for index, slots := range periods {
 			for side := range sums[index] {
 				sums[index][side].addSite(site, scope, direction(side), solved.slots[slots.first:slots.end], steps[slots.first:])
@@ -150,14 +156,30 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 	offers := make([][2]Offer, len(intervals))
 	for index := range offers {
 		for side, sum := range sums[index] {
+			sign := direction(side).getSign()
+			power := max(sum.power+solved.findCountedPower(scope, sign, periods[index], soldPowers), 0)
 			offers[index][side] = Offer{
-				Power: units.Watts(direction(side).getSign() * sum.power / solved.targetFactor),
+				Power: units.Watts(sign * power / solved.targetFactor),
 				Cost:  sum.cost / solved.targetFactor,
 				Limit: Limit(slices.Index(sum.ratingByLimit[:], slices.Max(sum.ratingByLimit[:]))),
 			}
 		}
 	}
 	return offers
+}
+
+// findCountedPower returns the least power, times sign, that the sites of scope deliver for the targets of other
+// scopes during slots. It would count toward a new schedule. soldPowers holds the power of those sites by slot.
+func (s *solution) findCountedPower(scope int, sign float64, slots period, soldPowers []float64) float64 {
+	least := math.Inf(1)
+	for index := slots.first; index < slots.end; index++ {
+		power := soldPowers[index]
+		if own := dispatch.FindTarget(s.slots[index].targets, scope); own != nil {
+			power -= float64(own.Power) * s.targetFactor
+		}
+		least = min(least, sign*power)
+	}
+	return least
 }
 
 func (s *solution) countSlotsBefore(at fleet.UnixMilli) int {
@@ -180,7 +202,8 @@ func (o *offerSum) addSite(site *Site, scope int, side direction, slots []slot, 
 		current, step := &slots[index], &steps[index]
 		hours += current.hours
 		soldDrain += site.computeDrain(step.power, current.hours)
-		rating, meter, start, end, required := site.Power.Max, step.maxPower, steps[0].before.high, 0.0, step.required.low
+		rating, meter, start := site.Power.Max, step.maxPower, steps[0].before.high
+		end, required := 0.0, clamp(step.required.low, step.peakEnergy, math.MaxFloat64)
 		if side == charge {
 			rating, meter, start = site.Power.Min, step.minPower, steps[0].before.low
 			end, required = site.getUsableCapacity(), step.required.high

@@ -2,14 +2,19 @@ package capability
 
 import (
 	"math"
+	"slices"
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// shortfallTolerance is the fraction of a target that counts as rounding error.
-const shortfallTolerance = 1e-4
+const (
+	// shortfallTolerance is the fraction of a target that counts as rounding error.
+	shortfallTolerance = 1e-4
+	// checkpointCount bounds the checkpoints that one solution adds.
+	checkpointCount = 12
+)
 
 // assumptions select a variant of the model.
 type assumptions struct {
@@ -43,13 +48,21 @@ type shortfall struct {
 type reach struct{ low, high float64 }
 
 // solution divides every target among sites. It holds one level for each target and slot. The power of any one site
-// follows from those levels alone, so its size does not depend on the fleet.
+// follows from those levels alone, so no table of all sites and slots is needed.
 type solution struct {
 	assumptions
 	slots []slot
 	// levels is indexed like slots, and then like slot.targets.
 	levels     [][]level
 	shortfalls []shortfall
+	// checkpoints ascend by slot.
+	checkpoints []checkpoint
+}
+
+// checkpoint holds the reach of every site at the start of a slot.
+type checkpoint struct {
+	slot, shortfallCount int
+	reaches              []reach
 }
 
 // solveClaims returns the solution for claims, with further slot boundaries at the extra times.
@@ -61,15 +74,19 @@ func (f *Fleet) solveClaims(claims fleet.Claims, variant assumptions, extra ...f
 
 // solveSlots simulates slots in order. Unless shouldStop is nil, it ends at the first shortfall that satisfies it.
 func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(shortfall) bool) *solution {
-	result := &solution{assumptions: variant, slots: slots, levels: make([][]level, len(slots))}
-	reaches := make([]reach, len(f.Sites))
-	for index := range f.Sites {
-		reaches[index] = reach{f.Sites[index].getEnergy(), f.Sites[index].getEnergy()}
+	result := f.resumeSolution(slots, variant)
+	if shouldStop != nil && slices.ContainsFunc(result.shortfalls, shouldStop) {
+		return result
 	}
+	resumed := result.checkpoints[len(result.checkpoints)-1]
+	reaches, limitBuffer := slices.Clone(resumed.reaches), make([]limits, len(f.Sites))
 	var groups []bidGroup
-	for slotIndex := range slots {
+	for slotIndex := resumed.slot; slotIndex < len(slots); slotIndex++ {
+		if slotIndex-result.checkpoints[len(result.checkpoints)-1].slot > max(len(slots)/checkpointCount, checkpointCount) {
+			result.checkpoints = append(result.checkpoints, checkpoint{slotIndex, len(result.shortfalls), slices.Clone(reaches)})
+		}
 		current := &slots[slotIndex]
-		groups = f.collectBids(groups, current, variant, reaches)
+		groups = f.collectBids(groups, current, f.listLimits(current.outlookSlot, variant.keepsPeaks, limitBuffer), reaches)
 		var regionalPower float64
 		for position, target := range current.targets {
 			group, power := &groups[position], float64(target.Power)*variant.targetFactor
@@ -95,17 +112,43 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 	return result
 }
 
+// resumeSolution returns a solution that is complete up to its last checkpoint. It takes over the leading slots that
+// the newest solution shares with it.
+func (f *Fleet) resumeSolution(slots []slot, variant assumptions) *solution {
+	previous, result := f.newest, &solution{assumptions: variant, slots: slots, levels: make([][]level, len(slots))}
+	f.newest = result
+	if previous == nil || previous.assumptions != variant {
+		reaches := make([]reach, len(f.Sites))
+		for index := range f.Sites {
+			reaches[index] = reach{f.Sites[index].getEnergy(), f.Sites[index].getEnergy()}
+		}
+		result.checkpoints = []checkpoint{{reaches: reaches}}
+		return result
+	}
+	sharedCount := 0
+	for sharedCount < min(len(slots), len(previous.slots)) && slots[sharedCount].end == previous.slots[sharedCount].end &&
+		slices.Equal(slots[sharedCount].targets, previous.slots[sharedCount].targets) {
+		sharedCount++
+	}
+	isOutdated := func(saved checkpoint) bool { return saved.slot > sharedCount }
+	result.checkpoints = slices.DeleteFunc(slices.Clone(previous.checkpoints), isOutdated)
+	resumed := result.checkpoints[len(result.checkpoints)-1]
+	result.shortfalls = slices.Clone(previous.shortfalls[:resumed.shortfallCount])
+	copy(result.levels, previous.levels[:resumed.slot])
+	return result
+}
+
 func getTolerance(target units.Watts) float64 { return 1 + shortfallTolerance*float64(target.Abs()) }
 
 // collectBids returns a group for each target of current, in the memory of groups. It advances the other sites.
-func (f *Fleet) collectBids(groups []bidGroup, current *slot, variant assumptions, reaches []reach) []bidGroup {
+func (f *Fleet) collectBids(groups []bidGroup, current *slot, siteLimits []limits, reaches []reach) []bidGroup {
 	groups = append(groups, make([]bidGroup, max(len(current.targets)-len(groups), 0))...)
 	for index := range groups {
 		groups[index].members, groups[index].bids = groups[index].members[:0], groups[index].bids[:0]
 	}
 	for index := range f.Sites {
 		site := &f.Sites[index]
-		bounds, position := site.getLimits(current.outlookSlot, variant.keepsPeaks), current.targetByRegion[site.Region]
+		bounds, position := siteLimits[index], current.targetByRegion[site.Region]
 		if position == noTarget {
 			reaches[index] = site.widenReach(reaches[index], bounds, current.hours)
 			continue

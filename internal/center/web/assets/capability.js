@@ -27,7 +27,8 @@ function createAnswer({ time, coverage, margin_percent: margin, block, intervals
   const oldest = coverage.oldest_timestamp ? `, the oldest read at ${formatDateTime(coverage.oldest_timestamp)}` : "";
   return [
     createNote(`Computed at ${formatDateTime(time)} from ${formatSiteCoverage(coverage)}${oldest}. `,
-      `A margin of ${margin}% is not sold. Each row holds if it is sold alone.`),
+      `A margin of ${margin}% is not sold. Each row is sold alone. `,
+      "Beside other sales, only the row of the whole window is exact."),
     ms !== undefined
       && createHtml("p", {}, `${formatPower(powerW)} can be sold for ${formatExactDuration(ms) || "0 s"}.`),
     createTable([block, ...intervals], "", [

@@ -1,0 +1,250 @@
+package capability
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// requireFirmPower compares actual with expectedKW less the margin.
+func requireFirmPower(t *testing.T, expectedKW float64, actual units.Watts) {
+	t.Helper()
+	require.InEpsilon(t, expectedKW*0.97, actual.KW(), 0.005)
+}
+
+func TestOffersFollowRatingsLossesAndRecharging(t *testing.T) {
+	f := newTestFleet(newSite(150))
+	intervals, block := f.ComputeOffers(newWindow(0, 2, time.Hour))
+	requireFirmPower(t, 45, intervals[0].Up.Power)
+	require.Equal(t, LimitEnergy, intervals[0].Up.Limit)
+	requireFirmPower(t, 100, intervals[1].Up.Power)
+	require.Equal(t, LimitPower, intervals[1].Up.Limit)
+	requireFirmPower(t, 22.5, block.Up.Power)
+
+	_, block = f.ComputeOffers(newWindow(10, 16, time.Hour))
+	requireFirmPower(t, 400*0.9/6, block.Up.Power)
+	requireFirmPower(t, -400/0.9/6, block.Down.Power)
+	require.InEpsilon(t, 4*0.97, f.FindLongestDuration(newWindow(10, 20, time.Hour), 90_000).Hours(), 0.005)
+	require.Equal(t, 2*time.Hour, f.FindLongestDuration(newWindow(10, 12, time.Hour), 90_000))
+	require.Zero(t, f.FindLongestDuration(newWindow(10, 12, time.Hour), 98_000))
+}
+
+func TestOffersFollowMeterAndDemandLimits(t *testing.T) {
+	site := newSite(300)
+	site.Export, site.Load = lease.MeterLimit{IsSet: true, Power: 10_000}, 40_000
+	_, block := newTestFleet(site).ComputeOffers(newWindow(0, 1, time.Hour))
+	requireFirmPower(t, 10, block.Up.Power) // Without a forecast, the load may end.
+
+	site.Outlook = &Outlook{}
+	for index := range site.Outlook.Slots {
+		site.Outlook.Slots[index] = OutlookSlot{LoadKW: 40, DemandLimitKW: 60, PeakKWh: 170, DischargeCostPerKWh: 0.1}
+	}
+	f := newTestFleet(site)
+	_, block = f.ComputeOffers(newWindow(0, 1, time.Hour))
+	requireFirmPower(t, 50, block.Up.Power)
+	require.Equal(t, LimitMeter, block.Up.Limit)
+	require.InEpsilon(t, 0.1*block.Up.Power.KW(), block.Up.Cost, 0.001)
+	requireFirmPower(t, 30*0.9, block.Up.PeakSafePower)
+	requireFirmPower(t, -100, block.Down.Power)
+	requireFirmPower(t, -20, block.Down.PeakSafePower)
+	require.Empty(t, f.AdmitSchedule(newRequest(0, 1, -19)).Warnings)
+	require.Contains(t, f.submitSchedule(newRequest(0, 1, -50)).Warnings[0], "may raise the demand peaks")
+	require.True(t, f.ComputeEscrow().OverridesDemandLimits)
+}
+
+func TestUnequalSitesAreNotPooled(t *testing.T) {
+	strong := newSite(200)
+	strong.Power = lease.PowerRange{Min: -1_000_000, Max: 1_000_000}
+	// As one battery, the two could deliver 450 kW for an hour.
+	_, block := newTestFleet(strong, newSite(500)).ComputeOffers(newWindow(0, 1, time.Hour))
+	requireFirmPower(t, 90+100, block.Up.Power)
+}
+
+func TestRefusalNamesTheFirstFailingInterval(t *testing.T) {
+	f := newTestFleet(newSite(300))
+	refusal := f.submitSchedule(newRequest(0, 1, 80, 80, 80, 80)).Refusal
+	require.Equal(t, getHour(2), refusal.Fit.Interval.Start)
+	require.InEpsilon(t, 180*0.97-160, refusal.Fit.Power.KW(), 0.005)
+	require.InDelta(t, 100*180*0.97/320, refusal.Fit.Percent, 0.35)
+	require.Contains(t, refusal.Reason, "interval 3, from 2027-07-14T02:00:00Z to 2027-07-14T03:00:00Z, asks for 0.080")
+}
+
+func TestSoldEnergyCannotBeSoldAgain(t *testing.T) {
+	for name, sellEnergy := range map[string]func(*testFleet){
+		"schedule": func(f *testFleet) { require.Nil(t, f.submitSchedule(newRequest(3, 1, 90)).Refusal) },
+		"order":    func(f *testFleet) { f.placeOrder(3, time.Hour, 90) },
+	} {
+		f := newTestFleet(newSite(300))
+		sellEnergy(f)
+		_, block := f.ComputeOffers(newWindow(0, 3, time.Hour))
+		require.Equal(t, LimitSold, block.Up.Limit, name)
+		request := newRequest(0, 1, 50, 50, 0)
+		request.Region = "north"
+		refusal := f.submitSchedule(request).Refusal
+		require.Contains(t, refusal.Reason, "because the rest is needed at 2027-07-14T03:", name)
+		require.InDelta(t, 180*0.97-90, refusal.Fit.Percent, 0.5, name)
+		require.Nil(t, f.submitSchedule(newRequest(0, 1, 50, 50)).Refusal, "%s: an unsold hour recharges", name)
+	}
+}
+
+func TestOrderDoesNotHideAnUndeliverableSchedule(t *testing.T) {
+	f := newTestFleet(newSite(300))
+	f.placeOrder(0, 4*time.Hour, 1)
+	require.NotNil(t, f.submitSchedule(newRequest(1, 1, 500)).Refusal)
+	f.placeOrder(0, time.Hour, 500_000)
+	require.Nil(t, f.submitSchedule(newRequest(8, 1, 90)).Refusal, "the order's own shortfall is no reason to refuse")
+}
+
+func TestLossOfSitesPutsScheduleAtRiskUntilItIsReduced(t *testing.T) {
+	f := newTestFleet(newSite(300), newSite(300))
+	id := f.submitSchedule(newRequest(0, 1, 50, 180)).Schedule
+	require.Empty(t, f.ComputeEscrow().Risks)
+	f.Fleet = Fleet{Sites: f.Sites[:1], Claims: f.Claims}
+	for _, powerKW := range []float64{180, 120, 99} {
+		amendment := newRequest(0, 1, 50, powerKW)
+		amendment.ID = id
+		require.Nil(t, f.submitSchedule(amendment).Refusal)
+		var expected []fleet.ScheduleRisk
+		if powerKW > 100 {
+			expected = []fleet.ScheduleRisk{{Schedule: id, At: getHour(1), Shortfall: units.ConvertKW(powerKW - 100)}}
+		}
+		require.Equal(t, expected, f.ComputeEscrow().Risks)
+	}
+}
+
+func TestEscrowMakesSitesChargeAndKeepSoldEnergy(t *testing.T) {
+	f := newTestFleet(newSite(100))
+	require.Nil(t, f.submitSchedule(newRequest(1, 1, 0.97*72)).Refusal)
+	escrow := f.ComputeEscrow()
+	// The sale needs 80 kWh, of which the last three quarter hours can store 67.5.
+	require.InEpsilon(t, -12.5*4/0.9, escrow.ListAllowances(testTime)[0].Power.Max.KW(), 0.001)
+	duties := escrow.ListDuties(0, testTime, 30*time.Minute, 5)
+	for index, expectedKWh := range []float64{135, 180, 140, 0, 0} {
+		require.InDelta(t, expectedKWh, duties[index].MinCharge.KWh(), 0.01)
+		require.Equal(t, index == 2 || index == 3, duties[index].IsSold)
+	}
+	require.InEpsilon(t, 72, duties[2].Power.KW(), 0.001)
+}
+
+func TestOrderEstimateStatesPowerAndDuration(t *testing.T) {
+	f := newTestFleet(newSite(300))
+	for _, test := range []struct{ orderKW, expectedKW, expectedHours float64 }{
+		{40, 40, 4}, {80, 80, 2.25}, {500_000, 100, 1.8}, {-500, -100, 200 / 0.9 / 100},
+	} {
+		estimate, _ := f.EstimateOrder(f.placeOrder(0, 4*time.Hour, test.orderKW))
+		require.InEpsilon(t, test.expectedKW, estimate.Power.KW(), 0.005)
+		require.InEpsilon(t, test.expectedHours, estimate.Duration.Hours(), 0.005)
+		require.Equal(t, test.orderKW == 40, estimate.IsComplete)
+	}
+	f = newTestFleet(newSite(300))
+	f.submitSchedule(newRequest(2, 1, 90))
+	estimate, _ := f.EstimateOrder(f.placeOrder(0, 2*time.Hour, 80))
+	require.True(t, estimate.IsComplete)
+	require.Len(t, estimate.Risks, 1)
+}
+
+// TestStatedPowerIsDeliverable runs each site through its part of a schedule that a refusal said would fit.
+func TestStatedPowerIsDeliverable(t *testing.T) {
+	for seed := range uint64(120) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		f, request := drawFleet(random, 1+random.IntN(20)), shapes[int(seed)%len(shapes)].draw(random, 50_000)
+		request.Intervals = scaleIntervals(request.Intervals, f.submitSchedule(request).Refusal.Fit.Percent/100)
+		require.Nil(t, f.submitSchedule(request).Refusal, "seed %d", seed)
+		solved := f.solveClaims(f.Claims, firm)
+		sums := make([]float64, len(solved.slots))
+		for _, site := range f.Sites {
+			energy := site.getEnergy()
+			for index, step := range solved.traceSite(&site, nil) {
+				hours, power := solved.slots[index].hours, step.power
+				if !step.hasTarget {
+					power = site.computePower(energy-clamp(energy, step.required.low, step.required.high), hours)
+				}
+				energy -= site.computeDrain(power, hours)
+				require.InDelta(t, clamp(power, step.minPower, step.maxPower), power, 1, "seed %d", seed)
+				require.InDelta(t, clamp(energy, 0, site.getUsableCapacity()), energy, 1, "seed %d", seed)
+				sums[index] += power
+			}
+		}
+		for index, current := range solved.slots {
+			for _, target := range current.targets {
+				expected := marginFactor * float64(target.Power)
+				require.InDelta(t, expected, sums[index], 2+math.Abs(expected)/5000, "seed %d", seed)
+			}
+		}
+	}
+}
+
+// Beside earlier schedules, only the block is exact, because a new schedule changes how they are divided.
+func TestOffersAreAccepted(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		f, earlier := drawFleet(random, 20), shapes[int(seed)%len(shapes)].draw(random, 50_000)
+		earlier.Region = []string{"", "", "north"}[random.IntN(3)]
+		window := newWindow(float64(random.IntN(20)), 24, 2*time.Hour)
+		if random.IntN(3) == 0 {
+			window.Region, window.Scope = "north", 0
+		}
+		requireAccepted := func(periods ...IntervalOffers) {
+			for _, offers := range periods {
+				part := Window{Region: window.Region, Start: offers.Start}
+				for _, power := range []units.Watts{offers.Up.Power, offers.Down.Power} {
+					refusal := f.AdmitSchedule(part.newBlock(power, offers.End)).Refusal
+					require.True(t, power == 0 || refusal == nil, "seed %d: %+v", seed, refusal)
+				}
+			}
+		}
+		intervals, block := f.ComputeOffers(window)
+		requireAccepted(append(intervals, block)...)
+		earlier.Intervals = scaleIntervals(earlier.Intervals, f.submitSchedule(earlier).Refusal.Fit.Percent/150)
+		require.Nil(t, f.submitSchedule(earlier).Refusal)
+		_, block = f.ComputeOffers(window)
+		requireAccepted(block)
+	}
+}
+
+func TestSearchOnALargeFleetEndsAtItsOwnEdge(t *testing.T) {
+	f, window := drawFleet(rand.New(rand.NewPCG(1, 5)), 2_500), newWindow(1, 4, time.Hour)
+	_, block := f.ComputeOffers(window)
+	require.InDelta(t, sampleSiteCount, len(f.sample.Sites), sampleSiteCount/5)
+	require.Nil(t, f.AdmitSchedule(window.newBlock(block.Up.Power, window.End)).Refusal)
+	require.NotNil(t, f.AdmitSchedule(window.newBlock(scalePower(block.Up.Power, 1.006), window.End)).Refusal)
+}
+
+func BenchmarkDayAhead(b *testing.B) {
+	for _, siteCount := range []int{4_000, 40_000} {
+		random := rand.New(rand.NewPCG(1, 4))
+		f := drawFleet(random, siteCount)
+		powersKW := drawPowers(random, 96, -30*float64(siteCount), 30*float64(siteCount))
+		fitting, excessive := newRequest(12, 0.25, powersKW...), newRequest(12, 0.25, powersKW...)
+		excessive.Intervals[94].Power = units.Watts(siteCount) * units.Megawatt
+		require.Nil(b, f.submitSchedule(fitting).Refusal)
+		window, idle := newWindow(12, 36, OutlookStep), newTestFleet(f.Sites...)
+		order := idle.placeOrder(0, 0, 100*float64(siteCount))
+		for _, operation := range []struct {
+			name string
+			run  func()
+		}{
+			{"offers", func() { f.ComputeOffers(window) }},
+			{"duration", func() { f.FindLongestDuration(window, 50_000*units.Watts(siteCount)) }},
+			{"acceptance", func() { require.Nil(b, f.AdmitSchedule(fitting).Refusal) }},
+			{"refusal", func() { require.NotNil(b, f.AdmitSchedule(excessive).Refusal) }},
+			{"escrow", func() { f.ComputeEscrow() }},
+			{"order", func() { idle.EstimateOrder(order) }},
+		} {
+			b.Run(fmt.Sprintf("%s/%d", operation.name, siteCount), func(b *testing.B) {
+				for b.Loop() {
+					f.Fleet, idle.Fleet = Fleet{Sites: f.Sites, Claims: f.Claims}, Fleet{Sites: f.Sites, Claims: idle.Claims}
+					operation.run()
+				}
+			})
+		}
+	}
+}
