@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -51,6 +52,8 @@ type Inputs struct {
 	// Sites holds the sites that have a tariff or prices. FleetSize counts all.
 	Sites     []Site
 	FleetSize int
+	// Escrow is nil unless this node leads and energy is sold ahead.
+	Escrow *capability.Escrow
 	// IsBackground, unless nil, limits UpdateReport to one core for as long as it returns true.
 	IsBackground func() bool
 }
@@ -62,6 +65,7 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 	if inputs.Saved.Revision == (lease.Version{}) {
 		return inputs
 	}
+	inputs.Escrow = view.GetEscrow()
 	inputs.Sites = make([]Site, 0, end-first)
 	for index := first; index < end; index++ {
 		row, record := &state.Ledger.Rows[index], &view.Records[index]

@@ -53,9 +53,11 @@ type siteMemory struct {
 // setpointBasis holds the inputs whose change permits a new setpoint. The planner treats the running slot
 // as whole, so a setpoint from each replan would spread the same energy ever thinner and never finish.
 type setpointBasis struct {
-	slotEnd  fleet.UnixMilli
-	revision lease.Version
-	floor    units.WattHours
+	slotEnd       fleet.UnixMilli
+	revision      lease.Version
+	floor         units.WattHours
+	salesRevision uint64
+	isSold        bool
 }
 
 // ComputePlans returns a plan for each site of the fleet.
@@ -146,19 +148,27 @@ func (m *siteMemory) planSite(
 		history = &planner.History{}
 		history.Observe(future, 0, site.Load.KW(), site.Load.KW()) // A new site's forecast is its present load.
 	}
+	duties := listDuties(inputs.Escrow, site, future)
 	plan := solver.PlanSite(future, history, planner.Battery{
 		CapacityKWh: site.Capacity.KWh(), FloorKWh: site.Floor.KWh(), ChargeKWh: site.Charge.KWh(), PowerKW: site.RatedPower.KW(),
 		Efficiency: terms.Efficiency, WearPerKWh: terms.WearPerKWh, Import: terms.Import, Export: terms.Export,
+		Duties: duties,
 	})
 	sitePlan.ReserveCostPerKWhDay = plan.ReserveCostPerKWhDay
 	sitePlan.Outlook = buildOutlook(plan, future, site, inputs)
 	peakKWh := (plan.Slots[0].ChargeKWh-site.Floor.KWh())*terms.Efficiency - plan.GetOffer(0).SpareKWh
 	sitePlan.PeakEnergy = units.WattHours(max(peakKWh, 0) * float64(units.KilowattHour))
 	for slot := range stepCount {
-		sitePlan.Steps = append(sitePlan.Steps, convertSlot(plan, future, slot))
+		step := convertSlot(plan, future, slot)
+		if len(duties) > 0 && duties[slot].IsSold {
+			step.Plan.Setpoint = 0 // Only dispatch delivers sold power, so that it ends with its schedule or order.
+		}
+		sitePlan.Steps = append(sitePlan.Steps, step)
 	}
 	running := &sitePlan.Steps[0]
-	if basis := (setpointBasis{running.End, saved.Revision, site.Floor}); basis != m.basis {
+	isSold := len(duties) > 0 && duties[0].IsSold
+	basis := setpointBasis{running.End, saved.Revision, site.Floor, inputs.Escrow.GetRevision(), isSold}
+	if basis != m.basis {
 		m.basis, m.setpoint = basis, running.Plan.Setpoint
 	}
 	running.Plan.Setpoint = m.setpoint

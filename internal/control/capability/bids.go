@@ -39,8 +39,8 @@ type side struct {
 
 // level divides a target: each site keeps a stock in proportion to its weight, and gives the rest.
 //
-// A discharge weighs sites by rating, and so draws on those that can last longest. That is optimal for any sequence of
-// discharges. A charge weighs them by capacity, so that sites with a short duration are full for the next discharge.
+// Weighing sites by rating draws on those that can last longest, which is optimal for any sequence in one direction.
+// A charge before a discharge weighs them by capacity instead, so that sites with a short duration are not left empty.
 type level struct {
 	direction direction
 	height    float64
@@ -54,7 +54,8 @@ func (b *bid) getPower(at level) float64 {
 	return b.base + at.direction.getSign()*b.sides[at.direction].getPower(at.height)
 }
 
-func (s *Site) computeBid(state reach, bounds limits, hours float64) bid {
+func (s *Site) computeBid(state reach, bounds limits, current *slot) bid {
+	hours := current.hours
 	emptying, filling := s.computePower(state.high, hours), s.computePower(state.low-s.getUsableCapacity(), hours)
 	minPower := clamp(bounds.minPower, filling, clamp(emptying, 0, math.MaxFloat64))
 	if bounds.peakEnergy > 0 && emptying > 0 {
@@ -62,9 +63,13 @@ func (s *Site) computeBid(state reach, bounds limits, hours float64) bid {
 	}
 	maxPower := clamp(clamp(emptying, minPower, bounds.maxPower), minPower, math.MaxFloat64)
 	base := clamp(0, minPower, maxPower)
+	chargeWeight := base - bounds.minPower
+	if current.precedesDischarge {
+		chargeWeight = s.getUsableCapacity() + 1
+	}
 	return bid{base: base, sides: [2]side{
 		discharge: {maxPower - base, bounds.maxPower - base, emptying - base, bounds.maxPower - base},
-		charge:    {base - minPower, base - bounds.minPower, base - filling, s.getUsableCapacity() + 1},
+		charge:    {base - minPower, base - bounds.minPower, base - filling, chargeWeight},
 	}}
 }
 

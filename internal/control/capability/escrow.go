@@ -25,6 +25,7 @@ type Escrow struct {
 	// Energies holds the most energy above its floor that each site must have at any time, after losses.
 	Energies fleet.SiteValues[units.WattHours]
 
+	revision uint64
 	sites    []Site
 	solution *solution
 	// allowances is indexed like the first of solution.slots.
@@ -39,7 +40,7 @@ type Allowance struct {
 
 // ComputeEscrow divides the fleet's claims among its sites.
 func (f *Fleet) ComputeEscrow() *Escrow {
-	escrow := &Escrow{sites: f.Sites}
+	escrow := &Escrow{revision: f.Claims.GetSchedules().Revision, sites: f.Sites}
 	// The margin exists to be used, so it goes before any demand limit does.
 	for _, variant := range []assumptions{peakSafe, {targetFactor: 1, keepsPeaks: true}, firm, exact} {
 		escrow.solution = f.solveClaims(f.Claims, variant)
@@ -114,6 +115,14 @@ func (e *Escrow) ListAllowances(at fleet.UnixMilli) []Allowance {
 		}
 	}
 	return nil
+}
+
+// GetRevision returns the fleet.ScheduleBook.Revision for which e was computed, or 0 if e is nil.
+func (e *Escrow) GetRevision() uint64 {
+	if e == nil {
+		return 0
+	}
+	return e.revision
 }
 
 // CountSteps returns the product of the sites and the slots, to which the time of ComputeEscrow is proportional.

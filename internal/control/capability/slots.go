@@ -20,6 +20,8 @@ type slot struct {
 	targets []dispatch.Target
 	// targetByRegion holds the index of the target that steers each region's sites, or noTarget.
 	targetByRegion []int
+	// precedesDischarge is true if a discharge target follows without a slot in which all sites are free to charge.
+	precedesDischarge bool
 }
 
 // listBoundaries returns the starts of the intervals of all timelines, the extra times, and the quarter hours between
@@ -61,7 +63,19 @@ func buildSlots(timeline []fleet.TargetInterval, boundaries []fleet.UnixMilli, r
 			targets: targets, targetByRegion: targetByRegion,
 		}
 	}
+	for index := len(slots) - 1; index > 0; index-- {
+		next := &slots[index]
+		slots[index-1].precedesDischarge = slices.ContainsFunc(next.targets, func(target dispatch.Target) bool {
+			return target.Power > 0 || next.precedesDischarge
+		})
+	}
 	return slots
+}
+
+// isSolvedLike reports whether s and other, which start at the same time, give the same result from the same state.
+func (s *slot) isSolvedLike(other *slot) bool {
+	return s.end == other.end && slices.Equal(s.targets, other.targets) &&
+		(s.precedesDischarge == other.precedesDischarge || len(s.targets) == 0)
 }
 
 // findTargets returns the targets at a time that is not before the start of timeline.

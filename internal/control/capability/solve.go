@@ -126,8 +126,7 @@ func (f *Fleet) resumeSolution(slots []slot, variant assumptions) *solution {
 		return result
 	}
 	sharedCount := 0
-	for sharedCount < min(len(slots), len(previous.slots)) && slots[sharedCount].end == previous.slots[sharedCount].end &&
-		slices.Equal(slots[sharedCount].targets, previous.slots[sharedCount].targets) {
+	for sharedCount < min(len(slots), len(previous.slots)) && slots[sharedCount].isSolvedLike(&previous.slots[sharedCount]) {
 		sharedCount++
 	}
 	isOutdated := func(saved checkpoint) bool { return saved.slot > sharedCount }
@@ -155,7 +154,7 @@ func (f *Fleet) collectBids(groups []bidGroup, current *slot, siteLimits []limit
 		}
 		group := &groups[position]
 		group.members = append(group.members, index)
-		group.bids = append(group.bids, site.computeBid(reaches[index], bounds, current.hours))
+		group.bids = append(group.bids, site.computeBid(reaches[index], bounds, current))
 	}
 	return groups
 }
@@ -194,7 +193,7 @@ func (s *solution) traceSite(site *Site, steps []siteStep) []siteStep {
 		if position := current.targetByRegion[site.Region]; position == noTarget {
 			state = site.widenReach(state, step.limits, current.hours)
 		} else {
-			offered := site.computeBid(state, step.limits, current.hours)
+			offered := site.computeBid(state, step.limits, current)
 			step.hasTarget, step.power = true, offered.getPower(s.levels[index][position])
 			state = site.applyPower(state, step.power, current.hours)
 		}

@@ -39,7 +39,7 @@ func (l *leader) addClaims(view *View, sites []allocator.Site) {
 // they claim all that they have yet to discharge.
 func (l *leader) addScheduledEnergy(view *View, energies map[int]units.WattHours) (hasEscrow bool) {
 	book := &l.State.Schedules
-	if l.sales.escrow != nil && l.sales.revision == book.Revision {
+	if l.sales.escrow.GetRevision() == book.Revision {
 		return len(book.Open) > 0
 	}
 	for _, schedule := range book.Open {

@@ -25,9 +25,8 @@ type salesState struct {
 	unadmitted []fleet.Change
 	// awaitsEntry is set from the start of an admission until its entry is applied. The next one needs that state.
 	awaitsEntry bool
-	// escrow is nil while nothing is sold ahead, and until a new leader has computed it for revision.
+	// escrow is nil while nothing is sold ahead, and until a new leader has computed it.
 	escrow       *capability.Escrow
-	revision     uint64
 	nextEscrowAt units.Instant
 	// hasNewRisks is set while the risks of escrow have yet to be proposed.
 	hasNewRisks bool
@@ -65,7 +64,7 @@ func (r *Replica) StartSalesTask(view *View) *SalesTask {
 		return &SalesTask{leader: r.leader, inputs: view.CopyCapability(), request: request}
 	case !hasSoldEnergy:
 		state.escrow, state.nextEscrowAt = nil, 0
-	case isEscrowDue || state.revision != r.State.Schedules.Revision:
+	case isEscrowDue || state.escrow.GetRevision() != r.State.Schedules.Revision:
 		return &SalesTask{leader: r.leader, inputs: view.CopyCapability()}
 	}
 	return nil
@@ -79,7 +78,7 @@ func (r *Replica) FinishSalesTask(task *SalesTask, now units.Instant) {
 		return
 	}
 	interval := escrowIntervalPerStep * time.Duration(task.escrow.CountSteps())
-	l.sales.escrow, l.sales.revision = task.escrow, task.inputs.Claims.GetSchedules().Revision
+	l.sales.escrow = task.escrow
 	l.sales.nextEscrowAt = now.Add(min(max(interval, minEscrowInterval), maxEscrowInterval))
 	l.sales.hasNewRisks = !slices.EqualFunc(r.State.Schedules.Risks, task.escrow.Risks, isSameRisk)
 	l.dispatch.hasNewAllowances = true

@@ -29,6 +29,8 @@ type Battery struct {
 	// WearPerKWh is the cost of each discharged AC kWh.
 	WearPerKWh     float64
 	Import, Export lease.MeterLimit
+	// Duties is empty, or indexed like the calendar of PlanSite.
+	Duties []Duty
 }
 
 // Planner holds the memory that planning reuses. The zero value is ready. It is not safe for concurrent use.
@@ -55,6 +57,7 @@ func (p *Planner) PlanSite(calendar Calendar, history *History, battery Battery)
 		p.loadKW, p.errorKW, p.peakLoadKW = append(p.loadKW, loadKW), append(p.errorKW, errorKW), append(p.peakLoadKW, loadKW+limitMargin*errorKW)
 	}
 	p.buildProblem(calendar, &usage, battery, p.loadKW, p.peakLoadKW)
+	p.problem.applyDuties()
 	plan := p.solveProblem(p.loadKW)
 	plan.applyChargeMargin(&p.problem, p.errorKW)
 	plan.postponeCharge(&p.problem)

@@ -50,7 +50,7 @@ func (s *storageSolver) solve(p *problem, limitsKW, gradient []float64) float64 
 		slot := &p.slots[index]
 		s.storedKWh[index] = p.convertToStored(slot.minDrawKW)
 		lowestKWh += s.storedKWh[index]
-		highestKWh += p.convertToStored(p.battery.PowerKW)
+		highestKWh += p.convertToStored(slot.getHighestDraw())
 		s.addSegments(p, index, limitsKW)
 		s.acceptedCosts[index] = s.acceptCheapest(slot.floorKWh - lowestKWh)
 		s.rejectedCosts[index] = s.rejectMostExpensive(highestKWh - p.battery.CapacityKWh)
