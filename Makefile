@@ -67,6 +67,7 @@ lint: $(GOLANGCI_LINT)
 lint-deploy:
 	promtool check config --syntax-only deploy/prometheus/prometheus.yml
 	promtool test rules deploy/prometheus/alerts_test.yml
+	amtool check-config deploy/prometheus/alertmanager.yml
 
 # Checks the console's JSDoc types. Only this target needs Node.js.
 lint-console:

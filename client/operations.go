@@ -5,22 +5,6 @@ import (
 	"time"
 )
 
-// Alarm is a condition that needs an operator's attention.
-type Alarm struct {
-	Name      string   `json:"name" enum:"reserve_deficit,reserve_overrides_orders,replica_divergence,upgrade_incomplete,site_below_floor,split,region_cut_off,contingency_unmet,spool_nearly_full,device_fault,battery_mismatch,meter_lost,meter_missing,site_islanded,awaits_commitment"`
-	Severity  string   `json:"severity" enum:"critical,warning"`
-	Message   string   `json:"message"`
-	SiteCount int      `json:"site_count,omitempty"`
-	SiteIDs   []string `json:"site_ids,omitempty" doc:"The first 20 of site_count sites."`
-}
-
-// AlarmList holds the active alarms, critical ones first.
-type AlarmList struct {
-	Time     time.Time `json:"time"`
-	Alarms   []Alarm   `json:"alarms"`
-	Coverage Coverage  `json:"coverage" doc:"Site alarms cover reachable sites only."`
-}
-
 // AuditRecord is the outcome of one change, or of one site's part of it.
 type AuditRecord struct {
 	Time      time.Time `json:"time"`
@@ -36,13 +20,15 @@ type AuditRecord struct {
 	Version   Version   `json:"version,omitzero" doc:"The log entry that decided the change, if any."`
 }
 
-// AuditQuery selects audit records. A zero field matches every record.
+// AuditQuery selects audit records. A zero field matches every record. Texts match in any case.
 type AuditQuery struct {
 	From, To      time.Time
 	Actor, SiteID string
 	Outcome       Outcome
-	Limit         int
-	PageToken     string
+	// Search is a substring of any value.
+	Search    string
+	Limit     int
+	PageToken string
 }
 
 // AuditPage is one page of the audit log, newest first.
@@ -51,15 +37,10 @@ type AuditPage struct {
 	NextPageToken string        `json:"next_page_token,omitempty" doc:"Absent on the last page. A filtered page may be short or empty and still have one."`
 }
 
-// ListAlarms returns the active alarms.
-func (c *Client) ListAlarms(ctx context.Context) (AlarmList, error) {
-	return getResource[AlarmList](ctx, c, "/v1/alarms", nil)
-}
-
 // ListAuditRecords returns one page of the audit log.
 func (c *Client) ListAuditRecords(ctx context.Context, query AuditQuery) (AuditPage, error) {
 	return getResource[AuditPage](ctx, c, "/v1/audit", parameters{
 		"from": query.From, "to": query.To, "actor": query.Actor, "site_id": query.SiteID, "outcome": query.Outcome,
-		"limit": query.Limit, "page_token": query.PageToken,
+		"search": query.Search, "limit": query.Limit, "page_token": query.PageToken,
 	})
 }

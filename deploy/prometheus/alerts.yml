@@ -3,12 +3,20 @@ groups:
   - name: zephra
     rules:
       - alert: ZephraCriticalAlarm
-        expr: max by (job, alarm, severity) (zephra_alarm_active{severity="critical"}) == 1
-        annotations: {summary: "Alarm {{ $labels.alarm }} is active"}
+        expr: max by (job, alarm, alarm_id, severity) (zephra_alarm_info{severity="critical"})
+        annotations: &alarm_annotations
+          summary: "Alarm {{ $labels.alarm }} is active"
+          scope: >-
+            {{ with printf "zephra_alarm_info{job=%q,alarm=%q,alarm_id=%q}" $labels.job $labels.alarm $labels.alarm_id
+            | query }}{{ . | first | label "scope" }}{{ end }}
+      # The minute counts by name, because an alarm that keeps spreading keeps getting a new alarm_id.
       - alert: ZephraWarningAlarm
-        expr: max by (job, alarm, severity) (zephra_alarm_active{severity="warning"}) == 1
-        for: 1m
-        annotations: {summary: "Alarm {{ $labels.alarm }} is active"}
+        expr: >-
+          max by (job, alarm, alarm_id, severity) (zephra_alarm_info{severity="warning"})
+          and on (job, alarm) min_over_time(zephra_alarm_active[1m]) == 1
+        annotations: *alarm_annotations
+      - alert: ZephraAlarmAcknowledged
+        expr: max by (job, alarm, alarm_id) (zephra_alarm_acknowledged) == 1
       - alert: ZephraNoLeader
         expr: absent(zephra_node_leader == 1)
         for: 15s

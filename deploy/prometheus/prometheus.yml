@@ -1,5 +1,8 @@
 global: {scrape_interval: 15s, evaluation_interval: 15s}
 rule_files: [alerts.yml]
+alerting:
+  alertmanagers:
+    - static_configs: [{targets: ["alertmanager.example:9093"]}]
 scrape_configs:
   - job_name: zephra
     scheme: https

@@ -11,38 +11,23 @@ import (
 	"zephra.example/zephra/client"
 )
 
-func newAlarmsCommand() *cobra.Command {
-	command := &cobra.Command{Use: "alarms", Short: "List the active alarms", Args: cobra.NoArgs}
-	return bindQuery(command, writeAlarms, func(ctx context.Context, api *client.Client, _ []string) (client.AlarmList, error) {
-		return api.ListAlarms(ctx)
-	})
-}
-
-func writeAlarms(output io.Writer, list client.AlarmList) {
-	table := newTable(output)
-	defer table.Flush()
-	if len(list.Alarms) == 0 {
-		table.addRow("No active alarms.")
-	} else {
-		table.addRow("SEVERITY", "ALARM", "MESSAGE", "SITES")
-	}
-	for _, alarm := range list.Alarms {
-		table.addRow(alarm.Severity, alarm.Name, alarm.Message, alarm.SiteIDs)
-	}
-	table.addRow("Readings: " + formatValue(list.Coverage))
+// addRecordFlags adds the flags that select a page of a log.
+func addRecordFlags(command *cobra.Command, from, to *time.Time, search *string, limit *int, pageToken *string) {
+	addFlag(command, from, parseTime, "from", "start `time`, in RFC 3339 or relative such as -1h")
+	addFlag(command, to, parseTime, "to", "end `time`")
+	command.Flags().StringVar(search, "search", "", "only records that contain this `text`, in any case")
+	command.Flags().IntVar(limit, "limit", 50, "page size, at most 10000")
+	command.Flags().StringVar(pageToken, "page-token", "", "continue an earlier listing")
 }
 
 func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{Use: "audit", Short: "List saved and refused changes, newest first", Args: cobra.NoArgs}
 	var query client.AuditQuery
-	addFlag(command, &query.From, parseTime, "from", "start `time`, in RFC 3339 or relative such as -1h")
-	addFlag(command, &query.To, parseTime, "to", "end `time`")
+	addRecordFlags(command, &query.From, &query.To, &query.Search, &query.Limit, &query.PageToken)
 	flags := command.Flags()
 	flags.StringVar(&query.Actor, "actor", "", "only changes with this token `name`")
 	flags.StringVar(&query.SiteID, "site", "", "only changes that name this site")
 	flags.StringVar((*string)(&query.Outcome), "outcome", "", "only saved, refused or unknown changes")
-	flags.IntVar(&query.Limit, "limit", 50, "page size, at most 10000")
-	flags.StringVar(&query.PageToken, "page-token", "", "continue an earlier listing")
 	return bindQuery(command, writeAuditRecords, func(ctx context.Context, api *client.Client, _ []string) (client.AuditPage, error) {
 		return api.ListAuditRecords(ctx, query)
 	})

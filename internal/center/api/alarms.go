@@ -1,28 +1,34 @@
 package api
 
 import (
-	"cmp"
-	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/replication/replica"
 )
 
 const maxAlarmSiteCount = 20
 
-// alarmRule has either describeFleet, or affectsSite and siteCondition.
+// alarmRule is a kind of alarm. It has either describeFleet, or findCondition, or affectsSite and siteCondition.
 type alarmRule struct {
 	name, severity string
-	// describeFleet returns "" while the alarm is inactive.
+	// delay is the time for which the leader must see the condition before the alarm is active.
+	delay time.Duration
+	// describeFleet and findCondition return "" while the alarm is inactive. members is nil except on the leader.
 	describeFleet func(*round.View) string
-	affectsSite   func(*round.View, units.SiteIndex) bool
-	siteCondition string
+	findCondition func(view *round.View, members []replica.MemberProgress) (string, fleet.AlarmScope)
+	// affectsSite is called for reachable sites or, if isForSilentSites is set, for the others.
+	isForSilentSites bool
+	affectsSite      func(*round.View, units.SiteIndex) bool
+	siteCondition    string
 	// describeCause, if set, explains the condition of an affected site.
 	describeCause func(*round.View, units.SiteIndex) string
 }
@@ -39,8 +45,8 @@ var alarmRules = []alarmRule{
 	{name: "refill_overdue", severity: "critical", describeFleet: describeOverdueRefill},
 	{name: "site_below_floor", severity: "critical", affectsSite: isBelowFloor, siteCondition: "charge is below the enforced floor"},
 	{name: "schedule_at_risk", severity: "critical", describeFleet: describeSchedulesAtRisk},
-	{name: "split", severity: "warning", describeFleet: describeSplit},
-	{name: "region_cut_off", severity: "warning", describeFleet: describeCutRegions},
+	{name: "split", severity: "warning", findCondition: findSplit},
+	{name: "region_cut_off", severity: "warning", findCondition: findCutRegions},
 	{name: "contingency_unmet", severity: "warning", describeFleet: func(view *round.View) string {
 		return describeShortfall("the confirmed reserve is %.3f kWh below the contingency requirement", view.State.Ledger.GetContingencyShortfall())
 	}},
@@ -61,8 +67,12 @@ var alarmRules = []alarmRule{
 		}
 		return "the cluster was recovered, and lowers no share until the commitment is set again"
 	}},
-	{name: "replica_divergence", severity: "critical", describeFleet: describeDivergences},
-	{name: "upgrade_incomplete", severity: "critical", describeFleet: describeOutdatedVoters},
+	{name: "replica_divergence", severity: "critical", findCondition: findDivergences},
+	{name: "upgrade_incomplete", severity: "critical", findCondition: findOutdatedVoters},
+	{name: "replica_down", severity: "critical", delay: 15 * time.Second, findCondition: findInactiveReplicas},
+	{name: "order_missed", severity: "critical", delay: 30 * time.Second, findCondition: findMissedTargets},
+	{name: "site_offline", severity: "warning", isForSilentSites: true, affectsSite: hasExpiredLease,
+		siteCondition: "the lease has expired"},
 }
 
 func describeShortfall(format string, shortfall client.WattHours) string {
@@ -81,37 +91,61 @@ func isBelowFloor(view *round.View, site units.SiteIndex) bool {
 		status.Charge < floors.Total()
 }
 
+func hasExpiredLease(view *round.View, site units.SiteIndex) bool {
+	return view.State.Ledger.Rows[site].State == escrow.Expired
+}
+
 func matchFlags(flags wire.Flags) func(*round.View, units.SiteIndex) bool {
 	return func(view *round.View, site units.SiteIndex) bool { return view.Records[site].Status.Flags&flags != 0 }
 }
 
-// findAlarms returns the active alarms: critical ones first, and then in the order of alarmRules.
-func findAlarms(view *round.View) []client.Alarm {
-	alarms, ledger := make([]client.Alarm, len(alarmRules)), &view.State.Ledger
+// findConditions evaluates each of alarmRules. A condition that does not hold has no message.
+func findConditions(view *round.View, members []replica.MemberProgress) []fleet.AlarmCondition {
+	conditions := make([]fleet.AlarmCondition, len(alarmRules))
 	for site := range units.SiteIndex(len(view.Records)) {
-		row, record := &ledger.Rows[site], &view.Records[site]
-		if row.State == escrow.Retired || !record.IsReachable(view.Now) {
+		if view.State.Ledger.Rows[site].State == escrow.Retired {
 			continue
 		}
+		isSilent := !view.Records[site].IsReachable(view.Now)
 		for index := range alarmRules {
-			if alarm, affectsSite := &alarms[index], alarmRules[index].affectsSite; affectsSite != nil && affectsSite(view, site) {
-				if alarm.SiteCount++; alarm.SiteCount <= maxAlarmSiteCount {
-					alarm.SiteIDs = append(alarm.SiteIDs, view.State.Sites[site].ID)
-				}
+			rule := &alarmRules[index]
+			if rule.affectsSite != nil && rule.isForSilentSites == isSilent && rule.affectsSite(view, site) {
+				addSiteToScope(&conditions[index].Scope, view, site)
 			}
 		}
 	}
 	for index, rule := range alarmRules {
-		alarm := &alarms[index]
-		if alarm.Name, alarm.Severity = rule.name, rule.severity; rule.describeFleet != nil {
-			alarm.Message = rule.describeFleet(view)
-		} else if alarm.SiteCount > 0 {
-			alarm.Message = fmt.Sprintf("%s at %d of the reachable sites", rule.siteCondition, alarm.SiteCount)
-			alarm.Message += rule.listCauses(view, alarm.SiteIDs)
+		condition := &conditions[index]
+		condition.Name, condition.Severity = rule.name, rule.severity
+		switch {
+		case rule.describeFleet != nil:
+			condition.Message = rule.describeFleet(view)
+		case rule.findCondition != nil:
+			condition.Message, condition.Scope = rule.findCondition(view, members)
+		case condition.Scope.SiteCount > 0:
+			condition.Message = rule.describeSites(view, condition.Scope)
 		}
 	}
-	slices.SortStableFunc(alarms, func(a, b client.Alarm) int { return cmp.Compare(a.Severity, b.Severity) })
-	return slices.DeleteFunc(alarms, func(alarm client.Alarm) bool { return alarm.Message == "" })
+	return conditions
+}
+
+func addSiteToScope(scope *fleet.AlarmScope, view *round.View, site units.SiteIndex) {
+	scope.SiteCount++
+	if scope.SiteCount <= maxAlarmSiteCount {
+		scope.Sites = append(scope.Sites, view.State.Sites[site].ID)
+	}
+	if region := view.State.Regions[view.State.Ledger.Rows[site].Region]; !slices.Contains(scope.Regions, region) {
+		scope.Regions = append(scope.Regions, region)
+	}
+}
+
+func (r *alarmRule) describeSites(view *round.View, scope fleet.AlarmScope) string {
+	contact := "reachable"
+	if r.isForSilentSites {
+		contact = "unreachable"
+	}
+	causes := r.listCauses(view, scope.Sites)
+	return fmt.Sprintf("%s at %d of the %s sites%s", r.siteCondition, scope.SiteCount, contact, causes)
 }
 
 // listCauses returns a suffix for the alarm's message: each distinct cause, with the first of siteIDs that has it.
@@ -132,10 +166,4 @@ func (r *alarmRule) listCauses(view *round.View, siteIDs []string) (suffix strin
 
 func containsAlarm(alarms []client.Alarm, name string) bool {
 	return slices.ContainsFunc(alarms, func(alarm client.Alarm) bool { return alarm.Name == name })
-}
-
-func (s *Server) listAlarms(ctx context.Context, _ *struct{}) (client.AlarmList, error) {
-	return readAppliedView(s.backend, func(view *round.View) (client.AlarmList, error) {
-		return client.AlarmList{Time: convertUnixMilli(view.Time.UnixMilli()), Alarms: findAlarms(view), Coverage: summarizeFleet(view).fleet.Coverage}, nil
-	})
 }

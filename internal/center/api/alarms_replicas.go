@@ -2,24 +2,40 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
-	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/replication/replica"
 )
 
-func describeDivergences(view *round.View) string {
-	return strings.Join(convertAll(view.Divergences, func(divergence contact.Divergence) string {
-		return fmt.Sprintf("the state of node %d differs from this node's at log index %d",
-			divergence.Node, divergence.Index)
-	}), "; ")
+func findDivergences(view *round.View, _ []replica.MemberProgress) (_ string, scope fleet.AlarmScope) {
+	var messages []string
+	for _, divergence := range view.Divergences {
+		scope.Nodes = append(scope.Nodes, divergence.Node)
+		messages = append(messages, fmt.Sprintf("the state of node %d differs from this node's at log index %d",
+			divergence.Node, divergence.Index))
+	}
+	return strings.Join(messages, "; "), scope
 }
 
-func describeOutdatedVoters(view *round.View) string {
-	if len(view.OutdatedVoters) == 0 {
-		return ""
+func findOutdatedVoters(view *round.View, _ []replica.MemberProgress) (message string, scope fleet.AlarmScope) {
+	scope.Nodes = slices.Clone(view.OutdatedVoters)
+	if len(scope.Nodes) > 0 {
+		message = fmt.Sprintf("the cluster stays at version %d until nodes %d support version %d; upgrade or replace them",
+			view.State.ClusterVersion, scope.Nodes, fleet.SupportedVersion)
 	}
-	return fmt.Sprintf("the cluster stays at version %d until nodes %d support version %d; upgrade or replace them",
-		view.State.ClusterVersion, view.OutdatedVoters, fleet.SupportedVersion)
+	return message, scope
+}
+
+// findInactiveReplicas ignores a member that has yet to join, or is leaving.
+func findInactiveReplicas(_ *round.View, members []replica.MemberProgress) (message string, scope fleet.AlarmScope) {
+	for _, member := range members {
+		if !member.IsActive && !member.IsLearner && !member.IsLeaving {
+			message = "the leader gets no response from a voter"
+			scope.Nodes = append(scope.Nodes, member.ID)
+		}
+	}
+	return message, scope
 }

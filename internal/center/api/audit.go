@@ -1,12 +1,9 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
-	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -18,14 +15,10 @@ import (
 	"zephra.example/zephra/internal/center/recordstore"
 )
 
-const (
-	// maxAuditScanCount bounds the records that one page examines.
-	maxAuditScanCount = 250_000
-	// anonymousActor is not a valid name for a created token.
-	anonymousActor = "(anonymous)"
-)
+// anonymousActor is not a valid name for a created token.
+const anonymousActor = "(anonymous)"
 
-// RecordStore holds the audit log and the standby records.
+// RecordStore holds the audit log, the standby records and the ended alarms.
 type RecordStore interface {
 	recordstore.Reader
 	IsCaughtUp() bool
@@ -97,55 +90,15 @@ func selectAuditedBody(request *http.Request, actor string, body []byte, failure
 }
 
 type listAuditInput struct {
-	Period
-	Actor     string `query:"actor" maxLength:"64"`
-	SiteID    string `query:"site_id" maxLength:"64"`
-	Outcome   string `query:"outcome" enum:"saved,refused,unknown"`
-	Limit     int    `query:"limit" default:"100" minimum:"1" maximum:"10000"`
-	PageToken string `query:"page_token" pattern:"^[0-7][0-9a-f]{55}$"`
-}
-
-// matchesRecord searches the encoded record, which is several times faster than decoding it.
-// Quotes inside JSON strings are escaped, so only a field can match.
-func matchesRecord(encoded []byte, fields [][]byte) bool {
-	for _, field := range fields {
-		if !bytes.Contains(encoded, field) {
-			return false
-		}
-	}
-	return true
+	RecordQuery
+	Actor   string `query:"actor" maxLength:"64" doc:"Whole token name, in any case."`
+	SiteID  string `query:"site_id" maxLength:"64" doc:"Whole site ID, in any case."`
+	Outcome string `query:"outcome" enum:"saved,refused,unknown"`
 }
 
 func (s *Server) listAuditRecords(ctx context.Context, input *listAuditInput) (client.AuditPage, error) {
-	page := client.AuditPage{Records: []client.AuditRecord{}}
-	period, err := input.resolveRange()
-	if err != nil {
-		return page, err
-	}
-	from, to := recordstore.NewKey(period.FromUnixMilli, 0, 0, 0), recordstore.NewKey(period.ToUnixMilli, 0, 0, 0)
-	if token, _ := hex.DecodeString(input.PageToken); len(token) == len(to) && bytes.Compare(token, to[:]) < 0 {
-		to = recordstore.Key(token)
-	}
-	var fields [][]byte
-	for name, value := range map[string]string{"actor": input.Actor, "site_id": input.SiteID, "outcome": input.Outcome} {
-		if encoded, _ := json.Marshal(value); value != "" {
-			fields = append(fields, fmt.Appendf(nil, "%q:%s", name, encoded))
-		}
-	}
-	scanCount, previousKey := 0, to
-	scanErr := s.records.ScanRecords(ctx, recordstore.Audit, from, to, func(stored recordstore.Item) bool {
-		if len(page.Records) == input.Limit || scanCount == maxAuditScanCount {
-			page.NextPageToken = hex.EncodeToString(previousKey[:])
-			return false
-		}
-		if scanCount, previousKey = scanCount+1, stored.Key; matchesRecord(stored.Value, fields) {
-			page.Records = append(page.Records, client.AuditRecord{})
-			err = json.Unmarshal(stored.Value, &page.Records[len(page.Records)-1])
-		}
-		return err == nil
-	})
-	if scanErr != nil {
-		return page, convertBackendError(scanErr)
-	}
-	return page, err
+	query := &input.RecordQuery
+	fields := map[string]string{"actor": input.Actor, "site_id": input.SiteID, "outcome": input.Outcome}
+	records, nextPageToken, err := readRecordPage[client.AuditRecord](ctx, s.records, recordstore.Audit, query, fields)
+	return client.AuditPage{Records: records, NextPageToken: nextPageToken}, err
 }

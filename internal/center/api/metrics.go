@@ -97,6 +97,13 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	for _, rule := range alarmRules {
 		gauges.writeFlag("alarm_active", "Whether the alarm is active.", containsAlarm(alarms, rule.name), prometheus.Labels{"alarm": rule.name, "severity": rule.severity})
 	}
+	for _, alarm := range alarms {
+		labels := prometheus.Labels{"alarm": alarm.Name, "alarm_id": fmt.Sprint(alarm.ID), "severity": alarm.Severity}
+		gauges.writeFlag("alarm_acknowledged", "Whether the active alarm is acknowledged.",
+			alarm.Acknowledgement != nil, labels)
+		labels["scope"] = alarm.DescribeScope()
+		gauges.writeValue("alarm_info", "What the active alarm affects. alarm_id is 0 until it is saved.", 1, labels)
+	}
 }
 
 type gaugeWriter chan<- prometheus.Metric

@@ -45,7 +45,6 @@ func (s *Server) registerOperations() *http.ServeMux {
 	registerOperation(api, http.MethodDelete, "/v1/orders/{order_id}", "cancel-order", "Cancel an order", s.cancelOrder)
 	registerOperation(api, http.MethodGet, "/v1/changes/{key}", "get-change", "Whether a change is saved, pending or enforced", s.getChange)
 	registerOperation(api, http.MethodGet, clusterPath, "get-cluster-status", "This node's view of the replicas", s.getClusterStatus)
-	registerOperation(api, http.MethodGet, "/v1/alarms", "list-alarms", "Active alarms", s.listAlarms)
 	registerOperation(api, http.MethodGet, "/v1/audit", "list-audit-records", "Saved and refused changes, newest first", s.listAuditRecords)
 	registerOperation(api, http.MethodGet, "/v1/standby-report", "get-standby-report", "Lowest reserve in each interval", s.getStandbyReport)
 	registerOperation(api, http.MethodGet, "/v1/quantity", "parse-quantity", "Read a typed quantity", parseQuantity)
@@ -55,6 +54,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	s.registerImport(api)
 	s.registerEnrollment(api)
 	s.registerTokens(api)
+	s.registerAlarms(api)
 	s.registerEconomics(api)
 	s.registerClusterOperations(api)
 

@@ -104,9 +104,13 @@ func convertOrderRun(run fleet.OrderRun, length time.Duration) *client.OrderRun 
 	}
 }
 
+func (s *scopeSummary) getTolerance(requested units.Watts) units.Watts {
+	return max(requested.Abs()/orderToleranceDivisor, s.RatedPower/ratedToleranceDivisor)
+}
+
 // explainDifference lists the causes of a difference between requested and the scope's reported power.
 func (s *scopeSummary) explainDifference(requested units.Watts) (reasons []string) {
-	tolerance := max(requested.Abs()/orderToleranceDivisor, s.RatedPower/ratedToleranceDivisor)
+	tolerance := s.getTolerance(requested)
 	if (requested - s.Power).Abs() <= tolerance {
 		return nil
 	}

@@ -87,6 +87,8 @@ var restrictedRoles = map[string][]config.Role{
 	"get-site-plan": noRestrictedRole,
 
 	metricsOperation:        noRestrictedRole,
+	"list-alarm-history":    noRestrictedRole,
+	"acknowledge-alarm":     noRestrictedRole,
 	"list-audit-records":    noRestrictedRole,
 	"get-standby-report":    noRestrictedRole,
 	"export-standby-report": noRestrictedRole,

@@ -7,8 +7,11 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/replication/replica"
 )
 
 // addLiveDetails adds to each scope's totals what only the fleet status shows: what its sites can still do, and
@@ -52,20 +55,43 @@ func describeSplit(view *round.View) string {
 	if split == "" {
 		return ""
 	}
-	return strings.Join(append([]string{split}, listCutRegions(view)...), "; ")
+	return strings.Join(append([]string{split}, convertAll(listCutRegions(view), describeCutRegion)...), "; ")
 }
 
-// describeCutRegions names the cut-off regions, unless a split already does. They can be too small to cause one.
-func describeCutRegions(view *round.View) string {
+// findSplit returns the split, with the regions of the sites that are out of contact.
+func findSplit(view *round.View, _ []replica.MemberProgress) (string, fleet.AlarmScope) {
+	message := describeSplit(view)
+	if message == "" {
+		return "", fleet.AlarmScope{}
+	}
+	var silent fleet.AlarmScope
+	for site := range units.SiteIndex(len(view.Records)) {
+		if isOutOfContact(view, site) {
+			addSiteToScope(&silent, view, site)
+		}
+	}
+	return message, fleet.AlarmScope{Regions: silent.Regions}
+}
+
+// isOutOfContact ignores a site that has never had a lease.
+func isOutOfContact(view *round.View, site units.SiteIndex) bool {
+	state := view.State.Ledger.Rows[site].State
+	return state != escrow.NeverLeased && state != escrow.Retired && !view.Records[site].IsReachable(view.Now)
+}
+
+// findCutRegions names the cut-off regions, unless a split already does. They can be too small to cause one.
+func findCutRegions(view *round.View, _ []replica.MemberProgress) (string, fleet.AlarmScope) {
 	regions := listCutRegions(view)
 	if len(regions) == 0 || view.FindSplit() != "" {
-		return ""
+		return "", fleet.AlarmScope{}
 	}
-	return strings.Join(regions, "; ")
+	return strings.Join(convertAll(regions, describeCutRegion), "; "), fleet.AlarmScope{Regions: regions}
 }
 
-// listCutRegions describes each region that has had leases and has no reachable site.
-func listCutRegions(view *round.View) (descriptions []string) {
+func describeCutRegion(name string) string { return fmt.Sprintf("region %q is cut off", name) }
+
+// listCutRegions returns each region that has had leases and has no reachable site.
+func listCutRegions(view *round.View) (names []string) {
 	hadLease, hasContact := make([]bool, len(view.State.Regions)), make([]bool, len(view.State.Regions))
 	for index := range view.Records {
 		if row := &view.State.Ledger.Rows[index]; row.State != escrow.NeverLeased && row.State != escrow.Retired {
@@ -75,8 +101,8 @@ func listCutRegions(view *round.View) (descriptions []string) {
 	}
 	for region, name := range view.State.Regions {
 		if hadLease[region] && !hasContact[region] {
-			descriptions = append(descriptions, fmt.Sprintf("region %q is cut off", name))
+			names = append(names, name)
 		}
 	}
-	return descriptions
+	return names
 }

@@ -196,8 +196,11 @@ func (n *node) createOperatorAPI() {
 	saveRequests := func(ctx context.Context) error { return auditQueue.SaveRecords(ctx, n.readings) }
 	n.jobs = append(n.jobs, periodicJob{recordInterval, saveRequests, "audit records of requests not saved; retrying"})
 	if !n.Node.IsGateway() {
+		alarms := api.NewAlarmRecorder(n.backend, n.readings)
 		n.jobs = append(n.jobs,
 			periodicJob{salesPollInterval, n.replica.RunSalesTask, "schedules were not checked"},
+			periodicJob{api.AlarmInterval, alarms.SaveTransitions, "alarms not saved; retrying"},
+			periodicJob{api.AlarmInterval, alarms.ArchiveAlarms, "ended alarms not archived; retrying"},
 			periodicJob{api.SampleInterval, sampler.RecordSample, "the fleet series has a gap"},
 			periodicJob{api.RefreshPollInterval, reports.RefreshReports, "earnings were not refreshed"})
 	}

@@ -13,11 +13,12 @@ type Kind byte
 // Values of Kind.
 const (
 	Audit   Kind = 'a'
+	Alarm   Kind = 'l'
 	Standby Kind = 'r'
 )
 
 // Kinds lists every Kind.
-var Kinds = []Kind{Audit, Standby}
+var Kinds = []Kind{Audit, Alarm, Standby}
 
 // Key identifies a record, and sorts by its time.
 type Key [28]byte

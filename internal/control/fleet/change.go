@@ -35,6 +35,9 @@ type Change struct {
 	EnrollmentTokens  *EnrollmentTokens `json:",omitempty"`
 	EnrollSite        *Enrollment       `json:",omitempty"`
 	RevokeCertificate string            `json:",omitempty"`
+
+	AcknowledgeAlarm *AlarmAcknowledgement `json:",omitempty"`
+	UpdateAlarms     *AlarmUpdate          `json:",omitempty"`
 }
 
 // IsDispatch reports whether the change changes a target.

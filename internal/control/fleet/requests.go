@@ -32,6 +32,8 @@ func (t *transaction) applyRequest(request *Request) {
 	digest, _ := change.ComputeDigest() // The change was encoded as JSON before it entered the log.
 	result := &Result{Key: change.Key, Digest: digest, Version: t.Version, Time: t.command.Time}
 	switch saved := t.Results.Find(change.Key); {
+	case change.UpdateAlarms != nil:
+		t.Alarms.applyUpdate(change.UpdateAlarms)
 	case saved != nil && saved.Digest == digest:
 		result = saved
 	case saved != nil:
@@ -101,6 +103,8 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 		return OperationSetSettings, t.setSettings(change.SetSettings, evidence)
 	case change.Economics != nil:
 		return t.updateEconomics(change.Economics, result)
+	case change.AcknowledgeAlarm != nil:
+		return OperationAcknowledgeAlarm, t.acknowledgeAlarm(change.AcknowledgeAlarm, change.Actor)
 	case change.Tokens != nil:
 		return t.updateTokens(change.Tokens)
 	case change.EnrollmentTokens != nil:

@@ -69,6 +69,7 @@ type State struct {
 	// Credentials is indexed by site, and may be shorter than Sites.
 	Credentials []SiteCredential
 	Tokens      Tokens
+	Alarms      AlarmLog
 	Audit       AuditOutbox
 	Standby     StandbyContract
 	Calls       CallLog

@@ -41,6 +41,8 @@ type Cluster struct {
 
 	samplers []*api.Sampler
 	records  memoryRecords
+	// AlarmRecorders is in order of node ID. Only tests run their methods.
+	AlarmRecorders []*api.AlarmRecorder
 
 	mutex   sync.Mutex
 	view    round.View
@@ -88,6 +90,7 @@ func StartCluster(t testing.TB) *Cluster {
 			AuditQueue: auditQueue, Logger: logger,
 		})
 		c.samplers = append(c.samplers, sampler)
+		c.AlarmRecorders = append(c.AlarmRecorders, api.NewAlarmRecorder(replica, &c.records))
 		go c.saveAuditRecords(t.Context(), auditQueue)
 		go func() { _ = server.Serve(listeners[index]) }()
 		t.Cleanup(func() { _ = server.Close() })

@@ -1,0 +1,122 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// AlarmInterval is the period of the methods of AlarmRecorder.
+	AlarmInterval = time.Second
+	// recoveryDelay is the time for which a recovery must last, so that a failover or a flapping condition neither
+	// splits an alarm nor drops its acknowledgement.
+	recoveryDelay = 10 * time.Second
+	// alarmRecordVersion is the format of an archived alarm, a client.Alarm as JSON. It is a part of the key.
+	alarmRecordVersion = 1
+)
+
+// AlarmRecorder saves alarms in the control state, and moves ended ones to the record store.
+// Its methods do nothing unless this node leads. Neither may run concurrently with itself.
+type AlarmRecorder struct {
+	backend Backend
+	store   recordstore.Writer
+	// pending is indexed like alarmRules.
+	pending []pendingTransition
+}
+
+// pendingTransition is a difference from the saved alarms that the leader of term has seen without interruption.
+type pendingTransition struct {
+	transition fleet.AlarmTransition
+	term       uint64
+	since      units.Instant
+}
+
+// NewAlarmRecorder returns a recorder that archives to store.
+func NewAlarmRecorder(backend Backend, store recordstore.Writer) *AlarmRecorder {
+	return &AlarmRecorder{backend: backend, store: store, pending: make([]pendingTransition, len(alarmRules))}
+}
+
+// SaveTransitions evaluates every rule, and saves the transitions that have lasted for their delay.
+func (r *AlarmRecorder) SaveTransitions(ctx context.Context) error {
+	status, _ := r.backend.WatchStatus()
+	if !status.IsLeader {
+		return nil
+	}
+	members := r.backend.Progress().Members
+	observations, err := readView(ctx, r.backend, func(view *round.View) ([]fleet.AlarmObservation, error) {
+		return r.selectObservations(view, status.Term, findConditions(view, members)), nil
+	})
+	if len(observations) == 0 {
+		return err
+	}
+	return r.submitUpdate(ctx, fleet.AlarmUpdate{Observations: observations})
+}
+
+func (r *AlarmRecorder) selectObservations(
+	view *round.View, term uint64, conditions []fleet.AlarmCondition,
+) (observations []fleet.AlarmObservation) {
+	for index, condition := range conditions {
+		pending, transition := &r.pending[index], view.State.Alarms.ClassifyCondition(condition)
+		if pending.transition != transition || pending.term != term {
+			*pending = pendingTransition{transition: transition, term: term, since: view.Now}
+		}
+		delay := recoveryDelay
+		if transition == fleet.AlarmRaised {
+			delay = alarmRules[index].delay
+		}
+		if elapsed := view.Now.Sub(pending.since); transition != fleet.AlarmUnchanged && elapsed >= delay {
+			since := fleet.UnixMilli(view.Time.Add(-elapsed).UnixMilli())
+			observations = append(observations, fleet.AlarmObservation{AlarmCondition: condition, Since: since})
+		}
+	}
+	return observations
+}
+
+// ArchiveAlarms copies the ended alarms to the record store, and then removes them from the control state.
+// Every replica derives the same keys, so a new leader can repeat the copy.
+func (r *AlarmRecorder) ArchiveAlarms(ctx context.Context) error {
+	if status, _ := r.backend.WatchStatus(); !status.IsLeader {
+		return nil
+	}
+	var update fleet.AlarmUpdate
+	var records []recordstore.Item
+	for _, alarm := range listUnarchivedAlarms(r.backend) {
+		if alarm.End != 0 {
+			update.Archived = append(update.Archived, alarm.ID)
+			records = append(records, encodeAlarm(alarm))
+		}
+	}
+	if len(records) == 0 {
+		return nil
+	}
+	if err := r.store.SaveRecords(ctx, recordstore.Alarm, records); err != nil {
+		return err
+	}
+	return r.submitUpdate(ctx, update)
+}
+
+func (r *AlarmRecorder) submitUpdate(ctx context.Context, update fleet.AlarmUpdate) error {
+	_, err := r.backend.Submit(ctx, fleet.Change{UpdateAlarms: &update})
+	if errors.Is(err, ErrUpgradeIncomplete) { // The alarm upgrade_incomplete reports this.
+		return nil
+	}
+	return err
+}
+
+func listUnarchivedAlarms(backend Backend) (alarms []fleet.Alarm) {
+	backend.ReadApplied(func(view *round.View) { alarms = view.State.Alarms.Alarms })
+	return alarms
+}
+
+func encodeAlarm(alarm fleet.Alarm) recordstore.Item {
+	value, _ := json.Marshal(convertAlarm(alarm)) // Only a year after 9999 fails.
+	key := recordstore.NewKey(int64(alarm.Start), alarmRecordVersion, uint64(alarm.ID), 0)
+	return recordstore.Item{Key: key, Value: value}
+}
