@@ -29,12 +29,15 @@ type Request struct {
 	// Version is the version of a saved change.
 	Version Version `json:"version,omitzero"`
 
-	Order      *Order           `json:"order,omitempty"`
-	Reserve    *ReserveChange   `json:"reserve,omitempty"`
-	Commitment *units.WattHours `json:"commitment_wh,omitempty"`
-	Rebalance  bool             `json:"rebalance,omitempty"`
-	Dismissal  *Dismissal       `json:"dismissal,omitempty"`
-	Read       *Read            `json:"read,omitempty"`
+	Order             *Order           `json:"order,omitempty"`
+	Signal            *Order           `json:"signal,omitempty"` // Its Duration is the value's timeout.
+	Schedule          *Schedule        `json:"schedule,omitempty"`
+	WithdrawnSchedule uint64           `json:"withdrawn_schedule,omitempty"`
+	Reserve           *ReserveChange   `json:"reserve,omitempty"`
+	Commitment        *units.WattHours `json:"commitment_wh,omitempty"`
+	Rebalance         bool             `json:"rebalance,omitempty"`
+	Dismissal         *Dismissal       `json:"dismissal,omitempty"`
+	Read              *Read            `json:"read,omitempty"`
 }
 
 // Order sets the summed battery power of a region, or of the fleet if Region is empty.
@@ -45,6 +48,16 @@ type Order struct {
 	Start units.Instant `json:"start,omitempty"`
 	// Duration is zero for an order that lasts until it is replaced.
 	Duration time.Duration `json:"duration_ns,omitempty"`
+}
+
+// Schedule sells one power for each interval from Start, in a region, or in the fleet if Region is empty.
+type Schedule struct {
+	// ID is zero unless the schedule was saved.
+	ID       uint64        `json:"id,omitempty"`
+	Region   string        `json:"region,omitempty"`
+	Start    units.Instant `json:"start"`
+	Interval time.Duration `json:"interval_ns"`
+	Powers   []units.Watts `json:"w"`
 }
 
 // ReserveChange sets one site's client reserve. A bulk request is recorded as one Request for each site.

@@ -61,7 +61,7 @@ func (o *Operator) PlaceOrder(ctx context.Context, scheduledAt units.Instant, or
 	durationMS := (order.Duration + time.Millisecond - 1).Milliseconds()
 	var start time.Time
 	if order.Start != 0 {
-		start = o.Calendar.ReadWall().Add(order.Start.Sub(clock.Now()))
+		start = o.convertToCalendar(order.Start)
 	}
 	change, err := o.Client.PlaceOrder(ctx, client.OrderRequest{
 		Power: order.Power, Region: order.Region, Start: start, DurationMS: durationMS,

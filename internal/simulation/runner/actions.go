@@ -100,6 +100,10 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 			order.Start = s.end.Add(*event.Start - s.plan.Duration)
 		}
 		s.operator.PlaceOrder(ctx, event.scheduledAt, order)
+	case scenario.Schedule:
+		sendInitial = s.submitSchedule(ctx, event)
+	case scenario.Signal:
+		s.running.Go(func() { s.sendSignal(ctx, event) })
 	case scenario.SetCommitment:
 		s.operator.SetCommitment(ctx, event.scheduledAt, scenario.ConvertMWh(*event.CommitmentMWh))
 		sendInitial = func() { s.operator.SetCommitment(ctx, clock.Now(), scenario.ConvertMWh(s.plan.CommitmentMWh)) }

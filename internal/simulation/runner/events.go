@@ -57,22 +57,22 @@ func RunEvents(
 	s := &scheduler{plan: plan, deployment: target, operator: operator, roles: newRoleTracker(ctx, target), end: start.Add(plan.Duration)}
 	ctx, s.abort = context.WithCancelCause(ctx)
 	defer s.abort(nil)
-	schedule := map[time.Duration][]*firing{plan.Duration: nil}
+	firings := map[time.Duration][]*firing{plan.Duration: nil}
 	for index, event := range plan.Events {
 		if !includeEvent(index) {
 			continue
 		}
-		schedule[event.At] = append(schedule[event.At], &firing{Event: event, name: fmt.Sprintf("events[%d]", index), siteIndexes: plan.EventSites[index]})
+		firings[event.At] = append(firings[event.At], &firing{Event: event, name: fmt.Sprintf("events[%d]", index), siteIndexes: plan.EventSites[index]})
 	}
 	for _, outage := range plan.Outages {
 		event := scenario.Event{Action: scenario.IsolateSites, For: outage.End - outage.Start}
-		schedule[outage.Start] = append(schedule[outage.Start], &firing{Event: event, name: "churn", churn: true, siteIndexes: []int{outage.SiteIndex}})
+		firings[outage.Start] = append(firings[outage.Start], &firing{Event: event, name: "churn", churn: true, siteIndexes: []int{outage.SiteIndex}})
 	}
-	for _, offset := range slices.Sorted(maps.Keys(schedule)) {
+	for _, offset := range slices.Sorted(maps.Keys(firings)) {
 		if !load.SleepUntil(ctx, start.Add(offset)) {
 			break
 		}
-		immediate := s.armTriggeredEvents(ctx, schedule[offset])
+		immediate := s.armTriggeredEvents(ctx, firings[offset])
 		s.running.Go(func() { s.fireEvents(ctx, immediate, start.Add(offset)) })
 	}
 	s.running.Wait()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -90,15 +89,9 @@ func (e *Economics) validate(fleet *Fleet) error {
 }
 
 func (e *Economics) readFiles(directory string, start time.Time) error {
-	resolvePath := func(path string) string {
-		if filepath.IsAbs(path) {
-			return path
-		}
-		return filepath.Join(directory, path)
-	}
 	location, err := time.LoadLocation(e.TimeZone)
 	if err == nil && e.TariffFile != "" {
-		e.Tariff, err = tariff.ReadFile(resolvePath(e.TariffFile), e.Rate)
+		e.Tariff, err = tariff.ReadFile(resolvePath(directory, e.TariffFile), e.Rate)
 	}
 	if err != nil {
 		return err
@@ -106,7 +99,7 @@ func (e *Economics) readFiles(directory string, start time.Time) error {
 	if e.LoadFile != "" {
 		options := series.LoadOptions{Year: start.In(location).Year()}
 		options.Options = series.Options{Location: location, ValueColumn: e.LoadColumn, Unit: e.LoadUnit}
-		file, err := series.ReadLoadFile(resolvePath(e.LoadFile), options)
+		file, err := series.ReadLoadFile(resolvePath(directory, e.LoadFile), options)
 		if e.Load = file.Series; err != nil {
 			return err
 		}
@@ -118,7 +111,7 @@ func (e *Economics) readFiles(directory string, start time.Time) error {
 				return err
 			}
 		}
-		file, err := series.ReadPriceFile(resolvePath(e.PriceFile), options)
+		file, err := series.ReadPriceFile(resolvePath(directory, e.PriceFile), options)
 		if e.Prices = file.Series; err != nil {
 			return err
 		}

@@ -23,6 +23,8 @@ const (
 	IsolateReplica   Action = "isolate_replica"
 	IsolateMinority  Action = "isolate_minority"
 	Order            Action = "order"
+	Schedule         Action = "schedule"
+	Signal           Action = "signal"
 	SetCommitment    Action = "set_commitment"
 	SetClientReserve Action = "set_client_reserve"
 	RetireSites      Action = "retire_sites"
@@ -32,7 +34,9 @@ const (
 
 // IsRequest reports whether the action is an operator request, as opposed to a fault.
 func (a Action) IsRequest() bool {
-	return slices.Contains([]Action{Order, SetCommitment, SetClientReserve, RetireSites, RevokeSites, Rebalance}, a)
+	return slices.Contains([]Action{
+		Order, Schedule, Signal, SetCommitment, SetClientReserve, RetireSites, RevokeSites, Rebalance,
+	}, a)
 }
 
 // Direction selects the traffic that IsolateSites cuts. The empty value means Both.
@@ -102,12 +106,19 @@ type Event struct {
 	Delay     *time.Duration `yaml:"delay"`
 	Offset    *time.Duration `yaml:"offset"`
 	PowerMW   *float64       `yaml:"power_mw"`
-	// Start is the future start of an order, counted like At. For then counts from it.
+	// Start is the future start of an order or a schedule, counted like At. For then counts from it.
 	Start         *time.Duration `yaml:"start"`
 	Region        string         `yaml:"region"`
 	CommitmentMWh *float64       `yaml:"commitment_mwh"`
 	Percent       *float64       `yaml:"percent"`
 	LoadPercent   *float64       `yaml:"load_percent"`
+
+	Interval    *time.Duration `yaml:"interval"`
+	PowersMW    []float64      `yaml:"powers_mw"`
+	File        string         `yaml:"file"`
+	AmplitudeMW *float64       `yaml:"amplitude_mw"`
+	// SignalValues holds the rows of File, once ReadFile has read it.
+	SignalValues []float64 `yaml:"-"`
 }
 
 // SiteSelector selects a region, a random percentage of the fleet or of a region, or the largest sites.

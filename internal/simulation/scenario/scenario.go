@@ -136,7 +136,7 @@ func ReadFile(path string, overrides ...Override) (*Scenario, error) {
 	}
 	scenario, err := Parse(data, overrides...)
 	if err == nil {
-		err = scenario.readEconomics(filepath.Dir(path))
+		err = errors.Join(scenario.readEconomics(filepath.Dir(path)), scenario.readSignals(filepath.Dir(path)))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)

@@ -41,6 +41,8 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 	IsolateReplica:   {required: []string{"replica"}},
 	IsolateMinority:  {required: []string{"replica", "sites"}},
 	Order:            {required: []string{"power_mw"}, optional: []string{"region", "start"}},
+	Schedule:         {required: []string{"start", "interval", "powers_mw"}, optional: []string{"region"}},
+	Signal:           {required: []string{"file", "amplitude_mw"}, optional: []string{"region"}},
 	SetCommitment:    {required: []string{"commitment_mwh"}},
 	SetClientReserve: {required: []string{"sites", "percent"}},
 	FailBatteries:    {required: []string{"sites"}},
@@ -162,6 +164,7 @@ func (s *Scenario) validateEvent(event *Event) error {
 		checkOptional("commitment_mwh", event.CommitmentMWh, 0, maxMagnitude),
 		checkOptional("percent", event.Percent, 0, 100),
 		checkOptional("load_percent", event.LoadPercent, 0, 100),
+		event.checkTrade(),
 		s.checkRegion("region", event.Region),
 		s.checkSelector(event.Sites),
 		s.checkReplica(cmp.Or(event.Replica, All)),
@@ -173,7 +176,8 @@ func (e *Event) checkParameterNames() error {
 		"sites": e.Sites != nil, "replica": e.Replica != "", "direction": e.Direction != "", "disk": e.Disk != "",
 		"delay": e.Delay != nil, "offset": e.Offset != nil, "power_mw": e.PowerMW != nil, "region": e.Region != "",
 		"commitment_mwh": e.CommitmentMWh != nil, "percent": e.Percent != nil, "cause": e.Cause != "",
-		"start": e.Start != nil, "load_percent": e.LoadPercent != nil,
+		"start": e.Start != nil, "load_percent": e.LoadPercent != nil, "interval": e.Interval != nil,
+		"powers_mw": len(e.PowersMW) > 0, "file": e.File != "", "amplitude_mw": e.AmplitudeMW != nil,
 	}
 	parameters := actionParameters[e.Action]
 	for _, name := range slices.Sorted(maps.Keys(present)) {

@@ -65,6 +65,12 @@ func (r request) String() string {
 	switch {
 	case r.Order != nil:
 		return fmt.Sprintf("the order of %.3f MW", r.Order.Power.MW())
+	case r.Signal != nil:
+		return fmt.Sprintf("the signal value of %.3f MW", r.Signal.Power.MW())
+	case r.Schedule != nil:
+		return fmt.Sprintf("the schedule of %d intervals", len(r.Schedule.Powers))
+	case r.WithdrawnSchedule != 0:
+		return fmt.Sprintf("the withdrawal of schedule %d", r.WithdrawnSchedule)
 	case r.Reserve != nil:
 		return fmt.Sprintf("the client reserve of %d Wh for site %s", r.Reserve.ClientReserve, r.Reserve.Site)
 	case r.Commitment != nil:
@@ -155,6 +161,8 @@ func (u *requestAudit) isRefusalJustified(r request) bool {
 	_, commitment := u.commitment.getRange(window, nil)
 	exceedsCapacity := false
 	switch {
+	case r.Schedule != nil && !u.isSurelyDeliverable(r):
+		return true
 	case r.Commitment != nil:
 		exceedsCapacity = u.getRequirement(float64(*r.Commitment)) > u.shareCapacityWh
 	case r.Dismissal != nil && r.Dismissal.IsRetirement:

@@ -98,8 +98,13 @@ func (a *analysis) buildFleet() *tracking.Fleet {
 	}
 	orders := map[string][]tracking.Order{}
 	for _, r := range a.requests {
-		if r.Order != nil {
+		switch {
+		case r.Order != nil:
 			orders[r.Order.Region] = append(orders[r.Order.Region], a.convertOrder(r))
+		case r.Signal != nil:
+			orders[r.Signal.Region] = append(orders[r.Signal.Region], a.convertPart(r, *r.Signal, tracking.SignalSource))
+		case r.Schedule != nil && r.Outcome != history.Refused:
+			orders[r.Schedule.Region] = a.appendSchedule(orders[r.Schedule.Region], r)
 		}
 	}
 	for _, region := range slices.Sorted(maps.Keys(orders)) {

@@ -1,0 +1,51 @@
+package runner
+
+import (
+	"context"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/load"
+	"zephra.example/zephra/internal/simulation/scenario"
+)
+
+// minWithdrawnTime is the shortest rest of a schedule that is withdrawn. A later request could find it ended.
+const minWithdrawnTime = time.Second
+
+// submitSchedule sends the event's schedule, and returns a function that withdraws the rest of it.
+func (s *scheduler) submitSchedule(ctx context.Context, event *firing) (withdrawSchedule func()) {
+	start := s.end.Add(*event.Start - s.plan.Duration)
+	schedule := history.Schedule{Region: event.Region, Start: start, Interval: *event.Interval}
+	for _, powerMW := range event.PowersMW {
+		schedule.Powers = append(schedule.Powers, scenario.ConvertMW(powerMW))
+	}
+	end := start.Add(time.Duration(len(schedule.Powers)) * schedule.Interval)
+	scheduleID := s.operator.SubmitSchedule(ctx, event.scheduledAt, schedule)
+	return func() {
+		if scheduleID != 0 && end.Sub(clock.Now()) >= minWithdrawnTime {
+			s.operator.WithdrawSchedule(ctx, clock.Now(), scheduleID)
+		}
+	}
+}
+
+// sendSignal sends each of the event's values on time, whether or not the previous one was answered. No value outlasts
+// the event.
+func (s *scheduler) sendSignal(ctx context.Context, event *firing) {
+	end := min(s.end, event.scheduledAt.Add(time.Duration(len(event.SignalValues))*scenario.SignalInterval))
+	if event.For != 0 {
+		end = min(end, event.scheduledAt.Add(event.For))
+	}
+	for index, fraction := range event.SignalValues {
+		sendAt := event.scheduledAt.Add(time.Duration(index) * scenario.SignalInterval)
+		if sendAt >= end || !load.SleepUntil(ctx, sendAt) {
+			return
+		}
+		value := history.Order{
+			Region: event.Region, Power: scenario.ConvertMW(fraction * *event.AmplitudeMW),
+			Duration: min(client.DefaultSignalTimeout, end.Sub(sendAt)),
+		}
+		s.running.Go(func() { s.operator.SendSignal(ctx, sendAt, value) })
+	}
+}
