@@ -72,3 +72,13 @@ func (r *Record) GetStatedPower(at units.Instant) StatedPower {
 		Range: lease.PowerRange{Min: min(expected, first, second, stopped), Max: max(expected, first, second, stopped)},
 	}
 }
+
+// GetStatedTimetable returns StatedPower.Expected from now on, with its origin at now.
+func (r *Record) GetStatedTimetable(now units.Instant) (timetable lease.Timetable) {
+	for offset := time.Duration(0); offset < lease.Never/2; {
+		stated := r.GetStatedPower(now.Add(offset))
+		timetable.SetPowerFrom(offset.Round(time.Millisecond), stated.Expected)
+		offset += stated.ChangesIn
+	}
+	return timetable
+}

@@ -88,11 +88,14 @@ func (t *transaction) applyLeases() {
 		if t.Ledger.Renew(renewal.Site, renewal.Value) {
 			t.effect.Renewed = append(t.effect.Renewed, renewal.Site)
 		}
-		t.Sites[renewal.Site].Anchor = renewal.Value
+		t.Sites[renewal.Site].Anchor, t.Sites[renewal.Site].Statement = renewal.Value, nil
 		t.issueEnvelope(renewal.Site)
 	}
 	for _, anchorTime := range t.command.AnchorTimes {
 		t.Sites[anchorTime.Site].AnchorTime = anchorTime.Value
+	}
+	for _, statement := range t.command.Statements {
+		t.Sites[statement.Site].Statement = &statement.Value
 	}
 	for _, ack := range t.command.Acknowledgements {
 		t.Ledger.Acknowledge(ack.Site, ack.Value)

@@ -49,6 +49,7 @@ type Command struct {
 	Acknowledgements   SiteValues[escrow.Acknowledgement]
 	// AnchorTimes estimate when the anchors of Renewals were sent.
 	AnchorTimes SiteValues[UnixMilli]
+	Statements  SiteValues[SavedStatement]
 	// Adoptions are the floors that sites enforce at their first renewal in a recovery epoch.
 	Adoptions SiteValues[lease.Floors]
 
@@ -81,5 +82,5 @@ type Command struct {
 func (c *Command) IsEmpty() bool {
 	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) + len(c.Setpoints) + len(c.Plans)
 	return itemCount == 0 && c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IssuesAllEnvelopes &&
-		!c.SetsRisks
+		len(c.Statements) == 0 && !c.SetsRisks
 }

@@ -84,6 +84,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 		codec.PackedList(coder, 1, changes, lease.MaxChangeCount, wire.CodePowerChange)
 	})
 	codeSiteInts(coder, 19, &c.AnchorTimes)
+	codeSiteStructs(coder, 20, &c.Statements, codeStatement)
 	codec.Struct(coder, 30, &c.Call, codeCallRound)
 	codec.Bool(coder, 40, &c.SetsRisks)
 	codec.List(coder, 41, &c.Risks, maxOpenScheduleCount, codeScheduleRisk)

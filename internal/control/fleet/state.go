@@ -23,6 +23,8 @@ type Site struct {
 	// Changes are the later setpoints, with their origin at the Unix epoch. AnchorTime relates them to Anchor (D2).
 	Changes    []lease.PowerChange
 	AnchorTime UnixMilli
+	// Statement is nil unless the site has fallen silent since its newest renewal.
+	Statement *SavedStatement
 }
 
 // GetSetpoint returns the setpoint of the site's timetable at the given time.

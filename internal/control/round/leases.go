@@ -36,6 +36,7 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 		isReturning := !isSameBoot || row.State != escrow.Leased || status.Mode != wire.ModeLeased || anchorAge > 2*lease.RenewalInterval
 		isDue := anchorAge >= renewalAge && len(command.Renewals) < renewalBudget || anchorAge >= maxRenewalAge
 		isLeaseResumed := false
+		view.saveStatement(site, command)
 		switch {
 		case row.State == escrow.Retired:
 			continue

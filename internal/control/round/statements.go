@@ -4,26 +4,69 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+// statementSaveDelay is the silence after which a site's statement is saved: its next report is overdue.
+const statementSaveDelay = lease.ReportInterval + time.Second
+
 // GetStatedPower returns the power, after delay, of a site that takes no new envelope (D3).
 func (v *View) GetStatedPower(index units.SiteIndex, delay time.Duration) contact.StatedPower {
-	if record := &v.Records[index]; record.IsKnown() {
+	site, record := &v.State.Sites[index], &v.Records[index]
+	if !v.isRecordOutdated(index) {
 		return record.GetStatedPower(v.Now.Add(delay))
 	}
-	// Statements are only in memory. After a restart of all voters, a site is taken to follow its saved envelope.
-	envelope, isLeased := v.State.GetEnvelope(0, index)
-	timetable := envelope.GetTimetable()
-	timetable.SetPowerFrom(lease.RenewalInterval/2+lease.ContactDuration, 0) // This is the mean end of its lease.
-	if !isLeased {
-		timetable = lease.Timetable{}
+	origin := time.Duration(v.Time.UnixNano()) + delay
+	var timetable lease.Timetable
+	if saved := site.Statement; saved != nil {
+		timetable = lease.NewTimetable(saved.Power, saved.Changes, origin)
+	} else {
+		// The statement was lost before it was saved. The site is taken to follow its envelope for a mean lease.
+		timetable = lease.NewTimetable(site.Setpoint, site.Changes, origin)
+		timetable.SetPowerFrom(site.AnchorTime.GetOffset()+lease.RenewalInterval/2+lease.ContactDuration-origin, 0)
 	}
-	offset := v.Time.Sub(v.State.Sites[index].AnchorTime.Time()) + delay
-	power := timetable.GetPower(offset)
+	power := timetable.Initial
 	return contact.StatedPower{
 		Expected: power, Range: lease.PowerRange{Min: min(power, 0), Max: max(power, 0)},
-		ChangesIn: timetable.GetNextChange(offset) - offset,
+		ChangesIn: timetable.GetNextChange(0),
 	}
+}
+
+// isRecordOutdated reports whether the log knows more about a site than this node's record of it.
+func (v *View) isRecordOutdated(index units.SiteIndex) bool {
+	site, record := &v.State.Sites[index], &v.Records[index]
+	status, saved := &record.Status, site.Statement
+	switch {
+	case !record.IsKnown():
+		return true
+	case record.IsReachable(v.Now):
+		return false
+	case saved != nil && saved.BootID == status.Anchor.BootID:
+		return status.Sequence < saved.Sequence || status.Sequence == saved.Sequence && saved.IsClosed
+	}
+	return status.Anchor.BootID == site.Anchor.BootID && status.Anchor.Sequence < site.Anchor.Sequence
+}
+
+// saveStatement adds the statement of a silent site to command, unless the log already has it.
+func (v *View) saveStatement(index units.SiteIndex, command *fleet.Command) {
+	record := &v.Records[index]
+	if v.Now.Sub(record.ReceivedAt) < statementSaveDelay || v.isRecordOutdated(index) {
+		return
+	}
+	statement := fleet.SavedStatement{
+		BootID: record.Status.Anchor.BootID, Sequence: record.Status.Sequence,
+		IsClosed: record.Closure != contact.ClosureInconclusive,
+	}
+	saved := v.State.Sites[index].Statement
+	if saved != nil && saved.BootID == statement.BootID && saved.Sequence >= statement.Sequence &&
+		(saved.IsClosed || !statement.IsClosed) {
+		return
+	}
+	timetable := record.GetStatedTimetable(v.Now)
+	timetable = timetable.MoveOrigin(-command.Time.GetOffset())
+	statement.Power = timetable.Initial
+	statement.Changes = append(statement.Changes, timetable.Changes.List()...)
+	command.Statements.Add(index, statement)
 }

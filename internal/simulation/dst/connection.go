@@ -30,6 +30,8 @@ type connection struct {
 	toNode, toSite stream
 	link           *dialer.Link
 	isClosedAtSite bool
+	// goodbye travels with the close, because TCP never delivers a close without the data before it.
+	goodbye []byte
 
 	// The fields below are the node's state of the session.
 	isAdmitted, isClosedAtNode bool
@@ -40,6 +42,14 @@ type connection struct {
 // Send implements site.Connection.
 func (c *connection) Send(message wire.Message) {
 	receivedAt, frame := c.controller.receivedAt, wire.AppendFrame(make([]byte, 0, 320), message)
+	if _, isGoodbye := message.(*wire.Goodbye); isGoodbye {
+		c.goodbye = frame
+		return
+	}
+	// A restarted host answers data for its earlier process with a reset.
+	if successor := c.node.voter.node; c.node.isStopped && !successor.isStopped {
+		c.sim.sendDatagram(&c.controller.host, &successor.host, successor.process, func() { c.closeAtNode(nil) })
+	}
 	c.sim.sendOnStream(&c.toNode, func() { c.receiveAtNode(frame, receivedAt) })
 }
 
@@ -48,7 +58,12 @@ func (c *connection) Abort(error) {
 	c.isClosedAtSite = true
 	c.controller.connections = slices.DeleteFunc(c.controller.connections, func(open *connection) bool { return open == c })
 	if c.node != nil {
-		c.sim.sendOnStream(&c.toNode, func() { c.closeAtNode(io.EOF) })
+		c.sim.sendOnStream(&c.toNode, func() {
+			if c.goodbye != nil {
+				c.receiveAtNode(c.goodbye, 0)
+			}
+			c.closeAtNode(io.EOF)
+		})
 	}
 }
 
@@ -152,7 +167,7 @@ func (c *connection) closeAtNode(failure error) {
 	}
 	c.isClosedAtNode = true
 	c.node.connections = slices.DeleteFunc(c.node.connections, func(open *connection) bool { return open == c })
-	if c.session != nil {
+	if c.session != nil && !c.node.isStopped {
 		c.session.Close(c.node.readClock(), failure)
 	}
 	c.sim.sendOnStream(&c.toSite, c.bindToSite(func(now controller.Time) {

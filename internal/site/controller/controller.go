@@ -83,12 +83,12 @@ func (c *controller) runStep(now Time, mustRewrite bool) {
 	c.regulator.runStep(now, c.getGoal(now.Instant), mustRewrite)
 }
 
-// recordReport notes what the next Receipt confirms. If none is expected, a late one confirms nothing new,
-// so that the statement in the report is certain.
-func (c *controller) recordReport(now units.Instant, expectsReceipt bool) {
-	c.timetables.reported, c.reportedEnd = c.timetables.confirmed, c.contactEnd
+// recordReport notes what the next Receipt confirms.
+func (c *controller) recordReport(now units.Instant, expectsReceipt bool, receiptWait time.Duration) {
+	c.timetables.recordReport(now, expectsReceipt, receiptWait)
+	c.reportedEnd = c.contactEnd
 	if expectsReceipt {
-		c.timetables.reported, c.reportedEnd = c.timetables.applied, max(c.contactEnd, now.Add(lease.ContactDuration))
+		c.reportedEnd = max(c.contactEnd, now.Add(lease.ContactDuration))
 	}
 }
 
@@ -99,9 +99,11 @@ func (c *controller) confirmReport(now units.Instant) (needsStep bool) {
 		return false
 	}
 	previousEnd, wasInDoubt := c.leaseEnd, c.timetables.isInDoubt(now)
-	c.timetables.confirmed, c.contactEnd = c.timetables.reported, c.reportedEnd
+	wasWithdrawn := c.timetables.isStepWithdrawn(now)
+	c.timetables.handleReceipt()
+	c.contactEnd = c.reportedEnd
 	c.leaseEnd = min(c.grantedEnd, c.contactEnd)
-	return wasInDoubt || c.leaseEnd > previousEnd && previousEnd.Sub(now) < CommandTimeout
+	return wasInDoubt || wasWithdrawn || c.leaseEnd > previousEnd && previousEnd.Sub(now) < CommandTimeout
 }
 
 // endLease ends the lease and its setpoints at once. The floors stay (L5).
@@ -130,7 +132,8 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, nextTick 
 	timetable := anchoredTimetable{version: envelope.Version, origin: c.reports[index].sentAt, setpoints: envelope.GetTimetable()}
 	c.timetables.applyTimetable(now.Instant, nextTick, timetable, receiptWait)
 	if c.mode != wire.ModeLeased {
-		c.contactEnd, c.reportedEnd = leaseEnd, leaseEnd
+		c.reportedEnd = max(c.reportedEnd, leaseEnd)
+		c.contactEnd = c.reportedEnd
 	}
 	c.mode, c.envelope, c.appliedAt = wire.ModeLeased, envelope, now.Instant
 	c.grantedEnd, c.leaseEnd = leaseEnd, min(leaseEnd, c.contactEnd)
@@ -213,7 +216,7 @@ func (c *controller) limitDeadline(deadline units.Instant) units.Instant {
 	if c.mode == wire.ModeLeased {
 		deadline = min(deadline, c.leaseEnd)
 		steppedAt := c.regulator.sampledAt.Instant
-		setpoints := c.timetables.getSetpoints(steppedAt, &c.timetables.confirmed)
+		setpoints := c.timetables.getSetpoints(steppedAt)
 		deadline = min(deadline, steppedAt.Add(setpoints.GetNextChange(0)))
 	}
 	return c.regulator.limitDeadline(deadline)

@@ -19,20 +19,22 @@ const (
 func (c *controller) createStatement() wire.Statement {
 	r, selector := c.regulator, &c.timetables
 	now := r.sampledAt.Instant
-	project := func(final *anchoredTimetable, contactEnd units.Instant) lease.Timetable {
+	project := func(selector *timetableSelector, contactEnd units.Instant) lease.Timetable {
 		target := c.getGoal(now)
 		if c.mode == wire.ModeLeased {
 			target.leaseEnd = min(c.grantedEnd, contactEnd)
 		}
-		return r.projectPower(target, selector.getSetpoints(now, final))
+		return r.projectPower(target, selector.getSetpoints(now))
 	}
+	afterReceipt := *selector
+	afterReceipt.handleReceipt()
 	statement := wire.Statement{
-		Power:          project(&selector.reported, c.reportedEnd),
+		Power:          project(&afterReceipt, c.reportedEnd),
 		IsInDoubt:      selector.isInDoubt(now),
 		CommandTimeout: max(r.command.GetEnd().Sub(now), 0),
 	}
 	if statement.IsInDoubt {
-		statement.PowerWithoutReceipt = project(&selector.confirmed, c.contactEnd)
+		statement.PowerWithoutReceipt = project(selector, c.contactEnd)
 	}
 	return statement
 }

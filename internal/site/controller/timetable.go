@@ -13,6 +13,10 @@ const (
 	confirmationGrace = 600 * time.Millisecond
 	// isolatedStepInterval is the time without a step after which the next step is confirmed by an early report.
 	isolatedStepInterval = 2 * lease.ReportInterval
+	// From the burstStepCount-th step in a row that is not isolated, a Receipt only prolongs the provisional timetable,
+	// unless the confirmed one is maxConfirmedAge old. Each confirmation risks a doubt that lasts a whole lease.
+	burstStepCount  = 4
+	maxConfirmedAge = 10 * time.Second
 	// The early reports of a fleet are spread over earlyRoundTripCount round trips, within these bounds, so that
 	// a cut finds few Receipts in transit.
 	earlyRoundTripCount  = 8
@@ -52,10 +56,13 @@ func (a *anchoredTimetable) differsFrom(other *anchoredTimetable, now units.Inst
 type timetableSelector struct {
 	// applied is from the newest envelope, and reported is the one that the next Receipt confirms.
 	applied, reported, confirmed anchoredTimetable
-	// provisionalEnd is the time from which confirmed replaces applied.
-	provisionalEnd units.Instant
-	// steppedAt is the time of the newest step.
+	// provisionalEnd is the time from which confirmed replaces applied. The next Receipt moves it to prolongedEnd.
+	provisionalEnd, prolongedEnd units.Instant
+	// steppedAt is the time of the newest step, and stepCount the number of steps since an isolated one.
 	steppedAt units.Instant
+	stepCount int
+	// reportedAt is the time of the newest report that asked to confirm applied.
+	reportedAt units.Instant
 	// earlyReportAt is the time of an additional report that confirms an isolated step, or zero.
 	earlyReportAt units.Instant
 }
@@ -68,12 +75,37 @@ func (s *timetableSelector) applyTimetable(now, nextTick units.Instant, next anc
 		return
 	}
 	reportWait := lease.ReportInterval
+	s.stepCount++
 	if s.steppedAt == 0 || now.Sub(s.steppedAt) >= isolatedStepInterval {
+		s.stepCount = 0
 		reportWait = min(max(earlyRoundTripCount*receiptWait, minEarlyReportWindow), maxEarlyReportWindow)
 		s.earlyReportAt = now.Add(max(nextTick.Sub(now), 0) * reportWait / lease.ReportInterval)
 	}
 	s.steppedAt = now
-	s.provisionalEnd = now.Add(reportWait + confirmationGrace + min(receiptWait, lease.ReportInterval))
+	s.provisionalEnd = computeReceiptDeadline(now.Add(reportWait), receiptWait)
+	s.prolongedEnd = s.provisionalEnd
+}
+
+func computeReceiptDeadline(reportAt units.Instant, receiptWait time.Duration) units.Instant {
+	return reportAt.Add(confirmationGrace + min(receiptWait, lease.ReportInterval))
+}
+
+// recordReport decides what the Receipt of a report confirms. If none is expected, a late one confirms nothing new,
+// so that the statement in the report is certain.
+func (s *timetableSelector) recordReport(now units.Instant, expectsReceipt bool, receiptWait time.Duration) {
+	s.reported, s.prolongedEnd = s.confirmed, s.provisionalEnd
+	isInBurst := s.stepCount >= burstStepCount && now.Sub(s.steppedAt) < lease.ReportInterval
+	switch {
+	case !expectsReceipt:
+	case isInBurst && now.Sub(s.reportedAt) < maxConfirmedAge:
+		s.prolongedEnd = computeReceiptDeadline(now.Add(lease.ReportInterval), receiptWait)
+	default:
+		s.reported, s.reportedAt = s.applied, now
+	}
+}
+
+func (s *timetableSelector) handleReceipt() {
+	s.confirmed, s.provisionalEnd = s.reported, s.prolongedEnd
 }
 
 func (s *timetableSelector) getFollowed(now units.Instant) *anchoredTimetable {
@@ -93,9 +125,9 @@ func (s *timetableSelector) isStepWithdrawn(now units.Instant) bool {
 	return s.applied.differsFrom(s.getFollowed(now), now)
 }
 
-// getSetpoints returns the setpoints, with their origin at now, if final follows the provisional timetable.
-func (s *timetableSelector) getSetpoints(now units.Instant, final *anchoredTimetable) lease.Timetable {
-	setpoints, finalSetpoints := s.applied.getRemainder(now), final.getRemainder(now)
+// getSetpoints returns the setpoints, with their origin at now, if nothing more arrives.
+func (s *timetableSelector) getSetpoints(now units.Instant) lease.Timetable {
+	setpoints, finalSetpoints := s.applied.getRemainder(now), s.confirmed.getRemainder(now)
 	setpoints.ReplaceFrom(s.provisionalEnd.Sub(now), &finalSetpoints)
 	return setpoints
 }

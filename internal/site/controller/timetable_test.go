@@ -75,7 +75,7 @@ func TestCutOffSiteFollowsItsStatement(t *testing.T) {
 			Capacity: testCapacity, RatedPower: testPower, InitialCharge: testFloor + headroom, Load: testPower,
 		})
 		demand := lease.MeterLimit{IsSet: rapid.Bool().Draw(t, "hasDemandLimit"), Power: testPower / 2}
-		for range rapid.IntRange(1, 4).Draw(t, "envelopeCount") {
+		for range rapid.IntRange(1, 8).Draw(t, "envelopeCount") {
 			envelope := f.createEnvelope(testFloor, drawPower())
 			envelope.Changes[0] = lease.PowerChange{Offset: drawDuration(8000), Power: drawPower()}
 			envelope.FallbackPower, envelope.Meter.FallbackDemand = envelope.Power, demand
@@ -93,4 +93,35 @@ func TestCutOffSiteFollowsItsStatement(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOldEnvelopeAtAReconnectDoesNotShortenTheRenewal(t *testing.T) {
+	f := newFixture(t, 2*testFloor)
+	old := f.createEnvelope(testFloor, 0)
+	f.advanceTime(27 * time.Second)
+	f.connectSite(testClusterID)
+	f.grantEnvelope(old)
+	f.deliverMessage(&wire.Receipt{Stamp: f.now})
+	status := f.grantEnvelope(f.createEnvelope(testFloor, 0))
+	assertEqual(t, "remaining lease", status.LeaseEnd.Sub(f.now), lease.ContactDuration)
+}
+
+func TestFrequentStepsAreFollowedButRarelyConfirmed(t *testing.T) {
+	f := newFixture(t, 2*testFloor)
+	for step := range units.Watts(100) {
+		f.grantEnvelope(f.createEnvelope(testFloor, 1000+step))
+		f.advanceTime(time.Second)
+		assertEqual(t, "true power", f.getTruePower(), 1000+step)
+	}
+	doubtCount := 0
+	for _, report := range listMessages[*wire.Report](f.connection) {
+		if report.Status.Statement.IsInDoubt {
+			doubtCount++
+		}
+	}
+	assertInRange(t, "count of reports in doubt", doubtCount, 10, 13)
+	f.advanceTime(3 * time.Second)
+	f.isNodeSilent = true
+	f.advanceTime(15 * time.Second)
+	assertEqual(t, "true power without contact", f.getTruePower(), 1099)
 }
