@@ -81,3 +81,14 @@ can be in effect and infeasible.
 About half of the last 20 failures begin within 4 s of an election, and in seeds 262 and 1418 the error equals the power of silent
 sites. A new leader therefore seems to lack their newest statements. Seed 1238 is a false alarm: charging for the reserve
 happened to equal the charge order that had just ended. The others are not traced.
+
+## The 10-minute cut
+
+One run of `long-cut` with 400 sites missed its target: 206 orders and 100.6 s were infeasible, and a further 244 s were excused as
+`site_floor`. The center placed a second contingency, 78.7 MWh of shares on the 85.3 MWh that the reachable sites held above their
+bases. In a split only raises of client reserves are saved, and no share is lowered, so each raise then forced a recharge at
+rated power: 16 of 58 MW after 100 s, and 41 MW after 600 s. That run kept the 20 reserve changes a second of the full size, which is
+ten times the rate for each site.
+
+The run also showed an error of the checker. It took a silent site's share at the start of its outage, which for an early cut was
+merged with the site's start-up, and so called seven correct refusals unjustified.

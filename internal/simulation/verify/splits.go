@@ -13,7 +13,8 @@ const minSplitRegionSize = 10
 type splitBound struct {
 	getOutages func(*site) intervalSet
 	// getSilentShare and getCountedShare bound a site's confirmed share in the silent part and in the total.
-	getSilentShare, getCountedShare func(*site, units.Instant) float64
+	getSilentShare  func(*site, interval) float64
+	getCountedShare func(*site, units.Instant) float64
 }
 
 // findSureSplits returns the times at which the fleet was split, whatever the center had confirmed.
@@ -24,7 +25,8 @@ func (a *analysis) findSureSplits() intervalSet {
 		}
 		return s.sureOutages
 	}
-	return a.findSplits(splitBound{getOutages, (*site).getLeastConfirmedShare, (*site).getGrantedShare})
+	getSilentShare := func(s *site, outage interval) float64 { return s.getLeastConfirmedShare(outage.start) }
+	return a.findSplits(splitBound{getOutages, getSilentShare, (*site).getGrantedShare})
 }
 
 // findPossibleSplits returns the times at which a split may explain a refusal.
@@ -37,7 +39,7 @@ func (a *analysis) findPossibleSplits() intervalSet {
 		}
 		return extendIntervals(outages, recoveryTime)
 	}
-	return a.findSplits(splitBound{getOutages, (*site).getGrantedShare, (*site).getLeastConfirmedShare})
+	return a.findSplits(splitBound{getOutages, (*site).getHighestShare, (*site).getLeastConfirmedShare})
 }
 
 func (s *site) getGrantedShare(t units.Instant) float64 {
@@ -45,6 +47,13 @@ func (s *site) getGrantedShare(t units.Instant) float64 {
 		return 0
 	}
 	return float64(s.findState(t).Share)
+}
+
+func (s *site) getHighestShare(window interval) (shareWh float64) {
+	for index := s.findStateIndex(window.start); index <= s.findStateIndex(window.end); index++ {
+		shareWh = max(shareWh, float64(s.states[index].Share))
+	}
+	return shareWh
 }
 
 // getLeastConfirmedShare returns the share that the site has held for long enough to have reported it.
@@ -67,7 +76,7 @@ func (a *analysis) findSplits(bound splitBound) intervalSet {
 		byRegion[s.region] = appendPulses(byRegion[s.region], outages, 100)
 		byRegion[s.region] = appendPulses(byRegion[s.region], service, -settings.SplitRegionPercent)
 		for _, outage := range outages {
-			byShare = appendPulses(byShare, intervalSet{outage}, 100*bound.getSilentShare(s, outage.start))
+			byShare = appendPulses(byShare, intervalSet{outage}, 100*bound.getSilentShare(s, outage))
 		}
 		var countedWh float64
 		for index := range s.states {

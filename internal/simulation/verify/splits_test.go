@@ -24,6 +24,13 @@ func TestSplitByShare(t *testing.T) {
 	runCases(t, []historyCase{
 		{"saved above 10%", "P4: a lowering, was saved", lowerDuringCut(400*kWh, history.Saved)},
 		{"refused above 10%", "", lowerDuringCut(400*kWh, history.Refused)},
+		{"refused above 10%, just after the start", "", func(f *scriptedFleet, s *scriptedSite) {
+			f.setShares(f.sites[:3], 400*kWh)
+			defer f.setShares(f.sites[:3], initialShare)
+			defer f.cutSites(f.sites[:3]...)()
+			f.advanceTo(13)
+			s.requestReserve(history.Refused, 100*kWh)
+		}},
 		{"saved below 10%", "", lowerDuringCut(300*kWh, history.Saved)},
 		{"refused below 10%", "refusal: was refused without", lowerDuringCut(300*kWh, history.Refused)},
 	})
