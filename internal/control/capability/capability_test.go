@@ -49,7 +49,7 @@ func TestOffersFollowMeterAndDemandLimits(t *testing.T) {
 	}
 	f := newTestFleet(site)
 	_, block = f.ComputeOffers(newWindow(0, 1, time.Hour))
-	requireFirmPower(t, 50, block.Up.Power)
+	requireFirmPower(t, 40*0.9+10, block.Up.Power)
 	require.Equal(t, LimitMeter, block.Up.Limit)
 	require.InEpsilon(t, 0.1*block.Up.Power.KW(), block.Up.Cost, 0.001)
 	requireFirmPower(t, 30*0.9, block.Up.PeakSafePower)

@@ -36,6 +36,8 @@ type Escrow struct {
 type Allowance struct {
 	Site  units.SiteIndex
 	Power lease.PowerRange
+	// NeededCharge, unless zero, is the site's part of a target that charges. It is negative.
+	NeededCharge units.Watts
 }
 
 // ComputeEscrow divides the fleet's claims among its sites.
@@ -92,7 +94,7 @@ func (e *Escrow) computeAllowances() {
 				Max: site.Power.Clamp(units.Watts(site.computePower(state.low-required.low, hours))),
 			}
 			power.Min = min(power.Min, power.Max)
-			allowances[position] = Allowance{Site: site.Index, Power: power}
+			allowances[position] = Allowance{site.Index, power, min(units.Watts(steps[index].power), 0)}
 			state.low -= site.computeDrain(float64(power.Max), hours)
 			state.high -= site.computeDrain(float64(power.Min), hours)
 		}

@@ -18,6 +18,8 @@ const (
 	MarginPercent = 3
 	// marginFactor scales every target, which is the same as removing MarginPercent of every site.
 	marginFactor = 100.0 / (100 - MarginPercent)
+	// loadMargin is the error of every forecast load under which accepted schedules still fit the meter limits.
+	loadMargin = 0.1
 
 	// OutlookStep is the length of an OutlookSlot.
 	OutlookStep = 15 * time.Minute
@@ -84,9 +86,9 @@ type limits struct {
 	peakEnergy float64
 }
 
-// listLimits returns the limits of all sites. It keeps those without demand limits, and otherwise reuses buffer.
-func (f *Fleet) listLimits(outlookSlot int, keepsPeaks bool, buffer []limits) []limits {
-	if !keepsPeaks {
+// listLimits returns the limits of all sites. It keeps those of the firm variant, and otherwise reuses buffer.
+func (f *Fleet) listLimits(outlookSlot int, variant assumptions, buffer []limits) []limits {
+	if variant == firm {
 		if f.limitsBySlot[outlookSlot] != nil {
 			return f.limitsBySlot[outlookSlot]
 		}
@@ -94,33 +96,34 @@ func (f *Fleet) listLimits(outlookSlot int, keepsPeaks bool, buffer []limits) []
 		f.limitsBySlot[outlookSlot] = buffer
 	}
 	for index := range f.Sites {
-		buffer[index] = f.Sites[index].getLimits(outlookSlot, keepsPeaks)
+		buffer[index] = f.Sites[index].getLimits(outlookSlot, variant)
 	}
 	return buffer
 }
 
-// getLimits returns the site's limits in a quarter hour. They include its demand limit if keepsPeaks.
-func (s *Site) getLimits(outlookSlot int, keepsPeaks bool) limits {
+// getLimits returns the site's limits in a quarter hour.
+func (s *Site) getLimits(outlookSlot int, variant assumptions) limits {
 	result := limits{minPower: float64(s.Power.Min), maxPower: float64(s.Power.Max)}
-	if !s.Import.IsSet && !s.Export.IsSet && !keepsPeaks {
+	if !s.Import.IsSet && !s.Export.IsSet && !variant.keepsPeaks {
 		return result
 	}
 	// Without a forecast, the present load may last or end.
-	lowLoad, highLoad, maxImport := float64(min(s.Load, 0)), float64(max(s.Load, 0)), math.Inf(1)
+	lowLoad, highLoad, minPower := float64(min(s.Load, 0)), float64(max(s.Load, 0)), result.minPower
 	if s.Outlook != nil {
 		slot := &s.Outlook.Slots[outlookSlot]
-		lowLoad, highLoad = convertKilo(slot.LoadKW), convertKilo(slot.LoadKW)
-		if keepsPeaks {
-			maxImport, result.peakEnergy = convertKilo(slot.DemandLimitKW), convertKilo(slot.PeakKWh)
+		load := convertKilo(slot.LoadKW)
+		lowLoad, highLoad = load-variant.loadMargin*math.Abs(load), load+variant.loadMargin*math.Abs(load)
+		if variant.keepsPeaks {
+			minPower, result.peakEnergy = load-convertKilo(slot.DemandLimitKW), convertKilo(slot.PeakKWh)
 		}
 	}
 	if s.Import.IsSet {
-		maxImport = min(maxImport, float64(s.Import.Power))
+		minPower = max(minPower, highLoad-float64(s.Import.Power))
 	}
 	if s.Export.IsSet {
 		result.maxPower = clamp(lowLoad+float64(s.Export.Power), result.minPower, result.maxPower)
 	}
-	result.minPower = clamp(highLoad-maxImport, result.minPower, result.maxPower)
+	result.minPower = clamp(minPower, result.minPower, result.maxPower)
 	return result
 }
 

@@ -23,13 +23,13 @@ var (
 )
 
 // formatProgram returns a linear program, in CPLEX format, for the largest multiple of the fleet targets of slots.
-// Unlike the solver, it has no margin, and divides each target with knowledge of all later ones.
+// Unlike the solver, it has no margin on power, and divides each target with knowledge of all later ones.
 func (f *Fleet) formatProgram(slots []slot) string {
 	var rows, bounds strings.Builder
 	for t, current := range slots {
 		var sum strings.Builder
 		for index, site := range f.Sites {
-			name, limit := fmt.Sprintf("%d_%d", index, t), site.getLimits(current.outlookSlot, false)
+			name, limit := fmt.Sprintf("%d_%d", index, t), site.getLimits(current.outlookSlot, firm)
 			previous := fmt.Sprintf("- e%d_%d = 0", index, t-1)
 			if t == 0 {
 				previous = fmt.Sprintf("= %f", site.getEnergy()/1000)

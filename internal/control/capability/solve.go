@@ -18,8 +18,8 @@ const (
 
 // assumptions select a variant of the model.
 type assumptions struct {
-	// targetFactor scales every target.
-	targetFactor float64
+	// targetFactor scales every target. loadMargin is the relative error of every forecast load.
+	targetFactor, loadMargin float64
 	// keepsPeaks makes every site hold the demand limits of its plan.
 	keepsPeaks bool
 }
@@ -28,9 +28,9 @@ var (
 	// exact predicts what the fleet will deliver.
 	exact = assumptions{targetFactor: 1}
 	// firm decides what may be sold. Sold power outranks demand limits (D1).
-	firm = assumptions{targetFactor: marginFactor}
+	firm = assumptions{targetFactor: marginFactor, loadMargin: loadMargin}
 	// peakSafe decides what may be sold without raising a client's demand peak.
-	peakSafe = assumptions{targetFactor: marginFactor, keepsPeaks: true}
+	peakSafe = assumptions{targetFactor: marginFactor, loadMargin: loadMargin, keepsPeaks: true}
 )
 
 // shortfall is a target that its sites cannot hold throughout a slot.
@@ -86,7 +86,7 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 			result.checkpoints = append(result.checkpoints, checkpoint{slotIndex, len(result.shortfalls), slices.Clone(reaches)})
 		}
 		current := &slots[slotIndex]
-		groups = f.collectBids(groups, current, f.listLimits(current.outlookSlot, variant.keepsPeaks, limitBuffer), reaches)
+		groups = f.collectBids(groups, current, f.listLimits(current.outlookSlot, variant, limitBuffer), reaches)
 		var regionalPower float64
 		for position, target := range current.targets {
 			group, power := &groups[position], float64(target.Power)*variant.targetFactor
@@ -189,7 +189,7 @@ func (s *solution) traceSite(site *Site, steps []siteStep) []siteStep {
 	state := reach{site.getEnergy(), site.getEnergy()}
 	for index := range s.slots {
 		current := &s.slots[index]
-		step := siteStep{limits: site.getLimits(current.outlookSlot, s.keepsPeaks), before: state}
+		step := siteStep{limits: site.getLimits(current.outlookSlot, s.assumptions), before: state}
 		if position := current.targetByRegion[site.Region]; position == noTarget {
 			state = site.widenReach(state, step.limits, current.hours)
 		} else {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -30,9 +31,8 @@ func (l *leader) prepareAllowances(now fleet.UnixMilli) (needsSplit bool) {
 		if _, isUnresponsive := slices.BinarySearch(state.unresponsive, allowance.Site); isUnresponsive {
 			continue
 		}
-		// Sold energy outranks a demand limit (D1). A power of zero would mean no limit.
-		if l.sales.escrow.OverridesDemandLimits && exceedDemandLimit(site, cmp.Or(allowance.Power.Max, -1)) {
-			site.Preferred = site.Available.Min
+		if l.sales.escrow.OverridesDemandLimits {
+			overrideDemandLimit(site, allowance)
 		}
 		setpoint := saved.GetSetpoint(now)
 		excess += (setpoint - site.Available.Clamp(allowance.Power.Clamp(setpoint))).Abs()
@@ -44,6 +44,14 @@ func (l *leader) prepareAllowances(now fleet.UnixMilli) (needsSplit bool) {
 	needsSplit = state.hasNewAllowances && excess > ratedPower/allowanceToleranceDivisor
 	state.hasNewAllowances = false
 	return needsSplit
+}
+
+// overrideDemandLimit lets a site import as much as its allowance needs, because sold energy outranks the limit (D1).
+func overrideDemandLimit(site *dispatch.Site, allowance capability.Allowance) {
+	if exceedDemandLimit(site, cmp.Or(allowance.Power.Max, -1)) { // It ignores a power of zero.
+		site.Preferred = site.Available.Min
+	}
+	exceedDemandLimit(site, allowance.NeededCharge)
 }
 
 // applyAllowances keeps each site's plan within its allowance at the given time, so that the site charges for sold

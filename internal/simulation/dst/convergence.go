@@ -45,6 +45,9 @@ func (s *simulation) removeOrdersAndPlans() {
 	for _, order := range leader.control.State.Orders.Open {
 		s.submitChange(fleet.Change{CancelOrder: order.ID})
 	}
+	for _, schedule := range leader.control.State.Schedules.Open {
+		s.submitChange(fleet.Change{WithdrawSchedule: schedule.ID})
+	}
 }
 
 // waitUntil runs until compare returns nil for the leader's state.
@@ -79,6 +82,9 @@ func (s *simulation) compareReplicas(expected *fleet.State) error {
 
 func (s *simulation) compareRequests(state *fleet.State) error {
 	for _, r := range s.requests {
+		if r.change.SetSignal != nil && r.result != nil {
+			continue // Its result is not kept.
+		}
 		if saved := state.Results.Find(r.change.Key); r.result == nil || saved == nil || saved.Version != r.result.Version {
 			return fmt.Errorf("request %s returned %+v, and the leader has %+v", r.change.Key, r.result, saved)
 		}
@@ -189,7 +195,7 @@ func (r reserveSums) compareSurplus(policy escrow.Policy) error {
 
 // comparePower requires that the batteries deliver each active order, unless none that it steers can do more.
 func (s *simulation) comparePower(state *fleet.State) error {
-	targets := state.Orders.GetTargets()
+	targets := state.GetTradingTargets(state.Schedules.AdvancedTo)
 	hasOrder := map[int]bool{}
 	for _, target := range targets {
 		hasOrder[target.Region] = true

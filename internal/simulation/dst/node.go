@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"context"
 	"log/slog"
 	"slices"
 	"time"
@@ -110,9 +111,10 @@ func (n *node) planRounds() {
 	}
 }
 
-// flushRecords also does the periodic work of the gateway's loop.
+// flushRecords also does the periodic work of the gateway's loop, and the leader's sales tasks.
 func (n *node) flushRecords() {
 	n.control.FlushRecords()
+	requireNoError(n.control.RunSalesTask(context.Background()))
 	n.control.Sessions.HandOverSites(maxSiteCount)
 	for _, c := range n.connections {
 		c.session.RefuseIfSilent(n.readClock())

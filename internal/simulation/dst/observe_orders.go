@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,8 +13,12 @@ import (
 // orderObserver converts the saved orders from calendar time to true time.
 type orderObserver struct {
 	sim *simulation
-	// orders is indexed by order ID less 1. Those in open may still start or end.
-	orders, open []*observedOrder
+	// orders is in order of appearance. Those in open may still start or end.
+	orders, open    []*observedOrder
+	lastOrderID     fleet.OrderID
+	isTradeObserved map[tradeKey]bool
+	// appliedIndex is that of the newest state that was sampled.
+	appliedIndex uint64
 	// leaderOffsets holds, for each error of a leader's calendar time, the newest time at which it was in use.
 	leaderOffsets map[time.Duration]units.Instant
 }
@@ -21,6 +26,8 @@ type orderObserver struct {
 type observedOrder struct {
 	tracking.Order
 	saved fleet.Order
+	// findSaved returns nil if the state no longer has the order.
+	findSaved func(*fleet.State) *fleet.Order
 }
 
 func (o *orderObserver) takeSample() {
@@ -29,21 +36,31 @@ func (o *orderObserver) takeSample() {
 	newest := slices.MaxFunc(s.voters, func(x, y *voter) int {
 		return int(x.node.getAppliedIndex()) - int(y.node.getAppliedIndex())
 	})
-	book := &newest.node.control.State.Orders
-	never := tracking.Interval{Start: tracking.Never, End: tracking.Never}
-	for id := fleet.OrderID(len(o.orders) + 1); id <= book.LastID; id++ {
-		saved := book.Find(id)
-		order := &observedOrder{tracking.Order{Power: saved.Power, AnnouncedAt: s.now, Start: never, End: never}, *saved}
-		o.orders = append(o.orders, order)
-		o.open = append(o.open, order)
+	state := newest.node.control.State
+	isCurrent := state.Version.Index >= o.appliedIndex // All nodes may be replaying their logs.
+	if isCurrent {
+		o.appliedIndex = state.Version.Index
+		for ; o.lastOrderID < state.Orders.LastID; o.lastOrderID++ {
+			id := o.lastOrderID + 1
+			o.addOrder(state, tracking.OrderSource, func(state *fleet.State) *fleet.Order { return state.Orders.Find(id) })
+		}
+		o.addTrades(state)
 	}
 	o.open = slices.DeleteFunc(o.open, func(order *observedOrder) bool {
-		if saved := book.Find(order.saved.ID); saved != nil {
-			order.saved = *saved
+		if isCurrent {
+			order.saved = *cmp.Or(order.findSaved(state), &order.saved)
 		}
 		o.updateBounds(order)
 		return order.End.End != tracking.Never
 	})
+}
+
+func (o *orderObserver) addOrder(state *fleet.State, source tracking.Source, findSaved func(*fleet.State) *fleet.Order) {
+	saved, never := findSaved(state), tracking.Interval{Start: tracking.Never, End: tracking.Never}
+	order := &observedOrder{saved: *saved, findSaved: findSaved}
+	order.Order = tracking.Order{Source: source, Power: saved.Power, AnnouncedAt: o.sim.now, Start: never, End: never}
+	o.orders = append(o.orders, order)
+	o.open = append(o.open, order)
 }
 
 // updateOffsets keeps each offset for as long as a lease with a timetable on that clock can last.

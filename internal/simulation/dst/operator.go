@@ -62,6 +62,7 @@ func (s *simulation) handleResult(result *fleet.Result) {
 	case r.result == nil:
 		r.result = result
 		s.recordEvent("saved "+string(result.Operation), "request %s", result.Key)
+	case r.change.SetSignal != nil: // No result is kept, so a repeated value has the version of its own entry.
 	case r.result.Version != result.Version || (r.result.Refusal == nil) != (result.Refusal == nil):
 		reportViolation("R3", "request %s has the results %+v and %+v", result.Key, r.result, result)
 	}

@@ -65,8 +65,18 @@ func (s *simulation) addSites(count int) {
 	s.submitChange(fleet.Change{AddSites: definitions})
 }
 
-// createSite starts an unregistered site. Low region numbers are more likely, and 1 site in 8 is 20 times larger.
+// createSite starts an unregistered site with a constant load.
 func (s *simulation) createSite() *siteHost {
+	h := s.drawSiteHost()
+	h.load = h.definition.RatedPower / 2
+	s.startSite(h, siteconfig.Battery{
+		Load: h.load, InitialCharge: s.drawEnergy(h.definition.Capacity, 0.1, 1), Efficiency: s.drawFloat(0.85, 1),
+	})
+	return h
+}
+
+// drawSiteHost returns the next site. Low region numbers are more likely, and 1 site in 8 is 20 times larger.
+func (s *simulation) drawSiteHost() *siteHost {
 	capacity := s.drawEnergy(units.MegawattHour, 0.1, 1)
 	if s.drawBool(1.0 / 8) {
 		capacity *= 20
@@ -81,14 +91,16 @@ func (s *simulation) createSite() *siteHost {
 		Capacity: capacity, MakerMinimum: s.drawEnergy(capacity, 0, 0.1), ClientReserve: s.drawEnergy(capacity, 0, 0.4),
 		RatedPower: capacity.Over(time.Duration(float64(s.profile.MaxChargeTime) * s.drawFloat(0.4, 1))),
 	}
-	h.load = h.definition.RatedPower / 2
+	return h
+}
+
+func (s *simulation) startSite(h *siteHost, battery siteconfig.Battery) {
+	battery.Capacity, battery.RatedPower = h.definition.Capacity, h.definition.RatedPower
 	var err error
 	h.battery, err = simulated.New(simulated.Config{
-		SiteID: h.definition.ID,
-		Parameters: siteconfig.Battery{
-			Capacity: capacity, RatedPower: h.definition.RatedPower, Load: h.load,
-			InitialCharge: s.drawEnergy(capacity, 0.1, 1), Efficiency: s.drawFloat(0.85, 1),
-		},
+		SiteID:        h.definition.ID,
+		Parameters:    battery,
+		ReadWall:      func() time.Time { return calendarOrigin.Add(time.Duration(s.now)) },
 		Now:           func() units.Instant { return s.now },
 		ConvertToTrue: func(local units.Instant) units.Instant { return h.controller.convertToTrue(local) },
 		SaveState: func(next simulated.State) error {
@@ -101,7 +113,6 @@ func (s *simulation) createSite() *siteHost {
 	requireNoError(err)
 	s.sites = append(s.sites, h)
 	h.startController()
-	return h
 }
 
 func (s *simulation) sumCapacity() (total units.WattHours) {
