@@ -22,8 +22,8 @@ type Escrow struct {
 	Risks []fleet.ScheduleRisk
 	// OverridesDemandLimits is true if the claims do not fit under the demand limits of the sites' plans.
 	OverridesDemandLimits bool
-	// Energies holds the most energy above its floor that each site must have at any time, after losses.
-	Energies fleet.SiteValues[units.WattHours]
+	// Holdings lists what no reserve share may take.
+	Holdings []Holding
 
 	revision uint64
 	sites    []Site
@@ -32,26 +32,32 @@ type Escrow struct {
 	allowances [][]Allowance
 }
 
+// Holding is the part of a site's battery that its part of all claims needs.
+type Holding struct {
+	Site units.SiteIndex
+	// Energy is the most that the site must have above its floor at any time, after losses.
+	Energy units.WattHours
+	// MaxFloor is the highest floor that leaves enough capacity, which a sold charge needs too.
+	MaxFloor units.WattHours
+}
+
 // Allowance is the power that leaves a site enough charge, and enough room, for its part of all claims.
 type Allowance struct {
 	Site  units.SiteIndex
 	Power lease.PowerRange
-	// NeededCharge, unless zero, is the site's part of a target that charges. It is negative.
-	NeededCharge units.Watts
 }
 
 // ComputeEscrow divides the fleet's claims among its sites.
 func (f *Fleet) ComputeEscrow() *Escrow {
 	escrow := &Escrow{revision: f.Claims.GetSchedules().Revision, sites: f.Sites}
-	// The margin exists to be used, so it goes before any demand limit does.
-	for _, variant := range []assumptions{peakSafe, {targetFactor: 1, keepsPeaks: true}, firm, exact} {
-		escrow.solution = f.solveClaims(f.Claims, variant)
-		if len(escrow.solution.shortfalls) == 0 {
-			break
-		}
+	escrow.solution = f.solveClaims(f.Claims, peakSafe)
+	if len(escrow.solution.shortfalls) > 0 {
+		escrow.solution, escrow.OverridesDemandLimits = f.solveClaims(f.Claims, firm), true
 	}
-	escrow.OverridesDemandLimits = !escrow.solution.keepsPeaks
-	escrow.Risks = escrow.solution.listRisks(f.Claims.GetSchedules().Open)
+	// Sites keep as much of the margin as they can, but a schedule is at risk only if it falls short without one.
+	if schedules := f.Claims.GetSchedules().Open; len(schedules) > 0 && len(escrow.solution.shortfalls) > 0 {
+		escrow.Risks = f.solveClaims(f.Claims, exact).listRisks(schedules)
+	}
 	escrow.computeAllowances()
 	return escrow
 }
@@ -82,7 +88,7 @@ func (e *Escrow) computeAllowances() {
 	for position := range e.sites {
 		site := &e.sites[position]
 		steps = e.solution.traceSite(site, steps)
-		e.Energies.Add(site.Index, e.solution.computeMaxEnergy(site, steps))
+		e.Holdings = append(e.Holdings, e.solution.computeHolding(site, steps))
 		state := reach{site.getEnergy(), site.getEnergy()}
 		for index, allowances := range e.allowances {
 			required, hours := steps[index].required, slots[index].hours
@@ -94,19 +100,21 @@ func (e *Escrow) computeAllowances() {
 				Max: site.Power.Clamp(units.Watts(site.computePower(state.low-required.low, hours))),
 			}
 			power.Min = min(power.Min, power.Max)
-			allowances[position] = Allowance{site.Index, power, min(units.Watts(steps[index].power), 0)}
+			allowances[position] = Allowance{Site: site.Index, Power: power}
 			state.low -= site.computeDrain(float64(power.Max), hours)
 			state.high -= site.computeDrain(float64(power.Min), hours)
 		}
 	}
 }
 
-func (s *solution) computeMaxEnergy(site *Site, steps []siteStep) units.WattHours {
-	var energy float64
+func (s *solution) computeHolding(site *Site, steps []siteStep) Holding {
+	energy, spareCapacity := 0.0, site.getUsableCapacity()
 	for index := range steps {
-		energy = max(energy, steps[index].required.low+site.computeDrain(steps[index].power, s.slots[index].hours))
+		required, drain := steps[index].required, site.computeDrain(steps[index].power, s.slots[index].hours)
+		energy = max(energy, required.low+drain)
+		spareCapacity = min(spareCapacity, required.high-required.low, required.high+drain)
 	}
-	return units.WattHours(energy * site.Efficiency)
+	return Holding{site.Index, units.WattHours(energy * site.Efficiency), site.Floor + units.WattHours(spareCapacity)}
 }
 
 // ListAllowances returns the allowances at the given time. It returns nil after the time that e covers.

@@ -24,12 +24,24 @@ type Offer struct {
 	SpareMax units.Watts
 	// PeakRoom is the power below Available.Min that the site can reach by exceeding its demand limit.
 	PeakRoom units.Watts
+	// SustainedPeakRoom is the part of PeakRoom that is used before any site leaves its Sustained range.
+	SustainedPeakRoom units.Watts
 	// ExceedsDemandLimit is set if Available.Min already does so, for a claim that outranks that limit.
 	ExceedsDemandLimit bool
 }
 
 // offerTiers replace tiers in a scope with offers. removeShortfall uses PeakRoom after all of them.
-var offerTiers = append([]func(*Site) lease.PowerRange{(*Site).getSpare}, tiers...)
+var offerTiers = []func(*Site) lease.PowerRange{
+	(*Site).getSpare, (*Site).getSustained, (*Site).getSustainedWithPeaks, (*Site).getAvailable,
+}
+
+func (s *Site) getSustainedWithPeaks() lease.PowerRange {
+	limits := s.getSustained()
+	if s.Offer != nil && s.Offer.SustainedPeakRoom > 0 {
+		limits.Min = s.Available.Min - s.Offer.SustainedPeakRoom
+	}
+	return limits
+}
 
 func (s *Site) getSpare() lease.PowerRange {
 	limits := s.getSustained()

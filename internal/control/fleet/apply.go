@@ -59,6 +59,9 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	}
 	t.applySetpoints()
 	t.applyPlans()
+	if command.SetsRisks {
+		s.Schedules.setRisks(command.Risks)
+	}
 	t.updateDeliveries()
 	s.Ledger.Activate()
 	t.updateRefill()

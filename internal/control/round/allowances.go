@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/control/capability"
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -31,8 +30,9 @@ func (l *leader) prepareAllowances(now fleet.UnixMilli) (needsSplit bool) {
 		if _, isUnresponsive := slices.BinarySearch(state.unresponsive, allowance.Site); isUnresponsive {
 			continue
 		}
-		if l.sales.escrow.OverridesDemandLimits {
-			overrideDemandLimit(site, allowance)
+		// Sold energy outranks a demand limit (D1). exceedDemandLimit would ignore a power of zero.
+		if l.sales.escrow.OverridesDemandLimits && exceedDemandLimit(site, cmp.Or(allowance.Power.Max, -1)) {
+			site.Preferred = site.Available.Min
 		}
 		setpoint := saved.GetSetpoint(now)
 		excess += (setpoint - site.Available.Clamp(allowance.Power.Clamp(setpoint))).Abs()
@@ -46,14 +46,6 @@ func (l *leader) prepareAllowances(now fleet.UnixMilli) (needsSplit bool) {
 	return needsSplit
 }
 
-// overrideDemandLimit lets a site import as much as its allowance needs, because sold energy outranks the limit (D1).
-func overrideDemandLimit(site *dispatch.Site, allowance capability.Allowance) {
-	if exceedDemandLimit(site, cmp.Or(allowance.Power.Max, -1)) { // It ignores a power of zero.
-		site.Preferred = site.Available.Min
-	}
-	exceedDemandLimit(site, allowance.NeededCharge)
-}
-
 // applyAllowances keeps each site's plan within its allowance at the given time, so that the site charges for sold
 // energy and does not spend it (D4). A target exceeds an allowance only when all others are used up.
 func (l *leader) applyAllowances(at fleet.UnixMilli) {
@@ -65,5 +57,8 @@ func (l *leader) applyAllowances(at fleet.UnixMilli) {
 		site, power := &l.dispatch.sites[allowance.Site], allowance.Power
 		site.Preferred = power.Clamp(site.Preferred)
 		site.Sustained = lease.PowerRange{Min: power.Clamp(site.Sustained.Min), Max: power.Clamp(site.Sustained.Max)}
+		if site.Offer != nil && l.sales.escrow.OverridesDemandLimits {
+			site.Offer.SustainedPeakRoom = min(site.Offer.PeakRoom, max(site.Available.Min-power.Min, 0))
+		}
 	}
 }

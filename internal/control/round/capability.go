@@ -26,7 +26,7 @@ func (v *View) CopyCapability() *capability.Fleet {
 		rated = min(rated, cmp.Or(status.RatedPower, rated))
 		site := capability.Site{
 			Index: index, Region: row.Region, Charge: status.Charge, Capacity: v.GetCapacity(index),
-			Floor: max(state.GetFloors(index).Total(), status.RestLevel), Efficiency: terms.Efficiency,
+			Floor: v.getRestLevel(index), Efficiency: terms.Efficiency,
 			Power:  lease.PowerRange{Min: -rated, Max: max(rated-status.Derating, 0)},
 			Import: terms.Import, Export: terms.Export, Load: status.Load, Outlook: v.GetOutlook(index),
 		}
@@ -42,6 +42,11 @@ func (v *View) CopyCapability() *capability.Fleet {
 		}
 	}
 	return &capability.Fleet{Sites: sites, Claims: state.CopyClaims(fleet.UnixMilli(v.Time.UnixMilli()))}
+}
+
+// getRestLevel returns the charge at which a site stops discharging, also under floors that it has yet to apply.
+func (v *View) getRestLevel(site units.SiteIndex) units.WattHours {
+	return max(v.State.GetFloors(site).Total(), v.Records[site].Status.RestLevel)
 }
 
 // getPendingCommitment returns the part of the commitment that has yet to be granted, or to return after a call.

@@ -29,8 +29,10 @@ func (l *leader) addClaims(view *View, sites []allocator.Site) {
 		view.claimEnergy(sites, scope, energies[scope])
 	}
 	if hasEscrow {
-		for _, sold := range l.sales.escrow.Energies {
-			sites[sold.Site].Claimed += sold.Value
+		for _, sold := range l.sales.escrow.Holdings {
+			site := &sites[sold.Site]
+			room := view.State.GetDelivery(sold.Site).SubtractLoss(max(sold.MaxFloor-view.getRestLevel(sold.Site), 0))
+			site.Claimed = max(site.Claimed+sold.Energy, site.Present-site.Granted-room)
 		}
 	}
 }

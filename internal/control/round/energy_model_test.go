@@ -128,6 +128,7 @@ func (m *energyModel) runStep() {
 	end := m.now.Add(modelStep)
 	for range 2 {
 		m.now = m.now.Add(testStep)
+		m.runSalesTask(m.getTime())
 		plan := m.Plan(m.getTime())
 		for _, command := range plan.Commands {
 			m.commitCommand(command)

@@ -80,7 +80,9 @@ func (r *Replica) FinishSalesTask(task *SalesTask, now units.Instant) {
 	interval := escrowIntervalPerStep * time.Duration(task.escrow.CountSteps())
 	l.sales.escrow = task.escrow
 	l.sales.nextEscrowAt = now.Add(min(max(interval, minEscrowInterval), maxEscrowInterval))
-	l.sales.hasNewRisks = !slices.EqualFunc(r.State.Schedules.Risks, task.escrow.Risks, isSameRisk)
+	// Until a new leader has forecasts, every meter limit looks tighter than it is.
+	awaitsPlans := l.sitePlans.bySite == nil && len(r.State.Plans) > 0 && now < l.sitePlans.savedUntil
+	l.sales.hasNewRisks = !awaitsPlans && !slices.EqualFunc(r.State.Schedules.Risks, task.escrow.Risks, isSameRisk)
 	l.dispatch.hasNewAllowances = true
 }
 

@@ -13,7 +13,9 @@ import (
 	"zephra.example/zephra/internal/simulation/scenario"
 )
 
-func TestSitesFollowPricesAcrossAFailover(t *testing.T) {
+// launchEarningFleet starts a cluster whose sites have tariffs and prices, for a parallel test.
+func launchEarningFleet(t *testing.T) *deployment.Deployment {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("runs a cluster in real time")
 	}
@@ -22,9 +24,14 @@ func TestSitesFollowPricesAcrossAFailover(t *testing.T) {
 	require.NoError(t, err)
 	target, err := deployment.Prepare(scenario.NewPlan(source), deployment.Options{Executable: buildPrograms(t), Directory: t.TempDir()})
 	require.NoError(t, err)
-	defer target.Stop()
-	ctx, api := t.Context(), target.Client
-	require.NoError(t, runner.Launch(ctx, target, func(string) {}))
+	t.Cleanup(func() { target.Stop() })
+	require.NoError(t, runner.Launch(t.Context(), target, func(string) {}))
+	return target
+}
+
+func TestSitesFollowPricesAcrossAFailover(t *testing.T) {
+	target := launchEarningFleet(t)
+	ctx, api, source := t.Context(), target.Client, target.Plan
 	waitUntilMet := func(check func(*assert.CollectT)) {
 		require.EventuallyWithT(t, check, time.Minute, 200*time.Millisecond)
 	}

@@ -1,0 +1,39 @@
+package web_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/center/api/apitest"
+	"zephra.example/zephra/internal/center/web/webtest"
+)
+
+func TestTraderAsksSellsAmendsAndWithdraws(t *testing.T) {
+	f := startFixture(t)
+	f.signIn(apitest.GatewayID, "/trading", f.cluster.Profile.Token)
+	f.FillField("power_mw", "100kW")
+	f.ClickText("Show capability")
+	f.WaitForText(`100 kW can be sold for \d h.*Whole window`)
+	selectFile := func(powerKW string) {
+		path := filepath.Join(t.TempDir(), "schedule.csv")
+		require.NoError(t, os.WriteFile(path, []byte("start,kW\n2027-07-14 20:00,100\n2027-07-14 21:00,"+powerKW), 0o600))
+		webtest.RunAction(f.Browser, chromedp.SetUploadFiles(chromedp.CSS("[name=file]"), []string{path}))
+	}
+	f.FillField("reference", "<b>DA</b>")
+	f.FillField("time_zone", "UTC")
+	selectFile("900")
+	f.confirmChange("Submit schedule", `Refused capacity: interval 2, .* 0\.48\d MW would fit`)
+	selectFile("200")
+	f.confirmChange("Submit schedule", "Enforced")
+	f.WaitForText("<b>DA</b> Accepted Whole fleet .* 300 kWh")
+	selectFile("50")
+	f.confirmChange("Submit schedule", "Replace the rest of schedule #1 Enforced")
+	f.ClickText("#1")
+	f.WaitForText("Intervals of schedule #1 .* 22:00:00 50 kW")
+	f.confirmChange("Withdraw", "Enforced")
+	f.WaitForText("<b>DA</b> Withdrawn")
+}
