@@ -74,8 +74,8 @@ func (t *transaction) recordCallPower() {
 		return
 	}
 	call.Run.addSample(call.Start, min(now, call.End), call.getPower(t.command.RegionPower))
-	missingSeconds := call.Duration.Seconds() - float64(call.Run.WattSeconds)/float64(call.Power)
-	neededEnd := now + UnixMilli(missingSeconds*1000) + UnixMilli(callResponseTime.Milliseconds()/4)
+	missingTime := time.Duration(float64(call.GetMissingEnergy()) / float64(call.Power) * float64(time.Hour))
+	neededEnd := now + UnixMilli(missingTime.Milliseconds())
 	if now < call.End && call.End < neededEnd {
 		// Each new end changes every timetable, so it moves in steps.
 		call.End = min(max(neededEnd, call.End+UnixMilli(callResponseTime.Milliseconds()/2)), call.GetLatestEnd())

@@ -21,6 +21,8 @@ const (
 	DefaultRefillTime = 12 * time.Hour
 	// callResponseTime is the time that the fleet may take to reach a call's power. Every call runs that much longer.
 	callResponseTime = time.Second
+	// callEnergyMargin, at the call's power, covers the error of the sampled power against the meters.
+	callEnergyMargin = 350 * time.Millisecond
 	// A call that is behind its energy runs on for at most maxCallOverrun plus 1% of its duration.
 	maxCallOverrun     = 5 * time.Second
 	callOverrunDivisor = 100
@@ -86,10 +88,14 @@ func (c *Call) GetRemainingTime(now UnixMilli) time.Duration {
 	return max(c.End-max(now, c.Start), 0).GetOffset()
 }
 
-// GetRemainingEnergy returns the called energy that an open call has yet to deliver, as far as its time allows.
+// GetMissingEnergy returns the energy that the call has yet to deliver after its newest sample, with a margin.
+func (c *Call) GetMissingEnergy() units.WattHours {
+	return max(c.Power.For(c.Duration+callEnergyMargin)-c.Run.GetEnergy(), 0)
+}
+
+// GetRemainingEnergy is GetMissingEnergy as far as the time of an open call allows.
 func (c *Call) GetRemainingEnergy(now UnixMilli) units.WattHours {
-	possible := c.Power.For(c.GetRemainingTime(now))
-	return max(min(c.GetEnergy()-c.Run.GetEnergy(), possible), 0)
+	return min(c.GetMissingEnergy(), c.Power.For(c.GetRemainingTime(now)))
 }
 
 // GetFinalShortfall returns the energy that an ended call did not deliver, of that which was due by its end.

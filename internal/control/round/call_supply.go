@@ -10,6 +10,9 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+// minReportedShortfall, at the call's power, exceeds the margin and the noise of the forecast.
+const minReportedShortfall = 500 * time.Millisecond
+
 // callSource is what one site in contact can give to a standby call. Its energies are after losses.
 type callSource struct {
 	// free is the energy above the site's floors, and capacity what its power delivers in the remaining time.
@@ -43,7 +46,7 @@ func (v *View) computeCallSupply(call *fleet.Call) *callSupply {
 	// The call's run ends at its newest saved sample.
 	unsampledTime := min(max(now-max(call.Run.SampledUntil, call.Start), 0).GetOffset(), 2*fleet.PowerSampleInterval)
 	unsampled := min(max(fleetPower, 0), call.Power).For(unsampledTime)
-	undelivered := max(call.GetEnergy()-call.Run.GetEnergy()-unsampled, 0)
+	undelivered := max(call.GetMissingEnergy()-unsampled, 0)
 	supply.remainingEnergy = min(call.GetRemainingEnergy(now), undelivered)
 	longestTime := (call.GetLatestEnd() - max(now, call.Start)).GetOffset()
 	supply.missedEnergy = max(undelivered-call.Power.For(longestTime), 0)
@@ -188,7 +191,7 @@ func (v *View) ForecastCall(call *fleet.Call) (forecast CallForecast) {
 	default:
 		deficit -= max(min(supply.sumEnergy((*callSource).getUsefulRelease), supply.getLedgerRoom(), deficit), 0)
 	}
-	if shortfall := deficit + supply.missedEnergy; shortfall >= supply.getMinRelease() {
+	if shortfall := deficit + supply.missedEnergy; shortfall >= call.Power.For(minReportedShortfall) {
 		forecast.Shortfall = shortfall
 	}
 	return forecast

@@ -58,7 +58,7 @@ func TestCallSpendsWholeCommitmentAndRefills(t *testing.T) {
 		call := m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: callTestDuration, RefillTime: time.Hour})
 		metered := m.meterFor(t, callTestDuration/2)
 		require.Zero(t, ledger.ActiveCommitment)
-		require.Equal(t, callTestCommitment, call.Released)
+		require.GreaterOrEqual(t, call.Released, callTestCommitment)
 		require.InEpsilon(t, callTestPower.KW(), m.sumPower((*modelSite).getPower).KW(), 0.01, "the order is suspended")
 		m.StartLeading(1, 2, m.now)
 		metered += m.meterFor(t, callTestDuration/2+time.Minute)

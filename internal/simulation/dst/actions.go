@@ -36,6 +36,9 @@ var actions = []action{
 	{3, (*simulation).startRebalance},
 	{1, (*simulation).addSite},
 	{1, (*simulation).retireSite},
+	{2, (*simulation).placeCall},
+	{1, (*simulation).endCall},
+	{1, (*simulation).setCallInSplit},
 }
 
 // drawActions disables a random third of the actions, so that the others combine more often in this

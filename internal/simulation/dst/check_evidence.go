@@ -30,7 +30,7 @@ func (s *simulation) checkProposal(state *fleet.State, command *fleet.Command, d
 			reportViolation("L6", "%s is renewed %v after its last two-way contact", h.definition.ID, age)
 		}
 	}
-	if len(command.Requests)+len(command.Shares) == 0 {
+	if len(command.Requests)+len(command.Shares) == 0 && !command.Call.Spends {
 		return
 	}
 	since := s.now.Add(-maxEvidenceAge)

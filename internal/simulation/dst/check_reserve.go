@@ -16,6 +16,8 @@ const lossDetectionTime = 10 * time.Second
 type reserveTruth struct {
 	// published is the ledger after the newest committed entry. It supplies claims, never evidence.
 	published escrow.Ledger
+	// economics holds the efficiencies that operators have stated (E8).
+	economics fleet.Economics
 	// exemptWh is the reserve at the sites that injected losses hit since the commitment was last met.
 	exemptWh float64
 }
@@ -57,7 +59,8 @@ func (s *simulation) checkReserve() {
 		if confirmed := ledger.Rows[index].Confirmed; heldWh < float64(confirmed)-floatErrorWh && !h.isLossUnreported {
 			reportViolation("E1", "%s holds a share of %.3f Wh, but the ledger counts %d Wh", h.definition.ID, heldWh, confirmed)
 		}
-		totalWh, isAnyLossUnreported = totalWh+heldWh*fleet.DefaultTerms.Efficiency, isAnyLossUnreported || h.isLossUnreported && !h.isRetired
+		totalWh += heldWh * s.reserve.economics.GetTerms(h.index).Efficiency
+		isAnyLossUnreported = isAnyLossUnreported || h.isLossUnreported && !h.isRetired
 	}
 	if !isAnyLossUnreported && ledger.Confirmed >= ledger.ActiveCommitment {
 		s.reserve.exemptWh = 0
@@ -77,20 +80,21 @@ func (s *simulation) checkTransition(state *fleet.State, evidence *contactEviden
 			}
 		}
 	}
+	calledEnergy, evidence := s.checkCall(state, evidence)
 	for index := range before.Rows {
 		if before.Rows[index] != after.Rows[index] {
 			s.registered[index].checkLeaseChange(&before.Rows[index], &after.Rows[index])
 			s.registered[index].checkFloorChange(&before.Rows[index], &after.Rows[index], evidence)
 		}
 	}
-	if after.ActiveCommitment < min(before.ActiveCommitment, after.Policy.Commitment) {
+	if after.ActiveCommitment < min(before.ActiveCommitment-calledEnergy, after.Policy.Commitment) {
 		reportViolation("E7", "the active commitment falls from %d Wh to %d Wh without a lowering", before.ActiveCommitment, after.ActiveCommitment)
 	}
 	if old, next := before.Policy, after.Policy; next.Commitment < old.Commitment || next.Accounting != old.Accounting ||
 		next.ChurnMarginPercent < old.ChurnMarginPercent || next.Contingency.Energy < old.Contingency.Energy {
 		evidence.checkLowering(nil)
 	}
-	s.reserve.published = after.Clone()
+	s.reserve.published, s.reserve.economics = after.Clone(), state.Economics
 	s.checkReserve()
 }
 

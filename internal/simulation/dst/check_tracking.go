@@ -79,10 +79,15 @@ func (r *trackingRecorder) checkTracking() {
 		fleet.Sites = append(fleet.Sites, tracking.Site{Region: site.definition.Region, GetState: site.states.getValue})
 	}
 	orders := r.orders.listOrders()
+	orders[""] = slices.Clip(orders[""]) // The fleet has a scope even without orders, for standby calls.
 	for _, region := range slices.Sorted(maps.Keys(orders)) {
 		scope := r.buildScope(region)
 		scope.ResolveOrders(orders[region])
 		fleet.Scopes = append(fleet.Scopes, scope)
+	}
+	for _, call := range s.calls.runs {
+		call.End.End = min(call.End.End, s.now)
+		fleet.AddCall(fleet.Scopes[0], call)
 	}
 	result := fleet.Evaluate()
 	s.counts["tracked target"] += result.CheckedCount

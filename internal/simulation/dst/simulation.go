@@ -61,6 +61,7 @@ type simulation struct {
 
 	log     logTruth
 	reserve reserveTruth
+	calls   callTruth
 }
 
 // violation is the panic value that ends a run at its first failed check.

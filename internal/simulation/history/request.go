@@ -37,6 +37,7 @@ type Request struct {
 	Commitment        *units.WattHours `json:"commitment_wh,omitempty"`
 	Rebalance         bool             `json:"rebalance,omitempty"`
 	Dismissal         *Dismissal       `json:"dismissal,omitempty"`
+	Call              *Call            `json:"standby_call,omitempty"`
 	Read              *Read            `json:"read,omitempty"`
 }
 
@@ -58,6 +59,14 @@ type Schedule struct {
 	Start    units.Instant `json:"start"`
 	Interval time.Duration `json:"interval_ns"`
 	Powers   []units.Watts `json:"w"`
+}
+
+// Call is a standby call that starts at once.
+type Call struct {
+	Power    units.Watts   `json:"w"`
+	Duration time.Duration `json:"duration_ns"`
+	// RefillTime is zero for the product's default.
+	RefillTime time.Duration `json:"refill_ns,omitempty"`
 }
 
 // ReserveChange sets one site's client reserve. A bulk request is recorded as one Request for each site.

@@ -117,4 +117,6 @@ type Settings struct {
 	// A history without them counts stored energy.
 	DischargeLoss float64       `json:"discharge_loss,omitempty"`
 	CallDuration  time.Duration `json:"call_duration_ns,omitempty"`
+	// AllowsCallInSplit is the setting standby_call_in_split.
+	AllowsCallInSplit bool `json:"standby_call_in_split,omitempty"`
 }

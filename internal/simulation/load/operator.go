@@ -70,6 +70,15 @@ func (o *Operator) PlaceOrder(ctx context.Context, scheduledAt units.Instant, or
 	o.recordRequest(request, change.Version, err)
 }
 
+// PlaceCall sends a standby call.
+func (o *Operator) PlaceCall(ctx context.Context, scheduledAt units.Instant, call history.Call) {
+	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Call: &call}
+	change, err := o.Client.PlaceStandbyCall(ctx, client.StandbyCallRequest{
+		Power: call.Power, DurationMS: call.Duration.Milliseconds(), RefillMS: call.RefillTime.Milliseconds(),
+	})
+	o.recordRequest(request, change.Version, err)
+}
+
 // SetCommitment changes the fleet's commitment.
 func (o *Operator) SetCommitment(ctx context.Context, scheduledAt units.Instant, commitment units.WattHours) {
 	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Commitment: &commitment}

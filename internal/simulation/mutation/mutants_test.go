@@ -102,6 +102,27 @@ var mutants = []mutant{
 	{"D1 contingency takes an order's charge", detector{"control/round", "TestHeldOrderOutranksRestoringTheContingency", "power after"}, []replacement{
 		{"control/round/shares.go", "l.addClaims(view, sites)", ""},
 	}},
+	{"D5 call lowers the commitment by more than its energy", expectViolation("E7: the active commitment"), []replacement{
+		{"control/escrow/call.go", "l.ActiveCommitment-energy", "l.ActiveCommitment-2*energy"},
+	}},
+	{"D5 call releases more than its energy", expectViolation("P6: a standby call"), []replacement{
+		{"control/round/call_supply.go", "max(s.call.GetReleasableEnergy(s.now), replacement)", "2*s.call.GetEnergy()+replacement"},
+	}},
+	{"D5 call in a split ignores the setting", expectViolation("P4: a lowering is saved"), []replacement{
+		{"control/round/call.go", "l.State.Standby.AllowsCallInSplit", "true"},
+	}},
+	{"D5 call spends the shares of silent sites", expectViolation("E5: .* without contact"), []replacement{
+		{"control/round/call.go", "supply.sites[index].releasable = 0", ""},
+	}},
+	{"D5 orders take the called energy", detectByCallTest("energy in the first half"), []replacement{
+		{"control/round/call.go", "!supply.canServeOrders()", "false"},
+	}},
+	{"D5 commitment does not return", expectViolation("P2: the commitment stays"), []replacement{
+		{"control/fleet/call_energy.go", "t.Ledger.RestoreCommitment()", ""},
+	}},
+	{"D5 refill yields to orders past its deadline", detectByCallTest("commitment at the deadline"), []replacement{
+		{"control/round/charging.go", "deficit += v.State.GetCalledEnergy()", ""},
+	}},
 	{"S2 command outlasts the lease", expectViolation("S2: "), []replacement{
 		{"site/controller/regulator.go", "min(CommandTimeout, g.leaseEnd.Sub(now))", "CommandTimeout"},
 	}},
@@ -176,4 +197,8 @@ var mutants = []mutant{
 	{"T2 site does not mark a reset", detector{"site/controller", "TestMeterDiscontinuitiesAddNoEnergy", "register is"}, []replacement{
 		{"site/controller/measurements.go", "result == verdictStep", "false"},
 	}},
+}
+
+func detectByCallTest(pattern string) detector {
+	return detector{"simulation/dst", "TestCallGetsItsEnergyDespiteOrderAndLeaderCrash", pattern}
 }

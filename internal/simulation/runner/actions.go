@@ -89,7 +89,7 @@ func (s *scheduler) stepClocks(event *firing, offset time.Duration) error {
 	)
 }
 
-// applyRequest sends an operator request, whose outcome goes to the history. An order ends by itself, and a
+// applyRequest sends an operator request, whose outcome goes to the history. An order or call ends by itself, and a
 // dismissal is permanent. Undoing any other request restores the scenario's initial values.
 func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.Undo {
 	sendInitial := func() {}
@@ -104,6 +104,9 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 		sendInitial = s.submitSchedule(ctx, event)
 	case scenario.Signal:
 		s.running.Go(func() { s.sendSignal(ctx, event) })
+	case scenario.StandbyCall:
+		call := history.Call{Power: scenario.ConvertMW(*event.PowerMW), Duration: event.For, RefillTime: event.Refill}
+		s.operator.PlaceCall(ctx, event.scheduledAt, call)
 	case scenario.SetCommitment:
 		s.operator.SetCommitment(ctx, event.scheduledAt, scenario.ConvertMWh(*event.CommitmentMWh))
 		sendInitial = func() { s.operator.SetCommitment(ctx, clock.Now(), scenario.ConvertMWh(s.plan.CommitmentMWh)) }

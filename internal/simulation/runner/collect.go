@@ -106,7 +106,9 @@ func checkSettled(status *client.FleetStatus) error {
 	if progress := status.Rebalance; progress.Active {
 		return fmt.Errorf("the rebalance has saved %d of %d share changes", progress.SavedChangeCount, progress.TotalChangeCount)
 	}
-	if status.GrantedReserve < status.Settings.Commitment {
+	// Shares follow the charge, which must then be rising or be held back by an order or a standby call (D1).
+	awaitsCharge := status.Power < 0 || len(status.Orders) > 0 || status.Refill != nil && status.Refill.Deadline.IsZero()
+	if status.GrantedReserve < status.Settings.Commitment && !awaitsCharge {
 		return fmt.Errorf("granted reserve is %.3f MWh, expected at least %.3f", status.GrantedReserve.MWh(), status.Settings.Commitment.MWh())
 	}
 	return checkLeases(status)

@@ -150,6 +150,7 @@ func describeRun(plan *scenario.Plan, settings client.Settings) *history.Run {
 			SplitRegionPercent: settings.SplitRegionPercent,
 			DischargeLoss:      1 - siteconfig.DefaultEfficiency,
 			CallDuration:       time.Duration(settings.CallDurationMS) * time.Millisecond,
+			AllowsCallInSplit:  settings.StandbyCallInSplit,
 		},
 	}
 }

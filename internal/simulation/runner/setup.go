@@ -149,6 +149,7 @@ func newSettingsUpdate(source *scenario.Scenario) client.SettingsUpdate {
 		ChurnMarginPercent: settings.ChurnMarginPercent,
 		SplitFleetPercent:  settings.SplitFleetPercent,
 		SplitRegionPercent: settings.SplitRegionPercent,
+		StandbyCallInSplit: settings.StandbyCallInSplit,
 	}
 	if settings.CallDuration != nil {
 		update.CallDurationMS = new(settings.CallDuration.Milliseconds())

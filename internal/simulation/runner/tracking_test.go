@@ -43,6 +43,16 @@ var trackingExpectations = map[string]func(*testing.T, *verify.Report){
 		assert.Zero(t, report.Tracking.InfeasibleS)
 		assertExcusedOnlyAs(t, report, tracking.HiddenStop)
 	},
+	"standby-call": func(t *testing.T, report *verify.Report) {
+		call := report.Calls[0]
+		assert.Positive(t, call.ResponseMS)
+		if *isFullSize {
+			assert.Less(t, call.ResponseMS, 1000.0)
+		}
+		assert.GreaterOrEqual(t, call.MeteredMWh, call.CalledMWh)
+		assert.Zero(t, call.TradedMWh)
+		assert.Positive(t, call.RefillS)
+	},
 	"three-failures": assertOrdersSettle,
 	"long-cut":       assertOrdersSettle,
 }

@@ -25,6 +25,7 @@ const (
 	Order            Action = "order"
 	Schedule         Action = "schedule"
 	Signal           Action = "signal"
+	StandbyCall      Action = "standby_call"
 	SetCommitment    Action = "set_commitment"
 	SetClientReserve Action = "set_client_reserve"
 	RetireSites      Action = "retire_sites"
@@ -35,7 +36,7 @@ const (
 // IsRequest reports whether the action is an operator request, as opposed to a fault.
 func (a Action) IsRequest() bool {
 	return slices.Contains([]Action{
-		Order, Schedule, Signal, SetCommitment, SetClientReserve, RetireSites, RevokeSites, Rebalance,
+		Order, Schedule, Signal, StandbyCall, SetCommitment, SetClientReserve, RetireSites, RevokeSites, Rebalance,
 	}, a)
 }
 
@@ -119,6 +120,8 @@ type Event struct {
 	AmplitudeMW *float64       `yaml:"amplitude_mw"`
 	// SignalValues holds the rows of File, once ReadFile has read it.
 	SignalValues []float64 `yaml:"-"`
+	// Refill is the time after a standby call within which the commitment must return.
+	Refill time.Duration `yaml:"refill"`
 }
 
 // SiteSelector selects a region, a random percentage of the fleet or of a region, or the largest sites.

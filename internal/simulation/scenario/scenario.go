@@ -47,7 +47,8 @@ type Settings struct {
 	SplitFleetPercent  *float64 `yaml:"split_fleet_percent"`
 	SplitRegionPercent *float64 `yaml:"split_region_percent"`
 
-	CallDuration *time.Duration `yaml:"call_duration"`
+	CallDuration       *time.Duration `yaml:"call_duration"`
+	StandbyCallInSplit *bool          `yaml:"standby_call_in_split"`
 }
 
 // Fleet holds the distributions from which sites are drawn.

@@ -43,6 +43,7 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 	Order:            {required: []string{"power_mw"}, optional: []string{"region", "start"}},
 	Schedule:         {required: []string{"start", "interval", "powers_mw"}, optional: []string{"region"}},
 	Signal:           {required: []string{"file", "amplitude_mw"}, optional: []string{"region"}},
+	StandbyCall:      {required: []string{"power_mw"}, optional: []string{"refill"}},
 	SetCommitment:    {required: []string{"commitment_mwh"}},
 	SetClientReserve: {required: []string{"sites", "percent"}},
 	FailBatteries:    {required: []string{"sites"}},
@@ -178,6 +179,7 @@ func (e *Event) checkParameterNames() error {
 		"commitment_mwh": e.CommitmentMWh != nil, "percent": e.Percent != nil, "cause": e.Cause != "",
 		"start": e.Start != nil, "load_percent": e.LoadPercent != nil, "interval": e.Interval != nil,
 		"powers_mw": len(e.PowersMW) > 0, "file": e.File != "", "amplitude_mw": e.AmplitudeMW != nil,
+		"refill": e.Refill != 0,
 	}
 	parameters := actionParameters[e.Action]
 	for _, name := range slices.Sorted(maps.Keys(present)) {
@@ -188,6 +190,9 @@ func (e *Event) checkParameterNames() error {
 		if present[name] && !required && !slices.Contains(parameters.optional, name) {
 			return fmt.Errorf("action %s has no parameter %s", e.Action, name)
 		}
+	}
+	if e.Action == StandbyCall && (e.For < time.Second || *e.PowerMW <= 0 || e.Refill < 0) {
+		return fmt.Errorf("action %s requires a positive power_mw and refill, and a for of at least 1s", e.Action)
 	}
 	if e.Action == StepClock && present["sites"] == present["replica"] {
 		return fmt.Errorf("action %s requires exactly one of the parameters sites and replica", e.Action)

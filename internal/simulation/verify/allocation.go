@@ -31,7 +31,7 @@ func (a *analysis) checkAllocation() {
 		}
 		a.checkEarlyReplacement(fault)
 		window := interval{fault.UndoAt.Add(-replacementTimeout), fault.UndoAt}
-		if a.isStable(window) {
+		if a.isStable(window) && !a.mayHaveCall(window) {
 			a.checkReplacement(window)
 		}
 	}
@@ -91,6 +91,7 @@ func (a *analysis) checkEarlyReplacement(fault *history.Fault) {
 	}
 	lowest, commitment := a.commitment.getRange(window.extendBack(recoveryTime), nil)
 	deficitWh := max(a.computeDeficit(window.start, float64(commitment)), float64(commitment-lowest))
+	deficitWh += a.sumCalledEnergy(window.end) // The refill raises shares.
 	changes := a.explainRebalances(window)
 	// The lowerings of a rebalance belong to its own raises, and must not conceal others.
 	countsLowerings := len(changes) == 0
@@ -201,6 +202,9 @@ func (s *site) appendUnexplainedRaises(
 // checkSurplus checks that lowerings alone could release no more than the tolerance at the end of the run.
 func (a *analysis) checkSurplus() {
 	end := a.run.SettledAt
+	if a.mayHaveCall(interval{end, end}) {
+		return
+	}
 	_, commitment := a.commitment.getRange(interval{end, end}, nil)
 	held := a.sumByRegion(func(s *site) float64 {
 		if s.mayBeDismissed() {

@@ -21,6 +21,7 @@ type analysis struct {
 	sitesByID map[string]*site
 	regions   []string
 	requests  []request // by ScheduledAt
+	calls     []call
 	// events are the scenario's events by start time, without churn.
 	events     []*history.Fault
 	commitment register
@@ -80,6 +81,8 @@ func (a *analysis) indexRequests(requests []request) error {
 		switch {
 		case r.repliedAt < r.SentAt:
 			return fmt.Errorf("request record: t=%d precedes sent_at=%d", r.repliedAt, r.SentAt)
+		case r.Call != nil && r.Outcome != history.Refused:
+			a.calls = append(a.calls, call{r})
 		case r.Commitment != nil:
 			a.commitment.addWrite(r, *r.Commitment)
 		case r.Reserve != nil:

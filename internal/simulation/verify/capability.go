@@ -137,6 +137,9 @@ func (a *analysis) lacksReserve(t units.Instant) bool {
 			availableWh += max(0, s.getCharge(t)-current.getShareOffset(current.getBase()))
 		}
 	}
+	if slices.ContainsFunc(a.calls, func(c call) bool { return c.getSureRun().contains(now) }) {
+		return false // A standby call is running, and has lowered the commitment.
+	}
 	if hasAbsentSite && a.quorumLosses.overlaps(now.extendBack(leaseDuration-electionTime)) {
 		return false
 	}

@@ -37,7 +37,7 @@ func (a *analysis) measureDeliveries(fleet *tracking.Fleet, scope *tracking.Scop
 	var deliveries samples
 	replacedAt, completedAt := a.run.SettledAt, endOfTime
 	for _, r := range slices.Backward(orders) {
-		if r.Order.Region != scope.Region || r.Order.Start != 0 {
+		if r.Order.Region != scope.Region || r.Order.Start != 0 || a.mayHaveCall(r.getInterval()) {
 			continue
 		}
 		target, active := r.Order.Power, interval{r.SentAt, min(replacedAt, r.getExpiry().end)}

@@ -57,6 +57,7 @@ type Report struct {
 	RebalancedSiteCount int          `json:"rebalanced_site_count"`
 	Center              CenterUsage  `json:"center"`
 	Clocks              ClockSummary `json:"clocks"`
+	Calls               []CallReport `json:"standby_calls,omitempty"`
 }
 
 // CenterUsage holds the mean cores of all center processes under load, and the largest process and data directory.

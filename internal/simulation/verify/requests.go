@@ -71,6 +71,8 @@ func (r request) String() string {
 		return fmt.Sprintf("the schedule of %d intervals", len(r.Schedule.Powers))
 	case r.WithdrawnSchedule != 0:
 		return fmt.Sprintf("the withdrawal of schedule %d", r.WithdrawnSchedule)
+	case r.Call != nil:
+		return fmt.Sprintf("the standby call of %.3f MW", r.Call.Power.MW())
 	case r.Reserve != nil:
 		return fmt.Sprintf("the client reserve of %d Wh for site %s", r.Reserve.ClientReserve, r.Reserve.Site)
 	case r.Commitment != nil:
@@ -143,7 +145,11 @@ func (u *requestAudit) checkShareLowerings(s *site) {
 		if !s.isDisturbed(proposal, nil) && !u.disruptions.overlaps(proposal.extendBack(electionTime)) {
 			proposal.start = max(proposal.start, current.start.Add(-envelopeDelay-u.run.RoundTrip))
 		}
-		if u.countCheck(Fallback, u.sureSplits.contains(proposal.extendBack(evidenceAge))) {
+		forbidden := u.sureSplits
+		if u.run.Settings.AllowsCallInSplit && u.mayHaveCall(proposal) {
+			forbidden = s.sureOutages
+		}
+		if u.countCheck(Fallback, forbidden.contains(proposal.extendBack(evidenceAge))) {
 			u.addViolation(Fallback, current.start, "site %s: the share was lowered from %d Wh to %d Wh during a split", s.id, previous.Share, current.Share)
 		}
 	}
@@ -162,6 +168,8 @@ func (u *requestAudit) isRefusalJustified(r request) bool {
 	exceedsCapacity := false
 	switch {
 	case r.Schedule != nil && !u.isSurelyDeliverable(r):
+		return true
+	case (r.Call != nil || r.Schedule != nil) && u.mayHaveCall(r.getInterval()):
 		return true
 	case r.Commitment != nil:
 		exceedsCapacity = u.getRequirement(float64(*r.Commitment)) > u.shareCapacityWh

@@ -33,6 +33,8 @@ type reserveChange struct {
 	excusedWh float64
 	// shownWh is a commitment that the center showed as active.
 	shownWh float64
+	// calledWh is the energy of a standby call, by which the commitment falls (D5).
+	calledWh float64
 	uncertainty
 }
 
@@ -93,6 +95,9 @@ func (a *analysis) checkReserve(changes []reserveChange) {
 // appendCheckpoints adds the limits of the run and the instants at which the commitment may change.
 func (a *analysis) appendCheckpoints(changes []reserveChange) []reserveChange {
 	changes = append(changes, reserveChange{time: a.run.Start}, reserveChange{time: a.run.End}, reserveChange{time: a.run.SettledAt})
+	for _, c := range a.calls {
+		changes = append(changes, reserveChange{time: c.SentAt - a.getFaultMargin(), calledWh: c.getEnergy() + 1})
+	}
 	for _, r := range a.requests {
 		if r.Commitment != nil {
 			changes = append(changes, reserveChange{time: r.SentAt}, reserveChange{time: r.repliedAt.Add(leaseDuration + 1)})
@@ -152,11 +157,13 @@ func (w *reserveSweep) applyChange(change *reserveChange) {
 	if change.excusedWh > 0 {
 		w.excusedWh, w.excusedAt = w.excusedWh+change.excusedWh, w.time
 	}
+	w.requiredWh = max(w.requiredWh-w.addLosses(change.calledWh), 0)
 	w.raiseRequirement(w.addLosses(change.shownWh))
 }
 
 func (w *reserveSweep) raiseRequirement(requiredWh float64) {
-	if requiredWh > w.requiredWh {
+	now := interval{w.time, w.time + w.getFaultMargin()}
+	if requiredWh > w.requiredWh && !w.mayHaveCall(now.extendBack(recoveryTime)) {
 		w.requiredWh = requiredWh
 		for index := range w.bounds {
 			w.bounds[index].budgetWh = math.Inf(-1)

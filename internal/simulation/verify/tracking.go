@@ -112,6 +112,7 @@ func (a *analysis) buildFleet() *tracking.Fleet {
 		scope.ResolveOrders(orders[region])
 		fleet.Scopes = append(fleet.Scopes, scope)
 	}
+	a.addCallTargets(fleet)
 	return fleet
 }
 

@@ -1,0 +1,78 @@
+package dst
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/tracking"
+)
+
+// callTruth follows the standby calls through the committed entries (D5).
+type callTruth struct {
+	// spentID is the newest call that has lowered the commitment.
+	spentID fleet.CallID
+	// runs holds, by call ID less 1, the time in which sites may follow the call.
+	runs []tracking.Call
+}
+
+// placeCall calls up to 1.2 times the largest usual commitment, for at most half of the charge time.
+func (s *simulation) placeCall() {
+	duration := 5*time.Second + s.drawDuration(s.profile.MaxChargeTime/2)
+	s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{
+		Power: s.drawEnergy(s.sumCapacity(), 0.01, 0.42).Over(duration), Duration: duration,
+		RefillTime: drawElement(s.random, 0, s.profile.MaxChargeTime),
+	}})
+}
+
+func (s *simulation) endCall() {
+	s.submitChange(fleet.Change{EndCall: fleet.CallID(max(len(s.calls.runs), 1))})
+}
+
+func (s *simulation) setCallInSplit() {
+	s.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{AllowsCallInSplit: new(s.drawBool(0.8))}})
+}
+
+// checkCall checks what the entry that produced state does for a standby call. It returns the amount by which the
+// entry may lower the active commitment, and the evidence that applies to its shares.
+func (s *simulation) checkCall(state *fleet.State, evidence *contactEvidence) (units.WattHours, *contactEvidence) {
+	call, before, after := state.Calls.GetActive(), &s.reserve.published, &state.Ledger
+	s.calls.recordRuns(state.Calls, s.now)
+	if call == nil {
+		if after.Policy.GetCommitment() != after.Policy.Commitment {
+			reportViolation("P2", "the commitment stays at %d Wh without a standby call", after.Policy.GetCommitment())
+		}
+		return 0, evidence
+	}
+	var released units.WattHours
+	for index, row := range before.Rows {
+		released += row.GetReserve() - row.Delivery.ComputeReserve(min(row.Confirmed, after.Rows[index].Granted))
+	}
+	if released > call.GetEnergy()+call.Power.For(time.Second/2) {
+		reportViolation("P6", "a standby call for %d Wh releases %d Wh", call.GetEnergy(), released)
+	}
+	isSpending := call.HasSpent && s.calls.spentID != call.ID
+	if evidence != nil && state.Standby.AllowsCallInSplit && (isSpending || released > 0) {
+		evidence = &contactEvidence{isSilent: evidence.isSilent}
+	}
+	if !isSpending {
+		return 0, evidence
+	}
+	s.calls.spentID = call.ID
+	s.recordEvent("commitment called", "%d Wh", call.GetEnergy())
+	evidence.checkLowering(nil)
+	return call.GetEnergy(), evidence
+}
+
+func (c *callTruth) recordRuns(calls fleet.CallLog, now units.Instant) {
+	for _, call := range calls {
+		if int(call.ID) > len(c.runs) {
+			// Steps of the calendar time can move the end to any time.
+			end := tracking.Interval{Start: now, End: tracking.Never}
+			c.runs = append(c.runs, tracking.Call{Power: call.Power, Start: now, End: end})
+		}
+		if end := &c.runs[call.ID-1].End; call.State != fleet.CallActive {
+			end.End = min(end.End, now.Add(leaseDuration))
+		}
+	}
+}

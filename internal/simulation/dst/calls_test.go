@@ -1,0 +1,60 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+// meterFor runs for duration, and returns the net energy that the batteries discharge.
+func (s *simulation) meterFor(duration time.Duration) (energy units.WattHours) {
+	for range duration / trackingInterval {
+		for _, h := range s.sites {
+			energy += h.battery.ComputeState().Power.For(trackingInterval)
+		}
+		s.runFor(trackingInterval)
+	}
+	return energy
+}
+
+func TestCallGetsItsEnergyDespiteOrderAndLeaderCrash(t *testing.T) {
+	_, err := runScript(Profile{MaxChargeTime: 10 * time.Minute}, 1, nil, func(s *simulation) {
+		s.regionCount = 2
+		s.addSites(8)
+		s.runFor(10 * time.Second)
+		commitment, duration := s.sumCapacity()/10, 2*time.Minute
+		for _, h := range s.sites {
+			h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: h.definition.Capacity})
+			terms := &fleet.TermsUpdate{Sites: []string{h.definition.ID}, Efficiency: new(h.battery.GetNameplate().Efficiency)}
+			s.submitChange(fleet.Change{Economics: &fleet.EconomicsUpdate{SetTerms: terms}})
+		}
+		s.runFor(10 * time.Second)
+		s.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: &commitment}})
+		s.runFor(10 * time.Second)
+		s.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: s.sumCapacity().Over(time.Minute)}})
+		s.runFor(s.profile.MaxChargeTime)
+		require.Less(t, s.meterFor(10*time.Second), commitment/1000, "the order has taken all free energy")
+
+		enforced := s.reserve.published.Enforced
+		call := &fleet.CallRequest{Power: commitment.Over(duration), Duration: duration, RefillTime: 3 * duration}
+		s.submitChange(fleet.Change{PlaceCall: call})
+		metered := s.meterFor(duration / 2)
+		require.InEpsilon(t, commitment.KWh()/2, metered.KWh(), 0.02, "energy in the first half")
+		released := enforced - s.reserve.published.Enforced
+		require.InDelta(t, commitment.KWh(), released.KWh(), call.Power.For(time.Second/2).KWh(), "released share")
+		leader := s.findLeader()
+		s.stopNode(leader, false)
+		s.startNode(leader.voter)
+		metered += s.meterFor(duration/2 + 10*time.Second)
+		require.GreaterOrEqual(t, metered, commitment)
+		require.Less(t, metered, commitment*102/100)
+		s.runFor(call.RefillTime - 10*time.Second)
+		require.Equal(t, commitment, s.reserve.published.ActiveCommitment, "commitment at the deadline")
+	})
+	require.NoError(t, err)
+}

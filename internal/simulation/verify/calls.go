@@ -1,0 +1,210 @@
+package verify
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/tracking"
+)
+
+const (
+	// A call may run on for maxCallOverrun plus callTolerance of its duration, in order to make up for its start.
+	maxCallOverrun = 5 * time.Second
+	// callTolerance, of the called energy or power, is the tolerance of comparisons with it.
+	callTolerance = 0.01
+	// callResponseTime is the time that the center has for the contact check and for suspending orders.
+	callResponseTime = time.Second
+	// callReleaseMargin, at the call's power, is what a fleet without free energy may release for measurement error.
+	callReleaseMargin = 500 * time.Millisecond
+	defaultRefillTime = 12 * time.Hour
+)
+
+// CallReport describes one standby call that was saved.
+type CallReport struct {
+	StartS float64 `json:"start_s"`
+	// ResponseMS is the time from the scheduled send time until the fleet first has the call's power, or -1.
+	ResponseMS  float64 `json:"response_ms"`
+	CalledMWh   float64 `json:"called_mwh"`
+	ReleasedMWh float64 `json:"released_mwh"`
+	// MeteredMWh is the batteries' true discharge up to the call's power, and TradedMWh that above it.
+	MeteredMWh float64 `json:"metered_mwh"`
+	TradedMWh  float64 `json:"traded_mwh"`
+	// RefillS is the time from the called end until the sites hold the commitment again, or -1.
+	RefillS float64 `json:"refill_s"`
+}
+
+// call is a standby call that was not refused.
+type call struct{ request }
+
+func (c call) getEnergy() float64 { return float64(c.Call.Power.For(c.Call.Duration)) }
+
+// getPossibleRun returns the time in which the call may be active, and getSureRun that in which a saved one is.
+func (c call) getPossibleRun() interval {
+	longest := time.Duration((1+callTolerance)*float64(c.Call.Duration)) + maxCallOverrun
+	return interval{c.SentAt, c.repliedAt.Add(longest + envelopeDelay)}
+}
+
+func (c call) getSureRun() interval {
+	return interval{c.repliedAt, max(c.repliedAt, c.SentAt.Add(c.Call.Duration))}
+}
+
+// mayHaveCall reports whether a standby call may be active in window.
+func (a *analysis) mayHaveCall(window interval) bool {
+	return slices.ContainsFunc(a.calls, func(c call) bool { return c.getPossibleRun().overlaps(window) })
+}
+
+// sumCalledEnergy returns the stored energy of the calls that were sent before t.
+func (a *analysis) sumCalledEnergy(t units.Instant) (energyWh float64) {
+	for _, c := range a.calls {
+		if c.SentAt < t {
+			energyWh += a.addLosses(c.getEnergy())
+		}
+	}
+	return energyWh
+}
+
+// addCallTargets makes each call a target of the fleet.
+func (a *analysis) addCallTargets(fleet *tracking.Fleet) {
+	if len(a.calls) > 0 && (len(fleet.Scopes) == 0 || fleet.Scopes[0].Region != "") {
+		fleet.Scopes = slices.Insert(fleet.Scopes, 0, a.buildScope(""))
+	}
+	for _, c := range a.calls {
+		end := interval{c.getSureRun().end, c.getPossibleRun().end}
+		if c.Outcome != history.Saved {
+			end.start = c.ScheduledAt
+		}
+		fleet.AddCall(fleet.Scopes[0], tracking.Call{Power: c.Call.Power, Start: c.ScheduledAt, End: end.export()})
+	}
+}
+
+// checkCalls checks that each saved call releases at most its energy, gets all of it, and is refilled in time (D5).
+func (a *analysis) checkCalls() {
+	for _, c := range a.calls {
+		if c.Outcome != history.Saved {
+			continue
+		}
+		report := CallReport{StartS: a.getSeconds(c.ScheduledAt), CalledMWh: convertToMWh(c.getEnergy())}
+		a.checkRelease(c, &report)
+		a.checkCallDelivery(c, &report)
+		a.checkRefill(c, &report)
+		a.report.Calls = append(a.report.Calls, report)
+	}
+}
+
+// checkRelease permits more than the called energy only as a replacement for released energy that the call lost:
+// at a site with a fault, under a client's raised reserve, or in a guard band that self-discharge had drawn on.
+func (a *analysis) checkRelease(c call, report *CallReport) {
+	run := c.getSureRun()
+	var releasedWh, lostWh float64
+	for _, s := range a.sites {
+		var siteWh, baseRaiseWh float64
+		for index := s.findStateIndex(c.SentAt) + 1; index <= s.findStateIndex(run.end); index++ {
+			if previous, current := &s.states[index-1], &s.states[index]; c.Version.Before(current.Version) {
+				siteWh += float64(max(previous.Share-current.Share, 0))
+				baseRaiseWh += max(current.getBase()-previous.getBase(), 0)
+			}
+		}
+		releasedWh += siteWh
+		if s.isImpaired(run) {
+			lostWh += siteWh
+		} else {
+			lostWh += min(siteWh, baseRaiseWh+guardFraction/2*float64(s.Capacity))
+		}
+	}
+	report.ReleasedMWh = convertToMWh(releasedWh / a.addLosses(1))
+	limitWh := a.addLosses(c.getEnergy() + float64(c.Call.Power.For(callReleaseMargin)))
+	if a.countCheck(NoDoubleCount, releasedWh-lostWh > limitWh) {
+		a.addViolation(NoDoubleCount, run.end, "%s released %.6f MWh of shares for %.6f MWh",
+			c, report.ReleasedMWh, report.CalledMWh)
+	}
+}
+
+func (s *site) isImpaired(window interval) bool {
+	return s.isDisturbed(window, nil) || s.battery.hasInjectedEvent(window) || s.battery.findSegment(window.end).isFailed
+}
+
+func (a *analysis) checkCallDelivery(c call, report *CallReport) {
+	run, power := c.getSureRun(), c.Call.Power
+	tolerance := units.Watts(callTolerance * float64(power))
+	var meteredWh, tradedWh float64
+	report.ResponseMS = -1
+	for part, actual := range a.buildScope("").IteratePower(c.getPossibleRun().export()) {
+		hours := part.End.Sub(part.Start).Hours()
+		meteredWh += float64(min(max(actual, 0), power)) * hours
+		if part.Start > run.start.Add(callResponseTime) && part.End < run.end {
+			tradedWh += float64(max(actual-power-tolerance, 0)) * hours
+		}
+		if report.ResponseMS < 0 && actual >= power-tolerance {
+			report.ResponseMS = convertToMilliseconds(part.Start.Sub(c.ScheduledAt))
+		}
+	}
+	report.MeteredMWh, report.TradedMWh = convertToMWh(meteredWh), convertToMWh(tradedWh)
+	isShort := meteredWh < c.getEnergy() && c.getPossibleRun().end < a.run.SettledAt
+	isDeliverable := a.computeCallSupply(c) > (1+callTolerance)*c.getEnergy()
+	isTraded := tradedWh > callTolerance*c.getEnergy() && (isDeliverable || a.isStable(run))
+	if a.countCheck(NoDoubleCount, isShort && isTraded) {
+		a.addViolation(NoDoubleCount, run.end, "orders took %.6f MWh during %s, which got only %.6f of its %.6f MWh",
+			report.TradedMWh, c, report.MeteredMWh, report.CalledMWh)
+	} else if a.countCheck(FleetReserve, isShort && isDeliverable) {
+		a.addViolation(FleetReserve, run.end, "%s got only %.6f of its %.6f MWh, although the sites in contact had them",
+			c, report.MeteredMWh, report.CalledMWh)
+	}
+}
+
+// computeCallSupply returns an energy that the sites without any fault could surely have given to the call.
+func (a *analysis) computeCallSupply(c call) float64 {
+	run := c.getPossibleRun()
+	if a.quorumLosses.overlaps(interval{run.start, c.repliedAt.Add(callResponseTime)}) ||
+		slices.ContainsFunc(a.quorumLosses, func(loss interval) bool {
+			return loss.overlaps(run) && loss.end.Sub(loss.start) > recoveryTime
+		}) {
+		return 0
+	}
+	var freeWh, releasableWh, shareWh float64
+	for _, s := range a.sites {
+		if s.isImpaired(run) {
+			continue
+		}
+		current, capacityWh := *s.findState(run.start), float64(s.RatedPower.For(c.Call.Duration))
+		_, current.ClientReserve = s.clientReserve.getRange(run, nil)
+		getUsable := func(floorWh float64) float64 {
+			energyWh := s.getCharge(run.start) - floorWh - (guardFraction+deadbandFraction)*float64(s.Capacity)
+			return min(max(energyWh/a.addLosses(1), 0), capacityWh)
+		}
+		freeWh += getUsable(current.getTotalFloor())
+		releasableWh += getUsable(current.getBase()) - getUsable(current.getTotalFloor())
+		shareWh += s.getHeldShare(run.start) / a.addLosses(1)
+	}
+	if !a.run.Settings.AllowsCallInSplit && a.findPossibleSplits().overlaps(run) {
+		return freeWh
+	}
+	_, commitment := a.commitment.getRange(run, nil)
+	return freeWh + max(min(releasableWh, shareWh-max(float64(commitment)-c.getEnergy(), 0)), 0)
+}
+
+// checkRefill requires that, at the deadline, the sites hold the commitment or the fleet charges for it.
+func (a *analysis) checkRefill(c call, report *CallReport) {
+	run := c.getPossibleRun()
+	report.RefillS = -1
+	deadline := run.end.Add(cmp.Or(c.Call.RefillTime, defaultRefillTime))
+	isRefilled := false
+	for t := c.getSureRun().end; t <= a.run.SettledAt && report.RefillS < 0; t = t.Add(time.Second) {
+		commitment, _ := a.commitment.getRange(interval{c.SentAt, t}, nil)
+		held := a.sumByRegion(func(s *site) float64 { return s.getHeldShare(t) })
+		if held.sumOutside(noRegion) >= a.addLosses(float64(commitment))-roundingWh {
+			report.RefillS, isRefilled = t.Sub(c.getSureRun().end).Seconds(), t <= deadline
+		}
+	}
+	window := interval{deadline, deadline}.extendBack(leaseDuration + recoveryTime)
+	isInterrupted := !a.isStable(window) || a.mayHaveCall(interval{run.end + 1, deadline})
+	if deadline > a.run.SettledAt || isInterrupted {
+		return
+	}
+	power := a.sumByRegion(func(s *site) float64 { return float64(s.battery.findSegment(deadline).power) })
+	if a.countCheck(FleetReserve, !isRefilled && power.sumOutside(noRegion) >= 0) {
+		a.addViolation(FleetReserve, deadline, "the commitment was not refilled after %s, and the fleet does not charge", c)
+	}
+}
