@@ -104,7 +104,7 @@ func TestStandbyReportSeparatesADeficitFromOtherIntervals(t *testing.T) {
 	f.cluster.ObserveReserve(5 * time.Minute)
 	f.cluster.AdvanceTime(21 * time.Minute)
 	f.signIn(1, "/standby", f.cluster.ReadOnlyToken)
-	f.WaitForText("Unobserved 2027-07-14 17:00:00 to 17:01:00 In progress .* 17:00:00 Unobserved – .* " +
+	f.WaitForText("Unobserved Called 2027-07-14 17:00:00 to 17:01:00 In progress .* 17:00:00 Unobserved – .* " +
 		"16:45:00 Deficit 150 kWh 57 kWh 0 kWh 93 kWh 5 min .* 16:30:00 Met 100 kWh to 150 kWh .* " +
 		"16:15:00 Met 100 kWh 190 kWh .* 16:00:00 Before records")
 	require.Regexp(t, `,300000,150000,57000,0,93000,150000,0,deficit\n.*,900000,,,,,,,unobserved\n`+

@@ -11,7 +11,9 @@ interface Totals {
 }
 
 interface FleetStatus extends Totals {
-  time: string; settings: { commitment_wh: number }; active_commitment_wh: number; commitment_state: string; deficit_wh: number;
+  rated_power_w: number;
+  time: string; settings: { commitment_wh: number; standby_call_in_split: boolean };
+  active_commitment_wh: number; commitment_state: string; deficit_wh: number;
   contingency: { required_wh: number; held_wh: number; met: boolean; shortfall_wh: number }; share_capacity_wh: number;
   awaits_commitment?: boolean; split: boolean; split_reason?: string;
   rebalance: { active: boolean; saved_change_count: number; total_change_count: number };
@@ -68,8 +70,16 @@ interface AuditPage {
   next_page_token?: string;
 }
 
+interface StandbyCall {
+  id: number; state: string; reference?: string; power_w: number; duration_ms: number; end: string;
+  called_wh: number; released_wh: number; delivered_wh: number; shortfall_wh: number; unobserved_ms: number;
+  suspends_orders: boolean; obstacle?: string; coverage?: Coverage;
+}
+
+interface Refill { missing_wh: number; overrides_orders_at?: string; deadline?: string }
+
 interface StandbyReserve {
-  min_commitment_wh: number; max_commitment_wh: number;
+  min_commitment_wh: number; max_commitment_wh: number; max_called_wh: number;
   min_enforced_wh: number; min_leased_wh: number; max_deficit_wh: number;
 }
 

@@ -67,7 +67,7 @@ func TestCallSpendsWholeCommitmentAndRefills(t *testing.T) {
 		require.InEpsilon(t, callTestCommitment.KWh(), call.Released.KWh(), 0.001)
 		require.InDelta(t, 0, m.meterFor(t, 20*time.Minute).KWh(), 1, "the refill yields to the order at first")
 		m.runFor(39 * time.Minute)
-		require.Equal(t, callTestCommitment, ledger.ActiveCommitment)
+		require.Equal(t, callTestCommitment, ledger.ActiveCommitment, "commitment at the deadline")
 		require.Zero(t, m.State.Refill)
 	}
 }

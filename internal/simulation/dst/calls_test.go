@@ -41,7 +41,7 @@ func TestCallGetsItsEnergyDespiteOrderAndLeaderCrash(t *testing.T) {
 		require.Less(t, s.meterFor(10*time.Second), commitment/1000, "the order has taken all free energy")
 
 		enforced := s.reserve.published.Enforced
-		call := &fleet.CallRequest{Power: commitment.Over(duration), Duration: duration, RefillTime: 3 * duration}
+		call := &fleet.CallRequest{Power: commitment.Over(duration), Duration: duration}
 		s.submitChange(fleet.Change{PlaceCall: call})
 		metered := s.meterFor(duration / 2)
 		require.InEpsilon(t, commitment.KWh()/2, metered.KWh(), 0.02, "energy in the first half")
@@ -53,8 +53,7 @@ func TestCallGetsItsEnergyDespiteOrderAndLeaderCrash(t *testing.T) {
 		metered += s.meterFor(duration/2 + 10*time.Second)
 		require.GreaterOrEqual(t, metered, commitment)
 		require.Less(t, metered, commitment*102/100)
-		s.runFor(call.RefillTime - 10*time.Second)
-		require.Equal(t, commitment, s.reserve.published.ActiveCommitment, "commitment at the deadline")
+		require.Equal(t, commitment, s.reserve.published.ActiveCommitment, "the contingency covers the refill")
 	})
 	require.NoError(t, err)
 }

@@ -114,15 +114,17 @@ var mutants = []mutant{
 	{"D5 call spends the shares of silent sites", expectViolation("E5: .* without contact"), []replacement{
 		{"control/round/call.go", "supply.sites[index].releasable = 0", ""},
 	}},
-	{"D5 orders take the called energy", detectByCallTest("energy in the first half"), []replacement{
-		{"control/round/call.go", "!supply.canServeOrders()", "false"},
-	}},
+	{"D5 orders take the called energy",
+		detector{"simulation/dst", "TestCallGetsItsEnergyDespiteOrderAndLeaderCrash", "first half"}, []replacement{
+			{"control/round/call.go", "!supply.canServeOrders()", "false"},
+		}},
 	{"D5 commitment does not return", expectViolation("P2: the commitment stays"), []replacement{
 		{"control/fleet/call_energy.go", "t.Ledger.RestoreCommitment()", ""},
 	}},
-	{"D5 refill yields to orders past its deadline", detectByCallTest("commitment at the deadline"), []replacement{
-		{"control/round/charging.go", "deficit += v.State.GetCalledEnergy()", ""},
-	}},
+	{"D5 refill yields to orders past its deadline",
+		detector{"control/round", "TestCallSpendsWholeCommitmentAndRefills", "at the deadline"}, []replacement{
+			{"control/round/charging.go", "deficit += v.State.GetCalledEnergy()", ""},
+		}},
 	{"S2 command outlasts the lease", expectViolation("S2: "), []replacement{
 		{"site/controller/regulator.go", "min(CommandTimeout, g.leaseEnd.Sub(now))", "CommandTimeout"},
 	}},
@@ -197,8 +199,4 @@ var mutants = []mutant{
 	{"T2 site does not mark a reset", detector{"site/controller", "TestMeterDiscontinuitiesAddNoEnergy", "register is"}, []replacement{
 		{"site/controller/measurements.go", "result == verdictStep", "false"},
 	}},
-}
-
-func detectByCallTest(pattern string) detector {
-	return detector{"simulation/dst", "TestCallGetsItsEnergyDespiteOrderAndLeaderCrash", pattern}
 }

@@ -7,6 +7,7 @@ import { createHtml, getElement, updateChildren } from "./dom.js";
 import { formatDateTime, formatDuration } from "./format.js";
 import { createAlarmsPage } from "./pages/alarms.js";
 import { createAuditPage } from "./pages/audit.js";
+import { createCallsPage } from "./pages/calls.js";
 import { createDispatchPage } from "./pages/dispatch.js";
 import { createFleetPage } from "./pages/fleet.js";
 import { createSitePage } from "./pages/site.js";
@@ -24,6 +25,7 @@ const ROUTES = new Map([
   ["/trading", createTradingPage],
   ["/alarms", createAlarmsPage],
   ["/audit", createAuditPage],
+  ["/calls", createCallsPage],
   ["/standby", createStandbyPage],
 ]);
 

@@ -73,6 +73,7 @@ export function createStandbyPage({ fleet, signal }) {
             && createHtml("span", { class: reserve.max_deficit_wh > 0 && "critical" }, formatEnergy(reserve.max_deficit_wh)), "number"],
           ["Unobserved",
             (row) => (row.status === "before_records" ? "–" : formatDuration(row.unobserved_ms)), "number"],
+          ["Called", ({ reserve }) => reserve && formatEnergy(reserve.max_called_wh), "number"],
         ])));
     },
   };

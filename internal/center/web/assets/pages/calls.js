@@ -1,0 +1,126 @@
+// Standby calls: the form that places one, their progress, and the refill of the commitment.
+
+import { Resource } from "../api.js";
+import { proposeChange } from "../change.js";
+import { createHtml, updateChildren } from "../dom.js";
+import {
+  formatDateTime, formatDuration, formatEnergy, formatExactDuration, formatExactQuantity, formatPower,
+} from "../format.js";
+import { createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
+import { createCoverage, getCurrentState } from "../readings.js";
+import {
+  createBadge, createBanner, createButton, createCard, createErrorBanner, createGroup, createInput, createNote,
+  createTable,
+} from "../widgets.js";
+
+const HOUR_MS = 3_600_000;
+
+/** @param {{power_w: number, duration_ms: number}} call @returns {string} */
+function describeCall({ power_w: power, duration_ms: durationMs }) {
+  return `${formatExactQuantity(power, "W")} for ${formatExactDuration(durationMs)}`;
+}
+
+/** @param {Record<string, string>} fields @param {PageContext["fleet"]} fleet @returns {Promise<void>} */
+async function proposeCall(fields, fleet) {
+  const body = {
+    power_w: await parseQuantity(fields.power_mw, "MW"),
+    duration_ms: await parseQuantity(fields.minutes, "min"),
+    refill_ms: await parseQuantity(fields.refill_minutes, "min"),
+    reference: fields.reference,
+  };
+  const { active_commitment_wh: commitment, rated_power_w: ratedPower, split, settings } = fleet.value;
+  const energy = Math.round((body.power_w * body.duration_ms) / HOUR_MS);
+  const remainder = formatEnergy(Math.max(commitment - energy, 0));
+  proposeChange({
+    title: `Deliver standby energy at ${describeCall(body)}`, method: "POST", path: "/v1/standby-calls", body,
+    details: [
+      `The commitment falls from ${formatEnergy(commitment)} to ${remainder}.`,
+      `It returns within ${formatExactDuration(body.refill_ms)} of the end. The call takes precedence over orders.`,
+    ],
+    warnings: [
+      energy > commitment && `The called ${formatEnergy(energy)} exceed the commitment. The rest needs free charge.`,
+      body.power_w > ratedPower && `This exceeds the fleet's rated power of ${formatPower(ratedPower)}.`,
+      split && !settings.standby_call_in_split && "The fleet is split, so the call gets only free charge.",
+    ],
+  });
+}
+
+/** @param {StandbyCall} call @returns {void} */
+function proposeEnd(call) {
+  proposeChange({
+    title: `End standby call #${call.id}`, method: "DELETE", path: `/v1/standby-calls/${call.id}`,
+    details: [`It asks for ${describeCall(call)}, and has delivered ${formatEnergy(call.delivered_wh)}.`],
+  });
+}
+
+/** @param {boolean} isAllowed @returns {void} */
+function proposeCallInSplit(isAllowed) {
+  proposeChange({
+    title: `${isAllowed ? "Allow" : "Forbid"} calls to spend shares in a split`,
+    method: "PATCH", path: "/v1/settings", body: { standby_call_in_split: isAllowed },
+    warnings: [isAllowed && "A call then lowers the shares of the sites in contact although the fleet is split."],
+  });
+}
+
+/** @param {StandbyCall} call @returns {boolean} */
+function isOpen({ state }) {
+  return state === "active" || state === "scheduled";
+}
+
+/** @param {StandbyCall} call @param {import("../readings.js").Source} source @returns {Child} */
+function createDetailCell(call, source) {
+  const warnings = [
+    call.obstacle && `No share can be released, because ${call.obstacle}`,
+    call.suspends_orders && "Orders are suspended",
+    call.unobserved_ms > 0 && `The center did not observe ${formatDuration(call.unobserved_ms)}`,
+  ];
+  return createHtml("div", {}, createNote(call.reference),
+    createNote(`${isOpen(call) ? "Ends" : "Ended"} ${formatDateTime(call.end)}`),
+    call.coverage && createNote(createCoverage(call.coverage, source)),
+    ...warnings.filter(Boolean).map((warning) => createHtml("p", { class: "note warning" }, warning)));
+}
+
+/** @param {Refill} refill @returns {Child} */
+function createRefillBanner({ missing_wh: missing, deadline, overrides_orders_at: overridesAt }) {
+  return createBanner("warning", `${formatEnergy(missing)} of the commitment must be refilled`,
+    deadline && overridesAt
+      ? `The deadline is ${formatDateTime(deadline)}. Orders yield to charging from ${formatDateTime(overridesAt)}.`
+      : "The refill starts when the call ends.");
+}
+
+/** @param {PageContext} context @returns {Page} */
+export function createCallsPage({ fleet, signal }) {
+  /** @type {Resource<{calls: StandbyCall[], refill?: Refill}>} */
+  const list = new Resource(() => "/v1/standby-calls", { intervalMs: 1_000, signal });
+  const form = createQuantityForm("call-form", (fields) => proposeCall(fields, fleet),
+    createQuantityInput("Power (MW)", { name: "power_mw", placeholder: "150 or 500kW", required: true }),
+    createQuantityInput("Duration (min)", { name: "minutes", placeholder: "30 or 4h", required: true }),
+    createQuantityInput("Refill within (min)", { name: "refill_minutes", value: "12h", required: true }),
+    createInput("Utility's reference", { name: "reference", maxlength: 128 }),
+    createHtml("button", { class: "primary" }, "Place call"));
+  const setting = createNote();
+  const progress = createGroup("stack");
+  return {
+    title: "Standby calls",
+    element: createGroup("stack",
+      createHtml("h1", {}, "Standby calls"), createCard("New call", setting, form), progress),
+    render() {
+      const isAllowed = fleet.value.settings.standby_call_in_split;
+      updateChildren(setting, `In a split, a call ${isAllowed ? "spends shares in contact" : "gets only free charge"} `,
+        createButton("Change", () => proposeCallInSplit(!fleet.value.settings.standby_call_in_split)));
+      updateChildren(progress, createErrorBanner("the standby calls", list.error),
+        list.value?.refill && createRefillBanner(list.value.refill),
+        createCard("Calls", undefined, createTable(list.value?.calls, "No standby calls", [
+          ["Call", (call) => `#${call.id}`],
+          ["State", (call) => createBadge(isOpen(call) ? getCurrentState(call.state, list) : call.state)],
+          ["Request", describeCall],
+          ["Called", (call) => formatEnergy(call.called_wh), "number"],
+          ["Released", (call) => formatEnergy(call.released_wh), "number"],
+          ["Delivered", (call) => formatEnergy(call.delivered_wh), "number"],
+          ["Shortfall", (call) => formatEnergy(call.shortfall_wh), "number"],
+          ["Details", (call) => createDetailCell(call, list), "wrap"],
+          ["", (call) => isOpen(call) && createButton("End", () => proposeEnd(call)), "number"],
+        ])));
+    },
+  };
+}
