@@ -14,7 +14,7 @@ import (
 )
 
 func newCallsCommand() *cobra.Command {
-	end := &cobra.Command{Use: "end CALL", Short: "End a call early, or cancel a scheduled one", Args: cobra.ExactArgs(1)}
+	end := &cobra.Command{Use: "end CALL", Short: "End an active or scheduled call", Args: cobra.ExactArgs(1)}
 	show := &cobra.Command{Use: "show CALL", Short: "Show the progress of a call", Args: cobra.ExactArgs(1)}
 	list := &cobra.Command{Use: "list", Short: "List the calls and show the refill", Args: cobra.NoArgs}
 	writeCall := func(output io.Writer, call client.StandbyCall) {
@@ -56,7 +56,8 @@ func writeCalls(output io.Writer, list client.StandbyCallList) {
 		table.addRow("No standby calls.")
 		return
 	}
-	table.addRow("CALL", "STATE", "START", "DURATION", "POWER", "CALLED", "RELEASED", "DELIVERED", "SHORTFALL", "REFERENCE")
+	table.addRow("CALL", "STATE", "START", "DURATION", "POWER",
+		"CALLED", "RELEASED", "DELIVERED", "SHORTFALL", "REFERENCE")
 	var notes []string
 	for _, call := range list.Calls {
 		table.addRow(call.ID, call.State, call.Start, convertMilliseconds(call.DurationMS), call.Power,
@@ -81,7 +82,8 @@ func listCallNotes(call *client.StandbyCall) (notes []string) {
 		fmt.Sprintf("delivered until %s; readings: %s", formatValue(call.DeliveredAt), formatValue(call.Coverage)))
 	addNote(call.Obstacle != "", "no share can be released, because "+call.Obstacle)
 	addNote(call.SuspendsOrders, "orders are suspended")
-	addNote(call.UnobservedMS > 0, fmt.Sprintf("the power of %s was not observed", convertMilliseconds(call.UnobservedMS)))
+	addNote(call.UnobservedMS > 0,
+		fmt.Sprintf("the power of %s was not observed", convertMilliseconds(call.UnobservedMS)))
 	return notes
 }
 

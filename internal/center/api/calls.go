@@ -61,7 +61,9 @@ func (s *Server) getCall(_ context.Context, input *CallPath) (client.StandbyCall
 
 func (s *Server) listCalls(context.Context, *struct{}) (client.StandbyCallList, error) {
 	return readAppliedView(s.backend, func(view *round.View) (client.StandbyCallList, error) {
-		calls := convertAll(view.State.Calls, func(call fleet.Call) client.StandbyCall { return convertCall(view, call) })
+		calls := convertAll(view.State.Calls, func(call fleet.Call) client.StandbyCall {
+			return convertCall(view, call)
+		})
 		slices.Reverse(calls)
 		now := convertUnixMilli(view.Time.UnixMilli())
 		return client.StandbyCallList{Time: now, Calls: calls, Refill: convertRefill(view.State)}, nil

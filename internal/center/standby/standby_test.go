@@ -124,3 +124,17 @@ func BenchmarkObserveView(b *testing.B) {
 		})
 	}
 }
+
+func TestCalledEnergyIsNoDeficit(t *testing.T) {
+	f := newFixture(2)
+	state := f.view.State
+	state.Ledger.Policy.Commitment, state.Refill.Commitment = 150, 150
+	state.Ledger.SpendCommitment(120)
+	state.Ledger.Enforced = 80
+	f.observeRepeatedly(59, time.Second)
+	end := startTime.Add(time.Minute)
+	row := BuildReport(f.Spans, Period{From: startTime, To: end, Interval: time.Minute, Now: end}).Intervals[0]
+	require.EqualValues(t, "called", row.Status)
+	require.EqualValues(t, 120, row.Reserve.MaxCalled)
+	require.Zero(t, row.Reserve.MaxDeficit)
+}

@@ -89,7 +89,8 @@ func (f *testFleet) applyRaises(t rapid.TB, rebalancing bool) (changeCount int) 
 	changes := PlanRaises(f.sites, f.requirement, rebalancing)
 	for _, change := range changes {
 		site := &f.sites[change.Site]
-		if site.State != Active || !site.CanRaise || change.Share <= site.Granted || change.Share > min(site.Limit, site.Present+site.Buffer) {
+		if site.State != Active || !site.CanRaise || change.Share <= site.Granted ||
+			change.Share > min(site.Limit, site.Present+site.Buffer) {
 			t.Fatalf("invalid raise %+v of site %+v", change, *site)
 		}
 		site.Granted = change.Share

@@ -75,8 +75,9 @@ func (c *contactCheck) recordProbe(token uint64, now units.Instant) {
 // planProbe returns the token of a probe that is due now, or else the time at which one is due, if any.
 func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 	checks := &l.checks
+	isForOperator := len(checks.lowerings) > 0 || l.State.Rebalance.Running || l.allocation.call.id != 0
 	switch {
-	case checks.isProbeRequested && (len(checks.lowerings) > 0 || l.State.Rebalance.Running || l.allocation.call.id != 0):
+	case checks.isProbeRequested && isForOperator:
 		dueAt = checks.probedAt.Add(l.scaleBySiteCount(minProbeInterval, operatorProbeIntervalPerSite))
 	case checks.isProbeRequested:
 		dueAt = checks.probedAt.Add(l.scaleBySiteCount(minProbeInterval, probeIntervalPerSite))

@@ -29,8 +29,9 @@ func TestCallGetsItsEnergyDespiteOrderAndLeaderCrash(t *testing.T) {
 		s.runFor(10 * time.Second)
 		commitment, duration := s.sumCapacity()/10, 2*time.Minute
 		for _, h := range s.sites {
-			h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: h.definition.Capacity})
-			terms := &fleet.TermsUpdate{Sites: []string{h.definition.ID}, Efficiency: new(h.battery.GetNameplate().Efficiency)}
+			battery := h.battery.GetNameplate()
+			h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: battery.Capacity})
+			terms := &fleet.TermsUpdate{Sites: []string{h.definition.ID}, Efficiency: &battery.Efficiency}
 			s.submitChange(fleet.Change{Economics: &fleet.EconomicsUpdate{SetTerms: terms}})
 		}
 		s.runFor(10 * time.Second)

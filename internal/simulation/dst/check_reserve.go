@@ -66,7 +66,8 @@ func (s *simulation) checkReserve() {
 		s.reserve.exemptWh = 0
 	}
 	if totalWh+s.reserve.exemptWh < float64(ledger.ActiveCommitment)-floatErrorWh {
-		reportViolation("P2", "the sites hold %.3f Wh after losses and faults took %.0f Wh, but the active commitment is %d Wh", totalWh, s.reserve.exemptWh, ledger.ActiveCommitment)
+		reportViolation("P2", "the sites hold %.3f Wh after losses and faults took %.0f Wh, expected %d Wh",
+			totalWh, s.reserve.exemptWh, ledger.ActiveCommitment)
 	}
 }
 

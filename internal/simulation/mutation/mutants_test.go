@@ -93,20 +93,24 @@ var mutants = []mutant{
 	{"E8 reserve is counted before losses", expectViolation("P2: "), []replacement{
 		{"control/fleet/delivery.go", "escrow.NewDelivery(terms.Efficiency,", "escrow.NewDelivery(1,"},
 	}},
-	{"E8 export limit is ignored", detector{"control/round", "TestOnlyDeliverableEnergyIsReserve", "share of site"}, []replacement{
-		{"control/fleet/delivery.go", "if terms.Export.IsSet {", "if false {"},
-	}},
-	{"D1 first sites back replace the others", detector{"control/round", "TestFirstSitesBackKeepTheirFreeCharge", "share changes"}, []replacement{
-		{"control/round/shares.go", " || now.Sub(c.endedAt) < lease.Duration", ""},
-	}},
-	{"D1 contingency takes an order's charge", detector{"control/round", "TestHeldOrderOutranksRestoringTheContingency", "power after"}, []replacement{
-		{"control/round/shares.go", "l.addClaims(view, sites)", ""},
-	}},
-	{"D5 call lowers the commitment by more than its energy", expectViolation("E7: the active commitment"), []replacement{
+	{"E8 export limit is ignored",
+		detector{"control/round", "TestOnlyDeliverableEnergyIsReserve", "share of site"}, []replacement{
+			{"control/fleet/delivery.go", "if terms.Export.IsSet {", "if false {"},
+		}},
+	{"D1 first sites back replace the others",
+		detector{"control/round", "TestFirstSitesBackKeepTheirFreeCharge", "share changes"}, []replacement{
+			{"control/round/shares.go", " || now.Sub(c.endedAt) < lease.Duration", ""},
+		}},
+	{"D1 contingency takes an order's charge",
+		detector{"control/round", "TestHeldOrderOutranksRestoringTheContingency", "power after"}, []replacement{
+			{"control/round/shares.go", "l.addClaims(view, sites)", ""},
+		}},
+	{"D5 call lowers the commitment too far", expectViolation("E7: the active commitment"), []replacement{
 		{"control/escrow/call.go", "l.ActiveCommitment-energy", "l.ActiveCommitment-2*energy"},
 	}},
 	{"D5 call releases more than its energy", expectViolation("P6: a standby call"), []replacement{
-		{"control/round/call_supply.go", "max(s.call.GetReleasableEnergy(s.now), replacement)", "2*s.call.GetEnergy()+replacement"},
+		{"control/round/call_supply.go", "max(s.call.GetReleasableEnergy(s.now), replacement)",
+			"2*s.call.GetEnergy()+replacement"},
 	}},
 	{"D5 call in a split ignores the setting", expectViolation("P4: a lowering is saved"), []replacement{
 		{"control/round/call.go", "l.State.Standby.AllowsCallInSplit", "true"},

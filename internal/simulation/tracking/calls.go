@@ -30,7 +30,7 @@ func (f *Fleet) AddCall(fleetScope *Scope, call Call) {
 				candidates = append(candidates, fleetScope.findTarget(step.Start))
 			}
 			nearest := fleetScope.selectTarget(candidates, power)
-			if last := len(targets) - 1; last < 0 || targets[last].Kind != nearest.Kind || targets[last].Power != nearest.Power {
+			if len(targets) == 0 || targets[len(targets)-1].moveTo(0) != nearest {
 				targets = append(targets, nearest.moveTo(step.Start))
 			}
 		}

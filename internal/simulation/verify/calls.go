@@ -205,6 +205,6 @@ func (a *analysis) checkRefill(c call, report *CallReport) {
 	}
 	power := a.sumByRegion(func(s *site) float64 { return float64(s.battery.findSegment(deadline).power) })
 	if a.countCheck(FleetReserve, !isRefilled && power.sumOutside(noRegion) >= 0) {
-		a.addViolation(FleetReserve, deadline, "the commitment was not refilled after %s, and the fleet does not charge", c)
+		a.addViolation(FleetReserve, deadline, "%s was not refilled in time, and the fleet does not charge", c)
 	}
 }

@@ -12,7 +12,9 @@ func TestStandbyCalls(t *testing.T) {
 	// The call asks each site for sitePower for 10 s, which is siteEnergy.
 	const sitePower, siteEnergy = 36 * units.Kilowatt, 100
 	// runCall lowers each share in contact by release, and makes those sites deliver factor times the call for seconds.
-	runCall := func(f *scriptedFleet, sites []*scriptedSite, release units.WattHours, factor units.Watts, seconds float64) {
+	runCall := func(
+		f *scriptedFleet, sites []*scriptedSite, release units.WattHours, factor units.Watts, seconds float64,
+	) {
 		power := sitePower * units.Watts(len(f.sites))
 		f.sendRequest(history.Saved, history.Request{Call: &history.Call{Power: power, Duration: 10 * time.Second}})
 		f.setShares(sites, initialShare-release)
