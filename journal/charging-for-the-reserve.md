@@ -52,7 +52,7 @@ Real clusters, one run each, with 50 to 100 sites in a process, on a shared mach
 | --- | --- |
 | long-outage.yaml, 4,000 sites | No import |
 | two-regions-cut.yaml, 4,000 sites | Free charge covers the commitment. Off target for 1.9 s in all |
-| Three regions of 400 sites cut for 160 s | Charging overrides the order, with no violation |
+| Three regions of 400 sites cut for 160 s | Power falls from +25 MW to -28.5 MW in about 115 s, by at most 0.83 MW in a second |
 | long-cut.yaml, 4,000 sites | 0 of 1,300 orders infeasible. The run failed for 3 tracking and 12 timestamp violations, which were not traced. One began at the cut, and the others lay around one stall while the load average was about 50 |
 
 ## Mistakes
