@@ -115,5 +115,6 @@ type ParsedSchedule struct {
 // ParseScheduleFile returns the intervals of a file, and saves nothing.
 func (c *Client) ParseScheduleFile(ctx context.Context, file ScheduleFile) (ParsedSchedule, error) {
 	body, _ := json.Marshal(file) // Encoding bytes and strings cannot fail.
-	return callOperation[ParsedSchedule](ctx, c, request{method: http.MethodPost, path: "/v1/schedule-files", body: body})
+	return callOperation[ParsedSchedule](ctx, c,
+		request{method: http.MethodPost, path: "/v1/schedule-files", body: body})
 }

@@ -84,15 +84,17 @@ func newSubmitScheduleCommand() *cobra.Command {
 		Example: "  zephra schedules submit day-ahead.csv --reference DA-0715 --schedule-time-zone America/Chicago",
 	}
 	flags := addScheduleFlags(command)
-	command.Flags().StringVar(&flags.request.Reference, "reference", "", "the trade's `name`; unique among open schedules")
+	command.Flags().StringVar(&flags.request.Reference, "reference", "",
+		"the trade's `name`; unique among open schedules")
 	addRegionFlag(command, &flags.request.Region)
-	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+	submit := func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 		request, err := flags.readRequest(ctx, api, arguments[0])
 		if err != nil {
 			return client.Change{}, err
 		}
 		return api.SubmitSchedule(ctx, request)
-	})
+	}
+	return bindChange(command, submit)
 }
 
 func newAmendScheduleCommand() *cobra.Command {
@@ -111,7 +113,9 @@ func newAmendScheduleCommand() *cobra.Command {
 }
 
 func newWithdrawScheduleCommand() *cobra.Command {
-	command := &cobra.Command{Use: "withdraw SCHEDULE", Short: "Remove the rest of a schedule", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "withdraw SCHEDULE", Short: "Remove the rest of a schedule", Args: cobra.ExactArgs(1),
+	}
 	return bindChange(command, bindID("schedule", (*client.Client).WithdrawSchedule))
 }
 

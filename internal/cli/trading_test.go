@@ -11,11 +11,13 @@ func TestTraderWorkflow(t *testing.T) {
 	cluster := startCluster(t)
 	t.Chdir(t.TempDir())
 	for name, content := range map[string]string{
-		"day.csv":   "\ufeffDay-ahead\r\nDate;Hour ending;Price;Volume (MW)\r\n14.07.2027;19;80,5;0,05\r\n14.07.2027;20;99;0,2\r\n",
-		"less.csv":  "start,kWh\n2027-07-14T18:00Z,25\n2027-07-14T18:30Z,\n2027-07-14T19:00Z,-10\n",
-		"bare.csv":  "start,power\n2027-07-14T18:00Z,25\n2027-07-14T19:00Z,25\n",
-		"side.csv":  "start,side,MW\n2027-07-14T18:00Z,buy,1\n2027-07-14T19:00Z,sell,1\n",
-		"one.json":  `{"intervals": [{"start": "2027-07-14T18:00:00Z", "end": "2027-07-14T20:00:00Z", "power_w": 90000}]}`,
+		"day.csv": "\ufeffDay-ahead\r\nDate;Hour ending;Price;Volume (MW)\r\n" +
+			"14.07.2027;19;80,5;0,05\r\n14.07.2027;20;99;0,2\r\n",
+		"less.csv": "start,kWh\n2027-07-14T18:00Z,25\n2027-07-14T18:30Z,\n2027-07-14T19:00Z,-10\n",
+		"bare.csv": "start,power\n2027-07-14T18:00Z,25\n2027-07-14T19:00Z,25\n",
+		"side.csv": "start,side,MW\n2027-07-14T18:00Z,buy,1\n2027-07-14T19:00Z,sell,1\n",
+		"one.json": `{"intervals": [{"start": "2027-07-14T18:00:00Z", "end": "2027-07-14T20:00:00Z",
+			"power_w": 90000}]}`,
 		"back.json": `{"intervals": [{"start": "2027-07-14T18:00:00Z", "end": "2027-07-14T17:00:00Z", "power_w": 1}]}`,
 	} {
 		require.NoError(t, os.WriteFile(name, []byte(content), 0o600))
@@ -34,7 +36,8 @@ func TestTraderWorkflow(t *testing.T) {
 	assertError(t, "schedules submit day.csv --reference DA --schedule-time-zone UTC",
 		"interval 2, from 2027-07-14T19:00:00Z to 2027-07-14T20:00:00Z, asks for 0.200 MW, and 0.096 MW would fit")
 	assertOutput(t, "schedules submit less.csv --reference DA --price 85.5", `Schedule +1\nState +enforced`)
-	assertOutput(t, "schedules show 1", `DA +\(fleet\) +accepted .* 25.0 kWh +10.0 kWh +85.50.* 50.0 kW\n[^\n]* -20.0 kW`)
+	assertOutput(t, "schedules show 1",
+		`DA +\(fleet\) +accepted .* 25.0 kWh +10.0 kWh +85.50.* 50.0 kW\n[^\n]* -20.0 kW`)
 	assertOutput(t, "schedules amend 1 one.json", "enforced")
 	assertOutput(t, "orders place --power 500MW --for 2h",
 		`Deliverable +99.\d kW for 1h54m.*schedule 1 \("DA"\) is expected to fall 0.090 MW short.*can deliver only`)
@@ -46,6 +49,7 @@ func TestTraderWorkflow(t *testing.T) {
 	assertOutput(t, "signals list", `\(fleet\) +-20.0 kW +dispatcher`)
 	assertOutput(t, "audit --from 2027-07-14T00:00:00Z --to 2027-07-15T00:00:00Z",
 		`^[^\n]*\n[^\n]*start_signal[^\n]*power_w=10000[^\n]*\n[^\n]*withdraw_schedule.*amend_schedule.*`+
-			`reference=DA price_per_mwh=85.5 start=2027-07-14T18:00:00Z interval=30m0s powers_w=50000 .*powers_w=50000,200000`)
+			`reference=DA price_per_mwh=85.5 start=2027-07-14T18:00:00Z interval=30m0s `+
+			`powers_w=50000 .*powers_w=50000,200000`)
 	assertError(t, "sites plan north-0", "a plan needs a tariff or prices")
 }

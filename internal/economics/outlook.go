@@ -31,7 +31,8 @@ func buildOutlook(plan *planner.Plan, calendar planner.Calendar, site *Site, inp
 func listDuties(escrow *capability.Escrow, site *Site, calendar planner.Calendar) (duties []planner.Duty) {
 	start := fleet.UnixMilli(calendar.Intervals[0].Start.UnixMilli())
 	for _, duty := range escrow.ListDuties(site.Index, start, calendar.Step, len(calendar.Intervals)) {
-		duties = append(duties, planner.Duty{MinChargeKWh: duty.MinCharge.KWh(), IsSold: duty.IsSold, PowerKW: duty.Power.KW()})
+		duties = append(duties,
+			planner.Duty{MinChargeKWh: duty.MinCharge.KWh(), IsSold: duty.IsSold, PowerKW: duty.Power.KW()})
 	}
 	return duties
 }

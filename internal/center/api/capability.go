@@ -111,7 +111,8 @@ func convertOffers(offers capability.IntervalOffers) client.CapabilityPeriod {
 		}
 	}
 	return client.CapabilityPeriod{
-		Start: offers.Start.Time(), End: offers.End.Time(), Up: convertOffer(offers.Up), Down: convertOffer(offers.Down),
+		Start: offers.Start.Time(), End: offers.End.Time(), Up: convertOffer(offers.Up),
+		Down: convertOffer(offers.Down),
 	}
 }
 

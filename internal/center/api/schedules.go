@@ -23,7 +23,8 @@ func (s *Server) registerTrading(api huma.API) {
 	registerOperation(api, http.MethodGet, path, "list-schedules", "Open and recently ended schedules", s.listSchedules)
 	registerOperation(api, http.MethodPost, path, "submit-schedule", "Sell firm power", s.submitSchedule)
 	registerOperation(api, http.MethodGet, itemPath, "get-schedule", "A schedule and its intervals", s.getSchedule)
-	registerOperation(api, http.MethodPut, itemPath, "amend-schedule", "Replace the rest of a schedule", s.amendSchedule)
+	registerOperation(api, http.MethodPut, itemPath, "amend-schedule", "Replace the rest of a schedule",
+		s.amendSchedule)
 	registerOperation(api, http.MethodDelete, itemPath, "withdraw-schedule", "End a schedule now", s.withdrawSchedule)
 	registerOperation(api, http.MethodPost, scheduleFilePath, "parse-schedule-file",
 		"Read the intervals of a CSV file and save nothing", parseScheduleFile)

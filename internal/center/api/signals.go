@@ -25,7 +25,8 @@ func (s *Server) listSignals(context.Context, *struct{}) (client.SignalList, err
 			if !signal.IsExpired {
 				list.Signals = append(list.Signals, client.Signal{
 					Region: signal.Region, Power: signal.Power, Actor: signal.Actor,
-					StartedAt: signal.StartedAt.Time(), SavedAt: signal.SavedAt.Time(), ExpiresAt: signal.GetExpiry().Time(),
+					StartedAt: signal.StartedAt.Time(), SavedAt: signal.SavedAt.Time(),
+					ExpiresAt: signal.GetExpiry().Time(),
 				})
 			}
 		}

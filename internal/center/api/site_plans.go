@@ -30,14 +30,17 @@ func (s *Server) getSitePlan(_ context.Context, input *SitePath) (client.SitePla
 	})
 }
 
-func convertOutlook(outlook *capability.Outlook, escrow *capability.Escrow, site units.SiteIndex) []client.PlanInterval {
+func convertOutlook(
+	outlook *capability.Outlook, escrow *capability.Escrow, site units.SiteIndex,
+) []client.PlanInterval {
 	first := fleet.UnixMilli(outlook.PlannedAt.Time().Truncate(capability.OutlookStep).UnixMilli())
 	intervals := make([]client.PlanInterval, len(outlook.Slots))
 	for index := range intervals {
 		start := first.Add(time.Duration(index) * capability.OutlookStep)
 		slot := &outlook.Slots[capability.FindOutlookSlot(start)]
 		intervals[index] = client.PlanInterval{
-			Start: start.Time(), Load: units.ConvertKW(float64(slot.LoadKW)), Power: units.ConvertKW(float64(slot.PowerKW)),
+			Start: start.Time(), Load: units.ConvertKW(float64(slot.LoadKW)),
+			Power:  units.ConvertKW(float64(slot.PowerKW)),
 			Charge: units.WattHours(float64(slot.ChargeKWh) * float64(units.KilowattHour)),
 		}
 		if limitKW := float64(slot.DemandLimitKW); !math.IsInf(limitKW, 1) {

@@ -80,7 +80,8 @@ func describeSchedule(request *fleet.ScheduleRequest, result *fleet.Result) stri
 	}
 	var previous fleet.ScheduleInterval
 	for _, interval := range request.Intervals {
-		if length := interval.End - interval.Start; interval.Start == previous.End && length == previous.End-previous.Start {
+		length := interval.End - interval.Start
+		if interval.Start == previous.End && length == previous.End-previous.Start {
 			text = fmt.Append(text, ",", interval.Power)
 		} else {
 			fields := formatFields("start", interval.Start, "interval", length.GetOffset(), "powers_w", &interval.Power)

@@ -20,7 +20,8 @@ func TestTraderAsksSellsAmendsAndWithdraws(t *testing.T) {
 	f.WaitForText(`100 kW can be sold for \d h.*Whole window`)
 	selectFile := func(powerKW string) {
 		path := filepath.Join(t.TempDir(), "schedule.csv")
-		require.NoError(t, os.WriteFile(path, []byte("start,kW\n2027-07-14 20:00,100\n2027-07-14 21:00,"+powerKW), 0o600))
+		require.NoError(t,
+			os.WriteFile(path, []byte("start,kW\n2027-07-14 20:00,100\n2027-07-14 21:00,"+powerKW), 0o600))
 		webtest.RunAction(f.Browser, chromedp.SetUploadFiles(chromedp.CSS("[name=file]"), []string{path}))
 	}
 	f.FillField("reference", "<b>DA</b>")

@@ -87,7 +87,9 @@ func (f *Fleet) explainFailure(request fleet.ScheduleRequest, failure *shortfall
 		request.Intervals = candidate
 		return sites.findFailure(request, firm) == nil
 	}
-	index := findFailingInterval(intervals, failure.at, func(count int) bool { return canDeliver(f, intervals[:count]) })
+	index := findFailingInterval(intervals, failure.at, func(count int) bool {
+		return canDeliver(f, intervals[:count])
+	})
 	failing := intervals[index]
 	estimate := 1 - float64(failure.missing.Abs())/float64(max(failing.Power.Abs(), 1))
 	intervalFraction := f.searchFraction(estimate, func(sites *Fleet, fraction float64) bool {

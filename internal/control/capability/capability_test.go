@@ -241,7 +241,8 @@ func BenchmarkDayAhead(b *testing.B) {
 		} {
 			b.Run(fmt.Sprintf("%s/%d", operation.name, siteCount), func(b *testing.B) {
 				for b.Loop() {
-					f.Fleet, idle.Fleet = Fleet{Sites: f.Sites, Claims: f.Claims}, Fleet{Sites: f.Sites, Claims: idle.Claims}
+					f.Fleet, idle.Fleet = Fleet{Sites: f.Sites, Claims: f.Claims},
+						Fleet{Sites: f.Sites, Claims: idle.Claims}
 					operation.run()
 				}
 			})

@@ -67,7 +67,8 @@ func (s *solution) listRisks(schedules []fleet.Schedule) (risks []fleet.Schedule
 	for _, schedule := range schedules {
 		for _, found := range s.shortfalls {
 			if _, isSold := schedule.FindPower(found.at); isSold && found.target.Region == schedule.Scope {
-				risks = append(risks, fleet.ScheduleRisk{Schedule: schedule.ID, At: found.at, Shortfall: found.missing.Abs()})
+				risks = append(risks,
+					fleet.ScheduleRisk{Schedule: schedule.ID, At: found.at, Shortfall: found.missing.Abs()})
 				break
 			}
 		}
@@ -109,6 +110,9 @@ func (e *Escrow) computeAllowances() {
 
 func (s *solution) computeHolding(site *Site, steps []siteStep) Holding {
 	energy, spareCapacity := 0.0, site.getUsableCapacity()
+	if len(s.shortfalls) > 0 {
+		spareCapacity = 0 // Another division of the claims may need it to regain the margin.
+	}
 	for index := range steps {
 		required, drain := steps[index].required, site.computeDrain(steps[index].power, s.slots[index].hours)
 		energy = max(energy, required.low+drain)

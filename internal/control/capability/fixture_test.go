@@ -52,7 +52,9 @@ func newRequest(startHour, hours float64, powersKW ...float64) (request fleet.Sc
 	for index, powerKW := range powersKW {
 		if start := startHour + hours*float64(index); !math.IsNaN(powerKW) {
 			request.Intervals = append(request.Intervals,
-				fleet.ScheduleInterval{Start: getHour(start), End: getHour(start + hours), Power: units.ConvertKW(powerKW)})
+				fleet.ScheduleInterval{
+					Start: getHour(start), End: getHour(start + hours), Power: units.ConvertKW(powerKW),
+				})
 		}
 	}
 	return request

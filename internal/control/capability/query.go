@@ -55,7 +55,8 @@ type IntervalOffers struct {
 type period struct{ first, end int }
 
 // ComputeOffers returns the offers for each interval of window, and for a constant power throughout it.
-// AdmitSchedule accepts the latter. The former are estimates if there are other claims, which it may divide differently.
+// AdmitSchedule accepts the latter. The former are estimates if there are other claims, which it may divide
+// differently.
 func (f *Fleet) ComputeOffers(window Window) (intervals []IntervalOffers, block IntervalOffers) {
 	var boundaries []fleet.UnixMilli
 	for start := window.Start; start < window.End; start = start.Add(window.Step) {
@@ -149,7 +150,8 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 		}
 		for index, slots := range periods {
 			for side := range sums[index] {
-				sums[index][side].addSite(site, scope, direction(side), solved.slots[slots.first:slots.end], steps[slots.first:])
+				sums[index][side].addSite(site, scope, direction(side), solved.slots[slots.first:slots.end],
+					steps[slots.first:])
 			}
 		}
 	}

@@ -83,7 +83,8 @@ func (s Site) scale(factor float64) Site {
 		scaled, factor := &Outlook{}, float32(factor)
 		for index, slot := range &s.Outlook.Slots {
 			scaled.Slots[index] = OutlookSlot{
-				LoadKW: slot.LoadKW * factor, DemandLimitKW: slot.DemandLimitKW * factor, PeakKWh: slot.PeakKWh * factor,
+				LoadKW: slot.LoadKW * factor, DemandLimitKW: slot.DemandLimitKW * factor,
+				PeakKWh: slot.PeakKWh * factor,
 			}
 		}
 		s.Outlook = scaled

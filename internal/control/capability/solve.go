@@ -78,12 +78,13 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 	if shouldStop != nil && slices.ContainsFunc(result.shortfalls, shouldStop) {
 		return result
 	}
-	resumed := result.checkpoints[len(result.checkpoints)-1]
-	reaches, limitBuffer := slices.Clone(resumed.reaches), make([]limits, len(f.Sites))
+	newest := result.checkpoints[len(result.checkpoints)-1]
+	reaches, limitBuffer := slices.Clone(newest.reaches), make([]limits, len(f.Sites))
 	var groups []bidGroup
-	for slotIndex := resumed.slot; slotIndex < len(slots); slotIndex++ {
-		if slotIndex-result.checkpoints[len(result.checkpoints)-1].slot > max(len(slots)/checkpointCount, checkpointCount) {
-			result.checkpoints = append(result.checkpoints, checkpoint{slotIndex, len(result.shortfalls), slices.Clone(reaches)})
+	for slotIndex := newest.slot; slotIndex < len(slots); slotIndex++ {
+		if slotIndex-newest.slot > max(len(slots)/checkpointCount, checkpointCount) {
+			newest = checkpoint{slotIndex, len(result.shortfalls), slices.Clone(reaches)}
+			result.checkpoints = append(result.checkpoints, newest)
 		}
 		current := &slots[slotIndex]
 		groups = f.collectBids(groups, current, f.listLimits(current.outlookSlot, variant, limitBuffer), reaches)
@@ -105,7 +106,8 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 				}
 			}
 			for member, index := range group.members {
-				reaches[index] = f.Sites[index].applyPower(reaches[index], group.bids[member].getPower(found), current.hours)
+				sitePower := group.bids[member].getPower(found)
+				reaches[index] = f.Sites[index].applyPower(reaches[index], sitePower, current.hours)
 			}
 		}
 	}
@@ -126,7 +128,8 @@ func (f *Fleet) resumeSolution(slots []slot, variant assumptions) *solution {
 		return result
 	}
 	sharedCount := 0
-	for sharedCount < min(len(slots), len(previous.slots)) && slots[sharedCount].isSolvedLike(&previous.slots[sharedCount]) {
+	for sharedCount < min(len(slots), len(previous.slots)) &&
+		slots[sharedCount].isSolvedLike(&previous.slots[sharedCount]) {
 		sharedCount++
 	}
 	isOutdated := func(saved checkpoint) bool { return saved.slot > sharedCount }

@@ -47,7 +47,8 @@ func (c Claims) CountRegions() int { return len(c.sources.Regions) }
 func (c Claims) AddSchedule(request ScheduleRequest) (Claims, *Refusal) {
 	c.sources = c.sources.cloneTargetSources()
 	projection := transaction{State: c.sources, command: &Command{Time: c.Time}}
-	_, refusal := projection.setSchedule(&Request{Change: Change{SetSchedule: &request}, Admission: &Admission{}}, &Result{})
+	_, refusal := projection.setSchedule(&Request{Change: Change{SetSchedule: &request}, Admission: &Admission{}},
+		&Result{})
 	return c, refusal
 }
 

@@ -124,8 +124,9 @@ func (t *transaction) findAmendedSchedule(update *ScheduleRequest) (*Schedule, *
 		return nil, refusal
 	case update.Reference != "" && update.Reference != schedule.Reference,
 		update.Region != "" && update.Region != schedule.Region:
-		return nil, newRefusal(RefusedConflict, "schedule %d has the reference %q and the region %q, which cannot change",
-			schedule.ID, schedule.Reference, schedule.Region)
+		return nil,
+			newRefusal(RefusedConflict, "schedule %d has the reference %q and the region %q, which cannot change",
+				schedule.ID, schedule.Reference, schedule.Region)
 	case update.Price.IsSet && update.Price != schedule.Price && schedule.Intervals[0].Start < t.command.Time:
 		return nil, newRefusal(RefusedConflict, "schedule %d has started, so its price cannot change", schedule.ID)
 	}

@@ -33,7 +33,8 @@ func (s tradingState) applyRequests(second UnixMilli, requests ...Request) Effec
 
 func (s tradingState) applyChange(second UnixMilli, change Change) *Result {
 	s.t.Helper()
-	return s.applyRequests(second, Request{Change: change, Admission: &Admission{Revision: s.Schedules.Revision}}).Results[0]
+	return s.applyRequests(second,
+		Request{Change: change, Admission: &Admission{Revision: s.Schedules.Revision}}).Results[0]
 }
 
 // formatTimetable returns the fleet's targets from second on, as SECOND=WATTS.

@@ -15,7 +15,6 @@ import (
 func (v *View) CopyCapability() *capability.Fleet {
 	state := v.State
 	sites := make([]capability.Site, 0, len(v.Records))
-	var usableCapacity units.WattHours
 	for index := range units.SiteIndex(len(v.Records)) {
 		row, status := &state.Ledger.Rows[index], &v.Records[index].Status
 		isFaulted := status.HasLastingChargeFault() || status.Flags&(wire.FlagDeviceFault|wire.FlagIslanded) != 0
@@ -30,18 +29,29 @@ func (v *View) CopyCapability() *capability.Fleet {
 			Power:  lease.PowerRange{Min: -rated, Max: max(rated-status.Derating, 0)},
 			Import: terms.Import, Export: terms.Export, Load: status.Load, Outlook: v.GetOutlook(index),
 		}
-		usableCapacity += max(site.Capacity-site.Floor, 0)
 		sites = append(sites, site)
 	}
-	// The commitment outranks every sale (D1), so the part that no site holds yet is taken from all of them.
-	if pending := v.getPendingCommitment(); pending > 0 {
-		fraction := float64(pending) / float64(max(usableCapacity, 1))
-		for index := range sites {
-			site := &sites[index]
-			site.Floor += units.WattHours(min(fraction/site.Efficiency, 1) * float64(max(site.Capacity-site.Floor, 0)))
-		}
-	}
+	v.addPendingCommitment(sites)
 	return &capability.Fleet{Sites: sites, Claims: state.CopyClaims(fleet.UnixMilli(v.Time.UnixMilli()))}
+}
+
+// addPendingCommitment raises the floors of sites by the part of the commitment that no site holds yet, in proportion
+// to the share that each can still take. The commitment outranks every sale (D1).
+func (v *View) addPendingCommitment(sites []capability.Site) {
+	pending := v.getPendingCommitment()
+	if pending <= 0 {
+		return
+	}
+	rooms, roomSum := make([]units.WattHours, len(sites)), units.WattHours(0)
+	for position := range sites {
+		share := v.describeShare(sites[position].Index)
+		rooms[position] = max(share.Limit-share.Granted, 0)
+		roomSum += rooms[position]
+	}
+	fraction := float64(pending) / float64(max(roomSum, pending))
+	for position, room := range rooms {
+		sites[position].Floor += units.WattHours(fraction * float64(room) / sites[position].Efficiency)
+	}
 }
 
 // getRestLevel returns the charge at which a site stops discharging, also under floors that it has yet to apply.

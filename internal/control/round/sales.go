@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// minEscrowInterval and escrowIntervalPerStep give the period of the escrow, which so takes a bounded part of a core.
+	// minEscrowInterval and escrowIntervalPerStep give the period of the escrow, which so takes a bounded part of a
+	// core.
 	minEscrowInterval     = 5 * time.Second
 	escrowIntervalPerStep = time.Microsecond
 	maxEscrowInterval     = time.Minute

@@ -71,7 +71,9 @@ func TestPlansAndContingencyYieldToSoldEnergy(t *testing.T) {
 			start, power := m.getTime().Wall.Add(3*time.Hour), test.sign*m.sumPower((*modelSite).getRatedPower)*8/10
 			sale := newBlockSale("a", start, 90*time.Minute, power)
 			if interval := sale.SetSchedule.Intervals[0]; test.isOrder {
-				sale = fleet.Change{PlaceOrder: &fleet.OrderRequest{Start: interval.Start, Duration: 90 * time.Minute, Power: power}}
+				sale = fleet.Change{
+					PlaceOrder: &fleet.OrderRequest{Start: interval.Start, Duration: 90 * time.Minute, Power: power},
+				}
 			}
 			m.submitChange(sale)
 			m.runFor(10 * time.Second)
@@ -80,7 +82,9 @@ func TestPlansAndContingencyYieldToSoldEnergy(t *testing.T) {
 			plans := make([]SitePlan, len(m.sites))
 			for index := range plans {
 				end := fleet.UnixMilli(start.Add(24 * time.Hour).UnixMilli())
-				plans[index].Steps = []Step{{End: end, Plan: fleet.SavedPlan{Setpoint: test.sign * m.sites[index].RatedPower}}}
+				plans[index].Steps = []Step{
+					{End: end, Plan: fleet.SavedPlan{Setpoint: test.sign * m.sites[index].RatedPower}},
+				}
 			}
 			m.SetSitePlans(1, plans)
 			for m.getTime().Wall.Before(start) {
@@ -88,7 +92,8 @@ func TestPlansAndContingencyYieldToSoldEnergy(t *testing.T) {
 			}
 			for minute := range 89 {
 				m.runFor(time.Minute)
-				require.InEpsilon(t, power.KW(), m.sumPower((*modelSite).getPower).KW(), 0.01, "sold power in minute %d", minute)
+				require.InEpsilon(t, power.KW(), m.sumPower((*modelSite).getPower).KW(), 0.01,
+					"sold power in minute %d", minute)
 			}
 			require.Equal(t, *contingency, m.State.Ledger.Policy.Contingency)
 		})

@@ -130,7 +130,8 @@ func BenchmarkOrderWithPlans(b *testing.B) {
 
 func TestChargeAboveDemandLimitDoesNotTaper(t *testing.T) {
 	f := newTestFleet(t)
-	f.SetSitePlans(f.term, []SitePlan{{Steps: []Step{{End: 1, Plan: fleet.SavedPlan{Demand: lease.MeterLimit{IsSet: true}}}}}})
+	f.SetSitePlans(f.term,
+		[]SitePlan{{Steps: []Step{{End: 1, Plan: fleet.SavedPlan{Demand: lease.MeterLimit{IsSet: true}}}}}})
 	f.leader.startSitePlans()
 	view := f.GetView(f.getTime())
 	status := &view.Records[0].Status

@@ -66,7 +66,8 @@ func (f *File) parsePowers(data table.Table, columns layout, options Options, sa
 	stated := cmp.Or(units...)
 	isOtherQuantity := func(other unit) bool { return other != unit{} && other.quantity != stated.quantity }
 	if stated.factor == 0 || slices.ContainsFunc(units, isOtherQuantity) {
-		return unit{}, fmt.Errorf("column %d does not state one unit of power or energy; set %s", column+1, scheduleUnitHint)
+		return unit{},
+			fmt.Errorf("column %d does not state one unit of power or energy; set %s", column+1, scheduleUnitHint)
 	}
 	for index, value := range values {
 		samples[index].value = value * units[index].factor
@@ -74,7 +75,8 @@ func (f *File) parsePowers(data table.Table, columns layout, options Options, sa
 	return stated, nil
 }
 
-// findPowerColumn returns the named column, or else the only numeric one, or the only one with a unit of power or energy.
+// findPowerColumn returns the named column, or else the only numeric one, or the only one with a unit of power or
+// energy.
 func findPowerColumn(data table.Table, columns layout, name string) (int, error) {
 	if column := findColumn(data.Header, `^(side|direction|buy(or)?sell|bs)$`); column >= 0 {
 		return 0, fmt.Errorf("column %q gives a direction; remove it, and give a charge as a negative power",

@@ -61,7 +61,9 @@ func startMarketRun(s *simulation) *marketRun {
 		Commitment: new(s.drawEnergy(s.sumCapacity(), 0.05, 0.2)), Contingency: s.drawContingency(),
 	}})
 	for _, region := range s.findLeader().control.State.Regions {
-		prices := &fleet.PriceUpdate{Region: region, Start: fleet.UnixMilli(calendarOrigin.UnixMilli()), Interval: loadStep}
+		prices := &fleet.PriceUpdate{
+			Region: region, Start: fleet.UnixMilli(calendarOrigin.UnixMilli()), Interval: loadStep,
+		}
 		for range 2 * 96 {
 			// A spike makes every plan sell all that it may.
 			prices.PerMWh = append(prices.PerMWh, new(s.drawFloat(20, drawElement(s.random, 60.0, 60, 60, 3000))))
@@ -87,10 +89,12 @@ func (r *marketRun) createBuilding(startHour int) fleet.SiteDefinition {
 	h.load = slices.Max(load.Loads)
 	h.definition.Terms = &fleet.TermsUpdate{
 		Tariff: new("sample"), TimeZone: new(fmt.Sprintf("Etc/GMT%+d", -startHour)),
-		Import: &lease.MeterLimit{IsSet: r.drawBool(0.3), Power: h.load}, Export: &lease.MeterLimit{IsSet: r.drawBool(0.3)},
+		Import: &lease.MeterLimit{IsSet: r.drawBool(0.3), Power: h.load},
+		Export: &lease.MeterLimit{IsSet: r.drawBool(0.3)},
 	}
 	r.startSite(h, siteconfig.Battery{
-		LoadProfile: load, InitialCharge: r.drawEnergy(h.definition.Capacity, 0.6, 1), Efficiency: r.drawFloat(0.94, 0.96),
+		LoadProfile: load, InitialCharge: r.drawEnergy(h.definition.Capacity, 0.6, 1),
+		Efficiency: r.drawFloat(0.94, 0.96),
 	})
 	r.loads = append(r.loads, load)
 	return h.definition
@@ -144,11 +148,13 @@ func (r *marketRun) submitSchedule(request fleet.ScheduleRequest) *fleet.Refusal
 // sellAtTheEdge offers far too much, and then what each refusal says would fit. It returns nil if that is nothing.
 func (r *marketRun) sellAtTheEdge() []fleet.ScheduleInterval {
 	request := fleet.ScheduleRequest{Reference: "edge"}
-	start, length := r.drawFutureTime(45*time.Minute).Add(20*time.Second), drawElement(r.random, 5*time.Minute, loadStep)
+	start, length := r.drawFutureTime(45*time.Minute).Add(20*time.Second),
+		drawElement(r.random, 5*time.Minute, loadStep)
 	bounds := drawElement(r.random, [2]float64{0.2, 1}, [2]float64{0.8, 1}, [2]float64{-1, 1}, [2]float64{-1, -0.2})
 	for range 2 + r.random.IntN(6) {
 		power := r.drawEnergy(4*r.sumCapacity(), bounds[0], bounds[1]).Over(r.profile.MaxChargeTime / 2)
-		request.Intervals = append(request.Intervals, fleet.ScheduleInterval{Start: start, End: start.Add(length), Power: power})
+		request.Intervals = append(request.Intervals,
+			fleet.ScheduleInterval{Start: start, End: start.Add(length), Power: power})
 		start = start.Add(length * drawElement[time.Duration](r.random, 1, 1, 1, 1, 2))
 	}
 	for refusal := r.submitSchedule(request); refusal != nil; refusal = r.submitSchedule(request) {
@@ -218,7 +224,9 @@ func TestSchedulesAtTheEdgeAreDelivered(t *testing.T) {
 	for offset := range *edgeSeedCount {
 		runs.Go(func() error {
 			seed := *firstSeed + offset
-			_, err := runScript(profile, seed, nil, func(s *simulation) { errorFractions[offset] = measureEdgeError(s) })
+			_, err := runScript(profile, seed, nil, func(s *simulation) {
+				errorFractions[offset] = measureEdgeError(s)
+			})
 			if fraction := errorFractions[offset]; err != nil || fraction > 0.01 {
 				t.Errorf("seed %d: %v", seed, cmp.Or(err, fmt.Errorf("D4: the energy error is %.2f%%", 100*fraction)))
 			}

@@ -42,7 +42,9 @@ func (o *orderObserver) takeSample() {
 		o.appliedIndex = state.Version.Index
 		for ; o.lastOrderID < state.Orders.LastID; o.lastOrderID++ {
 			id := o.lastOrderID + 1
-			o.addOrder(state, tracking.OrderSource, func(state *fleet.State) *fleet.Order { return state.Orders.Find(id) })
+			o.addOrder(state, tracking.OrderSource, func(state *fleet.State) *fleet.Order {
+				return state.Orders.Find(id)
+			})
 		}
 		o.addTrades(state)
 	}
@@ -55,7 +57,9 @@ func (o *orderObserver) takeSample() {
 	})
 }
 
-func (o *orderObserver) addOrder(state *fleet.State, source tracking.Source, findSaved func(*fleet.State) *fleet.Order) {
+func (o *orderObserver) addOrder(
+	state *fleet.State, source tracking.Source, findSaved func(*fleet.State) *fleet.Order,
+) {
 	saved, never := findSaved(state), tracking.Interval{Start: tracking.Never, End: tracking.Never}
 	order := &observedOrder{saved: *saved, findSaved: findSaved}
 	order.Order = tracking.Order{Source: source, Power: saved.Power, AnnouncedAt: o.sim.now, Start: never, End: never}

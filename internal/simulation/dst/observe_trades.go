@@ -33,9 +33,10 @@ func (o *orderObserver) addTrades(state *fleet.State) {
 	for _, schedule := range state.Schedules.Open {
 		source := tracking.FirstScheduleSource + tracking.Source(schedule.ID-1)
 		for _, interval := range schedule.ListRemaining(state.Schedules.AdvancedTo) {
-			addTrade(tradeKey{schedule: schedule.ID, interval: interval}, source, func(state *fleet.State) *fleet.Order {
-				return convertInterval(interval, &state.Schedules, schedule.ID)
-			})
+			addTrade(tradeKey{schedule: schedule.ID, interval: interval}, source,
+				func(state *fleet.State) *fleet.Order {
+					return convertInterval(interval, &state.Schedules, schedule.ID)
+				})
 		}
 	}
 }

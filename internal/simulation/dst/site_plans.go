@@ -17,7 +17,9 @@ func (s *simulation) setSitePlans() {
 	plans := make([]round.SitePlan, len(leader.control.State.Sites))
 	for index := range plans {
 		if s.drawBool(0.6) {
-			plans[index] = round.SitePlan{Steps: []round.Step{s.drawStep(s.registered[index])}, ReserveCostPerKWhDay: s.drawFloat(0, 0.1)}
+			plans[index] = round.SitePlan{
+				Steps: []round.Step{s.drawStep(s.registered[index])}, ReserveCostPerKWhDay: s.drawFloat(0, 0.1),
+			}
 		}
 	}
 	s.recordEvent("plans set", "%+v", plans)

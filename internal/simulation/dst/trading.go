@@ -51,8 +51,9 @@ func (s *simulation) sendSignal() {
 	for index := range 1 + s.random.IntN(6) {
 		s.scheduleAt(nil, min(s.now.Add(time.Duration(index)*2*time.Second), s.faultsEnd), func() {
 			s.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{
-				Region: region, Power: units.Watts(float64(amplitude) * s.drawFloat(-0.3, 0.3)), Timeout: 10 * time.Second,
-				Source: "simulation", Sequence: uint64(len(s.requests)),
+				Region: region, Power: units.Watts(float64(amplitude) * s.drawFloat(-0.3, 0.3)),
+				Timeout: 10 * time.Second,
+				Source:  "simulation", Sequence: uint64(len(s.requests)),
 			}})
 		})
 	}

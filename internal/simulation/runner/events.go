@@ -62,11 +62,13 @@ func RunEvents(
 		if !includeEvent(index) {
 			continue
 		}
-		firings[event.At] = append(firings[event.At], &firing{Event: event, name: fmt.Sprintf("events[%d]", index), siteIndexes: plan.EventSites[index]})
+		firings[event.At] = append(firings[event.At],
+			&firing{Event: event, name: fmt.Sprintf("events[%d]", index), siteIndexes: plan.EventSites[index]})
 	}
 	for _, outage := range plan.Outages {
 		event := scenario.Event{Action: scenario.IsolateSites, For: outage.End - outage.Start}
-		firings[outage.Start] = append(firings[outage.Start], &firing{Event: event, name: "churn", churn: true, siteIndexes: []int{outage.SiteIndex}})
+		firings[outage.Start] = append(firings[outage.Start],
+			&firing{Event: event, name: "churn", churn: true, siteIndexes: []int{outage.SiteIndex}})
 	}
 	for _, offset := range slices.Sorted(maps.Keys(firings)) {
 		if !load.SleepUntil(ctx, start.Add(offset)) {

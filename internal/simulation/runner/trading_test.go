@@ -36,12 +36,15 @@ func TestRacingTradersSellTheStatedCapabilityOnce(t *testing.T) {
 	start := target.Plan.StartTime.Truncate(time.Hour).Add(8 * time.Hour)
 	capability, err := api.GetCapability(ctx, client.CapabilityQuery{From: start, To: start.Add(4 * time.Hour)})
 	require.NoError(t, err)
-	intervals := []client.ScheduleInterval{{Start: start, End: capability.Block.End, Power: capability.Block.Up.Power * 99 / 100}}
+	intervals := []client.ScheduleInterval{
+		{Start: start, End: capability.Block.End, Power: capability.Block.Up.Power * 99 / 100},
+	}
 	var traders sync.WaitGroup
 	var savedCount atomic.Int64
 	for index := range 6 {
 		traders.Go(func() {
-			_, err := api.SubmitSchedule(ctx, client.ScheduleRequest{Reference: fmt.Sprint(index), Intervals: intervals})
+			_, err := api.SubmitSchedule(ctx,
+				client.ScheduleRequest{Reference: fmt.Sprint(index), Intervals: intervals})
 			if err == nil {
 				savedCount.Add(1)
 			} else {

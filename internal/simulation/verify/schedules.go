@@ -59,7 +59,8 @@ func (a *analysis) findWithdrawal(scheduleID uint64) interval {
 // beside any.
 func (a *analysis) isSurelyDeliverable(r request) bool {
 	mayCompete := func(other request) bool {
-		isOpen := other.Schedule != nil || other.Commitment != nil || other.Order != nil && other.getExpiry().end > r.SentAt
+		isOpen := other.Schedule != nil || other.Commitment != nil || other.Order != nil &&
+			other.getExpiry().end > r.SentAt
 		return isOpen && other.Outcome != history.Refused && other.SentAt < r.repliedAt
 	}
 	if a.run.HasPlans || a.lacksReserve(r.SentAt) || slices.ContainsFunc(a.requests, mayCompete) {

@@ -102,7 +102,8 @@ func (a *analysis) buildFleet() *tracking.Fleet {
 		case r.Order != nil:
 			orders[r.Order.Region] = append(orders[r.Order.Region], a.convertOrder(r))
 		case r.Signal != nil:
-			orders[r.Signal.Region] = append(orders[r.Signal.Region], a.convertPart(r, *r.Signal, tracking.SignalSource))
+			orders[r.Signal.Region] = append(orders[r.Signal.Region],
+				a.convertPart(r, *r.Signal, tracking.SignalSource))
 		case r.Schedule != nil && r.Outcome != history.Refused:
 			orders[r.Schedule.Region] = a.appendSchedule(orders[r.Schedule.Region], r)
 		}
