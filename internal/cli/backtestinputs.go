@@ -20,12 +20,14 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+var fileFlagNames = []string{"tariff", "load", "history", "prices"}
+
 // siteArguments holds the values of the flags that describe one site.
 type siteArguments struct {
 	site                        backtest.Site
 	makerMinimum, clientReserve quantity.Floor
 	tariff                      fileSource[string]
-	load                        fileSource[series.LoadOptions]
+	load, history               fileSource[series.LoadOptions]
 	prices                      fileSource[series.Options]
 }
 
@@ -55,6 +57,10 @@ func newBacktestInputs() *backtestInputs {
 	flags.StringVar(&arguments.tariff.options, "rate", "", rateFlagUsage)
 	flags.StringVar(&arguments.load.path, "load", "", "load `file`, which sets the period")
 	AddLoadFlags(flags, &arguments.load.options)
+	flags.StringVar(&arguments.history.path, "history", "",
+		"load `file` of the time before --load, read with its options")
+	flags.IntVar(&arguments.history.options.Year, "history-year", 0,
+		"calendar year of --history, if the file states none")
 	flags.StringVar(&arguments.prices.path, "prices", "", "wholesale price `file`")
 	AddPriceFlags(flags, &arguments.prices.options)
 	addFlag(&command, &site.Capacity, parseEnergy, "capacity", "the battery's `energy` (default 600kWh)")
@@ -129,7 +135,7 @@ func (b *backtestInputs) buildRowSite(row csvtable.Row, flagNames []string, dire
 			continue
 		case column >= len(flagNames):
 			return backtest.Site{}, fmt.Errorf("cell %q has no column name", cell)
-		case slices.Contains([]string{"tariff", "load", "prices"}, flagNames[column]) && !filepath.IsAbs(cell):
+		case slices.Contains(fileFlagNames, flagNames[column]) && !filepath.IsAbs(cell):
 			cell = filepath.Join(directory, cell)
 		}
 		if err := b.flags.Set(flagNames[column], cell); err != nil {
@@ -158,7 +164,22 @@ func (b *backtestInputs) buildSite() (backtest.Site, error) {
 		b.notes = append(b.notes, "the planner sees each price a day ahead, so revenue at real-time prices is an upper estimate")
 	}
 	site.Tariff, site.LoadKW, site.PricesPerMWh = rate, load.Series, prices.Series
-	return site, site.Validate()
+	if err := site.Validate(); err != nil || arguments.history.path == "" {
+		return site, err
+	}
+	err := b.importHistory(&site)
+	return site, err
+}
+
+func (b *backtestInputs) importHistory(site *backtest.Site) error {
+	source := b.arguments.load
+	source.path, source.options.Year = b.arguments.history.path, b.arguments.history.options.Year
+	history, err := readCached(b.files, source, series.ReadLoadFile)
+	if err != nil {
+		return fmt.Errorf("--history: %w", err)
+	}
+	b.addNotes(source.path, history.Notes)
+	return site.ImportHistory(history.Series)
 }
 
 func (b *backtestInputs) addNotes(path string, notes []string) {

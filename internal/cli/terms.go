@@ -15,6 +15,7 @@ import (
 func newTermsCommand() *cobra.Command {
 	show := &cobra.Command{Use: "show SITE", Short: "Show a site's terms and present plan", Args: cobra.ExactArgs(1)}
 	return newGroup("terms", "Show and set the tariff, time zone and meter limits of sites", newSetTermsCommand(),
+		newImportHistoryCommand(),
 		bindQuery(show, writeTerms, func(ctx context.Context, api *client.Client, arguments []string) (client.SiteTerms, error) {
 			return api.GetSiteTerms(ctx, arguments[0])
 		}))

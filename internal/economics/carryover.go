@@ -28,8 +28,9 @@ func (g *group) buildMonths(start, end time.Time) (months []planner.Calendar) {
 	return months
 }
 
-// computeCarryovers returns the carryovers of the month that follows months.
-func (m *settlementMemory) computeCarryovers(site *Site, months []planner.Calendar, readUsage telemetry.UsageReader,
+// computeCarryovers returns the carryovers of the month that follows months. The imported peaks count in both.
+func (m *settlementMemory) computeCarryovers(
+	site *Site, past planner.PastLoad, months []planner.Calendar, readUsage telemetry.UsageReader,
 ) (result carryovers, _ error) {
 	for _, calendar := range months {
 		month, err := m.settleMonth(site, calendar, readUsage)
@@ -40,9 +41,14 @@ func (m *settlementMemory) computeCarryovers(site *Site, months []planner.Calend
 			month.loadKW = series.Series{Start: calendar.Intervals[0].Start, Step: calendar.Step, Values: []float64{0}}
 			month.billedKW = month.loadKW
 		}
-		rate := calendar.Tariff
-		result.withoutBattery = rate.CarryForward(result.withoutBattery, rate.MeasureMonths(month.loadKW)[0])
-		result.withBattery = rate.CarryForward(result.withBattery, rate.MeasureMonths(month.billedKW)[0])
+		importedPeak := past.MonthPeaks[calendar.Intervals[0].Start.Format(planner.MonthLayout)]
+		carryForward := func(earlier tariff.Carryover, gridKW series.Series) tariff.Carryover {
+			usage := calendar.Tariff.MeasureMonths(gridKW)[0]
+			usage.PeakKW = max(usage.PeakKW, importedPeak.KW())
+			return calendar.Tariff.CarryForward(earlier, usage)
+		}
+		result.withoutBattery = carryForward(result.withoutBattery, month.loadKW)
+		result.withBattery = carryForward(result.withBattery, month.billedKW)
 	}
 	return result, nil
 }

@@ -66,7 +66,8 @@ func computeEarnings(inputs *Inputs, month time.Time, cached map[units.SiteIndex
 				site := &inputs.Sites[position]
 				earlier, isCached := cached[site.Index]
 				if !isCached {
-					earlier, err = memory.computeCarryovers(site, getEarlierMonths(), readUsage)
+					past := inputs.getPastLoad(site)
+					earlier, err = memory.computeCarryovers(site, past, getEarlierMonths(), readUsage)
 					if err != nil {
 						return err
 					}

@@ -82,6 +82,10 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 	return inputs
 }
 
+func (i *Inputs) getPastLoad(site *Site) planner.PastLoad {
+	return planner.PastLoad(i.Saved.GetPastLoad(site.Index).Load)
+}
+
 // GetEarliestLocalTime returns Time in the westernmost time zone of the sites.
 func (i *Inputs) GetEarliestLocalTime() time.Time {
 	earliest, lowestOffset, isSeen := i.Time.UTC(), math.MaxInt, map[string]bool{}

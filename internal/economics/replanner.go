@@ -12,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/planner"
+	"zephra.example/zephra/internal/economics/tariff"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -28,6 +29,9 @@ const (
 	backlogDelay = 2 * time.Minute
 	// spareDuration is the time over which an order may use a site's spare energy. It exceeds the time between plans.
 	spareDuration = 5 * time.Minute
+	// lookbacksPerTask is the number of sites, of sitesPerTask, whose earlier months one replan reads for a ratchet.
+	// Reading a year of every site at once would delay a new leader's first plans by minutes.
+	lookbacksPerTask = 2
 )
 
 // Replanner computes plans. It keeps only what it can recompute from telemetry, so a new leader starts
@@ -39,8 +43,12 @@ type Replanner struct {
 // siteMemory is what a Replanner keeps of one site between plans.
 type siteMemory struct {
 	history planner.History
-	// tariffSource and timeZone are those under which history was observed.
+	// tariffSource, timeZone and pastRevision are those under which history was observed.
 	tariffSource, timeZone string
+	pastRevision           lease.Version
+	// earlierPeaksKW holds the peaks of the months before lookbackEnd, if that is set.
+	earlierPeaksKW []float64
+	lookbackEnd    time.Time
 	// readUntil is the end of the telemetry that was read, and observedUntil that of its last complete interval.
 	readUntil, observedUntil time.Time
 	// rereadAt, if set, is when a backlog will have filled a gap in history.
@@ -73,29 +81,71 @@ func (r *Replanner) ComputePlans(ctx context.Context, inputs *Inputs, readUsage 
 		getPast := sync.OnceValue(func() planner.Calendar {
 			return sites.buildCalendar(pastEnd.Add(-historyLength), pastEnd, telemetry.TotalInterval)
 		})
+		monthStart := tariff.GetMonthStart(pastEnd.In(sites.location))
+		getEarlierMonths := sync.OnceValue(func() []planner.Calendar {
+			return sites.buildMonths(sites.getCarryoverStart(monthStart), monthStart)
+		})
 		return func(positions []int) error {
 			var solver planner.Planner
+			lookbackCount := 0
 			for _, position := range positions {
 				if ctx.Err() != nil {
 					return ctx.Err()
 				}
 				site := &inputs.Sites[position]
-				memory, zone := &r.sites[site.Index], sites.location.String()
-				isRereadDue := !memory.rereadAt.IsZero() && !inputs.Time.Before(memory.rereadAt)
-				if memory.tariffSource != source || memory.timeZone != zone || isRereadDue || memory.readUntil.After(pastEnd) {
-					*memory = siteMemory{tariffSource: source, timeZone: zone}
+				memory := &r.sites[site.Index]
+				memory.dropOutdated(source, sites.location.String(), inputs.Saved.GetPastLoad(site.Index).Revision)
+				if err := memory.updateHistory(site, inputs, pastEnd, getPast, readUsage); err != nil {
+					return fmt.Errorf("read the usage of site %q: %w", site.ID, err)
 				}
-				if memory.readUntil.Before(pastEnd) {
-					if err := memory.observeUsage(site, getPast(), inputs.Time, readUsage); err != nil {
-						return fmt.Errorf("read the usage of site %q: %w", site.ID, err)
+				if sites.hasRatchet() && !memory.lookbackEnd.Equal(monthStart) && lookbackCount < lookbacksPerTask {
+					lookbackCount++
+					if err := memory.readEarlierPeaks(site, inputs, getEarlierMonths(), readUsage); err != nil {
+						return err
 					}
+					memory.lookbackEnd = monthStart
 				}
+				memory.history.AddEarlierPeaks(memory.lookbackEnd, memory.earlierPeaksKW)
 				plans[site.Index] = memory.planSite(&solver, future, site, inputs)
 			}
 			return nil
 		}
 	})
 	return plans, err
+}
+
+func (g *group) hasRatchet() bool { return g.tariff != nil && g.tariff.GetLookbackMonthCount() > 0 }
+
+func (m *siteMemory) readEarlierPeaks(
+	site *Site, inputs *Inputs, months []planner.Calendar, readUsage telemetry.UsageReader,
+) error {
+	earlier, err := new(settlementMemory).computeCarryovers(site, inputs.getPastLoad(site), months, readUsage)
+	if err == nil {
+		m.earlierPeaksKW = earlier.withBattery.PeaksKW
+	}
+	return err
+}
+
+// dropOutdated clears the memory if it was built from other saved inputs.
+func (m *siteMemory) dropOutdated(tariffSource, timeZone string, pastRevision lease.Version) {
+	if m.tariffSource != tariffSource || m.timeZone != timeZone || m.pastRevision != pastRevision {
+		*m = siteMemory{tariffSource: tariffSource, timeZone: timeZone, pastRevision: pastRevision}
+	}
+}
+
+// updateHistory reads the telemetry up to pastEnd. It starts again after a backlog, or if the clock has stepped back.
+func (m *siteMemory) updateHistory(
+	site *Site, inputs *Inputs, pastEnd time.Time, getPast func() planner.Calendar, readUsage telemetry.UsageReader,
+) error {
+	isRereadDue := !m.rereadAt.IsZero() && !inputs.Time.Before(m.rereadAt)
+	if isRereadDue || m.readUntil.After(pastEnd) {
+		m.history, m.basis = planner.History{}, setpointBasis{}
+		m.readUntil, m.observedUntil, m.rereadAt = time.Time{}, time.Time{}, time.Time{}
+	}
+	if !m.readUntil.Before(pastEnd) {
+		return nil
+	}
+	return m.observeUsage(site, getPast(), inputs, readUsage)
 }
 
 // buildHorizon returns quarter hours from the running one, or 5-minute slots if a price changes within a quarter hour.
@@ -111,7 +161,9 @@ func (g *group) buildHorizon(now time.Time) planner.Calendar {
 }
 
 // observeUsage adds the unread part of past to the history.
-func (m *siteMemory) observeUsage(site *Site, past planner.Calendar, now time.Time, readUsage telemetry.UsageReader) error {
+func (m *siteMemory) observeUsage(
+	site *Site, past planner.Calendar, inputs *Inputs, readUsage telemetry.UsageReader,
+) error {
 	start := past.Intervals[0].Start
 	unread := newTimeRange(start, start.Add(historyLength))
 	unread.FromUnixMilli = max(unread.FromUnixMilli, m.readUntil.UnixMilli())
@@ -125,9 +177,12 @@ func (m *siteMemory) observeUsage(site *Site, past planner.Calendar, now time.Ti
 		}
 		slot := findSlot(start, usage)
 		loadKW, batteryKW := site.convertUsage(usage)
+		if m.observedUntil.IsZero() {
+			m.history.ImportPast(inputs.getPastLoad(site), past.Intervals[slot].Start)
+		}
 		m.history.Observe(past, slot, loadKW, batteryKW)
 		if !m.readUntil.IsZero() && past.Intervals[slot].Start.After(m.observedUntil) {
-			m.rereadAt = now.Add(backlogDelay)
+			m.rereadAt = inputs.Time.Add(backlogDelay)
 		}
 		m.observedUntil = past.Intervals[slot].Start.Add(past.Step)
 	}
@@ -146,7 +201,8 @@ func (m *siteMemory) planSite(
 	history, terms := &m.history, saved.GetTerms(site.Index)
 	if m.observedUntil.IsZero() {
 		history = &planner.History{}
-		history.Observe(future, 0, site.Load.KW(), site.Load.KW()) // A new site's forecast is its present load.
+		history.ImportPast(inputs.getPastLoad(site), future.Intervals[0].Start)
+		history.Observe(future, 0, site.Load.KW(), site.Load.KW()) // A new site has only its present load.
 	}
 	duties := listDuties(inputs.Escrow, site, future)
 	plan := solver.PlanSite(future, history, planner.Battery{

@@ -67,8 +67,8 @@ func UpdateReport(previous Report, inputs *Inputs, month time.Time, acceptsStale
 	return report, err
 }
 
-// newRateComparison returns a function that reports whether before and after have the same tariff, time zone and
-// prices for the metered period of earnings that were computed from before.
+// newRateComparison returns a function that reports whether before and after have the same tariff, time zone,
+// past load and prices for the metered period of earnings that were computed from before.
 func newRateComparison(before, after *fleet.Economics) func(earnings *Earnings, region int) bool {
 	sources, isSameTariff := map[string]string{}, map[string]bool{"": true}
 	for _, tariff := range before.Tariffs {
@@ -90,6 +90,7 @@ func newRateComparison(before, after *fleet.Economics) func(earnings *Earnings, 
 			firstChanges[key] = firstChange
 		}
 		return terms.Tariff == earnings.Tariff && isSameTariff[terms.Tariff] &&
+			before.GetPastLoad(earnings.site).Revision == after.GetPastLoad(earnings.site).Revision &&
 			terms.TimeZone == before.GetTerms(earnings.site).TimeZone && firstChange >= earnings.usageEnd
 	}
 }

@@ -56,6 +56,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	s.registerTokens(api)
 	s.registerAlarms(api)
 	s.registerEconomics(api)
+	s.registerPastLoad(api)
 	s.registerClusterOperations(api)
 
 	// huma ignores the ",string" option, which keeps random 64-bit identifiers exact in JavaScript.

@@ -40,6 +40,7 @@ var restrictedRoles = map[string][]config.Role{
 	"list-readings":   clientOnly,
 	"get-site-energy": clientOnly,
 	"get-site-terms":  clientOnly,
+	"get-past-load":   clientOnly,
 	"get-earnings":    clientOnly,
 	"export-earnings": clientOnly,
 
@@ -84,6 +85,7 @@ var restrictedRoles = map[string][]config.Role{
 	"set-tariff":    noRestrictedRole,
 	"delete-tariff": noRestrictedRole,
 	"update-terms":  noRestrictedRole,
+	"set-past-load": noRestrictedRole,
 	"get-site-plan": noRestrictedRole,
 
 	metricsOperation:        noRestrictedRole,

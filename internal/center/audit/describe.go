@@ -105,6 +105,9 @@ func describeEconomics(update *fleet.EconomicsUpdate, addPart func(siteID, detai
 		if len(terms.Sites) == 0 {
 			addPart("", detail)
 		}
+	case update.SetPastLoad != nil:
+		past := update.SetPastLoad
+		addPart(past.Site, formatFields("hour_count", len(past.Load.Hourly), "month_count", len(past.Load.MonthPeaks)))
 	case update.SetTariff != nil:
 		addPart("", formatFields("name", update.SetTariff.Name))
 	default:

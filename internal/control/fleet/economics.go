@@ -28,6 +28,8 @@ type Economics struct {
 	// Terms is indexed by site, and Prices by region. Either may be shorter than the fleet.
 	Terms  []Terms
 	Prices []PriceBook
+	// PastLoads is indexed like Terms.
+	PastLoads []SavedPastLoad
 }
 
 // Tariff is a named utility rate. Source is URDB JSON that the API has validated.
@@ -46,10 +48,11 @@ var DefaultTerms = Terms{Efficiency: 0.95, WearPerKWh: 0.02}
 
 // EconomicsUpdate is a change of Economics. Exactly one field is set.
 type EconomicsUpdate struct {
-	SetTariff    *Tariff      `json:",omitempty"`
-	DeleteTariff string       `json:",omitempty"`
-	SetTerms     *TermsUpdate `json:",omitempty"`
-	SetPrices    *PriceUpdate `json:",omitempty"`
+	SetTariff    *Tariff         `json:",omitempty"`
+	DeleteTariff string          `json:",omitempty"`
+	SetTerms     *TermsUpdate    `json:",omitempty"`
+	SetPrices    *PriceUpdate    `json:",omitempty"`
+	SetPastLoad  *PastLoadUpdate `json:",omitempty"`
 }
 
 // TermsUpdate changes the terms of the named sites, or of the unretired sites of Region. A nil field keeps its value.
@@ -90,6 +93,8 @@ func (t *transaction) updateEconomics(update *EconomicsUpdate, result *Result) (
 		operation, refusal = OperationSetTerms, t.setTerms(update.SetTerms, result)
 	case update.SetPrices != nil:
 		operation, refusal = OperationSetPrices, t.setPrices(update.SetPrices)
+	case update.SetPastLoad != nil:
+		operation, refusal = OperationSetPastLoad, t.setPastLoad(update.SetPastLoad)
 	default:
 		operation, refusal = OperationDeleteTariff, t.deleteTariff(update.DeleteTariff)
 	}

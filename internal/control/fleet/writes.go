@@ -112,6 +112,8 @@ func (w writeSet) addEconomics(update *EconomicsUpdate, result *Result) {
 			}
 		}
 		w["prices "+prices.Region] = intervals
+	case update.SetPastLoad != nil:
+		w.addValue("past load " + update.SetPastLoad.Site)
 	case update.DeleteTariff != "":
 		w.addValue("tariff " + update.DeleteTariff)
 	}

@@ -40,6 +40,18 @@ type Site struct {
 	Floors                 lease.Floors
 	Efficiency, WearPerKWh float64
 	Import, Export         lease.MeterLimit
+
+	past planner.PastLoad
+}
+
+// ImportHistory gives the planner and both bills the part of loadKW that precedes LoadKW, as a cluster saves it.
+func (s *Site) ImportHistory(loadKW series.Series) (err error) {
+	demandWindow := forecastReplanInterval
+	if s.Tariff != nil {
+		demandWindow = max(demandWindow, s.Tariff.DemandWindow)
+	}
+	s.past, err = planner.SummarizeLoad(loadKW, s.LoadKW.Start, demandWindow)
+	return err
 }
 
 // Validate returns an error that names the first invalid field.
@@ -108,7 +120,8 @@ type Outcome struct {
 	reserveCostPerKWhDay float64
 }
 
-// replay runs the site over its period. The battery starts at its floor, and the planner without history.
+// replay runs the site over its period.
+// The battery starts at its floor, and the planner with only the imported history.
 func (s *Site) replay(floor units.WattHours, hasForesight bool) Outcome {
 	calendar, loadKW := s.createSlots()
 	battery := planner.Battery{
@@ -122,6 +135,7 @@ func (s *Site) replay(floor units.WattHours, hasForesight bool) Outcome {
 		planStart   int
 		outcome     Outcome
 	)
+	history.ImportPast(s.past, loadKW.Start)
 	batteryKW := make([]float64, len(loadKW.Values))
 	for slot, actualKW := range loadKW.Values {
 		switch {
@@ -139,8 +153,10 @@ func (s *Site) replay(floor units.WattHours, hasForesight bool) Outcome {
 
 	settlement := planner.Settle(calendar, loadKW.Values, batteryKW)
 	if s.Tariff != nil {
-		outcome.BillWithoutBattery = s.Tariff.ComputeBill(loadKW).Charges
-		outcome.BillWithBattery = s.Tariff.ComputeBill(series.Series{Start: loadKW.Start, Step: loadKW.Step, Values: settlement.BilledKW}).Charges
+		earlier := tariff.Carryover{PeaksKW: s.past.ListPeaksKW(loadKW.Start, s.Tariff.GetLookbackMonthCount())}
+		billedKW := series.Series{Start: loadKW.Start, Step: loadKW.Step, Values: settlement.BilledKW}
+		outcome.BillWithoutBattery = s.Tariff.ComputeBillAfter(earlier, loadKW).Charges
+		outcome.BillWithBattery = s.Tariff.ComputeBillAfter(earlier, billedKW).Charges
 	}
 	outcome.TradingRevenue, outcome.SoldKWh, outcome.WearCost = settlement.Revenue, settlement.SoldKWh, outcome.DischargedKWh*s.WearPerKWh
 	outcome.NetSaving = outcome.BillWithoutBattery.Total - outcome.BillWithBattery.Total + outcome.TradingRevenue - outcome.WearCost

@@ -24,11 +24,8 @@ type Interval struct {
 	periods tariff.Periods
 	// month counts billing months from year 0.
 	month int
-	// hour counts elapsed hours, and advances with the hour of the wall clock.
-	hour uint64
-	// weekday and minuteOfDay follow the site's wall clock, as its load does.
-	weekday     time.Weekday
-	minuteOfDay int
+	// bin and minuteOfDay follow the site's wall clock.
+	bin, minuteOfDay int
 }
 
 // NewCalendar returns slotCount slots from start, whose location is the site's time zone. step divides
@@ -40,9 +37,8 @@ func NewCalendar(rates *tariff.Tariff, start time.Time, step time.Duration, slot
 	for index := range intervals {
 		localTime := start.Add(time.Duration(index) * step)
 		interval := Interval{
-			Start: localTime, month: localTime.Year()*12 + int(localTime.Month()),
-			hour:    uint64(localTime.Unix()/60-int64(localTime.Minute())) / 60,
-			weekday: localTime.Weekday(), minuteOfDay: localTime.Hour()*60 + localTime.Minute(),
+			Start: localTime, month: getMonthNumber(localTime),
+			bin: getBin(localTime), minuteOfDay: localTime.Hour()*60 + localTime.Minute(),
 		}
 		if rates != nil {
 			interval.periods = rates.GetPeriods(localTime)

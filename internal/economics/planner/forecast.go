@@ -1,209 +1,222 @@
 package planner
 
-import (
-	"math"
-	"time"
-)
+import "math"
 
-// journal/load-forecast.md has the effect of each constant.
+// journal/unseen-buildings.md has the search for these constants and the effect of each rule.
 const (
-	binMinutes = 15
-	binCount   = 24 * 60 / binMinutes
-	// maxLeadHours is the longest time over which a residual corrects the forecast.
-	maxLeadHours = 12
+	// analogMemoryDays is the age at which the weight of an analog has fallen by a factor of e.
+	analogMemoryDays = 8
+	// The weight of an analog is proportional to (distance + minDistance) to the power of -distanceExponent.
+	// Distances are fractions of the mean load.
+	distanceExponent = 2
+	minDistance      = 0.04
+	// otherDayTypeWeight applies between a working day and a weekend day, and otherWeekendDayWeight
+	// between a Saturday and a Sunday.
+	otherDayTypeWeight    = 0.03
+	otherWeekendDayWeight = 0.3
+	sameWeekdayWeight     = 2
 
-	// The memories of the moving averages, in days. A profile follows a rising load faster than a falling one.
-	risingDayCount, fallingDayCount = 3, 4
-	regressionDayCount              = 20
-	// trendHours is the memory of the mean residual from which a trend is measured.
-	trendHours = 3
-	// transferFraction is the part of a profile's change that applies to another day type with the same load.
-	transferFraction = 0.7
-	// startupDayCount is the number of days for which a bin takes any higher load at once.
-	startupDayCount = 3
-	// startupErrorFraction, of the load, is the assumed error before any is measured.
-	startupErrorFraction = 0.05
+	// The regression shrinks toward zero while the analogs differ by less than regressionNoise of the
+	// mean load, or by less than extrapolationLimit of their distance from today.
+	regressionNoise    = 0.02
+	extrapolationLimit = 0.55
 
-	// A residual beyond these multiples of the mean error is an outlier, such as a holiday.
-	lowOutlierFactor, highOutlierFactor = -2, 4
-	// The weights of the prior slopes, relative to the measured ones.
-	levelPriorWeight, trendPriorWeight = 1, 2
-	// minLoadRatio bounds the ratio to a working day's load, from which a slot's weight in the regressions follows.
-	minLoadRatio = 0.3
-	// priorHalfLifeHours is the lead at which the prior slope is one half.
-	priorHalfLifeHours = 6
+	// lastingFraction of the newest residual decays over lastingHours, and the rest over transientHours.
+	lastingFraction = 0.8
+	lastingHours    = 9
+	transientHours  = 2.3
+	// spreadHours is the time constant with which analogs diverge from a common present load.
+	spreadHours = 8
+	// noiseFactor, times the load's noise, is the part of a sudden residual that does not last.
+	noiseFactor = 2
+
+	// Until a working day has been seen, the newest load is expected to fall by at most the fraction startupDecline
+	// before closingHour, and for at least minStartupHours.
+	startupDecline  = 0.035
+	closingHour     = 21
+	minStartupHours = 4
 )
 
-// dayTypes maps each weekday to a profile: Sunday, working day or Saturday.
-var dayTypes = [...]int{0, 1, 1, 1, 1, 1, 2}
+// windows are the consecutive periods, newest first, whose mean loads describe a day so far.
+var windows = [...]struct {
+	binCount       int
+	distanceWeight float64
+}{{1, 0.8}, {4, 0.4}, {8, 0.1}, {16, 0.03}}
 
-// forecaster predicts load as a daily profile, corrected by a regression on the newest hour's residual and its trend.
+// analog is an earlier day as a prediction of today.
+type analog struct {
+	// deviationsKW holds today's load less the analog's, in each of windows.
+	deviationsKW [len(windows)]float64
+	// similarity is high for a small distance between the two days so far.
+	similarity float64
+	// weight is the analog's probability. coefficient is weight after the regression, and may be negative.
+	weight, coefficient float64
+}
+
+// forecaster predicts load as a weighted mean of the recent days that resemble today, corrected by the
+// remaining difference from the newest load. It only holds memory for reuse.
 type forecaster struct {
-	profiles [3][binCount]profileBin
-	// regressions is indexed by the predicted hour of the day and the lead in hours.
-	regressions [24][maxLeadHours + 1]regression
-	// residuals is indexed by hour, modulo its length.
-	residuals  [maxLeadHours + 1]hourResidual
-	lastHour   uint64
-	lastLoadKW float32
-	// smoothedKW is the mean residual over trendHours.
-	smoothedKW float32
+	// analogs starts with the day before the newest load.
+	analogs []analog
+	// loadKW is the expected load of each slot, and spreadKW its standard deviation among the analogs.
+	loadKW, spreadKW []float64
 }
 
-// profileBin holds a quarter hour of a profile.
-type profileBin struct {
-	// dayCount is the amount of data seen. A slot shorter than the bin adds a fraction.
-	dayCount, meanKW float32
-	// excessKW is the part of the previous day's residual that was rejected as an outlier.
-	excessKW float32
+// moments accumulates a mean and a standard deviation.
+type moments struct{ weight, sum, squareSum float64 }
+
+func (m *moments) add(value, weight float64) {
+	*m = moments{m.weight + weight, m.sum + weight*value, m.squareSum + weight*value*value}
 }
 
-// hourResidual is the mean difference between load and profile in the observed slots of an hour.
-type hourResidual struct {
-	hour              uint64
-	slotCount, meanKW float32
-	// trendKW is meanKW less the mean residual over trendHours.
-	trendKW float32
+func (m *moments) getMean() float64 { return m.sum / m.weight }
+
+func (m *moments) getDeviation() float64 {
+	return math.Sqrt(max(m.squareSum/m.weight-m.getMean()*m.getMean(), 0))
 }
 
-// regression predicts a residual from an earlier one. It holds moving averages.
-type regression struct {
-	dayCount, absoluteErrorKW float32
-	// trend is fitted to the error that level leaves.
-	level, trend linearFit
-}
-
-// linearFit is a least-squares line through the origin.
-type linearFit struct{ covariance, variance float32 }
-
-func (l *linearFit) addPoint(x, y, weight float32) {
-	l.covariance += weight * (x*y - l.covariance)
-	l.variance += weight * (x*x - l.variance)
-}
-
-// getSlope returns the slope, shrunk toward prior. It approaches prior while x stays below noise.
-func (l *linearFit) getSlope(prior, priorWeight, noise float32) float32 {
-	weight := priorWeight*l.variance + noise*noise
-	return (l.covariance + weight*prior) / (l.variance + weight)
-}
-
-// predictResidual returns the two terms of the residual leadHours after earlier.
-func (r *regression) predictResidual(earlier *hourResidual, leadHours uint64, loadKW float32) (levelKW, trendKW float32) {
-	prior := 1 / (1 + float32(leadHours*leadHours)/(priorHalfLifeHours*priorHalfLifeHours))
-	noiseKW := max(loadKW, -loadKW, 1) / 200
-	return r.level.getSlope(prior, levelPriorWeight, noiseKW) * earlier.meanKW, r.trend.getSlope(0, trendPriorWeight, 2*noiseKW) * earlier.trendKW
-}
-
-func (f *forecaster) addLoad(interval *Interval, step time.Duration, loadKW float32) {
-	f.lastHour, f.lastLoadKW = interval.hour, loadKW
-	profile, meanKW := &f.profiles[dayTypes[interval.weekday]], f.getProfileLoad(interval)
-	residualKW, dayCount := loadKW-meanKW, profile[interval.minuteOfDay/binMinutes].dayCount
-	if dayCount > startupDayCount {
-		errorKW := f.regressions[interval.minuteOfDay/60][maxLeadHours].absoluteErrorKW + max(meanKW, -meanKW, 1)/100
-		residualKW = min(max(residualKW, lowOutlierFactor*errorKW), highOutlierFactor*errorKW)
+// predictLoad sets loadKW and spreadKW for the slots of calendar.
+func (f *forecaster) predictLoad(log *loadLog, calendar Calendar) {
+	f.loadKW, f.spreadKW = resize(f.loadKW, len(calendar.Intervals)), resize(f.spreadKW, len(calendar.Intervals))
+	for index := range f.loadKW {
+		f.loadKW[index], f.spreadKW[index] = min(log.getLoad(log.first), log.getLoad(log.last)), 0
 	}
-	if dayCount >= 2 {
-		f.updateRegressions(interval, float32(step.Hours())*f.computeWeight(interval, meanKW), residualKW)
+	if log.countDays() > 0 {
+		f.predictFromAnalogs(log, calendar)
 	}
-	newest := &f.residuals[interval.hour%uint64(len(f.residuals))]
-	if newest.hour != interval.hour {
-		*newest = hourResidual{hour: interval.hour}
+	if !log.hasWorkingDay() {
+		f.assumeWorkingHours(log, calendar)
 	}
-	newest.slotCount++
-	newest.meanKW += (residualKW - newest.meanKW) / newest.slotCount
-	f.smoothedKW += (residualKW - f.smoothedKW) * float32(step.Hours()) / trendHours
-	newest.trendKW = newest.meanKW - f.smoothedKW
+}
 
-	minutes := int(step / time.Minute)
-	for offset := 0; offset < minutes; offset += binMinutes {
-		binIndex := (interval.minuteOfDay + offset) / binMinutes % binCount
-		bin := &profile[binIndex]
-		if bin.dayCount == 0 {
-			bin.meanKW = meanKW
-		}
-		previousKW := bin.meanKW
-		bin.addResidual(residualKW, min(float32(minutes)/binMinutes, 1))
-		for dayType := range f.profiles {
-			if other := &f.profiles[dayType][binIndex]; other != bin && bin.dayCount > startupDayCount {
-				other.transferChange(previousKW, bin.meanKW)
-			}
-		}
-		if interval.minuteOfDay%binMinutes+minutes >= binMinutes {
-			bin.addExcess(loadKW - meanKW - residualKW)
+// assumeWorkingHours keeps the forecast near the newest load until the evening, for lack of a working day to compare.
+func (f *forecaster) assumeWorkingHours(log *loadLog, calendar Calendar) {
+	newestKW := log.getLoad(log.last)
+	lastLead := max(closingHour*binsPerHour-log.last%binsPerDay, minStartupHours*binsPerHour)
+	for index, interval := range calendar.Intervals {
+		if lead := interval.bin - log.last; lead <= lastLead {
+			decline := startupDecline * (1 - math.Exp(-float64(max(lead-1, 0))/binsPerHour))
+			f.loadKW[index] = max(f.loadKW[index], newestKW-decline*math.Abs(newestKW))
 		}
 	}
 }
 
-func (b *profileBin) addResidual(residualKW, dayFraction float32) {
-	b.dayCount += dayFraction
+func (f *forecaster) predictFromAnalogs(log *loadLog, calendar Calendar) {
+	today := log.last / binsPerDay
+	scaleKW := f.compareDays(log)
+	f.weighAnalogs(today, today-1, true)
+	f.regressAnalogs(scaleKW)
+	residualKW := f.computeResidual(0)
+	noiseKW := noiseFactor * log.estimateNoise()
+	lastingKW := lastingFraction * min(max(f.computeResidual(1), residualKW-noiseKW), residualKW+noiseKW)
+
+	weighedDays := [2]int{today, today - 1}
+	for index := range calendar.Intervals {
+		lead := max(calendar.Intervals[index].bin-log.last-1, 0)
+		newestSource := log.last + 1 + lead%binsPerDay - binsPerDay
+		if days := [2]int{(log.last + 1 + lead) / binsPerDay, newestSource / binsPerDay}; days != weighedDays {
+			f.weighAnalogs(days[0], days[1], false)
+			weighedDays = days
+		}
+		leadHours := float64(lead) / binsPerHour
+		loadKW, spreadKW := f.combineAnalogs(log, newestSource, math.Exp(-leadHours/spreadHours))
+		transient := math.Exp(-leadHours / transientHours)
+		loadKW += transient*residualKW + (1-transient)*lastingKW*math.Exp(-leadHours/lastingHours)
+		f.loadKW[index], f.spreadKW[index] = loadKW, spreadKW
+	}
+}
+
+// compareDays sets the deviations and the similarity of each analog. It returns the mean magnitude of the load.
+func (f *forecaster) compareDays(log *loadLog) (scaleKW float64) {
+	for offset := range binsPerDay {
+		scaleKW += math.Abs(log.getLoad(log.last-offset)) / binsPerDay
+	}
+	scaleKW = max(scaleKW, 1e-3)
+	f.analogs = resize(f.analogs, log.countDays())
+	for index := range f.analogs {
+		var squareSum float64
+		day := &f.analogs[index]
+		day.deviationsKW = computeDeviations(log, (index+1)*binsPerDay)
+		for window, deviationKW := range day.deviationsKW {
+			squareSum += windows[window].distanceWeight * deviationKW * deviationKW
+		}
+		day.similarity = math.Pow(math.Sqrt(squareSum)/scaleKW+minDistance, -distanceExponent)
+	}
+	return scaleKW
+}
+
+// computeDeviations returns the mean load of each window, less that of lag bins earlier.
+func computeDeviations(log *loadLog, lag int) (deviationsKW [len(windows)]float64) {
+	lastBin := log.last
+	for index, window := range windows {
+		deviationsKW[index] = log.computeMean(lastBin, window.binCount) - log.computeMean(lastBin-lag, window.binCount)
+		lastBin -= window.binCount
+	}
+	return deviationsKW
+}
+
+// weighAnalogs sets the weights with which newestDay and the days before it predict targetDay.
+// For a day that has not started, only the calendar shows similarity.
+func (f *forecaster) weighAnalogs(targetDay, newestDay int, hasStarted bool) {
+	sum, recency, decay := 0.0, 1.0, math.Exp(-1.0/analogMemoryDays)
+	for index := range f.analogs {
+		day := &f.analogs[index]
+		calendarWeight, similarity := getCalendarWeight(targetDay, newestDay-index), day.similarity
+		if !hasStarted {
+			similarity = calendarWeight
+		}
+		day.weight = recency * calendarWeight * similarity
+		sum += day.weight
+		recency *= decay
+	}
+	for index := range f.analogs {
+		f.analogs[index].weight /= sum
+		f.analogs[index].coefficient = f.analogs[index].weight
+	}
+}
+
+func getCalendarWeight(targetDay, day int) float64 {
 	switch {
-	case residualKW < 0:
-		b.meanKW += residualKW * dayFraction / min(b.dayCount, fallingDayCount)
-	case b.dayCount > startupDayCount:
-		b.meanKW += residualKW * dayFraction / risingDayCount
-	default:
-		b.meanKW += residualKW
+	case getWeekday(targetDay) == getWeekday(day):
+		return sameWeekdayWeight
+	case isWorkingDay(targetDay) != isWorkingDay(day):
+		return otherDayTypeWeight
+	case !isWorkingDay(day):
+		return otherWeekendDayWeight
+	}
+	return 1
+}
+
+// regressAnalogs shifts the coefficients toward the analogs on today's side of the mean. That equals a ridge
+// regression of every later slot on the newest load, and extrapolates to a day that is higher than all analogs.
+func (f *forecaster) regressAnalogs(scaleKW float64) {
+	var deviation moments
+	for _, day := range f.analogs {
+		deviation.add(day.deviationsKW[0], day.weight)
+	}
+	meanKW := deviation.getMean()
+	spreadKW := math.Hypot(deviation.getDeviation(), math.Hypot(regressionNoise*scaleKW, extrapolationLimit*meanKW))
+	for index, day := range f.analogs {
+		f.analogs[index].coefficient -= day.weight * meanKW * (day.deviationsKW[0] - meanKW) / (spreadKW * spreadKW)
 	}
 }
 
-// transferChange applies part of another day type's change, so that a weekend's profile follows the season.
-func (b *profileBin) transferChange(fromKW, toKW float32) {
-	if min(b.meanKW, fromKW) > 0 {
-		ratio := min(b.meanKW/fromKW, fromKW/b.meanKW)
-		b.meanKW += transferFraction * ratio * ratio * (toKW - fromKW)
+// computeResidual returns today's load in a window, less that of the combined analogs.
+func (f *forecaster) computeResidual(window int) (residualKW float64) {
+	for _, day := range f.analogs {
+		residualKW += day.coefficient * day.deviationsKW[window]
 	}
+	return residualKW
 }
 
-// addExcess takes high outliers on two consecutive days as a new level.
-func (b *profileBin) addExcess(excessKW float32) {
-	b.meanKW, b.excessKW = b.meanKW+max(min(excessKW, b.excessKW), 0), excessKW
-}
-
-// computeWeight returns the weight in the regressions of a slot whose profile has meanKW. It is low if the
-// building is closed, because those errors do not predict a working day's.
-func (f *forecaster) computeWeight(interval *Interval, meanKW float32) float32 {
-	workingKW := f.profiles[dayTypes[time.Monday]][interval.minuteOfDay/binMinutes].meanKW
-	if workingKW <= 0 {
-		return 1
+// combineAnalogs returns the load at the time of day of newestBin. For the spread, it shifts each analog by the
+// fraction alignment of its deviation from the newest load.
+func (f *forecaster) combineAnalogs(log *loadLog, newestBin int, alignment float64) (loadKW, spreadKW float64) {
+	var aligned moments
+	for index := range f.analogs {
+		day, pastKW := &f.analogs[index], log.getLoad(newestBin-index*binsPerDay)
+		loadKW += day.coefficient * pastKW
+		aligned.add(pastKW+alignment*day.deviationsKW[0], day.weight)
 	}
-	ratio := min(max(meanKW/workingKW, minLoadRatio), 1)
-	return ratio * ratio * ratio * ratio
-}
-
-func (f *forecaster) updateRegressions(interval *Interval, hours, residualKW float32) {
-	for _, earlier := range f.residuals {
-		lead := interval.hour - earlier.hour
-		if earlier.slotCount == 0 || lead > maxLeadHours {
-			continue
-		}
-		r := &f.regressions[interval.minuteOfDay/60][lead]
-		r.dayCount = min(r.dayCount+hours, regressionDayCount)
-		levelKW, trendKW := r.predictResidual(&earlier, lead, f.lastLoadKW)
-		weight, errorKW := hours/r.dayCount, residualKW-levelKW-trendKW
-		r.absoluteErrorKW += weight * (max(errorKW, -errorKW) - r.absoluteErrorKW)
-		r.level.addPoint(earlier.meanKW, residualKW, weight)
-		r.trend.addPoint(earlier.trendKW, residualKW-levelKW, weight)
-	}
-}
-
-// getProfileLoad returns the mean of the interval's bin. Without data it uses another day type, or else the newest load.
-func (f *forecaster) getProfileLoad(interval *Interval) float32 {
-	for offset := range f.profiles {
-		if bin := f.profiles[(dayTypes[interval.weekday]+offset)%len(f.profiles)][interval.minuteOfDay/binMinutes]; bin.dayCount > 0 {
-			return bin.meanKW
-		}
-	}
-	return f.lastLoadKW
-}
-
-// predictLoad returns the interval's expected load and its mean absolute error.
-func (f *forecaster) predictLoad(interval *Interval) (loadKW, errorKW float64) {
-	lead := interval.hour - min(f.lastHour, interval.hour)
-	r := &f.regressions[interval.minuteOfDay/60][min(lead, maxLeadHours)]
-	loadKW = float64(f.getProfileLoad(interval))
-	if lead <= maxLeadHours {
-		levelKW, trendKW := r.predictResidual(&f.residuals[f.lastHour%uint64(len(f.residuals))], lead, f.lastLoadKW)
-		loadKW += float64(levelKW + trendKW)
-	}
-	return loadKW, float64(r.absoluteErrorKW) + startupErrorFraction*math.Abs(loadKW)/float64(1+r.dayCount*r.dayCount)
+	return loadKW, aligned.getDeviation()
 }

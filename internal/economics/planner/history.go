@@ -5,16 +5,22 @@ import (
 	"time"
 )
 
-// History is what the planner knows of one site's past: its load pattern and this month's usage.
-// The zero value has seen nothing.
+// History is what the planner knows of one site's past: its recent load, this month's usage and the peaks of
+// earlier months. The zero value has seen nothing.
 type History struct {
-	forecaster forecaster
-	usage      monthUsage
+	load  loadLog
+	usage monthUsage
+	// monthPeaksKW holds the highest import by getMonthNumber.
+	monthPeaksKW map[int]float64
 }
 
 // Observe adds the mean load and battery power of a finished slot. Calls are in time order, and may skip slots.
 func (h *History) Observe(calendar Calendar, slot int, loadKW, batteryKW float64) {
-	h.forecaster.addLoad(&calendar.Intervals[slot], calendar.Step, float32(loadKW))
+	interval := &calendar.Intervals[slot]
+	h.load.addLoad(interval.bin, calendar.Step, float32(loadKW))
+	if interval.month != h.usage.month && len(h.usage.peaks) > 0 {
+		h.raiseMonthPeak(h.usage.month, h.usage.peaks.getHighest())
+	}
 	h.usage.addImport(calendar, slot, loadKW-batteryKW)
 }
 
@@ -73,6 +79,13 @@ func (s peakSet) getPeak(key chargeKey) float64 {
 		return s[index].powerKW
 	}
 	return 0
+}
+
+func (s peakSet) getHighest() (powerKW float64) {
+	for _, candidate := range s {
+		powerKW = max(powerKW, candidate.powerKW)
+	}
+	return powerKW
 }
 
 func (s *peakSet) raisePeak(key chargeKey, powerKW float64) {

@@ -1,50 +1,56 @@
 package planner
 
-import (
-	"math"
-	"slices"
-	"time"
-)
+import "math"
 
-// Margins are multiples of the forecast's mean absolute error. journal/load-forecast.md has their effect.
+// Margins are fractions of the forecast load. journal/unseen-buildings.md has their effect.
 const (
-	// limitMargin is added to the load from which demand limits are chosen. It is small, because a limit
-	// that is too high costs as soon as the load reaches it.
-	limitMargin = 0.4
-	// chargeMargin is added to the load for which charge is kept. It is large, because that costs only arbitrage.
-	chargeMargin = 6
+	// The limit margin raises the load from which demand limits are chosen. It is small, because a limit that is
+	// too high costs as soon as the load reaches it. It falls during a month, as a higher later peak gets less likely.
+	monthStartLimitMargin = 0.018
+	monthEndLimitMargin   = -0.004
+	// nextDayLimitMargin is negative, so that today sets no peak for one that tomorrow may not need.
+	nextDayLimitMargin = -0.04
+	// The high load is one that today is unlikely to exceed.
+	highMargin      = 0.04
+	highSpreadCount = 1.2
+	// The charge margin raises the load for which charge is kept. It is large, because that costs only arbitrage.
+	chargeMargin      = 0.125
+	chargeSpreadCount = 2
+	// marginHours is the time constant with which the limit margin and highMargin grow with the lead.
+	marginHours = 2.4
+	// holdingFraction, of the summed demand rates, is the value of keeping a kWh for an hour against an unforeseen peak.
+	holdingFraction = 1.9e-5
 )
 
-// anticipatePeaks returns the month's usage, with each peak raised to what an average next working day
-// needs. Shaving below that, as on a weekend that starts a month, would save nothing.
-func (p *Planner) anticipatePeaks(calendar Calendar, history *History, battery Battery) monthUsage {
-	now := calendar.Intervals[0].Start
-	start := time.Date(now.Year(), now.Month(), now.Day()+[...]int{1, 1, 1, 1, 1, 3, 2}[now.Weekday()], 0, 0, 0, 0, now.Location())
-	if last := p.workingDay.Intervals; len(last) == 0 || p.workingDay.Tariff != calendar.Tariff ||
-		!last[0].Start.Equal(start) || last[0].Start.Location() != start.Location() {
-		p.workingDay = NewCalendar(calendar.Tariff, start, time.Hour, 24, nil)
-	}
-	p.loadKW = p.loadKW[:0]
-	for _, interval := range p.workingDay.Intervals {
-		var meanKW float32
-		for range 60 / binMinutes {
-			meanKW += history.forecaster.getProfileLoad(&interval) * binMinutes / 60
-			interval.minuteOfDay = (interval.minuteOfDay + binMinutes) % (24 * 60)
+// addMargins derives peakLoadKW and highLoadKW from the forecast.
+func (p *Planner) addMargins(calendar Calendar) {
+	monthFraction := float64(calendar.Intervals[0].Start.Day()) / 31
+	limitMargin := monthStartLimitMargin + monthFraction*(monthEndLimitMargin-monthStartLimitMargin)
+	p.peakLoadKW, p.highLoadKW = p.peakLoadKW[:0], p.highLoadKW[:0]
+	certainty, decay := 1.0, math.Exp(-calendar.Step.Hours()/marginHours)
+	for index, loadKW := range p.forecast.loadKW {
+		if calendar.Intervals[index].bin/binsPerDay > calendar.Intervals[0].bin/binsPerDay {
+			limitMargin = nextDayLimitMargin
 		}
-		p.loadKW = append(p.loadKW, float64(meanKW))
+		certainty *= decay
+		uncertainKW := math.Abs(loadKW) * (1 - certainty)
+		p.peakLoadKW = append(p.peakLoadKW, loadKW+limitMargin*uncertainKW)
+		p.highLoadKW = append(p.highLoadKW, loadKW+highMargin*uncertainKW+highSpreadCount*p.forecast.spreadKW[index])
 	}
-	usage := history.usage
-	battery.ChargeKWh, usage.peaks = battery.CapacityKWh, slices.Clone(usage.peaks)
-	p.buildProblem(p.workingDay, &usage, battery, p.loadKW, p.loadKW)
-	p.searchLimits()
-	for index, charge := range p.problem.charges {
-		usage.peaks.raisePeak(charge.key, p.bestKW[index])
+}
+
+// valueHeldCharge makes the battery stay full unless arbitrage pays for the risk of an unforeseen peak in month.
+func (p *problem) valueHeldCharge(month int) {
+	for _, charge := range p.charges {
+		if charge.key.month == month {
+			p.holdingValuePerKWhHour += holdingFraction * charge.ratePerKW
+		}
 	}
-	return usage
+	p.finalValuePerKWh += p.holdingValuePerKWhHour * p.slotHours * float64(len(p.slots))
 }
 
 // applyChargeMargin lowers setpoints so that the battery can hold its demand limits under a high load.
-func (p *Plan) applyChargeMargin(source *problem, errorKW []float64) {
+func (p *Plan) applyChargeMargin(source *problem, forecast *forecaster) {
 	requiredKWh := p.battery.FloorKWh
 	for index := len(p.Slots) - 1; index >= 0; index-- {
 		slot := &p.Slots[index]
@@ -52,7 +58,8 @@ func (p *Plan) applyChargeMargin(source *problem, errorKW []float64) {
 			drawKW := source.convertToDraw(source.convertToStored(-slot.PowerKW) + missingKWh)
 			slot.setpointKW = min(slot.setpointKW, -min(drawKW, p.battery.PowerKW))
 		}
-		drawKW := min(max(slot.DemandLimitKW-slot.LoadKW-chargeMargin*errorKW[index], -p.battery.PowerKW), p.battery.PowerKW)
+		marginKW := chargeMargin*math.Abs(slot.LoadKW) + chargeSpreadCount*forecast.spreadKW[index]
+		drawKW := min(max(slot.DemandLimitKW-slot.LoadKW-marginKW, -p.battery.PowerKW), p.battery.PowerKW)
 		requiredKWh = min(max(requiredKWh-source.convertToStored(drawKW), p.battery.FloorKWh), p.battery.CapacityKWh)
 	}
 }

@@ -35,14 +35,15 @@ type Battery struct {
 
 // Planner holds the memory that planning reuses. The zero value is ready. It is not safe for concurrent use.
 type Planner struct {
-	problem problem
-	storage storageSolver
-	model   cutModel
-	plan    Plan
+	problem  problem
+	storage  storageSolver
+	model    cutModel
+	plan     Plan
+	forecast forecaster
 	// workingDay is the calendar that anticipatePeaks used last.
 	workingDay Calendar
 
-	loadKW, errorKW, peakLoadKW        []float64
+	peakLoadKW, highLoadKW, freeKW     []float64
 	lowerKW, upperKW, bestKW, gradient []float64
 	energyValues                       []float64
 }
@@ -50,28 +51,30 @@ type Planner struct {
 // PlanSite returns the cheapest schedule over calendar for the load that history predicts. calendar is
 // not empty. The Plan is valid until the next call.
 func (p *Planner) PlanSite(calendar Calendar, history *History, battery Battery) *Plan {
-	usage := p.anticipatePeaks(calendar, history, battery)
-	p.loadKW, p.errorKW, p.peakLoadKW = p.loadKW[:0], p.errorKW[:0], p.peakLoadKW[:0]
-	for index := range calendar.Intervals {
-		loadKW, errorKW := history.forecaster.predictLoad(&calendar.Intervals[index])
-		p.loadKW, p.errorKW, p.peakLoadKW = append(p.loadKW, loadKW), append(p.errorKW, errorKW), append(p.peakLoadKW, loadKW+limitMargin*errorKW)
+	anticipated := p.anticipatePeaks(calendar, history, battery)
+	p.forecast.predictLoad(&history.load, calendar)
+	p.addMargins(calendar)
+	if !history.load.hasWorkingDay() {
+		p.highLoadKW = p.highLoadKW[:0] // No upper estimate of the load exists yet.
 	}
-	p.buildProblem(calendar, &usage, battery, p.loadKW, p.peakLoadKW)
+	p.buildProblem(calendar, history, battery, p.forecast.loadKW, p.peakLoadKW)
 	p.problem.applyDuties()
-	plan := p.solveProblem(p.loadKW)
-	plan.applyChargeMargin(&p.problem, p.errorKW)
+	p.applyAnticipatedPeaks(anticipated, calendar)
+	p.problem.valueHeldCharge(calendar.Intervals[0].month)
+	plan := p.solveProblem(p.forecast.loadKW)
+	plan.applyChargeMargin(&p.problem, &p.forecast)
 	plan.postponeCharge(&p.problem)
 	return plan
 }
 
 // PlanKnownLoad is PlanSite with perfect foresight: loadKW holds the load of each slot.
 func (p *Planner) PlanKnownLoad(calendar Calendar, history *History, battery Battery, loadKW []float64) *Plan {
-	p.buildProblem(calendar, &history.usage, battery, loadKW, loadKW)
+	p.buildProblem(calendar, history, battery, loadKW, loadKW)
 	return p.solveProblem(loadKW)
 }
 
-func (p *Planner) buildProblem(calendar Calendar, usage *monthUsage, battery Battery, loadKW, peakLoadKW []float64) {
-	hours := calendar.Step.Hours()
+func (p *Planner) buildProblem(calendar Calendar, history *History, battery Battery, loadKW, peakLoadKW []float64) {
+	hours, usage := calendar.Step.Hours(), &history.usage
 	p.problem.reset(battery, hours)
 	p.upperKW = p.upperKW[:0]
 	monthKWh := usage.importKWh
@@ -90,7 +93,7 @@ func (p *Planner) buildProblem(calendar Calendar, usage *monthUsage, battery Bat
 				buy, sell = calendar.Tariff.GetEnergyRates(interval.Start, monthKWh, monthPeakKW)
 			}
 			for kind, key := range interval.getChargeKeys() {
-				charges[kind] = p.findOrAddCharge(calendar, usage, key)
+				charges[kind] = p.findOrAddCharge(calendar, history, key)
 			}
 		}
 		for _, charge := range charges {
@@ -105,17 +108,17 @@ func (p *Planner) buildProblem(calendar Calendar, usage *monthUsage, battery Bat
 	if len(p.problem.charges) > 0 {
 		p.problem.finalValuePerKWh += p.problem.getHoldingOffset(len(loadKW))
 	}
-	p.priceCharges(calendar)
+	p.priceCharges()
 }
 
 // priceCharges sets the rate and search range of each demand charge. upperKW holds its highest load on entry.
-func (p *Planner) priceCharges(calendar Calendar) {
+func (p *Planner) priceCharges() {
 	battery := &p.problem.battery
 	p.lowerKW = resize(p.lowerKW, len(p.upperKW))
 	for index, highestLoadKW := range p.upperKW {
 		charge := &p.problem.charges[index]
 		p.lowerKW[index], p.upperKW[index] = max(charge.peakKW, highestLoadKW-battery.PowerKW), max(charge.peakKW, highestLoadKW+battery.PowerKW)
-		charge.ratePerKW = max(calendar.getDemandTiers(charge.key).GetMarginalRate(max(charge.peakKW, highestLoadKW)), 0)
+		charge.ratePerKW = max(charge.tiers.GetMarginalRate(max(charge.peakKW, highestLoadKW)), 0)
 	}
 	for index := range p.problem.slots {
 		slot := &p.problem.slots[index]
@@ -127,15 +130,15 @@ func (p *Planner) priceCharges(calendar Calendar) {
 	}
 }
 
-func (p *Planner) findOrAddCharge(calendar Calendar, usage *monthUsage, key chargeKey) int {
-	tiers := calendar.getDemandTiers(key)
-	if tiers == nil {
-		return noCharge
-	}
+func (p *Planner) findOrAddCharge(calendar Calendar, history *History, key chargeKey) int {
 	if index := slices.IndexFunc(p.problem.charges, func(charge demandCharge) bool { return charge.key == key }); index >= 0 {
 		return index
 	}
-	charge := demandCharge{key: key, peakKW: usage.peaks.getPeak(key)}
+	tiers := history.computeDemandTiers(calendar, key)
+	if tiers == nil {
+		return noCharge
+	}
+	charge := demandCharge{key: key, tiers: tiers, peakKW: history.usage.peaks.getPeak(key)}
 	if tiers[0].Rate == 0 && !math.IsInf(tiers[0].Max, 1) {
 		charge.peakKW = max(charge.peakKW, tiers[0].Max)
 	}

@@ -3,6 +3,7 @@ package planner
 import (
 	"math"
 
+	"zephra.example/zephra/internal/economics/tariff"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -25,11 +26,14 @@ type problem struct {
 	charges   []demandCharge
 	// finalValuePerKWh is the value of the charge that remains after the last slot.
 	finalValuePerKWh float64
+	// holdingValuePerKWhHour is the value of charge while it is stored.
+	holdingValuePerKWhHour float64
 }
 
 // demandCharge bills the highest import of its slots in one month, where that exceeds peakKW.
 type demandCharge struct {
 	key       chargeKey
+	tiers     tariff.Tiers
 	ratePerKW float64
 	peakKW    float64
 }
@@ -117,7 +121,7 @@ func (p *problem) convertToDraw(storedKWh float64) float64 {
 }
 
 func (p *problem) getHoldingOffset(slot int) float64 {
-	return holdingBonusPerKWhHour * p.slotHours * float64(slot)
+	return (holdingBonusPerKWhHour + p.holdingValuePerKWhHour) * p.slotHours * float64(slot)
 }
 
 func (s *slotCost) getPieces() []costPiece { return s.pieces[:s.pieceCount] }
