@@ -1,0 +1,75 @@
+package dst
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+var singleFaultSeedCount = flag.Uint64("single-fault-seeds", 100, "number of seeds of TestSingleFaultTracking")
+
+// singleFault has batteries of realistic power. Its FaultPeriod is the longest duration of its one fault.
+var singleFault = Profile{Name: "single", FaultPeriod: time.Minute, MaxChargeTime: 4 * time.Hour, MaxSiteCount: 12}
+
+var singleFaults = []func(*simulation){
+	(*simulation).cutSites, (*simulation).cutVoters, (*simulation).degradeLinks,
+	(*simulation).crashVoter, (*simulation).crashAllVoters, (*simulation).pauseVoter, (*simulation).slowVoter,
+	(*simulation).transferLeadership, (*simulation).stepWallClock, (*simulation).crashSite, (*simulation).pauseSite,
+	(*simulation).failBattery, (*simulation).stepCharge, (*simulation).retireSite,
+}
+
+// placeShortOrder places a fleet or regional order whose start and end, if it has them, fall within the run.
+func (s *simulation) placeShortOrder() {
+	order := &fleet.OrderRequest{Power: s.drawEnergy(s.sumCapacity(), -0.8, 1.2).Over(s.profile.MaxChargeTime)}
+	if s.drawBool(0.3) {
+		order.Region = s.drawSite().definition.Region
+		order.Power /= units.Watts(s.regionCount)
+	}
+	if s.drawBool(0.3) {
+		order.Duration = time.Second + s.drawDuration(40*time.Second)
+	}
+	if s.drawBool(0.3) {
+		order.Start = s.drawFutureTime(30 * time.Second)
+	}
+	s.submitChange(fleet.Change{PlaceOrder: order})
+}
+
+// runSingleFault injects one fault into a running fleet, between orders and cancellations, and checks tracking.
+func (s *simulation) runSingleFault() {
+	const startupTime, recoveryTime = 10 * time.Second, 30 * time.Second
+	recorder := s.startTracking()
+	s.createFleet()
+	s.runUntil(s.now.Add(startupTime))
+	s.placeShortOrder()
+	for range s.random.IntN(5) {
+		change := drawElement(s.random, s.placeShortOrder, s.placeShortOrder, s.placeShortOrder, s.cancelOrder)
+		s.scheduleAfter(nil, s.drawDuration(startupTime, s.profile.FaultPeriod), change)
+	}
+	s.runUntil(s.now.Add(s.drawDuration(startupTime)))
+	s.faultsEnd = s.now.Add(s.profile.FaultPeriod)
+	drawElement(s.random, singleFaults...)(s)
+	s.runUntil(s.faultsEnd.Add(recoveryTime))
+	recorder.checkTracking()
+}
+
+func TestSingleFaultTracking(t *testing.T) {
+	var trace io.Writer
+	if *isTraced {
+		trace = os.Stdout
+	}
+	for seed := *firstSeed; seed < *firstSeed+*singleFaultSeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			_, err := runScript(singleFault, seed, trace, (*simulation).runSingleFault)
+			require.NoError(t, err, "replay with -run TestSingleFaultTracking -seed %d -single-fault-seeds 1 -events", seed)
+		})
+	}
+}
