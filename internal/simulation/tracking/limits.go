@@ -113,9 +113,15 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant) (total limits) {
 		total.add(regional)
 		heldRegions[region.Region] = true
 	}
+	isEnding := scope.findTarget(t).Kind == Ending
 	for _, site := range f.Sites {
 		if site.Region == scope.Region || scope.Region == "" && !heldRegions[site.Region] {
-			total.add(site.computeLimits(t, age))
+			l := site.computeLimits(t, age)
+			if isEnding {
+				// Without a target, no site offsets the power that another cannot stop.
+				l.permitted, l.reachable = newPoint(l.permitted.clamp(0)), newPoint(l.reachable.clamp(0))
+			}
+			total.add(l)
 		}
 	}
 	return total
@@ -153,9 +159,11 @@ func (s Site) computeLimits(t units.Instant, age targetAge) limits {
 	if isInTimetable {
 		assigned = before.Range.include(before.Power)
 	}
+	// A lease that began in the silence came through a slow link, with a setpoint for an earlier time.
+	hasLateLease := t.Sub(state.SilentSince) > leaseDuration
 	hasRecharged := before.MustCharge && !state.MustCharge
 	switch {
-	case isNew || (state.IsStopped || hasRecharged) && !isInTimetable:
+	case isNew || hasLateLease || (state.IsStopped || hasRecharged) && !isInTimetable:
 		l.reachable = actual
 	case isInTimetable:
 		if state.IsStopped {

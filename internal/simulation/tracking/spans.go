@@ -74,13 +74,19 @@ func (f *Fleet) listPeriods(scope *Scope) (periods []period) {
 	return periods
 }
 
-// findOtherClaim returns the first time from t at which a plan or another scope's target applies to sites of scope.
+// findOtherClaim returns the first time from t at which a plan or another scope's target applies to sites of scope,
+// or at which they may charge or make room for a future order (D4).
 func (f *Fleet) findOtherClaim(scope *Scope, t units.Instant) units.Instant {
 	if f.HasPlans {
 		return t
 	}
 	first := Never
 	for _, other := range f.Scopes {
+		for _, preparation := range other.preparations {
+			if preparation.End > t {
+				first = min(first, max(preparation.Start, t))
+			}
+		}
 		if (other.Region == "") == (scope.Region == "") {
 			continue
 		}

@@ -22,6 +22,11 @@ const (
 // ResolveOrders sets Targets from the scope's orders. Where the sender cannot know which of several targets is in
 // effect, the one nearest to Power is.
 func (s *Scope) ResolveOrders(orders []Order) {
+	for _, order := range orders {
+		if end := min(order.Start.End, order.End.End); end > order.AnnouncedAt {
+			s.preparations = append(s.preparations, Interval{order.AnnouncedAt, end})
+		}
+	}
 	slices.SortStableFunc(orders, func(x, y Order) int { return cmp.Compare(x.Start.Start, y.Start.Start) })
 	times, sources := []units.Instant{Never}, make([]source, FirstScheduleSource)
 	for index, order := range orders {

@@ -53,6 +53,8 @@ type Scope struct {
 	Targets []Target
 
 	ambiguities []ambiguity // by time
+	// preparations are the times from the announcement of a future order to its start.
+	preparations []Interval
 }
 
 // Step is the power from Time until the next step.
