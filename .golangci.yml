@@ -34,6 +34,8 @@ linters:
             - zephra.example/zephra/internal/control/
             - bytes
             - cmp
+            - crypto/cipher
+            - golang.org/x/crypto/chacha20poly1305
             - encoding
             - errors
             - fmt

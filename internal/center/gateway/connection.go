@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/platform/netpoll"
+	"zephra.example/zephra/internal/protocol/datagram"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -30,6 +32,11 @@ type connection struct {
 	stream *tls.Conn
 	reader wire.FrameReader
 	frames []byte
+	// packets wait for handlePackets. datagramAddress is the source of the newest authentic one.
+	packets         []receivedPacket
+	datagramAddress netip.AddrPort
+	// isRepeating is true while the connection is in loop.repeating.
+	hasSentPacket, isRepeating bool
 	// isPolled is set once the socket is in the poller, and isStarted once its buffered messages are read.
 	isPolled, isStarted, isClosed bool
 	// failure is set when the connection must be closed.
@@ -68,7 +75,11 @@ func (c *connection) openSession(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, wire.WriteFrame(c.stream, &wire.Refusal{Reason: err.Error()}))
 	}
-	c.session = c.server.OpenSession(clock.Now(), id, auth.GetSiteKey(state), c)
+	material, err := state.ExportKeyingMaterial(datagram.ExporterLabel, nil, len(datagram.Secret{}))
+	if err != nil {
+		return err
+	}
+	c.session = c.server.OpenSession(clock.Now(), id, auth.GetSiteKey(state), (*datagram.Secret)(material), c)
 	return c.socket.Detach()
 }
 
@@ -101,6 +112,7 @@ func (c *connection) flushOutbox() {
 	if c.failure != nil {
 		return
 	}
+	c.hasSentPacket = false
 	c.frames, c.failure = c.session.DrainOutbox(clock.Now(), c.frames[:0])
 	if len(c.frames) > 0 {
 		_, err := c.stream.Write(c.frames)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/platform/netpoll"
 )
@@ -26,6 +28,10 @@ type loop struct {
 	unwritten   []*connection
 	window      sendWindow
 	windowRetry <-chan time.Time
+	packetPacer *rate.Limiter
+	packets     []receivedPacket
+	// repeating holds the connections whose session has a deadline.
+	repeating []*connection
 }
 
 func (l *loop) run(ctx context.Context) {
@@ -38,6 +44,9 @@ func (l *loop) run(ctx context.Context) {
 		case <-poll.C:
 			l.grantAccepts(acceptsPerPoll)
 			l.HandOverSites(handoversPerPoll)
+			l.collectPackets()
+			l.processInput((*connection).handlePackets)
+			l.queueRepetitions()
 			for l.readBatch() == netpoll.MaxBatchSize && ctx.Err() == nil {
 				l.writeQueue()
 			}
@@ -57,12 +66,16 @@ func (l *loop) run(ctx context.Context) {
 
 func (l *loop) readBatch() (count int) {
 	l.batch = l.poller.Poll(l.batch[:0])
+	l.processInput((*connection).readMessages)
+	return len(l.batch)
+}
+
+func (l *loop) processInput(readInput func(*connection)) {
 	netpoll.ForEach(l.batch, func(c *connection) {
-		c.readMessages()
+		readInput(c)
 		c.flushOutbox()
 	})
 	l.finishBatch()
-	return len(l.batch)
 }
 
 // takeQueue moves the queued connections to unwritten.
@@ -76,8 +89,8 @@ func (l *loop) takeQueue() {
 // writeQueue writes to the queued connections until the window is full.
 func (l *loop) writeQueue() {
 	for l.takeQueue(); len(l.unwritten) > 0; {
-		freeCount := l.window.countFreeSlots(clock.Now())
-		if freeCount == 0 {
+		freeCount := min(l.window.countFreeSlots(clock.Now()), int(l.packetPacer.Tokens()))
+		if freeCount < sampleInterval {
 			l.windowRetry = time.After(windowRetryInterval)
 			return
 		}
@@ -105,12 +118,16 @@ func (l *loop) writeBatch(count int) {
 		}
 		c.flushOutbox()
 	})
-	now := clock.Now()
+	now, packetCount := clock.Now(), 0
 	for _, c := range l.batch {
+		if c.hasSentPacket {
+			packetCount++
+		}
 		if len(c.frames) > 0 && c.failure == nil {
 			l.window.recordWrite(&c.socket, now)
 		}
 	}
+	l.packetPacer.ReserveN(time.Now(), packetCount)
 	l.finishBatch()
 }
 
@@ -122,6 +139,9 @@ func (l *loop) finishBatch() {
 			l.closeConnection(c)
 		}
 		c.session.PublishRecord()
+		if !c.isRepeating && !c.isClosed && c.session.GetDeadline() != 0 {
+			c.isRepeating, l.repeating = true, append(l.repeating, c)
+		}
 	}
 }
 

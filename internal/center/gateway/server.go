@@ -38,6 +38,8 @@ type Server struct {
 	config     Config
 	refusalLog rate.Sometimes
 	wake       chan struct{}
+	// Serve sets datagrams.
+	datagrams *datagramSocket
 	// connectionCount is the number of open sockets, handshakes included.
 	connectionCount atomic.Int64
 
@@ -64,6 +66,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	defer poller.Close()
+	s.datagrams, err = openDatagramSocket(listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		return err
+	}
+	defer s.datagrams.closeSocket()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	acceptTokens := make(chan struct{}, acceptBurst)
 	defer close(acceptTokens)
@@ -71,7 +78,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		defer markAuthenticated()
 		s.authenticateConnection(ctx, connection)
 	})
-	(&loop{Server: s, poller: poller, acceptTokens: acceptTokens}).run(ctx)
+	pacer := rate.NewLimiter(packetRate, packetBurst)
+	(&loop{Server: s, poller: poller, acceptTokens: acceptTokens, packetPacer: pacer}).run(ctx)
 	return nil
 }
 

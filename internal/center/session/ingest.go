@@ -81,14 +81,14 @@ func (s *Session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 	status, statusTime := &s.record.Status, config.Handler.ConvertToFleetTime(s.siteClock.bound.Stamp)
 	corrected := make([]telemetry.Reading, len(readings))
 	for index, reading := range readings {
-		ageMilli := status.SampledAt.Sub(reading.SampledAt).Milliseconds()
+		age := status.SampledAt.Sub(reading.SampledAt)
 		// If the two clocks disagree across a boot, the host restarted or its wall clock stepped (T4).
-		wallAgeMilli := status.SiteUnixMilli - reading.SiteUnixMilli
-		if reading.BootID != status.Anchor.BootID && max(wallAgeMilli-ageMilli, ageMilli-wallAgeMilli) > maxClockDisagreement.Milliseconds() {
-			ageMilli = wallAgeMilli
+		wallAge := time.UnixMilli(status.SiteUnixMilli).Sub(time.UnixMilli(reading.SiteUnixMilli))
+		if reading.BootID != status.Anchor.BootID && (wallAge - age).Abs() > maxClockDisagreement {
+			age = wallAge
 			reading.Flags |= wire.FlagTimeEstimated
 		}
-		corrected[index] = telemetry.Reading{Reading: reading, CorrectedUnixMilli: statusTime.UnixMilli() - max(ageMilli, 0)}
+		corrected[index] = telemetry.Reading{Reading: reading, CorrectedUnixMilli: statusTime.Add(-max(age, 0)).UnixMilli()}
 	}
 	config.Ingest.Submit(s.site.Index, priority, corrected, func(err error) { s.answerReadings(readings, priority, err) })
 }

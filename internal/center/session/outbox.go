@@ -65,19 +65,20 @@ func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refus
 		frames = wire.AppendFrame(frames, &wire.Takeover{})
 	}
 	if o.isGrantDue {
-		frames = wire.AppendFrame(frames, &o.grant)
+		frames = s.appendMessage(frames, &o.grant, s.table.loss.countCopies(s.sentSetpoint, &o.grant.Envelope))
+		s.sentSetpoint = o.grant.Envelope.Setpoint
 		s.solicitedCount++
 	}
 	if o.probe.Token != 0 {
-		frames = wire.AppendFrame(frames, &o.probe)
+		frames = s.appendMessage(frames, &o.probe, 0)
 		s.solicitedCount++
 	}
 	if (o.isReceiptDue || s.isReportUnanswered) && !s.table.holdReceipt(s) {
-		frames = wire.AppendFrame(frames, &o.receipt)
+		frames = s.appendMessage(frames, &o.receipt, 0)
 		o.receipt.Saved, o.receipt.Dropped = o.receipt.Saved[:0], nil
 		s.isBacklogInFlight, o.answersBacklog = s.isBacklogInFlight && !o.answersBacklog, false
 		o.isReceiptDue, s.isReportUnanswered = false, false
 	}
 	o.probe.Token, o.isGrantDue, o.isTakeoverDue = 0, false, false
-	return frames, nil
+	return s.flushChannel(now, frames), nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/protocol/datagram"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -36,6 +37,8 @@ var (
 type Output interface {
 	// RequestDrain asks for a call of Session.DrainOutbox. It is called from any goroutine, and does not block.
 	RequestDrain()
+	// SendDatagram is called by DrainOutbox.
+	SendDatagram(packet []byte)
 }
 
 // Session is one authenticated connection of a site. Only Refuse may be called concurrently with its other methods.
@@ -45,6 +48,11 @@ type Session struct {
 	// id and key identify the site's certificate.
 	id  string
 	key auth.SiteKey
+	// secret is from the TLS connection. channel is nil until Welcome.
+	secret  *datagram.Secret
+	channel *datagram.Channel
+	// sentSetpoint is that of the newest envelope that was sent.
+	sentSetpoint units.Watts
 	// site and primary change only under Table.mutex. primary is nonzero while the connection is a spare.
 	site    Site
 	primary units.NodeID
@@ -70,9 +78,11 @@ type Session struct {
 }
 
 // OpenSession returns the session of a connection whose certificate has the given identity and key.
-func (t *Table) OpenSession(now units.Instant, id string, key auth.SiteKey, output Output) *Session {
+func (t *Table) OpenSession(
+	now units.Instant, id string, key auth.SiteKey, secret *datagram.Secret, output Output,
+) *Session {
 	return &Session{
-		table: t, output: output, id: id, key: key, lastMessageAt: now,
+		table: t, output: output, id: id, key: key, secret: secret, lastMessageAt: now,
 		limiter:        rate.NewLimiter(unsolicitedRate, unsolicitedBurst),
 		backlogLimiter: rate.NewLimiter(backlogRate, backlogBurst),
 	}
@@ -84,6 +94,13 @@ func (s *Session) GetSiteIndex() units.SiteIndex { return s.site.Index }
 // HandleMessage processes a message from the site. After an error, the caller passes that to Refuse and reads no more.
 // After a batch of messages it calls DrainOutbox and PublishRecord.
 func (s *Session) HandleMessage(now units.Instant, message wire.Message) error {
+	if _, isReport := message.(*wire.Report); isReport && s.channel != nil {
+		s.channel.SetDown() // The site has returned to the stream.
+	}
+	return s.processMessage(now, message)
+}
+
+func (s *Session) processMessage(now units.Instant, message wire.Message) error {
 	s.lastMessageAt = now
 	if s.solicitedCount > 0 {
 		s.solicitedCount = min(s.solicitedCount-1, maxSolicitedCount)
@@ -141,7 +158,11 @@ func (s *Session) admitSite(now units.Instant, message wire.Message) error {
 		s.queueEnvelope(&envelope)
 	}
 	s.welcomedAt = now
-	s.welcome = &wire.Welcome{ClusterID: config.ClusterID, Node: config.Node, Stamp: now, SpareDelay: spareDelay}
+	s.welcome = &wire.Welcome{
+		ClusterID: config.ClusterID, Node: config.Node, Stamp: now, SpareDelay: spareDelay,
+		ChannelID: uint64(site.Index) + 1,
+	}
+	s.channel = datagram.NewChannel(s.secret, s.welcome.ChannelID, false, initialRoundTrip)
 	return nil
 }
 

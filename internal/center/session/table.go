@@ -102,6 +102,7 @@ func (s *sessionSet) iterateSessions(yield func(*Session) bool) {
 // Table holds the sessions of one node. It refuses sites until SetServing(true). It is safe for concurrent use.
 type Table struct {
 	config Config
+	loss   lossEstimate
 
 	// mutex protects the fields below.
 	mutex             sync.RWMutex

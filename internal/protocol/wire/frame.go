@@ -40,6 +40,8 @@ const (
 	typeSpare
 	typeTakeover
 	typeGoodbye
+	// TypeCount is above every message type.
+	TypeCount
 )
 
 func (*Hello) getType() byte    { return typeHello }
@@ -102,18 +104,32 @@ func (r *FrameReader) ReadFrame(reader io.Reader) (Message, error) {
 	if err := r.fillFrame(reader, headerSize); err != nil {
 		return nil, err
 	}
-	size, construct := int(binary.BigEndian.Uint16(r.frame)), constructors[r.frame[2]]
+	size := int(binary.BigEndian.Uint16(r.frame))
 	if size > MaxFrameSize {
 		return nil, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", codec.ErrMalformed, size, MaxFrameSize)
 	}
-	if construct == nil {
-		return nil, fmt.Errorf("%w: unknown message type %d", codec.ErrMalformed, r.frame[2])
+	if err := checkType(r.frame[headerSize-1]); err != nil {
+		return nil, err
 	}
 	if err := r.fillFrame(reader, headerSize+size); err != nil {
 		return nil, err
 	}
-	message, body := construct(), r.frame[headerSize:]
+	messageType, body := SplitFrame(r.frame)
 	r.frame = nil
+	return DecodeMessage(messageType, body)
+}
+
+// SplitFrame returns the parts of one complete frame.
+func SplitFrame(frame []byte) (messageType byte, body []byte) {
+	return frame[headerSize-1], frame[headerSize:]
+}
+
+// DecodeMessage decodes the body of a frame.
+func DecodeMessage(messageType byte, body []byte) (Message, error) {
+	if err := checkType(messageType); err != nil {
+		return nil, err
+	}
+	message := constructors[messageType]()
 	if err := codec.Decode(body, message.code); err != nil {
 		return nil, fmt.Errorf("decode %T: %w", message, err)
 	}
@@ -129,4 +145,11 @@ func (r *FrameReader) fillFrame(reader io.Reader, size int) error {
 	count, err := io.ReadFull(reader, r.frame[start:size])
 	r.frame = r.frame[:start+count]
 	return err
+}
+
+func checkType(messageType byte) error {
+	if constructors[messageType] == nil {
+		return fmt.Errorf("%w: unknown message type %d", codec.ErrMalformed, messageType)
+	}
+	return nil
 }

@@ -183,6 +183,7 @@ func (m *Welcome) code(c *codec.Codec) {
 	codec.Uint(c, 2, &m.Node)
 	codec.Int(c, 3, &m.Stamp)
 	codec.Int(c, 4, &m.SpareDelay)
+	codec.Uint(c, 5, &m.ChannelID)
 }
 
 func (m *Refusal) code(c *codec.Codec) {

@@ -191,6 +191,8 @@ type Welcome struct {
 	Stamp     units.Instant
 	// SpareDelay is the least mean delay before each attempt to open a spare connection.
 	SpareDelay time.Duration
+	// ChannelID, if not zero, identifies the session in datagrams.
+	ChannelID uint64
 }
 
 // Refusal is the last message from a node that closes a connection.

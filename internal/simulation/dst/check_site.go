@@ -5,7 +5,6 @@ import (
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/site/device/simulated"
 )
@@ -125,8 +124,8 @@ func (c *siteProcess) checkEnvelope(next *history.Apply) {
 	if index <= c.applied.Version[1] {
 		reportViolation("P3", "%s applies version %v after %v", id, next.Version, c.applied.Version)
 	}
-	grant, isGrant := c.received.(*wire.Grant)
-	if !isGrant || grant.Envelope.Anchor.BootID != c.bootID {
+	envelope := c.logic.GetEnvelope()
+	if envelope.Anchor.BootID != c.bootID {
 		reportViolation("S3", "%s applies version %v, which is not anchored in boot %d", id, next.Version, c.bootID)
 	}
 	deadline := c.readings[next.AnchorSequence-1].sampledAt.Add(leaseDuration)
@@ -134,7 +133,7 @@ func (c *siteProcess) checkEnvelope(next *history.Apply) {
 		reportViolation("L2", "%s applies version %v after its deadline of %v or its expiry at index %d", id, next.Version, time.Duration(deadline), c.expiryIndex)
 	}
 	c.checkFloor()
-	c.applied, c.leaseDeadline, c.isLeased, c.envelope = *next, deadline, true, &grant.Envelope
+	c.applied, c.leaseDeadline, c.isLeased, c.envelope = *next, deadline, true, &envelope
 	c.checkFloor()
 	c.sim.checkReserve()
 }

@@ -12,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/protocol/datagram"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -21,7 +22,9 @@ import (
 
 const clusterID lease.ClusterID = 1
 
-// connection links one site process to one node process. It is the site's controller.Connection, and the
+var goodbyeFrame = wire.AppendFrame(nil, &wire.Goodbye{})
+
+// connection links one site process to one node process. It is the site's dialer.Connection, and the
 // session.Output of the node.
 type connection struct {
 	sim            *simulation
@@ -31,18 +34,20 @@ type connection struct {
 	link           *dialer.Link
 	isClosedAtSite bool
 	// goodbye travels with the close, because TCP never delivers a close without the data before it.
-	goodbye []byte
+	goodbye         []byte
+	secret          datagram.Secret
+	blocksDatagrams bool
 
 	// The fields below are the node's state of the session.
 	isAdmitted, isClosedAtNode bool
-	isDrainRequested           bool
+	drainTimer                 timer
 	session                    *session.Session
 }
 
-// Send implements site.Connection.
-func (c *connection) Send(message wire.Message) {
-	receivedAt, frame := c.controller.receivedAt, wire.AppendFrame(make([]byte, 0, 320), message)
-	if _, isGoodbye := message.(*wire.Goodbye); isGoodbye {
+// WriteFrames implements dialer.Connection.
+func (c *connection) WriteFrames(frames []byte) {
+	receivedAt, frame := c.controller.receivedAt, slices.Clone(frames)
+	if bytes.Equal(frame, goodbyeFrame) {
 		c.goodbye = frame
 		return
 	}
@@ -53,7 +58,7 @@ func (c *connection) Send(message wire.Message) {
 	c.sim.sendOnStream(&c.toNode, func() { c.receiveAtNode(frame, receivedAt) })
 }
 
-// Abort implements site.Connection.
+// Abort implements dialer.Connection.
 func (c *connection) Abort(error) {
 	c.isClosedAtSite = true
 	c.controller.connections = slices.DeleteFunc(c.controller.connections, func(open *connection) bool { return open == c })
@@ -102,14 +107,15 @@ func (c *connection) bindToSite(call func(controller.Time)) func() {
 
 func (c *connection) sendToSite(message wire.Message) {
 	c.sim.sendOnStream(&c.toSite, c.bindToSite(func(now controller.Time) {
-		c.controller.receivedAt, c.controller.received = c.sim.now, message
+		c.controller.receivedAt = c.sim.now
 		c.controller.dialer.HandleMessage(now, c.link, message)
 	}))
 }
 
 func (c *connection) acceptAtNode() {
 	if !c.isClosedAtNode {
-		c.session = c.node.control.Sessions.OpenSession(c.node.readClock(), c.controller.definition.ID, auth.SiteKey{}, c)
+		c.session = c.node.control.Sessions.OpenSession(c.node.readClock(), c.controller.definition.ID, auth.SiteKey{}, &c.secret, nodeOutput{c})
+		c.drainTimer = timer{owner: c.node.process, run: c.drainOutbox}
 		c.node.connections = append(c.node.connections, c)
 	}
 }
@@ -119,29 +125,23 @@ func (c *connection) receiveAtNode(frame []byte, contactAt units.Instant) {
 	if c.isClosedAtNode {
 		return
 	}
-	message, err := wire.ReadFrame(bytes.NewReader(frame))
-	requireNoError(err)
-	switch message.(type) {
-	case *wire.Status, *wire.Report:
-		c.controller.contactAt = max(c.controller.contactAt, contactAt)
-	}
-	if err := c.session.HandleMessage(c.node.readClock(), message); err != nil {
-		c.session.Refuse(err)
+	c.node.pendingContactAt = contactAt
+	for reader := bytes.NewReader(frame); reader.Len() > 0; {
+		message, err := wire.ReadFrame(reader)
+		requireNoError(err)
+		if err := c.session.HandleMessage(c.node.readClock(), message); err != nil {
+			c.session.Refuse(err)
+			break
+		}
 	}
 	c.session.PublishRecord()
 	c.drainOutbox()
 }
 
 // RequestDrain implements session.Output.
-func (c *connection) RequestDrain() {
-	if !c.isDrainRequested {
-		c.isDrainRequested = true
-		c.sim.scheduleAfter(c.node.process, 0, c.drainOutbox)
-	}
-}
+func (c *connection) RequestDrain() { c.drainTimer.requestCallAfter(0) }
 
 func (c *connection) drainOutbox() {
-	c.isDrainRequested = false
 	if c.isClosedAtNode {
 		return
 	}
@@ -155,6 +155,9 @@ func (c *connection) drainOutbox() {
 			c.sim.recordEvent("takeover", "%s to node %d", c.controller.definition.ID, c.node.id)
 		}
 		c.sendToSite(message)
+	}
+	if deadline := c.session.GetDeadline(); deadline != 0 {
+		c.drainTimer.requestCallAt(c.node.convertToTrue(deadline))
 	}
 	if refusal != nil {
 		c.closeAtNode(refusal)
@@ -192,6 +195,9 @@ func (h checkedHandler) HandleRecord(record *contact.Record, isUrgent bool) {
 	s, stored := h.node.sim, h.node.control.Contacts.Records[record.Site].Status.Power
 	if record.Status.Limit == wire.LimitFloor && record.Status.Power == 0 && stored > 0 {
 		s.recordEvent("discharge stopped at floor", "%s", s.registered[record.Site].definition.ID)
+	}
+	if site := s.registered[record.Site]; record.IsKnown() && !record.Disconnected {
+		site.contactAt = max(site.contactAt, h.node.pendingContactAt)
 	}
 	if record.IsKnown() {
 		s.checkStaleness(h.node, record)

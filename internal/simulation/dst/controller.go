@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -44,9 +45,8 @@ type siteProcess struct {
 	dialer    *dialer.Dialer
 	// connections holds those that this process has not closed.
 	connections []*connection
-	// receivedAt is the true time of the newest message from a node, and received is that message.
+	// receivedAt is the true time of the newest message from a node.
 	receivedAt units.Instant
-	received   wire.Message
 	// readings is indexed by sequence number less 1.
 	readings []readingState
 	// envelope is nil until this process has applied one.
@@ -78,8 +78,10 @@ func (c *siteProcess) getSession() *connection {
 }
 
 // Dial implements dialer.Network.
-func (c *siteProcess) Dial(link *dialer.Link) controller.Connection {
+func (c *siteProcess) Dial(link *dialer.Link) dialer.Connection {
 	opened := &connection{sim: c.sim, controller: c, link: link}
+	binary.LittleEndian.PutUint64(opened.secret[:], c.sim.random.Uint64())
+	binary.LittleEndian.PutUint64(opened.secret[len(opened.secret)/2:], c.sim.random.Uint64())
 	c.connections = append(c.connections, opened)
 	opened.sendSYN()
 	return opened

@@ -37,6 +37,8 @@ type node struct {
 
 	// connections holds those that this process has accepted and not closed.
 	connections []*connection
+	// pendingContactAt is the true time at which the sender of the present input had last heard from a node.
+	pendingContactAt units.Instant
 	// entry is the one that is being applied.
 	entry *raftpb.Entry
 	reads []pendingRead

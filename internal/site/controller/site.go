@@ -52,6 +52,9 @@ func New(now Time, config Config) *Site {
 	return s
 }
 
+// GetEnvelope returns the newest envelope that the site has applied.
+func (s *Site) GetEnvelope() lease.Envelope { return s.controller.envelope }
+
 // GetDeadline returns the time of the next call of HandleTimer.
 func (s *Site) GetDeadline() units.Instant {
 	return s.controller.limitDeadline(min(s.nextTick, cmp.Or(s.controller.timetables.earlyReportAt, s.nextTick)))

@@ -4,10 +4,12 @@
 package dialer
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/protocol/datagram"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/controller"
@@ -17,10 +19,19 @@ import (
 // has queued would add to its load.
 const HandshakeTimeout = 10 * time.Second
 
+// Connection is an authenticated stream to a node. Its methods do not block or call the Dialer.
+type Connection interface {
+	WriteFrames(frames []byte)
+	// OpenDatagrams opens a UDP socket to the node, and returns the keys from the stream, or nil if it cannot.
+	OpenDatagrams() *datagram.Secret
+	SendDatagram(packet []byte)
+	Abort(reason error)
+}
+
 // Network opens connections. Its methods do not block or call the Dialer.
 type Network interface {
 	// Dial starts a connection to link.NodeIndex, and later passes its events to the Dialer's Handle methods.
-	Dial(link *Link) controller.Connection
+	Dial(link *Link) Connection
 	// ReserveSocket asks for a file descriptor for an attempt that runs beside another.
 	ReserveSocket() bool
 	ReleaseSocket()
@@ -43,16 +54,16 @@ type Link struct {
 	// IsSpare is true if the link was opened as a spare connection.
 	IsSpare bool
 
-	connection             controller.Connection
+	connection             Connection
 	startedAt, helloSentAt units.Instant
 	// isConnected is set once TCP is established, and isAuthenticated after the TLS handshake.
 	isConnected, isAuthenticated bool
 	// closeReason is nil while the link is open.
 	closeReason error
+	path        datagramPath
+	// frameStorage holds each outgoing frame that fits.
+	frameStorage [320]byte
 }
-
-// Send implements controller.Connection.
-func (l *Link) Send(message wire.Message) { l.connection.Send(message) }
 
 // Abort implements controller.Connection.
 func (l *Link) Abort(reason error) {
@@ -81,7 +92,7 @@ func New(now units.Instant, config Config) *Dialer {
 }
 
 // GetSession returns the Network's connection of the present session, or nil.
-func (d *Dialer) GetSession() controller.Connection {
+func (d *Dialer) GetSession() Connection {
 	if d.session == nil {
 		return nil
 	}
@@ -93,6 +104,8 @@ func (d *Dialer) GetDeadline() units.Instant {
 	deadline := d.config.Site.GetDeadline()
 	if d.session == nil {
 		deadline = min(deadline, d.nextAttemptAt)
+	} else if channel := d.session.path.channel; channel != nil {
+		deadline = min(deadline, cmp.Or(channel.GetDeadline(), deadline))
 	}
 	if len(d.attempts) > 0 {
 		deadline = min(deadline, d.attempts[0].startedAt.Add(HandshakeTimeout))
@@ -106,7 +119,7 @@ func (d *Dialer) GetDeadline() units.Instant {
 // HandleTimer runs whatever is due in the site and in the dialer.
 func (d *Dialer) HandleTimer(now controller.Time) {
 	d.config.Site.HandleTimer(now)
-	d.replaceClosedSession(now)
+	d.finishEvent(now)
 	if d.session == nil {
 		d.continueSearch(now)
 	} else if d.spare.deadline != 0 && now.Instant >= d.spare.deadline {
@@ -134,12 +147,15 @@ func (d *Dialer) HandleMessage(now controller.Time, link *Link, message wire.Mes
 	case link.closeReason != nil:
 	case link == d.session:
 		d.config.Site.HandleMessage(now, message)
+		if _, isReceipt := message.(*wire.Receipt); isReceipt && link.path.probeAt == 0 {
+			link.path.probeAt = now.Instant
+		}
 	case link == d.spare.link:
 		d.handleSpareMessage(now.Instant, message)
 	default:
 		d.handleAnswer(now, link, message)
 	}
-	d.replaceClosedSession(now)
+	d.finishEvent(now)
 }
 
 // HandleClose notes that link has failed.
@@ -152,6 +168,13 @@ func (d *Dialer) HandleClose(now controller.Time, link *Link, reason error) {
 		d.closeSpare(now.Instant, reason, spareRetryDelay)
 	case slices.Contains(d.attempts, link):
 		d.failAttempt(now, link, reason)
+	}
+}
+
+func (d *Dialer) finishEvent(now controller.Time) {
+	d.replaceClosedSession(now)
+	if d.session != nil {
+		d.session.flushPath(now.Instant)
 	}
 }
 

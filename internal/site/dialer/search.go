@@ -113,7 +113,9 @@ func (d *Dialer) handleAnswer(now controller.Time, link *Link, message wire.Mess
 		d.schedule.setAttempt(link.startedAt, link.NodeIndex)
 		d.session, d.spare = link, spareState{primary: message.Node, minDelay: message.SpareDelay}
 		d.scheduleSpare(now.Instant, spareFirstDelay)
-		d.config.Site.StartSession(now, link, message, now.Instant.Sub(link.helloSentAt))
+		roundTrip := now.Instant.Sub(link.helloSentAt)
+		link.openPath(message, roundTrip)
+		d.config.Site.StartSession(now, link, message, roundTrip)
 	default:
 		d.failAttempt(now, link, fmt.Errorf("first message is %T, expected Welcome or Refusal", message))
 	}

@@ -21,8 +21,11 @@ type Config struct {
 	HistoryFile string `json:"history_file,omitempty"`
 	// DisableSpare halves the sockets of sites and nodes. It is off because a failover then needs a handshake,
 	// and a paused node is left only after a timeout. Set it where nodes lack memory. See journal/site-standby.md.
-	DisableSpare bool   `json:"disable_standby,omitempty"`
-	Sites        []Site `json:"sites"`
+	DisableSpare bool `json:"disable_standby,omitempty"`
+	// DisableDatagrams keeps every message on TCP. It saves one socket for each site, but a lost packet then delays
+	// a setpoint by about 300 ms. Set it only where policy forbids UDP. See journal/datagram-transport.md.
+	DisableDatagrams bool   `json:"disable_datagrams,omitempty"`
+	Sites            []Site `json:"sites"`
 }
 
 // Site describes one site controller and its battery.

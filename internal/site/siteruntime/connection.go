@@ -30,15 +30,15 @@ type network struct {
 	loggedAt []units.Instant
 }
 
-func (n *network) Dial(link *dialer.Link) controller.Connection {
+func (n *network) Dial(link *dialer.Link) dialer.Connection {
 	ctx, cancel := context.WithCancelCause(n.ctx)
-	c := &connection{runner: n.runner, link: link, cancel: cancel}
+	c := &connection{runner: n.runner, link: link, ctx: ctx, cancel: cancel}
 	go func() {
-		if err := c.openStream(ctx); err != nil {
-			c.reportClose(ctx, err)
+		if err := c.openStream(); err != nil {
+			c.reportClose(err)
 			return
 		}
-		go c.readMessages(ctx) // A new goroutine does not keep the large stack of the handshake.
+		go c.readMessages() // A new goroutine does not keep the large stack of the handshake.
 	}()
 	return c
 }
@@ -58,23 +58,24 @@ func (n *network) ReportFailure(nodeIndex int, reason error) {
 type connection struct {
 	*runner
 	link   *dialer.Link
+	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// stream is set before the handshake is reported, and so before the first Send.
+	// stream is set before the handshake is reported, and so before the first write.
 	stream *tls.Conn
-	// frameStorage holds each outgoing frame that fits.
-	frameStorage [320]byte
+	// datagrams is set by OpenDatagrams.
+	datagrams *socket
 }
 
-func (c *connection) openStream(ctx context.Context) error {
+func (c *connection) openStream() error {
 	address := c.settings.GetDialAddress(c.process.config.Nodes[c.link.NodeIndex])
-	plain, err := auth.DialTCP(ctx, address, c.settings.Proxy, c.settings.ID)
+	plain, err := auth.DialTCP(c.ctx, address, c.settings.Proxy, c.settings.ID)
 	if err != nil {
 		return err
 	}
-	context.AfterFunc(ctx, func() { _ = plain.Close() })
+	context.AfterFunc(c.ctx, func() { _ = plain.Close() })
 	socket, err := newSocket(plain.(*net.TCPConn))
 	if err == nil && c.link.IsSpare {
-		err = socket.SetKeepAliveConfig(spareKeepAlive)
+		err = plain.(*net.TCPConn).SetKeepAliveConfig(spareKeepAlive)
 	}
 	if err != nil {
 		return err
@@ -88,25 +89,25 @@ func (c *connection) openStream(ctx context.Context) error {
 	return nil
 }
 
-func (c *connection) readMessages(ctx context.Context) {
+func (c *connection) readMessages() {
 	var reader wire.FrameReader
 	for {
 		message, err := reader.ReadFrame(c.stream)
 		if err != nil {
-			c.reportClose(ctx, err)
+			c.reportClose(err)
 			return
 		}
 		c.callSite(func(now controller.Time) { c.dialer.HandleMessage(now, c.link, message) })
 	}
 }
 
-func (c *connection) reportClose(ctx context.Context, err error) {
-	c.callSite(func(now controller.Time) { c.dialer.HandleClose(now, c.link, cmp.Or(context.Cause(ctx), err)) })
+func (c *connection) reportClose(err error) {
+	c.callSite(func(now controller.Time) { c.dialer.HandleClose(now, c.link, cmp.Or(context.Cause(c.ctx), err)) })
 }
 
-// Send implements controller.Connection.
-func (c *connection) Send(message wire.Message) {
-	if _, err := c.stream.Write(wire.AppendFrame(c.frameStorage[:0], message)); err != nil {
+// WriteFrames implements dialer.Connection.
+func (c *connection) WriteFrames(frames []byte) {
+	if _, err := c.stream.Write(frames); err != nil {
 		c.Abort(err)
 	}
 }

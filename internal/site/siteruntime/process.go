@@ -47,7 +47,7 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return nil, err
 	}
-	extraCount, spareCount := divideDescriptors(int(min(limit.Cur, math.MaxInt32)), len(config.Sites))
+	extraCount, optionalCount := divideDescriptors(int(min(limit.Cur, math.MaxInt32)), len(config.Sites))
 	var batteries *simulated.StateFile
 	var err error
 	if config.HasSimulatedBattery() {
@@ -70,7 +70,7 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 		if p.history != nil && index%sitesPerShard == 0 {
 			recorder = p.history.NewShard()
 		}
-		started, err := startRunner(ctx, p, settings, recorder, !config.DisableSpare && index < spareCount)
+		started, err := startRunner(ctx, p, settings, recorder, (optionalCount+index)/len(config.Sites))
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("site %q: %w", settings.ID, err), p.Close())
 		}
@@ -80,7 +80,7 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 }
 
 // divideDescriptors shares out the file descriptors that remain after one socket for each site.
-func divideDescriptors(limit, siteCount int) (extraCount, spareCount int) {
+func divideDescriptors(limit, siteCount int) (extraCount, optionalCount int) {
 	freeCount := max(limit-siteCount-reservedDescriptorCount, 0)
 	extraCount = min(freeCount/2, maxExtraSocketCount)
 	return extraCount, freeCount - extraCount

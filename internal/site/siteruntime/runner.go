@@ -37,7 +37,8 @@ type runner struct {
 	tlsConfig *tls.Config
 	spool     *asyncSpool
 	// recorder is nil without siteconfig.Config.HistoryFile.
-	recorder history.Recorder
+	recorder     history.Recorder
+	hasDatagrams bool
 	// directoryLock is set only for an inverter. A simulated battery has the lock of its state file.
 	directoryLock *os.File
 
@@ -53,11 +54,18 @@ type runner struct {
 	isStopped bool
 }
 
-func startRunner(ctx context.Context, process *Process, settings siteconfig.Site, recorder history.Recorder, hasSpare bool) (*runner, error) {
+func startRunner(
+	ctx context.Context, process *Process, settings siteconfig.Site, recorder history.Recorder, optionalSocketCount int,
+) (*runner, error) {
 	r := &runner{
 		process: process, settings: settings, recorder: recorder, logger: process.logger.With("site", settings.ID),
 		clock: clock.New(time.Duration(settings.ClockOffsetMillis)*time.Millisecond, settings.ClockDriftPPM),
 	}
+	r.hasDatagrams = optionalSocketCount > 0 && !process.config.DisableDatagrams && settings.Proxy == ""
+	if r.hasDatagrams {
+		optionalSocketCount--
+	}
+	hasSpare := optionalSocketCount > 0 && !process.config.DisableSpare
 	credentials, err := auth.LoadCredentials(process.config.CAFile, settings.CertificateFile, settings.KeyFile)
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate and key, which --enroll creates: %w", err)

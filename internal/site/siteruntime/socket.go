@@ -12,10 +12,17 @@ import (
 // sendBufferSize is the capacity of a connection's only send queue, which is the kernel's.
 const sendBufferSize = 4 * wire.MaxFrameSize
 
-// socket is a TCP connection whose Write never blocks, and whose system calls wake no other thread.
+// plainSocket is a *net.TCPConn or a *net.UDPConn.
+type plainSocket interface {
+	net.Conn
+	syscall.Conn
+	SetWriteBuffer(bytes int) error
+}
+
+// socket is a connection whose Write never blocks, and whose system calls wake no other thread.
 // See journal/site-wakeups.md.
 type socket struct {
-	*net.TCPConn
+	net.Conn
 	raw         syscall.RawConn
 	read, write transfer
 }
@@ -28,9 +35,9 @@ type transfer struct {
 	err      error
 }
 
-func newSocket(connection *net.TCPConn) (*socket, error) {
+func newSocket(connection plainSocket) (*socket, error) {
 	raw, err := connection.SyscallConn()
-	s := &socket{TCPConn: connection, raw: raw}
+	s := &socket{Conn: connection, raw: raw}
 	s.read.callback = func(descriptor uintptr) bool {
 		s.read.count, s.read.err = netpoll.ReceiveBytes(int(descriptor), s.read.buffer)
 		return !errors.Is(s.read.err, netpoll.ErrWouldBlock)

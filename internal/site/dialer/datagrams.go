@@ -1,0 +1,83 @@
+package dialer
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/datagram"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/controller"
+)
+
+// The time between two probes of a path that is down doubles within these bounds.
+const (
+	minProbeInterval = 2 * time.Second
+	maxProbeInterval = 5 * time.Minute
+)
+
+// datagramPath is the UDP side of a session. Its channel is nil if either end has no datagrams.
+type datagramPath struct {
+	channel *datagram.Channel
+	// probeAt is zero until the first Receipt, so that no packet overtakes the session's first report.
+	probeAt       units.Instant
+	probeInterval time.Duration
+}
+
+// Send implements controller.Connection.
+func (l *Link) Send(message wire.Message) {
+	frame := wire.AppendFrame(l.frameStorage[:0], message)
+	switch message.(type) {
+	case *wire.Report, *wire.Status:
+		if channel := l.path.channel; channel != nil && channel.IsUp() {
+			channel.Queue(frame, 0)
+			return
+		}
+	}
+	l.connection.WriteFrames(frame)
+}
+
+func (l *Link) openPath(welcome *wire.Welcome, roundTrip time.Duration) {
+	if welcome.ChannelID == 0 {
+		return
+	}
+	if secret := l.connection.OpenDatagrams(); secret != nil {
+		l.path.channel = datagram.NewChannel(secret, welcome.ChannelID, true, roundTrip)
+	}
+}
+
+// flushPath sends what is due. The site's tick calls it often enough for the probes.
+func (l *Link) flushPath(now units.Instant) {
+	path := &l.path
+	switch {
+	case path.channel == nil:
+		return
+	case path.channel.IsUp():
+		path.probeInterval = 0
+	case path.probeAt != 0 && now >= path.probeAt:
+		path.probeInterval = min(max(2*path.probeInterval, minProbeInterval), maxProbeInterval)
+		path.probeAt = now.Add(path.probeInterval)
+		path.channel.Probe()
+	}
+	packet, streamFrames := path.channel.Flush(now, false)
+	if packet != nil {
+		l.connection.SendDatagram(packet)
+	}
+	if streamFrames != nil {
+		l.connection.WriteFrames(streamFrames)
+	}
+}
+
+// HandleDatagram processes a packet that arrived on the UDP socket of link.
+func (d *Dialer) HandleDatagram(now controller.Time, link *Link, packet []byte) {
+	if link != d.session {
+		return
+	}
+	arrival, err := link.path.channel.Receive(now.Instant, packet)
+	for _, message := range arrival.Messages {
+		d.config.Site.HandleMessage(now, message)
+	}
+	if err != nil {
+		link.Abort(err)
+	}
+	d.finishEvent(now)
+}
