@@ -128,7 +128,7 @@ func newGetRequest(path string, query parameters) request {
 		if timestamp, ok := value.(time.Time); ok {
 			value = timestamp.Format(time.RFC3339Nano)
 		}
-		values.Set(name, fmt.Sprint(value))
+		values.Set(name, fmt.Sprint(reflect.Indirect(reflect.ValueOf(value))))
 	}
 	if len(values) > 0 {
 		path += "?" + values.Encode()

@@ -15,9 +15,10 @@ const (
 )
 
 // ListAllSites returns every site that matches query, from query.PageToken on, and ignores query.Limit.
-// It requests several pages at once. The pages are separate reads, not one snapshot.
+// It requests several pages at once. The pages are separate reads, not one snapshot, so it also ignores query.Sort:
+// a site whose charge changes could move to another page.
 func (c *Client) ListAllSites(ctx context.Context, query SiteQuery) (SitePage, error) {
-	query.Limit = bulkPageSize
+	query.Limit, query.Sort = bulkPageSize, ""
 	return collectPages(query.PageToken, func(token string) (SitePage, error) {
 		pageQuery := query
 		pageQuery.PageToken = token

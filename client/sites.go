@@ -29,6 +29,20 @@ const (
 	LeaseRetired LeaseState = "retired"
 )
 
+// SiteCondition is a reason why a site needs attention.
+type SiteCondition string
+
+// Values of SiteCondition. ConditionAny is valid only in a query.
+const (
+	ConditionAny          SiteCondition = "any"
+	ConditionBelowFloor   SiteCondition = "below_floor"
+	ConditionPendingFloor SiteCondition = "pending_floor"
+	ConditionOutOfContact SiteCondition = "out_of_contact"
+	ConditionFallback     SiteCondition = "fallback"
+	ConditionDeviceFault  SiteCondition = "device_fault"
+	ConditionIslanded     SiteCondition = "islanded"
+)
+
 // Site is a site's saved state and newest reading.
 type Site struct {
 	SiteSpec
@@ -43,6 +57,8 @@ type Site struct {
 	Setpoint       Watts          `json:"setpoint_w"`
 	Credential     SiteCredential `json:"credential"`
 	Reading        *LiveReading   `json:"reading,omitempty" doc:"Absent if the site has not reported since the responding node started."`
+
+	Conditions []SiteCondition `json:"conditions,omitempty" doc:"Why the site needs attention, as of its reading."`
 }
 
 // UnknownStalenessMS, 100 years, is the staleness of a stored reading whose site has not reported since the
@@ -69,20 +85,34 @@ type LiveReading struct {
 	Limit    string    `json:"limit" doc:"Constraint that keeps the battery from its setpoint, or none."`
 	Flags    []string  `json:"flags,omitempty"`
 	Applied  Version   `json:"applied_version"`
+
+	Level *ChargeLevel `json:"level,omitempty" doc:"Absent if the charge is invalid."`
+}
+
+// ChargeLevel relates a charge to the site's capacity and floor.
+type ChargeLevel struct {
+	Percent float64   `json:"charge_percent"`
+	Margin  WattHours `json:"margin_wh" doc:"Charge minus floor_wh."`
 }
 
 // SiteQuery selects a page of sites. Zero fields select everything.
 type SiteQuery struct {
 	// Search is a substring of the site ID.
-	Search string
-	Region string
-	Lease  LeaseState
+	Search    string
+	Region    string
+	Lease     LeaseState
+	Condition SiteCondition
+	// MaxChargePercent and MaxMargin, unless nil, are inclusive bounds of a site's ChargeLevel.
+	MaxChargePercent *float64
+	MaxMargin        *WattHours
+	// Sort is "charge" or "margin" for the lowest first, and "-charge" or "-margin" for the highest first.
+	Sort string
 	// Limit is the page size: 100 if zero, at most 10,000.
 	Limit     int
 	PageToken string
 }
 
-// SitePage is one page of sites, in the order in which they were added.
+// SitePage is one page of sites, by default in the order in which they were added.
 type SitePage struct {
 	NextPageToken   string   `json:"next_page_token,omitempty"`
 	LaterPageTokens []string `json:"later_page_tokens,omitempty" doc:"Tokens of some pages after the next, for concurrent requests. Use such a page only if its token is the next_page_token of the page before it."`
@@ -119,7 +149,8 @@ func getSitePath(siteID string) string { return "/v1/sites/" + url.PathEscape(si
 func (c *Client) ListSites(ctx context.Context, query SiteQuery) (SitePage, error) {
 	return getResource[SitePage](ctx, c, "/v1/sites", parameters{
 		"search": query.Search, "region": query.Region, "lease": query.Lease,
-		"limit": query.Limit, "page_token": query.PageToken,
+		"condition": query.Condition, "max_charge_percent": query.MaxChargePercent, "max_margin_wh": query.MaxMargin,
+		"sort": query.Sort, "limit": query.Limit, "page_token": query.PageToken,
 	})
 }
 

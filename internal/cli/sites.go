@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -18,10 +19,19 @@ func newListSitesCommand() *cobra.Command {
 	command.Flags().StringVar(&query.Search, "search", "", "only sites whose ID contains this text")
 	command.Flags().StringVar(&query.Region, "region", "", "only sites of this region")
 	command.Flags().StringVar((*string)(&query.Lease), "lease", "", "only sites in this `state`: none, live, silent, expired or retired")
+	command.Flags().StringVar((*string)(&query.Condition), "condition", "",
+		"only sites with this `condition`: any, below_floor, pending_floor, out_of_contact, fallback, "+
+			"device_fault or islanded")
+	addOptionalFlag(command, &query.MaxChargePercent, parsePercent, "max-charge",
+		"only sites with at most this `percentage` of charge")
+	addOptionalFlag(command, &query.MaxMargin, parseEnergy, "max-margin",
+		"only sites with at most this `energy` above the floor")
+	command.Flags().StringVar(&query.Sort, "sort", "", "charge or margin; -charge or -margin puts the highest first")
 	command.Flags().IntVar(&query.Limit, "limit", 100, "page size")
 	command.Flags().StringVar(&query.PageToken, "page-token", "", "continue an earlier listing")
 	listsAll := command.Flags().Bool("all", false, "list every matching site")
 	command.MarkFlagsMutuallyExclusive("all", "limit")
+	command.MarkFlagsMutuallyExclusive("all", "sort")
 	return bindQuery(command, writeSites, func(ctx context.Context, api *client.Client, _ []string) (client.SitePage, error) {
 		if *listsAll {
 			return api.ListAllSites(ctx, query)
@@ -48,17 +58,29 @@ func formatPower(power client.Watts, flags []string) string {
 	return formatValue(power)
 }
 
+func formatConditions(site client.Site) string {
+	return formatOptional(strings.Trim(fmt.Sprint(site.Conditions), "[]"))
+}
+
 func writeSites(output io.Writer, page client.SitePage) {
-	rows := [][]string{{"SITE", "REGION", "LEASE", "CLIENT RESERVE", "STATE", "SHARE", "FLOOR", "CHARGE", "POWER", "TIMESTAMP", "AGE"}}
+	rows := [][]string{{
+		"SITE", "REGION", "LEASE", "CLIENT RESERVE", "STATE", "SHARE", "FLOOR", "CHARGE", "POWER", "TIMESTAMP", "AGE",
+		"LEVEL", "MARGIN", "CONDITIONS",
+	}}
 	for _, site := range page.Sites {
 		charge, power, timestamp, age := "-", "-", "-", "-"
 		if reading := site.Reading; reading != nil {
 			charge, power = formatCharge(reading.Charge, reading.Flags), formatPower(reading.Power, reading.Flags)
 			timestamp, age = formatValue(reading.Timestamp), convertMilliseconds(reading.StalenessMS).String()
 		}
+		percent, margin := "-", "-"
+		if reading := site.Reading; reading != nil && reading.Level != nil {
+			percent, margin = fmt.Sprintf("%.1f%%", reading.Level.Percent), formatValue(reading.Level.Margin)
+		}
 		rows = append(rows, []string{
 			site.ID, site.Region, string(site.Lease), formatValue(site.ClientReserve), string(site.ReserveState),
 			formatValue(site.ConfirmedShare), formatValue(site.Floor), charge, power, timestamp, age,
+			percent, margin, formatConditions(site),
 		})
 	}
 	writeRows(output, rows)
@@ -85,6 +107,7 @@ func writeSite(output io.Writer, site client.Site) {
 		table.addField("Enrollment token", "unused, valid until %v", expiresAt)
 	}
 	table.addField("Lease", "%v, saved version %v", site.Lease, site.Version)
+	table.addRow("Conditions", formatConditions(site))
 	table.addRow("Maker minimum", site.MakerMinimum)
 	table.addField("Client reserve", "%v, %v", site.ClientReserve, site.ReserveState)
 	table.addField("Fleet share", "%v granted, %v confirmed, weight %v", site.GrantedShare, site.ConfirmedShare, site.Weight)

@@ -75,8 +75,8 @@ func convertLiveReading(view *round.View, site units.SiteIndex) *client.LiveRead
 		Freshness: newFreshness(view.Time, view.Now.Sub(record.SampledAt), status.SiteUnixMilli),
 		BootID:    uint64(status.Anchor.BootID), Sequence: status.Anchor.Sequence,
 		Charge: status.Charge, Power: status.Power + status.BackupPower, Load: status.Load,
-		Equipment: convertEquipment(view, site),
-		Mode:      modeNames[status.Mode], Limit: limitNames[getLimitIndex(status.Limit)], Flags: convertFlags(status.Flags),
+		Equipment: convertEquipment(view, site), Level: convertChargeLevel(view, site),
+		Mode: modeNames[status.Mode], Limit: limitNames[getLimitIndex(status.Limit)], Flags: convertFlags(status.Flags),
 		Applied: client.Version(status.Version),
 	}
 }

@@ -3,8 +3,6 @@ package api
 import (
 	"context"
 	"slices"
-	"strconv"
-	"strings"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/escrow"
@@ -33,55 +31,6 @@ func (s *Server) getSite(ctx context.Context, input *SitePath) (client.Site, err
 			return client.Site{}, err
 		}
 		return convertSite(view, index), nil
-	})
-}
-
-// maxLaterPageCount bounds the pages that a client requests in vain when the matches change.
-const maxLaterPageCount = 11
-
-type listSitesInput struct {
-	Search string            `query:"search" maxLength:"64" doc:"Substring of the site ID, in any case."`
-	Region string            `query:"region" maxLength:"64"`
-	Lease  client.LeaseState `query:"lease" enum:"none,live,silent,expired,retired" doc:"If absent, all but retired sites match."`
-	Limit  int               `query:"limit" default:"100" minimum:"1" maximum:"10000"`
-	// PageToken is the index of the page's first site. Indexes are never reused, so it is valid on every node.
-	PageToken string `query:"page_token" pattern:"^[0-9]{1,9}$" default:"0" doc:"next_page_token of the previous page."`
-}
-
-func (s *Server) listSites(ctx context.Context, input *listSitesInput) (client.SitePage, error) {
-	firstIndex, _ := strconv.Atoi(input.PageToken) // The pattern admits only numbers.
-	search := strings.ToLower(input.Search)
-	permittedSites := s.listPermittedSites(ctx)
-	page := client.SitePage{Sites: make([]client.Site, 0, input.Limit)}
-	return readAppliedView(s.backend, func(view *round.View) (client.SitePage, error) {
-		region, err := findRegion(view, input.Region)
-		if err != nil {
-			return page, err
-		}
-		laterCount := 0 // The matches after the first site of the next page.
-		for index := range view.State.Sites {
-			row := &view.State.Ledger.Rows[index]
-			_, isListed := slices.BinarySearch(permittedSites, units.SiteIndex(index))
-			if permittedSites != nil && !isListed || region >= 0 && row.Region != region ||
-				input.Lease == "" && row.State == escrow.Retired ||
-				input.Lease != "" && input.Lease != getLeaseState(view, units.SiteIndex(index)) ||
-				search != "" && !strings.Contains(strings.ToLower(view.State.Sites[index].ID), search) {
-				continue
-			}
-			page.MatchCount++
-			switch {
-			case index < firstIndex:
-			case len(page.Sites) < input.Limit:
-				page.Sites = append(page.Sites, convertSite(view, units.SiteIndex(index)))
-			case page.NextPageToken == "":
-				page.NextPageToken = strconv.Itoa(index)
-			case len(page.LaterPageTokens) < maxLaterPageCount:
-				if laterCount++; laterCount%input.Limit == 0 {
-					page.LaterPageTokens = append(page.LaterPageTokens, strconv.Itoa(index))
-				}
-			}
-		}
-		return page, nil
 	})
 }
 
@@ -162,6 +111,7 @@ func convertSite(view *round.View, index units.SiteIndex) client.Site {
 		ConfirmedShare: row.Confirmed,
 		Floor:          view.State.GetFloors(index).Total(),
 		Setpoint:       site.Setpoint,
+		Conditions:     listSiteConditions(view, index, client.ConditionAny),
 		Reading:        convertLiveReading(view, index),
 	}
 }

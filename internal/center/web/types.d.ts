@@ -47,11 +47,14 @@ interface Equipment {
   faults?: { name: string; cause: string }[]; solar_w?: number; backup_hours?: number;
 }
 
+interface ChargeLevel { charge_percent: number; margin_wh: number }
+
 interface Site {
   id: string; region: string; capacity_wh: number; rated_power_w: number; lease: string; setpoint_w: number;
   maker_minimum_wh: number; client_reserve_wh: number; reserve_state: string;
   granted_share_wh: number; confirmed_share_wh: number; floor_wh: number;
-  reading?: Reading & Equipment & { mode: string; limit: string };
+  reading?: Reading & Equipment & { mode: string; limit: string; level?: ChargeLevel };
+  conditions?: string[];
 }
 
 type Floors = Pick<Site, "floor_wh" | "client_reserve_wh" | "maker_minimum_wh">;
@@ -60,7 +63,15 @@ interface SitePage { sites: Site[]; match_count: number; next_page_token?: strin
 
 interface Earnings { month: string; savings: number; revenue: number; coverage: Coverage }
 
-interface Alarm { name: string; severity: "critical" | "warning"; message: string; site_count?: number; site_ids?: string[] }
+interface Alarm {
+  id?: number; name: string; severity: "critical" | "warning"; message: string; start?: string; end?: string;
+  regions?: string[]; node_ids?: number[]; site_count?: number; site_ids?: string[];
+  acknowledgement?: { time: string; actor: string; note?: string };
+}
+
+interface AlarmPage { alarms: Alarm[]; next_page_token?: string }
+
+interface OwnToken { name: string; role: string; operations: string[]; time: string }
 
 interface AuditPage {
   records: {
@@ -104,8 +115,14 @@ type Child = Node | string | false | undefined;
 /** A page has a fixed element, and updates its content on each call of render. */
 interface Page { title: string; element: HTMLElement; render(): void }
 
+/** A response that has the center's calendar time. */
+type Clock = { value: { time: string }; getElapsedMs(): number };
+
 /** The argument of a page's constructor. signal aborts when the user leaves the page. */
 interface PageContext {
+  clock: Clock;
+  isPermitted(operationId: string): boolean;
+  /** It has no value unless get-fleet-status is permitted. */
   fleet: import("./assets/api.js").Resource<FleetStatus> & { value: FleetStatus };
   alarms: import("./assets/api.js").Resource<{ alarms: Alarm[]; coverage: Coverage }>;
   cluster: import("./assets/api.js").Resource<ClusterStatus>;

@@ -28,6 +28,9 @@ func measureReads(r *timingRun) {
 		{"status", fmt.Sprintf("%d reachable, %[1]d leased", r.siteCount)},
 		{"sites list", fmt.Sprintf("100 of %d matching", r.siteCount)},
 		{"sites list --search west-0", "1 of 1 matching"},
+		{"sites list --sort charge", fmt.Sprintf("100 of %d matching", r.siteCount)},
+		{"sites list --sort margin --max-charge 90%", `100 of \d+ matching`},
+		{"sites list --condition any", " matching"},
 		{"sites list --all", lastSite + " .* live .*\n" + allSites},
 		{"sites list --all --json", fmt.Sprintf(`(?s)"id": %q.*"match_count": %d\n`, lastSite, r.siteCount)},
 		{"sites show north-7", "Lease +live"},
@@ -49,6 +52,7 @@ func measureReads(r *timingRun) {
 		{"alarms", allSites},
 		{"audit", "add_sites"},
 		{"audit --site north-7", "add_sites +north-7 "},
+		{"audit --search WEST-0", "add_sites +west-0 "},
 		{"standby-report", "MWh"},
 		{"cluster status", "leader +true"},
 	} {

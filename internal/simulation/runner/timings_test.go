@@ -33,6 +33,8 @@ var timingStages = []struct {
 	{"reads", measureReads},
 	{"console", measureConsole},
 	{"changes", measureChanges},
+	{"client", measureClientToken},
+	{"alarms", measureAlarms},
 	{"offline", measureOfflineCommands},
 	{"cluster", measureCluster},
 	{"enrollment", measureEnrollment},

@@ -19,9 +19,9 @@ let windowMs = WINDOWS_MS[0];
  * @typedef {{label: string, className: string, getValue: (sample: Sample) => number | undefined}} Line
  */
 
-/** Returns the selected window, which ends at the fleet's present calendar time. @param {PageContext["fleet"]} fleet @returns {TimeWindow} */
-export function getTimeWindow(fleet) {
-  const endMs = Date.parse(fleet.value.time) + fleet.getElapsedMs();
+/** Returns the selected window, which ends at the present time. @param {Clock} clock @returns {TimeWindow} */
+export function getTimeWindow(clock) {
+  const endMs = Date.parse(clock.value.time) + clock.getElapsedMs();
   return { startMs: endMs - windowMs, endMs };
 }
 

@@ -37,14 +37,21 @@ function describeOutage(error, cluster) {
   return lacksQuorum ? "no quorum. Most replicas are down or cut off" : error.reason;
 }
 
-/** @param {Resource<FleetStatus>} fleet @param {Resource<ClusterStatus>} cluster @param {Alarm[]} alarms */
-function renderConditions(fleet, cluster, alarms) {
-  const { value: status, error } = fleet;
+/**
+ * @param {Resource<FleetStatus> | Resource<OwnToken>} clock
+ * @param {FleetStatus | undefined} status
+ * @param {Resource<ClusterStatus>} cluster
+ * @param {Alarm[]} alarms
+ */
+function renderConditions(clock, status, cluster, alarms) {
+  const { value, error } = clock;
   const cutRegions = alarms.find((alarm) => alarm.name === "region_cut_off");
-  updateChildren(getElement("connection"), createBadge(error ? "disconnected" : status ? "live" : "connecting"), status && `${formatDateTime(status.time)} UTC`);
+  updateChildren(getElement("connection"), createBadge(error ? "disconnected" : value ? "live" : "connecting"),
+    value && `${formatDateTime(value.time)} UTC`);
   updateChildren(getElement("banners"),
     error && createBanner("critical", `No current data from the center: ${describeOutage(error, cluster)}`,
-      status && `This page shows the state of ${formatDuration(fleet.getElapsedMs() + RENDER_INTERVAL_MS)} ago. `, "Sites keep their floors without the center."),
+      value && `This page shows the state of ${formatDuration(clock.getElapsedMs() + RENDER_INTERVAL_MS)} ago. `,
+      "Sites keep their floors without the center."),
     status?.awaits_commitment && createBanner("warning", "The cluster was restored from an older state", "Set the commitment again on the Dispatch page."),
     cutRegions && createBanner("warning", `No contact: ${cutRegions.message}`, "The sites there keep their floors."),
     status?.split && createBanner("warning", `The fleet is split: ${status.split_reason}`,
@@ -57,12 +64,35 @@ function renderAlarmCount(alarms) {
   updateChildren(getElement("alarm-count"), alarms.length > 0 && createHtml("span", { class: `badge ${alarms[0].severity}` }, String(alarms.length)));
 }
 
+/**
+ * Hides the links to pages that the token cannot read, and leaves such a page for the first that it can.
+ * @param {PageContext["isPermitted"]} isPermitted
+ * @returns {void}
+ */
+function updateNavigation(isPermitted) {
+  const [path] = location.hash.slice(1).split("?");
+  const section = `#/${ROUTES.has(path) ? path.split("/")[1] : ""}`;
+  const links = [...getElement("navigation").querySelectorAll("a")];
+  for (const link of links) {
+    link.hidden = !isPermitted(link.dataset.operation ?? "get-fleet-status");
+    link.ariaCurrent = link.hash === section ? "page" : null;
+  }
+  const permittedLinks = links.filter((link) => !link.hidden);
+  if (!permittedLinks.some((link) => link.ariaCurrent)) location.replace(permittedLinks[0].hash);
+}
+
 /** Polls the fleet and shows the page that the URL names, until signal aborts. @param {AbortSignal} signal @returns {void} */
 function runConsole(signal) {
+  const fleetPolling = new AbortController();
+  const fleetSignal = AbortSignal.any([signal, fleetPolling.signal]);
+  /** @type {Resource<OwnToken>} */
+  const token = new Resource(() => "/v1/token", { intervalMs: 2_000, signal });
+  /** @type {PageContext["isPermitted"]} */
+  const isPermitted = (operationId) => token.value?.operations.includes(operationId) ?? false;
   /** @type {Resource<FleetStatus>} */
-  const fleet = new Resource(() => "/v1/fleet", { intervalMs: 1_000, signal });
+  const fleet = new Resource(() => "/v1/fleet", { intervalMs: 1_000, signal: fleetSignal });
   /** @type {PageContext["alarms"]} */
-  const alarms = new Resource(() => "/v1/alarms", { intervalMs: 2_000, signal });
+  const alarms = new Resource(() => "/v1/alarms", { intervalMs: 2_000, signal: fleetSignal });
   /** @type {Resource<ClusterStatus>} */
   const cluster = new Resource(() => "/v1/cluster", { intervalMs: 1_000, signal });
   const createDemoControls = startDemoControls(signal);
@@ -70,26 +100,27 @@ function runConsole(signal) {
   let page;
   let navigation = new AbortController();
 
-  /** @returns {Page} */
-  function openPage() {
+  /** @param {Clock} clock @returns {Page} */
+  function openPage(clock) {
+    updateNavigation(isPermitted);
     const [path, query] = location.hash.slice(1).split("?");
     const opened = (ROUTES.get(path) ?? createFleetPage)({
-      fleet: /** @type {PageContext["fleet"]} */ (fleet), alarms, cluster,
+      fleet: /** @type {PageContext["fleet"]} */ (fleet), alarms, cluster, clock, isPermitted,
       signal: AbortSignal.any([signal, navigation.signal]), query: new URLSearchParams(query),
     });
-    const section = `#/${ROUTES.has(path) ? path.split("/")[1] : ""}`;
-    for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.getAttribute("href") === section ? "page" : null;
     document.title = `${opened.title} · Zephra`;
     getElement("page").replaceChildren(opened.element);
     return opened;
   }
 
   updates.addEventListener("update", () => {
-    if (fleet.error?.code === "unauthenticated") return restartSession("", fleet.error.reason);
-    renderConditions(fleet, cluster, alarms.value?.alarms ?? []);
+    const clock = isPermitted("get-fleet-status") ? fleet : token;
+    if (token.value && clock === token) fleetPolling.abort();
+    if (clock.error?.code === "unauthenticated") return restartSession("", clock.error.reason);
+    renderConditions(clock, fleet.value, cluster, alarms.value?.alarms ?? []);
     renderAlarmCount(alarms.value?.alarms ?? []);
     updateChildren(getElement("demo"), createDemoControls(fleet.value));
-    if (fleet.value) (page ??= openPage()).render();
+    if (token.value && clock.value) (page ??= openPage(/** @type {Clock} */ (clock))).render();
   }, { signal });
   addEventListener("hashchange", () => {
     navigation.abort();
@@ -119,6 +150,10 @@ function extractUrlToken() {
   return token;
 }
 
+// A node serves the console over HTTPS. Only zephra console and zephra demo use HTTP, and they have their own token.
+[getElement("token-name").textContent, getElement("token-source").textContent] = location.protocol === "https:"
+  ? ["API token", "It is the value of token in your profile file."]
+  : ["Session token", "It follows #token= in the address that zephra printed. An API token does not work here."];
 const signInForm = /** @type {HTMLFormElement} */ (getElement("sign-in"));
 signInForm.onsubmit = (event) => {
   event.preventDefault();

@@ -10,6 +10,8 @@ const SEVERITY_BY_STATE = {
   live: "good", enforced: "good", active: "good", leader: "good", met: "good", saved: "good",
   silent: "warning", pending: "warning", unknown: "warning", unmet: "warning", warning: "warning",
   unobserved: "warning", met_while_observed: "warning", partly_superseded: "warning",
+  pending_floor: "warning", out_of_contact: "warning", fallback: "warning", islanded: "warning",
+  below_floor: "critical", device_fault: "critical",
   expired: "critical", refused: "critical", unreachable: "critical", deficit: "critical", critical: "critical", disconnected: "critical",
 };
 
@@ -61,10 +63,18 @@ export function createBar(fraction, severity, markerFraction) {
 }
 
 /**
+ * A narrow screen omits the columns with the class secondary.
+ * @template Row
+ * @typedef {[heading: string, getCell: (row: Row) => Child, className?: ColumnClass]} Column
+ */
+
+/** @typedef {"number" | "wrap" | "secondary" | "number secondary"} ColumnClass */
+
+/**
  * @template Row
  * @param {Row[] | undefined} rows undefined while they load.
  * @param {string} emptyText
- * @param {[heading: string, getCell: (row: Row) => Child, className?: "number" | "wrap"][]} columns
+ * @param {Column<Row>[]} columns
  * @returns {HTMLElement}
  */
 export function createTable(rows, emptyText, columns) {
@@ -72,7 +82,8 @@ export function createTable(rows, emptyText, columns) {
   return createGroup("table", createHtml("table", {},
     createHtml("thead", {}, createHtml("tr", {}, ...columns.map(([heading, , className]) => createHtml("th", { class: className }, heading)))),
     createHtml("tbody", {}, ...rows.map((row) =>
-      createHtml("tr", {}, ...columns.map(([, getCell, className]) => createHtml("td", { class: className }, getCell(row) ?? "–")))))));
+      createHtml("tr", {}, ...columns.map(([heading, getCell, className]) =>
+        createHtml("td", { class: className, "data-heading": heading }, getCell(row) ?? "–")))))));
 }
 
 /** @param {string} siteId @returns {HTMLElement} */
@@ -91,9 +102,9 @@ export function createSelect(label, name, options, selected) {
     ...options.map(([value, text]) => createHtml("option", { value, selected: value === selected }, text))));
 }
 
-/** @param {string} label @param {string} name @param {string[]} states @param {string | null} selected @returns {HTMLElement} */
-export function createStateSelect(label, name, states, selected) {
-  return createSelect(label, name, [["", "Any"], ...states.map((state) => [state, formatName(state)])], selected);
+/** @param {string} label @param {string} name @param {string[]} states @returns {HTMLElement} */
+export function createStateSelect(label, name, states) {
+  return createSelect(label, name, [["", "Any"], ...states.map((state) => [state, formatName(state)])]);
 }
 
 /** @param {FleetStatus} status @param {string | null} [selected] @returns {HTMLElement} */

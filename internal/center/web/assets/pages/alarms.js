@@ -1,31 +1,97 @@
-// The active alarms.
+// The active alarms, their acknowledgement and their history.
 
+import { proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
-import { formatInteger, formatName } from "../format.js";
+import { formatDateTime, formatInteger, formatName } from "../format.js";
+import { createPeriodFields, createSearchField, Pager } from "../pager.js";
 import { createCoverage, formatSiteCoverage } from "../readings.js";
-import { createBadge, createCard, createErrorBanner, createGroup, createNote, createSiteLink, createTable } from "../widgets.js";
+import {
+  createBadge, createButton, createCard, createErrorBanner, createForm, createGroup, createInput, createNote,
+  createSiteLink, createTable, readFields,
+} from "../widgets.js";
 
 /** @param {Alarm} alarm @returns {Child} */
-function createSiteList({ site_ids: siteIds, site_count: siteCount = 0 }) {
-  return siteIds && createGroup("fields", ...siteIds.map(createSiteLink), siteCount > siteIds.length && `and ${formatInteger(siteCount - siteIds.length)} more`);
+function createScope({ regions, node_ids: nodeIds, site_ids: siteIds = [], site_count: siteCount = 0 }) {
+  if (!regions && !nodeIds) return "Whole fleet";
+  return createGroup("scope", ...siteIds.map(createSiteLink),
+    ...[
+      siteCount > siteIds.length && `and ${formatInteger(siteCount - siteIds.length)} more`,
+      regions && `in ${regions.join(", ")}`, nodeIds && `Node ${nodeIds.join(", ")}`,
+    ].map((text) => text && createHtml("span", {}, text)));
+}
+
+/** @param {Alarm} alarm @returns {Child} */
+function describeAcknowledgement({ acknowledgement }) {
+  if (!acknowledgement) return undefined;
+  const { actor, time, note } = acknowledgement;
+  return createHtml("div", {}, note ? `${actor}: ${note}` : actor, createNote(formatDateTime(time)));
+}
+
+/** @param {Alarm} alarm @param {HTMLFormElement} noteForm @returns {HTMLElement} */
+function createAcknowledgeButton(alarm, noteForm) {
+  return createButton("Acknowledge", () => {
+    const { note } = readFields(noteForm);
+    proposeChange({
+      title: `Acknowledge alarm #${alarm.id}: ${formatName(alarm.name)}`,
+      method: "POST", path: `/v1/alarms/${alarm.id}/acknowledgement`, body: { note },
+      details: ["The alarm stays active. If it spreads, it needs a new acknowledgement.", note && `Note: ${note}`],
+    });
+  }, { disabled: !alarm.id });
+}
+
+/** @type {import("../widgets.js").Column<Alarm>[]} */
+const COLUMNS = [
+  ["Severity", (alarm) => createBadge(alarm.severity)],
+  ["Alarm", (alarm) => formatName(alarm.name)],
+  ["Message", (alarm) => alarm.message, "wrap"],
+  ["Scope", createScope, "wrap"],
+  ["ID", ({ id }) => (id ? `#${id}` : undefined)],
+  ["Start", ({ start }) => start && formatDateTime(start)],
+];
+
+/** @param {PageContext} context @returns {Omit<Page, "title">} */
+function createHistory(context) {
+  /** @type {Pager<AlarmPage>} */
+  const pager = new Pager("/v1/alarm-history", context,
+    createSearchField("Region, site, message or note"), ...createPeriodFields());
+  const table = createGroup("stack");
+  return {
+    element: createGroup("stack", pager.filter, table),
+    render() {
+      const { value, error } = pager.page;
+      updateChildren(table, createErrorBanner("the alarm history", error),
+        createCard("History", pager.createControls(), createTable(value?.alarms, "No alarm on this page matches", [
+          ...COLUMNS,
+          ["End", ({ end }) => (end ? formatDateTime(end) : "Open")],
+          ["Acknowledged", describeAcknowledgement, "wrap"],
+        ])));
+    },
+  };
 }
 
 /** @param {PageContext} context @returns {Page} */
-export function createAlarmsPage({ alarms }) {
-  const element = createGroup("stack");
+export function createAlarmsPage(context) {
+  const { alarms, isPermitted } = context;
+  const active = createGroup("stack");
+  const noteForm = createForm("note-form", () => {},
+    createInput("Note for an acknowledgement", { name: "note", maxlength: 200, size: 40 }));
+  const history = isPermitted("list-alarm-history") ? createHistory(context) : undefined;
+  const canAcknowledge = isPermitted("acknowledge-alarm");
   return {
     title: "Alarms",
-    element,
+    element: createGroup("stack", createHtml("h1", {}, "Alarms"), noteForm, active, history?.element),
     render() {
       const { value, error } = alarms;
-      updateChildren(element, createHtml("h1", {}, "Alarms"), createErrorBanner("the alarms", error),
-        createCard("Active alarms", value && createNote(`Readings of ${formatSiteCoverage(value.coverage)} · `, createCoverage(value.coverage, alarms)),
-          createTable(value?.alarms, error ? "The alarms are unknown" : "No active alarms", [
-            ["Severity", (alarm) => createBadge(alarm.severity)],
-            ["Alarm", (alarm) => formatName(alarm.name)],
-            ["Message", (alarm) => alarm.message, "wrap"],
-            ["Sites", createSiteList, "wrap"],
-          ])));
+      noteForm.hidden = !canAcknowledge || !value?.alarms.some((alarm) => !alarm.acknowledgement);
+      const coverage = value
+        && createNote(`Readings of ${formatSiteCoverage(value.coverage)} · `, createCoverage(value.coverage, alarms));
+      updateChildren(active, createErrorBanner("the alarms", error), createCard("Active alarms", coverage,
+        createTable(value?.alarms, error ? "The alarms are unknown" : "No active alarms", [
+          ...COLUMNS,
+          ["Acknowledged", (alarm) => describeAcknowledgement(alarm)
+            ?? (canAcknowledge ? createAcknowledgeButton(alarm, noteForm) : undefined), "wrap"],
+        ])));
+      history?.render();
     },
   };
 }

@@ -2,18 +2,18 @@
 
 import { createHtml, updateChildren } from "../dom.js";
 import { formatDateTime } from "../format.js";
-import { Pager } from "../pager.js";
+import { createPeriodFields, createSearchField, Pager } from "../pager.js";
 import {
   createBadge, createCard, createErrorBanner, createGroup, createInput, createSiteLink, createStateSelect, createTable,
 } from "../widgets.js";
 
 /** @param {PageContext} context @returns {Page} */
-export function createAuditPage({ signal, query }) {
+export function createAuditPage(context) {
   /** @type {Pager<AuditPage>} */
-  const pager = new Pager("/v1/audit", signal,
-    createInput("Actor", { name: "actor", maxlength: 64, value: query.get("actor") ?? "" }),
-    createInput("Site ID", { name: "site_id", maxlength: 64, value: query.get("site_id") ?? "" }),
-    createStateSelect("Outcome", "outcome", ["saved", "refused", "unknown"], query.get("outcome")));
+  const pager = new Pager("/v1/audit", context, createSearchField("Any text"), ...createPeriodFields(),
+    createInput("Actor", { name: "actor", maxlength: 64 }),
+    createInput("Site ID", { name: "site_id", maxlength: 64 }),
+    createStateSelect("Outcome", "outcome", ["saved", "refused", "unknown"]));
   const table = createGroup("stack");
   return {
     title: "Audit log",

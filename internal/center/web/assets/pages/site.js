@@ -99,18 +99,18 @@ function createReserveForm(site) {
 }
 
 /** @param {PageContext} context @returns {Page} */
-export function createSitePage({ fleet, signal, query }) {
+export function createSitePage({ clock, isPermitted, signal, query }) {
   const siteId = query.get("id") ?? "";
   const path = `/v1/sites/${encodeURIComponent(siteId)}`;
   const floorHistory = new FloorHistory();
   const plan = createPlanCard(path, signal);
   /** @type {Resource<Site>} */
   const site = new Resource(() => path, {
-    intervalMs: 1_000, signal, onValue: (value) => floorHistory.addFloors(value, getTimeWindow(fleet).endMs),
+    intervalMs: 1_000, signal, onValue: (value) => floorHistory.addFloors(value, getTimeWindow(clock).endMs),
   });
   /** @type {Resource<{readings: Reading[]}>} */
   const readings = new Resource(
-    () => buildPath(`${path}/readings`, { from: new Date(getTimeWindow(fleet).startMs).toISOString(), limit: "10000" }), { intervalMs: 4_000, signal });
+    () => buildPath(`${path}/readings`, { from: new Date(getTimeWindow(clock).startMs).toISOString(), limit: "10000" }), { intervalMs: 4_000, signal });
   /** @type {Resource<Earnings>} */
   const earnings = new Resource(() => buildPath("/v1/earnings", { site_id: siteId }), { intervalMs: 10_000, signal });
 
@@ -129,8 +129,8 @@ export function createSitePage({ fleet, signal, query }) {
   const [heading, banners, metrics, floors] = ["heading", "stack", "metrics", "stack"].map((className) => createGroup(className));
   const details = createGroup("stack", metrics, createGroup("columns", ...charts.map((chart) => chart.element)),
     createGroup("columns", createCard("Floors", undefined, floors),
-      createCard("Change the client reserve", undefined, createReserveForm(site))),
-    plan.element);
+      isPermitted("set-client-reserves") && createCard("Change the client reserve", undefined, createReserveForm(site))),
+    isPermitted("get-site-plan") && plan.element);
   return {
     title: siteId,
     element: createGroup("stack", heading, banners, details),
@@ -144,7 +144,7 @@ export function createSitePage({ fleet, signal, query }) {
         ...createEquipmentBanners(value?.reading));
       if (!value) return;
       plan.render();
-      for (const chart of charts) chart.render(readings.value?.readings ?? [], getTimeWindow(fleet));
+      for (const chart of charts) chart.render(readings.value?.readings ?? [], getTimeWindow(clock));
       updateChildren(metrics, ...createMetrics(value, site), ...createEquipmentMetrics(value, site),
         createEarningsMetric(earnings));
       updateChildren(floors, createFloorTable(value));

@@ -1,14 +1,20 @@
-// The site table. The API filters it.
+// The site table. The API filters and sorts it.
 
 import { createHtml, updateChildren } from "../dom.js";
 import { formatEnergy, formatInteger, formatName, formatPower } from "../format.js";
-import { Pager } from "../pager.js";
+import { createSearchField, Pager } from "../pager.js";
 import { createFreshness, getCurrentState, getMeasuredReading, getValidCharge } from "../readings.js";
 import {
-  createBadge, createBar, createCard, createErrorBanner, createGroup, createInput, createRegionSelect, createSiteLink, createStateSelect, createTable,
+  createBadge, createBar, createCard, createErrorBanner, createGroup, createInput, createRegionSelect, createSelect,
+  createSiteLink, createStateSelect, createTable,
 } from "../widgets.js";
 
 const LEASE_STATES = ["live", "silent", "expired", "none", "retired"];
+const CONDITIONS = ["below_floor", "pending_floor", "out_of_contact", "fallback", "device_fault", "islanded"];
+const SORT_OPTIONS = [
+  ["", "Oldest site"], ["charge", "Lowest charge"], ["-charge", "Highest charge"],
+  ["margin", "Lowest margin"], ["-margin", "Highest margin"],
+];
 
 /** @param {Site} site @returns {Child} */
 function createChargeCell({ reading, floor_wh: floor, capacity_wh: capacity }) {
@@ -18,12 +24,15 @@ function createChargeCell({ reading, floor_wh: floor, capacity_wh: capacity }) {
 }
 
 /** @param {PageContext} context @returns {Page} */
-export function createSitesPage({ fleet, signal, query }) {
+export function createSitesPage(context) {
   /** @type {Pager<SitePage>} */
-  const pager = new Pager("/v1/sites", signal,
-    createInput("Search", { name: "search", type: "search", maxlength: 64, placeholder: "Part of a site ID", value: query.get("search") ?? "" }),
-    createRegionSelect(fleet.value, query.get("region")),
-    createStateSelect("Lease", "lease", LEASE_STATES, query.get("lease")));
+  const pager = new Pager("/v1/sites", context, createSearchField("Part of a site ID"),
+    context.isPermitted("get-fleet-status") && createRegionSelect(context.fleet.value),
+    createStateSelect("Lease", "lease", LEASE_STATES),
+    createSelect("Condition", "condition",
+      [["", "All sites"], ["any", "Needs attention"], ...CONDITIONS.map((name) => [name, formatName(name)])]),
+    createInput("Charge at most (%)", { name: "max_charge_percent", type: "number", min: 0, max: 100 }),
+    createSelect("Sort by", "sort", SORT_OPTIONS));
   const table = createGroup("stack");
   return {
     title: "Sites",
@@ -36,11 +45,14 @@ export function createSitesPage({ fleet, signal, query }) {
           ["Region", (site) => site.region],
           ["Lease", (site) => createBadge(getCurrentState(site.lease, pager.page))],
           ["Charge", createChargeCell],
-          ["Floor", (site) => formatEnergy(site.floor_wh), "number"],
-          ["Share", (site) => formatEnergy(site.confirmed_share_wh), "number"],
-          ["Capacity", (site) => formatEnergy(site.capacity_wh), "number"],
+          ["Level", ({ reading }) => reading?.level && `${reading.level.charge_percent.toFixed(1)}%`, "number"],
+          ["Margin", ({ reading }) => reading?.level && formatEnergy(reading.level.margin_wh), "number"],
+          ["Floor", (site) => formatEnergy(site.floor_wh), "number secondary"],
+          ["Share", (site) => formatEnergy(site.confirmed_share_wh), "number secondary"],
+          ["Capacity", (site) => formatEnergy(site.capacity_wh), "number secondary"],
           ["Power", ({ reading }) => reading && getMeasuredReading(reading) && formatPower(reading.power_w), "number"],
-          ["Limit", ({ reading }) => reading && formatName(reading.limit)],
+          ["Limit", ({ reading }) => reading && formatName(reading.limit), "secondary"],
+          ["Conditions", ({ conditions }) => conditions && createGroup("scope", ...conditions.map(createBadge))],
           ["Reading", (site) => createFreshness(site.reading, pager.page)],
         ])));
     },
