@@ -11,6 +11,14 @@ var mutants = []mutant{
 	{"L1 leader applies a round before its commit", expectViolation("P3: node"), []replacement{
 		{"control/round/leader.go", "plan.Commands = append(plan.Commands, command)", "plan.Commands = append(plan.Commands, command); if command.Kind == fleet.KindLease { l.State.Apply(l.State.Version.Index, l.term, command) }"},
 	}},
+	{"acknowledged alarm hides a new failure",
+		detector{"center/api", "TestAcknowledgementSurvivesFlappingAndHidesNoNewFailure", "2 device_fault"},
+		[]replacement{{"control/fleet/alarms.go", " || !open.PresentScope.Contains(condition.Scope)", ""}},
+	},
+	{"client token reads the fleet's earnings",
+		detector{"center/api", "TestClientTokenShowsNoOtherSiteOnAnyRoute", "GET /v1/earnings"},
+		[]replacement{{"center/api/earnings.go", "(input.SiteID, permittedSites)", "(input.SiteID, nil)"}},
+	},
 	{"L2 lease starts at receipt", expectViolation("S2: .* discharges until|P4: .* after its lease deadline"), []replacement{
 		{"site/controller/controller.go", "lease.ComputeEnd(c.reports[index].sentAt,", "lease.ComputeEnd(now.Instant,"},
 	}},
