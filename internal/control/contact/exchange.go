@@ -160,6 +160,7 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) {
 	for index := range batch.Records {
 		record := &batch.Records[index]
 		record.Node = from
+		record.driftMargin = lease.BoundDrift(record.ReceivedAt.Sub(batch.Echo.ReceivedAt))
 		for _, instant := range []*units.Instant{&record.SampledAt, &record.ContactAt, &record.ReceivedAt} {
 			*instant = batch.Echo.ComputeEarliest(*instant)
 		}

@@ -13,7 +13,8 @@ type clockOffset struct{ min, max time.Duration }
 // estimateClockOffset intersects the bounds of one status with those of earlier ones, so that a message that was
 // delayed in transit does not move the estimate.
 func (r *Record) estimateClockOffset(previous *Record) clockOffset {
-	offset := clockOffset{min: r.SampledAt.Sub(r.Status.SampledAt), max: r.ReceivedAt.Sub(r.Status.SampledAt)}
+	siteInstant := r.Status.SampledAt.Add(-r.driftMargin)
+	offset := clockOffset{min: r.SampledAt.Sub(siteInstant), max: r.ReceivedAt.Sub(siteInstant)}
 	if !previous.IsKnown() || previous.Status.Anchor.BootID != r.Status.Anchor.BootID {
 		return offset
 	}

@@ -77,3 +77,13 @@ func TestPublicationNeedsAMajority(t *testing.T) {
 	exchange.Receive(4, &Batch{Incarnation: 1, EchoIncarnation: 7, Echo: lease.Echo{Stamp: 80}}, 100)
 	require.EqualValues(t, 80, exchange.GetPublishedThrough(100))
 }
+
+func TestRepeatedRecordKeepsItsSiteClock(t *testing.T) {
+	exchange, now := NewExchange(1, 7), testSampleTime.Add(20*time.Second)
+	exchange.Receive(2, &Batch{
+		Incarnation: 1, EchoIncarnation: 7, Echo: lease.Echo{Stamp: now, ReceivedAt: now},
+		Records: []Record{newStatingRecord(1, testSampleTime, 40*time.Millisecond)},
+	}, now)
+	estimate := exchange.Records[0].ConvertSiteInstant(testSampleTime.Add(siteClockLead))
+	require.Less(t, estimate.Sub(testSampleTime).Abs(), time.Millisecond)
+}

@@ -26,6 +26,8 @@ type Record struct {
 	// SampledAt is when the site read its battery, ContactAt when Node sent the message that the
 	// status echoes, and ReceivedAt when the status reached Node.
 	SampledAt, ContactAt, ReceivedAt units.Instant
+	// driftMargin is the amount by which Exchange.Receive lowered those instants for a drift that is usually absent.
+	driftMargin time.Duration
 	// Table.Store sets clockOffset.
 	clockOffset clockOffset
 }
