@@ -18,13 +18,20 @@ const (
 // within Available. Sites under no order get Preferred. Offers apply as in Split.
 func Adjust(sites []Site, targets []Target, setpoints []units.Watts) {
 	solveScopes(sites, targets, setpoints,
-		func(site *Site) units.Watts { return site.Available.Clamp(site.Current) },
+		(*Site).getCurrent,
 		func(s *scope) {
 			if s.shortfall.Abs() > max(s.target.Power.Abs()/targetDeadbandDivisor, s.width/widthDeadbandDivisor) {
 				s.removeShortfall(selectLargest)
 			}
 		})
 }
+
+// AdjustExactly is Adjust without a deadband.
+func AdjustExactly(sites []Site, targets []Target, setpoints []units.Watts) {
+	solveScopes(sites, targets, setpoints, (*Site).getCurrent, func(s *scope) { s.removeShortfall(selectLargest) })
+}
+
+func (s *Site) getCurrent() units.Watts { return s.Available.Clamp(s.Current) }
 
 // selectLargest takes amount from the largest rooms. It groups them by bit length instead of sorting,
 // so it runs in linear time and uses at most twice the least possible number of rooms.

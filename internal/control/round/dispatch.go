@@ -41,6 +41,8 @@ type dispatchState struct {
 	plannedUntil fleet.UnixMilli
 	// targetChangedAt is the time of the newest change of target that was known in advance.
 	targetChangedAt units.Instant
+	// fanOutEnd is the time at which the rounds to all sites would be complete, at one for each getFanOutInterval.
+	fanOutEnd units.Instant
 	// wakeAt is the time of the next known change of a target or a statement.
 	wakeAt units.Instant
 }
@@ -49,7 +51,9 @@ type dispatchState struct {
 // for the power that unresponsive sites have stated and that responsive ones can no longer deliver.
 func (l *leader) planDispatch(view *View) *fleet.Command {
 	state, command := &l.dispatch, newCommand(fleet.KindDispatch, view)
-	command.Requests, l.orders = l.orders, nil
+	if view.Now >= l.getOrdersDueAt() {
+		command.Requests, l.orders = l.orders, nil
+	}
 	hasNewRequest := slices.ContainsFunc(command.Requests, func(request fleet.Request) bool {
 		return l.State.Results.Find(request.Change.Key) == nil
 	})
@@ -57,22 +61,33 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	if dueChange != 0 {
 		state.targetChangedAt = view.Now
 	}
-	command.IssuesAllEnvelopes = hasNewRequest || dueChange != 0
 	intervals := l.State.ProjectTargets(command)
 	l.describeSites(view, command, intervals[0].Targets)
+	isSmallChange := hasNewRequest && dueChange == 0 && l.isSmallChange(command.Time, intervals)
+	isLargeChange := hasNewRequest && !isSmallChange
+	command.IssuesAllEnvelopes = isLargeChange || dueChange != 0
 	needsSplit := l.prepareAllowances(command.Time) || l.sitePlans.needsSplit
-	if hasNewRequest || dueChange > state.plannedUntil || needsSplit || view.Now >= state.nextSplitAt {
+	if isLargeChange || dueChange > state.plannedUntil || needsSplit || view.Now >= state.nextSplitAt {
 		state.nextSplitAt, state.plannedUntil = view.Now.Add(sustainHorizon), 0
 	} else {
 		state.plannedUntil = max(state.plannedUntil, command.Time)
 	}
+	if isLargeChange {
+		state.fanOutEnd = max(state.fanOutEnd, view.Now).Add(l.getFanOutInterval())
+	}
 	state.wakeAt = state.nextSplitAt
+	if len(l.orders) > 0 {
+		state.wakeAt = l.getOrdersDueAt()
+	}
 	for position, interval := range intervals {
 		l.describeInterval(view, intervals, position)
 		setpoints := slices.Grow(state.setpoints[position][:0], len(state.sites))[:len(state.sites)]
-		if interval.Start > state.plannedUntil {
+		switch {
+		case interval.Start > state.plannedUntil:
 			dispatch.Split(state.sites, interval.Targets, setpoints)
-		} else {
+		case isSmallChange:
+			dispatch.AdjustExactly(state.sites, interval.Targets, setpoints)
+		default:
 			dispatch.Adjust(state.sites, interval.Targets, setpoints)
 		}
 		l.clearForcedCharges(view, interval.Targets, setpoints)

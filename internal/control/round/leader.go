@@ -86,7 +86,8 @@ func (l *leader) plan(view *View) (plan Plan) {
 		}
 	}
 	scanInterval := l.scaleBySiteCount(5*time.Millisecond, time.Microsecond)
-	if len(l.orders) > 0 && !l.isScanPostponed {
+	hasDueOrders := len(l.orders) > 0 && view.Now >= l.getOrdersDueAt()
+	if hasDueOrders && !l.isScanPostponed {
 		// A scan would delay the order's proposal and its application. Each scan is postponed at most once.
 		l.nextScanAt, l.isScanPostponed = max(l.nextScanAt, view.Now.Add(scanInterval)), true
 	}
@@ -96,7 +97,7 @@ func (l *leader) plan(view *View) (plan Plan) {
 	} else {
 		plan.WakeAt = l.nextScanAt
 	}
-	if !l.isInFlight[fleet.KindDispatch] && (isScanDue || len(l.orders) > 0) {
+	if !l.isInFlight[fleet.KindDispatch] && (isScanDue || hasDueOrders) {
 		command := l.planDispatch(view)
 		propose(command)
 		plan.Commands = append(plan.Commands, l.planPowerSample(view, command)...)
