@@ -38,3 +38,34 @@ The whole uncompacted log was in memory, and telemetry compacts only every 256 M
 
 `BenchmarkUncompactedLog`, 240 MiB of entries, three alternating runs: the heap was 276, 287 and 284 MB without eviction, and 38, 53
 and 46 MB with it. The runs took 1.90 to 1.95 s and 2.04 to 2.29 s; we did not profile the difference. A start still reads the whole log.
+
+## Disks that are slow but not stalled
+
+The rules for a stalled leader needed one write of 800 ms. A disk that is capped at 30 or 50 IOPS needs several hundred
+milliseconds for each write and rarely reaches that limit, yet its node applied every entry that much later. A third of the
+sites then got each envelope late, and the leader kept moving their power.
+
+| Option | Result |
+| --- | --- |
+| A lower limit for the handover (reasoned only) | Any limit leaves a range of disks below it, and moves thousands of sites at each short delay. |
+| Apply committed entries before the local write completes (chosen) | A majority has saved them, so L1 holds. The library gets `MsgStorageAppendResp` at once; acknowledgements and votes still wait. |
+
+Three changes came with it, and were not measured separately. A leader resigns on accumulated lag. The window of
+unacknowledged appends grew from 256 to 4,096 messages. A node hands over its sites only if that window is full.
+
+The runs had 3 voters of 4 cores and 4,000 sites in 16 processes on 4 more virtual machines, whose processors and tunnels vary.
+The load was 2 orders, 20 reserve changes and 200 reads a second for 45 s, with the cap from about the third second.
+Each cell has three runs, which alternated between 74a05a9 and the same dispatch logic with this change.
+
+| Capped disk | Version | Apply p99, ms | Settling p99, ms | Time off target, % |
+| --- | --- | --- | --- | --- |
+| Leader, 30 IOPS | Before | 2,174; 2,123; 2,489 | 11,048; 11,017; 5,440 | 29; 31; 30 |
+| | After | 68; 49; 52 | 119; 110; 483 | 7; 5; 6 |
+| Follower, 50 IOPS | Before | 759; 814; 864 | 18,780; 5,863; 16,040 | 82; 76; 86 |
+| | After | 51; 45; 47 | 85; 114; 84 | 5; 5; 5 |
+
+Every run before had a tracking violation, and none after. Settling p99 is the worst of 73 orders. The 483 ms was not traced.
+With lease timetables (ceb8571), one run each gave a settling p99 of 498 and 118 ms, and no violation.
+
+Eviction used to replace the data of entries that the library also held. The library's storage now holds placeholders
+from the start, and `Entries` substitutes the resident ones.
