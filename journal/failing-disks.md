@@ -64,7 +64,8 @@ Each cell has three runs, which alternated between 74a05a9 and the same dispatch
 | Follower, 50 IOPS | Before | 759; 814; 864 | 18,780; 5,863; 16,040 | 82; 76; 86 |
 | | After | 51; 45; 47 | 85; 114; 84 | 5; 5; 5 |
 
-Every run before had a tracking violation, and none after. Settling p99 is the worst of 73 orders. The 483 ms was not traced.
+Every run before had a tracking violation, and none after. The capped leader resigned within 1 s in all three runs.
+Settling p99 is the worst of 73 orders. The 483 ms was not traced.
 With lease timetables (ceb8571), one run each gave a settling p99 of 498 and 118 ms, and no violation.
 
 Eviction used to replace the data of entries that the library also held. The library's storage now holds placeholders

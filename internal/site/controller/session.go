@@ -159,7 +159,7 @@ func (s *Site) continueBacklog() {
 func (s *Site) tickSession(now Time) {
 	switch current := s.session; {
 	case current == nil:
-	case current.unansweredSince != 0 && now.Instant.Sub(current.unansweredSince) > current.getReceiptTimeout():
+	case s.isNodeSilent(now.Instant):
 		s.abortSession(SilenceError{current.getReceiptTimeout()})
 	case current.upload.isOverdue(now.Instant):
 		s.abortSession(fmt.Errorf("readings neither saved nor dropped within %v", uploadTimeout))
@@ -167,6 +167,14 @@ func (s *Site) tickSession(now Time) {
 		current.upload.isDeferred = false
 		s.continueBacklog()
 	}
+}
+
+// isNodeSilent reports whether a Receipt is overdue. Unread input shows that this process is late and the node
+// is not. A new handshake would then only add to the load; see journal/overloaded-cores.md.
+func (s *Site) isNodeSilent(now units.Instant) bool {
+	since := s.session.unansweredSince
+	isOverdue := since != 0 && now.Sub(since) > s.session.getReceiptTimeout()
+	return isOverdue && (s.config.HasUnreadInput == nil || !s.config.HasUnreadInput())
 }
 
 func (s *session) getReceiptTimeout() time.Duration {

@@ -103,3 +103,16 @@ func TestSlowWelcomeDoesNotDelayLaterFailover(t *testing.T) {
 	f.advanceTime(6 * time.Second)
 	assertEqual[error](t, "abort reason", f.connection.abortReason, SilenceError{receiptTimeout})
 }
+
+func TestUnreadInputIsNotSilence(t *testing.T) {
+	f := newFixture(t, testFloor)
+	hasUnreadInput := true
+	f.site.config.HasUnreadInput = func() bool { return hasUnreadInput }
+	f.isNodeSilent = true
+	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{}, 0)
+	f.advanceTime(10 * time.Second)
+	assertEqual(t, "abort reason", f.connection.abortReason, nil)
+	hasUnreadInput = false
+	f.advanceTime(2 * time.Second)
+	assertEqual[error](t, "abort reason", f.connection.abortReason, SilenceError{receiptTimeout})
+}

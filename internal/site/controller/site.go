@@ -27,6 +27,8 @@ type Config struct {
 	Spool   Spool
 	// Record sets the Time and Site of a record, and saves it before it returns.
 	Record func(history.Record)
+	// HasUnreadInput, if set, reports whether data of the session has arrived that the process has yet to read.
+	HasUnreadInput func() bool
 	// PreviousReading, if set, must be the newest reading with a valid meter of all earlier boots, on the same
 	// clock. Its meter epoch continues if the registers do (T2).
 	PreviousReading *wire.Reading

@@ -79,6 +79,7 @@ func startRunner(
 	r.spool = &asyncSpool{spool: store, diskSlots: process.diskSlots, callSite: r.callSite, logger: r.logger}
 
 	config := controller.Config{BootID: lease.BootID(max(rand.Uint64(), 1)), Spool: r.spool, Record: r.appendRecord}
+	config.HasUnreadInput = r.hasUnreadInput
 	if err := r.openDevice(&config); err != nil {
 		return nil, err
 	}
