@@ -89,3 +89,15 @@ answers. Evidence that was considered:
 | A second process that closes the socket | It covers SIGSTOP, but not the frozen or unpowered host that SIGSTOP stands for. |
 
 The API shows the power of unreachable sites as a range that includes zero, for that reason.
+
+## Later findings
+
+- **One site in doubt is too many in a small fleet.** At 400 very unequal sites and 2 orders a second, one run stayed 142 kW off for a whole lease. Every
+  confirmation is such a risk, and under frequent orders it gains little, because the confirmed setpoint is soon outdated anyway. From the fifth step in a row, a
+  Receipt now only prolongs the step, and one is confirmed every 10 s. That is a fifth as many confirmations.
+- **Statements in memory are not enough.** In 5 of 14 traced seeds that missed their order, the leader had no status of a silent site: all voters had restarted, or the one
+  repetition of old records was lost. The leader now saves the statement of a site that has been silent for 3 s.
+- **A lower bound is no estimate.** A node publishes a record again when it closes the silent connection after 15 s. Converting it between clocks subtracted 1% of its age,
+  so the leader replaced the power of expiring leases 0.15 s early, and a 400-site fleet was up to 1.6 MW high for 2 s.
+- **An old envelope at a reconnect** reset the contact limit to its own, nearly expired lease, so a site fell back 1.4 s after its renewal (seed 1339 at c3feb03).
+- If a region is cut within about 100 ms after an order, its step is in doubt until it is withdrawn: 1.4 s after an isolated order, and 2.6 s otherwise. This remains.
