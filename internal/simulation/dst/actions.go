@@ -24,6 +24,7 @@ var actions = []action{
 	{1, (*simulation).failBattery},
 	{1, (*simulation).stepCharge},
 	{1, (*simulation).resetMeter},
+	{1, (*simulation).startBlackout},
 
 	{4, (*simulation).readStatus},
 	{6, (*simulation).placeOrder},

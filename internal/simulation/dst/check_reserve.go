@@ -25,7 +25,7 @@ type reserveTruth struct {
 // computeProtectedEnergy returns the charge under the floor that the site enforces.
 func (h *siteHost) computeProtectedEnergy() float64 {
 	state := h.battery.ComputeState()
-	if state.IsFailed {
+	if state.IsFailed || state.IsIslanded {
 		return 0
 	}
 	return min(state.ChargeWh, float64(h.getTotalFloor()))

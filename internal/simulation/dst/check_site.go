@@ -31,6 +31,8 @@ type siteTruth struct {
 	isLeased      bool
 	// activeFloorWh is the part of the total floor that the charge has reached (E7).
 	activeFloorWh float64
+	// isShareReleased is true from the sure expiry of a lease in an island until the grid returns.
+	isShareReleased bool
 	// contactAt is the newest time at which the site received a message and a node then received its status.
 	contactAt units.Instant
 	// lossAt is the time of the newest injected loss of energy. isLossUnreported is true until the center must know of it.
@@ -59,11 +61,15 @@ func (h *siteHost) checkFloor() {
 		h.activeFloorWh = 0 // The running command was computed for the charge before the loss.
 		return
 	}
+	floorWh := float64(h.updateApplicableFloor(state.IsIslanded))
+	if state.IsIslanded {
+		h.activeFloorWh = min(h.activeFloorWh, floorWh)
+	}
 	if state.ChargeWh < h.activeFloorWh-floatErrorWh {
 		reportViolation("P1", "%s has charge %.3f Wh, below its active floor of %.3f Wh", h.definition.ID, state.ChargeWh, h.activeFloorWh)
 	}
 	if h.controller.envelope != nil { // A restarted controller cannot know that a floor is pending.
-		h.activeFloorWh = min(float64(h.getTotalFloor()), max(h.activeFloorWh, reachedWh))
+		h.activeFloorWh = min(floorWh, max(h.activeFloorWh, reachedWh))
 	}
 }
 
@@ -74,7 +80,8 @@ func (h *siteHost) checkBatteryChange(next simulated.State) {
 	if timeout := next.Until.Sub(h.sim.now); next.Power > 0 && timeout > commandTimeout {
 		reportViolation("S2", "%s has a discharge command with a timeout of %v, above %v", h.definition.ID, timeout, commandTimeout)
 	}
-	if next.Power > h.controller.getFallbackDischargeLimit() && !next.IsEventResult && (!h.isLeased || next.Until > h.leaseDeadline) {
+	if next.Power > h.controller.getFallbackDischargeLimit() && !next.IsEventResult && !next.IsIslanded &&
+		(!h.isLeased || next.Until > h.leaseDeadline) {
 		reportViolation("S2", "%s discharges until %v with isLeased=%t and a lease deadline of %v",
 			h.definition.ID, time.Duration(next.Until), h.isLeased, time.Duration(h.leaseDeadline))
 	}

@@ -44,6 +44,9 @@ type siteObserver struct {
 // takeSample returns the energy that the site could add to the fleet reserve without charging.
 func (o *siteObserver) takeSample() (reserveWh float64) {
 	now, battery := o.sim.now, o.battery.ComputeState()
+	if battery.IsIslanded {
+		battery.Power = 0 // None of it reaches the grid.
+	}
 	state := tracking.SiteState{
 		Power: battery.Power, IsStopped: !o.controller.isRunning(),
 		Base:     max(o.applied.MakerMinimum, o.applied.ClientReserve),
@@ -59,7 +62,8 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	o.measureSilence(&state)
 	o.states.setValue(now, state)
 	o.previous, o.version, o.batteryEventCount = state, o.applied.Version, len(o.batteryEvents)
-	if o.isRetired || battery.IsFailed || now < o.distrustedUntil || !state.IsLeased && state.SilentSince != 0 {
+	if o.isRetired || battery.IsFailed || battery.IsIslanded ||
+		now < o.distrustedUntil || !state.IsLeased && state.SilentSince != 0 {
 		return 0
 	}
 	return minEfficiency * max(0, o.computeHeadroom(battery, 0))
@@ -76,7 +80,8 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 	if o.applied.Share < o.reachedShare || battery.ChargeWh >= float64(o.getTotalFloor()) {
 		o.reachedShare = o.applied.Share
 	}
-	if battery.IsFailed || o.sim.now < o.distrustedUntil {
+	if battery.IsFailed || battery.IsIslanded ||
+		o.sim.now < o.distrustedUntil {
 		state.MustCharge = state.Power < 0
 		return
 	}

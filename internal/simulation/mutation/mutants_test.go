@@ -149,6 +149,22 @@ var mutants = []mutant{
 	{"S2 unknown charge permits discharge", detector{"site/controller", "TestLastingLossOfChargeLowersHeld", "true power is"}, []replacement{
 		{"site/controller/regulator.go", "if !r.isChargeValid() {", "if false {"},
 	}},
+	{"S2 an untested reversion timer is trusted",
+		detector{"site/device/sunspec", "TestOnlyAProvenTimerPermitsPower", "An error is expected"}, []replacement{
+			{"site/device/sunspec/timertest.go", ", fault: wire.FaultTimerUntested}", "}"},
+		}},
+	{"E8 a tripped battery confirms its share",
+		detector{"site/controller", "TestUndeliverableEnergyConfirmsNoShare", "Held is"}, []replacement{
+			{"site/controller/health.go", "case r.getFaults()&wire.FaultsWithoutReserve != 0, ", "case "},
+		}},
+	{"S4 an island spends a leased share",
+		detector{"site/controller", "TestIslandKeepsTheShareUntilTheCenterLowersIt", "lowest charge is"}, []replacement{
+			{"site/controller/island.go", "if i.isShareReleased {", "if true {"},
+		}},
+	{"S4 one islanded sample releases the client's reserve",
+		detector{"site/controller", "TestBriefEvidenceOfAnIslandReleasesNothing", "MinimumReserve is"}, []replacement{
+			{"site/controller/island.go", " || now.Sub(i.since) < confirmationTime", ""},
+		}},
 	{"S3 anchor of another boot is accepted", detector{"site/controller", "TestRestartRevivesNoLease", "Mode is"}, []replacement{
 		{"site/controller/controller.go", "report.anchor == envelope.Anchor", "report.anchor.Sequence == envelope.Anchor.Sequence"},
 	}},

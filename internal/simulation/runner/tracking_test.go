@@ -53,6 +53,11 @@ var trackingExpectations = map[string]func(*testing.T, *verify.Report){
 		assert.Zero(t, call.TradedMWh)
 		assert.Positive(t, call.RefillS)
 	},
+	"slow-inverters": func(t *testing.T, report *verify.Report) {
+		assert.Zero(t, report.Tracking.WorstOvershootMW)
+		assert.Empty(t, report.Tracking.Excused)
+	},
+	"blackout":       func(t *testing.T, report *verify.Report) { assert.Zero(t, report.Tracking.InfeasibleS) },
 	"three-failures": assertOrdersSettle,
 	"long-cut":       assertOrdersSettle,
 }

@@ -75,7 +75,7 @@ func (a *analysis) isStable(window interval) bool {
 // getHeldShare returns the part of the site's share that its charge covers above the whole base.
 func (s *site) getHeldShare(t units.Instant) float64 {
 	current, part := s.findState(t), s.battery.findSegment(t)
-	if part.isFailed || t >= s.retiredAt {
+	if part.isOffGrid() || t >= s.retiredAt {
 		return 0
 	}
 	return min(max(part.getCharge(t)-current.getShareOffset(current.getBase()), 0), float64(current.Share))

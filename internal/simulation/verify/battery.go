@@ -16,7 +16,7 @@ type segment struct {
 	power            units.Watts
 	meters           meters
 	// isInjected marks a segment that an injected event began. The controller has yet to sample its effect.
-	isInjected, isFailed bool
+	isInjected, isFailed, isIslanded bool
 }
 
 // meters are cumulative energy registers.
@@ -46,7 +46,7 @@ func (j *trajectory) appendRecord(t units.Instant, record *history.Battery, drif
 	if len(segments) > 0 {
 		last := &segments[len(segments)-1]
 		// On virtual time a command can share its instant with an event, whose segment is then empty.
-		isInjected = isInjected || last.isInjected && last.start == t
+		isInjected = isInjected || last.isInjected && last.start == t || record.Islanded && !last.isIslanded
 		if t < last.start {
 			return fmt.Errorf("the battery record at t=%d follows one at t=%d", t, last.start)
 		}
@@ -56,12 +56,15 @@ func (j *trajectory) appendRecord(t units.Instant, record *history.Battery, drif
 	}
 	next := segment{
 		start: t, chargeWh: record.ChargeWh, meters: meters{record.ChargedWh, record.DischargedWh},
-		isInjected: isInjected, isFailed: record.Failed,
+		isInjected: isInjected, isFailed: record.Failed, isIslanded: record.Islanded,
 	}
 	if record.Power != 0 && record.Until > t {
 		next.power, next.drainW = record.Power, record.DrainW
 		segments = append(segments, next)
-		next = segment{start: record.Until, chargeWh: next.getCharge(record.Until), meters: next.getMeters(record.Until, drift), isFailed: record.Failed}
+		next = segment{
+			start: record.Until, chargeWh: next.getCharge(record.Until), meters: next.getMeters(record.Until, drift),
+			isFailed: record.Failed, isIslanded: record.Islanded,
+		}
 	}
 	next.drainW = record.IdleDrainW
 	segments = append(segments, next)
@@ -86,7 +89,7 @@ func (j trajectory) getEnd(index int) units.Instant {
 // hasInjectedEvent reports whether an injected event or a failure affects the battery during window.
 func (j trajectory) hasInjectedEvent(window interval) bool {
 	for index := j.findIndex(window.start); index < len(j) && j[index].start <= window.end; index++ {
-		if j[index].isInjected || j[index].isFailed {
+		if j[index].isInjected || j[index].isOffGrid() {
 			return true
 		}
 	}

@@ -74,7 +74,7 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	}
 	part, stateIndex, now := c.battery.findSegment(t), c.findStateIndex(t), interval{t, t}
 	result := tracking.SiteState{
-		Power: part.power, IsLeased: c.leases.overlaps(now),
+		Power: part.getGridPower(), IsLeased: c.leases.overlaps(now),
 		IsStopped: c.stops.overlaps(now),
 	}
 	if stop, isHidden := c.hiddenStops.findOverlap(now); isHidden {
@@ -85,12 +85,12 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 		if t < c.findState(silence.start).getDeadline() {
 			result.StepInDoubt = c.findStepInDoubt(silence.start)
 			// A battery that fails after the site's last report has stopped without evidence.
-			if reportedAt := silence.start.Add(-reportInterval); part.isFailed && !c.battery.findSegment(reportedAt).isFailed {
+			if reportedAt := silence.start.Add(-reportInterval); part.isOffGrid() && !c.battery.findSegment(reportedAt).isOffGrid() {
 				result.HiddenStopAt = reportedAt
 			}
 		}
 	}
-	if part.isFailed {
+	if part.isOffGrid() {
 		return result
 	}
 	current, charge, capacity := c.states[stateIndex], part.getCharge(t), float64(c.Capacity)
@@ -133,7 +133,7 @@ func (a *analysis) lacksReserve(t units.Instant) bool {
 	for _, s := range a.sites {
 		if !s.leases.overlaps(now) && s.possibleOutages.overlaps(now) {
 			hasAbsentSite = true
-		} else if current := s.findState(t); !s.battery.findSegment(t).isFailed {
+		} else if current := s.findState(t); !s.battery.findSegment(t).isOffGrid() {
 			availableWh += max(0, s.getCharge(t)-current.getShareOffset(current.getBase()))
 		}
 	}

@@ -19,8 +19,8 @@ const (
 type floorTracker struct {
 	site *site
 	// activeFloor is the part of the total floor that binds. activeBase is the part of the base that precedes the share.
-	activeFloor, activeBase float64
-	isBelowFloor            bool
+	activeFloor, activeBase       float64
+	isBelowFloor, isShareReleased bool
 
 	// held is the site's contribution to the reserve totals from heldSince on.
 	held      linear
@@ -68,7 +68,7 @@ func (f *floorTracker) updateFloors(segmentIndex int, current *state, span inter
 		// A command that preceded the envelope cannot have respected its floors.
 		reached = lowest
 	}
-	f.activeFloor = min(current.getTotalFloor(), max(f.activeFloor, reached, 0))
+	f.activeFloor = min(f.updateApplicableFloor(part, current, span.start), max(f.activeFloor, reached, 0))
 	f.activeBase = min(current.getBase(), max(f.activeBase, f.activeFloor-float64(current.Share)))
 }
 
@@ -86,7 +86,7 @@ func (a *analysis) checkMargin(f *floorTracker, part *segment, span interval) {
 // recordHeldShare records the charge above the active base, clamped to [0, share], during span.
 func (f *floorTracker) recordHeldShare(part *segment, current *state, span interval, isLeased bool) {
 	offset, share := current.getShareOffset(f.activeBase), min(float64(current.Share), f.site.maxShareWh)
-	if part.isFailed || span.start >= f.site.retiredAt {
+	if part.isOffGrid() || span.start >= f.site.retiredAt {
 		share = 0
 	}
 	if part.isInjected && part.start == span.start {

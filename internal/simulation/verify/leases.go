@@ -81,7 +81,10 @@ func (a *analysis) checkCommands(s *site) {
 	refillWh := map[*state]float64{}
 	for index := range s.battery {
 		part := &s.battery[index]
-		if part.power == 0 || part.start > a.run.SettledAt {
+		if part.isIslanded {
+			a.checkBackup(s, index)
+		}
+		if part.getGridPower() == 0 || part.start > a.run.SettledAt {
 			continue
 		}
 		current := s.findState(part.start)

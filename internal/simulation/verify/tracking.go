@@ -156,9 +156,9 @@ func (a *analysis) buildScope(region string) *tracking.Scope {
 		var power units.Watts
 		leftAt := s.getDepartureTime()
 		for index := range s.battery {
-			if part := &s.battery[index]; part.power != power && part.start < leftAt {
-				changes = append(changes, step{part.start, float64(part.power - power)})
-				power = part.power
+			if part := &s.battery[index]; part.getGridPower() != power && part.start < leftAt {
+				changes = append(changes, step{part.start, float64(part.getGridPower() - power)})
+				power = part.getGridPower()
 			}
 		}
 		if power != 0 {
