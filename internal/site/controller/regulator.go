@@ -205,7 +205,8 @@ func (r *regulator) selectPower(now units.Instant, target goal) (power units.Wat
 	constraints := r.appendBatteryLimits(make([]constraint, 0, maxConstraintCount), now)
 	constraints = append(constraints, constraint{wire.LimitDevice, r.getDeliverable()})
 	if r.rechargePower > 0 {
-		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -max(r.nameplate.RatedPower/minRechargeDivisor, 1)))
+		minRecharge := max(r.nameplate.RatedPower/minRechargeDivisor, 1)
+		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -minRecharge))
 	}
 	rechargePower := r.getRechargePower(now, target)
 	if r.meterLostSince != 0 {

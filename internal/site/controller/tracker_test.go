@@ -90,7 +90,9 @@ func TestIgnoredSmallSetpointIsNoLimit(t *testing.T) {
 
 func TestUndeliverableEnergyConfirmsNoShare(t *testing.T) {
 	for fault, injectFault := range map[wire.Faults]func(*faultyDevice){
-		wire.FaultTripped:        func(d *faultyDevice) { d.modifySample = func(s *device.Sample) { s.Faults = wire.FaultTripped } },
+		wire.FaultTripped: func(d *faultyDevice) {
+			d.modifySample = func(s *device.Sample) { s.Faults = wire.FaultTripped }
+		},
 		wire.FaultCommandRefused: func(d *faultyDevice) { d.beforeWrite = func() error { return errInjected } },
 		wire.FaultUncontrolled:   func(d *faultyDevice) { d.modifyCommand = func(c *device.Command) { c.Power = testPower } },
 		0:                        func(d *faultyDevice) { d.modifySample = func(s *device.Sample) { s.PowerLimits.Max = 0 } },

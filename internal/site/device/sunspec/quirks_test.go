@@ -147,7 +147,9 @@ func TestOnlyAProvenTimerPermitsPower(t *testing.T) {
 		"the timer counts minutes":          {func(values []uint16) { values[10] *= 60 }, true, wire.FaultTimerFailed},
 		"a full battery whose WSet reverts": {dropPower, true, 0},
 		"a full battery whose WSet stays":   {dropPower, false, wire.FaultTimerFailed},
-		"opposite sign":                     {func(values []uint16) { values[2], values[3] = 0, -values[3] }, true, wire.FaultOppositeSign},
+		"opposite sign": {
+			func(values []uint16) { values[2], values[3] = 0, -values[3] }, true, wire.FaultOppositeSign,
+		},
 	} {
 		f := newFixture(t, 0)
 		require.NoError(t, f.connectDriver(siteconfig.SunSpec{}))

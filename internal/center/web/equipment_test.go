@@ -1,0 +1,20 @@
+package web_test
+
+import (
+	"testing"
+
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+func TestSitePageShowsAnIslandAndTheCauseOfAFault(t *testing.T) {
+	f := startFixture(t)
+	f.cluster.UpdateView(func(view *round.View) {
+		status := &view.Records[0].Status
+		status.Charge, status.RestLevel, status.Capacity, status.Power = 250_000, 50_000, 300_000, 0
+		status.Flags, status.Faults, status.BackupPower = wire.FlagIslanded, wire.FaultSolarLost, 38_000
+	})
+	f.signIn(1, "/sites/detail?id=site-0", f.cluster.ReadOnlyToken)
+	f.WaitForText(`The site is islanded.* Solar lost: the solar inverter .* Power 38 kW .* Backup left 5\.0 h ` +
+		`.* Installed battery 300 kWh`)
+}
