@@ -40,3 +40,7 @@ In that run no site reached its client's reserve, so none refilled. In a second 
 reserves, and refilled at the import that their plans had set before the blackout, plus at most 4.3% of rated power. That blackout
 was short. After a long one the planner would have raised the demand limit to reach the floor at once, so it now plans a refilling
 site from its present charge.
+
+At first the allocator treated a refilling site as unable to hold a share. In one of 3,000 seeds of the deterministic simulation, a
+site without room under its demand limit then kept the commitment in deficit. The commitment outranks demand limits (D1), so a
+refilling site now charges for it like any other, and that seed passes.

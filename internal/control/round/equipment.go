@@ -45,7 +45,7 @@ func (v *View) canHoldShare(site units.SiteIndex) bool {
 		return false
 	}
 	return !status.HasLastingChargeFault() && status.Faults&wire.FaultTimerUntested == 0 &&
-		status.Flags&(wire.FlagDeviceFault|wire.FlagIslanded|wire.FlagRefilling) == 0
+		status.Flags&(wire.FlagDeviceFault|wire.FlagIslanded) == 0
 }
 
 // LacksMeter reports whether a site has terms that need a building meter, and no such meter.
