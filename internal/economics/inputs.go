@@ -42,6 +42,17 @@ type Site struct {
 	RatedPower, Load        units.Watts
 	// HasStatus is false if Charge and Load are unknown, or the site is retired.
 	HasStatus bool
+	// IsRefilling is true while a blackout explains a charge below Floor.
+	IsRefilling bool
+}
+
+// getPlannedFloor returns the floor that a plan must reach. After a blackout the site refills its reserve under its
+// demand limit, so the plan must not raise that limit to do so at once.
+func (s *Site) getPlannedFloor() units.WattHours {
+	if s.IsRefilling {
+		return min(s.Charge, s.Floor)
+	}
+	return s.Floor
 }
 
 // Inputs is the state that plans and earnings need.
@@ -76,6 +87,7 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 				Charge: record.Status.Charge, RatedPower: state.Sites[index].RatedPower, Load: record.Status.Load,
 				HasStatus: record.IsKnown() && !record.Status.HasLastingChargeFault() && row.State != escrow.Retired &&
 					record.Status.Flags&wire.FlagLoadUnknown == 0 && !view.LacksMeter(index),
+				IsRefilling: record.Status.Flags&(wire.FlagIslanded|wire.FlagRefilling) != 0,
 			})
 		}
 	}

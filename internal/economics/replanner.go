@@ -206,7 +206,8 @@ func (m *siteMemory) planSite(
 	}
 	duties := listDuties(inputs.Escrow, site, future)
 	plan := solver.PlanSite(future, history, planner.Battery{
-		CapacityKWh: site.Capacity.KWh(), FloorKWh: site.Floor.KWh(), ChargeKWh: site.Charge.KWh(), PowerKW: site.RatedPower.KW(),
+		CapacityKWh: site.Capacity.KWh(), FloorKWh: site.getPlannedFloor().KWh(),
+		ChargeKWh: site.Charge.KWh(), PowerKW: site.RatedPower.KW(),
 		Efficiency: terms.Efficiency, WearPerKWh: terms.WearPerKWh, Import: terms.Import, Export: terms.Export,
 		Duties: duties,
 	})

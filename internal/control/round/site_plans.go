@@ -102,7 +102,7 @@ func (l *leader) applySitePlan(view *View, index units.SiteIndex, now fleet.Unix
 		return
 	}
 	// The site reports its range under the limit that it holds now, which may be another or none.
-	chargeRoom := max(l.State.Ledger.Rows[index].Capacity-status.Charge, 0)
+	chargeRoom := max(view.GetCapacity(index)-status.Charge, 0)
 	lowest := max(-l.State.Sites[index].RatedPower, -chargeRoom.Over(commandHorizon))
 	// The running power may continue. Otherwise each acknowledgement would shrink the range and cause another entry.
 	lowest = min(lowest, max(status.Power, -l.State.Sites[index].RatedPower))
