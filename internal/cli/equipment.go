@@ -15,6 +15,19 @@ func formatLoad(load client.Watts, flags []string) string {
 	return formatValue(load)
 }
 
+// describeBattery returns the installed ratings, and the registered ones if they differ.
+func describeBattery(site client.Site) string {
+	registered := formatValue(site.Capacity) + ", " + formatValue(site.RatedPower)
+	if site.Reading == nil || site.Reading.InstalledCapacity == 0 {
+		return registered
+	}
+	installed := formatValue(site.Reading.InstalledCapacity) + ", " + formatValue(site.Reading.InstalledPower)
+	if installed == registered {
+		return registered
+	}
+	return installed + " (registered as " + registered + ")"
+}
+
 // listEquipmentRows returns a label and a value for each fact about a site's devices.
 func listEquipmentRows(reading *client.LiveReading) [][2]string {
 	rows := [][2]string{{"Load", formatLoad(reading.Load, reading.Flags)}}
@@ -26,10 +39,6 @@ func listEquipmentRows(reading *client.LiveReading) [][2]string {
 	}
 	if reading.BackupHours != nil {
 		rows = append(rows, [2]string{"Island", fmt.Sprintf("%.1f hours of backup left", *reading.BackupHours)})
-	}
-	if reading.InstalledCapacity != 0 {
-		installed := formatValue(reading.InstalledCapacity) + ", " + formatValue(reading.InstalledPower)
-		rows = append(rows, [2]string{"Installed", installed})
 	}
 	if reading.Derating != 0 {
 		rows = append(rows, [2]string{"Discharge limit", formatValue(reading.InstalledPower - reading.Derating)})

@@ -101,7 +101,7 @@ func writeSite(output io.Writer, site client.Site) {
 	table := newTable(output)
 	defer table.Flush()
 	table.addField("Site", "%v in region %v", site.ID, site.Region)
-	table.addField("Battery", "%v, %v", site.Capacity, site.RatedPower)
+	table.addRow("Battery", describeBattery(site))
 	table.addRow("Certificate", site.Credential.State)
 	if expiresAt := site.Credential.TokenExpiresAt; !expiresAt.IsZero() {
 		table.addField("Enrollment token", "unused, valid until %v", expiresAt)

@@ -49,7 +49,7 @@ export function createSitesPage(context) {
           ["Margin", ({ reading }) => reading?.level && formatEnergy(reading.level.margin_wh), "number"],
           ["Floor", (site) => formatEnergy(site.floor_wh), "number secondary"],
           ["Share", (site) => formatEnergy(site.confirmed_share_wh), "number secondary"],
-          ["Capacity", (site) => formatEnergy(site.capacity_wh), "number secondary"],
+          ["Capacity", (site) => formatEnergy(site.reading?.installed_capacity_wh ?? site.capacity_wh), "number secondary"],
           ["Power", ({ reading }) => reading && getMeasuredReading(reading) && formatPower(reading.power_w), "number"],
           ["Limit", ({ reading }) => reading && formatName(reading.limit), "secondary"],
           ["Conditions", ({ conditions }) => conditions && createGroup("scope", ...conditions.map(createBadge))],
