@@ -50,6 +50,9 @@ func openDatagramSocket(address *net.TCPAddr) (*datagramSocket, error) {
 	}
 	s := &datagramSocket{writers: []*net.UDPConn{first}}
 	file, err := first.File()
+	if err != nil {
+		return nil, errors.Join(err, first.Close())
+	}
 	defer file.Close()
 	err = errors.Join(err, first.SetReadBuffer(socketBufferBytes), first.SetWriteBuffer(socketBufferBytes))
 	for err == nil && len(s.writers) < writerCount {

@@ -84,7 +84,7 @@ func (s *Session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 		age := status.SampledAt.Sub(reading.SampledAt)
 		// If the two clocks disagree across a boot, the host restarted or its wall clock stepped (T4).
 		wallAge := time.UnixMilli(status.SiteUnixMilli).Sub(time.UnixMilli(reading.SiteUnixMilli))
-		if reading.BootID != status.Anchor.BootID && (wallAge - age).Abs() > maxClockDisagreement {
+		if reading.BootID != status.Anchor.BootID && (wallAge-age).Abs() > maxClockDisagreement {
 			age = wallAge
 			reading.Flags |= wire.FlagTimeEstimated
 		}

@@ -52,7 +52,7 @@ func (c *connection) WriteFrames(frames []byte) {
 		return
 	}
 	// A restarted host answers data for its earlier process with a reset.
-	if successor := c.node.voter.node; c.node.isStopped && !successor.isStopped {
+	if successor := c.sim.voters[c.link.NodeIndex].node; c.node.isStopped && !successor.isStopped {
 		c.sim.sendDatagram(&c.controller.host, &successor.host, successor.process, func() { c.closeAtNode(nil) })
 	}
 	c.sim.sendOnStream(&c.toNode, func() { c.receiveAtNode(frame, receivedAt) })
