@@ -134,6 +134,14 @@ func TestEscrowMakesSitesChargeAndKeepSoldEnergy(t *testing.T) {
 	require.InEpsilon(t, 72, duties[2].Power.KW(), 0.001)
 }
 
+func TestOnlyAScheduleMakesSitesDischargeForRoom(t *testing.T) {
+	f := newTestFleet(newSite(500))
+	f.placeOrder(0.25, 15*time.Minute, -50)
+	require.Zero(t, f.ComputeEscrow().ListAllowances(testTime)[0].Power.Min)
+	require.Nil(t, f.submitSchedule(newRequest(0.25, 0.25, -50)).Refusal)
+	require.InEpsilon(t, 50/0.97*0.9*0.9, f.ComputeEscrow().ListAllowances(testTime)[0].Power.Min.KW(), 0.001)
+}
+
 func TestOrderEstimateStatesPowerAndDuration(t *testing.T) {
 	f := newTestFleet(newSite(300))
 	for _, test := range []struct{ orderKW, expectedKW, expectedHours float64 }{

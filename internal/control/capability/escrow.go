@@ -58,8 +58,16 @@ func (f *Fleet) ComputeEscrow() *Escrow {
 	if schedules := f.Claims.GetSchedules().Open; len(schedules) > 0 && len(escrow.solution.shortfalls) > 0 {
 		escrow.Risks = f.solveClaims(f.Claims, exact).listRisks(schedules)
 	}
-	escrow.computeAllowances()
+	escrow.computeAllowances(f.hasSoldCharge())
 	return escrow
+}
+
+// hasSoldCharge reports whether a schedule has yet to charge.
+func (f *Fleet) hasSoldCharge() bool {
+	isCharge := func(interval fleet.ScheduleInterval) bool { return interval.Power < 0 }
+	return slices.ContainsFunc(f.Claims.GetSchedules().Open, func(schedule fleet.Schedule) bool {
+		return slices.ContainsFunc(schedule.ListRemaining(f.Claims.Time), isCharge)
+	})
 }
 
 // listRisks returns the first shortfall within each of schedules that has one.
@@ -77,8 +85,9 @@ func (s *solution) listRisks(schedules []fleet.Schedule) (risks []fleet.Schedule
 }
 
 // computeAllowances lets each site go to either end of its required range in every slot. So the allowances of a later
-// slot hold whatever the site did within those of the earlier ones.
-func (e *Escrow) computeAllowances() {
+// slot hold whatever the site did within those of the earlier ones. A site keeps its room for any
+// later charge, but discharges to make room only if makesRoom, which an order alone does not justify.
+func (e *Escrow) computeAllowances(makesRoom bool) {
 	slots := e.solution.slots
 	for index := range min(len(slots), maxAllowanceSlotCount) {
 		if slots[index].start < slots[0].start.Add(allowanceHorizon) {
@@ -101,6 +110,9 @@ func (e *Escrow) computeAllowances() {
 				Max: site.Power.Clamp(units.Watts(site.computePower(state.low-required.low, hours))),
 			}
 			power.Min = min(power.Min, power.Max)
+			if !makesRoom {
+				power.Min = min(power.Min, 0)
+			}
 			allowances[position] = Allowance{Site: site.Index, Power: power}
 			state.low -= site.computeDrain(float64(power.Max), hours)
 			state.high -= site.computeDrain(float64(power.Min), hours)

@@ -40,7 +40,10 @@ func (s *State) ProjectTargets(command *Command) (intervals []TargetInterval) {
 		if interval.Start > command.Time.Add(TargetHorizon) || len(intervals) == MaxIntervalCount {
 			break
 		}
-		intervals = append(intervals, interval)
+		// A timetable is short, so it leaves out a change without an effect, such as that of a hidden schedule.
+		if len(intervals) == 0 || !slices.Equal(interval.Targets, intervals[len(intervals)-1].Targets) {
+			intervals = append(intervals, interval)
+		}
 	}
 	return intervals
 }
