@@ -40,7 +40,7 @@ type CapabilityPeriod struct {
 type FirmPower struct {
 	Power         Watts   `json:"power_w"`
 	PeakSafePower Watts   `json:"peak_safe_power_w" doc:"The part that raises no client's demand peak."`
-	Cost          float64 `json:"cost" doc:"Lost savings at the plans' marginal costs, without new demand peaks."`
+	Cost          float64 `json:"cost" doc:"Lost savings at power_w, by the plans' marginal costs and demand charges."`
 	Limit         string  `json:"limit" enum:"power,meter,energy,sold"`
 }
 

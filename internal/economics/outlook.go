@@ -21,6 +21,7 @@ func buildOutlook(plan *planner.Plan, calendar planner.Calendar, site *Site, inp
 		updateMean(&slot.PowerKW, planned.PowerKW)
 		updateMean(&slot.DischargeCostPerKWh, offer.DischargeCostPerKWh)
 		updateMean(&slot.ChargeCostPerKWh, offer.ChargeCostPerKWh)
+		updateMean(&slot.PeakCostPerKW, offer.PeakCostPerKW)
 		slot.ChargeKWh, slot.DemandLimitKW = float32(planned.ChargeKWh), float32(planned.DemandLimitKW)
 		slot.PeakKWh = float32(max(planned.ChargeKWh-site.Floor.KWh()-offer.SpareKWh/efficiency, 0))
 	}

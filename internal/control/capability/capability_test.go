@@ -45,7 +45,9 @@ func TestOffersFollowMeterAndDemandLimits(t *testing.T) {
 
 	site.Outlook = &Outlook{}
 	for index := range site.Outlook.Slots {
-		site.Outlook.Slots[index] = OutlookSlot{LoadKW: 40, DemandLimitKW: 60, PeakKWh: 170, DischargeCostPerKWh: 0.1}
+		site.Outlook.Slots[index] = OutlookSlot{
+			LoadKW: 40, DemandLimitKW: 60, PeakKWh: 170, DischargeCostPerKWh: 0.1, PeakCostPerKW: 20,
+		}
 	}
 	f := newTestFleet(site)
 	_, block = f.ComputeOffers(newWindow(0, 1, time.Hour))
@@ -55,6 +57,7 @@ func TestOffersFollowMeterAndDemandLimits(t *testing.T) {
 	requireFirmPower(t, 30*0.9, block.Up.PeakSafePower)
 	requireFirmPower(t, -100, block.Down.Power)
 	requireFirmPower(t, -20, block.Down.PeakSafePower)
+	require.InEpsilon(t, 20*(97-20), block.Down.Cost, 0.01)
 	require.Empty(t, f.AdmitSchedule(newRequest(0, 1, -19)).Warnings)
 	require.Contains(t, f.submitSchedule(newRequest(0, 1, -50)).Warnings[0], "may raise the demand peaks")
 	require.True(t, f.ComputeEscrow().OverridesDemandLimits)
@@ -124,10 +127,10 @@ func TestEscrowMakesSitesChargeAndKeepSoldEnergy(t *testing.T) {
 	f := newTestFleet(newSite(100))
 	require.Nil(t, f.submitSchedule(newRequest(1, 1, 0.97*72)).Refusal)
 	escrow := f.ComputeEscrow()
-	// The sale needs 80 kWh, of which the last three quarter hours can store 67.5.
-	require.InEpsilon(t, -12.5*4/0.9, escrow.ListAllowances(testTime)[0].Power.Max.KW(), 0.001)
+	// The sale needs 80 kWh, of which the last three quarter hours store 54 at 80% of the rated power.
+	require.InEpsilon(t, -26*4/0.9, escrow.ListAllowances(testTime)[0].Power.Max.KW(), 0.001)
 	duties := escrow.ListDuties(0, testTime, 30*time.Minute, 5)
-	for index, expectedKWh := range []float64{135, 180, 140, 0, 0} {
+	for index, expectedKWh := range []float64{144, 180, 140, 0, 0} {
 		require.InDelta(t, expectedKWh, duties[index].MinCharge.KWh(), 0.01)
 		require.Equal(t, index == 2 || index == 3, duties[index].IsSold)
 	}

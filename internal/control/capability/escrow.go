@@ -14,6 +14,8 @@ const (
 	// allowanceHorizon and maxAllowanceSlotCount bound the slots for which an Escrow holds allowances.
 	allowanceHorizon      = 3 * time.Minute
 	maxAllowanceSlotCount = 16
+	// preparationFraction leaves a site time to make up for a lost contact or an unexpected load.
+	preparationFraction = 0.8
 )
 
 // Escrow says what each site must keep so that the fleet can deliver its claims (D4). It is immutable.
@@ -54,11 +56,14 @@ func (f *Fleet) ComputeEscrow() *Escrow {
 	if len(escrow.solution.shortfalls) > 0 {
 		escrow.solution, escrow.OverridesDemandLimits = f.solveClaims(f.Claims, firm), true
 	}
+	makesRoom := f.hasSoldCharge()
+	escrow.allowances, escrow.Holdings = escrow.solution.computeAllowances(f.Sites, makesRoom)
 	// Sites keep as much of the margin as they can, but a schedule is at risk only if it falls short without one.
 	if schedules := f.Claims.GetSchedules().Open; len(schedules) > 0 && len(escrow.solution.shortfalls) > 0 {
-		escrow.Risks = f.solveClaims(f.Claims, exact).listRisks(schedules)
+		expected := f.solveClaims(f.Claims, exact)
+		escrow.Risks = expected.listRisks(schedules)
+		escrow.prepareFor(expected, makesRoom)
 	}
-	escrow.computeAllowances(f.hasSoldCharge())
 	return escrow
 }
 
@@ -84,24 +89,37 @@ func (s *solution) listRisks(schedules []fleet.Schedule) (risks []fleet.Schedule
 	return risks
 }
 
-// computeAllowances lets each site go to either end of its required range in every slot. So the allowances of a later
-// slot hold whatever the site did within those of the earlier ones. A site keeps its room for any
-// later charge, but discharges to make room only if makesRoom, which an order alone does not justify.
-func (e *Escrow) computeAllowances(makesRoom bool) {
-	slots := e.solution.slots
-	for index := range min(len(slots), maxAllowanceSlotCount) {
-		if slots[index].start < slots[0].start.Add(allowanceHorizon) {
-			e.allowances = append(e.allowances, make([]Allowance, len(e.sites)))
+// prepareFor makes the sites without a target also prepare for expected, which may need sites that e.solution does not.
+func (e *Escrow) prepareFor(expected *solution, makesRoom bool) {
+	needed, _ := expected.computeAllowances(e.sites, makesRoom)
+	for index, allowances := range e.allowances {
+		for position := range allowances {
+			if expected.slots[index].targetByRegion[e.sites[position].Region] == noTarget {
+				power, bounds := &allowances[position].Power, needed[index][position].Power
+				*power = lease.PowerRange{Min: bounds.Clamp(power.Min), Max: bounds.Clamp(power.Max)}
+			}
+		}
+	}
+}
+
+// computeAllowances lets each site go to either end of its prepared range in every slot. So the allowances of a later
+// slot hold whatever the site did within those of the earlier ones. A site keeps its room for any later charge, but
+// discharges to make room only if makesRoom, which an order alone does not justify.
+func (s *solution) computeAllowances(sites []Site, makesRoom bool) (bySlot [][]Allowance, holdings []Holding) {
+	for index := range min(len(s.slots), maxAllowanceSlotCount) {
+		if s.slots[index].start < s.slots[0].start.Add(allowanceHorizon) {
+			bySlot = append(bySlot, make([]Allowance, len(sites)))
 		}
 	}
 	var steps []siteStep
-	for position := range e.sites {
-		site := &e.sites[position]
-		steps = e.solution.traceSite(site, steps)
-		e.Holdings = append(e.Holdings, e.solution.computeHolding(site, steps))
+	for position := range sites {
+		site := &sites[position]
+		steps = s.traceSite(site, steps)
+		holdings = append(holdings, s.computeHolding(site, steps))
+		s.prepareEarly(site, steps)
 		state := reach{site.getEnergy(), site.getEnergy()}
-		for index, allowances := range e.allowances {
-			required, hours := steps[index].required, slots[index].hours
+		for index, allowances := range bySlot {
+			required, hours := steps[index].required, s.slots[index].hours
 			if required.low == 0 {
 				state.low = max(state.low, 0) // No sale makes a site below its floor charge.
 			}
@@ -117,6 +135,18 @@ func (e *Escrow) computeAllowances(makesRoom bool) {
 			state.low -= site.computeDrain(float64(power.Max), hours)
 			state.high -= site.computeDrain(float64(power.Min), hours)
 		}
+	}
+	return bySlot, holdings
+}
+
+// prepareEarly narrows the required ranges of steps, as far as the site can reach them, so that preparing for a target
+// needs only preparationFraction of its power.
+func (s *solution) prepareEarly(site *Site, steps []siteStep) {
+	for index := len(steps) - 1; index > 0; index-- {
+		step, required := &steps[index], &steps[index-1].required
+		early := site.computeRequiredBefore(step, s.slots[index].hours, preparationFraction)
+		required.low = clamp(min(early.low, step.before.high), required.low, required.high)
+		required.high = clamp(max(early.high, step.before.low), required.low, required.high)
 	}
 }
 
@@ -177,7 +207,9 @@ func (e *Escrow) ListDuties(index units.SiteIndex, start fleet.UnixMilli, step t
 	}
 	site, duties := &e.sites[position], make([]Duty, count)
 	soldTimes := make([]time.Duration, count)
-	for slotIndex, traced := range e.solution.traceSite(site, nil) {
+	steps := e.solution.traceSite(site, nil)
+	e.solution.prepareEarly(site, steps)
+	for slotIndex, traced := range steps {
 		current := &e.solution.slots[slotIndex]
 		last := min(int(((current.end-start).GetOffset()-1)/step), count-1)
 		for dutyIndex := max(int((current.start-start).GetOffset()/step), 0); dutyIndex <= last; dutyIndex++ {

@@ -71,6 +71,8 @@ type OutlookSlot struct {
 	PowerKW, ChargeKWh float32
 	// DischargeCostPerKWh and ChargeCostPerKWh are the marginal costs of more and of less power than PowerKW.
 	DischargeCostPerKWh, ChargeCostPerKWh float32
+	// PeakCostPerKW is the demand charge for an import above DemandLimitKW.
+	PeakCostPerKW float32
 }
 
 // FindOutlookSlot returns the index in Outlook.Slots for the given time.

@@ -40,7 +40,7 @@ type Offer struct {
 	Power units.Watts
 	// PeakSafePower is the part of Power that raises no client's demand peak.
 	PeakSafePower units.Watts
-	// Cost is what the sites' plans would lose at Power, by their marginal costs. It leaves out new demand peaks.
+	// Cost is what the sites' plans would lose at Power, by their marginal costs and demand charges.
 	Cost  float64
 	Limit Limit
 }
@@ -222,24 +222,32 @@ func (o *offerSum) addSite(site *Site, scope int, side direction, slots []slot, 
 	power = max(power, 0)
 	o.power += power
 	o.ratingByLimit[binding] += site.Power.Max
+	var addedPeakCost float64
 	for index := range slots {
 		sold := steps[index].power
-		o.cost += site.computeCost(&slots[index], sold+sign*power)
+		energyCost, peakCost := site.computeCosts(&slots[index], sold+sign*power)
 		if steps[index].hasTarget {
-			o.cost -= site.computeCost(&slots[index], sold)
+			soldEnergyCost, soldPeakCost := site.computeCosts(&slots[index], sold)
+			energyCost, peakCost = energyCost-soldEnergyCost, peakCost-soldPeakCost
 		}
+		o.cost += energyCost
+		addedPeakCost = clamp(peakCost, addedPeakCost, math.MaxFloat64) // Only the highest peak is billed.
 	}
+	o.cost += addedPeakCost
 }
 
-// computeCost returns what the site's plan loses if the site runs at power in a slot.
-func (s *Site) computeCost(current *slot, power float64) float64 {
+// computeCosts returns what the site's plan loses if the site runs at power in a slot.
+func (s *Site) computeCosts(current *slot, power float64) (energyCost, peakCost float64) {
 	if s.Outlook == nil {
-		return 0
+		return 0, 0
 	}
-	planned := &s.Outlook.Slots[current.outlookSlot]
-	extraKWh := (power - convertKilo(planned.PowerKW)) * current.hours / float64(units.KilowattHour)
+	planned, powerKW := &s.Outlook.Slots[current.outlookSlot], power/float64(units.Kilowatt)
+	if excessKW := float64(planned.LoadKW-planned.DemandLimitKW) - powerKW; excessKW > 0 {
+		peakCost = excessKW * float64(planned.PeakCostPerKW)
+	}
+	extraKWh := (powerKW - float64(planned.PowerKW)) * current.hours
 	if extraKWh > 0 {
-		return extraKWh * float64(planned.DischargeCostPerKWh)
+		return extraKWh * float64(planned.DischargeCostPerKWh), peakCost
 	}
-	return -extraKWh * float64(planned.ChargeCostPerKWh)
+	return -extraKWh * float64(planned.ChargeCostPerKWh), peakCost
 }

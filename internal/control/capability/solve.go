@@ -202,20 +202,24 @@ func (s *solution) traceSite(site *Site, steps []siteStep) []siteStep {
 		}
 		steps = append(steps, step)
 	}
-	capacity := site.getUsableCapacity()
-	required := reach{0, capacity}
+	required := reach{0, site.getUsableCapacity()}
 	for index := len(steps) - 1; index >= 0; index-- {
-		step, hours := &steps[index], s.slots[index].hours
-		step.required = required
-		lowestPower, highestPower := step.power, step.power
-		if !step.hasTarget && required.low > 0 {
-			lowestPower = step.minPower
-		}
-		if !step.hasTarget && required.high < capacity {
-			highestPower = step.maxPower
-		}
-		required.low = clamp(required.low+site.computeDrain(lowestPower, hours), 0, capacity)
-		required.high = clamp(required.high+site.computeDrain(highestPower, hours), required.low, capacity)
+		steps[index].required = required
+		required = site.computeRequiredBefore(&steps[index], s.slots[index].hours, 1)
 	}
 	return steps
+}
+
+// computeRequiredBefore returns the range from which the site reaches step.required. Without a target it may use
+// powerFraction of its power for that.
+func (s *Site) computeRequiredBefore(step *siteStep, hours, powerFraction float64) reach {
+	capacity, lowestPower, highestPower := s.getUsableCapacity(), step.power, step.power
+	if !step.hasTarget && step.required.low > 0 {
+		lowestPower = max(step.minPower, step.minPower*powerFraction)
+	}
+	if !step.hasTarget && step.required.high < capacity {
+		highestPower = min(step.maxPower, step.maxPower*powerFraction)
+	}
+	low := clamp(step.required.low+s.computeDrain(lowestPower, hours), 0, capacity)
+	return reach{low, clamp(step.required.high+s.computeDrain(highestPower, hours), low, capacity)}
 }

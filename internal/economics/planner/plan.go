@@ -43,6 +43,8 @@ type Offer struct {
 	MinPowerKW float64
 	// SpareKWh is the AC energy that can be discharged beyond the plan without raising a planned peak.
 	SpareKWh float64
+	// PeakCostPerKW is the demand charge for an import above the demand limit.
+	PeakCostPerKW float64
 }
 
 // GetOffer returns the costs of leaving the plan in slot.
@@ -96,6 +98,11 @@ func (p *Plan) setMarginalCosts(source *problem, limitsKW, energyValues []float6
 			ChargeCostPerKWh:    max(above.costPerKW-value*above.storedPerKW, 0) / p.slotHours,
 			MinPowerKW:          -maxDrawKW,
 			SpareKWh:            max(slot.ChargeKWh-requiredKWh, 0) * p.battery.Efficiency,
+		}
+		for _, charge := range cost.charges {
+			if charge != noCharge {
+				slot.offer.PeakCostPerKW += source.charges[charge].ratePerKW
+			}
 		}
 		requiredKWh -= source.convertToStored(maxDrawKW)
 
