@@ -125,16 +125,16 @@ func TestLossOfSitesPutsScheduleAtRiskUntilItIsReduced(t *testing.T) {
 
 func TestEscrowMakesSitesChargeAndKeepSoldEnergy(t *testing.T) {
 	f := newTestFleet(newSite(100))
-	require.Nil(t, f.submitSchedule(newRequest(1, 1, 0.97*72)).Refusal)
+	require.Nil(t, f.submitSchedule(newRequest(1, 1, 0.97*63)).Refusal)
 	escrow := f.ComputeEscrow()
-	// The sale needs 80 kWh, of which the last three quarter hours store 54 at 80% of the rated power.
-	require.InEpsilon(t, -26*4/0.9, escrow.ListAllowances(testTime)[0].Power.Max.KW(), 0.001)
+	// The sale needs 70 kWh, of which the last three quarter hours store 54 at 80% of the rated power.
+	require.InEpsilon(t, -16*4/0.9, escrow.ListAllowances(testTime)[0].Power.Max.KW(), 0.001)
 	duties := escrow.ListDuties(0, testTime, 30*time.Minute, 5)
-	for index, expectedKWh := range []float64{144, 180, 140, 0, 0} {
+	for index, expectedKWh := range []float64{134, 170, 135, 0, 0} {
 		require.InDelta(t, expectedKWh, duties[index].MinCharge.KWh(), 0.01)
 		require.Equal(t, index == 2 || index == 3, duties[index].IsSold)
 	}
-	require.InEpsilon(t, 72, duties[2].Power.KW(), 0.001)
+	require.InEpsilon(t, 63, duties[2].Power.KW(), 0.001)
 }
 
 func TestOnlyAScheduleMakesSitesDischargeForRoom(t *testing.T) {
