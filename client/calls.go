@@ -14,6 +14,8 @@ type StandbyCallRequest struct {
 	Start      time.Time `json:"start,omitzero" doc:"Absent: at once. A start in the past shortens the call."`
 	RefillMS   int64     `json:"refill_ms,omitempty" minimum:"0" maximum:"2678400000" doc:"Absent: 12 hours."`
 	Reference  string    `json:"reference,omitempty" maxLength:"128" doc:"The utility's name for the call."`
+
+	PricePerMWh *float64 `json:"price_per_mwh,omitempty" minimum:"-1000000" maximum:"1000000"`
 }
 
 // StandbyCallState is the stage of a standby call.
@@ -49,6 +51,8 @@ type StandbyCall struct {
 	SuspendsOrders bool     `json:"suspends_orders" doc:"The call leaves no energy or power for orders."`
 	Obstacle       string   `json:"obstacle,omitempty" doc:"Why an open call can release no share now."`
 	Coverage       Coverage `json:"coverage,omitzero" doc:"The readings behind the shortfall of an open call."`
+
+	PricePerMWh *float64 `json:"price_per_mwh,omitempty"`
 }
 
 // Refill is the part of the commitment that standby calls have spent and that has yet to return.

@@ -30,7 +30,18 @@ type Prices struct {
 	Start           time.Time  `json:"start" doc:"A multiple of 5 minutes."`
 	IntervalMinutes int        `json:"interval_minutes" enum:"5,10,15,20,30,60"`
 	PerMWh          []*float64 `json:"prices_per_mwh" minItems:"1" maxItems:"5000" doc:"null marks an interval without a price; saving it keeps an earlier price."`
+
+	Market Market `json:"market,omitempty" enum:"day_ahead,real_time" doc:"day_ahead by default."`
 }
+
+// Market names one of a region's two series of prices.
+type Market string
+
+// Values of Market. Plans and earnings use DayAhead. RealTime settles the imbalance of trades.
+const (
+	DayAhead Market = "day_ahead"
+	RealTime Market = "real_time"
+)
 
 // NoLimit is the value of an import or export limit that is not set.
 const NoLimit Watts = -1
@@ -85,6 +96,7 @@ type SiteEarnings struct {
 type EarningsReport struct {
 	Month string `json:"month"`
 	Earnings
+	Closure  *ClosedMonth   `json:"closure,omitempty" doc:"Only for a closed month, whose figures no longer change."`
 	Sites    []SiteEarnings `json:"sites,omitempty"`
 	Coverage Coverage       `json:"coverage" doc:"Counts the sites with a tariff or prices, and those with readings in the month. The timestamp is the oldest among the newest stored readings of the unretired sites."`
 }
@@ -131,7 +143,14 @@ func (c *Client) UpdateTerms(ctx context.Context, update TermsUpdate) (Change, e
 
 // GetPrices returns a region's prices in [from, to) at 5 minutes. A zero from means now, and a zero to 24 hours after from.
 func (c *Client) GetPrices(ctx context.Context, region string, from, to time.Time) (Prices, error) {
-	return getResource[Prices](ctx, c, "/v1/prices/"+url.PathEscape(region), parameters{"from": from, "to": to})
+	return c.GetMarketPrices(ctx, region, "", from, to)
+}
+
+// GetMarketPrices is GetPrices for market, which is DayAhead if empty.
+func (c *Client) GetMarketPrices(ctx context.Context, region string, market Market, from, to time.Time,
+) (Prices, error) {
+	query := parameters{"market": string(market), "from": from, "to": to}
+	return getResource[Prices](ctx, c, "/v1/prices/"+url.PathEscape(region), query)
 }
 
 // SetPrices saves a region's prices as one change for each MaxPriceCount, and returns the last. After an

@@ -16,6 +16,8 @@ type OrderRequest struct {
 	// Source and Sequence are set by Client.PlaceOrder if Source is empty.
 	Source   string `json:"source,omitempty" maxLength:"64" doc:"Identifies the sender. An order never replaces one with the same source and a higher sequence."`
 	Sequence uint64 `json:"sequence,omitempty"`
+
+	PricePerMWh *float64 `json:"price_per_mwh,omitempty" minimum:"-1000000" maximum:"1000000"`
 }
 
 // OrderState is the stage of an order's life cycle.
@@ -44,6 +46,7 @@ type Order struct {
 	FinalPower Watts      `json:"final_power_w,omitempty" doc:"Power of the scope at ended_at."`
 	Delivery   *Delivery  `json:"delivery,omitempty" doc:"Only for an active order."`
 
+	PricePerMWh  *float64      `json:"price_per_mwh,omitempty"`
 	Run          *OrderRun     `json:"run,omitempty" doc:"Only for an ended order whose power was observed."`
 	Interruption *Interruption `json:"interruption,omitempty" doc:"Only for an open order that another will cut short."`
 }
@@ -69,6 +72,7 @@ type Delivery struct {
 	Unconfirmed    Watts    `json:"unconfirmed_w" doc:"Power that unreachable sites stated before they lost contact. Not part of delivered_w."`
 	UnconfirmedMin Watts    `json:"unconfirmed_min_w" doc:"Lowest power of those sites, whose controllers may have stopped."`
 	UnconfirmedMax Watts    `json:"unconfirmed_max_w" doc:"Highest power of those sites."`
+	IsMissed       bool     `json:"missed" doc:"The scope is off its target, whatever its unreachable sites deliver."`
 	Coverage       Coverage `json:"coverage"`
 	Reasons        []string `json:"reasons,omitempty" doc:"Why delivered_w differs from requested_w. Absent within tolerance."`
 }

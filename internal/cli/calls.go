@@ -41,6 +41,7 @@ func newPlaceCallCommand() *cobra.Command {
 	addFlag(command, &call.Start, parseTime, "start", startFlagUsage)
 	addFlag(command, &refillTime, quantity.ParseDuration, "refill-within",
 		"`duration` after the call within which the commitment returns; 12h by default")
+	addTradePriceFlag(command, &call.PricePerMWh)
 	command.Flags().StringVar(&call.Reference, "reference", "", "the utility's `name` for the call")
 	requireFlags(command, "power", "for")
 	return bindChange(command, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {

@@ -41,7 +41,7 @@ func NewCommands() []*cobra.Command {
 		newGroup("settings", "Show and set fleet settings", newShowSettingsCommand(), newSetSettingsCommand()),
 		newGroup("orders", "Place, list, show and cancel power orders",
 			newPlaceOrderCommand(), newListOrdersCommand(), newShowOrderCommand(), newCancelOrderCommand()),
-		newCapabilityCommand(), newSchedulesCommand(), newSignalsCommand(),
+		newCapabilityCommand(), newSchedulesCommand(), newSignalsCommand(), newSettlementCommand(),
 		newRebalanceCommand(),
 		newGroup("changes", "Look up changes by idempotency key", newShowChangeCommand()),
 		newClusterCommand(),

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +17,27 @@ import (
 
 func newPricesCommand() *cobra.Command {
 	return newGroup("prices", "Save and show the wholesale prices of regions", newSetPricesCommand(), newShowPricesCommand())
+}
+
+func addMarketFlag(command *cobra.Command) (getMarket func() client.Market) {
+	isRealTime := command.Flags().Bool("real-time", false, "real-time prices, which settle the imbalance of trades")
+	return func() client.Market {
+		if *isRealTime {
+			return client.RealTime
+		}
+		return ""
+	}
+}
+
+func addTradePriceFlag(command *cobra.Command, target **float64) {
+	parsePrice := func(text string) (float64, error) {
+		price, err := strconv.ParseFloat(text, 64)
+		if err != nil || math.IsNaN(price) || math.IsInf(price, 0) {
+			return 0, fmt.Errorf("%q is not a number such as 85.50", text)
+		}
+		return price, nil
+	}
+	addOptionalFlag(command, target, parsePrice, "price", "the trade's `price` per MWh; the market's by default")
 }
 
 // ConvertPrices returns the API form of prices per MWh.
@@ -36,6 +58,7 @@ func newSetPricesCommand() *cobra.Command {
 	}
 	var options series.Options
 	AddPriceFlags(command.Flags(), &options)
+	getMarket := addMarketFlag(command)
 	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 		file, err := series.ReadPriceFile(arguments[1], options)
 		if err != nil {
@@ -43,7 +66,9 @@ func newSetPricesCommand() *cobra.Command {
 		}
 		summary := fmt.Sprintf("read %d intervals of %s from %s to %s", len(file.Values), file.Step, file.Start.Format(time.RFC3339), file.End().Format(time.RFC3339))
 		writeNotes(command, append(file.Notes, summary))
-		return api.SetPrices(ctx, arguments[0], ConvertPrices(file.Series))
+		prices := ConvertPrices(file.Series)
+		prices.Market = getMarket()
+		return api.SetPrices(ctx, arguments[0], prices)
 	})
 }
 
@@ -52,8 +77,9 @@ func newShowPricesCommand() *cobra.Command {
 	var from, to time.Time
 	addFlag(command, &from, parseTime, "from", "start `time`, in RFC 3339 or relative such as -1h; now by default")
 	addFlag(command, &to, parseTime, "to", "end `time`; 24 hours after --from by default")
+	getMarket := addMarketFlag(command)
 	return bindQuery(command, writePrices, func(ctx context.Context, api *client.Client, arguments []string) (client.Prices, error) {
-		return api.GetPrices(ctx, arguments[0], from, to)
+		return api.GetMarketPrices(ctx, arguments[0], getMarket(), from, to)
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
 
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
@@ -41,8 +40,7 @@ type scheduleFlags struct {
 
 func addScheduleFlags(command *cobra.Command) *scheduleFlags {
 	values, flags := &scheduleFlags{command: command}, command.Flags()
-	parsePrice := func(text string) (float64, error) { return strconv.ParseFloat(text, 64) }
-	addOptionalFlag(command, &values.request.PricePerMWh, parsePrice, "price", "the trade's `price` per MWh")
+	addTradePriceFlag(command, &values.request.PricePerMWh)
 	flags.StringVar(&values.file.TimeZone, "schedule-time-zone", "", "time `zone` of timestamps without a UTC offset")
 	flags.StringVar(&values.file.Column, "schedule-column", "", "`name` or number of the column with the power")
 	flags.StringVar(&values.file.Unit, "schedule-unit", "", "MW, kW, MWh or kWh; by default the file's")

@@ -8,6 +8,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
@@ -26,8 +27,7 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, fl
 			regions = regions[target.Region : target.Region+1]
 			scope, name = &summary.regions[target.Region], fmt.Sprintf("region %q", regions[0])
 		}
-		closestPower := scope.Power + scope.unconfirmedRange.Clamp(target.Power-scope.Power)
-		if difference := (target.Power - closestPower).Abs(); difference > scope.getTolerance(target.Power) {
+		if difference, isMissed := scope.compareWithTarget(target.Power); isMissed {
 			missedRegions = append(missedRegions, regions...)
 			messages = append(messages,
 				fmt.Sprintf("%s misses its target of %.3f MW by %.3f MW", name, target.Power.MW(), difference.MW()))
@@ -35,4 +35,10 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, fl
 	}
 	slices.Sort(missedRegions)
 	return strings.Join(messages, "; "), fleet.AlarmScope{Regions: slices.Compact(missedRegions)}
+}
+
+// compareWithTarget returns the least difference from target that the range of the scope's silent sites allows.
+func (s *scopeSummary) compareWithTarget(target units.Watts) (difference units.Watts, isMissed bool) {
+	difference = (target - s.Power - s.unconfirmedRange.Clamp(target-s.Power)).Abs()
+	return difference, difference > s.getTolerance(target)
 }

@@ -21,6 +21,7 @@ const anonymousActor = "(anonymous)"
 // RecordStore holds the audit log, the standby records and the ended alarms.
 type RecordStore interface {
 	recordstore.Reader
+	recordstore.Writer
 	IsCaughtUp() bool
 }
 

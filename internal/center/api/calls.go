@@ -36,6 +36,7 @@ func (s *Server) placeCall(ctx context.Context, input *changeInput[client.Standb
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, PlaceCall: &fleet.CallRequest{
 		Power: body.Power, Duration: time.Duration(body.DurationMS) * time.Millisecond, Start: start,
 		RefillTime: time.Duration(body.RefillMS) * time.Millisecond, Reference: body.Reference,
+		Price: parseTradePrice(body.PricePerMWh),
 	}})
 }
 
@@ -73,7 +74,8 @@ func (s *Server) listCalls(context.Context, *struct{}) (client.StandbyCallList, 
 func convertCall(view *round.View, call fleet.Call) client.StandbyCall {
 	converted := client.StandbyCall{
 		ID: uint64(call.ID), State: client.StandbyCallState(call.State), Actor: call.Actor, Reference: call.Reference,
-		Power: call.Power, Start: call.Start.Time(), DurationMS: call.Duration.Milliseconds(), End: call.End.Time(),
+		PricePerMWh: convertTradePrice(call.Price),
+		Power:       call.Power, Start: call.Start.Time(), DurationMS: call.Duration.Milliseconds(), End: call.End.Time(),
 		Called: call.GetEnergy(), Released: call.Released, Delivered: call.Run.GetEnergy(),
 	}
 	runEnd := call.Run.SampledUntil

@@ -192,7 +192,7 @@ func (s *Server) placeOrder(ctx context.Context, input *changeInput[client.Order
 	}
 	order := &fleet.OrderRequest{
 		Region: body.Region, Power: body.Power, Duration: time.Duration(body.DurationMS) * time.Millisecond,
-		Start: start, Source: body.Source, Sequence: body.Sequence,
+		Start: start, Source: body.Source, Sequence: body.Sequence, Price: parseTradePrice(body.PricePerMWh),
 	}
 	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, PlaceOrder: order})
 	if err == nil {

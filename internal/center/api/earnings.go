@@ -11,10 +11,9 @@ import (
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/protocol/units"
 )
-
-const monthLayout = "2006-01"
 
 type earningsInput struct {
 	Month        string `query:"month" pattern:"^2[01][0-9][0-9]-(0[1-9]|1[0-2])$" doc:"Such as 2027-07. The present month by default."`
@@ -50,11 +49,14 @@ func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.
 		return client.EarningsReport{}, err
 	}
 	presentTime := inputs.GetEarliestLocalTime()
-	report := client.EarningsReport{Month: cmp.Or(input.Month, presentTime.Format(monthLayout))}
+	report := client.EarningsReport{Month: cmp.Or(input.Month, presentTime.Format(settlement.MonthLayout))}
+	if closed := s.getClosedMonths().Find(report.Month); closed != nil {
+		return s.getClosedEarnings(ctx, input, closed)
+	}
 	if len(inputs.Sites) == 0 {
 		return report, nil
 	}
-	month, err := time.Parse(monthLayout, report.Month)
+	month, err := time.Parse(settlement.MonthLayout, report.Month)
 	if err != nil {
 		return report, err
 	}
@@ -69,15 +71,9 @@ func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.
 		return report, err
 	}
 	report.Coverage = result.getCoverage()
-	for _, site := range result.Sites {
-		addEarnings(&report, site, input.IncludeSites)
-	}
-	if input.IncludeSites {
-		for index, completeness := range result.ListCompleteness() {
-			row := &report.Sites[index]
-			row.MeteredMS, row.PeriodMS = completeness.Metered.Milliseconds(), completeness.Period.Milliseconds()
-			row.IsComplete = completeness.IsComplete()
-		}
+	for index, completeness := range result.ListCompleteness() {
+		site := &result.Sites[index]
+		addEarnings(&report, convertEarnings(site, completeness), site.HasReadings, input.IncludeSites)
 	}
 	return report, nil
 }
@@ -95,13 +91,17 @@ func (s *Server) exportEarnings(ctx context.Context, input *earningsInput) (*csv
 	if err != nil {
 		return nil, err
 	}
+	return newCSVOutput(report.ListRows())
+}
+
+func newCSVOutput(rows [][]string) (*csvOutput, error) {
 	var body bytes.Buffer
-	err = csv.NewWriter(&body).WriteAll(report.ListRows())
+	err := csv.NewWriter(&body).WriteAll(rows)
 	return &csvOutput{ContentType: csvMediaType, Body: body.Bytes()}, err
 }
 
 func (s dataSources) newSettleFunc(ctx context.Context, inputs *economics.Inputs, month time.Time) settleFunc {
-	return func(previous economics.Report, acceptsStale bool) (result settlement, err error) {
+	return func(previous economics.Report, acceptsStale bool) (result cachedReport, err error) {
 		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 		result.readAt = time.Now()
@@ -124,13 +124,21 @@ func (s dataSources) newSettleFunc(ctx context.Context, inputs *economics.Inputs
 	}
 }
 
-func addEarnings(report *client.EarningsReport, site economics.Earnings, includesRow bool) {
-	row := client.Earnings{
-		BillWithoutBattery: site.BillWithoutBattery, BillWithBattery: site.BillWithBattery, Savings: site.BillWithoutBattery - site.BillWithBattery,
-		Revenue: site.Revenue, Sold: site.Sold, Energy: client.Energy(site.Energy),
+func convertEarnings(site *economics.Earnings, completeness economics.Completeness) client.SiteEarnings {
+	return client.SiteEarnings{
+		SiteID: site.SiteID, Region: site.Region, Tariff: site.Tariff, IsComplete: completeness.IsComplete(),
+		MeteredMS: completeness.Metered.Milliseconds(), PeriodMS: completeness.Period.Milliseconds(),
+		Earnings: client.Earnings{
+			BillWithoutBattery: site.BillWithoutBattery, BillWithBattery: site.BillWithBattery,
+			Savings: site.BillWithoutBattery - site.BillWithBattery,
+			Revenue: site.Revenue, Sold: site.Sold, Energy: client.Energy(site.Energy),
+		},
 	}
+}
+
+func addEarnings(report *client.EarningsReport, row client.SiteEarnings, hasReadings, includesRow bool) {
 	if includesRow {
-		report.Sites = append(report.Sites, client.SiteEarnings{SiteID: site.SiteID, Region: site.Region, Tariff: site.Tariff, Earnings: row})
+		report.Sites = append(report.Sites, row)
 	}
 	report.BillWithoutBattery += row.BillWithoutBattery
 	report.BillWithBattery += row.BillWithBattery
@@ -139,7 +147,8 @@ func addEarnings(report *client.EarningsReport, site economics.Earnings, include
 	report.Sold += row.Sold
 	report.Charged += row.Charged
 	report.Discharged += row.Discharged
-	if report.Coverage.SiteCount++; site.HasReadings {
+	report.Coverage.SiteCount++
+	if hasReadings {
 		report.Coverage.ReportingCount++
 	}
 }

@@ -144,6 +144,9 @@ type RegionPath struct {
 	Region string `path:"region" maxLength:"64"`
 }
 
+// markets gives fleet.DayAhead for an absent market too.
+var markets = map[client.Market]fleet.Market{client.DayAhead: fleet.DayAhead, client.RealTime: fleet.RealTime}
+
 type setPricesInput struct {
 	ChangeHeaders
 	RegionPath
@@ -161,7 +164,9 @@ func (s *Server) setPrices(ctx context.Context, input *setPricesInput) (client.C
 		}
 	}
 	update := &fleet.PriceUpdate{
-		Region: input.Region, Start: fleet.UnixMilli(body.Start.UnixMilli()), Interval: time.Duration(body.IntervalMinutes) * time.Minute, PerMWh: body.PerMWh,
+		Region: input.Region, Start: fleet.UnixMilli(body.Start.UnixMilli()),
+		Interval: time.Duration(body.IntervalMinutes) * time.Minute,
+		PerMWh:   body.PerMWh, Market: markets[body.Market],
 	}
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, Economics: &fleet.EconomicsUpdate{SetPrices: update}})
 }
@@ -169,17 +174,18 @@ func (s *Server) setPrices(ctx context.Context, input *setPricesInput) (client.C
 type getPricesInput struct {
 	RegionPath
 	Period
+	Market client.Market `query:"market" enum:"day_ahead,real_time" doc:"day_ahead by default."`
 }
 
 func (s *Server) getPrices(ctx context.Context, input *getPricesInput) (client.Prices, error) {
-	prices := client.Prices{IntervalMinutes: int(fleet.PriceInterval.Minutes())}
+	prices := client.Prices{IntervalMinutes: int(fleet.PriceInterval.Minutes()), Market: input.Market}
 	book, err := readAppliedView(s.backend, func(view *round.View) (fleet.PriceBook, error) {
 		prices.Start = cmp.Or(input.From, view.Time).Truncate(fleet.PriceInterval).UTC()
 		region := slices.Index(view.State.Regions, input.Region)
 		if region < 0 {
 			return nil, newRefusal(client.CodeNotFound, "region %q does not exist", input.Region)
 		}
-		return view.State.Economics.GetPrices(region), nil
+		return view.State.Economics.GetMarketPrices(region, markets[input.Market]), nil
 	})
 	if err != nil {
 		return prices, err

@@ -56,6 +56,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	s.registerTokens(api)
 	s.registerAlarms(api)
 	s.registerEconomics(api)
+	s.registerSettlement(api)
 	s.registerPastLoad(api)
 	s.registerClusterOperations(api)
 

@@ -63,7 +63,7 @@ func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
 	converted := client.Order{
 		ID: uint64(order.ID), State: client.OrderState(order.GetReportedState()), Region: order.Region,
 		Requested: order.Power, Actor: order.Actor, Version: client.Version(order.Version),
-		Start: order.GetRunStart().Time(),
+		Start: order.GetRunStart().Time(), PricePerMWh: convertTradePrice(order.Price),
 	}
 	if order.Duration != 0 {
 		converted.DurationMS = int64(order.GetEnd() - order.GetRunStart())
@@ -87,8 +87,9 @@ func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
 			UnconfirmedMin: scope.unconfirmedRange.Min, UnconfirmedMax: scope.unconfirmedRange.Max,
 			Coverage: scope.Coverage, Reasons: scope.explainDifference(order.Power),
 		}
+		_, converted.Delivery.IsMissed = scope.compareWithTarget(f.signals.AddTo(order.Scope, order.Power))
 		if suspension := describeSuspension(f.calls, &order); suspension != "" {
-			converted.Delivery = &client.Delivery{Coverage: scope.Coverage, Reasons: []string{suspension}}
+			converted.Delivery = &client.Delivery{Coverage: scope.Coverage, Reasons: []string{suspension}, IsMissed: true}
 		}
 	}
 	return converted

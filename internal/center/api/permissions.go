@@ -62,6 +62,9 @@ var restrictedRoles = map[string][]config.Role{
 	"parse-schedule-file": traderOnly,
 	"list-signals":        traderOnly,
 	"send-signal":         traderOnly,
+	"get-settlement":      traderOnly,
+	"export-settlement":   traderOnly,
+	"list-closed-months":  traderOnly,
 	"get-prices":          traderOnly,
 	"set-prices":          traderOnly,
 	"list-standby-calls":  traderOnly,
@@ -81,6 +84,7 @@ var restrictedRoles = map[string][]config.Role{
 	"create-enrollment-tokens": noRestrictedRole,
 	"revoke-certificate":       noRestrictedRole,
 
+	"close-month":   noRestrictedRole,
 	"list-tariffs":  noRestrictedRole,
 	"set-tariff":    noRestrictedRole,
 	"delete-tariff": noRestrictedRole,

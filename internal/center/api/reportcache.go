@@ -20,8 +20,8 @@ const (
 	refreshedMonthCount = 2
 )
 
-// settlement holds the earnings of some sites, and the timestamp and staleness of their readings at readAt.
-type settlement struct {
+// cachedReport holds the earnings of some sites, and the timestamp and staleness of their readings at readAt.
+type cachedReport struct {
 	economics.Report
 	coverage client.Coverage
 	readAt   time.Time
@@ -30,16 +30,20 @@ type settlement struct {
 }
 
 // getCoverage returns the timestamp and the present staleness of the readings.
-func (s *settlement) getCoverage() client.Coverage {
-	coverage := s.coverage
+func (s *cachedReport) getCoverage() client.Coverage {
+	return addStaleness(s.coverage, time.Since(s.readAt))
+}
+
+// addStaleness returns coverage as of elapsed later.
+func addStaleness(coverage client.Coverage, elapsed time.Duration) client.Coverage {
 	if !coverage.OldestTimestamp.IsZero() && coverage.StalenessMS != client.UnknownStalenessMS {
-		coverage.StalenessMS += time.Since(s.readAt).Milliseconds() + 1
+		coverage.StalenessMS += max(elapsed.Milliseconds(), 0) + 1
 	}
 	return coverage
 }
 
 // settleFunc calls economics.UpdateReport with the inputs of one request.
-type settleFunc func(previous economics.Report, acceptsStale bool) (settlement, error)
+type settleFunc func(previous economics.Report, acceptsStale bool) (cachedReport, error)
 
 // reportCaches has a cache for each refreshed month, and one that all other months share.
 type reportCaches [refreshedMonthCount + 1]reportCache
@@ -51,18 +55,18 @@ func (c *reportCaches) selectCache(month, presentTime time.Time) *reportCache {
 	return &c[month.Month()%refreshedMonthCount]
 }
 
-// reportCache keeps the newest settlement, from which the next copies its unchanged sites.
+// reportCache keeps the newest report, from which the next copies its unchanged sites.
 type reportCache struct {
 	// mutex serializes getReport, so that concurrent requests compute each site once.
 	mutex  sync.Mutex
-	newest atomic.Pointer[settlement]
+	newest atomic.Pointer[cachedReport]
 	// requestCount is the number of API requests that wait for getReport.
 	requestCount atomic.Int32
 }
 
 // getReport returns a result of settle that has not expired. A computation that has started continues after ctx ends.
-func (c *reportCache) getReport(ctx context.Context, settle settleFunc) (*settlement, error) {
-	var result *settlement
+func (c *reportCache) getReport(ctx context.Context, settle settleFunc) (*cachedReport, error) {
+	var result *cachedReport
 	failures := make(chan error, 1)
 	go func() {
 		c.mutex.Lock()
@@ -89,8 +93,8 @@ func (c *reportCache) refreshReport(ctx context.Context, settle settleFunc) erro
 	return err
 }
 
-func (c *reportCache) updateReport(settle settleFunc, acceptsStale bool) (*settlement, error) {
-	c.newest.CompareAndSwap(nil, new(settlement))
+func (c *reportCache) updateReport(settle settleFunc, acceptsStale bool) (*cachedReport, error) {
+	c.newest.CompareAndSwap(nil, new(cachedReport))
 	previous, start := c.newest.Load(), time.Now()
 	result, err := settle(previous.Report, acceptsStale && start.Before(previous.expireAt))
 	switch {

@@ -13,8 +13,8 @@ import (
 )
 
 // settleLiveFleet is the settleFunc of a fleet that always has new readings, and takes 1 s to compute.
-func settleLiveFleet(_ economics.Report, acceptsStale bool) (settlement, error) {
-	result := settlement{Report: economics.Report{IsStale: acceptsStale, ComputeTime: time.Second}, readAt: time.Now(), coverage: client.Coverage{OldestTimestamp: time.Now()}}
+func settleLiveFleet(_ economics.Report, acceptsStale bool) (cachedReport, error) {
+	result := cachedReport{Report: economics.Report{IsStale: acceptsStale, ComputeTime: time.Second}, readAt: time.Now(), coverage: client.Coverage{OldestTimestamp: time.Now()}}
 	if !acceptsStale {
 		time.Sleep(time.Second)
 	}

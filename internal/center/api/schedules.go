@@ -77,9 +77,7 @@ func parseScheduleRequest(body client.ScheduleRequest) (*fleet.ScheduleRequest, 
 	if strings.ContainsFunc(request.Reference, unicode.IsControl) {
 		return nil, fmt.Errorf("reference %q contains a control character", request.Reference)
 	}
-	if body.PricePerMWh != nil {
-		request.Price = fleet.TradePrice{IsSet: true, PerMWh: *body.PricePerMWh + 0} // The sum is never -0.
-	}
+	request.Price = parseTradePrice(body.PricePerMWh)
 	for index, interval := range body.Intervals {
 		problem := ""
 		switch {
@@ -134,9 +132,7 @@ func convertSchedule(view *round.View, schedule fleet.Schedule) client.Schedule 
 		ID: uint64(schedule.ID), State: client.ScheduleAccepted, Reference: schedule.Reference, Region: schedule.Region,
 		Actor: schedule.Actor, Version: client.Version(schedule.Version),
 	}
-	if schedule.Price.IsSet {
-		converted.PricePerMWh = &schedule.Price.PerMWh
-	}
+	converted.PricePerMWh = convertTradePrice(schedule.Price)
 	if len(schedule.Intervals) > 0 {
 		converted.Start, converted.End = schedule.Intervals[0].Start.Time(), schedule.GetEnd().Time()
 	}

@@ -23,6 +23,7 @@ import (
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
 )
@@ -60,6 +61,7 @@ type Backend interface {
 
 // Telemetry is the query side of telemetry.Service.
 type Telemetry interface {
+	settlement.Meters
 	ListReadings(ctx context.Context, query telemetry.ReadingQuery) (telemetry.ReadingPage, error)
 	ListSiteTotals(ctx context.Context, site units.SiteIndex, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error)
 	ListFleetTotals(ctx context.Context, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error)
@@ -110,6 +112,7 @@ type Server struct {
 	capabilityLimiter        capabilityLimiter
 
 	records    RecordStore
+	settlement *settlement.Service
 	auditQueue *audit.Queue
 	metrics    serverMetrics
 
@@ -131,6 +134,7 @@ func New(settings Config) *Server {
 		bodies: newBodyAdmission(), discardLimiter: rate.NewLimiter(discardRate, discardBurst),
 	}
 	s.capabilityLimiter = newCapabilityLimiter()
+	s.settlement = settlement.NewService(settings.Telemetry, settings.Records)
 	s.metrics = newServerMetrics(s)
 	s.SetMembers(settings.Node.ListVoters())
 	s.operations = s.registerOperations()

@@ -31,10 +31,12 @@ type fleetSummary struct {
 	fleet   scopeSummary
 	regions []scopeSummary
 	calls   fleet.CallLog
+	signals fleet.Signals
 }
 
 func summarizeFleet(view *round.View) *fleetSummary {
 	summary := &fleetSummary{regions: make([]scopeSummary, len(view.State.Regions)), calls: view.State.Calls}
+	summary.signals = view.State.Signals
 	for index := range units.SiteIndex(len(view.State.Sites)) {
 		if row := &view.State.Ledger.Rows[index]; row.State != escrow.Retired {
 			summary.fleet.addSite(view, index)

@@ -38,12 +38,15 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 	case change.PlaceCall != nil:
 		call := change.PlaceCall
 		addPart("", formatFields("call_id", result.Call, "power_w", call.Power, "start", call.Start,
-			"duration", call.Duration, "refill", call.RefillTime, "reference", call.Reference))
+			"duration", call.Duration, "refill", call.RefillTime, "reference", call.Reference, "price_per_mwh", call.Price))
 	case change.EndCall != 0:
 		addPart("", formatFields("call_id", change.EndCall))
 	case change.PlaceOrder != nil:
 		order := change.PlaceOrder
-		addPart("", formatFields("order_id", result.Order, "region", order.Region, "power_w", &order.Power, "start", order.Start, "duration", order.Duration))
+		addPart("", formatFields("order_id", result.Order, "region", order.Region, "power_w", &order.Power,
+			"start", order.Start, "duration", order.Duration, "price_per_mwh", order.Price))
+	case change.CloseMonth != nil:
+		addPart("", formatFields("month", change.CloseMonth.Month, "sha256", change.CloseMonth.Digest))
 	case change.Rebalance != nil && len(change.Rebalance.Weights) > 0:
 		for _, weight := range change.Rebalance.Weights {
 			addPart(weight.Site, formatFields("weight", &weight.Weight))
@@ -74,10 +77,7 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 // describeSchedule lists the start of each run of adjacent intervals of one length, and then their powers.
 func describeSchedule(request *fleet.ScheduleRequest, result *fleet.Result) string {
 	text := []byte(formatFields("schedule_id", max(request.ID, result.Schedule), "reference", request.Reference,
-		"region", request.Region))
-	if request.Price.IsSet {
-		text = fmt.Append(text, " price_per_mwh=", request.Price.PerMWh)
-	}
+		"region", request.Region, "price_per_mwh", request.Price))
 	var previous fleet.ScheduleInterval
 	for _, interval := range request.Intervals {
 		length := interval.End - interval.Start
@@ -95,7 +95,8 @@ func describeSchedule(request *fleet.ScheduleRequest, result *fleet.Result) stri
 func describeEconomics(update *fleet.EconomicsUpdate, addPart func(siteID, detail string)) {
 	switch prices, terms := update.SetPrices, update.SetTerms; {
 	case prices != nil:
-		addPart("", formatFields("region", prices.Region, "start", prices.Start, "interval", prices.Interval, "price_count", len(prices.PerMWh)))
+		addPart("", formatFields("region", prices.Region, "start", prices.Start, "interval", prices.Interval,
+			"price_count", len(prices.PerMWh), "market", prices.Market))
 	case terms != nil:
 		detail := formatFields("region", terms.Region, "tariff", terms.Tariff, "time_zone", terms.TimeZone, "import_limit_w", terms.Import,
 			"export_limit_w", terms.Export, "efficiency", terms.Efficiency, "wear_per_kwh", terms.WearPerKWh)
@@ -130,6 +131,8 @@ func formatValue(value any) string {
 	switch value := value.(type) {
 	case fleet.UnixMilli:
 		return time.UnixMilli(int64(value)).UTC().Format(time.RFC3339)
+	case fleet.TradePrice:
+		return fmt.Sprint(value.PerMWh)
 	case fleet.Amount:
 		if value.Percent != 0 {
 			return fmt.Sprint(value.Percent, "%")

@@ -201,6 +201,7 @@ func (n *node) createOperatorAPI() {
 			periodicJob{salesPollInterval, n.replica.RunSalesTask, "schedules were not checked"},
 			periodicJob{api.AlarmInterval, alarms.SaveTransitions, "alarms not saved; retrying"},
 			periodicJob{api.AlarmInterval, alarms.ArchiveAlarms, "ended alarms not archived; retrying"},
+			periodicJob{api.SettlementInterval, n.operatorAPI.RecordSettlement, "trades not settled; retrying"},
 			periodicJob{api.SampleInterval, sampler.RecordSample, "the fleet series has a gap"},
 			periodicJob{api.RefreshPollInterval, reports.RefreshReports, "earnings were not refreshed"})
 	}

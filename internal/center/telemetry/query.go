@@ -39,18 +39,8 @@ var totalListPool = sync.Pool{New: func() any { return new(totalList) }}
 func (s *store) listUsage(site units.SiteIndex, timeRange TimeRange, buffer []IntervalUsage) ([]IntervalUsage, error) {
 	sum := totalListPool.Get().(*totalList)
 	defer totalListPool.Put(sum)
-	*sum = (*sum)[:0]
 	err := s.readSite(site, timeRange, func(buffered []siteChanges) error {
-		// The stored totals are older than most buffered ones, so this order appends instead of inserting.
-		err := scanRange(s.db, buildMarkerRange(prefixTotals, totalsPeriod, timeRange), func(marker, _ []byte) error {
-			return s.scanPartition(marker, site, func(_, value []byte) error { return parseTotals(value, sum.addUsage) })
-		})
-		for _, changes := range buffered {
-			for _, change := range changes.totals {
-				sum.addUsage(change.interval, change.Energy, change.load)
-			}
-		}
-		return err
+		return s.sumTotals(sum, site, timeRange, buffered)
 	})
 	if err != nil {
 		return nil, err
@@ -62,6 +52,21 @@ func (s *store) listUsage(site units.SiteIndex, timeRange TimeRange, buffer []In
 		}
 	}
 	return totals, nil
+}
+
+// sumTotals replaces sum with the totals of site in the days of timeRange, and with those in buffered.
+func (s *store) sumTotals(sum *totalList, site units.SiteIndex, timeRange TimeRange, buffered []siteChanges) error {
+	*sum = (*sum)[:0]
+	// The stored totals are older than most buffered ones, so this order appends instead of inserting.
+	err := scanRange(s.db, buildMarkerRange(prefixTotals, totalsPeriod, timeRange), func(marker, _ []byte) error {
+		return s.scanPartition(marker, site, func(_, value []byte) error { return parseTotals(value, sum.addUsage) })
+	})
+	for _, changes := range buffered {
+		for _, change := range changes.totals {
+			sum.addUsage(change.interval, change.Energy, change.load)
+		}
+	}
+	return err
 }
 
 func (s *store) listReadings(query ReadingQuery) (ReadingPage, error) {

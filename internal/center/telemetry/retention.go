@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"zephra.example/zephra/internal/center/recordstore"
 )
 
 const (
@@ -48,7 +50,8 @@ func (s *store) applyRetention(batch *pebble.Batch, written map[partition]bool, 
 		if target[0] == prefixChunk {
 			retention = s.retention.Readings
 		}
-		if written[target] || age-time.Duration(values[0]) <= retention {
+		isPermanent := recordstore.Kind(target[0]) == recordstore.Statement
+		if isPermanent || written[target] || age-time.Duration(values[0]) <= retention {
 			return nil
 		}
 		if target[0] == prefixTotals {

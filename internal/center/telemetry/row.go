@@ -134,13 +134,23 @@ func (w *rowWriter) appendReading(reading *Reading) {
 }
 
 // parseRows decodes the data of a rowWriter.
-func parseRows(data []byte) ([]row, error) {
-	values, err := parseVarints(data)
-	rows := make([]row, len(values)/columnCount)
-	var current row
-	for index := range rows {
-		current.addDifferences(values[index*columnCount:])
-		rows[index] = current
-	}
+func parseRows(data []byte) (rows []row, err error) {
+	err = visitRows(data, func(r *row) { rows = append(rows, *r) })
 	return rows, err
+}
+
+// visitRows is parseRows without a list. visit must not retain the row.
+func visitRows(data []byte, visit func(*row)) error {
+	var current row
+	for offset := 0; offset < len(data); visit(&current) {
+		for column := range current {
+			difference, size := binary.Varint(data[offset:])
+			if size <= 0 {
+				return fmt.Errorf("%w: rows have a missing or invalid varint at offset %d", errMalformed, offset)
+			}
+			current[column] += difference
+			offset += size
+		}
+	}
+	return nil
 }

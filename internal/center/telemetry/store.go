@@ -161,6 +161,7 @@ func (s *store) applyBatch(index uint64, entry *batch) {
 			if reading.Flags&wire.FlagMeterInvalid == 0 {
 				interval := computePeriod(reading.CorrectedUnixMilli, TotalInterval)
 				changes.totals.addUsage(interval, Energy{}, newLoadSamples(&reading.Reading))
+				fleet.totals.countReading(reading.CorrectedUnixMilli)
 				state.usageVersion.recordChange(interval)
 			}
 		}

@@ -59,6 +59,9 @@ type Energy struct {
 	Charged, Discharged units.WattHours
 }
 
+// GetNet returns discharge less charge.
+func (e Energy) GetNet() units.WattHours { return e.Discharged - e.Charged }
+
 func (e Energy) add(other Energy) Energy {
 	return Energy{e.Charged + other.Charged, e.Discharged + other.Discharged}
 }

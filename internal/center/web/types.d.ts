@@ -31,7 +31,7 @@ interface Order {
   interruption?: { order_id: number; at: string };
   delivery?: {
     delivered_w: number; unconfirmed_w: number; unconfirmed_min_w: number; unconfirmed_max_w: number;
-    coverage: Coverage; reasons?: string[];
+    coverage: Coverage; missed: boolean; reasons?: string[];
   };
 }
 
@@ -157,4 +157,16 @@ interface SitePlan {
     start: string; load_w: number; power_w: number; charge_wh: number; min_charge_wh?: number; sold?: boolean;
     demand_limit_w?: number;
   }[];
+}
+
+interface SettlementRow {
+  trade: string; reference?: string; region?: string; start: string; end: string; status: string;
+  requested_wh: number; metered_wh: number; displaced_wh: number; revenue: number;
+  lacks_price: boolean; missing_site_count: number;
+}
+
+interface SettlementReport {
+  metered_until: string; requested_wh: number; metered_wh: number; revenue: number; rows: SettlementRow[];
+  sites?: { site_id: string; region: string; battery_wh: number; metered_wh: number; status: string }[];
+  closure?: { closed_at: string; actor: string };
 }

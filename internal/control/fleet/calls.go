@@ -54,6 +54,8 @@ type CallRequest struct {
 	RefillTime time.Duration `json:",omitempty"`
 	// Reference is the utility's name for the call.
 	Reference string `json:",omitempty"`
+
+	Price TradePrice `json:",omitzero"`
 }
 
 // Call is a saved CallRequest. Start and RefillTime are always set.

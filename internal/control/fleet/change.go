@@ -30,6 +30,7 @@ type Change struct {
 	SetSchedule      *ScheduleRequest `json:",omitempty"`
 	WithdrawSchedule ScheduleID       `json:",omitempty"`
 	SetSignal        *SignalValue     `json:",omitempty"`
+	CloseMonth       *MonthClosure    `json:",omitempty"`
 
 	Tokens            *TokenUpdate      `json:",omitempty"`
 	EnrollmentTokens  *EnrollmentTokens `json:",omitempty"`

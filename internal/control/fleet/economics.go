@@ -28,6 +28,8 @@ type Economics struct {
 	// Terms is indexed by site, and Prices by region. Either may be shorter than the fleet.
 	Terms  []Terms
 	Prices []PriceBook
+	// RealTimePrices settle the imbalance of trades. Everything else uses Prices, which are the day-ahead prices.
+	RealTimePrices []PriceBook
 	// PastLoads is indexed like Terms.
 	PastLoads []SavedPastLoad
 }
@@ -72,13 +74,8 @@ func (e *Economics) GetTerms(site units.SiteIndex) Terms {
 	return DefaultTerms
 }
 
-// GetPrices returns the prices of a region.
-func (e *Economics) GetPrices(region int) PriceBook {
-	if region < len(e.Prices) {
-		return e.Prices[region]
-	}
-	return nil
-}
+// GetPrices returns the day-ahead prices of a region.
+func (e *Economics) GetPrices(region int) PriceBook { return e.GetMarketPrices(region, DayAhead) }
 
 // FindTariff returns the index in Tariffs of the tariff called name, or -1.
 func (e *Economics) FindTariff(name string) int {

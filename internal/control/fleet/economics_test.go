@@ -25,7 +25,8 @@ func TestEconomicsSurviveTheLogAndSnapshotsAndLeaveCopiesUnchanged(t *testing.T)
 		require.Nil(t, applyCommand(Command{Requests: []Request{{Change: change}}}).Results[0].Refusal)
 	}
 	savePrices := func(interval time.Duration, prices ...*float64) {
-		saveChange(Change{Economics: &EconomicsUpdate{SetPrices: &PriceUpdate{"north", UnixMilli(start.UnixMilli()), interval, prices}}})
+		update := PriceUpdate{"north", UnixMilli(start.UnixMilli()), interval, prices, DayAhead}
+		saveChange(Change{Economics: &EconomicsUpdate{SetPrices: &update}})
 	}
 	listPrices := func(saved Economics) (prices []any) {
 		for index := range time.Duration(6) {

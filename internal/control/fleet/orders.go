@@ -50,6 +50,8 @@ type OrderRequest struct {
 	// Source and Sequence keep a client's delayed order from replacing its newer one.
 	Source   string `json:",omitempty"`
 	Sequence uint64 `json:",omitempty"`
+
+	Price TradePrice `json:",omitzero"`
 }
 
 // Order is a saved OrderRequest. Start is always set.

@@ -31,6 +31,31 @@ type PriceUpdate struct {
 	Start    UnixMilli
 	Interval time.Duration
 	PerMWh   []*float64
+	Market   Market `json:",omitempty"`
+}
+
+// Market names one of a region's two price books.
+type Market string
+
+// Values of Market.
+const (
+	DayAhead Market = ""
+	RealTime Market = "real_time"
+)
+
+func (e *Economics) selectBooks(market Market) *[]PriceBook {
+	if market == RealTime {
+		return &e.RealTimePrices
+	}
+	return &e.Prices
+}
+
+// GetMarketPrices returns the prices of a region in one market.
+func (e *Economics) GetMarketPrices(region int, market Market) PriceBook {
+	if books := *e.selectBooks(market); region < len(books) {
+		return books[region]
+	}
+	return nil
 }
 
 func (b PriceBook) findDay(day int64) (int, bool) {
@@ -55,7 +80,7 @@ func (t *transaction) setPrices(update *PriceUpdate) *Refusal {
 	if region < 0 {
 		return newRefusal(RefusedNotFound, "region %q does not exist", update.Region)
 	}
-	book := slices.Clone(t.Economics.GetPrices(region))
+	book := slices.Clone(t.Economics.GetMarketPrices(region, update.Market))
 	first, width := int64(update.Start)/PriceInterval.Milliseconds(), int64(update.Interval/PriceInterval)
 	var current PriceDay
 	for offset := range width * int64(len(update.PerMWh)) {
@@ -80,8 +105,8 @@ func (t *transaction) setPrices(update *PriceUpdate) *Refusal {
 		}
 		book = book[excess:]
 	}
-	books := make([]PriceBook, len(t.Regions))
-	copy(books, t.Economics.Prices)
-	books[region], t.Economics.Prices = book, books
+	books, saved := make([]PriceBook, len(t.Regions)), t.Economics.selectBooks(update.Market)
+	copy(books, *saved)
+	books[region], *saved = book, books
 	return nil
 }

@@ -105,6 +105,8 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 		return t.updateEconomics(change.Economics, result)
 	case change.AcknowledgeAlarm != nil:
 		return OperationAcknowledgeAlarm, t.acknowledgeAlarm(change.AcknowledgeAlarm, change.Actor)
+	case change.CloseMonth != nil:
+		return OperationCloseMonth, t.closeMonth(change)
 	case change.Tokens != nil:
 		return t.updateTokens(change.Tokens)
 	case change.EnrollmentTokens != nil:

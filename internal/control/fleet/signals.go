@@ -51,6 +51,11 @@ func (s Signals) mergeTargets(targets []dispatch.Target) []dispatch.Target {
 	return targets
 }
 
+// AddTo returns the target of a scope whose order has the given power.
+func (s Signals) AddTo(scope int, power units.Watts) units.Watts {
+	return s.mergeTargets([]dispatch.Target{{Region: scope, Power: power}})[0].Power
+}
+
 // mergeNextChange returns the earlier of next and the first expiry.
 func (s Signals) mergeNextChange(next UnixMilli) UnixMilli {
 	for _, signal := range s {
@@ -90,6 +95,7 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 		signal.StartedAt = now
 		t.Audit.addChange(change, result, nil)
 	}
+	t.SignalHistory.addValue(signal, now)
 	signal.SignalValue, signal.Key, signal.Actor = *value, change.Key, change.Actor
 	signal.SavedAt, signal.IsExpired = now, false
 }

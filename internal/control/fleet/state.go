@@ -79,6 +79,9 @@ type State struct {
 	Schedules   ScheduleBook
 	Signals     Signals
 
+	SignalHistory SignalHistory
+	ClosedMonths  ClosedMonths
+
 	siteIndexes map[string]units.SiteIndex
 }
 

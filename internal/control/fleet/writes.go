@@ -111,7 +111,7 @@ func (w writeSet) addEconomics(update *EconomicsUpdate, result *Result) {
 				intervals = append(intervals, first+offset)
 			}
 		}
-		w["prices "+prices.Region] = intervals
+		w[string(prices.Market)+"prices "+prices.Region] = intervals
 	case update.SetPastLoad != nil:
 		w.addValue("past load " + update.SetPastLoad.Site)
 	case update.DeleteTariff != "":

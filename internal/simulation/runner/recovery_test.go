@@ -24,14 +24,16 @@ import (
 // recoveryFixture is a fleet whose center the test replaces. It receives an order every 200 ms.
 type recoveryFixture struct {
 	*clusterOperator
-	plan *scenario.Plan
+	plan   *scenario.Plan
+	target *deployment.Deployment
 	// gateway holds the addresses of node 4. Every later gateway takes them, so the sites need no new address.
 	gateway config.Addresses
 	api     *client.Client
 }
 
-func startRecoveryFixture(t *testing.T, outputDirectory string) *recoveryFixture {
-	source, err := scenario.ReadFile(operationsScenario)
+// launchFleet starts the processes of a scenario, but none of its events or load.
+func launchFleet(t *testing.T, scenarioPath, outputDirectory string) *recoveryFixture {
+	source, err := scenario.ReadFile(scenarioPath)
 	require.NoError(t, err)
 	f := &recoveryFixture{clusterOperator: newClusterOperator(t, outputDirectory), plan: scenario.NewPlan(source)}
 	options := deployment.Options{Executable: f.executable, Directory: outputDirectory, HistoryDirectory: filepath.Join(outputDirectory, "history")}
@@ -43,6 +45,12 @@ func startRecoveryFixture(t *testing.T, outputDirectory string) *recoveryFixture
 	for index, node := range target.Nodes {
 		f.nodes[uint64(index+1)] = &node.Process
 	}
+	f.target = target
+	return f
+}
+
+func startRecoveryFixture(t *testing.T, outputDirectory string) *recoveryFixture {
+	f := launchFleet(t, operationsScenario, outputDirectory)
 	f.gateway, f.api = f.loadNode(4).Listen, f.newNodeClient(4)
 	var load sync.WaitGroup
 	t.Cleanup(load.Wait)

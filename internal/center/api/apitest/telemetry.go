@@ -68,3 +68,19 @@ func (fixedTelemetry) ListNewestReadings(_ context.Context, sites []units.SiteIn
 func (fixedTelemetry) GetUsageVersion(units.SiteIndex) telemetry.UsageVersion {
 	return telemetry.UsageVersion{}
 }
+
+// OpenMeterReader gives each site a constant discharge of 1 Wh a second.
+func (fixedTelemetry) OpenMeterReader(context.Context) (telemetry.MeterReader, error) {
+	return func(_ units.SiteIndex, times []int64) (values []telemetry.MeterValue, _ error) {
+		for _, at := range times {
+			values = append(values, telemetry.MeterValue{Net: units.WattHours(at / 1000), IsKnown: true})
+		}
+		return values, nil
+	}, nil
+}
+
+func (f fixedTelemetry) ListFleetUsage(ctx context.Context, period telemetry.TimeRange,
+) ([]telemetry.IntervalUsage, error) {
+	readUsage, _ := f.OpenUsageReader(ctx)
+	return readUsage(0, period, nil)
+}

@@ -13,7 +13,7 @@ export const MAX_WINDOW_MS = Math.max(...WINDOWS_MS);
 
 let windowMs = WINDOWS_MS[0];
 
-/** @typedef {{startMs: number, endMs: number}} TimeWindow */
+/** @typedef {{startMs: number, endMs: number, maxGapMs?: number}} TimeWindow */
 /**
  * @template Sample
  * @typedef {{label: string, className: string, getValue: (sample: Sample) => number | undefined}} Line
@@ -67,7 +67,7 @@ export function createChart(title, formatValue, getTimestamp, lines) {
   /** @param {Sample[]} samples @param {TimeWindow} timeWindow @returns {void} */
   function render(samples, timeWindow) {
     repeatRender = () => render(samples, timeWindow);
-    const { startMs, endMs } = timeWindow;
+    const { startMs, endMs, maxGapMs = MAX_GAP_MS } = timeWindow;
     const right = plot.clientWidth - MARGIN.right;
     const bottom = HEIGHT - MARGIN.bottom;
     /** @type {(timeMs: number) => number} */
@@ -83,7 +83,7 @@ export function createChart(title, formatValue, getTimestamp, lines) {
     const buildPathData = (lineIndex) => points.map(({ timeMs, x, values }, index) => {
       const value = values[lineIndex];
       const previous = points[index - 1];
-      const isConnected = previous?.values[lineIndex] !== undefined && timeMs - previous.timeMs <= MAX_GAP_MS;
+      const isConnected = previous?.values[lineIndex] !== undefined && timeMs - previous.timeMs <= maxGapMs;
       return value === undefined ? "" : `${isConnected ? "L" : "M"}${x.toFixed(1)} ${scaleValue(value).toFixed(1)}${isConnected ? "" : "h0"}`;
     }).join("");
     const timeStepMs = (endMs - startMs) / 5;

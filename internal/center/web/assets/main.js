@@ -10,6 +10,7 @@ import { createAuditPage } from "./pages/audit.js";
 import { createCallsPage } from "./pages/calls.js";
 import { createDispatchPage } from "./pages/dispatch.js";
 import { createFleetPage } from "./pages/fleet.js";
+import { createSettlementPage } from "./pages/settlement.js";
 import { createSitePage } from "./pages/site.js";
 import { createSitesPage } from "./pages/sites.js";
 import { createStandbyPage } from "./pages/standby.js";
@@ -23,6 +24,7 @@ const ROUTES = new Map([
   ["/sites/detail", createSitePage],
   ["/dispatch", createDispatchPage],
   ["/trading", createTradingPage],
+  ["/settlement", createSettlementPage],
   ["/alarms", createAlarmsPage],
   ["/audit", createAuditPage],
   ["/calls", createCallsPage],

@@ -4,7 +4,7 @@ import { proposeChange } from "./change.js";
 import { createHtml } from "./dom.js";
 import { formatEnergy, formatPower } from "./format.js";
 import { describeOrder } from "./orders.js";
-import { createQuantityForm, createQuantityInput, parseQuantity } from "./quantities.js";
+import { createPriceInput, createQuantityForm, createQuantityInput, parseQuantity } from "./quantities.js";
 import { createInput, createRegionSelect, createSelect } from "./widgets.js";
 
 const HOUR_MS = 3_600_000;
@@ -48,12 +48,12 @@ function listTimeWarnings(order, status) {
 }
 
 /** @param {Record<string, string>} fields @param {PageContext["fleet"]} fleet @returns {Promise<void>} */
-async function proposeOrder({ direction, power_mw: power, region, minutes, start }, fleet) {
+async function proposeOrder({ direction, power_mw: power, region, minutes, start, price }, fleet) {
   const body = {
     power_w: (await parseQuantity(power, "MW")) * (direction === "charge" ? -1 : 1),
     duration_ms: minutes ? await parseQuantity(minutes, "min") : 0,
     start: start ? new Date(`${start}Z`).toISOString() : undefined,
-    region,
+    region, price_per_mwh: price ? Number(price) : undefined,
   };
   const scope = fleet.value.regions.find(({ name }) => name === region) ?? fleet.value;
   sequence += 1;
@@ -72,5 +72,6 @@ export function createOrderForm(fleet) {
     createRegionSelect(fleet.value),
     createQuantityInput("Duration (min)", { name: "minutes", value: 15, placeholder: "Unlimited" }),
     createInput("Start (UTC; empty for now)", { name: "start", type: "datetime-local", max: "9999-12-31T23:59" }),
+    createPriceInput(),
     createHtml("button", { class: "primary" }, "Place order"));
 }

@@ -9,15 +9,16 @@ import { createCoverage, formatSiteCoverage, formatSum, getCurrentState } from "
 import { createBadge, createButton, createNote, createTable } from "./widgets.js";
 
 /**
- * @param {{requested_w: number, region?: string, start?: string, duration_ms?: number}} order
+ * @param {{requested_w: number, region?: string, start?: string, duration_ms?: number, price_per_mwh?: number}} order
  * @returns {string}
  */
-export function describeOrder({ requested_w: power, region, start, duration_ms: durationMs }) {
+export function describeOrder({ requested_w: power, region, start, duration_ms: durationMs, price_per_mwh: price }) {
   return [
     `${power < 0 ? "Charge" : "Discharge"} ${formatExactQuantity(Math.abs(power), "W")}`,
     `in ${region || "the whole fleet"}`,
     start && `from ${formatDateTime(start)} UTC`,
     durationMs ? `for ${formatExactDuration(durationMs)}` : "until cancelled",
+    price !== undefined && `at ${price} per MWh`,
   ].filter(Boolean).join(" ");
 }
 
@@ -25,6 +26,13 @@ export function describeOrder({ requested_w: power, region, start, duration_ms: 
 export function describeSilentPower(delivery) {
   if (!delivery?.unconfirmed_min_w && !delivery?.unconfirmed_max_w) return undefined;
   return `Silent sites add ${formatPower(delivery.unconfirmed_min_w)} to ${formatPower(delivery.unconfirmed_max_w)}`;
+}
+
+/** @param {Order} order @param {import("./readings.js").Source} source @returns {Child} */
+function createStateCell(order, source) {
+  const state = order.ended_at ? order.state : getCurrentState(order.state, source);
+  const isMissed = state === "active" && order.delivery?.missed;
+  return createHtml("div", {}, createBadge(state), isMissed && createNote(createBadge("not_met")));
 }
 
 /** @param {Order} order @returns {Child} */
@@ -61,8 +69,9 @@ function proposeCancellation(order) {
 /** @param {Order[] | undefined} orders @param {import("./readings.js").Source} source @returns {HTMLElement} */
 export function createOrderTable(orders, source) {
   return createTable(orders, "No orders", [
-    ["Order", (order) => `#${order.id}`],
-    ["State", (order) => createBadge(order.ended_at ? order.state : getCurrentState(order.state, source))],
+    ["Order", ({ id, start }) =>
+      createHtml("a", { href: `#/settlement?month=${start.slice(0, 7)}&trade=order-${id}` }, `#${id}`)],
+    ["State", (order) => createStateCell(order, source)],
     ["Scope", (order) => order.region ?? "Whole fleet"],
     ["Ordered", (order) => formatPower(order.requested_w), "number"],
     ["Delivered", createDeliveredCell, "number"],

@@ -54,3 +54,8 @@ export function createQuantityForm(id, onSubmit, ...children) {
   form.oninput = () => message.replaceChildren();
   return form;
 }
+
+/** @returns {HTMLElement} */
+export function createPriceInput() {
+  return createInput("Price per MWh", { name: "price", pattern: "-?\\d+(\\.\\d+)?", placeholder: "Optional, as 85.50" });
+}

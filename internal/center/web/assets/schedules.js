@@ -4,7 +4,7 @@ import { describeError, sendRequest } from "./api.js";
 import { proposeChange } from "./change.js";
 import { createHtml } from "./dom.js";
 import { formatDateTime, formatEnergy, formatName, formatPower } from "./format.js";
-import { createQuantityForm, FieldError } from "./quantities.js";
+import { createPriceInput, createQuantityForm, FieldError } from "./quantities.js";
 import { getCurrentState } from "./readings.js";
 import { createBadge, createButton, createInput, createRegionSelect, createSelect, createTable } from "./widgets.js";
 
@@ -45,7 +45,7 @@ export function createScheduleForm(status, listSchedules) {
     createHtml("label", {}, "CSV file", input),
     createInput("Trade reference", { name: "reference", maxlength: 128, required: true }),
     createRegionSelect(status),
-    createInput("Price per MWh", { name: "price", pattern: "-?\\d+(\\.\\d+)?", placeholder: "Optional, as 85.50" }),
+    createPriceInput(),
     createInput("Time zone of the file", { name: "time_zone", placeholder: "America/Chicago" }),
     createSelect("Dates", "date_order", [["", "Detect"], ["mdy", "Month first"], ["dmy", "Day first"]]),
     createHtml("button", { class: "primary" }, "Submit schedule"));

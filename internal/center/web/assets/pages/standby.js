@@ -1,7 +1,8 @@
 // The standby report of one UTC day.
 
-import { buildPath, describeError, fetchResponse, requestRender, Resource } from "../api.js";
+import { buildPath, describeError, requestRender, Resource } from "../api.js";
 import { createHtml, updateChildren } from "../dom.js";
+import { downloadCsv } from "../download.js";
 import { formatDateTime, formatDuration, formatEnergy, formatTime } from "../format.js";
 import {
   createBadge, createCard, createErrorBanner, createForm, createGroup, createInput, createNote, createTable, readFields,
@@ -27,14 +28,6 @@ function buildDayPath(path, day) {
   return buildPath(path, { from: new Date(day).toISOString(), to: new Date(Date.parse(day) + DAY_MS).toISOString() });
 }
 
-/** @param {string} day As YYYY-MM-DD. @returns {Promise<void>} */
-async function downloadReport(day) {
-  const response = await fetchResponse("GET", buildDayPath("/v1/standby-report.csv", day));
-  const href = URL.createObjectURL(new Blob([await response.text()], { type: "text/csv" }));
-  createHtml("a", { href, download: `standby-${day}.csv` }).click();
-  URL.revokeObjectURL(href);
-}
-
 /** @param {PageContext} context @returns {Page} */
 export function createStandbyPage({ fleet, signal }) {
   let day = fleet.value.time.slice(0, 10);
@@ -44,7 +37,8 @@ export function createStandbyPage({ fleet, signal }) {
   const report = new Resource(() => buildDayPath("/v1/standby-report", day), { intervalMs: 5_000, signal });
   const form = createForm("standby-form", async () => {
     const requestedDay = day;
-    const error = await downloadReport(day).then(() => undefined, describeError);
+    const path = buildDayPath("/v1/standby-report.csv", day);
+    const error = await downloadCsv(path, `standby-${day}.csv`).then(() => undefined, describeError);
     if (day === requestedDay) downloadError = error;
     requestRender();
   }, createInput("Day (UTC)", { name: "day", type: "date", min: "2000-01-01", max: "9998-12-31", value: day, required: true }),

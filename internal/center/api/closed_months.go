@@ -1,0 +1,104 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/economics/settlement"
+)
+
+func convertClosedMonth(closed fleet.ClosedMonth) client.ClosedMonth {
+	return client.ClosedMonth{
+		Month: closed.Month, ClosedAt: closed.ClosedAt.Time(), Actor: closed.Actor, Digest: closed.Digest,
+	}
+}
+
+func (s *Server) getClosedMonths() (months fleet.ClosedMonths) {
+	s.backend.ReadApplied(func(view *round.View) { months = view.State.ClosedMonths })
+	return months
+}
+
+func (s *Server) listClosedMonths(context.Context, *struct{}) (client.ClosedMonthList, error) {
+	return client.ClosedMonthList{Months: convertAll(s.getClosedMonths(), convertClosedMonth)}, nil
+}
+
+// closeMonth stores the statement first, and then commits its digest to the control log.
+func (s *Server) closeMonth(ctx context.Context, input *changeInput[client.CloseMonthRequest]) (client.Change, error) {
+	closed, err := readView(ctx, s.backend, func(view *round.View) (*fleet.ClosedMonth, error) {
+		return view.State.ClosedMonths.Find(input.Body.Month), checkRecordSupport(view)
+	})
+	var closure fleet.MonthClosure
+	if closed != nil {
+		closure = closed.MonthClosure // A repeated key returns the first result, and any other is refused.
+	} else if err == nil {
+		closure, err = s.saveStatement(ctx, input.Body)
+	}
+	if err != nil {
+		return client.Change{}, err
+	}
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, CloseMonth: &closure})
+}
+
+func (s *Server) saveStatement(ctx context.Context, request client.CloseMonthRequest,
+) (closure fleet.MonthClosure, _ error) {
+	month, err := time.Parse(settlement.MonthLayout, request.Month)
+	if err != nil {
+		return closure, err
+	}
+	sites, err := s.readEarningsInputs("", nil)
+	if err != nil {
+		return closure, err
+	}
+	inputs, period := s.copySettlementInputs(), settlement.GetMonthPeriod(month)
+	sites.Time = inputs.Horizon.Time()
+	if inputs.Horizon < period.End || sites.GetEarliestLocalTime().Format(settlement.MonthLayout) <= request.Month {
+		return closure, newFinalRefusal(client.CodeConflict,
+			"month %s has not ended in UTC and in the time zone of every site", request.Month)
+	}
+	var statement settlement.Statement
+	statement.Earnings, err = s.getEarnings(ctx, &earningsInput{Month: request.Month, IncludeSites: true})
+	if err != nil {
+		return closure, err
+	}
+	statement.Lines, err = s.settlement.ListLines(ctx, inputs, period)
+	if err != nil {
+		return closure, convertSettlementError(err)
+	}
+	if gap := statement.DescribeGap(inputs); gap != "" && !request.AllowsIncomplete {
+		return closure, newFinalRefusal(client.CodeConflict,
+			"month %s is incomplete: %s; wait for the data, or allow an incomplete statement", request.Month, gap)
+	}
+	closure, err = s.settlement.SaveStatement(ctx, request.Month, statement)
+	if err != nil {
+		return closure, convertSettlementError(err)
+	}
+	return closure, nil
+}
+
+// getClosedEarnings returns the frozen earnings of the sites that input selects and that the token may read.
+func (s *Server) getClosedEarnings(ctx context.Context, input *earningsInput, closed *fleet.ClosedMonth,
+) (client.EarningsReport, error) {
+	report := client.EarningsReport{Month: closed.Month, Closure: new(convertClosedMonth(*closed))}
+	statement, err := s.settlement.LoadStatement(ctx, closed.MonthClosure)
+	if err != nil {
+		return report, convertSettlementError(err)
+	}
+	permittedSites, isPermitted := s.listPermittedSites(ctx), map[string]bool{}
+	report.Coverage = statement.Earnings.Coverage
+	s.backend.ReadApplied(func(view *round.View) {
+		for _, index := range permittedSites {
+			isPermitted[view.State.Sites[index].ID] = true
+		}
+		report.Coverage = addStaleness(report.Coverage, view.Time.Sub(closed.ClosedAt.Time())+requestTimeout)
+	})
+	report.Coverage.SiteCount, report.Coverage.ReportingCount = 0, 0
+	for _, site := range statement.Earnings.Sites {
+		if (input.SiteID == "" || input.SiteID == site.SiteID) && (permittedSites == nil || isPermitted[site.SiteID]) {
+			addEarnings(&report, site, site.MeteredMS > 0, input.IncludeSites)
+		}
+	}
+	return report, nil
+}

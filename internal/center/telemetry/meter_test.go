@@ -1,0 +1,106 @@
+package telemetry
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func (s *testStore) readEnergy(from, to int64) (energy units.WattHours, isComplete bool) {
+	values, err := s.readMeter(0, []int64{from, to})
+	require.NoError(s.t, err)
+	return values[1].Net - values[0].Net, values[1].IsCompleteSince(values[0])
+}
+
+func getNetRegister(reading Reading) units.WattHours { return reading.Discharged - reading.Charged }
+
+// The readings cross a day boundary, and lie in several chunks and in memory.
+func TestMeterEqualsTheRegistersAtEveryReading(t *testing.T) {
+	s, readings := openMemoryStore(t), newReadingGenerator(1).generateReadings(900)
+	for part := range slices.Chunk(readings, 130) {
+		s.writeCheckpoint()
+		s.applyReadings(0, Live, part...)
+	}
+	for _, reading := range readings[7:] {
+		energy, isComplete := s.readEnergy(readings[7].CorrectedUnixMilli, reading.CorrectedUnixMilli)
+		require.Equal(t, getNetRegister(reading)-getNetRegister(readings[7]), energy)
+		require.True(t, isComplete)
+	}
+}
+
+func TestMeterLocatesAStepBetweenReadings(t *testing.T) {
+	const power = 360 * units.Kilowatt
+	s, start, end := openMemoryStore(t), startUnixMilli+299_300, startUnixMilli+305_100
+	for index := range int64(200) {
+		reading := Reading{CorrectedUnixMilli: startUnixMilli + 2000*index}
+		reading.Sequence = uint64(index + 1)
+		reading.Discharged = units.WattHours(min(max(reading.CorrectedUnixMilli, start), end)-start) / 10
+		if start <= reading.CorrectedUnixMilli && reading.CorrectedUnixMilli < end {
+			reading.Power = power
+		}
+		s.applyReadings(0, Live, reading)
+	}
+	energy, _ := s.readEnergy(start, end)
+	require.EqualValues(t, 580, energy)
+}
+
+func TestMeterFlagsEachEstimate(t *testing.T) {
+	s, generator := openTestStore(t, vfs.NewMem(), "store", shortRetention), newReadingGenerator(1)
+	readings := generator.generateReadings(400)
+	generator.resetMeter()
+	readings = append(readings, generator.generateReadings(50)...)
+	isComplete := func(first, last int) bool {
+		_, isComplete := s.readEnergy(readings[first].CorrectedUnixMilli, readings[last].CorrectedUnixMilli)
+		return isComplete
+	}
+	require.True(t, isComplete(10, 200), "a site that has never reported")
+	s.applyReadings(0, Live, readings[:100]...)
+	require.False(t, isComplete(10, 200), "a silent site")
+	s.applyReadings(0, Live, readings[300:]...)
+	require.False(t, isComplete(10, 200), "an end inside a gap")
+	require.True(t, isComplete(10, 350), "the registers cover a gap")
+	s.applyReadings(0, Backlog, readings[100:300]...)
+	require.True(t, isComplete(10, 200), "after the backlog")
+	require.False(t, isComplete(350, 420), "a meter reset")
+	s.writeCheckpoint()
+	s.advanceAndCheckpoint(shortRetention.Readings + time.Hour)
+	require.False(t, isComplete(10, 200), "after retention")
+}
+
+func TestStatementsOutliveRetention(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem(), "store", shortRetention)
+	for _, kind := range recordstore.Kinds {
+		entry, err := json.Marshal(recordBatch{Records: []storedRecord{{Key: buildStoreKey(kind, recordstore.Key{})}}})
+		require.NoError(t, err)
+		s.applyEntry(append([]byte(recordEntryPrefix), entry...))
+	}
+	s.writeCheckpoint()
+	s.advanceAndCheckpoint(2 * shortRetention.Totals)
+	var kinds []recordstore.Kind
+	require.NoError(t, scanRange(s.db, allKeys, func(key, _ []byte) error {
+		if len(key) == recordKeySize {
+			kinds = append(kinds, recordstore.Kind(key[0]))
+		}
+		return nil
+	}))
+	require.Equal(t, []recordstore.Kind{recordstore.Statement}, kinds)
+}
+
+func TestFleetUsageChangesWithTheReadingAfterAnInterval(t *testing.T) {
+	s, readings := openMemoryStore(t), newReadingGenerator(1).generateReadings(160)
+	interval := TimeRange{startUnixMilli, startUnixMilli + TotalInterval.Milliseconds()}
+	insideCount := slices.IndexFunc(readings, func(r Reading) bool { return !interval.contains(r.CorrectedUnixMilli) })
+	for _, count := range []int{insideCount, insideCount + 1} {
+		s.applyReadings(0, Backlog, readings[:count]...)
+		usage, err := s.listUsage(fleetIndex, interval, nil)
+		require.NoError(t, err)
+		require.EqualValues(t, count, usage[0].Load.Count)
+	}
+}

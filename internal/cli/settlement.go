@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/csv"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+)
+
+func newSettlementCommand() *cobra.Command {
+	return newGroup("settlement", "Compare trades with metered energy, and close months",
+		newShowSettlementCommand(), newCloseMonthCommand(), newListClosedMonthsCommand())
+}
+
+func newShowSettlementCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "show [TRADE]", Short: "Show the requested and metered energy of trades, and their revenue",
+		Args: cobra.MaximumNArgs(1),
+		Example: "  zephra settlement show --month 2027-07\n  zephra settlement show schedule-3 --by interval\n" +
+			"  zephra settlement show order-12 --by site --csv > sites.csv",
+	}
+	var query client.SettlementQuery
+	flags := command.Flags()
+	flags.StringVar(&query.Month, "month", "", "`month` in UTC, such as 2027-07")
+	addFlag(command, &query.From, parseTime, "from", "start `time`; the trade's start, or 24 hours ago, by default")
+	addFlag(command, &query.To, parseTime, "to", "end `time`; the trade's end, or now, by default")
+	flags.StringVar((*string)(&query.By), "by", "trade", "one row for each `trade`, interval or site")
+	flags.IntVar(&query.IntervalMinutes, "interval-minutes", 15, "length of an interval: 5, 10, 15, 30 or 60")
+	useCSV := flags.Bool("csv", false, "print CSV")
+	bindClient(command, func(ctx context.Context, call invocation) error {
+		if len(call.arguments) > 0 {
+			query.Trade = call.arguments[0]
+		}
+		report, err := call.api.GetSettlement(ctx, query)
+		if err == nil && *useCSV {
+			return csv.NewWriter(call.output).WriteAll(report.ListRows())
+		}
+		return writeResult(call, writeSettlement, report, err)
+	})
+	command.MarkFlagsMutuallyExclusive("csv", "json")
+	return command
+}
+
+func writeSettlement(output io.Writer, report client.SettlementReport) {
+	table := newTable(output)
+	table.addField("Period", "%v to %v, metered until %v", report.From, report.To, report.MeteredUntil)
+	if closure := report.Closure; closure != nil {
+		table.addField("Closed", "%v by %v", closure.ClosedAt, closure.Actor)
+	}
+	table.addField("Energy", "%v requested, %v metered", report.Requested, report.Metered)
+	table.addRow("Revenue", formatAmount(report.Revenue))
+	table.addRow()
+	table.addRow("TRADE", "REFERENCE", "SCOPE", "START", "END", "REQUESTED", "METERED", "DISPLACED", "REVENUE", "STATUS")
+	for _, row := range report.Rows {
+		status := string(row.Status)
+		if row.MissingSiteCount > 0 {
+			status += fmt.Sprintf(", sites without readings: %d", row.MissingSiteCount)
+		}
+		if row.LacksPrice {
+			status += ", lacks a price"
+		}
+		table.addRow(row.Trade, cmp.Or(row.Reference, "-"), cmp.Or(row.Region, "(fleet)"), row.Start, row.End,
+			row.Requested, row.Metered, row.Displaced, formatAmount(row.Revenue), status)
+	}
+	_ = table.Flush()
+	if len(report.Sites) > 0 {
+		fmt.Fprintln(output)
+		writeRows(output, report.ListRows())
+	}
+}
+
+func newCloseMonthCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "close MONTH", Short: "Freeze a month's settlement and earnings; this cannot be undone",
+		Args: cobra.ExactArgs(1), Example: "  zephra settlement close 2027-07",
+	}
+	allowsIncomplete := command.Flags().Bool("allow-incomplete", false, "close although readings or prices are missing")
+	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		return api.CloseMonth(ctx, client.CloseMonthRequest{Month: arguments[0], AllowsIncomplete: *allowsIncomplete})
+	})
+}
+
+func newListClosedMonthsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "months", Short: "List the closed months", Args: cobra.NoArgs}
+	listMonths := func(ctx context.Context, api *client.Client, _ []string) (client.ClosedMonthList, error) {
+		return api.ListClosedMonths(ctx)
+	}
+	return bindQuery(command, writeClosedMonths, listMonths)
+}
+
+func writeClosedMonths(output io.Writer, list client.ClosedMonthList) {
+	table := newTable(output)
+	defer table.Flush()
+	table.addRow("MONTH", "CLOSED", "ACTOR", "SHA-256")
+	for _, month := range list.Months {
+		table.addRow(month.Month, month.ClosedAt, month.Actor, month.Digest)
+	}
+}

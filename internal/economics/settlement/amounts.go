@@ -1,0 +1,39 @@
+package settlement
+
+import (
+	"cmp"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+)
+
+// Amounts are the payments for a line, in the currency of prices. Positive is income.
+type Amounts struct {
+	// Contract pays for the requested energy, and Imbalance for the metered less the requested energy.
+	Contract, Imbalance float64
+	LacksPrice          bool
+}
+
+// computeAmounts prices each region's part of line. The contract price is the first that exists of the trade's own,
+// the day-ahead and the real-time price. The imbalance price is the real-time price, or else the contract price.
+// A line that is not metered earns nothing.
+func computeAmounts(line *Line, saved *fleet.Economics) (amounts Amounts) {
+	findPrice := func(book fleet.PriceBook) (price fleet.TradePrice) {
+		if perMWh, exists := book.GetPrice(line.getIntervalStart().Time(), fleet.PriceInterval); exists {
+			price = fleet.TradePrice{IsSet: true, PerMWh: perMWh}
+		}
+		return price
+	}
+	firstRegion, metered := 0, line.RegionEnergy
+	if line.Scope != dispatch.FleetRegion && len(metered) > 0 {
+		firstRegion, metered = line.Scope, metered[line.Scope:line.Scope+1]
+	}
+	for index, requested := range divideEnergy(line.Requested, metered) {
+		realTime := findPrice(saved.GetMarketPrices(firstRegion+index, fleet.RealTime))
+		contract := cmp.Or(line.Price, findPrice(saved.GetPrices(firstRegion+index)), realTime)
+		amounts.Contract += requested.MWh() * contract.PerMWh
+		amounts.Imbalance += (metered[index] - requested).MWh() * cmp.Or(realTime, contract).PerMWh
+		amounts.LacksPrice = amounts.LacksPrice || !contract.IsSet && (requested != 0 || metered[index] != 0)
+	}
+	return amounts
+}

@@ -1,0 +1,78 @@
+package settlement
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const fleetScope = dispatch.FleetRegion
+
+// oneHour makes a span's energy in Wh equal to its power in W.
+var oneHour = Period{0, 3_600_000}
+
+type energies = []units.WattHours
+
+func newLine(kind Kind, scope int, power units.Watts) Line {
+	trade := Trade{Kind: kind, Scope: scope, Spans: []Span{{Period: oneHour, Power: power}}}
+	return Line{Trade: trade, Requested: units.WattHours(power), Metering: Metering{RegionEnergy: make(energies, 2)}}
+}
+
+func TestOverlappingTradesShareTheMeteredEnergy(t *testing.T) {
+	schedule, call := func(power units.Watts) Line { return newLine(KindSchedule, fleetScope, power) },
+		func(power units.Watts) Line { return newLine(KindCall, fleetScope, power) }
+	for name, test := range map[string]struct {
+		first, second                                    Line
+		regionEnergy, expectedMetered, expectedDisplaced energies
+	}{
+		"regional within fleet": {
+			schedule(500), newLine(KindOrder, 0, 100), energies{90, 410}, energies{410, 90}, energies{90, 0},
+		},
+		"order over schedule": {
+			schedule(500), newLine(KindOrder, fleetScope, 200), energies{50, 150}, energies{0, 200}, energies{500, 0},
+		},
+		"shortfall of two schedules": {schedule(300), schedule(100), energies{100, 100}, energies{150, 50}, energies{0, 0}},
+		"signal against a schedule": {
+			schedule(100), newLine(KindSignal, fleetScope, -100), energies{0, 0}, energies{100, -100}, energies{0, 0},
+		},
+		"call before a schedule":  {call(300), schedule(200), energies{200, 200}, energies{300, 100}, energies{0, 0}},
+		"call suspends charging":  {call(300), schedule(-200), energies{150, 160}, energies{310, 0}, energies{0, -200}},
+		"call before a region":    {call(300), newLine(KindOrder, 0, 100), energies{100, 250}, energies{300, 50}, energies{0, 0}},
+		"a region without trades": {newLine(KindOrder, 0, 60), newLine(KindSignal, 0, 40), energies{100, 7}, energies{60, 40}, energies{0, 0}},
+	} {
+		lines := []Line{test.first, test.second}
+		attributeSegment(lines, oneHour, test.regionEnergy)
+		metered := energies{sumEnergy(lines[0].RegionEnergy), sumEnergy(lines[1].RegionEnergy)}
+		require.Equal(t, test.expectedMetered, metered, name)
+		require.Equal(t, test.expectedDisplaced, energies{lines[0].Displaced, lines[1].Displaced}, name)
+	}
+}
+
+// With a trade for the whole fleet, the trades together have exactly the energy of each region.
+func TestNoEnergyIsAttributedTwiceOrLost(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for iteration := range 5000 {
+		lines := []Line{newLine(KindOrder, fleetScope, 10_000)}
+		if random.IntN(2) == 0 {
+			lines = append(lines, newLine(KindCall, fleetScope, units.Watts(1+random.IntN(1000))))
+		}
+		for range random.IntN(6) {
+			kind := []Kind{KindOrder, KindSchedule, KindSignal}[random.IntN(3)]
+			lines = append(lines, newLine(kind, random.IntN(3)-1, units.Watts(100*random.IntN(11)-500)))
+		}
+		metered := energies{units.WattHours(77 * (random.IntN(21) - 5)), units.WattHours(77 * (random.IntN(21) - 5))}
+		attributeSegment(lines, oneHour, metered)
+		attributed := make(energies, len(metered))
+		for _, line := range lines {
+			for region, energy := range line.RegionEnergy {
+				attributed[region] += energy
+				require.True(t, energy == 0 || Site{Region: region}.isInScope(line.Scope), "iteration %d", iteration)
+			}
+		}
+		require.Equal(t, metered, attributed, "iteration %d", iteration)
+	}
+}

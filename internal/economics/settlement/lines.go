@@ -1,0 +1,142 @@
+package settlement
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// formatVersion is the version of stored lines and statements, whose field names are part of the format.
+	formatVersion = 1
+	// intervalLength is the length of a settlement interval. It is also the resolution of prices.
+	intervalLength = fleet.UnixMilli(telemetry.TotalInterval / time.Millisecond)
+	// maxLineCount bounds the stored lines that one report reads.
+	maxLineCount = 250_000
+)
+
+// ErrTooLarge means that a period has more than maxLineCount lines.
+var ErrTooLarge = fmt.Errorf("the period has more than %d pairs of a trade and a 5-minute interval", maxLineCount)
+
+// storedKinds gives each Kind its number in a record's key. Only append to it.
+var storedKinds = []Kind{KindOrder, KindSchedule, KindCall, KindSignal}
+
+// Line is the result of one trade in one interval. Its spans are limited to the interval, so it can be metered again
+// after the control state has dropped the trade.
+type Line struct {
+	// Version is zero for a line that has not been metered.
+	Version int
+	Trade
+	Requested units.WattHours
+	Metering
+	// Fingerprint identifies the readings that were stored when the line was metered.
+	Fingerprint uint64
+	// Amounts are stored only in the statement of a closed month.
+	Amounts Amounts `json:",omitzero"`
+}
+
+// Metering is the part of a Line that depends on readings.
+type Metering struct {
+	// RegionEnergy is the trade's metered energy by region index.
+	RegionEnergy []units.WattHours
+	Displaced    units.WattHours `json:",omitempty"`
+	// Applied lists the periods in which no other trade replaced or suspended this one.
+	Applied          []Period
+	MissingSiteCount int `json:",omitempty"`
+}
+
+func (l *Line) isComplete() bool { return l.Version != 0 && l.MissingSiteCount == 0 }
+
+func (l *Line) getIntervalStart() fleet.UnixMilli {
+	return truncateTime(l.Spans[0].Start, intervalLength)
+}
+
+func truncateTime(at, step fleet.UnixMilli) fleet.UnixMilli { return at - at%step }
+
+// Align returns the smallest period of whole intervals that contains p.
+func (p Period) Align() Period {
+	return Period{truncateTime(p.Start, intervalLength), truncateTime(p.End+intervalLength-1, intervalLength)}
+}
+
+// intervalLines holds lines by the start of their interval.
+type intervalLines map[fleet.UnixMilli][]Line
+
+// addTrades adds a line that is not metered for each trade and interval of period that has none.
+func (l intervalLines) addTrades(trades []Trade, period Period) {
+	for index := range trades {
+		trade := &trades[index]
+		extent := trade.getExtent().intersect(period)
+		if extent.isEmpty() {
+			continue
+		}
+		for start := extent.Align().Start; start < extent.End; start += intervalLength {
+			if slices.ContainsFunc(l[start], func(line Line) bool { return line.isSameTrade(trade) }) {
+				continue
+			}
+			interval, line := extent.intersect(Period{start, start + intervalLength}), Line{Trade: *trade}
+			line.Spans = slices.Clone(trade.selectSpans(interval))
+			for index, span := range line.Spans {
+				line.Spans[index].Period = span.intersect(interval)
+				line.Requested += span.getRequested(line.Spans[index].Period)
+			}
+			if len(line.Spans) > 0 {
+				l[start] = append(l[start], line)
+			}
+		}
+	}
+}
+
+func (s Span) getRequested(period Period) units.WattHours {
+	if s.IsOverrun {
+		return 0
+	}
+	return s.getEnergy(period)
+}
+
+// loadLines returns the stored lines of an aligned period, and new ones for the other trades of inputs.
+func (s *Service) loadLines(ctx context.Context, inputs *Inputs, period Period) (intervalLines, error) {
+	lines, lineCount := intervalLines{}, 0
+	from, to := recordstore.NewKey(int64(period.Start), 0, 0, 0), recordstore.NewKey(int64(period.End), 0, 0, 0)
+	var err error
+	scanErr := s.records.ScanRecords(ctx, recordstore.Settlement, from, to, func(item recordstore.Item) bool {
+		var line Line
+		err = json.Unmarshal(item.Value, &line)
+		lineCount++
+		switch {
+		case err != nil:
+		case line.Version != formatVersion || len(line.Spans) == 0:
+			err = fmt.Errorf("a line has version %d and %d spans, expected version %d and at least 1 span",
+				line.Version, len(line.Spans), formatVersion)
+		case lineCount > maxLineCount:
+			err = ErrTooLarge
+		default:
+			lines[line.getIntervalStart()] = append(lines[line.getIntervalStart()], line)
+		}
+		return err == nil
+	})
+	if scanErr != nil {
+		return nil, scanErr
+	}
+	lines.addTrades(inputs.Trades, Period{period.Start, min(period.End, inputs.Horizon)})
+	return lines, err
+}
+
+func (s *Service) saveLines(ctx context.Context, lines []Line) error {
+	items := make([]recordstore.Item, len(lines))
+	for index, line := range lines {
+		value, err := json.Marshal(line)
+		if err != nil {
+			return err
+		}
+		key := recordstore.NewKey(int64(line.getIntervalStart()), uint64(slices.Index(storedKinds, line.Kind)), line.ID, 0)
+		items[index] = recordstore.Item{Key: key, Value: value}
+	}
+	return s.records.SaveRecords(ctx, recordstore.Settlement, items)
+}

@@ -1,0 +1,112 @@
+package settlement
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// sitesPerTask is the number of meters that one goroutine reads.
+const sitesPerTask = 64
+
+// meterWorkers is a semaphore, with which all readers together leave three quarters of the cores to orders.
+var meterWorkers = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
+
+// readMeters passes the registers at the ascending times of each site in scope to visit, one site at a time.
+func (s *Service) readMeters(ctx context.Context, sites []Site, scope int, times []int64,
+	visit func(siteIndex int, values []telemetry.MeterValue),
+) error {
+	readMeter, err := s.meters.OpenMeterReader(ctx)
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	tasks, ctx := errgroup.WithContext(ctx)
+	for first := 0; first < len(sites); first += sitesPerTask {
+		meterWorkers <- struct{}{}
+		tasks.Go(func() error {
+			defer func() { <-meterWorkers }()
+			for index := first; index < min(first+sitesPerTask, len(sites)) && ctx.Err() == nil; index++ {
+				if !sites[index].isInScope(scope) {
+					continue
+				}
+				values, err := readMeter(units.SiteIndex(index), times)
+				if err != nil {
+					return fmt.Errorf("read the meter of site %q: %w", sites[index].ID, err)
+				}
+				mutex.Lock()
+				visit(index, values)
+				mutex.Unlock()
+			}
+			return ctx.Err()
+		})
+	}
+	return tasks.Wait()
+}
+
+func (s Site) isInScope(scope int) bool { return scope == dispatch.FleetRegion || scope == s.Region }
+
+// isComplete reports whether the site's energy between two values is final.
+func (s Site) isComplete(start, end telemetry.MeterValue) bool {
+	return end.IsCompleteSince(start) || s.IsRetired && start.IsAfterReadings
+}
+
+// meterLines returns a copy of the lines of one interval with a new Metering.
+func (s *Service) meterLines(ctx context.Context, inputs *Inputs, lines []Line) ([]Line, error) {
+	lines = slices.SortedFunc(slices.Values(lines), func(a, b Line) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.ID, b.ID)) // Rounding depends on the order.
+	})
+	var times []int64
+	for index := range lines {
+		lines[index].Metering = Metering{RegionEnergy: make([]units.WattHours, len(inputs.Regions))}
+		for _, span := range lines[index].Spans {
+			times = append(times, int64(span.Start), int64(span.End))
+		}
+	}
+	slices.Sort(times)
+	times = slices.Compact(times)
+	segments, energies := make([]Period, len(times)-1), make([][]units.WattHours, len(times)-1)
+	for index := range segments {
+		segments[index] = Period{fleet.UnixMilli(times[index]), fleet.UnixMilli(times[index+1])}
+		energies[index] = make([]units.WattHours, len(inputs.Regions))
+	}
+	addSite := func(siteIndex int, values []telemetry.MeterValue) {
+		site := inputs.Sites[siteIndex]
+		var gaps []Period
+		for index, segment := range segments {
+			energies[index][site.Region] += values[index+1].Net - values[index].Net
+			if !site.isComplete(values[index], values[index+1]) {
+				gaps = appendPeriod(gaps, segment)
+			}
+		}
+		countMissingSite(lines, site, gaps)
+	}
+	if err := s.readMeters(ctx, inputs.Sites, dispatch.FleetRegion, times, addSite); err != nil {
+		return nil, err
+	}
+	for index, segment := range segments {
+		attributeSegment(lines, segment, energies[index])
+	}
+	return lines, nil
+}
+
+// countMissingSite counts site on each line of its scope that overlaps one of gaps.
+func countMissingSite(lines []Line, site Site, gaps []Period) {
+	for index := range lines {
+		line := &lines[index]
+		overlaps := func(gap Period) bool { return len(line.selectSpans(gap)) > 0 }
+		if site.isInScope(line.Scope) && slices.ContainsFunc(gaps, overlaps) {
+			line.MissingSiteCount++
+		}
+	}
+}

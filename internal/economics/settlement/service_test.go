@@ -1,0 +1,181 @@
+package settlement
+
+import (
+	"context"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+var tradeStart = fleet.UnixMilli(time.Date(2027, 7, 14, 10, 0, 0, 0, time.UTC).UnixMilli())
+
+// fakeStore has two sites that each discharge 1 Wh a second, which is 3.6 kW.
+type fakeStore struct {
+	// silentCount is the number of sites without readings.
+	silentCount int
+	records     map[recordstore.Kind][]recordstore.Item
+}
+
+func (f *fakeStore) OpenMeterReader(context.Context) (telemetry.MeterReader, error) {
+	return func(site units.SiteIndex, times []int64) ([]telemetry.MeterValue, error) {
+		values := make([]telemetry.MeterValue, len(times))
+		for index, at := range times {
+			if int(site) >= f.silentCount {
+				values[index] = telemetry.MeterValue{Net: units.WattHours(at / 1000), IsKnown: true}
+			}
+		}
+		return values, nil
+	}, nil
+}
+
+func (f *fakeStore) ListFleetUsage(context.Context, telemetry.TimeRange) ([]telemetry.IntervalUsage, error) {
+	intervals := make([]telemetry.IntervalUsage, 12)
+	for index := range intervals {
+		intervals[index].StartUnixMilli = int64(tradeStart + fleet.UnixMilli(index)*intervalLength)
+		intervals[index].Load.Count = int64(150 * (2 - f.silentCount))
+	}
+	return intervals, nil
+}
+
+func (f *fakeStore) SaveRecords(_ context.Context, kind recordstore.Kind, items []recordstore.Item) error {
+	all := slices.Concat(items, f.records[kind])
+	slices.SortStableFunc(all, func(a, b recordstore.Item) int { return b.Key.Compare(a.Key) })
+	f.records[kind] = slices.CompactFunc(all, func(a, b recordstore.Item) bool { return a.Key == b.Key })
+	return nil
+}
+
+func (f *fakeStore) ScanRecords(
+	_ context.Context, kind recordstore.Kind, from, to recordstore.Key, visit func(recordstore.Item) bool,
+) error {
+	for _, item := range f.records[kind] {
+		if item.Key.Compare(from) >= 0 && item.Key.Compare(to) < 0 && !visit(item) {
+			break
+		}
+	}
+	return nil
+}
+
+// fixture has one order for 8 kW over an hour, of which the sites deliver 7.2 kW.
+type fixture struct {
+	*fakeStore
+	t       *testing.T
+	service *Service
+	inputs  *Inputs
+}
+
+func newFixture(t *testing.T) fixture {
+	store := &fakeStore{records: map[recordstore.Kind][]recordstore.Item{}}
+	span := Span{Period: Period{tradeStart, tradeStart.Add(time.Hour)}, Power: 8_000}
+	return fixture{store, t, NewService(store, store), &Inputs{
+		Horizon: tradeStart.Add(2 * time.Hour), Regions: []string{"north"}, Sites: []Site{{ID: "a"}, {ID: "b"}},
+		Trades: []Trade{{Kind: KindOrder, ID: 1, Scope: fleetScope, Spans: []Span{span}}},
+	}}
+}
+
+func (f fixture) recordIntervals() {
+	require.NoError(f.t, f.service.RecordIntervals(f.t.Context(), f.inputs.Horizon, func() *Inputs { return f.inputs }))
+}
+
+func (f fixture) buildReport(by client.SettlementGrouping) client.SettlementReport {
+	query := Query{Period: GetMonthPeriod(tradeStart.Time()), Trade: "order-1", By: by, Step: 15 * time.Minute}
+	report, err := f.service.BuildReport(f.t.Context(), f.inputs, query)
+	require.NoError(f.t, err)
+	return report
+}
+
+func (f fixture) requireResult(expectedStatus client.SettlementStatus, expectedEnergy units.WattHours) {
+	f.t.Helper()
+	row := f.buildReport(client.ByTrade).Rows[0]
+	require.Equal(f.t, []any{expectedStatus, expectedEnergy}, []any{row.Status, row.Metered})
+	require.EqualValues(f.t, 8_000, row.Requested)
+}
+
+func buildPrices(perMWh float64) []fleet.PriceBook {
+	day := int64(tradeStart.GetOffset() / (24 * time.Hour))
+	return []fleet.PriceBook{{{Day: day, PerMWh: slices.Repeat([]float64{perMWh}, 288)}}}
+}
+
+func TestBacklogCompletesATradeThatTheStateHasDropped(t *testing.T) {
+	f := newFixture(t)
+	f.silentCount = 1
+	f.recordIntervals()
+	f.inputs.Trades = nil
+	f.requireResult(client.SettlementIncomplete, 3_600)
+	require.Equal(t, []client.SiteSettlement{
+		{SiteID: "a", Region: "north", Status: client.SettlementIncomplete},
+		{SiteID: "b", Region: "north", Battery: 3_600, Metered: 3_600, Status: client.SettlementComplete},
+	}, f.buildReport(client.BySite).Sites)
+	f.silentCount = 0
+	f.recordIntervals()
+	f.requireResult(client.SettlementComplete, 7_200)
+}
+
+func TestExpiredReadingsDoNotChangeStoredLines(t *testing.T) {
+	f := newFixture(t)
+	f.silentCount = 1
+	f.recordIntervals()
+	f.silentCount = 2
+	f.recordIntervals()
+	f.requireResult(client.SettlementIncomplete, 3_600)
+}
+
+func TestOnlyTheRunningIntervalIsInProgress(t *testing.T) {
+	f := newFixture(t)
+	f.inputs.Horizon = tradeStart.Add(22 * time.Minute)
+	f.recordIntervals()
+	rows := f.buildReport(client.ByInterval).Rows
+	require.Len(t, rows, 2)
+	require.Equal(t, []any{client.SettlementComplete, client.SettlementInProgress}, []any{rows[0].Status, rows[1].Status})
+	require.Equal(t, energies{1_800, 840}, energies{rows[0].Metered, rows[1].Metered})
+}
+
+func TestContractAndImbalanceHaveSeparatePrices(t *testing.T) {
+	none := math.NaN()
+	for _, test := range []struct{ own, dayAhead, realTime, expectedContract, expectedImbalance float64 }{
+		{3_000, 1_000, 5_000, 24, -4},
+		{0, 1_000, 5_000, 0, -4},
+		{none, 1_000, 5_000, 8, -4},
+		{3_000, 1_000, none, 24, -2.4},
+		{none, none, 5_000, 40, -4},
+		{none, none, none, 0, 0},
+	} {
+		f := newFixture(t)
+		if !math.IsNaN(test.own) {
+			f.inputs.Trades[0].Price = fleet.TradePrice{IsSet: true, PerMWh: test.own}
+		}
+		f.inputs.Economics = fleet.Economics{Prices: buildPrices(test.dayAhead), RealTimePrices: buildPrices(test.realTime)}
+		f.recordIntervals()
+		row := f.buildReport(client.ByTrade).Rows[0]
+		require.InDelta(t, test.expectedContract, row.ContractAmount, 1e-9, "%+v", test)
+		require.InDelta(t, test.expectedImbalance, row.ImbalanceAmount, 1e-9, "%+v", test)
+		require.Equal(t, test.expectedImbalance == 0, row.LacksPrice, "%+v", test)
+	}
+}
+
+func TestClosedMonthNeedsOnlyItsStatement(t *testing.T) {
+	f := newFixture(t)
+	f.inputs.Economics.Prices = buildPrices(1_000)
+	f.recordIntervals()
+	expected := f.buildReport(client.ByInterval)
+	lines, err := f.service.ListLines(t.Context(), f.inputs, GetMonthPeriod(tradeStart.Time()))
+	require.NoError(t, err)
+	closure, err := f.service.SaveStatement(t.Context(), "2027-07", Statement{Lines: lines})
+	require.NoError(t, err)
+	f.inputs.ClosedMonths = fleet.ClosedMonths{{MonthClosure: closure}}
+	f.inputs.Trades, f.inputs.Economics.Prices, f.silentCount = nil, buildPrices(-50), 2
+	delete(f.records, recordstore.Settlement)
+	require.Equal(t, expected, f.buildReport(client.ByInterval))
+
+	f.records[recordstore.Statement][0].Value[20]++
+	_, err = NewService(f, f).LoadStatement(t.Context(), closure)
+	require.ErrorIs(t, err, ErrUnreadable)
+}

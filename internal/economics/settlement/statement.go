@@ -1,0 +1,143 @@
+package settlement
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc64"
+	"math"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/control/fleet"
+)
+
+const (
+	// MonthLayout is the time layout of a month's name.
+	MonthLayout = "2006-01"
+	// statementPartSize is below the largest size of a record.
+	statementPartSize = 32 << 10
+)
+
+// Statement holds all that a closed month freezes. It is stored as compressed JSON, and is immutable.
+type Statement struct {
+	Version  int
+	Lines    []Line
+	Earnings client.EarningsReport
+
+	digest string
+}
+
+// GetMonthPeriod returns the month in UTC that has the year and month of at.
+func GetMonthPeriod(at time.Time) Period {
+	start := time.Date(at.Year(), at.Month(), 1, 0, 0, 0, 0, time.UTC)
+	return Period{fleet.UnixMilli(start.UnixMilli()), fleet.UnixMilli(start.AddDate(0, 1, 0).UnixMilli())}
+}
+
+func getClosedPeriod(closure fleet.MonthClosure) Period {
+	month, _ := time.Parse(MonthLayout, closure.Month) // The API has validated the month.
+	return GetMonthPeriod(month)
+}
+
+// DescribeGap names the first readings or price that the statement lacks. It is empty if none is missing.
+func (s *Statement) DescribeGap(inputs *Inputs) string {
+	for index := range s.Lines {
+		line := &s.Lines[index]
+		if line.isComplete() && !line.Amounts.LacksPrice {
+			continue
+		}
+		missing := "a price"
+		if !line.isComplete() {
+			missing = "readings"
+		}
+		return fmt.Sprintf("%s lacks %s at %s", inputs.formatName(&line.Trade), missing, line.Spans[0].Start.FormatRFC3339())
+	}
+	for _, site := range s.Earnings.Sites {
+		if !site.IsComplete {
+			return fmt.Sprintf("the earnings of site %q lack readings", site.SiteID)
+		}
+	}
+	return ""
+}
+
+// buildPartKey includes the digest, so that concurrent attempts to close a month do not overwrite each other.
+func buildPartKey(closure fleet.MonthClosure, part uint32) recordstore.Key {
+	attempt := crc64.Checksum([]byte(closure.Digest), crc64.MakeTable(crc64.ECMA))
+	return recordstore.NewKey(int64(getClosedPeriod(closure).Start), attempt, 0, part)
+}
+
+func computeDigest(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+
+// SaveStatement stores statement on a majority. It takes effect once the control log has saved the returned closure.
+func (s *Service) SaveStatement(ctx context.Context, month string, statement Statement) (fleet.MonthClosure, error) {
+	statement.Version = formatVersion
+	var data bytes.Buffer
+	writer := gzip.NewWriter(&data)
+	if err := errors.Join(json.NewEncoder(writer).Encode(statement), writer.Close()); err != nil {
+		return fleet.MonthClosure{}, err
+	}
+	closure := fleet.MonthClosure{Month: month, Digest: computeDigest(data.Bytes())}
+	var items []recordstore.Item
+	for part := range slices.Chunk(data.Bytes(), statementPartSize) {
+		items = append(items, recordstore.Item{Key: buildPartKey(closure, uint32(len(items))), Value: part})
+	}
+	return closure, s.records.SaveRecords(ctx, recordstore.Statement, items)
+}
+
+// LoadStatement returns the statement of closure, which the caller must not modify.
+func (s *Service) LoadStatement(ctx context.Context, closure fleet.MonthClosure) (*Statement, error) {
+	if cached := s.newestStatement.Load(); cached != nil && cached.digest == closure.Digest {
+		return cached, nil
+	}
+	var parts [][]byte
+	from, to := buildPartKey(closure, 0), buildPartKey(closure, math.MaxUint32)
+	err := s.records.ScanRecords(ctx, recordstore.Statement, from, to, func(item recordstore.Item) bool {
+		parts = append(parts, slices.Clone(item.Value))
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.Reverse(parts)
+	statement, err := decodeStatement(slices.Concat(parts...), closure.Digest)
+	if err != nil {
+		return nil, fmt.Errorf("%w: month %s: %w", ErrUnreadable, closure.Month, err)
+	}
+	s.newestStatement.Store(statement)
+	return statement, nil
+}
+
+// ErrUnreadable means that the stored statement of a closed month is missing, damaged or of a newer version.
+var ErrUnreadable = errors.New("the stored statement is unreadable")
+
+func decodeStatement(data []byte, expectedDigest string) (*Statement, error) {
+	statement := &Statement{digest: computeDigest(data)}
+	if statement.digest != expectedDigest {
+		return nil, fmt.Errorf("its %d bytes have SHA-256 %s, expected %s", len(data), statement.digest, expectedDigest)
+	}
+	reader, err := gzip.NewReader(bytes.NewReader(data))
+	if err == nil {
+		err = json.NewDecoder(reader).Decode(statement)
+	}
+	if err == nil && statement.Version != formatVersion {
+		err = fmt.Errorf("its version is %d, expected %d", statement.Version, formatVersion)
+	}
+	return statement, err
+}
+
+// listClosedLines takes a period within one closed month.
+func (s *Service) listClosedLines(ctx context.Context, inputs *Inputs, period Period) ([]Line, error) {
+	closed := inputs.ClosedMonths.Find(period.Start.Time().Format(MonthLayout))
+	statement, err := s.LoadStatement(ctx, closed.MonthClosure)
+	if err != nil {
+		return nil, err
+	}
+	isOutside := func(line Line) bool { return line.getExtent().intersect(period).isEmpty() }
+	return slices.DeleteFunc(slices.Clone(statement.Lines), isOutside), nil
+}

@@ -1,0 +1,194 @@
+// Package settlement compares what each trade requested with what the batteries' meters counted, prices the result,
+// and stores the statements of closed months. See docs/settlement.md.
+package settlement
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Kind is the source of a trade.
+type Kind string
+
+// Values of Kind.
+const (
+	KindOrder    Kind = "order"
+	KindSchedule Kind = "schedule"
+	KindCall     Kind = "call"
+	KindSignal   Kind = "signal"
+)
+
+// Period is the time from Start up to End.
+type Period struct{ Start, End fleet.UnixMilli }
+
+func (p Period) intersect(other Period) Period {
+	return Period{max(p.Start, other.Start), min(p.End, other.End)}
+}
+
+func (p Period) isEmpty() bool { return p.Start >= p.End }
+
+// Span is a period in which a trade has one power.
+type Span struct {
+	Period
+	Power units.Watts
+	// IsOverrun marks the time for which a call runs past its duration. It requests no further energy.
+	IsOverrun bool `json:",omitempty"`
+}
+
+// getEnergy returns the energy of the span's power in period. The results for adjacent periods add up exactly.
+func (s Span) getEnergy(period Period) units.WattHours {
+	getEnergyUntil := func(end fleet.UnixMilli) units.WattHours {
+		return units.WattHours(math.Round(float64(s.Power) * (end - s.Start).GetOffset().Hours()))
+	}
+	return getEnergyUntil(period.End) - getEnergyUntil(period.Start)
+}
+
+// Trade is an order, a schedule, a standby call, or the regulation signal of one scope.
+type Trade struct {
+	Kind Kind
+	// ID is the index of the region plus one for a signal.
+	ID uint64
+	// Scope is the index of a region, or dispatch.FleetRegion.
+	Scope     int
+	Reference string           `json:",omitempty"`
+	Price     fleet.TradePrice `json:",omitzero"`
+	// Spans ascend and do not overlap.
+	Spans []Span
+}
+
+func (t *Trade) isSameTrade(other *Trade) bool { return t.Kind == other.Kind && t.ID == other.ID }
+
+// getExtent needs at least one span.
+func (t *Trade) getExtent() Period { return Period{t.Spans[0].Start, t.Spans[len(t.Spans)-1].End} }
+
+// selectSpans returns the spans that overlap period. The result shares memory with t.
+func (t *Trade) selectSpans(period Period) []Span {
+	spans := t.Spans[sort.Search(len(t.Spans), func(index int) bool { return t.Spans[index].End > period.Start }):]
+	return spans[:sort.Search(len(spans), func(index int) bool { return spans[index].Start >= period.End })]
+}
+
+// Site is the copied state of one site.
+type Site struct {
+	ID        string
+	Region    int
+	IsRetired bool
+}
+
+// Inputs is a copy of the control state that settlement needs.
+type Inputs struct {
+	// Horizon is the time up to which sites in contact have saved their readings.
+	Horizon fleet.UnixMilli
+	// Trades holds those that have a span.
+	Trades []Trade
+	// Sites is indexed like the ledger.
+	Sites        []Site
+	Regions      []string
+	Economics    fleet.Economics
+	ClosedMonths fleet.ClosedMonths
+}
+
+// GetHorizon returns Inputs.Horizon for the given time.
+func GetHorizon(now fleet.UnixMilli) fleet.UnixMilli { return now.Add(-telemetry.MaxMeterGap) }
+
+// CopyInputs returns inputs that stay valid without a lock on state.
+func CopyInputs(state *fleet.State, now fleet.UnixMilli) *Inputs {
+	inputs := &Inputs{
+		Horizon: GetHorizon(now), Sites: make([]Site, len(state.Sites)), Regions: slices.Clone(state.Regions),
+		Economics: state.Economics, ClosedMonths: state.ClosedMonths,
+		Trades: make([]Trade, 0, len(state.Orders.Closed)+len(state.Orders.Open)),
+	}
+	for index := range inputs.Sites {
+		row := &state.Ledger.Rows[index]
+		inputs.Sites[index] = Site{state.Sites[index].ID, row.Region, row.State == escrow.Retired}
+	}
+	for _, closed := range state.ClosedMonths {
+		// A closed month stays ended if calendar time steps back.
+		inputs.Horizon = max(inputs.Horizon, getClosedPeriod(closed.MonthClosure).End)
+	}
+	addTrades(inputs, convertOrder, state.Orders.Closed, state.Orders.Open)
+	addTrades(inputs, convertSchedule, state.Schedules.Closed, state.Schedules.Open)
+	addTrades(inputs, convertCall, state.Calls)
+	inputs.Trades = append(inputs.Trades, convertSignals(state.CopySignalHistory(now))...)
+	return inputs
+}
+
+func addTrades[Source any](inputs *Inputs, convert func(*Source) Trade, lists ...[]Source) {
+	for _, list := range lists {
+		for index := range list {
+			trade := convert(&list[index])
+			trade.Spans = slices.DeleteFunc(trade.Spans, Span.isEmpty)
+			if len(trade.Spans) > 0 {
+				inputs.Trades = append(inputs.Trades, trade)
+			}
+		}
+	}
+}
+
+func convertOrder(order *fleet.Order) Trade {
+	span := Span{Period: Period{order.GetRunStart(), math.MaxInt64}, Power: order.Power}
+	if order.ClosedAt != 0 {
+		span.End = order.GetRunEnd()
+	} else if order.Duration != 0 {
+		span.End = order.GetEnd()
+	}
+	return Trade{Kind: KindOrder, ID: uint64(order.ID), Scope: order.Scope, Price: order.Price, Spans: []Span{span}}
+}
+
+func convertSchedule(schedule *fleet.Schedule) Trade {
+	spans := make([]Span, len(schedule.Intervals))
+	for index, interval := range schedule.Intervals {
+		spans[index] = Span{Period: Period{interval.Start, interval.End}, Power: interval.Power}
+	}
+	return Trade{KindSchedule, uint64(schedule.ID), schedule.Scope, schedule.Reference, schedule.Price, spans}
+}
+
+func convertCall(call *fleet.Call) Trade {
+	dueAt := min(call.Start.Add(call.Duration), call.End)
+	return Trade{KindCall, uint64(call.ID), dispatch.FleetRegion, call.Reference, call.Price, []Span{
+		{Period: Period{call.Start, dueAt}, Power: call.Power},
+		{Period: Period{dueAt, call.End}, Power: call.Power, IsOverrun: true},
+	}}
+}
+
+func convertSignals(history fleet.SignalHistory) (trades []Trade) {
+	for _, saved := range history {
+		index := slices.IndexFunc(trades, func(trade Trade) bool { return trade.Scope == saved.Scope })
+		if index < 0 {
+			index = len(trades)
+			trades = append(trades, Trade{Kind: KindSignal, ID: uint64(saved.Scope + 1), Scope: saved.Scope})
+		}
+		span := Span{Period: Period{saved.Start, saved.End}, Power: saved.GetMeanPower()}
+		trades[index].Spans = append(trades[index].Spans, span)
+	}
+	return trades
+}
+
+// formatName returns the name by which users select trade.
+func (i *Inputs) formatName(trade *Trade) string {
+	switch {
+	case trade.Kind != KindSignal:
+		return fmt.Sprintf("%s-%d", trade.Kind, trade.ID)
+	case trade.Scope == dispatch.FleetRegion:
+		return string(KindSignal)
+	default:
+		return fmt.Sprintf("%s-%s", KindSignal, i.Regions[trade.Scope])
+	}
+}
+
+// FindExtent returns the time from the start to the end of the named trade, if the control state still holds it.
+func (i *Inputs) FindExtent(name string) (Period, bool) {
+	for index := range i.Trades {
+		if trade := &i.Trades[index]; i.formatName(trade) == name {
+			return trade.getExtent(), true
+		}
+	}
+	return Period{}, false
+}
