@@ -123,7 +123,7 @@ export function createFleetPage({ fleet, cluster, signal }) {
         label: "Delivered", className: "series-1",
         getValue: (sample) => (sample.coverage.reporting_site_count > 0 ? sample.delivered_w : undefined),
       },
-      { label: "With unreachable (predicted)", className: "series-3", getValue: (sample) => sample.delivered_w + sample.unconfirmed_w },
+      { label: "With unreachable (as stated)", className: "series-3", getValue: (sample) => sample.delivered_w + sample.unconfirmed_w },
     ]),
   ];
   const [heading, metrics, tables] = ["heading", "metrics", "stack"].map((className) => createGroup(className));
