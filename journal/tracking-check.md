@@ -92,3 +92,20 @@ ten times the rate for each site.
 
 The run also showed an error of the checker. It took a silent site's share at the start of its outage, which for an early cut was
 merged with the site's start-up, and so called seven correct refusals unjustified.
+
+## One fault at a time
+
+`TestSingleFaultTracking` first failed 7 of 4,000 seeds. Six were errors of the checker. After an order's end it had expected
+other sites to offset a silent or recharging one, and it had not allowed the fleet to make room for a future charge order. It had
+also held a site at its old power after a late envelope had given it a new lease.
+
+At 8311a5a, 17 of 20,000 seeds fail. They are grouped by symptom, and only the last row is traced.
+
+| Seeds | Symptom |
+| --- | --- |
+| 1879, 8709, 9863, 15012, 18456 | Sites behind a delaying, reordering link are miscounted |
+| 9898, 11228, 14191, 15984, 16919 | The error exceeds the last power of a stopped controller. Its timetable may hold an order that was later replaced |
+| 4512, 11267, 13106 | A battery fails, and the fleet imports for about 1 s |
+| 17755, 19868 | Power remains after an order's end |
+| 5308 | An import of 1.5 s, 20 s into a cut |
+| 3824 | A future step was in doubt at a cut. The excuse covers only steps that have taken effect |

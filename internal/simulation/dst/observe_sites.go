@@ -100,13 +100,15 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 
 func (o *siteObserver) measureSilence(state *tracking.SiteState) {
 	s := o.sim
-	if state.IsStopped || slices.ContainsFunc(s.voters, func(v *voter) bool { return !s.isLinkIntact(&o.host, &v.host) }) {
+	hasLinkFault := func(v *voter) bool { return !s.isLinkIntact(&o.host, &v.host) }
+	if state.IsStopped || slices.ContainsFunc(s.voters, hasLinkFault) {
 		o.faultAt = s.now
 	}
 	if o.previous.SilentSince == 0 && s.now > o.unconfirmedUntil {
 		o.unconfirmedPower = 0
 	}
-	if step := (state.Power - o.previous.Power).Abs(); step > 0 && (o.applied.Version != o.version || s.now < o.distrustedUntil) {
+	step := (state.Power - o.previous.Power).Abs()
+	if step > 0 && (o.applied.Version != o.version || s.now < o.distrustedUntil) {
 		o.unconfirmedPower += step
 		o.unconfirmedUntil = s.now.Add(confirmationTime)
 	}

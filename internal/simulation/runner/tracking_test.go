@@ -71,8 +71,8 @@ func assertOrdersSettle(t *testing.T, report *verify.Report) {
 	}
 }
 
-// selectLatencyLimit returns fullSizeMS for a run that has the machine to itself. The small scenarios share a few cores,
-// so their limit only tells a change that was prepared from one that waited for the end of a fault.
+// selectLatencyLimit returns fullSizeMS for a run that has the machine to itself. The small scenarios share a few
+// cores, so their limit only tells a change that was prepared from one that waited for the end of a fault.
 func selectLatencyLimit(fullSizeMS float64) float64 {
 	if *isFullSize {
 		return fullSizeMS
@@ -102,8 +102,8 @@ func TestFleetTracksOrders(t *testing.T) {
 				t.Parallel()
 				directory = filepath.Join(directory, "small")
 			}
-			outputDirectory := t.ArtifactDir()
-			t.Log(runProgram(t, 0, executable, "sim", "run", filepath.Join(directory, name+".yaml"), "--output", outputDirectory))
+			path, outputDirectory := filepath.Join(directory, name+".yaml"), t.ArtifactDir()
+			t.Log(runProgram(t, 0, executable, "sim", "run", path, "--output", outputDirectory))
 			report, err := verify.CheckDirectory(outputDirectory)
 			require.NoError(t, err)
 			require.NotZero(t, report.Tracking.Settling.Count)

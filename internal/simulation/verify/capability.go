@@ -56,7 +56,8 @@ func (a *analysis) newCapability(s *site) *capability {
 	for _, fault := range s.faults {
 		// A kill closes the site's connection, which is evidence if it can reach a quorum. A pause looks like a cut.
 		onset := interval{fault.Start, fault.AppliedAt}
-		isEvident := fault.Action == history.KillSites && !s.isDisturbed(onset, fault) && !a.quorumLosses.overlaps(onset)
+		isEvident := fault.Action == history.KillSites && !s.isDisturbed(onset, fault) &&
+			!a.quorumLosses.overlaps(onset)
 		if silence, _ := c.silences.findOverlap(onset); stopsSites(fault) && !isEvident {
 			end := min(silence.end, s.findState(fault.AppliedAt).getDeadline())
 			c.hiddenStops = append(c.hiddenStops, interval{fault.Start, max(fault.Start, end)})
@@ -85,7 +86,8 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 		if t < c.findState(silence.start).getDeadline() {
 			result.StepInDoubt = c.findStepInDoubt(silence.start)
 			// A battery that fails after the site's last report has stopped without evidence.
-			if reportedAt := silence.start.Add(-reportInterval); part.isOffGrid() && !c.battery.findSegment(reportedAt).isOffGrid() {
+			reportedAt := silence.start.Add(-reportInterval)
+			if part.isOffGrid() && !c.battery.findSegment(reportedAt).isOffGrid() {
 				result.HiddenStopAt = reportedAt
 			}
 		}
