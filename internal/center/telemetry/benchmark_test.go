@@ -177,3 +177,15 @@ func BenchmarkBacklogAfterRestarts(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkMeterInterval reads the registers at both ends of one interval of a site that has a full hour on disk.
+func BenchmarkMeterInterval(b *testing.B) {
+	const siteCount = 1000
+	load := newFleetLoad(b, siteCount, Retention{})
+	load.applyReports(70 * time.Minute)
+	start := startUnixMilli + time.Hour.Milliseconds()
+	for site := units.SiteIndex(0); b.Loop(); site++ {
+		values, err := load.readMeter(site%siteCount, []int64{start, start + TotalInterval.Milliseconds()})
+		requireEqual(b, "completeness", true, err == nil && values[1].IsCompleteSince(values[0]))
+	}
+}

@@ -33,6 +33,7 @@ var timingStages = []struct {
 	{"reads", measureReads},
 	{"console", measureConsole},
 	{"changes", measureChanges},
+	{"settlement", measureSettlement},
 	{"client", measureClientToken},
 	{"alarms", measureAlarms},
 	{"offline", measureOfflineCommands},
