@@ -1,5 +1,5 @@
 // Package economics applies the planner to a running fleet: it turns saved terms, prices and telemetry
-// into plans and earnings. It works on a copy of the node's state, and so holds no lock.
+// into plans, and into the inputs of earnings. It works on a copy of the node's state, and so holds no lock.
 package economics
 
 import (
@@ -29,8 +29,8 @@ const (
 	minCompleteCount = readingsPerInterval * 9 / 10
 	// maxOverload is a ratio of mean power to rated power that no battery reaches, with the errors of its meter and clock.
 	maxOverload = 1.2
-	// sitesPerTask is the number of sites that one goroutine processes.
-	sitesPerTask = 64
+	// SitesPerTask is the number of sites that one goroutine processes.
+	SitesPerTask = 64
 )
 
 // Site is the copied state of one site.
@@ -94,7 +94,8 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 	return inputs
 }
 
-func (i *Inputs) getPastLoad(site *Site) planner.PastLoad {
+// GetPastLoad returns the load that an operator has imported for site.
+func (i *Inputs) GetPastLoad(site *Site) planner.PastLoad {
 	return planner.PastLoad(i.Saved.GetPastLoad(site.Index).Load)
 }
 
@@ -114,22 +115,22 @@ func (i *Inputs) GetEarliestLocalTime() time.Time {
 	return earliest
 }
 
-// group is a set of sites with the same tariff, time zone and prices.
-type group struct {
-	tariff   *tariff.Tariff
-	location *time.Location
+// Group is a set of sites with the same tariff, time zone and prices.
+type Group struct {
+	Tariff   *tariff.Tariff
+	Location *time.Location
 	prices   fleet.PriceBook
 	// positions are indexes into Inputs.Sites.
 	positions []int
 }
 
-func (i *Inputs) groupSites() ([]*group, error) {
+func (i *Inputs) groupSites() ([]*Group, error) {
 	type groupKey struct {
 		tariff, timeZone string
 		region           int
 	}
-	var groups []*group
-	byKey, tariffs := map[groupKey]*group{}, map[string]*tariff.Tariff{}
+	var groups []*Group
+	byKey, tariffs := map[groupKey]*Group{}, map[string]*tariff.Tariff{}
 	for position, site := range i.Sites {
 		terms := i.Saved.GetTerms(site.Index)
 		key := groupKey{terms.Tariff, terms.TimeZone, site.Region}
@@ -141,7 +142,7 @@ func (i *Inputs) groupSites() ([]*group, error) {
 			if err != nil {
 				return nil, fmt.Errorf("terms of site %q: %w", site.ID, err)
 			}
-			byKey[key] = &group{tariff: tariffs[terms.Tariff], location: location, prices: i.Saved.GetPrices(site.Region)}
+			byKey[key] = &Group{Tariff: tariffs[terms.Tariff], Location: location, prices: i.Saved.GetPrices(site.Region)}
 			groups = append(groups, byKey[key])
 		}
 		byKey[key].positions = append(byKey[key].positions, position)
@@ -149,28 +150,29 @@ func (i *Inputs) groupSites() ([]*group, error) {
 	return groups, nil
 }
 
-func (g *group) buildCalendar(from, to time.Time, step time.Duration) planner.Calendar {
+// BuildCalendar returns the group's rates and prices for each step of the period.
+func (g *Group) BuildCalendar(from, to time.Time, step time.Duration) planner.Calendar {
 	slotCount := max(int((to.Sub(from)+step-1)/step), 0)
-	return planner.NewCalendar(g.tariff, from.In(g.location), step, slotCount, func(start time.Time) (float64, bool) {
+	return planner.NewCalendar(g.Tariff, from.In(g.Location), step, slotCount, func(start time.Time) (float64, bool) {
 		perMWh, exists := g.prices.GetPrice(start, step)
 		return perMWh / 1000, exists
 	})
 }
 
-// computeWorkerCount returns a quarter of the cores, which leaves the others to orders.
-func computeWorkerCount() int { return max(runtime.GOMAXPROCS(0)/4, 1) }
+// ComputeWorkerCount returns a quarter of the cores, which leaves the others to orders.
+func ComputeWorkerCount() int { return max(runtime.GOMAXPROCS(0)/4, 1) }
 
-// processGroups calls prepare for each group, and the result concurrently for parts of the group's sites.
-func (i *Inputs) processGroups(prepare func(*group) (process func(positions []int) error)) error {
+// ProcessGroups calls prepare for each group, and the result concurrently for parts of the group's sites.
+func (i *Inputs) ProcessGroups(prepare func(*Group) (process func(positions []int) error)) error {
 	groups, err := i.groupSites()
 	if err != nil {
 		return err
 	}
 	var tasks errgroup.Group
-	tasks.SetLimit(computeWorkerCount())
+	tasks.SetLimit(ComputeWorkerCount())
 	for _, sites := range groups {
 		process := prepare(sites)
-		for positions := range slices.Chunk(sites.positions, sitesPerTask) {
+		for positions := range slices.Chunk(sites.positions, SitesPerTask) {
 			tasks.Go(func() error { return process(positions) })
 		}
 	}

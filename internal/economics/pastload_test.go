@@ -1,4 +1,4 @@
-package economics
+package economics_test
 
 import (
 	"slices"
@@ -7,55 +7,56 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/economics/earnings"
+	"zephra.example/zephra/internal/economics/economicstest"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-func (i *Inputs) setPastLoad(past fleet.PastLoad) {
-	i.Saved.PastLoads = []fleet.SavedPastLoad{{Revision: lease.Version{Index: 1}, Load: past}}
+func setPastLoad(inputs *economics.Inputs, past fleet.PastLoad) {
+	inputs.Saved.PastLoads = []fleet.SavedPastLoad{{Revision: lease.Version{Index: 1}, Load: past}}
 }
 
 // newRatchetInputs returns sites that pay for at least half of their peak in March.
-func newRatchetInputs(siteCount int) *Inputs {
-	inputs := newInputs(siteCount)
+func newRatchetInputs(siteCount int) *economics.Inputs {
+	inputs := economicstest.NewInputs(siteCount)
 	inputs.Saved.Tariffs[0].Source = `{"flatdemandstructure": [[{"rate": 10}]],
 		"lookbackpercent": 0.5, "lookbackrange": 4, "lookbackmonths": [0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0]}`
 	return inputs
 }
 
 func TestNewLeaderReadsTheRatchetsOfAFewSitesInEachReplan(t *testing.T) {
-	inputs := newRatchetInputs(lookbacksPerTask + 1)
-	readUsage := newReader(inputs, func(start time.Time) (int64, int64) {
+	inputs := newRatchetInputs(economics.LookbacksPerTask + 1)
+	readUsage := economicstest.NewReader(inputs, func(start time.Time) (int64, int64) {
 		if start.Format("01-02 15") == "03-09 12" {
 			return 920, 120
 		}
 		return 100, 0
 	})
-	var replanner Replanner
+	var replanner economics.Replanner
 	for _, expectedLastKW := range []float64{100, 400} {
 		plans, err := replanner.ComputePlans(t.Context(), inputs, readUsage)
 		require.NoError(t, err)
 		require.InDelta(t, 400, plans[0].Steps[0].Plan.Demand.Power.KW(), 0.01)
-		require.InDelta(t, expectedLastKW, plans[lookbacksPerTask].Steps[0].Plan.Demand.Power.KW(), 0.01)
+		require.InDelta(t, expectedLastKW, plans[economics.LookbacksPerTask].Steps[0].Plan.Demand.Power.KW(), 0.01)
 	}
 }
 
 func TestImportedPeaksEnterPlansAndEarnings(t *testing.T) {
 	inputs := newRatchetInputs(1)
-	readUsage := newReader(inputs, func(time.Time) (int64, int64) { return 100, 0 })
-	getVersion := func(units.SiteIndex) telemetry.UsageVersion { return telemetry.UsageVersion{} }
-	var replanner Replanner
-	var report Report
+	readUsage := economicstest.NewReader(inputs, func(time.Time) (int64, int64) { return 100, 0 })
+	var replanner economics.Replanner
+	var report earnings.Report
 	for _, expectedKW := range []float64{100, 300} {
 		require.InDelta(t, expectedKW, computeSteps(t, &replanner, inputs, readUsage)[0].Plan.Demand.Power.KW(), 0.01)
 		var err error
-		report, err = UpdateReport(report, inputs, testTime.AddDate(0, -1, 0), false, getVersion, readUsage)
+		report, err = earnings.UpdateReport(report, inputs, economicstest.Time.AddDate(0, -1, 0), false, getVersion, readUsage)
 		require.NoError(t, err)
 		require.InDelta(t, 10*expectedKW, report.Sites[0].BillWithoutBattery, 1e-6)
 		require.InDelta(t, 10*expectedKW, report.Sites[0].BillWithBattery, 1e-6)
-		inputs.setPastLoad(fleet.PastLoad{MonthPeaks: map[string]units.Watts{"2027-03": 600 * units.Kilowatt}})
+		setPastLoad(inputs, fleet.PastLoad{MonthPeaks: map[string]units.Watts{"2027-03": 600 * units.Kilowatt}})
 	}
 }
 
@@ -65,16 +66,16 @@ func TestImportedLoadRaisesTheFirstDemandLimit(t *testing.T) {
 	copy(day[3:], slices.Repeat([]units.Watts{900 * units.Kilowatt}, 6))
 	for _, telemetryLength := range []time.Duration{0, 2 * time.Hour} {
 		inputs := newRatchetInputs(1)
-		readUsage := newReader(inputs, func(start time.Time) (int64, int64) {
-			if start.Before(testTime.Add(-telemetryLength)) {
+		readUsage := economicstest.NewReader(inputs, func(start time.Time) (int64, int64) {
+			if start.Before(economicstest.Time.Add(-telemetryLength)) {
 				return -1, 0
 			}
 			return 100, 0
 		})
-		var replanner Replanner
+		var replanner economics.Replanner
 		require.LessOrEqual(t, computeSteps(t, &replanner, inputs, readUsage)[0].Plan.Demand.Power.KW(), 200.0)
-		end := testTime.Truncate(time.Hour).AddDate(0, 0, -3)
-		inputs.setPastLoad(fleet.PastLoad{End: end, Hourly: slices.Repeat(day, 7)})
+		end := economicstest.Time.Truncate(time.Hour).AddDate(0, 0, -3)
+		setPastLoad(inputs, fleet.PastLoad{End: end, Hourly: slices.Repeat(day, 7)})
 		require.InDelta(t, 900-500*0.95/6, computeSteps(t, &replanner, inputs, readUsage)[0].Plan.Demand.Power.KW(), 10)
 	}
 }

@@ -1,18 +1,23 @@
-package economics
+package economics_test
 
 import (
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/economics/economicstest"
 )
 
 func TestRefillAfterABlackoutRaisesNoDemandLimit(t *testing.T) {
-	inputs := newInputs(1)
+	inputs := economicstest.NewInputs(1)
 	site := &inputs.Sites[0]
 	computeLimitKW := func() float64 {
-		readUsage := newReader(inputs, func(start time.Time) (int64, int64) { return 100 + int64(start.Hour()), 0 })
-		return computeSteps(t, &Replanner{}, inputs, readUsage)[0].Plan.Demand.Power.KW()
+		readUsage := economicstest.NewReader(inputs, func(start time.Time) (int64, int64) {
+			return 100 + int64(start.Hour()), 0
+		})
+		return computeSteps(t, &economics.Replanner{}, inputs, readUsage)[0].Plan.Demand.Power.KW()
 	}
 	site.Charge = site.Floor
 	expected := computeLimitKW()

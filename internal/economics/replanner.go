@@ -29,7 +29,7 @@ const (
 	backlogDelay = 2 * time.Minute
 	// spareDuration is the time over which an order may use a site's spare energy. It exceeds the time between plans.
 	spareDuration = 5 * time.Minute
-	// lookbacksPerTask is the number of sites, of sitesPerTask, whose earlier months one replan reads for a ratchet.
+	// lookbacksPerTask is the number of sites, of SitesPerTask, whose earlier months one replan reads for a ratchet.
 	// Reading a year of every site at once would delay a new leader's first plans by minutes.
 	lookbacksPerTask = 2
 )
@@ -73,17 +73,17 @@ func (r *Replanner) ComputePlans(ctx context.Context, inputs *Inputs, readUsage 
 	r.sites = append(r.sites, make([]siteMemory, inputs.FleetSize-len(r.sites))...)
 	plans := make([]round.SitePlan, inputs.FleetSize)
 	pastEnd := inputs.Time.Add(-ingestDelay).Truncate(telemetry.TotalInterval)
-	err := inputs.processGroups(func(sites *group) func([]int) error {
+	err := inputs.ProcessGroups(func(sites *Group) func([]int) error {
 		future, source := sites.buildHorizon(inputs.Time), ""
-		if sites.tariff != nil {
-			source = string(sites.tariff.Source)
+		if sites.Tariff != nil {
+			source = string(sites.Tariff.Source)
 		}
 		getPast := sync.OnceValue(func() planner.Calendar {
-			return sites.buildCalendar(pastEnd.Add(-historyLength), pastEnd, telemetry.TotalInterval)
+			return sites.BuildCalendar(pastEnd.Add(-historyLength), pastEnd, telemetry.TotalInterval)
 		})
-		monthStart := tariff.GetMonthStart(pastEnd.In(sites.location))
+		monthStart := tariff.GetMonthStart(pastEnd.In(sites.Location))
 		getEarlierMonths := sync.OnceValue(func() []planner.Calendar {
-			return sites.buildMonths(sites.getCarryoverStart(monthStart), monthStart)
+			return sites.BuildMonths(sites.GetCarryoverStart(monthStart), monthStart)
 		})
 		return func(positions []int) error {
 			var solver planner.Planner
@@ -94,7 +94,7 @@ func (r *Replanner) ComputePlans(ctx context.Context, inputs *Inputs, readUsage 
 				}
 				site := &inputs.Sites[position]
 				memory := &r.sites[site.Index]
-				memory.dropOutdated(source, sites.location.String(), inputs.Saved.GetPastLoad(site.Index).Revision)
+				memory.dropOutdated(source, sites.Location.String(), inputs.Saved.GetPastLoad(site.Index).Revision)
 				if err := memory.updateHistory(site, inputs, pastEnd, getPast, readUsage); err != nil {
 					return fmt.Errorf("read the usage of site %q: %w", site.ID, err)
 				}
@@ -114,14 +114,14 @@ func (r *Replanner) ComputePlans(ctx context.Context, inputs *Inputs, readUsage 
 	return plans, err
 }
 
-func (g *group) hasRatchet() bool { return g.tariff != nil && g.tariff.GetLookbackMonthCount() > 0 }
+func (g *Group) hasRatchet() bool { return g.Tariff != nil && g.Tariff.GetLookbackMonthCount() > 0 }
 
 func (m *siteMemory) readEarlierPeaks(
 	site *Site, inputs *Inputs, months []planner.Calendar, readUsage telemetry.UsageReader,
 ) error {
-	earlier, err := new(settlementMemory).computeCarryovers(site, inputs.getPastLoad(site), months, readUsage)
+	earlier, err := new(MonthSettler).ComputeCarryovers(site, inputs.GetPastLoad(site), months, readUsage)
 	if err == nil {
-		m.earlierPeaksKW = earlier.withBattery.PeaksKW
+		m.earlierPeaksKW = earlier.WithBattery.PeaksKW
 	}
 	return err
 }
@@ -149,15 +149,15 @@ func (m *siteMemory) updateHistory(
 }
 
 // buildHorizon returns quarter hours from the running one, or 5-minute slots if a price changes within a quarter hour.
-func (g *group) buildHorizon(now time.Time) planner.Calendar {
+func (g *Group) buildHorizon(now time.Time) planner.Calendar {
 	start := now.Truncate(defaultStep)
-	fine := g.buildCalendar(start, start.Add(horizon), fleet.PriceInterval)
+	fine := g.BuildCalendar(start, start.Add(horizon), fleet.PriceInterval)
 	for quarter := range slices.Chunk(fine.Intervals, int(defaultStep/fleet.PriceInterval)) {
 		if slices.ContainsFunc(quarter, func(interval planner.Interval) bool { return interval.PricePerKWh != quarter[0].PricePerKWh }) {
 			return fine.Slice(int(now.Sub(start)/fleet.PriceInterval), len(fine.Intervals))
 		}
 	}
-	return g.buildCalendar(start, start.Add(horizon), defaultStep)
+	return g.BuildCalendar(start, start.Add(horizon), defaultStep)
 }
 
 // observeUsage adds the unread part of past to the history.
@@ -178,7 +178,7 @@ func (m *siteMemory) observeUsage(
 		slot := findSlot(start, usage)
 		loadKW, batteryKW := site.convertUsage(usage)
 		if m.observedUntil.IsZero() {
-			m.history.ImportPast(inputs.getPastLoad(site), past.Intervals[slot].Start)
+			m.history.ImportPast(inputs.GetPastLoad(site), past.Intervals[slot].Start)
 		}
 		m.history.Observe(past, slot, loadKW, batteryKW)
 		if !m.readUntil.IsZero() && past.Intervals[slot].Start.After(m.observedUntil) {
@@ -201,7 +201,7 @@ func (m *siteMemory) planSite(
 	history, terms := &m.history, saved.GetTerms(site.Index)
 	if m.observedUntil.IsZero() {
 		history = &planner.History{}
-		history.ImportPast(inputs.getPastLoad(site), future.Intervals[0].Start)
+		history.ImportPast(inputs.GetPastLoad(site), future.Intervals[0].Start)
 		history.Observe(future, 0, site.Load.KW(), site.Load.KW()) // A new site has only its present load.
 	}
 	duties := listDuties(inputs.Escrow, site, future)

@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/economics/earnings"
 	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -101,7 +102,7 @@ func newCSVOutput(rows [][]string) (*csvOutput, error) {
 }
 
 func (s dataSources) newSettleFunc(ctx context.Context, inputs *economics.Inputs, month time.Time) settleFunc {
-	return func(previous economics.Report, acceptsStale bool) (result cachedReport, err error) {
+	return func(previous earnings.Report, acceptsStale bool) (result cachedReport, err error) {
 		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 		result.readAt = time.Now()
@@ -113,7 +114,7 @@ func (s dataSources) newSettleFunc(ctx context.Context, inputs *economics.Inputs
 		if err != nil {
 			return result, convertBackendError(err)
 		}
-		result.Report, err = economics.UpdateReport(previous, inputs, month, acceptsStale, s.telemetry.GetUsageVersion,
+		result.Report, err = earnings.UpdateReport(previous, inputs, month, acceptsStale, s.telemetry.GetUsageVersion,
 			func(site units.SiteIndex, period telemetry.TimeRange, buffer []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
 				if ctx.Err() != nil {
 					return nil, ctx.Err()
@@ -124,7 +125,7 @@ func (s dataSources) newSettleFunc(ctx context.Context, inputs *economics.Inputs
 	}
 }
 
-func convertEarnings(site *economics.Earnings, completeness economics.Completeness) client.SiteEarnings {
+func convertEarnings(site *earnings.Earnings, completeness earnings.Completeness) client.SiteEarnings {
 	return client.SiteEarnings{
 		SiteID: site.SiteID, Region: site.Region, Tariff: site.Tariff, IsComplete: completeness.IsComplete(),
 		MeteredMS: completeness.Metered.Milliseconds(), PeriodMS: completeness.Period.Milliseconds(),

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/economics/earnings"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 
 // cachedReport holds the earnings of some sites, and the timestamp and staleness of their readings at readAt.
 type cachedReport struct {
-	economics.Report
+	earnings.Report
 	coverage client.Coverage
 	readAt   time.Time
 
@@ -42,8 +42,8 @@ func addStaleness(coverage client.Coverage, elapsed time.Duration) client.Covera
 	return coverage
 }
 
-// settleFunc calls economics.UpdateReport with the inputs of one request.
-type settleFunc func(previous economics.Report, acceptsStale bool) (cachedReport, error)
+// settleFunc calls earnings.UpdateReport with the inputs of one request.
+type settleFunc func(previous earnings.Report, acceptsStale bool) (cachedReport, error)
 
 // reportCaches has a cache for each refreshed month, and one that all other months share.
 type reportCaches [refreshedMonthCount + 1]reportCache

@@ -9,12 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/economics/earnings"
 )
 
 // settleLiveFleet is the settleFunc of a fleet that always has new readings, and takes 1 s to compute.
-func settleLiveFleet(_ economics.Report, acceptsStale bool) (cachedReport, error) {
-	result := cachedReport{Report: economics.Report{IsStale: acceptsStale, ComputeTime: time.Second}, readAt: time.Now(), coverage: client.Coverage{OldestTimestamp: time.Now()}}
+func settleLiveFleet(_ earnings.Report, acceptsStale bool) (cachedReport, error) {
+	result := cachedReport{
+		Report: earnings.Report{IsStale: acceptsStale, ComputeTime: time.Second},
+		readAt: time.Now(), coverage: client.Coverage{OldestTimestamp: time.Now()},
+	}
 	if !acceptsStale {
 		time.Sleep(time.Second)
 	}

@@ -12,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/economics/earnings"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -34,7 +35,7 @@ func BenchmarkMonthEarnings(b *testing.B) {
 	getVersion := func(units.SiteIndex) telemetry.UsageVersion { return telemetry.UsageVersion{} }
 	b.ReportAllocs()
 	for b.Loop() {
-		report, err := economics.UpdateReport(economics.Report{}, inputs, start, false, getVersion, readUsage)
+		report, err := earnings.UpdateReport(earnings.Report{}, inputs, start, false, getVersion, readUsage)
 		require.NoError(b, err)
 		require.Positive(b, report.Sites[*monthSiteCount-1].Sold)
 	}

@@ -23,8 +23,8 @@ func newLine(kind Kind, scope int, power units.Watts) Line {
 }
 
 func TestOverlappingTradesShareTheMeteredEnergy(t *testing.T) {
-	schedule, call := func(power units.Watts) Line { return newLine(KindSchedule, fleetScope, power) },
-		func(power units.Watts) Line { return newLine(KindCall, fleetScope, power) }
+	schedule := func(power units.Watts) Line { return newLine(KindSchedule, fleetScope, power) }
+	call := func(power units.Watts) Line { return newLine(KindCall, fleetScope, power) }
 	for name, test := range map[string]struct {
 		first, second                                    Line
 		regionEnergy, expectedMetered, expectedDisplaced energies
@@ -39,10 +39,14 @@ func TestOverlappingTradesShareTheMeteredEnergy(t *testing.T) {
 		"signal against a schedule": {
 			schedule(100), newLine(KindSignal, fleetScope, -100), energies{0, 0}, energies{100, -100}, energies{0, 0},
 		},
-		"call before a schedule":  {call(300), schedule(200), energies{200, 200}, energies{300, 100}, energies{0, 0}},
-		"call suspends charging":  {call(300), schedule(-200), energies{150, 160}, energies{310, 0}, energies{0, -200}},
-		"call before a region":    {call(300), newLine(KindOrder, 0, 100), energies{100, 250}, energies{300, 50}, energies{0, 0}},
-		"a region without trades": {newLine(KindOrder, 0, 60), newLine(KindSignal, 0, 40), energies{100, 7}, energies{60, 40}, energies{0, 0}},
+		"call before a schedule": {call(300), schedule(200), energies{200, 200}, energies{300, 100}, energies{0, 0}},
+		"call suspends charging": {call(300), schedule(-200), energies{150, 160}, energies{310, 0}, energies{0, -200}},
+		"call before a region": {
+			call(300), newLine(KindOrder, 0, 100), energies{100, 250}, energies{300, 50}, energies{0, 0},
+		},
+		"a region without trades": {
+			newLine(KindOrder, 0, 60), newLine(KindSignal, 0, 40), energies{100, 7}, energies{60, 40}, energies{0, 0},
+		},
 	} {
 		lines := []Line{test.first, test.second}
 		attributeSegment(lines, oneHour, test.regionEnergy)

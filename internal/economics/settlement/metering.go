@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -13,14 +12,12 @@ import (
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// sitesPerTask is the number of meters that one goroutine reads.
-const sitesPerTask = 64
-
 // meterWorkers is a semaphore, with which all readers together leave three quarters of the cores to orders.
-var meterWorkers = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
+var meterWorkers = make(chan struct{}, economics.ComputeWorkerCount())
 
 // readMeters passes the registers at the ascending times of each site in scope to visit, one site at a time.
 func (s *Service) readMeters(ctx context.Context, sites []Site, scope int, times []int64,
@@ -32,11 +29,11 @@ func (s *Service) readMeters(ctx context.Context, sites []Site, scope int, times
 	}
 	var mutex sync.Mutex
 	tasks, ctx := errgroup.WithContext(ctx)
-	for first := 0; first < len(sites); first += sitesPerTask {
+	for first := 0; first < len(sites); first += economics.SitesPerTask {
 		meterWorkers <- struct{}{}
 		tasks.Go(func() error {
 			defer func() { <-meterWorkers }()
-			for index := first; index < min(first+sitesPerTask, len(sites)) && ctx.Err() == nil; index++ {
+			for index := first; index < min(first+economics.SitesPerTask, len(sites)) && ctx.Err() == nil; index++ {
 				if !sites[index].isInScope(scope) {
 					continue
 				}

@@ -16,11 +16,12 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics/planner"
 )
 
 const (
 	// MonthLayout is the time layout of a month's name.
-	MonthLayout = "2006-01"
+	MonthLayout = planner.MonthLayout
 	// statementPartSize is below the largest size of a record.
 	statementPartSize = 32 << 10
 )

@@ -1,4 +1,4 @@
-package economics
+package earnings
 
 import (
 	"sync/atomic"
@@ -6,6 +6,7 @@ import (
 
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -24,7 +25,7 @@ type Report struct {
 
 // UpdateReport settles month for inputs.Sites, and copies from previous each site whose inputs are unchanged.
 // If acceptsStale is true, new readings do not count as a change until the site's month has ended.
-func UpdateReport(previous Report, inputs *Inputs, month time.Time, acceptsStale bool,
+func UpdateReport(previous Report, inputs *economics.Inputs, month time.Time, acceptsStale bool,
 	getVersion func(units.SiteIndex) telemetry.UsageVersion, readUsage telemetry.UsageReader,
 ) (Report, error) {
 	report := Report{Sites: make([]Earnings, len(inputs.Sites)), month: month, saved: inputs.Saved}
@@ -34,7 +35,7 @@ func UpdateReport(previous Report, inputs *Inputs, month time.Time, acceptsStale
 	changed, hasSameRates := *inputs, newRateComparison(&previous.saved, &inputs.Saved)
 	changed.Sites = nil
 	var changedPositions []int
-	cached := map[units.SiteIndex]carryovers{}
+	cached := map[units.SiteIndex]economics.Carryovers{}
 	for position, site := range inputs.Sites {
 		version := getVersion(site.Index) // The usage is read later, so it is at least as new as its version.
 		for len(previous.Sites) > 0 && previous.Sites[0].site < site.Index {

@@ -1,4 +1,4 @@
-package economics
+package earnings
 
 import (
 	"time"

@@ -1,4 +1,4 @@
-package economics
+package earnings
 
 import (
 	"testing"
@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/economics/economicstest"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -18,7 +19,7 @@ func TestSiteWithMissingReadingsIsIncomplete(t *testing.T) {
 	) (intervals []telemetry.IntervalUsage, _ error) {
 		for index, minutes := range minutesBySite[site] {
 			var usage telemetry.IntervalUsage
-			usage.StartUnixMilli = testTime.Add(time.Duration(index) * telemetry.TotalInterval).UnixMilli()
+			usage.StartUnixMilli = economicstest.Time.Add(time.Duration(index) * telemetry.TotalInterval).UnixMilli()
 			usage.Load.Count = int64(minutes * time.Minute / lease.ReportInterval)
 			if minutes > 0 {
 				intervals = append(intervals, usage)
@@ -27,11 +28,11 @@ func TestSiteWithMissingReadingsIsIncomplete(t *testing.T) {
 		return intervals, nil
 	}
 	getVersion := func(units.SiteIndex) telemetry.UsageVersion { return telemetry.UsageVersion{} }
-	inputs, report := newInputs(len(minutesBySite)), Report{}
+	inputs, report := economicstest.NewInputs(len(minutesBySite)), Report{}
 	for _, period := range []time.Duration{27 * time.Minute, 29 * time.Minute} { // The second report is reused.
-		inputs.Time = testTime.Add(2*time.Minute + period)
+		inputs.Time = economicstest.Time.Add(2*time.Minute + period)
 		var err error
-		report, err = UpdateReport(report, inputs, testTime, false, getVersion, readUsage)
+		report, err = UpdateReport(report, inputs, economicstest.Time, false, getVersion, readUsage)
 		require.NoError(t, err)
 		for site, metered := range []time.Duration{27 * time.Minute, 7 * time.Minute, 7 * time.Minute, 0} {
 			actual := report.ListCompleteness()[site]

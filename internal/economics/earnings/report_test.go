@@ -1,4 +1,4 @@
-package economics
+package earnings
 
 import (
 	"math"
@@ -12,14 +12,18 @@ import (
 
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics"
+	"zephra.example/zephra/internal/economics/economicstest"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 func TestUpdatedReportEqualsANewOneAndReadsOnlyChangedSites(t *testing.T) {
-	inputs, month, acceptsStale := newInputs(4), testTime, true
-	inputs.Time = testTime.Add(time.Hour)
+	inputs, month, acceptsStale := economicstest.NewInputs(4), economicstest.Time, true
+	inputs.Time = economicstest.Time.Add(time.Hour)
 	allSites, loadKW := inputs.Sites, int64(200)
-	generate := newReader(&Inputs{Time: inputs.Time}, func(start time.Time) (int64, int64) { return loadKW, int64(start.Minute()) })
+	generate := economicstest.NewReader(&economics.Inputs{Time: inputs.Time}, func(start time.Time) (int64, int64) {
+		return loadKW, int64(start.Minute())
+	})
 	var version telemetry.UsageVersion
 	updateReport := func(previous Report) (Report, int) {
 		var readCount atomic.Int64
@@ -40,7 +44,7 @@ func TestUpdatedReportEqualsANewOneAndReadsOnlyChangedSites(t *testing.T) {
 	}
 	// The last interval with readings starts at 17:00.
 	setPrice := func(minute int, price float64) {
-		inputs.setPrices(10, 900)
+		economicstest.SetPrices(inputs, 10, 900)
 		inputs.Saved.Prices[0][0].PerMWh[17*12+minute/5] = price
 	}
 	addReadings := func() { loadKW++; version.Generation++ }
@@ -54,7 +58,7 @@ func TestUpdatedReportEqualsANewOneAndReadsOnlyChangedSites(t *testing.T) {
 		{"first report", func() { inputs.Sites = allSites[1:3] }, 2, false},
 		{"added sites", func() { inputs.Sites = allSites }, 2, false},
 		{"removed site", func() { inputs.Sites = allSites[1:] }, 0, false},
-		{"first prices", func() { inputs.setPrices(10, 900) }, 3, false},
+		{"first prices", func() { economicstest.SetPrices(inputs, 10, 900) }, 3, false},
 		{"future price", func() { setPrice(5, 800) }, 0, false},
 		{"past price", func() { setPrice(0, 800) }, 3, false},
 		{"dropped price", func() { setPrice(0, math.NaN()) }, 3, false},
@@ -67,9 +71,9 @@ func TestUpdatedReportEqualsANewOneAndReadsOnlyChangedSites(t *testing.T) {
 		{"readings in a running month", addReadings, 0, true},
 		{"refresh", func() { acceptsStale = false }, 3, false},
 		{"readings after a refresh", func() { acceptsStale = true; addReadings() }, 0, true},
-		{"end of the month", func() { inputs.Time = testTime.AddDate(0, 1, 0) }, 3, false},
+		{"end of the month", func() { inputs.Time = economicstest.Time.AddDate(0, 1, 0) }, 3, false},
 		{"backlog of an ended month", addReadings, 3, false},
-		{"other month", func() { month = testTime.AddDate(0, -1, 0) }, 3, false},
+		{"other month", func() { month = economicstest.Time.AddDate(0, -1, 0) }, 3, false},
 	} {
 		step.change()
 		expected, _ := updateReport(Report{})
@@ -85,17 +89,18 @@ func TestUpdatedReportEqualsANewOneAndReadsOnlyChangedSites(t *testing.T) {
 }
 
 func TestBackgroundReportReadsOneSiteAtATime(t *testing.T) {
-	inputs := newInputs(4 * sitesPerTask)
+	inputs := economicstest.NewInputs(4 * economics.SitesPerTask)
 	inputs.IsBackground = func() bool { return true }
 	var activeCount, busyTime atomic.Int64
-	_, err := computeEarnings(inputs, testTime, nil, func(units.SiteIndex, telemetry.TimeRange, []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
+	readUsage := func(units.SiteIndex, telemetry.TimeRange, []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
 		defer activeCount.Add(-1)
 		if count := activeCount.Add(1); count > 1 {
 			t.Errorf("concurrent reads: expected 1, actual %d", count)
 		}
 		time.Sleep(100 * time.Microsecond)
 		return nil, nil
-	}, &busyTime)
+	}
+	_, err := computeEarnings(inputs, economicstest.Time, nil, readUsage, &busyTime)
 	require.NoError(t, err)
-	require.GreaterOrEqual(t, time.Duration(busyTime.Load()), 4*sitesPerTask*100*time.Microsecond)
+	require.GreaterOrEqual(t, time.Duration(busyTime.Load()), 4*economics.SitesPerTask*100*time.Microsecond)
 }

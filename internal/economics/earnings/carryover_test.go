@@ -1,4 +1,4 @@
-package economics
+package earnings
 
 import (
 	"testing"
@@ -7,11 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/economics/economicstest"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 func TestEarningsApplyTheRatchetOfEachBill(t *testing.T) {
-	inputs := newInputs(1)
+	const readingsPerInterval = int64(telemetry.TotalInterval / lease.ReportInterval)
+	inputs := economicstest.NewInputs(1)
 	inputs.Saved.Terms[0].TimeZone = "UTC"
 	inputs.Saved.Tariffs[0].Source = `{"flatdemandstructure": [[{"rate": 10}]],
 		"lookbackpercent": 0.5, "lookbackrange": 3}`

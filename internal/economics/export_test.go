@@ -1,0 +1,8 @@
+package economics
+
+const (
+	HistoryLength    = historyLength
+	LookbacksPerTask = lookbacksPerTask
+)
+
+var NewTimeRange = newTimeRange
