@@ -1,6 +1,7 @@
 package capability
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -41,20 +42,32 @@ func (f *Fleet) AdmitSchedule(request fleet.ScheduleRequest) fleet.Admission {
 }
 
 // findFailure returns the first shortfall that request causes or worsens, or nil. An order hides the schedules of its
-// scope and can be cancelled, so the schedules must also fit without any order.
+// scope and can be cancelled, so they must also fit without any order.
 func (f *Fleet) findFailure(request fleet.ScheduleRequest, variant assumptions) *shortfall {
 	if len(request.Intervals) == 0 {
 		return nil
 	}
 	claims, _ := f.Claims.AddSchedule(request) // A request that has ended changes no claim.
 	var failure *shortfall
-	if len(claims.ListOrders()) > 0 {
+	if hasHiddenSchedule(claims) {
 		failure = f.findNewShortfall(f.Claims.ReplaceOrders(nil), claims.ReplaceOrders(nil), variant)
 	}
 	if other := f.findNewShortfall(f.Claims, claims, variant); failure == nil || other != nil && other.at < failure.at {
 		return other
 	}
 	return failure
+}
+
+func hasHiddenSchedule(claims fleet.Claims) bool {
+	for _, order := range claims.ListOrders() {
+		for _, schedule := range claims.GetSchedules().Open {
+			remaining := schedule.ListRemaining(max(order.Start, claims.Time))
+			if order.Scope == schedule.Scope && len(remaining) > 0 && remaining[0].Start < order.GetEnd() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findNewShortfall returns the first shortfall of after that is larger than in before, or nil.
@@ -70,7 +83,7 @@ func (f *Fleet) findNewShortfall(before, after fleet.Claims, variant assumptions
 		}
 		hadTarget := dispatch.FindTarget(findTargets(oldTimeline, boundaries[added.slot]), added.target.Region) != nil
 		if hadTarget && baseline == nil {
-			baseline = f.solveSlots(buildSlots(oldTimeline, boundaries, before.CountRegions()), variant, nil)
+			baseline = f.solveBaseline(buildSlots(oldTimeline, boundaries, before.CountRegions()), variant)
 		}
 		if !hadTarget || !slices.ContainsFunc(baseline.shortfalls, isAsLarge) {
 			found = &added
@@ -78,6 +91,15 @@ func (f *Fleet) findNewShortfall(before, after fleet.Claims, variant assumptions
 		return found != nil
 	})
 	return found
+}
+
+// solveBaseline is solveSlots with checkpoints of its own, because a search alternates between the two.
+func (f *Fleet) solveBaseline(slots []slot, variant assumptions) *solution {
+	candidate := f.newest
+	f.newest = cmp.Or(f.newestBaseline, candidate)
+	f.newestBaseline = f.solveSlots(slots, variant, nil)
+	f.newest = candidate
+	return f.newestBaseline
 }
 
 // explainFailure returns a refusal that names the first interval of request that does not fit, and what would.

@@ -34,10 +34,10 @@ type Fleet struct {
 	Sites  []Site
 	Claims fleet.Claims
 
-	// sample, limitsBySlot and newest save work in a search, which solves many similar timelines.
-	sample       *Fleet
-	limitsBySlot [OutlookSlotCount][]limits
-	newest       *solution
+	// The other fields save work in a search, which solves many similar timelines.
+	sample                 *Fleet
+	limitsBySlot           [OutlookSlotCount][]limits
+	newest, newestBaseline *solution
 }
 
 // Site is the present state of one battery.

@@ -30,6 +30,8 @@ var actions = []action{
 	{6, (*simulation).placeOrder},
 	{1, (*simulation).cancelOrder},
 	{2, (*simulation).setSitePlans},
+	{3, (*simulation).changeSchedule},
+	{1, (*simulation).sendSignal},
 	{6, (*simulation).setReserves},
 	{3, (*simulation).setCommitment},
 	{2, (*simulation).setAccounting},

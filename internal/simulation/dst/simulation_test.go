@@ -25,6 +25,7 @@ const (
 
 // expectedEvents keeps a change of the fault generator from making the checks vacuous.
 var expectedEvents = []string{
+	"saved submit_schedule", "saved amend_schedule", "saved withdraw_schedule", "saved start_signal",
 	"fallback", "takeover", "lease expired", "site lowering", "share raised above charge", "discharge stopped at floor", "snapshot restored",
 	"old voter disk", "empty voter disk", "read answered", "refused as split", "refused as no_contact", "refused as capacity",
 	"refused as commitment", "saved rebalance", "saved retire_site", "saved cancel_order",

@@ -42,7 +42,7 @@ func (s *simulation) placeShortOrder() {
 	s.submitChange(fleet.Change{PlaceOrder: order})
 }
 
-// runSingleFault injects one fault into a running fleet, between orders and cancellations, and checks tracking.
+// runSingleFault injects one fault into a running fleet, between changes of its targets, and checks tracking.
 func (s *simulation) runSingleFault() {
 	const startupTime, recoveryTime = 10 * time.Second, 30 * time.Second
 	recorder := s.startTracking()
@@ -50,7 +50,8 @@ func (s *simulation) runSingleFault() {
 	s.runUntil(s.now.Add(startupTime))
 	s.placeShortOrder()
 	for range s.random.IntN(5) {
-		change := drawElement(s.random, s.placeShortOrder, s.placeShortOrder, s.placeShortOrder, s.cancelOrder)
+		change := drawElement(s.random, s.placeShortOrder, s.placeShortOrder, s.placeShortOrder, s.cancelOrder,
+			s.changeSchedule, s.sendSignal)
 		s.scheduleAfter(nil, s.drawDuration(startupTime, s.profile.FaultPeriod), change)
 	}
 	s.runUntil(s.now.Add(s.drawDuration(startupTime)))

@@ -32,13 +32,14 @@ func (s *simulation) changeSchedule() {
 	if s.drawBool(0.2) {
 		request = &fleet.ScheduleRequest{ID: s.drawScheduleID()}
 	}
-	end := s.drawFutureTime(s.profile.MaxChargeTime / 4)
+	timeScale := min(s.profile.MaxChargeTime, 2*s.profile.FaultPeriod)
+	end := s.drawFutureTime(timeScale / 4)
 	for range 1 + s.random.IntN(6) {
 		interval := fleet.ScheduleInterval{Start: end, Power: units.Watts(float64(power) * s.drawFloat(-0.6, 1))}
 		if s.drawBool(0.2) {
-			interval.Start = end.Add(time.Second + s.drawDuration(s.profile.MaxChargeTime/10))
+			interval.Start = end.Add(time.Second + s.drawDuration(timeScale/10))
 		}
-		end = interval.Start.Add(time.Second + s.drawDuration(s.profile.MaxChargeTime/6))
+		end = interval.Start.Add(time.Second + s.drawDuration(timeScale/6))
 		interval.End = end
 		request.Intervals = append(request.Intervals, interval)
 	}
@@ -49,7 +50,7 @@ func (s *simulation) changeSchedule() {
 func (s *simulation) sendSignal() {
 	region, amplitude := s.drawTradeScope()
 	for index := range 1 + s.random.IntN(6) {
-		s.scheduleAt(nil, min(s.now.Add(time.Duration(index)*2*time.Second), s.faultsEnd), func() {
+		s.scheduleAt(nil, max(min(s.now.Add(time.Duration(index)*2*time.Second), s.faultsEnd), s.now), func() {
 			s.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{
 				Region: region, Power: units.Watts(float64(amplitude) * s.drawFloat(-0.3, 0.3)),
 				Timeout: 10 * time.Second,

@@ -113,6 +113,22 @@ var mutants = []mutant{
 		detector{"control/round", "TestHeldOrderOutranksRestoringTheContingency", "power after"}, []replacement{
 			{"control/round/shares.go", "l.addClaims(view, sites)", ""},
 		}},
+	{"D4 an outdated admission is valid",
+		detector{"control/round", "TestOneOfTwoRacingSchedulesWinsEvenAcrossLeaders", "sold twice"}, []replacement{
+			{"control/fleet/schedule_changes.go", " || request.Admission.Revision != t.Schedules.Revision", ""},
+		}},
+	{"D4 plans spend sold energy",
+		detector{"control/round", "TestPlansAndContingencyYieldToSoldEnergy", "sold power"}, []replacement{
+			{"control/round/allowances.go", "site.Preferred = power.Clamp(site.Preferred)", ""},
+		}},
+	{"D4 contingency takes sold energy",
+		detector{"control/round", "TestPlansAndContingencyYieldToSoldEnergy", "sold power"}, []replacement{
+			{"control/round/claims.go", "return len(book.Open) > 0", "return false"},
+		}},
+	{"D4 signal never returns to zero",
+		detector{"control/fleet", "TestSignalValuesDoNotGrowTheStateOrOvertakeEachOther", "1010=none"}, []replacement{
+			{"control/fleet/signals.go", "s.SavedAt.Add(s.Timeout)", "s.SavedAt.Add(time.Hour)"},
+		}},
 	{"D5 call lowers the commitment too far", expectViolation("E7: the active commitment"), []replacement{
 		{"control/escrow/call.go", "l.ActiveCommitment-energy", "l.ActiveCommitment-2*energy"},
 	}},

@@ -34,6 +34,7 @@ var timingStages = []struct {
 	{"console", measureConsole},
 	{"changes", measureChanges},
 	{"settlement", measureSettlement},
+	{"trading", measureTrading},
 	{"client", measureClientToken},
 	{"alarms", measureAlarms},
 	{"offline", measureOfflineCommands},
