@@ -45,7 +45,7 @@ func (c *Call) GetReleasableEnergy(now UnixMilli) units.WattHours {
 	if (now - c.Start).GetOffset() <= promptReleaseTime {
 		return max(c.GetEnergy()-c.Released, 0)
 	}
-	return max(c.GetRemainingEnergy(now)-c.Released, 0)
+	return max(min(c.GetEnergy(), c.GetRemainingEnergy(now))-c.Released, 0)
 }
 
 // getPower returns the part of the fleet's power that serves the call, which has the first claim on it.

@@ -163,6 +163,7 @@ func TestFleetOrderMovesChargeToSmallRegions(t *testing.T) {
 func BenchmarkRegionLoss(b *testing.B) {
 	const kWh, second, minute = units.KilowattHour, time.Second, time.Minute
 	graded, island, unequal := []int{300, 250, 200, 150, 100}, []int{300, 225, 225, 200, 50}, []int{90, 50, 35, 20, 5}
+	reference := modelFleet{[]int{120, 70, 70, 70, 70}, 1.5, 0.6, 0.95, 150 * kWh}
 	for _, c := range []lossCase{
 		{"tuning/graded", modelFleet{graded, 0.5, 0.6, 0.95, 150 * kWh}, -0.3, 0.3, second, 5, 10 * minute, 15 * minute},
 		{"tuning/island", modelFleet{island, 0.5, 0.6, 0.95, 150 * kWh}, -0.48, 0.58, second, 5, 10 * minute, 15 * minute},
@@ -180,6 +181,8 @@ func BenchmarkRegionLoss(b *testing.B) {
 		{"final/six_regions", modelFleet{[]int{250, 150, 140, 120, 90, 50}, 0.7, 0.5, 0.9, 160 * kWh}, -0.4, 0.4, 3 * second, 1, 15 * minute, 17 * minute},
 		{"final/dominant_region", modelFleet{[]int{400, 120, 110, 100, 90, 80}, 1.2, 0.55, 0.9, 140 * kWh}, -0.3, 0.35, second, 3, 3 * minute, 4 * minute},
 		{"final/small_region_cut", modelFleet{[]int{100, 300, 200, 100}, 0.3, 0.6, 0.9, 145 * kWh}, -0.5, 0.5, 30 * second, 0, 45 * minute, 50 * minute},
+		{"raises/usual", reference, -0.36, 0.36, second, 2, 10 * minute, 11 * minute},
+		{"raises/tenfold", reference, -0.36, 0.36, second, 20, 10 * minute, 11 * minute},
 		{"excess/idle", modelFleet{unequal, 1, 0.6, 0.95, 150 * kWh}, 0, 0, 0, 0, 0, 120 * minute},
 		{"excess/small_orders", modelFleet{unequal, 1, 0.6, 0.95, 150 * kWh}, -0.3, 0.3, minute, 0, 0, 120 * minute},
 		{"excess/large_orders", modelFleet{unequal, 1, 0.6, 0.95, 150 * kWh}, -0.9, 0.9, minute, 0, 0, 120 * minute},

@@ -20,6 +20,7 @@ type Call struct {
 // therefore the call alone or the call plus the ordered discharge, whichever is nearer, and regions have none.
 func (f *Fleet) AddCall(fleetScope *Scope, call Call) {
 	window := Interval{call.Start, call.End.End}
+	f.callStarts = append(f.callStarts, call.Start)
 	var targets []Target
 	for _, part := range []Interval{{call.Start, call.End.Start}, call.End} {
 		for step, power := range fleetScope.IteratePower(part) {

@@ -78,7 +78,11 @@ func (f *Fleet) measureSettling(scope *Scope, periods []period, offTarget []span
 			settledAt = p.End
 		}
 		settledAt = min(settledAt, p.findSettlingTime(offTarget, boundaries))
-		shortfall := f.ComputeFeasiblePower(scope, p.Start, p.target.Power) - p.target.Power
+		feasibleAt := p.Start
+		if slices.Contains(f.callStarts, p.Start) { // A standby call becomes feasible by lowering floors.
+			feasibleAt = min(p.Start.Add(MaxOffTarget), p.End)
+		}
+		shortfall := f.ComputeFeasiblePower(scope, feasibleAt, p.target.Power) - p.target.Power
 		if shortfall.Abs() <= scope.getTolerance(p.target.Power) {
 			departure := boundary{p.Start, p.target.isKnownInAdvance()}.findDeparture(offTarget)
 			settlings = append(settlings, settling{p.target, max(settledAt.Sub(p.Start), p.Start.Sub(departure))})

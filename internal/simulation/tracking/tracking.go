@@ -40,6 +40,8 @@ type Fleet struct {
 	LacksQuorum func(units.Instant) bool
 	// LacksReserve reports whether the commitment can be restored only by charging at a time.
 	LacksReserve func(units.Instant) bool
+
+	callStarts []units.Instant
 }
 
 // Scope is the fleet or one region.
