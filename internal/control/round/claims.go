@@ -7,9 +7,17 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+// splitHeadroomDivisor replaces allocator.HeadroomDivisor in a split. Client reserves can then only rise, and no share
+// can make room for them, so the headroom must also absorb those raises. See journal/charging-for-the-reserve.md.
+const splitHeadroomDivisor = 4
+
 // addClaims sets the charge of each site that outranks restoring a contingency (D1): what its plan needs for its
 // demand limit, its part of the energy of the open orders, and under any order the headroom that keeps its power.
-func (l *leader) addClaims(view *View, sites []allocator.Site) {
+func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
+	headroomDivisor := units.WattHours(allocator.HeadroomDivisor)
+	if isSplit {
+		headroomDivisor = splitHeadroomDivisor
+	}
 	for index := range min(len(sites), len(l.sitePlans.bySite)) {
 		sites[index].Claimed = l.sitePlans.bySite[index].PeakEnergy
 	}
@@ -22,7 +30,7 @@ func (l *leader) addClaims(view *View, sites []allocator.Site) {
 	}
 	for index := range sites {
 		if site := &sites[index]; hasFleetOrder || hasOrder[site.Region] {
-			site.Claimed += max(site.Limit, 0) / allocator.HeadroomDivisor
+			site.Claimed += max(site.Limit, 0) / headroomDivisor
 		}
 	}
 	for scope := len(hasOrder) - 1; scope >= dispatch.FleetRegion; scope-- {

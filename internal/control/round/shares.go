@@ -52,7 +52,7 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 		sites = append(sites, site)
 	}
 	l.allocation.sites = sites
-	l.addClaims(view, sites)
+	l.addClaims(view, sites, isSplit)
 	return sites
 }
 

@@ -111,7 +111,7 @@ var mutants = []mutant{
 		}},
 	{"D1 contingency takes an order's charge",
 		detector{"control/round", "TestHeldOrderOutranksRestoringTheContingency", "power after"}, []replacement{
-			{"control/round/shares.go", "l.addClaims(view, sites)", ""},
+			{"control/round/shares.go", "l.addClaims(view, sites, isSplit)", ""},
 		}},
 	{"D4 an outdated admission is valid",
 		detector{"control/round", "TestOneOfTwoRacingSchedulesWinsEvenAcrossLeaders", "sold twice"}, []replacement{

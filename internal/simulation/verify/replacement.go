@@ -13,6 +13,8 @@ const (
 	unusedChargeFraction = 0.03
 	// orderHeadroomFraction, of capacity, is the further charge that it may leave so that a site keeps its power.
 	orderHeadroomFraction = 0.1
+	// splitHeadroomFraction replaces orderHeadroomFraction in a split.
+	splitHeadroomFraction = 0.25
 	// openEndedOrderHorizon is the time for which an order without a duration may claim energy.
 	openEndedOrderHorizon = time.Hour
 )
@@ -37,7 +39,9 @@ func (a *analysis) checkReplacement(window interval) {
 		return
 	}
 	orderedWh, hasOrder := a.sumOrderedEnergy(window.end)
-	if hasOrder {
+	if hasOrder && a.findPossibleSplits().overlaps(window) {
+		limits = a.sumPossibleShares(window, unusedChargeFraction+splitHeadroomFraction)
+	} else if hasOrder {
 		limits = a.sumPossibleShares(window, unusedChargeFraction+orderHeadroomFraction)
 	}
 	required := a.addLosses(float64(commitment + a.run.Settings.Contingency))
