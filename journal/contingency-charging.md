@@ -110,6 +110,6 @@ now, mostly for a sort. While sites charge it took 4.7 to 7.6 ms and now 6.8 to 
 ## Failures on the way
 
 - On overloaded cores `regional-cut` failed once before this change and once after it, each time with one unjustified refusal.
-  Both passed on quieter cores. The cause was not found, so this is open.
+  Both passed on quieter cores. See [overloaded-cores.md](overloaded-cores.md).
 - A scenario with initial headroom and an unmet contingency no longer started: its sites charged past the level that the set-up waited
   to see. That wait now allows for the reported charging power (d0cf792). It precedes the measured run, whose checks are unchanged.

@@ -21,7 +21,13 @@ following retransmissions. The relay fails if the device's queue overflows, beca
 Two first attempts failed. The kernel refused a queue of 524,288 packets, and a TUN device gets a /32 address unless its
 netmask is set.
 
+With TCP (c3feb03), 4,000 sites in 16 processes, a 100 ms round trip and 50 ms of jitter, apply p99 was 249 ms at 0.0001% loss
+and 496 ms at 2%. Each is one run on an 8-core virtual machine. Separate machines had given 491 ms at 2% with 74a05a9.
+
 ## Descriptors of the stream relay
 
 A paused node's accept queue fills, and a dial to it then hangs. The relay kept each dial for 30 s, although its site gave up
 after 700 ms, and so ran out of descriptors. It now cancels the dial when the client closes.
+
+With the center paused for 42 s and 500 sites, 74a05a9 reported 13,048 violations of P6. The same run now passes, and so does
+one with 2,400 sites.
