@@ -37,4 +37,7 @@ func TestTraderAsksSellsAmendsAndWithdraws(t *testing.T) {
 	f.WaitForText("Intervals of schedule #1 .* 22:00:00 50 kW")
 	f.confirmChange("Withdraw", "Enforced")
 	f.WaitForText("<b>DA</b> Withdrawn")
+	f.FillField("signal_mw", "30kW")
+	f.confirmChange("Send value", "Saved")
+	f.WaitForText("Regulation signals .* Whole fleet 30 kW")
 }

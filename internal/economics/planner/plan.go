@@ -10,7 +10,7 @@ import (
 // fallbackHours is the length of a loss of contact for which the fallback demand limit is right.
 const fallbackHours = 1
 
-// Plan is a site's schedule.
+// Plan is a site's power in each slot.
 type Plan struct {
 	Slots []Slot
 	// ReserveCostPerKWhDay is the saving that one more kWh of floor would lose, averaged over the horizon.
@@ -73,8 +73,8 @@ func convertToLimit(powerKW float64) lease.MeterLimit {
 	return lease.MeterLimit{IsSet: true, Power: units.ConvertKW(powerKW)}
 }
 
-// setSchedule fills the plan from a solution of source.
-func (p *Plan) setSchedule(source *problem, loadKW, limitsKW, storedKWh []float64) {
+// setSlots fills the plan from a solution of source.
+func (p *Plan) setSlots(source *problem, loadKW, limitsKW, storedKWh []float64) {
 	*p = Plan{Slots: resize(p.Slots, len(loadKW)), battery: source.battery, slotHours: source.slotHours}
 	chargeKWh := source.battery.ChargeKWh
 	for index := range p.Slots {

@@ -1,4 +1,4 @@
-// Package planner schedules one site's battery against its tariff and the wholesale market, forecasts its
+// Package planner plans one site's battery against its tariff and the wholesale market, forecasts its
 // load, and settles its metered energy. It performs no I/O and reads no clock. See docs/planning.md.
 //
 // Quantities are float64 kW, kWh and units of the tariff's currency. Positive power is discharge.
@@ -48,7 +48,7 @@ type Planner struct {
 	energyValues                       []float64
 }
 
-// PlanSite returns the cheapest schedule over calendar for the load that history predicts. calendar is
+// PlanSite returns the cheapest plan over calendar for the load that history predicts. calendar is
 // not empty. The Plan is valid until the next call.
 func (p *Planner) PlanSite(calendar Calendar, history *History, battery Battery) *Plan {
 	anticipated := p.anticipatePeaks(calendar, history, battery)
@@ -159,7 +159,7 @@ func (p *Planner) solveProblem(loadKW []float64) *Plan {
 			}
 		}
 	}
-	p.plan.setSchedule(&p.problem, loadKW, p.bestKW, p.storage.storedKWh)
+	p.plan.setSlots(&p.problem, loadKW, p.bestKW, p.storage.storedKWh)
 
 	// The optimum lies where cuts meet, so its dual values are the weighted mean of theirs.
 	p.energyValues = resize(p.energyValues, len(loadKW)+1)

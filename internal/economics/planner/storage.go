@@ -16,7 +16,7 @@ type segment struct {
 	slot                  int
 }
 
-// storageSolver finds the cheapest schedule for fixed demand limits, by dynamic programming.
+// storageSolver finds the cheapest plan for fixed demand limits, by dynamic programming.
 //
 // The least cost of reaching a charge is convex and piecewise linear in that charge, so it is a list of
 // segments in order of slope. A slot starts at full discharge and adds its segments. The floor then

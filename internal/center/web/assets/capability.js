@@ -3,7 +3,7 @@
 import { buildPath, describeError, sendRequest } from "./api.js";
 import { createHtml, updateChildren } from "./dom.js";
 import { formatDateTime, formatExactDuration, formatInteger, formatName, formatPower } from "./format.js";
-import { createQuantityForm, createQuantityInput, parseQuantity } from "./quantities.js";
+import { createDirectionSelect, createQuantityForm, createQuantityInput, parsePower } from "./quantities.js";
 import { formatSiteCoverage } from "./readings.js";
 import {
   createCard, createErrorBanner, createGroup, createInput, createNote, createRegionSelect, createSelect, createTable,
@@ -40,7 +40,7 @@ function createAnswer({ time, coverage, margin_percent: margin, block, intervals
 
 /** @param {Record<string, string>} fields @param {HTMLElement} answer @returns {Promise<void>} */
 async function showCapability({ region, from, to, interval_minutes: minutes, direction, power_mw: power }, answer) {
-  const powerW = power ? (await parseQuantity(power, "MW")) * (direction === "charge" ? -1 : 1) : 0;
+  const powerW = power ? await parsePower(power, direction) : 0;
   const [start, end] = [from, to].map((time) => time && new Date(`${time}Z`).toISOString());
   const query = { region, from: start, to: end, interval_minutes: minutes, power_w: String(powerW) };
   updateChildren(answer, createNote("Computing…"));
@@ -61,7 +61,8 @@ export function createCapabilityCard(status) {
     createInput("To (UTC; empty for 24 h)", { name: "to", ...time }),
     createSelect("Interval", "interval_minutes", [["60", "1 h"], ["30", "30 min"], ["15", "15 min"], ["5", "5 min"]]),
     createQuantityInput("Longest duration at (MW)", { name: "power_mw", placeholder: "Optional" }),
-    createSelect("Direction", "direction", [["discharge", "Discharge"], ["charge", "Charge"]]),
+    createDirectionSelect(),
     createHtml("button", { class: "primary" }, "Show capability"));
-  return createCard("Capability", createNote("The firm power that a new schedule can sell"), form, answer);
+  return createCard("Capability", createNote("The firm power that a new schedule can sell"),
+    createGroup("stack", form, answer));
 }

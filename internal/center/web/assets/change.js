@@ -12,8 +12,8 @@ const EXPLANATIONS = {
   enforced: "The change is in effect.",
   partly_superseded: "Later changes overwrote a part of the change. The rest is in effect.",
   superseded: "The change is no longer in effect. A later change replaced it.",
-  cancelled: "The order or call was cancelled.",
-  completed: "The order or call has reached its end.",
+  cancelled: "The order, schedule or call was cancelled.",
+  completed: "The order, schedule or call has reached its end.",
 };
 
 /**

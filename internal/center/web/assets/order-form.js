@@ -4,8 +4,10 @@ import { proposeChange } from "./change.js";
 import { createHtml } from "./dom.js";
 import { formatEnergy, formatPower } from "./format.js";
 import { describeOrder } from "./orders.js";
-import { createPriceInput, createQuantityForm, createQuantityInput, parseQuantity } from "./quantities.js";
-import { createInput, createRegionSelect, createSelect } from "./widgets.js";
+import {
+  createDirectionSelect, createPriceInput, createQuantityForm, createQuantityInput, parsePower, parseQuantity,
+} from "./quantities.js";
+import { createInput, createRegionSelect } from "./widgets.js";
 
 const HOUR_MS = 3_600_000;
 
@@ -50,7 +52,7 @@ function listTimeWarnings(order, status) {
 /** @param {Record<string, string>} fields @param {PageContext["fleet"]} fleet @returns {Promise<void>} */
 async function proposeOrder({ direction, power_mw: power, region, minutes, start, price }, fleet) {
   const body = {
-    power_w: (await parseQuantity(power, "MW")) * (direction === "charge" ? -1 : 1),
+    power_w: await parsePower(power, direction),
     duration_ms: minutes ? await parseQuantity(minutes, "min") : 0,
     start: start ? new Date(`${start}Z`).toISOString() : undefined,
     region, price_per_mwh: price ? Number(price) : undefined,
@@ -67,7 +69,7 @@ async function proposeOrder({ direction, power_mw: power, region, minutes, start
 /** @param {PageContext["fleet"]} fleet @returns {HTMLElement} */
 export function createOrderForm(fleet) {
   return createQuantityForm("order-form", (fields) => proposeOrder(fields, fleet),
-    createSelect("Direction", "direction", [["discharge", "Discharge"], ["charge", "Charge"]]),
+    createDirectionSelect(),
     createQuantityInput("Power (MW)", { name: "power_mw", placeholder: "1.5 or 500kW", required: true }),
     createRegionSelect(fleet.value),
     createQuantityInput("Duration (min)", { name: "minutes", value: 15, placeholder: "Unlimited" }),

@@ -2,7 +2,7 @@
 
 import { buildPath, describeError, sendRequest } from "./api.js";
 import { createHtml } from "./dom.js";
-import { createForm, createInput } from "./widgets.js";
+import { createForm, createInput, createSelect } from "./widgets.js";
 
 /** The reason why a form cannot be sent. */
 export class FieldError extends Error {}
@@ -58,4 +58,14 @@ export function createQuantityForm(id, onSubmit, ...children) {
 /** @returns {HTMLElement} */
 export function createPriceInput() {
   return createInput("Price per MWh", { name: "price", pattern: "-?\\d+(\\.\\d+)?", placeholder: "Optional, as 85.50" });
+}
+
+/** @returns {HTMLElement} */
+export function createDirectionSelect() {
+  return createSelect("Direction", "direction", [["discharge", "Discharge"], ["charge", "Charge"]]);
+}
+
+/** Returns watts, negative for a charge. @param {string} text @param {string} direction @returns {Promise<number>} */
+export async function parsePower(text, direction) {
+  return (await parseQuantity(text, "MW")) * (direction === "charge" ? -1 : 1);
 }

@@ -71,7 +71,7 @@ function createStateCell(schedule, source) {
 export function createScheduleTable(schedules, source) {
   return createTable(schedules, "No schedules", [
     ["Schedule", ({ id }) => createHtml("a", { href: `#/trading?schedule=${id}` }, `#${id}`)],
-    ["Reference", (schedule) => schedule.reference, "wrap"],
+    ["Reference", (schedule) => schedule.reference],
     ["State", (schedule) => createStateCell(schedule, source), "wrap"],
     ["Scope", (schedule) => schedule.region ?? "Whole fleet"],
     ["Start", ({ start }) => start && formatDateTime(start)],

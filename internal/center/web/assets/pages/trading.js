@@ -2,10 +2,12 @@
 
 import { Resource } from "../api.js";
 import { createCapabilityCard } from "../capability.js";
+import { proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
-import { formatDateTime, formatPower } from "../format.js";
+import { formatDateTime, formatExactQuantity, formatPower } from "../format.js";
+import { createDirectionSelect, createQuantityForm, createQuantityInput, parsePower } from "../quantities.js";
 import { createIntervalTable, createScheduleForm, createScheduleTable } from "../schedules.js";
-import { createCard, createErrorBanner, createGroup, createNote, createTable } from "../widgets.js";
+import { createCard, createErrorBanner, createGroup, createNote, createRegionSelect, createTable } from "../widgets.js";
 
 /** @param {Signal[] | undefined} signals @returns {HTMLElement} */
 function createSignalTable(signals) {
@@ -17,6 +19,23 @@ function createSignalTable(signals) {
     ["Started", (signal) => formatDateTime(signal.started_at)],
     ["Actor", (signal) => signal.actor],
   ]);
+}
+
+/** @param {Record<string, string>} fields @returns {Promise<void>} */
+async function proposeSignal({ signal_mw: power, direction, region }) {
+  const body = { power_w: await parsePower(power, direction), region };
+  proposeChange({
+    title: `Add ${formatExactQuantity(body.power_w, "W")} to the target of ${region || "the whole fleet"} for 10 s`,
+    method: "POST", path: "/v1/signals", body,
+  });
+}
+
+/** @param {FleetStatus} status @returns {HTMLElement} */
+function createSignalCard(status) {
+  return createCard("One signal value", createNote("A program sends a continuous signal through the API"),
+    createQuantityForm("signal-form", proposeSignal,
+      createDirectionSelect(), createQuantityInput("Power (MW)", { name: "signal_mw", required: true }),
+      createRegionSelect(status), createHtml("button", {}, "Send value")));
 }
 
 /** @param {PageContext} context @returns {Page} */
@@ -36,7 +55,7 @@ export function createTradingPage({ fleet, signal, query }) {
       createGroup("heading", createHtml("h1", {}, "Trading"), createNote("Positive power is discharge")),
       createCard("New schedule", createNote("The reference of an open schedule amends that schedule"),
         createScheduleForm(fleet.value, () => list.value?.schedules ?? [])),
-      tables, createCapabilityCard(fleet.value)),
+      tables, createSignalCard(fleet.value), createCapabilityCard(fleet.value)),
     render() {
       const intervals = selected?.value && (selected.value.intervals ?? []);
       updateChildren(tables,
