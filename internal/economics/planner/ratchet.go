@@ -1,18 +1,9 @@
 package planner
 
 import (
-	"cmp"
-	"math"
 	"time"
 
 	"zephra.example/zephra/internal/economics/tariff"
-)
-
-const (
-	// repeatedFraction of a month's peak is expected again a year later.
-	repeatedFraction = 0.9
-	// seasonalDecline is the fraction by which an unknown peak in six months is expected to be below this month's.
-	seasonalDecline = 0.22
 )
 
 // getMonthNumber counts calendar months from the year 0.
@@ -51,13 +42,8 @@ func (h *History) computeDemandTiers(calendar Calendar, key chargeKey) tariff.Ti
 	earlierKW, laterKW := make([]float64, monthCount), make([]float64, monthCount)
 	for index := range earlierKW {
 		earlierKW[index] = h.getMonthPeak(key.month - monthCount + index)
-	}
-	presentKW := h.getMonthPeak(key.month)
-	for index := range laterKW {
-		// A later month repeats the newest peak of its calendar month, or else follows an assumed seasonal cycle.
-		season := (1 - math.Cos(float64(index+1)*math.Pi/6)) / 2
-		repeatedKW := repeatedFraction * h.getMonthPeak(key.month-12+(index+1)%12)
-		laterKW[index] = cmp.Or(repeatedKW, (1-seasonalDecline*season)*presentKW)
+		// A later month is expected to repeat the newest peak of its calendar month.
+		laterKW[index] = h.getMonthPeak(key.month - 12 + (index+1)%12)
 	}
 	return calendar.Tariff.ComputePeakTiers(time.Month((key.month-1)%12+1), earlierKW, laterKW)
 }
