@@ -73,6 +73,10 @@ func (t *transaction) recordCallPower() {
 	if call == nil || len(t.command.RegionPower) == 0 {
 		return
 	}
+	if step := now - max(call.Run.SampledUntil, call.Start); step < 0 {
+		// Calendar time has stepped back. The call moves with it, or it would run on for as long, uncounted.
+		call.Start, call.End, call.Run.SampledUntil = call.Start+step, call.End+step, now
+	}
 	call.Run.addSample(call.Start, min(now, call.End), call.getPower(t.command.RegionPower))
 	missingTime := time.Duration(float64(call.GetMissingEnergy()) / float64(call.Power) * float64(time.Hour))
 	neededEnd := now + UnixMilli(missingTime.Milliseconds())

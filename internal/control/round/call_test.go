@@ -125,3 +125,13 @@ func TestOrdersRunBesideCallFromFreeEnergy(t *testing.T) {
 	f.assertPower(len(f.sites), units.Megawatt/2)
 	require.Equal(t, testCommitment, f.State.Ledger.ActiveCommitment)
 }
+
+func TestCallKeepsItsEnergyIfCalendarTimeStepsBack(t *testing.T) {
+	m := newModelWithoutContingency()
+	call := m.placeCall(fleet.CallRequest{Power: units.Megawatt, Duration: 5 * time.Minute})
+	metered := m.meterFor(t, time.Minute)
+	m.wallOffset = -time.Hour
+	metered += m.meterFor(t, 10*time.Minute)
+	require.Equal(t, fleet.CallCompleted, call.State)
+	require.InEpsilon(t, call.GetEnergy().KWh(), metered.KWh(), 0.02)
+}

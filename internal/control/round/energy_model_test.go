@@ -35,6 +35,7 @@ type energyModel struct {
 	index            uint64
 	requestCount     int
 	shareChangeCount int
+	wallOffset       time.Duration
 }
 
 // modelFleet describes sites with a mean capacity of 600 kWh, 2 to 4 hours of duration and client reserves of 10 to 30%.
@@ -120,7 +121,7 @@ func (m *energyModel) sendStatus(index units.SiteIndex) {
 }
 
 func (m *energyModel) getTime() contact.Time {
-	return contact.Time{Now: m.now, Wall: time.Unix(1_800_000_000, int64(m.now))}
+	return contact.Time{Now: m.now, Wall: time.Unix(1_800_000_000, int64(m.now)).Add(m.wallOffset)}
 }
 
 // runStep plans twice, so that dispatch corrects for new floors, and then integrates power over modelStep.
