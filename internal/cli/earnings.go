@@ -41,6 +41,7 @@ func writeEarnings(output io.Writer, report client.EarningsReport) {
 		return
 	}
 	table.addRow("Month", report.Month)
+	table.addClosure(report.Closure)
 	table.addRow("Bill without battery", formatAmount(report.BillWithoutBattery))
 	table.addRow("Bill with battery", formatAmount(report.BillWithBattery))
 	table.addRow("Savings", formatAmount(report.Savings))

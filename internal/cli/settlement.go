@@ -49,9 +49,7 @@ func newShowSettlementCommand() *cobra.Command {
 func writeSettlement(output io.Writer, report client.SettlementReport) {
 	table := newTable(output)
 	table.addField("Period", "%v to %v, metered until %v", report.From, report.To, report.MeteredUntil)
-	if closure := report.Closure; closure != nil {
-		table.addField("Closed", "%v by %v", closure.ClosedAt, closure.Actor)
-	}
+	table.addClosure(report.Closure)
 	table.addField("Energy", "%v requested, %v metered", report.Requested, report.Metered)
 	table.addRow("Revenue", formatAmount(report.Revenue))
 	table.addRow()
@@ -71,6 +69,13 @@ func writeSettlement(output io.Writer, report client.SettlementReport) {
 	if len(report.Sites) > 0 {
 		fmt.Fprintln(output)
 		writeRows(output, report.ListRows())
+	}
+}
+
+// addClosure adds nothing for an open month.
+func (t table) addClosure(closure *client.ClosedMonth) {
+	if closure != nil {
+		t.addField("Closed", "%v by %v", closure.ClosedAt, closure.Actor)
 	}
 }
 

@@ -63,6 +63,9 @@ func (s *Server) saveStatement(ctx context.Context, request client.CloseMonthReq
 	if err != nil {
 		return closure, err
 	}
+	if err := s.settlement.RecordPeriod(ctx, inputs, period); err != nil {
+		return closure, convertSettlementError(err)
+	}
 	statement.Lines, err = s.settlement.ListLines(ctx, inputs, period)
 	if err != nil {
 		return closure, convertSettlementError(err)

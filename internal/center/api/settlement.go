@@ -65,7 +65,7 @@ func (s *Server) copySettlementInputs() (inputs *settlement.Inputs) {
 type settlementInput struct {
 	Period
 	Month string `query:"month" pattern:"^2[01][0-9][0-9]-(0[1-9]|1[0-2])$" doc:"In UTC, instead of from and to."`
-	Trade string `query:"trade" pattern:"^((order|schedule|call)-[1-9][0-9]{0,18}|signal(-.{1,64})?)$"`
+	Trade string `query:"trade" maxLength:"80" pattern:"^(order-|schedule-|call-|signal)" patternDescription:"a name such as order-12"`
 
 	By              client.SettlementGrouping `query:"by" default:"trade" enum:"trade,interval,site"`
 	IntervalMinutes int                       `query:"interval_minutes" default:"15" enum:"5,10,15,30,60"`
@@ -126,6 +126,8 @@ func convertSettlementError(err error) error {
 	switch {
 	case errors.Is(err, settlement.ErrTooLarge), errors.Is(err, settlement.ErrTooFragmented):
 		return newFinalRefusal(client.CodeInvalid, "%v; choose a shorter period", err)
+	case errors.Is(err, context.DeadlineExceeded):
+		return newRefusal(client.CodeTimeout, "the settlement took more than %s; repeat the request", requestTimeout)
 	case errors.Is(err, settlement.ErrUnreadable):
 		return newRefusal(client.CodeInternal, "%v", err)
 	default:

@@ -22,7 +22,7 @@ const (
 // Economics holds the saved inputs of plans and earnings. Apply replaces its slices instead of changing
 // them, so a copy of the struct stays valid without a lock.
 type Economics struct {
-	// Revision is the version of the newest change. It is zero if there has been none.
+	// Revision is the version of the newest change that can affect a plan. It is zero if there has been none.
 	Revision lease.Version
 	Tariffs  []Tariff
 	// Terms is indexed by site, and Prices by region. Either may be shorter than the fleet.
@@ -95,7 +95,8 @@ func (t *transaction) updateEconomics(update *EconomicsUpdate, result *Result) (
 	default:
 		operation, refusal = OperationDeleteTariff, t.deleteTariff(update.DeleteTariff)
 	}
-	if refusal == nil {
+	isRealTime := update.SetPrices != nil && update.SetPrices.Market == RealTime
+	if refusal == nil && !isRealTime {
 		t.Economics.Revision = t.Version
 	}
 	return operation, refusal

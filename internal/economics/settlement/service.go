@@ -105,18 +105,18 @@ func (s *Service) RecordIntervals(ctx context.Context, horizon fleet.UnixMilli, 
 	}
 	maps.DeleteFunc(s.recorded, func(start fleet.UnixMilli, _ uint64) bool { return start < period.Start })
 	var inputs *Inputs
-	var candidates intervalLines
+	var hasTrade map[fleet.UnixMilli]bool
 	for start := end - intervalLength; start >= period.Start; start -= intervalLength {
 		if previous, isExamined := s.recorded[start]; isExamined && previous == current[start] {
 			continue
 		}
 		if inputs == nil {
 			inputs = copyInputs()
-			candidates = listTradedIntervals(inputs.Trades, period)
+			hasTrade = findTradedIntervals(inputs.Trades, period)
 		}
-		if _, hasTrade := candidates[start]; hasTrade || current[start] != 0 {
-			if err := s.recordInterval(ctx, inputs, start, current[start]); err != nil {
-				return fmt.Errorf("settle the interval at %s: %w", start.FormatRFC3339(), err)
+		if hasTrade[start] || current[start] != 0 {
+			if err := s.recordOutdated(ctx, inputs, Period{start, start + intervalLength}, current); err != nil {
+				return err
 			}
 		}
 		s.recorded[start] = current[start]
@@ -124,28 +124,45 @@ func (s *Service) RecordIntervals(ctx context.Context, horizon fleet.UnixMilli, 
 	return nil
 }
 
-// listTradedIntervals returns a key without lines for each interval of period that the extent of a trade overlaps.
-func listTradedIntervals(trades []Trade, period Period) intervalLines {
-	intervals := intervalLines{}
+// findTradedIntervals returns the start of each interval of period that the extent of a trade overlaps.
+func findTradedIntervals(trades []Trade, period Period) map[fleet.UnixMilli]bool {
+	intervals := map[fleet.UnixMilli]bool{}
 	for index := range trades {
 		extent := trades[index].getExtent().intersect(period).Align()
 		for start := extent.Start; start < extent.End; start += intervalLength {
-			intervals[start] = nil
+			intervals[start] = true
 		}
 	}
 	return intervals
 }
 
-func (s *Service) recordInterval(ctx context.Context, inputs *Inputs, start fleet.UnixMilli, fingerprint uint64) error {
-	intervals, err := s.loadLines(ctx, inputs, Period{start, start + intervalLength})
-	if err != nil || !isOutdated(intervals[start], fingerprint) {
-		return err
-	}
-	lines, err := s.updateLines(ctx, inputs, intervals[start], fingerprint)
+// RecordPeriod meters and stores every outdated interval of an aligned period that has ended.
+func (s *Service) RecordPeriod(ctx context.Context, inputs *Inputs, period Period) error {
+	current, err := s.readFingerprints(ctx, period, inputs.Horizon)
 	if err != nil {
 		return err
 	}
-	return s.saveLines(ctx, lines)
+	return s.recordOutdated(ctx, inputs, period, current)
+}
+
+func (s *Service) recordOutdated(ctx context.Context, inputs *Inputs, period Period, current fingerprints) error {
+	intervals, err := s.loadLines(ctx, inputs, period)
+	if err != nil {
+		return err
+	}
+	for start, lines := range intervals {
+		if !isOutdated(lines, current[start]) {
+			continue
+		}
+		lines, err = s.updateLines(ctx, inputs, lines, current[start])
+		if err == nil {
+			err = s.saveLines(ctx, lines)
+		}
+		if err != nil {
+			return fmt.Errorf("settle the interval at %s: %w", start.FormatRFC3339(), err)
+		}
+	}
+	return nil
 }
 
 // ListLines returns the priced lines of an aligned period in the order of their intervals. Those of a closed month

@@ -164,7 +164,8 @@ func TestContractAndImbalanceHaveSeparatePrices(t *testing.T) {
 func TestClosedMonthNeedsOnlyItsStatement(t *testing.T) {
 	f := newFixture(t)
 	f.inputs.Economics.Prices = buildPrices(1_000)
-	f.recordIntervals()
+	require.NoError(t, f.service.RecordPeriod(t.Context(), f.inputs, GetMonthPeriod(tradeStart.Time())))
+	f.requireResult(client.SettlementComplete, 7_200)
 	expected := f.buildReport(client.ByInterval)
 	lines, err := f.service.ListLines(t.Context(), f.inputs, GetMonthPeriod(tradeStart.Time()))
 	require.NoError(t, err)

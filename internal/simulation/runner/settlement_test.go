@@ -114,6 +114,22 @@ func (f settlementFixture) requireBatteryTotals(report client.SettlementReport) 
 	require.InDeltaMapValues(f.t, expected, attributed, toleranceWh)
 }
 
+// advanceToNextMonth steps the clocks past an order of six intervals. A report meters only three itself, so the
+// leader must record the others. No site has readings for the skipped time.
+func (f settlementFixture) advanceToNextMonth() {
+	f.runCommand(0, "orders", "place", "--power", "1kW", "--start", "2027-08-01T00:00:00Z", "--for", "30m")
+	for _, node := range f.target.Nodes {
+		require.NoError(f.t, node.StepClock(time.Hour))
+	}
+	f.waitUntil(func(t *assert.CollectT) {
+		query := client.SettlementQuery{Trade: "order-3", By: client.ByInterval, IntervalMinutes: 5}
+		report, err := f.api.GetSettlement(f.t.Context(), query)
+		require.NoError(t, err)
+		require.Len(t, report.Rows, 6)
+		require.Equal(t, len(f.plan.Sites), report.Rows[0].MissingSiteCount)
+	})
+}
+
 func (f settlementFixture) setPrices(market client.Market, perMWh float64) {
 	for _, region := range []string{"north", "south", "east"} {
 		f.waitUntil(func(t *assert.CollectT) {
@@ -144,9 +160,7 @@ func TestSettlementMatchesTheBatteriesAndStaysClosed(t *testing.T) {
 	f.requireBatteryTotals(f.runOverlappingTrades())
 
 	require.Contains(t, f.runCommand(1, "settlement", "close", settledMonth), "has not ended")
-	for _, node := range f.target.Nodes {
-		require.NoError(t, node.StepClock(15*time.Minute))
-	}
+	f.advanceToNextMonth()
 	f.waitUntil(func(c *assert.CollectT) {
 		_, err := f.api.CloseMonth(t.Context(), client.CloseMonthRequest{Month: settledMonth})
 		require.ErrorContains(c, err, "lacks a price")

@@ -6,7 +6,7 @@ import { createHtml, updateChildren } from "../dom.js";
 import {
   formatDateTime, formatDuration, formatEnergy, formatExactDuration, formatExactQuantity, formatPower,
 } from "../format.js";
-import { createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
+import { createPriceInput, createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
 import { createCoverage, getCurrentState } from "../readings.js";
 import {
   createBadge, createBanner, createButton, createCard, createErrorBanner, createGroup, createInput, createNote,
@@ -27,6 +27,7 @@ async function proposeCall(fields, fleet) {
     duration_ms: await parseQuantity(fields.minutes, "min"),
     refill_ms: await parseQuantity(fields.refill_minutes, "min"),
     reference: fields.reference,
+    price_per_mwh: fields.price ? Number(fields.price) : undefined,
   };
   const { active_commitment_wh: commitment, rated_power_w: ratedPower, split, settings } = fleet.value;
   const energy = Math.round((body.power_w * body.duration_ms) / HOUR_MS);
@@ -36,6 +37,7 @@ async function proposeCall(fields, fleet) {
     details: [
       `The commitment falls from ${formatEnergy(commitment)} to ${remainder}.`,
       `It returns within ${formatExactDuration(body.refill_ms)} of the end. The call takes precedence over orders.`,
+      fields.price && `Its price is ${fields.price} per MWh.`,
     ],
     warnings: [
       energy > commitment && `The called ${formatEnergy(energy)} exceed the commitment. The rest needs free charge.`,
@@ -97,6 +99,7 @@ export function createCallsPage({ fleet, signal }) {
     createQuantityInput("Duration (min)", { name: "minutes", placeholder: "30 or 4h", required: true }),
     createQuantityInput("Refill within (min)", { name: "refill_minutes", value: "12h", required: true }),
     createInput("Utility's reference", { name: "reference", maxlength: 128 }),
+    createPriceInput(),
     createHtml("button", { class: "primary" }, "Place call"));
   const setting = createNote();
   const progress = createGroup("stack");
