@@ -9,6 +9,7 @@ fleet:
   capacity_kwh: {mean: 600, sigma: 0.5}
   clock_offset: [-5s, 5s]
   clock_drift_ppm: [-200, 200]
+network: {round_trip: 100ms, jitter: 50ms, replica_round_trip: 20ms, loss_percent: 2}
 churn: {offline_percent: 1, outage: [5s, 90s]}
 load:
   orders: {per_second: 1, power_mw: [-400, 480]}

@@ -10,6 +10,7 @@ fleet:
   capacity_kwh: {mean: 600, sigma: 0.5}
   clock_offset: [-5s, 5s]
   clock_drift_ppm: [-200, 200]
+network: {round_trip: 100ms, jitter: 50ms, replica_round_trip: 20ms, loss_percent: 2}
 load:
   orders: {per_second: 0.5, power_mw: [-10000, 12000]}
   reserve_changes: {per_second: 20, percent: [10, 40], zipf: 1.1}

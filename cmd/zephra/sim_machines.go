@@ -99,6 +99,8 @@ func newPrepareCommand() *cobra.Command {
 	flags.StringSliceVar(&layout.NodeAddresses, "nodes", nil, "HOST:PORT of each replica, then of each gateway; a node also uses the next two ports")
 	flags.StringVar(&layout.CollectorAddress, "collector", "", "HOST:PORT of zephra sim collect, on the machine that runs the load")
 	flags.IntVar(&layout.SiteMachineCount, "site-machines", 0, "number of machines that run sites")
+	flags.BoolVar(&layout.HasExternalNetwork, "external-network", false,
+		"you apply the scenario's delays and packet loss between the machines, so no relay does")
 	return requireFlags(command, "bundle", "nodes", "collector", "site-machines")
 }
 

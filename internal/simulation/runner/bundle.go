@@ -29,6 +29,8 @@ type Layout struct {
 	NodeAddresses    []string
 	CollectorAddress string
 	SiteMachineCount int
+	// HasExternalNetwork means that the network between the machines applies the scenario's delays and packet loss.
+	HasExternalNetwork bool
 }
 
 // Bundle is the read-only directory that every machine of a run needs. See docs/multi-machine.md.
@@ -37,6 +39,8 @@ type Bundle struct {
 	Cluster      deployment.Cluster `json:"cluster"`
 	Collector    collector.Config   `json:"collector"`
 	SiteMachines []scenario.Machine `json:"site_machines"`
+	// HasExternalNetwork is that of the Layout.
+	HasExternalNetwork bool `json:"external_network,omitempty"`
 
 	plan *scenario.Plan
 }
@@ -68,7 +72,7 @@ func WriteBundle(scenarioPath, directory string, layout Layout) (*Bundle, error)
 }
 
 func newBundle(source *scenario.Scenario, layout Layout) (bundle *Bundle, err error) {
-	if err := checkDistributable(source); err != nil {
+	if err := checkDistributable(source, layout); err != nil {
 		return nil, err
 	}
 	if expected := source.Replicas + source.Gateways; len(layout.NodeAddresses) != expected {
@@ -78,6 +82,7 @@ func newBundle(source *scenario.Scenario, layout Layout) (bundle *Bundle, err er
 		return nil, fmt.Errorf("collector address %q: %w", layout.CollectorAddress, err)
 	}
 	bundle = &Bundle{Version: bundleVersion, Cluster: deployment.NewCluster(source)}
+	bundle.HasExternalNetwork = layout.HasExternalNetwork
 	for _, address := range layout.NodeAddresses {
 		host, portText, _ := net.SplitHostPort(address)
 		port, err := strconv.Atoi(portText)
@@ -94,12 +99,12 @@ func newBundle(source *scenario.Scenario, layout Layout) (bundle *Bundle, err er
 	return bundle, err
 }
 
-func checkDistributable(source *scenario.Scenario) error {
+func checkDistributable(source *scenario.Scenario, layout Layout) error {
 	if source.CommitmentMWh == 0 {
 		return errors.New("commitment_mwh is 0, expected a positive value: its confirmation starts the run on every machine")
 	}
-	if source.Network.HasLoss() {
-		return errors.New("network.loss_percent works only on one machine; set the loss in the network between machines")
+	if source.Network.HasLoss() && !layout.HasExternalNetwork {
+		return errors.New("network.loss_percent works only on one machine; apply it yourself, with --external-network")
 	}
 	for index, event := range source.Events {
 		stopsLeader := event.Replica == scenario.Leader && (event.Action == scenario.KillReplica || event.Action == scenario.PauseReplica)

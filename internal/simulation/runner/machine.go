@@ -59,7 +59,11 @@ func (m *Machine) writeHistory(fileName string, write func(history.Recorder) err
 // runPart prepares the given sites and a client of every node, and calls run with the history file of name.
 func (m *Machine) runPart(name string, sites scenario.Machine, run func(*deployment.Deployment, history.Recorder) error) error {
 	signal.Ignore(syscall.SIGHUP) // See Run.
-	target, err := deployment.Prepare(m.plan.SelectMachine(sites), deployment.Options{
+	part := m.plan.SelectMachine(sites)
+	if m.HasExternalNetwork {
+		part.Network = scenario.Network{}
+	}
+	target, err := deployment.Prepare(part, deployment.Options{
 		Executable: m.Executable, Directory: filepath.Join(m.OutputDirectory, name), HistoryDirectory: m.getHistoryDirectory(), Cluster: &m.Cluster,
 	})
 	if err != nil {
