@@ -24,6 +24,7 @@ gateways: 1
 commitment_mwh: 6
 fleet: {regions: {north: 16, south: 12, west: 12}, sites_per_process: 4, initial_headroom_kwh: [50, 100]}
 churn: {offline_percent: 2, outage: [2s, 4s]}
+network: {loss_percent: 2}
 load: {orders: {per_second: 1, power_mw: [-2, 2]}, reads: {per_second: 10}}
 events:
   - {at: 1s, action: kill_replica, replica: gateway, for: 2s}
@@ -58,6 +59,7 @@ func TestSeparateCommandsRecordOneHistory(t *testing.T) {
 	addresses := loopbacktest.ReserveAddresses(t, 1+4*3) // A node uses three consecutive ports.
 	require.NoError(t, os.WriteFile(getPath("scenario.yaml"), []byte(multiMachineScenario), 0o600))
 	output := runProgram(t, 0, executable, "sim", "prepare", getPath("scenario.yaml"), "--bundle", getPath("bundle"), "--site-machines", "3",
+		"--external-network",
 		"--collector", addresses[0], "--nodes", strings.Join([]string{addresses[1], addresses[4], addresses[7], addresses[10]}, ","))
 	require.Contains(t, output, "region south: site machines 1 to 1")
 	startOn("operator", "collect")
