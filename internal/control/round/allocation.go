@@ -20,15 +20,20 @@ const (
 	allocationIntervalPerSite = 10 * time.Microsecond
 	// rebalanceIntervalPerSite replaces allocationIntervalPerSite during a rebalance.
 	rebalanceIntervalPerSite = 5 * time.Microsecond
+	// isolatedCheckInterval is the time without a contact check after which the allocator's next one is worth a probe.
+	// That releases the surplus after a cut at once, and leaves continual lowerings to the periodic reports.
+	isolatedCheckInterval = 30 * time.Second
 )
 
 type allocationState struct {
 	nextAt, electedAt units.Instant
 	// check is the contact check for the next lowerings. Its firstToken is 0 if none was started.
-	check    contactCheck
-	sites    []allocator.Site
-	charging chargingState
-	call     callState
+	check contactCheck
+	// checkedAt is the start of the allocator's newest check.
+	checkedAt units.Instant
+	sites     []allocator.Site
+	charging  chargingState
+	call      callState
 }
 
 // planAllocation takes one step of "raise, confirm, lower" (E3).
@@ -70,7 +75,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	case call != nil:
 		l.planCall(view, call, command)
 	case needsGoals:
-		state.check = l.checks.startCheck() // The rebalance has requested its lowerings.
+		state.check = l.startUrgentCheck(view.Now) // The rebalance has requested its lowerings.
 	case len(allocator.PlanLowerings(sites, requirement, isRebalancing)) > 0:
 		l.planLowerings(view, requirement, isRebalancing, command)
 	default:
@@ -99,11 +104,16 @@ func (l *leader) planLowerings(view *View, requirement allocator.Requirement, is
 	switch {
 	case l.State.AwaitsCommitment || requirement.IsSplit:
 		state.check = contactCheck{}
-	case state.check.firstToken == 0 || state.check.getAge(view.Now) > checkTimeout:
-		state.check = l.checks.startCheck()
+	case view.Now > state.check.deadline && (isRebalancing || view.Now.Sub(state.checkedAt) > isolatedCheckInterval):
+		state.check, state.checkedAt = l.startUrgentCheck(view.Now), view.Now
+	case view.Now > state.check.deadline:
+		state.check, state.checkedAt = l.checks.startCheck(view.Now), view.Now
+	case state.check.probedAt == 0 && view.Now.Sub(state.check.startedAt) < reportCycle:
+		// The sites that have yet to report would need another check.
 	case l.checks.findSplit(state.check, view) == "":
 		for index := range state.sites {
-			if site := &state.sites[index]; site.State == allocator.Active && !l.checks.hasAnswered(state.check, &view.Records[index]) {
+			site := &state.sites[index]
+			if site.State == allocator.Active && !l.checks.hasAnswered(state.check, &view.Records[index], view.Now) {
 				site.State = allocator.Frozen
 			}
 		}

@@ -72,15 +72,15 @@ func (l *leader) planCall(view *View, call *fleet.Call, command *fleet.Command) 
 // It reports whether the check has passed.
 func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Command) bool {
 	state, allowsSplit := &l.allocation, l.State.Standby.AllowsCallInSplit
-	switch age := state.check.getAge(view.Now); {
+	switch age := state.check.getProbeAge(view.Now); {
 	case !supply.needsRelease() || l.State.AwaitsCommitment || !allowsSplit && view.FindSplit() != "":
 		state.check = contactCheck{}
 		return false
-	case state.check.firstToken == 0 || age > checkTimeout:
-		state.check = l.checks.startCheck()
+	case view.Now > state.check.deadline:
+		state.check, l.checks.isProbeRequested = l.checks.startCheck(view.Now), true
 	case allowsSplit && age >= splitAnswerTime || l.checks.findSplit(state.check, view) == "":
 		for index := range supply.sites {
-			if !l.checks.hasAnswered(state.check, &view.Records[index]) {
+			if !l.checks.hasAnswered(state.check, &view.Records[index], view.Now) {
 				supply.sites[index].releasable = 0
 			}
 		}

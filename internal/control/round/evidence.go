@@ -1,41 +1,55 @@
 package round
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
-	// checkTimeout is how long a check waits for answers after its first probe.
-	checkTimeout = 2 * time.Second
+	// minProbeTimeout and probeTimeoutPerSite give the time for which a check waits for answers after its first probe.
+	minProbeTimeout     = 2 * time.Second
+	probeTimeoutPerSite = 40 * time.Microsecond
+	// reportCycle is the time in which a site gets a Receipt, and echoes it in its next report.
+	reportCycle = 2 * lease.ReportInterval
 	// maxEvidenceAge is below the 5 s of E5, which leaves time to commit the lowering.
-	maxEvidenceAge = 4 * time.Second
+	maxEvidenceAge = reportCycle + 250*time.Millisecond
 	// minProbeInterval and probeIntervalPerSite bound the load of probes on sites and nodes.
 	minProbeInterval     = 150 * time.Millisecond
 	probeIntervalPerSite = 30 * time.Microsecond
-	// operatorProbeIntervalPerSite replaces probeIntervalPerSite while an operator's lowering or rebalance awaits a probe.
-	operatorProbeIntervalPerSite = 10 * time.Microsecond
+	// callProbeIntervalPerSite replaces probeIntervalPerSite during a standby call.
+	callProbeIntervalPerSite = 10 * time.Microsecond
+	// decisionIntervalPerSite bounds the time that the passes of decideLowerings take.
+	decisionIntervalPerSite = 3 * time.Microsecond
 	// probeRepeatInterval is the period of further probes for sites that connect during a check.
 	probeRepeatInterval = 500 * time.Millisecond
 )
 
-// contactChecks gathers the evidence of E5. A probe carries a token that every site echoes.
-// Tokens increase from a random start, so an answer to any later probe of this leader also counts.
+// contactChecks gathers the evidence of E5: a site has echoed a message that was sent after the request. Periodic
+// reports give it within reportCycle at no cost. A probe gives it at once, for an answer from every site.
+// Probe tokens increase from a random start, so an answer to any later probe of this leader also counts.
 type contactChecks struct {
 	// token and probedAt describe the newest probe.
 	token            uint64
 	probedAt         units.Instant
 	isProbeRequested bool
-	lowerings        []pendingLowering
+	// urgentCheckAt is the start of the newest check of startUrgentCheck.
+	urgentCheckAt units.Instant
+	// lowerings are ordered by the start of their checks.
+	lowerings      []pendingLowering
+	nextDecisionAt units.Instant
 }
 
-// contactCheck is one request's claim on the probes that follow it.
+// contactCheck is one request's claim on the contact that follows it.
 type contactCheck struct {
-	firstToken uint64
+	startedAt, deadline units.Instant
+	firstToken          uint64
 	// probedAt is the time of the probe with firstToken, or 0 before it.
 	probedAt units.Instant
 }
@@ -45,44 +59,61 @@ type pendingLowering struct {
 	check contactCheck
 }
 
-func (c *contactChecks) startCheck() contactCheck {
-	c.isProbeRequested = true
-	return contactCheck{firstToken: c.token + 1}
+// startCheck starts a check that requests no probe.
+func (c *contactChecks) startCheck(now units.Instant) contactCheck {
+	return contactCheck{startedAt: now, deadline: now.Add(contact.Timeout), firstToken: c.token + 1}
 }
 
-func (c *contactChecks) hasAnswered(check contactCheck, record *contact.Record) bool {
-	return check.firstToken <= record.Status.ProbeToken && record.Status.ProbeToken <= c.token
+// startUrgentCheck starts a check and requests a probe. A fleet that cannot be probed more often than it
+// reports is probed only for an isolated request.
+func (l *leader) startUrgentCheck(now units.Instant) contactCheck {
+	checks := &l.checks
+	isIsolated := now.Sub(checks.urgentCheckAt) >= l.getProbeInterval()
+	checks.isProbeRequested = checks.isProbeRequested || isIsolated || l.canProbeOften()
+	checks.urgentCheckAt = now
+	return checks.startCheck(now)
+}
+
+func (l *leader) getProbeInterval() time.Duration {
+	return l.scaleBySiteCount(minProbeInterval, probeIntervalPerSite)
+}
+
+func (l *leader) canProbeOften() bool { return l.getProbeInterval() < lease.ReportInterval }
+
+func (c *contactChecks) hasAnswered(check contactCheck, record *contact.Record, now units.Instant) bool {
+	// ContactAt is a lower bound, so only the token proves a contact just after the start.
+	hasToken := check.firstToken <= record.Status.ProbeToken && record.Status.ProbeToken <= c.token
+	return (hasToken || record.ContactAt > check.startedAt) && now.Sub(record.ContactAt) < maxEvidenceAge
 }
 
 func (c *contactChecks) findSplit(check contactCheck, view *View) string {
-	return view.findSplitBy(func(record *contact.Record) bool { return c.hasAnswered(check, record) })
+	return view.findSplitBy(func(record *contact.Record) bool { return c.hasAnswered(check, record, view.Now) })
 }
 
-// getAge returns the time since the check's first probe, or 0 before it.
-func (c *contactCheck) getAge(now units.Instant) time.Duration {
+// getProbeAge returns the time since the check's first probe, or 0 before it.
+func (c *contactCheck) getProbeAge(now units.Instant) time.Duration {
 	if c.probedAt == 0 {
 		return 0
 	}
 	return now.Sub(c.probedAt)
 }
 
-func (c *contactCheck) recordProbe(token uint64, now units.Instant) {
+func (c *contactCheck) recordProbe(token uint64, now units.Instant, timeout time.Duration) {
 	if c.firstToken == token {
-		c.probedAt = now
+		c.probedAt, c.deadline = now, min(c.deadline, now.Add(timeout))
 	}
 }
 
 // planProbe returns the token of a probe that is due now, or else the time at which one is due, if any.
 func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 	checks := &l.checks
-	isForOperator := len(checks.lowerings) > 0 || l.State.Rebalance.Running || l.allocation.call.id != 0
 	switch {
-	case checks.isProbeRequested && isForOperator:
-		dueAt = checks.probedAt.Add(l.scaleBySiteCount(minProbeInterval, operatorProbeIntervalPerSite))
+	case checks.isProbeRequested && l.allocation.call.id != 0:
+		dueAt = checks.probedAt.Add(l.scaleBySiteCount(minProbeInterval, callProbeIntervalPerSite))
 	case checks.isProbeRequested:
-		dueAt = checks.probedAt.Add(l.scaleBySiteCount(minProbeInterval, probeIntervalPerSite))
-	case len(checks.lowerings) > 0:
-		dueAt = checks.probedAt.Add(l.scaleBySiteCount(probeRepeatInterval, probeIntervalPerSite))
+		dueAt = checks.probedAt.Add(l.getProbeInterval())
+	case len(checks.lowerings) > 0 && l.canProbeOften():
+		dueAt = checks.probedAt.Add(max(probeRepeatInterval, l.getProbeInterval()))
 	default:
 		return 0, 0
 	}
@@ -91,35 +122,51 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 	}
 	checks.token++
 	checks.probedAt, checks.isProbeRequested = view.Now, false
-	l.allocation.check.recordProbe(checks.token, view.Now)
+	timeout := l.scaleBySiteCount(minProbeTimeout, probeTimeoutPerSite)
+	l.allocation.check.recordProbe(checks.token, view.Now, timeout)
 	for index := range checks.lowerings {
-		checks.lowerings[index].check.recordProbe(checks.token, view.Now)
+		checks.lowerings[index].check.recordProbe(checks.token, view.Now, timeout)
 	}
 	return checks.token, 0
+}
+
+// countPassedLowerings returns the number of leading lowerings whose checks show no split, and the split of the next.
+// A later check has no more evidence than an earlier one, so a binary search needs few passes over the fleet.
+func (c *contactChecks) countPassedLowerings(view *View) (count int, split string) {
+	hasSplit := func(index int) bool {
+		found := c.findSplit(c.lowerings[index].check, view)
+		split = cmp.Or(found, split)
+		return found != ""
+	}
+	if !hasSplit(0) { // Most scans find that the oldest check is still waiting.
+		count = 1 + sort.Search(len(c.lowerings)-1, func(index int) bool { return hasSplit(index + 1) })
+	}
+	return count, split
 }
 
 // decideLowerings resubmits each lowering whose check has passed or failed, with its evidence.
 func (l *leader) decideLowerings(view *View) {
 	checks := &l.checks
-	if len(checks.lowerings) == 0 {
+	if len(checks.lowerings) == 0 || view.Now < checks.nextDecisionAt {
 		return
 	}
+	checks.nextDecisionAt = view.Now.Add(l.scaleBySiteCount(0, decisionIntervalPerSite))
+	if view.Now.Sub(checks.lowerings[0].check.deadline) > minProbeTimeout { // This process was stalled.
+		for index := range checks.lowerings {
+			checks.lowerings[index].check = l.startUrgentCheck(view.Now)
+		}
+	}
 	knownSplit := view.FindSplit()
-	splits := map[uint64]string{} // Requests with the same first probe share one pass over the fleet.
+	passedCount, split := checks.countPassedLowerings(view)
 	undecided := checks.lowerings[:0]
-	for _, lowering := range checks.lowerings {
-		if lowering.check.getAge(view.Now) > maxEvidenceAge {
-			lowering.check = checks.startCheck() // This process was stalled.
+	for index, lowering := range checks.lowerings {
+		evidence := &fleet.Evidence{Term: l.term}
+		isComplete := index < passedCount
+		if !isComplete {
+			evidence.Split = split
 		}
-		split, exists := splits[lowering.check.firstToken]
-		if !exists {
-			split = checks.findSplit(lowering.check, view)
-			splits[lowering.check.firstToken] = split
-		}
-		evidence := &fleet.Evidence{Term: l.term, Split: split}
-		isComplete := split == ""
 		for _, site := range lowering.Sites {
-			if record := &view.Records[site]; checks.hasAnswered(lowering.check, record) {
+			if record := &view.Records[site]; checks.hasAnswered(lowering.check, record, view.Now) {
 				evidence.Contacted = append(evidence.Contacted, site)
 			} else if record.IsReachable(view.Now) {
 				isComplete = false
@@ -128,7 +175,7 @@ func (l *leader) decideLowerings(view *View) {
 		switch {
 		case knownSplit != "":
 			evidence.Split = knownSplit
-		case !isComplete && lowering.check.getAge(view.Now) < checkTimeout:
+		case !isComplete && view.Now < lowering.check.deadline:
 			undecided = append(undecided, lowering)
 			continue
 		}

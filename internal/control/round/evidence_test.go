@@ -4,28 +4,33 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 func TestProbeIntervalDependsOnRequesterAndSiteCount(t *testing.T) {
 	for _, test := range []struct {
-		name                            string
-		siteCount, loweringCount        int
-		isProbeRequested, isRebalancing bool
-		expected                        time.Duration
+		name                      string
+		siteCount, loweringCount  int
+		isProbeRequested, hasCall bool
+		expected                  time.Duration
 	}{
 		{"operator in a small fleet", 4_000, 1, true, false, 150 * time.Millisecond},
-		{"operator in a large fleet", 40_000, 1, true, false, 400 * time.Millisecond},
+		{"operator in a large fleet", 40_000, 1, true, false, 1200 * time.Millisecond},
 		{"allocator in a large fleet", 40_000, 0, true, false, 1200 * time.Millisecond},
-		{"rebalance in a large fleet", 40_000, 0, true, true, 400 * time.Millisecond},
+		{"standby call in a large fleet", 40_000, 0, true, true, 400 * time.Millisecond},
 		{"repetition in a large fleet", 40_000, 1, false, false, 1200 * time.Millisecond},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			probedAt := units.Instant(time.Hour)
 			l := newLeader(&Replica{State: &fleet.State{Sites: make([]fleet.Site, test.siteCount)}}, 1, 0, probedAt)
 			l.checks = contactChecks{token: 7, probedAt: probedAt, isProbeRequested: test.isProbeRequested, lowerings: make([]pendingLowering, test.loweringCount)}
-			l.State.Rebalance.Running = test.isRebalancing
+			if test.hasCall {
+				l.allocation.call.id = 1
+			}
 			expectedAt := probedAt.Add(test.expected)
 			if token, dueAt := l.planProbe(&View{Now: expectedAt - 1}); token != 0 || dueAt != expectedAt {
 				t.Errorf("before the interval ends: token %d, due after %v; expected token 0, due after %v", token, dueAt.Sub(probedAt), test.expected)
@@ -35,4 +40,39 @@ func TestProbeIntervalDependsOnRequesterAndSiteCount(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestVeryLargeFleetIsProbedOnlyForIsolatedRequests(t *testing.T) {
+	now := units.Instant(time.Hour)
+	l := newLeader(&Replica{State: &fleet.State{Sites: make([]fleet.Site, 100_000)}}, 1, 0, now)
+	var tokens []uint64
+	for _, delay := range []time.Duration{0, 2 * time.Second, 2 * time.Second, 3 * time.Second} {
+		now = now.Add(delay)
+		l.checks.lowerings = append(l.checks.lowerings, pendingLowering{check: l.startUrgentCheck(now)})
+		token, _ := l.planProbe(&View{Now: now})
+		tokens = append(tokens, token)
+	}
+	require.Equal(t, []uint64{1, 0, 0, 2}, tokens)
+}
+
+func TestReportIsEvidenceOnlyIfItEchoesRecentMessageAfterRequest(t *testing.T) {
+	var checks contactChecks
+	start := units.Instant(time.Hour)
+	check := checks.startCheck(start)
+	earlier := &contact.Record{ContactAt: start - 1, ReceivedAt: start.Add(time.Second)}
+	require.False(t, checks.hasAnswered(check, earlier, start.Add(time.Second)))
+	later := &contact.Record{ContactAt: start + 1, ReceivedAt: start.Add(2 * time.Second)}
+	require.True(t, checks.hasAnswered(check, later, start.Add(4*time.Second)))
+	require.False(t, checks.hasAnswered(check, later, start.Add(4500*time.Millisecond)))
+}
+
+func TestContinualAllocatorLoweringsNeedNoProbe(t *testing.T) {
+	f := newTestFleet(t)
+	f.leader.allocation.checkedAt = f.now
+	initial := f.sumGranted()
+	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment / 2)}}, "")
+	operatorToken := f.leader.checks.token
+	f.advanceTime(5 * time.Second)
+	require.InEpsilon(t, int64(initial/2), int64(f.sumGranted()), 0.01)
+	require.Equal(t, operatorToken, f.leader.checks.token)
 }

@@ -74,7 +74,7 @@ func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now 
 		l.deliveries[site].recordSend(l.State.Version, now)
 	}
 	for _, lowering := range effect.Undecided {
-		l.checks.lowerings = append(l.checks.lowerings, pendingLowering{Lowering: lowering, check: l.checks.startCheck()})
+		l.checks.lowerings = append(l.checks.lowerings, pendingLowering{lowering, l.startUrgentCheck(now)})
 	}
 }
 
@@ -111,8 +111,10 @@ func (l *leader) plan(view *View) (plan Plan) {
 		}
 		l.decideLowerings(view)
 		plan.ProbeToken, plan.WakeAt = l.planProbe(view)
-		if wakeAt := l.dispatch.wakeAt; wakeAt > view.Now && (plan.WakeAt == 0 || wakeAt < plan.WakeAt) {
-			plan.WakeAt = wakeAt
+		for _, wakeAt := range []units.Instant{l.dispatch.wakeAt, l.checks.nextDecisionAt} {
+			if wakeAt > view.Now && (plan.WakeAt == 0 || wakeAt < plan.WakeAt) {
+				plan.WakeAt = wakeAt
+			}
 		}
 	}
 	propose(l.planRisks(view))

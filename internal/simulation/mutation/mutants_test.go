@@ -86,6 +86,11 @@ var mutants = []mutant{
 	{"E5 contact before the request counts", expectViolation("E5: .* without contact"), []replacement{
 		{"control/round/evidence.go", "check.firstToken <= record.Status.ProbeToken && record.Status.ProbeToken <= c.token", "true"},
 	}},
+	{"E5 a report that echoes an earlier message counts", detector{
+		"control/round", "TestReportIsEvidenceOnlyIfItEchoesRecentMessageAfterRequest", "Should be false",
+	}, []replacement{
+		{"control/round/evidence.go", "record.ContactAt > check.startedAt", "record.ReceivedAt > check.startedAt"},
+	}},
 	{"E5 lowering is saved in a split", expectViolation("P4: a lowering is saved"), []replacement{
 		{"control/fleet/requests.go", `if evidence.Split != "" {`, "if false {"},
 	}},
