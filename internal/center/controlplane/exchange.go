@@ -64,9 +64,7 @@ func (n *Node) FlushRecords() {
 	n.fleetTimeOffset.Store(n.Contacts.GetFleetTime(at).UnixNano() - int64(at.Now))
 	n.Unlock()
 	n.host.RequestPlan()
-	for index := range outgoing {
-		n.host.SendBatch(outgoing[index].To, &outgoing[index].Batch)
-	}
+	n.host.SendBatches(outgoing)
 	if probeToken != 0 {
 		n.Sessions.SendProbe(probeToken)
 	}

@@ -23,8 +23,8 @@ type Host interface {
 	// RequestPlan and RequestFlush ask for a call of PlanRounds or FlushRecords soon. They do not block.
 	RequestPlan()
 	RequestFlush()
-	// SendBatch does not retain batch.
-	SendBatch(to units.NodeID, batch *contact.Batch)
+	// SendBatches does not retain outgoing.
+	SendBatches(outgoing []contact.Outgoing)
 	ProposeCommand(term uint64, command *fleet.Command) error
 	IsNodeRemoved(node units.NodeID) bool
 	// HandleEntry and HandleLeaderReset run under the node's lock: after each entry, and whenever the leader's

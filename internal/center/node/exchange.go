@@ -17,8 +17,6 @@ import (
 const (
 	// minFlushInterval lets urgent records that arrive together share a batch.
 	minFlushInterval = 3 * time.Millisecond
-	// typicalRecordSize is the size of an encoded record in bytes.
-	typicalRecordSize = 192
 )
 
 var batchPool = sync.Pool{New: func() any { return new(contact.Batch) }}
@@ -49,9 +47,10 @@ func (e *statusExchange) run(ctx context.Context) {
 
 func (e *statusExchange) RequestFlush() { e.flushRequests.notify() }
 
-func (e *statusExchange) SendBatch(to units.NodeID, batch *contact.Batch) {
-	buffer := make([]byte, 0, typicalRecordSize*(len(batch.Records)+1))
-	e.transport.Send(to, channelStatus, codec.Append(buffer, batch.Code))
+func (e *statusExchange) SendBatches(outgoing []contact.Outgoing) {
+	for index, payload := range contact.EncodeBatches(outgoing) {
+		e.transport.Send(outgoing[index].To, channelStatus, payload)
+	}
 }
 
 func (e *statusExchange) handleBatch(from units.NodeID, payload []byte) {

@@ -24,10 +24,39 @@ type Batch struct {
 	StateHash        StateHash
 }
 
-const batchFormatVersion = 2
+const (
+	batchFormatVersion = 2
+	// typicalRecordSize is a little above the usual size of an encoded record, in bytes.
+	typicalRecordSize = 224
+)
 
 // Code is the batch's wire layout.
 func (b *Batch) Code(c *codec.Codec) {
+	b.codeHeader(c)
+	b.codeRecords(c)
+	b.codeTrailer(c)
+}
+
+// EncodeBatches returns the encoding of each batch from Exchange.Publish. Shared records are encoded once.
+func EncodeBatches(outgoing []Outgoing) [][]byte {
+	payloads, encodedRecords := make([][]byte, len(outgoing)), map[*Record][]byte{}
+	for index := range outgoing {
+		batch := &outgoing[index].Batch
+		var records []byte
+		if count := len(batch.Records); count > 0 {
+			first := &batch.Records[0]
+			if encodedRecords[first] == nil {
+				encodedRecords[first] = codec.Append(make([]byte, 0, count*typicalRecordSize), batch.codeRecords)
+			}
+			records = encodedRecords[first]
+		}
+		payload := codec.Append(make([]byte, 0, len(records)+typicalRecordSize), batch.codeHeader)
+		payloads[index] = codec.Append(append(payload, records...), batch.codeTrailer)
+	}
+	return payloads
+}
+
+func (b *Batch) codeHeader(c *codec.Codec) {
 	codec.FormatVersion(c, batchFormatVersion)
 	codec.Uint(c, 1, &b.Incarnation)
 	codec.Int(c, 2, &b.Stamp)
@@ -35,7 +64,13 @@ func (b *Batch) Code(c *codec.Codec) {
 	codec.Uint(c, 4, &b.EchoIncarnation)
 	codec.Struct(c, 5, &b.Echo, wire.CodeEcho)
 	codec.Uint(c, 6, &b.ProbeToken)
+}
+
+func (b *Batch) codeRecords(c *codec.Codec) {
 	codec.List(c, 7, &b.Records, maxBatchRecordCount, codeRecord)
+}
+
+func (b *Batch) codeTrailer(c *codec.Codec) {
 	codec.Uint(c, 8, &b.SupportedVersion)
 	codec.Uint(c, 9, &b.StateHash.Index)
 	codec.Uint(c, 10, &b.StateHash.Value)

@@ -136,7 +136,13 @@ func (n *node) RequestPlan() {
 
 func (n *node) RequestFlush() { n.flushTimer.requestCallAfter(urgentFlushDelay) }
 
-func (n *node) SendBatch(to units.NodeID, sent *contact.Batch) {
+func (n *node) SendBatches(outgoing []contact.Outgoing) {
+	for index := range outgoing {
+		n.sendBatch(outgoing[index].To, &outgoing[index].Batch)
+	}
+}
+
+func (n *node) sendBatch(to units.NodeID, sent *contact.Batch) {
 	receiver, saved := n.sim.voters[to-1].node, *sent
 	saved.Records = slices.Clone(sent.Records)
 	n.sim.sendDatagram(&n.host, &receiver.host, receiver.process, func() {
