@@ -34,6 +34,20 @@ orders, unequal regions lock more than the least total: 2.5% of the commitment i
 An order without a duration would claim all free charge, and no expired site would ever be replaced under it. It claims one hour. That
 value and the headroom of 10% were not tuned.
 
+## Headroom in a split
+
+The table above has a headroom of 10% throughout. A 10-minute cut of 400 sites, with ten times the usual reserve changes for each site, then had
+206 infeasible orders. In a split only raises of client reserves are saved and no share can make room, so each raise beyond the headroom forces a recharge.
+The `raises` cases reproduce this. 25% was chosen on seeds 1 to 4. These are the ranges of missed orders, in percent, over seeds 11 to 14:
+
+| Headroom in a split | Usual rate | Tenfold rate | Contingency shortfall at the usual rate |
+| --- | ---: | ---: | ---: |
+| 10% | 0.5 to 1.7 | 36.7 to 51.7 | 5.6 to 14.1 |
+| 25% | 0.5 to 1.1 | 3.0 to 12.1 | 17.4 to 20.5 |
+| Restore nothing | 0.3 to 0.8 | 2.1 to 9.2 | 22.2 |
+
+With 25%, the real 400-site run had 2 infeasible orders, and long-cut.yaml with 4,000 sites had none. Neither had a violation.
+
 ## Outages
 
 A paused leader, a lost quorum and a cut of all sites look different to a leader, but have one sign in the log: no renewals. Every

@@ -12,7 +12,7 @@ import (
 type callTruth struct {
 	// spentID is the newest call that has lowered the commitment.
 	spentID fleet.CallID
-	// runs holds, by call ID less 1, the time in which sites may follow the call.
+	// runs holds, by call ID less 1, the time in which the call was the target.
 	runs []tracking.Call
 }
 
@@ -72,7 +72,7 @@ func (c *callTruth) recordRuns(calls fleet.CallLog, now units.Instant) {
 			c.runs = append(c.runs, tracking.Call{Power: call.Power, Start: now, End: end})
 		}
 		if end := &c.runs[call.ID-1].End; call.State != fleet.CallActive {
-			end.End = min(end.End, now.Add(leaseDuration))
+			end.End = min(end.End, now.Add(responseTime))
 		}
 	}
 }
