@@ -245,6 +245,16 @@ var mutants = []mutant{
 	{"T2 backlog adds energy that a register difference covered", expectViolation("T2: "), []replacement{
 		{"center/telemetry/runs.go", "changes.addEnergy(interval, Energy{}.subtract(gap))", ""},
 	}},
+	{"P6 fleet trade also takes the energy of a regional trade",
+		detector{"economics/settlement", "TestNoEnergyIsAttributedTwiceOrLost", "Not equal"},
+		[]replacement{
+			{"economics/settlement/attribution.go", "remaining[region], 0", "remaining[region], remaining[region]"},
+		},
+	},
+	{"retention deletes a closed month",
+		detector{"center/telemetry", "TestStatementsOutliveRetention", "Not equal"},
+		[]replacement{{"center/telemetry/retention.go", "if isPermanent ||", "if isPermanent && false ||"}},
+	},
 	{"T2 site does not mark a reset", detector{"site/controller", "TestMeterDiscontinuitiesAddNoEnergy", "register is"}, []replacement{
 		{"site/controller/measurements.go", "result == verdictStep", "false"},
 	}},
