@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,7 +61,7 @@ func TestOffersFollowMeterAndDemandLimits(t *testing.T) {
 	require.InEpsilon(t, 20*(97-20), block.Down.Cost, 0.01)
 	require.Empty(t, f.AdmitSchedule(newRequest(0, 1, -19)).Warnings)
 	require.Contains(t, f.submitSchedule(newRequest(0, 1, -50)).Warnings[0], "may raise the demand peaks")
-	require.True(t, f.ComputeEscrow().OverridesDemandLimits)
+	require.True(t, f.ComputeEscrow(nil).OverridesDemandLimits)
 }
 
 func TestUnequalSitesAreNotPooled(t *testing.T) {
@@ -109,7 +110,7 @@ func TestOrderDoesNotHideAnUndeliverableSchedule(t *testing.T) {
 func TestLossOfSitesPutsScheduleAtRiskUntilItIsReduced(t *testing.T) {
 	f := newTestFleet(newSite(300), newSite(300))
 	id := f.submitSchedule(newRequest(0, 1, 50, 180)).Schedule
-	require.Empty(t, f.ComputeEscrow().Risks)
+	require.Empty(t, f.ComputeEscrow(nil).Risks)
 	f.Fleet = Fleet{Sites: f.Sites[:1], Claims: f.Claims}
 	for _, powerKW := range []float64{180, 120, 99} {
 		amendment := newRequest(0, 1, 50, powerKW)
@@ -119,14 +120,14 @@ func TestLossOfSitesPutsScheduleAtRiskUntilItIsReduced(t *testing.T) {
 		if powerKW > 100 {
 			expected = []fleet.ScheduleRisk{{Schedule: id, At: getHour(1), Shortfall: units.ConvertKW(powerKW - 100)}}
 		}
-		require.Equal(t, expected, f.ComputeEscrow().Risks)
+		require.Equal(t, expected, f.ComputeEscrow(nil).Risks)
 	}
 }
 
 func TestEscrowMakesSitesChargeAndKeepSoldEnergy(t *testing.T) {
 	f := newTestFleet(newSite(100))
 	require.Nil(t, f.submitSchedule(newRequest(1, 1, 0.97*63)).Refusal)
-	escrow := f.ComputeEscrow()
+	escrow := f.ComputeEscrow(nil)
 	// The sale needs 70 kWh, of which the last three quarter hours store 54 at 80% of the rated power.
 	require.InEpsilon(t, -16*4/0.9, escrow.ListAllowances(testTime)[0].Power.Max.KW(), 0.001)
 	duties := escrow.ListDuties(0, testTime, 30*time.Minute, 5)
@@ -140,9 +141,9 @@ func TestEscrowMakesSitesChargeAndKeepSoldEnergy(t *testing.T) {
 func TestOnlyAScheduleMakesSitesDischargeForRoom(t *testing.T) {
 	f := newTestFleet(newSite(500))
 	f.placeOrder(0.25, 15*time.Minute, -50)
-	require.Zero(t, f.ComputeEscrow().ListAllowances(testTime)[0].Power.Min)
+	require.Zero(t, f.ComputeEscrow(nil).ListAllowances(testTime)[0].Power.Min)
 	require.Nil(t, f.submitSchedule(newRequest(0.25, 0.25, -50)).Refusal)
-	require.InEpsilon(t, 50/0.97*0.9*0.9, f.ComputeEscrow().ListAllowances(testTime)[0].Power.Min.KW(), 0.001)
+	require.InEpsilon(t, 50/0.97*0.9*0.9, f.ComputeEscrow(nil).ListAllowances(testTime)[0].Power.Min.KW(), 0.001)
 }
 
 func TestOrderEstimateStatesPowerAndDuration(t *testing.T) {
@@ -188,6 +189,41 @@ func TestStatedPowerIsDeliverable(t *testing.T) {
 			for _, target := range current.targets {
 				expected := marginFactor * float64(target.Power)
 				require.InDelta(t, expected, sums[index], 2+math.Abs(expected)/5000, "seed %d", seed)
+			}
+		}
+	}
+}
+
+// The sites go to either end of their allowances until a schedule starts, while the escrow is computed again and again.
+func TestAllowancesAlwaysCoverAScheduleInBothDirections(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 6))
+		f, request := drawFleet(random, 8), newRequest(2, 0.25, drawPowers(random, 16, -50_000, 50_000)...)
+		request.Intervals = scaleIntervals(request.Intervals, f.submitSchedule(request).Refusal.Fit.Percent/100)
+		require.Nil(t, f.submitSchedule(request).Refusal)
+		var escrow *Escrow
+		for now := testTime; now < getHour(6); now = now.Add(OutlookStep) {
+			escrow = (&Fleet{Sites: slices.Clone(f.Sites), Claims: f.state.CopyClaims(now)}).ComputeEscrow(escrow)
+			var ranges []lease.PowerRange
+			var sum lease.PowerRange
+			for index, allowance := range escrow.ListAllowances(now) {
+				bounds := f.Sites[index].getLimits(FindOutlookSlot(now), exact)
+				meter := lease.PowerRange{Min: units.Watts(bounds.minPower), Max: units.Watts(bounds.maxPower)}
+				power := lease.PowerRange{Min: meter.Clamp(allowance.Power.Min), Max: meter.Clamp(allowance.Power.Max)}
+				ranges = append(ranges, power)
+				sum = lease.PowerRange{Min: sum.Min + power.Min, Max: sum.Max + power.Max}
+			}
+			target, isSold := f.state.Schedules.Open[0].FindPower(now)
+			for index, power := range ranges {
+				fraction, site := float64(random.IntN(2)), &f.Sites[index]
+				if isSold {
+					withMargin := scalePower(target, marginFactor)
+					require.InDelta(t, withMargin.KW(), sum.Clamp(withMargin).KW(), 0.1+target.Abs().KW()/100,
+						"seed %d", seed)
+					fraction = float64(sum.Clamp(withMargin)-sum.Min) / float64(max(sum.Max-sum.Min, 1))
+				}
+				setpoint := float64(power.Min) + fraction*float64(power.Max-power.Min)
+				site.Charge -= units.WattHours(site.computeDrain(setpoint, OutlookStep.Hours()))
 			}
 		}
 	}
@@ -247,7 +283,7 @@ func BenchmarkDayAhead(b *testing.B) {
 			{"duration", func() { f.FindLongestDuration(window, 50_000*units.Watts(siteCount)) }},
 			{"acceptance", func() { require.Nil(b, f.AdmitSchedule(fitting).Refusal) }},
 			{"refusal", func() { require.NotNil(b, f.AdmitSchedule(excessive).Refusal) }},
-			{"escrow", func() { f.ComputeEscrow() }},
+			{"escrow", func() { f.ComputeEscrow(nil) }},
 			{"order", func() { idle.EstimateOrder(order) }},
 		} {
 			b.Run(fmt.Sprintf("%s/%d", operation.name, siteCount), func(b *testing.B) {

@@ -32,6 +32,14 @@ type Escrow struct {
 	solution *solution
 	// allowances is indexed like the first of solution.slots.
 	allowances [][]Allowance
+	// fitting is the newest division, up to this one, that had the whole margin. It is nil if there was none.
+	fitting *division
+}
+
+// division is a solution with the sites for which it was found.
+type division struct {
+	sites    []Site
+	solution *solution
 }
 
 // Holding is the part of a site's battery that its part of all claims needs.
@@ -49,22 +57,64 @@ type Allowance struct {
 	Power lease.PowerRange
 }
 
-// ComputeEscrow divides the fleet's claims among its sites.
-func (f *Fleet) ComputeEscrow() *Escrow {
+// ComputeEscrow divides the fleet's claims among its sites. previous may be nil.
+func (f *Fleet) ComputeEscrow(previous *Escrow) *Escrow {
 	escrow := &Escrow{revision: f.Claims.GetSchedules().Revision, sites: f.Sites}
 	escrow.solution = f.solveClaims(f.Claims, peakSafe)
 	if len(escrow.solution.shortfalls) > 0 {
 		escrow.solution, escrow.OverridesDemandLimits = f.solveClaims(f.Claims, firm), true
 	}
 	makesRoom := f.hasSoldCharge()
-	escrow.allowances, escrow.Holdings = escrow.solution.computeAllowances(f.Sites, makesRoom)
-	// Sites keep as much of the margin as they can, but a schedule is at risk only if it falls short without one.
-	if schedules := f.Claims.GetSchedules().Open; len(schedules) > 0 && len(escrow.solution.shortfalls) > 0 {
+	escrow.allowances, escrow.Holdings = escrow.computeAllowances(escrow.solution.traceSite, makesRoom)
+	schedules := f.Claims.GetSchedules().Open
+	switch {
+	case len(escrow.solution.shortfalls) == 0:
+		escrow.fitting = &division{f.Sites, escrow.solution}
+	case len(schedules) > 0:
+		if previous != nil && makesRoom {
+			escrow.keepDivision(previous.fitting)
+		}
+		// Sites keep as much of the margin as they can, but a schedule is at risk only if it falls short without one.
 		expected := f.solveClaims(f.Claims, exact)
 		escrow.Risks = expected.listRisks(schedules)
-		escrow.prepareFor(expected, makesRoom)
+		needed, _ := escrow.computeAllowances(expected.traceSite, makesRoom)
+		escrow.narrowAllowances(needed)
 	}
 	return escrow
+}
+
+// keepDivision returns to an earlier division of the same claims. With both directions, the solver is not optimal: it
+// can fail from a state that one of its own solutions permitted, and which that solution still serves.
+func (e *Escrow) keepDivision(earlier *division) {
+	if earlier == nil {
+		return
+	}
+	passedCount := max(len(earlier.solution.slots)-len(e.solution.slots), 0)
+	isSameSlot := func(x, y slot) bool { return x.isSolvedLike(&y) }
+	if !slices.EqualFunc(earlier.solution.slots[passedCount:], e.solution.slots, isSameSlot) {
+		return
+	}
+	newest := e.allowances
+	e.fitting = earlier
+	e.allowances, _ = e.computeAllowances(func(site *Site, steps []siteStep) []siteStep {
+		old := findSite(earlier.sites, site.Index)
+		if old == nil || old.Floor != site.Floor {
+			return e.solution.traceSite(site, steps)
+		}
+		return slices.Delete(earlier.solution.traceSite(old, steps), 0, passedCount)
+	}, true)
+	e.narrowAllowances(newest)
+}
+
+// findSite returns the element of sites with the given Index, or nil.
+func findSite(sites []Site, index units.SiteIndex) *Site {
+	position, exists := slices.BinarySearchFunc(sites, index, func(site Site, index units.SiteIndex) int {
+		return cmp.Compare(site.Index, index)
+	})
+	if !exists {
+		return nil
+	}
+	return &sites[position]
 }
 
 // hasSoldCharge reports whether a schedule has yet to charge.
@@ -89,14 +139,14 @@ func (s *solution) listRisks(schedules []fleet.Schedule) (risks []fleet.Schedule
 	return risks
 }
 
-// prepareFor makes the sites without a target also prepare for expected, which may need sites that e.solution does not.
-func (e *Escrow) prepareFor(expected *solution, makesRoom bool) {
-	needed, _ := expected.computeAllowances(e.sites, makesRoom)
+// narrowAllowances makes the sites without a target also prepare for another division of the claims, as far as
+// their allowances permit.
+func (e *Escrow) narrowAllowances(needed [][]Allowance) {
 	for index, allowances := range e.allowances {
 		for position := range allowances {
-			if expected.slots[index].targetByRegion[e.sites[position].Region] == noTarget {
+			if e.solution.slots[index].targetByRegion[e.sites[position].Region] == noTarget {
 				power, bounds := &allowances[position].Power, needed[index][position].Power
-				*power = lease.PowerRange{Min: bounds.Clamp(power.Min), Max: bounds.Clamp(power.Max)}
+				*power = lease.PowerRange{Min: power.Clamp(bounds.Min), Max: power.Clamp(bounds.Max)}
 			}
 		}
 	}
@@ -105,7 +155,10 @@ func (e *Escrow) prepareFor(expected *solution, makesRoom bool) {
 // computeAllowances lets each site go to either end of its prepared range in every slot. So the allowances of a later
 // slot hold whatever the site did within those of the earlier ones. A site keeps its room for any later charge, but
 // discharges to make room only if makesRoom, which an order alone does not justify.
-func (s *solution) computeAllowances(sites []Site, makesRoom bool) (bySlot [][]Allowance, holdings []Holding) {
+func (e *Escrow) computeAllowances(
+	traceSite func(*Site, []siteStep) []siteStep, makesRoom bool,
+) (bySlot [][]Allowance, holdings []Holding) {
+	s, sites := e.solution, e.sites
 	for index := range min(len(s.slots), maxAllowanceSlotCount) {
 		if s.slots[index].start < s.slots[0].start.Add(allowanceHorizon) {
 			bySlot = append(bySlot, make([]Allowance, len(sites)))
@@ -114,7 +167,7 @@ func (s *solution) computeAllowances(sites []Site, makesRoom bool) (bySlot [][]A
 	var steps []siteStep
 	for position := range sites {
 		site := &sites[position]
-		steps = s.traceSite(site, steps)
+		steps = traceSite(site, steps)
 		holdings = append(holdings, s.computeHolding(site, steps))
 		s.prepareEarly(site, steps)
 		state := reach{site.getEnergy(), site.getEnergy()}
@@ -199,14 +252,11 @@ func (e *Escrow) ListDuties(index units.SiteIndex, start fleet.UnixMilli, step t
 	if e == nil {
 		return nil
 	}
-	position, exists := slices.BinarySearchFunc(e.sites, index, func(site Site, index units.SiteIndex) int {
-		return cmp.Compare(site.Index, index)
-	})
-	if !exists {
+	site := findSite(e.sites, index)
+	if site == nil {
 		return nil
 	}
-	site, duties := &e.sites[position], make([]Duty, count)
-	soldTimes := make([]time.Duration, count)
+	duties, soldTimes := make([]Duty, count), make([]time.Duration, count)
 	steps := e.solution.traceSite(site, nil)
 	e.solution.prepareEarly(site, steps)
 	for slotIndex, traced := range steps {

@@ -30,6 +30,7 @@ func (f *Fleet) formatProgram(slots []slot) string {
 		var sum strings.Builder
 		for index, site := range f.Sites {
 			name, limit := fmt.Sprintf("%d_%d", index, t), site.getLimits(current.outlookSlot, firm)
+			limit.minPower = min(limit.minPower, -1) // The program divides by it.
 			previous := fmt.Sprintf("- e%d_%d = 0", index, t-1)
 			if t == 0 {
 				previous = fmt.Sprintf("= %f", site.getEnergy()/1000)

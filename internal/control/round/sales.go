@@ -37,7 +37,7 @@ type salesState struct {
 type SalesTask struct {
 	leader *leader
 	inputs *capability.Fleet
-	// request is the change to admit. Without one, the task computes escrow.
+	// request is the change to admit. Without one, the task replaces escrow.
 	request *fleet.Request
 	escrow  *capability.Escrow
 }
@@ -45,7 +45,7 @@ type SalesTask struct {
 // Run performs the computation. It uses only the task's own copy of the state.
 func (t *SalesTask) Run() {
 	if t.request == nil {
-		t.escrow = t.inputs.ComputeEscrow()
+		t.escrow = t.inputs.ComputeEscrow(t.escrow)
 		return
 	}
 	t.request.Admission = new(t.inputs.AdmitSchedule(*t.request.Change.SetSchedule))
@@ -66,7 +66,7 @@ func (r *Replica) StartSalesTask(view *View) *SalesTask {
 	case !hasSoldEnergy:
 		state.escrow, state.nextEscrowAt = nil, 0
 	case isEscrowDue || state.escrow.GetRevision() != r.State.Schedules.Revision:
-		return &SalesTask{leader: r.leader, inputs: view.CopyCapability()}
+		return &SalesTask{leader: r.leader, inputs: view.CopyCapability(), escrow: state.escrow}
 	}
 	return nil
 }
