@@ -109,3 +109,12 @@ At 8311a5a, 17 of 20,000 seeds fail. They are grouped by symptom, and only the l
 | 17755, 19868 | Power remains after an order's end |
 | 5308 | An import of 1.5 s, 20 s into a cut |
 | 3824 | A future step was in doubt at a cut. The excuse covers only steps that have taken effect |
+
+With saved statements and datagrams (d5813d9), 9 of 12,000 seeds fail. All nine were read, and no excuse was widened for them.
+
+| Seeds | Cause |
+| --- | --- |
+| 2796, 2980, 4251, 8008, 9195 | All voters lost power. For 0.8 to 3.2 s, until the sites are back, the new leader has no status of them and does not know which recharge. |
+| 2049, 8140 | A controller stopped without evidence, and its timetable held an order that was later cancelled. The excuse does not cover that order's power. |
+| 9355 | A battery failed, and its controller noticed at its next tick. A regional charge order made that an import for 1.5 s. |
+| 3627 | The fleet charges after its last order has ended. The reason was not traced. |
