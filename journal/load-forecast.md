@@ -1,5 +1,7 @@
 # Load forecast and margins
 
+The forecaster of this entry has been [replaced](unseen-buildings.md).
+
 ## Problem
 
 One wrong afternoon loses a month's demand saving. The first forecaster reached 74.8% of the optimum in the median of 35 cases,

@@ -24,3 +24,130 @@ FPL GSLD-1 (from erock25/urdb-tariff-viewer_v2), and PG&E B-19 (from LBNL-ETA/el
 or FPL GSLD-1. The held-out cases run once, at the end, for 74a05a9 and for the final code. Two further results are
 reported apart from them: imported history (SocialScience and EastCampus with their 2018; for all 17, the second half of
 the year with the first half as history), and FPL GSLD-1 with an added ratchet of 80% over 11 months.
+
+The tuning side grew later. A repeated run of the data script added the schools Everett, Evie and Jeffery, which made 32 loads.
+With two tariffs each, they are the **64 tuning cases** of all figures below, unless stated. A parameter search used 102 further
+loads (48 simulated, 54 metered), none of them held out. Figures are mean scores. Differences under 0.2 are probably noise.
+
+## Loss by cause
+
+Each demand charge of each month is compared with that under foresight. The difference goes to the first cause that fits the
+slot which set the peak.
+
+| Cause | Test | 74a05a9 | Final |
+| --- | --- | --- | --- |
+| Start without history | In the first 14 days | 3.0 | 1.8 |
+| Holiday, or a change of occupancy or weather | The surrounding 8 hours differ from a week earlier by a factor of 1.3 | 7.1 | 6.2 |
+| Battery emptied before the peak | Under 5% of its usable charge within 10 hours | 3.5 | 4.8 |
+| Peak set while charging | | 1.4 | 1.6 |
+| Threshold too high | The rest | 8.1 | 5.7 |
+| Energy charges and wear | | 1.7 | 1.5 |
+| **Score** | | **75.3** | **78.5** |
+
+## Approaches
+
+The first three replace the forecaster and its margins, and compare with 75.3. The prototype is commit 1785493 on the branch
+`planner-prototype`. After the first row's runs, it replanned hourly loads only twice an hour, which costs 0.2 to 0.4.
+
+| Approach | Score | Decision |
+| --- | --- | --- |
+| Eight recent days as scenarios, each optimized; a quantile of their limits (untuned, first 58 cases, where 74a05a9 has 75.5) | 75.5 | Rejected: three times the CPU |
+| Limits that minimize the expected cost over scenarios (tuned) | 78.2 | Rejected: the same code with only the mean forecast has 78.1 |
+| Analog days as one forecast, with a constant margin and a lower anticipated peak | 77.2 | Kept |
+| The month's threshold from the spread of recent days and the number of remaining ones | +0.0 | Rejected |
+| Imported history (second half of the year: 78.2 without) | 80.6 | Kept |
+
+| Added alone to the 77.2 | Gain |
+| --- | --- |
+| Regression over the analogs on the newest load | 0.5 |
+| A value on held charge | 0.35 |
+| A present limit below the anticipated peak, if even a high load permits it | 0.25 |
+| A margin that falls through the month, and is negative for tomorrow | 0.0; 0.8 on 15-minute loads |
+| Discounting a residual that is within the noise | 0.05; 0.6 on 15-minute loads |
+| Charging in the first night, up to rated power | 0.05; 4 in the first month of the 102 loads, with varied starting days |
+| All together | 1.2 |
+
+| Rejected, each alone | Change |
+| --- | --- |
+| Analogs without similarity weights | -3.6 |
+| A margin that grows as charge runs low; withholding 8% of the charge. They stand in for a rule at the site | -0.1; -0.2 |
+| Extrapolating a rising residual | -1.2 |
+| Raising the limit by only 70% of the planned step | -2.1 |
+| Regression on three windows | -0.6 |
+| Keeping charge for the highest load of 28 days | 0.0 |
+| Treating the 8 hours after an evening as the same day | 0.0 |
+| Assuming a rise of 30% or 60% on the first morning (first month only) | -0.5; -5.7 |
+
+The main wrong guess was that scenarios would price the risk better than a margin. The search (random paired perturbations on
+single months) turned them off by itself: it shrank their spread to a fifth. That search is noisy, and its last run lost 1.3
+points, so the final constants are an earlier result, adjusted one at a time. Six forecasters that were fitted directly to the
+error of the needed limit differed by 3% on metered loads. Load alone seems to hold little more information.
+
+## Held-out result
+
+One run, of 74a05a9 and 2198214. The planner did not change afterwards.
+
+| Cases | Count | 74a05a9: median, mean, worst | Final |
+| --- | --- | --- | --- |
+| All | 85 | 77.5, 75.6, 46.9 | **80.0**, 76.8, **44.7** |
+| Simulated | 30 | 77.8, 76.6, 46.9 | 79.0, 76.0, 44.7 |
+| Metered, hourly | 40 | 71.5, 71.3, 56.7 | 75.2, 74.1, 58.3 |
+| Metered, 15 minutes | 15 | 84.7, 85.1, 80.4 | 86.0, 85.7, 80.4 |
+| Schools | 25 | 63.2, 64.4, 46.9 | 63.9, 65.2, 44.7 |
+| Retail | 15 | 83.6, 83.1, 68.8 | 81.1, 82.0, 73.8 |
+
+The median reaches the target with nothing to spare. **The worst case misses it**: 5 cases are below 60%, against 8 before.
+Only 47 of 85 cases improved, and the mean gained 1.2 points where tuning showed 3.2. Retail and the mean of the simulated
+loads got worse. Eoghan and Esmeralda turned out to be the same series at two scales, so that school counts twice.
+
+| 74a05a9 / final | Con Edison | SCE | PG&E | LADWP | FPL |
+| --- | --- | --- | --- | --- | --- |
+| Atlanta StripMall | 86 / 87 | 84 / 81 | 87 / 83 | 83 / 80 | 82 / 81 |
+| Baltimore SecondarySchool | 63 / 58 | 60 / 66 | 67 / 64 | 57 / 57 | 47 / 45 |
+| Boulder MediumOffice | 76 / 73 | 76 / 78 | 79 / 75 | 78 / 69 | 83 / 71 |
+| Chicago RetailStore | 74 / 74 | 78 / 80 | 82 / 81 | 73 / 78 | 69 / 74 |
+| Houston PrimarySchool | 71 / 79 | 70 / 80 | 73 / 79 | 77 / 81 | 74 / 74 |
+| Seattle Supermarket | 92 / 89 | 89 / 87 | 91 / 88 | 90 / 87 | 87 / 80 |
+| EastCampus | 85 / 80 | 88 / 85 | 88 / 83 | 80 / 81 | 85 / 86 |
+| SocialScience | 81 / 86 | 87 / 87 | 89 / 88 | 83 / 84 | 86 / 83 |
+| StudentServices | 85 / 90 | 84 / 86 | 85 / 88 | 88 / 90 | 83 / 89 |
+| Office Gladys | 67 / 74 | 66 / 73 | 70 / 74 | 74 / 79 | 65 / 74 |
+| Office Lane | 69 / 82 | 79 / 85 | 82 / 88 | 71 / 85 | 64 / 78 |
+| PrimClass Eoghan | 67 / 63 | 57 / 60 | 63 / 63 | 75 / 66 | 59 / 64 |
+| PrimClass Ervin | 65 / 70 | 59 / 59 | 62 / 58 | 65 / 66 | 57 / 61 |
+| PrimClass Esmeralda | 67 / 63 | 57 / 60 | 63 / 63 | 75 / 66 | 59 / 64 |
+| UnivClass Tammy | 75 / 85 | 82 / 86 | 82 / 86 | 80 / 82 | 75 / 82 |
+| UnivDorm Cecilia | 82 / 87 | 77 / 83 | 79 / 84 | 71 / 76 | 81 / 80 |
+| UnivLab Madelyn | 83 / 81 | 83 / 80 | 85 / 81 | 84 / 79 | 76 / 72 |
+
+| Imported history, final code | Count | Without: median, mean, worst | With |
+| --- | --- | --- | --- |
+| Second half of the year, after the first | 85 | 78.3, 77.7, 55.0 | 81.9, 80.1, 55.0 |
+| 2019 after 2018 | 10 | 84.4, 84.3, 80.4 | 84.3, 84.4, 80.2 |
+
+The cluster saves two weeks of hourly load and the monthly peaks. A year at 15 minutes would add about 560 MB to the control
+state of 4,000 sites, and the forecast reads only 28 days. Using last year's days as analogs was not tried.
+
+## Ratchets
+
+Plans price the flat peak with `ComputePeakTiers`. All cases have a ratchet of 80% over 11 months. Foresight sees only 39 days,
+so it is no optimum here.
+
+| Cases | Count | Ignoring the ratchet | Planning for it |
+| --- | --- | --- | --- |
+| Tuning loads, flat demand charge | 32 | 70.9 | 73.9 |
+| Tuning loads, SCE | 32 | 83.6 | 82.6 |
+| The same, second half of the year with history | 32 | 78.7 | 84.6 |
+
+These runs expected a later month to repeat 90% of its last peak. The last row gave 79.1 at 75% and 85.8 at 105%, so the code
+uses 100%. An assumed seasonal cycle for unknown months gained 0.1 and was removed.
+
+On the 17 held-out loads, the earlier planner under today's billing has a median of 74.9, a mean of 70.1 and a worst case of
+48.1. The final one has 79.2, 71.3 and **31.5**, and one case lost 49 points. On the 134 other loads the mean rose from 65.5 to 72.8.
+
+## What remains
+
+Traces of the largest regressions among those 134 show one cause. When an office's heating triples its load within an hour,
+the forecast takes most of the jump as lasting, and a full battery shaves almost nothing. The earlier forecaster clipped such
+outliers, which suits a spike and fails when a school reopens. Telling the two apart is the next step, with new held-out cases.
+Schools mostly lose on single hot afternoons, which would need a temperature forecast.
