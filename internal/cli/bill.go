@@ -24,6 +24,8 @@ func AddLoadFlags(flags *pflag.FlagSet, options *series.LoadOptions) {
 	flags.StringVar(&options.ExportColumn, "export-column", "", "`name` of a column to subtract from --load-column")
 	flags.StringVar((*string)(&options.ValueKind), "load-values", "",
 		"`kind` of energy values: interval, or cumulative for meter readings; by default what the file states")
+	flags.StringVar((*string)(&options.MissingImports), "missing-imports", "",
+		"`meaning` of an interval with an export and no import: zero or gap")
 	flags.IntVar(&options.Year, "year", 0, "calendar year; required if the load file states none")
 	flags.Float64Var(&options.AnnualKWh, "annual-kwh", 0, "scale the load to this total energy")
 }

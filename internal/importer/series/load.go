@@ -24,8 +24,9 @@ type LoadOptions struct {
 	// AnnualKWh, unless zero, scales the load to this total.
 	AnnualKWh float64
 	// ExportColumn is subtracted from ValueColumn.
-	ExportColumn string
-	ValueKind    ValueKind
+	ExportColumn   string
+	ValueKind      ValueKind
+	MissingImports MissingImports
 }
 
 // daylightSavingZones has one zone for each common combination of UTC offset and clock change dates.
@@ -187,7 +188,10 @@ func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) 
 	if err != nil {
 		return File{}, err
 	}
-	samples := file.netChannels(parsed, rowSamples, isCumulative)
+	samples, err := parsed.netChannels(rowSamples, isCumulative, options.MissingImports)
+	if err != nil {
+		return File{}, err
+	}
 	isIntervalEnergy, statesLengths := parsed.quantity == energy && !isCumulative, samples[0].length != 0
 	for index, row := range samples {
 		if isIntervalEnergy && row.length > step {

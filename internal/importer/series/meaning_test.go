@@ -67,6 +67,10 @@ func TestAmbiguousLoadNeedsItsOption(t *testing.T) {
 		expectedKW          []float64
 	}{
 		{"time,value|@0,1|@1,2", "no unit.*--load-unit", inKWh, []float64{4, 8}},
+		{"time,Import kW,Export kW|@0,5,1|@1,,2|@2,8,", "line 3.*--missing-imports",
+			LoadOptions{MissingImports: MissingAsZero}, []float64{4, -2, 8}},
+		{"time,kW,flow|@0,4,Import|@1,0,Export|@2,2,Export|@3,10,Import", "line 4.*--missing-imports",
+			LoadOptions{MissingImports: MissingAsGap}, []float64{4, 6, 8, 10}},
 		{"time,kW,unit|@0,1,kWh|@1,2,kWh", "different units.*--load-unit", inKWh, []float64{4, 8}},
 		{"time;kW|@0;1.250|@1;2.000", "point.*thousands.*--load-decimal-separator", withComma, []float64{1250, 2000}},
 		{"time\tkW|@0\t1.250|@1\t800", "point.*thousands", withComma, []float64{1250, 800}},
@@ -149,15 +153,19 @@ func TestReadPricesFindsTheUnit(t *testing.T) {
 		"utc,Spot price (öre/kWh)|@0,12.5|@1,25":           "",
 		"utc,pricePerKWh|@0,0.125|@1,0.25":                 "",
 		"utc,price|@0,12.5|@1,25":                          "cents/kWh",
+		"utc,Price (cents/MWh)|@0,12500|@1,25000":          "",
+		"utc,Price (p/kWh)|@0,12.5|@1,25":                  "",
+		"utc,Zone C price ($/kWh)|@0,0.125|@1,0.25":        "",
+		"Recent prices per kWh|" + withoutUnit:             "",
+		"utc,LMP|@0,125|@1,250":                            "",
 		withoutUnit:                                        "kWh",
 	} {
 		file, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{Unit: option})
 		require.NoError(t, err, text)
 		require.Equal(t, []float64{125, 250}, file.Values, text)
 	}
-	_, err := ReadPrices(strings.NewReader(expandTimes(withoutUnit)), Options{})
-	require.ErrorContains(t, err, "set --price-unit")
-	file, err := ReadPrices(strings.NewReader(expandTimes("utc,price|@0,30|@1,40")), Options{})
-	require.NoError(t, err)
-	require.Contains(t, file.Notes[0], "read as per MWh")
+	for _, text := range []string{withoutUnit, "utc,price|@0,30|@1,40", "utc,Price (cents)|@0,12|@1,25"} {
+		_, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{})
+		require.ErrorContains(t, err, "set --price-unit", text)
+	}
 }

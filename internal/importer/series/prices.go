@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -24,6 +23,9 @@ var priceColumnPatterns = []string{
 }
 
 var (
+	// marketPricePattern matches the markets' own terms for a price, all of which are per MWh.
+	marketPricePattern = regexp.MustCompile(
+		`^((da|rt|total)?lb?mp(da|rt)?|rrp|spp|settlementpointprice|locationalmarginalprice)$`)
 	offHourPattern    = regexp.MustCompile(` \d+:(\d5|[1-5]0)`)
 	fiveMinutePattern = regexp.MustCompile(` \d+:\d[05](:00)?\b($|[^:])`)
 )
@@ -103,13 +105,13 @@ func (f *File) parsePrices(data table.Table, columns layout, options Options, sa
 		return err
 	}
 	units, err := columns.resolveUnits(data, column, values, unitRules{parsePriceUnit, options.Unit, priceUnitHint})
-	switch isKnownMarket := columns.dateOrder != ""; {
+	name := table.NormalizeName(data.Header.GetCell(column))
+	switch isKnownMarket := columns.dateOrder != "" || marketPricePattern.MatchString(name); {
 	case err != nil:
 		return err
-	case units == nil && !isKnownMarket && resemblePricesPerKWh(values):
-		return fmt.Errorf("the file states no unit, and most prices are below 1, as if per kWh; set %s", priceUnitHint)
 	case units == nil && !isKnownMarket:
-		f.addNote("the file states no unit, and the prices were read as per MWh; --price-unit sets another")
+		return fmt.Errorf("the file states no unit of energy for the prices in column %d; set %s",
+			column+1, priceUnitHint)
 	case units != nil && cmp.Or(units...).factor != 1:
 		f.addNote("the values were multiplied by %g to give prices per MWh", cmp.Or(units...).factor)
 	}
@@ -131,18 +133,6 @@ func findPriceColumn(data table.Table, columns layout, name string) (int, error)
 		return 0, newColumnError(data.Header, candidates, "--price-column")
 	}
 	return candidates[0], nil
-}
-
-func resemblePricesPerKWh(values []float64) bool {
-	smallCount, largeCount := 0, 0
-	for _, value := range values {
-		if math.Abs(value) >= 1 {
-			largeCount++
-		} else if math.Abs(value) > 0 {
-			smallCount++
-		}
-	}
-	return smallCount > largeCount
 }
 
 // alignRealTimeRows reports whether data holds NYISO's real-time prices, which are labelled by interval end.

@@ -60,7 +60,8 @@ NSW1,2024/01/01 00:10:00,6651.09,-70.27,TRADE`, Options{}, "2023-12-31 14:00 5m0
 01/02/2024 01:00:00,01/02/2024 07:00:00,HUB,P,1,0
 01/02/2024 02:00:00,01/02/2024 08:00:00,HUB,P,2,0`, Options{}, "2024-01-02 06:00 1h0m0s [1 2]"},
 	{"25 numbered hours, a column for each zone", "Date;Hour;ES;PT\n27.10.2024;24;1,5;9\n27.10.2024;25;2,5;9",
-		Options{Zone: "ES", Location: mustLoadLocation("Europe/Madrid")}, "2024-10-27 21:00 1h0m0s [1.5 2.5]"},
+		Options{Zone: "ES", Unit: "MWh", Location: mustLoadLocation("Europe/Madrid")},
+		"2024-10-27 21:00 1h0m0s [1.5 2.5]"},
 	{"bare midnight, prices per kWh", "start_utc,price ($/kWh)\n2024-01-01 23:30,0.5\n2024-01-02,(0.25)", Options{}, "2024-01-01 23:30 30m0s [500 -250]"},
 	{"NYISO real time at 15 minutes", "Time Stamp,Name,PTID,LBMP ($/MWHr)\n01/02/2024 00:15:00,WEST,1,10\n01/02/2024 00:30:00,WEST,1,20",
 		Options{}, "2024-01-02 05:00 15m0s [10 20]"},
@@ -106,7 +107,7 @@ func TestReadPricesNamesTheCause(t *testing.T) {
 		"lines 3 and 4 have different":   "utc,price\n2024-01-01 00:00,1\n2024-01-01 01:00,2\n2024-01-01 01:00,3",
 		`line 3, column 2: "x"`:          "utc,price\n2024-01-01 00:00,1\n2024-01-01 01:00,x",
 		"line 2: timestamp":              "utc,price\n2024-02-30 00:00,1\n2024-03-01 01:00,2\n2024-03-01 02:00,2",
-		"spans more than":                "utc,price\n2024-01-01 00:00,1\n2024-01-01 00:05,2\n2199-01-01 00:00,2",
+		"spans more than":                "utc,LMP\n2024-01-01 00:00,1\n2024-01-01 00:05,2\n2199-01-01 00:00,2",
 	} {
 		_, err := ReadPrices(strings.NewReader(text), Options{})
 		require.ErrorContains(t, err, expected)

@@ -3,7 +3,6 @@ package series
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -110,46 +109,4 @@ func (f *File) assumeLoadUnits(data table.Table, columns layout, column int) ([]
 		return nil, fmt.Errorf("column %d states no unit, so it may hold power or energy; set %s",
 			column+1, loadUnitHint)
 	}
-}
-
-// netChannels returns imports less exports for each interval. rowSamples has the time of each row of the table.
-// An empty cell is a gap if the interval has no other value, or if the values are cumulative.
-func (f *File) netChannels(r readings, rowSamples []sample, isCumulative bool) []sample {
-	type intervalKey struct {
-		start      int64
-		hourNumber int
-		isRepeat   bool
-	}
-	samples, indexesByKey := make([]sample, 0, len(rowSamples)), map[intervalKey][]int{}
-	partialCount := 0
-	for _, source := range r.channels {
-		// A local time occurs twice when the clock changes, so the channels are matched by occurrence.
-		occurrenceCounts := map[intervalKey]int{}
-		for index, value := range source.values {
-			row := rowSamples[source.rows[index]]
-			row.value = value
-			if source.isExport {
-				row.value = -math.Abs(value)
-			}
-			key := intervalKey{row.wall.Add(-row.offset).Unix(), row.hourNumber, row.isRepeat}
-			occurrence := occurrenceCounts[key]
-			occurrenceCounts[key]++
-			if occurrence == len(indexesByKey[key]) {
-				indexesByKey[key] = append(indexesByKey[key], len(samples))
-				samples = append(samples, row)
-				continue
-			}
-			switch total := &samples[indexesByKey[key][occurrence]].value; {
-			case isCumulative || !math.IsNaN(*total+row.value):
-				*total += row.value
-			case math.IsNaN(*total) && math.Abs(row.value) > 0:
-				*total = row.value
-				partialCount++
-			}
-		}
-	}
-	if partialCount > 0 {
-		f.addNote("%d missing imports count as 0, because their intervals have another value", partialCount)
-	}
-	return samples
 }

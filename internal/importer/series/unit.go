@@ -36,9 +36,11 @@ var (
 	unrelatedUnitPattern = regexp.MustCompile(
 		`\b([km]va|[km]?(var|vah|varh)|therms?|[cm]cf|m3|volts?|gal(lons)?)\b|m³`)
 	perUnitPattern    = regexp.MustCompile(`(/|\bper) ?(kw|mw|kilo|mega)`)
-	centsPattern      = regexp.MustCompile(`¢|[öø]re\b|(cents?|\b(c|ct|cts|eurct|p|pence|ore))\b`)
 	amountPattern     = regexp.MustCompile(`(?i)\b\d+ ?([km]?wh?)\b`)
 	unitColumnPattern = regexp.MustCompile(`\b(units?|uom|einheit|eenheid|unidad)\b`)
+	// centsPattern takes a single letter only as the numerator, because "Zone C" names no currency.
+	centsPattern = regexp.MustCompile(`¢|[öø]re\b|\b((euro?|us)?cents?|ct|cts|eurct|pence|ore|rp|rappen|snt)\b|` +
+		`\b[cp][€$]? ?(/|per\b|kwh)`)
 )
 
 // splitWords returns text in lower case, with spaces between the words of names such as loadKW or load_kw.
@@ -77,8 +79,8 @@ func parsePriceUnit(text string) unit {
 	switch {
 	case denominator.quantity != energy:
 		return unit{}
-	case denominator.factor == 1 && centsPattern.MatchString(words):
-		return unit{quantity: price, factor: 10}
+	case centsPattern.MatchString(words):
+		return unit{quantity: price, factor: 10 / denominator.factor}
 	default:
 		return unit{quantity: price, factor: 1e3 / denominator.factor}
 	}
