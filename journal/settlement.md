@@ -36,6 +36,10 @@ five overlapping trades and a cut, each site's parts added up to within 2 Wh of 
   region were then up to 8 Wh (2%) short, and the others within 2 Wh. Two readings cannot resolve two steps, so the test
   demanded more than the data holds. It now starts that order after 3 s, with the same 3 Wh tolerance, and the manual
   states the limit. A reading at each change of setpoint would remove it.
+- **A site's parts did not add up.** Each trade was first divided among sites by their energy over its whole run. Region
+  totals were right, but in 20 real runs single sites were off by up to 11 Wh, because their fractions vary over time.
+  Rounding was the wrong guess: largest-remainder rounding did not cure it. Shared intervals are now divided segment by
+  segment, and 10 of 10 runs were within 1.8 Wh. Each costs a pass over the fleet, so a report limits their number.
 - **A closed month read `in_progress`** after a restore onto nodes with an earlier clock. A closed month now counts as ended.
 
 ## Where a closed month is kept
@@ -48,8 +52,8 @@ digest without its statement.
 ## Measurements
 
 `go test ./internal/simulation/runner -run TestMeasureTimings/settlement -v -timing-sites N`, on a shared 32-core machine
-with a load average of 40 to 230. Each cell is the median (maximum) in ms, of 5 commands or 25 orders. The order had run
-for about a minute. The closed months had a row of earnings for each site, but no readings and no trades.
+with a load average of 40 to 230. Each cell is the median (maximum) in ms, of 5 commands or 25 orders. The order had no
+overlap, and had run for about a minute. The closed months had a row of earnings for each site, but no readings and no trades.
 
 | Command | 4,000 sites | 4,000 sites again | 40,000 sites |
 | --- | --- | --- | --- |

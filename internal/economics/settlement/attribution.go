@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -117,7 +118,7 @@ func (l *Line) takeEnergy(energy units.WattHours, pool []units.WattHours) {
 // divideEnergy returns parts that add up to exactly total. Each is its element of bases plus a share of the
 // difference, in proportion to the element's magnitude. The shares are equal if all bases are zero.
 func divideEnergy(total units.WattHours, bases []units.WattHours) []units.WattHours {
-	var totalWeight, weight, minWeight, divided units.WattHours
+	var totalWeight, minWeight units.WattHours
 	for _, base := range bases {
 		totalWeight += max(base, -base)
 	}
@@ -125,11 +126,19 @@ func divideEnergy(total units.WattHours, bases []units.WattHours) []units.WattHo
 		totalWeight, minWeight = units.WattHours(len(bases)), 1
 	}
 	parts, difference := slices.Clone(bases), total-sumEnergy(bases)
+	// Each share is rounded down, and then those with the largest remainders up, which minimizes the largest error.
+	remainders, indexes := make([]float64, len(bases)), make([]int, len(bases))
 	for index, base := range bases {
-		weight += max(base, -base, minWeight)
-		cumulative := units.WattHours(math.Round(float64(difference) * (float64(weight) / float64(totalWeight))))
-		parts[index] += cumulative - divided
-		divided = cumulative
+		share := float64(difference) * float64(max(base, -base, minWeight)) / float64(totalWeight)
+		parts[index] += units.WattHours(math.Floor(share))
+		remainders[index], indexes[index] = share-math.Floor(share), index
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(remainders[b], remainders[a]) })
+	undivided := total - sumEnergy(parts)
+	for rank, index := range indexes {
+		if units.WattHours(rank) < undivided {
+			parts[index]++
+		}
 	}
 	return parts
 }

@@ -80,3 +80,23 @@ func TestNoEnergyIsAttributedTwiceOrLost(t *testing.T) {
 		require.Equal(t, metered, attributed, "iteration %d", iteration)
 	}
 }
+
+// The exact parts are 1.4, 2.2 and 6.4. Rounding their running sum would give the second 3.
+func TestDivisionRoundsUpTheLargestRemainders(t *testing.T) {
+	require.EqualValues(t, 2, divideEnergy(10, energies{14, 22, 64})[1])
+}
+
+func TestPartsOfASiteAddUpToItsEnergy(t *testing.T) {
+	inputs := &Inputs{Regions: []string{"north", "south"}, Sites: []Site{{}, {}, {Region: 1}, {Region: 1}}}
+	lines := []Line{
+		newLine(KindSchedule, fleetScope, 500), newLine(KindSignal, fleetScope, -200),
+		newLine(KindCall, fleetScope, 300), newLine(KindOrder, 0, 100),
+	}
+	expected, actual := energies{131, -29, 577, -83}, make(energies, len(inputs.Sites))
+	for _, line := range lines {
+		for site, part := range computeSiteParts(inputs, &line.Trade, lines, oneHour, expected) {
+			actual[site] += part
+		}
+	}
+	require.Equal(t, expected, actual)
+}

@@ -58,23 +58,38 @@ func (s Site) isComplete(start, end telemetry.MeterValue) bool {
 	return end.IsCompleteSince(start) || s.IsRetired && start.IsAfterReadings
 }
 
-// meterLines returns a copy of the lines of one interval with a new Metering.
-func (s *Service) meterLines(ctx context.Context, inputs *Inputs, lines []Line) ([]Line, error) {
+// clearMetering returns a sorted copy of lines without their Metering. Rounding depends on the order.
+func clearMetering(lines []Line, regionCount int) []Line {
 	lines = slices.SortedFunc(slices.Values(lines), func(a, b Line) int {
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.ID, b.ID)) // Rounding depends on the order.
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.ID, b.ID))
 	})
-	var times []int64
 	for index := range lines {
-		lines[index].Metering = Metering{RegionEnergy: make([]units.WattHours, len(inputs.Regions))}
+		lines[index].Metering = Metering{RegionEnergy: make([]units.WattHours, regionCount)}
+	}
+	return lines
+}
+
+// listSegments returns the times at which a span of lines starts or ends, and the periods between them.
+func listSegments(lines []Line) (times []int64, segments []Period) {
+	for index := range lines {
 		for _, span := range lines[index].Spans {
 			times = append(times, int64(span.Start), int64(span.End))
 		}
 	}
 	slices.Sort(times)
 	times = slices.Compact(times)
-	segments, energies := make([]Period, len(times)-1), make([][]units.WattHours, len(times)-1)
+	for index, end := range times[1:] {
+		segments = append(segments, Period{fleet.UnixMilli(times[index]), fleet.UnixMilli(end)})
+	}
+	return times, segments
+}
+
+// meterLines returns a copy of the lines of one interval with a new Metering.
+func (s *Service) meterLines(ctx context.Context, inputs *Inputs, lines []Line) ([]Line, error) {
+	lines = clearMetering(lines, len(inputs.Regions))
+	times, segments := listSegments(lines)
+	energies := make([][]units.WattHours, len(segments))
 	for index := range segments {
-		segments[index] = Period{fleet.UnixMilli(times[index]), fleet.UnixMilli(times[index+1])}
 		energies[index] = make([]units.WattHours, len(inputs.Regions))
 	}
 	addSite := func(siteIndex int, values []telemetry.MeterValue) {

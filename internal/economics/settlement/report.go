@@ -3,24 +3,13 @@ package settlement
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/protocol/units"
 )
-
-// maxMeterReadCount bounds the product of a report's sites and the intervals in which it decodes their readings.
-const maxMeterReadCount = 200_000
-
-// ErrTooFragmented means that a report by site would exceed maxMeterReadCount.
-var ErrTooFragmented = fmt.Errorf(
-	"the site count times the number of 5-minute intervals in which the trade starts or stops exceeds %d",
-	maxMeterReadCount)
 
 // Query selects a report.
 type Query struct {
@@ -38,12 +27,14 @@ func (s *Service) BuildReport(ctx context.Context, inputs *Inputs, query Query) 
 		From: query.Period.Start.Time(), To: query.Period.End.Time(),
 		MeteredUntil: min(query.Period.End, inputs.Horizon).Time(),
 	}
-	lines, err := s.ListLines(ctx, inputs, query.Period)
+	all, err := s.ListLines(ctx, inputs, query.Period)
 	if err != nil {
 		return report, err
 	}
+	lines := all
 	if query.Trade != "" {
-		lines = slices.DeleteFunc(lines, func(line Line) bool { return inputs.formatName(&line.Trade) != query.Trade })
+		isOther := func(line Line) bool { return inputs.formatName(&line.Trade) != query.Trade }
+		lines = slices.DeleteFunc(slices.Clone(all), isOther)
 	}
 	report.Rows = groupLines(inputs, lines, query)
 	for _, row := range report.Rows {
@@ -52,7 +43,7 @@ func (s *Service) BuildReport(ctx context.Context, inputs *Inputs, query Query) 
 		report.Revenue += row.Revenue
 	}
 	if query.By == client.BySite && len(lines) > 0 {
-		report.Sites, err = s.divideAmongSites(ctx, inputs, lines, report.Rows[0].Status)
+		report.Sites, err = s.divideAmongSites(ctx, inputs, lines, all, report.Rows[0].Status)
 	}
 	return report, err
 }
@@ -117,69 +108,4 @@ func addLine(row *client.SettlementRow, line *Line) {
 	if !line.isComplete() {
 		row.Status = client.SettlementIncomplete
 	}
-}
-
-// divideAmongSites divides the energy that the lines of one trade have in each region among the region's sites, by
-// what each battery metered while the trade applied. Without an overlapping trade the two are equal.
-func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines []Line, status client.SettlementStatus,
-) ([]client.SiteSettlement, error) {
-	var periods []Period
-	regionEnergy, isMetered := map[int]units.WattHours{}, true
-	for _, line := range lines {
-		for _, period := range line.Applied {
-			periods = appendPeriod(periods, period)
-		}
-		for region, energy := range line.RegionEnergy {
-			regionEnergy[region] += energy
-		}
-		isMetered = isMetered && line.Version != 0
-	}
-	if status == client.SettlementIncomplete && isMetered {
-		status = client.SettlementComplete // Only the sites that lack readings are incomplete.
-		if lines[len(lines)-1].getExtent().End == inputs.Horizon {
-			status = client.SettlementInProgress
-		}
-	}
-	rows, err := s.meterSites(ctx, inputs, lines[0].Scope, periods, status)
-	if err != nil {
-		return nil, err
-	}
-	parts := make([][]units.WattHours, len(inputs.Regions))
-	for index, site := range inputs.Sites {
-		parts[site.Region] = append(parts[site.Region], rows[index].Battery)
-	}
-	for region := range parts {
-		parts[region] = divideEnergy(regionEnergy[region], parts[region])
-	}
-	for index, site := range inputs.Sites {
-		rows[index].Metered, parts[site.Region] = parts[site.Region][0], parts[site.Region][1:]
-	}
-	return slices.DeleteFunc(rows, func(row client.SiteSettlement) bool { return row.SiteID == "" }), nil
-}
-
-// meterSites returns what each battery metered in periods, by site index. The rows outside scope are zero.
-func (s *Service) meterSites(ctx context.Context, inputs *Inputs, scope int, periods []Period,
-	status client.SettlementStatus,
-) ([]client.SiteSettlement, error) {
-	var times []int64
-	isRead := map[fleet.UnixMilli]bool{}
-	for _, period := range periods {
-		times = append(times, int64(period.Start), int64(period.End))
-		isRead[period.Start/intervalLength], isRead[period.End/intervalLength] = true, true
-	}
-	if len(isRead) > 2 && len(isRead)*len(inputs.Sites) > maxMeterReadCount {
-		return nil, ErrTooFragmented
-	}
-	rows := make([]client.SiteSettlement, len(inputs.Sites))
-	err := s.readMeters(ctx, inputs.Sites, scope, times, func(siteIndex int, values []telemetry.MeterValue) {
-		site, row := inputs.Sites[siteIndex], &rows[siteIndex]
-		*row = client.SiteSettlement{SiteID: site.ID, Region: inputs.Regions[site.Region], Status: status}
-		for pair := range slices.Chunk(values, 2) {
-			row.Battery += pair[1].Net - pair[0].Net
-			if !site.isComplete(pair[0], pair[1]) {
-				row.Status = client.SettlementIncomplete
-			}
-		}
-	})
-	return rows, err
 }

@@ -177,7 +177,9 @@ func TestSettlementMatchesTheBatteriesAndStaysClosed(t *testing.T) {
 	f.runCommand(0, append(closeArguments, "first")...)
 	f.runCommand(0, append(closeArguments, "first")...)
 	require.Contains(t, f.runCommand(1, append(closeArguments, "second")...), "was closed at")
-	require.Regexp(t, "close_month .*month="+settledMonth, f.runCommand(0, "audit"))
+	f.waitUntil(func(t *assert.CollectT) { // The leader writes the audit log in the background.
+		require.Regexp(t, "close_month .*saved .*month="+settledMonth, f.runCommand(0, "audit"))
+	})
 	status, err := f.api.GetClusterStatus(t.Context())
 	require.NoError(t, err)
 	f.nodes[status.LeaderID].Kill()

@@ -1,0 +1,176 @@
+package settlement
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// maxMeterReadCount bounds the product of a report's sites and the intervals in which it decodes their readings.
+const maxMeterReadCount = 200_000
+
+// ErrTooFragmented means that a report by site would exceed maxMeterReadCount.
+var ErrTooFragmented = fmt.Errorf(
+	"the site count times the number of 5-minute intervals in which the trade starts or stops exceeds %d",
+	maxMeterReadCount)
+
+// maxOverlapReadCount bounds the same product for the intervals that a trade shares with others. In further shared
+// intervals, the trade is taken to have the same fraction of each battery's energy.
+const maxOverlapReadCount = 40_000
+
+// divideAmongSites divides the energy that the lines of one trade have in each region among the region's sites, by
+// what each battery metered while the trade applied, less what the other trades of all took.
+func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, all []Line,
+	status client.SettlementStatus,
+) ([]client.SiteSettlement, error) {
+	var periods []Period
+	regionEnergy, isMetered := make([]units.WattHours, len(inputs.Regions)), true
+	for _, line := range lines {
+		for _, period := range line.Applied {
+			periods = appendPeriod(periods, period)
+		}
+		for region, energy := range line.RegionEnergy {
+			regionEnergy[region] += energy
+		}
+		isMetered = isMetered && line.Version != 0
+	}
+	if status == client.SettlementIncomplete && isMetered {
+		status = client.SettlementComplete // Only the sites that lack readings are incomplete.
+		if lines[len(lines)-1].getExtent().End == inputs.Horizon {
+			status = client.SettlementInProgress
+		}
+	}
+	rows, err := s.meterSites(ctx, inputs, lines[0].Scope, periods, status)
+	if err != nil {
+		return nil, err
+	}
+	energies := make([]units.WattHours, len(rows))
+	for index, row := range rows {
+		energies[index] = row.Battery
+	}
+	if err := s.subtractOverlaps(ctx, inputs, lines, all, energies); err != nil {
+		return nil, err
+	}
+	for index, part := range divideByRegion(inputs.Sites, regionEnergy, energies) {
+		rows[index].Metered = part
+	}
+	return slices.DeleteFunc(rows, func(row client.SiteSettlement) bool { return row.SiteID == "" }), nil
+}
+
+// meterSites returns what each battery metered in periods, by site index. The rows outside scope are zero.
+func (s *Service) meterSites(ctx context.Context, inputs *Inputs, scope int, periods []Period,
+	status client.SettlementStatus,
+) ([]client.SiteSettlement, error) {
+	var times []int64
+	isRead := map[fleet.UnixMilli]bool{}
+	for _, period := range periods {
+		times = append(times, int64(period.Start), int64(period.End))
+		isRead[period.Start/intervalLength], isRead[period.End/intervalLength] = true, true
+	}
+	if len(isRead) > 2 && len(isRead)*len(inputs.Sites) > maxMeterReadCount {
+		return nil, ErrTooFragmented
+	}
+	rows := make([]client.SiteSettlement, len(inputs.Sites))
+	err := s.readMeters(ctx, inputs.Sites, scope, times, func(siteIndex int, values []telemetry.MeterValue) {
+		site, row := inputs.Sites[siteIndex], &rows[siteIndex]
+		*row = client.SiteSettlement{SiteID: site.ID, Region: inputs.Regions[site.Region], Status: status}
+		for pair := range slices.Chunk(values, 2) {
+			row.Battery += pair[1].Net - pair[0].Net
+			if !site.isComplete(pair[0], pair[1]) {
+				row.Status = client.SettlementIncomplete
+			}
+		}
+	})
+	return rows, err
+}
+
+// divideByRegion divides each region's total among its sites with divideEnergy. bases and the result are by site index.
+func divideByRegion(sites []Site, totals, bases []units.WattHours) []units.WattHours {
+	parts, result := make([][]units.WattHours, len(totals)), make([]units.WattHours, len(sites))
+	for index, site := range sites {
+		parts[site.Region] = append(parts[site.Region], bases[index])
+	}
+	for region := range parts {
+		parts[region] = divideEnergy(totals[region], parts[region])
+	}
+	for index, site := range sites {
+		result[index], parts[site.Region] = parts[site.Region][0], parts[site.Region][1:]
+	}
+	return result
+}
+
+// subtractOverlaps subtracts from energies, by site index, what the other trades of all took while own applied.
+func (s *Service) subtractOverlaps(ctx context.Context, inputs *Inputs, own, all []Line, energies []units.WattHours,
+) error {
+	intervals, readCount := intervalLines{}, 0
+	for _, line := range all {
+		intervals[line.getIntervalStart()] = append(intervals[line.getIntervalStart()], line)
+	}
+	for _, line := range own {
+		lines := intervals[line.getIntervalStart()]
+		if len(energies) == 0 || readCount >= maxOverlapReadCount || !slices.ContainsFunc(lines, line.overlaps) {
+			continue
+		}
+		readCount += len(inputs.Sites)
+		times, segments := listSegments(lines)
+		pools := slices.Collect(slices.Chunk(make([]units.WattHours, len(segments)*len(energies)), len(energies)))
+		addSite := func(siteIndex int, values []telemetry.MeterValue) {
+			for index, pool := range pools {
+				pool[siteIndex] = values[index+1].Net - values[index].Net
+			}
+		}
+		if err := s.readMeters(ctx, inputs.Sites, dispatch.FleetRegion, times, addSite); err != nil {
+			return err
+		}
+		for index, segment := range segments {
+			if line.appliesIn(segment) {
+				for site, part := range computeSiteParts(inputs, &line.Trade, lines, segment, pools[index]) {
+					energies[site] += part - pools[index][site]
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (l *Line) appliesIn(period Period) bool {
+	return slices.ContainsFunc(l.Applied, func(applied Period) bool { return !applied.intersect(period).isEmpty() })
+}
+
+func (l *Line) overlaps(other Line) bool {
+	return !l.isSameTrade(&other.Trade) && slices.ContainsFunc(other.Applied, l.appliesIn)
+}
+
+// computeSiteParts returns the part of each site's energy in segment that belongs to trade. The lines take their
+// parts in a fixed order from what remains, so that the parts of a site add up to its energy.
+func computeSiteParts(inputs *Inputs, trade *Trade, lines []Line, segment Period, energies []units.WattHours,
+) (parts []units.WattHours) {
+	regionEnergy, remaining := make([]units.WattHours, len(inputs.Regions)), slices.Clone(energies)
+	for index, site := range inputs.Sites {
+		regionEnergy[site.Region] += energies[index]
+	}
+	lines = clearMetering(lines, len(inputs.Regions))
+	attributeSegment(lines, segment, regionEnergy)
+	for _, line := range lines {
+		if len(line.Applied) == 0 {
+			continue
+		}
+		parts = divideByRegion(inputs.Sites, line.RegionEnergy, remaining)
+		for index, site := range inputs.Sites {
+			if line.RegionEnergy[site.Region] == 0 {
+				parts[index] = 0
+			}
+			remaining[index] -= parts[index]
+		}
+		if line.isSameTrade(trade) {
+			break
+		}
+	}
+	return parts
+}
