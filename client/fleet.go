@@ -28,14 +28,14 @@ type Totals struct {
 	EnforcedReserve  WattHours `json:"enforced_reserve_wh" doc:"Confirmed shares, sites in fallback included."`
 	ConfirmedReserve WattHours `json:"confirmed_reserve_wh" doc:"Confirmed shares of unexpired sites. Lowerings are checked against it."`
 	LeasedReserve    WattHours `json:"leased_reserve_wh" doc:"Confirmed shares under a live lease."`
-	Charge           WattHours `json:"charge_wh" doc:"Sum over reachable sites; see coverage."`
-	Tradable         WattHours `json:"tradable_wh" doc:"Charge above the floors, summed over reachable sites; see coverage."`
-	Power            Watts     `json:"power_w" doc:"Sum over reachable sites; see coverage."`
+	Charge           WattHours `json:"charge_wh" nullable:"true" doc:"Sum over reachable sites; see coverage."`
+	Tradable         WattHours `json:"tradable_wh" nullable:"true" doc:"Charge above the floors of reachable sites."`
+	Power            Watts     `json:"power_w" nullable:"true" doc:"Sum over reachable sites; see coverage."`
 	Coverage         Coverage  `json:"coverage"`
 
 	MinPower     Watts     `json:"min_power_w" doc:"Lowest power that the reachable sites offer now."`
 	MaxPower     Watts     `json:"max_power_w" doc:"Highest power that the reachable sites offer now."`
-	FreeCapacity WattHours `json:"free_capacity_wh" doc:"Capacity above the charge, summed over reachable sites."`
+	FreeCapacity WattHours `json:"free_capacity_wh" nullable:"true" doc:"Uncharged capacity of reachable sites."`
 
 	UnknownChargeCount int      `json:"unknown_charge_count" doc:"Reachable sites that charge_wh and tradable_wh omit."`
 	LastContact        *Contact `json:"last_contact,omitempty" doc:"Set while no site is reachable."`

@@ -68,7 +68,7 @@ type Interruption struct {
 // Delivery compares an active order with what its sites report.
 type Delivery struct {
 	Dispatched     Watts    `json:"dispatched_w" doc:"Sum of the saved setpoints of reachable sites."`
-	Delivered      Watts    `json:"delivered_w" doc:"Sum of the power that reachable sites report."`
+	Delivered      Watts    `json:"delivered_w" nullable:"true" doc:"Power that reachable sites report."`
 	Unconfirmed    Watts    `json:"unconfirmed_w" doc:"Power that unreachable sites stated before they lost contact. Not part of delivered_w."`
 	UnconfirmedMin Watts    `json:"unconfirmed_min_w" doc:"Lowest power of those sites, whose controllers may have stopped."`
 	UnconfirmedMax Watts    `json:"unconfirmed_max_w" doc:"Highest power of those sites."`

@@ -12,7 +12,7 @@ type FleetSample struct {
 	EnforcedReserve WattHours `json:"enforced_reserve_wh"`
 	LeasedReserve   WattHours `json:"leased_reserve_wh"`
 	Ordered         *Watts    `json:"ordered_w,omitempty" doc:"The active fleet order, or else the sum of the active regional orders. Absent without one."`
-	Delivered       Watts     `json:"delivered_w" doc:"Power of the reachable sites in the scope of ordered_w, or in the fleet without an order."`
+	Delivered       Watts     `json:"delivered_w" nullable:"true" doc:"Power of the reachable sites in the scope of ordered_w, or in the fleet without an order."`
 	Unconfirmed     Watts     `json:"unconfirmed_w" doc:"Stated power of that scope's unreachable sites."`
 	Coverage        Coverage  `json:"coverage" doc:"Of the whole fleet, as of time."`
 }

@@ -1,0 +1,64 @@
+package client
+
+import "encoding/json"
+
+// A sum over no reading is unknown. It is null in JSON, and zero in Go, where its Coverage tells the two apart.
+
+// readingSums replaces the fields of Totals that have the same JSON names.
+type readingSums struct {
+	Charge       *WattHours `json:"charge_wh"`
+	Tradable     *WattHours `json:"tradable_wh"`
+	FreeCapacity *WattHours `json:"free_capacity_wh"`
+	Power        *Watts     `json:"power_w"`
+}
+
+func getKnownSum[Sum any](sum Sum, readingCount int) *Sum {
+	if readingCount == 0 {
+		return nil
+	}
+	return &sum
+}
+
+func (t Totals) getReadingSums() readingSums {
+	chargeCount := t.ReachableCount - t.UnknownChargeCount
+	return readingSums{
+		Charge: getKnownSum(t.Charge, chargeCount), Tradable: getKnownSum(t.Tradable, chargeCount),
+		FreeCapacity: getKnownSum(t.FreeCapacity, chargeCount), Power: getKnownSum(t.Power, t.ReachableCount),
+	}
+}
+
+// MarshalJSON encodes each unknown sum as null.
+func (r Region) MarshalJSON() ([]byte, error) {
+	type fields Region
+	return json.Marshal(struct {
+		fields
+		readingSums
+	}{fields(r), r.getReadingSums()})
+}
+
+// MarshalJSON encodes each unknown sum as null.
+func (s FleetStatus) MarshalJSON() ([]byte, error) {
+	type fields FleetStatus
+	return json.Marshal(struct {
+		fields
+		readingSums
+	}{fields(s), s.getReadingSums()})
+}
+
+// MarshalJSON encodes an unknown delivered power as null.
+func (d Delivery) MarshalJSON() ([]byte, error) {
+	type fields Delivery
+	return json.Marshal(struct {
+		Delivered *Watts `json:"delivered_w"`
+		fields
+	}{getKnownSum(d.Delivered, d.Coverage.ReportingCount), fields(d)})
+}
+
+// MarshalJSON encodes an unknown delivered power as null.
+func (s FleetSample) MarshalJSON() ([]byte, error) {
+	type fields FleetSample
+	return json.Marshal(struct {
+		fields
+		Delivered *Watts `json:"delivered_w"`
+	}{fields(s), getKnownSum(s.Delivered, s.Coverage.ReportingCount)})
+}

@@ -1,0 +1,32 @@
+package client
+
+import (
+	"encoding/json"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSumOverNoReadingIsNull(t *testing.T) {
+	for _, test := range []struct {
+		value         any
+		expectedNulls []string
+	}{
+		{Region{}, []string{"charge_wh", "tradable_wh", "free_capacity_wh", "power_w"}},
+		{Region{Totals: Totals{ReachableCount: 1}}, nil},
+		{FleetStatus{Totals: Totals{ReachableCount: 1, UnknownChargeCount: 1}},
+			[]string{"charge_wh", "tradable_wh", "free_capacity_wh"}},
+		{Delivery{}, []string{"delivered_w"}},
+		{Delivery{Coverage: Coverage{ReportingCount: 1}}, nil},
+		{FleetSample{}, []string{"delivered_w"}},
+	} {
+		encoded, err := json.Marshal(test.value)
+		require.NoError(t, err)
+		var actual []string
+		for _, match := range regexp.MustCompile(`"(\w+_wh?)":null`).FindAllSubmatch(encoded, -1) {
+			actual = append(actual, string(match[1]))
+		}
+		require.Equal(t, test.expectedNulls, actual, "%s", encoded)
+	}
+}
