@@ -88,7 +88,7 @@ type SiteEarnings struct {
 	Tariff string `json:"tariff"`
 	Earnings
 	MeteredMS  int64 `json:"metered_ms" doc:"Time for which the site has readings."`
-	PeriodMS   int64 `json:"period_ms" doc:"Elapsed part of the month, from the report's first reading."`
+	PeriodMS   int64 `json:"period_ms" doc:"Elapsed part of the month, from the fleet's first reading."`
 	IsComplete bool  `json:"complete" doc:"False if readings are missing for more than 1% of the period."`
 }
 

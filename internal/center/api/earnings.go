@@ -114,6 +114,12 @@ func (s dataSources) newSettleFunc(ctx context.Context, inputs *economics.Inputs
 		if err != nil {
 			return result, convertBackendError(err)
 		}
+		fleetUsage, err := s.telemetry.ListFleetUsage(readContext, telemetry.TimeRange{
+			FromUnixMilli: month.AddDate(0, -1, 0).UnixMilli(), ToUnixMilli: month.AddDate(0, 1, 1).UnixMilli(),
+		})
+		if err != nil {
+			return result, convertBackendError(err)
+		}
 		result.Report, err = earnings.UpdateReport(previous, inputs, month, acceptsStale, s.telemetry.GetUsageVersion,
 			func(site units.SiteIndex, period telemetry.TimeRange, buffer []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
 				if ctx.Err() != nil {
@@ -121,6 +127,7 @@ func (s dataSources) newSettleFunc(ctx context.Context, inputs *economics.Inputs
 				}
 				return readUsage(site, period, buffer)
 			})
+		result.SetFleetUsage(fleetUsage)
 		return result, err
 	}
 }

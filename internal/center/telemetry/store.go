@@ -152,7 +152,7 @@ func (s *store) applyBatch(index uint64, entry *batch) {
 	record := func(interval int64, change Energy) {
 		changes.totals.addEnergy(interval, change)
 		fleet.totals.addEnergy(interval, change)
-		state.usageVersion.recordChange(interval)
+		state.usageVersion.RecordChange(interval)
 	}
 	entry.visitReadings(func(site units.SiteIndex, reading *Reading) {
 		changes, state = getOrCreate(s.open, site), getOrCreate(s.sites, site)
@@ -162,7 +162,7 @@ func (s *store) applyBatch(index uint64, entry *batch) {
 				interval := computePeriod(reading.CorrectedUnixMilli, TotalInterval)
 				changes.totals.addUsage(interval, Energy{}, newLoadSamples(&reading.Reading))
 				fleet.totals.countReading(reading.CorrectedUnixMilli)
-				state.usageVersion.recordChange(interval)
+				state.usageVersion.RecordChange(interval)
 			}
 		}
 	})

@@ -70,7 +70,8 @@ func computeMonth(interval int64, offset time.Duration) int {
 	return year*12 + int(month)
 }
 
-func (v *UsageVersion) recordChange(interval int64) {
+// RecordChange counts a change to the usage of interval, which is a number of TotalIntervals since the Unix epoch.
+func (v *UsageVersion) RecordChange(interval int64) {
 	v.changeCount++
 	if interval >= v.latestInterval {
 		v.latestInterval = interval

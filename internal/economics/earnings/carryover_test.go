@@ -1,47 +1,99 @@
 package earnings
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/economics/economicstest"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-func TestEarningsApplyTheRatchetOfEachBill(t *testing.T) {
-	const readingsPerInterval = int64(telemetry.TotalInterval / lease.ReportInterval)
+var peakHour = time.Date(2027, time.March, 9, 12, 0, 0, 0, time.UTC)
+
+// ratchetSite has a load of 100 kW, but of peakLoad in peakHour, when the battery supplies 120 kW.
+// April has no readings.
+type ratchetSite struct {
+	inputs    *economics.Inputs
+	peakLoad  units.Watts
+	version   telemetry.UsageVersion
+	readCount int
+}
+
+func newRatchetSite() *ratchetSite {
 	inputs := economicstest.NewInputs(1)
 	inputs.Saved.Terms[0].TimeZone = "UTC"
 	inputs.Saved.Tariffs[0].Source = `{"flatdemandstructure": [[{"rate": 10}]],
 		"lookbackpercent": 0.5, "lookbackrange": 3}`
-	// The load is 100 kW. In one hour of March it is 500 kW, of which the battery supplies 120 kW.
-	// April has no readings.
-	peakHour := time.Date(2027, time.March, 9, 12, 0, 0, 0, time.UTC)
-	readUsage := func(_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage,
-	) (intervals []telemetry.IntervalUsage, _ error) {
-		for start := period.FromUnixMilli; start < period.ToUnixMilli; start += telemetry.TotalInterval.Milliseconds() {
-			usage := telemetry.IntervalUsage{}
-			usage.StartUnixMilli, usage.Load.Count = start, readingsPerInterval
-			load := 100 * units.Kilowatt
-			if time.UnixMilli(start).Truncate(time.Hour).Equal(peakHour) {
-				load, usage.Discharged = 500*units.Kilowatt, 10*units.KilowattHour
-			}
-			usage.Load.Sum = load * units.Watts(readingsPerInterval)
-			if time.UnixMilli(start).UTC().Month() != time.April {
-				intervals = append(intervals, usage)
-			}
+	return &ratchetSite{inputs: inputs, peakLoad: 500 * units.Kilowatt}
+}
+
+func (s *ratchetSite) readUsage(_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage,
+) (intervals []telemetry.IntervalUsage, _ error) {
+	const readingsPerInterval = int64(telemetry.TotalInterval / lease.ReportInterval)
+	s.readCount++
+	for start := period.FromUnixMilli; start < period.ToUnixMilli; start += telemetry.TotalInterval.Milliseconds() {
+		usage := telemetry.IntervalUsage{}
+		usage.StartUnixMilli, usage.Load.Count = start, readingsPerInterval
+		load := 100 * units.Kilowatt
+		if time.UnixMilli(start).Truncate(time.Hour).Equal(peakHour) {
+			load, usage.Discharged = s.peakLoad, 10*units.KilowattHour
 		}
-		return intervals, nil
+		usage.Load.Sum = load * units.Watts(readingsPerInterval)
+		if time.UnixMilli(start).UTC().Month() != time.April {
+			intervals = append(intervals, usage)
+		}
 	}
-	getVersion := func(units.SiteIndex) telemetry.UsageVersion { return telemetry.UsageVersion{} }
-	for age, expected := range map[int][2]float64{0: {5000, 3800}, 2: {2500, 1900}, 3: {2500, 1900}, 4: {1000, 1000}} {
-		report, err := UpdateReport(Report{}, inputs, peakHour.AddDate(0, age, 0), false, getVersion, readUsage)
-		require.NoError(t, err)
-		require.InDelta(t, expected[0], report.Sites[0].BillWithoutBattery, 1e-6, age)
-		require.InDelta(t, expected[1], report.Sites[0].BillWithBattery, 1e-6, age)
+	return intervals, nil
+}
+
+// requireBills updates previous, and compares its bills without and with the battery.
+func (s *ratchetSite) requireBills(t *testing.T, previous Report, month time.Time, expected ...float64) Report {
+	t.Helper()
+	s.readCount = 0
+	getVersion := func(units.SiteIndex) telemetry.UsageVersion { return s.version }
+	report, err := UpdateReport(previous, s.inputs, month, false, getVersion, s.readUsage)
+	require.NoError(t, err)
+	actual := []float64{report.Sites[0].BillWithoutBattery, report.Sites[0].BillWithBattery}
+	require.InDeltaSlice(t, expected, actual, 1e-6, month)
+	return report
+}
+
+func TestEarningsApplyTheRatchetOfEachBill(t *testing.T) {
+	for age, expected := range map[int][]float64{0: {5000, 3800}, 2: {2500, 1900}, 3: {2500, 1900}, 4: {1000, 1000}} {
+		newRatchetSite().requireBills(t, Report{}, peakHour.AddDate(0, age, 0), expected...)
 	}
+}
+
+func TestRatchetIsCachedUntilAnEarlierMonthChanges(t *testing.T) {
+	site, month := newRatchetSite(), peakHour.AddDate(0, 2, 0)
+	addReading := func(at time.Time) {
+		site.version.RecordChange(at.UnixMilli() / telemetry.TotalInterval.Milliseconds())
+	}
+	addReading(month)
+	report := site.requireBills(t, Report{}, month, 2500, 1900)
+	require.Equal(t, 4, site.readCount)
+
+	addReading(month.Add(time.Hour))
+	report = site.requireBills(t, report, month, 2500, 1900)
+	require.Equal(t, 1, site.readCount)
+
+	site.peakLoad = 700 * units.Kilowatt
+	addReading(peakHour) // A backlog arrives.
+	report = site.requireBills(t, report, month, 3500, 2900)
+
+	site.peakLoad = 900 * units.Kilowatt
+	site.version.Generation++ // A snapshot replaces the totals.
+	report = site.requireBills(t, report, month, 4500, 3900)
+
+	tariffs := slices.Clone(site.inputs.Saved.Tariffs)
+	tariffs[0].Source = strings.Replace(tariffs[0].Source, "0.5", "0.8", 1)
+	site.inputs.Saved.Tariffs = tariffs
+	site.requireBills(t, report, month, 7200, 6240)
 }

@@ -45,10 +45,18 @@ func (c Completeness) IsComplete() bool {
 	return c.Metered > 0 && c.Period-c.Metered <= max(c.Period/maxMissingDivisor, maxSavingDelay)
 }
 
-// ListCompleteness returns one element for each of Sites. The period is the elapsed part of the month from the first
-// reading of any of Sites, so that the days before a fleet began do not count as missing.
+// SetFleetUsage takes the whole fleet's usage from before the report's month on. It reveals a gap at the start of
+// the month that all of Sites share, as in the report of one site.
+func (r *Report) SetFleetUsage(intervals []telemetry.IntervalUsage) {
+	if len(intervals) > 0 {
+		r.fleetStart = fleet.UnixMilli(intervals[0].StartUnixMilli).Add(telemetry.TotalInterval)
+	}
+}
+
+// ListCompleteness returns one element for each of Sites. The period is the elapsed part of the month from the fleet's
+// first reading, so that only the days before the fleet began do not count as missing.
 func (r Report) ListCompleteness() []Completeness {
-	var firstAt fleet.UnixMilli
+	firstAt := r.fleetStart
 	for index := range r.Sites {
 		if extent := r.Sites[index].extent; extent.count > 0 && (firstAt == 0 || extent.firstAt < firstAt) {
 			firstAt = extent.firstAt

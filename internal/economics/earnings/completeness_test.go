@@ -41,3 +41,24 @@ func TestSiteWithMissingReadingsIsIncomplete(t *testing.T) {
 		}
 	}
 }
+
+func TestReportOfOneSiteShowsAGapAtTheStartOfTheMonth(t *testing.T) {
+	inputs, month := economicstest.NewInputs(1), time.Date(2027, time.July, 1, 0, 0, 0, 0, time.UTC)
+	inputs.Saved.Terms[0].TimeZone, inputs.Time = "UTC", month.Add(time.Hour)
+	createUsage := func(start time.Time) []telemetry.IntervalUsage {
+		var usage telemetry.IntervalUsage
+		usage.StartUnixMilli, usage.Load.Count = start.UnixMilli(), int64(telemetry.TotalInterval/lease.ReportInterval)
+		return []telemetry.IntervalUsage{usage}
+	}
+	report, err := UpdateReport(Report{}, inputs, month, false,
+		func(units.SiteIndex) telemetry.UsageVersion { return telemetry.UsageVersion{} },
+		func(units.SiteIndex, telemetry.TimeRange, []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
+			return createUsage(month.Add(55 * time.Minute)), nil
+		})
+	require.NoError(t, err)
+	for fleetStartMinute, expectedMinutes := range map[time.Duration]time.Duration{-600: 60, 25: 30, 55: 5} {
+		report.SetFleetUsage(createUsage(month.Add(fleetStartMinute * time.Minute)))
+		expected := Completeness{Metered: 5 * time.Minute, Period: expectedMinutes * time.Minute}
+		require.Equal(t, []Completeness{expected}, report.ListCompleteness())
+	}
+}

@@ -21,6 +21,8 @@ type Report struct {
 
 	month time.Time
 	saved fleet.Economics
+	// fleetStart, unless zero, is a time by which the fleet had readings.
+	fleetStart fleet.UnixMilli
 }
 
 // UpdateReport settles month for inputs.Sites, and copies from previous each site whose inputs are unchanged.
