@@ -26,6 +26,8 @@ func AddLoadFlags(flags *pflag.FlagSet, options *series.LoadOptions) {
 		"`kind` of energy values: interval, or cumulative for meter readings; by default what the file states")
 	flags.StringVar((*string)(&options.MissingImports), "missing-imports", "",
 		"`meaning` of an interval with an export and no import: zero or gap")
+	flags.Float64Var(&options.Multiplier, "load-multiplier", 0,
+		"`factor` of the load's values; required if the file names a meter multiplier")
 	flags.IntVar(&options.Year, "year", 0, "calendar year; required if the load file states none")
 	flags.Float64Var(&options.AnnualKWh, "annual-kwh", 0, "scale the load to this total energy")
 }

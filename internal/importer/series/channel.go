@@ -1,7 +1,9 @@
 package series
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -37,7 +39,7 @@ var directionPatterns = []struct {
 }
 
 var (
-	unrelatedColumnPattern = regexp.MustCompile(`reactive|apparent|factor|cost|price|temperature|voltage|\bgas\b|` +
+	unrelatedColumnPattern = regexp.MustCompile(`reactive|apparent|factor|multiplier|cost|price|temperature|voltage|\bgas\b|` +
 		`\b(id|number|serial|account|duration)\b`)
 	extremePattern = regexp.MustCompile(`\b(max|maximum|min|minimum|peak|contract(ed)?)\b`)
 	// tariffRegisterPattern matches the part in which the names of one meter's time-of-use registers differ.
@@ -106,7 +108,7 @@ func (f *File) findLoadColumns(data table.Table, columns layout, options LoadOpt
 			imports = append(imports, column)
 		}
 	}
-	imports, exports = narrowColumns(data, names, imports), narrowColumns(data, names, exports)
+	imports, exports = columns.narrowColumns(data, names, imports), columns.narrowColumns(data, names, exports)
 	if len(imports) == 0 {
 		return nil, nil, fmt.Errorf("no numeric column of the header %s names an electric load or import; "+
 			"set --load-column", listNames(data.Header.Cells))
@@ -136,7 +138,7 @@ func requireLoadColumns(data table.Table, options LoadOptions) (imports, exports
 }
 
 // narrowColumns drops each of the columns of one direction that another column describes better.
-func narrowColumns(data table.Table, names []string, columns []int) []int {
+func (l layout) narrowColumns(data table.Table, names []string, columns []int) []int {
 	has := func(expected quantity) func(int) bool {
 		return func(column int) bool { return parseLoadUnit(names[column]).quantity == expected }
 	}
@@ -145,6 +147,15 @@ func narrowColumns(data table.Table, names []string, columns []int) []int {
 		return !has(power)(column) || !extremePattern.MatchString(names[column])
 	})
 	columns = prefer(columns, func(column int) bool { return !registerPattern.MatchString(names[column]) })
+	powerIndex, energyIndex := slices.IndexFunc(columns, has(power)), slices.IndexFunc(columns, has(energy))
+	if powerIndex >= 0 && energyIndex >= 0 && l.step != 0 {
+		const maxRoundingError = 0.05
+		energyKWh := sumColumn(data, columns[energyIndex], names[columns[energyIndex]])
+		powerKWh := sumColumn(data, columns[powerIndex], names[columns[powerIndex]]) * l.step.Hours()
+		if math.Abs(powerKWh-energyKWh) > maxRoundingError*math.Abs(energyKWh) {
+			return columns // They measure different things.
+		}
+	}
 	for _, expected := range []quantity{power, energy} {
 		if slices.ContainsFunc(columns, has(expected)) {
 			return prefer(columns, has(expected))
@@ -153,6 +164,16 @@ func narrowColumns(data table.Table, names []string, columns []int) []int {
 	return prefer(preferNames(data.Header, columns, loadColumnPatterns...), func(column int) bool {
 		return unitColumnPattern.MatchString(splitWords(data.Header.GetCell(column + 1)))
 	})
+}
+
+// sumColumn returns the sum of a column's valid values, in kW or kWh.
+func sumColumn(data table.Table, column int, name string) (sum float64) {
+	format := cmp.Or(data.DetectNumberFormat(column), table.DecimalPoint)
+	for _, row := range data.Rows {
+		value, _ := format.Parse(row.GetCell(column)) // parseValues reports an invalid value of the chosen column.
+		sum += value
+	}
+	return sum * parseLoadUnit(name).factor
 }
 
 // isOneChannel reports whether the names of columns differ, and only in their time-of-use register.

@@ -36,8 +36,8 @@ type layout struct {
 	isEnding  bool
 	isUTC     bool
 	unitRow   table.Row
-	isHourly  bool
-	captions  []table.Row // The rows above the header and below the data.
+	step      time.Duration // Zero until the timestamps of a load are parsed.
+	captions  []table.Row   // The rows above the header and below the data.
 	cellUnits map[cellPosition]string
 	fileKind  string    // "load" or "price", as in the names of flags.
 	dateOrder DateOrder // The market's convention, which applies where the dates allow both orders.

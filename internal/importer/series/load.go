@@ -27,6 +27,8 @@ type LoadOptions struct {
 	ExportColumn   string
 	ValueKind      ValueKind
 	MissingImports MissingImports
+	// Multiplier, unless zero, is a factor of every value of a table.
+	Multiplier float64
 }
 
 // daylightSavingZones has one zone for each common combination of UTC offset and clock change dates.
@@ -66,8 +68,9 @@ func ReadLoad(input io.Reader, options LoadOptions) (File, error) {
 			return File{}, fmt.Errorf("a load of %g kWh cannot be scaled to %g kWh", sum*file.Step.Hours(), options.AnnualKWh)
 		}
 		file.scaleValues(factor)
-	} else if math.Abs(sum-1) < 1e-3 {
-		file.addNote("the values sum to 1 and were read as kW; if they are fractions of a year's energy, set --annual-kwh")
+	} else if math.Abs(sum-1) < 1e-3 && options.Unit == "" && file.End().Sub(file.Start) >= 365*day {
+		return File{}, errors.New("the values sum to 1, like fractions of a year's energy; " +
+			"set --annual-kwh, or --load-unit if they are not")
 	}
 	return file, nil
 }
@@ -178,7 +181,7 @@ func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) 
 	if err != nil {
 		return File{}, err
 	}
-	columns.isHourly = step == time.Hour
+	columns.step = step
 	var file File
 	parsed, err := file.parseReadings(data, columns, options)
 	if err != nil {

@@ -15,7 +15,7 @@ var loadFiles = map[string]string{
 	"Account,12345\n\nDATE,START TIME,END TIME,USAGE,UNITS\n2023-01-13,00:00,00:14,1,kWh\n2023-01-13,00:15,00:29,2,kWh": "01-13 00:00+00 15m0s [4 8]",
 	"time,Energy (kWh)\n13-Jan-23 1:30 PM,1\n13-Jan-23 1:00 PM,2\nTotal,3":                                              "01-13 13:00+00 30m0s [4 2]",
 	"time,Load\n,MW\n2023-01-01 00:00,1\n2023-01-01 01:00,\n2023-01-01 02:00,2":                                         "01-01 00:00+00 1h0m0s [1000 1500 2000]",
-	"2023-11-05T01:00:00-07:00,1\n2023-11-05T01:00:00-08:00,2\n2023-11-05T02:00:00-08:00,3":                             "11-05 01:00-07 1h0m0s [1 2 3]",
+	"time,kW\n2023-11-05T01:00:00-07:00,1\n2023-11-05T01:00:00-08:00,2\n2023-11-05T02:00:00-08:00,3":                    "11-05 01:00-07 1h0m0s [1 2 3]",
 	"time,kW\n2023-11-05 01:00,1\n2023-11-05 01:00,2\n2023-11-05 02:00,3":                                               "11-05 01:00-04 1h0m0s [1 2 3]",
 	"time,kW\n2023-03-12 00:00,1\n2023-03-12 01:00,2\n2023-03-12 03:00,3":                                               "03-12 00:00-05 1h0m0s [1 2 3]",
 	"time,kW\n2023-12-31 22:00,1\n2023-12-31 23:00,2\n2024-01-01 00:00,3":                                               "12-31 22:00+00 1h0m0s [1 2]",
@@ -23,8 +23,8 @@ var loadFiles = map[string]string{
 	"UOM,kWh\nDate,Start Time,Consumption,Generation,Net\n1/14/2023,1:00 AM,1,,1\n1/14/2023,1:15 AM,1,3,-2":     "01-14 01:00+00 15m0s [4 -8]",
 	"DATE,START TIME,IMPORT (kWh),EXPORT (kWh)\n2023-01-15,00:00,1,0\n2023-01-15,00:15,0,2":                     "01-15 00:00+00 15m0s [4 -8]",
 	"DATE,START_TIME,END_TIME,KW\n2023-11-05,01:00,01:30,1\n2023-11-05,01:30,02:00,2\n2023-11-05,02:00,01:30,3": "11-05 01:00-04 30m0s [1 2 3]",
-	"DateTime,RealPower,ReactivePower\n1/16/2023 0:15,2,9\n1/16/2023 0:00,1,9":                                  "01-16 00:00+00 15m0s [1 2]",
-	"Date" + formatHours(",%d:00") + ",Total\n1/17/2023" + formatHours(",%d") + ",300":                          "01-17 00:00+00 1h0m0s [" + formatHours(" %d")[1:] + "]",
+	"DateTime,RealPowerKW,ReactivePower\n1/16/2023 0:15,2,9\n1/16/2023 0:00,1,9":                                "01-16 00:00+00 15m0s [1 2]",
+	"UOM,kW\nDate" + formatHours(",%d:00") + ",Total\n1/17/2023" + formatHours(",%d") + ",300":                  "01-17 00:00+00 1h0m0s [" + formatHours(" %d")[1:] + "]",
 }
 
 func TestReadLoadWithTimestamps(t *testing.T) {
@@ -52,6 +52,8 @@ func TestLoadColumnFollowsTheWallClock(t *testing.T) {
 	require.ErrorContains(t, err, "8761 values")
 	_, err = ReadLoad(strings.NewReader(text.String()), LoadOptions{})
 	require.ErrorContains(t, err, "--year")
+	_, err = ReadLoad(strings.NewReader(strings.Repeat(fmt.Sprintln(1.0/8760), 8760)), LoadOptions{Year: 2023})
+	require.ErrorContains(t, err, "--annual-kwh")
 }
 
 func TestResampleWeightsByOverlap(t *testing.T) {

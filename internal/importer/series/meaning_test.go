@@ -43,6 +43,8 @@ var equivalentLoads = map[string]string{
 	"value before its unit":   "Anlage;Zeit;Wert;Einheit|77;@0;1;KWH|77;@1;2;KWH",
 	"identifier formula":      `Date;Time;EAN;Volume;Unit|20-05-2025;00:00;="54";1;kWh|20-05-2025;00:15;="54";2;kWh`,
 	"Unix time":               "time,WattHours|1747699200,1000|1747700100000,2000",
+	"neutral multiplier":      "time,kWh,Multiplier|@0,1,1.0|@1,2,1.0",
+	"power beside energy":     "time,Usage kWh,Demand kW|@0,1,4|@1,2,8",
 	"period":                  "period,kWh|@0 to @1,1|@1 to @2,2",
 	"period without a date":   "date,period,kWh|2025-05-20,00:00-00:15,1|2025-05-20,00:15 - 00:30,2",
 	"inclusive end":           "start,end,kWh|@0,2025-05-20 00:14,1|@1,2025-05-20 00:29,2",
@@ -71,6 +73,15 @@ func TestAmbiguousLoadNeedsItsOption(t *testing.T) {
 			LoadOptions{MissingImports: MissingAsZero}, []float64{4, -2, 8}},
 		{"time,kW,flow|@0,4,Import|@1,0,Export|@2,2,Export|@3,10,Import", "line 4.*--missing-imports",
 			LoadOptions{MissingImports: MissingAsGap}, []float64{4, 6, 8, 10}},
+		{"time,load|@0,1|@1,2", "no unit.*--load-unit", inKWh, []float64{4, 8}},
+		{"time,Energy (kBtu)|@0,1|@1,2", "no unit.*--load-unit", inKWh, []float64{4, 8}},
+		{"time\tkW|@0\t1.250|@1\t2.125", "point.*thousands", withComma, []float64{1250, 2125}},
+		{"time,kW|@0,1.250|@1,980", "point.*thousands", withComma, []float64{1250, 980}},
+		{"Meter multiplier,40|time,kW|@0,1|@1,2", "--load-multiplier", LoadOptions{Multiplier: 40}, []float64{40, 80}},
+		{"time,kW,Multiplier|@0,1,10|@1,2,10", "--load-multiplier", LoadOptions{Multiplier: 1}, []float64{1, 2}},
+		{"time,Demand (1000 kW)|@0,1|@1,2", "--load-multiplier", LoadOptions{Multiplier: 1e3}, []float64{1e3, 2e3}},
+		{"time,HVAC kW,Building kWh|@0,1,1|@1,2,2",
+			"--load-column", LoadOptions{Options: Options{ValueColumn: "3"}}, []float64{4, 8}},
 		{"time,kW,unit|@0,1,kWh|@1,2,kWh", "different units.*--load-unit", inKWh, []float64{4, 8}},
 		{"time;kW|@0;1.250|@1;2.000", "point.*thousands.*--load-decimal-separator", withComma, []float64{1250, 2000}},
 		{"time\tkW|@0\t1.250|@1\t800", "point.*thousands", withComma, []float64{1250, 800}},
@@ -168,4 +179,13 @@ func TestReadPricesFindsTheUnit(t *testing.T) {
 		_, err := ReadPrices(strings.NewReader(expandTimes(text)), Options{})
 		require.ErrorContains(t, err, "set --price-unit", text)
 	}
+}
+
+func TestLongRiseIsSuspectUnderAnyHeader(t *testing.T) {
+	text := []byte("time,Interval reading kWh")
+	for minute := range 60 {
+		text = fmt.Appendf(text, "\n2025-05-20 00:%02d,%d", minute, 5000+minute)
+	}
+	_, err := ReadLoad(strings.NewReader(string(text)), LoadOptions{})
+	require.ErrorContains(t, err, "--load-values")
 }

@@ -96,7 +96,7 @@ func (f *File) parsePrices(data table.Table, columns layout, options Options, sa
 	if err != nil {
 		return err
 	}
-	format, err := f.findNumberFormat(data, []int{column}, options.DecimalSeparator)
+	format, err := findNumberFormat(data, []int{column}, options.DecimalSeparator)
 	if err != nil {
 		return err
 	}

@@ -104,7 +104,7 @@ func TestReadPricesNamesTheCause(t *testing.T) {
 		"set --price-time-zone":          "time,price\n2024-01-01 00:00,1\n2024-01-01 01:00,2",
 		"set --price-column":             "utc,a,b\n2024-01-01 00:00,1,2\n2024-01-01 01:00,1,2",
 		"month or the day":               "utc,price\n01/02/2024 00:00,1\n01/02/2024 01:00,2",
-		"lines 3 and 4 have different":   "utc,price\n2024-01-01 00:00,1\n2024-01-01 01:00,2\n2024-01-01 01:00,3",
+		"lines 3 and 4 have different":   "utc,LMP\n2024-01-01 00:00,1\n2024-01-01 01:00,2\n2024-01-01 01:00,3",
 		`line 3, column 2: "x"`:          "utc,price\n2024-01-01 00:00,1\n2024-01-01 01:00,x",
 		"line 2: timestamp":              "utc,price\n2024-02-30 00:00,1\n2024-03-01 01:00,2\n2024-03-01 02:00,2",
 		"spans more than":                "utc,LMP\n2024-01-01 00:00,1\n2024-01-01 00:05,2\n2199-01-01 00:00,2",

@@ -5,14 +5,13 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 
 	"zephra.example/zephra/internal/importer/table"
 )
 
 const loadUnitHint = "--load-unit to kW, kWh, W, Wh, MW or MWh"
 
-var powerNamePattern = regexp.MustCompile(`power|demand|load|leistung|puissance`)
+var plainLoadPattern = regexp.MustCompile(`^$|\b(power|demand|loads?|values?)$`)
 
 // channel is one column of a load file, in the rows of one direction.
 type channel struct {
@@ -26,8 +25,6 @@ type channel struct {
 type readings struct {
 	channels []channel
 	quantity quantity
-	// isUnitAssumed is true if neither the file nor an option states the unit of the first channel.
-	isUnitAssumed bool
 }
 
 // parseReadings reads every channel that contributes to the load. The first channel is an import.
@@ -37,9 +34,10 @@ func (f *File) parseReadings(data table.Table, columns layout, options LoadOptio
 		return result, err
 	}
 	valueColumns := slices.Concat(imports, exports)
-	format, formatErr := f.findNumberFormat(data, valueColumns, options.DecimalSeparator)
+	format, formatErr := findNumberFormat(data, valueColumns, options.DecimalSeparator)
 	signs, signErr := f.findRowSigns(data, options)
-	if err := cmp.Or(formatErr, signErr); err != nil {
+	multiplier, multiplierErr := resolveMultiplier(data, columns, options.Multiplier)
+	if err := cmp.Or(formatErr, signErr, multiplierErr); err != nil {
 		return result, err
 	}
 	var firstUnits []unit // They apply to further columns that state none.
@@ -51,8 +49,7 @@ func (f *File) parseReadings(data table.Table, columns layout, options LoadOptio
 		units, err := columns.resolveUnits(data, column, values, unitRules{parseLoadUnit, options.Unit, loadUnitHint})
 		if err == nil && units == nil {
 			if len(result.channels) == 0 {
-				result.isUnitAssumed = true
-				firstUnits, err = f.assumeLoadUnits(data, columns, column)
+				firstUnits, err = f.getDefaultUnits(data, columns, column)
 			}
 			units = firstUnits
 		}
@@ -71,7 +68,8 @@ func (f *File) parseReadings(data table.Table, columns layout, options LoadOptio
 			next := channel{name: name, isExport: sign < 0 || slices.Contains(exports, column)}
 			for index, value := range values {
 				if signs[index] == sign && units[index].quantity == result.quantity {
-					next.rows, next.values = append(next.rows, index), append(next.values, value*units[index].factor)
+					next.rows = append(next.rows, index)
+					next.values = append(next.values, value*units[index].factor*multiplier)
 				}
 			}
 			if len(next.rows) > 0 {
@@ -94,19 +92,11 @@ func selectQuantity(units []unit) quantity {
 	return unrelated
 }
 
-// assumeLoadUnits takes a column without a stated unit. It fails if power and energy would give different
-// loads, and the header names neither.
-func (f *File) assumeLoadUnits(data table.Table, columns layout, column int) ([]unit, error) {
-	name, timeName := splitWords(data.Header.GetCell(column)), splitWords(data.Header.GetCell(columns.time))
-	switch {
-	case strings.Contains(name+timeName, "energy") || registerPattern.MatchString(name):
-		f.addNote("column %d states no unit and was read as kWh; --load-unit sets another", column+1)
-		return slices.Repeat([]unit{{quantity: energy, factor: 1}}, len(data.Rows)), nil
-	case columns.time < 0 || columns.isHourly || powerNamePattern.MatchString(name):
-		f.addNote("column %d states no unit and was read as kW; --load-unit sets another", column+1)
-		return slices.Repeat([]unit{{quantity: power, factor: 1}}, len(data.Rows)), nil
-	default:
-		return nil, fmt.Errorf("column %d states no unit, so it may hold power or energy; set %s",
-			column+1, loadUnitHint)
+// getDefaultUnits takes a column without a stated unit. Only the format of one column for a whole year implies one.
+func (f *File) getDefaultUnits(data table.Table, columns layout, column int) ([]unit, error) {
+	if columns.time >= 0 || !plainLoadPattern.MatchString(splitWords(columns.getHeading(data, column))) {
+		return nil, fmt.Errorf("column %d states no unit of power or energy; set %s", column+1, loadUnitHint)
 	}
+	f.addNote("column %d states no unit and was read as kW; --load-unit sets another", column+1)
+	return slices.Repeat([]unit{{quantity: power, factor: 1}}, len(data.Rows)), nil
 }

@@ -24,6 +24,8 @@ const (
 	minRiseCount    = 7
 	// minRegisterRatio is the ratio of a first value to the largest rise that marks even a few rows as a register.
 	minRegisterRatio = 20
+	// maxIntervalRiseCount is the longest rise for which the word "interval" in a header rules out a register.
+	maxIntervalRiseCount = 24
 )
 
 var registerPattern = regexp.MustCompile(
@@ -88,7 +90,7 @@ func (r readings) detectRegisters(rowSamples []sample, kind ValueKind) (bool, er
 		return false, fmt.Errorf("--load-values %q is not %s or %s", kind, IntervalValues, CumulativeValues)
 	case kind == CumulativeValues && r.quantity != energy:
 		return false, fmt.Errorf("%s values must be energy; set --load-unit to kWh, Wh or MWh", kind)
-	case kind == IntervalValues || r.quantity == power && !r.isUnitAssumed:
+	case kind == IntervalValues || r.quantity == power:
 		return false, nil
 	}
 	name := splitWords(r.channels[0].name)
@@ -101,7 +103,8 @@ func (r readings) detectRegisters(rowSamples []sample, kind ValueKind) (bool, er
 				"reset, or set --load-values %s", trends[index].firstFallLine, source.name, IntervalValues)
 		}
 	}
-	if !isCumulative && !strings.Contains(name, "interval") && resembleRegisters(trends) {
+	isStatedInterval := strings.Contains(name, "interval") && trends[0].riseCount <= maxIntervalRiseCount
+	if !isCumulative && !isStatedInterval && resembleRegisters(trends) {
 		return false, fmt.Errorf("the values rise like the readings of a cumulative meter register; "+
 			"set --load-values to %s or %s", CumulativeValues, IntervalValues)
 	}

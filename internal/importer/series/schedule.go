@@ -51,7 +51,7 @@ func (f *File) parsePowers(data table.Table, columns layout, options Options, sa
 	if err != nil {
 		return unit{}, err
 	}
-	format, err := f.findNumberFormat(data, []int{column}, options.DecimalSeparator)
+	format, err := findNumberFormat(data, []int{column}, options.DecimalSeparator)
 	if err != nil {
 		return unit{}, err
 	}

@@ -17,8 +17,8 @@ const maxMagnitude = 1e9
 var missingPattern = regexp.MustCompile(`(?i)^(|[-–—]+|#?n/?[ae]|nan|null|none)$`)
 
 // findNumberFormat returns the format that option names, or else the one that the cells of columns show.
-// If none does, 1.250 has decimals between commas, and is ambiguous between semicolons or beside a whole number.
-func (f *File) findNumberFormat(data table.Table, columns []int, option string) (table.NumberFormat, error) {
+// If none does, 1.250 has decimals only between commas, and not beside 980: a writer that pads would write 980.000.
+func findNumberFormat(data table.Table, columns []int, option string) (table.NumberFormat, error) {
 	switch option {
 	case "point", ".":
 		return table.DecimalPoint, nil
@@ -34,21 +34,16 @@ func (f *File) findNumberFormat(data table.Table, columns []int, option string) 
 		})
 	}
 	format := data.DetectNumberFormat(columns...)
-	switch {
-	case format != table.UnknownSeparator || data.Delimiter == ';':
+	if format != table.UnknownSeparator || data.Delimiter != ',' {
 		return format, nil
-	case !hasCell(func(cell string) bool { return strings.Contains(cell, ".") }):
-		return format, nil
-	case hasCell(func(cell string) bool { return strings.Contains(cell, ",") }):
-		return format, nil
-	case data.Delimiter == ',':
-		return table.DecimalPoint, nil
-	case hasCell(func(cell string) bool { return parseInteger(cell) != 0 }):
-		return format, nil
-	default:
-		f.addNote("every value has three digits after a point, which was read as the decimal separator")
-		return table.DecimalPoint, nil
 	}
+	hasComma := hasCell(func(cell string) bool { return strings.Contains(cell, ",") })
+	hasPadding := hasCell(func(cell string) bool { return strings.Contains(cell, ".") && strings.HasSuffix(cell, "0") })
+	hasWholeNumber := hasCell(func(cell string) bool { return parseInteger(cell) != 0 })
+	if hasComma || hasPadding && hasWholeNumber {
+		return format, nil
+	}
+	return table.DecimalPoint, nil
 }
 
 // parseValues returns the value of column in each row. separatorFlag names the option that sets format.
