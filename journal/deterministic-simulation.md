@@ -86,3 +86,40 @@ Twenty single-line defects were injected, one at a time, into the rules L1 to L6
 The 300 default seeds detected 19. Removing the anchor comparison of L4 went undetected: one lease round is in flight at
 a time, so an expiry does not follow a renewal that its planner had not seen. Voting below the floor of R2 was detected
 by only 2 seeds. Both rules have direct tests.
+
+## Results at 899d320
+
+| Profile | Seeds, from 0 | Commit | Violations | Virtual days | Events | Elections | Expiries |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `minute` | 100,000 | `899d320` | 0 | 112 | 3.5 billion | 453,185 | 69,557 |
+| `hour` | 100 | `899d320` | 0 | 5 | 0.14 billion | 2,883 | 5,533 |
+| `day` | 10 | `899d320` | 0 | 10 | 0.28 billion | 502 | 1,487 |
+
+To repeat a row, check out its commit and run `make seeds` with its `PROFILE` and `SEEDS`. On linux/amd64, 5 cores run
+about 4,000 `minute` seeds a minute.
+
+## The checks and their tolerances
+
+The ledger supplies only claims: the active commitment, accounting mode, bases and counted shares. The evidence is each
+battery's true charge, the envelopes that sites applied, and true time. Charge is piecewise linear, and the checks
+run before each change of a trajectory, at each envelope and at each commit.
+
+| Promise | Check |
+| --- | --- |
+| P1 | Charge is at or above the active floor, which restarts from the charge 4.1 s after an injected loss. No discharge command lasts longer than that. |
+| P2 | The shares that batteries hold under their applied floors sum to the active commitment, less what injected battery faults took. Each site holds what the ledger counts for it, and a loss is counted by the first renewal that is anchored 10 s after it. No expiry precedes the end of a lease. |
+| P3 | All nodes apply the same entries, after a majority has saved them. A term has one leader. Versions at a site increase, across restarts too. A change has one outcome, and reads are linearizable. A change shown as enforced is enforced. |
+| P4 | A site is in fallback 30 s after its anchor, and then discharges only to hold its demand limit. A renewal had recent contact. A lowering had contact after its request, and no split. |
+| P5 | No node understates the age of a status. |
+| P6 | Energy in a site's active base never counts toward a stacked share. A reading is stored once, and leaves the spool only when stored. Totals never exceed the meters. |
+| Tracking | With the test flag `-tracking`, power is sampled every 100 ms and judged [as in a scenario](../docs/history.md#tracking). An order counts from its commit. A site counts as out of contact while it has no prompt path to a leader, for at most 10 s after a fault. Its steps of the 2.6 s before that are in doubt. |
+
+After the last fault, a run must converge:
+
+1. Within 90 s, the replicas have equal states, every change has an outcome, every site has acknowledged a new lease, and every
+   reading that no disk fault erased is stored, with totals equal to the meters.
+2. Within 90 s plus three charge times, the active commitment is met as far as capacity allows, and each order is delivered
+   within 1% plus 0.1% of rated power unless the batteries are at their limits. Within as long again, nothing is pending, the
+   contingency is met as far as capacity allows, and no region holds a surplus above 1%. Orders and plans that delay this are removed first.
+3. In a quarter of the seeds, one fault then starts and never ends. The unaffected sites must keep their leases,
+   replace the lost reserve and deliver a new order.

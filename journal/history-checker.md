@@ -76,3 +76,51 @@ The first rule for sites with meter limits only compared the discharge with the 
 any discharge up to the load and a command of any length, even with only an export limit set. A site that kept its setpoint in
 fallback would have passed. Floors were not affected, because their check is separate. The history now has the limit itself,
 and `TestFallback` has a case for each of the three.
+
+## The checks and their tolerances
+
+Charge is piecewise linear, so P1 and P2 are evaluated exactly, on both sides of every change. A fault excuses the
+system from `start` to `end`, and obliges it only from `applied_at` to `undo_at`. A request that overlaps the edge of
+a fault may therefore end either way. A change with an unknown outcome may take effect at any later time, or never.
+
+| `promise` | Violation |
+| --- | --- |
+| `P1` | Charge is below the active floor. A pending floor follows the charge up, 0.005% of capacity below it. An injected battery event makes the floor pending again. |
+| `P2` | The held shares sum to more than 1 Wh below the active commitment. A site's held share is its charge above the active base, up to its share. |
+| | The leased sum is below it, although the lost sites were within the contingency then confirmed. |
+| | A standby call gets less than its energy although the sites without a fault had it, or at its deadline the commitment is missing and the fleet does not charge. A call lowers the required sum by its energy. |
+| | Shares rise within 35 s of a cut's start by more than 25% of the silent shares plus 2% of the commitment, beyond what expiries, deficits and displaced shares explain. |
+| `P3` | A site applies a version that is not higher, an anchor of another boot, or floors other than those saved at that version; or it never applies a saved change. |
+| | A change is saved without a majority, or at a version no higher than that of an earlier saved change. |
+| | The requests on one client reserve, or on the commitment, are not linearizable ([Porcupine](https://github.com/anishathalye/porcupine)). A search that takes over a minute also fails. |
+| `P4` | A lease lasts more than 30 s from its anchor or from a cut, or a battery follows a setpoint without a live lease. |
+| | A lowering is saved wholly within a split or its site's outage, or a share is lowered more than 6.5 s into a split. Splits count by sites and by share. |
+| `P5` | A shown timestamp is wrong by over 1 s more than the run's delays and clock steps explain, or a staleness is below the reading's age when the request was sent. The fleet summary counts more sites than can have had a status within its staleness. |
+| `P6` | A reading is lost, duplicated, altered or unknown; or energy totals differ from the meter between a site's first and last readings. |
+| | A standby call releases more than its energy plus 0.5 s of its power, other than to replace a loss. Orders take energy during a call that ends short. |
+| `allocation` | Shares are not replaced, as far as charge and orders allow, at the end of a cut of 50 s or more; or over 2% of surplus remains at the end of the run. |
+| `renewal` | A site that no fault affects is not renewed for 9.5 s, or for 25 s while a minority of the center is disturbed. |
+| `refusal` | A refusal has no cause in the 10 s before it. Lost contact or a fault of a minority justifies only a lowering's refusal, and capacity only a raise's. |
+| `tracking` | Power is off a feasible target for over 3 s, or the scope imports against a discharge target, without an [excuse](../docs/history.md). |
+| `convergence` | A site that is neither retired nor revoked has no lease at the end of the run. |
+| `event` | The history has fewer events than the scenario. |
+
+A promise from P1 to P6 that the run exercises, but that has no observation in `checked`, is also a violation.
+
+A raised commitment becomes active when a read shows it as enforced, or when the leased reserve covers it 30 s or
+more after it was saved. Share that an injected battery event destroys is excused for 50 s, and then until the commitment is met again.
+
+- A history with several clocks is refused unless [probes](../docs/multi-machine.md#clocks) relate them.
+- Settings other than the commitment must be constant, and no site may be added, during the run.
+- An envelope does not say why a share rose. Early replacement is found for a large cut, not for one small site, and
+  only in part while a rebalance is raising shares. Missing replacement is not checked when another fault
+  starts or ends in the cut's last 50 s.
+- The age of a live status is bounded only while its site is cut off, delayed or stopped. So is that of the fleet
+  summary's inputs. The staleness of regions, orders, energy and earnings is not recorded.
+- In fallback a site may discharge the load above its limit, and recharge what that used. The checker takes the load and the limit from the site's own records.
+
+## Time to check a history
+
+`go test ./internal/simulation/history -bench .` times the writing of a record. Checking 60 s with one order a second, from
+memory, takes 0.5 to 0.7 s for 4,002 sites (0.8 million records) and 16 to 24 s for 100,002 sites (20 million records,
+6.1 GB allocated): three runs of `go test ./internal/simulation/verify -bench . -benchtime 1x` on a busy 32-core AMD EPYC.

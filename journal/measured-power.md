@@ -42,3 +42,23 @@ at 300 orders a second on two cores gave no invalid sample. With six pauses of 1
 1.6 s between reading its clock and sampling, so about a second's energy seemed to leave in 14 to 24 ms. Queued envelopes put a process
 in that window more often, and a disk stall lengthens it. The driver now dates each sample, and the same run, with a kill of all replicas
 added, gave none. A lone invalid charge also raises no alarm.
+
+## Thresholds as built
+
+The site acts only on a deviation that has not shrunk for 3 s plus the device's delay. Its tolerance is 0.5% of the setpoint, and at
+least 0.2% of rated power.
+
+1. It trims the command by the deviation, by at most 10% of rated power and within the battery's ratings and floors.
+2. If the deviation is larger, or the trim has no effect, it offers only the measured power, and the center moves the rest to other
+   sites. A limit on discharge raises the fault `shortfall`. A limit on charging does not, because healthy batteries taper.
+3. At that limit it commands 3% of rated power more. The limit ends when the power follows, or 5 minutes after it last bound.
+
+A shortfall at a setpoint under 10% of rated power sets no limit, because inverters may ignore small setpoints.
+
+| Fault | Result |
+| --- | --- |
+| One invalid charge | Power is zero until the next valid one. The acknowledged energy stays, and there is no alarm. |
+| Charge steps, or stays invalid | Discharge stops within 2 s. The acknowledged energy falls within 6 s. |
+| Meter dips for under 3 s | Flagged readings stay out of totals. No energy is missed. |
+| Meter resets, wraps or jumps | A new meter epoch starts (T2). Energy between the two epochs' readings is not counted. |
+| Restart, with any disk | A device that identifies its own resets, as the simulated one does, keeps its epoch. For others, see [inverters](../docs/inverters.md#configuration). |

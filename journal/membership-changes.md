@@ -43,3 +43,16 @@ fails a scripted test.
 With 40 sites and seconds of telemetry, both logs finished a replacement 0.25 to 0.50 s after the new node started. One run with
 two additions, two replacements, a cancellation, two removals, a transfer and a backup had no violation, and its slowest of 72
 orders took 49 ms. [backup-speed.md](backup-speed.md) covers a large store.
+
+## The procedure as built
+
+[recovery.md](../docs/recovery.md) has the commands. A change is one control entry that adds a learner, marks a voter as leaving,
+or both. Whichever voter leads then finishes it, one voter and one entry at a time:
+
+1. It waits until the learner is within 256 entries of the commit index. A learner starts like a voter, so it may restart.
+2. It removes an inactive voter before promoting the learner, and an active one afterwards.
+3. It removes a voter only while a majority of the others is active. To remove itself, it first transfers leadership.
+
+The telemetry leader copies the control log's target voters and takes the same steps. A node dials the members of
+both logs; status records and forwarded requests follow the control log. Gateways receive the membership in their stream.
+`members` in `node.yaml` serves only a gateway at its start and a voter with an empty disk.

@@ -58,3 +58,37 @@ nodes to the same 2 cores of a 32-core machine whose load average from other wor
 | Fallbacks | 1,200, all in the region that was cut off |
 | Leases and backlogs restored after | 1.8 s and 2.5 s |
 | Center CPU; delivery p99 | 1.40 cores; 503 ms |
+
+## Reports and their tests
+
+Each row is a public report and the test of the same situation here. Run one with `go test ./... -run NAME`.
+
+### Leases and replication
+
+| Report | Situation and required result | Tests |
+| --- | --- | --- |
+| [etcd 15247](https://github.com/etcd-io/etcd/issues/15247) | The leader's disk blocks for 45 s. It stops leading, and expires no live lease when it leads again. | `TestLeaderWithBlockedDiskExpiresNoLiveLease` |
+| [etcd 20590](https://github.com/etcd-io/etcd/pull/20590) | A renewal, an expiry and a replacement commit in all six orders. The renewed site is leased in the ledger. | `TestRenewalSurvivesExpiryAndReassignmentInEveryOrder` |
+| [etcd 11456](https://github.com/etcd-io/etcd/issues/11456) | A grant arrives up to 120 s late, and repeatedly. The lease ends at the same time. | `TestDelayedOrReplayedGrantEndsWithItsAnchor` |
+| [etcd 9888](https://github.com/etcd-io/etcd/issues/9888) | Leaders last 20 s while a site is cut off. Fallback, staleness and expiry are on time. | `TestLeaderChangesDoNotPostponeExpiry` |
+| [storm 3583](https://github.com/apache/storm/pull/3583) | An old follower, a former leader or a restarted node takes over. None expires a lease early. | `TestLongRunningFollowerAndFormerLeaderWaitAFullLease`, `TestRestoredReplicaWaitsAFullLease` |
+| [cockroach 123442](https://github.com/cockroachdb/cockroach/pull/123442) | A shorter grant, then a failover, leaves the expiry unchanged. The duration is no setting here, so the grant has an older anchor. | `TestShorterGrantDoesNotAdvanceExpiry`, `TestSiteLimitsTheDurationOfAGrant` |
+| [cockroach 101836](https://github.com/cockroachdb/cockroach/issues/101836) | Reports of 1,200 sites arrive after their shares were replaced. They add nothing to the count. | `TestDelayedReportsReviveNoExpiredShare` |
+| [etcd 20418](https://github.com/etcd-io/etcd/issues/20418) | A paused and replaced leader receives old heartbeat replies. Its next read includes its successor's write. | `TestResumedLeaderServesNoStaleRead` |
+| [etcd 13766](https://github.com/etcd-io/etcd/issues/13766) | A rebalance loses power after each log write (8 sites), or restarts from a checkpoint at each entry (4,000 sites). It finishes with equal ledgers. | `TestPowerLossAfterEachLogWriteOfARebalance`, `TestCheckpointAtEachEntryOfARebalanceGivesTheSameLedger`, `TestSavedWritesSurvivePowerLoss` |
+| [etcd 10817](https://github.com/etcd-io/etcd/issues/10817) | A voter returns without its log or its vote. It neither panics nor votes twice, and saved entries survive. | `TestOldDiskDoesNotElectLaggingVoter`, `TestRestartedVoterVotesOnlyAboveFenceTerm`, `TestVoterRecoversFromDamagedDisk` |
+| [kubernetes 48638](https://github.com/kubernetes/kubernetes/issues/48638) | A connection drops either direction without a reset. The site moves to another node and keeps its lease. | `TestSiteLeavesSilentConnectionWithinItsLease`, `TestSitesLeaveNodesThatResetRefuseOrFallSilent`, `TestUnansweredDialNeitherBlocksNorIsAbandoned` |
+| [kubernetes 65954](https://github.com/kubernetes/kubernetes/issues/65954) | 30% of the site processes reconnect at once with backlogs. No other site falls back, and every reading is stored. | `TestSmallScenariosKeepEveryPromise/mass-reconnect` (40 sites); [once with 4,000 and a CPU limit](mutants-and-reported-failures.md#reconnects-under-a-cpu-limit) |
+
+### Batteries and meters
+
+| Report | Situation and required result | Tests |
+| --- | --- | --- |
+| [batpred 3313](https://github.com/springfall2008/batpred/issues/3313) | Full discharge is ordered at the floor, or just above it before the controller pauses. The floor holds. | `TestFullDischargeAtTheFloorMovesNoEnergy`, `TestFloorHoldsIfControllerIsPausedJustAboveIt` |
+| [emhass 749](https://github.com/davidusb-geek/emhass/issues/749) | A reserve rises during a planned discharge. The site stops, and so does the next plan. | `TestRaisedFloorIsRecordedOnlyAfterDischargeHasStopped`, `TestReserveRaisedWithinASlotChangesItsSetpoint` |
+| [sungrow-hass 191](https://github.com/KRoperUK/sungrow-hass/pull/191) | The link or the controller fails during a discharge. The setpoint ends, and a restart does not resume it. | `TestSetpointEndsExactlyWithTheLease`, `TestBatteryStopsWithoutItsController`, `TestRestartRevivesNoLease` |
+| [tesla 475](https://github.com/alandtse/tesla/issues/475) | One charge sample is 0 or 0xFFFF. It is flagged, starts no recharge, moves no share and keeps the plan. | `TestLoneBadChargeStopsDischargeAndKeepsHeld`, `TestLoneInvalidChargeMovesNoShare`, `TestLoneInvalidChargeKeepsThePlan` |
+| [Zendure-HA 1655](https://github.com/Zendure/Zendure-HA/issues/1655) | The charge steps below the floor. Discharge ends, the count falls, and the commitment is met again within 10 s. | `TestLastingLossOfChargeLowersHeld`, `TestOtherSitesCoverAStepDownOfCharge` |
+| [emhass 390](https://github.com/davidusb-geek/emhass/issues/390) | A site starts below its floor. It reports its true charge, and both it and its plan recharge. | `TestSiteBelowItsFloorRechargesAndShowsTheShortfall`, `TestReserveRaisedWithinASlotChangesItsSetpoint` |
+| [evcc 30592](https://github.com/evcc-io/evcc/pull/30592), [sem 782](https://github.com/traktore-org/sem-community/issues/782) | Registers dip, reset and wrap, and readings arrive in any order. No energy is added. If the device does not mark the jump, the energy of a few ticks is lost. | `TestMeterDiscontinuitiesAddNoEnergy`, `TestMeterFaultsAddNoEnergy`, `TestResultsDoNotDependOnOrderRepetitionOrBatching` |
+| [OpenEMS 3798](https://github.com/OpenEMS/openems/pull/3798) | 1,200 shuffled backlogs arrive twice. Each reading is stored once, and the newest is unchanged. | `TestBacklogsReplayedTwiceOutOfOrder`, `TestNewestReadingNeverRegresses` |

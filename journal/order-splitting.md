@@ -4,7 +4,7 @@
 
 A new order needs setpoints that sum exactly to it. A correction, after a site falls silent or reaches its floor, should
 send few envelopes. Both are on the path from order to delivered power. Only the chosen options were built
-([timings](../docs/allocation.md#planning-time)); the others were reasoned about.
+([timings](share-placement.md#planning-time)); the others were reasoned about.
 
 ## Decisions
 
@@ -19,3 +19,12 @@ Corrections accumulate on the largest sites until the next `Split`, and can make
 
 The choice of sites is one function argument, `selectFunc`. Ordering by opportunity cost can be added there or in the list of
 tiers, without changing how scopes are formed.
+
+## Thresholds
+
+A site whose round trip exceeds twice the shortest by 250 ms (1 s at 100,000 sites) keeps its setpoint until the sustained ranges of the others are used up.
+
+| Function | Starts from | Result |
+| --- | --- | --- |
+| `Split` | Preferred power | All sites move in proportion to their room. The sum is exact to the watt. |
+| `Adjust` | Present setpoints | No change while the error is within 0.25% of the order, or 0.005% of the scope's summed available range if that is more. Otherwise the sites with the most room remove it. |

@@ -57,3 +57,38 @@ The core also compares the clock with the last majority contact, and steps down 
   so membership changes need no new format. They do need R2 to be argued again: an old disk has an old list.
 - A backup is `OpenSnapshot` plus its index. Forced recovery is `Restore` followed by a base record at that
   index with a new member list, as `Format` writes at index 1.
+
+## Measurements
+
+Three voters in one process, with mutual TLS on loopback and fsync on one ext4 virtual disk, on a shared
+32-core AMD EPYC virtual machine. Each range covers the means of three runs.
+
+| Operation | Time |
+| --- | ---: |
+| Proposal of 1,000 bytes, until a follower has applied it | 0.93 to 1.05 ms |
+| Linearizable read on a follower | 0.28 to 0.29 ms |
+| Leader's sockets closed, until its successor has saved an entry | 5.0 to 5.5 ms |
+
+```sh
+go test ./internal/replication/consensus -run '^$' -bench 'Commit|Read' -count 3
+go test ./internal/replication/consensus -run '^$' -bench Failover -benchtime 20x -count 3
+```
+
+## Timers and queue limits
+
+| Timer | Value | Effect |
+| --- | ---: | --- |
+| Heartbeat | 100 ms | Also the retransmission period. |
+| Leader timeout | 800 ms | A follower starts an election. It does so at once if its connection to the leader is reset. |
+| Campaign stagger | 40 ms | Between the followers' first campaigns, in node ID order. |
+| Campaign retry | 150 to 300 ms | Doubles with each vote that elects nobody, up to 16 times. |
+| Quorum timeout | 1.5 s | `HasQuorum` becomes false, and a leader steps down. |
+
+| Queue | Capacity | On overflow |
+| --- | ---: | --- |
+| One entry | 16 MiB | Refused. |
+| Leader's unapplied proposals | 64 MiB | Refused with `ErrOverloaded`. |
+| Unacknowledged appends to a follower | 4,096, or 8 MiB | The leader waits. |
+| Follower's committed, unapplied entries | 16,384 | It drops appends, which the leader repeats. |
+| Appends that wait for a disk read | 1,024 | Dropped, and the leader repeats them. |
+| Updates for one gateway | 4,096 | The stream is closed, and the gateway reconnects. |

@@ -72,3 +72,16 @@ Each rule was removed in turn, with a build overlay. A panic ends a run, so thos
 Random faults alone miss six of the eleven, and at first no test caught the campaign floor or either nonce.
 The campaign floor was masked: each floor refresh postpones the campaign, so the rule matters only when the
 refresh cannot complete.
+
+## The procedure as built
+
+Without a matching witness, a voter assumes that its disk is old and runs a **recovery**. It:
+
+1. asks its peers for their terms, and takes the highest plus one as its **fence term**;
+2. has its peers persist that term and report their last durable entry; the most advanced is its **vote floor**;
+3. votes only above the fence term and for logs at or past the floor, and campaigns only once its own log is there.
+
+Each step needs both peers of a three-voter cluster, all three of a four-voter one, or three of the four peers of
+a five-voter one. Responses carry memberships, and the count must hold for the newest committed one and its successors.
+Unless all four respond, a peer that is itself recovering counts only after 1 s, and one with an empty disk
+does not count.

@@ -80,5 +80,56 @@ Four deliberate errors in `lower.go`, such as counting unconfirmed grants, each 
 ## Speed
 
 The aim was a few milliseconds at 100,000 sites. Calls that change little meet it; calls that change most shares do
-not ([figures](../docs/allocation.md#planning-time)). The profile is flat: passes over the input, and allocating and clearing
+not ([figures](#planning-time)). The profile is flat: passes over the input, and allocating and clearing
 scratch arrays. Reusing those arrays needs a planner object and was not tried.
+
+## Planning time
+
+Milliseconds for one call, as the range of three runs of
+`go test -p 1 -run '^$' -bench . -benchtime 500ms -count 3 ./internal/control/allocator ./internal/control/dispatch`
+on a shared 32-core AMD EPYC machine at load average 15 to 25. Each call uses one goroutine.
+
+| Call | 4,000 sites | 100,000 sites |
+| --- | ---: | ---: |
+| `PlanRaises`, no change needed | 0.13-0.22 | 2.9-3.5 |
+| `PlanRaises`, one site expired | 0.31-0.33 | 6.3-9.2 |
+| `PlanRaises`, 30% of sites expired | 0.52-0.59 | 13.0-15.2 |
+| `PlanRaises`, the same with too little charge | 1.9-2.2 | 47-63 |
+| `PlanRaises`, while sites charge | 0.35-0.41 | 6.8-9.4 |
+| `PlanLowerings`, no change needed | 0.13-0.17 | 3.3-3.9 |
+| `PlanLowerings`, 30% of sites returned | 0.67-0.79 | 17.3-18.8 |
+| `ComputeChargeEffects` | 0.02 | 0.4 |
+| `ComputeGoals`, equal costs | 0.53-0.61 | 12.6-14.5 |
+| `ComputeGoals`, all costs distinct | 1.24-1.41 | 41-57 |
+| `Split` | 0.11 | 2.2-2.3 |
+| `Adjust` | 0.09-0.10 | 2.0-2.1 |
+
+## Responses and step sizes
+
+A site's limit is the largest share that it can hold and deliver.
+
+| Event | Response |
+| --- | --- |
+| A site is silent | None until its lease expires (E4). |
+| Deficit: expiry, failed battery, reduced limit, lost charge | Other sites are raised, in steps of half a proportional share or more, room permitting. |
+| A site has no share | It gets its proportional part of its region's reserve. |
+| Surplus above 0.5% of the required total | Released down to the least total from the most over-allocated sites, in steps of 1/8 of a share or more. A fully released site with a positive weight keeps 1 Wh, so that it does not count as new. |
+| A move between regions would save more than 0.5% | The receiving regions are raised. The surplus is released after they confirm. |
+| A site has lost charge below its grant | Lowered to the present charge, once other sites cover the commitment. |
+| No site was renewed for 15 s, as in an outage of the center | Expired sites are not replaced for 30 s after renewals resume. They still enforce their shares. |
+| A [standby call](../docs/standby-calls.md) is active | Only the call lowers shares. |
+| The fleet is split | Nothing can be lowered (E5), so first shares, moves and replacements for a reduced limit wait. |
+| Rebalance | Sites are raised to their goals within present charge. The others are lowered as confirmations arrive. It ends without waiting for batteries to charge. |
+
+A lowering never gives up a bound that is met, and none is planned while the confirmed sum is below the commitment.
+
+A bound beyond capacity is met as far as capacity allows:
+
+| Fleet | Result with `largest_region` |
+| --- | --- |
+| One region | Only the required total is reserved. |
+| One dominant region | The other regions are reserved up to their limits. The dominant one holds only what the remaining bounds need. |
+| No region's loss can be covered | Every site is reserved up to its limit and cannot trade. Set the contingency to `none` or to MWh. |
+
+If a raised base needs capacity that a share occupies, the excess is withdrawn once other sites hold it. If their limits
+cannot meet the contingency, only the commitment delays that.

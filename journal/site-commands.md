@@ -50,3 +50,8 @@ with a restart every 30 minutes for a day, the charge ended 298 Wh below the flo
 Thirteen rules were removed one at a time. Three removals survived the first test set: stopping discharge before a raised floor
 is recorded, the timeout budget for a lower setpoint, and the unknown command of the previous boot. The property test has slack of
 a guard band and ignores hold mode. Each now has a direct test, and all thirteen removals fail.
+
+## A recharge across a restart
+
+A restarted site holds its charge. But a charge above 90% of rated power that is running at the start continues until its command
+times out, so that a restart does not interrupt a recharge toward a pending floor (E7). Any other command is replaced at once.

@@ -49,3 +49,30 @@ while a new dial succeeds within 700 ms of the link's return. The site therefore
 The standby is the default. Worst delivery after the pause was 0.82 to 0.85 s with both, because the other sites could make
 up that order; a larger one would have waited the 6 s. Sending every envelope on both connections was only reasoned about:
 it doubles the fan-out, which is the largest stage, and cannot deliver before the new leader is elected either.
+
+## Timers as built
+
+Each site tries the nodes in its own order, derived from its ID, so a failed node's sites spread over all others.
+
+| Event | Next attempt |
+| --- | --- |
+| Reset or refusal | At once, until every node has been tried. Then after 350 to 700 ms. |
+| TCP gets no answer | After 700 ms. One earlier attempt stays open for up to 10 s, for slow links. |
+| TLS handshake, or Hello on the spare connection, gets no answer | After 700 ms, at another node. A third starts 3.5 s later. |
+| The handshake completes, but Hello gets no answer | After 3.5 s, at another node. |
+| A report has no receipt | At the first tick after 3 s plus twice the connection's shortest round trip. |
+| A reading is neither saved nor dropped | After 60 s. |
+
+The first Welcome wins. Until then each handshake stays open for up to 10 s, and a site has at most one at each node.
+
+From 1 to 3 s after Welcome, or later at a node with many sites, a site opens a second TLS connection to the next node in its order, and leaves it idle.
+
+| Event | Result |
+| --- | --- |
+| The primary connection is reset or refused | The site sends Hello on the spare connection, with no handshake. |
+| The spare node sends Takeover, because the cluster has lost the primary node | The same. |
+| A report has no receipt | The site closes both connections and dials. |
+| The spare connection fails or is refused | The site tries the next node after 0.5 to 1.5 s. |
+| The spare node is short of file descriptors | The site tries the next node after 2.5 to 7.5 minutes. |
+
+A process opens only the spare connections that its open-file limit permits. With a limit of 20,000, each of up to 8,848 sites has one, and 1,872 of 16,000 do.

@@ -45,4 +45,40 @@ checkpoint also starts at 256 MiB, about 66 readings a site.
 ## Remaining cost
 
 Compaction rewrites the current hour: the first full-day run wrote 34 bytes for each 7.5 stored, about 70 kB/s in
-real time. One site's day takes 18 to 31 ms in the median and has not been profiled. Current figures are in docs/telemetry.md.
+real time. One site's day takes 18 to 31 ms in the median and has not been profiled. Later figures are below.
+
+## Benchmark results
+
+```sh
+CGO_ENABLED=0 GOMAXPROCS=4 go test ./internal/center/telemetry -run '^$' -bench . -benchtime 1x -timeout 30m
+```
+
+The machine was a 32-vCPU AMD EPYC with other load. Readings are synthetic: a 200 kW battery with a random setpoint
+about every 5 s, and noise of 100 W in power, 1 kW in load and 2 ms in time. Real sites may compress differently.
+Disk figures exclude the Raft log, which takes about 42 bytes for each reading since the last checkpoint,
+plus 32 MiB. Queries read through the operating system's page cache.
+
+| Case | Measure | Each run |
+| --- | --- | --- |
+| One day of 4,000 sites | Disk bytes a reading | 7.5, 8.1 |
+| | One site's day, median / worst of 100 sites, ms | 31 / 80, 18 / 55 |
+| 10 minutes of 100,000 sites | Disk bytes a reading | 9.5, 9.3 |
+| | Store heap before a checkpoint, bytes a site | 1,895, 1,895 |
+| | Apply and checkpoint time, µs a reading | 1.7, 1.9 |
+| Three voters and a gateway in one process, TLS and fsync | Saving a backlog of 360,000 readings, s | 0.89, 0.83, 0.82 |
+| | Live readings of 100,000 sites, thousands a second, over 5 s | 396, 412, 428 |
+| 1,000 sites, 6 h retention, from 12 h to 48 h | Disk, MB | 96 to 107 |
+| | Heap, MB | 18.8 to 19.2 |
+
+## Ingest limits
+
+Any node accepts readings and sends them to the telemetry leader in batches, every 100 ms. A batch is one log entry,
+confirmed once it is committed. Saving is idempotent, so a node sends an unconfirmed batch again after 1, 3 and 7 s,
+and when it learns of a new leader. After an error the site keeps the readings and sends them as a backlog.
+
+| Limit on each node | Live | Backlog | Beyond it |
+| --- | --- | --- | --- |
+| Batches in flight | 16 | 6 | Later batches wait. Live batches are sent first. |
+| Unconfirmed readings | 524,288 | 524,288 | `ErrOverloaded` |
+| Time until confirmation | 10 s | 10 s | `ErrTimeout` |
+| Readings in one submission | 16,384 | 16,384 | `ErrInvalidArgument` |

@@ -118,3 +118,33 @@ With saved statements and datagrams (d5813d9), 9 of 12,000 seeds fail. All nine 
 | 2049, 8140 | A controller stopped without evidence, and its timetable held an order that was later cancelled. The excuse does not cover that order's power. |
 | 9355 | A battery failed, and its controller noticed at its next tick. A regional charge order made that an import for 1.5 s. |
 | 3627 | The fleet charges after its last order has ended. The reason was not traced. |
+
+## The exact rules
+
+Tracking compares the batteries' true power with the target of each scope, which is the fleet or a region. The target is
+its active order, or else the sum of its accepted schedules, plus its signal. A signal value counts like an order.
+A scope is on target within 1% of the target, or within 0.05% of its rated power if that is more. Power that passes through
+this band for less than 100 ms does not restart the 3 s limit. An import may last for the run's response time, which is
+100 ms plus two round trips; one that a charge order left behind has 3 s to end.
+
+An order is the target from its scheduled send time, or from its future start. That includes an order that the center refused
+although it had a quorum. After a reply that leaves the outcome unknown, either that order or the previous one may be met.
+When an order ends, and no plan and no present or future order applies to its sites, their power must stop. A charge order
+may give way to other charging.
+
+A target is infeasible only while the leased batteries could not sustain it for one 4 s command, within their ratings, their
+meter limits and the floors that their charge has reached. A site without a lease counts at its actual power. A share that
+the center raised above a site's charge is not a reached floor, so the charging that it causes is an error.
+
+`tracking.excused` lists each time that would otherwise count toward a violation. An excuse changes no figure, and it covers
+only as much power as its cause explains.
+
+| `reason` | Cause |
+| --- | --- |
+| `site_floor` | Sites recharge to their own floors, and the others cannot make up for it. |
+| `commitment` | All free charge in reach is less than the commitment. After an outage of the center, absent sites first have one lease period to return. |
+| `no_quorum`, `no_contact` | The target needs new setpoints at sites that the run has cut off, delayed or stopped, or the run has disabled a majority within the last 2 s. If the target was sent over 3 s before that fault, those sites must still follow it. It also covers a silent site that charges for a client reserve which it could not acknowledge. |
+| `lapsed_lease` | Leases ended during such a fault. |
+| `stop_without_evidence` | Controllers were paused, or controllers or batteries failed while out of contact. The excuse is limited to their power and ends with their leases. |
+| `receipt_in_transit` | Contact ended within one round trip and 100 ms of a report, so the center cannot know whether its receipt confirmed the site's last step. The excuse is limited to that step and ends with the lease. |
+| `replaced` | The target was replaced within the response time. |

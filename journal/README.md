@@ -1,0 +1,114 @@
+# Journal
+
+Each file records one design decision: the problem, the options, the measurements and the mistakes. An entry describes
+the code of its time. For the present product, start with [how Zephra works](../docs/architecture.md).
+
+## Reserve
+
+- [escrow-form](escrow-form.md): Why there is one ledger, and why a share outlasts its lease.
+- [ledger-rules](ledger-rules.md): Where the ledger is stricter than the rules.
+- [lowering-evidence](lowering-evidence.md): Proving contact before a reserve is lowered.
+- [share-placement](share-placement.md): Choosing the sites that hold the reserve.
+- [deliverable-reserve](deliverable-reserve.md): Counting only energy that reaches the grid.
+- [charging-for-the-reserve](charging-for-the-reserve.md): When the fleet charges for shares, and what outranks that.
+- [contingency-charging](contingency-charging.md): The first design of that charging. **Superseded** by
+  charging-for-the-reserve.
+- [standby-call](standby-call.md): Spending the commitment for the utility.
+- [standby-minima](standby-minima.md): The lowest reserve of each reported interval.
+- [standby-cost](standby-cost.md): The yearly cost of the reserve settings.
+
+## Dispatch and trading
+
+- [site-statements](site-statements.md): Timetables, and what a silent site is taken to do.
+- [silent-site-dispatch](silent-site-dispatch.md): Suspending a setpoint without contact. **Superseded** by
+  site-statements.
+- [order-splitting](order-splitting.md): Dividing an order among sites.
+- [order-fan-out](order-fan-out.md): Sending fewer envelopes for small or frequent orders.
+- [round-format](round-format.md): Whether setpoints belong in the log.
+- [firm-schedules](firm-schedules.md): Accepting schedules and setting their energy aside.
+- [regulation-signal](regulation-signal.md): Following a new value every 2 s.
+
+## Replication and recovery
+
+- [raft-runtime](raft-runtime.md): Threads, elections and gateways around the Raft library.
+- [replica-restart](replica-restart.md): Restarting a voter whose disk may be old.
+- [restart-witness](restart-witness.md): Skipping that procedure when the disk is current.
+- [failing-disks](failing-disks.md): Slow, full and corrupt disks.
+- [membership-changes](membership-changes.md): Replacing voters in two logs.
+- [restore-and-forced-recovery](restore-and-forced-recovery.md): Starting from state that is older than the sites'.
+- [backup-speed](backup-speed.md): The speed of backup and restore.
+- [format-evolution](format-evolution.md): Tagged fields, the cluster version and state hashes.
+
+## Network and scale
+
+- [gateway-io](gateway-io.md): Batched reads instead of a goroutine for each connection.
+- [site-standby](site-standby.md): The spare connection, under its earlier name.
+- [datagram-transport](datagram-transport.md): UDP beside the TLS stream.
+- [fan-out-window](fan-out-window.md): Sending to all sites without overflowing a queue.
+- [reconnect-storms](reconnect-storms.md): Pacing many handshakes.
+- [bad-peers](bad-peers.md): Bounding what a faulty site or node can cost.
+- [center-memory](center-memory.md): The center's memory for each site.
+- [scale-limits](scale-limits.md): 100,000 sites, and what breaks beyond.
+- [overloaded-cores](overloaded-cores.md): Failures when processes get too little CPU time.
+
+## Sites and devices
+
+- [site-commands](site-commands.md): Commands that are safe without a controller.
+- [site-spool](site-spool.md): Keeping readings on the site's disk.
+- [site-wakeups](site-wakeups.md): The CPU cost of a message at a site.
+- [sunspec-driver](sunspec-driver.md): Keeping the floors with a real inverter's timers.
+- [measured-power](measured-power.md): Correcting power, device faults and the timer test.
+- [meters-and-islands](meters-and-islands.md): Building meters, replaced batteries and blackouts.
+- [meter-epochs](meter-epochs.md): Marking meter resets without a trustworthy disk.
+
+## Telemetry
+
+- [telemetry-disk-format](telemetry-disk-format.md): Storing a reading in a few bytes.
+- [telemetry-energy-totals](telemetry-energy-totals.md): Totals that do not depend on arrival order.
+- [telemetry-retention](telemetry-retention.md): Deleting old data without trusting a wall clock.
+- [reading-dates](reading-dates.md): Dating a reading after a delayed message.
+
+## Planning and money
+
+- [tariff-and-series-files](tariff-and-series-files.md): Reading tariffs, loads and prices.
+- [site-optimizer](site-optimizer.md): Computing a site's plan.
+- [unseen-buildings](unseen-buildings.md): The load forecast, and savings on new buildings.
+- [load-forecast](load-forecast.md): The first forecaster. **Superseded** by unseen-buildings.
+- [live-plans](live-plans.md): Running plans on the cluster.
+- [earnings-reports](earnings-reports.md): Reporting a month's earnings quickly.
+- [settlement](settlement.md): Settling trades against the meters.
+
+## Operators and access
+
+- [operator-request-outcomes](operator-request-outcomes.md): Saved, refused or unknown, across retries.
+- [operator-reads](operator-reads.md): Site lists and totals without indexes.
+- [change-states-and-reports](change-states-and-reports.md): What the API says when it does not know.
+- [alarm-history](alarm-history.md): Storing and acknowledging alarms.
+- [audit-log](audit-log.md): Where the audit log is stored.
+- [web-console](web-console.md): A console without a build step.
+- [site-import](site-import.md): Reading a spreadsheet of sites.
+- [command-latency](command-latency.md): Command times in large fleets.
+- [request-bodies](request-bodies.md): Bounding the memory of requests.
+- [roles-and-site-list](roles-and-site-list.md): Restricted roles, and sorting the site list.
+- [token-revocation](token-revocation.md): Revoking API tokens.
+- [site-enrollment](site-enrollment.md): Issuing and renewing certificates.
+- [credentials-after-recovery](credentials-after-recovery.md): Keeping revocations across a restore.
+- [systemd-installation](systemd-installation.md): A trial of the deployment guide.
+
+## Testing and measuring
+
+- [fault-injection](fault-injection.md): Real faults without root.
+- [packet-loss](packet-loss.md): Losing packets on one machine.
+- [history-format](history-format.md): What a battery and a site record.
+- [history-writer](history-writer.md): Recording without system calls.
+- [history-checker](history-checker.md): Checking the promises without the ledger.
+- [tracking-check](tracking-check.md): Checking that power stays on its target.
+- [machine-clocks](machine-clocks.md): Checking a history from many clocks.
+- [multi-machine-runs](multi-machine-runs.md): Runs on separate machines.
+- [deterministic-simulation](deterministic-simulation.md): The seeded simulation and the defects that it found.
+- [mutants-and-reported-failures](mutants-and-reported-failures.md): Broken rules, and other systems' bugs as tests.
+- [promise-check](promise-check.md): An independent check of the promises.
+- [code-review](code-review.md): Defects found by rereading the center.
+- [test-scheduling](test-scheduling.md): Running all tests on two cores.
+- [benchmark-method](benchmark-method.md): How the benchmarks measure.
+- [baseline](baseline.md): The first version that ran 4,000 sites.
