@@ -17,7 +17,7 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// These tests repeat the schedules of failures in other systems, which docs/verification.md cites.
+// These tests repeat the schedules of failures in other systems. See docs/verification.md.
 
 func TestRenewalSurvivesExpiryAndReassignmentInEveryOrder(t *testing.T) {
 	for _, order := range []string{

@@ -14,7 +14,7 @@ import (
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
-// These tests repeat the schedules of failures in other systems, which docs/verification.md cites.
+// These tests repeat the schedules of failures in other systems. See docs/verification.md.
 // Every check of the simulation applies, in addition to each test's assertions.
 
 const scriptSeedCount = 6

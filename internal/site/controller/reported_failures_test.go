@@ -9,7 +9,7 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// These tests repeat the schedules of failures in other systems, which docs/verification.md cites.
+// These tests repeat the schedules of failures in other systems. See docs/verification.md.
 
 func TestDelayedOrReplayedGrantEndsWithItsAnchor(t *testing.T) {
 	for _, delaySeconds := range []time.Duration{0, 27, 29, 31, 120} {
