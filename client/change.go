@@ -63,6 +63,8 @@ type Change struct {
 	OrderID      uint64         `json:"order_id,omitempty" doc:"Set when the change placed or cancelled an order."`
 	CallID       uint64         `json:"call_id,omitempty" doc:"Set when the change placed or ended a standby call."`
 	ScheduleID   uint64         `json:"schedule_id,omitempty" doc:"Set when the change saved or withdrew a schedule."`
+	RaiseID      uint64         `json:"raise_id,omitempty" doc:"Set when the change started or ended a raise."`
+	LoweredCount int            `json:"lowered_count,omitempty" doc:"Sites at which the change lowered a floor."`
 	Estimate     *OrderEstimate `json:"estimate,omitempty" doc:"In the response to an order, unless the leader is busy."`
 	RefusedSites []SiteRefusal  `json:"refused_sites,omitempty" doc:"Parts of a multi-site request that were refused. All other parts are saved."`
 	Warnings     []string       `json:"warnings,omitempty" doc:"What limits the change's effect, for people to read."`

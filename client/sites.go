@@ -41,6 +41,7 @@ const (
 	ConditionFallback     SiteCondition = "fallback"
 	ConditionDeviceFault  SiteCondition = "device_fault"
 	ConditionIslanded     SiteCondition = "islanded"
+	ConditionOutOfService SiteCondition = "out_of_service"
 )
 
 // Site is a site's saved state and newest reading.
@@ -57,6 +58,9 @@ type Site struct {
 	Setpoint       Watts          `json:"setpoint_w"`
 	Credential     SiteCredential `json:"credential"`
 	Reading        *LiveReading   `json:"reading,omitempty" doc:"Absent if the site has not reported since the responding node started."`
+
+	Service        ServiceState `json:"service" enum:"in_service,draining,out_of_service"`
+	RegularReserve WattHours    `json:"regular_reserve_wh" doc:"client_reserve_wh without temporary raises."`
 
 	Conditions []SiteCondition `json:"conditions,omitempty" doc:"Why the site needs attention, as of its reading."`
 }

@@ -30,13 +30,14 @@ const (
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newStatusCommand(), newConsoleCommand(),
-		newGroup("sites", "List, show, add, import, enroll and retire sites",
+		newGroup("sites", "List, show, add, import, enroll, edit and retire sites",
 			newListSitesCommand(), newShowSiteCommand(), newAddSiteCommand(), newRetireSiteCommand(), newHistoryCommand(), newIssueCertificateCommand(),
+			newEditSiteCommand(), newSetServiceCommand(),
 			newImportSitesCommand(), newEnrollmentTokensCommand(), newRevokeCertificateCommand(), newSitePlanCommand()),
 		newTokensCommand(), newAlarmsCommand(), newAuditCommand(), newStandbyReportCommand(), newCallsCommand(),
 		newEnergyCommand(),
 		newBillCommand(), newBacktestCommand(), newTariffsCommand(), newTermsCommand(), newPricesCommand(), newEarningsCommand(),
-		newGroup("reserve", "Set clients' backup reserves", newSetReserveCommand()),
+		newReserveCommand(),
 		newGroup("commitment", "Set the reserve that the fleet holds for the utility", newSetCommitmentCommand()),
 		newGroup("settings", "Show and set fleet settings", newShowSettingsCommand(), newSetSettingsCommand()),
 		newGroup("orders", "Place, list, show and cancel power orders",

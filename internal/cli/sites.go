@@ -21,7 +21,7 @@ func newListSitesCommand() *cobra.Command {
 	command.Flags().StringVar((*string)(&query.Lease), "lease", "", "only sites in this `state`: none, live, silent, expired or retired")
 	command.Flags().StringVar((*string)(&query.Condition), "condition", "",
 		"only sites with this `condition`: any, below_floor, pending_floor, out_of_contact, fallback, "+
-			"device_fault or islanded")
+			"device_fault, islanded or out_of_service")
 	addOptionalFlag(command, &query.MaxChargePercent, parsePercent, "max-charge",
 		"only sites with at most this `percentage` of charge")
 	addOptionalFlag(command, &query.MaxMargin, parseEnergy, "max-margin",
@@ -107,9 +107,13 @@ func writeSite(output io.Writer, site client.Site) {
 		table.addField("Enrollment token", "unused, valid until %v", expiresAt)
 	}
 	table.addField("Lease", "%v, saved version %v", site.Lease, site.Version)
+	table.addRow("Service", site.Service)
 	table.addRow("Conditions", formatConditions(site))
 	table.addRow("Maker minimum", site.MakerMinimum)
 	table.addField("Client reserve", "%v, %v", site.ClientReserve, site.ReserveState)
+	if site.RegularReserve != site.ClientReserve {
+		table.addField("Regular reserve", "%v, after the temporary raise", site.RegularReserve)
+	}
 	table.addField("Fleet share", "%v granted, %v confirmed, weight %v", site.GrantedShare, site.ConfirmedShare, site.Weight)
 	table.addRow("Total floor", site.Floor)
 	table.addRow("Setpoint", site.Setpoint)

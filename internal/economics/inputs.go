@@ -40,10 +40,12 @@ type Site struct {
 	Region                  int
 	Capacity, Floor, Charge units.WattHours
 	RatedPower, Load        units.Watts
-	// HasStatus is false if Charge and Load are unknown, or the site is retired.
+	// HasStatus is false if Charge and Load are unknown, or the site is retired or out of service.
 	HasStatus bool
 	// IsRefilling is true while a blackout explains a charge below Floor.
 	IsRefilling bool
+	// ChargeGoals are those of temporary raises.
+	ChargeGoals []round.ChargeGoal
 }
 
 // getPlannedFloor returns the floor that a plan must reach. After a blackout the site refills its reserve under its
@@ -86,8 +88,10 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 				Capacity: view.GetCapacity(index), Floor: state.GetFloors(index).Total(),
 				Charge: record.Status.Charge, RatedPower: state.Sites[index].RatedPower, Load: record.Status.Load,
 				HasStatus: record.IsKnown() && !record.Status.HasLastingChargeFault() && row.State != escrow.Retired &&
-					record.Status.Flags&wire.FlagLoadUnknown == 0 && !view.LacksMeter(index),
+					record.Status.Flags&wire.FlagLoadUnknown == 0 && !view.LacksMeter(index) &&
+					row.Service != escrow.OutOfService,
 				IsRefilling: record.Status.Flags&(wire.FlagIslanded|wire.FlagRefilling) != 0,
+				ChargeGoals: view.ListChargeGoals(index),
 			})
 		}
 	}

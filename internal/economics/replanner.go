@@ -204,7 +204,7 @@ func (m *siteMemory) planSite(
 		history.ImportPast(inputs.GetPastLoad(site), future.Intervals[0].Start)
 		history.Observe(future, 0, site.Load.KW(), site.Load.KW()) // A new site has only its present load.
 	}
-	duties := listDuties(inputs.Escrow, site, future)
+	duties := addChargeGoals(listDuties(inputs.Escrow, site, future), site.ChargeGoals, future)
 	plan := solver.PlanSite(future, history, planner.Battery{
 		CapacityKWh: site.Capacity.KWh(), FloorKWh: site.getPlannedFloor().KWh(),
 		ChargeKWh: site.Charge.KWh(), PowerKW: site.RatedPower.KW(),

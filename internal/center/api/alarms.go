@@ -92,7 +92,8 @@ func isBelowFloor(view *round.View, site units.SiteIndex) bool {
 }
 
 func hasExpiredLease(view *round.View, site units.SiteIndex) bool {
-	return view.State.Ledger.Rows[site].State == escrow.Expired
+	row := &view.State.Ledger.Rows[site]
+	return row.State == escrow.Expired && row.IsContactExpected()
 }
 
 func matchFlags(flags wire.Flags) func(*round.View, units.SiteIndex) bool {

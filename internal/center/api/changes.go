@@ -71,6 +71,7 @@ func convertResult(result *fleet.Result, progress round.Progress, warnings []str
 	return client.Change{
 		Key: result.Key, State: client.ChangeState(progress), Version: client.Version(result.Version),
 		OrderID: uint64(result.Order), CallID: uint64(result.Call), RefusedSites: refusedSites,
+		RaiseID: uint64(result.Raise), LoweredCount: result.LoweredCount,
 		ScheduleID: uint64(result.Schedule), Warnings: slices.Concat(result.Warnings, warnings),
 	}, nil
 }
@@ -174,14 +175,17 @@ func (s *Server) waitForGoals(ctx context.Context) {
 }
 
 // parseStart returns 0 for the zero time, which means "at once".
-func parseStart(start time.Time) (fleet.UnixMilli, error) {
-	if start.IsZero() {
+func parseStart(start time.Time) (fleet.UnixMilli, error) { return parseOptionalTime("start", start) }
+
+// parseOptionalTime returns 0 for the zero time. Its error names fieldName.
+func parseOptionalTime(fieldName string, value time.Time) (fleet.UnixMilli, error) {
+	if value.IsZero() {
 		return 0, nil
 	}
-	if year := start.UTC().Year(); year < 2000 || year > 2200 {
-		return 0, newFinalRefusal(client.CodeInvalid, "start: year %d is outside [2000, 2200]", year)
+	if year := value.UTC().Year(); year < 2000 || year > 2200 {
+		return 0, newFinalRefusal(client.CodeInvalid, "%s: year %d is outside [2000, 2200]", fieldName, year)
 	}
-	return fleet.UnixMilli(start.UnixMilli()), nil
+	return fleet.UnixMilli(value.UnixMilli()), nil
 }
 
 func (s *Server) placeOrder(ctx context.Context, input *changeInput[client.OrderRequest]) (client.Change, error) {

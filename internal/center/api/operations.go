@@ -50,6 +50,8 @@ func (s *Server) registerOperations() *http.ServeMux {
 	registerOperation(api, http.MethodGet, "/v1/quantity", "parse-quantity", "Read a typed quantity", parseQuantity)
 	registerCSV(api, "/v1/standby-report.csv", "export-standby-report", "The standby report as CSV", s.exportStandbyReport)
 	s.registerCalls(api)
+	s.registerMaintenance(api)
+	s.registerRaises(api)
 	s.registerTrading(api)
 	s.registerImport(api)
 	s.registerEnrollment(api)

@@ -78,6 +78,11 @@ var restrictedRoles = map[string][]config.Role{
 
 	"select-sites":             noRestrictedRole,
 	"add-sites":                noRestrictedRole,
+	"edit-site":                noRestrictedRole,
+	"set-site-service":         noRestrictedRole,
+	"list-reserve-raises":      noRestrictedRole,
+	"start-reserve-raise":      noRestrictedRole,
+	"end-reserve-raise":        noRestrictedRole,
 	"retire-site":              noRestrictedRole,
 	"import-sites":             noRestrictedRole,
 	"preview-import":           noRestrictedRole,

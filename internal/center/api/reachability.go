@@ -19,7 +19,7 @@ import (
 func (f *fleetSummary) addLiveDetails(view *round.View) {
 	for index := range view.Records {
 		row, record := &view.State.Ledger.Rows[index], &view.Records[index]
-		if row.State == escrow.Retired || !record.IsKnown() {
+		if row.State == escrow.Retired || row.Service == escrow.OutOfService || !record.IsKnown() {
 			continue
 		}
 		for _, totals := range [...]*client.Totals{&f.fleet.Totals, &f.regions[row.Region].Totals} {
@@ -73,10 +73,9 @@ func findSplit(view *round.View, _ []replica.MemberProgress) (string, fleet.Alar
 	return message, fleet.AlarmScope{Regions: silent.Regions}
 }
 
-// isOutOfContact ignores a site that has never had a lease.
+// isOutOfContact ignores a site that has never had a lease, is retired or is out of service.
 func isOutOfContact(view *round.View, site units.SiteIndex) bool {
-	state := view.State.Ledger.Rows[site].State
-	return state != escrow.NeverLeased && state != escrow.Retired && !view.Records[site].IsReachable(view.Now)
+	return view.State.Ledger.Rows[site].IsContactExpected() && !view.Records[site].IsReachable(view.Now)
 }
 
 // findCutRegions names the cut-off regions, unless a split already does. They can be too small to cause one.
@@ -94,7 +93,7 @@ func describeCutRegion(name string) string { return fmt.Sprintf("region %q is cu
 func listCutRegions(view *round.View) (names []string) {
 	hadLease, hasContact := make([]bool, len(view.State.Regions)), make([]bool, len(view.State.Regions))
 	for index := range view.Records {
-		if row := &view.State.Ledger.Rows[index]; row.State != escrow.NeverLeased && row.State != escrow.Retired {
+		if row := &view.State.Ledger.Rows[index]; row.IsContactExpected() {
 			hadLease[row.Region] = true
 			hasContact[row.Region] = hasContact[row.Region] || view.Records[index].IsReachable(view.Now)
 		}

@@ -27,6 +27,9 @@ var siteConditions = []struct {
 	}},
 	{client.ConditionDeviceFault, hasDeviceFault},
 	{client.ConditionIslanded, matchFlags(wire.FlagIslanded)},
+	{client.ConditionOutOfService, func(view *round.View, site units.SiteIndex) bool {
+		return view.State.Ledger.Rows[site].Service != escrow.InService
+	}},
 }
 
 // listSiteConditions returns the conditions that hold at an unretired site and that filter selects.

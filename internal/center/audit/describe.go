@@ -28,6 +28,21 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 		addPart("", formatFields("commitment_wh", update.Commitment, "reserve_accounting", update.Accounting, "contingency", update.Contingency,
 			"churn_margin_percent", update.ChurnMarginPercent, "split_fleet_percent", update.SplitFleetPercent, "split_region_percent", update.SplitRegionPercent,
 			"call_duration", update.CallDuration, "standby_call_in_split", update.AllowsCallInSplit))
+	case change.EditSite != nil:
+		edit := change.EditSite
+		addPart(edit.Site,
+			formatFields("region", edit.Region, "capacity_wh", edit.Capacity, "rated_power_w", edit.RatedPower))
+	case change.SetService != nil:
+		addPart(change.SetService.Site, formatFields("in_service", &change.SetService.IsInService))
+	case change.StartRaise != nil:
+		raise := change.StartRaise
+		detail := formatFields("raise_id", result.Raise, "region", raise.Region, "client_reserve", raise.Reserve,
+			"ready_by", raise.ReadyBy, "until", raise.Until)
+		for _, siteID := range append([]string{""}, raise.Sites...) {
+			addPart(siteID, detail)
+		}
+	case change.EndRaise != 0:
+		addPart("", formatFields("raise_id", change.EndRaise))
 	case change.SetSchedule != nil:
 		addPart("", describeSchedule(change.SetSchedule, result))
 	case change.WithdrawSchedule != 0:

@@ -44,7 +44,8 @@ func (h *controlHost) HandleLeaderReset() {
 
 // changesReserve reports whether an operator change can alter the commitment or a confirmed share.
 func changesReserve(result *fleet.Result) bool {
-	return result.Operation == fleet.OperationSetSettings || result.Operation == fleet.OperationRetireSite
+	return result.Operation == fleet.OperationSetSettings || result.Operation == fleet.OperationRetireSite ||
+		result.Operation == fleet.OperationSetService
 }
 
 func (h *controlHost) IsNodeRemoved(node units.NodeID) bool {

@@ -54,7 +54,12 @@ interface Site {
   maker_minimum_wh: number; client_reserve_wh: number; reserve_state: string;
   granted_share_wh: number; confirmed_share_wh: number; floor_wh: number;
   reading?: Reading & Equipment & { mode: string; limit: string; level?: ChargeLevel };
-  conditions?: string[];
+  conditions?: string[]; service: string; regular_reserve_wh: number;
+}
+
+interface ReserveRaise {
+  id: number; state: string; region?: string; reserve_wh?: number; reserve_percent?: number;
+  ready_by: string; until: string; site_count: number; pending_count: number;
 }
 
 type Floors = Pick<Site, "floor_wh" | "client_reserve_wh" | "maker_minimum_wh">;

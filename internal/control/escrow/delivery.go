@@ -57,11 +57,5 @@ func (r *Row) getReserveLimit(accounting lease.Accounting) units.WattHours {
 
 // SetDelivery counts a site's share by delivery from now on. Like any physical loss, a decrease counts at once (E2).
 func (l *Ledger) SetDelivery(site units.SiteIndex, delivery Delivery) {
-	l.updateRow(site, func(row *Row) {
-		if row.State != Retired {
-			l.ShareCapacity -= row.getReserveLimit(l.Policy.Accounting)
-			row.Delivery = delivery
-			l.ShareCapacity += row.getReserveLimit(l.Policy.Accounting)
-		}
-	})
+	l.updateLimit(site, func(row *Row) { row.Delivery = delivery })
 }

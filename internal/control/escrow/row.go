@@ -53,6 +53,7 @@ type Row struct {
 	AwaitsFloors bool
 	// Delivery converts the row's shares, which are stored energy, for the ledger's totals.
 	Delivery Delivery
+	Service  ServiceState
 }
 
 // GetUsableCapacity returns the highest total floor that a battery of the given capacity can hold.
@@ -68,8 +69,11 @@ func (r *Row) GetFloors(accounting lease.Accounting) lease.Floors {
 // GetBase returns the higher of the maker minimum and the client reserve.
 func (r *Row) GetBase() units.WattHours { return r.GetFloors(lease.Stacked).Base() }
 
-// GetShareLimit returns the largest share that the site's capacity can hold.
+// GetShareLimit returns the largest share that the site's capacity can hold, or 0 unless it is in service.
 func (r *Row) GetShareLimit(accounting lease.Accounting) units.WattHours {
+	if r.Service != InService {
+		return 0
+	}
 	return GetUsableCapacity(r.Capacity) - accounting.GetShareOffset(r.GetBase())
 }
 
@@ -77,6 +81,9 @@ func (r *Row) GetShareLimit(accounting lease.Accounting) units.WattHours {
 func (r *Row) HasPendingBase() bool { return r.ActiveBase < r.GetBase() }
 
 func (r *Row) computeHeldShare(held units.WattHours, accounting lease.Accounting) units.WattHours {
+	if r.Service == OutOfService {
+		return 0
+	}
 	return min(max(held-accounting.GetShareOffset(r.ActiveBase), 0), r.Granted)
 }
 

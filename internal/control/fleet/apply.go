@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"slices"
+
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -57,6 +59,8 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	} else {
 		t.applyAllocation()
 	}
+	t.applyRaiseRound()
+	s.DrainingSites = slices.DeleteFunc(s.DrainingSites, s.Ledger.FinishDraining)
 	t.applySetpoints()
 	t.applyPlans()
 	if command.SetsRisks {

@@ -27,6 +27,11 @@ type Change struct {
 	PlaceCall   *CallRequest     `json:",omitempty"`
 	EndCall     CallID           `json:",omitempty"`
 
+	EditSite   *SiteEdit      `json:",omitempty"`
+	SetService *ServiceUpdate `json:",omitempty"`
+	StartRaise *RaiseRequest  `json:",omitempty"`
+	EndRaise   RaiseID        `json:",omitempty"`
+
 	SetSchedule      *ScheduleRequest `json:",omitempty"`
 	WithdrawSchedule ScheduleID       `json:",omitempty"`
 	SetSignal        *SignalValue     `json:",omitempty"`

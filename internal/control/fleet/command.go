@@ -62,6 +62,9 @@ type Command struct {
 	FinishesRebalance bool
 	// Call, if it names a call, makes Shares apply only while that call is active.
 	Call CallRound
+	// RaisedReserves are client reserves on the way to Site.RaiseTarget. ReleasedReserves are the amounts by which
+	// client reserves fall after a raise has ended. They need EvidenceTerm.
+	RaisedReserves, ReleasedReserves SiteValues[units.WattHours]
 
 	// Setpoints lists the setpoints that change. IssuesAllEnvelopes gives the other sites this version too.
 	Setpoints          SiteValues[units.Watts]
@@ -82,5 +85,5 @@ type Command struct {
 func (c *Command) IsEmpty() bool {
 	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) + len(c.Setpoints) + len(c.Plans)
 	return itemCount == 0 && c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IssuesAllEnvelopes &&
-		len(c.Statements) == 0 && !c.SetsRisks
+		len(c.Statements) == 0 && !c.SetsRisks && len(c.RaisedReserves)+len(c.ReleasedReserves) == 0
 }

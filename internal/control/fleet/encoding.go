@@ -88,6 +88,8 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.Struct(coder, 30, &c.Call, codeCallRound)
 	codec.Bool(coder, 40, &c.SetsRisks)
 	codec.List(coder, 41, &c.Risks, maxOpenScheduleCount, codeScheduleRisk)
+	codeSiteInts(coder, 45, &c.RaisedReserves)
+	codeSiteInts(coder, 46, &c.ReleasedReserves)
 }
 
 func codeScheduleRisk(coder *codec.Codec, risk *ScheduleRisk) {

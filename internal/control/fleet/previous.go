@@ -17,6 +17,8 @@ func (t *transaction) readPreviousValues(change *Change) []Change {
 			SplitFleetPercent: &t.Split.FleetPercent, SplitRegionPercent: &t.Split.RegionPercent,
 			CallDuration: new(t.Standby.GetCallDuration()), AllowsCallInSplit: &t.Standby.AllowsCallInSplit,
 		})}}
+	case change.EditSite != nil:
+		return []Change{{EditSite: selectFields(change.EditSite, t.readRegistration(change.EditSite.Site))}}
 	case change.Rebalance != nil:
 		return []Change{{Rebalance: &RebalanceStart{Weights: t.readWeights(change.Rebalance.Weights)}}}
 	case change.Economics != nil && change.Economics.SetTerms != nil:
@@ -45,7 +47,7 @@ func (t *transaction) readReserves(updates []ReserveUpdate) (reserves []ReserveU
 			continue
 		}
 		if update.ClientReserve != nil {
-			update.ClientReserve = &Amount{Energy: t.Ledger.Rows[index].ClientReserve}
+			update.ClientReserve = &Amount{Energy: t.GetRegularReserve(index)}
 		}
 		if update.MakerMinimum != nil {
 			update.MakerMinimum = &Amount{Energy: t.Ledger.Rows[index].MakerMinimum}

@@ -64,11 +64,10 @@ func (t *transaction) classifyChange(change *Change) (sites []units.SiteIndex, i
 	for _, update := range change.SetReserves {
 		if index, refusal := t.findActiveSite(update.Site); refusal == nil {
 			sites = append(sites, index)
-			_, _, isSiteLowered := update.resolveFloors(&t.Ledger.Rows[index])
-			isLowering = isLowering || isSiteLowered
+			isLowering = isLowering || t.resolveFloors(update, index).isLowering
 		}
 	}
-	if index, exists := t.FindSite(change.RetireSite); exists && t.Ledger.Rows[index].State == escrow.Leased {
+	if index, exists := t.FindSite(change.getRemovedSite()); exists && t.Ledger.Rows[index].State == escrow.Leased {
 		return []units.SiteIndex{index}, true
 	}
 	if change.SetSettings != nil {
@@ -99,6 +98,14 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 		return OperationAddSites, t.addSites(change.AddSites, result)
 	case change.RetireSite != "":
 		return OperationRetireSite, t.retireSite(change.RetireSite, evidence)
+	case change.EditSite != nil:
+		return OperationEditSite, t.editSite(change.EditSite, result)
+	case change.SetService != nil:
+		return OperationSetService, t.setService(change.SetService, evidence, result)
+	case change.StartRaise != nil:
+		return OperationStartRaise, t.startRaise(change, result)
+	case change.EndRaise != 0:
+		return OperationEndRaise, t.endRaise(change.EndRaise, result)
 	case change.SetSettings != nil:
 		return OperationSetSettings, t.setSettings(change.SetSettings, evidence)
 	case change.Economics != nil:

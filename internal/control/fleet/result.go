@@ -66,6 +66,10 @@ type Result struct {
 	Order OrderID
 	// Call is the standby call that the change placed or ended.
 	Call CallID
+	// Raise is the temporary raise that the change started or ended.
+	Raise RaiseID
+	// LoweredCount is the number of sites at which SetReserves lowered a floor.
+	LoweredCount int
 	// Schedule is the schedule that the change saved or withdrew. Warnings are those of its Admission.
 	Schedule ScheduleID
 	Warnings []string

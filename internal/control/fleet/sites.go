@@ -102,10 +102,25 @@ func (a *Amount) resolveEnergy(capacity, current units.WattHours) units.WattHour
 	}
 }
 
-func (u ReserveUpdate) resolveFloors(row *escrow.Row) (makerMinimum, clientReserve units.WattHours, isLowering bool) {
-	makerMinimum = u.MakerMinimum.resolveEnergy(row.Capacity, row.MakerMinimum)
-	clientReserve = u.ClientReserve.resolveEnergy(row.Capacity, row.ClientReserve)
-	return makerMinimum, clientReserve, makerMinimum < row.MakerMinimum || clientReserve < row.ClientReserve
+// resolvedFloors are a site's floors after a ReserveUpdate. temporaryReserve is a part of clientReserve.
+type resolvedFloors struct {
+	makerMinimum, clientReserve, temporaryReserve units.WattHours
+	isLowering                                    bool
+}
+
+// resolveFloors sets the regular client reserve. What an active raise has reached stays until that raise ends.
+func (s *State) resolveFloors(update ReserveUpdate, index units.SiteIndex) (floors resolvedFloors) {
+	row, previousRegular := &s.Ledger.Rows[index], s.GetRegularReserve(index)
+	regular := update.ClientReserve.resolveEnergy(row.Capacity, previousRegular)
+	floors.makerMinimum = update.MakerMinimum.resolveEnergy(row.Capacity, row.MakerMinimum)
+	floors.clientReserve = row.ClientReserve
+	if update.ClientReserve != nil {
+		floors.clientReserve = max(regular, min(row.ClientReserve, s.Sites[index].RaiseTarget))
+	}
+	floors.temporaryReserve = floors.clientReserve - regular
+	floors.isLowering = floors.makerMinimum < row.MakerMinimum || floors.clientReserve < row.ClientReserve ||
+		regular < previousRegular
+	return floors
 }
 
 // setReserves decides each site by itself (E5). It returns a refusal only if every site was refused.
@@ -130,17 +145,21 @@ func (t *transaction) setReserve(update ReserveUpdate, evidence *Evidence, resul
 	if refusal != nil {
 		return refusal
 	}
-	makerMinimum, clientReserve, isLowering := update.resolveFloors(&t.Ledger.Rows[index])
-	if isLowering {
+	floors := t.resolveFloors(update, index)
+	if floors.isLowering {
 		if refusal = t.checkEvidence(evidence, index); refusal != nil {
 			return refusal
 		}
 	}
-	if refusal := t.checkInstalledCapacity(index, max(makerMinimum, clientReserve)); refusal != nil {
+	if refusal := t.checkInstalledCapacity(index, max(floors.makerMinimum, floors.clientReserve)); refusal != nil {
 		return refusal
 	}
-	if err := t.Ledger.SetBase(index, makerMinimum, clientReserve, t.Version); err != nil {
+	if err := t.Ledger.SetBase(index, floors.makerMinimum, floors.clientReserve, t.Version); err != nil {
 		return convertLedgerError(err)
+	}
+	t.Sites[index].TemporaryReserve = floors.temporaryReserve
+	if floors.isLowering && t.keepsHistory() {
+		result.LoweredCount++
 	}
 	t.issueEnvelope(index)
 	result.Sites = append(result.Sites, index)

@@ -25,6 +25,9 @@ type Site struct {
 	AnchorTime UnixMilli
 	// Statement is nil unless the site has fallen silent since its newest renewal.
 	Statement *SavedStatement
+	// RaiseTarget is the highest target of the site's active raises. TemporaryReserve is the part of its client
+	// reserve that raises have added.
+	RaiseTarget, TemporaryReserve units.WattHours
 }
 
 // GetSetpoint returns the setpoint of the site's timetable at the given time.
@@ -81,6 +84,9 @@ type State struct {
 
 	SignalHistory SignalHistory
 	ClosedMonths  ClosedMonths
+	Raises        RaiseBook
+	// DrainingSites lists the rows whose Service is escrow.Draining.
+	DrainingSites []units.SiteIndex
 
 	siteIndexes map[string]units.SiteIndex
 }

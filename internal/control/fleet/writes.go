@@ -70,6 +70,14 @@ func (t *transaction) addSiteWrites(written writeSet, change *Change, result *Re
 		addSite("membership", site.ID)
 	}
 	switch {
+	case change.SetService != nil:
+		addSite("service", change.SetService.Site)
+	case change.EditSite != nil:
+		for field := range encodeFields(change.EditSite) {
+			if field != "Site" {
+				addSite("registration "+field, change.EditSite.Site)
+			}
+		}
 	case change.RetireSite != "":
 		addSite("membership", change.RetireSite)
 	case change.Rebalance != nil:

@@ -18,7 +18,8 @@ func (v *View) CopyCapability() *capability.Fleet {
 	for index := range units.SiteIndex(len(v.Records)) {
 		row, status := &state.Ledger.Rows[index], &v.Records[index].Status
 		isFaulted := status.HasLastingChargeFault() || status.Flags&(wire.FlagDeviceFault|wire.FlagIslanded) != 0
-		if row.State != escrow.Leased || isFaulted || !v.Records[index].IsReachable(v.Now) {
+		isDispatched := row.State == escrow.Leased && row.Service == escrow.InService
+		if !isDispatched || isFaulted || !v.Records[index].IsReachable(v.Now) {
 			continue
 		}
 		terms, rated := state.Economics.GetTerms(index), state.Sites[index].RatedPower
@@ -55,8 +56,10 @@ func (v *View) addPendingCommitment(sites []capability.Site) {
 }
 
 // getRestLevel returns the charge at which a site stops discharging, also under floors that it has yet to apply.
+// Those include the target of a temporary raise, so that its energy is not sold.
 func (v *View) getRestLevel(site units.SiteIndex) units.WattHours {
-	return max(v.State.GetFloors(site).Total(), v.Records[site].Status.RestLevel)
+	reserve := max(v.State.Ledger.Rows[site].ClientReserve, v.State.Sites[site].RaiseTarget)
+	return max(v.computeRaisedFloor(site, reserve), v.Records[site].Status.RestLevel)
 }
 
 // getPendingCommitment returns the part of the commitment that has yet to be granted, or to return after a call.

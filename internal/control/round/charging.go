@@ -118,8 +118,8 @@ func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site 
 		return
 	}
 	state, shares := &l.allocation.charging, l.allocation.sites
-	if int(index) >= len(shares) || state.effects[site.Region] == allocator.NoEffect ||
-		!canChargeForShare(&shares[index]) {
+	if int(index) >= len(shares) || site.Region >= len(state.effects) ||
+		state.effects[site.Region] == allocator.NoEffect || !canChargeForShare(&shares[index]) {
 		return
 	}
 	ratedPower := l.State.Sites[index].RatedPower

@@ -126,6 +126,12 @@ func (l *leader) describeSites(view *View, command *fleet.Command, targets []dis
 		if hasPlans {
 			l.applySitePlan(view, index, command.Time, site)
 		}
+		if row.Service == escrow.OutOfService {
+			idle := lease.PowerRange{Min: site.Available.Clamp(0), Max: site.Available.Clamp(0)}
+			site.Available, site.Sustained = idle, idle
+			continue
+		}
+		l.preferRaiseCharging(index, site)
 		l.preferCharging(index, hasFleetOrder, site)
 	}
 }

@@ -37,6 +37,7 @@ type leader struct {
 	dispatch   dispatchState
 	sitePlans  sitePlanState
 	sales      salesState
+	raises     raiseState
 }
 
 func newLeader(replica *Replica, term uint64, random uint32, now units.Instant) *leader {
@@ -109,6 +110,7 @@ func (l *leader) plan(view *View) (plan Plan) {
 		if !l.isInFlight[fleet.KindAllocation] {
 			propose(l.planAllocation(view))
 		}
+		propose(l.planRaises(view))
 		l.decideLowerings(view)
 		plan.ProbeToken, plan.WakeAt = l.planProbe(view)
 		for _, wakeAt := range []units.Instant{l.dispatch.wakeAt, l.checks.nextDecisionAt} {

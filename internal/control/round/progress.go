@@ -2,6 +2,7 @@ package round
 
 import (
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -54,6 +55,9 @@ func (v *View) GetProgress(result *fleet.Result) Progress {
 	if result.Call != 0 {
 		return v.getCallProgress(result)
 	}
+	if result.Raise != 0 {
+		return v.getRaiseProgress(result)
+	}
 	if result.Schedule != 0 {
 		return v.getScheduleProgress(result)
 	}
@@ -76,6 +80,11 @@ func (v *View) getValueProgress(result *fleet.Result, overwrite *fleet.Overwrite
 		isPending = ledger.ActiveCommitment < ledger.Policy.Commitment ||
 			ledger.ActiveAccounting != ledger.Policy.Accounting ||
 			v.State.Standby.CallDuration != 0 && v.State.Standby.HasPendingCallDuration()
+	case fleet.OperationSetService:
+		site := result.Sites[0]
+		service, record := ledger.Rows[site].Service, &v.Records[site]
+		hasSetpoint := record.HasLease(v.Now) && record.Status.Setpoint != 0
+		isPending = service == escrow.Draining || service == escrow.OutOfService && hasSetpoint
 	case fleet.OperationRebalance:
 		isPending = v.State.Rebalance.Running
 	default:

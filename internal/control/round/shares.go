@@ -60,6 +60,8 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 func (v *View) describeShare(index units.SiteIndex) allocator.Site {
 	row, saved, record := v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
 	row.Capacity = v.GetCapacity(index)
+	// A share makes room for a temporary raise before the floor gets there.
+	row.ClientReserve = max(row.ClientReserve, min(saved.RaiseTarget, escrow.GetUsableCapacity(row.Capacity)))
 	accounting, delivery, status := v.State.Ledger.Policy.Accounting, v.getInstalledDelivery(index), &record.Status
 	present, confirmable := computePresentShares(&row, status, accounting)
 	site := allocator.Site{
@@ -72,6 +74,9 @@ func (v *View) describeShare(index units.SiteIndex) allocator.Site {
 		Buffer:    delivery.SubtractLoss(confirmable) - delivery.SubtractLoss(present),
 		Overlap:   delivery.SubtractLoss(accounting.GetOverlap(row.GetBase())),
 		Goal:      delivery.SubtractLoss(saved.Goal),
+	}
+	if row.Service == escrow.OutOfService && !record.IsReachable(v.Now) {
+		row.Counted = false // It will not confirm the share that it has kept.
 	}
 	if !row.Counted {
 		site.State = allocator.Excluded

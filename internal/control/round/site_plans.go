@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -68,6 +69,9 @@ func (l *leader) startSitePlans() bool {
 // getStep returns the present step of a site. Without a current plan the site keeps its demand limit and rests.
 func (l *leader) getStep(view *View, index units.SiteIndex, now fleet.UnixMilli) Step {
 	state := &l.sitePlans
+	if l.State.Ledger.Rows[index].Service == escrow.OutOfService {
+		return Step{}
+	}
 	if int(index) < len(state.bySite) {
 		sitePlan := &state.bySite[index]
 		if sitePlan.Steps == nil {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"zephra.example/zephra/internal/control/contact"
-	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -30,7 +29,7 @@ func (v *View) FindSplit() string {
 	return v.findSplitBy(func(record *contact.Record) bool { return record.IsReachable(v.Now) })
 }
 
-// findSplitBy applies the split thresholds to the sites that have ever had a lease and are not retired.
+// findSplitBy applies the split thresholds to the sites from which contact is expected.
 // The fleet's threshold applies to their number and to their confirmed share (E5).
 func (v *View) findSplitBy(hasContact func(*contact.Record) bool) string {
 	var sites silentFraction[int]
@@ -38,7 +37,7 @@ func (v *View) findSplitBy(hasContact func(*contact.Record) bool) string {
 	regions := make([]silentFraction[int], len(v.State.Regions))
 	for index := range v.Records {
 		row := &v.State.Ledger.Rows[index]
-		if row.State == escrow.NeverLeased || row.State == escrow.Retired {
+		if !row.IsContactExpected() {
 			continue
 		}
 		isSilent := !hasContact(&v.Records[index])

@@ -42,6 +42,8 @@ var actions = []action{
 	{2, (*simulation).placeCall},
 	{1, (*simulation).endCall},
 	{1, (*simulation).setCallInSplit},
+	{1, (*simulation).startMaintenance},
+	{1, (*simulation).startRaise},
 }
 
 // drawActions disables a random third of the actions, so that the others combine more often in this

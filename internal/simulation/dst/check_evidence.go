@@ -30,7 +30,7 @@ func (s *simulation) checkProposal(state *fleet.State, command *fleet.Command, d
 			reportViolation("L6", "%s is renewed %v after its last two-way contact", h.definition.ID, age)
 		}
 	}
-	if len(command.Requests)+len(command.Shares) == 0 && !command.Call.Spends {
+	if len(command.Requests)+len(command.Shares)+len(command.ReleasedReserves) == 0 && !command.Call.Spends {
 		return
 	}
 	since := s.now.Add(-maxEvidenceAge)
@@ -45,7 +45,8 @@ func (s *simulation) checkProposal(state *fleet.State, command *fleet.Command, d
 	for index := range state.Ledger.Rows {
 		row := &state.Ledger.Rows[index]
 		evidence.isSilent[index] = s.registered[index].contactAt < since
-		if row.State == escrow.NeverLeased || row.State == escrow.Retired {
+		isRemoved := row.Service == escrow.OutOfService || row.Service == escrow.Draining && row.State == escrow.Expired
+		if row.State == escrow.NeverLeased || row.State == escrow.Retired || isRemoved {
 			continue
 		}
 		shareWh += float64(row.Confirmed)

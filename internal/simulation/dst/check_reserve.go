@@ -33,7 +33,8 @@ func (h *siteHost) computeProtectedEnergy() float64 {
 
 // computeHeldShare returns the part of the protected energy that is not promised to the client (P6).
 func (h *siteHost) computeHeldShare() float64 {
-	if h.isRetired || h.applied.Share == 0 {
+	// A battery that is out of service may be removed at any time, so P2 must hold without it.
+	if h.isRetired || h.applied.Share == 0 || h.sim.reserve.published.Rows[h.index].Service == escrow.OutOfService {
 		return 0
 	}
 	ledger, energyWh := &h.sim.reserve.published, h.computeProtectedEnergy()

@@ -97,6 +97,15 @@ var mutants = []mutant{
 	{"E5 split ignores the silent share", expectViolation("P4: a lowering is saved"), []replacement{
 		{"control/round/split.go", "shares.exceeds(v.State.Split.FleetPercent)", "false"},
 	}},
+	{"E3 a dead site leaves service before it is replaced",
+		detector{"control/round", "TestDeadSitesStayInTheEnforcedReserveUntilTheyAreReplaced", "reserve deficit"},
+		[]replacement{
+			{"control/escrow/service.go", " || row.Confirmed > 0 && l.checkCommitment(row, 0) != nil", ""},
+		}},
+	{"E5 a raise ends in a split",
+		detector{"control/round", "TestRaiseEndsOnlyWithContactAndNoSplit", "client reserve of site"}, []replacement{
+			{"control/round/raises.go", ` && l.checks.findSplit(state.check, view) == ""`, ""},
+		}},
 	{"E5 evidence of an earlier term counts", detector{"control/round", "TestEvidenceOfAnotherTermIsVoid", "row: expected"}, []replacement{
 		{"control/fleet/requests.go", " || request.Evidence.Term != t.term", ""},
 	}},

@@ -45,6 +45,7 @@ func measureConsole(r *timingRun) {
 			{"Fleet page, with its savings figure", openRoute("/"), "(?=.*Trading revenue).*Values at .* Leader"},
 			{"Site page", openRoute("/sites/detail?id=north-7"), "Trading revenue .* Values at"},
 			{"Dispatch page", openRoute("/dispatch"), "#1 Active"},
+			{"Raises page", openRoute("/raises"), "No temporary raises"},
 			{"Alarms page", openRoute("/alarms"), "Readings of.* History (?!.*Loading)"},
 			{"Audit log page", openRoute("/audit"), "Outcome Reason"},
 			{"Search of the audit log", func() { browser.FillField("search", "WEST-0") }, "add_sites west-0"},

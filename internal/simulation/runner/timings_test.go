@@ -36,6 +36,7 @@ var timingStages = []struct {
 	{"settlement", measureSettlement},
 	{"trading", measureTrading},
 	{"client", measureClientToken},
+	{"maintenance", measureMaintenance},
 	{"alarms", measureAlarms},
 	{"offline", measureOfflineCommands},
 	{"cluster", measureCluster},

@@ -8,6 +8,7 @@ import { formatDateTime, formatDuration } from "./format.js";
 import { createAlarmsPage } from "./pages/alarms.js";
 import { createAuditPage } from "./pages/audit.js";
 import { createCallsPage } from "./pages/calls.js";
+import { createRaisesPage } from "./pages/raises.js";
 import { createDispatchPage } from "./pages/dispatch.js";
 import { createFleetPage } from "./pages/fleet.js";
 import { createSettlementPage } from "./pages/settlement.js";
@@ -28,6 +29,7 @@ const ROUTES = new Map([
   ["/alarms", createAlarmsPage],
   ["/audit", createAuditPage],
   ["/calls", createCallsPage],
+  ["/raises", createRaisesPage],
   ["/standby", createStandbyPage],
 ]);
 

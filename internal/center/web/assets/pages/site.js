@@ -7,6 +7,7 @@ import { createHtml, updateChildren } from "../dom.js";
 import { createEquipmentBanners, createEquipmentMetrics, getValidLoad } from "../equipment.js";
 import { FloorHistory } from "../floor-history.js";
 import { formatEnergy, formatExactQuantity, formatName, formatPower } from "../format.js";
+import { createMaintenanceCard } from "../maintenance.js";
 import { createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
 import {
   createEarningsMetric, createFreshness, getCurrentState, getMeasuredReading, getValidCharge,
@@ -65,6 +66,8 @@ function createFloorTable(site) {
   return createTable([
     { name: "Maker minimum", energy: site.maker_minimum_wh },
     { name: "Client reserve", energy: site.client_reserve_wh, state: site.reserve_state },
+    ...site.regular_reserve_wh < site.client_reserve_wh
+      ? [{ name: "After the temporary raise", energy: site.regular_reserve_wh }] : [],
     { name: "Fleet share", energy: site.granted_share_wh, state: site.confirmed_share_wh < site.granted_share_wh ? "pending" : "enforced" },
     { name: "Total floor", energy: site.floor_wh },
   ], "", [
@@ -85,7 +88,7 @@ async function proposeReserve(text, site) {
   proposeChange({
     title: `Set the client reserve of ${site.id} to ${formatExactQuantity(reserve, "Wh")}`,
     method: "POST", path: "/v1/client-reserves", body: { reserves: [{ site_id: site.id, client_reserve_wh: reserve }] },
-    ...describeReserveChange("client reserve", site.client_reserve_wh, reserve, excess),
+    ...describeReserveChange("client reserve", site.regular_reserve_wh, reserve, excess),
   });
 }
 
@@ -114,6 +117,7 @@ export function createSitePage({ clock, isPermitted, signal, query }) {
   /** @type {Resource<Earnings>} */
   const earnings = new Resource(() => buildPath("/v1/earnings", { site_id: siteId }), { intervalMs: 10_000, signal });
 
+  const maintenance = createMaintenanceCard(site, path);
   const charts = [
     createChart("Charge and floors", formatEnergy, (/** @type {Reading} */ reading) => reading.timestamp, [
       { label: "Charge", className: "series-1", getValue: getValidCharge },
@@ -130,7 +134,7 @@ export function createSitePage({ clock, isPermitted, signal, query }) {
   const details = createGroup("stack", metrics, createGroup("columns", ...charts.map((chart) => chart.element)),
     createGroup("columns", createCard("Floors", undefined, floors),
       isPermitted("set-client-reserves") && createCard("Change the client reserve", undefined, createReserveForm(site))),
-    isPermitted("get-site-plan") && plan.element);
+    isPermitted("get-site-plan") && plan.element, isPermitted("edit-site") && maintenance.element);
   return {
     title: siteId,
     element: createGroup("stack", heading, banners, details),
@@ -138,12 +142,14 @@ export function createSitePage({ clock, isPermitted, signal, query }) {
       const { value } = site;
       details.hidden = !value;
       updateChildren(heading, createHtml("h1", {}, siteId), value && createBadge(getCurrentState(value.lease, site)),
+        value && value.service !== "in_service" && createBadge(value.service),
         createNote(value && `Region ${value.region} · ${formatEnergy(value.capacity_wh)} · ${formatPower(value.rated_power_w)}`),
         value && createWindowSelector(() => readings.refreshValue()));
       updateChildren(banners, createErrorBanner("the site", site.error) ?? createErrorBanner("the stored readings", readings.error),
         ...createEquipmentBanners(value?.reading));
       if (!value) return;
       plan.render();
+      maintenance.render();
       for (const chart of charts) chart.render(readings.value?.readings ?? [], getTimeWindow(clock));
       updateChildren(metrics, ...createMetrics(value, site), ...createEquipmentMetrics(value, site),
         createEarningsMetric(earnings));

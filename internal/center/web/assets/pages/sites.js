@@ -10,7 +10,9 @@ import {
 } from "../widgets.js";
 
 const LEASE_STATES = ["live", "silent", "expired", "none", "retired"];
-const CONDITIONS = ["below_floor", "pending_floor", "out_of_contact", "fallback", "device_fault", "islanded"];
+const CONDITIONS = [
+  "below_floor", "pending_floor", "out_of_contact", "fallback", "device_fault", "islanded", "out_of_service",
+];
 const SORT_OPTIONS = [
   ["", "Oldest site"], ["charge", "Lowest charge"], ["-charge", "Highest charge"],
   ["margin", "Lowest margin"], ["-margin", "Highest margin"],

@@ -1,0 +1,46 @@
+package web_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/center/api/apitest"
+)
+
+func (f *fixture) saveChange(buttonText, expectedPattern string) {
+	f.ClickText(buttonText)
+	f.WaitForText(expectedPattern)
+	f.ClickText("Confirm")
+	f.ClickText("Close")
+}
+
+func TestSiteIsTakenOutOfServiceAndEdited(t *testing.T) {
+	f := startFixture(t)
+	sites, err := f.operator.SelectSites(t.Context(), "", false)
+	require.NoError(t, err)
+	f.signIn(apitest.GatewayID, "/sites/detail?id="+sites.SiteIDs[0], f.cluster.Profile.Token)
+	f.saveChange("Take out of service", "Its share moves to other sites first")
+	f.WaitForText("Out of service Region")
+	f.typeField("capacity_kwh", "1.5MWh")
+	f.typeField("region", "harbor")
+	f.saveChange("Edit site", `The capacity changes from .* to 1\.5 MWh`)
+	f.saveChange("Return to service", "Return .* to service")
+	f.WaitForText(`Live Region harbor · 1\.5 MWh`)
+}
+
+func TestReserveRaiseIsStartedAndEnded(t *testing.T) {
+	const layout = "2006-01-02T15:04"
+	f := startFixture(t)
+	status, err := f.operator.GetFleetStatus(t.Context())
+	require.NoError(t, err)
+	f.signIn(apitest.GatewayID, "/raises", f.cluster.Profile.Token)
+	f.typeField("reserve", "32.5%")
+	f.FillField("ready_by", status.Time.UTC().Format(layout))
+	f.FillField("until", status.Time.UTC().Add(time.Hour).Format(layout))
+	f.saveChange("Raise reserves", `of the fleet to at least 32\.5%`)
+	f.WaitForText(`#1 \w+ – 32\.5%`)
+	f.saveChange("End", "This lowers each raised site")
+	f.WaitForText("No temporary raises")
+}

@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+)
+
+func newEditSiteCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "edit SITE", Short: "Change a site's capacity, power or region", Args: cobra.ExactArgs(1),
+		Example: "  zephra sites edit clinic-7 --capacity 800kWh --power 300kW",
+	}
+	var edit client.SiteEdit
+	flags := command.Flags()
+	flags.StringVar(&edit.Region, "region", "", "new region, which is created if necessary")
+	addFlag(command, &edit.Capacity, parseEnergy, "capacity", "new capacity, an `energy` such as 800kWh")
+	addFlag(command, &edit.RatedPower, parsePower, "power", "new rated `power` such as 300kW")
+	command.MarkFlagsOneRequired("region", "capacity", "power")
+	submit := func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		if flags.Changed("capacity") && edit.Capacity == 0 || flags.Changed("power") && edit.RatedPower == 0 {
+			return client.Change{}, errors.New("--capacity and --power must be above 0")
+		}
+		return api.EditSite(ctx, arguments[0], edit)
+	}
+	return bindChange(command, submit)
+}
+
+func newSetServiceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "set-service SITE in|out", Short: "Take a site out of service, or return it; it keeps its floors",
+		Args: cobra.ExactArgs(2), Example: "  zephra sites set-service clinic-7 out --wait 1m",
+	}
+	submit := func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+		state := arguments[1]
+		if state != "in" && state != "out" {
+			return client.Change{}, fmt.Errorf("the service state is %q, expected in or out", state)
+		}
+		return api.SetSiteService(ctx, arguments[0], state == "in")
+	}
+	return bindChange(command, submit)
+}

@@ -1,0 +1,117 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Operations of maintenance.
+const (
+	OperationEditSite   Operation = "edit_site"
+	OperationSetService Operation = "set_service"
+)
+
+// SiteEdit changes the registration of a site. A zero field keeps its value.
+type SiteEdit struct {
+	Site       string
+	Region     string          `json:",omitempty"`
+	Capacity   units.WattHours `json:",omitempty"`
+	RatedPower units.Watts     `json:",omitempty"`
+}
+
+// ServiceUpdate takes a site out of service, or returns it.
+type ServiceUpdate struct {
+	Site        string
+	IsInService bool
+}
+
+// readRegistration returns the edit that restores a site's present values. They are zero for an unknown id.
+func (s *State) readRegistration(id string) *SiteEdit {
+	index, exists := s.FindSite(id)
+	if !exists {
+		return &SiteEdit{Site: id}
+	}
+	row := &s.Ledger.Rows[index]
+	return &SiteEdit{id, s.Regions[row.Region], row.Capacity, s.Sites[index].RatedPower}
+}
+
+// editSite lowers no floor and no total: an edit that could reduce a counted share needs a site that has none.
+func (t *transaction) editSite(edit *SiteEdit, result *Result) *Refusal {
+	index, refusal := t.findActiveSite(edit.Site)
+	if refusal != nil {
+		return refusal
+	}
+	row, previous := &t.Ledger.Rows[index], t.readRegistration(edit.Site)
+	region := cmp.Or(edit.Region, previous.Region)
+	capacity, power := cmp.Or(edit.Capacity, previous.Capacity), cmp.Or(edit.RatedPower, previous.RatedPower)
+	canReduceReserve := region != previous.Region || capacity < previous.Capacity || power < previous.RatedPower
+	if canReduceReserve && row.Service != escrow.OutOfService && row.State != escrow.NeverLeased {
+		return newRefusal(RefusedConflict,
+			"site %q must be out of service for a new region, a lower capacity or a lower power", edit.Site)
+	}
+	if err := escrow.ValidateBase(capacity, row.GetBase()); err != nil {
+		return newRefusal(RefusedCapacity, "site %q: %v; first lower that floor", edit.Site, err)
+	}
+	if !slices.Contains(t.Regions, region) {
+		if len(t.Regions) >= MaxRegionCount {
+			return newRefusal(RefusedInvalid, "region %q exceeds the limit of %d regions", region, MaxRegionCount)
+		}
+		t.Regions = append(slices.Clip(t.Regions), region)
+	}
+	t.Ledger.EditSite(index, slices.Index(t.Regions, region), capacity)
+	t.Sites[index].RatedPower = power
+	t.issueEnvelope(index)
+	result.Sites = []units.SiteIndex{index}
+	t.updateRaiseTargets(result.Sites)
+	return nil
+}
+
+func (t *transaction) setService(update *ServiceUpdate, evidence *Evidence, result *Result) *Refusal {
+	index, refusal := t.findActiveSite(update.Site)
+	switch {
+	case refusal != nil:
+	case update.IsInService:
+		t.Ledger.ReturnToService(index)
+		t.DrainingSites = slices.DeleteFunc(t.DrainingSites, func(site units.SiteIndex) bool { return site == index })
+	case t.Ledger.Rows[index].Service == escrow.InService:
+		refusal = t.startDraining(index, evidence)
+	}
+	if refusal == nil {
+		result.Sites = []units.SiteIndex{index}
+	}
+	return refusal
+}
+
+// startDraining needs evidence for a leased site, so a silent one counts toward a split until its lease expires (E5).
+func (t *transaction) startDraining(index units.SiteIndex, evidence *Evidence) *Refusal {
+	if t.Ledger.Rows[index].State == escrow.Leased {
+		if refusal := t.checkEvidence(evidence, index); refusal != nil {
+			refusal.Reason += "; a site whose lease has expired can leave service without contact"
+			return refusal
+		}
+	}
+	err := t.Ledger.StartDraining(index)
+	if err == nil {
+		t.DrainingSites = append(t.DrainingSites, index)
+	}
+	return convertLedgerError(err)
+}
+
+// getRemovedSite returns the ID of the site that the change retires or takes out of service, or "".
+func (c *Change) getRemovedSite() string {
+	if c.SetService != nil && !c.SetService.IsInService {
+		return c.SetService.Site
+	}
+	return c.RetireSite
+}
+
+// invalidatePlans makes the leader plan again, if the fleet has terms or prices.
+func (t *transaction) invalidatePlans() {
+	if t.Economics.Revision != (lease.Version{}) {
+		t.Economics.Revision = t.Version
+	}
+}

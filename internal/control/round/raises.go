@@ -1,0 +1,188 @@
+package round
+
+import (
+	"cmp"
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+const (
+	minRaiseInterval     = time.Second
+	raiseIntervalPerSite = 50 * time.Microsecond
+	// raiseLeadTime is the time before Raise.ReadyBy at which planned charging ends.
+	raiseLeadTime = 15 * time.Minute
+	// A floor takes its target, which forces charging, when the remaining time is at most forcedChargeMargin plus
+	// forcedChargeFactor times the charging time at full power.
+	forcedChargeMargin = 2 * time.Minute
+	forcedChargeFactor = 1.1
+	// raiseStepDivisor is the ratio of capacity to a floor's step, and of rated power to a setpoint's step.
+	raiseStepDivisor = 100
+)
+
+// raiseState is the leader's memory between the rounds of temporary raises.
+type raiseState struct {
+	nextAt units.Instant
+	// check started when RaiseBook.EndedCount was endedCount, so its evidence follows every end (E5).
+	check      contactCheck
+	endedCount uint64
+	// chargePowers holds, by site, the constant power that meets its raises in time. It is not negative.
+	chargePowers []units.Watts
+}
+
+// ChargeGoal is a charge that a site's plan must hold from Start until End.
+type ChargeGoal struct {
+	Charge     units.WattHours
+	Start, End time.Time
+}
+
+// getRaiseTarget returns the client reserve that raise requires of the installed battery, or 0 if it exempts site.
+func (v *View) getRaiseTarget(raise *fleet.Raise, site units.SiteIndex) units.WattHours {
+	if row := &v.State.Ledger.Rows[site]; row.State == escrow.Retired || row.Service == escrow.OutOfService {
+		return 0
+	}
+	return raise.GetTarget(v.GetCapacity(site))
+}
+
+// computeRaisedFloor returns a site's total floor with the client reserve target.
+func (v *View) computeRaisedFloor(site units.SiteIndex, target units.WattHours) units.WattHours {
+	floors := v.State.GetFloors(site)
+	floors.ClientReserve = target
+	return floors.Total()
+}
+
+// ListChargeGoals returns a goal for each raise that the site's floor has yet to reach.
+func (v *View) ListChargeGoals(site units.SiteIndex) (goals []ChargeGoal) {
+	for raise := range v.State.Raises.ListActive(site) {
+		if target := v.getRaiseTarget(raise, site); target > v.State.Ledger.Rows[site].ClientReserve {
+			capacity := v.GetCapacity(site)
+			goals = append(goals, ChargeGoal{
+				Charge: min(v.computeRaisedFloor(site, target)+capacity/raiseStepDivisor, capacity),
+				Start:  raise.ReadyBy.Time().Add(-raiseLeadTime), End: raise.Until.Time(),
+			})
+		}
+	}
+	return goals
+}
+
+// planRaises advances the temporary raises. It needs only saved state, so any leader continues them.
+func (l *leader) planRaises(view *View) *fleet.Command {
+	command, state := newCommand(fleet.KindOperator, view), &l.raises
+	if l.State.Raises.LastID == 0 || view.Now < state.nextAt {
+		return command
+	}
+	state.nextAt = view.Now.Add(l.scaleBySiteCount(minRaiseInterval, raiseIntervalPerSite))
+	state.chargePowers = append(state.chargePowers[:0], make([]units.Watts, len(view.Records))...)
+	if endedCount := l.State.Raises.EndedCount; endedCount != state.endedCount {
+		state.check, state.endedCount = l.checks.startCheck(view.Now), endedCount
+	}
+	for site := range units.SiteIndex(len(view.Records)) {
+		row, excess := &l.State.Ledger.Rows[site], l.State.GetExcessReserve(site)
+		switch {
+		case l.State.Sites[site].RaiseTarget > row.ClientReserve:
+			l.planSiteRaise(view, site, command)
+		case excess == 0:
+		case row.State == escrow.NeverLeased || l.checks.hasAnswered(state.check, &view.Records[site], view.Now):
+			command.ReleasedReserves.Add(site, excess)
+		}
+	}
+	if len(command.ReleasedReserves) > 0 && l.checks.findSplit(state.check, view) == "" {
+		command.EvidenceTerm = l.term
+	} else {
+		command.ReleasedReserves = nil
+	}
+	return command
+}
+
+// planSiteRaise makes a site's floor follow its charge, because a floor above the charge forces full power.
+// It leaves the energy that the site's demand limit needs, until the remaining time requires the target.
+func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.Command) {
+	row, record := l.State.Ledger.Rows[site], &view.Records[site]
+	row.Capacity = view.GetCapacity(site)
+	// Under overlapping accounting a share is the whole floor, so this is the highest floor that needs no charging.
+	_, maxFloor := computePresentShares(&row, &record.Status, lease.Overlapping)
+	isChargeKnown := record.IsReachable(view.Now) && record.Status.Flags&wire.FlagChargeInvalid == 0
+	var peakEnergy units.WattHours
+	if int(site) < len(l.sitePlans.bySite) {
+		peakEnergy = l.sitePlans.bySite[site].PeakEnergy
+	}
+	reserve, step := row.ClientReserve, row.Capacity/raiseStepDivisor
+	for raise := range l.State.Raises.ListActive(site) {
+		target, remaining := view.getRaiseTarget(raise, site), raise.ReadyBy.Time().Sub(view.Time)
+		deficit := view.computeRaisedFloor(site, target) - maxFloor
+		gridEnergy := row.Delivery.AddLoss(max(deficit, 0))
+		maxEnergy := view.getMaxChargePower(site).For(remaining - forcedChargeMargin)
+		isUrgent := isChargeKnown && forcedChargeFactor*float64(gridEnergy) > float64(maxEnergy)
+		switch {
+		case remaining <= forcedChargeMargin || isUrgent:
+			reserve = max(reserve, target)
+		case isChargeKnown && target > row.ClientReserve:
+			if held := target - max(deficit+peakEnergy, 0); held == target || held >= row.ClientReserve+step {
+				reserve = max(reserve, held)
+			}
+			power := (gridEnergy + step).Over(max(remaining-raiseLeadTime, remaining/2))
+			l.raises.chargePowers[site] = max(l.raises.chargePowers[site], power)
+		}
+	}
+	if reserve > row.ClientReserve {
+		command.RaisedReserves.Add(site, reserve)
+	}
+}
+
+// getMaxChargePower returns the magnitude of the power at which a site below its floor charges.
+func (v *View) getMaxChargePower(site units.SiteIndex) units.Watts {
+	power, status := v.State.Sites[site].RatedPower, &v.Records[site].Status
+	power = min(power, cmp.Or(status.RatedPower, power))
+	if limit := v.State.Economics.GetTerms(site).Import; limit.IsSet {
+		// A load that is at the limit now is unlikely to stay there, so it does not force the floor days ahead.
+		power = min(power, max(limit.Power-status.Load, limit.Power/10))
+	}
+	return power
+}
+
+// preferRaiseCharging makes a site without a tariff or a plan charge evenly for its raises. Plans do so for the others.
+func (l *leader) preferRaiseCharging(index units.SiteIndex, site *dispatch.Site) {
+	powers := l.raises.chargePowers
+	if int(index) >= len(powers) || powers[index] == 0 || site.Offer != nil ||
+		l.State.Economics.GetTerms(index).Tariff != "" {
+		return
+	}
+	step := max(l.State.Sites[index].RatedPower/raiseStepDivisor, 1)
+	site.Preferred = -min((powers[index]/step+1)*step, l.State.Sites[index].RatedPower)
+}
+
+// CountRaiseSites returns the number of sites that raise applies to, and the number of those that have yet to confirm
+// its target or, after its end, to return to their regular reserves.
+func (v *View) CountRaiseSites(raise *fleet.Raise) (siteCount, pendingCount int) {
+	for _, site := range raise.Sites {
+		row, target := &v.State.Ledger.Rows[site], v.getRaiseTarget(raise, site)
+		if target == 0 {
+			continue
+		}
+		siteCount++
+		isHeld := min(row.ClientReserve, row.ActiveBase, row.Acknowledged.Held) >= target
+		if raise.HasEnded && v.State.AwaitsRestoration(site) || !raise.HasEnded && !isHeld {
+			pendingCount++
+		}
+	}
+	return siteCount, pendingCount
+}
+
+// getRaiseProgress returns the stage of a change that started or ended a raise.
+func (v *View) getRaiseProgress(result *fleet.Result) Progress {
+	raise := v.State.Raises.Find(result.Raise)
+	if result.Operation == fleet.OperationStartRaise && (raise == nil || raise.HasEnded) {
+		return ProgressCompleted
+	}
+	if raise != nil {
+		if _, pendingCount := v.CountRaiseSites(raise); pendingCount > 0 {
+			return ProgressPending
+		}
+	}
+	return ProgressEnforced
+}
