@@ -107,6 +107,7 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [multi-machine-runs](multi-machine-runs.md): Runs on separate machines.
 - [deterministic-simulation](deterministic-simulation.md): The seeded simulation and the defects that it found.
 - [mutants-and-reported-failures](mutants-and-reported-failures.md): Broken rules, and other systems' bugs as tests.
+- [maintenance-and-storms](maintenance-and-storms.md): Sites out of service, and temporary raises.
 - [promise-check](promise-check.md): An independent check of the promises.
 - [code-review](code-review.md): Defects found by rereading the center.
 - [test-scheduling](test-scheduling.md): Running all tests on two cores.

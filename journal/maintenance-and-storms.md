@@ -25,3 +25,9 @@ A floor above the charge forces rated power, so a raise saves only a target, and
 
 Known limits: charge that the floor has followed is not traded again, even days before the deadline. A site that is cut off does not charge
 for a raise. Capability subtracts the target at once, also from hours before the deadline or after the end. Forced recovery adopts an enforced reserve as the regular one.
+
+## Timing
+
+One run of `make timings` at 40,000 sites, on 32 cores at a load average of about 250. The control, the sign-in page without API requests,
+took 2,547 ms, so the run does not show the target of 1 s. Median (maximum) of 5, in ms: `reserve raise` for the fleet 1,682 (3,954),
+`list-raises` 314 (533), `end-raise` 677 (791), `sites edit` 1,119 (2,016), `set-service out` 844 (886) and `in` 534 (787), Raises page 2,167 (3,884).

@@ -84,7 +84,7 @@ func TestConfirmationNamesTheOrdersThatItEnds(t *testing.T) {
 	f.WaitForText("Saved .* Warning: scheduled order 2 will replace this order early")
 	_, err := f.operator.CancelOrder(t.Context(), 3)
 	require.NoError(t, err)
-	f.WaitForText("Cancelled The order or call was cancelled")
+	f.WaitForText("Cancelled The order, schedule or call was cancelled")
 }
 
 func TestDoubleClickNeitherConfirmsNorClosesTheOutcome(t *testing.T) {
