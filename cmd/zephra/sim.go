@@ -15,7 +15,7 @@ import (
 
 func newSimCommand() *cobra.Command {
 	command := &cobra.Command{Use: "sim", Short: "Test a real cluster and a simulated fleet under load and faults"}
-	command.AddCommand(newSimRunCommand(), newRelayCommand())
+	command.AddCommand(newSimRunCommand(), newSimLinkCommand(), newRelayCommand())
 	command.AddCommand(newMachineCommands()...)
 	return command
 }
@@ -37,7 +37,7 @@ func newSimRunCommand() *cobra.Command {
 					source.Gateways = gatewayCount
 				}
 			})
-			if err == nil && source.Network.HasLoss() && !relay.IsInPrivateNetwork() {
+			if err == nil && source.Network.RelaysPackets() && !relay.IsInPrivateNetwork() {
 				return rerunInPrivateNetwork(command)
 			}
 			if err == nil {

@@ -34,7 +34,7 @@ func (d *Deployment) createCluster() error {
 	d.cluster = NewCluster(d.Plan.Scenario)
 	d.cluster.Directory = d.options.getClusterDirectory()
 	for group := range slices.Chunk(free, 3) {
-		if d.Plan.Network.HasLoss() {
+		if d.Plan.Network.RelaysPackets() {
 			group[1] = netip.AddrPortFrom(relay.CenterAddress, netip.MustParseAddrPort(group[1]).Port()).String()
 		}
 		d.cluster.Nodes = append(d.cluster.Nodes, config.Addresses{Peer: group[0], Site: group[1], API: group[2]})
@@ -108,6 +108,7 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 	target.config.CAFile = config.GetCAFile(d.cluster.Directory)
 	target.config.BatteryStateFile = filepath.Join(directory, "batteries")
 	target.config.DisableSpare = d.Plan.Fleet.DisableSpare
+	target.config.DisableDatagrams = d.Plan.Fleet.DisableDatagrams
 	if d.options.HistoryDirectory != "" {
 		target.config.HistoryFile = filepath.Join(d.options.HistoryDirectory, name+history.Extension)
 	}
@@ -131,7 +132,7 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 		site.Battery.LoadProfile = planned.LoadProfile
 		site.Battery.RampPercentPerSecond = planned.RampPercentPerSecond
 		site.Battery.ResponseDelayMillis = planned.ResponseDelay.Milliseconds()
-		if d.Plan.Network.HasLoss() {
+		if d.Plan.Network.RelaysPackets() {
 			site.NodeHost = d.getRelayClient(index)
 		} else if controller := d.siteRelays[index]; controller != nil {
 			site.Proxy = controller.Address

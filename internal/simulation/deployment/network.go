@@ -26,7 +26,7 @@ func (u Undo) Run() error { return ForEach(u, func(step func() error) error { re
 func (d *Deployment) startRelays() (err error) {
 	plan := d.Plan
 	allSitesRelayed, nodesRelayed := plan.Network.RoundTrip+plan.Network.Jitter > 0, plan.Network.ReplicaRoundTrip > 0
-	allSitesRelayed = allSitesRelayed || plan.Network.HasLoss()
+	allSitesRelayed = allSitesRelayed || plan.Network.RelaysPackets()
 	siteRelayed := make([]bool, len(plan.Sites))
 	for _, outage := range plan.Outages {
 		siteRelayed[outage.SiteIndex] = true
@@ -44,20 +44,21 @@ func (d *Deployment) startRelays() (err error) {
 		}
 	}
 	if nodesRelayed {
-		if d.nodeRelay, err = d.startRelay(relay.Rule{Delay: plan.Network.ReplicaRoundTrip / 2}); err != nil {
+		if d.nodeRelay, err = d.startRelay(newReplicaRule(plan.Network)); err != nil {
 			return err
 		}
 	}
 	d.siteRelays = make([]*relay.Controller, len(plan.Sites))
 	relayedSites := plan.FilterSites(func(index int) bool { return allSitesRelayed || siteRelayed[index] })
-	link := relay.Rule{Delay: plan.Network.RoundTrip / 2, Jitter: plan.Network.Jitter / 2}
-	link.Loss = relay.Loss{Fraction: plan.Network.LossPercent / 100, MeanBurstLength: plan.Network.LossBurst}
 	groupSize, flags := sitesPerRelay, []string(nil)
-	if plan.Network.HasLoss() {
+	if plan.Network.RelaysPackets() {
 		groupSize, flags = len(plan.Sites), []string{"--packets"}
+		if err := relay.SetTCPMinTimeout(plan.Network.TCPMinTimeout); err != nil {
+			return err
+		}
 	}
 	for group := range slices.Chunk(relayedSites, groupSize) {
-		controller, err := d.startRelay(link, flags...)
+		controller, err := d.startRelay(newSiteRule(plan.Network), flags...)
 		if err != nil {
 			return err
 		}
@@ -97,7 +98,7 @@ func (d *Deployment) startRelay(link relay.Rule, flags ...string) (*relay.Contro
 
 // getRelayClient returns the name of a site in relay.Rule.Clients.
 func (d *Deployment) getRelayClient(siteIndex int) string {
-	if d.Plan.Network.HasLoss() {
+	if d.Plan.Network.RelaysPackets() {
 		return relay.GetLinkAddress(siteIndex).String()
 	}
 	return d.Plan.Sites[siteIndex].ID

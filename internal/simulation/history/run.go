@@ -102,6 +102,8 @@ type Run struct {
 	HasPlans bool `json:"has_plans,omitempty"`
 	// EventCount is the least number of faults, other than churn, that the history must have.
 	EventCount int `json:"event_count,omitempty"`
+	// SiteTrafficBytes is the size of all IP packets to and from sites between Start and End, or 0 if it is unknown.
+	SiteTrafficBytes uint64 `json:"site_traffic_bytes,omitempty"`
 }
 
 // Settings are the effective fleet settings, with defaults filled in.

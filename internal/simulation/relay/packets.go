@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
 )
@@ -60,15 +59,11 @@ func ServePackets(allowedTargets []string, commands io.Reader, replies io.Writer
 // watchDeviceQueue fails once the kernel has dropped a packet, which adds loss that no rule describes.
 func watchDeviceQueue(ctx context.Context) error {
 	for ; ctx.Err() == nil; time.Sleep(time.Second) {
-		self, err := procfs.Self()
+		counters, err := readDeviceCounters()
 		if err != nil {
 			return err
 		}
-		devices, err := self.NetDev()
-		if err != nil {
-			return err
-		}
-		if count := devices[deviceName].TxDropped; count > 0 {
+		if count := counters.TxDropped; count > 0 {
 			return fmt.Errorf("the relay is overloaded: device %s dropped %d packets", deviceName, count)
 		}
 	}
@@ -117,6 +112,7 @@ func (r *packetRelay) relayPacket(packet []byte) {
 }
 
 // classifyPacket accepts an unfragmented TCP or UDP packet from or to a port of targets.
+// Without targets it accepts every port, and takes the lower of the two for the server's.
 func classifyPacket(packet []byte, targets []string) (result route, isUplink, isValid bool) {
 	const portsLength = 4
 	header, err := ipv4.ParseHeader(packet)
@@ -127,14 +123,17 @@ func classifyPacket(packet []byte, targets []string) (result route, isUplink, is
 	if isFragment || header.Protocol != unix.IPPROTO_TCP && header.Protocol != unix.IPPROTO_UDP {
 		return route{}, false, false
 	}
-	formatTarget := func(portOffset int) string {
-		return netip.AddrPortFrom(CenterAddress, binary.BigEndian.Uint16(packet[header.Len+portOffset:])).String()
+	ports := packet[header.Len:]
+	sourcePort, destinationPort := binary.BigEndian.Uint16(ports), binary.BigEndian.Uint16(ports[2:])
+	if len(targets) == 0 {
+		return route{client: header.Dst.String()}, destinationPort < sourcePort, true
 	}
-	result = route{client: header.Dst.String(), target: formatTarget(2)}
+	formatTarget := func(port uint16) string { return netip.AddrPortFrom(CenterAddress, port).String() }
+	result = route{client: header.Dst.String(), target: formatTarget(destinationPort)}
 	if slices.Contains(targets, result.target) {
 		return result, true, true
 	}
-	result.target = formatTarget(0)
+	result.target = formatTarget(sourcePort)
 	return result, false, slices.Contains(targets, result.target)
 }
 

@@ -103,7 +103,7 @@ func checkDistributable(source *scenario.Scenario, layout Layout) error {
 	if source.CommitmentMWh == 0 {
 		return errors.New("commitment_mwh is 0, expected a positive value: its confirmation starts the run on every machine")
 	}
-	if source.Network.HasLoss() && !layout.HasExternalNetwork {
+	if source.Network.RelaysPackets() && !layout.HasExternalNetwork {
 		return errors.New("network.loss_percent works only on one machine; apply it yourself, with --external-network")
 	}
 	for index, event := range source.Events {

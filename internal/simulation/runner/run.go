@@ -22,6 +22,7 @@ import (
 	"zephra.example/zephra/internal/simulation/deployment"
 	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/load"
+	"zephra.example/zephra/internal/simulation/relay"
 	"zephra.example/zephra/internal/simulation/scenario"
 	"zephra.example/zephra/internal/simulation/verify"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -99,6 +100,9 @@ func measureRun(ctx context.Context, target *deployment.Deployment, recorder his
 	run.End = run.Start.Add(plan.Duration)
 	group, loadContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return RunEvents(ctx, target, operator, run.Start, includeEvent) })
+	if relay.IsInPrivateNetwork() {
+		group.Go(func() error { return measureSiteTraffic(loadContext, run) })
+	}
 	load.Generate(loadContext, operator, plan, run.Start)
 	err = cmp.Or(group.Wait(), context.Cause(ctx))
 	if err != nil {

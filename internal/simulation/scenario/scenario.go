@@ -56,6 +56,7 @@ type Fleet struct {
 	Regions              map[string]int       `yaml:"regions"`
 	SitesPerProcess      int                  `yaml:"sites_per_process"`
 	DisableSpare         bool                 `yaml:"disable_standby"`
+	DisableDatagrams     bool                 `yaml:"disable_datagrams"`
 	CapacityKWh          Lognormal            `yaml:"capacity_kwh"`
 	DurationHours        Range[float64]       `yaml:"duration_hours"`
 	MakerMinimumPercent  Range[float64]       `yaml:"maker_minimum_percent"`
@@ -82,10 +83,16 @@ type Network struct {
 	// LossPercent and LossBurst apply to each direction between a site and the center.
 	LossPercent float64 `yaml:"loss_percent"`
 	LossBurst   float64 `yaml:"loss_burst"`
+	// IsPacketLevel selects the packet relay for a link without loss.
+	IsPacketLevel bool `yaml:"packet_level"`
+	// TCPMinTimeout, if not zero, replaces the kernel's least retransmission timeout of 200 ms.
+	TCPMinTimeout time.Duration `yaml:"tcp_min_timeout"`
 }
 
-// HasLoss reports whether the sites' traffic must be relayed as packets, in a private network namespace.
-func (n Network) HasLoss() bool { return n.LossPercent > 0 }
+// RelaysPackets reports whether the sites' traffic must be relayed as packets, in a private network namespace.
+func (n Network) RelaysPackets() bool {
+	return n.IsPacketLevel || n.LossPercent > 0 || n.TCPMinTimeout > 0
+}
 
 // Churn is background loss of contact.
 type Churn struct {

@@ -68,6 +68,7 @@ func (s *Scenario) Validate() error {
 		checkBounds("network.replica_round_trip", s.Network.ReplicaRoundTrip, 0, time.Minute),
 		checkBounds("network.loss_percent", s.Network.LossPercent, 0, 50),
 		checkBounds("network.loss_burst", cmp.Or(s.Network.LossBurst, 1), 1, 1000),
+		checkBounds("network.tcp_min_timeout", s.Network.TCPMinTimeout, 0, 200*time.Millisecond),
 		checkBounds("churn.offline_percent", s.Churn.OfflinePercent, 0, 100),
 		s.Churn.Outage.check("churn.outage", 0, maxDuration),
 		checkBounds("the maximum of churn.outage", s.Churn.Outage.Max, time.Millisecond, maxDuration),

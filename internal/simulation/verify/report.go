@@ -58,6 +58,8 @@ type Report struct {
 	Center              CenterUsage  `json:"center"`
 	Clocks              ClockSummary `json:"clocks"`
 	Calls               []CallReport `json:"standby_calls,omitempty"`
+	// SiteTrafficMB is the IP traffic of the mean site in both directions, extrapolated to 30 days.
+	SiteTrafficMB float64 `json:"site_traffic_mb_per_30_days,omitempty"`
 }
 
 // CenterUsage holds the mean cores of all center processes under load, and the largest process and data directory.

@@ -33,6 +33,7 @@ Clocks:    {{printf "%d, within %.1f ms; %.3f MWh proven, %d undecided intervals
 Center:    {{printf "%.2f cores, at most %.0f MB in one process" .Center.CPUCores .Center.MaxRSSMB}}
 {{if .Reconnect.LeaseMS}}Reconnect: {{printf "leases within %.0f ms, backlogs within %.0f ms" .Reconnect.LeaseMS .Reconnect.BacklogMS}}
 {{end}}{{if .RebalanceMS}}Rebalance: {{printf "%d shares changed, the last after %.0f ms" .RebalancedSiteCount .RebalanceMS}}
+{{end}}{{if .SiteTrafficMB}}Traffic:   {{printf "%.0f MB for each site in 30 days" .SiteTrafficMB}}
 {{end}}Checked:  {{range $promise, $count := .Checked}} {{$promise}}={{$count}}{{end}}
 
 {{if .Violations -}}

@@ -2,8 +2,13 @@ package verify
 
 import "zephra.example/zephra/internal/simulation/history"
 
-// measureUsage computes Report.Center. A sample counts toward the CPU figure as far as it overlaps the load.
+// measureUsage computes Report.Center and Report.SiteTrafficMB.
+// A sample counts toward the CPU figure as far as it overlaps the load.
 func (a *analysis) measureUsage(records []history.Record) {
+	if byteCount := a.run.SiteTrafficBytes; byteCount > 0 {
+		siteDays := float64(len(a.sites)) * a.run.End.Sub(a.run.Start).Hours() / 24
+		a.report.SiteTrafficMB = float64(byteCount) / 1e6 / siteDays * 30
+	}
 	center := &a.report.Center
 	for _, record := range records {
 		usage := record.Usage
