@@ -11,7 +11,7 @@ export CGO_ENABLED := 0
 BUILD = go build $(BUILD_FLAGS) -ldflags '$(STRIP_FLAGS) -X main.version=$(VERSION)'
 PROGRAMS := ./cmd/zephra ./cmd/zephra-site
 
-.PHONY: mutations install release lint-deploy bench timings build test seeds demo lint lint-console
+.PHONY: mutations install release lint-deploy bench timings build test seeds demo lint lint-console lint-peers
 
 build:
 	$(BUILD) -o bin/ $(PROGRAMS)
@@ -63,6 +63,9 @@ demo: build
 lint: $(GOLANGCI_LINT)
 	go vet ./...
 	$(GOLANGCI_LINT) run ./...
+
+lint-peers: $(GOLANGCI_LINT)
+	cd benchmarks/peers && go vet ./... && "$(CURDIR)/$(GOLANGCI_LINT)" run ./...
 
 lint-deploy:
 	promtool check config --syntax-only deploy/prometheus/prometheus.yml
