@@ -70,6 +70,7 @@ func (f *field) listChildren(structType reflect.Type) []field {
 	if f.children != nil {
 		return f.children
 	}
+	f.children = make([]field, 0, structType.NumField())
 	for member := range structType.Fields() {
 		if member.IsExported() {
 			path := f.path + "." + member.Name
@@ -130,9 +131,9 @@ func (h *hasher) visitValue(f *field, position uint64, value reflect.Value) {
 		h.addWord(f, position, uint64(value.Int()))
 	case value.CanUint():
 		h.addWord(f, position, value.Uint())
+	case value.IsZero():
 	case kind == reflect.Struct:
 		h.visitStruct(f, position, value)
-	case value.IsZero():
 	case value.CanFloat():
 		h.addWord(f, position, math.Float64bits(value.Float()))
 	case kind == reflect.Bool, kind == reflect.String && h.listsOnly:
@@ -156,7 +157,7 @@ func (h *hasher) visitStruct(f *field, position uint64, value reflect.Value) {
 	for index := range children {
 		h.visitValue(&children[index], position, value.Field(children[index].index))
 	}
-	if len(children) > 0 || value.IsZero() {
+	if len(children) > 0 {
 		return
 	}
 	// A type such as time.Time has no exported field, and encodes itself.
