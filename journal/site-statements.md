@@ -93,8 +93,9 @@ The API shows the power of unreachable sites as a range that includes zero, for 
 ## Later findings
 
 - **One site in doubt is too many in a small fleet.** At 400 very unequal sites and 2 orders a second, one run stayed 142 kW off for a whole lease. Every
-  confirmation is such a risk, and under frequent orders it gains little, because the confirmed setpoint is soon outdated anyway. From the fifth step in a row, a
-  Receipt now only prolongs the step, and one is confirmed every 10 s. That is a fifth as many confirmations.
+  confirmation is such a risk, and under frequent orders it gains little, because the confirmed setpoint is soon outdated anyway. The first remedy let a
+  Receipt only prolong the step. That spread the withdrawals after a cut over 2 s, and each lost Receipt moved one: the three failures at 4,000 sites had a settling p99 of
+  1,664, 1,354 and 1,675 ms (1aac137). Now a frequent step is confirmed by an extra report once it has lasted 1.3 to 2 s, so all cut-off sites withdraw together.
 - **Statements in memory are not enough.** In 5 of 14 traced seeds that missed their order, the leader had no status of a silent site: all voters had restarted, or the one
   repetition of old records was lost. The leader now saves the statement of a site that has been silent for 3 s.
 - **A lower bound is no estimate.** A node publishes a record again when it closes the silent connection after 15 s. Converting it between clocks subtracted 1% of its age,

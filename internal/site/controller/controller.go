@@ -84,8 +84,8 @@ func (c *controller) runStep(now Time, mustRewrite bool) {
 }
 
 // recordReport notes what the next Receipt confirms.
-func (c *controller) recordReport(now units.Instant, expectsReceipt bool, receiptWait time.Duration) {
-	c.timetables.recordReport(now, expectsReceipt, receiptWait)
+func (c *controller) recordReport(now units.Instant, expectsReceipt bool) {
+	c.timetables.recordReport(now, expectsReceipt)
 	c.reportedEnd = c.contactEnd
 	if expectsReceipt {
 		c.reportedEnd = max(c.contactEnd, now.Add(lease.ContactDuration))
@@ -99,11 +99,10 @@ func (c *controller) confirmReport(now units.Instant) (needsStep bool) {
 		return false
 	}
 	previousEnd, wasInDoubt := c.leaseEnd, c.timetables.isInDoubt(now)
-	wasWithdrawn := c.timetables.isStepWithdrawn(now)
 	c.timetables.handleReceipt()
 	c.contactEnd = c.reportedEnd
 	c.leaseEnd = min(c.grantedEnd, c.contactEnd)
-	return wasInDoubt || wasWithdrawn || c.leaseEnd > previousEnd && previousEnd.Sub(now) < CommandTimeout
+	return wasInDoubt || c.leaseEnd > previousEnd && previousEnd.Sub(now) < CommandTimeout
 }
 
 // endLease ends the lease and its setpoints at once. The floors stay (L5).

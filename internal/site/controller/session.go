@@ -191,7 +191,7 @@ func (s *Site) sendReport(reading wire.Reading) {
 	s.controller.addAnchor(reading)
 	since := s.session.unansweredSince
 	expectsReceipt := since == 0 || reading.SampledAt.Sub(since) < confirmationGrace+s.session.receiptWait
-	s.controller.recordReport(reading.SampledAt, expectsReceipt, s.session.receiptWait)
+	s.controller.recordReport(reading.SampledAt, expectsReceipt)
 	status := s.createStatus()
 	s.session.upload.live = append(s.session.upload.live, sentReading{status.Anchor, reading.SampledAt})
 	if s.session.unansweredSince == 0 {

@@ -70,6 +70,7 @@ func (s *Site) HandleTimer(now Time) {
 	if now.Instant < s.nextTick {
 		s.controller.runStep(now, false)
 		if due := s.controller.timetables.earlyReportAt; due != 0 && now.Instant >= due {
+			s.controller.timetables.earlyReportAt = 0
 			s.reportReading()
 		} else {
 			s.sendStatus()
@@ -85,7 +86,6 @@ func (s *Site) HandleTimer(now Time) {
 
 // reportReading spools the newest sample, and sends it live if a node has accepted the site.
 func (s *Site) reportReading() {
-	s.controller.timetables.earlyReportAt = 0
 	reading := s.controller.createReading()
 	reading.Flags |= s.getSpoolFlags()
 	s.config.Spool.AppendReading(reading)

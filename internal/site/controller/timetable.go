@@ -13,10 +13,12 @@ const (
 	confirmationGrace = 600 * time.Millisecond
 	// isolatedStepInterval is the time without a step after which the next step is confirmed by an early report.
 	isolatedStepInterval = 2 * lease.ReportInterval
-	// From the burstStepCount-th step in a row that is not isolated, a Receipt only prolongs the provisional timetable,
-	// unless the confirmed one is maxConfirmedAge old. Each confirmation risks a doubt that lasts a whole lease.
-	burstStepCount  = 4
-	maxConfirmedAge = 10 * time.Second
+	// While the mean time between steps is below burstStepInterval, a step is confirmed only once it has lasted, or if
+	// the confirmed timetable is maxConfirmedAge old. Each confirmation risks a doubt that lasts a whole lease.
+	burstStepInterval = 1500 * time.Millisecond
+	maxConfirmedAge   = 20 * time.Second
+	// stepIntervalWeight is the number of steps over which that mean is taken.
+	stepIntervalWeight = 4
 	// The early reports of a fleet are spread over earlyRoundTripCount round trips, within these bounds, so that
 	// a cut finds few Receipts in transit.
 	earlyRoundTripCount  = 8
@@ -56,14 +58,14 @@ func (a *anchoredTimetable) differsFrom(other *anchoredTimetable, now units.Inst
 type timetableSelector struct {
 	// applied is from the newest envelope, and reported is the one that the next Receipt confirms.
 	applied, reported, confirmed anchoredTimetable
-	// provisionalEnd is the time from which confirmed replaces applied. The next Receipt moves it to prolongedEnd.
-	provisionalEnd, prolongedEnd units.Instant
-	// steppedAt is the time of the newest step, and stepCount the number of steps since an isolated one.
-	steppedAt units.Instant
-	stepCount int
+	// provisionalEnd is the time from which confirmed replaces applied.
+	provisionalEnd units.Instant
+	// steppedAt is the time of the newest step, and confirmableAt that from which a report asks to confirm it.
+	steppedAt, confirmableAt units.Instant
+	meanStepInterval         time.Duration
 	// reportedAt is the time of the newest report that asked to confirm applied.
 	reportedAt units.Instant
-	// earlyReportAt is the time of an additional report that confirms an isolated step, or zero.
+	// earlyReportAt is the time of an additional report that confirms a step, or zero.
 	earlyReportAt units.Instant
 }
 
@@ -74,38 +76,32 @@ func (s *timetableSelector) applyTimetable(now, nextTick units.Instant, next anc
 	if !isStep {
 		return
 	}
+	stepInterval := now.Sub(s.steppedAt)
+	s.meanStepInterval += (stepInterval - s.meanStepInterval) / stepIntervalWeight
+	window := min(max(earlyRoundTripCount*receiptWait, minEarlyReportWindow), maxEarlyReportWindow)
+	phase := max(nextTick.Sub(now), 0) * window / lease.ReportInterval
 	reportWait := lease.ReportInterval
-	s.stepCount++
-	if s.steppedAt == 0 || now.Sub(s.steppedAt) >= isolatedStepInterval {
-		s.stepCount = 0
-		reportWait = min(max(earlyRoundTripCount*receiptWait, minEarlyReportWindow), maxEarlyReportWindow)
-		s.earlyReportAt = now.Add(max(nextTick.Sub(now), 0) * reportWait / lease.ReportInterval)
+	switch {
+	case s.steppedAt == 0 || stepInterval >= isolatedStepInterval:
+		s.meanStepInterval, reportWait = isolatedStepInterval, window
+		s.confirmableAt, s.earlyReportAt = now, now.Add(phase)
+	case s.meanStepInterval < burstStepInterval:
+		s.confirmableAt = now.Add(reportWait - maxEarlyReportWindow)
+		s.earlyReportAt = s.confirmableAt.Add(phase * maxEarlyReportWindow / window)
+	default:
+		s.confirmableAt = now
 	}
 	s.steppedAt = now
-	s.provisionalEnd = computeReceiptDeadline(now.Add(reportWait), receiptWait)
-	s.prolongedEnd = s.provisionalEnd
-}
-
-func computeReceiptDeadline(reportAt units.Instant, receiptWait time.Duration) units.Instant {
-	return reportAt.Add(confirmationGrace + min(receiptWait, lease.ReportInterval))
+	s.provisionalEnd = now.Add(reportWait + confirmationGrace + min(receiptWait, lease.ReportInterval))
 }
 
 // recordReport decides what the Receipt of a report confirms. If none is expected, a late one confirms nothing new,
 // so that the statement in the report is certain.
-func (s *timetableSelector) recordReport(now units.Instant, expectsReceipt bool, receiptWait time.Duration) {
-	s.reported, s.prolongedEnd = s.confirmed, s.provisionalEnd
-	isInBurst := s.stepCount >= burstStepCount && now.Sub(s.steppedAt) < lease.ReportInterval
-	switch {
-	case !expectsReceipt:
-	case isInBurst && now.Sub(s.reportedAt) < maxConfirmedAge:
-		s.prolongedEnd = computeReceiptDeadline(now.Add(lease.ReportInterval), receiptWait)
-	default:
-		s.reported, s.reportedAt = s.applied, now
+func (s *timetableSelector) recordReport(now units.Instant, expectsReceipt bool) {
+	s.reported = s.confirmed
+	if expectsReceipt && (now >= s.confirmableAt || now.Sub(s.reportedAt) >= maxConfirmedAge) {
+		s.reported, s.reportedAt, s.earlyReportAt = s.applied, now, 0
 	}
-}
-
-func (s *timetableSelector) handleReceipt() {
-	s.confirmed, s.provisionalEnd = s.reported, s.prolongedEnd
 }
 
 func (s *timetableSelector) getFollowed(now units.Instant) *anchoredTimetable {
@@ -114,6 +110,8 @@ func (s *timetableSelector) getFollowed(now units.Instant) *anchoredTimetable {
 	}
 	return &s.confirmed
 }
+
+func (s *timetableSelector) handleReceipt() { s.confirmed = s.reported }
 
 // isInDoubt reports whether the setpoints depend on the arrival of a Receipt.
 func (s *timetableSelector) isInDoubt(now units.Instant) bool {

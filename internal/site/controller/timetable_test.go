@@ -119,7 +119,7 @@ func TestFrequentStepsAreFollowedButRarelyConfirmed(t *testing.T) {
 			doubtCount++
 		}
 	}
-	assertInRange(t, "count of reports in doubt", doubtCount, 10, 13)
+	assertInRange(t, "count of reports in doubt", doubtCount, 5, 10)
 	f.advanceTime(3 * time.Second)
 	f.isNodeSilent = true
 	f.advanceTime(15 * time.Second)
