@@ -123,6 +123,8 @@ func TestSmallerBatteryWithoutAMeterIsNotCountedBeyondWhatItDelivers(t *testing.
 	require.EqualValues(t, 400_000, status.Capacity)
 	_, err = f.api.SetClientReserves(t.Context(), []client.ClientReserve{{SiteID: sunSpecSiteID, Reserve: 450_000}})
 	require.ErrorContains(t, err, "installed battery of 400000 Wh")
+	_, err = f.api.UpdateSettings(t.Context(), client.SettingsUpdate{Commitment: new(client.WattHours(250_000))})
+	require.ErrorContains(t, err, "exceeds the 0.186 MWh", "(396 kWh usable - 200 kWh for the client) x 0.95")
 	_, err = f.api.UpdateTerms(t.Context(), client.TermsUpdate{Region: "north", ImportLimit: new(client.Watts(50_000))})
 	require.ErrorContains(t, err, "no building meter")
 

@@ -63,13 +63,11 @@ func (p Policy) IsLoweredBy(next Policy) bool {
 
 // SetPolicy saves a policy. A raised commitment and a new accounting mode are pending until Activate (E7).
 func (l *Ledger) SetPolicy(policy Policy, version lease.Version) error {
+	if err := l.ValidatePolicy(policy, 0); err != nil {
+		return err
+	}
 	isNewMode := policy.Accounting != l.Policy.Accounting
 	shareCapacity := l.computeShareCapacity(policy.Accounting)
-	if isNewMode || policy.Commitment > l.Policy.Commitment || policy.Contingency.Energy > l.Policy.Contingency.Energy {
-		if err := ValidateTarget(policy.Commitment+policy.Contingency.Energy, shareCapacity); err != nil {
-			return err
-		}
-	}
 	l.Policy, l.ShareCapacity, l.ActiveCommitment = policy, shareCapacity, min(l.ActiveCommitment, policy.Commitment)
 	if isNewMode {
 		for site := range l.Rows {
@@ -81,6 +79,28 @@ func (l *Ledger) SetPolicy(policy Policy, version lease.Version) error {
 		}
 	}
 	return nil
+}
+
+// ValidatePolicy returns ErrCapacity if policy raises the reserve, or changes its accounting mode, beyond the share
+// capacity less missing (E7).
+func (l *Ledger) ValidatePolicy(policy Policy, missing units.WattHours) error {
+	isRaise := policy.Commitment > l.Policy.Commitment || policy.Contingency.Energy > l.Policy.Contingency.Energy
+	if !isRaise && policy.Accounting == l.Policy.Accounting {
+		return nil
+	}
+	shareCapacity := l.computeShareCapacity(policy.Accounting) - missing
+	return ValidateTarget(policy.Commitment+policy.Contingency.Energy, shareCapacity)
+}
+
+// ComputeMissingReserve returns the part of the row's share capacity that is lost to a battery that holds capacity,
+// and delivers at most maxEnergy within the call duration.
+func (r *Row) ComputeMissingReserve(accounting lease.Accounting, capacity, maxEnergy units.WattHours) units.WattHours {
+	if r.State == Retired {
+		return 0
+	}
+	installed := *r
+	installed.Capacity = capacity
+	return max(r.getReserveLimit(accounting)-min(max(installed.getReserveLimit(accounting), 0), maxEnergy), 0)
 }
 
 // ValidateTarget returns ErrCapacity if shareCapacity cannot hold a fleet reserve of target (E7).

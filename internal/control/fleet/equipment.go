@@ -10,6 +10,8 @@ type Equipment struct {
 	// Capacity is that of an installed battery that is smaller than the registered one, or zero.
 	Capacity    units.WattHours `json:",omitempty"`
 	IsUnmetered bool            `json:",omitempty"`
+	// MissingReserve is the part of the site's share capacity that its installed battery lacks.
+	MissingReserve units.WattHours `json:",omitempty"`
 }
 
 // SiteEquipment holds the Equipment that can affect one request.
@@ -34,6 +36,15 @@ func (t *transaction) checkInstalledCapacity(site units.SiteIndex, base units.Wa
 	}
 	return newRefusal(RefusedCapacity, "the installed battery of %d Wh cannot hold %d Wh; it is registered with %d Wh",
 		capacity, base, row.Capacity)
+}
+
+// checkInstalledReserve refuses a raise of the fleet's reserve that the installed batteries cannot hold (E7).
+func (t *transaction) checkInstalledReserve(policy escrow.Policy) *Refusal {
+	var missing units.WattHours
+	for _, equipment := range t.equipment {
+		missing += equipment.MissingReserve
+	}
+	return convertLedgerError(t.Ledger.ValidatePolicy(policy, missing))
 }
 
 func (t *transaction) checkMeters(update *TermsUpdate, sites []units.SiteIndex) *Refusal {

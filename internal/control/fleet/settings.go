@@ -48,6 +48,9 @@ func (t *transaction) setSettings(update *SettingsUpdate, evidence *Evidence) *R
 			return newRefusal(RefusedCapacity, "with a call duration of %s: %v", duration, err)
 		}
 	}
+	if refusal := t.checkInstalledReserve(policy); refusal != nil {
+		return refusal
+	}
 	isNewMode := policy.Accounting != t.Ledger.Policy.Accounting
 	if err := t.Ledger.SetPolicy(policy, t.Version); err != nil {
 		return convertLedgerError(err)

@@ -5,6 +5,7 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -23,6 +24,16 @@ func (v *View) getInstalledDelivery(site units.SiteIndex) escrow.Delivery {
 		delivery.MaxEnergy = min(delivery.MaxEnergy, installed.MaxEnergy)
 	}
 	return delivery
+}
+
+// GetMissingReserve returns the part of a site's share capacity that its installed battery lacks.
+func (v *View) GetMissingReserve(site units.SiteIndex, accounting lease.Accounting) units.WattHours {
+	row, registeredPower := &v.State.Ledger.Rows[site], v.State.Sites[site].RatedPower
+	capacity, power := v.GetCapacity(site), cmp.Or(v.Records[site].Status.RatedPower, registeredPower)
+	if capacity == row.Capacity && power >= registeredPower {
+		return 0
+	}
+	return row.ComputeMissingReserve(accounting, capacity, power.For(v.State.Standby.GetCallDuration()))
 }
 
 // getCountableEnergy returns the energy that a site holds, less the part of its share that it cannot deliver (E8).
@@ -66,6 +77,14 @@ func (v *View) describeEquipment(change *fleet.Change) fleet.SiteEquipment {
 		for site := range units.SiteIndex(len(v.Records)) {
 			if v.Records[site].Status.IsUnmetered {
 				equipment[site] = fleet.Equipment{IsUnmetered: true}
+			}
+		}
+	}
+	if update := change.SetSettings; update != nil {
+		accounting := *cmp.Or(update.Accounting, &v.State.Ledger.Policy.Accounting)
+		for site := range units.SiteIndex(len(v.Records)) {
+			if missing := v.GetMissingReserve(site, accounting); missing > 0 {
+				equipment[site] = fleet.Equipment{MissingReserve: missing}
 			}
 		}
 	}
