@@ -22,6 +22,7 @@ const (
 
 var (
 	// chargeKeyPattern matches the key of a charge, unless descriptiveKeyPattern does.
+	exportRulePattern     = regexp.MustCompile(`(?i)^(|net metering|net billing.*|buy all sell all)$`)
 	chargeKeyPattern      = regexp.MustCompile(`charge|structure|strux|ratchet|lookbackpercent|adjustment`)
 	descriptiveKeyPattern = regexp.MustCompile(`(units?|comments)$`)
 	unbilledReasons       = map[string]string{
@@ -71,6 +72,10 @@ func convertRate(rate object, isSaved bool) (*Tariff, error) {
 	tariff.NetMetering = strings.EqualFold(rate.getText("dgrules"), "Net Metering") || rate["usenetmetering"] == true
 	if strings.EqualFold(rate.getText("dgrules"), "Buy All Sell All") {
 		c.addUnbilled("dgrules %q needs a generation meter: only net exports earn the sell rate", rate.getText("dgrules"))
+	}
+	if rule := rate.getText("dgrules"); !exportRulePattern.MatchString(rule) {
+		c.refuseUnlessSaved("dgrules %.60q is not Net Metering, Net Billing Instantaneous, Net Billing Hourly "+
+			"or Buy All Sell All", rule)
 	}
 	for _, key := range slices.Sorted(maps.Keys(rate)) {
 		if chargeKeyPattern.MatchString(key) && !descriptiveKeyPattern.MatchString(key) && hasAmount(rate[key]) {
@@ -230,6 +235,8 @@ func (c *converter) readTier(key, path string, value any, defaultUnit string) Ti
 		tier.IsDaily, tier.IsPerKW = isDaily, base != "kwh"
 	case isEnergy && !math.IsInf(tier.Max, 1):
 		c.setError("%s.unit %q is not supported; the units are kWh and kWh/kW, monthly or daily", path, unit)
+	case isEnergy && !strings.Contains(base, "kw"):
+		c.refuseUnlessSaved("%s.unit %q is not supported; a rate must be per kWh", path, unit)
 	case !isEnergy && (isDaily || base != "kw" && base != "kva"):
 		c.addUnbilled("%s is not billed: unit %q is not supported", key, unit)
 		return Tier{Max: tier.Max}

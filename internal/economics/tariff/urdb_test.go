@@ -39,6 +39,8 @@ func TestParseReadsTheBulkDownload(t *testing.T) {
 func TestSavedTariffOpensWithFieldsThatParseRefuses(t *testing.T) {
 	for fields, expected := range map[string]string{
 		`"energyratestructure": [[{"rate": null}]]`:        "energyratestructure[0][0].rate is null",
+		`"energyratestructure": [[{"unit": "MWh"}]]`:       "a rate must be per kWh",
+		`"dgrules": "NEM"`:                                 `dgrules "NEM" is not Net Metering`,
 		`"lookbackpercent": 250, "lookbackrange": 3`:       "lookbackpercent: 250 is not a fraction",
 		`"lookbackpercent": "80%"`:                         "lookbackpercent: 80% is not a fraction",
 		`"lookbackpercent": 0.5, "lookbackrange": -1`:      "lookbackrange is not",
