@@ -127,6 +127,8 @@ func TestOrdersReportWhenTheyRan(t *testing.T) {
 }
 
 func TestAuditRecordsHavePreviousValues(t *testing.T) {
+	const intervals = `"intervals":[{"start":"2027-07-14T18:00:00Z","end":"2027-07-14T19:00:00Z","power_w":0}]}`
+	const powers = " start=2027-07-14T18:00:00Z interval=1h0m0s powers_w=0"
 	cluster, operator := startFleet(t, 4)
 	for _, test := range []struct{ request, expected string }{
 		{`POST /v1/client-reserves {"reserves":[{"site_id":"site-1","client_reserve_wh":0}]}`, "client_reserve=100000Wh"},
@@ -139,6 +141,11 @@ func TestAuditRecordsHavePreviousValues(t *testing.T) {
 		{`POST /v1/orders {"power_w":5}`, ""},
 		{`POST /v1/orders {"power_w":6}`, "order_id=1 power_w=5 start=2027-07-14T16:00:00Z"},
 		{`DELETE /v1/orders/2`, "order_id=2 power_w=6 start=2027-07-14T16:00:00Z"},
+		{`POST /v1/standby-calls {"power_w":7,"duration_ms":60000}`, ""},
+		{`DELETE /v1/standby-calls/1`, "call_id=1 power_w=7 start=2027-07-14T16:00:00Z duration=1m0s refill=12h0m0s"},
+		{`POST /v1/schedules {"reference":"a","price_per_mwh":1,` + intervals, ""},
+		{`PUT /v1/schedules/1 {"price_per_mwh":2,` + intervals, "schedule_id=1 reference=a price_per_mwh=1" + powers},
+		{`DELETE /v1/schedules/1`, "schedule_id=1 reference=a price_per_mwh=2" + powers},
 	} {
 		sendRequest(t, cluster, 1, cluster.Profile.Token, test.request)
 		record := requireValue(operator.ListAuditRecords(t.Context(), client.AuditQuery{}))(t).Records[0]

@@ -74,7 +74,8 @@ func describePrevious(previousJSON []byte) map[string]string {
 	_ = json.Unmarshal(previousJSON, &changes) // It is empty for a change without previous values.
 	details := map[string]string{}
 	for _, change := range changes {
-		describeChange(&change, &fleet.Result{Order: change.CancelOrder}, func(siteID, detail string) {
+		result := &fleet.Result{Order: change.CancelOrder, Call: change.EndCall}
+		describeChange(&change, result, func(siteID, detail string) {
 			details[siteID] = detail
 		})
 	}

@@ -9,7 +9,7 @@ func (t *transaction) readPreviousValues(change *Change) []Change {
 	case !t.keepsHistory():
 		return nil
 	case change.IsDispatch():
-		return t.readPreviousOrder(change)
+		return t.readPreviousTrade(change)
 	case len(change.SetReserves) > 0:
 		return []Change{{SetReserves: t.readReserves(change.SetReserves)}}
 	case change.SetSettings != nil:

@@ -92,8 +92,12 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 		return
 	}
 	if signal.IsExpired || signal.Actor != change.Actor {
+		var previous []Change
+		if !signal.IsExpired {
+			previous = []Change{{SetSignal: &signal.SignalValue}}
+		}
 		signal.StartedAt = now
-		t.Audit.addChange(change, result, nil)
+		t.Audit.addChange(change, result, previous)
 	}
 	t.SignalHistory.addValue(signal, now)
 	signal.SignalValue, signal.Key, signal.Actor = *value, change.Key, change.Actor

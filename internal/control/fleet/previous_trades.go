@@ -1,0 +1,21 @@
+package fleet
+
+// readPreviousTrade returns the order, schedule or standby call that change ends or replaces.
+// A call is a change with both PlaceCall and, for its ID, EndCall.
+func (t *transaction) readPreviousTrade(change *Change) []Change {
+	scheduleID := change.WithdrawSchedule
+	if change.SetSchedule != nil {
+		scheduleID = change.SetSchedule.ID
+	}
+	if t.Schedules.IsOpen(scheduleID) {
+		schedule := t.Schedules.Find(scheduleID)
+		return []Change{{SetSchedule: &ScheduleRequest{
+			ID: schedule.ID, Reference: schedule.Reference, Region: schedule.Region, Price: schedule.Price,
+			Intervals: schedule.ListRemaining(t.command.Time),
+		}}}
+	}
+	if call := t.Calls.GetOpen(); call != nil && call.ID == change.EndCall {
+		return []Change{{PlaceCall: new(call.CallRequest), EndCall: call.ID}}
+	}
+	return t.readPreviousOrder(change)
+}
