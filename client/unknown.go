@@ -62,3 +62,18 @@ func (s FleetSample) MarshalJSON() ([]byte, error) {
 		Delivered *Watts `json:"delivered_w"`
 	}{fields(s), getKnownSum(s.Delivered, s.Coverage.ReportingCount)})
 }
+
+// MarshalJSON encodes the amounts of a month without readings as null.
+func (r EarningsReport) MarshalJSON() ([]byte, error) {
+	type fields EarningsReport
+	if r.Coverage.ReportingCount > 0 {
+		return json.Marshal(fields(r))
+	}
+	return json.Marshal(struct {
+		fields
+		BillWithoutBattery any `json:"bill_without_battery"`
+		BillWithBattery    any `json:"bill_with_battery"`
+		Savings            any `json:"savings"`
+		Revenue            any `json:"revenue"`
+	}{fields: fields(r)})
+}

@@ -15,16 +15,17 @@ func TestSumOverNoReadingIsNull(t *testing.T) {
 	}{
 		{Region{}, []string{"charge_wh", "tradable_wh", "free_capacity_wh", "power_w"}},
 		{Region{Totals: Totals{ReachableCount: 1}}, nil},
-		{FleetStatus{Totals: Totals{ReachableCount: 1, UnknownChargeCount: 1}},
+		{FleetStatus{Regions: []Region{}, Orders: []Order{}, Totals: Totals{ReachableCount: 1, UnknownChargeCount: 1}},
 			[]string{"charge_wh", "tradable_wh", "free_capacity_wh"}},
 		{Delivery{}, []string{"delivered_w"}},
 		{Delivery{Coverage: Coverage{ReportingCount: 1}}, nil},
+		{EarningsReport{}, []string{"bill_without_battery", "bill_with_battery", "savings", "revenue"}},
 		{FleetSample{}, []string{"delivered_w"}},
 	} {
 		encoded, err := json.Marshal(test.value)
 		require.NoError(t, err)
 		var actual []string
-		for _, match := range regexp.MustCompile(`"(\w+_wh?)":null`).FindAllSubmatch(encoded, -1) {
+		for _, match := range regexp.MustCompile(`"(\w+)":null`).FindAllSubmatch(encoded, -1) {
 			actual = append(actual, string(match[1]))
 		}
 		require.Equal(t, test.expectedNulls, actual, "%s", encoded)

@@ -42,6 +42,10 @@ func writeEarnings(output io.Writer, report client.EarningsReport) {
 	}
 	table.addRow("Month", report.Month)
 	table.addClosure(report.Closure)
+	if report.Coverage.ReportingCount == 0 {
+		table.addRow("Earnings", "unknown, because no site has readings in this month")
+		return
+	}
 	table.addRow("Bill without battery", formatAmount(report.BillWithoutBattery))
 	table.addRow("Bill with battery", formatAmount(report.BillWithBattery))
 	table.addRow("Savings", formatAmount(report.Savings))

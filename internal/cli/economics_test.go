@@ -35,7 +35,7 @@ func TestTariffAndPriceWorkflow(t *testing.T) {
 	// One interval with 120 kW of load and 12 kW of discharge saves 1 kWh at 0.09, and 1/8928 of 12 kW at 14.
 	assertOutput(t, "earnings", `2027-07.*Savings +0.11.*1 of 1 sites`)
 	assertOutput(t, "earnings clinic --csv", `^month,site_id,.*\n2027-07,clinic,north,office,1.11,1.00,0.11,0.00,0.000,1.500,2.500,5.0,5.0,complete\n$`)
-	assertOutput(t, "earnings --month 2027-06", `Savings +0.00.*0 of 1 sites`)
+	assertOutput(t, "earnings --month 2027-06", `Earnings +unknown`)
 	assertOutput(t, "terms set clinic --tariff= --wait 0s", `saved`)
 	assertOutput(t, "tariffs delete office", `enforced`)
 }

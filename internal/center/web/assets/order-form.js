@@ -25,7 +25,7 @@ function listLimitWarnings({ power_w: power, duration_ms: durationMs }, scope) {
   const availableW = Math.max(power < 0 ? -scope.min_power_w : scope.max_power_w, 0);
   return [
     Math.abs(power) > availableW && `This exceeds the ${formatPower(availableW)} that the sites in contact offer now.`,
-    neededWh > availableWh
+    availableWh !== null && neededWh > availableWh
       && `This needs ${formatEnergy(neededWh)}, and the sites in contact offer ${formatEnergy(availableWh)} now.`,
   ];
 }

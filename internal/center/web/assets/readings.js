@@ -86,6 +86,7 @@ export function createEarningsMetric(earnings) {
   const { value, error } = earnings;
   const title = "Savings this month";
   if (!value?.coverage.site_count) return createMetric(title, undefined, "–", value ? "No tariff or prices" : error?.reason ?? "Loading…");
+  if (!value.coverage.reporting_site_count) return createMetric(title, undefined, "Unknown", "No readings this month");
   return createMetric(title, undefined, formatInteger(value.savings), `Trading revenue ${formatInteger(value.revenue)}`,
     formatSiteCoverage(value.coverage), createCoverage(value.coverage, earnings, STALE_EARNINGS_AGE_MS));
 }
