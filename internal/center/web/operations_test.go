@@ -50,6 +50,10 @@ func TestFiltersAndPagesSurviveAReload(t *testing.T) {
 	f.waitForTextAcrossReload(`Reading site-1 south Live 60 kWh 12\.0% -40 kWh .* site-0 `)
 	f.ClickText("Next")
 	f.waitForTextAcrossReload("Page 2 .* Reading site-50 ")
+	f.FillField("max_margin_wh", "0")
+	f.waitForTextAcrossReload(" 1 matching Page 1 .* site-1 ")
+	f.FillField("max_margin_wh", "")
+	f.WaitForText(" 120 matching ")
 	f.FillField("condition", "any")
 	f.waitForTextAcrossReload(" 1 matching Page 1 .* site-1 .* Below floor")
 

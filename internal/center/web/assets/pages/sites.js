@@ -13,6 +13,7 @@ const LEASE_STATES = ["live", "silent", "expired", "none", "retired"];
 const CONDITIONS = [
   "below_floor", "pending_floor", "out_of_contact", "fallback", "device_fault", "islanded", "out_of_service",
 ];
+const MARGINS_WH = [0, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000];
 const SORT_OPTIONS = [
   ["", "Oldest site"], ["charge", "Lowest charge"], ["-charge", "Highest charge"],
   ["margin", "Lowest margin"], ["-margin", "Highest margin"],
@@ -34,6 +35,8 @@ export function createSitesPage(context) {
     createSelect("Condition", "condition",
       [["", "All sites"], ["any", "Needs attention"], ...CONDITIONS.map((name) => [name, formatName(name)])]),
     createInput("Charge at most (%)", { name: "max_charge_percent", type: "number", min: 0, max: 100 }),
+    createSelect("Margin at most", "max_margin_wh",
+      [["", "Any"], ...MARGINS_WH.map((margin) => [String(margin), formatEnergy(margin)])]),
     createSelect("Sort by", "sort", SORT_OPTIONS));
   const table = createGroup("stack");
   return {
