@@ -9,6 +9,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
@@ -132,4 +133,28 @@ func TestHistoryIsTheSameBeforeAndAfterArchiving(t *testing.T) {
 		view.State.Alarms.Alarms = unarchived
 	})
 	checkHistory()
+}
+
+func TestOverdueRefillRaisesAnAlarm(t *testing.T) {
+	f := startAlarmFixture(t)
+	f.cluster.UpdateView(func(view *round.View) {
+		deadline := fleet.UnixMilli(apitest.StartTime.UnixMilli()).Add(2 * time.Second)
+		view.State.Refill = fleet.Refill{Commitment: 1_000, Deadline: deadline}
+		view.State.Ledger.Policy = escrow.Policy{Commitment: 1_000}
+		view.State.Ledger.Policy.Contingency.Kind = escrow.ContingencyNone
+	})
+	f.runSeconds(3)
+	require.Contains(t, f.listActive(), "2 refill_overdue [] from 2s")
+}
+
+func TestSmallRegionIsCutOffWithoutASplit(t *testing.T) {
+	f := startAlarmFixture(t)
+	f.runSeconds(1)
+	f.cluster.UpdateView(func(view *round.View) {
+		view.State.Split = fleet.SplitThresholds{FleetPercent: 100, RegionPercent: 100}
+	})
+	f.cluster.AdvanceTime(10 * time.Second)
+	f.cluster.ReportSite(0, 400_000, 0)
+	require.NoError(t, f.cluster.AlarmRecorders[0].SaveTransitions(t.Context()))
+	require.Equal(t, []string{"1 region_cut_off [south] from 11s"}, f.listActive())
 }
