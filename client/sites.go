@@ -59,6 +59,9 @@ type Site struct {
 	Credential     SiteCredential `json:"credential"`
 	Reading        *LiveReading   `json:"reading,omitempty" doc:"Absent if the site has not reported since the responding node started."`
 
+	// RegisteredCapacity exceeds Capacity while the site reports a smaller battery.
+	RegisteredCapacity WattHours `json:"registered_capacity_wh" doc:"capacity_wh is less if less is installed."`
+
 	Service        ServiceState `json:"service" enum:"in_service,draining,out_of_service"`
 	RegularReserve WattHours    `json:"regular_reserve_wh" doc:"client_reserve_wh without temporary raises."`
 

@@ -129,7 +129,9 @@ func TestSmallerBatteryWithoutAMeterIsNotCountedBeyondWhatItDelivers(t *testing.
 	require.ErrorContains(t, err, "no building meter")
 
 	f.accessState(func() { f.models[702][26] = 10 }) // WMax, in kW
-	f.waitForSite(func(t *assert.CollectT, _ client.Site, alarms map[string]string) {
+	f.waitForSite(func(t *assert.CollectT, site client.Site, alarms map[string]string) {
+		require.EqualValues(t, 400_000, site.Capacity)
+		require.EqualValues(t, 600_000, site.RegisteredCapacity)
 		require.Contains(t, alarms["battery_mismatch"], "400 kWh and 150 kW are installed")
 		status, err := f.api.GetFleetStatus(f.t.Context())
 		require.NoError(t, err)

@@ -17,7 +17,7 @@ func formatLoad(load client.Watts, flags []string) string {
 
 // describeBattery returns the installed ratings, and the registered ones if they differ.
 func describeBattery(site client.Site) string {
-	registered := formatValue(site.Capacity) + ", " + formatValue(site.RatedPower)
+	registered := formatValue(site.RegisteredCapacity) + ", " + formatValue(site.RatedPower)
 	if site.Reading == nil || site.Reading.InstalledCapacity == 0 {
 		return registered
 	}

@@ -59,7 +59,8 @@ func (s *Server) selectSites(ctx context.Context, input *selectSitesInput) (clie
 		for index := range units.SiteIndex(siteCount) {
 			row := &view.State.Ledger.Rows[index]
 			if (region < 0 || row.Region == region) && row.State != escrow.Retired && (!input.IsNew || isNewSite(view, index)) {
-				selection.SiteIDs, selection.Capacities = append(selection.SiteIDs, view.State.Sites[index].ID), append(selection.Capacities, row.Capacity)
+				selection.SiteIDs = append(selection.SiteIDs, view.State.Sites[index].ID)
+				selection.Capacities = append(selection.Capacities, view.GetCapacity(index))
 			}
 		}
 		return selection, nil
@@ -99,9 +100,12 @@ func convertSite(view *round.View, index units.SiteIndex) client.Site {
 	return client.Site{
 		Credential: convertCredential(view.State.GetCredential(index)),
 		SiteSpec: client.SiteSpec{
-			ID: site.ID, Region: view.State.Regions[row.Region], Capacity: row.Capacity, RatedPower: site.RatedPower,
+			ID: site.ID, Region: view.State.Regions[row.Region], Capacity: view.GetCapacity(index),
+			RatedPower:   site.RatedPower,
 			MakerMinimum: row.MakerMinimum, ClientReserve: row.ClientReserve,
 		},
+		RegisteredCapacity: row.Capacity,
+
 		Weight:         site.Weight,
 		Version:        client.Version(site.Version),
 		Lease:          getLeaseState(view, index),

@@ -50,6 +50,7 @@ interface Equipment {
 interface ChargeLevel { charge_percent: number; margin_wh: number }
 
 interface Site {
+  registered_capacity_wh: number;
   id: string; region: string; capacity_wh: number; rated_power_w: number; lease: string; setpoint_w: number;
   maker_minimum_wh: number; client_reserve_wh: number; reserve_state: string;
   granted_share_wh: number; confirmed_share_wh: number; floor_wh: number;

@@ -45,7 +45,7 @@ export function createEquipmentMetrics(site, source) {
   if (reading.solar_w !== undefined) {
     metrics.push(["Solar", formatPower(reading.solar_w), "Already subtracted from the site load"]);
   }
-  if (capacity !== site.capacity_wh || power !== site.rated_power_w || reading.derating_w) {
+  if (capacity !== site.registered_capacity_wh || power !== site.rated_power_w || reading.derating_w) {
     const dischargeLimit = formatPower(power - (reading.derating_w ?? 0));
     metrics.push(["Installed battery", formatEnergy(capacity), `Discharges at up to ${dischargeLimit}`]);
   }

@@ -17,7 +17,8 @@ async function proposeEdit(fields, site, path) {
     title: `Edit ${site.id}`, method: "PATCH", path,
     body: { region: fields.region || undefined, capacity_wh: capacity, rated_power_w: power },
     details: [
-      describeEdit("capacity", site.capacity_wh, capacity, "Wh"), describeEdit("power", site.rated_power_w, power, "W"),
+      describeEdit("capacity", site.registered_capacity_wh, capacity, "Wh"),
+      describeEdit("power", site.rated_power_w, power, "W"),
       fields.region && `The region changes from ${site.region} to ${fields.region}.`,
     ],
   });
