@@ -94,3 +94,17 @@ earnings agree. Earnings recompute earlier months from telemetry instead of savi
 replaced tariff then needs no correction. That costs one settlement for each month of the lookback, and a refresh of the running month reuses the result.
 
 A `null` rate is now refused, but a saved tariff may contain one, so `ParseSaved` names it instead of failing every plan.
+
+## A note is not enough
+
+A second reader tried 52 load files of one known load. 23 gave a wrong bill, by factors from 0.000001 to 1,000, most
+of them with a note that named the assumed unit. A script does not read notes, so these are now refused: no unit, a
+meter multiplier, `1.250` between tabs or beside `980`, and a power column that disagrees with an energy column. So
+are prices without a unit, since 25 may be cents per kWh or a price per MWh, and an export without an import.
+
+The first version refused every file without a unit, which broke Southern California Edison's export. Its layout now
+implies kWh, as a market's layout implies prices per MWh.
+
+Four of the 52 remain wrong, because nothing in them contradicts the reading: `1.250` for 1250 in every row of a
+comma-separated file, a register under the header `kW`, two meters with equal values in every interval (taken as
+duplicate rows), and `-9999` for a missing value.

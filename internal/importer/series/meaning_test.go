@@ -45,6 +45,7 @@ var equivalentLoads = map[string]string{
 	"Unix time":               "time,WattHours|1747699200,1000|1747700100000,2000",
 	"neutral multiplier":      "time,kWh,Multiplier|@0,1,1.0|@1,2,1.0",
 	"power beside energy":     "time,Usage kWh,Demand kW|@0,1,4|@1,2,8",
+	"utility layout":          "Energy Consumption time Period Start,Delivered,Received|@0,2,1|@1,2,0",
 	"period":                  "period,kWh|@0 to @1,1|@1 to @2,2",
 	"period without a date":   "date,period,kWh|2025-05-20,00:00-00:15,1|2025-05-20,00:15 - 00:30,2",
 	"inclusive end":           "start,end,kWh|@0,2025-05-20 00:14,1|@1,2025-05-20 00:29,2",

@@ -92,8 +92,13 @@ func selectQuantity(units []unit) quantity {
 	return unrelated
 }
 
-// getDefaultUnits takes a column without a stated unit. Only the format of one column for a whole year implies one.
+// getDefaultUnits takes a column without a stated unit. Only two layouts imply one: Southern California Edison's,
+// and one column for a whole year.
 func (f *File) getDefaultUnits(data table.Table, columns layout, column int) ([]unit, error) {
+	if findColumn(data.Header, `^energy(consumption|delivered|received)timeperiod`) >= 0 {
+		f.addNote("the file has Southern California Edison's layout, whose values are kWh")
+		return slices.Repeat([]unit{{quantity: energy, factor: 1}}, len(data.Rows)), nil
+	}
 	if columns.time >= 0 || !plainLoadPattern.MatchString(splitWords(columns.getHeading(data, column))) {
 		return nil, fmt.Errorf("column %d states no unit of power or energy; set %s", column+1, loadUnitHint)
 	}
