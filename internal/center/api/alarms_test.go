@@ -144,7 +144,8 @@ func TestOverdueRefillRaisesAnAlarm(t *testing.T) {
 		view.State.Ledger.Policy.Contingency.Kind = escrow.ContingencyNone
 	})
 	f.runSeconds(3)
-	require.Contains(t, f.listActive(), "2 refill_overdue [] from 2s")
+	require.Equal(t, []string{"1 refill_overdue [] from 2s"}, f.listActive())
+	require.True(t, requireValue(f.operator.GetFleetStatus(t.Context()))(t).Contingency.Met, "none is required")
 }
 
 func TestSmallRegionIsCutOffWithoutASplit(t *testing.T) {

@@ -103,7 +103,7 @@ func TestLoweringKeepsContingencyThatWasMet(t *testing.T) {
 	l.assertError(l.SetShare(0, 189, l.advanceVersion()), ErrContingency)
 	l.assertError(l.SetShare(0, 190, l.advanceVersion()), nil)
 	l.acknowledgeHeld(1, 293)
-	if actual := l.GetContingencyShortfall(); actual != 7 {
+	if actual := l.GetRequirementShortfall(); actual != 7 {
 		t.Fatalf("shortfall: expected 7 Wh, actual %d Wh", actual)
 	}
 }

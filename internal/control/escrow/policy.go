@@ -148,8 +148,16 @@ func (l *Ledger) activateAccounting() {
 	}
 }
 
-// GetContingencyShortfall returns the confirmed energy that is missing for the policy's requirement, or 0 if it is met.
+// GetContingencyShortfall is GetRequirementShortfall for a policy with a contingency, and 0 for one without.
 func (l *Ledger) GetContingencyShortfall() units.WattHours {
+	if l.Policy.Contingency.Kind == ContingencyNone {
+		return 0
+	}
+	return l.GetRequirementShortfall()
+}
+
+// GetRequirementShortfall returns the confirmed energy that is missing for the policy's requirement.
+func (l *Ledger) GetRequirementShortfall() units.WattHours {
 	total, outsideRegion := l.Policy.GetRequirement()
 	shortfall := max(total-l.Confirmed, 0)
 	for _, regionConfirmed := range l.RegionConfirmed {

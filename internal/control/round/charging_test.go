@@ -39,10 +39,10 @@ func TestHeldOrderOutranksRestoringTheContingency(t *testing.T) {
 	m.setRegionCut(0, true)
 	m.runFor(lease.Duration)
 	m.assertPowerFor(t, order, 10*time.Minute)
-	require.Positive(t, m.State.Ledger.GetContingencyShortfall())
+	require.Positive(t, m.State.Ledger.GetRequirementShortfall())
 	m.submitChange(fleet.Change{CancelOrder: 1})
 	m.runFor(30 * time.Minute)
-	require.Zero(t, m.State.Ledger.GetContingencyShortfall())
+	require.Zero(t, m.State.Ledger.GetRequirementShortfall())
 }
 
 func TestFirstSitesBackKeepTheirFreeCharge(t *testing.T) {

@@ -86,7 +86,7 @@ func (c lossCase) runModel(seed uint64) (result lossResult) {
 				}
 			}
 		}
-		shortfall := m.State.Ledger.GetContingencyShortfall()
+		shortfall := m.State.Ledger.GetRequirementShortfall()
 		if shortfall > commitment/1000 {
 			result.unmetTime += modelStep
 		}
@@ -117,7 +117,7 @@ func TestIdleFleetRestoresContingencyAtFullPower(t *testing.T) {
 	require.Zero(t, m.sumPower((*modelSite).getForcedPower))
 	require.Less(t, m.sumPower((*modelSite).getPower), -rated*4/10, "regions 2 to 4 have 45% of the sites")
 	m.runFor(10 * time.Minute)
-	require.Zero(t, m.State.Ledger.GetContingencyShortfall())
+	require.Zero(t, m.State.Ledger.GetRequirementShortfall())
 	require.Equal(t, -m.sumPower((*modelSite).getForcedPower), m.sumPower((*modelSite).getPower))
 }
 
@@ -156,7 +156,7 @@ func TestFleetOrderMovesChargeToSmallRegions(t *testing.T) {
 	m.submitChange(fleet.Change{CancelOrder: 1}) // The order has kept each site's headroom free.
 	m.runFor(10 * time.Second)
 	require.Less(t, m.computeExcess(), commitment/100)
-	require.Zero(t, m.State.Ledger.GetContingencyShortfall())
+	require.Zero(t, m.State.Ledger.GetRequirementShortfall())
 }
 
 // BenchmarkRegionLoss reports the figures of journal/contingency-charging.md.

@@ -23,8 +23,8 @@ func TestSharesMoveOnlyAfterSureExpiryDespiteElections(t *testing.T) {
 		t.Fatalf("before sure expiry: state %d, granted %d Wh, expected %d Wh", row.State, f.sumGranted(), initial)
 	}
 	f.advanceTime(time.Second)
-	if row := f.State.Ledger.Rows[0]; row.State != escrow.Expired || row.Granted == 0 || f.State.Ledger.GetContingencyShortfall() != 0 {
-		t.Fatalf("after sure expiry: row %+v, contingency shortfall %d Wh", row, f.State.Ledger.GetContingencyShortfall())
+	if row := f.State.Ledger.Rows[0]; row.State != escrow.Expired || row.Granted == 0 || f.State.Ledger.GetRequirementShortfall() != 0 {
+		t.Fatalf("after sure expiry: row %+v, contingency shortfall %d Wh", row, f.State.Ledger.GetRequirementShortfall())
 	}
 	f.setCut(testRegionSize, false)
 	f.advanceTime(5 * time.Second)

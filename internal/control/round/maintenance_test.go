@@ -21,7 +21,7 @@ func TestShareMovesBeforeASiteLeavesService(t *testing.T) {
 	ledger := &f.State.Ledger
 	f.beforeCommit = func(*fleet.Command) {
 		require.NoError(t, f.State.CheckInvariants())
-		require.Zero(t, ledger.GetContingencyShortfall())
+		require.Zero(t, ledger.GetRequirementShortfall())
 	}
 	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt, Duration: time.Minute}}, "")
 	edit := fleet.Change{EditSite: &fleet.SiteEdit{Site: "site-0", Region: "new", Capacity: testCapacity / 2}}

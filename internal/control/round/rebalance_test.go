@@ -16,6 +16,6 @@ func TestRebalanceDoesNotWaitForBatteriesToCharge(t *testing.T) {
 	f.advanceTime(5 * time.Second)
 	f.State.Rebalance.Running, f.State.Rebalance.Version = true, f.State.Version
 	f.advanceTime(10 * time.Second)
-	require.Positive(t, f.State.Ledger.GetContingencyShortfall())
+	require.Positive(t, f.State.Ledger.GetRequirementShortfall())
 	require.False(t, f.State.Rebalance.Running)
 }

@@ -81,7 +81,7 @@ func TestDelayedReportsReviveNoExpiredShare(t *testing.T) {
 	f.setCut(cutCount, true)
 	f.advanceTime(42 * time.Second)
 	require.Zero(t, ledger.RegionConfirmed[0])
-	require.Zero(t, ledger.GetContingencyShortfall(), "the shares are replaced")
+	require.Zero(t, ledger.GetRequirementShortfall(), "the shares are replaced")
 	expected := ledger.Confirmed
 
 	// The reports were sent just before the cut, so they are newer than any that the center has.

@@ -124,7 +124,7 @@ func computeShortfall(candidates []allocator.Site, shares []units.WattHours, pol
 		ledger.Confirmed += share
 		ledger.RegionConfirmed[candidates[index].Region] += share
 	}
-	return ledger.GetContingencyShortfall()
+	return ledger.GetRequirementShortfall()
 }
 
 func replaySites(ctx context.Context, siteCount int, options Options, replay func(index int)) error {
