@@ -62,13 +62,13 @@ func CheckPrivileges(ctx context.Context) error {
 	return nil
 }
 
-// openDevice creates the TUN device, and starts it and the loopback interface. It returns a blocking descriptor,
+// openDevice creates the TUN device, and starts it and the loopback interface. It returns a raw descriptor,
 // because an os.File would serialize the writes, in which the kernel does the receiver's TCP processing.
 func openDevice() (descriptor int, err error) {
 	if !IsInPrivateNetwork() {
 		return 0, errors.New("a packet relay runs only in the private network namespace of zephra sim run")
 	}
-	descriptor, err = unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	descriptor, err = unix.Open(devicePath, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return 0, fmt.Errorf("open %s: %w", devicePath, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -21,6 +22,9 @@ const (
 	destinationOffset = 16
 )
 
+// writerCount is the number of goroutines that write to the device.
+const writerCount = 4
+
 // linkDirection is one direction of a site's link. All of the site's connections share it.
 type linkDirection struct {
 	client   string
@@ -29,8 +33,8 @@ type linkDirection struct {
 
 type linkState struct {
 	wasPreviousLost bool
-	// previousDelivered is closed once the newest packet is delivered. It is nil before the first packet.
-	previousDelivered <-chan struct{}
+	// deliverAt is the delivery time of the newest packet.
+	deliverAt time.Time
 }
 
 // packetRelay reflects packets: a site sends to its own link address, the kernel routes that to the TUN device,
@@ -40,6 +44,8 @@ type packetRelay struct {
 	*server
 	device int
 	links  map[linkDirection]linkState
+	// queues holds the delayed packets. Those of one link share a queue.
+	queues [writerCount]*delayQueue
 }
 
 // ServePackets is Serve for TCP and UDP packets instead of streams, so the endpoints' own timers run. It needs a
@@ -52,7 +58,12 @@ func ServePackets(allowedTargets []string, commands io.Reader, replies io.Writer
 	address := CenterAddress.String()
 	return runServer(address, allowedTargets, commands, replies, func(ctx context.Context, s *server) error {
 		go func() { s.stop(watchDeviceQueue(ctx)) }()
-		return (&packetRelay{server: s, device: device, links: map[linkDirection]linkState{}}).readPackets()
+		r := &packetRelay{server: s, device: device, links: map[linkDirection]linkState{}}
+		for index := range r.queues {
+			r.queues[index] = newDelayQueue(time.Now())
+			go func() { s.stop(r.writePackets(r.queues[index])) }()
+		}
+		return r.readPackets()
 	})
 }
 
@@ -74,6 +85,10 @@ func (r *packetRelay) readPackets() error {
 	buffer := make([]byte, maxBufferBytes)
 	for {
 		length, err := unix.Read(r.device, buffer)
+		if errors.Is(err, unix.EAGAIN) {
+			time.Sleep(delayResolution) // A blocking read would make each sender pay for waking this thread.
+			continue
+		}
 		if err != nil {
 			return fmt.Errorf("read from device %s: %w", deviceName, err)
 		}
@@ -93,22 +108,26 @@ func (r *packetRelay) relayPacket(packet []byte) {
 	}
 	direction := linkDirection{route.client, isUplink}
 	link := r.links[direction]
-	if rand.Float64() < current.loss.getProbability(link.wasPreviousLost) {
-		r.links[direction] = linkState{wasPreviousLost: true, previousDelivered: link.previousDelivered}
-		return
+	link.wasPreviousLost = rand.Float64() < current.loss.getProbability(link.wasPreviousLost)
+	if !link.wasPreviousLost {
+		if deliverAt := time.Now().Add(current.delay); deliverAt.After(link.deliverAt) {
+			link.deliverAt = deliverAt
+		}
+		queue := r.queues[packet[destinationOffset+3]%writerCount]
+		exchangeAddresses(packet)
+		queue.addPacket(link.deliverAt, packet)
 	}
-	delivered := make(chan struct{})
-	r.links[direction] = linkState{previousDelivered: delivered}
-	exchangeAddresses(packet)
-	time.AfterFunc(current.delay, func() {
-		defer close(delivered)
-		if link.previousDelivered != nil {
-			<-link.previousDelivered
+	r.links[direction] = link
+}
+
+func (r *packetRelay) writePackets(queue *delayQueue) error {
+	for ; ; time.Sleep(delayResolution) {
+		for _, packet := range queue.takeDuePackets(time.Now()) {
+			if _, err := unix.Write(r.device, packet); err != nil {
+				return fmt.Errorf("write to device %s: %w", deviceName, err)
+			}
 		}
-		if _, err := unix.Write(r.device, packet); err != nil {
-			r.stop(fmt.Errorf("write to device %s: %w", deviceName, err))
-		}
-	})
+	}
 }
 
 // classifyPacket accepts an unfragmented TCP or UDP packet from or to a port of targets.
