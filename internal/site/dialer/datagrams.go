@@ -21,6 +21,9 @@ type datagramPath struct {
 	// probeAt is zero until the first Receipt, so that no packet overtakes the session's first report.
 	probeAt       units.Instant
 	probeInterval time.Duration
+	// isStreamUnproven is true if nothing has arrived on the stream since the channel was last up. If only the downlink
+	// is cut, TCP sends no new data, but a datagram still tells the center that a step was not confirmed.
+	isStreamUnproven bool
 }
 
 // Send implements controller.Connection.
@@ -31,6 +34,9 @@ func (l *Link) Send(message wire.Message) {
 		if channel := l.path.channel; channel != nil && channel.IsUp() {
 			channel.Queue(frame, 0)
 			return
+		}
+		if l.path.isStreamUnproven {
+			l.connection.SendDatagram(l.path.channel.CreateDuplicate(frame))
 		}
 	}
 	l.connection.WriteFrames(frame)
@@ -52,7 +58,7 @@ func (l *Link) flushPath(now units.Instant) {
 	case path.channel == nil:
 		return
 	case path.channel.IsUp():
-		path.probeInterval = 0
+		path.probeInterval, path.isStreamUnproven = 0, true
 	case path.probeAt != 0 && now >= path.probeAt:
 		path.probeInterval = min(max(2*path.probeInterval, minProbeInterval), maxProbeInterval)
 		path.probeAt = now.Add(path.probeInterval)

@@ -146,6 +146,7 @@ func (d *Dialer) HandleMessage(now controller.Time, link *Link, message wire.Mes
 	switch {
 	case link.closeReason != nil:
 	case link == d.session:
+		link.path.isStreamUnproven = false
 		d.config.Site.HandleMessage(now, message)
 		if _, isReceipt := message.(*wire.Receipt); isReceipt && link.path.probeAt == 0 {
 			link.path.probeAt = now.Instant
