@@ -15,7 +15,14 @@ func TestScenarioWithPacketLossKeepsEveryPromise(t *testing.T) {
 		t.Skip(err)
 	}
 	t.Parallel()
-	command := newCommand(t, buildPrograms(t), "sim", "run", "testdata/packet-loss.yaml", "--output", t.ArtifactDir())
+	for _, name := range []string{"packet-loss", "downlink-cut"} {
+		t.Run(name, func(t *testing.T) { runPacketScenario(t, "testdata/"+name+".yaml") })
+	}
+}
+
+func runPacketScenario(t *testing.T, path string) {
+	t.Parallel()
+	command := newCommand(t, buildPrograms(t), "sim", "run", path, "--output", t.ArtifactDir())
 	output, err := command.CombinedOutput()
 	if command.ProcessState.ExitCode() == 2 && strings.Contains(string(output), syscall.EPERM.Error()) {
 		t.Skipf("this host grants no capabilities in a user namespace: %s", output)
