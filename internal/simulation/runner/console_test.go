@@ -50,7 +50,8 @@ func TestDemoConsoleInjectsFaults(t *testing.T) {
 
 	browser.ClickText("Cut off north")
 	browser.WaitForText(`The fleet is split.* region "north" is cut off.* north 0 / 12 [^/]* Last contact `)
-	browser.WaitForText(`Ordered 2 MW Silent sites add 0 kW to [1-9][\d.]* kW`)
+	// Their plans make some sites charge at some times of day.
+	browser.WaitForText(`Ordered 2 MW Silent sites add (0 kW to [1-9]|-[\d.]+ [kM]W to \d)[\d.]* [kM]W`)
 	browser.ClickText("Alarms")
 	browser.WaitForText("Warning Split ")
 	browser.ClickText("Dispatch")
