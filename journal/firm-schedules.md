@@ -50,9 +50,15 @@ Each simulated run sells what a refusal says would fit, on 12 very unequal sites
 | 11 of 38 | A sold charge filled the sites without a demand limit first. Loads missed their forecasts at sites with meter limits. | Demand limits give way before allowances do. Loads have a 10% margin. |
 | 3 of 100 | Restoring the contingency took the room of a sold charge. Plans spent the margin, because it ranked below demand limits. | The escrow bounds each floor. The margin outranks demand limits. |
 | 1 of 150 | A pending commitment was assigned to a site that may not export, and so holds no share. | It is assigned by room for shares. |
-| 2 in a run stopped after about 250 | Sites made room at the last moment and at full power, and then the forecast changed. | They prepare at 80% of their power. |
-| 3 in a run stopped after about 350 | The solver failed from a state that its own earlier solution had permitted. | The escrow keeps the last division that fitted. |
+| 2 in a run that was stopped early | Sites made room at the last moment and at full power, and then the forecast changed. | They prepare at 80% of their power. |
+| 3 in a run that was stopped early | The solver failed from a state that its own earlier solution had permitted. | The escrow keeps the last division that fitted. |
 
 A test on real processes found that the state machine ignored the risks that the leader proposed, so the alarm never
 rose. The tracking check found that sites exported at full power to make room for an ordinary charge order. Only a
 schedule does that now. docs/trading.md has the final figures.
+
+The last run, at 81f5841, used 1,000 new seeds from 3000 and failed 4: 3175, 3590, 3759, 3861. In 3175, 3590 and 3759 the load
+of the largest site, which has a meter limit, moved 10 to 20% from its earlier level. The rest were not traced. The
+simulation holds at most 32 sites, and these runs had no churn. One live run had it: 4,000 very unequal sites in 40
+processes, with batteries of 5 to 18 minutes, no tariffs, 2% churn and a leader kill. A 3-minute schedule at 98.6% of
+what would fit had an error energy of 0.13%.
