@@ -11,13 +11,19 @@ import (
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
-// statusPausePerSite keeps the passes for status requests, which block orders, to about a tenth of the time.
-const statusPausePerSite = 700 * time.Nanosecond
+// statusPauseFactor keeps the passes for status requests, which block orders, to a tenth of the time.
+// maxStatusPausePerSite bounds the pause after a pass that a stall has prolonged.
+const (
+	statusPauseFactor     = 9
+	maxStatusPausePerSite = 3 * time.Microsecond
+)
 
 func (s *Server) getFleetStatus(ctx context.Context, _ *struct{}) (client.FleetStatus, error) {
 	return s.fleetStatus.getResult(func() (client.FleetStatus, time.Duration, error) {
+		startedAt := time.Now()
 		status, err := s.computeFleetStatus()
-		return status, statusPausePerSite * time.Duration(status.SiteCount), err
+		maxPause := maxStatusPausePerSite * time.Duration(status.SiteCount)
+		return status, min(statusPauseFactor*time.Since(startedAt), maxPause), err
 	})
 }
 

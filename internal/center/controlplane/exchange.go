@@ -50,11 +50,11 @@ func (n *Node) SetVoters(voters []units.NodeID) {
 }
 
 // FlushRecords sends this node's site statuses, the leader's probes and state hashes to the other nodes, and takes over
-// the sites of lost nodes. Call it at least every contact.FlushInterval.
-func (n *Node) FlushRecords() {
+// the sites of lost nodes. Call it at least every contact.FlushInterval. It returns the size of the fleet.
+func (n *Node) FlushRecords() (siteCount int) {
 	records, probeToken := n.outbox.takeAll()
 	n.Lock()
-	at := n.host.ReadClocks()
+	at, siteCount := n.host.ReadClocks(), len(n.State.Sites)
 	outgoing := n.Contacts.Publish(records, probeToken, at)
 	for index := range outgoing {
 		n.Agreement.FillBatch(&outgoing[index].Batch, uint32(fleet.SupportedVersion))
@@ -72,6 +72,7 @@ func (n *Node) FlushRecords() {
 		n.logger.Warn("node lost; taking over its sites", "lost_node", node)
 		n.Sessions.TakeOverSites(node)
 	}
+	return siteCount
 }
 
 // HandleBatch processes a batch from another node. It changes the batch's records.

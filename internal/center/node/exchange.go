@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	// minFlushInterval lets urgent records that arrive together share a batch.
-	minFlushInterval = 3 * time.Millisecond
+	// minFlushPause and flushPausePerSite let urgent records share a batch. A voter takes its lock once for each
+	// batch, and in a large fleet each wait for that lock is long.
+	minFlushPause     = 3 * time.Millisecond
+	flushPausePerSite = 250 * time.Nanosecond
+	maxFlushPause     = contact.FlushInterval / 2
 )
 
 var batchPool = sync.Pool{New: func() any { return new(contact.Batch) }}
@@ -33,7 +36,7 @@ type statusExchange struct {
 func (e *statusExchange) run(ctx context.Context) {
 	e.transport.Handle(channelStatus, e.handleBatch)
 	e.transport.HandleDisconnect(channelStatus, e.replica.HandleReset)
-	for timer := time.NewTimer(0); ; time.Sleep(minFlushInterval) {
+	for timer := time.NewTimer(0); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -41,7 +44,8 @@ func (e *statusExchange) run(ctx context.Context) {
 		case <-timer.C:
 		}
 		timer.Reset(contact.FlushInterval)
-		e.replica.FlushRecords()
+		siteCount := e.replica.FlushRecords()
+		time.Sleep(min(max(minFlushPause, flushPausePerSite*time.Duration(siteCount)), maxFlushPause))
 	}
 }
 

@@ -86,7 +86,7 @@ func (l *leader) plan(view *View) (plan Plan) {
 			plan.Commands = append(plan.Commands, command)
 		}
 	}
-	scanInterval := l.scaleBySiteCount(5*time.Millisecond, time.Microsecond)
+	scanInterval := l.scaleBySiteCount(5*time.Millisecond, 2*time.Microsecond)
 	hasDueOrders := len(l.orders) > 0 && view.Now >= l.getOrdersDueAt()
 	if hasDueOrders && !l.isScanPostponed {
 		// A scan would delay the order's proposal and its application. Each scan is postponed at most once.
