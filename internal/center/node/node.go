@@ -132,6 +132,9 @@ func runNode(ctx context.Context, options Options) error {
 	defer n.transport.Close()
 	n.host = &controlHost{}
 	n.replica = controlplane.New(settings.ClusterID, contact.NewExchange(settings.ID, rand.Uint64()|1), n.host, n.Logger)
+	if settings.IsGateway() {
+		n.replica.Contacts.MakeSparse()
+	}
 	n.exchange = &statusExchange{
 		replica: n.replica, transport: n.transport, logger: n.Logger, flushRequests: make(signal, 1),
 	}

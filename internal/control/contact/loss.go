@@ -22,7 +22,7 @@ func (e *Exchange) DetectLostNodes(now units.Instant) (lost []units.NodeID) {
 		e.recentStall = max(min(gap-FlushInterval, time.Second), e.recentStall-gap/stallDecayDivisor, 0)
 	}
 	e.checkedAt = now
-	confirmationDelay := FlushInterval + confirmationDelayPerSite*time.Duration(len(e.Records)) + stallFactor*e.recentStall
+	confirmationDelay := FlushInterval + confirmationDelayPerSite*time.Duration(e.siteCount) + stallFactor*e.recentStall
 	heardCount := 0
 	for _, voter := range e.voters {
 		if link := e.findLink(voter); voter == e.self || link.isAlive(now.Add(nodeTimeout/2)) {

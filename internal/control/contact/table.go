@@ -88,11 +88,40 @@ func (r *Record) supersedes(stored *Record) bool {
 // Table holds one Record for each site, by site index.
 type Table struct {
 	Records []Record
+	// siteCount is the size of the fleet.
+	siteCount int
+	// positions is nil unless the table is sparse. It then holds the index in Records of each stored site.
+	positions map[units.SiteIndex]int
+}
+
+// MakeSparse makes an empty table hold only the stored sites, in no order. A gateway knows only its own.
+func (t *Table) MakeSparse() { t.positions = map[units.SiteIndex]int{} }
+
+// ListBySite returns the first siteCount records by site index, or nil if the table is sparse.
+func (t *Table) ListBySite(siteCount int) []Record {
+	if t.positions != nil {
+		return nil
+	}
+	return t.Records[:siteCount]
+}
+
+func (t *Table) getRecord(site units.SiteIndex) *Record {
+	t.Grow(int(site) + 1) // The sender may have applied more of the log than this node.
+	if t.positions == nil {
+		return &t.Records[site]
+	}
+	position, exists := t.positions[site]
+	if !exists {
+		position = len(t.Records)
+		t.positions[site], t.Records = position, append(t.Records, Record{})
+	}
+	return &t.Records[position]
 }
 
 // Grow extends the table to at least siteCount records.
 func (t *Table) Grow(siteCount int) {
-	if missingCount := siteCount - len(t.Records); missingCount > 0 {
+	t.siteCount = max(t.siteCount, siteCount)
+	if missingCount := siteCount - len(t.Records); missingCount > 0 && t.positions == nil {
 		t.Records = append(t.Records, make([]Record, missingCount)...)
 	}
 }
@@ -101,8 +130,8 @@ func (t *Table) Grow(siteCount int) {
 func (t *Table) Store(records []Record) {
 	for index := range records {
 		record := &records[index]
-		t.Grow(int(record.Site) + 1) // The sender may have applied more of the log than this node.
-		switch stored := &t.Records[record.Site]; {
+		stored := t.getRecord(record.Site)
+		switch {
 		case record.Status.Sequence == 0 && record.Closure == ClosureRevoked:
 			// The refused key may be an old one of a site that still reports with its new key.
 			if stored.Disconnected || record.ReceivedAt.Sub(stored.ReceivedAt) > EvidenceTimeout {

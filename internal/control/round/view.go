@@ -27,7 +27,7 @@ type View struct {
 // GetView returns a view of the replica.
 func (r *Replica) GetView(at contact.Time) *View {
 	return &View{
-		State: r.State, Records: r.Contacts.Records[:len(r.State.Sites)],
+		State: r.State, Records: r.Contacts.ListBySite(len(r.State.Sites)),
 		Now: at.Now, Time: r.Contacts.GetFleetTime(at),
 		Divergences: r.Agreement.Divergences, OutdatedVoters: r.ListOutdatedVoters(), leader: r.leader,
 	}
