@@ -53,7 +53,7 @@ func (e *statusExchange) RequestFlush() { e.flushRequests.notify() }
 
 func (e *statusExchange) SendBatches(outgoing []contact.Outgoing) {
 	for index, payload := range contact.EncodeBatches(outgoing) {
-		e.transport.Send(outgoing[index].To, channelStatus, payload)
+		e.transport.Send(outgoing[index].To, channelStatus, payload[:]...)
 	}
 }
 

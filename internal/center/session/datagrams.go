@@ -80,6 +80,7 @@ func (s *Session) HandleDatagram(now units.Instant, packet []byte) (isAuthentic 
 	}
 	for index := 0; err == nil && index < len(arrival.Messages); index++ {
 		err = s.processMessage(now, arrival.Messages[index])
+		wire.ReleaseMessage(arrival.Messages[index])
 	}
 	return arrival.IsAuthentic, err
 }

@@ -37,9 +37,10 @@ func (b *Batch) Code(c *codec.Codec) {
 	b.codeTrailer(c)
 }
 
-// EncodeBatches returns the encoding of each batch from Exchange.Publish. Shared records are encoded once.
-func EncodeBatches(outgoing []Outgoing) [][]byte {
-	payloads, encodedRecords := make([][]byte, len(outgoing)), map[*Record][]byte{}
+// EncodeBatches returns the parts of the encoding of each batch from Exchange.Publish.
+// Batches that share their records also share that part.
+func EncodeBatches(outgoing []Outgoing) [][3][]byte {
+	payloads, encodedRecords := make([][3][]byte, len(outgoing)), map[*Record][]byte{}
 	for index := range outgoing {
 		batch := &outgoing[index].Batch
 		var records []byte
@@ -50,8 +51,8 @@ func EncodeBatches(outgoing []Outgoing) [][]byte {
 			}
 			records = encodedRecords[first]
 		}
-		payload := codec.Append(make([]byte, 0, len(records)+typicalRecordSize), batch.codeHeader)
-		payloads[index] = codec.Append(append(payload, records...), batch.codeTrailer)
+		header := codec.Append(make([]byte, 0, 128), batch.codeHeader)
+		payloads[index] = [3][]byte{header, records, codec.Append(header[len(header):], batch.codeTrailer)}
 	}
 	return payloads
 }

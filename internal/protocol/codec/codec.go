@@ -126,6 +126,18 @@ func (c *Codec) discardBytes(size int) {
 	c.buffer = c.buffer[size:]
 }
 
+// peekKey returns the tag and wire type at the start of buffer, or zeros unless they take one or two bytes.
+func peekKey(buffer []byte) (key uint64, size int) {
+	switch {
+	case len(buffer) < 2:
+	case buffer[0] < 0x80:
+		return uint64(buffer[0]), 1
+	case buffer[1] < 0x80:
+		return uint64(buffer[0]&0x7f) | uint64(buffer[1])<<7, 2
+	}
+	return 0, 0
+}
+
 // codeVarint encodes value, or returns the decoded one.
 func (c *Codec) codeVarint(tag Tag, value uint64) uint64 {
 	if !c.isDecoding {
@@ -135,6 +147,17 @@ func (c *Codec) codeVarint(tag Tag, value uint64) uint64 {
 			c.buffer = protowire.AppendVarint(c.buffer, value)
 		}
 		return value
+	}
+	// Nearly every field is either next or absent.
+	switch key, keySize := peekKey(c.buffer); {
+	case tag <= c.lastTag:
+	case key>>3 > uint64(tag):
+		return 0
+	case key == protowire.EncodeTag(tag, protowire.VarintType):
+		if value, size := protowire.ConsumeVarint(c.buffer[keySize:]); size > 0 {
+			c.lastTag, c.buffer = tag, c.buffer[keySize+size:]
+			return value
+		}
 	}
 	if !c.seekField(tag, protowire.VarintType) {
 		return 0

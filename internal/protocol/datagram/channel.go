@@ -90,15 +90,15 @@ func (c *Channel) Probe() { c.needsRetry = true }
 
 // Queue adds the frame of a message without strings. Its packet is followed by copyCount copies.
 func (c *Channel) Queue(frame []byte, copyCount int) {
-	frame = slices.Clone(frame)
 	messageType, body := wire.SplitFrame(frame)
 	kind, content := uint64(messageType)<<1, body
 	if delta := appendDelta(make([]byte, 0, 256), c.sentBodies[messageType], body); len(delta) < len(body) && len(body) < maxVarintCount {
 		kind, content = kind|1, delta
 	}
-	c.sentBodies[messageType] = body
-	compressed := binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, len(content)+4), kind), uint64(len(content)))
-	c.pending = append(c.pending, pendingFrame{plain: frame, compressed: append(compressed, content...)})
+	plain := append(make([]byte, 0, len(frame)+len(content)+4), frame...)
+	_, c.sentBodies[messageType] = wire.SplitFrame(plain)
+	compressed := binary.AppendUvarint(binary.AppendUvarint(plain[len(plain):], kind), uint64(len(content)))
+	c.pending = append(c.pending, pendingFrame{plain: plain, compressed: append(compressed, content...)})
 	c.copyCount = max(c.copyCount, copyCount)
 }
 
@@ -258,11 +258,11 @@ func (c *Channel) handleAcknowledgement(now units.Instant, acknowledged uint64) 
 func (c *Channel) decodeFrame(kind uint64, content []byte) (wire.Message, error) {
 	messageType, body, isValid := kind>>1, content, kind>>1 < wire.TypeCount
 	if isValid && kind&1 != 0 {
-		body, isValid = applyDelta(c.receivedBodies[messageType], content)
+		body, isValid = applyDelta(make([]byte, 0, 512), c.receivedBodies[messageType], content)
 	}
 	if !isValid {
 		return nil, fmt.Errorf("%w: a packet has an invalid frame of type %d", codec.ErrMalformed, messageType)
 	}
-	c.receivedBodies[messageType] = body
-	return wire.DecodeMessage(byte(messageType), body)
+	c.receivedBodies[messageType] = append(c.receivedBodies[messageType][:0], body...)
+	return wire.DecodeMessage(byte(messageType), c.receivedBodies[messageType])
 }

@@ -42,7 +42,8 @@ func (c *packetCipher) sealPacket(payload []byte) []byte {
 	packet := make([]byte, 0, 2*binary.MaxVarintLen64+len(payload)+chacha20poly1305.Overhead)
 	header := binary.AppendUvarint(binary.AppendUvarint(packet, c.channelID), c.sentCounter)
 	binary.LittleEndian.PutUint64(c.nonce[4:], c.sentCounter)
-	return c.sealer.Seal(header, c.nonce[:], payload, header)
+	plaintext := append(header[len(header):], payload...) // Sealing in place lets payload stay on the stack.
+	return c.sealer.Seal(header, c.nonce[:], plaintext, header)
 }
 
 // openPacket returns the payload, and the number of packets that are missing before it. It accepts only a counter above

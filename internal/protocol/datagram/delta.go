@@ -12,36 +12,52 @@ const maxVarintCount = 2048
 // appendDelta appends the difference of body from base. Both are sequences of varints, as are the messages without
 // strings. The delta alternates a count of equal varints with the difference of one, and ends with a count.
 func appendDelta(delta, base, body []byte) []byte {
-	previous, next := reader{data: base}, reader{data: body}
 	var equalCount uint64
-	for len(next.data) > 0 {
-		difference := next.readUint() - previous.readUint()
-		if difference == 0 {
+	for len(body) > 0 {
+		var previous, next uint64
+		previous, base = cutVarint(base)
+		next, body = cutVarint(body)
+		if next == previous {
 			equalCount++
 			continue
 		}
-		delta = binary.AppendUvarint(binary.AppendUvarint(delta, equalCount), protowire.EncodeZigZag(int64(difference)))
+		delta = binary.AppendUvarint(delta, equalCount)
+		delta = binary.AppendUvarint(delta, protowire.EncodeZigZag(int64(next-previous)))
 		equalCount = 0
 	}
 	return binary.AppendUvarint(delta, equalCount)
 }
 
-// applyDelta reverses appendDelta.
-func applyDelta(base, delta []byte) (body []byte, isValid bool) {
-	previous, changes := reader{data: base}, reader{data: delta}
-	body = make([]byte, 0, len(base)+len(delta))
+// applyDelta reverses appendDelta, and appends the result to body.
+func applyDelta(body, base, delta []byte) (_ []byte, isValid bool) {
+	changes := reader{data: delta}
 	for remainingCount := uint64(maxVarintCount); ; remainingCount-- {
 		equalCount := changes.readUint()
 		if changes.hasFailed || equalCount >= remainingCount {
 			return nil, false
 		}
 		remainingCount -= equalCount
+		var previous uint64
 		for range equalCount {
-			body = binary.AppendUvarint(body, previous.readUint())
+			previous, base = cutVarint(base)
+			body = binary.AppendUvarint(body, previous)
 		}
 		if len(changes.data) == 0 {
 			return body, true
 		}
-		body = binary.AppendUvarint(body, previous.readUint()+uint64(protowire.DecodeZigZag(changes.readUint())))
+		previous, base = cutVarint(base)
+		body = binary.AppendUvarint(body, previous+uint64(protowire.DecodeZigZag(changes.readUint())))
 	}
+}
+
+// cutVarint returns the first varint of data and the rest, or zero values. Unlike a reader, it stores no pointer,
+// which is slow during a garbage collection.
+func cutVarint(data []byte) (value uint64, rest []byte) {
+	for index, part := range data {
+		value |= uint64(part&0x7f) << (7 * uint(index))
+		if part < 0x80 {
+			return value, data[index+1:]
+		}
+	}
+	return 0, nil
 }

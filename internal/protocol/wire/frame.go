@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"zephra.example/zephra/internal/protocol/codec"
 )
@@ -57,10 +58,25 @@ func (*Spare) getType() byte    { return typeSpare }
 func (*Takeover) getType() byte { return typeTakeover }
 func (*Goodbye) getType() byte  { return typeGoodbye }
 
+var (
+	reportPool = sync.Pool{New: func() any { return new(Report) }}
+	statusPool = sync.Pool{New: func() any { return new(Status) }}
+)
+
+// ReleaseMessage lets DecodeMessage reuse one of its results. Decoding overwrites every field.
+func ReleaseMessage(message Message) {
+	switch message.(type) {
+	case *Report:
+		reportPool.Put(message)
+	case *Status:
+		statusPool.Put(message)
+	}
+}
+
 var constructors = [256]func() Message{
 	typeHello:    func() Message { return new(Hello) },
-	typeReport:   func() Message { return new(Report) },
-	typeStatus:   func() Message { return new(Status) },
+	typeReport:   func() Message { return reportPool.Get().(*Report) },
+	typeStatus:   func() Message { return statusPool.Get().(*Status) },
 	typeBacklog:  func() Message { return new(Backlog) },
 	typeWelcome:  func() Message { return new(Welcome) },
 	typeRefusal:  func() Message { return new(Refusal) },

@@ -31,7 +31,7 @@ const (
 type link struct {
 	linkKey
 	transport   *Transport
-	queue       chan []byte
+	queue       chan message
 	queuedBytes atomic.Int64
 	// accepted signals that the node is up, so a dial should be attempted at once.
 	accepted chan struct{}
@@ -40,18 +40,28 @@ type link struct {
 }
 
 func startLink(transport *Transport, key linkKey) *link {
-	l := &link{linkKey: key, transport: transport, queue: make(chan []byte, maxQueuedCount), accepted: make(chan struct{}, 1)}
+	l := &link{linkKey: key, transport: transport, queue: make(chan message, maxQueuedCount), accepted: make(chan struct{}, 1)}
 	go l.maintainConnection()
 	return l
 }
 
-func (l *link) enqueueMessage(payload []byte) {
+// message is a payload in parts, which several messages may share.
+type message [][]byte
+
+func (m message) getSize() (size int) {
+	for _, part := range m {
+		size += len(part)
+	}
+	return size
+}
+
+func (l *link) enqueueMessage(payload message) {
 	if l.queuedBytes.Load() > maxQueuedBytes {
 		return
 	}
 	select {
 	case l.queue <- payload:
-		l.queuedBytes.Add(int64(len(payload)))
+		l.queuedBytes.Add(int64(payload.getSize()))
 	default:
 	}
 }
@@ -60,7 +70,7 @@ func (l *link) discardQueue() {
 	for {
 		select {
 		case payload := <-l.queue:
-			l.queuedBytes.Add(-int64(len(payload)))
+			l.queuedBytes.Add(-int64(payload.getSize()))
 		default:
 			return
 		}
@@ -140,7 +150,7 @@ func (l *link) serveAccepted(connection net.Conn) error {
 }
 
 // exchangeMessages reads and writes until the connection fails or ctx ends, and then closes the connection.
-func (l *link) exchangeMessages(ctx context.Context, connection net.Conn, queue <-chan []byte) error {
+func (l *link) exchangeMessages(ctx context.Context, connection net.Conn, queue <-chan message) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
@@ -151,17 +161,20 @@ func (l *link) exchangeMessages(ctx context.Context, connection net.Conn, queue 
 	return l.readMessages(connection)
 }
 
-func (l *link) writeMessages(ctx context.Context, connection net.Conn, queue <-chan []byte) {
+func (l *link) writeMessages(ctx context.Context, connection net.Conn, queue <-chan message) {
 	writer, keepalive := bufio.NewWriterSize(connection, 16<<10), time.NewTicker(keepaliveInterval)
-	var payload []byte
+	var payload message
 	for {
-		_, _ = writer.Write(binary.AppendUvarint(writer.AvailableBuffer(), uint64(len(payload))))
-		if _, err := writer.Write(payload); err != nil || len(queue) == 0 && writer.Flush() != nil {
+		_, err := writer.Write(binary.AppendUvarint(writer.AvailableBuffer(), uint64(payload.getSize())))
+		for _, part := range payload {
+			_, err = writer.Write(part) // After an error, every write returns it.
+		}
+		if err != nil || len(queue) == 0 && writer.Flush() != nil {
 			return
 		}
 		select {
 		case payload = <-queue:
-			l.queuedBytes.Add(-int64(len(payload)))
+			l.queuedBytes.Add(-int64(payload.getSize()))
 		case <-keepalive.C:
 			payload = nil
 		case <-ctx.Done():

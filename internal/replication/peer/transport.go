@@ -115,12 +115,13 @@ func (t *Transport) getHandlers(channel Channel) handlers {
 	return t.handlers[channel]
 }
 
-// Send queues payload, which must not be empty or modified afterwards. It never blocks.
+// Send queues the concatenation of parts, which must not be empty or modified afterwards. It never blocks.
 // The message is dropped if the queue is full or the node cannot be reached.
-func (t *Transport) Send(to units.NodeID, channel Channel, payload []byte) {
-	if len(payload) > MaxMessageSize {
+func (t *Transport) Send(to units.NodeID, channel Channel, parts ...[]byte) {
+	payload := message(parts)
+	if payload.getSize() > MaxMessageSize {
 		// The receiver would close the connection, which this node would report as a disconnect.
-		t.config.Logger.Error("peer message exceeds the size limit", "to", to, "channel", channel, "size", len(payload), "limit", MaxMessageSize)
+		t.config.Logger.Error("peer message exceeds the size limit", "to", to, "channel", channel, "size", payload.getSize(), "limit", MaxMessageSize)
 		return
 	}
 	t.getLink(linkKey{node: to, channel: channel}).enqueueMessage(payload)
