@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -30,19 +29,23 @@ type connection struct {
 
 	socket netpoll.Conn
 	stream *tls.Conn
-	reader wire.FrameReader
 	frames []byte
 	// packets wait for handlePackets. datagramAddress is the source of the newest authentic one.
 	packets         []receivedPacket
-	datagramAddress netip.AddrPort
+	datagramAddress net.Addr
+	// unsentPacket and deadline are the session's packet, if any, and its deadline after the newest flushOutbox.
+	unsentPacket [1][]byte
+	deadline     units.Instant
 	// isRepeating is true while the connection is in loop.repeating.
-	hasSentPacket, isRepeating bool
+	isRepeating bool
 	// isPolled is set once the socket is in the poller, and isStarted once its buffered messages are read.
 	isPolled, isStarted, isClosed bool
 	// failure is set when the connection must be closed.
 	failure error
 
 	isQueued atomic.Bool
+	// reader is last, so that the other fields share few cache lines.
+	reader wire.FrameReader
 }
 
 // authenticateConnection runs the TLS handshake, and passes the connection to the loop.
@@ -108,12 +111,13 @@ func (c *connection) readMessages() {
 	}
 }
 
-func (c *connection) flushOutbox() {
+func (c *connection) flushOutbox(now units.Instant) {
+	c.unsentPacket[0] = nil
 	if c.failure != nil {
 		return
 	}
-	c.hasSentPacket = false
-	c.frames, c.failure = c.session.DrainOutbox(clock.Now(), c.frames[:0])
+	c.frames, c.failure = c.session.DrainOutbox(now, c.frames[:0])
+	c.deadline = c.session.GetDeadline()
 	if len(c.frames) > 0 {
 		_, err := c.stream.Write(c.frames)
 		c.failure = cmp.Or(c.failure, err)

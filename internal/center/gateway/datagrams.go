@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/net/ipv4"
 
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/platform/netpoll"
 	"zephra.example/zephra/internal/protocol/datagram"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
@@ -20,8 +23,11 @@ const (
 	writerCount       = 8
 	socketBufferBytes = 8 << 20
 	readBatchSize     = 64
-	// readPause lets packets collect, so that each does not wake the reader.
-	readPause = 2 * time.Millisecond
+	writeBatchSize    = 32
+	// The reader pauses, so that each packet does not wake it. The pause lasts while packets of receivedPacketBytes
+	// each, at packetRate, fill a quarter of the receive buffer that the host has granted.
+	minReadPause        = 2 * time.Millisecond
+	receivedPacketBytes = 1024
 	// maxQueuedPacketCount bounds the packets that wait for the loop. A sender repeats a dropped one.
 	maxQueuedPacketCount = 1 << 16
 	// packetRate, per second, and packetBurst keep a fan-out from overflowing the host's transmit queue.
@@ -31,12 +37,12 @@ const (
 
 type receivedPacket struct {
 	data   []byte
-	source netip.AddrPort
+	source net.Addr
 }
 
 // datagramSocket is the UDP socket at the address of the site listener.
 type datagramSocket struct {
-	writers []*net.UDPConn
+	writers []*ipv4.PacketConn
 
 	// mutex protects received.
 	mutex    sync.Mutex
@@ -48,7 +54,7 @@ func openDatagramSocket(address *net.TCPAddr) (*datagramSocket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &datagramSocket{writers: []*net.UDPConn{first}}
+	s := &datagramSocket{writers: []*ipv4.PacketConn{ipv4.NewPacketConn(first)}}
 	file, err := first.File()
 	if err != nil {
 		return nil, errors.Join(err, first.Close())
@@ -59,14 +65,14 @@ func openDatagramSocket(address *net.TCPAddr) (*datagramSocket, error) {
 		var duplicate net.PacketConn
 		duplicate, err = net.FilePacketConn(file)
 		if err == nil {
-			s.writers = append(s.writers, duplicate.(*net.UDPConn))
+			s.writers = append(s.writers, ipv4.NewPacketConn(duplicate))
 		}
 	}
 	if err != nil {
 		s.closeSocket()
 		return nil, err
 	}
-	go s.readPackets()
+	go s.readPackets(computeReadPause(first))
 	return s, nil
 }
 
@@ -76,8 +82,20 @@ func (s *datagramSocket) closeSocket() {
 	}
 }
 
-func (s *datagramSocket) readPackets() {
-	reader, messages := ipv4.NewPacketConn(s.writers[0]), make([]ipv4.Message, readBatchSize)
+func computeReadPause(socket *net.UDPConn) time.Duration {
+	var bufferBytes int
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			bufferBytes, _ = syscall.GetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF)
+		})
+	}
+	fillTime := time.Duration(bufferBytes/receivedPacketBytes) * time.Second / packetRate
+	return min(max(fillTime/4, minReadPause), pollInterval)
+}
+
+func (s *datagramSocket) readPackets(readPause time.Duration) {
+	reader, messages := s.writers[0], make([]ipv4.Message, readBatchSize)
 	for index := range messages {
 		messages[index].Buffers = [][]byte{make([]byte, datagram.MaxPacketSize)}
 	}
@@ -88,8 +106,7 @@ func (s *datagramSocket) readPackets() {
 		}
 		s.mutex.Lock()
 		for _, message := range messages[:min(max(count, 0), maxQueuedPacketCount-len(s.received))] {
-			source := message.Addr.(*net.UDPAddr).AddrPort()
-			s.received = append(s.received, receivedPacket{bytes.Clone(message.Buffers[0][:message.N]), source})
+			s.received = append(s.received, receivedPacket{bytes.Clone(message.Buffers[0][:message.N]), message.Addr})
 		}
 		s.mutex.Unlock()
 		if count < readBatchSize {
@@ -98,13 +115,27 @@ func (s *datagramSocket) readPackets() {
 	}
 }
 
-// collectPackets passes the received packets to their connections, and sets the batch to those connections.
-func (l *loop) collectPackets() {
+// processPackets handles the received packets. New envelopes do not wait for all of them.
+func (l *loop) processPackets() {
 	l.datagrams.mutex.Lock()
 	l.packets, l.datagrams.received = l.datagrams.received, l.packets[:0]
 	l.datagrams.mutex.Unlock()
+	for packets := range slices.Chunk(l.packets, netpoll.MaxBatchSize) {
+		l.collectPackets(packets)
+		now := clock.Now()
+		l.processBatch(func(c *connection) {
+			c.handlePackets(now)
+			c.flushOutbox(now)
+		})
+		l.writeQueue()
+	}
+	clear(l.packets)
+}
+
+// collectPackets passes packets to their connections, and sets the batch to those connections.
+func (l *loop) collectPackets(packets []receivedPacket) {
 	l.batch = l.batch[:0]
-	for _, packet := range l.packets {
+	for _, packet := range packets {
 		c, exists := l.FindOutput(packet.data).(*connection)
 		if !exists {
 			continue
@@ -114,14 +145,13 @@ func (l *loop) collectPackets() {
 		}
 		c.packets = append(c.packets, packet)
 	}
-	clear(l.packets)
 }
 
 // queueRepetitions queues the connections that have a copy or a retry due.
 func (l *loop) queueRepetitions() {
 	now := clock.Now()
 	l.repeating = slices.DeleteFunc(l.repeating, func(c *connection) bool {
-		deadline := c.session.GetDeadline()
+		deadline := c.deadline
 		if deadline != 0 && deadline <= now && !c.isClosed {
 			c.RequestDrain()
 		}
@@ -130,9 +160,9 @@ func (l *loop) queueRepetitions() {
 	})
 }
 
-func (c *connection) handlePackets() {
+func (c *connection) handlePackets(now units.Instant) {
 	for _, packet := range c.packets {
-		isAuthentic, err := c.session.HandleDatagram(clock.Now(), packet.data)
+		isAuthentic, err := c.session.HandleDatagram(now, packet.data)
 		if isAuthentic {
 			c.datagramAddress = packet.source
 		}
@@ -144,8 +174,25 @@ func (c *connection) handlePackets() {
 	c.packets = slices.Delete(c.packets, 0, len(c.packets))
 }
 
-// SendDatagram implements session.Output. The channel treats a failed write as a loss.
-func (c *connection) SendDatagram(packet []byte) {
-	c.hasSentPacket = true
-	_, _ = c.server.datagrams.writers[c.getSiteIndex()%writerCount].WriteToUDPAddrPort(packet, c.datagramAddress)
+// SendDatagram implements session.Output. sendPackets follows each DrainOutbox.
+func (c *connection) SendDatagram(packet []byte) { c.unsentPacket[0] = packet }
+
+// sendPackets sends the packets of the batch, and returns their number.
+func (l *loop) sendPackets() int {
+	messages := l.messages[:0]
+	for _, c := range l.batch {
+		if c.unsentPacket[0] != nil {
+			messages = append(messages, ipv4.Message{Buffers: c.unsentPacket[:], Addr: c.datagramAddress})
+		}
+	}
+	var callCount atomic.Uint32
+	netpoll.ForEachChunk(messages, writeBatchSize, func(unsent []ipv4.Message) {
+		writer := l.datagrams.writers[callCount.Add(1)%writerCount]
+		for len(unsent) > 0 {
+			sentCount, _ := writer.WriteBatch(unsent, 0)
+			unsent = unsent[max(sentCount, 1):] // The channel treats a failed write as a loss.
+		}
+	})
+	l.messages = messages
+	return len(messages)
 }

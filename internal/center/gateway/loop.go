@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/net/ipv4"
 	"golang.org/x/time/rate"
 
 	"zephra.example/zephra/internal/platform/clock"
@@ -30,6 +31,7 @@ type loop struct {
 	windowRetry <-chan time.Time
 	packetPacer *rate.Limiter
 	packets     []receivedPacket
+	messages    []ipv4.Message
 	// repeating holds the connections whose session has a deadline.
 	repeating []*connection
 }
@@ -44,8 +46,7 @@ func (l *loop) run(ctx context.Context) {
 		case <-poll.C:
 			l.grantAccepts(acceptsPerPoll)
 			l.HandOverSites(handoversPerPoll)
-			l.collectPackets()
-			l.processInput((*connection).handlePackets)
+			l.processPackets()
 			l.queueRepetitions()
 			for l.readBatch() == netpoll.MaxBatchSize && ctx.Err() == nil {
 				l.writeQueue()
@@ -66,15 +67,17 @@ func (l *loop) run(ctx context.Context) {
 
 func (l *loop) readBatch() (count int) {
 	l.batch = l.poller.Poll(l.batch[:0])
-	l.processInput((*connection).readMessages)
+	l.processBatch(func(c *connection) {
+		c.readMessages()
+		c.flushOutbox(clock.Now())
+	})
 	return len(l.batch)
 }
 
-func (l *loop) processInput(readInput func(*connection)) {
-	netpoll.ForEach(l.batch, func(c *connection) {
-		readInput(c)
-		c.flushOutbox()
-	})
+// processBatch calls process, which ends with flushOutbox, for each connection of the batch.
+func (l *loop) processBatch(process func(*connection)) {
+	netpoll.ForEach(l.batch, process)
+	l.sendPackets()
 	l.finishBatch()
 }
 
@@ -99,6 +102,7 @@ func (l *loop) writeQueue() {
 }
 
 func (l *loop) writeBatch(count int) {
+	startedAt := time.Now()
 	l.batch = append(l.batch[:0], l.unwritten[:count]...)
 	l.unwritten = slices.Delete(l.unwritten, 0, count)
 	for _, c := range l.batch {
@@ -116,18 +120,15 @@ func (l *loop) writeBatch(count int) {
 			c.isStarted = true
 			c.readMessages() // The handshake may have buffered the first messages.
 		}
-		c.flushOutbox()
+		c.flushOutbox(clock.Now())
 	})
-	now, packetCount := clock.Now(), 0
+	l.packetPacer.ReserveN(startedAt, l.sendPackets())
+	now := clock.Now()
 	for _, c := range l.batch {
-		if c.hasSentPacket {
-			packetCount++
-		}
 		if len(c.frames) > 0 && c.failure == nil {
 			l.window.recordWrite(&c.socket, now)
 		}
 	}
-	l.packetPacer.ReserveN(time.Now(), packetCount)
 	l.finishBatch()
 }
 
