@@ -41,6 +41,9 @@ type Node struct {
 	// Sessions must be set, to a table whose Handler is this node, before any method but SetVoters is called.
 	Sessions *session.Table
 
+	// A change of State holds stateMutex too. Sessions take only that, so they never wait for a pass over the fleet.
+	stateMutex sync.RWMutex
+
 	clusterID lease.ClusterID
 	host      Host
 	logger    *slog.Logger
@@ -68,7 +71,9 @@ func (n *Node) ApplyEntry(index, term uint64, data []byte) error {
 		return fmt.Errorf("cannot decode control entry %d, which may need a newer program: %w", index, err)
 	}
 	n.Lock()
+	n.stateMutex.Lock()
 	effect := n.Apply(index, term, command, n.host.ReadClocks().Now)
+	n.stateMutex.Unlock()
 	n.host.HandleEntry(command, &effect)
 	n.Unlock()
 
@@ -90,6 +95,8 @@ func (n *Node) ApplyEntry(index, term uint64, data []byte) error {
 func (n *Node) RestoreState(state *fleet.State) {
 	n.Lock()
 	defer n.Unlock()
+	n.stateMutex.Lock()
+	defer n.stateMutex.Unlock()
 	n.setLeaderTerm(0)
 	for _, site := range state.ListDismissedSites(n.State) {
 		n.Sessions.Disconnect(site, errDismissed)

@@ -22,8 +22,8 @@ var (
 // AdmitSite implements session.Handler.
 func (n *Node) AdmitSite(id string, key auth.SiteKey) (session.Site, error) {
 	isIssuerRemoved := key.Issuer != 0 && n.host.IsNodeRemoved(key.Issuer)
-	n.RLock()
-	defer n.RUnlock()
+	n.stateMutex.RLock()
+	defer n.stateMutex.RUnlock()
 	state := n.State
 	index, exists := state.FindSite(id)
 	if !exists {
@@ -44,8 +44,8 @@ func (n *Node) AdmitSite(id string, key auth.SiteKey) (session.Site, error) {
 
 // GetEnvelope implements session.Handler.
 func (n *Node) GetEnvelope(site units.SiteIndex) (lease.Envelope, bool) {
-	n.RLock()
-	defer n.RUnlock()
+	n.stateMutex.RLock()
+	defer n.stateMutex.RUnlock()
 	return n.State.GetEnvelope(n.clusterID, site)
 }
 
