@@ -20,6 +20,7 @@ import (
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/identity/auth/authtest"
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/platform/loopback/loopbacktest"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -57,8 +58,11 @@ func startFixture(t *testing.T) *fixture { return startLimitedFixture(t, 20_000)
 
 func startLimitedFixture(t *testing.T, descriptorLimit int) *fixture {
 	t.Parallel()
+	// The UDP port that matches an ephemeral TCP port may be in use.
+	listener, err := net.Listen("tcp", loopbacktest.ReserveAddresses(t, 1)[0])
+	require.NoError(t, err)
 	f := &fixture{
-		t: t, issuer: authtest.NewIssuer(t), listener: authtest.OpenListener(t),
+		t: t, issuer: authtest.NewIssuer(t), listener: listener,
 		records: make(chan contact.Record, 4096), submissions: make(chan submission, 4096),
 	}
 	f.Server = gateway.New(gateway.Config{
