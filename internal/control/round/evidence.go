@@ -1,9 +1,7 @@
 package round
 
 import (
-	"cmp"
 	"slices"
-	"sort"
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
@@ -133,13 +131,17 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 // countPassedLowerings returns the number of leading lowerings whose checks show no split, and the split of the next.
 // A later check has no more evidence than an earlier one, so a binary search needs few passes over the fleet.
 func (c *contactChecks) countPassedLowerings(view *View) (count int, split string) {
-	hasSplit := func(index int) bool {
-		found := c.findSplit(c.lowerings[index].check, view)
-		split = cmp.Or(found, split)
-		return found != ""
+	compareToSplit := func(lowering pendingLowering, view *View) int {
+		found := c.findSplit(lowering.check, view)
+		if found == "" {
+			return -1
+		}
+		split = found
+		return 1
 	}
-	if !hasSplit(0) { // Most scans find that the oldest check is still waiting.
-		count = 1 + sort.Search(len(c.lowerings)-1, func(index int) bool { return hasSplit(index + 1) })
+	if compareToSplit(c.lowerings[0], view) < 0 { // Most scans find that the oldest check is still waiting.
+		count, _ = slices.BinarySearchFunc(c.lowerings[1:], view, compareToSplit)
+		count++
 	}
 	return count, split
 }
