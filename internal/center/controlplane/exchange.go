@@ -1,6 +1,7 @@
 package controlplane
 
 import (
+	"cmp"
 	"sync"
 
 	"zephra.example/zephra/internal/control/contact"
@@ -75,30 +76,40 @@ func (n *Node) FlushRecords() (siteCount int) {
 	return siteCount
 }
 
-// HandleBatch processes a batch from another node. It changes the batch's records.
-func (n *Node) HandleBatch(from units.NodeID, batch *contact.Batch) {
-	if n.host.IsNodeRemoved(from) {
-		return
-	}
+// Incoming is a batch from another node, and the time of its arrival. A nil Batch is a reset of the connection.
+type Incoming struct {
+	From       units.NodeID
+	Batch      *contact.Batch
+	ReceivedAt units.Instant
+}
+
+// HandleBatches processes batches in order, under one acquisition of the lock. It changes their records.
+func (n *Node) HandleBatches(batches ...Incoming) {
+	var divergences []contact.Divergence
+	var probeToken uint64
+	awaitsEcho := false
 	n.Lock()
-	now := n.host.ReadClocks().Now
-	n.Contacts.Receive(from, batch, now)
-	n.Sessions.SetPublishedThrough(n.Contacts.GetPublishedThrough(now))
-	divergences := n.Agreement.HandleBatch(from, batch)
+	for _, incoming := range batches {
+		if incoming.Batch == nil {
+			n.Contacts.HandleReset(incoming.From)
+			continue
+		}
+		if n.host.IsNodeRemoved(incoming.From) {
+			continue
+		}
+		n.Contacts.Receive(incoming.From, incoming.Batch, incoming.ReceivedAt)
+		divergences = append(divergences, n.Agreement.HandleBatch(incoming.From, incoming.Batch)...)
+		awaitsEcho = awaitsEcho || incoming.Batch.AwaitsEcho()
+		probeToken = cmp.Or(incoming.Batch.ProbeToken, probeToken)
+	}
+	n.Sessions.SetPublishedThrough(n.Contacts.GetPublishedThrough(n.host.ReadClocks().Now))
 	n.Unlock()
 	n.logDivergences(divergences)
 	n.host.RequestPlan()
-	if batch.AwaitsEcho() {
+	if awaitsEcho {
 		n.host.RequestFlush()
 	}
-	if batch.ProbeToken != 0 {
-		n.Sessions.SendProbe(batch.ProbeToken)
+	if probeToken != 0 {
+		n.Sessions.SendProbe(probeToken)
 	}
-}
-
-// HandleReset notes that the connection to node was reset.
-func (n *Node) HandleReset(node units.NodeID) {
-	n.Lock()
-	defer n.Unlock()
-	n.Contacts.HandleReset(node)
 }

@@ -22,7 +22,7 @@ func TestStatusBatchOfRemovedNodeIsIgnored(t *testing.T) {
 	node := New(1, contact.NewExchange(1, 1), removalHost{}, slog.New(slog.DiscardHandler))
 	node.Sessions = session.NewTable(session.Config{})
 	for from, isAccepted := range map[units.NodeID]bool{2: false, 3: true} {
-		node.HandleBatch(from, &contact.Batch{Incarnation: 1})
+		node.HandleBatches(Incoming{From: from, Batch: &contact.Batch{Incarnation: 1}})
 		require.Equal(t, isAccepted, node.Contacts.IsNodeAlive(from, 1), "node %d", from)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
@@ -15,6 +16,8 @@ import (
 )
 
 const (
+	// inboxCapacity bounds the decoded batches that wait for the replica's lock.
+	inboxCapacity = 64
 	// minFlushPause and flushPausePerSite let urgent records share a batch. A voter takes its lock once for each
 	// batch, and in a large fleet each wait for that lock is long.
 	minFlushPause     = 3 * time.Millisecond
@@ -33,9 +36,7 @@ type statusExchange struct {
 	flushRequests signal
 }
 
-func (e *statusExchange) run(ctx context.Context) {
-	e.transport.Handle(channelStatus, e.handleBatch)
-	e.transport.HandleDisconnect(channelStatus, e.replica.HandleReset)
+func (e *statusExchange) publishRecords(ctx context.Context) {
 	for timer := time.NewTimer(0); ; {
 		select {
 		case <-ctx.Done():
@@ -57,14 +58,42 @@ func (e *statusExchange) SendBatches(outgoing []contact.Outgoing) {
 	}
 }
 
-func (e *statusExchange) handleBatch(from units.NodeID, payload []byte) {
-	batch := batchPool.Get().(*contact.Batch)
-	defer batchPool.Put(batch)
-	if err := codec.Decode(payload, batch.Code); err != nil {
-		e.logger.Error("cannot decode a status batch", "from", from, "error", err)
-		return
+// receiveBatches hands over all waiting batches together, until ctx ends. If each connection waited for the replica's
+// lock by itself, an order would queue behind all of them.
+func (e *statusExchange) receiveBatches(ctx context.Context) {
+	inbox := make(chan controlplane.Incoming, inboxCapacity)
+	queueBatch := func(from units.NodeID, batch *contact.Batch) {
+		select {
+		case inbox <- controlplane.Incoming{From: from, Batch: batch, ReceivedAt: clock.Now()}:
+		case <-ctx.Done():
+		}
 	}
-	e.replica.HandleBatch(from, batch)
+	e.transport.HandleDisconnect(channelStatus, func(from units.NodeID) { queueBatch(from, nil) })
+	e.transport.Handle(channelStatus, func(from units.NodeID, payload []byte) {
+		batch := batchPool.Get().(*contact.Batch)
+		if err := codec.Decode(payload, batch.Code); err != nil {
+			e.logger.Error("cannot decode a status batch", "from", from, "error", err)
+			return
+		}
+		queueBatch(from, batch)
+	})
+	for {
+		var batches []controlplane.Incoming
+		for len(batches) == 0 || len(inbox) > 0 && len(batches) < inboxCapacity {
+			select {
+			case incoming := <-inbox:
+				batches = append(batches, incoming)
+			case <-ctx.Done():
+				return
+			}
+		}
+		e.replica.HandleBatches(batches...)
+		for _, incoming := range batches {
+			if incoming.Batch != nil {
+				batchPool.Put(incoming.Batch)
+			}
+		}
+	}
 }
 
 // setMembership sets the nodes that receive status records, and the peers that this node dials.

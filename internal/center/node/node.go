@@ -240,7 +240,8 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 	}
 	replanner := &replanWorker{replica: n.replica, readings: n.readings, logger: n.Logger}
 	workers.Go(func() { replanner.run(ctx) })
-	workers.Go(func() { n.exchange.run(ctx) })
+	workers.Go(func() { n.exchange.receiveBatches(ctx) })
+	workers.Go(func() { n.exchange.publishRecords(ctx) })
 	workers.Go(func() { n.proposer.run(ctx) })
 	workers.Go(func() { n.supervisor.reconcileTelemetryMembers(ctx) })
 	workers.Go(func() { limitHeapGrowth(ctx, n.replica) })

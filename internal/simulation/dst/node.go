@@ -75,7 +75,7 @@ func (s *simulation) stopNode(n *node, isSilent bool) {
 	for _, v := range s.voters {
 		peer := v.node
 		s.sendDatagram(&n.host, &peer.host, peer.process, func() {
-			peer.control.HandleReset(n.id)
+			peer.control.HandleBatches(controlplane.Incoming{From: n.id})
 			peer.runConsensus(func() { peer.consensus.ReportPeerDown(n.id) })
 		})
 	}
@@ -148,7 +148,8 @@ func (n *node) sendBatch(to units.NodeID, sent *contact.Batch) {
 	n.sim.sendDatagram(&n.host, &receiver.host, receiver.process, func() {
 		batch := saved
 		batch.Records = slices.Clone(saved.Records)
-		receiver.control.HandleBatch(n.id, &batch)
+		receiver.control.HandleBatches(
+			controlplane.Incoming{From: n.id, Batch: &batch, ReceivedAt: receiver.ReadClocks().Now})
 		stored := receiver.control.Contacts.Records
 		for index := range batch.Records {
 			if site := batch.Records[index].Site; int(site) < len(stored) && stored[site].IsKnown() {
