@@ -2,6 +2,7 @@ package controlplane
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 
 	"zephra.example/zephra/internal/control/contact"
@@ -83,8 +84,9 @@ type Incoming struct {
 	ReceivedAt units.Instant
 }
 
-// HandleBatches processes batches in order, under one acquisition of the lock. It changes their records.
+// HandleBatches processes batches in order, under one acquisition of the lock. It changes batches and their records.
 func (n *Node) HandleBatches(batches ...Incoming) {
+	batches = slices.DeleteFunc(batches, func(incoming Incoming) bool { return n.host.IsNodeRemoved(incoming.From) })
 	var divergences []contact.Divergence
 	var probeToken uint64
 	awaitsEcho := false
@@ -92,9 +94,6 @@ func (n *Node) HandleBatches(batches ...Incoming) {
 	for _, incoming := range batches {
 		if incoming.Batch == nil {
 			n.Contacts.HandleReset(incoming.From)
-			continue
-		}
-		if n.host.IsNodeRemoved(incoming.From) {
 			continue
 		}
 		n.Contacts.Receive(incoming.From, incoming.Batch, incoming.ReceivedAt)

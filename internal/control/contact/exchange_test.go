@@ -1,8 +1,11 @@
 package contact
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -35,12 +38,13 @@ func (n *testNode) newRecord(boot lease.BootID, sequence uint64, elapsed time.Du
 
 func deliverBatches(t *testing.T, from, to *testNode, records []Record, sentAt, receivedAt time.Duration) {
 	t.Helper()
-	for _, message := range from.Publish(records, 0, from.getTime(sentAt)) {
+	outgoing := from.Publish(records, 0, from.getTime(sentAt))
+	for index, parts := range EncodeBatches(outgoing) {
 		var batch Batch
-		if err := codec.Decode(codec.Append(nil, message.Batch.Code), batch.Code); err != nil {
+		if err := codec.Decode(slices.Concat(parts[:]...), batch.Code); err != nil {
 			t.Fatal(err)
 		}
-		if message.To == to.self {
+		if outgoing[index].To == to.self {
 			to.Receive(from.self, &batch, to.getTime(receivedAt).Now)
 		}
 	}
@@ -135,4 +139,34 @@ func TestOnlyNodeWithMajorityReportsLoss(t *testing.T) {
 	if len(lost) != 1 || lost[0] != 1 {
 		t.Fatalf("lost nodes: expected node 1 once, actual %v", lost)
 	}
+}
+
+func TestEncodeBatchesMatchesTheLayout(t *testing.T) {
+	node, records := newTestNode(4, 1), make([]Record, maxBatchRecordCount+1)
+	for index := range records {
+		records[index].Site = units.SiteIndex(index)
+	}
+	outgoing := node.Publish(records, 7, node.getTime(0))
+	require.Len(t, outgoing, 6)
+	outgoing[0].Batch.SupportedVersion = 2
+	for index, parts := range EncodeBatches(outgoing) {
+		require.Equal(t, codec.Append(nil, outgoing[index].Batch.Code), slices.Concat(parts[:]...))
+	}
+}
+
+func TestSparseTableRepeatsTheNewestRecordOfEachOwnSite(t *testing.T) {
+	gateway := &testNode{Exchange: NewExchange(4, 1)}
+	gateway.MakeSparse()
+	gateway.Grow(1000)
+	for sequence, site := range []units.SiteIndex{900, 5, 900} {
+		records := gateway.newRecord(1, uint64(sequence+1), 0)
+		records[0].Site = site
+		gateway.Store(records)
+	}
+	require.Len(t, gateway.Records, 2)
+	actual := map[units.SiteIndex]uint64{}
+	for _, record := range gateway.listRepeatedRecords(gateway.getTime(0).Now) {
+		actual[record.Site] = record.Status.Sequence
+	}
+	require.Equal(t, map[units.SiteIndex]uint64{5: 2, 900: 3}, actual)
 }
