@@ -1,6 +1,9 @@
 package capability
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// levelTolerance is the fraction of a power within which a level delivers it.
@@ -85,7 +88,7 @@ type bidGroup struct {
 
 // findLevel returns the level at which the group delivers power, or else the nearest power, and that power.
 func (g *bidGroup) findLevel(power float64) (found level, delivered float64) {
-	g.base, g.sides = 0, g.sides[:0]
+	g.base, g.sides = 0, slices.Grow(g.sides[:0], len(g.bids))
 	for index := range g.bids {
 		g.base += g.bids[index].base
 	}

@@ -146,7 +146,8 @@ func getTolerance(target units.Watts) float64 { return 1 + shortfallTolerance*fl
 func (f *Fleet) collectBids(groups []bidGroup, current *slot, siteLimits []limits, reaches []reach) []bidGroup {
 	groups = append(groups, make([]bidGroup, max(len(current.targets)-len(groups), 0))...)
 	for index := range groups {
-		groups[index].members, groups[index].bids = groups[index].members[:0], groups[index].bids[:0]
+		group, meanCount := &groups[index], len(f.Sites)/len(groups)
+		group.members, group.bids = slices.Grow(group.members[:0], meanCount), slices.Grow(group.bids[:0], meanCount)
 	}
 	for index := range f.Sites {
 		site := &f.Sites[index]
