@@ -43,7 +43,8 @@ func TestTariffAndPriceWorkflow(t *testing.T) {
 func TestPricesAboveTheRequestLimitAreSavedInParts(t *testing.T) {
 	startCluster(t)
 	path := filepath.Join(t.TempDir(), "prices.csv")
-	require.NoError(t, os.WriteFile(path, []byte("utc,LMP\n2027-01-01 00:00,1\n2027-01-01 00:05,2\n2027-03-01 00:00,3"), 0o600))
+	const prices = "utc,LMP\n2027-01-01 00:00,1\n2027-01-01 00:05,2\n2027-03-01 00:00,3"
+	require.NoError(t, os.WriteFile(path, []byte(prices), 0o600))
 	assertOutput(t, "sites add clinic --region north --capacity 0.6MWh --power 200kW --maker-minimum 5% --client-reserve 100kWh --wait 0s", `saved`)
 	assertOutput(t, "prices set north "+path, `enforced`)
 	assertOutput(t, "prices show north --from 2027-01-01T00:00:00Z", `1.00.*2.00.*00:10:00.000Z +none`)

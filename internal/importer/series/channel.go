@@ -39,8 +39,8 @@ var directionPatterns = []struct {
 }
 
 var (
-	unrelatedColumnPattern = regexp.MustCompile(`reactive|apparent|factor|multiplier|cost|price|temperature|voltage|\bgas\b|` +
-		`\b(id|number|serial|account|duration)\b`)
+	unrelatedColumnPattern = regexp.MustCompile(`reactive|apparent|factor|multiplier|cost|price|temperature|voltage|` +
+		`\b(gas|id|number|serial|account|duration)\b`)
 	extremePattern = regexp.MustCompile(`\b(max|maximum|min|minimum|peak|contract(ed)?)\b`)
 	// tariffRegisterPattern matches the part in which the names of one meter's time-of-use registers differ.
 	tariffRegisterPattern = regexp.MustCompile(`\b(t\d|tariff? ?\d|ht|nt)\b`)
