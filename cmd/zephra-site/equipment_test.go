@@ -121,6 +121,7 @@ func TestSmallerBatteryWithoutAMeterIsNotCountedBeyondWhatItDelivers(t *testing.
 	status, err := f.api.GetFleetStatus(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, 400_000, status.Capacity)
+	require.EqualValues(t, 186_200, status.ShareCapacity)
 	_, err = f.api.SetClientReserves(t.Context(), []client.ClientReserve{{SiteID: sunSpecSiteID, Reserve: 450_000}})
 	require.ErrorContains(t, err, "installed battery of 400000 Wh")
 	_, err = f.api.UpdateSettings(t.Context(), client.SettingsUpdate{Commitment: new(client.WattHours(250_000))})

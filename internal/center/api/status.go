@@ -45,7 +45,7 @@ func (s *Server) computeFleetStatus() (client.FleetStatus, error) {
 			CommitmentState:  client.ChangeState(view.GetProgress(&fleet.Result{Operation: fleet.OperationSetSettings})),
 			Deficit:          ledger.GetDeficit(),
 			Contingency:      convertContingency(ledger),
-			ShareCapacity:    ledger.ShareCapacity,
+			ShareCapacity:    ledger.ShareCapacity - summary.missingReserve,
 			Split:            split != "",
 			AwaitsCommitment: state.AwaitsCommitment,
 			SplitReason:      split,

@@ -32,6 +32,8 @@ type fleetSummary struct {
 	regions []scopeSummary
 	calls   fleet.CallLog
 	signals fleet.Signals
+	// missingReserve is the share capacity that the installed batteries lack.
+	missingReserve units.WattHours
 }
 
 func summarizeFleet(view *round.View) *fleetSummary {
@@ -39,6 +41,7 @@ func summarizeFleet(view *round.View) *fleetSummary {
 	summary.signals = view.State.Signals
 	for index := range units.SiteIndex(len(view.State.Sites)) {
 		if row := &view.State.Ledger.Rows[index]; row.State != escrow.Retired {
+			summary.missingReserve += view.GetMissingReserve(index, view.State.Ledger.Policy.Accounting)
 			summary.fleet.addSite(view, index)
 			summary.regions[row.Region].addSite(view, index)
 		}
