@@ -120,7 +120,7 @@ func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	target.floor = r.island.releaseFloors(now.Instant, target)
 	r.restLevel = r.updateRestLevel(target)
 	if !target.isTransition {
-		r.updateRecharge(r.restLevel) // A restLevel above capacity keeps the battery full.
+		r.updateRecharge(target) // A restLevel above capacity keeps the battery full.
 	}
 	command, expectedPower := r.planCommand(now.Instant, target)
 	r.updateHeld(command, target)
@@ -164,11 +164,14 @@ func (r *regulator) updateRestLevel(target goal) units.WattHours {
 }
 
 // updateRecharge starts a slow recharge one deadband above the guard band, and a fast one inside it (E7).
-func (r *regulator) updateRecharge(restLevel units.WattHours) {
-	switch deficit := restLevel - r.getCharge(); {
+func (r *regulator) updateRecharge(target goal) {
+	switch deficit := r.restLevel - r.getCharge(); {
 	case !r.isChargeValid():
 	case deficit > r.guardBand:
 		r.rechargePower = r.nameplate.RatedPower
+	case deficit > r.guardBand-r.deadband && !target.hasFloor:
+		// The center has no statement from a site that restarted without contact, so this power would miss its order.
+		r.rechargePower = max(r.rechargePower, r.nameplate.RatedPower/minRechargeDivisor, 1)
 	case deficit > r.guardBand-r.deadband:
 		r.rechargePower = max(r.rechargePower, r.nameplate.RatedPower/maintenanceDivisor)
 	case deficit <= r.deadband:

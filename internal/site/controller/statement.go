@@ -53,7 +53,7 @@ func (r *regulator) projectPower(target goal, setpoints lease.Timetable) (result
 	for range maxProjectionStepCount {
 		now := start.Add(offset)
 		target.setpoint = setpoints.GetPower(offset)
-		projected.updateRecharge(r.restLevel)
+		projected.updateRecharge(target)
 		power, isForced := projected.selectPower(now, target)
 		result.SetPowerFrom(offset.Round(time.Millisecond), power)
 
