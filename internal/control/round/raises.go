@@ -153,7 +153,8 @@ func (l *leader) preferRaiseCharging(index units.SiteIndex, site *dispatch.Site)
 		return
 	}
 	step := max(l.State.Sites[index].RatedPower/raiseStepDivisor, 1)
-	site.Preferred = -min((powers[index]/step+1)*step, l.State.Sites[index].RatedPower)
+	power := min((powers[index]/step+1)*step, l.State.Sites[index].RatedPower)
+	site.Preferred = min(site.Preferred, -power) // Charging for the fleet reserve may be faster.
 }
 
 // CountRaiseSites returns the number of sites that raise applies to, and the number of those that have yet to confirm
