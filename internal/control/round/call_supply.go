@@ -68,7 +68,10 @@ func (v *View) describeCallSource(index units.SiteIndex, site *allocator.Site, r
 		capacity: power.For(remaining),
 		share:    site.Confirmed,
 	}
-	source.releasable = min(max(site.Confirmed-site.Overlap, 0), source.capacity)
+	// An acknowledgement in flight could raise an unconfirmed share first, and the lowering would then release too much.
+	if row.Confirmed == row.Granted {
+		source.releasable = min(max(site.Confirmed-site.Overlap, 0), source.capacity)
+	}
 	return source
 }
 

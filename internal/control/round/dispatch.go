@@ -114,7 +114,7 @@ func (l *leader) describeSites(view *View, command *fleet.Command, targets []dis
 		followsEnvelope := record.Status.Mode == wire.ModeLeased && record.Status.Limit != wire.LimitNoContact
 		if row.State != escrow.Leased || !followsEnvelope || !l.isResponsive(view, index) {
 			state.unresponsive = append(state.unresponsive, index)
-			command.RegionPower[row.Region] += view.GetStatedPower(index, 0).Expected
+			command.RegionPower[row.Region] += view.getCreditedPower(index)
 			continue
 		}
 		command.RegionPower[row.Region] += record.Status.Power

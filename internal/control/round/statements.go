@@ -34,6 +34,16 @@ func (v *View) GetStatedPower(index units.SiteIndex, delay time.Duration) contac
 	}
 }
 
+// getCreditedPower returns the power that a silent site adds to the record of an order or a call. A call must meter
+// its whole energy, so it takes no credit for a site whose controller may have stopped.
+func (v *View) getCreditedPower(index units.SiteIndex) units.Watts {
+	stated := v.GetStatedPower(index, 0)
+	if v.State.Calls.GetActive() != nil {
+		return stated.Range.Min
+	}
+	return stated.Expected
+}
+
 // isRecordOutdated reports whether the log knows more about a site than this node's record of it.
 func (v *View) isRecordOutdated(index units.SiteIndex) bool {
 	site, record := &v.State.Sites[index], &v.Records[index]
