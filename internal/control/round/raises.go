@@ -153,8 +153,7 @@ func (l *leader) preferRaiseCharging(index units.SiteIndex, site *dispatch.Site)
 		return
 	}
 	step := max(l.State.Sites[index].RatedPower/raiseStepDivisor, 1)
-	power := min((powers[index]/step+1)*step, l.State.Sites[index].RatedPower)
-	site.Preferred = min(site.Preferred, -power) // Charging for the fleet reserve may be faster.
+	site.Preferred = -min((powers[index]/step+1)*step, l.State.Sites[index].RatedPower)
 }
 
 // CountRaiseSites returns the number of sites that raise applies to, and the number of those that have yet to confirm
