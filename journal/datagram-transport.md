@@ -34,3 +34,10 @@ A fixed number would waste traffic on clean links and small steps, so the node d
 ## First run
 
 400 sites, 100 ms round trip, 50 ms jitter, 2% loss, 2 orders a second, on a machine at load average 50: apply p50 101 ms, p99 128 ms.
+
+## Two faults of the return to the stream
+
+- In an uplink cut, the node sent an unacknowledged Receipt again over TLS. The site took it for the answer to a later, lost report, and ran 2 s longer than it had
+  stated (up to 3.6 s off the order in 200 seeds). A Receipt now counts only once.
+- In a downlink cut, the site moved to TCP, which sends no new data without acknowledgements. The report that withdrew a step never arrived, and the fleet was 15% off for 16 s.
+  The site now also sends a datagram until the stream has answered (1.2 s). A site without UDP still has this case.

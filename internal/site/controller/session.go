@@ -44,6 +44,8 @@ type session struct {
 	roundTrip time.Duration
 	// receiptWait is the newest such wait.
 	receiptWait time.Duration
+	// receiptStamp is the stamp of the newest Receipt.
+	receiptStamp units.Instant
 	// unansweredSince is the time of the first Report after the newest Receipt, or zero.
 	unansweredSince units.Instant
 	upload          upload
@@ -107,7 +109,11 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}
 		s.session.probeToken = message.Token
 	case *wire.Receipt:
-		s.handleReceipt(now, message)
+		s.handleSavedReadings(message)
+		if message.Stamp <= s.session.receiptStamp {
+			return nil // The node repeated an old Receipt on the stream. It answers no later report.
+		}
+		s.recordAnswer(now, message.Stamp)
 		needsStep := s.controller.confirmReport(now.Instant)
 		if !needsStep {
 			return nil
@@ -122,12 +128,16 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 	return nil
 }
 
-func (s *Site) handleReceipt(now Time, receipt *wire.Receipt) {
+func (s *Site) recordAnswer(now Time, stamp units.Instant) {
 	if since := s.session.unansweredSince; since != 0 {
 		s.session.receiptWait = now.Instant.Sub(since)
 		s.session.roundTrip = min(s.session.roundTrip, s.session.receiptWait)
 	}
-	s.session.echo, s.session.unansweredSince = lease.Echo{Stamp: receipt.Stamp, ReceivedAt: now.Instant}, 0
+	s.session.echo, s.session.unansweredSince = lease.Echo{Stamp: stamp, ReceivedAt: now.Instant}, 0
+	s.session.receiptStamp = stamp
+}
+
+func (s *Site) handleSavedReadings(receipt *wire.Receipt) {
 	for _, saved := range receipt.Saved {
 		s.config.Record(history.Record{Confirmed: &history.Confirmed{BootID: uint64(saved.BootID), First: saved.First, Last: saved.Last}})
 	}

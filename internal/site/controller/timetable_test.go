@@ -125,3 +125,15 @@ func TestFrequentStepsAreFollowedButRarelyConfirmed(t *testing.T) {
 	f.advanceTime(15 * time.Second)
 	assertEqual(t, "true power without contact", f.getTruePower(), 1099)
 }
+
+func TestRepeatedReceiptConfirmsNoLaterStep(t *testing.T) {
+	f := newFixture(t, 2*testFloor)
+	receipt := &wire.Receipt{Stamp: f.now}
+	f.deliverMessage(receipt)
+	f.isNodeSilent = true
+	f.grantEnvelope(f.createEnvelope(testFloor, testPower))
+	f.advanceTime(500 * time.Millisecond)
+	f.deliverMessage(receipt)
+	f.advanceTime(time.Second)
+	assertEqual(t, "true power", f.getTruePower(), 0)
+}
