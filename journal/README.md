@@ -14,6 +14,7 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [contingency-charging](contingency-charging.md): The first design of that charging. **Superseded** by
   charging-for-the-reserve.
 - [standby-call](standby-call.md): Spending the commitment for the utility.
+- [openadr-client](openadr-client.md): Following the utility's events through a failover.
 - [standby-minima](standby-minima.md): The lowest reserve of each reported interval.
 - [standby-cost](standby-cost.md): The yearly cost of the reserve settings.
 

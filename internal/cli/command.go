@@ -34,6 +34,7 @@ func NewCommands() []*cobra.Command {
 			newListSitesCommand(), newShowSiteCommand(), newAddSiteCommand(), newRetireSiteCommand(), newHistoryCommand(), newIssueCertificateCommand(),
 			newEditSiteCommand(), newSetServiceCommand(),
 			newImportSitesCommand(), newEnrollmentTokensCommand(), newRevokeCertificateCommand(), newSitePlanCommand()),
+		newOpenADRCommand(),
 		newTokensCommand(), newAlarmsCommand(), newAuditCommand(), newStandbyReportCommand(), newCallsCommand(),
 		newEnergyCommand(),
 		newBillCommand(), newBacktestCommand(), newTariffsCommand(), newTermsCommand(), newPricesCommand(), newEarningsCommand(),

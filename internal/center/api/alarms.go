@@ -42,6 +42,8 @@ var alarmRules = []alarmRule{
 			"so charging takes precedence over orders", view.GetUncoveredCommitment())
 	}},
 	{name: "standby_call_short", severity: "critical", describeFleet: describeCallShortfall},
+	{name: "openadr_unreachable", severity: "critical", delay: 15 * time.Second, describeFleet: describeOpenADRFailure},
+	{name: "openadr_event_refused", severity: "critical", describeFleet: describeOpenADRProblem},
 	{name: "refill_overdue", severity: "critical", describeFleet: describeOverdueRefill},
 	{name: "site_below_floor", severity: "critical", affectsSite: isBelowFloor, siteCondition: "charge is below the enforced floor"},
 	{name: "schedule_at_risk", severity: "critical", describeFleet: describeSchedulesAtRisk},

@@ -49,6 +49,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	registerOperation(api, http.MethodGet, "/v1/standby-report", "get-standby-report", "Lowest reserve in each interval", s.getStandbyReport)
 	registerOperation(api, http.MethodGet, "/v1/quantity", "parse-quantity", "Read a typed quantity", parseQuantity)
 	registerCSV(api, "/v1/standby-report.csv", "export-standby-report", "The standby report as CSV", s.exportStandbyReport)
+	s.registerOpenADR(api)
 	s.registerCalls(api)
 	s.registerMaintenance(api)
 	s.registerRaises(api)

@@ -35,6 +35,10 @@ var restrictedRoles = map[string][]config.Role{
 	"get-cluster-status": traderAndClient,
 	"parse-quantity":     traderAndClient,
 
+	"get-openadr":     noRestrictedRole,
+	"set-openadr":     noRestrictedRole,
+	"disable-openadr": noRestrictedRole,
+
 	"list-sites":      clientOnly,
 	"get-site":        clientOnly,
 	"list-readings":   clientOnly,

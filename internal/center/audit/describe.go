@@ -60,6 +60,10 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 		order := change.PlaceOrder
 		addPart("", formatFields("order_id", result.Order, "region", order.Region, "power_w", &order.Power,
 			"start", order.Start, "duration", order.Duration, "price_per_mwh", order.Price))
+	case change.SetOpenADR != nil:
+		settings := change.SetOpenADR
+		addPart("", formatFields("enabled", new(settings.URL != ""), "url", settings.URL,
+			"program_id", settings.ProgramID, "mappings", settings.Mappings, "client_id", settings.ClientID))
 	case change.CloseMonth != nil:
 		addPart("", formatFields("month", change.CloseMonth.Month, "sha256", change.CloseMonth.Digest))
 	case change.Rebalance != nil && len(change.Rebalance.Weights) > 0:

@@ -18,6 +18,7 @@ import (
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/center/gateway"
+	"zephra.example/zephra/internal/center/openadr"
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
@@ -199,11 +200,14 @@ func (n *node) createOperatorAPI() {
 	saveRequests := func(ctx context.Context) error { return auditQueue.SaveRecords(ctx, n.readings) }
 	n.jobs = append(n.jobs, periodicJob{recordInterval, saveRequests, "audit records of requests not saved; retrying"})
 	if !n.Node.IsGateway() {
+		utility := openadr.NewClient(n.backend)
 		alarms := api.NewAlarmRecorder(n.backend, n.readings)
 		n.jobs = append(n.jobs,
 			periodicJob{salesPollInterval, n.replica.RunSalesTask, "schedules were not checked"},
 			periodicJob{api.AlarmInterval, alarms.SaveTransitions, "alarms not saved; retrying"},
 			periodicJob{api.AlarmInterval, alarms.ArchiveAlarms, "ended alarms not archived; retrying"},
+			periodicJob{openadr.JobInterval, utility.PollServer, "OpenADR events not saved; retrying"},
+			periodicJob{openadr.JobInterval, utility.ReconcileCalls, "OpenADR call not saved; retrying"},
 			periodicJob{api.SettlementInterval, n.operatorAPI.RecordSettlement, "trades not settled; retrying"},
 			periodicJob{api.SampleInterval, sampler.RecordSample, "the fleet series has a gap"},
 			periodicJob{api.RefreshPollInterval, reports.RefreshReports, "earnings were not refreshed"})

@@ -42,6 +42,9 @@ type Change struct {
 	EnrollSite        *Enrollment       `json:",omitempty"`
 	RevokeCertificate string            `json:",omitempty"`
 
+	SetOpenADR    *OpenADRSettings `json:",omitempty"`
+	UpdateOpenADR *OpenADRProgress `json:",omitempty"`
+
 	AcknowledgeAlarm *AlarmAcknowledgement `json:",omitempty"`
 	UpdateAlarms     *AlarmUpdate          `json:",omitempty"`
 }

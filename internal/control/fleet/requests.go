@@ -32,6 +32,8 @@ func (t *transaction) applyRequest(request *Request) {
 	digest, _ := change.ComputeDigest() // The change was encoded as JSON before it entered the log.
 	result := &Result{Key: change.Key, Digest: digest, Version: t.Version, Time: t.command.Time}
 	switch saved := t.Results.Find(change.Key); {
+	case change.UpdateOpenADR != nil:
+		t.OpenADR.applyProgress(change.UpdateOpenADR)
 	case change.UpdateAlarms != nil:
 		t.Alarms.applyUpdate(change.UpdateAlarms)
 	case saved != nil && saved.Digest == digest:
@@ -112,6 +114,9 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 		return t.updateEconomics(change.Economics, result)
 	case change.AcknowledgeAlarm != nil:
 		return OperationAcknowledgeAlarm, t.acknowledgeAlarm(change.AcknowledgeAlarm, change.Actor)
+	case change.SetOpenADR != nil:
+		t.OpenADR.setSettings(change.SetOpenADR)
+		return OperationSetOpenADR, nil
 	case change.CloseMonth != nil:
 		return OperationCloseMonth, t.closeMonth(change)
 	case change.Tokens != nil:

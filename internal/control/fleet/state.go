@@ -83,6 +83,7 @@ type State struct {
 	Signals     Signals
 
 	SignalHistory SignalHistory
+	OpenADR       OpenADRState
 	ClosedMonths  ClosedMonths
 	Raises        RaiseBook
 	// DrainingSites lists the rows whose Service is escrow.Draining.

@@ -11,6 +11,7 @@ import { createCallsPage } from "./pages/calls.js";
 import { createRaisesPage } from "./pages/raises.js";
 import { createDispatchPage } from "./pages/dispatch.js";
 import { createFleetPage } from "./pages/fleet.js";
+import { createOpenAdrPage } from "./pages/openadr.js";
 import { createSettlementPage } from "./pages/settlement.js";
 import { createSitePage } from "./pages/site.js";
 import { createSitesPage } from "./pages/sites.js";
@@ -28,6 +29,7 @@ const ROUTES = new Map([
   ["/settlement", createSettlementPage],
   ["/alarms", createAlarmsPage],
   ["/audit", createAuditPage],
+  ["/openadr", createOpenAdrPage],
   ["/calls", createCallsPage],
   ["/raises", createRaisesPage],
   ["/standby", createStandbyPage],

@@ -1,0 +1,112 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+)
+
+const (
+	defaultPollSeconds    = 10
+	maxClientSecretLength = 4096
+)
+
+func (s *Server) registerOpenADR(api huma.API) {
+	const path = "/v1/openadr"
+	registerOperation(api, http.MethodGet, path, "get-openadr", "State of the OpenADR client", s.getOpenADR)
+	registerOperation(api, http.MethodPut, path, "set-openadr", "Configure the OpenADR client", s.setOpenADR)
+	registerOperation(api, http.MethodDelete, path, "disable-openadr", "Disable the OpenADR client", s.disableOpenADR)
+}
+
+// findOpenADRError returns "" for valid settings.
+func findOpenADRError(request *client.OpenADRRequest) string {
+	address, err := url.Parse(request.URL)
+	switch {
+	case err != nil || address.Scheme != "https" || address.Hostname() == "" || address.User != nil ||
+		address.RawQuery+address.Fragment != "":
+		return "url must be an https URL without credentials, query or fragment"
+	case request.ClientSecret == "" || len(request.ClientSecret) > maxClientSecretLength:
+		return fmt.Sprintf("client_secret must have 1 to %d bytes", maxClientSecretLength)
+	case request.CACertificate != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(request.CACertificate)):
+		return "ca_certificate has no PEM certificate"
+	}
+	isMapped := map[string]bool{}
+	for index, mapping := range request.Mappings {
+		if mapping.Scale == 0 || isMapped[mapping.PayloadType] {
+			return fmt.Sprintf("mappings[%d] must have a nonzero scale and a unique payload_type", index)
+		}
+		isMapped[mapping.PayloadType] = true
+	}
+	return ""
+}
+
+func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenADRRequest]) (client.Change, error) {
+	body := input.Body
+	if reason := findOpenADRError(&body); reason != "" {
+		return client.Change{}, newFinalRefusal(client.CodeInvalid, "%s", reason)
+	}
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetOpenADR: &fleet.OpenADRSettings{
+		URL: body.URL, ProgramID: body.ProgramID, ClientName: body.ClientName, ClientID: body.ClientID,
+		ClientSecret: body.ClientSecret, CACertificate: body.CACertificate, Targets: body.Targets,
+		PollSeconds: cmp.Or(body.PollSeconds, defaultPollSeconds),
+		Mappings: convertAll(body.Mappings, func(mapping client.OpenADRMapping) fleet.OpenADRMapping {
+			return fleet.OpenADRMapping(mapping)
+		}),
+	}})
+}
+
+func (s *Server) disableOpenADR(ctx context.Context, input *ChangeHeaders) (client.Change, error) {
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetOpenADR: &fleet.OpenADRSettings{}})
+}
+
+func (s *Server) getOpenADR(context.Context, *struct{}) (client.OpenADRStatus, error) {
+	return readAppliedView(s.backend, func(view *round.View) (client.OpenADRStatus, error) {
+		return convertOpenADR(view.State.OpenADR.Settings, view.State.OpenADR.Progress), nil
+	})
+}
+
+func convertOpenADR(settings fleet.OpenADRSettings, progress fleet.OpenADRProgress) client.OpenADRStatus {
+	status := client.OpenADRStatus{State: "connecting", Failure: progress.Failure}
+	switch {
+	case settings.URL == "":
+		return client.OpenADRStatus{State: "disabled"}
+	case progress.Failure != "":
+		status.State = "failing"
+	case progress.HasPolled:
+		status.State = "connected"
+	}
+	status.Settings = &client.OpenADRSettings{
+		URL: settings.URL, ProgramID: settings.ProgramID, ClientName: settings.ClientName, ClientID: settings.ClientID,
+		CACertificate: settings.CACertificate, Targets: settings.Targets, PollSeconds: settings.PollSeconds,
+		Mappings: convertAll(settings.Mappings, func(mapping fleet.OpenADRMapping) client.OpenADRMapping {
+			return client.OpenADRMapping(mapping)
+		}),
+	}
+	status.Events = convertAll(progress.Events, func(event fleet.OpenADREvent) client.OpenADREvent {
+		return client.OpenADREvent{
+			ID: event.ID, ReceivedAt: event.ReceivedAt.Time(), IsReported: event.IsReported, Problem: event.Problem,
+		}
+	})
+	return status
+}
+
+func describeOpenADRFailure(view *round.View) string { return view.State.OpenADR.Progress.Failure }
+
+// describeOpenADRProblem describes the newest event that is not followed in full.
+func describeOpenADRProblem(view *round.View) (message string) {
+	for _, event := range view.State.OpenADR.Progress.Events {
+		if event.Problem != "" {
+			message = fmt.Sprintf("OpenADR event %q: %s", event.ID, event.Problem)
+		}
+	}
+	return message
+}

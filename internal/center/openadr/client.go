@@ -1,0 +1,85 @@
+// Package openadr is an OpenADR 3.1 polling client that runs on the leader. It saves the utility's events in the
+// control log, and derives standby calls, prices and reports from the saved events only.
+package openadr
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/replication/replica"
+)
+
+const (
+	// JobInterval is the period of PollServer and ReconcileCalls.
+	JobInterval = 250 * time.Millisecond
+	// actor names the client in the audit log and in its calls.
+	actor = "(openadr)"
+)
+
+// Backend is the part of api.Backend that the client uses.
+type Backend interface {
+	Submit(ctx context.Context, change fleet.Change) (*fleet.Result, error)
+	ReadApplied(read func(*round.View))
+	WaitForRead(ctx context.Context) error
+	WatchStatus() (replica.Status, <-chan struct{})
+}
+
+// Client does nothing unless its node leads. Neither of its methods may run concurrently with itself.
+type Client struct {
+	backend    Backend
+	connection *connection
+	polledAt   fleet.UnixMilli
+}
+
+// NewClient returns a client that takes its settings from the replicated state.
+func NewClient(backend Backend) *Client { return &Client{backend: backend} }
+
+// snapshot is a copy of the replicated state that the client needs.
+type snapshot struct {
+	fleet.OpenADRState
+	now     fleet.UnixMilli
+	regions []string
+	calls   fleet.CallLog
+	// isFinished holds the references of the calls that completed or that an operator ended.
+	isFinished map[string]bool
+}
+
+// readSnapshot returns nil unless this node leads and the client has ever been configured.
+func (c *Client) readSnapshot() (state *snapshot) {
+	if status, _ := c.backend.WatchStatus(); !status.IsLeader {
+		return nil
+	}
+	c.backend.ReadApplied(func(view *round.View) {
+		if view.State.OpenADR.Progress.Revision == 0 {
+			return
+		}
+		state = &snapshot{
+			OpenADRState: view.State.OpenADR, now: fleet.UnixMilli(view.Time.UnixMilli()),
+			regions: slices.Clone(view.State.Regions), calls: slices.Clone(view.State.Calls),
+			isFinished: map[string]bool{},
+		}
+		for index := range state.calls {
+			if call := &state.calls[index]; call.Actor == actor && call != state.calls.GetOpen() {
+				state.isFinished[call.Reference] = view.State.Results.Find(formatEndKey(call)) == nil
+			}
+		}
+	})
+	return state
+}
+
+// refusalError is the reason for which the state machine refused a change.
+type refusalError string
+
+func (e refusalError) Error() string { return string(e) }
+
+func (c *Client) submitChange(ctx context.Context, change fleet.Change) error {
+	change.Actor = actor
+	result, err := c.backend.Submit(ctx, change)
+	if err == nil && result.Refusal != nil {
+		return refusalError(result.Refusal.Reason)
+	}
+	return err
+}

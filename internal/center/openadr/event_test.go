@@ -1,0 +1,36 @@
+package openadr
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
+)
+
+var priceMappings = []fleet.OpenADRMapping{{PayloadType: "PRICE", Action: client.OpenADRDayAheadPrice, Scale: 1}}
+
+const truncatedEvent = `{"duration":"PT45M","intervalPeriod":{"start":"0001-01-01","duration":"PT1H"},
+	"intervals":[{"payloads":[{"type":"PRICE","values":[1,2]}]},{"payloads":[{"type":"PRICE","values":[3]}]}]}`
+
+func TestDateOnlyStartPackedValuesAndTruncation(t *testing.T) {
+	parsed, err := parseEvent(fleet.OpenADREvent{JSON: truncatedEvent, ReceivedAt: 5}, priceMappings)
+	require.NoError(t, err)
+	expected := []segment{{start: 5, end: 1_800_005, value: 1}, {start: 1_800_005, end: 2_700_005, value: 2}}
+	require.Equal(t, expected, parsed.segments[client.OpenADRDayAheadPrice])
+}
+
+func FuzzParseEvent(f *testing.F) {
+	f.Add(truncatedEvent)
+	f.Fuzz(func(t *testing.T, text string) {
+		parsed, _ := parseEvent(fleet.OpenADREvent{JSON: text}, priceMappings)
+		for _, segments := range parsed.segments {
+			for _, part := range segments {
+				require.Less(t, part.start, part.end)
+			}
+			update, _ := convertPrices(segments)
+			require.LessOrEqual(t, len(update.PerMWh), int(maxPriceSpan/fleet.PriceInterval))
+		}
+	})
+}

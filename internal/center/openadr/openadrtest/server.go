@@ -1,0 +1,144 @@
+// Package openadrtest is an OpenADR 3.1 server for tests. Like real ones, it stores a repeated report twice, and
+// keeps listing cancelled events.
+package openadrtest
+
+import (
+	"cmp"
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"zephra.example/zephra/client"
+)
+
+// Secret is the client secret that a Server accepts.
+const Secret = "test-secret-7f3a91"
+
+// State is the content and the injected faults of a Server.
+type State struct {
+	Events  map[string]json.RawMessage
+	Reports []json.RawMessage
+	// Only the newest of the TokenCount tokens is valid. Any other gets InvalidTokenStatus, or else 401.
+	TokenCount, InvalidTokenStatus int
+	// UnlistedID is missing from lists. A request whose URL contains FailingURL, if set, gets status 500.
+	UnlistedID, FailingURL string
+	// OnReport runs after a report is stored and before the response.
+	OnReport func()
+}
+
+// Server listens on the loopback interface.
+type Server struct {
+	// Settings connect a fleet to this server.
+	Settings client.OpenADRRequest
+	mutex    sync.Mutex
+	state    State
+}
+
+// StartServer starts a server. If SchemaVariable is set, it validates all traffic.
+func StartServer(t *testing.T) *Server {
+	s := &Server{state: State{Events: map[string]json.RawMessage{}, Reports: []json.RawMessage{}}}
+	listener := httptest.NewTLSServer(addValidation(t, http.HandlerFunc(s.serveRequest)))
+	t.Cleanup(listener.Close)
+	s.Settings = client.OpenADRRequest{ClientSecret: Secret, OpenADRSettings: client.OpenADRSettings{
+		URL: listener.URL, ProgramID: "standby", ClientName: "zephra", ClientID: "fleet", PollSeconds: 1,
+		CACertificate: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: listener.Certificate().Raw})),
+		Targets:       []string{"batteries"},
+		Mappings: []client.OpenADRMapping{
+			{PayloadType: "DISPATCH_SETPOINT", Action: client.OpenADRStandbyCall, Scale: -1000},
+			{PayloadType: "PRICE", Action: client.OpenADRDayAheadPrice, Scale: 1000},
+			{PayloadType: "EXPORT_PRICE", Action: client.OpenADRRealTimePrice, Scale: 1000},
+			{PayloadType: "DELTA_USAGE", Action: client.OpenADREnergyReport, Scale: -1000},
+		},
+	}}
+	return s
+}
+
+// UpdateState calls update with exclusive access to the state.
+func (s *Server) UpdateState(update func(*State)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(&s.state)
+}
+
+// SetEvent creates or replaces an event. fields are JSON members besides the metadata.
+func (s *Server) SetEvent(id, fields string) {
+	s.UpdateState(func(state *State) {
+		state.Events[id] = fmt.Appendf(nil, `{"id":%q,"objectType":"EVENT","programID":"standby",
+			"createdDateTime":"2027-01-01T00:00:00Z","modificationDateTime":"2027-01-01T00:00:00Z",%s}`, id, fields)
+	})
+}
+
+// SetCall sets an event that asks for discharge and for a report.
+func (s *Server) SetCall(id, start, duration string, powerKW int) {
+	s.SetEvent(id, fmt.Sprintf(`"intervalPeriod":{"start":%q,"duration":%q},
+		"reportDescriptors":[{"payloadType":"DELTA_USAGE","aggregate":true}],
+		"intervals":[{"id":7,"payloads":[{"type":"DISPATCH_SETPOINT","values":[%d]}]}]`, start, duration, -powerKW))
+}
+
+// ListReports returns the stored reports.
+func (s *Server) ListReports() (reports []json.RawMessage) {
+	s.UpdateState(func(state *State) { reports = state.Reports })
+	return reports
+}
+
+func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	s.UpdateState(func(state *State) {
+		status, body := state.handleRequest(request)
+		writer.Header().Set("Content-Type", "application/json")
+		writer.WriteHeader(status)
+		_ = json.NewEncoder(writer).Encode(body) // The client may have been killed.
+	})
+}
+
+func (s *State) handleRequest(request *http.Request) (status int, body any) {
+	type object = map[string]any
+	path, query := request.URL.Path, request.URL.Query()
+	switch event := s.Events[strings.TrimPrefix(path, "/events/")]; {
+	case path == "/auth/server":
+		return http.StatusOK, object{"tokenURL": "https://" + request.Host + "/auth/token"}
+	case s.FailingURL != "" && strings.Contains(request.URL.String(), s.FailingURL):
+		return http.StatusInternalServerError, object{}
+	case path == "/auth/token" && request.PostFormValue("client_secret") != Secret:
+		return http.StatusBadRequest, object{"error": "invalid_client", "error_description": request.PostForm.Encode()}
+	case path == "/auth/token":
+		s.TokenCount++
+		return http.StatusOK, object{"access_token": strconv.Itoa(s.TokenCount), "token_type": "Bearer"}
+	case request.Header.Get("Authorization") != fmt.Sprint("Bearer ", s.TokenCount):
+		return cmp.Or(s.InvalidTokenStatus, http.StatusUnauthorized), object{}
+	case path == "/events":
+		events := []json.RawMessage{}
+		for _, id := range slices.Sorted(maps.Keys(s.Events)) {
+			if id != s.UnlistedID && query.Get("targets") == "batteries" {
+				events = append(events, s.Events[id])
+			}
+		}
+		skip, _ := strconv.Atoi(query.Get("skip"))
+		limit, _ := strconv.Atoi(query.Get("limit"))
+		return http.StatusOK, events[min(skip, len(events)):min(skip+limit, len(events))]
+	case event != nil:
+		return http.StatusOK, event
+	case path == "/reports" && request.Method == http.MethodGet:
+		return http.StatusOK, s.Reports
+	case path == "/reports":
+		content, _ := io.ReadAll(request.Body)
+		report := json.RawMessage(`{"id":"report","objectType":"REPORT","clientID":"fleet",
+			"createdDateTime":"2027-01-01T00:00:00Z","modificationDateTime":"2027-01-01T00:00:00Z",` +
+			strings.TrimPrefix(string(content), "{"))
+		s.Reports = append(s.Reports, report)
+		if s.OnReport != nil {
+			s.OnReport()
+		}
+		return http.StatusCreated, report
+	default:
+		return http.StatusNotFound, object{}
+	}
+}

@@ -1,0 +1,97 @@
+// The OpenADR client: its connection, its saved events and its settings.
+
+import { Resource } from "../api.js";
+import { proposeChange } from "../change.js";
+import { createHtml, updateChildren } from "../dom.js";
+import { formatDateTime } from "../format.js";
+import {
+  createBanner, createButton, createCard, createErrorBanner, createForm, createGroup, createInput, createNote,
+  createTable,
+} from "../widgets.js";
+
+/**
+ * @typedef {object} OpenAdrSettings
+ * @property {string} url
+ * @property {string} program_id
+ * @property {string} [ca_certificate]
+ * @property {number} poll_seconds
+ * @property {{payload_type: string, action: string, scale: number}[]} mappings
+ */
+
+/** @typedef {{id: string, received_at: string, reported: boolean, problem?: string}} OpenAdrEvent */
+
+const PATH = "/v1/openadr";
+const ACTIONS = [
+  ["standby_call", "Standby call", "W of discharge"],
+  ["day_ahead_price", "Day-ahead price", "per MWh"],
+  ["real_time_price", "Real-time price", "per MWh"],
+  ["energy_report", "Energy report", "Wh delivered"],
+];
+
+/** @param {Record<string, string>} fields @param {OpenAdrSettings} [saved] @returns {void} */
+function proposeSettings(fields, saved) {
+  const { url, program_id, client_name, client_id, client_secret } = fields;
+  const mappings = ACTIONS.filter(([action]) => fields[action])
+    .map(([action]) => ({ action, payload_type: fields[action], scale: Number(fields[`${action}_scale`]) }));
+  proposeChange({
+    title: `Follow program ${program_id} at ${url}`, method: "PUT", path: PATH,
+    body: {
+      url, program_id, client_name, client_id, client_secret, mappings,
+      targets: fields.targets.split(",").map((target) => target.trim()).filter(Boolean),
+      poll_seconds: saved?.poll_seconds, ca_certificate: saved?.url === url ? saved.ca_certificate : undefined,
+    },
+    details: mappings.map((mapping) => `${mapping.payload_type}: ${mapping.action}, scale ${mapping.scale}`),
+    warnings: ["The fleet follows this server's events without confirmation."],
+  });
+}
+
+/** @returns {void} */
+function proposeDisabling() {
+  proposeChange({
+    title: "Disable OpenADR", method: "DELETE", path: PATH,
+    warnings: ["This removes the settings and unsent reports, and ends a call that the utility placed."],
+  });
+}
+
+/** @param {PageContext} context @returns {Page} */
+export function createOpenAdrPage({ signal }) {
+  /** @type {Resource<{state: string, failure?: string, settings?: OpenAdrSettings, events?: OpenAdrEvent[]}>} */
+  const status = new Resource(() => PATH, { intervalMs: 1_000, signal });
+  const form = createForm("openadr-form", (fields) => proposeSettings(fields, status.value?.settings),
+    createInput("Server URL", { name: "url", type: "url", required: true }),
+    createInput("Program ID", { name: "program_id", required: true }),
+    createInput("Client name", { name: "client_name", required: true }),
+    createInput("Client ID", { name: "client_id", required: true }),
+    createInput("Client secret", { name: "client_secret", type: "password", autocomplete: "off", required: true }),
+    createInput("Targets, separated by commas", { name: "targets" }),
+    ...ACTIONS.flatMap(([action, label, unit]) => [
+      createInput(`${label}: payload type`, { name: action }),
+      createInput(`${label}: scale (${unit})`, { name: `${action}_scale`, type: "number", step: "any" }),
+    ]),
+    createHtml("button", { class: "primary" }, "Save settings"));
+  const summary = createGroup("stack");
+  return {
+    title: "OpenADR",
+    element: createGroup("stack",
+      createHtml("h1", {}, "OpenADR"), summary, createCard("New settings", undefined, form)),
+    render() {
+      const { state, failure, settings, events } = status.value ?? {};
+      updateChildren(summary, createErrorBanner("the OpenADR status", status.error),
+        failure && createBanner("critical", "The utility's server is not usable", failure),
+        state && createNote(`The client is ${state}.`),
+        settings && createCard(`Program ${settings.program_id} at ${settings.url}`,
+          createButton("Disable", proposeDisabling),
+          createTable(settings.mappings, "No mappings", [
+            ["Payload type", (mapping) => mapping.payload_type],
+            ["Action", (mapping) => mapping.action],
+            ["Scale", (mapping) => String(mapping.scale), "number"],
+          ])),
+        settings && createCard("Events", undefined, createTable(events ?? [], "No events", [
+          ["Event", (event) => event.id],
+          ["Received", (event) => formatDateTime(event.received_at)],
+          ["Reported", (event) => event.reported ? "Yes" : "No"],
+          ["Problem", (event) => event.problem, "wrap"],
+        ])));
+    },
+  };
+}

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/go-json-experiment/json"
+	"github.com/spf13/cobra"
+
+	"zephra.example/zephra/client"
+)
+
+func newOpenADRCommand() *cobra.Command {
+	set := &cobra.Command{Use: "set FILE", Short: "Load the settings from a JSON file", Args: cobra.ExactArgs(1)}
+	show := &cobra.Command{Use: "show", Short: "Show the connection and the events", Args: cobra.NoArgs}
+	disable := &cobra.Command{Use: "disable", Short: "Stop following the utility's server", Args: cobra.NoArgs}
+	getStatus := func(ctx context.Context, api *client.Client, _ []string) (client.OpenADRStatus, error) {
+		return api.GetOpenADRStatus(ctx)
+	}
+	return newGroup("openadr", "Take standby calls and prices from the utility's OpenADR server",
+		bindChange(set, setOpenADR), bindQuery(show, writeOpenADR, getStatus),
+		bindChange(disable, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
+			return api.DisableOpenADR(ctx)
+		}))
+}
+
+func setOpenADR(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+	content, err := os.ReadFile(arguments[0])
+	if err != nil {
+		return client.Change{}, err
+	}
+	var request client.OpenADRRequest
+	if err := json.Unmarshal(content, &request, json.RejectUnknownMembers(true)); err != nil {
+		return client.Change{}, fmt.Errorf("%s: %w", arguments[0], err)
+	}
+	return api.SetOpenADR(ctx, request)
+}
+
+func writeOpenADR(output io.Writer, status client.OpenADRStatus) {
+	table := newTable(output)
+	defer table.Flush()
+	table.addRow("State", status.State)
+	if status.Settings == nil {
+		return
+	}
+	table.addRow("Failure", cmp.Or(status.Failure, "-"))
+	table.addRow("Server", status.Settings.URL)
+	table.addRow("Program", status.Settings.ProgramID)
+	for _, mapping := range status.Settings.Mappings {
+		table.addRow("Mapping", fmt.Sprintf("%s: %s, scale %g", mapping.PayloadType, mapping.Action, mapping.Scale))
+	}
+	table.addRow("EVENT", "RECEIVED", "REPORTED", "PROBLEM")
+	for _, event := range status.Events {
+		table.addRow(event.ID, event.ReceivedAt, event.IsReported, cmp.Or(event.Problem, "-"))
+	}
+}
