@@ -42,11 +42,12 @@ type interval struct {
 
 // event holds the fields of an OpenADR event that the client uses.
 type event struct {
-	Priority          uint32
-	Duration          string
-	IntervalPeriod    period
-	Intervals         []interval
-	ReportDescriptors []json.RawMessage
+	Priority           uint32
+	Duration           string
+	IntervalPeriod     period
+	Intervals          []interval
+	ReportDescriptors  []json.RawMessage
+	PayloadDescriptors []struct{ PayloadType, Units string }
 
 	// segments holds the mapped values by action.
 	segments map[string][]segment
@@ -91,7 +92,7 @@ func parseEvent(saved fleet.OpenADREvent, mappings []fleet.OpenADRMapping) (even
 	next, startErr := parseStart(parsed.IntervalPeriod.Start, saved.ReceivedAt)
 	// The schema's default of PT0S for the event's own duration sets no limit.
 	total, durationErr := parseDuration(cmp.Or(parsed.Duration, "PT0S"))
-	if err := cmp.Or(startErr, durationErr); err != nil {
+	if err := cmp.Or(startErr, durationErr, parsed.checkUnits(mappings)); err != nil {
 		return event{}, err
 	}
 	limit := fleet.UnixMilli(math.MaxInt64)
@@ -115,6 +116,21 @@ func parseEvent(saved fleet.OpenADREvent, mappings []fleet.OpenADRMapping) (even
 		return event{}, errors.New("duration exceeds the intervals, and looping is not supported")
 	}
 	return parsed, nil
+}
+
+// scaleByUnit holds the factor from a power to watts, and from a price per unit of energy to one per MWh.
+var scaleByUnit = map[string]float64{"W": 1, "KW": 1e3, "MW": 1e6, "KWH": 1e3, "MWH": 1}
+
+// checkUnits refuses an event that states a unit which contradicts the scale of its mapping.
+func (e *event) checkUnits(mappings []fleet.OpenADRMapping) error {
+	for _, descriptor := range e.PayloadDescriptors {
+		mapping, expected := findMapping(mappings, descriptor.PayloadType), scaleByUnit[strings.ToUpper(descriptor.Units)]
+		if mapping.Action != "" && expected != 0 && math.Abs(mapping.Scale) != expected {
+			return fmt.Errorf("%s has units %s, which need a scale of ±%g, but its mapping has %g",
+				mapping.PayloadType, descriptor.Units, expected, mapping.Scale)
+		}
+	}
+	return nil
 }
 
 func findMapping(mappings []fleet.OpenADRMapping, payloadType string) fleet.OpenADRMapping {

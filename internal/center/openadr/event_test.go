@@ -34,3 +34,13 @@ func FuzzParseEvent(f *testing.F) {
 		}
 	})
 }
+
+func TestStatedUnitMustMatchTheScale(t *testing.T) {
+	saved := fleet.OpenADREvent{JSON: `{"payloadDescriptors": [{"payloadType": "POWER", "units": "KW"}]}`}
+	mappings := []fleet.OpenADRMapping{{PayloadType: "POWER", Action: client.OpenADRStandbyCall, Scale: -1000}}
+	_, err := parseEvent(saved, mappings)
+	require.NoError(t, err)
+	mappings[0].Scale = 1e6
+	_, err = parseEvent(saved, mappings)
+	require.ErrorContains(t, err, "POWER has units KW, which need a scale of ±1000")
+}
