@@ -90,7 +90,7 @@ func TestCommitmentAboveChargeFollowsChargeAndIsReleased(t *testing.T) {
 	}
 	// A share follows the charge in steps of 2% of Limit or more, and no site charges 20% of Limit.
 	assertCountWithin(t, "changes while charging", 1, 4000*10, changeCount)
-	f.assertAllBoundsMet(t)
+	f.assertTotalForRegions(t, 5)
 	f.requirement = original
 	f.runUntilStable(t, false)
 	f.assertTotalForRegions(t, 5)
