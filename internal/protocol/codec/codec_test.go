@@ -1,6 +1,7 @@
 package codec_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -72,6 +73,16 @@ func TestUnknownFieldsAreSkippedUnlessDecodingIsStrict(t *testing.T) {
 		require.Equal(t, record{Count: 7, Items: []item{{Size: -1}, {Size: 2}}}, older)
 		require.NoError(t, codec.DecodeStrict(data, actual.code))
 		require.Equal(t, newer, actual)
+	}
+}
+
+func TestDecodeRefusesTruncationWithinAField(t *testing.T) {
+	fieldOffsets := []int{1, 4, 6, 10, 16}
+	for size := range encodedRecord {
+		if !slices.Contains(fieldOffsets, size) {
+			err := codec.Decode(encodedRecord[:size], new(record).code)
+			require.ErrorIs(t, err, codec.ErrMalformed, "size %d", size)
+		}
 	}
 }
 

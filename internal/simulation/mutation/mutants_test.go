@@ -205,6 +205,10 @@ var mutants = []mutant{
 		{"replication/replica/recovery.go", "r.startRecoveryRound(KindTermRequest)", "r.recovery.isFenced, r.recovery.isComplete = true, true"},
 		{"replication/replica/replica.go", "r.provesLostEntries(message)", "false"},
 	}},
+	{"R2 voter skips its recovery",
+		detector{"replication/replica", "TestOldDiskDoesNotElectLaggingVoter", "applied index .* with digest"},
+		[]replacement{{"replication/replica/recovery.go", "r.startRecoveryRound(KindTermRequest)",
+			"r.recovery.isFenced, r.recovery.isComplete = true, true"}}},
 	{"R2 witness matches any disk", expectViolation("P3: |R2: |panic: "), []replacement{
 		{"replication/replica/witness.go", "(state == w.Saved || state == w.Writing)", "state.Last.Index > 0"},
 	}},

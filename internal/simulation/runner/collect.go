@@ -101,14 +101,23 @@ func waitForConvergence(ctx context.Context, api *client.Client, drainedAt units
 	})
 }
 
+// awaitsCharge reports whether the shares may be below the commitment. Either a standby call is running, or free
+// charge cannot cover the deficit, and the fleet is charging or an order keeps it from that (D1).
+func awaitsCharge(status *client.FleetStatus) bool {
+	// These allow for the discharge loss, and for the capacity that the allocator leaves above a floor.
+	const deliverablePercent, unusedPercent = 90, 3
+	freeCharge := (status.Tradable*deliverablePercent - status.Capacity*unusedPercent) / 100
+	lacksCharge := status.GrantedReserve+freeCharge < status.Settings.Commitment
+	hasCall := status.Refill != nil && status.Refill.Deadline.IsZero()
+	return hasCall || lacksCharge && (status.Power < 0 || len(status.Orders) > 0)
+}
+
 // checkSettled does not require confirmed shares, because a raise may be pending for hours while batteries charge (E7).
 func checkSettled(status *client.FleetStatus) error {
 	if progress := status.Rebalance; progress.Active {
 		return fmt.Errorf("the rebalance has saved %d of %d share changes", progress.SavedChangeCount, progress.TotalChangeCount)
 	}
-	// Shares follow the charge, which must then be rising or be held back by an order or a standby call (D1).
-	awaitsCharge := status.Power < 0 || len(status.Orders) > 0 || status.Refill != nil && status.Refill.Deadline.IsZero()
-	if status.GrantedReserve < status.Settings.Commitment && !awaitsCharge {
+	if status.GrantedReserve < status.Settings.Commitment && !awaitsCharge(status) {
 		return fmt.Errorf("granted reserve is %.3f MWh, expected at least %.3f", status.GrantedReserve.MWh(), status.Settings.Commitment.MWh())
 	}
 	return checkLeases(status)
