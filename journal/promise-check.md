@@ -181,3 +181,57 @@ The shortfall of 3.7 MW was absent, but that run proves nothing: the isolated re
 scenario's first 20 s, which isolates the leader and kills no replica, was therefore run three times with and without the fix.
 At 1.6 and 3.2 s after the isolation, the fleet was 1.6 to 2.0 MW below its orders without the fix, and within 4 kW with it.
 The new simulation case also fails without the fix (3.4 s off the order, against 0.4 s).
+
+## A new check at 27ff43a, with timetables, datagrams, calls and schedules
+
+A model that wrote none of the product wrote new scenarios and a new checker of the raw history. Its 25 checks cover P1 to P6,
+D1 to D5, E8, S4 and R2. For R4 it only searches the logs for a divergence. Each check detected a mutated history, 31 in all.
+
+Six scenarios of 60 s ran with 100 sites, each through the stream relay and with 3% packet loss. They have old and empty disks,
+witness restarts, pauses, one-way cuts, an isolated minority, clock steps, dismissals, blackouts, a call, schedules and a signal.
+Five of the six also ran shortly before that commit. The machine was shared, at load averages near 170.
+
+None of the 22 runs violated P1 to P6. Of the 12 at this commit, 8 passed both checkers. The last three rows explain the others.
+
+| Finding | Cause | Result |
+| --- | --- | --- |
+| A downlink cut 0.3 s after an order left the fleet 1.5 of 10 MW off for 16 s. The stream relay shows 1.4 s | Real TCP sends no new data without acknowledgements, so the report that withdraws the step never arrived | Fixed in 27ff43a, except for sites without datagrams (1.9 MW for 16 s) |
+| A call delivered 116.0 of 120 kWh with 5 sites paused, and left about 4 s of its overrun unused. Only this checker fails it | The stated power of silent sites counts as delivered | Open |
+| 0.16 to 0.19 MW off for 4.5 s, until a cut ended | A site that restarts without contact starts to recharge about 10 s later, after its lease has ended | Open |
+| Up to 1.9 MW off for 7.3 s after 24 controllers and the leader were killed together, in both variants | Inferred from the sizes: the dead node saw no close, so its sites counted as running. Neither checker treats that as a stop without evidence | Open |
+
+Two more findings failed no check:
+
+- With half the sites near their floors, an order of 1 MW makes them charge 8.7 MW from the others, to reduce the total of
+  the shares. 74a05a9 does the same. The losses are nearly as large as the order.
+- With 20 seeds instead of 3, the case "uplink cut" of `TestDeliveryDuringFaults` misses its limit: 3.1 s, against 0.9 s at 74a05a9.
+
+Wrong guesses: the downlink fault first looked like a lost Goodbye, but a cut under a held order did not reproduce it. The D2
+check first expected power for 27.7 s from the anchor. That is only the upper bound, so it now requires power until the fallback,
+and for at least the documented 19 s. Nobody reviewed that correction.
+
+Not covered: mixed versions, several machines, power loss, tariffs and demand limits, a schedule that needs charging,
+`standby_call_in_split`, a blackout during a cut, SunSpec, restores and the console.
+
+### Review of the tests and checks that changed since 74a05a9
+
+| Change | Verdict |
+| --- | --- |
+| Paused controllers may cost 21.7 s, not 1.5 or 2 s | Justified by D3, and a real cost: 19 to 20.5 s in 20 seeds. Four other limits became stricter |
+| The tests of suspended setpoints are gone | Justified by D2; tests of timetables replace them |
+| `TestLastingLossOfChargeLowersHeld` starts later | Justified: with the old timing it finds 7 Wh, which fits a recharge that starts one sample earlier |
+| The simulation's Goodbye and resets | Justified. Its streams still deliver data without acknowledgements, which hid the downlink fault |
+| Allocator and contingency tests | Justified by D1, at 25,884 share changes instead of at most 4,000. One upper bound was dropped needlessly: **restored** |
+| The simulation's convergence, reserve and split checks | Justified by E8, S4 and D5, or stricter |
+| `checkReplacement` | As strict for a commitment that present charge covers. For the contingency it copies the product's headroom of 10 or 25% and skips runs with plans, which D1 does not state. Restoring it needs a product change |
+| `checkSettled` | Unjustified: any open order excused a deficit, even with free charge. **Restored** for that case |
+| Reworded fields in the release test | Justified: they are not stored, and must still be present |
+| SunSpec tests | As strict, with the timer test's charge subtracted. Measured power may lag by one command |
+| The R2 mutant disables a second guard | Weaker. The original is **restored** beside it, and a unit test detects it. No mutant was removed |
+| The Saturday forecast test is gone | **Unjustified, and open**: the new forecaster fails it, with 300.3 kW instead of 307 |
+| The settlement test waits for its audit record | As strict |
+| The tests of the handshake timeout and of truncated records were gone | Unjustified: **restored** |
+| The demo's range of silent power; the count of reports in doubt; probe intervals | Justified by the changed behavior |
+| The excuse `receipt_in_transit` | Follows from D3, but is generous: it allows a whole step where the leader errs by half, and excused 23 s of one run |
+| The excuse `replaced`; imports during the response time | Justified: no order can take effect sooner |
+| Refusals, quorum losses, share lowerings, and `tracking` instead of `delivery` | Stricter |
