@@ -36,7 +36,7 @@ release:
 # use every core. A live cluster uses about a quarter of a core, so four of them fit on two cores.
 REAL_TIME_PACKAGES := ./internal/simulation/runner ./cmd/zephra-site ./internal/identity/enrollment ./internal/center/gateway
 test:
-	@go test -vet=off $(filter-out $(shell go list $(REAL_TIME_PACKAGES)),$(shell go list ./...))
+	@go test -vet=off -timeout 30m $(filter-out $(shell go list $(REAL_TIME_PACKAGES)),$(shell go list ./...))
 	go test -vet=off -p 4 -parallel 4 -timeout 30m $(REAL_TIME_PACKAGES)
 
 # Runs many seeds of the deterministic simulation. See docs/simulation.md.

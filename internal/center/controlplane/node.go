@@ -12,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/control/statehash"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -51,6 +52,7 @@ type Node struct {
 	// fleetTimeOffset is fleet time minus monotonic time, in nanoseconds.
 	fleetTimeOffset atomic.Int64
 	lastHashPeriod  fleet.UnixMilli
+	hasher          statehash.Hasher[*fleet.State]
 }
 
 // New returns a node with the state of a new cluster.

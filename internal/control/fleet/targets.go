@@ -29,6 +29,9 @@ func (t UnixMilli) GetOffset() time.Duration { return time.Duration(t) * time.Mi
 // ProjectTargets returns the targets that would hold from command on, without changing the state. The first interval
 // starts at the command's time. All requests of command must satisfy Change.IsDispatch.
 func (s *State) ProjectTargets(command *Command) (intervals []TargetInterval) {
+	if len(command.Requests) == 0 && s.hasConstantTargets(command.Time) {
+		return []TargetInterval{{Start: command.Time, Targets: s.GetTargets(command.Time)}}
+	}
 	projection := transaction{State: s.cloneTargetSources(), command: command}
 	projection.advanceTargets(command)
 	for index := range command.Requests {
@@ -46,6 +49,13 @@ func (s *State) ProjectTargets(command *Command) (intervals []TargetInterval) {
 		}
 	}
 	return intervals
+}
+
+// hasConstantTargets reports whether no target changes up to TargetHorizon after now. That holds for most of the
+// leader's scans, which then need no copy of the state.
+func (s *State) hasConstantTargets(now UnixMilli) bool {
+	next, hasSteppedBack := s.GetNextTargetChange(now), now < s.Schedules.AdvancedTo
+	return !hasSteppedBack && (next == 0 || next > now.Add(TargetHorizon))
 }
 
 // iterateTargets returns every interval from start, to which s has advanced. It advances s further.

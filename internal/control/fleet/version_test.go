@@ -125,7 +125,7 @@ func BenchmarkStateOf100000Sites(b *testing.B) {
 	state.Apply(1, 1, &Command{Requests: []Request{{Change: Change{Key: "add", AddSites: sites}}}})
 	require.Len(b, state.Sites, len(sites))
 	for name, run := range map[string]func(){
-		"HashSample":     func() { statehash.HashSample(state, 1) },
+		"HashSample":     func() { new(statehash.Hasher[*State]).HashSample(state, 1) },
 		"Hash":           func() { statehash.Hash(state) },
 		"ListUsedFields": func() { statehash.ListUsedFields(state) },
 		"EncodeSnapshot": func() { state.EncodeSnapshot() },

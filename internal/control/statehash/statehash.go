@@ -21,20 +21,29 @@ var (
 	containerKinds = []reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map}
 )
 
+// Hasher hashes values of one type, and keeps that type's field descriptions between calls. The zero value is ready
+// for use by one goroutine.
+type Hasher[T any] struct{ root field }
+
 // Hash returns the hash of all of value.
-func Hash(value any) uint64 {
-	return hashValue(value, hasher{windowLength: math.MaxInt32}).sum
+func Hash[T any](value T) uint64 { return new(Hasher[T]).Hash(value) }
+
+// Hash returns the hash of all of value.
+func (h *Hasher[T]) Hash(value T) uint64 {
+	return hashValue(&h.root, value, visitor{windowLength: math.MaxInt32})
 }
 
 // HashSample is like Hash, but reads only one window of each slice, so its cost does not grow with their lengths.
 // The seed selects the windows.
-func HashSample(value any, seed uint64) uint64 {
-	return hashValue(value, hasher{windowLength: WindowLength, seed: seed}).sum
+func (h *Hasher[T]) HashSample(value T, seed uint64) uint64 {
+	return hashValue(&h.root, value, visitor{windowLength: WindowLength, seed: seed})
 }
 
 // ListUsedFields returns the paths, such as ".Ledger.Rows.Granted", of the fields that are not zero somewhere in value.
 func ListUsedFields(value any) []string {
-	return hashValue(value, hasher{windowLength: math.MaxInt32, listsOnly: true}).root.appendUsedPaths(nil)
+	var root field
+	hashValue(&root, value, visitor{windowLength: math.MaxInt32, listsOnly: true})
+	return root.appendUsedPaths(nil)
 }
 
 // HasField reports whether T has the field at a path from ListUsedFields.
@@ -91,20 +100,19 @@ func (f *field) appendUsedPaths(paths []string) []string {
 	return paths
 }
 
-// hasher sums a term for each nonzero value, so the iteration order of a map does not matter.
-type hasher struct {
+// visitor sums a term for each nonzero value, so the iteration order of a map does not matter.
+type visitor struct {
 	windowLength int
 	seed         uint64
 	// listsOnly skips the contents of strings and byte slices.
 	listsOnly bool
 
-	root field
-	sum  uint64
+	sum uint64
 }
 
-func hashValue(value any, h hasher) *hasher {
-	h.visitValue(&h.root, 0, reflect.ValueOf(value))
-	return &h
+func hashValue(root *field, value any, v visitor) uint64 {
+	v.visitValue(root, 0, reflect.ValueOf(value))
+	return v.sum
 }
 
 func hashBytes(data []byte) uint64 { return crc64.Checksum(data, checksumTable) }
@@ -117,45 +125,45 @@ func mixWords(first, second uint64) uint64 {
 	return word ^ word>>31
 }
 
-func (h *hasher) addWord(f *field, position, word uint64) {
+func (v *visitor) addWord(f *field, position, word uint64) {
 	if word != 0 {
 		f.isUsed = true
-		h.sum += mixWords(f.pathHash^position, word)
+		v.sum += mixWords(f.pathHash^position, word)
 	}
 }
 
 // visitValue adds value, which belongs to f. position is a hash of the indexes and keys that lead to it.
-func (h *hasher) visitValue(f *field, position uint64, value reflect.Value) {
+func (v *visitor) visitValue(f *field, position uint64, value reflect.Value) {
 	switch kind := value.Kind(); {
 	case value.CanInt():
-		h.addWord(f, position, uint64(value.Int()))
+		v.addWord(f, position, uint64(value.Int()))
 	case value.CanUint():
-		h.addWord(f, position, value.Uint())
+		v.addWord(f, position, value.Uint())
 	case value.IsZero():
 	case kind == reflect.Struct:
-		h.visitStruct(f, position, value)
+		v.visitStruct(f, position, value)
 	case value.CanFloat():
-		h.addWord(f, position, math.Float64bits(value.Float()))
-	case kind == reflect.Bool, kind == reflect.String && h.listsOnly:
-		h.addWord(f, position, 1)
+		v.addWord(f, position, math.Float64bits(value.Float()))
+	case kind == reflect.Bool, kind == reflect.String && v.listsOnly:
+		v.addWord(f, position, 1)
 	case kind == reflect.Slice, kind == reflect.Array, kind == reflect.String:
-		h.visitSlice(f, position, value)
+		v.visitSlice(f, position, value)
 	case kind == reflect.Map:
 		for key, element := range value.Seq2() {
 			keyPosition := mixWords(position, Hash(key.Interface()))
-			h.addWord(f, ^keyPosition, 1)
-			h.visitValue(f, keyPosition, element)
+			v.addWord(f, ^keyPosition, 1)
+			v.visitValue(f, keyPosition, element)
 		}
 	default: // A pointer to zero differs from a nil pointer.
-		h.addWord(f, ^position, 1)
-		h.visitValue(f, position, value.Elem())
+		v.addWord(f, ^position, 1)
+		v.visitValue(f, position, value.Elem())
 	}
 }
 
-func (h *hasher) visitStruct(f *field, position uint64, value reflect.Value) {
+func (v *visitor) visitStruct(f *field, position uint64, value reflect.Value) {
 	children := f.listChildren(value.Type())
 	for index := range children {
-		h.visitValue(&children[index], position, value.Field(children[index].index))
+		v.visitValue(&children[index], position, value.Field(children[index].index))
 	}
 	if len(children) > 0 {
 		return
@@ -163,30 +171,30 @@ func (h *hasher) visitStruct(f *field, position uint64, value reflect.Value) {
 	// A type such as time.Time has no exported field, and encodes itself.
 	if marshaler, isMarshaler := reflect.TypeAssert[encoding.BinaryMarshaler](value); isMarshaler {
 		data, _ := marshaler.MarshalBinary() // Writing a snapshot reports this error.
-		h.addWord(f, position, hashBytes(data))
+		v.addWord(f, position, hashBytes(data))
 	}
 }
 
 // visitSlice adds a slice, an array or a string.
-func (h *hasher) visitSlice(f *field, position uint64, value reflect.Value) {
+func (v *visitor) visitSlice(f *field, position uint64, value reflect.Value) {
 	length := value.Len()
 	if length == 0 {
 		return
 	}
 	if value.Kind() != reflect.Array {
-		h.addWord(f, position, uint64(length))
+		v.addWord(f, position, uint64(length))
 	}
-	windowCount := (length-1)/h.windowLength + 1
-	start := h.windowLength * int(mixWords(position, h.seed)%uint64(windowCount))
-	end := start + min(h.windowLength, length-start)
+	windowCount := (length-1)/v.windowLength + 1
+	start := v.windowLength * int(mixWords(position, v.seed)%uint64(windowCount))
+	end := start + min(v.windowLength, length-start)
 	switch {
 	case value.Kind() == reflect.String:
-		h.addWord(f, ^position, hashBytes([]byte(value.String()[start:end])))
+		v.addWord(f, ^position, hashBytes([]byte(value.String()[start:end])))
 	case value.Kind() != reflect.Slice || value.Type().Elem().Kind() != reflect.Uint8:
 		for index := start; index < end; index++ {
-			h.visitValue(f, mixWords(position, uint64(index)), value.Index(index))
+			v.visitValue(f, mixWords(position, uint64(index)), value.Index(index))
 		}
-	case !h.listsOnly:
-		h.addWord(f, ^position, hashBytes(value.Bytes()[start:end]))
+	case !v.listsOnly:
+		v.addWord(f, ^position, hashBytes(value.Bytes()[start:end]))
 	}
 }

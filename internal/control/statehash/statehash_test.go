@@ -54,12 +54,13 @@ func TestHashIgnoresWhatASnapshotOmits(t *testing.T) {
 func TestSamplesReachEveryWindow(t *testing.T) {
 	const rowCount, seedCount = 3*statehash.WindowLength + 1, 100
 	unchanged := state{Rows: make([]row, rowCount)}
+	var hasher statehash.Hasher[state]
 	for _, index := range []int{0, statehash.WindowLength - 1, statehash.WindowLength, rowCount - 1} {
 		changed := state{Rows: make([]row, rowCount)}
 		changed.Rows[index].Granted = 1
 		detectedCount := 0
 		for seed := range uint64(seedCount) {
-			if statehash.HashSample(changed, seed) != statehash.HashSample(unchanged, seed) {
+			if hasher.HashSample(changed, seed) != hasher.HashSample(unchanged, seed) {
 				detectedCount++
 			}
 		}

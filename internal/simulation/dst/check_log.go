@@ -20,6 +20,7 @@ type logTruth struct {
 	leaders map[uint64]*node
 	// evidence is keyed by the data of a proposed entry.
 	evidence map[string]*contactEvidence
+	hasher   statehash.Hasher[*fleet.State]
 }
 
 // stateHashInterval is the number of entries between comparisons of the replicas' whole states (R4).
@@ -36,7 +37,7 @@ func (s *simulation) checkEntry(n *node, entry *raftpb.Entry, command *fleet.Com
 	index, ledger := entry.GetIndex(), &n.control.State.Ledger
 	totals := uint64(ledger.Confirmed + 3*ledger.Enforced + 5*ledger.ActiveCommitment + 7*ledger.ShareCapacity)
 	if index%stateHashInterval == 0 {
-		totals += statehash.Hash(n.control.State)
+		totals += s.log.hasher.Hash(n.control.State)
 	}
 	digest := crc64.Update(s.log.digests[index-1]+entry.GetTerm()+totals, digestTable, entry.Data)
 	if index <= s.log.getLastIndex() {
