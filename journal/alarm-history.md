@@ -34,3 +34,9 @@ present scope, which narrows after 10 s.
 Dropping an acknowledged alarm from the alert expression would send "resolved" for a failure that continues. An inhibition
 stops the pages instead. A test runs Prometheus 2.42 and Alertmanager 0.25 with the example files. A scrape in the second
 before an alarm is saved sees `alarm_id` 0, which can cause one extra notification.
+
+## When an alarm spreads
+
+An alarm names its regions, its nodes or its first 20 sites. It ends by itself, once
+its condition has been absent for 10 s. If it spreads to another site, region or node, it ends and a new, unacknowledged alarm
+starts. Beyond 20 sites, only a higher count or a new region is taken as spreading.

@@ -47,3 +47,22 @@ Sending files to a new replica would lift the limit, and needs a new wire format
 At 40,000 sites `force-recovery` replays up to 4 minutes of log on one core, and a backup converts the same readings from memory. Two remedies were only reasoned about.
 Passing the log on to the new voters shortens the command and delays their start by as much. A second disk format for readings in memory helps only a store of
 a few hundred megabytes, which such a fleet exceeds within its first hour.
+
+## Time for a large store
+
+These operations grow with the stored telemetry.
+The store held one day of 4,000 sites (173 million synthetic readings, 1.3 GB). Three voters, 4,000 live sites and the command shared
+one disk on a busy 32-core machine. The source files were evicted from the page cache before each copy and command.
+
+| Operation | Each run, s | MB of store a second | Plain copy with fsync, s |
+| --- | --- | --- | --- |
+| `backup` | 3.4, 4.0, 4.4 | 290 to 380 | 2.6, 2.6, 2.3 |
+| `restore` for five voters | 2.8, 2.6, 2.8 | 460 to 500 | 3.4, 3.8, 4.0 (five at once) |
+| `force-recovery` for five voters | 3.1, 3.0, 2.8 | 420 to 460 | The same |
+| A new replica, from its start until it votes | 18.6, 18.7 | 70 | |
+
+`backup` and `force-recovery` also convert the readings since the last checkpoint, at most 4 minutes of them. At 40,000 sites that takes seconds.
+The median `orders place --wait 0` took 42 ms during these backups, and 38 ms between them.
+
+The leader keeps 2 GiB of log for a replica that is receiving its store. If more arrives during the copy, the copy starts again.
+By calculation from the rate above, a fleet of over 50,000 sites needs a reading retention below 7 days to replace a replica: about 2 days at 100,000.

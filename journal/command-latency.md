@@ -81,3 +81,73 @@ The cause of the single runs above 1 s was not isolated.
 - Counting from the start first made slow changes print `saved` without one poll, although they were in effect. They now get 100 ms.
 
 [earnings-reports.md](earnings-reports.md) covers long histories.
+
+## Command timings published with 74a05a9
+
+The target is 1 s for a command and 5 s for an import. **Bold figures miss it.**
+
+`make timings SITES=4000` (or `40000`) starts that many live sites, with a tariff, loads and prices, and three voters on one machine.
+It runs each command five times in a row, from process start to exit, and checks the output. It fails if a
+command has no timing, except `center`, `demo`, `serve-battery`, `sim` and `verify`. Figures are the median (and maximum) in ms,
+on an otherwise idle 32-core AMD EPYC machine. `$N` is the number of the run, and input files cover one week.
+
+| Command | 4,000 sites | 40,000 sites |
+| --- | --- | --- |
+| `sites list --all` | 110 (125) | 377 (430) |
+| `sites list --all --json` | 103 (140) | 490 (514) |
+| `earnings --sites` | 67 (85) | 389 (575) |
+| `earnings --csv` | 62 (77) | 333 (375) |
+| `orders place --power $N0MW --wait 1m` | 55 (57) | 228 (263) |
+| `orders place --power 5MW --start +$Nh` | 719 (721), 5 not yet enforced | 720 (721), 5 not yet enforced |
+| `orders place --region north --wait 1m` | 54 (56) | 268 (306) |
+| `orders cancel --wait 1m` | 56 (57) | 269 (327) |
+| `reserve set north-7 VALUE --wait 1m`, lowering | 150 (155) | 409 (419) |
+| `reserve set --region north VALUE --wait 1m`, raising | 70 (164) | 314 (569) |
+| `reserve set --region north VALUE --wait 1m`, lowering | 152 (158) | 705 (764) |
+| `commitment set VALUE --wait 1m`, lowering | 152 (153) | 408 (415) |
+| `settings set --churn-margin VALUE --wait 1m`, lowering | 156 (161) | 420 (447) |
+| `rebalance` | 502 (565) | 719 (729), 4 not yet enforced |
+| `rebalance --wait 1m` | 505 (560) | **964 (1109)** |
+| `rebalance north-$N=0 --wait 1m` | 508 (531) | **771 (1038)** |
+| `cluster backup fleet.zip` | 45 (129) | **240 (1049)** |
+| `cluster restore fleet.zip` for five voters | 150 (184) | 429 (452) |
+| `cluster force-recovery cluster/node-3/node.yaml` for five voters | 516 (518) | **5342 (5540)** |
+| `sites import sites.csv --dry-run` | 73 (88) | 540 (613) |
+| `sites import` of as many new sites, once | 110 (110), 1 not yet enforced | 665 (665), 1 not yet enforced |
+| `sites create-tokens --new --valid-for 1ms --output tokens-$N.txt --wait 1m` | 97 (106) | 506 (691) |
+| Slowest of the other 46 rows | 56 (66) | 127 (169) |
+
+Rows with `--wait 1m` give the time until `enforced`; the default `--wait` returns sooner.
+"Not yet enforced" counts the runs that printed `saved` or `pending`: the change was saved, and `--wait` ended first.
+
+That fleet's history is a few minutes long; `backup`, `restore` and `force-recovery` grow with the store.
+With a synthetic month in each voter's store, on 16 shared cores:
+
+| Command | 4,000 sites | 40,000 sites |
+| --- | --- | --- |
+| `earnings` | 31 (38) | 72 (83) |
+| `earnings --csv` | 69 (95) | 401 (496) |
+| `energy` of the month | 83 (101) | 93 (105) |
+| `sites history --limit 50000` | 700 (823) | 492 (548) |
+| `audit --site`, with 1.3 million records | 304 (373) | 304 (402) |
+| `standby-report --csv` of the month, by minute | 380 (464) | 496 (549) |
+
+**`earnings` misses the target while no voter has prepared the report.**
+
+## Console timings published with 74a05a9
+
+`make timings` also times a full load of each page in headless Chromium, until its data is visible, with every site live.
+Figures are the median (and maximum) in ms of five loads. The sign-in page shows the browser's own share.
+
+| Page or action | 4,000 sites | 40,000 sites |
+| --- | --- | --- |
+| Sign-in page, without API requests | 193 (241) | 184 (229) |
+| Fleet page, with its savings figure | 281 (284) | 272 (306) |
+| Site page | 246 (278) | 238 (244) |
+| Dispatch page | 231 (268) | 213 (226) |
+| Alarms page | 205 (214) | 192 (219) |
+| Audit log page | 235 (271) | 247 (286) |
+| Standby report page | 223 (242) | 221 (241) |
+| Sites page | 227 (283) | 246 (252) |
+| Next page of sites | 79 (92) | 76 (84) |
+| Search of sites | 40 (49) | 39 (44) |

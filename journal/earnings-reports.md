@@ -20,7 +20,7 @@ Checking 40,000 versions raised a cached request from 22 to 71 ms.
 
 The fleet of `make timings` ran with its calendar at the end of a month, on stores filled beforehand: noisy totals for every site, 1.3 million
 audit records, a standby record for each minute, and seven days of raw readings for only 16 sites. That setup is not in the repository.
-Only earnings needed work; [cli.md](../docs/cli.md#timings) has the figures. `orders list` reads a bounded list in memory, and was not run.
+Only earnings needed work; [command-latency](command-latency.md) has the figures. `orders list` reads a bounded list in memory, and was not run.
 
 With 40,000 sites, three voters and the leader's first plan each took a quarter of the same 16 cores. The first reports took 59 to 67 s (11 to 13 s
 at 4,000 sites), and that plan 89 s. Regional orders were enforced after a median of 540 ms meanwhile, against 290 ms afterwards.
@@ -31,3 +31,32 @@ In a second run with 40,000 sites, with one worker on each of the three voters, 
 **Preparation therefore still slows orders on a machine that the sites and all voters share.** Losing 3 of 16 cores would explain most of that;
 a voter on its own machine was not measured. At the end of a month the worker is busy for about 8% of the time on 16 cores, and 16% on 32.
 Five seconds after a restart of the profile's first voter, `earnings` took 359 (372) ms. Followers peaked at 1.1 to 1.3 GB, and the leader at 2.1 GB.
+
+## The resulting rules
+
+`zephra earnings` settles a calendar month in each site's time zone. Battery energy comes from the meter registers. Building
+load is the mean of the readings in each 5 minutes, and counts as zero while a site takes none. Savings are the bill without
+the battery less the bill with it; wear is not subtracted. In a partly metered month, demand charges are prorated like fixed ones.
+The interval after a gap in the readings holds the gap's energy. If that exceeds 120% of rated power, the interval's energy is
+reported but neither billed nor sold. A smaller amount is billed in that interval, and can overstate a peak.
+
+A site's row compares its `metered_minutes` with `period_minutes`, the elapsed part of the month from the fleet's first
+reading. Its `data` is `incomplete` if more than 1% of the period, and more than 30 s, has no readings.
+
+Each of the two bills takes its ratchet and its net metering credit from the site's earlier metered months.
+Imported peaks count toward the ratchet too. The first
+report of such a site therefore settles those months too. Peaks from before the site's first reading are unknown.
+
+A report uses the **present** tariff, terms and prices until its month is closed.
+
+Settling a whole month takes about 3 ms of CPU time for each site (`BenchmarkMonthEarnings` in `internal/center/telemetry`), so each voter
+prepares the fleet's reports of the present and the previous month on one core. A waiting request raises that to a quarter of the cores.
+
+| Report | Readings that it includes |
+| --- | --- |
+| One site, or a month that has ended | All that are saved |
+| The fleet's running month | Those up to the age that it states. A refresh starts after 50 times the computation time, and a report expires after 100 times. At the end of a month, on 32 cores, that works out to a refresh every 75 s for 4,000 sites and every 13 minutes for 40,000 |
+
+Changes of tariffs, terms and prices apply at once, and cost only the sites whose result they affect. A request waits for the
+whole computation for any other month, and just after the start of all voters, the end of a month, or a change of every site's tariff
+or past prices. If it times out, the computation continues: repeat the request.

@@ -55,10 +55,62 @@ Each simulated run sells what a refusal says would fit, on 12 very unequal sites
 
 A test on real processes found that the state machine ignored the risks that the leader proposed, so the alarm never
 rose. The tracking check found that sites exported at full power to make room for an ordinary charge order. Only a
-schedule does that now. docs/trading.md has the final figures.
+schedule does that now. The last section has the final figures.
 
 The last run, at 81f5841, used 1,000 new seeds from 3000 and failed 4: 3175, 3590, 3759, 3861. In 3175, 3590 and 3759 the load
 of the largest site, which has a meter limit, moved 10 to 20% from its earlier level. The rest were not traced. The
 simulation holds at most 32 sites, and these runs had no churn. One live run had it: 4,000 very unequal sites in 40
 processes, with batteries of 5 to 18 minutes, no tariffs, 2% churn and a leader kill. A 3-minute schedule at 98.6% of
 what would fit had an error energy of 0.13%.
+
+## From acceptance to delivery
+
+Every 5 s, or less often for a large fleet with long schedules, the leader divides all sales among the sites again.
+Each site's plan charges for its part when that is cheapest, and dispatch lets no plan spend it. Before a sold charge,
+sites discharge to make room. `zephra sites plan SITE` shows the next 24 hours, with the charge that sales need.
+
+| Event | Effect on an accepted schedule |
+| --- | --- |
+| A contingency must be restored | None. It takes only what no schedule needs. |
+| Sites are lost, a floor or the commitment rises, or a rebalance moves shares | The change happens, and may put the schedule at risk. |
+| A standby call | The call comes first. |
+| An order or a signal | It is delivered, even from sold energy. An order's answer names each schedule that would fall short. |
+
+The critical alarm `schedule_at_risk` rises when the reachable sites cannot deliver a schedule even without the margin.
+It names the time and the missing power. An amendment that leaves no larger shortfall is always accepted.
+
+Sites know the next three changes of target within 30 s, and follow them without contact until their leases end.
+
+## How firm it is
+
+These figures are from a shared 32-core AMD EPYC machine.
+
+**Delivery.** Of 1,000 simulated schedules at the very edge of what is accepted, 996 were delivered within 1% of their
+energy, and the worst missed 2.3%. Each ran on 12 very unequal sites with tariffs, noisy loads, price spikes and a
+leader crash, but without churn. Most misses came from a load that left its margin at the largest site.
+`go test ./internal/simulation/dst -run AtTheEdge -v -edge-seeds 1000 -timeout 1h` runs this experiment.
+
+**Capability.** The table gives the accepted power as a percentage of a linear program's optimum, for 50 fleets of 24
+sites with meter limits. The margin caps it at 97%. **Schedules that recharge between sales often miss the aim of 95%.**
+`go test ./internal/control/capability -run Optimum -v -optimum-cases 50` needs `glpsol`. With `-optimum-transfers`,
+the optimum may also run sites against each other, and so waste energy in order to absorb more.
+
+| Schedule | Median | Lowest | Median with transfers |
+| --- | --- | --- | --- |
+| Discharge, constant or uneven | 97% | 96% | 97% |
+| Constant charge | 97% | 96% | 88% |
+| Two peaks with a short gap | 97% | 86% | 95% |
+| Discharge, charge and discharge | 94% | 84% | 94% |
+| 96 random intervals in both directions | 90% | 63% | 88% |
+
+**Time.** The table gives the median of three computations for 96 intervals on one core, from
+`go test ./internal/control/capability -run none -bench .`. They hold no lock that an order needs. On an overloaded
+machine, `zephra capability` took 1.5 to 3.4 s at 4,000 sites.
+
+| Computation | 4,000 sites | 40,000 sites |
+| --- | --- | --- |
+| Capability | 0.64 s | 4.4 s |
+| The longest duration, in addition | 0.24 s | 1.4 s |
+| Acceptance | 0.13 s | 1.4 s |
+| Refusal, with what would fit | 0.29 s | 2.0 s |
+| An order's estimate, after it is saved | 3 ms | 53 ms |

@@ -53,3 +53,27 @@ The last figure is why a node reuses a fleet report.
 - The history checker rejected peak shaving in fallback as power without a lease. A 60 s cut with a tariff showed it; the 6 s
   cut of the small scenario did not.
 - A report's staleness first came from calendar time, which a clock step can understate. It now uses the bound of stored readings.
+
+## The resulting behavior
+
+The leader plans each site that has a tariff or prices: every minute, and starting within a second of a change or an election.
+It uses at most a quarter of its cores and plans outside the node's lock. Slots are 15 minutes, or 5 where prices vary that fast.
+Without a tariff a site only trades, and rests in an interval without a price.
+
+| Event | Behavior |
+| --- | --- |
+| No order | The envelope has the planned setpoint and a demand limit, which the site holds against its actual load. |
+| Order | It sets the summed power of its scope. Sites leave their plans cheapest first. Energy kept for a client's peak goes last. |
+| A charge order exceeds all room under the demand limits | The order wins, at few sites, and `zephra terms show` marks them. So does an order below the power that peak shaving needs. Import and export limits still hold. |
+| The reserve lacks charge | Sites that can add to it charge instead of following their planned setpoints. |
+| Failover | Sites keep their plans while the new leader rebuilds forecasts and peaks from 32 days of telemetry. |
+| No plan can be computed | After two slots, or 2 minutes after a failover, sites rest and keep their last demand limit. |
+
+In fallback the site holds the lowest demand limit of its plan's next hour, and afterwards recharges what it used.
+It never discharges more than its load. A restarted controller knows no limit until its first envelope (S3).
+
+Under a demand ratchet, a plan does not shave what earlier peaks already bill, and counts what a new peak would cost in later
+months. A new leader reads the earlier peaks of 2 in 64 sites for each replan, so it can take half an hour to know them all.
+
+Tiers enter at the marginal rate of the month's projected usage. Plans ignore minimum charges,
+and count on no net-metering credit for battery exports. They charge for sold energy.

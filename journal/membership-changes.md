@@ -56,3 +56,12 @@ or both. Whichever voter leads then finishes it, one voter and one entry at a ti
 The telemetry leader copies the control log's target voters and takes the same steps. A node dials the members of
 both logs; status records and forwarded requests follow the control log. Gateways receive the membership in their stream.
 `members` in `node.yaml` serves only a gateway at its start and a voter with an empty disk.
+
+## How a new address spreads
+
+| Who | How it learns a new address |
+| --- | --- |
+| Voters and running gateways | From the logs. |
+| A starting gateway; a voter with an empty disk | From any current voter in `members` of its `node.yaml`. Update the list before the last of them is replaced. |
+| Operators | `add`, `replace` and both recovery commands rewrite the profiles in the cluster directory. Any node forwards to the leader. |
+| Sites | Not from the cluster. Give them DNS names, which they resolve at each dial, and point the old name at the new machine; any node's certificate is valid under any name. Otherwise edit `nodes` in their configuration and restart them. One listed node is enough. |

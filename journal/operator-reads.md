@@ -34,3 +34,18 @@ so fleet energy states the present contact coverage instead.
 The first version showed the plain difference of wall times for a stored reading. The history checker found that it
 understated the age of backlog readings by 1 to 5 ms, because the site's drifting clock measures the time in the spool.
 The staleness now includes the 1% drift bound.
+
+## Cost at 100,000 sites
+
+`go test ./internal/center/api -run '^$' -bench . -count 3`, on a shared 32-core AMD EPYC machine. Each figure is the range of three
+means for one Go client over loopback TLS. They cover the API and the state machine, without replication or dispatch.
+
+| Request | Time |
+| --- | --- |
+| Show a site | 0.37 to 0.47 ms |
+| List a page of 100 sites | 4.6 to 4.8 ms |
+| Search sites | 7.2 to 7.5 ms |
+| Fleet status | 7.1 to 8.0 ms |
+| Place an order at the leader | 0.72 to 0.80 ms |
+| Place an order through a follower | 1.2 ms |
+| Add all 100,000 sites | 1.4 to 1.9 s |

@@ -35,3 +35,25 @@ Backups first avoided that case by taking telemetry before the control state. A 
 ## Measured
 
 With 40 sites, all were leased and the commitment was enforced 0.7 to 1.7 s after the new nodes started (11 recoveries).
+
+## The resulting state
+
+The recovery epoch is above the data's epoch, above the last one in `issued.yaml`, and at least the Unix time.
+
+Changes and confirmed readings that the source lacks are lost. The new cluster therefore starts like this:
+
+| State | After recovery |
+| --- | --- |
+| Confirmed shares and leases | Zero and expired, until each site acknowledges a new envelope |
+| A site's floors | The higher of the saved ones and those that it reports, before its first envelope |
+| A site that has restarted, and so forgot its floors | Its share covers all its charge above the saved base. A client reserve that only the lost data held is gone. |
+| Shares | None is lowered until the commitment is set again, which needs E5. E3 and E5 then release the surplus. |
+| Open orders, schedules and signals, a running rebalance | Cancelled. A site that has not reconnected keeps its setpoint at most until its lease ends. |
+| A site that the source lacks | Refused, and keeps its floors in fallback. When it is added again and connects, they are adopted too. Any readings of it stay under a retired site named `lost-...`. |
+
+These tests run real processes under load, with 40 sites.
+
+```sh
+go test ./internal/simulation/runner -run 'RollingRestart|ClusterCommands|FleetSurvives'
+bin/zephra sim run scenarios/small/replica-disks.yaml --output out
+```

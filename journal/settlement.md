@@ -70,3 +70,16 @@ Continuous reports thus added 10 to 19 ms to the median order. `BenchmarkMeterIn
 disk, takes 0.34 ms for each site and interval, of which decoding chunks is a third. For 40,000 sites that is 14 s of CPU,
 so a report on a running trade can exceed the 10 s request timeout on a voter with 8 cores. Decoding only the six columns
 that settlement needs is the next step.
+
+## Boundaries and the cost of a report
+
+Registers are read every 2 s. At a trade's start and end they are interpolated, which is exact for one step of power
+between two readings. Steps that are closer together can shift up to 2 s of energy across the boundary. Signals are
+settled by their mean over each 10 s.
+
+The leader stores each trade's result for every 5 minutes, and these are kept as long as
+energy totals. Rows by site are computed from readings, which are kept for 7 days by
+default. After that they are estimates, flagged `incomplete`, that still add up to the trade. Export them before then.
+
+A report by site, or one that includes a running trade, reads every site's meter. That takes about 0.1 s at 4,000 sites
+and about 3 s at 40,000, on a quarter of a 32-core voter. Each shared interval adds another such pass.

@@ -35,3 +35,13 @@ One enrollment on loopback took 19 ms, process start included.
 - Reading the admission path showed two ways to miss a revocation: between a session's admission and its registration, and through
   a snapshot, which has no effects. The gateway now checks again after registration, and a snapshot is compared with the previous state.
 - A `curl` with malformed JSON got its body back in the error, secret included. Bodies are no longer quoted.
+
+## Retries and renewal
+
+A token enrolls one key for one site. It is valid for 7 days (`--valid-for`, at most 90), or until the site gets a newer token.
+The controller generates the key, and verifies a node against `ca_file` before it sends the token. Any node with a quorum will do.
+After a failure, run the same command again: it presents the same key, so it succeeds even if only the reply was lost.
+
+Site and node certificates last a year. Each process checks its own at start and daily. After four months it renews the certificate
+for the same key, without a restart, so the certificate's directory must be writable. A failure is logged and retried in 5 to 10 minutes.
+A site can therefore be offline for about eight months; once its certificate has expired it needs a new token.

@@ -42,3 +42,21 @@ and a leader kill. It calls 240 MW for 60 s, the whole commitment of 4 MWh. One 
 | The same, setting off | never | 0 | 0.008 | nothing spent |
 
 The mutant that lets the refill yield to orders survived its first test. That fleet had two regions, so its contingency alone covered the refill.
+
+## The resulting steps
+
+1. The fleet starts to discharge at once, from free charge.
+2. The leader checks its contact with the sites, as for any lowering. One log entry then lowers the
+   commitment and the shares by the called energy. Client reserves and the shares of silent sites stay.
+3. Each site delivers in proportion to its free energy, so that none runs out early.
+4. The call runs 1 s beyond its duration, to make up for its start. If it is behind its energy, it runs on for up to 5 s plus
+   1% of its duration.
+5. The commitment returns as a pending raise: the **refill**.
+
+The contingency stays locked, with two exceptions that apply only if no free charge is left. It replaces released energy that
+was lost, for example with a site's connection. It also gives 0.35 s of the call's power as a margin for measurement error.
+With the contingency `none`, a call for the whole commitment has no such margin and can end slightly short.
+
+If the center's calendar time steps back, an active call moves with it. A step forward ends it early, with a stated shortfall.
+
+The delivered energy adds up the power that sites report. It is not read from meters.

@@ -108,3 +108,33 @@ implies kWh, as a market's layout implies prices per MWh.
 Four of the 52 remain wrong, because nothing in them contradicts the reading: `1.250` for 1250 in every row of a
 comma-separated file, a register under the header `kW`, two meters with equal values in every interval (taken as
 duplicate rows), and `-9999` for a missing value.
+
+## The resulting rules
+
+| Charge | Rule |
+| --- | --- |
+| Energy | `rate` plus `adj` plus the month's fuel adjustment. Tier limits (kWh or kWh/kW, monthly or daily) apply to the month's total, and each period has its share of every tier. kWh tiers lie inside the kWh/kW tier before them, or inside the first one. |
+| Demand | The highest mean over `demandwindow` (default 15 minutes), for each period and for the month. Coarser load uses its own interval. |
+| Ratchet | Billing demand is at least `lookbackpercent` of the highest peak in the last `lookbackrange` months (11 by default). If `lookbackmonths` marks months, only their peaks count. `demandratchetpercentage` gives each billed month its own fraction of the last 11 months' peak. Billing demand sets the flat demand charge and kWh/kW tiers, but not time-of-use demand. |
+| Exports | `sell` of the first tier. Under `Net Metering`, exports offset imports of the same period, and a surplus passes to the next month in kWh. What remains at the end of December earns `sell`. |
+| Fixed, minimum | Per day, month or year, prorated in a partial month. `total` is `energy + demand + fixed + minimum`. |
+
+| Ambiguity | Flag |
+| --- | --- |
+| A load with timestamps and no unit (Southern California Edison's layout is kWh), or with two different units | `--load-unit kWh` |
+| Prices without a unit, unless the layout or a name such as `LMP` is a market's | `--price-unit kWh`, `MWh` or `cents/kWh` |
+| Values that rise like a meter's register, under a header that does not say so | `--load-values cumulative` or `interval` |
+| `1,250`, or `1.250` outside a comma-separated file, if no other value shows the separator | `--load-decimal-separator` or `--price-decimal-separator`, with `point` or `comma` |
+| Several possible columns, two of one name, or a power and an energy that disagree | `--load-column`, `--export-column` or `--price-column`, with a name or a number from 1 |
+| An interval with an export and no import | `--missing-imports zero` or `gap` |
+| A meter multiplier, which the values may already include | `--load-multiplier 40`, or `1` |
+| `01/02/2024` | `--load-date-order` or `--price-date-order` |
+
+| Layout | Clock | Particulars |
+| --- | --- | --- |
+| CAISO OASIS, PJM, SPP | Their UTC columns | Rows and columns of price components are ignored. |
+| NYISO | New York | A repeated hour follows row order. Real-time rows between the 5-minute marks are omitted. |
+| ERCOT, ISO-NE | Chicago, New York | Hour ending, with a mark on the repeated hour. ERCOT's energy-weighted rows are ignored. |
+| MISO | UTC-5 | Hour ending. Daily reports may be concatenated. |
+| AEMO | UTC+10 | Interval ending. |
+| ENTSO-E | From the header | Interval lengths may change within a file. |

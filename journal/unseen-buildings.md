@@ -151,3 +151,13 @@ Traces of the largest regressions among those 134 show one cause. When an office
 the forecast takes most of the jump as lasting, and a full battery shaves almost nothing. The earlier forecaster clipped such
 outliers, which suits a spike and fails when a school reopens. Telling the two apart is the next step, with new held-out cases.
 Schools mostly lose on single hot afternoons, which would need a temperature forecast.
+
+## The upper bound and the running time
+
+Perfect foresight reaches at least 99.5% of an upper bound from GLPK. The following test checks that, and needs `glpsol`.
+`DIR` holds the public files that `internal/economics/backtest/evaluation_test.go` names.
+
+    go test ./internal/economics/backtest -v -timeout 1h -run PublicData -data DIR
+
+On a shared AMD EPYC, a backtest of one site-year takes about 2 s, and 4,000 plans take 0.09 to 0.12 s on 6 cores
+(`go test ./internal/economics/planner -bench ReplanFleet`).

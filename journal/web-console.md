@@ -68,3 +68,10 @@ same pages 279 to 749 ms at all sizes. The documented figures pool both runs.
   the API had its own, older rule and counted zero. Both now call `View.PredictPower`.
 - One minute into the demo, savings showed 49,243, and 61,466 seven seconds later: a whole month's demand charge was
   credited from the first interval. It now accrues over the month.
+
+## Development
+
+`internal/center/web/assets` holds plain ES modules, with no build step. `make lint-console` checks their JSDoc types with `tsc`,
+and is the only target that needs Node.js. The content security policy forbids inline code and every DOM call that parses HTML.
+
+`make test` drives the console in Chromium or Chrome, and skips those tests if `PATH` has neither. No other browser is tested.

@@ -65,7 +65,7 @@ type timingRun struct {
 	commandLines []string
 }
 
-// TestMeasureTimings prints the tables of docs/cli.md and docs/console.md. It checks results, and no duration.
+// TestMeasureTimings prints the time of every command and console page. It checks results, and no duration.
 func TestMeasureTimings(t *testing.T) {
 	if *timingSiteCount == 0 {
 		t.Skip("make timings runs this measurement")
