@@ -45,7 +45,7 @@ func (l *loop) run(ctx context.Context) {
 		case <-l.windowRetry:
 		case <-poll.C:
 			l.grantAccepts(acceptsPerPoll)
-			l.HandOverSites(handoversPerPoll)
+			l.HandOverSites(clock.Now(), handoversPerPoll)
 			l.processPackets()
 			l.queueRepetitions()
 			for l.readBatch() == netpoll.MaxBatchSize && ctx.Err() == nil {

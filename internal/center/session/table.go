@@ -19,6 +19,14 @@ import (
 // spareDelayPerSession spreads the spare handshakes of a node's sites to about 400 a second.
 const spareDelayPerSession = 2500 * time.Microsecond
 
+// A node with more than promptHandoverCount sessions waits before it hands them over. If it alone is cut off, the
+// others take its sites over. Otherwise, new handshakes for all sites would take longer than most outages.
+const (
+	promptHandoverCount     = 2_000
+	handoverDelayPerSession = 2 * time.Millisecond
+	maxHandoverDelay        = 10 * time.Second
+)
+
 // ErrRevoked is wrapped by the reason for refusing a site that must end its lease (D2).
 var ErrRevoked = errors.New("access revoked")
 
@@ -108,6 +116,7 @@ type Table struct {
 	mutex             sync.RWMutex
 	primaries, spares sessionSet
 	isServing         bool
+	handoverAt        units.Instant
 
 	// heldMutex protects the fields below. held lists the sessions whose Receipt waits for publishedThrough.
 	heldMutex        sync.Mutex
@@ -132,10 +141,14 @@ func (t *Table) SetServing(isServing bool) {
 
 // HandOverSites refuses up to count sessions of a node that does not serve.
 // If it is called periodically, most sites are still connected after a short outage.
-func (t *Table) HandOverSites(count int) {
+func (t *Table) HandOverSites(now units.Instant, count int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isServing || t.primaries.count == 0 {
+	if t.isServing {
+		excessCount := time.Duration(max(t.primaries.count-promptHandoverCount, 0))
+		t.handoverAt = now.Add(min(excessCount*handoverDelayPerSession, maxHandoverDelay))
+	}
+	if t.isServing || t.primaries.count == 0 || now < t.handoverAt {
 		return
 	}
 	for session := range t.primaries.iterateSessions {

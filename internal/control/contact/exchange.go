@@ -17,6 +17,11 @@ const (
 	fleetTimeError = time.Second
 	// maxBatchRecordCount bounds the size of one message.
 	maxBatchRecordCount = 4096
+	// repeatIntervalPerSite spaces the repetitions of all records to one voter, which may only have been slow.
+	repeatIntervalPerSite = 100 * time.Microsecond
+	// A voter whose echo is maxEchoAge old gets only the reports and disconnects from minSheddingCount or more records.
+	maxEchoAge       = time.Second
+	minSheddingCount = 64
 )
 
 // link is the state of the exchange with one other node.
@@ -35,10 +40,15 @@ type link struct {
 	isLost      bool
 	// needsAllRecords is set when the node may have missed batches.
 	needsAllRecords bool
+	nextRepeatAt    units.Instant
 }
 
 func (l *link) isAlive(now units.Instant) bool {
 	return l.incarnation != 0 && !l.isReset && now.Sub(l.echo.ReceivedAt) < nodeTimeout
+}
+
+func (l *link) isLagging(now units.Instant) bool {
+	return l.publishedThrough != 0 && now.Sub(l.publishedThrough) > maxEchoAge
 }
 
 // Time is one reading of a node's two clocks.
@@ -111,11 +121,18 @@ func (e *Exchange) HandleReset(node units.NodeID) { e.getLink(node).isReset = tr
 // Call it at least every FlushInterval. The batches share memory with records.
 func (e *Exchange) Publish(records []Record, probeToken uint64, at Time) (outgoing []Outgoing) {
 	e.Store(records)
+	var essential []Record
 	for _, link := range e.links {
 		var selected []Record
 		switch isVoter := slices.Contains(e.voters, link.node); {
-		case isVoter && link.needsAllRecords:
+		case isVoter && link.needsAllRecords && at.Now >= link.nextRepeatAt:
 			selected, link.needsAllRecords = e.listRepeatedRecords(at.Now), false
+			link.nextRepeatAt = at.Now.Add(repeatIntervalPerSite * time.Duration(e.siteCount))
+		case isVoter && len(records) >= minSheddingCount && link.isLagging(at.Now):
+			if essential == nil {
+				essential = slices.DeleteFunc(slices.Clone(records), isBetweenReports)
+			}
+			selected = essential
 		case isVoter:
 			selected = records
 		case !link.isAlive(at.Now):
@@ -132,20 +149,31 @@ func (e *Exchange) Publish(records []Record, probeToken uint64, at Time) (outgoi
 }
 
 // listRepeatedRecords returns this node's own records, and the statements of silent sites.
-// The node that received those may have restarted since.
+// The node that received those may have restarted since. Their number is limited, because all sites look silent to
+// an overloaded node, and the log soon holds such statements too.
 func (e *Exchange) listRepeatedRecords(now units.Instant) (records []Record) {
+	silentCount := 0
 	for index := range e.Records {
-		if record := &e.Records[index]; record.Node == e.self || record.IsKnown() && now.Sub(record.ReceivedAt) > lease.ReportInterval {
+		switch record := &e.Records[index]; {
+		case record.Node == e.self:
 			records = append(records, *record)
+		case record.IsKnown() && now.Sub(record.ReceivedAt) > lease.ReportInterval && silentCount < maxBatchRecordCount:
+			records = append(records, *record)
+			silentCount++
 		}
 	}
 	return records
 }
 
+func isBetweenReports(record Record) bool { return record.Status.AnchorAge > 0 && !record.Disconnected }
+
 // Receive converts the batch's records to the local clock, in place, and stores them.
 func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) {
 	link := e.getLink(from)
 	link.needsAllRecords = link.needsAllRecords || !link.isAlive(now) || link.incarnation != batch.Incarnation
+	if link.incarnation != batch.Incarnation {
+		link.nextRepeatAt = 0
+	}
 	link.incarnation, link.isReset = batch.Incarnation, false
 	link.echo = lease.Echo{Stamp: batch.Stamp, ReceivedAt: now}
 	if offset := time.Duration(batch.UnixNano - int64(now)); offset > link.wallOffset || link.wallOffset-offset > fleetTimeError/2 {

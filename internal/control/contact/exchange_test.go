@@ -170,3 +170,24 @@ func TestSparseTableRepeatsTheNewestRecordOfEachOwnSite(t *testing.T) {
 	}
 	require.Equal(t, map[units.SiteIndex]uint64{5: 2, 900: 3}, actual)
 }
+
+func TestSlowVoterGetsOnlyReportsAndFewRepetitions(t *testing.T) {
+	sender, receiver := newTestNode(1, 1), newTestNode(2, 2)
+	sender.Grow(100_000)
+	records := make([]Record, 100)
+	for index := range records {
+		records[index] = sender.newRecord(1, 1, 0)[0]
+		records[index].Site, records[index].Status.AnchorAge = units.SiteIndex(index), time.Duration(index%4)
+	}
+	records[1].Disconnected = true
+	countSent := func(elapsed time.Duration) int {
+		return len(sender.Publish(records, 0, sender.getTime(elapsed))[0].Batch.Records)
+	}
+	deliverBatches(t, sender, receiver, nil, 0, 0)
+	deliverBatches(t, receiver, sender, nil, 0, 0)
+	require.Equal(t, 100, countSent(0), "repetition for a new process")
+	require.Equal(t, 100, countSent(time.Second))
+	deliverBatches(t, receiver, sender, nil, 0, 2*time.Second)
+	require.Equal(t, 26, countSent(2*time.Second), "reports and disconnects")
+	require.Equal(t, 100, countSent(10*time.Second), "postponed repetition")
+}

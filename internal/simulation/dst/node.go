@@ -117,7 +117,7 @@ func (n *node) planRounds() {
 func (n *node) flushRecords() {
 	n.control.FlushRecords()
 	requireNoError(n.control.RunSalesTask(context.Background()))
-	n.control.Sessions.HandOverSites(maxSiteCount)
+	n.control.Sessions.HandOverSites(n.ReadClocks().Now, maxSiteCount)
 	for _, c := range n.connections {
 		c.session.RefuseIfSilent(n.readClock())
 	}

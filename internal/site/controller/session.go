@@ -15,6 +15,9 @@ const (
 	// receiptTimeout, plus twice session.roundTrip, is the wait for the Receipt of a Report.
 	// It is checked on ticks.
 	receiptTimeout = 3 * time.Second
+	// maxReceiptHold prolongs receiptTimeout while the node acknowledges reports. It is then waiting for slow voters,
+	// as every other node would.
+	maxReceiptHold = 8 * time.Second
 )
 
 // ErrRevoked is wrapped by the error for a Refusal with IsRevocation.
@@ -34,10 +37,12 @@ func (e SilenceError) Error() string { return fmt.Sprintf("no Receipt within %v"
 
 // session is the state of one connection.
 type session struct {
-	connection Connection
-	clusterID  lease.ClusterID
-	echo       lease.Echo
-	probeToken uint64
+	// acknowledgedAt is the time of the newest HandleAcknowledgement.
+	acknowledgedAt units.Instant
+	connection     Connection
+	clusterID      lease.ClusterID
+	echo           lease.Echo
+	probeToken     uint64
 	// inheritedVersion is the version of the envelope that was applied before this connection.
 	inheritedVersion lease.Version
 	// roundTrip is the shortest wait for a Welcome or a Receipt, so one slow answer does not delay every later failover.
@@ -75,6 +80,13 @@ func ConvertRefusal(refusal *wire.Refusal) error {
 		return fmt.Errorf("%w: %q", ErrRevoked, refusal.Reason)
 	}
 	return fmt.Errorf("node refused the site: %q", refusal.Reason)
+}
+
+// HandleAcknowledgement notes that the node has received a message of the session.
+func (s *Site) HandleAcknowledgement(now units.Instant) {
+	if s.session != nil {
+		s.session.acknowledgedAt = now
+	}
 }
 
 // HandleDisconnect ends the session. The lease continues.
@@ -183,7 +195,8 @@ func (s *Site) tickSession(now Time) {
 // is not. A new handshake would then only add to the load; see journal/overloaded-cores.md.
 func (s *Site) isNodeSilent(now units.Instant) bool {
 	since := s.session.unansweredSince
-	isOverdue := since != 0 && now.Sub(since) > s.session.getReceiptTimeout()
+	heardAt := min(max(since, s.session.acknowledgedAt), since.Add(maxReceiptHold))
+	isOverdue := since != 0 && now.Sub(heardAt) > s.session.getReceiptTimeout()
 	return isOverdue && (s.config.HasUnreadInput == nil || !s.config.HasUnreadInput())
 }
 

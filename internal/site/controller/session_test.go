@@ -116,3 +116,17 @@ func TestUnreadInputIsNotSilence(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	assertEqual[error](t, "abort reason", f.connection.abortReason, SilenceError{receiptTimeout})
 }
+
+func TestAcknowledgementsProlongTheReceiptTimeoutWithinLimit(t *testing.T) {
+	f := newFixture(t, testFloor)
+	f.isNodeSilent = true
+	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{}, 0)
+	for second := range 14 {
+		if second == 10 {
+			assertEqual(t, "abort reason", f.connection.abortReason, nil)
+		}
+		f.site.HandleAcknowledgement(f.getTime().Instant)
+		f.advanceTime(time.Second)
+	}
+	assertEqual[error](t, "abort reason", f.connection.abortReason, SilenceError{receiptTimeout})
+}

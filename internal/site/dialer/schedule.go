@@ -16,6 +16,16 @@ const DialInterval = 700 * time.Millisecond
 // handshake, or two have accepted TCP.
 const BusyInterval = 5 * DialInterval
 
+// An attempt that fails after TCP has connected shows an overloaded node. Each doubles the time between attempts,
+// up to maxOverloadInterval, for overloadTimeout. Only a cluster with gateways has enough sites for their attempts
+// to sustain an overload, so a site with fewer than minOverloadNodeCount nodes always retries at once.
+// See journal/overload-collapse.md.
+const (
+	minOverloadNodeCount = 6
+	maxOverloadInterval  = 8 * time.Second
+	overloadTimeout      = 20 * time.Second
+)
+
 // schedule chooses the node and the time of each connection attempt.
 type schedule struct {
 	random *rand.Rand
@@ -25,6 +35,26 @@ type schedule struct {
 	startedAt    units.Instant
 	// failureCount is the number of attempts since the last one that outlasted DialInterval.
 	failureCount int
+	// overloadCount is the number of recent signs of overload, and overloadedAt the time of the newest.
+	overloadCount int
+	overloadedAt  units.Instant
+}
+
+func (d *schedule) recordOverload(now units.Instant) {
+	if now.Sub(d.overloadedAt) > overloadTimeout {
+		d.overloadCount = 0
+	}
+	d.overloadCount++
+	d.overloadedAt = now
+}
+
+// drawOverloadDelay returns the least time before the next attempt.
+func (d *schedule) drawOverloadDelay(now units.Instant) time.Duration {
+	if d.overloadCount == 0 || len(d.order) < minOverloadNodeCount || now.Sub(d.overloadedAt) > overloadTimeout {
+		return 0
+	}
+	interval := min(2*DialInterval<<min(d.overloadCount, 8), maxOverloadInterval)
+	return interval/2 + time.Duration(d.random.Int64N(int64(interval/2)))
 }
 
 // newSchedule returns the schedule of a site. It depends only on the arguments.

@@ -3,6 +3,7 @@ package dialer
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,4 +37,17 @@ func TestDialRateIsBoundedOnBothSides(t *testing.T) {
 		require.GreaterOrEqual(t, attemptCount, 100)
 		require.LessOrEqual(t, attemptCount, maxAttemptCount)
 	}
+}
+
+func TestOnlySitesOfLargeClustersBackOffFromOverload(t *testing.T) {
+	now := units.Instant(time.Hour)
+	small, large := newSchedule("north-0", 5), newSchedule("north-0", 15)
+	require.Zero(t, large.drawOverloadDelay(now))
+	for _, expectedSeconds := range []float64{2.8, 5.6, 8, 8} {
+		small.recordOverload(now)
+		large.recordOverload(now)
+		require.Zero(t, small.drawOverloadDelay(now))
+		require.InDelta(t, 0.75*expectedSeconds, large.drawOverloadDelay(now).Seconds(), expectedSeconds/4)
+	}
+	require.Zero(t, large.drawOverloadDelay(now.Add(overloadTimeout+1)))
 }

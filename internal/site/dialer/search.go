@@ -24,6 +24,7 @@ func (d *Dialer) continueSearch(now controller.Time) {
 	if now.Instant >= d.nextAttemptAt {
 		d.nextAttemptAt = now.Instant.Add(DialInterval)
 		d.dialNextNode(now.Instant)
+		d.nextAttemptAt = max(d.nextAttemptAt, now.Instant.Add(d.schedule.drawOverloadDelay(now.Instant)))
 	}
 }
 
@@ -93,6 +94,10 @@ func (d *Dialer) failAttempt(now controller.Time, link *Link, reason error) {
 		d.config.Network.ReportFailure(link.NodeIndex, reason)
 		d.nextAttemptAt = now.Instant.Add(d.schedule.endAttempt(now.Instant, link.isConnected))
 	}
+	if link.isConnected && !link.IsSpare {
+		d.schedule.recordOverload(now.Instant)
+		d.nextAttemptAt = max(d.nextAttemptAt, now.Instant.Add(d.schedule.drawOverloadDelay(now.Instant)))
+	}
 	d.removeAttempt(link)
 }
 
@@ -111,6 +116,7 @@ func (d *Dialer) handleAnswer(now controller.Time, link *Link, message wire.Mess
 		d.removeAttempt(link)
 		d.cancelAttempts(func(*Link) bool { return true })
 		d.schedule.setAttempt(link.startedAt, link.NodeIndex)
+		d.schedule.overloadCount = 0
 		d.session, d.spare = link, spareState{primary: message.Node, minDelay: message.SpareDelay}
 		d.scheduleSpare(now.Instant, spareFirstDelay)
 		roundTrip := now.Instant.Sub(link.helloSentAt)
