@@ -24,6 +24,9 @@ const (
 	maxLossRun = 8
 )
 
+// messagePool holds a site's frequent messages, which a session does not retain.
+var messagePool = sync.Pool{New: func() any { return &[2]wire.Message{new(wire.Report), new(wire.Status)} }}
+
 // lossEstimate is the packet loss from a node's sites, which is taken to equal that toward them.
 type lossEstimate struct {
 	// mutex protects the decaying sums below.
@@ -74,13 +77,14 @@ func (s *Session) HandleDatagram(now units.Instant, packet []byte) (isAuthentic 
 	if s.channel == nil {
 		return false, nil
 	}
-	arrival, err := s.channel.Receive(now, packet)
+	reusable := messagePool.Get().(*[2]wire.Message)
+	defer messagePool.Put(reusable)
+	arrival, err := s.channel.Receive(now, packet, reusable[:]...)
 	if arrival.IsAuthentic {
 		s.table.loss.addPacket(arrival.MissingCount)
 	}
 	for index := 0; err == nil && index < len(arrival.Messages); index++ {
 		err = s.processMessage(now, arrival.Messages[index])
-		wire.ReleaseMessage(arrival.Messages[index])
 	}
 	return arrival.IsAuthentic, err
 }

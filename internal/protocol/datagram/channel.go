@@ -203,7 +203,8 @@ type Arrival struct {
 }
 
 // Receive processes a packet. An error means that the peer sent malformed data.
-func (c *Channel) Receive(now units.Instant, packet []byte) (arrival Arrival, err error) {
+// The first message may be one of reusable, as in wire.DecodeMessage.
+func (c *Channel) Receive(now units.Instant, packet []byte, reusable ...wire.Message) (arrival Arrival, err error) {
 	var payload reader
 	payload.data, arrival.MissingCount, arrival.IsAuthentic = c.cipher.openPacket(packet)
 	if !arrival.IsAuthentic {
@@ -227,11 +228,11 @@ func (c *Channel) Receive(now units.Instant, packet []byte) (arrival Arrival, er
 		if sequence < c.nextExpected {
 			continue
 		}
-		message, err := c.decodeFrame(kind, content)
+		message, err := c.decodeFrame(kind, content, reusable)
 		if err != nil {
 			return arrival, err
 		}
-		arrival.Messages = append(arrival.Messages, message)
+		arrival.Messages, reusable = append(arrival.Messages, message), nil
 		c.nextExpected++
 		c.owesAcknowledgement = c.owesAcknowledgement || flags&flagAwaitsAcknowledgement != 0
 	}
@@ -258,7 +259,7 @@ func (c *Channel) handleAcknowledgement(now units.Instant, acknowledged uint64) 
 	}
 }
 
-func (c *Channel) decodeFrame(kind uint64, content []byte) (wire.Message, error) {
+func (c *Channel) decodeFrame(kind uint64, content []byte, reusable []wire.Message) (wire.Message, error) {
 	messageType, body, isValid := kind>>1, content, kind>>1 < wire.TypeCount
 	if isValid && kind&1 != 0 {
 		body, isValid = applyDelta(make([]byte, 0, 512), c.receivedBodies[messageType], content)
@@ -267,5 +268,5 @@ func (c *Channel) decodeFrame(kind uint64, content []byte) (wire.Message, error)
 		return nil, fmt.Errorf("%w: a packet has an invalid frame of type %d", codec.ErrMalformed, messageType)
 	}
 	c.receivedBodies[messageType] = append(c.receivedBodies[messageType][:0], body...)
-	return wire.DecodeMessage(byte(messageType), c.receivedBodies[messageType])
+	return wire.DecodeMessage(byte(messageType), c.receivedBodies[messageType], reusable...)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"zephra.example/zephra/internal/protocol/codec"
 )
@@ -58,25 +57,10 @@ func (*Spare) getType() byte    { return typeSpare }
 func (*Takeover) getType() byte { return typeTakeover }
 func (*Goodbye) getType() byte  { return typeGoodbye }
 
-var (
-	reportPool = sync.Pool{New: func() any { return new(Report) }}
-	statusPool = sync.Pool{New: func() any { return new(Status) }}
-)
-
-// ReleaseMessage lets DecodeMessage reuse one of its results. Decoding overwrites every field.
-func ReleaseMessage(message Message) {
-	switch message.(type) {
-	case *Report:
-		reportPool.Put(message)
-	case *Status:
-		statusPool.Put(message)
-	}
-}
-
 var constructors = [256]func() Message{
 	typeHello:    func() Message { return new(Hello) },
-	typeReport:   func() Message { return reportPool.Get().(*Report) },
-	typeStatus:   func() Message { return statusPool.Get().(*Status) },
+	typeReport:   func() Message { return new(Report) },
+	typeStatus:   func() Message { return new(Status) },
 	typeBacklog:  func() Message { return new(Backlog) },
 	typeWelcome:  func() Message { return new(Welcome) },
 	typeRefusal:  func() Message { return new(Refusal) },
@@ -140,12 +124,20 @@ func SplitFrame(frame []byte) (messageType byte, body []byte) {
 	return frame[headerSize-1], frame[headerSize:]
 }
 
-// DecodeMessage decodes the body of a frame.
-func DecodeMessage(messageType byte, body []byte) (Message, error) {
+// DecodeMessage decodes the body of a frame. If reusable has a message of its type, that is overwritten and returned.
+func DecodeMessage(messageType byte, body []byte, reusable ...Message) (Message, error) {
 	if err := checkType(messageType); err != nil {
 		return nil, err
 	}
-	message := constructors[messageType]()
+	var message Message
+	for _, candidate := range reusable {
+		if candidate.getType() == messageType {
+			message = candidate
+		}
+	}
+	if message == nil {
+		message = constructors[messageType]()
+	}
 	if err := codec.Decode(body, message.code); err != nil {
 		return nil, fmt.Errorf("decode %T: %w", message, err)
 	}
