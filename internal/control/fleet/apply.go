@@ -124,7 +124,12 @@ func (t *transaction) applyAllocation() {
 			}
 		}
 	}
+	// During a call only that call releases shares, even if another lowering was planned before it began (D5).
+	precedesCall := command.Call.ID == 0 && t.Calls.GetActive() != nil
 	for _, share := range command.Shares {
+		if precedesCall && share.Value < t.Ledger.Rows[share.Site].Granted {
+			continue
+		}
 		lacksEvidence := share.Value < t.Ledger.Rows[share.Site].Granted && (command.EvidenceTerm != t.term || t.AwaitsCommitment)
 		if lacksEvidence || t.Ledger.SetShare(share.Site, share.Value, t.Version) != nil {
 			continue

@@ -135,3 +135,21 @@ func TestCallKeepsItsEnergyIfCalendarTimeStepsBack(t *testing.T) {
 	require.Equal(t, fleet.CallCompleted, call.State)
 	require.InEpsilon(t, call.GetEnergy().KWh(), metered.KWh(), 0.02)
 }
+
+func TestLoweringPlannedBeforeACallIsSkipped(t *testing.T) {
+	f := newTestFleet(t)
+	share := f.State.Ledger.Rows[0].Granted
+	setShare := func(share units.WattHours) {
+		command := &fleet.Command{Kind: fleet.KindAllocation, EvidenceTerm: f.term}
+		command.Shares.Add(0, share)
+		f.commitCommand(command)
+	}
+	setShare(share + 2)
+	setShare(share + 1)
+	call := fleet.Change{Key: "call", PlaceCall: &fleet.CallRequest{Power: units.Kilowatt, Duration: time.Minute}}
+	command := newCommand(fleet.KindDispatch, f.GetView(f.getTime()))
+	command.Requests = []fleet.Request{{Change: call}}
+	f.commitCommand(command)
+	setShare(share)
+	require.Equal(t, share+1, f.State.Ledger.Rows[0].Granted)
+}

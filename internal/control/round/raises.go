@@ -100,7 +100,8 @@ func (l *leader) planRaises(view *View) *fleet.Command {
 }
 
 // planSiteRaise makes a site's floor follow its charge, because a floor above the charge forces full power.
-// It leaves the energy that the site's demand limit needs, until the remaining time requires the target.
+// It leaves the energy that a standby call or the site's demand limit needs, until the remaining time requires the
+// target.
 func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.Command) {
 	row, record := l.State.Ledger.Rows[site], &view.Records[site]
 	row.Capacity = view.GetCapacity(site)
@@ -121,7 +122,7 @@ func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.
 		switch {
 		case remaining <= forcedChargeMargin || isUrgent:
 			reserve = max(reserve, target)
-		case isChargeKnown && target > row.ClientReserve:
+		case isChargeKnown && target > row.ClientReserve && l.State.Calls.GetActive() == nil:
 			if held := target - max(deficit+peakEnergy, 0); held == target || held >= row.ClientReserve+step {
 				reserve = max(reserve, held)
 			}

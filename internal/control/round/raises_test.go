@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -98,4 +99,22 @@ func TestImpossibleRaisesAreRefused(t *testing.T) {
 	change.StartRaise.Region = ""
 	f.assertOutcome(change, fleet.RefusedCapacity)
 	f.assertOutcome(fleet.Change{EndRaise: 1}, fleet.RefusedNotFound)
+}
+
+func TestSitesUnderAPendingRaiseTakeShares(t *testing.T) {
+	m := newSeededModel(modelFleet{siteCounts: []int{4}, minCharge: 0.3, maxCharge: 0.4})
+	m.submitChange(newRaiseChange(60, m.getTime().Wall.Add(48*time.Hour), time.Hour))
+	m.runFor(time.Minute)
+	commitment := 100 * units.KilowattHour
+	m.updateSettings(fleet.SettingsUpdate{Commitment: &commitment})
+	m.runFor(2 * time.Hour)
+	require.Equal(t, commitment, m.State.Ledger.ActiveCommitment)
+}
+
+func TestPendingRaiseTakesNothingFromACall(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.submitChange(newRaiseChange(50, m.getTime().Wall.Add(48*time.Hour), time.Hour))
+	m.runFor(time.Minute)
+	m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: callTestDuration})
+	require.InEpsilon(t, callTestCommitment.KWh(), m.meterFor(t, callTestDuration+time.Minute).KWh(), 0.002)
 }

@@ -60,13 +60,14 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 func (v *View) describeShare(index units.SiteIndex) allocator.Site {
 	row, saved, record := v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
 	row.Capacity = v.GetCapacity(index)
+	canRaise := !row.HasPendingBase() && v.canHoldShare(index)
 	// A share makes room for a temporary raise before the floor gets there.
 	row.ClientReserve = max(row.ClientReserve, min(saved.RaiseTarget, escrow.GetUsableCapacity(row.Capacity)))
 	accounting, delivery, status := v.State.Ledger.Policy.Accounting, v.getInstalledDelivery(index), &record.Status
 	present, confirmable := computePresentShares(&row, status, accounting)
 	site := allocator.Site{
 		Region: row.Region, State: allocator.Active, Weight: saved.Weight,
-		CanRaise:  !row.HasPendingBase() && v.canHoldShare(index),
+		CanRaise:  canRaise,
 		Granted:   delivery.SubtractLoss(row.Granted), // A grant above Limit is visible, so that it is withdrawn.
 		Confirmed: delivery.ComputeReserve(row.Confirmed),
 		Limit:     delivery.ComputeReserve(row.GetShareLimit(accounting)),
