@@ -47,6 +47,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	t := transaction{State: s, command: command, term: term}
 	t.recordOrderPower()
 	t.recordCallPower()
+	t.rewindSignals()
 	if command.Kind == KindDispatch {
 		s.advanceTargets(command)
 	}

@@ -72,6 +72,16 @@ func (s Signals) advance(now UnixMilli) {
 	}
 }
 
+// rewindSignals restarts the timeout of each value that was saved after the command's time. A step back of the
+// calendar time would otherwise keep an unrefreshed signal running for the length of that step (D4).
+func (t *transaction) rewindSignals() {
+	for index := range t.Signals {
+		if signal := &t.Signals[index]; !signal.IsExpired && t.command.Time < signal.SavedAt {
+			signal.StartedAt, signal.SavedAt = min(signal.StartedAt, t.command.Time), t.command.Time
+		}
+	}
+}
+
 // applySignalValue saves a value in place of the previous one. Its result is not kept, so the state does not grow.
 func (t *transaction) applySignalValue(change *Change, result *Result) {
 	value, now := change.SetSignal, t.command.Time

@@ -99,7 +99,7 @@ func TestSeeds(t *testing.T) {
 
 func TestLongProfiles(t *testing.T) {
 	if testing.Short() {
-		t.Skip("takes about 30 s of CPU time")
+		t.Skip("takes about 2 minutes of CPU time")
 	}
 	for profile, count := range map[Profile]uint64{Hour: 4, Day: 1} {
 		t.Run(profile.Name, func(t *testing.T) {
