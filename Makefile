@@ -26,7 +26,7 @@ release:
 	set -e; for architecture in amd64 arm64; do \
 	  name="zephra-$(VERSION)-linux-$$architecture"; \
 	  GOOS=linux GOARCH=$$architecture $(BUILD) -o "dist/$$name/bin/" $(PROGRAMS); \
-	  cp -R $(wildcard README.md) deploy docs examples scenarios "dist/$$name"; \
+	  cp -R README.md CHANGELOG.md deploy docs examples scenarios "dist/$$name"; \
 	  tar -C dist --owner 0 --group 0 --exclude '*.go' -czf "dist/$$name.tar.gz" "$$name"; \
 	  rm -r "dist/$$name"; \
 	done
