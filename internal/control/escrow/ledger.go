@@ -185,6 +185,17 @@ func (l *Ledger) Retire(site units.SiteIndex) error {
 	return nil
 }
 
+// ValidateRemoval returns ErrCommitment if the active commitment may rest on a share that the site has not confirmed.
+// A restarted site understates what it holds until its next envelope, so an unconfirmed share can be real (P2).
+func (l *Ledger) ValidateRemoval(site units.SiteIndex) error {
+	row := &l.Rows[site]
+	if row.Granted == 0 || row.Confirmed > 0 || row.Service == OutOfService || l.GetDeficit() == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: %d Wh are missing, and the site may hold its unconfirmed share of %d Wh",
+		ErrCommitment, l.GetDeficit(), row.Granted)
+}
+
 // getCountedDecrease returns the decrease of Ledger.Confirmed if the row's Confirmed fell to confirmed.
 func getCountedDecrease(row *Row, confirmed units.WattHours) units.WattHours {
 	if !row.Counted {

@@ -97,6 +97,21 @@ func TestLoweringStopsAtCommitment(t *testing.T) {
 	l.assertTotals(500, 500)
 }
 
+func TestUnconfirmedShareIsNotRemovedInADeficit(t *testing.T) {
+	l := newTestLedger(t, newPolicy(500))
+	l.confirmShares(200)
+	l.Acknowledge(0, Acknowledgement{}) // The first report after a restart.
+	l.Expire(0, l.Rows[0].Anchor, l.advanceVersion())
+	l.assertError(l.ValidateRemoval(0), ErrCommitment)
+	l.assertError(l.StartDraining(0), nil)
+	if l.FinishDraining(0) {
+		t.Fatal("site 0 is out of service, although the commitment needs its share")
+	}
+	l.assertError(l.SetShare(1, 300, l.advanceVersion()), nil)
+	l.acknowledgeHeld(1, 400)
+	l.assertError(l.ValidateRemoval(0), nil)
+}
+
 func TestLoweringKeepsContingencyThatWasMet(t *testing.T) {
 	l := newTestLedger(t, Policy{Commitment: 390})
 	l.confirmShares(200)

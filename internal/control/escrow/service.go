@@ -47,7 +47,8 @@ func (l *Ledger) StartDraining(site units.SiteIndex) error {
 // A site without a lease keeps its share as a floor. That leaves the totals once the others hold the commitment (E3).
 func (l *Ledger) FinishDraining(site units.SiteIndex) bool {
 	row := &l.Rows[site]
-	if row.State == Leased && row.Granted > 0 || row.Confirmed > 0 && l.checkCommitment(row, 0) != nil {
+	if row.State == Leased && row.Granted > 0 || row.Confirmed > 0 && l.checkCommitment(row, 0) != nil ||
+		l.ValidateRemoval(site) != nil {
 		return false
 	}
 	l.updateRow(site, func(row *Row) { row.Service, row.Confirmed = OutOfService, 0 })

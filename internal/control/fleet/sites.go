@@ -83,7 +83,12 @@ func (t *transaction) retireSite(id string, evidence *Evidence) *Refusal {
 	if refusal != nil {
 		return refusal
 	}
-	if refusal = convertLedgerError(t.Ledger.Retire(index)); refusal != nil {
+	err := t.Ledger.ValidateRemoval(index)
+	if err == nil || t.command.IsFormat1 { // The release that wrote format 1 lacks that rule.
+		err = t.Ledger.Retire(index)
+	}
+	if err != nil {
+		refusal = convertLedgerError(err)
 		refusal.Reason += "; first lower the commitment, or move the share by a rebalance with weight 0 for this site"
 		return refusal
 	}

@@ -70,6 +70,9 @@ var mutants = []mutant{
 	{"E3 retirement ignores the commitment", detector{"control/escrow", "TestLoweringStopsAtCommitment", "below the commitment, actual <nil>"}, []replacement{
 		{"control/escrow/ledger.go", "row.Confirmed > 0 {", "false {"},
 	}},
+	{"E3 removal ignores an unconfirmed share",
+		detector{"control/escrow", "TestUnconfirmedShareIsNotRemovedInADeficit", "below the commitment, actual <nil>"},
+		[]replacement{{"control/escrow/ledger.go", "l.GetDeficit() == 0", "true"}}},
 	{"E3 ledger ignores the contingency", detector{"control/escrow", "TestLoweringKeepsContingencyThatWasMet", "expected a contingency that is met"}, []replacement{
 		{"control/escrow/ledger.go", "actual >= required && actual-decrease < required", "decrease < 0"},
 	}},
