@@ -196,9 +196,9 @@ None of the 22 runs violated P1 to P6. Of the 12 at this commit, 8 passed both c
 | Finding | Cause | Result |
 | --- | --- | --- |
 | A downlink cut 0.3 s after an order left the fleet 1.5 of 10 MW off for 16 s. The stream relay shows 1.4 s | Real TCP sends no new data without acknowledgements, so the report that withdraws the step never arrived | Fixed in 27ff43a, except for sites without datagrams (1.9 MW for 16 s) |
-| A call delivered 116.0 of 120 kWh with 5 sites paused, and left about 4 s of its overrun unused. Only this checker fails it | The stated power of silent sites counts as delivered | Open |
-| 0.16 to 0.19 MW off for 4.5 s, until a cut ended | A site that restarts without contact starts to recharge about 10 s later, after its lease has ended | Open |
-| Up to 1.9 MW off for 7.3 s after 24 controllers and the leader were killed together, in both variants | Inferred from the sizes: the dead node saw no close, so its sites counted as running. Neither checker treats that as a stop without evidence | Open |
+| A call delivered 116.0 of 120 kWh with 5 sites paused, and left about 4 s of its overrun unused. Only this checker fails it | The stated power of silent sites counts as delivered | Fixed in bf80548 |
+| 0.16 to 0.19 MW off for 4.5 s, until a cut ended | A site that restarts without contact starts to recharge about 10 s later, after its lease has ended | Fixed |
+| Up to 1.9 MW off for 7.3 s after 24 controllers and the leader were killed together, in both variants | Inferred from the sizes: the dead node saw no close, so its sites counted as running. Neither checker treats that as a stop without evidence | Fixed: the close of the spare connection is evidence too |
 
 Two more findings failed no check:
 

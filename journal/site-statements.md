@@ -102,3 +102,9 @@ The API shows the power of unreachable sites as a range that includes zero, for 
   so the leader replaced the power of expiring leases 0.15 s early, and a 400-site fleet was up to 1.6 MW high for 2 s.
 - **An old envelope at a reconnect** reset the contact limit to its own, nearly expired lease, so a site fell back 1.4 s after its renewal (seed 1339 at c3feb03).
 - If a region is cut within about 100 ms after an order, its step is in doubt until it is withdrawn: 1.4 s after an isolated order, and 2.6 s otherwise. This remains.
+- **A cut during the extra report is the remaining bad case.** At 2 orders a second, 5.6% of all instants fall 1.3 to 2 s after the newest order. Seed 16 of the three failures
+  cuts the north at such an instant. Two runs stayed 3.4 and 6.6 MW off for the whole lease, so the errors of the sites in doubt did not cancel. A later confirmation would
+  make this rarer, but a stall would then lose an older step. A wider window would make it smaller and more frequent, and still above the tolerance of 0.4 MW. Neither was built.
+- **A controller that dies together with its node** left no evidence, and the fleet was off for 8.4 and 8.9 s of a 40 s run (24 of 100 controllers and the leader killed). The close of
+  its spare connection now counts, and the same runs are off for 1.8 and 2.0 s, most of it from an earlier cut. A proxy may close an idle connection, so this evidence
+  changes only the power that is counted if no further status arrives.

@@ -184,7 +184,11 @@ func (s *Session) PublishRecord() {
 // Close notes that the connection has ended because of failure.
 func (s *Session) Close(now units.Instant, failure error) {
 	s.table.unregisterSession(s)
-	s.record.RecordDisconnect(classifyClosure(failure), now)
+	closure := classifyClosure(failure)
+	if s.primary != 0 && closure == contact.ClosureStopped {
+		s.table.config.Handler.HandleRecord(new(contact.NewSpareClosureRecord(s.site.Index, now)), true)
+	}
+	s.record.RecordDisconnect(closure, now)
 	s.hasNewRecord, s.isRecordUrgent = s.record.IsKnown(), true
 	s.PublishRecord()
 }

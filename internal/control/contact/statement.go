@@ -36,6 +36,13 @@ func NewRevocationRecord(site units.SiteIndex, now units.Instant) Record {
 	return Record{Site: site, Closure: ClosureRevoked, ReceivedAt: now}
 }
 
+// NewSpareClosureRecord returns a record without a status, for a site whose host closed its spare connection without
+// a Goodbye. That is the only evidence of a controller that stopped together with its node. A proxy may also close
+// an idle connection, so the site stays reachable, and its next status removes the evidence.
+func NewSpareClosureRecord(site units.SiteIndex, now units.Instant) Record {
+	return Record{Site: site, Closure: ClosureStopped, ReceivedAt: now}
+}
+
 // StatedPower is the power of a site that takes no new envelope, according to its own newest statement (D3).
 type StatedPower struct {
 	// Expected is the value to count. It is the middle of the two stated values while a Receipt is in doubt:
@@ -61,11 +68,11 @@ func (r *Record) GetStatedPower(at units.Instant) StatedPower {
 		stopped, stoppedNext = statement.Power.Initial, statement.CommandTimeout
 	}
 	expected := (first + second) / 2
-	switch r.Closure {
-	case ClosureStopped:
-		expected, next = stopped, stoppedNext
-	case ClosureRevoked:
+	switch {
+	case r.Closure == ClosureRevoked:
 		expected, next = 0, lease.Never
+	case r.Closure == ClosureStopped, r.isSpareClosed:
+		expected, next = stopped, stoppedNext
 	}
 	return StatedPower{
 		Expected: expected, ChangesIn: next - offset,

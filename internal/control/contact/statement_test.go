@@ -68,6 +68,19 @@ func TestRefusedKeyCountsOnlyForASilentSite(t *testing.T) {
 	require.Equal(t, ClosureRevoked, table.Records[0].Closure)
 }
 
+func TestClosedSpareIsEvidenceOnlySoonAfterTheNewestStatus(t *testing.T) {
+	status := newStatingRecord(1, testSampleTime, 0)
+	for delay, isEvidence := range map[time.Duration]bool{-time.Second: false, time.Second: true, EvidenceTimeout: false} {
+		var table Table
+		table.Store([]Record{status, NewSpareClosureRecord(0, testSampleTime.Add(delay))})
+		at := testSampleTime.Add(10 * time.Second)
+		require.Equal(t, isEvidence, table.Records[0].GetStatedPower(at).Expected == 0, "delay %v", delay)
+		require.True(t, table.Records[0].IsReachable(testSampleTime))
+		table.Store([]Record{newStatingRecord(2, testSampleTime, 0)})
+		require.NotZero(t, table.Records[0].GetStatedPower(at).Expected)
+	}
+}
+
 func TestPublicationNeedsAMajority(t *testing.T) {
 	exchange := NewExchange(1, 7)
 	exchange.SetVoters([]units.NodeID{1, 2, 3, 4, 5})

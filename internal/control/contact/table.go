@@ -28,8 +28,9 @@ type Record struct {
 	SampledAt, ContactAt, ReceivedAt units.Instant
 	// driftMargin is the amount by which Exchange.Receive lowered those instants for a drift that is usually absent.
 	driftMargin time.Duration
-	// Table.Store sets clockOffset.
-	clockOffset clockOffset
+	// Table.Store sets clockOffset, and isSpareClosed if the site's host closed the spare connection after the status.
+	clockOffset   clockOffset
+	isSpareClosed bool
 }
 
 // NewRecord returns the record of a status that node received at now.
@@ -137,6 +138,9 @@ func (t *Table) Store(records []Record) {
 			if stored.Disconnected || record.ReceivedAt.Sub(stored.ReceivedAt) > EvidenceTimeout {
 				stored.Closure = ClosureRevoked
 			}
+		case record.Status.Sequence == 0 && record.Closure == ClosureStopped:
+			stored.isSpareClosed = !stored.Disconnected && record.ReceivedAt >= stored.ReceivedAt &&
+				record.ReceivedAt.Sub(stored.SampledAt) < EvidenceTimeout
 		case record.supersedes(stored):
 			offset := record.estimateClockOffset(stored)
 			*stored = *record

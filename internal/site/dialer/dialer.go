@@ -191,8 +191,11 @@ func (d *Dialer) replaceClosedSession(now controller.Time) {
 	d.nextAttemptAt = now.Instant.Add(d.schedule.endAttempt(now.Instant, true))
 	switch {
 	case spare == nil:
-	case !spare.isAuthenticated, errors.As(closed.closeReason, new(controller.SilenceError)):
+	case !spare.isAuthenticated:
+		spare.Abort(closed.closeReason)
+	case errors.As(closed.closeReason, new(controller.SilenceError)):
 		// Silence without a Takeover means that the site's own link is down, for both connections.
+		spare.Send(&wire.Goodbye{})
 		spare.Abort(closed.closeReason)
 	default:
 		d.schedule.setAttempt(now.Instant, spare.NodeIndex)
