@@ -14,11 +14,17 @@ func (r EarningsReport) ListRows() [][]string {
 	}}
 	for _, site := range r.Sites {
 		row := []string{r.Month, site.SiteID, site.Region, site.Tariff}
+		labelCount := len(row)
 		for _, amount := range []float64{site.BillWithoutBattery, site.BillWithBattery, site.Savings, site.Revenue} {
 			row = append(row, fmt.Sprintf("%.2f", amount))
 		}
 		for _, energy := range []WattHours{site.Sold, site.Charged, site.Discharged} {
 			row = append(row, fmt.Sprintf("%.3f", energy.KWh()))
+		}
+		if !site.HasReadings() {
+			for index := labelCount; index < len(row); index++ {
+				row[index] = "unknown"
+			}
 		}
 		for _, milliseconds := range []int64{site.MeteredMS, site.PeriodMS} {
 			row = append(row, fmt.Sprintf("%.1f", (time.Duration(milliseconds)*time.Millisecond).Minutes()))

@@ -71,9 +71,29 @@ func (r EarningsReport) MarshalJSON() ([]byte, error) {
 	}
 	return json.Marshal(struct {
 		fields
-		BillWithoutBattery any `json:"bill_without_battery"`
-		BillWithBattery    any `json:"bill_with_battery"`
-		Savings            any `json:"savings"`
-		Revenue            any `json:"revenue"`
+		unknownAmounts
 	}{fields: fields(r)})
+}
+
+// HasReadings reports whether the site's amounts are known.
+func (s SiteEarnings) HasReadings() bool { return s.MeteredMS > 0 || s.Earnings != Earnings{} }
+
+// MarshalJSON encodes the amounts of a site without readings as null.
+func (s SiteEarnings) MarshalJSON() ([]byte, error) {
+	type fields SiteEarnings
+	if s.HasReadings() {
+		return json.Marshal(fields(s))
+	}
+	return json.Marshal(struct {
+		fields
+		unknownAmounts
+	}{fields: fields(s)})
+}
+
+// unknownAmounts shadows the amounts of an embedded Earnings with null.
+type unknownAmounts struct {
+	BillWithoutBattery any `json:"bill_without_battery"`
+	BillWithBattery    any `json:"bill_with_battery"`
+	Savings            any `json:"savings"`
+	Revenue            any `json:"revenue"`
 }

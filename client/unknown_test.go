@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/json"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,8 @@ func TestSumOverNoReadingIsNull(t *testing.T) {
 		{Delivery{}, []string{"delivered_w"}},
 		{Delivery{Coverage: Coverage{ReportingCount: 1}}, nil},
 		{EarningsReport{}, []string{"bill_without_battery", "bill_with_battery", "savings", "revenue"}},
+		{SiteEarnings{}, []string{"bill_without_battery", "bill_with_battery", "savings", "revenue"}},
+		{SiteEarnings{MeteredMS: 2000}, nil},
 		{FleetSample{}, []string{"delivered_w"}},
 	} {
 		encoded, err := json.Marshal(test.value)
@@ -30,4 +33,10 @@ func TestSumOverNoReadingIsNull(t *testing.T) {
 		}
 		require.Equal(t, test.expectedNulls, actual, "%s", encoded)
 	}
+}
+
+func TestEarningsRowWithoutReadingsIsUnknown(t *testing.T) {
+	rows := EarningsReport{Sites: []SiteEarnings{{}, {MeteredMS: 2000}}}.ListRows()
+	require.Equal(t, slices.Repeat([]string{"unknown"}, 7), rows[1][4:11])
+	require.NotContains(t, rows[2], "unknown")
 }
