@@ -103,6 +103,19 @@ func (r *Row) ComputeMissingReserve(accounting lease.Accounting, capacity, maxEn
 	return max(r.getReserveLimit(accounting)-min(max(installed.getReserveLimit(accounting), 0), maxEnergy), 0)
 }
 
+// ComputeInstalledLoss returns the share capacity that the installed battery loses if the row's base rises to base.
+// That battery holds capacity, and missing is its ComputeMissingReserve.
+func (r *Row) ComputeInstalledLoss(
+	accounting lease.Accounting, base, capacity, missing units.WattHours,
+) units.WattHours {
+	if r.State == Retired || base <= r.GetBase() {
+		return 0
+	}
+	installed := *r
+	installed.Capacity, installed.ClientReserve = capacity, base
+	return max(r.getReserveLimit(accounting)-missing-max(installed.getReserveLimit(accounting), 0), 0)
+}
+
 // ValidateTarget returns ErrCapacity if shareCapacity cannot hold a fleet reserve of target (E7).
 func ValidateTarget(target, shareCapacity units.WattHours) error {
 	if target > shareCapacity {

@@ -1,13 +1,15 @@
 package fleet
 
 import (
+	"cmp"
+
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 // Equipment is what a site has reported to lack. The leader adds it to a request, because statuses are not replicated.
 type Equipment struct {
-	// Capacity is that of an installed battery that is smaller than the registered one, or zero.
+	// Capacity is that of an installed battery that is smaller or weaker than the registered one, or zero.
 	Capacity    units.WattHours `json:",omitempty"`
 	IsUnmetered bool            `json:",omitempty"`
 	// MissingReserve is the part of the site's share capacity that its installed battery lacks.
@@ -28,6 +30,11 @@ func (u *TermsUpdate) NeedsMeter() bool {
 	return terms.NeedsMeter()
 }
 
+// DependsOnCapacity reports whether the change is checked against the share capacity of the installed batteries.
+func (c *Change) DependsOnCapacity() bool {
+	return c.SetSettings != nil || len(c.SetReserves) > 0 || c.StartRaise != nil || c.getRemovedSite() != ""
+}
+
 // checkInstalledCapacity refuses a raise of the base that the site's installed battery cannot hold (E7).
 func (t *transaction) checkInstalledCapacity(site units.SiteIndex, base units.WattHours) *Refusal {
 	row, capacity := &t.Ledger.Rows[site], t.equipment[site].Capacity
@@ -40,11 +47,38 @@ func (t *transaction) checkInstalledCapacity(site units.SiteIndex, base units.Wa
 
 // checkInstalledReserve refuses a raise of the fleet's reserve that the installed batteries cannot hold (E7).
 func (t *transaction) checkInstalledReserve(policy escrow.Policy) *Refusal {
-	var missing units.WattHours
-	for _, equipment := range t.equipment {
+	return convertLedgerError(t.Ledger.ValidatePolicy(policy, t.equipment.sumMissingReserve()))
+}
+
+func (s SiteEquipment) sumMissingReserve() (missing units.WattHours) {
+	for _, equipment := range s {
 		missing += equipment.MissingReserve
 	}
-	return convertLedgerError(t.Ledger.ValidatePolicy(policy, missing))
+	return missing
+}
+
+// computeInstalledLoss returns the share capacity that a site's installed battery loses if its base rises to base.
+func (t *transaction) computeInstalledLoss(site units.SiteIndex, base units.WattHours) units.WattHours {
+	row, equipment := &t.Ledger.Rows[site], t.equipment[site]
+	capacity := cmp.Or(equipment.Capacity, row.Capacity)
+	return row.ComputeInstalledLoss(t.Ledger.Policy.Accounting, base, capacity, equipment.MissingReserve)
+}
+
+// checkInstalledLoss refuses a loss of share capacity after which the installed batteries, which lack missing, cannot
+// hold the commitment (E7). If they lack nothing, the ledger's own check decides.
+func (t *transaction) checkInstalledLoss(loss, missing units.WattHours) *Refusal {
+	if loss == 0 || len(t.equipment) == 0 {
+		return nil
+	}
+	remaining := max(t.Ledger.ShareCapacity-missing-loss, 0)
+	return convertLedgerError(escrow.ValidateTarget(t.Ledger.Policy.Commitment, remaining))
+}
+
+// checkInstalledRemoval is checkInstalledLoss for a site that leaves the fleet, like a battery of no capacity.
+func (t *transaction) checkInstalledRemoval(site units.SiteIndex) *Refusal {
+	row := &t.Ledger.Rows[site]
+	loss := row.ComputeInstalledLoss(t.Ledger.Policy.Accounting, row.Capacity, 0, t.equipment[site].MissingReserve)
+	return t.checkInstalledLoss(loss, t.equipment.sumMissingReserve())
 }
 
 func (t *transaction) checkMeters(update *TermsUpdate, sites []units.SiteIndex) *Refusal {

@@ -93,6 +93,9 @@ func (t *transaction) startDraining(index units.SiteIndex, evidence *Evidence) *
 			refusal.Reason += "; a site whose lease has expired can leave service without contact"
 			return refusal
 		}
+		if refusal := t.checkInstalledRemoval(index); refusal != nil {
+			return refusal
+		}
 	}
 	err := t.Ledger.StartDraining(index)
 	if err == nil {

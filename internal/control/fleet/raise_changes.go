@@ -62,14 +62,19 @@ func (t *transaction) selectRaiseSites(request *RaiseRequest) ([]units.SiteIndex
 func (t *transaction) checkRaiseCapacity(raise *Raise) *Refusal {
 	ledger := t.Ledger.Clone()
 	ledger.Policy.Commitment = 0 // The check of the sum below then states the whole shortfall.
+	var installedLoss units.WattHours
 	for site := range units.SiteIndex(len(t.Sites)) {
 		row, target := &ledger.Rows[site], t.Sites[site].RaiseTarget
 		if _, isIncluded := slices.BinarySearch(raise.Sites, site); isIncluded {
 			target = max(target, raise.GetTarget(row.Capacity))
 		}
+		installedLoss += t.computeInstalledLoss(site, target)
 		if target > row.ClientReserve && row.State != escrow.Retired {
 			_ = ledger.SetBase(site, row.MakerMinimum, target, t.Version) // A target is within the usable capacity.
 		}
+	}
+	if refusal := t.checkInstalledLoss(installedLoss, t.equipment.sumMissingReserve()); refusal != nil {
+		return refusal
 	}
 	return convertLedgerError(escrow.ValidateTarget(t.Ledger.Policy.Commitment, ledger.ShareCapacity))
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -80,6 +81,9 @@ func (t *transaction) retireSite(id string, evidence *Evidence) *Refusal {
 	if refusal == nil && t.Ledger.Rows[index].State == escrow.Leased {
 		refusal = t.checkEvidence(evidence, index)
 	}
+	if refusal == nil {
+		refusal = t.checkInstalledRemoval(index)
+	}
 	if refusal != nil {
 		return refusal
 	}
@@ -133,8 +137,9 @@ func (t *transaction) setReserves(updates []ReserveUpdate, evidence *Evidence, r
 	if refusal := checkUniqueSites(updates, func(u ReserveUpdate) string { return u.Site }); refusal != nil {
 		return refusal
 	}
+	missing := t.equipment.sumMissingReserve()
 	for _, update := range updates {
-		if refusal := t.setReserve(update, evidence, result); refusal != nil {
+		if refusal := t.setReserve(update, evidence, &missing, result); refusal != nil {
 			refusal.Site = update.Site
 			result.SiteRefusals = append(result.SiteRefusals, *refusal)
 		}
@@ -145,7 +150,10 @@ func (t *transaction) setReserves(updates []ReserveUpdate, evidence *Evidence, r
 	return nil
 }
 
-func (t *transaction) setReserve(update ReserveUpdate, evidence *Evidence, result *Result) *Refusal {
+// setReserve updates missing, the share capacity that the fleet's installed batteries lack.
+func (t *transaction) setReserve(
+	update ReserveUpdate, evidence *Evidence, missing *units.WattHours, result *Result,
+) *Refusal {
 	index, refusal := t.findActiveSite(update.Site)
 	if refusal != nil {
 		return refusal
@@ -156,12 +164,15 @@ func (t *transaction) setReserve(update ReserveUpdate, evidence *Evidence, resul
 			return refusal
 		}
 	}
-	if refusal := t.checkInstalledCapacity(index, max(floors.makerMinimum, floors.clientReserve)); refusal != nil {
+	base := max(floors.makerMinimum, floors.clientReserve)
+	loss, previousCapacity := t.computeInstalledLoss(index, base), t.Ledger.ShareCapacity
+	if refusal := cmp.Or(t.checkInstalledCapacity(index, base), t.checkInstalledLoss(loss, *missing)); refusal != nil {
 		return refusal
 	}
 	if err := t.Ledger.SetBase(index, floors.makerMinimum, floors.clientReserve, t.Version); err != nil {
 		return convertLedgerError(err)
 	}
+	*missing += loss - max(previousCapacity-t.Ledger.ShareCapacity, 0)
 	t.Sites[index].TemporaryReserve = floors.temporaryReserve
 	if floors.isLowering && t.keepsHistory() {
 		result.LoweredCount++

@@ -67,12 +67,6 @@ func (v *View) LacksMeter(site units.SiteIndex) bool {
 // describeEquipment returns the reported equipment for which the state machine may have to refuse change.
 func (v *View) describeEquipment(change *fleet.Change) fleet.SiteEquipment {
 	equipment := fleet.SiteEquipment{}
-	for _, update := range change.SetReserves {
-		site, exists := v.State.FindSite(update.Site)
-		if exists && v.GetCapacity(site) < v.State.Ledger.Rows[site].Capacity {
-			equipment[site] = fleet.Equipment{Capacity: v.GetCapacity(site)}
-		}
-	}
 	if update := change.Economics; update != nil && update.SetTerms != nil && update.SetTerms.NeedsMeter() {
 		for site := range units.SiteIndex(len(v.Records)) {
 			if v.Records[site].Status.IsUnmetered {
@@ -80,11 +74,15 @@ func (v *View) describeEquipment(change *fleet.Change) fleet.SiteEquipment {
 			}
 		}
 	}
-	if update := change.SetSettings; update != nil {
-		accounting := *cmp.Or(update.Accounting, &v.State.Ledger.Policy.Accounting)
+	if change.DependsOnCapacity() {
+		accounting := v.State.Ledger.Policy.Accounting
+		if update := change.SetSettings; update != nil && update.Accounting != nil {
+			accounting = *update.Accounting
+		}
 		for site := range units.SiteIndex(len(v.Records)) {
-			if missing := v.GetMissingReserve(site, accounting); missing > 0 {
-				equipment[site] = fleet.Equipment{MissingReserve: missing}
+			capacity, missing := v.GetCapacity(site), v.GetMissingReserve(site, accounting)
+			if missing > 0 || capacity < v.State.Ledger.Rows[site].Capacity {
+				equipment[site] = fleet.Equipment{Capacity: capacity, MissingReserve: missing}
 			}
 		}
 	}
