@@ -75,6 +75,8 @@ var alarmRules = []alarmRule{
 	{name: "order_missed", severity: "critical", delay: 30 * time.Second, findCondition: findMissedTargets},
 	{name: "site_offline", severity: "warning", isForSilentSites: true, affectsSite: hasExpiredLease,
 		siteCondition: "the lease has expired"},
+	{name: "export_blocked", severity: "warning", affectsSite: isReserveExportBlocked,
+		siteCondition: "the export limit is 0, so no reserve counts"},
 }
 
 func describeShortfall(format string, shortfall client.WattHours) string {

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -158,4 +159,19 @@ func TestSmallRegionIsCutOffWithoutASplit(t *testing.T) {
 	f.cluster.ReportSite(0, 400_000, 0)
 	require.NoError(t, f.cluster.AlarmRecorders[0].SaveTransitions(t.Context()))
 	require.Equal(t, []string{"1 region_cut_off [south] from 11s"}, f.listActive())
+}
+
+func TestExportLimitOfZeroRaisesAnAlarmUnderACommitment(t *testing.T) {
+	f := startAlarmFixture(t)
+	for _, test := range []struct {
+		commitment client.WattHours
+		limit      client.Watts
+		isExpected bool
+	}{{0, 0, false}, {0, 100_000, false}, {1000, 0, true}, {1000, 100_000, false}} {
+		requireValue(f.operator.UpdateSettings(t.Context(), client.SettingsUpdate{Commitment: &test.commitment}))(t)
+		requireValue(f.operator.UpdateTerms(t.Context(), client.TermsUpdate{Region: "north", ExportLimit: &test.limit}))(t)
+		f.runSeconds(70)
+		alarms := strings.Join(f.listActive(), "\n")
+		require.Equal(t, test.isExpected, strings.Contains(alarms, "export_blocked [north]"), alarms)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -45,6 +46,13 @@ func joinCauses(faults wire.Faults) string {
 		causes = append(causes, description.Cause)
 	}
 	return strings.Join(causes, ", and ")
+}
+
+// isReserveExportBlocked reports whether an export limit of 0 excludes a site in service from a commitment (E8).
+func isReserveExportBlocked(view *round.View, site units.SiteIndex) bool {
+	ledger, limit := &view.State.Ledger, view.State.Economics.GetTerms(site).Export
+	return limit.IsSet && limit.Power == 0 && ledger.Policy.Commitment > 0 &&
+		ledger.Rows[site].Service == escrow.InService
 }
 
 func hasBatteryMismatch(view *round.View, site units.SiteIndex) bool {
