@@ -26,6 +26,9 @@ func AddLoadFlags(flags *pflag.FlagSet, options *series.LoadOptions) {
 		"`kind` of energy values: interval, or cumulative for meter readings; by default what the file states")
 	flags.StringVar((*string)(&options.MissingImports), "missing-imports", "",
 		"`meaning` of an interval with an export and no import: zero or gap")
+	flags.StringVar(&options.MissingValue, "missing-value", "",
+		"`number` that marks a missing load value, such as -9999, or none")
+	flags.StringVar(&options.Meter, "load-meter", "", "`ID` of the meter to read; required if the file has several")
 	flags.Float64Var(&options.Multiplier, "load-multiplier", 0,
 		"`factor` of the load's values; required if the file names a meter multiplier")
 	flags.IntVar(&options.Year, "year", 0, "calendar year; required if the load file states none")

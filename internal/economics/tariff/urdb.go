@@ -213,6 +213,9 @@ func (c *converter) readTier(key, path string, value any, defaultUnit string) Ti
 			c.refuseUnlessSaved("%s.rate is null; set it to the price, or to 0 if the tier is free", path)
 		}
 	}
+	if fields["rate"] == nil {
+		c.checkTierWithoutRate(key, path, fields)
+	}
 	tier := Tier{
 		Max:  math.Inf(1),
 		Rate: c.readAmount(path+".rate", fields["rate"]) + c.readAmount(path+".adj", fields["adj"]),
@@ -287,4 +290,18 @@ func (c *converter) readRecurring(key, unitKey, monthlyKey string) (charge Recur
 		c.addUnbilled("%s is not billed: %s %q is not $/day, $/month or $/year", key, unitKey, unit)
 	}
 	return charge, perYear
+}
+
+// checkTierWithoutRate refuses a price under an unknown key. Otherwise the rate is 0, which URDB may omit. Free energy
+// is unusual and is reported, except for a kWh/kW tier, which only starts a block.
+func (c *converter) checkTierWithoutRate(key, path string, fields object) {
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		if hasAmount(fields[name]) && !slices.Contains([]string{"max", "adj", "sell"}, name) {
+			c.refuseUnlessSaved("%s has no rate, and the unknown key %.40q; rename it, or set rate to 0", path, name)
+		}
+	}
+	startsBlock := strings.Contains(strings.ToLower(fields.getText("unit")), "kwh/")
+	if key == "energyratestructure" && fields["adj"] == nil && !startsBlock {
+		c.addUnbilled("%s has no rate, so its energy is billed at 0; set rate if it has a price", path)
+	}
 }

@@ -38,8 +38,9 @@ func TestParseReadsTheBulkDownload(t *testing.T) {
 
 func TestSavedTariffOpensWithFieldsThatParseRefuses(t *testing.T) {
 	for fields, expected := range map[string]string{
-		`"energyratestructure": [[{"rate": null}]]`:        "energyratestructure[0][0].rate is null",
-		`"energyratestructure": [[{"unit": "MWh"}]]`:       "a rate must be per kWh",
+		`"energyratestructure": [[{"rate": null}]]`:             "energyratestructure[0][0].rate is null",
+		`"energyratestructure": [[{"price": 0.1}]]`:             `no rate, and the unknown key "price"`,
+		`"energyratestructure": [[{"rate": 0, "unit": "MWh"}]]`: "a rate must be per kWh",
 		`"dgrules": "NEM"`:                                 `dgrules "NEM" is not Net Metering`,
 		`"lookbackpercent": 250, "lookbackrange": 3`:       "lookbackpercent: 250 is not a fraction",
 		`"lookbackpercent": "80%"`:                         "lookbackpercent: 80% is not a fraction",
@@ -54,4 +55,11 @@ func TestSavedTariffOpensWithFieldsThatParseRefuses(t *testing.T) {
 		require.Contains(t, saved.Unbilled[0], expected)
 		require.InDelta(t, 100, saved.ComputeBill(newJuneLoad()).Total, 1e-6)
 	}
+}
+
+func TestEnergyTierWithoutRateIsReported(t *testing.T) {
+	tariff := mustParse(t, `{"energyratestructure": [[{"max": 200}, {"rate": 1}]], "flatdemandstructure": [[{}]]}`)
+	require.InDelta(t, 7000, tariff.ComputeBill(newJuneLoad()).Total, 1e-6)
+	require.Len(t, tariff.Unbilled, 1)
+	require.Contains(t, tariff.Unbilled[0], "energyratestructure[0][0] has no rate")
 }

@@ -29,6 +29,10 @@ type LoadOptions struct {
 	MissingImports MissingImports
 	// Multiplier, unless zero, is a factor of every value of a table.
 	Multiplier float64
+	// MissingValue is the number that marks a missing value, or "none".
+	MissingValue string
+	// Meter selects the rows of one meter from a file that has several.
+	Meter string
 }
 
 // daylightSavingZones has one zone for each common combination of UTC offset and clock change dates.
@@ -86,6 +90,9 @@ func readLoadJSON(input io.Reader, options LoadOptions) (File, error) {
 		return File{}, fmt.Errorf("reading ElectricLoad.loads_kw: %w", err)
 	}
 	options.Year = cmp.Or(options.Year, scenario.ElectricLoad.Year)
+	if err := removeSentinels(scenario.ElectricLoad.LoadsKW, options.MissingValue); err != nil {
+		return File{}, err
+	}
 	return spreadOverYear(scenario.ElectricLoad.LoadsKW, options)
 }
 
@@ -130,6 +137,9 @@ func readLoadColumn(data table.Table, columns layout, options LoadOptions) (File
 	}
 	if len(parsed.channels) > 1 {
 		return File{}, errors.New("the file has import and export columns and no timestamps; set --load-column")
+	}
+	if _, err := parsed.detectRegisters(make([]sample, len(data.Rows)), options.ValueKind); err != nil {
+		return File{}, err
 	}
 	file, err := spreadOverYear(parsed.channels[0].values, options)
 	if parsed.quantity == energy {
@@ -186,6 +196,16 @@ func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) 
 	parsed, err := file.parseReadings(data, columns, options)
 	if err != nil {
 		return File{}, err
+	}
+	if column := parsed.findMeterColumn(data, rowSamples, options.Meter); column >= 0 {
+		if data.Rows, err = selectMeterRows(data, column, options.Meter); err != nil {
+			return File{}, err
+		}
+		options.Meter = ""
+		return readTimestampedLoad(data, columns, options)
+	}
+	if options.Meter != "" {
+		return File{}, fmt.Errorf("--load-meter is %q, but no column identifies a meter", options.Meter)
 	}
 	isCumulative, err := parsed.detectRegisters(rowSamples, options.ValueKind)
 	if err != nil {

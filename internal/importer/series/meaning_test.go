@@ -74,6 +74,16 @@ func TestAmbiguousLoadNeedsItsOption(t *testing.T) {
 			LoadOptions{MissingImports: MissingAsZero}, []float64{4, -2, 8}},
 		{"time,kW,flow|@0,4,Import|@1,0,Export|@2,2,Export|@3,10,Import", "line 4.*--missing-imports",
 			LoadOptions{MissingImports: MissingAsGap}, []float64{4, 6, 8, 10}},
+		{"Zeit,kW|20.05.2025 00:00,1.250|20.05.2025 00:15,2.125", "point.*thousands", withComma, []float64{1250, 2125}},
+		{"time,kW|@0,90|@1,91|@2,92|@3,93|@4,94|@5,95|@6,96|@7,98", "register.*--load-values",
+			LoadOptions{Options: inKWh.Options, ValueKind: CumulativeValues}, []float64{4, 4, 4, 4, 4, 4, 8}},
+		{"meter,time,kWh|A,@0,1|B,@0,1|A,@1,2|B,@1,2", "--load-meter", LoadOptions{Meter: "B"}, []float64{4, 8}},
+		{"Meter ID,time,kW|A,@0,1|A,@1,2|B,@0,4|B,@1,8", "--load-meter", LoadOptions{Meter: "B"}, []float64{4, 8}},
+		{"building,time,kW|X,@0,4|Z,@0,4|X,@1,8|Z,@1,8", "--load-meter", LoadOptions{Meter: "X"}, []float64{4, 8}},
+		{"time,kW|@0,4|@1,-9999|@2,8", "--missing-value to -9999 or none",
+			LoadOptions{MissingValue: "-9999"}, []float64{4, 6, 8}},
+		{"time,kWh|@0,1|@1,999.9|@2,2", "--missing-value", LoadOptions{MissingValue: "999.9"}, []float64{4, 6, 8}},
+		{"time,kW|@0,4|@1,65535", "--missing-value", LoadOptions{MissingValue: "none"}, []float64{4, 65535}},
 		{"time,load|@0,1|@1,2", "no unit.*--load-unit", inKWh, []float64{4, 8}},
 		{"time,Energy (kBtu)|@0,1|@1,2", "no unit.*--load-unit", inKWh, []float64{4, 8}},
 		{"time\tkW|@0\t1.250|@1\t2.125", "point.*thousands", withComma, []float64{1250, 2125}},
@@ -189,4 +199,18 @@ func TestLongRiseIsSuspectUnderAnyHeader(t *testing.T) {
 	}
 	_, err := ReadLoad(strings.NewReader(string(text)), LoadOptions{})
 	require.ErrorContains(t, err, "--load-values")
+}
+
+func TestOrdinaryLoadNeedsNoOption(t *testing.T) {
+	for text, expectedKW := range map[string][]float64{
+		"time,kW|@0,1.250|@1,2.125":                             {1.25, 2.125},
+		"Zeit,kW|20.05.2025 00:00,1.250|20.05.2025 00:15,0.125": {1.25, 0.125},
+		"time,kW|@0,1|@1,2|@2,3|@3,4|@4,5|@5,6|@6,7|@7,8":       {1, 2, 3, 4, 5, 6, 7, 8},
+		"time,kW|@0,800|@1,999|@2,-70|@3,-99":                   {800, 999, -70, -99},
+		"meter,time,kW|A,@0,4|A,@0,4|B,@1,8":                    {4, 8}, // A repeated row, and a replaced meter.
+	} {
+		file, err := ReadLoad(strings.NewReader(expandTimes(text)), LoadOptions{})
+		require.NoError(t, err, text)
+		require.Equal(t, expectedKW, file.Values, text)
+	}
 }

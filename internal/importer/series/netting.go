@@ -61,19 +61,24 @@ func (r readings) netChannels(rowSamples []sample, isCumulative bool, missing Mi
 	return samples, nil
 }
 
+type intervalKey struct {
+	start      int64
+	hourNumber int
+	isRepeat   bool
+}
+
+func (s sample) getIntervalKey() intervalKey {
+	return intervalKey{s.wall.Add(-s.offset).Unix(), s.hourNumber, s.isRepeat}
+}
+
 func (r readings) sumChannels(rowSamples []sample) []meterInterval {
-	type intervalKey struct {
-		start      int64
-		hourNumber int
-		isRepeat   bool
-	}
 	intervals, indexesByKey := make([]meterInterval, 0, len(rowSamples)), map[intervalKey][]int{}
 	for _, source := range r.channels {
 		// A local time occurs twice when the clock changes, so the channels are matched by occurrence.
 		occurrenceCounts := map[intervalKey]int{}
 		for index, value := range source.values {
 			row := rowSamples[source.rows[index]]
-			key := intervalKey{row.wall.Add(-row.offset).Unix(), row.hourNumber, row.isRepeat}
+			key := row.getIntervalKey()
 			occurrence := occurrenceCounts[key]
 			occurrenceCounts[key]++
 			if occurrence == len(indexesByKey[key]) {

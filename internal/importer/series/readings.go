@@ -46,6 +46,9 @@ func (f *File) parseReadings(data table.Table, columns layout, options LoadOptio
 		if valueErr != nil {
 			return result, valueErr
 		}
+		if err := removeSentinels(values, options.MissingValue); err != nil {
+			return result, fmt.Errorf("column %d: %w", column+1, err)
+		}
 		units, err := columns.resolveUnits(data, column, values, unitRules{parseLoadUnit, options.Unit, loadUnitHint})
 		if err == nil && units == nil {
 			if len(result.channels) == 0 {

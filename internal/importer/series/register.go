@@ -90,8 +90,10 @@ func (r readings) detectRegisters(rowSamples []sample, kind ValueKind) (bool, er
 		return false, fmt.Errorf("--load-values %q is not %s or %s", kind, IntervalValues, CumulativeValues)
 	case kind == CumulativeValues && r.quantity != energy:
 		return false, fmt.Errorf("%s values must be energy; set --load-unit to kWh, Wh or MWh", kind)
-	case kind == IntervalValues || r.quantity == power:
+	case kind == IntervalValues:
 		return false, nil
+	case r.quantity == power:
+		return false, r.checkPowerTrend(rowSamples)
 	}
 	name := splitWords(r.channels[0].name)
 	isCumulative := kind == CumulativeValues || r.quantity == energy && registerPattern.MatchString(name)
@@ -109,6 +111,23 @@ func (r readings) detectRegisters(rowSamples []sample, kind ValueKind) (bool, er
 			"set --load-values to %s or %s", CumulativeValues, IntervalValues)
 	}
 	return isCumulative, nil
+}
+
+// checkPowerTrend fails if a column of power resembles a register. Its unit is evidence against one, so a short
+// rise, such as a morning's, is accepted.
+func (r readings) checkPowerTrend(rowSamples []sample) error {
+	for _, source := range r.channels {
+		actual := source.measureTrend(rowSamples)
+		hasLongRise := actual.riseCount > max(maxIntervalRiseCount, minRisesPerFall*actual.fallCount)
+		hasSmallRises := actual.riseCount >= minRiseCount && actual.firstValue >= minRegisterRatio*actual.largestRise
+		hasRegisterName := actual.riseCount > 0 && registerPattern.MatchString(splitWords(source.name))
+		if hasLongRise || actual.fallCount == 0 && (hasSmallRises || hasRegisterName) {
+			return fmt.Errorf("the values are read as power, but rise like a cumulative meter register; "+
+				"set --load-values %s with --load-unit kWh, Wh or MWh, or --load-values %s",
+				CumulativeValues, IntervalValues)
+		}
+	}
+	return nil
 }
 
 // subtractRegisters replaces register readings by the energy between each reading and the next.

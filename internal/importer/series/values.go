@@ -14,10 +14,14 @@ import (
 // maxMagnitude bounds a value in a file, so that sums stay finite.
 const maxMagnitude = 1e9
 
-var missingPattern = regexp.MustCompile(`(?i)^(|[-–—]+|#?n/?[ae]|nan|null|none)$`)
+var (
+	missingPattern    = regexp.MustCompile(`(?i)^(|[-–—]+|#?n/?[ae]|nan|null|none)$`)
+	dottedDatePattern = regexp.MustCompile(`^\d\d?\.\d\d?\.\d\d`)
+)
 
 // findNumberFormat returns the format that option names, or else the one that the cells of columns show.
 // If none does, 1.250 has decimals only between commas, and not beside 980: a writer that pads would write 980.000.
+// Beside a date such as 20.05.2025 it stays ambiguous, because those locales group thousands with a point.
 func findNumberFormat(data table.Table, columns []int, option string) (table.NumberFormat, error) {
 	switch option {
 	case "point", ".":
@@ -40,7 +44,8 @@ func findNumberFormat(data table.Table, columns []int, option string) (table.Num
 	hasComma := hasCell(func(cell string) bool { return strings.Contains(cell, ",") })
 	hasPadding := hasCell(func(cell string) bool { return strings.Contains(cell, ".") && strings.HasSuffix(cell, "0") })
 	hasWholeNumber := hasCell(func(cell string) bool { return parseInteger(cell) != 0 })
-	if hasComma || hasPadding && hasWholeNumber {
+	hasDottedDate := slices.ContainsFunc(data.Rows[0].Cells, dottedDatePattern.MatchString)
+	if hasComma || hasDottedDate || hasPadding && hasWholeNumber {
 		return format, nil
 	}
 	return table.DecimalPoint, nil

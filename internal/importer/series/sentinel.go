@@ -1,0 +1,51 @@
+package series
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+)
+
+// sentinelPattern matches the numbers that loggers write for a missing value: repeated digits and integer limits.
+var sentinelPattern = regexp.MustCompile(`^((-99|-?9{3,})(\.9+)?|-8{4,}|-7{4,}|-?3276[78]|65535)$`)
+
+// removeSentinels replaces the number that option names by NaN. Without the option, it fails on a probable sentinel.
+func removeSentinels(values []float64, option string) error {
+	switch option {
+	case "":
+		return checkSentinels(values)
+	case "none":
+		return nil
+	}
+	sentinel, err := strconv.ParseFloat(option, 64)
+	if err != nil {
+		return fmt.Errorf("--missing-value %q is not a number or none", option)
+	}
+	for index, value := range values {
+		if value == sentinel {
+			values[index] = math.NaN()
+		}
+	}
+	return checkSentinels(values)
+}
+
+// checkSentinels fails if a value matches sentinelPattern and is outside twice the range of the other values.
+func checkSentinels(values []float64) error {
+	var candidates []float64
+	var lowest, highest float64
+	for _, value := range values {
+		if sentinelPattern.MatchString(strconv.FormatFloat(value, 'f', -1, 64)) {
+			candidates = append(candidates, value)
+		} else if !math.IsNaN(value) {
+			lowest, highest = min(lowest, value), max(highest, value)
+		}
+	}
+	for _, value := range candidates {
+		if value < 2*lowest || value > 2*highest {
+			return fmt.Errorf("%.10[1]g may mark a missing value, because the other values are from %[2]g to %[3]g; "+
+				"set --missing-value to %.10[1]g or none", value, lowest, highest)
+		}
+	}
+	return nil
+}
