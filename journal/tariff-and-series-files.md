@@ -138,3 +138,15 @@ duplicate rows), and `-9999` for a missing value.
 | MISO | UTC-5 | Hour ending. Daily reports may be concatenated. |
 | AEMO | UTC+10 | Interval ending. |
 | ENTSO-E | From the header | Interval lengths may change within a file. |
+
+## Files that a retest still billed wrongly
+
+- `1.250` in every row between commas. Refusing every such file would refuse ordinary three-decimal exports. It is
+  refused only beside dates such as `20.05.2025`, when no cell such as `0.125` settles it. With ISO dates it stays 1.25.
+- A register headed `kW`. The rule for energy, 7 rises without a fall, would refuse a morning's ramp. Power needs 25
+  rises, or small rises from a large value, or a register's name. Files without timestamps are now checked too.
+- `-9999`. Dropping it silently could drop a real export, so a usual marker outside twice the range of the other values
+  is refused. `-1` and `0` are plausible loads, and count as markers only with `--missing-value`.
+- Two meters. Equal rows were taken as duplicates. A sum would be wrong for a check meter, so `--load-meter` selects one.
+- A tier without `rate`. REopt's URDB reader takes it as 0, and nested kWh/kW blocks omit it, so it is not refused.
+  A free energy tier gets a warning, and a number under an unknown key such as `price` is refused.

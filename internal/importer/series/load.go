@@ -138,10 +138,10 @@ func readLoadColumn(data table.Table, columns layout, options LoadOptions) (File
 	if len(parsed.channels) > 1 {
 		return File{}, errors.New("the file has import and export columns and no timestamps; set --load-column")
 	}
-	if _, err := parsed.detectRegisters(make([]sample, len(data.Rows)), options.ValueKind); err != nil {
-		return File{}, err
-	}
 	file, err := spreadOverYear(parsed.channels[0].values, options)
+	if err == nil {
+		_, err = parsed.detectRegisters(make([]sample, len(data.Rows)), options.ValueKind)
+	}
 	if parsed.quantity == energy {
 		file.scaleValues(1 / file.Step.Hours())
 	}

@@ -42,7 +42,9 @@ func TestLoadColumnFollowsTheWallClock(t *testing.T) {
 	for hour := range 8760 {
 		fmt.Fprintln(&text, hour%24)
 	}
-	file, err := ReadLoad(strings.NewReader(text.String()), LoadOptions{ValueKind: IntervalValues, Year: 2023, Options: Options{Location: mustLoadLocation("Europe/Berlin")}})
+	file, err := ReadLoad(strings.NewReader(text.String()), LoadOptions{
+		ValueKind: IntervalValues, Year: 2023, Options: Options{Location: mustLoadLocation("Europe/Berlin")},
+	})
 	require.NoError(t, err)
 	require.Len(t, file.Values, 8760)
 	for index, value := range file.Values {
