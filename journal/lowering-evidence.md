@@ -67,3 +67,20 @@ A rebalance is an operator's request too, so it takes the shorter interval, and 
 The two changes were measured together. In three alternating runs of `make timings SITES=40000`, the medians until `enforced` fell from
 1,311 to 1,384 ms to 905 to 1,003 ms, and the maximum from 1,859 to 1,042 ms. What remains includes three round trips to every site
 (probe, raise and lowering); one took about 270 ms for an order in the same runs.
+
+## Evidence from periodic reports
+
+At 100,000 sites, with 10 lowerings a second, probes were a third of all statuses. A record's `ContactAt` is a lower bound, on the
+leader's clock, of when a node sent the message that the site echoed. If it is later than the request, it is the same evidence as a
+token, so no message changed. The token stays, because that bound is too low by a network delay just after the request. Each site's
+evidence now has its own age, at most 4.25 s, because a healthy site's contact is up to 4 s old.
+
+| Who waits | Probe |
+| --- | --- |
+| A standby call | Always |
+| An operator or a rebalance | If probes can be less than 2 s apart (below 66,000 sites), or the request is isolated |
+| The allocator | Only after 30 s without a check |
+
+I first gave the allocator no probe at all. The surplus after a cut then stayed 4 s longer, and a test of that release failed, so
+the first check after a quiet time is probed. The gain is in large-fleet-datagrams.md. The cost is that frequent lowerings at 100,000
+sites wait for an order or for the reports, and that an operator's probes are 30 µs for each site apart, not 10 µs.
