@@ -21,7 +21,7 @@ share no building and no simulated city. Some metered buildings share a campus, 
 
 Each held-out load runs under five URDB tariffs, which makes **85 cases**: Con Edison SC-9, SCE TOU-8 D, LADWP A-3 and
 FPL GSLD-1 (from erock25/urdb-tariff-viewer_v2), and PG&E B-19 (from LBNL-ETA/elecprice). Tuning does not use LADWP A-3
-or FPL GSLD-1. The held-out cases run once, at the end, for 74a05a9 and for the final code. Two further results are
+or FPL GSLD-1. The held-out cases were to run once, at the end, for 74a05a9 and for the final code. Two further results are
 reported apart from them: imported history (SocialScience and EastCampus with their 2018; for all 17, the second half of
 the year with the first half as history), and FPL GSLD-1 with an added ratchet of 80% over 11 months.
 
@@ -85,7 +85,7 @@ error of the needed limit differed by 3% on metered loads. Load alone seems to h
 
 ## Held-out result
 
-One run, of 74a05a9 and 2198214. The planner did not change afterwards.
+The first run, of 74a05a9 and 2198214, which the tables call final. [The second run](#second-run-of-the-held-out-cases) has today's figures.
 
 | Cases | Count | 74a05a9: median, mean, worst | Final |
 | --- | --- | --- | --- |
@@ -145,19 +145,68 @@ uses 100%. An assumed seasonal cycle for unknown months gained 0.1 and was remov
 On the 17 held-out loads, the earlier planner under today's billing has a median of 74.9, a mean of 70.1 and a worst case of
 48.1. The final one has 79.2, 71.3 and **31.5**, and one case lost 49 points. On the 134 other loads the mean rose from 65.5 to 72.8.
 
+## Defects of 2198214
+
+### Charging raised a new site's demand charge
+
+On a flat 50 kW with a 200 kW battery, two months' billed demand rose from 100 to 175 kW, and to 225 kW under a ratchet.
+All 42 cases of `TestOversizedBatteryRaisesNoDemandChargeOfANewSite` failed. One cause was known, and the test found two more.
+
+| Cause, removed in this order | Billed kW afterwards |
+| --- | --- |
+| Charging up to an assumed peak before the first working day | 116.8 |
+| Raising this month's peak to shave the few hours of the next month that a plan sees | 100.6 |
+| Charging up to the limit margin, above the highest load so far | 100 |
+
+The price is an empty battery on the first working day. With all of this section's changes, the first month's score on the
+102 training loads fell from 57.7 to 52.0, and its worst case from -2.2 to -5.8.
+
+### A morning spike set the ratchet
+
+Pricing the ratchet was not the cause: it helps 29 of the 32 tuning loads. The forecast was. On its first Monday, the Albuquerque
+office jumps from 203 to 688 kW at 06:00. The forecast took that as lasting, so the plan chose a limit of 654 kW and recharged
+under it, where foresight holds 529 kW. The ratchet then billed at least 523 kW in every later month.
+
+| Option | 32 tuning loads and 5 offices, one tariff each | 50 training offices, schools and warehouses, with a ratchet |
+| --- | --- | --- |
+| No spike rule | 77.7 | 66.7 |
+| A decay fitted by regression over the days of the same type | 77.8; the worst case fell from 39 to 32 | 66.5 |
+| A sudden rise decays quickly, at any hour | 77.6; the worst case fell to 33 | Not run |
+| The same, only before 08:00 (kept) | Not run alone | 67.7 |
+
+The prototype is commit 4645df8 on the branch `forecast-prototype`. The wrong guess was that regression would recognize a spike
+without a clock time. Under a ratchet, the five simulated offices score 83.8 with the earlier forecaster, 66.1 with 2198214 and
+77.3 now, so a third of the regression remains.
+
+### A rise on working days did not reach Saturday
+
+Shifting each analog by the change of the daily minimum cost 1.0 point on the 37 loads. Shifting it only by the change that all
+24 hours share costs 0.1, which is within the noise, and was kept. `TestSaturdayFollowsARiseOnWorkingDays` is back, unchanged.
+
+With all changes, the 64 tuning cases score 78.4, against 78.5 before.
+
+## Second run of the held-out cases
+
+This is the set's **second run**. The constants were tuned only on the tuning and training loads, and the planner did not change
+afterwards. But the first run's results chose which defects to fix, so the set is no longer strictly unseen.
+
+| Cases | Count | First run: median, mean, worst | Second run |
+| --- | --- | --- | --- |
+| All | 85 | 80.0, 76.8, 44.7 | **80.3**, 77.1, **42.9** |
+| Simulated | 30 | 79.0, 76.0, 44.7 | 80.1, 77.1, 42.9 |
+| Metered, hourly | 40 | 75.2, 74.1, 58.3 | 75.3, 73.9, 58.6 |
+| Metered, 15 minutes | 15 | 86.0, 85.7, 80.4 | 86.0, 85.6, 80.3 |
+| Schools | 25 | 63.9, 65.2, 44.7 | 63.1, 64.7, 42.9 |
+| Retail | 15 | 81.1, 82.0, 73.8 | 81.4, 82.2, 74.4 |
+| Ratchet | 17 | 79.2, 71.3, 31.5 | 79.1, 74.5, **51.2** |
+| Second half of the year, without history | 85 | 78.3, 77.7, 55.0 | 80.1, 79.3, 55.0 |
+| The same, with history | 85 | 81.9, 80.1, 55.0 | 82.7, 80.5, 54.8 |
+
+Schools got slightly worse, and 5 cases still miss 60%. The Boulder office gained 3 to 12 points.
+Under a ratchet, the largest loss against the earlier planner is now 7 points instead of 49.
+
 ## What remains
 
-Traces of the largest regressions among those 134 show one cause. When an office's heating triples its load within an hour,
-the forecast takes most of the jump as lasting, and a full battery shaves almost nothing. The earlier forecaster clipped such
-outliers, which suits a spike and fails when a school reopens. Telling the two apart is the next step, with new held-out cases.
-Schools mostly lose on single hot afternoons, which would need a temperature forecast.
-
-## The upper bound and the running time
-
-Perfect foresight reaches at least 99.5% of an upper bound from GLPK. The following test checks that, and needs `glpsol`.
-`DIR` holds the public files that `internal/economics/backtest/evaluation_test.go` names.
-
-    go test ./internal/economics/backtest -v -timeout 1h -run PublicData -data DIR
-
-On a shared AMD EPYC, a backtest of one site-year takes about 2 s, and 4,000 plans take 0.09 to 0.12 s on 6 cores
-(`go test ./internal/economics/planner -bench ReplanFleet`).
+A battery that charges for a forecast peak which does not occur can still set a month's peak. In the 64 tuning years, 18 months
+have a flat demand peak more than 0.5% above the load's, the worst by 29%. One of them is a first month (673 against 550 kW).
+Schools mostly lose on single hot afternoons, which would need a temperature forecast. Further work needs new held-out cases.
