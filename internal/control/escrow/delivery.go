@@ -51,7 +51,8 @@ func (d Delivery) ComputeReserve(share units.WattHours) units.WattHours {
 // GetReserve returns what the row's confirmed share adds to the ledger's totals.
 func (r *Row) GetReserve() units.WattHours { return r.Delivery.ComputeReserve(r.Confirmed) }
 
-func (r *Row) getReserveLimit(accounting lease.Accounting) units.WattHours {
+// GetReserveLimit returns the reserve that the largest share of the row delivers.
+func (r *Row) GetReserveLimit(accounting lease.Accounting) units.WattHours {
 	return r.Delivery.ComputeReserve(r.GetShareLimit(accounting))
 }
 

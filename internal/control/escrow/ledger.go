@@ -77,7 +77,7 @@ func (l *Ledger) AddSite(region int, capacity, makerMinimum, clientReserve units
 	// A site that is added to a recovered cluster may have been a member of the lost one.
 	row.ActiveBase, row.AwaitsFloors = row.GetBase(), version.Epoch > lease.FirstEpoch
 	l.Rows = append(l.Rows, row)
-	l.ShareCapacity += row.getReserveLimit(l.Policy.Accounting)
+	l.ShareCapacity += row.GetReserveLimit(l.Policy.Accounting)
 	for len(l.RegionConfirmed) <= region {
 		l.RegionConfirmed = append(l.RegionConfirmed, 0)
 	}
@@ -154,7 +154,7 @@ func (l *Ledger) SetBase(site units.SiteIndex, makerMinimum, clientReserve units
 	}
 	next := *row
 	next.MakerMinimum, next.ClientReserve = makerMinimum, clientReserve
-	shareCapacity := l.ShareCapacity - row.getReserveLimit(accounting) + next.getReserveLimit(accounting)
+	shareCapacity := l.ShareCapacity - row.GetReserveLimit(accounting) + next.GetReserveLimit(accounting)
 	if err := ValidateTarget(l.Policy.Commitment, shareCapacity); err != nil && shareCapacity < l.ShareCapacity {
 		return err
 	}
@@ -176,7 +176,7 @@ func (l *Ledger) Retire(site units.SiteIndex) error {
 			return err
 		}
 	}
-	shareCapacity := l.ShareCapacity - l.Rows[site].getReserveLimit(l.Policy.Accounting)
+	shareCapacity := l.ShareCapacity - l.Rows[site].GetReserveLimit(l.Policy.Accounting)
 	if err := ValidateTarget(l.Policy.Commitment, shareCapacity); err != nil {
 		return err
 	}

@@ -100,7 +100,7 @@ func (r *Row) ComputeMissingReserve(accounting lease.Accounting, capacity, maxEn
 	}
 	installed := *r
 	installed.Capacity = capacity
-	return max(r.getReserveLimit(accounting)-min(max(installed.getReserveLimit(accounting), 0), maxEnergy), 0)
+	return max(r.GetReserveLimit(accounting)-min(max(installed.GetReserveLimit(accounting), 0), maxEnergy), 0)
 }
 
 // ComputeInstalledLoss returns the share capacity that the installed battery loses if the row's base rises to base.
@@ -113,7 +113,7 @@ func (r *Row) ComputeInstalledLoss(
 	}
 	installed := *r
 	installed.Capacity, installed.ClientReserve = capacity, base
-	return max(r.getReserveLimit(accounting)-missing-max(installed.getReserveLimit(accounting), 0), 0)
+	return max(r.GetReserveLimit(accounting)-missing-max(installed.GetReserveLimit(accounting), 0), 0)
 }
 
 // ValidateTarget returns ErrCapacity if shareCapacity cannot hold a fleet reserve of target (E7).
@@ -128,7 +128,7 @@ func ValidateTarget(target, shareCapacity units.WattHours) error {
 func (l *Ledger) computeShareCapacity(accounting lease.Accounting) (total units.WattHours) {
 	for site := range l.Rows {
 		if row := &l.Rows[site]; row.State != Retired {
-			total += row.getReserveLimit(accounting)
+			total += row.GetReserveLimit(accounting)
 		}
 	}
 	return total

@@ -26,7 +26,7 @@ func (l *Ledger) AdoptFloors(site units.SiteIndex, enforced lease.Floors, versio
 	if !row.AwaitsFloors || row.State == Retired {
 		return
 	}
-	l.ShareCapacity -= row.getReserveLimit(accounting)
+	l.ShareCapacity -= row.GetReserveLimit(accounting)
 	row.MakerMinimum = max(row.MakerMinimum, enforced.MakerMinimum)
 	row.ClientReserve = max(row.ClientReserve, enforced.ClientReserve)
 	row.Granted = max(row.Granted, enforced.Share)
@@ -34,7 +34,7 @@ func (l *Ledger) AdoptFloors(site units.SiteIndex, enforced lease.Floors, versio
 		row.Granted = enforced.Total() - accounting.GetShareOffset(row.GetBase())
 	}
 	row.ActiveBase, row.AwaitsFloors = enforced.Base(), false
-	l.ShareCapacity += row.getReserveLimit(accounting)
+	l.ShareCapacity += row.GetReserveLimit(accounting)
 	l.recordFloorChange(row, version)
 }
 

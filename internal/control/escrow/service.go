@@ -23,9 +23,9 @@ func (r *Row) IsContactExpected() bool {
 func (l *Ledger) updateLimit(site units.SiteIndex, update func(*Row)) {
 	l.updateRow(site, func(row *Row) {
 		if row.State != Retired {
-			l.ShareCapacity -= row.getReserveLimit(l.Policy.Accounting)
+			l.ShareCapacity -= row.GetReserveLimit(l.Policy.Accounting)
 			update(row)
-			l.ShareCapacity += row.getReserveLimit(l.Policy.Accounting)
+			l.ShareCapacity += row.GetReserveLimit(l.Policy.Accounting)
 		}
 	})
 }
@@ -34,7 +34,7 @@ func (l *Ledger) updateLimit(site units.SiteIndex, update func(*Row)) {
 // It accepts a site without a lease, whose silence could otherwise block the lowering of that commitment.
 func (l *Ledger) StartDraining(site units.SiteIndex) error {
 	if row := &l.Rows[site]; row.State == Leased {
-		err := ValidateTarget(l.Policy.Commitment, l.ShareCapacity-row.getReserveLimit(l.Policy.Accounting))
+		err := ValidateTarget(l.Policy.Commitment, l.ShareCapacity-row.GetReserveLimit(l.Policy.Accounting))
 		if err != nil {
 			return err
 		}

@@ -45,9 +45,11 @@ func (t *transaction) checkInstalledCapacity(site units.SiteIndex, base units.Wa
 		capacity, base, row.Capacity)
 }
 
-// checkInstalledReserve refuses a raise of the fleet's reserve that the installed batteries cannot hold (E7).
+// checkInstalledReserve refuses a raise of the fleet's reserve that the installed batteries cannot hold beside the
+// targets of the temporary raises (E7).
 func (t *transaction) checkInstalledReserve(policy escrow.Policy) *Refusal {
-	return convertLedgerError(t.Ledger.ValidatePolicy(policy, t.equipment.sumMissingReserve()))
+	missing := t.equipment.sumMissingReserve() + t.Ledger.ShareCapacity - t.ComputeRaisedShareCapacity()
+	return convertLedgerError(t.Ledger.ValidatePolicy(policy, missing))
 }
 
 func (s SiteEquipment) sumMissingReserve() (missing units.WattHours) {

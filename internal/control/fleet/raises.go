@@ -69,6 +69,20 @@ func (s *State) GetExcessReserve(index units.SiteIndex) units.WattHours {
 	return min(site.TemporaryReserve, max(row.ClientReserve-site.RaiseTarget, 0))
 }
 
+// ComputeRaisedShareCapacity returns the ledger's ShareCapacity once every active raise has reached its target.
+func (s *State) ComputeRaisedShareCapacity() units.WattHours {
+	total, accounting := s.Ledger.ShareCapacity, s.Ledger.Policy.Accounting
+	for site := range s.Sites {
+		row, target := &s.Ledger.Rows[site], s.Sites[site].RaiseTarget
+		if target > row.ClientReserve && row.State != escrow.Retired {
+			raised := *row
+			raised.ClientReserve = target
+			total -= row.GetReserveLimit(accounting) - raised.GetReserveLimit(accounting)
+		}
+	}
+	return total
+}
+
 // AwaitsRestoration reports whether a site keeps an ended raise open. One that is out of service does not, but its
 // reserve is still restored when it is reached.
 func (s *State) AwaitsRestoration(site units.SiteIndex) bool {

@@ -38,7 +38,7 @@ func (v *View) computeCallSupply(call *fleet.Call) *callSupply {
 	supply.remainingTime = call.GetRemainingTime(now)
 	var fleetPower units.Watts
 	for index := range units.SiteIndex(len(v.Records)) {
-		if site := v.describeShare(index); site.State == allocator.Active && site.CanRaise {
+		if site := v.describeShare(index, false); site.State == allocator.Active && site.CanRaise {
 			supply.sites[index] = v.describeCallSource(index, &site, supply.remainingTime)
 			fleetPower += v.Records[index].Status.Power
 		}

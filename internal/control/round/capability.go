@@ -45,7 +45,7 @@ func (v *View) addPendingCommitment(sites []capability.Site) {
 	}
 	rooms, roomSum := make([]units.WattHours, len(sites)), units.WattHours(0)
 	for position := range sites {
-		share := v.describeShare(sites[position].Index)
+		share := v.describeShare(sites[position].Index, true)
 		rooms[position] = max(share.Limit-share.Granted, 0)
 		roomSum += rooms[position]
 	}

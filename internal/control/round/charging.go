@@ -44,8 +44,9 @@ func (v *View) GetUncoveredCommitment() units.WattHours {
 	if v.State.Ledger.Confirmed >= deficit || v.State.Calls.GetActive() != nil {
 		return 0
 	}
+	yieldsToRaises := v.canYieldToRaises()
 	for index := range units.SiteIndex(len(v.Records)) {
-		site := v.describeShare(index)
+		site := v.describeShare(index, yieldsToRaises)
 		deficit -= site.GetCoverage()
 	}
 	return max(deficit, 0)

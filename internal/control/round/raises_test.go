@@ -118,3 +118,19 @@ func TestPendingRaiseTakesNothingFromACall(t *testing.T) {
 	m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: callTestDuration})
 	require.InEpsilon(t, callTestCommitment.KWh(), m.meterFor(t, callTestDuration+time.Minute).KWh(), 0.002)
 }
+
+func TestCommitmentAndPendingRaiseCompeteForCapacity(t *testing.T) {
+	m := newSeededModel(modelFleet{siteCounts: []int{4}, minCharge: 0.3, maxCharge: 0.4})
+	m.submitChange(newRaiseChange(90, m.getTime().Wall.Add(48*time.Hour), time.Hour))
+	m.runFor(time.Minute)
+	commitment := m.State.ComputeRaisedShareCapacity()
+	m.updateSettings(fleet.SettingsUpdate{Commitment: &commitment})
+	m.updateSettings(fleet.SettingsUpdate{Commitment: new(commitment + 1)})
+	m.runFor(time.Hour)
+	require.Equal(t, commitment, m.State.Ledger.Policy.Commitment, "the larger commitment is refused")
+
+	m.submitChange(fleet.Change{SetService: &fleet.ServiceUpdate{Site: m.State.Sites[0].ID}})
+	m.runFor(time.Hour)
+	require.Equal(t, escrow.OutOfService, m.State.Ledger.Rows[0].Service, "the other sites take the share")
+	require.GreaterOrEqual(t, m.State.Ledger.Confirmed, commitment)
+}

@@ -38,8 +38,9 @@ func (c *outageClock) awaitsSites(now units.Instant) bool {
 // describeShares returns the allocator's input, in a buffer that the next call reuses.
 func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 	sites, awaitsSites := l.allocation.sites[:0], l.outages.awaitsSites(view.Now)
+	yieldsToRaises := view.canYieldToRaises()
 	for index := range units.SiteIndex(len(view.Records)) {
-		site := view.describeShare(index)
+		site := view.describeShare(index, yieldsToRaises)
 		site.Cost = l.getReserveCost(int(index), site.Weight)
 		if isSplit {
 			// The excess cannot be lowered (E5), so it needs no replacement yet.
@@ -56,13 +57,21 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 	return sites
 }
 
+// canYieldToRaises reports whether the commitment fits beside the targets of the temporary raises. A later change can
+// take that capacity. The ledger then refuses the last steps of a raise, so shares must not leave room for them.
+func (v *View) canYieldToRaises() bool {
+	return len(v.State.Raises.Open) == 0 || v.State.ComputeRaisedShareCapacity() >= v.State.Ledger.Policy.Commitment
+}
+
 // describeShare returns a site for the allocator, which works in energy that reaches the grid (E8).
-func (v *View) describeShare(index units.SiteIndex) allocator.Site {
+// With yieldsToRaises, its share makes room for a temporary raise before the floor gets there.
+func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocator.Site {
 	row, saved, record := v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
 	row.Capacity = v.GetCapacity(index)
 	canRaise := !row.HasPendingBase() && v.canHoldShare(index)
-	// A share makes room for a temporary raise before the floor gets there.
-	row.ClientReserve = max(row.ClientReserve, min(saved.RaiseTarget, escrow.GetUsableCapacity(row.Capacity)))
+	if yieldsToRaises {
+		row.ClientReserve = max(row.ClientReserve, min(saved.RaiseTarget, escrow.GetUsableCapacity(row.Capacity)))
+	}
 	accounting, delivery, status := v.State.Ledger.Policy.Accounting, v.getInstalledDelivery(index), &record.Status
 	present, confirmable := computePresentShares(&row, status, accounting)
 	site := allocator.Site{
