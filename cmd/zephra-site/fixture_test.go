@@ -86,7 +86,11 @@ func (f *fixture) addNode(serve func(net.Conn) error) {
 
 // startListener calls serve for each connection to the returned address, and then closes the connection.
 func (f *fixture) startListener(serve func(net.Conn) error) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	return f.startListenerAt("127.0.0.1:0", serve)
+}
+
+func (f *fixture) startListenerAt(address string, serve func(net.Conn) error) string {
+	listener, err := net.Listen("tcp", address)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = listener.Close() })
 	go func() {
