@@ -23,6 +23,8 @@ type CallRound struct {
 	// Spends lowers the commitment, unless the call has already done so. It needs Command.EvidenceTerm (E5).
 	Spends         bool
 	SuspendsOrders bool
+	// IsInSplit marks a release that needs StandbyContract.AllowsCallInSplit, which can change while it is in flight.
+	IsInSplit bool
 }
 
 // Refill is the return of the commitment after standby calls. It is zero if none is outstanding.
@@ -89,7 +91,7 @@ func (t *transaction) recordCallPower() {
 // applyCallRound applies the leader's decision for the active call, and the shares of the same command.
 func (t *transaction) applyCallRound() {
 	call, round, ledger := t.Calls.GetActive(), t.command.Call, &t.Ledger
-	if call == nil || call.ID != round.ID {
+	if call == nil || call.ID != round.ID || round.IsInSplit && !t.Standby.AllowsCallInSplit {
 		return
 	}
 	call.SuspendsOrders = round.SuspendsOrders

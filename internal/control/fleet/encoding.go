@@ -102,6 +102,7 @@ func codeCallRound(coder *codec.Codec, round *CallRound) {
 	codec.Uint(coder, 1, &round.ID)
 	codec.Bool(coder, 2, &round.Spends)
 	codec.Bool(coder, 3, &round.SuspendsOrders)
+	codec.Bool(coder, 4, &round.IsInSplit)
 }
 
 func codeAcknowledgement(coder *codec.Codec, acknowledgement *escrow.Acknowledgement) {

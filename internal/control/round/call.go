@@ -51,7 +51,9 @@ func (l *leader) planCall(view *View, call *fleet.Call, command *fleet.Command) 
 	supply, state := view.computeCallSupply(call), &l.allocation
 	round := fleet.CallRound{ID: call.ID, SuspendsOrders: call.SuspendsOrders}
 	if len(command.Shares) == 0 { // A command names a site only once.
+		check := state.check
 		round.Spends = l.planRelease(view, supply, command)
+		round.IsInSplit = round.Spends && l.checks.findSplit(check, view) != ""
 	}
 	if awaitsFirstRelease := !call.HasSpent && state.check.firstToken != 0; !awaitsFirstRelease {
 		round.SuspendsOrders = !supply.canServeOrders()

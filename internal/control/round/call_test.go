@@ -153,3 +153,19 @@ func TestLoweringPlannedBeforeACallIsSkipped(t *testing.T) {
 	setShare(share)
 	require.Equal(t, share+1, f.State.Ledger.Rows[0].Granted)
 }
+
+func TestReleaseInASplitNeedsItsSettingAtTheCommit(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{AllowsCallInSplit: new(true)}}, "")
+	f.setCut(testRegionSize, true)
+	f.advanceTime(10 * time.Second)
+	f.beforeCommit = func(command *fleet.Command) {
+		if command.Call.Spends {
+			f.State.Standby.AllowsCallInSplit = false
+		}
+	}
+	f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{Power: units.Kilowatt, Duration: time.Minute}}, "")
+	f.advanceTime(5 * time.Second)
+	require.False(t, f.State.Standby.AllowsCallInSplit, "the leader has planned no release")
+	require.False(t, f.State.Calls.GetActive().HasSpent)
+}

@@ -73,6 +73,9 @@ var mutants = []mutant{
 	{"E3 removal ignores an unconfirmed share",
 		detector{"control/escrow", "TestUnconfirmedShareIsNotRemovedInADeficit", "below the commitment, actual <nil>"},
 		[]replacement{{"control/escrow/ledger.go", "l.GetDeficit() == 0", "true"}}},
+	{"D5 release in flight outlives its setting",
+		detector{"control/round", "TestReleaseInASplitNeedsItsSettingAtTheCommit", "Should be false"},
+		[]replacement{{"control/fleet/call_energy.go", "round.IsInSplit && !t.Standby.AllowsCallInSplit", "false"}}},
 	{"E3 ledger ignores the contingency", detector{"control/escrow", "TestLoweringKeepsContingencyThatWasMet", "expected a contingency that is met"}, []replacement{
 		{"control/escrow/ledger.go", "actual >= required && actual-decrease < required", "decrease < 0"},
 	}},
