@@ -66,9 +66,7 @@ func (s *Server) authenticateRequest(request *http.Request) (client.Token, *clie
 	if s.node.IsGateway() {
 		return s.authenticateAtLeader(request.Clone(ctx))
 	}
-	if err := s.backend.WaitForRead(ctx); err != nil {
-		failure = convertBackendError(err)
-		failure.Outcome = client.OutcomeRefused
+	if failure := waitForQuorumRead(ctx, s.backend); failure != nil {
 		return token, failure
 	}
 	tokens = s.listLocalTokens()

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/round"
 )
 
@@ -21,4 +22,28 @@ func readView[Body any](ctx context.Context, backend Backend, convert func(*roun
 func readAppliedView[Body any](backend Backend, convert func(*round.View) (Body, error)) (body Body, err error) {
 	backend.ReadApplied(func(view *round.View) { body, err = convert(view) })
 	return body, err
+}
+
+// noQuorumReadTimeout bounds a read that arrives without a quorum, so that the client gets the cause before its own
+// timeout.
+const noQuorumReadTimeout = requestTimeout / 2
+
+// waitForQuorumRead calls Backend.WaitForRead, and returns CodeNoQuorum if that times out for lack of a quorum.
+func waitForQuorumRead(ctx context.Context, backend Backend) *client.Error {
+	timeout := requestTimeout
+	if status, _ := backend.WatchStatus(); !status.HasQuorum {
+		timeout = noQuorumReadTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	err := backend.WaitForRead(ctx)
+	if err == nil {
+		return nil
+	}
+	if status, _ := backend.WatchStatus(); !status.HasQuorum && ctx.Err() != nil {
+		return newRefusal(client.CodeNoQuorum, "the node has no contact with a majority of the replicas")
+	}
+	failure := convertBackendError(err)
+	failure.Outcome = client.OutcomeRefused
+	return failure
 }
