@@ -213,6 +213,17 @@ and for at least the documented 19 s. Nobody reviewed that correction.
 Not covered: mixed versions, several machines, power loss, tariffs and demand limits, a schedule that needs charging,
 `standby_call_in_split`, a blackout during a cut, SunSpec, restores and the console.
 
+### Repetition at a22fbe0
+
+The 12 runs were repeated once, unchanged, after three fixes. None violated P1 to P6, and 7 passed both checkers. The error
+from restarted sites is gone, and "uplink cut" takes at most 0.8 s in 20 seeds.
+
+| Runs | Failure |
+| --- | --- |
+| 2 | The call now credits silent sites nothing, and delivers 130.6 and 134.6 of 120 kWh. Its overrun is documented, but this checker allows only 2 s of it. One mutation of that failing history went undetected |
+| 2 | Controllers and the leader killed together, as before: up to 8.2 s off the order |
+| 1 | 0.15 MW off for 12.4 s. One site withdrew a step from 0.4 s before the quorum was lost, as D3 requires. Only the built-in checker fails it |
+
 ### Review of the tests and checks that changed since 74a05a9
 
 | Change | Verdict |
