@@ -149,6 +149,9 @@ func (l *Ledger) SetShare(site units.SiteIndex, share units.WattHours, version l
 // SetBase saves a site's own floors. A raise is pending until the site acknowledges the charge (E7).
 func (l *Ledger) SetBase(site units.SiteIndex, makerMinimum, clientReserve units.WattHours, version lease.Version) error {
 	row, base, accounting := &l.Rows[site], max(makerMinimum, clientReserve), l.Policy.Accounting
+	if row.State == Retired {
+		return fmt.Errorf("%w: site %d is retired", ErrSiteState, site)
+	}
 	if err := ValidateBase(row.Capacity, base); err != nil {
 		return err
 	}

@@ -112,6 +112,13 @@ func TestUnconfirmedShareIsNotRemovedInADeficit(t *testing.T) {
 	l.assertError(l.ValidateRemoval(0), nil)
 }
 
+func TestRetiredSiteKeepsItsBase(t *testing.T) {
+	l := newTestLedger(t, newPolicy(0))
+	l.assertError(l.Retire(0), nil)
+	l.assertError(l.SetBase(0, 50, 500, l.advanceVersion()), ErrSiteState)
+	l.assertError(l.CheckInvariants(), nil)
+}
+
 func TestLoweringKeepsContingencyThatWasMet(t *testing.T) {
 	l := newTestLedger(t, Policy{Commitment: 390})
 	l.confirmShares(200)

@@ -67,6 +67,7 @@ func (s *simulation) waitUntil(timeout time.Duration, compare func(*fleet.State)
 }
 
 func (s *simulation) compareReplicas(expected *fleet.State) error {
+	requireNoError(expected.Ledger.CheckInvariants())
 	for _, v := range s.voters {
 		state := v.node.control.State
 		if !v.node.status.CaughtUp || state.Version.Index != s.log.getLastIndex() || state.Version != expected.Version {
