@@ -52,11 +52,17 @@ var volatileFields = []string{"staleness_ms", "GET /v1/fleet.time", "GET /v1/fle
 // explanationPath matches sentences about present contact with the sites. They are not stored, and may be reworded.
 var explanationPath = regexp.MustCompile(`\.split_reason$|\.delivery\.reasons\[`)
 
+// liveSumPath matches sums over the sites in contact. They are not stored. Without such a site, they were 0 and are null.
+var liveSumPath = regexp.MustCompile(`^GET /v1/fleet\.(regions\[\d+\]\.)?(charge_wh|power_w|tradable_wh)$|\.delivery\.delivered_w$`)
+
 // assertJSONSubset compares decoded JSON values. actual may have additional fields.
 func assertJSONSubset(t *testing.T, path string, expected, actual any) {
 	if explanationPath.MatchString(path) {
 		assert.NotEmpty(t, actual, path)
 		return
+	}
+	if expected == 0.0 && liveSumPath.MatchString(path) {
+		expected = nil
 	}
 	switch expected := expected.(type) {
 	case map[string]any:
