@@ -141,7 +141,8 @@ func (c *Client) submitChange(ctx context.Context, method, path string, body any
 	change := request{method: method, path: path, idempotencyKey: cmp.Or(key, rand.Text())}
 	if body != nil {
 		var err error
-		if change.body, err = json.Marshal(body); err != nil {
+		change.body, err = json.Marshal(body)
+		if err != nil {
 			return Change{}, &Error{Code: CodeInvalid, Reason: err.Error(), Outcome: OutcomeRefused, Final: true}
 		}
 	}

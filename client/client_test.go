@@ -83,7 +83,8 @@ func TestOutcomeCoversEveryAttempt(t *testing.T) {
 func TestRetryKeepsIdempotencyKey(t *testing.T) {
 	keys := make(chan string, 2)
 	api, _ := startNodes(t, time.Minute, func(writer http.ResponseWriter, request *http.Request) {
-		if keys <- request.Header.Get(HeaderIdempotencyKey); len(keys) == 1 {
+		keys <- request.Header.Get(HeaderIdempotencyKey)
+		if len(keys) == 1 {
 			resetStream(writer, request)
 		}
 		respondSaved(writer, request)

@@ -76,10 +76,12 @@ func (c *Client) sendWithRetries(ctx context.Context, r request) ([]byte, *Error
 			mayBeSaved = mayBeSaved || result.failure.Outcome != OutcomeRefused
 			// A node's response explains more than a failed connection to another node.
 			isLessInformative := result.failure.Status == 0 && (failure.Status != 0 || ctx.Err() != nil)
-			if retryable = result.retryable; !retryable || !isLessInformative {
+			retryable = result.retryable
+			if !retryable || !isLessInformative {
 				failure = result.failure
 			}
-			if failureCount++; failureCount%len(c.endpoints) == 0 {
+			failureCount++
+			if failureCount%len(c.endpoints) == 0 {
 				timer.Reset(retryDelay)
 			} else {
 				timer.Reset(0)

@@ -43,7 +43,8 @@ func collectPages(firstToken string, getPage func(token string) (SitePage, error
 			}
 		}
 	}
-	if result.Sites = slices.Concat(sitesByPage...); result.Sites == nil {
+	result.Sites = slices.Concat(sitesByPage...)
+	if result.Sites == nil {
 		result.Sites = []Site{} // nil would encode as null.
 	}
 	return result, nil

@@ -18,7 +18,8 @@ func enrollSites(configPath, tokenPath string) error {
 	}
 	input := os.Stdin
 	if tokenPath != "-" {
-		if input, err = os.Open(tokenPath); err != nil {
+		input, err = os.Open(tokenPath)
+		if err != nil {
 			// The message omits tokenPath, which may be a token given by mistake.
 			return fmt.Errorf("--enroll: cannot open the token file: %w", errors.Unwrap(err))
 		}

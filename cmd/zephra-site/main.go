@@ -71,7 +71,8 @@ func runSites(configPath, fifoPath string) error {
 		case <-stops:
 			return process.Close()
 		case <-reloads:
-			if config, err = siteconfig.Load(configPath); err == nil {
+			config, err = siteconfig.Load(configPath)
+			if err == nil {
 				err = process.InjectFaults(config)
 			}
 			if err != nil {

@@ -66,7 +66,8 @@ func (f *spareFixture) connectSite() (primary, spare *nodeConnection) {
 
 func (f *spareFixture) assertNoSpare() {
 	f.t.Helper()
-	if time.Sleep(4 * time.Second); len(f.spares) > 0 {
+	time.Sleep(4 * time.Second)
+	if len(f.spares) > 0 {
 		f.t.Error("the site opened a spare connection, expected none")
 	}
 }

@@ -25,7 +25,8 @@ func newCenterCommand() *cobra.Command {
 		Short: "Run a replica or a gateway",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Node, err = config.LoadNode(configPath); err != nil {
+			options.Node, err = config.LoadNode(configPath)
+			if err != nil {
 				return err
 			}
 			options.Node.DataDirectory = cmp.Or(dataDirectory, options.Node.DataDirectory)

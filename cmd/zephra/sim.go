@@ -60,7 +60,7 @@ func runScenario(command *cobra.Command, source *scenario.Scenario, outputDirect
 		return err
 	}
 	announce := newAnnouncer(command)
-	if err := runner.Run(command.Context(), scenario.NewPlan(source), executable, outputDirectory, announce); err != nil {
+	if err := runner.Run(command.Context(), scenario.NewSetup(source), executable, outputDirectory, announce); err != nil {
 		return err
 	}
 	announce("checking the history")

@@ -120,7 +120,8 @@ func (b *backtestInputs) readFleet(file *os.File) ([]backtest.Site, error) {
 	for index, row := range content.Rows {
 		b.arguments = defaults
 		b.arguments.site.ID = fmt.Sprintf("line-%d", row.Line)
-		if sites[index], err = b.buildRowSite(row, flagNames, filepath.Dir(file.Name())); err != nil {
+		sites[index], err = b.buildRowSite(row, flagNames, filepath.Dir(file.Name()))
+		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", row.Line, err)
 		}
 	}

@@ -30,7 +30,8 @@ func newBackupCommand() *cobra.Command {
 		if err := api.WriteBackup(ctx, file); err != nil {
 			return manifest, err
 		}
-		if manifest, err = backup.Verify(file.Name()); err != nil {
+		manifest, err = backup.Verify(file.Name())
+		if err != nil {
 			return manifest, err
 		}
 		if err := file.CloseAtomicallyReplace(); err != nil {

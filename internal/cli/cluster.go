@@ -86,10 +86,12 @@ func addReplica(ctx context.Context, api *client.Client, directory string, addre
 		return added, err
 	}
 	defer issuer.Close()
-	if added.Cluster, err = api.GetClusterStatus(ctx); err != nil {
+	added.Cluster, err = api.GetClusterStatus(ctx)
+	if err != nil {
 		return added, err
 	}
-	if added.NodeID, err = issuer.IssueVoter(listRemainingMembers(added.Cluster), addresses); err != nil {
+	added.NodeID, err = issuer.IssueVoter(listRemainingMembers(added.Cluster), addresses)
+	if err != nil {
 		return added, err
 	}
 	added.NodeFile = config.GetNodeFile(directory, added.NodeID)

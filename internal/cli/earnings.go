@@ -20,7 +20,8 @@ func newEarningsCommand() *cobra.Command {
 	command.Flags().BoolVar(&query.IncludeSites, "sites", false, "add a row for each site")
 	useCSV := command.Flags().Bool("csv", false, "print CSV with a row for each site")
 	bindClient(command, func(ctx context.Context, call invocation) error {
-		if query.IncludeSites = query.IncludeSites || *useCSV; len(call.arguments) > 0 {
+		query.IncludeSites = query.IncludeSites || *useCSV
+		if len(call.arguments) > 0 {
 			query.SiteID = call.arguments[0]
 		}
 		report, err := call.api.GetEarnings(ctx, query)

@@ -81,7 +81,8 @@ func newRebalanceCommand() *cobra.Command {
 	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (change client.Change, err error) {
 		weights := make([]client.SiteWeight, len(arguments))
 		for index, argument := range arguments {
-			if weights[index], err = parseWeight(argument); err != nil {
+			weights[index], err = parseWeight(argument)
+			if err != nil {
 				return change, err
 			}
 		}

@@ -36,10 +36,12 @@ func addNodeFlags(command *cobra.Command, spec *config.ClusterSpec, defaults []s
 	voters := command.Flags().StringSlice("voter", defaults, "API `HOST:PORT` of each of 3 or 5 voters; sites use PORT+1 and peers PORT+2")
 	gateways := command.Flags().StringSlice("gateway", nil, "API `HOST:PORT` of each gateway")
 	return func() (err error) {
-		if spec.Voters, err = parseNodeAddresses(*voters); err != nil {
+		spec.Voters, err = parseNodeAddresses(*voters)
+		if err != nil {
 			return fmt.Errorf("--voter: %w", err)
 		}
-		if spec.Gateways, err = parseNodeAddresses(*gateways); err != nil {
+		spec.Gateways, err = parseNodeAddresses(*gateways)
+		if err != nil {
 			return fmt.Errorf("--gateway: %w", err)
 		}
 		return nil

@@ -42,7 +42,7 @@ func TestLoneInvalidChargeKeepsThePlan(t *testing.T) {
 	for held, expected := range map[units.WattHours]bool{100_000: true, 0: false} {
 		status := wire.Status{Sequence: 1, Flags: wire.FlagChargeInvalid, Held: held}
 		status.Anchor.BootID = 1
-		view := &round.View{State: state, Records: []contact.Record{{Node: 1, Status: status}}}
+		view := &round.View{State: state, Records: []contact.StatusRecord{{Node: 1, Status: status}}}
 		require.Equal(t, expected, economics.CopyInputs(view, 0, 1).Sites[0].HasStatus, "Held=%d", held)
 	}
 }

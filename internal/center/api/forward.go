@@ -41,7 +41,8 @@ func (s *Server) routeToLeader(request *http.Request, body []byte) (response []b
 		if failure == nil || failure.Final {
 			return response, failure
 		}
-		if mayBeSaved = mayBeSaved || failure.Outcome == client.OutcomeUnknown; mayBeSaved {
+		mayBeSaved = mayBeSaved || failure.Outcome == client.OutcomeUnknown
+		if mayBeSaved {
 			failure.Outcome = client.OutcomeUnknown
 		}
 		if failure.Code != client.CodeNoQuorum || !status.HasQuorum || isForwarded && status.Leader != s.node.ID {

@@ -54,7 +54,7 @@ func (p Period) resolveBoundedRange(now time.Time, maxLength time.Duration) (tel
 // siteLookup is a site's index, its live status, and a reading of the node's clocks.
 type siteLookup struct {
 	index     units.SiteIndex
-	record    contact.Record
+	record    contact.StatusRecord
 	now       units.Instant
 	fleetTime time.Time
 	readAt    time.Time

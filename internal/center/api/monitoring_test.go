@@ -104,7 +104,8 @@ func TestAuditLogHasOneRecordForEachOutcome(t *testing.T) {
 			for _, record := range page.Records {
 				lines = append(lines, fmt.Sprintf("%s|%s|%s|%s|%s", record.Actor, record.Operation, record.SiteID, record.Outcome, record.Code))
 			}
-			if query.PageToken = page.NextPageToken; query.PageToken == "" {
+			query.PageToken = page.NextPageToken
+			if query.PageToken == "" {
 				return lines
 			}
 		}

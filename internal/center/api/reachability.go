@@ -42,7 +42,7 @@ func addOffer(totals *client.Totals, capacity client.WattHours, status *wire.Sta
 	}
 }
 
-func addLastContact(totals *client.Totals, view *round.View, record *contact.Record) {
+func addLastContact(totals *client.Totals, view *round.View, record *contact.StatusRecord) {
 	timestamp, stalenessMS := describeAge(view.Time, view.Now.Sub(record.ContactAt))
 	if totals.LastContact == nil || stalenessMS < totals.LastContact.StalenessMS {
 		totals.LastContact = &client.Contact{Timestamp: timestamp, StalenessMS: stalenessMS}

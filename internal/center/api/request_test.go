@@ -177,7 +177,8 @@ func TestChangeFollowsLeaderChange(t *testing.T) {
 				if node != 1 {
 					return nil
 				}
-				if cluster.SetLeader(2); entryNode != 1 {
+				cluster.SetLeader(2)
+				if entryNode != 1 {
 					<-ctx.Done()
 				}
 				return errors.New("leadership lost")

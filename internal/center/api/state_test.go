@@ -40,7 +40,8 @@ func TestSitePagesCoverEachMatchOnce(t *testing.T) {
 			siteIDs = append(siteIDs, site.ID)
 			requireValue(operator.RetireSite(t.Context(), site.ID))(t)
 		}
-		if query.PageToken = page.NextPageToken; query.PageToken == "" {
+		query.PageToken = page.NextPageToken
+		if query.PageToken == "" {
 			break
 		}
 	}

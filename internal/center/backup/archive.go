@@ -43,10 +43,12 @@ func Write(destination io.Writer, cluster lease.ClusterID, exporters Exporters) 
 	archive := zip.NewWriter(destination)
 	manifest := Manifest{FormatVersion: formatVersion, ClusterID: cluster, StartedAt: time.Now().UTC()}
 	// The control state goes first, so each of its changes has an audit record in its outbox or in the telemetry.
-	if manifest.ControlIndex, err = writeSnapshot(archive, controlName, exporters.Control); err != nil {
+	manifest.ControlIndex, err = writeSnapshot(archive, controlName, exporters.Control)
+	if err != nil {
 		return err
 	}
-	if manifest.TelemetryIndex, err = writeSnapshot(archive, telemetryName, exporters.Telemetry); err != nil {
+	manifest.TelemetryIndex, err = writeSnapshot(archive, telemetryName, exporters.Telemetry)
+	if err != nil {
 		return err
 	}
 	writer, err := archive.Create(manifestName)

@@ -141,7 +141,8 @@ func recoverCluster(options Options, data source) (restored Restored, err error)
 	}
 
 	now := time.Now()
-	if restored.Epoch, err = issuer.IssueEpoch(control.state.Version.Epoch, now); err != nil {
+	restored.Epoch, err = issuer.IssueEpoch(control.state.Version.Epoch, now)
+	if err != nil {
 		return restored, err
 	}
 	control.state.ReserveSiteIndexes(readings.SiteCount)

@@ -47,7 +47,8 @@ func OpenNodeIssuer(directory string) (*NodeIssuer, error) {
 		return nil, err
 	}
 	issuer := &NodeIssuer{directory: directory, authority: sites.authority}
-	if issuer.Closer, err = vfs.Default.Lock(filepath.Join(directory, issuedFileName+".lock")); err != nil {
+	issuer.Closer, err = vfs.Default.Lock(filepath.Join(directory, issuedFileName+".lock"))
+	if err != nil {
 		return nil, fmt.Errorf("lock the cluster directory %s: %w", directory, err)
 	}
 	if err := issuer.loadFiles(); err != nil {

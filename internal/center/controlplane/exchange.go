@@ -17,11 +17,11 @@ const maxOutboxCount = 1 << 18
 type recordOutbox struct {
 	// mutex protects the fields below. taken is the previous result of takeAll.
 	mutex          sync.Mutex
-	records, taken []contact.Record
+	records, taken []contact.StatusRecord
 	probeToken     uint64
 }
 
-func (o *recordOutbox) addRecord(record *contact.Record) {
+func (o *recordOutbox) addRecord(record *contact.StatusRecord) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if len(o.records) < maxOutboxCount {
@@ -36,7 +36,7 @@ func (o *recordOutbox) addProbe(token uint64) {
 }
 
 // takeAll empties the outbox. records is valid until the next call.
-func (o *recordOutbox) takeAll() (records []contact.Record, probeToken uint64) {
+func (o *recordOutbox) takeAll() (records []contact.StatusRecord, probeToken uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.records, o.taken = o.taken[:0], o.records

@@ -38,7 +38,7 @@ type Host interface {
 // Other users of Replica hold the lock.
 type Node struct {
 	sync.RWMutex
-	*round.Replica
+	*round.Engine
 	// Sessions must be set, to a table whose Handler is this node, before any method but SetVoters is called.
 	Sessions *session.Table
 
@@ -57,7 +57,7 @@ type Node struct {
 
 // New returns a node with the state of a new cluster.
 func New(clusterID lease.ClusterID, contacts *contact.Exchange, host Host, logger *slog.Logger) *Node {
-	return &Node{Replica: round.NewReplica(contacts), clusterID: clusterID, host: host, logger: logger}
+	return &Node{Engine: round.NewEngine(contacts), clusterID: clusterID, host: host, logger: logger}
 }
 
 // GetPresentView returns a view that is valid while the caller holds the lock.
@@ -83,10 +83,10 @@ func (n *Node) ApplyEntry(index, term uint64, data []byte) error {
 	n.Sessions.SendEnvelopes(effect.Updated, func(site units.SiteIndex) (lease.Envelope, bool) {
 		return n.State.GetEnvelope(n.clusterID, site)
 	})
-	for _, site := range effect.Dismissed {
+	for _, site := range effect.Revoked {
 		// docs/recovery.md reads these lines to repeat the changes that a backup lacks.
 		n.logger.Info("site key changed", "site", n.State.Sites[site].ID, "index", index)
-		n.Sessions.Disconnect(site, errDismissed)
+		n.Sessions.Disconnect(site, errAccessRevoked)
 	}
 	n.host.RequestPlan()
 	n.hashStateIfDue(command)
@@ -100,8 +100,8 @@ func (n *Node) RestoreState(state *fleet.State) {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
 	n.setLeaderTerm(0)
-	for _, site := range state.ListDismissedSites(n.State) {
-		n.Sessions.Disconnect(site, errDismissed)
+	for _, site := range state.ListRevokedSites(n.State) {
+		n.Sessions.Disconnect(site, errAccessRevoked)
 	}
 	n.Restore(state, n.host.ReadClocks().Now)
 }

@@ -16,7 +16,7 @@ var (
 	errRetired    = fmt.Errorf("%w: the site is retired", session.ErrRevoked)
 	errKeyRefused = fmt.Errorf(
 		"%w: the site's certificate is revoked or replaced; enroll the site with a new token", session.ErrRevoked)
-	errDismissed = fmt.Errorf("%w: the site is retired, or its certificate is revoked or replaced", session.ErrRevoked)
+	errAccessRevoked = fmt.Errorf("%w: the site is retired, or its certificate is revoked or replaced", session.ErrRevoked)
 )
 
 // AdmitSite implements session.Handler.
@@ -50,7 +50,7 @@ func (n *Node) GetEnvelope(site units.SiteIndex) (lease.Envelope, bool) {
 }
 
 // HandleRecord implements session.Handler.
-func (n *Node) HandleRecord(record *contact.Record, isUrgent bool) {
+func (n *Node) HandleRecord(record *contact.StatusRecord, isUrgent bool) {
 	n.outbox.addRecord(record)
 	if isUrgent {
 		n.host.RequestFlush()

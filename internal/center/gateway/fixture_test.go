@@ -50,7 +50,7 @@ type fixture struct {
 	issuer      authtest.Issuer
 	listener    net.Listener
 	control     *testSite
-	records     chan contact.Record
+	records     chan contact.StatusRecord
 	submissions chan submission
 }
 
@@ -63,7 +63,7 @@ func startLimitedFixture(t *testing.T, descriptorLimit int) *fixture {
 	require.NoError(t, err)
 	f := &fixture{
 		t: t, issuer: authtest.NewIssuer(t), listener: listener,
-		records: make(chan contact.Record, 4096), submissions: make(chan submission, 4096),
+		records: make(chan contact.StatusRecord, 4096), submissions: make(chan submission, 4096),
 	}
 	f.Server = gateway.New(gateway.Config{
 		Sessions: session.Config{ClusterID: 7, Node: 1, Handler: f, Ingest: f},
@@ -91,7 +91,7 @@ func (f *fixture) GetEnvelope(units.SiteIndex) (lease.Envelope, bool) {
 	return lease.Envelope{Version: lease.Version{Index: 1}}, true
 }
 
-func (f *fixture) HandleRecord(record *contact.Record, _ bool) {
+func (f *fixture) HandleRecord(record *contact.StatusRecord, _ bool) {
 	if record.Site == subjectIndex {
 		f.records <- *record
 	}

@@ -43,7 +43,8 @@ type writeSample struct {
 }
 
 func (w *sendWindow) recordWrite(socket sampledSocket, now units.Instant) {
-	if w.writeCount++; w.writeCount%sampleInterval == 0 {
+	w.writeCount++
+	if w.writeCount%sampleInterval == 0 {
 		_, minRoundTrip := socket.ReadSendState()
 		w.samples = append(w.samples, writeSample{socket: socket, dueAt: now.Add(minRoundTrip)})
 	}

@@ -43,7 +43,8 @@ func TestWindowLimitsOnlyQueuedWrites(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
 			for remainingCount := writeCount; remainingCount > 0; {
 				freeCount := min(window.countFreeSlots(now), remainingCount)
-				if remainingCount -= freeCount; freeCount == 0 {
+				remainingCount -= freeCount
+				if freeCount == 0 {
 					now = now.Add(windowRetryInterval)
 				}
 				for range freeCount {

@@ -24,7 +24,8 @@ func (a *siteAdmission) setDraining(isDraining bool) (isChanged bool) {
 func (a *siteAdmission) updateFlag(flag *bool, value bool) (isChanged bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if isChanged = *flag != value; isChanged {
+	isChanged = *flag != value
+	if isChanged {
 		*flag = value
 		a.sites.SetServing(a.isCaughtUp && !a.isDraining)
 	}

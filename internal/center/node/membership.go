@@ -91,7 +91,8 @@ func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
 		if err == nil {
 			err = s.readings.Group().ChangeMembers(attemptContext, s.log.group.Membership().ListTargetVoters())
 		}
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			s.logger.Warn("telemetry membership not changed; retrying", "error", err)
 		}
 	}

@@ -121,7 +121,8 @@ func runNode(ctx context.Context, options Options) error {
 	}
 	var listeners [3]net.Listener
 	for index, address := range []string{settings.Listen.Peer, settings.Listen.Site, settings.Listen.API} {
-		if listeners[index], err = (&net.ListenConfig{KeepAlive: keepaliveInterval}).Listen(ctx, "tcp", address); err != nil {
+		listeners[index], err = (&net.ListenConfig{KeepAlive: keepaliveInterval}).Listen(ctx, "tcp", address)
+		if err != nil {
 			return err
 		}
 		defer listeners[index].Close()

@@ -62,7 +62,8 @@ func (r *replanWorker) run(ctx context.Context) {
 		if inputs == nil {
 			continue
 		}
-		if interval = min(2*interval, maxReplanInterval); trigger != planned {
+		interval = min(2*interval, maxReplanInterval)
+		if trigger != planned {
 			interval = minReplanInterval
 		}
 		planned, plannedAt = trigger, inputs.Time

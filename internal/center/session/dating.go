@@ -26,7 +26,7 @@ type siteClock struct {
 	isKnown bool
 }
 
-func (c *siteClock) addRecord(record *contact.Record) {
+func (c *siteClock) addRecord(record *contact.StatusRecord) {
 	sampledAt := record.SampledAt
 	if c.firstStatusAt == 0 {
 		c.firstStatusAt = record.ReceivedAt

@@ -39,7 +39,7 @@ func (s *Session) ingestMessage(now units.Instant, message wire.Message) error {
 }
 
 func (s *Session) handleStatus(now units.Instant, status *wire.Status, isUrgent bool) error {
-	record := contact.NewRecord(s.site.Index, s.table.config.Node, status, now)
+	record := contact.NewStatusRecord(s.site.Index, s.table.config.Node, status, now)
 	if record.ContactAt < s.welcomedAt || max(record.ContactAt, record.SampledAt) > now {
 		return fmt.Errorf("echo %+v and sample time %d contradict this connection's stamps", status.Echo, status.SampledAt)
 	}

@@ -28,7 +28,8 @@ func (s *Session) updateOutbox(update func(*outbox)) {
 	if o.refusal != nil {
 		return
 	}
-	if update(o); max(len(o.receipt.Saved), len(o.receipt.Dropped)) > wire.MaxReceiptRanges {
+	update(o)
+	if max(len(o.receipt.Saved), len(o.receipt.Dropped)) > wire.MaxReceiptRanges {
 		o.refusal = errors.New("the readings form too many ranges for one receipt")
 	}
 	if o.isGrantDue || o.probe.Token != 0 || o.isReceiptDue || o.isTakeoverDue || o.refusal != nil {

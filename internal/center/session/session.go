@@ -61,7 +61,7 @@ type Session struct {
 	welcomedAt, lastMessageAt units.Instant
 	// welcome is the unsent Welcome, or nil.
 	welcome                      *wire.Welcome
-	record                       contact.Record
+	record                       contact.StatusRecord
 	siteClock                    siteClock
 	hasNewRecord, isRecordUrgent bool
 	isReportUnanswered           bool

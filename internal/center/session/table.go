@@ -48,7 +48,7 @@ type Handler interface {
 	AdmitSite(id string, key auth.SiteKey) (Site, error)
 	GetEnvelope(site units.SiteIndex) (lease.Envelope, bool)
 	// HandleRecord receives each status and disconnect. isUrgent is false for a periodic report.
-	HandleRecord(record *contact.Record, isUrgent bool)
+	HandleRecord(record *contact.StatusRecord, isUrgent bool)
 	// ConvertToFleetTime returns the calendar time of an instant on the host's monotonic clock.
 	ConvertToFleetTime(instant units.Instant) time.Time
 }

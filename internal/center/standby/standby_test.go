@@ -31,7 +31,7 @@ func newFixture(siteCount int) *fixture {
 	f.view.State.Ledger = escrow.Ledger{
 		Rows: slices.Repeat([]escrow.Row{{Confirmed: 100, Counted: true}}, siteCount), Enforced: units.WattHours(100 * siteCount), ActiveCommitment: 150,
 	}
-	f.view.Records = slices.Repeat([]contact.Record{{Status: wire.Status{Mode: wire.ModeLeased, LeaseEnd: units.Instant(time.Hour)}}}, siteCount)
+	f.view.Records = slices.Repeat([]contact.StatusRecord{{Status: wire.Status{Mode: wire.ModeLeased, LeaseEnd: units.Instant(time.Hour)}}}, siteCount)
 	f.ObserveView(&f.view)
 	return f
 }

@@ -80,7 +80,8 @@ func parseChunk(rows []row, data []byte) ([]row, error) {
 	start := len(rows)
 	rows, values = append(rows, make([]row, values[0])...), values[1:]
 	for column := range columnCount {
-		if values, err = parseColumn(rows[start:], column, values); err != nil {
+		values, err = parseColumn(rows[start:], column, values)
+		if err != nil {
 			return nil, err
 		}
 	}

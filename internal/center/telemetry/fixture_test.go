@@ -173,7 +173,8 @@ func (s *testStore) readAllPages(query ReadingQuery) []Reading {
 		page, err := s.listReadings(query)
 		require.NoError(s.t, err)
 		readings = append(readings, page.Readings...)
-		if query.Cursor = page.NextCursor; query.Cursor == "" {
+		query.Cursor = page.NextCursor
+		if query.Cursor == "" {
 			return readings
 		}
 		requireEqual(s.t, "size of a page before the last", query.Limit, len(page.Readings))

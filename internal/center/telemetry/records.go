@@ -60,7 +60,8 @@ func (s *Service) SaveRecords(ctx context.Context, kind recordstore.Kind, record
 			return fmt.Errorf("%w: record size %d exceeds %d", ErrInvalidArgument, len(record.Value), maxRecordSize)
 		}
 		pending = append(pending, storedRecord{buildStoreKey(kind, record.Key), record.Value})
-		if byteCount += recordKeySize + len(record.Value); byteCount < maxRecordBatchBytes && index < len(records)-1 {
+		byteCount += recordKeySize + len(record.Value)
+		if byteCount < maxRecordBatchBytes && index < len(records)-1 {
 			continue
 		}
 		select {

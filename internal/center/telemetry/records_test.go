@@ -29,7 +29,8 @@ func TestRecordScanMatchesModelAcrossCheckpoints(t *testing.T) {
 			{buildKey(recordstore.Audit, index), []byte(model[index])}, {buildKey(recordstore.Standby, index), []byte("other kind")},
 		}})
 		require.NoError(t, err)
-		if s.applyEntry(append([]byte(recordEntryPrefix), entry...)); step%25 == 0 {
+		s.applyEntry(append([]byte(recordEntryPrefix), entry...))
+		if step%25 == 0 {
 			s.writeCheckpoint()
 		}
 		from, to, limit := random.IntN(keyCount/2), random.IntN(keyCount+1), 1+random.IntN(keyCount)

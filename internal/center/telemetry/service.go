@@ -72,7 +72,8 @@ func Open(config Config) (*Service, error) {
 
 func (s *Service) openReplica() (err error) {
 	config := s.config
-	if s.store, err = openOrReplaceStore(config, s.stop); err != nil {
+	s.store, err = openOrReplaceStore(config, s.stop)
+	if err != nil {
 		return err
 	}
 	s.group, err = consensus.Open(consensus.Config{

@@ -131,13 +131,15 @@ type tableRecord struct{ key, value []byte }
 func readTableRecords(source *bufio.Reader, visit keyVisitor) (records []tableRecord, err error) {
 	for size := 0; size < restoredTableSize; {
 		var record tableRecord
-		if record.key, err = readField(source); err != nil {
+		record.key, err = readField(source)
+		if err != nil {
 			return nil, err
 		}
 		if len(record.key) == 0 {
 			return records, source.UnreadByte()
 		}
-		if record.value, err = readField(source); err != nil {
+		record.value, err = readField(source)
+		if err != nil {
 			return nil, err
 		}
 		if err := visit(record.key, record.value); err != nil {

@@ -117,9 +117,9 @@ func (s *Site) getHeadroomCeiling() units.WattHours {
 	return min(s.Present, s.Limit) - max(s.Limit/HeadroomDivisor, s.Claimed)
 }
 
-// getMinimumRoom returns the least unused charge, 2% of Limit, for which a site is raised while others
+// getMinimumHeadroom returns the least unused charge, 2% of Limit, for which a site is raised while others
 // have room. Without it a share would follow a rising charge in every call.
-func (s *Site) getMinimumRoom() units.WattHours { return max(1, s.Limit/50) }
+func (s *Site) getMinimumHeadroom() units.WattHours { return max(1, s.Limit/50) }
 
 func (s *Site) isRaisable() bool { return s.State == Active && s.CanRaise }
 

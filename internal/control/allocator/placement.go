@@ -95,7 +95,7 @@ func getUnlimitedStep(float64) float64 { return math.Inf(1) }
 // candidate is a site with room in the tier being filled.
 type candidate struct {
 	index, region int32
-	room          units.WattHours
+	headroom      units.WattHours
 	// step is at least 1 Wh, so that every pass makes progress.
 	step             float64
 	proportion, cost float64
@@ -103,9 +103,9 @@ type candidate struct {
 
 // demand is what remains to be added in a fill.
 type demand struct {
-	amount      units.WattHours
-	regionRooms regionSums
-	// fillsAllRegions is true if amount equals the sum of regionRooms, apart from rounding.
+	amount          units.WattHours
+	regionHeadrooms regionSums
+	// fillsAllRegions is true if amount equals the sum of regionHeadrooms, apart from rounding.
 	fillsAllRegions bool
 	// levels is the energy that a pass offers in each region, per unit of Weight x Limit.
 	levels []float64
@@ -121,13 +121,13 @@ func (p *placement) fill(tiers []tier, getStep stepFunc) demand {
 	levels := computeLevels(p.sites, p.shares)
 	buffer := make([]candidate, 0, len(p.sites))
 	for _, t := range tiers {
-		candidates := p.appendCandidates(buffer, t, d.regionRooms)
+		candidates := p.appendCandidates(buffer, t, d.regionHeadrooms)
 		for index := range candidates {
 			c := &candidates[index]
 			c.step = max(1, getStep(levels[c.region]*c.proportion))
 		}
 		if t.needsWholeStep {
-			candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return float64(c.room) < c.step })
+			candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return float64(c.headroom) < c.step })
 		}
 		sortByCost(candidates)
 		for len(candidates) > 0 && d.amount > 0 {
@@ -151,13 +151,13 @@ func sortByCost(candidates []candidate) {
 
 func (p *placement) computeDemand() demand {
 	total, regionCount := p.computeLeastTotal(), len(p.shares)
-	d := demand{amount: total, regionRooms: make(regionSums, regionCount), levels: make([]float64, regionCount)}
+	d := demand{amount: total, regionHeadrooms: make(regionSums, regionCount), levels: make([]float64, regionCount)}
 	for region, share := range p.shares {
 		quota := p.constraints.computeQuota(region, total)
 		d.amount -= min(share, quota)
-		d.regionRooms[region] = max(0, quota-share)
+		d.regionHeadrooms[region] = max(0, quota-share)
 	}
-	d.fillsAllRegions = d.regionRooms.computeTotal()-d.amount < units.WattHours(regionCount)
+	d.fillsAllRegions = d.regionHeadrooms.computeTotal()-d.amount < units.WattHours(regionCount)
 	return d
 }
 
@@ -179,7 +179,7 @@ func computeLevels(sites []Site, shares regionSums) []float64 {
 
 // appendCandidates appends the sites with room in t. The first index depends on the sum of shares, so
 // that successive small deficits go to different sites.
-func (p *placement) appendCandidates(candidates []candidate, t tier, regionRooms regionSums) []candidate {
+func (p *placement) appendCandidates(candidates []candidate, t tier, regionHeadrooms regionSums) []candidate {
 	start := int(p.shares.computeTotal() % units.WattHours(len(p.sites)))
 	for offset := range p.sites {
 		index := start + offset
@@ -187,12 +187,12 @@ func (p *placement) appendCandidates(candidates []candidate, t tier, regionRooms
 			index -= len(p.sites)
 		}
 		site, b := &p.sites[index], &p.bounds[index]
-		if b.share == b.ceiling || regionRooms[site.Region] == 0 || site.isLastResort() != t.isLastResort {
+		if b.share == b.ceiling || regionHeadrooms[site.Region] == 0 || site.isLastResort() != t.isLastResort {
 			continue
 		}
-		if room := min(b.ceiling, t.getCeiling(site)) - b.share; room > 0 {
+		if headroom := min(b.ceiling, t.getCeiling(site)) - b.share; headroom > 0 {
 			candidates = append(candidates, candidate{
-				index: int32(index), region: int32(site.Region), room: room, proportion: site.getProportion(), cost: site.Cost,
+				index: int32(index), region: int32(site.Region), headroom: headroom, proportion: site.getProportion(), cost: site.Cost,
 			})
 		}
 	}
@@ -207,17 +207,18 @@ func (p *placement) distribute(candidates []candidate, d *demand) {
 		remaining := candidates[:0]
 		for _, c := range candidates {
 			offer := max(c.step, d.levels[c.region]*c.proportion)
-			amount := min(c.room, d.regionRooms[c.region], d.amount)
+			amount := min(c.headroom, d.regionHeadrooms[c.region], d.amount)
 			if offer < float64(amount) {
 				amount = units.WattHours(offer)
 			}
 			p.bounds[c.index].share += amount
-			c.room -= amount
-			d.regionRooms[c.region] -= amount
-			if d.amount -= amount; d.amount == 0 {
+			c.headroom -= amount
+			d.regionHeadrooms[c.region] -= amount
+			d.amount -= amount
+			if d.amount == 0 {
 				return
 			}
-			if c.room > 0 && d.regionRooms[c.region] > 0 {
+			if c.headroom > 0 && d.regionHeadrooms[c.region] > 0 {
 				remaining = append(remaining, c)
 			}
 		}
@@ -240,7 +241,7 @@ func (d *demand) updateLevels(candidates []candidate) {
 	}
 	for region, proportion := range proportions {
 		if proportion > 0 {
-			d.levels[region] = min(fleetLevel, float64(d.regionRooms[region])/proportion)
+			d.levels[region] = min(fleetLevel, float64(d.regionHeadrooms[region])/proportion)
 		}
 	}
 }

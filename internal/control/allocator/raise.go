@@ -33,27 +33,27 @@ func PlanRaises(sites []Site, r Requirement, rebalancing bool) []Change {
 func raiseForCommitment(sites []Site, commitment units.WattHours, grants []units.WattHours) {
 	// While charge is short, a share follows it in steps of 0.1% of Limit.
 	const stepDivisor = 1000
-	rooms := make([]units.WattHours, len(sites))
-	deficit, roomSum := commitment, units.WattHours(0)
+	headrooms := make([]units.WattHours, len(sites))
+	deficit, headroomSum := commitment, units.WattHours(0)
 	for index := range sites {
 		coverage := sites[index].GetCoverage()
-		rooms[index] = max(coverage-grants[index], 0)
-		deficit -= coverage - rooms[index]
-		roomSum += rooms[index]
+		headrooms[index] = max(coverage-grants[index], 0)
+		deficit -= coverage - headrooms[index]
+		headroomSum += headrooms[index]
 	}
-	isShort := deficit > roomSum
-	for index, room := range rooms {
+	isShort := deficit > headroomSum
+	for index, headroom := range headrooms {
 		if deficit <= 0 {
 			return
 		}
 		limit := sites[index].Limit
-		if room == 0 || isShort && room < min(limit/stepDivisor, limit-grants[index]) {
+		if headroom == 0 || isShort && headroom < min(limit/stepDivisor, limit-grants[index]) {
 			continue
 		}
-		amount := min(room, units.WattHours(math.Ceil(float64(room)*(float64(deficit)/float64(roomSum)))))
+		amount := min(headroom, units.WattHours(math.Ceil(float64(headroom)*(float64(deficit)/float64(headroomSum)))))
 		grants[index] += amount
 		deficit -= amount
-		roomSum -= room
+		headroomSum -= headroom
 	}
 }
 
@@ -66,7 +66,7 @@ func raiseToGoals(sites []Site, r Requirement, grants []units.WattHours) {
 		if r.IsSplit {
 			share = min(share, site.getUnclaimedCeiling())
 		}
-		if site.isRaisable() && (share == site.Goal || share-site.Granted >= site.getMinimumRoom()) {
+		if site.isRaisable() && (share == site.Goal || share-site.Granted >= site.getMinimumHeadroom()) {
 			grants[index] = max(site.Granted, share)
 		}
 	}
@@ -79,7 +79,7 @@ func grantFirstShares(sites []Site, r Requirement, grants []units.WattHours) {
 	var newIndexes []int
 	for index, grant := range grants {
 		site := &sites[index]
-		if grant == 0 && site.isRaisable() && !site.isLastResort() && site.getHeadroomCeiling() >= site.getMinimumRoom() {
+		if grant == 0 && site.isRaisable() && !site.isLastResort() && site.getHeadroomCeiling() >= site.getMinimumHeadroom() {
 			newIndexes = append(newIndexes, index)
 		}
 	}
@@ -98,7 +98,7 @@ func grantFirstShares(sites []Site, r Requirement, grants []units.WattHours) {
 	for _, index := range newIndexes {
 		site := &sites[index]
 		share := min(units.WattHours(levels[site.Region]*site.getProportion()), site.getHeadroomCeiling())
-		if site.Cost <= highestCosts[site.Region] && share >= site.getMinimumRoom() {
+		if site.Cost <= highestCosts[site.Region] && share >= site.getMinimumHeadroom() {
 			grants[index] = share
 		}
 	}
@@ -116,9 +116,9 @@ func (p *placement) raiseWithinCharge(grants []units.WattHours, allowsMoves bool
 }
 
 // selectPresentBounds limits raises to unclaimed charge. It includes last-resort sites only if a bound
-// needs them, and rooms below getMinimumRoom only if they complete a bound or fill a site.
+// needs them, and headrooms below getMinimumHeadroom only if they complete a bound or fill a site.
 func (p *placement) selectPresentBounds(grants []units.WattHours) {
-	includeRooms := func(isIncluded func(site *Site, room units.WattHours) bool) (reducedCount int) {
+	includeHeadrooms := func(isIncluded func(site *Site, headroom units.WattHours) bool) (reducedCount int) {
 		p.setBounds(getGranted, func(index int, site *Site) bounds {
 			share := min(grants[index], site.getConfirmableCeiling())
 			ceiling := max(share, site.getUnclaimedCeiling())
@@ -130,15 +130,17 @@ func (p *placement) selectPresentBounds(grants []units.WattHours) {
 		return p.constraints.reducedCount
 	}
 	isAny := func(*Site, units.WattHours) bool { return true }
-	isLarge := func(site *Site, room units.WattHours) bool {
-		return room >= site.getMinimumRoom() || site.Present-site.Claimed >= site.Limit
+	isLarge := func(site *Site, headroom units.WattHours) bool {
+		return headroom >= site.getMinimumHeadroom() || site.Present-site.Claimed >= site.Limit
 	}
-	isPreferred := func(site *Site, room units.WattHours) bool { return isLarge(site, room) && !site.isLastResort() }
-	if includeRooms(isPreferred) == 0 {
+	isPreferred := func(site *Site, headroom units.WattHours) bool {
+		return isLarge(site, headroom) && !site.isLastResort()
+	}
+	if includeHeadrooms(isPreferred) == 0 {
 		return
 	}
-	if leastReducedCount := includeRooms(isAny); includeRooms(isLarge) > leastReducedCount {
-		includeRooms(isAny)
+	if leastReducedCount := includeHeadrooms(isAny); includeHeadrooms(isLarge) > leastReducedCount {
+		includeHeadrooms(isAny)
 	}
 }
 

@@ -35,7 +35,7 @@ type bid struct {
 type side struct {
 	// room is the most power that the site can hold throughout the slot, and rating what its limits alone allow.
 	// stock is the power that would empty or fill it in the slot.
-	room, rating, stock float64
+	headroom, rating, stock float64
 	// weight is the part of stock that the site keeps for each unit of a level.
 	weight float64
 }
@@ -50,7 +50,7 @@ type level struct {
 }
 
 func (s *side) getPower(height float64) float64 {
-	return clamp(s.stock-height*s.weight, 0, s.room)
+	return clamp(s.stock-height*s.weight, 0, s.headroom)
 }
 
 func (b *bid) getPower(at level) float64 {
@@ -98,9 +98,9 @@ func (g *bidGroup) findLevel(power float64) (found level, delivered float64) {
 	var total side
 	var lower, upper float64
 	for index := range g.bids {
-		if offered := &g.bids[index].sides[found.direction]; offered.room > 0 && offered.rating > 0 {
+		if offered := &g.bids[index].sides[found.direction]; offered.headroom > 0 && offered.rating > 0 {
 			g.sides = append(g.sides, *offered)
-			total.room += offered.room
+			total.headroom += offered.headroom
 			total.stock += offered.stock
 			total.weight += offered.weight
 			if offered.stock > upper*offered.weight {
@@ -109,8 +109,8 @@ func (g *bidGroup) findLevel(power float64) (found level, delivered float64) {
 		}
 	}
 	amount := math.Abs(power - g.base)
-	if amount >= total.room {
-		return found, g.base + found.direction.getSign()*total.room
+	if amount >= total.headroom {
+		return found, g.base + found.direction.getSign()*total.headroom
 	}
 	// Newton's method on a piecewise linear sum, which falls from total.room at lower to zero at upper.
 	found.height = (total.stock - amount) / total.weight
@@ -138,8 +138,8 @@ func (g *bidGroup) findLevel(power float64) (found level, delivered float64) {
 // sumSides returns the power of sides at a level, and the rate at which it falls as the level rises.
 func sumSides(sides []side, height float64) (sum, slope float64) {
 	for _, offered := range sides {
-		if power := offered.stock - height*offered.weight; power >= offered.room {
-			sum += offered.room
+		if power := offered.stock - height*offered.weight; power >= offered.headroom {
+			sum += offered.headroom
 		} else if power > 0 {
 			sum += power
 			slope += offered.weight

@@ -18,7 +18,7 @@ type Batch struct {
 	Echo            lease.Echo
 	// ProbeToken, if not zero, asks the receiver to probe its sites (E5).
 	ProbeToken uint64
-	Records    []Record
+	Records    []StatusRecord
 	// SupportedVersion is the highest cluster version that the sender can apply, and StateHash its newest hash (R4).
 	SupportedVersion uint32
 	StateHash        StateHash
@@ -40,7 +40,7 @@ func (b *Batch) Code(c *codec.Codec) {
 // EncodeBatches returns the parts of the encoding of each batch from Exchange.Publish.
 // Batches that share their records also share that part.
 func EncodeBatches(outgoing []Outgoing) [][3][]byte {
-	payloads, encodedRecords := make([][3][]byte, len(outgoing)), map[*Record][]byte{}
+	payloads, encodedRecords := make([][3][]byte, len(outgoing)), map[*StatusRecord][]byte{}
 	for index := range outgoing {
 		batch := &outgoing[index].Batch
 		var records []byte
@@ -77,7 +77,7 @@ func (b *Batch) codeTrailer(c *codec.Codec) {
 	codec.Uint(c, 10, &b.StateHash.Value)
 }
 
-func codeRecord(c *codec.Codec, record *Record) {
+func codeRecord(c *codec.Codec, record *StatusRecord) {
 	codec.Uint(c, 1, &record.Site)
 	codec.Struct(c, 2, &record.Status, wire.CodeStatus)
 	codec.Bool(c, 3, &record.Disconnected)

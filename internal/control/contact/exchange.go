@@ -119,11 +119,11 @@ func (e *Exchange) HandleReset(node units.NodeID) { e.getLink(node).isReset = tr
 
 // Publish stores records from this node's own connections and returns the batches to send.
 // Call it at least every FlushInterval. The batches share memory with records.
-func (e *Exchange) Publish(records []Record, probeToken uint64, at Time) (outgoing []Outgoing) {
+func (e *Exchange) Publish(records []StatusRecord, probeToken uint64, at Time) (outgoing []Outgoing) {
 	e.Store(records)
-	var essential []Record
+	var essential []StatusRecord
 	for _, link := range e.links {
-		var selected []Record
+		var selected []StatusRecord
 		switch isVoter := slices.Contains(e.voters, link.node); {
 		case isVoter && link.needsAllRecords && at.Now >= link.nextRepeatAt:
 			selected, link.needsAllRecords = e.listRepeatedRecords(at.Now), false
@@ -151,7 +151,7 @@ func (e *Exchange) Publish(records []Record, probeToken uint64, at Time) (outgoi
 // listRepeatedRecords returns this node's own records, and the statements of silent sites.
 // The node that received those may have restarted since. Their number is limited, because all sites look silent to
 // an overloaded node, and the log soon holds such statements too.
-func (e *Exchange) listRepeatedRecords(now units.Instant) (records []Record) {
+func (e *Exchange) listRepeatedRecords(now units.Instant) (records []StatusRecord) {
 	silentCount := 0
 	for index := range e.Records {
 		switch record := &e.Records[index]; {
@@ -165,7 +165,9 @@ func (e *Exchange) listRepeatedRecords(now units.Instant) (records []Record) {
 	return records
 }
 
-func isBetweenReports(record Record) bool { return record.Status.AnchorAge > 0 && !record.Disconnected }
+func isBetweenReports(record StatusRecord) bool {
+	return record.Status.AnchorAge > 0 && !record.Disconnected
+}
 
 // Receive converts the batch's records to the local clock, in place, and stores them.
 func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) {

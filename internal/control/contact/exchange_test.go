@@ -30,13 +30,13 @@ func (n *testNode) getTime(elapsed time.Duration) Time {
 	return Time{Now: units.Instant(time.Duration(n.self)*time.Hour + elapsed), Wall: time.Unix(0, 0).Add(elapsed + n.wallOffset)}
 }
 
-func (n *testNode) newRecord(boot lease.BootID, sequence uint64, elapsed time.Duration) []Record {
+func (n *testNode) newRecord(boot lease.BootID, sequence uint64, elapsed time.Duration) []StatusRecord {
 	now := n.getTime(elapsed).Now
 	status := wire.Status{Anchor: lease.Anchor{BootID: boot}, Sequence: sequence, Echo: lease.Echo{Stamp: now}}
-	return []Record{NewRecord(0, n.self, &status, now)}
+	return []StatusRecord{NewStatusRecord(0, n.self, &status, now)}
 }
 
-func deliverBatches(t *testing.T, from, to *testNode, records []Record, sentAt, receivedAt time.Duration) {
+func deliverBatches(t *testing.T, from, to *testNode, records []StatusRecord, sentAt, receivedAt time.Duration) {
 	t.Helper()
 	outgoing := from.Publish(records, 0, from.getTime(sentAt))
 	for index, parts := range EncodeBatches(outgoing) {
@@ -96,7 +96,7 @@ func TestFleetTimeIgnoresOneSteppedClock(t *testing.T) {
 }
 
 func FuzzBatch(f *testing.F) {
-	f.Add(codec.Append(nil, (&Batch{Records: make([]Record, 2)}).Code))
+	f.Add(codec.Append(nil, (&Batch{Records: make([]StatusRecord, 2)}).Code))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var batch Batch
 		if codec.Decode(data, batch.Code) == nil && len(codec.Append(nil, batch.Code)) > len(data) {
@@ -107,7 +107,7 @@ func FuzzBatch(f *testing.F) {
 
 func TestStoredReadingAgeDoesNotDependOnCalendarTime(t *testing.T) {
 	const minute = units.Instant(time.Minute)
-	record := Record{Node: 1, SampledAt: 50 * minute, Status: wire.Status{Anchor: lease.Anchor{BootID: 1}, SampledAt: 3 * minute}}
+	record := StatusRecord{Node: 1, SampledAt: 50 * minute, Status: wire.Status{Anchor: lease.Anchor{BootID: 1}, SampledAt: 3 * minute}}
 	if age, _ := record.BoundReadingAge(&wire.Reading{BootID: 1, SampledAt: 2 * minute}, -time.Hour, 51*minute); age != 120600*time.Millisecond {
 		t.Errorf("same boot: expected 2m0.6s, actual %v", age)
 	}
@@ -117,7 +117,7 @@ func TestStoredReadingAgeDoesNotDependOnCalendarTime(t *testing.T) {
 	if age, isBounded := record.BoundReadingAge(&wire.Reading{BootID: 2, Flags: wire.FlagTimeEstimated}, time.Minute, 51*minute); isBounded {
 		t.Errorf("dated by the site's wall clock: expected no bound, actual %v", age)
 	}
-	if age, isBounded := new(Record).BoundReadingAge(&wire.Reading{BootID: 1}, -time.Hour, minute); isBounded {
+	if age, isBounded := new(StatusRecord).BoundReadingAge(&wire.Reading{BootID: 1}, -time.Hour, minute); isBounded {
 		t.Errorf("without a live status: expected no bound, actual %v", age)
 	}
 }
@@ -142,7 +142,7 @@ func TestOnlyNodeWithMajorityReportsLoss(t *testing.T) {
 }
 
 func TestEncodeBatchesMatchesTheLayout(t *testing.T) {
-	node, records := newTestNode(4, 1), make([]Record, maxBatchRecordCount+1)
+	node, records := newTestNode(4, 1), make([]StatusRecord, maxBatchRecordCount+1)
 	for index := range records {
 		records[index].Site = units.SiteIndex(index)
 	}
@@ -174,7 +174,7 @@ func TestSparseTableRepeatsTheNewestRecordOfEachOwnSite(t *testing.T) {
 func TestSlowVoterGetsOnlyReportsAndFewRepetitions(t *testing.T) {
 	sender, receiver := newTestNode(1, 1), newTestNode(2, 2)
 	sender.Grow(100_000)
-	records := make([]Record, 100)
+	records := make([]StatusRecord, 100)
 	for index := range records {
 		records[index] = sender.newRecord(1, 1, 0)[0]
 		records[index].Site, records[index].Status.AnchorAge = units.SiteIndex(index), time.Duration(index%4)

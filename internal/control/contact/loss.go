@@ -23,15 +23,15 @@ func (e *Exchange) DetectLostNodes(now units.Instant) (lost []units.NodeID) {
 	}
 	e.checkedAt = now
 	confirmationDelay := FlushInterval + confirmationDelayPerSite*time.Duration(e.siteCount) + stallFactor*e.recentStall
-	heardCount := 0
+	aliveCount := 0
 	for _, voter := range e.voters {
 		if link := e.findLink(voter); voter == e.self || link.isAlive(now.Add(nodeTimeout/2)) {
-			heardCount++
+			aliveCount++
 		}
 	}
 	for _, link := range e.links {
 		switch {
-		case link.isAlive(now) || 2*heardCount <= len(e.voters):
+		case link.isAlive(now) || 2*aliveCount <= len(e.voters):
 			link.suspectedAt, link.isLost = 0, false
 		case link.suspectedAt == 0:
 			link.suspectedAt = now

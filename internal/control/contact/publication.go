@@ -27,7 +27,7 @@ func (e *Exchange) GetPublishedThrough(now units.Instant) units.Instant {
 
 // GetReceiptThreshold returns the value that GetPublishedThrough must reach before a node answers the report of this
 // record. A Receipt confirms the site's timetable, so a node that is cut off must not send one that no leader knows of.
-func (r *Record) GetReceiptThreshold() units.Instant {
+func (r *StatusRecord) GetReceiptThreshold() units.Instant {
 	if r.Status.Statement.IsInDoubt {
 		return r.ReceivedAt
 	}

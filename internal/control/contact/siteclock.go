@@ -12,7 +12,7 @@ type clockOffset struct{ min, max time.Duration }
 
 // estimateClockOffset intersects the bounds of one status with those of earlier ones, so that a message that was
 // delayed in transit does not move the estimate.
-func (r *Record) estimateClockOffset(previous *Record) clockOffset {
+func (r *StatusRecord) estimateClockOffset(previous *StatusRecord) clockOffset {
 	siteInstant := r.Status.SampledAt.Add(-r.driftMargin)
 	offset := clockOffset{min: r.SampledAt.Sub(siteInstant), max: r.ReceivedAt.Sub(siteInstant)}
 	if !previous.IsKnown() || previous.Status.Anchor.BootID != r.Status.Anchor.BootID {
@@ -30,6 +30,6 @@ func (r *Record) estimateClockOffset(previous *Record) clockOffset {
 }
 
 // ConvertSiteInstant estimates the local time of an instant on the site's clock. It needs a record from a Table.
-func (r *Record) ConvertSiteInstant(instant units.Instant) units.Instant {
+func (r *StatusRecord) ConvertSiteInstant(instant units.Instant) units.Instant {
 	return instant.Add(r.clockOffset.min + (r.clockOffset.max-r.clockOffset.min)/2)
 }

@@ -24,7 +24,7 @@ const (
 const EvidenceTimeout = 3 * lease.ReportInterval / 2
 
 // RecordDisconnect notes that the connection of the status has ended at now.
-func (r *Record) RecordDisconnect(closure Closure, now units.Instant) {
+func (r *StatusRecord) RecordDisconnect(closure Closure, now units.Instant) {
 	r.Disconnected = true
 	if now.Sub(r.SampledAt) < EvidenceTimeout {
 		r.Closure = closure
@@ -32,15 +32,15 @@ func (r *Record) RecordDisconnect(closure Closure, now units.Instant) {
 }
 
 // NewRevocationRecord returns a record without a status, for a site that was refused as revoked when it connected.
-func NewRevocationRecord(site units.SiteIndex, now units.Instant) Record {
-	return Record{Site: site, Closure: ClosureRevoked, ReceivedAt: now}
+func NewRevocationRecord(site units.SiteIndex, now units.Instant) StatusRecord {
+	return StatusRecord{Site: site, Closure: ClosureRevoked, ReceivedAt: now}
 }
 
 // NewSpareClosureRecord returns a record without a status, for a site whose host closed its spare connection without
 // a Goodbye. That is the only evidence of a controller that stopped together with its node. A proxy may also close
 // an idle connection, so the site stays reachable, and its next status removes the evidence.
-func NewSpareClosureRecord(site units.SiteIndex, now units.Instant) Record {
-	return Record{Site: site, Closure: ClosureStopped, ReceivedAt: now}
+func NewSpareClosureRecord(site units.SiteIndex, now units.Instant) StatusRecord {
+	return StatusRecord{Site: site, Closure: ClosureStopped, ReceivedAt: now}
 }
 
 // StatedPower is the power of a site that takes no new envelope, according to its own newest statement (D3).
@@ -55,7 +55,7 @@ type StatedPower struct {
 }
 
 // GetStatedPower evaluates the record's statement at an instant on the local clock.
-func (r *Record) GetStatedPower(at units.Instant) StatedPower {
+func (r *StatusRecord) GetStatedPower(at units.Instant) StatedPower {
 	statement, offset := &r.Status.Statement, at.Sub(r.ConvertSiteInstant(r.Status.SampledAt))
 	first, next := statement.Power.GetPower(offset), statement.Power.GetNextChange(offset)
 	second := first
@@ -81,7 +81,7 @@ func (r *Record) GetStatedPower(at units.Instant) StatedPower {
 }
 
 // GetStatedTimetable returns StatedPower.Expected from now on, with its origin at now.
-func (r *Record) GetStatedTimetable(now units.Instant) (timetable lease.Timetable) {
+func (r *StatusRecord) GetStatedTimetable(now units.Instant) (timetable lease.Timetable) {
 	for offset := time.Duration(0); offset < lease.Never/2; {
 		stated := r.GetStatedPower(now.Add(offset))
 		timetable.SetPowerFrom(offset.Round(time.Millisecond), stated.Expected)

@@ -17,7 +17,7 @@ const (
 )
 
 // newStatingRecord returns a record that states 100 W for 20 s. Its status took uplinkDelay to arrive.
-func newStatingRecord(sequence uint64, sampledAt units.Instant, uplinkDelay time.Duration) Record {
+func newStatingRecord(sequence uint64, sampledAt units.Instant, uplinkDelay time.Duration) StatusRecord {
 	siteTime := sampledAt.Add(siteClockLead)
 	status := wire.Status{
 		Sequence: sequence, SampledAt: siteTime, Echo: lease.Echo{Stamp: sampledAt.Add(-40 * time.Millisecond), ReceivedAt: siteTime},
@@ -26,13 +26,13 @@ func newStatingRecord(sequence uint64, sampledAt units.Instant, uplinkDelay time
 			CommandTimeout: 4 * time.Second,
 		},
 	}
-	return NewRecord(0, 1, &status, sampledAt.Add(uplinkDelay))
+	return NewStatusRecord(0, 1, &status, sampledAt.Add(uplinkDelay))
 }
 
 func TestDelayedStatusDoesNotMoveTheSiteClock(t *testing.T) {
 	var table Table
 	sampledAt := testSampleTime.Add(lease.ReportInterval)
-	table.Store([]Record{newStatingRecord(1, testSampleTime, 40*time.Millisecond), newStatingRecord(2, sampledAt, 3*time.Second)})
+	table.Store([]StatusRecord{newStatingRecord(1, testSampleTime, 40*time.Millisecond), newStatingRecord(2, sampledAt, 3*time.Second)})
 	estimate := table.Records[0].ConvertSiteInstant(sampledAt.Add(siteClockLead))
 	require.LessOrEqual(t, estimate.Sub(sampledAt).Abs(), 10*time.Millisecond)
 }
@@ -53,7 +53,7 @@ func TestOnlyATimelyClosureIsEvidence(t *testing.T) {
 		var table Table
 		record := newStatingRecord(1, testSampleTime, 40*time.Millisecond)
 		record.RecordDisconnect(test.closure, testSampleTime.Add(test.delay))
-		table.Store([]Record{record})
+		table.Store([]StatusRecord{record})
 		for index, age := range []time.Duration{3 * time.Second, 10 * time.Second, 25 * time.Second} {
 			require.Equal(t, test.expected[index], table.Records[0].GetStatedPower(testSampleTime.Add(age)).Expected, "%s, %v", name, age)
 		}
@@ -62,9 +62,9 @@ func TestOnlyATimelyClosureIsEvidence(t *testing.T) {
 
 func TestRefusedKeyCountsOnlyForASilentSite(t *testing.T) {
 	var table Table
-	table.Store([]Record{newStatingRecord(1, testSampleTime, 0), NewRevocationRecord(0, testSampleTime.Add(time.Second))})
+	table.Store([]StatusRecord{newStatingRecord(1, testSampleTime, 0), NewRevocationRecord(0, testSampleTime.Add(time.Second))})
 	require.Equal(t, ClosureInconclusive, table.Records[0].Closure)
-	table.Store([]Record{NewRevocationRecord(0, testSampleTime.Add(10*time.Second))})
+	table.Store([]StatusRecord{NewRevocationRecord(0, testSampleTime.Add(10*time.Second))})
 	require.Equal(t, ClosureRevoked, table.Records[0].Closure)
 }
 
@@ -72,11 +72,11 @@ func TestClosedSpareIsEvidenceOnlySoonAfterTheNewestStatus(t *testing.T) {
 	status := newStatingRecord(1, testSampleTime, 0)
 	for delay, isEvidence := range map[time.Duration]bool{-time.Second: false, time.Second: true, EvidenceTimeout: false} {
 		var table Table
-		table.Store([]Record{status, NewSpareClosureRecord(0, testSampleTime.Add(delay))})
+		table.Store([]StatusRecord{status, NewSpareClosureRecord(0, testSampleTime.Add(delay))})
 		at := testSampleTime.Add(10 * time.Second)
 		require.Equal(t, isEvidence, table.Records[0].GetStatedPower(at).Expected == 0, "delay %v", delay)
 		require.True(t, table.Records[0].IsReachable(testSampleTime))
-		table.Store([]Record{newStatingRecord(2, testSampleTime, 0)})
+		table.Store([]StatusRecord{newStatingRecord(2, testSampleTime, 0)})
 		require.NotZero(t, table.Records[0].GetStatedPower(at).Expected)
 	}
 }
@@ -95,7 +95,7 @@ func TestRepeatedRecordKeepsItsSiteClock(t *testing.T) {
 	exchange, now := NewExchange(1, 7), testSampleTime.Add(20*time.Second)
 	exchange.Receive(2, &Batch{
 		Incarnation: 1, EchoIncarnation: 7, Echo: lease.Echo{Stamp: now, ReceivedAt: now},
-		Records: []Record{newStatingRecord(1, testSampleTime, 40*time.Millisecond)},
+		Records: []StatusRecord{newStatingRecord(1, testSampleTime, 40*time.Millisecond)},
 	}, now)
 	estimate := exchange.Records[0].ConvertSiteInstant(testSampleTime.Add(siteClockLead))
 	require.Less(t, estimate.Sub(testSampleTime).Abs(), time.Millisecond)

@@ -14,9 +14,9 @@ import (
 // answer to the previous report, so a healthy site reaches two report intervals plus a round trip.
 const Timeout = 3 * lease.ReportInterval
 
-// Record is a site's newest status. Its instants are on the clock of the node that holds the Record.
+// StatusRecord is a site's newest status. Its instants are on the clock of the node that holds the Record.
 // They are lower bounds, so ages are never understated (T4).
-type Record struct {
+type StatusRecord struct {
 	Site   units.SiteIndex
 	Status wire.Status
 	// Node received the status. Disconnected is set once that connection has ended.
@@ -33,27 +33,27 @@ type Record struct {
 	isSpareClosed bool
 }
 
-// NewRecord returns the record of a status that node received at now.
-func NewRecord(site units.SiteIndex, node units.NodeID, status *wire.Status, now units.Instant) Record {
-	return Record{
+// NewStatusRecord returns the record of a status that node received at now.
+func NewStatusRecord(site units.SiteIndex, node units.NodeID, status *wire.Status, now units.Instant) StatusRecord {
+	return StatusRecord{
 		Site: site, Status: *status, Node: node,
 		SampledAt: status.Echo.ComputeEarliest(status.SampledAt), ContactAt: status.Echo.Stamp, ReceivedAt: now,
 	}
 }
 
 // IsKnown reports whether any status of the site has arrived.
-func (r *Record) IsKnown() bool { return r.Node != 0 }
+func (r *StatusRecord) IsKnown() bool { return r.Node != 0 }
 
 // IsReachable reports whether the site has had recent two-way contact, and is not known to have left since (L6).
-func (r *Record) IsReachable(now units.Instant) bool {
+func (r *StatusRecord) IsReachable(now units.Instant) bool {
 	return r.IsKnown() && r.Closure == ClosureInconclusive && now.Sub(r.ContactAt) < Timeout
 }
 
 // GetRoundTrip returns an upper bound of the round trip between Node and the site.
-func (r *Record) GetRoundTrip() time.Duration { return r.ReceivedAt.Sub(r.SampledAt) }
+func (r *StatusRecord) GetRoundTrip() time.Duration { return r.ReceivedAt.Sub(r.SampledAt) }
 
 // HasLease reports whether the lease in the status has yet to end.
-func (r *Record) HasLease(now units.Instant) bool {
+func (r *StatusRecord) HasLease(now units.Instant) bool {
 	return r.Status.Mode == wire.ModeLeased && now.Sub(r.SampledAt) < r.Status.LeaseEnd.Sub(r.Status.SampledAt)
 }
 
@@ -62,7 +62,7 @@ func (r *Record) HasLease(now units.Instant) bool {
 // of another boot, because the site's monotonic clock restarts if its host did. There is no bound until the
 // site has reported since the whole center last started: no monotonic clock spans that restart. Nor is there
 // one for a reading with wire.FlagTimeEstimated.
-func (r *Record) BoundReadingAge(reading *wire.Reading, calendarAge time.Duration, now units.Instant) (age time.Duration, isBounded bool) {
+func (r *StatusRecord) BoundReadingAge(reading *wire.Reading, calendarAge time.Duration, now units.Instant) (age time.Duration, isBounded bool) {
 	if !r.IsKnown() || reading.Flags&wire.FlagTimeEstimated != 0 {
 		return 0, false
 	}
@@ -73,7 +73,7 @@ func (r *Record) BoundReadingAge(reading *wire.Reading, calendarAge time.Duratio
 	return now.Sub(earliest), true
 }
 
-func (r *Record) supersedes(stored *Record) bool {
+func (r *StatusRecord) supersedes(stored *StatusRecord) bool {
 	switch {
 	case !stored.IsKnown():
 		return true
@@ -88,7 +88,7 @@ func (r *Record) supersedes(stored *Record) bool {
 
 // Table holds one Record for each site, by site index.
 type Table struct {
-	Records []Record
+	Records []StatusRecord
 	// siteCount is the size of the fleet.
 	siteCount int
 	// positions is nil unless the table is sparse. It then holds the index in Records of each stored site.
@@ -99,14 +99,14 @@ type Table struct {
 func (t *Table) MakeSparse() { t.positions = map[units.SiteIndex]int{} }
 
 // ListBySite returns the first siteCount records by site index, or nil if the table is sparse.
-func (t *Table) ListBySite(siteCount int) []Record {
+func (t *Table) ListBySite(siteCount int) []StatusRecord {
 	if t.positions != nil {
 		return nil
 	}
 	return t.Records[:siteCount]
 }
 
-func (t *Table) getRecord(site units.SiteIndex) *Record {
+func (t *Table) getRecord(site units.SiteIndex) *StatusRecord {
 	t.Grow(int(site) + 1) // The sender may have applied more of the log than this node.
 	if t.positions == nil {
 		return &t.Records[site]
@@ -114,7 +114,7 @@ func (t *Table) getRecord(site units.SiteIndex) *Record {
 	position, exists := t.positions[site]
 	if !exists {
 		position = len(t.Records)
-		t.positions[site], t.Records = position, append(t.Records, Record{})
+		t.positions[site], t.Records = position, append(t.Records, StatusRecord{})
 	}
 	return &t.Records[position]
 }
@@ -123,12 +123,12 @@ func (t *Table) getRecord(site units.SiteIndex) *Record {
 func (t *Table) Grow(siteCount int) {
 	t.siteCount = max(t.siteCount, siteCount)
 	if missingCount := siteCount - len(t.Records); missingCount > 0 && t.positions == nil {
-		t.Records = append(t.Records, make([]Record, missingCount)...)
+		t.Records = append(t.Records, make([]StatusRecord, missingCount)...)
 	}
 }
 
 // Store saves each record that is newer than the stored one.
-func (t *Table) Store(records []Record) {
+func (t *Table) Store(records []StatusRecord) {
 	for index := range records {
 		record := &records[index]
 		stored := t.getRecord(record.Site)

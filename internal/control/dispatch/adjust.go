@@ -33,20 +33,20 @@ func AdjustExactly(sites []Site, targets []Target, setpoints []units.Watts) {
 
 func (s *Site) getCurrent() units.Watts { return s.Available.Clamp(s.Current) }
 
-// selectLargest takes amount from the largest rooms. It groups them by bit length instead of sorting,
-// so it runs in linear time and uses at most twice the least possible number of rooms.
-func selectLargest(rooms []units.Watts, _, amount units.Watts) {
+// selectLargest takes amount from the largest headrooms. It groups them by bit length instead of sorting,
+// so it runs in linear time and uses at most twice the least possible number of headrooms.
+func selectLargest(headrooms []units.Watts, _, amount units.Watts) {
 	var budgets [64]units.Watts
-	for _, room := range rooms {
-		budgets[bits.Len64(uint64(room))] += room
+	for _, headroom := range headrooms {
+		budgets[bits.Len64(uint64(headroom))] += headroom
 	}
 	for length := len(budgets) - 1; length > 0; length-- {
 		budgets[length] = min(budgets[length], amount)
 		amount -= budgets[length]
 	}
-	for position, room := range rooms {
-		budget := &budgets[bits.Len64(uint64(room))]
-		rooms[position] = min(room, *budget)
-		*budget -= rooms[position]
+	for position, headroom := range headrooms {
+		budget := &budgets[bits.Len64(uint64(headroom))]
+		headrooms[position] = min(headroom, *budget)
+		*budget -= headrooms[position]
 	}
 }

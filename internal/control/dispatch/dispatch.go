@@ -127,45 +127,45 @@ func createScopes(sites []Site, targets []Target, setpoints []units.Watts) (flee
 	return fleet, regions
 }
 
-// selectFunc is a policy that chooses the sites within a tier. It reduces the elements of rooms, whose
-// sum is roomSum, until they sum to amount. 0 < amount < roomSum.
-type selectFunc func(rooms []units.Watts, roomSum, amount units.Watts)
+// selectFunc is a policy that chooses the sites within a tier. It reduces the elements of headrooms, whose
+// sum is headroomSum, until they sum to amount. 0 < amount < headroomSum.
+type selectFunc func(headrooms []units.Watts, headroomSum, amount units.Watts)
 
 // removeShortfall moves setpoints, tier by tier, until s.shortfall is zero or every member is saturated.
-func (s *scope) removeShortfall(selectRooms selectFunc) {
-	rooms := make([]units.Watts, len(s.members))
+func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
+	headrooms := make([]units.Watts, len(s.members))
 	ranges := tiers
 	if s.hasOffers {
 		ranges = offerTiers
 	}
 	for _, getRange := range ranges {
-		s.useTier(getRange, rooms, selectRooms)
+		s.useTier(getRange, headrooms, selectHeadrooms)
 	}
 	if s.hasOffers {
-		s.useTier((*Site).getPhysical, rooms, selectLargest) // As few clients as possible get a new peak.
+		s.useTier((*Site).getPhysical, headrooms, selectLargest) // As few clients as possible get a new peak.
 	}
 }
 
-// useTier removes as much of s.shortfall as the range of each member allows. It overwrites rooms.
-func (s *scope) useTier(getRange func(*Site) lease.PowerRange, rooms []units.Watts, selectRooms selectFunc) {
+// useTier removes as much of s.shortfall as the range of each member allows. It overwrites headrooms.
+func (s *scope) useTier(getRange func(*Site) lease.PowerRange, headrooms []units.Watts, selectHeadrooms selectFunc) {
 	if s.shortfall == 0 {
 		return
 	}
 	sign := s.shortfall / s.shortfall.Abs()
-	var roomSum units.Watts
+	var headroomSum units.Watts
 	for position, index := range s.members {
 		limits, setpoint := getRange(&s.sites[index]), s.setpoints[index]
-		rooms[position] = max(0, sign*(limits.Max-setpoint), sign*(limits.Min-setpoint))
-		roomSum += rooms[position]
+		headrooms[position] = max(0, sign*(limits.Max-setpoint), sign*(limits.Min-setpoint))
+		headroomSum += headrooms[position]
 	}
-	amount := min(s.shortfall.Abs(), roomSum)
-	if amount < roomSum && s.hasOffers {
-		s.selectCheapest(rooms, amount, sign, selectRooms)
-	} else if amount < roomSum {
-		selectRooms(rooms, roomSum, amount)
+	amount := min(s.shortfall.Abs(), headroomSum)
+	if amount < headroomSum && s.hasOffers {
+		s.selectCheapest(headrooms, amount, sign, selectHeadrooms)
+	} else if amount < headroomSum {
+		selectHeadrooms(headrooms, headroomSum, amount)
 	}
 	for position, index := range s.members {
-		s.setpoints[index] += sign * rooms[position]
+		s.setpoints[index] += sign * headrooms[position]
 	}
 	s.shortfall -= sign * amount
 }

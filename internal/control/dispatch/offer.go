@@ -22,23 +22,23 @@ type Offer struct {
 	DischargeCost, ChargeCost CostClass
 	// SpareMax is the highest power that leaves the energy for the site's planned peaks.
 	SpareMax units.Watts
-	// PeakRoom is the power below Available.Min that the site can reach by exceeding its demand limit.
-	PeakRoom units.Watts
-	// SustainedPeakRoom is the part of PeakRoom that is used before any site leaves its Sustained range.
-	SustainedPeakRoom units.Watts
+	// PeakHeadroom is the power below Available.Min that the site can reach by exceeding its demand limit.
+	PeakHeadroom units.Watts
+	// SustainedPeakHeadroom is the part of PeakHeadroom that is used before any site leaves its Sustained range.
+	SustainedPeakHeadroom units.Watts
 	// ExceedsDemandLimit is set if Available.Min already does so, for a claim that outranks that limit.
 	ExceedsDemandLimit bool
 }
 
-// offerTiers replace tiers in a scope with offers. removeShortfall uses PeakRoom after all of them.
+// offerTiers replace tiers in a scope with offers. removeShortfall uses PeakHeadroom after all of them.
 var offerTiers = []func(*Site) lease.PowerRange{
 	(*Site).getSpare, (*Site).getSustained, (*Site).getSustainedWithPeaks, (*Site).getAvailable,
 }
 
 func (s *Site) getSustainedWithPeaks() lease.PowerRange {
 	limits := s.getSustained()
-	if s.Offer != nil && s.Offer.SustainedPeakRoom > 0 {
-		limits.Min = s.Available.Min - s.Offer.SustainedPeakRoom
+	if s.Offer != nil && s.Offer.SustainedPeakHeadroom > 0 {
+		limits.Min = s.Available.Min - s.Offer.SustainedPeakHeadroom
 	}
 	return limits
 }
@@ -56,7 +56,7 @@ func (s *Site) getPhysical() lease.PowerRange {
 	if s.Offer == nil {
 		return s.Available
 	}
-	return lease.PowerRange{Min: s.Available.Min - s.Offer.PeakRoom, Max: s.Available.Max}
+	return lease.PowerRange{Min: s.Available.Min - s.Offer.PeakHeadroom, Max: s.Available.Max}
 }
 
 // getCostIndex returns the site's cost class for a change of power with the given sign, counted from 0.
@@ -71,29 +71,29 @@ func (s *Site) getCostIndex(sign units.Watts) int {
 	}
 }
 
-// selectCheapest is a selectFunc that keeps the rooms of the cheapest classes whole, and leaves the
-// choice within the marginal class to selectRooms.
-func (s *scope) selectCheapest(rooms []units.Watts, amount, sign units.Watts, selectRooms selectFunc) {
+// selectCheapest is a selectFunc that keeps the headrooms of the cheapest classes whole, and leaves the
+// choice within the marginal class to selectHeadrooms.
+func (s *scope) selectCheapest(headrooms []units.Watts, amount, sign units.Watts, selectHeadrooms selectFunc) {
 	var sums [1 << 8]units.Watts
 	for position, index := range s.members {
-		sums[s.sites[index].getCostIndex(sign)] += rooms[position]
+		sums[s.sites[index].getCostIndex(sign)] += headrooms[position]
 	}
 	marginal := 0
 	for ; sums[marginal] < amount; marginal++ {
 		amount -= sums[marginal]
 	}
-	marginalRooms := make([]units.Watts, len(rooms))
+	marginalHeadrooms := make([]units.Watts, len(headrooms))
 	for position, index := range s.members {
 		if class := s.sites[index].getCostIndex(sign); class == marginal {
-			marginalRooms[position], rooms[position] = rooms[position], 0
+			marginalHeadrooms[position], headrooms[position] = headrooms[position], 0
 		} else if class > marginal {
-			rooms[position] = 0
+			headrooms[position] = 0
 		}
 	}
 	if amount < sums[marginal] {
-		selectRooms(marginalRooms, sums[marginal], amount)
+		selectHeadrooms(marginalHeadrooms, sums[marginal], amount)
 	}
-	for position, room := range marginalRooms {
-		rooms[position] += room
+	for position, headroom := range marginalHeadrooms {
+		headrooms[position] += headroom
 	}
 }

@@ -133,20 +133,20 @@ func TestAdjustLeavesErrorWithinDeadband(t *testing.T) {
 
 func TestAdjustChangesAtMostTwiceLeastSiteCount(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		rooms := rapid.SliceOfN(rapid.Int64Range(1000, 1e6), 1, 100).Draw(t, "rooms")
+		headrooms := rapid.SliceOfN(rapid.Int64Range(1000, 1e6), 1, 100).Draw(t, "rooms")
 		var sites []Site
-		var roomSum int64
-		for _, room := range rooms {
-			sites = append(sites, newSite(0, units.Watts(room), units.Watts(room), 0))
-			roomSum += room
+		var headroomSum int64
+		for _, headroom := range headrooms {
+			sites = append(sites, newSite(0, units.Watts(headroom), units.Watts(headroom), 0))
+			headroomSum += headroom
 		}
-		power := roomSum * rapid.Int64Range(1, 100).Draw(t, "percent") / 100
+		power := headroomSum * rapid.Int64Range(1, 100).Draw(t, "percent") / 100
 		setpoints := computeSetpoints(Adjust, sites, []Target{{FleetRegion, units.Watts(power)}})
 		changeCount := len(slices.DeleteFunc(setpoints, func(setpoint units.Watts) bool { return setpoint == 0 }))
-		slices.Sort(rooms)
+		slices.Sort(headrooms)
 		leastCount := 0
 		for ; power > 0; leastCount++ {
-			power -= rooms[len(rooms)-1-leastCount]
+			power -= headrooms[len(headrooms)-1-leastCount]
 		}
 		if changeCount < leastCount || changeCount > 2*leastCount {
 			t.Fatalf("changed sites: expected %d to %d, actual %d", leastCount, 2*leastCount, changeCount)

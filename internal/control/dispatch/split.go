@@ -17,14 +17,14 @@ func Split(sites []Site, targets []Target, setpoints []units.Watts) {
 		func(s *scope) { s.removeShortfall(selectProportionally) })
 }
 
-// selectProportionally scales rooms by amount/roomSum in 128-bit arithmetic. Each division's remainder
+// selectProportionally scales headrooms by amount/headroomSum in 128-bit arithmetic. Each division's remainder
 // carries into the next, so the sum is exact and each element is within 1 W of its exact value.
-func selectProportionally(rooms []units.Watts, roomSum, amount units.Watts) {
+func selectProportionally(headrooms []units.Watts, headroomSum, amount units.Watts) {
 	var quotient, remainder uint64
-	for position, room := range rooms {
-		high, low := bits.Mul64(uint64(room), uint64(amount))
+	for position, headroom := range headrooms {
+		high, low := bits.Mul64(uint64(headroom), uint64(amount))
 		low, carry := bits.Add64(low, remainder, 0)
-		quotient, remainder = bits.Div64(high+carry, low, uint64(roomSum))
-		rooms[position] = units.Watts(quotient)
+		quotient, remainder = bits.Div64(high+carry, low, uint64(headroomSum))
+		headrooms[position] = units.Watts(quotient)
 	}
 }

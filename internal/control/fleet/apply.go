@@ -10,8 +10,8 @@ import (
 type Effect struct {
 	// Updated lists the sites that have a new envelope, and Renewed those that have a newer anchor (L3).
 	Updated, Renewed []units.SiteIndex
-	// Dismissed lists the sites whose connections must close: they are retired, or their key is revoked or replaced.
-	Dismissed []units.SiteIndex
+	// Revoked lists the sites whose connections must close: they are retired, or their key is revoked or replaced.
+	Revoked []units.SiteIndex
 	// Results holds the outcome of each decided request.
 	Results []*Result
 	// Undecided holds the requests that lower a reserve and had no evidence. They changed nothing.
@@ -120,7 +120,8 @@ func (t *transaction) applyAllocation() {
 		rebalance.HasGoals = true
 		for index, goal := range command.Goals {
 			site := &t.Sites[index]
-			if site.Goal, site.AwaitsMove = goal, goal != t.Ledger.Rows[index].Granted; site.AwaitsMove {
+			site.Goal, site.AwaitsMove = goal, goal != t.Ledger.Rows[index].Granted
+			if site.AwaitsMove {
 				rebalance.TotalCount++
 			}
 		}

@@ -59,8 +59,8 @@ func (k SiteKey) AdmitsKey(keyHash string) bool {
 	return !k.IsRevoked && (k.KeyHash == "" || k.KeyHash == keyHash)
 }
 
-// ListDismissedSites returns the sites that Effect.Dismissed would have listed between previous and s.
-func (s *State) ListDismissedSites(previous *State) (sites []units.SiteIndex) {
+// ListRevokedSites returns the sites that Effect.Revoked would have listed between previous and s.
+func (s *State) ListRevokedSites(previous *State) (sites []units.SiteIndex) {
 	for index := range units.SiteIndex(len(s.Sites)) {
 		if s.Ledger.Rows[index].State == escrow.Retired || s.GetCredential(index).SiteKey != previous.GetCredential(index).SiteKey {
 			sites = append(sites, index)
@@ -119,7 +119,7 @@ func (t *transaction) enrollSite(enrollment *Enrollment) *Refusal {
 	index := t.siteIndexes[enrollment.Site]
 	credential := t.editCredential(index)
 	credential.SiteKey, credential.IsTokenUsed = SiteKey{KeyHash: enrollment.KeyHash}, true
-	t.effect.Dismissed = append(t.effect.Dismissed, index)
+	t.effect.Revoked = append(t.effect.Revoked, index)
 	return nil
 }
 
@@ -128,7 +128,7 @@ func (t *transaction) revokeCertificate(siteID string) *Refusal {
 	index, refusal := t.findActiveSite(siteID)
 	if refusal == nil {
 		*t.editCredential(index) = SiteCredential{SiteKey: SiteKey{IsRevoked: true}}
-		t.effect.Dismissed = append(t.effect.Dismissed, index)
+		t.effect.Revoked = append(t.effect.Revoked, index)
 	}
 	return refusal
 }

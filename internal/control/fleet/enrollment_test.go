@@ -31,7 +31,7 @@ func TestSnapshotKeepsUsedTokensAndRevocations(t *testing.T) {
 	require.Nil(t, applyChange(Change{RevokeCertificate: "c"}))
 
 	state = copyState()
-	require.Equal(t, []units.SiteIndex{0, 2}, state.ListDismissedSites(outdated))
+	require.Equal(t, []units.SiteIndex{0, 2}, state.ListRevokedSites(outdated))
 	require.Contains(t, applyChange(Change{EnrollSite: &Enrollment{EnrollmentToken: token, KeyHash: "second"}}).Reason, "already used")
 	require.Nil(t, applyChange(Change{EnrollSite: &Enrollment{EnrollmentToken: token, KeyHash: "first"}}))
 	require.True(t, state.GetCredential(0).AdmitsKey("first"))

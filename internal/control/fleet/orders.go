@@ -161,7 +161,8 @@ func (t *transaction) placeOrder(change *Change, result *Result) *Refusal {
 	book := &t.Orders
 	order := Order{OrderRequest: *change.PlaceOrder, Actor: change.Actor, Version: t.Version, State: OrderScheduled, Scope: dispatch.FleetRegion}
 	if order.Region != "" {
-		if order.Scope = slices.Index(t.Regions, order.Region); order.Scope < 0 {
+		order.Scope = slices.Index(t.Regions, order.Region)
+		if order.Scope < 0 {
 			return newRefusal(RefusedNotFound, "region %q does not exist", order.Region)
 		}
 	}

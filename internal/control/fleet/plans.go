@@ -28,7 +28,8 @@ func (s *State) getMeterLimits(site units.SiteIndex) (limits lease.MeterLimits) 
 	}
 	if int(site) < len(s.Plans) {
 		plan := &s.Plans[site]
-		if limits.FallbackDemand = plan.FallbackDemand; !plan.IsOverridden {
+		limits.FallbackDemand = plan.FallbackDemand
+		if !plan.IsOverridden {
 			limits.Demand = plan.Demand
 		}
 	}
@@ -39,7 +40,8 @@ func (t *transaction) applyPlans() {
 	for _, plan := range t.command.Plans {
 		t.Plans = append(t.Plans, make([]SavedPlan, len(t.Sites)-len(t.Plans))...)
 		previous := t.getMeterLimits(plan.Site)
-		if t.Plans[plan.Site] = plan.Value; t.getMeterLimits(plan.Site) != previous {
+		t.Plans[plan.Site] = plan.Value
+		if t.getMeterLimits(plan.Site) != previous {
 			t.issueEnvelope(plan.Site)
 		}
 	}

@@ -56,7 +56,8 @@ func (t *transaction) addSites(definitions []SiteDefinition, result *Result) *Re
 			return newRefusal(RefusedCapacity, "site %q: %v", definition.ID, err)
 		}
 		if !slices.Contains(regions, definition.Region) {
-			if regions = append(regions, definition.Region); len(regions) > MaxRegionCount {
+			regions = append(regions, definition.Region)
+			if len(regions) > MaxRegionCount {
 				return newRefusal(RefusedInvalid, "region %q exceeds the limit of %d regions", definition.Region, MaxRegionCount)
 			}
 		}
@@ -96,7 +97,7 @@ func (t *transaction) retireSite(id string, evidence *Evidence) *Refusal {
 		refusal.Reason += "; first lower the commitment, or move the share by a rebalance with weight 0 for this site"
 		return refusal
 	}
-	t.effect.Dismissed = append(t.effect.Dismissed, index)
+	t.effect.Revoked = append(t.effect.Revoked, index)
 	return nil
 }
 
@@ -160,7 +161,8 @@ func (t *transaction) setReserve(
 	}
 	floors := t.resolveFloors(update, index)
 	if floors.isLowering {
-		if refusal = t.checkEvidence(evidence, index); refusal != nil {
+		refusal = t.checkEvidence(evidence, index)
+		if refusal != nil {
 			return refusal
 		}
 	}

@@ -58,7 +58,7 @@ func (l *leader) applyAllowances(at fleet.UnixMilli) {
 		site.Preferred = power.Clamp(site.Preferred)
 		site.Sustained = lease.PowerRange{Min: power.Clamp(site.Sustained.Min), Max: power.Clamp(site.Sustained.Max)}
 		if site.Offer != nil && l.sales.escrow.OverridesDemandLimits {
-			site.Offer.SustainedPeakRoom = min(site.Offer.PeakRoom, max(site.Available.Min-power.Min, 0))
+			site.Offer.SustainedPeakHeadroom = min(site.Offer.PeakHeadroom, max(site.Available.Min-power.Min, 0))
 		}
 	}
 }

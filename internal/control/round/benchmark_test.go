@@ -15,7 +15,7 @@ import (
 // BenchmarkStagesOf100000Sites times each pass over the fleet that an order may have to wait for.
 func BenchmarkStagesOf100000Sites(b *testing.B) {
 	const siteCount, batchSize = 100_000, 10_000
-	f := &testFleet{Replica: NewReplica(contact.NewExchange(1, 1)), now: units.Instant(time.Hour)}
+	f := &testFleet{Engine: NewEngine(contact.NewExchange(1, 1)), now: units.Instant(time.Hour)}
 	f.electLeader()
 	for first := 0; first < siteCount; first += batchSize {
 		definitions := make([]fleet.SiteDefinition, batchSize)

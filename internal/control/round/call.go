@@ -86,7 +86,8 @@ func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Comm
 				supply.sites[index].releasable = 0
 			}
 		}
-		if command.Shares = supply.releaseShares(); len(command.Shares) > 0 || !supply.call.HasSpent {
+		command.Shares = supply.releaseShares()
+		if len(command.Shares) > 0 || !supply.call.HasSpent {
 			command.EvidenceTerm, state.check = l.term, contactCheck{}
 			return true
 		}

@@ -102,8 +102,8 @@ func (s *callSupply) getMinRelease() units.WattHours {
 	return max(s.call.Power.For(100*time.Millisecond), 1)
 }
 
-// getLedgerRoom returns the share that can be lowered without falling below the uncalled commitment (E3).
-func (s *callSupply) getLedgerRoom() units.WattHours {
+// getLedgerHeadroom returns the share that can be lowered without falling below the uncalled commitment (E3).
+func (s *callSupply) getLedgerHeadroom() units.WattHours {
 	ledger := &s.view.State.Ledger
 	if s.call.HasSpent {
 		return ledger.Confirmed - ledger.Policy.GetCommitment()
@@ -114,24 +114,24 @@ func (s *callSupply) getLedgerRoom() units.WattHours {
 func (s *callSupply) needsRelease() bool {
 	earmarked := min(s.call.GetReleasableEnergy(s.now), s.sumEnergy((*callSource).getReleasable))
 	replacement := min(s.getDeficit(), s.sumEnergy((*callSource).getUsefulRelease))
-	return !s.call.HasSpent || min(max(earmarked, replacement), s.getLedgerRoom()) >= s.getMinRelease()
+	return !s.call.HasSpent || min(max(earmarked, replacement), s.getLedgerHeadroom()) >= s.getMinRelease()
 }
 
 // releaseShares returns the lowered shares, and counts their energy as free. It releases the called energy once.
 // Beyond that it takes from the contingency only what replaces released energy that was lost with its site.
 func (s *callSupply) releaseShares() (shares fleet.SiteValues[units.WattHours]) {
 	replacement := min(s.getDeficit(), s.sumEnergy((*callSource).getUsefulRelease))
-	energy := min(max(s.call.GetReleasableEnergy(s.now), replacement), s.getLedgerRoom())
+	energy := min(max(s.call.GetReleasableEnergy(s.now), replacement), s.getLedgerHeadroom())
 	isLowered := make([]bool, len(s.sites))
-	for _, getRoom := range []func(*callSource) units.WattHours{
+	for _, getHeadroom := range []func(*callSource) units.WattHours{
 		(*callSource).getUsefulRelease, (*callSource).getReleasable,
 	} {
-		roomSum := s.sumEnergy(getRoom)
-		for index := 0; energy > 0 && roomSum > 0; index++ {
+		headroomSum := s.sumEnergy(getHeadroom)
+		for index := 0; energy > 0 && headroomSum > 0; index++ {
 			site := &s.sites[index]
-			room := getRoom(site)
-			amount := min(room, units.WattHours(math.Round(float64(room)*(float64(energy)/float64(roomSum)))))
-			energy, roomSum = energy-amount, roomSum-room
+			headroom := getHeadroom(site)
+			amount := min(headroom, units.WattHours(math.Round(float64(headroom)*(float64(energy)/float64(headroomSum)))))
+			energy, headroomSum = energy-amount, headroomSum-headroom
 			site.share, site.releasable, site.free = site.share-amount, site.releasable-amount, site.free+amount
 			isLowered[index] = isLowered[index] || amount > 0
 		}
@@ -192,7 +192,7 @@ func (v *View) ForecastCall(call *fleet.Call) (forecast CallForecast) {
 	case split != "" && !v.State.Standby.AllowsCallInSplit:
 		forecast.Obstacle = "standby_call_in_split is off and the fleet is split: " + split
 	default:
-		deficit -= max(min(supply.sumEnergy((*callSource).getUsefulRelease), supply.getLedgerRoom(), deficit), 0)
+		deficit -= max(min(supply.sumEnergy((*callSource).getUsefulRelease), supply.getLedgerHeadroom(), deficit), 0)
 	}
 	if shortfall := deficit + supply.missedEnergy; shortfall >= call.Power.For(minReportedShortfall) {
 		forecast.Shortfall = shortfall

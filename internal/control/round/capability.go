@@ -43,15 +43,15 @@ func (v *View) addPendingCommitment(sites []capability.Site) {
 	if pending <= 0 {
 		return
 	}
-	rooms, roomSum := make([]units.WattHours, len(sites)), units.WattHours(0)
+	headrooms, headroomSum := make([]units.WattHours, len(sites)), units.WattHours(0)
 	for position := range sites {
 		share := v.describeShare(sites[position].Index, true)
-		rooms[position] = max(share.Limit-share.Granted, 0)
-		roomSum += rooms[position]
+		headrooms[position] = max(share.Limit-share.Granted, 0)
+		headroomSum += headrooms[position]
 	}
-	fraction := float64(pending) / float64(max(roomSum, pending))
-	for position, room := range rooms {
-		sites[position].Floor += units.WattHours(fraction * float64(room) / sites[position].Efficiency)
+	fraction := float64(pending) / float64(max(headroomSum, pending))
+	for position, headroom := range headrooms {
+		sites[position].Floor += units.WattHours(fraction * float64(headroom) / sites[position].Efficiency)
 	}
 }
 

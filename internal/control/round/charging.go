@@ -143,13 +143,13 @@ func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site 
 
 // exceedDemandLimit extends the site's ranges down to a negative power, and reports whether that suspends its limit.
 func exceedDemandLimit(site *dispatch.Site, power units.Watts) bool {
-	if power == 0 || site.Offer == nil || site.Offer.PeakRoom == 0 || power >= site.Available.Min {
+	if power == 0 || site.Offer == nil || site.Offer.PeakHeadroom == 0 || power >= site.Available.Min {
 		return false
 	}
-	excess := min(site.Available.Min-power, site.Offer.PeakRoom)
+	excess := min(site.Available.Min-power, site.Offer.PeakHeadroom)
 	site.Available.Min -= excess
 	site.Sustained.Min = site.Available.Min
-	site.Offer.PeakRoom -= excess
+	site.Offer.PeakHeadroom -= excess
 	site.Offer.ExceedsDemandLimit = true
 	return true
 }

@@ -39,8 +39,8 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 	if hasEscrow {
 		for _, sold := range l.sales.escrow.Holdings {
 			site := &sites[sold.Site]
-			room := view.State.GetDelivery(sold.Site).SubtractLoss(max(sold.MaxFloor-view.getRestLevel(sold.Site), 0))
-			site.Claimed = max(site.Claimed+sold.Energy, site.Present-site.Granted-room)
+			maxRaise := view.State.GetDelivery(sold.Site).SubtractLoss(max(sold.MaxFloor-view.getRestLevel(sold.Site), 0))
+			site.Claimed = max(site.Claimed+sold.Energy, site.Present-site.Granted-maxRaise)
 		}
 	}
 }
@@ -79,7 +79,7 @@ func (v *View) sumOrderedEnergy() map[int]units.WattHours {
 // claimEnergy divides energy among the active sites of scope as dispatch would: in proportion to rated power, until
 // a site has no unclaimed charge left.
 func (v *View) claimEnergy(sites []allocator.Site, scope int, energy units.WattHours) {
-	getRoom := func(site *allocator.Site) units.WattHours {
+	getUnclaimed := func(site *allocator.Site) units.WattHours {
 		if site.State != allocator.Active || scope != dispatch.FleetRegion && scope != site.Region {
 			return 0
 		}
@@ -88,7 +88,7 @@ func (v *View) claimEnergy(sites []allocator.Site, scope int, energy units.WattH
 	for energy > 0 {
 		var power units.Watts
 		for index := range sites {
-			if getRoom(&sites[index]) > 0 {
+			if getUnclaimed(&sites[index]) > 0 {
 				power += v.State.Sites[index].RatedPower
 			}
 		}
@@ -97,7 +97,7 @@ func (v *View) claimEnergy(sites []allocator.Site, scope int, energy units.WattH
 		}
 		hours := float64(energy) / float64(power)
 		for index := range sites {
-			claim := min(getRoom(&sites[index]), units.WattHours(hours*float64(v.State.Sites[index].RatedPower))+1)
+			claim := min(getUnclaimed(&sites[index]), units.WattHours(hours*float64(v.State.Sites[index].RatedPower))+1)
 			sites[index].Claimed += claim
 			energy -= claim
 		}

@@ -34,7 +34,7 @@ func (d *delivery) recordSend(version lease.Version, now units.Instant) {
 }
 
 // isOverdue discards the envelopes that record answers, and reports whether another is older than timeout.
-func (d *delivery) isOverdue(record *contact.Record, now units.Instant, timeout time.Duration) bool {
+func (d *delivery) isOverdue(record *contact.StatusRecord, now units.Instant, timeout time.Duration) bool {
 	// Later contact also answers an envelope: the site ignored it, or it was lost with a connection.
 	for d.oldest.sentAt != 0 && (!record.Status.Version.Before(d.oldest.version) || record.ContactAt > d.oldest.sentAt.Add(timeout)) {
 		d.oldest, d.newest = d.newest, sentEnvelope{}

@@ -219,10 +219,10 @@ func describeResponsiveSite(view *View, index units.SiteIndex) dispatch.Site {
 	// A site at its floor adds no power to a peak order, so dispatch keeps or restores the 1% of capacity that shares leave free.
 	capacity := view.GetCapacity(index)
 	buffer := capacity - escrow.GetUsableCapacity(capacity)
-	chargeRoom := max(capacity-status.Charge, 0)
+	chargeHeadroom := max(capacity-status.Charge, 0)
 	sustained := lease.PowerRange{
-		Min: available.Clamp(-chargeRoom.Over(sustainHorizon)),
-		Max: available.Clamp(max(headroom-buffer, -chargeRoom).Over(sustainHorizon)),
+		Min: available.Clamp(-chargeHeadroom.Over(sustainHorizon)),
+		Max: available.Clamp(max(headroom-buffer, -chargeHeadroom).Over(sustainHorizon)),
 	}
 	return dispatch.Site{Region: row.Region, Available: available, Sustained: sustained, Current: site.Setpoint}
 }

@@ -29,7 +29,7 @@ type modelSite struct {
 
 // energyModel runs the leader's logic on batteries with finite charge, fast enough to simulate hours.
 type energyModel struct {
-	*Replica
+	*Engine
 	sites            []modelSite
 	now              units.Instant
 	index            uint64
@@ -51,7 +51,7 @@ func drawUniform(random *rand.Rand, low, high float64) float64 {
 }
 
 func newEnergyModel(shape modelFleet, random *rand.Rand) *energyModel {
-	m := &energyModel{Replica: NewReplica(contact.NewExchange(1, 1)), now: units.Instant(time.Hour)}
+	m := &energyModel{Engine: NewEngine(contact.NewExchange(1, 1)), now: units.Instant(time.Hour)}
 	m.StartLeading(1, 1, m.now)
 	var definitions []fleet.SiteDefinition
 	for region, siteCount := range shape.siteCounts {
@@ -68,7 +68,8 @@ func newEnergyModel(shape modelFleet, random *rand.Rand) *energyModel {
 	}
 	m.submitChange(fleet.Change{AddSites: definitions})
 	for step := range 10 {
-		if m.runStep(); step == 3 {
+		m.runStep()
+		if step == 3 {
 			m.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(shape.commitmentPerSite * units.WattHours(len(m.sites)))}})
 		}
 	}
@@ -113,10 +114,11 @@ func (s *modelSite) updateStatus(now units.Instant) {
 
 func (m *energyModel) sendStatus(index units.SiteIndex) {
 	site := &m.sites[index]
-	if site.updateStatus(m.now); !site.isCut {
+	site.updateStatus(m.now)
+	if !site.isCut {
 		site.status.Sequence, site.status.SampledAt = site.status.Sequence+1, m.now
 		site.status.Statement = newLeaseStatement(&site.status)
-		m.Contacts.Store([]contact.Record{{Site: index, Status: site.status, Node: 1, SampledAt: m.now, ContactAt: m.now, ReceivedAt: m.now}})
+		m.Contacts.Store([]contact.StatusRecord{{Site: index, Status: site.status, Node: 1, SampledAt: m.now, ContactAt: m.now, ReceivedAt: m.now}})
 	}
 }
 

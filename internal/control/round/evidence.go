@@ -78,14 +78,14 @@ func (l *leader) getProbeInterval() time.Duration {
 
 func (l *leader) canProbeOften() bool { return l.getProbeInterval() < lease.ReportInterval }
 
-func (c *contactChecks) hasAnswered(check contactCheck, record *contact.Record, now units.Instant) bool {
+func (c *contactChecks) hasAnswered(check contactCheck, record *contact.StatusRecord, now units.Instant) bool {
 	// ContactAt is a lower bound, so only the token proves a contact just after the start.
 	hasToken := check.firstToken <= record.Status.ProbeToken && record.Status.ProbeToken <= c.token
 	return (hasToken || record.ContactAt > check.startedAt) && now.Sub(record.ContactAt) < maxEvidenceAge
 }
 
 func (c *contactChecks) findSplit(check contactCheck, view *View) string {
-	return view.findSplitBy(func(record *contact.Record) bool { return c.hasAnswered(check, record, view.Now) })
+	return view.findSplitBy(func(record *contact.StatusRecord) bool { return c.hasAnswered(check, record, view.Now) })
 }
 
 // getProbeAge returns the time since the check's first probe, or 0 before it.

@@ -26,7 +26,7 @@ func TestProbeIntervalDependsOnRequesterAndSiteCount(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			probedAt := units.Instant(time.Hour)
-			l := newLeader(&Replica{State: &fleet.State{Sites: make([]fleet.Site, test.siteCount)}}, 1, 0, probedAt)
+			l := newLeader(&Engine{State: &fleet.State{Sites: make([]fleet.Site, test.siteCount)}}, 1, 0, probedAt)
 			l.checks = contactChecks{token: 7, probedAt: probedAt, isProbeRequested: test.isProbeRequested, lowerings: make([]pendingLowering, test.loweringCount)}
 			if test.hasCall {
 				l.allocation.call.id = 1
@@ -44,7 +44,7 @@ func TestProbeIntervalDependsOnRequesterAndSiteCount(t *testing.T) {
 
 func TestVeryLargeFleetIsProbedOnlyForIsolatedRequests(t *testing.T) {
 	now := units.Instant(time.Hour)
-	l := newLeader(&Replica{State: &fleet.State{Sites: make([]fleet.Site, 100_000)}}, 1, 0, now)
+	l := newLeader(&Engine{State: &fleet.State{Sites: make([]fleet.Site, 100_000)}}, 1, 0, now)
 	var tokens []uint64
 	for _, delay := range []time.Duration{0, 2 * time.Second, 2 * time.Second, 3 * time.Second} {
 		now = now.Add(delay)
@@ -59,9 +59,9 @@ func TestReportIsEvidenceOnlyIfItEchoesRecentMessageAfterRequest(t *testing.T) {
 	var checks contactChecks
 	start := units.Instant(time.Hour)
 	check := checks.startCheck(start)
-	earlier := &contact.Record{ContactAt: start - 1, ReceivedAt: start.Add(time.Second)}
+	earlier := &contact.StatusRecord{ContactAt: start - 1, ReceivedAt: start.Add(time.Second)}
 	require.False(t, checks.hasAnswered(check, earlier, start.Add(time.Second)))
-	later := &contact.Record{ContactAt: start + 1, ReceivedAt: start.Add(2 * time.Second)}
+	later := &contact.StatusRecord{ContactAt: start + 1, ReceivedAt: start.Add(2 * time.Second)}
 	require.True(t, checks.hasAnswered(check, later, start.Add(4*time.Second)))
 	require.False(t, checks.hasAnswered(check, later, start.Add(4500*time.Millisecond)))
 }

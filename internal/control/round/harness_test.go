@@ -31,7 +31,7 @@ type idealSite struct {
 
 // testFleet is one replica that commits its own proposals, and its sites.
 type testFleet struct {
-	*Replica
+	*Engine
 	t           *testing.T
 	now         units.Instant
 	term, index uint64
@@ -48,7 +48,7 @@ func newTestFleet(t *testing.T) *testFleet { return newScaledFleet(t, 1) }
 // newScaledFleet multiplies the size of each region, and the commitment, by scale.
 func newScaledFleet(t *testing.T, scale int) *testFleet {
 	t.Helper()
-	f := &testFleet{Replica: NewReplica(contact.NewExchange(1, 1)), t: t, now: units.Instant(time.Hour)}
+	f := &testFleet{Engine: NewEngine(contact.NewExchange(1, 1)), t: t, now: units.Instant(time.Hour)}
 	f.electLeader()
 	var definitions []fleet.SiteDefinition
 	for index := range testRegionCount * testRegionSize * scale {
@@ -92,7 +92,7 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 		status.Held = min(status.Held, status.Charge)
 	}
 	status.Statement = newLeaseStatement(status)
-	f.Contacts.Store([]contact.Record{{Site: index, Status: *status, Node: 1, SampledAt: f.now.Add(-f.sites[index].roundTrip), ContactAt: f.now, ReceivedAt: f.now}})
+	f.Contacts.Store([]contact.StatusRecord{{Site: index, Status: *status, Node: 1, SampledAt: f.now.Add(-f.sites[index].roundTrip), ContactAt: f.now, ReceivedAt: f.now}})
 }
 
 // newLeaseStatement states the present power until the lease ends.
@@ -141,7 +141,8 @@ func (f *testFleet) advanceTime(duration time.Duration) {
 }
 
 func (f *testFleet) submitChange(change fleet.Change) string {
-	if f.changeCount++; change.Key == "" {
+	f.changeCount++
+	if change.Key == "" {
 		change.Key = fmt.Sprint("key-", f.changeCount)
 	}
 	f.Submit(change)

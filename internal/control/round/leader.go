@@ -7,8 +7,8 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// Plan is what the leader asks its node to do.
-type Plan struct {
+// Proposal is what the leader asks its node to do.
+type Proposal struct {
 	// Commands are proposed in order. If one is not accepted, the node must call StopLeading.
 	Commands []*fleet.Command
 	// ProbeToken, if not zero, is sent to every site through every node (E5).
@@ -19,7 +19,7 @@ type Plan struct {
 
 // leader is the volatile state of one term's leader. A new leader needs none of it.
 type leader struct {
-	*Replica
+	*Engine
 	term uint64
 	// isInFlight marks the kinds of round that await their commit. Each kind plans from applied state,
 	// and kinds are independent, so lease and allocation rounds never delay an order.
@@ -40,9 +40,9 @@ type leader struct {
 	raises     raiseState
 }
 
-func newLeader(replica *Replica, term uint64, random uint32, now units.Instant) *leader {
+func newLeader(replica *Engine, term uint64, random uint32, now units.Instant) *leader {
 	return &leader{
-		Replica: replica, term: term,
+		Engine: replica, term: term,
 		deliveries: make([]delivery, len(replica.State.Sites)),
 		checks:     contactChecks{token: uint64(random) << 31},
 		sitePlans:  sitePlanState{savedUntil: now.Add(replanTimeout)},
@@ -79,7 +79,7 @@ func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now 
 	}
 }
 
-func (l *leader) plan(view *View) (plan Plan) {
+func (l *leader) plan(view *View) (plan Proposal) {
 	propose := func(command *fleet.Command) {
 		if !command.IsEmpty() {
 			l.isInFlight[command.Kind] = true

@@ -8,8 +8,8 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// Replica is the control state of one node. It is not safe for concurrent use.
-type Replica struct {
+// Engine is the control state of one node. It is not safe for concurrent use.
+type Engine struct {
 	State    *fleet.State
 	Contacts *contact.Exchange
 	// Agreement holds the versions and state hashes of the other nodes.
@@ -24,18 +24,18 @@ type Replica struct {
 	leader *leader
 }
 
-// NewReplica returns a replica with the state of a new cluster.
-func NewReplica(contacts *contact.Exchange) *Replica {
-	return &Replica{State: fleet.NewState(), Contacts: contacts}
+// NewEngine returns a replica with the state of a new cluster.
+func NewEngine(contacts *contact.Exchange) *Engine {
+	return &Engine{State: fleet.NewState(), Contacts: contacts}
 }
 
 // Restore replaces the state with a snapshot. Its anchors count as applied now (L3).
-func (r *Replica) Restore(state *fleet.State, now units.Instant) {
+func (r *Engine) Restore(state *fleet.State, now units.Instant) {
 	r.State, r.anchorAppliedAt, r.leader = state, nil, nil
 	r.growToSiteCount(now)
 }
 
-func (r *Replica) growToSiteCount(now units.Instant) {
+func (r *Engine) growToSiteCount(now units.Instant) {
 	for len(r.anchorAppliedAt) < len(r.State.Sites) {
 		r.anchorAppliedAt = append(r.anchorAppliedAt, now)
 	}
@@ -43,7 +43,7 @@ func (r *Replica) growToSiteCount(now units.Instant) {
 }
 
 // Apply applies the committed command at index and term.
-func (r *Replica) Apply(index, term uint64, command *fleet.Command, now units.Instant) fleet.Effect {
+func (r *Engine) Apply(index, term uint64, command *fleet.Command, now units.Instant) fleet.Effect {
 	effect := r.State.Apply(index, term, command)
 	r.growToSiteCount(now)
 	for _, site := range effect.Renewed {
@@ -59,15 +59,15 @@ func (r *Replica) Apply(index, term uint64, command *fleet.Command, now units.In
 }
 
 // StartLeading makes this replica plan rounds. It must have applied an entry of term.
-func (r *Replica) StartLeading(term uint64, random uint32, now units.Instant) {
+func (r *Engine) StartLeading(term uint64, random uint32, now units.Instant) {
 	r.leader = newLeader(r, term, random, now)
 }
 
 // StopLeading discards all undecided changes. A lowering is never carried into another term (E5).
-func (r *Replica) StopLeading() { r.leader = nil }
+func (r *Engine) StopLeading() { r.leader = nil }
 
 // GetLeaderTerm returns the term in which this replica leads, or 0.
-func (r *Replica) GetLeaderTerm() uint64 {
+func (r *Engine) GetLeaderTerm() uint64 {
 	if r.leader == nil {
 		return 0
 	}
@@ -76,7 +76,7 @@ func (r *Replica) GetLeaderTerm() uint64 {
 
 // Submit queues a change for the next Plan. It returns false if this replica does not lead.
 // The result appears in the Effect of a later Apply, unless leadership ends first.
-func (r *Replica) Submit(change fleet.Change) bool {
+func (r *Engine) Submit(change fleet.Change) bool {
 	if r.leader != nil {
 		r.leader.submit(change)
 	}
@@ -84,9 +84,9 @@ func (r *Replica) Submit(change fleet.Change) bool {
 }
 
 // Plan returns the leader's next actions. Call it after each Submit, Apply and batch of records, and at Plan.WakeAt.
-func (r *Replica) Plan(at contact.Time) Plan {
+func (r *Engine) Plan(at contact.Time) Proposal {
 	if r.leader == nil {
-		return Plan{}
+		return Proposal{}
 	}
 	return r.leader.planWithVersion(r.GetView(at))
 }

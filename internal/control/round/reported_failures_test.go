@@ -34,7 +34,8 @@ func TestRenewalSurvivesExpiryAndReassignmentInEveryOrder(t *testing.T) {
 		isRenewed := false
 		for step := range strings.FieldsSeq(order) {
 			f.commitCommand(commands[step])
-			if isRenewed = isRenewed || step == "renew"; isRenewed {
+			isRenewed = isRenewed || step == "renew"
+			if isRenewed {
 				require.Equal(t, escrow.Leased, rows[0].State, "the site holds a live lease after %s in %q", step, order)
 			}
 			require.Equal(t, before.Granted, rows[0].Granted, "share after %s in %q", step, order)

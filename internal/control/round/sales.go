@@ -52,7 +52,7 @@ func (t *SalesTask) Run() {
 }
 
 // StartSalesTask returns the task that is due, or nil. The caller runs it and passes it to FinishSalesTask.
-func (r *Replica) StartSalesTask(view *View) *SalesTask {
+func (r *Engine) StartSalesTask(view *View) *SalesTask {
 	if r.leader == nil {
 		return nil
 	}
@@ -72,7 +72,7 @@ func (r *Replica) StartSalesTask(view *View) *SalesTask {
 }
 
 // FinishSalesTask hands the result of task to the leader that started it. Call Plan afterwards.
-func (r *Replica) FinishSalesTask(task *SalesTask, now units.Instant) {
+func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 	l := task.leader
 	if task.request != nil {
 		l.orders = append(l.orders, *task.request)

@@ -14,7 +14,7 @@ import (
 )
 
 // runSalesTask runs the task that is due, if any.
-func (r *Replica) runSalesTask(at contact.Time) {
+func (r *Engine) runSalesTask(at contact.Time) {
 	if task := r.StartSalesTask(r.GetView(at)); task != nil {
 		task.Run()
 		r.FinishSalesTask(task, at.Now)

@@ -49,7 +49,7 @@ type sitePlanState struct {
 }
 
 // SetSitePlans replaces the plans, by site index, if this replica still leads term. It takes ownership of them.
-func (r *Replica) SetSitePlans(term uint64, plans []SitePlan) {
+func (r *Engine) SetSitePlans(term uint64, plans []SitePlan) {
 	if r.leader != nil && r.leader.term == term {
 		r.leader.sitePlans.bySite, r.leader.sitePlans.needsSplit = plans, true
 	}
@@ -106,8 +106,8 @@ func (l *leader) applySitePlan(view *View, index units.SiteIndex, now fleet.Unix
 		return
 	}
 	// The site reports its range under the limit that it holds now, which may be another or none.
-	chargeRoom := max(view.GetCapacity(index)-status.Charge, 0)
-	lowest := max(-l.State.Sites[index].RatedPower, -chargeRoom.Over(commandHorizon))
+	chargeHeadroom := max(view.GetCapacity(index)-status.Charge, 0)
+	lowest := max(-l.State.Sites[index].RatedPower, -chargeHeadroom.Over(commandHorizon))
 	// The running power may continue. Otherwise each acknowledgement would shrink the range and cause another entry.
 	lowest = min(lowest, max(status.Power, -l.State.Sites[index].RatedPower))
 	if limit := l.State.Economics.GetTerms(index).Import; limit.IsSet {
@@ -115,7 +115,7 @@ func (l *leader) applySitePlan(view *View, index units.SiteIndex, now fleet.Unix
 	}
 	site.Available.Min = site.Available.Clamp(status.Load - step.Plan.Demand.Power)
 	if status.Load-step.Plan.Demand.Power >= site.Available.Min {
-		step.Offer.PeakRoom = max(site.Available.Min-lowest, 0)
+		step.Offer.PeakHeadroom = max(site.Available.Min-lowest, 0)
 	}
 }
 

@@ -108,7 +108,7 @@ func TestPeakShavingOfRetiredSiteCountsTowardNoOrder(t *testing.T) {
 func BenchmarkOrderWithPlans(b *testing.B) {
 	for _, hasPlans := range []bool{false, true} {
 		b.Run(fmt.Sprint("plans=", hasPlans), func(b *testing.B) {
-			f := &testFleet{Replica: NewReplica(contact.NewExchange(1, 1)), now: units.Instant(time.Hour)}
+			f := &testFleet{Engine: NewEngine(contact.NewExchange(1, 1)), now: units.Instant(time.Hour)}
 			f.electLeader()
 			definitions := make([]fleet.SiteDefinition, 4000)
 			for index := range definitions {
@@ -117,7 +117,8 @@ func BenchmarkOrderWithPlans(b *testing.B) {
 			f.submitChange(fleet.Change{AddSites: definitions})
 			f.advanceTime(time.Second)
 			f.sites = make([]idealSite, len(definitions))
-			if f.advanceTime(time.Second); hasPlans {
+			f.advanceTime(time.Second)
+			if hasPlans {
 				f.setSitePlans(time.Hour)
 			}
 			for b.Loop() {
@@ -137,7 +138,8 @@ func TestChargeAboveDemandLimitDoesNotTaper(t *testing.T) {
 	status := &view.Records[0].Status
 	status.Charge, status.Power = testCapacity-units.KilowattHour, -testRatedPower
 	site := describeResponsiveSite(view, 0)
-	if f.leader.applySitePlan(view, 0, 0, &site); site.Offer.PeakRoom != testRatedPower {
-		t.Fatalf("PeakRoom: expected %d W, actual %d W", testRatedPower, site.Offer.PeakRoom)
+	f.leader.applySitePlan(view, 0, 0, &site)
+	if site.Offer.PeakHeadroom != testRatedPower {
+		t.Fatalf("PeakRoom: expected %d W, actual %d W", testRatedPower, site.Offer.PeakHeadroom)
 	}
 }

@@ -26,12 +26,12 @@ func (f *silentFraction[T]) exceeds(percent float64) bool {
 
 // FindSplit describes the split among unreachable sites. It returns "" if there is none.
 func (v *View) FindSplit() string {
-	return v.findSplitBy(func(record *contact.Record) bool { return record.IsReachable(v.Now) })
+	return v.findSplitBy(func(record *contact.StatusRecord) bool { return record.IsReachable(v.Now) })
 }
 
 // findSplitBy applies the split thresholds to the sites from which contact is expected.
 // The fleet's threshold applies to their number and to their confirmed share (E5).
-func (v *View) findSplitBy(hasContact func(*contact.Record) bool) string {
+func (v *View) findSplitBy(hasContact func(*contact.StatusRecord) bool) string {
 	var sites silentFraction[int]
 	var shares silentFraction[units.WattHours]
 	regions := make([]silentFraction[int], len(v.State.Regions))

@@ -7,7 +7,7 @@ import (
 
 // ListOutdatedVoters returns the members that keep the cluster below this program's version: they run an older
 // program, or have not been reachable since this node started. A cluster that has saved nothing waits for no member.
-func (r *Replica) ListOutdatedVoters() []units.NodeID {
+func (r *Engine) ListOutdatedVoters() []units.NodeID {
 	if r.State.ClusterVersion == 0 || r.State.ClusterVersion == fleet.SupportedVersion {
 		return nil
 	}
@@ -15,14 +15,14 @@ func (r *Replica) ListOutdatedVoters() []units.NodeID {
 }
 
 // CanWriteEntries reports whether every member can decode the entries that this program writes (R4).
-func (r *Replica) CanWriteEntries() bool {
+func (r *Engine) CanWriteEntries() bool {
 	return r.State.ClusterVersion >= fleet.MinWritableVersion || len(r.ListOutdatedVoters()) == 0
 }
 
 // planWithVersion plans nothing that a member cannot decode, and raises the cluster version once all support it.
-func (l *leader) planWithVersion(view *View) Plan {
+func (l *leader) planWithVersion(view *View) Proposal {
 	if !l.CanWriteEntries() {
-		return Plan{}
+		return Proposal{}
 	}
 	plan := l.plan(view)
 	if l.State.ClusterVersion == fleet.SupportedVersion || len(l.ListOutdatedVoters()) > 0 {

@@ -11,8 +11,8 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-func startLeaderOfVersion(version fleet.ClusterVersion) *Replica {
-	replica := NewReplica(contact.NewExchange(1, 1))
+func startLeaderOfVersion(version fleet.ClusterVersion) *Engine {
+	replica := NewEngine(contact.NewExchange(1, 1))
 	replica.Contacts.SetVoters([]units.NodeID{1, 2, 3})
 	replica.State.ClusterVersion = version
 	replica.StartLeading(1, 1, 1)

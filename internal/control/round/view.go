@@ -12,7 +12,7 @@ import (
 type View struct {
 	State *fleet.State
 	// Records holds each site's newest live status, by site index.
-	Records []contact.Record
+	Records []contact.StatusRecord
 	// Now is on the clock of the instants in Records. Time is the fleet's calendar time.
 	Now  units.Instant
 	Time time.Time
@@ -25,7 +25,7 @@ type View struct {
 }
 
 // GetView returns a view of the replica.
-func (r *Replica) GetView(at contact.Time) *View {
+func (r *Engine) GetView(at contact.Time) *View {
 	return &View{
 		State: r.State, Records: r.Contacts.ListBySite(len(r.State.Sites)),
 		Now: at.Now, Time: r.Contacts.GetFleetTime(at),

@@ -42,7 +42,8 @@ func (s *Settler) Settle(calendar Calendar, loadKW, batteryKW []float64) Settlem
 		var usage monthUsage
 		firstSlot := start
 		for ; end < len(calendar.Intervals) && calendar.Intervals[end].month == calendar.Intervals[start].month; end++ {
-			if settlement.BilledKW[end] = loadKW[end] - batteryKW[end]; math.IsNaN(settlement.BilledKW[end]) {
+			settlement.BilledKW[end] = loadKW[end] - batteryKW[end]
+			if math.IsNaN(settlement.BilledKW[end]) {
 				continue
 			}
 			usage.addImport(calendar, end, settlement.BilledKW[end])

@@ -109,7 +109,8 @@ func (s *storageSolver) acceptCheapest(amountKWh float64) float64 {
 		takenKWh := min(amountKWh, first.lengthKWh)
 		s.storedKWh[first.slot] += takenKWh
 		costPerKWh, amountKWh = first.costPerKWh, amountKWh-takenKWh
-		if first.lengthKWh -= takenKWh; first.lengthKWh == 0 {
+		first.lengthKWh -= takenKWh
+		if first.lengthKWh == 0 {
 			count++
 		}
 	}
@@ -124,7 +125,8 @@ func (s *storageSolver) rejectMostExpensive(amountKWh float64) float64 {
 		last := &s.segments[len(s.segments)-1]
 		takenKWh := min(amountKWh, last.lengthKWh)
 		costPerKWh, amountKWh = last.costPerKWh, amountKWh-takenKWh
-		if last.lengthKWh -= takenKWh; last.lengthKWh == 0 {
+		last.lengthKWh -= takenKWh
+		if last.lengthKWh == 0 {
 			s.segments = s.segments[:len(s.segments)-1]
 		}
 	}

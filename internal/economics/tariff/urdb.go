@@ -222,7 +222,8 @@ func (c *converter) readTier(key, path string, value any, defaultUnit string) Ti
 		Sell: c.readAmount(path+".sell", fields["sell"]),
 	}
 	if limit, _ := convertNumber(fields["max"]); fields["max"] != nil && limit <= maxAmount {
-		if tier.Max = c.readAmount(path+".max", fields["max"]); tier.Max < 0 {
+		tier.Max = c.readAmount(path+".max", fields["max"])
+		if tier.Max < 0 {
 			c.setError("%s.max %g is negative", path, tier.Max)
 		}
 	}

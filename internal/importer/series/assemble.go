@@ -50,7 +50,8 @@ func findStep(samples []sample) (time.Duration, error) {
 		counts := map[time.Duration]int{}
 		for index, row := range sorted[1:] {
 			if distance := row.wall.Sub(sorted[index].wall); distance > 0 {
-				if counts[distance]++; counts[distance] > counts[step] || counts[distance] == counts[step] && distance < step {
+				counts[distance]++
+				if counts[distance] > counts[step] || counts[distance] == counts[step] && distance < step {
 					step = distance
 				}
 			}

@@ -180,7 +180,8 @@ func splitHeader(data *table.Table) (unitRow table.Row, _ error) {
 	for last > first && isFooter(data.Rows[last]) {
 		last--
 	}
-	if data.Rows = data.Rows[:last+1]; header >= 0 {
+	data.Rows = data.Rows[:last+1]
+	if header >= 0 {
 		for first > header+1 && slices.ContainsFunc(data.Rows[first-1].Cells, table.IsNumber) {
 			first-- // A leading row with an invalid timestamp.
 		}
@@ -219,7 +220,8 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 	}
 	if options.TimeColumn != "" {
 		var err error
-		if columns.time, err = requireColumn(data, options.TimeColumn); err != nil {
+		columns.time, err = requireColumn(data, options.TimeColumn)
+		if err != nil {
 			return layout{}, err
 		}
 	}
@@ -227,7 +229,8 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 		return strings.Contains(row.GetCell(columns.time), ":") && !midnightPattern.MatchString(row.GetCell(columns.time))
 	})
 	if !hasTimeOfDay {
-		if columns.clock = findColumn(header, `^(hour|hr)end|^he$`, `^(delivery|opr)?(hour|hr)(beginning)?$`); columns.clock < 0 {
+		columns.clock = findColumn(header, `^(hour|hr)end|^he$`, `^(delivery|opr)?(hour|hr)(beginning)?$`)
+		if columns.clock < 0 {
 			columns.clock = slices.IndexFunc(first.Cells, clockPattern.MatchString)
 		}
 		columns.endClock = findColumn(header, `endtime$`)
@@ -235,7 +238,8 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 	}
 	columns.isEnding = options.IsEnding || isEnding(columns.time) || isEnding(columns.clock)
 	columns.isUTC = slices.Contains(utcColumns, columns.time)
-	if columns.marker = -1; !columns.isUTC {
+	columns.marker = -1
+	if !columns.isUTC {
 		columns.marker = findColumn(header, `^(dstflag|repeatedhourflag|timezone)$`)
 	}
 	for column, cell := range first.Cells {
@@ -280,7 +284,8 @@ func selectZone(data *table.Table, options Options) error {
 		`^(settlementpoint|settlementlocation|location|node|name)$`, `^(zone|region|regionid|area|mapcode|hub|pnodeid|nodeid)$`)
 	if options.ZoneColumn != "" {
 		var err error
-		if column, err = requireColumn(*data, options.ZoneColumn); err != nil {
+		column, err = requireColumn(*data, options.ZoneColumn)
+		if err != nil {
 			return err
 		}
 	}

@@ -198,7 +198,8 @@ func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) 
 		return File{}, err
 	}
 	if column := parsed.findMeterColumn(data, rowSamples, options.Meter); column >= 0 {
-		if data.Rows, err = selectMeterRows(data, column, options.Meter); err != nil {
+		data.Rows, err = selectMeterRows(data, column, options.Meter)
+		if err != nil {
 			return File{}, err
 		}
 		options.Meter = ""
@@ -284,7 +285,8 @@ func assembleLoad(samples []sample, location *time.Location, isEnding bool) (Ser
 		}
 		result, err := assembleSeries(slices.Clone(samples), candidate, isEnding)
 		if err == nil && (best.Values == nil || result.CountGaps() < best.CountGaps()) {
-			if best = result; best.CountGaps() == 0 {
+			best = result
+			if best.CountGaps() == 0 {
 				break
 			}
 		}

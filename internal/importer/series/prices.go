@@ -81,7 +81,8 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 		return File{}, err
 	}
 	isEnding := file.detectEnding(data, columns, samples)
-	if file.Series, err = assembleSeries(samples, cmp.Or(options.Location, time.UTC), isEnding); err != nil {
+	file.Series, err = assembleSeries(samples, cmp.Or(options.Location, time.UTC), isEnding)
+	if err != nil {
 		return File{}, err
 	}
 	if gapCount := file.CountGaps(); gapCount > 0 {
@@ -167,7 +168,8 @@ func dropComponents(data *table.Table) error {
 	// PJM keeps the superseded versions of a corrected price.
 	currentColumn := data.Header.FindColumn("row_is_current")
 	if isSuperseded := func(row table.Row) bool { return strings.EqualFold(row.GetCell(currentColumn), "false") }; slices.ContainsFunc(data.Rows, isSuperseded) {
-		if data.Rows = slices.DeleteFunc(data.Rows, isSuperseded); len(data.Rows) == 0 {
+		data.Rows = slices.DeleteFunc(data.Rows, isSuperseded)
+		if len(data.Rows) == 0 {
 			return errors.New("row_is_current is false in every row")
 		}
 	}

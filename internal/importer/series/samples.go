@@ -95,7 +95,8 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 		clock, _ := cutRange(row.GetCell(columns.clock))
 		start = midnightPattern.ReplaceAllString(start, "") + " " + clock
 	}
-	if parsed.timestamp, err = parseTimestamp(start, order, defaultYear); err != nil {
+	parsed.timestamp, err = parseTimestamp(start, order, defaultYear)
+	if err != nil {
 		return parsed, err
 	}
 	if row.GetCell(columns.clock) == "02:00" && strings.HasPrefix(row.GetCell(columns.endClock), "01:") {
@@ -119,7 +120,8 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 		if err != nil {
 			return parsed, err
 		}
-		if parsed.length = endTime.wall.Sub(parsed.wall); parsed.length <= 2*time.Hour {
+		parsed.length = endTime.wall.Sub(parsed.wall)
+		if parsed.length <= 2*time.Hour {
 			// A clock change inside the interval shifts its end by an hour.
 			parsed.length = cmp.Or((parsed.length+time.Hour)%time.Hour, time.Hour)
 		}

@@ -73,7 +73,8 @@ func parseTimestamp(text string, order DateOrder, defaultYear int) (timestamp, e
 	year, month, dayOfMonth := parseDate(match[1], order)
 	var result timestamp
 	if year == 0 {
-		if year = defaultYear; year == 0 {
+		year = defaultYear
+		if year == 0 {
 			return timestamp{}, fmt.Errorf("timestamp %q has no year; set --year", text)
 		}
 	}
@@ -91,7 +92,8 @@ func parseTimestamp(text string, order DateOrder, defaultYear int) (timestamp, e
 	}
 	result.wall = date.Add(time.Duration(hour*3600+minute*60+int(seconds)) * time.Second).Round(time.Minute)
 	if zone := match[6] + match[7]; zone != "" {
-		if result.offset, result.hasOffset = parseOffset(zone); !result.hasOffset {
+		result.offset, result.hasOffset = parseOffset(zone)
+		if !result.hasOffset {
 			return timestamp{}, fmt.Errorf("timestamp %q has the unknown time zone %q", text, zone)
 		}
 	}
@@ -110,7 +112,8 @@ func parseDate(text string, order DateOrder) (year, month, dayOfMonth int) {
 		order = DayFirst
 	}
 	if len(fields) == 3 {
-		if year = parseInteger(fields[2]); year < 100 {
+		year = parseInteger(fields[2])
+		if year < 100 {
 			year += 2000
 		}
 	}

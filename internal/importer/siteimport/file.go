@@ -145,7 +145,8 @@ func (f *File) readName(row table.Row, fieldIndex int) string {
 }
 
 func (f *File) addFailure(row table.Row, column column, format string, arguments ...any) {
-	if f.failureCount++; f.failureCount <= maxReportedCount {
+	f.failureCount++
+	if f.failureCount <= maxReportedCount {
 		f.failures = append(f.failures, fmt.Errorf("row %d, %s: %s", row.Line, f.describeColumn(column.index), fmt.Sprintf(format, arguments...)))
 	}
 }

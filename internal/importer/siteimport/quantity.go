@@ -69,7 +69,8 @@ func (f *File) parseQuantity(cell string, fieldIndex int, minimum float64, capac
 	case unit == unitPercent:
 		factor *= float64(capacity)
 	}
-	if value = math.Round(value * factor); value < minimum || value > maxQuantity {
+	value = math.Round(value * factor)
+	if value < minimum || value > maxQuantity {
 		return 0, fmt.Errorf("%.40q is outside the range from %g to %g W or Wh", cell, minimum, maxQuantity)
 	}
 	return int64(value), nil

@@ -66,7 +66,8 @@ func CopyStoppedVoter(destination, directory string) error {
 // ReplayDirectory applies the whole log in directory to machine and returns the last index. Entries that are not known
 // to be committed are included, because any of them may have been confirmed as saved. No voter may use directory afterwards.
 func ReplayDirectory(directory string, machine StateMachine) (index uint64, err error) {
-	if index, err = machine.Load(); err != nil {
+	index, err = machine.Load()
+	if err != nil {
 		return 0, err
 	}
 	store, disk, err := logstore.Open(vfs.Default, filepath.Join(directory, logDirectoryName), slog.Default())

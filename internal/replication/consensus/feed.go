@@ -52,7 +52,8 @@ func (a *applier) startFeed(s *stream, observerIndex uint64) (job *backgroundJob
 		first.Entries = a.recent.listEntries(observerIndex+1, a.index)
 	}
 	if observerIndex < a.index && first.Entries == nil {
-		if snapshot, err = a.machine.OpenSnapshot(); err != nil {
+		snapshot, err = a.machine.OpenSnapshot()
+		if err != nil {
 			return nil, err
 		}
 		first.SnapshotIndex = a.index

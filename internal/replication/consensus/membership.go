@@ -29,7 +29,8 @@ func HaveSameIDs(first, second []Member) bool {
 func (g *Group) ChangeMembers(ctx context.Context, target []Member) error {
 	for term := g.Status().Term; !HaveSameIDs(g.Membership().ListTargetVoters(), target); {
 		err := ErrStopped
-		if g.runReplica(func() { err = g.replica.ChangeMembers(term, target) }); err != nil && !errors.Is(err, ErrOverloaded) {
+		g.runReplica(func() { err = g.replica.ChangeMembers(term, target) })
+		if err != nil && !errors.Is(err, ErrOverloaded) {
 			// Wrapping ErrNotLeader would claim that no earlier proposal can be applied.
 			return errors.New("the membership change was interrupted: " + err.Error())
 		}
@@ -46,7 +47,8 @@ func (g *Group) ChangeMembers(ctx context.Context, target []Member) error {
 // voter leads and has an active follower.
 func (g *Group) ResignLeadership(ctx context.Context) error {
 	var successor units.NodeID
-	if g.runReplica(func() { successor = g.replica.SelectSuccessor() }); successor == 0 {
+	g.runReplica(func() { successor = g.replica.SelectSuccessor() })
+	if successor == 0 {
 		return nil
 	}
 	return g.TransferLeadership(ctx, successor)

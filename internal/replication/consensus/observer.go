@@ -35,9 +35,9 @@ type Observer struct {
 	*lifecycle
 	config     ObserverConfig
 	membership atomic.Pointer[Membership]
-	// Only the Observer's goroutine uses index and heardAt.
-	index   uint64
-	heardAt time.Time
+	// Only the Observer's goroutine uses index and lastMessageAt.
+	index         uint64
+	lastMessageAt time.Time
 }
 
 // StartObserver starts an Observer.
@@ -65,10 +65,10 @@ func (o *Observer) run() {
 		voter, startedAt := members[i%len(members)].ID, time.Now()
 		err := o.followVoter(voter)
 		o.config.Logger.Debug("observer stream ended", "peer", voter, "error", err)
-		if time.Since(o.heardAt) >= replica.QuorumTimeout {
+		if time.Since(o.lastMessageAt) >= replica.QuorumTimeout {
 			o.publishStatus(Status{Term: o.Status().Term})
 		}
-		if o.heardAt.Before(startedAt) {
+		if o.lastMessageAt.Before(startedAt) {
 			time.Sleep(observerRetryInterval)
 		}
 	}
@@ -116,7 +116,7 @@ func (o *Observer) receiveUpdate(s *stream) error {
 		}
 		o.index = update.SnapshotIndex
 	}
-	o.heardAt, update.Status.IsLeader = time.Now(), false
+	o.lastMessageAt, update.Status.IsLeader = time.Now(), false
 	o.publishStatus(update.Status)
 	err := applyEntries(update.Entries, &o.index, o.config.State.Apply)
 	if err != nil {

@@ -51,7 +51,8 @@ func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store, rep
 		}}})
 	var disk replica.Disk
 	if err == nil {
-		if disk, err = readDisk(db); err == nil {
+		disk, err = readDisk(db)
+		if err == nil {
 			return &Store{db: db, lastIndex: getLastIndex(disk)}, disk, nil
 		}
 		_ = db.Close() // The read error is the one to report.

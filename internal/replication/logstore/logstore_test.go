@@ -35,7 +35,8 @@ func generateWrite(random *rand.Rand, disk replica.Disk, term uint64) replica.Wr
 	if random.IntN(5) == 0 {
 		baseIndex += random.Uint64N(lastIndex - baseIndex + 3)
 		write.Base = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &baseIndex}}
-		if write.ClearLog = baseIndex > lastIndex || random.IntN(3) == 0; write.ClearLog {
+		write.ClearLog = baseIndex > lastIndex || random.IntN(3) == 0
+		if write.ClearLog {
 			lastIndex = baseIndex
 		}
 	}

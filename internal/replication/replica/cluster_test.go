@@ -194,7 +194,8 @@ func (c *simulatedCluster) runInput(node *simulatedNode, input func()) {
 	}
 	node.isRolledBack = node.isRolledBack && !replica.recovery.isComplete
 	if term := replica.getTerm(); replica.isLeading() {
-		if c.leaders[term] = cmp.Or(c.leaders[term], node.id); c.leaders[term] != node.id {
+		c.leaders[term] = cmp.Or(c.leaders[term], node.id)
+		if c.leaders[term] != node.id {
 			c.t.Fatalf("nodes %d and %d both lead term %d", c.leaders[term], node.id, term)
 		}
 	}

@@ -43,8 +43,8 @@ type electionState struct {
 	campaignAt units.Instant
 	// quorumExpiresAt is QuorumTimeout after the last evidence of a connected majority.
 	quorumExpiresAt units.Instant
-	// heardAt is the time of each peer's last message in the then current term.
-	heardAt map[units.NodeID]units.Instant
+	// lastMessageAt is the time of each peer's last message in the then current term.
+	lastMessageAt map[units.NodeID]units.Instant
 }
 
 // AdvanceTime sets the replica's monotonic time and runs the timers that are due.
@@ -162,7 +162,7 @@ func (r *Replica) recordContact(from units.NodeID, message *raftpb.Message) {
 	if message.GetTerm() != r.getTerm() {
 		return
 	}
-	state.heardAt[from] = r.now
+	state.lastMessageAt[from] = r.now
 	if from == state.leader {
 		r.recordLeaderContact()
 	} else if r.isLeading() {
@@ -188,12 +188,12 @@ func (r *Replica) getContactTime(id units.NodeID) units.Instant {
 	if id == r.config.ID {
 		return r.now
 	}
-	return r.election.heardAt[id]
+	return r.election.lastMessageAt[id]
 }
 
 func (r *Replica) isActive(id units.NodeID) bool {
-	heardAt := r.getContactTime(id)
-	return heardAt != 0 && r.now.Sub(heardAt) < LeaderTimeout
+	lastMessageAt := r.getContactTime(id)
+	return lastMessageAt != 0 && r.now.Sub(lastMessageAt) < LeaderTimeout
 }
 
 func (r *Replica) isLeading() bool { return r.election.leader == r.config.ID }

@@ -143,7 +143,8 @@ func (r *Replica) CompactLog(checkpointIndex uint64) {
 		if entry.GetIndex() > slowestIndex {
 			limit *= catchUpRetentionFactor
 		}
-		if retainedBytes += GetEntrySize(entry); retainedBytes > limit {
+		retainedBytes += GetEntrySize(entry)
+		if retainedBytes > limit {
 			r.log.baseIndex = entry.GetIndex()
 			r.log.ensureQueuedWrite().Base = newBase(getEntryPosition(entry), r.log.memberships.getAt(entry.GetIndex()))
 			requireNoError(r.log.memory.Compact(r.log.baseIndex))

@@ -46,7 +46,8 @@ func (m Membership) ListVoters() []Member {
 // ListTargetVoters returns the voters after the change in progress, if any.
 func (m Membership) ListTargetVoters() (voters []Member) {
 	for _, member := range m.Members {
-		if member.IsLearner = false; !member.IsLeaving {
+		member.IsLearner = false
+		if !member.IsLeaving {
 			voters = append(voters, member)
 		}
 	}

@@ -124,7 +124,7 @@ func New(config Config, disk Disk, stateIndex uint64, now units.Instant) (*Repli
 	if err != nil {
 		return nil, err
 	}
-	r.election.heardAt = map[units.NodeID]units.Instant{}
+	r.election.lastMessageAt = map[units.NodeID]units.Instant{}
 	r.reads.nonce = config.Random.Uint64()
 	if config.Witness.provesCurrent(r.log.saved) {
 		r.resumeFromWitness(config.Witness)

@@ -85,7 +85,7 @@ func Run(ctx context.Context, executable string, siteCount int, output *os.File)
 	return showStatus(ctx, target, usage, output)
 }
 
-func newPlan(siteCount int, economics []scenario.Economics) *scenario.Plan {
+func newPlan(siteCount int, economics []scenario.Economics) *scenario.Setup {
 	source := scenario.NewDefault()
 	source.Economics = economics
 	source.CommitmentMWh = (units.WattHours(siteCount) * 150 * units.KilowattHour).MWh()
@@ -96,7 +96,7 @@ func newPlan(siteCount int, economics []scenario.Economics) *scenario.Plan {
 	source.Fleet.ClockOffset = scenario.Range[time.Duration]{Min: -5 * time.Second, Max: 5 * time.Second}
 	// The demo never runs this event. It routes every site through a relay, so that the console can cut off any region.
 	source.Events = []scenario.Event{{Action: scenario.IsolateSites, Sites: &scenario.SiteSelector{Percent: new(100.0)}}}
-	return scenario.NewPlan(source)
+	return scenario.NewSetup(source)
 }
 
 // showStatus redraws a terminal every second. To any other output it appends a status every five seconds.

@@ -43,7 +43,7 @@ func (o Options) getClusterDirectory() string { return filepath.Join(o.Directory
 
 // Deployment is the set of processes of one plan.
 type Deployment struct {
-	Plan *scenario.Plan
+	Plan *scenario.Setup
 	// Nodes holds the voters, then the gateways.
 	Nodes []*Node
 	// Client is an operator's client of the voters.
@@ -63,7 +63,7 @@ type Deployment struct {
 
 // Prepare starts the relays and writes the credentials and configuration of every node and site.
 // If it succeeds, the caller must call Stop.
-func Prepare(plan *scenario.Plan, options Options) (*Deployment, error) {
+func Prepare(plan *scenario.Setup, options Options) (*Deployment, error) {
 	d := &Deployment{Plan: plan, options: options}
 	for _, step := range []func() error{d.checkMachine, d.createCluster, d.configureNodes, d.startRelays, d.configureSites} {
 		if err := step(); err != nil {

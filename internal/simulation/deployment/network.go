@@ -44,7 +44,8 @@ func (d *Deployment) startRelays() (err error) {
 		}
 	}
 	if nodesRelayed {
-		if d.nodeRelay, err = d.startRelay(newReplicaRule(plan.Network)); err != nil {
+		d.nodeRelay, err = d.startRelay(newReplicaRule(plan.Network))
+		if err != nil {
 			return err
 		}
 	}
@@ -151,7 +152,8 @@ func (d *Deployment) Partition(nodeIndexes, siteIndexes []int, divideSites bool)
 				_, found := slices.BinarySearch(siteIndexes, index)
 				return found == inside
 			}), siteCut)
-			if undo = append(undo, steps...); err != nil {
+			undo = append(undo, steps...)
+			if err != nil {
 				return undo, err
 			}
 		}

@@ -191,7 +191,7 @@ type checkedHandler struct {
 	node *node
 }
 
-func (h checkedHandler) HandleRecord(record *contact.Record, isUrgent bool) {
+func (h checkedHandler) HandleRecord(record *contact.StatusRecord, isUrgent bool) {
 	s, stored := h.node.sim, h.node.control.Contacts.Records[record.Site].Status.Power
 	if record.Status.Limit == wire.LimitFloor && record.Status.Power == 0 && stored > 0 {
 		s.recordEvent("discharge stopped at floor", "%s", s.registered[record.Site].definition.ID)

@@ -204,7 +204,7 @@ func (s *simulation) comparePower(state *fleet.State) error {
 		hasOrder[target.Region] = true
 	}
 	for _, target := range targets {
-		var delivered, rated, dischargeRoom, chargeRoom units.Watts
+		var delivered, rated, dischargeHeadroom, chargeHeadroom units.Watts
 		for index, h := range s.registered {
 			region, battery := state.Ledger.Rows[index].Region, h.battery.ComputeState()
 			if h.isRetired || target.Region != dispatch.FleetRegion && target.Region != region {
@@ -217,14 +217,14 @@ func (s *simulation) comparePower(state *fleet.State) error {
 			// A battery that is further than marginWh from a limit can run at its rated power.
 			marginWh := float64(h.definition.RatedPower)*2*commandTimeout.Hours() + float64(h.definition.Capacity)/restLevelDivisor
 			if battery.ChargeWh > float64(h.getTotalFloor())+marginWh {
-				dischargeRoom += h.definition.RatedPower - battery.Power
+				dischargeHeadroom += h.definition.RatedPower - battery.Power
 			}
 			if battery.ChargeWh < float64(h.definition.Capacity)-marginWh {
-				chargeRoom += h.definition.RatedPower + battery.Power
+				chargeHeadroom += h.definition.RatedPower + battery.Power
 			}
 		}
 		shortfall, tolerance := target.Power-delivered, target.Power.Abs()/100+rated/1000
-		if min(shortfall, dischargeRoom) > tolerance || min(-shortfall, chargeRoom) > tolerance {
+		if min(shortfall, dischargeHeadroom) > tolerance || min(-shortfall, chargeHeadroom) > tolerance {
 			return fmt.Errorf("the batteries deliver %d W of the order %+v", delivered, target)
 		}
 	}

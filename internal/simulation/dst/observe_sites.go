@@ -88,7 +88,7 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 	capacity := float64(o.definition.Capacity)
 	limits := tracking.Battery{
 		RatedPower: o.definition.RatedPower, HeadroomWh: o.computeHeadroom(battery, o.reachedShare),
-		RoomWh: capacity - battery.ChargeWh, DeadbandWh: capacity / restLevelDivisor / 8,
+		FreeCapacityWh: capacity - battery.ChargeWh, DeadbandWh: capacity / restLevelDivisor / 8,
 		Horizon: time.Duration(float64(commandTimeout) / minEfficiency),
 	}
 	state.MustCharge = limits.HeadroomWh < 0 && state.Power < 0

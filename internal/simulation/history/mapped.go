@@ -109,7 +109,8 @@ func (s *Shard) Append(record Record) {
 	writer := s.parent.writer
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
-	if s.free, writer.err = nil, cmp.Or(writer.err, err); writer.err == nil {
+	s.free, writer.err = nil, cmp.Or(writer.err, err)
+	if writer.err == nil {
 		s.free, writer.err = s.parent.appendBlock(line)
 	}
 }

@@ -49,7 +49,8 @@ func readLastTimes(t *testing.T, path string) (lastTimes map[string]units.Instan
 		if record.Header != nil {
 			continue
 		}
-		if lastTimes[record.Site]++; record.Time != lastTimes[record.Site] {
+		lastTimes[record.Site]++
+		if record.Time != lastTimes[record.Site] {
 			t.Fatalf("time: expected %d, actual %d", lastTimes[record.Site], record.Time)
 		}
 	}

@@ -18,7 +18,7 @@ import (
 
 // Generate sends the load of plan for plan.Duration from start, then waits for the outstanding replies.
 // The loop is open: no request waits for another, so the client's timeout bounds the number in flight.
-func Generate(ctx context.Context, operator *Operator, plan *scenario.Plan, start units.Instant) {
+func Generate(ctx context.Context, operator *Operator, plan *scenario.Setup, start units.Instant) {
 	var group sync.WaitGroup
 	group.Go(func() {
 		orders, random := plan.Load.Orders, plan.NewRandom("orders")
@@ -80,7 +80,7 @@ func SleepUntil(ctx context.Context, deadline units.Instant) bool {
 // newSiteSampler returns a function that draws the site of rank k with probability proportional to
 // k^-exponent. Reads and changes share one ranking, so they contend for the same sites.
 // rand.Zipf is not usable here because it requires an exponent above 1.
-func newSiteSampler(plan *scenario.Plan, exponent float64, random *rand.Rand) func() *scenario.Site {
+func newSiteSampler(plan *scenario.Setup, exponent float64, random *rand.Rand) func() *scenario.Site {
 	ranking := plan.NewRandom("site ranking").Perm(len(plan.Sites))
 	cumulativeWeights := make([]float64, len(ranking))
 	totalWeight := 0.0

@@ -12,10 +12,10 @@ import (
 	"zephra.example/zephra/internal/simulation/scenario"
 )
 
-func newPlan() *scenario.Plan {
+func newPlan() *scenario.Setup {
 	source := scenario.NewDefault()
 	source.Fleet.Regions = map[string]int{"north": 4}
-	return scenario.NewPlan(source)
+	return scenario.NewSetup(source)
 }
 
 func TestOverdueArrivalsKeepTheirScheduledTimes(t *testing.T) {

@@ -31,7 +31,8 @@ func (p *Process) induceExit(expectsSuccess bool, induce func(pid int) error) er
 	defer p.Kill()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.detectExit(); p.command == nil || p.pauseCount > 0 {
+	p.detectExit()
+	if p.command == nil || p.pauseCount > 0 {
 		return nil
 	}
 	command := p.command

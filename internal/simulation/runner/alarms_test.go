@@ -32,7 +32,7 @@ func startIncident(t *testing.T) *incident {
 		"{duration: 5m, replicas: 3, commitment_mwh: 1, fleet: {regions: {north: 6, south: 6}, sites_per_process: 1}}"))
 	require.NoError(t, err)
 	options := deployment.Options{Executable: i.executable, Directory: directory}
-	i.target, err = deployment.Prepare(scenario.NewPlan(source), options)
+	i.target, err = deployment.Prepare(scenario.NewSetup(source), options)
 	require.NoError(t, err)
 	t.Cleanup(i.target.Stop)
 	i.alertmanagerURL = i.startMonitoring(&i.receiver)

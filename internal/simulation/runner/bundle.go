@@ -42,7 +42,7 @@ type Bundle struct {
 	// HasExternalNetwork is that of the Layout.
 	HasExternalNetwork bool `json:"external_network,omitempty"`
 
-	plan *scenario.Plan
+	plan *scenario.Setup
 }
 
 // WriteBundle creates the bundle of the scenario at scenarioPath in directory, which must be absent or empty.
@@ -92,7 +92,8 @@ func newBundle(source *scenario.Scenario, layout Layout) (bundle *Bundle, err er
 		getAddress := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
 		bundle.Cluster.Nodes = append(bundle.Cluster.Nodes, config.Addresses{Peer: getAddress(0), Site: getAddress(1), API: getAddress(2)})
 	}
-	if bundle.SiteMachines, err = source.DivideFleet(layout.SiteMachineCount); err != nil {
+	bundle.SiteMachines, err = source.DivideFleet(layout.SiteMachineCount)
+	if err != nil {
 		return nil, err
 	}
 	bundle.Collector, err = collector.NewConfig(layout.CollectorAddress)
@@ -138,7 +139,7 @@ func ReadBundle(directory string) (*Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	bundle.plan = scenario.NewPlan(source)
+	bundle.plan = scenario.NewSetup(source)
 	bundle.Cluster.Directory, err = filepath.Abs(filepath.Join(directory, clusterDirectoryName))
 	return bundle, err
 }

@@ -27,7 +27,7 @@ const (
 
 // Collect waits up to convergenceTimeout for the fleet to converge and its backlogs to drain, and then
 // records the center's final state. Every fault must be undone. It sets DrainedAt and SettledAt of run.
-func Collect(ctx context.Context, operator *load.Operator, plan *scenario.Plan, run *history.Run) {
+func Collect(ctx context.Context, operator *load.Operator, plan *scenario.Setup, run *history.Run) {
 	run.DrainedAt = clock.Now()
 	waitContext, cancel := context.WithTimeout(ctx, convergenceTimeout)
 	defer cancel()
@@ -57,7 +57,7 @@ func Collect(ctx context.Context, operator *load.Operator, plan *scenario.Plan, 
 }
 
 // findSelectedSites returns the IDs of the sites that the plan's events with action select.
-func findSelectedSites(plan *scenario.Plan, action scenario.Action) map[string]bool {
+func findSelectedSites(plan *scenario.Setup, action scenario.Action) map[string]bool {
 	selected := map[string]bool{}
 	for eventIndex, event := range plan.Events {
 		if event.Action == action {
@@ -153,7 +153,8 @@ func readStored(ctx context.Context, api *client.Client, siteID string) (stored 
 				Charged: reading.Charged, Discharged: reading.Discharged, MeterEpoch: reading.MeterEpoch,
 			})
 		}
-		if query.PageToken = page.NextPageToken; query.PageToken == "" {
+		query.PageToken = page.NextPageToken
+		if query.PageToken == "" {
 			break
 		}
 	}

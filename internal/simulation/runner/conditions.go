@@ -73,7 +73,7 @@ func checkLeases(status *client.FleetStatus) error {
 }
 
 // listSites returns the center's view of every site, in the order of plan.Sites but with retired sites last.
-func listSites(ctx context.Context, api *client.Client, plan *scenario.Plan) ([]client.Site, error) {
+func listSites(ctx context.Context, api *client.Client, plan *scenario.Setup) ([]client.Site, error) {
 	var sites []client.Site
 	for _, state := range []client.LeaseState{"", client.LeaseRetired} {
 		page, err := api.ListAllSites(ctx, client.SiteQuery{Limit: sitePageSize, Lease: state})

@@ -22,7 +22,7 @@ func launchEarningFleet(t *testing.T) *deployment.Deployment {
 	t.Parallel()
 	source, err := scenario.ReadFile(moduleRoot + "/scenarios/small/earning.yaml")
 	require.NoError(t, err)
-	target, err := deployment.Prepare(scenario.NewPlan(source), deployment.Options{Executable: buildPrograms(t), Directory: t.TempDir()})
+	target, err := deployment.Prepare(scenario.NewSetup(source), deployment.Options{Executable: buildPrograms(t), Directory: t.TempDir()})
 	require.NoError(t, err)
 	t.Cleanup(func() { target.Stop() })
 	require.NoError(t, runner.Launch(t.Context(), target, func(string) {}))

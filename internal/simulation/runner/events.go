@@ -31,7 +31,7 @@ type firing struct {
 
 // scheduler fires the events and churn outages of one run.
 type scheduler struct {
-	plan       *scenario.Plan
+	plan       *scenario.Setup
 	deployment *deployment.Deployment
 	operator   *load.Operator
 	roles      *roleTracker
@@ -173,7 +173,7 @@ func (s *scheduler) runEvent(ctx context.Context, event *firing) (err error) {
 	return err
 }
 
-func describeEvent(plan *scenario.Plan, event *firing) *history.Fault {
+func describeEvent(plan *scenario.Setup, event *firing) *history.Fault {
 	fault := &history.Fault{
 		Action: history.Action(event.Action), Nodes: event.nodeIndexes,
 		Direction: string(event.Direction), Disk: string(event.Disk), Churn: event.churn,

@@ -24,7 +24,8 @@ var buildDirectory string
 
 func TestMain(m *testing.M) {
 	var err error
-	if buildDirectory, err = os.MkdirTemp("", "zephra-programs-"); err != nil {
+	buildDirectory, err = os.MkdirTemp("", "zephra-programs-")
+	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(buildDirectory)

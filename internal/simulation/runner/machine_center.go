@@ -57,7 +57,7 @@ func (m *Machine) runLeaderEvents(
 	target.Plan.Events, target.Plan.EventSites = slices.Clone(m.plan.Events), make([][]int, len(m.plan.Events))
 	for index := range target.Plan.Events {
 		target.Plan.Events[index].At -= armingLead
-		target.Plan.Events[index].Replica = scenario.Replica(strconv.Itoa(nodeIndex))
+		target.Plan.Events[index].Replica = scenario.ReplicaSelector(strconv.Itoa(nodeIndex))
 	}
 	var group errgroup.Group
 	for eventIndex, event := range target.Plan.Events {

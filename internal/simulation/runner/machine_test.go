@@ -110,7 +110,8 @@ func TestSeparateCommandsRecordOneHistory(t *testing.T) {
 func waitForLine(t *testing.T, output io.Reader, expected string) {
 	t.Helper()
 	for scanner := bufio.NewScanner(output); scanner.Scan(); {
-		if t.Log(scanner.Text()); strings.Contains(scanner.Text(), expected) {
+		t.Log(scanner.Text())
+		if strings.Contains(scanner.Text(), expected) {
 			return
 		}
 	}

@@ -31,7 +31,7 @@ func startOperatedFleet(t *testing.T) *operatedFleet {
 	require.NoError(t, err)
 	source.Economics, err = demo.ReadExamples()
 	require.NoError(t, err)
-	f.target, err = deployment.Prepare(scenario.NewPlan(source),
+	f.target, err = deployment.Prepare(scenario.NewSetup(source),
 		deployment.Options{Executable: f.executable, Directory: directory})
 	require.NoError(t, err)
 	t.Cleanup(f.target.Stop)

@@ -26,7 +26,7 @@ func TestOpenADRCallAndReportSurviveFailovers(t *testing.T) {
 		"{duration: 5m, replicas: 5, commitment_mwh: 1, fleet: {regions: {north: 6, south: 6}, sites_per_process: 6}}"))
 	require.NoError(t, err)
 	options := deployment.Options{Executable: o.executable, Directory: directory}
-	target, err := deployment.Prepare(scenario.NewPlan(source), options)
+	target, err := deployment.Prepare(scenario.NewSetup(source), options)
 	require.NoError(t, err)
 	t.Cleanup(target.Stop)
 	require.NoError(t, runner.Launch(t.Context(), target, func(string) {}))

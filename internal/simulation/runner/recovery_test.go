@@ -24,7 +24,7 @@ import (
 // recoveryFixture is a fleet whose center the test replaces. It receives an order every 200 ms.
 type recoveryFixture struct {
 	*clusterOperator
-	plan   *scenario.Plan
+	plan   *scenario.Setup
 	target *deployment.Deployment
 	// gateway holds the addresses of node 4. Every later gateway takes them, so the sites need no new address.
 	gateway config.Addresses
@@ -35,7 +35,7 @@ type recoveryFixture struct {
 func launchFleet(t *testing.T, scenarioPath, outputDirectory string) *recoveryFixture {
 	source, err := scenario.ReadFile(scenarioPath)
 	require.NoError(t, err)
-	f := &recoveryFixture{clusterOperator: newClusterOperator(t, outputDirectory), plan: scenario.NewPlan(source)}
+	f := &recoveryFixture{clusterOperator: newClusterOperator(t, outputDirectory), plan: scenario.NewSetup(source)}
 	options := deployment.Options{Executable: f.executable, Directory: outputDirectory, HistoryDirectory: filepath.Join(outputDirectory, "history")}
 	require.NoError(t, os.Mkdir(options.HistoryDirectory, 0o700))
 	target, err := deployment.Prepare(f.plan, options)

@@ -87,7 +87,7 @@ func (r *roleTracker) assignNodes(ctx context.Context, events []*firing) {
 	}
 }
 
-func (r *roleTracker) resolveReplica(replica scenario.Replica) []int {
+func (r *roleTracker) resolveReplica(replica scenario.ReplicaSelector) []int {
 	anyEvent := func(*firing) bool { return true }
 	var candidates []int
 	switch replica {

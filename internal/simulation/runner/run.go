@@ -34,7 +34,7 @@ const runnerHistoryName = "runner" + history.Extension
 // Run executes plan with the zephra program at executable, and writes the history to outputDirectory/history.
 // It calls announce before each stage. An error means that the run could not start, was interrupted or failed
 // by itself; failures of the system under test go to the history. No child process remains when it returns.
-func Run(ctx context.Context, plan *scenario.Plan, executable, outputDirectory string, announce func(stage string)) (err error) {
+func Run(ctx context.Context, plan *scenario.Setup, executable, outputDirectory string, announce func(stage string)) (err error) {
 	// Children inherit this disposition, so a clock step cannot kill one that has no SIGHUP handler yet.
 	signal.Ignore(syscall.SIGHUP)
 	options, err := resetOutputDirectory(outputDirectory)
@@ -70,7 +70,7 @@ func Run(ctx context.Context, plan *scenario.Plan, executable, outputDirectory s
 	return measureRun(ctx, target, writer, announce, includeAllEvents)
 }
 
-func recordMembers(recorder history.Recorder, plan *scenario.Plan) {
+func recordMembers(recorder history.Recorder, plan *scenario.Setup) {
 	for _, site := range plan.Sites {
 		recorder.Append(history.Record{Time: clock.Now(), Site: site.ID, Member: &history.Member{
 			Region: site.Region, Capacity: site.Capacity, RatedPower: site.RatedPower, MakerMinimum: site.MakerMinimum, ClientReserve: site.ClientReserve,
@@ -136,7 +136,7 @@ func recordUsage(ctx context.Context, node *deployment.Node, recorder history.Re
 	}
 }
 
-func describeRun(plan *scenario.Plan, settings client.Settings) *history.Run {
+func describeRun(plan *scenario.Setup, settings client.Settings) *history.Run {
 	return &history.Run{
 		Name:             plan.Name,
 		Seed:             uint64(plan.Seed),
@@ -161,7 +161,8 @@ func describeRun(plan *scenario.Plan, settings client.Settings) *history.Run {
 
 // resetOutputDirectory removes the output of an earlier run. It refuses to remove files that no run wrote.
 func resetOutputDirectory(directory string) (options deployment.Options, err error) {
-	if directory, err = filepath.Abs(directory); err != nil {
+	directory, err = filepath.Abs(directory)
+	if err != nil {
 		return options, err
 	}
 	options = deployment.Options{Directory: filepath.Join(directory, "deployment"), HistoryDirectory: filepath.Join(directory, verify.HistoryDirectory)}

@@ -134,7 +134,8 @@ func waitForCommitment(ctx context.Context, target *deployment.Deployment, inter
 		if status.Settings.Commitment != scenario.ConvertMWh(target.Plan.CommitmentMWh) || status.CommitmentState != client.StateEnforced {
 			return fmt.Errorf("sites have confirmed %.3f MWh", status.EnforcedReserve.MWh())
 		}
-		if confirmedAt = cmp.Or(confirmedAt, clock.Now()); !status.Contingency.Met && clock.Now() < confirmedAt.Add(contingencyTimeout) {
+		confirmedAt = cmp.Or(confirmedAt, clock.Now())
+		if !status.Contingency.Met && clock.Now() < confirmedAt.Add(contingencyTimeout) {
 			return errors.New("the contingency is not met")
 		}
 		return nil
@@ -181,7 +182,7 @@ func setInitialCharges(ctx context.Context, target *deployment.Deployment) ([]un
 	})
 }
 
-func listHeadroomSites(plan *scenario.Plan) []int {
+func listHeadroomSites(plan *scenario.Setup) []int {
 	return plan.FilterSites(func(index int) bool { return plan.Sites[index].Headroom != nil })
 }
 

@@ -84,7 +84,8 @@ func TestMeasureTimings(t *testing.T) {
 			completedCount++
 		})
 	}
-	if run.t = t; completedCount == len(timingStages) {
+	run.t = t
+	if completedCount == len(timingStages) {
 		run.checkCommandsAreTimed("")
 	}
 }
@@ -95,7 +96,7 @@ func (r *timingRun) startFleet() {
 	require.NoError(r.t, err)
 	source.Economics, err = demo.ReadExamples()
 	require.NoError(r.t, err)
-	r.target, err = deployment.Prepare(scenario.NewPlan(source), deployment.Options{Executable: r.executable, Directory: r.directory})
+	r.target, err = deployment.Prepare(scenario.NewSetup(source), deployment.Options{Executable: r.executable, Directory: r.directory})
 	require.NoError(r.t, err)
 	r.t.Cleanup(r.target.Stop)
 	require.NoError(r.t, runner.Launch(r.t.Context(), r.target, func(step string) { r.t.Log(step) }))

@@ -100,19 +100,22 @@ func (e *Economics) readFiles(directory string, start time.Time) error {
 		options := series.LoadOptions{Year: start.In(location).Year()}
 		options.Options = series.Options{Location: location, ValueColumn: e.LoadColumn, Unit: e.LoadUnit}
 		file, err := series.ReadLoadFile(resolvePath(directory, e.LoadFile), options)
-		if e.Load = file.Series; err != nil {
+		e.Load = file.Series
+		if err != nil {
 			return err
 		}
 	}
 	if e.PriceFile != "" {
 		options := series.Options{ValueColumn: e.PriceColumn, Zone: e.PriceZone, Unit: e.PriceUnit}
 		if e.PriceTimeZone != "" {
-			if options.Location, err = time.LoadLocation(e.PriceTimeZone); err != nil {
+			options.Location, err = time.LoadLocation(e.PriceTimeZone)
+			if err != nil {
 				return err
 			}
 		}
 		file, err := series.ReadPriceFile(resolvePath(directory, e.PriceFile), options)
-		if e.Prices = file.Series; err != nil {
+		e.Prices = file.Series
+		if err != nil {
 			return err
 		}
 	}
@@ -128,7 +131,7 @@ func checkCoverage(field string, values series.Series, start time.Time) error {
 }
 
 // assignLoads gives each site its entry's load, scaled so that the file's peak is a drawn multiple of the rated power.
-func (p *Plan) assignLoads() {
+func (p *Setup) assignLoads() {
 	random, start := p.NewRandom("building load"), p.GetStartTime()
 	for index := range p.Economics {
 		entry, ratio := &p.Economics[index], defaultPeakLoadRatio

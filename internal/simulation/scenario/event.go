@@ -71,19 +71,19 @@ const (
 	FullDisk Cause = "full_disk"
 )
 
-// Replica selects center nodes by role or by decimal index. Voters precede gateways.
-type Replica string
+// ReplicaSelector selects center nodes by role or by decimal index. Voters precede gateways.
+type ReplicaSelector string
 
 // Roles that a Replica can name.
 const (
-	Leader   Replica = "leader"
-	Follower Replica = "follower"
-	Gateway  Replica = "gateway"
-	All      Replica = "all"
+	Leader   ReplicaSelector = "leader"
+	Follower ReplicaSelector = "follower"
+	Gateway  ReplicaSelector = "gateway"
+	All      ReplicaSelector = "all"
 )
 
 // ParseIndex returns the node index that r names, and false if r is not an index.
-func (r Replica) ParseIndex() (int, bool) {
+func (r ReplicaSelector) ParseIndex() (int, bool) {
 	index, err := strconv.Atoi(string(r))
 	return index, err == nil
 }
@@ -97,16 +97,16 @@ type Event struct {
 	At     time.Duration `yaml:"at"`
 	Action Action        `yaml:"action"`
 	// For is the time after which the action is undone. Zero means that it lasts.
-	For       time.Duration  `yaml:"for"`
-	Trigger   string         `yaml:"trigger"`
-	Sites     *SiteSelector  `yaml:"sites"`
-	Replica   Replica        `yaml:"replica"`
-	Direction Direction      `yaml:"direction"`
-	Disk      Disk           `yaml:"disk"`
-	Cause     Cause          `yaml:"cause"`
-	Delay     *time.Duration `yaml:"delay"`
-	Offset    *time.Duration `yaml:"offset"`
-	PowerMW   *float64       `yaml:"power_mw"`
+	For       time.Duration   `yaml:"for"`
+	Trigger   string          `yaml:"trigger"`
+	Sites     *SiteSelector   `yaml:"sites"`
+	Replica   ReplicaSelector `yaml:"replica"`
+	Direction Direction       `yaml:"direction"`
+	Disk      Disk            `yaml:"disk"`
+	Cause     Cause           `yaml:"cause"`
+	Delay     *time.Duration  `yaml:"delay"`
+	Offset    *time.Duration  `yaml:"offset"`
+	PowerMW   *float64        `yaml:"power_mw"`
 	// Start is the future start of an order or a schedule, counted like At. For then counts from it.
 	Start         *time.Duration `yaml:"start"`
 	Region        string         `yaml:"region"`

@@ -38,15 +38,16 @@ func (s *Scenario) DivideFleet(machineCount int) ([]Machine, error) {
 }
 
 // SelectMachine returns a plan with only the sites and the churn of machine, and without events.
-func (p *Plan) SelectMachine(machine Machine) *Plan {
-	part := &Plan{Scenario: new(*p.Scenario), Sites: slices.Clone(p.Sites[machine.FirstSite:machine.EndSite])}
+func (p *Setup) SelectMachine(machine Machine) *Setup {
+	part := &Setup{Scenario: new(*p.Scenario), Sites: slices.Clone(p.Sites[machine.FirstSite:machine.EndSite])}
 	part.Events = nil
 	for index := range part.Sites {
 		part.Sites[index].ProcessIndex = index / p.Fleet.SitesPerProcess
 	}
 	part.ProcessSites = part.groupSites()
 	for _, outage := range p.Outages {
-		if outage.SiteIndex -= machine.FirstSite; outage.SiteIndex >= 0 && outage.SiteIndex < len(part.Sites) {
+		outage.SiteIndex -= machine.FirstSite
+		if outage.SiteIndex >= 0 && outage.SiteIndex < len(part.Sites) {
 			part.Outages = append(part.Outages, outage)
 		}
 	}

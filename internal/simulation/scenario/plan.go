@@ -17,8 +17,8 @@ import (
 // minCapacity is the least capacity that the operator API accepts for a site.
 const minCapacity = units.KilowattHour
 
-// Plan is a scenario together with everything that its seed determines.
-type Plan struct {
+// Setup is a scenario together with everything that its seed determines.
+type Setup struct {
 	*Scenario
 	// Sites is ordered by region name, then by number.
 	Sites []Site
@@ -58,8 +58,8 @@ type Outage struct {
 }
 
 // NewPlan expands a valid scenario. Equal scenarios give equal plans.
-func NewPlan(scenario *Scenario) *Plan {
-	plan := &Plan{Scenario: scenario, Sites: generateSites(scenario)}
+func NewSetup(scenario *Scenario) *Setup {
+	plan := &Setup{Scenario: scenario, Sites: generateSites(scenario)}
 	plan.ProcessSites = plan.groupSites()
 	plan.EventSites = make([][]int, len(scenario.Events))
 	for index, event := range scenario.Events {
@@ -74,7 +74,7 @@ func NewPlan(scenario *Scenario) *Plan {
 	return plan
 }
 
-func (p *Plan) groupSites() [][]int {
+func (p *Setup) groupSites() [][]int {
 	return slices.Collect(slices.Chunk(p.FilterSites(func(int) bool { return true }), p.Fleet.SitesPerProcess))
 }
 
@@ -142,7 +142,7 @@ func raiseSmallCapacities(capacities []units.WattHours) {
 }
 
 // FilterSites returns the ascending site indexes for which include is true.
-func (p *Plan) FilterSites(include func(index int) bool) []int {
+func (p *Setup) FilterSites(include func(index int) bool) []int {
 	var indexes []int
 	for index := range p.Sites {
 		if include(index) {
@@ -154,7 +154,7 @@ func (p *Plan) FilterSites(include func(index int) bool) []int {
 
 // selectSites resolves selector. With wholeProcesses, a percentage is drawn process by process, and
 // the result includes every site that shares a process with a selected one.
-func (p *Plan) selectSites(selector *SiteSelector, wholeProcesses bool, random *rand.Rand) []int {
+func (p *Setup) selectSites(selector *SiteSelector, wholeProcesses bool, random *rand.Rand) []int {
 	selected := p.FilterSites(func(index int) bool { return selector.Region == "" || p.Sites[index].Region == selector.Region })
 	switch {
 	case selector.Largest != nil:

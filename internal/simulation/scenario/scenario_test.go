@@ -15,13 +15,13 @@ import (
 
 const minimalFile = "duration: 100s\nfleet: {regions: {north: 120, south: 80}, sites_per_process: 10, capacity_kwh: {mean: 600, sigma: 1.5}}\n"
 
-func parsePlan(t *testing.T, extraFields string) *Plan {
+func parsePlan(t *testing.T, extraFields string) *Setup {
 	t.Helper()
 	scenario, err := Parse([]byte(minimalFile + extraFields))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return NewPlan(scenario)
+	return NewSetup(scenario)
 }
 
 func TestParseNamesInvalidField(t *testing.T) {
@@ -142,7 +142,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil || scenario.Fleet.CountSites() > 5000 {
 			return
 		}
-		for _, site := range NewPlan(scenario).Sites {
+		for _, site := range NewSetup(scenario).Sites {
 			if site.Capacity <= 0 || site.RatedPower <= 0 || site.InitialCharge > site.Capacity {
 				t.Fatalf("invalid site %+v", site)
 			}
@@ -154,7 +154,8 @@ func TestWideDistributionKeepsMinimumCapacityAndMean(t *testing.T) {
 	for _, distribution := range []Lognormal{{Mean: 600, Sigma: 1.5}, {Mean: 600, Sigma: 5}, {Mean: 1, Sigma: 1}} {
 		var sum units.WattHours
 		for index, capacity := range drawCapacities(distribution, 4000, (&Scenario{}).NewRandom("fleet")) {
-			if sum += capacity; capacity < 1000 {
+			sum += capacity
+			if capacity < 1000 {
 				t.Fatalf("%+v: capacity %d is %d Wh, expected at least 1000", distribution, index, capacity)
 			}
 		}

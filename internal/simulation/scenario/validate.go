@@ -222,7 +222,7 @@ func (s *Scenario) checkRegion(field, region string) error {
 	return nil
 }
 
-func (s *Scenario) checkReplica(replica Replica) error {
+func (s *Scenario) checkReplica(replica ReplicaSelector) error {
 	if index, isIndex := replica.ParseIndex(); isIndex {
 		return checkBounds("replica", index, 0, s.Replicas+s.Gateways-1)
 	}

@@ -9,8 +9,8 @@ import (
 // Battery holds the physical limits of one site at one time.
 type Battery struct {
 	RatedPower units.Watts
-	// HeadroomWh is the charge above the reached floor and its guard band. RoomWh is the empty capacity.
-	HeadroomWh, RoomWh float64
+	// HeadroomWh is the charge above the reached floor and its guard band. FreeCapacityWh is the empty capacity.
+	HeadroomWh, FreeCapacityWh float64
 	// DeadbandWh is the distance from either limit within which no command toward it starts.
 	DeadbandWh float64
 	// Horizon is the time for which the battery must be able to sustain a power, with an allowance for losses.
@@ -25,7 +25,7 @@ func (b Battery) ComputeRange() PowerRange {
 		}
 		return min(b.RatedPower, units.Watts(energyWh/b.Horizon.Hours()))
 	}
-	return PowerRange{-getSustainedPower(b.RoomWh), getSustainedPower(b.HeadroomWh)}
+	return PowerRange{-getSustainedPower(b.FreeCapacityWh), getSustainedPower(b.HeadroomWh)}
 }
 
 // LimitImport returns the part of p that keeps the import of a building with load under limit, as far as possible.

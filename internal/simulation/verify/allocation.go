@@ -173,7 +173,8 @@ func (s *site) appendUnexplainedRaises(
 ) []step {
 	var explainedWh float64
 	explainLoss := func(t units.Instant, lossWh float64) {
-		if t -= clockMargin; t <= window.end && lossWh > explainedWh {
+		t -= clockMargin
+		if t <= window.end && lossWh > explainedWh {
 			changes, explainedWh = append(changes, step{t, -replacementFactor * (lossWh - explainedWh)}), lossWh
 		}
 	}

@@ -55,7 +55,8 @@ func newAnalysis(c *Checker) (*analysis, error) {
 			return nil, fmt.Errorf("site %s: %w", s.id, err)
 		}
 		s.confirmedSince, s.maxShareWh = c.run.Start, a.computeMaxShare(s)
-		if s.region = slices.Index(a.regions, s.Region); s.region < 0 {
+		s.region = slices.Index(a.regions, s.Region)
+		if s.region < 0 {
 			s.region, a.regions = len(a.regions), append(a.regions, s.Region)
 		}
 	}
@@ -114,7 +115,8 @@ func (a *analysis) countCheck(promise Promise, isViolated bool) bool {
 }
 
 func (a *analysis) addViolation(promise Promise, t units.Instant, format string, arguments ...any) {
-	if a.report.ViolationCounts[promise]++; a.report.ViolationCounts[promise] <= maxListedViolations {
+	a.report.ViolationCounts[promise]++
+	if a.report.ViolationCounts[promise] <= maxListedViolations {
 		violation := Violation{Promise: promise, Time: a.getSeconds(t), Detail: fmt.Sprintf(format, arguments...)}
 		a.report.Violations = append(a.report.Violations, violation)
 	}

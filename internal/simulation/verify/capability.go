@@ -101,7 +101,7 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	}
 	battery := tracking.Battery{
 		RatedPower: c.RatedPower, HeadroomWh: charge - current.getTotalFloor() - guardFraction*capacity,
-		RoomWh: capacity - charge, DeadbandWh: deadbandFraction * capacity, Horizon: commandHorizon,
+		FreeCapacityWh: capacity - charge, DeadbandWh: deadbandFraction * capacity, Horizon: commandHorizon,
 	}
 	result.Base = units.WattHours(current.getBase())
 	result.MustCharge = battery.HeadroomWh < 0 && part.power < 0

@@ -227,7 +227,8 @@ func (a *analysis) indexClocks(clocks map[string]*machineClock) {
 		a.maxClockError = max(a.maxClockError, s.clockError)
 	}
 	summary.Count, summary.MaxErrorMS = len(clocks)+1, convertToMilliseconds(a.maxClockError)
-	if slices.Sort(probeErrors); len(probeErrors) > 0 {
+	slices.Sort(probeErrors)
+	if len(probeErrors) > 0 {
 		summary.MedianErrorMS = convertToMilliseconds(time.Duration(probeErrors[len(probeErrors)/2]))
 	}
 }

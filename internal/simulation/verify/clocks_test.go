@@ -52,7 +52,8 @@ func (f *scriptedFleet) checkOnSkewedClocks(t *testing.T) *Report {
 		if !exists || record.Member != nil || record.Stored != nil {
 			machine = skewedMachine{id: "reference"}
 		}
-		if record.Time = machine.readClock(record.Time); record.Battery != nil {
+		record.Time = machine.readClock(record.Time)
+		if record.Battery != nil {
 			record.Battery = new(*record.Battery)
 			record.Battery.Until = machine.readClock(record.Battery.Until)
 			record.Battery.DrainW /= 1 + machine.drift

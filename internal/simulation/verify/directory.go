@@ -79,7 +79,8 @@ func decodeFile(path string, recorder history.Recorder) error {
 	defer file.Close()
 	var input io.Reader = file
 	if filepath.Ext(path) == history.GzipExtension {
-		if input, err = gzip.NewReader(file); err != nil {
+		input, err = gzip.NewReader(file)
+		if err != nil {
 			return err
 		}
 	}

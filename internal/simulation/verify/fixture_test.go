@@ -196,7 +196,8 @@ func (f *scriptedFleet) startFault(fault history.Fault, sites ...*scriptedSite) 
 		f.addRecord(history.Record{Fault: &fault})
 		f.advanceTick()
 		for _, s := range sites {
-			if s.cutCount, s.isStopped = s.cutCount-1, false; fault.Action == history.KillSites {
+			s.cutCount, s.isStopped = s.cutCount-1, false
+			if fault.Action == history.KillSites {
 				s.bootController()
 			}
 			s.produceReading()
@@ -213,7 +214,8 @@ func (f *scriptedFleet) cutSites(sites ...*scriptedSite) (undoFault func()) {
 func (f *scriptedFleet) sendRequest(outcome history.Outcome, r history.Request) *history.Request {
 	f.advanceTick()
 	r.ScheduledAt, r.SentAt, r.Outcome = f.now, f.now, outcome
-	if f.advanceTick(); outcome == history.Saved {
+	f.advanceTick()
+	if outcome == history.Saved {
 		r.Version = f.version
 	}
 	f.addRecord(history.Record{Request: &r})

@@ -80,7 +80,8 @@ func accumulateSteps(changes []step) []step {
 	slices.SortFunc(changes, func(x, y step) int { return cmp.Compare(x.time, y.time) })
 	sums, sum := changes[:0], 0.0
 	for index, change := range changes {
-		if sum += change.value; index+1 == len(changes) || changes[index+1].time != change.time {
+		sum += change.value
+		if index+1 == len(changes) || changes[index+1].time != change.time {
 			sums = append(sums, step{change.time, sum})
 		}
 	}

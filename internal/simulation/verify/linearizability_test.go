@@ -26,7 +26,8 @@ func generateRegister(random *rand.Rand, operationCount, overlap, valueCount int
 			g.addWrite(r, next)
 		case kind < 12:
 			r.Outcome = history.Unknown
-			if g.addWrite(r, next); kind == 10 {
+			g.addWrite(r, next)
+			if kind == 10 {
 				value = next
 			}
 		default:
@@ -75,7 +76,8 @@ func TestPruningPreservesTheResult(t *testing.T) {
 			g.reads[random.IntN(len(g.reads))].value = g.writes[random.IntN(len(g.writes))].value
 		}
 		expected, actual := isLinearizableWithoutPruning(g), porcupine.CheckOperations(registerModel, g.listOperations())
-		if resultCounts[expected]++; expected != actual {
+		resultCounts[expected]++
+		if expected != actual {
 			t.Fatalf("iteration %d: linearizable: expected %t, actual %t", iteration, expected, actual)
 		}
 	}

@@ -181,7 +181,8 @@ func scriptRegionalCut(replacementTime float64, releasesSurplus bool) func(*scri
 			f.setShares(f.getOtherRegions(), 2*initialShare)
 		}
 		f.advanceTo(70)
-		if undoCut(); releasesSurplus {
+		undoCut()
+		if releasesSurplus {
 			f.setShares(f.sites, initialShare)
 		}
 	}

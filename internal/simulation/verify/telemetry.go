@@ -21,7 +21,8 @@ func (a *analysis) checkReadings(s *site) {
 		if stored != produced.Reading {
 			a.addViolation(NoDoubleCount, produced.producedAt, "site %s: a stored reading differs: expected %+v, actual %+v", s.id, produced.Reading, stored)
 		}
-		if produced.storedCount++; produced.storedCount > 1 {
+		produced.storedCount++
+		if produced.storedCount > 1 {
 			counts.Duplicated++
 			a.addViolation(NoDoubleCount, produced.producedAt, "site %s: reading %d of boot %d is duplicated", s.id, stored.Sequence, stored.BootID)
 		}
@@ -104,7 +105,8 @@ func (s *site) computeRegisterError() (errorWh float64) {
 	span := interval{end: s.battery[0].start}
 	for index := range s.readings {
 		r := &s.readings[index]
-		if span = (interval{span.end, r.producedAt}); r.MeterInvalid || s.battery.hasInjectedEvent(span) {
+		span = (interval{span.end, r.producedAt})
+		if r.MeterInvalid || s.battery.hasInjectedEvent(span) {
 			continue
 		}
 		low, high := s.battery.findSegment(span.start).getMeters(span.start, s.clock.drift), s.battery.findSegment(span.end).getMeters(span.end, s.clock.drift)

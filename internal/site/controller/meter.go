@@ -63,10 +63,12 @@ func (r *regulator) selectFallbackPower(constraints []constraint, target goal) (
 	}
 	constraints = append(constraints, constraint{wire.LimitPower, target.fallbackPower})
 	allowed, binding := solveConstraints(appendImportLimit(constraints, wire.LimitDemand, target.meter.FallbackDemand, r.load), setpoint)
-	if r.limit = binding; binding == wire.LimitNone {
+	r.limit = binding
+	if binding == wire.LimitNone {
 		r.limit = wire.LimitNoLease
 	}
-	if power = min(allowed.Clamp(setpoint), max(r.load, 0)); power > 0 {
+	power = min(allowed.Clamp(setpoint), max(r.load, 0))
+	if power > 0 {
 		r.refillLevel = max(r.refillLevel, r.getCharge())
 	}
 	return power, binding == wire.LimitRecharge

@@ -195,8 +195,8 @@ func (s *Site) tickSession(now Time) {
 // is not. A new handshake would then only add to the load; see journal/overloaded-cores.md.
 func (s *Site) isNodeSilent(now units.Instant) bool {
 	since := s.session.unansweredSince
-	heardAt := min(max(since, s.session.acknowledgedAt), since.Add(maxReceiptHold))
-	isOverdue := since != 0 && now.Sub(heardAt) > s.session.getReceiptTimeout()
+	lastMessageAt := min(max(since, s.session.acknowledgedAt), since.Add(maxReceiptHold))
+	isOverdue := since != 0 && now.Sub(lastMessageAt) > s.session.getReceiptTimeout()
 	return isOverdue && (s.config.HasUnreadInput == nil || !s.config.HasUnreadInput())
 }
 

@@ -24,12 +24,14 @@ func (r *runner) openDevice(config *controller.Config) (err error) {
 		config.Battery = r.battery
 		return err
 	}
-	if r.directoryLock, err = lockDirectory(r.settings.DataDirectory); err != nil {
+	r.directoryLock, err = lockDirectory(r.settings.DataDirectory)
+	if err != nil {
 		return err
 	}
 	if settings.RuntimeDirectory != "" {
 		checkpoint := &checkpointSpool{Spool: config.Spool, logger: r.logger}
-		if config.PreviousReading, err = checkpoint.takeReading(settings.RuntimeDirectory, r.settings.ID, r.clock.Now()); err != nil {
+		config.PreviousReading, err = checkpoint.takeReading(settings.RuntimeDirectory, r.settings.ID, r.clock.Now())
+		if err != nil {
 			return err
 		}
 		config.Spool = checkpoint

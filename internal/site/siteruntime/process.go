@@ -51,7 +51,8 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 	var batteries *simulated.StateFile
 	var err error
 	if config.HasSimulatedBattery() {
-		if batteries, err = simulated.OpenStateFile(config.BatteryStateFile); err != nil {
+		batteries, err = simulated.OpenStateFile(config.BatteryStateFile)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -61,7 +62,8 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 		diskSlots: make(chan struct{}, diskSlotCount), extraSockets: semaphore.NewWeighted(int64(extraCount)),
 	}
 	if config.HistoryFile != "" {
-		if p.history, err = history.OpenMappedWriter(config.HistoryFile); err != nil {
+		p.history, err = history.OpenMappedWriter(config.HistoryFile)
+		if err != nil {
 			return nil, errors.Join(err, p.Close())
 		}
 	}

@@ -57,7 +57,8 @@ func (s *socket) Write(buffer []byte) (int, error) { return s.write.runCallback(
 func (t *transfer) runCallback(run func(func(uintptr) bool) error, buffer []byte) (int, error) {
 	t.buffer = buffer
 	err := run(t.callback)
-	if t.buffer = nil; err != nil {
+	t.buffer = nil
+	if err != nil {
 		return 0, err
 	}
 	return t.count, t.err

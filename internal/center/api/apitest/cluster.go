@@ -71,7 +71,8 @@ func StartCluster(t testing.TB) *Cluster {
 	listeners, members := make([]net.Listener, GatewayID), make([]config.Member, GatewayID)
 	for index := range listeners {
 		var err error
-		if listeners[index], err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+		listeners[index], err = net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
 			t.Fatal(err)
 		}
 		members[index].ID, members[index].API = units.NodeID(index+1), listeners[index].Addr().String()
@@ -151,7 +152,7 @@ func (c *Cluster) ApplyCommand(command fleet.Command) (effect fleet.Effect) {
 		command.AuditedSequence = view.State.Audit.LastSequence
 		effect = view.State.Apply(view.State.Version.Index+1, 1, &command)
 		c.records.addChanges(view.State.Audit.Changes)
-		view.Records = append(view.Records, make([]contact.Record, len(view.State.Sites)-len(view.Records))...)
+		view.Records = append(view.Records, make([]contact.StatusRecord, len(view.State.Sites)-len(view.Records))...)
 	})
 	return effect
 }
@@ -170,7 +171,7 @@ func (c *Cluster) ReportSite(site units.SiteIndex, charge units.WattHours, power
 			Mode: wire.ModeLeased, SampledAt: view.Now, LeaseEnd: lease.ComputeEnd(view.Now, lease.Duration),
 			SiteUnixMilli: view.Time.UnixMilli(), Charge: charge, Power: power,
 		}
-		view.Records[site] = contact.Record{Site: site, Status: status, Node: 1, SampledAt: view.Now, ContactAt: view.Now}
+		view.Records[site] = contact.StatusRecord{Site: site, Status: status, Node: 1, SampledAt: view.Now, ContactAt: view.Now}
 		acknowledgement.Acknowledgements.Add(site, escrow.Acknowledgement{Version: envelope.Version, Held: min(charge, envelope.Floors.Total())})
 	})
 	c.ApplyCommand(acknowledgement)

@@ -74,7 +74,8 @@ func (f *StateFile) mapSlots() error {
 	if err != nil {
 		return err
 	}
-	if f.size = int(size); size%slotSize != 0 {
+	f.size = int(size)
+	if size%slotSize != 0 {
 		return fmt.Errorf("size is %d, expected a multiple of %d", size, slotSize)
 	}
 	f.mapping, err = unix.Mmap(int(f.file.Fd()), 0, f.size+siteconfig.MaxSiteCount*slotSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
