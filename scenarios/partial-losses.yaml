@@ -1,4 +1,4 @@
-# Orders are held while a few sites or voters at a time are cut off, stopped, broken or dismissed.
+# Orders are held while a few sites or voters at a time are cut off, stopped, broken or decommissioned.
 # The largest sites are under 10% of the fleet by count, but over 10% by share.
 name: partial-losses
 seed: 14

@@ -36,7 +36,7 @@ type Request struct {
 	Reserve           *ReserveChange   `json:"reserve,omitempty"`
 	Commitment        *units.WattHours `json:"commitment_wh,omitempty"`
 	Rebalance         bool             `json:"rebalance,omitempty"`
-	Dismissal         *Dismissal       `json:"dismissal,omitempty"`
+	Decommission      *Decommission    `json:"decommission,omitempty"`
 	Call              *Call            `json:"standby_call,omitempty"`
 	Read              *Read            `json:"read,omitempty"`
 }
@@ -75,8 +75,8 @@ type ReserveChange struct {
 	ClientReserve units.WattHours `json:"client"`
 }
 
-// Dismissal retires one site, or revokes its certificate.
-type Dismissal struct {
+// Decommission retires one site, or revokes its certificate.
+type Decommission struct {
 	Site         string `json:"site"`
 	IsRetirement bool   `json:"retire,omitempty"`
 }

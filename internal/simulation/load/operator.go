@@ -93,14 +93,14 @@ func (o *Operator) Rebalance(ctx context.Context, scheduledAt units.Instant, wei
 	o.recordRequest(request, change.Version, err)
 }
 
-// DismissSite retires a site, or revokes its certificate.
-func (o *Operator) DismissSite(ctx context.Context, scheduledAt units.Instant, dismissal history.Dismissal) {
-	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Dismissal: &dismissal}
+// DecommissionSite retires a site, or revokes its certificate.
+func (o *Operator) DecommissionSite(ctx context.Context, scheduledAt units.Instant, decommission history.Decommission) {
+	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Decommission: &decommission}
 	sendRequest := o.Client.RevokeCertificate
-	if dismissal.IsRetirement {
+	if decommission.IsRetirement {
 		sendRequest = o.Client.RetireSite
 	}
-	change, err := sendRequest(ctx, dismissal.Site)
+	change, err := sendRequest(ctx, decommission.Site)
 	o.recordRequest(request, change.Version, err)
 }
 

@@ -90,7 +90,7 @@ func (s *scheduler) stepClocks(event *firing, offset time.Duration) error {
 }
 
 // applyRequest sends an operator request, whose outcome goes to the history. An order or call ends by itself, and a
-// dismissal is permanent. Undoing any other request restores the scenario's initial values.
+// decommission is permanent. Undoing any other request restores the scenario's initial values.
 func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.Undo {
 	sendInitial := func() {}
 	switch event.Action {
@@ -121,8 +121,8 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 		sendInitial = func() { s.operator.SetClientReserves(ctx, clock.Now(), initial) }
 	case scenario.RetireSites, scenario.RevokeSites:
 		_ = deployment.ForEach(event.siteIndexes, func(index int) error {
-			dismissal := history.Dismissal{Site: s.plan.Sites[index].ID, IsRetirement: event.Action == scenario.RetireSites}
-			s.operator.DismissSite(ctx, event.scheduledAt, dismissal)
+			decommission := history.Decommission{Site: s.plan.Sites[index].ID, IsRetirement: event.Action == scenario.RetireSites}
+			s.operator.DecommissionSite(ctx, event.scheduledAt, decommission)
 			return nil
 		})
 	case scenario.Rebalance:

@@ -181,8 +181,8 @@ func (s *site) appendUnexplainedRaises(
 	if s.battery.hasInjectedEvent(window.extendBack(replacementTimeout)) {
 		explainLoss(window.start, float64(s.findState(window.start).Share))
 	}
-	if s.mayBeRetired && s.dismissedAt > window.start.Add(-recoveryTime) {
-		explainLoss(s.dismissedAt, float64(s.findState(window.start).Share))
+	if s.mayBeRetired && s.decommissionedAt > window.start.Add(-recoveryTime) {
+		explainLoss(s.decommissionedAt, float64(s.findState(window.start).Share))
 	}
 	for index := s.findStateIndex(window.start.Add(-recoveryTime)); index <= s.findStateIndex(window.end); index++ {
 		current := &s.states[index]
@@ -208,7 +208,7 @@ func (a *analysis) checkSurplus() {
 	}
 	_, commitment := a.commitment.getRange(interval{end, end}, nil)
 	held := a.sumByRegion(func(s *site) float64 {
-		if s.mayBeDismissed() {
+		if s.mayBeDecommissioned() {
 			return 0
 		}
 		return s.getHeldShare(end)

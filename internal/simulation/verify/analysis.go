@@ -62,9 +62,9 @@ func newAnalysis(c *Checker) (*analysis, error) {
 	}
 	a.indexClocks(c.clocks)
 	markedFaults, err := assembleFaults(c.marks)
-	dismissals, dismissalError := a.indexDismissals(c.requests)
-	faultError := a.indexFaults(slices.Concat(c.faults, markedFaults, dismissals))
-	return a, errors.Join(err, dismissalError, faultError, a.indexRequests(c.requests))
+	decommissions, decommissionError := a.indexDecommissions(c.requests)
+	faultError := a.indexFaults(slices.Concat(c.faults, markedFaults, decommissions))
+	return a, errors.Join(err, decommissionError, faultError, a.indexRequests(c.requests))
 }
 
 func (a *analysis) findSite(id string) (*site, error) {

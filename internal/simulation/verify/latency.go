@@ -68,7 +68,7 @@ func (a *analysis) appendApplySample(set samples, r request, s *site) samples {
 	sample := interval{r.ScheduledAt, max(r.SentAt, s.findApplyTime(r.SentAt.Add(-s.clockError), r.Version))}
 	if sample.end == endOfTime {
 		sample.end = max(a.run.SettledAt, r.repliedAt)
-		if sample.end.Sub(r.repliedAt) > recoveryTime && !s.mayBeDismissed() {
+		if sample.end.Sub(r.repliedAt) > recoveryTime && !s.mayBeDecommissioned() {
 			a.addViolation(SavedAndOrdered, sample.end, "site %s never applied %s, saved at version %v", s.id, r, r.Version)
 		}
 	}

@@ -134,7 +134,7 @@ func (a *analysis) checkRenewals(s *site) {
 		}
 	}
 	a.checkRenewalGap(s, interval{renewedAt, end})
-	if a.countCheck(Convergence, !s.leases.contains(interval{end, end}) && !s.mayBeDismissed()) {
+	if a.countCheck(Convergence, !s.leases.contains(interval{end, end}) && !s.mayBeDecommissioned()) {
 		a.addViolation(Convergence, end, "site %s has no live lease at the end of the run", s.id)
 	}
 }

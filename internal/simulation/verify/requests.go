@@ -77,8 +77,8 @@ func (r request) String() string {
 		return fmt.Sprintf("the client reserve of %d Wh for site %s", r.Reserve.ClientReserve, r.Reserve.Site)
 	case r.Commitment != nil:
 		return fmt.Sprintf("the commitment of %.3f MWh", r.Commitment.MWh())
-	case r.Dismissal != nil:
-		return "the retirement or revocation of site " + r.Dismissal.Site
+	case r.Decommission != nil:
+		return "the retirement or revocation of site " + r.Decommission.Site
 	default:
 		return "the rebalance"
 	}
@@ -93,9 +93,9 @@ func (a *analysis) getDecreaseRange(r request) (least, greatest units.WattHours)
 		target, value = &a.sitesByID[r.Reserve.Site].clientReserve, r.Reserve.ClientReserve
 	case r.Commitment != nil:
 		target, value = &a.commitment, *r.Commitment
-	case r.Dismissal != nil && r.Dismissal.IsRetirement:
+	case r.Decommission != nil && r.Decommission.IsRetirement:
 		// A retirement is a lowering unless the site's lease has expired, whatever its share.
-		if a.sitesByID[r.Dismissal.Site].leases.contains(r.getInterval()) {
+		if a.sitesByID[r.Decommission.Site].leases.contains(r.getInterval()) {
 			return 1, 1
 		}
 		return 0, 1
@@ -111,8 +111,8 @@ func (a *analysis) findChangedSite(r request) *site {
 	switch {
 	case r.Reserve != nil:
 		return a.sitesByID[r.Reserve.Site]
-	case r.Dismissal != nil:
-		return a.sitesByID[r.Dismissal.Site]
+	case r.Decommission != nil:
+		return a.sitesByID[r.Decommission.Site]
 	}
 	return nil
 }
@@ -160,7 +160,7 @@ func (u *requestAudit) isRefusalJustified(r request) bool {
 	least, greatest := u.getDecreaseRange(r)
 	lacksContact := u.possibleSplits.overlaps(r.getInterval())
 	s := u.findChangedSite(r)
-	if s != nil && s.mayBeRetired && s.dismissedAt <= r.repliedAt {
+	if s != nil && s.mayBeRetired && s.decommissionedAt <= r.repliedAt {
 		return true
 	}
 	lacksContact = lacksContact || u.disruptions.overlaps(window) || s != nil && s.possibleOutages.overlaps(window)
@@ -173,7 +173,7 @@ func (u *requestAudit) isRefusalJustified(r request) bool {
 		return true
 	case r.Commitment != nil:
 		exceedsCapacity = u.getRequirement(float64(*r.Commitment)) > u.shareCapacityWh
-	case r.Dismissal != nil && r.Dismissal.IsRetirement:
+	case r.Decommission != nil && r.Decommission.IsRetirement:
 		remaining := u.sumByRegion(func(other *site) float64 {
 			if other == s || other.possibleOutages.overlaps(window) {
 				return 0

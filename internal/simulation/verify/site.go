@@ -79,7 +79,7 @@ type site struct {
 	// confirmedSince is Run.Start, by when the center had confirmed the first shares.
 	confirmedSince units.Instant
 	siteFaults
-	dismissal
+	decommission
 	clientReserve register
 
 	bootID         uint64

@@ -36,9 +36,9 @@ func TestSplitByShare(t *testing.T) {
 	})
 }
 
-func TestDismissals(t *testing.T) {
+func TestDecommissions(t *testing.T) {
 	retireSite := func(f *scriptedFleet, s *scriptedSite) {
-		f.sendRequest(history.Saved, history.Request{Dismissal: &history.Dismissal{Site: s.id, IsRetirement: true}})
+		f.sendRequest(history.Saved, history.Request{Decommission: &history.Decommission{Site: s.id, IsRetirement: true}})
 		s.cutCount++
 		f.advanceTo(40)
 	}
@@ -53,7 +53,7 @@ func TestDismissals(t *testing.T) {
 			retireSite(f, s)
 		}},
 		{"revocation refused", "refusal: was refused without", func(f *scriptedFleet, s *scriptedSite) {
-			f.sendRequest(history.Refused, history.Request{Dismissal: &history.Dismissal{Site: s.id}})
+			f.sendRequest(history.Refused, history.Request{Decommission: &history.Decommission{Site: s.id}})
 		}},
 	})
 }

@@ -41,12 +41,12 @@ func (a *analysis) checkReadings(s *site) {
 	}
 }
 
-// isLossExcused reports whether the reading at index was unconfirmed when the site was dismissed or its disk was
+// isLossExcused reports whether the reading at index was unconfirmed when the site was decommissioned or its disk was
 // wiped or rolled back, or whether SIGKILL may have come between its record and its spool write.
 func (s *site) isLossExcused(index int) bool {
 	r := &s.readings[index]
 	if r.confirmedAt != 0 || r.BootID == s.bootID {
-		return r.confirmedAt == 0 && s.mayBeDismissed()
+		return r.confirmedAt == 0 && s.mayBeDecommissioned()
 	}
 	isLastOfBoot := index+1 == len(s.readings) || s.readings[index+1].BootID != r.BootID
 	return slices.ContainsFunc(s.faults, func(fault *history.Fault) bool {

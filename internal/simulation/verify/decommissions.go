@@ -5,28 +5,28 @@ import (
 	"zephra.example/zephra/internal/simulation/history"
 )
 
-// dismissal is the end of a site's service. Its times are endOfTime for a site that stays in service.
-type dismissal struct {
-	// dismissedAt is the earliest time at which the site may have been retired or revoked.
-	dismissedAt units.Instant
+// decommission is the end of a site's service. Its times are endOfTime for a site that stays in service.
+type decommission struct {
+	// decommissionedAt is the earliest time at which the site may have been retired or revoked.
+	decommissionedAt units.Instant
 	// retiredAt is the time from which the site is surely retired, and counts toward no reserve total.
 	retiredAt    units.Instant
 	mayBeRetired bool
 }
 
-func (d dismissal) mayBeDismissed() bool { return d.dismissedAt != endOfTime }
+func (d decommission) mayBeDecommissioned() bool { return d.decommissionedAt != endOfTime }
 
-// indexDismissals returns, for each retirement or revocation that was not refused, the endless loss of contact that it
+// indexDecommissions returns, for each retirement or revocation that was not refused, the endless loss of contact that it
 // causes. The loss is sure only after a saved request.
-func (a *analysis) indexDismissals(requests []request) (outages []*history.Fault, err error) {
+func (a *analysis) indexDecommissions(requests []request) (outages []*history.Fault, err error) {
 	for _, s := range a.sites {
-		s.dismissal = dismissal{dismissedAt: endOfTime, retiredAt: endOfTime}
+		s.decommission = decommission{decommissionedAt: endOfTime, retiredAt: endOfTime}
 	}
 	for _, r := range requests {
-		if r.Dismissal == nil {
+		if r.Decommission == nil {
 			continue
 		}
-		s, err := a.findSite(r.Dismissal.Site)
+		s, err := a.findSite(r.Decommission.Site)
 		if err != nil {
 			return nil, err
 		}
@@ -37,8 +37,8 @@ func (a *analysis) indexDismissals(requests []request) (outages []*history.Fault
 		if r.Outcome == history.Saved {
 			savedAt = r.repliedAt
 		}
-		s.dismissedAt = min(s.dismissedAt, r.SentAt)
-		if r.Dismissal.IsRetirement {
+		s.decommissionedAt = min(s.decommissionedAt, r.SentAt)
+		if r.Decommission.IsRetirement {
 			s.retiredAt, s.mayBeRetired = min(s.retiredAt, savedAt), true
 		}
 		outages = append(outages, &history.Fault{
