@@ -19,6 +19,10 @@ a 100 ms round trip, through a leader kill and a 60 s cut of 30% of the sites: t
 56 ms at the median, and the longest time off target was 0.07 s. One of 91 changes shows a settling time of 2.0 s, which
 was not traced. This was one run.
 
+The full case is `scenarios/regulation-signal.yaml` with 30 minutes of that recording at 200 MW: 4,000 processes, a leader
+kill and a 120 s cut of 1,200 sites. In one run, on a machine with a load average of 30 to 100, the error energy was 0.10%
+(the target is 0.5%). The 901 changes settled in 70 ms at the median, 98 ms at p99 and 119 ms at most. Nothing was excused.
+
 **The checker** treats each value and each interval of a schedule as an order of its own source, and combines the
 possible states of the sources. With schedules and signals among the actions, 1,500 single-fault seeds passed the
 tracking check. With overlapping faults, and without standby calls, 12 of 400 seeds failed it, against 4 of 400 before.
