@@ -107,6 +107,7 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [machine-clocks](machine-clocks.md): Checking a history from many clocks.
 - [multi-machine-runs](multi-machine-runs.md): Runs on separate machines.
 - [deterministic-simulation](deterministic-simulation.md): The seeded simulation and the defects that it found.
+- [seeds-with-calls-and-raises](seeds-with-calls-and-raises.md): Defects of calls and raises, and the cost of seeds.
 - [mutants-and-reported-failures](mutants-and-reported-failures.md): Broken rules, and other systems' bugs as tests.
 - [maintenance-and-storms](maintenance-and-storms.md): Sites out of service, and temporary raises.
 - [promise-check](promise-check.md): An independent check of the promises.
