@@ -246,3 +246,23 @@ from restarted sites is gone, and "uplink cut" takes at most 0.8 s in 20 seeds.
 | The excuse `receipt_in_transit` | Follows from D3, but is generous: it allows a whole step where the leader errs by half, and excused 23 s of one run |
 | The excuse `replaced`; imports during the response time | Justified: no order can take effect sooner |
 | Refusals, quorum losses, share lowerings, and `tracking` instead of `delivery` | Stricter |
+
+## Repetition at 8831359
+
+A model that wrote neither the product nor the checks ran the 12 scenarios once. Only a history key in the checker had been
+renamed, and the mutation of that check (`decommission`) is still detected. No run violated P1 to P6, and 8 passed both checkers.
+After controllers and the leader are killed together, the fleet is now off its order for at most 0.2 s, in samples of 0.1 s.
+
+| Runs | Failure | Cause | Verdict |
+| --- | --- | --- | --- |
+| 2 | A call delivers 134.6 and 130.4 of 120 kWh, and suspends an order to charge until 5.3 s after its duration. Only the independent checker fails it | Silent sites get no credit, but delivered about 19 and 10 kWh during their faults. The first run had delivered 120.1 kWh 1 s after its duration | No promise is broken: the overrun is within the documented 5 s plus 1%, which the checker does not allow. The excess of 12 and 9% is real, and the page on standby calls does not state it |
+| 2 | 0.27 and 0.17 MW below an order of 7 MW, for 13.6 and 13.8 s without a quorum. Only the built-in checker fails it | One site withdrew steps from the last 1.3 and 0.8 s before the quorum was lost. They had offset changes at other sites, which stayed | The product follows D3 and docs/architecture.md. The checker excuses only a receipt in transit, so docs/history.md defines this documented behavior as a violation. **Open** |
+
+Of 31 mutations, 30 were detected. The other scales the call's power by 0.9, which moves the failing 134.6 kWh into the allowed range.
+In the last two of these runs, the fleet imported over 3 MW after its leases had ended. The built-in checker excuses that; it was not traced.
+
+| Reviewed change | Verdict |
+| --- | --- |
+| 1af4746: the release test expects `null` | As strict for stored data. The pattern matches 8 values in each of the 2 archives, all of them sums over reachable sites and all 0. A missing field now passes as `null` there; `TestSumOverNoReadingIsNull` tests the encoding |
+| 549b161: a closed spare connection is evidence | Justified, with one narrow error, derived from the source and not reproduced on processes. If a proxy closes the spare and the site is cut off before its next status (2 s), the leader counts a running site as zero from 4 s until its lease ends. The range still includes its power, and shares are unaffected |
+| The D2 check requires power until the fallback, and for at least 19 s | Justified: the documented lease also ends 21.7 s after the newest answered report. Fallbacks came 19.7 to 21.6 s after the cut. The check detects power that ends before the fallback, and a fallback at 18 s. Only 2 of the 12 runs exercise it, with 27 sites |
