@@ -50,6 +50,8 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [bad-peers](bad-peers.md): Bounding what a faulty site or node can cost.
 - [center-memory](center-memory.md): The center's memory for each site.
 - [scale-limits](scale-limits.md): 100,000 sites, and what breaks beyond.
+- [large-fleet-datagrams](large-fleet-datagrams.md): The cost of 100,000 sites on lossy links.
+- [overload-collapse](overload-collapse.md): Overloads that sustain themselves.
 - [overloaded-cores](overloaded-cores.md): Failures when processes get too little CPU time.
 
 ## Sites and devices

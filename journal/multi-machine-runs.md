@@ -31,7 +31,7 @@ The replicas' single cores were 86 to 100% busy, about half of it in the tunnels
 
 ## 4,000 and 100,000 sites
 
-Both passed on their first attempt. The figures for 4,000 sites are in docs/multi-machine.md. The 100,000 sites (71446c0) had
+Both passed on their first attempt. The figures for 4,000 sites are below. The 100,000 sites (71446c0) had
 5 replicas of 8 cores and 32 gateways of 3 cores, and used 16.3 of them. Median delivery was 211 ms, and the worst was 1,562 ms in
 the cut and 2,973 ms in the leader crash. scale-limits.md has the runs on 24 cores. Further observations:
 
@@ -75,3 +75,103 @@ reduce the error. Neither was built; the second adds an error to the common case
 I expected 16 busy loops on 4 cores to cause elections. The term stayed at 4 for all six minutes, and no node reported another as
 lost. The figures are in docs/multi-machine.md. A site that dispatch counts as unresponsive for a moment leaves no record, so those
 false alarms were not counted. The telemetry log's elections are not logged either.
+
+## Figures before datagrams, without packet loss
+
+All runs used virtual machines. Their traffic crosses software tunnels that use the machines' own cores, and their
+processors can differ by a factor of 2, so latencies will differ on a physical network. Each column is one run.
+
+| | `multi-machine.yaml` at 0d05918 | `multi-machine-1000.yaml` at 2bfc61d | `multi-machine-100k.yaml` at e4d9639 |
+| --- | --- | --- | --- |
+| Machines | 46 | 1,000 | 116 |
+| Replicas | 5 × 8 cores in three zones, 10 ms apart | the same | 3 × 4 cores in one zone |
+| Gateways | none | none | 12 × 1 core |
+| Sites | 4,000 processes on 40 × 2 cores | 4,000 processes on 994 × 1 core | 100,000 in 100 processes on 100 × 2 cores |
+| Violations; undecided intervals | 0; 0 | 0; 0 | 0; 0 |
+| Commitment; least leased; least proven reserve | 600; 621.5; 801.1 MWh | 600; 618.4; 801.3 MWh | 15,000; 15,450; 19,891 MWh |
+| Readings; lost; duplicated | 678,183; 0; 0 | 433,120; 0; 0 | 11,193,107; 0; 0 |
+| Lowerings that P4 forbade, all refused | 1,361 | 1,083 | 787 |
+| Longest time to fallback | 27.7 s | 27.7 s | 27.7 s |
+| Reconnect: leases; backlogs | 1.0 s; 1.1 s | 1.2 s; 1.3 s | 4.9 s; 4.8 s |
+| Median clock error bound | 1.2 ms | 1.1 ms | 1.2 ms |
+| Center CPU | 3.2 cores | 2.8 cores | 8.5 cores |
+| Median delivery | 60 ms | 89 ms | 352 ms |
+
+| Worst delivery in the window of | 46 machines | 1,000 machines |
+| --- | --- | --- |
+| Regional cut and mass reconnect | 534 ms | 3,686 ms |
+| Leader crash in a rebalance | 181 ms | 342 ms |
+| Clock steps of one hour, and back | 154 ms | |
+| Power loss on two replicas, the leader included | 1,058 ms | |
+| Power loss on all replicas for 7 s | 9,383 ms | |
+| The leader's machine destroyed and replaced | 652 ms | |
+
+On 1,000 machines the cut began just after the north had applied an order. The center cannot tell a lost acknowledgement
+from a lost envelope, and the fleet's power was up to 53 MW below its orders for 26 s. That commit had no
+setpoint timeout.
+
+`verify` takes under 10 s on 8 cores for 4,000 sites. For 100,000 sites allow 150 s and a machine with 32 GiB.
+
+### 100,000 sites on 24 cores
+
+`taskset` confined each node to its cores, on a larger machine whose other cores could run the tunnel. The open-file limit
+was 20,000. Each cell has the run above, then two runs of its first 55 s, which read no telemetry back. The steady window has 18 orders,
+so its delivery p99 is its worst order.
+
+| | Target | Measured | Met |
+| --- | --- | --- | --- |
+| Steady apply p50 | | 202; 193; 194 ms | |
+| Steady apply p99 | 300 ms | 586; 515; 443 ms | No |
+| Steady delivery p99 | 1 s | 880; 731; 482 ms | Yes |
+| Steady reserve change p99 | | 1.6; 1.5; 1.5 s | |
+| Worst delivery, leader killed | 3 s | 1,362; 570; 534 ms | Yes |
+| Worst apply, leader killed | | 2,060; 1,363; 1,384 ms | |
+| Worst delivery, leader killed in a rebalance | 3 s | 1,748 ms | Yes |
+| Worst delivery, 30,000 sites cut off and reconnected | | 1,235 ms | |
+| Renewals that the other sites missed | 0 | 0 | Yes |
+| Summed resident memory of all nodes, for each site: steady | 64 KiB | 57; 56; 57 KiB | Yes |
+| The same: peak during the faults, and after them | 64 KiB | 69 and 63 KiB | Not at the peak |
+
+- **Latency** is limited by one machine's packet rate. A node needs about 220 ms for its 6,700 sites on this network, and an order
+  that meets a probe or another order waits for it. The send window keeps packet loss at 0.02%.
+- **Memory** is two TLS connections for each site, the fleet's state on each of 15 nodes, and the voters' telemetry. From 50,000 sites
+  a node runs with `GOGC=40`, unless you set `GOGC`.
+
+The journal has the [profiles](scale-limits.md) and the options tried for [latency](fan-out-window.md) and [memory](center-memory.md).
+
+### Beyond 100,000 sites
+
+These runs had the same 24 cores, about 60 s of load and no send window. They are unverified: no telemetry was read back, and the history of
+the largest was not checked. The other two had no violation of P1 to P5.
+
+| Sites; nodes | Sites on each node | Center CPU | Apply p99 | Result |
+| --- | --- | --- | --- | --- |
+| 100,000; 9 | 11,100 | 7.2 cores | 5.6 s | With one leader kill: 4,346 late renewals, 276 unjustified refusals, and some sites in fallback |
+| 200,000; 15 | 13,300 | 11.9 cores | 4.8 s | Without a fault: 27,461 late renewals (1.1%), 74 unjustified refusals, and no fallback |
+| 280,000; 15 | 18,700, of which 18,000 are accepted | | | Without a fault: false elections, and leases fell from 268,205 to 182,062. 40 s after the load there were 252,204. |
+
+The packet rate of one machine breaks first, between 6,700 and 11,100 sites on a node on this network. The open-file limit is
+next. The size at which the 24 cores themselves are the limit was not reached.
+
+### False alarms
+
+`multi-machine-slow-network.yaml` at 7335358 had no violation: 4,000 sites, 3 replicas of 4 cores that are 30 ms apart, and
+150 ms with 1% packet loss each way to the sites. Each row is two minutes. Elections are those of the control log.
+
+| Busy loops on each replica's machine | Elections | Takeovers | Fallbacks | Refused changes | Apply p99 | Delivery p50; worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 0 | 0 | 0 | 0 | 356 ms | 305; 763 ms |
+| 4 | 0 | 0 | 0 | 0 | 379 ms | 320; 912 ms |
+| 16 | 0 | 0 | 0 | 0 | 390 ms | 334; 829 ms |
+
+## On the reference link, with datagrams
+
+The figures are in docs/multi-machine.md. The runs on 26 and on 1,000 machines passed at their first attempt. The first used
+`multi-machine.yaml` with the `network` line of `multi-machine-1000.yaml`. The build for 100,000 sites lacked one line of 45a6fd8, the
+immediate repetition of records to a restarted voter. The operator's machine had no added delay and was never cut off, which kept the clock
+error below 3 ms. The MTU was 1,500 bytes.
+
+- On 1,000 machines the marks enclose 18 to 136 s, because the commands that cut and heal take long at that size. 3.8 s near the cut's
+  start were excused as `receipt_in_transit`.
+- The report puts a rebalance's last share change 37 s after the request on 1,000 machines, and 223 s on 26. Both are the end of the
+  run. I did not find out whether churn delays the rebalance or the figure counts later changes.
