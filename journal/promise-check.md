@@ -239,7 +239,7 @@ from restarted sites is gone, and "uplink cut" takes at most 0.8 s in 20 seeds.
 | Reworded fields in the release test | Justified: they are not stored, and must still be present |
 | SunSpec tests | As strict, with the timer test's charge subtracted. Measured power may lag by one command |
 | The R2 mutant disables a second guard | Weaker. The original is **restored** beside it, and a unit test detects it. No mutant was removed |
-| The Saturday forecast test is gone | **Unjustified, and open**: the new forecaster fails it, with 300.3 kW instead of 307 |
+| The Saturday forecast test is gone | Unjustified: the new forecaster failed it, with 300.3 kW instead of 307. Fixed, and **restored** |
 | The settlement test waits for its audit record | As strict |
 | The tests of the handshake timeout and of truncated records were gone | Unjustified: **restored** |
 | The demo's range of silent power; the count of reports in doubt; probe intervals | Justified by the changed behavior |
@@ -259,10 +259,13 @@ After controllers and the leader are killed together, the fleet is now off its o
 | 2 | 0.27 and 0.17 MW below an order of 7 MW, for 13.6 and 13.8 s without a quorum. Only the built-in checker fails it | One site withdrew steps from the last 1.3 and 0.8 s before the quorum was lost. They had offset changes at other sites, which stayed | The product follows D3 and docs/architecture.md. The checker excuses only a receipt in transit, so docs/history.md defines this documented behavior as a violation. **Open** |
 
 Of 31 mutations, 30 were detected. The other scales the call's power by 0.9, which moves the failing 134.6 kWh into the allowed range.
-In the last two of these runs, the fleet imported over 3 MW after its leases had ended. The built-in checker excuses that; it was not traced.
+In the last two of these runs, the fleet imported over 3 MW after its leases had ended. The built-in checker excuses that.
 
 | Reviewed change | Verdict |
 | --- | --- |
 | 1af4746: the release test expects `null` | As strict for stored data. The pattern matches 8 values in each of the 2 archives, all of them sums over reachable sites and all 0. A missing field now passes as `null` there; `TestSumOverNoReadingIsNull` tests the encoding |
 | 549b161: a closed spare connection is evidence | Justified, with one narrow error, derived from the source and not reproduced on processes. If a proxy closes the spare and the site is cut off before its next status (2 s), the leader counts a running site as zero from 4 s until its lease ends. The range still includes its power, and shares are unaffected |
 | The D2 check requires power until the fallback, and for at least 19 s | Justified: the documented lease also ends 21.7 s after the newest answered report. Fallbacks came 19.7 to 21.6 s after the cut. The check detects power that ends before the fallback, and a fallback at 18 s. Only 2 of the 12 runs exercise it, with 27 sites |
+
+The imports in the outage runs were traced afterwards in one history. The six largest came from sites below their floors, whose
+client reserves had been raised during the split. D1 lets such a site charge against an order.

@@ -65,7 +65,9 @@ func RunAction[Result any](b *Browser, action chromedp.Action[Result]) Result {
 	defer cancel()
 	result, err := chromedp.Run(ctx, action)
 	if err != nil {
-		text, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText"))
+		textContext, cancelText := context.WithTimeout(b.ctx, actionTimeout)
+		defer cancelText()
+		text, _ := chromedp.Run(textContext, chromedp.Evaluate[string]("document.body.innerText"))
 		b.t.Fatalf("%v; the page shows:\n%s", err, text)
 	}
 	return result
