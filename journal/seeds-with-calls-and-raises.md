@@ -24,6 +24,14 @@ bursts instead of 14, more slow voters and more changes of settings.
 Four of these are a command that is planned from one state and applied to a later one. Each such rule belongs in the
 state machine.
 
+## Runs
+
+| Build | Commit | Seeds | Failures |
+| --- | --- | --- | --- |
+| plain | `871b284` | 60,000 from 1,020,000 | 1052992, fixed since |
+| boosted | `514b344` | 14,000 | 1013762, fixed since |
+| plain | `8831359`, with every fix above | 22,000 from 0 | none |
+
 ## Still open
 
 The dense build ran roughly 8,000 seeds at `b277b07`, and five failed. None was fixed.
