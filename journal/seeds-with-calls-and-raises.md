@@ -31,6 +31,7 @@ state machine.
 | plain | `871b284` | 60,000 from 1,020,000 | 1052992, fixed since |
 | boosted | `514b344` | 14,000 | 1013762, fixed since |
 | plain | `8831359`, with every fix above | 22,000 from 0 | none |
+| plain | `8831359` | 100,000 from 2,000,000, in 200 batches on 50 machines | none |
 
 ## Still open
 
