@@ -16,7 +16,13 @@ or a pause had held therefore moved the date back by the whole delay. Two gatewa
 | The best lower bound of the connection, widened by 1% for drift (chosen) | Fixes a held Receipt. It cannot fix a held Welcome, which has no predecessor. |
 | Also return the readings as dropped while the only round trip exceeds 1 s (chosen) | The site sends them again as a backlog, one report later. No protocol change. |
 
+## Two slow round trips prove no slow link
+
+The first version accepted any bound after a second round trip. Of 98 completed runs of 4,000 sites on 8 overloaded cores, three then violated P5:
+the second reading of one or two sites, taken while the fleet connected, was dated 1.08 to 1.28 s from its sample. The cause is derived from the source.
+The delay must now last for 6 s. A test shows that rule, but those runs were not repeated.
+
 ## Left
 
-A link whose delay stays above 2 s for two round trips after a reconnect still dates its readings early by that delay,
+A link whose delay stays above 2 s for 6 s after a reconnect still dates its readings early by that delay,
 so the first can precede the last of the previous connection. No lower bound of that connection can be better.

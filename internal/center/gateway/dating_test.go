@@ -55,13 +55,13 @@ func TestDelayedReceiptDoesNotDateReadingEarly(t *testing.T) {
 	f.requireDatedSubmission()
 }
 
-func TestSlowLinkSavesReadingsFromItsSecondRoundTrip(t *testing.T) {
+func TestSlowLinkSavesReadingsOnceItsDelayHasLasted(t *testing.T) {
 	f := startFixture(t)
 	site := f.connectSite(subjectIndex)
-	for range 2 {
+	for range 6 {
 		time.Sleep(downlinkDelay / 2)
 		_, receipt := site.exchangeTimedReport(site.stamp)
 		site.stamp = receipt.Stamp
 	}
-	require.EqualValues(t, 2, authtest.ReceiveValue(t, f.submissions).readings[0].Sequence)
+	require.EqualValues(t, 6, authtest.ReceiveValue(t, f.submissions).readings[0].Sequence)
 }

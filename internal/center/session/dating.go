@@ -11,6 +11,10 @@ import (
 // maxDatingError is small enough that a periodic reading is never dated before its predecessor.
 const maxDatingError = lease.ReportInterval / 2
 
+// slowLinkDuration is the time for which every round trip must exceed maxDatingError before the link counts as slow.
+// A node that admits many sites at once delays their first few.
+const slowLinkDuration = 3 * lease.ReportInterval
+
 var errClockUncertain = errors.New("the site's clock is not yet known well enough to date its readings")
 
 // siteClock relates a site's monotonic clock to this node's, for the readings of one connection. A reading is
@@ -21,7 +25,7 @@ type siteClock struct {
 	bound lease.Echo
 	// firstStatusAt is the arrival time of the connection's first status.
 	firstStatusAt units.Instant
-	// isKnown is set once the bound is within maxDatingError, or a second round trip has shown that the link is slow.
+	// isKnown is set once the bound is within maxDatingError, or the link has been slow for slowLinkDuration.
 	// Until then the site keeps its readings, and sends them again as a backlog.
 	isKnown bool
 }
@@ -35,5 +39,6 @@ func (c *siteClock) addRecord(record *contact.StatusRecord) {
 		sampledAt = max(sampledAt, min(earlierBound, record.ReceivedAt))
 	}
 	c.bound = lease.Echo{Stamp: sampledAt, ReceivedAt: record.Status.SampledAt}
-	c.isKnown = c.isKnown || record.ReceivedAt.Sub(sampledAt) <= maxDatingError || record.ContactAt >= c.firstStatusAt
+	c.isKnown = c.isKnown || record.ReceivedAt.Sub(sampledAt) <= maxDatingError ||
+		record.ContactAt.Sub(c.firstStatusAt) >= slowLinkDuration
 }
