@@ -66,7 +66,7 @@ func measureChanges(r *timingRun) {
 	r.measureRepeatedly("orders place --power 5MW --start +$Nh", "State +saved ")
 	for index := range timingRepetitionCount {
 		orderID := 2 + 2*timingRepetitionCount + index
-		r.measureCommand("`orders place --region north --wait 1m`", "orders place --region north --power 5MW"+untilEnforced, fmt.Sprintf("Order +%d\n%s", orderID, enforcedPattern))
+		r.measureCommand("`orders place --region north --wait 1m`", "orders place --region north --power 5MW"+untilEnforced, fmt.Sprintf("Order +%d\nDeliverable .*\n%s", orderID, enforcedPattern))
 		r.measureCommand("`orders cancel --wait 1m`", fmt.Sprint("orders cancel ", orderID, untilEnforced), enforcedPattern)
 	}
 	// Each value rises from first in equal steps, and then falls in consecutive lowerings.
@@ -106,6 +106,11 @@ func measureChanges(r *timingRun) {
 	} {
 		r.measureRepeatedly(commandLine+untilEnforced, enforcedPattern)
 	}
+}
+
+func measureHistoryImport(r *timingRun) {
+	r.writeFile("history.csv", examples.Load)
+	r.measureRepeatedly("terms import-history north-$N history.csv"+untilEnforced, enforcedPattern)
 }
 
 func measureOfflineCommands(r *timingRun) {

@@ -7,7 +7,6 @@ import (
 
 // measureMaintenance times maintenance and temporary raises. Moving a share and ending a raise take several rounds.
 func measureMaintenance(r *timingRun) {
-	const savedPattern = `State +(saved|pending|enforced) `
 	now := r.target.NewCalendar().ReadWall()
 	raise := fmt.Sprintf("reserve raise 32%% --ready-by %s --until %s",
 		now.Add(12*time.Hour).Format(time.RFC3339), now.Add(36*time.Hour).Format(time.RFC3339))

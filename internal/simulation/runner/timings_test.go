@@ -35,6 +35,8 @@ var timingStages = []struct {
 	{"changes", measureChanges},
 	{"settlement", measureSettlement},
 	{"trading", measureTrading},
+	{"utility", measureUtilityCommands},
+	{"history", measureHistoryImport},
 	{"client", measureClientToken},
 	{"maintenance", measureMaintenance},
 	{"alarms", measureAlarms},
