@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -109,7 +110,7 @@ func measureChanges(r *timingRun) {
 }
 
 func measureHistoryImport(r *timingRun) {
-	r.writeFile("history.csv", examples.Load)
+	r.writeFile("history.csv", strings.ReplaceAll(examples.Load, "2027-", fmt.Sprint(time.Now().AddDate(0, -8, 0).Year(), "-")))
 	r.measureRepeatedly("terms import-history north-$N history.csv"+untilEnforced, enforcedPattern)
 }
 

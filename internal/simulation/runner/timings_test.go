@@ -96,6 +96,8 @@ func TestMeasureTimings(t *testing.T) {
 func (r *timingRun) startFleet() {
 	source, err := scenario.ReadFile(fmt.Sprintf("%s/benchmarks/steady-%d.yaml", moduleRoot, r.siteCount))
 	require.NoError(r.t, err)
+	// A larger fleet would take all 28,232 default ephemeral UDP ports, and the browser loads no page without one.
+	source.Fleet.DisableDatagrams = r.siteCount > 25_000
 	source.Economics, err = demo.ReadExamples()
 	require.NoError(r.t, err)
 	r.target, err = deployment.Prepare(scenario.NewSetup(source), deployment.Options{Executable: r.executable, Directory: r.directory})
