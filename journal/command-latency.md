@@ -151,3 +151,11 @@ Figures are the median (and maximum) in ms of five loads. The sign-in page shows
 | Sites page | 227 (283) | 246 (252) |
 | Next page of sites | 79 (92) | 76 (84) |
 | Search of sites | 40 (49) | 39 (44) |
+
+## With datagrams and trading
+
+- **The browser hung three times at 40,000 sites.** The first guesses were host load and an endless script. It then also failed to load an empty page from another server:
+  the simulated sites held 28,228 UDP ports, which is the whole ephemeral range. The timings now run such a fleet without datagrams, and the pages load.
+- **`capability` misses 5 s at 40,000 sites:** 4.4 s for the first request, and 7.9 to 10 s for the next four. With `--power`, most requests timed out. Not profiled.
+- **A regional reserve raise under open orders can stay pending.** At 4,000 sites, raises to 31, 32 and 33% were enforced within 0.2 s, one to 34% took 31 s, and one to
+  35% was still pending after 60 s, so `make timings` fails there. It passed at 74a05a9. Not traced.

@@ -108,3 +108,19 @@ The API shows the power of unreachable sites as a range that includes zero, for 
 - **A controller that dies together with its node** left no evidence, and the fleet was off for 8.4 and 8.9 s of a 40 s run (24 of 100 controllers and the leader killed). The close of
   its spare connection now counts, and the same runs are off for 1.8 and 2.0 s, most of it from an earlier cut. A proxy may close an idle connection, so this evidence
   changes only the power that is counted if no further status arrives.
+
+## The three rules on 40 seeds
+
+With the extra report, seeds 15 to 17 of the three failures had a settling p99 of 3.1, 12.0 and 1.6 s (6bd29ab), which is worse than before it. So all three rules ran
+on seeds 15 to 54, shortened to 34 s, with 4,000 sites in 20 processes. Each run had one 8-core machine, which was overloaded: the median order took about 0.2 s instead of 0.08 s.
+A timeout of 70 s ended 22 of the 120 runs. The one log that was read was waiting for convergence. The figures are each run's slowest order, in seconds.
+
+| Rule | Completed runs | Minimum | Median | Maximum |
+| --- | ---: | ---: | ---: | ---: |
+| An extra report once a frequent step has lasted (kept) | 31 | 0.8 | 2.5 | 12.3 |
+| A Receipt only prolongs a frequent step | 30 | 1.2 | 2.3 | 7.2 |
+| Every periodic report confirms | 37 | 1.1 | 2.7 | 15.6 |
+
+No rule comes near 1 s, and the medians do not separate them. The guess that withdrawing together would meet the target was wrong. Prolonging has the shortest tail
+in both comparisons, and is the better starting point. It was not restored only because the 100,000 seeds and the promise check ran with the present rule.
+One run violated `tracking` (0.65 MW off for 4.3 s, before any fault; not traced), and three had [a misdated reading](reading-dates.md).
