@@ -46,8 +46,8 @@ slot which set the peak.
 
 ## Approaches
 
-The first three replace the forecaster and its margins, and compare with 75.3. The prototype is commit 1785493 on the branch
-`planner-prototype`. After the first row's runs, it replanned hourly loads only twice an hour, which costs 0.2 to 0.4.
+The first three replace the forecaster and its margins, and compare with 75.3. The prototype was not kept.
+After the first row's runs, it replanned hourly loads only twice an hour, which costs 0.2 to 0.4.
 
 | Approach | Score | Decision |
 | --- | --- | --- |
@@ -174,7 +174,7 @@ under it, where foresight holds 529 kW. The ratchet then billed at least 523 kW 
 | A sudden rise decays quickly, at any hour | 77.6; the worst case fell to 33 | Not run |
 | The same, only before 08:00 (kept) | Not run alone | 67.7 |
 
-The prototype is commit 4645df8 on the branch `forecast-prototype`. The wrong guess was that regression would recognize a spike
+The prototype was not kept. The wrong guess was that regression would recognize a spike
 without a clock time. Under a ratchet, the five simulated offices score 83.8 with the earlier forecaster, 66.1 with 2198214 and
 77.3 now, so a third of the regression remains.
 
