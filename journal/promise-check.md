@@ -269,3 +269,15 @@ In the last two of these runs, the fleet imported over 3 MW after its leases had
 
 The imports in the outage runs were traced afterwards in one history. The six largest came from sites below their floors, whose
 client reserves had been raised during the split. D1 lets such a site charge against an order.
+
+## Repetition at 20d0b51
+
+Another model ran the 12 scenarios once after the last change to the product. No run violated P1 to P6, and 9 passed both checkers.
+The two calls again delivered too much (134.5 and 131.1 of 120 kWh). One outage run was again 0.27 MW below its order, for 18.7 s.
+Again 30 of 31 mutations were detected.
+
+| Reviewed change | Verdict |
+| --- | --- |
+| A slow link's readings are dated only after 6 s | Justified. They stay in the spool while every connection is that slow and ends within about 10 s |
+| `sumReserve` expects no share in capacity that a raise needs | Weaker where the commitment needs that capacity: **corrected** |
+| E5's evidence may be 4.25 s old, and operators' probes are further apart | Justified: the rule allows 5 s, which the simulation still checks |

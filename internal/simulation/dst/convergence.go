@@ -151,10 +151,14 @@ type reserveSums struct {
 
 func (s *simulation) sumReserve(state *fleet.State) reserveSums {
 	sums := reserveSums{regionHeld: make([]units.WattHours, len(state.Regions)), regionLimit: make([]units.WattHours, len(state.Regions))}
+	// A raise can outlast the faults if the calendar time has stepped back. Its target is no capacity for shares,
+	// unless the commitment needs it.
+	fitsBesideRaises := state.ComputeRaisedShareCapacity() >= state.Ledger.Policy.Commitment
 	for index, h := range s.registered {
 		if row := state.Ledger.Rows[index]; h.isAvailable() {
-			// A raise can outlast the faults if the calendar time has stepped back. Its target is no capacity for shares.
-			row.ClientReserve = max(row.ClientReserve, state.Sites[index].RaiseTarget)
+			if fitsBesideRaises {
+				row.ClientReserve = max(row.ClientReserve, state.Sites[index].RaiseTarget)
+			}
 			held := row.Delivery.ComputeReserve(units.WattHours(h.computeHeldShare()))
 			limit := row.Delivery.ComputeReserve(row.GetShareLimit(state.Ledger.Policy.Accounting))
 			sums.held, sums.limit = sums.held+held, sums.limit+limit
