@@ -210,3 +210,9 @@ Under a ratchet, the largest loss against the earlier planner is now 7 points in
 A battery that charges for a forecast peak which does not occur can still set a month's peak. In the 64 tuning years, 18 months
 have a flat demand peak more than 0.5% above the load's, the worst by 29%. One of them is a first month (673 against 550 kW).
 Schools mostly lose on single hot afternoons, which would need a temperature forecast. Further work needs new held-out cases.
+
+## The second run's changes are reverted
+
+With 2c8e5b5, `TestRaiseIsPlannedAndEndsByItselfAfterAFailover` failed twice: a new site's plan for a raise peaked at 202 kW, against a limit of 185 kW.
+It passes without that commit, which is reverted until the cause is known. The first run's figures therefore apply. A new site's charging can
+again set a demand peak, and the Saturday forecast test is absent again.

@@ -25,18 +25,10 @@ const (
 	lastingFraction = 0.8
 	lastingHours    = 9
 	transientHours  = 2.3
-	// baseChangeFraction of a change that a whole day shares does not decay.
-	baseChangeFraction = 0.7
 	// spreadHours is the time constant with which analogs diverge from a common present load.
 	spreadHours = 8
 	// noiseFactor, times the load's noise, is the part of a sudden residual that does not last.
 	noiseFactor = 2
-
-	// Before spikeEndHour, a residual that rises by more than spikeThreshold of the mean load is usually the start of
-	// heating. The excess decays over spikeHours.
-	spikeEndHour   = 8
-	spikeThreshold = 0.5
-	spikeHours     = 0.7
 
 	// Until a working day has been seen, the newest load is expected to fall by at most the fraction startupDecline
 	// before closingHour, and for at least minStartupHours.
@@ -55,8 +47,6 @@ var windows = [...]struct {
 type analog struct {
 	// deviationsKW holds today's load less the analog's, in each of windows.
 	deviationsKW [len(windows)]float64
-	// baseChangeKW is the deviation that all of the newest 24 hours share.
-	baseChangeKW float64
 	// similarity is high for a small distance between the two days so far.
 	similarity float64
 	// weight is the analog's probability. coefficient is weight after the regression, and may be negative.
@@ -68,8 +58,6 @@ type analog struct {
 type forecaster struct {
 	// analogs starts with the day before the newest load.
 	analogs []analog
-	// spikeKW is the part of the newest load that decays over spikeHours.
-	spikeKW float64
 	// loadKW is the expected load of each slot, and spreadKW its standard deviation among the analogs.
 	loadKW, spreadKW []float64
 }
@@ -93,7 +81,6 @@ func (f *forecaster) predictLoad(log *loadLog, calendar Calendar) {
 	for index := range f.loadKW {
 		f.loadKW[index], f.spreadKW[index] = min(log.getLoad(log.first), log.getLoad(log.last)), 0
 	}
-	f.spikeKW = 0
 	if log.countDays() > 0 {
 		f.predictFromAnalogs(log, calendar)
 	}
@@ -108,16 +95,10 @@ func (f *forecaster) assumeWorkingHours(log *loadLog, calendar Calendar) {
 	lastLead := max(closingHour*binsPerHour-log.last%binsPerDay, minStartupHours*binsPerHour)
 	for index, interval := range calendar.Intervals {
 		if lead := interval.bin - log.last; lead <= lastLead {
-			leadHours := float64(max(lead-1, 0)) / binsPerHour
-			declineKW := startupDecline*(1-math.Exp(-leadHours))*math.Abs(newestKW) + f.computeSpikeDecline(leadHours)
-			f.loadKW[index] = max(f.loadKW[index], newestKW-declineKW)
+			decline := startupDecline * (1 - math.Exp(-float64(max(lead-1, 0))/binsPerHour))
+			f.loadKW[index] = max(f.loadKW[index], newestKW-decline*math.Abs(newestKW))
 		}
 	}
-}
-
-// computeSpikeDecline returns the part of spikeKW that has decayed after leadHours.
-func (f *forecaster) computeSpikeDecline(leadHours float64) float64 {
-	return f.spikeKW * (1 - math.Exp(-leadHours/spikeHours))
 }
 
 func (f *forecaster) predictFromAnalogs(log *loadLog, calendar Calendar) {
@@ -128,11 +109,6 @@ func (f *forecaster) predictFromAnalogs(log *loadLog, calendar Calendar) {
 	residualKW := f.computeResidual(0)
 	noiseKW := noiseFactor * log.estimateNoise()
 	lastingKW := lastingFraction * min(max(f.computeResidual(1), residualKW-noiseKW), residualKW+noiseKW)
-	if log.last%binsPerDay < spikeEndHour*binsPerHour {
-		riseKW := residualKW - max(f.computeResidual(2), 0)
-		f.spikeKW = max(riseKW-spikeThreshold*scaleKW, 0)
-	}
-	baseKW := f.computeBaseResidual()
 
 	weighedDays := [2]int{today, today - 1}
 	for index := range calendar.Intervals {
@@ -140,15 +116,12 @@ func (f *forecaster) predictFromAnalogs(log *loadLog, calendar Calendar) {
 		newestSource := log.last + 1 + lead%binsPerDay - binsPerDay
 		if days := [2]int{(log.last + 1 + lead) / binsPerDay, newestSource / binsPerDay}; days != weighedDays {
 			f.weighAnalogs(days[0], days[1], false)
-			weighedDays, baseKW = days, f.computeBaseResidual()
+			weighedDays = days
 		}
 		leadHours := float64(lead) / binsPerHour
 		loadKW, spreadKW := f.combineAnalogs(log, newestSource, math.Exp(-leadHours/spreadHours))
 		transient := math.Exp(-leadHours / transientHours)
-		lasting := (1 - transient) * math.Exp(-leadHours/lastingHours)
-		persistence := transient + lastingFraction*lasting
-		loadKW += transient*residualKW + lasting*lastingKW
-		loadKW += (1-persistence)*baseKW - persistence*f.computeSpikeDecline(leadHours)
+		loadKW += transient*residualKW + (1-transient)*lastingKW*math.Exp(-leadHours/lastingHours)
 		f.loadKW[index], f.spreadKW[index] = loadKW, spreadKW
 	}
 }
@@ -164,7 +137,6 @@ func (f *forecaster) compareDays(log *loadLog) (scaleKW float64) {
 		var squareSum float64
 		day := &f.analogs[index]
 		day.deviationsKW = computeDeviations(log, (index+1)*binsPerDay)
-		day.baseChangeKW = log.computeBaseChange((index + 1) * binsPerDay)
 		for window, deviationKW := range day.deviationsKW {
 			squareSum += windows[window].distanceWeight * deviationKW * deviationKW
 		}
@@ -233,14 +205,6 @@ func (f *forecaster) regressAnalogs(scaleKW float64) {
 func (f *forecaster) computeResidual(window int) (residualKW float64) {
 	for _, day := range f.analogs {
 		residualKW += day.coefficient * day.deviationsKW[window]
-	}
-	return residualKW
-}
-
-// computeBaseResidual returns the value toward which the residual decays.
-func (f *forecaster) computeBaseResidual() (residualKW float64) {
-	for _, day := range f.analogs {
-		residualKW += baseChangeFraction * day.coefficient * day.baseChangeKW
 	}
 	return residualKW
 }
