@@ -158,6 +158,7 @@ var mutants = []mutant{
 	}},
 	{"D5 call in a split ignores the setting", expectViolation("P4: a lowering is saved"), []replacement{
 		{"control/round/call.go", "l.State.Standby.AllowsCallInSplit", "true"},
+		{"control/fleet/call_energy.go", "t.Standby.AllowsCallInSplit", "true"},
 	}},
 	{"D5 call spends the shares of silent sites", expectViolation("E5: .* without contact"), []replacement{
 		{"control/round/call.go", "supply.sites[index].releasable = 0", ""},
