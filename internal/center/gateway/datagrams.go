@@ -60,7 +60,7 @@ func openDatagramSocket(address *net.TCPAddr) (*datagramSocket, error) {
 		return nil, errors.Join(err, first.Close())
 	}
 	defer file.Close()
-	err = errors.Join(err, first.SetReadBuffer(socketBufferBytes), first.SetWriteBuffer(socketBufferBytes))
+	err = errors.Join(first.SetReadBuffer(socketBufferBytes), first.SetWriteBuffer(socketBufferBytes))
 	for err == nil && len(s.writers) < writerCount {
 		var duplicate net.PacketConn
 		duplicate, err = net.FilePacketConn(file)

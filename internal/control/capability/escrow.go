@@ -146,7 +146,7 @@ func (e *Escrow) narrowAllowances(needed [][]Allowance) {
 		for position := range allowances {
 			if e.solution.slots[index].targetByRegion[e.sites[position].Region] == noTarget {
 				power, bounds := &allowances[position].Power, needed[index][position].Power
-				*power = lease.PowerRange{Min: power.Clamp(bounds.Min), Max: power.Clamp(bounds.Max)}
+				*power = power.ClampRange(bounds)
 			}
 		}
 	}

@@ -30,7 +30,7 @@ const (
 // Fleet is the input of every computation. Sites and Claims must not change after the first. It is not safe for
 // concurrent use.
 type Fleet struct {
-	// Sites lists the sites that can be steered now, by ascending Index.
+	// Sites lists the sites that can be dispatched now, by ascending Index.
 	Sites  []Site
 	Claims fleet.Claims
 

@@ -18,7 +18,7 @@ type Site struct {
 	// Region is not negative.
 	Region int
 	// Available is the power that the site can deliver now. Min equals Max for a site that cannot be
-	// steered, and Max is negative for a site that must charge.
+	// dispatched, and Max is negative for a site that must charge.
 	Available lease.PowerRange
 	// Sustained is the part of Available that the site can hold for about a minute. It is used first.
 	Sustained lease.PowerRange
@@ -47,7 +47,7 @@ func FindTarget(targets []Target, region int) *Target {
 	return nil
 }
 
-// scope is one order and the sites that it steers.
+// scope is one order and the sites that it controls.
 type scope struct {
 	target Target
 	// members are indexes of sites and setpoints.

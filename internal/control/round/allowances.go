@@ -2,11 +2,9 @@ package round
 
 import (
 	"cmp"
-	"slices"
 
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -27,7 +25,7 @@ func (l *leader) prepareAllowances(now fleet.UnixMilli) (needsSplit bool) {
 	var excess, ratedPower units.Watts
 	for _, allowance := range l.listAllowances(now) {
 		site, saved := &state.sites[allowance.Site], &l.State.Sites[allowance.Site]
-		if _, isUnresponsive := slices.BinarySearch(state.unresponsive, allowance.Site); isUnresponsive {
+		if state.isUnresponsive(allowance.Site) {
 			continue
 		}
 		// Sold energy outranks a demand limit (D1). exceedDemandLimit would ignore a power of zero.
@@ -56,7 +54,7 @@ func (l *leader) applyAllowances(at fleet.UnixMilli) {
 	for _, allowance := range l.listAllowances(at) {
 		site, power := &l.dispatch.sites[allowance.Site], allowance.Power
 		site.Preferred = power.Clamp(site.Preferred)
-		site.Sustained = lease.PowerRange{Min: power.Clamp(site.Sustained.Min), Max: power.Clamp(site.Sustained.Max)}
+		site.Sustained = power.ClampRange(site.Sustained)
 		if site.Offer != nil && l.sales.escrow.OverridesDemandLimits {
 			site.Offer.SustainedPeakHeadroom = min(site.Offer.PeakHeadroom, max(site.Available.Min-power.Min, 0))
 		}

@@ -97,6 +97,11 @@ func (s *callSupply) getDeficit() units.WattHours {
 	return max(s.remainingEnergy-s.sumEnergy((*callSource).getUsable), 0)
 }
 
+// getReplacement returns the part of the deficit that a release of shares would cover.
+func (s *callSupply) getReplacement() units.WattHours {
+	return min(s.getDeficit(), s.sumEnergy((*callSource).getUsefulRelease))
+}
+
 // getMinRelease returns the least energy that is worth a contact check: a tenth of a second of the call.
 func (s *callSupply) getMinRelease() units.WattHours {
 	return max(s.call.Power.For(100*time.Millisecond), 1)
@@ -113,15 +118,13 @@ func (s *callSupply) getLedgerHeadroom() units.WattHours {
 
 func (s *callSupply) needsRelease() bool {
 	earmarked := min(s.call.GetReleasableEnergy(s.now), s.sumEnergy((*callSource).getReleasable))
-	replacement := min(s.getDeficit(), s.sumEnergy((*callSource).getUsefulRelease))
-	return !s.call.HasSpent || min(max(earmarked, replacement), s.getLedgerHeadroom()) >= s.getMinRelease()
+	return !s.call.HasSpent || min(max(earmarked, s.getReplacement()), s.getLedgerHeadroom()) >= s.getMinRelease()
 }
 
 // releaseShares returns the lowered shares, and counts their energy as free. It releases the called energy once.
 // Beyond that it takes from the contingency only what replaces released energy that was lost with its site.
 func (s *callSupply) releaseShares() (shares fleet.SiteValues[units.WattHours]) {
-	replacement := min(s.getDeficit(), s.sumEnergy((*callSource).getUsefulRelease))
-	energy := min(max(s.call.GetReleasableEnergy(s.now), replacement), s.getLedgerHeadroom())
+	energy := min(max(s.call.GetReleasableEnergy(s.now), s.getReplacement()), s.getLedgerHeadroom())
 	isLowered := make([]bool, len(s.sites))
 	for _, getHeadroom := range []func(*callSource) units.WattHours{
 		(*callSource).getUsefulRelease, (*callSource).getReleasable,

@@ -1,8 +1,6 @@
 package round
 
 import (
-	"cmp"
-
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -11,7 +9,7 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// CopyCapability returns the claims and the sites that can be steered now. The copy outlives the view.
+// CopyCapability returns the claims and the sites that can be dispatched now. The copy outlives the view.
 func (v *View) CopyCapability() *capability.Fleet {
 	state := v.State
 	sites := make([]capability.Site, 0, len(v.Records))
@@ -22,8 +20,7 @@ func (v *View) CopyCapability() *capability.Fleet {
 		if !isDispatched || isFaulted || !v.Records[index].IsReachable(v.Now) {
 			continue
 		}
-		terms, rated := state.Economics.GetTerms(index), state.Sites[index].RatedPower
-		rated = min(rated, cmp.Or(status.RatedPower, rated))
+		terms, rated := state.Economics.GetTerms(index), v.getRatedPower(index)
 		site := capability.Site{
 			Index: index, Region: row.Region, Charge: status.Charge, Capacity: v.GetCapacity(index),
 			Floor: v.getRestLevel(index), Efficiency: terms.Efficiency,

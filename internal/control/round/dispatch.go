@@ -47,6 +47,11 @@ type dispatchState struct {
 	wakeAt units.Instant
 }
 
+func (s *dispatchState) isUnresponsive(site units.SiteIndex) bool {
+	_, isListed := slices.BinarySearch(s.unresponsive, site)
+	return isListed
+}
+
 // planDispatch saves the queued orders together with their timetables, or else corrects the timetables
 // for the power that unresponsive sites have stated and that responsive ones can no longer deliver.
 func (l *leader) planDispatch(view *View) *fleet.Command {
@@ -108,7 +113,7 @@ func (l *leader) describeSites(view *View, command *fleet.Command, targets []dis
 	state.minRoundTrip = lease.Duration
 	command.RegionPower = make([]units.Watts, len(l.State.Regions))
 	hasPlans := l.startSitePlans()
-	hasFleetOrder := slices.ContainsFunc(targets, func(target dispatch.Target) bool { return target.Region == dispatch.FleetRegion })
+	hasFleetOrder := dispatch.FindTarget(targets, dispatch.FleetRegion) != nil
 	for index := range units.SiteIndex(siteCount) {
 		row, record, site := &l.State.Ledger.Rows[index], &view.Records[index], &state.sites[index]
 		followsEnvelope := record.Status.Mode == wire.ModeLeased && record.Status.Limit != wire.LimitNoContact
@@ -183,8 +188,7 @@ func (l *leader) clearForcedCharges(view *View, targets []dispatch.Target, setpo
 			region := l.dispatch.sites[index].Region
 			return target.Power > 0 && (target.Region == region || target.Region == dispatch.FleetRegion)
 		}
-		_, isUnresponsive := slices.BinarySearch(l.dispatch.unresponsive, index)
-		if !isUnresponsive && slices.ContainsFunc(targets, isDischarge) {
+		if !l.dispatch.isUnresponsive(index) && slices.ContainsFunc(targets, isDischarge) {
 			setpoints[index] = 0
 		}
 	}
@@ -214,7 +218,7 @@ func (l *leader) saveTimetables(intervals []fleet.TargetInterval, command *fleet
 func describeResponsiveSite(view *View, index units.SiteIndex) dispatch.Site {
 	row, site, status := &view.State.Ledger.Rows[index], &view.State.Sites[index], &view.Records[index].Status
 	rated := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}
-	available := lease.PowerRange{Min: rated.Clamp(status.Available.Min), Max: rated.Clamp(status.Available.Max)}
+	available := rated.ClampRange(status.Available)
 	headroom := max(status.Charge-max(view.State.GetFloors(index).Total(), status.RestLevel), 0)
 	// A site at its floor adds no power to a peak order, so dispatch keeps or restores the 1% of capacity that shares leave free.
 	capacity := view.GetCapacity(index)

@@ -16,6 +16,12 @@ func (v *View) GetCapacity(site units.SiteIndex) units.WattHours {
 	return min(registered, cmp.Or(v.Records[site].Status.Capacity, registered))
 }
 
+// getRatedPower returns the smaller of a site's registered and installed powers.
+func (v *View) getRatedPower(site units.SiteIndex) units.Watts {
+	registered := v.State.Sites[site].RatedPower
+	return min(registered, cmp.Or(v.Records[site].Status.RatedPower, registered))
+}
+
 // getInstalledDelivery returns the delivery of a site's share at the power that its battery can discharge now (E8).
 func (v *View) getInstalledDelivery(site units.SiteIndex) escrow.Delivery {
 	delivery, status := v.State.GetDelivery(site), &v.Records[site].Status

@@ -40,10 +40,10 @@ type leader struct {
 	raises     raiseState
 }
 
-func newLeader(replica *Engine, term uint64, random uint32, now units.Instant) *leader {
+func newLeader(engine *Engine, term uint64, random uint32, now units.Instant) *leader {
 	return &leader{
-		Engine: replica, term: term,
-		deliveries: make([]delivery, len(replica.State.Sites)),
+		Engine: engine, term: term,
+		deliveries: make([]delivery, len(engine.State.Sites)),
 		checks:     contactChecks{token: uint64(random) << 31},
 		sitePlans:  sitePlanState{savedUntil: now.Add(replanTimeout)},
 		allocation: allocationState{nextAt: now.Add(allocationStartDelay), electedAt: now},

@@ -1,7 +1,6 @@
 package round
 
 import (
-	"cmp"
 	"time"
 
 	"zephra.example/zephra/internal/control/dispatch"
@@ -137,8 +136,7 @@ func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.
 
 // getMaxChargePower returns the magnitude of the power at which a site below its floor charges.
 func (v *View) getMaxChargePower(site units.SiteIndex) units.Watts {
-	power, status := v.State.Sites[site].RatedPower, &v.Records[site].Status
-	power = min(power, cmp.Or(status.RatedPower, power))
+	power, status := v.getRatedPower(site), &v.Records[site].Status
 	if limit := v.State.Economics.GetTerms(site).Import; limit.IsSet {
 		// A load that is at the limit now is unlikely to stay there, so it does not force the floor days ahead.
 		power = min(power, max(limit.Power-status.Load, limit.Power/10))

@@ -55,6 +55,11 @@ type PowerRange struct {
 // Clamp returns the value in the range that is nearest to power.
 func (r PowerRange) Clamp(power units.Watts) units.Watts { return min(max(power, r.Min), r.Max) }
 
+// ClampRange clamps both ends of other.
+func (r PowerRange) ClampRange(other PowerRange) PowerRange {
+	return PowerRange{Min: r.Clamp(other.Min), Max: r.Clamp(other.Max)}
+}
+
 // Envelope is a site's whole granted state, never a delta.
 type Envelope struct {
 	ClusterID ClusterID

@@ -32,13 +32,13 @@ var mutants = []mutant{
 		{"protocol/lease/timing.go", "Duration + Duration/driftDivisor + expiryGuard", "Duration - expiryGuard"},
 	}},
 	{"L3 only the leader notes anchors", expectViolation("L3: "), []replacement{
-		{"control/round/replica.go", "r.anchorAppliedAt[site] = now", "if r.leader != nil { r.anchorAppliedAt[site] = now }"},
+		{"control/round/engine.go", "r.anchorAppliedAt[site] = now", "if r.leader != nil { r.anchorAppliedAt[site] = now }"},
 	}},
 	{"L3 failover restarts the wait", detector{"simulation/dst", "TestLeaderChangesDoNotPostponeExpiry", "lease state 45 s after the cut"}, []replacement{
-		{"control/round/replica.go", "r.leader = newLeader(r, term, random, now)", "r.Restore(r.State, now); r.leader = newLeader(r, term, random, now)"},
+		{"control/round/engine.go", "r.leader = newLeader(r, term, random, now)", "r.Restore(r.State, now); r.leader = newLeader(r, term, random, now)"},
 	}},
 	{"L3 snapshot skips the wait", detector{"control/round", "TestRestoredReplicaWaitsAFullLease", "lease state before the full wait"}, []replacement{
-		{"control/round/replica.go", "r.anchorAppliedAt = append(r.anchorAppliedAt, now)", "r.anchorAppliedAt = append(r.anchorAppliedAt, 0)"},
+		{"control/round/engine.go", "r.anchorAppliedAt = append(r.anchorAppliedAt, now)", "r.anchorAppliedAt = append(r.anchorAppliedAt, 0)"},
 	}},
 	{"L4 expiry ignores its anchor", detector{"control/round", "TestRenewalSurvivesExpiryAndReassignmentInEveryOrder", "the site holds a live lease"}, []replacement{
 		{"control/escrow/ledger.go", " && row.Anchor == anchor", ""},
@@ -153,8 +153,8 @@ var mutants = []mutant{
 		{"control/escrow/call.go", "l.ActiveCommitment-energy", "l.ActiveCommitment-2*energy"},
 	}},
 	{"D5 call releases more than its energy", expectViolation("P6: a standby call"), []replacement{
-		{"control/round/call_supply.go", "max(s.call.GetReleasableEnergy(s.now), replacement)",
-			"2*s.call.GetEnergy()+replacement"},
+		{"control/round/call_supply.go", "max(s.call.GetReleasableEnergy(s.now), s.getReplacement())",
+			"2*s.call.GetEnergy()+s.getReplacement()"},
 	}},
 	{"D5 call in a split ignores the setting", expectViolation("P4: a lowering is saved"), []replacement{
 		{"control/round/call.go", "l.State.Standby.AllowsCallInSplit", "true"},

@@ -27,7 +27,7 @@ func requireAtLeast(name wire.Limit, power units.Watts) constraint {
 func solveConstraints(constraints []constraint, setpoint units.Watts) (lease.PowerRange, wire.Limit) {
 	allowed, binding := lease.PowerRange{Min: math.MinInt64, Max: math.MaxInt64}, wire.LimitNone
 	for _, next := range constraints {
-		narrowed := lease.PowerRange{Min: allowed.Clamp(next.power.Min), Max: allowed.Clamp(next.power.Max)}
+		narrowed := allowed.ClampRange(next.power)
 		if narrowed.Clamp(setpoint) != allowed.Clamp(setpoint) {
 			binding = next.name
 		}

@@ -24,7 +24,7 @@ type Engine struct {
 	leader *leader
 }
 
-// NewEngine returns a replica with the state of a new cluster.
+// NewEngine returns an Engine with the state of a new cluster.
 func NewEngine(contacts *contact.Exchange) *Engine {
 	return &Engine{State: fleet.NewState(), Contacts: contacts}
 }
@@ -83,7 +83,7 @@ func (r *Engine) Submit(change fleet.Change) bool {
 	return r.leader != nil
 }
 
-// Plan returns the leader's next actions. Call it after each Submit, Apply and batch of records, and at Plan.WakeAt.
+// Plan returns the leader's next actions. Call it after each Submit, Apply and batch of records, and at its WakeAt.
 func (r *Engine) Plan(at contact.Time) Proposal {
 	if r.leader == nil {
 		return Proposal{}
