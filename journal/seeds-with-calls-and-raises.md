@@ -70,3 +70,8 @@ The package then took about 260 s, of which `TestLongProfiles` took 170 s. Hashi
 | A garbage collection target of 400% instead of 1,600% | 13.4 to 14.4 s. |
 | No test for zero before visiting a struct | 317 against 311 µs for one sample. |
 | At least 8 windows for short slices | Rejected, because it finds a divergence in a small fleet up to 8 times later. |
+
+## A fix that masked a mutant
+
+ab7c5a6 checks `standby_call_in_split` again when a release is applied. The mutant that ignores this setting disabled only the leader's check, so it then survived.
+It now disables both, and seed 5 detects it as before.

@@ -216,3 +216,7 @@ Schools mostly lose on single hot afternoons, which would need a temperature for
 With 2c8e5b5, `TestRaiseIsPlannedAndEndsByItselfAfterAFailover` failed twice: a new site's plan for a raise peaked at 202 kW, against a limit of 185 kW.
 It passes without that commit, which is reverted until the cause is known. The first run's figures therefore apply. A new site's charging can
 again set a demand peak, and the Saturday forecast test is absent again.
+
+The same commit made the small `earning` scenario fail its test, which first looked unrelated because a rerun passed. The checker counted both orders as infeasible
+in 5 of 12 runs with the commit, and in none of 12 without it. The fleet met both within 6 ms in the run that was read. The likely cause is that the checker derives feasibility
+from the import limits before an order, and a new site's limits had become tighter.
