@@ -20,22 +20,28 @@ type releasedEntry struct {
 	Data, Snapshot []byte
 }
 
-// readReleasedLogs returns the logs of ten runs of the deterministic simulation of release 74a05a9.
-func readReleasedLogs(t *testing.T) (logs [][]releasedEntry) {
-	file, err := os.Open("testdata/74a05a9-logs.gob.gz")
+// readReleasedLogs returns the logs of at least ten runs of a release's deterministic simulation.
+func readReleasedLogs(t *testing.T, release string) (logs [][]releasedEntry) {
+	file, err := os.Open("testdata/" + release + "-logs.gob.gz")
 	require.NoError(t, err)
 	defer file.Close()
 	decompressed, err := gzip.NewReader(file)
 	require.NoError(t, err)
 	require.NoError(t, gob.NewDecoder(decompressed).Decode(&logs))
-	require.Len(t, logs, 10)
+	require.GreaterOrEqual(t, len(logs), 10)
 	return logs
 }
 
 // Replicas have checkpoints at different indexes. They agree after an upgrade only if a replay of old entries gives
-// exactly the state of the old snapshot, so an entry of format 1 must leave every newer field zero.
-func TestEntriesOfFormat1ReplayToTheReleasedSnapshots(t *testing.T) {
-	for logIndex, entries := range readReleasedLogs(t) {
+// exactly the state of the old snapshot, so a released entry must leave every newer field zero.
+func TestReleasedEntriesReplayToTheReleasedSnapshots(t *testing.T) {
+	for _, release := range []string{"74a05a9", "b11ac84"} {
+		t.Run(release, func(t *testing.T) { replayReleasedLogs(t, readReleasedLogs(t, release)) })
+	}
+}
+
+func replayReleasedLogs(t *testing.T, logs [][]releasedEntry) {
+	for logIndex, entries := range logs {
 		actual := NewState()
 		for _, entry := range entries {
 			command, err := DecodeCommand(entry.Data)
