@@ -79,6 +79,9 @@ type Envelope struct {
 	FallbackPower PowerRange
 	// Meter bounds the power through the grid connection.
 	Meter MeterLimits
+	// IsIslandLossSaved states that the log holds a status, no older than Anchor, in which the site is islanded and
+	// holds no share. The ledger then counts nothing for that island (S4).
+	IsIslandLossSaved bool
 }
 
 // GetTimetable returns the setpoints, with their origin at the send time of Anchor.

@@ -49,6 +49,7 @@ func codeEnvelope(c *codec.Codec, envelope *lease.Envelope) {
 	codec.Struct(c, 8, &envelope.FallbackPower, codePowerRange)
 	codec.Struct(c, 9, &envelope.Meter, CodeMeterLimits)
 	codePowerChanges(c, 10, &envelope.Changes)
+	codec.Bool(c, 15, &envelope.IsIslandLossSaved)
 }
 
 // CodePowerChange is the layout of an item in a packed list of changes.

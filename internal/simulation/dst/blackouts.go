@@ -23,9 +23,10 @@ func (s *simulation) startBlackout() {
 }
 
 // updateApplicableFloor returns the total floor that applies now. An island releases the client's reserve, and from
-// the sure expiry of its lease also the share (S4).
+// the saving of its loss or the sure expiry of its lease also the share (S4).
 func (h *siteHost) updateApplicableFloor(isIslanded bool) units.WattHours {
-	h.isShareReleased = isIslanded && (h.isShareReleased || h.sim.now > h.leaseDeadline.Add(expiryGuard))
+	hasExpired := h.sim.now > h.leaseDeadline.Add(expiryGuard)
+	h.isShareReleased = isIslanded && (h.isShareReleased || hasExpired || h.applied.IsIslandLossSaved)
 	truth := siteTruth{applied: h.applied}
 	if isIslanded {
 		truth.applied.ClientReserve = 0

@@ -55,6 +55,8 @@ type Apply struct {
 	// HasImportLimit is true if the site holds its import under ImportLimit in fallback.
 	HasImportLimit bool        `json:"has_import_limit,omitempty"`
 	ImportLimit    units.Watts `json:"import_limit_w,omitempty"`
+	// IsIslandLossSaved is true if the center counts no share for the island that the site has reported.
+	IsIslandLossSaved bool `json:"island_loss_saved,omitempty"`
 	// AnchorSequence is the sequence number of the anchor's Reading in the current boot.
 	AnchorSequence uint64 `json:"anchor"`
 }

@@ -25,11 +25,11 @@ func (s state) getIslandFloor() float64 {
 	return s.getTotalFloor()
 }
 
-// updateApplicableFloor returns the total floor that applies from t. An island keeps the share until its lease has
-// surely expired, and always keeps the maker's minimum (S4).
+// updateApplicableFloor returns the total floor that applies from t. An island keeps the share until its loss is
+// saved or its lease has surely expired, and always keeps the maker's minimum (S4).
 func (f *floorTracker) updateApplicableFloor(part *segment, current *state, t units.Instant) float64 {
 	hasExpired := current.anchoredAt != 0 && t >= current.anchoredAt.Add(expiryWait)
-	f.isShareReleased = part.isIslanded && (f.isShareReleased || hasExpired)
+	f.isShareReleased = part.isIslanded && (f.isShareReleased || hasExpired || current.IsIslandLossSaved)
 	switch {
 	case f.isShareReleased:
 		return float64(current.MakerMinimum)

@@ -135,6 +135,9 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, nextTick 
 		c.contactEnd = c.reportedEnd
 	}
 	c.mode, c.envelope, c.appliedAt = wire.ModeLeased, envelope, now.Instant
+	if envelope.IsIslandLossSaved {
+		c.regulator.island.recordSavedLoss(c.reports[index].sentAt)
+	}
 	c.grantedEnd, c.leaseEnd = leaseEnd, min(leaseEnd, c.contactEnd)
 	importLimit := envelope.Meter.Import
 	if demand := envelope.Meter.FallbackDemand; !importLimit.IsSet || demand.IsSet && demand.Power < importLimit.Power {
@@ -147,6 +150,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, nextTick 
 		Setpoint:    envelope.Setpoint, AnchorSequence: envelope.Anchor.Sequence,
 		HasMeterLimits: importLimit.IsSet || envelope.Meter.Export.IsSet,
 		HasImportLimit: importLimit.IsSet, ImportLimit: importLimit.Power,
+		IsIslandLossSaved: envelope.IsIslandLossSaved,
 	}})
 }
 

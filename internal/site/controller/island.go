@@ -34,6 +34,12 @@ func (i *island) addSample(now units.Instant, isIslanded bool) {
 	}
 }
 
+// recordSavedLoss releases the share if the report that was sampled at reportedAt belongs to the present island.
+// Between two islands the site may have acknowledged the share again.
+func (i *island) recordSavedLoss(reportedAt units.Instant) {
+	i.isShareReleased = i.isShareReleased || i.isActive() && reportedAt >= i.since
+}
+
 // releaseFloors returns the floor that applies under target. Only an island that has lasted releases any energy.
 func (i *island) releaseFloors(now units.Instant, target goal) units.WattHours {
 	if !target.hasFloor || !i.isActive() || now.Sub(i.since) < confirmationTime {

@@ -109,3 +109,21 @@ func TestRefillAfterAnIslandSetsNoDemandPeak(t *testing.T) {
 		}
 	}
 }
+
+func TestIslandUsesTheShareOnlyOnceItsOwnLossIsSaved(t *testing.T) {
+	f := newIslandFixture(t, 0)
+	grantSavedLoss := func(anchor lease.Anchor) {
+		envelope := f.createEnvelope(0, 0)
+		envelope.Floors, envelope.Anchor, envelope.IsIslandLossSaved = islandFloors, anchor, true
+		f.grantEnvelope(envelope)
+		f.renewFloors(islandFloors, lease.MeterLimit{}, 10*time.Minute)
+	}
+	earlierAnchor := f.getStatus().Anchor
+	assertEqual(t, "error", f.battery.ApplyEvents(gridEvents[:1]), nil)
+	f.advanceTime(2 * lease.ReportInterval)
+	grantSavedLoss(earlierAnchor)
+	f.assertRestsAt(islandFloors.MakerMinimum + islandFloors.Share)
+	grantSavedLoss(f.getStatus().Anchor)
+	f.assertRestsAt(islandFloors.MakerMinimum)
+	assertEqual(t, "Held", f.getStatus().Held, 0)
+}
