@@ -87,6 +87,7 @@ type Incoming struct {
 // HandleBatches processes batches in order, under one acquisition of the lock. It changes batches and their records.
 func (n *Node) HandleBatches(batches ...Incoming) {
 	batches = slices.DeleteFunc(batches, func(incoming Incoming) bool { return n.host.IsNodeRemoved(incoming.From) })
+	batches = n.removeInvalidInput(batches)
 	var divergences []contact.Divergence
 	var probeToken uint64
 	awaitsEcho := false

@@ -7,6 +7,9 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/control/contact"
@@ -49,6 +52,8 @@ type Node struct {
 	host      Host
 	logger    *slog.Logger
 	outbox    recordOutbox
+	// invalidInputLog limits the log records about invalid batches.
+	invalidInputLog rate.Sometimes
 	// fleetTimeOffset is fleet time minus monotonic time, in nanoseconds.
 	fleetTimeOffset atomic.Int64
 	lastHashPeriod  fleet.UnixMilli
@@ -57,7 +62,10 @@ type Node struct {
 
 // New returns a node with the state of a new cluster.
 func New(clusterID lease.ClusterID, contacts *contact.Exchange, host Host, logger *slog.Logger) *Node {
-	return &Node{Engine: round.NewEngine(contacts), clusterID: clusterID, host: host, logger: logger}
+	return &Node{
+		Engine: round.NewEngine(contacts), clusterID: clusterID, host: host, logger: logger,
+		invalidInputLog: rate.Sometimes{Interval: time.Second},
+	}
 }
 
 // GetPresentView returns a view that is valid while the caller holds the lock.

@@ -33,6 +33,7 @@ type connection struct {
 	// packets wait for handlePackets. datagramAddress is the source of the newest authentic one.
 	packets         []receivedPacket
 	datagramAddress net.Addr
+	route           datagramRoute
 	// unsentPacket and deadline are the session's packet, if any, and its deadline after the newest flushOutbox.
 	unsentPacket [1][]byte
 	deadline     units.Instant
@@ -83,6 +84,7 @@ func (c *connection) openSession(ctx context.Context) error {
 		return err
 	}
 	c.session = c.server.OpenSession(clock.Now(), id, auth.GetSiteKey(state), (*datagram.Secret)(material), c)
+	c.route = newDatagramRoute(c.socket.LocalAddr(), c.socket.RemoteAddr())
 	return c.socket.Detach()
 }
 

@@ -137,7 +137,7 @@ func (l *loop) collectPackets(packets []receivedPacket) {
 	l.batch = l.batch[:0]
 	for _, packet := range packets {
 		c, exists := l.FindOutput(packet.data).(*connection)
-		if !exists {
+		if !exists || !c.route.acceptsSource(packet.source) {
 			continue
 		}
 		if len(c.packets) == 0 {
@@ -182,7 +182,9 @@ func (l *loop) sendPackets() int {
 	messages := l.messages[:0]
 	for _, c := range l.batch {
 		if c.unsentPacket[0] != nil {
-			messages = append(messages, ipv4.Message{Buffers: c.unsentPacket[:], Addr: c.datagramAddress})
+			messages = append(messages, ipv4.Message{
+				Buffers: c.unsentPacket[:], Addr: c.datagramAddress, OOB: c.route.sourceControl,
+			})
 		}
 	}
 	var callCount atomic.Uint32

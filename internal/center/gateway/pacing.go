@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net"
 	"syscall"
+
+	"zephra.example/zephra/internal/identity/auth"
 )
 
 // A handshake costs as much CPU as a hundred reports. These rates are per pass of the loop, so they fall
@@ -27,13 +29,14 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	return l.Listener.Accept()
 }
 
-func limitBacklog(listener net.Listener) error {
+// configureListener sets the backlog, and the segment size that accepted connections inherit and advertise.
+func configureListener(listener net.Listener) error {
 	raw, err := listener.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
 	}
 	controlErr := raw.Control(func(descriptor uintptr) { err = syscall.Listen(int(descriptor), listenBacklog) })
-	return errors.Join(controlErr, err)
+	return errors.Join(controlErr, err, auth.LimitSegmentSize(raw))
 }
 
 func (l *loop) grantAccepts(count int) {

@@ -58,7 +58,7 @@ func New(config Config) *Server {
 
 // Serve accepts sites from a TCP listener until ctx ends, and then closes the listener and all connections.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
-	if err := limitBacklog(listener); err != nil {
+	if err := configureListener(listener); err != nil {
 		return err
 	}
 	poller, err := netpoll.NewPoller[*connection]()

@@ -47,6 +47,7 @@ func (s *Session) handleStatus(now units.Instant, status *wire.Status, isUrgent 
 		return err
 	}
 	s.site.limitToRatings(&record.Status)
+	s.removeUnissued(&record.Status)
 	s.siteClock.addRecord(&record)
 	s.record, s.hasNewRecord, s.isRecordUrgent = record, true, s.isRecordUrgent || isUrgent
 	return nil

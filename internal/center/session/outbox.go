@@ -13,6 +13,8 @@ type outbox struct {
 	grant wire.Grant
 	// probe is due if its token is not zero.
 	probe wire.Probe
+	// maxProbeToken is the highest token of any probe of the session.
+	maxProbeToken uint64
 	// receipt collects ranges until it is due.
 	receipt                                 wire.Receipt
 	isGrantDue, isReceiptDue, isTakeoverDue bool

@@ -31,6 +31,7 @@ func (s Site) limitToRatings(status *wire.Status) {
 	}
 	rated := lease.PowerRange{Min: -s.RatedPower, Max: s.RatedPower}
 	status.Power, status.Setpoint = rated.Clamp(status.Power), rated.Clamp(status.Setpoint)
+	status.BackupPower = rated.Clamp(status.BackupPower)
 	status.Available = rated.ClampRange(status.Available)
 	for _, timetable := range []*lease.Timetable{&status.Statement.Power, &status.Statement.PowerWithoutReceipt} {
 		timetable.Initial = rated.Clamp(timetable.Initial)

@@ -71,6 +71,8 @@ type Session struct {
 	solicitedCount    int
 	backlogLimiter    *rate.Limiter
 	isBacklogInFlight bool
+	// emptyPacketLimiter limits the packets that deliver no message.
+	emptyPacketLimiter *rate.Limiter
 
 	// mutex protects outbox.
 	mutex  sync.Mutex
@@ -83,8 +85,9 @@ func (t *Table) OpenSession(
 ) *Session {
 	return &Session{
 		table: t, output: output, id: id, key: key, secret: secret, lastMessageAt: now,
-		limiter:        rate.NewLimiter(unsolicitedRate, unsolicitedBurst),
-		backlogLimiter: rate.NewLimiter(backlogRate, backlogBurst),
+		limiter:            rate.NewLimiter(unsolicitedRate, unsolicitedBurst),
+		backlogLimiter:     rate.NewLimiter(backlogRate, backlogBurst),
+		emptyPacketLimiter: rate.NewLimiter(emptyPacketRate, emptyPacketBurst),
 	}
 }
 

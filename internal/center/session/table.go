@@ -245,7 +245,7 @@ func (t *Table) SendProbe(token uint64) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for session := range t.primaries.iterateSessions {
-		session.updateOutbox(func(o *outbox) { o.probe.Token = token })
+		session.updateOutbox(func(o *outbox) { o.probe.Token, o.maxProbeToken = token, max(o.maxProbeToken, token) })
 	}
 	t.config.FlushOutput()
 }

@@ -186,13 +186,13 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) {
 	if batch.EchoIncarnation != e.incarnation {
 		return // The age of the records is unbounded. The sender repeats them once it has heard this process.
 	}
-	link.publishedThrough = max(link.publishedThrough, batch.Echo.Stamp)
+	link.publishedThrough = max(link.publishedThrough, min(batch.Echo.Stamp, now))
 	for index := range batch.Records {
 		record := &batch.Records[index]
-		record.Node = from
+		record.Node, record.relayedAt = from, now
 		record.driftMargin = lease.BoundDrift(record.ReceivedAt.Sub(batch.Echo.ReceivedAt))
 		for _, instant := range []*units.Instant{&record.SampledAt, &record.ContactAt, &record.ReceivedAt} {
-			*instant = batch.Echo.ComputeEarliest(*instant)
+			*instant = min(batch.Echo.ComputeEarliest(*instant), now)
 		}
 	}
 	e.Store(batch.Records)

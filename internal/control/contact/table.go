@@ -28,6 +28,8 @@ type StatusRecord struct {
 	SampledAt, ContactAt, ReceivedAt units.Instant
 	// driftMargin is the amount by which Exchange.Receive lowered those instants for a drift that is usually absent.
 	driftMargin time.Duration
+	// relayedAt is the local time at which the record arrived from another node, and so an upper bound of ReceivedAt.
+	relayedAt units.Instant
 	// Table.Store sets clockOffset, and isSpareClosed if the site's host closed the spare connection after the status.
 	clockOffset   clockOffset
 	isSpareClosed bool
@@ -79,6 +81,8 @@ func (r *StatusRecord) supersedes(stored *StatusRecord) bool {
 		return true
 	case r.Status.Anchor.BootID != stored.Status.Anchor.BootID:
 		return r.ContactAt > stored.ContactAt
+	case r.ContactAt > max(stored.ReceivedAt, stored.relayedAt) && r.Status.Sequence < stored.Status.Sequence:
+		return true // The status echoes a message that followed the stored one, whose sequence is therefore false (R5).
 	case r.Status.Sequence == stored.Status.Sequence:
 		return r.Disconnected && r.Closure >= stored.Closure
 	default:
@@ -107,8 +111,8 @@ func (t *Table) ListBySite(siteCount int) []StatusRecord {
 }
 
 func (t *Table) getRecord(site units.SiteIndex) *StatusRecord {
-	t.Grow(int(site) + 1) // The sender may have applied more of the log than this node.
 	if t.positions == nil {
+		t.extendRecords(int(site) + 1) // The sender may have applied more of the log than this node.
 		return &t.Records[site]
 	}
 	position, exists := t.positions[site]
@@ -122,9 +126,13 @@ func (t *Table) getRecord(site units.SiteIndex) *StatusRecord {
 // Grow extends the table to at least siteCount records.
 func (t *Table) Grow(siteCount int) {
 	t.siteCount = max(t.siteCount, siteCount)
-	if missingCount := siteCount - len(t.Records); missingCount > 0 && t.positions == nil {
-		t.Records = append(t.Records, make([]StatusRecord, missingCount)...)
+	if t.positions == nil {
+		t.extendRecords(siteCount)
 	}
+}
+
+func (t *Table) extendRecords(count int) {
+	t.Records = append(t.Records, make([]StatusRecord, max(count-len(t.Records), 0))...)
 }
 
 // Store saves each record that is newer than the stored one.

@@ -55,6 +55,9 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 		if status.Flags&wire.FlagChargeInvalid != 0 || status.Faults&wire.FaultTimerUntested != 0 {
 			ack.Version = lease.Version{} // Held is unproven, so it may lower the count but confirms no newer floors.
 		}
+		if l.State.Version.Before(ack.Version) {
+			ack.Version = lease.Version{} // A node of an older release passes on versions that were never issued (R5).
+		}
 		if isLeaseResumed || record.IsReachable(view.Now) && l.State.Ledger.IsChangedBy(site, ack) {
 			command.Acknowledgements.Add(site, ack)
 		}

@@ -5,14 +5,37 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 
 	"golang.org/x/net/proxy"
 )
 
+// siteSegmentSize fits the least MTU of IPv6, 1280 bytes, with the IP and TCP headers.
+const siteSegmentSize = 1220
+
+// LimitSegmentSize keeps the TCP segments of a site's connection small in both directions. A cellular path often has
+// an MTU below that of the interfaces, and drops larger packets without the ICMP message that would reveal it.
+// The socket must not be connected yet.
+func LimitSegmentSize(socket syscall.RawConn) (err error) {
+	controlErr := socket.Control(func(descriptor uintptr) {
+		err = syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, siteSegmentSize)
+	})
+	return errors.Join(controlErr, err)
+}
+
+// DialFromSite is DialTCP with LimitSegmentSize.
+func DialFromSite(ctx context.Context, address, proxyAddress, name string) (net.Conn, error) {
+	control := func(_, _ string, socket syscall.RawConn) error { return LimitSegmentSize(socket) }
+	return dialWith(ctx, &net.Dialer{KeepAlive: -1, Control: control}, address, proxyAddress, name)
+}
+
 // DialTCP connects to address, through the SOCKS5 proxy at proxyAddress unless that is empty.
 // name identifies the caller to the proxy. The result is a *net.TCPConn.
 func DialTCP(ctx context.Context, address, proxyAddress, name string) (net.Conn, error) {
-	direct := &net.Dialer{KeepAlive: -1}
+	return dialWith(ctx, &net.Dialer{KeepAlive: -1}, address, proxyAddress, name)
+}
+
+func dialWith(ctx context.Context, direct *net.Dialer, address, proxyAddress, name string) (net.Conn, error) {
 	if proxyAddress == "" {
 		return direct.DialContext(ctx, "tcp", address)
 	}

@@ -120,7 +120,7 @@ func (c client) requestCertificate(ctx context.Context, protocol string, message
 func (c client) exchangeMessages(ctx context.Context, address, protocol string, message request) (reply response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	plain, err := auth.DialTCP(ctx, address, c.proxy, c.siteID)
+	plain, err := auth.DialFromSite(ctx, address, c.proxy, c.siteID)
 	if err != nil {
 		return reply, err
 	}

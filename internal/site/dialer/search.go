@@ -90,8 +90,8 @@ func (d *Dialer) cancelAttempts(isMatch func(*Link) bool) {
 func (d *Dialer) failAttempt(now controller.Time, link *Link, reason error) {
 	link.Abort(reason)
 	d.config.Site.HandleFailure(now, reason)
+	d.config.Network.ReportFailure(link.NodeIndex, reason)
 	if link == d.attempts[len(d.attempts)-1] {
-		d.config.Network.ReportFailure(link.NodeIndex, reason)
 		d.nextAttemptAt = now.Instant.Add(d.schedule.endAttempt(now.Instant, link.isConnected))
 	}
 	if link.isConnected && !link.IsSpare {

@@ -68,7 +68,7 @@ type connection struct {
 
 func (c *connection) openStream() error {
 	address := c.settings.GetDialAddress(c.process.config.Nodes[c.link.NodeIndex])
-	plain, err := auth.DialTCP(c.ctx, address, c.settings.Proxy, c.settings.ID)
+	plain, err := auth.DialFromSite(c.ctx, address, c.settings.Proxy, c.settings.ID)
 	if err != nil {
 		return err
 	}
