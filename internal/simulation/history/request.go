@@ -34,6 +34,8 @@ type Request struct {
 	Schedule          *Schedule        `json:"schedule,omitempty"`
 	WithdrawnSchedule uint64           `json:"withdrawn_schedule,omitempty"`
 	Reserve           *ReserveChange   `json:"reserve,omitempty"`
+	Raise             *Raise           `json:"raise,omitempty"`
+	Service           *ServiceChange   `json:"service,omitempty"`
 	Commitment        *units.WattHours `json:"commitment_wh,omitempty"`
 	Rebalance         bool             `json:"rebalance,omitempty"`
 	Decommission      *Decommission    `json:"decommission,omitempty"`
@@ -75,6 +77,20 @@ type ReserveChange struct {
 	ClientReserve units.WattHours `json:"client"`
 }
 
+// Raise is a temporary raise of the client reserves of Sites to Percent of their capacities.
+type Raise struct {
+	Sites   []string      `json:"sites"`
+	Percent float64       `json:"percent"`
+	ReadyBy units.Instant `json:"ready_by"`
+	Until   units.Instant `json:"until"`
+}
+
+// ServiceChange takes one site out of service, or returns it.
+type ServiceChange struct {
+	Site        string `json:"site"`
+	IsInService bool   `json:"in_service,omitempty"`
+}
+
 // Decommission retires one site, or revokes its certificate.
 type Decommission struct {
 	Site         string `json:"site"`
@@ -98,7 +114,7 @@ type Read struct {
 	// Auxiliary is true for a read that is not part of the load, such as the final read of each
 	// site. It is checked, but excluded from the latency figures.
 	Auxiliary bool `json:"auxiliary,omitempty"`
-	// ClientReserve and Commitment are the saved targets, whether or not they are still pending.
+	// ClientReserve and Commitment are the saved targets, pending or not, and without temporary raises.
 	ClientReserve *units.WattHours `json:"client,omitempty"`
 	Commitment    *units.WattHours `json:"commitment_wh,omitempty"`
 	// ActiveCommitment is the part of Commitment that the center shows as no longer pending.

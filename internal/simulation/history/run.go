@@ -62,6 +62,8 @@ type Fault struct {
 	// Direction is "both" (or empty), "uplink" or "downlink".
 	Direction string        `json:"direction,omitempty"`
 	Delay     time.Duration `json:"delay_ns,omitempty"`
+	// Position is where a cut lies, from 0 at the center to 1 at the site.
+	Position *float64 `json:"position,omitempty"`
 	// Offset is the size of a clock step.
 	Offset time.Duration `json:"offset_ns,omitempty"`
 	// Disk is "intact" (or empty), "empty" or "stale".

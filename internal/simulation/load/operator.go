@@ -93,6 +93,23 @@ func (o *Operator) Rebalance(ctx context.Context, scheduledAt units.Instant, wei
 	o.recordRequest(request, change.Version, err)
 }
 
+// RaiseReserves starts a temporary raise.
+func (o *Operator) RaiseReserves(ctx context.Context, scheduledAt units.Instant, raise history.Raise) {
+	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Raise: &raise}
+	terms := client.RaiseTerms{
+		ReservePercent: raise.Percent, ReadyBy: o.convertToCalendar(raise.ReadyBy), Until: o.convertToCalendar(raise.Until),
+	}
+	change, err := o.Client.StartReserveRaise(ctx, client.ReserveRaiseRequest{RaiseTerms: terms, SiteIDs: raise.Sites})
+	o.recordRequest(request, change.Version, err)
+}
+
+// SetService takes a site out of service, or returns it.
+func (o *Operator) SetService(ctx context.Context, scheduledAt units.Instant, service history.ServiceChange) {
+	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Service: &service}
+	change, err := o.Client.SetSiteService(ctx, service.Site, service.IsInService)
+	o.recordRequest(request, change.Version, err)
+}
+
 // DecommissionSite retires a site, or revokes its certificate.
 func (o *Operator) DecommissionSite(ctx context.Context, scheduledAt units.Instant, decommission history.Decommission) {
 	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Decommission: &decommission}

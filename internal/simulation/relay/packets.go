@@ -115,7 +115,7 @@ func (r *packetRelay) relayPacket(packet []byte) {
 		}
 		queue := r.queues[packet[destinationOffset+3]%writerCount]
 		exchangeAddresses(packet)
-		queue.addPacket(link.deliverAt, packet)
+		queue.addPacket(link.deliverAt, delayedPacket{transit{route, isUplink, time.Until(link.deliverAt)}, packet})
 	}
 	r.links[direction] = link
 }
@@ -123,7 +123,11 @@ func (r *packetRelay) relayPacket(packet []byte) {
 func (r *packetRelay) writePackets(queue *delayQueue) error {
 	for ; ; time.Sleep(delayResolution) {
 		for _, packet := range queue.takeDuePackets(time.Now()) {
-			if _, err := unix.Write(r.device, packet); err != nil {
+			if r.rules.isCutInTransit(packet.transit) {
+				continue
+			}
+			_, err := unix.Write(r.device, packet.bytes)
+			if err != nil {
 				return fmt.Errorf("write to device %s: %w", deviceName, err)
 			}
 		}

@@ -236,3 +236,14 @@ func BenchmarkRoundTrip(b *testing.B) {
 		})
 	}
 }
+
+func TestCutHoldsOnlyDataThatHasNotPassedItsPosition(t *testing.T) {
+	// The cut began 40 minutes ago, so data with a transit of an hour had then covered a third of the link.
+	for _, c := range []struct {
+		position           float64
+		isUplink, expected bool
+	}{{0.2, false, false}, {0.5, false, true}, {0.5, true, true}, {0.8, true, false}} {
+		rule := Rule{CutUplink: true, CutDownlink: true, Position: &c.position, addedAt: time.Now().Add(-40 * time.Minute)}
+		require.Equal(t, c.expected, rule.cuts(transit{isUplink: c.isUplink, duration: time.Hour}), "%+v", c)
+	}
+}

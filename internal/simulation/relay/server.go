@@ -129,26 +129,28 @@ func (s *server) connectClient(client net.Conn) error {
 	if err := writeReply(client, replySuccess); err != nil {
 		return errors.Join(err, target.Close())
 	}
-	go s.forwardStream(client, target, route, func(current conditions) bool { return current.cutUplink })
-	go s.forwardStream(target, client, route, func(current conditions) bool { return current.cutDownlink })
+	go s.forwardStream(client, target, route, true)
+	go s.forwardStream(target, client, route, false)
 	return nil
 }
 
 // segment is data in transit. A segment without data is the end of the stream.
 type segment struct {
-	data      []byte
-	deliverAt time.Time
+	data   []byte
+	sentAt time.Time
+	delay  time.Duration
 }
 
 // forwardStream carries one direction of a connection, including its close.
-func (s *server) forwardStream(source, destination net.Conn, route route, isCut func(conditions) bool) {
+func (s *server) forwardStream(source, destination net.Conn, route route, isUplink bool) {
 	defer destination.Close()
 	queue := make(chan *segment, queueCapacity)
 	go s.readSegments(source, route, queue)
 	for next := range queue {
-		time.Sleep(time.Until(next.deliverAt))
-		for current := s.rules.getConditions(route); isCut(current); current = s.rules.getConditions(route) {
-			<-current.ruleRemoved
+		time.Sleep(time.Until(next.sentAt.Add(next.delay)))
+		data := transit{route, isUplink, next.delay}
+		for ruleRemoved := s.rules.findCut(data); ruleRemoved != nil; ruleRemoved = s.rules.findCut(data) {
+			<-ruleRemoved
 		}
 		// The source may learn of a closed destination only through the opposite direction, which can be cut.
 		_, _ = destination.Write(next.data)
@@ -161,7 +163,7 @@ func (s *server) readSegments(source net.Conn, route route, queue chan<- *segmen
 	buffer := make([]byte, minBufferBytes)
 	for {
 		length, err := source.Read(buffer)
-		queue <- &segment{data: bytes.Clone(buffer[:length]), deliverAt: time.Now().Add(s.rules.getConditions(route).delay)}
+		queue <- &segment{data: bytes.Clone(buffer[:length]), sentAt: time.Now(), delay: s.rules.getConditions(route).delay}
 		if err != nil {
 			return
 		}

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/deployment"
 	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/relay"
@@ -25,8 +27,10 @@ func (s *scheduler) applyFault(event *firing) (deployment.Undo, error) {
 	}
 	switch event.Action {
 	case scenario.IsolateSites:
-		return s.deployment.ImpairSites(event.siteIndexes,
-			relay.Rule{CutUplink: event.Direction != scenario.Downlink, CutDownlink: event.Direction != scenario.Uplink})
+		return s.deployment.ImpairSites(event.siteIndexes, relay.Rule{
+			CutUplink: event.Direction != scenario.Downlink, CutDownlink: event.Direction != scenario.Uplink,
+			Position: event.Position,
+		})
 	case scenario.DelaySites:
 		return s.deployment.ImpairSites(event.siteIndexes, relay.Rule{Delay: *event.Delay})
 	case scenario.IsolateReplica:
@@ -89,8 +93,8 @@ func (s *scheduler) stepClocks(event *firing, offset time.Duration) error {
 	)
 }
 
-// applyRequest sends an operator request, whose outcome goes to the history. An order or call ends by itself, and a
-// decommission is permanent. Undoing any other request restores the scenario's initial values.
+// applyRequest sends an operator request, whose outcome goes to the history. An order, call or raise ends by itself,
+// and a decommission is permanent. Undoing any other request restores the scenario's initial values.
 func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.Undo {
 	sendInitial := func() {}
 	switch event.Action {
@@ -119,6 +123,11 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 		}
 		s.operator.SetClientReserves(ctx, event.scheduledAt, changed)
 		sendInitial = func() { s.operator.SetClientReserves(ctx, clock.Now(), initial) }
+	case scenario.RaiseReserve:
+		s.raiseReserves(ctx, event)
+	case scenario.DrainSites:
+		s.setService(ctx, event, event.scheduledAt, false)
+		sendInitial = func() { s.setService(ctx, event, clock.Now(), true) }
 	case scenario.RetireSites, scenario.RevokeSites:
 		_ = deployment.ForEach(event.siteIndexes, func(index int) error {
 			decommission := history.Decommission{Site: s.plan.Sites[index].ID, IsRetirement: event.Action == scenario.RetireSites}
@@ -136,6 +145,28 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 		sendInitial = func() { s.operator.Rebalance(ctx, clock.Now(), initial) }
 	}
 	return deployment.Undo{func() error { sendInitial(); return nil }}
+}
+
+// raiseReserves starts the event's raise. Without a duration, it outlasts the run.
+func (s *scheduler) raiseReserves(ctx context.Context, event *firing) {
+	raise := history.Raise{
+		Percent: *event.Percent, ReadyBy: event.scheduledAt.Add(*event.ReadyIn),
+		Until: event.scheduledAt.Add(cmp.Or(event.For, *event.ReadyIn+s.plan.Duration+time.Hour)),
+	}
+	for _, index := range event.siteIndexes {
+		raise.Sites = append(raise.Sites, s.plan.Sites[index].ID)
+	}
+	if len(raise.Sites) > 0 { // A raise without sites would select the fleet.
+		s.operator.RaiseReserves(ctx, event.scheduledAt, raise)
+	}
+}
+
+func (s *scheduler) setService(ctx context.Context, event *firing, scheduledAt units.Instant, isInService bool) {
+	_ = deployment.ForEach(event.siteIndexes, func(index int) error {
+		service := history.ServiceChange{Site: s.plan.Sites[index].ID, IsInService: isInService}
+		s.operator.SetService(ctx, scheduledAt, service)
+		return nil
+	})
 }
 
 // drawWeight returns an allocation weight near the charged fraction of the site's capacity above its base.

@@ -176,7 +176,7 @@ func (s *scheduler) runEvent(ctx context.Context, event *firing) (err error) {
 func describeEvent(plan *scenario.Setup, event *firing) *history.Fault {
 	fault := &history.Fault{
 		Action: history.Action(event.Action), Nodes: event.nodeIndexes,
-		Direction: string(event.Direction), Disk: string(event.Disk), Churn: event.churn,
+		Direction: string(event.Direction), Disk: string(event.Disk), Churn: event.churn, Position: event.Position,
 	}
 	if event.Offset != nil {
 		fault.Offset = *event.Offset

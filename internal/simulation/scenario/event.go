@@ -28,6 +28,8 @@ const (
 	StandbyCall      Action = "standby_call"
 	SetCommitment    Action = "set_commitment"
 	SetClientReserve Action = "set_client_reserve"
+	RaiseReserve     Action = "raise_reserve"
+	DrainSites       Action = "drain_sites"
 	RetireSites      Action = "retire_sites"
 	RevokeSites      Action = "revoke_sites"
 	Rebalance        Action = "rebalance"
@@ -36,7 +38,8 @@ const (
 // IsRequest reports whether the action is an operator request, as opposed to a fault.
 func (a Action) IsRequest() bool {
 	return slices.Contains([]Action{
-		Order, Schedule, Signal, StandbyCall, SetCommitment, SetClientReserve, RetireSites, RevokeSites, Rebalance,
+		Order, Schedule, Signal, StandbyCall, SetCommitment, SetClientReserve, RaiseReserve, DrainSites,
+		RetireSites, RevokeSites, Rebalance,
 	}, a)
 }
 
@@ -122,6 +125,10 @@ type Event struct {
 	SignalValues []float64 `yaml:"-"`
 	// Refill is the time after a standby call within which the commitment must return.
 	Refill time.Duration `yaml:"refill"`
+	// ReadyIn is the time from a temporary raise until its sites must hold the reserve.
+	ReadyIn *time.Duration `yaml:"ready_in"`
+	// Position is where a cut lies on the link, from 0 at the center to 1 at the site.
+	Position *float64 `yaml:"position"`
 }
 
 // SiteSelector selects a region, a random percentage of the fleet or of a region, or the largest sites.

@@ -15,13 +15,14 @@ import (
 
 // Limits of a scenario.
 const (
-	maxSiteCount    = 1_000_000
-	maxGatewayCount = 64
-	maxEventCount   = 1_000
-	maxOutageCount  = 10_000_000
-	maxDuration     = 24 * time.Hour
-	maxClockError   = 20 * 365 * 24 * time.Hour
-	maxRequestRate  = 100_000.0
+	maxSiteCount     = 1_000_000
+	maxGatewayCount  = 64
+	maxEventCount    = 1_000
+	maxOutageCount   = 10_000_000
+	maxDuration      = 24 * time.Hour
+	maxEventDuration = 30 * 24 * time.Hour
+	maxClockError    = 20 * 365 * 24 * time.Hour
+	maxRequestRate   = 100_000.0
 	// maxMagnitude bounds every value in MW, MWh or kWh.
 	maxMagnitude = 1e6
 )
@@ -31,7 +32,7 @@ var regionName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,47}$`)
 
 // actionParameters lists the parameters of each action.
 var actionParameters = map[Action]struct{ required, optional []string }{
-	IsolateSites:     {required: []string{"sites"}, optional: []string{"direction"}},
+	IsolateSites:     {required: []string{"sites"}, optional: []string{"direction", "position"}},
 	DelaySites:       {required: []string{"sites", "delay"}},
 	KillSites:        {required: []string{"sites"}, optional: []string{"disk"}},
 	PauseSites:       {required: []string{"sites"}},
@@ -46,6 +47,8 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 	StandbyCall:      {required: []string{"power_mw"}, optional: []string{"refill"}},
 	SetCommitment:    {required: []string{"commitment_mwh"}},
 	SetClientReserve: {required: []string{"sites", "percent"}},
+	RaiseReserve:     {required: []string{"sites", "percent", "ready_in"}},
+	DrainSites:       {required: []string{"sites"}},
 	FailBatteries:    {required: []string{"sites"}},
 	Blackout:         {required: []string{"sites", "load_percent"}},
 	RetireSites:      {required: []string{"sites"}},
@@ -154,7 +157,9 @@ func (s *Scenario) validateEvent(event *Event) error {
 		checkChoice("action", event.Action, slices.Sorted(maps.Keys(actionParameters))...),
 		event.checkParameterNames(),
 		checkBounds("at", event.At, 0, s.Duration),
-		checkBounds("for", event.For, 0, maxDuration),
+		checkBounds("for", event.For, 0, maxEventDuration),
+		checkOptional("ready_in", event.ReadyIn, 0, cmp.Or(event.For, maxDuration)),
+		checkOptional("position", event.Position, 0, 1),
 		checkChoice("trigger", cmp.Or(event.Trigger, RebalanceHalfDone), RebalanceHalfDone),
 		checkChoice("direction", cmp.Or(event.Direction, Both), Both, Uplink, Downlink),
 		checkChoice("disk", cmp.Or(event.Disk, Intact), Intact, Empty, Stale, Corrupt),
@@ -180,7 +185,7 @@ func (e *Event) checkParameterNames() error {
 		"commitment_mwh": e.CommitmentMWh != nil, "percent": e.Percent != nil, "cause": e.Cause != "",
 		"start": e.Start != nil, "load_percent": e.LoadPercent != nil, "interval": e.Interval != nil,
 		"powers_mw": len(e.PowersMW) > 0, "file": e.File != "", "amplitude_mw": e.AmplitudeMW != nil,
-		"refill": e.Refill != 0,
+		"refill": e.Refill != 0, "ready_in": e.ReadyIn != nil, "position": e.Position != nil,
 	}
 	parameters := actionParameters[e.Action]
 	for _, name := range slices.Sorted(maps.Keys(present)) {
@@ -194,6 +199,9 @@ func (e *Event) checkParameterNames() error {
 	}
 	if e.Action == StandbyCall && (e.For < time.Second || *e.PowerMW <= 0 || e.Refill < 0) {
 		return fmt.Errorf("action %s requires a positive power_mw and refill, and a for of at least 1s", e.Action)
+	}
+	if e.Action == RaiseReserve && (*e.Percent == 0 || e.For != 0 && e.For <= *e.ReadyIn) {
+		return fmt.Errorf("action %s requires a positive percent, and a for that exceeds ready_in", e.Action)
 	}
 	if e.Action == StepClock && present["sites"] == present["replica"] {
 		return fmt.Errorf("action %s requires exactly one of the parameters sites and replica", e.Action)

@@ -181,6 +181,11 @@ func (s *site) appendUnexplainedRaises(
 	if s.battery.hasInjectedEvent(window.extendBack(replacementTimeout)) {
 		explainLoss(window.start, float64(s.findState(window.start).Share))
 	}
+	for _, drain := range s.listDrains() {
+		if drain.overlaps(window.extendBack(recoveryTime)) {
+			explainLoss(drain.start, s.getHighestShare(window.extendBack(recoveryTime)))
+		}
+	}
 	if s.mayBeRetired && s.decommissionedAt > window.start.Add(-recoveryTime) {
 		explainLoss(s.decommissionedAt, float64(s.findState(window.start).Share))
 	}
@@ -208,7 +213,7 @@ func (a *analysis) checkSurplus() {
 	}
 	_, commitment := a.commitment.getRange(interval{end, end}, nil)
 	held := a.sumByRegion(func(s *site) float64 {
-		if s.mayBeDecommissioned() {
+		if s.mayBeDecommissioned() || s.mayBeDrained(interval{end, end}) {
 			return 0
 		}
 		return s.getHeldShare(end)

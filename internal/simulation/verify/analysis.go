@@ -84,6 +84,11 @@ func (a *analysis) indexRequests(requests []request) error {
 			return fmt.Errorf("request record: t=%d precedes sent_at=%d", r.repliedAt, r.SentAt)
 		case r.Call != nil && r.Outcome != history.Refused:
 			a.calls = append(a.calls, call{r})
+		case r.Raise != nil || r.Service != nil:
+			err := a.indexMaintenance(r)
+			if err != nil {
+				return err
+			}
 		case r.Commitment != nil:
 			a.commitment.addWrite(r, *r.Commitment)
 		case r.Reserve != nil:

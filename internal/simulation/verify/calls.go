@@ -123,7 +123,7 @@ func (a *analysis) checkRelease(c call, report *CallReport) {
 }
 
 func (s *site) isImpaired(window interval) bool {
-	return s.isDisturbed(window, nil) || s.battery.hasInjectedEvent(window) || s.battery.findSegment(window.end).isFailed
+	return s.isDisturbed(window, nil) || s.battery.hasInjectedEvent(window) || s.mayBeDrained(window)
 }
 
 func (a *analysis) checkCallDelivery(c call, report *CallReport) {
@@ -169,7 +169,7 @@ func (a *analysis) computeCallSupply(c call) float64 {
 			continue
 		}
 		current, capacityWh := *s.findState(run.start), float64(s.RatedPower.For(c.Call.Duration))
-		_, current.ClientReserve = s.clientReserve.getRange(run, nil)
+		current.ClientReserve = s.getHighestClientReserve(run)
 		getUsable := func(floorWh float64) float64 {
 			energyWh := s.getCharge(run.start) - floorWh - (guardFraction+deadbandFraction)*float64(s.Capacity)
 			return min(max(energyWh/a.addLosses(1), 0), capacityWh)

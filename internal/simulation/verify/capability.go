@@ -33,6 +33,8 @@ type capability struct {
 	silences intervalSet
 	// hiddenStops last from a stop that leaves no evidence until contact returns or the lease ends.
 	hiddenStops intervalSet
+	// drains are the times at which the site may follow no target.
+	drains intervalSet
 	// receiptTime bounds the time from a report to its receipt, and onsetError that from the start of a silence until
 	// it takes effect.
 	receiptTime, onsetError time.Duration
@@ -41,6 +43,7 @@ type capability struct {
 func (a *analysis) newCapability(s *site) *capability {
 	c := &capability{site: s, silences: mergeIntervals(slices.Concat(s.possibleOutages, a.quorumLosses))}
 	c.receiptTime, c.onsetError = processingTime+a.run.RoundTrip, schedulingSlack+2*time.Duration(a.getFaultMargin())
+	c.drains = s.listDrains()
 	var reached units.WattHours
 	for index := range s.states {
 		current := &s.states[index]
@@ -92,7 +95,8 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 			}
 		}
 	}
-	if part.isOffGrid() {
+	if part.isOffGrid() || c.drains.overlaps(now) {
+		result.MustCharge = result.Power < 0
 		return result
 	}
 	current, charge, capacity := c.states[stateIndex], part.getCharge(t), float64(c.Capacity)
@@ -135,7 +139,7 @@ func (a *analysis) lacksReserve(t units.Instant) bool {
 	for _, s := range a.sites {
 		if !s.leases.overlaps(now) && s.possibleOutages.overlaps(now) {
 			hasAbsentSite = true
-		} else if current := s.findState(t); !s.battery.findSegment(t).isOffGrid() {
+		} else if current := s.findState(t); !s.battery.findSegment(t).isOffGrid() && !s.mayBeDrained(now) {
 			availableWh += max(0, s.getCharge(t)-current.getShareOffset(current.getBase()))
 		}
 	}

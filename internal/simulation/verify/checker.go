@@ -128,6 +128,7 @@ func (c *Checker) Check() (*Report, error) {
 	a.checkReserve(changes)
 	a.checkAllocation()
 	a.checkRequests()
+	a.checkMaintenance()
 	a.checkCalls()
 	a.checkStaleness()
 	fleet := a.buildFleet()

@@ -35,7 +35,7 @@ func (a *analysis) checkEnvelopes(s *site) {
 			a.addViolation(SavedAndOrdered, t, "site %s applied version %v after version %v", s.id, current.Version, previous.Version)
 		case current.anchoredAt == 0:
 			a.addViolation(SavedAndOrdered, t, "site %s applied an envelope whose anchor %d is not of this boot", s.id, current.AnchorSequence)
-		case current.MakerMinimum != s.MakerMinimum || !s.clientReserve.allowsValue(saved, current.Version, t.Add(s.clockError), current.ClientReserve):
+		case current.MakerMinimum != s.MakerMinimum || !s.allowsClientReserve(saved, current):
 			a.addViolation(SavedAndOrdered, t, "site %s: maker minimum %d Wh and client reserve %d Wh are not the floors saved at version %v",
 				s.id, current.MakerMinimum, current.ClientReserve, current.Version)
 		case t > current.getDeadline() && !s.stops.overlaps(interval{current.getDeadline(), t}):

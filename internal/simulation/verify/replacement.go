@@ -61,7 +61,7 @@ func (a *analysis) sumPossibleShares(window interval, freeFraction float64) regi
 		switch {
 		case s.sureOutages.contains(window):
 			return 0
-		case s.isDisturbed(window, nil) || s.battery.hasInjectedEvent(window):
+		case s.isImpaired(window):
 			return share
 		}
 		present := s.getCharge(window.end) - current.getShareOffset(current.getBase()) - freeFraction*float64(s.Capacity)

@@ -21,6 +21,7 @@ const (
 	Allocation  Promise = "allocation"
 	Convergence Promise = "convergence"
 	Event       Promise = "event"
+	Maintenance Promise = "maintenance"
 	Refusal     Promise = "refusal"
 	Renewal     Promise = "renewal"
 	Tracking    Promise = "tracking"

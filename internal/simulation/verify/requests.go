@@ -32,8 +32,10 @@ func (a *analysis) checkRequests() {
 	}
 	for _, s := range a.sites {
 		highest := *s.findState(a.run.SettledAt)
-		_, highest.ClientReserve = s.clientReserve.getRange(interval{0, endOfTime}, nil)
-		audit.shareCapacityWh += s.getShareLimit(&highest)
+		highest.ClientReserve = s.getHighestClientReserve(interval{0, endOfTime})
+		if len(s.serviceChanges) == 0 {
+			audit.shareCapacityWh += s.getShareLimit(&highest)
+		}
 		audit.checkShareLowerings(s)
 	}
 	var saved []request
@@ -77,6 +79,10 @@ func (r request) String() string {
 		return fmt.Sprintf("the client reserve of %d Wh for site %s", r.Reserve.ClientReserve, r.Reserve.Site)
 	case r.Commitment != nil:
 		return fmt.Sprintf("the commitment of %.3f MWh", r.Commitment.MWh())
+	case r.Raise != nil:
+		return fmt.Sprintf("the raise of %d sites to %g%%", len(r.Raise.Sites), r.Raise.Percent)
+	case r.Service != nil:
+		return "the change of service of site " + r.Service.Site
 	case r.Decommission != nil:
 		return "the retirement or revocation of site " + r.Decommission.Site
 	default:
@@ -113,6 +119,8 @@ func (a *analysis) findChangedSite(r request) *site {
 		return a.sitesByID[r.Reserve.Site]
 	case r.Decommission != nil:
 		return a.sitesByID[r.Decommission.Site]
+	case r.Service != nil:
+		return a.sitesByID[r.Service.Site]
 	}
 	return nil
 }
@@ -171,6 +179,10 @@ func (u *requestAudit) isRefusalJustified(r request) bool {
 		return true
 	case (r.Call != nil || r.Schedule != nil) && u.mayHaveCall(r.getInterval()):
 		return true
+	case r.Raise != nil || r.Service != nil && !r.Service.IsInService:
+		if u.getRequirement(float64(commitment)) > u.shareCapacityWh || r.Service != nil && lacksContact {
+			return true
+		}
 	case r.Commitment != nil:
 		exceedsCapacity = u.getRequirement(float64(*r.Commitment)) > u.shareCapacityWh
 	case r.Decommission != nil && r.Decommission.IsRetirement:

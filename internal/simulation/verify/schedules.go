@@ -59,7 +59,7 @@ func (a *analysis) findWithdrawal(scheduleID uint64) interval {
 // beside any.
 func (a *analysis) isSurelyDeliverable(r request) bool {
 	mayCompete := func(other request) bool {
-		isOpen := other.Schedule != nil || other.Commitment != nil || other.Order != nil &&
+		isOpen := other.Schedule != nil || other.Commitment != nil || other.Raise != nil || other.Order != nil &&
 			other.getExpiry().end > r.SentAt
 		return isOpen && other.Outcome != history.Refused && other.SentAt < r.repliedAt
 	}
@@ -75,6 +75,7 @@ func (a *analysis) isSurelyDeliverable(r request) bool {
 		for _, s := range a.sites {
 			isInContact := !s.possibleOutages.overlaps(r.getInterval().extendBack(recoveryTime))
 			isWorking := s.leases.contains(r.getInterval()) && !s.battery.hasInjectedEvent(interval{0, r.repliedAt})
+			isWorking = isWorking && !s.mayBeDrained(r.getInterval())
 			freeWh := float64(s.Capacity) - s.getCharge(r.SentAt)
 			if sign > 0 {
 				freeWh = deliverableFraction * (s.getCharge(r.SentAt) - s.findState(r.SentAt).getTotalFloor())

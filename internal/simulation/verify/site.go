@@ -80,6 +80,7 @@ type site struct {
 	confirmedSince units.Instant
 	siteFaults
 	decommission
+	maintenance
 	clientReserve register
 
 	bootID         uint64

@@ -12,6 +12,8 @@ const minSplitRegionSize = 10
 // splitBound takes one side of each uncertainty in the rule for a split.
 type splitBound struct {
 	getOutages func(*site) intervalSet
+	// getDrains returns the times at which a site is left out of the totals.
+	getDrains func(*site) intervalSet
 	// getSilentShare and getCountedShare bound a site's confirmed share in the silent part and in the total.
 	getSilentShare  func(*site, interval) float64
 	getCountedShare func(*site, units.Instant) float64
@@ -20,13 +22,14 @@ type splitBound struct {
 // findSureSplits returns the times at which the fleet was split, whatever the center had confirmed.
 func (a *analysis) findSureSplits() intervalSet {
 	getOutages := func(s *site) intervalSet {
-		if s.mayBeRetired {
+		if s.mayBeRetired || len(s.serviceChanges) > 0 {
 			return nil
 		}
 		return s.sureOutages
 	}
+	getDrains := func(*site) intervalSet { return nil }
 	getSilentShare := func(s *site, outage interval) float64 { return s.getLeastConfirmedShare(outage.start) }
-	return a.findSplits(splitBound{getOutages, getSilentShare, (*site).getGrantedShare})
+	return a.findSplits(splitBound{getOutages, getDrains, getSilentShare, (*site).getGrantedShare})
 }
 
 // findPossibleSplits returns the times at which a split may explain a refusal.
@@ -39,7 +42,7 @@ func (a *analysis) findPossibleSplits() intervalSet {
 		}
 		return extendIntervals(outages, recoveryTime)
 	}
-	return a.findSplits(splitBound{getOutages, (*site).getHighestShare, (*site).getLeastConfirmedShare})
+	return a.findSplits(splitBound{getOutages, (*site).listDrains, (*site).getHighestShare, (*site).getLeastConfirmedShare})
 }
 
 func (s *site) getGrantedShare(t units.Instant) float64 {
@@ -75,6 +78,8 @@ func (a *analysis) findSplits(bound splitBound) intervalSet {
 		byCount = appendPulses(byCount, service, -settings.SplitFleetPercent)
 		byRegion[s.region] = appendPulses(byRegion[s.region], outages, 100)
 		byRegion[s.region] = appendPulses(byRegion[s.region], service, -settings.SplitRegionPercent)
+		byCount = appendPulses(byCount, bound.getDrains(s), settings.SplitFleetPercent)
+		byRegion[s.region] = appendPulses(byRegion[s.region], bound.getDrains(s), settings.SplitRegionPercent)
 		for _, outage := range outages {
 			byShare = appendPulses(byShare, intervalSet{outage}, 100*bound.getSilentShare(s, outage))
 		}

@@ -1,0 +1,39 @@
+package verify
+
+import (
+	"testing"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/history"
+)
+
+func TestMaintenance(t *testing.T) {
+	drainAt := func(seconds float64) func(*scriptedFleet, *scriptedSite) {
+		return func(f *scriptedFleet, s *scriptedSite) {
+			f.advanceTo(12)
+			f.sendRequest(history.Saved, history.Request{Service: &history.ServiceChange{Site: s.id}})
+			f.advanceTo(seconds)
+			f.setShares([]*scriptedSite{s}, 0)
+			f.advanceTo(50)
+		}
+	}
+	// The raise is to 400 kWh from 12 s to 25 s. The site has reserve from the request until seconds.
+	raiseUntil := func(reserve units.WattHours, seconds float64) func(*scriptedFleet, *scriptedSite) {
+		return func(f *scriptedFleet, s *scriptedSite) {
+			raise := history.Raise{Sites: []string{s.id}, Percent: 40, ReadyBy: getInstant(12), Until: getInstant(25)}
+			f.sendRequest(history.Saved, history.Request{Raise: &raise})
+			s.envelope.ClientReserve = reserve
+			f.advanceTo(seconds)
+			s.envelope.ClientReserve = initialReserve
+			f.advanceTo(62)
+		}
+	}
+	runCases(t, []historyCase{
+		{"drained in time", "", drainAt(40)},
+		{"drained late", "maintenance: still has a share", drainAt(44)},
+		{"raised", "", raiseUntil(400*kWh, 26)},
+		{"raised too little", "maintenance: expected 399999 Wh", raiseUntil(390*kWh, 26)},
+		{"raised too far", "P3: are not the floors saved", raiseUntil(410*kWh, 26)},
+		{"raise does not end", "maintenance: after its raise ended", raiseUntil(400*kWh, 58)},
+	})
+}
