@@ -14,9 +14,10 @@ import (
 const (
 	// mismatchDivisor is the ratio of a registered rating to the difference that is no battery_mismatch.
 	mismatchDivisor = 10
-	// batteryFaults leaves out the timer test, which follows each start, and the faults of the alarm meter_lost.
-	batteryFaults = ^(wire.FaultTimerUntested | meterFaults)
-	meterFaults   = wire.FaultMeterLost | wire.FaultSolarLost
+	// batteryFaults leaves out the timer test, which follows each start, the faults of the alarm meter_lost, and the
+	// solar inverter, which is only displayed and may switch off every night.
+	batteryFaults = ^(wire.FaultTimerUntested | meterFaults | wire.FaultSolarLost)
+	meterFaults   = wire.FaultMeterLost | wire.FaultMeterUnresponsive
 )
 
 // hasDeviceFault ignores a lone invalid sample of the charge, which healthy batteries produce.

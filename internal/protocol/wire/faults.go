@@ -20,6 +20,8 @@ const (
 	FaultWarning
 	FaultMeterLost
 	FaultSolarLost
+	// FaultMeterUnresponsive accompanies FaultMeterLost.
+	FaultMeterUnresponsive
 )
 
 const (
@@ -49,6 +51,7 @@ var faultDescriptions = []FaultDescription{
 	{"warning", "the inverter or battery reports a warning"},
 	{"meter_lost", "the building meter gives no valid reading"},
 	{"solar_lost", "the solar inverter gives no valid reading"},
+	{"meter_unresponsive", "the meter does not follow the battery: it is stuck, slow, reversed or not the grid's"},
 }
 
 // ListDescriptions describes each member of f. It omits members that only a newer release defines.

@@ -24,6 +24,11 @@ func (r *regulator) sampleDevice(now Time) {
 		r.island.addSample(now.Instant, sample.IsIslanded)
 	}
 	r.addSample(now, sample)
+	approachedPower := sample.Power
+	if r.tracker.isSettling || err != nil {
+		approachedPower = r.expectedPower // The meter can show a new power before the inverter does.
+	}
+	r.addLoad(now.Instant, sample, approachedPower)
 	if isCommandKnown && err == nil && !sample.IsIslanded && sample.Faults&wire.FaultsWithoutReserve == 0 {
 		r.tracker.addSample(now.Instant, r.power, r.getExpectedPower(now.Instant))
 	} else {

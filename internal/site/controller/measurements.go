@@ -14,28 +14,19 @@ import (
 // samplingDelay is the tolerated time from reading the clock to the device's measurement.
 const samplingDelay = 500 * time.Millisecond
 
-const (
-	// maxLoadAge is the longest time for which a changing battery power postpones a new value of the load.
-	maxLoadAge = 2 * lease.ReportInterval
-	// steadyPowerDivisor is the ratio of rated power to the largest change between two samples of a steady power.
-	steadyPowerDivisor = 100
-)
-
 // measurements holds the newest plausible values of a device.
 type measurements struct {
-	nameplate device.Nameplate
-	sampledAt Time
-	power     units.Watts
-	// powerChangedAt is the time of the newest sample whose power was not steady.
-	powerChangedAt units.Instant
-	powerLimits    lease.PowerRange
-	capacity       units.WattHours
-	deviceFaults   wire.Faults
+	nameplate    device.Nameplate
+	sampledAt    Time
+	power        units.Watts
+	powerLimits  lease.PowerRange
+	capacity     units.WattHours
+	deviceFaults wire.Faults
 
-	// load is the value of loadSampledAt. hasLoad describes the newest sample.
+	// load is the confirmed value of loadEstimator. hasLoad describes the newest sample.
 	load, solar       units.Watts
 	hasLoad, hasSolar bool
-	loadSampledAt     units.Instant
+	loadEstimator     loadEstimator
 	// meterLostSince is the start of the present run of samples with wire.FaultMeterLost, or zero.
 	meterLostSince units.Instant
 
@@ -55,7 +46,7 @@ type measurements struct {
 func newMeasurements(nameplate device.Nameplate, bootID lease.BootID) *measurements {
 	m := &measurements{nameplate: nameplate, localEpoch: uint64(bootID), epochCounter: uint64(bootID)}
 	m.powerLimits = lease.PowerRange{Min: -nameplate.RatedPower, Max: nameplate.RatedPower}
-	m.capacity = nameplate.Capacity
+	m.capacity, m.loadEstimator = nameplate.Capacity, newLoadEstimator(nameplate)
 	m.charge.isReachable = func(earlier, later units.WattHours, elapsed time.Duration) bool {
 		return max(later-earlier, earlier-later) <= m.computeMaxChange(elapsed)
 	}
@@ -82,11 +73,7 @@ func (m *measurements) computeMaxChange(elapsed time.Duration) units.WattHours {
 }
 
 func (m *measurements) addSample(now Time, sample device.Sample) {
-	if (sample.Power - m.power).Abs() > m.nameplate.RatedPower/steadyPowerDivisor {
-		m.powerChangedAt = now.Instant
-	}
 	m.sampledAt, m.power, m.deviceFaults = now, sample.Power, sample.Faults
-	m.addLoad(now.Instant, sample)
 	if sample.HasCharge {
 		m.capacity, m.powerLimits = sample.Capacity, sample.PowerLimits
 	}
@@ -108,15 +95,15 @@ func (m *measurements) addSample(now Time, sample device.Sample) {
 	}
 }
 
-// addLoad waits for a steady battery. The load is the sum of two instruments' powers, so while one lags behind a
-// change of the battery's power, that change would appear in the load and feed back through the meter limits.
-func (m *measurements) addLoad(now units.Instant, sample device.Sample) {
-	m.hasLoad, m.hasSolar, m.solar = sample.HasLoad, sample.HasSolar, sample.Solar
-	m.meterLostSince = updateRunStart(m.meterLostSince, now, sample.Faults&wire.FaultMeterLost != 0)
-	isSteady := now.Sub(m.powerChangedAt) >= m.nameplate.ResponseDelay
-	if sample.HasLoad && (isSteady || now.Sub(m.loadSampledAt) >= maxLoadAge) {
-		m.load, m.loadSampledAt = sample.Load, now
+// addLoad follows addSample. approachedPower is the power toward which the battery moves, or else sample.Power.
+func (m *measurements) addLoad(now units.Instant, sample device.Sample, approachedPower units.Watts) {
+	m.loadEstimator.addSample(now, sample, approachedPower)
+	m.load, m.hasLoad, m.hasSolar, m.solar = m.loadEstimator.confirmed, sample.HasLoad, sample.HasSolar, sample.Solar
+	if m.loadEstimator.isMeterUnresponsive(now) {
+		m.hasLoad = false
+		m.deviceFaults |= wire.FaultMeterLost | wire.FaultMeterUnresponsive
 	}
+	m.meterLostSince = updateRunStart(m.meterLostSince, now, m.deviceFaults&wire.FaultMeterLost != 0)
 }
 
 // updateRunStart returns the time since which a condition has held without interruption, or zero if it does not hold.

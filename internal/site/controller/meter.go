@@ -15,16 +15,20 @@ const minRechargeDivisor = 200
 // ApplyMeterLimits returns the power at which a leased site runs under load, within what its battery allows.
 func ApplyMeterLimits(limits lease.MeterLimits, battery lease.PowerRange, load, setpoint units.Watts) units.Watts {
 	constraints := append(make([]constraint, 0, 4), constraint{wire.LimitPower, battery})
-	constraints = appendImportLimit(appendConnectionLimits(constraints, limits, load), wire.LimitDemand, limits.Demand, load)
+	loads := createPointRange(load)
+	constraints = appendConnectionLimits(constraints, limits, loads)
+	constraints = appendImportLimit(constraints, wire.LimitDemand, limits.Demand, loads)
 	allowed, _ := solveConstraints(constraints, setpoint)
 	return allowed.Clamp(setpoint)
 }
 
-func appendConnectionLimits(constraints []constraint, limits lease.MeterLimits, load units.Watts) []constraint {
-	if limits.Export.IsSet {
-		constraints = append(constraints, requireAtMost(wire.LimitExport, load+limits.Export.Power))
+// appendConnectionLimits applies each limit to the value among loads that puts its bound nearest to zero power.
+// A doubtful reading can therefore stop the battery at once, and cannot start it.
+func appendConnectionLimits(constraints []constraint, limits lease.MeterLimits, loads lease.PowerRange) []constraint {
+	if export := limits.Export; export.IsSet {
+		constraints = append(constraints, requireAtMost(wire.LimitExport, loads.Clamp(-export.Power)+export.Power))
 	}
-	return appendImportLimit(constraints, wire.LimitImport, limits.Import, load)
+	return appendImportLimit(constraints, wire.LimitImport, limits.Import, loads)
 }
 
 // limitWithoutMeter stops each direction of power that an unknown load could take beyond one of limits.
@@ -39,9 +43,11 @@ func limitWithoutMeter(limits lease.MeterLimits) constraint {
 	return limit
 }
 
-func appendImportLimit(constraints []constraint, name wire.Limit, limit lease.MeterLimit, load units.Watts) []constraint {
+func appendImportLimit(
+	constraints []constraint, name wire.Limit, limit lease.MeterLimit, loads lease.PowerRange,
+) []constraint {
 	if limit.IsSet {
-		constraints = append(constraints, requireAtLeast(name, load-limit.Power))
+		constraints = append(constraints, requireAtLeast(name, loads.Clamp(limit.Power)-limit.Power))
 	}
 	return constraints
 }
@@ -62,12 +68,15 @@ func (r *regulator) selectFallbackPower(constraints []constraint, target goal) (
 		r.refillLevel = 0
 	}
 	constraints = append(constraints, constraint{wire.LimitPower, target.fallbackPower})
-	allowed, binding := solveConstraints(appendImportLimit(constraints, wire.LimitDemand, target.meter.FallbackDemand, r.load), setpoint)
+	loads := r.loadEstimator.getRange()
+	constraints = appendImportLimit(constraints, wire.LimitDemand, target.meter.FallbackDemand, loads)
+	allowed, binding := solveConstraints(constraints, setpoint)
 	r.limit = binding
 	if binding == wire.LimitNone {
 		r.limit = wire.LimitNoLease
 	}
-	power = min(allowed.Clamp(setpoint), max(r.load, 0))
+	allowed = lease.PowerRange{Min: math.MinInt64, Max: max(loads.Min, 0)}.ClampRange(allowed)
+	power = r.loadEstimator.addProbe(allowed.Clamp(setpoint), allowed, target.meter)
 	if power > 0 {
 		r.refillLevel = max(r.refillLevel, r.getCharge())
 	}

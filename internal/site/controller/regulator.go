@@ -216,7 +216,7 @@ func (r *regulator) selectPower(now units.Instant, target goal) (power units.Wat
 		constraints = append(constraints, limitWithoutMeter(target.meter))
 		target.meter = lease.MeterLimits{}
 	}
-	constraints = appendConnectionLimits(constraints, target.meter, r.load)
+	constraints = appendConnectionLimits(constraints, target.meter, r.loadEstimator.getRange())
 	if r.rechargePower > 0 {
 		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -rechargePower))
 	}
@@ -225,9 +225,10 @@ func (r *regulator) selectPower(now units.Instant, target goal) (power units.Wat
 	}
 	r.refillLevel = 0
 	constraints = append(constraints, constraint{wire.LimitPower, target.power})
-	constraints = appendImportLimit(constraints, wire.LimitDemand, target.meter.Demand, r.load)
+	constraints = appendImportLimit(constraints, wire.LimitDemand, target.meter.Demand, r.loadEstimator.getRange())
 	r.available, r.limit = solveConstraints(constraints, target.setpoint)
-	return r.available.Clamp(target.setpoint), r.limit == wire.LimitRecharge
+	power = r.loadEstimator.addProbe(r.available.Clamp(target.setpoint), r.available, target.meter)
+	return power, r.limit == wire.LimitRecharge
 }
 
 // computePowerLimit returns the largest power toward a level that is distance away. A higher power

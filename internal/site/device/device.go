@@ -33,6 +33,9 @@ type Nameplate struct {
 	MinTimeout time.Duration
 	// ResponseDelay is the expected time from a command until Sample.Power starts to follow it.
 	ResponseDelay time.Duration
+	// MeterDelay bounds the time from a change of the grid power until Sample.Load reflects it. It is zero only if
+	// Sample.Load is exact, so that it needs neither a filter nor a check.
+	MeterDelay time.Duration
 	// IsUnmetered is true if no Sample has a load.
 	IsUnmetered bool
 }
@@ -54,7 +57,8 @@ type Sample struct {
 	IsIslanded bool
 	// HasLoad is false without a valid reading of a building meter.
 	HasLoad bool
-	// Load is the building's consumption less its solar production, without the battery.
+	// Load is the building's consumption less its solar production, without the battery: the meter's
+	// newest grid import plus Power.
 	Load units.Watts
 	// Solar is the measured solar production. It is valid with HasSolar.
 	HasSolar bool

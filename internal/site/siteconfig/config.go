@@ -65,6 +65,10 @@ type Battery struct {
 	Load units.Watts `json:"load_w,omitempty"`
 	// LoadProfile, if set, adds to Load. It follows the site's wall clock.
 	LoadProfile *LoadProfile `json:"load_profile,omitempty"`
+	// MeterDelayMillis is the age of each new value of the building's meter.
+	MeterDelayMillis int64 `json:"meter_delay_ms,omitempty"`
+	// MeterIntervalMillis is the time between that meter's updates. Zero updates it for every sample.
+	MeterIntervalMillis int64 `json:"meter_interval_ms,omitempty"`
 	// Events is an append-only list. Each event takes effect once, at the first start or SIGHUP that reads it.
 	Events []BatteryEvent `json:"events,omitempty"`
 }

@@ -14,6 +14,7 @@ const (
 	DefaultUnitID             = 1
 	DefaultInverterEfficiency = 0.9
 	DefaultSoCErrorPercent    = 1.0
+	DefaultMeterDelayMillis   = 10_000
 )
 
 // SunSpec holds the parameters of an inverter on SunSpec Modbus TCP. See docs/inverters.md.
@@ -46,6 +47,10 @@ type Meter struct {
 	Endpoint
 	// PositiveDirection is the flow that the meter reports as positive. It has no default, because makers differ.
 	PositiveDirection Direction `json:"positive_direction"`
+	// MaxDelayMillis bounds the time from a change of the power until the registers show it.
+	MaxDelayMillis int64 `json:"max_delay_ms,omitempty"`
+	// Index, if set, selects among the device's meter models, from 0.
+	Index *uint8 `json:"index,omitempty"`
 }
 
 // Direction is a direction of power through the grid connection.
@@ -77,7 +82,9 @@ func (s SunSpec) WithDefaults() SunSpec {
 	s.Efficiency = cmp.Or(s.Efficiency, DefaultInverterEfficiency)
 	s.SoCErrorPercent = cmp.Or(s.SoCErrorPercent, new(DefaultSoCErrorPercent))
 	if s.Meter != nil {
-		s.Meter = &Meter{s.Meter.withDefaults(s.GetEndpoint()), s.Meter.PositiveDirection}
+		s.Meter = new(*s.Meter)
+		s.Meter.Endpoint = s.Meter.withDefaults(s.GetEndpoint())
+		s.Meter.MaxDelayMillis = cmp.Or(s.Meter.MaxDelayMillis, DefaultMeterDelayMillis)
 	}
 	if s.Solar != nil {
 		s.Solar = new(s.Solar.withDefaults(s.GetEndpoint()))
@@ -112,6 +119,9 @@ func (s SunSpec) validateMeter() error {
 	}
 	if direction := s.Meter.PositiveDirection; direction != DirectionImport && direction != DirectionExport {
 		return fmt.Errorf("sunspec.meter.positive_direction is %q, expected import or export", direction)
+	}
+	if delay := s.Meter.MaxDelayMillis; delay < 1000 || delay > 60_000 {
+		return fmt.Errorf("sunspec.meter.max_delay_ms is %d, expected 1000 to 60000", delay)
 	}
 	return s.Meter.validate("sunspec.meter")
 }

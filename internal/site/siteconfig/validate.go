@@ -90,6 +90,9 @@ func (b Battery) Validate() error {
 		return fmt.Errorf("ramp_percent_per_second is %g, expected 0, or 1 to 1000", b.RampPercentPerSecond)
 	case b.ResponseDelayMillis < 0 || b.ResponseDelayMillis > 10_000:
 		return fmt.Errorf("response_delay_ms is %d, expected 0 to 10000", b.ResponseDelayMillis)
+	case min(b.MeterDelayMillis, b.MeterIntervalMillis) < 0 || max(b.MeterDelayMillis, b.MeterIntervalMillis) > 30_000:
+		return fmt.Errorf("meter_delay_ms is %d and meter_interval_ms is %d, expected 0 to 30000 for both",
+			b.MeterDelayMillis, b.MeterIntervalMillis)
 	}
 	for index, event := range b.Events {
 		switch event.Action {

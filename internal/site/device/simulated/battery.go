@@ -40,6 +40,8 @@ type Battery struct {
 	config  Config
 	physics physics
 	state   State
+	// pastStates holds the states that the meter may still report, oldest first. It is empty for a meter without delay.
+	pastStates []State
 }
 
 // New resumes a battery from saved, or creates one if saved is the zero State. It applies the
@@ -73,7 +75,7 @@ func New(config Config, saved State) (*Battery, error) {
 func (b *Battery) GetNameplate() device.Nameplate {
 	return device.Nameplate{
 		Capacity: b.physics.Capacity, RatedPower: b.physics.RatedPower, Efficiency: b.physics.Efficiency,
-		MeasurementError: 1, ResponseDelay: b.physics.getResponseDelay(),
+		MeasurementError: 1, ResponseDelay: b.physics.getResponseDelay(), MeterDelay: b.physics.getMeterDelay(),
 	}
 }
 
@@ -100,7 +102,7 @@ func (b *Battery) ReadSample() (device.Sample, error) {
 		MeasuredAt: state.Time,
 		HasCharge:  !state.IsFailed, Charge: units.WattHours(state.ChargeWh), Capacity: b.physics.Capacity,
 		Power: state.Power, PowerLimits: lease.PowerRange{Min: -b.physics.RatedPower, Max: b.physics.RatedPower},
-		IsIslanded: state.IsIslanded && !state.IsFailed, HasLoad: true, Load: b.getLoad(state),
+		IsIslanded: state.IsIslanded && !state.IsFailed, HasLoad: true, Load: b.readGridMeter(state) + state.Power,
 		HasMeter: true,
 		Meter: device.Meter{
 			Charged: units.WattHours(state.ChargedWh), Discharged: units.WattHours(state.DischargedWh),
@@ -111,16 +113,6 @@ func (b *Battery) ReadSample() (device.Sample, error) {
 		sample.Faults = wire.FaultTripped
 	}
 	return sample, nil
-}
-
-func (b *Battery) getLoad(state State) units.Watts {
-	switch {
-	case state.IsIslanded:
-		return state.IslandLoad
-	case b.physics.LoadProfile != nil:
-		return b.physics.Load + b.physics.LoadProfile.GetLoad(b.config.ReadWall())
-	}
-	return b.physics.Load
 }
 
 // WriteCommand implements device.Device. It ignores MinimumReserve, so that only the controller keeps P1.
@@ -177,6 +169,7 @@ func (b *Battery) commitState(state State) error {
 		return fmt.Errorf("save battery state of site %q: %w", b.config.SiteID, err)
 	}
 	b.state = state
+	b.retainState()
 	b.recordState()
 	return nil
 }

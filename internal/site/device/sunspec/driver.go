@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -53,6 +54,9 @@ func Open(settings siteconfig.SunSpec, now func() units.Instant, logger *slog.Lo
 	d.connection, d.cancel = opened, cancel
 	d.nameplate = d.ratings.computeNameplate(settings.Efficiency, *settings.SoCErrorPercent)
 	d.nameplate.IsUnmetered = settings.Meter == nil
+	if settings.Meter != nil {
+		d.nameplate.MeterDelay = time.Duration(settings.Meter.MaxDelayMillis) * time.Millisecond
+	}
 	d.timerTest = newTimerTest(d.ratings)
 	d.logger.Info("inverter connected", "capacity_wh", int64(d.nameplate.Capacity),
 		"rated_power_w", int64(d.nameplate.RatedPower), "ramp_percent_per_second", d.ratings.rampPercent,

@@ -1,0 +1,203 @@
+package controller
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/site/device"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+const (
+	testMeterDelay  = siteconfig.DefaultMeterDelayMillis * time.Millisecond
+	testProbePower  = testPower / meterProbeDivisor
+	meterFaults     = wire.FaultMeterLost | wire.FaultMeterUnresponsive
+	observationStep = 250 * time.Millisecond
+)
+
+// boundedMeter states the default delay of a real meter, whatever the delay of the simulated one.
+type boundedMeter struct{ *faultyDevice }
+
+func (d boundedMeter) GetNameplate() device.Nameplate {
+	nameplate := d.faultyDevice.GetNameplate()
+	nameplate.MeterDelay = testMeterDelay
+	return nameplate
+}
+
+// meterFixture renews one setpoint and one set of limits.
+type meterFixture struct {
+	*fixture
+	setpoint units.Watts
+	limits   lease.MeterLimits
+}
+
+func newMeterFixture(t *testing.T, battery siteconfig.Battery) *meterFixture {
+	battery.Capacity, battery.RatedPower, battery.InitialCharge = testCapacity, testPower, 2*testFloor
+	f := &meterFixture{fixture: newFixtureWithBattery(t, battery)}
+	f.driver = boundedMeter{f.battery}
+	f.restartSite()
+	return f
+}
+
+// replaceGridReading makes the meter report a function of the true grid import.
+func (f *meterFixture) replaceGridReading(convert func(grid units.Watts) units.Watts) {
+	f.battery.modifySample = func(s *device.Sample) { s.Load = convert(s.Load-s.Power) + s.Power }
+}
+
+// observePower returns the range of the true power during duration, and every fault of that time.
+func (f *meterFixture) observePower(duration time.Duration) (powers lease.PowerRange, faults wire.Faults) {
+	powers = createPointRange(f.getTruePower())
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += observationStep {
+		if elapsed%lease.RenewalInterval == 0 {
+			f.grantMeterLimits(f.setpoint, f.limits)
+		}
+		f.advanceTime(observationStep)
+		powers, faults = extendRange(powers, f.getTruePower()), faults|f.getStatus().Faults
+	}
+	return powers, faults
+}
+
+func TestMeterLoopIsStableForEveryDelayAndInterval(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		battery := siteconfig.Battery{Load: units.Watts(20+random.IntN(100)) * units.Kilowatt}
+		battery.MeterDelayMillis = random.Int64N(testMeterDelay.Milliseconds())
+		battery.MeterIntervalMillis = random.Int64N(testMeterDelay.Milliseconds() - battery.MeterDelayMillis)
+		if seed%4 == 0 {
+			battery.ResponseDelayMillis, battery.RampPercentPerSecond = random.Int64N(2000), 10+90*random.Float64()
+		}
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			f, load, noise := newMeterFixture(t, battery), battery.Load, units.Watts(seed%2*500)
+			f.replaceGridReading(func(grid units.Watts) units.Watts {
+				return grid + load - battery.Load + units.Watts(random.Int64N(int64(noise)+1))
+			})
+			var margin units.Watts
+			switch seed % 3 {
+			case 0:
+				f.setpoint, f.limits.Export = testPower, createLimit(0)
+			case 1:
+				f.limits.Demand, margin = createLimit(10), -10*units.Kilowatt
+			case 2:
+				f.setpoint, f.limits.Import, margin = -testPower, createLimit(250), -250*units.Kilowatt
+			}
+			for range 4 {
+				before, expected, tolerance := f.getTruePower(), load+margin, testProbePower+noise
+				transient, transientFaults := f.observePower(4 * testMeterDelay)
+				low, high := min(before, expected)-2*tolerance, max(before, expected)+2*tolerance
+				assertInRange(t, "lowest power of the transient", transient.Min, low, high)
+				assertInRange(t, "highest power of the transient", transient.Max, low, high)
+				settled, faults := f.observePower(4 * testMeterDelay)
+				assertInRange(t, "lowest settled power", settled.Min, expected-tolerance, expected+tolerance)
+				assertInRange(t, "highest settled power", settled.Max, expected-tolerance, expected+tolerance)
+				assertEqual(t, "Faults", transientFaults|faults, 0)
+				load = units.Watts(20+random.IntN(200)) * units.Kilowatt
+			}
+		})
+	}
+}
+
+func TestStuckMeterIsLostUntilItsReadingChanges(t *testing.T) {
+	const load = 120 * units.Kilowatt
+	for name, test := range map[string]struct {
+		setpoint, expected units.Watts
+		limits             lease.MeterLimits
+		// settlingTime is the time for which the site runs before its meter sticks.
+		settlingTime time.Duration
+	}{
+		"peak shaving": {0, 20 * units.Kilowatt, lease.MeterLimits{Import: createLimit(100)}, 0},
+		"order":        {testPower, load, lease.MeterLimits{Export: createLimit(0)}, 0},
+		"steady power": {load / 2, load / 2, lease.MeterLimits{Export: createLimit(0)}, time.Minute},
+		"charge":       {-testPower, -80 * units.Kilowatt, lease.MeterLimits{Import: createLimit(200)}, time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newMeterFixture(t, siteconfig.Battery{Load: load})
+			f.setpoint, f.limits = test.setpoint, test.limits
+			f.observePower(test.settlingTime)
+			stuckReading := load - f.getTruePower()
+			f.replaceGridReading(func(units.Watts) units.Watts { return stuckReading })
+			powers, _ := f.observePower(3 * testMeterDelay)
+			assertInRange(t, "largest power", max(powers.Max, -powers.Min), 0, test.expected.Abs()+testProbePower)
+			powers, _ = f.observePower(10 * time.Minute)
+			assertEqual(t, "power with a stuck meter", powers, lease.PowerRange{})
+			assertEqual(t, "Faults", f.getStatus().Faults, meterFaults)
+			assertEqual(t, "Flags", f.getStatus().Flags, wire.FlagLoadUnknown)
+
+			f.replaceGridReading(func(grid units.Watts) units.Watts { return grid + 1 })
+			f.observePower(testMeterDelay)
+			assertEqual(t, "Faults after the repair", f.getStatus().Faults, 0)
+			assertInRange(t, "error of the power", (f.getTruePower() - test.expected).Abs(), 0, testProbePower+1)
+		})
+	}
+}
+
+func TestImplausibleReadingStartsNoPower(t *testing.T) {
+	const load = 80 * units.Kilowatt
+	for _, wrongReading := range []units.Watts{10 * load, 2 * load, -10 * load} {
+		for _, duration := range []time.Duration{lease.ReportInterval, testMeterDelay / 2} {
+			for _, setpoint := range []units.Watts{0, testPower} {
+				f := newMeterFixture(t, siteconfig.Battery{Load: load})
+				f.setpoint, f.limits = setpoint, lease.MeterLimits{Import: createLimit(100), Export: createLimit(0)}
+				f.observePower(time.Minute)
+				end := f.now.Add(duration)
+				f.replaceGridReading(func(grid units.Watts) units.Watts {
+					if f.now <= end {
+						return wrongReading
+					}
+					return grid
+				})
+				powers, faults := f.observePower(time.Minute)
+				assertInRange(t, "lowest power", powers.Min, -testProbePower, min(setpoint, load))
+				assertInRange(t, "highest power", powers.Max, 0, min(setpoint, load))
+				assertEqual(t, "Faults", faults, 0)
+				assertEqual(t, "Load", f.getStatus().Load, load)
+			}
+		}
+	}
+}
+
+func TestLoadDropLowersTheDischargeWithinOneTick(t *testing.T) {
+	f := newMeterFixture(t, siteconfig.Battery{Load: 200 * units.Kilowatt})
+	f.setpoint, f.limits.Export = testPower, createLimit(0)
+	f.observePower(time.Minute)
+	f.replaceGridReading(func(grid units.Watts) units.Watts { return grid - 150*units.Kilowatt })
+	f.observePower(lease.ReportInterval)
+	powers, _ := f.observePower(time.Minute)
+	assertInRange(t, "highest power", powers.Max, 50*units.Kilowatt, 50*units.Kilowatt+testProbePower)
+}
+
+func TestVaryingMeterThatDoesNotFollowTheBatteryIsLost(t *testing.T) {
+	for name, convert := range map[string]func(units.Watts) units.Watts{
+		"production meter": func(units.Watts) units.Watts { return 30 * units.Kilowatt },
+		"reversed sign":    func(grid units.Watts) units.Watts { return -grid },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, random := newMeterFixture(t, siteconfig.Battery{Load: 20 * units.Kilowatt}), rand.New(rand.NewPCG(1, 0))
+			f.replaceGridReading(func(grid units.Watts) units.Watts {
+				return convert(grid) + units.Watts(random.IntN(1000))
+			})
+			f.restartSite()
+			f.setpoint, f.limits = testPower, lease.MeterLimits{Import: createLimit(300), Export: createLimit(0)}
+			f.observePower(80 * time.Second)
+			assertEqual(t, "Faults", f.getStatus().Faults, meterFaults)
+			powers, _ := f.observePower(responseFaultDuration / 2)
+			assertEqual(t, "power", powers, lease.PowerRange{})
+		})
+	}
+}
+
+func TestPeakShavingUnderARisingLoadKeepsItsMeter(t *testing.T) {
+	f := newMeterFixture(t, siteconfig.Battery{Load: 100 * units.Kilowatt})
+	f.limits.Demand = createLimit(100)
+	start := f.now
+	f.replaceGridReading(func(grid units.Watts) units.Watts { return grid + units.Watts(300*f.now.Sub(start).Seconds()) })
+	_, faults := f.observePower(10 * time.Minute)
+	assertEqual(t, "Faults", faults, 0)
+	require.InDelta(t, 180, f.getTruePower().KW(), 5)
+}
