@@ -13,8 +13,12 @@ const (
 	// MinWritableVersion is the lowest version for which this program can write entries.
 	MinWritableVersion ClusterVersion = 2
 	// SupportedVersion is the highest version that this program can apply.
-	SupportedVersion ClusterVersion = 2
+	SupportedVersion ClusterVersion = 3
 )
+
+// HasVersion3 reports whether entries may use the fields, operations and rules of cluster version 3. An entry that is
+// applied without it must keep the effect that version 2 gave it.
+func (s *State) HasVersion3() bool { return s.ClusterVersion >= 3 }
 
 func (s *State) raiseClusterVersion(command *Command) {
 	s.ClusterVersion = max(s.ClusterVersion, command.ClusterVersion)
