@@ -17,7 +17,7 @@ const (
 // A larger error is removed as far as feasible by changing few sites, first within Sustained and then
 // within Available. Sites under no order get Preferred. Offers apply as in Split.
 func Adjust(sites []Site, targets []Target, setpoints []units.Watts) {
-	solveScopes(sites, targets, setpoints,
+	solveScopes(sites, targets, setpoints, true,
 		(*Site).getCurrent,
 		func(s *scope) {
 			if s.shortfall.Abs() > max(s.target.Power.Abs()/targetDeadbandDivisor, s.width/widthDeadbandDivisor) {
@@ -28,7 +28,7 @@ func Adjust(sites []Site, targets []Target, setpoints []units.Watts) {
 
 // AdjustExactly is Adjust without a deadband.
 func AdjustExactly(sites []Site, targets []Target, setpoints []units.Watts) {
-	solveScopes(sites, targets, setpoints, (*Site).getCurrent, func(s *scope) { s.removeShortfall(selectLargest) })
+	solveScopes(sites, targets, setpoints, true, (*Site).getCurrent, func(s *scope) { s.removeShortfall(selectLargest) })
 }
 
 func (s *Site) getCurrent() units.Watts { return s.Available.Clamp(s.Current) }

@@ -23,7 +23,7 @@ func runBenchmark(b *testing.B, solve solveFunc) {
 				sites[index] = newSite(5*index/siteCount, rated, rated, rated/3)
 			}
 			power := 100 * units.Kilowatt * units.Watts(siteCount)
-			targets := []Target{{FleetRegion, power}, {2, power / 10}}
+			targets := []Target{{Region: FleetRegion, Power: power}, {Region: 2, Power: power / 10}}
 			setpoints := make([]units.Watts, siteCount)
 			b.ReportAllocs()
 			for b.Loop() {

@@ -37,6 +37,11 @@ type Target struct {
 	// Region is a region's index, or FleetRegion.
 	Region int
 	Power  units.Watts
+	// OnTop is the part of the fleet's Power that the regions with a target may deliver beyond that target, as far as
+	// the other regions cannot (D4).
+	OnTop units.Watts
+	// Optional is the part of Power that must not spend sold energy. The caller restricts the sites for it.
+	Optional units.Watts
 }
 
 // FindTarget returns the element of targets for the scope region, or nil.
@@ -60,6 +65,8 @@ type scope struct {
 	width units.Watts
 	// hasOffers is set if any member has an Offer.
 	hasOffers bool
+	// regions lists the solved regional scopes, for a fleet target with OnTop.
+	regions []*scope
 }
 
 // tiers are the ranges that a scope uses up, in order.
@@ -72,8 +79,12 @@ func (s *Site) getSustained() lease.PowerRange {
 }
 
 // solveScopes sets each site under an order to getStart and every other site to Preferred. It then
-// calls solve for each regional order, and last for the fleet order.
-func solveScopes(sites []Site, targets []Target, setpoints []units.Watts, getStart func(*Site) units.Watts, solve func(*scope)) {
+// calls solve for each regional order, and last for the fleet order. With keepsOnTop, a region that starts beyond its
+// target keeps that power as its part of the fleet's OnTop.
+func solveScopes(
+	sites []Site, targets []Target, setpoints []units.Watts, keepsOnTop bool,
+	getStart func(*Site) units.Watts, solve func(*scope),
+) {
 	if len(setpoints) != len(sites) {
 		panic(fmt.Sprintf("dispatch: len(setpoints) %d differs from len(sites) %d", len(setpoints), len(sites)))
 	}
@@ -97,8 +108,13 @@ func solveScopes(sites []Site, targets []Target, setpoints []units.Watts, getSta
 		if s == nil {
 			continue
 		}
-		solve(s)
+		if !keepsOnTop || fleet == nil || !fleet.keepOnTop(s) {
+			solve(s)
+		}
 		if fleet != nil {
+			if fleet.target.OnTop != 0 {
+				fleet.regions = append(fleet.regions, s)
+			}
 			fleet.shortfall -= s.target.Power - s.shortfall
 			fleet.width += s.width
 		}
@@ -133,16 +149,21 @@ type selectFunc func(headrooms []units.Watts, headroomSum, amount units.Watts)
 
 // removeShortfall moves setpoints, tier by tier, until s.shortfall is zero or every member is saturated.
 func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
-	headrooms := make([]units.Watts, len(s.members))
-	ranges := tiers
-	if s.hasOffers {
+	s.returnOnTop(selectHeadrooms)
+	headrooms, regional := make([]units.Watts, len(s.members)), s.mergeRegions()
+	useTier := func(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
+		s.useTier(getRange, headrooms, selectHeadrooms)
+		s.useRegions(&regional, getRange, selectHeadrooms)
+	}
+	ranges, hasOffers := tiers, s.hasOffers || regional.hasOffers
+	if hasOffers {
 		ranges = offerTiers
 	}
 	for _, getRange := range ranges {
-		s.useTier(getRange, headrooms, selectHeadrooms)
+		useTier(getRange, selectHeadrooms)
 	}
-	if s.hasOffers {
-		s.useTier((*Site).getPhysical, headrooms, selectLargest) // As few clients as possible get a new peak.
+	if hasOffers {
+		useTier((*Site).getPhysical, selectLargest) // As few clients as possible get a new peak.
 	}
 }
 

@@ -38,19 +38,19 @@ func TestExamples(t *testing.T) {
 		targets  []Target
 		expected watts
 	}{
-		{"split in proportion", Split, []Site{small, large}, []Target{{FleetRegion, 2000}}, watts{500, 1500}},
-		{"split a charge", Split, []Site{small, large}, []Target{{FleetRegion, -400}}, watts{-100, -300}},
-		{"split from Preferred", Split, []Site{scheduled, small}, []Target{{FleetRegion, 1300}}, watts{800, 500}},
-		{"split within Sustained", Split, []Site{small, nearFloor}, []Target{{FleetRegion, 550}}, watts{500, 50}},
-		{"split beyond Sustained", Split, []Site{small, nearFloor}, []Target{{FleetRegion, 2000}}, watts{1000, 1000}},
-		{"split offsets forced charging", Split, []Site{small, charging}, []Target{{FleetRegion, 0}}, watts{200, -200}},
-		{"split offsets a saturated region", Split, []Site{small, large}, []Target{{FleetRegion, 500}, {0, 9000}}, watts{1000, -500}},
-		{"split skips sites without an order", Split, []Site{scheduled, large}, []Target{{1, 50}, {7, 10}}, watts{600, 50}},
-		{"adjust at the deadband", Adjust, []Site{small, large}, []Target{{FleetRegion, 2005}}, watts{500, 1500}},
-		{"adjust beyond the deadband", Adjust, []Site{small, large}, []Target{{FleetRegion, 2006}}, watts{500, 1506}},
-		{"adjust at the width deadband", Adjust, []Site{newSite(0, 100, 20_000, 0)}, []Target{{FleetRegion, 2}}, watts{0}},
-		{"adjust beyond the width deadband", Adjust, []Site{newSite(0, 100, 20_000, 0)}, []Target{{FleetRegion, 3}}, watts{3}},
-		{"adjust replaces a silent site", Adjust, []Site{small, silent, nearFloor, large}, []Target{{FleetRegion, 2700}}, watts{500, 0, 0, 2200}},
+		{"split in proportion", Split, []Site{small, large}, []Target{{Region: FleetRegion, Power: 2000}}, watts{500, 1500}},
+		{"split a charge", Split, []Site{small, large}, []Target{{Region: FleetRegion, Power: -400}}, watts{-100, -300}},
+		{"split from Preferred", Split, []Site{scheduled, small}, []Target{{Region: FleetRegion, Power: 1300}}, watts{800, 500}},
+		{"split within Sustained", Split, []Site{small, nearFloor}, []Target{{Region: FleetRegion, Power: 550}}, watts{500, 50}},
+		{"split beyond Sustained", Split, []Site{small, nearFloor}, []Target{{Region: FleetRegion, Power: 2000}}, watts{1000, 1000}},
+		{"split offsets forced charging", Split, []Site{small, charging}, []Target{{Region: FleetRegion, Power: 0}}, watts{200, -200}},
+		{"split offsets a saturated region", Split, []Site{small, large}, []Target{{Region: FleetRegion, Power: 500}, {Region: 0, Power: 9000}}, watts{1000, -500}},
+		{"split skips sites without an order", Split, []Site{scheduled, large}, []Target{{Region: 1, Power: 50}, {Region: 7, Power: 10}}, watts{600, 50}},
+		{"adjust at the deadband", Adjust, []Site{small, large}, []Target{{Region: FleetRegion, Power: 2005}}, watts{500, 1500}},
+		{"adjust beyond the deadband", Adjust, []Site{small, large}, []Target{{Region: FleetRegion, Power: 2006}}, watts{500, 1506}},
+		{"adjust at the width deadband", Adjust, []Site{newSite(0, 100, 20_000, 0)}, []Target{{Region: FleetRegion, Power: 2}}, watts{0}},
+		{"adjust beyond the width deadband", Adjust, []Site{newSite(0, 100, 20_000, 0)}, []Target{{Region: FleetRegion, Power: 3}}, watts{3}},
+		{"adjust replaces a silent site", Adjust, []Site{small, silent, nearFloor, large}, []Target{{Region: FleetRegion, Power: 2700}}, watts{500, 0, 0, 2200}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			if actual := computeSetpoints(test.solve, test.sites, test.targets); !slices.Equal(test.expected, actual) {

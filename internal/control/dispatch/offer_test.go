@@ -20,7 +20,7 @@ func TestOrdersUseTheCheapestPowerAndPeaksLast(t *testing.T) {
 		50: {0, 50}, 100: {40, 60}, 180: {100, 80}, -10: {-10, 0}, -40: {-20, -20}, -70: {-50, -20}, -500: {-100, -100},
 	} {
 		setpoints := make([]units.Watts, len(sites))
-		Split(sites, []Target{{FleetRegion, order}}, setpoints)
+		Split(sites, []Target{{Region: FleetRegion, Power: order}}, setpoints)
 		require.Equal(t, expected, setpoints, "order of %d W", order)
 	}
 }
@@ -41,7 +41,7 @@ func TestSplitWithOffersIsExactAndExceedsNoLimitNeedlessly(t *testing.T) {
 			physical = lease.PowerRange{Min: physical.Min + site.getPhysical().Min, Max: physical.Max + site.Available.Max}
 		}
 		order, setpoints := drawPower(t), make([]units.Watts, len(sites))
-		Split(sites, []Target{{FleetRegion, order}}, setpoints)
+		Split(sites, []Target{{Region: FleetRegion, Power: order}}, setpoints)
 		var sum, excess units.Watts
 		for index, setpoint := range setpoints {
 			require.Equal(t, sites[index].getPhysical().Clamp(setpoint), setpoint)

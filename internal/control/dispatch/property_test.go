@@ -141,7 +141,7 @@ func TestAdjustChangesAtMostTwiceLeastSiteCount(t *testing.T) {
 			headroomSum += headroom
 		}
 		power := headroomSum * rapid.Int64Range(1, 100).Draw(t, "percent") / 100
-		setpoints := computeSetpoints(Adjust, sites, []Target{{FleetRegion, units.Watts(power)}})
+		setpoints := computeSetpoints(Adjust, sites, []Target{{Region: FleetRegion, Power: units.Watts(power)}})
 		changeCount := len(slices.DeleteFunc(setpoints, func(setpoint units.Watts) bool { return setpoint == 0 }))
 		slices.Sort(headrooms)
 		leastCount := 0

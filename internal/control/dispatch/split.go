@@ -12,7 +12,7 @@ import (
 // Preferred. Every setpoint is within Available, extended by Offer.PeakRoom.
 // Offers put the cheapest sites first within each range.
 func Split(sites []Site, targets []Target, setpoints []units.Watts) {
-	solveScopes(sites, targets, setpoints,
+	solveScopes(sites, targets, setpoints, false,
 		func(site *Site) units.Watts { return site.getSustained().Clamp(site.Preferred) },
 		func(s *scope) { s.removeShortfall(selectProportionally) })
 }

@@ -10,11 +10,8 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// UnixMilli is calendar time in milliseconds. It schedules orders and labels records; no safety rule uses it.
-type UnixMilli int64
-
-// Time converts the value to UTC.
-func (t UnixMilli) Time() time.Time { return time.UnixMilli(int64(t)).UTC() }
+// UnixMilli is the calendar time of the replicated state.
+type UnixMilli = units.UnixMilli
 
 // OrderID numbers orders from 1, in the order in which they were saved.
 type OrderID uint64

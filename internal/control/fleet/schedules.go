@@ -3,7 +3,6 @@ package fleet
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -198,11 +197,3 @@ func (b *ScheduleBook) addClosed(schedule Schedule) {
 		}
 	}
 }
-
-// Add returns the time that is duration after t, rounded toward t.
-func (t UnixMilli) Add(duration time.Duration) UnixMilli {
-	return t + UnixMilli(duration.Milliseconds())
-}
-
-// FormatRFC3339 returns the time in UTC, in whole seconds.
-func (t UnixMilli) FormatRFC3339() string { return t.Time().Format(time.RFC3339) }

@@ -3,7 +3,6 @@ package fleet
 import (
 	"iter"
 	"slices"
-	"time"
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -22,9 +21,6 @@ type TargetInterval struct {
 	Start   UnixMilli
 	Targets []dispatch.Target
 }
-
-// GetOffset returns the time since the Unix epoch, which is the origin of saved timetables.
-func (t UnixMilli) GetOffset() time.Duration { return time.Duration(t) * time.Millisecond }
 
 // ProjectTargets returns the targets that would hold from command on, without changing the state. The first interval
 // starts at the command's time. All requests of command must satisfy Change.IsDispatch.

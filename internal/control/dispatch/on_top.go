@@ -1,0 +1,62 @@
+package dispatch
+
+import (
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// limitPower returns the power between zero and limit that is nearest to power.
+func limitPower(power, limit units.Watts) units.Watts {
+	return min(max(power, min(limit, 0)), max(limit, 0))
+}
+
+// getUnusedOnTop returns the part of the fleet's OnTop that the regions with a target do not deliver.
+func (s *scope) getUnusedOnTop() units.Watts {
+	unused := s.target.OnTop
+	for _, region := range s.regions {
+		unused -= limitPower(-region.shortfall, s.target.OnTop)
+	}
+	return limitPower(unused, s.target.OnTop)
+}
+
+// keepOnTop reports whether all that region delivers beyond its target counts as a part of the fleet's OnTop.
+func (s *scope) keepOnTop(region *scope) bool {
+	return region.shortfall != 0 && limitPower(-region.shortfall, s.getUnusedOnTop()) == -region.shortfall
+}
+
+// returnOnTop takes an excess of the fleet from the regions that are beyond their targets, before any other site.
+func (s *scope) returnOnTop(selectHeadrooms selectFunc) {
+	for _, region := range s.regions {
+		amount := limitPower(s.shortfall, limitPower(region.shortfall, -s.target.OnTop))
+		if amount == 0 {
+			continue
+		}
+		remainder := region.shortfall - amount
+		region.shortfall = amount
+		region.removeShortfall(selectHeadrooms)
+		s.shortfall -= amount - region.shortfall
+		region.shortfall += remainder
+	}
+}
+
+// mergeRegions returns a scope with the sites of s.regions, whose target is the unused OnTop.
+func (s *scope) mergeRegions() scope {
+	merged := scope{sites: s.sites, setpoints: s.setpoints, target: Target{Power: s.getUnusedOnTop()}}
+	for _, region := range s.regions {
+		merged.members = append(merged.members, region.members...)
+		merged.hasOffers = merged.hasOffers || region.hasOffers
+	}
+	return merged
+}
+
+// useRegions moves as much of the fleet's shortfall to the result of mergeRegions as the tier and its target allow.
+func (s *scope) useRegions(merged *scope, getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
+	amount := limitPower(s.shortfall, merged.target.Power)
+	if amount == 0 {
+		return
+	}
+	merged.shortfall = amount
+	merged.useTier(getRange, make([]units.Watts, len(merged.members)), selectHeadrooms)
+	s.shortfall -= amount - merged.shortfall
+	merged.target.Power -= amount - merged.shortfall
+}

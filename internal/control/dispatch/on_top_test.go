@@ -1,0 +1,31 @@
+package dispatch
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func TestRegionsDeliverOnTopOnlyWhatOthersCannot(t *testing.T) {
+	rated := lease.PowerRange{Min: -1000, Max: 1000}
+	sites := []Site{{Region: 0, Available: rated, Sustained: rated}, {Region: 1, Available: rated, Sustained: rated}}
+	setpoints := make([]units.Watts, len(sites))
+	newTargets := func(power, onTop units.Watts) []Target {
+		return []Target{{Region: 0, Power: 300}, {Region: FleetRegion, Power: power, OnTop: onTop}}
+	}
+	Split(sites, newTargets(1100, 800), setpoints)
+	require.Equal(t, []units.Watts{300, 800}, setpoints)
+	Split(sites, newTargets(1800, 0), setpoints)
+	require.Equal(t, []units.Watts{300, 1000}, setpoints, "a fleet order leaves the region at its target")
+	Split(sites, newTargets(1800, 1500), setpoints)
+	require.Equal(t, []units.Watts{800, 1000}, setpoints)
+
+	sites[0].Current, sites[1].Current = 900, 900
+	AdjustExactly(sites, newTargets(1800, 1500), setpoints)
+	require.Equal(t, []units.Watts{900, 900}, setpoints, "a correction changes nothing while the targets are met")
+	AdjustExactly(sites, newTargets(1100, 800), setpoints)
+	require.Equal(t, []units.Watts{300, 800}, setpoints, "the region returns to its target first")
+}

@@ -1,0 +1,98 @@
+package fleet
+
+import (
+	"cmp"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/position"
+)
+
+// GetPosition returns every claim from now on (D4). Its time does not depend on the number of sites.
+func (s *State) GetPosition(now UnixMilli) position.Position {
+	commitment := s.Ledger.Policy.Commitment
+	claims := []position.Claim{
+		{Kind: position.KindCommitment, Scope: dispatch.FleetRegion, End: position.NoEnd, Energy: commitment},
+		{
+			Kind: position.KindContingency, Scope: dispatch.FleetRegion, End: position.NoEnd,
+			Energy: max(s.Ledger.Confirmed-s.Ledger.Policy.GetCommitment(), 0),
+		},
+	}
+	for _, raise := range s.Raises.Open {
+		if scope, _ := s.FindScope(raise.Region); !raise.HasEnded { // A raise of listed sites has no region.
+			claims = append(claims, position.Claim{
+				Kind: position.KindRaise, ID: uint64(raise.ID), Scope: scope, Start: raise.ReadyBy, End: raise.Until,
+			})
+		}
+	}
+	for index := range s.Calls {
+		if call := &s.Calls[index]; call.State == CallScheduled || call.State == CallActive {
+			claims = append(claims, s.GetCallClaim(call))
+		}
+	}
+	for index := range s.Schedules.Open {
+		schedule := &s.Schedules.Open[index]
+		claims = append(claims, schedule.ListClaims(schedule.ListRemaining(now))...)
+	}
+	nextStarts := map[int]UnixMilli{}
+	for index := len(s.Orders.Open) - 1; index >= 0; index-- {
+		claim := s.Orders.Open[index].GetClaim()
+		claim.End = min(claim.End, cmp.Or(nextStarts[claim.Scope], position.NoEnd)) // The next order replaces it.
+		claims, nextStarts[claim.Scope] = append(claims, claim), claim.Start
+	}
+	return position.New(now, len(s.Regions), s.Signals.appendClaims(claims))
+}
+
+// ListActiveClaims returns the claims on power at the given time, to which the state must have advanced.
+func (s *State) ListActiveClaims(at UnixMilli) (claims []position.Claim) {
+	if call := s.Calls.GetActive(); call != nil {
+		claims = append(claims, s.GetCallClaim(call))
+	}
+	for index := range s.Schedules.Open {
+		schedule := &s.Schedules.Open[index]
+		if remaining := schedule.ListRemaining(at); len(remaining) > 0 && remaining[0].Start <= at {
+			claims = append(claims, schedule.ListClaims(remaining[:1])...)
+		}
+	}
+	for index := range s.Orders.Open {
+		if order := &s.Orders.Open[index]; order.State == OrderActive {
+			claims = append(claims, order.GetClaim())
+		}
+	}
+	return s.Signals.appendClaims(claims)
+}
+
+// ListClaims returns a claim for each of intervals, as a part of the schedule.
+func (s *Schedule) ListClaims(intervals []ScheduleInterval) []position.Claim {
+	claims := make([]position.Claim, len(intervals))
+	for index, interval := range intervals {
+		claims[index] = position.Claim{
+			Kind: position.KindSchedule, ID: uint64(s.ID), Scope: s.Scope,
+			Start: interval.Start, End: interval.End, Power: interval.Power,
+		}
+	}
+	return claims
+}
+
+// GetClaim returns the claim of an open order, or that which a closed one had.
+func (o *Order) GetClaim() position.Claim {
+	claim := position.Claim{
+		Kind: position.KindOrder, ID: uint64(o.ID), Scope: o.Scope,
+		Start: o.GetRunStart(), End: cmp.Or(o.GetEnd(), position.NoEnd), Power: o.Power,
+	}
+	if o.ClosedAt != 0 {
+		claim.End = o.GetRunEnd()
+	}
+	return claim
+}
+
+func (s Signals) appendClaims(claims []position.Claim) []position.Claim {
+	for _, signal := range s {
+		if !signal.IsExpired {
+			claims = append(claims, position.Claim{
+				Kind: position.KindSignal, Scope: signal.Scope,
+				Start: signal.SavedAt, End: signal.GetExpiry(), Power: signal.Power,
+			})
+		}
+	}
+	return claims
+}

@@ -1,0 +1,106 @@
+package position
+
+import (
+	"cmp"
+	"slices"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// FindDisplacer returns the element of active that keeps claim from being delivered, or nil. active lists the claims
+// that apply at one time.
+//
+// An order displaces the schedules of its scope (D4). A call displaces the trades of each scope whose sum would charge,
+// because that would cancel its power at the grid, and every trade while it is exclusive (D1).
+func FindDisplacer(active []Claim, claim *Claim) *Claim {
+	if !claim.Kind.HasPower() || claim.Kind == KindCall {
+		return nil
+	}
+	if order := findClaim(active, KindOrder, claim.Scope); order != nil && claim.Kind == KindSchedule {
+		return order
+	}
+	for index := range active {
+		if call := &active[index]; call.Kind == KindCall && (call.IsExclusive || sumTrades(active, claim.Scope) < 0) {
+			return call
+		}
+	}
+	return nil
+}
+
+func findClaim(active []Claim, kind Kind, scope int) *Claim {
+	for index := range active {
+		if claim := &active[index]; claim.Kind == kind && claim.Scope == scope {
+			return claim
+		}
+	}
+	return nil
+}
+
+// sumTrades returns the order of scope, or else the sum of its schedules, plus its signal.
+func sumTrades(active []Claim, scope int) (power units.Watts) {
+	base := KindSchedule
+	if findClaim(active, KindOrder, scope) != nil {
+		base = KindOrder
+	}
+	for _, claim := range active {
+		if claim.Scope == scope && (claim.Kind == base || claim.Kind == KindSignal) {
+			power += claim.Power
+		}
+	}
+	return power
+}
+
+// listServed returns the claims of active that set a target, by rank and with the regions' before the fleet's.
+// The power of a fleet order is reduced to what it adds, because it includes the regions' targets (D4).
+func listServed(active []Claim) []Claim {
+	served := make([]Claim, 0, len(active))
+	var regionalPower units.Watts
+	for index, claim := range active {
+		if claim.Kind.HasPower() && FindDisplacer(active, &active[index]) == nil {
+			served = append(served, claim)
+			if claim.Scope != dispatch.FleetRegion {
+				regionalPower += claim.Power
+			}
+		}
+	}
+	if order := findClaim(served, KindOrder, dispatch.FleetRegion); order != nil {
+		order.Power -= regionalPower
+	}
+	slices.SortStableFunc(served, func(x, y Claim) int {
+		return cmp.Or(cmp.Compare(x.Kind, y.Kind), cmp.Compare(y.Scope, x.Scope))
+	})
+	return served
+}
+
+// ComputeTargets returns the target of each scope that has one under the claims that apply at one time. The regions'
+// come first. Schedules, signals and calls add up, and the fleet's come on top of the regions' targets (D4).
+func ComputeTargets(active []Claim) (targets []dispatch.Target) {
+	fleet, hasFleetTarget := dispatch.Target{Region: dispatch.FleetRegion}, false
+	for _, claim := range listServed(active) {
+		addClaim(&fleet, &claim)
+		if claim.Scope == dispatch.FleetRegion {
+			hasFleetTarget = true
+			if claim.Kind != KindOrder {
+				fleet.OnTop += claim.Power
+			}
+			continue
+		}
+		if dispatch.FindTarget(targets, claim.Scope) == nil {
+			targets = append(targets, dispatch.Target{Region: claim.Scope})
+		}
+		addClaim(dispatch.FindTarget(targets, claim.Scope), &claim)
+	}
+	slices.SortFunc(targets, func(x, y dispatch.Target) int { return cmp.Compare(x.Region, y.Region) })
+	if hasFleetTarget {
+		targets = append(targets, fleet)
+	}
+	return targets
+}
+
+func addClaim(target *dispatch.Target, claim *Claim) {
+	target.Power += claim.Power
+	if !claim.IsFirm() {
+		target.Optional += claim.Power
+	}
+}
