@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -25,24 +24,24 @@ func parseScheduleFile(_ context.Context, input *struct{ Body client.ScheduleFil
 	}
 	var parsed client.ParsedSchedule
 	var dischargeMWh, chargeMWh float64
-	for index, powerKW := range file.Values {
-		if math.IsNaN(powerKW) {
-			continue
-		}
-		power := units.ConvertKW(powerKW)
-		parsed.Intervals = append(parsed.Intervals,
-			client.ScheduleInterval{Start: file.GetTime(index), End: file.GetTime(index + 1), Power: power})
-		dischargeMWh += max(power.MW(), 0) * file.Step.Hours()
-		chargeMWh += max(-power.MW(), 0) * file.Step.Hours()
+	for _, sale := range file.Sales {
+		power, hours := units.ConvertKW(sale.PowerKW), sale.End.Sub(sale.Start).Hours()
+		parsed.Intervals = append(parsed.Intervals, client.ScheduleInterval{Start: sale.Start, End: sale.End, Power: power})
+		dischargeMWh += max(power.MW(), 0) * hours
+		chargeMWh += max(-power.MW(), 0) * hours
+	}
+	start, end := file.Sales[0].Start, file.Sales[len(file.Sales)-1].End
+	if end.Sub(start) > fleet.MaxScheduleLength {
+		return client.ParsedSchedule{}, newFinalRefusal(client.CodeInvalid,
+			"the file runs from %s to %s, and the limit is a week", start.Format(time.RFC3339), end.Format(time.RFC3339))
 	}
 	parsed.Notes = append(file.Notes, fmt.Sprintf(
-		"read %d intervals of %s from %s to %s, with %.3f MWh of discharge and %.3f MWh of charge",
-		len(parsed.Intervals), file.Step, file.Start.Format(time.RFC3339), file.End().Format(time.RFC3339),
-		dischargeMWh, chargeMWh))
+		"read %d intervals from %s to %s, with %.3f MWh of discharge and %.3f MWh of charge",
+		len(parsed.Intervals), start.Format(time.RFC3339), end.Format(time.RFC3339), dischargeMWh, chargeMWh))
 	return parsed, nil
 }
 
-func readScheduleFile(body client.ScheduleFile) (file series.File, err error) {
+func readScheduleFile(body client.ScheduleFile) (file series.Schedule, err error) {
 	if len(body.CSV) > maxScheduleFileSize {
 		return file, fmt.Errorf("the file has %d bytes, and the limit is %d", len(body.CSV), maxScheduleFileSize)
 	}
@@ -56,10 +55,5 @@ func readScheduleFile(body client.ScheduleFile) (file series.File, err error) {
 	if err != nil {
 		return file, err
 	}
-	file, err = series.ReadSchedule(bytes.NewReader(body.CSV), options)
-	if err == nil && file.End().Sub(file.Start) > fleet.MaxScheduleLength {
-		err = fmt.Errorf("the file runs from %s to %s, and the limit is a week",
-			file.Start.Format(time.RFC3339), file.End().Format(time.RFC3339))
-	}
-	return file, err
+	return series.ReadSchedule(bytes.NewReader(body.CSV), options)
 }

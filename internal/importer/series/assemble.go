@@ -42,10 +42,17 @@ func readFile[Options any](path string, options Options, read func(io.Reader, Op
 	return file, nil
 }
 
-// findStep returns the shortest stated length, or else the most frequent distance between timestamps.
-func findStep(samples []sample) (time.Duration, error) {
-	step := slices.MinFunc(samples, func(a, b sample) int { return cmp.Compare(a.length, b.length) }).length
-	if step == 0 {
+func compareLengths(a, b sample) int { return cmp.Compare(a.length, b.length) }
+
+// findStep returns the longest divisor of an hour that fits all stated starts and lengths. If a row states no
+// length, it returns the most frequent distance between timestamps.
+func findStep(samples []sample) (step time.Duration, _ error) {
+	if slices.MinFunc(samples, compareLengths).length > 0 {
+		step = time.Hour
+		for _, row := range samples {
+			step = findCommonDivisor(findCommonDivisor(step, row.length), row.wall.Sub(samples[0].wall).Abs())
+		}
+	} else {
 		sorted := slices.SortedFunc(slices.Values(samples), compareWallTimes)
 		counts := map[time.Duration]int{}
 		for index, row := range sorted[1:] {
@@ -58,21 +65,29 @@ func findStep(samples []sample) (time.Duration, error) {
 		}
 	}
 	if step <= 0 || time.Hour%step != 0 {
-		return 0, fmt.Errorf("the interval between timestamps is %s, which does not divide an hour", step)
+		return 0, fmt.Errorf("line %d: the interval between timestamps is %s, which does not divide an hour; "+
+			`state the end of each row in a column named "end"`, samples[0].line, step)
 	}
 	return step, nil
+}
+
+func findCommonDivisor(a, b time.Duration) time.Duration {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
 }
 
 // detectEnding reports whether timestamps mark the ends of intervals: the header says so, a day ends
 // at 24:00, or whole days run from one interval after midnight to midnight.
 func (f *File) detectEnding(data table.Table, columns layout, samples []sample) bool {
-	if columns.isEnding || slices.ContainsFunc(data.Rows, func(row table.Row) bool {
+	if columns.isEnding || samples[0].length == 0 && slices.ContainsFunc(data.Rows, func(row table.Row) bool {
 		return strings.Contains(row.GetCell(columns.time)+" "+row.GetCell(columns.clock), " 24:00")
 	}) {
 		return true
 	}
 	first, last := slices.MinFunc(samples, compareWallTimes).wall, slices.MaxFunc(samples, compareWallTimes).wall
-	isStart := samples[0].length != 0 || slices.Contains(findColumns(data.Header, `start|begin`), columns.time)
+	isStart := samples[0].length != 0 || columns.isStart
 	if step, _ := findStep(samples); isStart || first.Sub(first.Truncate(day)) != step || !last.Equal(last.Truncate(day)) {
 		return false
 	}
@@ -91,28 +106,35 @@ func findStarts(row sample, location *time.Location, shift time.Duration) []time
 		starts = append(starts, end.Add(-shift))
 	}
 	slices.SortFunc(starts, time.Time.Compare)
+	starts = slices.CompactFunc(starts, time.Time.Equal)
 	if row.isRepeat && len(starts) > 0 {
 		return starts[len(starts)-1:]
 	}
 	return starts
 }
 
-// assembleSeries orders samples in time. Of two rows with the same local time, the first in the file's own
-// direction is the earlier one.
-func assembleSeries(samples []sample, location *time.Location, isEnding bool) (Series, error) {
+// measureIntervals applies any hour numbers to samples. It returns their step, and the time by which each
+// timestamp follows the start of its interval.
+func measureIntervals(samples []sample, location *time.Location, isEnding bool) (step, shift time.Duration, err error) {
 	if slices.ContainsFunc(samples, func(row sample) bool { return row.hourNumber >= 0 }) {
 		if err := applyHourNumbers(samples, location); err != nil {
-			return Series{}, err
+			return 0, 0, err
 		}
 		isEnding = false
 	}
-	step, err := findStep(samples)
-	if err != nil {
-		return Series{}, err
-	}
-	var shift time.Duration
+	step, err = findStep(samples)
 	if isEnding {
 		shift = step
+	}
+	return step, shift, err
+}
+
+// assembleSeries orders samples in time. Of two rows with the same local time, the first in the file's own
+// direction is the earlier one.
+func assembleSeries(samples []sample, location *time.Location, isEnding bool) (Series, error) {
+	step, shift, err := measureIntervals(samples, location, isEnding)
+	if err != nil {
+		return Series{}, err
 	}
 	if samples[0].wall.After(samples[len(samples)-1].wall) {
 		slices.Reverse(samples)
@@ -121,8 +143,7 @@ func assembleSeries(samples []sample, location *time.Location, isEnding bool) (S
 	for index, row := range samples {
 		starts := findStarts(row, location, shift)
 		if len(starts) == 0 && !math.IsNaN(row.value) {
-			return Series{}, fmt.Errorf("line %d: %s does not exist in time zone %s; for timestamps without daylight saving, set a fixed zone such as Etc/GMT+5",
-				row.line, row.wall.Format(time.DateTime), location)
+			return Series{}, newSkippedTimeError(row.line, row.wall, location)
 		}
 		if free := slices.IndexFunc(starts, func(start time.Time) bool { return byStart[start.Unix()] == nil }); free >= 0 {
 			byStart[starts[free].Unix()] = &samples[index]
@@ -132,6 +153,11 @@ func assembleSeries(samples []sample, location *time.Location, isEnding bool) (S
 		}
 	}
 	return fillSeries(byStart, step, location)
+}
+
+func newSkippedTimeError(line int, wall time.Time, location *time.Location) error {
+	return fmt.Errorf("line %d: %s does not exist in time zone %s; for timestamps without daylight saving, "+
+		"set a fixed zone such as Etc/GMT+5", line, wall.Format(time.DateTime), location)
 }
 
 // fillSeries takes samples by the Unix time of their start.

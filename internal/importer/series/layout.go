@@ -28,31 +28,41 @@ type Options struct {
 // layout holds the column indexes of a table, -1 where absent.
 type layout struct {
 	time      int // A timestamp, a date, or a range "start - end".
-	end       int // The end timestamp, beside a start timestamp.
+	end       int // The end timestamp or date, beside a start.
 	clock     int // The time of day or the hour number, beside a date.
-	endClock  int // The time of day at which the interval ends, beside clock.
+	endClock  int // The time of day at which the interval ends.
+	duration  int // The length of the interval.
 	quarter   int // The quarter of the hour, from 1.
 	marker    int // A time zone abbreviation, or Y in the second occurrence of a repeated hour.
 	isEnding  bool
+	isStart   bool           // The header says that the times are starts.
+	isExact   bool           // Times keep their seconds, and an end is never an interval's last minute.
+	location  *time.Location // Nil if it is unknown.
 	isUTC     bool
 	unitRow   table.Row
 	step      time.Duration // Zero until the timestamps of a load are parsed.
 	captions  []table.Row   // The rows above the header and below the data.
 	cellUnits map[cellPosition]string
-	fileKind  string    // "load" or "price", as in the names of flags.
+	fileKind  string    // "load", "price" or "schedule", as in the names of flags.
 	dateOrder DateOrder // The market's convention, which applies where the dates allow both orders.
 }
+
+// These patterns match the normalized names of columns.
+const (
+	startPattern = `start|begin|^(hb|from|von)`
+	utcPattern   = `(utc|gmt)($|\D)`
+)
 
 // maxTitleRowCount bounds the search for a unit or for interval columns.
 const maxTitleRowCount = 50
 
 var (
 	clockPattern = regexp.MustCompile(`(?i)^\d\d?:\d\d(:\d\d)? *([AP]M)?( *(-|–|to) *\d\d?:\d\d.*)?$`)
-	// rangePattern matches a start and an end, and has a group for each. The group of an end without a date is empty.
-	rangePattern      = regexp.MustCompile(`(?i)^(.*?)(?: (?:-|–|to) (?:\d\d?:\d\d(?::\d\d)? *(?:[AP]M)?|(.+)))$`)
-	clockRangePattern = regexp.MustCompile(`^(\d\d?:\d\d)[-–]\d\d?:\d\d$`)
-	endingPattern     = regexp.MustCompile(
-		`ending|^end|end(time|date|utc|gmt|local|$)|^(he|settlementdate|to|bis|fin)$`)
+	// rangePattern and clockRangePattern have a group for a start and a group for an end.
+	rangePattern      = regexp.MustCompile(`(?i)^(.*?) (?:-|–|to) (.+)$`)
+	clockRangePattern = regexp.MustCompile(`(?i)^(\d\d?:\d\d(?::\d\d)? *(?:[AP]M)?)[-–](\d\d?:\d\d.*)$`)
+	endingPattern     = regexp.MustCompile(`ending|^end|end(time|date|utc|gmt|local|$)|` +
+		`^(he|settlementdate|(time|date|valid|period|delivery)?(to|until|stop)(time|date|utc|local)?|bis|fin)$`)
 )
 
 // findColumns returns the columns whose normalized name matches the first of patterns that has a match.
@@ -96,18 +106,18 @@ func requireColumn(data table.Table, name string) (int, error) {
 
 func countColumns(data table.Table) int { return max(len(data.Header.Cells), len(data.Rows[0].Cells)) }
 
-// cutRange splits a cell such as "START to END". end is empty unless it has a date.
+// cutRange splits a cell such as "START to END". end is empty for any other cell.
 func cutRange(cell string) (start, end string) {
 	if strings.Contains(cell, " - ") || strings.ContainsAny(cell, "–oO") {
 		if match := rangePattern.FindStringSubmatch(cell); match != nil {
-			if !strings.Contains(match[1], ":") && match[2] == "" {
+			if !strings.Contains(match[1], ":") && clockPattern.MatchString(match[2]) {
 				return strings.Replace(cell, " - ", " ", 1), "" // A date and its time of day.
 			}
 			return match[1], match[2]
 		}
 	}
 	if match := clockRangePattern.FindStringSubmatch(cell); match != nil {
-		return match[1], ""
+		return strings.TrimSpace(match[1]), match[2]
 	}
 	return cell, ""
 }
@@ -133,7 +143,7 @@ func canParseTimestamp(cell string) bool {
 
 // findLayout reduces data to its header and at least one data row, and returns its time columns.
 func findLayout(data *table.Table, options Options, fileKind string) (layout, error) {
-	if err := unpivotDays(data, options.Zone); err != nil {
+	if err := unpivotDays(data, options.Zone, fileKind != "load"); err != nil {
 		return layout{}, err
 	}
 	cellUnits := cutCellUnits(data.Rows)
@@ -145,6 +155,7 @@ func findLayout(data *table.Table, options Options, fileKind string) (layout, er
 	}
 	columns, err := findTimeColumns(*data, options)
 	columns.unitRow, columns.cellUnits, columns.fileKind = unitRow, cellUnits, fileKind
+	columns.location = options.Location
 	firstLine, lastLine := cmp.Or(data.Header.Line, data.Rows[0].Line), data.Rows[len(data.Rows)-1].Line
 	columns.captions = slices.DeleteFunc(edgeRows, func(row table.Row) bool {
 		return row.Line >= firstLine && row.Line <= lastLine
@@ -203,8 +214,8 @@ func isFooter(row table.Row) bool {
 func findTimeColumns(data table.Table, options Options) (layout, error) {
 	header, first := data.Header, data.Rows[0]
 	isEnding := func(column int) bool { return endingPattern.MatchString(table.NormalizeName(header.GetCell(column))) }
-	utcColumns, startColumns := findColumns(header, `(utc|gmt)($|\D)`), findColumns(header, `start|begin`)
-	columns := layout{time: -1, end: -1, clock: -1, quarter: -1, endClock: -1}
+	utcColumns, startColumns := findColumns(header, utcPattern), findColumns(header, startPattern)
+	columns := layout{time: -1, end: -1, clock: -1, quarter: -1, endClock: -1, duration: -1}
 	namedColumns := findColumns(header, `date|time|start`)
 	bestScore := 0
 	for column, cell := range first.Cells {
@@ -229,32 +240,59 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 		return strings.Contains(row.GetCell(columns.time), ":") && !midnightPattern.MatchString(row.GetCell(columns.time))
 	})
 	if !hasTimeOfDay {
-		columns.clock = findColumn(header, `^(hour|hr)end|^he$`, `^(delivery|opr)?(hour|hr)(beginning)?$`)
-		if columns.clock < 0 {
-			columns.clock = slices.IndexFunc(first.Cells, clockPattern.MatchString)
-		}
-		columns.endClock = findColumn(header, `endtime$`)
+		columns.clock = findClockColumn(data, isEnding)
 		columns.quarter = findColumn(header, `^deliveryinterval$`)
 	}
 	columns.isEnding = options.IsEnding || isEnding(columns.time) || isEnding(columns.clock)
-	columns.isUTC = slices.Contains(utcColumns, columns.time)
+	columns.isStart = slices.Contains(startColumns, columns.clock) ||
+		columns.clock < 0 && slices.Contains(startColumns, columns.time)
+	columns.isUTC = slices.Contains(utcColumns, columns.time) || slices.Contains(utcColumns, columns.clock)
 	columns.marker = -1
 	if !columns.isUTC {
 		columns.marker = findColumn(header, `^(dstflag|repeatedhourflag|timezone)$`)
 	}
-	for column, cell := range first.Cells {
-		if columns.clock < 0 && !columns.isEnding && isEnding(column) && slices.Contains(utcColumns, column) == columns.isUTC && isTimestamp(cell) {
+	for column := range header.Cells {
+		index := slices.IndexFunc(data.Rows, func(row table.Row) bool { return row.GetCell(column) != "" })
+		cell := data.Rows[max(index, 0)].GetCell(column)
+		isOtherZone := slices.Contains(utcColumns, column) != columns.isUTC
+		switch {
+		case columns.isEnding || !isEnding(column):
+		case isClock(cell) && !isOtherZone:
+			columns.endClock = column
+		case isTimestamp(cell) && (!isOtherZone || columns.clock >= 0 && !strings.Contains(cell, ":")):
+			columns.end = column
+		case table.IsNumber(cell) && !isOtherZone && canParseTimestamp(cell):
 			columns.end = column
 		}
 	}
 	return columns, nil
 }
 
+// isClock reports whether cell is one time of day.
+func isClock(cell string) bool {
+	_, end := cutRange(cell)
+	return end == "" && clockPattern.MatchString(cell)
+}
+
+// findClockColumn returns the column with the time of day or the hour number, or -1. It prefers starts to ends.
+func findClockColumn(data table.Table, isEnding func(column int) bool) int {
+	var clockColumns []int
+	for column, cell := range data.Rows[0].Cells {
+		if clockPattern.MatchString(cell) {
+			clockColumns = append(clockColumns, column)
+		}
+	}
+	hourColumns := findColumns(data.Header,
+		`^(hour|hr)end|^he$`, `^(delivery|opr|start)?(hour|hr)(beginning|begin|starting|start)?(utc|gmt)?$|^hb$`)
+	clockColumns = prefer(clockColumns, func(column int) bool { return !isEnding(column) })
+	return append(preferNames(data.Header, slices.Concat(hourColumns, clockColumns), startPattern), -1)[0]
+}
+
 // findNumericColumns returns the columns that have a number and are no part of the time.
 func (l layout) findNumericColumns(data table.Table) (columns []int) {
 	for column := range countColumns(data) {
 		hasNumber := func(row table.Row) bool { return table.IsNumber(row.GetCell(column)) }
-		isTime := slices.Contains([]int{l.time, l.end, l.clock, l.quarter}, column)
+		isTime := slices.Contains([]int{l.time, l.end, l.clock, l.quarter, l.duration}, column)
 		if !isTime && slices.ContainsFunc(data.Rows, hasNumber) {
 			columns = append(columns, column)
 		}

@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/importer/table"
@@ -35,10 +36,15 @@ type LoadOptions struct {
 	Meter string
 }
 
-// daylightSavingZones has one zone for each common combination of UTC offset and clock change dates.
-var daylightSavingZones = strings.Fields(`America/New_York America/Chicago America/Denver America/Los_Angeles
-	America/Anchorage America/Halifax Europe/Brussels Europe/London Europe/Helsinki Australia/Sydney
-	Australia/Adelaide Pacific/Auckland`)
+// loadDaylightSavingZones returns one zone for each common combination of UTC offset and clock change dates.
+var loadDaylightSavingZones = sync.OnceValue(func() (locations []*time.Location) {
+	for name := range strings.FieldsSeq(`America/New_York America/Chicago America/Denver America/Los_Angeles
+		America/Anchorage America/Halifax Europe/Brussels Europe/London Europe/Helsinki Australia/Sydney
+		Australia/Adelaide Pacific/Auckland`) {
+		locations = append(locations, mustLoadLocation(name))
+	}
+	return locations
+})
 
 // ReadLoadFile calls ReadLoad on the file at path.
 func ReadLoadFile(path string, options LoadOptions) (File, error) {
@@ -191,6 +197,10 @@ func readTimestampedLoad(data table.Table, columns layout, options LoadOptions) 
 	if err != nil {
 		return File{}, err
 	}
+	if shortest := slices.MinFunc(rowSamples, compareLengths); shortest.length > step {
+		return File{}, fmt.Errorf("line %d: the shortest interval is %s; a load's intervals must be multiples of it, "+
+			"and it must divide an hour", shortest.line, shortest.length)
+	}
 	columns.step = step
 	var file File
 	parsed, err := file.parseReadings(data, columns, options)
@@ -272,9 +282,7 @@ func assembleLoad(samples []sample, location *time.Location, isEnding bool) (Ser
 		return result, err
 	}
 	candidates := []*time.Location{time.UTC, time.FixedZone("", int(samples[0].offset.Seconds()))}
-	for _, name := range daylightSavingZones {
-		candidates = append(candidates, mustLoadLocation(name))
-	}
+	candidates = append(candidates, loadDaylightSavingZones()...)
 	var best Series
 	var firstErr error
 	for _, candidate := range candidates {

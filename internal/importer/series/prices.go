@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"zephra.example/zephra/internal/importer/table"
 )
@@ -72,6 +73,8 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 		options.Location, columns.dateOrder = cmp.Or(options.Location, mustLoadLocation("Etc/GMT+5")), MonthFirst
 	}
 	var file File
+	columns.location = options.Location
+	file.dropLaterAuctions(&data)
 	columns.isEnding = file.alignRealTimeRows(&data, columns) || columns.isEnding
 	samples, err := parseZonedSamples(data, columns, options)
 	if err != nil {
@@ -97,17 +100,21 @@ func (f *File) parsePrices(data table.Table, columns layout, options Options, sa
 	if err != nil {
 		return err
 	}
+	name := table.NormalizeName(data.Header.GetCell(column))
+	isKnownMarket := columns.dateOrder != "" || marketPricePattern.MatchString(name)
 	format, err := findNumberFormat(data, []int{column}, options.DecimalSeparator)
 	if err != nil {
 		return err
+	}
+	if isKnownMarket {
+		format = assumeDecimalPoint(data, []int{column}, format)
 	}
 	values, err := parseValues(data, column, format, "--price-decimal-separator")
 	if err != nil {
 		return err
 	}
 	units, err := columns.resolveUnits(data, column, values, unitRules{parsePriceUnit, options.Unit, priceUnitHint})
-	name := table.NormalizeName(data.Header.GetCell(column))
-	switch isKnownMarket := columns.dateOrder != "" || marketPricePattern.MatchString(name); {
+	switch {
 	case err != nil:
 		return err
 	case units == nil && !isKnownMarket:
@@ -150,6 +157,20 @@ func (f *File) alignRealTimeRows(data *table.Table, columns layout) bool {
 		f.addNote("%d rows between the 5-minute marks were omitted", rowCount-len(data.Rows))
 	}
 	return true
+}
+
+// dropLaterAuctions keeps sequence 1, the coupled day-ahead market, where ENTSO-E lists several auctions of a zone.
+func (f *File) dropLaterAuctions(data *table.Table) {
+	column := data.Header.FindColumn("Sequence")
+	getSequence := func(row table.Row) int {
+		return parseInteger(strings.TrimFunc(table.NormalizeName(row.GetCell(column)), unicode.IsLetter))
+	}
+	isLater := func(row table.Row) bool { return getSequence(row) > 1 }
+	if findColumn(data.Header, `^mtu`) >= 0 && slices.ContainsFunc(data.Rows, isLater) &&
+		slices.ContainsFunc(data.Rows, func(row table.Row) bool { return getSequence(row) == 1 }) {
+		data.Rows = slices.DeleteFunc(data.Rows, isLater)
+		f.addNote("the file has several auctions, and only sequence 1, the coupled day-ahead market, was read")
+	}
 }
 
 // isMISO reports whether data is a MISO report, in which the column "Value" names the price component.

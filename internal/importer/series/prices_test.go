@@ -50,6 +50,15 @@ NSW1,2024/01/01 00:10:00,6651.09,-70.27,TRADE`, Options{}, "2023-12-31 14:00 5m0
 	{"ENTSO-E mixed intervals", `MTU (CET/CEST),Area,Sequence,Day-ahead Price (EUR/MWh),Intraday Period (CET/CEST),Intraday Price (EUR/MWh)
 26/10/2025 02:00:00 (CEST) - 26/10/2025 02:00:00 (CET),BZN|FR,Without Sequence,1,,
 26/10/2025 02:00:00 (CET) - 26/10/2025 02:30:00 (CET),BZN|FR,Without Sequence,2,,`, Options{}, "2025-10-26 00:00 30m0s [1 1 2]"},
+	{"ENTSO-E with two auctions", `MTU (CET/CEST),Area,Sequence,Day-ahead Price (EUR/MWh)
+20/01/2027 00:00:00 - 20/01/2027 00:15:00,BZN|AT,Sequence 2,9
+20/01/2027 00:00:00 - 20/01/2027 00:15:00,BZN|AT,Sequence 1,1`, Options{}, "2027-01-19 23:00 15m0s [1]"},
+	{"blocks", "start,end,LMP\n2024-01-01T17:00Z,2024-01-01T19:00Z,1\n2024-01-01T19:00Z,2024-01-01T20:30Z,2",
+		Options{}, "2024-01-01 17:00 30m0s [1 1 1 1 2 2 2]"},
+	{"separate half hours", "Date,From,To,LMP\n2024-01-01,17:00,17:30,1\n2024-01-01,18:00,18:30,2",
+		Options{Location: time.UTC}, "2024-01-01 17:00 30m0s [1 NaN 2]"},
+	{"hour beginning", "Date,Hour Beginning,LMP\n2024-01-01,17,1.250", Options{Location: time.UTC},
+		"2024-01-01 17:00 1h0m0s [1.25]"},
 	{"ISO-NE", `"C","Day-Ahead Energy Market Hourly LMP Report"
 "H","Date","Hour Ending","Location ID","Location Name","Locational Marginal Price","Energy Component"
 "H","Date","HE","String","String","$/MWh","$/MWh"
@@ -107,6 +116,8 @@ func TestReadPricesNamesTheCause(t *testing.T) {
 		"lines 3 and 4 have different":   "utc,LMP\n2024-01-01 00:00,1\n2024-01-01 01:00,2\n2024-01-01 01:00,3",
 		`line 3, column 2: "x"`:          "utc,price\n2024-01-01 00:00,1\n2024-01-01 01:00,x",
 		"line 2: timestamp":              "utc,price\n2024-02-30 00:00,1\n2024-03-01 01:00,2\n2024-03-01 02:00,2",
+		"hour 17 may start or end":       "Date (UTC),Hour,LMP\n2024-01-01,17,1",
+		"--price-decimal-separator":      "utc,EUR/MWh\n2024-01-01 00:00,1.250\n2024-01-01 01:00,2.500",
 		"spans more than":                "utc,LMP\n2024-01-01 00:00,1\n2024-01-01 00:05,2\n2199-01-01 00:00,2",
 	} {
 		_, err := ReadPrices(strings.NewReader(text), Options{})

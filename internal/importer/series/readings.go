@@ -40,6 +40,9 @@ func (f *File) parseReadings(data table.Table, columns layout, options LoadOptio
 	if err := cmp.Or(formatErr, signErr, multiplierErr); err != nil {
 		return result, err
 	}
+	if hasCell(data, valueColumns, largeLoadPattern.MatchString) {
+		format = assumeDecimalPoint(data, valueColumns, format)
+	}
 	var firstUnits []unit // They apply to further columns that state none.
 	for _, column := range valueColumns {
 		values, valueErr := parseValues(data, column, format, "--load-decimal-separator")

@@ -16,15 +16,19 @@ import (
 // sample is a parsed row.
 type sample struct {
 	timestamp
-	line       int
-	length     time.Duration // Zero if the row does not state it.
-	hourNumber int           // From a column of hour numbers; not yet part of wall. -1 without one.
-	isRepeat   bool          // The row is marked as the second occurrence of a repeated hour.
-	value      float64
+	line            int
+	end             timestamp     // Zero if the row does not state it.
+	length          time.Duration // Zero if the row does not state it.
+	hourNumber      int           // From a column of hour numbers; not yet part of wall. -1 without one.
+	firstHourNumber int           // 0 or 1, or -1 if the row and its header do not say.
+	isMarked        bool          // The file has a column that marks repeated hours.
+	isRepeat        bool          // The row is marked as the second occurrence of a repeated hour.
+	value           float64
 }
 
 var (
-	hourNumberPattern = regexp.MustCompile(`(?i)^(?:HE ?)?(\d\d?)(?:\.0+)?([X*]?)$`)
+	hourNumberPattern = regexp.MustCompile(`(?i)^(HE ?)?(\d\d?)(?:\.0+)?([X*]?)$`)
+	meridiemPattern   = regexp.MustCompile(`(?i)\d *[AP]M\b`)
 	yearFirstPattern  = regexp.MustCompile(`^[12]\d{3}[-/]\d+[-/]`)
 	midnightPattern   = regexp.MustCompile(`(?i)[ T](0?0:00(:00)?|12:00(:00)? AM)$`)
 )
@@ -83,29 +87,27 @@ func parseRows(data table.Table, columns layout, order DateOrder, defaultYear in
 
 func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear int) (parsed sample, err error) {
 	marker := strings.ToUpper(row.GetCell(columns.marker))
-	parsed = sample{line: row.Line, hourNumber: -1, isRepeat: marker == "Y" || marker == "TRUE"}
+	parsed = sample{line: row.Line, hourNumber: -1, isMarked: marker != "", isRepeat: marker == "Y" || marker == "TRUE"}
 	start, end := cutRange(row.GetCell(columns.time))
 	if match := hourNumberPattern.FindStringSubmatch(row.GetCell(columns.clock)); match != nil {
-		parsed.hourNumber, parsed.length = parseInteger(match[1]), time.Hour
-		parsed.isRepeat = parsed.isRepeat || match[2] != ""
+		parsed.hourNumber, parsed.length = parseInteger(match[2]), time.Hour
+		parsed.firstHourNumber = columns.getFirstHourNumber(match[1] != "")
+		parsed.isRepeat = parsed.isRepeat || match[3] != ""
 	} else if columns.clock >= 0 {
 		if row.GetCell(columns.clock) == "" {
 			return parsed, errors.New("the time of day is empty")
 		}
-		clock, _ := cutRange(row.GetCell(columns.clock))
-		start = midnightPattern.ReplaceAllString(start, "") + " " + clock
+		clock, endClock := cutRange(row.GetCell(columns.clock))
+		start, end = joinDateAndClock(start, clock), cmp.Or(endClock, end)
 	}
-	parsed.timestamp, err = parseTimestamp(start, order, defaultYear)
+	parsed.timestamp, err = columns.parseTime(start, order, defaultYear)
 	if err != nil {
 		return parsed, err
 	}
-	if row.GetCell(columns.clock) == "02:00" && strings.HasPrefix(row.GetCell(columns.endClock), "01:") {
-		parsed.wall = parsed.wall.Add(-time.Hour) // Smart Meter Texas starts the repeated hour at the time before the clock change.
+	if row.GetCell(columns.clock) == "02:00" && strings.HasPrefix(row.GetCell(columns.endClock), "01:") && !columns.isExact {
+		// Smart Meter Texas starts the repeated hour at the time before the clock change.
+		parsed.wall = parsed.wall.Add(-time.Hour)
 	}
-	if !parsed.hasOffset && marker != "" {
-		parsed.offset, parsed.hasOffset = parseOffset(marker)
-	}
-	parsed.hasOffset = parsed.hasOffset || columns.isUTC
 	if columns.quarter >= 0 {
 		quarter := parseInteger(row.GetCell(columns.quarter))
 		if quarter < 1 || quarter > 4 || parsed.hourNumber < 0 {
@@ -114,46 +116,91 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 		parsed.length = time.Hour / 4
 		parsed.wall = parsed.wall.Add(time.Duration(quarter-1) * parsed.length)
 	}
-	end = cmp.Or(end, row.GetCell(columns.end))
-	if end != "" {
-		endTime, err := parseTimestamp(end, order, defaultYear)
-		if err != nil {
-			return parsed, err
+	end = cmp.Or(end, joinDateAndClock(row.GetCell(columns.end), row.GetCell(columns.endClock)))
+	if end != "" && parsed.hourNumber < 0 {
+		if isClock(end) && meridiemPattern.MatchString(end) && !meridiemPattern.MatchString(start) {
+			return parsed, fmt.Errorf("%q has no AM or PM, unlike its end %q; add it", start, end)
 		}
-		parsed.length = endTime.wall.Sub(parsed.wall)
-		if parsed.length <= 2*time.Hour {
-			// A clock change inside the interval shifts its end by an hour.
-			parsed.length = cmp.Or((parsed.length+time.Hour)%time.Hour, time.Hour)
-		}
-		if (parsed.length+time.Minute)%(5*time.Minute) == 0 {
-			parsed.length += time.Minute // The end is the interval's last minute, as in 00:00 to 00:14.
-		}
+		err = parsed.parseEnd(end, columns, order, defaultYear)
 	}
-	return parsed, nil
+	if !parsed.hasOffset && marker != "" {
+		parsed.offset, parsed.hasOffset = parseOffset(marker)
+	}
+	return parsed, err
 }
 
-// applyHourNumbers moves each sample to the start of its numbered hour. Numbers start at 1 unless a 0 occurs.
-// On a day with a clock change they are wall clock hours, or elapsed hours if the day ends with hour 23 or 25.
-func applyHourNumbers(samples []sample, location *time.Location) error {
-	firstNumber, lastNumbers := 1, map[time.Time]int{}
-	for _, row := range samples {
-		date := row.wall.Truncate(day)
-		firstNumber, lastNumbers[date] = min(firstNumber, row.hourNumber), max(lastNumbers[date], row.hourNumber)
+func joinDateAndClock(date, clock string) string {
+	if date == "" || clock == "" {
+		return date + clock
 	}
-	for index := range samples {
-		row := &samples[index]
-		date := row.wall.Truncate(day)
-		midnight := time.Date(date.Year(), date.Month(), date.Day(), 0, 0, 0, 0, location)
-		hourCount := int(midnight.AddDate(0, 0, 1).Sub(midnight).Hours())
-		if row.hourNumber < 0 || row.hourNumber-firstNumber >= max(hourCount, 24) {
-			return fmt.Errorf("line %d: the hour is not a number from %d to %d", row.line, max(firstNumber, 0), max(firstNumber, 0)+23)
-		}
-		if hourCount != 24 && lastNumbers[date]-firstNumber+1 == hourCount {
-			row.offset, row.hasOffset = getOffset(midnight), true
-		}
-		row.wall = row.wall.Add(time.Duration(row.hourNumber-firstNumber) * time.Hour)
+	if serialDatePattern.MatchString(date) {
+		date = parseSerialDate(date).Format(time.DateOnly)
+	}
+	return midnightPattern.ReplaceAllString(date, "") + " " + clock
+}
+
+// parseTime is parseTimestamp with the layout's rules. Meters and markets stamp an interval some seconds off.
+func (l layout) parseTime(text string, order DateOrder, defaultYear int) (timestamp, error) {
+	parsed, err := parseTimestamp(text, order, defaultYear)
+	parsed.hasOffset = parsed.hasOffset || l.isUTC
+	if !l.isExact {
+		parsed.wall = parsed.wall.Round(time.Minute)
+	}
+	return parsed, err
+}
+
+// parseEnd sets the end and the length from a timestamp or a time of day. A time of day that is not after the
+// start is on the next day, if it is midnight or less than half a day later.
+func (s *sample) parseEnd(text string, columns layout, order DateOrder, defaultYear int) (err error) {
+	dated := text
+	if isClock(text) {
+		dated = s.wall.Format(time.DateOnly) + " " + text
+	}
+	s.end, err = columns.parseTime(dated, order, defaultYear)
+	if err != nil {
+		return err
+	}
+	if isClock(text) {
+		s.end.offset, s.end.hasOffset = s.offset, s.hasOffset
+	}
+	s.length = measureLength(s.timestamp, s.end, columns.location)
+	if s.length <= 0 && isClock(text) && (s.length < -day/2 || s.end.wall.Equal(s.end.wall.Truncate(day))) {
+		s.end.wall = s.end.wall.Add(day)
+		s.length = measureLength(s.timestamp, s.end, columns.location)
+	}
+	if s.length <= 0 {
+		return fmt.Errorf("the end %q is not after the start %s; give the end's date and time",
+			text, s.wall.Format(time.DateTime))
+	}
+	if (s.length+time.Minute)%(5*time.Minute) == 0 && !columns.isExact {
+		s.length += time.Minute // The end is the interval's last minute, as in 00:00 to 00:14.
 	}
 	return nil
+}
+
+// measureLength returns the time from start to end. Across a clock change in location, or in any common zone if
+// that is nil, it is the shortest positive one.
+func measureLength(start, end timestamp, location *time.Location) time.Duration {
+	length := end.wall.Sub(start.wall)
+	if start.hasOffset && end.hasOffset {
+		return length - end.offset + start.offset
+	}
+	if length > 0 && length <= time.Hour {
+		return length
+	}
+	locations := []*time.Location{location}
+	if location == nil {
+		locations = loadDaylightSavingZones()
+	}
+	for _, location := range locations {
+		for _, from := range slices.Backward(start.listInstants(location)) {
+			ends := end.listInstants(location)
+			if index := slices.IndexFunc(ends, from.Before); index >= 0 && ends[index].Sub(from) != length {
+				return ends[index].Sub(from)
+			}
+		}
+	}
+	return length
 }
 
 // readTimedTable reads a table whose rows must have timestamps.

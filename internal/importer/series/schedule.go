@@ -2,9 +2,11 @@ package series
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"zephra.example/zephra/internal/importer/table"
@@ -12,41 +14,127 @@ import (
 
 const scheduleUnitHint = "--schedule-unit to MW, kW, MWh or kWh"
 
-// ReadSchedule reads sold power, in kW, from a trader's CSV. Intervals without a value are NaN.
-func ReadSchedule(input io.Reader, options Options) (File, error) {
+// Sale is a row of a schedule file. Start and End are in the file's time zone.
+type Sale struct {
+	Start, End time.Time
+	PowerKW    float64
+	line       int
+}
+
+// Schedule is the content of a schedule file.
+type Schedule struct {
+	// Sales are in ascending order and do not overlap. There is at least one.
+	Sales []Sale
+	// Notes state what the reader assumed. Show them to the user.
+	Notes []string
+}
+
+// ReadSchedule reads sold power from a trader's CSV. A sale is a contract, so it has exactly the times that its
+// row states, and a file with two possible meanings is an error.
+func ReadSchedule(input io.Reader, options Options) (Schedule, error) {
 	data, columns, err := readTimedTable(input, options, "schedule")
 	if err != nil {
-		return File{}, err
+		return Schedule{}, err
 	}
+	columns.isExact, columns.duration = true, findColumn(data.Header, durationPattern)
 	samples, err := parseZonedSamples(data, columns, options)
 	if err != nil {
-		return File{}, err
+		return Schedule{}, err
+	}
+	if err := checkScheduleColumns(data, columns, samples); err != nil {
+		return Schedule{}, err
+	}
+	stated, err := parsePowers(data, columns, options, samples)
+	if err != nil {
+		return Schedule{}, err
+	}
+	if err := parseDurations(data, columns, samples); err != nil {
+		return Schedule{}, err
 	}
 	var file File
-	stated, err := file.parsePowers(data, columns, options, samples)
+	sales, err := file.resolveSales(samples, cmp.Or(options.Location, time.UTC), columns.isEnding)
 	if err != nil {
-		return File{}, err
+		return Schedule{}, err
 	}
 	if stated.quantity == energy {
-		step, err := findStep(samples)
-		if err != nil {
-			return File{}, err
-		}
-		for index := range samples {
-			samples[index].value /= cmp.Or(samples[index].length, step).Hours()
+		for index, sale := range sales {
+			sales[index].PowerKW /= sale.End.Sub(sale.Start).Hours()
 		}
 		file.addNote("the values are energies, and were divided by the length of their intervals")
 	}
-	isEnding := file.detectEnding(data, columns, samples)
-	file.Series, err = assembleSeries(samples, cmp.Or(options.Location, time.UTC), isEnding)
-	if gapCount := file.CountGaps(); gapCount > 0 {
-		file.addNote("%d of %d intervals have no power, and are not sold", gapCount, len(file.Values))
+	err = file.sortSales(sales)
+	return Schedule{Sales: sales, Notes: file.Notes}, err
+}
+
+// sortSales refuses an overlap, and adds a note about gaps.
+func (f *File) sortSales(sales []Sale) error {
+	if len(sales) == 0 {
+		return errors.New("no row has a value")
 	}
-	return file, err
+	slices.SortStableFunc(sales, func(a, b Sale) int { return a.Start.Compare(b.Start) })
+	var gapLength time.Duration
+	for index, sale := range sales[1:] {
+		if sale.Start.Before(sales[index].End) {
+			return fmt.Errorf("lines %d and %d overlap at %s; give each time one row, with the total power",
+				sales[index].line, sale.line, sale.Start.Format(time.RFC3339))
+		}
+		gapLength += sale.Start.Sub(sales[index].End)
+	}
+	if gapLength > 0 {
+		f.addNote("gaps of %s in total have no power, and are not sold", gapLength)
+	}
+	return nil
+}
+
+// checkScheduleColumns refuses a file with a column that could change the meaning of a sale if it were read.
+func checkScheduleColumns(data table.Table, columns layout, samples []sample) error {
+	first, region := data.Rows[0], findColumn(data.Header, `^(region|zone|site|siteid)$`)
+	for index, row := range data.Rows {
+		if row.GetCell(region) != first.GetCell(region) {
+			return fmt.Errorf("line %d: %q differs from %q in line %d; a schedule has one scope, so split the file",
+				row.Line, row.GetCell(region), first.GetCell(region), first.Line)
+		}
+		zone := row.GetCell(columns.marker)
+		if columns.marker == data.Header.FindColumn("Time zone") && zone != "" && !samples[index].hasOffset &&
+			zone != columns.location.String() {
+			return fmt.Errorf("line %d: time zone %q is not --schedule-time-zone %s; set that flag to it, or give "+
+				"a UTC offset", row.Line, zone, columns.location)
+		}
+	}
+	if column := findUnreadTimeColumn(data, columns, samples); column >= 0 {
+		return fmt.Errorf("line %d: %q in column %d may be the end of the sale; give dates and times of day in "+
+			`columns named "start" and "end", or remove the column`, first.Line, first.GetCell(column), column+1)
+	}
+	if !columns.isEnding && columns.duration < 0 && new(File).detectEnding(data, columns, samples) {
+		last := data.Rows[len(data.Rows)-1]
+		return fmt.Errorf(`line %d: the times up to %q may be starts or ends; name their column "start" or "end"`,
+			last.Line, joinDateAndClock(last.GetCell(columns.time), last.GetCell(columns.clock)))
+	}
+	return nil
+}
+
+// findUnreadTimeColumn returns a column that may hold the end of a row whose end was not read, or -1. The same time
+// in UTC beside a local one is no such column.
+func findUnreadTimeColumn(data table.Table, columns layout, samples []sample) int {
+	if slices.ContainsFunc(samples, func(row sample) bool { return !row.end.wall.IsZero() }) || columns.duration >= 0 {
+		return -1
+	}
+	utcColumns := findColumns(data.Header, utcPattern)
+	for column, cell := range data.Rows[0].Cells {
+		isRead := column == columns.time || column == columns.clock
+		hasTimeOfDay := (clockPattern.MatchString(cell) || isTimestamp(cell)) && strings.Contains(cell, ":")
+		isNamedEnd := endingPattern.MatchString(table.NormalizeName(data.Header.GetCell(column)))
+		isOtherZone := slices.Contains(utcColumns, column) != columns.isUTC
+		if !isRead && (isNamedEnd && !columns.isEnding || hasTimeOfDay && !isOtherZone ||
+			slices.Contains(findColumns(data.Header, startPattern), column) && table.IsNumber(cell)) {
+			return column
+		}
+	}
+	return -1
 }
 
 // parsePowers sets each of samples to its value in kW or kWh, and returns the file's unit. It never guesses one.
-func (f *File) parsePowers(data table.Table, columns layout, options Options, samples []sample) (unit, error) {
+func parsePowers(data table.Table, columns layout, options Options, samples []sample) (unit, error) {
 	column, err := findPowerColumn(data, columns, options.ValueColumn)
 	if err != nil {
 		return unit{}, err

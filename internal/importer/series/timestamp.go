@@ -2,6 +2,7 @@ package series
 
 import (
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -53,15 +54,14 @@ var (
 // parseTimestamp reads a date with an optional time and UTC offset. defaultYear applies to a date without a year.
 func parseTimestamp(text string, order DateOrder, defaultYear int) (timestamp, error) {
 	if wall, err := time.Parse(time.DateTime, text); err == nil && wall.Year() >= minYear && wall.Year() <= maxYear {
-		return timestamp{wall: wall.Round(time.Minute)}, nil // The most common layout needs no regular expression.
+		return timestamp{wall: wall}, nil // The most common layout needs no regular expression.
 	}
 	if serialDatePattern.MatchString(text) {
-		dayCount, _ := strconv.ParseFloat(text, 64)
-		return timestamp{wall: serialDateEpoch.Add(time.Duration(dayCount * float64(day))).Round(time.Minute)}, nil
+		return timestamp{wall: parseSerialDate(text)}, nil
 	}
 	if match := unixTimePattern.FindStringSubmatch(text); match != nil {
 		seconds, _ := strconv.ParseInt(match[1], 10, 64)
-		return timestamp{wall: time.Unix(seconds, 0).UTC().Round(time.Minute), hasOffset: true}, nil
+		return timestamp{wall: time.Unix(seconds, 0).UTC(), hasOffset: true}, nil
 	}
 	if shortOffsetPattern.MatchString(text) {
 		text += ":00"
@@ -81,7 +81,8 @@ func parseTimestamp(text string, order DateOrder, defaultYear int) (timestamp, e
 	hour, minute := parseInteger(match[2]), parseInteger(match[3])
 	seconds, _ := strconv.ParseFloat(match[4], 64) // Absent seconds are 0.
 	date := time.Date(year, time.Month(month), dayOfMonth, 0, 0, 0, 0, time.UTC)
-	if year < minYear || year > maxYear || int(date.Month()) != month || date.Day() != dayOfMonth || hour > 24 || minute > 59 {
+	isClockValid := minute < 60 && seconds < 60 && (hour < 24 || hour == 24 && minute == 0)
+	if year < minYear || year > maxYear || int(date.Month()) != month || date.Day() != dayOfMonth || !isClockValid {
 		return timestamp{}, fmt.Errorf("timestamp %q is not a valid date and time from %d to %d", text, minYear, maxYear)
 	}
 	switch match[5] {
@@ -90,7 +91,7 @@ func parseTimestamp(text string, order DateOrder, defaultYear int) (timestamp, e
 	case "PM":
 		hour = hour%12 + 12
 	}
-	result.wall = date.Add(time.Duration(hour*3600+minute*60+int(seconds)) * time.Second).Round(time.Minute)
+	result.wall = date.Add(time.Duration((float64(hour*3600+minute*60) + seconds) * 1e9)).Round(time.Millisecond)
 	if zone := match[6] + match[7]; zone != "" {
 		result.offset, result.hasOffset = parseOffset(zone)
 		if !result.hasOffset {
@@ -98,6 +99,17 @@ func parseTimestamp(text string, order DateOrder, defaultYear int) (timestamp, e
 		}
 	}
 	return result, nil
+}
+
+// parseSerialDate returns a whole minute if one lies within the last digit of text, and else a whole second.
+func parseSerialDate(text string) time.Time {
+	dayCount, _ := strconv.ParseFloat(text, 64)
+	_, decimals, _ := strings.Cut(text, ".")
+	wall := serialDateEpoch.Add(time.Duration(dayCount * float64(day)))
+	if wall.Sub(wall.Round(time.Minute)).Abs() <= time.Duration(float64(day)*math.Pow10(-len(decimals))) {
+		return wall.Round(time.Minute)
+	}
+	return wall.Round(time.Second)
 }
 
 // parseDate splits the date of a timestampPattern match. The year is 0 if it is absent.
@@ -149,6 +161,14 @@ func getOffset(instant time.Time) time.Duration {
 
 // getWallTime returns the wall clock value of instant, labelled UTC.
 func getWallTime(instant time.Time) time.Time { return instant.UTC().Add(getOffset(instant)) }
+
+// listInstants returns the instants that t can mean in location, oldest first.
+func (t timestamp) listInstants(location *time.Location) []time.Time {
+	if t.hasOffset {
+		return []time.Time{t.wall.Add(-t.offset).In(location)}
+	}
+	return findInstants(t.wall, location)
+}
 
 // findInstants returns the instants, oldest first, at which clocks in location show wall: none in the
 // hour that a clock change skips, and two in the hour that it repeats.

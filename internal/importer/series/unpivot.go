@@ -30,7 +30,8 @@ func findIntervalColumns(row table.Row) (from, to int) {
 
 // unpivotDays converts rows with one column for each interval of a day into one row for each interval. Other
 // tables are unchanged. The date is in the row or, in MISO's reports, alone in a title row above it.
-func unpivotDays(data *table.Table, zone string) error {
+// With keepsEmpty, an empty cell under a time of day becomes a row too, so that it shows the intervals' length.
+func unpivotDays(data *table.Table, zone string, keepsEmpty bool) error {
 	headerIndex := slices.IndexFunc(data.Rows[:min(len(data.Rows), maxTitleRowCount)], func(row table.Row) bool {
 		from, _ := findIntervalColumns(row)
 		return from > 0
@@ -47,7 +48,11 @@ func unpivotDays(data *table.Table, zone string) error {
 	if last := &clocks[len(clocks)-1]; midnightPattern.MatchString(" " + *last) {
 		*last = "24:00"
 	}
-	header.Cells = slices.Concat(header.Cells[:from], []string{"Title Date", "Hour", "Interval Value"})
+	clockName := "Hour Beginning"
+	if parseInteger(clocks[0]) == 1 || clocks[len(clocks)-1] == "24:00" {
+		clockName = "Hour Ending"
+	}
+	header.Cells = slices.Concat(header.Cells[:from], []string{"Title Date", clockName, "Interval Value"})
 	rows, titleDate := append(slices.Clone(data.Rows[:headerIndex]), header), ""
 	hasZone := func(row table.Row) bool {
 		return slices.ContainsFunc(row.Cells, func(cell string) bool { return strings.EqualFold(cell, zone) })
@@ -64,7 +69,7 @@ func unpivotDays(data *table.Table, zone string) error {
 			return fmt.Errorf("line %d: the file has more than %d values; set --zone or split the file", row.Line, len(rows))
 		}
 		for offset, clock := range clocks {
-			if value := row.GetCell(from + offset); value != "" {
+			if value := row.GetCell(from + offset); value != "" || keepsEmpty && isClock(clock) {
 				rows = append(rows, table.Row{Line: row.Line, Cells: slices.Concat(row.Cells[:from], []string{titleDate, clock, value})})
 			}
 		}

@@ -15,13 +15,13 @@ import (
 const maxMagnitude = 1e9
 
 var (
-	missingPattern    = regexp.MustCompile(`(?i)^(|[-–—]+|#?n/?[ae]|nan|null|none)$`)
+	missingPattern = regexp.MustCompile(`(?i)^(|[-–—]+|#?n/?[ae]|nan|null|none)$`)
+	// largeLoadPattern matches a load that would be 10,000 or more, which is rare, if its point grouped thousands.
+	largeLoadPattern  = regexp.MustCompile(`\d\d\.`)
 	dottedDatePattern = regexp.MustCompile(`^\d\d?\.\d\d?\.\d\d`)
 )
 
 // findNumberFormat returns the format that option names, or else the one that the cells of columns show.
-// If none does, 1.250 has decimals only between commas, and not beside 980: a writer that pads would write 980.000.
-// Beside a date such as 20.05.2025 it stays ambiguous, because those locales group thousands with a point.
 func findNumberFormat(data table.Table, columns []int, option string) (table.NumberFormat, error) {
 	switch option {
 	case "point", ".":
@@ -29,26 +29,35 @@ func findNumberFormat(data table.Table, columns []int, option string) (table.Num
 	case "comma", ",":
 		return table.DecimalComma, nil
 	case "":
+		return data.DetectNumberFormat(columns...), nil
 	default:
 		return 0, fmt.Errorf("decimal separator %q is not point or comma", option)
 	}
-	hasCell := func(isMatch func(cell string) bool) bool {
-		return slices.ContainsFunc(data.Rows, func(row table.Row) bool {
-			return slices.ContainsFunc(columns, func(column int) bool { return isMatch(row.GetCell(column)) })
-		})
-	}
-	format := data.DetectNumberFormat(columns...)
+}
+
+// assumeDecimalPoint resolves an unknown format for a comma-separated export of a meter or a market, which often
+// has three decimals. 1.250 stays ambiguous beside 980, because a writer that pads would write 980.000, and beside a
+// date such as 20.05.2025, because those locales group thousands with a point.
+func assumeDecimalPoint(data table.Table, columns []int, format table.NumberFormat) table.NumberFormat {
 	if format != table.UnknownSeparator || data.Delimiter != ',' {
-		return format, nil
+		return format
 	}
-	hasComma := hasCell(func(cell string) bool { return strings.Contains(cell, ",") })
-	hasPadding := hasCell(func(cell string) bool { return strings.Contains(cell, ".") && strings.HasSuffix(cell, "0") })
-	hasWholeNumber := hasCell(func(cell string) bool { return parseInteger(cell) != 0 })
+	hasComma := hasCell(data, columns, func(cell string) bool { return strings.Contains(cell, ",") })
+	hasPadding := hasCell(data, columns, func(cell string) bool {
+		return strings.Contains(cell, ".") && strings.HasSuffix(cell, "0")
+	})
+	hasWholeNumber := hasCell(data, columns, func(cell string) bool { return parseInteger(cell) != 0 })
 	hasDottedDate := slices.ContainsFunc(data.Rows[0].Cells, dottedDatePattern.MatchString)
 	if hasComma || hasDottedDate || hasPadding && hasWholeNumber {
-		return format, nil
+		return format
 	}
-	return table.DecimalPoint, nil
+	return table.DecimalPoint
+}
+
+func hasCell(data table.Table, columns []int, isMatch func(cell string) bool) bool {
+	return slices.ContainsFunc(data.Rows, func(row table.Row) bool {
+		return slices.ContainsFunc(columns, func(column int) bool { return isMatch(row.GetCell(column)) })
+	})
 }
 
 // parseValues returns the value of column in each row. separatorFlag names the option that sets format.

@@ -1,0 +1,120 @@
+package series
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/importer/table"
+)
+
+// durationPattern matches the normalized name of a column with the length of each row's interval.
+const durationPattern = `duration|length|^dauer|^(interval|period)?(hours|hrs|minutes|mins|seconds)$`
+
+var (
+	durationUnitPattern = regexp.MustCompile(`\b(?:(h)(?:ours?|rs?)?|(m)(?:ins?|inutes?)?|(s)(?:ecs?|econds?)?)\b`)
+	hoursAndMinutes     = regexp.MustCompile(`^(\d+):(\d\d)(?::00)?$`)
+)
+
+// parseDurations sets the length of each of samples that has a value from the duration column, if there is one.
+func parseDurations(data table.Table, columns layout, samples []sample) error {
+	if columns.duration < 0 {
+		return nil
+	}
+	suffix := durationUnitPattern.FindString(splitWords(columns.getHeading(data, columns.duration)))
+	for index, row := range data.Rows {
+		if math.IsNaN(samples[index].value) || !samples[index].end.wall.IsZero() {
+			continue
+		}
+		cell := row.GetCell(columns.duration)
+		text := hoursAndMinutes.ReplaceAllString(cell, "${1}h${2}m")
+		if table.IsNumber(cell) && suffix != "" {
+			text += suffix[:1]
+		}
+		length, err := time.ParseDuration(text)
+		if err != nil || length < time.Second || columns.isEnding {
+			return fmt.Errorf("line %d: %q is not a duration such as 90m beside a start; give its unit, or replace the "+
+				`column with one named "end"`, row.Line, cell)
+		}
+		samples[index].length = length.Round(time.Second)
+	}
+	return nil
+}
+
+// resolveSales returns the samples that have a value. In a file that states no lengths, each row lasts for the usual
+// distance between rows.
+func (f *File) resolveSales(samples []sample, location *time.Location, isEnding bool) ([]Sale, error) {
+	step, shift, err := measureIntervals(samples, location, isEnding)
+	statesLengths := slices.MaxFunc(samples, compareLengths).length > 0
+	if err != nil && (!statesLengths || samples[0].hourNumber >= 0) {
+		return nil, err
+	}
+	if !statesLengths {
+		f.addNote("the file has one time in each row, so each row was taken to last %s", step)
+	}
+	if samples[0].wall.After(samples[len(samples)-1].wall) {
+		slices.Reverse(samples)
+	}
+	var sales []Sale
+	rowCounts, visitCounts := map[time.Time]int{}, map[time.Time]int{}
+	for _, row := range samples {
+		rowCounts[row.wall]++
+	}
+	for _, row := range samples {
+		starts, occurrence := findStarts(row, location, shift), visitCounts[row.wall]
+		visitCounts[row.wall]++
+		if math.IsNaN(row.value) {
+			continue
+		}
+		switch {
+		case len(starts) == 0:
+			return nil, newSkippedTimeError(row.line, row.wall, location)
+		case len(starts) > 1 && rowCounts[row.wall] != len(starts) && !row.isMarked:
+			return nil, newRepeatedTimeError(row.line, row.wall, location)
+		case statesLengths && row.length == 0:
+			return nil, fmt.Errorf("line %d has no end, unlike other lines; add it", row.line)
+		case !statesLengths && row.wall.Sub(samples[0].wall)%step != 0:
+			return nil, fmt.Errorf("line %d: %s does not fit the file's intervals of %s; state the end of each row in "+
+				`a column named "end"`, row.line, row.wall.Format(time.DateTime), step)
+		}
+		sale := Sale{Start: starts[min(occurrence, len(starts)-1)].In(location), PowerKW: row.value, line: row.line}
+		sale.End = sale.Start.Add(step)
+		if statesLengths {
+			sale.End, err = resolveEnd(row, sale.Start)
+			if err != nil {
+				return nil, err
+			}
+		}
+		sales = append(sales, sale)
+	}
+	return sales, nil
+}
+
+// resolveEnd returns the end of a row that states its length or its end. An end at the moment of a clock change may
+// be written with the time before the change.
+func resolveEnd(row sample, start time.Time) (time.Time, error) {
+	if row.end.wall.IsZero() {
+		return start.Add(row.length), nil
+	}
+	if row.hasOffset && !row.end.hasOffset {
+		row.end.offset, row.end.hasOffset = row.offset, true
+	}
+	ends := slices.DeleteFunc(row.end.listInstants(start.Location()), func(end time.Time) bool { return !end.After(start) })
+	if len(ends) == 1 {
+		return ends[0], nil
+	}
+	if before := findInstants(row.end.wall.Add(-1), start.Location()); len(before) == 1 && before[0].After(start) {
+		return before[0].Add(1), nil
+	}
+	if len(ends) == 0 {
+		return time.Time{}, newSkippedTimeError(row.line, row.end.wall, start.Location())
+	}
+	return time.Time{}, newRepeatedTimeError(row.line, row.end.wall, start.Location())
+}
+
+func newRepeatedTimeError(line int, wall time.Time, location *time.Location) error {
+	return fmt.Errorf("line %d: the clock change in time zone %s gives %s two meanings; add its UTC offset",
+		line, location, wall.Format(time.DateTime))
+}
