@@ -26,3 +26,13 @@ The delay must now last for 6 s. A test shows that rule, but those runs were not
 
 A link whose delay stays above 2 s for 6 s after a reconnect still dates its readings early by that delay,
 so the first can precede the last of the previous connection. No lower bound of that connection can be better.
+
+## The causes that remained
+
+Stored readings were still dated 5 to 7 s early after a pause of the center. That was [calendar time](calendar-time.md),
+which took a delayed batch for a clock step. Two more paths used only the newest echo, so one delayed message dated
+a live reading early by its delay: the status that a node publishes, and its conversion to another node's clock.
+Both now use the best echo of their link, through the function that stored readings use. No threshold was added.
+The leader's timeouts still need the newest round trip, so a record carries the difference.
+
+The first status of a connection has only one echo. As a live reading it is early by the delay of its Welcome.

@@ -36,6 +36,7 @@ func NewCommands() []*cobra.Command {
 			newImportSitesCommand(), newEnrollmentTokensCommand(), newRevokeCertificateCommand(), newSitePlanCommand()),
 		newOpenADRCommand(),
 		newTokensCommand(), newAlarmsCommand(), newAuditCommand(), newStandbyReportCommand(), newCallsCommand(),
+		newClockCommand(),
 		newEnergyCommand(),
 		newBillCommand(), newBacktestCommand(), newTariffsCommand(), newTermsCommand(), newPricesCommand(), newEarningsCommand(),
 		newReserveCommand(),

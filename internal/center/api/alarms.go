@@ -69,6 +69,7 @@ var alarmRules = []alarmRule{
 		}
 		return "the cluster was recovered, and lowers no share until the commitment is set again"
 	}},
+	{name: "clock_step", severity: "critical", describeFleet: describeHeldStep},
 	{name: "replica_divergence", severity: "critical", findCondition: findDivergences},
 	{name: "upgrade_incomplete", severity: "critical", findCondition: findOutdatedVoters},
 	{name: "replica_down", severity: "critical", delay: 15 * time.Second, findCondition: findInactiveReplicas},

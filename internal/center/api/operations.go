@@ -58,6 +58,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	s.registerEnrollment(api)
 	s.registerTokens(api)
 	s.registerAlarms(api)
+	s.registerClock(api)
 	s.registerEconomics(api)
 	s.registerSettlement(api)
 	s.registerPastLoad(api)

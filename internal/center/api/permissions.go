@@ -32,6 +32,7 @@ var (
 // and a handler that covers several sites selects them with listPermittedSites.
 var restrictedRoles = map[string][]config.Role{
 	"get-own-token":      traderAndClient,
+	"get-clock":          traderOnly,
 	"get-cluster-status": traderAndClient,
 	"parse-quantity":     traderAndClient,
 
@@ -102,6 +103,7 @@ var restrictedRoles = map[string][]config.Role{
 	"get-site-plan": noRestrictedRole,
 
 	metricsOperation:        noRestrictedRole,
+	"accept-clock-step":     noRestrictedRole,
 	"list-alarm-history":    noRestrictedRole,
 	"acknowledge-alarm":     noRestrictedRole,
 	"list-audit-records":    noRestrictedRole,

@@ -72,6 +72,8 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 		}
 	case change.Economics != nil:
 		describeEconomics(change.Economics, addPart)
+	case change.AcceptClockStep != nil:
+		addPart("", formatFields("step", change.AcceptClockStep))
 	case change.AcknowledgeAlarm != nil:
 		addPart("", formatFields("alarm_id", change.AcknowledgeAlarm.ID, "note", change.AcknowledgeAlarm.Note))
 	case change.Tokens != nil && change.Tokens.Create != nil:

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 
 	"zephra.example/zephra/internal/control/contact"
@@ -21,8 +22,8 @@ var errClockUncertain = errors.New("the site's clock is not yet known well enoug
 // dated at the earliest time at which it can have been sampled, so its age is never understated (T4). One status
 // gives a bound that is early by the delay of the message that it echoes, so siteClock keeps the best bound of all.
 type siteClock struct {
-	// bound pairs the newest status's sample time on the site's clock with its lower bound on this node's.
-	bound lease.Echo
+	// echo is the one that gives the best bound.
+	echo lease.Echo
 	// firstStatusAt is the arrival time of the connection's first status.
 	firstStatusAt units.Instant
 	// isKnown is set once the bound is within maxDatingError, or the link has been slow for slowLinkDuration.
@@ -30,15 +31,13 @@ type siteClock struct {
 	isKnown bool
 }
 
-func (c *siteClock) addRecord(record *contact.StatusRecord) {
-	sampledAt := record.SampledAt
-	if c.firstStatusAt == 0 {
-		c.firstStatusAt = record.ReceivedAt
-	} else {
-		earlierBound := c.bound.ComputeEarliest(record.Status.SampledAt)
-		sampledAt = max(sampledAt, min(earlierBound, record.ReceivedAt))
-	}
-	c.bound = lease.Echo{Stamp: sampledAt, ReceivedAt: record.Status.SampledAt}
-	c.isKnown = c.isKnown || record.ReceivedAt.Sub(sampledAt) <= maxDatingError ||
+// dateRecord sets the record's SampledAt to the best bound.
+func (c *siteClock) dateRecord(record *contact.StatusRecord) {
+	status := &record.Status
+	c.firstStatusAt = cmp.Or(c.firstStatusAt, record.ReceivedAt)
+	c.echo = contact.SelectTighterEcho(c.echo, status.Echo, status.SampledAt, record.ReceivedAt)
+	sampledAt := c.echo.ComputeEarliest(status.SampledAt)
+	record.SampledAt, record.EchoDelay = sampledAt, sampledAt.Sub(record.SampledAt)
+	c.isKnown = c.isKnown || record.ReceivedAt.Sub(record.SampledAt) <= maxDatingError ||
 		record.ContactAt.Sub(c.firstStatusAt) >= slowLinkDuration
 }

@@ -48,7 +48,7 @@ func (s *Session) handleStatus(now units.Instant, status *wire.Status, isUrgent 
 	}
 	s.site.limitToRatings(&record.Status)
 	s.removeUnissued(&record.Status)
-	s.siteClock.addRecord(&record)
+	s.siteClock.dateRecord(&record)
 	s.record, s.hasNewRecord, s.isRecordUrgent = record, true, s.isRecordUrgent || isUrgent
 	return nil
 }
@@ -79,7 +79,7 @@ func (s *Session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 		return
 	}
 	config := &s.table.config
-	status, statusTime := &s.record.Status, config.Handler.ConvertToFleetTime(s.siteClock.bound.Stamp)
+	status, statusTime := &s.record.Status, config.Handler.ConvertToFleetTime(s.record.SampledAt)
 	corrected := make([]telemetry.Reading, len(readings))
 	for index, reading := range readings {
 		age := status.SampledAt.Sub(reading.SampledAt)

@@ -13,6 +13,9 @@ type Batch struct {
 	// Stamp and UnixNano are the sender's monotonic and wall clocks.
 	Stamp    units.Instant
 	UnixNano int64
+	// CalendarUnixNano is the sender's calendar time without accepted steps, or 0. IsSteering marks the leader's.
+	CalendarUnixNano int64
+	IsSteering       bool
 	// Echo returns the newest Stamp that the sender received from the receiver's EchoIncarnation.
 	EchoIncarnation uint64
 	Echo            lease.Echo
@@ -75,6 +78,8 @@ func (b *Batch) codeTrailer(c *codec.Codec) {
 	codec.Uint(c, 8, &b.SupportedVersion)
 	codec.Uint(c, 9, &b.StateHash.Index)
 	codec.Uint(c, 10, &b.StateHash.Value)
+	codec.Int(c, 20, &b.CalendarUnixNano)
+	codec.Bool(c, 21, &b.IsSteering)
 }
 
 func codeRecord(c *codec.Codec, record *StatusRecord) {
@@ -85,4 +90,5 @@ func codeRecord(c *codec.Codec, record *StatusRecord) {
 	codec.Int(c, 5, &record.ContactAt)
 	codec.Int(c, 6, &record.ReceivedAt)
 	codec.Uint(c, 7, &record.Closure)
+	codec.Int(c, 12, &record.EchoDelay)
 }

@@ -30,11 +30,14 @@ type link struct {
 	incarnation uint64
 	// echo holds the stamp and arrival time of the node's newest batch.
 	echo lease.Echo
+	// tightestEcho converts the node's instants to the local clock.
+	tightestEcho lease.Echo
 	// publishedThrough is the newest of this node's stamps that the other has echoed.
 	publishedThrough units.Instant
-	// wallOffset is the node's wall clock minus the local monotonic clock.
-	wallOffset time.Duration
-	isReset    bool
+	// wallOffset is the node's wall clock minus the local monotonic clock, as of wallMeasuredAt.
+	wallOffset     clockOffset
+	wallMeasuredAt units.Instant
+	isReset        bool
 	// suspectedAt is when this node, hearing a majority, first missed the other. isLost is set once that is reported.
 	suspectedAt units.Instant
 	isLost      bool
@@ -71,6 +74,7 @@ type Exchange struct {
 	incarnation uint64
 	voters      []units.NodeID
 	links       []*link
+	calendar    calendar
 	// checkedAt is the time of the last DetectLostNodes, and recentStall the decayed maximum of its lateness.
 	checkedAt   units.Instant
 	recentStall time.Duration
@@ -138,7 +142,8 @@ func (e *Exchange) Publish(records []StatusRecord, probeToken uint64, at Time) (
 		case !link.isAlive(at.Now):
 			continue
 		}
-		batch := Batch{Incarnation: e.incarnation, Stamp: at.Now, UnixNano: at.Wall.UnixNano(), EchoIncarnation: link.incarnation, Echo: link.echo, ProbeToken: probeToken}
+		batch := Batch{Incarnation: e.incarnation, EchoIncarnation: link.incarnation, Echo: link.echo, ProbeToken: probeToken}
+		e.fillClocks(&batch, at)
 		for start := 0; start == 0 || start < len(selected); start += maxBatchRecordCount {
 			batch.Records = selected[start:min(start+maxBatchRecordCount, len(selected))]
 			outgoing = append(outgoing, Outgoing{To: link.node, Batch: batch})
@@ -174,44 +179,23 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) {
 	link := e.getLink(from)
 	link.needsAllRecords = link.needsAllRecords || !link.isAlive(now) || link.incarnation != batch.Incarnation
 	if link.incarnation != batch.Incarnation {
-		link.nextRepeatAt = 0
+		link.nextRepeatAt, link.tightestEcho = 0, lease.Echo{}
 	}
 	link.incarnation, link.isReset = batch.Incarnation, false
 	link.echo = lease.Echo{Stamp: batch.Stamp, ReceivedAt: now}
-	if offset := time.Duration(batch.UnixNano - int64(now)); offset > link.wallOffset || link.wallOffset-offset > fleetTimeError/2 {
-		link.wallOffset = offset
-	} else {
-		link.wallOffset -= (link.wallOffset - offset) / 256 // A small decrease is usually transit delay, not drift.
-	}
 	if batch.EchoIncarnation != e.incarnation {
 		return // The age of the records is unbounded. The sender repeats them once it has heard this process.
 	}
+	link.tightestEcho = SelectTighterEcho(link.tightestEcho, batch.Echo, batch.Stamp, now)
+	e.receiveClocks(link, batch, now)
 	link.publishedThrough = max(link.publishedThrough, min(batch.Echo.Stamp, now))
 	for index := range batch.Records {
 		record := &batch.Records[index]
 		record.Node, record.relayedAt = from, now
-		record.driftMargin = lease.BoundDrift(record.ReceivedAt.Sub(batch.Echo.ReceivedAt))
+		record.driftMargin = lease.BoundDrift(record.ReceivedAt.Sub(link.tightestEcho.ReceivedAt))
 		for _, instant := range []*units.Instant{&record.SampledAt, &record.ContactAt, &record.ReceivedAt} {
-			*instant = min(batch.Echo.ComputeEarliest(*instant), now)
+			*instant = min(link.tightestEcho.ComputeEarliest(*instant), now)
 		}
 	}
 	e.Store(batch.Records)
-}
-
-// GetFleetTime returns the median of the voters' wall clocks, which a minority of wrong clocks cannot
-// move far. A voter that is down keeps its last offset, so a failover does not move the time either.
-func (e *Exchange) GetFleetTime(at Time) time.Time {
-	unixNanos := make([]int64, 0, len(e.voters))
-	for _, voter := range e.voters {
-		if voter == e.self {
-			unixNanos = append(unixNanos, at.Wall.UnixNano())
-		} else if link := e.findLink(voter); link.incarnation != 0 {
-			unixNanos = append(unixNanos, int64(at.Now.Add(link.wallOffset)))
-		}
-	}
-	if len(unixNanos) == 0 {
-		return at.Wall
-	}
-	slices.Sort(unixNanos)
-	return time.Unix(0, unixNanos[len(unixNanos)/2])
 }

@@ -85,14 +85,13 @@ func TestOlderStatusNeverReplacesNewer(t *testing.T) {
 	}
 }
 
-func TestFleetTimeIgnoresOneSteppedClock(t *testing.T) {
-	stepped := newTestNode(1, 1)
-	stepped.wallOffset = time.Hour
-	deliverBatches(t, newTestNode(2, 1), stepped, nil, 0, 0)
-	deliverBatches(t, newTestNode(3, 1), stepped, nil, 0, 0)
-	if actual := stepped.GetFleetTime(stepped.getTime(time.Second)); !actual.Equal(time.Unix(1, 0)) {
-		t.Fatalf("fleet time: expected 1 s after the epoch, actual %v", actual)
-	}
+func TestDelayedEchoDoesNotDateARecordEarly(t *testing.T) {
+	sender, receiver := newTestNode(1, 1), newTestNode(2, 1)
+	deliverBatches(t, receiver, sender, nil, 0, 0)
+	deliverBatches(t, sender, receiver, nil, 0, 0)
+	deliverBatches(t, receiver, sender, nil, time.Second, 8*time.Second)
+	deliverBatches(t, sender, receiver, sender.newRecord(1, 1, 8*time.Second), 8*time.Second, 8*time.Second)
+	require.Equal(t, 80*time.Millisecond, receiver.getTime(8*time.Second).Now.Sub(receiver.Records[0].SampledAt))
 }
 
 func FuzzBatch(f *testing.F) {

@@ -7,7 +7,8 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// clockOffset bounds the local monotonic clock less a site's. It times timetables; no safety rule uses it.
+// clockOffset bounds the difference between two clocks. In a StatusRecord it is the local monotonic clock less the
+// site's, which times timetables; no safety rule uses it.
 type clockOffset struct{ min, max time.Duration }
 
 // estimateClockOffset intersects the bounds of one status with those of earlier ones, so that a message that was
@@ -32,4 +33,14 @@ func (r *StatusRecord) estimateClockOffset(previous *StatusRecord) clockOffset {
 // ConvertSiteInstant estimates the local time of an instant on the site's clock. It needs a record from a Table.
 func (r *StatusRecord) ConvertSiteInstant(instant units.Instant) units.Instant {
 	return instant.Add(r.clockOffset.min + (r.clockOffset.max-r.clockOffset.min)/2)
+}
+
+// SelectTighterEcho returns the echo that gives the later lower bound for remote, an instant of a message that arrived
+// at receivedAt. A delayed message only lowers the bound of its own echo, so the earlier one then stays in use (T4).
+func SelectTighterEcho(earlier, newest lease.Echo, remote, receivedAt units.Instant) lease.Echo {
+	bound := earlier.ComputeEarliest(remote)
+	if earlier.Stamp != 0 && bound > newest.ComputeEarliest(remote) && bound <= receivedAt {
+		return earlier
+	}
+	return newest
 }

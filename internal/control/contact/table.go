@@ -26,6 +26,8 @@ type StatusRecord struct {
 	// SampledAt is when the site read its battery, ContactAt when Node sent the message that the
 	// status echoes, and ReceivedAt when the status reached Node.
 	SampledAt, ContactAt, ReceivedAt units.Instant
+	// EchoDelay is how much earlier the status's own echo would put SampledAt than the best echo of its connection does.
+	EchoDelay time.Duration
 	// driftMargin is the amount by which Exchange.Receive lowered those instants for a drift that is usually absent.
 	driftMargin time.Duration
 	// relayedAt is the local time at which the record arrived from another node, and so an upper bound of ReceivedAt.
@@ -52,7 +54,9 @@ func (r *StatusRecord) IsReachable(now units.Instant) bool {
 }
 
 // GetRoundTrip returns an upper bound of the round trip between Node and the site.
-func (r *StatusRecord) GetRoundTrip() time.Duration { return r.ReceivedAt.Sub(r.SampledAt) }
+func (r *StatusRecord) GetRoundTrip() time.Duration {
+	return r.ReceivedAt.Sub(r.SampledAt) + r.EchoDelay
+}
 
 // HasLease reports whether the lease in the status has yet to end.
 func (r *StatusRecord) HasLease(now units.Instant) bool {

@@ -45,6 +45,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	}
 	s.raiseClusterVersion(command)
 	t := transaction{State: s, command: command, term: term}
+	t.advanceCalendar()
 	t.recordOrderPower()
 	t.recordCallPower()
 	t.rewindSignals()

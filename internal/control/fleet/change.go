@@ -45,6 +45,8 @@ type Change struct {
 	SetOpenADR    *OpenADRSettings `json:",omitempty"`
 	UpdateOpenADR *OpenADRProgress `json:",omitempty"`
 
+	AcceptClockStep *time.Duration `json:",omitempty"`
+
 	AcknowledgeAlarm *AlarmAcknowledgement `json:",omitempty"`
 	UpdateAlarms     *AlarmUpdate          `json:",omitempty"`
 }

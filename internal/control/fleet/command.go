@@ -37,6 +37,8 @@ type Command struct {
 	Kind     Kind
 	Time     UnixMilli
 	Requests []Request
+	// ClockSteps qualifies Time.
+	ClockSteps ClockSteps
 	// IsFormat1 marks an entry of log format 1. Apply must give it the effect that it had when it was written.
 	IsFormat1 bool
 	// isTermStart marks the entry without data that every version writes at the start of a term.

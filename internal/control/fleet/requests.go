@@ -112,6 +112,8 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 		return OperationSetSettings, t.setSettings(change.SetSettings, evidence)
 	case change.Economics != nil:
 		return t.updateEconomics(change.Economics, result)
+	case change.AcceptClockStep != nil:
+		return OperationAcceptClockStep, t.acceptClockStep(*change.AcceptClockStep)
 	case change.AcknowledgeAlarm != nil:
 		return OperationAcknowledgeAlarm, t.acknowledgeAlarm(change.AcknowledgeAlarm, change.Actor)
 	case change.SetOpenADR != nil:

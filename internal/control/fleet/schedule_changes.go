@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -166,7 +167,8 @@ func (s *State) withdrawAllTrades(now UnixMilli) {
 // replaceRemainder replaces an open schedule from the entry's time on. It invalidates the pointer.
 func (t *transaction) replaceRemainder(schedule *Schedule, intervals []ScheduleInterval, actor string) {
 	now := t.command.Time
-	schedule.Intervals = append(clipIntervals(schedule.Intervals, 0, now), intervals...)
+	start := max(now, schedule.DeliveredUntil)
+	schedule.Intervals = append(clipIntervals(schedule.Intervals, 0, start), clipIntervals(intervals, start, math.MaxInt64)...)
 	schedule.Actor, schedule.Version, schedule.SavedAt = actor, t.Version, now
 	t.Schedules.Revision++
 	t.Schedules.advance(now)

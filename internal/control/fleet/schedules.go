@@ -47,6 +47,8 @@ type Schedule struct {
 	Version     lease.Version
 	SavedAt     UnixMilli
 	IsWithdrawn bool
+	// DeliveredUntil is the calendar time that the schedule had reached before an accepted step back, or 0 (R6).
+	DeliveredUntil UnixMilli
 }
 
 // GetEnd returns the end of the last interval, or 0 for a schedule that was withdrawn before its start.
@@ -57,8 +59,9 @@ func (s *Schedule) GetEnd() UnixMilli {
 	return s.Intervals[len(s.Intervals)-1].End
 }
 
-// ListRemaining returns the intervals that end after the given time. The result shares memory with s.
+// ListRemaining returns the intervals that end after the given time and are undelivered. The result shares memory with s.
 func (s *Schedule) ListRemaining(at UnixMilli) []ScheduleInterval {
+	at = max(at, s.DeliveredUntil)
 	first, _ := slices.BinarySearchFunc(s.Intervals, at+1, func(interval ScheduleInterval, end UnixMilli) int {
 		return cmp.Compare(interval.End, end)
 	})
@@ -177,7 +180,7 @@ func (b *ScheduleBook) advance(now UnixMilli) {
 	}
 	b.AdvancedTo = now
 	b.Open = slices.DeleteFunc(b.Open, func(schedule Schedule) bool {
-		hasEnded := schedule.GetEnd() <= now
+		hasEnded := schedule.GetEnd() <= max(now, schedule.DeliveredUntil)
 		if hasEnded {
 			b.addClosed(schedule)
 		}

@@ -86,6 +86,7 @@ type State struct {
 	OpenADR       OpenADRState
 	ClosedMonths  ClosedMonths
 	Raises        RaiseBook
+	Calendar      Calendar
 	// DrainingSites lists the rows whose Service is escrow.Draining.
 	DrainingSites []units.SiteIndex
 

@@ -131,6 +131,7 @@ func TestCallKeepsItsEnergyIfCalendarTimeStepsBack(t *testing.T) {
 	call := m.placeCall(fleet.CallRequest{Power: units.Megawatt, Duration: 5 * time.Minute})
 	metered := m.meterFor(t, time.Minute)
 	m.wallOffset = -time.Hour
+	m.submitChange(fleet.Change{AcceptClockStep: new(-time.Hour)})
 	metered += m.meterFor(t, 10*time.Minute)
 	require.Equal(t, fleet.CallCompleted, call.State)
 	require.InEpsilon(t, call.GetEnergy().KWh(), metered.KWh(), 0.02)

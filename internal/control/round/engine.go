@@ -17,9 +17,7 @@ type Engine struct {
 
 	// anchorAppliedAt holds the local time at which each site's newest anchor was first applied (L3).
 	anchorAppliedAt []units.Instant
-	// plannedAt is the calendar time of the newest command that was applied before this node's leadership, or 0.
-	plannedAt fleet.UnixMilli
-	outages   outageClock
+	outages         outageClock
 	// leader is nil unless this node leads.
 	leader *leader
 }
@@ -32,6 +30,7 @@ func NewEngine(contacts *contact.Exchange) *Engine {
 // Restore replaces the state with a snapshot. Its anchors count as applied now (L3).
 func (r *Engine) Restore(state *fleet.State, now units.Instant) {
 	r.State, r.anchorAppliedAt, r.leader = state, nil, nil
+	r.Contacts.SetSavedCalendar(state.Calendar.GetSaved())
 	r.growToSiteCount(now)
 }
 
@@ -45,6 +44,7 @@ func (r *Engine) growToSiteCount(now units.Instant) {
 // Apply applies the committed command at index and term.
 func (r *Engine) Apply(index, term uint64, command *fleet.Command, now units.Instant) fleet.Effect {
 	effect := r.State.Apply(index, term, command)
+	r.Contacts.SetSavedCalendar(r.State.Calendar.GetSaved())
 	r.growToSiteCount(now)
 	for _, site := range effect.Renewed {
 		r.anchorAppliedAt[site] = now
@@ -52,19 +52,21 @@ func (r *Engine) Apply(index, term uint64, command *fleet.Command, now units.Ins
 	}
 	if r.leader != nil {
 		r.leader.handleApplied(command, effect, now)
-	} else if command.Time != 0 { // A term starts with an empty entry.
-		r.plannedAt = command.Time
 	}
 	return effect
 }
 
 // StartLeading makes this replica plan rounds. It must have applied an entry of term.
 func (r *Engine) StartLeading(term uint64, random uint32, now units.Instant) {
+	r.Contacts.StopSteering()
 	r.leader = newLeader(r, term, random, now)
 }
 
 // StopLeading discards all undecided changes. A lowering is never carried into another term (E5).
-func (r *Engine) StopLeading() { r.leader = nil }
+func (r *Engine) StopLeading() {
+	r.leader = nil
+	r.Contacts.StopSteering()
+}
 
 // GetLeaderTerm returns the term in which this replica leads, or 0.
 func (r *Engine) GetLeaderTerm() uint64 {
@@ -85,7 +87,7 @@ func (r *Engine) Submit(change fleet.Change) bool {
 
 // Plan returns the leader's next actions. Call it after each Submit, Apply and batch of records, and at its WakeAt.
 func (r *Engine) Plan(at contact.Time) Proposal {
-	if r.leader == nil {
+	if r.leader == nil || !r.Contacts.SteerCalendar(at, r.State.Calls.GetActive() == nil) {
 		return Proposal{}
 	}
 	return r.leader.planWithVersion(r.GetView(at))

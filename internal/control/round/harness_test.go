@@ -37,6 +37,7 @@ type testFleet struct {
 	term, index uint64
 	sites       []idealSite
 	changeCount int
+	wallOffset  time.Duration
 
 	isHeldLimitedByCharge bool
 	// beforeCommit, if set, receives each command before it is applied at index.
@@ -71,7 +72,7 @@ func (f *testFleet) electLeader() {
 }
 
 func (f *testFleet) getTime() contact.Time {
-	return contact.Time{Now: f.now, Wall: time.Unix(1_800_000_000, int64(f.now))}
+	return contact.Time{Now: f.now, Wall: time.Unix(1_800_000_000, int64(f.now)).Add(f.wallOffset)}
 }
 
 func (f *testFleet) setCut(siteCount int, isCut bool) {

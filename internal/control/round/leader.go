@@ -131,5 +131,10 @@ func (l *leader) plan(view *View) (plan Proposal) {
 }
 
 func newCommand(kind fleet.Kind, view *View) *fleet.Command {
-	return &fleet.Command{Kind: kind, Time: fleet.UnixMilli(view.Time.UnixMilli())}
+	command := &fleet.Command{Kind: kind, Time: fleet.UnixMilli(view.Time.UnixMilli())}
+	if view.State.HasVersion3() {
+		held := view.HeldStep.Round(time.Millisecond)
+		command.ClockSteps = fleet.ClockSteps{Accepted: view.State.Calendar.AcceptedSteps, Held: held}
+	}
+	return command
 }

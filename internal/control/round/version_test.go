@@ -14,6 +14,9 @@ import (
 func startLeaderOfVersion(version fleet.ClusterVersion) *Engine {
 	replica := NewEngine(contact.NewExchange(1, 1))
 	replica.Contacts.SetVoters([]units.NodeID{1, 2, 3})
+	for _, voter := range []units.NodeID{2, 3} {
+		replica.Contacts.Receive(voter, &contact.Batch{Incarnation: 1, UnixNano: 1e9, EchoIncarnation: 1}, 1)
+	}
 	replica.State.ClusterVersion = version
 	replica.StartLeading(1, 1, 1)
 	return replica

@@ -16,6 +16,8 @@ type View struct {
 	// Now is on the clock of the instants in Records. Time is the fleet's calendar time.
 	Now  units.Instant
 	Time time.Time
+	// HeldStep is the step of the voters' wall clocks that Time has not followed, or 0 (R6).
+	HeldStep time.Duration
 	// Divergences lists the nodes whose state differs from this one's, and OutdatedVoters those that await an upgrade.
 	Divergences    []contact.Divergence
 	OutdatedVoters []units.NodeID
@@ -28,7 +30,7 @@ type View struct {
 func (r *Engine) GetView(at contact.Time) *View {
 	return &View{
 		State: r.State, Records: r.Contacts.ListBySite(len(r.State.Sites)),
-		Now: at.Now, Time: r.Contacts.GetFleetTime(at),
+		Now: at.Now, Time: r.Contacts.GetFleetTime(at), HeldStep: r.Contacts.GetHeldStep(at),
 		Divergences: r.Agreement.Divergences, OutdatedVoters: r.ListOutdatedVoters(), leader: r.leader,
 	}
 }

@@ -1,0 +1,53 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+)
+
+func (s *Server) registerClock(api huma.API) {
+	registerOperation(api, http.MethodGet, "/v1/clock", "get-clock", "Calendar time and any held clock step", s.getClock)
+	registerOperation(api, http.MethodPost, "/v1/clock/acceptance", "accept-clock-step",
+		"Move calendar time to the voters' clocks", s.acceptClockStep)
+}
+
+func (s *Server) getClock(context.Context, *struct{}) (client.Clock, error) {
+	return readAppliedView(s.backend, func(view *round.View) (client.Clock, error) {
+		return client.Clock{Time: convertUnixMilli(view.Time.UnixMilli()), HeldStepMS: view.HeldStep.Milliseconds()}, nil
+	})
+}
+
+type acceptClockStepInput struct {
+	ChangeHeaders
+	Body client.ClockStepAcceptance
+}
+
+func (s *Server) acceptClockStep(ctx context.Context, input *acceptClockStepInput) (client.Change, error) {
+	var isSupported bool
+	s.backend.ReadApplied(func(view *round.View) { isSupported = view.State.HasVersion3() })
+	if !isSupported {
+		return client.Change{}, newRefusal(client.CodeConflict, "accepting a clock step needs every voter to be upgraded")
+	}
+	step := time.Duration(input.Body.StepMS) * time.Millisecond
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, AcceptClockStep: &step})
+}
+
+func describeHeldStep(view *round.View) string {
+	if view.HeldStep == 0 {
+		return ""
+	}
+	direction := "ahead of"
+	if view.HeldStep < 0 {
+		direction = "behind"
+	}
+	return fmt.Sprintf("the clocks of most voters are %v %s calendar time; correct them, or accept the step",
+		view.HeldStep.Abs().Round(time.Second), direction)
+}

@@ -1,0 +1,98 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/contact"
+)
+
+// OperationAcceptClockStep is the operation of Change.AcceptClockStep.
+const OperationAcceptClockStep Operation = "accept_clock_step"
+
+// ClockSteps describes the leader's calendar time when it planned an entry (R6). Its values are whole milliseconds.
+type ClockSteps struct {
+	// Accepted is the sum of the accepted steps that the entry's time includes.
+	Accepted time.Duration
+	// Held is how far the voters' wall clocks were ahead of that time, if that exceeds contact.MaxClockStep.
+	Held time.Duration
+}
+
+// Calendar is the saved state of calendar time. Between two entries it differs from elapsed time by accepted steps only.
+type Calendar struct {
+	// Time and Steps are those of the newest entry.
+	Time  UnixMilli
+	Steps ClockSteps
+	// AcceptedSteps is the value of ClockSteps.Accepted for the entries that are planned from now on.
+	AcceptedSteps time.Duration
+}
+
+// GetSaved returns the values from which a node continues calendar time.
+func (c *Calendar) GetSaved() contact.SavedCalendar {
+	saved := contact.SavedCalendar{
+		AcceptedSteps: c.AcceptedSteps, HeldStep: c.Steps.Held - (c.AcceptedSteps - c.Steps.Accepted),
+	}
+	if c.Time != 0 {
+		saved.NewestTime = c.Time.Add(-c.Steps.Accepted).Time()
+	}
+	return saved
+}
+
+// acceptClockStep accepts the held step, if it is the one that the operator has seen.
+func (t *transaction) acceptClockStep(expected time.Duration) *Refusal {
+	steps := t.command.ClockSteps
+	switch {
+	case steps.Held == 0:
+		return newRefusal(RefusedConflict, "no step of the voters' clocks is held")
+	case (steps.Held - expected).Abs() > contact.MaxClockStep:
+		return newRefusal(RefusedConflict, "the held step is %v, not %v", steps.Held.Round(time.Second), expected)
+	}
+	t.Calendar.AcceptedSteps = steps.Accepted + steps.Held
+	return nil
+}
+
+// advanceCalendar saves the command's time. The first command after an accepted step moves what runs for a duration.
+func (t *transaction) advanceCalendar() {
+	if !t.HasVersion3() {
+		return
+	}
+	step := t.command.ClockSteps.Accepted - t.Calendar.Steps.Accepted
+	t.Calendar.Time, t.Calendar.Steps = t.command.Time, t.command.ClockSteps
+	if step == 0 {
+		return
+	}
+	for index := range t.Sites {
+		t.Sites[index].AnchorTime = t.Sites[index].AnchorTime.Add(step)
+	}
+	t.shiftCalls(step)
+	if step < 0 {
+		t.Orders.shiftActive(step)
+		t.Schedules.markDelivered(t.command.Time.Add(-step))
+	}
+}
+
+// shiftActive moves the active orders by step, so that none runs for longer than its duration.
+func (b *OrderBook) shiftActive(step time.Duration) {
+	for index := range b.Open {
+		if order := &b.Open[index]; order.State == OrderActive {
+			order.Start, order.SavedAt = order.Start.Add(step), order.SavedAt.Add(step)
+			order.Run.SampledUntil = max(order.Run.SampledUntil.Add(step), 0)
+		}
+	}
+}
+
+// markDelivered keeps the open schedules from delivering any time before until again. It splits the interval that
+// contains until, which changes nothing that is owed.
+func (b *ScheduleBook) markDelivered(until UnixMilli) {
+	b.advance(until)
+	for index := range b.Open {
+		schedule := &b.Open[index]
+		remaining := schedule.ListRemaining(until)
+		if first := remaining[0]; first.Start < until {
+			halves := []ScheduleInterval{first, first}
+			halves[0].End, halves[1].Start = until, until
+			schedule.Intervals = slices.Concat(schedule.Intervals[:len(schedule.Intervals)-len(remaining)], halves, remaining[1:])
+		}
+		schedule.DeliveredUntil = max(schedule.DeliveredUntil, until)
+	}
+}

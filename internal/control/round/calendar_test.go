@@ -1,0 +1,66 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func (f *testFleet) stepClock(step time.Duration, isAccepted bool) {
+	f.wallOffset += step
+	f.advanceTime(time.Second)
+	if isAccepted {
+		f.assertOutcome(fleet.Change{AcceptClockStep: &step}, "")
+	}
+}
+
+func TestHeldStepEndsNoRaiseScheduleOrCall(t *testing.T) {
+	f := newTestFleet(t)
+	start := f.getTime().Wall
+	f.assertOutcome(newRaiseChange(25, start, time.Hour), "")
+	f.assertOutcome(newBlockSale("a", start, time.Minute, testRatedPower), "")
+	f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{Power: testRatedPower, Duration: time.Minute}}, "")
+	f.stepClock(48*time.Hour, false)
+	f.advanceTime(10 * time.Second)
+	require.Equal(t, 48*time.Hour, f.GetView(f.getTime()).HeldStep)
+	require.NotZero(t, f.State.Sites[0].RaiseTarget)
+	require.Len(t, f.State.Schedules.Open, 1)
+	require.NotNil(t, f.State.Calls.GetActive())
+
+	f.assertOutcome(fleet.Change{AcceptClockStep: new(47 * time.Hour)}, fleet.RefusedConflict)
+	f.assertOutcome(fleet.Change{AcceptClockStep: new(48 * time.Hour)}, "")
+	f.assertOutcome(fleet.Change{AcceptClockStep: new(48 * time.Hour)}, fleet.RefusedConflict)
+	f.advanceTime(10 * time.Second)
+	require.WithinDuration(t, f.getTime().Wall, f.GetView(f.getTime()).Time, time.Millisecond)
+	require.Zero(t, f.State.Sites[0].RaiseTarget)
+	require.Empty(t, f.State.Schedules.Open)
+	require.NotNil(t, f.State.Calls.GetActive(), "a call's duration is elapsed time")
+}
+
+func TestScheduleDeliversNoTimeTwiceAfterAStepBack(t *testing.T) {
+	const power = 4 * testRatedPower
+	f := newTestFleet(t)
+	f.assertOutcome(newBlockSale("a", f.getTime().Wall, time.Minute, power), "")
+	f.advanceTime(39 * time.Second)
+	f.stepClock(-20*time.Second, true)
+	f.advanceTime(10 * time.Second)
+	f.assertPower(len(f.sites), 0)
+	f.advanceTime(15 * time.Second)
+	f.assertPower(len(f.sites), power)
+	f.advanceTime(20 * time.Second)
+	f.assertPower(len(f.sites), 0)
+}
+
+func TestOrderKeepsItsDurationAfterAStepBack(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt, Duration: 20 * time.Second}}, "")
+	f.stepClock(-time.Hour, true)
+	f.advanceTime(15 * time.Second)
+	f.assertPower(len(f.sites), units.Megawatt)
+	f.advanceTime(6 * time.Second)
+	f.assertPower(len(f.sites), 0)
+}
