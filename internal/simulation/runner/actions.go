@@ -38,6 +38,9 @@ func (s *scheduler) applyFault(event *firing) (deployment.Undo, error) {
 	case scenario.IsolateMinority:
 		return s.deployment.Partition(event.nodeIndexes, event.siteIndexes, true)
 	case scenario.KillSites, scenario.KillReplica:
+		if event.Cause == scenario.PowerLoss {
+			return s.deployment.CutPower(event.nodeIndexes, event.Disk)
+		}
 		return applyToHosts(hosts,
 			func(host *deployment.Host) error { return host.KillWithCause(event.Cause) },
 			func(host *deployment.Host) error { return host.RestartWithDisk(event.Disk) })

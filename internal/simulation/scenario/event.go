@@ -69,9 +69,10 @@ type Cause string
 
 // Values of Cause.
 const (
-	SIGKILL  Cause = "sigkill"
-	SIGTERM  Cause = "sigterm"
-	FullDisk Cause = "full_disk"
+	SIGKILL   Cause = "sigkill"
+	SIGTERM   Cause = "sigterm"
+	FullDisk  Cause = "full_disk"
+	PowerLoss Cause = "power_loss"
 )
 
 // ReplicaSelector selects center nodes by role or by decimal index. Voters precede gateways.

@@ -163,7 +163,7 @@ func (s *Scenario) validateEvent(event *Event) error {
 		checkChoice("trigger", cmp.Or(event.Trigger, RebalanceHalfDone), RebalanceHalfDone),
 		checkChoice("direction", cmp.Or(event.Direction, Both), Both, Uplink, Downlink),
 		checkChoice("disk", cmp.Or(event.Disk, Intact), Intact, Empty, Stale, Corrupt),
-		checkChoice("cause", cmp.Or(event.Cause, SIGKILL), SIGKILL, SIGTERM, FullDisk),
+		checkChoice("cause", cmp.Or(event.Cause, SIGKILL), SIGKILL, SIGTERM, FullDisk, PowerLoss),
 		checkOptional("start", event.Start, event.At, s.Duration),
 		checkOptional("delay", event.Delay, 0, maxDuration),
 		checkOptional("offset", event.Offset, -maxClockError, maxClockError),
