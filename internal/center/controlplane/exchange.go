@@ -61,7 +61,6 @@ func (n *Node) FlushRecords() (siteCount int) {
 	for index := range outgoing {
 		n.Agreement.FillBatch(&outgoing[index].Batch, uint32(fleet.SupportedVersion))
 	}
-	n.Sessions.SetPublishedThrough(n.Contacts.GetPublishedThrough(at.Now))
 	lostNodes := n.Contacts.DetectLostNodes(at.Now)
 	n.fleetTimeOffset.Store(n.Contacts.GetFleetTime(at).UnixNano() - int64(at.Now))
 	n.Unlock()
@@ -90,7 +89,6 @@ func (n *Node) HandleBatches(batches ...Incoming) {
 	batches = n.removeInvalidInput(batches)
 	var divergences []contact.Divergence
 	var probeToken uint64
-	awaitsEcho := false
 	n.Lock()
 	for _, incoming := range batches {
 		if incoming.Batch == nil {
@@ -99,16 +97,11 @@ func (n *Node) HandleBatches(batches ...Incoming) {
 		}
 		n.Contacts.Receive(incoming.From, incoming.Batch, incoming.ReceivedAt)
 		divergences = append(divergences, n.Agreement.HandleBatch(incoming.From, incoming.Batch)...)
-		awaitsEcho = awaitsEcho || incoming.Batch.AwaitsEcho()
 		probeToken = cmp.Or(incoming.Batch.ProbeToken, probeToken)
 	}
-	n.Sessions.SetPublishedThrough(n.Contacts.GetPublishedThrough(n.host.ReadClocks().Now))
 	n.Unlock()
 	n.logDivergences(divergences)
 	n.host.RequestPlan()
-	if awaitsEcho {
-		n.host.RequestFlush()
-	}
 	if probeToken != 0 {
 		n.Sessions.SendProbe(probeToken)
 	}

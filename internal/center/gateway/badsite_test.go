@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/identity/auth/authtest"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
@@ -56,7 +57,7 @@ func TestImpossibleReportIsRefused(t *testing.T) {
 		"meter registers":              func(r *wire.Report) { r.Reading.Charged = -1 },
 		"sequence 0":                   func(r *wire.Report) { r.Reading.Sequence = 0 },
 		"held energy 501 Wh":           func(r *wire.Report) { r.Status.Held = 501 },
-		"out of order":                 func(r *wire.Report) { r.Status.Statement.Power.Changes[0].Offset = -time.Second },
+		"out of order":                 func(r *wire.Report) { r.Status.Statement.Power.Changes = lease.PowerChanges{{Offset: -1}} },
 		"rest level -1 Wh":             func(r *wire.Report) { r.Status.RestLevel = -1 },
 		"power 111 W":                  func(r *wire.Report) { r.Status.Available.Max = 111 },
 		"mode 9":                       func(r *wire.Report) { r.Status.Mode = 9 },

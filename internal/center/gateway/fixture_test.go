@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"os"
 	"slices"
@@ -71,7 +70,6 @@ func startLimitedFixture(t *testing.T, descriptorLimit int) *fixture {
 		DescriptorLimit: descriptorLimit,
 	})
 	f.SetServing(true)
-	f.SetPublishedThrough(math.MaxInt64)
 	result := make(chan error, 1)
 	go func() { result <- f.Serve(t.Context(), f.listener) }()
 	t.Cleanup(func() { require.NoError(t, authtest.ReceiveValue(t, result)) })

@@ -25,11 +25,11 @@ func (s *Session) ingestMessage(now units.Instant, message wire.Message) error {
 		if err := s.site.withInstalledRatings(&message.Status).validateReading(&message.Reading); err != nil {
 			return err
 		}
-		if err := s.handleStatus(now, &message.Status, !s.record.IsKnown() || message.Status.Statement.IsInDoubt); err != nil {
+		if err := s.handleStatus(now, &message.Status, !s.record.IsKnown()); err != nil {
 			return err
 		}
 		s.submitReadings([]wire.Reading{message.Reading}, telemetry.Live)
-		s.isReportUnanswered, s.receiptThreshold = true, s.record.GetReceiptThreshold()
+		s.isReportUnanswered = true
 		return nil
 	case *wire.Backlog:
 		return s.handleBacklog(now, message.Readings)
@@ -50,6 +50,9 @@ func (s *Session) handleStatus(now units.Instant, status *wire.Status, isUrgent 
 	s.removeUnissued(&record.Status)
 	s.siteClock.dateRecord(&record)
 	s.record, s.hasNewRecord, s.isRecordUrgent = record, true, s.isRecordUrgent || isUrgent
+	if status.AwaitsConfirmation {
+		s.confirmation.Version = status.Version
+	}
 	return nil
 }
 

@@ -76,7 +76,11 @@ func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refus
 		frames = s.appendMessage(frames, &o.probe, 0)
 		s.solicitedCount++
 	}
-	if (o.isReceiptDue || s.isReportUnanswered) && !s.table.holdReceipt(s) {
+	if s.confirmation.Version != (lease.Version{}) {
+		frames = s.appendMessage(frames, &s.confirmation, 0)
+		s.confirmation = wire.Confirmation{}
+	}
+	if o.isReceiptDue || s.isReportUnanswered {
 		frames = s.appendMessage(frames, &o.receipt, 0)
 		o.receipt.Saved, o.receipt.Dropped = o.receipt.Saved[:0], nil
 		s.isBacklogInFlight, o.answersBacklog = s.isBacklogInFlight && !o.answersBacklog, false

@@ -33,7 +33,7 @@ func (s Site) limitToRatings(status *wire.Status) {
 	status.Power, status.Setpoint = rated.Clamp(status.Power), rated.Clamp(status.Setpoint)
 	status.BackupPower = rated.Clamp(status.BackupPower)
 	status.Available = rated.ClampRange(status.Available)
-	for _, timetable := range []*lease.Timetable{&status.Statement.Power, &status.Statement.PowerWithoutReceipt} {
+	for _, timetable := range []*lease.Timetable{&status.Statement.Power, &status.Statement.PowerAfterLapse} {
 		timetable.Initial = rated.Clamp(timetable.Initial)
 		for index, change := range timetable.Changes {
 			timetable.Changes[index].Power = rated.Clamp(change.Power)

@@ -65,8 +65,8 @@ type Session struct {
 	siteClock                    siteClock
 	hasNewRecord, isRecordUrgent bool
 	isReportUnanswered           bool
-	// receiptThreshold is that of the newest report.
-	receiptThreshold units.Instant
+	// confirmation is due if its version is not zero.
+	confirmation wire.Confirmation
 	// solicitedCount is the number of messages that the site may send outside the rate limit.
 	solicitedCount    int
 	backlogLimiter    *rate.Limiter

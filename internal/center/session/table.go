@@ -5,7 +5,6 @@ package session
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -117,16 +116,6 @@ type Table struct {
 	primaries, spares sessionSet
 	isServing         bool
 	handoverAt        units.Instant
-
-	// heldMutex protects the fields below. held lists the sessions whose Receipt waits for publishedThrough.
-	heldMutex        sync.Mutex
-	publishedThrough units.Instant
-	held             []heldReceipt
-}
-
-type heldReceipt struct {
-	session   *Session
-	threshold units.Instant
 }
 
 // NewTable returns a table without sessions.
@@ -182,34 +171,6 @@ func (t *Table) TakeOverSites(primary units.NodeID) {
 		}
 	}
 	t.config.FlushOutput()
-}
-
-// SetPublishedThrough releases the Receipts that wait for contact.Exchange.GetPublishedThrough to reach instant.
-func (t *Table) SetPublishedThrough(instant units.Instant) {
-	t.heldMutex.Lock()
-	defer t.heldMutex.Unlock()
-	heldCount := len(t.held)
-	t.publishedThrough = instant
-	t.held = slices.DeleteFunc(t.held, func(held heldReceipt) bool {
-		if held.threshold <= instant {
-			held.session.output.RequestDrain()
-		}
-		return held.threshold <= instant
-	})
-	if len(t.held) < heldCount {
-		t.config.FlushOutput()
-	}
-}
-
-// holdReceipt reports whether the session's Receipt must wait. SetPublishedThrough then requests its next drain.
-func (t *Table) holdReceipt(session *Session) bool {
-	t.heldMutex.Lock()
-	defer t.heldMutex.Unlock()
-	if session.receiptThreshold <= t.publishedThrough {
-		return false
-	}
-	t.held = append(t.held, heldReceipt{session, session.receiptThreshold})
-	return true
 }
 
 // Disconnect sends reason to the site, if it is connected, and closes its connections.

@@ -150,7 +150,7 @@ func (s Site) validateStatus(status *wire.Status) error {
 func (s Site) validateStatement(statement *wire.Statement) error {
 	limit := s.RatedPower * ratingTolerancePercent / 100
 	if !isWithin(statement.CommandTimeout, 0, maxStatusInterval) ||
-		!statement.Power.IsValid(limit) || !statement.PowerWithoutReceipt.IsValid(limit) {
+		!statement.Power.IsValid(limit) || !statement.PowerAfterLapse.IsValid(limit) {
 		return fmt.Errorf("statement %+v is out of order, or impossible for a rating of %d W", *statement, s.RatedPower)
 	}
 	return nil

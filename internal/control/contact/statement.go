@@ -45,8 +45,7 @@ func NewSpareClosureRecord(site units.SiteIndex, now units.Instant) StatusRecord
 
 // StatedPower is the power of a site that takes no new envelope, according to its own newest statement (D3).
 type StatedPower struct {
-	// Expected is the value to count. It is the middle of the two stated values while a Receipt is in doubt:
-	// a cut loses a Receipt about as often as the answer to one, so the errors of many sites cancel.
+	// Expected is the value to count. It assumes that the node's confirmation of a step has arrived.
 	Expected units.Watts
 	// Range also covers a controller that has stopped without evidence, or runs despite it.
 	Range lease.PowerRange
@@ -60,14 +59,13 @@ func (r *StatusRecord) GetStatedPower(at units.Instant) StatedPower {
 	first, next := statement.Power.GetPower(offset), statement.Power.GetNextChange(offset)
 	second := first
 	if statement.IsInDoubt {
-		second = statement.PowerWithoutReceipt.GetPower(offset)
-		next = min(next, statement.PowerWithoutReceipt.GetNextChange(offset))
+		second = statement.PowerAfterLapse.GetPower(offset)
 	}
 	stopped, stoppedNext := units.Watts(0), lease.Never
 	if offset < statement.CommandTimeout {
 		stopped, stoppedNext = statement.Power.Initial, statement.CommandTimeout
 	}
-	expected := (first + second) / 2
+	expected := first
 	switch {
 	case r.Closure == ClosureRevoked:
 		expected, next = 0, lease.Never
@@ -78,14 +76,4 @@ func (r *StatusRecord) GetStatedPower(at units.Instant) StatedPower {
 		Expected: expected, ChangesIn: next - offset,
 		Range: lease.PowerRange{Min: min(expected, first, second, stopped), Max: max(expected, first, second, stopped)},
 	}
-}
-
-// GetStatedTimetable returns StatedPower.Expected from now on, with its origin at now.
-func (r *StatusRecord) GetStatedTimetable(now units.Instant) (timetable lease.Timetable) {
-	for offset := time.Duration(0); offset < lease.Never/2; {
-		stated := r.GetStatedPower(now.Add(offset))
-		timetable.SetPowerFrom(offset.Round(time.Millisecond), stated.Expected)
-		offset += stated.ChangesIn
-	}
-	return timetable
 }

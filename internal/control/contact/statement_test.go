@@ -81,16 +81,6 @@ func TestClosedSpareIsEvidenceOnlySoonAfterTheNewestStatus(t *testing.T) {
 	}
 }
 
-func TestPublicationNeedsAMajority(t *testing.T) {
-	exchange := NewExchange(1, 7)
-	exchange.SetVoters([]units.NodeID{1, 2, 3, 4, 5})
-	exchange.Receive(2, &Batch{Incarnation: 1, EchoIncarnation: 7, Echo: lease.Echo{Stamp: 90}}, 100)
-	exchange.Receive(3, &Batch{Incarnation: 1, EchoIncarnation: 6, Echo: lease.Echo{Stamp: 95}}, 100)
-	require.Zero(t, exchange.GetPublishedThrough(100))
-	exchange.Receive(4, &Batch{Incarnation: 1, EchoIncarnation: 7, Echo: lease.Echo{Stamp: 80}}, 100)
-	require.EqualValues(t, 80, exchange.GetPublishedThrough(100))
-}
-
 func TestRepeatedRecordKeepsItsSiteClock(t *testing.T) {
 	exchange, now := NewExchange(1, 7), testSampleTime.Add(20*time.Second)
 	exchange.Receive(2, &Batch{

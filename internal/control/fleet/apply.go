@@ -101,7 +101,7 @@ func (t *transaction) applyLeases() {
 		t.issueEnvelope(renewal.Site)
 	}
 	for _, anchorTime := range t.command.AnchorTimes {
-		t.Sites[anchorTime.Site].AnchorTime = anchorTime.Value
+		t.Sites[anchorTime.Site].setAnchorTime(anchorTime.Value)
 	}
 	for _, statement := range t.command.Statements {
 		t.Sites[statement.Site].Statement = &statement.Value
@@ -149,6 +149,7 @@ func (t *transaction) applyAllocation() {
 }
 
 func (t *transaction) applySetpoints() {
+	t.applyLapses()
 	if t.command.IssuesAllEnvelopes {
 		t.issueAllEnvelopes()
 	}

@@ -74,6 +74,8 @@ type Command struct {
 	Plans              SiteValues[SavedPlan]
 	// SetpointChanges holds Site.Changes for those sites of Setpoints that have any.
 	SetpointChanges SiteValues[[]lease.PowerChange]
+	// Lapses sets the lapse of each listed site, and issues its envelope.
+	Lapses SiteValues[LapseKind]
 	// RegionPower is each region's power before this command. Orders that the command closes record it.
 	RegionPower []units.Watts
 	// Risks replaces ScheduleBook.Risks if SetsRisks.
@@ -87,5 +89,5 @@ type Command struct {
 func (c *Command) IsEmpty() bool {
 	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) + len(c.Setpoints) + len(c.Plans)
 	return itemCount == 0 && c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IssuesAllEnvelopes &&
-		len(c.Statements) == 0 && !c.SetsRisks && len(c.RaisedReserves)+len(c.ReleasedReserves) == 0
+		len(c.Statements)+len(c.Lapses) == 0 && !c.SetsRisks && len(c.RaisedReserves)+len(c.ReleasedReserves) == 0
 }

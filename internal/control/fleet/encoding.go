@@ -85,6 +85,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	})
 	codeSiteInts(coder, 19, &c.AnchorTimes)
 	codeSiteStructs(coder, 20, &c.Statements, codeStatement)
+	codeSiteInts(coder, 21, &c.Lapses)
 	codec.Struct(coder, 30, &c.Call, codeCallRound)
 	codec.Bool(coder, 40, &c.SetsRisks)
 	codec.List(coder, 41, &c.Risks, maxOpenScheduleCount, codeScheduleRisk)

@@ -23,7 +23,7 @@ func (s *State) StartEpoch(epoch uint64, now UnixMilli) {
 		s.Credentials[index].TokenHash = "" // A lost entry may have used or revoked the token.
 	}
 	for index := range s.Sites {
-		s.Sites[index].Setpoint, s.Sites[index].Changes = 0, nil
+		s.Sites[index].Setpoint, s.Sites[index].Changes, s.Sites[index].Lapse = 0, nil, SavedLapse{}
 	}
 }
 

@@ -23,6 +23,7 @@ type Site struct {
 	// Changes are the later setpoints, with their origin at the Unix epoch. AnchorTime relates them to Anchor (D2).
 	Changes    []lease.PowerChange
 	AnchorTime UnixMilli
+	Lapse      SavedLapse
 	// Statement is nil unless the site has fallen silent since its newest renewal.
 	Statement *SavedStatement
 	// RaiseTarget is the highest target of the site's active raises. TemporaryReserve is the part of its client
@@ -33,6 +34,11 @@ type Site struct {
 // GetSetpoint returns the setpoint of the site's timetable at the given time.
 func (s *Site) GetSetpoint(at UnixMilli) units.Watts {
 	return lease.FindPower(s.Setpoint, s.Changes, at.GetOffset())
+}
+
+// GetTimetable returns the site's setpoints, with their origin at the Unix epoch.
+func (s *Site) GetTimetable() lease.Timetable {
+	return lease.Timetable{Initial: s.Setpoint, Changes: s.Changes}
 }
 
 // SplitThresholds are the percentages of silent sites above which the fleet is split (E5).
@@ -122,6 +128,6 @@ func (s *State) GetEnvelope(cluster lease.ClusterID, index units.SiteIndex) (lea
 	return lease.Envelope{
 		ClusterID: cluster, Version: site.Version, Anchor: site.Anchor, Duration: lease.Duration,
 		Floors: s.GetFloors(index), Power: rated, FallbackPower: rated, Meter: s.getMeterLimits(index),
-		Setpoint: timetable.Initial, Changes: timetable.Changes,
+		Setpoint: timetable.Initial, Changes: timetable.Changes, Lapse: s.getLapse(index),
 	}, s.Ledger.Rows[index].State == escrow.Leased
 }

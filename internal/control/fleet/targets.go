@@ -13,7 +13,7 @@ const (
 	TargetHorizon = lease.Duration
 	// MaxIntervalCount bounds the intervals of a timetable. The other changes of a lease.Timetable are for the
 	// site's statement, which adds the end of a provisional step, a level of charge and the end of the lease.
-	MaxIntervalCount = lease.MaxChangeCount - 2
+	MaxIntervalCount = lease.LegacyChangeCount - 2
 )
 
 // TargetInterval holds the targets of all scopes from Start to the start of the next interval.

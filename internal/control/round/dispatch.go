@@ -43,6 +43,10 @@ type dispatchState struct {
 	targetChangedAt units.Instant
 	// fanOutEnd is the time at which the rounds to all sites would be complete, at one for each getFanOutInterval.
 	fanOutEnd units.Instant
+	// statementDelay is the time after the round at which its first interval counts the statements.
+	statementDelay time.Duration
+	// steps is indexed by region.
+	steps []stepHistory
 	// wakeAt is the time of the next known change of a target or a statement.
 	wakeAt units.Instant
 }
@@ -100,7 +104,8 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	}
 	state.plannedUntil = intervals[len(intervals)-1].Start
 	l.savePlans(intervals[0].Targets, command)
-	l.saveTimetables(intervals, command)
+	l.saveTimetables(view, intervals, command)
+	l.saveLapses(view, hasNewRequest, command)
 	return command
 }
 
@@ -116,8 +121,7 @@ func (l *leader) describeSites(view *View, command *fleet.Command, targets []dis
 	hasFleetOrder := dispatch.FindTarget(targets, dispatch.FleetRegion) != nil
 	for index := range units.SiteIndex(siteCount) {
 		row, record, site := &l.State.Ledger.Rows[index], &view.Records[index], &state.sites[index]
-		followsEnvelope := record.Status.Mode == wire.ModeLeased && record.Status.Limit != wire.LimitNoContact
-		if row.State != escrow.Leased || !followsEnvelope || !l.isResponsive(view, index) {
+		if row.State != escrow.Leased || record.Status.Mode != wire.ModeLeased || !l.isResponsive(view, index) {
 			state.unresponsive = append(state.unresponsive, index)
 			command.RegionPower[row.Region] += view.getCreditedPower(index)
 			continue
@@ -166,6 +170,9 @@ func (l *leader) describeInterval(view *View, intervals []fleet.TargetInterval, 
 		remaining := (intervals[position+1].Start - now).GetOffset()
 		delay, state.wakeAt = min(delay, remaining-intervalGuard), min(state.wakeAt, view.Now.Add(remaining))
 	}
+	if position == 0 {
+		state.statementDelay = delay
+	}
 	for _, index := range state.unresponsive {
 		stated := view.GetStatedPower(index, delay)
 		fixed := lease.PowerRange{Min: stated.Expected, Max: stated.Expected}
@@ -195,24 +202,52 @@ func (l *leader) clearForcedCharges(view *View, targets []dispatch.Target, setpo
 }
 
 // saveTimetables adds the timetables that differ from the saved ones to command.
-func (l *leader) saveTimetables(intervals []fleet.TargetInterval, command *fleet.Command) {
-	setpoints := &l.dispatch.setpoints
-	changes := make([]lease.PowerChange, 0, fleet.MaxIntervalCount)
-	for index := range units.SiteIndex(len(l.dispatch.sites)) {
-		changes = changes[:0]
-		for position := 1; position < len(intervals); position++ {
-			if power := setpoints[position][index]; power != setpoints[position-1][index] {
-				changes = append(changes, lease.PowerChange{Offset: intervals[position].Start.GetOffset(), Power: power})
+func (l *leader) saveTimetables(view *View, intervals []fleet.TargetInterval, command *fleet.Command) {
+	state := &l.dispatch
+	unresponsive := state.unresponsive
+	var changes lease.PowerChanges
+	for index := range units.SiteIndex(len(state.sites)) {
+		saved, status := &l.State.Sites[index], &view.Records[index].Status
+		var timetable lease.Timetable
+		var isSaved bool
+		if len(unresponsive) > 0 && unresponsive[0] == index {
+			unresponsive = unresponsive[1:]
+			timetable, isSaved = l.restateTimetable(view, index, command.Time)
+		} else {
+			changes = changes[:0]
+			for position := 1; position < len(intervals); position++ {
+				if power := state.setpoints[position][index]; power != state.setpoints[position-1][index] {
+					changes = append(changes, lease.PowerChange{Offset: intervals[position].Start.GetOffset(), Power: power})
+				}
 			}
+			timetable = lease.Timetable{Initial: state.setpoints[0][index], Changes: changes}
+			timetable.LimitChanges(view.getMaxChangeCount())
+			// Only a newer envelope returns a site to a step that has lapsed.
+			hasLapsed := status.Limit == wire.LimitNoContact && status.Version == saved.Version
+			isSaved = !hasLapsed && timetable.IsSimilar(new(saved.GetTimetable()), 0)
 		}
-		if saved := &l.State.Sites[index]; setpoints[0][index] == saved.Setpoint && slices.Equal(changes, saved.Changes) {
+		if isSaved {
 			continue
 		}
-		command.Setpoints.Add(index, setpoints[0][index])
-		if len(changes) > 0 {
-			command.SetpointChanges.Add(index, slices.Clone(changes))
+		command.Setpoints.Add(index, timetable.Initial)
+		if len(timetable.Changes) > 0 {
+			command.SetpointChanges.Add(index, slices.Clone(timetable.Changes))
 		}
 	}
+}
+
+// restateTimetable returns the setpoints under which a silent site keeps to its statement whether or not they arrive
+// (D3), with their origin at the Unix epoch. isSaved is true if its saved setpoints have that effect.
+func (l *leader) restateTimetable(view *View, index units.SiteIndex, now fleet.UnixMilli) (_ lease.Timetable, isSaved bool) {
+	delay, site := l.dispatch.statementDelay, &l.State.Sites[index]
+	stated := lease.Timetable{Initial: l.dispatch.setpoints[0][index]}
+	if l.State.Ledger.Rows[index].State == escrow.Leased {
+		stated = view.getStatedTimetable(index, delay)
+		stated.LimitChanges(view.getMaxChangeCount())
+	}
+	origin := (now.GetOffset() + delay).Round(time.Millisecond)
+	isSaved = stated.IsSimilar(new(lease.NewTimetable(site.Setpoint, site.Changes, origin)), intervalGuard)
+	return stated.MoveOrigin(-origin), isSaved
 }
 
 func describeResponsiveSite(view *View, index units.SiteIndex) dispatch.Site {

@@ -44,6 +44,16 @@ func (v *View) getCreditedPower(index units.SiteIndex) units.Watts {
 	return stated.Expected
 }
 
+// getStatedTimetable returns the power that GetStatedPower expects from delay on, with its origin at delay.
+func (v *View) getStatedTimetable(index units.SiteIndex, delay time.Duration) (timetable lease.Timetable) {
+	for offset := time.Duration(0); offset < lease.Never/2; {
+		stated := v.GetStatedPower(index, delay+offset)
+		timetable.SetPowerFrom(offset.Round(time.Millisecond), stated.Expected)
+		offset += stated.ChangesIn
+	}
+	return timetable
+}
+
 // isRecordOutdated reports whether the log knows more about a site than this node's record of it.
 func (v *View) isRecordOutdated(index units.SiteIndex) bool {
 	site, record := &v.State.Sites[index], &v.Records[index]
@@ -74,9 +84,9 @@ func (v *View) saveStatement(index units.SiteIndex, command *fleet.Command) {
 		(saved.IsClosed || !statement.IsClosed) {
 		return
 	}
-	timetable := record.GetStatedTimetable(v.Now)
+	timetable := v.getStatedTimetable(index, 0)
 	timetable = timetable.MoveOrigin(-command.Time.GetOffset())
-	statement.Power = timetable.Initial
-	statement.Changes = append(statement.Changes, timetable.Changes.List()...)
+	timetable.LimitChanges(v.getMaxChangeCount())
+	statement.Power, statement.Changes = timetable.Initial, timetable.Changes
 	command.Statements.Add(index, statement)
 }

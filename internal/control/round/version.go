@@ -2,6 +2,7 @@ package round
 
 import (
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -36,4 +37,12 @@ func (l *leader) planWithVersion(view *View) Proposal {
 		command.ClusterVersion = fleet.SupportedVersion
 	}
 	return plan
+}
+
+// getMaxChangeCount returns the number of changes in a timetable that every member can decode.
+func (v *View) getMaxChangeCount() int {
+	if !v.State.HasVersion3() {
+		return lease.LegacyChangeCount
+	}
+	return lease.MaxChangeCount
 }

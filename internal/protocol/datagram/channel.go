@@ -196,8 +196,6 @@ type Arrival struct {
 	IsAuthentic bool
 	// MissingCount is the number of the peer's packets that were lost just before this one.
 	MissingCount uint64
-	// IsAcknowledgement is true if the packet is the first to acknowledge some frame.
-	IsAcknowledgement bool
 	// Messages holds those that no earlier packet delivered.
 	Messages []wire.Message
 }
@@ -216,7 +214,6 @@ func (c *Channel) Receive(now units.Instant, packet []byte, reusable ...wire.Mes
 	}
 	// A site knows that both directions work from an answer, and a node from a site that sends frames.
 	c.isUp = c.isUp || c.isSite && c.awaitedSince != 0 || !c.isSite && len(payload.data) > 0
-	arrival.IsAcknowledgement = acknowledged > c.firstPending
 	c.handleAcknowledgement(now, acknowledged)
 	c.owesAllFrames = c.owesAllFrames || flags&flagRetry != 0
 	if sequence > c.nextExpected && flags&flagComplete == 0 {

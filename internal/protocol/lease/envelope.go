@@ -60,6 +60,20 @@ func (r PowerRange) ClampRange(other PowerRange) PowerRange {
 	return PowerRange{Min: r.Clamp(other.Min), Max: r.Clamp(other.Max)}
 }
 
+// Lapse names the setpoints that replace those of its envelope, Timeout after the site has applied that envelope (D2).
+// It limits the error of a large step whose acknowledgement is lost. See journal/step-lapses.md.
+type Lapse struct {
+	Timeout time.Duration
+	// Step is the version that made the step. A confirmation of that version, or of a later one, cancels the lapse.
+	// If Step is zero, only a newer envelope prevents the lapse.
+	Step Version
+	// Setpoints have the same origin as those of the envelope.
+	Setpoints Timetable
+}
+
+// IsConfirmable reports whether the site's node can cancel the lapse.
+func (l *Lapse) IsConfirmable() bool { return l.Step != Version{} }
+
 // Envelope is a site's whole granted state, never a delta.
 type Envelope struct {
 	ClusterID ClusterID
@@ -75,6 +89,8 @@ type Envelope struct {
 	// The site follows them without contact until the lease ends (D2).
 	Setpoint units.Watts
 	Changes  PowerChanges
+	// Lapse is zero if the setpoints are final.
+	Lapse Lapse
 	// FallbackPower bounds the battery's power after the lease ends.
 	FallbackPower PowerRange
 	// Meter bounds the power through the grid connection.

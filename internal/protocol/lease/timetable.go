@@ -2,14 +2,17 @@ package lease
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
-	// MaxChangeCount is the capacity of a Timetable.
-	MaxChangeCount = 6
+	// MaxChangeCount is the capacity of a Timetable. It holds two changes for each second of a lease.
+	MaxChangeCount = 64
+	// LegacyChangeCount is the capacity of a Timetable in controllers and nodes of cluster version 2.
+	LegacyChangeCount = 6
 	// Never is the offset of a change that does not exist.
 	Never time.Duration = math.MaxInt64 / 2
 )
@@ -20,18 +23,8 @@ type PowerChange struct {
 	Power  units.Watts
 }
 
-// PowerChanges holds changes by ascending offset, followed by zero values.
-// It is an array, so that envelopes and statuses are copied without allocation.
-type PowerChanges [MaxChangeCount]PowerChange
-
-// List returns the changes that are in use. The result shares memory with c.
-func (c *PowerChanges) List() []PowerChange {
-	count := 0
-	for count < len(c) && c[count].Offset != 0 {
-		count++
-	}
-	return c[:count]
-}
+// PowerChanges holds changes by ascending offset. Copies share its elements, so those are never modified.
+type PowerChanges []PowerChange
 
 // Timetable is a piecewise constant power. Its user defines the origin of the offsets.
 type Timetable struct {
@@ -43,7 +36,7 @@ type Timetable struct {
 // IsValid reports whether the offsets are positive and ascending, and no power exceeds maxPower in magnitude.
 func (t *Timetable) IsValid(maxPower units.Watts) bool {
 	limits, previous := PowerRange{Min: -maxPower, Max: maxPower}, time.Duration(0)
-	for _, change := range t.Changes.List() {
+	for _, change := range t.Changes {
 		if change.Offset <= previous || change.Offset >= Never || limits.Clamp(change.Power) != change.Power {
 			return false
 		}
@@ -54,7 +47,7 @@ func (t *Timetable) IsValid(maxPower units.Watts) bool {
 
 // GetPower returns the power at offset.
 func (t *Timetable) GetPower(offset time.Duration) units.Watts {
-	return FindPower(t.Initial, t.Changes.List(), offset)
+	return FindPower(t.Initial, t.Changes, offset)
 }
 
 // FindPower returns the power at offset of the timetable that starts with initial.
@@ -70,7 +63,7 @@ func FindPower(initial units.Watts, changes []PowerChange, offset time.Duration)
 
 // GetNextChange returns the offset of the first change after offset, or Never.
 func (t *Timetable) GetNextChange(offset time.Duration) time.Duration {
-	for _, change := range t.Changes.List() {
+	for _, change := range t.Changes {
 		if change.Offset > offset {
 			return change.Offset
 		}
@@ -84,23 +77,23 @@ func (t *Timetable) SetPowerFrom(offset time.Duration, power units.Watts) {
 		*t = Timetable{Initial: power}
 		return
 	}
-	index := 0
-	for index < MaxChangeCount-1 && t.Changes[index].Offset != 0 && t.Changes[index].Offset < offset {
-		index++
+	count := 0
+	for count < len(t.Changes) && t.Changes[count].Offset < offset {
+		count++
 	}
-	if last := t.Changes[index]; last.Offset != 0 && last.Offset < offset && last.Power == power {
-		return
+	if count == MaxChangeCount && t.Changes[count-1].Power != power {
+		count--
 	}
-	clear(t.Changes[index:])
+	t.Changes = slices.Clip(t.Changes[:count])
 	if t.GetPower(offset) != power {
-		t.Changes[index] = PowerChange{Offset: offset, Power: power}
+		t.Changes = append(t.Changes, PowerChange{Offset: offset, Power: power})
 	}
 }
 
 // ReplaceFrom replaces everything from offset with other, which has the same origin.
 func (t *Timetable) ReplaceFrom(offset time.Duration, other *Timetable) {
 	t.SetPowerFrom(offset, other.GetPower(offset))
-	for _, change := range other.Changes.List() {
+	for _, change := range other.Changes {
 		if change.Offset > offset {
 			t.SetPowerFrom(change.Offset, change.Power)
 		}
@@ -109,14 +102,32 @@ func (t *Timetable) ReplaceFrom(offset time.Duration, other *Timetable) {
 
 // MoveOrigin returns the same power for an origin that is delay later. Changes up to the new origin enter Initial.
 func (t *Timetable) MoveOrigin(delay time.Duration) Timetable {
-	return NewTimetable(t.Initial, t.Changes.List(), delay)
+	return NewTimetable(t.Initial, t.Changes, delay)
 }
 
 // NewTimetable returns the timetable of initial and changes, with its origin at the offset origin of changes.
 func NewTimetable(initial units.Watts, changes []PowerChange, origin time.Duration) Timetable {
-	result := Timetable{Initial: initial}
-	for _, change := range changes {
-		result.SetPowerFrom(change.Offset-origin, change.Power)
+	result := Timetable{Initial: FindPower(initial, changes, origin)}
+	first := slices.IndexFunc(changes, func(change PowerChange) bool { return change.Offset > origin })
+	if first >= 0 {
+		result.Changes = slices.Clone(changes[first:])
+	}
+	for index := range result.Changes {
+		result.Changes[index].Offset -= origin
 	}
 	return result
+}
+
+// LimitChanges drops the changes that exceed maxCount, but keeps the final power.
+func (t *Timetable) LimitChanges(maxCount int) {
+	if count := len(t.Changes); count > maxCount {
+		t.Changes = append(slices.Clip(t.Changes[:maxCount-1]), t.Changes[count-1])
+	}
+}
+
+// IsSimilar reports whether both timetables hold the same powers, at offsets that differ by at most tolerance.
+func (t *Timetable) IsSimilar(other *Timetable, tolerance time.Duration) bool {
+	return t.Initial == other.Initial && slices.EqualFunc(t.Changes, other.Changes, func(x, y PowerChange) bool {
+		return x.Power == y.Power && (x.Offset-y.Offset).Abs() <= tolerance
+	})
 }

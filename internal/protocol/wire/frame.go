@@ -40,6 +40,7 @@ const (
 	typeSpare
 	typeTakeover
 	typeGoodbye
+	typeConfirmation
 	// TypeCount is above every message type.
 	TypeCount
 )
@@ -57,6 +58,8 @@ func (*Spare) getType() byte    { return typeSpare }
 func (*Takeover) getType() byte { return typeTakeover }
 func (*Goodbye) getType() byte  { return typeGoodbye }
 
+func (*Confirmation) getType() byte { return typeConfirmation }
+
 var constructors = [256]func() Message{
 	typeHello:    func() Message { return new(Hello) },
 	typeReport:   func() Message { return new(Report) },
@@ -70,6 +73,8 @@ var constructors = [256]func() Message{
 	typeSpare:    func() Message { return new(Spare) },
 	typeTakeover: func() Message { return new(Takeover) },
 	typeGoodbye:  func() Message { return new(Goodbye) },
+
+	typeConfirmation: func() Message { return new(Confirmation) },
 }
 
 // AppendFrame appends the frame of message to buffer.

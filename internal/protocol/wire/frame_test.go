@@ -43,7 +43,7 @@ func normalizeValue(value reflect.Value) {
 	if duration, isDuration := value.Interface().(time.Duration); isDuration {
 		value.SetInt(int64(duration.Truncate(time.Millisecond)))
 	}
-	for index := 0; value.Kind() == reflect.Array && index < value.Len(); index++ {
+	for index := 0; value.Kind() == reflect.Slice && index < value.Len(); index++ {
 		normalizeValue(value.Index(index))
 	}
 	if value.Kind() != reflect.Struct {

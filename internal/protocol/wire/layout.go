@@ -48,7 +48,9 @@ func codeEnvelope(c *codec.Codec, envelope *lease.Envelope) {
 	codec.Int(c, 7, &envelope.Setpoint)
 	codec.Struct(c, 8, &envelope.FallbackPower, codePowerRange)
 	codec.Struct(c, 9, &envelope.Meter, CodeMeterLimits)
-	codePowerChanges(c, 10, &envelope.Changes)
+	codeFirstChanges(c, 10, &envelope.Changes)
+	codeLaterChanges(c, 11, &envelope.Changes)
+	codec.Struct(c, 12, &envelope.Lapse, codeLapse)
 	codec.Bool(c, 15, &envelope.IsIslandLossSaved)
 }
 
@@ -58,11 +60,31 @@ func CodePowerChange(c *codec.Codec, change *lease.PowerChange) {
 	codec.Int(c, codec.Untagged, &change.Power)
 }
 
-func codePowerChanges(c *codec.Codec, tag codec.Tag, changes *lease.PowerChanges) {
-	list := changes.List()
-	codec.PackedList(c, tag, &list, lease.MaxChangeCount, CodePowerChange)
+func codeLapse(c *codec.Codec, lapse *lease.Lapse) {
+	codeMilliseconds(c, 1, &lapse.Timeout)
+	codec.Struct(c, 2, &lapse.Step, CodeVersion)
+	codec.Int(c, 3, &lapse.Setpoints.Initial)
+	codeFirstChanges(c, 4, &lapse.Setpoints.Changes)
+	codeLaterChanges(c, 5, &lapse.Setpoints.Changes)
+}
+
+// codeFirstChanges codes as many changes as every release can decode. Decoding never reuses the memory of changes.
+func codeFirstChanges(c *codec.Codec, tag codec.Tag, changes *lease.PowerChanges) {
 	if c.IsDecoding() {
-		clear(changes[copy(changes[:], list):])
+		*changes = nil
+		codec.PackedList(c, tag, changes, lease.LegacyChangeCount, CodePowerChange)
+		return
+	}
+	first := (*changes)[:min(len(*changes), lease.LegacyChangeCount)]
+	codec.PackedList(c, tag, &first, lease.LegacyChangeCount, CodePowerChange)
+}
+
+// codeLaterChanges codes the changes that codeFirstChanges has left out.
+func codeLaterChanges(c *codec.Codec, tag codec.Tag, changes *lease.PowerChanges) {
+	later := (*changes)[min(len(*changes), lease.LegacyChangeCount):]
+	codec.PackedList(c, tag, &later, lease.MaxChangeCount-lease.LegacyChangeCount, CodePowerChange)
+	if c.IsDecoding() {
+		*changes = append(*changes, later...)
 	}
 }
 
@@ -79,11 +101,13 @@ func codeMilliseconds(c *codec.Codec, tag codec.Tag, duration *time.Duration) {
 
 func codeStatement(c *codec.Codec, statement *Statement) {
 	codec.Int(c, 1, &statement.Power.Initial)
-	codePowerChanges(c, 2, &statement.Power.Changes)
+	codeFirstChanges(c, 2, &statement.Power.Changes)
 	codec.Bool(c, 3, &statement.IsInDoubt)
-	codec.Int(c, 4, &statement.PowerWithoutReceipt.Initial)
-	codePowerChanges(c, 5, &statement.PowerWithoutReceipt.Changes)
+	codec.Int(c, 4, &statement.PowerAfterLapse.Initial)
+	codeFirstChanges(c, 5, &statement.PowerAfterLapse.Changes)
 	codeMilliseconds(c, 6, &statement.CommandTimeout)
+	codeLaterChanges(c, 7, &statement.Power.Changes)
+	codeLaterChanges(c, 8, &statement.PowerAfterLapse.Changes)
 }
 
 // CodeMeterLimits is the layout of a site's meter limits.
@@ -147,6 +171,7 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Struct(c, 28, &status.Statement, codeStatement)
 	codec.Int(c, 29, &status.BackupPower)
 	codec.Bool(c, 30, &status.IsUnmetered)
+	codec.Bool(c, 40, &status.AwaitsConfirmation)
 }
 
 func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {
@@ -202,6 +227,8 @@ func (m *Probe) code(c *codec.Codec) {
 	codec.Int(c, 1, &m.Stamp)
 	codec.Uint(c, 2, &m.Token)
 }
+
+func (m *Confirmation) code(c *codec.Codec) { codec.Struct(c, 1, &m.Version, CodeVersion) }
 
 func (m *Receipt) code(c *codec.Codec) {
 	codec.Int(c, 1, &m.Stamp)

@@ -135,15 +135,17 @@ type Status struct {
 	// Solar is the production that Load already subtracts. It is valid with HasSolar.
 	HasSolar bool
 	Solar    units.Watts
+	// AwaitsConfirmation asks the node for a Confirmation of Version.
+	AwaitsConfirmation bool
 }
 
 // Statement is what a site will do if it hears nothing more from the center (D3). Its origin is Status.SampledAt.
 type Statement struct {
 	// Power is the battery's power at the present load, through the end of the lease and in fallback.
 	Power lease.Timetable
-	// IsInDoubt is true if Power depends on a Receipt that has yet to arrive. PowerWithoutReceipt applies if it is lost.
-	IsInDoubt           bool
-	PowerWithoutReceipt lease.Timetable
+	// IsInDoubt is true if Power depends on a confirmation that has yet to arrive. PowerAfterLapse applies without it.
+	IsInDoubt       bool
+	PowerAfterLapse lease.Timetable
 	// CommandTimeout is the time after which the battery stops if the controller has stopped.
 	CommandTimeout time.Duration
 }
@@ -214,6 +216,11 @@ type Grant struct {
 type Probe struct {
 	Stamp units.Instant
 	Token uint64
+}
+
+// Confirmation answers a status with AwaitsConfirmation at once. It cancels the lapse of a step up to Version (D2).
+type Confirmation struct {
+	Version lease.Version
 }
 
 // SequenceRange is the closed interval [First, Last] of one boot's readings.

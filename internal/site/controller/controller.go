@@ -44,7 +44,7 @@ type controller struct {
 	leaseEnd units.Instant
 	// leaseEnd is the earlier of grantedEnd, from the envelope, and contactEnd. The next Receipt sets contactEnd to reportedEnd.
 	grantedEnd, contactEnd, reportedEnd units.Instant
-	timetables                          timetableSelector
+	timetable                           timetableFollower
 	// reports holds the live reports of the last lease.Duration, oldest first.
 	reports         []sentReading
 	readingSequence uint64
@@ -67,7 +67,7 @@ func newController(now Time, config Config) *controller {
 func (c *controller) getGoal(now units.Instant) goal {
 	return goal{
 		hasFloor: c.mode != wire.ModeHold, floor: c.envelope.Floors.Total(),
-		setpoint: c.timetables.getFollowed(now).getRemainder(now).Initial, power: c.envelope.Power, leaseEnd: c.leaseEnd,
+		setpoint: c.timetable.getSetpoints(now).Initial, power: c.envelope.Power, leaseEnd: c.leaseEnd,
 		fallbackPower: c.envelope.FallbackPower, meter: c.envelope.Meter,
 		floors: c.envelope.Floors, appliedAt: c.appliedAt,
 	}
@@ -77,32 +77,30 @@ func (c *controller) getGoal(now units.Instant) goal {
 func (c *controller) runStep(now Time, mustRewrite bool) {
 	if c.mode == wire.ModeLeased && now.Instant >= c.leaseEnd {
 		c.mode = wire.ModeFallback
-		c.timetables = timetableSelector{}
+		c.timetable = timetableFollower{}
 		c.record(history.Record{Fallback: &history.Fallback{}})
 	}
 	c.regulator.runStep(now, c.getGoal(now.Instant), mustRewrite)
 }
 
-// recordReport notes what the next Receipt confirms.
+// recordReport notes the time to which the next Receipt extends the lease.
 func (c *controller) recordReport(now units.Instant, expectsReceipt bool) {
-	c.timetables.recordReport(now, expectsReceipt)
 	c.reportedEnd = c.contactEnd
 	if expectsReceipt {
 		c.reportedEnd = max(c.contactEnd, now.Add(lease.ContactDuration))
 	}
 }
 
-// confirmReport handles a Receipt, and reports whether the statement or the running command is now outdated.
+// confirmReport handles a Receipt, and reports whether the running command is now outdated.
 // A Receipt revives no lease that has ended.
 func (c *controller) confirmReport(now units.Instant) (needsStep bool) {
 	if now >= c.leaseEnd {
 		return false
 	}
-	previousEnd, wasInDoubt := c.leaseEnd, c.timetables.isInDoubt(now)
-	c.timetables.handleReceipt()
+	previousEnd := c.leaseEnd
 	c.contactEnd = c.reportedEnd
 	c.leaseEnd = min(c.grantedEnd, c.contactEnd)
-	return wasInDoubt || c.leaseEnd > previousEnd && previousEnd.Sub(now) < CommandTimeout
+	return c.leaseEnd > previousEnd && previousEnd.Sub(now) < CommandTimeout
 }
 
 // endLease ends the lease and its setpoints at once. The floors stay (L5).
@@ -112,7 +110,7 @@ func (c *controller) endLease(now Time) {
 }
 
 // acceptEnvelope replaces the envelope if L1 and L2 permit it. The next runStep acts on its setpoint.
-func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, nextTick units.Instant, receiptWait time.Duration) {
+func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWait time.Duration) {
 	index := slices.IndexFunc(c.reports, func(report sentReading) bool { return report.anchor == envelope.Anchor })
 	if index < 0 || !c.envelope.Version.Before(envelope.Version) || !isEnvelopeValid(envelope) {
 		return
@@ -128,8 +126,7 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, nextTick 
 		transition.floors, transition.isTransition = raiseFloors(transition.floors, floors), true
 		c.regulator.runStep(now, transition, false)
 	}
-	timetable := anchoredTimetable{version: envelope.Version, origin: c.reports[index].sentAt, setpoints: envelope.GetTimetable()}
-	c.timetables.applyTimetable(now.Instant, nextTick, timetable, receiptWait)
+	c.timetable.applyEnvelope(now.Instant, c.reports[index].sentAt, &envelope, receiptWait)
 	if c.mode != wire.ModeLeased {
 		c.reportedEnd = max(c.reportedEnd, leaseEnd)
 		c.contactEnd = c.reportedEnd
@@ -166,7 +163,7 @@ func isEnvelopeValid(envelope lease.Envelope) bool {
 	floors, timetable := envelope.Floors, envelope.GetTimetable()
 	return min(floors.MakerMinimum, floors.ClientReserve, floors.Share) >= 0 && max(floors.Base(), floors.Share) <= maxFloor &&
 		envelope.Power.Min <= envelope.Power.Max && envelope.Duration > 0 && areMeterLimitsValid(envelope.Meter) &&
-		timetable.IsValid(math.MaxInt64)
+		timetable.IsValid(math.MaxInt64) && envelope.Lapse.Setpoints.IsValid(math.MaxInt64)
 }
 
 // createReading returns the sample of the newest step as the next reading.
@@ -199,7 +196,7 @@ func (c *controller) addAnchor(reading wire.Reading) {
 func (c *controller) getStatus() wire.Status {
 	r, report := c.regulator, c.reports[len(c.reports)-1]
 	now, limit := r.sampledAt.Instant, r.limit
-	if c.timetables.isStepWithdrawn(now) {
+	if c.timetable.hasLapsed(now) {
 		limit = wire.LimitNoContact
 	}
 	status := wire.Status{
@@ -209,6 +206,7 @@ func (c *controller) getStatus() wire.Status {
 		SampledAt: r.sampledAt.Instant, SiteUnixMilli: r.sampledAt.UnixMilli,
 		Charge: r.getCharge(), Load: r.load,
 		Available: r.available, Limit: limit, Flags: r.getFlags(),
+		AwaitsConfirmation: c.timetable.awaitsConfirmation(now),
 	}
 	r.describeDevice(&status)
 	return status
@@ -219,7 +217,7 @@ func (c *controller) limitDeadline(deadline units.Instant) units.Instant {
 	if c.mode == wire.ModeLeased {
 		deadline = min(deadline, c.leaseEnd)
 		steppedAt := c.regulator.sampledAt.Instant
-		setpoints := c.timetables.getSetpoints(steppedAt)
+		setpoints := c.timetable.getSetpoints(steppedAt)
 		deadline = min(deadline, steppedAt.Add(setpoints.GetNextChange(0)))
 	}
 	return c.regulator.limitDeadline(deadline)

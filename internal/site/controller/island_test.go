@@ -55,7 +55,7 @@ func TestIslandKeepsTheShareUntilTheCenterLowersIt(t *testing.T) {
 	status := f.getStatus()
 	assertEqual(t, "BackupPower", status.BackupPower, islandLoad)
 	assertEqual(t, "Power", status.Power, 0)
-	assertEqual(t, "stated power", status.Statement.Power, lease.Timetable{})
+	assertEqual(t, "stated power is zero", status.Statement.Power.IsSimilar(&lease.Timetable{}, 0), true)
 	assertEqual(t, "Flags", status.Flags, wire.FlagIslanded)
 	assertEqual(t, "Held", status.Held, 0)
 	assertEqual(t, "Available", status.Available, lease.PowerRange{})

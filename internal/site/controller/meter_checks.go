@@ -46,7 +46,7 @@ func (c *repetitionCheck) addReading(now units.Instant, grid, power units.Watts,
 	c.unansweredSince = updateRunStart(c.unansweredSince, now, isUnanswered)
 	switch {
 	case isUnanswered:
-		c.isStuck = c.isStuck || now.Sub(c.unansweredSince) > c.meterDelay
+		c.isStuck = c.isStuck || now.Sub(c.unansweredSince) >= c.meterDelay
 	case !c.isProbing && now.Sub(c.reading.time) >= c.meterDelay:
 		c.powers, c.isProbing = createPointRange(power), true
 	}

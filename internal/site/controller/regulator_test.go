@@ -48,8 +48,8 @@ func TestPowerFallsInOneStepAtEachLimit(t *testing.T) {
 			assertEqual(t, "Power modulo the setpoint", status.Power%test.setpoint, 0)
 			assertEqual(t, "Held", status.Held, testFloor)
 		}
-		// One answers the Receipt that confirms the first step, and one announces the limit.
-		assertEqual(t, "count of unsolicited Status messages", len(statuses)-int(time.Minute/lease.RenewalInterval), 2)
+		// It announces the limit.
+		assertEqual(t, "count of unsolicited Status messages", len(statuses)-int(time.Minute/lease.RenewalInterval), 1)
 		assertEqual(t, "Limit", f.getStatus().Limit, test.limit)
 		assertInRange(t, "final charge", f.getTrueCharge(), test.end-2, test.end+2)
 	}

@@ -15,9 +15,8 @@ const (
 	// receiptTimeout, plus twice session.roundTrip, is the wait for the Receipt of a Report.
 	// It is checked on ticks.
 	receiptTimeout = 3 * time.Second
-	// maxReceiptHold prolongs receiptTimeout while the node acknowledges reports. It is then waiting for slow voters,
-	// as every other node would.
-	maxReceiptHold = 8 * time.Second
+	// receiptGrace, plus the wait for the previous Receipt, is the time for which a site counts on a Receipt.
+	receiptGrace = 600 * time.Millisecond
 )
 
 // ErrRevoked is wrapped by the error for a Refusal with IsRevocation.
@@ -37,12 +36,10 @@ func (e SilenceError) Error() string { return fmt.Sprintf("no Receipt within %v"
 
 // session is the state of one connection.
 type session struct {
-	// acknowledgedAt is the time of the newest HandleAcknowledgement.
-	acknowledgedAt units.Instant
-	connection     Connection
-	clusterID      lease.ClusterID
-	echo           lease.Echo
-	probeToken     uint64
+	connection Connection
+	clusterID  lease.ClusterID
+	echo       lease.Echo
+	probeToken uint64
 	// inheritedVersion is the version of the envelope that was applied before this connection.
 	inheritedVersion lease.Version
 	// roundTrip is the shortest wait for a Welcome or a Receipt, so one slow answer does not delay every later failover.
@@ -82,13 +79,6 @@ func ConvertRefusal(refusal *wire.Refusal) error {
 	return fmt.Errorf("node refused the site: %q", refusal.Reason)
 }
 
-// HandleAcknowledgement notes that the node has received a message of the session.
-func (s *Site) HandleAcknowledgement(now units.Instant) {
-	if s.session != nil {
-		s.session.acknowledgedAt = now
-	}
-}
-
 // HandleDisconnect ends the session. The lease continues.
 func (s *Site) HandleDisconnect() { s.session = nil }
 
@@ -115,7 +105,7 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 	case *wire.Grant:
 		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}
 		if message.Envelope.ClusterID == s.session.clusterID {
-			s.controller.acceptEnvelope(now, message.Envelope, s.nextTick, s.session.receiptWait)
+			s.controller.acceptEnvelope(now, message.Envelope, s.session.receiptWait)
 		}
 	case *wire.Probe:
 		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}
@@ -130,10 +120,13 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 		if !needsStep {
 			return nil
 		}
+	case *wire.Confirmation:
+		s.controller.timetable.confirmVersion(now.Instant, message.Version)
+		return nil
 	case *wire.Refusal:
 		return ConvertRefusal(message)
 	default:
-		return fmt.Errorf("received %T after Welcome, expected Grant, Probe, Receipt or Refusal", message)
+		return fmt.Errorf("received %T after Welcome, expected Grant, Probe, Receipt, Confirmation or Refusal", message)
 	}
 	s.controller.runStep(now, false)
 	s.sendStatus()
@@ -195,8 +188,7 @@ func (s *Site) tickSession(now Time) {
 // is not. A new handshake would then only add to the load; see journal/overloaded-cores.md.
 func (s *Site) isNodeSilent(now units.Instant) bool {
 	since := s.session.unansweredSince
-	lastMessageAt := min(max(since, s.session.acknowledgedAt), since.Add(maxReceiptHold))
-	isOverdue := since != 0 && now.Sub(lastMessageAt) > s.session.getReceiptTimeout()
+	isOverdue := since != 0 && now.Sub(since) > s.session.getReceiptTimeout()
 	return isOverdue && (s.config.HasUnreadInput == nil || !s.config.HasUnreadInput())
 }
 
@@ -213,7 +205,7 @@ func (s *Site) abortSession(reason error) {
 func (s *Site) sendReport(reading wire.Reading) {
 	s.controller.addAnchor(reading)
 	since := s.session.unansweredSince
-	expectsReceipt := since == 0 || reading.SampledAt.Sub(since) < confirmationGrace+s.session.receiptWait
+	expectsReceipt := since == 0 || reading.SampledAt.Sub(since) < receiptGrace+s.session.receiptWait
 	s.controller.recordReport(reading.SampledAt, expectsReceipt)
 	status := s.createStatus()
 	s.session.upload.live = append(s.session.upload.live, sentReading{status.Anchor, reading.SampledAt})

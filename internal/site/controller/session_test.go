@@ -76,7 +76,7 @@ func TestSessionIsAbortedWithItsCause(t *testing.T) {
 			f.grantEnvelope(f.createEnvelope(0, 0))
 			f.connectSite(8)
 		},
-		"received *wire.Hello after Welcome, expected Grant, Probe, Receipt or Refusal": func(f *fixture) {
+		"received *wire.Hello after Welcome, expected Grant, Probe, Receipt, Confirmation or Refusal": func(f *fixture) {
 			f.deliverMessage(&wire.Hello{})
 		},
 	} {
@@ -114,19 +114,5 @@ func TestUnreadInputIsNotSilence(t *testing.T) {
 	assertEqual(t, "abort reason", f.connection.abortReason, nil)
 	hasUnreadInput = false
 	f.advanceTime(2 * time.Second)
-	assertEqual[error](t, "abort reason", f.connection.abortReason, SilenceError{receiptTimeout})
-}
-
-func TestAcknowledgementsProlongTheReceiptTimeoutWithinLimit(t *testing.T) {
-	f := newFixture(t, testFloor)
-	f.isNodeSilent = true
-	f.site.StartSession(f.getTime(), f.connection, &wire.Welcome{}, 0)
-	for second := range 14 {
-		if second == 10 {
-			assertEqual(t, "abort reason", f.connection.abortReason, nil)
-		}
-		f.site.HandleAcknowledgement(f.getTime().Instant)
-		f.advanceTime(time.Second)
-	}
 	assertEqual[error](t, "abort reason", f.connection.abortReason, SilenceError{receiptTimeout})
 }

@@ -1,8 +1,6 @@
 package controller
 
 import (
-	"cmp"
-
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -59,7 +57,7 @@ func (s *Site) GetEnvelope() lease.Envelope { return s.controller.envelope }
 
 // GetDeadline returns the time of the next call of HandleTimer.
 func (s *Site) GetDeadline() units.Instant {
-	return s.controller.limitDeadline(min(s.nextTick, cmp.Or(s.controller.timetables.earlyReportAt, s.nextTick)))
+	return s.controller.limitDeadline(s.nextTick)
 }
 
 // HandleTimer runs the control step that is due. An early call does nothing.
@@ -69,12 +67,7 @@ func (s *Site) HandleTimer(now Time) {
 	}
 	if now.Instant < s.nextTick {
 		s.controller.runStep(now, false)
-		if due := s.controller.timetables.earlyReportAt; due != 0 && now.Instant >= due {
-			s.controller.timetables.earlyReportAt = 0
-			s.reportReading()
-		} else {
-			s.sendStatus()
-		}
+		s.sendStatus()
 		return
 	}
 	s.controller.runStep(now, true)

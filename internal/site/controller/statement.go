@@ -17,24 +17,20 @@ const (
 
 // createStatement returns the battery's power from the newest step on, if the site hears nothing more (D3).
 func (c *controller) createStatement() wire.Statement {
-	r, selector := c.regulator, &c.timetables
+	r, target := c.regulator, c.getGoal(c.regulator.sampledAt.Instant)
 	now := r.sampledAt.Instant
-	project := func(selector *timetableSelector, contactEnd units.Instant) lease.Timetable {
-		target := c.getGoal(now)
-		if c.mode == wire.ModeLeased {
-			target.leaseEnd = min(c.grantedEnd, contactEnd)
-		}
-		return r.projectPower(target, selector.getSetpoints(now))
+	if c.mode == wire.ModeLeased {
+		target.leaseEnd = min(c.grantedEnd, c.reportedEnd)
 	}
-	afterReceipt := *selector
-	afterReceipt.handleReceipt()
 	statement := wire.Statement{
-		Power:          project(&afterReceipt, c.reportedEnd),
-		IsInDoubt:      selector.isInDoubt(now),
+		Power:          r.projectPower(target, c.timetable.getSetpoints(now)),
+		IsInDoubt:      c.timetable.awaitsConfirmation(now),
 		CommandTimeout: max(r.command.GetEnd().Sub(now), 0),
 	}
 	if statement.IsInDoubt {
-		statement.PowerWithoutReceipt = project(selector, c.contactEnd)
+		confirmed := c.timetable
+		confirmed.confirmVersion(now, c.envelope.Version)
+		statement.Power, statement.PowerAfterLapse = r.projectPower(target, confirmed.getSetpoints(now)), statement.Power
 	}
 	return statement
 }

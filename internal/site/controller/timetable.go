@@ -1,131 +1,61 @@
 package controller
 
 import (
-	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-const (
-	// confirmationGrace, plus the wait for the previous Receipt, is the time that a confirming Receipt may take.
-	confirmationGrace = 600 * time.Millisecond
-	// isolatedStepInterval is the time without a step after which the next step is confirmed by an early report.
-	isolatedStepInterval = 2 * lease.ReportInterval
-	// While the mean time between steps is below burstStepInterval, a step is confirmed only once it has lasted, or if
-	// the confirmed timetable is maxConfirmedAge old. Each confirmation risks a doubt that lasts a whole lease.
-	burstStepInterval = 1500 * time.Millisecond
-	maxConfirmedAge   = 20 * time.Second
-	// stepIntervalWeight is the number of steps over which that mean is taken.
-	stepIntervalWeight = 4
-	// The early reports of a fleet are spread over earlyRoundTripCount round trips, within these bounds, so that
-	// a cut finds few Receipts in transit.
-	earlyRoundTripCount  = 8
-	minEarlyReportWindow = 100 * time.Millisecond
-	maxEarlyReportWindow = 700 * time.Millisecond
-	// changeTimeTolerance covers the error with which a node dates anchors, so that a renewal alone is no step.
-	changeTimeTolerance = 250 * time.Millisecond
-)
-
-// anchoredTimetable is the timetable of one envelope on the site's clock. The zero value holds zero power.
-type anchoredTimetable struct {
-	version   lease.Version
+// timetableFollower holds the setpoints of the newest envelope, and applies that envelope's lapse (D2).
+// The zero value holds zero power.
+type timetableFollower struct {
+	// origin is the send time of the envelope's anchor.
 	origin    units.Instant
 	setpoints lease.Timetable
+	lapse     lease.Lapse
+	// lapseAt is the time from which the setpoints of lapse apply, or zero if the envelope is final.
+	lapseAt units.Instant
+	// confirmed is the newest version that a node has confirmed.
+	confirmed lease.Version
 }
 
-// getRemainder returns the setpoints with their origin at now.
-func (a *anchoredTimetable) getRemainder(now units.Instant) lease.Timetable {
-	return a.setpoints.MoveOrigin(now.Sub(a.origin))
-}
-
-// differsFrom reports whether the setpoints from now on differ.
-func (a *anchoredTimetable) differsFrom(other *anchoredTimetable, now units.Instant) bool {
-	if a.version == other.version {
-		return false
-	}
-	first, second := a.getRemainder(now), other.getRemainder(now)
-	return first.Initial != second.Initial ||
-		!slices.EqualFunc(first.Changes.List(), second.Changes.List(), func(x, y lease.PowerChange) bool {
-			return x.Power == y.Power && (x.Offset-y.Offset).Abs() <= changeTimeTolerance
-		})
-}
-
-// timetableSelector decides which timetable the site follows. A step, which is an envelope with other setpoints, takes
-// effect at once, but is provisional until a Receipt answers a later report. Without that Receipt the site returns to
-// the confirmed timetable, which it follows without contact (D2, D3). See journal/site-statements.md.
-type timetableSelector struct {
-	// applied is from the newest envelope, and reported is the one that the next Receipt confirms.
-	applied, reported, confirmed anchoredTimetable
-	// provisionalEnd is the time from which confirmed replaces applied.
-	provisionalEnd units.Instant
-	// steppedAt is the time of the newest step, and confirmableAt that from which a report asks to confirm it.
-	steppedAt, confirmableAt units.Instant
-	meanStepInterval         time.Duration
-	// reportedAt is the time of the newest report that asked to confirm applied.
-	reportedAt units.Instant
-	// earlyReportAt is the time of an additional report that confirms a step, or zero.
-	earlyReportAt units.Instant
-}
-
-// applyTimetable starts to follow next. receiptWait is the time that the previous Receipt took.
-func (s *timetableSelector) applyTimetable(now, nextTick units.Instant, next anchoredTimetable, receiptWait time.Duration) {
-	isStep := next.differsFrom(s.getFollowed(now), now)
-	s.applied = next
-	if !isStep {
-		return
-	}
-	stepInterval := now.Sub(s.steppedAt)
-	s.meanStepInterval += (stepInterval - s.meanStepInterval) / stepIntervalWeight
-	window := min(max(earlyRoundTripCount*receiptWait, minEarlyReportWindow), maxEarlyReportWindow)
-	phase := max(nextTick.Sub(now), 0) * window / lease.ReportInterval
-	reportWait := lease.ReportInterval
-	switch {
-	case s.steppedAt == 0 || stepInterval >= isolatedStepInterval:
-		s.meanStepInterval, reportWait = isolatedStepInterval, window
-		s.confirmableAt, s.earlyReportAt = now, now.Add(phase)
-	case s.meanStepInterval < burstStepInterval:
-		s.confirmableAt = now.Add(reportWait - maxEarlyReportWindow)
-		s.earlyReportAt = s.confirmableAt.Add(phase * maxEarlyReportWindow / window)
-	default:
-		s.confirmableAt = now
-	}
-	s.steppedAt = now
-	s.provisionalEnd = now.Add(reportWait + confirmationGrace + min(receiptWait, lease.ReportInterval))
-}
-
-// recordReport decides what the Receipt of a report confirms. If none is expected, a late one confirms nothing new,
-// so that the statement in the report is certain.
-func (s *timetableSelector) recordReport(now units.Instant, expectsReceipt bool) {
-	s.reported = s.confirmed
-	if expectsReceipt && (now >= s.confirmableAt || now.Sub(s.reportedAt) >= maxConfirmedAge) {
-		s.reported, s.reportedAt, s.earlyReportAt = s.applied, now, 0
+// applyEnvelope starts to follow envelope. roundTrip is the newest wait for an answer of the node.
+func (f *timetableFollower) applyEnvelope(now, origin units.Instant, envelope *lease.Envelope, roundTrip time.Duration) {
+	f.origin, f.setpoints, f.lapse, f.lapseAt = origin, envelope.GetTimetable(), envelope.Lapse, 0
+	if f.lapse.Timeout > 0 && !f.isConfirmed() {
+		// A slow link delays the confirmation, and varies the time between two envelopes.
+		f.lapseAt = now.Add(min(f.lapse.Timeout, lease.Duration) + min(roundTrip, lease.ReportInterval))
 	}
 }
 
-func (s *timetableSelector) getFollowed(now units.Instant) *anchoredTimetable {
-	if now < s.provisionalEnd {
-		return &s.applied
+func (f *timetableFollower) isConfirmed() bool {
+	return f.lapse.IsConfirmable() && !f.confirmed.Before(f.lapse.Step)
+}
+
+// confirmVersion cancels a pending lapse. One that has begun lasts until the next envelope, as the site has stated.
+func (f *timetableFollower) confirmVersion(now units.Instant, version lease.Version) {
+	if f.confirmed.Before(version) {
+		f.confirmed = version
 	}
-	return &s.confirmed
+	if f.isConfirmed() && !f.hasLapsed(now) {
+		f.lapseAt = 0
+	}
 }
 
-func (s *timetableSelector) handleReceipt() { s.confirmed = s.reported }
-
-// isInDoubt reports whether the setpoints depend on the arrival of a Receipt.
-func (s *timetableSelector) isInDoubt(now units.Instant) bool {
-	return s.reported.differsFrom(&s.confirmed, now)
+func (f *timetableFollower) hasLapsed(now units.Instant) bool {
+	return f.lapseAt != 0 && now >= f.lapseAt
 }
 
-// isStepWithdrawn reports whether the site has left the setpoints of its newest envelope for lack of a Receipt.
-func (s *timetableSelector) isStepWithdrawn(now units.Instant) bool {
-	return s.applied.differsFrom(s.getFollowed(now), now)
+func (f *timetableFollower) awaitsConfirmation(now units.Instant) bool {
+	return now < f.lapseAt && f.lapse.IsConfirmable()
 }
 
 // getSetpoints returns the setpoints, with their origin at now, if nothing more arrives.
-func (s *timetableSelector) getSetpoints(now units.Instant) lease.Timetable {
-	setpoints, finalSetpoints := s.applied.getRemainder(now), s.confirmed.getRemainder(now)
-	setpoints.ReplaceFrom(s.provisionalEnd.Sub(now), &finalSetpoints)
+func (f *timetableFollower) getSetpoints(now units.Instant) lease.Timetable {
+	setpoints := f.setpoints.MoveOrigin(now.Sub(f.origin))
+	if f.lapseAt != 0 {
+		setpoints.ReplaceFrom(f.lapseAt.Sub(now), new(f.lapse.Setpoints.MoveOrigin(now.Sub(f.origin))))
+	}
 	return setpoints
 }

@@ -21,7 +21,7 @@ func TestConfirmedTimetableRunsWithoutContactUntilTheLeaseEnds(t *testing.T) {
 	f.advanceTime(700 * time.Millisecond)
 	f.isNodeSilent = true
 	previous := testPower
-	for _, change := range append(envelope.Changes.List(), lease.PowerChange{Offset: 27700 * time.Millisecond}) {
+	for _, change := range append(envelope.Changes, lease.PowerChange{Offset: 27700 * time.Millisecond}) {
 		f.advanceTime(anchoredAt.Add(change.Offset).Sub(f.now) - 1)
 		assertEqual(t, "true power before the change", f.getTruePower(), previous)
 		f.advanceTime(1)
@@ -30,20 +30,64 @@ func TestConfirmedTimetableRunsWithoutContactUntilTheLeaseEnds(t *testing.T) {
 	}
 }
 
-func TestUnconfirmedStepIsWithdrawnUntilAReportIsAnswered(t *testing.T) {
+// createStep returns an envelope for testPower that lapses to half of it after 1 s, unless it is confirmed.
+func (f *fixture) createStep() lease.Envelope {
+	envelope := f.createEnvelope(testFloor, testPower)
+	envelope.Lapse = lease.Lapse{Timeout: time.Second, Step: envelope.Version, Setpoints: lease.Timetable{Initial: testPower / 2}}
+	return envelope
+}
+
+func TestUnconfirmedStepLapsesToThePowerThatItsEnvelopeNames(t *testing.T) {
 	f := newFixture(t, 2*testFloor)
-	f.renewLease(testFloor, testPower/2, lease.RenewalInterval)
-	f.isNodeSilent = true
-	f.grantEnvelope(f.createEnvelope(testFloor, testPower))
-	assertEqual(t, "provisional power", f.getTruePower(), testPower)
-	f.advanceTime(1300 * time.Millisecond)
-	assertEqual(t, "power without a Receipt", f.getTruePower(), testPower/2)
+	f.renewLease(testFloor, testPower/3, lease.RenewalInterval)
+	f.connectSite(testClusterID) // Its round trip is zero.
+	olderVersion := f.version
+	step := f.createStep()
+	status := f.grantEnvelope(step)
+	assertEqual(t, "AwaitsConfirmation", status.AwaitsConfirmation, true)
+	assertEqual(t, "stated power", status.Statement.Power.GetPower(5*time.Second), testPower)
+	assertEqual(t, "stated power after the lapse", status.Statement.PowerAfterLapse.GetPower(5*time.Second), testPower/2)
+	f.deliverMessage(&wire.Confirmation{Version: olderVersion})
+	f.advanceTime(time.Second - 1)
+	assertEqual(t, "power before the lapse", f.getTruePower(), testPower)
+	f.advanceTime(1)
+	assertEqual(t, "power after the lapse", f.getTruePower(), testPower/2)
 	assertEqual(t, "Limit", f.getStatus().Limit, wire.LimitNoContact)
-	f.connectSite(testClusterID)
-	assertEqual(t, "IsInDoubt before the Receipt", f.getStatus().Statement.IsInDoubt, true)
-	f.deliverMessage(&wire.Receipt{Stamp: f.now})
-	assertEqual(t, "power after the Receipt", f.getTruePower(), testPower)
-	assertEqual(t, "IsInDoubt after the Receipt", f.getStatus().Statement.IsInDoubt, false)
+	assertEqual(t, "Version", f.getStatus().Version, step.Version)
+
+	f.deliverMessage(&wire.Confirmation{Version: step.Version})
+	f.advanceTime(lease.ReportInterval)
+	assertEqual(t, "power after a late confirmation", f.getTruePower(), testPower/2)
+	renewal := f.createEnvelope(testFloor, testPower)
+	renewal.Lapse = step.Lapse
+	f.grantEnvelope(renewal)
+	f.advanceTime(5 * time.Second)
+	assertEqual(t, "power after the next envelope", f.getTruePower(), testPower)
+}
+
+func TestConfirmedStepOutlastsContact(t *testing.T) {
+	f := newFixture(t, 2*testFloor)
+	f.isNodeSilent = true
+	status := f.grantEnvelope(f.createStep())
+	messageCount := len(f.connection.messages)
+	f.deliverMessage(&wire.Confirmation{Version: status.Version})
+	assertEqual(t, "answers to the confirmation", len(f.connection.messages)-messageCount, 0)
+	f.advanceTime(15 * time.Second)
+	assertEqual(t, "true power", f.getTruePower(), testPower)
+}
+
+func TestOnlyAnEnvelopeProlongsALapseWithoutAStep(t *testing.T) {
+	f := newFixture(t, 2*testFloor)
+	for range 5 {
+		envelope := f.createEnvelope(testFloor, testPower)
+		envelope.Lapse.Timeout = time.Second
+		assertEqual(t, "AwaitsConfirmation", f.grantEnvelope(envelope).AwaitsConfirmation, false)
+		f.deliverMessage(&wire.Confirmation{Version: envelope.Version})
+		f.advanceTime(900 * time.Millisecond)
+		assertEqual(t, "true power", f.getTruePower(), testPower)
+	}
+	f.advanceTime(100 * time.Millisecond)
+	assertEqual(t, "true power after the last envelope", f.getTruePower(), 0)
 }
 
 func TestOnlyARevocationEndsTheLeaseEarly(t *testing.T) {
@@ -77,7 +121,10 @@ func TestCutOffSiteFollowsItsStatement(t *testing.T) {
 		demand := lease.MeterLimit{IsSet: rapid.Bool().Draw(t, "hasDemandLimit"), Power: testPower / 2}
 		for range rapid.IntRange(1, 8).Draw(t, "envelopeCount") {
 			envelope := f.createEnvelope(testFloor, drawPower())
-			envelope.Changes[0] = lease.PowerChange{Offset: drawDuration(8000), Power: drawPower()}
+			envelope.Changes = lease.PowerChanges{{Offset: drawDuration(8000), Power: drawPower()}}
+			if rapid.Bool().Draw(t, "hasLapse") {
+				envelope.Lapse = lease.Lapse{Timeout: drawDuration(4000), Setpoints: lease.Timetable{Initial: drawPower()}}
+			}
 			envelope.FallbackPower, envelope.Meter.FallbackDemand = envelope.Power, demand
 			f.grantEnvelope(envelope)
 			f.advanceTime(drawDuration(2500))
@@ -104,36 +151,4 @@ func TestOldEnvelopeAtAReconnectDoesNotShortenTheRenewal(t *testing.T) {
 	f.deliverMessage(&wire.Receipt{Stamp: f.now})
 	status := f.grantEnvelope(f.createEnvelope(testFloor, 0))
 	assertEqual(t, "remaining lease", status.LeaseEnd.Sub(f.now), lease.ContactDuration)
-}
-
-func TestFrequentStepsAreFollowedButRarelyConfirmed(t *testing.T) {
-	f := newFixture(t, 2*testFloor)
-	for step := range units.Watts(100) {
-		f.grantEnvelope(f.createEnvelope(testFloor, 1000+step))
-		f.advanceTime(time.Second)
-		assertEqual(t, "true power", f.getTruePower(), 1000+step)
-	}
-	doubtCount := 0
-	for _, report := range listMessages[*wire.Report](f.connection) {
-		if report.Status.Statement.IsInDoubt {
-			doubtCount++
-		}
-	}
-	assertInRange(t, "count of reports in doubt", doubtCount, 5, 10)
-	f.advanceTime(3 * time.Second)
-	f.isNodeSilent = true
-	f.advanceTime(15 * time.Second)
-	assertEqual(t, "true power without contact", f.getTruePower(), 1099)
-}
-
-func TestRepeatedReceiptConfirmsNoLaterStep(t *testing.T) {
-	f := newFixture(t, 2*testFloor)
-	receipt := &wire.Receipt{Stamp: f.now}
-	f.deliverMessage(receipt)
-	f.isNodeSilent = true
-	f.grantEnvelope(f.createEnvelope(testFloor, testPower))
-	f.advanceTime(500 * time.Millisecond)
-	f.deliverMessage(receipt)
-	f.advanceTime(time.Second)
-	assertEqual(t, "true power", f.getTruePower(), 0)
 }

@@ -79,9 +79,6 @@ func (d *Dialer) HandleDatagram(now controller.Time, link *Link, packet []byte) 
 		return
 	}
 	arrival, err := link.path.channel.Receive(now.Instant, packet)
-	if arrival.IsAcknowledgement {
-		d.config.Site.HandleAcknowledgement(now.Instant)
-	}
 	for _, message := range arrival.Messages {
 		d.config.Site.HandleMessage(now, message)
 	}

@@ -1,0 +1,222 @@
+package dst
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+const (
+	// sweepLatency gives a mean delay of 40 ms each way.
+	sweepLatency = 27 * time.Millisecond
+	sweepDelay   = sweepLatency * 3 / 2
+	// sweepWindow is the time after an order over which the instants of a fault are spread.
+	sweepWindow   = 3 * time.Second
+	stallDuration = 10 * time.Second
+)
+
+var sweepRunCount = flag.Int("sweep-runs", 0, "number of fault instants for each row of TestFaultSweep")
+
+// stepRun is a fleet of equal latency whose target changes. Its affected sites hold 30% of its rated power.
+type stepRun struct {
+	*deliveryRun
+	ratedPower units.Watts
+	// isStalled suppresses new requests, so that the target stays the last saved one.
+	isStalled bool
+}
+
+func startStepRun(s *simulation) *stepRun {
+	r := &stepRun{deliveryRun: &deliveryRun{simulation: s}}
+	s.regionCount = 1
+	s.addSites(maxSiteCount)
+	for _, h := range s.sites {
+		h.latency = sweepLatency
+		h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: h.definition.Capacity * 7 / 10})
+		r.ratedPower += h.definition.RatedPower
+	}
+	var affectedPower units.Watts
+	for _, h := range s.sites {
+		if power := affectedPower + h.definition.RatedPower; power <= r.ratedPower*3/10 {
+			r.affected, affectedPower = append(r.affected, h), power
+		}
+	}
+	s.runFor(10 * time.Second)
+	r.setOrder(r.ratedPower / 5)
+	s.runFor(5*time.Second + s.drawDuration(5*time.Second))
+	return r
+}
+
+// repeatRequest calls submit after each interval, except during a stall.
+func (r *stepRun) repeatRequest(drawInterval func() time.Duration, submit func()) {
+	r.scheduleAfter(nil, drawInterval(), func() {
+		if !r.isStalled {
+			submit()
+		}
+		r.repeatRequest(drawInterval, submit)
+	})
+}
+
+func (r *stepRun) reverseOrder() { r.setOrder(-r.order) }
+
+func (r *stepRun) startSignal() {
+	var power units.Watts
+	sendValue := func() {
+		power += units.Watts(float64(r.ratedPower) * r.drawFloat(-0.005, 0.005))
+		r.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{Power: power, Timeout: 30 * time.Second}})
+	}
+	r.repeatRequest(func() time.Duration { return 2 * time.Second }, sendValue)
+	r.runFor(10 * time.Second)
+	r.reverseOrder()
+}
+
+func (r *stepRun) startFrequentOrders() {
+	placeOrder := func() { r.setOrder(units.Watts(float64(r.ratedPower) * r.drawFloat(-0.25, 0.25))) }
+	r.repeatRequest(func() time.Duration { return time.Duration(r.random.ExpFloat64() * float64(time.Second/2)) }, placeOrder)
+	r.runFor(10 * time.Second)
+	placeOrder()
+}
+
+// scheduleCut cuts the chosen directions after delay, at a point that messages from a node reach after nodeDelay.
+func (r *stepRun) scheduleCut(delay, nodeDelay time.Duration, cutsUplink, cutsDownlink bool) {
+	for _, h := range r.affected {
+		for _, v := range r.voters {
+			if cutsUplink {
+				r.scheduleAfter(nil, delay+nodeDelay, func() { h.cutUntil[v.address] = r.now.Add(deliveryPeriod) })
+			}
+			if cutsDownlink {
+				r.scheduleAfter(nil, delay+sweepDelay-nodeDelay, func() { v.cutUntil[h.address] = r.now.Add(deliveryPeriod) })
+			}
+		}
+	}
+}
+
+func (r *stepRun) scheduleStall(delay time.Duration) {
+	r.scheduleAfter(nil, delay, func() {
+		r.isStalled = true
+		for _, v := range r.voters {
+			v.node.isPaused = true
+			r.scheduleAfter(nil, stallDuration, v.node.resumeEvents)
+		}
+		r.scheduleAfter(nil, stallDuration, func() { r.isStalled = false })
+	})
+}
+
+// getSavedTarget returns the newest saved order plus the newest saved signal value.
+func (r *stepRun) getSavedTarget() units.Watts {
+	var order, signal units.Watts
+	for _, request := range r.requests {
+		switch change := &request.change; {
+		case request.result == nil:
+		case change.PlaceOrder != nil:
+			order = change.PlaceOrder.Power
+		case change.SetSignal != nil:
+			signal = change.SetSignal.Power
+		}
+	}
+	return order + signal
+}
+
+// measureSettling returns the longest time from a saved change of target until the power stays on it, or on a
+// successor, and the longest uninterrupted time off target.
+func (r *stepRun) measureSettling(duration time.Duration) (maxSettling, maxMiss time.Duration) {
+	previous, changedAt, metAt := r.getSavedTarget(), r.now, r.now
+	for range duration / deliverySampleInterval {
+		r.runFor(deliverySampleInterval)
+		target := r.getSavedTarget()
+		if target != previous && r.now.Sub(metAt) <= deliverySampleInterval {
+			changedAt = r.now
+		}
+		shortfall := target
+		for _, h := range r.sites {
+			shortfall -= h.battery.ComputeState().Power
+		}
+		if shortfall.Abs() <= max(target.Abs()/100, r.ratedPower/2000) {
+			metAt = r.now
+		} else {
+			maxSettling, maxMiss = max(maxSettling, r.now.Sub(changedAt)), max(maxMiss, r.now.Sub(metAt))
+		}
+		previous = target
+	}
+	return maxSettling, maxMiss
+}
+
+// runSteps returns the result of measureSettling for a fault that prepare has scheduled.
+func runSteps(t *testing.T, seed uint64, prepare func(*stepRun)) (maxSettling, maxMiss time.Duration) {
+	t.Helper()
+	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, seed, nil, func(s *simulation) {
+		r := startStepRun(s)
+		prepare(r)
+		maxSettling, maxMiss = r.measureSettling(30 * time.Second)
+	})
+	require.NoError(t, err, "seed %d", seed)
+	return maxSettling, maxMiss
+}
+
+func TestStallSoonAfterAnOrderKeepsIt(t *testing.T) {
+	for seed, delay := range []time.Duration{350 * time.Millisecond, 600 * time.Millisecond, 900 * time.Millisecond} {
+		_, maxMiss := runSteps(t, uint64(seed), func(r *stepRun) { r.reverseOrder(); r.scheduleStall(delay) })
+		require.Less(t, maxMiss, 300*time.Millisecond, "stall after %v", delay)
+	}
+}
+
+func TestCutUnderFrequentOrdersCausesNoLastingError(t *testing.T) {
+	for seed := range uint64(8) {
+		_, maxMiss := runSteps(t, seed, func(r *stepRun) {
+			r.startFrequentOrders()
+			r.scheduleCut(time.Duration(seed)*20*time.Millisecond, sweepDelay/2, true, true)
+		})
+		require.Less(t, maxMiss, 2*time.Second, "seed %d", seed)
+	}
+}
+
+func describeDurations(durations []time.Duration) string {
+	slices.Sort(durations)
+	getPercentAbove := func(limit time.Duration) float64 {
+		count, _ := slices.BinarySearch(durations, limit+1)
+		return 100 - 100*float64(count)/float64(len(durations))
+	}
+	return fmt.Sprintf("median %.2f s, maximum %5.2f s, %5.1f%% above 1 s, %5.1f%% above 3 s", durations[len(durations)/2].Seconds(),
+		slices.Max(durations).Seconds(), getPercentAbove(time.Second), getPercentAbove(3*time.Second))
+}
+
+// TestFaultSweep prints the figures of journal/step-lapses.md. Each run also checks the safety rules.
+func TestFaultSweep(t *testing.T) {
+	if *sweepRunCount == 0 {
+		t.Skip("set -sweep-runs to measure")
+	}
+	newCut := func(cutsUplink, cutsDownlink bool) func(*stepRun, time.Duration) {
+		return func(r *stepRun, delay time.Duration) {
+			r.scheduleCut(delay, drawElement(r.random, 0, sweepDelay/2, sweepDelay), cutsUplink, cutsDownlink)
+		}
+	}
+	faults := map[string]func(*stepRun, time.Duration){
+		"stall": (*stepRun).scheduleStall, "cut": newCut(true, true), "uplink": newCut(true, false), "downlink": newCut(false, true),
+	}
+	loads := map[string]func(*stepRun){
+		"isolated": (*stepRun).reverseOrder, "signal": (*stepRun).startSignal, "frequent": (*stepRun).startFrequentOrders,
+	}
+	for faultName, scheduleFault := range faults {
+		for loadName, startLoad := range loads {
+			t.Run(faultName+"-"+loadName, func(t *testing.T) {
+				t.Parallel()
+				settlings, misses := make([]time.Duration, *sweepRunCount), make([]time.Duration, *sweepRunCount)
+				for index := range settlings {
+					settlings[index], misses[index] = runSteps(t, uint64(index), func(r *stepRun) {
+						startLoad(r)
+						scheduleFault(r, sweepWindow*time.Duration(index)/time.Duration(len(settlings)))
+					})
+				}
+				t.Logf("%-8s %-8s off target: %s; settling: %s",
+					faultName, loadName, describeDurations(misses), describeDurations(settlings))
+			})
+		}
+	}
+}
