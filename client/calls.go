@@ -13,7 +13,7 @@ type StandbyCallRequest struct {
 	DurationMS int64     `json:"duration_ms" minimum:"1000" maximum:"604800000"`
 	Start      time.Time `json:"start,omitzero" doc:"Absent: at once. A start in the past shortens the call."`
 	RefillMS   int64     `json:"refill_ms,omitempty" minimum:"0" maximum:"2678400000" doc:"Absent: 12 hours."`
-	Reference  string    `json:"reference,omitempty" maxLength:"128" doc:"The utility's name for the call."`
+	Reference  string    `json:"reference,omitempty" maxLength:"128" doc:"The utility's name for the call. It is unique among open calls."`
 
 	PricePerMWh *float64 `json:"price_per_mwh,omitempty" minimum:"-1000000" maximum:"1000000"`
 }
@@ -43,9 +43,10 @@ type StandbyCall struct {
 
 	Called       WattHours `json:"called_wh"`
 	Released     WattHours `json:"released_wh" doc:"Reserve that the call has taken. The rest comes from free charge."`
-	Delivered    WattHours `json:"delivered_wh" doc:"From the reported power until delivered_at. It is not metered."`
+	Delivered    WattHours `json:"delivered_wh" doc:"Until delivered_at. From the reported power, unless metered."`
+	IsMetered    bool      `json:"metered" doc:"The call has ended, and delivered_wh and shortfall_wh come from every site's meter."`
 	DeliveredAt  time.Time `json:"delivered_at,omitzero"`
-	UnobservedMS int64     `json:"unobserved_ms" doc:"Time without a leader, which delivered_wh excludes."`
+	UnobservedMS int64     `json:"unobserved_ms" doc:"Time without a leader, which only the meters cover."`
 	Shortfall    WattHours `json:"shortfall_wh" doc:"Energy that was not delivered or, as far as is known, will not be."`
 
 	SuspendsOrders bool     `json:"suspends_orders" doc:"The call leaves no energy or power for orders."`
@@ -58,8 +59,9 @@ type StandbyCall struct {
 // Refill is the part of the commitment that standby calls have spent and that has yet to return.
 type Refill struct {
 	Missing     WattHours `json:"missing_wh"`
+	Due         WattHours `json:"due_wh,omitempty" doc:"The part of missing_wh that must return by the deadline."`
 	OverridesAt time.Time `json:"overrides_orders_at,omitzero" doc:"From then on, charging precedes orders."`
-	Deadline    time.Time `json:"deadline,omitzero" doc:"Absent until the call has ended."`
+	Deadline    time.Time `json:"deadline,omitzero" doc:"The earliest one. Absent until a call has ended."`
 }
 
 // StandbyCallList holds the newest standby calls, newest first.
@@ -71,7 +73,7 @@ type StandbyCallList struct {
 
 const standbyCallsPath = "/v1/standby-calls"
 
-// PlaceStandbyCall saves a standby call. It is refused while another is scheduled or active.
+// PlaceStandbyCall saves a standby call. Calls that overlap add up.
 func (c *Client) PlaceStandbyCall(ctx context.Context, call StandbyCallRequest) (Change, error) {
 	return c.submitChange(ctx, http.MethodPost, standbyCallsPath, call)
 }

@@ -120,6 +120,7 @@ type FleetStatus struct {
 	Settings         Settings          `json:"settings"`
 	ActiveCommitment WattHours         `json:"active_commitment_wh" doc:"Follows the confirmed shares up to a raised commitment."`
 	CommitmentState  ChangeState       `json:"commitment_state" enum:"pending,enforced"`
+	Callable         WattHours         `json:"callable_wh" doc:"Part of the active commitment that a standby call can spend."`
 	Deficit          WattHours         `json:"deficit_wh" doc:"Part of the active commitment that the enforced reserve does not cover."`
 	Contingency      ContingencyStatus `json:"contingency"`
 	ShareCapacity    WattHours         `json:"share_capacity_wh" doc:"Largest reserve that the sites can hold."`

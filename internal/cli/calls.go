@@ -83,7 +83,7 @@ func listCallNotes(call *client.StandbyCall) (notes []string) {
 		fmt.Sprintf("delivered until %s; readings: %s", formatValue(call.DeliveredAt), formatValue(call.Coverage)))
 	addNote(call.Obstacle != "", "no share can be released, because "+call.Obstacle)
 	addNote(call.SuspendsOrders, "orders are suspended")
-	addNote(call.UnobservedMS > 0,
+	addNote(call.UnobservedMS > 0 && !call.IsMetered,
 		fmt.Sprintf("the power of %s was not observed", convertMilliseconds(call.UnobservedMS)))
 	return notes
 }
@@ -92,6 +92,10 @@ func formatRefill(refill *client.Refill) string {
 	if refill.Deadline.IsZero() {
 		return formatValue(refill.Missing) + " of the commitment return after the standby call"
 	}
-	return fmt.Sprintf("%s of the commitment by %s; orders yield from %s",
-		formatValue(refill.Missing), formatValue(refill.Deadline), formatValue(refill.OverridesAt))
+	text := fmt.Sprintf("%s of the commitment by %s; orders yield from %s",
+		formatValue(refill.Due), formatValue(refill.Deadline), formatValue(refill.OverridesAt))
+	if later := refill.Missing - refill.Due; later > 0 {
+		text += "; " + formatValue(later) + " more are due later"
+	}
+	return text
 }

@@ -24,6 +24,7 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 	table.addField("Sites", "%v: %v reachable, %v leased, %v expired, %v with a pending reserve",
 		status.SiteCount, status.ReachableCount, status.LeasedCount, status.ExpiredCount, status.PendingCount)
 	table.addField("Commitment", "%v, %v", status.Settings.Commitment, status.CommitmentState)
+	table.addField("Callable", "%v", status.Callable)
 	table.addField("Reserve", "%v enforced, %v leased", status.EnforcedReserve, status.LeasedReserve)
 	contingencyState := "met"
 	if !status.Contingency.Met {

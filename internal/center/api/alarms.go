@@ -44,6 +44,7 @@ var alarmRules = []alarmRule{
 	{name: "standby_call_short", severity: "critical", describeFleet: describeCallShortfall},
 	{name: "openadr_unreachable", severity: "critical", delay: 15 * time.Second, describeFleet: describeOpenADRFailure},
 	{name: "openadr_event_refused", severity: "critical", describeFleet: describeOpenADRProblem},
+	{name: "standby_call_missed", severity: "critical", describeFleet: describeMissedCalls},
 	{name: "refill_overdue", severity: "critical", describeFleet: describeOverdueRefill},
 	{name: "site_below_floor", severity: "critical", affectsSite: isBelowFloor, siteCondition: "charge is below the enforced floor"},
 	{name: "schedule_at_risk", severity: "critical", describeFleet: describeSchedulesAtRisk},

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -56,40 +58,52 @@ func (s *Server) getCall(_ context.Context, input *CallPath) (client.StandbyCall
 			return client.StandbyCall{}, newRefusal(client.CodeNotFound,
 				"standby call %d does not exist or is no longer kept", input.CallID)
 		}
-		return convertCall(view, *call), nil
+		return convertCalls(view, fleet.CallLog{*call})[0], nil
 	})
 }
 
 func (s *Server) listCalls(context.Context, *struct{}) (client.StandbyCallList, error) {
 	return readAppliedView(s.backend, func(view *round.View) (client.StandbyCallList, error) {
-		calls := convertAll(view.State.Calls, func(call fleet.Call) client.StandbyCall {
-			return convertCall(view, call)
-		})
-		slices.Reverse(calls)
+		calls := convertCalls(view, view.State.Calls)
+		slices.SortFunc(calls, func(a, b client.StandbyCall) int { return cmp.Compare(b.ID, a.ID) })
 		now := convertUnixMilli(view.Time.UnixMilli())
 		return client.StandbyCallList{Time: now, Calls: calls, Refill: convertRefill(view.State)}, nil
 	})
 }
 
-func convertCall(view *round.View, call fleet.Call) client.StandbyCall {
+// convertCalls forecasts once for all calls, and only if one is open.
+func convertCalls(view *round.View, calls fleet.CallLog) []client.StandbyCall {
+	var forecasts map[fleet.CallID]round.CallForecast
+	var coverage client.Coverage
+	if len(calls.ListOpen()) > 0 {
+		forecasts, coverage = view.ForecastCalls(), summarizeFleet(view).fleet.Coverage
+	}
+	return convertAll(calls, func(call fleet.Call) client.StandbyCall {
+		converted := convertCall(&call)
+		if forecast, exists := forecasts[call.ID]; exists {
+			converted.Shortfall, converted.Obstacle, converted.Coverage = forecast.Shortfall, forecast.Obstacle, coverage
+		}
+		return converted
+	})
+}
+
+func convertCall(call *fleet.Call) client.StandbyCall {
 	converted := client.StandbyCall{
 		ID: uint64(call.ID), State: client.StandbyCallState(call.State), Actor: call.Actor, Reference: call.Reference,
 		PricePerMWh: convertTradePrice(call.Price),
 		Power:       call.Power, Start: call.Start.Time(), DurationMS: call.Duration.Milliseconds(), End: call.End.Time(),
-		Called: call.GetEnergy(), Released: call.Released, Delivered: call.Run.GetEnergy(),
+		Called: call.GetEnergy(), Released: call.Released, Delivered: call.GetDeliveredEnergy(),
+		IsMetered: call.IsMetered(), UnobservedMS: call.GetUnobservedTime().Milliseconds(),
+		SuspendsOrders: call.IsOpen() && call.SuspendsOrders,
 	}
-	runEnd := call.Run.SampledUntil
-	if runEnd != 0 {
-		converted.DeliveredAt = runEnd.Time()
+	if call.IsMetered() {
+		converted.DeliveredAt = call.End.Time()
+	} else if call.Run.SampledUntil != 0 {
+		converted.DeliveredAt = call.Run.SampledUntil.Time()
 	}
-	if call.State == fleet.CallScheduled || call.State == fleet.CallActive {
-		forecast := view.ForecastCall(&call)
-		converted.Shortfall, converted.Obstacle = forecast.Shortfall, forecast.Obstacle
-		converted.SuspendsOrders, converted.Coverage = call.SuspendsOrders, summarizeFleet(view).fleet.Coverage
-	} else {
-		runEnd, converted.Shortfall = call.End, call.GetFinalShortfall()
+	if !call.IsOpen() {
+		converted.Shortfall = call.GetFinalShortfall()
 	}
-	converted.UnobservedMS = max(int64(runEnd-call.Start)-call.Run.Observed.Milliseconds(), 0)
 	return converted
 }
 
@@ -99,19 +113,25 @@ func convertRefill(state *fleet.State) *client.Refill {
 	if refill.Missing == 0 {
 		return nil
 	}
-	if state.Refill.Deadline != 0 {
-		refill.OverridesAt, refill.Deadline = state.Refill.OverridesAt.Time(), state.Refill.Deadline.Time()
+	if parts := state.ListRefills(); len(parts) > 0 {
+		first := slices.MinFunc(parts, func(a, b fleet.RefillPart) int { return cmp.Compare(a.Deadline, b.Deadline) })
+		refill.Due = state.GetRefillEnergy(first)
+		refill.OverridesAt, refill.Deadline = first.OverridesAt.Time(), first.Deadline.Time()
 	}
 	return refill
 }
 
-// describeCallShortfall returns "" unless the open standby call is expected to miss its energy.
+// describeCallShortfall returns "" unless an open standby call is expected to miss its energy.
 func describeCallShortfall(view *round.View) string {
-	call := view.State.Calls.GetOpen()
-	if call == nil {
-		return ""
+	var messages []string
+	forecasts := view.ForecastCalls()
+	for _, call := range view.State.Calls.ListOpen() {
+		messages = appendText(messages, describeForecast(&call, forecasts[call.ID]))
 	}
-	forecast := view.ForecastCall(call)
+	return strings.Join(messages, ". ")
+}
+
+func describeForecast(call *fleet.Call, forecast round.CallForecast) string {
 	if forecast.Shortfall == 0 {
 		return ""
 	}
@@ -123,14 +143,36 @@ func describeCallShortfall(view *round.View) string {
 	return message
 }
 
-// describeOverdueRefill returns "" unless the commitment has missed its deadline after a standby call.
+// listCallWarnings describes what keeps an open call from its energy, and the calls to which it adds.
+func listCallWarnings(view *round.View, call *fleet.Call) []string {
+	warnings := appendText(nil, describeForecast(call, view.ForecastCalls()[call.ID]))
+	callable := getCallableEnergy(view.State, &summarizeFleet(view).fleet)
+	if backed := callable + call.Released; call.GetEnergy()-backed >= call.Power.For(time.Second) {
+		warnings = append(warnings, fmt.Sprintf("the call asks for %.3f kWh and can spend %.3f kWh of the commitment; "+
+			"the rest must come from free charge", call.GetEnergy().KWh(), backed.KWh()))
+	}
+	for _, other := range view.State.Calls.ListOpen() {
+		if other.ID != call.ID && other.Start < call.Start.Add(call.Duration) && call.Start < other.Start.Add(other.Duration) {
+			warnings = append(warnings, fmt.Sprintf("the call overlaps standby call %d, and their powers add up", other.ID))
+		}
+	}
+	return warnings
+}
+
+// getCallableEnergy returns the part of the active commitment that a call can spend. Under overlapping accounting the
+// rest lies under the sites' own floors (D5).
+func getCallableEnergy(state *fleet.State, summary *scopeSummary) client.WattHours {
+	return min(state.Ledger.ActiveCommitment, summary.releasableReserve)
+}
+
+// describeOverdueRefill returns "" unless the commitment has missed a deadline after a standby call.
 func describeOverdueRefill(view *round.View) string {
 	refill := convertRefill(view.State)
 	if refill == nil || refill.Deadline.IsZero() || view.Time.Before(refill.Deadline) {
 		return ""
 	}
 	return fmt.Sprintf("%.3f kWh of the commitment were due to be refilled by %s",
-		refill.Missing.KWh(), refill.Deadline.Format(time.RFC3339))
+		refill.Due.KWh(), refill.Deadline.Format(time.RFC3339))
 }
 
 // describeSuspension returns "" unless a standby call keeps the fleet from following an active order.

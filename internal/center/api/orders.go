@@ -77,10 +77,10 @@ func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
 		if order.Scope != dispatch.FleetRegion {
 			scope = &f.regions[order.Scope]
 		}
-		if call := f.calls.GetActive(); call != nil && order.Scope == dispatch.FleetRegion {
+		if called := f.calls.GetActivePower(); called > 0 && order.Scope == dispatch.FleetRegion {
 			scope = new(*scope) // The call's power is not the order's.
-			scope.Power, scope.dispatchedPower = scope.Power-call.Power, scope.dispatchedPower-call.Power
-			scope.available.Max -= call.Power
+			scope.Power, scope.dispatchedPower = scope.Power-called, scope.dispatchedPower-called
+			scope.available.Max -= called
 		}
 		converted.Delivery = &client.Delivery{
 			Dispatched: scope.dispatchedPower, Delivered: scope.Power, Unconfirmed: scope.unconfirmedPower,

@@ -31,7 +31,8 @@ func (s *Server) registerSettlement(api huma.API) {
 		"Freeze a month's settlement and earnings", s.closeMonth)
 }
 
-// RecordSettlement stores the settlement of the intervals that have ended. It does nothing unless this node leads.
+// RecordSettlement stores the settlement of the intervals and the standby calls that have ended. It does nothing unless
+// this node leads.
 func (s *Server) RecordSettlement(ctx context.Context) error {
 	if status, _ := s.backend.WatchStatus(); !status.IsLeader {
 		return nil
@@ -44,7 +45,7 @@ func (s *Server) RecordSettlement(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.settlement.RecordIntervals(ctx, horizon, s.copySettlementInputs)
+	return errors.Join(s.settlement.RecordIntervals(ctx, horizon, s.copySettlementInputs), s.meterCalls(ctx, horizon))
 }
 
 // checkRecordSupport returns a refusal while a voter may be unable to decode the records of settlement (R4).

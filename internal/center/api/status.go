@@ -43,6 +43,7 @@ func (s *Server) computeFleetStatus() (client.FleetStatus, error) {
 			Settings:         convertSettings(state),
 			ActiveCommitment: ledger.ActiveCommitment,
 			CommitmentState:  client.ChangeState(view.GetProgress(&fleet.Result{Operation: fleet.OperationSetSettings})),
+			Callable:         getCallableEnergy(state, &summary.fleet),
 			Deficit:          ledger.GetDeficit(),
 			Contingency:      convertContingency(ledger),
 			ShareCapacity:    ledger.ShareCapacity - summary.missingReserve,
@@ -81,7 +82,7 @@ func convertContingency(ledger *escrow.Ledger) client.ContingencyStatus {
 			required = max(required, outsideRegion+regionConfirmed)
 		}
 	}
-	commitment, shortfall := ledger.Policy.Commitment, ledger.GetContingencyShortfall()
+	commitment, shortfall := ledger.Policy.GetCommitment(), ledger.GetContingencyShortfall()
 	return client.ContingencyStatus{
 		Required: required - commitment, Held: max(ledger.Confirmed-commitment, 0),
 		Met: shortfall == 0, Shortfall: shortfall,

@@ -18,6 +18,8 @@ type scopeSummary struct {
 	// unconfirmedPower is the power that unreachable sites have stated, and unconfirmedRange what it may really be.
 	unconfirmedPower units.Watts
 	unconfirmedRange lease.PowerRange
+	// releasableReserve is the part of the confirmed reserve that lies above the sites' own floors.
+	releasableReserve units.WattHours
 	// The remaining fields cover reachable sites only.
 	oldestAge           time.Duration
 	dispatchedPower     units.Watts
@@ -63,6 +65,7 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 	s.EnforcedReserve += row.GetReserve()
 	if row.Counted {
 		s.ConfirmedReserve += row.GetReserve()
+		s.releasableReserve += row.GetReleasableReserve(view.State.Ledger.Policy.Accounting)
 		s.LeasedReserve += view.GetLeasedShare(index)
 	}
 	if hasLease {

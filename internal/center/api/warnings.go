@@ -15,8 +15,8 @@ func listWarnings(view *round.View, result *fleet.Result) []string {
 		return []string{fmt.Sprintf("%d of its %d values were overwritten, the last by change %s",
 			overwrite.OverwrittenCount, overwrite.ValueCount, overwrite.Key)}
 	}
-	if call := view.State.Calls.GetOpen(); call != nil && call.ID == result.Call {
-		return appendText(nil, describeCallShortfall(view))
+	if call := view.State.Calls.ListOpen().Find(result.Call); call != nil {
+		return listCallWarnings(view, call)
 	}
 	order := view.State.Orders.Find(result.Order)
 	if order == nil {

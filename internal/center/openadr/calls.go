@@ -60,7 +60,8 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 		return nil
 	}
 	expected := state.selectCall()
-	if open := state.calls.GetOpen(); open != nil {
+	for _, call := range state.calls.ListOpen() {
+		open := &call
 		isExpected := expected != nil && expected.Reference == open.Reference
 		// A call runs past its duration to complete its energy, unless the next one is due.
 		isCompleting := open.Start.Add(open.Duration) <= state.now && (expected == nil || expected.Start > state.now)
@@ -74,6 +75,6 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 	if expected == nil {
 		return nil
 	}
-	// A repetition after an unknown outcome is harmless, because only one call can be open.
+	// A repetition after an unknown outcome is harmless, because no two open calls have one reference.
 	return c.submitChange(ctx, fleet.Change{Key: fmt.Sprint("openadr-call-", int64(state.now)), PlaceCall: expected})
 }

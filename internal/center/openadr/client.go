@@ -62,7 +62,7 @@ func (c *Client) readSnapshot() (state *snapshot) {
 			isFinished: map[string]bool{},
 		}
 		for index := range state.calls {
-			if call := &state.calls[index]; call.Actor == actor && call != state.calls.GetOpen() {
+			if call := &state.calls[index]; call.Actor == actor && !call.IsOpen() {
 				state.isFinished[call.Reference] = view.State.Results.Find(formatEndKey(call)) == nil
 			}
 		}

@@ -41,19 +41,12 @@ func raiseForCommitment(sites []Site, commitment units.WattHours, grants []units
 		deficit -= coverage - headrooms[index]
 		headroomSum += headrooms[index]
 	}
-	isShort := deficit > headroomSum
-	for index, headroom := range headrooms {
-		if deficit <= 0 {
-			return
-		}
+	units.ReduceProportionally(headrooms, deficit)
+	for index, amount := range headrooms {
 		limit := sites[index].Limit
-		if headroom == 0 || isShort && headroom < min(limit/stepDivisor, limit-grants[index]) {
-			continue
+		if deficit <= headroomSum || amount >= min(limit/stepDivisor, limit-grants[index]) {
+			grants[index] += amount
 		}
-		amount := min(headroom, units.WattHours(math.Ceil(float64(headroom)*(float64(deficit)/float64(headroomSum)))))
-		grants[index] += amount
-		deficit -= amount
-		headroomSum -= headroom
 	}
 }
 

@@ -1,8 +1,6 @@
 package dispatch
 
 import (
-	"math/bits"
-
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -14,17 +12,5 @@ import (
 func Split(sites []Site, targets []Target, setpoints []units.Watts) {
 	solveScopes(sites, targets, setpoints, false,
 		func(site *Site) units.Watts { return site.getSustained().Clamp(site.Preferred) },
-		func(s *scope) { s.removeShortfall(selectProportionally) })
-}
-
-// selectProportionally scales headrooms by amount/headroomSum in 128-bit arithmetic. Each division's remainder
-// carries into the next, so the sum is exact and each element is within 1 W of its exact value.
-func selectProportionally(headrooms []units.Watts, headroomSum, amount units.Watts) {
-	var quotient, remainder uint64
-	for position, headroom := range headrooms {
-		high, low := bits.Mul64(uint64(headroom), uint64(amount))
-		low, carry := bits.Add64(low, remainder, 0)
-		quotient, remainder = bits.Div64(high+carry, low, uint64(headroomSum))
-		headrooms[position] = units.Watts(quotient)
-	}
+		func(s *scope) { s.removeShortfall(units.ScaleProportionally) })
 }

@@ -98,6 +98,7 @@ func (t *transaction) applyLeases() {
 			t.effect.Renewed = append(t.effect.Renewed, renewal.Site)
 		}
 		t.Sites[renewal.Site].Anchor, t.Sites[renewal.Site].Statement = renewal.Value, nil
+		t.Sites[renewal.Site].IsIslandLossSaved = false
 		t.issueEnvelope(renewal.Site)
 	}
 	for _, anchorTime := range t.command.AnchorTimes {
@@ -108,6 +109,9 @@ func (t *transaction) applyLeases() {
 	}
 	for _, ack := range t.command.Acknowledgements {
 		t.Ledger.Acknowledge(ack.Site, ack.Value)
+	}
+	for _, site := range t.command.IslandLosses {
+		t.Sites[site].IsIslandLossSaved = t.Ledger.Rows[site].Confirmed == 0
 	}
 	for _, expiry := range t.command.Expiries {
 		t.Ledger.Expire(expiry.Site, expiry.Value, t.Version)

@@ -9,6 +9,7 @@ import (
 func (s *State) GetCallClaim(call *Call) position.Claim {
 	return position.Claim{
 		Kind: position.KindCall, ID: uint64(call.ID), Scope: dispatch.FleetRegion, Start: call.Start, End: call.End,
-		Power: call.Power, Energy: min(call.GetEnergy(), s.Ledger.Policy.Commitment), IsExclusive: call.SuspendsOrders,
+		Power: call.GetPower(), Energy: min(call.GetEnergy(), s.Ledger.Policy.Commitment),
+		IsExclusive: call.SuspendsOrders,
 	}
 }

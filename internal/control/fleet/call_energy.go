@@ -3,7 +3,7 @@ package fleet
 import (
 	"time"
 
-	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -11,12 +11,13 @@ const (
 	// promptReleaseTime is the time after its start within which a call spends its whole energy from the commitment.
 	// One that a split has delayed for longer spends only what it has yet to deliver.
 	promptReleaseTime = 5 * time.Second
-	// A refill overrides orders for refillTimeFactor times the least charging time, plus refillRampTime.
-	refillTimeFactor = 2
-	refillRampTime   = 2 * time.Minute
+	// maxCallSampleGap is the longest time without a leader in which sites surely follow their timetables (D2).
+	maxCallSampleGap = lease.ContactDuration - lease.ReportInterval
+	// catchUpStepCount is the number of steps from no catch-up to double power. Each step changes every timetable.
+	catchUpStepCount = 50
 )
 
-// CallRound is the leader's decision for the active standby call.
+// CallRound is the leader's decision for an active standby call.
 type CallRound struct {
 	// ID is zero in a command that decides nothing.
 	ID CallID
@@ -27,110 +28,128 @@ type CallRound struct {
 	IsInSplit bool
 }
 
-// Refill is the return of the commitment after standby calls. It is zero if none is outstanding.
-type Refill struct {
-	// Commitment is the active commitment before the calls.
-	Commitment units.WattHours
-	// Time is the time from the end of the last call to Deadline.
-	Time time.Duration
-	// From OverridesAt on, charging takes precedence over orders. Both times are zero until the call has ended.
-	OverridesAt, Deadline UnixMilli
-}
-
-// GetCalledEnergy returns the part of the commitment that standby calls have spent and that is not yet refilled.
-func (s *State) GetCalledEnergy() units.WattHours {
-	return max(min(s.Refill.Commitment, s.Ledger.Policy.Commitment)-s.Ledger.ActiveCommitment, 0)
-}
-
-// GetReleasableEnergy returns the energy that the call may yet release although the fleet has free charge for it.
-func (c *Call) GetReleasableEnergy(now UnixMilli) units.WattHours {
+// getUnreleasedEnergy returns the called energy for which no share has been released.
+func (c *Call) getUnreleasedEnergy(now UnixMilli) units.WattHours {
 	if (now - c.Start).GetOffset() <= promptReleaseTime {
 		return max(c.GetEnergy()-c.Released, 0)
 	}
 	return max(min(c.GetEnergy(), c.GetRemainingEnergy(now))-c.Released, 0)
 }
 
-// getPower returns the part of the fleet's power that serves the call, which has the first claim on it.
-func (c *Call) getPower(regionPower []units.Watts) units.Watts {
-	return min(max(sumScopePower(dispatch.FleetRegion, regionPower), 0), c.Power)
-}
-
-// GetTradedPower returns the power of scope that does not serve a standby call, so that none is counted twice (P6).
-func (l CallLog) GetTradedPower(scope int, regionPower []units.Watts) units.Watts {
-	switch call, power := l.GetActive(), sumScopePower(scope, regionPower); {
-	case call != nil && call.SuspendsOrders:
-		return 0
-	case call != nil && scope == dispatch.FleetRegion:
-		return power - call.getPower(regionPower)
-	case call != nil:
-		return min(power, l.GetTradedPower(dispatch.FleetRegion, regionPower))
-	default:
-		return power
+// GetCallBacking returns the energy that an open call may yet take from the commitment, even if the fleet has free
+// charge for it. Calls never release more than the commitment, except to replace released energy that was lost (D5).
+func (s *State) GetCallBacking(call *Call, now UnixMilli) units.WattHours {
+	if call.HasSpent {
+		return max(call.getUnreleasedEnergy(now)-call.Excess, 0)
 	}
+	return min(call.getUnreleasedEnergy(now), s.Ledger.ActiveCommitment)
 }
 
-// recordCallPower adds the command's power to the active call, and extends a call that would end short of its energy.
+// GetCallExcess returns the part of the remaining energy of an open call that only free charge can deliver.
+func (s *State) GetCallExcess(call *Call, now UnixMilli) units.WattHours {
+	if call.HasSpent {
+		return call.Excess
+	}
+	if excess := call.getUnreleasedEnergy(now) - s.Ledger.ActiveCommitment; excess > 0 {
+		return excess + call.Power.For(callEnergyMargin)
+	}
+	return 0
+}
+
+// recordCallPower divides the command's power among the active calls, and extends each that would end short.
 func (t *transaction) recordCallPower() {
-	call, now := t.Calls.GetActive(), t.command.Time
-	if call == nil || len(t.command.RegionPower) == 0 {
+	active, now := t.Calls.ListActive(), t.command.Time
+	if len(active) == 0 || len(t.command.RegionPower) == 0 {
 		return
 	}
-	if step := now - max(call.Run.SampledUntil, call.Start); step < 0 {
-		// Calendar time has stepped back. The call moves with it, or it would run on for as long, uncounted.
-		call.Start, call.End, call.Run.SampledUntil = call.Start+step, call.End+step, now
+	calledPower, servedPower := t.Calls.GetActivePower(), t.Calls.getServedPower(t.command.RegionPower)
+	maxGap := maxCallSampleGap
+	if !t.HasVersion3() {
+		maxGap = maxPowerSampleGap
+		if step := now - max(active[0].Run.SampledUntil, active[0].Start); step < 0 {
+			// Up to version 2, only the time of an entry reveals that calendar time has stepped back.
+			active[0].Start, active[0].End, active[0].Run.SampledUntil = active[0].Start+step, active[0].End+step, now
+		}
 	}
-	call.Run.addSample(call.Start, min(now, call.End), call.getPower(t.command.RegionPower))
-	missingTime := time.Duration(float64(call.GetMissingEnergy()) / float64(call.Power) * float64(time.Hour))
-	neededEnd := now + UnixMilli(missingTime.Milliseconds())
-	if now < call.End && call.End < neededEnd {
+	for index := range active {
+		call := &active[index]
+		part, observed := float64(call.GetPower())/float64(calledPower), call.Run.Observed
+		power := units.Watts(float64(servedPower) * part)
+		call.Run.addSampleWithin(maxGap, call.Start, min(now, call.End), power)
+		diverted := min(call.Power-power, units.Watts(float64(t.command.SilentCharging)*part))
+		call.updateCatchUp(diverted.For(call.Run.Observed-observed), now)
+		call.extendForMissingEnergy(now)
+	}
+}
+
+// updateCatchUp adds diverted, which is negative for energy that was made up, and spreads the sum over the rest of the
+// call's duration. A call outranks the order that a silent site still follows (D1). Any other shortfall is not made up
+// with power, because the utility asked for no more than Power.
+func (c *Call) updateCatchUp(diverted units.WattHours, now UnixMilli) {
+	c.Diverted = min(max(c.Diverted+diverted, 0), c.Power.For(lease.Duration))
+	remaining := max((c.Start.Add(c.Duration) - now).GetOffset(), callResponseTime)
+	step := max(c.Power/catchUpStepCount, 1)
+	c.CatchUpPower = min((c.Diverted.Over(remaining)+step-1)/step*step, c.Power)
+}
+
+func (c *Call) extendForMissingEnergy(now UnixMilli) {
+	missingTime := time.Duration(float64(c.GetMissingEnergy()) / float64(c.GetPower()) * float64(time.Hour))
+	if neededEnd := now.Add(missingTime); now < c.End && c.End < neededEnd {
 		// Each new end changes every timetable, so it moves in steps.
-		call.End = min(max(neededEnd, call.End+UnixMilli(callResponseTime.Milliseconds()/2)), call.GetLatestEnd())
+		c.End = min(max(neededEnd, c.End.Add(callResponseTime/2)), c.GetLatestEnd())
 	}
 }
 
-// applyCallRound applies the leader's decision for the active call, and the shares of the same command.
+// shiftCalls moves the active calls and the refill with a step of calendar time, because both last an elapsed time (R6).
+func (s *State) shiftCalls(step time.Duration) {
+	shift := func(times ...*UnixMilli) {
+		for _, at := range times {
+			if *at != 0 {
+				*at = at.Add(step)
+			}
+		}
+	}
+	active := s.Calls.ListActive()
+	for index := range active {
+		shift(&active[index].Start, &active[index].End, &active[index].Run.SampledUntil)
+	}
+	shift(&s.Refill.OverridesAt, &s.Refill.FullPowerAt, &s.Refill.Deadline)
+	for index := range s.Refill.Earlier {
+		part := &s.Refill.Earlier[index]
+		shift(&part.OverridesAt, &part.FullPowerAt, &part.Deadline)
+	}
+}
+
+// applyCallRound applies the leader's decision for an active call, and the shares of the same command.
 func (t *transaction) applyCallRound() {
-	call, round, ledger := t.Calls.GetActive(), t.command.Call, &t.Ledger
-	if call == nil || call.ID != round.ID || round.IsInSplit && !t.Standby.AllowsCallInSplit {
+	round, active := t.command.Call, t.Calls.ListActive()
+	call := active.Find(round.ID)
+	if call == nil || round.IsInSplit && !t.Standby.AllowsCallInSplit {
 		return
 	}
-	call.SuspendsOrders = round.SuspendsOrders
+	for index := range active {
+		active[index].SuspendsOrders = round.SuspendsOrders
+	}
 	if round.Spends && !call.HasSpent && t.command.EvidenceTerm == t.term && !t.AwaitsCommitment {
-		t.Refill = Refill{Commitment: max(t.Refill.Commitment, ledger.ActiveCommitment), Time: call.RefillTime}
-		ledger.SpendCommitment(call.GetReleasableEnergy(t.command.Time))
-		call.HasSpent = true
+		t.spendCommitment(call)
 	}
-	confirmed := ledger.Confirmed
+	if call.HasSpent && t.HasVersion3() {
+		for _, share := range t.command.Shares {
+			site := &t.Sites[share.Site]
+			site.ShareBeforeCalls = max(site.ShareBeforeCalls, t.Ledger.Rows[share.Site].Confirmed)
+		}
+	}
+	confirmed := t.Ledger.Confirmed
 	t.applyAllocation()
-	call.Released += confirmed - ledger.Confirmed
+	call.Released += confirmed - t.Ledger.Confirmed
 }
 
-// updateRefill returns the commitment as a pending raise once no call is active, and notes when it is reached (D5).
-func (t *transaction) updateRefill() {
-	switch {
-	case t.Calls.GetActive() != nil:
-	case t.Ledger.Policy.IsCalled:
-		t.Ledger.RestoreCommitment()
-		t.Ledger.Activate()
-		t.Refill.Deadline = t.command.Time + UnixMilli(t.Refill.Time.Milliseconds())
-		t.Refill.OverridesAt = t.Refill.Deadline - UnixMilli(t.computeRefillLeadTime().Milliseconds())
-	case t.GetCalledEnergy() == 0:
-		t.Refill = Refill{}
+func (t *transaction) spendCommitment(call *Call) {
+	energy := t.GetCallBacking(call, t.command.Time)
+	if t.HasVersion3() {
+		call.Excess = t.GetCallExcess(call, t.command.Time)
 	}
-}
-
-// computeRefillLeadTime returns the time before the deadline from which charging must not yield to orders.
-func (s *State) computeRefillLeadTime() time.Duration {
-	var power units.Watts
-	for site := range units.SiteIndex(len(s.Sites)) {
-		sitePower := s.Sites[site].RatedPower
-		if limit := s.Economics.GetTerms(site).Import; limit.IsSet {
-			sitePower = min(sitePower, limit.Power)
-		}
-		if s.Ledger.Rows[site].Counted {
-			power += sitePower
-		}
-	}
-	hours := min(refillTimeFactor*float64(s.GetCalledEnergy())/float64(max(power, 1)), s.Refill.Time.Hours())
-	return min(time.Duration(hours*float64(time.Hour))+refillRampTime, s.Refill.Time)
+	t.startRefill(energy, call.RefillTime)
+	t.Ledger.SpendCommitment(energy)
+	call.HasSpent = true
 }

@@ -27,6 +27,8 @@ type Change struct {
 	PlaceCall   *CallRequest     `json:",omitempty"`
 	EndCall     CallID           `json:",omitempty"`
 
+	MeterCall *CallMeteringUpdate `json:",omitempty"`
+
 	EditSite   *SiteEdit      `json:",omitempty"`
 	SetService *ServiceUpdate `json:",omitempty"`
 	StartRaise *RaiseRequest  `json:",omitempty"`

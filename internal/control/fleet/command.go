@@ -49,6 +49,8 @@ type Command struct {
 	// Renewals set the anchors of envelopes. Expiries name the anchor whose lease has surely expired (L4).
 	Renewals, Expiries SiteValues[lease.Anchor]
 	Acknowledgements   SiteValues[escrow.Acknowledgement]
+	// IslandLosses lists the sites of Renewals whose item of Acknowledgements is from an island (S4).
+	IslandLosses []units.SiteIndex
 	// AnchorTimes estimate when the anchors of Renewals were sent.
 	AnchorTimes SiteValues[UnixMilli]
 	Statements  SiteValues[SavedStatement]
@@ -78,6 +80,8 @@ type Command struct {
 	Lapses SiteValues[LapseKind]
 	// RegionPower is each region's power before this command. Orders that the command closes record it.
 	RegionPower []units.Watts
+	// SilentCharging is the magnitude of the part of RegionPower with which silent sites charge during a standby call.
+	SilentCharging units.Watts
 	// Risks replaces ScheduleBook.Risks if SetsRisks.
 	SetsRisks bool
 	Risks     []ScheduleRisk

@@ -87,6 +87,10 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codeSiteStructs(coder, 20, &c.Statements, codeStatement)
 	codeSiteInts(coder, 21, &c.Lapses)
 	codec.Struct(coder, 30, &c.Call, codeCallRound)
+	codec.Int(coder, 31, &c.SilentCharging)
+	codec.PackedList(coder, 32, &c.IslandLosses, MaxSiteCount, func(coder *codec.Codec, site *units.SiteIndex) {
+		codec.Uint(coder, codec.Untagged, site)
+	})
 	codec.Bool(coder, 40, &c.SetsRisks)
 	codec.List(coder, 41, &c.Risks, maxOpenScheduleCount, codeScheduleRisk)
 	codeSiteInts(coder, 45, &c.RaisedReserves)

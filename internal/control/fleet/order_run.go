@@ -35,12 +35,17 @@ func (r OrderRun) GetMeanPower() units.Watts {
 
 // addSample counts power for the time from the previous sample, or else from start, to until.
 func (r *OrderRun) addSample(start, until UnixMilli, power units.Watts) {
+	r.addSampleWithin(maxPowerSampleGap, start, until, power)
+}
+
+// addSampleWithin is addSample for a sample that stands for at most maxGap.
+func (r *OrderRun) addSampleWithin(maxGap time.Duration, start, until UnixMilli, power units.Watts) {
 	elapsed := (until - max(r.SampledUntil, start)).GetOffset()
 	if elapsed <= 0 {
 		return
 	}
 	r.SampledUntil = until
-	if elapsed <= maxPowerSampleGap {
+	if elapsed <= maxGap {
 		r.Observed += elapsed
 		r.WattSeconds += int64(power) * elapsed.Milliseconds() / 1000
 	}

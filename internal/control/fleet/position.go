@@ -24,10 +24,8 @@ func (s *State) GetPosition(now UnixMilli) position.Position {
 			})
 		}
 	}
-	for index := range s.Calls {
-		if call := &s.Calls[index]; call.State == CallScheduled || call.State == CallActive {
-			claims = append(claims, s.GetCallClaim(call))
-		}
+	for _, call := range s.Calls.ListOpen() {
+		claims = append(claims, s.GetCallClaim(&call))
 	}
 	for index := range s.Schedules.Open {
 		schedule := &s.Schedules.Open[index]
@@ -44,8 +42,8 @@ func (s *State) GetPosition(now UnixMilli) position.Position {
 
 // ListActiveClaims returns the claims on power at the given time, to which the state must have advanced.
 func (s *State) ListActiveClaims(at UnixMilli) (claims []position.Claim) {
-	if call := s.Calls.GetActive(); call != nil {
-		claims = append(claims, s.GetCallClaim(call))
+	for _, call := range s.Calls.ListActive() {
+		claims = append(claims, s.GetCallClaim(&call))
 	}
 	for index := range s.Schedules.Open {
 		schedule := &s.Schedules.Open[index]

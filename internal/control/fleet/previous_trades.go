@@ -14,7 +14,7 @@ func (t *transaction) readPreviousTrade(change *Change) []Change {
 			Intervals: schedule.ListRemaining(t.command.Time),
 		}}}
 	}
-	if call := t.Calls.GetOpen(); call != nil && call.ID == change.EndCall {
+	if call := t.Calls.ListOpen().Find(change.EndCall); call != nil {
 		return []Change{{PlaceCall: new(call.CallRequest), EndCall: call.ID}}
 	}
 	return t.readPreviousOrder(change)

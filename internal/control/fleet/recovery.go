@@ -14,7 +14,7 @@ func (s *State) StartEpoch(epoch uint64, now UnixMilli) {
 	s.Version.Epoch, s.AwaitsCommitment = epoch, true
 	s.Ledger.StartEpoch(s.Version)
 	s.Orders.closeOrders(&Command{Time: now}, OrderCancelled, func(*Order) bool { return true })
-	s.Calls.endOpenCall(now)
+	s.Calls.endCalls(now, (*Call).IsOpen)
 	s.withdrawAllTrades(now)
 	if s.Rebalance.Running {
 		s.Rebalance.Running, s.Rebalance.FinishedAt = false, now

@@ -36,6 +36,8 @@ func (t *transaction) applyRequest(request *Request) {
 		t.OpenADR.applyProgress(change.UpdateOpenADR)
 	case change.UpdateAlarms != nil:
 		t.Alarms.applyUpdate(change.UpdateAlarms)
+	case change.MeterCall != nil:
+		t.applyCallMetering(change.MeterCall)
 	case saved != nil && saved.Digest == digest:
 		result = saved
 	case saved != nil:

@@ -29,6 +29,10 @@ type Site struct {
 	// RaiseTarget is the highest target of the site's active raises. TemporaryReserve is the part of its client
 	// reserve that raises have added.
 	RaiseTarget, TemporaryReserve units.WattHours
+	// ShareBeforeCalls is the confirmed share that standby calls have lowered. It is zero from the refill on.
+	ShareBeforeCalls units.WattHours
+	// IsIslandLossSaved belongs to the newest renewal. See lease.Envelope.
+	IsIslandLossSaved bool
 }
 
 // GetSetpoint returns the setpoint of the site's timetable at the given time.
@@ -129,5 +133,6 @@ func (s *State) GetEnvelope(cluster lease.ClusterID, index units.SiteIndex) (lea
 		ClusterID: cluster, Version: site.Version, Anchor: site.Anchor, Duration: lease.Duration,
 		Floors: s.GetFloors(index), Power: rated, FallbackPower: rated, Meter: s.getMeterLimits(index),
 		Setpoint: timetable.Initial, Changes: timetable.Changes, Lapse: s.getLapse(index),
+		IsIslandLossSaved: site.IsIslandLossSaved,
 	}, s.Ledger.Rows[index].State == escrow.Leased
 }

@@ -83,7 +83,7 @@ func (s *State) GetTargets(at UnixMilli) []dispatch.Target {
 func (s *State) cloneTargetSources() *State {
 	book := OrderBook{Open: slices.Clone(s.Orders.Open), Closed: slices.Clone(s.Orders.getRecentlyClosed()), LastID: s.Orders.LastID}
 	return &State{
-		ClusterVersion: s.ClusterVersion, Regions: s.Regions, Orders: book, Calls: s.Calls.cloneLast(),
+		ClusterVersion: s.ClusterVersion, Regions: s.Regions, Orders: book, Calls: s.Calls.cloneOpen(),
 		Schedules: s.Schedules.cloneOpen(), Signals: slices.Clone(s.Signals),
 	}
 }

@@ -73,7 +73,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	}
 	switch {
 	case call != nil:
-		l.planCall(view, call, command)
+		l.planCall(view, command)
 	case needsGoals:
 		state.check = l.startUrgentCheck(view.Now) // The rebalance has requested its lowerings.
 	case len(allocator.PlanLowerings(sites, requirement, isRebalancing)) > 0:

@@ -25,7 +25,7 @@ const (
 
 // callState is the leader's memory of the active standby call (D5).
 type callState struct {
-	// id is that of the call that was active in the newest allocation round, or 0.
+	// id is that of the newest call that was active in the newest allocation round, or 0.
 	id          fleet.CallID
 	nextSplitAt units.Instant
 	// sustainedPowers holds, by site, the power at which its free energy lasts until the end of the call.
@@ -46,9 +46,10 @@ func (l *leader) updateCallState() bool {
 	return true
 }
 
-// planCall releases shares for the active call, and decides whether orders can run beside it.
-func (l *leader) planCall(view *View, call *fleet.Call, command *fleet.Command) {
-	supply, state := view.computeCallSupply(call), &l.allocation
+// planCall releases shares for the active calls, and decides whether orders can run beside them.
+func (l *leader) planCall(view *View, command *fleet.Command) {
+	supply, state := view.computeCallSupply(l.State.Calls.ListActive()), &l.allocation
+	call := supply.call
 	round := fleet.CallRound{ID: call.ID, SuspendsOrders: call.SuspendsOrders}
 	if len(command.Shares) == 0 { // A command names a site only once.
 		check := state.check

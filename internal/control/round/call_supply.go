@@ -1,7 +1,6 @@
 package round
 
 import (
-	"math"
 	"time"
 
 	"zephra.example/zephra/internal/control/allocator"
@@ -19,23 +18,43 @@ type callSource struct {
 	free, capacity units.WattHours
 	// share is the confirmed share. releasable is the part of it that lies above the base and fits into capacity.
 	share, releasable units.WattHours
+	// released is the part of share that releaseShares has taken.
+	released units.WattHours
 }
 
-// callSupply compares the rest of a standby call with what the fleet can give.
+// callSupply compares the rest of the standby calls that run together with what the fleet can give.
 type callSupply struct {
-	view          *View
-	call          *fleet.Call
-	now           fleet.UnixMilli
+	view  *View
+	calls fleet.CallLog
+	// call is the one of calls for which shares are released next.
+	call *fleet.Call
+	now  fleet.UnixMilli
+	// power is the sum of the calls' powers, and remainingTime the mean of their times, weighted by power.
+	power         units.Watts
 	remainingTime time.Duration
-	// remainingEnergy is what the call has yet to deliver, and missedEnergy what it has no time left for.
+	// remainingEnergy is what the calls have yet to deliver, and missedEnergy what they have no time left for.
 	remainingEnergy, missedEnergy units.WattHours
-	sites                         []callSource
+	// excess is the part of remainingEnergy that the commitment does not cover.
+	excess units.WattHours
+	sites  []callSource
 }
 
-func (v *View) computeCallSupply(call *fleet.Call) *callSupply {
+// computeCallSupply needs at least one call.
+func (v *View) computeCallSupply(calls fleet.CallLog) *callSupply {
 	now := fleet.UnixMilli(v.Time.UnixMilli())
-	supply := &callSupply{view: v, call: call, now: now, sites: make([]callSource, len(v.Records))}
-	supply.remainingTime = call.GetRemainingTime(now)
+	supply := &callSupply{view: v, calls: calls, call: &calls[0], now: now, sites: make([]callSource, len(v.Records))}
+	var wattSeconds float64
+	for index := range calls {
+		call := &calls[index]
+		supply.power += call.GetPower()
+		supply.excess += v.State.GetCallExcess(call, now)
+		wattSeconds += float64(call.GetPower()) * call.GetRemainingTime(now).Seconds()
+		hasMoreBacking := v.State.GetCallBacking(call, now) > v.State.GetCallBacking(supply.call, now)
+		if supply.call.HasSpent && (!call.HasSpent || hasMoreBacking) {
+			supply.call = call
+		}
+	}
+	supply.remainingTime = time.Duration(wattSeconds / float64(supply.power) * float64(time.Second))
 	var fleetPower units.Watts
 	for index := range units.SiteIndex(len(v.Records)) {
 		if site := v.describeShare(index, false); site.State == allocator.Active && site.CanRaise {
@@ -43,14 +62,19 @@ func (v *View) computeCallSupply(call *fleet.Call) *callSupply {
 			fleetPower += v.Records[index].Status.Power
 		}
 	}
-	// The call's run ends at its newest saved sample.
-	unsampledTime := min(max(now-max(call.Run.SampledUntil, call.Start), 0).GetOffset(), 2*fleet.PowerSampleInterval)
-	unsampled := min(max(fleetPower, 0), call.Power).For(unsampledTime)
-	undelivered := max(call.GetMissingEnergy()-unsampled, 0)
-	supply.remainingEnergy = min(call.GetRemainingEnergy(now), undelivered)
-	longestTime := (call.GetLatestEnd() - max(now, call.Start)).GetOffset()
-	supply.missedEnergy = max(undelivered-call.Power.For(longestTime), 0)
+	for index := range calls {
+		supply.addDemand(&calls[index], min(max(float64(fleetPower)/float64(supply.power), 0), 1))
+	}
 	return supply
+}
+
+// addDemand adds the energy that call lacks. It has got servedRatio of its power since its newest saved sample.
+func (s *callSupply) addDemand(call *fleet.Call, servedRatio float64) {
+	unsampledTime := min(max(s.now-max(call.Run.SampledUntil, call.Start), 0).GetOffset(), 2*fleet.PowerSampleInterval)
+	undelivered := max(call.GetMissingEnergy()-units.Watts(servedRatio*float64(call.GetPower())).For(unsampledTime), 0)
+	s.remainingEnergy += min(call.GetRemainingEnergy(s.now), undelivered)
+	longestTime := (call.GetLatestEnd() - max(s.now, call.Start)).GetOffset()
+	s.missedEnergy += max(undelivered-call.GetPower().For(longestTime), 0)
 }
 
 func (v *View) describeCallSource(index units.SiteIndex, site *allocator.Site, remaining time.Duration) callSource {
@@ -97,51 +121,58 @@ func (s *callSupply) getDeficit() units.WattHours {
 	return max(s.remainingEnergy-s.sumEnergy((*callSource).getUsable), 0)
 }
 
-// getReplacement returns the part of the deficit that a release of shares would cover.
+// getReplacement returns the part of the deficit that the commitment owes, and that a release of shares would cover.
+// Once the calls have released their energy, that is what the sites have since lost of it.
 func (s *callSupply) getReplacement() units.WattHours {
-	return min(s.getDeficit(), s.sumEnergy((*callSource).getUsefulRelease))
-}
-
-// getMinRelease returns the least energy that is worth a contact check: a tenth of a second of the call.
-func (s *callSupply) getMinRelease() units.WattHours {
-	return max(s.call.Power.For(100*time.Millisecond), 1)
+	return min(max(s.getDeficit()-s.excess, 0), s.sumEnergy((*callSource).getUsefulRelease))
 }
 
 // getLedgerHeadroom returns the share that can be lowered without falling below the uncalled commitment (E3).
 func (s *callSupply) getLedgerHeadroom() units.WattHours {
-	ledger := &s.view.State.Ledger
-	if s.call.HasSpent {
-		return ledger.Confirmed - ledger.Policy.GetCommitment()
+	state := s.view.State
+	uncalled := state.Ledger.ActiveCommitment
+	if state.Ledger.Policy.IsCalled {
+		uncalled = state.Ledger.Policy.GetCommitment()
 	}
-	return ledger.Confirmed - max(ledger.ActiveCommitment-s.call.GetReleasableEnergy(s.now), 0)
+	if !s.call.HasSpent {
+		uncalled -= state.GetCallBacking(s.call, s.now)
+	}
+	return state.Ledger.Confirmed - uncalled
 }
 
+// getRelease returns the energy to release now: the called energy once, and from the contingency only what replaces
+// lost energy. A call that has yet to spend its own energy is no reason for a replacement.
+func (s *callSupply) getRelease() units.WattHours {
+	energy := s.view.State.GetCallBacking(s.call, s.now)
+	if s.call.HasSpent || len(s.calls) == 1 {
+		energy = max(energy, s.getReplacement())
+	}
+	return max(min(energy, s.getLedgerHeadroom(), s.sumEnergy((*callSource).getReleasable)), 0)
+}
+
+// needsRelease reports whether a release is worth a contact check: it is the first, or lasts a tenth of a second.
 func (s *callSupply) needsRelease() bool {
-	earmarked := min(s.call.GetReleasableEnergy(s.now), s.sumEnergy((*callSource).getReleasable))
-	return !s.call.HasSpent || min(max(earmarked, s.getReplacement()), s.getLedgerHeadroom()) >= s.getMinRelease()
+	return !s.call.HasSpent || s.getRelease() >= max(s.power.For(100*time.Millisecond), 1)
 }
 
-// releaseShares returns the lowered shares, and counts their energy as free. It releases the called energy once.
-// Beyond that it takes from the contingency only what replaces released energy that was lost with its site.
+// releaseShares returns the lowered shares, and counts their energy as free. Sites that can deliver it come first.
 func (s *callSupply) releaseShares() (shares fleet.SiteValues[units.WattHours]) {
-	energy := min(max(s.call.GetReleasableEnergy(s.now), s.getReplacement()), s.getLedgerHeadroom())
-	isLowered := make([]bool, len(s.sites))
+	energy, amounts := s.getRelease(), make([]units.WattHours, len(s.sites))
 	for _, getHeadroom := range []func(*callSource) units.WattHours{
 		(*callSource).getUsefulRelease, (*callSource).getReleasable,
 	} {
-		headroomSum := s.sumEnergy(getHeadroom)
-		for index := 0; energy > 0 && headroomSum > 0; index++ {
+		for index := range s.sites {
+			amounts[index] = getHeadroom(&s.sites[index])
+		}
+		energy -= units.ReduceProportionally(amounts, energy)
+		for index, amount := range amounts {
 			site := &s.sites[index]
-			headroom := getHeadroom(site)
-			amount := min(headroom, units.WattHours(math.Round(float64(headroom)*(float64(energy)/float64(headroomSum)))))
-			energy, headroomSum = energy-amount, headroomSum-headroom
-			site.share, site.releasable, site.free = site.share-amount, site.releasable-amount, site.free+amount
-			isLowered[index] = isLowered[index] || amount > 0
+			site.released, site.releasable, site.free = site.released+amount, site.releasable-amount, site.free+amount
 		}
 	}
 	for index := range units.SiteIndex(len(s.sites)) {
-		if isLowered[index] {
-			shares.Add(index, s.view.convertToShare(index, s.sites[index].share))
+		if site := &s.sites[index]; site.released > 0 {
+			shares.Add(index, s.view.convertToShare(index, site.share-site.released))
 		}
 	}
 	return shares
@@ -166,7 +197,7 @@ func (s *callSupply) canServeOrders() bool {
 			energy += max(site.getUsable(), 0)
 		}
 	}
-	return float64(energy) >= float64(s.call.Power)*s.remainingTime.Hours()
+	return float64(energy) >= float64(s.power)*s.remainingTime.Hours()
 }
 
 func (s *callSupply) listSustainedPowers() []units.Watts {
@@ -177,7 +208,7 @@ func (s *callSupply) listSustainedPowers() []units.Watts {
 	return powers
 }
 
-// CallForecast says what an active standby call will not deliver.
+// CallForecast says what an open standby call will not deliver.
 type CallForecast struct {
 	// Shortfall is the called energy that the fleet will not deliver unless sites return.
 	Shortfall units.WattHours
@@ -185,20 +216,40 @@ type CallForecast struct {
 	Obstacle string
 }
 
-// ForecastCall returns the forecast for an open call.
-func (v *View) ForecastCall(call *fleet.Call) (forecast CallForecast) {
-	supply := v.computeCallSupply(call)
-	deficit := supply.getDeficit()
-	switch split := v.FindSplit(); {
-	case v.State.AwaitsCommitment:
-		forecast.Obstacle = "the cluster was recovered, and the commitment has not been set again"
-	case split != "" && !v.State.Standby.AllowsCallInSplit:
-		forecast.Obstacle = "standby_call_in_split is off and the fleet is split: " + split
-	default:
-		deficit -= max(min(supply.sumEnergy((*callSource).getUsefulRelease), supply.getLedgerHeadroom(), deficit), 0)
+// ForecastCalls returns the forecast for each open call, by ID. Active calls share their shortfall by power.
+// Of the scheduled calls only the next has a forecast, and only while none is active: the others follow a refill or a
+// call, so the fleet's present charge says nothing about them.
+func (v *View) ForecastCalls() map[fleet.CallID]CallForecast {
+	open := v.State.Calls.ListOpen()
+	if len(open) == 0 {
+		return nil
 	}
-	if shortfall := deficit + supply.missedEnergy; shortfall >= call.Power.For(minReportedShortfall) {
-		forecast.Shortfall = shortfall
+	calls := open.ListActive()
+	if len(calls) == 0 {
+		calls = open[:1]
 	}
-	return forecast
+	supply, obstacle := v.computeCallSupply(calls), v.findReleaseObstacle()
+	shortfall := supply.getDeficit() + supply.missedEnergy
+	if obstacle == "" {
+		shortfall -= max(min(supply.getReplacement(), supply.getLedgerHeadroom()), 0)
+	}
+	if shortfall < supply.power.For(minReportedShortfall) {
+		shortfall = 0
+	}
+	forecasts := map[fleet.CallID]CallForecast{}
+	for _, call := range calls {
+		part := units.WattHours(float64(shortfall) * (float64(call.GetPower()) / float64(supply.power)))
+		forecasts[call.ID] = CallForecast{Shortfall: min(part, call.GetEnergy()), Obstacle: obstacle}
+	}
+	return forecasts
+}
+
+func (v *View) findReleaseObstacle() string {
+	if v.State.AwaitsCommitment {
+		return "the cluster was recovered, and the commitment has not been set again"
+	}
+	if split := v.FindSplit(); split != "" && !v.State.Standby.AllowsCallInSplit {
+		return "standby_call_in_split is off and the fleet is split: " + split
+	}
+	return ""
 }

@@ -33,7 +33,7 @@ func newCallModel(t *testing.T, contingency escrow.ContingencyKind) *energyModel
 func (m *energyModel) placeCall(request fleet.CallRequest) *fleet.Call {
 	m.submitChange(fleet.Change{PlaceCall: &request})
 	m.runStep()
-	return m.State.Calls.GetOpen()
+	return m.State.Calls.GetActive()
 }
 
 // meterFor runs for duration, and returns the net energy that the batteries discharge.
@@ -74,7 +74,7 @@ func TestCallSpendsWholeCommitmentAndRefills(t *testing.T) {
 
 func TestOrderGetsNothingOfAnEarlyEndedCall(t *testing.T) {
 	m := newCallModel(t, escrow.ContingencyNone)
-	call := m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: callTestDuration / 2})
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: callTestDuration / 2, Reference: "EV-1"})
 	m.runFor(time.Minute)
 	require.Equal(t, callTestCommitment/2, m.State.Ledger.ActiveCommitment)
 	m.Submit(fleet.Change{Key: "second", PlaceCall: &call.CallRequest})
@@ -95,7 +95,7 @@ func TestCallInSplitSpendsSharesOnlyIfAllowed(t *testing.T) {
 		m.setRegionCut(0, true)
 		call := m.placeCall(fleet.CallRequest{Power: callTestPower / 2, Duration: callTestDuration})
 		metered := m.meterFor(t, 10*time.Second)
-		forecast := m.GetView(m.getTime()).ForecastCall(call)
+		forecast := m.GetView(m.getTime()).ForecastCalls()[call.ID]
 		m.Submit(fleet.Change{Key: "allow", SetSettings: &fleet.SettingsUpdate{AllowsCallInSplit: new(true)}})
 		metered += m.meterFor(t, callTestDuration+time.Minute)
 		require.Equal(t, silentShare, ledger.Rows[0].Granted)

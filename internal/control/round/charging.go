@@ -6,6 +6,7 @@ import (
 
 	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -37,10 +38,8 @@ type chargingState struct {
 // GetUncoveredCommitment returns the part of the active commitment that the unexpired sites cannot hold without
 // charging, with a refill whose deadline is near. Only that deficit charges against orders (D1), never against a call.
 func (v *View) GetUncoveredCommitment() units.WattHours {
-	deficit := v.State.Ledger.ActiveCommitment
-	if overridesAt := v.State.Refill.OverridesAt; overridesAt != 0 && !v.Time.Before(overridesAt.Time()) {
-		deficit += v.State.GetCalledEnergy()
-	}
+	urgentRefill, _ := v.State.GetUrgentRefill(fleet.UnixMilli(v.Time.UnixMilli()))
+	deficit := v.State.Ledger.ActiveCommitment + urgentRefill
 	if v.State.Ledger.Confirmed >= deficit || v.State.Calls.GetActive() != nil {
 		return 0
 	}
@@ -64,7 +63,9 @@ func (l *leader) planCharging(view *View, sites []allocator.Site, requirement al
 	if deficit > 0 && l.State.GetCalledEnergy() > 0 {
 		state.maxFraction = 0 // No order or plan takes the energy that a call has left (D5).
 	}
-	if l.outages.awaitsSites(view.Now) || view.GetUncoveredCommitment() == 0 {
+	urgentRefill, fullPowerAt := l.State.GetUrgentRefill(fleet.UnixMilli(view.Time.UnixMilli()))
+	awaitsSites := l.outages.awaitsSites(view.Now) && (urgentRefill == 0 || deficit <= 0)
+	if awaitsSites || view.GetUncoveredCommitment() == 0 {
 		state.overridesSince = 0
 		return
 	}
@@ -80,6 +81,10 @@ func (l *leader) planCharging(view *View, sites []allocator.Site, requirement al
 	}
 	elapsed := view.Now.Sub(state.overridesSince).Truncate(overrideStepInterval)
 	state.maxFraction = max(state.startFraction-float64(elapsed)/float64(overrideRampTime), -1)
+	if fullPowerAt != 0 { // The ramp must not cost a refill its deadline.
+		remaining := max(fullPowerAt.Time().Sub(view.Time), 0).Truncate(overrideStepInterval)
+		state.maxFraction = min(state.maxFraction, float64(remaining)/float64(overrideRampTime)-1)
+	}
 	state.peakFraction = max(state.peakFraction, -state.maxFraction)
 }
 

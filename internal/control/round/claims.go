@@ -70,7 +70,7 @@ func (v *View) sumOrderedEnergy() map[int]units.WattHours {
 		}
 		energies[order.Scope] += max(order.Power, 0).For(remaining)
 	}
-	if call := v.State.Calls.GetActive(); call != nil {
+	for _, call := range v.State.Calls.ListActive() {
 		energies[dispatch.FleetRegion] += call.GetRemainingEnergy(fleet.UnixMilli(v.Time.UnixMilli()))
 	}
 	return energies

@@ -123,7 +123,7 @@ func (l *leader) describeSites(view *View, command *fleet.Command, targets []dis
 		row, record, site := &l.State.Ledger.Rows[index], &view.Records[index], &state.sites[index]
 		if row.State != escrow.Leased || record.Status.Mode != wire.ModeLeased || !l.isResponsive(view, index) {
 			state.unresponsive = append(state.unresponsive, index)
-			command.RegionPower[row.Region] += view.getCreditedPower(index)
+			view.addStatedPower(index, command)
 			continue
 		}
 		command.RegionPower[row.Region] += record.Status.Power

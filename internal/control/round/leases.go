@@ -35,7 +35,8 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 		hasNewAnchor := !isSameBoot || status.Anchor.Sequence > row.Anchor.Sequence
 		isReturning := !isSameBoot || row.State != escrow.Leased || status.Mode != wire.ModeLeased || anchorAge > 2*lease.RenewalInterval
 		isDue := anchorAge >= renewalAge && len(command.Renewals) < renewalBudget || anchorAge >= maxRenewalAge
-		isLeaseResumed := false
+		isIslanded := status.Flags&wire.FlagIslanded != 0 && l.State.HasVersion3()
+		needsAcknowledgement := false
 		view.saveStatement(site, command)
 		switch {
 		case row.State == escrow.Retired:
@@ -47,7 +48,9 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 			if row.AwaitsFloors {
 				command.Adoptions.Add(site, l.getEnforcedFloors(row, status))
 			}
-			isLeaseResumed = row.State == escrow.Expired // IsChangedBy cannot see that the renewal precedes the acknowledgement.
+			// IsChangedBy cannot see that the renewal precedes the acknowledgement. That of an island is saved even if it
+			// changes nothing, so that no older one can count the share again (S4).
+			needsAcknowledgement = row.State == escrow.Expired || isIslanded
 		case row.State == escrow.Leased && anchorAge >= lease.ExpiryWait:
 			command.Expiries.Add(site, row.Anchor)
 		}
@@ -58,7 +61,10 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 		if l.State.Version.Before(ack.Version) {
 			ack.Version = lease.Version{} // A node of an older release passes on versions that were never issued (R5).
 		}
-		if isLeaseResumed || record.IsReachable(view.Now) && l.State.Ledger.IsChangedBy(site, ack) {
+		if needsAcknowledgement && isIslanded && ack.Version != (lease.Version{}) {
+			command.IslandLosses = append(command.IslandLosses, site)
+		}
+		if needsAcknowledgement || record.IsReachable(view.Now) && l.State.Ledger.IsChangedBy(site, ack) {
 			command.Acknowledgements.Add(site, ack)
 		}
 	}

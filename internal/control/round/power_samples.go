@@ -11,6 +11,6 @@ func (l *leader) planPowerSample(view *View, planned *fleet.Command) []*fleet.Co
 	}
 	l.nextPowerSampleAt = view.Now.Add(fleet.PowerSampleInterval)
 	sample := newCommand(fleet.KindOperator, view)
-	sample.RegionPower = planned.RegionPower
+	sample.RegionPower, sample.SilentCharging = planned.RegionPower, planned.SilentCharging
 	return []*fleet.Command{sample}
 }

@@ -1,6 +1,8 @@
 package round
 
 import (
+	"time"
+
 	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -73,7 +75,7 @@ func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocat
 		row.ClientReserve = max(row.ClientReserve, min(saved.RaiseTarget, escrow.GetUsableCapacity(row.Capacity)))
 	}
 	accounting, delivery, status := v.State.Ledger.Policy.Accounting, v.getInstalledDelivery(index), &record.Status
-	present, confirmable := computePresentShares(&row, status, accounting)
+	present, confirmable := computePresentShares(&row, status, accounting, v.getRampTime())
 	site := allocator.Site{
 		Region: row.Region, State: allocator.Active, Weight: saved.Weight,
 		CanRaise:  canRaise,
@@ -96,10 +98,19 @@ func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocat
 	return site
 }
 
+// getRampTime returns the time of its power that a discharging site keeps above a raised share. Nothing is ramped down
+// during a standby call, so a site then keeps only what it may have discharged since its status.
+func (v *View) getRampTime() time.Duration {
+	if v.State.Calls.GetActive() != nil {
+		return lease.ReportInterval
+	}
+	return overrideRampTime
+}
+
 // computePresentShares returns the stored energy that a site can hold as a share without charging: present leaves
 // the buffer that floors never occupy in a full battery, and confirmable only what the site needs to come to rest.
 func computePresentShares(
-	row *escrow.Row, status *wire.Status, accounting lease.Accounting,
+	row *escrow.Row, status *wire.Status, accounting lease.Accounting, rampTime time.Duration,
 ) (present, confirmable units.WattHours) {
 	limit, buffer := row.GetShareLimit(accounting), row.Capacity-escrow.GetUsableCapacity(row.Capacity)
 	present = limit
@@ -107,7 +118,7 @@ func computePresentShares(
 		present = max(limit-missing, min(row.Confirmed, limit))
 	}
 	restMargin := max(row.Capacity/restMarginDivisor, status.RestLevel-status.Held)
-	rampEnergy := max(status.Power, 0).For(overrideRampTime)
+	rampEnergy := max(status.Power, 0).For(rampTime)
 	confirmable = status.Charge - accounting.GetShareOffset(row.GetBase()) - restMargin - rampEnergy
 	return present, max(present, confirmable)
 }

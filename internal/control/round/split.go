@@ -30,7 +30,8 @@ func (v *View) FindSplit() string {
 }
 
 // findSplitBy applies the split thresholds to the sites from which contact is expected.
-// The fleet's threshold applies to their number and to their confirmed share (E5).
+// The fleet's threshold applies to their number and to their confirmed share (E5). Share that a standby call
+// released counts as its site's until the refill, or the call itself would split the fleet.
 func (v *View) findSplitBy(hasContact func(*contact.StatusRecord) bool) string {
 	var sites silentFraction[int]
 	var shares silentFraction[units.WattHours]
@@ -42,7 +43,7 @@ func (v *View) findSplitBy(hasContact func(*contact.StatusRecord) bool) string {
 		}
 		isSilent := !hasContact(&v.Records[index])
 		sites.add(1, isSilent)
-		shares.add(row.Confirmed, isSilent)
+		shares.add(max(row.Confirmed, v.State.Sites[index].ShareBeforeCalls), isSilent)
 		regions[row.Region].add(1, isSilent)
 	}
 	if sites.exceeds(v.State.Split.FleetPercent) {

@@ -34,14 +34,13 @@ func (v *View) GetStatedPower(index units.SiteIndex, delay time.Duration) contac
 	}
 }
 
-// getCreditedPower returns the power that a silent site adds to the record of an order or a call. A call must meter
-// its whole energy, so it takes no credit for a site whose controller may have stopped.
-func (v *View) getCreditedPower(index units.SiteIndex) units.Watts {
-	stated := v.GetStatedPower(index, 0)
-	if v.State.Calls.GetActive() != nil {
-		return stated.Range.Min
+// addStatedPower adds the power of a silent site to the command's sample. Orders and calls count its statement (D3).
+func (v *View) addStatedPower(index units.SiteIndex, command *fleet.Command) {
+	power := v.GetStatedPower(index, 0).Expected
+	command.RegionPower[v.State.Ledger.Rows[index].Region] += power
+	if v.State.HasVersion3() && v.State.Calls.GetActive() != nil {
+		command.SilentCharging += max(-power, 0)
 	}
-	return stated.Expected
 }
 
 // getStatedTimetable returns the power that GetStatedPower expects from delay on, with its origin at delay.

@@ -171,11 +171,14 @@ func convertSignals(history fleet.SignalHistory) (trades []Trade) {
 	return trades
 }
 
+// FormatTradeName returns the name of an order, a schedule or a standby call.
+func FormatTradeName(kind Kind, id uint64) string { return fmt.Sprintf("%s-%d", kind, id) }
+
 // formatName returns the name by which users select trade.
 func (i *Inputs) formatName(trade *Trade) string {
 	switch {
 	case trade.Kind != KindSignal:
-		return fmt.Sprintf("%s-%d", trade.Kind, trade.ID)
+		return FormatTradeName(trade.Kind, trade.ID)
 	case trade.Scope == dispatch.FleetRegion:
 		return string(KindSignal)
 	default:

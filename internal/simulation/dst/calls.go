@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
@@ -10,8 +11,8 @@ import (
 
 // callTruth follows the standby calls through the committed entries (D5).
 type callTruth struct {
-	// spentID is the newest call that has lowered the commitment.
-	spentID fleet.CallID
+	// spentIDs lists the calls that have lowered the commitment.
+	spentIDs []fleet.CallID
 	// runs holds, by call ID less 1, the time in which the call was the target.
 	runs []tracking.Call
 }
@@ -36,32 +37,36 @@ func (s *simulation) setCallInSplit() {
 // checkCall checks what the entry that produced state does for a standby call. It returns the amount by which the
 // entry may lower the active commitment, and the evidence that applies to its shares.
 func (s *simulation) checkCall(state *fleet.State, evidence *contactEvidence) (units.WattHours, *contactEvidence) {
-	call, before, after := state.Calls.GetActive(), &s.reserve.published, &state.Ledger
+	active, before, after := state.Calls.ListActive(), &s.reserve.published, &state.Ledger
 	s.calls.recordRuns(state.Calls, s.now)
-	if call == nil {
+	if len(active) == 0 {
 		if after.Policy.GetCommitment() != after.Policy.Commitment {
 			reportViolation("P2", "the commitment stays at %d Wh without a standby call", after.Policy.GetCommitment())
 		}
 		return 0, evidence
 	}
-	var released units.WattHours
+	var released, called, spent units.WattHours
 	for index, row := range before.Rows {
 		released += row.GetReserve() - row.Delivery.ComputeReserve(min(row.Confirmed, after.Rows[index].Granted))
 	}
-	if released > call.GetEnergy()+call.Power.For(time.Second/2) {
-		reportViolation("P6", "a standby call for %d Wh releases %d Wh", call.GetEnergy(), released)
+	isSpending := false
+	for _, call := range active {
+		called += call.GetEnergy() + call.Power.For(time.Second/2)
+		if call.HasSpent && !slices.Contains(s.calls.spentIDs, call.ID) {
+			s.calls.spentIDs, spent, isSpending = append(s.calls.spentIDs, call.ID), spent+call.GetEnergy(), true
+		}
 	}
-	isSpending := call.HasSpent && s.calls.spentID != call.ID
+	if released > called {
+		reportViolation("P6", "a standby call for %d Wh, with its margin, releases %d Wh", called, released)
+	}
 	if evidence != nil && state.Standby.AllowsCallInSplit && (isSpending || released > 0) {
 		evidence = &contactEvidence{isSilent: evidence.isSilent}
 	}
-	if !isSpending {
-		return 0, evidence
+	if isSpending {
+		s.recordEvent("commitment called", "%d Wh", spent)
+		evidence.checkLowering(nil)
 	}
-	s.calls.spentID = call.ID
-	s.recordEvent("commitment called", "%d Wh", call.GetEnergy())
-	evidence.checkLowering(nil)
-	return call.GetEnergy(), evidence
+	return spent, evidence
 }
 
 func (c *callTruth) recordRuns(calls fleet.CallLog, now units.Instant) {

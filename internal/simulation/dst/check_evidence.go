@@ -49,9 +49,10 @@ func (s *simulation) checkProposal(state *fleet.State, command *fleet.Command, d
 		if row.State == escrow.NeverLeased || row.State == escrow.Retired || isRemoved {
 			continue
 		}
-		shareWh += float64(row.Confirmed)
+		share := max(row.Confirmed, state.Sites[index].ShareBeforeCalls) // A call's release counts until the refill.
+		shareWh += float64(share)
 		if evidence.isSilent[index] {
-			silentShareWh += float64(row.Confirmed)
+			silentShareWh += float64(share)
 		}
 		for _, scope := range []int{row.Region, fleetIndex} {
 			siteCounts[scope]++

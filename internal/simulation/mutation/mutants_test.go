@@ -159,8 +159,8 @@ var mutants = []mutant{
 		{"control/escrow/call.go", "l.ActiveCommitment-energy", "l.ActiveCommitment-2*energy"},
 	}},
 	{"D5 call releases more than its energy", expectViolation("P6: a standby call"), []replacement{
-		{"control/round/call_supply.go", "max(s.call.GetReleasableEnergy(s.now), s.getReplacement())",
-			"2*s.call.GetEnergy()+s.getReplacement()"},
+		{"control/round/call_supply.go", "energy := s.view.State.GetCallBacking(s.call, s.now)",
+			"energy := 2 * s.call.GetEnergy()"},
 	}},
 	{"D5 call in a split ignores the setting", expectViolation("P4: a lowering is saved"), []replacement{
 		{"control/round/call.go", "l.State.Standby.AllowsCallInSplit", "true"},
@@ -174,11 +174,11 @@ var mutants = []mutant{
 			{"control/round/call.go", "!supply.canServeOrders()", "false"},
 		}},
 	{"D5 commitment does not return", expectViolation("P2: the commitment stays"), []replacement{
-		{"control/fleet/call_energy.go", "t.Ledger.RestoreCommitment()", ""},
+		{"control/fleet/call_refill.go", "t.Ledger.RestoreCommitment()", ""},
 	}},
 	{"D5 refill yields to orders past its deadline",
 		detector{"control/round", "TestCallSpendsWholeCommitmentAndRefills", "at the deadline"}, []replacement{
-			{"control/round/charging.go", "deficit += v.State.GetCalledEnergy()", ""},
+			{"control/round/charging.go", "ActiveCommitment + urgentRefill", "ActiveCommitment + 0*urgentRefill"},
 		}},
 	{"S2 command outlasts the lease", expectViolation("S2: "), []replacement{
 		{"site/controller/regulator.go", "min(CommandTimeout, g.leaseEnd.Sub(now))", "CommandTimeout"},

@@ -1,0 +1,131 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// CallLog holds the newest calls: the closed ones in the order of their closing, and then the scheduled and the active
+// ones, each by start. Finding an active call therefore needs no search.
+type CallLog []Call
+
+// Find returns the call with the given ID, or nil. The next change of the log invalidates the result.
+func (l CallLog) Find(id CallID) *Call {
+	index := slices.IndexFunc(l, func(call Call) bool { return call.ID == id })
+	if index < 0 {
+		return nil
+	}
+	return &l[index]
+}
+
+func (l CallLog) getLastID() (id CallID) {
+	for index := range l {
+		id = max(id, l[index].ID)
+	}
+	return id
+}
+
+// selectSuffix returns the longest suffix of calls that match. It shares memory with l.
+func (l CallLog) selectSuffix(matches func(*Call) bool) CallLog {
+	first := len(l)
+	for first > 0 && matches(&l[first-1]) {
+		first--
+	}
+	return l[first:]
+}
+
+// ListOpen returns the scheduled and the active calls.
+func (l CallLog) ListOpen() CallLog { return l.selectSuffix((*Call).IsOpen) }
+
+// ListActive returns the active calls. Their powers add up.
+func (l CallLog) ListActive() CallLog {
+	return l.selectSuffix(func(call *Call) bool { return call.State == CallActive })
+}
+
+// GetActive returns the active call that started last, or nil.
+func (l CallLog) GetActive() *Call {
+	if len(l) == 0 || l[len(l)-1].State != CallActive {
+		return nil
+	}
+	return &l[len(l)-1]
+}
+
+// GetActivePower returns the summed power of the active calls.
+func (l CallLog) GetActivePower() (power units.Watts) {
+	for _, call := range l.ListActive() {
+		power += call.GetPower()
+	}
+	return power
+}
+
+// cloneOpen returns a copy of all that a request or the passing of time can change. It keeps the last ID.
+func (l CallLog) cloneOpen() CallLog {
+	open := l.ListOpen()
+	if lastID := l.getLastID(); lastID > open.getLastID() {
+		return append(CallLog{*l.Find(lastID)}, open...)
+	}
+	return slices.Clone(open)
+}
+
+// sortCalls restores the order of the log in a suffix that held the open calls.
+func (l CallLog) sortCalls() {
+	getRank := func(call *Call) int { return slices.Index([]CallState{CallScheduled, CallActive}, call.State) }
+	slices.SortFunc(l, func(a, b Call) int {
+		return cmp.Or(cmp.Compare(getRank(&a), getRank(&b)), cmp.Compare(a.Start, b.Start), cmp.Compare(a.ID, b.ID))
+	})
+}
+
+// advance starts and completes the open calls up to now.
+func (l CallLog) advance(now UnixMilli) {
+	open := l.ListOpen()
+	for index := range open {
+		if call := &open[index]; call.State == CallScheduled && call.Start <= now {
+			call.State = CallActive
+			open.endOverruns(call.Start)
+		}
+	}
+	for index := range open {
+		if call := &open[index]; call.End <= now {
+			call.State = CallCompleted
+		}
+	}
+	open.sortCalls()
+}
+
+// endOverruns ends each call whose duration has elapsed at the start of another, so that consecutive calls never add up.
+func (l CallLog) endOverruns(start UnixMilli) {
+	for index := range l {
+		if call := &l[index]; call.Start.Add(call.Duration) <= start {
+			call.End = min(call.End, start)
+		}
+	}
+}
+
+// mergeNextChange returns the earlier of next and the next start or end of an open call. Zero stands for none.
+func (l CallLog) mergeNextChange(next UnixMilli) UnixMilli {
+	for _, call := range l.ListOpen() {
+		change := call.End
+		if call.State == CallScheduled {
+			change = call.Start
+		}
+		next = min(change, cmp.Or(next, change))
+	}
+	return next
+}
+
+// endCalls ends the open calls that match, at now.
+func (l CallLog) endCalls(now UnixMilli, matches func(*Call) bool) {
+	open := l.ListOpen()
+	for index := range open {
+		switch call := &open[index]; {
+		case !matches(call):
+		case call.State == CallScheduled:
+			call.State, call.End = CallCancelled, now
+		default:
+			call.State, call.End = CallEndedEarly, now
+		}
+	}
+	open.sortCalls()
+}

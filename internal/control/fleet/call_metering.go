@@ -1,0 +1,65 @@
+package fleet
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// CallMetering is the energy that the batteries' meters counted for a closed call.
+type CallMetering struct {
+	Energy units.WattHours
+	// MissingSiteCount is the number of sites whose readings had yet to arrive.
+	MissingSiteCount int
+	// At is the time of the newest of Count meterings. Both are zero before the first.
+	At    UnixMilli `json:"-"`
+	Count int       `json:"-"`
+}
+
+// CallMeteringUpdate is the leader's own change. It needs cluster version 3, and has no saved result or audit record.
+type CallMeteringUpdate struct {
+	ID CallID
+	CallMetering
+}
+
+func (t *transaction) applyCallMetering(update *CallMeteringUpdate) {
+	if call := t.Calls.Find(update.ID); call != nil && !call.IsOpen() {
+		count := call.Metering.Count + 1
+		call.Metering = update.CallMetering
+		call.Metering.At, call.Metering.Count = t.command.Time, count
+	}
+}
+
+// IsMetered reports whether the readings of every site are in Metering.
+func (c *Call) IsMetered() bool { return c.Metering.Count > 0 && c.Metering.MissingSiteCount == 0 }
+
+// GetDeliveredEnergy returns the metered energy or, while readings are missing, the reported energy if that is more.
+func (c *Call) GetDeliveredEnergy() units.WattHours {
+	if c.IsMetered() {
+		return c.Metering.Energy
+	}
+	return max(c.Metering.Energy, c.Run.GetEnergy())
+}
+
+// GetUnobservedTime returns the part of the call's run for which no leader saved the fleet's power.
+func (c *Call) GetUnobservedTime() time.Duration {
+	end := c.End
+	if c.IsOpen() {
+		end = c.Run.SampledUntil
+	}
+	return max((end-c.Start).GetOffset()-c.Run.Observed, 0)
+}
+
+// GetFinalShortfall returns the energy that a closed call did not deliver, of that which was due by its end.
+// Sites deliver without a leader, so only the meters can show a shortfall in the unobserved time.
+func (c *Call) GetFinalShortfall() units.WattHours {
+	dueTime := (c.End - c.Start).GetOffset()
+	if c.State != CallCompleted {
+		dueTime -= callResponseTime
+	}
+	due := min(c.Power.For(dueTime), c.GetEnergy())
+	if c.Metering.Count == 0 {
+		due -= c.Power.For(c.GetUnobservedTime())
+	}
+	return max(due-c.GetDeliveredEnergy(), 0)
+}

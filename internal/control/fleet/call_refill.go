@@ -1,0 +1,120 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// A refill charges at full power for refillTimeFactor times the least charging time. It starts to override orders
+// refillRampTime before that.
+const (
+	refillTimeFactor = 2
+	refillRampTime   = 2 * time.Minute
+)
+
+// Refill is the return of the commitment after standby calls. It is zero if none is outstanding.
+type Refill struct {
+	// Commitment is the active commitment before the calls.
+	Commitment units.WattHours
+	// Time is the time from the end of the last call to Deadline.
+	Time time.Duration
+	// These are as in RefillPart. They are zero until the calls have ended.
+	OverridesAt, FullPowerAt, Deadline UnixMilli
+	// Earlier holds the refills that were outstanding when a later call began. Each keeps its deadline.
+	Earlier []RefillPart
+}
+
+// RefillPart is an active commitment that must be reached by a deadline.
+type RefillPart struct {
+	Commitment units.WattHours
+	// From OverridesAt on, charging takes precedence over orders. It reaches full power by FullPowerAt.
+	OverridesAt, FullPowerAt, Deadline UnixMilli
+}
+
+func (r *Refill) getLastPart() RefillPart {
+	return RefillPart{r.Commitment, r.OverridesAt, r.FullPowerAt, r.Deadline}
+}
+
+// GetRefillEnergy returns the energy that is missing for part.
+func (s *State) GetRefillEnergy(part RefillPart) units.WattHours {
+	return max(min(part.Commitment, s.Ledger.Policy.Commitment)-s.Ledger.ActiveCommitment, 0)
+}
+
+// GetCalledEnergy returns the part of the commitment that standby calls have spent and that is not yet refilled.
+func (s *State) GetCalledEnergy() units.WattHours { return s.GetRefillEnergy(s.Refill.getLastPart()) }
+
+// ListRefills returns the outstanding parts that have a deadline. Each includes the energy of those before it.
+func (s *State) ListRefills() []RefillPart {
+	return slices.DeleteFunc(append(slices.Clone(s.Refill.Earlier), s.Refill.getLastPart()), func(part RefillPart) bool {
+		return part.Deadline == 0 || s.GetRefillEnergy(part) == 0
+	})
+}
+
+// GetUrgentRefill returns the energy for which charging overrides orders now, and the time by which that charging must
+// have full power. The time is 0 if the energy is, and for a refill that began before cluster version 3.
+func (s *State) GetUrgentRefill(now UnixMilli) (energy units.WattHours, fullPowerAt UnixMilli) {
+	for _, part := range s.ListRefills() {
+		if part.OverridesAt > now {
+			continue
+		}
+		if energy == 0 || part.FullPowerAt < fullPowerAt {
+			fullPowerAt = part.FullPowerAt
+		}
+		energy = s.GetRefillEnergy(part)
+	}
+	return energy, fullPowerAt
+}
+
+// startRefill adds energy, which a call is about to spend, to the refill.
+func (t *transaction) startRefill(energy units.WattHours, refillTime time.Duration) {
+	next := Refill{Commitment: max(t.Refill.Commitment, t.Ledger.ActiveCommitment), Time: refillTime}
+	if t.Ledger.Policy.IsCalled && t.HasVersion3() { // Calls without a gap between them share the shortest time.
+		next.Time = min(next.Time, t.Refill.Time)
+	}
+	if t.HasVersion3() {
+		for _, part := range t.ListRefills() {
+			part.Commitment = min(part.Commitment, t.Ledger.Policy.Commitment) - energy
+			next.Earlier = append(next.Earlier, part)
+		}
+	}
+	t.Refill = next
+}
+
+// updateRefill returns the commitment as a pending raise once no call is active, and notes when it is reached (D5).
+func (t *transaction) updateRefill() {
+	switch refill := &t.Refill; {
+	case t.Calls.GetActive() != nil:
+	case t.Ledger.Policy.IsCalled:
+		t.Ledger.RestoreCommitment()
+		t.Ledger.Activate()
+		fullPowerTime := t.computeFullPowerTime()
+		refill.Deadline = t.command.Time.Add(refill.Time)
+		refill.OverridesAt = refill.Deadline.Add(-min(fullPowerTime+refillRampTime, refill.Time))
+		if t.HasVersion3() {
+			refill.FullPowerAt = refill.Deadline.Add(-fullPowerTime)
+		}
+	case refill.Time != 0 && t.GetCalledEnergy() == 0:
+		*refill = Refill{}
+		for index := range t.Sites {
+			t.Sites[index].ShareBeforeCalls = 0
+		}
+	}
+}
+
+// computeFullPowerTime returns the time before the deadline for which the refill needs the fleet's full power.
+func (s *State) computeFullPowerTime() time.Duration {
+	var power units.Watts
+	for site := range units.SiteIndex(len(s.Sites)) {
+		sitePower := s.Sites[site].RatedPower
+		if limit := s.Economics.GetTerms(site).Import; limit.IsSet {
+			sitePower = min(sitePower, limit.Power)
+		}
+		if s.Ledger.Rows[site].Counted {
+			power += sitePower
+		}
+	}
+	hours := min(refillTimeFactor*float64(s.GetCalledEnergy())/float64(max(power, 1)), s.Refill.Time.Hours())
+	return time.Duration(hours * float64(time.Hour))
+}
