@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -15,76 +16,142 @@ type claim struct {
 	span Span
 }
 
-// attributeSegment divides the energy that each region metered in segment among the lines. Each watt-hour goes to at
-// most one line: first to the standby call, then to the trades of its region, and else to the fleet's trades.
-func attributeSegment(lines []Line, segment Period, regionEnergy []units.WattHours) {
-	call, scopes := selectClaims(lines, segment)
-	fleetClaims := scopes[dispatch.FleetRegion]
-	// regional holds the energy of the regions with trades of their own, and remaining that of the others.
-	regional, remaining := make([]units.WattHours, len(regionEnergy)), slices.Clone(regionEnergy)
-	for region := range regionEnergy {
-		if len(scopes[region]) > 0 {
-			regional[region], remaining[region] = remaining[region], 0
-		}
+// AttributeEnergy returns the energy of each of trades in a period in which none starts, ends or changes its power.
+// regionEnergy is what each region metered in that period.
+func AttributeEnergy(trades []Trade, period Period, regionEnergy []units.WattHours) []Metering {
+	lines, meterings := make([]Line, len(trades)), make([]Metering, len(trades))
+	for index, trade := range trades {
+		lines[index] = Line{Trade: trade, Metering: Metering{RegionEnergy: make([]units.WattHours, len(regionEnergy))}}
 	}
-	if call != nil {
-		due := min(max(sumEnergy(regionEnergy), 0), call.span.getEnergy(segment))
-		available := max(sumEnergy(remaining), 0)
-		if len(fleetClaims) > 0 {
-			available = min(available, due)
-		}
-		call.takeEnergy(available, remaining)
-		call.takeEnergy(max(due-available, 0), regional)
+	attributeSegment(lines, period, regionEnergy)
+	for index := range lines {
+		meterings[index] = lines[index].Metering
+	}
+	return meterings
+}
+
+// attributeSegment divides the energy that each region metered in segment among the lines. Each watt-hour goes to at
+// most one line: first to the standby calls, then to the trades of its region, and else to the fleet's trades.
+func attributeSegment(lines []Line, segment Period, regionEnergy []units.WattHours) {
+	calls, scopes := selectClaims(lines, segment)
+	fleetClaims := scopes[dispatch.FleetRegion]
+	regional, remaining := separateRegions(calls, scopes, segment, regionEnergy)
+	called := takeCalledEnergy(calls, segment, len(fleetClaims) > 0, regional, remaining)
+	var trades []claim
+	var shortfalls []units.WattHours
+	addTrade := func(c claim, due, part units.WattHours) {
+		trades, shortfalls = append(trades, c), append(shortfalls, min(max(due-part, 0), max(due, 0)))
 	}
 	for region, energy := range regional {
-		for index, part := range divideEnergy(energy, listEnergies(scopes[region], segment)) {
+		due := listEnergies(scopes[region], segment)
+		for index, part := range divideEnergy(energy, due) {
 			scopes[region][index].RegionEnergy[region] += part
+			addTrade(scopes[region][index], due[index], part)
 		}
 	}
-	// A regional target counts toward the fleet's, so the fleet's trades are not expected to deliver that part.
-	requested := listEnergies(fleetClaims, segment)
-	due := divideEnergy(sumEnergy(requested)-sumEnergy(regional), requested)
-	for index, part := range divideEnergy(sumEnergy(remaining), requested) {
+	due := listEnergies(fleetClaims, segment)
+	if index := slices.IndexFunc(fleetClaims, claim.isOrder); index >= 0 {
+		// A fleet order includes the regions' targets, so it is not expected to deliver that part (D4).
+		due[index] -= sumEnergy(regional)
+		fleetClaims[index].Displaced += sumEnergy(regional)
+	}
+	for index, part := range divideEnergy(sumEnergy(remaining), due) {
 		fleetClaims[index].takeEnergy(part, remaining)
-		fleetClaims[index].Displaced += requested[index] - due[index]
+		addTrade(fleetClaims[index], due[index], part)
+	}
+	// The trades would have had the energy that the calls took.
+	units.ReduceProportionally(shortfalls, called)
+	for index, trade := range trades {
+		trade.Displaced += shortfalls[index]
 	}
 }
 
-// selectClaims returns the standby call, if any, and by scope the other trades that dispatch followed in segment.
-// An order replaces the schedules of its scope (D4), and a call suspends a scope that would charge (D1).
-// It records on each line whether it applied or was displaced.
-func selectClaims(lines []Line, segment Period) (call *claim, scopes map[int][]claim) {
-	var claims []claim
-	hasOrder := map[int]bool{}
-	for index := range lines {
-		line := &lines[index]
-		switch spans := line.selectSpans(segment); {
-		case len(spans) == 0:
-		case line.Kind == KindCall && call == nil:
-			call = &claim{line, spans[0]}
-			line.Applied = appendPeriod(line.Applied, segment)
-		default:
-			claims = append(claims, claim{line, spans[0]})
-			hasOrder[line.Scope] = hasOrder[line.Scope] || line.Kind == KindOrder
+func (c claim) isOrder() bool { return c.Kind == KindOrder }
+
+// separateRegions divides each region's energy into that for its own trades and that for the fleet's. The fleet's
+// claims can land on any site, so they get what a region delivered beyond its trades, as far as they lack it.
+func separateRegions(calls []claim, scopes map[int][]claim, segment Period, regionEnergy []units.WattHours,
+) (regional, remaining []units.WattHours) {
+	regional, remaining = make([]units.WattHours, len(regionEnergy)), slices.Clone(regionEnergy)
+	fleetClaims := slices.Concat(calls, scopes[dispatch.FleetRegion])
+	surpluses, demand := make([]units.WattHours, len(regionEnergy)), sumEnergy(listEnergies(fleetClaims, segment))
+	for region, energy := range regionEnergy {
+		if len(scopes[region]) == 0 {
+			continue
+		}
+		requested := sumEnergy(listEnergies(scopes[region], segment))
+		regional[region], remaining[region], surpluses[region] = energy, 0, energy-requested
+		if slices.ContainsFunc(fleetClaims, claim.isOrder) {
+			demand -= requested
 		}
 	}
-	isReplaced := func(c claim) bool { return c.Kind == KindSchedule && hasOrder[c.Scope] }
-	targets := map[int]units.Watts{}
-	for _, c := range claims {
-		if !isReplaced(c) {
-			targets[c.Scope] += c.span.Power
+	sign := units.WattHours(cmp.Compare(demand, 0))
+	for region, surplus := range surpluses {
+		surpluses[region] = max(sign*surplus, 0)
+	}
+	units.ReduceProportionally(surpluses, sign*(demand-sumEnergy(remaining)))
+	for region, surplus := range surpluses {
+		regional[region] -= sign * surplus
+		remaining[region] += sign * surplus
+	}
+	return regional, remaining
+}
+
+// takeCalledEnergy moves the energy of calls out of remaining and, if that is too little, out of regional.
+// It returns that energy. Unless hasFleetTrades, the calls also get what the fleet delivered beyond them.
+func takeCalledEnergy(calls []claim, segment Period, hasFleetTrades bool, regional, remaining []units.WattHours,
+) units.WattHours {
+	if len(calls) == 0 {
+		return 0
+	}
+	requested := listEnergies(calls, segment)
+	due := min(max(sumEnergy(regional)+sumEnergy(remaining), 0), sumEnergy(requested))
+	available := max(sumEnergy(remaining), 0)
+	if hasFleetTrades {
+		available = min(available, due)
+	}
+	takeFrom := func(pool []units.WattHours, energy units.WattHours) {
+		for index, part := range divideEnergy(energy, requested) {
+			calls[index].takeEnergy(part, pool)
+		}
+	}
+	takeFrom(remaining, available)
+	takeFrom(regional, max(due-available, 0))
+	return max(due, available)
+}
+
+// claimKinds gives each Kind its rank in the position.
+var claimKinds = map[Kind]position.Kind{
+	KindCall: position.KindCall, KindSchedule: position.KindSchedule,
+	KindOrder: position.KindOrder, KindSignal: position.KindSignal,
+}
+
+// selectClaims returns the standby calls, and by scope the other trades that dispatch followed in segment.
+// It records on each line whether it applied or was displaced.
+func selectClaims(lines []Line, segment Period) (calls []claim, scopes map[int][]claim) {
+	var claims []claim
+	var active []position.Claim
+	for index := range lines {
+		line := &lines[index]
+		if spans := line.selectSpans(segment); len(spans) > 0 {
+			claims = append(claims, claim{line, spans[0]})
+			active = append(active, position.Claim{Kind: claimKinds[line.Kind], Scope: line.Scope, Power: spans[0].Power})
 		}
 	}
 	scopes = map[int][]claim{}
-	for _, c := range claims {
-		if isReplaced(c) || call != nil && targets[c.Scope] < 0 {
+	for index, c := range claims {
+		if position.FindDisplacer(active, &active[index]) != nil {
 			c.Displaced += c.span.getRequested(segment)
 			continue
 		}
 		c.Applied = appendPeriod(c.Applied, segment)
-		scopes[c.Scope] = append(scopes[c.Scope], c)
+		if c.Kind == KindCall {
+			calls = append(calls, c)
+		} else {
+			scopes[c.Scope] = append(scopes[c.Scope], c)
+		}
 	}
-	return call, scopes
+	return calls, scopes
 }
 
 // appendPeriod extends the last of periods if next is adjacent to it.

@@ -29,9 +29,22 @@ func TestOverlappingTradesShareTheMeteredEnergy(t *testing.T) {
 		first, second                                    Line
 		regionEnergy, expectedMetered, expectedDisplaced energies
 	}{
-		"regional within fleet": {
-			schedule(500), newLine(KindOrder, 0, 100), energies{90, 410}, energies{410, 90}, energies{90, 0},
+		"region within a fleet order": {
+			newLine(KindOrder, fleetScope, 500), newLine(KindOrder, 0, 100),
+			energies{90, 410}, energies{410, 90}, energies{90, 0},
 		},
+		"fleet schedule on top of a region": {
+			schedule(500), newLine(KindOrder, 0, 100), energies{350, 250}, energies{500, 100}, energies{0, 0},
+		},
+		"fleet charging on top of a region": {
+			schedule(-500), newLine(KindSchedule, 0, 100), energies{-150, -250}, energies{-500, 100}, energies{0, 0},
+		},
+		"shortfall of a region under a fleet schedule": {
+			schedule(500), newLine(KindOrder, 0, 100), energies{40, 500}, energies{500, 40}, energies{0, 0},
+		},
+		"two calls":                   {call(300), call(100), energies{100, 100}, energies{150, 50}, energies{0, 0}},
+		"call beside a schedule":      {call(300), schedule(200), energies{250, 250}, energies{300, 200}, energies{0, 0}},
+		"call takes only what it got": {call(50), schedule(200), energies{30, 30}, energies{50, 10}, energies{0, 50}},
 		"order over schedule": {
 			schedule(500), newLine(KindOrder, fleetScope, 200), energies{50, 150}, energies{0, 200}, energies{500, 0},
 		},
@@ -39,17 +52,16 @@ func TestOverlappingTradesShareTheMeteredEnergy(t *testing.T) {
 		"signal against a schedule": {
 			schedule(100), newLine(KindSignal, fleetScope, -100), energies{0, 0}, energies{100, -100}, energies{0, 0},
 		},
-		"call before a schedule": {call(300), schedule(200), energies{200, 200}, energies{300, 100}, energies{0, 0}},
+		"call before a schedule": {call(300), schedule(200), energies{200, 200}, energies{300, 100}, energies{0, 100}},
 		"call suspends charging": {call(300), schedule(-200), energies{150, 160}, energies{310, 0}, energies{0, -200}},
 		"call before a region": {
-			call(300), newLine(KindOrder, 0, 100), energies{100, 250}, energies{300, 50}, energies{0, 0},
+			call(300), newLine(KindOrder, 0, 100), energies{100, 250}, energies{300, 50}, energies{0, 50},
 		},
 		"a region without trades": {
 			newLine(KindOrder, 0, 60), newLine(KindSignal, 0, 40), energies{100, 7}, energies{60, 40}, energies{0, 0},
 		},
 	} {
-		lines := []Line{test.first, test.second}
-		attributeSegment(lines, oneHour, test.regionEnergy)
+		lines := AttributeEnergy([]Trade{test.first.Trade, test.second.Trade}, oneHour, test.regionEnergy)
 		metered := energies{sumEnergy(lines[0].RegionEnergy), sumEnergy(lines[1].RegionEnergy)}
 		require.Equal(t, test.expectedMetered, metered, name)
 		require.Equal(t, test.expectedDisplaced, energies{lines[0].Displaced, lines[1].Displaced}, name)
@@ -61,7 +73,7 @@ func TestNoEnergyIsAttributedTwiceOrLost(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for iteration := range 5000 {
 		lines := []Line{newLine(KindOrder, fleetScope, 10_000)}
-		if random.IntN(2) == 0 {
+		for range random.IntN(3) {
 			lines = append(lines, newLine(KindCall, fleetScope, units.Watts(1+random.IntN(1000))))
 		}
 		for range random.IntN(6) {
