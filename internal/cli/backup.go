@@ -75,7 +75,18 @@ func bindRestore(command *cobra.Command, restore func(path string, options backu
 		table.addRow("Revoked tokens", strings.Join(restored.RevokedTokens, ", "))
 		table.addRow("Stop every earlier node, and then start these with `zephra center --config FILE`.")
 		table.addRow("Open orders are cancelled. No share is lowered until you run `zephra commitment set`.")
+		defer warnOfAdmittedSites(command.ErrOrStderr(), restored)
 		return table.Flush()
 	}
 	return command
+}
+
+func warnOfAdmittedSites(output io.Writer, restored backup.Restored) {
+	if restored.AdmittedSiteCount > 0 {
+		fmt.Fprintf(output, "Warning: site controllers (%d) are admitted with their keys as of control index %d, "+
+			"even if you revoked, replaced or retired them later.\n"+
+			"Before you start the nodes, look for \"site key changed\" with a higher index in the earlier nodes' logs, "+
+			"and repeat this command with --revoke-site for those sites.\n",
+			restored.AdmittedSiteCount, restored.ControlIndex)
+	}
 }

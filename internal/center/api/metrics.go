@@ -55,7 +55,7 @@ func (s *Server) isReady() bool {
 // serveProbe answers healthPath and readinessPath.
 func (s *Server) serveProbe(writer http.ResponseWriter, request *http.Request) {
 	if request.URL.Path == readinessPath && !s.isReady() {
-		http.Error(writer, "no quorum, or not caught up on both logs", http.StatusServiceUnavailable)
+		http.Error(writer, "no quorum, stalled, or not caught up on both logs", http.StatusServiceUnavailable)
 		return
 	}
 	fmt.Fprintln(writer, "ok")

@@ -140,3 +140,13 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+func TestRestoreCountsTheSitesThatItAdmits(t *testing.T) {
+	options, _ := initCluster(t)
+	options.RevokedSites = []string{"school"}
+	manifest, err := Verify(version1Path)
+	require.NoError(t, err)
+	restored := restoreVersion1(t, options)
+	require.Equal(t, 2, restored.AdmittedSiteCount)
+	require.Equal(t, manifest.ControlIndex, restored.ControlIndex)
+}

@@ -18,6 +18,10 @@ import (
 	"zephra.example/zephra/internal/replication/consensus"
 )
 
+// workDirectoryName is fixed, so that a recovery removes the files of one that a full disk or a signal has ended.
+// The lock of the node issuer excludes a concurrent recovery.
+const workDirectoryName = "recovery.tmp"
+
 // Options are the parameters of Restore and ForceRecovery.
 type Options struct {
 	config.ClusterSpec
@@ -35,6 +39,10 @@ type Restored struct {
 	Nodes []config.Node
 	// RevokedTokens names the API tokens that the recovery revoked.
 	RevokedTokens []string
+	// AdmittedSiteCount is the number of sites whose keys stay valid, although a lost entry may have revoked them.
+	// ControlIndex is the last entry that is not lost.
+	AdmittedSiteCount int
+	ControlIndex      uint64
 }
 
 // source reads the two logs of a lost cluster. The functions run in order, and share an empty work directory.
@@ -120,8 +128,8 @@ func recoverCluster(options Options, data source) (restored Restored, err error)
 	if data.clusterID != issuer.Template.ClusterID {
 		return restored, fmt.Errorf("the data has cluster ID %d, expected %d of %s", data.clusterID, issuer.Template.ClusterID, options.ClusterDirectory)
 	}
-	workDirectory, err := os.MkdirTemp(options.ClusterDirectory, "recovery-")
-	if err != nil {
+	workDirectory := filepath.Join(options.ClusterDirectory, workDirectoryName)
+	if err := errors.Join(os.RemoveAll(workDirectory), os.Mkdir(workDirectory, 0o700)); err != nil {
 		return restored, err
 	}
 	defer os.RemoveAll(workDirectory)
@@ -135,6 +143,7 @@ func recoverCluster(options Options, data source) (restored Restored, err error)
 	if err := errors.Join(err, control.state.RevokeSiteKeys(options.RevokedSites)); err != nil {
 		return restored, err
 	}
+	restored.AdmittedSiteCount, restored.ControlIndex = control.state.CountAdmittedSites(), controlIndex
 	readings, err := data.stageTelemetry(workDirectory)
 	if err != nil {
 		return restored, err

@@ -13,10 +13,20 @@ import (
 type apiBackend struct {
 	*changeQueue
 	*controlLog
-	replica *controlplane.Node
-	barrier statusBarrier
+	replica  *controlplane.Node
+	barrier  statusBarrier
+	watchdog *watchdog
 	// tokens holds the fleet.Tokens of the applied state.
 	tokens atomic.Value
+}
+
+// WatchStatus presents a stalled node as one that is not caught up, so it is not ready and clients try another.
+func (b *apiBackend) WatchStatus() (consensus.Status, <-chan struct{}) {
+	status, changed := b.controlLog.WatchStatus()
+	if b.watchdog.isStalled.Load() {
+		status = consensus.Status{Term: status.Term}
+	}
+	return status, changed
 }
 
 func (b *apiBackend) WaitForRead(ctx context.Context) error {

@@ -31,6 +31,7 @@ var batchPool = sync.Pool{New: func() any { return new(contact.Batch) }}
 type statusExchange struct {
 	replica   *controlplane.Node
 	transport *peer.Transport
+	monitor   *stepMonitor
 	logger    *slog.Logger
 
 	flushRequests signal
@@ -45,7 +46,9 @@ func (e *statusExchange) publishRecords(ctx context.Context) {
 		case <-timer.C:
 		}
 		timer.Reset(contact.FlushInterval)
+		e.monitor.startStep()
 		siteCount := e.replica.FlushRecords()
+		e.monitor.endStep()
 		time.Sleep(min(max(minFlushPause, flushPausePerSite*time.Duration(siteCount)), maxFlushPause))
 	}
 }

@@ -34,6 +34,7 @@ type supervisor struct {
 	log       *controlLog
 	exchange  *statusExchange
 	admission *siteAdmission
+	watchdog  *watchdog
 	logger    *slog.Logger
 	readings  *telemetry.Service
 	// controlIndex and telemetryIndex identify the memberships whose addresses are in use.
@@ -44,24 +45,28 @@ type supervisor struct {
 func (s *supervisor) run(ctx context.Context, shutdown <-chan struct{}, operatorAPI *api.Server) error {
 	for ticks := time.Tick(supervisionInterval); ; {
 		control, readings := s.GetMemberships()
-		if control.Index != s.controlIndex || readings.Index != s.telemetryIndex {
+		isStalled := s.watchdog.isStalled.Load()
+		isChanged := control.Index != s.controlIndex || readings.Index != s.telemetryIndex
+		if isChanged && !isStalled { // setMembership needs the replica's lock, which a stalled step may hold.
 			s.controlIndex, s.telemetryIndex = control.Index, readings.Index
 			peers := replica.MergeMembers(control.Members, readings.Members)
 			s.exchange.setMembership(control, peers)
 			s.readings.SetVoters(peers)
 			operatorAPI.SetMembers(control.Members)
 		}
+		needsDrain := isStalled
 		if s.log.group != nil {
 			if control.IsRemoved(s.nodeID) && replica.FindMember(readings.Members, s.nodeID) == nil {
 				return ErrRemoved
 			}
 			// A slow control disk delays this node's envelopes, so its limit is the shorter one.
 			isDiskSlow := s.log.group.IsDiskSlowerThanMajority() || s.readings.Group().HasLocalDiskStall()
-			if control.IsRemoved(s.nodeID) || isDiskSlow {
-				s.drainNode()
-			} else {
-				s.admission.setDraining(false)
-			}
+			needsDrain = needsDrain || control.IsRemoved(s.nodeID) || isDiskSlow
+		}
+		if needsDrain {
+			s.drainNode()
+		} else {
+			s.admission.setDraining(false)
 		}
 		select {
 		case <-ctx.Done():

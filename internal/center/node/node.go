@@ -68,6 +68,7 @@ type node struct {
 	exchange   *statusExchange
 	proposer   *proposer
 	supervisor *supervisor
+	watchdog   watchdog
 	backend    *apiBackend
 
 	operatorAPI *api.Server
@@ -139,6 +140,7 @@ func runNode(ctx context.Context, options Options) error {
 	}
 	n.exchange = &statusExchange{
 		replica: n.replica, transport: n.transport, logger: n.Logger, flushRequests: make(signal, 1),
+		monitor: &n.watchdog.publishing,
 	}
 	n.exchange.setMembership(consensus.Membership{Members: settings.ListVoters()}, settings.ListVoters())
 
@@ -171,16 +173,22 @@ func (n *node) createControlParts() {
 	standbyLog := &standbyRecorder{replica: replica, log: log, store: n.readings, nodeID: n.Node.ID}
 	n.backend = &apiBackend{
 		changeQueue: changes, controlLog: log, replica: replica, barrier: statusBarrier{replica: replica, log: log},
+		watchdog: &n.watchdog,
 	}
-	n.machine = &stateMachine{replica: replica, admission: admission, tokens: &n.backend.tokens, logger: n.Logger}
-	n.proposer = &proposer{replica: replica, log: log, audit: auditLog, planRequests: make(signal, 1), logger: n.Logger}
+	n.machine = &stateMachine{
+		replica: replica, admission: admission, tokens: &n.backend.tokens, monitor: &n.watchdog.applying, logger: n.Logger,
+	}
+	n.proposer = &proposer{
+		replica: replica, log: log, audit: auditLog, planRequests: make(signal, 1), monitor: &n.watchdog.planning,
+		logger: n.Logger,
+	}
 	*n.host = controlHost{
 		statusExchange: n.exchange, proposer: n.proposer, wallClock: n.WallClock,
 		changes: changes, standby: standbyLog, tokens: &n.backend.tokens,
 	}
 	n.supervisor = &supervisor{
 		clusterID: n.Node.ClusterID, nodeID: n.Node.ID, log: log, readings: n.readings,
-		exchange: n.exchange, admission: admission, logger: n.Logger,
+		exchange: n.exchange, admission: admission, watchdog: &n.watchdog, logger: n.Logger,
 	}
 	n.jobs = append(n.jobs,
 		periodicJob{recordInterval, auditLog.saveRecords, "audit records of changes not saved; retrying"},
@@ -248,6 +256,7 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 	workers.Go(func() { n.exchange.receiveBatches(ctx) })
 	workers.Go(func() { n.exchange.publishRecords(ctx) })
 	workers.Go(func() { n.proposer.run(ctx) })
+	workers.Go(func() { n.watchdog.run(ctx, n.Logger) })
 	workers.Go(func() { n.supervisor.reconcileTelemetryMembers(ctx) })
 	workers.Go(func() { limitHeapGrowth(ctx, n.replica) })
 	workerResults := make(chan error, 3)

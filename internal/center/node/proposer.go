@@ -22,6 +22,7 @@ type proposer struct {
 	log          *controlLog
 	audit        *auditRecorder
 	planRequests signal
+	monitor      *stepMonitor
 	logger       *slog.Logger
 }
 
@@ -35,7 +36,9 @@ func (p *proposer) run(ctx context.Context) {
 		case <-p.planRequests:
 		case <-timer.C:
 		}
+		p.monitor.startStep()
 		wakeAt, err := p.replica.PlanRounds()
+		p.monitor.endStep()
 		if err != nil {
 			p.logger.Warn("round not proposed", "error", err)
 			time.Sleep(proposalRetryDelay)

@@ -15,6 +15,7 @@ import (
 type stateMachine struct {
 	replica   *controlplane.Node
 	admission *siteAdmission
+	monitor   *stepMonitor
 	logger    *slog.Logger
 	// tokens holds the fleet.Tokens of the applied state.
 	tokens *atomic.Value
@@ -22,6 +23,8 @@ type stateMachine struct {
 
 // Apply applies a committed entry.
 func (m *stateMachine) Apply(entry consensus.Entry) error {
+	m.monitor.startStep()
+	defer m.monitor.endStep()
 	return m.replica.ApplyEntry(entry.Index, entry.Term, entry.Data)
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -58,6 +59,16 @@ func (s *State) RevokeSiteKeys(siteIDs []string) error {
 		return fmt.Errorf("cannot revoke sites %q: the recovered data does not contain them", unknownIDs)
 	}
 	return nil
+}
+
+// CountAdmittedSites returns the number of sites that are neither retired nor revoked.
+func (s *State) CountAdmittedSites() (siteCount int) {
+	for index := range units.SiteIndex(len(s.Sites)) {
+		if s.Ledger.Rows[index].State != escrow.Retired && !s.GetCredential(index).IsRevoked {
+			siteCount++
+		}
+	}
+	return siteCount
 }
 
 // ReserveSiteIndexes adds retired sites until there are siteCount. A survivor's telemetry can be newer

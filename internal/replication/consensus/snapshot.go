@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/replication/logstore"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
@@ -83,10 +84,19 @@ func (g *Group) receiveSnapshot(s *stream, from units.NodeID, payload []byte) er
 	if message.Raft.GetSnapshot() == nil {
 		return fmt.Errorf("the snapshot message from node %d has no metadata", from)
 	}
+	isAccepted := false
+	g.runReplica(func() { isAccepted = g.replica.AcceptsSender(from) })
+	if !isAccepted {
+		return fmt.Errorf("node %d sent a snapshot and is not a member", from)
+	}
 	index, source := replica.GetSnapshotPosition(message.Raft.GetSnapshot()).Index, &chunkReader{stream: s}
 	err = g.applier.runBetweenTasks(func() error { return g.applier.restoreSnapshot(index, source) })
 	if err != nil {
-		return fmt.Errorf("restore the snapshot at index %d: %w", index, err)
+		err = fmt.Errorf("restore the snapshot at index %d: %w", index, err)
+		if logstore.IsDiskFailure(err) {
+			g.stop(err) // The leader would otherwise send the snapshot again and again.
+		}
+		return err
 	}
 	g.runReplica(func() { g.replica.ReceiveSnapshot(message) })
 	return s.sendValue(true)

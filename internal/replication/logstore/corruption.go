@@ -11,9 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// OpenPebble calls pebble.Open, and wraps ErrCorrupt in an error that damaged contents caused.
-// Pebble has no typed error for a table of the wrong size or a damaged OPTIONS file, so they are tested for.
+// OpenPebble opens a store whose failed writes end the process. It changes options, and wraps ErrCorrupt in an error
+// that damaged contents caused. Pebble has no typed error for a table of the wrong size or a damaged OPTIONS file, so
+// they are tested for.
 func OpenPebble(directory string, options *pebble.Options) (*pebble.DB, error) {
+	exitOnDiskFailure(directory, options)
 	db, err := pebble.Open(directory, options)
 	if err == nil {
 		return db, nil

@@ -17,6 +17,3 @@ func (l PebbleLogger) Infof(format string, args ...any) { l.Logger.Debug(fmt.Spr
 func (l PebbleLogger) Errorf(format string, args ...any) {
 	l.Logger.Error(fmt.Sprintf(format, args...))
 }
-
-// Fatalf panics. Pebble calls it after a failed fsync, and would report success if it returned.
-func (l PebbleLogger) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -12,6 +12,7 @@ import (
 	"io"
 	"log"
 	"math/rand/v2"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -147,13 +148,23 @@ func (r *Replica) Receive(message Message) {
 		if message.Kind != KindTermResponse {
 			r.sendRecoveryResponse(Message{From: message.From}, KindTermResponse) // Informs the sender of its removal.
 		}
+	case !r.AcceptsSender(message.From):
+		return
 	case message.Kind == KindRaft:
-		// An unknown sender can be a member that was added after the end of this replica's log.
 		r.receiveRaftMessage(message.From, message.Raft)
 	default:
 		r.receiveRecoveryMessage(message)
 	}
 	r.processReady()
+}
+
+// AcceptsSender reports whether the messages of a node may affect this replica. Gateways have node certificates too.
+// A replica with a quorum learns of each new member from its leader. One without cannot tell an unknown node from a
+// member that was added after the end of its log, and which it may need as its leader.
+func (r *Replica) AcceptsSender(sender units.NodeID) bool {
+	isMember := func(membership Membership) bool { return FindMember(membership.Members, sender) != nil }
+	return !r.membership.IsRemoved(sender) && (isMember(r.membership) || sender == r.election.leader ||
+		!r.hasQuorum() || slices.ContainsFunc(r.listMemberships(), isMember))
 }
 
 // ReceiveSnapshot handles the message of a Task.SendSnapshot. The state machine must already

@@ -30,14 +30,17 @@ var ErrOverflow = errors.New("spool is full: deleted its oldest unconfirmed read
 
 // Open opens or creates a spool for about capacity readings. It ignores files that are not segments.
 func Open(directory string, capacity int) (*Spool, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	s := &Spool{directory: directory, maxSegmentCount: capacity/segmentLength + 1}
+	err := os.MkdirAll(directory, 0o700)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return s, nil // A full disk must not keep a controller from its floors. Each append then reports it.
+	} else if err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		return nil, err
 	}
-	s := &Spool{directory: directory, maxSegmentCount: capacity/segmentLength + 1}
 	for _, entry := range entries {
 		if found, isValid := parseName(entry.Name()); isValid {
 			// LoadBacklog clears the bits of records that do not exist.
@@ -73,7 +76,8 @@ func (s *Spool) writeRecord(target *segment, index uint64, reading wire.Reading)
 	path := s.getPath(target)
 	descriptor, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_CREAT|syscall.O_CLOEXEC, 0o600)
 	if err != nil {
-		return &fs.PathError{Op: "open", Path: path, Err: err}
+		// The next append succeeds if only the directory was missing, as after a start on a full disk.
+		return errors.Join(&fs.PathError{Op: "open", Path: path, Err: err}, os.MkdirAll(s.directory, 0o700))
 	}
 	file := os.NewFile(uintptr(descriptor), path)
 	_, err = file.WriteAt(record, int64(index)*recordSize)

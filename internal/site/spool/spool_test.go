@@ -163,3 +163,14 @@ func BenchmarkAppendAndConfirm(b *testing.B) {
 		require.NoError(b, errors.Join(s.AppendReading(createReading(1, sequence)), s.ConfirmReadings(saved)))
 	}
 }
+
+func TestAppendsResumeOnceTheDirectoryCanBeCreated(t *testing.T) {
+	directory := t.TempDir()
+	s := openSpool(t, directory, testCapacity)
+	require.NoError(t, os.Remove(directory)) // Open leaves this state on a full disk.
+	require.Error(t, s.AppendReading(createReading(1, 1)))
+	expected := appendReadings(t, s, 1, 2, 3)
+	actual, err := s.LoadBacklog(nil, testCapacity)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
