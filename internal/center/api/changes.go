@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -80,9 +81,10 @@ type changeKeyInput struct {
 	Key string `path:"key" maxLength:"128"`
 }
 
-func (s *Server) getChange(_ context.Context, input *changeKeyInput) (client.Change, error) {
+func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.Change, error) {
+	actor, _ := ctx.Value(actorKey{}).(string)
 	return readAppliedView(s.backend, func(view *round.View) (client.Change, error) {
-		result := view.State.Results.Find(input.Key)
+		result := cmp.Or(view.State.Results.FindForActor(actor, input.Key), view.State.Results.Find(input.Key))
 		if result == nil {
 			failure := newRefusal(client.CodeNotFound, "no recent result is saved under idempotency key %q", input.Key)
 			failure.Outcome = client.OutcomeUnknown

@@ -16,8 +16,9 @@ const maxUnappliedSiteCount = 1 << 17
 // removeInvalidInput removes the batches and the records whose values no node can have sent (R5).
 func (n *Node) removeInvalidInput(batches []Incoming) []Incoming {
 	n.stateMutex.RLock()
-	endIndex := units.SiteIndex(len(n.State.Sites) + maxUnappliedSiteCount)
-	n.stateMutex.RUnlock()
+	defer n.stateMutex.RUnlock()
+	sites := n.State.Sites
+	endIndex := units.SiteIndex(len(sites) + maxUnappliedSiteCount)
 	return slices.DeleteFunc(batches, func(incoming Incoming) bool {
 		batch := incoming.Batch
 		if batch == nil {
@@ -26,6 +27,11 @@ func (n *Node) removeInvalidInput(batches []Incoming) []Incoming {
 		batch.Records = slices.DeleteFunc(batch.Records, func(record contact.StatusRecord) bool {
 			return n.logInvalidInput(incoming.From, validateRecord(&record, endIndex))
 		})
+		for index := range batch.Records {
+			if record := &batch.Records[index]; int(record.Site) < len(sites) {
+				session.LimitRelayedPowers(&record.Status, sites[record.Site].RatedPower)
+			}
+		}
 		return n.logInvalidInput(incoming.From, session.ValidateEcho(batch.Echo))
 	})
 }

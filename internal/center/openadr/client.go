@@ -63,7 +63,7 @@ func (c *Client) readSnapshot() (state *snapshot) {
 		}
 		for index := range state.calls {
 			if call := &state.calls[index]; call.Actor == actor && !call.IsOpen() {
-				state.isFinished[call.Reference] = view.State.Results.Find(formatEndKey(call)) == nil
+				state.isFinished[call.Reference] = view.State.Results.FindForActor(actor, formatEndKey(call)) == nil
 			}
 		}
 	})

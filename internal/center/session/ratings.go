@@ -26,10 +26,19 @@ func (s Site) limitToRatings(status *wire.Status) {
 			*floor = min(*floor, s.Capacity)
 		}
 	}
-	if status.RatedPower <= s.RatedPower {
-		return
+	if status.RatedPower > s.RatedPower {
+		limitPowers(status, s.RatedPower)
 	}
-	rated := lease.PowerRange{Min: -s.RatedPower, Max: s.RatedPower}
+}
+
+// LimitRelayedPowers reduces the powers in a status from another node to what that node may have accepted for a site
+// of ratedPower. The leader sends a silent site its stated power, which the site would then report and be refused for.
+func LimitRelayedPowers(status *wire.Status, ratedPower units.Watts) {
+	limitPowers(status, ratedPower*ratingTolerancePercent/100)
+}
+
+func limitPowers(status *wire.Status, maxPower units.Watts) {
+	rated := lease.PowerRange{Min: -maxPower, Max: maxPower}
 	status.Power, status.Setpoint = rated.Clamp(status.Power), rated.Clamp(status.Setpoint)
 	status.BackupPower = rated.Clamp(status.BackupPower)
 	status.Available = rated.ClampRange(status.Available)

@@ -66,6 +66,9 @@ func ValidateRecord(record *contact.StatusRecord) error {
 		return fmt.Errorf("sample time %d, contact time %d, arrival time %d or closure %d is impossible",
 			record.SampledAt, record.ContactAt, record.ReceivedAt, record.Closure)
 	}
+	if !isWithin(record.EchoDelay, 0, time.Duration(maxInstant)) {
+		return fmt.Errorf("echo delay %v is impossible", record.EchoDelay)
+	}
 	if record.Status.Sequence == 0 && record.Closure != contact.ClosureInconclusive {
 		return nil // The record states only the end of a connection.
 	}

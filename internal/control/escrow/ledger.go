@@ -93,6 +93,14 @@ func (l *Ledger) Renew(site units.SiteIndex, anchor lease.Anchor) bool {
 	return true
 }
 
+// DiscardAnchor lets the next renewal name any anchor, unless the site was renewed after anchor. That renewal starts
+// the wait for the expiry again (L3).
+func (l *Ledger) DiscardAnchor(site units.SiteIndex, anchor lease.Anchor) {
+	if row := &l.Rows[site]; anchor == row.Anchor {
+		row.Anchor.Sequence = 0
+	}
+}
+
 // Expire stops counting a site, unless it was renewed after anchor (L4). The site keeps its share (E4).
 func (l *Ledger) Expire(site units.SiteIndex, anchor lease.Anchor, version lease.Version) {
 	l.updateRow(site, func(row *Row) {

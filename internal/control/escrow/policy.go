@@ -139,6 +139,11 @@ func (l *Ledger) Activate() {
 	if l.ActiveAccounting != l.Policy.Accounting {
 		l.activateAccounting()
 	}
+	l.ActivateCommitment()
+}
+
+// ActivateCommitment is Activate without the accounting mode, which can reduce the totals.
+func (l *Ledger) ActivateCommitment() {
 	l.ActiveCommitment = max(l.ActiveCommitment, min(l.Confirmed, l.Policy.GetCommitment()))
 }
 

@@ -69,7 +69,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 		s.Schedules.setRisks(command.Risks)
 	}
 	t.updateDeliveries()
-	s.Ledger.Activate()
+	t.activateLedger()
 	t.updateRefill()
 	s.Audit.removeThrough(command.AuditedSequence)
 	return t.effect
@@ -92,6 +92,9 @@ func (t *transaction) issueAllEnvelopes() {
 func (t *transaction) applyLeases() {
 	for _, adoption := range t.command.Adoptions {
 		t.Ledger.AdoptFloors(adoption.Site, adoption.Value, t.Version)
+	}
+	for _, refuted := range t.command.RefutedAnchors {
+		t.Ledger.DiscardAnchor(refuted.Site, refuted.Value)
 	}
 	for _, renewal := range t.command.Renewals {
 		if t.Ledger.Renew(renewal.Site, renewal.Value) {

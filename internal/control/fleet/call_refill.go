@@ -88,7 +88,7 @@ func (t *transaction) updateRefill() {
 	case t.Calls.GetActive() != nil:
 	case t.Ledger.Policy.IsCalled:
 		t.Ledger.RestoreCommitment()
-		t.Ledger.Activate()
+		t.activateLedger()
 		fullPowerTime := t.computeFullPowerTime()
 		refill.Deadline = t.command.Time.Add(refill.Time)
 		refill.OverridesAt = refill.Deadline.Add(-min(fullPowerTime+refillRampTime, refill.Time))

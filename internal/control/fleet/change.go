@@ -11,7 +11,7 @@ import (
 // Change is one operator request. Exactly one operation is set. The control log stores it as JSON,
 // so field names are part of the disk format. The API validates syntax and ranges before submitting it.
 type Change struct {
-	// Key is the idempotency key (R3). A repeated key returns the first result.
+	// Key is the idempotency key (R3). A key that the same Actor repeats returns the first result.
 	Key string
 	// Actor is the name of the operator's token.
 	Actor string

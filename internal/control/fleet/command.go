@@ -51,6 +51,8 @@ type Command struct {
 	Acknowledgements   SiteValues[escrow.Acknowledgement]
 	// IslandLosses lists the sites of Renewals whose item of Acknowledgements is from an island (S4).
 	IslandLosses []units.SiteIndex
+	// RefutedAnchors are saved anchors that their sites have since shown to be false (R5). Each has an item in Renewals.
+	RefutedAnchors SiteValues[lease.Anchor]
 	// AnchorTimes estimate when the anchors of Renewals were sent.
 	AnchorTimes SiteValues[UnixMilli]
 	Statements  SiteValues[SavedStatement]
@@ -92,6 +94,7 @@ type Command struct {
 // IsEmpty reports whether the command would change nothing.
 func (c *Command) IsEmpty() bool {
 	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) + len(c.Setpoints) + len(c.Plans)
-	return itemCount == 0 && c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IssuesAllEnvelopes &&
+	return itemCount == 0 && c.EvidenceTerm == 0 &&
+		c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IssuesAllEnvelopes &&
 		len(c.Statements)+len(c.Lapses) == 0 && !c.SetsRisks && len(c.RaisedReserves)+len(c.ReleasedReserves) == 0
 }

@@ -48,11 +48,14 @@ func (s *State) GetDelivery(site units.SiteIndex) escrow.Delivery {
 }
 
 func (s *State) computeDelivery(site units.SiteIndex, callDuration time.Duration) escrow.Delivery {
-	terms, power := s.Economics.GetTerms(site), s.Sites[site].RatedPower
-	if terms.Export.IsSet {
-		power = min(power, terms.Export.Power)
+	return s.Economics.GetTerms(site).computeDelivery(s.Sites[site].RatedPower, callDuration)
+}
+
+func (t Terms) computeDelivery(power units.Watts, callDuration time.Duration) escrow.Delivery {
+	if t.Export.IsSet {
+		power = min(power, t.Export.Power)
 	}
-	return escrow.NewDelivery(terms.Efficiency, power, callDuration)
+	return escrow.NewDelivery(t.Efficiency, power, callDuration)
 }
 
 // projectLedger returns a copy of the ledger that counts by callDuration.
@@ -84,7 +87,8 @@ func (t *transaction) updateDeliveries() {
 	current, next := &t.Ledger, t.projectLedger(contract.GetCallDuration())
 	required, _ := current.Policy.GetRequirement()
 	isCovered := next.Enforced >= min(current.Enforced, required) && next.Confirmed >= min(current.Confirmed, required)
-	if isCovered || next.ShareCapacity < required {
+	isLowering := next.Enforced < current.Enforced || next.Confirmed < current.Confirmed
+	if (isCovered || next.ShareCapacity < required) && (!isLowering || t.permitsRecount()) {
 		t.Ledger, contract.ActiveCallDuration = next, contract.GetCallDuration()
 	}
 }

@@ -82,12 +82,14 @@ func (e *Economics) FindTariff(name string) int {
 	return slices.IndexFunc(e.Tariffs, func(tariff Tariff) bool { return tariff.Name == name })
 }
 
-func (t *transaction) updateEconomics(update *EconomicsUpdate, result *Result) (operation Operation, refusal *Refusal) {
+func (t *transaction) updateEconomics(
+	update *EconomicsUpdate, evidence *Evidence, result *Result,
+) (operation Operation, refusal *Refusal) {
 	switch {
 	case update.SetTariff != nil:
 		operation, refusal = OperationSetTariff, t.setTariff(*update.SetTariff)
 	case update.SetTerms != nil:
-		operation, refusal = OperationSetTerms, t.setTerms(update.SetTerms, result)
+		operation, refusal = OperationSetTerms, t.setTerms(update.SetTerms, evidence, result)
 	case update.SetPrices != nil:
 		operation, refusal = OperationSetPrices, t.setPrices(update.SetPrices)
 	case update.SetPastLoad != nil:
@@ -123,7 +125,8 @@ func (t *transaction) deleteTariff(name string) *Refusal {
 	return nil
 }
 
-func (t *transaction) setTerms(update *TermsUpdate, result *Result) *Refusal {
+// setTerms saves the terms of all selected sites, except those whose lowering lacks evidence (E5).
+func (t *transaction) setTerms(update *TermsUpdate, evidence *Evidence, result *Result) *Refusal {
 	if refusal := t.checkTariffExists(update.Tariff); refusal != nil {
 		return refusal
 	}
@@ -135,14 +138,25 @@ func (t *transaction) setTerms(update *TermsUpdate, result *Result) *Refusal {
 		return refusal
 	}
 	all := t.Economics.copyTerms(len(t.Sites))
+	var savedSites []units.SiteIndex
+	var siteRefusals []Refusal
 	for _, site := range sites {
+		if refusal := t.checkTermsEvidence(update, site, evidence); refusal != nil {
+			siteRefusals = append(siteRefusals, *refusal)
+			continue
+		}
 		refusal := update.applyTo(&all[site], t.Sites[site].ID)
 		if refusal != nil {
 			return refusal
 		}
+		savedSites = append(savedSites, site)
 	}
-	t.Economics.Terms, result.Sites = all, sites
-	for _, site := range sites {
+	result.SiteRefusals = siteRefusals
+	if len(savedSites) == 0 && len(siteRefusals) > 0 {
+		return &siteRefusals[0]
+	}
+	t.Economics.Terms, result.Sites = all, savedSites
+	for _, site := range savedSites {
 		t.issueEnvelope(site)
 	}
 	return nil

@@ -31,7 +31,10 @@ func (t *transaction) applyRequest(request *Request) {
 	t.equipment = request.Equipment
 	digest, _ := change.ComputeDigest() // The change was encoded as JSON before it entered the log.
 	result := &Result{Key: change.Key, Digest: digest, Version: t.Version, Time: t.command.Time}
-	switch saved := t.Results.Find(change.Key); {
+	if t.HasVersion3() {
+		result.Actor = change.Actor
+	}
+	switch saved := t.FindResult(change); {
 	case change.UpdateOpenADR != nil:
 		t.OpenADR.applyProgress(change.UpdateOpenADR)
 	case change.UpdateAlarms != nil:
@@ -74,6 +77,9 @@ func (t *transaction) classifyChange(change *Change) (sites []units.SiteIndex, i
 	if index, exists := t.FindSite(change.getRemovedSite()); exists && t.Ledger.Rows[index].State == escrow.Leased {
 		return []units.SiteIndex{index}, true
 	}
+	if change.Economics != nil && change.Economics.SetTerms != nil {
+		return t.classifyTerms(change.Economics.SetTerms)
+	}
 	if change.SetSettings != nil {
 		_, _, isLowering = t.resolveSettings(change.SetSettings)
 	}
@@ -113,7 +119,7 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 	case change.SetSettings != nil:
 		return OperationSetSettings, t.setSettings(change.SetSettings, evidence)
 	case change.Economics != nil:
-		return t.updateEconomics(change.Economics, result)
+		return t.updateEconomics(change.Economics, evidence, result)
 	case change.AcceptClockStep != nil:
 		return OperationAcceptClockStep, t.acceptClockStep(*change.AcceptClockStep)
 	case change.AcknowledgeAlarm != nil:

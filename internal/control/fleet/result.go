@@ -3,6 +3,7 @@ package fleet
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -52,6 +53,8 @@ func convertLedgerError(err error) *Refusal {
 // Result is the saved outcome of a change.
 type Result struct {
 	Key string
+	// Actor owns Key. It is empty in a result from before cluster version 3, when all actors shared their keys.
+	Actor string
 	// Digest is a hash of the change. It detects the reuse of Key for another change.
 	Digest  uint64
 	Version lease.Version
@@ -114,23 +117,55 @@ const (
 type ResultLog struct {
 	Results []*Result
 
-	byKey     map[string]*Result
+	// byKey holds the results of all actors under each key, oldest first.
+	byKey     map[string][]*Result
 	siteCount int
 }
 
-// Find returns the result saved under key, or nil. The caller must not modify it.
-func (l *ResultLog) Find(key string) *Result { return l.byKey[key] }
+// Find returns the newest result that any actor saved under key, or nil. The caller must not modify it.
+func (l *ResultLog) Find(key string) *Result {
+	if results := l.byKey[key]; len(results) > 0 {
+		return results[len(results)-1]
+	}
+	return nil
+}
+
+// FindForActor returns the result that actor saved under key, or else one whose actor is unknown, or nil.
+func (l *ResultLog) FindForActor(actor, key string) *Result {
+	for _, result := range slices.Backward(l.byKey[key]) {
+		if result.Actor == actor || result.Actor == "" {
+			return result
+		}
+	}
+	return nil
+}
+
+// FindResult returns the result that decides change without executing it, or nil. Each actor has its own idempotency
+// keys, so that none can block another's request (R3). A result without an actor is matched by its digest.
+func (s *State) FindResult(change *Change) *Result {
+	result := s.Results.FindForActor(change.Actor, change.Key)
+	if result == nil || result.Actor == change.Actor || !s.HasVersion3() {
+		return result
+	}
+	if digest, _ := change.ComputeDigest(); digest != result.Digest {
+		return nil
+	}
+	return result
+}
 
 func (l *ResultLog) add(result *Result) {
 	if l.byKey == nil {
-		l.byKey = map[string]*Result{}
+		l.byKey = map[string][]*Result{}
 	}
-	l.Results, l.byKey[result.Key] = append(l.Results, result), result
+	l.Results, l.byKey[result.Key] = append(l.Results, result), append(l.byKey[result.Key], result)
 	l.siteCount += result.countItems()
 	for len(l.Results) > maxResultCount || l.siteCount > maxResultSiteCount {
 		oldest := l.Results[0]
 		l.Results[0], l.Results = nil, l.Results[1:]
 		l.siteCount -= oldest.countItems()
-		delete(l.byKey, oldest.Key)
+		l.byKey[oldest.Key] = slices.Delete(l.byKey[oldest.Key], 0, 1)
+		if len(l.byKey[oldest.Key]) == 0 {
+			delete(l.byKey, oldest.Key)
+		}
 	}
 }

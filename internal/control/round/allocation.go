@@ -76,7 +76,8 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 		l.planCall(view, command)
 	case needsGoals:
 		state.check = l.startUrgentCheck(view.Now) // The rebalance has requested its lowerings.
-	case len(allocator.PlanLowerings(sites, requirement, isRebalancing)) > 0:
+	case len(allocator.PlanLowerings(sites, requirement, isRebalancing)) > 0,
+		l.State.HasPendingRecount() && !isRebalancing:
 		l.planLowerings(view, requirement, isRebalancing, command)
 	default:
 		state.check = contactCheck{}

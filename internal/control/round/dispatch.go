@@ -64,7 +64,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 		command.Requests, l.orders = l.orders, nil
 	}
 	hasNewRequest := slices.ContainsFunc(command.Requests, func(request fleet.Request) bool {
-		return l.State.Results.Find(request.Change.Key) == nil
+		return l.State.FindResult(&request.Change) == nil
 	})
 	dueChange := l.State.GetDueTargetChange(command.Time)
 	if dueChange != 0 {

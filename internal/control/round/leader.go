@@ -58,7 +58,7 @@ func (l *leader) scaleBySiteCount(minimum, perSite time.Duration) time.Duration 
 
 func (l *leader) submit(change fleet.Change) {
 	switch {
-	case change.SetSchedule != nil && l.State.Results.Find(change.Key) == nil:
+	case change.SetSchedule != nil && l.State.FindResult(&change) == nil:
 		l.sales.unadmitted = append(l.sales.unadmitted, change)
 	case change.IsDispatch():
 		l.orders = append(l.orders, fleet.Request{Change: change})

@@ -32,7 +32,10 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 		row, record := &l.State.Ledger.Rows[site], &view.Records[site]
 		status, anchorAge := &record.Status, view.Now.Sub(l.anchorAppliedAt[site])
 		isSameBoot := status.Anchor.BootID == row.Anchor.BootID
-		hasNewAnchor := !isSameBoot || status.Anchor.Sequence > row.Anchor.Sequence
+		// A lower anchor in a status that follows the renewal shows that the saved one was false (R5).
+		isAnchorRefuted := isSameBoot && status.Anchor.Sequence < row.Anchor.Sequence &&
+			record.ContactAt > l.anchorAppliedAt[site] && l.State.HasVersion3()
+		hasNewAnchor := !isSameBoot || status.Anchor.Sequence > row.Anchor.Sequence || isAnchorRefuted
 		isReturning := !isSameBoot || row.State != escrow.Leased || status.Mode != wire.ModeLeased || anchorAge > 2*lease.RenewalInterval
 		isDue := anchorAge >= renewalAge && len(command.Renewals) < renewalBudget || anchorAge >= maxRenewalAge
 		isIslanded := status.Flags&wire.FlagIslanded != 0 && l.State.HasVersion3()
@@ -42,6 +45,9 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 		case row.State == escrow.Retired:
 			continue
 		case hasNewAnchor && (isReturning || isDue) && l.isResponsive(view, site):
+			if isAnchorRefuted {
+				command.RefutedAnchors.Add(site, row.Anchor)
+			}
 			command.Renewals.Add(site, status.Anchor)
 			anchorTime := view.Time.Add(record.ConvertSiteInstant(status.SampledAt.Add(-status.AnchorAge)).Sub(view.Now))
 			command.AnchorTimes.Add(site, fleet.UnixMilli(anchorTime.UnixMilli()))
