@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -129,28 +128,6 @@ func (b *ScheduleBook) cloneOpen() ScheduleBook {
 	clone := *b
 	clone.Open, clone.Closed = slices.Clone(b.Open), nil
 	return clone
-}
-
-// mergeTargets adds the sum of its schedules for each scope that has no target in orders.
-func (b *ScheduleBook) mergeTargets(orders []dispatch.Target, at UnixMilli) []dispatch.Target {
-	targets := orders
-	for index := range b.Open {
-		schedule := &b.Open[index]
-		if power, isSold := schedule.FindPower(at); isSold && dispatch.FindTarget(orders, schedule.Scope) == nil {
-			targets = addToTarget(targets, schedule.Scope, power)
-		}
-	}
-	return targets
-}
-
-// addToTarget adds power to the target of scope, which it creates if necessary.
-func addToTarget(targets []dispatch.Target, scope int, power units.Watts) []dispatch.Target {
-	target := dispatch.FindTarget(targets, scope)
-	if target == nil {
-		return append(targets, dispatch.Target{Region: scope, Power: power})
-	}
-	target.Power += power
-	return targets
 }
 
 // mergeNextChange returns the earlier of next and the first start or end of an interval after AdvancedTo.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -41,19 +40,14 @@ func (s *Signal) GetExpiry() UnixMilli { return s.SavedAt.Add(s.Timeout) }
 // Signals holds one element for each scope that has ever had a signal.
 type Signals []Signal
 
-// mergeTargets adds each signal to the target of its scope.
-func (s Signals) mergeTargets(targets []dispatch.Target) []dispatch.Target {
-	for _, signal := range s {
-		if !signal.IsExpired {
-			targets = addToTarget(targets, signal.Scope, signal.Power)
-		}
-	}
-	return targets
-}
-
 // AddTo returns the target of a scope whose order has the given power.
 func (s Signals) AddTo(scope int, power units.Watts) units.Watts {
-	return s.mergeTargets([]dispatch.Target{{Region: scope, Power: power}})[0].Power
+	for _, claim := range s.appendClaims(nil) {
+		if claim.Scope == scope {
+			power += claim.Power
+		}
+	}
+	return power
 }
 
 // mergeNextChange returns the earlier of next and the first expiry.

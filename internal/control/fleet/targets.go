@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -74,10 +75,8 @@ func (s *State) GetDueTargetChange(now UnixMilli) UnixMilli {
 
 // GetTargets returns the target of each scope that has one. The state must have advanced to the given time.
 func (s *State) GetTargets(at UnixMilli) []dispatch.Target {
-	return s.Calls.mergeTargets(s.GetTradingTargets(at))
+	return position.ComputeTargets(s.ListActiveClaims(at))
 }
-
-// The four functions below are the only ones that know where targets come from.
 
 // cloneTargetSources returns a state with a private copy of everything that a dispatch request changes.
 func (s *State) cloneTargetSources() *State {
@@ -96,10 +95,10 @@ func (s *State) advanceTargets(command *Command) {
 	s.Signals.advance(command.Time)
 }
 
-// GetTradingTargets is GetTargets without the standby call. A scope's target is its active order, or else the sum of
-// its schedules, plus its signal (D4).
+// GetTradingTargets is GetTargets without the standby call.
 func (s *State) GetTradingTargets(at UnixMilli) []dispatch.Target {
-	return s.Signals.mergeTargets(s.Schedules.mergeTargets(s.Orders.GetTargets(), at))
+	isCall := func(claim position.Claim) bool { return claim.Kind == position.KindCall }
+	return position.ComputeTargets(slices.DeleteFunc(s.ListActiveClaims(at), isCall))
 }
 
 // GetNextTargetChange returns the first change of a target after the given time, to which the state has advanced, or 0.
