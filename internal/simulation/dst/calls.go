@@ -6,15 +6,12 @@ import (
 
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/tracking"
 )
 
 // callTruth follows the standby calls through the committed entries (D5).
 type callTruth struct {
 	// spentIDs lists the calls that have lowered the commitment.
 	spentIDs []fleet.CallID
-	// runs holds, by call ID less 1, the time in which the call was the target.
-	runs []tracking.Call
 }
 
 // placeCall calls up to 1.2 times the largest usual commitment, for at most half of the charge time.
@@ -27,7 +24,7 @@ func (s *simulation) placeCall() {
 }
 
 func (s *simulation) endCall() {
-	s.submitChange(fleet.Change{EndCall: fleet.CallID(max(len(s.calls.runs), 1))})
+	s.submitChange(fleet.Change{EndCall: fleet.CallID(max(s.counts["saved "+string(fleet.OperationPlaceCall)], 1))})
 }
 
 func (s *simulation) setCallInSplit() {
@@ -38,7 +35,6 @@ func (s *simulation) setCallInSplit() {
 // entry may lower the active commitment, and the evidence that applies to its shares.
 func (s *simulation) checkCall(state *fleet.State, evidence *contactEvidence) (units.WattHours, *contactEvidence) {
 	active, before, after := state.Calls.ListActive(), &s.reserve.published, &state.Ledger
-	s.calls.recordRuns(state.Calls, s.now)
 	if len(active) == 0 {
 		if after.Policy.GetCommitment() != after.Policy.Commitment {
 			reportViolation("P2", "the commitment stays at %d Wh without a standby call", after.Policy.GetCommitment())
@@ -67,17 +63,4 @@ func (s *simulation) checkCall(state *fleet.State, evidence *contactEvidence) (u
 		evidence.checkLowering(nil)
 	}
 	return spent, evidence
-}
-
-func (c *callTruth) recordRuns(calls fleet.CallLog, now units.Instant) {
-	for _, call := range calls {
-		if int(call.ID) > len(c.runs) {
-			// Steps of the calendar time can move the end to any time.
-			end := tracking.Interval{Start: now, End: tracking.Never}
-			c.runs = append(c.runs, tracking.Call{Power: call.Power, Start: now, End: end})
-		}
-		if end := &c.runs[call.ID-1].End; call.State != fleet.CallActive {
-			end.End = min(end.End, now.Add(responseTime))
-		}
-	}
 }

@@ -31,10 +31,36 @@ func (h *siteHost) computeProtectedEnergy() float64 {
 	return min(state.ChargeWh, float64(h.getTotalFloor()))
 }
 
+func (h *siteHost) isRegistered() bool {
+	return int(h.index) < len(h.sim.registered) && h.sim.registered[h.index] == h
+}
+
+func (h *siteHost) isOutOfService() bool {
+	return h.isRegistered() && h.sim.reserve.published.Rows[h.index].Service == escrow.OutOfService
+}
+
+func (h *siteHost) getExportLimit() lease.MeterLimit {
+	if !h.isRegistered() {
+		return lease.MeterLimit{}
+	}
+	return h.sim.reserve.economics.GetTerms(h.index).Export
+}
+
+// computeDeliverable returns the energy that reaches the grid from storedWh within the contract's call duration (E8).
+// The building's load is not certain, so it adds nothing to an export limit.
+func (h *siteHost) computeDeliverable(storedWh float64) float64 {
+	power := h.definition.RatedPower
+	if limit := h.getExportLimit(); limit.IsSet {
+		power = min(power, limit.Power)
+	}
+	return min(storedWh*h.sim.reserve.economics.GetTerms(h.index).Efficiency,
+		float64(power)*fleet.DefaultCallDuration.Hours())
+}
+
 // computeHeldShare returns the part of the protected energy that is not promised to the client (P6).
 func (h *siteHost) computeHeldShare() float64 {
 	// A battery that is out of service may be removed at any time, so P2 must hold without it.
-	if h.isRetired || h.applied.Share == 0 || h.sim.reserve.published.Rows[h.index].Service == escrow.OutOfService {
+	if h.isRetired || h.applied.Share == 0 || h.isOutOfService() {
 		return 0
 	}
 	ledger, energyWh := &h.sim.reserve.published, h.computeProtectedEnergy()
@@ -60,7 +86,7 @@ func (s *simulation) checkReserve() {
 		if confirmed := ledger.Rows[index].Confirmed; heldWh < float64(confirmed)-floatErrorWh && !h.isLossUnreported {
 			reportViolation("E1", "%s holds a share of %.3f Wh, but the ledger counts %d Wh", h.definition.ID, heldWh, confirmed)
 		}
-		totalWh += heldWh * s.reserve.economics.GetTerms(h.index).Efficiency
+		totalWh += h.computeDeliverable(heldWh)
 		isAnyLossUnreported = isAnyLossUnreported || h.isLossUnreported && !h.isRetired
 	}
 	if !isAnyLossUnreported && ledger.Confirmed >= ledger.ActiveCommitment {

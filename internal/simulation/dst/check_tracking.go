@@ -15,6 +15,8 @@ const (
 	trackingInterval = 100 * time.Millisecond
 	// responseTime covers two round trips on the slowest link, and one trackingInterval.
 	responseTime = 600 * time.Millisecond
+	// roundTrip covers one round trip on the slowest link, and the sampling of both a step and a fault.
+	roundTrip = 240*time.Millisecond + 2*trackingInterval
 )
 
 // timeline is a value that changes in steps. It is the zero value before the first step.
@@ -41,13 +43,13 @@ func (l *timeline[T]) getValue(t units.Instant) (value T) {
 type trackingRecorder struct {
 	sim                       *simulation
 	center                    centerObserver
-	orders                    orderObserver
+	calendar                  calendarObserver
 	sites                     []*siteObserver
 	lacksQuorum, lacksReserve timeline[bool]
 }
 
 func (s *simulation) startTracking() *trackingRecorder {
-	r := &trackingRecorder{sim: s, center: centerObserver{sim: s}, orders: orderObserver{sim: s}}
+	r := &trackingRecorder{sim: s, center: centerObserver{sim: s}, calendar: calendarObserver{sim: s}}
 	r.takeSample()
 	return r
 }
@@ -58,7 +60,7 @@ func (r *trackingRecorder) takeSample() {
 		r.sites = append(r.sites, &siteObserver{siteHost: h, center: &r.center})
 	}
 	r.center.takeSample()
-	r.orders.takeSample()
+	r.calendar.takeSample()
 	var reserveWh float64
 	for _, site := range r.sites {
 		reserveWh += site.takeSample()
@@ -72,23 +74,22 @@ func (r *trackingRecorder) takeSample() {
 func (r *trackingRecorder) checkTracking() {
 	s := r.sim
 	fleet := tracking.Fleet{
-		End: s.now, ResponseTime: responseTime, HasPlans: s.counts["plans set"] > 0,
+		End: s.now, ResponseTime: responseTime, RoundTrip: roundTrip, OnsetError: trackingInterval,
+		HasPlans:    s.counts["plans set"] > 0,
 		LacksQuorum: r.lacksQuorum.getValue, LacksReserve: r.lacksReserve.getValue,
 	}
 	for _, site := range r.sites {
 		fleet.Sites = append(fleet.Sites, tracking.Site{Region: site.definition.Region, GetState: site.states.getValue})
 	}
-	orders := r.orders.listOrders()
-	orders[""] = slices.Clip(orders[""]) // The fleet has a scope even without orders, for standby calls.
-	for _, region := range slices.Sorted(maps.Keys(orders)) {
-		scope := r.buildScope(region)
-		scope.ResolveOrders(orders[region])
-		fleet.Scopes = append(fleet.Scopes, scope)
+	claims, regions := r.listClaims(), map[string]bool{"": true}
+	for _, claim := range claims {
+		regions[claim.Region] = true
+		s.writeTrace("claim %+v", claim)
 	}
-	for _, call := range s.calls.runs {
-		call.End.End = min(call.End.End, s.now)
-		fleet.AddCall(fleet.Scopes[0], call)
+	for _, region := range slices.Sorted(maps.Keys(regions)) {
+		fleet.Scopes = append(fleet.Scopes, r.buildScope(region))
 	}
+	fleet.SetClaims(claims)
 	result := fleet.Evaluate()
 	s.counts["tracked target"] += result.CheckedCount
 	for _, excuse := range result.Excuses {

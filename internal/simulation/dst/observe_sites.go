@@ -6,17 +6,12 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/tracking"
 	"zephra.example/zephra/internal/site/device/simulated"
 )
 
-const (
-	// minEfficiency is below the efficiency of every simulated battery.
-	minEfficiency = 0.8
-	// confirmationTime bounds the time from a step until the receipt of the site's next report (D3).
-	confirmationTime = 2*time.Second + responseTime
-)
+// minEfficiency is below the efficiency of every simulated battery.
+const minEfficiency = 0.8
 
 // siteObserver records what one site did, and what it could have done.
 type siteObserver struct {
@@ -24,9 +19,8 @@ type siteObserver struct {
 	center *centerObserver
 	states timeline[tracking.SiteState]
 
-	// previous, version and batteryEventCount are from the previous sample.
+	// previous and batteryEventCount are from the previous sample.
 	previous          tracking.SiteState
-	version           history.Version
 	batteryEventCount int
 	// reachedShare is the newest share that the charge has covered.
 	reachedShare units.WattHours
@@ -34,9 +28,6 @@ type siteObserver struct {
 	faultAt units.Instant
 	// hiddenUntil is the end of the lease under which the controller stopped.
 	hiddenUntil units.Instant
-	// Until unconfirmedUntil, a silence leaves the steps that sum to unconfirmedPower in doubt.
-	unconfirmedUntil units.Instant
-	unconfirmedPower units.Watts
 	// Until distrustedUntil, the controller may distrust its battery after an injected event.
 	distrustedUntil units.Instant
 }
@@ -48,7 +39,7 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 		battery.Power = 0 // None of it reaches the grid.
 	}
 	state := tracking.SiteState{
-		Power: battery.Power, IsStopped: !o.controller.isRunning(),
+		Power: battery.Power, IsStopped: !o.controller.isRunning(), Setpoint: o.applied.Setpoint,
 		Base:     max(o.applied.MakerMinimum, o.applied.ClientReserve),
 		IsLeased: o.isLeased && now < o.leaseDeadline && !o.isRetired,
 	}
@@ -61,8 +52,8 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	o.measureRange(&state, battery)
 	o.measureSilence(&state)
 	o.states.setValue(now, state)
-	o.previous, o.version, o.batteryEventCount = state, o.applied.Version, len(o.batteryEvents)
-	if o.isRetired || battery.IsFailed || battery.IsIslanded ||
+	o.previous, o.batteryEventCount = state, len(o.batteryEvents)
+	if o.isRetired || o.isOutOfService() || battery.IsFailed || battery.IsIslanded ||
 		now < o.distrustedUntil || !state.IsLeased && state.SilentSince != 0 {
 		return 0
 	}
@@ -80,7 +71,7 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 	if o.applied.Share < o.reachedShare || battery.ChargeWh >= float64(o.getTotalFloor()) {
 		o.reachedShare = o.applied.Share
 	}
-	if battery.IsFailed || battery.IsIslanded ||
+	if battery.IsFailed || battery.IsIslanded || o.isOutOfService() ||
 		o.sim.now < o.distrustedUntil {
 		state.MustCharge = state.Power < 0
 		return
@@ -93,6 +84,10 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 	}
 	state.MustCharge = limits.HeadroomWh < 0 && state.Power < 0
 	state.Range = limits.ComputeRange()
+	state.DeliverableWh, state.FreeCapacityWh = o.battery.GetNameplate().Efficiency*limits.HeadroomWh, limits.FreeCapacityWh
+	if limit := o.getExportLimit(); limit.IsSet {
+		state.Range = state.Range.LimitExport(o.load, limit.Power)
+	}
 	if envelope := o.controller.envelope; envelope != nil && envelope.Meter.Demand.IsSet {
 		state.Range = state.Range.LimitImport(o.load, envelope.Meter.Demand.Power)
 	}
@@ -104,14 +99,8 @@ func (o *siteObserver) measureSilence(state *tracking.SiteState) {
 	if state.IsStopped || slices.ContainsFunc(s.voters, hasLinkFault) {
 		o.faultAt = s.now
 	}
-	if o.previous.SilentSince == 0 && s.now > o.unconfirmedUntil {
-		o.unconfirmedPower = 0
-	}
-	step := (state.Power - o.previous.Power).Abs()
-	if step > 0 && (o.applied.Version != o.version || s.now < o.distrustedUntil) {
-		o.unconfirmedPower += step
-		o.unconfirmedUntil = s.now.Add(confirmationTime)
-	}
+	isInOutage := o.previous.IsLeased && o.center.hasRecentFault() || o.previous.HasLapsedInOutage
+	state.HasLapsedInOutage = !state.IsLeased && isInOutage && o.faultAt != s.now && !o.isRetired
 	hasRecentFault := s.now.Sub(o.faultAt) < failoverTime || o.center.hasRecentFault()
 	if !hasRecentFault || o.center.canCommand(o.controller) {
 		o.hiddenUntil = 0
@@ -123,8 +112,5 @@ func (o *siteObserver) measureSilence(state *tracking.SiteState) {
 	}
 	if s.now < o.hiddenUntil {
 		state.HiddenStopAt = cmp.Or(o.previous.HiddenStopAt, s.now)
-	}
-	if s.now < o.leaseDeadline {
-		state.StepInDoubt = o.unconfirmedPower
 	}
 }

@@ -17,6 +17,10 @@ type request struct {
 	// acceptedAt is the true time at which a leader first accepted the change.
 	acceptedAt units.Instant
 	result     *fleet.Result
+	// answeredAt is the true time at which a node first had the saved result.
+	answeredAt units.Instant
+	// answerIndex orders the results, also within one entry.
+	answerIndex int
 }
 
 func (s *simulation) submitChange(change fleet.Change) {
@@ -60,7 +64,8 @@ func (s *simulation) handleResult(result *fleet.Result) {
 		r.result = result
 		s.recordEvent("refused as "+string(result.Refusal.Code), "request %s: %s", result.Key, result.Refusal.Reason)
 	case r.result == nil:
-		r.result = result
+		s.savedCount++
+		r.result, r.answeredAt, r.answerIndex = result, s.now, s.savedCount
 		s.recordEvent("saved "+string(result.Operation), "request %s", result.Key)
 	case r.change.SetSignal != nil: // No result is kept, so a repeated value has the version of its own entry.
 	case r.result.Version != result.Version || (r.result.Refusal == nil) != (result.Refusal == nil):

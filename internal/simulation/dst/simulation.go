@@ -23,8 +23,8 @@ type Profile struct {
 	// MaxChargeTime is the highest ratio of a battery's capacity to its rated power.
 	MaxChargeTime time.Duration
 	MaxSiteCount  int
-	// ChecksTracking enables the check of true power against the orders.
-	ChecksTracking bool
+	// SkipsTracking disables the check of true power against the targets.
+	SkipsTracking bool
 }
 
 // The profiles. Batteries are faster in the shorter ones, so that they reach their floors in all three.
@@ -58,6 +58,7 @@ type simulation struct {
 	// sites is in order of creation. registered is indexed by units.SiteIndex.
 	sites, registered []*siteHost
 	requests          []*request
+	savedCount        int
 
 	log     logTruth
 	reserve reserveTruth
@@ -82,7 +83,7 @@ func requireNoError(err error) {
 func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 	return runScript(profile, seed, trace, func(s *simulation) {
 		checkTracking := func() {}
-		if profile.ChecksTracking {
+		if !profile.SkipsTracking {
 			checkTracking = s.startTracking().checkTracking
 		}
 		s.createFleet()

@@ -35,7 +35,7 @@ var (
 	profileName    = flag.String("profile", Minute.Name, "profile of TestSeeds: minute, hour or day")
 	firstSeed      = flag.Uint64("seed", 0, "first seed of TestSeeds")
 	seedCount      = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
-	checksTracking = flag.Bool("tracking", false, "check true power against the orders in every seed")
+	checksTracking = flag.Bool("tracking", true, "check true power against the targets in every seed")
 	isTraced       = flag.Bool("events", false, "print every fault, change, entry and envelope")
 )
 
@@ -47,7 +47,7 @@ func TestMain(m *testing.M) {
 // runSeeds runs count seeds from first on all processors, and returns their summed event counts.
 func runSeeds(t *testing.T, profile Profile, first, count uint64) map[string]int {
 	t.Helper()
-	profile.ChecksTracking = *checksTracking
+	profile.SkipsTracking = !*checksTracking
 	var trace io.Writer
 	if *isTraced {
 		trace = os.Stdout

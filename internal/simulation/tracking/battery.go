@@ -28,6 +28,11 @@ func (b Battery) ComputeRange() PowerRange {
 	return PowerRange{-getSustainedPower(b.FreeCapacityWh), getSustainedPower(b.HeadroomWh)}
 }
 
+// LimitExport returns the part of p that keeps the export of a building with load under limit.
+func (p PowerRange) LimitExport(load, limit units.Watts) PowerRange {
+	return PowerRange{p.Low, p.clamp(load + limit)}
+}
+
 // LimitImport returns the part of p that keeps the import of a building with load under limit, as far as possible.
 func (p PowerRange) LimitImport(load, limit units.Watts) PowerRange {
 	return PowerRange{p.clamp(load - limit), p.High}

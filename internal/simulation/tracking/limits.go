@@ -16,8 +16,14 @@ type Site struct {
 type SiteState struct {
 	Power units.Watts
 	// Range is the power that the battery's rating, its meter limits and the floors that it has reached permit.
-	Range    PowerRange
+	Range PowerRange
+	// DeliverableWh is the energy that it can give to the grid above those floors, and FreeCapacityWh what it can take.
+	DeliverableWh, FreeCapacityWh float64
+	// Setpoint is that of the site's newest envelope.
+	Setpoint units.Watts
 	IsLeased bool
+	// HasLapsedInOutage is true if the site has no lease only because the center was down.
+	HasLapsedInOutage bool
 	// Base is the higher of the maker's minimum and the client's reserve in the site's newest envelope.
 	Base units.WattHours
 	// MustCharge is true while the site recharges to a floor that the center did not raise above its charge.
@@ -29,13 +35,11 @@ type SiteState struct {
 	// HiddenStopAt is the time at which the controller stopped in this silence without leaving evidence. It is zero
 	// if it did not, and once the lease that the site then held has ended.
 	HiddenStopAt units.Instant
-	// StepInDoubt is the size of a step whose confirmation was in transit when the silence began (D3).
-	StepInDoubt units.Watts
 }
 
 // limits bounds the power of a set of sites at one time. Each range adds a restriction to the one before.
 type limits struct {
-	// feasible holds sites without a lease at their power.
+	// feasible holds sites without a lease at their power, unless an outage of the center ended that lease.
 	feasible PowerRange
 	// permitted also holds the sites that must charge.
 	permitted PowerRange
@@ -44,8 +48,10 @@ type limits struct {
 	// These bound the errors that silent sites, hidden stops and steps in doubt add to the reachable power.
 	silentError, stopError, doubt PowerRange
 	// uncontrolledFall is how far power can have just fallen at sites that do not follow the center.
-	uncontrolledFall units.Watts
-	hasLapsedLease   bool
+	uncontrolledFall           units.Watts
+	hasLapsedLease, hasContact bool
+	// silentSince is the latest start of a site's silence.
+	silentSince units.Instant
 }
 
 func (l *limits) add(other limits) {
@@ -57,66 +63,73 @@ func (l *limits) add(other limits) {
 	l.doubt = l.doubt.add(other.doubt)
 	l.uncontrolledFall += other.uncontrolledFall
 	l.hasLapsedLease = l.hasLapsedLease || other.hasLapsedLease
+	l.hasContact = l.hasContact || other.hasContact
+	l.silentSince = max(l.silentSince, other.silentSince)
 }
 
 // ComputeFeasiblePower returns the power nearest to target that the leased batteries of scope can deliver at t.
 func (f *Fleet) ComputeFeasiblePower(scope *Scope, t units.Instant, target units.Watts) units.Watts {
-	return f.computeLimits(scope, t).feasible.clamp(target)
+	return f.computeLimits(scope, t, targetAge{}).feasible.clamp(target)
 }
 
-// targetAge holds the newest times at which the targets of a site changed.
+// targetAge holds the newest times at which the targets changed.
 type targetAge struct {
-	// announcedAt is when the present targets became known, and scheduledAt when a change known in advance took place.
-	announcedAt, scheduledAt units.Instant
+	// requestedAt is the reply to the newest request, and scheduledAt the newest change that may be in a timetable.
+	requestedAt, scheduledAt units.Instant
 }
 
-// include returns the later of a and the times of scope at t.
-func (a targetAge) include(scope *Scope, t units.Instant) targetAge {
-	target := scope.findTarget(t)
-	a.announcedAt = max(a.announcedAt, target.AnnouncedAt)
-	if target.isStartUncertain {
-		a.announcedAt = max(a.announcedAt, target.Start)
+// findTargetAge returns the age at t of the targets that concern the sites of scope, without the requests sent later
+// than knownUntil. A change in one region can move the setpoints of all while the fleet has a target.
+func (f *Fleet) findTargetAge(scope *Scope, t, knownUntil units.Instant) (age targetAge) {
+	hasFleetTarget := f.Scopes[fleetIndex].findTarget(t).Kind == Active
+	for index := range f.claims {
+		claim := &f.claims[index]
+		if claim.Request.Start > t || !hasFleetTarget && claim.Region != "" && !scope.includes(claim.Region) {
+			continue
+		}
+		for _, request := range [...]Interval{claim.Request, claim.Cancellation} {
+			if request.Start <= knownUntil {
+				age.requestedAt = max(age.requestedAt, min(request.End, knownUntil))
+			} else if request.Start <= t {
+				age.scheduledAt = t
+			}
+		}
+		for _, change := range [...]Interval{claim.Start, claim.End} {
+			if claim.Request.Start < change.Start && change.Start <= t.Add(transitionTime) {
+				age.scheduledAt = max(age.scheduledAt, min(change.End, t))
+			}
+		}
 	}
-	for !target.isKnownInAdvance() && target.Start > max(0, t.Add(-leaseDuration)) {
-		target = scope.findTarget(target.Start - 1)
-	}
-	if target.isKnownInAdvance() {
-		a.scheduledAt = max(a.scheduledAt, target.Start)
-	}
-	return a
+	return age
 }
 
 // computeLimits sums the limits of the scope's sites. In the fleet, a region with a target is held at that target.
-func (f *Fleet) computeLimits(scope *Scope, t units.Instant) (total limits) {
-	age := targetAge{}.include(scope, t)
+func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (total limits) {
 	heldRegions := map[string]bool{}
 	for _, region := range f.Scopes {
-		if region.Region == "" {
-			// A change of the fleet's target may be in the timetables of any region.
-			age.scheduledAt = age.include(region, t).scheduledAt
-		}
-		if scope.Region != "" || region == scope {
+		if region == scope || !scope.includes(region.Region) {
 			continue
 		}
-		age = age.include(region, t)
-		target, isAmbiguous := region.findTarget(t), region.findCandidates(t) != nil
-		if target.Kind != Active && !isAmbiguous {
+		possible := f.listPossibleTargets(region, t, t)
+		if len(possible.powers) == 0 {
 			continue
 		}
-		if isAmbiguous {
-			target.Power = region.getPower(t)
+		// If the region's target is in doubt, the center may hold it at any of them.
+		held := region.findTarget(t).getRange()
+		if possible.mayBeIdle || len(possible.powers) > 1 {
+			held = newPoint(region.getPower(t))
 		}
-		regional := f.computeLimits(region, t)
+		regional := f.computeLimits(region, t, age)
 		for _, bound := range []*PowerRange{&regional.feasible, &regional.permitted, &regional.reachable} {
-			*bound = newPoint(bound.clamp(target.Power))
+			*bound = bound.clampRange(held)
 		}
 		total.add(regional)
 		heldRegions[region.Region] = true
 	}
 	isEnding := scope.findTarget(t).Kind == Ending
 	for _, site := range f.Sites {
-		if site.Region == scope.Region || scope.Region == "" && !heldRegions[site.Region] {
-			l := site.computeLimits(t, age)
+		if scope.includes(site.Region) && !heldRegions[site.Region] {
+			l := f.computeSiteLimits(site, t, age)
 			if isEnding {
 				// Without a target, no site offsets the power that another cannot stop.
 				l.permitted, l.reachable = newPoint(l.permitted.clamp(0)), newPoint(l.reachable.clamp(0))
@@ -133,11 +146,11 @@ const leaseDuration = 30 * time.Second
 // transitionTime bounds how long before or after its start a change known in advance is under way.
 const transitionTime = time.Second
 
-func (s Site) computeLimits(t units.Instant, age targetAge) limits {
+func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits {
 	state := s.GetState(t)
 	actual := newPoint(state.Power)
-	l := limits{feasible: actual, permitted: actual}
-	if state.IsLeased {
+	l := limits{feasible: actual, permitted: actual, silentSince: state.SilentSince}
+	if state.IsLeased || state.HasLapsedInOutage {
 		l.feasible = state.Range.include(state.Power)
 	}
 	if !state.MustCharge {
@@ -148,13 +161,14 @@ func (s Site) computeLimits(t units.Instant, age targetAge) limits {
 		l.uncontrolledFall = max(0, max(0, s.GetState(t.Add(-MaxOffTarget)).Power)-state.Power)
 	}
 	if state.SilentSince == 0 {
+		l.hasContact = l.feasible != actual
 		return l
 	}
 
 	// assigned is what the site's lease may ask of it now.
 	before := s.GetState(state.SilentSince - 1)
 	assigned := newPoint(before.Power)
-	isNew := age.announcedAt > state.SilentSince.Add(-MaxOffTarget)
+	isNew := age.requestedAt > state.SilentSince.Add(-f.ResponseTime)
 	isInTimetable := age.scheduledAt > state.SilentSince.Add(-transitionTime)
 	if isInTimetable {
 		assigned = before.Range.include(before.Power)
@@ -162,11 +176,12 @@ func (s Site) computeLimits(t units.Instant, age targetAge) limits {
 	// A lease that began in the silence came through a slow link, with a setpoint for an earlier time.
 	hasLateLease := t.Sub(state.SilentSince) > leaseDuration
 	hasRecharged := before.MustCharge && !state.MustCharge
+	isIdle := state.IsStopped || !state.IsLeased
 	switch {
-	case isNew || hasLateLease || (state.IsStopped || hasRecharged) && !isInTimetable:
+	case isNew || hasLateLease || (isIdle || hasRecharged) && !isInTimetable:
 		l.reachable = actual
 	case isInTimetable:
-		if state.IsStopped {
+		if isIdle {
 			l.reachable = actual
 		}
 		l.silentError = PowerRange{min(0, l.reachable.High-assigned.High), max(0, l.reachable.Low-assigned.Low)}
@@ -176,15 +191,30 @@ func (s Site) computeLimits(t units.Instant, age targetAge) limits {
 	default:
 		l.reachable = newPoint(l.permitted.clamp(before.Power))
 	}
-	l.doubt = PowerRange{-state.StepInDoubt, state.StepInDoubt}
-	if state.MustCharge && state.Base > before.Base {
-		// The site heard of a higher floor of its own and charges for it, but the center cannot know that it did.
+	if state.IsLeased {
+		step := f.measureStepInDoubt(s, state.SilentSince)
+		l.doubt = PowerRange{-step, step}
+	}
+	if state.MustCharge && (state.Base > before.Base || !before.MustCharge && before.Range == PowerRange{}) {
+		// The site charges for a floor of its own that it learned of, or that returned with the grid, in the silence.
 		l.silentError.Low += state.Power - max(0, assigned.High)
 	}
-	l.hasLapsedLease = !isNew && !state.IsLeased
+	l.hasLapsedLease = state.HasLapsedInOutage || !isNew && !state.IsLeased
 	if state.HiddenStopAt != 0 {
 		assigned = assigned.include(s.GetState(state.HiddenStopAt - 1).Power)
 		l.stopError = PowerRange{state.Power - assigned.High, state.Power - assigned.Low}.include(0)
 	}
 	return l
+}
+
+// measureStepInDoubt returns the size of the site's steps in the last round trip before silentSince. Whether their
+// acknowledgements and the answers to those arrived cannot be known (D3).
+func (f *Fleet) measureStepInDoubt(s Site, silentSince units.Instant) units.Watts {
+	first := s.GetState(silentSince.Add(-f.RoundTrip))
+	middle, last := s.GetState(silentSince.Add(-f.RoundTrip/2)), s.GetState(silentSince.Add(-f.OnsetError/2))
+	// Only an envelope makes a step after that, so a battery that stops with the fault leaves nothing in doubt.
+	powers := newPoint(first.Power).include(middle.Power).include(last.Power)
+	setpoints := newPoint(first.Setpoint).include(middle.Setpoint).include(last.Setpoint).
+		include(s.GetState(silentSince.Add(f.OnsetError)).Setpoint)
+	return max(powers.High-powers.Low, setpoints.High-setpoints.Low)
 }

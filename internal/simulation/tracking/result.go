@@ -73,7 +73,7 @@ func (r *Result) Summarize(window Interval) (figures Figures) {
 			continue
 		}
 		figures.Settling = append(figures.Settling, sample.duration)
-		if sample.target.isKnownInAdvance() {
+		if sample.target.isKnownInAdvance {
 			figures.KnownSettling = append(figures.KnownSettling, sample.duration)
 		}
 	}

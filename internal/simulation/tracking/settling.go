@@ -15,20 +15,20 @@ type settling struct {
 	duration time.Duration
 }
 
-// boundary is an event, or a change of target in any scope.
+// boundary is an event, or a change of the scope's own target.
 type boundary struct {
 	time             units.Instant
 	isKnownInAdvance bool
 }
 
-func (f *Fleet) listBoundaries() []boundary {
+func (f *Fleet) listBoundaries(scope *Scope) []boundary {
 	boundaries := []boundary{{time: f.End}}
 	for _, t := range f.Events {
 		boundaries = append(boundaries, boundary{time: t})
 	}
-	for _, scope := range f.Scopes {
-		for _, target := range scope.Targets {
-			boundaries = append(boundaries, boundary{target.Start, target.isKnownInAdvance()})
+	for _, target := range scope.Targets {
+		if !target.isContinuation {
+			boundaries = append(boundaries, boundary{target.Start, target.isKnownInAdvance})
 		}
 	}
 	slices.SortFunc(boundaries, func(x, y boundary) int { return cmp.Compare(x.time, y.time) })
@@ -69,9 +69,22 @@ func (p *period) findSettlingTime(offTarget []spanGroup, boundaries []boundary) 
 	return Never
 }
 
+// joinContinuations returns one period for each change of target.
+func joinContinuations(periods []period) (joined []period) {
+	for _, p := range periods {
+		if p.target.isContinuation {
+			joined[len(joined)-1].End = p.End
+		} else {
+			joined = append(joined, p)
+		}
+	}
+	return joined
+}
+
 // measureSettling visits the periods newest first, because an unsettled change runs on until its successor is met.
 func (f *Fleet) measureSettling(scope *Scope, periods []period, offTarget []spanGroup) (settlings []settling) {
-	boundaries := f.listBoundaries()
+	boundaries := f.listBoundaries(scope)
+	periods = joinContinuations(periods)
 	var settledAt units.Instant
 	for index, p := range slices.Backward(periods) {
 		if index+1 == len(periods) || periods[index+1].Start > p.End {
@@ -79,12 +92,13 @@ func (f *Fleet) measureSettling(scope *Scope, periods []period, offTarget []span
 		}
 		settledAt = min(settledAt, p.findSettlingTime(offTarget, boundaries))
 		feasibleAt := p.Start
-		if slices.Contains(f.callStarts, p.Start) { // A standby call becomes feasible by lowering floors.
+		isStartingCall := func(c Claim) bool { return c.Kind == Call && c.Start.Start == p.Start }
+		if slices.ContainsFunc(f.claims, isStartingCall) { // A standby call becomes feasible by lowering floors.
 			feasibleAt = min(p.Start.Add(MaxOffTarget), p.End)
 		}
 		shortfall := f.ComputeFeasiblePower(scope, feasibleAt, p.target.Power) - p.target.Power
 		if shortfall.Abs() <= scope.getTolerance(p.target.Power) {
-			departure := boundary{p.Start, p.target.isKnownInAdvance()}.findDeparture(offTarget)
+			departure := boundary{p.Start, p.target.isKnownInAdvance}.findDeparture(offTarget)
 			settlings = append(settlings, settling{p.target, max(settledAt.Sub(p.Start), p.Start.Sub(departure))})
 		}
 	}

@@ -81,12 +81,12 @@ func (f *Fleet) findOtherClaim(scope *Scope, t units.Instant) units.Instant {
 		return t
 	}
 	first := Never
-	for _, other := range f.Scopes {
-		for _, preparation := range other.preparations {
-			if preparation.End > t {
-				first = min(first, max(preparation.Start, t))
-			}
+	for _, claim := range f.claims {
+		if end := min(claim.Start.End, claim.getEnd()); end > max(t, claim.Request.Start) {
+			first = min(first, max(claim.Request.Start, t))
 		}
+	}
+	for _, other := range f.Scopes {
 		if (other.Region == "") == (scope.Region == "") {
 			continue
 		}
@@ -132,13 +132,13 @@ func (f *Fleet) measureSpans(scope *Scope, periods []period) (spans []span) {
 			case last < 0 || spans[last].End < p.Start:
 				expected = newPoint(0).include(power)
 			case !spans[last].isOff:
-				expected = newPoint(0).include(spans[last].period.target.Power)
+				expected = spans[last].period.target.getRange().include(0)
 			}
-			expected = expected.include(p.target.Power)
+			expected = expected.cover(p.target.getRange())
 			spans = appendSpans(spans, span{
 				Interval: part, period: p, power: power, lowestPower: power, overshoot: expected.getDistance(power),
-				isOff:       (power - p.target.Power).Abs() > tolerance,
-				isImporting: p.target.Power > 0 && power < -scope.getTolerance(0),
+				isOff:       p.target.getRange().getDistance(power) > tolerance,
+				isImporting: p.target.getRange().Low > 0 && power < -scope.getTolerance(0),
 			})
 		}
 	}
@@ -168,7 +168,7 @@ func appendSpans(spans []span, next span) []span {
 		last.End = min(next.End, last.Start.Add(maxDuration))
 		last.lowestPower = min(last.lowestPower, next.power)
 		last.overshoot = max(last.overshoot, next.overshoot)
-		powerError := (next.power - next.period.target.Power).Abs()
+		powerError := next.period.target.getRange().getDistance(next.power)
 		last.errorWattSeconds += float64(powerError) * last.End.Sub(next.Start).Seconds()
 		next.Start = last.End
 	}

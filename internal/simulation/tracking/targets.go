@@ -1,131 +1,135 @@
 package tracking
 
 import (
-	"cmp"
 	"slices"
-	"sort"
 
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// Source names a sequence of orders that replace each other. A scope's target is its active order, or else the sum of
-// its schedules, plus its signal (D4).
-type Source int
+// scopeDemands holds the sum of one scope's claims of each ClaimKind.
+type scopeDemands [Call + 1]demand
 
-// Values of Source. Each further schedule of a scope takes the next value.
-const (
-	OrderSource Source = iota
-	SignalSource
-	FirstScheduleSource
-)
+// getTraded returns the scope's order, or else its schedules, plus its signal (D4).
+func (d *scopeDemands) getTraded() demand {
+	return d[Order].selectByActivity(d[Order].getActive(), d[Sale]).add(d[Signal])
+}
 
-// ResolveOrders sets Targets from the scope's orders. Where the sender cannot know which of several targets is in
-// effect, the one nearest to Power is.
-func (s *Scope) ResolveOrders(orders []Order) {
-	for _, order := range orders {
-		if end := min(order.Start.End, order.End.End); end > order.AnnouncedAt {
-			s.preparations = append(s.preparations, Interval{order.AnnouncedAt, end})
+// position holds the demands of each element of Fleet.Scopes at one time.
+type position []scopeDemands
+
+func (f *Fleet) collectDemands(getDemand func(*source) demand) position {
+	p := make(position, len(f.Scopes))
+	for index, scope := range f.Scopes {
+		p[index] = scopeDemands{idle, idle, idle, idle}
+		for _, s := range scope.sources {
+			kind := s.claims[0].Kind
+			p[index][kind] = p[index][kind].add(getDemand(s))
 		}
 	}
-	slices.SortStableFunc(orders, func(x, y Order) int { return cmp.Compare(x.Start.Start, y.Start.Start) })
-	times, sources := []units.Instant{Never}, make([]source, FirstScheduleSource)
-	for index, order := range orders {
-		times = append(times, order.Start.Start, order.Start.End, order.End.Start, order.End.End, order.FailedAt)
-		sources = append(sources, make([]source, max(int(order.Source)+1-len(sources), 0))...)
-		sources[order.Source].future = append(sources[order.Source].future, &orders[index])
+	return p
+}
+
+// resolveTarget applies D4 and D5, and is the only code that does. It returns the target of the scope at scopeIndex,
+// and what the fleet's own claims may add to that in a region.
+//
+// The fleet's schedules, signal and calls come on top of the regions' targets, whereas its order includes them. A call
+// outranks trades, so during one only the scopes that discharge keep their targets.
+func (p position) resolveTarget(scopeIndex int) (target demand, addition PowerRange) {
+	fleet := &p[fleetIndex]
+	call, order := fleet[Call], fleet[Order]
+	unordered := fleet[Sale].add(fleet[Signal])
+	if scopeIndex != fleetIndex {
+		traded, added := p[scopeIndex].getTraded(), order.selectByActivity(fleet[Signal], unordered)
+		addition = call.selectByActivity(added.getDischarge(idle).add(call), added).getHull().include(0)
+		return call.selectByActivity(traded.getDischarge(idle), traded), addition
+	}
+	regions, regionalDischarge := idle, idle
+	for index := fleetIndex + 1; index < len(p); index++ {
+		traded := p[index].getTraded()
+		regions, regionalDischarge = regions.add(traded), regionalDischarge.add(traded.getDischarge(idle))
+	}
+	ordered := order.getActive().add(fleet[Signal])
+	traded := order.selectByActivity(ordered, unordered.selectByActivity(unordered.getActive().add(regions), idle))
+	discharge := order.selectByActivity(
+		ordered.getDischarge(regionalDischarge), unordered.getDischarge(idle).add(regionalDischarge))
+	return call.selectByActivity(call.getActive().add(discharge), traded), PowerRange{}
+}
+
+// sumByKind returns, for each kind, the summed charging and the summed discharging claims within a scope.
+// A schedule that an order displaces is left out.
+func (p position) sumByKind(scopeIndex int) (sums [Call + 1]PowerRange) {
+	for index := range p {
+		for kind, d := range p[index] {
+			isDisplaced := ClaimKind(kind) == Sale && !p[index][Order].mayBeIdle
+			if (scopeIndex == fleetIndex || scopeIndex == index) && !isDisplaced {
+				sums[kind] = sums[kind].add(d.getHull().include(0))
+			}
+		}
+	}
+	return sums
+}
+
+func (f *Fleet) getRequested(t units.Instant) position {
+	return f.collectDemands(func(s *source) demand { return s.getRequested(t) })
+}
+
+// listPossibleTargets returns the powers that may be right for scope at t, if the sites surely know only the requests
+// that were answered by knownUntil.
+func (f *Fleet) listPossibleTargets(scope *Scope, t, knownUntil units.Instant) demand {
+	p := f.collectDemands(func(s *source) demand { return s.getPossible(t, knownUntil) })
+	target, addition := p.resolveTarget(scope.index)
+	return target.selectByActivity(target.getActive().add(demand{powers: []PowerRange{addition}}), idle)
+}
+
+// SetClaims derives the timeline of every scope from the requests alone. Scopes must hold the fleet, and then each
+// region that has a claim. It sorts claims, and keeps them.
+func (f *Fleet) SetClaims(claims []Claim) {
+	f.claims = claims
+	sources := groupClaims(claims)
+	for index, scope := range f.Scopes {
+		scope.index = index
+		isElsewhere := func(s *source) bool { return s.claims[0].Region != scope.Region }
+		scope.sources = slices.DeleteFunc(slices.Clone(sources), isElsewhere)
+	}
+	// isSudden holds the times at which a request takes effect as soon as it is sent or answered.
+	isSudden := map[units.Instant]bool{}
+	var times []units.Instant
+	for _, claim := range claims {
+		times = append(times, claim.Start.Start, claim.getEnd())
+		isSudden[claim.Cancellation.Start] = true
+		isSudden[claim.Request.Start] = isSudden[claim.Request.Start] || claim.Start.Start == claim.Request.Start
+		isSudden[claim.Request.End] = isSudden[claim.Request.End] || claim.IsRefused
 	}
 	slices.Sort(times)
-	times = slices.Compact(times)
-	current := candidate{states: make([]orderState, len(sources))}
-	for index, t := range times[:len(times)-1] {
-		candidates := listCandidates(sources, t)
-		window := Interval{t, times[index+1]}
-		if len(candidates) > 1 {
-			s.ambiguities = append(s.ambiguities, ambiguity{window, candidates})
+	for _, t := range slices.Compact(times) {
+		if t >= f.End {
+			break
 		}
-		for part, power := range s.IteratePower(window) {
-			nearest := s.selectCandidate(candidates, power)
-			if !slices.Equal(nearest.states, current.states) {
-				s.Targets = append(s.Targets, nearest.newTarget(current, part.Start))
-				current = nearest
+		p := f.getRequested(t)
+		for _, scope := range f.Scopes {
+			power, addition := p.resolveTarget(scope.index)
+			next := Target{Start: t, isKnownInAdvance: !isSudden[t]}
+			if !power.mayBeIdle {
+				next.Kind, next.Power, next.addition = Active, power.powers[0].Low, addition
 			}
+			scope.appendTarget(next)
 		}
 	}
 }
 
-// candidate is a possible state of a scope.
-type candidate struct {
-	// states is indexed by Source. A schedule that an order hides has the zero value.
-	states   []orderState
-	isActive bool
-	power    units.Watts
-}
-
-// ambiguity is a time in which the sender cannot know which candidate is in effect.
-type ambiguity struct {
-	Interval
-	candidates []candidate
-}
-
-// findCandidates returns nil if the scope's target at t is certain.
-func (s *Scope) findCandidates(t units.Instant) []candidate {
-	index := sort.Search(len(s.ambiguities), func(index int) bool { return s.ambiguities[index].End > t })
-	if index == len(s.ambiguities) || s.ambiguities[index].Start > t {
-		return nil
-	}
-	return s.ambiguities[index].candidates
-}
-
-// listCandidates advances sources to t, and returns every combination of their states, newest first.
-func listCandidates(sources []source, t units.Instant) []candidate {
-	candidates := []candidate{{}}
-	for index := range sources {
-		var extended []candidate
-		states := sources[index].advanceTo(t)
-		for _, partial := range candidates {
-			if Source(index) >= FirstScheduleSource && partial.states[OrderSource].isActive {
-				extended = append(extended, partial.addState(orderState{}))
-				continue
-			}
-			for _, state := range states {
-				extended = append(extended, partial.addState(state))
-			}
+// appendTarget skips a target that repeats the last one, and makes the first one after an active target its ending.
+func (s *Scope) appendTarget(next Target) {
+	last := s.findTarget(next.Start)
+	switch {
+	case next.Kind != Active && last.Kind != Active:
+		return
+	case next.Kind != Active:
+		next.Kind = Ending
+	case last.Kind == Active && last.Power == next.Power:
+		if last.addition == next.addition {
+			return
 		}
-		candidates = extended
+		next.isContinuation = true
 	}
-	return candidates
-}
-
-func (c candidate) addState(state orderState) candidate {
-	c.states = append(slices.Clip(c.states), state)
-	if state.isActive {
-		c.isActive = true
-		c.power += state.order.Power
-	}
-	return c
-}
-
-// selectCandidate returns the active candidate that is nearest to power. If power misses it, and the scope may have no
-// target, it has none.
-func (s *Scope) selectCandidate(candidates []candidate, power units.Watts) candidate {
-	getExcess := func(c candidate) units.Watts {
-		if !c.isActive {
-			return 0
-		}
-		return (c.power - power).Abs() - s.getTolerance(c.power)
-	}
-	return slices.MinFunc(candidates, func(x, y candidate) int { return cmp.Compare(getExcess(x), getExcess(y)) })
-}
-
-// newTarget returns the change from previous to c, which differ, at t. The first source that changed announced it.
-func (c candidate) newTarget(previous candidate, t units.Instant) Target {
-	index := 0
-	for c.states[index] == previous.states[index] {
-		index++
-	}
-	target := c.states[index].newTarget(previous.states[index], t)
-	if c.isActive {
-		target.Kind, target.Power = Active, c.power
-	}
-	return target
+	s.Targets = append(s.Targets, next)
 }

@@ -21,19 +21,25 @@ const (
 	// The tolerance is targetTolerance of the target, and at least ratedTolerance of the scope's rated power.
 	targetTolerance = 0.01
 	ratedTolerance  = 0.0005
+
+	fleetIndex = 0
 )
 
 // Fleet is the record of one run.
 type Fleet struct {
 	// End is the end of the evaluated time.
 	End units.Instant
-	// Scopes has one element for the fleet, if it ever has a target, and one for each region that does.
+	// Scopes has the fleet at fleetIndex, and then each region that ever has a target.
 	Scopes []*Scope
 	Sites  []Site
-	// Events are the times at which the run applied or undid an action. Settling is judged up to the next one.
+	// Events are the times at which the run applied or undid an action that is no claim. Settling is judged up to the
+	// next one.
 	Events []units.Instant
 	// ResponseTime is the time that the run's network needs to carry a new target to the batteries.
 	ResponseTime time.Duration
+	// RoundTrip bounds the time from a site's step until the answer to its acknowledgement. OnsetError bounds the time
+	// from SiteState.SilentSince until the last message has arrived.
+	RoundTrip, OnsetError time.Duration
 	// HasPlans is true if sites may have a power of their own while no target applies to them.
 	HasPlans bool
 	// LacksQuorum reports whether the run's faults prevent a quorum at a time.
@@ -41,7 +47,7 @@ type Fleet struct {
 	// LacksReserve reports whether the commitment can be restored only by charging at a time.
 	LacksReserve func(units.Instant) bool
 
-	callStarts []units.Instant
+	claims []Claim
 }
 
 // Scope is the fleet or one region.
@@ -51,13 +57,15 @@ type Scope struct {
 	RatedPower units.Watts
 	// Power is the summed true power of the scope's batteries, by time. It is zero before the first step.
 	Power []Step
-	// Targets is the timeline of targets, by Start. Each lasts until the next. See ResolveOrders.
+	// Targets is the timeline of targets, by Start. Each lasts until the next. See Fleet.SetClaims.
 	Targets []Target
 
-	ambiguities []ambiguity // by time
-	// preparations are the times from the announcement of a future order to its start.
-	preparations []Interval
+	index   int
+	sources []*source
 }
+
+// includes reports whether the scope has the sites of region. The empty region is the whole fleet.
+func (s *Scope) includes(region string) bool { return s.Region == "" || s.Region == region }
 
 // Step is the power from Time until the next step.
 type Step struct {
@@ -82,13 +90,17 @@ const (
 type Target struct {
 	Kind  TargetKind
 	Power units.Watts
-	// AnnouncedAt is the scheduled send time of the request. It precedes Start for a change known in advance.
-	AnnouncedAt, Start units.Instant
-	// isStartUncertain is true if sites may have been told a different Start.
-	isStartUncertain bool
+	Start units.Instant
+
+	// addition bounds the part of the fleet's own claims that a region may carry on top of Power.
+	addition         PowerRange
+	isKnownInAdvance bool
+	// isContinuation is true if only addition differs from the previous target. That is no change of target.
+	isContinuation bool
 }
 
-func (t Target) isKnownInAdvance() bool { return t.AnnouncedAt < t.Start }
+// getRange returns the powers that meet the target exactly.
+func (t Target) getRange() PowerRange { return newPoint(t.Power).add(t.addition) }
 
 // Interval is the time from Start to End.
 type Interval struct{ Start, End units.Instant }
@@ -110,6 +122,15 @@ func (p PowerRange) getDistance(power units.Watts) units.Watts { return (power -
 
 func (p PowerRange) add(other PowerRange) PowerRange {
 	return PowerRange{p.Low + other.Low, p.High + other.High}
+}
+
+func (p PowerRange) cover(other PowerRange) PowerRange {
+	return p.include(other.Low).include(other.High)
+}
+
+// clampRange returns the powers within p that are nearest to those of other.
+func (p PowerRange) clampRange(other PowerRange) PowerRange {
+	return PowerRange{p.clamp(other.Low), p.clamp(other.High)}
 }
 
 func (p PowerRange) include(power units.Watts) PowerRange {

@@ -17,31 +17,32 @@ func getInstant(seconds float64) units.Instant {
 	return units.Instant(time.Duration(seconds * float64(time.Second)).Round(time.Microsecond))
 }
 
-func newOrder(seconds float64, power units.Watts) Order {
+func newOrder(seconds float64, power units.Watts) Claim {
 	t := getInstant(seconds)
-	return Order{Power: power, AnnouncedAt: t, Start: Interval{t, t}, End: Interval{Never, Never}}
+	return Claim{Power: power, Request: Interval{t, t}, Start: Interval{t, t}, End: Interval{Never, Never}}
 }
 
 // newFleet returns 20 s of one leased site that is rated at 10,000 W. Each of steps is a time in seconds and a power.
-func newFleet(orders []Order, steps ...[2]float64) *Fleet {
+func newFleet(orders []Claim, steps ...[2]float64) *Fleet {
 	scope := &Scope{RatedPower: 10_000}
 	for _, step := range steps {
 		scope.Power = append(scope.Power, Step{getInstant(step[0]), units.Watts(step[1])})
 	}
-	scope.ResolveOrders(orders)
 	getState := func(t units.Instant) SiteState {
 		rated := PowerRange{-scope.RatedPower, scope.RatedPower}
 		return SiteState{Power: scope.getPower(t), Range: rated, IsLeased: true}
 	}
 	returnFalse := func(units.Instant) bool { return false }
-	return &Fleet{
+	fleet := &Fleet{
 		End: getInstant(21), Scopes: []*Scope{scope}, Sites: []Site{{Region: "north", GetState: getState}},
 		ResponseTime: 100 * time.Millisecond, LacksQuorum: returnFalse, LacksReserve: returnFalse,
 	}
+	fleet.SetClaims(orders)
+	return fleet
 }
 
 func TestFigures(t *testing.T) {
-	orders := []Order{newOrder(1, 1000), newOrder(11, 12_000), newOrder(16, 2000)}
+	orders := []Claim{newOrder(1, 1000), newOrder(11, 12_000), newOrder(16, 2000)}
 	power := [][2]float64{{1.1, 1000}, {1.2, 1500}, {2, 1005}, {11, 10_000}, {16.5, 2000}}
 	result := newFleet(orders, power...).Evaluate()
 	figures := result.Summarize(wholeRun)
@@ -56,55 +57,57 @@ func TestFigures(t *testing.T) {
 }
 
 func TestSettlingEndsAtTheNextEvent(t *testing.T) {
-	fleet := newFleet([]Order{newOrder(1, 1000)}, [][2]float64{{1.1, 1000}, {9, 0}, {10, 1000}}...)
+	fleet := newFleet([]Claim{newOrder(1, 1000)}, [][2]float64{{1.1, 1000}, {9, 0}, {10, 1000}}...)
 	assert.Equal(t, []time.Duration{9 * time.Second}, fleet.Evaluate().Summarize(wholeRun).Settling)
 	fleet.Events = []units.Instant{getInstant(1.05), getInstant(8)}
 	assert.Equal(t, []time.Duration{100 * time.Millisecond}, fleet.Evaluate().Summarize(wholeRun).Settling)
 }
 
 func TestUnsettledChangeRunsOnUntilItsSuccessorIsMet(t *testing.T) {
-	fleet := newFleet([]Order{newOrder(1, 1000), newOrder(2, 2000)}, [2]float64{3, 2000})
+	fleet := newFleet([]Claim{newOrder(1, 1000), newOrder(2, 2000)}, [2]float64{3, 2000})
 	assert.Equal(t, []time.Duration{time.Second, 2 * time.Second}, fleet.Evaluate().Summarize(wholeRun).Settling)
 }
 
 func TestKnownChangeCountsEarlyLikeLate(t *testing.T) {
 	order := newOrder(5, 1000)
-	order.AnnouncedAt, order.End = getInstant(2), Interval{getInstant(10), getInstant(10)}
-	fleet := newFleet([]Order{newOrder(1, 3000), order}, [][2]float64{{1.1, 3000}, {4.8, 1000}, {10.3, 0}}...)
+	order.Request = Interval{getInstant(2), getInstant(2)}
+	order.End = Interval{getInstant(10), getInstant(10)}
+	fleet := newFleet([]Claim{newOrder(1, 3000), order}, [][2]float64{{1.1, 3000}, {4.8, 1000}, {10.3, 0}}...)
 	figures := fleet.Evaluate().Summarize(wholeRun)
 	assert.Equal(t, []time.Duration{200 * time.Millisecond, 300 * time.Millisecond}, figures.KnownSettling)
 	assert.Equal(t, 100*time.Millisecond, figures.Settling[0])
 }
 
 func TestViolations(t *testing.T) {
-	held := []Order{newOrder(1, 1000)}
+	held := []Claim{newOrder(1, 1000)}
 	limited, unknown, refused := newOrder(1, 1000), newOrder(5, 2000), newOrder(5, 2000)
 	limited.End = Interval{getInstant(5), getInstant(8)}
-	unknown.FailedAt, unknown.IsUnknown, refused.FailedAt = getInstant(6), true, getInstant(6)
+	unknown.Request.End, unknown.IsUnknown = getInstant(6), true
+	refused.Request.End, refused.IsRefused = getInstant(6), true
 	for name, c := range map[string]struct {
 		expected string
-		orders   []Order
+		orders   []Claim
 		power    [][2]float64
 	}{
 		"off for 3 s":               {"", held, [][2]float64{{4, 990}}},
 		"off for over 3 s":          {"off a feasible", held, [][2]float64{{4.01, 1000}}},
 		"just outside tolerance":    {"off a feasible", held, [][2]float64{{1, 989}}},
 		"passes through the target": {"off a feasible", held, [][2]float64{{3, 1000}, {3.01, 2000}, {5, 1000}}},
-		"infeasible target":         {"", []Order{newOrder(1, 12_000)}, [][2]float64{{1, 10_000}}},
+		"infeasible target":         {"", []Claim{newOrder(1, 12_000)}, [][2]float64{{1, 10_000}}},
 		"import":                    {"imported", held, [][2]float64{{1, 1000}, {9, -100}, {9.2, 1000}}},
-		"import while infeasible":   {"imported", []Order{newOrder(1, 12_000)}, [][2]float64{{9, -100}, {10, 0}}},
+		"import while infeasible":   {"imported", []Claim{newOrder(1, 12_000)}, [][2]float64{{9, -100}, {10, 0}}},
 		"import of the previous order": {
-			"", []Order{newOrder(1, -1000), newOrder(9, 1000)}, [][2]float64{{1, -1000}, {11, 1000}},
+			"", []Claim{newOrder(1, -1000), newOrder(9, 1000)}, [][2]float64{{1, -1000}, {11, 1000}},
 		},
-		"ends within its bounds":      {"", []Order{limited}, [][2]float64{{1, 1000}, {5, 0}}},
-		"outlasts its end":            {"off a feasible", []Order{limited}, [][2]float64{{1, 1000}, {11.1, 0}}},
-		"unknown order never applies": {"", []Order{held[0], unknown}, [][2]float64{{1, 1000}}},
-		"unknown order applies late":  {"", []Order{held[0], unknown}, [][2]float64{{1, 1000}, {12, 2000}}},
+		"ends within its bounds":      {"", []Claim{limited}, [][2]float64{{1, 1000}, {5, 0}}},
+		"outlasts its end":            {"off a feasible", []Claim{limited}, [][2]float64{{1, 1000}, {11.1, 0}}},
+		"unknown order never applies": {"", []Claim{held[0], unknown}, [][2]float64{{1, 1000}}},
+		"unknown order applies late":  {"", []Claim{held[0], unknown}, [][2]float64{{1, 1000}, {12, 2000}}},
 		"neither order applies": {
-			"off a feasible", []Order{held[0], unknown}, [][2]float64{{1, 1000}, {12, 1500}},
+			"off a feasible", []Claim{held[0], unknown}, [][2]float64{{1, 1000}, {12, 1500}},
 		},
 		"refused order applies anyway": {
-			"off a feasible", []Order{held[0], refused}, [][2]float64{{1, 1000}, {12, 2000}},
+			"off a feasible", []Claim{held[0], refused}, [][2]float64{{1, 1000}, {12, 2000}},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -123,7 +126,7 @@ func TestFiguresEqualThoseOfSampling(t *testing.T) {
 	const sampleInterval = 10 * time.Millisecond
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		var orders []Order
+		var orders []Claim
 		var steps [][2]float64
 		var target, power units.Watts
 		var offTarget time.Duration

@@ -18,6 +18,12 @@ const (
 	SiteFloor Reason = "site_floor"
 	// Commitment: free charge cannot restore the commitment, which outranks an order.
 	Commitment Reason = "commitment"
+	// HigherClaim: sales or calls need all the energy that is left, and outrank the missing power.
+	HigherClaim Reason = "higher_claim"
+	// CallBehind: a standby call has had less than its energy, and makes up for that.
+	CallBehind Reason = "call_behind"
+	// UnknownOutcome: the sender cannot know whether a request is in effect, and power is right for the other case.
+	UnknownOutcome Reason = "unknown_outcome"
 	// NoQuorum and NoContact: the target needs a new setpoint at sites that cannot receive one.
 	NoQuorum  Reason = "no_quorum"
 	NoContact Reason = "no_contact"
@@ -25,7 +31,7 @@ const (
 	LapsedLease Reason = "lapsed_lease"
 	// HiddenStop: the error is at most the power of controllers that stopped without evidence, within their leases.
 	HiddenStop Reason = "stop_without_evidence"
-	// ReceiptInTransit: the error is at most the steps that were being confirmed when contact ended.
+	// ReceiptInTransit: the error is at most the steps of the last round trip before contact ended.
 	ReceiptInTransit Reason = "receipt_in_transit"
 	// Replaced: the target was replaced within Fleet.ResponseTime.
 	Replaced Reason = "replaced"
@@ -44,42 +50,20 @@ type Violation struct {
 	Detail string
 }
 
-// classifySpan decides whether the target of s, which is off target, is feasible, and finds its excuses. Of several
-// possible targets, it takes the first that explains the power.
+// classifySpan decides whether the target of s, which is off target, is feasible, and finds its excuses.
 func (f *Fleet) classifySpan(scope *Scope, s *span) {
-	l := f.computeLimits(scope, s.Start)
-	candidates := scope.findCandidates(s.Start)
-	if slices.ContainsFunc(candidates, func(c candidate) bool { return c.isActive && c.power < 0 }) {
-		s.isImporting = false
+	t, target := s.Start, s.period.target.getRange()
+	tolerance := scope.getTolerance(s.period.target.Power)
+	l := f.computeLimits(scope, t, f.findTargetAge(scope, t, t))
+	s.isInfeasible = l.feasible.getDistance(target.clamp(l.feasible.Low)) > tolerance
+	if s.isInfeasible && !s.isImporting {
+		return
 	}
-	f.explainPower(scope, s, s.period.target.Power, l)
-	for _, c := range candidates {
-		if c.isActive && s.excuse == "" && !s.isInfeasible {
-			f.explainPower(scope, s, c.power, l)
-		}
+	s.excuse = f.explainPower(scope, s, target, l)
+	if s.excuse == "" && f.isExplainedByOtherOutcome(scope, s, l) {
+		s.excuse = UnknownOutcome
 	}
-}
-
-func (f *Fleet) explainPower(scope *Scope, s *span, target units.Watts, l limits) {
-	tolerance := scope.getTolerance(target)
-	// A restriction explains only power between the target and the best that is possible under it.
-	isExplained := func(possible, errorBound PowerRange) bool {
-		return newPoint(possible.clamp(target)).add(errorBound).include(target).getDistance(s.power) <= tolerance
-	}
-	s.isInfeasible = l.feasible.getDistance(target) > tolerance
-	switch {
-	case s.isInfeasible && !s.isImporting:
-	case isExplained(l.permitted, PowerRange{}):
-		s.excuse = SiteFloor
-	case isExplained(l.reachable, l.silentError):
-		s.excuse = f.getSilenceReason(l, s.Start)
-	case isExplained(l.reachable, l.silentError.add(l.stopError)):
-		s.excuse = HiddenStop
-	case isExplained(l.reachable, l.silentError.add(l.stopError).add(l.doubt)):
-		s.excuse = ReceiptInTransit
-	case s.power < target && (f.LacksReserve(s.Start) || f.LacksReserve(s.Start.Add(-MaxOffTarget))):
-		s.excuse = Commitment
-	case s.period.target.Kind == Active && s.period.getDuration() < f.ResponseTime:
+	if s.excuse == "" && s.period.target.Kind == Active && s.period.getDuration() < f.ResponseTime {
 		s.excuse = Replaced
 	}
 	s.importExcuse = s.excuse
@@ -88,13 +72,84 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target units.Watts, l limits
 	}
 }
 
+// isExplainedByOtherOutcome reports whether s would be no violation if a request had the other of two possible effects.
+func (f *Fleet) isExplainedByOtherOutcome(scope *Scope, s *span, l limits) bool {
+	possible := f.listPossibleTargets(scope, s.Start, s.Start)
+	if possible.mayBeIdle && s.period.target.Kind == Active {
+		return true
+	}
+	return slices.ContainsFunc(possible.powers, func(other PowerRange) bool {
+		return other != s.period.target.getRange() && f.explainPower(scope, s, other, l) != ""
+	})
+}
+
+// isBetween reports whether the power of s is between target and the best that is possible, with errorBound.
+// A restriction explains no other power.
+func (s *span) isBetween(scope *Scope, target, possible, errorBound PowerRange) bool {
+	explained := possible.clampRange(target).add(errorBound).cover(target)
+	return explained.getDistance(s.power) <= scope.getTolerance(target.clamp(s.power))
+}
+
+func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits) Reason {
+	t := s.Start
+	if s.isBetween(scope, target, l.permitted, PowerRange{}) {
+		return SiteFloor
+	}
+	if reason := f.explainBySilence(scope, s, target, l); reason != "" {
+		return reason
+	}
+	if s.power < target.Low && (f.LacksReserve(t) || f.LacksReserve(t.Add(-MaxOffTarget))) {
+		return Commitment
+	}
+	if withheld := f.computeWithheldPower(scope, t); withheld != (PowerRange{}) {
+		if s.isBetween(scope, target.add(withheld), l.reachable, l.sumErrors()) {
+			return HigherClaim
+		}
+	}
+	if call := f.findCallBehind(t); call != nil && s.power > target.High {
+		if s.isBetween(scope, target.include(0).add(PowerRange{0, call.Power}), l.reachable, l.sumErrors()) {
+			return CallBehind
+		}
+	}
+	return ""
+}
+
+func (l *limits) sumErrors() PowerRange { return l.silentError.add(l.stopError).add(l.doubt) }
+
+// explainBySilence returns the reason if the sites that the center cannot reach explain the power of s. If it can reach
+// none, they must still follow every change that was known before the silence (D2).
+func (f *Fleet) explainBySilence(scope *Scope, s *span, target PowerRange, l limits) Reason {
+	if l.silentSince == 0 {
+		return ""
+	}
+	reason := f.getSilenceReason(l, s.Start)
+	if !l.hasContact {
+		knownUntil := l.silentSince.Add(-f.ResponseTime)
+		target = target.cover(f.listPossibleTargets(scope, s.Start, knownUntil).getHull())
+		// An error that the center had yet to correct lasts through the silence.
+		lastTarget, lastPower := scope.findTarget(l.silentSince-1).getRange(), scope.getPower(l.silentSince-1)
+		target = target.add(newPoint(lastPower - lastTarget.clamp(lastPower)).include(0))
+		target = target.add(f.computeWithheldPower(scope, s.Start))
+		l = f.computeLimits(scope, s.Start, f.findTargetAge(scope, s.Start, knownUntil))
+	}
+	switch {
+	case s.isBetween(scope, target, l.reachable, l.silentError):
+		return reason
+	case s.isBetween(scope, target, l.reachable, l.silentError.add(l.stopError)):
+		return HiddenStop
+	case s.isBetween(scope, target, l.reachable, l.sumErrors()):
+		return ReceiptInTransit
+	}
+	return ""
+}
+
 func (f *Fleet) getSilenceReason(l limits, t units.Instant) Reason {
 	switch {
 	case l.hasLapsedLease:
 		return LapsedLease
 	case f.LacksQuorum(t):
 		return NoQuorum
-	case l.reachable == l.permitted && l.silentError == PowerRange{}:
+	case l.silentSince == 0:
 		return SiteFloor
 	}
 	return NoContact
@@ -156,7 +211,7 @@ func (f *Fleet) findDelayStart(excursion spanGroup, t units.Instant) units.Insta
 // isImportInherited reports whether an import that begins at t can stem from a charge target or a plan that applied
 // since delayStart. Such an import has MaxOffTarget to end.
 func (s *Scope) isImportInherited(delayStart, t units.Instant) bool {
-	for target := s.findTarget(t); target.Kind == Active && target.Power >= 0; target = s.findTarget(target.Start - 1) {
+	for target := s.findTarget(t); target.Kind == Active && target.getRange().Low >= 0; target = s.findTarget(target.Start - 1) {
 		if target.Start < delayStart {
 			return false
 		}
@@ -208,7 +263,7 @@ func (r *Result) addViolation(scope *Scope, group spanGroup, description string)
 	if scope.Region != "" {
 		name = "region " + scope.Region
 	}
-	getError := func(s span) units.Watts { return (s.power - s.period.target.Power).Abs() }
+	getError := func(s span) units.Watts { return s.period.target.getRange().getDistance(s.power) }
 	byError := slices.Clone(group)
 	slices.SortFunc(byError, func(x, y span) int { return cmp.Compare(getError(x), getError(y)) })
 	median, interval := byError[len(group)/2], group.getInterval()

@@ -137,6 +137,9 @@ func (a *analysis) checkCoverage() {
 		a.addViolation(Event, a.run.End, "the history has %d of the scenario's %d events", len(a.events), a.run.EventCount)
 	}
 	hasReads := slices.ContainsFunc(a.requests, func(r request) bool { return r.Read != nil && !r.Read.Auxiliary })
+	if len(a.listClaims()) > 0 && a.report.Checked[Tracking] == 0 {
+		a.addViolation(Tracking, a.run.SettledAt, "the history has no observation of this promise")
+	}
 	for _, promise := range []Promise{SiteFloor, FleetReserve, SavedAndOrdered, Fallback, Staleness, NoDoubleCount} {
 		if a.report.Checked[promise] == 0 && (promise != Staleness || hasReads) {
 			a.addViolation(promise, a.run.SettledAt, "the history has no observation of this promise")

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// A call may run on for maxCallOverrun plus callTolerance of its duration, in order to make up for its start.
-	maxCallOverrun = 5 * time.Second
 	// callTolerance, of the called energy or power, is the tolerance of comparisons with it.
 	callTolerance = 0.01
 	// callResponseTime is the time that the center has for the contact check and for suspending orders.
@@ -43,7 +41,7 @@ func (c call) getEnergy() float64 { return float64(c.Call.Power.For(c.Call.Durat
 
 // getPossibleRun returns the time in which the call may be active, and getSureRun that in which a saved one is.
 func (c call) getPossibleRun() interval {
-	longest := time.Duration((1+callTolerance)*float64(c.Call.Duration)) + maxCallOverrun
+	longest := c.Call.Duration + tracking.GetMaxCallOverrun(c.Call.Duration)
 	return interval{c.SentAt, c.repliedAt.Add(longest + envelopeDelay)}
 }
 
@@ -64,20 +62,6 @@ func (a *analysis) sumCalledEnergy(t units.Instant) (energyWh float64) {
 		}
 	}
 	return energyWh
-}
-
-// addCallTargets makes each call a target of the fleet.
-func (a *analysis) addCallTargets(fleet *tracking.Fleet) {
-	if len(a.calls) > 0 && (len(fleet.Scopes) == 0 || fleet.Scopes[0].Region != "") {
-		fleet.Scopes = slices.Insert(fleet.Scopes, 0, a.buildScope(""))
-	}
-	for _, c := range a.calls {
-		end := interval{c.getSureRun().end, c.getPossibleRun().end}
-		if c.Outcome != history.Saved {
-			end.start = c.ScheduledAt
-		}
-		fleet.AddCall(fleet.Scopes[0], tracking.Call{Power: c.Call.Power, Start: c.ScheduledAt, End: end.export()})
-	}
 }
 
 // checkCalls checks that each saved call releases at most its energy, gets all of it, and is refilled in time (D5).

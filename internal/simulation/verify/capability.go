@@ -2,7 +2,6 @@ package verify
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -20,8 +19,6 @@ const (
 	deadbandFraction = guardFraction / 8
 	// reportInterval is the longest time from a device fault to the site's report of it.
 	reportInterval = 2 * time.Second
-	// deliverableFraction is the least part of a battery's charge that reaches the grid (E8).
-	deliverableFraction = 0.92
 )
 
 // capability says what one site could have delivered at any time.
@@ -35,14 +32,14 @@ type capability struct {
 	hiddenStops intervalSet
 	// drains are the times at which the site may follow no target.
 	drains intervalSet
-	// receiptTime bounds the time from a report to its receipt, and onsetError that from the start of a silence until
-	// it takes effect.
-	receiptTime, onsetError time.Duration
+	// outageLapses are the times without a lease that began in an outage of the center, up to a fault of the site.
+	outageLapses intervalSet
+	efficiency   float64
 }
 
 func (a *analysis) newCapability(s *site) *capability {
 	c := &capability{site: s, silences: mergeIntervals(slices.Concat(s.possibleOutages, a.quorumLosses))}
-	c.receiptTime, c.onsetError = processingTime+a.run.RoundTrip, schedulingSlack+2*time.Duration(a.getFaultMargin())
+	c.efficiency, c.outageLapses = 1/a.addLosses(1), a.listOutageLapses(s)
 	c.drains = s.listDrains()
 	var reached units.WattHours
 	for index := range s.states {
@@ -70,6 +67,12 @@ func (a *analysis) newCapability(s *site) *capability {
 	return c
 }
 
+// getRestBand bounds the charge above its floor that a site cannot count: its guard band, and what one command at its
+// rated power discharges (E1, S2).
+func (s *site) getRestBand() float64 {
+	return (guardFraction+deadbandFraction)*float64(s.Capacity) + float64(s.RatedPower.For(commandHorizon))
+}
+
 func (s *site) getCharge(t units.Instant) float64 { return s.battery.findSegment(t).getCharge(t) }
 
 func (c *capability) getState(t units.Instant) tracking.SiteState {
@@ -79,7 +82,8 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	part, stateIndex, now := c.battery.findSegment(t), c.findStateIndex(t), interval{t, t}
 	result := tracking.SiteState{
 		Power: part.getGridPower(), IsLeased: c.leases.overlaps(now),
-		IsStopped: c.stops.overlaps(now),
+		IsStopped: c.stops.overlaps(now), HasLapsedInOutage: c.outageLapses.overlaps(now),
+		Setpoint: c.states[stateIndex].Setpoint,
 	}
 	if stop, isHidden := c.hiddenStops.findOverlap(now); isHidden {
 		result.HiddenStopAt = stop.start
@@ -87,7 +91,6 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	if silence, isSilent := c.silences.findOverlap(now); isSilent {
 		result.SilentSince = max(silence.start, 1)
 		if t < c.findState(silence.start).getDeadline() {
-			result.StepInDoubt = c.findStepInDoubt(silence.start)
 			// A battery that fails after the site's last report has stopped without evidence.
 			reportedAt := silence.start.Add(-reportInterval)
 			if part.isOffGrid() && !c.battery.findSegment(reportedAt).isOffGrid() {
@@ -110,24 +113,29 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	result.Base = units.WattHours(current.getBase())
 	result.MustCharge = battery.HeadroomWh < 0 && part.power < 0
 	result.Range = battery.ComputeRange()
+	result.DeliverableWh, result.FreeCapacityWh = c.efficiency*battery.HeadroomWh, battery.FreeCapacityWh
 	if current.HasImportLimit {
 		result.Range = result.Range.LimitImport(c.findHighestLoad(t), current.ImportLimit)
 	}
 	return result
 }
 
-// findStepInDoubt returns the change of power between the site's last two reports before silentSince, if the receipt of
-// the last one can have been in transit then. No protocol lets the center know whether that receipt arrived.
-func (c *capability) findStepInDoubt(silentSince units.Instant) units.Watts {
-	isLater := func(index int) bool { return c.readings[index].producedAt > silentSince.Add(c.onsetError) }
-	last := sort.Search(len(c.readings), isLater) - 1
-	if last < 1 || silentSince.Sub(c.readings[last].producedAt) > c.receiptTime {
-		return 0
+func (a *analysis) listOutageLapses(s *site) (lapses intervalSet) {
+	for index, lease := range s.leases {
+		// The site was last renewed at the start of window.
+		window := interval{lease.end, lease.end}.extendBack(leaseDuration)
+		lapse := interval{lease.end, endOfTime}
+		if index+1 < len(s.leases) {
+			lapse.end = s.leases[index+1].start
+		}
+		if outage, exists := s.possibleOutages.findOverlap(interval{lapse.start, lapse.end}); exists {
+			lapse.end = outage.start
+		}
+		if lapse.start < lapse.end && a.quorumLosses.overlaps(window) {
+			lapses = append(lapses, lapse)
+		}
 	}
-	getReportedPower := func(index int) units.Watts {
-		return c.battery.findSegment(c.readings[index].producedAt - 1).power
-	}
-	return (getReportedPower(last) - getReportedPower(last-1)).Abs()
+	return lapses
 }
 
 // lacksReserve reports whether all charge above the bases, at the sites that hold a lease or could get one, is less
@@ -140,7 +148,7 @@ func (a *analysis) lacksReserve(t units.Instant) bool {
 		if !s.leases.overlaps(now) && s.possibleOutages.overlaps(now) {
 			hasAbsentSite = true
 		} else if current := s.findState(t); !s.battery.findSegment(t).isOffGrid() && !s.mayBeDrained(now) {
-			availableWh += max(0, s.getCharge(t)-current.getShareOffset(current.getBase()))
+			availableWh += max(0, s.getCharge(t)-current.getShareOffset(current.getBase())-s.getRestBand())
 		}
 	}
 	if slices.ContainsFunc(a.calls, func(c call) bool { return c.getSureRun().contains(now) }) {
@@ -150,5 +158,5 @@ func (a *analysis) lacksReserve(t units.Instant) bool {
 		return false
 	}
 	_, commitment := a.commitment.getRange(now, nil)
-	return deliverableFraction*availableWh < float64(commitment)
+	return availableWh < a.addLosses(float64(commitment))
 }

@@ -40,7 +40,7 @@ func (a *analysis) measureDeliveries(fleet *tracking.Fleet, scope *tracking.Scop
 		if r.Order.Region != scope.Region || r.Order.Start != 0 || a.mayHaveCall(r.getInterval()) {
 			continue
 		}
-		target, active := r.Order.Power, interval{r.SentAt, min(replacedAt, r.getExpiry().end)}
+		target, active := r.Order.Power, interval{r.SentAt, min(replacedAt, r.getExpiry(r.Order).end)}
 		if active.end < replacedAt {
 			completedAt = endOfTime
 		}

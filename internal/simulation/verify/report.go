@@ -45,6 +45,7 @@ type Report struct {
 	Windows               []Window      `json:"windows"`
 	Requests              RequestCounts `json:"requests"`
 	ExcessReserveMWh      ExcessReserve `json:"excess_reserve_mwh"`
+	LockedReserveMWh      LockedReserve `json:"locked_reserve_mwh"`
 	MinEnforcedReserveMWh float64       `json:"min_enforced_reserve_mwh"`
 	MinLeasedReserveMWh   float64       `json:"min_leased_reserve_mwh"`
 	MinFloorMarginWh      float64       `json:"min_floor_margin_wh"`
@@ -134,6 +135,12 @@ type RequestCounts struct {
 type ExcessReserve struct {
 	Mean  float64 `json:"mean"`
 	Final float64 `json:"final"`
+}
+
+// LockedReserve is the enforced reserve beyond the commitment under load, contingency included.
+type LockedReserve struct {
+	Mean float64 `json:"mean"`
+	Max  float64 `json:"max"`
 }
 
 // Reconnect holds the worst times from the end of a cut until a site has a new lease and a saved backlog.

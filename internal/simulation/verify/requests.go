@@ -192,7 +192,7 @@ func (u *requestAudit) isRefusalJustified(r request) bool {
 			}
 			return other.getLeastConfirmedShare(r.repliedAt)
 		})
-		return lacksContact || deliverableFraction*remaining.sumOutside(noRegion) < float64(commitment)
+		return lacksContact || remaining.sumOutside(noRegion) < u.addLosses(float64(commitment))
 	case r.Reserve != nil:
 		target := *s.findState(r.repliedAt)
 		target.ClientReserve = r.Reserve.ClientReserve

@@ -120,8 +120,15 @@ func (t *reserveTotals) addChange(change *reserveChange) {
 func (w *reserveSweep) advanceTo(t units.Instant) {
 	elapsed := t.Sub(w.time)
 	if w.time >= w.run.Start && t <= w.run.End {
-		excess := w.computeExcess(w.enforced.advance(elapsed / 2).valueWh)
-		w.report.ExcessReserveMWh.Mean += convertToMWh(excess) * float64(elapsed) / float64(w.run.End-w.run.Start)
+		weight, meanWh := float64(elapsed)/float64(w.run.End-w.run.Start), w.enforced.advance(elapsed/2).valueWh
+		w.report.ExcessReserveMWh.Mean += weight * convertToMWh(w.computeExcess(meanWh))
+		_, commitment := w.commitment.getRange(interval{w.time, w.time}, nil)
+		getLocked := func(enforcedWh float64) float64 {
+			return convertToMWh(max(0, enforcedWh-w.addLosses(float64(commitment))))
+		}
+		locked := &w.report.LockedReserveMWh
+		locked.Mean += weight * getLocked(meanWh)
+		locked.Max = max(locked.Max, getLocked(w.enforced.valueWh), getLocked(w.enforced.advance(elapsed).valueWh))
 	}
 	w.time = t
 	w.advanceBy(elapsed)

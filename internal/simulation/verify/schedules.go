@@ -8,39 +8,20 @@ import (
 	"zephra.example/zephra/internal/simulation/tracking"
 )
 
-// sellableFraction is the least part of the sites' power and free charge that the center must sell, after its margin.
-const sellableFraction = 0.9
-
-// convertPart converts a signal value, or an interval of a schedule, like an order with the outcome of r.
-func (a *analysis) convertPart(r request, part history.Order, source tracking.Source) tracking.Order {
-	r.Request = new(*r.Request)
-	r.Order = &part
-	order := a.convertOrder(r)
-	order.Source = source
-	return order
-}
-
-// appendSchedule appends the intervals of r to the orders of its scope, as a new source.
-func (a *analysis) appendSchedule(orders []tracking.Order, r request) []tracking.Order {
-	source, schedule := tracking.FirstScheduleSource, r.Schedule
-	for _, order := range orders {
-		source = max(source, order.Source+1)
-	}
-	withdrawal := a.findWithdrawal(schedule.ID)
+// appendSchedule appends the intervals of r under id.
+func (a *analysis) appendSchedule(claims []tracking.Claim, r request, id uint64) []tracking.Claim {
+	schedule := r.Schedule
 	for index, power := range schedule.Powers {
 		start := schedule.Start.Add(time.Duration(index) * schedule.Interval)
-		order := a.convertPart(r, history.Order{Power: power, Start: start, Duration: schedule.Interval}, source)
-		if withdrawal.start < order.End.Start {
-			order.End, order.IsCancelled = interval{withdrawal.start, min(withdrawal.end, order.End.End)}.export(), true
-		}
-		if start < withdrawal.end {
-			orders = append(orders, order)
-		}
+		part := history.Order{Region: schedule.Region, Power: power, Start: start, Duration: schedule.Interval}
+		claim := a.convertClaim(r, part, tracking.Sale, id)
+		claim.Cancellation = a.findWithdrawal(schedule.ID).export()
+		claims = append(claims, claim)
 	}
-	return orders
+	return claims
 }
 
-// findWithdrawal bounds the time at which a schedule was withdrawn.
+// findWithdrawal bounds the time at which a schedule was withdrawn. It returns zero if it was not.
 func (a *analysis) findWithdrawal(scheduleID uint64) interval {
 	for _, r := range a.requests {
 		switch {
@@ -51,7 +32,7 @@ func (a *analysis) findWithdrawal(scheduleID uint64) interval {
 			return interval{r.ScheduledAt, endOfTime}
 		}
 	}
-	return interval{endOfTime, endOfTime}
+	return interval{}
 }
 
 // isSurelyDeliverable reports whether the sites in contact could have held the highest power of r in each direction
@@ -60,7 +41,7 @@ func (a *analysis) findWithdrawal(scheduleID uint64) interval {
 func (a *analysis) isSurelyDeliverable(r request) bool {
 	mayCompete := func(other request) bool {
 		isOpen := other.Schedule != nil || other.Commitment != nil || other.Raise != nil || other.Order != nil &&
-			other.getExpiry().end > r.SentAt
+			other.getExpiry(other.Order).end > r.SentAt
 		return isOpen && other.Outcome != history.Refused && other.SentAt < r.repliedAt
 	}
 	if a.run.HasPlans || a.lacksReserve(r.SentAt) || slices.ContainsFunc(a.requests, mayCompete) {
@@ -78,13 +59,13 @@ func (a *analysis) isSurelyDeliverable(r request) bool {
 			isWorking = isWorking && !s.mayBeDrained(r.getInterval())
 			freeWh := float64(s.Capacity) - s.getCharge(r.SentAt)
 			if sign > 0 {
-				freeWh = deliverableFraction * (s.getCharge(r.SentAt) - s.findState(r.SentAt).getTotalFloor())
+				freeWh = (s.getCharge(r.SentAt) - s.findState(r.SentAt).getTotalFloor()) / a.addLosses(1)
 			}
 			if s.isInScope(r.Schedule.Region) && isInContact && isWorking && peakW > 0 {
 				availableW += min(float64(s.RatedPower), freeWh*peakW/energyWh)
 			}
 		}
-		if sellableFraction*availableW < peakW {
+		if tracking.SellableFraction*availableW < peakW {
 			return false
 		}
 	}

@@ -13,6 +13,9 @@ import (
 // processingTime is the part of tracking.Fleet.ResponseTime that does not depend on the network.
 const processingTime = 100 * time.Millisecond
 
+// claimActions change a target. They are no events, because they end no settling in another scope.
+var claimActions = []history.Action{"order", "schedule", "signal", "standby_call"}
+
 // TrackingFigures compare the batteries' true power with the targets of all scopes.
 type TrackingFigures struct {
 	Settling Latency `json:"settling_ms"`
@@ -83,6 +86,8 @@ func (a *analysis) buildFleet() *tracking.Fleet {
 	fleet := &tracking.Fleet{
 		End:          a.run.SettledAt,
 		ResponseTime: processingTime + 2*(a.run.RoundTrip+a.maxClockError),
+		RoundTrip:    processingTime + a.run.RoundTrip + 2*a.maxClockError,
+		OnsetError:   schedulingSlack + a.run.RoundTrip/2 + 2*time.Duration(a.getFaultMargin()),
 		HasPlans:     a.run.HasPlans,
 		LacksQuorum:  func(t units.Instant) bool { return a.quorumLosses.overlaps(interval{t, t}) },
 		LacksReserve: a.lacksReserve,
@@ -91,48 +96,60 @@ func (a *analysis) buildFleet() *tracking.Fleet {
 		fleet.Sites = append(fleet.Sites, tracking.Site{Region: s.Region, GetState: a.newCapability(s).getState})
 	}
 	for _, event := range a.events {
+		if slices.Contains(claimActions, event.Action) {
+			continue
+		}
 		fleet.Events = append(fleet.Events, event.Start)
 		if event.UndoAt > event.AppliedAt {
 			fleet.Events = append(fleet.Events, event.UndoAt)
 		}
 	}
-	orders := map[string][]tracking.Order{}
-	for _, r := range a.requests {
-		switch {
-		case r.Order != nil:
-			orders[r.Order.Region] = append(orders[r.Order.Region], a.convertOrder(r))
-		case r.Signal != nil:
-			orders[r.Signal.Region] = append(orders[r.Signal.Region],
-				a.convertPart(r, *r.Signal, tracking.SignalSource))
-		case r.Schedule != nil && r.Outcome != history.Refused:
-			orders[r.Schedule.Region] = a.appendSchedule(orders[r.Schedule.Region], r)
-		}
+	claims, regions := a.listClaims(), map[string]bool{"": true}
+	for _, claim := range claims {
+		regions[claim.Region] = true
 	}
-	for _, region := range slices.Sorted(maps.Keys(orders)) {
-		scope := a.buildScope(region)
-		scope.ResolveOrders(orders[region])
-		fleet.Scopes = append(fleet.Scopes, scope)
+	for _, region := range slices.Sorted(maps.Keys(regions)) {
+		fleet.Scopes = append(fleet.Scopes, a.buildScope(region))
 	}
-	a.addCallTargets(fleet)
+	fleet.SetClaims(claims)
 	return fleet
 }
 
-// convertOrder makes every order a target, except after a reply that leaves it unknown or refuses it without a quorum.
-func (a *analysis) convertOrder(r request) tracking.Order {
-	start := max(r.ScheduledAt, r.Order.Start)
-	order := tracking.Order{
-		Power: r.Order.Power, AnnouncedAt: r.ScheduledAt, IsUnknown: r.Outcome == history.Unknown,
-		Start: interval{start, start}.export(), End: r.getExpiry().export(),
+// listClaims returns what the requests ask of the batteries. A schedule or a call that was refused asks nothing.
+func (a *analysis) listClaims() (claims []tracking.Claim) {
+	for index, r := range a.requests {
+		id := uint64(index)
+		switch {
+		case r.Order != nil:
+			claims = append(claims, a.convertClaim(r, *r.Order, tracking.Order, 0))
+		case r.Signal != nil:
+			claims = append(claims, a.convertClaim(r, *r.Signal, tracking.Signal, 0))
+		case r.Outcome == history.Refused:
+		case r.Schedule != nil:
+			claims = a.appendSchedule(claims, r, id)
+		case r.Call != nil:
+			call := history.Order{Power: r.Call.Power, Duration: r.Call.Duration}
+			claims = append(claims, a.convertClaim(r, call, tracking.Call, id))
+		}
 	}
-	if order.IsUnknown || r.Outcome == history.Refused && a.quorumLosses.overlaps(r.getInterval()) {
-		order.FailedAt = r.repliedAt
-	}
-	return order
+	return claims
 }
 
-// getExpiry bounds the end of an order. Without a start time, its duration counts from when the leader received it.
-func (r request) getExpiry() interval {
-	switch order := r.Order; {
+// convertClaim converts part, which r asks for. A refusal makes it void only if the center had no quorum.
+func (a *analysis) convertClaim(r request, part history.Order, kind tracking.ClaimKind, id uint64) tracking.Claim {
+	start := max(r.ScheduledAt, part.Start)
+	return tracking.Claim{
+		Region: part.Region, Kind: kind, ID: id, Power: part.Power,
+		Request: interval{r.ScheduledAt, r.repliedAt}.export(),
+		Start:   interval{start, start}.export(), End: r.getExpiry(&part).export(),
+		IsUnknown: r.Outcome == history.Unknown,
+		IsRefused: r.Outcome == history.Refused && a.quorumLosses.overlaps(r.getInterval()),
+	}
+}
+
+// getExpiry bounds the end of an order of r. Without a start time, its duration counts from when the leader received it.
+func (r request) getExpiry(order *history.Order) interval {
+	switch {
 	case order.Duration == 0:
 		return interval{endOfTime, endOfTime}
 	case order.Start != 0:

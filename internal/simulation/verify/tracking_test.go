@@ -87,7 +87,7 @@ func TestTrackingInFaults(t *testing.T) {
 }
 
 func TestTrackingWithAReceiptInTransit(t *testing.T) {
-	// North steps by 0.5 MW at 7 s and reports that at 8 s. From the cut on, the fleet misses its order by shortfall.
+	// North steps by 0.5 MW at 7 s. From the cut on, the fleet misses its order by shortfall.
 	cutAfterStep := func(seconds float64, shortfall units.Watts) func(*scriptedFleet, *scriptedSite) {
 		return scriptHeldOrder(func(f *scriptedFleet) {
 			f.holdPower(7, megawatt, 2*megawatt)
@@ -97,9 +97,9 @@ func TestTrackingWithAReceiptInTransit(t *testing.T) {
 		})
 	}
 	runCases(t, []historyCase{
-		{"error of that step", "", cutAfterStep(8, megawatt/2)},
-		{"larger error", offTarget, cutAfterStep(8, megawatt*6/10)},
-		{"cut after the receipt", offTarget, cutAfterStep(8.2, megawatt/2)},
+		{"error of that step", "", cutAfterStep(7.1, megawatt/2)},
+		{"larger error", offTarget, cutAfterStep(7.1, megawatt*6/10)},
+		{"cut after one round trip", offTarget, cutAfterStep(7.3, megawatt/2)},
 	})
 }
 

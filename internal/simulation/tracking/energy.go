@@ -1,0 +1,140 @@
+package tracking
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// SellableFraction is the least part of the batteries' deliverable energy and power that the center must offer. The
+	// rest may be its margin.
+	SellableFraction = 0.9
+	// A call that is behind its energy may run on for maxCallOverrun plus targetTolerance of its duration.
+	maxCallOverrun = 5 * time.Second
+)
+
+// GetMaxCallOverrun returns the longest time for which a call may run on in order to make up for missing energy.
+func GetMaxCallOverrun(duration time.Duration) time.Duration {
+	return maxCallOverrun + time.Duration(targetTolerance*float64(duration))
+}
+
+// direction is 1 for discharge and -1 for charge.
+type direction units.Watts
+
+// block is a constant power that claims need for a duration.
+type block struct {
+	power    units.Watts
+	duration time.Duration
+}
+
+// listFutureBlocks returns the power in one direction that the claims known at t, of lowestKind and above, still need
+// within scope. The highest power comes first.
+func (f *Fleet) listFutureBlocks(scope *Scope, t units.Instant, sign direction, lowestKind ClaimKind) []block {
+	var changes []Step
+	for index := range f.claims {
+		claim := &f.claims[index]
+		power, end := units.Watts(sign)*claim.Power, min(claim.End.End, max(claim.End.Start, t).Add(leaseDuration))
+		isOpen := claim.Request.Start <= t && !claim.isVoid(t) && !claim.isCancelledBy(t) && end > t
+		if claim.Kind >= lowestKind && isOpen && power > 0 && scope.includes(claim.Region) {
+			changes = append(changes, Step{max(claim.Start.Start, t), power}, Step{end, -power})
+		}
+	}
+	slices.SortFunc(changes, func(x, y Step) int { return cmp.Compare(x.Time, y.Time) })
+	var blocks []block
+	var power units.Watts
+	for index := 1; index < len(changes); index++ {
+		power += changes[index-1].Power
+		if duration := changes[index].Time.Sub(changes[index-1].Time); power > 0 && duration > 0 {
+			blocks = append(blocks, block{power, duration})
+		}
+	}
+	slices.SortFunc(blocks, func(x, y block) int { return cmp.Compare(y.power, x.power) })
+	return blocks
+}
+
+// lacksEnergy reports whether the claims of lowestKind and above need all the energy, or all the empty capacity, that
+// the sites of scope in contact have at t. Within any duration a site supplies at most its power for that long.
+func (f *Fleet) lacksEnergy(scope *Scope, t units.Instant, sign direction, lowestKind ClaimKind) bool {
+	blocks := f.listFutureBlocks(scope, t, sign, lowestKind)
+	if len(blocks) == 0 {
+		return false
+	}
+	suppliesWh := make([]float64, len(blocks))
+	for _, site := range f.Sites {
+		state := site.GetState(t)
+		if !scope.includes(site.Region) || !state.IsLeased || state.SilentSince != 0 {
+			continue
+		}
+		power, energyWh := state.Range.High, state.DeliverableWh
+		if sign < 0 {
+			power, energyWh = -state.Range.Low, state.FreeCapacityWh
+		}
+		var hours float64
+		for index, next := range blocks {
+			hours += next.duration.Hours()
+			suppliesWh[index] += max(min(float64(power)*hours, energyWh), 0)
+		}
+	}
+	var neededWh float64
+	for index, next := range blocks {
+		neededWh += float64(next.power) * next.duration.Hours()
+		if neededWh >= SellableFraction*suppliesWh[index] {
+			return true
+		}
+	}
+	return false
+}
+
+// computeWithheldPower bounds the error at t that D1 requires of scope: a sale keeps its energy from orders and
+// signals, and a call keeps its energy from all three.
+func (f *Fleet) computeWithheldPower(scope *Scope, t units.Instant) (withheld PowerRange) {
+	isClaimed := func(sign direction, lowestKind ClaimKind) bool {
+		return slices.ContainsFunc(f.Scopes, func(other *Scope) bool {
+			return (scope.includes(other.Region) || other.includes(scope.Region)) && f.lacksEnergy(other, t, sign, lowestKind)
+		})
+	}
+	sums := f.getRequested(t).sumByKind(scope.index)
+	unsold := sums[Order].add(sums[Signal])
+	if isClaimed(1, Call) {
+		withheld.Low = -unsold.High - sums[Sale].High
+	} else if unsold.High > 0 && isClaimed(1, Sale) {
+		withheld.Low = -unsold.High
+	}
+	if unsold.Low < 0 && isClaimed(-1, Sale) {
+		withheld.High = -unsold.Low
+	}
+	return withheld
+}
+
+// findCallBehind returns a call that has had less than its energy up to t, and that may still make up for that, or nil.
+// A call gets the fleet's power first, and then whatever exceeds the target.
+func (f *Fleet) findCallBehind(t units.Instant) *Claim {
+	fleet := f.Scopes[fleetIndex]
+	for index := range f.claims {
+		call := &f.claims[index]
+		if call.Kind != Call || t < call.Start.Start || call.isCancelledBy(t) || call.isVoid(t) {
+			continue
+		}
+		duration := call.End.Start.Sub(call.Start.Start)
+		if t > call.End.End.Add(GetMaxCallOverrun(duration)) {
+			continue
+		}
+		missingWh := float64(call.Power) * min(duration, t.Sub(call.Start.Start)).Hours()
+		for part, power := range fleet.IteratePower(Interval{call.Start.Start, t}) {
+			credit := max(power-max(fleet.findTarget(part.Start).Power, 0), 0)
+			if part.Start < call.End.Start {
+				credit = max(power, 0) - newPoint(0).include(max(fleet.findTarget(part.Start).Power-call.Power, 0)).
+					clamp(power-call.Power)
+			}
+			missingWh -= float64(credit) * part.getDuration().Hours()
+		}
+		// The center learns of the delivered energy only with the sites' next reports.
+		if missingWh > -float64(call.Power)*f.ResponseTime.Hours() {
+			return call
+		}
+	}
+	return nil
+}
