@@ -145,6 +145,18 @@ func (r *deliveryRun) raiseReserves(chargeTime time.Duration) {
 	r.submitChange(fleet.Change{SetReserves: updates})
 }
 
+func raiseThroughUplinkCut(chargeTime time.Duration) func(*deliveryRun) {
+	return func(r *deliveryRun) {
+		r.cutAffectedSites(deliveryPeriod, 0)
+		r.raiseReserves(chargeTime)
+	}
+}
+
+// boundRecharge adds the losses, and the last command, to the time of a recharge at rated power.
+func boundRecharge(chargeTime time.Duration) time.Duration {
+	return time.Duration(float64(chargeTime)/minEfficiency) + commandTimeout
+}
+
 func (r *deliveryRun) startRecharge() {
 	for _, h := range r.affected {
 		terms := &fleet.TermsUpdate{Sites: []string{h.definition.ID}, Efficiency: new(h.battery.GetNameplate().Efficiency)}
@@ -204,9 +216,10 @@ func TestDeliveryDuringFaults(t *testing.T) {
 		{"paused controllers", lease.ContactDuration, (*deliveryRun).pauseControllers},
 		{"pause after an order", lease.ContactDuration, func(r *deliveryRun) { r.setOrder(-r.order); r.runFor(500 * time.Millisecond); r.pauseControllers() }},
 		{"leader killed after paused controllers stop", lease.ContactDuration, (*deliveryRun).killLeaderAfterPause},
-		// These can start a recharge that the leader cannot observe, so only the safety checks can fail.
-		{"restart during a cut", deliveryPeriod, (*deliveryRun).restartDuringCut},
-		{"raise through an uplink cut", deliveryPeriod, func(r *deliveryRun) { r.cutAffectedSites(deliveryPeriod, 0); r.raiseReserves(25 * time.Second) }},
+		// A restart 5 s into a cut leaves no evidence either.
+		{"restart during a cut", lease.ContactDuration, (*deliveryRun).restartDuringCut},
+		// The leader cannot observe this recharge, so it can be wrong for as long as that lasts.
+		{"raise through an uplink cut", boundRecharge(25 * time.Second), raiseThroughUplinkCut(25 * time.Second)},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

@@ -10,8 +10,12 @@ import (
 	"zephra.example/zephra/internal/site/device/simulated"
 )
 
-// minEfficiency is below the efficiency of every simulated battery.
-const minEfficiency = 0.8
+const (
+	// minEfficiency is below the efficiency of every simulated battery.
+	minEfficiency = 0.8
+	// reportInterval is the longest time from an event to the site's report of it.
+	reportInterval = 2 * time.Second
+)
 
 // siteObserver records what one site did, and what it could have done.
 type siteObserver struct {
@@ -28,6 +32,8 @@ type siteObserver struct {
 	faultAt units.Instant
 	// hiddenUntil is the end of the lease under which the controller stopped.
 	hiddenUntil units.Instant
+	// batteryEventAt is the time of the newest injected event.
+	batteryEventAt units.Instant
 	// Until distrustedUntil, the controller may distrust its battery after an injected event.
 	distrustedUntil units.Instant
 }
@@ -48,6 +54,9 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	}
 	if len(o.batteryEvents) > o.batteryEventCount || state.IsStopped && now < o.distrustedUntil {
 		o.distrustedUntil = now.Add(lossDetectionTime)
+	}
+	if len(o.batteryEvents) > o.batteryEventCount {
+		o.batteryEventAt = now
 	}
 	o.measureRange(&state, battery)
 	o.measureSilence(&state)
@@ -107,7 +116,8 @@ func (o *siteObserver) measureSilence(state *tracking.SiteState) {
 		return
 	}
 	state.SilentSince = cmp.Or(o.previous.SilentSince, s.now)
-	if state.IsStopped {
+	// A battery that changes after the site's last report leaves no more evidence than a stopped controller.
+	if state.IsStopped || o.batteryEventAt != 0 && o.batteryEventAt > state.SilentSince.Add(-reportInterval) {
 		o.hiddenUntil = o.leaseDeadline
 	}
 	if s.now < o.hiddenUntil {

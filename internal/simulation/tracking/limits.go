@@ -201,7 +201,7 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 	}
 	l.hasLapsedLease = state.HasLapsedInOutage || !isNew && !state.IsLeased
 	if state.HiddenStopAt != 0 {
-		assigned = assigned.include(s.GetState(state.HiddenStopAt - 1).Power)
+		assigned = assigned.include(s.GetState(state.HiddenStopAt - 1).Power).include(state.Setpoint)
 		l.stopError = PowerRange{state.Power - assigned.High, state.Power - assigned.Low}.include(0)
 	}
 	return l
@@ -210,7 +210,7 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 // measureStepInDoubt returns the size of the site's steps in the last round trip before silentSince. Whether their
 // acknowledgements and the answers to those arrived cannot be known (D3).
 func (f *Fleet) measureStepInDoubt(s Site, silentSince units.Instant) units.Watts {
-	first := s.GetState(silentSince.Add(-f.RoundTrip))
+	first := s.GetState(silentSince.Add(-f.RoundTrip) - 1)
 	middle, last := s.GetState(silentSince.Add(-f.RoundTrip/2)), s.GetState(silentSince.Add(-f.OnsetError/2))
 	// Only an envelope makes a step after that, so a battery that stops with the fault leaves nothing in doubt.
 	powers := newPoint(first.Power).include(middle.Power).include(last.Power)
