@@ -110,9 +110,7 @@ func (f *Fleet) computeWithheldPower(scope *Scope, t units.Instant) (withheld Po
 }
 
 // findCallBehind returns a call that has had less than its energy up to t, and that may still make up for that, or nil.
-// A call gets the fleet's power first, and then whatever exceeds the target.
 func (f *Fleet) findCallBehind(t units.Instant) *Claim {
-	fleet := f.Scopes[fleetIndex]
 	for index := range f.claims {
 		call := &f.claims[index]
 		if call.Kind != Call || t < call.Start.Start || call.isCancelledBy(t) || call.isVoid(t) {
@@ -122,19 +120,31 @@ func (f *Fleet) findCallBehind(t units.Instant) *Claim {
 		if t > call.End.End.Add(GetMaxCallOverrun(duration)) {
 			continue
 		}
-		missingWh := float64(call.Power) * min(duration, t.Sub(call.Start.Start)).Hours()
-		for part, power := range fleet.IteratePower(Interval{call.Start.Start, t}) {
-			credit := max(power-max(fleet.findTarget(part.Start).Power, 0), 0)
-			if part.Start < call.End.Start {
-				credit = max(power, 0) - newPoint(0).include(max(fleet.findTarget(part.Start).Power-call.Power, 0)).
-					clamp(power-call.Power)
-			}
-			missingWh -= float64(credit) * part.getDuration().Hours()
-		}
 		// The center learns of the delivered energy only with the sites' next reports.
-		if missingWh > -float64(call.Power)*f.ResponseTime.Hours() {
+		dueWh := float64(call.Power) * (min(duration, t.Sub(call.Start.Start)) + f.ResponseTime).Hours()
+		if f.MeasureCallEnergy(call.Power, Interval{call.Start.Start, call.End.Start}, t) < dueWh {
 			return call
 		}
 	}
 	return nil
+}
+
+// MeasureCallEnergy returns the energy that a call of the given power and run has had up to t. During its run it gets
+// the fleet's discharge first. It also gets whatever exceeds the fleet's target.
+func (f *Fleet) MeasureCallEnergy(power units.Watts, run Interval, t units.Instant) (energyWh float64) {
+	fleet := f.Scopes[fleetIndex]
+	for start := run.Start; start < t; {
+		window := Interval{start, min(t, fleet.findNextChange(start))}
+		var ownPower units.Watts
+		if start < run.End {
+			window.End, ownPower = min(window.End, run.End), power
+		}
+		target := max(fleet.FindTarget(start).Power, ownPower)
+		for part, actual := range fleet.IteratePower(window) {
+			credit := PowerRange{0, ownPower}.clamp(actual) + max(actual-target, 0)
+			energyWh += float64(credit) * part.getDuration().Hours()
+		}
+		start = window.End
+	}
+	return energyWh
 }

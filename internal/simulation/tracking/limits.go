@@ -81,7 +81,7 @@ type targetAge struct {
 // findTargetAge returns the age at t of the targets that concern the sites of scope, without the requests sent later
 // than knownUntil. A change in one region can move the setpoints of all while the fleet has a target.
 func (f *Fleet) findTargetAge(scope *Scope, t, knownUntil units.Instant) (age targetAge) {
-	hasFleetTarget := f.Scopes[fleetIndex].findTarget(t).Kind == Active
+	hasFleetTarget := f.Scopes[fleetIndex].FindTarget(t).Kind == Active
 	for index := range f.claims {
 		claim := &f.claims[index]
 		if claim.Request.Start > t || !hasFleetTarget && claim.Region != "" && !scope.includes(claim.Region) {
@@ -115,7 +115,7 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (tot
 			continue
 		}
 		// If the region's target is in doubt, the center may hold it at any of them.
-		held := region.findTarget(t).getRange()
+		held := region.FindTarget(t).getRange()
 		if possible.mayBeIdle || len(possible.powers) > 1 {
 			held = newPoint(region.getPower(t))
 		}
@@ -126,7 +126,7 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (tot
 		total.add(regional)
 		heldRegions[region.Region] = true
 	}
-	isEnding := scope.findTarget(t).Kind == Ending
+	isEnding := scope.FindTarget(t).Kind == Ending
 	for _, site := range f.Sites {
 		if scope.includes(site.Region) && !heldRegions[site.Region] {
 			l := f.computeSiteLimits(site, t, age)

@@ -1,7 +1,6 @@
 package tracking
 
 import (
-	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -90,12 +89,10 @@ func (f *Fleet) findOtherClaim(scope *Scope, t units.Instant) units.Instant {
 		if (other.Region == "") == (scope.Region == "") {
 			continue
 		}
-		if other.findTarget(t).Kind == Active {
+		if other.FindTarget(t).Kind == Active {
 			return t
 		}
-		if index := slices.IndexFunc(other.Targets, func(next Target) bool { return next.Start > t }); index >= 0 {
-			first = min(first, other.Targets[index].Start)
-		}
+		first = min(first, other.findNextChange(t))
 	}
 	return first
 }

@@ -119,7 +119,7 @@ func (f *Fleet) SetClaims(claims []Claim) {
 
 // appendTarget skips a target that repeats the last one, and makes the first one after an active target its ending.
 func (s *Scope) appendTarget(next Target) {
-	last := s.findTarget(next.Start)
+	last := s.FindTarget(next.Start)
 	switch {
 	case next.Kind != Active && last.Kind != Active:
 		return

@@ -6,6 +6,7 @@ package tracking
 import (
 	"iter"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -168,12 +169,21 @@ func (s *Scope) getPower(t units.Instant) units.Watts {
 	return 0
 }
 
-func (s *Scope) findTarget(t units.Instant) Target {
+// FindTarget returns the target at t.
+func (s *Scope) FindTarget(t units.Instant) Target {
 	count := sort.Search(len(s.Targets), func(index int) bool { return s.Targets[index].Start > t })
 	if count == 0 {
 		return Target{}
 	}
 	return s.Targets[count-1]
+}
+
+// findNextChange returns the start of the first target after t, or Never.
+func (s *Scope) findNextChange(t units.Instant) units.Instant {
+	if index := slices.IndexFunc(s.Targets, func(next Target) bool { return next.Start > t }); index >= 0 {
+		return s.Targets[index].Start
+	}
+	return Never
 }
 
 // Evaluate judges every scope.

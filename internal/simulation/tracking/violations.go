@@ -127,7 +127,7 @@ func (f *Fleet) explainBySilence(scope *Scope, s *span, target PowerRange, l lim
 		knownUntil := l.silentSince.Add(-f.ResponseTime)
 		target = target.cover(f.listPossibleTargets(scope, s.Start, knownUntil).getHull())
 		// An error that the center had yet to correct lasts through the silence.
-		lastTarget, lastPower := scope.findTarget(l.silentSince-1).getRange(), scope.getPower(l.silentSince-1)
+		lastTarget, lastPower := scope.FindTarget(l.silentSince-1).getRange(), scope.getPower(l.silentSince-1)
 		target = target.add(newPoint(lastPower - lastTarget.clamp(lastPower)).include(0))
 		target = target.add(f.computeWithheldPower(scope, s.Start))
 		l = f.computeLimits(scope, s.Start, f.findTargetAge(scope, s.Start, knownUntil))
@@ -211,7 +211,7 @@ func (f *Fleet) findDelayStart(excursion spanGroup, t units.Instant) units.Insta
 // isImportInherited reports whether an import that begins at t can stem from a charge target or a plan that applied
 // since delayStart. Such an import has MaxOffTarget to end.
 func (s *Scope) isImportInherited(delayStart, t units.Instant) bool {
-	for target := s.findTarget(t); target.Kind == Active && target.getRange().Low >= 0; target = s.findTarget(target.Start - 1) {
+	for target := s.FindTarget(t); target.Kind == Active && target.getRange().Low >= 0; target = s.FindTarget(target.Start - 1) {
 		if target.Start < delayStart {
 			return false
 		}

@@ -27,7 +27,7 @@ type CallReport struct {
 	ResponseMS  float64 `json:"response_ms"`
 	CalledMWh   float64 `json:"called_mwh"`
 	ReleasedMWh float64 `json:"released_mwh"`
-	// MeteredMWh is the batteries' true discharge up to the call's power, and TradedMWh that above it.
+	// MeteredMWh is the batteries' true discharge that served the call, and TradedMWh that which served trades.
 	MeteredMWh float64 `json:"metered_mwh"`
 	TradedMWh  float64 `json:"traded_mwh"`
 	// RefillS is the time from the called end until the sites hold the commitment again, or -1.
@@ -54,6 +54,16 @@ func (a *analysis) mayHaveCall(window interval) bool {
 	return slices.ContainsFunc(a.calls, func(c call) bool { return c.getPossibleRun().overlaps(window) })
 }
 
+// sumCallPower returns the power of the calls that may be active in window.
+func (a *analysis) sumCallPower(window tracking.Interval) (power units.Watts) {
+	for _, c := range a.calls {
+		if c.getPossibleRun().overlaps(interval{window.Start, window.End}) {
+			power += c.Call.Power
+		}
+	}
+	return power
+}
+
 // sumCalledEnergy returns the stored energy of the calls that were sent before t.
 func (a *analysis) sumCalledEnergy(t units.Instant) (energyWh float64) {
 	for _, c := range a.calls {
@@ -65,14 +75,14 @@ func (a *analysis) sumCalledEnergy(t units.Instant) (energyWh float64) {
 }
 
 // checkCalls checks that each saved call releases at most its energy, gets all of it, and is refilled in time (D5).
-func (a *analysis) checkCalls() {
+func (a *analysis) checkCalls(fleet *tracking.Fleet) {
 	for _, c := range a.calls {
 		if c.Outcome != history.Saved {
 			continue
 		}
 		report := CallReport{StartS: a.getSeconds(c.ScheduledAt), CalledMWh: convertToMWh(c.getEnergy())}
 		a.checkRelease(c, &report)
-		a.checkCallDelivery(c, &report)
+		a.checkCallDelivery(fleet, c, &report)
 		a.checkRefill(c, &report)
 		a.report.Calls = append(a.report.Calls, report)
 	}
@@ -110,16 +120,18 @@ func (s *site) isImpaired(window interval) bool {
 	return s.isDisturbed(window, nil) || s.battery.hasInjectedEvent(window) || s.mayBeDrained(window)
 }
 
-func (a *analysis) checkCallDelivery(c call, report *CallReport) {
+func (a *analysis) checkCallDelivery(fleet *tracking.Fleet, c call, report *CallReport) {
 	run, power := c.getSureRun(), c.Call.Power
 	tolerance := units.Watts(callTolerance * float64(power))
-	var meteredWh, tradedWh float64
+	nominalRun := interval{c.ScheduledAt, c.SentAt.Add(c.Call.Duration)}.export()
+	meteredWh := fleet.MeasureCallEnergy(power, nominalRun, c.getPossibleRun().end)
+	var tradedWh float64
 	report.ResponseMS = -1
-	for part, actual := range a.buildScope("").IteratePower(c.getPossibleRun().export()) {
+	for part, actual := range fleet.Scopes[0].IteratePower(c.getPossibleRun().export()) {
 		hours := part.End.Sub(part.Start).Hours()
-		meteredWh += float64(min(max(actual, 0), power)) * hours
 		if part.Start > run.start.Add(callResponseTime) && part.End < run.end {
-			tradedWh += float64(max(actual-power-tolerance, 0)) * hours
+			requested := min(actual, fleet.Scopes[0].FindTarget(part.Start).Power)
+			tradedWh += float64(max(requested-a.sumCallPower(part)-tolerance, 0)) * hours
 		}
 		if report.ResponseMS < 0 && actual >= power-tolerance {
 			report.ResponseMS = convertToMilliseconds(part.Start.Sub(c.ScheduledAt))

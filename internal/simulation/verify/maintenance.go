@@ -138,7 +138,7 @@ func (a *analysis) canReplaceDrainedShares(window interval) bool {
 		}
 		highest := *s.findState(window.end)
 		highest.ClientReserve = s.getHighestClientReserve(window)
-		chargeWh := min(s.getCharge(window.start), s.getCharge(window.end)) - unusedChargeFraction*float64(s.Capacity)
+		chargeWh := min(s.getCharge(window.start), s.getCharge(window.end)) - s.getRestBand()
 		return min(max(chargeWh-highest.getShareOffset(highest.getBase()), 0), s.getShareLimit(&highest))
 	})
 	isShort := func(excluded int) bool { return possible.sumOutside(excluded) < requiredWh }

@@ -27,9 +27,15 @@ func (a *analysis) findSureSplits() intervalSet {
 		}
 		return s.sureOutages
 	}
+	getCountedShare := func(s *site, t units.Instant) float64 {
+		if t >= s.retiredAt {
+			return 0
+		}
+		return s.getHighestShare(a.includeCalls(interval{t, t}))
+	}
 	getDrains := func(*site) intervalSet { return nil }
 	getSilentShare := func(s *site, outage interval) float64 { return s.getLeastConfirmedShare(outage.start) }
-	return a.findSplits(splitBound{getOutages, getDrains, getSilentShare, (*site).getGrantedShare})
+	return a.findSplits(splitBound{getOutages, getDrains, getSilentShare, getCountedShare})
 }
 
 // findPossibleSplits returns the times at which a split may explain a refusal.
@@ -42,7 +48,17 @@ func (a *analysis) findPossibleSplits() intervalSet {
 		}
 		return extendIntervals(outages, recoveryTime)
 	}
-	return a.findSplits(splitBound{getOutages, (*site).listDrains, (*site).getHighestShare, (*site).getLeastConfirmedShare})
+	getSilentShare := func(s *site, outage interval) float64 { return s.getHighestShare(a.includeCalls(outage)) }
+	return a.findSplits(splitBound{getOutages, (*site).listDrains, getSilentShare, (*site).getLeastConfirmedShare})
+}
+
+// includeCalls extends window back to the first standby call. Share that a call released counts as its site's until
+// the refill (E5).
+func (a *analysis) includeCalls(window interval) interval {
+	if len(a.calls) > 0 {
+		window.start = min(window.start, a.calls[0].SentAt)
+	}
+	return window
 }
 
 func (s *site) getGrantedShare(t units.Instant) float64 {
