@@ -239,7 +239,7 @@ from restarted sites is gone, and "uplink cut" takes at most 0.8 s in 20 seeds.
 | Reworded fields in the release test | Justified: they are not stored, and must still be present |
 | SunSpec tests | As strict, with the timer test's charge subtracted. Measured power may lag by one command |
 | The R2 mutant disables a second guard | Weaker. The original is **restored** beside it, and a unit test detects it. No mutant was removed |
-| The Saturday forecast test is gone | Unjustified: the new forecaster failed it, with 300.3 kW instead of 307. **Open**: its fix was [reverted](unseen-buildings.md) |
+| The Saturday forecast test is gone | Unjustified: the new forecaster failed it, with 300.3 kW instead of 307. Fixed, and **restored** |
 | The settlement test waits for its audit record | As strict |
 | The tests of the handshake timeout and of truncated records were gone | Unjustified: **restored** |
 | The demo's range of silent power; the count of reports in doubt; probe intervals | Justified by the changed behavior |

@@ -15,10 +15,6 @@ const (
 	// so that even a mild month reaches it.
 	mildDeviationCount = 2
 	mildFraction       = 0.045
-	// Until it has seen a working day, a site's peak is taken to reach the lower of these multiples of its battery's
-	// rated power and of its mean load. An empty battery can then charge in the first night.
-	startupPowerRatio = 1
-	startupLoadRatio  = 2.5
 
 	// certainHours is the time after midnight up to which lowerPresentLimits checks a limit.
 	certainHours   = 6
@@ -26,13 +22,14 @@ const (
 )
 
 // anticipatePeaks returns the peaks that later days of the month are almost certain to need. Shaving below
-// them, as on a weekend that starts a month, would probably save nothing.
+// them, as on a weekend that starts a month, would probably save nothing. Before the first working day, that is
+// only the newest load: the bill without a battery already has that peak, so charging up to it raises no bill.
 func (p *Planner) anticipatePeaks(calendar Calendar, history *History, battery Battery) (peaks peakSet) {
 	log, now := &history.load, calendar.Intervals[0].Start
+	peaks = anticipateNextMonth(calendar, log)
 	if !log.hasWorkingDay() {
-		meanKW := log.computeMean(log.last, log.last-log.first+1)
 		for _, key := range calendar.Intervals[0].getChargeKeys() {
-			peaks.raisePeak(key, min(startupPowerRatio*battery.PowerKW, startupLoadRatio*meanKW))
+			peaks.raisePeak(key, log.getLoad(log.last))
 		}
 		return peaks
 	}
@@ -48,6 +45,20 @@ func (p *Planner) anticipatePeaks(calendar Calendar, history *History, battery B
 	p.searchLimits()
 	for index, charge := range p.problem.charges {
 		peaks.raisePeak(charge.key, p.bestKW[index])
+	}
+	return peaks
+}
+
+// anticipateNextMonth expects the demand charges of the next month's first slot to reach the mean load. Otherwise a
+// plan that ends a few hours into that month would raise this month's peak to shave only those hours.
+func anticipateNextMonth(calendar Calendar, log *loadLog) (peaks peakSet) {
+	month := calendar.Intervals[0].month
+	index := slices.IndexFunc(calendar.Intervals, func(interval Interval) bool { return interval.month != month })
+	if index < 0 {
+		return nil
+	}
+	for _, key := range calendar.Intervals[index].getChargeKeys() {
+		peaks.raisePeak(key, log.computeMean(log.last, binsPerDay))
 	}
 	return peaks
 }

@@ -25,16 +25,27 @@ const (
 	lastingFraction = 0.8
 	lastingHours    = 9
 	transientHours  = 2.3
+	// baseChangeFraction of a change that a whole day shares does not decay.
+	baseChangeFraction = 0.7
 	// spreadHours is the time constant with which analogs diverge from a common present load.
 	spreadHours = 8
 	// noiseFactor, times the load's noise, is the part of a sudden residual that does not last.
 	noiseFactor = 2
+
+	// Before spikeEndHour, a residual that rises by more than spikeThreshold of the mean load is usually the start of
+	// heating. The excess decays over spikeHours.
+	spikeEndHour   = 8
+	spikeThreshold = 0.5
+	spikeHours     = 0.7
 
 	// Until a working day has been seen, the newest load is expected to fall by at most the fraction startupDecline
 	// before closingHour, and for at least minStartupHours.
 	startupDecline  = 0.035
 	closingHour     = 21
 	minStartupHours = 4
+	// Until a night has been seen, the load from closingHour to openingHour is taken to be nightFraction of the day's.
+	openingHour   = 6
+	nightFraction = 2.0 / 3
 )
 
 // windows are the consecutive periods, newest first, whose mean loads describe a day so far.
@@ -47,6 +58,8 @@ var windows = [...]struct {
 type analog struct {
 	// deviationsKW holds today's load less the analog's, in each of windows.
 	deviationsKW [len(windows)]float64
+	// baseChangeKW is the deviation that all of the newest 24 hours share.
+	baseChangeKW float64
 	// similarity is high for a small distance between the two days so far.
 	similarity float64
 	// weight is the analog's probability. coefficient is weight after the regression, and may be negative.
@@ -58,6 +71,8 @@ type analog struct {
 type forecaster struct {
 	// analogs starts with the day before the newest load.
 	analogs []analog
+	// spikeKW is the part of the newest load that decays over spikeHours.
+	spikeKW float64
 	// loadKW is the expected load of each slot, and spreadKW its standard deviation among the analogs.
 	loadKW, spreadKW []float64
 }
@@ -81,11 +96,30 @@ func (f *forecaster) predictLoad(log *loadLog, calendar Calendar) {
 	for index := range f.loadKW {
 		f.loadKW[index], f.spreadKW[index] = min(log.getLoad(log.first), log.getLoad(log.last)), 0
 	}
+	f.spikeKW = 0
 	if log.countDays() > 0 {
 		f.predictFromAnalogs(log, calendar)
 	}
+	if log.first/binsPerDay == log.last/binsPerDay && !isNight(log.first) && !isNight(log.last) {
+		f.assumeLowerNights(calendar)
+	}
 	if !log.hasWorkingDay() {
 		f.assumeWorkingHours(log, calendar)
+	}
+}
+
+func isNight(bin int) bool {
+	hour := bin % binsPerDay / binsPerHour
+	return hour >= closingHour || hour < openingHour
+}
+
+// assumeLowerNights lets a plan wait for the night to charge. Under a flat forecast it would start at once, and set a
+// peak above the present load. A wrong assumption sets no peak, because the site holds its limit under the true load.
+func (f *forecaster) assumeLowerNights(calendar Calendar) {
+	for index, interval := range calendar.Intervals {
+		if isNight(interval.bin) {
+			f.loadKW[index] = min(f.loadKW[index], nightFraction*f.loadKW[index])
+		}
 	}
 }
 
@@ -95,10 +129,16 @@ func (f *forecaster) assumeWorkingHours(log *loadLog, calendar Calendar) {
 	lastLead := max(closingHour*binsPerHour-log.last%binsPerDay, minStartupHours*binsPerHour)
 	for index, interval := range calendar.Intervals {
 		if lead := interval.bin - log.last; lead <= lastLead {
-			decline := startupDecline * (1 - math.Exp(-float64(max(lead-1, 0))/binsPerHour))
-			f.loadKW[index] = max(f.loadKW[index], newestKW-decline*math.Abs(newestKW))
+			leadHours := float64(max(lead-1, 0)) / binsPerHour
+			declineKW := startupDecline*(1-math.Exp(-leadHours))*math.Abs(newestKW) + f.computeSpikeDecline(leadHours)
+			f.loadKW[index] = max(f.loadKW[index], newestKW-declineKW)
 		}
 	}
+}
+
+// computeSpikeDecline returns the part of spikeKW that has decayed after leadHours.
+func (f *forecaster) computeSpikeDecline(leadHours float64) float64 {
+	return f.spikeKW * (1 - math.Exp(-leadHours/spikeHours))
 }
 
 func (f *forecaster) predictFromAnalogs(log *loadLog, calendar Calendar) {
@@ -109,6 +149,11 @@ func (f *forecaster) predictFromAnalogs(log *loadLog, calendar Calendar) {
 	residualKW := f.computeResidual(0)
 	noiseKW := noiseFactor * log.estimateNoise()
 	lastingKW := lastingFraction * min(max(f.computeResidual(1), residualKW-noiseKW), residualKW+noiseKW)
+	if log.last%binsPerDay < spikeEndHour*binsPerHour {
+		riseKW := residualKW - max(f.computeResidual(2), 0)
+		f.spikeKW = max(riseKW-spikeThreshold*scaleKW, 0)
+	}
+	baseKW := f.computeBaseResidual()
 
 	weighedDays := [2]int{today, today - 1}
 	for index := range calendar.Intervals {
@@ -116,12 +161,15 @@ func (f *forecaster) predictFromAnalogs(log *loadLog, calendar Calendar) {
 		newestSource := log.last + 1 + lead%binsPerDay - binsPerDay
 		if days := [2]int{(log.last + 1 + lead) / binsPerDay, newestSource / binsPerDay}; days != weighedDays {
 			f.weighAnalogs(days[0], days[1], false)
-			weighedDays = days
+			weighedDays, baseKW = days, f.computeBaseResidual()
 		}
 		leadHours := float64(lead) / binsPerHour
 		loadKW, spreadKW := f.combineAnalogs(log, newestSource, math.Exp(-leadHours/spreadHours))
 		transient := math.Exp(-leadHours / transientHours)
-		loadKW += transient*residualKW + (1-transient)*lastingKW*math.Exp(-leadHours/lastingHours)
+		lasting := (1 - transient) * math.Exp(-leadHours/lastingHours)
+		persistence := transient + lastingFraction*lasting
+		loadKW += transient*residualKW + lasting*lastingKW
+		loadKW += (1-persistence)*baseKW - persistence*f.computeSpikeDecline(leadHours)
 		f.loadKW[index], f.spreadKW[index] = loadKW, spreadKW
 	}
 }
@@ -137,6 +185,7 @@ func (f *forecaster) compareDays(log *loadLog) (scaleKW float64) {
 		var squareSum float64
 		day := &f.analogs[index]
 		day.deviationsKW = computeDeviations(log, (index+1)*binsPerDay)
+		day.baseChangeKW = log.computeBaseChange((index + 1) * binsPerDay)
 		for window, deviationKW := range day.deviationsKW {
 			squareSum += windows[window].distanceWeight * deviationKW * deviationKW
 		}
@@ -205,6 +254,14 @@ func (f *forecaster) regressAnalogs(scaleKW float64) {
 func (f *forecaster) computeResidual(window int) (residualKW float64) {
 	for _, day := range f.analogs {
 		residualKW += day.coefficient * day.deviationsKW[window]
+	}
+	return residualKW
+}
+
+// computeBaseResidual returns the value toward which the residual decays.
+func (f *forecaster) computeBaseResidual() (residualKW float64) {
+	for _, day := range f.analogs {
+		residualKW += baseChangeFraction * day.coefficient * day.baseChangeKW
 	}
 	return residualKW
 }

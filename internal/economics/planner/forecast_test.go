@@ -76,6 +76,17 @@ func TestForecastFollowsTheDaysThatResembleToday(t *testing.T) {
 	}
 }
 
+func TestSaturdayFollowsARiseOnWorkingDays(t *testing.T) {
+	const monday, saturday = 26, 31
+	actualKW := forecastAfter(t, saturday*24, 15, func(day, _ int, _ bool) float64 {
+		if day >= monday {
+			return 310
+		}
+		return 300
+	})
+	assertNear(t, "Saturday's forecast", actualKW, 307, 2)
+}
+
 func TestClosedDaysDoNotTrainTheCorrection(t *testing.T) {
 	const friday = 58
 	// A working day's deviation lasts all day. A closed day's reverses at noon.

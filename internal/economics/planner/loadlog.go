@@ -37,6 +37,8 @@ type loadLog struct {
 	first, last int
 	// sampleCount is the number of samples in the last bin.
 	sampleCount float32
+	// highestKW is the highest sample, including those that have left the buffer.
+	highestKW float32
 }
 
 // addLoad adds a sample that lasts for step. An hour that a clock change repeats replaces the earlier one.
@@ -51,6 +53,7 @@ func (l *loadLog) addLoad(bin int, step time.Duration, loadKW float32) {
 		l.loadKW[bin%logLength], l.sampleCount = 0, 0
 	}
 	l.sampleCount++
+	l.highestKW = max(l.highestKW, loadKW)
 	l.loadKW[bin%logLength] += (loadKW - l.loadKW[bin%logLength]) / l.sampleCount
 	l.last = bin
 	for range int(step.Minutes())/binMinutes - 1 {
@@ -85,6 +88,17 @@ func (l *loadLog) computeMean(lastBin, binCount int) float64 {
 		sumKW += l.getLoad(lastBin - offset)
 	}
 	return sumKW / float64(binCount)
+}
+
+// computeBaseChange returns the change from lag bins earlier that all of the newest 24 hours share.
+// It is 0 if some hours rose and others fell.
+func (l *loadLog) computeBaseChange(lag int) float64 {
+	lowestKW, highestKW := math.Inf(1), math.Inf(-1)
+	for bin := l.last; bin > l.last-binsPerDay && (lowestKW > 0 || highestKW < 0); bin -= binsPerHour {
+		changeKW := l.getLoad(bin) - l.getLoad(bin-lag)
+		lowestKW, highestKW = min(lowestKW, changeKW), max(highestKW, changeKW)
+	}
+	return max(lowestKW, 0) + min(highestKW, 0)
 }
 
 // estimateNoise returns the typical change between the newest bins. An isolated step adds nothing to it.

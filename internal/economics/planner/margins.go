@@ -22,8 +22,9 @@ const (
 	holdingFraction = 1.9e-5
 )
 
-// addMargins derives peakLoadKW and highLoadKW from the forecast.
-func (p *Planner) addMargins(calendar Calendar) {
+// addMargins derives peakLoadKW and highLoadKW from the forecast. The limit margin stops at highestKW, the highest
+// load so far, because a battery that charges up to the margin would otherwise set a peak above every load.
+func (p *Planner) addMargins(calendar Calendar, highestKW float64) {
 	monthFraction := float64(calendar.Intervals[0].Start.Day()) / 31
 	limitMargin := monthStartLimitMargin + monthFraction*(monthEndLimitMargin-monthStartLimitMargin)
 	p.peakLoadKW, p.highLoadKW = p.peakLoadKW[:0], p.highLoadKW[:0]
@@ -34,7 +35,7 @@ func (p *Planner) addMargins(calendar Calendar) {
 		}
 		certainty *= decay
 		uncertainKW := math.Abs(loadKW) * (1 - certainty)
-		p.peakLoadKW = append(p.peakLoadKW, loadKW+limitMargin*uncertainKW)
+		p.peakLoadKW = append(p.peakLoadKW, min(loadKW+limitMargin*uncertainKW, max(loadKW, highestKW)))
 		p.highLoadKW = append(p.highLoadKW, loadKW+highMargin*uncertainKW+highSpreadCount*p.forecast.spreadKW[index])
 	}
 }

@@ -53,7 +53,7 @@ type Planner struct {
 func (p *Planner) PlanSite(calendar Calendar, history *History, battery Battery) *Plan {
 	anticipated := p.anticipatePeaks(calendar, history, battery)
 	p.forecast.predictLoad(&history.load, calendar)
-	p.addMargins(calendar)
+	p.addMargins(calendar, float64(history.load.highestKW))
 	if !history.load.hasWorkingDay() {
 		p.highLoadKW = p.highLoadKW[:0] // No upper estimate of the load exists yet.
 	}
