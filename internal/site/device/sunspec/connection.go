@@ -20,12 +20,22 @@ const (
 	maxModelCount = 100
 )
 
-// connection is one Modbus TCP connection. The first unanswered request closes it, so that no write is
+// connection is one unit on a Modbus TCP connection. The first unanswered request closes it, so that no write is
 // queued behind that request.
 type connection struct {
-	client   *modbus.ModbusClient
+	client *modbus.ModbusClient
+	unitID uint8
+	// chain lists the unit's models in order, and models holds the first instance of each.
+	chain    []chainEntry
 	models   map[uint16]registerRange
 	isClosed bool
+	// isBorrowed is true if client belongs to another connection, which alone may close its socket.
+	isBorrowed bool
+}
+
+type chainEntry struct {
+	id uint16
+	registerRange
 }
 
 type registerRange struct{ address, count uint16 }
@@ -41,10 +51,10 @@ func openConnection(endpoint siteconfig.Endpoint, checkDevice func(*connection) 
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(client.SetUnitId(endpoint.UnitID), client.Open()); err != nil {
+	if err := client.Open(); err != nil {
 		return nil, err
 	}
-	c := &connection{client: client, models: map[uint16]registerRange{}}
+	c := &connection{client: client, unitID: endpoint.UnitID, models: map[uint16]registerRange{}}
 	err = c.discoverModels()
 	if err == nil {
 		err = checkDevice(c)
@@ -54,6 +64,19 @@ func openConnection(endpoint siteconfig.Endpoint, checkDevice func(*connection) 
 		return nil, err
 	}
 	return c, nil
+}
+
+// borrowConnection discovers the models of unitID over the socket of c.
+func (c *connection) borrowConnection(unitID uint8) (*connection, error) {
+	borrowed := &connection{client: c.client, unitID: unitID, models: map[uint16]registerRange{}, isBorrowed: true}
+	return borrowed, borrowed.discoverModels()
+}
+
+func (c *connection) readRange(address, count uint16) ([]uint16, error) {
+	if err := c.client.SetUnitId(c.unitID); err != nil {
+		return nil, err
+	}
+	return c.client.ReadRegisters(address, count, modbus.HOLDING_REGISTER)
 }
 
 // isException reports whether the device answered a request with a refusal.
@@ -71,22 +94,27 @@ func (c *connection) closeUnlessAnswered(err error) {
 
 func (c *connection) closeSocket() {
 	c.isClosed = true
-	_ = c.client.Close()
+	if !c.isBorrowed {
+		_ = c.client.Close()
+	}
 }
 
 func (c *connection) findMarker() (uint16, error) {
 	failures := []error{errors.New(`no marker "SunS" at register 40000, 0 or 50000`)}
 	for _, address := range []uint16{defaultBaseAddress, 0, 50000} {
-		marker, err := c.client.ReadRegisters(address, headerSize, modbus.HOLDING_REGISTER)
+		marker, err := c.readRange(address, headerSize)
 		if slices.Equal(marker, []uint16{markerHigh, markerLow}) {
 			return address, nil
 		}
 		failures = append(failures, err)
+		if c.isBorrowed && errors.Is(err, modbus.ErrRequestTimedOut) {
+			break // Each timeout delays the next command.
+		}
 	}
 	return 0, errors.Join(slices.Compact(failures)...)
 }
 
-// discoverModels records the first instance of each model. Some devices have no end marker: their chain ends at a
+// discoverModels records the chain of models. Some devices have no end marker: their chain ends at a
 // model ID of zero, or with their last register.
 func (c *connection) discoverModels() error {
 	address, err := c.findMarker()
@@ -95,7 +123,7 @@ func (c *connection) discoverModels() error {
 	}
 	address += headerSize
 	for range maxModelCount {
-		header, err := c.client.ReadRegisters(address, headerSize, modbus.HOLDING_REGISTER)
+		header, err := c.readRange(address, headerSize)
 		if isException(err) {
 			return nil
 		}
@@ -109,6 +137,7 @@ func (c *connection) discoverModels() error {
 		if int(address)+headerSize+int(length) > math.MaxUint16 {
 			return fmt.Errorf("model %d at register %d has length %d, which exceeds the address space", id, address, length)
 		}
+		c.chain = append(c.chain, chainEntry{id, registerRange{address, headerSize + length}})
 		if !c.hasModel(id) {
 			c.models[id] = registerRange{address, headerSize + length}
 		}
@@ -119,16 +148,20 @@ func (c *connection) discoverModels() error {
 
 func (c *connection) hasModel(id uint16) bool { return c.models[id].count > 0 }
 
-// readRegisters reads up to count registers of a model. The first request holds each value with its scale factor.
+// readRegisters reads up to count registers of the first instance of a model.
 func (c *connection) readRegisters(id, count uint16) (block, error) {
 	if !c.hasModel(id) {
 		return nil, fmt.Errorf("device has no model %d", id)
 	}
+	return c.readEntry(chainEntry{id, c.models[id]}, count)
+}
+
+// readEntry reads up to count registers of a model. The first request holds each value with its scale factor.
+func (c *connection) readEntry(entry chainEntry, count uint16) (block, error) {
 	var registers block
-	count = min(count, c.models[id].count)
+	id, count := entry.id, min(count, entry.count)
 	for offset := uint16(0); offset < count; offset += maxBlockSize {
-		address := c.models[id].address + offset
-		part, err := c.client.ReadRegisters(address, min(count-offset, maxBlockSize), modbus.HOLDING_REGISTER)
+		part, err := c.readRange(entry.address+offset, min(count-offset, maxBlockSize))
 		registers = append(registers, part...)
 		if err == nil && registers[0] != id {
 			err = fmt.Errorf("model ID has changed to %d", registers[0])
@@ -163,6 +196,9 @@ type pointRange struct{ first, last point }
 // writePoints writes each range of source in one request, and then reads the model back.
 func (c *connection) writePoints(source block, ranges ...pointRange) (block, error) {
 	id := source[0]
+	if err := c.client.SetUnitId(c.unitID); err != nil {
+		return nil, err
+	}
 	for _, points := range ranges {
 		values := source[points.first.offset : points.last.offset+points.last.size]
 		if err := c.client.WriteRegisters(c.models[id].address+points.first.offset, values); err != nil {

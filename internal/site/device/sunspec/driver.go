@@ -17,13 +17,15 @@ import (
 // Driver is a device.Device for one inverter, with its optional building meter and solar inverter.
 type Driver struct {
 	*link
-	// meter and solar are nil unless they are configured. meter may be the inverter's own link.
-	meter, solar *link
-	cancel       context.CancelFunc
-	settings     siteconfig.SunSpec
-	now          func() units.Instant
-	ratings      ratings
-	nameplate    device.Nameplate
+	// meter and solar are nil unless they are configured.
+	meter, solar *powerReader
+	// links holds the one link to each address, that of the inverter included.
+	links     map[string]*link
+	cancel    context.CancelFunc
+	settings  siteconfig.SunSpec
+	now       func() units.Instant
+	ratings   ratings
+	nameplate device.Nameplate
 	// isReplaced is true if the newest reconnection found another device.
 	isReplaced atomic.Bool
 
@@ -81,9 +83,9 @@ func (d *Driver) checkIdentity(c *connection) error {
 // Close ends the connections. The last command runs until its timeout.
 func (d *Driver) Close() {
 	d.cancel()
-	d.closeConnection()
-	d.meter.closeConnection()
-	d.solar.closeConnection()
+	for _, opened := range d.links {
+		opened.closeConnection()
+	}
 }
 
 // GetNameplate implements device.Device.

@@ -86,7 +86,7 @@ func (l *link) restoreConnection() {
 }
 
 func (l *link) closeConnection() {
-	if l != nil && l.connection != nil {
+	if l.connection != nil {
 		l.connection.closeSocket()
 	}
 }

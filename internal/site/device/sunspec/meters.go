@@ -1,10 +1,12 @@
 package sunspec
 
 import (
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"math"
 	"slices"
+	"strings"
 
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -38,21 +40,87 @@ var (
 		{models: []uint16{111, 112, 113}, power: point{"W", formatFloat32, 22, 0}},
 		{models: []uint16{modelMeasurement}, power: pointPower},
 	}
+	allSources = slices.Concat(meterSources, solarSources)
 )
 
-func (sources powerSources) readPower(c *connection) (units.Watts, error) {
-	var expected []uint16
-	for _, source := range sources {
-		if index := slices.IndexFunc(source.models, c.hasModel); index >= 0 {
-			return source.readPower(c, source.models[index])
-		}
-		expected = append(expected, source.models...)
+// findSource returns the source that describes model id, or nil.
+func (sources powerSources) findSource(id uint16) *powerSource {
+	index := slices.IndexFunc(sources, func(source powerSource) bool { return slices.Contains(source.models, id) })
+	if index < 0 {
+		return nil
 	}
-	return 0, fmt.Errorf("device has none of the models %v", expected)
+	return &sources[index]
 }
 
-func (s powerSource) readPower(c *connection, id uint16) (units.Watts, error) {
-	registers, err := c.readRegisters(id, max(maxBlockSize, s.events.offset+s.events.size))
+func (sources powerSources) createAbsenceError() error {
+	var expected []uint16
+	for _, source := range sources {
+		expected = append(expected, source.models...)
+	}
+	return fmt.Errorf("device has none of the models %v", expected)
+}
+
+func selectSolarModel(c *connection) (chainEntry, error) {
+	for _, source := range solarSources {
+		if index := slices.IndexFunc(source.models, c.hasModel); index >= 0 {
+			return chainEntry{source.models[index], c.models[source.models[index]]}, nil
+		}
+	}
+	return chainEntry{}, solarSources.createAbsenceError()
+}
+
+// listMeters returns the meters of a chain, with the Opt point of the common model before each. Models that follow
+// one common model and differ only in their format describe the same meter.
+func listMeters(c *connection) (meters []chainEntry, options []string, err error) {
+	var common, previousCommon chainEntry
+	for _, entry := range c.chain {
+		if entry.id == modelCommon {
+			common = entry
+		}
+		source := meterSources.findSource(entry.id)
+		isRepeated := len(meters) > 0 && common == previousCommon &&
+			source != meterSources.findSource(meters[len(meters)-1].id)
+		if source == nil || isRepeated {
+			continue
+		}
+		registers, err := c.readEntry(common, versionOffset)
+		if err != nil {
+			return nil, nil, err
+		}
+		text, _ := binary.Append(nil, binary.BigEndian, []uint16(registers[min(optionsOffset, len(registers)):]))
+		meters, options = append(meters, entry), append(options, strings.Trim(string(text), "\x00 "))
+		previousCommon = common
+	}
+	return meters, options, nil
+}
+
+// selectGridMeter returns the meter at the configured index, or else the only one that names no other role.
+func selectGridMeter(c *connection, configuredIndex *uint8) (chainEntry, error) {
+	meters, options, err := listMeters(c)
+	if err != nil {
+		return chainEntry{}, err
+	}
+	if len(meters) == 0 {
+		return chainEntry{}, meterSources.createAbsenceError()
+	}
+	var candidates []chainEntry
+	for index, meter := range meters {
+		role := strings.ToLower(options[index])
+		hasOtherRole := strings.Contains(role, "production") || strings.Contains(role, "consumption")
+		if configuredIndex == nil && !hasOtherRole || configuredIndex != nil && int(*configuredIndex) == index {
+			candidates = append(candidates, meter)
+		}
+	}
+	if len(candidates) != 1 {
+		return chainEntry{}, fmt.Errorf("device has %d meters with Opt %q: set sunspec.meter.index, 0 to %d, "+
+			"to the one at the grid connection", len(meters), options, len(meters)-1)
+	}
+	return candidates[0], nil
+}
+
+func (s powerSource) readPower(c *connection, entry chainEntry) (units.Watts, error) {
+	id := entry.id
+	registers, err := c.readEntry(entry, max(maxBlockSize, s.events.offset+s.events.size))
 	if err != nil {
 		return 0, err
 	}
@@ -68,49 +136,47 @@ func (s powerSource) readPower(c *connection, id uint16) (units.Watts, error) {
 
 // openMeters does not fail for an unreachable device, because the battery must keep its floor without it.
 func (d *Driver) openMeters(logger *slog.Logger) {
-	openLink := func(endpoint siteconfig.Endpoint, name string) *link {
-		if endpoint == d.endpoint {
-			return d.link // Many inverters accept only one connection.
+	d.links = map[string]*link{d.endpoint.Address: d.link}
+	openReader := func(endpoint siteconfig.Endpoint, name string, selectModel modelSelector) *powerReader {
+		reader := newPowerReader(endpoint, logger.With("device", name), selectModel)
+		reader.link = d.links[endpoint.Address] // Many devices accept only one connection, for all of their units.
+		if reader.link == nil {
+			opened := newLink(d.ctx, endpoint, logger.With("device", name), func(*connection) error { return nil })
+			opened.connection, _ = openConnection(endpoint, opened.checkDevice)
+			if opened.connection == nil {
+				go opened.restoreConnection()
+			}
+			reader.link, reader.ownsLink, d.links[endpoint.Address] = opened, true, opened
 		}
-		opened := newLink(d.ctx, endpoint, logger.With("device", name), func(*connection) error { return nil })
-		opened.connection, _ = openConnection(endpoint, opened.checkDevice)
-		if opened.connection == nil {
-			go opened.restoreConnection()
-		}
-		return opened
+		return reader
 	}
 	if meter := d.settings.Meter; meter != nil {
-		d.meter = openLink(meter.Endpoint, "meter")
+		selectModel := func(c *connection) (chainEntry, error) { return selectGridMeter(c, meter.Index) }
+		d.meter = openReader(meter.Endpoint, "meter", selectModel)
 	}
 	if solar := d.settings.Solar; solar != nil {
-		d.solar = openLink(*solar, "solar")
+		d.solar = openReader(*solar, "solar", selectSolarModel)
 	}
 }
 
 // readMeters adds the load and the solar production to a sample that has the battery's power.
 func (d *Driver) readMeters(sample *device.Sample) {
-	readPower := func(source *link, sources powerSources, fault wire.Faults) (power units.Watts, isValid bool) {
-		if source == nil {
+	readPower := func(reader *powerReader, fault wire.Faults) (power units.Watts, isValid bool) {
+		if reader == nil {
 			return 0, false
 		}
-		err := source.useConnection(func() (err error) {
-			power, err = sources.readPower(source.connection)
-			if err != nil && source != d.link {
-				source.connection.closeSocket() // The next discovery finds a model that has appeared or moved.
-			}
-			return err
-		})
+		power, err := reader.readPower()
 		if err != nil {
 			sample.Faults |= fault
 		}
 		return power, err == nil
 	}
-	imported, hasLoad := readPower(d.meter, meterSources, wire.FaultMeterLost)
+	imported, hasLoad := readPower(d.meter, wire.FaultMeterLost)
 	if hasLoad {
 		if d.settings.Meter.PositiveDirection == siteconfig.DirectionExport {
 			imported = -imported
 		}
 		sample.HasLoad, sample.Load = true, imported+sample.Power
 	}
-	sample.Solar, sample.HasSolar = readPower(d.solar, solarSources, wire.FaultSolarLost)
+	sample.Solar, sample.HasSolar = readPower(d.solar, wire.FaultSolarLost)
 }

@@ -3,6 +3,8 @@ package sunspec_test
 import (
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -84,4 +86,82 @@ func TestSolarIsReadAndItsLossLeavesTheBatteryRunning(t *testing.T) {
 			return sample.Faults == 0 && sample.HasSolar && sample.Solar == 42_000
 		}, time.Minute, 10*time.Millisecond)
 	}
+}
+
+// serveMeters serves, as unit 2, one meter for each of options. The meter at index measures index+1 kW.
+func (f *fixture) serveMeters(options ...string) {
+	chain := []uint16{0x5375, 0x6E53}
+	for index, option := range options {
+		common, meter := make([]uint16, 67), make([]uint16, 107)
+		common[0], common[1], meter[0], meter[1], meter[18] = 1, 65, 203, 105, uint16(1000*(index+1))
+		for position, character := range []byte(option) {
+			common[34+position/2] |= uint16(character) << (8 * (1 - position%2))
+		}
+		chain = slices.Concat(chain, common, meter)
+	}
+	chain = append(chain, 0xFFFF, 0)
+	f.SetInterceptor(func(r *request) ([]uint16, error) {
+		if r.UnitId == 1 {
+			return f.ForwardRequest(r)
+		}
+		return chain[r.Addr-40000:][:r.Quantity], nil
+	})
+}
+
+func createMeterSettings(index *uint8) siteconfig.SunSpec {
+	return siteconfig.SunSpec{Meter: &siteconfig.Meter{
+		Endpoint: siteconfig.Endpoint{UnitID: 2}, PositiveDirection: siteconfig.DirectionImport, Index: index,
+	}}
+}
+
+func TestOnlyAnUnambiguousGridMeterIsRead(t *testing.T) {
+	f := newFixture(t, 0)
+	for _, test := range []struct {
+		options []string
+		index   *uint8
+		// expected is zero if no meter may be read.
+		expected units.Watts
+	}{
+		{[]string{""}, nil, 1000},
+		{[]string{"Production", "Export+Import"}, nil, 2000},
+		{[]string{"Export+Import", "Consumption"}, nil, 1000},
+		{[]string{"Ext. production"}, nil, 0},
+		{[]string{"", ""}, nil, 0},
+		{[]string{"", ""}, new(uint8(1)), 2000},
+		{[]string{"Consumption"}, new(uint8(0)), 1000},
+		{[]string{""}, new(uint8(1)), 0},
+	} {
+		f.driver.Close()
+		f.serveMeters(test.options...)
+		require.NoError(t, f.connectDriver(createMeterSettings(test.index)))
+		sample, err := f.driver.ReadSample()
+		require.NoError(t, err)
+		require.Equal(t, test.expected, sample.Load, test.options)
+		require.Equal(t, test.expected == 0, sample.Faults&wire.FaultMeterLost != 0, test.options)
+	}
+}
+
+func TestUnitsOfOneAddressShareAConnectionThatAMeterFaultLeavesOpen(t *testing.T) {
+	f := newFixture(t, 0)
+	f.driver.Close()
+	var clientAddresses sync.Map
+	var meterRequestCount atomic.Int64
+	f.SetInterceptor(func(r *request) ([]uint16, error) {
+		clientAddresses.Store(r.ClientAddr, true)
+		if r.UnitId == 1 {
+			return f.ForwardRequest(r)
+		}
+		meterRequestCount.Add(1)
+		return nil, modbus.ErrGWTargetFailedToRespond
+	})
+	require.NoError(t, f.connectDriver(createMeterSettings(nil)))
+	require.Equal(t, wire.FaultMeterLost, f.runSteps(2*time.Second).Faults)
+	require.NoError(t, f.driver.WriteCommand(f.createCommand(testPower)))
+	require.Equal(t, testPower, f.ComputeState().Power)
+	require.Positive(t, meterRequestCount.Load())
+	connectionCount := 0
+	for range clientAddresses.Range {
+		connectionCount++
+	}
+	require.Equal(t, 1, connectionCount)
 }

@@ -93,8 +93,8 @@ var (
 	pointMinimumReserve = point{"SoCRsvMin", formatUint16, 10, 56}
 )
 
-// The offsets in modelCommon of Vr, of SN, which follows it, and of the end of SN.
-const versionOffset, serialNumberOffset, serialNumberEnd = 42, 50, 66
+// The offsets in modelCommon of the consecutive points Opt, Vr and SN, and of the end of SN.
+const optionsOffset, versionOffset, serialNumberOffset, serialNumberEnd = 34, 42, 50, 66
 
 // block holds the first registers of a model, from its ID.
 type block []uint16
