@@ -14,6 +14,8 @@ The SunSpec driver read no meter, so a tariff gave a demand limit of 0 W and the
 
 In `TestSiteSavesOnItsTariffUntilItLosesItsMeter` the reported savings are within 2% of those that the server computes itself.
 
+The rule of the steady power and the separate connection were later [replaced](untrusted-meters.md).
+
 ## Replaced batteries
 
 The gateway closed the session of a battery that was larger than registered. It now validates against the stated ratings and then

@@ -211,12 +211,31 @@ A battery that charges for a forecast peak which does not occur can still set a 
 have a flat demand peak more than 0.5% above the load's, the worst by 29%. One of them is a first month (673 against 550 kW).
 Schools mostly lose on single hot afternoons, which would need a temperature forecast. Further work needs new held-out cases.
 
-## The second run's changes are reverted
+## The second run's changes were reverted
 
 With 2c8e5b5, `TestRaiseIsPlannedAndEndsByItselfAfterAFailover` failed twice: a new site's plan for a raise peaked at 202 kW, against a limit of 185 kW.
-It passes without that commit, which is reverted until the cause is known. The first run's figures therefore apply. A new site's charging can
-again set a demand peak, and the Saturday forecast test is absent again.
+It passes without that commit, which was reverted until the cause was known.
 
 The same commit made the small `earning` scenario fail its test, which first looked unrelated because a rerun passed. The checker counted both orders as infeasible
 in 5 of 12 runs with the commit, and in none of 12 without it. The fleet met both within 6 ms in the run that was read. The likely cause is that the checker derives feasibility
 from the import limits before an order, and a new site's limits had become tighter.
+
+## The changes are restored
+
+Both failures had one cause. The old planner assumed a peak of up to 2.5 times a new site's load. That raised bills, but it also hid two errors.
+
+1. Without any assumed peak, a new site shaved its very first reading, as if a working day would never exceed it. In `earning` the
+   demand limits then required discharge. The checker judges an order at its reply, which can precede the envelopes that lift those limits, so the
+   result depended on a race. With 2c8e5b5 alone, 4 more runs had 2, 0, 2 and 1 infeasible orders.
+2. The first forecast was flat. It left no room under the present load, so a raise was charged for above that load, from the first minute.
+
+| Option | Outcome |
+| --- | --- |
+| The present load is the anticipated peak | Chosen. The bill without a battery has that peak, so charging up to it raises no bill. |
+| Until a night has been seen, its load is 2/3 of the day's | Chosen with the first. The site holds its limit under the true load, so a wrong guess only delays the charge, and the evening's readings replace it. |
+| The night alone (reasoned only) | The regular plan would still shave, and a plan that must stay full cannot, so its peak would be higher. |
+| An assumed peak only for a raise (reasoned only) | It sets the peak that the test forbids. |
+
+`earning` then passed 18 of 18 runs, and the raise test 4 of 4. Neither test changed, nor those of 2c8e5b5.
+
+The held-out cases were not run again. The two rules act only before a site's first working day is complete.

@@ -31,6 +31,6 @@ func TestNewSiteChargesForARaiseAtNightWithoutAPeak(t *testing.T) {
 	plan := planNewSite(t, readySlot)
 	require.GreaterOrEqual(t, plan.Slots[readySlot].ChargeKWh, 0.85*testBattery.CapacityKWh-0.01)
 	for index, slot := range plan.Slots {
-		require.LessOrEqual(t, slot.LoadKW-slot.PowerKW, newSiteLoadKW+0.01, "import in slot %d", index)
+		require.LessOrEqual(t, slot.DemandLimitKW, newSiteLoadKW+0.01, "demand limit of slot %d", index)
 	}
 }

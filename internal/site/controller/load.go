@@ -64,9 +64,12 @@ func (e *loadEstimator) addSample(now units.Instant, sample device.Sample, appro
 	grid := sample.Load - sample.Power
 	if e.nameplate.MeterDelay > 0 {
 		e.repetition.addReading(now, grid, sample.Power, powers)
+		if e.repetition.isStuck || e.repetition.unansweredSince != 0 {
+			return // The reading is from before the battery's last change, so it adds nothing.
+		}
 		e.response.addReading(now, grid, powers)
 	}
-	if e.repetition.unansweredSince == 0 && !e.isMeterUnresponsive(now) {
+	if !e.isMeterUnresponsive(now) {
 		loads := lease.PowerRange{Min: grid + powers.Min, Max: grid + powers.Max}
 		e.newest = loads.Clamp(e.newest)
 		e.confirmChange(now, loads.Clamp(e.confirmed)-e.confirmed)

@@ -196,7 +196,9 @@ func TestPeakShavingUnderARisingLoadKeepsItsMeter(t *testing.T) {
 	f := newMeterFixture(t, siteconfig.Battery{Load: 100 * units.Kilowatt})
 	f.limits.Demand = createLimit(100)
 	start := f.now
-	f.replaceGridReading(func(grid units.Watts) units.Watts { return grid + units.Watts(300*f.now.Sub(start).Seconds()) })
+	f.replaceGridReading(func(grid units.Watts) units.Watts {
+		return grid + units.Watts(300*f.now.Sub(start).Seconds())
+	})
 	_, faults := f.observePower(10 * time.Minute)
 	assertEqual(t, "Faults", faults, 0)
 	require.InDelta(t, 180, f.getTruePower().KW(), 5)
