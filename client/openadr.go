@@ -12,13 +12,14 @@ const (
 	OpenADRDayAheadPrice = "day_ahead_price"
 	OpenADRRealTimePrice = "real_time_price"
 	OpenADREnergyReport  = "energy_report"
+	OpenADRIgnore        = "ignore"
 )
 
 // OpenADRMapping gives an OpenADR payload type a meaning.
 type OpenADRMapping struct {
 	PayloadType string  `json:"payload_type" minLength:"1" maxLength:"128"`
-	Action      string  `json:"action" enum:"standby_call,day_ahead_price,real_time_price,energy_report"`
-	Scale       float64 `json:"scale" doc:"A payload value of 1 in W of discharge, price per MWh, or delivered Wh."`
+	Action      string  `json:"action" enum:"standby_call,day_ahead_price,real_time_price,energy_report,ignore"`
+	Scale       float64 `json:"scale" required:"false" doc:"A value of 1 in W of discharge, price per MWh, or Wh."`
 }
 
 // OpenADRSettings configure the connection to a utility's OpenADR 3.1 server.

@@ -150,3 +150,19 @@ duplicate rows), and `-9999` for a missing value.
 - Two meters. Equal rows were taken as duplicates. A sum would be wrong for a check meter, so `--load-meter` selects one.
 - A tier without `rate`. REopt's URDB reader takes it as 0, and nested kWh/kW blocks omit it, so it is not refused.
   A free energy tier gets a warning, and a number under an unknown key such as `price` is refused.
+
+## A schedule is a contract
+
+Schedules were read as a regular series, with the repairs that suit a meter's export. Those repairs changed sales: a length
+of up to two hours was taken modulo an hour to allow for clock changes, seconds were rounded, and an end without a date
+was ignored. Adding exceptions to the series was rejected, because a block of any length has no common step. A schedule
+now shares the readers of layouts, times and units, and keeps one sale for each row. An end of 17:59 is sold as stated.
+
+Three rules changed for all files.
+
+- A length is corrected only where a time zone really has a clock change.
+- Hour numbers start where the header says. Under `Hour`, a 0 or a 24 decides, and otherwise the file is refused. On the
+  day of a clock change, the rows must show whether the hours follow the clock or count from midnight.
+- `1.250` in every row between commas is refused in schedules, and in prices outside a market's layout. A load keeps its
+  decimal point only beside a value of 10 or more, because refusing all would refuse ordinary three-decimal exports. A
+  load of 10,000 or more that is written `12.500` in every row is therefore still misread.

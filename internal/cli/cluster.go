@@ -31,7 +31,7 @@ func parseNodeID(text string) (uint64, error) {
 
 func newClusterCommand() *cobra.Command {
 	return newGroup("cluster", "Form, inspect, change, back up and recover the cluster",
-		newInitClusterCommand(), newClusterStatusCommand(),
+		newInitClusterCommand(), newClusterStatusCommand(), newWriteSecretKeyCommand(),
 		bindAddReplica(&cobra.Command{Use: "add", Short: "Add a replica and write its node directory", Args: cobra.NoArgs}),
 		bindAddReplica(&cobra.Command{Use: "replace NODE", Short: "Add a replica, and remove NODE once the new one has caught up", Args: cobra.ExactArgs(1)}),
 		newNodeCommand("remove NODE", "Remove a replica, or cancel its addition", (*client.Client).RemoveMember),

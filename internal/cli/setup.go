@@ -93,3 +93,21 @@ func newIssueCertificateCommand() *cobra.Command {
 	}
 	return command
 }
+
+func newWriteSecretKeyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "write-secret-key FILE", Short: "Write the secret.key for voters that an earlier release set up",
+		Args: cobra.ExactArgs(1),
+	}
+	clusterDirectory := command.Flags().String("cluster", "",
+		"`directory` from zephra cluster init, which holds the CA key")
+	requireFlags(command, "cluster")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		issuer, err := config.OpenSiteIssuer(*clusterDirectory)
+		if err != nil {
+			return err
+		}
+		return issuer.WriteSecretKey(arguments[0])
+	}
+	return command
+}

@@ -41,7 +41,7 @@ func findOpenADRError(request *client.OpenADRRequest) string {
 	}
 	isMapped := map[string]bool{}
 	for index, mapping := range request.Mappings {
-		if mapping.Scale == 0 || isMapped[mapping.PayloadType] {
+		if mapping.Scale == 0 && mapping.Action != client.OpenADRIgnore || isMapped[mapping.PayloadType] {
 			return fmt.Sprintf("mappings[%d] must have a nonzero scale and a unique payload_type", index)
 		}
 		isMapped[mapping.PayloadType] = true
@@ -54,9 +54,21 @@ func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenA
 	if reason := findOpenADRError(&body); reason != "" {
 		return client.Change{}, newFinalRefusal(client.CodeInvalid, "%s", reason)
 	}
+	var isUpgrading bool
+	s.backend.ReadApplied(func(view *round.View) {
+		isUpgrading = view.State.ClusterVersion != 0 && !view.State.HasVersion3()
+	})
+	if isUpgrading {
+		return client.Change{}, newFinalRefusal(client.CodeConflict,
+			"the secret cannot be encrypted until every voter is upgraded")
+	}
+	key, err := s.node.LoadSecretKey()
+	if err != nil {
+		return client.Change{}, newFinalRefusal(client.CodeConflict, "%v", err)
+	}
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetOpenADR: &fleet.OpenADRSettings{
 		URL: body.URL, ProgramID: body.ProgramID, ClientName: body.ClientName, ClientID: body.ClientID,
-		ClientSecret: body.ClientSecret, CACertificate: body.CACertificate, Targets: body.Targets,
+		EncryptedSecret: key.Encrypt(body.ClientSecret), CACertificate: body.CACertificate, Targets: body.Targets,
 		PollSeconds: cmp.Or(body.PollSeconds, defaultPollSeconds),
 		Mappings: convertAll(body.Mappings, func(mapping client.OpenADRMapping) fleet.OpenADRMapping {
 			return fleet.OpenADRMapping(mapping)
@@ -101,12 +113,17 @@ func convertOpenADR(settings fleet.OpenADRSettings, progress fleet.OpenADRProgre
 
 func describeOpenADRFailure(view *round.View) string { return view.State.OpenADR.Progress.Failure }
 
-// describeOpenADRProblem describes the newest event that is not followed in full.
+// describeOpenADRProblem describes the newest event that is not followed in full, and counts the others.
 func describeOpenADRProblem(view *round.View) (message string) {
+	eventCount := 0
 	for _, event := range view.State.OpenADR.Progress.Events {
 		if event.Problem != "" {
 			message = fmt.Sprintf("OpenADR event %q: %s", event.ID, event.Problem)
+			eventCount++
 		}
+	}
+	if eventCount > 1 {
+		message += fmt.Sprintf(" (`zephra openadr show` lists all %d such events)", eventCount)
 	}
 	return message
 }

@@ -26,7 +26,8 @@ func parseScheduleFile(_ context.Context, input *struct{ Body client.ScheduleFil
 	var dischargeMWh, chargeMWh float64
 	for _, sale := range file.Sales {
 		power, hours := units.ConvertKW(sale.PowerKW), sale.End.Sub(sale.Start).Hours()
-		parsed.Intervals = append(parsed.Intervals, client.ScheduleInterval{Start: sale.Start, End: sale.End, Power: power})
+		parsed.Intervals = append(parsed.Intervals,
+			client.ScheduleInterval{Start: sale.Start, End: sale.End, Power: power})
 		dischargeMWh += max(power.MW(), 0) * hours
 		chargeMWh += max(-power.MW(), 0) * hours
 	}

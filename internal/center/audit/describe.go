@@ -64,6 +64,8 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 		settings := change.SetOpenADR
 		addPart("", formatFields("enabled", new(settings.URL != ""), "url", settings.URL,
 			"program_id", settings.ProgramID, "mappings", settings.Mappings, "client_id", settings.ClientID))
+	case change.UpdateOpenADR != nil && len(change.UpdateOpenADR.Events) > 0:
+		addPart("", formatFields("event_id", change.UpdateOpenADR.Events[0].ID))
 	case change.CloseMonth != nil:
 		addPart("", formatFields("month", change.CloseMonth.Month, "sha256", change.CloseMonth.Digest))
 	case change.Rebalance != nil && len(change.Rebalance.Weights) > 0:
@@ -117,7 +119,7 @@ func describeEconomics(update *fleet.EconomicsUpdate, addPart func(siteID, detai
 	switch prices, terms := update.SetPrices, update.SetTerms; {
 	case prices != nil:
 		addPart("", formatFields("region", prices.Region, "start", prices.Start, "interval", prices.Interval,
-			"price_count", len(prices.PerMWh), "market", prices.Market))
+			"price_count", len(prices.PerMWh), "market", prices.Market, "removed", prices.IsRemoval))
 	case terms != nil:
 		detail := formatFields("region", terms.Region, "tariff", terms.Tariff, "time_zone", terms.TimeZone, "import_limit_w", terms.Import,
 			"export_limit_w", terms.Export, "efficiency", terms.Efficiency, "wear_per_kwh", terms.WearPerKWh)

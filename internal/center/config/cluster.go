@@ -183,7 +183,7 @@ func writeNode(path string, node Node, authority *auth.Authority, formatData fun
 	if err != nil || node.IsGateway() {
 		return err
 	}
-	return formatData(&node)
+	return errors.Join(writeSecretKey(authority, node.getSecretKeyFile()), formatData(&node))
 }
 
 func formatLogs(node *Node) error {

@@ -60,7 +60,8 @@ func TestSecretsAreReadableByOwnerOnly(t *testing.T) {
 	issuer, err := OpenSiteIssuer(directory)
 	require.NoError(t, err)
 	require.NoError(t, issuer.Issue("north-0", filepath.Join(directory, "site.pem"), filepath.Join(directory, "site-key.pem")))
-	for _, name := range []string{"ca-key.pem", "operator.yaml", "read-only.yaml", "node-1/node-key.pem", "site-key.pem"} {
+	for _, name := range []string{"ca-key.pem", "operator.yaml", "read-only.yaml",
+		"node-1/node-key.pem", "node-1/secret.key", "site-key.pem"} {
 		info, err := os.Stat(filepath.Join(directory, name))
 		require.NoError(t, err)
 		if info.Mode().Perm() != 0o600 {

@@ -209,7 +209,7 @@ func (n *node) createOperatorAPI() {
 	saveRequests := func(ctx context.Context) error { return auditQueue.SaveRecords(ctx, n.readings) }
 	n.jobs = append(n.jobs, periodicJob{recordInterval, saveRequests, "audit records of requests not saved; retrying"})
 	if !n.Node.IsGateway() {
-		utility := openadr.NewClient(n.backend)
+		utility := openadr.NewClient(n.backend, n.Node.LoadSecretKey)
 		alarms := api.NewAlarmRecorder(n.backend, n.readings)
 		n.jobs = append(n.jobs,
 			periodicJob{salesPollInterval, n.replica.RunSalesTask, "schedules were not checked"},

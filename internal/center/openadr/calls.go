@@ -3,9 +3,11 @@ package openadr
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -13,68 +15,171 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// callLeadTime is the time before its start at which a call is placed, so that the sites' timetables have it.
-const callLeadTime = 30 * time.Second
+const (
+	// maxCallLength is the longest duration of a standby call. A longer interval becomes consecutive calls.
+	maxCallLength = fleet.UnixMilli(7 * 24 * time.Hour / time.Millisecond)
+	// callHorizon is how far ahead calls are placed. It exceeds the time within which a schedule must end.
+	callHorizon = 15 * 24 * time.Hour
+	// version2CallHorizon applies while the cluster allows only one open call.
+	version2CallHorizon = 30 * time.Second
+	// maxPlacedCallCount leaves room for operators' calls among the open ones.
+	maxPlacedCallCount = 150
+)
 
-type dueCall struct {
-	fleet.CallRequest
-	priority uint32
+// callRefusal is the reason why a call was not placed while the calls had the given version.
+type callRefusal struct {
+	reason  error
+	version callLogVersion
+}
+
+// callLogVersion changes whenever a call is placed or closed.
+type callLogVersion struct {
+	lastID    fleet.CallID
+	openCount int
+}
+
+func (s *snapshot) getCallLogVersion() callLogVersion {
+	version := callLogVersion{openCount: len(s.calls.ListOpen())}
+	for _, call := range s.calls {
+		version.lastID = max(version.lastID, call.ID)
+	}
+	return version
 }
 
 func formatEndKey(call *fleet.Call) string { return fmt.Sprint("openadr-end-", call.ID) }
 
-func formatReference(eventID string, part segment) string {
-	return fmt.Sprintf("%s/%d/%d-%d/%.0fW", eventID, part.intervalID, part.start, part.end, part.value)
+// formatReference omits the span's start, which moves when an event of a higher priority has ended.
+func (s span) formatReference() string {
+	part := s.winner
+	return fmt.Sprintf("%s/%d/%d-%d/%.0fW", part.source.ID, part.intervalID, part.start, s.end, part.value)
 }
 
-// selectCall returns the call that the saved events require now or next, or nil.
-func (s *snapshot) selectCall() *fleet.CallRequest {
-	var calls []dueCall
-	for _, saved := range s.Progress.Events {
-		parsed, _ := parseEvent(saved, s.Settings.Mappings) // PollServer records the error.
-		for _, part := range parsed.segments[client.OpenADRStandbyCall] {
-			reference := formatReference(saved.ID, part)
-			isDue := part.start <= s.now.Add(callLeadTime) && s.now < part.end
-			if isDue && part.value >= 1 && !saved.IsDeleted && !s.isFinished[reference] {
-				calls = append(calls, dueCall{priority: parsed.Priority, CallRequest: fleet.CallRequest{
-					Power: units.Watts(math.Round(part.value)), Reference: reference,
-					Start: part.start, Duration: (part.end - part.start).GetOffset(),
-				}})
+// matchesCall reports whether the open call delivers the rest of the span.
+func (s span) matchesCall(call *fleet.Call, now fleet.UnixMilli) bool {
+	isOnTime := call.Start == s.start || s.start <= now && call.State == fleet.CallActive
+	return isOnTime && call.Actor == actor && call.Reference == s.formatReference()
+}
+
+// listCallSpans returns the calls that the events require from now on, by start. A zero power takes part in the
+// priorities like any other. Among equal priorities the highest power prevails.
+func (s *snapshot) listCallSpans(events []*savedEvent) []span {
+	horizon := s.now.Add(callHorizon)
+	if !s.hasVersion3 {
+		horizon = s.now.Add(version2CallHorizon)
+	}
+	var claims []claim
+	for _, current := range events {
+		for _, part := range current.segments[client.OpenADRStandbyCall] {
+			if current.IsDeleted || part.end <= s.now {
+				continue
+			}
+			start := part.start + max(s.now-part.start, 0)/maxCallLength*maxCallLength
+			for ; start < min(part.end, horizon+maxCallLength); start += maxCallLength {
+				chunk := segment{part.intervalID, start, min(start+maxCallLength, part.end), part.value}
+				claims = append(claims, claim{segment: chunk, source: current})
 			}
 		}
 	}
-	if len(calls) == 0 {
-		return nil
-	}
-	return new(slices.MinFunc(calls, func(a, b dueCall) int {
-		return cmp.Or(cmp.Compare(max(a.Start, s.now), max(b.Start, s.now)),
-			cmp.Compare(a.priority, b.priority), cmp.Compare(b.Power, a.Power))
-	}).CallRequest)
+	spans := resolveOverlaps(claims, func(a, b claim) int {
+		return cmp.Or(cmp.Compare(a.value, b.value), cmp.Compare(b.source.ID, a.source.ID))
+	})
+	return slices.DeleteFunc(spans, func(current span) bool {
+		return current.winner.value < 1 || current.end <= s.now || current.start > horizon
+	})
 }
 
-// ReconcileCalls makes the open standby call match the saved events. It needs no contact with the server, and
-// never ends an operator's call.
+// ReconcileCalls makes the open standby calls match the saved events, so that no sale is accepted over an announced
+// one. It needs no contact with the server, and never ends an operator's call.
 func (c *Client) ReconcileCalls(ctx context.Context) error {
 	state := c.readSnapshot()
 	if state == nil {
 		return nil
 	}
-	expected := state.selectCall()
+	missing := state.listCallSpans(state.parseEvents())
+	missing = missing[:min(len(missing), maxPlacedCallCount)]
 	for _, call := range state.calls.ListOpen() {
-		open := &call
-		isExpected := expected != nil && expected.Reference == open.Reference
-		// A call runs past its duration to complete its energy, unless the next one is due.
-		isCompleting := open.Start.Add(open.Duration) <= state.now && (expected == nil || expected.Start > state.now)
-		if open.Actor != actor || isExpected || isCompleting {
-			return nil
+		index := slices.IndexFunc(missing, func(current span) bool { return current.matchesCall(&call, state.now) })
+		// A call runs past its duration to complete its energy.
+		isCompleting := call.Start.Add(call.Duration) <= state.now
+		if index >= 0 {
+			missing = slices.Delete(missing, index, index+1)
+		} else if call.Actor == actor && !isCompleting {
+			if err := c.submitChange(ctx, fleet.Change{Key: formatEndKey(&call), EndCall: call.ID}); err != nil {
+				return err
+			}
 		}
-		if err := c.submitChange(ctx, fleet.Change{Key: formatEndKey(open), EndCall: open.ID}); err != nil {
+	}
+	return c.placeCalls(ctx, state, missing)
+}
+
+// placeCalls repeats a refused call only after the calls have changed, because each refusal is an audit record.
+func (c *Client) placeCalls(ctx context.Context, state *snapshot, spans []span) error {
+	earlier, refusals, version := *c.refusals.Load(), map[string]callRefusal{}, state.getCallLogVersion()
+	for index, current := range spans {
+		reference := current.formatReference()
+		if refusal := earlier[reference]; refusal.reason != nil && refusal.version == version {
+			refusals[reference] = refusal
+			continue
+		}
+		if state.isFinished[reference] {
+			continue
+		}
+		// A repetition after an unknown outcome is harmless, because two open calls cannot share a reference.
+		err := c.submitChange(ctx, fleet.Change{
+			Key: fmt.Sprintf("openadr-call-%d-%d-%d", int64(state.now), version.lastID, index),
+			PlaceCall: &fleet.CallRequest{
+				Power: units.Watts(math.Round(current.winner.value)), Reference: reference,
+				Start: current.start, Duration: (current.end - current.start).GetOffset(),
+			},
+		})
+		if _, isRefused := errors.AsType[refusalError](err); isRefused {
+			refusals[reference] = callRefusal{reason: err, version: version}
+		} else if err != nil {
 			return err
 		}
 	}
-	if expected == nil {
-		return nil
+	c.refusals.Store(&refusals)
+	return nil
+}
+
+// findCallProblems returns, by event ID, the first reason why the event's calls do not run as it asks.
+func (s *snapshot) findCallProblems(events []*savedEvent, refusals map[string]callRefusal) map[string]error {
+	problems := map[string]error{}
+	for index, current := range s.listCallSpans(events) {
+		problem := s.findSpanProblem(current, refusals)
+		if index >= maxPlacedCallCount {
+			problem = fmt.Errorf("only the next %d calls are placed, so sales do not allow for later ones",
+				maxPlacedCallCount)
+		}
+		problems[current.winner.source.ID] = cmp.Or(problems[current.winner.source.ID], problem)
 	}
-	// A repetition after an unknown outcome is harmless, because no two open calls have one reference.
-	return c.submitChange(ctx, fleet.Change{Key: fmt.Sprint("openadr-call-", int64(state.now)), PlaceCall: expected})
+	for _, current := range events {
+		asksForPower := slices.ContainsFunc(current.segments[client.OpenADRStandbyCall],
+			func(part segment) bool { return part.value >= 1 })
+		hasCall := func(call fleet.Call) bool {
+			return call.Actor == actor && strings.HasPrefix(call.Reference, current.ID+"/")
+		}
+		if asksForPower && !current.IsDeleted && current.end <= s.now && !slices.ContainsFunc(s.calls, hasCall) {
+			problems[current.ID] = fmt.Errorf("it ended at %s without a call", current.end.FormatRFC3339())
+		}
+	}
+	return problems
+}
+
+func (s *snapshot) findSpanProblem(current span, refusals map[string]callRefusal) error {
+	reference := current.formatReference()
+	if reason := refusals[reference].reason; reason != nil {
+		return fmt.Errorf("its call until %s was refused: %w", current.end.FormatRFC3339(), reason)
+	}
+	for _, call := range slices.Backward(s.calls) {
+		wasEnded := call.State == fleet.CallEndedEarly || call.State == fleet.CallCancelled
+		if call.Reference == reference && wasEnded && s.isFinished[reference] {
+			return fmt.Errorf("an operator ended its call %d", call.ID)
+		}
+		overlaps := call.Start < current.end && current.start < call.Start.Add(call.Duration)
+		if call.Actor != actor && call.IsOpen() && overlaps {
+			return fmt.Errorf("it adds to the operator's call %d; end that call if it is for this event", call.ID)
+		}
+	}
+	return nil
 }

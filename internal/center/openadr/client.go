@@ -5,10 +5,12 @@ package openadr
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
@@ -32,17 +34,26 @@ type Client struct {
 	backend    Backend
 	connection *connection
 	polledAt   fleet.UnixMilli
+	loadKey    func() (auth.SecretKey, error)
+	// refusals holds the latest refusals of calls, by reference. ReconcileCalls replaces the map and never modifies it.
+	refusals atomic.Pointer[map[string]callRefusal]
 }
 
-// NewClient returns a client that takes its settings from the replicated state.
-func NewClient(backend Backend) *Client { return &Client{backend: backend} }
+// NewClient returns a client that takes its settings from the replicated state. loadKey opens their secret.
+func NewClient(backend Backend, loadKey func() (auth.SecretKey, error)) *Client {
+	c := &Client{backend: backend, loadKey: loadKey}
+	c.refusals.Store(&map[string]callRefusal{})
+	return c
+}
 
 // snapshot is a copy of the replicated state that the client needs.
 type snapshot struct {
 	fleet.OpenADRState
-	now     fleet.UnixMilli
-	regions []string
-	calls   fleet.CallLog
+	now         fleet.UnixMilli
+	regions     []string
+	calls       fleet.CallLog
+	economics   fleet.Economics
+	hasVersion3 bool
 	// isFinished holds the references of the calls that completed or that an operator ended.
 	isFinished map[string]bool
 }
@@ -59,7 +70,7 @@ func (c *Client) readSnapshot() (state *snapshot) {
 		state = &snapshot{
 			OpenADRState: view.State.OpenADR, now: fleet.UnixMilli(view.Time.UnixMilli()),
 			regions: slices.Clone(view.State.Regions), calls: slices.Clone(view.State.Calls),
-			isFinished: map[string]bool{},
+			economics: view.State.Economics, hasVersion3: view.State.HasVersion3(), isFinished: map[string]bool{},
 		}
 		for index := range state.calls {
 			if call := &state.calls[index]; call.Actor == actor && !call.IsOpen() {

@@ -34,7 +34,10 @@ func startFixture(t *testing.T) *fixture {
 	f := &fixture{Server: openadrtest.StartServer(t), t: t, cluster: apitest.StartCluster(t)}
 	f.operator, f.poller = f.cluster.NewClient(t, 1), f.cluster.NewOpenADRClient(1)
 	sites := []fleet.SiteDefinition{{ID: "a", Region: "north", Capacity: 1000, RatedPower: 1000}}
-	f.cluster.ApplyCommand(fleet.Command{Requests: []fleet.Request{{Change: fleet.Change{Key: "a", AddSites: sites}}}})
+	f.cluster.ApplyCommand(fleet.Command{
+		ClusterVersion: fleet.SupportedVersion,
+		Requests:       []fleet.Request{{Change: fleet.Change{Key: "a", AddSites: sites}}},
+	})
 	_, err := f.operator.SetOpenADR(t.Context(), f.Settings)
 	require.NoError(t, err)
 	return f
@@ -50,7 +53,7 @@ func (f *fixture) pollAfter(delay time.Duration) client.OpenADRStatus {
 	return status
 }
 
-// requireCallsAfter polls, and compares the calls, newest first.
+// requireCallsAfter polls, and compares the calls in any order.
 func (f *fixture) requireCallsAfter(delay time.Duration, expected ...string) {
 	f.t.Helper()
 	f.pollAfter(delay)
@@ -60,7 +63,7 @@ func (f *fixture) requireCallsAfter(delay time.Duration, expected ...string) {
 	for _, call := range list.Calls {
 		actual = append(actual, fmt.Sprintf("%s %gkW %ds", call.State, call.Power.KW(), call.DurationMS/1000))
 	}
-	require.Equal(f.t, expected, actual)
+	require.ElementsMatch(f.t, expected, actual)
 }
 
 func TestConsecutivePricesFillConsecutiveHours(t *testing.T) {
@@ -87,7 +90,8 @@ func TestConsecutivePricesFillConsecutiveHours(t *testing.T) {
 
 func TestZeroAbsentAndEndlessDurationsDiffer(t *testing.T) {
 	for duration, expected := range map[string][]string{
-		"PT0S": nil, "P0Y0M0DT1H0M0S": {"active 5kW 3600s"}, "P9999Y": {"active 5kW 604800s"},
+		"PT0S": nil, "P0Y0M0DT1H0M0S": {"active 5kW 3600s"},
+		"P9999Y": {"active 5kW 604800s", "scheduled 5kW 604800s", "scheduled 5kW 604800s"},
 	} {
 		f := startFixture(t)
 		f.SetCall("a", startNow, duration, 5)
@@ -142,16 +146,17 @@ func TestPreemptedCallResumesUnlessAnOperatorEndsIt(t *testing.T) {
 	f.pollAfter(0)
 	f.SetCall("b", startNow, "PT10S", 6)
 	f.pollAfter(time.Minute)
-	f.requireCallsAfter(time.Minute, "active 5kW 3480s", "completed 6kW 10s", "ended_early 5kW 3600s")
+	f.requireCallsAfter(time.Minute, "active 5kW 3530s", "completed 6kW 10s", "ended_early 5kW 3600s")
 	_, err := f.operator.EndStandbyCall(t.Context(), 3)
 	require.NoError(t, err)
-	f.requireCallsAfter(time.Minute, "ended_early 5kW 3480s", "completed 6kW 10s", "ended_early 5kW 3600s")
+	f.requireCallsAfter(time.Minute, "ended_early 5kW 3530s", "completed 6kW 10s", "ended_early 5kW 3600s")
+	f.requireProblem("a", "an operator ended its call 3")
 }
 
 func TestSavedEventRunsDuringAnOutageAndIsReportedAfterIt(t *testing.T) {
 	f := startFixture(t)
 	f.SetCall("a", "2027-07-14T17:00:00Z", "PT1M", 5)
-	f.requireCallsAfter(0)
+	f.requireCallsAfter(0, "scheduled 5kW 60s")
 	f.UpdateState(func(s *openadrtest.State) { s.FailingURL = "/" })
 	f.requireCallsAfter(time.Hour, "active 5kW 60s")
 	f.requireCallsAfter(time.Hour, "completed 5kW 60s")

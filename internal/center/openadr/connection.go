@@ -19,13 +19,14 @@ import (
 	"golang.org/x/oauth2/clientcredentials"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/identity/auth"
 )
 
 const (
 	requestTimeout  = 10 * time.Second
 	maxResponseSize = 4 << 20
 	pageSize        = 50
-	maxObjectCount  = 1000
+	maxObjectCount  = 100_000
 )
 
 // statusError is an HTTP status outside 2xx. It omits the response body, which may quote a credential.
@@ -35,28 +36,59 @@ func (e statusError) Error() string { return fmt.Sprintf("HTTP status %d", int(e
 
 // connection sends authenticated requests to one server.
 type connection struct {
-	settings   fleet.OpenADRSettings
+	settings fleet.OpenADRSettings
+	loadKey  func() (auth.SecretKey, error)
+	// secret is empty until the first token request.
+	secret     string
 	httpClient *http.Client
 	token      *oauth2.Token
 }
 
-func newConnection(settings fleet.OpenADRSettings) *connection {
+func newConnection(settings fleet.OpenADRSettings, loadKey func() (auth.SecretKey, error)) *connection {
 	config := &tls.Config{MinVersion: tls.VersionTLS12}
 	if settings.CACertificate != "" {
 		config.RootCAs = x509.NewCertPool()
 		config.RootCAs.AppendCertsFromPEM([]byte(settings.CACertificate))
 	}
-	return &connection{settings: settings, httpClient: &http.Client{
+	return &connection{settings: settings, loadKey: loadKey, httpClient: &http.Client{
 		Transport: &http.Transport{TLSClientConfig: config, IdleConnTimeout: time.Minute}, Timeout: requestTimeout,
 		// A redirect could send the secret to another host, or without TLS.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 }
 
-func (c *connection) renewToken(ctx context.Context) error {
+// openSecret returns the client secret. Settings that cluster version 2 saved hold it as plain text.
+func (c *connection) openSecret() (string, error) {
+	if c.settings.EncryptedSecret == nil {
+		return c.settings.ClientSecret, nil
+	}
+	key, err := c.loadKey()
+	if err != nil {
+		return "", err
+	}
+	secret, err := key.Decrypt(c.settings.EncryptedSecret)
+	if err != nil {
+		return "", errors.New("the client secret was encrypted with another secret.key; run `zephra openadr set` again")
+	}
+	return secret, nil
+}
+
+func (c *connection) describeFailure(failure error) string {
+	cause := failure.Error()
+	if c.secret != "" {
+		cause = strings.ReplaceAll(cause, c.secret, "(secret)")
+	}
+	return fmt.Sprintf("the OpenADR poll failed: %.500s", cause)
+}
+
+func (c *connection) renewToken(ctx context.Context) (err error) {
 	c.token = nil
+	c.secret, err = c.openSecret()
+	if err != nil {
+		return err
+	}
 	var server struct{ TokenURL string }
-	err := c.sendOnce(ctx, http.MethodGet, "/auth/server", nil, &server)
+	err = c.sendOnce(ctx, http.MethodGet, "/auth/server", nil, &server)
 	if err != nil {
 		return err
 	}
@@ -64,7 +96,7 @@ func (c *connection) renewToken(ctx context.Context) error {
 		return errors.New("the tokenURL of /auth/server is not an https URL")
 	}
 	config := clientcredentials.Config{
-		ClientID: c.settings.ClientID, ClientSecret: c.settings.ClientSecret,
+		ClientID: c.settings.ClientID, ClientSecret: c.secret,
 		TokenURL: server.TokenURL, AuthStyle: oauth2.AuthStyleInParams,
 	}
 	c.token, err = config.Token(context.WithValue(ctx, oauth2.HTTPClient, c.httpClient))
@@ -114,20 +146,24 @@ func (c *connection) sendOnce(ctx context.Context, method, path string, body []b
 	return nil
 }
 
-// listObjects returns all pages of a collection, or an error.
-func listObjects[Object any](ctx context.Context, c *connection, path string, query url.Values) ([]Object, error) {
+// visitObjects calls visit for each object of a collection, until a page fails.
+func visitObjects[Object any](
+	ctx context.Context, c *connection, path string, query url.Values, visit func(Object),
+) error {
 	query.Set("limit", strconv.Itoa(pageSize))
-	var objects []Object
-	for len(objects) < maxObjectCount {
-		query.Set("skip", strconv.Itoa(len(objects)))
+	for objectCount := 0; objectCount < maxObjectCount; {
+		query.Set("skip", strconv.Itoa(objectCount))
 		var page []Object
 		if err := c.sendRequest(ctx, http.MethodGet, path+"?"+query.Encode(), nil, &page); err != nil {
-			return nil, err
+			return err
 		}
-		objects = append(objects, page...)
+		for _, object := range page {
+			visit(object)
+		}
 		if len(page) < pageSize {
-			return objects, nil
+			return nil
 		}
+		objectCount += len(page)
 	}
-	return nil, fmt.Errorf("%s lists %d objects or more", path, maxObjectCount)
+	return fmt.Errorf("%s lists %d objects or more", path, maxObjectCount)
 }

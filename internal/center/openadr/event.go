@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -17,9 +18,10 @@ import (
 )
 
 const (
-	// maxDuration is that of the longest standby call. Longer periods, such as the endless P9999Y, are truncated.
-	maxDuration    = 7 * 24 * time.Hour
-	maxPriceSpan   = 31 * 24 * time.Hour
+	// endOfTime, in the year 2201, is the end of every period that would end later, such as the endless P9999Y.
+	endOfTime fleet.UnixMilli = 7_289_654_400_000
+	// retentionTime is how long after its end an event still counts, for late prices and for a call that was missed.
+	retentionTime  = 24 * time.Hour
 	maxCallWatts   = 1e11
 	maxPricePerMWh = 1e6
 )
@@ -42,15 +44,22 @@ type interval struct {
 
 // event holds the fields of an OpenADR event that the client uses.
 type event struct {
-	Priority           uint32
-	Duration           string
-	IntervalPeriod     period
-	Intervals          []interval
-	ReportDescriptors  []json.RawMessage
-	PayloadDescriptors []struct{ PayloadType, Units string }
+	Priority             uint32
+	ModificationDateTime string
+	Duration             string
+	IntervalPeriod       period
+	Intervals            []interval
+	ReportDescriptors    []json.RawMessage
+	PayloadDescriptors   []struct{ PayloadType, Units string }
 
 	// segments holds the mapped values by action.
 	segments map[string][]segment
+	// end is zero unless the event has intervals with valid times.
+	end fleet.UnixMilli
+	// startsOnReceipt is set if the event starts "now".
+	startsOnReceipt bool
+	// omissions say which parts of a valid event are not followed.
+	omissions []error
 }
 
 // segment is a time range with one scaled value. intervalID is that of its first interval.
@@ -60,15 +69,18 @@ type segment struct {
 	value      float64
 }
 
-func parseDuration(text string) (time.Duration, error) {
+// addDuration returns the end of a period. Whole years and months follow the calendar.
+func addDuration(start fleet.UnixMilli, text string) (fleet.UnixMilli, error) {
 	parsed, err := duration.Parse(text)
 	if err != nil || text == "" || parsed.Negative {
 		return 0, fmt.Errorf("duration is %.40q, expected a non-negative ISO 8601 duration", text)
 	}
-	// The sum is a float, because P9999Y overflows time.Duration. A whole month or year exceeds maxDuration.
-	days := parsed.Years*365 + parsed.Months*30 + parsed.Weeks*7 + parsed.Days
+	const maxMonthCount = 12 * 1000
+	monthCount, monthFraction := math.Modf(min(parsed.Years*12+parsed.Months, maxMonthCount))
+	days := monthFraction*30 + parsed.Weeks*7 + parsed.Days
 	seconds := ((days*24+parsed.Hours)*60+parsed.Minutes)*60 + parsed.Seconds
-	return time.Duration(min(seconds, maxDuration.Seconds()) * float64(time.Second)), nil
+	end := float64(start.Time().UTC().AddDate(0, int(monthCount), 0).UnixMilli()) + math.Round(seconds*1000)
+	return fleet.UnixMilli(min(end, float64(endOfTime))), nil
 }
 
 // parseStart returns defaultStart for an absent start, and for year 1.
@@ -89,48 +101,104 @@ func parseEvent(saved fleet.OpenADREvent, mappings []fleet.OpenADRMapping) (even
 	if err := json.Unmarshal([]byte(saved.JSON), &parsed); err != nil {
 		return event{}, err
 	}
-	next, startErr := parseStart(parsed.IntervalPeriod.Start, saved.ReceivedAt)
-	// The schema's default of PT0S for the event's own duration sets no limit.
-	total, durationErr := parseDuration(cmp.Or(parsed.Duration, "PT0S"))
-	if err := cmp.Or(startErr, durationErr, parsed.checkUnits(mappings)); err != nil {
+	periods, err := parsed.parsePeriods(saved.ReceivedAt)
+	if err != nil {
 		return event{}, err
 	}
-	limit := fleet.UnixMilli(math.MaxInt64)
-	for index, current := range parsed.Intervals {
-		if index == 0 && current.Period.Start+parsed.IntervalPeriod.Start == "" {
-			return event{}, errors.New("the first interval has no start")
-		}
-		start, startErr := parseStart(current.Period.Start, next)
-		length, durationErr := parseDuration(cmp.Or(current.Period.Duration, parsed.IntervalPeriod.Duration))
-		if index == 0 && total > 0 {
-			limit = start.Add(total)
-		}
-		next = start.Add(length)
-		whole := segment{intervalID: current.ID, start: start, end: next}
-		err := cmp.Or(startErr, durationErr, parsed.addPayloads(current.Payloads, mappings, whole, limit))
-		if err != nil {
-			return event{}, fmt.Errorf("interval %d: %w", current.ID, err)
-		}
-	}
-	if total > 0 && len(parsed.segments) > 0 && next < limit {
-		return event{}, errors.New("duration exceeds the intervals, and looping is not supported")
+	if err := cmp.Or(parsed.checkUnits(mappings), parsed.addIntervals(periods, mappings)); err != nil {
+		return event{end: parsed.end, startsOnReceipt: parsed.startsOnReceipt}, err
 	}
 	return parsed, nil
 }
 
-// scaleByUnit holds the factor from a power to watts, and from a price per unit of energy to one per MWh.
-var scaleByUnit = map[string]float64{"W": 1, "KW": 1e3, "MW": 1e6, "KWH": 1e3, "MWH": 1}
+// parsePeriods returns the period of each interval, and sets the event's end.
+func (e *event) parsePeriods(receivedAt fleet.UnixMilli) (periods []segment, _ error) {
+	next, err := parseStart(e.IntervalPeriod.Start, receivedAt)
+	if err != nil || len(e.Intervals) == 0 {
+		return nil, err
+	}
+	if e.Intervals[0].Period.Start+e.IntervalPeriod.Start == "" {
+		return nil, errors.New("the first interval has no start")
+	}
+	for _, current := range e.Intervals {
+		start, startErr := parseStart(current.Period.Start, next)
+		end, durationErr := addDuration(start, cmp.Or(current.Period.Duration, e.IntervalPeriod.Duration))
+		if err := cmp.Or(startErr, durationErr); err != nil {
+			return nil, fmt.Errorf("interval %d: %w", current.ID, err)
+		}
+		periods, next = append(periods, segment{intervalID: current.ID, start: start, end: end}), end
+		e.end = max(e.end, end)
+	}
+	e.startsOnReceipt = periods[0].start == receivedAt
+	// The schema's default of PT0S for the event's own duration sets no limit.
+	limit, err := addDuration(periods[0].start, cmp.Or(e.Duration, "PT0S"))
+	if limit > periods[0].start {
+		e.end = limit
+	}
+	return periods, err
+}
 
-// checkUnits refuses an event that states a unit which contradicts the scale of its mapping.
+func (e *event) addIntervals(periods []segment, mappings []fleet.OpenADRMapping) error {
+	var lastEnd fleet.UnixMilli
+	var unmappedType string
+	for index, whole := range periods {
+		lastEnd = max(lastEnd, whole.end)
+		for _, current := range e.Intervals[index].Payloads {
+			mapping := findMapping(mappings, current.Type)
+			if mapping.Action == "" && whole.start < whole.end {
+				unmappedType = cmp.Or(unmappedType, current.Type)
+			}
+			if err := e.addPayload(current, mapping, whole); err != nil {
+				return fmt.Errorf("interval %d: %w", whole.intervalID, err)
+			}
+		}
+	}
+	if len(e.segments) > 0 && lastEnd < e.end {
+		return errors.New("duration exceeds the intervals, and looping is not supported")
+	}
+	if unmappedType != "" {
+		e.omissions = append(e.omissions,
+			fmt.Errorf("payload type %.128q has no mapping; add one, if only with the action ignore", unmappedType))
+	}
+	if slices.ContainsFunc(e.segments[client.OpenADRStandbyCall], func(part segment) bool { return part.value <= -1 }) {
+		e.omissions = append(e.omissions,
+			errors.New("a value asks for charging, which no standby call does; check the sign of the mapping's scale"))
+	}
+	return nil
+}
+
+var (
+	wattsByUnit = map[string]float64{"W": 1, "KW": 1e3, "MW": 1e6}
+	// priceScaleByUnit holds the factor from a price per unit to one per MWh.
+	priceScaleByUnit = map[string]float64{"WH": 1e6, "KWH": 1e3, "MWH": 1}
+	scalesByAction   = map[string]map[string]float64{
+		client.OpenADRStandbyCall:   wattsByUnit,
+		client.OpenADRDayAheadPrice: priceScaleByUnit,
+		client.OpenADRRealTimePrice: priceScaleByUnit,
+	}
+)
+
+// checkUnits refuses an event that states a unit which contradicts the action or the scale of its mapping.
 func (e *event) checkUnits(mappings []fleet.OpenADRMapping) error {
 	for _, descriptor := range e.PayloadDescriptors {
-		mapping, expected := findMapping(mappings, descriptor.PayloadType), scaleByUnit[strings.ToUpper(descriptor.Units)]
-		if mapping.Action != "" && expected != 0 && math.Abs(mapping.Scale) != expected {
+		mapping := findMapping(mappings, descriptor.PayloadType)
+		scales := scalesByAction[mapping.Action]
+		switch expected := scales[strings.ToUpper(descriptor.Units)]; {
+		case scales == nil || descriptor.Units == "":
+		case expected == 0:
+			return fmt.Errorf("%s has units %.40q, and the action %s needs one of %s",
+				mapping.PayloadType, descriptor.Units, mapping.Action, slices.Sorted(maps.Keys(scales)))
+		case math.Abs(mapping.Scale) != expected:
 			return fmt.Errorf("%s has units %s, which need a scale of ±%g, but its mapping has %g",
 				mapping.PayloadType, descriptor.Units, expected, mapping.Scale)
 		}
 	}
 	return nil
+}
+
+// hasExpired reports whether the event can be forgotten. One that starts "now" would then start again.
+func (e *event) hasExpired(now fleet.UnixMilli) bool {
+	return e.end != 0 && e.end.Add(retentionTime) <= now && !e.startsOnReceipt
 }
 
 func findMapping(mappings []fleet.OpenADRMapping, payloadType string) fleet.OpenADRMapping {
@@ -142,31 +210,28 @@ func findMapping(mappings []fleet.OpenADRMapping, payloadType string) fleet.Open
 	return fleet.OpenADRMapping{}
 }
 
-// addPayloads divides whole evenly among the values of each mapped payload, and drops the time after limit.
-func (e *event) addPayloads(
-	payloads []payload, mappings []fleet.OpenADRMapping, whole segment, limit fleet.UnixMilli,
-) error {
-	for _, current := range payloads {
-		mapping := findMapping(mappings, current.Type)
-		if mapping.Action == "" {
-			continue
+// addPayload divides whole evenly among the payload's values, and drops the time after the event's end.
+func (e *event) addPayload(current payload, mapping fleet.OpenADRMapping, whole segment) error {
+	if scalesByAction[mapping.Action] == nil {
+		return nil
+	}
+	if len(current.Values) == 0 && whole.start < whole.end {
+		return fmt.Errorf("%s has no value", current.Type)
+	}
+	maxValue := maxPricePerMWh
+	if mapping.Action == client.OpenADRStandbyCall {
+		maxValue = maxCallWatts
+	}
+	part, valueCount := whole, fleet.UnixMilli(len(current.Values))
+	for index, value := range current.Values {
+		number, isNumber := value.(float64)
+		part.value = number * mapping.Scale
+		if !isNumber || math.Abs(part.value) > maxValue {
+			return fmt.Errorf("%s values[%d] is not a number within ±%g after scaling", current.Type, index, maxValue)
 		}
-		maxValue := maxPricePerMWh
-		if mapping.Action == client.OpenADRStandbyCall {
-			maxValue = maxCallWatts
-		}
-		part, valueCount := whole, fleet.UnixMilli(len(current.Values))
-		for index, value := range current.Values {
-			number, isNumber := value.(float64)
-			part.value = number * mapping.Scale
-			if !isNumber || math.Abs(part.value) > maxValue {
-				return fmt.Errorf("%s values[%d] is not a number within ±%g after scaling",
-					current.Type, index, maxValue)
-			}
-			part.end = min(whole.start+(whole.end-whole.start)*fleet.UnixMilli(index+1)/valueCount, limit)
-			e.addSegment(mapping.Action, part)
-			part.start = part.end
-		}
+		part.end = min(whole.start+(whole.end-whole.start)*fleet.UnixMilli(index+1)/valueCount, e.end)
+		e.addSegment(mapping.Action, part)
+		part.start = part.end
 	}
 	return nil
 }
@@ -181,23 +246,4 @@ func (e *event) addSegment(action string, part segment) {
 	default:
 		e.segments[action] = append(segments, part)
 	}
-}
-
-// convertPrices returns an update without region and market. segments must not be empty.
-func convertPrices(segments []segment) (fleet.PriceUpdate, error) {
-	first := slices.MinFunc(segments, func(a, b segment) int { return cmp.Compare(a.start, b.start) })
-	update := fleet.PriceUpdate{Start: first.start, Interval: fleet.PriceInterval}
-	step := fleet.UnixMilli(fleet.PriceInterval.Milliseconds())
-	for _, part := range segments {
-		if part.start%step != 0 || part.end%step != 0 || part.end > first.start.Add(maxPriceSpan) {
-			return update, fmt.Errorf("interval %d: prices must start and end on multiples of %s, and span at most %s",
-				part.intervalID, fleet.PriceInterval, maxPriceSpan)
-		}
-		endIndex := int((part.end - first.start) / step)
-		update.PerMWh = append(update.PerMWh, make([]*float64, max(endIndex-len(update.PerMWh), 0))...)
-		for index := int((part.start - first.start) / step); index < endIndex; index++ {
-			update.PerMWh[index] = &part.value
-		}
-	}
-	return update, nil
 }

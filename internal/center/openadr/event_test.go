@@ -29,8 +29,11 @@ func FuzzParseEvent(f *testing.F) {
 			for _, part := range segments {
 				require.Less(t, part.start, part.end)
 			}
-			update, _ := convertPrices(segments)
-			require.LessOrEqual(t, len(update.PerMWh), int(maxPriceSpan/fleet.PriceInterval))
+		}
+		events := []*savedEvent{{event: parsed}}
+		for _, update := range resolvePrices(events, client.OpenADRDayAheadPrice, 1_800_000_000_000).listUpdates(nil) {
+			require.Zero(t, update.Start%priceStep)
+			require.LessOrEqual(t, len(update.PerMWh), int((retentionTime+priceHorizon)/fleet.PriceInterval))
 		}
 	})
 }

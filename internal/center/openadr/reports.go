@@ -67,7 +67,7 @@ func (e *event) listReportMappings(mappings []fleet.OpenADRMapping) (requested [
 // buildReport returns one interval for each call of the event that has started. isPending is set while a call of
 // the event is open or still to come.
 func (s *snapshot) buildReport(saved fleet.OpenADREvent) (result *report, isPending bool) {
-	parsed, _ := parseEvent(saved, s.Settings.Mappings) // applyEvent records both errors.
+	parsed, _ := parseEvent(saved, s.Settings.Mappings) // describeProblem reports both errors.
 	mappings, _ := parsed.listReportMappings(s.Settings.Mappings)
 	isUnfinished := func(part segment) bool { return s.now < part.end }
 	if !saved.IsDeleted && slices.ContainsFunc(parsed.segments[client.OpenADRStandbyCall], isUnfinished) {
@@ -109,8 +109,11 @@ func (s *snapshot) buildReport(saved fleet.OpenADREvent) (result *report, isPend
 func (c *connection) sendReport(ctx context.Context, outgoing *report) error {
 	type header struct{ EventID, ClientName, ReportName string }
 	query := url.Values{"eventID": {outgoing.EventID}, "clientName": {outgoing.ClientName}}
-	stored, err := listObjects[header](ctx, c, "/reports", query)
-	if err != nil || slices.Contains(stored, header{outgoing.EventID, outgoing.ClientName, reportName}) {
+	isStored := false
+	err := visitObjects(ctx, c, "/reports", query, func(stored header) {
+		isStored = isStored || stored == header{outgoing.EventID, outgoing.ClientName, reportName}
+	})
+	if err != nil || isStored {
 		return err
 	}
 	body, err := json.Marshal(outgoing)

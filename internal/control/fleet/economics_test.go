@@ -25,7 +25,7 @@ func TestEconomicsSurviveTheLogAndSnapshotsAndLeaveCopiesUnchanged(t *testing.T)
 		require.Nil(t, applyCommand(Command{Requests: []Request{{Change: change}}}).Results[0].Refusal)
 	}
 	savePrices := func(interval time.Duration, prices ...*float64) {
-		update := PriceUpdate{"north", UnixMilli(start.UnixMilli()), interval, prices, DayAhead}
+		update := PriceUpdate{Region: "north", Start: UnixMilli(start.UnixMilli()), Interval: interval, PerMWh: prices}
 		saveChange(Change{Economics: &EconomicsUpdate{SetPrices: &update}})
 	}
 	listPrices := func(saved Economics) (prices []any) {

@@ -2,16 +2,23 @@ package fleet
 
 import "slices"
 
-// OperationSetOpenADR replaces the settings of the OpenADR client.
-const OperationSetOpenADR Operation = "set_openadr"
+// Values of Operation for the OpenADR client. The last two occur only as refusals in the audit log.
+const (
+	OperationSetOpenADR         Operation = "set_openadr"
+	OperationPollOpenADR        Operation = "poll_openadr"
+	OperationFollowOpenADREvent Operation = "follow_openadr_event"
+)
 
 // OpenADRSettings configure the OpenADR client. An empty URL disables it.
 type OpenADRSettings struct {
+	// ClientSecret is plain text, which only cluster version 2 saved.
 	URL, ProgramID, ClientName, ClientID, ClientSecret, CACertificate string
 
 	Targets     []string
 	PollSeconds int
 	Mappings    []OpenADRMapping
+	// EncryptedSecret is the client secret under the voters' secret key.
+	EncryptedSecret []byte `json:",omitempty"`
 }
 
 // OpenADRMapping gives a payload type an action. Scale converts between the payload's unit and the action's.
@@ -57,9 +64,30 @@ func (s *OpenADRState) setSettings(settings *OpenADRSettings) {
 	*s = OpenADRState{Settings: *settings, Progress: progress}
 }
 
-func (s *OpenADRState) applyProgress(progress *OpenADRProgress) {
-	if progress.Revision == s.Progress.Revision {
-		s.Progress = *progress
-		s.Progress.Revision++
+// applyOpenADRProgress saves the outcome of a poll, together with an audit record of each new failure and problem.
+func (t *transaction) applyOpenADRProgress(change *Change) {
+	old, progress := t.OpenADR.Progress, change.UpdateOpenADR
+	if progress.Revision != old.Revision {
+		return
+	}
+	t.OpenADR.Progress = *progress
+	t.OpenADR.Progress.Revision++
+	if !t.HasVersion3() {
+		return
+	}
+	addRecord := func(operation Operation, reason string, events ...OpenADREvent) {
+		t.Audit.addChange(&Change{Actor: change.Actor, UpdateOpenADR: &OpenADRProgress{Events: events}}, &Result{
+			Operation: operation, Version: t.Version, Time: t.command.Time,
+			Refusal: newRefusal(RefusedInvalid, "%s", reason),
+		}, nil)
+	}
+	if progress.Failure != "" && progress.Failure != old.Failure {
+		addRecord(OperationPollOpenADR, progress.Failure)
+	}
+	for _, event := range progress.Events {
+		isRecorded := func(saved OpenADREvent) bool { return saved.ID == event.ID && saved.Problem == event.Problem }
+		if event.Problem != "" && !slices.ContainsFunc(old.Events, isRecorded) {
+			addRecord(OperationFollowOpenADREvent, event.Problem, OpenADREvent{ID: event.ID})
+		}
 	}
 }

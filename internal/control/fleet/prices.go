@@ -32,6 +32,8 @@ type PriceUpdate struct {
 	Interval time.Duration
 	PerMWh   []*float64
 	Market   Market `json:",omitempty"`
+	// IsRemoval, from cluster version 3, leaves the intervals that PerMWh names without a price.
+	IsRemoval bool `json:",omitempty"`
 }
 
 // Market names one of a region's two price books.
@@ -87,6 +89,9 @@ func (t *transaction) setPrices(update *PriceUpdate) *Refusal {
 		price, interval := update.PerMWh[offset/width], first+offset
 		if price == nil {
 			continue
+		}
+		if update.IsRemoval {
+			price = new(math.NaN())
 		}
 		if day := interval / pricesPerDay; current.PerMWh == nil || current.Day != day {
 			index, exists := book.findDay(day)

@@ -36,7 +36,7 @@ func (t *transaction) applyRequest(request *Request) {
 	}
 	switch saved := t.FindResult(change); {
 	case change.UpdateOpenADR != nil:
-		t.OpenADR.applyProgress(change.UpdateOpenADR)
+		t.applyOpenADRProgress(change)
 	case change.UpdateAlarms != nil:
 		t.Alarms.applyUpdate(change.UpdateAlarms)
 	case change.MeterCall != nil:

@@ -57,7 +57,7 @@ func applyHourNumbers(samples []sample, location *time.Location) error {
 		hourCount := int(midnight.AddDate(0, 0, 1).Sub(midnight).Hours())
 		for _, row := range rowsByDate[date] {
 			if row.hourNumber < firstNumber || row.hourNumber-firstNumber >= max(hourCount, 24) {
-				return fmt.Errorf("line %d: the hour is not a number from %d to %d; correct it, or the name of its column",
+				return fmt.Errorf("line %d: the hour is not a number from %d to %d; correct it or its column's name",
 					row.line, firstNumber, firstNumber+23)
 			}
 			row.wall = row.wall.Add(time.Duration(row.hourNumber-firstNumber) * time.Hour)

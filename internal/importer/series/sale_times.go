@@ -101,7 +101,8 @@ func resolveEnd(row sample, start time.Time) (time.Time, error) {
 	if row.hasOffset && !row.end.hasOffset {
 		row.end.offset, row.end.hasOffset = row.offset, true
 	}
-	ends := slices.DeleteFunc(row.end.listInstants(start.Location()), func(end time.Time) bool { return !end.After(start) })
+	ends := slices.DeleteFunc(row.end.listInstants(start.Location()),
+		func(end time.Time) bool { return !end.After(start) })
 	if len(ends) == 1 {
 		return ends[0], nil
 	}

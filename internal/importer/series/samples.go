@@ -104,7 +104,8 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 	if err != nil {
 		return parsed, err
 	}
-	if row.GetCell(columns.clock) == "02:00" && strings.HasPrefix(row.GetCell(columns.endClock), "01:") && !columns.isExact {
+	endsEarlier := row.GetCell(columns.clock) == "02:00" && strings.HasPrefix(row.GetCell(columns.endClock), "01:")
+	if endsEarlier && !columns.isExact {
 		// Smart Meter Texas starts the repeated hour at the time before the clock change.
 		parsed.wall = parsed.wall.Add(-time.Hour)
 	}

@@ -55,7 +55,8 @@ func TestSaleHasTheStatedTimes(t *testing.T) {
 			require.NoError(t, err)
 			var actual []string
 			for _, sale := range schedule.Sales {
-				actual = append(actual, fmt.Sprint(sale.Start.Format("15:04:05MST "), sale.End.Sub(sale.Start), sale.PowerKW))
+				actual = append(actual,
+					fmt.Sprint(sale.Start.Format("15:04:05MST "), sale.End.Sub(sale.Start), sale.PowerKW))
 			}
 			require.Equal(t, expected, strings.Join(actual, ", "))
 		})

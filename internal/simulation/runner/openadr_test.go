@@ -1,6 +1,7 @@
 package runner_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"io/fs"
 	"os"
@@ -72,9 +73,11 @@ func TestOpenADRCallAndReportSurviveFailovers(t *testing.T) {
 
 	target.Stop()
 	var logs []byte
-	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if filepath.Base(path) == "node.log" {
 			logs = append(logs, readStableFile(t, path)...)
+		} else if err == nil && entry.Type().IsRegular() {
+			require.False(t, bytes.Contains(readStableFile(t, path), []byte(openadrtest.Secret)), path)
 		}
 		return err
 	}))

@@ -9,6 +9,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +23,7 @@ import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -43,6 +46,8 @@ type Cluster struct {
 	records  memoryRecords
 	// AlarmRecorders is in order of node ID. Only tests run their methods.
 	AlarmRecorders []*api.AlarmRecorder
+	// KeyFile is the path of every node's secret.key.
+	KeyFile string
 
 	mutex   sync.Mutex
 	view    round.View
@@ -65,6 +70,10 @@ func StartCluster(t testing.TB) *Cluster {
 	}
 	c.ClientTLS.RootCAs.AddCert(certificateSource.Certificate())
 	c.Profile.CACertificate = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw})
+	c.KeyFile = filepath.Join(t.TempDir(), "secret.key")
+	if err := os.WriteFile(c.KeyFile, make([]byte, len(auth.SecretKey{})), 0o600); err != nil {
+		t.Fatal(err)
+	}
 	tokens := make([]config.Token, 2)
 	c.Profile.Token, tokens[0] = config.GenerateToken("dispatcher", config.RoleOperator)
 	c.ReadOnlyToken, tokens[1] = config.GenerateToken("analyst", config.RoleReadOnly)
@@ -79,7 +88,7 @@ func StartCluster(t testing.TB) *Cluster {
 		c.Profile.Endpoints = append(c.Profile.Endpoints, members[index].API)
 	}
 	for index, member := range members {
-		node := &config.Node{ID: member.ID, Members: members[:GatewayID-1], Tokens: tokens}
+		node := &config.Node{ID: member.ID, Members: members[:GatewayID-1], Tokens: tokens, KeyFile: c.KeyFile}
 		replica, logger := backend{Cluster: c, id: member.ID}, slog.New(slog.DiscardHandler)
 		sampler, auditQueue := api.NewSampler(replica, logger), &audit.Queue{}
 		server := api.New(api.Config{

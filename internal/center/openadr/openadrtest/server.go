@@ -1,5 +1,5 @@
 // Package openadrtest is an OpenADR 3.1 server for tests. Like real ones, it stores a repeated report twice, and
-// keeps listing cancelled events.
+// keeps listing cancelled and ended events. It lists an event only for a query with the event's targets.
 package openadrtest
 
 import (
@@ -80,7 +80,7 @@ func (s *Server) SetEvent(id, fields string) {
 // SetCall sets an event that asks for discharge and for a report.
 func (s *Server) SetCall(id, start, duration string, powerKW int) {
 	s.SetEvent(id, fmt.Sprintf(`"intervalPeriod":{"start":%q,"duration":%q},
-		"reportDescriptors":[{"payloadType":"DELTA_USAGE","aggregate":true}],
+		"targets":["batteries"],"reportDescriptors":[{"payloadType":"DELTA_USAGE","aggregate":true}],
 		"intervals":[{"id":7,"payloads":[{"type":"DISPATCH_SETPOINT","values":[%d]}]}]`, start, duration, -powerKW))
 }
 
@@ -117,7 +117,9 @@ func (s *State) handleRequest(request *http.Request) (status int, body any) {
 	case path == "/events":
 		events := []json.RawMessage{}
 		for _, id := range slices.Sorted(maps.Keys(s.Events)) {
-			if id != s.UnlistedID && query.Get("targets") == "batteries" {
+			var header struct{ Targets []string }
+			_ = json.Unmarshal(s.Events[id], &header) // An invalid event has no targets.
+			if id != s.UnlistedID && slices.Equal(query["targets"], header.Targets) {
 				events = append(events, s.Events[id])
 			}
 		}

@@ -1,0 +1,148 @@
+package openadr
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
+)
+
+const (
+	// priceHorizon is how far ahead prices are saved. The saved part of a longer event grows once a day.
+	priceHorizon = 32 * 24 * time.Hour
+	priceStep    = fleet.UnixMilli(fleet.PriceInterval / time.Millisecond)
+)
+
+var marketsByAction = map[string]fleet.Market{
+	client.OpenADRDayAheadPrice: fleet.DayAhead, client.OpenADRRealTimePrice: fleet.RealTime,
+}
+
+func (e *event) hasPrices() bool {
+	return len(e.segments[client.OpenADRDayAheadPrice])+len(e.segments[client.OpenADRRealTimePrice]) > 0
+}
+
+// listPrices returns the event's prices for action, or an error unless all of them fit the saved resolution.
+// A price that starts "now" applies from the start of the current interval.
+func (e *savedEvent) listPrices(action string) (claims []claim, _ error) {
+	for _, part := range e.segments[action] {
+		if part.start == e.ReceivedAt {
+			part.start -= part.start % priceStep
+		}
+		if part.start%priceStep != 0 || part.end%priceStep != 0 {
+			return nil, fmt.Errorf("interval %d: prices must start and end on multiples of %s",
+				part.intervalID, fleet.PriceInterval)
+		}
+		claims = append(claims, claim{segment: part, source: e})
+	}
+	return claims, nil
+}
+
+// priceSlot is what the events say about one fleet.PriceInterval.
+type priceSlot struct {
+	// expected is nil if no event has a price.
+	expected *float64
+	// isChanged is set if a new, modified or deleted event may replace the saved price.
+	isChanged bool
+	// withdrawn holds the prices of deleted events.
+	withdrawn []float64
+}
+
+// priceWindow holds consecutive slots from start.
+type priceWindow struct {
+	start fleet.UnixMilli
+	slots []priceSlot
+}
+
+func (w priceWindow) getTime(index int) fleet.UnixMilli {
+	return w.start + fleet.UnixMilli(index)*priceStep
+}
+
+func (w priceWindow) updateSlots(start, end fleet.UnixMilli, update func(*priceSlot)) {
+	for index := max(int((start-w.start)/priceStep), 0); index < len(w.slots) && w.getTime(index) < end; index++ {
+		update(&w.slots[index])
+	}
+}
+
+// resolvePrices returns the slots of action around now. A past price stays, because it was in force, unless an interval
+// that is wholly past corrects it. Among equal priorities the latest modification prevails.
+func resolvePrices(events []*savedEvent, action string, now fleet.UnixMilli) priceWindow {
+	first := now.Time().Add(-retentionTime).Truncate(fleet.PriceInterval)
+	last := now.Time().Truncate(24 * time.Hour).Add(priceHorizon)
+	window := priceWindow{fleet.UnixMilli(first.UnixMilli()), make([]priceSlot, last.Sub(first)/fleet.PriceInterval)}
+	var live []claim
+	for _, current := range events {
+		claims, _ := current.listPrices(action) // describeProblem reports the error.
+		if !current.IsDeleted {
+			live = append(live, claims...)
+		}
+		if current.IsApplied {
+			continue
+		}
+		for _, part := range claims {
+			if current.IsDeleted || now < part.end {
+				part.start = max(part.start, now)
+			}
+			window.updateSlots(part.start, part.end, func(slot *priceSlot) {
+				slot.isChanged = true
+				if current.IsDeleted {
+					slot.withdrawn = append(slot.withdrawn, part.value)
+				}
+			})
+		}
+	}
+	compareModifications := func(a, b claim) int {
+		aTime, _ := time.Parse(time.RFC3339, a.source.ModificationDateTime) // An invalid time is the oldest.
+		bTime, _ := time.Parse(time.RFC3339, b.source.ModificationDateTime)
+		return aTime.Compare(bTime)
+	}
+	for _, current := range resolveOverlaps(live, compareModifications) {
+		window.updateSlots(current.start, current.end, func(slot *priceSlot) { slot.expected = &current.winner.value })
+	}
+	return window
+}
+
+// listUpdates returns what book lacks, without region and market. It leaves alone an operator's later prices.
+func (w priceWindow) listUpdates(book fleet.PriceBook) []fleet.PriceUpdate {
+	updates := []fleet.PriceUpdate{{Interval: fleet.PriceInterval}, {Interval: fleet.PriceInterval, IsRemoval: true}}
+	addPrice := func(update *fleet.PriceUpdate, start fleet.UnixMilli, price float64) {
+		if update.PerMWh == nil {
+			update.Start = start
+		}
+		gapCount := int((start-update.Start)/priceStep) - len(update.PerMWh)
+		update.PerMWh = append(append(update.PerMWh, make([]*float64, gapCount)...), &price)
+	}
+	for index, slot := range w.slots {
+		switch saved, isSaved := book.GetPrice(w.getTime(index).Time(), fleet.PriceInterval); {
+		case slot.expected != nil && (!isSaved || slot.isChanged && saved != *slot.expected):
+			addPrice(&updates[0], w.getTime(index), *slot.expected)
+		case slot.expected == nil && isSaved && slices.Contains(slot.withdrawn, saved):
+			addPrice(&updates[1], w.getTime(index), saved)
+		}
+	}
+	return slices.DeleteFunc(updates, func(update fleet.PriceUpdate) bool { return update.PerMWh == nil })
+}
+
+// savePrices makes the prices of every region match the events. A repetition changes nothing.
+func (c *Client) savePrices(ctx context.Context, state *snapshot, events []*savedEvent) error {
+	for action, market := range marketsByAction {
+		window := resolvePrices(events, action, state.now)
+		for index, region := range state.regions {
+			for _, update := range window.listUpdates(state.economics.GetMarketPrices(index, market)) {
+				if update.IsRemoval && !state.hasVersion3 {
+					continue
+				}
+				update.Region, update.Market = region, market
+				key := fmt.Sprintf("openadr-%s-%d-%d-%d-%t",
+					action, state.Progress.Revision, int64(state.now), index, update.IsRemoval)
+				err := c.submitChange(ctx, fleet.Change{Key: key, Economics: &fleet.EconomicsUpdate{SetPrices: &update}})
+				if err != nil {
+					return fmt.Errorf("save prices: %w", err)
+				}
+			}
+		}
+	}
+	return nil
+}
