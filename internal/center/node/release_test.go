@@ -47,7 +47,11 @@ type exchange struct {
 }
 
 // volatileFields depend on the time of the request, or on the entries of the new leader.
-var volatileFields = []string{"staleness_ms", "GET /v1/fleet.time", "GET /v1/fleet.version", "GET /v1/sites.sites[0].version", "GET /v1/sites.sites[0].setpoint_w"}
+var volatileFields = []string{
+	"staleness_ms", "GET /v1/fleet.time", "GET /v1/fleet.version", "GET /v1/sites.sites[0].version",
+	"GET /v1/sites.sites[0].setpoint_w", "POST /v1/orders.estimate", "POST /v1/orders.warnings",
+	"GET /v1/standby-calls.time", "metered_until",
+}
 
 // explanationPath matches sentences about present contact with the sites. They are not stored, and may be reworded.
 var explanationPath = regexp.MustCompile(`\.split_reason$|\.delivery\.reasons\[`)
@@ -158,7 +162,7 @@ func requireSpoolAndBatteryState(t require.TestingT, spooled []wire.Reading, sto
 	require.GreaterOrEqual(t, later[0].Discharged, last.Discharged)
 }
 
-// TestWriteReleaseArchive takes 11 minutes, so that both logs have a checkpoint and entries after it.
+// TestWriteReleaseArchive takes 13 minutes, so that both logs have a checkpoint and entries after it.
 func TestWriteReleaseArchive(t *testing.T) {
 	if *archivePath == "" {
 		t.Skip("-archive is not set")
@@ -187,17 +191,29 @@ func TestWriteReleaseArchive(t *testing.T) {
 	saveChange("DELETE /v1/sites/school/certificate", "")
 	saveChange("PUT /v1/tariffs/office", string(tariff))
 	saveChange("PATCH /v1/terms", `{"region":"north","tariff":"office","time_zone":"UTC","import_limit_w":800000}`)
-	for index, pause := range []time.Duration{630 * time.Second, 10 * time.Second} {
+	for index, pause := range []time.Duration{630 * time.Second, 40 * time.Second} {
 		saveChange("PATCH /v1/settings", fmt.Sprintf(`{"commitment_wh":%d,"contingency":{"mode":"fixed","energy_wh":5000}}`, 100_000+index))
 		saveChange("POST /v1/client-reserves", fmt.Sprintf(`{"reserves":[{"site_id":"clinic","client_reserve_wh":%d}]}`, 120_000-index))
 		saveChange("POST /v1/rebalance", fmt.Sprintf(`{"weights":[{"site_id":"clinic","weight":%d}]}`, 2+index))
 		saveChange("PATCH /v1/prices/north", fmt.Sprintf(`{"start":%q,"interval_minutes":60,"prices_per_mwh":[41.5,%d]}`, from, 50+index))
 		saveChange("POST /v1/orders", fmt.Sprintf(`{"power_w":%d}`, 100_000+index))
 		saveChange("POST /v1/orders", `{"power_w":-50000,"region":"north","start":"2199-01-01T00:00:00Z","duration_ms":60000}`)
+		formatTime := func(delay time.Duration) string { return time.Now().Add(delay).UTC().Format(time.RFC3339) }
+		time.Sleep(10 * time.Second) // Only a site with a lease can be sold.
+		saveChange("POST /v1/schedules", fmt.Sprintf(
+			`{"reference":"sale-%d","price_per_mwh":80,"intervals":[{"start":%q,"end":%q,"power_w":30000}]}`,
+			index, formatTime(5*time.Second), formatTime(15*time.Second)))
+		f.sendRequest(t, request{Operation: "POST /v1/signals", Body: `{"power_w":5000}`}) // It has no saved result.
+		saveChange("POST /v1/standby-calls", fmt.Sprintf(
+			`{"power_w":20000,"start":%q,"duration_ms":10000,"price_per_mwh":300}`, formatTime(16*time.Second)))
+		saveChange("POST /v1/reserve-raises", fmt.Sprintf(
+			`{"region":"north","reserve_percent":25,"ready_by":%q,"until":%q}`, formatTime(0), formatTime(10*time.Second)))
 		time.Sleep(pause)
 	}
+	lastMonth := startedAt.AddDate(0, 0, -startedAt.Day()-1).Format("2006-01")
+	saveChange("POST /v1/closed-months", `{"month":"`+lastMonth+`","allow_incomplete":true}`)
 	stopCenter()
-	time.Sleep(10 * time.Second)
+	time.Sleep(40 * time.Second) // The site's stated timetable ends, so that no response depends on the time.
 	stopSite()
 	require.FileExists(t, filepath.Join(f.node.DataDirectory, config.ControlDirectory, "checkpoint"))
 
@@ -208,6 +224,9 @@ func TestWriteReleaseArchive(t *testing.T) {
 	for _, path := range []string{
 		"fleet", "sites", "sites/depot", "sites/clinic/terms", "orders?ended_count=10", "tokens", "tariffs", "prices/north" + period, "audit" + period,
 		"sites/clinic/readings", "sites/clinic/energy" + period, "fleet/energy" + period, "earnings?month=" + startedAt.Format("2006-01"),
+		"schedules?ended_count=10", "standby-calls", "closed-months", "settlement?month=" + lastMonth,
+		"settlement" + period + "&trade=order-1", "settlement" + period + "&trade=signal",
+		"settlement" + period + "&trade=schedule-2", "settlement" + period + "&trade=call-2", "alarm-history" + period,
 		"standby-report?interval_minutes=1&from=" + from + "&to=" + stoppedAt.Truncate(time.Minute).Format(time.RFC3339),
 	} {
 		requests = append(requests, request{Operation: "GET /v1/" + path})

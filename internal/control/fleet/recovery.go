@@ -16,6 +16,7 @@ func (s *State) StartEpoch(epoch uint64, now UnixMilli) {
 	s.Ledger.StartEpoch(s.Version)
 	s.Orders.closeOrders(&Command{Time: now}, OrderCancelled, func(*Order) bool { return true })
 	s.Calls.endCalls(now, (*Call).IsOpen)
+	s.SignalHistory = s.CopySignalHistory(now) // Settlement needs the last value of each signal too.
 	s.withdrawAllTrades(now)
 	if s.Rebalance.Running {
 		s.Rebalance.Running, s.Rebalance.FinishedAt = false, now
