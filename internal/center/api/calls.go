@@ -35,11 +35,20 @@ func (s *Server) placeCall(ctx context.Context, input *changeInput[client.Standb
 	if err != nil {
 		return client.Change{}, err
 	}
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, PlaceCall: &fleet.CallRequest{
+	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, PlaceCall: &fleet.CallRequest{
 		Power: body.Power, Duration: time.Duration(body.DurationMS) * time.Millisecond, Start: start,
 		RefillTime: time.Duration(body.RefillMS) * time.Millisecond, Reference: body.Reference,
 		Price: parseTradePrice(body.PricePerMWh),
 	}})
+	if err != nil {
+		return change, err
+	}
+	s.backend.ReadApplied(func(view *round.View) {
+		if call := view.State.Calls.ListOpen().Find(fleet.CallID(change.CallID)); call != nil {
+			change.Warnings = append(change.Warnings, listCallWarnings(view, call)...)
+		}
+	})
+	return change, nil
 }
 
 type endCallInput struct {
@@ -145,24 +154,18 @@ func describeForecast(call *fleet.Call, forecast round.CallForecast) string {
 
 // listCallWarnings describes what keeps an open call from its energy, and the calls to which it adds.
 func listCallWarnings(view *round.View, call *fleet.Call) []string {
-	warnings := appendText(nil, describeForecast(call, view.ForecastCalls()[call.ID]))
-	callable := getCallableEnergy(view.State, &summarizeFleet(view).fleet)
-	if backed := callable + call.Released; call.GetEnergy()-backed >= call.Power.For(time.Second) {
+	forecast, hasForecast := view.ForecastCalls()[call.ID]
+	warnings := appendText(nil, describeForecast(call, forecast))
+	if hasForecast && call.GetEnergy()-forecast.Spendable >= call.Power.For(time.Second) {
 		warnings = append(warnings, fmt.Sprintf("the call asks for %.3f kWh and can spend %.3f kWh of the commitment; "+
-			"the rest must come from free charge", call.GetEnergy().KWh(), backed.KWh()))
+			"the rest must come from free charge", call.GetEnergy().KWh(), forecast.Spendable.KWh()))
 	}
 	for _, other := range view.State.Calls.ListOpen() {
-		if other.ID != call.ID && other.Start < call.Start.Add(call.Duration) && call.Start < other.Start.Add(other.Duration) {
-			warnings = append(warnings, fmt.Sprintf("the call overlaps standby call %d, and their powers add up", other.ID))
+		if other.ID != call.ID && other.Start < call.GetDueEnd() && call.Start < other.GetDueEnd() {
+			warnings = append(warnings, fmt.Sprintf("the call overlaps standby call %d, and they add up", other.ID))
 		}
 	}
 	return warnings
-}
-
-// getCallableEnergy returns the part of the active commitment that a call can spend. Under overlapping accounting the
-// rest lies under the sites' own floors (D5).
-func getCallableEnergy(state *fleet.State, summary *scopeSummary) client.WattHours {
-	return min(state.Ledger.ActiveCommitment, summary.releasableReserve)
 }
 
 // describeOverdueRefill returns "" unless the commitment has missed a deadline after a standby call.

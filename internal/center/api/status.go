@@ -43,7 +43,7 @@ func (s *Server) computeFleetStatus() (client.FleetStatus, error) {
 			Settings:         convertSettings(state),
 			ActiveCommitment: ledger.ActiveCommitment,
 			CommitmentState:  client.ChangeState(view.GetProgress(&fleet.Result{Operation: fleet.OperationSetSettings})),
-			Callable:         getCallableEnergy(state, &summary.fleet),
+			Callable:         min(ledger.ActiveCommitment, summary.fleet.releasableReserve),
 			Deficit:          ledger.GetDeficit(),
 			Contingency:      convertContingency(ledger),
 			ShareCapacity:    ledger.ShareCapacity - summary.missingReserve,

@@ -51,7 +51,8 @@ func (s *State) GetCallExcess(call *Call, now UnixMilli) units.WattHours {
 		return call.Excess
 	}
 	if excess := call.getUnreleasedEnergy(now) - s.Ledger.ActiveCommitment; excess > 0 {
-		return excess + call.Power.For(callEnergyMargin)
+		// The error of the samples must not pass for a loss, which the contingency would replace.
+		return excess + call.Power.For(callEnergyMargin+2*PowerSampleInterval)
 	}
 	return 0
 }
@@ -87,7 +88,7 @@ func (t *transaction) recordCallPower() {
 // with power, because the utility asked for no more than Power.
 func (c *Call) updateCatchUp(diverted units.WattHours, now UnixMilli) {
 	c.Diverted = min(max(c.Diverted+diverted, 0), c.Power.For(lease.Duration))
-	remaining := max((c.Start.Add(c.Duration) - now).GetOffset(), callResponseTime)
+	remaining := max((c.GetDueEnd() - now).GetOffset(), callResponseTime)
 	step := max(c.Power/catchUpStepCount, 1)
 	c.CatchUpPower = min((c.Diverted.Over(remaining)+step-1)/step*step, c.Power)
 }

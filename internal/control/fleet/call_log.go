@@ -97,7 +97,7 @@ func (l CallLog) advance(now UnixMilli) {
 // endOverruns ends each call whose duration has elapsed at the start of another, so that consecutive calls never add up.
 func (l CallLog) endOverruns(start UnixMilli) {
 	for index := range l {
-		if call := &l[index]; call.Start.Add(call.Duration) <= start {
+		if call := &l[index]; call.GetDueEnd() <= start {
 			call.End = min(call.End, start)
 		}
 	}

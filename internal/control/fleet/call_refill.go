@@ -14,6 +14,10 @@ const (
 	refillRampTime   = 2 * time.Minute
 )
 
+// shareStepDivisor is the ratio of a share's limit to the steps in which it follows the charge. Charging aims one step
+// above an earlier part, which shares would otherwise never quite reach.
+const shareStepDivisor = 1000
+
 // Refill is the return of the commitment after standby calls. It is zero if none is outstanding.
 type Refill struct {
 	// Commitment is the active commitment before the calls.
@@ -62,7 +66,7 @@ func (s *State) GetUrgentRefill(now UnixMilli) (energy units.WattHours, fullPowe
 		if energy == 0 || part.FullPowerAt < fullPowerAt {
 			fullPowerAt = part.FullPowerAt
 		}
-		energy = s.GetRefillEnergy(part)
+		energy = min(s.GetRefillEnergy(part)+s.Ledger.ShareCapacity/shareStepDivisor, s.GetCalledEnergy())
 	}
 	return energy, fullPowerAt
 }

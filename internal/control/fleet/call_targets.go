@@ -1,8 +1,6 @@
 package fleet
 
 import (
-	"slices"
-
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -10,24 +8,6 @@ import (
 // Suspends reports whether the active call suspends an order for power. The call outranks it (D1): charging would
 // take the call's energy, so only discharge is added to it, and only while the fleet has some to spare.
 func (c *Call) Suspends(power units.Watts) bool { return c.SuspendsOrders || power < 0 }
-
-// mergeTargets adds the active calls to the targets of trading, which it overwrites.
-func (l CallLog) mergeTargets(targets []dispatch.Target) []dispatch.Target {
-	call := l.GetActive()
-	if call == nil {
-		return targets
-	}
-	targets = slices.DeleteFunc(targets, func(t dispatch.Target) bool { return call.Suspends(t.Power) })
-	var regionalPower units.Watts
-	for index := range targets {
-		if targets[index].Region == dispatch.FleetRegion {
-			targets[index].Power += l.GetActivePower()
-			return targets
-		}
-		regionalPower += targets[index].Power
-	}
-	return append(targets, dispatch.Target{Region: dispatch.FleetRegion, Power: regionalPower + l.GetActivePower()})
-}
 
 // getServedPower returns the part of the fleet's power that serves the active calls, which have the first claim on it.
 func (l CallLog) getServedPower(regionPower []units.Watts) units.Watts {

@@ -93,6 +93,9 @@ func (c *Call) GetEnergy() units.WattHours {
 	return units.WattHours(math.Round(float64(c.Power) * c.Duration.Hours()))
 }
 
+// GetDueEnd returns the time at which the called duration has elapsed.
+func (c *Call) GetDueEnd() UnixMilli { return c.Start.Add(c.Duration) }
+
 // GetLatestEnd returns the time until which the call may run in order to make up for missing energy.
 func (c *Call) GetLatestEnd() UnixMilli {
 	return c.Start.Add(c.Duration + c.Duration/callOverrunDivisor + maxCallOverrun)

@@ -15,10 +15,10 @@ const (
 	// splitAnswerTime is the time for which a call in a split gathers answers, so that the first sites to answer
 	// do not give all of its energy.
 	splitAnswerTime = 300 * time.Millisecond
-	// Orders run beside a call while every site keeps orderSuspendMargin at its rated power beyond its part of the
-	// call. Once suspended, they need orderResumeMargin.
-	orderSuspendMargin = 10 * time.Second
-	orderResumeMargin  = time.Minute
+	// Trades run beside a call while the fleet has orderSuspendMargin of their power beyond the call's energy.
+	// Once suspended, they need orderResumeMargin.
+	orderSuspendMargin = 2 * time.Second
+	orderResumeMargin  = 10 * time.Second
 	// callSplitDivisor is the ratio of a call's remaining time to the period at which its power is divided anew.
 	callSplitDivisor = 10
 )

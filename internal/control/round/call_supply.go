@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/allocator"
-	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -16,8 +16,10 @@ const minReportedShortfall = 500 * time.Millisecond
 type callSource struct {
 	// free is the energy above the site's floors, and capacity what its power delivers in the remaining time.
 	free, capacity units.WattHours
-	// share is the confirmed share. releasable is the part of it that lies above the base and fits into capacity.
-	share, releasable units.WattHours
+	// share is the confirmed share, and spendable the part of it that lies above the base.
+	share, spendable units.WattHours
+	// releasable is the part of spendable that can be lowered now and fits into capacity.
+	releasable units.WattHours
 	// released is the part of share that releaseShares has taken.
 	released units.WattHours
 }
@@ -88,13 +90,14 @@ func (v *View) describeCallSource(index units.SiteIndex, site *allocator.Site, r
 	}
 	discharged := max(record.Status.Power, 0).For(v.Now.Sub(record.SampledAt))
 	source := callSource{
-		free:     max(v.State.GetDelivery(index).SubtractLoss(record.Status.Charge-restLevel)-discharged, 0),
-		capacity: power.For(remaining),
-		share:    site.Confirmed,
+		free:      max(v.State.GetDelivery(index).SubtractLoss(record.Status.Charge-restLevel)-discharged, 0),
+		capacity:  power.For(remaining),
+		share:     site.Confirmed,
+		spendable: max(site.Confirmed-site.Overlap, 0),
 	}
 	// An acknowledgement in flight could raise an unconfirmed share first, and the lowering would then release too much.
 	if row.Confirmed == row.Granted {
-		source.releasable = min(max(site.Confirmed-site.Overlap, 0), source.capacity)
+		source.releasable = min(source.spendable, source.capacity)
 	}
 	return source
 }
@@ -178,26 +181,20 @@ func (s *callSupply) releaseShares() (shares fleet.SiteValues[units.WattHours]) 
 	return shares
 }
 
-// canServeOrders reports whether the sites that no regional order occupies cover the call with a margin.
+// canServeOrders reports whether the sites in contact cover the calls, and have energy left for the trades' discharge.
 func (s *callSupply) canServeOrders() bool {
-	state, margin := s.view.State, orderSuspendMargin
+	margin := orderSuspendMargin
 	if s.call.SuspendsOrders {
 		margin = orderResumeMargin
 	}
-	isOccupied := make([]bool, len(state.Regions))
-	for _, target := range state.GetTradingTargets(s.now) {
-		if target.Region != dispatch.FleetRegion {
-			isOccupied[target.Region] = target.Power >= 0
+	var tradedPower units.Watts
+	for _, claim := range s.view.State.ListActiveClaims(s.now) {
+		if claim.Kind != position.KindCall {
+			tradedPower += max(claim.Power, 0)
 		}
 	}
-	var energy units.WattHours
-	for index, site := range s.sites {
-		if !isOccupied[state.Ledger.Rows[index].Region] {
-			site.free -= state.Sites[index].RatedPower.For(margin)
-			energy += max(site.getUsable(), 0)
-		}
-	}
-	return float64(energy) >= float64(s.power)*s.remainingTime.Hours()
+	free := s.sumEnergy(func(site *callSource) units.WattHours { return site.free })
+	return s.getDeficit() == 0 && free >= s.remainingEnergy+tradedPower.For(margin)
 }
 
 func (s *callSupply) listSustainedPowers() []units.Watts {
@@ -212,6 +209,8 @@ func (s *callSupply) listSustainedPowers() []units.Watts {
 type CallForecast struct {
 	// Shortfall is the called energy that the fleet will not deliver unless sites return.
 	Shortfall units.WattHours
+	// Spendable is the energy that the call has released, or can release at the sites in contact.
+	Spendable units.WattHours
 	// Obstacle says why the call can release no share now. It is empty if it can.
 	Obstacle string
 }
@@ -231,15 +230,19 @@ func (v *View) ForecastCalls() map[fleet.CallID]CallForecast {
 	supply, obstacle := v.computeCallSupply(calls), v.findReleaseObstacle()
 	shortfall := supply.getDeficit() + supply.missedEnergy
 	if obstacle == "" {
-		shortfall -= max(min(supply.getReplacement(), supply.getLedgerHeadroom()), 0)
+		shortfall -= min(supply.getRelease(), supply.getDeficit(), supply.sumEnergy((*callSource).getUsefulRelease))
 	}
 	if shortfall < supply.power.For(minReportedShortfall) {
 		shortfall = 0
 	}
+	spendable := supply.sumEnergy(func(site *callSource) units.WattHours { return site.spendable })
 	forecasts := map[fleet.CallID]CallForecast{}
 	for _, call := range calls {
 		part := units.WattHours(float64(shortfall) * (float64(call.GetPower()) / float64(supply.power)))
-		forecasts[call.ID] = CallForecast{Shortfall: min(part, call.GetEnergy()), Obstacle: obstacle}
+		forecasts[call.ID] = CallForecast{
+			Shortfall: min(part, call.GetEnergy()), Obstacle: obstacle,
+			Spendable: call.Released + min(v.State.GetCallBacking(&call, supply.now), spendable),
+		}
 	}
 	return forecasts
 }

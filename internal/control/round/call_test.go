@@ -1,6 +1,7 @@
 package round
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,7 +9,9 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 const (
@@ -101,7 +104,8 @@ func TestCallInSplitSpendsSharesOnlyIfAllowed(t *testing.T) {
 		require.Equal(t, silentShare, ledger.Rows[0].Granted)
 		require.InEpsilon(t, call.GetEnergy().KWh(), (metered + forecast.Shortfall).KWh(), 0.005)
 		if isAllowed {
-			require.Zero(t, forecast)
+			require.Zero(t, forecast.Shortfall)
+			require.Empty(t, forecast.Obstacle)
 		} else {
 			require.Zero(t, call.Released)
 			require.Contains(t, forecast.Obstacle, "standby_call_in_split")
@@ -169,4 +173,159 @@ func TestReleaseInASplitNeedsItsSettingAtTheCommit(t *testing.T) {
 	f.advanceTime(5 * time.Second)
 	require.False(t, f.State.Standby.AllowsCallInSplit, "the leader has planned no release")
 	require.False(t, f.State.Calls.GetActive().HasSpent)
+}
+
+func TestCallForNowRunsBesideAnnouncedCalls(t *testing.T) {
+	f := newTestFleet(t)
+	placeCall := func(delay, duration time.Duration, power units.Watts) fleet.CallID {
+		start := fleet.UnixMilli(f.getTime().Wall.Add(delay).UnixMilli())
+		request := &fleet.CallRequest{Power: power, Duration: duration, Start: start}
+		return f.assertOutcome(fleet.Change{PlaceCall: request}, "").Call
+	}
+	tomorrow := placeCall(24*time.Hour, time.Hour, 4*units.Megawatt)
+	overlapping := placeCall(10*time.Second, 5*time.Second, 2*units.Megawatt)
+	immediate := placeCall(0, 30*time.Second, units.Megawatt)
+	for _, expected := range []units.Watts{units.Megawatt, 3 * units.Megawatt, units.Megawatt, units.Megawatt, 0} {
+		f.advanceTime(7 * time.Second)
+		f.assertPower(len(f.sites), expected)
+	}
+	for _, id := range []fleet.CallID{overlapping, immediate} {
+		call := f.State.Calls.Find(id)
+		require.Equal(t, fleet.CallCompleted, call.State)
+		require.Equal(t, call.GetEnergy(), call.Released)
+		require.Zero(t, call.GetFinalShortfall())
+	}
+	require.Equal(t, fleet.CallScheduled, f.State.Calls.Find(tomorrow).State)
+	f.assertOutcome(fleet.Change{EndCall: tomorrow}, "")
+	require.Equal(t, immediate+1, placeCall(time.Hour, time.Hour, units.Megawatt))
+}
+
+func TestConsecutiveCallsNeverAddUp(t *testing.T) {
+	f := newTestFleet(t)
+	start := fleet.UnixMilli(f.getTime().Wall.Add(time.Second).UnixMilli())
+	for index := range 2 {
+		f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{
+			Power: units.Megawatt, Duration: 5 * time.Second, Start: start.Add(time.Duration(5*index) * time.Second),
+		}}, "")
+	}
+	f.advanceTime(time.Second)
+	for range 95 {
+		f.advanceTime(100 * time.Millisecond)
+		f.assertPower(len(f.sites), units.Megawatt)
+	}
+}
+
+func TestLongCallReleasesOnlyTheCommitment(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	contingency := m.State.Ledger.Confirmed - callTestCommitment
+	call := m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: 10 * time.Hour})
+	m.runFor(5 * time.Second)
+	shortfall := m.GetView(m.getTime()).ForecastCalls()[call.ID].Shortfall
+	require.InEpsilon(t, (call.GetEnergy() - callTestCommitment).KWh(), shortfall.KWh(), 0.001)
+	m.runFor(time.Hour)
+	require.Equal(t, callTestCommitment, call.Released, "released energy")
+	require.Equal(t, contingency, m.State.Ledger.Confirmed)
+}
+
+func TestCallCreatesNoSplitForTheNextCall(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	ledger := &m.State.Ledger
+	silent := slices.IndexFunc(ledger.Rows, func(row escrow.Row) bool {
+		return row.GetReserve() > ledger.Confirmed/25 && row.GetReserve() < ledger.Confirmed/12
+	})
+	m.sites[silent].isCut = true
+	for _, duration := range []time.Duration{callTestDuration, callTestDuration / 10} {
+		call := m.placeCall(fleet.CallRequest{Power: callTestPower * 9 / 10, Duration: duration})
+		require.InEpsilon(t, call.GetEnergy().KWh(), m.meterFor(t, duration+10*time.Second).KWh(), 0.02)
+		require.Empty(t, m.GetView(m.getTime()).FindSplit())
+	}
+}
+
+// Each site's free charge lasts for 40 s of the call, which is less than the time of a ramp.
+func TestLostShareIsReplacedDuringACall(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: 45 * time.Second})
+	m.runFor(5 * time.Second)
+	site, row := &m.sites[0], &m.State.Ledger.Rows[0]
+	site.chargeWh -= 5_000
+	site.RatedPower = 0
+	confirmed := row.Confirmed
+	m.runFor(4 * time.Second)
+	require.Less(t, row.Confirmed, confirmed-2*units.KilowattHour)
+	require.NotNil(t, m.State.Calls.GetActive())
+	require.Zero(t, m.State.Ledger.GetDeficit())
+}
+
+func TestRefillSkipsTheRampThatWouldMissItsDeadline(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	power := m.sumPower((*modelSite).getRatedPower) / 2
+	m.placeCall(fleet.CallRequest{Power: power, Duration: 40 * time.Second, RefillTime: 40 * time.Second})
+	m.runFor(50 * time.Second)
+	require.Positive(t, m.State.GetCalledEnergy())
+	m.runFor(m.State.Refill.Deadline.Time().Sub(m.getTime().Wall))
+	require.Equal(t, callTestCommitment, m.State.Ledger.ActiveCommitment)
+}
+
+func TestLaterCallKeepsTheDeadlineOfAnOverdueRefill(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: callTestDuration / 2, RefillTime: time.Second})
+	m.runFor(callTestDuration/2 + 20*time.Second)
+	deadline, overdue := m.State.Refill.Deadline, m.State.GetCalledEnergy()
+	second := *m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: 30 * time.Second})
+	for range 2 { // During the second call, and after it.
+		m.runFor(17 * time.Second)
+		require.NotEmpty(t, m.State.ListRefills(), "earlier refill")
+		first := m.State.ListRefills()[0]
+		require.Equal(t, deadline, first.Deadline)
+		require.InEpsilon(t, overdue.KWh(), m.State.GetRefillEnergy(first).KWh(), 0.03)
+	}
+	m.runFor(time.Hour)
+	require.Len(t, m.State.ListRefills(), 1, "only the second call's energy may wait for the order")
+	require.LessOrEqual(t, m.State.GetCalledEnergy(), second.GetEnergy())
+}
+
+func TestCallCountsSilentSitesAtTheirStatements(t *testing.T) {
+	m := newModelWithoutContingency()
+	call := m.placeCall(fleet.CallRequest{Power: units.Megawatt, Duration: 30 * time.Second})
+	metered := m.meterFor(t, 6*time.Second)
+	m.setRegionCut(0, true)
+	metered += m.meterFor(t, 17*time.Second)
+	m.setRegionCut(0, false)
+	metered += m.meterFor(t, time.Minute)
+	require.Equal(t, call.Start.Add(31*time.Second), call.End)
+	require.InEpsilon(t, call.Power.For(31*time.Second).KWh(), metered.KWh(), 0.01)
+}
+
+func TestCallMakesUpForSilentSitesThatKeepCharging(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -8 * units.Megawatt}}, "")
+	f.advanceTime(3 * time.Second)
+	f.setCut(testRegionSize+testRegionSize/2, true)
+	request := &fleet.CallRequest{Power: 3 * units.Megawatt, Duration: time.Minute}
+	id, end := f.assertOutcome(fleet.Change{PlaceCall: request}, "").Call, f.now.Add(request.Duration)
+	var meteredWh float64
+	for ; f.now < end; f.advanceTime(testStep) {
+		for _, site := range f.sites {
+			if f.now < site.status.LeaseEnd {
+				meteredWh += float64(site.status.Power) * testStep.Hours()
+			}
+		}
+	}
+	require.InEpsilon(t, f.State.Calls.Find(id).GetEnergy().KWh(), meteredWh/1000, 0.02)
+}
+
+func TestIslandLearnsInASplitThatItsLossIsSaved(t *testing.T) {
+	f := newTestFleet(t)
+	const site = 3 * testRegionSize
+	f.setCut(testRegionSize, true)
+	f.advanceTime(10 * time.Second)
+	share := f.State.Ledger.Rows[site].Granted
+	for _, flags := range []wire.Flags{wire.FlagIslanded, 0} {
+		f.sites[site].status.Flags = flags
+		f.advanceTime(2 * lease.RenewalInterval)
+		envelope, _ := f.State.GetEnvelope(1, site)
+		require.Equal(t, share, envelope.Floors.Share)
+		require.Equal(t, flags != 0, envelope.IsIslandLossSaved)
+		require.Equal(t, flags != 0, f.State.Ledger.Rows[site].Confirmed == 0)
+	}
 }

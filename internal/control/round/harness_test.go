@@ -89,6 +89,9 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 	update(status)
 	status.Sequence++
 	status.SampledAt, status.Charge, status.Available = f.now, testCapacity*9/10, lease.PowerRange{Min: -testRatedPower, Max: testRatedPower}
+	if status.Flags&wire.FlagIslanded != 0 {
+		status.Held = 0
+	}
 	if f.isHeldLimitedByCharge {
 		status.Held = min(status.Held, status.Charge)
 	}

@@ -117,7 +117,10 @@ func computePresentShares(
 	if missing := row.Capacity - status.Charge; missing > buffer/2 { // A battery stops charging just short of full.
 		present = max(limit-missing, min(row.Confirmed, limit))
 	}
-	restMargin := max(row.Capacity/restMarginDivisor, status.RestLevel-status.Held)
+	restMargin := status.RestLevel - status.Held
+	if status.Power >= 0 { // A site that charges anyway may recharge to its floor.
+		restMargin = max(restMargin, row.Capacity/restMarginDivisor)
+	}
 	rampEnergy := max(status.Power, 0).For(rampTime)
 	confirmable = status.Charge - accounting.GetShareOffset(row.GetBase()) - restMargin - rampEnergy
 	return present, max(present, confirmable)

@@ -151,7 +151,7 @@ func convertSchedule(schedule *fleet.Schedule) Trade {
 }
 
 func convertCall(call *fleet.Call) Trade {
-	dueAt := min(call.Start.Add(call.Duration), call.End)
+	dueAt := min(call.GetDueEnd(), call.End)
 	return Trade{KindCall, uint64(call.ID), dispatch.FleetRegion, call.Reference, call.Price, []Span{
 		{Period: Period{call.Start, dueAt}, Power: call.Power},
 		{Period: Period{dueAt, call.End}, Power: call.Power, IsOverrun: true},

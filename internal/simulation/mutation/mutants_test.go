@@ -180,6 +180,20 @@ var mutants = []mutant{
 		{"control/round/call_supply.go", "energy := s.view.State.GetCallBacking(s.call, s.now)",
 			"energy := 2 * s.call.GetEnergy()"},
 	}},
+	{"D5 long call releases the contingency",
+		detector{"control/round", "TestLongCallReleasesOnlyTheCommitment", "released energy"}, []replacement{
+			{"control/round/call_supply.go", "s.getDeficit()-s.excess", "s.getDeficit()"},
+		}},
+	{"D5 later call moves an overdue refill's deadline",
+		detector{"control/round", "TestLaterCallKeepsTheDeadlineOfAnOverdueRefill", "earlier refill"}, []replacement{
+			{"control/fleet/call_refill.go", "next.Earlier = append(next.Earlier, part)", ""},
+		}},
+	{"E5 a call's release splits the fleet",
+		detector{"control/round", "TestCallCreatesNoSplitForTheNextCall", "of confirmed shares are out of contact"},
+		[]replacement{{"control/round/split.go", "v.State.Sites[index].ShareBeforeCalls", "0"}}},
+	{"S4 the loss of an earlier island releases the share",
+		detector{"site/controller", "TestIslandUsesTheShareOnlyOnceItsOwnLossIsSaved", "lowest charge is"},
+		[]replacement{{"site/controller/island.go", " && reportedAt >= i.since", ""}}},
 	{"D5 call in a split ignores the setting", expectViolation("P4: a lowering is saved"), []replacement{
 		{"control/round/call.go", "l.State.Standby.AllowsCallInSplit", "true"},
 		{"control/fleet/call_energy.go", "t.Standby.AllowsCallInSplit", "true"},
@@ -292,7 +306,7 @@ var mutants = []mutant{
 	{"P6 fleet trade also takes the energy of a regional trade",
 		detector{"economics/settlement", "TestNoEnergyIsAttributedTwiceOrLost", "Not equal"},
 		[]replacement{
-			{"economics/settlement/attribution.go", "remaining[region], 0", "remaining[region], remaining[region]"},
+			{"economics/settlement/attribution.go", "= energy, 0, energy-requested", "= energy, energy, energy-requested"},
 		},
 	},
 	{"retention deletes a closed month",
