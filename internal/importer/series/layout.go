@@ -49,8 +49,9 @@ type layout struct {
 
 // These patterns match the normalized names of columns.
 const (
-	startPattern = `start|begin|^(hb|from|von)`
-	utcPattern   = `(utc|gmt)($|\D)`
+	startPattern    = `start|begin|^(hb|from|von)`
+	deliveryPattern = `^(delivery|flow)(date|day)`
+	utcPattern      = `(utc|gmt)($|\D)`
 )
 
 // maxTitleRowCount bounds the search for a unit or for interval columns.
@@ -216,11 +217,12 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 	isEnding := func(column int) bool { return endingPattern.MatchString(table.NormalizeName(header.GetCell(column))) }
 	utcColumns, startColumns := findColumns(header, utcPattern), findColumns(header, startPattern)
 	columns := layout{time: -1, end: -1, clock: -1, quarter: -1, endClock: -1, duration: -1}
-	namedColumns := findColumns(header, `date|time|start`)
+	namedColumns, deliveryColumns := findColumns(header, `date|time|start`), findColumns(header, deliveryPattern)
 	bestScore := 0
 	for column, cell := range first.Cells {
 		score := 1
-		for weight, isMet := range []bool{slices.Contains(startColumns, column), !isEnding(column), slices.Contains(utcColumns, column)} {
+		isPreferred := slices.Contains(startColumns, column) || slices.Contains(deliveryColumns, column)
+		for weight, isMet := range []bool{isPreferred, !isEnding(column), slices.Contains(utcColumns, column)} {
 			if isMet {
 				score += 1 << weight
 			}

@@ -5,13 +5,15 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"zephra.example/zephra/internal/importer/table"
 )
 
 // durationPattern matches the normalized name of a column with the length of each row's interval.
-const durationPattern = `duration|length|^dauer|^(interval|period)?(hours|hrs|minutes|mins|seconds)$`
+const durationPattern = `duration|length|^resolution|^dauer|^(interval|period)?(hours|hrs|minutes|mins|seconds)$|` +
+	`^(interval|period)(h|min|sec)$`
 
 var (
 	durationUnitPattern = regexp.MustCompile(`\b(?:(h)(?:ours?|rs?)?|(m)(?:ins?|inutes?)?|(s)(?:ecs?|econds?)?)\b`)
@@ -29,7 +31,7 @@ func parseDurations(data table.Table, columns layout, samples []sample) error {
 			continue
 		}
 		cell := row.GetCell(columns.duration)
-		text := hoursAndMinutes.ReplaceAllString(cell, "${1}h${2}m")
+		text := hoursAndMinutes.ReplaceAllString(strings.ToLower(strings.TrimPrefix(cell, "PT")), "${1}h${2}m")
 		if table.IsNumber(cell) && suffix != "" {
 			text += suffix[:1]
 		}
@@ -57,6 +59,10 @@ func (f *File) resolveSales(samples []sample, location *time.Location, isEnding 
 	if samples[0].wall.After(samples[len(samples)-1].wall) {
 		slices.Reverse(samples)
 	}
+	origin := samples[0].wall
+	if step > time.Hour/4 {
+		origin = origin.Truncate(day) // Rows at 17:15 and 18:15 may be two quarter hours.
+	}
 	var sales []Sale
 	rowCounts, visitCounts := map[time.Time]int{}, map[time.Time]int{}
 	for _, row := range samples {
@@ -75,7 +81,7 @@ func (f *File) resolveSales(samples []sample, location *time.Location, isEnding 
 			return nil, newRepeatedTimeError(row.line, row.wall, location)
 		case statesLengths && row.length == 0:
 			return nil, fmt.Errorf("line %d has no end, unlike other lines; add it", row.line)
-		case !statesLengths && row.wall.Sub(samples[0].wall)%step != 0:
+		case !statesLengths && row.wall.Sub(origin)%step != 0:
 			return nil, fmt.Errorf("line %d: %s does not fit the file's intervals of %s; state the end of each row in "+
 				`a column named "end"`, row.line, row.wall.Format(time.DateTime), step)
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"zephra.example/zephra/internal/importer/table"
@@ -84,53 +83,6 @@ func (f *File) sortSales(sales []Sale) error {
 		f.addNote("gaps of %s in total have no power, and are not sold", gapLength)
 	}
 	return nil
-}
-
-// checkScheduleColumns refuses a file with a column that could change the meaning of a sale if it were read.
-func checkScheduleColumns(data table.Table, columns layout, samples []sample) error {
-	first, region := data.Rows[0], findColumn(data.Header, `^(region|zone|site|siteid)$`)
-	for index, row := range data.Rows {
-		if row.GetCell(region) != first.GetCell(region) {
-			return fmt.Errorf("line %d: %q differs from %q in line %d; a schedule has one scope, so split the file",
-				row.Line, row.GetCell(region), first.GetCell(region), first.Line)
-		}
-		zone := row.GetCell(columns.marker)
-		if columns.marker == data.Header.FindColumn("Time zone") && zone != "" && !samples[index].hasOffset &&
-			zone != columns.location.String() {
-			return fmt.Errorf("line %d: time zone %q is not --schedule-time-zone %s; set that flag to it, or give "+
-				"a UTC offset", row.Line, zone, columns.location)
-		}
-	}
-	if column := findUnreadTimeColumn(data, columns, samples); column >= 0 {
-		return fmt.Errorf("line %d: %q in column %d may be the end of the sale; give dates and times of day in "+
-			`columns named "start" and "end", or remove the column`, first.Line, first.GetCell(column), column+1)
-	}
-	if !columns.isEnding && columns.duration < 0 && new(File).detectEnding(data, columns, samples) {
-		last := data.Rows[len(data.Rows)-1]
-		return fmt.Errorf(`line %d: the times up to %q may be starts or ends; name their column "start" or "end"`,
-			last.Line, joinDateAndClock(last.GetCell(columns.time), last.GetCell(columns.clock)))
-	}
-	return nil
-}
-
-// findUnreadTimeColumn returns a column that may hold the end of a row whose end was not read, or -1. The same time
-// in UTC beside a local one is no such column.
-func findUnreadTimeColumn(data table.Table, columns layout, samples []sample) int {
-	if slices.ContainsFunc(samples, func(row sample) bool { return !row.end.wall.IsZero() }) || columns.duration >= 0 {
-		return -1
-	}
-	utcColumns := findColumns(data.Header, utcPattern)
-	for column, cell := range data.Rows[0].Cells {
-		isRead := column == columns.time || column == columns.clock
-		hasTimeOfDay := (clockPattern.MatchString(cell) || isTimestamp(cell)) && strings.Contains(cell, ":")
-		isNamedEnd := endingPattern.MatchString(table.NormalizeName(data.Header.GetCell(column)))
-		isOtherZone := slices.Contains(utcColumns, column) != columns.isUTC
-		if !isRead && (isNamedEnd && !columns.isEnding || hasTimeOfDay && !isOtherZone ||
-			slices.Contains(findColumns(data.Header, startPattern), column) && table.IsNumber(cell)) {
-			return column
-		}
-	}
-	return -1
 }
 
 // parsePowers sets each of samples to its value in kW or kWh, and returns the file's unit. It never guesses one.

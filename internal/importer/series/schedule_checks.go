@@ -1,0 +1,86 @@
+package series
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"zephra.example/zephra/internal/importer/table"
+)
+
+// zoneLabelPattern matches a time zone in a column's name, such as EST, ET or CEST.
+var zoneLabelPattern = regexp.MustCompile(`\b([ECMP][SDP]?T|[CEW]ES?T|BST|AE[SD]T)\b`)
+
+// checkScheduleColumns refuses a file with a column that could change the meaning of a sale if it were read.
+func checkScheduleColumns(data table.Table, columns layout, samples []sample) error {
+	first, region := data.Rows[0], findColumn(data.Header, `^(region|zone|site|siteid)$`)
+	for index, row := range data.Rows {
+		if row.GetCell(region) != first.GetCell(region) {
+			return fmt.Errorf("line %d: %q differs from %q in line %d; a schedule has one scope, so split the file",
+				row.Line, row.GetCell(region), first.GetCell(region), first.Line)
+		}
+		zone := getZoneLabel(data.Header, row, columns)
+		if zone != "" && !samples[index].hasOffset && !isZoneLabel(zone, columns.location, samples[index].wall) {
+			return fmt.Errorf("line %d: time zone %q is not --schedule-time-zone %s; correct that flag, or give "+
+				"a UTC offset", row.Line, zone, columns.location)
+		}
+	}
+	if column := findUnreadTimeColumn(data, columns, samples); column >= 0 {
+		return fmt.Errorf("line %d: %q in column %d may be part of the sale's time; give dates and times of day in "+
+			`two columns named "start" and "end"`, first.Line, first.GetCell(column), column+1)
+	}
+	if !columns.isEnding && columns.duration < 0 && new(File).detectEnding(data, columns, samples) {
+		last := data.Rows[len(data.Rows)-1]
+		return fmt.Errorf(`line %d: the times up to %q may be starts or ends; name their column "start" or "end"`,
+			last.Line, joinDateAndClock(last.GetCell(columns.time), last.GetCell(columns.clock)))
+	}
+	return nil
+}
+
+// getZoneLabel returns the time zone that a cell of row or the name of a time column states, or "".
+func getZoneLabel(header, row table.Row, columns layout) string {
+	if zone := row.GetCell(header.FindColumn("Time zone")); zone != "" {
+		return zone
+	}
+	return zoneLabelPattern.FindString(header.GetCell(columns.time) + " " + header.GetCell(columns.clock))
+}
+
+// isZoneLabel reports whether label is the name of location, or an abbreviation that it has in some season.
+func isZoneLabel(label string, location *time.Location, date time.Time) bool {
+	for _, monthCount := range []int{0, 4, 8} {
+		name, _ := date.AddDate(0, monthCount, 0).In(location).Zone()
+		if slices.Contains([]string{name, name[:1] + "T", name[:1] + "PT"}, label) {
+			return true
+		}
+	}
+	return label == location.String()
+}
+
+// findUnreadTimeColumn returns a column that may state a part of a row's time and that was not read, or -1. The same
+// time in UTC beside a local one is no such column.
+func findUnreadTimeColumn(data table.Table, columns layout, samples []sample) int {
+	if columns.duration >= 0 || slices.ContainsFunc(samples, func(row sample) bool { return !row.end.wall.IsZero() }) {
+		return -1
+	}
+	header, first := data.Header, data.Rows[0]
+	utcColumns, startColumns := findColumns(header, utcPattern), findColumns(header, startPattern)
+	subdivisions := findColumns(header, `^(min|minute|quarter|quarterhour|qh|interval|period)$`)
+	isDateCertain := slices.Contains(findColumns(header, startPattern+`|`+deliveryPattern), columns.time)
+	for column, cell := range first.Cells {
+		isEnd := endingPattern.MatchString(table.NormalizeName(header.GetCell(column)))
+		isTime, isSameZone := clockPattern.MatchString(cell) || isTimestamp(cell),
+			slices.Contains(utcColumns, column) == columns.isUTC
+		switch {
+		case column == columns.time || column == columns.clock:
+		case isEnd && !columns.isEnding,
+			slices.Contains(startColumns, column) && (table.IsNumber(cell) || isTime && columns.isEnding),
+			slices.Contains(subdivisions, column) && samples[0].hourNumber >= 0,
+			isTime && isSameZone && strings.Contains(cell, ":"),
+			isTime && isSameZone && !isDateCertain && !strings.HasPrefix(first.GetCell(columns.time), cell):
+			return column
+		}
+	}
+	return -1
+}
