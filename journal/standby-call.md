@@ -1,5 +1,8 @@
 # The standby call
 
+[Several standby calls](several-calls.md) has since changed the margins for orders, the limit on releases, the refill
+and the delivered energy.
+
 ## Problem
 
 At 74a05a9 a call took three commands, and nothing recorded it as a call. During a regional cut, a 3 MW call delivered 0.8 MW and then imported 1.7 MW.

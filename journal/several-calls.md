@@ -1,0 +1,69 @@
+# Several standby calls, and what they may spend
+
+## Problem
+
+At b11ac84 one call could be open, so a call for now was refused while one for tomorrow was announced. Other faults
+showed on real processes:
+
+| Case | At b11ac84 | Now |
+| --- | --- | --- |
+| Two calls in a row, with one of 20 sites silent | The second got 7.0 of 24.6 kWh | 25.0 kWh |
+| Two batteries fail during a call | A reserve deficit for 31.2 s | 0.9 s |
+| A call for 10 hours against 600 kWh | 920 kWh released | 600 kWh |
+| A refill that needs 21 s and has 30 | 55 s | 21 s |
+| A quarter of the sites is cut for 17 s of a 30 s call | 9 to 12% too much | 3.3%, which is the call's extra second |
+| Ten of 24 sites keep charging for 17 s of a call | 19.0 of 23.3 kWh | 23.8 kWh |
+| A blackout in a split | Dark for 70 s beside 414 kWh | The building uses all down to the maker's minimum |
+
+The second and sixth rows of the old column were measured again, and the others come from the report of the fault.
+The new column is one run each. The alternatives below were argued, and only the one that says so was built.
+
+## Overlapping calls
+
+Refusing a call that overlaps another is simpler, but it again loses a call for now that would run into an announced
+one. Calls add up instead. A repeated request would then be delivered twice, so open calls need distinct references.
+The start of a call ends the extra second of the one before, or a stepped event would have a spike at each step.
+
+The log keeps its open calls at its end, the active ones last. Dispatch asks for the active call once for each site,
+so that must not be a search.
+
+## The limit on releases
+
+The leader released whatever the call lacked, and could not tell a lost site from a call that is larger than the
+commitment. A call now saves its **excess** over the commitment when it spends, and only a deficit beyond that is a loss.
+The first version still released 800,662 of 800,000 Wh: the last sample before the sites ran empty was taken for a loss.
+The excess now includes two samples.
+
+## Silent sites
+
+They got no credit, so that a stopped controller could not leave a call short. Most silent sites keep running, and the
+call overran. They now count at their statements, like under an order. The risk moves to a frozen controller, for at
+most one lease, and the meters reveal it afterwards.
+
+Sites that keep charging for an earlier order take energy from a call. Letting the call run longer was built first,
+and dropped before it ran: it delivers outside the time that the utility asked for, and delays the next trade. Making up
+every shortfall with power would double the export after a long split. So only this energy is made up, at most one
+lease of it, with at most twice the called power.
+
+## The refill
+
+Keeping the earliest deadline for everything would make a large call due within minutes of a small one's deadline.
+An outstanding refill instead becomes a part, with the commitment that it must reach and its own deadline.
+At first such a part stayed open for good, because shares follow the charge in steps of 0.1% and stopped just short.
+
+The ramp against orders took a minute whatever the deadline. It now reaches full power by a time that is fixed when the
+call ends. The fleet then charged 3.7 s longer than the checker allows, for a margin of 0.1% of capacity that keeps a site
+from recharging. A site that charges anyway needs no such margin.
+
+During a call, shares left each site a minute of its power for a ramp that never runs then. That was the 31 s deficit.
+
+## The shortfall of an ended call
+
+Samples need a leader, so a call that ended without a quorum looked short by all of that time. The leader now saves what
+settlement meters for each ended call. Reading settlement for each request would cost a pass over the meters, and an
+alarm could not use it.
+
+## The island
+
+Lowering the share would break P4 in a split. The share stays, and a renewal says that the island's loss is saved. The
+site believes that only if the renewal's anchor is a report from the same island, so no new field identifies an island.
