@@ -20,7 +20,7 @@ func Adjust(sites []Site, targets []Target, setpoints []units.Watts) {
 	solveScopes(sites, targets, setpoints, true,
 		(*Site).getCurrent,
 		func(s *scope) {
-			if s.shortfall.Abs() > max(s.target.Power.Abs()/targetDeadbandDivisor, s.width/widthDeadbandDivisor) {
+			if s.shortfall.Abs() > s.getDeadband() {
 				s.removeShortfall(selectLargest)
 			}
 		})
@@ -29,6 +29,10 @@ func Adjust(sites []Site, targets []Target, setpoints []units.Watts) {
 // AdjustExactly is Adjust without a deadband.
 func AdjustExactly(sites []Site, targets []Target, setpoints []units.Watts) {
 	solveScopes(sites, targets, setpoints, true, (*Site).getCurrent, func(s *scope) { s.removeShortfall(selectLargest) })
+}
+
+func (s *scope) getDeadband() units.Watts {
+	return max(s.target.Power.Abs()/targetDeadbandDivisor, s.width/widthDeadbandDivisor)
 }
 
 func (s *Site) getCurrent() units.Watts { return s.Available.Clamp(s.Current) }

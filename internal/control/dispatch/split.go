@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"slices"
+
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -13,4 +15,14 @@ func Split(sites []Site, targets []Target, setpoints []units.Watts) {
 	solveScopes(sites, targets, setpoints, false,
 		func(site *Site) units.Watts { return site.getSustained().Clamp(site.Preferred) },
 		func(s *scope) { s.removeShortfall(units.ScaleProportionally) })
+}
+
+// IsRegionAffected reports whether the sites of region have another share of next than of previous.
+func IsRegionAffected(region int, previous, next []Target) bool {
+	before, after := FindTarget(previous, region), FindTarget(next, region)
+	if before != nil || after != nil {
+		return before == nil || after == nil || *before != *after
+	}
+	hasFleetTarget := FindTarget(previous, FleetRegion) != nil || FindTarget(next, FleetRegion) != nil
+	return hasFleetTarget && !slices.Equal(previous, next)
 }

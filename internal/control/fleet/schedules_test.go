@@ -63,7 +63,7 @@ func TestSchedulesAddUpAndResumeAfterAnOrder(t *testing.T) {
 	restored, err := ReadSnapshot(bytes.NewReader(s.EncodeSnapshot()))
 	require.NoError(t, err)
 	s.State = restored
-	require.Equal(t, []string{"12=99", "17=4", "19=5", "20=7"}, s.formatTimetable(12))
+	require.Equal(t, []string{"12=99", "17=4", "19=5", "20=7", "30=none", "40=0"}, s.formatTimetable(12))
 	require.Equal(t, []string{"35=none", "40=0", "50=none"}, s.formatTimetable(35))
 	s.applyChange(35, Change{PlaceOrder: &OrderRequest{Power: 100, Duration: 10 * time.Second}})
 	require.Equal(t, []string{"35=100", "45=0", "50=none"}, s.formatTimetable(35))

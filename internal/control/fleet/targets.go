@@ -12,9 +12,8 @@ import (
 const (
 	// TargetHorizon is the time ahead for which envelopes hold the known changes of target (D2).
 	TargetHorizon = lease.Duration
-	// MaxIntervalCount bounds the intervals of a timetable. The other changes of a lease.Timetable are for the
-	// site's statement, which adds the end of a provisional step, a level of charge and the end of the lease.
-	MaxIntervalCount = lease.LegacyChangeCount - 2
+	// MaxIntervalCount bounds the work of a round. It allows two changes in every region.
+	MaxIntervalCount = 2 * MaxRegionCount
 )
 
 // TargetInterval holds the targets of all scopes from Start to the start of the next interval.

@@ -21,13 +21,17 @@ const (
 	// intervalGuard is the distance from a change of target at which statements are evaluated. It covers the error
 	// of the site clock estimate, so that a site's own part of that change is counted on the right side.
 	intervalGuard = 100 * time.Millisecond
+	// maxLeadTime bounds the time by which a correction precedes the end of a recharge.
+	maxLeadTime = 500 * time.Millisecond
 )
 
 // dispatchState is the leader's memory between dispatch rounds.
 type dispatchState struct {
 	// sites, and setpoints for each target interval, are buffers by site index.
 	sites     []dispatch.Site
-	setpoints [fleet.MaxIntervalCount][]units.Watts
+	setpoints [][]units.Watts
+	// forcedPowers holds, by site index, the power of a responsive site that must recharge, or else zero.
+	forcedPowers []units.Watts
 	// unresponsive lists the sites that are counted at their statements, and slow those that keep their setpoints if possible.
 	unresponsive, slow []units.SiteIndex
 	// unrestricted is sites before the allowances of any interval. hasNewAllowances is set by a new escrow.
@@ -35,8 +39,10 @@ type dispatchState struct {
 	hasNewAllowances bool
 	// minRoundTrip is the shortest round trip of any responsive site in the previous round.
 	minRoundTrip time.Duration
-	// nextSplitAt is the time at which the sustained ranges behind the present setpoints are outdated.
-	nextSplitAt units.Instant
+	split        splitState
+	// targets are those of the previous round, and intervalCount is the number of its intervals.
+	targets       []dispatch.Target
+	intervalCount int
 	// plannedUntil is the start of the last interval that the saved timetables hold.
 	plannedUntil fleet.UnixMilli
 	// targetChangedAt is the time of the newest change of target that was known in advance.
@@ -71,38 +77,27 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 		state.targetChangedAt = view.Now
 	}
 	intervals := l.State.ProjectTargets(command)
+	state.wakeAt = view.Now.Add(sustainHorizon)
 	l.describeSites(view, command, intervals[0].Targets)
 	isSmallChange := hasNewRequest && dueChange == 0 && l.isSmallChange(command.Time, intervals)
 	isLargeChange := hasNewRequest && !isSmallChange
 	command.IssuesAllEnvelopes = isLargeChange || dueChange != 0
 	needsSplit := l.prepareAllowances(command.Time) || l.sitePlans.needsSplit
-	if isLargeChange || dueChange > state.plannedUntil || needsSplit || view.Now >= state.nextSplitAt {
-		state.nextSplitAt, state.plannedUntil = view.Now.Add(sustainHorizon), 0
-	} else {
-		state.plannedUntil = max(state.plannedUntil, command.Time)
+	plan := intervalPlan{savedUntil: max(state.plannedUntil, command.Time), isExact: isSmallChange}
+	// A target also changes without a request, for example when a call has spent its energy.
+	isUnforeseen := !hasNewRequest && dueChange == 0 && state.intervalCount > 0 && !slices.Equal(state.targets, intervals[0].Targets)
+	if isLargeChange || isUnforeseen || dueChange > state.plannedUntil {
+		plan.savedUntil = 0
 	}
+	plan.maxSliceCount = state.split.startSlice(view.Now, needsSplit)
 	if isLargeChange {
 		state.fanOutEnd = max(state.fanOutEnd, view.Now).Add(l.getFanOutInterval())
 	}
-	state.wakeAt = state.nextSplitAt
+	state.wakeAt = min(state.wakeAt, state.split.nextAt)
 	if len(l.orders) > 0 {
-		state.wakeAt = l.getOrdersDueAt()
+		state.wakeAt = min(state.wakeAt, l.getOrdersDueAt())
 	}
-	for position, interval := range intervals {
-		l.describeInterval(view, intervals, position)
-		setpoints := slices.Grow(state.setpoints[position][:0], len(state.sites))[:len(state.sites)]
-		switch {
-		case interval.Start > state.plannedUntil:
-			dispatch.Split(state.sites, interval.Targets, setpoints)
-		case isSmallChange:
-			dispatch.AdjustExactly(state.sites, interval.Targets, setpoints)
-		default:
-			dispatch.Adjust(state.sites, interval.Targets, setpoints)
-		}
-		l.clearForcedCharges(view, interval.Targets, setpoints)
-		state.setpoints[position] = setpoints
-	}
-	state.plannedUntil = intervals[len(intervals)-1].Start
+	l.divideIntervals(view, intervals, plan)
 	l.savePlans(intervals[0].Targets, command)
 	l.saveTimetables(view, intervals, command)
 	l.saveLapses(view, hasNewRequest, command)
@@ -113,8 +108,11 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 func (l *leader) describeSites(view *View, command *fleet.Command, targets []dispatch.Target) {
 	state, siteCount := &l.dispatch, len(view.Records)
 	state.sites = slices.Grow(state.sites[:0], siteCount)[:siteCount]
+	state.forcedPowers = append(state.forcedPowers[:0], make([]units.Watts, siteCount)...)
 	state.unresponsive, state.slow = state.unresponsive[:0], state.slow[:0]
 	slowRoundTrip := 2*state.minRoundTrip + l.scaleBySiteCount(slowRoundTripMargin, answerTimeoutPerSite)
+	// A correction takes half a round trip to reach the other sites, so it answers the statements of that later time.
+	leadTime := min(state.minRoundTrip/2, maxLeadTime)
 	state.minRoundTrip = lease.Duration
 	command.RegionPower = make([]units.Watts, len(l.State.Regions))
 	hasPlans := l.startSitePlans()
@@ -127,7 +125,8 @@ func (l *leader) describeSites(view *View, command *fleet.Command, targets []dis
 			continue
 		}
 		command.RegionPower[row.Region] += record.Status.Power
-		*site = describeResponsiveSite(view, index)
+		*site = describeResponsiveSite(view, index, l.predictAvailable(view, index, leadTime))
+		state.forcedPowers[index] = min(site.Available.Max, 0)
 		state.minRoundTrip = min(state.minRoundTrip, record.GetRoundTrip())
 		if record.GetRoundTrip() > slowRoundTrip {
 			state.slow = append(state.slow, index)
@@ -145,19 +144,25 @@ func (l *leader) describeSites(view *View, command *fleet.Command, targets []dis
 	}
 }
 
-// describeInterval completes dispatchState.sites for the interval at position.
-func (l *leader) describeInterval(view *View, intervals []fleet.TargetInterval, position int) {
+// describeInterval completes dispatchState.sites for the interval at position, and returns the targets to divide.
+// isAffected marks the regions whose target differs from that of the previous interval.
+func (l *leader) describeInterval(
+	view *View, intervals []fleet.TargetInterval, position int, isAffected []bool,
+) []dispatch.Target {
 	state, now, start := &l.dispatch, intervals[0].Start, intervals[position].Start
 	l.applyAllowances(start)
 	for index := range state.sites {
-		state.sites[index].Current = l.State.Sites[index].GetSetpoint(start)
+		if site := &state.sites[index]; position == 0 || isAffected[site.Region] {
+			site.Current = l.State.Sites[index].GetSetpoint(start)
+		} else {
+			site.Current = state.setpoints[position-1][index]
+		}
 	}
 	for _, index := range state.slow {
 		// A slow site would delay the whole order, so it keeps its setpoint unless the others are exhausted.
 		site := &state.sites[index]
 		site.Sustained = lease.PowerRange{Min: site.Current, Max: site.Current}
 	}
-	// A correction takes half a round trip to reach the other sites, so it answers the statements of that later time.
 	var leadTime time.Duration
 	if len(state.unresponsive) < len(state.sites) {
 		leadTime = state.minRoundTrip / 2
@@ -181,21 +186,22 @@ func (l *leader) describeInterval(view *View, intervals []fleet.TargetInterval, 
 			state.wakeAt = min(state.wakeAt, view.Now.Add(stated.ChangesIn))
 		}
 	}
+	return intervals[position].Targets
 }
 
 // clearForcedCharges gives a setpoint of zero to each responsive site that recharges to its floor against a discharge
 // target. The site recharges without a setpoint, and with one it would go on charging after it has reached the floor.
-func (l *leader) clearForcedCharges(view *View, targets []dispatch.Target, setpoints []units.Watts) {
+func (l *leader) clearForcedCharges(targets []dispatch.Target, setpoints []units.Watts) {
 	for index := range units.SiteIndex(len(setpoints)) {
-		forcedPower := view.Records[index].Status.Available.Max
-		if forcedPower >= 0 || setpoints[index] != forcedPower {
+		forcedPower := l.dispatch.forcedPowers[index]
+		if forcedPower == 0 || setpoints[index] != forcedPower {
 			continue
 		}
 		isDischarge := func(target dispatch.Target) bool {
 			region := l.dispatch.sites[index].Region
 			return target.Power > 0 && (target.Region == region || target.Region == dispatch.FleetRegion)
 		}
-		if !l.dispatch.isUnresponsive(index) && slices.ContainsFunc(targets, isDischarge) {
+		if slices.ContainsFunc(targets, isDischarge) {
 			setpoints[index] = 0
 		}
 	}
@@ -250,10 +256,26 @@ func (l *leader) restateTimetable(view *View, index units.SiteIndex, now fleet.U
 	return stated.MoveOrigin(-origin), isSaved
 }
 
-func describeResponsiveSite(view *View, index units.SiteIndex) dispatch.Site {
+// predictAvailable returns the setpoints that a responsive site will deliver when an envelope of this round arrives,
+// which takes leadTime. The other sites then make up for a recharge as it starts and ends, and not a round trip later.
+func (l *leader) predictAvailable(view *View, index units.SiteIndex, leadTime time.Duration) lease.PowerRange {
+	site, status := &l.State.Sites[index], &view.Records[index].Status
+	available := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}.ClampRange(status.Available)
+	if status.Version.Before(site.Version) && available.Max >= 0 && status.Charge < l.State.GetFloors(index).Total() {
+		return lease.PowerRange{Min: available.Min, Max: available.Min}
+	}
+	if available.Max < 0 && status.Limit == wire.LimitRecharge {
+		stated := view.GetStatedPower(index, leadTime)
+		l.dispatch.wakeAt = min(l.dispatch.wakeAt, view.Now.Add(stated.ChangesIn))
+		if stated.Expected != status.Statement.Power.Initial {
+			return lease.PowerRange{Min: stated.Expected, Max: stated.Expected}
+		}
+	}
+	return available
+}
+
+func describeResponsiveSite(view *View, index units.SiteIndex, available lease.PowerRange) dispatch.Site {
 	row, site, status := &view.State.Ledger.Rows[index], &view.State.Sites[index], &view.Records[index].Status
-	rated := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}
-	available := rated.ClampRange(status.Available)
 	headroom := max(status.Charge-max(view.State.GetFloors(index).Total(), status.RestLevel), 0)
 	// A site at its floor adds no power to a peak order, so dispatch keeps or restores the 1% of capacity that shares leave free.
 	capacity := view.GetCapacity(index)

@@ -7,6 +7,9 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+// intervalsPerScan is the number of target intervals that a scan can divide at its usual period.
+const intervalsPerScan = 4
+
 // Proposal is what the leader asks its node to do.
 type Proposal struct {
 	// Commands are proposed in order. If one is not accepted, the node must call StopLeading.
@@ -87,6 +90,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 		}
 	}
 	scanInterval := l.scaleBySiteCount(5*time.Millisecond, 2*time.Microsecond)
+	scanInterval *= time.Duration(max(l.dispatch.intervalCount/intervalsPerScan, 1))
 	hasDueOrders := len(l.orders) > 0 && view.Now >= l.getOrdersDueAt()
 	if hasDueOrders && !l.isScanPostponed {
 		// A scan would delay the order's proposal and its application. Each scan is postponed at most once.

@@ -137,7 +137,7 @@ func TestChargeAboveDemandLimitDoesNotTaper(t *testing.T) {
 	view := f.GetView(f.getTime())
 	status := &view.Records[0].Status
 	status.Charge, status.Power = testCapacity-units.KilowattHour, -testRatedPower
-	site := describeResponsiveSite(view, 0)
+	site := describeResponsiveSite(view, 0, view.Records[0].Status.Available)
 	f.leader.applySitePlan(view, 0, 0, &site)
 	if site.Offer.PeakHeadroom != testRatedPower {
 		t.Fatalf("PeakRoom: expected %d W, actual %d W", testRatedPower, site.Offer.PeakHeadroom)

@@ -35,7 +35,6 @@ type stepRun struct {
 
 func startStepRun(s *simulation) *stepRun {
 	r := &stepRun{deliveryRun: &deliveryRun{simulation: s}}
-	s.regionCount = 1
 	s.addSites(maxSiteCount)
 	for _, h := range s.sites {
 		h.latency = sweepLatency
@@ -124,6 +123,13 @@ func (r *stepRun) getSavedTarget() units.Watts {
 	return order + signal
 }
 
+func (r *stepRun) sumPower() (power units.Watts) {
+	for _, h := range r.sites {
+		power += h.battery.ComputeState().Power
+	}
+	return power
+}
+
 // measureSettling returns the longest time from a saved change of target until the power stays on it, or on a
 // successor, and the longest uninterrupted time off target.
 func (r *stepRun) measureSettling(duration time.Duration) (maxSettling, maxMiss time.Duration) {
@@ -134,11 +140,7 @@ func (r *stepRun) measureSettling(duration time.Duration) (maxSettling, maxMiss 
 		if target != previous && r.now.Sub(metAt) <= deliverySampleInterval {
 			changedAt = r.now
 		}
-		shortfall := target
-		for _, h := range r.sites {
-			shortfall -= h.battery.ComputeState().Power
-		}
-		if shortfall.Abs() <= max(target.Abs()/100, r.ratedPower/2000) {
+		if (target - r.sumPower()).Abs() <= max(target.Abs()/100, r.ratedPower/2000) {
 			metAt = r.now
 		} else {
 			maxSettling, maxMiss = max(maxSettling, r.now.Sub(changedAt)), max(maxMiss, r.now.Sub(metAt))
@@ -152,6 +154,7 @@ func (r *stepRun) measureSettling(duration time.Duration) (maxSettling, maxMiss 
 func runSteps(t *testing.T, seed uint64, prepare func(*stepRun)) (maxSettling, maxMiss time.Duration) {
 	t.Helper()
 	_, err := runScript(Profile{MaxChargeTime: 2 * time.Hour}, seed, nil, func(s *simulation) {
+		s.regionCount = 1
 		r := startStepRun(s)
 		prepare(r)
 		maxSettling, maxMiss = r.measureSettling(30 * time.Second)

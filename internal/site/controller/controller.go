@@ -100,7 +100,8 @@ func (c *controller) confirmReport(now units.Instant) (needsStep bool) {
 	previousEnd := c.leaseEnd
 	c.contactEnd = c.reportedEnd
 	c.leaseEnd = min(c.grantedEnd, c.contactEnd)
-	return c.leaseEnd > previousEnd && previousEnd.Sub(now) < CommandTimeout
+	startsRefill := c.regulator.island.permitRefill()
+	return startsRefill || c.leaseEnd > previousEnd && previousEnd.Sub(now) < CommandTimeout
 }
 
 // endLease ends the lease and its setpoints at once. The floors stay (L5).
@@ -218,7 +219,7 @@ func (c *controller) limitDeadline(deadline units.Instant) units.Instant {
 		deadline = min(deadline, c.leaseEnd)
 		steppedAt := c.regulator.sampledAt.Instant
 		setpoints := c.timetable.getSetpoints(steppedAt)
-		deadline = min(deadline, steppedAt.Add(setpoints.GetNextChange(0)))
+		deadline = min(deadline, steppedAt.Add(min(setpoints.GetNextChange(0), c.regulator.getRechargeDuration())))
 	}
 	return c.regulator.limitDeadline(deadline)
 }

@@ -21,6 +21,8 @@ type island struct {
 	isShareReleased bool
 	// isRefilling is true from a confirmed island until the charge is back above the total floor.
 	isRefilling bool
+	// isRefillDeferred is true from a confirmed island until a node answers a report after the grid's return.
+	isRefillDeferred bool
 }
 
 func (i *island) isActive() bool { return i.since != 0 }
@@ -40,12 +42,21 @@ func (i *island) recordSavedLoss(reportedAt units.Instant) {
 	i.isShareReleased = i.isShareReleased || i.isActive() && reportedAt >= i.since
 }
 
+// permitRefill notes that the center can hear of a refill, and reports whether one was waiting for that.
+func (i *island) permitRefill() (wasDeferred bool) {
+	if i.isActive() {
+		return false
+	}
+	wasDeferred, i.isRefillDeferred = i.isRefillDeferred, false
+	return wasDeferred
+}
+
 // releaseFloors returns the floor that applies under target. Only an island that has lasted releases any energy.
 func (i *island) releaseFloors(now units.Instant, target goal) units.WattHours {
 	if !target.hasFloor || !i.isActive() || now.Sub(i.since) < confirmationTime {
 		return target.floor
 	}
-	i.isRefilling = true
+	i.isRefilling, i.isRefillDeferred = true, true
 	i.isShareReleased = i.isShareReleased || now.Sub(target.appliedAt) >= shareReleaseDelay
 	if i.isShareReleased {
 		target.floors.Share = 0
@@ -71,6 +82,8 @@ func (r *regulator) getRechargePower(now units.Instant, target goal) units.Watts
 	switch {
 	case !r.island.isRefilling:
 		return power
+	case r.island.isRefillDeferred && now < target.leaseEnd:
+		return 0 // The center may be counting the statement of the island, which has no power (D3).
 	case demand.IsSet:
 		return min(power, max(demand.Power-r.load, 0))
 	}

@@ -127,3 +127,21 @@ func TestIslandUsesTheShareOnlyOnceItsOwnLossIsSaved(t *testing.T) {
 	f.assertRestsAt(islandFloors.MakerMinimum)
 	assertEqual(t, "Held", f.getStatus().Held, 0)
 }
+
+func TestRefillWaitsForContactWhileTheLeaseLasts(t *testing.T) {
+	for _, regainsContact := range []bool{true, false} {
+		f := newIslandFixture(t, 1)
+		f.renewFloors(islandFloors, lease.MeterLimit{}, time.Minute)
+		f.site.HandleDisconnect()
+		assertEqual(t, "error", f.battery.ApplyEvents(gridEvents), nil)
+		f.advanceTime(12 * time.Second)
+		assertInRange(t, "power without contact", f.getTruePower(), -testPower/minRechargeDivisor, 0)
+		if regainsContact {
+			f.connectSite(testClusterID)
+			f.deliverMessage(&wire.Receipt{Stamp: f.now})
+		} else {
+			f.advanceTime(lease.ContactDuration - 12*time.Second)
+		}
+		assertEqual(t, "power of the refill", f.getTruePower(), -testPower/refillDivisor)
+	}
+}

@@ -174,7 +174,9 @@ func (r *regulator) updateRecharge(target goal) {
 		r.rechargePower = max(r.rechargePower, r.nameplate.RatedPower/minRechargeDivisor, 1)
 	case deficit > r.guardBand-r.deadband:
 		r.rechargePower = max(r.rechargePower, r.nameplate.RatedPower/maintenanceDivisor)
-	case deficit <= r.deadband:
+	case deficit <= r.nameplate.MeasurementError,
+		// A running recharge continues to the rest level, as the site has stated.
+		deficit <= r.deadband && r.getCommandedPower(r.sampledAt.Instant) >= 0:
 		r.rechargePower = 0
 	}
 	if r.rechargePower == 0 && r.isChargeValid() && !r.island.isActive() {

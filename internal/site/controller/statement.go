@@ -11,6 +11,8 @@ import (
 const (
 	// maxProjectionStepCount covers every change of a timetable, and a level that is reached after each.
 	maxProjectionStepCount = 2 * (lease.MaxChangeCount + 2)
+	// minRechargeCheckInterval limits the statuses of a battery whose reported charge lags.
+	minRechargeCheckInterval = 200 * time.Millisecond
 	// projectionHorizon exceeds the time in which a battery charges or empties at a relevant power.
 	projectionHorizon = 24 * time.Hour
 )
@@ -92,4 +94,14 @@ func (m *measurements) transferCharge(power units.Watts, level units.WattHours, 
 	}
 	*charge = level
 	return time.Duration(hoursToLevel * float64(time.Hour))
+}
+
+// getRechargeDuration returns the time from the newest step to the end of a running recharge, or lease.Never.
+// A setpoint may continue the same command beyond it, and the center must still hear that the site is free again.
+func (r *regulator) getRechargeDuration() time.Duration {
+	deficit := r.restLevel - r.getCharge()
+	if r.rechargePower == 0 || r.power >= 0 || deficit <= 0 {
+		return lease.Never
+	}
+	return max(computeTransferTime(deficit, float64(-r.power)*r.nameplate.Efficiency), minRechargeCheckInterval)
 }

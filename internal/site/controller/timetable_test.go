@@ -152,3 +152,16 @@ func TestOldEnvelopeAtAReconnectDoesNotShortenTheRenewal(t *testing.T) {
 	status := f.grantEnvelope(f.createEnvelope(testFloor, 0))
 	assertEqual(t, "remaining lease", status.LeaseEnd.Sub(f.now), lease.ContactDuration)
 }
+
+func TestEndOfARechargeUnderAnEqualSetpointIsReportedAtOnce(t *testing.T) {
+	for deficit := units.WattHours(200); deficit < 400; deficit += 40 {
+		f := newFixture(t, testFloor-deficit)
+		f.grantEnvelope(f.createEnvelope(testFloor, -testPower))
+		assertEqual(t, "Available.Max during the recharge", f.getStatus().Available.Max, -testPower)
+		for f.getTrueCharge() < testFloor+2*testGuardBand {
+			f.advanceTime(10 * time.Millisecond)
+		}
+		f.advanceTime(minRechargeCheckInterval)
+		assertInRange(t, "Available.Max after the recharge", f.getStatus().Available.Max, 0, testPower)
+	}
+}

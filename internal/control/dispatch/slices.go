@@ -1,0 +1,31 @@
+package dispatch
+
+import "zephra.example/zephra/internal/protocol/units"
+
+// A slice moves up to twice a scope's deadband each way, which is half of the tolerance of its target.
+const sliceDeadbandRatio = 2
+
+// MoveCurrent moves the Current of each site under a target by one slice toward goals, and reports whether that was
+// the last slice. In each scope the changes sum to zero, and are small enough to arrive in any order. They are larger
+// only if they would otherwise need more than maxSliceCount slices.
+func MoveCurrent(sites []Site, targets []Target, goals []units.Watts, maxSliceCount int) (isComplete bool) {
+	isComplete = true
+	solveScopes(sites, targets, make([]units.Watts, len(sites)), false, (*Site).getCurrent, func(s *scope) {
+		raises, cuts := make([]units.Watts, len(s.members)), make([]units.Watts, len(s.members))
+		var raiseSum, cutSum units.Watts
+		for position, index := range s.members {
+			difference := goals[index] - s.setpoints[index]
+			raises[position], cuts[position] = max(difference, 0), max(-difference, 0)
+			raiseSum, cutSum = raiseSum+raises[position], cutSum+cuts[position]
+		}
+		remainder := min(raiseSum, cutSum)
+		amount := min(remainder, max(sliceDeadbandRatio*s.getDeadband(), remainder/units.Watts(max(maxSliceCount, 1)), 1))
+		isComplete = isComplete && amount == remainder
+		selectLargest(raises, raiseSum, amount)
+		selectLargest(cuts, cutSum, amount)
+		for position, index := range s.members {
+			sites[index].Current = s.setpoints[index] + raises[position] - cuts[position]
+		}
+	})
+	return isComplete
+}
