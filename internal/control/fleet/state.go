@@ -24,7 +24,7 @@ type Site struct {
 	Changes    []lease.PowerChange
 	AnchorTime UnixMilli
 	Lapse      SavedLapse
-	// Statement is nil unless the site has fallen silent since its newest renewal.
+	// Statement is nil unless the site recharged at its newest renewal, or has fallen silent since.
 	Statement *SavedStatement
 	// RaiseTarget is the highest target of the site's active raises. TemporaryReserve is the part of its client
 	// reserve that raises have added.

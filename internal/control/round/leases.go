@@ -38,8 +38,10 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 		hasNewAnchor := !isSameBoot || status.Anchor.Sequence > row.Anchor.Sequence || isAnchorRefuted
 		isReturning := !isSameBoot || row.State != escrow.Leased || status.Mode != wire.ModeLeased || anchorAge > 2*lease.RenewalInterval
 		isDue := anchorAge >= renewalAge && len(command.Renewals) < renewalBudget || anchorAge >= maxRenewalAge
+		isDue = isDue || l.State.Sites[site].Statement != nil && status.Limit != wire.LimitRecharge // It is outdated.
 		isIslanded := status.Flags&wire.FlagIslanded != 0 && l.State.HasVersion3()
 		needsAcknowledgement := false
+		statementCount := len(command.Statements)
 		view.saveStatement(site, command)
 		switch {
 		case row.State == escrow.Retired:
@@ -51,6 +53,10 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 			command.Renewals.Add(site, status.Anchor)
 			anchorTime := view.Time.Add(record.ConvertSiteInstant(status.SampledAt.Add(-status.AnchorAge)).Sub(view.Now))
 			command.AnchorTimes.Add(site, fleet.UnixMilli(anchorTime.UnixMilli()))
+			if status.Limit == wire.LimitRecharge && len(command.Statements) == statementCount {
+				// The saved setpoint does not show a recharge, and a restart of the center loses the status.
+				view.addStatement(site, command)
+			}
 			if row.AwaitsFloors {
 				command.Adoptions.Add(site, l.getEnforcedFloors(row, status))
 			}

@@ -74,14 +74,19 @@ func (v *View) saveStatement(index units.SiteIndex, command *fleet.Command) {
 	if v.Now.Sub(record.ReceivedAt) < statementSaveDelay || v.isRecordOutdated(index) {
 		return
 	}
+	saved := v.State.Sites[index].Statement
+	if saved == nil || saved.BootID != record.Status.Anchor.BootID || saved.Sequence < record.Status.Sequence ||
+		!saved.IsClosed && record.Closure != contact.ClosureInconclusive {
+		v.addStatement(index, command)
+	}
+}
+
+// addStatement adds the statement in a site's newest status to command.
+func (v *View) addStatement(index units.SiteIndex, command *fleet.Command) {
+	record := &v.Records[index]
 	statement := fleet.SavedStatement{
 		BootID: record.Status.Anchor.BootID, Sequence: record.Status.Sequence,
 		IsClosed: record.Closure != contact.ClosureInconclusive,
-	}
-	saved := v.State.Sites[index].Statement
-	if saved != nil && saved.BootID == statement.BootID && saved.Sequence >= statement.Sequence &&
-		(saved.IsClosed || !statement.IsClosed) {
-		return
 	}
 	timetable := v.getStatedTimetable(index, 0)
 	timetable = timetable.MoveOrigin(-command.Time.GetOffset())

@@ -76,11 +76,16 @@ func (r *stepRun) startSignal() {
 	r.reverseOrder()
 }
 
-func (r *stepRun) startFrequentOrders() {
+// startOrders places orders of any power, drawInterval apart. It returns right after one of them.
+func (r *stepRun) startOrders(drawInterval func() time.Duration) {
 	placeOrder := func() { r.setOrder(units.Watts(float64(r.ratedPower) * r.drawFloat(-0.25, 0.25))) }
-	r.repeatRequest(func() time.Duration { return time.Duration(r.random.ExpFloat64() * float64(time.Second/2)) }, placeOrder)
+	r.repeatRequest(drawInterval, placeOrder)
 	r.runFor(10 * time.Second)
 	placeOrder()
+}
+
+func (r *stepRun) startFrequentOrders() {
+	r.startOrders(func() time.Duration { return time.Duration(r.random.ExpFloat64() * float64(time.Second/2)) })
 }
 
 // scheduleCut cuts the chosen directions after delay, at a point that messages from a node reach after nodeDelay.
@@ -173,7 +178,8 @@ func TestStallSoonAfterAnOrderKeepsIt(t *testing.T) {
 func TestCutUnderFrequentOrdersCausesNoLastingError(t *testing.T) {
 	for seed := range uint64(8) {
 		_, maxMiss := runSteps(t, seed, func(r *stepRun) {
-			r.startFrequentOrders()
+			// Random intervals would sometimes leave too few orders before the cut for them to be frequent.
+			r.startOrders(func() time.Duration { return 450 * time.Millisecond })
 			r.scheduleCut(time.Duration(seed)*20*time.Millisecond, sweepDelay/2, true, true)
 		})
 		require.Less(t, maxMiss, 2*time.Second, "seed %d", seed)
