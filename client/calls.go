@@ -13,7 +13,7 @@ type StandbyCallRequest struct {
 	DurationMS int64     `json:"duration_ms" minimum:"1000" maximum:"604800000"`
 	Start      time.Time `json:"start,omitzero" doc:"Absent: at once. A start in the past shortens the call."`
 	RefillMS   int64     `json:"refill_ms,omitempty" minimum:"0" maximum:"2678400000" doc:"Absent: 12 hours."`
-	Reference  string    `json:"reference,omitempty" maxLength:"128" doc:"The utility's name for the call. It is unique among open calls."`
+	Reference  string    `json:"reference,omitempty" maxLength:"128" doc:"The utility's name; unique among open calls."`
 
 	PricePerMWh *float64 `json:"price_per_mwh,omitempty" minimum:"-1000000" maximum:"1000000"`
 }
@@ -44,7 +44,7 @@ type StandbyCall struct {
 	Called       WattHours `json:"called_wh"`
 	Released     WattHours `json:"released_wh" doc:"Reserve that the call has taken. The rest comes from free charge."`
 	Delivered    WattHours `json:"delivered_wh" doc:"Until delivered_at. From the reported power, unless metered."`
-	IsMetered    bool      `json:"metered" doc:"The call has ended, and delivered_wh and shortfall_wh come from every site's meter."`
+	IsMetered    bool      `json:"metered" doc:"delivered_wh and shortfall_wh come from every site's meter."`
 	DeliveredAt  time.Time `json:"delivered_at,omitzero"`
 	UnobservedMS int64     `json:"unobserved_ms" doc:"Time without a leader, which only the meters cover."`
 	Shortfall    WattHours `json:"shortfall_wh" doc:"Energy that was not delivered or, as far as is known, will not be."`

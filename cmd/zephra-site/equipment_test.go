@@ -167,6 +167,7 @@ func TestLargerBatteryServesTheFleetUntilABlackout(t *testing.T) {
 		require.Zero(t, b.getBatteryPower(), "the setpoint ends")
 		require.NotNil(t, site.Reading.BackupHours)
 		const guardBandsWh = 27_000
-		require.InDelta(t, 0.95*float64(600_000-site.GrantedShare-guardBandsWh)/50_000, *site.Reading.BackupHours, 0.1)
+		require.Positive(t, site.GrantedShare, "the building uses a share that was not lowered")
+		require.InDelta(t, 0.95*float64(600_000-guardBandsWh)/50_000, *site.Reading.BackupHours, 0.1)
 	})
 }

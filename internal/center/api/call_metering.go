@@ -55,8 +55,9 @@ func (s *Server) meterCalls(ctx context.Context, horizon fleet.UnixMilli) error 
 		if row.Status != client.SettlementComplete && row.MissingSiteCount == 0 {
 			continue // The leader has yet to record some of its intervals.
 		}
-		metering := fleet.CallMetering{Energy: row.Metered, MissingSiteCount: row.MissingSiteCount}
-		_, err = s.backend.Submit(ctx, fleet.Change{MeterCall: &fleet.CallMeteringUpdate{ID: call.ID, CallMetering: metering}})
+		update := &fleet.CallMeteringUpdate{ID: call.ID}
+		update.Energy, update.MissingSiteCount = row.Metered, row.MissingSiteCount
+		_, err = s.backend.Submit(ctx, fleet.Change{MeterCall: update})
 		if err != nil {
 			return err
 		}

@@ -101,7 +101,7 @@ func (c *Call) extendForMissingEnergy(now UnixMilli) {
 	}
 }
 
-// shiftCalls moves the active calls and the refill with a step of calendar time, because both last an elapsed time (R6).
+// shiftCalls moves the active calls and the refill with a step of calendar time, as both last an elapsed time (R6).
 func (s *State) shiftCalls(step time.Duration) {
 	shift := func(times ...*UnixMilli) {
 		for _, at := range times {

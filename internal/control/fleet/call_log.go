@@ -94,7 +94,7 @@ func (l CallLog) advance(now UnixMilli) {
 	open.sortCalls()
 }
 
-// endOverruns ends each call whose duration has elapsed at the start of another, so that consecutive calls never add up.
+// endOverruns ends each call whose duration has elapsed when another starts, so that consecutive calls never add up.
 func (l CallLog) endOverruns(start UnixMilli) {
 	for index := range l {
 		if call := &l[index]; call.GetDueEnd() <= start {

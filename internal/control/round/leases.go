@@ -60,8 +60,8 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 			if row.AwaitsFloors {
 				command.Adoptions.Add(site, l.getEnforcedFloors(row, status))
 			}
-			// IsChangedBy cannot see that the renewal precedes the acknowledgement. That of an island is saved even if it
-			// changes nothing, so that no older one can count the share again (S4).
+			// IsChangedBy cannot see that the renewal precedes the acknowledgement. That of an island is saved
+			// even if it changes nothing, so that no older one can count the share again (S4).
 			needsAcknowledgement = row.State == escrow.Expired || isIslanded
 		case row.State == escrow.Leased && anchorAge >= lease.ExpiryWait:
 			command.Expiries.Add(site, row.Anchor)

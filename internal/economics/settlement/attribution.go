@@ -135,7 +135,8 @@ func selectClaims(lines []Line, segment Period) (calls []claim, scopes map[int][
 		line := &lines[index]
 		if spans := line.selectSpans(segment); len(spans) > 0 {
 			claims = append(claims, claim{line, spans[0]})
-			active = append(active, position.Claim{Kind: claimKinds[line.Kind], Scope: line.Scope, Power: spans[0].Power})
+			kind := claimKinds[line.Kind]
+			active = append(active, position.Claim{Kind: kind, Scope: line.Scope, Power: spans[0].Power})
 		}
 	}
 	scopes = map[int][]claim{}

@@ -2,7 +2,7 @@ package units
 
 import "math/bits"
 
-// ReduceProportionally scales amounts, none of which is negative, down to a sum of at most limit, and returns their sum.
+// ReduceProportionally scales nonnegative amounts down to a sum of at most limit, and returns their sum.
 func ReduceProportionally[T ~int64](amounts []T, limit T) (sum T) {
 	for _, amount := range amounts {
 		sum += amount
