@@ -73,7 +73,7 @@ func (l *leader) saveLapses(view *View, hasNewRequest bool, command *fleet.Comma
 	regionCount := len(l.State.Regions)
 	state.steps = append(state.steps, make([]stepHistory, regionCount-len(state.steps))...)
 	kinds, isDue := make([]fleet.LapseKind, regionCount), make([]bool, regionCount)
-	if hasNewRequest && regionCount < 0 {
+	if hasNewRequest {
 		isDue = l.findLargeSteps(command.Time)
 	}
 	for region := range state.steps {
