@@ -23,7 +23,7 @@ const (
 // The time from the application of an envelope to each kind of lapse.
 const (
 	ConfirmationTimeout = 1500 * time.Millisecond
-	ProlongationTimeout = 1600 * time.Millisecond
+	ProlongationTimeout = 800 * time.Millisecond
 )
 
 // SavedLapse is the lapse of a site's envelopes. The fields after Kind belong to LapseUnlessConfirmed.
