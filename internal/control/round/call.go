@@ -15,10 +15,8 @@ const (
 	// splitAnswerTime is the time for which a call in a split gathers answers, so that the first sites to answer
 	// do not give all of its energy.
 	splitAnswerTime = 300 * time.Millisecond
-	// Trades run beside a call while the fleet has orderSuspendMargin of their power beyond the call's energy.
-	// Once suspended, they need orderResumeMargin.
-	orderSuspendMargin = 2 * time.Second
-	orderResumeMargin  = 10 * time.Second
+	// suspensionTime is the time from the decision to suspend trades until their power has ended.
+	suspensionTime = time.Second
 	// callSplitDivisor is the ratio of a call's remaining time to the period at which its power is divided anew.
 	callSplitDivisor = 10
 )
@@ -57,7 +55,8 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 		round.IsInSplit = round.Spends && l.checks.findSplit(check, view) != ""
 	}
 	if awaitsFirstRelease := !call.HasSpent && state.check.firstToken != 0; !awaitsFirstRelease {
-		round.SuspendsOrders = !supply.canServeOrders()
+		checkInterval := l.scaleBySiteCount(minAllocationInterval, allocationIntervalPerSite)
+		round.SuspendsOrders = !supply.canServeOrders(checkInterval + suspensionTime)
 	}
 	if round.Spends || round.SuspendsOrders != call.SuspendsOrders {
 		command.Call = round

@@ -38,7 +38,9 @@ type callSupply struct {
 	remainingEnergy, missedEnergy units.WattHours
 	// excess is the part of remainingEnergy that the commitment does not cover.
 	excess units.WattHours
-	sites  []callSource
+	// maxPower is the rated power of the sites in contact.
+	maxPower units.Watts
+	sites    []callSource
 }
 
 // computeCallSupply needs at least one call.
@@ -61,6 +63,7 @@ func (v *View) computeCallSupply(calls fleet.CallLog) *callSupply {
 	for index := range units.SiteIndex(len(v.Records)) {
 		if site := v.describeShare(index, false); site.State == allocator.Active && site.CanRaise {
 			supply.sites[index] = v.describeCallSource(index, &site, supply.remainingTime)
+			supply.maxPower += v.State.Sites[index].RatedPower
 			fleetPower += v.Records[index].Status.Power
 		}
 	}
@@ -181,11 +184,11 @@ func (s *callSupply) releaseShares() (shares fleet.SiteValues[units.WattHours]) 
 	return shares
 }
 
-// canServeOrders reports whether the sites in contact cover the calls, and have energy left for the trades' discharge.
-func (s *callSupply) canServeOrders() bool {
-	margin := orderSuspendMargin
+// canServeOrders reports whether the sites in contact cover the calls, and have the energy for the trades to discharge
+// for a further margin. Suspended trades need twice that.
+func (s *callSupply) canServeOrders(margin time.Duration) bool {
 	if s.call.SuspendsOrders {
-		margin = orderResumeMargin
+		margin *= 2
 	}
 	var tradedPower units.Watts
 	for _, claim := range s.view.State.ListActiveClaims(s.now) {
@@ -194,7 +197,7 @@ func (s *callSupply) canServeOrders() bool {
 		}
 	}
 	free := s.sumEnergy(func(site *callSource) units.WattHours { return site.free })
-	return s.getDeficit() == 0 && free >= s.remainingEnergy+tradedPower.For(margin)
+	return s.getDeficit() == 0 && free >= s.remainingEnergy+min(tradedPower, max(s.maxPower-s.power, 0)).For(margin)
 }
 
 func (s *callSupply) listSustainedPowers() []units.Watts {
