@@ -42,6 +42,11 @@ func (i *island) recordSavedLoss(reportedAt units.Instant) {
 	i.isShareReleased = i.isShareReleased || i.isActive() && reportedAt >= i.since
 }
 
+// defersRefill reports whether the center may still be counting the island's statement, which has no power (D3).
+func (i *island) defersRefill(now units.Instant, target goal) bool {
+	return i.isRefillDeferred && now < target.leaseEnd
+}
+
 // permitRefill notes that the center can hear of a refill, and reports whether one was waiting for that.
 func (i *island) permitRefill() (wasDeferred bool) {
 	if i.isActive() {
@@ -82,8 +87,8 @@ func (r *regulator) getRechargePower(now units.Instant, target goal) units.Watts
 	switch {
 	case !r.island.isRefilling:
 		return power
-	case r.island.isRefillDeferred && now < target.leaseEnd:
-		return 0 // The center may be counting the statement of the island, which has no power (D3).
+	case r.island.defersRefill(now, target):
+		return 0
 	case demand.IsSet:
 		return min(power, max(demand.Power-r.load, 0))
 	}

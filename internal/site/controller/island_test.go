@@ -135,7 +135,7 @@ func TestRefillWaitsForContactWhileTheLeaseLasts(t *testing.T) {
 		f.site.HandleDisconnect()
 		assertEqual(t, "error", f.battery.ApplyEvents(gridEvents), nil)
 		f.advanceTime(12 * time.Second)
-		assertInRange(t, "power without contact", f.getTruePower(), -testPower/minRechargeDivisor, 0)
+		assertEqual(t, "power without contact", f.getTruePower(), 0)
 		if regainsContact {
 			f.connectSite(testClusterID)
 			f.deliverMessage(&wire.Receipt{Stamp: f.now})

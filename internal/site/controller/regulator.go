@@ -209,7 +209,7 @@ func (r *regulator) selectPower(now units.Instant, target goal) (power units.Wat
 	}
 	constraints := r.appendBatteryLimits(make([]constraint, 0, maxConstraintCount), now)
 	constraints = append(constraints, constraint{wire.LimitDevice, r.getDeliverable()})
-	if r.rechargePower > 0 {
+	if r.rechargePower > 0 && !r.island.defersRefill(now, target) {
 		minRecharge := max(r.nameplate.RatedPower/minRechargeDivisor, 1)
 		constraints = append(constraints, requireAtMost(wire.LimitRecharge, -minRecharge))
 	}

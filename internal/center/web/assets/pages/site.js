@@ -34,7 +34,7 @@ const LIMIT_EXPLANATIONS = {
   full: "The battery is full",
   power: "At the power limit",
   unknown_charge: "No discharge while the charge is unknown",
-  no_contact: "Newest setpoint not confirmed",
+  no_contact: "Newest step has lapsed",
   no_lease: "No setpoint without a lease",
   import: "At the import limit",
   export: "At the export limit",
