@@ -124,3 +124,14 @@ func TestSpareConnectionBecomesASession(t *testing.T) {
 	site.exchangeReport()
 	require.EqualValues(t, 400, authtest.ReceiveValue(t, f.records).Status.Held)
 }
+
+func TestHelloIsAnsweredWhenTheQuorumReturns(t *testing.T) {
+	f := startFixture(t)
+	f.SetServing(false)
+	site := f.dialServer(f.issuer.IssueSite("subject"))
+	site.sendMessage(newHello("subject"))
+	f.control.requireRefusal("no quorum")
+	time.Sleep(200 * time.Millisecond)
+	f.SetServing(true)
+	receiveMessage[*wire.Welcome](site)
+}

@@ -27,6 +27,7 @@ func (a *siteAdmission) updateFlag(flag *bool, value bool) (isChanged bool) {
 	isChanged = *flag != value
 	if isChanged {
 		*flag = value
+		a.sites.SetDraining(a.isDraining)
 		a.sites.SetServing(a.isCaughtUp && !a.isDraining)
 	}
 	return isChanged

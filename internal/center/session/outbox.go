@@ -52,6 +52,7 @@ func (s *Session) queueEnvelope(envelope *lease.Envelope) {
 
 // DrainOutbox appends the due frames to frames, and returns the reason if they end the session.
 func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refusal error) {
+	s.retryHello(now)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	o := &s.outbox

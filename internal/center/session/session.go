@@ -1,6 +1,7 @@
 package session
 
 import (
+	"container/list"
 	"errors"
 	"fmt"
 	"io"
@@ -59,6 +60,8 @@ type Session struct {
 
 	limiter                   *rate.Limiter
 	welcomedAt, lastMessageAt units.Instant
+	// waitingElement is nil unless the Hello that arrived at lastMessageAt is in Table.waiting.
+	waitingElement *list.Element
 	// welcome is the unsent Welcome, or nil.
 	welcome                      *wire.Welcome
 	record                       contact.StatusRecord
@@ -113,8 +116,11 @@ func (s *Session) processMessage(now units.Instant, message wire.Message) error 
 	if _, isGoodbye := message.(*wire.Goodbye); isGoodbye {
 		return errGoodbye
 	}
+	if s.waitingElement != nil {
+		return fmt.Errorf("%T precedes Welcome", message)
+	}
 	if s.welcomedAt == 0 {
-		return s.admitSite(now, message)
+		return s.handleFirstMessage(now, message)
 	}
 	return s.ingestMessage(now, message)
 }
@@ -123,9 +129,7 @@ func takeToken(limiter *rate.Limiter, now units.Instant) bool {
 	return limiter.AllowN(time.Unix(0, int64(now)), 1)
 }
 
-func (s *Session) admitSite(now units.Instant, message wire.Message) error {
-	config := &s.table.config
-	var primary units.NodeID
+func (s *Session) handleFirstMessage(now units.Instant, message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.Hello:
 		if message.ProtocolVersion != wire.ProtocolVersion {
@@ -134,14 +138,20 @@ func (s *Session) admitSite(now units.Instant, message wire.Message) error {
 		if message.SiteID != s.id {
 			return fmt.Errorf("site ID %q differs from the certificate's identity %q", message.SiteID, s.id)
 		}
+		return s.answerHello(now)
 	case *wire.Spare:
-		primary = message.Primary
-		if primary == 0 {
+		if message.Primary == 0 {
 			return errors.New("the spare connection names no primary node")
 		}
+		return s.admitSite(now, message.Primary)
 	default:
 		return fmt.Errorf("the first message is %T, expected Hello or Spare", message)
 	}
+}
+
+// admitSite starts the session or, if primary is not zero, registers a spare connection.
+func (s *Session) admitSite(now units.Instant, primary units.NodeID) error {
+	config := &s.table.config
 	site, err := config.Handler.AdmitSite(s.id, s.key)
 	if errors.Is(err, ErrRevoked) && primary == 0 {
 		config.Handler.HandleRecord(new(contact.NewRevocationRecord(site.Index, now)), true)
@@ -163,15 +173,19 @@ func (s *Session) admitSite(now units.Instant, message wire.Message) error {
 	s.welcomedAt = now
 	s.welcome = &wire.Welcome{
 		ClusterID: config.ClusterID, Node: config.Node, Stamp: now, SpareDelay: spareDelay,
-		ChannelID: uint64(site.Index) + 1,
+		ChannelID: uint64(site.Index) + 1, Wait: now.Sub(s.lastMessageAt),
 	}
 	s.channel = datagram.NewChannel(s.secret, s.welcome.ChannelID, false, initialRoundTrip)
 	return nil
 }
 
-// RefuseIfSilent ends a session, but not a spare connection, that has been silent for too long.
+// RefuseIfSilent ends a session, but not a spare connection, that has been silent for too long, or whose Hello
+// has waited for too long.
 func (s *Session) RefuseIfSilent(now units.Instant) {
-	if s.primary == 0 && now.Sub(s.lastMessageAt) > silenceTimeout {
+	switch silence := now.Sub(s.lastMessageAt); {
+	case s.waitingElement != nil && silence > helloTimeout:
+		s.Refuse(errNotServing)
+	case s.primary == 0 && silence > silenceTimeout:
 		s.Refuse(errSilent)
 	}
 }

@@ -4,6 +4,7 @@
 package session
 
 import (
+	"container/list"
 	"errors"
 	"sync"
 	"time"
@@ -106,7 +107,7 @@ func (s *sessionSet) iterateSessions(yield func(*Session) bool) {
 	}
 }
 
-// Table holds the sessions of one node. It refuses sites until SetServing(true). It is safe for concurrent use.
+// Table holds the sessions of one node. It admits no site until SetServing(true). It is safe for concurrent use.
 type Table struct {
 	config Config
 	loss   lossEstimate
@@ -114,8 +115,10 @@ type Table struct {
 	// mutex protects the fields below.
 	mutex             sync.RWMutex
 	primaries, spares sessionSet
-	isServing         bool
-	handoverAt        units.Instant
+	// waiting holds the sessions whose Hello is postponed.
+	waiting               list.List
+	isServing, isDraining bool
+	handoverAt            units.Instant
 }
 
 // NewTable returns a table without sessions.
@@ -126,6 +129,11 @@ func (t *Table) SetServing(isServing bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isServing = isServing
+	if isServing {
+		for element := t.waiting.Front(); element != nil; element = element.Next() {
+			element.Value.(*Session).output.RequestDrain()
+		}
+	}
 }
 
 // HandOverSites refuses up to count sessions of a node that does not serve.
@@ -234,4 +242,8 @@ func (t *Table) unregisterSession(removed *Session) {
 	defer t.mutex.Unlock()
 	t.primaries.removeSession(removed)
 	t.spares.removeSession(removed)
+	if removed.waitingElement != nil {
+		t.waiting.Remove(removed.waitingElement)
+		removed.waitingElement = nil
+	}
 }

@@ -210,6 +210,7 @@ func (m *Welcome) code(c *codec.Codec) {
 	codec.Int(c, 3, &m.Stamp)
 	codec.Int(c, 4, &m.SpareDelay)
 	codec.Uint(c, 5, &m.ChannelID)
+	codec.Int(c, 10, &m.Wait)
 }
 
 func (m *Refusal) code(c *codec.Codec) {

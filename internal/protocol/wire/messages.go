@@ -195,6 +195,8 @@ type Welcome struct {
 	SpareDelay time.Duration
 	// ChannelID, if not zero, identifies the session in datagrams.
 	ChannelID uint64
+	// Wait is the time for which the node held Hello, which is no part of the round trip.
+	Wait time.Duration
 }
 
 // Refusal is the last message from a node that closes a connection.

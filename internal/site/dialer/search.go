@@ -119,7 +119,7 @@ func (d *Dialer) handleAnswer(now controller.Time, link *Link, message wire.Mess
 		d.schedule.overloadCount = 0
 		d.session, d.spare = link, spareState{primary: message.Node, minDelay: message.SpareDelay}
 		d.scheduleSpare(now.Instant, spareFirstDelay)
-		roundTrip := now.Instant.Sub(link.helloSentAt)
+		roundTrip := max(now.Instant.Sub(link.helloSentAt)-message.Wait, 0)
 		link.openPath(message, roundTrip)
 		d.config.Site.StartSession(now, link, message, roundTrip)
 	default:
