@@ -47,10 +47,9 @@ var actions = []action{
 }
 
 // drawActions disables a random third of the actions, so that the others combine more often in this
-// run. It repeats each remaining action by its weight.
-func (s *simulation) drawActions() []func(*simulation) {
-	enabled := []func(*simulation){(*simulation).placeOrder}
-	for _, candidate := range actions {
+// run. It appends each remaining one to enabled, as often as its weight says.
+func (s *simulation) drawActions(candidates []action, enabled ...func(*simulation)) []func(*simulation) {
+	for _, candidate := range candidates {
 		if s.drawBool(2.0 / 3) {
 			for range candidate.weight {
 				enabled = append(enabled, candidate.run)

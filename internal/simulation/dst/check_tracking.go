@@ -71,7 +71,7 @@ func (r *trackingRecorder) takeSample() {
 }
 
 // checkTracking reports the first violation of the time up to now.
-func (r *trackingRecorder) checkTracking() {
+func (r *trackingRecorder) checkTracking() (*tracking.Fleet, *tracking.Result) {
 	s := r.sim
 	fleet := tracking.Fleet{
 		End: s.now, ResponseTime: responseTime, RoundTrip: roundTrip, OnsetError: trackingInterval,
@@ -99,6 +99,7 @@ func (r *trackingRecorder) checkTracking() {
 		r.traceSites(violation.Interval)
 		reportViolation("tracking", "from %v, %s", time.Duration(violation.Start), violation.Detail)
 	}
+	return &fleet, result
 }
 
 func (r *trackingRecorder) buildScope(region string) *tracking.Scope {

@@ -25,13 +25,19 @@ type Profile struct {
 	MaxSiteCount  int
 	// SkipsTracking disables the check of true power against the targets.
 	SkipsTracking bool
+	// IsMarket selects trades, calls, raises and drains, and the checks of sales and settlement.
+	IsMarket bool
 }
 
-// The profiles. Batteries are faster in the shorter ones, so that they reach their floors in all three.
+// The profiles. Batteries are faster in the shorter ones, so that they reach their floors in all.
 var (
 	Minute = Profile{Name: "minute", FaultPeriod: 70 * time.Second, BurstCount: 14, MaxChargeTime: 90 * time.Second, MaxSiteCount: 12}
 	Hour   = Profile{Name: "hour", FaultPeriod: time.Hour, BurstCount: 120, MaxChargeTime: 30 * time.Minute, MaxSiteCount: 28}
 	Day    = Profile{Name: "day", FaultPeriod: 24 * time.Hour, BurstCount: 200, MaxChargeTime: 4 * time.Hour, MaxSiteCount: 12}
+	Market = Profile{
+		Name: "market", FaultPeriod: 2 * time.Minute, BurstCount: 6, MaxChargeTime: 10 * time.Minute, MaxSiteCount: 14,
+		IsMarket: true,
+	}
 )
 
 // Summary describes a run. It depends only on the profile, the seed and the code.
@@ -81,19 +87,24 @@ func requireNoError(err error) {
 // Run simulates one seed. It returns the first violation, or a panic of the production code, as an
 // error. If trace is not nil, it receives a line for each fault, change, entry and envelope.
 func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
+	if profile.IsMarket {
+		return runScript(profile, seed, trace, (*simulation).runMarket)
+	}
 	return runScript(profile, seed, trace, func(s *simulation) {
-		checkTracking := func() {}
+		var recorder *trackingRecorder
 		if !profile.SkipsTracking {
-			checkTracking = s.startTracking().checkTracking
+			recorder = s.startTracking()
 		}
 		s.createFleet()
-		s.scheduleBurst(s.drawActions())
+		s.scheduleBurst(s.drawActions(actions, (*simulation).placeOrder))
 		s.runUntil(s.faultsEnd)
 		s.waitForConvergence()
 		if s.drawBool(0.25) {
 			s.checkPersistentFault()
 		}
-		checkTracking()
+		if recorder != nil {
+			recorder.checkTracking()
+		}
 	})
 }
 

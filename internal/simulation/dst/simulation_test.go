@@ -19,6 +19,7 @@ import (
 
 const (
 	defaultSeedCount = 300
+	marketSeedCount  = 40
 	// maxFailureCount ends a run of many seeds early.
 	maxFailureCount = 20
 )
@@ -31,8 +32,13 @@ var expectedEvents = []string{
 	"refused as commitment", "saved rebalance", "saved retire_site", "saved cancel_order",
 }
 
+var expectedMarketEvents = []string{
+	"sale at the edge", "sale settled", "sale displaced or short", "excused as higher_claim", "commitment called",
+	"saved start_signal", "saved start_reserve_raise", "saved set_service", "fallback",
+}
+
 var (
-	profileName    = flag.String("profile", Minute.Name, "profile of TestSeeds: minute, hour or day")
+	profileName    = flag.String("profile", Minute.Name, "profile of TestSeeds: minute, hour, day or market")
 	firstSeed      = flag.Uint64("seed", 0, "first seed of TestSeeds")
 	seedCount      = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
 	checksTracking = flag.Bool("tracking", false, "check true power against the targets in every seed")
@@ -86,15 +92,24 @@ func formatReplayCommand(profile Profile, seed uint64) string {
 }
 
 func TestSeeds(t *testing.T) {
-	profiles := map[string]Profile{Minute.Name: Minute, Hour.Name: Hour, Day.Name: Day}
+	profiles := map[string]Profile{Minute.Name: Minute, Hour.Name: Hour, Day.Name: Day, Market.Name: Market}
 	require.Contains(t, profiles, *profileName)
 	counts := runSeeds(t, profiles[*profileName], *firstSeed, *seedCount)
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%12d %s", counts[name], name)
 	}
-	if *seedCount >= defaultSeedCount && !t.Failed() {
-		require.Subset(t, slices.Collect(maps.Keys(counts)), expectedEvents, "the seeds must reach these states")
+	expected := expectedEvents
+	if profiles[*profileName].IsMarket {
+		expected = expectedMarketEvents
 	}
+	if *seedCount >= defaultSeedCount && !t.Failed() {
+		require.Subset(t, slices.Collect(maps.Keys(counts)), expected, "the seeds must reach these states")
+	}
+}
+
+func TestMarketSeeds(t *testing.T) {
+	counts := runSeeds(t, Market, 0, marketSeedCount)
+	require.Subset(t, slices.Collect(maps.Keys(counts)), expectedMarketEvents, "the seeds must reach these states")
 }
 
 func TestLongProfiles(t *testing.T) {

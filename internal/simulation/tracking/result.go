@@ -12,6 +12,8 @@ type Result struct {
 	Violations []Violation
 	// Excuses are sorted by region, then by time.
 	Excuses []Excuse
+	// Sales has one element for each schedule that was saved.
+	Sales []SaleOutcome
 	// CheckedCount is the number of targets that were judged.
 	CheckedCount int
 

@@ -189,11 +189,13 @@ func (s *Scope) findNextChange(t units.Instant) units.Instant {
 // Evaluate judges every scope.
 func (f *Fleet) Evaluate() *Result {
 	result := &Result{}
+	var scopeSpans [][]span
 	for _, scope := range f.Scopes {
 		periods := f.listPeriods(scope)
 		spans := f.measureSpans(scope, periods)
 		offTarget := groupSpans(spans, func(s *span) bool { return s.isOff })
 		result.CheckedCount += len(periods)
+		scopeSpans = append(scopeSpans, spans)
 		result.spans = append(result.spans, spans...)
 		result.offTarget = append(result.offTarget, offTarget...)
 		result.settlings = append(result.settlings, f.measureSettling(scope, periods, offTarget)...)
@@ -202,6 +204,6 @@ func (f *Fleet) Evaluate() *Result {
 			f.judgeExcursion(scope, excursion, result)
 		}
 	}
-	result.Excuses = mergeExcuses(result.Excuses)
+	result.Excuses, result.Sales = mergeExcuses(result.Excuses), f.measureSales(scopeSpans)
 	return result
 }

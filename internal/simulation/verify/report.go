@@ -22,6 +22,7 @@ const (
 	Convergence Promise = "convergence"
 	Event       Promise = "event"
 	Maintenance Promise = "maintenance"
+	Sale        Promise = "sale"
 	Refusal     Promise = "refusal"
 	Renewal     Promise = "renewal"
 	Tracking    Promise = "tracking"
@@ -60,6 +61,7 @@ type Report struct {
 	Center              CenterUsage  `json:"center"`
 	Clocks              ClockSummary `json:"clocks"`
 	Calls               []CallReport `json:"standby_calls,omitempty"`
+	Sales               []SaleReport `json:"sales,omitempty"`
 	// SiteTrafficMB is the IP traffic of the mean site in both directions, extrapolated to 30 days.
 	SiteTrafficMB float64 `json:"site_traffic_mb_per_30_days,omitempty"`
 }

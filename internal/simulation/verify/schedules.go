@@ -8,6 +8,38 @@ import (
 	"zephra.example/zephra/internal/simulation/tracking"
 )
 
+// SaleReport describes one schedule that was saved. Its energies add charge and discharge.
+type SaleReport struct {
+	Region       string  `json:"region,omitempty"`
+	AcceptedS    float64 `json:"accepted_s"`
+	SoldMWh      float64 `json:"sold_mwh"`
+	DisplacedMWh float64 `json:"displaced_mwh"`
+	MissingMWh   float64 `json:"missing_mwh"`
+}
+
+// checkSales requires that each sale is delivered, unless a higher claim or a fault came after it (D4). Churn is none.
+func (a *analysis) checkSales(sales []tracking.SaleOutcome) {
+	for _, sale := range sales {
+		report := SaleReport{
+			sale.Region, a.getSeconds(sale.Start),
+			convertToMWh(sale.SoldWh), convertToMWh(sale.DisplacedWh), convertToMWh(sale.MissingWh),
+		}
+		a.report.Sales = append(a.report.Sales, report)
+		window := interval{sale.Start, sale.End}
+		hasSetback := slices.ContainsFunc(a.events, func(event *history.Fault) bool {
+			isMaintenance := event.Action == "raise_reserve" || event.Action == "drain_sites"
+			return !slices.Contains(claimActions, event.Action) && getOuterInterval(event).overlaps(window) &&
+				(!isMaintenance || event.AppliedAt >= window.start)
+		}) || slices.ContainsFunc(a.requests, func(r request) bool {
+			return r.Reserve != nil && r.Outcome != history.Refused && r.getInterval().overlaps(window)
+		})
+		if a.countCheck(Sale, sale.IsShort() && !sale.HasHigherClaim && !hasSetback) {
+			a.addViolation(Sale, sale.End, "the schedule from %.1f s lacks %.6f of its %.6f MWh without a cause",
+				report.AcceptedS, report.MissingMWh, report.SoldMWh)
+		}
+	}
+}
+
 // appendSchedule appends the intervals of r under id.
 func (a *analysis) appendSchedule(claims []tracking.Claim, r request, id uint64) []tracking.Claim {
 	schedule := r.Schedule

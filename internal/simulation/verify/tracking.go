@@ -52,6 +52,7 @@ func (a *analysis) checkTracking(fleet *tracking.Fleet) {
 	for _, violation := range result.Violations {
 		a.addViolation(Tracking, violation.Start, "%s", violation.Detail)
 	}
+	a.checkSales(result.Sales)
 	a.report.Tracking = TrackingReport{summarizeTracking(result, interval{0, endOfTime}), []ExcusedInterval{}}
 	for _, excuse := range result.Excuses {
 		excused := ExcusedInterval{excuse.Region, a.getSeconds(excuse.Start), a.getSeconds(excuse.End), excuse.Reason}

@@ -1,0 +1,144 @@
+package dst
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/economics/settlement"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/tracking"
+)
+
+// alarmInterval is the time between two evaluations of the alarms on sales.
+const alarmInterval = time.Second
+
+// saleObserver records what may explain a sale that is not delivered, and which sales the alarms named.
+type saleObserver struct {
+	sim          *simulation
+	firstFaultAt units.Instant
+	isNamed      map[fleet.ScheduleID]bool
+}
+
+func (s *simulation) startSaleObserver() *saleObserver {
+	o := &saleObserver{sim: s, firstFaultAt: tracking.Never, isNamed: map[fleet.ScheduleID]bool{}}
+	o.takeSample()
+	return o
+}
+
+func (o *saleObserver) takeSample() {
+	if leader := o.sim.findLeader(); leader != nil && len(leader.control.State.Schedules.Open) > 0 {
+		for _, id := range listEndangered(leader) {
+			o.isNamed[id] = true
+		}
+	}
+	o.sim.scheduleAfter(nil, alarmInterval, o.takeSample)
+}
+
+// hasSetback reports whether a fault, a raise or a drain may have taken what a sale relied on when it was accepted.
+func (o *saleObserver) hasSetback(sale tracking.Interval) bool {
+	return o.firstFaultAt < sale.End || slices.ContainsFunc(o.sim.requests, func(r *request) bool {
+		isHigher := r.change.StartRaise != nil || r.change.SetService != nil && !r.change.SetService.IsInService
+		return isHigher && sale.Start <= r.answeredAt && r.answeredAt <= sale.End
+	})
+}
+
+// checkSales requires that each accepted sale is delivered, or that its shortfall has a cause and an alarm (D4).
+func (o *saleObserver) checkSales(sales []tracking.SaleOutcome) {
+	for _, sale := range sales {
+		o.sim.recordEvent("sale checked", "%+v", sale)
+		if sale.IsShort() && !sale.HasHigherClaim && !o.hasSetback(sale.Interval) {
+			reportViolation("sale", "schedule %d lacks %.0f of its %.0f Wh without a higher claim or a loss of sites",
+				sale.ID, sale.MissingWh, sale.SoldWh)
+		}
+		if !sale.NeedsAlarm() {
+			continue
+		}
+		o.sim.counts["sale displaced or short"]++
+		if !o.isNamed[fleet.ScheduleID(sale.ID)] {
+			reportViolation("sale", "no alarm named schedule %d, although of its %.0f Wh, %.0f were displaced and %.0f missing",
+				sale.ID, sale.SoldWh, sale.DisplacedWh, sale.MissingWh)
+		}
+	}
+}
+
+// checkSettlement settles the center's record of the trades against the batteries' true energy. Each watt-hour under a
+// trade must go to exactly one, and a sale that was delivered must get its energy.
+func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fleet, sales []tracking.SaleOutcome) {
+	now := fleet.UnixMilli(calendarOrigin.Add(time.Duration(o.sim.now)).UnixMilli())
+	inputs := settlement.CopyInputs(o.sim.findLeader().control.State, now)
+	times := []fleet.UnixMilli{}
+	for _, trade := range inputs.Trades {
+		for _, span := range trade.Spans {
+			times = append(times, min(span.Start, now), min(span.End, now))
+		}
+	}
+	slices.Sort(times)
+	times = slices.Compact(times)
+	var regions []*tracking.Scope
+	for _, region := range inputs.Regions {
+		regions = append(regions, r.buildScope(region))
+	}
+	// slackWh is what a schedule can gain or lose: the fleet's error, and signals, which are settled by their means.
+	settledWh, slackWh := map[uint64]float64{}, map[uint64]float64{}
+	for index := 1; index < len(times); index++ {
+		period := settlement.Period{Start: times[index-1], End: times[index]}
+		window := tracking.Interval{
+			Start: r.calendar.convertDeadline(period.Start, 0).Start, End: r.calendar.convertDeadline(period.End, 0).Start,
+		}
+		trades := slices.DeleteFunc(slices.Clone(inputs.Trades), func(trade settlement.Trade) bool {
+			return !slices.ContainsFunc(trade.Spans, func(span settlement.Span) bool {
+				return span.Start <= period.Start && period.Start < span.End
+			})
+		})
+		for tradeIndex, energy := range settlePeriod(trades, period, regions, window) {
+			if trade := trades[tradeIndex]; trade.Kind == settlement.KindSchedule {
+				settledWh[trade.ID] += float64(energy)
+				slackWh[trade.ID] += tracked.BoundAttributionError(window)
+			}
+		}
+	}
+	for _, sale := range sales {
+		if sale.DisplacedWh > 0 || o.firstFaultAt < sale.End {
+			continue
+		}
+		o.sim.counts["sale settled"]++
+		if math.Abs(settledWh[sale.ID]-sale.NetWh) > sale.SoldWh/100+slackWh[sale.ID] {
+			reportViolation("settlement", "schedule %d is settled at %.0f Wh, expected %.0f Wh within %.0f Wh",
+				sale.ID, settledWh[sale.ID], sale.NetWh, sale.SoldWh/100+slackWh[sale.ID])
+		}
+	}
+}
+
+// settlePeriod returns the energy of each of trades, which all run throughout period. window is period in true time.
+func settlePeriod(
+	trades []settlement.Trade, period settlement.Period, regions []*tracking.Scope, window tracking.Interval,
+) []units.WattHours {
+	metered := make([]units.WattHours, len(regions))
+	for index, region := range regions {
+		for part, power := range region.IteratePower(window) {
+			metered[index] += power.For(part.End.Sub(part.Start))
+		}
+	}
+	energies, settled := make([]units.WattHours, len(trades)), make([]units.WattHours, len(regions))
+	for index, metering := range settlement.AttributeEnergy(trades, period, metered) {
+		for region, energy := range metering.RegionEnergy {
+			energies[index], settled[region] = energies[index]+energy, settled[region]+energy
+		}
+	}
+	for region := range regions {
+		isTraded := slices.ContainsFunc(trades, func(trade settlement.Trade) bool {
+			return trade.Kind != settlement.KindCall && (trade.Scope == region || trade.Scope == dispatch.FleetRegion)
+		})
+		hasCall := slices.ContainsFunc(trades, func(trade settlement.Trade) bool { return trade.Kind == settlement.KindCall })
+		if isTraded && !hasCall && settled[region] != metered[region] {
+			reportViolation("settlement", "from %v, %d Wh of %s are settled, expected the metered %d Wh",
+				time.Duration(window.Start), settled[region], regions[region].Region, metered[region])
+		}
+	}
+	return energies
+}
+
+func listEndangered(*node) []fleet.ScheduleID { return nil }

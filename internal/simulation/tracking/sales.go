@@ -1,0 +1,140 @@
+package tracking
+
+import (
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// SaleOutcome compares one schedule with what the batteries delivered of it. Its energies add charge and discharge.
+type SaleOutcome struct {
+	// Interval lasts from the request until the end of the last interval.
+	Interval
+	ID     uint64
+	Region string
+	// SoldWh leaves out what was withdrawn. NetWh is its discharge less its charge.
+	SoldWh, NetWh float64
+	// DisplacedWh is what an order of its scope or a call replaced, and MissingWh what is lacking of the rest.
+	DisplacedWh, MissingWh float64
+	// EvidentTime is the time for which the center could see that the sale was displaced or short.
+	EvidentTime time.Duration
+	// HasHigherClaim is true if a call came after the sale, or a trade that it could rely on was displaced or withdrawn.
+	HasHigherClaim bool
+}
+
+// IsShort reports whether the sale lacks more than the tolerance, besides what was displaced.
+func (o *SaleOutcome) IsShort() bool { return o.MissingWh > targetTolerance*o.SoldWh }
+
+// NeedsAlarm reports whether the center saw for over MaxOffTarget that the sale would not be delivered.
+func (o *SaleOutcome) NeedsAlarm() bool {
+	return o.MissingWh+o.DisplacedWh > targetTolerance*o.SoldWh && o.EvidentTime > MaxOffTarget
+}
+
+// measureSales returns the outcome of each schedule, by ID. spans holds those of each scope.
+func (f *Fleet) measureSales(spans [][]span) (outcomes []SaleOutcome) {
+	byID := map[uint64]*SaleOutcome{}
+	// setbacks are the times at which a higher claim changed what a sale could rely on.
+	var setbacks []units.Instant
+	for _, claim := range f.claims {
+		if claim.Kind == Call {
+			setbacks = append(setbacks, claim.Request.End)
+		}
+		if claim.Kind != Sale || claim.IsUnknown {
+			continue
+		}
+		if byID[claim.ID] == nil {
+			byID[claim.ID] = &SaleOutcome{Interval: claim.Request, ID: claim.ID, Region: claim.Region}
+		}
+		outcome, end := byID[claim.ID], min(claim.getEnd(), f.End)
+		outcome.Start, outcome.End = min(outcome.Start, claim.Request.Start), max(outcome.End, end)
+		if claim.isCancelledBy(claim.End.Start) {
+			setbacks = append(setbacks, claim.Cancellation.End)
+		}
+		scope := f.Scopes[slices.IndexFunc(f.Scopes, func(s *Scope) bool { return s.Region == claim.Region })]
+		for t := claim.Start.Start; t < end; t = t.Add(limitsInterval) {
+			if f.addSaleSample(outcome, scope, spans, claim.Power, Interval{t, min(end, t.Add(limitsInterval))}) {
+				setbacks = append(setbacks, t)
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(byID)) {
+		outcome := byID[id]
+		outcome.HasHigherClaim = slices.ContainsFunc(setbacks, func(t units.Instant) bool {
+			return outcome.Start <= t && t <= outcome.End
+		})
+		outcomes = append(outcomes, *outcome)
+	}
+	return outcomes
+}
+
+// addSaleSample adds window, in which power is sold, to outcome. A shortfall of the scope comes first out of its orders
+// and signals (D1), and then out of its sales in proportion to their power.
+func (f *Fleet) addSaleSample(
+	outcome *SaleOutcome, scope *Scope, spans [][]span, power units.Watts, window Interval,
+) (isDisplaced bool) {
+	t, hours := window.Start, window.getDuration().Hours()
+	p := f.getRequested(t)
+	own, soldWh := &p[scope.index], float64(power.Abs())*hours
+	outcome.SoldWh, outcome.NetWh = outcome.SoldWh+soldWh, outcome.NetWh+float64(power)*hours
+	if !own[Order].mayBeIdle || !p[fleetIndex][Call].mayBeIdle && own.getTraded().getHull().Low < 0 {
+		outcome.DisplacedWh += soldWh
+		if !f.LacksQuorum(t) {
+			outcome.EvidentTime += window.getDuration()
+		}
+		return true
+	}
+	s, sold := findSpan(spans[scope.index], t), own[Sale].getHull().Low
+	if s == nil || !s.isOff || t.Sub(s.period.Start) < f.ResponseTime || sold*min(max(power, -1), 1) <= 0 {
+		return false
+	}
+	shortfall := s.getShortfall()
+	for index := fleetIndex + 1; scope.index == fleetIndex && index < len(spans); index++ {
+		if regional := findSpan(spans[index], t); regional != nil && regional.period.target.Kind == Active {
+			shortfall -= newPoint(0).include(shortfall).clamp(regional.getShortfall())
+		}
+	}
+	sums := p.sumByKind(scope.index)
+	shortfall -= sums[Order].add(sums[Signal]).clamp(shortfall)
+	if fraction := min(float64(shortfall)/float64(sold), 1); fraction > 0 {
+		outcome.MissingWh += fraction * soldWh
+		if s.isEvident() && !f.LacksQuorum(t) {
+			outcome.EvidentTime += window.getDuration()
+		}
+	}
+	return false
+}
+
+// findSpan returns the element of spans that contains t, or nil.
+func findSpan(spans []span, t units.Instant) *span {
+	index := sort.Search(len(spans), func(index int) bool { return spans[index].End > t })
+	if index == len(spans) || spans[index].Start > t {
+		return nil
+	}
+	return &spans[index]
+}
+
+func (s *span) getShortfall() units.Watts { return s.period.target.getRange().clamp(s.power) - s.power }
+
+// isEvident reports whether the center could know that s is off target.
+func (s *span) isEvident() bool {
+	return !slices.Contains([]Reason{NoQuorum, LapsedLease, HiddenStop, ReceiptInTransit, UnknownOutcome}, s.excuse)
+}
+
+// BoundAttributionError bounds the energy in window that meters cannot assign to one trade: the error of every scope,
+// and the energy of signals.
+func (f *Fleet) BoundAttributionError(window Interval) (energyWh float64) {
+	for t := window.Start; t < window.End; t = t.Add(limitsInterval) {
+		signals := f.getRequested(t).sumByKind(fleetIndex)[Signal]
+		power := signals.High - signals.Low
+		for _, scope := range f.Scopes {
+			if target := scope.FindTarget(t); target.Kind == Active {
+				power += target.getRange().getDistance(scope.getPower(t))
+			}
+		}
+		energyWh += float64(power) * limitsInterval.Hours()
+	}
+	return energyWh
+}
