@@ -67,8 +67,9 @@ func (o *saleObserver) checkSales(sales []tracking.SaleOutcome) {
 // checkSettlement settles the center's record of the trades against the batteries' true energy. Each watt-hour under a
 // trade must go to exactly one, and a sale that was delivered must get its energy.
 func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fleet, sales []tracking.SaleOutcome) {
-	now := fleet.UnixMilli(calendarOrigin.Add(time.Duration(o.sim.now)).UnixMilli())
-	inputs := settlement.CopyInputs(o.sim.findLeader().control.State, now)
+	leader := o.sim.findLeader()
+	now := fleet.UnixMilli(leader.control.GetPresentView().Time.UnixMilli())
+	inputs := settlement.CopyInputs(leader.control.State, now)
 	times := []fleet.UnixMilli{}
 	for _, trade := range inputs.Trades {
 		for _, span := range trade.Spans {

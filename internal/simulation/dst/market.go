@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -53,6 +54,12 @@ func (s *simulation) runMarket() {
 	}
 	s.scheduleBurst(enabled)
 	s.runUntil(s.faultsEnd)
+	s.waitUntil(s.profile.FaultPeriod*3, func(state *fleet.State) error {
+		if count := len(state.Schedules.Open); count > 0 {
+			return fmt.Errorf("%d schedules are open", count)
+		}
+		return nil
+	})
 	s.waitForConvergence()
 	fleet, result := recorder.checkTracking()
 	sales.checkSales(result.Sales)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/tracking"
 )
 
@@ -17,6 +18,7 @@ type claimList struct {
 	answerIDs []uint64
 	// signalSequences holds the highest sequence number of each scope's signal.
 	signalSequences map[string]uint64
+	lastProposedAt  units.Instant
 }
 
 func (r *trackingRecorder) listClaims() []tracking.Claim {
@@ -67,10 +69,14 @@ func (l *claimList) addRequest(r *request) {
 func (l *claimList) addClaim(
 	r *request, claim tracking.Claim, answerID uint64, start fleet.UnixMilli, duration time.Duration,
 ) {
-	claim.Request = tracking.Interval{Start: r.answeredAt, End: r.answeredAt}
+	// The request took its place among the future starts when it was proposed, which can be long before its answer.
+	proposedAt := min(l.calendar.convertDeadline(r.result.Time, r.acceptedAt).Start, r.answeredAt)
+	l.lastProposedAt = max(l.lastProposedAt, proposedAt)
+	claim.Request = tracking.Interval{Start: l.lastProposedAt, End: r.answeredAt}
 	claim.Start, claim.End = claim.Request, tracking.Interval{Start: tracking.Never, End: tracking.Never}
 	if start > r.result.Time {
-		claim.Start = l.calendar.convertDeadline(start, r.answeredAt)
+		claim.Start = l.calendar.convertDeadline(start, claim.Request.Start)
+		claim.Start.End = max(claim.Start.End, r.answeredAt)
 	}
 	if duration != 0 {
 		claim.End = l.calendar.convertDeadline(cmp.Or(start, r.result.Time).Add(duration), claim.Start.Start)

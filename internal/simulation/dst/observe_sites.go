@@ -116,6 +116,8 @@ func (o *siteObserver) measureSilence(state *tracking.SiteState) {
 		return
 	}
 	state.SilentSince = cmp.Or(o.previous.SilentSince, s.now)
+	isDegraded := func(v *voter) bool { return s.findDegradation(&o.host, &v.host) != nil || s.now < v.slowUntil }
+	state.HasSlowLink = o.previous.HasSlowLink || slices.ContainsFunc(s.voters, isDegraded)
 	// A battery that changes after the site's last report leaves no more evidence than a stopped controller.
 	if state.IsStopped || o.batteryEventAt != 0 && o.batteryEventAt > state.SilentSince.Add(-reportInterval) {
 		o.hiddenUntil = o.leaseDeadline

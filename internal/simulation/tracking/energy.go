@@ -109,40 +109,46 @@ func (f *Fleet) computeWithheldPower(scope *Scope, t units.Instant) (withheld Po
 	return withheld
 }
 
-// findCallBehind returns a call that has had less than its energy up to t, and that may still make up for that, or nil.
-func (f *Fleet) findCallBehind(t units.Instant) *Claim {
-	for index := range f.claims {
-		call := &f.claims[index]
-		if call.Kind != Call || t < call.Start.Start || call.isCancelledBy(t) || call.isVoid(t) {
-			continue
-		}
-		duration := call.End.Start.Sub(call.Start.Start)
-		if t > call.End.End.Add(GetMaxCallOverrun(duration)) {
-			continue
-		}
+// hasCallBehind reports whether a call has had less than its energy up to t, and may still make up for that.
+func (f *Fleet) hasCallBehind(t units.Instant) bool {
+	return slices.ContainsFunc(f.listOpenCalls(t), func(call *Claim) bool {
+		run := Interval{call.Start.Start, call.End.Start}
 		// The center learns of the delivered energy only with the sites' next reports.
-		dueWh := float64(call.Power) * (min(duration, t.Sub(call.Start.Start)) + f.ResponseTime).Hours()
-		if f.MeasureCallEnergy(call.Power, Interval{call.Start.Start, call.End.Start}, t) < dueWh {
-			return call
-		}
-	}
-	return nil
+		dueWh := float64(call.Power) * (min(run.End, t).Sub(run.Start) + f.ResponseTime).Hours()
+		return f.MeasureCallEnergy(call.Power, run, t) < dueWh
+	})
 }
 
-// MeasureCallEnergy returns the energy that a call of the given power and run has had up to t. During its run it gets
-// the fleet's discharge first. It also gets whatever exceeds the fleet's target.
+// listOpenCalls returns the calls that run at t, or that may run on.
+func (f *Fleet) listOpenCalls(t units.Instant) (calls []*Claim) {
+	for index := range f.claims {
+		if call := &f.claims[index]; call.Kind == Call && call.Start.Start <= t && !call.isCancelledBy(t) &&
+			!call.isVoid(t) && t <= call.End.End.Add(GetMaxCallOverrun(call.End.Start.Sub(call.Start.Start))) {
+			calls = append(calls, call)
+		}
+	}
+	return calls
+}
+
+// MeasureCallEnergy returns the energy that a call of the given power and run has had up to t. The running calls get
+// the fleet's discharge first, in proportion to their power. The open ones share whatever exceeds the fleet's target.
 func (f *Fleet) MeasureCallEnergy(power units.Watts, run Interval, t units.Instant) (energyWh float64) {
 	fleet := f.Scopes[fleetIndex]
 	for start := run.Start; start < t; {
 		window := Interval{start, min(t, fleet.findNextChange(start))}
-		var ownPower units.Watts
+		var ownPower, openPower units.Watts
 		if start < run.End {
 			window.End, ownPower = min(window.End, run.End), power
 		}
+		for _, call := range f.listOpenCalls(start) {
+			openPower += call.Power
+		}
+		runningPower := max(f.getRequested(start)[fleetIndex][Call].getHull().High, ownPower, 1)
 		target := max(fleet.FindTarget(start).Power, ownPower)
 		for part, actual := range fleet.IteratePower(window) {
-			credit := PowerRange{0, ownPower}.clamp(actual) + max(actual-target, 0)
-			energyWh += float64(credit) * part.getDuration().Hours()
+			credit := float64(ownPower)*float64(PowerRange{0, runningPower}.clamp(actual))/float64(runningPower) +
+				float64(power)*float64(max(actual-target, 0))/float64(max(openPower, power))
+			energyWh += credit * part.getDuration().Hours()
 		}
 		start = window.End
 	}

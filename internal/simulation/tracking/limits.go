@@ -32,6 +32,8 @@ type SiteState struct {
 	IsStopped bool
 	// SilentSince is the time since which the run's faults have kept new setpoints from the site, or else zero.
 	SilentSince units.Instant
+	// HasSlowLink is true if some messages have crossed the link in this silence, late or between losses.
+	HasSlowLink bool
 	// HiddenStopAt is the time at which the controller stopped in this silence without leaving evidence. It is zero
 	// if it did not, and once the lease that the site then held has ended.
 	HiddenStopAt units.Instant
@@ -193,6 +195,9 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 	}
 	if state.IsLeased {
 		step := f.measureStepInDoubt(s, state.SilentSince)
+		if state.HasSlowLink {
+			step = max(step, measureRecentSteps(s, Interval{state.SilentSince.Add(-f.RoundTrip), t}))
+		}
 		l.doubt = PowerRange{-step, step}
 	}
 	if state.MustCharge && (state.Base > before.Base || !before.MustCharge && before.Range == PowerRange{}) {
@@ -217,4 +222,14 @@ func (f *Fleet) measureStepInDoubt(s Site, silentSince units.Instant) units.Watt
 	setpoints := newPoint(first.Setpoint).include(middle.Setpoint).include(last.Setpoint).
 		include(s.GetState(silentSince.Add(f.OnsetError)).Setpoint)
 	return max(powers.High-powers.Low, setpoints.High-setpoints.Low)
+}
+
+// measureRecentSteps returns the range of the site's setpoints in window. On a slow link each may be the last one of
+// which the center has heard.
+func measureRecentSteps(s Site, window Interval) units.Watts {
+	setpoints := newPoint(s.GetState(window.End).Setpoint)
+	for t := max(window.Start, window.End.Add(-leaseDuration)); t < window.End; t = t.Add(limitsInterval) {
+		setpoints = setpoints.include(s.GetState(t).Setpoint)
+	}
+	return setpoints.High - setpoints.Low
 }

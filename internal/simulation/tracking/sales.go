@@ -124,8 +124,14 @@ func (s *span) isEvident() bool {
 }
 
 // BoundAttributionError bounds the energy in window that meters cannot assign to one trade: the error of every scope,
-// and the energy of signals.
+// the energy of signals, and the steps at the ends of window, whose times are uncertain by OnsetError.
 func (f *Fleet) BoundAttributionError(window Interval) (energyWh float64) {
+	for _, scope := range f.Scopes {
+		for _, t := range [...]units.Instant{window.Start, window.End} {
+			step := scope.getPower(t.Add(f.ResponseTime)) - scope.getPower(t.Add(-f.ResponseTime))
+			energyWh += float64(step.Abs()) * f.OnsetError.Hours()
+		}
+	}
 	for t := window.Start; t < window.End; t = t.Add(limitsInterval) {
 		signals := f.getRequested(t).sumByKind(fleetIndex)[Signal]
 		power := signals.High - signals.Low

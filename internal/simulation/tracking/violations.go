@@ -106,10 +106,8 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 			return HigherClaim
 		}
 	}
-	if call := f.findCallBehind(t); call != nil && s.power > target.High {
-		if s.isBetween(scope, target.include(0).add(PowerRange{0, call.Power}), l.reachable, l.sumErrors()) {
-			return CallBehind
-		}
+	if s.power > target.High && f.hasCallBehind(t) {
+		return CallBehind
 	}
 	return ""
 }

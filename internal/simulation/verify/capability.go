@@ -90,6 +90,9 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	}
 	if silence, isSilent := c.silences.findOverlap(now); isSilent {
 		result.SilentSince = max(silence.start, 1)
+		result.HasSlowLink = slices.ContainsFunc(c.faults, func(fault *history.Fault) bool {
+			return fault.Action == history.DelaySites && getOuterInterval(fault).overlaps(interval{silence.start, t})
+		})
 		if t < c.findState(silence.start).getDeadline() {
 			// A battery that fails after the site's last report has stopped without evidence.
 			reportedAt := silence.start.Add(-reportInterval)

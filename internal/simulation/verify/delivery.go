@@ -48,8 +48,8 @@ func (a *analysis) measureDeliveries(fleet *tracking.Fleet, scope *tracking.Scop
 			replacedAt = min(replacedAt, r.repliedAt)
 		}
 		deliveredAt := findDelivery(scope, active, target, target)
-		feasible := fleet.ComputeFeasiblePower(scope, min(r.repliedAt, deliveredAt), target)
-		if !isDelivered(scope, feasible, target) {
+		feasible := fleet.ComputeFeasiblePower(scope, r.repliedAt, target)
+		if deliveredAt == endOfTime && !isDelivered(scope, feasible, target) {
 			a.report.InfeasibleOrderCount++
 			completedAt = min(completedAt, findDelivery(scope, active, min(feasible, target), max(feasible, target)))
 			continue
