@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"zephra.example/zephra/internal/simulation/deployment"
 	"zephra.example/zephra/internal/simulation/relay"
 	"zephra.example/zephra/internal/simulation/runner"
 	"zephra.example/zephra/internal/simulation/scenario"
@@ -23,6 +25,8 @@ func newSimCommand() *cobra.Command {
 func newSimRunCommand() *cobra.Command {
 	var outputDirectory string
 	var gatewayCount int
+	var seed int64
+	var signalPath, productDirectory string
 	command := &cobra.Command{
 		Use:   "run FILE --output DIR",
 		Short: "Run a scenario, check its history against every promise, and write DIR/report.json",
@@ -36,12 +40,16 @@ func newSimRunCommand() *cobra.Command {
 				if command.Flags().Changed("gateways") {
 					source.Gateways = gatewayCount
 				}
+				if command.Flags().Changed("seed") {
+					source.Seed = seed
+				}
+				source.SignalPath = signalPath
 			})
 			if err == nil && source.Network.RelaysPackets() && !relay.IsInPrivateNetwork() {
 				return rerunInPrivateNetwork(command)
 			}
 			if err == nil {
-				err = runScenario(command, source, outputDirectory)
+				err = runScenario(command, source, productDirectory, outputDirectory)
 			}
 			if err != nil {
 				return exitError{code: 2, err: err}
@@ -51,16 +59,27 @@ func newSimRunCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&outputDirectory, "output", "", "directory for the history, logs and report; an earlier run in it is replaced")
 	command.Flags().IntVar(&gatewayCount, "gateways", 0, "number of gateways, instead of the file's value")
+	command.Flags().Int64Var(&seed, "seed", 0, "seed, instead of the file's value")
+	command.Flags().StringVar(&signalPath, "signal-file", "", "file for every signal event, instead of its own")
+	command.Flags().StringVar(&productDirectory, "product", "",
+		"directory with the zephra and zephra-site to test, such as an earlier release (default: this program's)")
 	return command
 }
 
-func runScenario(command *cobra.Command, source *scenario.Scenario, outputDirectory string) error {
+func runScenario(command *cobra.Command, source *scenario.Scenario, productDirectory, outputDirectory string) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
+	programs := deployment.Options{Executable: executable}
+	if productDirectory != "" {
+		programs.ProductDirectory, err = filepath.Abs(productDirectory)
+	}
 	announce := newAnnouncer(command)
-	if err := runner.Run(command.Context(), scenario.NewSetup(source), executable, outputDirectory, announce); err != nil {
+	if err == nil {
+		err = runner.Run(command.Context(), scenario.NewSetup(source), programs, outputDirectory, announce)
+	}
+	if err != nil {
 		return err
 	}
 	announce("checking the history")

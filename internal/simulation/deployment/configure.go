@@ -76,7 +76,7 @@ func (d *Deployment) configureNode(id units.NodeID, addresses config.Addresses, 
 	}
 	node.dataDirectory = dataDirectory
 	node.LogPath = filepath.Join(filepath.Dir(dataDirectory), "node.log")
-	node.Arguments = []string{d.options.Executable, "center", "--config", configPath, "--clock-offset-file", node.clockOffsetPath}
+	node.Arguments = []string{d.options.getNodeExecutable(), "center", "--config", configPath, "--clock-offset-file", node.clockOffsetPath}
 	profile.Endpoints = []string{addresses.API}
 	node.Client, err = client.New(profile)
 	return node, errors.Join(err, os.MkdirAll(node.dataDirectory, 0o700), node.StepClock(d.cluster.CalendarOffset))

@@ -27,6 +27,8 @@ import (
 type Options struct {
 	// Executable is the path of zephra. zephra-site must be in the same directory.
 	Executable string
+	// ProductDirectory, if not empty, holds the zephra and zephra-site that run the nodes and the sites instead.
+	ProductDirectory string
 	// Directory receives credentials, configuration, data directories and logs. It is an absolute path.
 	Directory string
 	// HistoryDirectory, if not empty, receives the records of sites and batteries. It is an absolute path.
@@ -35,8 +37,15 @@ type Options struct {
 	Cluster *Cluster
 }
 
+func (o Options) getNodeExecutable() string {
+	if o.ProductDirectory != "" {
+		return filepath.Join(o.ProductDirectory, "zephra")
+	}
+	return o.Executable
+}
+
 func (o Options) getSiteExecutable() string {
-	return filepath.Join(filepath.Dir(o.Executable), "zephra-site")
+	return filepath.Join(filepath.Dir(o.getNodeExecutable()), "zephra-site")
 }
 
 func (o Options) getClusterDirectory() string { return filepath.Join(o.Directory, "cluster") }

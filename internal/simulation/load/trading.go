@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -11,8 +12,10 @@ import (
 	"zephra.example/zephra/internal/simulation/history"
 )
 
-// SubmitSchedule sends a schedule. It returns its ID, or 0 unless it was saved.
-func (o *Operator) SubmitSchedule(ctx context.Context, scheduledAt units.Instant, schedule history.Schedule) uint64 {
+// SubmitSchedule sends a schedule. It returns its ID, or 0 unless it was saved, and what a refusal says would fit.
+func (o *Operator) SubmitSchedule(
+	ctx context.Context, scheduledAt units.Instant, schedule history.Schedule,
+) (uint64, *client.ScheduleFit) {
 	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Schedule: &schedule}
 	body := client.ScheduleRequest{Reference: rand.Text(), Region: schedule.Region}
 	start := o.convertToCalendar(schedule.Start)
@@ -24,7 +27,10 @@ func (o *Operator) SubmitSchedule(ctx context.Context, scheduledAt units.Instant
 	change, err := o.Client.SubmitSchedule(ctx, body)
 	schedule.ID = change.ScheduleID
 	o.recordRequest(request, change.Version, err)
-	return schedule.ID
+	if refusal, isRefusal := errors.AsType[*client.Error](err); isRefusal {
+		return 0, refusal.Fit
+	}
+	return schedule.ID, nil
 }
 
 // WithdrawSchedule removes the rest of a schedule.

@@ -31,17 +31,20 @@ import (
 // runnerHistoryName is the history file that Run writes. It also marks a directory as the output of a run.
 const runnerHistoryName = "runner" + history.Extension
 
-// Run executes plan with the zephra program at executable, and writes the history to outputDirectory/history.
+// Run executes plan with the programs that programs names, and writes the history to outputDirectory/history.
 // It calls announce before each stage. An error means that the run could not start, was interrupted or failed
 // by itself; failures of the system under test go to the history. No child process remains when it returns.
-func Run(ctx context.Context, plan *scenario.Setup, executable, outputDirectory string, announce func(stage string)) (err error) {
+func Run(
+	ctx context.Context, plan *scenario.Setup, programs deployment.Options, outputDirectory string,
+	announce func(stage string),
+) (err error) {
 	// Children inherit this disposition, so a clock step cannot kill one that has no SIGHUP handler yet.
 	signal.Ignore(syscall.SIGHUP)
 	options, err := resetOutputDirectory(outputDirectory)
 	if err != nil {
 		return err
 	}
-	options.Executable = executable
+	options.Executable, options.ProductDirectory = programs.Executable, programs.ProductDirectory
 	writer, err := history.OpenWriter(filepath.Join(options.HistoryDirectory, runnerHistoryName))
 	if err != nil {
 		return err

@@ -2,17 +2,24 @@ package runner
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/load"
 	"zephra.example/zephra/internal/simulation/scenario"
 )
 
-// minWithdrawnTime is the shortest rest of a schedule that is withdrawn. A later request could find it ended.
-const minWithdrawnTime = time.Second
+const (
+	// minWithdrawnTime is the shortest rest of a schedule that is withdrawn. A later request could find it ended.
+	minWithdrawnTime = time.Second
+	// What fits changes between two requests. Each further attempt keeps at most maxFitPercent of the powers.
+	maxFitAttemptCount = 10
+	maxFitPercent      = 99.5
+)
 
 // submitSchedule sends the event's schedule, and returns a function that withdraws the rest of it.
 func (s *scheduler) submitSchedule(ctx context.Context, event *firing) (withdrawSchedule func()) {
@@ -22,7 +29,14 @@ func (s *scheduler) submitSchedule(ctx context.Context, event *firing) (withdraw
 		schedule.Powers = append(schedule.Powers, scenario.ConvertMW(powerMW))
 	}
 	end := start.Add(time.Duration(len(schedule.Powers)) * schedule.Interval)
-	scheduleID := s.operator.SubmitSchedule(ctx, event.scheduledAt, schedule)
+	scheduleID, fit := s.operator.SubmitSchedule(ctx, event.scheduledAt, schedule)
+	for attempt := 0; event.Fit && fit != nil && fit.Percent > 0 && attempt < maxFitAttemptCount; attempt++ {
+		schedule.Powers = slices.Clone(schedule.Powers)
+		for index, power := range schedule.Powers {
+			schedule.Powers[index] = units.Watts(float64(power) * min(fit.Percent, maxFitPercent) / 100)
+		}
+		scheduleID, fit = s.operator.SubmitSchedule(ctx, clock.Now(), schedule)
+	}
 	return func() {
 		if scheduleID != 0 && end.Sub(clock.Now()) >= minWithdrawnTime {
 			s.operator.WithdrawSchedule(ctx, clock.Now(), scheduleID)

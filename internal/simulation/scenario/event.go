@@ -118,10 +118,12 @@ type Event struct {
 	Percent       *float64       `yaml:"percent"`
 	LoadPercent   *float64       `yaml:"load_percent"`
 
-	Interval    *time.Duration `yaml:"interval"`
-	PowersMW    []float64      `yaml:"powers_mw"`
-	File        string         `yaml:"file"`
-	AmplitudeMW *float64       `yaml:"amplitude_mw"`
+	Interval *time.Duration `yaml:"interval"`
+	PowersMW []float64      `yaml:"powers_mw"`
+	// Fit makes a schedule that is refused as too large be sent again, scaled to what the refusal says would fit.
+	Fit         bool     `yaml:"fit"`
+	File        string   `yaml:"file"`
+	AmplitudeMW *float64 `yaml:"amplitude_mw"`
 	// SignalValues holds the rows of File, once ReadFile has read it.
 	SignalValues []float64 `yaml:"-"`
 	// Refill is the time after a standby call within which the commitment must return.

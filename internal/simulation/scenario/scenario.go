@@ -36,6 +36,8 @@ type Scenario struct {
 	Churn         Churn         `yaml:"churn"`
 	Load          Load          `yaml:"load"`
 	Events        []Event       `yaml:"events"`
+	// SignalPath, if not empty, replaces the file of every signal event.
+	SignalPath string `yaml:"-"`
 }
 
 // Settings overrides fleet settings. A nil field keeps the product's default.

@@ -36,7 +36,7 @@ func (e *Event) checkTrade() error {
 func (s *Scenario) readSignals(directory string) (err error) {
 	for index := range s.Events {
 		if event := &s.Events[index]; event.Action == Signal {
-			event.SignalValues, err = readSignalFile(resolvePath(directory, event.File))
+			event.SignalValues, err = readSignalFile(cmp.Or(s.SignalPath, resolvePath(directory, event.File)))
 		}
 		if err != nil {
 			return fmt.Errorf("events[%d]: %w", index, err)

@@ -42,7 +42,7 @@ var actionParameters = map[Action]struct{ required, optional []string }{
 	IsolateReplica:   {required: []string{"replica"}},
 	IsolateMinority:  {required: []string{"replica", "sites"}},
 	Order:            {required: []string{"power_mw"}, optional: []string{"region", "start"}},
-	Schedule:         {required: []string{"start", "interval", "powers_mw"}, optional: []string{"region"}},
+	Schedule:         {required: []string{"start", "interval", "powers_mw"}, optional: []string{"region", "fit"}},
 	Signal:           {required: []string{"file", "amplitude_mw"}, optional: []string{"region"}},
 	StandbyCall:      {required: []string{"power_mw"}, optional: []string{"refill"}},
 	SetCommitment:    {required: []string{"commitment_mwh"}},
@@ -185,7 +185,7 @@ func (e *Event) checkParameterNames() error {
 		"commitment_mwh": e.CommitmentMWh != nil, "percent": e.Percent != nil, "cause": e.Cause != "",
 		"start": e.Start != nil, "load_percent": e.LoadPercent != nil, "interval": e.Interval != nil,
 		"powers_mw": len(e.PowersMW) > 0, "file": e.File != "", "amplitude_mw": e.AmplitudeMW != nil,
-		"refill": e.Refill != 0, "ready_in": e.ReadyIn != nil, "position": e.Position != nil,
+		"refill": e.Refill != 0, "ready_in": e.ReadyIn != nil, "position": e.Position != nil, "fit": e.Fit,
 	}
 	parameters := actionParameters[e.Action]
 	for _, name := range slices.Sorted(maps.Keys(present)) {

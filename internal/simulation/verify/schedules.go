@@ -17,7 +17,7 @@ type SaleReport struct {
 	MissingMWh   float64 `json:"missing_mwh"`
 }
 
-// checkSales requires that each sale is delivered, unless a higher claim or a fault came after it (D4). Churn is none.
+// checkSales requires that each sale is delivered, unless a higher claim or a fault came after it (D4).
 func (a *analysis) checkSales(sales []tracking.SaleOutcome) {
 	for _, sale := range sales {
 		report := SaleReport{
@@ -30,6 +30,8 @@ func (a *analysis) checkSales(sales []tracking.SaleOutcome) {
 			isMaintenance := event.Action == "raise_reserve" || event.Action == "drain_sites"
 			return !slices.Contains(claimActions, event.Action) && getOuterInterval(event).overlaps(window) &&
 				(!isMaintenance || event.AppliedAt >= window.start)
+		}) || slices.ContainsFunc(a.sites, func(s *site) bool {
+			return s.isDisturbed(window, nil)
 		}) || slices.ContainsFunc(a.requests, func(r request) bool {
 			return r.Reserve != nil && r.Outcome != history.Refused && r.getInterval().overlaps(window)
 		})
