@@ -130,7 +130,8 @@ func TestChurnKeepsOfflineCountConstant(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	fullSize, _ := filepath.Glob("../../../scenarios/*.yaml")
 	small, _ := filepath.Glob("../../../scenarios/small/*.yaml")
-	for _, path := range append(fullSize, small...) {
+	benchmarks, _ := filepath.Glob("../../../benchmarks/*.yaml")
+	for _, path := range slices.Concat(fullSize, small, benchmarks) {
 		if _, err := ReadFile(path); err != nil {
 			f.Fatal(err)
 		}
