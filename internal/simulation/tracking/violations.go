@@ -102,7 +102,8 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 		return Commitment
 	}
 	if withheld := f.computeWithheldPower(scope, t); withheld != (PowerRange{}) {
-		if s.isBetween(scope, target.add(withheld), l.reachable, l.sumErrors()) {
+		reduced := target.add(withheld)
+		if s.isBetween(scope, reduced, l.permitted, PowerRange{}) || f.explainBySilence(scope, s, reduced, l) != "" {
 			return HigherClaim
 		}
 	}
@@ -127,7 +128,6 @@ func (f *Fleet) explainBySilence(scope *Scope, s *span, target PowerRange, l lim
 		// An error that the center had yet to correct lasts through the silence.
 		lastTarget, lastPower := scope.FindTarget(l.silentSince-1).getRange(), scope.getPower(l.silentSince-1)
 		target = target.add(newPoint(lastPower - lastTarget.clamp(lastPower)).include(0))
-		target = target.add(f.computeWithheldPower(scope, s.Start))
 		l = f.computeLimits(scope, s.Start, f.findTargetAge(scope, s.Start, knownUntil))
 	}
 	switch {
