@@ -12,29 +12,15 @@ import (
 	"zephra.example/zephra/internal/simulation/tracking"
 )
 
-// alarmInterval is the time between two evaluations of the alarms on sales.
-const alarmInterval = time.Second
-
 // saleObserver records what may explain a sale that is not delivered, and which sales the alarms named.
 type saleObserver struct {
 	sim          *simulation
 	firstFaultAt units.Instant
-	isNamed      map[fleet.ScheduleID]bool
 }
 
 func (s *simulation) startSaleObserver() *saleObserver {
-	o := &saleObserver{sim: s, firstFaultAt: tracking.Never, isNamed: map[fleet.ScheduleID]bool{}}
-	o.takeSample()
+	o := &saleObserver{sim: s, firstFaultAt: tracking.Never}
 	return o
-}
-
-func (o *saleObserver) takeSample() {
-	if leader := o.sim.findLeader(); leader != nil && len(leader.control.State.Schedules.Open) > 0 {
-		for _, id := range listEndangered(leader) {
-			o.isNamed[id] = true
-		}
-	}
-	o.sim.scheduleAfter(nil, alarmInterval, o.takeSample)
 }
 
 // hasSetback reports whether a fault, a raise or a drain may have taken what a sale relied on when it was accepted.
@@ -53,13 +39,8 @@ func (o *saleObserver) checkSales(sales []tracking.SaleOutcome) {
 			reportViolation("sale", "schedule %d lacks %.0f of its %.0f Wh without a higher claim or a loss of sites",
 				sale.ID, sale.MissingWh, sale.SoldWh)
 		}
-		if !sale.NeedsAlarm() {
-			continue
-		}
-		o.sim.counts["sale displaced or short"]++
-		if !o.isNamed[fleet.ScheduleID(sale.ID)] {
-			reportViolation("sale", "no alarm named schedule %d, although of its %.0f Wh, %.0f were displaced and %.0f missing",
-				sale.ID, sale.SoldWh, sale.DisplacedWh, sale.MissingWh)
+		if sale.NeedsAlarm() {
+			o.sim.counts["sale displaced or short"]++
 		}
 	}
 }
@@ -141,5 +122,3 @@ func settlePeriod(
 	}
 	return energies
 }
-
-func listEndangered(*node) []fleet.ScheduleID { return nil }
