@@ -85,7 +85,8 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	needsSplit := l.prepareAllowances(command.Time) || l.sitePlans.needsSplit
 	plan := intervalPlan{savedUntil: max(state.plannedUntil, command.Time), isExact: isSmallChange}
 	// A target also changes without a request, for example when a call has spent its energy.
-	isUnforeseen := !hasNewRequest && dueChange == 0 && state.intervalCount > 0 && !slices.Equal(state.targets, intervals[0].Targets)
+	isUnforeseen := !hasNewRequest && dueChange == 0 && state.intervalCount > 0 &&
+		!slices.Equal(state.targets, intervals[0].Targets)
 	if isLargeChange || isUnforeseen || dueChange > state.plannedUntil {
 		plan.savedUntil = 0
 	}
@@ -261,7 +262,8 @@ func (l *leader) restateTimetable(view *View, index units.SiteIndex, now fleet.U
 func (l *leader) predictAvailable(view *View, index units.SiteIndex, leadTime time.Duration) lease.PowerRange {
 	site, status := &l.State.Sites[index], &view.Records[index].Status
 	available := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}.ClampRange(status.Available)
-	if status.Version.Before(site.Version) && available.Max >= 0 && status.Charge < l.State.GetFloors(index).Total() {
+	if status.Version.Before(site.Version) && available.Max >= 0 &&
+		max(status.Charge, status.RestLevel) < l.State.GetFloors(index).Total() {
 		return lease.PowerRange{Min: available.Min, Max: available.Min}
 	}
 	if available.Max < 0 && status.Limit == wire.LimitRecharge {

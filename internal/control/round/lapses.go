@@ -73,6 +73,9 @@ func (l *leader) saveLapses(view *View, hasNewRequest bool, command *fleet.Comma
 	regionCount := len(l.State.Regions)
 	state.steps = append(state.steps, make([]stepHistory, regionCount-len(state.steps))...)
 	kinds, isDue := make([]fleet.LapseKind, regionCount), make([]bool, regionCount)
+	if l.getFanOutInterval() > prolongationInterval {
+		clear(state.steps) // Prolongations could not reach so large a fleet in time.
+	}
 	if hasNewRequest {
 		isDue = l.findLargeSteps(command.Time)
 	}
