@@ -57,12 +57,14 @@ func TestImpossibleReportIsRefused(t *testing.T) {
 		"meter registers":              func(r *wire.Report) { r.Reading.Charged = -1 },
 		"sequence 0":                   func(r *wire.Report) { r.Reading.Sequence = 0 },
 		"held energy 501 Wh":           func(r *wire.Report) { r.Status.Held = 501 },
-		"out of order":                 func(r *wire.Report) { r.Status.Statement.Power.Changes = lease.PowerChanges{{Offset: -1}} },
-		"rest level -1 Wh":             func(r *wire.Report) { r.Status.RestLevel = -1 },
-		"power 111 W":                  func(r *wire.Report) { r.Status.Available.Max = 111 },
-		"mode 9":                       func(r *wire.Report) { r.Status.Mode = 9 },
-		"echo {Stamp:1 ":               func(r *wire.Report) { r.Status.Echo.Stamp = 1 },
-		"contradict":                   func(r *wire.Report) { r.Status.SampledAt = siteInstant.Add(time.Hour) },
+		"out of order": func(r *wire.Report) {
+			r.Status.Statement.Power.Changes = lease.PowerChanges{{Offset: -time.Second}}
+		},
+		"rest level -1 Wh": func(r *wire.Report) { r.Status.RestLevel = -1 },
+		"power 111 W":      func(r *wire.Report) { r.Status.Available.Max = 111 },
+		"mode 9":           func(r *wire.Report) { r.Status.Mode = 9 },
+		"echo {Stamp:1 ":   func(r *wire.Report) { r.Status.Echo.Stamp = 1 },
+		"contradict":       func(r *wire.Report) { r.Status.SampledAt = siteInstant.Add(time.Hour) },
 	} {
 		site := f.connectSite(subjectIndex)
 		report := site.newReport()

@@ -19,7 +19,8 @@ func MoveCurrent(sites []Site, targets []Target, goals []units.Watts, maxSliceCo
 			raiseSum, cutSum = raiseSum+raises[position], cutSum+cuts[position]
 		}
 		remainder := min(raiseSum, cutSum)
-		amount := min(remainder, max(sliceDeadbandRatio*s.getDeadband(), remainder/units.Watts(max(maxSliceCount, 1)), 1))
+		evenAmount := remainder / units.Watts(max(maxSliceCount, 1))
+		amount := min(remainder, max(sliceDeadbandRatio*s.getDeadband(), evenAmount, 1))
 		isComplete = isComplete && amount == remainder
 		selectLargest(raises, raiseSum, amount)
 		selectLargest(cuts, cutSum, amount)

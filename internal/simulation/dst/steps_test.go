@@ -33,12 +33,17 @@ type stepRun struct {
 	isStalled bool
 }
 
+func (h *siteHost) setChargePercent(percent units.WattHours) {
+	charge := h.definition.Capacity * percent / 100
+	h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: charge})
+}
+
 func startStepRun(s *simulation) *stepRun {
 	r := &stepRun{deliveryRun: &deliveryRun{simulation: s}}
 	s.addSites(maxSiteCount)
 	for _, h := range s.sites {
 		h.latency = sweepLatency
-		h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: h.definition.Capacity * 7 / 10})
+		h.setChargePercent(70)
 		r.ratedPower += h.definition.RatedPower
 	}
 	var affectedPower units.Watts
@@ -96,7 +101,8 @@ func (r *stepRun) scheduleCut(delay, nodeDelay time.Duration, cutsUplink, cutsDo
 				r.scheduleAfter(nil, delay+nodeDelay, func() { h.cutUntil[v.address] = r.now.Add(deliveryPeriod) })
 			}
 			if cutsDownlink {
-				r.scheduleAfter(nil, delay+sweepDelay-nodeDelay, func() { v.cutUntil[h.address] = r.now.Add(deliveryPeriod) })
+				siteDelay := sweepDelay - nodeDelay
+				r.scheduleAfter(nil, delay+siteDelay, func() { v.cutUntil[h.address] = r.now.Add(deliveryPeriod) })
 			}
 		}
 	}
@@ -192,8 +198,9 @@ func describeDurations(durations []time.Duration) string {
 		count, _ := slices.BinarySearch(durations, limit+1)
 		return 100 - 100*float64(count)/float64(len(durations))
 	}
-	return fmt.Sprintf("median %.2f s, maximum %5.2f s, %5.1f%% above 1 s, %5.1f%% above 3 s", durations[len(durations)/2].Seconds(),
-		slices.Max(durations).Seconds(), getPercentAbove(time.Second), getPercentAbove(3*time.Second))
+	return fmt.Sprintf("median %.2f s, maximum %5.2f s, %5.1f%% above 1 s, %5.1f%% above 3 s",
+		durations[len(durations)/2].Seconds(), slices.Max(durations).Seconds(),
+		getPercentAbove(time.Second), getPercentAbove(3*time.Second))
 }
 
 // TestFaultSweep prints the figures of journal/step-lapses.md. Each run also checks the safety rules.
@@ -207,10 +214,12 @@ func TestFaultSweep(t *testing.T) {
 		}
 	}
 	faults := map[string]func(*stepRun, time.Duration){
-		"stall": (*stepRun).scheduleStall, "cut": newCut(true, true), "uplink": newCut(true, false), "downlink": newCut(false, true),
+		"stall": (*stepRun).scheduleStall, "cut": newCut(true, true),
+		"uplink": newCut(true, false), "downlink": newCut(false, true),
 	}
 	loads := map[string]func(*stepRun){
-		"isolated": (*stepRun).reverseOrder, "signal": (*stepRun).startSignal, "frequent": (*stepRun).startFrequentOrders,
+		"isolated": (*stepRun).reverseOrder, "signal": (*stepRun).startSignal,
+		"frequent": (*stepRun).startFrequentOrders,
 	}
 	for faultName, scheduleFault := range faults {
 		for loadName, startLoad := range loads {

@@ -8,7 +8,6 @@ import (
 
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/site/siteconfig"
 )
 
 func runStepScript(t *testing.T, regionCount int, script func(*stepRun)) {
@@ -85,9 +84,10 @@ func TestRechargeIsCompensatedWithoutARoundTrip(t *testing.T) {
 	runStepScript(t, 1, func(r *stepRun) {
 		var updates []fleet.ReserveUpdate
 		for _, h := range r.affected[:2] {
-			h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: h.definition.Capacity / 2})
-			reserve := h.definition.Capacity/2 + units.WattHours(float64(h.definition.RatedPower)*(10*time.Second).Hours())
-			updates = append(updates, fleet.ReserveUpdate{Site: h.definition.ID, ClientReserve: &fleet.Amount{Energy: reserve}})
+			h.setChargePercent(50)
+			deficit := units.WattHours(float64(h.definition.RatedPower) * (10 * time.Second).Hours())
+			reserve := &fleet.Amount{Energy: h.definition.Capacity/2 + deficit}
+			updates = append(updates, fleet.ReserveUpdate{Site: h.definition.ID, ClientReserve: reserve})
 		}
 		r.runFor(10 * time.Second)
 		r.submitChange(fleet.Change{SetReserves: updates})

@@ -21,7 +21,9 @@ type timetableFollower struct {
 }
 
 // applyEnvelope starts to follow envelope. roundTrip is the newest wait for an answer of the node.
-func (f *timetableFollower) applyEnvelope(now, origin units.Instant, envelope *lease.Envelope, roundTrip time.Duration) {
+func (f *timetableFollower) applyEnvelope(
+	now, origin units.Instant, envelope *lease.Envelope, roundTrip time.Duration,
+) {
 	f.origin, f.setpoints, f.lapse, f.lapseAt = origin, envelope.GetTimetable(), envelope.Lapse, 0
 	if f.lapse.Timeout > 0 && !f.isConfirmed() {
 		// A slow link delays the confirmation, and varies the time between two envelopes.

@@ -33,7 +33,8 @@ func TestConfirmedTimetableRunsWithoutContactUntilTheLeaseEnds(t *testing.T) {
 // createStep returns an envelope for testPower that lapses to half of it after 1 s, unless it is confirmed.
 func (f *fixture) createStep() lease.Envelope {
 	envelope := f.createEnvelope(testFloor, testPower)
-	envelope.Lapse = lease.Lapse{Timeout: time.Second, Step: envelope.Version, Setpoints: lease.Timetable{Initial: testPower / 2}}
+	envelope.Lapse = lease.Lapse{Timeout: time.Second, Step: envelope.Version}
+	envelope.Lapse.Setpoints.Initial = testPower / 2
 	return envelope
 }
 
@@ -123,7 +124,7 @@ func TestCutOffSiteFollowsItsStatement(t *testing.T) {
 			envelope := f.createEnvelope(testFloor, drawPower())
 			envelope.Changes = lease.PowerChanges{{Offset: drawDuration(8000), Power: drawPower()}}
 			if rapid.Bool().Draw(t, "hasLapse") {
-				envelope.Lapse = lease.Lapse{Timeout: drawDuration(4000), Setpoints: lease.Timetable{Initial: drawPower()}}
+				envelope.Lapse.Timeout, envelope.Lapse.Setpoints.Initial = drawDuration(4000), drawPower()
 			}
 			envelope.FallbackPower, envelope.Meter.FallbackDemand = envelope.Power, demand
 			f.grantEnvelope(envelope)
