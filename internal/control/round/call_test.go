@@ -130,15 +130,18 @@ func TestOrdersRunBesideCallFromFreeEnergy(t *testing.T) {
 	require.Equal(t, testCommitment, f.State.Ledger.ActiveCommitment)
 }
 
-func TestCallKeepsItsEnergyIfCalendarTimeStepsBack(t *testing.T) {
-	m := newModelWithoutContingency()
-	call := m.placeCall(fleet.CallRequest{Power: units.Megawatt, Duration: 5 * time.Minute})
-	metered := m.meterFor(t, time.Minute)
-	m.wallOffset = -time.Hour
-	m.submitChange(fleet.Change{AcceptClockStep: new(-time.Hour)})
-	metered += m.meterFor(t, 10*time.Minute)
-	require.Equal(t, fleet.CallCompleted, call.State)
-	require.InEpsilon(t, call.GetEnergy().KWh(), metered.KWh(), 0.02)
+func TestCallKeepsItsEnergyAcrossAnAcceptedClockStep(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, 3 * time.Hour} {
+		m := newModelWithoutContingency()
+		call := m.placeCall(fleet.CallRequest{Power: units.Megawatt, Duration: 5 * time.Minute})
+		metered := m.meterFor(t, time.Minute)
+		m.wallOffset = step
+		m.submitChange(fleet.Change{AcceptClockStep: &step})
+		metered += m.meterFor(t, 10*time.Minute)
+		require.WithinDuration(t, m.getTime().Wall, m.GetView(m.getTime()).Time, time.Second, "step %s", step)
+		require.Equal(t, fleet.CallCompleted, call.State, "step %s", step)
+		require.InEpsilon(t, call.GetEnergy().KWh(), metered.KWh(), 0.02, "step %s", step)
+	}
 }
 
 func TestLoweringPlannedBeforeACallIsSkipped(t *testing.T) {

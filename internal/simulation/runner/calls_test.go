@@ -64,7 +64,15 @@ func isMetered(call client.StandbyCall) bool { return call.IsMetered }
 func TestLongCallBesideAnAnnouncedOneReleasesOnlyTheCommitment(t *testing.T) {
 	f := launchTradingFleet(t, "{duration: 5m, commitment_mwh: 0.6, fleet: {regions: {a: 4, b: 4, c: 4}}}")
 	hourMS := time.Hour.Milliseconds()
-	f.placeCall(client.StandbyCallRequest{Power: 500_000, DurationMS: hourMS, Start: time.Now().Add(24 * time.Hour)})
+	tomorrow := time.Now().Add(24 * time.Hour)
+	f.placeCall(client.StandbyCallRequest{Power: 500_000, DurationMS: hourMS, Start: tomorrow})
+	sale := client.ScheduleInterval{
+		Start: tomorrow, End: tomorrow.Add(time.Minute), Power: f.getStatus().RatedPower - 400_000,
+	}
+	_, err := f.api.SubmitSchedule(t.Context(), client.ScheduleRequest{
+		Reference: "sale", Intervals: []client.ScheduleInterval{sale},
+	})
+	require.ErrorContains(t, err, "would fit", "a sale of the announced call's power")
 	change := f.placeCall(client.StandbyCallRequest{Power: 1_000_000, DurationMS: 10 * hourMS})
 	require.Regexp(t, `asks for 10000.000 kWh and can spend 600.000 kWh`, change.Warnings)
 	f.waitForCall(2, func(call client.StandbyCall) bool { return call.Delivered > 1_000 })
