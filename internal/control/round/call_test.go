@@ -224,9 +224,9 @@ func TestLongCallReleasesOnlyTheCommitment(t *testing.T) {
 	call := m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: 10 * time.Hour})
 	m.runFor(5 * time.Second)
 	shortfall := m.GetView(m.getTime()).ForecastCalls()[call.ID].Shortfall
-	require.InEpsilon(t, (call.GetEnergy() - callTestCommitment).KWh(), shortfall.KWh(), 0.001)
 	m.runFor(time.Hour)
 	require.Equal(t, callTestCommitment, call.Released, "released energy")
+	require.InEpsilon(t, (call.GetEnergy() - callTestCommitment).KWh(), shortfall.KWh(), 0.001)
 	require.Equal(t, contingency, m.State.Ledger.Confirmed)
 }
 

@@ -121,6 +121,8 @@ func (f settlementFixture) advanceToNextMonth() {
 	for _, node := range f.target.Nodes {
 		require.NoError(f.t, node.StepClock(time.Hour))
 	}
+	f.waitForAlarm("1h0m0s ahead of calendar time")
+	f.runCommand(0, "clock", "accept", "--step", "1h")
 	f.waitUntil(func(t *assert.CollectT) {
 		query := client.SettlementQuery{Trade: "order-3", By: client.ByInterval, IntervalMinutes: 5}
 		report, err := f.api.GetSettlement(f.t.Context(), query)
