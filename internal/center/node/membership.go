@@ -121,13 +121,16 @@ func (s *supervisor) drainNode() {
 	}
 }
 
-// GetMemberships implements api.Cluster.
+// GetMemberships implements api.Cluster. readings is empty while the telemetry log is opening.
 func (s *supervisor) GetMemberships() (control, readings consensus.Membership) {
 	control = s.log.Membership()
 	if s.log.group == nil {
 		return control, control
 	}
-	return control, s.readings.Group().Membership()
+	if group := s.readings.Group(); group != nil {
+		readings = group.Membership()
+	}
+	return control, readings
 }
 
 // ChangeMembers implements api.Cluster.

@@ -144,14 +144,14 @@ func runNode(ctx context.Context, options Options) error {
 	}
 	n.exchange.setMembership(consensus.Membership{Members: settings.ListVoters()}, settings.ListVoters())
 
-	n.readings, err = telemetry.Open(telemetry.Config{
+	n.readings, err = telemetry.New(telemetry.Config{
 		ID: settings.ID, Directory: filepath.Join(settings.DataDirectory, config.TelemetryDirectory), Members: settings.ListVoters(),
 		Transport: n.transport, ReplicationChannel: channelTelemetry, IngestChannel: channelIngest,
 		WitnessPath: settings.GetWitnessPath(config.TelemetryDirectory),
 		Retention:   telemetry.Retention(settings.Retention), Logger: n.Logger.With("log", "telemetry"),
 	})
 	if err != nil {
-		return fmt.Errorf("open the telemetry log: %w", err)
+		return fmt.Errorf("configure telemetry: %w", err)
 	}
 	defer n.readings.Close()
 	n.createControlParts()
@@ -257,11 +257,18 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 	workers.Go(func() { n.exchange.publishRecords(ctx) })
 	workers.Go(func() { n.proposer.run(ctx) })
 	workers.Go(func() { n.watchdog.run(ctx, n.Logger) })
-	workers.Go(func() { n.supervisor.reconcileTelemetryMembers(ctx) })
 	workers.Go(func() { limitHeapGrowth(ctx, n.replica) })
 	workerResults := make(chan error, 3)
 	workers.Go(func() { workerResults <- n.operatorAPI.Serve(apiListener) })
-	workers.Go(func() { workerResults <- n.supervisor.run(ctx, shutdown, n.operatorAPI) })
+	workers.Go(func() {
+		// Telemetry opens beside the other workers, so that its log never delays the return of control (T3).
+		if err := n.readings.Start(); err != nil {
+			workerResults <- fmt.Errorf("open the telemetry log: %w", err)
+			return
+		}
+		workers.Go(func() { n.supervisor.reconcileTelemetryMembers(ctx) })
+		workerResults <- n.supervisor.run(ctx, shutdown, n.operatorAPI)
+	})
 	workers.Go(func() { workerResults <- n.sites.Serve(ctx, siteListener) })
 	n.Logger.Info("node started", "gateway", n.Node.IsGateway(), "api", n.Node.Listen.API, "sites", n.Node.Listen.Site)
 

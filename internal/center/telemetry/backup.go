@@ -27,6 +27,9 @@ const (
 // ExportFiles writes the store's files to destination as a tar archive. They hold every entry through
 // index, which includes all that were saved before the call, and possibly later ones. It needs a voter.
 func (s *Service) ExportFiles(ctx context.Context, destination io.Writer) (index uint64, err error) {
+	if err := s.waitForStart(ctx); err != nil {
+		return 0, err
+	}
 	return s.group.ExportSnapshot(ctx, func() (consensus.Snapshot, error) { return s.store.openFileSnapshot(), nil }, destination)
 }
 

@@ -54,9 +54,10 @@ func startCluster(t testing.TB, checkpointBytes int) *testCluster {
 }
 
 func (c *testCluster) startNode(id units.NodeID) {
-	service, err := Open(Config{ID: id, Directory: c.directories[id], Members: c.members, Transport: c.network.StartTransport(id),
+	service, err := New(Config{ID: id, Directory: c.directories[id], Members: c.members, Transport: c.network.StartTransport(id),
 		ReplicationChannel: 1, IngestChannel: 2, Logger: slog.New(slog.DiscardHandler), checkpointBytes: c.checkpointBytes})
 	require.NoError(c.t, err)
+	require.NoError(c.t, service.Start())
 	c.services[id] = service
 }
 

@@ -38,7 +38,8 @@ type Config struct {
 type Service struct {
 	config    Config
 	forwarder forwarder
-	// store and group are nil on a gateway.
+	// started is closed once Start has set store and group, which stay nil on a gateway.
+	started chan struct{}
 	store *store
 	group *consensus.Group
 	// leaderTerm is the term that this node leads, or zero.
@@ -49,25 +50,49 @@ type Service struct {
 	workers sync.WaitGroup
 }
 
-// Open starts a Service.
-func Open(config Config) (*Service, error) {
+// New returns a Service that queues submissions and queries until Start has returned.
+func New(config Config) (*Service, error) {
 	retention, err := config.Retention.resolveDefaults()
 	if err != nil {
 		return nil, err
 	}
 	config.Retention, config.Logger = retention, cmp.Or(config.Logger, slog.Default())
 	ctx, stop := context.WithCancelCause(context.Background())
-	s := &Service{config: config, ctx: ctx, stop: stop}
+	s := &Service{config: config, ctx: ctx, stop: stop, started: make(chan struct{})}
 	s.forwarder = forwarder{voters: config.Members, sendMessage: s.sendMessage, outbox: outbox{origin: config.ID, lastBatchID: rand.Uint64()}}
+	return s, nil
+}
+
+// Start opens the store and the log of a voter, which can take seconds. Call it once, and not beside Close.
+func (s *Service) Start() error {
+	config := s.config
 	if slices.ContainsFunc(config.Members, func(member consensus.Member) bool { return member.ID == config.ID }) {
 		if err := s.openReplica(); err != nil {
-			stop(err)
-			return nil, err
+			return err
 		}
 	}
+	close(s.started)
 	config.Transport.Handle(config.IngestChannel, s.handlePayload)
-	s.workers.Go(func() { s.forwarder.run(ctx) })
-	return s, nil
+	s.workers.Go(func() { s.forwarder.run(s.ctx) })
+	return nil
+}
+
+func (s *Service) isStarted() bool {
+	select {
+	case <-s.started:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *Service) waitForStart(ctx context.Context) error {
+	select {
+	case <-s.started:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (s *Service) openReplica() (err error) {
@@ -142,6 +167,9 @@ func (s *Service) GetSiteSummary(ctx context.Context, site units.SiteIndex) (Sit
 }
 
 func (s *Service) waitForRead(ctx context.Context) error {
+	if err := s.waitForStart(ctx); err != nil {
+		return err
+	}
 	if s.group == nil {
 		return fmt.Errorf("%w: node %d is a gateway", ErrNotVoter, s.config.ID)
 	}
@@ -150,6 +178,9 @@ func (s *Service) waitForRead(ctx context.Context) error {
 
 // IsCaughtUp reports whether a voter has caught up on the telemetry log. It is true on a gateway.
 func (s *Service) IsCaughtUp() bool {
+	if !s.isStarted() {
+		return false
+	}
 	if s.group == nil {
 		return true
 	}
@@ -164,8 +195,13 @@ func (s *Service) SetVoters(voters []consensus.Member) {
 	s.forwarder.voters = voters
 }
 
-// Group returns the telemetry Raft group, or nil on a gateway.
-func (s *Service) Group() *consensus.Group { return s.group }
+// Group returns the telemetry Raft group, or nil on a gateway and before Start has returned.
+func (s *Service) Group() *consensus.Group {
+	if !s.isStarted() {
+		return nil
+	}
+	return s.group
+}
 
 // Done returns a channel that is closed when the Service has failed or was closed.
 func (s *Service) Done() <-chan struct{} { return s.ctx.Done() }

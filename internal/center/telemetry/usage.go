@@ -89,6 +89,9 @@ func (v UsageVersion) IsUnchangedSince(earlier UsageVersion, monthEnd time.Time)
 
 // GetUsageVersion returns the version of site as of the entries that this voter has applied.
 func (s *Service) GetUsageVersion(site units.SiteIndex) UsageVersion {
+	if !s.isStarted() {
+		return UsageVersion{}
+	}
 	return s.store.getUsageVersion(site)
 }
 
