@@ -28,10 +28,10 @@ var mutants = []mutant{
 	{"L2 site applies an expired envelope", detector{"site/controller", "TestInadmissibleEnvelopeIsAnsweredButNotApplied", "Version is 1.2"}, []replacement{
 		{"site/controller/controller.go", "if now.Instant >= leaseEnd {", "if false {"},
 	}},
-	{"R6 one clock moves calendar time", detector{"control/contact", "TestOneWrongClock", "Max difference"}, []replacement{
+	{"R6 one clock moves calendar time", detector{"control/contact", "TestOneWrongClockDoesNotMoveCalendarTime", "Max difference"}, []replacement{
 		{"control/contact/calendar.go", "lowerBounds[(len(e.voters)-1)/2]", "lowerBounds[len(e.voters)-1]"},
 	}},
-	{"R6 a step back repeats a schedule", detector{"control/round", "TestScheduleDeliversNoTimeTwice", "expected 0 W"}, []replacement{
+	{"R6 a step back repeats a schedule", detector{"control/round", "TestScheduleDeliversNoTimeTwiceAfterAStepBack", "expected 0 W"}, []replacement{
 		{"control/fleet/calendar.go", "t.Schedules.markDelivered(t.command.Time.Add(-step))", ""},
 	}},
 	{"L3 expiry after 25 s", expectViolation("L3: "), []replacement{
