@@ -23,6 +23,13 @@ type Alarm struct {
 	Start           time.Time        `json:"start,omitzero"`
 	End             time.Time        `json:"end,omitzero"`
 	Acknowledgement *Acknowledgement `json:"acknowledgement,omitempty"`
+	Revisions       []AlarmRevision  `json:"revisions,omitempty" doc:"In the history, the messages after the first."`
+}
+
+// AlarmRevision is the message of an alarm from Time on.
+type AlarmRevision struct {
+	Time    time.Time `json:"time"`
+	Message string    `json:"message"`
 }
 
 // DescribeScope returns what the alarm affects, such as "regions north; sites clinic-7, clinic-8".

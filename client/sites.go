@@ -41,6 +41,7 @@ const (
 	ConditionFallback     SiteCondition = "fallback"
 	ConditionDeviceFault  SiteCondition = "device_fault"
 	ConditionIslanded     SiteCondition = "islanded"
+	ConditionDraining     SiteCondition = "draining"
 	ConditionOutOfService SiteCondition = "out_of_service"
 )
 

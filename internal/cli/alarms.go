@@ -76,5 +76,8 @@ func (t table) addAlarms(alarms []client.Alarm, emptyText string) {
 		}
 		t.addRow(alarm.Severity, alarm.Name, formatOptional(alarm.ID), formatOptional(alarm.Start),
 			formatOptional(alarm.End), acknowledged, alarm.Message+" ("+alarm.DescribeScope()+")")
+		for _, revision := range alarm.Revisions {
+			t.addRow("", "", "", revision.Time, "", "", revision.Message)
+		}
 	}
 }

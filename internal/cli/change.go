@@ -36,7 +36,7 @@ var stateDescriptions = map[client.ChangeState]string{
 	client.StatePartlySuperseded: "later changes overwrote a part of it; the rest is in effect",
 	client.StateSuperseded:       "no longer in effect; a later change replaced it",
 	client.StateCancelled:        "the order, schedule or call was cancelled",
-	client.StateCompleted:        "the order, schedule, call or raise has reached its end",
+	client.StateCompleted:        "the order, schedule, signal, call or raise has reached its end",
 }
 
 // bindChange makes command send one change, wait briefly for it to be enforced, and print its state.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/spf13/cobra"
@@ -50,6 +51,12 @@ func addScheduleFlags(command *cobra.Command) *scheduleFlags {
 	return values
 }
 
+// scheduleFlagNames replaces the fields of client.ScheduleFile that a refusal names with their flags.
+var scheduleFlagNames = strings.NewReplacer(
+	"the field time_zone", "--schedule-time-zone", "the field column", "--schedule-column",
+	"the field unit", "--schedule-unit", "the field date_order", "--schedule-date-order",
+	"the field decimal_separator", "--schedule-decimal-separator")
+
 // readRequest reads a file with the API's JSON body, or a CSV file. The flags override the file.
 func (f *scheduleFlags) readRequest(
 	ctx context.Context, api *client.Client, path string,
@@ -64,6 +71,9 @@ func (f *scheduleFlags) readRequest(
 		var parsed client.ParsedSchedule
 		f.file.CSV = data
 		parsed, err = api.ParseScheduleFile(ctx, f.file)
+		if failure, isAPIError := errors.AsType[*client.Error](err); isAPIError {
+			failure.Reason = scheduleFlagNames.Replace(failure.Reason)
+		}
 		request.Intervals = parsed.Intervals
 		writeNotes(f.command, parsed.Notes)
 	}

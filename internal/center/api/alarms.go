@@ -77,6 +77,7 @@ var alarmRules = []alarmRule{
 	{name: "order_missed", severity: "critical", delay: 30 * time.Second, findCondition: findMissedTargets},
 	{name: "site_offline", severity: "warning", isForSilentSites: true, affectsSite: hasExpiredLease,
 		siteCondition: "the lease has expired"},
+	{name: "raise_late", severity: "warning", describeFleet: describeLateRaises},
 	{name: "export_blocked", severity: "warning", affectsSite: isReserveExportBlocked,
 		siteCondition: "the export limit is 0, so no reserve counts"},
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -18,6 +19,8 @@ const (
 	// recoveryDelay is the time for which a recovery must last, so that a failover or a flapping condition neither
 	// splits an alarm nor drops its acknowledgement.
 	recoveryDelay = 10 * time.Second
+	// minRevisionInterval is the shortest time between two saved messages of an alarm.
+	minRevisionInterval = 5 * time.Second
 	// alarmRecordVersion is the format of an archived alarm, a client.Alarm as JSON. It is a part of the key.
 	alarmRecordVersion = 1
 )
@@ -50,13 +53,34 @@ func (r *AlarmRecorder) SaveTransitions(ctx context.Context) error {
 		return nil
 	}
 	members := r.backend.Progress().Members
-	observations, err := readView(ctx, r.backend, func(view *round.View) ([]fleet.AlarmObservation, error) {
-		return r.selectObservations(view, status.Term, findConditions(view, members)), nil
+	update, err := readView(ctx, r.backend, func(view *round.View) (fleet.AlarmUpdate, error) {
+		conditions := findConditions(view, members)
+		return fleet.AlarmUpdate{
+			Observations: r.selectObservations(view, status.Term, conditions), Revisions: selectRevisions(view, conditions),
+		}, nil
 	})
-	if len(observations) == 0 {
+	if len(update.Observations)+len(update.Revisions) == 0 {
 		return err
 	}
-	return r.submitUpdate(ctx, fleet.AlarmUpdate{Observations: observations})
+	return r.submitUpdate(ctx, update)
+}
+
+// selectRevisions returns the conditions whose open alarm has an outdated message.
+func selectRevisions(view *round.View, conditions []fleet.AlarmCondition) (revisions []fleet.AlarmObservation) {
+	if !view.State.HasVersion3() {
+		return nil
+	}
+	alarms, now := view.State.Alarms, fleet.UnixMilli(view.Time.UnixMilli())
+	for _, condition := range conditions {
+		if condition.Message == "" || alarms.ClassifyCondition(condition) == fleet.AlarmRaised {
+			continue
+		}
+		newest := alarms.FindOpen(condition.Name).GetNewestRevision()
+		if newest.Message != condition.Message && view.Time.Sub(newest.Time.Time()).Abs() >= minRevisionInterval {
+			revisions = append(revisions, fleet.AlarmObservation{AlarmCondition: condition, Since: now})
+		}
+	}
+	return revisions
 }
 
 func (r *AlarmRecorder) selectObservations(
@@ -116,7 +140,11 @@ func listUnarchivedAlarms(backend Backend) (alarms []fleet.Alarm) {
 }
 
 func encodeAlarm(alarm fleet.Alarm) recordstore.Item {
-	value, _ := json.Marshal(convertAlarm(alarm)) // Only a year after 9999 fails.
+	converted := convertAlarm(alarm)
+	converted.Revisions = convertAll(alarm.Revisions, func(revision fleet.AlarmRevision) client.AlarmRevision {
+		return client.AlarmRevision{Time: revision.Time.Time(), Message: revision.Message}
+	})
+	value, _ := json.Marshal(converted) // Only a year after 9999 fails.
 	key := recordstore.NewKey(int64(alarm.Start), alarmRecordVersion, uint64(alarm.ID), 0)
 	return recordstore.Item{Key: key, Value: value}
 }

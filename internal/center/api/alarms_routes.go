@@ -60,7 +60,7 @@ func findAlarms(view *round.View) []client.Alarm {
 			alarm.AlarmCondition = condition
 		case open != nil:
 			alarm = *open
-			alarm.Scope = open.PresentScope
+			alarm.Scope, alarm.Message = open.PresentScope, open.GetNewestRevision().Message
 		}
 		if alarm.Message != "" {
 			alarms = append(alarms, convertAlarm(alarm))

@@ -40,7 +40,20 @@ type changeInput[Body any] struct {
 	Body Body
 }
 
-func (s *Server) submitChange(ctx context.Context, change fleet.Change) (client.Change, error) {
+func (s *Server) submitChange(ctx context.Context, change fleet.Change) (_ client.Change, err error) {
+	var warnings []string
+	if check := selectPlausibilityCheck(&change); check != nil { // An order does not wait for the view.
+		s.backend.ReadApplied(func(view *round.View) { warnings, err = check(view) })
+	}
+	if err != nil {
+		return client.Change{}, err
+	}
+	saved, err := s.saveChange(ctx, change)
+	saved.Warnings = append(warnings, saved.Warnings...)
+	return saved, err
+}
+
+func (s *Server) saveChange(ctx context.Context, change fleet.Change) (client.Change, error) {
 	change.Actor, _ = ctx.Value(actorKey{}).(string)
 	if _, failure := s.checkActor(ctx); failure != nil && change.EnrollSite == nil {
 		return client.Change{}, failure

@@ -3,7 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -56,6 +58,17 @@ func (s *Server) listRaises(context.Context, *struct{}) (client.ReserveRaiseList
 		}
 		return client.ReserveRaiseList{Raises: raises}, nil
 	})
+}
+
+func describeLateRaises(view *round.View) string {
+	var descriptions []string
+	for _, raise := range view.State.Raises.Open {
+		if converted := convertRaise(view, &raise); converted.State == "late" {
+			descriptions = append(descriptions, fmt.Sprintf("raise %d was due at %s, and %d of its %d sites lack their reserve",
+				raise.ID, raise.ReadyBy.FormatRFC3339(), converted.PendingCount, converted.SiteCount))
+		}
+	}
+	return strings.Join(descriptions, "; ")
 }
 
 func convertRaise(view *round.View, raise *fleet.Raise) client.ReserveRaise {

@@ -16,14 +16,15 @@ const maxScanCount = 250_000
 // RecordQuery is the query parameters of a page of JSON records, newest first.
 type RecordQuery struct {
 	Period
-	Search    string `query:"search" maxLength:"200" doc:"Substring of any value, in any case."`
+	Search    string `query:"search" maxLength:"200" doc:"Substring of any value, in any case. Spaces match underscores."`
 	Limit     int    `query:"limit" default:"100" minimum:"1" maximum:"10000"`
 	PageToken string `query:"page_token" pattern:"^[0-7][0-9a-f]{55}$"`
 }
 
 // recordFilter examines encoded records, which is several times faster than decoding them. It ignores case.
 type recordFilter struct {
-	search []byte
+	// search is the text as typed, and identifier has underscores for its spaces, as in the name of an alarm.
+	search, identifier []byte
 	// fields are names with their values. Quotes inside JSON strings are escaped, so only a field can match one.
 	fields [][]byte
 }
@@ -35,6 +36,7 @@ func encodeLowerCase(text string) []byte {
 
 func newRecordFilter(search string, fields map[string]string) recordFilter {
 	filter := recordFilter{search: encodeLowerCase(search)}
+	filter.identifier = bytes.ReplaceAll(filter.search, []byte(" "), []byte("_"))
 	for name, value := range fields {
 		if value != "" {
 			filter.fields = append(filter.fields, fmt.Appendf(nil, `%q:"%s"`, name, encodeLowerCase(value)))
@@ -50,7 +52,8 @@ func (f recordFilter) matchesRecord(encoded []byte) bool {
 			return false
 		}
 	}
-	return len(f.search) == 0 || containsInValue(encoded, f.search)
+	return len(f.search) == 0 || containsInValue(encoded, f.search) ||
+		!bytes.Equal(f.identifier, f.search) && containsInValue(encoded, f.identifier)
 }
 
 // containsInValue reports whether text occurs in the JSON object encoded, other than in the name of a field.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"regexp"
+	"strings"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -17,10 +19,19 @@ const (
 	maxScheduleFileSize = 1 << 20
 )
 
+var scheduleFlagPattern = regexp.MustCompile(`--schedule-[a-z-]+`)
+
+// renameFlags replaces the flags that a message of the importer names with the fields of client.ScheduleFile.
+func renameFlags(message string) string {
+	return scheduleFlagPattern.ReplaceAllStringFunc(message, func(flag string) string {
+		return "the field " + strings.ReplaceAll(strings.TrimPrefix(flag, "--schedule-"), "-", "_")
+	})
+}
+
 func parseScheduleFile(_ context.Context, input *struct{ Body client.ScheduleFile }) (client.ParsedSchedule, error) {
 	file, err := readScheduleFile(input.Body)
 	if err != nil {
-		return client.ParsedSchedule{}, newFinalRefusal(client.CodeInvalid, "%v", err)
+		return client.ParsedSchedule{}, newFinalRefusal(client.CodeInvalid, "%s", renameFlags(err.Error()))
 	}
 	var parsed client.ParsedSchedule
 	var dischargeMWh, chargeMWh float64
@@ -36,7 +47,7 @@ func parseScheduleFile(_ context.Context, input *struct{ Body client.ScheduleFil
 		return client.ParsedSchedule{}, newFinalRefusal(client.CodeInvalid,
 			"the file runs from %s to %s, and the limit is a week", start.Format(time.RFC3339), end.Format(time.RFC3339))
 	}
-	parsed.Notes = append(file.Notes, fmt.Sprintf(
+	parsed.Notes = append(convertAll(file.Notes, renameFlags), fmt.Sprintf(
 		"read %d intervals from %s to %s, with %.3f MWh of discharge and %.3f MWh of charge",
 		len(parsed.Intervals), start.Format(time.RFC3339), end.Format(time.RFC3339), dischargeMWh, chargeMWh))
 	return parsed, nil

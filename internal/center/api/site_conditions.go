@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/round"
@@ -27,9 +29,12 @@ var siteConditions = []struct {
 	}},
 	{client.ConditionDeviceFault, hasDeviceFault},
 	{client.ConditionIslanded, matchFlags(wire.FlagIslanded)},
-	{client.ConditionOutOfService, func(view *round.View, site units.SiteIndex) bool {
-		return view.State.Ledger.Rows[site].Service != escrow.InService
-	}},
+	{client.ConditionDraining, matchService(escrow.Draining)},
+	{client.ConditionOutOfService, matchService(escrow.OutOfService)},
+}
+
+func matchService(service escrow.ServiceState) func(*round.View, units.SiteIndex) bool {
+	return func(view *round.View, site units.SiteIndex) bool { return view.GetService(site) == service }
 }
 
 // listSiteConditions returns the conditions that hold at an unretired site and that filter selects.
@@ -52,10 +57,12 @@ func getKnownCharge(view *round.View, site units.SiteIndex) (charge units.WattHo
 	return record.Status.Charge, record.IsKnown() && record.Status.Flags&wire.FlagChargeInvalid == 0
 }
 
+// getChargeLevel compares the charge with the battery that holds it, which may be larger than the registered one.
 func getChargeLevel(view *round.View, site units.SiteIndex) (level client.ChargeLevel, isKnown bool) {
 	charge, isKnown := getKnownCharge(view, site)
+	capacity := cmp.Or(view.Records[site].Status.Capacity, view.State.Ledger.Rows[site].Capacity)
 	return client.ChargeLevel{
-		Percent: 100 * float64(charge) / float64(view.GetCapacity(site)),
+		Percent: 100 * float64(charge) / float64(max(capacity, charge)),
 		Margin:  charge - view.State.GetFloors(site).Total(),
 	}, isKnown
 }

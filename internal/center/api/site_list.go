@@ -28,7 +28,7 @@ type listSitesInput struct {
 	Region string            `query:"region" maxLength:"64"`
 	Lease  client.LeaseState `query:"lease" enum:"none,live,silent,expired,retired" doc:"By default, all but retired."`
 
-	Condition string `query:"condition" enum:"any,below_floor,pending_floor,out_of_contact,fallback,device_fault,islanded,out_of_service"`
+	Condition string `query:"condition" enum:"any,below_floor,pending_floor,out_of_contact,fallback,device_fault,islanded,draining,out_of_service"`
 
 	MaxChargePercent float64         `query:"max_charge_percent" default:"100" minimum:"0" maximum:"100"`
 	MaxMargin        units.WattHours `query:"max_margin_wh" default:"1000000000000" maximum:"1000000000000"`
@@ -90,7 +90,7 @@ func (i *listSitesInput) matchesLevel(view *round.View, site units.SiteIndex) bo
 		return true
 	}
 	level, isKnown := getChargeLevel(view, site)
-	return isKnown && min(level.Percent, noChargeLimit) <= i.MaxChargePercent && level.Margin <= i.MaxMargin
+	return isKnown && level.Percent <= i.MaxChargePercent && level.Margin <= i.MaxMargin
 }
 
 // matchesSite applies the filters. region is the result of findRegion, and Search must be in lower case.

@@ -110,7 +110,7 @@ func convertSite(view *round.View, index units.SiteIndex) client.Site {
 		Version:        client.Version(site.Version),
 		Lease:          getLeaseState(view, index),
 		ReserveState:   getReserveState(view, index),
-		Service:        serviceStates[row.Service],
+		Service:        serviceStates[view.GetService(index)],
 		RegularReserve: view.State.GetRegularReserve(index),
 		ActiveBase:     row.ActiveBase,
 		GrantedShare:   row.Granted,

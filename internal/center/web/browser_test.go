@@ -73,7 +73,15 @@ func TestGatewayServesConsoleWithTokenRights(t *testing.T) {
 	f.signIn(apitest.GatewayID, "/dispatch", "invalid")
 	f.WaitForText("no valid bearer token")
 	f.signIn(apitest.GatewayID, "/dispatch", f.cluster.ReadOnlyToken)
-	f.confirmChange("Rebalance", `Refused forbidden: token "analyst"`)
+	f.WaitForText("^(?!.*Rebalance).* Standby commitment .* No orders")
+	require.Contains(t, webtest.RunAction(f.Browser, chromedp.Evaluate[string](`{
+		const request = new XMLHttpRequest();
+		request.open("POST", "/v1/rebalance", false);
+		request.setRequestHeader("Authorization", "Bearer " + sessionStorage.getItem("zephra.token"));
+		request.send("{}");
+		const { code, reason } = JSON.parse(request.responseText);
+		code + ": " + reason;
+	}`)), `forbidden: token "analyst"`)
 	f.ClickText("Sign out")
 	webtest.RunAction(f.Browser, chromedp.Reload())
 	f.WaitForText("API token")

@@ -3,8 +3,11 @@ package web_test
 import (
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/center/openadr/openadrtest"
+	"zephra.example/zephra/internal/center/web/webtest"
 )
 
 func TestOpenADRIsConfiguredAndDisabled(t *testing.T) {
@@ -13,7 +16,7 @@ func TestOpenADRIsConfiguredAndDisabled(t *testing.T) {
 	for name, value := range map[string]string{
 		"url": openadrtest.StartServer(t).Settings.URL, "program_id": "standby", "client_name": "zephra",
 		"client_id": "fleet", "client_secret": openadrtest.Secret,
-		"standby_call": "SIMPLE", "standby_call_scale": "500",
+		"standby_call": "SIMPLE", "standby_call_scale": "500", "ignore": "GHG, EXPORT_PRICE",
 	} {
 		f.typeField(name, value)
 	}
@@ -21,6 +24,10 @@ func TestOpenADRIsConfiguredAndDisabled(t *testing.T) {
 	f.ClickText("Confirm")
 	f.ClickText("Close")
 	f.WaitForText("The client is connecting.*SIMPLE standby_call 500")
+	webtest.RunAction(f.Browser, chromedp.Reload())
+	f.WaitForText("GHG ignore")
+	f.typeField("client_secret", openadrtest.Secret)
+	f.requireProposal("Save settings", "SIMPLE: standby_call, scale 500 GHG: ignore EXPORT_PRICE: ignore")
 	f.ClickText("Disable")
 	f.ClickText("Confirm")
 	f.WaitForText("The client is disabled")

@@ -22,7 +22,7 @@ func (f fixture) waitForTextAcrossReload(pattern string) {
 func TestRestrictedTokensSeeOnlyTheirPages(t *testing.T) {
 	f := startFixture(t)
 	f.signIn(1, "/", f.cluster.CreateToken(t, config.RoleClient, "site-1"))
-	f.WaitForText("^Zephra Sites Live 2027-07-14 .* 1 matching")
+	f.WaitForText("^Zephra Sites Earnings Live 2027-07-14 .* 1 matching")
 	f.ClickText("site-1")
 	f.WaitForText("^(?!.*(Cannot read|Set reserve|Plan for)).* Charge 60 kWh .* Charge 321 kWh")
 	f.ClickText("Sign out")

@@ -67,13 +67,25 @@ type Floors = Pick<Site, "floor_wh" | "client_reserve_wh" | "maker_minimum_wh">;
 
 interface SitePage { sites: Site[]; match_count: number; next_page_token?: string }
 
-interface Earnings { month: string; savings: number; revenue: number; coverage: Coverage }
+interface EarningsFigures {
+  bill_without_battery: number; bill_with_battery: number; savings: number; revenue: number; sold_wh: number;
+}
+
+interface Closure { closed_at: string; actor: string }
+
+interface Earnings extends EarningsFigures {
+  month: string; coverage: Coverage; closure?: Closure;
+  sites?: (EarningsFigures & { site_id: string; region: string; tariff: string; complete: boolean })[];
+}
 
 interface Alarm {
   id?: number; name: string; severity: "critical" | "warning"; message: string; start?: string; end?: string;
   regions?: string[]; node_ids?: number[]; site_count?: number; site_ids?: string[];
   acknowledgement?: { time: string; actor: string; note?: string };
+  revisions?: { time: string; message: string }[];
 }
+
+interface CalendarClock { time: string; held_step_ms: number }
 
 interface AlarmPage { alarms: Alarm[]; next_page_token?: string }
 
@@ -127,7 +139,6 @@ type Clock = { value: { time: string }; getElapsedMs(): number };
 /** The argument of a page's constructor. signal aborts when the user leaves the page. */
 interface PageContext {
   clock: Clock;
-  isPermitted(operationId: string): boolean;
   /** It has no value unless get-fleet-status is permitted. */
   fleet: import("./assets/api.js").Resource<FleetStatus> & { value: FleetStatus };
   alarms: import("./assets/api.js").Resource<{ alarms: Alarm[]; coverage: Coverage }>;
@@ -174,5 +185,5 @@ interface SettlementRow {
 interface SettlementReport {
   metered_until: string; requested_wh: number; metered_wh: number; revenue: number; rows: SettlementRow[];
   sites?: { site_id: string; region: string; battery_wh: number; metered_wh: number; status: string }[];
-  closure?: { closed_at: string; actor: string };
+  closure?: Closure;
 }

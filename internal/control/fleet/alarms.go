@@ -47,6 +47,41 @@ type Alarm struct {
 	Start, End           UnixMilli
 	AcknowledgedAt       UnixMilli
 	AcknowledgedBy, Note string
+	// Revisions are the messages that followed the first, oldest first. It is empty before cluster version 3.
+	Revisions []AlarmRevision
+}
+
+// maxAlarmRevisionCount bounds Alarm.Revisions.
+const maxAlarmRevisionCount = 20
+
+// AlarmRevision is the message of an open alarm from Time on.
+type AlarmRevision struct {
+	Time    UnixMilli
+	Message string
+}
+
+// GetNewestRevision returns the last of Revisions, or else the first message.
+func (a *Alarm) GetNewestRevision() AlarmRevision {
+	if len(a.Revisions) == 0 {
+		return AlarmRevision{Time: a.Start, Message: a.Message}
+	}
+	return a.Revisions[len(a.Revisions)-1]
+}
+
+// addRevision makes room by dropping the revision that held for the shortest time.
+func (a *Alarm) addRevision(revision AlarmRevision) {
+	a.Revisions = append(slices.Clone(a.Revisions), revision)
+	if len(a.Revisions) <= maxAlarmRevisionCount {
+		return
+	}
+	getDuration := func(index int) UnixMilli { return a.Revisions[index+1].Time - a.Revisions[index].Time }
+	shortest := 0
+	for index := range maxAlarmRevisionCount {
+		if getDuration(index) < getDuration(shortest) {
+			shortest = index
+		}
+	}
+	a.Revisions = slices.Delete(a.Revisions, shortest, shortest+1)
 }
 
 // AlarmLog holds at most one open alarm of each name, and the ended ones that the record store does not yet have.
@@ -106,6 +141,8 @@ type AlarmObservation struct {
 // AlarmUpdate is the leader's own change. It is idempotent, so it has neither a saved result nor an audit record.
 type AlarmUpdate struct {
 	Observations []AlarmObservation `json:",omitempty"`
+	// Revisions holds new messages of open alarms. It needs cluster version 3.
+	Revisions []AlarmObservation `json:",omitempty"`
 	// Archived lists ended alarms that the record store has saved.
 	Archived []AlarmID `json:",omitempty"`
 }
@@ -114,6 +151,11 @@ func (l *AlarmLog) applyUpdate(update *AlarmUpdate) {
 	l.Alarms = slices.DeleteFunc(slices.Clone(l.Alarms), func(alarm Alarm) bool {
 		return slices.Contains(update.Archived, alarm.ID)
 	})
+	for _, revised := range update.Revisions {
+		if open := l.FindOpen(revised.Name); open != nil && open.GetNewestRevision().Message != revised.Message {
+			open.addRevision(AlarmRevision{Time: revised.Since, Message: revised.Message})
+		}
+	}
 	for _, observed := range update.Observations {
 		open, transition := l.FindOpen(observed.Name), l.ClassifyCondition(observed.AlarmCondition)
 		if transition == AlarmNarrowed {

@@ -23,7 +23,7 @@ func checkScheduleColumns(data table.Table, columns layout, samples []sample) er
 		}
 		zone := getZoneLabel(data.Header, row, columns)
 		if zone != "" && !samples[index].hasOffset && !isZoneLabel(zone, columns.location, samples[index].wall) {
-			return fmt.Errorf("line %d: time zone %q is not --schedule-time-zone %s; correct that flag, or give "+
+			return fmt.Errorf("line %d: time zone %q is not %s; correct --schedule-time-zone, or give "+
 				"a UTC offset", row.Line, zone, columns.location)
 		}
 	}

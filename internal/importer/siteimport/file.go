@@ -83,11 +83,11 @@ func (f *File) CheckConflicts(state *fleet.State) error {
 	}
 	regions := map[string]string{}
 	for _, region := range state.Regions {
-		regions[normalizeRegion(region)] = region
+		regions[NormalizeRegion(region)] = region
 	}
 	regionCount := len(state.Regions)
 	for index, site := range f.Sites {
-		row, key := f.table.Rows[index], normalizeRegion(site.Region)
+		row, key := f.table.Rows[index], NormalizeRegion(site.Region)
 		if _, exists := state.FindSite(site.ID); exists {
 			f.addFailure(row, f.columns[fieldID], "site %q already exists or was retired", site.ID)
 		}
@@ -106,8 +106,8 @@ func (f *File) CheckConflicts(state *fleet.State) error {
 	return f.joinFailures()
 }
 
-// normalizeRegion maps spellings of one region to one key. A region split by a typing error would understate the contingency.
-func normalizeRegion(region string) string { return strings.ToLower(strings.TrimRight(region, "._-")) }
+// NormalizeRegion maps spellings of one region to one key. A region split by a typing error would understate the contingency.
+func NormalizeRegion(region string) string { return strings.ToLower(strings.TrimRight(region, "._-")) }
 
 func (f *File) parseRow(row table.Row) client.SiteSpec {
 	earlierFailureCount := f.failureCount

@@ -158,6 +158,7 @@ func (c *Cluster) RecordSamples(t testing.TB) {
 func (c *Cluster) ApplyCommand(command fleet.Command) (effect fleet.Effect) {
 	c.UpdateView(func(view *round.View) {
 		command.Time = fleet.UnixMilli(view.Time.UnixMilli())
+		command.ClockSteps.Held = view.HeldStep
 		command.AuditedSequence = view.State.Audit.LastSequence
 		effect = view.State.Apply(view.State.Version.Index+1, 1, &command)
 		c.records.addChanges(view.State.Audit.Changes)

@@ -13,7 +13,7 @@ const EXPLANATIONS = {
   partly_superseded: "Later changes overwrote a part of the change. The rest is in effect.",
   superseded: "The change is no longer in effect. A later change replaced it.",
   cancelled: "The order, schedule or call was cancelled.",
-  completed: "The order, schedule or call has reached its end.",
+  completed: "The order, schedule, signal, call or raise has reached its end.",
 };
 
 /**

@@ -1,5 +1,7 @@
 // Text forms of quantities and times. Times are shown in UTC.
 
+export const HOUR_MS = 3_600_000;
+
 const integerFormat = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0, signDisplay: "negative" });
 const quantityFormat = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 4, signDisplay: "negative" });
 const exactFormat = new Intl.NumberFormat("en-US", {
@@ -24,7 +26,7 @@ export function formatExactQuantity(value, unit) {
 /** Does not round, as an order needs. @param {number} durationMs Positive. @returns {string} */
 export function formatExactDuration(durationMs) {
   const parts = {
-    h: Math.floor(durationMs / 3_600_000), min: Math.floor(durationMs / 60_000) % 60, s: (durationMs % 60_000) / 1000,
+    h: Math.floor(durationMs / HOUR_MS), min: Math.floor(durationMs / 60_000) % 60, s: (durationMs % 60_000) / 1000,
   };
   return Object.entries(parts).flatMap(([unit, count]) => (count > 0 ? `${count} ${unit}` : [])).join(" ");
 }

@@ -8,6 +8,7 @@ import { formatDateTime, formatDuration } from "./format.js";
 import { createAlarmsPage } from "./pages/alarms.js";
 import { createAuditPage } from "./pages/audit.js";
 import { createCallsPage } from "./pages/calls.js";
+import { createEarningsPage } from "./pages/earnings.js";
 import { createRaisesPage } from "./pages/raises.js";
 import { createDispatchPage } from "./pages/dispatch.js";
 import { createFleetPage } from "./pages/fleet.js";
@@ -17,6 +18,7 @@ import { createSitePage } from "./pages/site.js";
 import { createSitesPage } from "./pages/sites.js";
 import { createStandbyPage } from "./pages/standby.js";
 import { createTradingPage } from "./pages/trading.js";
+import { isPermitted, setPermittedOperations } from "./permissions.js";
 import { RENDER_INTERVAL_MS } from "./readings.js";
 import { createBadge, createBanner, readFields } from "./widgets.js";
 
@@ -27,6 +29,7 @@ const ROUTES = new Map([
   ["/dispatch", createDispatchPage],
   ["/trading", createTradingPage],
   ["/settlement", createSettlementPage],
+  ["/earnings", createEarningsPage],
   ["/alarms", createAlarmsPage],
   ["/audit", createAuditPage],
   ["/openadr", createOpenAdrPage],
@@ -72,10 +75,9 @@ function renderAlarmCount(alarms) {
 
 /**
  * Hides the links to pages that the token cannot read, and leaves such a page for the first that it can.
- * @param {PageContext["isPermitted"]} isPermitted
  * @returns {void}
  */
-function updateNavigation(isPermitted) {
+function updateNavigation() {
   const [path] = location.hash.slice(1).split("?");
   const section = `#/${ROUTES.has(path) ? path.split("/")[1] : ""}`;
   const links = [...getElement("navigation").querySelectorAll("a")];
@@ -92,9 +94,9 @@ function runConsole(signal) {
   const fleetPolling = new AbortController();
   const fleetSignal = AbortSignal.any([signal, fleetPolling.signal]);
   /** @type {Resource<OwnToken>} */
-  const token = new Resource(() => "/v1/token", { intervalMs: 2_000, signal });
-  /** @type {PageContext["isPermitted"]} */
-  const isPermitted = (operationId) => token.value?.operations.includes(operationId) ?? false;
+  const token = new Resource(() => "/v1/token", {
+    intervalMs: 2_000, signal, onValue: ({ operations }) => setPermittedOperations(operations),
+  });
   /** @type {Resource<FleetStatus>} */
   const fleet = new Resource(() => "/v1/fleet", { intervalMs: 1_000, signal: fleetSignal });
   /** @type {PageContext["alarms"]} */
@@ -108,10 +110,10 @@ function runConsole(signal) {
 
   /** @param {Clock} clock @returns {Page} */
   function openPage(clock) {
-    updateNavigation(isPermitted);
+    updateNavigation();
     const [path, query] = location.hash.slice(1).split("?");
     const opened = (ROUTES.get(path) ?? createFleetPage)({
-      fleet: /** @type {PageContext["fleet"]} */ (fleet), alarms, cluster, clock, isPermitted,
+      fleet: /** @type {PageContext["fleet"]} */ (fleet), alarms, cluster, clock,
       signal: AbortSignal.any([signal, navigation.signal]), query: new URLSearchParams(query),
     });
     document.title = `${opened.title} · Zephra`;
@@ -142,6 +144,7 @@ function restartSession(token, errorText = "") {
   session.abort();
   session = new AbortController();
   setToken(token);
+  setPermittedOperations([]);
   for (const id of ["alarm-count", "connection", "demo", "banners", "page"]) getElement(id).replaceChildren();
   getElement("sign-in").hidden = token !== "";
   getElement("sign-out").hidden = token === "";

@@ -2,14 +2,35 @@
 
 import { proposeChange } from "./change.js";
 import { createHtml, updateChildren } from "./dom.js";
-import { formatExactQuantity } from "./format.js";
+import { formatExactQuantity, formatInteger } from "./format.js";
 import { createQuantityForm, createQuantityInput, parseQuantity } from "./quantities.js";
 import { createButton, createCard, createInput, createNote } from "./widgets.js";
 
-/** @param {Record<string, string>} fields @param {Site} site @param {string} path @returns {Promise<void>} */
-async function proposeEdit(fields, site, path) {
+/** The factor by which a rating may differ from the battery's own, or else the registered one, without a warning. */
+const PLAUSIBLE_FACTOR = 1.1;
+
+/**
+ * @param {string} name
+ * @param {number | undefined} newValue
+ * @param {{installed?: number, registered: number}} ratings
+ * @param {"W" | "Wh"} unit
+ * @returns {Child}
+ */
+function describeDeviation(name, newValue, { installed, registered }, unit) {
+  const known = installed ?? registered;
+  if (!newValue || Math.max(newValue / known, known / newValue) <= PLAUSIBLE_FACTOR) return undefined;
+  const source = installed ? "that the battery reports" : "that is registered";
+  return `${formatExactQuantity(newValue, unit)} is ${formatInteger((100 * newValue) / known)}% of the ${name} `
+    + `${source}, ${formatExactQuantity(known, unit)}.`;
+}
+
+/**
+ * @param {Record<string, string>} fields @param {Site} site @param {string} path @param {string[]} regions
+ * @returns {Promise<void>}
+ */
+async function proposeEdit(fields, site, path, regions) {
   const capacity = fields.capacity_kwh ? await parseQuantity(fields.capacity_kwh, "kWh") : undefined;
-  const power = fields.power_mw ? await parseQuantity(fields.power_mw, "MW") : undefined;
+  const power = fields.power_kw ? await parseQuantity(fields.power_kw, "kW") : undefined;
   /** @type {(name: string, oldValue: number, newValue: number | undefined, unit: "W" | "Wh") => Child} */
   const describeEdit = (name, oldValue, newValue, unit) => newValue !== undefined
     && `The ${name} changes from ${formatExactQuantity(oldValue, unit)} to ${formatExactQuantity(newValue, unit)}.`;
@@ -21,6 +42,14 @@ async function proposeEdit(fields, site, path) {
       describeEdit("power", site.rated_power_w, power, "W"),
       fields.region && `The region changes from ${site.region} to ${fields.region}.`,
     ],
+    warnings: [
+      describeDeviation("capacity", capacity,
+        { installed: site.reading?.installed_capacity_wh, registered: site.registered_capacity_wh }, "Wh"),
+      describeDeviation("power", power,
+        { installed: site.reading?.installed_power_w, registered: site.rated_power_w }, "W"),
+      fields.region && !regions.includes(fields.region)
+        && `No region is named "${fields.region}". The existing regions are ${regions.join(", ")}.`,
+    ],
   });
 }
 
@@ -30,19 +59,21 @@ function proposeService(site, path) {
   proposeChange({
     title: isReturning ? `Return ${site.id} to service` : `Take ${site.id} out of service`,
     method: "PUT", path: `${path}/service`, body: { in_service: isReturning },
-    details: [!isReturning && "Its share moves to other sites first. It keeps its floors and then follows no order."],
+    details: [!isReturning && "Its share moves to other sites first. It keeps its floors and then follows no order.",
+      !isReturning && "Start work on it only when it has changed from Draining to Out of service."],
   });
 }
 
 /**
- * @param {import("./api.js").Resource<Site>} site @param {string} path
+ * @param {import("./api.js").Resource<Site>} site @param {string} path @param {PageContext["fleet"]} fleet
  * @returns {{element: HTMLElement, render: () => void}}
  */
-export function createMaintenanceCard(site, path) {
+export function createMaintenanceCard(site, path, fleet) {
   const service = createNote();
-  const form = createQuantityForm("edit-form", async (fields) => site.value && proposeEdit(fields, site.value, path),
+  const form = createQuantityForm("edit-form",
+    async (fields) => site.value && proposeEdit(fields, site.value, path, fleet.value.regions.map(({ name }) => name)),
     createQuantityInput("Capacity (kWh)", { name: "capacity_kwh", placeholder: "Unchanged" }),
-    createQuantityInput("Rated power (MW)", { name: "power_mw", placeholder: "Unchanged" }),
+    createQuantityInput("Rated power (kW)", { name: "power_kw", placeholder: "Unchanged" }),
     createInput("Region", { name: "region", placeholder: "Unchanged", maxlength: 64 }),
     createHtml("button", { class: "primary" }, "Edit site"),
     createNote("A new region, a lower capacity or a lower power needs the site out of service."));

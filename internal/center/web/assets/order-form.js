@@ -2,14 +2,12 @@
 
 import { proposeChange } from "./change.js";
 import { createHtml } from "./dom.js";
-import { formatEnergy, formatPower } from "./format.js";
+import { formatEnergy, formatPower, HOUR_MS } from "./format.js";
 import { describeOrder } from "./orders.js";
 import {
   createDirectionSelect, createPriceInput, createQuantityForm, createQuantityInput, parsePower, parseQuantity,
 } from "./quantities.js";
 import { createInput, createRegionSelect } from "./widgets.js";
-
-const HOUR_MS = 3_600_000;
 
 // Orders are numbered, so that a delayed one cannot replace a newer one from this tab.
 const source = crypto.randomUUID();
@@ -17,8 +15,9 @@ let sequence = 0;
 
 /** @typedef {{power_w: number, region: string, start?: string, duration_ms: number}} OrderRequest */
 
-/** Compares an order with the present sites of its scope. @param {OrderRequest} order @param {Totals} scope */
-function listLimitWarnings({ power_w: power, duration_ms: durationMs }, scope) {
+/** Compares a request with the present sites of its scope. @param {OrderRequest} order @param {FleetStatus} status */
+export function listLimitWarnings({ power_w: power, duration_ms: durationMs, region }, status) {
+  const scope = status.regions.find(({ name }) => name === region) ?? status;
   if (scope.reachable_count === 0) return ["No site in this scope is in contact."];
   const neededWh = (Math.abs(power) * durationMs) / HOUR_MS;
   const availableWh = power < 0 ? scope.free_capacity_wh : scope.tradable_wh;
@@ -57,12 +56,11 @@ async function proposeOrder({ direction, power_mw: power, region, minutes, start
     start: start ? new Date(`${start}Z`).toISOString() : undefined,
     region, price_per_mwh: price ? Number(price) : undefined,
   };
-  const scope = fleet.value.regions.find(({ name }) => name === region) ?? fleet.value;
   sequence += 1;
   proposeChange({
     title: describeOrder({ ...body, requested_w: body.power_w }),
     method: "POST", path: "/v1/orders", body, numbering: { source, sequence },
-    warnings: [...listLimitWarnings(body, scope), ...listTimeWarnings(body, fleet.value)],
+    warnings: [...listLimitWarnings(body, fleet.value), ...listTimeWarnings(body, fleet.value)],
   });
 }
 

@@ -5,6 +5,7 @@ import { createHtml } from "./dom.js";
 import {
   formatDateTime, formatDuration, formatEnergy, formatExactDuration, formatExactQuantity, formatPower,
 } from "./format.js";
+import { isPermitted } from "./permissions.js";
 import { createCoverage, formatSiteCoverage, formatSum, getCurrentState } from "./readings.js";
 import { createBadge, createButton, createNote, createTable } from "./widgets.js";
 
@@ -79,6 +80,7 @@ export function createOrderTable(orders, source) {
     ["Start", (order) => formatDateTime(order.start)],
     ["Duration", (order) => (order.duration_ms ? formatExactDuration(order.duration_ms) : "Unlimited")],
     ["Actor", (order) => order.actor],
-    ["", (order) => !order.ended_at && createButton("Cancel", () => proposeCancellation(order)), "number"],
+    ["", (order) => !order.ended_at && isPermitted("cancel-order")
+      && createButton("Cancel", () => proposeCancellation(order)), "number"],
   ]);
 }

@@ -20,7 +20,7 @@ export function createQuantityInput(label, attributes) {
 /**
  * Returns the watts, watt-hours or milliseconds of text, which must not be negative. It throws a FieldError.
  * @param {string} text
- * @param {"MW" | "kWh" | "MWh" | "min"} unit The unit of a bare number, which the field's label states.
+ * @param {"kW" | "MW" | "kWh" | "MWh" | "min"} unit The unit of a bare number, which the field's label states.
  * @param {number} [capacityWh] If given, text may be a percentage of it.
  * @returns {Promise<number>}
  */

@@ -1,54 +1,117 @@
-// The form that submits or amends a schedule, and the table of schedules.
+// The forms that submit and amend a schedule, and the table of schedules.
 
 import { describeError, sendRequest } from "./api.js";
 import { proposeChange } from "./change.js";
 import { createHtml } from "./dom.js";
-import { formatDateTime, formatEnergy, formatName, formatPower } from "./format.js";
+import { formatDateTime, formatEnergy, formatName, formatPower, HOUR_MS } from "./format.js";
+import { isPermitted } from "./permissions.js";
 import { createPriceInput, createQuantityForm, FieldError } from "./quantities.js";
 import { getCurrentState } from "./readings.js";
-import { createBadge, createButton, createInput, createRegionSelect, createSelect, createTable } from "./widgets.js";
+import {
+  createBadge, createButton, createCard, createInput, createNote, createRegionSelect, createSelect, createTable,
+} from "./widgets.js";
 
 /** @param {File} file @returns {Promise<string>} */
 async function encodeFile(file) {
   return btoa(Array.from(new Uint8Array(await file.arrayBuffer()), (byte) => String.fromCharCode(byte)).join(""));
 }
 
-/** @param {Record<string, string>} fields @param {File} file @param {Schedule[]} schedules @returns {Promise<void>} */
-async function proposeSchedule({ reference, region, price, time_zone: zone, date_order: order }, file, schedules) {
-  const upload = { csv_base64: await encodeFile(file), time_zone: zone, date_order: order || undefined };
-  /** @type {{intervals: ScheduleInterval[], notes: string[]}} */
-  const { intervals, notes } = await sendRequest("POST", "/v1/schedule-files", { body: upload }).catch((error) => {
-    throw new FieldError(describeError(error).reason);
+/** The labels of the fields that say how to read a file, by their names in the API. @type {Record<string, string>} */
+const FILE_FIELD_LABELS = {
+  time_zone: "Time zone of the file", date_order: "Dates", column: "Power column", unit: "Unit",
+  decimal_separator: "Decimal separator",
+};
+
+/** @typedef {{intervals: ScheduleInterval[], notes: string[]}} ParsedSchedule */
+
+/** @param {Record<string, string>} fields @param {File} file @returns {Promise<ParsedSchedule>} */
+async function parseFile(fields, file) {
+  const options = Object.keys(FILE_FIELD_LABELS).map((name) => [name, fields[name] || undefined]);
+  const body = { csv_base64: await encodeFile(file), ...Object.fromEntries(options) };
+  return /** @type {Promise<ParsedSchedule>} */ (sendRequest("POST", "/v1/schedule-files", { body })).catch((error) => {
+    throw new FieldError(describeError(error).reason.replace(/the field (\w+)/g,
+      (text, name) => (Object.hasOwn(FILE_FIELD_LABELS, name) ? `"${FILE_FIELD_LABELS[name]}"` : text)));
   });
-  const amended = schedules.find((schedule) => isOpen(schedule) && schedule.reference === reference);
+}
+
+/**
+ * @param {(fields: Record<string, string>, file: ParsedSchedule) => void} onSubmit
+ * @param {string} buttonLabel
+ * @param {Child[]} tradeFields
+ * @returns {HTMLElement}
+ */
+function createFileForm(onSubmit, buttonLabel, ...tradeFields) {
+  const input = createHtml("input", { name: "file", type: "file", accept: ".csv,.tsv,.txt", required: true });
+  /** @type {(name: string, ...options: string[][]) => HTMLElement} */
+  const createOptionSelect = (name, ...options) =>
+    createSelect(FILE_FIELD_LABELS[name], name, [["", "Detect"], ...options]);
+  return createQuantityForm("schedule-form",
+    async (fields) => input.files?.[0] && onSubmit(fields, await parseFile(fields, input.files[0])),
+    createHtml("label", {}, "CSV file", input), ...tradeFields, createPriceInput(),
+    createInput(FILE_FIELD_LABELS.time_zone, { name: "time_zone", placeholder: "America/Chicago" }),
+    createOptionSelect("date_order", ["mdy", "Month first (mdy)"], ["dmy", "Day first (dmy)"]),
+    createInput(FILE_FIELD_LABELS.column, { name: "column", maxlength: 128, placeholder: "Detect" }),
+    createOptionSelect("unit", ...["MW", "kW", "MWh", "kWh"].map((unit) => [unit, unit])),
+    createOptionSelect("decimal_separator", ["point", "Point"], ["comma", "Comma"]),
+    createHtml("button", { class: "primary" }, buttonLabel));
+}
+
+/** @param {string[]} notes @returns {string[]} */
+function formatNotes(notes) {
+  return notes.map((note) => `${formatName(note)}.`);
+}
+
+/** @param {Record<string, string>} fields @param {ParsedSchedule} file @returns {void} */
+function proposeSubmission({ reference, region, price }, { intervals, notes }) {
   proposeChange({
-    ...(amended
-      ? { title: `Replace the rest of schedule #${amended.id}`, method: "PUT", path: `/v1/schedules/${amended.id}` }
-      : { title: `Sell a schedule in ${region || "the whole fleet"}`, method: "POST", path: "/v1/schedules" }),
+    title: `Sell a schedule in ${region || "the whole fleet"}`, method: "POST", path: "/v1/schedules",
     body: { reference, region, intervals, price_per_mwh: price ? Number(price) : undefined },
+    details: [`Trade ${reference}${price && `, at ${price} per MWh`}.`, ...formatNotes(notes)],
+  });
+}
+
+/** @param {ScheduleInterval[]} intervals @returns {string} */
+function describeIntervals(intervals) {
+  /** @type {(sign: number) => string} */
+  const formatSum = (sign) => formatEnergy(intervals.reduce((sum, { start, end, power_w: power }) =>
+    sum + (Math.max(sign * power, 0) * (Date.parse(end) - Date.parse(start))) / HOUR_MS, 0));
+  return `${formatDateTime(intervals[0].start)} to ${formatDateTime(intervals[intervals.length - 1].end)} UTC, `
+    + `${formatSum(1)} of discharge and ${formatSum(-1)} of charge`;
+}
+
+/** @param {Schedule} schedule Open. @param {string} price @param {ParsedSchedule} file @returns {void} */
+function proposeAmendment(schedule, price, { intervals, notes }) {
+  const { id, reference, region, price_per_mwh: oldPrice, intervals: oldIntervals = [] } = schedule;
+  proposeChange({
+    title: `Replace the rest of schedule #${id}`, method: "PUT", path: `/v1/schedules/${id}`,
+    body: { intervals, price_per_mwh: price ? Number(price) : undefined },
     details: [
-      `Trade ${reference}${price && `, at ${price} per MWh`}.`, ...notes.map((note) => `${formatName(note)}.`),
+      `Trade ${reference} in ${region ?? "the whole fleet"}.`,
+      `Sold so far: ${describeIntervals(oldIntervals)}.`, `New file: ${describeIntervals(intervals)}.`,
+      price && `The price per MWh changes from ${oldPrice ?? "none"} to ${price}.`, ...formatNotes(notes),
     ],
+    warnings: ["Whatever was sold for the future and is not in this file will not be delivered."],
   });
 }
 
 /** @param {Schedule} schedule @returns {boolean} */
-function isOpen({ state }) {
+export function isOpen({ state }) {
   return state === "accepted" || state === "active";
 }
 
-/** @param {FleetStatus} status @param {() => Schedule[]} listSchedules @returns {HTMLElement} */
-export function createScheduleForm(status, listSchedules) {
-  const input = createHtml("input", { name: "file", type: "file", accept: ".csv,.tsv,.txt", required: true });
-  return createQuantityForm("schedule-form",
-    async (fields) => input.files?.[0] && proposeSchedule(fields, input.files[0], listSchedules()),
-    createHtml("label", {}, "CSV file", input),
-    createInput("Trade reference", { name: "reference", maxlength: 128, required: true }),
-    createRegionSelect(status),
-    createPriceInput(),
-    createInput("Time zone of the file", { name: "time_zone", placeholder: "America/Chicago" }),
-    createSelect("Dates", "date_order", [["", "Detect"], ["mdy", "Month first"], ["dmy", "Day first"]]),
-    createHtml("button", { class: "primary" }, "Submit schedule"));
+/** @param {FleetStatus} status @returns {HTMLElement} */
+export function createSubmissionCard(status) {
+  return createCard("New schedule", createNote("To amend a schedule, open it in the table"),
+    createFileForm(proposeSubmission, "Submit schedule",
+      createInput("Trade reference", { name: "reference", maxlength: 128, required: true }),
+      createRegionSelect(status)));
+}
+
+/** @param {import("./api.js").Resource<Schedule>} schedule @returns {HTMLElement} */
+export function createAmendmentCard(schedule) {
+  return createCard("Amend this schedule", createNote("The file replaces all of the rest"),
+    createFileForm(({ price }, file) => schedule.value && proposeAmendment(schedule.value, price, file),
+      "Amend schedule"));
 }
 
 /** @param {Schedule} schedule @returns {void} */
@@ -80,7 +143,8 @@ export function createScheduleTable(schedules, source) {
     ["Charge", (schedule) => formatEnergy(schedule.charge_wh), "number"],
     ["Price per MWh", (schedule) => schedule.price_per_mwh?.toFixed(2), "number"],
     ["Actor", (schedule) => schedule.actor],
-    ["", (schedule) => isOpen(schedule) && createButton("Withdraw", () => proposeWithdrawal(schedule)), "number"],
+    ["", (schedule) => isOpen(schedule) && isPermitted("withdraw-schedule")
+      && createButton("Withdraw", () => proposeWithdrawal(schedule)), "number"],
   ]);
 }
 

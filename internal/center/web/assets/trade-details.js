@@ -3,14 +3,15 @@
 import { buildPath, Resource } from "./api.js";
 import { createChart } from "./chart.js";
 import { createHtml, updateChildren } from "./dom.js";
-import { formatDateTime, formatEnergy, formatInteger, formatPower } from "./format.js";
+import { formatDateTime, formatEnergy, formatInteger, formatPower, HOUR_MS } from "./format.js";
 import {
   createBadge, createCard, createErrorBanner, createGroup, createNote, createTable,
 } from "./widgets.js";
 
 export const REFRESH_INTERVAL_MS = 30_000;
 const MAX_ROW_COUNT = 100;
-const HOUR_MS = 3_600_000;
+/** The length of an interval in the table, the chart and the CSV file. */
+export const INTERVAL_MINUTES = "5";
 
 /** @param {SettlementRow} row @returns {HTMLElement} */
 function createStatusCell({ status, missing_site_count: missingCount, lacks_price: lacksPrice }) {
@@ -66,7 +67,7 @@ function listPowerSamples(rows) {
 export function createTradeDetails(query, options, createDownloadButton) {
   /** @type {Resource<SettlementReport>} */
   const intervals = new Resource(
-    () => buildPath("/v1/settlement", { ...query, by: "interval", interval_minutes: "5" }), options);
+    () => buildPath("/v1/settlement", { ...query, by: "interval", interval_minutes: INTERVAL_MINUTES }), options);
   /** @type {Resource<SettlementReport>} */
   const sites = new Resource(() => buildPath("/v1/settlement", { ...query, by: "site" }), {
     ...options,

@@ -2,6 +2,7 @@
 
 import { createHtml, createSvg } from "./dom.js";
 import { formatName } from "./format.js";
+import { isPermitted } from "./permissions.js";
 
 /** @typedef {"good" | "warning" | "critical" | "neutral"} Severity */
 
@@ -11,7 +12,7 @@ const SEVERITY_BY_STATE = {
   silent: "warning", pending: "warning", unknown: "warning", unmet: "warning", warning: "warning",
   unobserved: "warning", met_while_observed: "warning", partly_superseded: "warning",
   pending_floor: "warning", out_of_contact: "warning", fallback: "warning", islanded: "warning",
-  complete: "good", incomplete: "warning", not_met: "critical",
+  draining: "warning", late: "warning", complete: "good", incomplete: "warning", not_met: "critical",
   below_floor: "critical", device_fault: "critical",
   expired: "critical", refused: "critical", unreachable: "critical", deficit: "critical", critical: "critical", disconnected: "critical",
 };
@@ -87,9 +88,17 @@ export function createTable(rows, emptyText, columns) {
         createHtml("td", { class: className, "data-heading": heading }, getCell(row) ?? "–")))))));
 }
 
+/**
+ * Returns a link to a page that needs operationId, or plain text if that is not permitted.
+ * @param {string} operationId @param {string} href @param {string} text @returns {HTMLElement}
+ */
+export function createPageLink(operationId, href, text) {
+  return isPermitted(operationId) ? createHtml("a", { href }, text) : createHtml("span", {}, text);
+}
+
 /** @param {string} siteId @returns {HTMLElement} */
 export function createSiteLink(siteId) {
-  return createHtml("a", { href: `#/sites/detail?${new URLSearchParams({ id: siteId })}` }, siteId);
+  return createPageLink("get-site", `#/sites/detail?${new URLSearchParams({ id: siteId })}`, siteId);
 }
 
 /** @param {string} label @param {import("./dom.js").Attributes} attributes @returns {HTMLElement} */

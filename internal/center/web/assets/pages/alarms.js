@@ -1,9 +1,12 @@
 // The active alarms, their acknowledgement and their history.
 
+import { Resource } from "../api.js";
 import { proposeChange } from "../change.js";
+import { createClockStepCard } from "../clock-step.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { formatDateTime, formatInteger, formatName } from "../format.js";
 import { createPeriodFields, createSearchField, Pager } from "../pager.js";
+import { isPermitted } from "../permissions.js";
 import { createCoverage, formatSiteCoverage } from "../readings.js";
 import {
   createBadge, createButton, createCard, createErrorBanner, createForm, createGroup, createInput, createNote,
@@ -18,6 +21,12 @@ function createScope({ regions, node_ids: nodeIds, site_ids: siteIds = [], site_
       siteCount > siteIds.length && `and ${formatInteger(siteCount - siteIds.length)} more`,
       regions && `in ${regions.join(", ")}`, nodeIds && `Node ${nodeIds.join(", ")}`,
     ].map((text) => text && createHtml("span", {}, text)));
+}
+
+/** @param {Alarm} alarm @returns {Child} */
+function createMessageCell({ message, revisions = [] }) {
+  return createHtml("div", {}, message,
+    ...revisions.map((revision) => createNote(`${formatDateTime(revision.time)}: ${revision.message}`)));
 }
 
 /** @param {Alarm} alarm @returns {Child} */
@@ -43,7 +52,7 @@ function createAcknowledgeButton(alarm, noteForm) {
 const COLUMNS = [
   ["Severity", (alarm) => createBadge(alarm.severity)],
   ["Alarm", (alarm) => formatName(alarm.name)],
-  ["Message", (alarm) => alarm.message, "wrap"],
+  ["Message", createMessageCell, "wrap"],
   ["Scope", createScope, "wrap"],
   ["ID", ({ id }) => (id ? `#${id}` : undefined)],
   ["Start", ({ start }) => start && formatDateTime(start)],
@@ -53,7 +62,7 @@ const COLUMNS = [
 function createHistory(context) {
   /** @type {Pager<AlarmPage>} */
   const pager = new Pager("/v1/alarm-history", context,
-    createSearchField("Region, site, message or note"), ...createPeriodFields());
+    createSearchField("Alarm, site, message or note"), ...createPeriodFields());
   const table = createGroup("stack");
   return {
     element: createGroup("stack", pager.filter, table),
@@ -71,7 +80,9 @@ function createHistory(context) {
 
 /** @param {PageContext} context @returns {Page} */
 export function createAlarmsPage(context) {
-  const { alarms, isPermitted } = context;
+  const { alarms, signal } = context;
+  /** @type {Resource<CalendarClock>} */
+  const clock = new Resource(() => "/v1/clock", { intervalMs: 2_000, signal });
   const active = createGroup("stack");
   const noteForm = createForm("note-form", () => {},
     createInput("Note for an acknowledgement", { name: "note", maxlength: 200, size: 40 }));
@@ -85,7 +96,8 @@ export function createAlarmsPage(context) {
       noteForm.hidden = !canAcknowledge || !value?.alarms.some((alarm) => !alarm.acknowledgement);
       const coverage = value
         && createNote(`Readings of ${formatSiteCoverage(value.coverage)} · `, createCoverage(value.coverage, alarms));
-      updateChildren(active, createErrorBanner("the alarms", error), createCard("Active alarms", coverage,
+      updateChildren(active, createErrorBanner("the alarms", error), createClockStepCard(clock.value), createCard(
+        "Active alarms", coverage,
         createTable(value?.alarms, error ? "The alarms are unknown" : "No active alarms", [
           ...COLUMNS,
           ["Acknowledged", (alarm) => describeAcknowledgement(alarm)

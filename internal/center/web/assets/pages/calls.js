@@ -4,16 +4,15 @@ import { Resource } from "../api.js";
 import { proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
 import {
-  formatDateTime, formatDuration, formatEnergy, formatExactDuration, formatExactQuantity, formatPower,
+  formatDateTime, formatDuration, formatEnergy, formatExactDuration, formatExactQuantity, formatPower, HOUR_MS,
 } from "../format.js";
+import { isPermitted } from "../permissions.js";
 import { createPriceInput, createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
 import { createCoverage, getCurrentState } from "../readings.js";
 import {
   createBadge, createBanner, createButton, createCard, createErrorBanner, createGroup, createInput, createNote,
   createTable,
 } from "../widgets.js";
-
-const HOUR_MS = 3_600_000;
 
 /** @param {{power_w: number, duration_ms: number}} call @returns {string} */
 function describeCall({ power_w: power, duration_ms: durationMs }) {
@@ -106,11 +105,13 @@ export function createCallsPage({ fleet, signal }) {
   return {
     title: "Standby calls",
     element: createGroup("stack",
-      createHtml("h1", {}, "Standby calls"), createCard("New call", setting, form), progress),
+      createHtml("h1", {}, "Standby calls"),
+      isPermitted("place-standby-call") ? createCard("New call", setting, form) : setting, progress),
     render() {
       const isAllowed = fleet.value.settings.standby_call_in_split;
       updateChildren(setting, `In a split, a call ${isAllowed ? "spends shares in contact" : "gets only free charge"} `,
-        createButton("Change", () => proposeCallInSplit(!fleet.value.settings.standby_call_in_split)));
+        isPermitted("update-settings")
+          && createButton("Change", () => proposeCallInSplit(!fleet.value.settings.standby_call_in_split)));
       updateChildren(progress, createErrorBanner("the standby calls", list.error),
         list.value?.refill && createRefillBanner(list.value.refill),
         createCard("Calls", undefined, createTable(list.value?.calls, "No standby calls", [
@@ -122,7 +123,8 @@ export function createCallsPage({ fleet, signal }) {
           ["Delivered", (call) => formatEnergy(call.delivered_wh), "number"],
           ["Shortfall", (call) => formatEnergy(call.shortfall_wh), "number"],
           ["Details", (call) => createDetailCell(call, list), "wrap"],
-          ["", (call) => isOpen(call) && createButton("End", () => proposeEnd(call)), "number"],
+          ["", (call) => isOpen(call) && isPermitted("end-standby-call")
+            && createButton("End", () => proposeEnd(call)), "number"],
         ])));
     },
   };

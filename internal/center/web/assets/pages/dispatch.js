@@ -6,6 +6,7 @@ import { createHtml, updateChildren } from "../dom.js";
 import { formatEnergy, formatExactQuantity } from "../format.js";
 import { createOrderForm } from "../order-form.js";
 import { createOrderTable } from "../orders.js";
+import { isPermitted } from "../permissions.js";
 import { createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
 import { getCurrentState } from "../readings.js";
 import { createBadge, createButton, createCard, createErrorBanner, createGroup, createNote } from "../widgets.js";
@@ -45,8 +46,9 @@ export function createDispatchPage({ fleet, signal }) {
     title: "Dispatch",
     element: createGroup("stack", createGroup("heading", createHtml("h1", {}, "Dispatch"), createNote("Positive power is discharge")),
       createGroup("columns uneven",
-        createCard("New order", createNote("Replaces the active order of the same scope"), createOrderForm(fleet)),
-        createCard("Standby commitment", commitment, commitmentForm)),
+        isPermitted("place-order")
+          && createCard("New order", createNote("Replaces the active order of the same scope"), createOrderForm(fleet)),
+        createCard("Standby commitment", commitment, isPermitted("update-settings") && commitmentForm)),
       table),
     render() {
       updateChildren(commitment, `${formatEnergy(fleet.value.settings.commitment_wh)} `,

@@ -5,10 +5,13 @@ import { createChart, createWindowSelector, getTimeWindow, MAX_WINDOW_MS } from 
 import { createHtml, updateChildren } from "../dom.js";
 import { formatEnergy, formatInteger, formatPower } from "../format.js";
 import { createOrderTable, describeSilentPower } from "../orders.js";
+import { isPermitted } from "../permissions.js";
 import {
   createEarningsMetric, createStatusAge, createTotalsAge, formatSiteCoverage, formatSum, getCurrentState,
 } from "../readings.js";
-import { createBadge, createBar, createCard, createGroup, createMetric, createNote, createTable } from "../widgets.js";
+import {
+  createBadge, createBar, createCard, createGroup, createMetric, createNote, createPageLink, createTable,
+} from "../widgets.js";
 
 const LEASE_DURATION_MS = 30_000;
 
@@ -66,7 +69,7 @@ function createRegionCard(fleet) {
     ? createNote(createBar(savedCount / totalCount, "good"), `Rebalancing: ${formatInteger(savedCount)} of ${formatInteger(totalCount)} share changes saved`)
     : createNote("No rebalance in progress");
   return createCard("Regions", progress, createTable(fleet.value.regions, "No sites yet", [
-    ["Region", ({ name }) => createHtml("a", { href: buildPath("#/sites", { region: name }) }, name)],
+    ["Region", ({ name }) => createPageLink("list-sites", buildPath("#/sites", { region: name }), name)],
     ["Reachable sites", ({ reachable_count: count, site_count: total }) => createHtml("span", { class: count < total / 2 && "critical" },
       createBar(count / total, count < 0.9 * total ? "warning" : "good"), `${formatInteger(count)} / ${formatInteger(total)}`)],
     ["Enforced", (region) => formatEnergy(region.enforced_reserve_wh), "number"],
@@ -108,8 +111,9 @@ export function createFleetPage({ fleet, cluster, signal }) {
     samples = samples.filter(({ time }) => Date.parse(time) > endMs - MAX_WINDOW_MS && Date.parse(time) < endMs + 5_000).concat(series.samples);
   }
   new Resource(() => buildPath("/v1/fleet/series", { after: samples.at(-1)?.time }), { intervalMs: 1_000, signal, onValue: appendSamples });
-  /** @type {Resource<Earnings>} */
-  const earnings = new Resource(() => "/v1/earnings", { intervalMs: 10_000, signal });
+  /** @type {Resource<Earnings> | undefined} */
+  const earnings = isPermitted("get-earnings")
+    ? new Resource(() => "/v1/earnings", { intervalMs: 10_000, signal }) : undefined;
 
   const charts = [
     createChart("Standby reserve", formatEnergy, (/** @type {FleetSample} */ sample) => sample.time, [
@@ -135,7 +139,7 @@ export function createFleetPage({ fleet, cluster, signal }) {
       for (const chart of charts) chart.render(samples, getTimeWindow(fleet));
       updateChildren(heading, createHtml("h1", {}, "Fleet"),
         createNote(`${formatInteger(status.site_count)} sites · ${formatEnergy(status.capacity_wh)} of capacity`), createWindowSelector(requestRender));
-      updateChildren(metrics, ...createMetrics(fleet), createEarningsMetric(earnings));
+      updateChildren(metrics, ...createMetrics(fleet), earnings && createEarningsMetric(earnings));
       updateChildren(tables, createGroup("columns uneven", createRegionCard(fleet), createReplicaCard(cluster)),
         createCard("Active orders", createHtml("a", { href: "#/dispatch" }, "All orders"),
           createOrderTable(status.orders.filter((order) => order.state === "active"), fleet)));

@@ -4,6 +4,7 @@ import { Resource } from "../api.js";
 import { proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { formatDateTime } from "../format.js";
+import { isPermitted } from "../permissions.js";
 import {
   createBanner, createButton, createCard, createErrorBanner, createForm, createGroup, createInput, createNote,
   createTable,
@@ -13,6 +14,9 @@ import {
  * @typedef {object} OpenAdrSettings
  * @property {string} url
  * @property {string} program_id
+ * @property {string} client_name
+ * @property {string} client_id
+ * @property {string[]} [targets]
  * @property {string} [ca_certificate]
  * @property {number} poll_seconds
  * @property {{payload_type: string, action: string, scale: number}[]} mappings
@@ -28,19 +32,41 @@ const ACTIONS = [
   ["energy_report", "Energy report", "Wh delivered"],
 ];
 
+/** @param {string} text @returns {string[]} */
+function splitList(text) {
+  return text.split(",").map((item) => item.trim()).filter(Boolean);
+}
+
+/**
+ * Shows the saved settings in each field that the user has not edited, so that one change keeps the others.
+ * @param {HTMLFormElement} form @param {OpenAdrSettings} settings @returns {void}
+ */
+function fillForm(form, { url, program_id, client_name, client_id, targets = [], mappings }) {
+  const ignored = mappings.filter(({ action }) => action === "ignore").map((mapping) => mapping.payload_type);
+  /** @type {Record<string, string>} */
+  const values = {
+    ...Object.fromEntries(mappings.flatMap(({ action, payload_type: type, scale }) =>
+      [[action, type], [`${action}_scale`, String(scale)]])),
+    url, program_id, client_name, client_id, targets: targets.join(", "), ignore: ignored.join(", "),
+  };
+  for (const input of form.querySelectorAll("input")) input.defaultValue = values[input.name] ?? "";
+}
+
 /** @param {Record<string, string>} fields @param {OpenAdrSettings} [saved] @returns {void} */
 function proposeSettings(fields, saved) {
   const { url, program_id, client_name, client_id, client_secret } = fields;
   const mappings = ACTIONS.filter(([action]) => fields[action])
-    .map(([action]) => ({ action, payload_type: fields[action], scale: Number(fields[`${action}_scale`]) }));
+    .map(([action]) => ({ action, payload_type: fields[action], scale: Number(fields[`${action}_scale`]) }))
+    .concat(splitList(fields.ignore).map((type) => ({ action: "ignore", payload_type: type, scale: 0 })));
   proposeChange({
     title: `Follow program ${program_id} at ${url}`, method: "PUT", path: PATH,
     body: {
       url, program_id, client_name, client_id, client_secret, mappings,
-      targets: fields.targets.split(",").map((target) => target.trim()).filter(Boolean),
+      targets: splitList(fields.targets),
       poll_seconds: saved?.poll_seconds, ca_certificate: saved?.url === url ? saved.ca_certificate : undefined,
     },
-    details: mappings.map((mapping) => `${mapping.payload_type}: ${mapping.action}, scale ${mapping.scale}`),
+    details: mappings.map((mapping) =>
+      `${mapping.payload_type}: ${mapping.action}${mapping.scale ? `, scale ${mapping.scale}` : ""}`),
     warnings: ["The fleet follows this server's events without confirmation."],
   });
 }
@@ -68,23 +94,26 @@ export function createOpenAdrPage({ signal }) {
       createInput(`${label}: payload type`, { name: action }),
       createInput(`${label}: scale (${unit})`, { name: `${action}_scale`, type: "number", step: "any" }),
     ]),
+    createInput("Ignored payload types, separated by commas", { name: "ignore" }),
     createHtml("button", { class: "primary" }, "Save settings"));
   const summary = createGroup("stack");
   return {
     title: "OpenADR",
     element: createGroup("stack",
-      createHtml("h1", {}, "OpenADR"), summary, createCard("New settings", undefined, form)),
+      createHtml("h1", {}, "OpenADR"), summary,
+      isPermitted("set-openadr") && createCard("New settings", undefined, form)),
     render() {
       const { state, failure, settings, events } = status.value ?? {};
+      if (settings) fillForm(form, settings);
       updateChildren(summary, createErrorBanner("the OpenADR status", status.error),
         failure && createBanner("critical", "The utility's server is not usable", failure),
         state && createNote(`The client is ${state}.`),
         settings && createCard(`Program ${settings.program_id} at ${settings.url}`,
-          createButton("Disable", proposeDisabling),
+          isPermitted("disable-openadr") && createButton("Disable", proposeDisabling),
           createTable(settings.mappings, "No mappings", [
             ["Payload type", (mapping) => mapping.payload_type],
             ["Action", (mapping) => mapping.action],
-            ["Scale", (mapping) => String(mapping.scale), "number"],
+            ["Scale", ({ scale }) => (scale ? String(scale) : undefined), "number"],
           ])),
         settings && createCard("Events", undefined, createTable(events ?? [], "No events", [
           ["Event", (event) => event.id],

@@ -4,6 +4,7 @@ import { Resource } from "../api.js";
 import { proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { formatDateTime, formatExactQuantity, formatInteger } from "../format.js";
+import { isPermitted } from "../permissions.js";
 import { createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
 import { getCurrentState } from "../readings.js";
 import {
@@ -27,8 +28,8 @@ function formatAmount({ reserve_wh: energy = 0, reserve_percent: percent }) {
   return percent ? `${percent}%` : formatExactQuantity(energy, "Wh");
 }
 
-/** @param {Record<string, string>} fields @returns {Promise<void>} */
-async function proposeRaise({ region, reserve, ready_by: readyBy, until }) {
+/** @param {Record<string, string>} fields @param {FleetStatus} status @returns {Promise<void>} */
+async function proposeRaise({ region, reserve, ready_by: readyBy, until }, status) {
   const body = {
     ...await parseAmount(reserve), region,
     ready_by: new Date(`${readyBy}Z`).toISOString(), until: new Date(`${until}Z`).toISOString(),
@@ -39,6 +40,10 @@ async function proposeRaise({ region, reserve, ready_by: readyBy, until }) {
     details: [
       `The sites charge by ${formatDateTime(body.ready_by)}. A higher reserve stays as it is.`,
       `The regular reserves return from ${formatDateTime(body.until)}.`,
+    ],
+    warnings: [
+      Date.parse(body.ready_by) <= Date.parse(status.time)
+        && `"Ready by" has passed: it is ${formatDateTime(status.time)} UTC. The sites charge at once, at full power.`,
     ],
   });
 }
@@ -56,7 +61,7 @@ export function createRaisesPage({ fleet, signal }) {
   /** @type {Resource<{raises: ReserveRaise[]}>} */
   const list = new Resource(() => PATH, { intervalMs: 1_000, signal });
   const timeAttributes = { type: "datetime-local", max: "9999-12-31T23:59", required: true };
-  const form = createQuantityForm("raise-form", proposeRaise,
+  const form = createQuantityForm("raise-form", (fields) => proposeRaise(fields, fleet.value),
     createRegionSelect(fleet.value),
     createQuantityInput("Client reserve (kWh)", { name: "reserve", placeholder: "400 or 80%", required: true }),
     createInput("Ready by (UTC)", { name: "ready_by", ...timeAttributes }),
@@ -66,7 +71,8 @@ export function createRaisesPage({ fleet, signal }) {
   return {
     title: "Reserve raises",
     element: createGroup("stack",
-      createHtml("h1", {}, "Reserve raises"), createCard("New temporary raise", undefined, form), progress),
+      createHtml("h1", {}, "Reserve raises"),
+      isPermitted("start-reserve-raise") && createCard("New temporary raise", undefined, form), progress),
     render() {
       updateChildren(progress, createErrorBanner("the raises", list.error),
         createCard("Raises", undefined, createTable(list.value?.raises, "No temporary raises", [
@@ -78,7 +84,8 @@ export function createRaisesPage({ fleet, signal }) {
           ["Until", (raise) => formatDateTime(raise.until)],
           ["Sites", (raise) => formatInteger(raise.site_count), "number"],
           ["Pending", (raise) => formatInteger(raise.pending_count), "number"],
-          ["", (raise) => raise.state !== "ending" && createButton("End", () => proposeEnd(raise)), "number"],
+          ["", (raise) => raise.state !== "ending" && isPermitted("end-reserve-raise")
+            && createButton("End", () => proposeEnd(raise)), "number"],
         ])));
     },
   };

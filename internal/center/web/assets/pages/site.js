@@ -8,6 +8,7 @@ import { createEquipmentBanners, createEquipmentMetrics, getValidLoad } from "..
 import { FloorHistory } from "../floor-history.js";
 import { formatEnergy, formatExactQuantity, formatName, formatPower } from "../format.js";
 import { createMaintenanceCard } from "../maintenance.js";
+import { isPermitted } from "../permissions.js";
 import { createQuantityForm, createQuantityInput, parseQuantity } from "../quantities.js";
 import {
   createEarningsMetric, createFreshness, getCurrentState, getMeasuredReading, getValidCharge,
@@ -102,7 +103,7 @@ function createReserveForm(site) {
 }
 
 /** @param {PageContext} context @returns {Page} */
-export function createSitePage({ clock, isPermitted, signal, query }) {
+export function createSitePage({ clock, fleet, signal, query }) {
   const siteId = query.get("id") ?? "";
   const path = `/v1/sites/${encodeURIComponent(siteId)}`;
   const floorHistory = new FloorHistory();
@@ -117,7 +118,7 @@ export function createSitePage({ clock, isPermitted, signal, query }) {
   /** @type {Resource<Earnings>} */
   const earnings = new Resource(() => buildPath("/v1/earnings", { site_id: siteId }), { intervalMs: 10_000, signal });
 
-  const maintenance = createMaintenanceCard(site, path);
+  const maintenance = createMaintenanceCard(site, path, fleet);
   const charts = [
     createChart("Charge and floors", formatEnergy, (/** @type {Reading} */ reading) => reading.timestamp, [
       { label: "Charge", className: "series-1", getValue: getValidCharge },
@@ -148,7 +149,7 @@ export function createSitePage({ clock, isPermitted, signal, query }) {
       updateChildren(banners, createErrorBanner("the site", site.error) ?? createErrorBanner("the stored readings", readings.error),
         ...createEquipmentBanners(value?.reading));
       if (!value) return;
-      plan.render();
+      if (isPermitted("get-site-plan")) plan.render();
       maintenance.render();
       for (const chart of charts) chart.render(readings.value?.readings ?? [], getTimeWindow(clock));
       updateChildren(metrics, ...createMetrics(value, site), ...createEquipmentMetrics(value, site),

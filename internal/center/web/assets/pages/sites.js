@@ -3,6 +3,7 @@
 import { createHtml, updateChildren } from "../dom.js";
 import { formatEnergy, formatInteger, formatName, formatPower } from "../format.js";
 import { createSearchField, Pager } from "../pager.js";
+import { isPermitted } from "../permissions.js";
 import { createFreshness, getCurrentState, getMeasuredReading, getValidCharge } from "../readings.js";
 import {
   createBadge, createBar, createCard, createErrorBanner, createGroup, createInput, createRegionSelect, createSelect,
@@ -11,7 +12,8 @@ import {
 
 const LEASE_STATES = ["live", "silent", "expired", "none", "retired"];
 const CONDITIONS = [
-  "below_floor", "pending_floor", "out_of_contact", "fallback", "device_fault", "islanded", "out_of_service",
+  "below_floor", "pending_floor", "out_of_contact", "fallback", "device_fault", "islanded", "draining",
+  "out_of_service",
 ];
 const MARGINS_WH = [0, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000];
 const SORT_OPTIONS = [
@@ -20,8 +22,9 @@ const SORT_OPTIONS = [
 ];
 
 /** @param {Site} site @returns {Child} */
-function createChargeCell({ reading, floor_wh: floor, capacity_wh: capacity }) {
+function createChargeCell({ reading, floor_wh: floor, capacity_wh: usableCapacity }) {
   const charge = getValidCharge(reading);
+  const capacity = reading?.installed_capacity_wh ?? usableCapacity;
   if (charge === undefined) return undefined;
   return createHtml("span", {}, createBar(charge / capacity, charge < floor ? "warning" : "good", floor / capacity), formatEnergy(charge));
 }
@@ -30,7 +33,7 @@ function createChargeCell({ reading, floor_wh: floor, capacity_wh: capacity }) {
 export function createSitesPage(context) {
   /** @type {Pager<SitePage>} */
   const pager = new Pager("/v1/sites", context, createSearchField("Part of a site ID"),
-    context.isPermitted("get-fleet-status") && createRegionSelect(context.fleet.value),
+    isPermitted("get-fleet-status") && createRegionSelect(context.fleet.value),
     createStateSelect("Lease", "lease", LEASE_STATES),
     createSelect("Condition", "condition",
       [["", "All sites"], ["any", "Needs attention"], ...CONDITIONS.map((name) => [name, formatName(name)])]),

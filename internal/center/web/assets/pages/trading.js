@@ -5,8 +5,12 @@ import { createCapabilityCard } from "../capability.js";
 import { proposeChange } from "../change.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { formatDateTime, formatExactQuantity, formatPower } from "../format.js";
+import { listLimitWarnings } from "../order-form.js";
+import { isPermitted } from "../permissions.js";
 import { createDirectionSelect, createQuantityForm, createQuantityInput, parsePower } from "../quantities.js";
-import { createIntervalTable, createScheduleForm, createScheduleTable } from "../schedules.js";
+import {
+  createAmendmentCard, createIntervalTable, createScheduleTable, createSubmissionCard, isOpen,
+} from "../schedules.js";
 import { createCard, createErrorBanner, createGroup, createNote, createRegionSelect, createTable } from "../widgets.js";
 
 /** @param {Signal[] | undefined} signals @returns {HTMLElement} */
@@ -21,21 +25,22 @@ function createSignalTable(signals) {
   ]);
 }
 
-/** @param {Record<string, string>} fields @returns {Promise<void>} */
-async function proposeSignal({ signal_mw: power, direction, region }) {
+/** @param {Record<string, string>} fields @param {FleetStatus} status @returns {Promise<void>} */
+async function proposeSignal({ signal_mw: power, direction, region }, status) {
   const body = { power_w: await parsePower(power, direction), region };
   proposeChange({
     title: `Add ${formatExactQuantity(body.power_w, "W")} to the target of ${region || "the whole fleet"} for 10 s`,
-    method: "POST", path: "/v1/signals", body,
+    method: "POST", path: "/v1/signals", body, warnings: listLimitWarnings({ ...body, duration_ms: 0 }, status),
   });
 }
 
-/** @param {FleetStatus} status @returns {HTMLElement} */
-function createSignalCard(status) {
+/** @param {PageContext["fleet"]} fleet @returns {HTMLElement} */
+function createSignalCard(fleet) {
   return createCard("One signal value", createNote("A program sends a continuous signal through the API"),
-    createQuantityForm("signal-form", proposeSignal,
-      createDirectionSelect(), createQuantityInput("Power (MW)", { name: "signal_mw", required: true }),
-      createRegionSelect(status), createHtml("button", {}, "Send value")));
+    createQuantityForm("signal-form", (fields) => proposeSignal(fields, fleet.value),
+      createDirectionSelect(),
+      createQuantityInput("Power (MW)", { name: "signal_mw", placeholder: "0.5 or 500kW", required: true }),
+      createRegionSelect(fleet.value), createHtml("button", {}, "Send value")));
 }
 
 /** @param {PageContext} context @returns {Page} */
@@ -47,16 +52,18 @@ export function createTradingPage({ fleet, signal, query }) {
   const signals = new Resource(() => "/v1/signals", { intervalMs: 1_000, signal });
   /** @type {Resource<Schedule> | undefined} */
   const selected = selectedId
-    ? new Resource(() => `/v1/schedules/${encodeURIComponent(selectedId)}`, { intervalMs: 5_000, signal }) : undefined;
+    ? new Resource(() => `/v1/schedules/${encodeURIComponent(selectedId)}`, { intervalMs: 1_000, signal }) : undefined;
   const tables = createGroup("stack");
+  const amendmentCard = selected && isPermitted("amend-schedule") && createAmendmentCard(selected);
+  const scheduleCard = selected ? amendmentCard : isPermitted("submit-schedule") && createSubmissionCard(fleet.value);
   return {
     title: "Trading",
     element: createGroup("stack",
-      createGroup("heading", createHtml("h1", {}, "Trading"), createNote("Positive power is discharge")),
-      createCard("New schedule", createNote("The reference of an open schedule amends that schedule"),
-        createScheduleForm(fleet.value, () => list.value?.schedules ?? [])),
-      tables, createSignalCard(fleet.value), createCapabilityCard(fleet.value)),
+      createGroup("heading", createHtml("h1", {}, "Trading", selected && `: schedule #${selectedId}`),
+        createNote("Positive power is discharge"), selected && createHtml("a", { href: "#/trading" }, "Back to trading")),
+      scheduleCard, tables, isPermitted("send-signal") && createSignalCard(fleet), createCapabilityCard(fleet.value)),
     render() {
+      if (amendmentCard) amendmentCard.hidden = !selected?.value || !isOpen(selected.value);
       const intervals = selected?.value && (selected.value.intervals ?? []);
       updateChildren(tables,
         createErrorBanner("the schedules and signals", list.error ?? signals.error ?? selected?.error),

@@ -1,0 +1,164 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/importer/siteimport"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// minPlausibleDischarge is a time in which no stationary battery empties at its rated power.
+const minPlausibleDischarge = 6 * time.Minute
+
+// plausibilityCheck compares a change with the state before it, and warns of what its sender may not intend.
+type plausibilityCheck func(*round.View) (warnings []string, _ error)
+
+// selectPlausibilityCheck returns nil for a kind of change that has no check.
+func selectPlausibilityCheck(change *fleet.Change) plausibilityCheck {
+	switch {
+	case change.AddSites != nil:
+		return bindCheck(checkNewSites, change.AddSites)
+	case change.EditSite != nil:
+		return bindCheck(checkSiteEdit, change.EditSite)
+	case change.SetSignal != nil:
+		return bindCheck(checkSignalPower, change.SetSignal)
+	case change.StartRaise != nil:
+		return bindCheck(checkRaiseDeadline, change.StartRaise)
+	case change.SetSchedule != nil:
+		return bindCheck(checkRemovedSales, change.SetSchedule)
+	default:
+		return nil
+	}
+}
+
+func bindCheck[Request any](check func(*round.View, Request) ([]string, error), request Request) plausibilityCheck {
+	return func(view *round.View) ([]string, error) { return check(view, request) }
+}
+
+// checkNewSites warns of one site at most, which is enough to show a wrong unit in a whole file.
+func checkNewSites(view *round.View, sites []fleet.SiteDefinition) (warnings []string, _ error) {
+	for _, site := range sites {
+		if err := checkRegionSpelling(view.State, site.Region); err != nil {
+			return nil, err
+		}
+		if len(warnings) == 0 {
+			warnings = appendText(nil, describeImplausiblePower(site.ID, site.Capacity, site.RatedPower))
+		}
+	}
+	return warnings, nil
+}
+
+func checkSiteEdit(view *round.View, edit *fleet.SiteEdit) ([]string, error) {
+	return listEditWarnings(view, edit), checkRegionSpelling(view.State, edit.Region)
+}
+
+func checkRaiseDeadline(view *round.View, request *fleet.RaiseRequest) ([]string, error) {
+	if request.ReadyBy.Time().After(view.Time) {
+		return nil, nil
+	}
+	return []string{fmt.Sprintf("ready_by %s has passed, so the sites charge at once, at full power",
+		request.ReadyBy.FormatRFC3339())}, nil
+}
+
+// checkRegionSpelling refuses a new region that is another spelling of an existing one. No region can be deleted.
+func checkRegionSpelling(state *fleet.State, region string) error {
+	if slices.Contains(state.Regions, region) {
+		return nil
+	}
+	for _, existing := range state.Regions {
+		if siteimport.NormalizeRegion(existing) == siteimport.NormalizeRegion(region) {
+			return newFinalRefusal(client.CodeInvalid,
+				"region %q differs from the existing region %q only in case or trailing punctuation", region, existing)
+		}
+	}
+	return nil
+}
+
+func describeImplausiblePower(siteID string, capacity units.WattHours, power units.Watts) string {
+	if power.KW()*minPlausibleDischarge.Hours() <= capacity.KWh() {
+		return ""
+	}
+	return fmt.Sprintf("site %q: a rated power of %g kW is implausible for a capacity of %g kWh; check the units",
+		siteID, power.KW(), capacity.KWh())
+}
+
+func listEditWarnings(view *round.View, edit *fleet.SiteEdit) (warnings []string) {
+	site, exists := view.State.FindSite(edit.Site)
+	if !exists {
+		return nil
+	}
+	if edit.Region != "" && !slices.Contains(view.State.Regions, edit.Region) {
+		warnings = append(warnings, fmt.Sprintf("region %q is new, and has no other site", edit.Region))
+	}
+	status := &view.Records[site].Status
+	if edit.Capacity != 0 && isMismatch(status.Capacity, edit.Capacity) {
+		warnings = append(warnings,
+			fmt.Sprintf("the battery reports a capacity of %g kWh, not %g kWh", status.Capacity.KWh(), edit.Capacity.KWh()))
+	}
+	if edit.RatedPower != 0 && isMismatch(status.RatedPower, edit.RatedPower) {
+		return append(warnings,
+			fmt.Sprintf("the battery reports a power of %g kW, not %g kW", status.RatedPower.KW(), edit.RatedPower.KW()))
+	}
+	capacity := cmp.Or(edit.Capacity, view.State.Ledger.Rows[site].Capacity)
+	power := cmp.Or(edit.RatedPower, view.State.Sites[site].RatedPower)
+	return appendText(warnings, describeImplausiblePower(edit.Site, capacity, power))
+}
+
+func checkSignalPower(view *round.View, value *fleet.SignalValue) ([]string, error) {
+	state := view.State
+	scope, refusal := state.FindScope(value.Region)
+	var ratedPower units.Watts
+	for site := range state.Sites {
+		row := &state.Ledger.Rows[site]
+		if row.State != escrow.Retired && (scope == dispatch.FleetRegion || scope == row.Region) {
+			ratedPower += state.Sites[site].RatedPower
+		}
+	}
+	if refusal != nil || value.Power.Abs() <= ratedPower {
+		return nil, nil
+	}
+	return []string{fmt.Sprintf("the signal of %g MW exceeds its scope's rated power of %g MW",
+		value.Power.MW(), ratedPower.MW())}, nil
+}
+
+// checkRemovedSales names the sold time that an amendment leaves without an interval.
+func checkRemovedSales(view *round.View, request *fleet.ScheduleRequest) ([]string, error) {
+	if !view.State.Schedules.IsOpen(request.ID) {
+		return nil, nil
+	}
+	var removed []fleet.ScheduleInterval
+	now, kept := fleet.UnixMilli(view.Time.UnixMilli()), request.Intervals
+	for _, sold := range view.State.Schedules.Find(request.ID).Intervals {
+		for sold.Start = max(sold.Start, now); sold.Power != 0 && sold.Start < sold.End; {
+			switch {
+			case len(kept) > 0 && kept[0].End <= sold.Start:
+				kept = kept[1:]
+			case len(kept) > 0 && kept[0].Start <= sold.Start:
+				sold.Start = kept[0].End
+			default:
+				gap := sold
+				if len(kept) > 0 {
+					gap.End = min(gap.End, kept[0].Start)
+				}
+				removed, sold.Start = append(removed, gap), gap.End
+			}
+		}
+	}
+	if len(removed) == 0 {
+		return nil, nil
+	}
+	var energy units.WattHours
+	for _, interval := range removed {
+		energy += max(interval.GetEnergy(), -interval.GetEnergy())
+	}
+	return []string{fmt.Sprintf("the amendment omits %g kWh sold between %s and %s, which will not be delivered",
+		energy.KWh(), removed[0].Start.FormatRFC3339(), removed[len(removed)-1].End.FormatRFC3339())}, nil
+}

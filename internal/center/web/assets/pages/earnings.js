@@ -1,0 +1,52 @@
+// The savings and the trading revenue of a month, open or closed, for each site that the token may read.
+
+import { buildPath, Resource } from "../api.js";
+import { createHtml, updateChildren } from "../dom.js";
+import { Download } from "../download.js";
+import { formatEnergy } from "../format.js";
+import { createMonthForm, describeClosure } from "../month.js";
+import { formatSiteCoverage, formatSum } from "../readings.js";
+import { createRowCard, REFRESH_INTERVAL_MS } from "../trade-details.js";
+import { createBadge, createButton, createErrorBanner, createGroup, createMetric, createSiteLink } from "../widgets.js";
+
+/** @param {Earnings} report @returns {HTMLElement} */
+function createTotals(report) {
+  const { coverage, closure } = report;
+  /** @type {(amount: number) => string} */
+  const formatTotal = (amount) => formatSum((sum) => sum.toFixed(2), amount, coverage.reporting_site_count);
+  return createGroup("metrics",
+    createMetric("Savings", closure ? "closed" : "open", formatTotal(report.savings),
+      coverage.site_count > 0 ? formatSiteCoverage(coverage) : "No tariff or prices", describeClosure(closure)),
+    createMetric("Bills without batteries", undefined, formatTotal(report.bill_without_battery)),
+    createMetric("Bills with batteries", undefined, formatTotal(report.bill_with_battery)),
+    createMetric("Trading revenue", undefined, formatTotal(report.revenue), `${formatEnergy(report.sold_wh)} sold`));
+}
+
+/** @param {PageContext} context @returns {Page} */
+export function createEarningsPage({ clock, signal, query }) {
+  const month = query.get("month") ?? clock.value.time.slice(0, 7);
+  /** @type {Resource<Earnings>} */
+  const report = new Resource(() => buildPath("/v1/earnings", { month, include_sites: "true" }),
+    { intervalMs: REFRESH_INTERVAL_MS, signal });
+  const download = new Download();
+  const saveCsv = () => void download.saveFile(buildPath("/v1/earnings.csv", { month }), `earnings-${month}.csv`);
+  const content = createGroup("stack");
+  return {
+    title: "Earnings",
+    element: createGroup("stack", createHtml("h1", {}, "Earnings"),
+      createMonthForm("#/earnings", { month }, "Month (in each site's time zone)"), content),
+    render() {
+      const { value, error } = report;
+      updateChildren(content, createErrorBanner("the earnings", error ?? download.error), value && createTotals(value),
+        createRowCard("Sites", createButton("Download CSV", saveCsv), value && (value.sites ?? []), [
+          ["Site", (site) => createSiteLink(site.site_id)],
+          ["Region", (site) => site.region],
+          ["Tariff", (site) => site.tariff],
+          ["Savings", (site) => site.savings.toFixed(2), "number"],
+          ["Trading revenue", (site) => site.revenue.toFixed(2), "number"],
+          ["Sold", (site) => formatEnergy(site.sold_wh), "number"],
+          ["Readings", (site) => createBadge(site.complete ? "complete" : "incomplete")],
+        ]));
+    },
+  };
+}
