@@ -58,8 +58,8 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	if len(o.batteryEvents) > o.batteryEventCount {
 		o.batteryEventAt = now
 	}
-	o.measureRange(&state, battery)
 	o.measureSilence(&state)
+	o.measureRange(&state, battery)
 	o.states.setValue(now, state)
 	o.previous, o.batteryEventCount = state, len(o.batteryEvents)
 	if o.isRetired || o.isOutOfService() || battery.IsFailed || battery.IsIslanded ||
@@ -97,7 +97,8 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 	if limit := o.getExportLimit(); limit.IsSet {
 		state.Range = state.Range.LimitExport(o.load, limit.Power)
 	}
-	if envelope := o.controller.envelope; envelope != nil && envelope.Meter.Demand.IsSet {
+	// In contact, an order outranks a demand limit (D1).
+	if envelope := o.controller.envelope; envelope != nil && envelope.Meter.Demand.IsSet && state.SilentSince != 0 {
 		state.Range = state.Range.LimitImport(o.load, envelope.Meter.Demand.Power)
 	}
 }

@@ -117,7 +117,7 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 	result.MustCharge = battery.HeadroomWh < 0 && part.power < 0
 	result.Range = battery.ComputeRange()
 	result.DeliverableWh, result.FreeCapacityWh = c.efficiency*battery.HeadroomWh, battery.FreeCapacityWh
-	if current.HasImportLimit {
+	if current.HasImportLimit && result.SilentSince != 0 { // In contact, an order outranks a demand limit (D1).
 		result.Range = result.Range.LimitImport(c.findHighestLoad(t), current.ImportLimit)
 	}
 	return result
