@@ -100,9 +100,11 @@ func settlePeriod(
 ) []units.WattHours {
 	metered := make([]units.WattHours, len(regions))
 	for index, region := range regions {
+		var energyWh float64
 		for part, power := range region.IteratePower(window) {
-			metered[index] += power.For(part.End.Sub(part.Start))
+			energyWh += float64(power) * part.End.Sub(part.Start).Hours()
 		}
+		metered[index] = units.WattHours(math.Round(energyWh))
 	}
 	energies, settled := make([]units.WattHours, len(trades)), make([]units.WattHours, len(regions))
 	for index, metering := range settlement.AttributeEnergy(trades, period, metered) {

@@ -41,11 +41,12 @@ func (l *timeline[T]) getValue(t units.Instant) (value T) {
 
 // trackingRecorder samples a simulation for package tracking. It changes nothing and draws no random number.
 type trackingRecorder struct {
-	sim                       *simulation
-	center                    centerObserver
-	calendar                  calendarObserver
-	sites                     []*siteObserver
-	lacksQuorum, lacksReserve timeline[bool]
+	sim         *simulation
+	center      centerObserver
+	calendar    calendarObserver
+	sites       []*siteObserver
+	lacksQuorum timeline[bool]
+	spareEnergy timeline[float64]
 }
 
 func (s *simulation) startTracking() *trackingRecorder {
@@ -66,7 +67,7 @@ func (r *trackingRecorder) takeSample() {
 		reserveWh += site.takeSample()
 	}
 	r.lacksQuorum.setValue(s.now, r.center.lacksQuorum())
-	r.lacksReserve.setValue(s.now, reserveWh < float64(s.reserve.published.Policy.Commitment))
+	r.spareEnergy.setValue(s.now, reserveWh-float64(s.reserve.published.Policy.GetCommitment()))
 	s.scheduleAfter(nil, trackingInterval, r.takeSample)
 }
 
@@ -76,7 +77,7 @@ func (r *trackingRecorder) checkTracking() (*tracking.Fleet, *tracking.Result) {
 	fleet := tracking.Fleet{
 		End: s.now, ResponseTime: responseTime, RoundTrip: roundTrip, OnsetError: trackingInterval,
 		HasPlans:    s.counts["plans set"] > 0,
-		LacksQuorum: r.lacksQuorum.getValue, LacksReserve: r.lacksReserve.getValue,
+		LacksQuorum: r.lacksQuorum.getValue, GetSpareEnergy: r.spareEnergy.getValue,
 	}
 	for _, site := range r.sites {
 		fleet.Sites = append(fleet.Sites, tracking.Site{Region: site.definition.Region, GetState: site.states.getValue})

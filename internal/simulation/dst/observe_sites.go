@@ -62,11 +62,13 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	o.measureRange(&state, battery)
 	o.states.setValue(now, state)
 	o.previous, o.batteryEventCount = state, len(o.batteryEvents)
-	if o.isRetired || o.isOutOfService() || battery.IsFailed || battery.IsIslanded ||
+	if !o.isRegistered() || o.isRetired || o.isOutOfService() || battery.IsFailed || battery.IsIslanded ||
 		now < o.distrustedUntil || !state.IsLeased && state.SilentSince != 0 {
 		return 0
 	}
-	return minEfficiency * max(0, o.computeHeadroom(battery, 0))
+	// What one command can still discharge does not count (E1).
+	outstandingWh := float64(o.definition.RatedPower.For(commandTimeout)) / minEfficiency
+	return o.computeDeliverable(max(0, o.computeHeadroom(battery, 0)-outstandingWh))
 }
 
 // computeHeadroom returns the charge that the site could discharge if it had the given share.

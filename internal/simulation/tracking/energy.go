@@ -2,6 +2,7 @@ package tracking
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -75,13 +76,18 @@ func (f *Fleet) lacksEnergy(scope *Scope, t units.Instant, sign direction, lowes
 		var hours float64
 		for index, next := range blocks {
 			hours += next.duration.Hours()
-			suppliesWh[index] += max(min(float64(power)*hours, energyWh), 0)
+			// A site below its floor takes the missing energy from the others.
+			suppliesWh[index] += min(float64(power)*hours, energyWh)
 		}
 	}
 	var neededWh float64
+	spareWh := math.Inf(1)
+	if sign > 0 {
+		spareWh = f.GetSpareEnergy(t)
+	}
 	for index, next := range blocks {
 		neededWh += float64(next.power) * next.duration.Hours()
-		if neededWh >= SellableFraction*suppliesWh[index] {
+		if neededWh >= SellableFraction*min(suppliesWh[index], spareWh) {
 			return true
 		}
 	}
@@ -89,8 +95,8 @@ func (f *Fleet) lacksEnergy(scope *Scope, t units.Instant, sign direction, lowes
 }
 
 // computeWithheldPower bounds the error at t that D1 requires of scope: a sale keeps its energy from orders and
-// signals, and a call keeps its energy from all three.
-func (f *Fleet) computeWithheldPower(scope *Scope, t units.Instant) (withheld PowerRange) {
+// signals, and a call keeps its energy from all three. Neither gives any to offset recharge.
+func (f *Fleet) computeWithheldPower(scope *Scope, t units.Instant, recharge units.Watts) (withheld PowerRange) {
 	isClaimed := func(sign direction, lowestKind ClaimKind) bool {
 		return slices.ContainsFunc(f.Scopes, func(other *Scope) bool {
 			return (scope.includes(other.Region) || other.includes(scope.Region)) && f.lacksEnergy(other, t, sign, lowestKind)
@@ -99,9 +105,9 @@ func (f *Fleet) computeWithheldPower(scope *Scope, t units.Instant) (withheld Po
 	sums := f.getRequested(t).sumByKind(scope.index)
 	unsold := sums[Order].add(sums[Signal])
 	if isClaimed(1, Call) {
-		withheld.Low = -unsold.High - sums[Sale].High
-	} else if unsold.High > 0 && isClaimed(1, Sale) {
-		withheld.Low = -unsold.High
+		withheld.Low = recharge - unsold.High - sums[Sale].High
+	} else if unsold.High > recharge && isClaimed(1, Sale) {
+		withheld.Low = recharge - unsold.High
 	}
 	if unsold.Low < 0 && isClaimed(-1, Sale) {
 		withheld.High = -unsold.Low

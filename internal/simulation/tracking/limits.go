@@ -49,6 +49,8 @@ type limits struct {
 	reachable PowerRange
 	// These bound the errors that silent sites, hidden stops and steps in doubt add to the reachable power.
 	silentError, stopError, doubt PowerRange
+	// recharge is the negative power of the sites that must charge.
+	recharge units.Watts
 	// uncontrolledFall is how far power can have just fallen at sites that do not follow the center.
 	uncontrolledFall           units.Watts
 	hasLapsedLease, hasContact bool
@@ -63,6 +65,7 @@ func (l *limits) add(other limits) {
 	l.silentError = l.silentError.add(other.silentError)
 	l.stopError = l.stopError.add(other.stopError)
 	l.doubt = l.doubt.add(other.doubt)
+	l.recharge += other.recharge
 	l.uncontrolledFall += other.uncontrolledFall
 	l.hasLapsedLease = l.hasLapsedLease || other.hasLapsedLease
 	l.hasContact = l.hasContact || other.hasContact
@@ -155,7 +158,9 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 	if state.IsLeased || state.HasLapsedInOutage {
 		l.feasible = state.Range.include(state.Power)
 	}
-	if !state.MustCharge {
+	if state.MustCharge {
+		l.recharge = state.Power
+	} else {
 		l.permitted = l.feasible
 	}
 	l.reachable = l.permitted
@@ -200,8 +205,9 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 		}
 		l.doubt = PowerRange{-step, step}
 	}
-	if state.MustCharge && (state.Base > before.Base || !before.MustCharge && before.Range == PowerRange{}) {
-		// The site charges for a floor of its own that it learned of, or that returned with the grid, in the silence.
+	if state.MustCharge && (state.Base > before.Base || !state.IsLeased || before.Range == PowerRange{}) {
+		// The site charges for a floor of its own that the center cannot know of: one that it heard of in the silence, or
+		// that it found after its lease or on the return of the grid.
 		l.silentError.Low += state.Power - max(0, assigned.High)
 	}
 	l.hasLapsedLease = state.HasLapsedInOutage || !isNew && !state.IsLeased

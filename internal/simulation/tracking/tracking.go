@@ -45,8 +45,9 @@ type Fleet struct {
 	HasPlans bool
 	// LacksQuorum reports whether the run's faults prevent a quorum at a time.
 	LacksQuorum func(units.Instant) bool
-	// LacksReserve reports whether the commitment can be restored only by charging at a time.
-	LacksReserve func(units.Instant) bool
+	// GetSpareEnergy returns the Wh that the sites in reach could deliver at a time beyond the commitment, as lowered by
+	// running calls. It is negative if only charging can restore the commitment.
+	GetSpareEnergy func(units.Instant) float64
 
 	claims []Claim
 }

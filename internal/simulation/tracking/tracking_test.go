@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -35,7 +36,8 @@ func newFleet(orders []Claim, steps ...[2]float64) *Fleet {
 	returnFalse := func(units.Instant) bool { return false }
 	fleet := &Fleet{
 		End: getInstant(21), Scopes: []*Scope{scope}, Sites: []Site{{Region: "north", GetState: getState}},
-		ResponseTime: 100 * time.Millisecond, LacksQuorum: returnFalse, LacksReserve: returnFalse,
+		ResponseTime: 100 * time.Millisecond, LacksQuorum: returnFalse,
+		GetSpareEnergy: func(units.Instant) float64 { return math.Inf(1) },
 	}
 	fleet.SetClaims(orders)
 	return fleet

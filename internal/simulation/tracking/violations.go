@@ -98,10 +98,10 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 	if reason := f.explainBySilence(scope, s, target, l); reason != "" {
 		return reason
 	}
-	if s.power < target.Low && (f.LacksReserve(t) || f.LacksReserve(t.Add(-MaxOffTarget))) {
+	if s.power < target.Low && min(f.GetSpareEnergy(t), f.GetSpareEnergy(t.Add(-MaxOffTarget))) < 0 {
 		return Commitment
 	}
-	if withheld := f.computeWithheldPower(scope, t); withheld != (PowerRange{}) {
+	if withheld := f.computeWithheldPower(scope, t, l.recharge); withheld != (PowerRange{}) {
 		reduced := target.add(withheld)
 		if s.isBetween(scope, reduced, l.permitted, PowerRange{}) || f.explainBySilence(scope, s, reduced, l) != "" {
 			return HigherClaim
@@ -122,9 +122,11 @@ func (f *Fleet) explainBySilence(scope *Scope, s *span, target PowerRange, l lim
 		return ""
 	}
 	reason := f.getSilenceReason(l, s.Start)
-	if !l.hasContact {
-		knownUntil := l.silentSince.Add(-f.ResponseTime)
-		target = target.cover(f.listPossibleTargets(scope, s.Start, knownUntil).getHull())
+	knownUntil := l.silentSince.Add(-f.ResponseTime)
+	// Sites that may know of no target are free to follow a plan, or to charge for a share.
+	if known := f.listPossibleTargets(scope, s.Start, knownUntil); !l.hasContact &&
+		(!known.mayBeIdle || s.period.target.Kind == Ending) {
+		target = target.cover(known.getHull())
 		// An error that the center had yet to correct lasts through the silence.
 		lastTarget, lastPower := scope.FindTarget(l.silentSince-1).getRange(), scope.getPower(l.silentSince-1)
 		target = target.add(newPoint(lastPower - lastTarget.clamp(lastPower)).include(0))

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -141,9 +142,9 @@ func (a *analysis) listOutageLapses(s *site) (lapses intervalSet) {
 	return lapses
 }
 
-// lacksReserve reports whether all charge above the bases, at the sites that hold a lease or could get one, is less
-// than the commitment. After an outage of the center, sites first have one lease period to return (D1).
-func (a *analysis) lacksReserve(t units.Instant) bool {
+// computeSpareEnergy returns how much of the charge above the bases, at the sites that hold a lease or could get one,
+// the commitment does not need. After an outage of the center, sites first have one lease period to return (D1).
+func (a *analysis) computeSpareEnergy(t units.Instant) float64 {
 	now := interval{t, t}
 	var availableWh float64
 	hasAbsentSite := false
@@ -154,12 +155,15 @@ func (a *analysis) lacksReserve(t units.Instant) bool {
 			availableWh += max(0, s.getCharge(t)-current.getShareOffset(current.getBase())-s.getRestBand())
 		}
 	}
-	if slices.ContainsFunc(a.calls, func(c call) bool { return c.getSureRun().contains(now) }) {
-		return false // A standby call is running, and has lowered the commitment.
-	}
 	if hasAbsentSite && a.quorumLosses.overlaps(now.extendBack(leaseDuration-electionTime)) {
-		return false
+		return math.Inf(1)
 	}
 	_, commitment := a.commitment.getRange(now, nil)
-	return availableWh < a.addLosses(float64(commitment))
+	requiredWh := float64(commitment)
+	for _, c := range a.calls {
+		if c.getSureRun().contains(now) {
+			requiredWh -= c.getEnergy()
+		}
+	}
+	return availableWh/a.addLosses(1) - max(requiredWh, 0)
 }

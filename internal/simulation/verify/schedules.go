@@ -78,7 +78,7 @@ func (a *analysis) isSurelyDeliverable(r request) bool {
 			other.getExpiry(other.Order).end > r.SentAt
 		return isOpen && other.Outcome != history.Refused && other.SentAt < r.repliedAt
 	}
-	if a.run.HasPlans || a.lacksReserve(r.SentAt) || slices.ContainsFunc(a.requests, mayCompete) {
+	if a.run.HasPlans || a.computeSpareEnergy(r.SentAt) < 0 || slices.ContainsFunc(a.requests, mayCompete) {
 		return false
 	}
 	for _, sign := range []float64{1, -1} {

@@ -85,13 +85,13 @@ func (i interval) export() tracking.Interval { return tracking.Interval{Start: i
 // buildFleet translates the history for package tracking.
 func (a *analysis) buildFleet() *tracking.Fleet {
 	fleet := &tracking.Fleet{
-		End:          a.run.SettledAt,
-		ResponseTime: processingTime + 2*(a.run.RoundTrip+a.maxClockError),
-		RoundTrip:    processingTime + a.run.RoundTrip + 2*a.maxClockError,
-		OnsetError:   schedulingSlack + a.run.RoundTrip/2 + 2*time.Duration(a.getFaultMargin()),
-		HasPlans:     a.run.HasPlans,
-		LacksQuorum:  func(t units.Instant) bool { return a.quorumLosses.overlaps(interval{t, t}) },
-		LacksReserve: a.lacksReserve,
+		End:            a.run.SettledAt,
+		ResponseTime:   processingTime + 2*(a.run.RoundTrip+a.maxClockError),
+		RoundTrip:      processingTime + a.run.RoundTrip + 2*a.maxClockError,
+		OnsetError:     schedulingSlack + a.run.RoundTrip/2 + 2*time.Duration(a.getFaultMargin()),
+		HasPlans:       a.run.HasPlans,
+		LacksQuorum:    func(t units.Instant) bool { return a.quorumLosses.overlaps(interval{t, t}) },
+		GetSpareEnergy: a.computeSpareEnergy,
 	}
 	for _, s := range a.sites {
 		fleet.Sites = append(fleet.Sites, tracking.Site{Region: s.Region, GetState: a.newCapability(s).getState})
