@@ -38,6 +38,9 @@ func (f *Fleet) listFutureBlocks(scope *Scope, t units.Instant, sign direction, 
 	for index := range f.claims {
 		claim := &f.claims[index]
 		power, end := units.Watts(sign)*claim.Power, min(claim.End.End, max(claim.End.Start, t).Add(leaseDuration))
+		if claim.Kind == Call && t >= claim.End.Start && f.hasCallBehind(t) {
+			end = end.Add(GetMaxCallOverrun(claim.End.Start.Sub(claim.Start.Start)))
+		}
 		isOpen := claim.Request.Start <= t && !claim.isVoid(t) && !claim.isCancelledBy(t) && end > t
 		if claim.Kind >= lowestKind && isOpen && power > 0 && scope.includes(claim.Region) {
 			changes = append(changes, Step{max(claim.Start.Start, t), power}, Step{end, -power})
@@ -94,9 +97,9 @@ func (f *Fleet) lacksEnergy(scope *Scope, t units.Instant, sign direction, lowes
 	return false
 }
 
-// computeWithheldPower bounds the error at t that D1 requires of scope: a sale keeps its energy from orders and
-// signals, and a call keeps its energy from all three. Neither gives any to offset recharge.
-func (f *Fleet) computeWithheldPower(scope *Scope, t units.Instant, recharge units.Watts) (withheld PowerRange) {
+// boundFirmPower returns target, extended to the power that is left once lower claims have yielded their energy at t
+// (D1). A sale keeps its energy from orders and signals, and a call from all three. Neither gives any to offset recharge.
+func (f *Fleet) boundFirmPower(scope *Scope, t units.Instant, target PowerRange, recharge units.Watts) PowerRange {
 	isClaimed := func(sign direction, lowestKind ClaimKind) bool {
 		return slices.ContainsFunc(f.Scopes, func(other *Scope) bool {
 			return (scope.includes(other.Region) || other.includes(scope.Region)) && f.lacksEnergy(other, t, sign, lowestKind)
@@ -104,15 +107,31 @@ func (f *Fleet) computeWithheldPower(scope *Scope, t units.Instant, recharge uni
 	}
 	sums := f.getRequested(t).sumByKind(scope.index)
 	unsold := sums[Order].add(sums[Signal])
-	if isClaimed(1, Call) {
-		withheld.Low = recharge - unsold.High - sums[Sale].High
-	} else if unsold.High > recharge && isClaimed(1, Sale) {
-		withheld.Low = recharge - unsold.High
+	firm := newPoint(sums[Call].High + sums[Sale].Low + sums[Sale].High).add(scope.FindTarget(t).addition)
+	lowest, highest := firm.Low+unsold.Low+recharge, firm.High+unsold.High
+	switch {
+	case isClaimed(1, Call):
+		target = target.include(min(lowest-sums[Sale].High, target.Low+recharge))
+	case isClaimed(1, Sale):
+		target = target.include(min(lowest, target.Low+recharge))
 	}
-	if unsold.Low < 0 && isClaimed(-1, Sale) {
-		withheld.High = -unsold.Low
+	if highest > target.High && isClaimed(-1, Sale) {
+		target = target.include(highest)
 	}
-	return withheld
+	return target
+}
+
+// isNeededByFleet reports whether s, of a region, is off target toward a call or a sale of the fleet that outranks the
+// region's claims (D1), and that the other sites cannot meet.
+func (f *Fleet) isNeededByFleet(scope *Scope, s *span) bool {
+	t, fleet, p := s.Start, f.Scopes[fleetIndex], f.getRequested(s.Start)
+	hasSale := !p[fleetIndex][Sale].mayBeIdle && p[fleetIndex][Order].mayBeIdle
+	if scope == fleet || p[fleetIndex][Call].mayBeIdle && (!hasSale || p.sumByKind(scope.index)[Sale] != PowerRange{}) {
+		return false
+	}
+	target, l := fleet.FindTarget(t).Power, f.computeLimits(fleet, t, f.findTargetAge(fleet, t, t))
+	missing := newPoint(target - l.reachable.clamp(target)).include(0)
+	return missing.getDistance(-s.getShortfall()) <= fleet.getTolerance(target)
 }
 
 // hasCallBehind reports whether a call has had less than its energy up to t, and may still make up for that.

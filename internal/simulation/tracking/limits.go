@@ -100,8 +100,19 @@ func (f *Fleet) findTargetAge(scope *Scope, t, knownUntil units.Instant) (age ta
 			}
 		}
 		for _, change := range [...]Interval{claim.Start, claim.End} {
-			if claim.Request.Start < change.Start && change.Start <= t.Add(transitionTime) {
+			// Sites may have been told different times for this change.
+			if change.getDuration() >= transitionTime && claim.Request.Start < change.Start && change.Start <= t {
 				age.scheduledAt = max(age.scheduledAt, min(change.End, t))
+			}
+		}
+	}
+	for _, other := range f.Scopes {
+		if !hasFleetTarget && other.Region != "" && !scope.includes(other.Region) {
+			continue
+		}
+		for _, target := range other.Targets {
+			if target.isKnownInAdvance && target.Start <= t.Add(transitionTime) {
+				age.scheduledAt = max(age.scheduledAt, min(target.Start, t))
 			}
 		}
 	}

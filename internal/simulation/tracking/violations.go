@@ -101,11 +101,13 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 	if s.power < target.Low && min(f.GetSpareEnergy(t), f.GetSpareEnergy(t.Add(-MaxOffTarget))) < 0 {
 		return Commitment
 	}
-	if withheld := f.computeWithheldPower(scope, t, l.recharge); withheld != (PowerRange{}) {
-		reduced := target.add(withheld)
+	if reduced := f.boundFirmPower(scope, t, target, l.recharge); reduced != target {
 		if s.isBetween(scope, reduced, l.permitted, PowerRange{}) || f.explainBySilence(scope, s, reduced, l) != "" {
 			return HigherClaim
 		}
+	}
+	if f.isNeededByFleet(scope, s) {
+		return HigherClaim
 	}
 	if s.power > target.High && f.hasCallBehind(t) {
 		return CallBehind
