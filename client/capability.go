@@ -42,6 +42,7 @@ type FirmPower struct {
 	PeakSafePower Watts   `json:"peak_safe_power_w" doc:"The part that raises no client's demand peak."`
 	Cost          float64 `json:"cost" doc:"Lost savings at power_w, by the plans' marginal costs and demand charges."`
 	Limit         string  `json:"limit" enum:"power,meter,energy,sold"`
+	Binding       *Claim  `json:"binding,omitempty" doc:"The claim behind the limit energy or sold."`
 }
 
 // OrderEstimate is what the reachable sites can deliver of an order.

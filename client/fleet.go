@@ -29,7 +29,7 @@ type Totals struct {
 	ConfirmedReserve WattHours `json:"confirmed_reserve_wh" doc:"Confirmed shares of unexpired sites. Lowerings are checked against it."`
 	LeasedReserve    WattHours `json:"leased_reserve_wh" doc:"Confirmed shares under a live lease."`
 	Charge           WattHours `json:"charge_wh" nullable:"true" doc:"Sum over reachable sites; see coverage."`
-	Tradable         WattHours `json:"tradable_wh" nullable:"true" doc:"Charge above the floors of reachable sites."`
+	Tradable         WattHours `json:"tradable_wh" nullable:"true" doc:"Charge above the floors, less what a call is owed."`
 	Power            Watts     `json:"power_w" nullable:"true" doc:"Sum over reachable sites; see coverage."`
 	Coverage         Coverage  `json:"coverage"`
 
@@ -131,6 +131,8 @@ type FleetStatus struct {
 	Refill           *Refill           `json:"refill,omitempty" doc:"What standby calls have spent of the commitment."`
 	Regions          []Region          `json:"regions"`
 	Orders           []Order           `json:"orders" doc:"Active and scheduled orders."`
+	Claims           []Claim           `json:"claims" doc:"The calls, schedules, orders and signals that apply now."`
+	Target           *Watts            `json:"target_w,omitempty" doc:"The power that they add up to. Absent without any."`
 }
 
 // SiteWeight is an allocation weight. A site with a higher weight gets a larger share. The default is 1.

@@ -17,7 +17,8 @@ type OrderRequest struct {
 	Source   string `json:"source,omitempty" maxLength:"64" doc:"Identifies the sender. An order never replaces one with the same source and a higher sequence."`
 	Sequence uint64 `json:"sequence,omitempty"`
 
-	PricePerMWh *float64 `json:"price_per_mwh,omitempty" minimum:"-1000000" maximum:"1000000"`
+	PricePerMWh     *float64 `json:"price_per_mwh,omitempty" minimum:"-1000000" maximum:"1000000"`
+	TakesSoldEnergy bool     `json:"take_sold_energy,omitempty" doc:"Also spend the energy that open schedules need."`
 }
 
 // OrderState is the stage of an order's life cycle.

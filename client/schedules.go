@@ -49,6 +49,18 @@ type Schedule struct {
 	Charge      WattHours          `json:"charge_wh" doc:"Energy of the intervals with a negative power."`
 	Risk        *ScheduleRisk      `json:"risk,omitempty" doc:"Set while the reachable sites cannot deliver the rest."`
 	Intervals   []ScheduleInterval `json:"intervals,omitempty" doc:"Absent in a list."`
+
+	Displacements []Displacement `json:"displacements,omitempty" doc:"The first 100, past and future."`
+	Displaced     WattHours      `json:"displaced_wh,omitempty" doc:"Sold energy that orders and calls displace."`
+}
+
+// Displacement is a time in which an order or a standby call keeps a schedule from being delivered.
+type Displacement struct {
+	Kind   string    `json:"kind" enum:"order,standby_call"`
+	ID     uint64    `json:"id"`
+	Start  time.Time `json:"start"`
+	End    time.Time `json:"end"`
+	Energy WattHours `json:"energy_wh" doc:"What the schedule has sold in that time, in either direction."`
 }
 
 // ScheduleRisk is the first expected shortfall of a schedule.

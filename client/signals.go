@@ -17,6 +17,8 @@ type SignalValue struct {
 	// Source and Sequence are set by Client.SendSignal if Source is empty.
 	Source   string `json:"source,omitempty" maxLength:"64" doc:"Identifies the sender."`
 	Sequence uint64 `json:"sequence,omitempty" doc:"A value never replaces one of its source with a higher sequence."`
+
+	TakesSoldEnergy bool `json:"take_sold_energy,omitempty" doc:"Also spend the energy that open schedules need."`
 }
 
 // Signal is the newest value of a scope's regulation signal.

@@ -15,17 +15,27 @@ func newCapabilityCommand() *cobra.Command {
 		Use: "capability", Short: "Show the firm power that can be sold in a future window", Args: cobra.NoArgs,
 		Example: "  zephra capability --from +20h --to +24h --power 5MW",
 	}
-	var query client.CapabilityQuery
+	query := addWindowFlags(command)
+	addFlag(command, &query.Power, parsePower, "power", "also show how long this `power` can be sold")
+	getCapability := func(ctx context.Context, api *client.Client, _ []string) (client.Capability, error) {
+		return api.GetCapability(ctx, *query)
+	}
+	return bindQuery(command, writeCapability, getCapability)
+}
+
+// addWindowFlags adds the flags that select a future window of a scope, and returns the query that they set.
+func addWindowFlags(command *cobra.Command) *client.CapabilityQuery {
+	query := &client.CapabilityQuery{}
 	addFlag(command, &query.From, parseTime, "from",
 		"start `time`, in RFC 3339 or relative such as +1h; the next interval by default")
 	addFlag(command, &query.To, parseTime, "to", "end `time`; 24 hours after --from by default")
-	addFlag(command, &query.Power, parsePower, "power", "also show how long this `power` can be sold")
 	addRegionFlag(command, &query.Region)
 	command.Flags().IntVar(&query.IntervalMinutes, "interval-minutes", 15, "length of each interval")
-	getCapability := func(ctx context.Context, api *client.Client, _ []string) (client.Capability, error) {
-		return api.GetCapability(ctx, query)
-	}
-	return bindQuery(command, writeCapability, getCapability)
+	return query
+}
+
+func addSoldEnergyFlag(command *cobra.Command, value *bool) {
+	command.Flags().BoolVar(value, "take-sold-energy", false, "also spend the energy that open schedules need")
 }
 
 func writeCapability(output io.Writer, capability client.Capability) {

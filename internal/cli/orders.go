@@ -28,6 +28,7 @@ func newPlaceOrderCommand() *cobra.Command {
 	var duration time.Duration
 	addFlag(command, &duration, quantity.ParseDuration, "for", "`duration`; until replaced or cancelled by default")
 	addTradePriceFlag(command, &order.PricePerMWh)
+	addSoldEnergyFlag(command, &order.TakesSoldEnergy)
 	requireFlags(command, "power")
 	return bindChange(command, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
 		// The API reads an empty region as the fleet.

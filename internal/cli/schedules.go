@@ -168,6 +168,10 @@ func writeSchedules(output io.Writer, list client.ScheduleList) {
 			schedule.Discharge, schedule.Charge, price)
 	}
 	for _, schedule := range list.Schedules {
+		if displaced := schedule.Displacements; len(displaced) > 0 {
+			table.addRow(fmt.Sprintf("Schedule %d is displaced by %s, first by %s %d from %s", schedule.ID,
+				formatValue(schedule.Displaced), displaced[0].Kind, displaced[0].ID, formatValue(displaced[0].Start)))
+		}
 		if risk := schedule.Risk; risk != nil {
 			table.addRow(fmt.Sprintf("Schedule %d is at risk: %s short from %s",
 				schedule.ID, formatValue(risk.Shortfall), formatValue(risk.At)))

@@ -26,6 +26,7 @@ func newSendSignalCommand() *cobra.Command {
 	addFlag(command, &value.Power, parsePower, "power", "`power` such as 5MW; negative charges")
 	addFlag(command, &timeout, quantity.ParseDuration, "for", "`duration` until it returns to zero; 10s by default")
 	addRegionFlag(command, &value.Region)
+	addSoldEnergyFlag(command, &value.TakesSoldEnergy)
 	requireFlags(command, "power")
 	sendSignal := func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
 		value.TimeoutMS = timeout.Milliseconds()

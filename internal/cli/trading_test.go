@@ -39,7 +39,10 @@ func TestTraderWorkflow(t *testing.T) {
 	assertOutput(t, "schedules show 1",
 		`DA +\(fleet\) +accepted .* 25.0 kWh +10.0 kWh +85.50.* 50.0 kW\n[^\n]* -20.0 kW`)
 	assertOutput(t, "schedules amend 1 one.json", "enforced")
-	assertOutput(t, "orders place --power 500MW --for 2h",
+	assertOutput(t, "position --from 2027-07-14T18:00:00Z --to 2027-07-14T20:00:00Z --interval-minutes 60",
+		`schedule 1 +\(fleet\) .* 90.0 kW.*T19:00:00.000Z +- +90.0 kW +- +- +7.0 kW +sold \(schedule 1\)`)
+	assertOutput(t, "orders place --power 500MW --for 2h", `Deliverable +99.\d kW for 2m3\d.*option take_sold_energy`)
+	assertOutput(t, "orders place --power 500MW --for 2h --take-sold-energy",
 		`Deliverable +99.\d kW for 1h54m.*schedule 1 \("DA"\) is expected to fall 0.090 MW short.*can deliver only`)
 	assertOutput(t, "schedules withdraw 1", "enforced")
 	assertOutput(t, "schedules list", "1 +DA .* withdrawn")

@@ -11,16 +11,21 @@ func buildOutlook(plan *planner.Plan, calendar planner.Calendar, site *Site, inp
 	outlook := &capability.Outlook{PlannedAt: fleet.UnixMilli(inputs.Time.UnixMilli())}
 	efficiency := inputs.Saved.GetTerms(site.Index).Efficiency
 	var counts [capability.OutlookSlotCount]float32
-	for index := range calendar.Intervals {
+	var priced planner.Offer
+	for index, interval := range calendar.Intervals {
 		planned, offer := &plan.Slots[index], plan.GetOffer(index)
-		position := capability.FindOutlookSlot(fleet.UnixMilli(calendar.Intervals[index].Start.UnixMilli()))
+		// The planner rests in a slot without any price by means of a penalty, which nobody pays. The last price stands in.
+		if calendar.Tariff != nil || interval.HasPrice {
+			priced = offer
+		}
+		position := capability.FindOutlookSlot(fleet.UnixMilli(interval.Start.UnixMilli()))
 		slot := &outlook.Slots[position]
 		counts[position]++
 		updateMean := func(mean *float32, value float64) { *mean += (float32(value) - *mean) / counts[position] }
 		updateMean(&slot.LoadKW, planned.LoadKW)
 		updateMean(&slot.PowerKW, planned.PowerKW)
-		updateMean(&slot.DischargeCostPerKWh, offer.DischargeCostPerKWh)
-		updateMean(&slot.ChargeCostPerKWh, offer.ChargeCostPerKWh)
+		updateMean(&slot.DischargeCostPerKWh, priced.DischargeCostPerKWh)
+		updateMean(&slot.ChargeCostPerKWh, priced.ChargeCostPerKWh)
 		updateMean(&slot.PeakCostPerKW, offer.PeakCostPerKW)
 		slot.ChargeKWh, slot.DemandLimitKW = float32(planned.ChargeKWh), float32(planned.DemandLimitKW)
 		slot.PeakKWh = float32(max(planned.ChargeKWh-site.Floor.KWh()-offer.SpareKWh/efficiency, 0))

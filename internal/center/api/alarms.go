@@ -48,6 +48,7 @@ var alarmRules = []alarmRule{
 	{name: "refill_overdue", severity: "critical", describeFleet: describeOverdueRefill},
 	{name: "site_below_floor", severity: "critical", affectsSite: isBelowFloor, siteCondition: "charge is below the enforced floor"},
 	{name: "schedule_at_risk", severity: "critical", describeFleet: describeSchedulesAtRisk},
+	{name: "schedule_displaced", severity: "warning", describeFleet: describeDisplacedSchedules},
 	{name: "split", severity: "warning", findCondition: findSplit},
 	{name: "region_cut_off", severity: "warning", findCondition: findCutRegions},
 	{name: "contingency_unmet", severity: "warning", describeFleet: func(view *round.View) string {

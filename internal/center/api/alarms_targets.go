@@ -22,10 +22,10 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, fl
 	var messages, missedRegions []string
 	summary := summarizeFleet(view)
 	for _, target := range targets {
-		scope, name, regions := &summary.fleet, "the fleet", view.State.Regions
+		scope, name, regions := summary.getOwnSummary(target.Region), "the fleet", view.State.Regions
 		if target.Region != dispatch.FleetRegion {
 			regions = regions[target.Region : target.Region+1]
-			scope, name = &summary.regions[target.Region], fmt.Sprintf("region %q", regions[0])
+			name = fmt.Sprintf("region %q", regions[0])
 		}
 		if difference, isMissed := scope.compareWithTarget(target.Power); isMissed {
 			missedRegions = append(missedRegions, regions...)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
@@ -20,14 +22,17 @@ import (
 
 const (
 	capabilityPath = "/v1/capability"
+	positionPath   = "/v1/position"
 	sitePlanPath   = "/v1/sites/{site_id}/plan"
-	// estimateQueueTimeout is the time for which a saved order's response waits for other estimates. It then has none.
+	// estimateQueueTimeout is the time for which the response to a saved change waits for other estimates. It then has none.
 	estimateQueueTimeout = 100 * time.Millisecond
+	soldEnergyReason     = "open schedules need the remaining energy, which only the option take_sold_energy spends"
 )
 
 var capabilityLimitNames = []string{
 	capability.LimitPower: "power", capability.LimitMeter: "meter",
-	capability.LimitEnergy: "energy", capability.LimitSold: "sold",
+	capability.LimitEnergy: "energy", capability.LimitRaise: "energy",
+	capability.LimitSoldPower: "sold", capability.LimitSoldEnergy: "sold",
 }
 
 // capabilityLimiter gives queries and order estimates one core each, which leaves the others to dispatch.
@@ -37,26 +42,39 @@ func newCapabilityLimiter() capabilityLimiter {
 	return capabilityLimiter{queries: semaphore.NewWeighted(1), estimates: semaphore.NewWeighted(1)}
 }
 
+// startEstimate reports whether it has acquired estimates within estimateQueueTimeout.
+func (l capabilityLimiter) startEstimate(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, estimateQueueTimeout)
+	defer cancel()
+	return l.estimates.Acquire(ctx, 1) == nil
+}
+
 // needsPlans reports whether the operation with the given pattern reads the sites' plans, which only the leader has.
 func needsPlans(pattern string) bool {
-	return strings.HasSuffix(pattern, capabilityPath) || strings.HasSuffix(pattern, sitePlanPath)
+	return strings.HasSuffix(pattern, capabilityPath) || strings.HasSuffix(pattern, positionPath) ||
+		strings.HasSuffix(pattern, sitePlanPath)
+}
+
+// WindowQuery holds the query parameters that select a future window of a scope.
+type WindowQuery struct {
+	Region          string    `query:"region" maxLength:"64" doc:"Empty for the whole fleet."`
+	From            time.Time `query:"from" doc:"Default: the start of the next interval."`
+	To              time.Time `query:"to" doc:"Default: 24 hours after from."`
+	IntervalMinutes int       `query:"interval_minutes" default:"15" minimum:"5" maximum:"1440"`
 }
 
 type capabilityInput struct {
-	Region          string      `query:"region" maxLength:"64" doc:"Empty for the whole fleet."`
-	From            time.Time   `query:"from" doc:"Default: the start of the next interval."`
-	To              time.Time   `query:"to" doc:"Default: 24 hours after from."`
-	IntervalMinutes int         `query:"interval_minutes" default:"15" minimum:"5" maximum:"1440"`
-	Power           units.Watts `query:"power_w" minimum:"-1000000000000" maximum:"1000000000000"`
+	WindowQuery
+	Power units.Watts `query:"power_w" minimum:"-1000000000000" maximum:"1000000000000"`
 }
 
 // resolveWindow returns the part of the requested window that has not passed.
-func (i *capabilityInput) resolveWindow(view *round.View) (capability.Window, error) {
+func (i *WindowQuery) resolveWindow(view *round.View) (capability.Window, error) {
 	step, now := time.Duration(i.IntervalMinutes)*time.Minute, fleet.UnixMilli(view.Time.UnixMilli())
 	from := cmp.Or(i.From, view.Time.Truncate(step).Add(step))
 	scope, refusal := view.State.FindScope(i.Region)
 	window := capability.Window{
-		Region: i.Region, Scope: scope, Step: step, Start: max(fleet.UnixMilli(from.UnixMilli()), now),
+		Scope: scope, Step: step, Start: max(fleet.UnixMilli(from.UnixMilli()), now),
 		End: fleet.UnixMilli(cmp.Or(i.To, from.Add(24*time.Hour)).UnixMilli()),
 	}
 	if refusal != nil {
@@ -71,44 +89,70 @@ func (i *capabilityInput) resolveWindow(view *round.View) (capability.Window, er
 	return window, nil
 }
 
-func (s *Server) getCapability(ctx context.Context, input *capabilityInput) (client.Capability, error) {
-	result := client.Capability{Region: input.Region, MarginPercent: capability.MarginPercent}
-	err := s.capabilityLimiter.queries.Acquire(ctx, 1)
-	if err != nil {
-		return result, convertBackendError(err)
-	}
-	defer s.capabilityLimiter.queries.Release(1)
-	var inputs *capability.Fleet
-	window, err := readAppliedView(s.backend, func(view *round.View) (capability.Window, error) {
-		window, err := input.resolveWindow(view)
-		if err != nil {
-			return window, err
-		}
-		summary := summarizeFleet(view)
-		inputs, result.Coverage = view.CopyCapability(), summary.fleet.Coverage
-		if window.Scope != dispatch.FleetRegion {
-			result.Coverage = summary.regions[window.Scope].Coverage
-		}
-		return window, nil
-	})
-	if err != nil {
-		return result, err
-	}
-	intervals, block := inputs.ComputeOffers(window)
-	result.Time = inputs.Claims.Time.Time()
-	result.Block, result.Intervals = convertOffers(block), convertAll(intervals, convertOffers)
-	if input.Power != 0 {
-		result.LongestDurationMS = new(inputs.FindLongestDuration(window, input.Power).Milliseconds())
-	}
-	return result, nil
+// capabilityQuery is the input of a query, which outlives the view.
+type capabilityQuery struct {
+	inputs   *capability.Fleet
+	window   capability.Window
+	regions  []string
+	coverage client.Coverage
 }
 
-func convertOffers(offers capability.IntervalOffers) client.CapabilityPeriod {
+// runQuery calls compute without the replica's lock, and for one query at a time.
+func (s *Server) runQuery(ctx context.Context, input *WindowQuery, compute func(*capabilityQuery)) error {
+	err := s.capabilityLimiter.queries.Acquire(ctx, 1)
+	if err != nil {
+		return convertBackendError(err)
+	}
+	defer s.capabilityLimiter.queries.Release(1)
+	query := &capabilityQuery{inputs: round.ReadCapability(s.backend.ReadApplied)}
+	query.window, err = readAppliedView(s.backend, func(view *round.View) (capability.Window, error) {
+		query.regions = slices.Clone(view.State.Regions)
+		return input.resolveWindow(view)
+	})
+	if err != nil {
+		return err
+	}
+	query.coverage = s.readCoverage(query.window.Scope)
+	compute(query)
+	return nil
+}
+
+// readCoverage returns the coverage of scope. It holds the replica's lock for a page of sites at a time.
+func (s *Server) readCoverage(scope int) client.Coverage {
+	var summary scopeSummary
+	round.VisitSites(s.backend.ReadApplied, func(view *round.View, site units.SiteIndex) {
+		row := &view.State.Ledger.Rows[site]
+		if row.State != escrow.Retired && (scope == dispatch.FleetRegion || scope == row.Region) {
+			summary.addSite(view, site)
+		}
+	})
+	s.backend.ReadApplied(func(view *round.View) { summary.setCoverage(view.Time) })
+	return summary.Coverage
+}
+
+func (s *Server) getCapability(ctx context.Context, input *capabilityInput) (client.Capability, error) {
+	result := client.Capability{Region: input.Region, MarginPercent: capability.MarginPercent}
+	err := s.runQuery(ctx, &input.WindowQuery, func(query *capabilityQuery) {
+		intervals, block := query.inputs.ComputeOffers(query.window)
+		result.Time, result.Coverage = query.inputs.Position.Time.Time(), query.coverage
+		result.Block, result.Intervals = query.convertOffers(block), convertAll(intervals, query.convertOffers)
+		if input.Power != 0 {
+			result.LongestDurationMS = new(query.inputs.FindLongestDuration(query.window, input.Power).Milliseconds())
+		}
+	})
+	return result, err
+}
+
+func (q *capabilityQuery) convertOffers(offers capability.IntervalOffers) client.CapabilityPeriod {
 	convertOffer := func(offer capability.Offer) client.FirmPower {
-		return client.FirmPower{
+		converted := client.FirmPower{
 			Power: offer.Power, PeakSafePower: offer.PeakSafePower, Cost: math.Round(100*offer.Cost) / 100,
 			Limit: capabilityLimitNames[offer.Limit],
 		}
+		if offer.Binding != nil {
+			converted.Binding = new(convertClaim(*offer.Binding, q.regions))
+		}
+		return converted
 	}
 	return client.CapabilityPeriod{
 		Start: offers.Start.Time(), End: offers.End.Time(), Up: convertOffer(offers.Up),
@@ -116,17 +160,13 @@ func convertOffers(offers capability.IntervalOffers) client.CapabilityPeriod {
 	}
 }
 
-// addOrderEstimate adds what can be delivered of a saved order to its change, with a warning for each shortfall.
+// addOrderEstimate adds what can be delivered of a saved order to its change, with a warning for a shortfall.
 func (s *Server) addOrderEstimate(ctx context.Context, change *client.Change) {
-	ctx, cancel := context.WithTimeout(ctx, estimateQueueTimeout)
-	defer cancel()
-	if s.capabilityLimiter.estimates.Acquire(ctx, 1) != nil {
+	if !s.capabilityLimiter.startEstimate(ctx) {
 		return
 	}
 	defer s.capabilityLimiter.estimates.Release(1)
-	var inputs *capability.Fleet
-	s.backend.ReadApplied(func(view *round.View) { inputs = view.CopyCapability() })
-	estimate, isKnown := inputs.EstimateOrder(fleet.OrderID(change.OrderID))
+	estimate, isKnown := round.ReadCapability(s.backend.ReadApplied).EstimateOrder(fleet.OrderID(change.OrderID))
 	if !isKnown {
 		return
 	}
@@ -134,8 +174,11 @@ func (s *Server) addOrderEstimate(ctx context.Context, change *client.Change) {
 		Power: estimate.Power, DurationMS: estimate.Duration.Milliseconds(), IsComplete: estimate.IsComplete,
 	}
 	if !estimate.IsComplete {
-		change.Warnings = append(change.Warnings, fmt.Sprintf("the reachable sites can deliver only %.3f MW for %s",
-			estimate.Power.MW(), estimate.Duration.Truncate(time.Second)))
+		warning := fmt.Sprintf("the reachable sites can deliver only %.3f MW for %s",
+			estimate.Power.MW(), estimate.Duration.Truncate(time.Second))
+		if estimate.YieldsToSales {
+			warning += ", because " + soldEnergyReason
+		}
+		change.Warnings = append(change.Warnings, warning)
 	}
-	change.Warnings = append(change.Warnings, describeRisks(inputs.Claims.GetSchedules(), estimate.Risks)...)
 }

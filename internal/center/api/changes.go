@@ -70,7 +70,11 @@ func (s *Server) saveChange(ctx context.Context, change fleet.Change) (client.Ch
 		return client.Change{}, convertBackendError(err)
 	}
 	markAudited(ctx)
-	return convertResult(result, round.ProgressSaved, describeInterruption(result.Interruption))
+	warnings := describeInterruption(result.Interruption)
+	if result.Refusal == nil {
+		warnings = append(warnings, s.listSaleWarnings(ctx, &change, result)...)
+	}
+	return convertResult(result, round.ProgressSaved, warnings)
 }
 
 func convertResult(result *fleet.Result, progress round.Progress, warnings []string) (client.Change, error) {
@@ -206,12 +210,14 @@ func parseOptionalTime(fieldName string, value time.Time) (fleet.UnixMilli, erro
 func (s *Server) placeOrder(ctx context.Context, input *changeInput[client.OrderRequest]) (client.Change, error) {
 	body := input.Body
 	start, err := parseStart(body.Start)
+	err = cmp.Or(err, s.checkSoldEnergyOption(body.TakesSoldEnergy))
 	if err != nil {
 		return client.Change{}, err
 	}
 	order := &fleet.OrderRequest{
 		Region: body.Region, Power: body.Power, Duration: time.Duration(body.DurationMS) * time.Millisecond,
 		Start: start, Source: body.Source, Sequence: body.Sequence, Price: parseTradePrice(body.PricePerMWh),
+		TakesSoldEnergy: body.TakesSoldEnergy,
 	}
 	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, PlaceOrder: order})
 	if err == nil {

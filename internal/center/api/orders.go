@@ -9,6 +9,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -73,26 +74,35 @@ func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
 		converted.Run = convertOrderRun(order.Run, converted.EndedAt.Sub(converted.Start))
 	}
 	if order.State == fleet.OrderActive {
-		scope := &f.fleet
-		if order.Scope != dispatch.FleetRegion {
-			scope = &f.regions[order.Scope]
-		}
-		if called := f.calls.GetActivePower(); called > 0 && order.Scope == dispatch.FleetRegion {
-			scope = new(*scope) // The call's power is not the order's.
-			scope.Power, scope.dispatchedPower = scope.Power-called, scope.dispatchedPower-called
-			scope.available.Max -= called
-		}
-		converted.Delivery = &client.Delivery{
-			Dispatched: scope.dispatchedPower, Delivered: scope.Power, Unconfirmed: scope.unconfirmedPower,
-			UnconfirmedMin: scope.unconfirmedRange.Min, UnconfirmedMax: scope.unconfirmedRange.Max,
-			Coverage: scope.Coverage, Reasons: scope.explainDifference(order.Power),
-		}
-		_, converted.Delivery.IsMissed = scope.compareWithTarget(f.signals.AddTo(order.Scope, order.Power))
-		if suspension := describeSuspension(f.calls, &order); suspension != "" {
-			converted.Delivery = &client.Delivery{Coverage: scope.Coverage, Reasons: []string{suspension}, IsMissed: true}
-		}
+		converted.Delivery = f.convertDelivery(&order)
 	}
 	return converted
+}
+
+func (f *fleetSummary) convertDelivery(order *fleet.Order) *client.Delivery {
+	scope := *f.getOwnSummary(order.Scope)
+	if call := position.FindDisplacer(f.claims, new(order.GetClaim())); call != nil {
+		reason := fmt.Sprintf("the order is suspended, because standby call %d takes precedence", call.ID)
+		return &client.Delivery{Coverage: scope.Coverage, Reasons: []string{reason}, IsMissed: true}
+	}
+	target := dispatch.FindTarget(f.targets, order.Scope).Power
+	for _, claim := range f.claims {
+		if claim.Kind == position.KindCall && claim.Scope == order.Scope { // The call's power is not the order's.
+			scope.subtractPower(claim.Power)
+			target -= claim.Power
+		}
+	}
+	delivery := &client.Delivery{
+		Dispatched: scope.dispatchedPower, Delivered: scope.Power, Unconfirmed: scope.unconfirmedPower,
+		UnconfirmedMin: scope.unconfirmedRange.Min, UnconfirmedMax: scope.unconfirmedRange.Max,
+		Coverage: scope.Coverage, Reasons: scope.explainDifference(order.Power),
+	}
+	_, delivery.IsMissed = scope.compareWithTarget(target)
+	isWithheld := scope.available.Clamp(target).Abs()-scope.dispatchedPower.Abs() > scope.getTolerance(target)
+	if delivery.IsMissed && isWithheld && f.hasSchedules && !order.TakesSoldEnergy {
+		delivery.Reasons = []string{soldEnergyReason}
+	}
+	return delivery
 }
 
 // convertOrderRun returns nil for a run of which nothing was observed.

@@ -53,6 +53,7 @@ var restrictedRoles = map[string][]config.Role{
 	"get-fleet-energy":    traderOnly,
 	"get-fleet-series":    traderOnly,
 	"get-capability":      traderOnly,
+	"get-position":        traderOnly,
 	"get-change":          traderOnly,
 	"list-alarms":         traderOnly,
 	"list-orders":         traderOnly,

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -16,7 +17,10 @@ import (
 	"zephra.example/zephra/internal/control/round"
 )
 
-const minScheduleInterval = time.Second
+const (
+	minScheduleInterval        = time.Second
+	maxListedDisplacementCount = 100
+)
 
 func (s *Server) registerTrading(api huma.API) {
 	const path, itemPath = "/v1/schedules", "/v1/schedules/{schedule_id}"
@@ -31,6 +35,7 @@ func (s *Server) registerTrading(api huma.API) {
 	registerOperation(api, http.MethodGet, "/v1/signals", "list-signals", "Present regulation signals", s.listSignals)
 	registerOperation(api, http.MethodPost, "/v1/signals", "send-signal", "Set a regulation signal", s.sendSignal)
 	registerOperation(api, http.MethodGet, capabilityPath, "get-capability", "What can be sold", s.getCapability)
+	registerOperation(api, http.MethodGet, positionPath, "get-position", "Every claim, by interval", s.getPosition)
 	registerOperation(api, http.MethodGet, sitePlanPath, "get-site-plan", "The 24-hour plan of a site", s.getSitePlan)
 }
 
@@ -140,6 +145,12 @@ func convertSchedule(view *round.View, schedule fleet.Schedule) client.Schedule 
 		converted.Discharge += max(interval.GetEnergy(), 0)
 		converted.Charge += max(-interval.GetEnergy(), 0)
 	}
+	for index, displacement := range view.State.ListDisplacements(&schedule) {
+		converted.Displaced += displacement.Energy
+		if index < maxListedDisplacementCount {
+			converted.Displacements = append(converted.Displacements, convertDisplacement(displacement))
+		}
+	}
 	if risk := view.State.Schedules.FindRisk(schedule.ID); risk != nil {
 		converted.Risk = &client.ScheduleRisk{At: risk.At.Time(), Shortfall: risk.Shortfall}
 	}
@@ -168,9 +179,13 @@ func convertScheduleFit(fit *fleet.ScheduleFit) *client.ScheduleFit {
 
 func describeRisks(book *fleet.ScheduleBook, risks []fleet.ScheduleRisk) []string {
 	return convertAll(risks, func(risk fleet.ScheduleRisk) string {
-		return fmt.Sprintf("schedule %d (%q) is expected to fall %.3f MW short from %s",
-			risk.Schedule, book.Find(risk.Schedule).Reference, risk.Shortfall.MW(), risk.At.FormatRFC3339())
+		return fmt.Sprintf("%s is expected to fall %.3f MW short from %s",
+			nameSchedule(book, risk.Schedule), risk.Shortfall.MW(), risk.At.FormatRFC3339())
 	})
+}
+
+func nameSchedule(book *fleet.ScheduleBook, id fleet.ScheduleID) string {
+	return fmt.Sprintf("schedule %d (%q)", id, cmp.Or(book.Find(id), &fleet.Schedule{}).Reference)
 }
 
 func describeSchedulesAtRisk(view *round.View) string {

@@ -12,9 +12,14 @@ import (
 
 func (s *Server) sendSignal(ctx context.Context, input *changeInput[client.SignalValue]) (client.Change, error) {
 	body := input.Body
+	err := s.checkSoldEnergyOption(body.TakesSoldEnergy)
+	if err != nil {
+		return client.Change{}, err
+	}
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetSignal: &fleet.SignalValue{
 		Region: body.Region, Power: body.Power, Source: body.Source, Sequence: body.Sequence,
-		Timeout: cmp.Or(time.Duration(body.TimeoutMS)*time.Millisecond, client.DefaultSignalTimeout),
+		Timeout:         cmp.Or(time.Duration(body.TimeoutMS)*time.Millisecond, client.DefaultSignalTimeout),
+		TakesSoldEnergy: body.TakesSoldEnergy,
 	}})
 }
 

@@ -56,6 +56,7 @@ func (s *Server) computeFleetStatus() (client.FleetStatus, error) {
 			Refill:  convertRefill(state),
 			Regions: regions,
 			Orders:  summary.convertOrders(&state.Orders, state.Orders.Open...),
+			Claims:  listActiveClaims(view), Target: summary.sumTargets(),
 		}, nil
 	})
 }

@@ -4,8 +4,10 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -32,15 +34,19 @@ type scopeSummary struct {
 type fleetSummary struct {
 	fleet   scopeSummary
 	regions []scopeSummary
-	calls   fleet.CallLog
-	signals fleet.Signals
+	// claims are those that apply now, and targets follow from them.
+	claims       []position.Claim
+	targets      []dispatch.Target
+	hasSchedules bool
 	// missingReserve is the share capacity that the installed batteries lack.
 	missingReserve units.WattHours
 }
 
 func summarizeFleet(view *round.View) *fleetSummary {
-	summary := &fleetSummary{regions: make([]scopeSummary, len(view.State.Regions)), calls: view.State.Calls}
-	summary.signals = view.State.Signals
+	summary := &fleetSummary{regions: make([]scopeSummary, len(view.State.Regions))}
+	now := fleet.UnixMilli(view.Time.UnixMilli())
+	summary.claims, summary.hasSchedules = view.State.ListActiveClaims(now), len(view.State.Schedules.Open) > 0
+	summary.targets = position.ComputeTargets(summary.claims)
 	for index := range units.SiteIndex(len(view.State.Sites)) {
 		if row := &view.State.Ledger.Rows[index]; row.State != escrow.Retired {
 			summary.missingReserve += view.GetMissingReserve(index, view.State.Ledger.Policy.Accounting)
@@ -48,11 +54,50 @@ func summarizeFleet(view *round.View) *fleetSummary {
 			summary.regions[row.Region].addSite(view, index)
 		}
 	}
+	free := summary.fleet.Tradable
+	for _, call := range view.State.Calls.ListActive() {
+		summary.fleet.Tradable = max(summary.fleet.Tradable-call.GetRemainingEnergy(now), 0)
+	}
 	summary.fleet.setCoverage(view.Time)
 	for index := range summary.regions {
-		summary.regions[index].setCoverage(view.Time)
+		region := &summary.regions[index]
+		region.Tradable = units.WattHours(float64(region.Tradable) * (float64(summary.fleet.Tradable) / float64(max(free, 1))))
+		region.setCoverage(view.Time)
 	}
 	return summary
+}
+
+// sumTargets returns the power that the fleet's targets add up to, or nil without any.
+func (f *fleetSummary) sumTargets() *units.Watts {
+	if len(f.targets) == 0 {
+		return nil
+	}
+	var sum units.Watts
+	for _, target := range f.targets {
+		if target.Region == dispatch.FleetRegion {
+			return &target.Power
+		}
+		sum += target.Power
+	}
+	return &sum
+}
+
+// getOwnSummary returns the summary of scope without the power that it delivers for the fleet's claims on top.
+func (f *fleetSummary) getOwnSummary(scope int) *scopeSummary {
+	if scope == dispatch.FleetRegion {
+		return &f.fleet
+	}
+	own, total := f.regions[scope], dispatch.FindTarget(f.targets, dispatch.FleetRegion)
+	if target := dispatch.FindTarget(f.targets, scope); target != nil && total != nil {
+		onTop := lease.PowerRange{Min: min(total.OnTop, 0), Max: max(total.OnTop, 0)}
+		own.subtractPower(onTop.Clamp(own.dispatchedPower + own.unconfirmedPower - target.Power))
+	}
+	return &own
+}
+
+// subtractPower removes the power that serves another claim.
+func (s *scopeSummary) subtractPower(power units.Watts) {
+	s.Power, s.dispatchedPower, s.available.Max = s.Power-power, s.dispatchedPower-power, s.available.Max-power
 }
 
 func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {

@@ -2,9 +2,11 @@ package controlplane
 
 import (
 	"context"
+
+	"zephra.example/zephra/internal/control/round"
 )
 
-// RunSalesTask admits a schedule or computes the escrow, if either is due. It holds the lock only to copy the inputs
+// RunSalesTask admits a schedule or computes the escrow, if either is due. It holds the lock only for a page of inputs
 // and to hand over the result, so that orders do not wait for it.
 func (n *Node) RunSalesTask(context.Context) error {
 	n.Lock()
@@ -13,7 +15,11 @@ func (n *Node) RunSalesTask(context.Context) error {
 	if task == nil {
 		return nil
 	}
-	task.Run()
+	task.Run(func(read func(*round.View)) {
+		n.RLock()
+		defer n.RUnlock()
+		read(n.GetPresentView())
+	})
 	n.Lock()
 	n.FinishSalesTask(task, n.host.ReadClocks().Now)
 	n.Unlock()

@@ -31,6 +31,8 @@ type Site struct {
 	Present units.WattHours
 	// Claimed is the part of Present that orders and demand limits need. They outrank restoring a contingency (D1).
 	Claimed units.WattHours
+	// Sold is the part of Claimed that schedules and calls need. Moving a share may take the rest (D1).
+	Sold units.WattHours
 	// Buffer is the further charge that lets the site add its power to a peak. Only the commitment takes it.
 	Buffer units.WattHours
 	// Overlap is the share that raises no floor. It is zero under stacked accounting.
@@ -39,6 +41,8 @@ type Site struct {
 	Goal units.WattHours
 	// CanRaise is false while the site's base is pending or its battery has failed.
 	CanRaise bool
+	// FloorNeedsRoom is true while the base and the share together exceed the capacity.
+	FloorNeedsRoom bool
 	// Weight scales the site's part of the reserve. The default is 1, and 0 makes the site a last resort.
 	Weight float64
 	// Cost is the opportunity cost per kWh of reserve.
@@ -64,8 +68,8 @@ type Change struct {
 	Share units.WattHours
 }
 
-// HeadroomDivisor is the ratio of a site's Limit to its headroom: the charge that shares leave free if they can.
-const HeadroomDivisor = 10
+// headroomDivisor is the ratio of a site's Limit to its headroom: the charge that shares leave free if they can.
+const headroomDivisor = 10
 
 // hysteresisDivisor sets the saving below which no share is released or moved: 0.5% of the required total.
 const hysteresisDivisor = 200
@@ -89,8 +93,13 @@ func (s *Site) getConfirmableCeiling() units.WattHours { return s.clampShare(s.P
 func (s *Site) getPresentCeiling() units.WattHours { return s.clampShare(s.Present) }
 
 // getUnclaimedCeiling is getPresentCeiling without Claimed. It includes a grant that awaits its confirmation.
-func (s *Site) getUnclaimedCeiling() units.WattHours {
-	return s.clampShare(max(s.Present-s.Claimed, min(s.Granted, s.Present+s.Buffer)))
+func (s *Site) getUnclaimedCeiling() units.WattHours { return s.getCeilingBeside(s.Claimed) }
+
+// getUnsoldCeiling is getUnclaimedCeiling for Sold.
+func (s *Site) getUnsoldCeiling() units.WattHours { return s.getCeilingBeside(s.Sold) }
+
+func (s *Site) getCeilingBeside(kept units.WattHours) units.WattHours {
+	return s.clampShare(max(s.Present-kept, min(s.Granted, s.Present+s.Buffer)))
 }
 
 // getPreferredCeiling is getPresentCeiling, but 0 for a last-resort site.
@@ -114,7 +123,7 @@ func (s *Site) getOverlapCeiling() units.WattHours { return min(s.Present, s.Ove
 
 // getHeadroomCeiling returns the largest share that leaves Claimed, and at least the headroom, free for trading.
 func (s *Site) getHeadroomCeiling() units.WattHours {
-	return min(s.Present, s.Limit) - max(s.Limit/HeadroomDivisor, s.Claimed)
+	return min(s.Present, s.Limit) - max(s.Limit/headroomDivisor, s.Claimed)
 }
 
 // getMinimumHeadroom returns the least unused charge, 2% of Limit, for which a site is raised while others

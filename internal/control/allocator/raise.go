@@ -25,8 +25,43 @@ func PlanRaises(sites []Site, r Requirement, rebalancing bool) []Change {
 	if p.constraints.reducedCount > 0 {
 		raiseForCommitment(sites, r.Commitment, grants)
 	}
+	if !r.IsSplit {
+		p.replaceUnheldShares(grants)
+	}
 	return listChanges(sites, grants)
 }
+
+// replaceUnheldShares raises grants for the shares that their sites must give up, as far as a bound that is met depends
+// on them. That is no new claim, so it takes the charge of orders, and sold charge too if a floor needs the room (D1).
+func (p *placement) replaceUnheldShares(grants []units.WattHours) {
+	confirmed, ceilings := make(regionSums, p.requirement.RegionCount), []func(*Site) units.WattHours(nil)
+	for index := range p.sites {
+		site := &p.sites[index]
+		if site.State != Excluded {
+			confirmed[site.Region] += site.Confirmed
+		}
+		if site.State == Active && site.Confirmed > site.Limit && len(ceilings) < 2 {
+			ceilings = []func(*Site) units.WattHours{(*Site).getUnsoldCeiling}
+			if site.FloorNeedsRoom {
+				ceilings = append(ceilings, (*Site).getPresentCeiling)
+			}
+		}
+	}
+	for _, getCeiling := range ceilings {
+		p.setBounds(getGranted, func(index int, site *Site) bounds {
+			share := min(grants[index], site.getConfirmableCeiling())
+			return bounds{share: share, ceiling: max(share, getCeiling(site))}
+		})
+		p.constraints.dropUnmetBounds(p.requirement, confirmed)
+		if !p.constraints.areMetBy(p.shares) {
+			p.fill(grantTiers, getHalfStep)
+			p.raiseGrants(grants)
+		}
+	}
+}
+
+// getHalfStep makes about 2 sites replace one site of their own size.
+func getHalfStep(fairShare float64) float64 { return fairShare / 2 }
 
 // raiseForCommitment covers what grants lack of commitment from claimed charge and buffers. Every site gives the
 // same fraction of its free charge, so that all keep their power for as long as any does.
@@ -50,12 +85,12 @@ func raiseForCommitment(sites []Site, commitment units.WattHours, grants []units
 	}
 }
 
-// raiseToGoals raises sites toward Goal within present charge. In a split no lowering returns that charge to
+// raiseToGoals raises sites toward Goal within unsold charge. In a split no lowering returns that charge to
 // orders, so their claims apply.
 func raiseToGoals(sites []Site, r Requirement, grants []units.WattHours) {
 	for index := range sites {
 		site := &sites[index]
-		share := min(site.Goal, site.getPresentCeiling())
+		share := min(site.Goal, site.getUnsoldCeiling())
 		if r.IsSplit {
 			share = min(share, site.getUnclaimedCeiling())
 		}
@@ -102,8 +137,7 @@ func grantFirstShares(sites []Site, r Requirement, grants []units.WattHours) {
 func (p *placement) raiseWithinCharge(grants []units.WattHours, allowsMoves bool) {
 	p.selectPresentBounds(grants)
 	if !p.constraints.areMetBy(p.shares) || (allowsMoves && p.computeMoveSaving() > p.requirement.getHysteresis()) {
-		// About 2 sites replace one site of their own size.
-		p.fill(grantTiers, func(fairShare float64) float64 { return fairShare / 2 })
+		p.fill(grantTiers, getHalfStep)
 		p.raiseGrants(grants)
 	}
 }

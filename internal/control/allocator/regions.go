@@ -41,6 +41,19 @@ func newConstraints(r Requirement, ceilings regionSums) constraints {
 	return c
 }
 
+// dropUnmetBounds removes the bounds of the contingency that confirmed does not meet.
+func (c *constraints) dropUnmetBounds(r Requirement, confirmed regionSums) {
+	total := confirmed.computeTotal()
+	if total < r.getTotal() {
+		c.total = min(c.total, r.Commitment)
+	}
+	for region, sum := range confirmed {
+		if total-sum < r.OutsideRegion {
+			c.outside[region] = 0
+		}
+	}
+}
+
 func (c constraints) areMetBy(shares regionSums) bool {
 	total := shares.computeTotal()
 	for region, share := range shares {

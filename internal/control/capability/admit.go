@@ -8,21 +8,35 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 // maxTimelineLength bounds the future changes of target, and so the time of every computation.
 const maxTimelineLength = 4_096
 
+// requestedID is the ID of the claims of a schedule that has yet to be accepted.
+const requestedID = math.MaxUint64
+
+// Sale is a requested schedule, or the new remainder of the one with ID.
+type Sale struct {
+	ID fleet.ScheduleID
+	// Scope is the index of a region, or dispatch.FleetRegion.
+	Scope     int
+	Intervals []fleet.ScheduleInterval
+}
+
+// addTo returns claims after the sale.
+func (s Sale) addTo(claims position.Position) position.Position {
+	schedule := fleet.Schedule{ID: cmp.Or(s.ID, requestedID), Scope: s.Scope}
+	isReplaced := func(claim position.Claim) bool { return claim.IsSale() && claim.ID == uint64(s.ID) }
+	return claims.Remove(isReplaced).Add(schedule.ListClaims(s.Intervals)...)
+}
+
 // AdmitSchedule decides whether the fleet can deliver request with its margin, and at no cost to an earlier claim.
-func (f *Fleet) AdmitSchedule(request fleet.ScheduleRequest) fleet.Admission {
-	admission := fleet.Admission{Revision: f.Claims.GetSchedules().Revision}
-	claims, refusal := f.Claims.AddSchedule(request)
-	if refusal != nil {
-		admission.Refusal = refusal
-		return admission
-	}
-	if length := len(claims.ListIntervals()); length > maxTimelineLength {
+// It does not set the verdict's Revision.
+func (f *Fleet) AdmitSchedule(request Sale) (admission fleet.Admission) {
+	if length := len(request.addTo(f.Position).ListIntervals()); length > maxTimelineLength {
 		reason := fmt.Sprintf("the open schedules and orders would have %d distinct intervals, and the limit is %d",
 			length, maxTimelineLength)
 		admission.Refusal = &fleet.Refusal{Code: fleet.RefusedCapacity, Reason: reason}
@@ -32,7 +46,7 @@ func (f *Fleet) AdmitSchedule(request fleet.ScheduleRequest) fleet.Admission {
 		admission.Refusal = f.explainFailure(request, failure)
 		return admission
 	}
-	if slices.ContainsFunc(f.Sites, func(site Site) bool { return site.Outlook != nil }) {
+	if slices.ContainsFunc(f.cohorts, func(sum cohort) bool { return sum.Outlook != nil }) {
 		if failure := f.findFailure(request, peakSafe); failure != nil {
 			warning := "delivery from " + failure.at.FormatRFC3339() + " on may raise the demand peaks of clients"
 			admission.Warnings = append(admission.Warnings, warning)
@@ -41,49 +55,59 @@ func (f *Fleet) AdmitSchedule(request fleet.ScheduleRequest) fleet.Admission {
 	return admission
 }
 
-// findFailure returns the first shortfall that request causes or worsens, or nil. An order hides the schedules of its
-// scope and can be cancelled, so they must also fit without any order.
-func (f *Fleet) findFailure(request fleet.ScheduleRequest, variant assumptions) *shortfall {
+// findFailure returns the first shortfall that request causes or worsens, or nil. An order can be cancelled, so the
+// schedules that it displaces must also fit without any order.
+func (f *Fleet) findFailure(request Sale, variant assumptions) *shortfall {
 	if len(request.Intervals) == 0 {
 		return nil
 	}
-	claims, _ := f.Claims.AddSchedule(request) // A request that has ended changes no claim.
-	var failure *shortfall
-	if hasHiddenSchedule(claims) {
-		failure = f.findNewShortfall(f.Claims.ReplaceOrders(nil), claims.ReplaceOrders(nil), variant)
+	before := f.Position.GetPlanned()
+	after := request.addTo(before)
+	failures := []*shortfall{f.findNewShortfall(before, after, variant)}
+	if len(after.ListDisplacements()) > 0 {
+		isOrder := func(claim position.Claim) bool { return claim.Kind == position.KindOrder }
+		before, after = before.Remove(isOrder), after.Remove(isOrder)
+		failures = append(failures, f.findNewShortfall(before, after, variant), findNewDisplacement(before, after))
 	}
-	if other := f.findNewShortfall(f.Claims, claims, variant); failure == nil || other != nil && other.at < failure.at {
-		return other
+	failures = slices.DeleteFunc(failures, func(failure *shortfall) bool { return failure == nil })
+	if len(failures) == 0 {
+		return nil
 	}
-	return failure
+	return slices.MinFunc(failures, func(x, y *shortfall) int { return cmp.Compare(x.at, y.at) })
 }
 
-func hasHiddenSchedule(claims fleet.Claims) bool {
-	for _, order := range claims.ListOrders() {
-		for _, schedule := range claims.GetSchedules().Open {
-			remaining := schedule.ListRemaining(max(order.Start, claims.Time))
-			if order.Scope == schedule.Scope && len(remaining) > 0 && remaining[0].Start < order.GetEnd() {
-				return true
-			}
+// findNewDisplacement returns the first displaced part of after as a shortfall, if after has more of them than before.
+func findNewDisplacement(before, after position.Position) *shortfall {
+	var increase units.WattHours
+	for _, displacement := range before.ListDisplacements() {
+		increase -= displacement.Energy
+	}
+	for _, displacement := range after.ListDisplacements() {
+		increase += displacement.Energy
+		if increase > 0 {
+			return &shortfall{at: displacement.Start}
 		}
 	}
-	return false
+	return nil
 }
 
 // findNewShortfall returns the first shortfall of after that is larger than in before, or nil.
-func (f *Fleet) findNewShortfall(before, after fleet.Claims, variant assumptions) (found *shortfall) {
-	oldTimeline, newTimeline := before.ListIntervals(), after.ListIntervals()
-	boundaries := listBoundaries([][]fleet.TargetInterval{oldTimeline, newTimeline})
+func (f *Fleet) findNewShortfall(before, after position.Position, variant assumptions) (found *shortfall) {
+	boundaries := listBoundaries([]position.Position{before, after})
+	var oldSlots []slot
 	var baseline *solution
-	f.solveSlots(buildSlots(newTimeline, boundaries, after.CountRegions()), variant, func(added shortfall) bool {
+	f.solveSlots(buildSlots(after, boundaries), variant, func(added shortfall) bool {
 		isAsLarge := func(old shortfall) bool {
 			return old.slot == added.slot && old.target.Region == added.target.Region &&
 				(old.missing > 0) == (added.missing > 0) &&
 				float64(added.missing.Abs()-old.missing.Abs()) <= getTolerance(added.target.Power)
 		}
-		hadTarget := dispatch.FindTarget(findTargets(oldTimeline, boundaries[added.slot]), added.target.Region) != nil
+		if oldSlots == nil {
+			oldSlots = buildSlots(before, boundaries)
+		}
+		hadTarget := dispatch.FindTarget(oldSlots[added.slot].targets, added.target.Region) != nil
 		if hadTarget && baseline == nil {
-			baseline = f.solveBaseline(buildSlots(oldTimeline, boundaries, before.CountRegions()), variant)
+			baseline = f.solveBaseline(oldSlots, variant)
 		}
 		if !hadTarget || !slices.ContainsFunc(baseline.shortfalls, isAsLarge) {
 			found = &added
@@ -103,30 +127,43 @@ func (f *Fleet) solveBaseline(slots []slot, variant assumptions) *solution {
 }
 
 // explainFailure returns a refusal that names the first interval of request that does not fit, and what would.
-func (f *Fleet) explainFailure(request fleet.ScheduleRequest, failure *shortfall) *fleet.Refusal {
+func (f *Fleet) explainFailure(request Sale, failure *shortfall) *fleet.Refusal {
 	intervals := request.Intervals
-	canDeliver := func(sites *Fleet, candidate []fleet.ScheduleInterval) bool {
+	canDeliver := func(candidate []fleet.ScheduleInterval) bool {
 		request.Intervals = candidate
-		return sites.findFailure(request, firm) == nil
+		return f.findFailure(request, firm) == nil
 	}
 	index := findFailingInterval(intervals, failure.at, func(count int) bool {
-		return canDeliver(f, intervals[:count])
+		return canDeliver(intervals[:count])
 	})
 	failing := intervals[index]
 	estimate := 1 - float64(failure.missing.Abs())/float64(max(failing.Power.Abs(), 1))
-	intervalFraction := f.searchFraction(estimate, func(sites *Fleet, fraction float64) bool {
-		return canDeliver(sites, slices.Concat(intervals[:index], scaleIntervals(intervals[index:index+1], fraction)))
+	intervalFraction := searchFraction(estimate, func(fraction float64) bool {
+		return canDeliver(slices.Concat(intervals[:index], scaleIntervals(intervals[index:index+1], fraction)))
 	})
-	scheduleFraction := f.searchFraction(intervalFraction, func(sites *Fleet, fraction float64) bool {
-		return canDeliver(sites, scaleIntervals(intervals, fraction))
+	scheduleFraction := searchFraction(intervalFraction, func(fraction float64) bool {
+		return canDeliver(scaleIntervals(intervals, fraction))
 	})
 	fit := &fleet.ScheduleFit{
 		Interval: failing, Power: scalePower(failing.Power, intervalFraction),
 		Percent: math.Floor(1000*scheduleFraction) / 10,
 	}
-	reason := fmt.Sprintf("interval %d, from %s to %s, asks for %.3f MW, and %.3f MW would fit",
-		index+1, failing.Start.FormatRFC3339(), failing.End.FormatRFC3339(), failing.Power.MW(),
-		(fit.Power / units.Kilowatt * units.Kilowatt).MW())
+	reason := fmt.Sprintf("interval %d, from %s to %s, ",
+		index+1, failing.Start.FormatRFC3339(), failing.End.FormatRFC3339())
+	switch {
+	case failing.Power == 0:
+		reason += "holds the scope at rest, which does not fit"
+	case failing.Power.Abs() < 10*units.Kilowatt:
+		reason += fmt.Sprintf("asks for %d W, and %d W would fit", failing.Power, fit.Power)
+	default:
+		reason += fmt.Sprintf("asks for %.3f MW, and %.3f MW would fit",
+			failing.Power.MW(), (fit.Power / units.Kilowatt * units.Kilowatt).MW())
+	}
+	for _, claim := range f.Position.Claims {
+		if claim.Kind == position.KindCall && claim.Start <= failure.at && failure.at < claim.End {
+			reason += fmt.Sprintf(" beside standby call %d", claim.ID)
+		}
+	}
 	if failure.at >= failing.End {
 		reason += ", because the rest is needed at " + failure.at.FormatRFC3339()
 	}

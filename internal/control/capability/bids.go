@@ -59,10 +59,11 @@ func (b *bid) getPower(at level) float64 {
 
 func (s *Site) computeBid(state reach, bounds limits, current *slot) bid {
 	hours := current.hours
-	emptying, filling := s.computePower(state.high, hours), s.computePower(state.low-s.getUsableCapacity(), hours)
+	emptying := s.computePower(state.high-clamp(state.high, bounds.forcedEnergy, bounds.minEnergy), hours)
+	filling := s.computePower(state.low-s.getUsableCapacity(), hours)
 	minPower := clamp(bounds.minPower, filling, clamp(emptying, 0, math.MaxFloat64))
 	if bounds.peakEnergy > 0 && emptying > 0 {
-		emptying = s.computePower(max(state.high-bounds.peakEnergy, 0), hours)
+		emptying = s.computePower(max(state.high-bounds.minEnergy-bounds.peakEnergy, 0), hours)
 	}
 	maxPower := clamp(clamp(emptying, minPower, bounds.maxPower), minPower, math.MaxFloat64)
 	base := clamp(0, minPower, maxPower)
@@ -76,9 +77,20 @@ func (s *Site) computeBid(state reach, bounds limits, current *slot) bid {
 	}}
 }
 
+// moveBase returns what is left of the bid for the fleet's target, once the site gives power to its region's.
+func (b *bid) moveBase(power float64) bid {
+	moved := bid{base: power}
+	for index, offered := range b.sides {
+		used := direction(index).getSign() * (power - b.base)
+		rating := offered.rating - used
+		moved.sides[index] = side{offered.headroom - used, rating, offered.stock - used, max(offered.weight, rating)}
+	}
+	return moved
+}
+
 // bidGroup holds the bids for one target.
 type bidGroup struct {
-	// members holds the index in Fleet.Sites of each bid.
+	// members holds the index of the cohort of each bid.
 	members []int
 	bids    []bid
 	// base is the sum of the bases, and sides holds the sides with room in the direction of the newest findLevel.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -89,9 +90,9 @@ func TestSoldEnergyCannotBeSoldAgain(t *testing.T) {
 		f := newTestFleet(newSite(300))
 		sellEnergy(f)
 		_, block := f.ComputeOffers(newWindow(0, 3, time.Hour))
-		require.Equal(t, LimitSold, block.Up.Limit, name)
+		require.Equal(t, LimitSoldEnergy, block.Up.Limit, name)
 		request := newRequest(0, 1, 50, 50, 0)
-		request.Region = "north"
+		request.Scope = 0
 		refusal := f.submitSchedule(request).Refusal
 		require.Contains(t, refusal.Reason, "because the rest is needed at 2027-07-14T03:", name)
 		require.InDelta(t, 180*0.97-90, refusal.Fit.Percent, 0.5, name)
@@ -111,7 +112,7 @@ func TestLossOfSitesPutsScheduleAtRiskUntilItIsReduced(t *testing.T) {
 	f := newTestFleet(newSite(300), newSite(300))
 	id := f.submitSchedule(newRequest(0, 1, 50, 180)).Schedule
 	require.Empty(t, f.ComputeEscrow(nil).Risks)
-	f.Fleet = Fleet{Sites: f.Sites[:1], Claims: f.Claims}
+	f.Fleet = Fleet{Supply: NewSupply(f.Sites[:1], 0), Position: f.Position}
 	for _, powerKW := range []float64{180, 120, 99} {
 		amendment := newRequest(0, 1, 50, powerKW)
 		amendment.ID = id
@@ -159,8 +160,13 @@ func TestOrderEstimateStatesPowerAndDuration(t *testing.T) {
 	f = newTestFleet(newSite(300))
 	f.submitSchedule(newRequest(2, 1, 90))
 	estimate, _ := f.EstimateOrder(f.placeOrder(0, 2*time.Hour, 80))
+	require.True(t, estimate.YieldsToSales)
+	require.InEpsilon(t, (180-90/0.97)/80, estimate.Duration.Hours(), 0.01)
+	require.Empty(t, f.ListRisks())
+	order := &fleet.OrderRequest{Duration: 2 * time.Hour, Power: 80_000, TakesSoldEnergy: true}
+	estimate, _ = f.EstimateOrder(f.applyRequest(fleet.Request{Change: fleet.Change{PlaceOrder: order}}).Order)
 	require.True(t, estimate.IsComplete)
-	require.Len(t, estimate.Risks, 1)
+	require.Len(t, f.ListRisks(), 1)
 }
 
 // TestStatedPowerIsDeliverable runs each site through its part of a schedule that a refusal said would fit.
@@ -170,11 +176,11 @@ func TestStatedPowerIsDeliverable(t *testing.T) {
 		f, request := drawFleet(random, 1+random.IntN(20)), shapes[int(seed)%len(shapes)].draw(random, 50_000)
 		request.Intervals = scaleIntervals(request.Intervals, f.submitSchedule(request).Refusal.Fit.Percent/100)
 		require.Nil(t, f.submitSchedule(request).Refusal, "seed %d", seed)
-		solved := f.solveClaims(f.Claims, firm)
+		solved := f.solveClaims(f.Position, firm)
 		sums := make([]float64, len(solved.slots))
-		for _, site := range f.Sites {
+		for siteIndex, site := range f.Sites {
 			energy := site.getEnergy()
-			for index, step := range solved.traceSite(&site, nil) {
+			for index, step := range solved.traceCohort(siteIndex, nil) {
 				hours, power := solved.slots[index].hours, step.power
 				if !step.hasTarget {
 					power = site.computePower(energy-clamp(energy, step.required.low, step.required.high), hours)
@@ -203,7 +209,7 @@ func TestAllowancesAlwaysCoverAScheduleInBothDirections(t *testing.T) {
 		require.Nil(t, f.submitSchedule(request).Refusal)
 		var escrow *Escrow
 		for now := testTime; now < getHour(6); now = now.Add(OutlookStep) {
-			escrow = (&Fleet{Sites: slices.Clone(f.Sites), Claims: f.state.CopyClaims(now)}).ComputeEscrow(escrow)
+			escrow = (&Fleet{Supply: NewSupply(slices.Clone(f.Sites), 0), Position: f.state.GetPosition(now)}).ComputeEscrow(escrow)
 			var ranges []lease.PowerRange
 			var sum lease.PowerRange
 			for index, allowance := range escrow.ListAllowances(now) {
@@ -234,14 +240,14 @@ func TestOffersAreAccepted(t *testing.T) {
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		f, earlier := drawFleet(random, 20), shapes[int(seed)%len(shapes)].draw(random, 50_000)
-		earlier.Region = []string{"", "", "north"}[random.IntN(3)]
+		earlier.Scope = []int{dispatch.FleetRegion, dispatch.FleetRegion, 0}[random.IntN(3)]
 		window := newWindow(float64(random.IntN(20)), 24, 2*time.Hour)
 		if random.IntN(3) == 0 {
-			window.Region, window.Scope = "north", 0
+			window.Scope = 0
 		}
 		requireAccepted := func(periods ...IntervalOffers) {
 			for _, offers := range periods {
-				part := Window{Region: window.Region, Start: offers.Start}
+				part := Window{Scope: window.Scope, Start: offers.Start}
 				for _, power := range []units.Watts{offers.Up.Power, offers.Down.Power} {
 					refusal := f.AdmitSchedule(part.newBlock(power, offers.End)).Refusal
 					require.True(t, power == 0 || refusal == nil, "seed %d: %+v", seed, refusal)
@@ -260,7 +266,6 @@ func TestOffersAreAccepted(t *testing.T) {
 func TestSearchOnALargeFleetEndsAtItsOwnEdge(t *testing.T) {
 	f, window := drawFleet(rand.New(rand.NewPCG(1, 5)), 2_500), newWindow(1, 4, time.Hour)
 	_, block := f.ComputeOffers(window)
-	require.InDelta(t, sampleSiteCount, len(f.sample.Sites), sampleSiteCount/5)
 	require.Nil(t, f.AdmitSchedule(window.newBlock(block.Up.Power, window.End)).Refusal)
 	require.NotNil(t, f.AdmitSchedule(window.newBlock(scalePower(block.Up.Power, 1.006), window.End)).Refusal)
 }
@@ -288,8 +293,8 @@ func BenchmarkDayAhead(b *testing.B) {
 		} {
 			b.Run(fmt.Sprintf("%s/%d", operation.name, siteCount), func(b *testing.B) {
 				for b.Loop() {
-					f.Fleet, idle.Fleet = Fleet{Sites: f.Sites, Claims: f.Claims},
-						Fleet{Sites: f.Sites, Claims: idle.Claims}
+					supply := NewSupply(f.Sites, 0)
+					f.Fleet, idle.Fleet = Fleet{Supply: supply, Position: f.Position}, Fleet{Supply: supply, Position: idle.Position}
 					operation.run()
 				}
 			})

@@ -2,10 +2,13 @@ package capability
 
 import (
 	"cmp"
+	"iter"
+	"math"
 	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -18,35 +21,33 @@ const (
 	preparationFraction = 0.8
 )
 
-// Escrow says what each site must keep so that the fleet can deliver its claims (D4). It is immutable.
+// Escrow is the position divided among the sites: what each must keep for its part of the claims (D4).
+// It is immutable.
 type Escrow struct {
+	// Revision is the fleet.ScheduleBook.Revision that the position includes. The caller of ComputeEscrow sets it.
+	Revision uint64
 	// Risks lists the schedules that the sites cannot deliver even without the margin.
 	Risks []fleet.ScheduleRisk
 	// OverridesDemandLimits is true if the claims do not fit under the demand limits of the sites' plans.
 	OverridesDemandLimits bool
-	// Holdings lists what no reserve share may take.
+	// Holdings is indexed like Supply.Sites.
 	Holdings []Holding
 
-	revision uint64
-	sites    []Site
-	solution *solution
-	// allowances is indexed like the first of solution.slots.
+	// planned divides the claims for which the sites prepare, and sold those that no order may take.
+	planned, sold *solution
+	// allowances and soldSteps are indexed by the first slots of planned, and by cohort and the first slots of sold.
 	allowances [][]Allowance
-	// fitting is the newest division, up to this one, that had the whole margin. It is nil if there was none.
-	fitting *division
+	soldSteps  [][]siteStep
+	// fitting is the newest value of planned, up to this one, that had the whole margin. It is nil if there was none.
+	fitting *solution
 }
 
-// division is a solution with the sites for which it was found.
-type division struct {
-	sites    []Site
-	solution *solution
-}
-
-// Holding is the part of a site's battery that its part of all claims needs.
+// Holding is the part of a site's battery that its part of the claims needs.
 type Holding struct {
 	Site units.SiteIndex
-	// Energy is the most that the site must have above its floor at any time, after losses.
-	Energy units.WattHours
+	// Sold is the most that schedules and calls need above the site's floor at any time, after losses.
+	// Claimed also covers the orders.
+	Sold, Claimed units.WattHours
 	// MaxFloor is the highest floor that leaves enough capacity, which a sold charge needs too.
 	MaxFloor units.WattHours
 }
@@ -57,139 +58,146 @@ type Allowance struct {
 	Power lease.PowerRange
 }
 
-// ComputeEscrow divides the fleet's claims among its sites. previous may be nil.
+// Band is the range of a site's charge that leaves its part of the schedules deliverable.
+type Band struct {
+	Site     units.SiteIndex
+	Min, Max units.WattHours
+}
+
+// ComputeEscrow divides the position among the sites. previous may be nil.
 func (f *Fleet) ComputeEscrow(previous *Escrow) *Escrow {
-	escrow := &Escrow{revision: f.Claims.GetSchedules().Revision, sites: f.Sites}
-	escrow.solution = f.solveClaims(f.Claims, peakSafe)
-	if len(escrow.solution.shortfalls) > 0 {
-		escrow.solution, escrow.OverridesDemandLimits = f.solveClaims(f.Claims, firm), true
-	}
-	makesRoom := f.hasSoldCharge()
-	escrow.allowances, escrow.Holdings = escrow.computeAllowances(escrow.solution.traceSite, makesRoom)
-	schedules := f.Claims.GetSchedules().Open
-	switch {
-	case len(escrow.solution.shortfalls) == 0:
-		escrow.fitting = &division{f.Sites, escrow.solution}
-	case len(schedules) > 0:
-		if previous != nil && makesRoom {
-			escrow.keepDivision(previous.fitting)
+	escrow, claims := &Escrow{}, f.Position.GetPlanned()
+	hasSales, hasOrders := f.Position.Has(position.KindSchedule), f.Position.Has(position.KindOrder, position.KindSignal)
+	escrow.planned = f.solveSafely(claims)
+	escrow.Holdings = escrow.planned.listHoldings()
+	if hasSales {
+		escrow.sold = escrow.planned
+		if hasOrders {
+			escrow.sold = f.solveClaims(f.Position.GetFirm(), firm)
 		}
+		escrow.soldSteps = escrow.sold.traceCohorts(0, escrow.sold.countNearSlots(), false)
+		for index, sold := range escrow.sold.listHoldings() {
+			holding := &escrow.Holdings[index]
+			holding.Sold, holding.Claimed = sold.Claimed, max(holding.Claimed, sold.Claimed)
+		}
+		if hasOrders && escrow.planned.sumMissedSales() > escrow.sold.sumMissedSales() {
+			escrow.planned = escrow.sold // The orders get only what the schedules leave.
+		}
+	}
+	escrow.OverridesDemandLimits = !escrow.planned.keepsPeaks
+	makesRoom := f.Position.HasSoldCharge()
+	escrow.allowances = escrow.computeAllowances(makesRoom, escrow.planned)
+	if len(escrow.planned.shortfalls) == 0 {
+		escrow.fitting = escrow.planned
+	} else if hasSales && previous != nil && makesRoom {
+		escrow.keepDivision(previous.fitting)
+	}
+	if hasSales && (hasOrders || len(escrow.planned.shortfalls) > 0) {
 		// Sites keep as much of the margin as they can, but a schedule is at risk only if it falls short without one.
-		expected := f.solveClaims(f.Claims, exact)
-		escrow.Risks = expected.listRisks(schedules)
-		needed, _ := escrow.computeAllowances(expected.traceSite, makesRoom)
-		escrow.narrowAllowances(needed)
+		expected := f.solveExpected()
+		escrow.Risks = expected.listRisks()
+		if !hasOrders {
+			escrow.narrowAllowances(escrow.computeAllowances(makesRoom, expected))
+		}
 	}
 	return escrow
 }
 
+// solveSafely returns a solution under the sites' demand limits if there is one.
+func (f *Fleet) solveSafely(claims position.Position) *solution {
+	if solved := f.solveClaims(claims, peakSafe); len(solved.shortfalls) == 0 {
+		return solved
+	}
+	return f.solveClaims(claims, firm)
+}
+
 // keepDivision returns to an earlier division of the same claims. With both directions, the solver is not optimal: it
 // can fail from a state that one of its own solutions permitted, and which that solution still serves.
-func (e *Escrow) keepDivision(earlier *division) {
+func (e *Escrow) keepDivision(earlier *solution) {
 	if earlier == nil {
 		return
 	}
-	passedCount := max(len(earlier.solution.slots)-len(e.solution.slots), 0)
-	isSameSlot := func(x, y slot) bool { return x.isSolvedLike(&y) }
-	if !slices.EqualFunc(earlier.solution.slots[passedCount:], e.solution.slots, isSameSlot) {
-		return
+	passedCount := max(len(earlier.slots)-len(e.planned.slots), 0)
+	if slices.EqualFunc(earlier.slots[passedCount:], e.planned.slots, func(x, y slot) bool { return x.isSolvedLike(&y) }) {
+		newest := e.allowances
+		e.fitting, e.allowances = earlier, e.computeAllowances(true, earlier, e.planned)
+		e.narrowAllowances(newest)
 	}
-	newest := e.allowances
-	e.fitting = earlier
-	e.allowances, _ = e.computeAllowances(func(site *Site, steps []siteStep) []siteStep {
-		old := findSite(earlier.sites, site.Index)
-		if old == nil || old.Floor != site.Floor {
-			return e.solution.traceSite(site, steps)
-		}
-		return slices.Delete(earlier.solution.traceSite(old, steps), 0, passedCount)
-	}, true)
-	e.narrowAllowances(newest)
-}
-
-// findSite returns the element of sites with the given Index, or nil.
-func findSite(sites []Site, index units.SiteIndex) *Site {
-	position, exists := slices.BinarySearchFunc(sites, index, func(site Site, index units.SiteIndex) int {
-		return cmp.Compare(site.Index, index)
-	})
-	if !exists {
-		return nil
-	}
-	return &sites[position]
-}
-
-// hasSoldCharge reports whether a schedule has yet to charge.
-func (f *Fleet) hasSoldCharge() bool {
-	isCharge := func(interval fleet.ScheduleInterval) bool { return interval.Power < 0 }
-	return slices.ContainsFunc(f.Claims.GetSchedules().Open, func(schedule fleet.Schedule) bool {
-		return slices.ContainsFunc(schedule.ListRemaining(f.Claims.Time), isCharge)
-	})
-}
-
-// listRisks returns the first shortfall within each of schedules that has one.
-func (s *solution) listRisks(schedules []fleet.Schedule) (risks []fleet.ScheduleRisk) {
-	for _, schedule := range schedules {
-		for _, found := range s.shortfalls {
-			if _, isSold := schedule.FindPower(found.at); isSold && found.target.Region == schedule.Scope {
-				risks = append(risks,
-					fleet.ScheduleRisk{Schedule: schedule.ID, At: found.at, Shortfall: found.missing.Abs()})
-				break
-			}
-		}
-	}
-	return risks
 }
 
 // narrowAllowances makes the sites without a target also prepare for another division of the claims, as far as
 // their allowances permit.
 func (e *Escrow) narrowAllowances(needed [][]Allowance) {
-	for index, allowances := range e.allowances {
-		for position := range allowances {
-			if e.solution.slots[index].targetByRegion[e.sites[position].Region] == noTarget {
-				power, bounds := &allowances[position].Power, needed[index][position].Power
-				*power = power.ClampRange(bounds)
+	for slotIndex, allowances := range e.allowances {
+		for index := range allowances {
+			if e.planned.slots[slotIndex].targetByRegion[e.planned.supply.Sites[index].Region] == noTarget {
+				power := &allowances[index].Power
+				*power = power.ClampRange(needed[slotIndex][index].Power)
 			}
 		}
 	}
 }
 
+func (s *solution) countNearSlots() (count int) {
+	for count < min(len(s.slots), maxAllowanceSlotCount) && s.slots[count].start < s.slots[0].start.Add(allowanceHorizon) {
+		count++
+	}
+	return count
+}
+
+// traceCohorts returns, for each cohort, its steps in count slots from first.
+func (s *solution) traceCohorts(first, count int, isEarly bool) [][]siteStep {
+	byCohort := make([][]siteStep, len(s.supply.cohorts))
+	var steps []siteStep
+	for index := range byCohort {
+		steps = s.traceCohort(index, steps)
+		if isEarly {
+			s.prepareEarly(&s.supply.cohorts[index].Site, steps)
+		}
+		byCohort[index] = slices.Clone(steps[first : first+count])
+	}
+	return byCohort
+}
+
 // computeAllowances lets each site go to either end of its prepared range in every slot. So the allowances of a later
 // slot hold whatever the site did within those of the earlier ones. A site keeps its room for any later charge, but
 // discharges to make room only if makesRoom, which an order alone does not justify.
-func (e *Escrow) computeAllowances(
-	traceSite func(*Site, []siteStep) []siteStep, makesRoom bool,
-) (bySlot [][]Allowance, holdings []Holding) {
-	s, sites := e.solution, e.sites
-	for index := range min(len(s.slots), maxAllowanceSlotCount) {
-		if s.slots[index].start < s.slots[0].start.Add(allowanceHorizon) {
-			bySlot = append(bySlot, make([]Allowance, len(sites)))
-		}
+//
+// A site follows the first of divisions that has it with its present floor. They end with the same slots as e.planned.
+func (e *Escrow) computeAllowances(makesRoom bool, divisions ...*solution) [][]Allowance {
+	slots, sites := e.planned.slots, e.planned.supply.Sites
+	bySlot, traces := make([][]Allowance, e.planned.countNearSlots()), make([][][]siteStep, len(divisions))
+	for index, division := range divisions {
+		traces[index] = division.traceCohorts(len(division.slots)-len(slots), len(bySlot), true)
 	}
-	var steps []siteStep
-	for position := range sites {
-		site := &sites[position]
-		steps = traceSite(site, steps)
-		holdings = append(holdings, s.computeHolding(site, steps))
-		s.prepareEarly(site, steps)
-		state := reach{site.getEnergy(), site.getEnergy()}
-		for index, allowances := range bySlot {
-			required, hours := steps[index].required, s.slots[index].hours
-			if required.low == 0 {
-				state.low = max(state.low, 0) // No sale makes a site below its floor charge.
+	for index := range sites {
+		site, division := &sites[index], 0
+		traced, cohortIndex := divisions[0].supply.findSite(site.Index)
+		for traced == nil || traced.Floor != site.Floor {
+			division++
+			traced, cohortIndex = divisions[division].supply.findSite(site.Index)
+		}
+		sum, state := &divisions[division].supply.cohorts[cohortIndex], reach{site.getEnergy(), site.getEnergy()}
+		for slotIndex, step := range traces[division][cohortIndex] {
+			low, high := sum.divideEnergy(traced, step.required.low), sum.divideEnergy(traced, step.required.high)
+			if step.required.low <= step.minEnergy && (step.minEnergy <= 0 || !step.hasTarget) {
+				low = min(low, state.low) // No sale makes a site below its floor charge.
 			}
+			hours := slots[slotIndex].hours
 			power := lease.PowerRange{
-				Min: site.Power.Clamp(units.Watts(site.computePower(state.high-required.high, hours))),
-				Max: site.Power.Clamp(units.Watts(site.computePower(state.low-required.low, hours))),
+				Min: site.Power.Clamp(units.Watts(site.computePower(state.high-high, hours))),
+				Max: site.Power.Clamp(units.Watts(site.computePower(state.low-low, hours))),
 			}
 			power.Min = min(power.Min, power.Max)
 			if !makesRoom {
 				power.Min = min(power.Min, 0)
 			}
-			allowances[position] = Allowance{Site: site.Index, Power: power}
+			bySlot[slotIndex] = append(bySlot[slotIndex], Allowance{Site: site.Index, Power: power})
 			state.low -= site.computeDrain(float64(power.Max), hours)
 			state.high -= site.computeDrain(float64(power.Min), hours)
 		}
 	}
-	return bySlot, holdings
+	return bySlot
 }
 
 // prepareEarly narrows the required ranges of steps, as far as the site can reach them, so that preparing for a target
@@ -203,39 +211,102 @@ func (s *solution) prepareEarly(site *Site, steps []siteStep) {
 	}
 }
 
-func (s *solution) computeHolding(site *Site, steps []siteStep) Holding {
-	energy, spareCapacity := 0.0, site.getUsableCapacity()
-	if len(s.shortfalls) > 0 {
-		spareCapacity = 0 // Another division of the claims may need it to regain the margin.
+// listHoldings returns each site's Holding, with all of the solution's claims as Claimed.
+func (s *solution) listHoldings() []Holding {
+	cohorts := s.supply.cohorts
+	energies, spareFractions := make([]float64, len(cohorts)), make([]float64, len(cohorts))
+	var steps []siteStep
+	for index := range cohorts {
+		sum := &cohorts[index]
+		spareCapacity := sum.getUsableCapacity()
+		if s.sumMissedSales() > 0 {
+			spareCapacity = 0 // Another division of the claims may need it to regain the margin.
+		}
+		steps = s.traceCohort(index, steps)
+		for slotIndex, step := range steps {
+			drain := sum.computeDrain(step.power, s.slots[slotIndex].hours)
+			energies[index] = max(energies[index], step.required.low+drain-max(step.minEnergy, 0))
+			spareCapacity = min(spareCapacity, step.required.high-max(step.required.low, 0), step.required.high+drain)
+		}
+		spareFractions[index] = spareCapacity / max(sum.getUsableCapacity(), 1)
 	}
-	for index := range steps {
-		required, drain := steps[index].required, site.computeDrain(steps[index].power, s.slots[index].hours)
-		energy = max(energy, required.low+drain)
-		spareCapacity = min(spareCapacity, required.high-required.low, required.high+drain)
+	holdings := make([]Holding, len(s.supply.Sites))
+	for index, cohortIndex := range s.supply.cohortIndexes {
+		site := &s.supply.Sites[index]
+		energy := max(cohorts[cohortIndex].divideEnergy(site, energies[cohortIndex]), 0)
+		if len(s.slots) > 0 && s.slots[0].followsCall {
+			energy += float64(site.pending) // The site has released it for the call.
+		}
+		holdings[index] = Holding{
+			Site: site.Index, Claimed: units.WattHours(energy * site.Efficiency),
+			MaxFloor: site.Floor + units.WattHours(spareFractions[cohortIndex]*site.getUsableCapacity()),
+		}
 	}
-	return Holding{site.Index, units.WattHours(energy * site.Efficiency), site.Floor + units.WattHours(spareCapacity)}
+	return holdings
+}
+
+// FindHolding returns the holding of a site. It is zero for a site that could not be dispatched.
+func (e *Escrow) FindHolding(site units.SiteIndex) Holding {
+	index, exists := slices.BinarySearchFunc(e.Holdings, site, func(holding Holding, site units.SiteIndex) int {
+		return cmp.Compare(holding.Site, site)
+	})
+	if !exists {
+		return Holding{}
+	}
+	return e.Holdings[index]
+}
+
+// GetRevision returns e.Revision, or 0 if e is nil.
+func (e *Escrow) GetRevision() uint64 {
+	if e == nil {
+		return 0
+	}
+	return e.Revision
 }
 
 // ListAllowances returns the allowances at the given time. It returns nil after the time that e covers.
 func (e *Escrow) ListAllowances(at fleet.UnixMilli) []Allowance {
 	for index, allowances := range e.allowances {
-		if at < e.solution.slots[index].end {
+		if at < e.planned.slots[index].end {
 			return allowances
 		}
 	}
 	return nil
 }
 
-// GetRevision returns the fleet.ScheduleBook.Revision for which e was computed, or 0 if e is nil.
-func (e *Escrow) GetRevision() uint64 {
-	if e == nil {
-		return 0
+// ListBands returns the band that each site would have at end, if the claims that apply at the time at lasted until
+// then. It returns none unless the position had schedules.
+func (e *Escrow) ListBands(at, end fleet.UnixMilli) iter.Seq[Band] {
+	return func(yield func(Band) bool) {
+		slotIndex := -1
+		if len(e.soldSteps) > 0 {
+			slotIndex = slices.IndexFunc(e.sold.slots[:len(e.soldSteps[0])], func(near slot) bool { return at < near.end })
+		}
+		if slotIndex < 0 {
+			return
+		}
+		supply, hours := e.sold.supply, (e.sold.slots[slotIndex].end - end).GetOffset().Hours()
+		for index, cohortIndex := range supply.cohortIndexes {
+			site, sum, step := &supply.Sites[index], &supply.cohorts[cohortIndex], &e.soldSteps[cohortIndex][slotIndex]
+			band, required := Band{Site: site.Index, Max: math.MaxInt32}, sum.extendRequired(step, hours, 1)
+			if step.required.low > step.minEnergy || step.power > 0 {
+				band.Min = site.Floor + units.WattHours(math.Ceil(sum.divideEnergy(site, required.low)))
+			}
+			if step.required.high < sum.getUsableCapacity() || step.power < 0 {
+				band.Max = site.Floor + units.WattHours(sum.divideEnergy(site, required.high))
+			}
+			if !yield(band) {
+				return
+			}
+		}
 	}
-	return e.revision
 }
 
-// CountSteps returns the product of the sites and the slots, to which the time of ComputeEscrow is proportional.
-func (e *Escrow) CountSteps() int { return len(e.sites) * len(e.solution.slots) }
+// CountSteps returns a number to which the time of ComputeEscrow is proportional.
+func (e *Escrow) CountSteps() int {
+	supply, slotCount := e.planned.supply, len(e.planned.slots)
+	return len(supply.cohorts)*slotCount + len(supply.Sites)*(1+min(slotCount, OutlookSlotCount)/10)
+}
 
 // Duty is a site's part of the claims in one interval.
 type Duty struct {
@@ -252,30 +323,32 @@ func (e *Escrow) ListDuties(index units.SiteIndex, start fleet.UnixMilli, step t
 	if e == nil {
 		return nil
 	}
-	site := findSite(e.sites, index)
+	solved := e.planned
+	site, cohortIndex := solved.supply.findSite(index)
 	if site == nil {
 		return nil
 	}
 	duties, soldTimes := make([]Duty, count), make([]time.Duration, count)
-	steps := e.solution.traceSite(site, nil)
-	e.solution.prepareEarly(site, steps)
+	sum, steps := &solved.supply.cohorts[cohortIndex], solved.traceCohort(cohortIndex, nil)
+	solved.prepareEarly(&sum.Site, steps)
 	for slotIndex, traced := range steps {
-		current := &e.solution.slots[slotIndex]
+		current := &solved.slots[slotIndex]
 		last := min(int(((current.end-start).GetOffset()-1)/step), count-1)
 		for dutyIndex := max(int((current.start-start).GetOffset()/step), 0); dutyIndex <= last; dutyIndex++ {
 			duty, end := &duties[dutyIndex], start.Add(time.Duration(dutyIndex+1)*step)
-			from := max(end.Add(-step), e.solution.slots[0].start)
+			from := max(end.Add(-step), solved.slots[0].start)
 			overlap := max(min(end, current.end)-max(from, current.start), 0).GetOffset()
 			lowestPower := traced.minPower
 			if traced.hasTarget {
+				power := traced.power * float64(site.Power.Min) / float64(min(sum.Power.Min, -1))
 				soldTimes[dutyIndex] += overlap
 				duty.IsSold = soldTimes[dutyIndex] == (end - from).GetOffset()
-				duty.Power += units.Watts(traced.power * float64(overlap) / float64((end - from).GetOffset()))
+				duty.Power += units.Watts(power * float64(overlap) / float64((end - from).GetOffset()))
 				lowestPower = traced.power
 			}
-			energy := traced.required.low + site.computeDrain(lowestPower, (current.end-end).GetOffset().Hours())
-			if end <= current.end && energy > 0 {
-				duty.MinCharge = site.Floor + units.WattHours(energy)
+			energy := traced.required.low + sum.computeDrain(lowestPower, (current.end-end).GetOffset().Hours())
+			if end <= current.end && energy > max(traced.minEnergy, 0) {
+				duty.MinCharge = site.Floor + units.WattHours(sum.divideEnergy(site, energy))
 			}
 		}
 	}

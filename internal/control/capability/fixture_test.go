@@ -22,12 +22,12 @@ type testFleet struct {
 }
 
 func newTestFleet(sites ...Site) *testFleet {
-	f := &testFleet{Fleet: Fleet{Sites: sites}, state: fleet.NewState()}
+	f := &testFleet{state: fleet.NewState()}
 	for index := range sites {
 		sites[index].Index = units.SiteIndex(index)
 	}
 	f.state.Regions = []string{"north", "south"}
-	f.Claims = f.state.CopyClaims(testTime)
+	f.Fleet = Fleet{Supply: NewSupply(sites, 0), Position: f.state.GetPosition(testTime)}
 	return f
 }
 
@@ -48,7 +48,8 @@ func newWindow(startHour, endHour float64, step time.Duration) Window {
 }
 
 // newRequest returns adjacent intervals of the given number of hours. A power of NaN leaves a gap.
-func newRequest(startHour, hours float64, powersKW ...float64) (request fleet.ScheduleRequest) {
+func newRequest(startHour, hours float64, powersKW ...float64) (request Sale) {
+	request.Scope = dispatch.FleetRegion
 	for index, powerKW := range powersKW {
 		if start := startHour + hours*float64(index); !math.IsNaN(powerKW) {
 			request.Intervals = append(request.Intervals,
@@ -65,15 +66,20 @@ func (f *testFleet) applyRequest(request fleet.Request) *fleet.Result {
 	request.Change.Key = fmt.Sprint(index)
 	command := &fleet.Command{Kind: fleet.KindDispatch, Time: testTime, Requests: []fleet.Request{request}}
 	result := f.state.Apply(index, 1, command).Results[0]
-	f.Fleet = Fleet{Sites: f.Sites, Claims: f.state.CopyClaims(testTime)}
+	f.Fleet = Fleet{Supply: f.Supply, Position: f.state.GetPosition(testTime)}
 	return result
 }
 
-func (f *testFleet) submitSchedule(request fleet.ScheduleRequest) *fleet.Result {
-	if request.ID == 0 {
+func (f *testFleet) submitSchedule(sale Sale) *fleet.Result {
+	request := fleet.ScheduleRequest{ID: sale.ID, Intervals: sale.Intervals}
+	if sale.ID == 0 {
 		request.Reference = fmt.Sprint("trade-", f.state.Version.Index)
 	}
-	admission := f.AdmitSchedule(request)
+	if sale.Scope != dispatch.FleetRegion {
+		request.Region = f.state.Regions[sale.Scope]
+	}
+	admission := f.AdmitSchedule(sale)
+	admission.Revision = f.state.Schedules.Revision
 	return f.applyRequest(fleet.Request{Change: fleet.Change{SetSchedule: &request}, Admission: &admission})
 }
 
@@ -114,27 +120,27 @@ func drawFleet(random *rand.Rand, siteCount int) *testFleet {
 // shapes return schedules whose highest power is about powerKW.
 var shapes = []struct {
 	name string
-	draw func(random *rand.Rand, powerKW float64) fleet.ScheduleRequest
+	draw func(random *rand.Rand, powerKW float64) Sale
 }{
-	{"discharge block", func(random *rand.Rand, powerKW float64) fleet.ScheduleRequest {
+	{"discharge block", func(random *rand.Rand, powerKW float64) Sale {
 		return newRequest(float64(random.IntN(18)), float64(1+random.IntN(6)), powerKW)
 	}},
-	{"charge block", func(random *rand.Rand, powerKW float64) fleet.ScheduleRequest {
+	{"charge block", func(random *rand.Rand, powerKW float64) Sale {
 		return newRequest(float64(random.IntN(18)), float64(1+random.IntN(6)), -powerKW)
 	}},
-	{"uneven discharge", func(random *rand.Rand, powerKW float64) fleet.ScheduleRequest {
+	{"uneven discharge", func(random *rand.Rand, powerKW float64) Sale {
 		return newRequest(float64(random.IntN(16)), 0.25, drawPowers(random, 4+random.IntN(28), 0, powerKW)...)
 	}},
-	{"two peaks", func(random *rand.Rand, powerKW float64) fleet.ScheduleRequest {
+	{"two peaks", func(random *rand.Rand, powerKW float64) Sale {
 		first, second := drawPowers(random, 4, 0, powerKW), drawPowers(random, 4, 0, powerKW)
 		gap := slices.Repeat([]float64{math.NaN()}, 1+random.IntN(4))
 		return newRequest(float64(random.IntN(16)), 0.5, slices.Concat(first, gap, second)...)
 	}},
-	{"cycle", func(random *rand.Rand, powerKW float64) fleet.ScheduleRequest {
+	{"cycle", func(random *rand.Rand, powerKW float64) Sale {
 		sale, purchase := drawPowers(random, 2, 0, powerKW), drawPowers(random, 3, -powerKW/2, 0)
 		return newRequest(float64(random.IntN(16)), 1, slices.Concat(sale, purchase, []float64{0, powerKW})...)
 	}},
-	{"96 random intervals", func(random *rand.Rand, powerKW float64) fleet.ScheduleRequest {
+	{"96 random intervals", func(random *rand.Rand, powerKW float64) Sale {
 		return newRequest(1, 0.25, drawPowers(random, 96, -powerKW, powerKW)...)
 	}},
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -27,16 +28,12 @@ const (
 	OutlookSlotCount = int(24 * time.Hour / OutlookStep)
 )
 
-// Fleet is the input of every computation. Sites and Claims must not change after the first. It is not safe for
-// concurrent use.
+// Fleet is the input of every computation. It is not safe for concurrent use.
 type Fleet struct {
-	// Sites lists the sites that can be dispatched now, by ascending Index.
-	Sites  []Site
-	Claims fleet.Claims
+	*Supply
+	Position position.Position
 
-	// The other fields save work in a search, which solves many similar timelines.
-	sample                 *Fleet
-	limitsBySlot           [OutlookSlotCount][]limits
+	// newest and newestBaseline save work in a search, which solves many similar timelines.
 	newest, newestBaseline *solution
 }
 
@@ -44,15 +41,21 @@ type Fleet struct {
 type Site struct {
 	Index  units.SiteIndex
 	Region int
-	// Floor includes the site's part of a commitment that is still pending. Charge may be below it.
+	// Floor is the total floor without Raises. Charge may be below it.
 	Floor, Charge, Capacity units.WattHours
-	Power                   lease.PowerRange
+	// Share is the part of Floor that a standby call can release, and ShareHeadroom the most by which it can rise.
+	Share, ShareHeadroom units.WattHours
+	Raises               []Raise
+	Power                lease.PowerRange
 	// Efficiency applies to each direction.
 	Efficiency     float64
 	Import, Export lease.MeterLimit
 	Load           units.Watts
 	// Outlook is nil for a site without a plan.
 	Outlook *Outlook
+
+	// pending is the part of Share that NewSupply has added for a commitment that no site holds yet.
+	pending units.WattHours
 }
 
 // Outlook is a site's plan for the 24 hours from PlannedAt. Later days are taken to repeat it. It is immutable.
@@ -86,21 +89,8 @@ type limits struct {
 	minPower, maxPower float64
 	// peakEnergy may not be sold.
 	peakEnergy float64
-}
-
-// listLimits returns the limits of all sites. It keeps those of the firm variant, and otherwise reuses buffer.
-func (f *Fleet) listLimits(outlookSlot int, variant assumptions, buffer []limits) []limits {
-	if variant == firm {
-		if f.limitsBySlot[outlookSlot] != nil {
-			return f.limitsBySlot[outlookSlot]
-		}
-		buffer = make([]limits, len(f.Sites))
-		f.limitsBySlot[outlookSlot] = buffer
-	}
-	for index := range f.Sites {
-		buffer[index] = f.Sites[index].getLimits(outlookSlot, variant)
-	}
-	return buffer
+	// minEnergy is the floor at the end of the slot. Below forcedEnergy the site charges whatever its target.
+	minEnergy, forcedEnergy float64
 }
 
 // getLimits returns the site's limits in a quarter hour.

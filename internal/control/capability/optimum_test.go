@@ -86,9 +86,9 @@ func TestAcceptedPowerIsNearTheOptimum(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 1))
 				f, request := drawFleet(random, 24), shape.draw(random, 50_000)
 				intervals := request.Intervals
-				claims, _ := f.Claims.AddSchedule(request)
+				claims := request.addTo(f.Position)
 				optimum := solveProgram(t, f.formatProgram(f.solveClaims(claims, exact).slots))
-				accepted := f.searchFraction(optimum/marginFactor, func(_ *Fleet, fraction float64) bool {
+				accepted := searchFraction(optimum/marginFactor, func(fraction float64) bool {
 					request.Intervals = scaleIntervals(intervals, fraction)
 					return f.findFailure(request, firm) == nil
 				})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -19,20 +20,21 @@ type OrderEstimate struct {
 	Duration time.Duration
 	// IsComplete is true if the whole power lasts until the order's end.
 	IsComplete bool
-	// Risks lists the schedules that cannot be delivered together with the order.
-	Risks []fleet.ScheduleRisk
+	// YieldsToSales is true if Duration ends where the order would begin to take the energy of a schedule.
+	YieldsToSales bool
 }
 
 // EstimateOrder returns the estimate for an open order. It returns false for any other order, and for one that starts
 // after fleet.ScheduleHorizon.
 func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
-	orders, horizonEnd := slices.Clone(f.Claims.ListOrders()), f.Claims.Time.Add(fleet.ScheduleHorizon)
-	index := slices.IndexFunc(orders, func(order fleet.Order) bool { return order.ID == id })
-	if index < 0 || orders[index].Start >= horizonEnd {
+	claims, horizonEnd := f.Position.GetPlanned(), f.Position.Time.Add(fleet.ScheduleHorizon)
+	isOrder := func(claim position.Claim) bool { return claim.Kind == position.KindOrder && claim.ID == uint64(id) }
+	index := slices.IndexFunc(claims.Claims, isOrder)
+	if index < 0 || claims.Claims[index].Start >= horizonEnd {
 		return OrderEstimate{}, false
 	}
-	order := &orders[index]
-	start, end := max(order.Start, f.Claims.Time), min(order.GetEnd(), horizonEnd)
+	order := claims.Claims[index]
+	start, end := max(order.Start, claims.Time), min(order.End, horizonEnd)
 	findShortfall := func(solved *solution) *shortfall {
 		for _, found := range solved.shortfalls {
 			if found.target.Region == order.Scope && start <= found.at && found.at < end {
@@ -41,18 +43,36 @@ func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
 		}
 		return nil
 	}
-	solved := f.solveClaims(f.Claims, exact, min(start.Add(minDeliveryTime), end))
-	first := findShortfall(solved)
-	estimate := OrderEstimate{IsComplete: first == nil, Risks: solved.listRisks(f.Claims.GetSchedules().Open)}
+	first := findShortfall(f.solveClaims(claims, exact, min(start.Add(minDeliveryTime), end)))
+	estimate := OrderEstimate{IsComplete: first == nil}
 	if first != nil && first.at < start.Add(minDeliveryTime) {
 		order.Power = min(max(order.Power-first.missing, min(order.Power, 0)), max(order.Power, 0))
 		// At exactly their summed ratings, the first site to run out would end the estimate.
 		order.Power = scalePower(order.Power, 1-searchPrecision/2)
-		first = findShortfall(f.solveClaims(f.Claims.ReplaceOrders(orders), exact))
+		first = findShortfall(f.solveClaims(claims.Remove(isOrder).Add(order), exact))
 	}
 	if first != nil {
 		end = first.at
 	}
-	estimate.Power, estimate.Duration = order.Power, (end - order.GetRunStart()).GetOffset()
+	order.End = end
+	if unsoldEnd := f.findUnsoldEnd(order); unsoldEnd < end {
+		end, estimate.IsComplete, estimate.YieldsToSales = unsoldEnd, false, true
+	}
+	estimate.Power, estimate.Duration = order.Power, (end - order.Start).GetOffset()
 	return estimate, true
+}
+
+// findUnsoldEnd returns the time until which an order takes nothing that the schedules need with their margin (D4).
+func (f *Fleet) findUnsoldEnd(order position.Claim) fleet.UnixMilli {
+	if order.IsFirm() || !f.Position.Has(position.KindSchedule) {
+		return order.End
+	}
+	claims, start := f.Position.GetFirm(), max(order.Start, f.Position.Time)
+	length := float64(order.End - start)
+	order.Power = scalePower(order.Power, 1/marginFactor)
+	tolerated := 1 + f.solveClaims(claims, firm).sumMissedSales()*(1+searchPrecision)
+	return start + fleet.UnixMilli(length*searchFraction(1, func(fraction float64) bool {
+		order.End = start + fleet.UnixMilli(length*fraction)
+		return f.solveClaims(claims.Add(order), firm).sumMissedSales() <= tolerated
+	}))
 }

@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -21,15 +22,17 @@ const (
 	LimitMeter
 	// LimitEnergy is the charge above the floors, or the room below the capacity.
 	LimitEnergy
-	// LimitSold is the power or energy that other schedules and orders need.
-	LimitSold
+	// LimitRaise is the charge that a temporary raise of client reserves needs.
+	LimitRaise
+	// LimitSoldPower and LimitSoldEnergy are what calls, schedules and orders need at the same time, and at any time.
+	LimitSoldPower
+	LimitSoldEnergy
 	limitCount
 )
 
 // Window is a future time in a scope, divided into intervals. The last interval may be shorter than Step.
 type Window struct {
-	// Scope is the index of Region, or dispatch.FleetRegion.
-	Region     string
+	// Scope is the index of a region, or dispatch.FleetRegion.
 	Scope      int
 	Start, End fleet.UnixMilli
 	Step       time.Duration
@@ -43,6 +46,8 @@ type Offer struct {
 	// Cost is what the sites' plans would lose at Power, by their marginal costs and demand charges.
 	Cost  float64
 	Limit Limit
+	// Binding is the claim behind Limit. It is nil if the equipment binds.
+	Binding *position.Claim
 }
 
 // IntervalOffers holds the offers for one interval, if nothing else in its window is sold.
@@ -65,13 +70,15 @@ func (f *Fleet) ComputeOffers(window Window) (intervals []IntervalOffers, block 
 	}
 	all := append(intervals, IntervalOffers{Start: window.Start, End: window.End})
 	boundaries = append(boundaries, window.End)
-	firmOffers := f.sumOffers(f.solveClaims(f.Claims, firm, boundaries...), window.Scope, all)
-	safeOffers := f.sumOffers(f.solveClaims(f.Claims, peakSafe, boundaries...), window.Scope, all)
+	claims := f.Position.GetPlanned()
+	firmOffers := f.sumOffers(f.solveClaims(claims, firm, boundaries...), window.Scope, all)
+	safeOffers := f.sumOffers(f.solveClaims(claims, peakSafe, boundaries...), window.Scope, all)
 	for _, side := range []direction{discharge, charge} {
 		f.refineBlock(window, side, firmOffers)
 		for index := range all {
 			offer, safePower := &firmOffers[index][side], safeOffers[index][side].Power
 			offer.PeakSafePower = units.Watts(side.getSign()) * min(safePower.Abs(), offer.Power.Abs())
+			offer.Binding = findBinding(claims, window.Scope, all[index].Start, side, offer.Limit)
 		}
 	}
 	for index := range all {
@@ -84,27 +91,46 @@ func (f *Fleet) ComputeOffers(window Window) (intervals []IntervalOffers, block 
 // is too low if their limits vary, because they can then take turns.
 func (f *Fleet) refineBlock(window Window, side direction, offers [][2]Offer) {
 	block := &offers[len(offers)-1][side]
-	bound := block.Power
-	for _, interval := range offers {
-		if interval[side].Power.Abs() > bound.Abs() {
-			bound = interval[side].Power
+	var bound units.Watts
+	for index := range f.cohorts {
+		if sum := &f.cohorts[index]; window.Scope == dispatch.FleetRegion || window.Scope == sum.Region {
+			bound += units.Watts(side.getSign()) * (sum.Power.Max - sum.Power.Min)
 		}
 	}
 	if bound == 0 {
 		return
 	}
 	estimate := float64(block.Power) / float64(bound)
-	power := scalePower(bound, f.searchFraction(estimate, func(sites *Fleet, fraction float64) bool {
-		return sites.findFailure(window.newBlock(scalePower(bound, fraction), window.End), firm) == nil
+	power := scalePower(bound, searchFraction(estimate, func(fraction float64) bool {
+		return f.findFailure(window.newBlock(scalePower(bound, fraction), window.End), firm) == nil
 	}))
 	block.Cost *= float64(power.Abs()) / float64(max(block.Power.Abs(), 1))
 	block.Power = power
 }
 
 // newBlock returns a request for a constant power from the window's start.
-func (w Window) newBlock(power units.Watts, end fleet.UnixMilli) fleet.ScheduleRequest {
-	interval := fleet.ScheduleInterval{Start: w.Start, End: end, Power: power}
-	return fleet.ScheduleRequest{Region: w.Region, Intervals: []fleet.ScheduleInterval{interval}}
+func (w Window) newBlock(power units.Watts, end fleet.UnixMilli) Sale {
+	return Sale{Scope: w.Scope, Intervals: []fleet.ScheduleInterval{{Start: w.Start, End: end, Power: power}}}
+}
+
+// findBinding returns the first claim from start on that sets limit for a sale in scope, or nil.
+func findBinding(claims position.Position, scope int, start fleet.UnixMilli, side direction, limit Limit) *position.Claim {
+	index := slices.IndexFunc(claims.Claims, func(claim position.Claim) bool {
+		switch {
+		case claim.End <= start || !claim.Concerns(scope):
+			return false
+		case limit == LimitSoldPower || limit == LimitSoldEnergy:
+			return claim.Kind == position.KindCall || claim.Kind.HasPower() && side.getSign()*float64(claim.Power) > 0
+		case limit == LimitEnergy:
+			return claim.Kind == position.KindCommitment && claim.Energy > 0
+		default:
+			return limit == LimitRaise && claim.Kind == position.KindRaise
+		}
+	})
+	if index < 0 {
+		return nil
+	}
+	return &claims.Claims[index]
 }
 
 // FindLongestDuration returns the longest time from the start of window, and within it, for which power can be sold.
@@ -118,8 +144,8 @@ func (f *Fleet) FindLongestDuration(window Window, power units.Watts) time.Durat
 		return time.Duration(fraction * float64(length)).Truncate(time.Second)
 	}
 	estimate := float64(failure.at-window.Start) / float64(window.End-window.Start)
-	return scaleLength(f.searchFraction(estimate, func(sites *Fleet, fraction float64) bool {
-		return sites.findFailure(window.newBlock(power, window.Start.Add(scaleLength(fraction))), firm) == nil
+	return scaleLength(searchFraction(estimate, func(fraction float64) bool {
+		return f.findFailure(window.newBlock(power, window.Start.Add(scaleLength(fraction))), firm) == nil
 	}))
 }
 
@@ -137,21 +163,16 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 	for index, interval := range intervals {
 		periods[index] = period{solved.countSlotsBefore(interval.Start), solved.countSlotsBefore(interval.End)}
 	}
-	soldPowers := make([]float64, len(solved.slots))
 	var steps []siteStep
-	for position := range f.Sites {
-		site := &f.Sites[position]
+	for cohortIndex := range f.cohorts {
+		site := &f.cohorts[cohortIndex]
 		if scope != dispatch.FleetRegion && scope != site.Region {
 			continue
 		}
-		steps = solved.traceSite(site, steps)
-		for index := range steps {
-			soldPowers[index] += steps[index].power
-		}
+		steps = solved.traceCohort(cohortIndex, steps)
 		for index, slots := range periods {
 			for side := range sums[index] {
-				sums[index][side].addSite(site, scope, direction(side), solved.slots[slots.first:slots.end],
-					steps[slots.first:])
+				sums[index][side].addCohort(site, direction(side), solved.slots[slots.first:slots.end], steps[slots.first:])
 			}
 		}
 	}
@@ -159,29 +180,14 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 	for index := range offers {
 		for side, sum := range sums[index] {
 			sign := direction(side).getSign()
-			power := max(sum.power+solved.findCountedPower(scope, sign, periods[index], soldPowers), 0)
 			offers[index][side] = Offer{
-				Power: units.Watts(sign * power / solved.targetFactor),
+				Power: units.Watts(sign * sum.power / solved.targetFactor),
 				Cost:  sum.cost / solved.targetFactor,
 				Limit: Limit(slices.Index(sum.ratingByLimit[:], slices.Max(sum.ratingByLimit[:]))),
 			}
 		}
 	}
 	return offers
-}
-
-// findCountedPower returns the least power, times sign, that the sites of scope deliver for the targets of other
-// scopes during slots. It would count toward a new schedule. soldPowers holds the power of those sites by slot.
-func (s *solution) findCountedPower(scope int, sign float64, slots period, soldPowers []float64) float64 {
-	least := math.Inf(1)
-	for index := slots.first; index < slots.end; index++ {
-		power := soldPowers[index]
-		if own := dispatch.FindTarget(s.slots[index].targets, scope); own != nil {
-			power -= float64(own.Power) * s.targetFactor
-		}
-		least = min(least, sign*power)
-	}
-	return least
 }
 
 func (s *solution) countSlotsBefore(at fleet.UnixMilli) int {
@@ -191,8 +197,8 @@ func (s *solution) countSlotsBefore(at fleet.UnixMilli) int {
 	return count
 }
 
-// addSite adds the most constant power that site can add throughout slots. steps starts with the first of them.
-func (o *offerSum) addSite(site *Site, scope int, side direction, slots []slot, steps []siteStep) {
+// addCohort adds the most constant power that site can add throughout slots. steps starts with the first of them.
+func (o *offerSum) addCohort(site *cohort, side direction, slots []slot, steps []siteStep) {
 	power, binding, sign := math.Inf(1), LimitPower, side.getSign()
 	applyLimit := func(limit Limit, bound float64) {
 		if sign*bound < power-1 {
@@ -205,18 +211,20 @@ func (o *offerSum) addSite(site *Site, scope int, side direction, slots []slot, 
 		hours += current.hours
 		soldDrain += site.computeDrain(step.power, current.hours)
 		rating, meter, start := site.Power.Max, step.maxPower, steps[0].before.high
-		end, required := 0.0, clamp(step.required.low, step.peakEnergy, math.MaxFloat64)
+		required := clamp(step.required.low, step.minEnergy+step.peakEnergy, math.MaxFloat64)
+		end, raised := min(step.minEnergy, 0), step.minEnergy
 		if side == charge {
 			rating, meter, start = site.Power.Min, step.minPower, steps[0].before.low
-			end, required = site.getUsableCapacity(), step.required.high
+			end, raised, required = site.getUsableCapacity(), site.getUsableCapacity(), step.required.high
 		}
 		applyLimit(LimitPower, float64(rating))
 		applyLimit(LimitMeter, meter)
 		applyLimit(LimitEnergy, site.computePower(start-end, hours))
-		applyLimit(LimitSold, meter-step.power)
-		applyLimit(LimitSold, site.computePower(start-soldDrain-required, hours))
-		if step.hasTarget && current.targets[current.targetByRegion[site.Region]].Region > scope {
-			applyLimit(LimitSold, 0) // The site follows its region's target, whatever the fleet's is.
+		applyLimit(LimitRaise, site.computePower(start-raised, hours))
+		applyLimit(LimitSoldPower, meter-step.power)
+		applyLimit(LimitSoldEnergy, site.computePower(start-soldDrain-required, hours))
+		if side == charge && current.releasedEnergy > 0 {
+			applyLimit(LimitSoldPower, 0) // The call would displace the sale.
 		}
 	}
 	power = max(power, 0)
@@ -236,16 +244,16 @@ func (o *offerSum) addSite(site *Site, scope int, side direction, slots []slot, 
 	o.cost += addedPeakCost
 }
 
-// computeCosts returns what the site's plan loses if the site runs at power in a slot.
-func (s *Site) computeCosts(current *slot, power float64) (energyCost, peakCost float64) {
+// computeCosts returns what the plans of the cohort's sites lose if it runs at power in a slot.
+func (s *cohort) computeCosts(current *slot, power float64) (energyCost, peakCost float64) {
 	if s.Outlook == nil {
 		return 0, 0
 	}
-	planned, powerKW := &s.Outlook.Slots[current.outlookSlot], power/float64(units.Kilowatt)
+	planned, powerKW := &s.Outlook.Slots[current.outlookSlot], power/s.outlookScale/float64(units.Kilowatt)
 	if excessKW := float64(planned.LoadKW-planned.DemandLimitKW) - powerKW; excessKW > 0 {
-		peakCost = excessKW * float64(planned.PeakCostPerKW)
+		peakCost = s.outlookScale * excessKW * float64(planned.PeakCostPerKW)
 	}
-	extraKWh := (powerKW - float64(planned.PowerKW)) * current.hours
+	extraKWh := s.outlookScale * (powerKW - float64(planned.PowerKW)) * current.hours
 	if extraKWh > 0 {
 		return extraKWh * float64(planned.DischargeCostPerKWh), peakCost
 	}

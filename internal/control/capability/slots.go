@@ -1,38 +1,51 @@
 package capability
 
 import (
-	"cmp"
 	"slices"
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 )
 
 // noTarget is the element of slot.targetByRegion for a region whose sites follow their own plans.
 const noTarget = -1
 
-// slot is a time in which no target and no forecast changes.
+// slot is a time in which no claim and no forecast changes.
 type slot struct {
 	start, end  fleet.UnixMilli
 	hours       float64
 	outlookSlot int
+	claims      []position.Claim
 	// targets ends with the fleet's, if there is one.
 	targets []dispatch.Target
-	// targetByRegion holds the index of the target that steers each region's sites, or noTarget.
+	// targetByRegion holds the index of the first target that steers each region's sites, or noTarget.
 	targetByRegion []int
+	// isShared is true if the fleet's target also steers the sites of the regions that have one of their own.
+	isShared bool
 	// precedesDischarge is true if a discharge target follows without a slot in which all sites are free to charge.
 	precedesDischarge bool
+	// releasedEnergy is what the active calls have taken from the commitment by the end of the slot. followsCall is
+	// true from the start of the first call on.
+	releasedEnergy float64
+	followsCall    bool
 }
 
-// listBoundaries returns the starts of the intervals of all timelines, the extra times, and the quarter hours between
-// them. It leaves out the time after fleet.ScheduleHorizon, in which only orders can lie.
-func listBoundaries(timelines [][]fleet.TargetInterval, extra ...fleet.UnixMilli) []fleet.UnixMilli {
-	times := slices.Clone(extra)
-	for _, interval := range slices.Concat(timelines...) {
-		times = append(times, interval.Start)
+// listBoundaries returns the starts and ends of the claims of positions, the extra times, and the quarter hours between
+// them. It ends with the last claim on power or extra time, and at the latest after fleet.ScheduleHorizon.
+func listBoundaries(positions []position.Position, extra ...fleet.UnixMilli) []fleet.UnixMilli {
+	now, step := positions[0].Time, fleet.UnixMilli(OutlookStep.Milliseconds())
+	times := append([]fleet.UnixMilli{now}, extra...)
+	end := slices.Max(times)
+	for _, claims := range positions {
+		for _, claim := range claims.Claims {
+			times = append(times, claim.Start, claim.End)
+			if claim.Kind.HasPower() {
+				end = max(end, claim.End)
+			}
+		}
 	}
-	now, step := timelines[0][0].Start, fleet.UnixMilli(OutlookStep.Milliseconds())
-	end := min(slices.Max(times), now.Add(fleet.ScheduleHorizon))
+	end = min(end, now.Add(fleet.ScheduleHorizon))
 	for quarter := now - now%step + step; quarter < end; quarter += step {
 		times = append(times, quarter)
 	}
@@ -43,25 +56,23 @@ func listBoundaries(timelines [][]fleet.TargetInterval, extra ...fleet.UnixMilli
 	return slices.Compact(times)
 }
 
-// buildSlots divides timeline at boundaries, which include the starts of its intervals.
-func buildSlots(timeline []fleet.TargetInterval, boundaries []fleet.UnixMilli, regionCount int) []slot {
-	slots := make([]slot, len(boundaries)-1)
-	for index := range slots {
-		start, end := boundaries[index], boundaries[index+1]
-		targets := slices.Clone(findTargets(timeline, start))
-		slices.SortFunc(targets, func(x, y dispatch.Target) int { return cmp.Compare(y.Region, x.Region) })
-		targetByRegion := slices.Repeat([]int{noTarget}, regionCount)
-		for position, target := range slices.Backward(targets) {
-			if target.Region == dispatch.FleetRegion {
-				targetByRegion = slices.Repeat([]int{position}, regionCount)
-			} else {
-				targetByRegion[target.Region] = position
+// buildSlots divides claims at boundaries, which include their starts and ends.
+func buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
+	slots, followsCall := make([]slot, len(boundaries)-1), false
+	for index, interval := range claims.ListIntervals(boundaries...)[:len(slots)] {
+		current := &slots[index]
+		*current = slot{
+			start: interval.Start, end: interval.End, hours: (interval.End - interval.Start).GetOffset().Hours(),
+			outlookSlot: FindOutlookSlot(interval.Start), claims: interval.Claims,
+		}
+		current.setTargets(position.ComputeTargets(interval.Claims), claims.RegionCount)
+		for _, claim := range interval.Claims {
+			if claim.Kind == position.KindCall {
+				progress := float64(current.end-claim.Start) / float64(claim.End-claim.Start)
+				current.releasedEnergy, followsCall = current.releasedEnergy+progress*float64(claim.Energy), true
 			}
 		}
-		slots[index] = slot{
-			start: start, end: end, hours: (end - start).GetOffset().Hours(), outlookSlot: FindOutlookSlot(start),
-			targets: targets, targetByRegion: targetByRegion,
-		}
+		current.followsCall = followsCall
 	}
 	for index := len(slots) - 1; index > 0; index-- {
 		next := &slots[index]
@@ -72,16 +83,19 @@ func buildSlots(timeline []fleet.TargetInterval, boundaries []fleet.UnixMilli, r
 	return slots
 }
 
+func (s *slot) setTargets(targets []dispatch.Target, regionCount int) {
+	s.targets, s.targetByRegion = targets, slices.Repeat([]int{noTarget}, regionCount)
+	for index, target := range slices.Backward(targets) {
+		if target.Region == dispatch.FleetRegion {
+			s.targetByRegion, s.isShared = slices.Repeat([]int{index}, regionCount), target.OnTop != 0
+		} else {
+			s.targetByRegion[target.Region] = index
+		}
+	}
+}
+
 // isSolvedLike reports whether s and other, which start at the same time, give the same result from the same state.
 func (s *slot) isSolvedLike(other *slot) bool {
 	return s.end == other.end && slices.Equal(s.targets, other.targets) &&
 		(s.precedesDischarge == other.precedesDischarge || len(s.targets) == 0)
-}
-
-// findTargets returns the targets at a time that is not before the start of timeline.
-func findTargets(timeline []fleet.TargetInterval, at fleet.UnixMilli) []dispatch.Target {
-	next, _ := slices.BinarySearchFunc(timeline, at+1, func(interval fleet.TargetInterval, start fleet.UnixMilli) int {
-		return cmp.Compare(interval.Start, start)
-	})
-	return timeline[next-1].Targets
 }

@@ -6,6 +6,7 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -14,10 +15,13 @@ const (
 	shortfallTolerance = 1e-4
 	// checkpointCount bounds the checkpoints that one solution adds.
 	checkpointCount = 12
+	variantCount    = 3
 )
 
 // assumptions select a variant of the model.
 type assumptions struct {
+	// index is below variantCount.
+	index int
 	// targetFactor scales every target. loadMargin is the relative error of every forecast load.
 	targetFactor, loadMargin float64
 	// keepsPeaks makes every site hold the demand limits of its plan.
@@ -28,9 +32,9 @@ var (
 	// exact predicts what the fleet will deliver.
 	exact = assumptions{targetFactor: 1}
 	// firm decides what may be sold. Sold power outranks demand limits (D1).
-	firm = assumptions{targetFactor: marginFactor, loadMargin: loadMargin}
+	firm = assumptions{index: 1, targetFactor: marginFactor, loadMargin: loadMargin}
 	// peakSafe decides what may be sold without raising a client's demand peak.
-	peakSafe = assumptions{targetFactor: marginFactor, loadMargin: loadMargin, keepsPeaks: true}
+	peakSafe = assumptions{index: 2, targetFactor: marginFactor, loadMargin: loadMargin, keepsPeaks: true}
 )
 
 // shortfall is a target that its sites cannot hold throughout a slot.
@@ -47,11 +51,12 @@ type shortfall struct {
 // it has no target, the site may charge or discharge, so the range widens.
 type reach struct{ low, high float64 }
 
-// solution divides every target among sites. It holds one level for each target and slot. The power of any one site
-// follows from those levels alone, so no table of all sites and slots is needed.
+// solution divides every target among cohorts. It holds one level for each target and slot. The power of any one
+// cohort follows from those levels alone, so no table of all cohorts and slots is needed.
 type solution struct {
 	assumptions
-	slots []slot
+	supply *Supply
+	slots  []slot
 	// levels is indexed like slots, and then like slot.targets.
 	levels     [][]level
 	shortfalls []shortfall
@@ -66,10 +71,8 @@ type checkpoint struct {
 }
 
 // solveClaims returns the solution for claims, with further slot boundaries at the extra times.
-func (f *Fleet) solveClaims(claims fleet.Claims, variant assumptions, extra ...fleet.UnixMilli) *solution {
-	timeline := claims.ListIntervals()
-	boundaries := listBoundaries([][]fleet.TargetInterval{timeline}, extra...)
-	return f.solveSlots(buildSlots(timeline, boundaries, claims.CountRegions()), variant, nil)
+func (f *Fleet) solveClaims(claims position.Position, variant assumptions, extra ...fleet.UnixMilli) *solution {
+	return f.solveSlots(buildSlots(claims, listBoundaries([]position.Position{claims}, extra...)), variant, nil)
 }
 
 // solveSlots simulates slots in order. Unless shouldStop is nil, it ends at the first shortfall that satisfies it.
@@ -79,7 +82,7 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 		return result
 	}
 	newest := result.checkpoints[len(result.checkpoints)-1]
-	reaches, limitBuffer := slices.Clone(newest.reaches), make([]limits, len(f.Sites))
+	reaches, bounds := slices.Clone(newest.reaches), make([]limits, len(f.cohorts))
 	var groups []bidGroup
 	for slotIndex := newest.slot; slotIndex < len(slots); slotIndex++ {
 		if slotIndex-newest.slot > max(len(slots)/checkpointCount, checkpointCount) {
@@ -87,11 +90,14 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 			result.checkpoints = append(result.checkpoints, newest)
 		}
 		current := &slots[slotIndex]
-		groups = f.collectBids(groups, current, f.listLimits(current.outlookSlot, variant, limitBuffer), reaches)
+		for index, sum := range f.listLimits(current.outlookSlot, variant) {
+			bounds[index] = f.cohorts[index].addFloors(sum, current, variant)
+		}
+		groups = f.collectBids(groups, current, bounds, reaches)
 		var regionalPower float64
-		for position, target := range current.targets {
-			group, power := &groups[position], float64(target.Power)*variant.targetFactor
-			if target.Region == dispatch.FleetRegion {
+		for targetIndex, target := range current.targets {
+			group, power := &groups[targetIndex], float64(target.Power)*variant.targetFactor
+			if target.Region == dispatch.FleetRegion && !current.isShared {
 				power -= regionalPower
 			}
 			found, delivered := group.findLevel(power)
@@ -107,7 +113,13 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 			}
 			for member, index := range group.members {
 				sitePower := group.bids[member].getPower(found)
-				reaches[index] = f.Sites[index].applyPower(reaches[index], sitePower, current.hours)
+				if current.isShared && target.Region != dispatch.FleetRegion {
+					shared := &groups[len(current.targets)-1]
+					shared.members = append(shared.members, index)
+					shared.bids = append(shared.bids, group.bids[member].moveBase(sitePower))
+					continue
+				}
+				reaches[index] = f.cohorts[index].applyPower(reaches[index], bounds[index], sitePower, current.hours)
 			}
 		}
 	}
@@ -117,12 +129,13 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 // resumeSolution returns a solution that is complete up to its last checkpoint. It takes over the leading slots that
 // the newest solution shares with it.
 func (f *Fleet) resumeSolution(slots []slot, variant assumptions) *solution {
-	previous, result := f.newest, &solution{assumptions: variant, slots: slots, levels: make([][]level, len(slots))}
+	result := &solution{assumptions: variant, supply: f.Supply, slots: slots, levels: make([][]level, len(slots))}
+	previous := f.newest
 	f.newest = result
 	if previous == nil || previous.assumptions != variant {
-		reaches := make([]reach, len(f.Sites))
-		for index := range f.Sites {
-			reaches[index] = reach{f.Sites[index].getEnergy(), f.Sites[index].getEnergy()}
+		reaches := make([]reach, len(f.cohorts))
+		for index := range f.cohorts {
+			reaches[index] = reach{f.cohorts[index].getEnergy(), f.cohorts[index].getEnergy()}
 		}
 		result.checkpoints = []checkpoint{{reaches: reaches}}
 		return result
@@ -146,17 +159,17 @@ func getTolerance(target units.Watts) float64 { return 1 + shortfallTolerance*fl
 func (f *Fleet) collectBids(groups []bidGroup, current *slot, siteLimits []limits, reaches []reach) []bidGroup {
 	groups = append(groups, make([]bidGroup, max(len(current.targets)-len(groups), 0))...)
 	for index := range groups {
-		group, meanCount := &groups[index], len(f.Sites)/len(groups)
+		group, meanCount := &groups[index], len(f.cohorts)/len(groups)
 		group.members, group.bids = slices.Grow(group.members[:0], meanCount), slices.Grow(group.bids[:0], meanCount)
 	}
-	for index := range f.Sites {
-		site := &f.Sites[index]
-		bounds, position := siteLimits[index], current.targetByRegion[site.Region]
-		if position == noTarget {
+	for index := range f.cohorts {
+		site := &f.cohorts[index]
+		bounds, targetIndex := siteLimits[index], current.targetByRegion[site.Region]
+		if targetIndex == noTarget {
 			reaches[index] = site.widenReach(reaches[index], bounds, current.hours)
 			continue
 		}
-		group := &groups[position]
+		group := &groups[targetIndex]
 		group.members = append(group.members, index)
 		group.bids = append(group.bids, site.computeBid(reaches[index], bounds, current))
 	}
@@ -166,14 +179,15 @@ func (f *Fleet) collectBids(groups []bidGroup, current *slot, siteLimits []limit
 // widenReach returns the reach after a slot without a target.
 func (s *Site) widenReach(before reach, bounds limits, hours float64) reach {
 	high := clamp(before.high-s.computeDrain(bounds.minPower, hours), min(before.high, 0), s.getUsableCapacity())
-	return reach{low: clamp(before.low-s.computeDrain(bounds.maxPower, hours), bounds.peakEnergy, high), high: high}
+	low := before.low - s.computeDrain(bounds.maxPower, hours)
+	return reach{low: clamp(low, bounds.minEnergy+bounds.peakEnergy, high), high: high}
 }
 
 // applyPower returns the reach after a slot at a power within the site's bid.
-func (s *Site) applyPower(before reach, power, hours float64) reach {
+func (s *Site) applyPower(before reach, bounds limits, power, hours float64) reach {
 	drain := s.computeDrain(power, hours)
 	high := min(before.high-drain, s.getUsableCapacity())
-	return reach{low: clamp(before.low-drain, 0, high), high: high}
+	return reach{low: clamp(before.low-drain, bounds.minEnergy, high), high: high}
 }
 
 // siteStep is one site's part of a solution in one slot.
@@ -187,40 +201,59 @@ type siteStep struct {
 	before, required reach
 }
 
-// traceSite returns a site's part of a complete solution, in the memory of steps.
-func (s *solution) traceSite(site *Site, steps []siteStep) []siteStep {
-	steps = steps[:0]
+// traceCohort returns a cohort's part of a complete solution, in the memory of steps.
+func (s *solution) traceCohort(cohortIndex int, steps []siteStep) []siteStep {
+	site := &s.supply.cohorts[cohortIndex]
 	state := reach{site.getEnergy(), site.getEnergy()}
+	steps = steps[:0]
 	for index := range s.slots {
-		current := &s.slots[index]
-		step := siteStep{limits: site.getLimits(current.outlookSlot, s.assumptions), before: state}
-		if position := current.targetByRegion[site.Region]; position == noTarget {
+		current, levels := &s.slots[index], s.levels[index]
+		bounds := s.supply.listLimits(current.outlookSlot, s.assumptions)[cohortIndex]
+		step := siteStep{limits: site.addFloors(bounds, current, s.assumptions), before: state}
+		if targetIndex := current.targetByRegion[site.Region]; targetIndex == noTarget {
 			state = site.widenReach(state, step.limits, current.hours)
 		} else {
 			offered := site.computeBid(state, step.limits, current)
-			step.hasTarget, step.power = true, offered.getPower(s.levels[index][position])
-			state = site.applyPower(state, step.power, current.hours)
+			step.hasTarget, step.power = true, offered.getPower(levels[targetIndex])
+			if current.isShared && targetIndex < len(levels)-1 {
+				offered = offered.moveBase(step.power)
+				step.power = offered.getPower(levels[len(levels)-1])
+			}
+			state = site.applyPower(state, step.limits, step.power, current.hours)
 		}
 		steps = append(steps, step)
 	}
-	required := reach{0, site.getUsableCapacity()}
+	required := reach{math.Inf(-1), site.getUsableCapacity()}
 	for index := len(steps) - 1; index >= 0; index-- {
-		steps[index].required = required
-		required = site.computeRequiredBefore(&steps[index], s.slots[index].hours, 1)
+		step := &steps[index]
+		step.required = reach{clamp(required.low, step.minEnergy, math.MaxFloat64), max(required.high, step.minEnergy)}
+		required = site.computeRequiredBefore(step, s.slots[index].hours, 1)
 	}
 	return steps
 }
 
-// computeRequiredBefore returns the range from which the site reaches step.required. Without a target it may use
-// powerFraction of its power for that.
+// computeRequiredBefore is extendRequired within the site's capacity. A floor alone requires nothing of earlier slots,
+// because its own claim makes the site reach it.
 func (s *Site) computeRequiredBefore(step *siteStep, hours, powerFraction float64) reach {
-	capacity, lowestPower, highestPower := s.getUsableCapacity(), step.power, step.power
-	if !step.hasTarget && step.required.low > 0 {
+	required, capacity := s.extendRequired(step, hours, powerFraction), s.getUsableCapacity()
+	if step.required.low <= step.minEnergy && step.power <= 0 {
+		required.low = step.forcedEnergy - capacity
+	}
+	low := min(required.low, capacity)
+	return reach{low, clamp(required.high, max(low, 0), capacity)}
+}
+
+// extendRequired returns the range from which the site reaches step.required in the given time. Without a target it
+// may use powerFraction of its power for that.
+func (s *Site) extendRequired(step *siteStep, hours, powerFraction float64) reach {
+	lowestPower, highestPower := step.power, step.power
+	if !step.hasTarget && step.required.low > step.minEnergy {
 		lowestPower = max(step.minPower, step.minPower*powerFraction)
 	}
-	if !step.hasTarget && step.required.high < capacity {
+	if !step.hasTarget && step.required.high < s.getUsableCapacity() {
 		highestPower = min(step.maxPower, step.maxPower*powerFraction)
 	}
-	low := clamp(step.required.low+s.computeDrain(lowestPower, hours), 0, capacity)
-	return reach{low, clamp(step.required.high+s.computeDrain(highestPower, hours), low, capacity)}
+	return reach{
+		step.required.low + s.computeDrain(lowestPower, hours), step.required.high + s.computeDrain(highestPower, hours),
+	}
 }

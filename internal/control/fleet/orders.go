@@ -49,6 +49,8 @@ type OrderRequest struct {
 	Sequence uint64 `json:",omitempty"`
 
 	Price TradePrice `json:",omitzero"`
+	// TakesSoldEnergy lets the order spend the energy of open schedules (D4).
+	TakesSoldEnergy bool `json:",omitempty"`
 }
 
 // Order is a saved OrderRequest. Start is always set.

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"slices"
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/position"
@@ -31,13 +32,21 @@ func (s *State) GetPosition(now UnixMilli) position.Position {
 		schedule := &s.Schedules.Open[index]
 		claims = append(claims, schedule.ListClaims(schedule.ListRemaining(now))...)
 	}
-	nextStarts := map[int]UnixMilli{}
-	for index := len(s.Orders.Open) - 1; index >= 0; index-- {
-		claim := s.Orders.Open[index].GetClaim()
-		claim.End = min(claim.End, cmp.Or(nextStarts[claim.Scope], position.NoEnd)) // The next order replaces it.
-		claims, nextStarts[claim.Scope] = append(claims, claim), claim.Start
-	}
+	claims = append(claims, s.Orders.listOpenClaims()...)
 	return position.New(now, len(s.Regions), s.Signals.appendClaims(claims))
+}
+
+// HasPowerClaims reports whether a call, a schedule, an order or a signal is open.
+func (s *State) HasPowerClaims() bool {
+	return len(s.Schedules.Open)+len(s.Orders.Open)+len(s.Signals.appendClaims(nil))+len(s.Calls.ListOpen()) > 0
+}
+
+// HasSoldEnergy reports whether the sites must prepare for a claim: a schedule, an announced call, or an order that
+// was placed before its start.
+func (s *State) HasSoldEnergy() bool {
+	return len(s.Schedules.Open) > 0 ||
+		slices.ContainsFunc(s.Orders.Open, func(order Order) bool { return order.Start > order.SavedAt }) ||
+		slices.ContainsFunc(s.Calls.ListOpen(), func(call Call) bool { return call.State == CallScheduled })
 }
 
 // ListActiveClaims returns the claims on power at the given time, to which the state must have advanced.
@@ -59,6 +68,40 @@ func (s *State) ListActiveClaims(at UnixMilli) (claims []position.Claim) {
 	return s.Signals.appendClaims(claims)
 }
 
+// ListDisplacements returns what orders and calls have displaced of a schedule, and will, as far as they are kept.
+func (s *State) ListDisplacements(schedule *Schedule) []position.Displacement {
+	if len(schedule.Intervals) == 0 {
+		return nil
+	}
+	start, end, claims := schedule.Intervals[0].Start, schedule.GetEnd(), schedule.ListClaims(schedule.Intervals)
+	addClaim := func(claim position.Claim) {
+		if claim.Start < end && claim.End > start && (claim.Kind == position.KindCall || claim.Scope == schedule.Scope) {
+			claims = append(claims, claim)
+		}
+	}
+	for index := len(s.Orders.Closed) - 1; index >= 0 && s.Orders.Closed[index].ClosedAt > start; index-- {
+		addClaim(s.Orders.Closed[index].GetClaim())
+	}
+	for _, claim := range s.Orders.listOpenClaims() {
+		addClaim(claim)
+	}
+	for index := range s.Calls {
+		addClaim(s.GetCallClaim(&s.Calls[index]))
+	}
+	return position.New(start, len(s.Regions), claims).ListDisplacements()
+}
+
+// listOpenClaims returns the claims of the open orders. Each ends when the next one of its scope replaces it.
+func (b *OrderBook) listOpenClaims() (claims []position.Claim) {
+	nextStarts := map[int]UnixMilli{}
+	for index := len(b.Open) - 1; index >= 0; index-- {
+		claim := b.Open[index].GetClaim()
+		claim.End = min(claim.End, cmp.Or(nextStarts[claim.Scope], position.NoEnd))
+		claims, nextStarts[claim.Scope] = append(claims, claim), claim.Start
+	}
+	return claims
+}
+
 // ListClaims returns a claim for each of intervals, as a part of the schedule.
 func (s *Schedule) ListClaims(intervals []ScheduleInterval) []position.Claim {
 	claims := make([]position.Claim, len(intervals))
@@ -76,6 +119,7 @@ func (o *Order) GetClaim() position.Claim {
 	claim := position.Claim{
 		Kind: position.KindOrder, ID: uint64(o.ID), Scope: o.Scope,
 		Start: o.GetRunStart(), End: cmp.Or(o.GetEnd(), position.NoEnd), Power: o.Power,
+		TakesSoldEnergy: o.TakesSoldEnergy,
 	}
 	if o.ClosedAt != 0 {
 		claim.End = o.GetRunEnd()
@@ -88,7 +132,7 @@ func (s Signals) appendClaims(claims []position.Claim) []position.Claim {
 		if !signal.IsExpired {
 			claims = append(claims, position.Claim{
 				Kind: position.KindSignal, Scope: signal.Scope,
-				Start: signal.SavedAt, End: signal.GetExpiry(), Power: signal.Power,
+				Start: signal.SavedAt, End: signal.GetExpiry(), Power: signal.Power, TakesSoldEnergy: signal.TakesSoldEnergy,
 			})
 		}
 	}

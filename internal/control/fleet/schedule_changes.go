@@ -70,6 +70,17 @@ func (s *State) FindScope(region string) (int, *Refusal) {
 	return scope, nil
 }
 
+// CheckSchedule returns the scope of request, or the refusal that it would get whatever the fleet can deliver.
+func (s *State) CheckSchedule(request *ScheduleRequest, now UnixMilli) (scope int, refusal *Refusal) {
+	projection, result := transaction{State: s.cloneTargetSources(), command: &Command{Time: now}}, &Result{}
+	projection.advanceTargets(projection.command)
+	_, refusal = projection.setSchedule(&Request{Change: Change{SetSchedule: request}, Admission: &Admission{}}, result)
+	if refusal != nil {
+		return 0, refusal
+	}
+	return projection.Schedules.Find(result.Schedule).Scope, nil
+}
+
 func (t *transaction) setSchedule(request *Request, result *Result) (Operation, *Refusal) {
 	update, operation := request.Change.SetSchedule, OperationSubmitSchedule
 	if update.ID != 0 {

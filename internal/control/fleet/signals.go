@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -20,6 +21,8 @@ type SignalValue struct {
 	// Source and Sequence keep a client's delayed value from replacing its newer one.
 	Source   string `json:",omitempty"`
 	Sequence uint64 `json:",omitempty"`
+	// TakesSoldEnergy lets the value spend the energy of open schedules (D4).
+	TakesSoldEnergy bool `json:",omitempty"`
 }
 
 // Signal is the newest value of one scope.
@@ -32,6 +35,8 @@ type Signal struct {
 	// StartedAt is the time of the first value since the signal last expired or changed its actor.
 	StartedAt, SavedAt UnixMilli
 	IsExpired          bool
+	// Version is that of the entry that saved the value. It is zero before cluster version 3.
+	Version lease.Version
 }
 
 // GetExpiry returns the time at which the signal returns to zero.
@@ -39,16 +44,6 @@ func (s *Signal) GetExpiry() UnixMilli { return s.SavedAt.Add(s.Timeout) }
 
 // Signals holds one element for each scope that has ever had a signal.
 type Signals []Signal
-
-// AddTo returns the target of a scope whose order has the given power.
-func (s Signals) AddTo(scope int, power units.Watts) units.Watts {
-	for _, claim := range s.appendClaims(nil) {
-		if claim.Scope == scope {
-			power += claim.Power
-		}
-	}
-	return power
-}
 
 // mergeNextChange returns the earlier of next and the first expiry.
 func (s Signals) mergeNextChange(next UnixMilli) UnixMilli {
@@ -92,7 +87,7 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 	}
 	signal := &t.Signals[index]
 	isOutdated := value.Source != "" && value.Source == signal.Source && value.Sequence < signal.Sequence
-	if isOutdated || change.Key == signal.Key {
+	if isOutdated || change.Key == signal.Key && (change.Actor == signal.Actor || !t.HasVersion3()) {
 		return
 	}
 	if signal.IsExpired || signal.Actor != change.Actor {
@@ -106,4 +101,7 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 	t.SignalHistory.addValue(signal, now)
 	signal.SignalValue, signal.Key, signal.Actor = *value, change.Key, change.Actor
 	signal.SavedAt, signal.IsExpired = now, false
+	if t.HasVersion3() {
+		signal.Version = t.Version
+	}
 }

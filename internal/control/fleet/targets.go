@@ -31,7 +31,7 @@ func (s *State) ProjectTargets(command *Command) (intervals []TargetInterval) {
 	projection := transaction{State: s.cloneTargetSources(), command: command}
 	projection.advanceTargets(command)
 	for index := range command.Requests {
-		if request := &command.Requests[index]; s.Results.Find(request.Change.Key) == nil {
+		if request := &command.Requests[index]; s.FindResult(&request.Change) == nil {
 			projection.applyRequest(request)
 		}
 	}

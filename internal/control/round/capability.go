@@ -1,6 +1,11 @@
 package round
 
 import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -9,69 +14,98 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// CopyCapability returns the claims and the sites that can be dispatched now. The copy outlives the view.
-func (v *View) CopyCapability() *capability.Fleet {
-	state := v.State
-	sites := make([]capability.Site, 0, len(v.Records))
-	for index := range units.SiteIndex(len(v.Records)) {
-		row, status := &state.Ledger.Rows[index], &v.Records[index].Status
-		isFaulted := status.HasLastingChargeFault() || status.Flags&(wire.FlagDeviceFault|wire.FlagIslanded) != 0
-		isDispatched := row.State == escrow.Leased && row.Service == escrow.InService
-		if !isDispatched || isFaulted || !v.Records[index].IsReachable(v.Now) {
-			continue
-		}
-		terms, rated := state.Economics.GetTerms(index), v.getRatedPower(index)
-		site := capability.Site{
-			Index: index, Region: row.Region, Charge: status.Charge, Capacity: v.GetCapacity(index),
-			Floor: v.getRestLevel(index), Efficiency: terms.Efficiency,
-			Power:  lease.PowerRange{Min: -rated, Max: max(rated-status.Derating, 0)},
-			Import: terms.Import, Export: terms.Export, Load: status.Load, Outlook: v.GetOutlook(index),
-		}
-		sites = append(sites, site)
-	}
-	v.addPendingCommitment(sites)
-	return &capability.Fleet{Sites: sites, Claims: state.CopyClaims(fleet.UnixMilli(v.Time.UnixMilli()))}
+const (
+	// supplyPageSize bounds the sites that VisitSites reads while it holds the replica's lock.
+	supplyPageSize = 1024
+	// supplyAgePerSite gives the time for which readers share a supply, so that reading the fleet takes a bounded part
+	// of a core: 40 ms for 4,000 sites, and 5 s for 500,000.
+	supplyAgePerSite = 10 * time.Microsecond
+)
+
+// supplyCache holds the newest supply. Readers of the replica share it, so it has its own lock.
+type supplyCache struct {
+	sync.Mutex
+	supply *capability.Supply
+	readAt units.Instant
+	// revision is the value of Engine.supplyRevision when supply was read.
+	revision uint64
 }
 
-// addPendingCommitment raises the floors of sites by the part of the commitment that no site holds yet, in proportion
-// to the share that each can still take. The commitment outranks every sale (D1).
-func (v *View) addPendingCommitment(sites []capability.Site) {
-	pending := v.getPendingCommitment()
-	if pending <= 0 {
-		return
-	}
-	headrooms, headroomSum := make([]units.WattHours, len(sites)), units.WattHours(0)
-	for position := range sites {
-		share := v.describeShare(sites[position].Index, true)
-		headrooms[position] = max(share.Limit-share.Granted, 0)
-		headroomSum += headrooms[position]
-	}
-	fraction := float64(pending) / float64(max(headroomSum, pending))
-	for position, headroom := range headrooms {
-		sites[position].Floor += units.WattHours(fraction * float64(headroom) / sites[position].Efficiency)
+// VisitSites calls visit for every site. read must call its argument with a view under the replica's lock. No call
+// reads more than a page of sites, so no order waits for a pass over the fleet.
+func VisitSites(read func(func(*View)), visit func(*View, units.SiteIndex)) {
+	for next, isDone := 0, false; !isDone; {
+		read(func(view *View) {
+			for end := min(next+supplyPageSize, len(view.Records)); next < end; next++ {
+				visit(view, units.SiteIndex(next))
+			}
+			isDone = next >= len(view.Records)
+		})
 	}
 }
 
-// getRestLevel returns the charge at which a site stops discharging, also under floors that it has yet to apply.
-// Those include the target of a temporary raise, so that its energy is not sold.
-func (v *View) getRestLevel(site units.SiteIndex) units.WattHours {
-	reserve := max(v.State.Ledger.Rows[site].ClientReserve, v.State.Sites[site].RaiseTarget)
-	return max(v.computeRaisedFloor(site, reserve), v.Records[site].Status.RestLevel)
+// ReadCapability returns the position, and the supply of the sites that can be dispatched. read is that of VisitSites.
+func ReadCapability(read func(func(*View))) *capability.Fleet {
+	var result capability.Fleet
+	var cache *supplyCache
+	var readAt units.Instant
+	var revision uint64
+	var pending, released units.WattHours
+	var siteCount int
+	read(func(view *View) {
+		cache = cmp.Or(view.supply, &supplyCache{}) // A view that no Engine made has none.
+		readAt, revision, siteCount = view.Now, view.supplyRevision, len(view.Records)
+		pending = view.State.Ledger.Policy.Commitment
+		for _, call := range view.State.Calls.ListActive() {
+			released += call.Released
+		}
+	})
+	cache.Lock()
+	defer cache.Unlock()
+	isRecent := readAt.Sub(cache.readAt) < supplyAgePerSite*time.Duration(siteCount)
+	if cache.supply == nil || siteCount <= supplyPageSize || cache.revision < revision || !isRecent {
+		sites := make([]capability.Site, 0, siteCount)
+		VisitSites(read, func(view *View, index units.SiteIndex) {
+			sites = view.appendSupply(sites, index)
+			if row := &view.State.Ledger.Rows[index]; row.Counted {
+				pending -= row.Delivery.ComputeReserve(row.Granted)
+			}
+		})
+		// The solver releases the energy of an active call itself, so the floors include it again.
+		cache.supply = capability.NewSupply(sites, max(pending, released))
+		cache.readAt, cache.revision = readAt, revision
+	}
+	result.Supply = cache.supply
+	read(func(view *View) { result.Position = view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli())) })
+	return &result
 }
 
-// getPendingCommitment returns the part of the commitment that has yet to be granted, or to return after a call.
-func (v *View) getPendingCommitment() units.WattHours {
-	ledger := &v.State.Ledger
-	pending := ledger.Policy.Commitment
-	if ledger.Confirmed >= pending {
-		return 0
+// appendSupply appends a site if it can be dispatched now.
+func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []capability.Site {
+	row, record := &v.State.Ledger.Rows[index], &v.Records[index]
+	status, accounting := &record.Status, v.State.Ledger.Policy.Accounting
+	isFaulted := status.HasLastingChargeFault() || status.Flags&(wire.FlagDeviceFault|wire.FlagIslanded) != 0
+	if row.State != escrow.Leased || row.Service != escrow.InService || isFaulted || !record.IsReachable(v.Now) {
+		return sites
 	}
-	for index := range ledger.Rows {
-		if row := &ledger.Rows[index]; row.Counted {
-			pending -= row.Delivery.ComputeReserve(row.Granted)
-		}
+	// The reserve of an active raise is a claim with an end. That of an ended one stays until it is released.
+	reserve := v.State.GetRegularReserve(index) + v.State.GetExcessReserve(index)
+	floor, present := v.computeRaisedFloor(index, reserve), v.computeRaisedFloor(index, row.ClientReserve)
+	guard, terms, rated := max(status.RestLevel-present, 0), v.State.Economics.GetTerms(index), v.getRatedPower(index)
+	site := capability.Site{
+		Index: index, Region: row.Region, Charge: status.Charge, Capacity: v.GetCapacity(index), Floor: floor + guard,
+		Share: max(row.Granted-accounting.GetOverlap(row.GetBase()), 0), Efficiency: terms.Efficiency,
+		ShareHeadroom: max(row.Delivery.AddLoss(row.GetReserveLimit(accounting))-row.Granted, 0),
+		Power:         lease.PowerRange{Min: -rated, Max: max(rated-status.Derating, 0)},
+		Import:        terms.Import, Export: terms.Export, Load: status.Load, Outlook: v.GetOutlook(index),
 	}
-	return pending
+	for raise := range v.State.Raises.ListActive(index) {
+		target := max(v.computeRaisedFloor(index, v.getRaiseTarget(raise, index))-floor, 0)
+		site.Raises = append(site.Raises, capability.Raise{
+			ID: raise.ID, ReadyBy: raise.ReadyBy, Until: raise.Until, Held: min(present-floor, target), Target: target,
+		})
+	}
+	return append(sites, site)
 }
 
 // GetOutlook returns a site's plan for the next 24 hours. It is nil without a plan, and on every node but the leader.
@@ -84,8 +118,33 @@ func (v *View) GetOutlook(site units.SiteIndex) *capability.Outlook {
 
 // GetEscrow returns what each site must keep for sold energy. It is nil without any, and on every node but the leader.
 func (v *View) GetEscrow() *capability.Escrow {
-	if v.leader == nil {
+	if v.leader == nil || !v.State.HasSoldEnergy() {
 		return nil
 	}
 	return v.leader.sales.escrow
+}
+
+// KeepsSoldEnergy reports whether the escrow shows that the present floors of sites leave them their sold energy.
+func (v *View) KeepsSoldEnergy(sites []units.SiteIndex) bool {
+	sold := v.GetEscrow()
+	if sold == nil || sold.Revision != v.State.Schedules.Revision {
+		return false
+	}
+	return !slices.ContainsFunc(sites, func(site units.SiteIndex) bool {
+		holding, floor := sold.FindHolding(site), v.State.GetFloors(site).Total()
+		free := v.State.GetDelivery(site).SubtractLoss(v.Records[site].Status.Charge - floor)
+		return floor > holding.MaxFloor || free < holding.Sold
+	})
+}
+
+// ListEndangeredSales returns the open schedules that are displaced or at risk, by ID. An alarm names each of them.
+func (v *View) ListEndangeredSales() (ids []fleet.ScheduleID) {
+	for _, displacement := range v.State.GetPosition(fleet.UnixMilli(v.Time.UnixMilli())).ListDisplacements() {
+		ids = append(ids, fleet.ScheduleID(displacement.Schedule))
+	}
+	for _, risk := range v.State.Schedules.Risks {
+		ids = append(ids, risk.Schedule)
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
 }

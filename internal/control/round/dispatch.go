@@ -82,7 +82,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	isSmallChange := hasNewRequest && dueChange == 0 && l.isSmallChange(command.Time, intervals)
 	isLargeChange := hasNewRequest && !isSmallChange
 	command.IssuesAllEnvelopes = isLargeChange || dueChange != 0
-	needsSplit := l.prepareAllowances(command.Time) || l.sitePlans.needsSplit
+	needsSplit := l.prepareEscrow(command.Time) || l.sitePlans.needsSplit
 	plan := intervalPlan{savedUntil: max(state.plannedUntil, command.Time), isExact: isSmallChange}
 	// A target also changes without a request, for example when a call has spent its energy.
 	isUnforeseen := !hasNewRequest && dueChange == 0 && state.intervalCount > 0 &&
@@ -187,7 +187,7 @@ func (l *leader) describeInterval(
 			state.wakeAt = min(state.wakeAt, view.Now.Add(stated.ChangesIn))
 		}
 	}
-	return intervals[position].Targets
+	return l.withholdSoldEnergy(view, intervals[position])
 }
 
 // clearForcedCharges gives a setpoint of zero to each responsive site that recharges to its floor against a discharge

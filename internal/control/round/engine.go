@@ -20,6 +20,9 @@ type Engine struct {
 	outages         outageClock
 	// leader is nil unless this node leads.
 	leader *leader
+	// supplyRevision counts the requests that may have changed a floor or a limit, and so outdate supply.
+	supply         supplyCache
+	supplyRevision uint64
 }
 
 // NewEngine returns an Engine with the state of a new cluster.
@@ -30,6 +33,7 @@ func NewEngine(contacts *contact.Exchange) *Engine {
 // Restore replaces the state with a snapshot. Its anchors count as applied now (L3).
 func (r *Engine) Restore(state *fleet.State, now units.Instant) {
 	r.State, r.anchorAppliedAt, r.leader = state, nil, nil
+	r.supplyRevision++
 	r.Contacts.SetSavedCalendar(state.Calendar.GetSaved())
 	r.growToSiteCount(now)
 }
@@ -46,6 +50,9 @@ func (r *Engine) Apply(index, term uint64, command *fleet.Command, now units.Ins
 	effect := r.State.Apply(index, term, command)
 	r.Contacts.SetSavedCalendar(r.State.Calendar.GetSaved())
 	r.growToSiteCount(now)
+	if len(command.Requests) > 0 && command.Kind != fleet.KindDispatch || command.Call.ID != 0 {
+		r.supplyRevision++
+	}
 	for _, site := range effect.Renewed {
 		r.anchorAppliedAt[site] = now
 		r.outages.recordRenewal(now)

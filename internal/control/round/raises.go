@@ -3,6 +3,7 @@ package round
 import (
 	"time"
 
+	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -14,8 +15,6 @@ import (
 const (
 	minRaiseInterval     = time.Second
 	raiseIntervalPerSite = 50 * time.Microsecond
-	// raiseLeadTime is the time before Raise.ReadyBy at which planned charging ends.
-	raiseLeadTime = 15 * time.Minute
 	// A floor takes its target, which forces charging, when the remaining time is at most forcedChargeMargin plus
 	// forcedChargeFactor times the charging time at full power.
 	forcedChargeMargin = 2 * time.Minute
@@ -62,7 +61,7 @@ func (v *View) ListChargeGoals(site units.SiteIndex) (goals []ChargeGoal) {
 			capacity := v.GetCapacity(site)
 			goals = append(goals, ChargeGoal{
 				Charge: min(v.computeRaisedFloor(site, target)+capacity/raiseStepDivisor, capacity),
-				Start:  raise.ReadyBy.Time().Add(-raiseLeadTime), End: raise.Until.Time(),
+				Start:  raise.ReadyBy.Time().Add(-capability.RaiseLeadTime), End: raise.Until.Time(),
 			})
 		}
 	}
@@ -99,8 +98,8 @@ func (l *leader) planRaises(view *View) *fleet.Command {
 }
 
 // planSiteRaise makes a site's floor follow its charge, because a floor above the charge forces full power.
-// It leaves the energy that a standby call or the site's demand limit needs, until the remaining time requires the
-// target.
+// It leaves the raise's slack, and the energy that a standby call or the site's demand limit needs, until the remaining
+// time requires the target.
 func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.Command) {
 	row, record := l.State.Ledger.Rows[site], &view.Records[site]
 	row.Capacity = view.GetCapacity(site)
@@ -122,10 +121,11 @@ func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.
 		case remaining <= forcedChargeMargin || isUrgent:
 			reserve = max(reserve, target)
 		case isChargeKnown && target > row.ClientReserve && l.State.Calls.GetActive() == nil:
-			if held := target - max(deficit+peakEnergy, 0); held == target || held >= row.ClientReserve+step {
+			slack := capability.ComputeRaiseSlack(remaining, view.getMaxChargePower(site))
+			if held := target - max(deficit+peakEnergy, slack); held == target || held >= row.ClientReserve+step {
 				reserve = max(reserve, held)
 			}
-			power := (gridEnergy + step).Over(max(remaining-raiseLeadTime, remaining/2))
+			power := (gridEnergy + step).Over(max(remaining-capability.RaiseLeadTime, remaining/2))
 			l.raises.chargePowers[site] = max(l.raises.chargePowers[site], power)
 		}
 	}

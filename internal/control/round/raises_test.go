@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
@@ -56,9 +57,8 @@ func TestRaiseOutranksAnOrderWhenTimeRunsOut(t *testing.T) {
 	m.placeOrder(100 * units.Kilowatt)
 	m.submitChange(newRaiseChange(80, readyBy, time.Hour))
 	m.runStep()
-	for _, site := range m.GetView(m.getTime()).CopyCapability().Sites {
-		require.GreaterOrEqual(t, site.Floor, site.Capacity*80/100, "the target is offered for sale")
-	}
+	offer := m.getBlockOffer(dispatch.FleetRegion, readyBy, time.Hour).Up.Power
+	require.Less(t, offer.For(time.Hour), 4*testCapacity*20/100, "the target is offered for sale")
 	m.runFor(2*time.Hour - modelStep)
 	_, pendingCount := m.GetView(m.getTime()).CountRaiseSites(m.State.Raises.Find(1))
 	require.Zero(t, pendingCount)

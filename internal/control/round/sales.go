@@ -6,10 +6,13 @@ import (
 
 	"zephra.example/zephra/internal/control/capability"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
+	// minEscrowSpacing is the least time between two escrows while orders or signals keep changing the position.
+	minEscrowSpacing = 500 * time.Millisecond
 	// minEscrowInterval and escrowIntervalPerStep give the period of the escrow, which so takes a bounded part of a
 	// core.
 	minEscrowInterval     = 5 * time.Second
@@ -20,15 +23,19 @@ const (
 	riskShortfallDivisor = 10
 )
 
+var powerKinds = []position.Kind{position.KindCall, position.KindSchedule, position.KindOrder, position.KindSignal}
+
 // salesState is the leader's admission of schedules, and its escrow of the energy that they have sold (D4).
 type salesState struct {
 	// unadmitted holds the changes that await a verdict, oldest first.
 	unadmitted []fleet.Change
 	// awaitsEntry is set from the start of an admission until its entry is applied. The next one needs that state.
 	awaitsEntry bool
-	// escrow is nil while nothing is sold ahead, and until a new leader has computed it.
-	escrow       *capability.Escrow
-	nextEscrowAt units.Instant
+	// escrow is nil while no claim on power is open, and until a new leader has computed it.
+	escrow *capability.Escrow
+	// The next escrow is due at nextEscrowAt or, once another request has made it outdated, at earliestEscrowAt.
+	nextEscrowAt, earliestEscrowAt units.Instant
+	isOutdated                     bool
 	// hasNewRisks is set while the risks of escrow have yet to be proposed.
 	hasNewRisks bool
 }
@@ -36,19 +43,36 @@ type salesState struct {
 // SalesTask is a computation that is too slow for a round. The node runs one at a time, without the replica's lock.
 type SalesTask struct {
 	leader *leader
-	inputs *capability.Fleet
+	// revision is the ScheduleBook.Revision at the start of the task.
+	revision uint64
 	// request is the change to admit. Without one, the task replaces escrow.
 	request *fleet.Request
 	escrow  *capability.Escrow
 }
 
-// Run performs the computation. It uses only the task's own copy of the state.
-func (t *SalesTask) Run() {
+// Run performs the computation. read is that of VisitSites.
+func (t *SalesTask) Run(read func(func(*View))) {
 	if t.request == nil {
-		t.escrow = t.inputs.ComputeEscrow(t.escrow)
+		t.escrow = ReadCapability(read).ComputeEscrow(t.escrow)
+		t.escrow.Revision = t.revision
 		return
 	}
-	t.request.Admission = new(t.inputs.AdmitSchedule(*t.request.Change.SetSchedule))
+	t.request.Admission = new(AdmitSchedule(read, t.request.Change.SetSchedule))
+}
+
+// AdmitSchedule returns the verdict on request. read is that of VisitSites.
+func AdmitSchedule(read func(func(*View)), request *fleet.ScheduleRequest) (admission fleet.Admission) {
+	sale := capability.Sale{ID: request.ID, Intervals: request.Intervals}
+	var revision uint64
+	read(func(view *View) {
+		revision = view.State.Schedules.Revision
+		sale.Scope, admission.Refusal = view.State.CheckSchedule(request, fleet.UnixMilli(view.Time.UnixMilli()))
+	})
+	if admission.Refusal == nil {
+		admission = ReadCapability(read).AdmitSchedule(sale)
+	}
+	admission.Revision = revision
+	return admission
 }
 
 // StartSalesTask returns the task that is due, or nil. The caller runs it and passes it to FinishSalesTask.
@@ -56,17 +80,18 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 	if r.leader == nil {
 		return nil
 	}
-	state := &r.leader.sales
+	state, task := &r.leader.sales, &SalesTask{leader: r.leader, revision: r.State.Schedules.Revision}
 	isEscrowDue := view.Now >= state.nextEscrowAt
-	switch hasSoldEnergy := r.State.HasSoldEnergy(); {
-	case len(state.unadmitted) > 0 && !state.awaitsEntry && (!isEscrowDue || !hasSoldEnergy):
-		request := &fleet.Request{Change: state.unadmitted[0]}
+	switch hasClaims := r.State.HasPowerClaims(); {
+	case len(state.unadmitted) > 0 && !state.awaitsEntry && (!isEscrowDue || !hasClaims):
+		task.request = &fleet.Request{Change: state.unadmitted[0]}
 		state.unadmitted, state.awaitsEntry = state.unadmitted[1:], true
-		return &SalesTask{leader: r.leader, inputs: view.CopyCapability(), request: request}
-	case !hasSoldEnergy:
+		return task
+	case !hasClaims:
 		state.escrow, state.nextEscrowAt = nil, 0
-	case isEscrowDue || state.escrow.GetRevision() != r.State.Schedules.Revision:
-		return &SalesTask{leader: r.leader, inputs: view.CopyCapability(), escrow: state.escrow}
+	case isEscrowDue || state.escrow.GetRevision() != task.revision || state.isOutdated && view.Now >= state.earliestEscrowAt:
+		task.escrow, state.isOutdated = state.escrow, false
+		return task
 	}
 	return nil
 }
@@ -80,6 +105,7 @@ func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 	}
 	interval := escrowIntervalPerStep * time.Duration(task.escrow.CountSteps())
 	l.sales.escrow = task.escrow
+	l.sales.earliestEscrowAt = now.Add(min(max(interval, minEscrowSpacing), maxEscrowInterval))
 	l.sales.nextEscrowAt = now.Add(min(max(interval, minEscrowInterval), maxEscrowInterval))
 	// Until a new leader has forecasts, every meter limit looks tighter than it is.
 	awaitsPlans := l.sitePlans.bySite == nil && len(r.State.Plans) > 0 && now < l.sitePlans.savedUntil
@@ -96,6 +122,7 @@ func (s *salesState) handleApplied(command *fleet.Command, effect fleet.Effect) 
 	if slices.ContainsFunc(command.Requests, func(request fleet.Request) bool { return request.Admission != nil }) {
 		s.awaitsEntry = false
 	}
+	s.isOutdated = s.isOutdated || len(command.Requests) > 0
 	s.unadmitted = append(s.unadmitted, effect.Unadmitted...)
 }
 

@@ -16,7 +16,7 @@ import (
 // runSalesTask runs the task that is due, if any.
 func (r *Engine) runSalesTask(at contact.Time) {
 	if task := r.StartSalesTask(r.GetView(at)); task != nil {
-		task.Run()
+		task.Run(func(read func(*View)) { read(r.GetView(at)) })
 		r.FinishSalesTask(task, at.Now)
 	}
 }

@@ -55,7 +55,7 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 		sites = append(sites, site)
 	}
 	l.allocation.sites = sites
-	l.addClaims(view, sites, isSplit)
+	l.addClaims(view, sites)
 	return sites
 }
 
@@ -71,6 +71,7 @@ func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocat
 	row, saved, record := v.State.Ledger.Rows[index], &v.State.Sites[index], &v.Records[index]
 	row.Capacity = v.GetCapacity(index)
 	canRaise := !row.HasPendingBase() && v.canHoldShare(index)
+	needsRoom := row.Service == escrow.InService && row.Confirmed > row.GetShareLimit(v.State.Ledger.Policy.Accounting)
 	if yieldsToRaises {
 		row.ClientReserve = max(row.ClientReserve, min(saved.RaiseTarget, escrow.GetUsableCapacity(row.Capacity)))
 	}
@@ -78,7 +79,7 @@ func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocat
 	present, confirmable := computePresentShares(&row, status, accounting, v.getRampTime())
 	site := allocator.Site{
 		Region: row.Region, State: allocator.Active, Weight: saved.Weight,
-		CanRaise:  canRaise,
+		CanRaise: canRaise, FloorNeedsRoom: needsRoom,
 		Granted:   delivery.SubtractLoss(row.Granted), // A grant above Limit is visible, so that it is withdrawn.
 		Confirmed: delivery.ComputeReserve(row.Confirmed),
 		Limit:     delivery.ComputeReserve(row.GetShareLimit(accounting)),

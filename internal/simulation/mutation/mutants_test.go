@@ -155,7 +155,7 @@ var mutants = []mutant{
 		}},
 	{"D1 contingency takes an order's charge",
 		detector{"control/round", "TestHeldOrderOutranksRestoringTheContingency", "power after"}, []replacement{
-			{"control/round/shares.go", "l.addClaims(view, sites, isSplit)", ""},
+			{"control/round/shares.go", "l.addClaims(view, sites)", ""},
 		}},
 	{"D4 an outdated admission is valid",
 		detector{"control/round", "TestOneOfTwoRacingSchedulesWinsEvenAcrossLeaders", "sold twice"}, []replacement{
@@ -163,11 +163,19 @@ var mutants = []mutant{
 		}},
 	{"D4 plans spend sold energy",
 		detector{"control/round", "TestPlansAndContingencyYieldToSoldEnergy", "sold power"}, []replacement{
-			{"control/round/allowances.go", "site.Preferred = power.Clamp(site.Preferred)", ""},
+			{"control/round/escrow.go", "site.Preferred = power.Clamp(site.Preferred)", ""},
 		}},
 	{"D4 contingency takes sold energy",
 		detector{"control/round", "TestPlansAndContingencyYieldToSoldEnergy", "sold power"}, []replacement{
-			{"control/round/claims.go", "return len(book.Open) > 0", "return false"},
+			{"control/round/shares.go", "l.addClaims(view, sites)", ""},
+		}},
+	{"D4 an order takes sold energy",
+		detector{"control/round", "TestOrdersAndSignalsTakeSoldEnergyOnlyByOption", "sold energy"}, []replacement{
+			{"control/round/dispatch.go", "l.withholdSoldEnergy(view, intervals[position])", "intervals[position].Targets"},
+		}},
+	{"D1 an order blocks a move of shares",
+		detector{"control/round", "TestOpenOrderBlocksNoMoveOfShares", "the move"}, []replacement{
+			{"control/allocator/raise.go", "p.replaceUnheldShares(grants)", ""},
 		}},
 	{"D4 signal never returns to zero",
 		detector{"control/fleet", "TestSignalValuesDoNotGrowTheStateOrOvertakeEachOther", "1010=none"}, []replacement{

@@ -211,7 +211,7 @@ func (b backend) Submit(ctx context.Context, change fleet.Change) (*fleet.Result
 	request := fleet.Request{Change: change, Evidence: evidence}
 	b.UpdateView(func(view *round.View) {
 		if change.SetSchedule != nil {
-			request.Admission = new(view.CopyCapability().AdmitSchedule(*change.SetSchedule))
+			request.Admission = new(round.AdmitSchedule(func(read func(*round.View)) { read(view) }, change.SetSchedule))
 		}
 		if change.IsDispatch() {
 			return

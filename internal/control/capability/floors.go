@@ -1,0 +1,48 @@
+package capability
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// RaiseLeadTime is the time before Raise.ReadyBy at which planned charging ends.
+	RaiseLeadTime = 15 * time.Minute
+	// raisePowerDivisor is the ratio of a site's charging power to that which a raise counts on.
+	raisePowerDivisor = 2
+)
+
+// Raise is one site's part of a temporary raise of client reserves. Its energies lie above Site.Floor.
+type Raise struct {
+	ID             fleet.RaiseID
+	ReadyBy, Until fleet.UnixMilli
+	// Held is the part of Target that the site's floor already includes.
+	Held, Target units.WattHours
+}
+
+// ComputeRaiseSlack returns the part of a raise's target that it does not claim yet, because a site that can charge at
+// maxPower easily adds it in the remaining time. So a raise has no effect until it needs the time (D4).
+func ComputeRaiseSlack(remaining time.Duration, maxPower units.Watts) units.WattHours {
+	return (maxPower / raisePowerDivisor).For(max(remaining-RaiseLeadTime, 0))
+}
+
+// addFloors returns bounds with the floors that raises and standby calls give the cohort at the end of a slot.
+func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) limits {
+	for _, raise := range c.Raises {
+		if current.start < raise.Until {
+			maxPower := max(units.Watts(-bounds.minPower), -c.Power.Min/10)
+			slack := ComputeRaiseSlack((raise.ReadyBy - current.end).GetOffset(), maxPower)
+			energy := min(float64(max(raise.Held, raise.Target-slack)), c.getUsableCapacity())
+			bounds.minEnergy = max(bounds.minEnergy, energy)
+		}
+	}
+	// A share that is pending or awaits its refill keeps a site from discharging, but does not make it charge (D1).
+	bounds.forcedEnergy = bounds.minEnergy - float64(c.pending)
+	if current.followsCall {
+		bounds.forcedEnergy = bounds.minEnergy - float64(c.Share)
+		bounds.minEnergy -= min(c.releaseFraction*current.releasedEnergy*variant.targetFactor, float64(c.Share))
+	}
+	return bounds
+}

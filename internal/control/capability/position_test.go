@@ -1,0 +1,113 @@
+package capability
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func newRegionalRequest(region int, startHour, hours float64, powersKW ...float64) Sale {
+	request := newRequest(startHour, hours, powersKW...)
+	request.Scope = region
+	return request
+}
+
+func TestSalesOfTheFleetAndOfARegionAddUp(t *testing.T) {
+	north, south := newSite(500), newSite(500)
+	south.Region = 1
+	f, window := newTestFleet(north, south), newWindow(0, 1, time.Hour)
+	require.Nil(t, f.submitSchedule(newRequest(0, 1, 140)).Refusal)
+	window.Scope = 0
+	_, block := f.ComputeOffers(window)
+	require.InEpsilon(t, 0.97*200-140, block.Up.Power.KW(), 0.01)
+	require.Equal(t, &f.Position.Claims[2], block.Up.Binding)
+	require.NotNil(t, f.submitSchedule(newRegionalRequest(0, 0, 1, 55)).Refusal)
+	require.Nil(t, f.submitSchedule(newRegionalRequest(0, 0, 1, 53)).Refusal)
+	require.NotNil(t, f.submitSchedule(newRegionalRequest(1, 0, 1, 2)).Refusal)
+	require.Empty(t, f.ListRisks())
+}
+
+func TestAnnouncedCallClaimsItsPowerAndItsRefill(t *testing.T) {
+	site := newSite(150)
+	site.Share = 80_000
+	f := newTestFleet(site)
+	f.Position = f.Position.Add(position.Claim{
+		Kind: position.KindCall, ID: 7, Scope: dispatch.FleetRegion, Start: getHour(1), End: getHour(2),
+		Power: 60_000, Energy: 60_000,
+	})
+	require.Nil(t, f.AdmitSchedule(newRequest(0, 1, 43)).Refusal, "the call spends the commitment, not free energy")
+	require.Nil(t, f.AdmitSchedule(newRequest(1, 1, 36)).Refusal)
+	require.Contains(t, f.AdmitSchedule(newRequest(1, 1, 38)).Refusal.Reason, "beside standby call 7")
+	require.NotNil(t, f.AdmitSchedule(newRequest(1, 1, -10)).Refusal, "the call would displace a charge")
+	require.NotNil(t, f.AdmitSchedule(newRequest(2, 1, 80)).Refusal, "the refill takes 60 of 126 kWh")
+	require.Nil(t, f.AdmitSchedule(newRequest(2, 1, 60)).Refusal)
+}
+
+func TestRaiseClaimsEnergyOnlyAroundItsOwnTime(t *testing.T) {
+	site := newSite(300)
+	site.Raises = []Raise{{ID: 1, ReadyBy: getHour(18), Until: getHour(24), Target: 380_000}}
+	f := newTestFleet(site)
+	f.Position = f.Position.Add(position.Claim{Kind: position.KindRaise, ID: 1, Start: getHour(18), End: getHour(24)})
+	intervals, _ := f.ComputeOffers(newWindow(0, 30, time.Hour))
+	requireFirmPower(t, 100, intervals[0].Up.Power)
+	requireFirmPower(t, 20*0.9, intervals[20].Up.Power)
+	require.Equal(t, position.KindRaise, intervals[20].Up.Binding.Kind)
+	requireFirmPower(t, 100, intervals[24].Up.Power)
+	require.Nil(t, f.submitSchedule(newRequest(0, 1, 96)).Refusal)
+	require.Empty(t, f.ListRisks())
+}
+
+func TestRefusalStatesSmallPowersInWatts(t *testing.T) {
+	f := newTestFleet(newSite(100))
+	require.Contains(t, f.AdmitSchedule(newRequest(0, 1, 0.4)).Refusal.Reason, "asks for 400 W, and ")
+	f = newTestFleet(newSite(100))
+	require.Nil(t, f.submitSchedule(newRequest(1, 1, 70)).Refusal)
+	require.Contains(t, f.AdmitSchedule(newRequest(0, 1, 0)).Refusal.Reason, "holds the scope at rest")
+}
+
+// newUngroupedSupply returns a supply in which every site is a cohort.
+func newUngroupedSupply(sites []Site) *Supply {
+	supply := &Supply{Sites: sites}
+	for index := range sites {
+		supply.cohorts = append(supply.cohorts, NewSupply(sites[index:index+1], 0).cohorts...)
+		supply.cohortIndexes = append(supply.cohortIndexes, int32(index))
+	}
+	return supply
+}
+
+func TestCohortsAcceptNoMoreThanAThirdOfTheMarginBeyondTheSites(t *testing.T) {
+	lowest, highest := math.Inf(1), 0.0
+	for seed := range uint64(2 * len(shapes)) {
+		random := rand.New(rand.NewPCG(seed, 7))
+		f, request := drawFleet(random, 1_500), shapes[int(seed)%len(shapes)].draw(random, 500_000)
+		findEdge := func(supply *Supply) float64 {
+			sites := &Fleet{Supply: supply, Position: f.Position}
+			return searchFraction(0.3, func(fraction float64) bool {
+				scaled := Sale{Scope: request.Scope, Intervals: scaleIntervals(request.Intervals, fraction)}
+				return sites.findFailure(scaled, firm) == nil
+			})
+		}
+		ratio := findEdge(f.Supply) / findEdge(newUngroupedSupply(f.Sites))
+		t.Logf("%s: %d cohorts accept %.4f of what the sites do", shapes[int(seed)%len(shapes)].name, len(f.cohorts), ratio)
+		lowest, highest = min(lowest, ratio), max(highest, ratio)
+	}
+	require.Less(t, highest, 1.0101)
+	require.Greater(t, lowest, 0.95)
+}
+
+func TestOrderThatBlocksTheRechargePutsASaleAtRisk(t *testing.T) {
+	f := newTestFleet(newSite(100))
+	id := f.submitSchedule(newRequest(2, 1, 60)).Schedule
+	f.placeOrder(0, 2*time.Hour, -50)
+	require.Empty(t, f.ListRisks())
+	f.placeOrder(0, 2*time.Hour, 0)
+	require.Equal(t, []fleet.ScheduleRisk{{Schedule: id, At: getHour(2), Shortfall: 60 * units.Kilowatt}}, f.ListRisks())
+}

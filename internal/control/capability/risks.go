@@ -1,0 +1,72 @@
+package capability
+
+import (
+	"cmp"
+	"slices"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
+)
+
+// ListRisks returns the schedules that the sites cannot deliver even without the margin, by ID. It leaves out their
+// displaced parts.
+func (f *Fleet) ListRisks() []fleet.ScheduleRisk {
+	if !f.Position.Has(position.KindSchedule) {
+		return nil
+	}
+	return f.solveExpected().listRisks()
+}
+
+func (f *Fleet) solveExpected() *solution {
+	claims := f.Position
+	if claims.Has(position.KindOrder) {
+		claims = claims.RemoveDisplaced()
+	}
+	return f.solveClaims(claims.GetFirm(), exact)
+}
+
+// listSales returns the schedules that a shortfall can hit: those of its scope and, if the fleet's shortfall exceeds
+// them, the regions', whose power a call then takes (D1).
+func (s *solution) listSales(found *shortfall) (sales []position.Claim) {
+	claims, remainder, hasCall := s.slots[found.slot].claims, found.missing, false
+	for index, claim := range claims {
+		hasCall = hasCall || claim.Kind == position.KindCall
+		if claim.IsSale() && position.FindDisplacer(claims, &claims[index]) == nil {
+			sales = append(sales, claim)
+			if claim.Scope == found.target.Region {
+				remainder -= claim.Power
+			}
+		}
+	}
+	hitsRegions := found.target.Region == dispatch.FleetRegion && hasCall && remainder > 0
+	return slices.DeleteFunc(sales, func(sale position.Claim) bool {
+		return sale.Scope != found.target.Region && !hitsRegions
+	})
+}
+
+// listRisks returns the first shortfall of each schedule that has one.
+func (s *solution) listRisks() (risks []fleet.ScheduleRisk) {
+	isListed := map[uint64]bool{}
+	for _, found := range s.shortfalls {
+		for _, sale := range s.listSales(&found) {
+			if !isListed[sale.ID] {
+				isListed[sale.ID] = true
+				risks = append(risks,
+					fleet.ScheduleRisk{Schedule: fleet.ScheduleID(sale.ID), At: found.at, Shortfall: found.missing.Abs()})
+			}
+		}
+	}
+	slices.SortFunc(risks, func(x, y fleet.ScheduleRisk) int { return cmp.Compare(x.Schedule, y.Schedule) })
+	return risks
+}
+
+// sumMissedSales returns the energy of the shortfalls that hit a schedule.
+func (s *solution) sumMissedSales() (energy float64) {
+	for _, found := range s.shortfalls {
+		if len(s.listSales(&found)) > 0 {
+			energy += float64(found.missing.Abs()) * s.slots[found.slot].hours
+		}
+	}
+	return energy
+}

@@ -1,0 +1,188 @@
+package capability
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// maxUngroupedSiteCount is the size up to which every site is a cohort of its own.
+	maxUngroupedSiteCount = 500
+	// A cohort's sites differ by less than a factor of 2^(1/classesPerOctave) in each ratio that limits them.
+	classesPerOctave = 4
+	// classOffset puts all ratios near zero into one class.
+	classOffset = 0.05
+)
+
+// Supply is what the batteries can give, as a few hundred cohorts of similar sites. The time of a computation depends
+// on the number of cohorts, and not on that of the sites. A Supply is immutable and safe for concurrent use.
+type Supply struct {
+	// Sites lists the sites that can be dispatched, by ascending Index.
+	Sites []Site
+
+	cohorts []cohort
+	// cohortIndexes is indexed like Sites.
+	cohortIndexes []int32
+	// limits holds the limits of the cohorts by variant and outlook slot. Each is summed when it is first needed.
+	limits [variantCount][OutlookSlotCount]struct {
+		once  sync.Once
+		value []limits
+	}
+}
+
+// cohort is the sum of sites that reach their limits together. Its Outlook is that of one of them.
+type cohort struct {
+	Site
+	// outlookScale is the ratio of the cohort's power to that of the site whose Outlook it has.
+	outlookScale float64
+	// freeEnergy is the sum of its sites' energies that are positive.
+	freeEnergy float64
+	// releaseFraction is the stored energy that the cohort releases for each Wh of a standby call.
+	releaseFraction float64
+}
+
+// cohortKey holds what the sites of a cohort have in common.
+type cohortKey struct {
+	region, raiseHash int
+	hasOutlook        bool
+	// classes are those of the energy, the capacity, the two meter limits and the first raise.
+	classes [5]int8
+}
+
+// NewSupply takes ownership of sites. pending is the part of the commitment that no site holds yet.
+func NewSupply(sites []Site, pending units.WattHours) *Supply {
+	placePending(sites, float64(pending))
+	supply := &Supply{Sites: sites, cohortIndexes: make([]int32, len(sites))}
+	indexByKey, shareSum := map[cohortKey]int32{}, 0.0
+	for index := range sites {
+		site, key := &sites[index], cohortKey{region: index}
+		if len(sites) > maxUngroupedSiteCount {
+			key = site.computeKey()
+		}
+		cohortIndex, exists := indexByKey[key]
+		if !exists {
+			cohortIndex = int32(len(supply.cohorts))
+			indexByKey[key] = cohortIndex
+			supply.cohorts = append(supply.cohorts, cohort{
+				Site: Site{Region: site.Region, Outlook: site.Outlook}, outlookScale: float64(site.Power.Min),
+			})
+		}
+		supply.cohortIndexes[index] = cohortIndex
+		supply.cohorts[cohortIndex].addSite(site)
+		shareSum += float64(site.Share) * site.Efficiency
+	}
+	for index := range supply.cohorts {
+		sum := &supply.cohorts[index]
+		sum.outlookScale = max(float64(sum.Power.Min)/min(sum.outlookScale, -1), 1)
+		sum.releaseFraction = float64(sum.Share) / max(shareSum, 1)
+	}
+	return supply
+}
+
+// placePending raises the floors of sites by the pending commitment, which outranks every sale (D1). Like the
+// allocator, it takes the charge that is present first.
+func placePending(sites []Site, pending float64) {
+	for _, getHeadroom := range []func(*Site) float64{
+		func(site *Site) float64 { return clamp(site.getEnergy(), 0, float64(site.ShareHeadroom)) },
+		func(site *Site) float64 { return float64(site.ShareHeadroom) },
+	} {
+		if pending <= 0 {
+			return
+		}
+		var headroomSum float64
+		for index := range sites {
+			headroomSum += getHeadroom(&sites[index]) * sites[index].Efficiency
+		}
+		for index := range sites {
+			site := &sites[index]
+			energy := units.WattHours(getHeadroom(site) * pending / max(headroomSum, pending))
+			site.Floor, site.Share, site.pending = site.Floor+energy, site.Share+energy, site.pending+energy
+			site.ShareHeadroom -= energy
+		}
+		pending -= headroomSum
+	}
+}
+
+func (s *Site) computeKey() cohortKey {
+	const sampleCount = 4
+	var maxPower, minPower float64
+	for sample := range sampleCount {
+		bounds := s.getLimits(sample*OutlookSlotCount/sampleCount, firm)
+		maxPower, minPower = maxPower+bounds.maxPower/sampleCount, minPower+bounds.minPower/sampleCount
+	}
+	rated, capacity := max(-float64(s.Power.Min), 1), s.getUsableCapacity()+1
+	key := cohortKey{region: s.Region, hasOutlook: s.Outlook != nil}
+	ratios := [len(key.classes)]float64{s.getEnergy() / capacity, capacity / rated, maxPower / rated, -minPower / rated}
+	for _, raise := range slices.Backward(s.Raises) {
+		key.raiseHash, ratios[4] = key.raiseHash*1_000_003+int(raise.ID), float64(raise.Target)/capacity
+	}
+	for index, ratio := range ratios {
+		key.classes[index] = math.MinInt8
+		if ratio >= 0 {
+			key.classes[index] = int8(math.Round(classesPerOctave * math.Log2(ratio+classOffset)))
+		}
+	}
+	return key
+}
+
+func (c *cohort) addSite(site *Site) {
+	c.Capacity += site.Capacity
+	c.Efficiency += (site.Efficiency - c.Efficiency) * float64(site.Capacity) / float64(max(c.Capacity, 1))
+	c.Floor += min(site.Floor, site.Capacity)
+	c.Charge += min(site.Charge, site.Capacity)
+	c.Share += site.Share
+	c.pending += site.pending
+	c.Power.Min += site.Power.Min
+	c.Power.Max += site.Power.Max
+	c.freeEnergy += max(site.getEnergy(), 0)
+	if c.Raises == nil {
+		c.Raises = slices.Clone(site.Raises)
+		return
+	}
+	for index, raise := range site.Raises {
+		c.Raises[index].Held += raise.Held
+		c.Raises[index].Target += raise.Target
+	}
+}
+
+// listLimits returns the limits of each cohort in a quarter hour. The caller must not modify them.
+func (s *Supply) listLimits(outlookSlot int, variant assumptions) []limits {
+	cached := &s.limits[variant.index][outlookSlot]
+	cached.once.Do(func() {
+		cached.value = make([]limits, len(s.cohorts))
+		for index, cohortIndex := range s.cohortIndexes {
+			bounds, sum := s.Sites[index].getLimits(outlookSlot, variant), &cached.value[cohortIndex]
+			sum.minPower += bounds.minPower
+			sum.maxPower += bounds.maxPower
+			sum.peakEnergy += bounds.peakEnergy
+		}
+	})
+	return cached.value
+}
+
+// findSite returns the site with the given Index and the index of its cohort. The site is nil if there is none.
+func (s *Supply) findSite(index units.SiteIndex) (*Site, int) {
+	position, exists := slices.BinarySearchFunc(s.Sites, index, func(site Site, index units.SiteIndex) int {
+		return cmp.Compare(site.Index, index)
+	})
+	if !exists {
+		return nil, 0
+	}
+	return &s.Sites[position], int(s.cohortIndexes[position])
+}
+
+// divideEnergy returns a site's part of an energy of its cohort. The sites fall in proportion to their energy, and
+// rise in proportion to their room, so all become empty or full together.
+func (c *cohort) divideEnergy(site *Site, energy float64) float64 {
+	change, part := energy-c.getEnergy(), float64(site.Capacity)/float64(c.Capacity)
+	if room := c.getUsableCapacity() - c.getEnergy(); change > 0 && room > 0 {
+		part = (site.getUsableCapacity() - site.getEnergy()) / room
+	} else if change < 0 && c.freeEnergy > 0 {
+		part = max(site.getEnergy(), 0) / c.freeEnergy
+	}
+	return site.getEnergy() + part*change
+}

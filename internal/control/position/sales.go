@@ -1,0 +1,122 @@
+package position
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// OpenEndedHorizon is the time for which an order without a duration claims energy, and for which a signal is
+	// expected to go on.
+	OpenEndedHorizon = time.Hour
+	// PowerHoldTime is the time for which the sites under an order or a signal claim their rated power, because the
+	// next value may ask for all of it. That claim outranks only the restoring of a contingency (D1).
+	PowerHoldTime = 15 * time.Minute
+)
+
+// Displacement is the time from Start to End in which an order or a call keeps a schedule from being delivered.
+type Displacement struct {
+	Schedule   uint64
+	Displacer  Claim
+	Start, End units.UnixMilli
+	// Energy is the sum of the magnitudes of what the schedule has sold in that time.
+	Energy units.WattHours
+}
+
+// ListDisplacements returns one Displacement for each pair of a schedule and a claim that displaces it, by start.
+func (p Position) ListDisplacements() (displacements []Displacement) {
+	indexByPair := map[Displacement]int{}
+	p.visitSchedules(func(part Claim, displacer *Claim) {
+		if displacer == nil {
+			return
+		}
+		pair := Displacement{Schedule: part.ID, Displacer: *displacer}
+		index, exists := indexByPair[pair]
+		if !exists {
+			index, indexByPair[pair] = len(displacements), len(displacements)
+			displacements = append(displacements, pair)
+			displacements[index].Start = part.Start
+		}
+		displacements[index].End = part.End
+		displacements[index].Energy += part.Power.Abs().For((part.End - part.Start).GetOffset())
+	})
+	return displacements
+}
+
+// RemoveDisplaced returns the position without the displaced parts of its schedules.
+func (p Position) RemoveDisplaced() Position {
+	var served []Claim
+	p.visitSchedules(func(part Claim, displacer *Claim) {
+		if displacer == nil {
+			served = append(served, part)
+		}
+	})
+	return p.Remove(isSchedule).Add(served...)
+}
+
+func isSchedule(claim Claim) bool { return claim.Kind == KindSchedule }
+
+// visitSchedules calls visit for each part of a schedule, with the claim that displaces it or nil.
+func (p Position) visitSchedules(visit func(part Claim, displacer *Claim)) {
+	if !p.Has(KindOrder, KindCall) {
+		for _, claim := range p.Claims {
+			if isSchedule(claim) {
+				visit(claim, nil)
+			}
+		}
+		return
+	}
+	for _, interval := range p.ListIntervals() {
+		for _, claim := range interval.Claims {
+			if isSchedule(claim) {
+				claim.Start, claim.End = interval.Start, interval.End
+				visit(claim, FindDisplacer(interval.Claims, &claim))
+			}
+		}
+	}
+}
+
+// GetPlanned returns the claims whose power is known ahead. It leaves out the signals, and ends each order without a
+// duration after OpenEndedHorizon.
+func (p Position) GetPlanned() Position {
+	return p.Remove(func(claim Claim) bool { return claim.Kind == KindSignal }).Edit(func(claim *Claim) {
+		if claim.Kind == KindOrder && claim.End == NoEnd {
+			claim.End = max(claim.Start, p.Time).Add(OpenEndedHorizon)
+		}
+	})
+}
+
+// GetFirm returns the position in which orders and signals take nothing that a schedule needs, unless they say so
+// (D4). Each of them becomes a schedule with the ID 0 that holds its scope at rest, because no sale charges against an
+// order (D1). An order whose direction no schedule has keeps its power, which can only help the schedules.
+func (p Position) GetFirm() Position {
+	end, hasDirection := p.Time, map[bool]bool{}
+	for _, claim := range p.Claims {
+		if isSchedule(claim) {
+			end, hasDirection[claim.Power > 0] = max(end, claim.End), true
+		}
+	}
+	firmOrders := p.GetPlanned().Remove(func(claim Claim) bool { return claim.Kind != KindOrder || !claim.IsFirm() })
+	return p.Edit(func(claim *Claim) {
+		if claim.Kind != KindOrder && claim.Kind != KindSignal {
+			return
+		}
+		if claim.Kind == KindSignal {
+			claim.End = p.Time.Add(OpenEndedHorizon)
+		}
+		if claim.Kind == KindSignal || claim.IsFirm() || claim.End == NoEnd || hasDirection[claim.Power > 0] {
+			claim.Power = 0
+		}
+		claim.Kind, claim.ID, claim.End = KindSchedule, 0, min(claim.End, end)
+	}).Add(firmOrders.Claims...)
+}
+
+// IsSale reports whether the claim is a part of an accepted or a requested schedule.
+func (c *Claim) IsSale() bool { return c.Kind == KindSchedule && c.ID != 0 }
+
+// HasSoldCharge reports whether a schedule has yet to charge.
+func (p Position) HasSoldCharge() bool {
+	return slices.ContainsFunc(p.Claims, func(claim Claim) bool { return claim.IsSale() && claim.Power < 0 })
+}

@@ -1,0 +1,53 @@
+package position
+
+import (
+	"slices"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Summary holds the mean powers of a scope's claims over a time. Ordered includes the signals.
+type Summary struct {
+	Called, Scheduled, Ordered, Displaced units.Watts
+	RaiseIDs                              []uint64
+}
+
+// Concerns reports whether the claim's scope shares a site with scope.
+func (c *Claim) Concerns(scope int) bool {
+	return c.Scope == scope || c.Scope == dispatch.FleetRegion || scope == dispatch.FleetRegion
+}
+
+// Summarize returns a Summary for each time between two of boundaries, which ascend and are not before p.Time.
+// The fleet's includes the regions' claims.
+func (p Position) Summarize(scope int, boundaries []units.UnixMilli) []Summary {
+	summaries := make([]Summary, len(boundaries)-1)
+	for _, interval := range p.ListIntervals(boundaries...) {
+		next, _ := slices.BinarySearch(boundaries, interval.Start+1)
+		if next == 0 || next == len(boundaries) {
+			continue
+		}
+		sum := &summaries[next-1]
+		fraction := float64(interval.End-interval.Start) / float64(boundaries[next]-boundaries[next-1])
+		addPower := func(mean *units.Watts, claim *Claim) {
+			if scope == dispatch.FleetRegion || claim.Scope == scope {
+				*mean += units.Watts(fraction * float64(claim.Power))
+			}
+		}
+		means := [...]*units.Watts{
+			KindCall: &sum.Called, KindSchedule: &sum.Scheduled, KindOrder: &sum.Ordered, KindSignal: &sum.Ordered,
+		}
+		for _, claim := range listServed(interval.Claims) {
+			addPower(means[claim.Kind], &claim)
+		}
+		for _, claim := range interval.Claims {
+			if isSchedule(claim) && FindDisplacer(interval.Claims, &claim) != nil {
+				addPower(&sum.Displaced, &claim)
+			}
+			if claim.Kind == KindRaise && claim.Concerns(scope) && !slices.Contains(sum.RaiseIDs, claim.ID) {
+				sum.RaiseIDs = append(sum.RaiseIDs, claim.ID)
+			}
+		}
+	}
+	return summaries
+}

@@ -1,0 +1,122 @@
+package round
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func (m *energyModel) getBlockOffer(scope int, start time.Time, duration time.Duration) capability.IntervalOffers {
+	first := fleet.UnixMilli(start.UnixMilli())
+	_, block := ReadCapability(func(read func(*View)) { read(m.GetView(m.getTime())) }).ComputeOffers(
+		capability.Window{Scope: scope, Start: first, End: first.Add(duration), Step: duration})
+	return block
+}
+
+// runUntil returns the energy that the fleet delivers until end. It calls step before each step of the model.
+func (m *energyModel) runUntil(end time.Time, step func()) (energy units.WattHours) {
+	for m.getTime().Wall.Before(end) {
+		step()
+		m.runStep()
+		energy += m.sumPower((*modelSite).getPower).For(modelStep)
+	}
+	return energy
+}
+
+func TestOrdersAndSignalsTakeSoldEnergyOnlyByOption(t *testing.T) {
+	for name, test := range map[string]struct{ isSignal, takesSoldEnergy bool }{
+		"order": {}, "signal": {isSignal: true}, "order with option": {takesSoldEnergy: true},
+		"signal with option": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			shape := modelFleet{siteCounts: []int{5, 5}, capacitySigma: 1, minCharge: 0.4, maxCharge: 0.5}
+			m := newEnergyModel(shape, rand.New(rand.NewPCG(1, 1)))
+			start, rated := m.getTime().Wall.Add(30*time.Minute), m.sumPower((*modelSite).getRatedPower)
+			power := m.getBlockOffer(dispatch.FleetRegion, m.getTime().Wall, time.Hour).Up.Power / 2
+			m.submitChange(newBlockSale("a", start, time.Hour, power))
+			m.runStep()
+			if !test.isSignal {
+				m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{
+					Power: rated, Duration: start.Sub(m.getTime().Wall), TakesSoldEnergy: test.takesSoldEnergy,
+				}})
+			}
+			ordered := m.runUntil(start, func() {
+				if test.isSignal {
+					m.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{
+						Power: rated, Timeout: 2 * time.Second, TakesSoldEnergy: test.takesSoldEnergy,
+					}})
+				}
+			})
+			require.Equal(t, test.takesSoldEnergy, len(m.State.Schedules.Risks) > 0, "risk of the sold energy")
+			sold := m.runUntil(start.Add(time.Hour), func() {})
+			if test.takesSoldEnergy {
+				require.Less(t, sold, power.For(time.Hour)*95/100)
+				return
+			}
+			require.InEpsilon(t, power.KW(), sold.KWh(), 0.01, "sold energy")
+			require.Greater(t, ordered, sold, "the order gets the unsold half")
+		})
+	}
+}
+
+func TestRegionsDeliverTheFleetsSaleOnTopOfTheirOwn(t *testing.T) {
+	m := newSeededModel(modelFleet{siteCounts: []int{5, 5}, minCharge: 0.8, maxCharge: 0.9})
+	start, rated := m.getTime().Wall, m.sumPower((*modelSite).getRatedPower)
+	for _, region := range []string{"", "region-0", "region-1"} {
+		sale := newBlockSale("in "+region, start, time.Hour, rated/4)
+		sale.SetSchedule.Region = region
+		m.submitChange(sale)
+	}
+	m.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{Region: "region-0", Power: 100_000, Timeout: time.Minute}})
+	m.runFor(10 * time.Second)
+	require.InEpsilon(t, (rated*3/4 + 100_000).KW(), m.sumPower((*modelSite).getPower).KW(), 0.001)
+}
+
+func TestDistantRaiseLeavesThePresentAlone(t *testing.T) {
+	m := newSeededModel(modelFleet{siteCounts: []int{4}, minCharge: 0.5, maxCharge: 0.6})
+	start := m.getTime().Wall
+	before := m.getBlockOffer(dispatch.FleetRegion, start, 10*time.Minute).Up.Power
+	m.submitChange(newRaiseChange(80, start.Add(18*time.Hour), time.Hour))
+	m.submitChange(newBlockSale("a", start, 10*time.Minute, before))
+	sold := m.runUntil(start.Add(10*time.Minute), func() { require.Empty(t, m.State.Schedules.Risks) })
+	require.InEpsilon(t, before.For(10*time.Minute).KWh(), sold.KWh(), 0.005)
+	require.Equal(t, before, m.getBlockOffer(dispatch.FleetRegion, start.Add(20*time.Hour), 10*time.Minute).Up.Power)
+}
+
+func TestOpenOrderBlocksNoMoveOfShares(t *testing.T) {
+	weights := []fleet.SiteWeight{{Site: "site-0"}, {Site: "site-1"}}
+	for name, test := range map[string]struct {
+		change fleet.Change
+		isDone func(*fleet.State) bool
+	}{
+		"drain": {
+			fleet.Change{SetService: &fleet.ServiceUpdate{Site: "site-0"}},
+			func(state *fleet.State) bool { return state.Ledger.Rows[0].Service == escrow.OutOfService },
+		},
+		"raise": {
+			newReserveChange(80, "site-0"),
+			func(state *fleet.State) bool { return state.GetFloors(0).Total() <= state.Ledger.Rows[0].Capacity },
+		},
+		"rebalance": {
+			fleet.Change{Rebalance: &fleet.RebalanceStart{Weights: weights}},
+			func(state *fleet.State) bool { return !state.Rebalance.Running && state.Ledger.Rows[0].Granted == 0 },
+		},
+	} {
+		m := newSeededModel(modelFleet{[]int{8, 8, 8}, 0, 0.7, 0.8, 150 * units.KilowattHour})
+		m.placeOrder(m.sumPower((*modelSite).getRatedPower) * 9 / 10)
+		m.runFor(5 * time.Second)
+		m.submitChange(test.change)
+		m.runFor(10 * time.Second)
+		require.True(t, test.isDone(m.State), "the move for a %s", name)
+		require.Zero(t, m.State.Ledger.GetRequirementShortfall(), name)
+	}
+}
