@@ -40,8 +40,8 @@ type Service struct {
 	forwarder forwarder
 	// started is closed once Start has set store and group, which stay nil on a gateway.
 	started chan struct{}
-	store *store
-	group *consensus.Group
+	store   *store
+	group   *consensus.Group
 	// leaderTerm is the term that this node leads, or zero.
 	leaderTerm atomic.Uint64
 

@@ -18,7 +18,7 @@ type ClockSteps struct {
 	Held time.Duration
 }
 
-// Calendar is the saved state of calendar time. Between two entries it differs from elapsed time by accepted steps only.
+// Calendar is the saved state of calendar time. It jumps only by accepted steps.
 type Calendar struct {
 	// Time and Steps are those of the newest entry.
 	Time  UnixMilli
@@ -91,7 +91,8 @@ func (b *ScheduleBook) markDelivered(until UnixMilli) {
 		if first := remaining[0]; first.Start < until {
 			halves := []ScheduleInterval{first, first}
 			halves[0].End, halves[1].Start = until, until
-			schedule.Intervals = slices.Concat(schedule.Intervals[:len(schedule.Intervals)-len(remaining)], halves, remaining[1:])
+			ended := schedule.Intervals[:len(schedule.Intervals)-len(remaining)]
+			schedule.Intervals = slices.Concat(ended, halves, remaining[1:])
 		}
 		schedule.DeliveredUntil = max(schedule.DeliveredUntil, until)
 	}

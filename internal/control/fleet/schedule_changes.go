@@ -179,7 +179,8 @@ func (s *State) withdrawAllTrades(now UnixMilli) {
 func (t *transaction) replaceRemainder(schedule *Schedule, intervals []ScheduleInterval, actor string) {
 	now := t.command.Time
 	start := max(now, schedule.DeliveredUntil)
-	schedule.Intervals = append(clipIntervals(schedule.Intervals, 0, start), clipIntervals(intervals, start, math.MaxInt64)...)
+	intervals = clipIntervals(intervals, start, math.MaxInt64)
+	schedule.Intervals = append(clipIntervals(schedule.Intervals, 0, start), intervals...)
 	schedule.Actor, schedule.Version, schedule.SavedAt = actor, t.Version, now
 	t.Schedules.Revision++
 	t.Schedules.advance(now)
