@@ -119,7 +119,7 @@ func describeEconomics(update *fleet.EconomicsUpdate, addPart func(siteID, detai
 	switch prices, terms := update.SetPrices, update.SetTerms; {
 	case prices != nil:
 		addPart("", formatFields("region", prices.Region, "start", prices.Start, "interval", prices.Interval,
-			"price_count", len(prices.PerMWh), "market", prices.Market, "removed", prices.IsRemoval))
+			"price_count", len(prices.PerMWh), "market", prices.Market, "removed", prices.RemovesOverride))
 	case terms != nil:
 		detail := formatFields("region", terms.Region, "tariff", terms.Tariff, "time_zone", terms.TimeZone, "import_limit_w", terms.Import,
 			"export_limit_w", terms.Export, "efficiency", terms.Efficiency, "wear_per_kwh", terms.WearPerKWh)

@@ -53,7 +53,7 @@ func (f *fixture) pollAfter(delay time.Duration) client.OpenADRStatus {
 	return status
 }
 
-// requireCallsAfter polls, and compares the calls in any order.
+// requireCallsAfter polls, and compares the calls, newest first.
 func (f *fixture) requireCallsAfter(delay time.Duration, expected ...string) {
 	f.t.Helper()
 	f.pollAfter(delay)
@@ -63,7 +63,7 @@ func (f *fixture) requireCallsAfter(delay time.Duration, expected ...string) {
 	for _, call := range list.Calls {
 		actual = append(actual, fmt.Sprintf("%s %gkW %ds", call.State, call.Power.KW(), call.DurationMS/1000))
 	}
-	require.ElementsMatch(f.t, expected, actual)
+	require.Equal(f.t, expected, actual)
 }
 
 func TestConsecutivePricesFillConsecutiveHours(t *testing.T) {
@@ -91,7 +91,7 @@ func TestConsecutivePricesFillConsecutiveHours(t *testing.T) {
 func TestZeroAbsentAndEndlessDurationsDiffer(t *testing.T) {
 	for duration, expected := range map[string][]string{
 		"PT0S": nil, "P0Y0M0DT1H0M0S": {"active 5kW 3600s"},
-		"P9999Y": {"active 5kW 604800s", "scheduled 5kW 604800s", "scheduled 5kW 604800s"},
+		"P9999Y": {"scheduled 5kW 604800s", "scheduled 5kW 604800s", "active 5kW 604800s"},
 	} {
 		f := startFixture(t)
 		f.SetCall("a", startNow, duration, 5)

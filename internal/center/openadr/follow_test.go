@@ -74,18 +74,18 @@ func TestAnnouncedCallIsPlacedAtOnceBesideOneForNow(t *testing.T) {
 	f.setValue("tomorrow", setpoint, day, "PT2H", -7, 1)
 	f.requireCallsAfter(0, "scheduled 7kW 7200s")
 	f.SetCall("now", startNow, "PT1H", 5)
-	f.requireCallsAfter(time.Second, "scheduled 7kW 7200s", "active 5kW 3600s")
+	f.requireCallsAfter(time.Second, "active 5kW 3600s", "scheduled 7kW 7200s")
 	f.deleteEvent("tomorrow")
-	f.requireCallsAfter(time.Second, "cancelled 7kW 7200s", "active 5kW 3600s")
+	f.requireCallsAfter(time.Second, "active 5kW 3600s", "cancelled 7kW 7200s")
 }
 
 func TestZeroPowerOfAHigherPriorityInterruptsACall(t *testing.T) {
 	f := startFixture(t)
 	f.setValue("call", setpoint, 0, "PT4H", -5, 9)
 	f.setValue("pause", setpoint, time.Hour, "PT1H", 0, 0)
-	f.requireCallsAfter(0, "active 5kW 3600s", "scheduled 5kW 7200s")
-	f.requireCallsAfter(90*time.Minute, "completed 5kW 3600s", "scheduled 5kW 7200s")
-	f.requireCallsAfter(time.Hour, "completed 5kW 3600s", "active 5kW 7200s")
+	f.requireCallsAfter(0, "scheduled 5kW 7200s", "active 5kW 3600s")
+	f.requireCallsAfter(90*time.Minute, "scheduled 5kW 7200s", "completed 5kW 3600s")
+	f.requireCallsAfter(time.Hour, "active 5kW 7200s", "completed 5kW 3600s")
 }
 
 func TestLongIntervalsKeepTheirTimes(t *testing.T) {
@@ -93,7 +93,7 @@ func TestLongIntervalsKeepTheirTimes(t *testing.T) {
 	f.SetEvent("long", `"intervalPeriod":{"start":"2027-06-15T16:00:00Z"},"intervals":[
 		{"id":0,"intervalPeriod":{"duration":"P1M"},"payloads":[{"type":"DISPATCH_SETPOINT","values":[-5]}]},
 		{"id":1,"intervalPeriod":{"duration":"PT1H"},"payloads":[{"type":"DISPATCH_SETPOINT","values":[-6]}]}]`)
-	f.requireCallsAfter(0, "active 5kW 86400s", "scheduled 6kW 3600s")
+	f.requireCallsAfter(0, "scheduled 6kW 3600s", "active 5kW 86400s")
 }
 
 func TestEndedEventsDoNotBlockACall(t *testing.T) {
@@ -137,6 +137,28 @@ func TestPricesFollowPriorityModificationAndDeletion(t *testing.T) {
 	f.deleteEvent("b-base")
 	f.requirePricesAfter(time.Second, prices{0: 1000, time.Hour: 9000, 2 * time.Hour: 0})
 	require.Empty(t, f.pollAfter(time.Second).Events)
+}
+
+func TestDeletedEventRestoresTheOperatorsPrices(t *testing.T) {
+	type prices = map[time.Duration]float64
+	f := startFixture(t)
+	setOperatorPrices := func(offset time.Duration, perMWh ...*float64) {
+		update := fleet.PriceUpdate{
+			Region: "north", Start: fleet.UnixMilli(apitest.StartTime.Add(offset).UnixMilli()), Interval: time.Hour,
+			PerMWh: perMWh,
+		}
+		change := fleet.Change{Key: offset.String(), Economics: &fleet.EconomicsUpdate{SetPrices: &update}}
+		f.cluster.ApplyCommand(fleet.Command{Requests: []fleet.Request{{Change: change}}})
+	}
+	setOperatorPrices(time.Hour, new(30.0), new(9000.0), new(40.0))
+	f.setValue("a", "PRICE", time.Hour, "PT4H", 9, 0)
+	f.requirePricesAfter(0, prices{time.Hour: 9000, 2 * time.Hour: 9000, 3 * time.Hour: 9000, 4 * time.Hour: 9000})
+	setOperatorPrices(3*time.Hour, new(50.0))
+	f.requirePricesAfter(time.Second, prices{time.Hour: 9000, 3 * time.Hour: 50})
+	f.setValue("a", "PRICE", time.Hour, "PT4H", 8, 0)
+	f.requirePricesAfter(time.Second, prices{time.Hour: 8000, 2 * time.Hour: 8000, 3 * time.Hour: 8000})
+	f.deleteEvent("a")
+	f.requirePricesAfter(time.Second, prices{time.Hour: 30, 2 * time.Hour: 9000, 3 * time.Hour: 50, 4 * time.Hour: 0})
 }
 
 func TestEndlessPriceKeepsItsPastAndGrows(t *testing.T) {

@@ -46,8 +46,6 @@ type priceSlot struct {
 	expected *float64
 	// isChanged is set if a new, modified or deleted event may replace the saved price.
 	isChanged bool
-	// withdrawn holds the prices of deleted events.
-	withdrawn []float64
 }
 
 // priceWindow holds consecutive slots from start.
@@ -85,12 +83,7 @@ func resolvePrices(events []*savedEvent, action string, now fleet.UnixMilli) pri
 			if current.IsDeleted || now < part.end {
 				part.start = max(part.start, now)
 			}
-			window.updateSlots(part.start, part.end, func(slot *priceSlot) {
-				slot.isChanged = true
-				if current.IsDeleted {
-					slot.withdrawn = append(slot.withdrawn, part.value)
-				}
-			})
+			window.updateSlots(part.start, part.end, func(slot *priceSlot) { slot.isChanged = true })
 		}
 	}
 	compareModifications := func(a, b claim) int {
@@ -106,7 +99,9 @@ func resolvePrices(events []*savedEvent, action string, now fleet.UnixMilli) pri
 
 // listUpdates returns what book lacks, without region and market. It leaves alone an operator's later prices.
 func (w priceWindow) listUpdates(book fleet.PriceBook) []fleet.PriceUpdate {
-	updates := []fleet.PriceUpdate{{Interval: fleet.PriceInterval}, {Interval: fleet.PriceInterval, IsRemoval: true}}
+	updates := []fleet.PriceUpdate{
+		{Interval: fleet.PriceInterval, IsOverride: true}, {Interval: fleet.PriceInterval, RemovesOverride: true},
+	}
 	addPrice := func(update *fleet.PriceUpdate, start fleet.UnixMilli, price float64) {
 		if update.PerMWh == nil {
 			update.Start = start
@@ -118,7 +113,7 @@ func (w priceWindow) listUpdates(book fleet.PriceBook) []fleet.PriceUpdate {
 		switch saved, isSaved := book.GetPrice(w.getTime(index).Time(), fleet.PriceInterval); {
 		case slot.expected != nil && (!isSaved || slot.isChanged && saved != *slot.expected):
 			addPrice(&updates[0], w.getTime(index), *slot.expected)
-		case slot.expected == nil && isSaved && slices.Contains(slot.withdrawn, saved):
+		case slot.expected == nil && isSaved && slot.isChanged:
 			addPrice(&updates[1], w.getTime(index), saved)
 		}
 	}
@@ -131,12 +126,12 @@ func (c *Client) savePrices(ctx context.Context, state *snapshot, events []*save
 		window := resolvePrices(events, action, state.now)
 		for index, region := range state.regions {
 			for _, update := range window.listUpdates(state.economics.GetMarketPrices(index, market)) {
-				if update.IsRemoval && !state.hasVersion3 {
+				if update.RemovesOverride && !state.hasVersion3 {
 					continue
 				}
-				update.Region, update.Market = region, market
+				update.Region, update.Market, update.IsOverride = region, market, update.IsOverride && state.hasVersion3
 				key := fmt.Sprintf("openadr-%s-%d-%d-%d-%t",
-					action, state.Progress.Revision, int64(state.now), index, update.IsRemoval)
+					action, state.Progress.Revision, int64(state.now), index, update.RemovesOverride)
 				err := c.submitChange(ctx, fleet.Change{Key: key, Economics: &fleet.EconomicsUpdate{SetPrices: &update}})
 				if err != nil {
 					return fmt.Errorf("save prices: %w", err)

@@ -22,6 +22,24 @@ type PriceBook []PriceDay
 type PriceDay struct {
 	Day    int64
 	PerMWh []float64
+	// BasePerMWh is PerMWh without its overrides. It is nil until the day's first override.
+	BasePerMWh []float64
+}
+
+// setPrice changes one interval as update asks.
+func (d *PriceDay) setPrice(index int64, price float64, update *PriceUpdate) {
+	switch {
+	case update.IsOverride && d.BasePerMWh == nil:
+		d.BasePerMWh = slices.Clone(d.PerMWh)
+	case update.IsOverride:
+	case update.RemovesOverride && d.BasePerMWh == nil:
+		return
+	case update.RemovesOverride:
+		price = d.BasePerMWh[index]
+	case d.BasePerMWh != nil:
+		d.BasePerMWh[index] = price
+	}
+	d.PerMWh[index] = price
 }
 
 // PriceUpdate sets the prices of consecutive intervals. Start and Interval are positive multiples of
@@ -32,8 +50,10 @@ type PriceUpdate struct {
 	Interval time.Duration
 	PerMWh   []*float64
 	Market   Market `json:",omitempty"`
-	// IsRemoval, from cluster version 3, leaves the intervals that PerMWh names without a price.
-	IsRemoval bool `json:",omitempty"`
+	// IsOverride, from cluster version 3, keeps the replaced prices. RemovesOverride returns the intervals that
+	// PerMWh names to those prices, or to none.
+	IsOverride      bool `json:",omitempty"`
+	RemovesOverride bool `json:",omitempty"`
 }
 
 // Market names one of a region's two price books.
@@ -84,25 +104,23 @@ func (t *transaction) setPrices(update *PriceUpdate) *Refusal {
 	}
 	book := slices.Clone(t.Economics.GetMarketPrices(region, update.Market))
 	first, width := int64(update.Start)/PriceInterval.Milliseconds(), int64(update.Interval/PriceInterval)
-	var current PriceDay
+	var current *PriceDay
 	for offset := range width * int64(len(update.PerMWh)) {
 		price, interval := update.PerMWh[offset/width], first+offset
 		if price == nil {
 			continue
 		}
-		if update.IsRemoval {
-			price = new(math.NaN())
-		}
-		if day := interval / pricesPerDay; current.PerMWh == nil || current.Day != day {
+		if day := interval / pricesPerDay; current == nil || current.Day != day {
 			index, exists := book.findDay(day)
 			if exists {
 				book[index].PerMWh = slices.Clone(book[index].PerMWh)
+				book[index].BasePerMWh = slices.Clone(book[index].BasePerMWh)
 			} else {
 				book = slices.Insert(book, index, PriceDay{Day: day, PerMWh: slices.Repeat([]float64{math.NaN()}, int(pricesPerDay))})
 			}
-			current = book[index]
+			current = &book[index]
 		}
-		current.PerMWh[interval%pricesPerDay] = *price
+		current.setPrice(interval%pricesPerDay, *price, update)
 	}
 	if excess := len(book) - maxPriceDayCount; excess > 0 {
 		if newest := book[excess-1].Day; newest >= min(first, int64(t.command.Time)/PriceInterval.Milliseconds())/pricesPerDay {
