@@ -15,5 +15,6 @@ operations, and terms had joined the count of the reserve later. These are all w
 Comparing the deliveries covers any term that enters them later. Treating every lower limit as a lowering was rejected:
 it would refuse a limit that changes no total, at a site that is offline.
 
-With evidence, a limit is saved even if the commitment is then not met. The grid operator's limit is a fact that the site
-must obey, so the loss is an alarm (E2).
+At first a limit with evidence was saved even if the commitment was then not met, as a fact like a failed battery (E2).
+One mistyped request could then take the whole reserve. E3 now applies, site by site. A limit that the grid operator
+imposes can still be entered after a drain or a lower commitment, which both state the loss.

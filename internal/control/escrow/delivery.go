@@ -56,6 +56,16 @@ func (r *Row) GetReserveLimit(accounting lease.Accounting) units.WattHours {
 	return r.Delivery.ComputeReserve(r.GetShareLimit(accounting))
 }
 
+// ValidateDelivery returns ErrCommitment if counting a site's share by delivery would take confirmed reserve that the
+// commitment needs (E3).
+func (l *Ledger) ValidateDelivery(site units.SiteIndex, delivery Delivery) error {
+	row := &l.Rows[site]
+	if decrease := row.GetReserve() - delivery.ComputeReserve(row.Confirmed); row.Counted && decrease > 0 {
+		return l.checkDecrease(decrease)
+	}
+	return nil
+}
+
 // SetDelivery counts a site's share by delivery from now on. Like any physical loss, a decrease counts at once (E2).
 func (l *Ledger) SetDelivery(site units.SiteIndex, delivery Delivery) {
 	l.updateLimit(site, func(row *Row) { row.Delivery = delivery })

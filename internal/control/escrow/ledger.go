@@ -216,7 +216,12 @@ func getCountedDecrease(row *Row, confirmed units.WattHours) units.WattHours {
 }
 
 func (l *Ledger) checkCommitment(row *Row, confirmed units.WattHours) error {
-	if remaining := l.Confirmed - getCountedDecrease(row, confirmed); remaining < l.Policy.GetCommitment() {
+	return l.checkDecrease(getCountedDecrease(row, confirmed))
+}
+
+// checkDecrease returns ErrCommitment unless the commitment is met after Ledger.Confirmed has fallen by decrease.
+func (l *Ledger) checkDecrease(decrease units.WattHours) error {
+	if remaining := l.Confirmed - decrease; remaining < l.Policy.GetCommitment() {
 		return fmt.Errorf("%w: %d Wh would remain of %d Wh", ErrCommitment, remaining, l.Policy.GetCommitment())
 	}
 	return nil

@@ -125,7 +125,7 @@ func (t *transaction) deleteTariff(name string) *Refusal {
 	return nil
 }
 
-// setTerms saves the terms of all selected sites, except those whose lowering lacks evidence (E5).
+// setTerms saves the terms of all selected sites, except those whose lowering is refused.
 func (t *transaction) setTerms(update *TermsUpdate, evidence *Evidence, result *Result) *Refusal {
 	if refusal := t.checkTariffExists(update.Tariff); refusal != nil {
 		return refusal
@@ -138,16 +138,20 @@ func (t *transaction) setTerms(update *TermsUpdate, evidence *Evidence, result *
 		return refusal
 	}
 	all := t.Economics.copyTerms(len(t.Sites))
-	var savedSites []units.SiteIndex
-	var siteRefusals []Refusal
 	for _, site := range sites {
-		if refusal := t.checkTermsEvidence(update, site, evidence); refusal != nil {
-			siteRefusals = append(siteRefusals, *refusal)
-			continue
-		}
 		refusal := update.applyTo(&all[site], t.Sites[site].ID)
 		if refusal != nil {
 			return refusal
+		}
+	}
+	var savedSites []units.SiteIndex
+	var siteRefusals []Refusal
+	for _, site := range sites {
+		refusal := t.lowerDelivery(update, site, evidence)
+		if refusal != nil {
+			refusal.Site = t.Sites[site].ID
+			all[site], siteRefusals = t.Economics.GetTerms(site), append(siteRefusals, *refusal)
+			continue
 		}
 		savedSites = append(savedSites, site)
 	}

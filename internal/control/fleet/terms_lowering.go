@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,8 +15,7 @@ func (s *State) isLoweredByTerms(update *TermsUpdate, site units.SiteIndex) bool
 		return false
 	}
 	current, share := s.Economics.GetTerms(site), s.Ledger.Rows[site].Granted
-	next, power := current, s.Sites[site].RatedPower
-	update.applyTo(&next, "") // setTerms returns the refusal of invalid terms.
+	next, power := s.projectTerms(update, site), s.Sites[site].RatedPower
 	durations := []time.Duration{s.Standby.ActiveCallDuration, s.Standby.GetCallDuration()}
 	return slices.ContainsFunc(durations, func(duration time.Duration) bool {
 		return next.computeDelivery(power, duration).ComputeReserve(share) <
@@ -29,14 +29,27 @@ func (t *transaction) classifyTerms(update *TermsUpdate) (sites []units.SiteInde
 	return sites, slices.ContainsFunc(sites, func(site units.SiteIndex) bool { return t.isLoweredByTerms(update, site) })
 }
 
-// checkTermsEvidence returns the reason why evidence does not permit update at a site, or nil.
-func (t *transaction) checkTermsEvidence(update *TermsUpdate, site units.SiteIndex, evidence *Evidence) *Refusal {
+// lowerDelivery counts a site's share by the terms after update, if that is a lowering. It needs evidence (E5), and
+// must leave the commitment met (E3). The decrease counts at once, so that the next site's check includes it.
+func (t *transaction) lowerDelivery(update *TermsUpdate, site units.SiteIndex, evidence *Evidence) *Refusal {
 	if !t.isLoweredByTerms(update, site) {
 		return nil
 	}
 	refusal := t.checkEvidence(evidence, site)
-	if refusal != nil {
-		refusal.Site = t.Sites[site].ID
+	if refusal != nil || t.Standby.ActiveCallDuration == 0 {
+		return refusal
 	}
-	return refusal
+	delivery := t.projectTerms(update, site).computeDelivery(t.Sites[site].RatedPower, t.Standby.ActiveCallDuration)
+	if err := t.Ledger.ValidateDelivery(site, delivery); err != nil {
+		return convertLedgerError(fmt.Errorf("%w; first drain the site or lower the commitment", err))
+	}
+	t.Ledger.SetDelivery(site, delivery)
+	return nil
+}
+
+// projectTerms returns the terms of a site after update.
+func (s *State) projectTerms(update *TermsUpdate, site units.SiteIndex) Terms {
+	terms := s.Economics.GetTerms(site)
+	update.applyTo(&terms, "") // setTerms returns the refusal of invalid terms.
+	return terms
 }

@@ -44,6 +44,23 @@ func TestTermsAreLoweredOnlyAtSitesThatAnswer(t *testing.T) {
 	require.Zero(t, f.State.Ledger.Rows[1].GetReserve())
 }
 
+func TestTermsNeverTakeTheReserveBelowTheCommitment(t *testing.T) {
+	f := newTestFleet(t)
+	update := fleet.TermsUpdate{Export: &lease.MeterLimit{IsSet: true}}
+	for _, site := range f.State.Sites {
+		update.Sites = append(update.Sites, site.ID)
+	}
+	result := f.assertOutcome(newTermsChange(update), "")
+	require.GreaterOrEqual(t, f.State.Ledger.Confirmed, f.State.Ledger.Policy.Commitment)
+	require.NotEmpty(t, result.Sites)
+	require.NotEmpty(t, result.SiteRefusals)
+	for _, refusal := range result.SiteRefusals {
+		require.Equal(t, fleet.RefusedCommitment, refusal.Code)
+		site, _ := f.State.FindSite(refusal.Site)
+		require.False(t, f.State.Economics.GetTerms(site).Export.IsSet, refusal.Site)
+	}
+}
+
 func TestPendingRecountWaitsForEvidence(t *testing.T) {
 	for name, makePending := range map[string]func(*testFleet){
 		"accounting":    func(f *testFleet) { f.State.Ledger.ActiveAccounting = lease.Overlapping },
