@@ -37,6 +37,10 @@ two estimates, one immediate and one confirmed. Each limit uses whichever puts i
   The rule now sums the missed power. Against that server, a reversed meter was lost after 11 s, at 88 kW of charge.
 - Peak shaving under a load that rises fast and smoothly also shows more power at an unchanged import. It can therefore be taken for this fault. The
   battery then stops, the meter shows that step, and the fault ends (reasoned only). A rise of 6% of rated power each minute raises no fault.
+- The fault first ended after 5 minutes, so a reversed meter drove the battery again each time. It now lasts a day, unless the meter shows a
+  step. A good meter shows the stop that the fault causes, which a test with a load that hides the battery confirms.
+- A wrong meter that varies and is less than 5% of rated power beyond a limit looks like such a rising load. With 10 kW at a rating of
+  250 kW, the battery reached 150 kW without a fault. Only a probe of several percent could tell them apart, and none was built.
 - A meter with an interval of 15 s and a delay of 3 s, beyond the default bound, was declared lost and exported nothing.
 
 ## Which meter, and which connection

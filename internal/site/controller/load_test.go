@@ -186,7 +186,7 @@ func TestVaryingMeterThatDoesNotFollowTheBatteryIsLost(t *testing.T) {
 			f.setpoint, f.limits = testPower, lease.MeterLimits{Import: createLimit(300), Export: createLimit(0)}
 			f.observePower(80 * time.Second)
 			assertEqual(t, "Faults", f.getStatus().Faults, meterFaults)
-			powers, _ := f.observePower(responseFaultDuration / 2)
+			powers, _ := f.observePower(30 * time.Minute)
 			assertEqual(t, "power", powers, lease.PowerRange{})
 		})
 	}
@@ -202,4 +202,21 @@ func TestPeakShavingUnderARisingLoadKeepsItsMeter(t *testing.T) {
 	_, faults := f.observePower(10 * time.Minute)
 	assertEqual(t, "Faults", faults, 0)
 	require.InDelta(t, 180, f.getTruePower().KW(), 5)
+}
+
+func TestGoodMeterEndsItsFaultByShowingTheStop(t *testing.T) {
+	f := newMeterFixture(t, siteconfig.Battery{Load: 100 * units.Kilowatt})
+	f.limits = lease.MeterLimits{Demand: createLimit(100), Export: createLimit(0)}
+	f.observePower(time.Minute)
+	// The load rises by exactly the battery's power, up to maxRise, which hides the battery from the meter.
+	const maxRise = 150 * units.Kilowatt
+	var rise, noise units.Watts
+	f.battery.modifySample = func(s *device.Sample) {
+		rise, noise = min(max(rise, s.Power+30*units.Kilowatt), maxRise), 100-noise
+		s.Load += rise + noise
+	}
+	_, faults := f.observePower(10 * time.Minute)
+	assertEqual(t, "Faults during the rise", faults, meterFaults)
+	assertEqual(t, "Faults after the rise", f.getStatus().Faults, 0)
+	require.InDelta(t, maxRise.KW(), f.getTruePower().KW(), 1)
 }

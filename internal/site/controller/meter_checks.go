@@ -14,8 +14,9 @@ const (
 	responseStepDivisor = 20
 	// maxMissedStepRatio is the multiple of that step which is a fault. A change of the load can cancel a smaller one.
 	maxMissedStepRatio = 3
-	// responseFaultDuration is the time after which a meter that missed its steps is tested again.
-	responseFaultDuration = 5 * time.Minute
+	// responseFaultDuration is the time after which a meter that has shown no step is used again. It is long, because
+	// a wrong meter then drives the battery until it is found again. A good one ends its fault by showing the stop.
+	responseFaultDuration = 24 * time.Hour
 )
 
 // repetitionCheck finds a meter that repeats one value although the battery's power has changed.
@@ -74,9 +75,10 @@ func (c *responseCheck) addReading(now units.Instant, grid units.Watts, powers l
 	c.grid = extendRange(c.grid, grid)
 	c.gridFall, c.gridRise = max(c.gridFall, c.grid.Max-grid), max(c.gridRise, grid-c.grid.Min)
 	before := c.baseline.value
-	step, response, isGrowing := powers.Min-before.Max, c.gridFall, powers.Min > 0
+	// magnitude is the power in the step's direction. A fault needs enough of it for the stop to be judged as a step.
+	step, response, magnitude := powers.Min-before.Max, c.gridFall, powers.Min
 	if fall := before.Min - powers.Max; fall > step {
-		step, response, isGrowing = fall, c.gridRise, powers.Max < 0
+		step, response, magnitude = fall, c.gridRise, -powers.Max
 	}
 	switch width := powers.Max - powers.Min; {
 	case step < c.minStep:
@@ -87,9 +89,9 @@ func (c *responseCheck) addReading(now units.Instant, grid units.Watts, powers l
 		}
 	case response >= step/2:
 		c.faultEnd = 0
-	case isGrowing && step < maxMissedStepRatio*c.minStep:
+	case magnitude > 0 && min(step, magnitude) < maxMissedStepRatio*c.minStep:
 		return
-	case isGrowing:
+	case magnitude > 0:
 		c.faultEnd = now.Add(responseFaultDuration)
 	}
 	c.restartCheck(now, grid, powers)
