@@ -164,5 +164,5 @@ Three rules changed for all files.
 - Hour numbers start where the header says. Under `Hour`, a 0 or a 24 decides, and otherwise the file is refused. On the
   day of a clock change, the rows must show whether the hours follow the clock or count from midnight.
 - `1.250` in every row between commas is refused in schedules, and in prices outside a market's layout. A load keeps its
-  decimal point only beside a value of 10 or more, because refusing all would refuse ordinary three-decimal exports. A
-  load of 10,000 or more that is written `12.500` in every row is therefore still misread.
+  decimal point only if grouping would make some value 100 MW or more. A first bound of 10,000 in any unit misread
+  `12.500` kW and `125.000` W. The cost is that a three-decimal export with every value from 1 to 100 kW needs the flag.

@@ -88,6 +88,8 @@ func TestAmbiguousLoadNeedsItsOption(t *testing.T) {
 		{"time,Energy (kBtu)|@0,1|@1,2", "no unit.*--load-unit", inKWh, []float64{4, 8}},
 		{"time\tkW|@0\t1.250|@1\t2.125", "point.*thousands", withComma, []float64{1250, 2125}},
 		{"time,kW|@0,1.250|@1,2.125", "point.*thousands", withComma, []float64{1250, 2125}},
+		{"time,kW|@0,12.500|@1,12.500", "point.*thousands", withComma, []float64{12500, 12500}},
+		{"time,W|@0,125.000|@1,250.000", "point.*thousands", withComma, []float64{125, 250}},
 		{"time,kW|@0,1.250|@1,980", "point.*thousands", withComma, []float64{1250, 980}},
 		{"Meter multiplier,40|time,kW|@0,1|@1,2", "--load-multiplier", LoadOptions{Multiplier: 40}, []float64{40, 80}},
 		{"time,kW,Multiplier|@0,1,10|@1,2,10", "--load-multiplier", LoadOptions{Multiplier: 1}, []float64{1, 2}},
@@ -204,7 +206,8 @@ func TestLongRiseIsSuspectUnderAnyHeader(t *testing.T) {
 
 func TestOrdinaryLoadNeedsNoOption(t *testing.T) {
 	for text, expectedKW := range map[string][]float64{
-		"time,kW|@0,1.250|@1,12.125":                            {1.25, 12.125},
+		"time,kW|@0,1.250|@1,112.125":                           {1.25, 112.125},
+		"time,MW|@0,1.250|@1,2.125":                             {1250, 2125},
 		"Zeit,kW|20.05.2025 00:00,1.250|20.05.2025 00:15,0.125": {1.25, 0.125},
 		"time,kW|@0,1|@1,2|@2,3|@3,4|@4,5|@5,6|@6,7|@7,8":       {1, 2, 3, 4, 5, 6, 7, 8},
 		"time,kW|@0,800|@1,999|@2,-70|@3,-99":                   {800, 999, -70, -99},

@@ -3,6 +3,7 @@ package series
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 
@@ -40,7 +41,7 @@ func (f *File) parseReadings(data table.Table, columns layout, options LoadOptio
 	if err := cmp.Or(formatErr, signErr, multiplierErr); err != nil {
 		return result, err
 	}
-	if hasCell(data, valueColumns, largeLoadPattern.MatchString) {
+	if hasImplausibleGrouping(data, columns, valueColumns, options.Unit) {
 		format = assumeDecimalPoint(data, valueColumns, format)
 	}
 	var firstUnits []unit // They apply to further columns that state none.
@@ -86,6 +87,19 @@ func (f *File) parseReadings(data table.Table, columns layout, options LoadOptio
 		}
 	}
 	return result, nil
+}
+
+// hasImplausibleGrouping reports whether a value would be too large for a building if its point grouped thousands.
+// Any smaller one, such as 12.500 kW or 850.000 Wh, has two plausible meanings.
+func hasImplausibleGrouping(data table.Table, columns layout, valueColumns []int, unitOption string) bool {
+	const maxPlausibleLoad = 100_000 // In kW or kWh.
+	return slices.ContainsFunc(valueColumns, func(column int) bool {
+		factor := cmp.Or(parseLoadUnit(cmp.Or(unitOption, columns.getHeading(data, column))).factor, 1)
+		return hasCell(data, []int{column}, func(cell string) bool {
+			grouped, err := table.DecimalComma.Parse(cell)
+			return err == nil && math.Abs(grouped)*factor >= maxPlausibleLoad
+		})
+	})
 }
 
 // selectQuantity chooses among rows of several units. Beside energy, a meter's power is often a maximum.

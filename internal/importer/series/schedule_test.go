@@ -67,6 +67,7 @@ func TestSaleHasTheStatedTimes(t *testing.T) {
 
 func TestAmbiguousScheduleNamesTheLineTheValueAndTheFix(t *testing.T) {
 	for text, expected := range map[string]string{
+		"start,kW|@ 17:00,12.500|@ 18:00,12.500":            `line 2.*"12.500".*--schedule-decimal-separator`,
 		"start,kW|@ 17:00,1.250|@ 18:00,2.500":              `line 2.*"1.250".*--schedule-decimal-separator`,
 		"Date,Hour,kW|@,17,1|@,18,1":                        `line 2: hour 17 .*"Hour Ending"`,
 		"Date,Hour Ending,kW|@,0,1|@,1,1":                   `line 2: .* from 1 to 24`,

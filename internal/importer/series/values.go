@@ -15,9 +15,7 @@ import (
 const maxMagnitude = 1e9
 
 var (
-	missingPattern = regexp.MustCompile(`(?i)^(|[-–—]+|#?n/?[ae]|nan|null|none)$`)
-	// largeLoadPattern matches a load that would be 10,000 or more, which is rare, if its point grouped thousands.
-	largeLoadPattern  = regexp.MustCompile(`\d\d\.`)
+	missingPattern    = regexp.MustCompile(`(?i)^(|[-–—]+|#?n/?[ae]|nan|null|none)$`)
 	dottedDatePattern = regexp.MustCompile(`^\d\d?\.\d\d?\.\d\d`)
 )
 
