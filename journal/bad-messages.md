@@ -46,8 +46,9 @@ of the process. The node does not exit: a stall from overload ends by itself.
 ## Senders
 
 A voter whose log is old may not know its own leader, so it cannot refuse every unknown node. It refuses them while it has
-a quorum. Without one it still accepts any node certificate of the cluster that was not removed. Closing that needs a
-certificate that tells a voter from a gateway.
+a quorum. Without one it goes by the certificate, in which `cluster init` marks a gateway. The mark is also in the node's
+issuer, so a renewal cannot drop it. A gateway's certificate from an earlier release has no mark, and is refused only
+by a voter with a quorum.
 
 ## Idempotency keys
 

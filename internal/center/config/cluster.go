@@ -170,7 +170,11 @@ func writeNode(path string, node Node, authority *auth.Authority, formatData fun
 	if err != nil {
 		return err
 	}
-	pair, err := authority.IssueNode(node.ID, slices.Compact(hosts))
+	issueKeyPair := authority.IssueNode
+	if node.IsGateway() {
+		issueKeyPair = authority.IssueGateway
+	}
+	pair, err := issueKeyPair(node.ID, slices.Compact(hosts))
 	if err != nil {
 		return err
 	}

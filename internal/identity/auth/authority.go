@@ -60,8 +60,19 @@ func ParseAuthority(pair KeyPair) (*Authority, error) {
 // IssueNode creates a node's key and certificate. hosts are the names and IP addresses of its HTTPS API.
 // A second certificate for the same key makes the node an intermediate authority; see Credentials.OpenIssuer.
 func (a *Authority) IssueNode(node units.NodeID, hosts []string) (KeyPair, error) {
+	return a.issueNodeKeyPair(node, hosts, nil)
+}
+
+// IssueGateway is IssueNode for a node that does not vote.
+func (a *Authority) IssueGateway(node units.NodeID, hosts []string) (KeyPair, error) {
+	return a.issueNodeKeyPair(node, hosts, []string{gatewayOrganization})
+}
+
+func (a *Authority) issueNodeKeyPair(node units.NodeID, hosts, organization []string) (KeyPair, error) {
+	subject, issuer := newSubject(kindNode, FormatNodeName(node)), newSubject(kindIssuer, FormatNodeName(node))
+	subject.Organization, issuer.Organization = organization, organization
 	template := &x509.Certificate{
-		Subject: newSubject(kindNode, FormatNodeName(node)), DNSNames: []string{NodeServerName},
+		Subject: subject, DNSNames: []string{NodeServerName},
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 	for _, host := range hosts {
@@ -72,7 +83,7 @@ func (a *Authority) IssueNode(node units.NodeID, hosts []string) (KeyPair, error
 		}
 	}
 	return a.issueKeyPair(template, &x509.Certificate{
-		Subject: newSubject(kindIssuer, FormatNodeName(node)), KeyUsage: x509.KeyUsageCertSign,
+		Subject: issuer, KeyUsage: x509.KeyUsageCertSign,
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
 	})
 }

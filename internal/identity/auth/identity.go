@@ -24,6 +24,8 @@ const (
 	kindNode       = "node"
 	kindSite       = "site"
 	nodeNamePrefix = "node-"
+	// gatewayOrganization is the organization in both certificates of a node that does not vote.
+	gatewayOrganization = "gateway"
 )
 
 // FormatNodeName returns a node's name in certificates and toward a proxy.
@@ -59,6 +61,13 @@ func GetNodeID(state tls.ConnectionState) (units.NodeID, error) {
 		return 0, err
 	}
 	return parseNodeName(name)
+}
+
+// IsGateway reports whether a verified peer's certificate was issued to a gateway. A node renews its own certificate,
+// so the issuer counts too. The certificates of earlier releases do not state it.
+func IsGateway(state tls.ConnectionState) bool {
+	own := state.PeerCertificates[0]
+	return slices.Contains(slices.Concat(own.Subject.Organization, own.Issuer.Organization), gatewayOrganization)
 }
 
 func parseNodeName(name string) (units.NodeID, error) {

@@ -177,7 +177,15 @@ func (g *Group) writeLog(store *logstore.Store) error {
 	}
 }
 
+// isGateway reports whether a node is certainly no voter, which a replica without a quorum cannot tell from its log.
+func (g *Group) isGateway(node units.NodeID) bool {
+	return g.config.Transport.IsGateway(node) && replica.FindMember(g.Membership().Members, node) == nil
+}
+
 func (g *Group) handleMessage(from units.NodeID, payload []byte) {
+	if g.isGateway(from) {
+		return
+	}
 	message, err := decodeMessage(from, payload)
 	if err != nil {
 		g.config.Logger.Warn("dropped an invalid replication message", "peer", from, "error", err)

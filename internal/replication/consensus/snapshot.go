@@ -86,7 +86,7 @@ func (g *Group) receiveSnapshot(s *stream, from units.NodeID, payload []byte) er
 	}
 	isAccepted := false
 	g.runReplica(func() { isAccepted = g.replica.AcceptsSender(from) })
-	if !isAccepted {
+	if !isAccepted || g.isGateway(from) {
 		return fmt.Errorf("node %d sent a snapshot and is not a member", from)
 	}
 	index, source := replica.GetSnapshotPosition(message.Raft.GetSnapshot()).Index, &chunkReader{stream: s}

@@ -90,6 +90,9 @@ func (t *Transport) serveConnection(connection abortingConn, markAuthenticated f
 		return err
 	}
 	markAuthenticated()
+	if auth.IsGateway(connection.ConnectionState()) {
+		t.gateways.Store(node, nil)
+	}
 	if header[0] != protocolVersion {
 		return fmt.Errorf("node %d uses peer protocol version %d, expected %d", node, header[0], protocolVersion)
 	}

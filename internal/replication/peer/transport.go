@@ -47,6 +47,8 @@ type Transport struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	failureLog rate.Sometimes
+	// gateways holds the units.NodeID of each node that has connected with a gateway's certificate.
+	gateways sync.Map
 
 	// mutex protects the fields below.
 	mutex     sync.RWMutex
@@ -80,6 +82,12 @@ func (t *Transport) SetPeers(addresses map[units.NodeID]string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.addresses = maps.Clone(addresses)
+}
+
+// IsGateway reports whether node has connected with a gateway's certificate.
+func (t *Transport) IsGateway(node units.NodeID) bool {
+	_, isGateway := t.gateways.Load(node)
+	return isGateway
 }
 
 func (t *Transport) getAddress(node units.NodeID) string {

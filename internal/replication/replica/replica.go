@@ -158,7 +158,7 @@ func (r *Replica) Receive(message Message) {
 	r.processReady()
 }
 
-// AcceptsSender reports whether the messages of a node may affect this replica. Gateways have node certificates too.
+// AcceptsSender reports whether the messages of a node may affect this replica.
 // A replica with a quorum learns of each new member from its leader. One without cannot tell an unknown node from a
 // member that was added after the end of its log, and which it may need as its leader.
 func (r *Replica) AcceptsSender(sender units.NodeID) bool {

@@ -33,6 +33,11 @@ func (i Issuer) IssueNode(node units.NodeID) *auth.Credentials {
 	return i.parseCredentials(i.authority.IssueNode(node, nil))
 }
 
+// IssueGateway returns new credentials for a node that does not vote.
+func (i Issuer) IssueGateway(node units.NodeID) *auth.Credentials {
+	return i.parseCredentials(i.authority.IssueGateway(node, nil))
+}
+
 // IssueSite returns new credentials for siteID.
 func (i Issuer) IssueSite(siteID string) *auth.Credentials {
 	return i.parseCredentials(i.authority.IssueSite(siteID))

@@ -34,8 +34,9 @@ func (n *Network) GetAddress(id units.NodeID) string { return n.listeners[id].Ad
 
 // StartTransport connects node id to every other voter. Only a voter accepts connections. The caller closes the result.
 func (n *Network) StartTransport(id units.NodeID) *peer.Transport {
-	config := peer.Config{ID: id, Credentials: n.issuer.IssueNode(id), Logger: slog.New(slog.DiscardHandler)}
+	config := peer.Config{ID: id, Credentials: n.issuer.IssueGateway(id), Logger: slog.New(slog.DiscardHandler)}
 	if listener, isVoter := n.listeners[id].(*net.TCPListener); isVoter {
+		config.Credentials = n.issuer.IssueNode(id)
 		file, err := listener.File()
 		require.NoError(n.t, err)
 		defer file.Close()
