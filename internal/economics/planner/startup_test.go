@@ -30,6 +30,13 @@ func TestNewSiteChargesForARaiseAtNightWithoutAPeak(t *testing.T) {
 	const readySlot = 12 * 4
 	plan := planNewSite(t, readySlot)
 	require.GreaterOrEqual(t, plan.Slots[readySlot].ChargeKWh, 0.85*testBattery.CapacityKWh-0.01)
+	// A site holds its limit, so the part of a planned charge above the limit does not happen.
+	chargeKWh := testBattery.CapacityKWh / 2
+	for _, slot := range plan.Slots[:readySlot] {
+		drawKWh := min(-slot.PowerKW, newSiteLoadKW-slot.LoadKW) / 4
+		chargeKWh += min(drawKWh*testBattery.Efficiency, drawKWh/testBattery.Efficiency)
+	}
+	require.GreaterOrEqual(t, chargeKWh, 0.85*testBattery.CapacityKWh, "charge without an import above the first load")
 	for index, slot := range plan.Slots {
 		require.LessOrEqual(t, slot.DemandLimitKW, newSiteLoadKW+0.01, "demand limit of slot %d", index)
 	}
