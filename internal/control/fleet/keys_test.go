@@ -27,3 +27,13 @@ func TestEachActorHasItsOwnIdempotencyKeys(t *testing.T) {
 	require.Equal(t, ofUtility.Version, submit(3, "utility", "new", 2).Version)
 	require.Equal(t, RefusedConflict, submit(3, "trader", "new", 3).Refusal.Code)
 }
+
+func TestOrderUnderAnotherActorsKeyIsProjected(t *testing.T) {
+	state := NewState()
+	refused := Request{Change: Change{Key: "shared", Actor: "trader", CancelOrder: 9}}
+	state.Apply(2, 1, &Command{ClusterVersion: 3, Requests: []Request{refused}})
+	order := Request{Change: Change{Key: "shared", Actor: "operator", PlaceOrder: &OrderRequest{Power: 100}}}
+	targets := state.ProjectTargets(&Command{Time: 1000, Requests: []Request{order}})[0].Targets
+	require.Len(t, targets, 1)
+	require.EqualValues(t, 100, targets[0].Power)
+}
