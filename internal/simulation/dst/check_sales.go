@@ -12,15 +12,29 @@ import (
 	"zephra.example/zephra/internal/simulation/tracking"
 )
 
+// alarmInterval is the time between two evaluations of the alarms on sales.
+const alarmInterval = time.Second
+
 // saleObserver records what may explain a sale that is not delivered, and which sales the alarms named.
 type saleObserver struct {
 	sim          *simulation
 	firstFaultAt units.Instant
+	isNamed      map[fleet.ScheduleID]bool
 }
 
 func (s *simulation) startSaleObserver() *saleObserver {
-	o := &saleObserver{sim: s, firstFaultAt: tracking.Never}
+	o := &saleObserver{sim: s, firstFaultAt: tracking.Never, isNamed: map[fleet.ScheduleID]bool{}}
+	o.takeSample()
 	return o
+}
+
+func (o *saleObserver) takeSample() {
+	if leader := o.sim.findLeader(); leader != nil && len(leader.control.State.Schedules.Open) > 0 {
+		for _, id := range leader.control.GetPresentView().ListEndangeredSales() {
+			o.isNamed[id] = true
+		}
+	}
+	o.sim.scheduleAfter(nil, alarmInterval, o.takeSample)
 }
 
 // hasSetback reports whether a fault, a raise or a drain may have taken what a sale relied on when it was accepted.
@@ -39,8 +53,13 @@ func (o *saleObserver) checkSales(sales []tracking.SaleOutcome) {
 			reportViolation("sale", "schedule %d lacks %.0f of its %.0f Wh without a higher claim or a loss of sites",
 				sale.ID, sale.MissingWh, sale.SoldWh)
 		}
-		if sale.NeedsAlarm() {
-			o.sim.counts["sale displaced or short"]++
+		if !sale.NeedsAlarm() {
+			continue
+		}
+		o.sim.counts["sale displaced or short"]++
+		if !o.isNamed[fleet.ScheduleID(sale.ID)] {
+			reportViolation("sale", "no alarm named schedule %d, although of its %.0f Wh, %.0f were displaced and %.0f missing",
+				sale.ID, sale.SoldWh, sale.DisplacedWh, sale.MissingWh)
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 
 const (
 	defaultSeedCount = 300
+	marketSeedCount  = 40
 	// maxFailureCount ends a run of many seeds early.
 	maxFailureCount = 20
 )
@@ -104,6 +105,11 @@ func TestSeeds(t *testing.T) {
 	if *seedCount >= defaultSeedCount && !t.Failed() {
 		require.Subset(t, slices.Collect(maps.Keys(counts)), expected, "the seeds must reach these states")
 	}
+}
+
+func TestMarketSeeds(t *testing.T) {
+	counts := runSeeds(t, Market, 0, marketSeedCount)
+	require.Subset(t, slices.Collect(maps.Keys(counts)), expectedMarketEvents, "the seeds must reach these states")
 }
 
 func TestLongProfiles(t *testing.T) {
