@@ -23,7 +23,8 @@ func TestEveryActionKeepsEveryPromise(t *testing.T) { runSmallScenarios(t, "ever
 
 func TestSmallScenariosKeepEveryPromise(t *testing.T) {
 	t.Parallel()
-	runSmallScenarios(t, "regional-cut", "mass-reconnect", "steady", "leader-crash", "earning", "replica-disks")
+	runSmallScenarios(t, "regional-cut", "mass-reconnect", "steady", "leader-crash", "earning", "replica-disks",
+		"maintenance")
 }
 
 func runSmallScenarios(t *testing.T, names ...string) {

@@ -57,7 +57,14 @@ var trackingExpectations = map[string]func(*testing.T, *verify.Report){
 		assert.Zero(t, report.Tracking.WorstOvershootMW)
 		assert.Empty(t, report.Tracking.Excused)
 	},
-	"blackout":       func(t *testing.T, report *verify.Report) { assert.Zero(t, report.Tracking.InfeasibleS) },
+	"blackout": func(t *testing.T, report *verify.Report) { assert.Zero(t, report.Tracking.InfeasibleS) },
+	"mixed-trading": func(t *testing.T, report *verify.Report) {
+		require.Len(t, report.Sales, 3)
+		for _, sale := range report.Sales {
+			assert.Positive(t, sale.SoldMWh)
+			assert.LessOrEqual(t, sale.MissingMWh+sale.DisplacedMWh, sale.SoldMWh/100, "the sale from %.0f s", sale.AcceptedS)
+		}
+	},
 	"three-failures": assertOrdersSettle,
 	"long-cut":       assertOrdersSettle,
 }
@@ -96,8 +103,8 @@ func TestFleetTracksOrders(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			directory := filepath.Join(moduleRoot, "scenarios")
 			if !*isFullSize {
-				if name == "long-cut" {
-					t.Skip("runs for 10 minutes; three-failures has a shorter cut")
+				if name == "long-cut" || name == "mixed-trading" {
+					t.Skip("runs for 5 minutes or more, and has no small variant")
 				}
 				t.Parallel()
 				directory = filepath.Join(directory, "small")
