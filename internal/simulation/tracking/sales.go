@@ -120,7 +120,8 @@ func (s *span) getShortfall() units.Watts { return s.period.target.getRange().cl
 
 // isEvident reports whether the center could know that s is off target.
 func (s *span) isEvident() bool {
-	return !slices.Contains([]Reason{NoQuorum, LapsedLease, HiddenStop, ReceiptInTransit, UnknownOutcome}, s.excuse)
+	return !s.hasHiddenStop &&
+		!slices.Contains([]Reason{NoQuorum, LapsedLease, ReceiptInTransit, UnknownOutcome}, s.excuse)
 }
 
 // BoundAttributionError bounds the energy in window that meters cannot assign to one trade: the error of every scope,

@@ -27,7 +27,7 @@ type span struct {
 	// power is the power at Start.
 	power, lowestPower, overshoot units.Watts
 	errorWattSeconds              float64
-	isInfeasible                  bool
+	isInfeasible, hasHiddenStop   bool
 	// excuse is the reason for which being off target is no violation, and importExcuse that for importing.
 	excuse, importExcuse Reason
 }

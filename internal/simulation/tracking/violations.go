@@ -55,6 +55,7 @@ func (f *Fleet) classifySpan(scope *Scope, s *span) {
 	t, target := s.Start, s.period.target.getRange()
 	tolerance := scope.getTolerance(s.period.target.Power)
 	l := f.computeLimits(scope, t, f.findTargetAge(scope, t, t))
+	s.hasHiddenStop = l.stopError != PowerRange{}
 	s.isInfeasible = l.feasible.getDistance(target.clamp(l.feasible.Low)) > tolerance
 	if s.isInfeasible && !s.isImporting {
 		return
