@@ -181,6 +181,10 @@ var mutants = []mutant{
 		detector{"control/round", "TestOnlyDeliverableEnergyIsReserve", "share of site"}, []replacement{
 			{"control/fleet/delivery.go", "if t.Export.IsSet {", "if false {"},
 		}},
+	{"P2 a share counts beyond its export limit",
+		detector{"simulation/dst", "TestCommitmentIsHeldWithinExportLimits", "P2: the sites hold"}, []replacement{
+			{"control/fleet/delivery.go", "if t.Export.IsSet {", "if false {"},
+		}},
 	{"D1 first sites back replace the others",
 		detector{"control/round", "TestFirstSitesBackKeepTheirFreeCharge", "share changes"}, []replacement{
 			{"control/round/shares.go", " || now.Sub(c.endedAt) < lease.Duration", ""},

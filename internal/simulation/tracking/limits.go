@@ -216,9 +216,10 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 		}
 		l.doubt = PowerRange{-step, step}
 	}
-	if state.MustCharge && (state.Base > before.Base || !state.IsLeased || before.Range == PowerRange{}) {
+	if state.MustCharge && (state.Base > before.Base || before.Range == PowerRange{}) ||
+		!state.IsLeased && state.Power < 0 {
 		// The site charges for a floor of its own that the center cannot know of: one that it heard of in the silence, or
-		// that it found after its lease or on the return of the grid.
+		// that it keeps without a lease or on the return of the grid.
 		l.silentError.Low += state.Power - max(0, assigned.High)
 	}
 	l.hasLapsedLease = state.HasLapsedInOutage || !isNew && !state.IsLeased
