@@ -32,7 +32,7 @@ func newSendSignalCommand() *cobra.Command {
 		value.TimeoutMS = timeout.Milliseconds()
 		return api.SendSignal(ctx, value)
 	}
-	return bindChangeWithWait(command, 0, sendSignal) // The center keeps no result to wait for.
+	return bindChange(command, sendSignal)
 }
 
 func newListSignalsCommand() *cobra.Command {

@@ -101,6 +101,9 @@ type changeKeyInput struct {
 func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.Change, error) {
 	actor, _ := ctx.Value(actorKey{}).(string)
 	return readAppliedView(s.backend, func(view *round.View) (client.Change, error) {
+		if change, isSignal := findSignalChange(view, actor, input.Key); isSignal {
+			return change, nil
+		}
 		result := cmp.Or(view.State.Results.FindForActor(actor, input.Key), view.State.Results.Find(input.Key))
 		if result == nil {
 			failure := newRefusal(client.CodeNotFound, "no recent result is saved under idempotency key %q", input.Key)

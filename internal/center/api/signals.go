@@ -8,6 +8,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/lease"
 )
 
 func (s *Server) sendSignal(ctx context.Context, input *changeInput[client.SignalValue]) (client.Change, error) {
@@ -21,6 +22,18 @@ func (s *Server) sendSignal(ctx context.Context, input *changeInput[client.Signa
 		Timeout:         cmp.Or(time.Duration(body.TimeoutMS)*time.Millisecond, client.DefaultSignalTimeout),
 		TakesSoldEnergy: body.TakesSoldEnergy,
 	}})
+}
+
+// findSignalChange returns the state of the change that actor sent under key, if it is the newest value of a signal.
+// Earlier values have no saved result.
+func findSignalChange(view *round.View, actor, key string) (_ client.Change, isFound bool) {
+	for _, signal := range view.State.Signals {
+		if signal.Key == key && signal.Actor == actor && signal.Version != (lease.Version{}) {
+			state := client.ChangeState(view.GetSignalProgress(&signal))
+			return client.Change{Key: key, State: state, Version: client.Version(signal.Version)}, true
+		}
+	}
+	return client.Change{}, false
 }
 
 func (s *Server) listSignals(context.Context, *struct{}) (client.SignalList, error) {

@@ -94,7 +94,7 @@ func TestFleetPageOpensWithHistoryAndAgesWithoutCenter(t *testing.T) {
 		f.cluster.AdvanceTime(2 * time.Second)
 	}
 	f.signIn(2, "/", f.cluster.ReadOnlyToken)
-	f.WaitForText(`Tradable energy 300 kWh Of 460 kWh stored 2 of 120 sites 16:00:00 · ≤ [67] s old.* Values at 16:00:02 Ordered – Delivered 50 kW`)
+	f.WaitForText(`Tradable energy 300 kWh Of 460 kWh stored 2 of 120 sites 16:00:00 · ≤ [67] s old.* Values at 16:00:02 Target – Delivered 50 kW`)
 	pathData := webtest.RunAction(f.Browser, chromedp.Evaluate[string](`document.querySelector("path.series-1").getAttribute("d")`))
 	require.Regexp(t, `^M[^LM]+L[^LM]+$`, pathData, "expected one segment between the two samples")
 
@@ -102,7 +102,7 @@ func TestFleetPageOpensWithHistoryAndAgesWithoutCenter(t *testing.T) {
 	f.WaitForText("Disconnected.* No current data from the center")
 	// The cluster's clock is stopped and the page's wall clock steps back, so only the page's monotonic clock can add to the age.
 	webtest.RunAction(f.Browser, chromedp.Evaluate[chromedp.Void](`Date.now = () => 0`))
-	f.WaitForText(`Fleet power 50 kW No active order 2 of 120 sites 16:00:00 · ≤ (9|\d\d) s old`)
+	f.WaitForText(`Fleet power 50 kW No target 2 of 120 sites 16:00:00 · ≤ (9|\d\d) s old`)
 	f.cluster.SetLeader(1)
 	f.WaitForText(`Live 2027-07-14 16:00:04 UTC.* ≤ [67] s old`)
 }

@@ -42,7 +42,7 @@ func TestPagesOfferOnlyWhatTheRolePermits(t *testing.T) {
 
 	f.signIn(1, "/dispatch", f.cluster.ReadOnlyToken)
 	requireButtons("Dispatch", "Standby commitment .* #1 Active", "")
-	requireButtons("Trading", "No schedules", "Show capability")
+	requireButtons("Trading", "No schedules", "Show position, Show capability")
 	requireButtons("Raises", "#1 Charging", "")
 	requireButtons("OpenADR", "The client is disabled", "")
 	requireButtons("Standby calls", "Calls .* #1 Active", "")

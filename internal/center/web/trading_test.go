@@ -8,8 +8,11 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/center/web/webtest"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 )
 
 func TestTraderAsksSellsAmendsAndWithdraws(t *testing.T) {
@@ -49,4 +52,18 @@ func TestTraderAsksSellsAmendsAndWithdraws(t *testing.T) {
 	f.FillField("signal_mw", "30kW")
 	f.confirmChange("Send value", `Version \d`)
 	f.WaitForText("Regulation signals .* Whole fleet 30 kW")
+}
+
+func TestSignalDialogFollowsTheValueUntilItExpires(t *testing.T) {
+	f := startFixture(t)
+	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	f.signIn(1, "/trading", f.cluster.Profile.Token)
+	f.FillField("signal_mw", "30kW")
+	f.ClickText("Send value")
+	f.ClickText("Confirm")
+	f.WaitForText("Sites have yet to apply it")
+	f.cluster.UpdateView(func(view *round.View) { view.Records[0].Status.Version = view.State.Version })
+	f.WaitForText("Enforced The change is in effect")
+	f.cluster.AdvanceTime(client.DefaultSignalTimeout)
+	f.WaitForText("Completed The order, schedule, signal")
 }

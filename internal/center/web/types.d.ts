@@ -17,7 +17,7 @@ interface FleetStatus extends Totals {
   contingency: { required_wh: number; held_wh: number; met: boolean; shortfall_wh: number }; share_capacity_wh: number;
   awaits_commitment?: boolean; split: boolean; split_reason?: string;
   rebalance: { active: boolean; saved_change_count: number; total_change_count: number };
-  regions: (Totals & { name: string })[]; orders: Order[];
+  regions: (Totals & { name: string })[]; orders: Order[]; claims?: Claim[]; target_w?: number;
 }
 
 interface FleetSample {
@@ -153,19 +153,31 @@ interface Schedule {
   id: number; state: string; reference: string; region?: string; price_per_mwh?: number; actor: string;
   start?: string; end?: string; discharge_wh: number; charge_wh: number;
   risk?: { at: string; shortfall_w: number }; intervals?: ScheduleInterval[];
+  displaced_wh?: number; displacements?: { kind: string; id: number }[];
 }
 
 interface Signal {
   region?: string; power_w: number; actor: string; started_at: string; saved_at: string; expires_at: string;
 }
 
-interface FirmPower { power_w: number; peak_safe_power_w: number; cost: number; limit: string }
+interface Claim {
+  kind: string; id?: number; region?: string; start?: string; end?: string; power_w?: number; energy_wh?: number;
+}
+
+interface FirmPower { power_w: number; peak_safe_power_w: number; cost: number; limit: string; binding?: Claim }
 
 interface CapabilityPeriod { start: string; up: FirmPower; down: FirmPower }
 
 interface Capability {
   time: string; margin_percent: number; coverage: Coverage; block: CapabilityPeriod; intervals: CapabilityPeriod[];
   longest_duration_ms?: number;
+}
+
+interface Position {
+  time: string; coverage: Coverage; claims: Claim[];
+  intervals: (CapabilityPeriod & {
+    called_w: number; scheduled_w: number; ordered_w: number; displaced_w: number; raise_ids?: number[];
+  })[];
 }
 
 interface SitePlan {

@@ -165,6 +165,14 @@ func (v *View) getCallProgress(result *fleet.Result) Progress {
 	}
 }
 
+// GetSignalProgress returns the stage of a signal's newest value.
+func (v *View) GetSignalProgress(signal *fleet.Signal) Progress {
+	if signal.IsExpired || !v.Time.Before(signal.GetExpiry().Time()) {
+		return ProgressCompleted
+	}
+	return v.getTargetProgress(signal.Scope, signal.Version, false)
+}
+
 // getScheduleProgress returns the stage of a change of a schedule. One that has yet to start is in effect once it is
 // saved, because its energy is then escrowed.
 func (v *View) getScheduleProgress(result *fleet.Result) Progress {

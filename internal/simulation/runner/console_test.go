@@ -51,7 +51,7 @@ func TestDemoConsoleInjectsFaults(t *testing.T) {
 	browser.ClickText("Cut off north")
 	browser.WaitForText(`The fleet is split.* region "north" is cut off.* north 0 / 12 [^/]* Last contact `)
 	// Their plans make some sites charge at some times of day.
-	browser.WaitForText(`Ordered 2 MW Silent sites add (0 kW to [1-9]|-[\d.]+ [kM]W to \d)[\d.]* [kM]W`)
+	browser.WaitForText(`Target 2 MW for order #1 Silent sites add (0 kW to [1-9]|-[\d.]+ [kM]W to \d)[\d.]* [kM]W`)
 	browser.ClickText("Alarms")
 	browser.WaitForText("Warning Split ")
 	browser.ClickText("Dispatch")

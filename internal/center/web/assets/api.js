@@ -89,7 +89,9 @@ export class Resource {
 
   /**
    * @param {() => string} getPath
-   * @param {{intervalMs: number, signal: AbortSignal, onValue?: (value: T) => void}} options
+   * @param {{
+   *   intervalMs: number, signal: AbortSignal, onValue?: (value: T) => void, onError?: (error: ErrorBody) => void,
+   * }} options
    */
   constructor(getPath, options) {
     this.getPath = getPath;
@@ -108,7 +110,7 @@ export class Resource {
 
   /** Sends the request now, and discards the response to any earlier one. @returns {Promise<void>} */
   async refreshValue() {
-    const { intervalMs, signal, onValue } = this.options;
+    const { intervalMs, signal, onValue, onError } = this.options;
     clearTimeout(this.#timer);
     if (signal.aborted) return;
     const requestNumber = ++this.#requestCount;
@@ -122,6 +124,7 @@ export class Resource {
       onValue?.(result.value);
     } else {
       this.error = describeError(result.reason);
+      onError?.(this.error);
     }
     if (!document.hidden) this.#timer = setTimeout(() => this.refreshValue(), intervalMs);
     requestRender();

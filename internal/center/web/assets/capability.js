@@ -1,6 +1,7 @@
 // The card that asks what can be sold in a future window.
 
 import { buildPath, describeError, sendRequest } from "./api.js";
+import { formatClaimName } from "./claims.js";
 import { createHtml, updateChildren } from "./dom.js";
 import { formatDateTime, formatExactDuration, formatInteger, formatName, formatPower } from "./format.js";
 import { createDirectionSelect, createQuantityForm, createQuantityInput, parsePower } from "./quantities.js";
@@ -8,6 +9,11 @@ import { formatSiteCoverage } from "./readings.js";
 import {
   createCard, createErrorBanner, createGroup, createInput, createNote, createRegionSelect, createSelect, createTable,
 } from "./widgets.js";
+
+/** @param {FirmPower} power @returns {Child} */
+export function createLimitCell({ limit, binding }) {
+  return binding ? `${formatName(limit)}: ${formatClaimName(binding)}` : formatName(limit);
+}
 
 /**
  * @param {"up" | "down"} side
@@ -18,7 +24,7 @@ function listColumns(side) {
     [formatName(side), (period) => formatPower(period[side].power_w), "number"],
     ["Peak-safe", (period) => formatPower(period[side].peak_safe_power_w), "number"],
     ["Cost", (period) => formatInteger(period[side].cost), "number"],
-    ["Limit", (period) => formatName(period[side].limit)],
+    ["Limit", (period) => createLimitCell(period[side])],
   ];
 }
 
@@ -38,28 +44,53 @@ function createAnswer({ time, coverage, margin_percent: margin, block, intervals
   ];
 }
 
-/** @param {Record<string, string>} fields @param {HTMLElement} answer @returns {Promise<void>} */
-async function showCapability({ region, from, to, interval_minutes: minutes, direction, power_mw: power }, answer) {
-  const powerW = power ? await parsePower(power, direction) : 0;
+/** Returns the query for the fields of createWindowFields. @param {Record<string, string>} fields */
+export function readWindow({ region, from, to, interval_minutes: minutes }) {
   const [start, end] = [from, to].map((time) => time && new Date(`${time}Z`).toISOString());
-  const query = { region, from: start, to: end, interval_minutes: minutes, power_w: String(powerW) };
+  return { region, from: start, to: end, interval_minutes: minutes };
+}
+
+/**
+ * Fills answer with the result of one query, or with its error.
+ * @template T
+ * @param {HTMLElement} answer
+ * @param {"capability" | "position"} resourceName
+ * @param {Record<string, string>} query
+ * @param {(value: T) => Child[]} createContent
+ * @returns {Promise<void>}
+ */
+export async function showAnswer(answer, resourceName, query, createContent) {
   updateChildren(answer, createNote("Computing…"));
   try {
-    updateChildren(answer, ...createAnswer(await sendRequest("GET", buildPath("/v1/capability", query)), powerW));
+    updateChildren(answer, ...createContent(await sendRequest("GET", buildPath(`/v1/${resourceName}`, query))));
   } catch (error) {
-    updateChildren(answer, createErrorBanner("the capability", describeError(error)));
+    updateChildren(answer, createErrorBanner(`the ${resourceName}`, describeError(error)));
   }
+}
+
+/** @param {Record<string, string>} fields @param {HTMLElement} answer @returns {Promise<void>} */
+async function showCapability(fields, answer) {
+  const powerW = fields.power_mw ? await parsePower(fields.power_mw, fields.direction) : 0;
+  await showAnswer(answer, "capability", { ...readWindow(fields), power_w: String(powerW) },
+    (/** @type {Capability} */ capability) => createAnswer(capability, powerW));
+}
+
+/** @param {FleetStatus} status @returns {HTMLElement[]} */
+export function createWindowFields(status) {
+  const time = { type: "datetime-local", max: "9999-12-31T23:59" };
+  return [
+    createRegionSelect(status),
+    createInput("From (UTC; empty for the next interval)", { name: "from", ...time }),
+    createInput("To (UTC; empty for 24 h)", { name: "to", ...time }),
+    createSelect("Interval", "interval_minutes", [["60", "1 h"], ["30", "30 min"], ["15", "15 min"], ["5", "5 min"]]),
+  ];
 }
 
 /** @param {FleetStatus} status @returns {HTMLElement} */
 export function createCapabilityCard(status) {
   const answer = createGroup("stack");
-  const time = { type: "datetime-local", max: "9999-12-31T23:59" };
   const form = createQuantityForm("capability-form", (fields) => showCapability(fields, answer),
-    createRegionSelect(status),
-    createInput("From (UTC; empty for now)", { name: "from", ...time }),
-    createInput("To (UTC; empty for 24 h)", { name: "to", ...time }),
-    createSelect("Interval", "interval_minutes", [["60", "1 h"], ["30", "30 min"], ["15", "15 min"], ["5", "5 min"]]),
+    ...createWindowFields(status),
     createQuantityInput("Longest duration at (MW)", { name: "power_mw", placeholder: "Optional" }),
     createDirectionSelect(),
     createHtml("button", { class: "primary" }, "Show capability"));

@@ -95,6 +95,11 @@ export function proposeChange({ title, method, path, body, numbering, details = 
     showState(state, `${EXPLANATIONS[state]} Version ${version.epoch}.${version.index}.`, [...new Set(texts)]);
   }
 
+  /** A signal's value has no state once the next has replaced it. @param {ErrorBody} error @returns {void} */
+  function showLostProgress({ code }) {
+    if (code === "not_found") showState("saved", "The center reports no further state of this change.", savedWarnings);
+  }
+
   /** @returns {Promise<void>} */
   async function sendChange() {
     disableButtons();
@@ -104,7 +109,7 @@ export function proposeChange({ title, method, path, body, numbering, details = 
       showProgress(await sendRequest(method, path, request));
       mayBeSaved = false;
       new Resource(() => `/v1/changes/${request.key}`,
-        { intervalMs: 500, signal: closed.signal, onValue: showProgress });
+        { intervalMs: 500, signal: closed.signal, onValue: showProgress, onError: showLostProgress });
     } catch (error) {
       const { code, reason, outcome, final } = describeError(error);
       // A refusal that is not final does not cover an earlier attempt.

@@ -5,7 +5,8 @@ import { createHtml } from "./dom.js";
 import { formatEnergy, formatPower, HOUR_MS } from "./format.js";
 import { describeOrder } from "./orders.js";
 import {
-  createDirectionSelect, createPriceInput, createQuantityForm, createQuantityInput, parsePower, parseQuantity,
+  createDirectionSelect, createPriceInput, createQuantityForm, createQuantityInput, createSoldEnergySelect, parsePower,
+  parseQuantity,
 } from "./quantities.js";
 import { createInput, createRegionSelect } from "./widgets.js";
 
@@ -13,10 +14,14 @@ import { createInput, createRegionSelect } from "./widgets.js";
 const source = crypto.randomUUID();
 let sequence = 0;
 
-/** @typedef {{power_w: number, region: string, start?: string, duration_ms: number}} OrderRequest */
+/**
+ * @typedef {{power_w: number, region: string, start?: string, duration_ms: number, take_sold_energy?: boolean}}
+ *   OrderRequest
+ */
 
 /** Compares a request with the present sites of its scope. @param {OrderRequest} order @param {FleetStatus} status */
-export function listLimitWarnings({ power_w: power, duration_ms: durationMs, region }, status) {
+export function listLimitWarnings(order, status) {
+  const { power_w: power, duration_ms: durationMs, region } = order;
   const scope = status.regions.find(({ name }) => name === region) ?? status;
   if (scope.reachable_count === 0) return ["No site in this scope is in contact."];
   const neededWh = (Math.abs(power) * durationMs) / HOUR_MS;
@@ -26,6 +31,7 @@ export function listLimitWarnings({ power_w: power, duration_ms: durationMs, reg
     Math.abs(power) > availableW && `This exceeds the ${formatPower(availableW)} that the sites in contact offer now.`,
     availableWh !== null && neededWh > availableWh
       && `This needs ${formatEnergy(neededWh)}, and the sites in contact offer ${formatEnergy(availableWh)} now.`,
+    order.take_sold_energy && "This may spend energy that is sold for later. Those schedules then fall short.",
   ];
 }
 
@@ -49,12 +55,14 @@ function listTimeWarnings(order, status) {
 }
 
 /** @param {Record<string, string>} fields @param {PageContext["fleet"]} fleet @returns {Promise<void>} */
-async function proposeOrder({ direction, power_mw: power, region, minutes, start, price }, fleet) {
+async function proposeOrder(fields, fleet) {
+  const { direction, power_mw: power, region, minutes, start, price } = fields;
   const body = {
     power_w: await parsePower(power, direction),
     duration_ms: minutes ? await parseQuantity(minutes, "min") : 0,
     start: start ? new Date(`${start}Z`).toISOString() : undefined,
     region, price_per_mwh: price ? Number(price) : undefined,
+    take_sold_energy: fields.take_sold_energy ? true : undefined,
   };
   sequence += 1;
   proposeChange({
@@ -73,5 +81,6 @@ export function createOrderForm(fleet) {
     createQuantityInput("Duration (min)", { name: "minutes", value: 15, placeholder: "Unlimited" }),
     createInput("Start (UTC; empty for now)", { name: "start", type: "datetime-local", max: "9999-12-31T23:59" }),
     createPriceInput(),
+    createSoldEnergySelect(),
     createHtml("button", { class: "primary" }, "Place order"));
 }

@@ -61,6 +61,11 @@ export function createPriceInput() {
 }
 
 /** @returns {HTMLElement} */
+export function createSoldEnergySelect() {
+  return createSelect("Energy sold for later", "take_sold_energy", [["", "Keep it"], ["true", "Take it if needed"]]);
+}
+
+/** @returns {HTMLElement} */
 export function createDirectionSelect() {
   return createSelect("Direction", "direction", [["discharge", "Discharge"], ["charge", "Charge"]]);
 }

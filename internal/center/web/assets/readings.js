@@ -8,7 +8,7 @@ import { createMetric } from "./widgets.js";
 export const RENDER_INTERVAL_MS = 1_000;
 const STALE_AGE_MS = 10_000;
 /** Earnings come from 5-minute intervals. */
-const STALE_EARNINGS_AGE_MS = 15 * 60_000;
+export const STALE_EARNINGS_AGE_MS = 15 * 60_000;
 /** The staleness that the API reports for a reading whose age it cannot bound. */
 const UNKNOWN_STALENESS_MS = 3_153_600_000_000;
 /** Beyond this age a timestamp includes its date. */

@@ -2,6 +2,7 @@
 
 import { describeError, sendRequest } from "./api.js";
 import { proposeChange } from "./change.js";
+import { formatClaimName } from "./claims.js";
 import { createHtml } from "./dom.js";
 import { formatDateTime, formatEnergy, formatName, formatPower, HOUR_MS } from "./format.js";
 import { isPermitted } from "./permissions.js";
@@ -124,10 +125,12 @@ function proposeWithdrawal(schedule) {
 
 /** @param {Schedule} schedule @param {import("./readings.js").Source} source @returns {Child} */
 function createStateCell(schedule, source) {
-  const { state, risk } = schedule;
+  const { state, risk, displaced_wh: displaced = 0, displacements = [] } = schedule;
+  const displacers = [...new Set(displacements.map(formatClaimName))].join(", ");
   return createHtml("div", {}, createBadge(isOpen(schedule) ? getCurrentState(state, source) : state),
     risk && createHtml("p", { class: "note critical" },
-      `At risk: ${formatPower(risk.shortfall_w)} short from ${formatDateTime(risk.at)}`));
+      `At risk: ${formatPower(risk.shortfall_w)} short from ${formatDateTime(risk.at)}`),
+    displacers && createHtml("p", { class: "note warning" }, `${formatEnergy(displaced)} displaced by ${displacers}`));
 }
 
 /** @param {Schedule[] | undefined} schedules @param {import("./readings.js").Source} source @returns {HTMLElement} */

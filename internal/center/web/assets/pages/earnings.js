@@ -5,18 +5,19 @@ import { createHtml, updateChildren } from "../dom.js";
 import { Download } from "../download.js";
 import { formatEnergy } from "../format.js";
 import { createMonthForm, describeClosure } from "../month.js";
-import { formatSiteCoverage, formatSum } from "../readings.js";
+import { createCoverage, formatSiteCoverage, formatSum, STALE_EARNINGS_AGE_MS } from "../readings.js";
 import { createRowCard, REFRESH_INTERVAL_MS } from "../trade-details.js";
 import { createBadge, createButton, createErrorBanner, createGroup, createMetric, createSiteLink } from "../widgets.js";
 
-/** @param {Earnings} report @returns {HTMLElement} */
-function createTotals(report) {
+/** @param {Earnings} report @param {import("../readings.js").Source} source @returns {HTMLElement} */
+function createTotals(report, source) {
   const { coverage, closure } = report;
   /** @type {(amount: number) => string} */
   const formatTotal = (amount) => formatSum((sum) => sum.toFixed(2), amount, coverage.reporting_site_count);
   return createGroup("metrics",
     createMetric("Savings", closure ? "closed" : "open", formatTotal(report.savings),
-      coverage.site_count > 0 ? formatSiteCoverage(coverage) : "No tariff or prices", describeClosure(closure)),
+      coverage.site_count > 0 ? formatSiteCoverage(coverage) : "No tariff or prices",
+      describeClosure(closure) ?? createCoverage(coverage, source, STALE_EARNINGS_AGE_MS)),
     createMetric("Bills without batteries", undefined, formatTotal(report.bill_without_battery)),
     createMetric("Bills with batteries", undefined, formatTotal(report.bill_with_battery)),
     createMetric("Trading revenue", undefined, formatTotal(report.revenue), `${formatEnergy(report.sold_wh)} sold`));
@@ -37,7 +38,8 @@ export function createEarningsPage({ clock, signal, query }) {
       createMonthForm("#/earnings", { month }, "Month (in each site's time zone)"), content),
     render() {
       const { value, error } = report;
-      updateChildren(content, createErrorBanner("the earnings", error ?? download.error), value && createTotals(value),
+      updateChildren(content, createErrorBanner("the earnings", error ?? download.error),
+        value && createTotals(value, report),
         createRowCard("Sites", createButton("Download CSV", saveCsv), value && (value.sites ?? []), [
           ["Site", (site) => createSiteLink(site.site_id)],
           ["Region", (site) => site.region],

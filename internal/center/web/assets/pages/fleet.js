@@ -2,6 +2,7 @@
 
 import { buildPath, requestRender, Resource } from "../api.js";
 import { createChart, createWindowSelector, getTimeWindow, MAX_WINDOW_MS } from "../chart.js";
+import { createClaimTable, formatClaimName } from "../claims.js";
 import { createHtml, updateChildren } from "../dom.js";
 import { formatEnergy, formatInteger, formatPower } from "../format.js";
 import { createOrderTable, describeSilentPower } from "../orders.js";
@@ -14,6 +15,7 @@ import {
 } from "../widgets.js";
 
 const LEASE_DURATION_MS = 30_000;
+const MAX_NAMED_CLAIM_COUNT = 2;
 
 /** @param {Totals} totals @returns {number} */
 function countKnownCharges(totals) {
@@ -25,12 +27,19 @@ function formatChargeSum(energy, totals) {
   return formatSum(formatEnergy, energy, countKnownCharges(totals));
 }
 
+/** @param {FleetStatus} status @returns {string} */
+function describeTarget({ target_w: target, claims = [] }) {
+  if (target === undefined) return "No target";
+  return `Target ${formatPower(target)} for ${claims.length > MAX_NAMED_CLAIM_COUNT
+    ? `${claims.length} claims` : claims.map(formatClaimName).join(", ").toLowerCase()}`;
+}
+
 /** @param {PageContext["fleet"]} fleet @returns {HTMLElement[]} */
 function createMetrics(fleet) {
   const status = fleet.value;
   const { contingency, settings } = status;
-  const activeOrders = status.orders.filter((order) => order.state === "active");
-  const fleetOrder = activeOrders.find((order) => !order.region);
+  const fleetOrder = status.orders.find((order) => order.state === "active" && !order.region);
+  const isCalled = status.claims?.some((claim) => claim.kind === "standby_call");
   const leasedSurplus = status.leased_reserve_wh - status.active_commitment_wh;
   const enforcedState = status.deficit_wh > 0 ? "deficit" : status.commitment_state === "pending" ? "pending" : "met";
   /** @type {(title: string, state: string, energy: number, ...notes: Child[]) => HTMLElement} */
@@ -52,11 +61,12 @@ function createMetrics(fleet) {
       contingency.met ? "Held beyond the commitment" : `Short by ${formatEnergy(contingency.shortfall_wh)}`,
       !contingency.met && unconfirmedCommitment > 0 && `${formatEnergy(unconfirmedCommitment)} of it is commitment`),
     createMetric("Fleet power", undefined, formatSum(formatPower, status.power_w, status.reachable_count),
-      fleetOrder ? `Ordered ${formatPower(fleetOrder.requested_w)}` : activeOrders.length > 0 ? "Regional orders only" : "No active order",
+      describeTarget(status),
       describeSilentPower(fleetOrder?.delivery),
       formatSiteCoverage(status.coverage), createTotalsAge(status, fleet)),
     createMetric("Tradable energy", undefined, formatChargeSum(status.tradable_wh, status),
       countKnownCharges(status) > 0 && `Of ${formatEnergy(status.charge_wh)} stored`,
+      isCalled && "Excludes what the standby call is owed",
       formatSiteCoverage({ ...status.coverage, reporting_site_count: countKnownCharges(status) }),
       createTotalsAge(status, fleet)),
   ];
@@ -122,7 +132,7 @@ export function createFleetPage({ fleet, cluster, signal }) {
       { label: "Commitment", className: "series-limit dashed", getValue: (sample) => sample.active_commitment_wh },
     ]),
     createChart("Power", formatPower, (/** @type {FleetSample} */ sample) => sample.time, [
-      { label: "Ordered", className: "series-reference dashed", getValue: (sample) => sample.ordered_w },
+      { label: "Target", className: "series-reference dashed", getValue: (sample) => sample.ordered_w },
       {
         label: "Delivered", className: "series-1",
         getValue: (sample) => (sample.coverage.reporting_site_count > 0 ? sample.delivered_w : undefined),
@@ -141,6 +151,8 @@ export function createFleetPage({ fleet, cluster, signal }) {
         createNote(`${formatInteger(status.site_count)} sites · ${formatEnergy(status.capacity_wh)} of capacity`), createWindowSelector(requestRender));
       updateChildren(metrics, ...createMetrics(fleet), earnings && createEarningsMetric(earnings));
       updateChildren(tables, createGroup("columns uneven", createRegionCard(fleet), createReplicaCard(cluster)),
+        createCard("Claims on power now", createHtml("a", { href: "#/trading" }, "Position"),
+          createClaimTable(status.claims ?? [], "No call, schedule, order or signal")),
         createCard("Active orders", createHtml("a", { href: "#/dispatch" }, "All orders"),
           createOrderTable(status.orders.filter((order) => order.state === "active"), fleet)));
     },

@@ -7,7 +7,10 @@ import { createHtml, updateChildren } from "../dom.js";
 import { formatDateTime, formatExactQuantity, formatPower } from "../format.js";
 import { listLimitWarnings } from "../order-form.js";
 import { isPermitted } from "../permissions.js";
-import { createDirectionSelect, createQuantityForm, createQuantityInput, parsePower } from "../quantities.js";
+import { createPositionCard } from "../position.js";
+import {
+  createDirectionSelect, createQuantityForm, createQuantityInput, createSoldEnergySelect, parsePower,
+} from "../quantities.js";
 import {
   createAmendmentCard, createIntervalTable, createScheduleTable, createSubmissionCard, isOpen,
 } from "../schedules.js";
@@ -26,8 +29,8 @@ function createSignalTable(signals) {
 }
 
 /** @param {Record<string, string>} fields @param {FleetStatus} status @returns {Promise<void>} */
-async function proposeSignal({ signal_mw: power, direction, region }, status) {
-  const body = { power_w: await parsePower(power, direction), region };
+async function proposeSignal({ signal_mw: power, direction, region, take_sold_energy: takesSold }, status) {
+  const body = { power_w: await parsePower(power, direction), region, take_sold_energy: takesSold ? true : undefined };
   proposeChange({
     title: `Add ${formatExactQuantity(body.power_w, "W")} to the target of ${region || "the whole fleet"} for 10 s`,
     method: "POST", path: "/v1/signals", body, warnings: listLimitWarnings({ ...body, duration_ms: 0 }, status),
@@ -40,7 +43,7 @@ function createSignalCard(fleet) {
     createQuantityForm("signal-form", (fields) => proposeSignal(fields, fleet.value),
       createDirectionSelect(),
       createQuantityInput("Power (MW)", { name: "signal_mw", placeholder: "0.5 or 500kW", required: true }),
-      createRegionSelect(fleet.value), createHtml("button", {}, "Send value")));
+      createRegionSelect(fleet.value), createSoldEnergySelect(), createHtml("button", {}, "Send value")));
 }
 
 /** @param {PageContext} context @returns {Page} */
@@ -60,8 +63,10 @@ export function createTradingPage({ fleet, signal, query }) {
     title: "Trading",
     element: createGroup("stack",
       createGroup("heading", createHtml("h1", {}, "Trading", selected && `: schedule #${selectedId}`),
-        createNote("Positive power is discharge"), selected && createHtml("a", { href: "#/trading" }, "Back to trading")),
-      scheduleCard, tables, isPermitted("send-signal") && createSignalCard(fleet), createCapabilityCard(fleet.value)),
+        createNote("Positive power is discharge"),
+        selected && createHtml("a", { href: "#/trading" }, "Back to trading")),
+      scheduleCard, tables, isPermitted("send-signal") && createSignalCard(fleet),
+      createPositionCard(fleet.value), createCapabilityCard(fleet.value)),
     render() {
       if (amendmentCard) amendmentCard.hidden = !selected?.value || !isOpen(selected.value);
       const intervals = selected?.value && (selected.value.intervals ?? []);

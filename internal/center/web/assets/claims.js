@@ -1,0 +1,21 @@
+// The claims of the position: calls, schedules, orders, signals, raises and the reserve.
+
+import { formatDateTime, formatEnergy, formatName, formatPower } from "./format.js";
+import { createTable } from "./widgets.js";
+
+/** @param {Pick<Claim, "kind" | "id">} claim @returns {string} */
+export function formatClaimName({ kind, id }) {
+  return id ? `${formatName(kind)} #${id}` : formatName(kind);
+}
+
+/** @param {Claim[]} claims @param {string} emptyText @returns {HTMLElement} */
+export function createClaimTable(claims, emptyText) {
+  return createTable(claims, emptyText, [
+    ["Claim", formatClaimName],
+    ["Scope", ({ kind, region }) => region ?? (kind === "reserve_raise" ? "Its sites" : "Whole fleet")],
+    ["Start", ({ start }) => start && formatDateTime(start)],
+    ["End", ({ end }) => end && formatDateTime(end)],
+    ["Power", ({ power_w: power }) => (power ? formatPower(power) : undefined), "number"],
+    ["Energy", ({ energy_wh: energy }) => (energy ? formatEnergy(energy) : undefined), "number"],
+  ]);
+}
