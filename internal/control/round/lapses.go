@@ -14,8 +14,8 @@ const (
 	stepRatingDivisor = 100
 	// Large steps are frequent from the time at which burstStepCount of them fall within burstWindow, until none
 	// follows for burstTimeout.
-	burstStepCount = 6
-	burstWindow    = 4 * time.Second
+	burstStepCount = 10
+	burstWindow    = 7 * time.Second
 	burstTimeout   = 2500 * time.Millisecond
 	// prolongationInterval leaves the rest of fleet.ProlongationTimeout for the commit and for retries.
 	prolongationInterval = fleet.ProlongationTimeout / 2
