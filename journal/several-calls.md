@@ -67,3 +67,23 @@ alarm could not use it.
 
 Lowering the share would break P4 in a split. The share stays, and a renewal says that the island's loss is saved. The
 site believes that only if the renewal's anchor is a report from the same island, so no new field identifies an island.
+
+## Corrections after a review
+
+- **Unequal calls.** The supply was compared with the calls over their mean time. That spreads a short lack of power over a
+  long time. The deficit is now the largest of those by the end of each call, which is exact because their sum only falls.
+- **The margin stays.** A call for exactly the commitment releases its margin of 0.35 s from the contingency: 800,358 of
+  800,000 Wh in the model. Counting the margin as excess was built and dropped. It stopped that release, but simulated
+  batteries then delivered 1,464,987 of 1,468,746 Wh instead of 1,470,680. The margin makes up for released energy that
+  never reaches the meters, and that the leader does not see as lost in time.
+- **An early end.** The commitment returns only after the last active call. Until then trades leave the ended call's
+  unused energy alone. Raising the commitment at once would take that energy from a call that is larger than the commitment.
+- **A clock step** moves a call's start, so the call also saves the period before each step, and settlement reads those.
+  After a step back the periods can overlap, and that time is settled once.
+- **Suspension** was saved for each call and compared for one only. A call that starts now takes over the value.
+
+The supply of a call still has its own pass over the sites. It needs confirmed shares and contact at the instant of the
+release, which the cached supply of the capability does not have. It reads only the calls' claims from the position.
+
+Calendar time may still slow down during a call, which can lengthen it by 1%. Forbidding that was tried, and the same
+simulated call then delivered 1,467,523 Wh. The likely cause is that slowing down also corrects a fast monotonic clock.

@@ -27,7 +27,8 @@ const (
 // because a site may stay away for days.
 func isMeteringDue(call *fleet.Call, horizon fleet.UnixMilli) bool {
 	hasRun := !call.IsOpen() && call.Start < call.End
-	return hasRun && !call.IsMetered() && call.End <= horizon && horizon < call.End.Add(maxMeteringAge) &&
+	end := call.GetExtent().End
+	return hasRun && !call.IsMetered() && end <= horizon && horizon < end.Add(maxMeteringAge) &&
 		call.Metering.At.Add(SettlementInterval<<call.Metering.Count/4) <= horizon
 }
 
@@ -42,7 +43,7 @@ func (s *Server) meterCalls(ctx context.Context, horizon fleet.UnixMilli) error 
 	})
 	for _, call := range calls {
 		report, err := s.settlement.BuildReport(ctx, s.copySettlementInputs(), settlement.Query{
-			Period: settlement.Period{Start: call.Start, End: call.End}.Align(),
+			Period: settlement.Period(call.GetExtent()).Align(),
 			Trade:  settlement.FormatTradeName(settlement.KindCall, uint64(call.ID)), By: client.ByTrade,
 		})
 		if err != nil {

@@ -64,7 +64,7 @@ func (t *transaction) advanceCalendar() {
 	for index := range t.Sites {
 		t.Sites[index].AnchorTime = t.Sites[index].AnchorTime.Add(step)
 	}
-	t.shiftCalls(step)
+	t.shiftCalls(t.command.Time.Add(-step), step)
 	if step < 0 {
 		t.Orders.shiftActive(step)
 		t.Schedules.markDelivered(t.command.Time.Add(-step))

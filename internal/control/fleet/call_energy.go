@@ -101,26 +101,6 @@ func (c *Call) extendForMissingEnergy(now UnixMilli) {
 	}
 }
 
-// shiftCalls moves the active calls and the refill with a step of calendar time, as both last an elapsed time (R6).
-func (s *State) shiftCalls(step time.Duration) {
-	shift := func(times ...*UnixMilli) {
-		for _, at := range times {
-			if *at != 0 {
-				*at = at.Add(step)
-			}
-		}
-	}
-	active := s.Calls.ListActive()
-	for index := range active {
-		shift(&active[index].Start, &active[index].End, &active[index].Run.SampledUntil)
-	}
-	shift(&s.Refill.OverridesAt, &s.Refill.FullPowerAt, &s.Refill.Deadline)
-	for index := range s.Refill.Earlier {
-		part := &s.Refill.Earlier[index]
-		shift(&part.OverridesAt, &part.FullPowerAt, &part.Deadline)
-	}
-}
-
 // applyCallRound applies the leader's decision for an active call, and the shares of the same command.
 func (t *transaction) applyCallRound() {
 	round, active := t.command.Call, t.Calls.ListActive()

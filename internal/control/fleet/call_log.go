@@ -60,6 +60,24 @@ func (l CallLog) GetActivePower() (power units.Watts) {
 	return power
 }
 
+// GetUnusedRelease returns the energy that closed calls have released and not delivered, since the last time without
+// an active call. The commitment takes it back only when the active calls have ended, so no trade may spend it (D5).
+func (l CallLog) GetUnusedRelease() (energy units.WattHours) {
+	active := l.ListActive()
+	if len(active) == 0 {
+		return 0
+	}
+	activeSince := active[0].GetExtent().Start
+	for _, call := range slices.Backward(l[:len(l)-len(l.ListOpen())]) {
+		if call.End < activeSince {
+			break
+		}
+		energy += max(call.Released-call.Run.GetEnergy(), 0)
+		activeSince = min(activeSince, call.GetExtent().Start)
+	}
+	return energy
+}
+
 // cloneOpen returns a copy of all that a request or the passing of time can change. It keeps the last ID.
 func (l CallLog) cloneOpen() CallLog {
 	open := l.ListOpen()
@@ -82,6 +100,9 @@ func (l CallLog) advance(now UnixMilli) {
 	open := l.ListOpen()
 	for index := range open {
 		if call := &open[index]; call.State == CallScheduled && call.Start <= now {
+			call.SuspendsOrders = slices.ContainsFunc(open, func(other Call) bool {
+				return other.SuspendsOrders && other.End > call.Start
+			})
 			call.State = CallActive
 			open.endOverruns(call.Start)
 		}

@@ -74,10 +74,13 @@ type Call struct {
 	// It does so with CatchUpPower, which comes on top of Power.
 	Diverted     units.WattHours
 	CatchUpPower units.Watts
-	// SuspendsOrders is set while the fleet has no energy or power beyond what the call needs.
+	// SuspendsOrders is set while the fleet has no energy or power beyond what the calls need.
+	// All active calls have the same value.
 	SuspendsOrders bool
 	// Run is the part of the fleet's power that served the call.
 	Run OrderRun
+	// EarlierRuns holds the period before each accepted clock step, which moved Start and End (R6).
+	EarlierRuns []CallRun
 	// Metering is the newest result of settlement for a closed call.
 	Metering CallMetering
 }

@@ -65,7 +65,7 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 	if round.Spends {
 		state.call.nextSplitAt = view.Now.Add(minAllocationInterval) // By then most sites have their new floors.
 	} else if view.Now >= state.call.nextSplitAt {
-		state.call.nextSplitAt = view.Now.Add(max(supply.remainingTime/callSplitDivisor, time.Second))
+		state.call.nextSplitAt = view.Now.Add(max(supply.getMeanTime()/callSplitDivisor, time.Second))
 		l.sitePlans.needsSplit = true
 	}
 }

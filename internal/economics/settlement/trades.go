@@ -3,6 +3,7 @@
 package settlement
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -151,11 +152,23 @@ func convertSchedule(schedule *fleet.Schedule) Trade {
 }
 
 func convertCall(call *fleet.Call) Trade {
-	dueAt := min(call.GetDueEnd(), call.End)
-	return Trade{KindCall, uint64(call.ID), dispatch.FleetRegion, call.Reference, call.Price, []Span{
-		{Period: Period{call.Start, dueAt}, Power: call.Power},
-		{Period: Period{dueAt, call.End}, Power: call.Power, IsOverrun: true},
-	}}
+	var spans []Span
+	dueTime := call.Duration
+	for _, run := range call.ListRuns() {
+		dueAt := min(run.Start.Add(dueTime), run.End)
+		dueTime -= max(dueAt-run.Start, 0).GetOffset()
+		spans = append(spans, Span{Period: Period{run.Start, dueAt}, Power: call.Power},
+			Span{Period: Period{dueAt, run.End}, Power: call.Power, IsOverrun: true})
+	}
+	// After a clock step back, runs can overlap. Each time is settled once.
+	spans = slices.DeleteFunc(spans, Span.isEmpty)
+	slices.SortStableFunc(spans, func(a, b Span) int { return cmp.Compare(a.Start, b.Start) })
+	var settledUntil fleet.UnixMilli
+	for index := range spans {
+		spans[index].Start = max(spans[index].Start, settledUntil)
+		settledUntil = max(settledUntil, spans[index].End)
+	}
+	return Trade{KindCall, uint64(call.ID), dispatch.FleetRegion, call.Reference, call.Price, spans}
 }
 
 func convertSignals(history fleet.SignalHistory) (trades []Trade) {

@@ -26,7 +26,9 @@ func (s *simulation) startBlackout() {
 // the saving of its loss or the sure expiry of its lease also the share (S4).
 func (h *siteHost) updateApplicableFloor(isIslanded bool) units.WattHours {
 	hasExpired := h.sim.now > h.leaseDeadline.Add(expiryGuard)
-	h.isShareReleased = isIslanded && (h.isShareReleased || hasExpired || h.applied.IsIslandLossSaved)
+	// The envelope's flag is the center's own statement, so it counts only if the committed ledger agrees.
+	isLossSaved := h.applied.IsIslandLossSaved && h.sim.reserve.published.Rows[h.index].Confirmed == 0
+	h.isShareReleased = isIslanded && (h.isShareReleased || hasExpired || isLossSaved)
 	truth := siteTruth{applied: h.applied}
 	if isIslanded {
 		truth.applied.ClientReserve = 0

@@ -45,12 +45,18 @@ func (s *simulation) checkCall(state *fleet.State, evidence *contactEvidence) (u
 	for index, row := range before.Rows {
 		released += row.GetReserve() - row.Delivery.ComputeReserve(min(row.Confirmed, after.Rows[index].Granted))
 	}
-	isSpending := false
+	var spendingCalled units.WattHours
 	for _, call := range active {
-		called += call.GetEnergy() + call.Power.For(time.Second/2)
+		limit := call.GetEnergy() + call.Power.For(time.Second/2)
+		called += limit
 		if call.HasSpent && !slices.Contains(s.calls.spentIDs, call.ID) {
-			s.calls.spentIDs, spent, isSpending = append(s.calls.spentIDs, call.ID), spent+call.GetEnergy(), true
+			s.calls.spentIDs = append(s.calls.spentIDs, call.ID)
+			spent, spendingCalled = spent+call.GetEnergy(), spendingCalled+limit
 		}
+	}
+	isSpending := spendingCalled > 0
+	if isSpending { // A call's first release is for that call alone. A later one may replace what any call has lost.
+		called = spendingCalled
 	}
 	if released > called {
 		reportViolation("P6", "a standby call for %d Wh, with its margin, releases %d Wh", called, released)

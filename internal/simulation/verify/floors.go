@@ -21,6 +21,8 @@ type floorTracker struct {
 	// activeFloor is the part of the total floor that binds. activeBase is the part of the base that precedes the share.
 	activeFloor, activeBase       float64
 	isBelowFloor, isShareReleased bool
+	// islandedAt is the start of the present island, or 0.
+	islandedAt units.Instant
 
 	// held is the site's contribution to the reserve totals from heldSince on.
 	held      linear

@@ -29,7 +29,14 @@ func (s state) getIslandFloor() float64 {
 // saved or its lease has surely expired, and always keeps the maker's minimum (S4).
 func (f *floorTracker) updateApplicableFloor(part *segment, current *state, t units.Instant) float64 {
 	hasExpired := current.anchoredAt != 0 && t >= current.anchoredAt.Add(expiryWait)
-	f.isShareReleased = part.isIslanded && (f.isShareReleased || hasExpired || current.IsIslandLossSaved)
+	if !part.isIslanded {
+		f.islandedAt = 0
+	} else if f.islandedAt == 0 {
+		f.islandedAt = t
+	}
+	// An envelope with an older anchor states the loss of an earlier island.
+	isLossSaved := current.IsIslandLossSaved && current.anchoredAt >= f.islandedAt
+	f.isShareReleased = part.isIslanded && (f.isShareReleased || hasExpired || isLossSaved)
 	switch {
 	case f.isShareReleased:
 		return float64(current.MakerMinimum)

@@ -31,6 +31,28 @@ func supplyBuildingAfterCut(seconds float64) func(*scriptedFleet, *scriptedSite)
 	}
 }
 
+// supplyBuildingAfterSavedLoss applies an envelope that states the loss, anchored at the newest reading after delay.
+func supplyBuildingAfterSavedLoss(delay time.Duration) func(*scriptedFleet, *scriptedSite) {
+	return func(f *scriptedFleet, s *scriptedSite) {
+		f.advanceTo((f.now.Sub(runStart) + delay).Seconds())
+		s.envelope.IsIslandLossSaved = true
+		s.applyEnvelope()
+		s.envelope.IsIslandLossSaved = false
+		supplyBuilding(f, s)
+	}
+}
+
+func TestSavedLossReleasesTheShareOfItsOwnIslandOnly(t *testing.T) {
+	const chargeWh = 50_000 + initialShare + 100
+	runCases(t, []historyCase{
+		{"anchor in the island", "", scriptBlackout(chargeWh, supplyBuildingAfterSavedLoss(2*time.Second))},
+		{"anchor before the island", "P1: below the active floor", func(f *scriptedFleet, s *scriptedSite) {
+			f.advanceTick()
+			scriptBlackout(chargeWh, supplyBuildingAfterSavedLoss(0))(f, s)
+		}},
+	})
+}
+
 func TestFloorsInAnIsland(t *testing.T) {
 	const makerMinimum, belowFloor = 50_000, "P1: below the active floor"
 	runCases(t, []historyCase{

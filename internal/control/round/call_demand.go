@@ -1,0 +1,65 @@
+package round
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// callDemand is the rest of the standby calls that run together.
+type callDemand struct {
+	// claims are the calls' claims in the position, from now on. The Energy of each is what it has yet to deliver.
+	claims []position.Claim
+	// power and energy are the sums over claims, and longestTime the time until the last has ended.
+	power       units.Watts
+	energy      units.WattHours
+	longestTime time.Duration
+	// missedEnergy is what the calls have no time left for.
+	missedEnergy units.WattHours
+	// excess is the part of energy that the commitment does not cover.
+	excess units.WattHours
+}
+
+// newCallDemand returns the demand of calls, which have got fleetPower since their newest saved sample.
+func newCallDemand(state *fleet.State, calls fleet.CallLog, now fleet.UnixMilli, fleetPower units.Watts) callDemand {
+	var demand callDemand
+	for index := range calls {
+		demand.power += calls[index].GetPower()
+	}
+	servedRatio := min(max(float64(fleetPower)/float64(demand.power), 0), 1)
+	for index := range calls {
+		call := &calls[index]
+		claim := state.GetCallClaim(call)
+		claim.Start = max(claim.Start, now)
+		unsampledTime := min(max(now-max(call.Run.SampledUntil, call.Start), 0).GetOffset(), 2*fleet.PowerSampleInterval)
+		undelivered := max(call.GetMissingEnergy()-units.Watts(servedRatio*float64(claim.Power)).For(unsampledTime), 0)
+		claim.Energy = min(call.GetRemainingEnergy(now), undelivered)
+		demand.claims, demand.energy = append(demand.claims, claim), demand.energy+claim.Energy
+		demand.longestTime = max(demand.longestTime, call.GetRemainingTime(now))
+		demand.missedEnergy += max(undelivered-claim.Power.For((call.GetLatestEnd()-claim.Start).GetOffset()), 0)
+		demand.excess += state.GetCallExcess(call, now)
+	}
+	return demand
+}
+
+// getEnergyWithin returns the part of energy that is due within horizon.
+func (d *callDemand) getEnergyWithin(horizon time.Duration) (energy units.WattHours) {
+	for _, claim := range d.claims {
+		energy += min(claim.Energy, claim.Power.For(horizon))
+	}
+	return energy
+}
+
+// getMeanTime returns the mean of the calls' remaining times, weighted by power.
+func (d *callDemand) getMeanTime() (mean time.Duration) {
+	for _, claim := range d.claims {
+		mean += time.Duration(float64(getClaimDuration(claim)) * (float64(claim.Power) / float64(d.power)))
+	}
+	return mean
+}
+
+func getClaimDuration(claim position.Claim) time.Duration {
+	return max(claim.End-claim.Start, 0).GetOffset()
+}

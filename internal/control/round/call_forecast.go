@@ -1,0 +1,63 @@
+package round
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// minReportedShortfall, at the call's power, exceeds the margin and the noise of the forecast.
+const minReportedShortfall = 500 * time.Millisecond
+
+// CallForecast says what an open standby call will not deliver.
+type CallForecast struct {
+	// Shortfall is the called energy that the fleet will not deliver unless sites return.
+	Shortfall units.WattHours
+	// Spendable is the energy that the call has released, or can release at the sites in contact.
+	Spendable units.WattHours
+	// Obstacle says why the call can release no share now. It is empty if it can.
+	Obstacle string
+}
+
+// ForecastCalls returns the forecast for each open call, by ID. Active calls share their shortfall by power.
+// Of the scheduled calls only the next has a forecast, and only while none is active: the others follow a refill or a
+// call, so the fleet's present charge says nothing about them.
+func (v *View) ForecastCalls() map[fleet.CallID]CallForecast {
+	open := v.State.Calls.ListOpen()
+	if len(open) == 0 {
+		return nil
+	}
+	calls := open.ListActive()
+	if len(calls) == 0 {
+		calls = open[:1]
+	}
+	supply, obstacle := v.computeCallSupply(calls), v.findReleaseObstacle()
+	shortfall := supply.getDeficit() + supply.missedEnergy
+	if obstacle == "" {
+		shortfall -= min(supply.getRelease(), supply.getDeficit(), supply.sumEnergy(supply.getUsefulRelease))
+	}
+	if shortfall < supply.power.For(minReportedShortfall) {
+		shortfall = 0
+	}
+	spendable := supply.sumEnergy(func(site *callSource) units.WattHours { return site.spendable })
+	forecasts := map[fleet.CallID]CallForecast{}
+	for _, call := range calls {
+		part := units.WattHours(float64(shortfall) * (float64(call.GetPower()) / float64(supply.power)))
+		forecasts[call.ID] = CallForecast{
+			Shortfall: min(part, call.GetEnergy()), Obstacle: obstacle,
+			Spendable: call.Released + min(v.State.GetCallBacking(&call, supply.now), spendable),
+		}
+	}
+	return forecasts
+}
+
+func (v *View) findReleaseObstacle() string {
+	if v.State.AwaitsCommitment {
+		return "the cluster was recovered, and the commitment has not been set again"
+	}
+	if split := v.FindSplit(); split != "" && !v.State.Standby.AllowsCallInSplit {
+		return "standby_call_in_split is off and the fleet is split: " + split
+	}
+	return ""
+}

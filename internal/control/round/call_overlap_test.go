@@ -1,0 +1,91 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func TestOrderGetsNothingOfAnOverlappingCallThatEndsEarly(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	request := fleet.CallRequest{Power: callTestPower / 4, Duration: callTestDuration / 2}
+	first := m.placeCall(request).ID
+	m.runFor(5 * time.Second)
+	m.placeCall(request)
+	m.runFor(5 * time.Second)
+	m.submitChange(fleet.Change{EndCall: first})
+	m.runFor(2 * time.Second)
+	const duration = 5 * time.Minute
+	require.InEpsilon(t, request.Power.For(duration).KWh(), m.meterFor(t, duration).KWh(), 0.01, "discharged energy")
+}
+
+// The fleet has 8 MW. Only the short call's 20 s lack power.
+func TestShortfallOfOverlappingCallsEndsWithTheShorter(t *testing.T) {
+	f := newTestFleet(t)
+	long := &fleet.CallRequest{Power: units.Megawatt, Duration: time.Hour}
+	short := &fleet.CallRequest{Power: 10 * units.Megawatt, Duration: 20 * time.Second}
+	f.assertOutcome(fleet.Change{PlaceCall: long}, "")
+	f.assertOutcome(fleet.Change{PlaceCall: short}, "")
+	f.advanceTime(time.Second)
+	var shortfall units.WattHours
+	for _, forecast := range f.GetView(f.getTime()).ForecastCalls() {
+		shortfall += forecast.Shortfall
+	}
+	const shortRunTime = 21 * time.Second
+	expected := short.Power.For(short.Duration) + (long.Power - 8*units.Megawatt).For(shortRunTime)
+	require.InDelta(t, expected.KWh(), shortfall.KWh(), short.Power.For(minReportedShortfall).KWh())
+}
+
+// In a split the second call releases nothing, so no release saves a decision for both calls.
+func TestOverlappingCallsAgreeOnSuspendingOrders(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt}}, "")
+	placeCall := func(power units.Watts) {
+		f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{Power: power, Duration: 10 * time.Minute}}, "")
+	}
+	placeCall(4 * units.Megawatt)
+	f.advanceTime(3 * time.Second)
+	f.setCut(3*testRegionSize, true)
+	f.advanceTime(10 * time.Second)
+	require.True(t, f.State.Calls.GetActive().SuspendsOrders)
+	placeCall(100 * units.Kilowatt)
+	require.True(t, f.State.Calls.GetActive().SuspendsOrders, "the order's warning reads the newest call")
+	f.setCut(2*testRegionSize+testRegionSize/2, false)
+	f.advanceTime(10 * time.Second)
+	require.Len(t, f.State.Calls.ListActive(), 2)
+	for _, call := range f.State.Calls.ListActive() {
+		require.False(t, call.SuspendsOrders, "call %d", call.ID)
+	}
+}
+
+func TestCallKeepsItsEnergyAcrossAHeldClockStep(t *testing.T) {
+	m := newModelWithoutContingency()
+	call := m.placeCall(fleet.CallRequest{Power: units.Megawatt, Duration: 5 * time.Minute})
+	metered := m.meterFor(t, time.Minute)
+	m.wallOffset = -time.Hour
+	metered += m.meterFor(t, 10*time.Minute)
+	require.Equal(t, fleet.CallCompleted, call.State)
+	require.InEpsilon(t, call.GetEnergy().KWh(), metered.KWh(), 0.02)
+}
+
+func TestCallKeepsTheDatesOfItsRunBeforeAnAcceptedClockStep(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{Power: units.Megawatt, Duration: time.Minute}}, "")
+	call := f.State.Calls.GetActive()
+	start, end := call.Start, call.End
+	f.advanceTime(9 * time.Second)
+	f.stepClock(3*time.Hour, true)
+	f.advanceTime(2 * time.Second)
+	runs := call.ListRuns()
+	require.Len(t, runs, 2)
+	steppedAt := runs[0].End
+	require.WithinDuration(t, start.Add(10*time.Second).Time(), steppedAt.Time(), time.Second)
+	require.Equal(t, []fleet.CallRun{
+		{Start: start, End: steppedAt}, {Start: steppedAt.Add(3 * time.Hour), End: end.Add(3 * time.Hour)},
+	}, runs)
+}

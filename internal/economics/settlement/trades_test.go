@@ -1,0 +1,30 @@
+package settlement
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+)
+
+// The call runs for 61 s from 100 s on, and calendar time steps at 120 s.
+func TestCallIsSettledOnBothSidesOfAClockStep(t *testing.T) {
+	newSpan := func(startSeconds, endSeconds fleet.UnixMilli, isOverrun bool) Span {
+		return Span{Period{startSeconds * 1000, endSeconds * 1000}, 1, isOverrun}
+	}
+	for step, expected := range map[time.Duration][]Span{
+		time.Hour:         {newSpan(100, 120, false), newSpan(3720, 3760, false), newSpan(3760, 3761, true)},
+		-10 * time.Second: {newSpan(100, 120, false), newSpan(120, 150, false), newSpan(150, 151, true)},
+		-90 * time.Second: {newSpan(30, 70, false), newSpan(70, 71, true), newSpan(100, 120, false)},
+	} {
+		start := fleet.UnixMilli(100_000).Add(step)
+		call := fleet.Call{
+			CallRequest: fleet.CallRequest{Power: 1, Duration: time.Minute, Start: start},
+			End:         start.Add(61 * time.Second), EarlierRuns: []fleet.CallRun{{Start: 100_000, End: 120_000}},
+		}
+		require.Equal(t, expected, slices.DeleteFunc(convertCall(&call).Spans, Span.isEmpty), "step %s", step)
+	}
+}
