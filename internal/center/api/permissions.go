@@ -83,6 +83,7 @@ var restrictedRoles = map[string][]config.Role{
 	"end-standby-call":    noRestrictedRole,
 
 	"select-sites":             noRestrictedRole,
+	"list-meter-data":          noRestrictedRole,
 	"add-sites":                noRestrictedRole,
 	"edit-site":                noRestrictedRole,
 	"set-site-service":         noRestrictedRole,

@@ -63,6 +63,9 @@ type Backend interface {
 type Telemetry interface {
 	settlement.Meters
 	ListReadings(ctx context.Context, query telemetry.ReadingQuery) (telemetry.ReadingPage, error)
+	VisitSitePages(
+		ctx context.Context, queries []telemetry.ReadingQuery, visit func(telemetry.ReadingPage, telemetry.SiteSummary),
+	) error
 	ListSiteTotals(ctx context.Context, site units.SiteIndex, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error)
 	ListFleetTotals(ctx context.Context, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error)
 	GetSiteSummary(ctx context.Context, site units.SiteIndex) (telemetry.SiteSummary, error)

@@ -12,7 +12,7 @@ const FormatVersion = 1
 // site are in time order within one file, and so are its controller records. Others need no order.
 type Record struct {
 	Time units.Instant `json:"t"`
-	// Site is the site ID of the records from Battery to Stored.
+	// Site is the site ID of the records from Battery to StoredRun.
 	Site string `json:"site,omitempty"`
 
 	// Written by the simulated battery.
@@ -26,13 +26,14 @@ type Record struct {
 	Confirmed *Confirmed `json:"confirmed,omitempty"`
 
 	// Written by the scenario runner.
-	Member  *Member  `json:"member,omitempty"`
-	Stored  *Stored  `json:"stored,omitempty"`
-	Request *Request `json:"request,omitempty"`
-	Fault   *Fault   `json:"fault,omitempty"`
-	Failure *Failure `json:"failure,omitempty"`
-	Run     *Run     `json:"run,omitempty"`
-	Usage   *Usage   `json:"usage,omitempty"`
+	Member    *Member    `json:"member,omitempty"`
+	Stored    *Stored    `json:"stored,omitempty"`
+	StoredRun *StoredRun `json:"stored_run,omitempty"`
+	Request   *Request   `json:"request,omitempty"`
+	Fault     *Fault     `json:"fault,omitempty"`
+	Failure   *Failure   `json:"failure,omitempty"`
+	Run       *Run       `json:"run,omitempty"`
+	Usage     *Usage     `json:"usage,omitempty"`
 
 	// Written only in a run on several machines.
 	Probe *Probe `json:"probe,omitempty"`

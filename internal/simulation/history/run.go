@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -21,6 +22,33 @@ type Stored struct {
 	Readings []Reading `json:"readings,omitempty"`
 	// Totals are the center's lifetime totals, in a reply received before Record.Time.
 	Totals *EnergyTotals `json:"totals,omitempty"`
+}
+
+// StoredRun is a short form of Stored.Readings for consecutive sequence numbers of one boot and one meter epoch.
+// Its slices have one element for each reading.
+type StoredRun struct {
+	BootID        uint64            `json:"boot"`
+	FirstSequence uint64            `json:"first"`
+	MeterEpoch    uint64            `json:"epoch,omitempty"`
+	Charge        []units.WattHours `json:"wh"`
+	Charged       []units.WattHours `json:"in_wh"`
+	Discharged    []units.WattHours `json:"out_wh"`
+}
+
+// ListReadings returns the readings of the run.
+func (r *StoredRun) ListReadings() ([]Reading, error) {
+	if len(r.Charged) != len(r.Charge) || len(r.Discharged) != len(r.Charge) {
+		return nil, fmt.Errorf("stored_run has %d wh, %d in_wh and %d out_wh, expected equal counts",
+			len(r.Charge), len(r.Charged), len(r.Discharged))
+	}
+	readings := make([]Reading, len(r.Charge))
+	for index := range readings {
+		readings[index] = Reading{
+			BootID: r.BootID, Sequence: r.FirstSequence + uint64(index), MeterEpoch: r.MeterEpoch,
+			Charge: r.Charge[index], Charged: r.Charged[index], Discharged: r.Discharged[index],
+		}
+	}
+	return readings, nil
 }
 
 // EnergyTotals is the metered energy of a site since its first stored reading.

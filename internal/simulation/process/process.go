@@ -19,6 +19,8 @@ import (
 type Usage struct {
 	CPUTime     time.Duration
 	MaxRSSBytes uint64
+	// RSSBytes is the present resident memory, and zero while the process is not running.
+	RSSBytes uint64
 }
 
 // Process is a restartable child process. Kill and Pause nest, so faults may overlap: the process runs
@@ -84,6 +86,7 @@ func (p *Process) Kill() {
 		return
 	}
 	p.pastUsage = p.readUsage()
+	p.pastUsage.RSSBytes = 0
 	// Kill fails only if the process has exited, and Wait reports the signal as an error.
 	_ = p.command.Process.Kill()
 	_ = p.command.Wait()
@@ -210,6 +213,7 @@ func (p *Process) readUsage() Usage {
 	}
 	if status, err := entry.NewStatus(); err == nil {
 		usage.MaxRSSBytes = max(usage.MaxRSSBytes, status.VmHWM)
+		usage.RSSBytes = status.VmRSS
 	}
 	return usage
 }

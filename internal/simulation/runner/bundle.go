@@ -63,12 +63,37 @@ func WriteBundle(scenarioPath, directory string, layout Layout) (*Bundle, error)
 	bundle.Cluster.Directory = filepath.Join(directory, clusterDirectoryName)
 	if err := errors.Join(
 		bundle.Cluster.Initialize(source.Replicas),
+		copyDataFiles(source, filepath.Dir(scenarioPath), directory),
 		os.WriteFile(filepath.Join(directory, scenarioName), text, 0o600),
 		os.WriteFile(filepath.Join(directory, manifestName), manifest, 0o600),
 	); err != nil {
 		return nil, err
 	}
 	return ReadBundle(directory)
+}
+
+// getDataFileName returns the name in a bundle of the element at index of Scenario.ListFilePaths.
+func getDataFileName(index int, path string) string {
+	return fmt.Sprintf("data_%d_%s", index, filepath.Base(path))
+}
+
+func copyDataFiles(source *scenario.Scenario, scenarioDirectory, bundleDirectory string) error {
+	for index, path := range source.ListFilePaths() {
+		data, err := os.ReadFile(scenario.ResolvePath(scenarioDirectory, *path))
+		if err == nil {
+			err = os.WriteFile(filepath.Join(bundleDirectory, getDataFileName(index, *path)), data, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func selectBundledFiles(source *scenario.Scenario) {
+	for index, path := range source.ListFilePaths() {
+		*path = getDataFileName(index, *path)
+	}
 }
 
 func newBundle(source *scenario.Scenario, layout Layout) (bundle *Bundle, err error) {
@@ -135,7 +160,7 @@ func ReadBundle(directory string) (*Bundle, error) {
 	if bundle.Version != bundleVersion {
 		return nil, fmt.Errorf("%s: version is %d, expected %d", path, bundle.Version, bundleVersion)
 	}
-	source, err := scenario.ReadFile(filepath.Join(directory, scenarioName))
+	source, err := scenario.ReadFile(filepath.Join(directory, scenarioName), selectBundledFiles)
 	if err != nil {
 		return nil, err
 	}

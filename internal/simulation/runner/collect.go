@@ -20,14 +20,12 @@ const (
 	convergenceTimeout = 60 * time.Second
 	// stabilityInterval exceeds one round, in which the allocator releases any surplus.
 	stabilityInterval = lease.RenewalInterval + time.Second
-	readingPageSize   = 10_000
-	// readBackConcurrency hides the round trips of a center on other machines.
-	readBackConcurrency = 256
 )
 
 // Collect waits up to convergenceTimeout for the fleet to converge and its backlogs to drain, and then
 // records the center's final state. Every fault must be undone. It sets DrainedAt and SettledAt of run.
-func Collect(ctx context.Context, operator *load.Operator, plan *scenario.Setup, run *history.Run) {
+func Collect(ctx context.Context, operator *load.Operator, target *deployment.Deployment, run *history.Run) {
+	plan := target.Plan
 	run.DrainedAt = clock.Now()
 	waitContext, cancel := context.WithTimeout(ctx, convergenceTimeout)
 	defer cancel()
@@ -39,19 +37,8 @@ func Collect(ctx context.Context, operator *load.Operator, plan *scenario.Setup,
 	sites, err := listSites(ctx, operator.Client, plan)
 	recordFailure(operator.Recorder, "convergence", err)
 	operator.RecordSites(sentAt, sites)
-	recordFailure(operator.Recorder, "convergence", deployment.ForEachWithLimit(readBackConcurrency, sites, func(site client.Site) error {
-		var stored history.Stored
-		// Only the retries end with waitContext, so that every site is read back at least once.
-		err := waitUntil(waitContext, func() (err error) {
-			stored, err = readStored(ctx, operator.Client, site.ID)
-			if revoked[site.ID] || site.Lease == client.LeaseRetired {
-				return err
-			}
-			return cmp.Or(err, checkDrained(&site, stored.Readings))
-		})
-		operator.Recorder.Append(history.Record{Time: clock.Now(), Site: site.ID, Stored: &stored})
-		return err
-	}))
+	reader := readBack{voters: target.Nodes[:plan.Replicas], recorder: operator.Recorder, revoked: revoked}
+	recordFailure(operator.Recorder, "convergence", reader.recordSites(ctx, waitContext, sites))
 	operator.ReadFleet(ctx, clock.Now(), true)
 	run.SettledAt = clock.Now()
 }
@@ -121,49 +108,4 @@ func checkSettled(status *client.FleetStatus) error {
 		return fmt.Errorf("granted reserve is %.3f MWh, expected at least %.3f", status.GrantedReserve.MWh(), status.Settings.Commitment.MWh())
 	}
 	return checkLeases(status)
-}
-
-// checkDrained requires every reading of the site's current boot up to its live status. A backlog is
-// sent oldest first, so the readings of earlier boots precede those.
-func checkDrained(site *client.Site, stored []history.Reading) error {
-	if site.Reading == nil {
-		return fmt.Errorf("site %s has no live status", site.ID)
-	}
-	var storedCount uint64
-	for _, reading := range stored {
-		if reading.BootID == site.Reading.BootID && reading.Sequence <= site.Reading.Sequence {
-			storedCount++
-		}
-	}
-	if storedCount < site.Reading.Sequence {
-		return fmt.Errorf("site %s: %d of the %d readings of its current boot are stored", site.ID, storedCount, site.Reading.Sequence)
-	}
-	return nil
-}
-
-func readStored(ctx context.Context, api *client.Client, siteID string) (stored history.Stored, err error) {
-	for query := (client.ReadingQuery{Limit: readingPageSize}); ; {
-		page, err := api.ListReadings(ctx, siteID, query)
-		if err != nil {
-			return stored, fmt.Errorf("list readings of site %s: %w", siteID, err)
-		}
-		for _, reading := range page.Readings {
-			stored.Readings = append(stored.Readings, history.Reading{
-				BootID: reading.BootID, Sequence: reading.Sequence, Charge: reading.Charge,
-				Charged: reading.Charged, Discharged: reading.Discharged, MeterEpoch: reading.MeterEpoch,
-			})
-		}
-		query.PageToken = page.NextPageToken
-		if query.PageToken == "" {
-			break
-		}
-	}
-	energy, err := api.GetSiteEnergy(ctx, siteID, time.Time{}, time.Time{})
-	if err != nil {
-		return stored, fmt.Errorf("get energy of site %s: %w", siteID, err)
-	}
-	if energy.Lifetime != nil {
-		stored.Totals = &history.EnergyTotals{Charged: energy.Lifetime.Charged, Discharged: energy.Lifetime.Discharged}
-	}
-	return stored, nil
 }

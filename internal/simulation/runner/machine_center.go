@@ -36,10 +36,10 @@ func (m *Machine) RunCenter(ctx context.Context, nodeIndex int, dataDirectory st
 			return err
 		}
 		group, ctx := errgroup.WithContext(ctx)
-		if !isRestart {
+		if !isRestart && nodeIndex < m.plan.Replicas {
 			group.Go(func() error { return m.runLeaderEvents(ctx, target, nodeIndex, recorder) })
 		}
-		recordUsage(ctx, node, recorder)
+		recordUsage(ctx, node, nodeIndex, readMachineTraffic, recorder)
 		return group.Wait()
 	})
 }

@@ -65,8 +65,8 @@ func Run(
 	}
 	usageContext, stopUsage := context.WithCancel(ctx)
 	var group sync.WaitGroup
-	for _, node := range target.Nodes {
-		group.Go(func() { recordUsage(usageContext, node, writer) })
+	for index, node := range target.Nodes {
+		group.Go(func() { recordUsage(usageContext, node, index, readNoTraffic, writer) })
 	}
 	defer group.Wait()
 	defer stopUsage()
@@ -115,7 +115,7 @@ func measureRun(ctx context.Context, target *deployment.Deployment, recorder his
 	announce("waiting for convergence and reading back telemetry")
 	nodeContext, cancel := context.WithTimeout(ctx, convergenceTimeout)
 	defer cancel()
-	Collect(ctx, operator, plan, run)
+	Collect(ctx, operator, target, run)
 	recordFailure(recorder, "convergence", waitUntil(nodeContext, func() error { return checkNodes(ctx, target) }))
 	if err := target.CheckRelays(); err != nil {
 		return err
@@ -125,18 +125,6 @@ func measureRun(ctx context.Context, target *deployment.Deployment, recorder his
 		recorder.Append(history.Record{Time: clock.Now(), Run: run})
 	}
 	return context.Cause(ctx)
-}
-
-// recordUsage records the node's resource use every second until ctx ends.
-func recordUsage(ctx context.Context, node *deployment.Node, recorder history.Recorder) {
-	since, previous := clock.Now(), node.GetUsage()
-	for load.SleepUntil(ctx, since.Add(time.Second)) {
-		now, current := clock.Now(), node.GetUsage()
-		recorder.Append(history.Record{Time: now, Usage: &history.Usage{
-			Since: since, CPUTime: current.CPUTime - previous.CPUTime, MaxRSSBytes: current.MaxRSSBytes, DiskBytes: node.MeasureDiskBytes(),
-		}})
-		since, previous = now, current
-	}
 }
 
 func describeRun(plan *scenario.Setup, settings client.Settings) *history.Run {

@@ -91,7 +91,7 @@ func (e *Economics) validate(fleet *Fleet) error {
 func (e *Economics) readFiles(directory string, start time.Time) error {
 	location, err := time.LoadLocation(e.TimeZone)
 	if err == nil && e.TariffFile != "" {
-		e.Tariff, err = tariff.ReadFile(resolvePath(directory, e.TariffFile), e.Rate)
+		e.Tariff, err = tariff.ReadFile(ResolvePath(directory, e.TariffFile), e.Rate)
 	}
 	if err != nil {
 		return err
@@ -99,7 +99,7 @@ func (e *Economics) readFiles(directory string, start time.Time) error {
 	if e.LoadFile != "" {
 		options := series.LoadOptions{Year: start.In(location).Year()}
 		options.Options = series.Options{Location: location, ValueColumn: e.LoadColumn, Unit: e.LoadUnit}
-		file, err := series.ReadLoadFile(resolvePath(directory, e.LoadFile), options)
+		file, err := series.ReadLoadFile(ResolvePath(directory, e.LoadFile), options)
 		e.Load = file.Series
 		if err != nil {
 			return err
@@ -113,7 +113,7 @@ func (e *Economics) readFiles(directory string, start time.Time) error {
 				return err
 			}
 		}
-		file, err := series.ReadPriceFile(resolvePath(directory, e.PriceFile), options)
+		file, err := series.ReadPriceFile(ResolvePath(directory, e.PriceFile), options)
 		e.Prices = file.Series
 		if err != nil {
 			return err

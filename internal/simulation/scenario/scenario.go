@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -197,6 +198,18 @@ func NewDefault() *Scenario {
 		Churn: Churn{Outage: Range[time.Duration]{5 * time.Second, 90 * time.Second}},
 		Load:  Load{ReserveChanges: ReserveLoad{Percent: Range[float64]{10, 40}}},
 	}
+}
+
+// ListFilePaths returns the fields that name a data file.
+func (s *Scenario) ListFilePaths() (paths []*string) {
+	for index := range s.Economics {
+		entry := &s.Economics[index]
+		paths = append(paths, &entry.TariffFile, &entry.LoadFile, &entry.PriceFile)
+	}
+	for index := range s.Events {
+		paths = append(paths, &s.Events[index].File)
+	}
+	return slices.DeleteFunc(paths, func(path *string) bool { return *path == "" })
 }
 
 // CountSites returns the number of sites in all regions.

@@ -36,7 +36,7 @@ func (e *Event) checkTrade() error {
 func (s *Scenario) readSignals(directory string) (err error) {
 	for index := range s.Events {
 		if event := &s.Events[index]; event.Action == Signal {
-			event.SignalValues, err = readSignalFile(cmp.Or(s.SignalPath, resolvePath(directory, event.File)))
+			event.SignalValues, err = readSignalFile(cmp.Or(s.SignalPath, ResolvePath(directory, event.File)))
 		}
 		if err != nil {
 			return fmt.Errorf("events[%d]: %w", index, err)
@@ -45,7 +45,8 @@ func (s *Scenario) readSignals(directory string) (err error) {
 	return nil
 }
 
-func resolvePath(directory, path string) string {
+// ResolvePath returns path, which starts at directory if it is relative.
+func ResolvePath(directory, path string) string {
 	if filepath.IsAbs(path) {
 		return path
 	}

@@ -148,7 +148,7 @@ func (f *fileRecorder) Append(record history.Record) {
 	switch {
 	case f.clock == nil:
 		c.Append(record)
-	case record.Request != nil || record.Run != nil || record.Stored != nil:
+	case record.Request != nil || record.Run != nil || record.Stored != nil || record.StoredRun != nil:
 		c.setError(fmt.Errorf("the load ran on clock %q, expected the clock that answered the probes", f.clockID))
 	case record.Header == nil:
 		if record.Battery != nil {

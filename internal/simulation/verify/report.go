@@ -66,13 +66,6 @@ type Report struct {
 	SiteTrafficMB float64 `json:"site_traffic_mb_per_30_days,omitempty"`
 }
 
-// CenterUsage holds the mean cores of all center processes under load, and the largest process and data directory.
-type CenterUsage struct {
-	CPUCores float64 `json:"cpu_cores"`
-	MaxRSSMB float64 `json:"max_rss_mb"`
-	DiskMB   float64 `json:"disk_mb"`
-}
-
 // ClockSummary describes how exactly the probes relate the machines' clocks.
 type ClockSummary struct {
 	Count int `json:"count"`
@@ -118,6 +111,8 @@ type Window struct {
 	Tracking TrackingFigures `json:"tracking"`
 	// RecoveryMS is the time from EndS until power is back on target.
 	RecoveryMS float64 `json:"recovery_ms"`
+	// Center covers the part of the window that is under load.
+	Center CenterUsage `json:"center"`
 	Latencies
 }
 

@@ -127,6 +127,10 @@ func (s *site) appendRecord(record *history.Record) {
 		if record.Stored.Totals != nil {
 			s.totals, s.totalsReadAt = record.Stored.Totals, t
 		}
+	case record.StoredRun != nil:
+		var readings []history.Reading
+		readings, err = record.StoredRun.ListReadings()
+		s.stored = append(s.stored, readings...)
 	default:
 		err = fmt.Errorf("the record at t=%d has no known type", t)
 	}

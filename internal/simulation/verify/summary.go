@@ -31,6 +31,11 @@ Readings:  {{.Readings.Produced}} produced, {{.Readings.Lost}} lost, {{.Readings
 Clocks:    {{printf "%d, within %.1f ms; %.3f MWh proven, %d undecided intervals" .Count .MaxErrorMS .MinProvenReserveMWh .UndecidedCount}}
 {{end}}{{end -}}
 Center:    {{printf "%.2f cores, at most %.0f MB in one process" .Center.CPUCores .Center.MaxRSSMB}}
+{{with .Center -}}
+Per site:  {{printf "%.1f us of CPU a second, %.1f KiB at the nodes' peaks" .SiteCPUMicroseconds .SitePeakRSSKiB}}
+{{if .SitePackets -}}
+Network:   {{printf "%.2f packets for each site and second; %.2f MB/s into the voters" .SitePackets .VoterReceivedMB}}
+{{end}}{{end -}}
 {{if .Reconnect.LeaseMS}}Reconnect: {{printf "leases within %.0f ms, backlogs within %.0f ms" .Reconnect.LeaseMS .Reconnect.BacklogMS}}
 {{end}}{{if .RebalanceMS}}Rebalance: {{printf "%d shares changed, the last after %.0f ms" .RebalancedSiteCount .RebalanceMS}}
 {{end}}{{if .SiteTrafficMB}}Traffic:   {{printf "%.0f MB for each site in 30 days" .SiteTrafficMB}}

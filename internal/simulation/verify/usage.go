@@ -2,20 +2,66 @@ package verify
 
 import "zephra.example/zephra/internal/simulation/history"
 
-// measureUsage computes Report.Center and Report.SiteTrafficMB.
-// A sample counts toward the CPU figure as far as it overlaps the load.
+// CenterUsage describes the center's processes. Its rates and MeanRSSMB are means under load.
+type CenterUsage struct {
+	CPUCores float64 `json:"cpu_cores"`
+	// MaxRSSMB and DiskMB are those of the largest process and the largest data directory.
+	MaxRSSMB float64 `json:"max_rss_mb"`
+	DiskMB   float64 `json:"disk_mb"`
+	// MeanRSSMB sums all nodes. PeakRSSMB sums the peak of each node, whenever that was.
+	MeanRSSMB float64 `json:"mean_total_rss_mb"`
+	PeakRSSMB float64 `json:"peak_total_rss_mb"`
+	// SiteCPUMicroseconds, SitePeakRSSKiB and SitePackets divide the center's use by the number of sites.
+	SiteCPUMicroseconds float64 `json:"cpu_us_per_site_second"`
+	SitePeakRSSKiB      float64 `json:"peak_rss_kib_per_site"`
+	SitePackets         float64 `json:"packets_per_site_second"`
+	// VoterReceivedMB has one element for each voter.
+	VoterReceivedMB []float64 `json:"voter_received_mb_per_second"`
+}
+
+// measureUsage computes Report.SiteTrafficMB and each CenterUsage. It requires Report.Windows.
 func (a *analysis) measureUsage(records []history.Record) {
 	if byteCount := a.run.SiteTrafficBytes; byteCount > 0 {
 		siteDays := float64(len(a.sites)) * a.run.End.Sub(a.run.Start).Hours() / 24
 		a.report.SiteTrafficMB = float64(byteCount) / 1e6 / siteDays * 30
 	}
-	center := &a.report.Center
+	a.report.Center = a.summarizeUsage(records, interval{0, endOfTime})
+	for index, event := range a.events {
+		a.report.Windows[index].Center = a.summarizeUsage(records, getReportWindow(event))
+	}
+}
+
+// summarizeUsage takes the peaks up to the end of window. A sample counts toward a mean as far as it overlaps both
+// window and the load.
+func (a *analysis) summarizeUsage(records []history.Record, window interval) CenterUsage {
+	center := CenterUsage{VoterReceivedMB: make([]float64, a.run.ReplicaCount)}
+	load := interval{max(window.start, a.run.Start), min(window.end, a.run.End)}
+	siteCount, peakBytesByNode := float64(max(len(a.sites), 1)), map[int]uint64{}
 	for _, record := range records {
 		usage := record.Usage
-		if overlap := min(record.Time, a.run.End) - max(usage.Since, a.run.Start); overlap > 0 {
-			center.CPUCores += float64(usage.CPUTime) / float64(record.Time-usage.Since) * float64(overlap) / float64(a.run.End-a.run.Start)
+		if usage.Since > window.end {
+			continue
+		}
+		if overlap := min(record.Time, load.end) - max(usage.Since, load.start); overlap > 0 {
+			weight, seconds := float64(overlap)/float64(load.end-load.start), record.Time.Sub(usage.Since).Seconds()
+			center.CPUCores += weight * usage.CPUTime.Seconds() / seconds
+			center.MeanRSSMB += weight * float64(usage.RSSBytes) / 1e6
+			center.SitePackets += weight * float64(usage.PacketCount) / seconds / siteCount
+			if usage.NodeID >= 1 && usage.NodeID <= a.run.ReplicaCount {
+				center.VoterReceivedMB[usage.NodeID-1] += weight * float64(usage.ReceivedBytes) / 1e6 / seconds
+			}
+		}
+		if usage.NodeID != 0 {
+			peakBytesByNode[usage.NodeID] = max(peakBytesByNode[usage.NodeID], usage.MaxRSSBytes)
 		}
 		center.MaxRSSMB = max(center.MaxRSSMB, float64(usage.MaxRSSBytes)/1e6)
 		center.DiskMB = max(center.DiskMB, float64(usage.DiskBytes)/1e6)
 	}
+	var peakBytes uint64
+	for _, nodeBytes := range peakBytesByNode {
+		peakBytes += nodeBytes
+	}
+	center.PeakRSSMB, center.SitePeakRSSKiB = float64(peakBytes)/1e6, float64(peakBytes)/1024/siteCount
+	center.SiteCPUMicroseconds = center.CPUCores * 1e6 / siteCount
+	return center
 }

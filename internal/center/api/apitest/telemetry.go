@@ -36,6 +36,20 @@ func (fixedTelemetry) ListReadings(_ context.Context, query telemetry.ReadingQue
 	return page, nil
 }
 
+func (f fixedTelemetry) VisitSitePages(
+	ctx context.Context, queries []telemetry.ReadingQuery, visit func(telemetry.ReadingPage, telemetry.SiteSummary),
+) error {
+	for _, query := range queries {
+		page, err := f.ListReadings(ctx, query)
+		if err != nil {
+			return err
+		}
+		summary, _ := f.GetSiteSummary(ctx, query.Site)
+		visit(page, summary)
+	}
+	return nil
+}
+
 func (f fixedTelemetry) ListSiteTotals(ctx context.Context, _ units.SiteIndex, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error) {
 	return f.ListFleetTotals(ctx, period)
 }

@@ -1,0 +1,118 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/simulation/deployment"
+	"zephra.example/zephra/internal/simulation/history"
+)
+
+// readBackRequestsPerVoter keeps a voter's cores busy across round trips.
+const readBackRequestsPerVoter = 6
+
+// readBack records the stored telemetry of every site. The voters take turns, because each has all of it.
+type readBack struct {
+	voters       []*deployment.Node
+	recorder     history.Recorder
+	revoked      map[string]bool
+	requestCount atomic.Uint64
+}
+
+// recordSites repeats a read until its sites' backlogs have drained. Only the retries end with retryContext, so that
+// every site is read back at least once.
+func (r *readBack) recordSites(ctx, retryContext context.Context, sites []client.Site) error {
+	batches := slices.Collect(slices.Chunk(sites, client.MaxMeterDataSites))
+	return deployment.ForEachWithLimit(readBackRequestsPerVoter*len(r.voters), batches, func(batch []client.Site) error {
+		var stored []client.MeterData
+		err := waitUntil(retryContext, func() error {
+			newest, err := r.readSites(ctx, batch)
+			if err != nil {
+				return err
+			}
+			stored = newest
+			for index := range batch {
+				err = cmp.Or(err, r.checkDrained(&batch[index], stored[index].Runs))
+			}
+			return err
+		})
+		for index := range stored {
+			r.recordMeterData(&stored[index])
+		}
+		return err
+	})
+}
+
+// readSites returns all pages of each site. It tries each voter once.
+func (r *readBack) readSites(ctx context.Context, sites []client.Site) (stored []client.MeterData, err error) {
+	siteIDs := make([]string, len(sites))
+	for index := range sites {
+		siteIDs[index] = sites[index].ID
+	}
+	firstIndex := int(r.requestCount.Add(1))
+	for offset := range r.voters {
+		stored, err = readMeterData(ctx, r.voters[(firstIndex+offset)%len(r.voters)].Client, siteIDs)
+		if err == nil {
+			return stored, nil
+		}
+	}
+	return nil, fmt.Errorf("list meter data of sites %s to %s: %w", siteIDs[0], siteIDs[len(siteIDs)-1], err)
+}
+
+func readMeterData(ctx context.Context, api *client.Client, siteIDs []string) ([]client.MeterData, error) {
+	list, err := api.ListMeterData(ctx, siteIDs, "")
+	if err != nil {
+		return nil, err
+	}
+	if len(list.Sites) != len(siteIDs) {
+		return nil, fmt.Errorf("the response has %d sites, expected %d", len(list.Sites), len(siteIDs))
+	}
+	for index := range list.Sites {
+		for data := &list.Sites[index]; data.NextPageToken != ""; {
+			next, err := api.ListMeterData(ctx, []string{data.SiteID}, data.NextPageToken)
+			if err != nil {
+				return nil, err
+			}
+			next.Sites[0].Runs = append(data.Runs, next.Sites[0].Runs...)
+			*data = next.Sites[0]
+		}
+	}
+	return list.Sites, nil
+}
+
+func (r *readBack) recordMeterData(data *client.MeterData) {
+	now := clock.Now()
+	for _, run := range data.Runs {
+		r.recorder.Append(history.Record{Time: now, Site: data.SiteID, StoredRun: new(history.StoredRun(run))})
+	}
+	stored := &history.Stored{Totals: new(history.EnergyTotals(data.Lifetime))}
+	r.recorder.Append(history.Record{Time: now, Site: data.SiteID, Stored: stored})
+}
+
+// checkDrained requires every reading of a site's current boot up to its live status, unless the site was
+// decommissioned. A backlog is sent oldest first, so the readings of earlier boots precede those.
+func (r *readBack) checkDrained(site *client.Site, runs []client.MeterRun) error {
+	if r.revoked[site.ID] || site.Lease == client.LeaseRetired {
+		return nil
+	}
+	live := site.Reading
+	if live == nil {
+		return fmt.Errorf("site %s has no live status", site.ID)
+	}
+	var storedCount uint64
+	for _, run := range runs {
+		if run.BootID == live.BootID && run.FirstSequence <= live.Sequence {
+			storedCount += min(uint64(len(run.Charge)), live.Sequence-run.FirstSequence+1)
+		}
+	}
+	if storedCount < live.Sequence {
+		return fmt.Errorf("site %s: %d of the %d readings of its current boot are stored",
+			site.ID, storedCount, live.Sequence)
+	}
+	return nil
+}
