@@ -36,5 +36,6 @@ type MeterDataList struct {
 // ListMeterData returns one page of each site's stored readings. pageToken continues a page, and requires one site.
 func (c *Client) ListMeterData(ctx context.Context, siteIDs []string, pageToken string) (MeterDataList, error) {
 	query := url.Values{"site": siteIDs, "page_token": {pageToken}}
-	return callOperation[MeterDataList](ctx, c, request{method: http.MethodGet, path: "/v1/meter-data?" + query.Encode()})
+	path := "/v1/meter-data?" + query.Encode()
+	return callOperation[MeterDataList](ctx, c, request{method: http.MethodGet, path: path})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -24,8 +25,12 @@ The exit code is 0 with no violation, 1 with a violation, and 2 for a history th
 	}
 }
 
+// verifyGCPercent keeps the heap near its live size. A history has few pointers, so a collection is cheap.
+const verifyGCPercent = 20
+
 // verifyDirectory checks a recorded run and prints its summary. A violation is an error.
 func verifyDirectory(directory string, output io.Writer) error {
+	debug.SetGCPercent(verifyGCPercent)
 	report, err := verify.CheckDirectory(directory)
 	if err != nil {
 		return exitError{code: 2, err: err}

@@ -17,7 +17,8 @@ func TestMeterDataFollowsTheRequestedSites(t *testing.T) {
 	_, operator := startFleet(t, 3)
 	list, err := operator.ListMeterData(t.Context(), []string{"site-2", "site-0"}, "")
 	require.NoError(t, err)
-	expected := client.MeterData{SiteID: "site-2", Lifetime: client.Energy(apitest.StoredEnergy), Runs: []client.MeterRun{{
+	lifetime := client.Energy(apitest.StoredEnergy)
+	expected := client.MeterData{SiteID: "site-2", Lifetime: lifetime, Runs: []client.MeterRun{{
 		BootID: math.MaxUint64, FirstSequence: 7,
 		Charge: []client.WattHours{321_000}, Charged: []client.WattHours{0}, Discharged: []client.WattHours{0},
 	}}}

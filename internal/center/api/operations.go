@@ -38,7 +38,7 @@ func (s *Server) registerOperations() *http.ServeMux {
 	registerOperation(api, http.MethodDelete, "/v1/sites/{site_id}", "retire-site", "Retire a site", s.retireSite)
 	registerOperation(api, http.MethodGet, "/v1/sites/{site_id}/readings", "list-readings", "Stored readings of a site", s.listReadings)
 	registerOperation(api, http.MethodGet, "/v1/sites/{site_id}/energy", "get-site-energy", "5-minute and lifetime energy of a site", s.getSiteEnergy)
-	registerOperation(api, http.MethodGet, "/v1/meter-data", "list-meter-data", "Registers of many sites", s.listMeterData)
+	registerOperation(api, http.MethodGet, "/v1/meter-data", "list-meter-data", "Registers of sites", s.listMeterData)
 	registerOperation(api, http.MethodPost, "/v1/client-reserves", "set-client-reserves", "Set client reserves, site by site", s.setClientReserves)
 	registerOperation(api, http.MethodGet, "/v1/orders", "list-orders", "Open and recently ended orders", s.listOrders)
 	registerOperation(api, http.MethodPost, "/v1/orders", "place-order", "Place a fleet or regional order", s.placeOrder)

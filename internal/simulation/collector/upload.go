@@ -1,7 +1,6 @@
 package collector
 
 import (
-	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"runtime"
 
 	"github.com/google/renameio/v2"
+	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/errgroup"
 
 	"zephra.example/zephra/internal/identity/auth"

@@ -97,18 +97,25 @@ func (w *Writer) Close() error { return errors.Join(w.Err(), w.file.Close()) }
 // Decode appends every record of one file, headers included, to recorder.
 // It ignores the writes that SIGKILL interrupted: a last line without a newline, and a line that is blank or starts with "#".
 func Decode(input io.Reader, recorder Recorder) error {
+	return DecodeWith(json.Unmarshal, input, recorder)
+}
+
+// DecodeWith is Decode with another JSON library, which the site controller then need not link.
+func DecodeWith(unmarshal func(line []byte, record any) error, input io.Reader, recorder Recorder) error {
 	reader := bufio.NewReaderSize(input, 64<<10)
+	var record Record
 	for lineNumber := 1; ; lineNumber++ {
-		line, err := reader.ReadBytes('\n')
+		line, err := readLine(reader)
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
-		if err == nil && lineNumber > 1 && (line[0] == interruptedMark || len(bytes.TrimSpace(line)) == 0) {
+		line = bytes.TrimSpace(line)
+		if err == nil && lineNumber > 1 && (len(line) == 0 || line[0] == interruptedMark) {
 			continue
 		}
-		var record Record
+		record = Record{}
 		if err == nil {
-			err = json.Unmarshal(line, &record)
+			err = unmarshal(line, &record)
 		}
 		switch {
 		case err != nil:
@@ -120,4 +127,15 @@ func Decode(input io.Reader, recorder Recorder) error {
 		}
 		recorder.Append(record)
 	}
+}
+
+// readLine is reader.ReadBytes, but its result is valid only until the next read.
+func readLine(reader *bufio.Reader) ([]byte, error) {
+	line, err := reader.ReadSlice('\n')
+	if !errors.Is(err, bufio.ErrBufferFull) {
+		return line, err
+	}
+	line = bytes.Clone(line)
+	rest, err := reader.ReadBytes('\n')
+	return append(line, rest...), err
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/parallel"
 )
 
 const (
@@ -67,20 +68,10 @@ func (f *Fleet) lacksEnergy(scope *Scope, t units.Instant, sign direction, lowes
 		return false
 	}
 	suppliesWh := make([]float64, len(blocks))
-	for _, site := range f.Sites {
-		state := site.GetState(t)
-		if !scope.includes(site.Region) || !state.IsLeased || state.SilentSince != 0 {
-			continue
-		}
-		power, energyWh := state.Range.High, state.DeliverableWh
-		if sign < 0 {
-			power, energyWh = -state.Range.Low, state.FreeCapacityWh
-		}
-		var hours float64
-		for index, next := range blocks {
-			hours += next.duration.Hours()
-			// A site below its floor takes the missing energy from the others.
-			suppliesWh[index] += min(float64(power)*hours, energyWh)
+	sumPart := func(sites []Site) []float64 { return sumSupplies(sites, scope, t, sign, blocks) }
+	for _, partWh := range parallel.MapParts(f.Sites, sumPart) {
+		for index := range blocks {
+			suppliesWh[index] += partWh[index]
 		}
 	}
 	var neededWh float64
@@ -95,6 +86,31 @@ func (f *Fleet) lacksEnergy(scope *Scope, t units.Instant, sign direction, lowes
 		}
 	}
 	return false
+}
+
+// sumSupplies returns, for each block, what those of sites that are in scope and in contact can supply up to its end.
+func sumSupplies(sites []Site, scope *Scope, t units.Instant, sign direction, blocks []block) []float64 {
+	suppliesWh := make([]float64, len(blocks))
+	for _, site := range sites {
+		if !scope.includes(site.Region) {
+			continue
+		}
+		state := site.GetState(t)
+		if !state.IsLeased || state.SilentSince != 0 {
+			continue
+		}
+		power, energyWh := state.Range.High, state.DeliverableWh
+		if sign < 0 {
+			power, energyWh = -state.Range.Low, state.FreeCapacityWh
+		}
+		var hours float64
+		for index, next := range blocks {
+			hours += next.duration.Hours()
+			// A site below its floor takes the missing energy from the others.
+			suppliesWh[index] += min(float64(power)*hours, energyWh)
+		}
+	}
+	return suppliesWh
 }
 
 // boundFirmPower returns target, extended to the power that is left once lower claims have yielded their energy at t

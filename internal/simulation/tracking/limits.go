@@ -8,7 +8,8 @@ import (
 
 // Site is one battery with its controller.
 type Site struct {
-	Region   string
+	Region string
+	// GetState is called concurrently for different sites.
 	GetState func(units.Instant) SiteState
 }
 
@@ -142,17 +143,7 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (tot
 		total.add(regional)
 		heldRegions[region.Region] = true
 	}
-	isEnding := scope.FindTarget(t).Kind == Ending
-	for _, site := range f.Sites {
-		if scope.includes(site.Region) && !heldRegions[site.Region] {
-			l := f.computeSiteLimits(site, t, age)
-			if isEnding {
-				// Without a target, no site offsets the power that another cannot stop.
-				l.permitted, l.reachable = newPoint(l.permitted.clamp(0)), newPoint(l.reachable.clamp(0))
-			}
-			total.add(l)
-		}
-	}
+	total.add(f.sumSiteLimits(scope, limitsQuery{t, age}, heldRegions))
 	return total
 }
 

@@ -85,6 +85,11 @@ func joinContinuations(periods []period) (joined []period) {
 func (f *Fleet) measureSettling(scope *Scope, periods []period, offTarget []spanGroup) (settlings []settling) {
 	boundaries := f.listBoundaries(scope)
 	periods = joinContinuations(periods)
+	starts := make([]units.Instant, len(periods))
+	for index, p := range periods {
+		starts[index] = p.Start
+	}
+	f.PrepareFeasiblePower(scope, starts)
 	var settledAt units.Instant
 	for index, p := range slices.Backward(periods) {
 		if index+1 == len(periods) || periods[index+1].Start > p.End {

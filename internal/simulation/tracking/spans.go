@@ -139,6 +139,7 @@ func (f *Fleet) measureSpans(scope *Scope, periods []period) (spans []span) {
 			})
 		}
 	}
+	f.prepareSpans(scope, spans)
 	for index := range spans {
 		if spans[index].isOff {
 			f.classifySpan(scope, &spans[index])

@@ -48,8 +48,11 @@ type Fleet struct {
 	// GetSpareEnergy returns the Wh that the sites in reach could deliver at a time beyond the commitment, as lowered by
 	// running calls. It is negative if only charging can restore the commitment.
 	GetSpareEnergy func(units.Instant) float64
+	// PrepareSpareEnergy, if not nil, is told the times at which GetSpareEnergy will probably be called.
+	PrepareSpareEnergy func([]units.Instant)
 
-	claims []Claim
+	claims     []Claim
+	siteLimits []siteLimits
 }
 
 // Scope is the fleet or one region.

@@ -9,6 +9,7 @@ import (
 
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/parallel"
 )
 
 // maxListedViolations bounds the violations that a report lists for each promise. All are counted.
@@ -26,6 +27,9 @@ type analysis struct {
 	events     []*history.Fault
 	commitment register
 	nodeFaults
+	// possibleSplits is the result of findPossibleSplits.
+	possibleSplits intervalSet
+	freeCharges    *freeCharges
 	// maxClockError bounds the error of every time in the run. It is zero with one clock.
 	maxClockError time.Duration
 	// calendarStart is the wall time of the center at Run.Start.
@@ -49,11 +53,12 @@ func newAnalysis(c *Checker) (*analysis, error) {
 		a.sites, a.sitesByID[s.id] = append(a.sites, s), s
 	}
 	slices.SortFunc(a.sites, func(x, y *site) int { return cmp.Compare(x.id, y.id) })
+	a.freeCharges = &freeCharges{Items: a.sites, AddItem: (*freeCharge).addSite, AddSum: (*freeCharge).add}
 	a.report = newReport(c.run, len(a.sites))
+	if err := cmp.Or(parallel.MapParts(a.sites, indexSites)...); err != nil {
+		return nil, err
+	}
 	for _, s := range a.sites {
-		if err := s.buildIndexes(); err != nil {
-			return nil, fmt.Errorf("site %s: %w", s.id, err)
-		}
 		s.confirmedSince, s.maxShareWh = c.run.Start, a.computeMaxShare(s)
 		s.region = slices.Index(a.regions, s.Region)
 		if s.region < 0 {
@@ -65,6 +70,15 @@ func newAnalysis(c *Checker) (*analysis, error) {
 	decommissions, decommissionError := a.indexDecommissions(c.requests)
 	faultError := a.indexFaults(slices.Concat(c.faults, markedFaults, decommissions))
 	return a, errors.Join(err, decommissionError, faultError, a.indexRequests(c.requests))
+}
+
+func indexSites(sites []*site) error {
+	for _, s := range sites {
+		if err := s.buildIndexes(); err != nil {
+			return fmt.Errorf("site %s: %w", s.id, err)
+		}
+	}
+	return nil
 }
 
 func (a *analysis) findSite(id string) (*site, error) {
@@ -120,9 +134,12 @@ func (a *analysis) countCheck(promise Promise, isViolated bool) bool {
 }
 
 func (a *analysis) addViolation(promise Promise, t units.Instant, format string, arguments ...any) {
-	a.report.ViolationCounts[promise]++
-	if a.report.ViolationCounts[promise] <= maxListedViolations {
-		violation := Violation{Promise: promise, Time: a.getSeconds(t), Detail: fmt.Sprintf(format, arguments...)}
+	a.recordViolation(Violation{Promise: promise, Time: a.getSeconds(t), Detail: fmt.Sprintf(format, arguments...)})
+}
+
+func (a *analysis) recordViolation(violation Violation) {
+	a.report.ViolationCounts[violation.Promise]++
+	if a.report.ViolationCounts[violation.Promise] <= maxListedViolations {
 		a.report.Violations = append(a.report.Violations, violation)
 	}
 }

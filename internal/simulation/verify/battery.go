@@ -14,7 +14,6 @@ type segment struct {
 	start            units.Instant
 	chargeWh, drainW float64
 	power            units.Watts
-	meters           meters
 	// isInjected marks a segment that an injected event began. The controller has yet to sample its effect.
 	isInjected, isFailed, isIslanded bool
 }
@@ -26,19 +25,21 @@ func (g *segment) getCharge(t units.Instant) float64 {
 	return max(0, g.chargeWh-g.drainW*t.Sub(g.start).Hours())
 }
 
-// getMeters integrates power over the time of the battery's machine, whose clock has the given drift.
-func (g *segment) getMeters(t units.Instant, drift float64) meters {
-	energy := float64(g.power) * t.Sub(g.start).Hours() / (1 + drift)
-	return meters{g.meters.chargedWh + max(0, -energy), g.meters.dischargedWh + max(0, energy)}
+// getMeters returns the registers at t, which is in the segment at index. It integrates power over the time of the
+// battery's machine.
+func (s *site) getMeters(index int, t units.Instant) meters {
+	part, initial := &s.battery[index], s.recording.meters[index]
+	energy := float64(part.power) * t.Sub(part.start).Hours() / (1 + s.clock.drift)
+	return meters{initial.chargedWh + max(0, -energy), initial.dischargedWh + max(0, energy)}
 }
 
 // trajectory is a battery's whole history. Its last segment is idle and has no end.
 type trajectory []segment
 
-// appendRecord replaces the part of the trajectory from t on. It returns an error if the record does
+// appendBatteryRecord replaces the part of the trajectory from t on. It returns an error if the record does
 // not continue the trajectory, which means that a record is missing.
-func (j *trajectory) appendRecord(t units.Instant, record *history.Battery, drift float64) error {
-	segments := *j
+func (s *site) appendBatteryRecord(t units.Instant, record *history.Battery) error {
+	segments := s.battery
 	if len(segments) > 1 && segments[len(segments)-1].start > t && segments[len(segments)-2].power != 0 {
 		segments = segments[:len(segments)-1]
 	}
@@ -54,22 +55,28 @@ func (j *trajectory) appendRecord(t units.Instant, record *history.Battery, drif
 			return fmt.Errorf("the battery record at t=%d has %.1f Wh, but its predecessor leads to %.1f Wh", t, record.ChargeWh, expected)
 		}
 	}
+	s.battery, s.recording.meters = segments, s.recording.meters[:len(segments)]
 	next := segment{
-		start: t, chargeWh: record.ChargeWh, meters: meters{record.ChargedWh, record.DischargedWh},
+		start: t, chargeWh: record.ChargeWh,
 		isInjected: isInjected, isFailed: record.Failed, isIslanded: record.Islanded,
 	}
+	nextMeters := meters{record.ChargedWh, record.DischargedWh}
 	if record.Power != 0 && record.Until > t {
 		next.power, next.drainW = record.Power, record.DrainW
-		segments = append(segments, next)
+		s.appendSegment(next, nextMeters)
+		nextMeters = s.getMeters(len(segments), record.Until)
 		next = segment{
-			start: record.Until, chargeWh: next.getCharge(record.Until), meters: next.getMeters(record.Until, drift),
+			start: record.Until, chargeWh: next.getCharge(record.Until),
 			isFailed: record.Failed, isIslanded: record.Islanded,
 		}
 	}
 	next.drainW = record.IdleDrainW
-	segments = append(segments, next)
-	*j = segments
+	s.appendSegment(next, nextMeters)
 	return nil
+}
+
+func (s *site) appendSegment(next segment, initial meters) {
+	s.battery, s.recording.meters = append(s.battery, next), append(s.recording.meters, initial)
 }
 
 // findIndex returns the index of the segment that contains t, or 0 if t precedes all segments.

@@ -174,7 +174,7 @@ func (a *analysis) computeCallSupply(c call) float64 {
 		releasableWh += getUsable(current.getBase()) - getUsable(current.getTotalFloor())
 		shareWh += s.getHeldShare(run.start) / a.addLosses(1)
 	}
-	if !a.run.Settings.AllowsCallInSplit && a.findPossibleSplits().overlaps(run) {
+	if !a.run.Settings.AllowsCallInSplit && a.possibleSplits.overlaps(run) {
 		return freeWh
 	}
 	_, commitment := a.commitment.getRange(run, nil)

@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/parallel"
 	"zephra.example/zephra/internal/simulation/tracking"
 )
 
@@ -42,6 +43,7 @@ func (a *analysis) newCapability(s *site) *capability {
 	c := &capability{site: s, silences: mergeIntervals(slices.Concat(s.possibleOutages, a.quorumLosses))}
 	c.efficiency, c.outageLapses = 1/a.addLosses(1), a.listOutageLapses(s)
 	c.drains = s.listDrains()
+	c.reachedShares = make([]units.WattHours, 0, len(s.states))
 	var reached units.WattHours
 	for index := range s.states {
 		current := &s.states[index]
@@ -142,20 +144,34 @@ func (a *analysis) listOutageLapses(s *site) (lapses intervalSet) {
 	return lapses
 }
 
+// freeCharge is the charge above the bases at the sites that hold a lease or could get one.
+type freeCharge struct {
+	energyWh      float64
+	hasAbsentSite bool
+}
+
+// freeCharges caches the fleet's freeCharge by time.
+type freeCharges = parallel.Sums[*site, units.Instant, freeCharge]
+
+func (f *freeCharge) add(other *freeCharge) {
+	f.energyWh, f.hasAbsentSite = f.energyWh+other.energyWh, f.hasAbsentSite || other.hasAbsentSite
+}
+
+func (f *freeCharge) addSite(s *site, t units.Instant) {
+	now := interval{t, t}
+	if s.possibleOutages.overlaps(now) && !s.leases.overlaps(now) {
+		f.hasAbsentSite = true
+	} else if current, part := s.findState(t), s.battery.findSegment(t); !part.isOffGrid() && !s.mayBeDrained(now) {
+		f.energyWh += max(0, part.getCharge(t)-current.getShareOffset(current.getBase())-s.getRestBand())
+	}
+}
+
 // computeSpareEnergy returns how much of the charge above the bases, at the sites that hold a lease or could get one,
 // the commitment does not need. After an outage of the center, sites first have one lease period to return (D1).
 func (a *analysis) computeSpareEnergy(t units.Instant) float64 {
 	now := interval{t, t}
-	var availableWh float64
-	hasAbsentSite := false
-	for _, s := range a.sites {
-		if !s.leases.overlaps(now) && s.possibleOutages.overlaps(now) {
-			hasAbsentSite = true
-		} else if current := s.findState(t); !s.battery.findSegment(t).isOffGrid() && !s.mayBeDrained(now) {
-			availableWh += max(0, s.getCharge(t)-current.getShareOffset(current.getBase())-s.getRestBand())
-		}
-	}
-	if hasAbsentSite && a.quorumLosses.overlaps(now.extendBack(leaseDuration-electionTime)) {
+	free := a.freeCharges.GetSum(t)
+	if free.hasAbsentSite && a.quorumLosses.overlaps(now.extendBack(leaseDuration-electionTime)) {
 		return math.Inf(1)
 	}
 	_, commitment := a.commitment.getRange(now, nil)
@@ -165,5 +181,5 @@ func (a *analysis) computeSpareEnergy(t units.Instant) float64 {
 			requiredWh -= c.getEnergy()
 		}
 	}
-	return availableWh/a.addLosses(1) - max(requiredWh, 0)
+	return free.energyWh/a.addLosses(1) - max(requiredWh, 0)
 }

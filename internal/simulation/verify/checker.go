@@ -6,6 +6,7 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,7 +53,7 @@ func (r request) getInterval() interval { return interval{r.SentAt, r.repliedAt}
 // Append adds one record. It is safe for concurrent use.
 func (c *Checker) Append(record history.Record) {
 	if record.Site != "" {
-		c.getSite(record.Site).appendRecord(&record)
+		c.getSite(record.Site).appendRecord(&record, nil)
 		return
 	}
 	c.mutex.Lock()
@@ -97,7 +98,7 @@ func (c *Checker) setError(err error) {
 func (c *Checker) getSite(id string) *site {
 	value, exists := c.sites.Load(id)
 	if !exists {
-		value, _ = c.sites.LoadOrStore(id, &site{id: id, clock: &machineClock{}, readingIndexes: map[readingID]int{}})
+		value, _ = c.sites.LoadOrStore(id, newSite(id))
 	}
 	found, _ := value.(*site)
 	return found
@@ -113,17 +114,8 @@ func (c *Checker) Check() (*Report, error) {
 	for _, record := range c.failures {
 		a.addViolation(Promise(record.Failure.Promise), record.Time, "%s", record.Failure.Detail)
 	}
-	var changes []reserveChange
-	for _, s := range a.sites {
-		changes = s.appendUncertainty(a.checkFloors(s, changes), len(changes))
-		a.checkEnvelopes(s)
-		a.checkFallback(s)
-		a.checkCommands(s)
-		a.checkRenewals(s)
-		a.checkReadings(s)
-		a.checkEnergy(s)
-		a.checkLinearizability("the client reserve of site "+s.id, &s.clientReserve)
-	}
+	a.possibleSplits = a.findPossibleSplits()
+	changes := slices.Concat(checkParts(a, (*analysis).checkSites)...)
 	a.checkLinearizability("the commitment", &a.commitment)
 	a.checkReserve(changes)
 	a.checkAllocation()
@@ -139,4 +131,21 @@ func (c *Checker) Check() (*Report, error) {
 	a.checkCoverage()
 	a.sortViolations()
 	return a.report, nil
+}
+
+// checkSites runs the checks that concern one site at a time, and returns the changes of the sites' held shares.
+func (a *analysis) checkSites() (changes []reserveChange) {
+	for _, s := range a.sites {
+		changes = s.appendUncertainty(a.checkFloors(s, changes), len(changes))
+		a.checkEnvelopes(s)
+		a.checkFallback(s)
+		a.checkCommands(s)
+		a.checkRenewals(s)
+		log := s.readings.unpack()
+		a.checkReadings(s, log)
+		a.checkEnergy(s, log)
+		s.stored = nil
+		a.checkLinearizability("the client reserve of site "+s.id, &s.clientReserve)
+	}
+	return changes
 }

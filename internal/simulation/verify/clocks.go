@@ -138,6 +138,17 @@ type fileRecorder struct {
 	// clock is nil while the records are on the reference clock.
 	clock   *machineClock
 	clockID string
+	sites   map[string]*fileSite
+}
+
+func newFileRecorder(checker *Checker) *fileRecorder {
+	return &fileRecorder{checker: checker, sites: map[string]*fileSite{}}
+}
+
+// fileSite is a site with the sources that have records in one file.
+type fileSite struct {
+	site    *site
+	sources recordSources
 }
 
 func (f *fileRecorder) Append(record history.Record) {
@@ -147,21 +158,35 @@ func (f *fileRecorder) Append(record history.Record) {
 	}
 	switch {
 	case f.clock == nil:
-		c.Append(record)
 	case record.Request != nil || record.Run != nil || record.Stored != nil || record.StoredRun != nil:
 		c.setError(fmt.Errorf("the load ran on clock %q, expected the clock that answered the probes", f.clockID))
-	case record.Header == nil:
-		if record.Battery != nil {
-			c.getSite(record.Site).setClock(f.clock)
-		}
+		return
+	case record.Header != nil:
+		return
+	default:
 		f.clock.convertRecord(&record)
 		if record.Fault != nil {
 			f.addFaultSpan(getOuterInterval(record.Fault))
 		} else if record.Mark != nil {
 			f.addFaultSpan(interval{record.Time, record.Time})
 		}
-		c.Append(record)
 	}
+	if source := getRecordSource(&record); source != 0 && record.Site != "" {
+		entry := f.findSite(record.Site)
+		entry.sources |= source
+		entry.site.appendRecord(&record, f.clock)
+		return
+	}
+	c.Append(record)
+}
+
+func (f *fileRecorder) findSite(id string) *fileSite {
+	entry := f.sites[id]
+	if entry == nil {
+		entry = &fileSite{site: f.checker.getSite(id)}
+		f.sites[id] = entry
+	}
+	return entry
 }
 
 func (f *fileRecorder) addFaultSpan(span interval) {

@@ -65,7 +65,7 @@ func (f *scriptedFleet) checkOnSkewedClocks(t *testing.T) *Report {
 			record.Fault = new(*record.Fault)
 			record.Fault.UndoAt, record.Fault.End = record.Fault.UndoAt.Add(tickInterval), record.Fault.End.Add(tickInterval)
 		}
-		file := &fileRecorder{checker: checker}
+		file := newFileRecorder(checker)
 		file.Append(history.Record{Header: &history.Header{Clock: machine.id}})
 		file.Append(record)
 	}

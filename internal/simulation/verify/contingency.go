@@ -1,6 +1,10 @@
 package verify
 
-import "math"
+import (
+	"math"
+
+	"zephra.example/zephra/internal/simulation/parallel"
+)
 
 // noRegion is the exclusion that leaves the whole fleet.
 const noRegion = -1
@@ -8,12 +12,21 @@ const noRegion = -1
 // regionSums holds an amount of energy, in watt-hours, for each region.
 type regionSums []float64
 
+// sumByRegion calls getEnergy concurrently.
 func (a *analysis) sumByRegion(getEnergy func(*site) float64) regionSums {
-	sums := make(regionSums, len(a.regions))
-	for _, s := range a.sites {
-		sums[s.region] += getEnergy(s)
+	totals := make(regionSums, len(a.regions))
+	for _, sums := range parallel.MapParts(a.sites, func(part []*site) regionSums {
+		sums := make(regionSums, len(a.regions))
+		for _, s := range part {
+			sums[s.region] += getEnergy(s)
+		}
+		return sums
+	}) {
+		for region, energy := range sums {
+			totals[region] += energy
+		}
 	}
-	return sums
+	return totals
 }
 
 func (r regionSums) sumOutside(excluded int) (sum float64) {

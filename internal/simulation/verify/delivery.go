@@ -34,6 +34,13 @@ func findDelivery(scope *tracking.Scope, window interval, low, high units.Watts)
 // unknown, by ScheduledAt. It visits them newest first, because a replaced order runs on until its successor is
 // complete. An infeasible order is complete when the batteries deliver as much of it as they can.
 func (a *analysis) measureDeliveries(fleet *tracking.Fleet, scope *tracking.Scope, orders []request) samples {
+	var replyTimes []units.Instant
+	for _, r := range orders {
+		if r.Order.Region == scope.Region {
+			replyTimes = append(replyTimes, r.repliedAt)
+		}
+	}
+	fleet.PrepareFeasiblePower(scope, replyTimes)
 	var deliveries samples
 	replacedAt, completedAt := a.run.SettledAt, endOfTime
 	for _, r := range slices.Backward(orders) {

@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"compress/gzip"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,6 +9,8 @@ import (
 	"runtime"
 	"strings"
 
+	fastjson "github.com/goccy/go-json"
+	"github.com/klauspost/compress/gzip"
 	"golang.org/x/sync/errgroup"
 
 	"zephra.example/zephra/internal/simulation/history"
@@ -37,13 +38,13 @@ func CheckDirectory(directory string) (*Report, error) {
 		}
 	}
 	checker := &Checker{}
-	if err := decodeFiles(probePaths, func() history.Recorder { return &probeRecorder{checker: checker} }); err != nil {
+	if err := decodeFiles(probePaths, checker.readProbeFile); err != nil {
 		return nil, err
 	}
 	if err := checker.fitClocks(); err != nil {
 		return nil, err
 	}
-	if err := decodeFiles(otherPaths, func() history.Recorder { return &fileRecorder{checker: checker} }); err != nil {
+	if err := decodeFiles(otherPaths, checker.readFile); err != nil {
 		return nil, err
 	}
 	report, err := checker.Check()
@@ -57,12 +58,25 @@ func CheckDirectory(directory string) (*Report, error) {
 	return report, os.WriteFile(filepath.Join(directory, ReportFile), append(encoded, '\n'), 0o600)
 }
 
-func decodeFiles(paths []string, newRecorder func() history.Recorder) error {
+func (c *Checker) readProbeFile(path string) error {
+	return decodeFile(path, &probeRecorder{checker: c})
+}
+
+func (c *Checker) readFile(path string) error {
+	recorder := newFileRecorder(c)
+	err := decodeFile(path, recorder)
+	for _, entry := range recorder.sites {
+		entry.site.endSources(entry.sources)
+	}
+	return err
+}
+
+func decodeFiles(paths []string, readFile func(path string) error) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, path := range paths {
 		group.Go(func() error {
-			if err := decodeFile(path, newRecorder()); err != nil {
+			if err := readFile(path); err != nil {
 				return fmt.Errorf("%s: %w", path, err)
 			}
 			return nil
@@ -84,5 +98,6 @@ func decodeFile(path string, recorder history.Recorder) error {
 			return err
 		}
 	}
-	return history.Decode(input, recorder)
+	// This library is 9 times as fast as the standard one. See journal/large-history.md.
+	return history.DecodeWith(fastjson.Unmarshal, input, recorder)
 }

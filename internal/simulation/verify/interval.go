@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/parallel"
 	"zephra.example/zephra/internal/simulation/tracking"
 )
 
@@ -77,7 +78,7 @@ type step struct {
 
 // accumulateSteps converts changes, in place, to their running sum with one step for each instant.
 func accumulateSteps(changes []step) []step {
-	slices.SortFunc(changes, func(x, y step) int { return cmp.Compare(x.time, y.time) })
+	parallel.SortByTime(changes, func(change step) units.Instant { return change.time })
 	sums, sum := changes[:0], 0.0
 	for index, change := range changes {
 		sum += change.value

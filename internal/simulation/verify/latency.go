@@ -1,10 +1,11 @@
 package verify
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 	"time"
 
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/simulation/tracking"
 )
@@ -13,7 +14,7 @@ import (
 type samples []interval
 
 func (a *analysis) measureLatencies(fleet *tracking.Fleet) {
-	var deliveries, applies, reserveChanges, reads samples
+	var deliveries, reserveChanges, reads samples
 	var orders []request
 	for _, r := range a.requests {
 		switch {
@@ -25,21 +26,15 @@ func (a *analysis) measureLatencies(fleet *tracking.Fleet) {
 			orders = append(orders, r)
 		}
 	}
-	for _, s := range a.sites {
-		for _, r := range orders {
-			if s.isInScope(r.Order.Region) && r.Order.Start == 0 {
-				applies = a.appendApplySample(applies, r, s)
-			}
-		}
-	}
+	applies := slices.Concat(checkParts(a, func(part *analysis) sampleGroups { return part.measureApplies(orders) })...)
 	for _, scope := range fleet.Scopes {
 		deliveries = append(deliveries, a.measureDeliveries(fleet, scope, orders)...)
 	}
-	for _, set := range []samples{deliveries, applies, reserveChanges, reads} {
-		slices.SortFunc(set, func(x, y interval) int { return cmp.Compare(x.end-x.start, y.end-y.start) })
-	}
+	sets := [...]sampleGroups{deliveries.group(), applies, reserveChanges.group(), reads.group()}
 	summarizeWindow := func(window interval) Latencies {
-		return Latencies{deliveries.summarize(window), applies.summarize(window), reserveChanges.summarize(window), reads.summarize(window)}
+		return Latencies{
+			sets[0].summarize(window), sets[1].summarize(window), sets[2].summarize(window), sets[3].summarize(window),
+		}
 	}
 	a.report.Latencies = summarizeWindow(interval{0, endOfTime})
 	for _, event := range a.events {
@@ -48,6 +43,29 @@ func (a *analysis) measureLatencies(fleet *tracking.Fleet) {
 			Latencies: summarizeWindow(getReportWindow(event)),
 		})
 	}
+}
+
+// measureApplies returns one group for each order.
+func (a *analysis) measureApplies(orders []request) sampleGroups {
+	groups := make(sampleGroups, len(orders))
+	for index, r := range orders {
+		groups[index] = sampleGroup{r.ScheduledAt, make([]time.Duration, 0, len(a.sites))}
+	}
+	var buffer [1]interval
+	for _, s := range a.sites {
+		for index, r := range orders {
+			if !s.isInScope(r.Order.Region) || r.Order.Start != 0 {
+				continue
+			}
+			for _, sample := range a.appendApplySample(buffer[:0], r, s) {
+				groups[index].durations = append(groups[index].durations, sample.end.Sub(sample.start))
+			}
+		}
+	}
+	for _, group := range groups {
+		slices.Sort(group.durations)
+	}
+	return groups
 }
 
 // schedulingSlack lets a window include a request that was scheduled for the same instant as its event.
@@ -78,26 +96,62 @@ func (a *analysis) appendApplySample(set samples, r request, s *site) samples {
 	return append(set, sample)
 }
 
-// summarize returns nearest-rank percentiles of the samples that start in window. s is sorted by duration.
-func (s samples) summarize(window interval) Latency {
-	var durations []time.Duration
-	for _, sample := range s {
-		if window.contains(interval{sample.start, sample.start}) {
-			durations = append(durations, sample.end.Sub(sample.start))
-		}
-	}
-	return summarizeDurations(durations)
+// sampleGroup holds the sorted durations of samples with one start.
+type sampleGroup struct {
+	start     units.Instant
+	durations []time.Duration
 }
 
-// summarizeDurations returns the nearest-rank percentiles of durations, which are sorted.
-func summarizeDurations(durations []time.Duration) Latency {
-	if len(durations) == 0 {
+type sampleGroups []sampleGroup
+
+func (s samples) group() sampleGroups {
+	groups := make(sampleGroups, len(s))
+	for index, sample := range s {
+		groups[index] = sampleGroup{sample.start, []time.Duration{sample.end.Sub(sample.start)}}
+	}
+	return groups
+}
+
+// summarize returns the nearest-rank percentiles of the samples that start in window.
+func (g sampleGroups) summarize(window interval) Latency {
+	var lists [][]time.Duration
+	for _, group := range g {
+		if window.contains(interval{group.start, group.start}) {
+			lists = append(lists, group.durations)
+		}
+	}
+	return summarizeDurations(lists...)
+}
+
+// summarizeDurations returns the nearest-rank percentiles of the union of lists, each of which is sorted. It finds
+// each by a binary search over values, so it need not merge the lists.
+func summarizeDurations(lists ...[]time.Duration) Latency {
+	var count int
+	var lowest, highest time.Duration
+	for _, list := range lists {
+		if len(list) > 0 {
+			count, lowest, highest = count+len(list), min(lowest, list[0]), max(highest, list[len(list)-1])
+		}
+	}
+	if count == 0 {
 		return Latency{}
 	}
 	getPercentile := func(percent int) float64 {
-		return convertToMilliseconds(durations[(len(durations)*percent+99)/100-1])
+		offset := sort.Search(int(highest-lowest), func(offset int) bool {
+			return countUpTo(lists, lowest+time.Duration(offset)) >= (count*percent+99)/100
+		})
+		return convertToMilliseconds(lowest + time.Duration(offset))
 	}
-	return Latency{Count: len(durations), P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+	return Latency{Count: count, P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+}
+
+// countUpTo counts the durations in lists, each of which is sorted, that are at most limit.
+func countUpTo(lists [][]time.Duration, limit time.Duration) (count int) {
+	for _, list := range lists {
+		index, _ := slices.BinarySearch(list, limit+1)
+		count += index
+	}
+	return count
 }
 
 func convertToMilliseconds(duration time.Duration) float64 {

@@ -34,7 +34,8 @@ func (a *analysis) checkEnvelopes(s *site) {
 		case a.countCheck(SavedAndOrdered, !previous.Version.Before(current.Version)):
 			a.addViolation(SavedAndOrdered, t, "site %s applied version %v after version %v", s.id, current.Version, previous.Version)
 		case current.anchoredAt == 0:
-			a.addViolation(SavedAndOrdered, t, "site %s applied an envelope whose anchor %d is not of this boot", s.id, current.AnchorSequence)
+			a.addViolation(SavedAndOrdered, t, "site %s applied an envelope whose anchor %d is not of this boot",
+				s.id, current.anchorSequence)
 		case current.MakerMinimum != s.MakerMinimum || !s.allowsClientReserve(saved, current):
 			a.addViolation(SavedAndOrdered, t, "site %s: maker minimum %d Wh and client reserve %d Wh are not the floors saved at version %v",
 				s.id, current.MakerMinimum, current.ClientReserve, current.Version)
@@ -167,8 +168,9 @@ func (a *analysis) measureReconnects() {
 				}
 			}
 			savedAt := cutEnd
-			for index := 0; index < len(s.readings) && s.readings[index].producedAt < cutEnd; index++ {
-				savedAt = max(savedAt, s.readings[index].confirmedAt)
+			readings := s.readings.unpack().readings
+			for index := 0; index < len(readings) && readings[index].producedAt < cutEnd; index++ {
+				savedAt = max(savedAt, readings[index].confirmedAt)
 			}
 			updateWorst(&a.report.Reconnect.LeaseMS, s.findApplyTime(cutEnd.Add(-s.clockError), history.Version{}))
 			updateWorst(&a.report.Reconnect.BacklogMS, savedAt)

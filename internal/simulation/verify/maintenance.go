@@ -92,7 +92,7 @@ func (s *site) allowsClientReserve(saved []access, current *state) bool {
 
 // checkMaintenance checks that drains and raises take effect in time, and that raises end.
 func (a *analysis) checkMaintenance() {
-	splits := a.findPossibleSplits()
+	splits := a.possibleSplits
 	isUndisturbed := func(s *site, window interval) bool {
 		return window.end <= a.run.SettledAt && !s.isDisturbed(window, nil) && !a.disruptions.overlaps(window)
 	}

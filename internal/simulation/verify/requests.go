@@ -19,24 +19,17 @@ const envelopeDelay = 500 * time.Millisecond
 // requestAudit decides whether the outcome of each change was permitted.
 type requestAudit struct {
 	*analysis
-	sureSplits, possibleSplits intervalSet
+	sureSplits intervalSet
 	// shareCapacityWh is a sum of shares that the fleet can hold throughout the run.
 	shareCapacityWh float64
 }
 
 func (a *analysis) checkRequests() {
-	audit := requestAudit{
-		analysis:       a,
-		sureSplits:     a.findSureSplits(),
-		possibleSplits: a.findPossibleSplits(),
-	}
-	for _, s := range a.sites {
-		highest := *s.findState(a.run.SettledAt)
-		highest.ClientReserve = s.getHighestClientReserve(interval{0, endOfTime})
-		if len(s.serviceChanges) == 0 {
-			audit.shareCapacityWh += s.getShareLimit(&highest)
-		}
-		audit.checkShareLowerings(s)
+	audit := requestAudit{analysis: a, sureSplits: a.findSureSplits()}
+	for _, capacityWh := range checkParts(a, func(part *analysis) float64 {
+		return (&requestAudit{analysis: part, sureSplits: audit.sureSplits}).checkShares()
+	}) {
+		audit.shareCapacityWh += capacityWh
 	}
 	var saved []request
 	for _, r := range a.requests {
@@ -61,6 +54,19 @@ func (a *analysis) checkRequests() {
 		}
 	}
 	a.checkSavedVersions(saved)
+}
+
+// checkShares checks each site's share lowerings, and returns the sites' part of shareCapacityWh.
+func (u *requestAudit) checkShares() (capacityWh float64) {
+	for _, s := range u.sites {
+		highest := *s.findState(u.run.SettledAt)
+		highest.ClientReserve = s.getHighestClientReserve(interval{0, endOfTime})
+		if len(s.serviceChanges) == 0 {
+			capacityWh += s.getShareLimit(&highest)
+		}
+		u.checkShareLowerings(s)
+	}
+	return capacityWh
 }
 
 func (r request) String() string {

@@ -1,13 +1,13 @@
 package verify
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/parallel"
 )
 
 // linear is an amount of energy and its rate of change.
@@ -75,7 +75,7 @@ func (a *analysis) checkReserve(changes []reserveChange) {
 		sweep.bounds = append(sweep.bounds, contingencyBound{excluded: excluded, budgetWh: math.Inf(-1)})
 	}
 	changes = a.appendCheckpoints(changes)
-	slices.SortFunc(changes, func(x, y reserveChange) int { return cmp.Compare(x.time, y.time) })
+	parallel.SortByTime(changes, func(change reserveChange) units.Instant { return change.time })
 	for len(changes) > 0 && changes[0].time <= a.run.SettledAt {
 		sweep.advanceTo(changes[0].time)
 		if sweep.time > a.run.Start {

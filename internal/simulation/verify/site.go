@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,10 +25,25 @@ const (
 // envelope. The other modes keep the last envelope, because its floors still bind (L5, S3).
 type state struct {
 	start units.Instant
-	mode  mode
-	history.Apply
 	// anchoredAt is the time of the envelope's anchor, and zero if its boot produced no such reading.
 	anchoredAt units.Instant
+	// The next fields are those of history.Apply, ordered to need no padding: states take most of the memory.
+	Version                            history.Version
+	MakerMinimum, ClientReserve, Share units.WattHours
+	Setpoint, ImportLimit              units.Watts
+	// anchorSequence serves only the text of a violation.
+	anchorSequence                                 uint32
+	Overlapping, HasImportLimit, IsIslandLossSaved bool
+	mode                                           mode
+}
+
+func newLeasedState(t units.Instant, apply *history.Apply) state {
+	return state{
+		start: t, mode: modeLeased, Version: apply.Version, anchorSequence: uint32(apply.AnchorSequence),
+		MakerMinimum: apply.MakerMinimum, ClientReserve: apply.ClientReserve, Share: apply.Share,
+		Overlapping: apply.Overlapping, Setpoint: apply.Setpoint, IsIslandLossSaved: apply.IsIslandLossSaved,
+		HasImportLimit: apply.HasImportLimit, ImportLimit: apply.ImportLimit,
+	}
 }
 
 func (s *state) getBase() float64 { return float64(max(s.MakerMinimum, s.ClientReserve)) }
@@ -48,15 +62,6 @@ func (s *state) getTotalFloor() float64 {
 
 // getDeadline returns the latest permitted end of the lease.
 func (s *state) getDeadline() units.Instant { return s.anchoredAt.Add(leaseDuration) }
-
-type readingID struct{ bootID, sequence uint64 }
-
-// reading is a produced reading and what became of it.
-type reading struct {
-	history.Reading
-	producedAt, confirmedAt units.Instant
-	storedCount             int
-}
 
 // site holds all records of one site.
 type site struct {
@@ -83,89 +88,21 @@ type site struct {
 	maintenance
 	clientReserve register
 
-	bootID         uint64
-	readings       []reading
-	readingIndexes map[readingID]int
-	stored         []history.Reading
-	totals         *history.EnergyTotals
-	totalsReadAt   units.Instant
-}
-
-func (s *site) setClock(clock *machineClock) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.clock = clock
-}
-
-func (s *site) appendRecord(record *history.Record) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var err error
-	switch t := record.Time; {
-	case record.Battery != nil:
-		err = s.battery.appendRecord(t, record.Battery, s.clock.drift)
-	case record.Boot != nil:
-		s.bootID = record.Boot.BootID
-		s.states = append(s.states, state{start: t, mode: modeHold})
-	case record.Apply != nil:
-		next := state{start: t, mode: modeLeased, Apply: *record.Apply}
-		if anchor := s.findReading(s.bootID, next.AnchorSequence); anchor != nil {
-			next.anchoredAt = anchor.producedAt
-		}
-		s.states = append(s.states, next)
-	case record.Fallback != nil:
-		s.states = append(s.states, state{start: t, mode: modeFallback})
-	case record.Reading != nil:
-		s.readingIndexes[readingID{record.Reading.BootID, record.Reading.Sequence}] = len(s.readings)
-		s.readings = append(s.readings, reading{Reading: *record.Reading, producedAt: t})
-	case record.Confirmed != nil:
-		err = s.confirmReadings(t, record.Confirmed)
-	case record.Member != nil:
-		s.Member = record.Member
-	case record.Stored != nil:
-		s.stored = append(s.stored, record.Stored.Readings...)
-		if record.Stored.Totals != nil {
-			s.totals, s.totalsReadAt = record.Stored.Totals, t
-		}
-	case record.StoredRun != nil:
-		var readings []history.Reading
-		readings, err = record.StoredRun.ListReadings()
-		s.stored = append(s.stored, readings...)
-	default:
-		err = fmt.Errorf("the record at t=%d has no known type", t)
-	}
-	s.err = cmp.Or(s.err, err)
-}
-
-func (s *site) findReading(bootID, sequence uint64) *reading {
-	if index, exists := s.readingIndexes[readingID{bootID, sequence}]; exists {
-		return &s.readings[index]
-	}
-	return nil
-}
-
-// findHighestLoad returns the higher load of the readings just before and just after t.
-func (s *site) findHighestLoad(t units.Instant) (load units.Watts) {
-	next := sort.Search(len(s.readings), func(index int) bool { return s.readings[index].producedAt >= t })
-	for _, r := range s.readings[max(next-1, 0):min(next+1, len(s.readings))] {
-		load = max(load, r.Load)
-	}
-	return load
-}
-
-func (s *site) confirmReadings(t units.Instant, confirmed *history.Confirmed) error {
-	for sequence := confirmed.First; sequence <= confirmed.Last; sequence++ {
-		r := s.findReading(confirmed.BootID, sequence)
-		if r == nil {
-			return fmt.Errorf("reading %d of boot %d is confirmed at t=%d but has no record", sequence, confirmed.BootID, t)
-		}
-		r.confirmedAt = cmp.Or(r.confirmedAt, t)
-	}
-	return nil
+	// recording is nil after endSources has reduced it to readings, loads and registerErrorWh.
+	recording *recording
+	readings  packedReadings
+	loads     []loadSample
+	// registerErrorWh is the result of computeRegisterError.
+	registerErrorWh float64
+	bootID          uint64
+	stored          []packedReadings
+	totals          *history.EnergyTotals
+	totalsReadAt    units.Instant
 }
 
 // buildIndexes completes states and leases once all records are present.
 func (s *site) buildIndexes() error {
+	s.endSources(batterySource | controllerSource)
 	switch {
 	case s.err != nil:
 		return s.err
@@ -175,7 +112,7 @@ func (s *site) buildIndexes() error {
 		return errors.New("no battery record")
 	}
 	s.clientReserve.initial = s.ClientReserve
-	s.states = slices.Insert(s.states, 0, state{Apply: history.Apply{MakerMinimum: s.MakerMinimum, ClientReserve: s.ClientReserve}})
+	s.states[0] = state{MakerMinimum: s.MakerMinimum, ClientReserve: s.ClientReserve}
 	var leases intervalSet
 	for index := 1; index < len(s.states); index++ {
 		previous, current := &s.states[index-1], &s.states[index]
@@ -183,7 +120,9 @@ func (s *site) buildIndexes() error {
 			return fmt.Errorf("the controller record at t=%d follows one at t=%d", current.start, previous.start)
 		}
 		if current.mode != modeLeased {
-			current.Apply, current.anchoredAt = previous.Apply, previous.anchoredAt
+			kept := *previous
+			kept.start, kept.mode = current.start, current.mode
+			*current = kept
 		} else if end := min(current.getDeadline(), s.getStateEnd(index)); end > current.start {
 			leases = append(leases, interval{current.start, end})
 		}

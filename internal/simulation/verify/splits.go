@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/parallel"
 )
 
 // minSplitRegionSize is the least number of sites with which one region can split the fleet (E5).
@@ -85,7 +86,7 @@ func (s *site) getLeastConfirmedShare(t units.Instant) float64 {
 func (a *analysis) findSplits(bound splitBound) intervalSet {
 	settings := &a.run.Settings
 	// Each sum is 100 times the silent part, less the percentage times the total.
-	var byCount, byShare []step
+	var byCount []step
 	byRegion, regionSizes := make([][]step, len(a.regions)), make([]int, len(a.regions))
 	for _, s := range a.sites {
 		outages, service := bound.getOutages(s), intervalSet{{0, s.retiredAt}}
@@ -96,18 +97,9 @@ func (a *analysis) findSplits(bound splitBound) intervalSet {
 		byRegion[s.region] = appendPulses(byRegion[s.region], service, -settings.SplitRegionPercent)
 		byCount = appendPulses(byCount, bound.getDrains(s), settings.SplitFleetPercent)
 		byRegion[s.region] = appendPulses(byRegion[s.region], bound.getDrains(s), settings.SplitRegionPercent)
-		for _, outage := range outages {
-			byShare = appendPulses(byShare, intervalSet{outage}, 100*bound.getSilentShare(s, outage))
-		}
-		var countedWh float64
-		for index := range s.states {
-			t := s.states[index].start
-			if shareWh := bound.getCountedShare(s, t); shareWh != countedWh {
-				byShare = append(byShare, step{t, settings.SplitFleetPercent * (countedWh - shareWh)})
-				countedWh = shareWh
-			}
-		}
 	}
+	listSteps := func(part []*site) []step { return a.listShareSteps(part, bound) }
+	byShare := slices.Concat(parallel.MapParts(a.sites, listSteps)...)
 	const countError = 1e-3
 	splits := slices.Concat(findExcess(byCount, countError), findExcess(byShare, roundingWh))
 	for region, size := range regionSizes {
@@ -116,4 +108,22 @@ func (a *analysis) findSplits(bound splitBound) intervalSet {
 		}
 	}
 	return mergeIntervals(splits)
+}
+
+// listShareSteps returns the changes that sites make to the sum by share of findSplits.
+func (a *analysis) listShareSteps(sites []*site, bound splitBound) (changes []step) {
+	for _, s := range sites {
+		for _, outage := range bound.getOutages(s) {
+			changes = appendPulses(changes, intervalSet{outage}, 100*bound.getSilentShare(s, outage))
+		}
+		var countedWh float64
+		for index := range s.states {
+			t := s.states[index].start
+			if shareWh := bound.getCountedShare(s, t); shareWh != countedWh {
+				changes = append(changes, step{t, a.run.Settings.SplitFleetPercent * (countedWh - shareWh)})
+				countedWh = shareWh
+			}
+		}
+	}
+	return changes
 }

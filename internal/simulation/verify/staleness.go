@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"cmp"
+	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -14,16 +16,50 @@ const stalenessResolution = time.Millisecond
 // reading's age at that instant is a lower bound.
 func (a *analysis) checkStaleness() {
 	a.calendarStart = a.findCalendarStart()
+	groups := a.groupSitesByFaults()
 	for _, r := range a.requests {
-		if r.Read != nil && r.Outcome == history.Answered {
-			for _, shown := range r.Read.Shown {
-				a.checkShownReading(r, shown)
-			}
+		if r.Read == nil || r.Outcome != history.Answered {
+			continue
+		}
+		getLog := sync.OnceValue(func() *readingLog { return a.sitesByID[r.Read.Site].readings.unpack() })
+		for _, shown := range r.Read.Shown {
+			a.checkShownReading(r, shown, groups, getLog)
 		}
 	}
 }
 
-func (a *analysis) checkShownReading(r request, shown history.ShownReading) {
+// faultGroup is a number of sites that have the same faults as example.
+type faultGroup struct {
+	example   *site
+	siteCount int
+}
+
+func (a *analysis) groupSitesByFaults() (groups []faultGroup) {
+	// Each distinct list of faults has an ID, which follows from that of its prefix and from its last fault.
+	type faultList struct {
+		prefixID int
+		last     *history.Fault
+	}
+	listIDs, groupIndexes := map[faultList]int{}, map[int]int{}
+	for _, s := range a.sites {
+		listID := 0
+		for _, fault := range s.faults {
+			list := faultList{listID, fault}
+			listID = cmp.Or(listIDs[list], len(listIDs)+1)
+			listIDs[list] = listID
+		}
+		if _, exists := groupIndexes[listID]; !exists {
+			groupIndexes[listID], groups = len(groups), append(groups, faultGroup{example: s})
+		}
+		groups[groupIndexes[listID]].siteCount++
+	}
+	return groups
+}
+
+// checkShownReading calls getLog for the readings of the site that r reads.
+func (a *analysis) checkShownReading(
+	r request, shown history.ShownReading, groups []faultGroup, getLog func() *readingLog,
+) {
 	if a.countCheck(Staleness, shown.UnixMilli <= 0 || shown.Staleness < 0) {
 		a.addViolation(Staleness, r.repliedAt, "a %s read (site %q) showed timestamp %d ms and staleness %s", r.Read.Kind, r.Read.Site, shown.UnixMilli, shown.Staleness)
 		return
@@ -31,13 +67,13 @@ func (a *analysis) checkShownReading(r request, shown history.ShownReading) {
 	sampled := interval{r.SentAt.Add(-shown.Staleness), r.repliedAt}
 	if r.Read.Kind == history.ReadFleet {
 		a.checkTimestamp(r, shown, nil, sampled)
-		a.checkShownAggregate(r, shown)
+		a.checkShownAggregate(r, shown, groups)
 		return
 	}
 	s := a.sitesByID[r.Read.Site]
 	sampledBefore := s.getNewestVisibleTime(r.repliedAt)
 	if shown.Sequence != 0 {
-		produced := s.findReading(shown.BootID, shown.Sequence)
+		produced := getLog().findReading(shown.BootID, shown.Sequence)
 		if produced == nil {
 			a.addViolation(Staleness, r.repliedAt, "site %s: a read showed reading %d of boot %d, which was never produced", s.id, shown.Sequence, shown.BootID)
 			return
@@ -53,11 +89,11 @@ func (a *analysis) checkShownReading(r request, shown history.ShownReading) {
 
 // checkShownAggregate requires that as many sites as an aggregate counts can have had a status within its staleness.
 // The reply does not name them, so the check assumes the newest ones.
-func (a *analysis) checkShownAggregate(r request, shown history.ShownReading) {
+func (a *analysis) checkShownAggregate(r request, shown history.ShownReading, groups []faultGroup) {
 	freshCount := 0
-	for _, s := range a.sites {
-		if r.SentAt.Sub(s.getNewestVisibleTime(r.repliedAt)) <= shown.Staleness+stalenessResolution {
-			freshCount++
+	for _, group := range groups {
+		if r.SentAt.Sub(group.example.getNewestVisibleTime(r.repliedAt)) <= shown.Staleness+stalenessResolution {
+			freshCount += group.siteCount
 		}
 	}
 	if freshCount < shown.ReportingCount {

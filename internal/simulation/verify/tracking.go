@@ -7,6 +7,7 @@ import (
 
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/parallel"
 	"zephra.example/zephra/internal/simulation/tracking"
 )
 
@@ -91,11 +92,14 @@ func (a *analysis) buildFleet() *tracking.Fleet {
 		OnsetError:     schedulingSlack + a.run.RoundTrip/2 + 2*time.Duration(a.getFaultMargin()),
 		HasPlans:       a.run.HasPlans,
 		LacksQuorum:    func(t units.Instant) bool { return a.quorumLosses.overlaps(interval{t, t}) },
-		GetSpareEnergy: a.computeSpareEnergy,
+		GetSpareEnergy: a.computeSpareEnergy, PrepareSpareEnergy: a.freeCharges.PrepareSums,
 	}
-	for _, s := range a.sites {
-		fleet.Sites = append(fleet.Sites, tracking.Site{Region: s.Region, GetState: a.newCapability(s).getState})
-	}
+	fleet.Sites = slices.Concat(parallel.MapParts(a.sites, func(part []*site) (sites []tracking.Site) {
+		for _, s := range part {
+			sites = append(sites, tracking.Site{Region: s.Region, GetState: a.newCapability(s).getState})
+		}
+		return sites
+	})...)
 	for _, event := range a.events {
 		if slices.Contains(claimActions, event.Action) {
 			continue
@@ -165,26 +169,38 @@ func (r request) getExpiry(order *history.Order) interval {
 // buildScope sums the true power of the batteries in region, or of all if region is empty.
 func (a *analysis) buildScope(region string) *tracking.Scope {
 	scope := &tracking.Scope{Region: region}
-	var changes []step
 	for _, s := range a.sites {
-		if !s.isInScope(region) {
-			continue
+		if s.isInScope(region) {
+			scope.RatedPower += s.RatedPower
 		}
-		scope.RatedPower += s.RatedPower
-		var power units.Watts
-		leftAt := s.getDepartureTime()
-		for index := range s.battery {
-			if part := &s.battery[index]; part.getGridPower() != power && part.start < leftAt {
-				changes = append(changes, step{part.start, float64(part.getGridPower() - power)})
-				power = part.getGridPower()
+	}
+	sums := accumulateSteps(slices.Concat(parallel.MapParts(a.sites, func(part []*site) (changes []step) {
+		for _, s := range part {
+			if s.isInScope(region) {
+				changes = s.appendPowerChanges(changes)
 			}
 		}
-		if power != 0 {
-			changes = append(changes, step{leftAt, float64(-power)})
-		}
-	}
-	for _, sum := range accumulateSteps(changes) {
-		scope.Power = append(scope.Power, tracking.Step{Time: sum.time, Power: units.Watts(sum.value)})
+		return changes
+	})...))
+	scope.Power = make([]tracking.Step, len(sums))
+	for index, sum := range sums {
+		scope.Power[index] = tracking.Step{Time: sum.time, Power: units.Watts(sum.value)}
 	}
 	return scope
+}
+
+// appendPowerChanges appends each change of the power that the site gives the fleet.
+func (s *site) appendPowerChanges(changes []step) []step {
+	var power units.Watts
+	leftAt := s.getDepartureTime()
+	for index := range s.battery {
+		if part := &s.battery[index]; part.getGridPower() != power && part.start < leftAt {
+			changes = append(changes, step{part.start, float64(part.getGridPower() - power)})
+			power = part.getGridPower()
+		}
+	}
+	if power != 0 {
+		changes = append(changes, step{leftAt, float64(-power)})
+	}
+	return changes
 }

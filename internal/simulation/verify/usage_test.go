@@ -10,13 +10,15 @@ import (
 )
 
 func TestUsageSumsNodesWithinTheWindow(t *testing.T) {
-	a := &analysis{run: &history.Run{Start: getInstant(0), End: getInstant(4), ReplicaCount: 1}, sites: make([]*site, 1000)}
+	run := &history.Run{Start: getInstant(0), End: getInstant(4), ReplicaCount: 1}
+	a := &analysis{run: run, sites: make([]*site, 1000)}
 	var records []history.Record
 	for second := range 6 {
 		for nodeID := 1; nodeID <= 2; nodeID++ {
 			records = append(records, history.Record{Time: getInstant(float64(second + 1)), Usage: &history.Usage{
 				NodeID: nodeID, Since: getInstant(float64(second)), CPUTime: 25 * time.Millisecond,
-				RSSBytes: 1e6, MaxRSSBytes: uint64(second+1) * 1_024_000, ReceivedBytes: uint64(nodeID) * 3e6, PacketCount: 1500,
+				RSSBytes: 1e6, MaxRSSBytes: uint64(second+1) * 1_024_000,
+				ReceivedBytes: uint64(nodeID) * 3e6, PacketCount: 1500,
 			}})
 		}
 	}

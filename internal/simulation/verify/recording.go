@@ -1,0 +1,103 @@
+package verify
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"zephra.example/zephra/internal/simulation/history"
+)
+
+// recordSources is a set of the two writers whose records form a sequence in one file.
+type recordSources uint8
+
+const (
+	batterySource recordSources = 1 << iota
+	controllerSource
+)
+
+func getRecordSource(record *history.Record) recordSources {
+	switch {
+	case record.Battery != nil:
+		return batterySource
+	case record.Boot != nil || record.Apply != nil || record.Fallback != nil || record.Reading != nil ||
+		record.Confirmed != nil:
+		return controllerSource
+	}
+	return 0
+}
+
+// recording holds what a site needs only until its battery's and its controller's last records have arrived.
+type recording struct {
+	readingLog
+	// meters holds the registers at the start of each segment of site.battery.
+	meters []meters
+	// endedSources have had their file read to the end.
+	endedSources recordSources
+}
+
+func newSite(id string) *site {
+	// buildIndexes completes the first state.
+	return &site{id: id, clock: &machineClock{}, states: make([]state, 1), recording: &recording{}}
+}
+
+// appendRecord adds a record whose times are on the reference clock. clock is that of its file, or nil.
+func (s *site) appendRecord(record *history.Record, clock *machineClock) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var err error
+	switch t := record.Time; {
+	case record.Member != nil:
+		s.Member = record.Member
+	case record.Stored != nil:
+		s.stored = append(s.stored, packStoredReadings(record.Stored.Readings))
+		if record.Stored.Totals != nil {
+			s.totals, s.totalsReadAt = record.Stored.Totals, t
+		}
+	case record.StoredRun != nil:
+		var readings []history.Reading
+		readings, err = record.StoredRun.ListReadings()
+		s.stored = append(s.stored, packStoredReadings(readings))
+	case s.recording == nil && getRecordSource(record) != 0:
+		err = fmt.Errorf("the record at t=%d is in a second file of its battery or controller, expected one", t)
+	case record.Battery != nil:
+		s.clock = cmp.Or(clock, s.clock)
+		err = s.appendBatteryRecord(t, record.Battery)
+	case record.Boot != nil:
+		s.bootID = record.Boot.BootID
+		s.states = append(s.states, state{start: t, mode: modeHold})
+	case record.Apply != nil:
+		next := newLeasedState(t, record.Apply)
+		if anchor := s.recording.findReading(s.bootID, record.Apply.AnchorSequence); anchor != nil {
+			next.anchoredAt = anchor.producedAt
+		}
+		s.states = append(s.states, next)
+	case record.Fallback != nil:
+		s.states = append(s.states, state{start: t, mode: modeFallback})
+	case record.Reading != nil:
+		s.recording.addReading(reading{Reading: *record.Reading, producedAt: t})
+	case record.Confirmed != nil:
+		err = s.recording.confirmReadings(t, record.Confirmed)
+	default:
+		err = fmt.Errorf("the record at t=%d has no known type", t)
+	}
+	s.err = cmp.Or(s.err, err)
+}
+
+// endSources states that sources have no further record. Once neither has, it reduces the site to what the checks need.
+func (s *site) endSources(sources recordSources) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.recording == nil {
+		return
+	}
+	s.recording.endedSources |= sources
+	if s.recording.endedSources != batterySource|controllerSource {
+		return
+	}
+	if len(s.battery) > 0 {
+		s.registerErrorWh = s.computeRegisterError()
+	}
+	s.readings, s.loads = packReadings(s.recording.readings), s.recording.listLoads()
+	s.battery, s.states, s.recording = slices.Clone(s.battery), slices.Clone(s.states), nil
+}
