@@ -100,7 +100,7 @@ func (c *Client) ReconcileCalls(ctx context.Context) error {
 	for _, call := range state.calls.ListOpen() {
 		index := slices.IndexFunc(missing, func(current span) bool { return current.matchesCall(&call, state.now) })
 		// A call runs past its duration to complete its energy.
-		isCompleting := call.Start.Add(call.Duration) <= state.now
+		isCompleting := call.GetDueEnd() <= state.now
 		if index >= 0 {
 			missing = slices.Delete(missing, index, index+1)
 		} else if call.Actor == actor && !isCompleting {
@@ -176,7 +176,7 @@ func (s *snapshot) findSpanProblem(current span, refusals map[string]callRefusal
 		if call.Reference == reference && wasEnded && s.isFinished[reference] {
 			return fmt.Errorf("an operator ended its call %d", call.ID)
 		}
-		overlaps := call.Start < current.end && current.start < call.Start.Add(call.Duration)
+		overlaps := call.Start < current.end && current.start < call.GetDueEnd()
 		if call.Actor != actor && call.IsOpen() && overlaps {
 			return fmt.Errorf("it adds to the operator's call %d; end that call if it is for this event", call.ID)
 		}
