@@ -126,6 +126,7 @@ func (c *Checker) Check() (*Report, error) {
 	a.checkCalls(fleet)
 	a.measureLatencies(fleet)
 	a.checkTracking(fleet)
+	a.checkChosenCharging(fleet)
 	a.measureReconnects()
 	a.measureUsage(c.usages)
 	a.checkCoverage()

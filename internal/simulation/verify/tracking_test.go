@@ -103,6 +103,18 @@ func TestTrackingWithAReceiptInTransit(t *testing.T) {
 	})
 }
 
+// scriptRaisedCommitment runs each region at regionPower, under an order and a commitment above all free charge.
+func scriptRaisedCommitment(regionPower units.Watts) func(*scriptedFleet, *scriptedSite) {
+	return scriptHeldOrder(func(f *scriptedFleet) {
+		f.sendRequest(history.Saved, history.Request{Commitment: new(42_000 * kWh)})
+		f.setShares(f.sites, 700*kWh)
+		f.holdPower(12, regionPower, 2*regionPower)
+		f.sendRequest(history.Saved, history.Request{Commitment: new(f.run.Commitment)})
+		deliverPower(f.sites, 0)
+		f.setShares(f.sites, initialShare)
+	})
+}
+
 func TestTrackingAtFloors(t *testing.T) {
 	runCases(t, []historyCase{
 		{"charging for a share that the center raised", "tracking: imported", scriptHeldOrder(func(f *scriptedFleet) {
@@ -115,14 +127,8 @@ func TestTrackingAtFloors(t *testing.T) {
 			f.holdPower(12, 0, 0)
 			f.setShares(f.sites, initialShare)
 		})},
-		{"charging for a commitment above all free charge", "", scriptHeldOrder(func(f *scriptedFleet) {
-			f.sendRequest(history.Saved, history.Request{Commitment: new(42_000 * kWh)})
-			f.setShares(f.sites, 700*kWh)
-			f.holdPower(12, -5*megawatt, -10*megawatt)
-			f.sendRequest(history.Saved, history.Request{Commitment: new(f.run.Commitment)})
-			deliverPower(f.sites, 0)
-			f.setShares(f.sites, initialShare)
-		})},
+		{"idling for a commitment above all free charge", "", scriptRaisedCommitment(0)},
+		{"charging for that commitment", "tracking: charged for a pending", scriptRaisedCommitment(-5 * megawatt)},
 		{"charging for clients' floors", "", func(f *scriptedFleet, _ *scriptedSite) {
 			for _, s := range f.getNorth() {
 				s.requestReserve(history.Saved, 800*kWh)
