@@ -75,18 +75,21 @@ func (l *limits) add(other limits) {
 
 // ComputeFeasiblePower returns the power nearest to target that the leased batteries of scope can deliver at t.
 func (f *Fleet) ComputeFeasiblePower(scope *Scope, t units.Instant, target units.Watts) units.Watts {
-	return f.computeLimits(scope, t, targetAge{}).feasible.clamp(target)
+	return f.computeLimits(scope, t, targetAge{knownUntil: t}).feasible.clamp(target)
 }
 
 // targetAge holds the newest times at which the targets changed.
 type targetAge struct {
 	// requestedAt is the reply to the newest request, and scheduledAt the newest change that may be in a timetable.
 	requestedAt, scheduledAt units.Instant
+	// knownUntil is the time of the newest reply of which the sites surely know.
+	knownUntil units.Instant
 }
 
 // findTargetAge returns the age at t of the targets that concern the sites of scope, without the requests sent later
 // than knownUntil. A change in one region can move the setpoints of all while the fleet has a target.
-func (f *Fleet) findTargetAge(scope *Scope, t, knownUntil units.Instant) (age targetAge) {
+func (f *Fleet) findTargetAge(scope *Scope, t, knownUntil units.Instant) targetAge {
+	age := targetAge{knownUntil: knownUntil}
 	hasFleetTarget := f.Scopes[fleetIndex].FindTarget(t).Kind == Active
 	for index := range f.claims {
 		claim := &f.claims[index]
@@ -127,7 +130,7 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (tot
 		if region == scope || !scope.includes(region.Region) {
 			continue
 		}
-		possible := f.listPossibleTargets(region, t, t)
+		possible := f.listPossibleTargets(region, t, age.knownUntil)
 		if len(possible.powers) == 0 {
 			continue
 		}

@@ -117,7 +117,7 @@ func (c *capability) getState(t units.Instant) tracking.SiteState {
 		FreeCapacityWh: capacity - charge, DeadbandWh: deadbandFraction * capacity, Horizon: commandHorizon,
 	}
 	result.Base = units.WattHours(current.getBase())
-	result.MustCharge = battery.HeadroomWh < 0 && part.power < 0
+	result.MustCharge = battery.HeadroomWh < 0 && part.power < 0 && !c.isRaisedEarly(t)
 	result.Range = battery.ComputeRange()
 	result.DeliverableWh, result.FreeCapacityWh = c.efficiency*battery.HeadroomWh, battery.FreeCapacityWh
 	if current.HasImportLimit && result.SilentSince != 0 { // In contact, an order outranks a demand limit (D1).

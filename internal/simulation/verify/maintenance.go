@@ -90,6 +90,23 @@ func (s *site) allowsClientReserve(saved []access, current *state) bool {
 	return lowest <= current.ClientReserve && current.ClientReserve <= target
 }
 
+// isRaisedEarly reports whether only raises keep the site's reserve above its charge at t, and half of its power could
+// still meet each of them. The center then chose to charge (D1).
+func (s *site) isRaisedEarly(t units.Instant) bool {
+	if len(s.raises) == 0 {
+		return false
+	}
+	_, regular := s.clientReserve.getRange(interval{t, t}.extendBack(leaseDuration), nil)
+	current, chargeWh := *s.findState(t), s.getCharge(t)
+	isRaised := current.ClientReserve > regular
+	current.ClientReserve = regular
+	isDue := func(r request) bool {
+		hours := (float64(s.getRaiseTarget(r)) + float64(current.Share) - chargeWh) / (float64(s.RatedPower) / 2)
+		return r.SentAt <= t && r.Raise.ReadyBy.Sub(t.Add(maintenanceTimeout)).Hours() < max(hours, 0)
+	}
+	return isRaised && chargeWh > current.getTotalFloor()+s.getRestBand() && !slices.ContainsFunc(s.raises, isDue)
+}
+
 // checkMaintenance checks that drains and raises take effect in time, and that raises end.
 func (a *analysis) checkMaintenance() {
 	splits := a.possibleSplits

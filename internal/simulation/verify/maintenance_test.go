@@ -2,6 +2,7 @@ package verify
 
 import (
 	"testing"
+	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
@@ -28,9 +29,27 @@ func TestMaintenance(t *testing.T) {
 			f.advanceTo(62)
 		}
 	}
+	// Every site charges for a raise to 900 kWh against an order. That takes over an hour at rated power.
+	chargeForRaise := func(readyIn time.Duration) func(*scriptedFleet, *scriptedSite) {
+		return scriptHeldOrder(func(f *scriptedFleet) {
+			raise := history.Raise{Percent: 90, ReadyBy: f.now.Add(readyIn), Until: f.now.Add(2 * readyIn)}
+			for _, s := range f.sites {
+				raise.Sites, s.envelope.ClientReserve = append(raise.Sites, s.id), 660*kWh
+			}
+			f.sendRequest(history.Saved, history.Request{Raise: &raise})
+			f.setShares(f.sites, initialShare)
+			f.holdPower(12, -5*megawatt, -10*megawatt)
+			for _, s := range f.sites {
+				s.envelope.ClientReserve = initialReserve
+			}
+			deliverPower(f.sites, 0)
+		})
+	}
 	runCases(t, []historyCase{
 		{"drained in time", "", drainAt(40)},
 		{"drained late", "maintenance: still has a share", drainAt(44)},
+		{"charging for a raise that is due", "", chargeForRaise(time.Hour)},
+		{"charging for a raise long before", "tracking: imported", chargeForRaise(18 * time.Hour)},
 		{"raised", "", raiseUntil(400*kWh, 26)},
 		{"raised too little", "maintenance: expected 399999 Wh", raiseUntil(390*kWh, 26)},
 		{"raised too far", "P3: are not the floors saved", raiseUntil(410*kWh, 26)},

@@ -183,7 +183,7 @@ func (u *requestAudit) isRefusalJustified(r request) bool {
 	switch {
 	case r.Schedule != nil && !u.isSurelyDeliverable(r):
 		return true
-	case (r.Call != nil || r.Schedule != nil) && u.mayHaveCall(r.getInterval()):
+	case r.Schedule != nil && u.mayHaveCall(r.getInterval()):
 		return true
 	case r.Raise != nil || r.Service != nil && !r.Service.IsInService:
 		if u.getRequirement(float64(commitment)) > u.shareCapacityWh || r.Service != nil && lacksContact {
