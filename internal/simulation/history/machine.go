@@ -46,8 +46,8 @@ type Usage struct {
 	// NodeID is the node's index plus 1. RSSBytes is its resident memory at Record.Time.
 	NodeID   int    `json:"node,omitempty"`
 	RSSBytes uint64 `json:"rss_bytes,omitempty"`
-	// ReceivedBytes and PacketCount, which covers both directions, crossed the network interfaces of the node's machine
-	// between Since and Record.Time. They exclude loopback, and are zero in a run on one machine.
+	// ReceivedBytes and PacketCount, which covers both directions, crossed the network interface of the node's machine
+	// between Since and Record.Time. They are zero in a run on one machine.
 	ReceivedBytes uint64 `json:"received_bytes,omitempty"`
 	PacketCount   uint64 `json:"packet_count,omitempty"`
 }

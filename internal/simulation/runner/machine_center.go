@@ -26,6 +26,10 @@ func (m *Machine) RunCenter(ctx context.Context, nodeIndex int, dataDirectory st
 			return fmt.Errorf("initialize the data directory (--restart keeps it): %w", err)
 		}
 	}
+	readTraffic, err := newTrafficReader(m.Collector.Address)
+	if err != nil {
+		return fmt.Errorf("find the network interface of node %d: %w", nodeIndex, err)
+	}
 	// Each start has its own files, so a replacement machine does not overwrite the upload of its predecessor.
 	name := fmt.Sprintf("center_%d_%08x", nodeIndex, rand.Uint32())
 	return m.supervisePart(ctx, name, scenario.Machine{}, func(ctx context.Context, target *deployment.Deployment, recorder history.Recorder) error {
@@ -39,7 +43,7 @@ func (m *Machine) RunCenter(ctx context.Context, nodeIndex int, dataDirectory st
 		if !isRestart && nodeIndex < m.plan.Replicas {
 			group.Go(func() error { return m.runLeaderEvents(ctx, target, nodeIndex, recorder) })
 		}
-		recordUsage(ctx, node, nodeIndex, readMachineTraffic, recorder)
+		recordUsage(ctx, node, nodeIndex, readTraffic, recorder)
 		return group.Wait()
 	})
 }

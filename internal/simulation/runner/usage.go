@@ -2,6 +2,10 @@ package runner
 
 import (
 	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -12,19 +16,48 @@ import (
 	"zephra.example/zephra/internal/simulation/load"
 )
 
-// traffic holds cumulative counters of network interfaces.
+// traffic holds cumulative counters of a network interface.
 type traffic struct{ receivedBytes, packetCount uint64 }
 
-// readMachineTraffic sums this machine's interfaces other than loopback. Linux keeps no such counters for a process.
-func readMachineTraffic() (traffic, error) {
+// newTrafficReader returns a reader of the interface through which this machine reaches peerAddress. Linux keeps no
+// such counters for a process, and a sum of all interfaces would count a tunnel's packets twice.
+func newTrafficReader(peerAddress string) (func() (traffic, error), error) {
+	device, err := findInterface(peerAddress)
+	if err != nil || device.Flags&net.FlagLoopback != 0 {
+		return readNoTraffic, err
+	}
+	return func() (traffic, error) { return readInterfaceTraffic(device.Name) }, nil
+}
+
+func findInterface(peerAddress string) (net.Interface, error) {
+	socket, err := net.Dial("udp", peerAddress) // This selects a route, and sends nothing.
+	if err != nil {
+		return net.Interface{}, err
+	}
+	defer socket.Close()
+	source, _, _ := net.SplitHostPort(socket.LocalAddr().String())
+	devices, err := net.Interfaces()
+	if err != nil {
+		return net.Interface{}, err
+	}
+	hasSource := func(address net.Addr) bool { return strings.HasPrefix(address.String(), source+"/") }
+	for _, device := range devices {
+		addresses, err := device.Addrs()
+		if err != nil || slices.ContainsFunc(addresses, hasSource) {
+			return device, err
+		}
+	}
+	return net.Interface{}, fmt.Errorf("no network interface has the address %s, which reaches %s", source, peerAddress)
+}
+
+func readInterfaceTraffic(name string) (traffic, error) {
 	self, err := procfs.Self()
 	if err != nil {
 		return traffic{}, err
 	}
 	devices, err := self.NetDev()
-	delete(devices, "lo")
-	total := devices.Total()
-	return traffic{total.RxBytes, total.RxPackets + total.TxPackets}, err
+	counters := devices[name]
+	return traffic{counters.RxBytes, counters.RxPackets + counters.TxPackets}, err
 }
 
 // readNoTraffic serves a node that shares its machine, whose counters would include every other process.
