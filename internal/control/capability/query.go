@@ -122,11 +122,14 @@ func findBinding(claims position.Position, scope int, start fleet.UnixMilli, sid
 		case limit == LimitSoldPower || limit == LimitSoldEnergy:
 			return claim.Kind == position.KindCall || claim.Kind.HasPower() && side.getSign()*float64(claim.Power) > 0
 		case limit == LimitEnergy:
-			return claim.Kind == position.KindCommitment && claim.Energy > 0
+			return side == discharge && claim.Kind == position.KindCommitment && claim.Energy > 0
 		default:
 			return limit == LimitRaise && claim.Kind == position.KindRaise
 		}
 	})
+	if index < 0 && limit == LimitEnergy {
+		return findBinding(claims, scope, start, side, LimitSoldEnergy)
+	}
 	if index < 0 {
 		return nil
 	}
