@@ -16,6 +16,8 @@ const (
 	classesPerOctave = 4
 	// classOffset puts all ratios near zero into one class.
 	classOffset = 0.05
+	// limitBlockSize is the number of outlook slots that one pass over the sites sums. Each site costs a cache miss.
+	limitBlockSize = 8
 )
 
 // Supply is what the batteries can give, as a few hundred cohorts of similar sites. The time of a computation depends
@@ -27,10 +29,10 @@ type Supply struct {
 	cohorts []cohort
 	// cohortIndexes is indexed like Sites.
 	cohortIndexes []int32
-	// limits holds the limits of the cohorts by variant and outlook slot. Each is summed when it is first needed.
-	limits [variantCount][OutlookSlotCount]struct {
+	// limits holds the limits of the cohorts by variant and outlook slot. A block is summed when it is first needed.
+	limits [variantCount][OutlookSlotCount / limitBlockSize]struct {
 		once  sync.Once
-		value []limits
+		slots [limitBlockSize][]limits
 	}
 }
 
@@ -151,17 +153,21 @@ func (c *cohort) addSite(site *Site) {
 
 // listLimits returns the limits of each cohort in a quarter hour. The caller must not modify them.
 func (s *Supply) listLimits(outlookSlot int, variant assumptions) []limits {
-	cached := &s.limits[variant.index][outlookSlot]
-	cached.once.Do(func() {
-		cached.value = make([]limits, len(s.cohorts))
+	block, first := &s.limits[variant.index][outlookSlot/limitBlockSize], outlookSlot-outlookSlot%limitBlockSize
+	block.once.Do(func() {
+		for offset := range block.slots {
+			block.slots[offset] = make([]limits, len(s.cohorts))
+		}
 		for index, cohortIndex := range s.cohortIndexes {
-			bounds, sum := s.Sites[index].getLimits(outlookSlot, variant), &cached.value[cohortIndex]
-			sum.minPower += bounds.minPower
-			sum.maxPower += bounds.maxPower
-			sum.peakEnergy += bounds.peakEnergy
+			for offset, sums := range &block.slots {
+				bounds, sum := s.Sites[index].getLimits(first+offset, variant), &sums[cohortIndex]
+				sum.minPower += bounds.minPower
+				sum.maxPower += bounds.maxPower
+				sum.peakEnergy += bounds.peakEnergy
+			}
 		}
 	})
-	return cached.value
+	return block.slots[outlookSlot-first]
 }
 
 // findSite returns the site with the given Index and the index of its cohort. The site is nil if there is none.

@@ -14,7 +14,7 @@ import (
 	"zephra.example/zephra/internal/simulation/scenario"
 )
 
-// tradingDesk trades on a running fleet of 18 sites in three regions.
+// tradingDesk trades on a running fleet of 4.8 MW in three regions.
 type tradingDesk struct {
 	t     *testing.T
 	api   *client.Client
@@ -23,7 +23,7 @@ type tradingDesk struct {
 
 func startTradingDesk(t *testing.T) *tradingDesk {
 	source, err := scenario.Parse([]byte(`{duration: 5m, replicas: 3, commitment_mwh: 2,
-  fleet: {regions: {north: 6, south: 6, east: 6}, sites_per_process: 6, initial_soc_percent: [70, 75]}}`))
+  fleet: {regions: {north: 8, south: 8, east: 8}, sites_per_process: 8, initial_soc_percent: [70, 75]}}`))
 	require.NoError(t, err)
 	options := deployment.Options{Executable: buildPrograms(t), Directory: t.ArtifactDir()}
 	target, err := deployment.Prepare(scenario.NewSetup(source), options)
@@ -116,7 +116,7 @@ func TestSoldEnergyYieldsOnlyToHigherClaims(t *testing.T) {
 	now := d.getStatus().Time
 	before := d.getCapability("", now, 10*time.Minute)
 	d.requireSaved(d.api.StartReserveRaise(ctx, client.ReserveRaiseRequest{RaiseTerms: client.RaiseTerms{
-		Region: "north", Percent: 80, ReadyBy: now.Add(18 * time.Hour), Until: now.Add(20 * time.Hour),
+		Region: "north", ReservePercent: 80, ReadyBy: now.Add(18 * time.Hour), Until: now.Add(20 * time.Hour),
 	}}))
 	require.InEpsilon(t, int64(before), int64(d.getCapability("", now, 10*time.Minute)), 0.01)
 
@@ -132,7 +132,7 @@ func TestSoldEnergyYieldsOnlyToHigherClaims(t *testing.T) {
 	d.waitForPower(order.Power)
 
 	var reserves []client.ClientReserve
-	for _, site := range d.sites[:6] {
+	for _, site := range d.sites[:8] {
 		reserves = append(reserves, client.ClientReserve{SiteID: site.ID, Reserve: site.Capacity / 2})
 	}
 	require.Contains(t, fmt.Sprint(d.requireSaved(d.api.SetClientReserves(ctx, reserves)).Warnings), "schedule 1 ")
