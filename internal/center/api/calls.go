@@ -178,11 +178,3 @@ func describeOverdueRefill(view *round.View) string {
 		refill.Due.KWh(), refill.Deadline.Format(time.RFC3339))
 }
 
-// describeSuspension returns "" unless a standby call keeps the fleet from following an active order.
-func describeSuspension(calls fleet.CallLog, order *fleet.Order) string {
-	call := calls.GetActive()
-	if call == nil || order.State != fleet.OrderActive || !call.Suspends(order.Power) {
-		return ""
-	}
-	return fmt.Sprintf("the order is suspended, because standby call %d takes precedence", call.ID)
-}

@@ -81,8 +81,7 @@ func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
 
 func (f *fleetSummary) convertDelivery(order *fleet.Order) *client.Delivery {
 	scope := *f.getOwnSummary(order.Scope)
-	if call := position.FindDisplacer(f.claims, new(order.GetClaim())); call != nil {
-		reason := fmt.Sprintf("the order is suspended, because standby call %d takes precedence", call.ID)
+	if reason := describeSuspension(f.claims, order); reason != "" {
 		return &client.Delivery{Coverage: scope.Coverage, Reasons: []string{reason}, IsMissed: true}
 	}
 	target := dispatch.FindTarget(f.targets, order.Scope).Power

@@ -61,6 +61,15 @@ func listActiveClaims(view *round.View) []client.Claim {
 		func(claim position.Claim) client.Claim { return convertClaim(claim, view.State.Regions) })
 }
 
+// describeSuspension names the element of active that displaces an active order. It returns "" if none does.
+func describeSuspension(active []position.Claim, order *fleet.Order) string {
+	call := position.FindDisplacer(active, new(order.GetClaim()))
+	if call == nil || order.State != fleet.OrderActive {
+		return ""
+	}
+	return fmt.Sprintf("the order is suspended, because standby call %d takes precedence", call.ID)
+}
+
 func convertDisplacement(displacement position.Displacement) client.Displacement {
 	return client.Displacement{
 		Kind: displacement.Displacer.Kind.String(), ID: displacement.Displacer.ID,

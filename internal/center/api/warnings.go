@@ -26,7 +26,8 @@ func listWarnings(view *round.View, result *fleet.Result) []string {
 	if order.State == fleet.OrderActive && !hasReachableSite(view, order.Scope) {
 		warnings = append(warnings, "no site in the order's scope is in contact")
 	}
-	return appendText(warnings, describeSuspension(view.State.Calls, order))
+	active := view.State.ListActiveClaims(fleet.UnixMilli(view.Time.UnixMilli()))
+	return appendText(warnings, describeSuspension(active, order))
 }
 
 // appendText appends text unless it is empty.

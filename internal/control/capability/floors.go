@@ -40,7 +40,8 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) li
 	}
 	// A share that is pending or awaits its refill keeps a site from discharging, but does not make it charge (D1).
 	bounds.forcedEnergy = bounds.minEnergy - float64(c.pending)
-	if current.followsCall {
+	// Before a firm sale it does, so that the other sites' free charge is not sold while the refill lacks it.
+	if current.followsCall && (!current.needsRefill || variant == exact) {
 		bounds.forcedEnergy = bounds.minEnergy - float64(c.Share)
 		bounds.minEnergy -= min(c.releaseFraction*current.releasedEnergy*variant.targetFactor, float64(c.Share))
 	}

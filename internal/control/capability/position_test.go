@@ -42,7 +42,7 @@ func TestAnnouncedCallClaimsItsPowerAndItsRefill(t *testing.T) {
 	f.Position = f.Position.Add(position.Claim{
 		Kind: position.KindCall, ID: 7, Scope: dispatch.FleetRegion, Start: getHour(1), End: getHour(2),
 		Power: 60_000, Energy: 60_000,
-	})
+	}, position.Claim{Kind: position.KindCommitment, Scope: dispatch.FleetRegion, End: position.NoEnd, Energy: 72_000})
 	require.Nil(t, f.AdmitSchedule(newRequest(0, 1, 43)).Refusal, "the call spends the commitment, not free energy")
 	require.Nil(t, f.AdmitSchedule(newRequest(1, 1, 36)).Refusal)
 	require.Contains(t, f.AdmitSchedule(newRequest(1, 1, 38)).Refusal.Reason, "beside standby call 7")

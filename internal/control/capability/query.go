@@ -226,7 +226,7 @@ func (o *offerSum) addCohort(site *cohort, side direction, slots []slot, steps [
 		applyLimit(LimitRaise, site.computePower(start-raised, hours))
 		applyLimit(LimitSoldPower, meter-step.power)
 		applyLimit(LimitSoldEnergy, site.computePower(start-soldDrain-required, hours))
-		if side == charge && current.releasedEnergy > 0 {
+		if side == charge && current.hasClaim(position.KindCall) {
 			applyLimit(LimitSoldPower, 0) // The call would displace the sale.
 		}
 	}

@@ -29,6 +29,8 @@ type slot struct {
 	// true from the start of the first call on.
 	releasedEnergy float64
 	followsCall    bool
+	// needsRefill is true for a discharge after a call, whose refill takes the free charge of every site first.
+	needsRefill bool
 }
 
 // listBoundaries returns the starts and ends of the claims of positions, the extra times, and the quarter hours between
@@ -66,13 +68,19 @@ func buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
 			outlookSlot: FindOutlookSlot(interval.Start), claims: interval.Claims,
 		}
 		current.setTargets(position.ComputeTargets(interval.Claims), claims.RegionCount)
+		var commitment float64
 		for _, claim := range interval.Claims {
+			if claim.Kind == position.KindCommitment {
+				commitment = float64(claim.Energy)
+			}
 			if claim.Kind == position.KindCall {
 				progress := float64(current.end-claim.Start) / float64(claim.End-claim.Start)
 				current.releasedEnergy, followsCall = current.releasedEnergy+progress*float64(claim.Energy), true
 			}
 		}
-		current.followsCall = followsCall
+		current.releasedEnergy, current.followsCall = min(current.releasedEnergy, commitment), followsCall
+		current.needsRefill = followsCall && !current.hasClaim(position.KindCall) &&
+			slices.ContainsFunc(current.targets, func(target dispatch.Target) bool { return target.Power > 0 })
 	}
 	for index := len(slots) - 1; index > 0; index-- {
 		next := &slots[index]
@@ -92,6 +100,10 @@ func (s *slot) setTargets(targets []dispatch.Target, regionCount int) {
 			s.targetByRegion[target.Region] = index
 		}
 	}
+}
+
+func (s *slot) hasClaim(kind position.Kind) bool {
+	return slices.ContainsFunc(s.claims, func(claim position.Claim) bool { return claim.Kind == kind })
 }
 
 // isSolvedLike reports whether s and other, which start at the same time, give the same result from the same state.

@@ -5,10 +5,6 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// Suspends reports whether the active call suspends an order for power. The call outranks it (D1): charging would
-// take the call's energy, so only discharge is added to it, and only while the fleet has some to spare.
-func (c *Call) Suspends(power units.Watts) bool { return c.SuspendsOrders || power < 0 }
-
 // getServedPower returns the part of the fleet's power that serves the active calls, which have the first claim on it.
 func (l CallLog) getServedPower(regionPower []units.Watts) units.Watts {
 	return min(max(sumScopePower(dispatch.FleetRegion, regionPower), 0), l.GetActivePower())

@@ -187,7 +187,8 @@ func (l *leader) describeInterval(
 			state.wakeAt = min(state.wakeAt, view.Now.Add(stated.ChangesIn))
 		}
 	}
-	return l.withholdSoldEnergy(view, intervals[position])
+	l.withholdSoldEnergy(view, intervals[position])
+	return intervals[position].Targets
 }
 
 // clearForcedCharges gives a setpoint of zero to each responsive site that recharges to its floor against a discharge

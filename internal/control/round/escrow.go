@@ -2,6 +2,7 @@ package round
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -110,41 +111,57 @@ func (l *leader) applyAllowances(at fleet.UnixMilli) {
 	}
 }
 
-// withholdSoldEnergy keeps the optional power of an interval's targets from spending sold energy (D4), and returns the
-// targets to divide. It limits each site to its band. If the firm power alone needs more, it drops the optional power.
-func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) []dispatch.Target {
+// withholdSoldEnergy keeps the optional power of an interval's targets from spending sold energy, and the fleet's power
+// from spending a region's (D4). It limits each site to its band, and exceeds the bands only as firm power needs.
+func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 	state := &l.dispatch
-	hasOptionalPower := func(target dispatch.Target) bool { return target.Optional != 0 }
-	if len(state.unrestricted) == 0 || !slices.ContainsFunc(interval.Targets, hasOptionalPower) {
-		return interval.Targets
+	hasRegionalSale := slices.ContainsFunc(l.State.Schedules.Open, func(schedule fleet.Schedule) bool {
+		return schedule.Scope != dispatch.FleetRegion
+	})
+	competes := func(target dispatch.Target) bool { return target.Optional != 0 || target.OnTop != 0 && hasRegionalSale }
+	if len(state.unrestricted) == 0 || !slices.ContainsFunc(interval.Targets, competes) {
+		return
 	}
-	ranges, sums := l.listUnsoldRanges(view, interval.Start), make([]lease.PowerRange, len(l.State.Regions)+1)
-	for index, unsold := range ranges {
-		for _, scope := range []int{dispatch.FleetRegion, state.sites[index].Region} {
-			sums[scope+1].Min += unsold.Min
-			sums[scope+1].Max += unsold.Max
-		}
-	}
-	targets, isCovered := slices.Clone(interval.Targets), true
-	for index := range targets {
-		target := &targets[index]
+	ranges := l.listUnsoldRanges(view, interval.Start)
+	for _, target := range interval.Targets {
 		firm := target.Power - target.Optional
-		target.Power = lease.PowerRange{Min: min(firm, 0), Max: max(firm, 0)}.Clamp(target.Power)
-		isCovered = isCovered && (target.Power == 0 || sums[target.Region+1].Clamp(target.Power) == target.Power)
-	}
-	if !isCovered {
-		return targets
+		needed := lease.PowerRange{Min: min(firm, 0), Max: max(firm, 0)}.Clamp(target.Power)
+		widenRanges(state.sites, ranges, target.Region, needed)
 	}
 	for index, unsold := range ranges {
 		site := &state.sites[index]
 		if site.Offer != nil && unsold.Min > site.Available.Min {
-			site.Offer = &dispatch.Offer{
-				DischargeCost: site.Offer.DischargeCost, ChargeCost: site.Offer.ChargeCost, SpareMax: site.Offer.SpareMax,
-			}
+			offer := *site.Offer
+			offer.PeakHeadroom, offer.SustainedPeakHeadroom = 0, 0
+			site.Offer = &offer
 		}
 		site.Available = unsold
 	}
-	return interval.Targets
+}
+
+// widenRanges moves the ranges of the sites of scope toward their available ones, until their sum includes power.
+func widenRanges(sites []dispatch.Site, ranges []lease.PowerRange, scope int, power units.Watts) {
+	getLimit := func(limits *lease.PowerRange) *units.Watts {
+		if power < 0 {
+			return &limits.Min
+		}
+		return &limits.Max
+	}
+	var sum, availableSum units.Watts
+	for index := range sites {
+		if scope == dispatch.FleetRegion || scope == sites[index].Region {
+			sum, availableSum = sum+*getLimit(&ranges[index]), availableSum+*getLimit(&sites[index].Available)
+		}
+	}
+	if power == 0 || sum == availableSum {
+		return
+	}
+	fraction := min(max(float64(power-sum)/float64(availableSum-sum), 0), 1)
+	for index := range sites {
+		if limit := getLimit(&ranges[index]); scope == dispatch.FleetRegion || scope == sites[index].Region {
+			*limit += units.Watts(math.Round(fraction * float64(*getLimit(&sites[index].Available)-*limit)))
+		}
+	}
 }
 
 // listUnsoldRanges returns the part of each site's available range that keeps it within its band at the given time.

@@ -207,7 +207,7 @@ var mutants = []mutant{
 		}},
 	{"D4 an order takes sold energy",
 		detector{"control/round", "TestOrdersAndSignalsTakeSoldEnergyOnlyByOption", "sold energy"}, []replacement{
-			{"control/round/dispatch.go", "l.withholdSoldEnergy(view, intervals[position])", "intervals[position].Targets"},
+			{"control/round/dispatch.go", "l.withholdSoldEnergy(view, intervals[position])", ""},
 		}},
 	{"D1 an order blocks a move of shares",
 		detector{"control/round", "TestOpenOrderBlocksNoMoveOfShares", "the move"}, []replacement{
