@@ -14,7 +14,8 @@ import (
 
 func newPositionCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "position", Short: "List every claim in a future window, and what limits a further sale", Args: cobra.NoArgs,
+		Use: "position", Short: "List every claim in a future window, and what limits a further sale",
+		Args:    cobra.NoArgs,
 		Example: "  zephra position --to +6h --region north",
 	}
 	query := addWindowFlags(command)

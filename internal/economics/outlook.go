@@ -14,7 +14,8 @@ func buildOutlook(plan *planner.Plan, calendar planner.Calendar, site *Site, inp
 	var priced planner.Offer
 	for index, interval := range calendar.Intervals {
 		planned, offer := &plan.Slots[index], plan.GetOffer(index)
-		// The planner rests in a slot without any price by means of a penalty, which nobody pays. The last price stands in.
+		// The planner rests in a slot without any price because of a penalty, which nobody pays.
+		// The costs of the last slot with a price apply instead.
 		if calendar.Tariff != nil || interval.HasPrice {
 			priced = offer
 		}

@@ -177,4 +177,3 @@ func describeOverdueRefill(view *round.View) string {
 	return fmt.Sprintf("%.3f kWh of the commitment were due to be refilled by %s",
 		refill.Due.KWh(), refill.Deadline.Format(time.RFC3339))
 }
-

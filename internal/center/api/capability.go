@@ -24,7 +24,7 @@ const (
 	capabilityPath = "/v1/capability"
 	positionPath   = "/v1/position"
 	sitePlanPath   = "/v1/sites/{site_id}/plan"
-	// estimateQueueTimeout is the time for which the response to a saved change waits for other estimates. It then has none.
+	// estimateQueueTimeout is the time for which a saved change waits for other estimates. It then has none.
 	estimateQueueTimeout = 100 * time.Millisecond
 	soldEnergyReason     = "open schedules need the remaining energy, which only the option take_sold_energy spends"
 )

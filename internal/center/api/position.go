@@ -100,8 +100,9 @@ func describeDisplacedSchedules(view *round.View) string {
 // listSaleWarnings names the schedules that a saved change displaces, and those that are at risk after it (D4).
 func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, result *fleet.Result) (warnings []string) {
 	mayEndanger := change.PlaceOrder != nil || change.PlaceCall != nil || change.SetSchedule != nil ||
-		change.WithdrawSchedule != 0 || change.StartRaise != nil || change.SetSettings != nil || change.Economics != nil ||
-		change.SetService != nil || change.EditSite != nil || change.RetireSite != "" || change.RevokeCertificate != ""
+		change.WithdrawSchedule != 0 || change.StartRaise != nil || change.SetSettings != nil ||
+		change.Economics != nil || change.SetService != nil || change.EditSite != nil ||
+		change.RetireSite != "" || change.RevokeCertificate != ""
 	s.backend.ReadApplied(func(view *round.View) {
 		book := &view.State.Schedules
 		mayEndanger = len(book.Open) > 0 &&
@@ -111,7 +112,9 @@ func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, res
 		}
 		if change.PlaceOrder != nil || change.PlaceCall != nil || change.SetSchedule != nil {
 			warnings = describeDisplacements(view, func(found position.Displacement) bool {
-				ids := map[position.Kind]uint64{position.KindOrder: uint64(result.Order), position.KindCall: uint64(result.Call)}
+				ids := map[position.Kind]uint64{
+					position.KindOrder: uint64(result.Order), position.KindCall: uint64(result.Call),
+				}
 				return found.Schedule == uint64(result.Schedule) || found.Displacer.ID == ids[found.Displacer.Kind]
 			})
 		}

@@ -58,10 +58,11 @@ func summarizeFleet(view *round.View) *fleetSummary {
 	for _, call := range view.State.Calls.ListActive() {
 		summary.fleet.Tradable = max(summary.fleet.Tradable-call.GetRemainingEnergy(now), 0)
 	}
+	tradableFraction := float64(summary.fleet.Tradable) / float64(max(free, 1))
 	summary.fleet.setCoverage(view.Time)
 	for index := range summary.regions {
 		region := &summary.regions[index]
-		region.Tradable = units.WattHours(float64(region.Tradable) * (float64(summary.fleet.Tradable) / float64(max(free, 1))))
+		region.Tradable = units.WattHours(float64(region.Tradable) * tradableFraction)
 		region.setCoverage(view.Time)
 	}
 	return summary

@@ -209,7 +209,8 @@ func TestAllowancesAlwaysCoverAScheduleInBothDirections(t *testing.T) {
 		require.Nil(t, f.submitSchedule(request).Refusal)
 		var escrow *Escrow
 		for now := testTime; now < getHour(6); now = now.Add(OutlookStep) {
-			escrow = (&Fleet{Supply: NewSupply(slices.Clone(f.Sites), 0), Position: f.state.GetPosition(now)}).ComputeEscrow(escrow)
+			supply := NewSupply(slices.Clone(f.Sites), 0)
+			escrow = (&Fleet{Supply: supply, Position: f.state.GetPosition(now)}).ComputeEscrow(escrow)
 			var ranges []lease.PowerRange
 			var sum lease.PowerRange
 			for index, allowance := range escrow.ListAllowances(now) {
@@ -294,7 +295,8 @@ func BenchmarkDayAhead(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/%d", operation.name, siteCount), func(b *testing.B) {
 				for b.Loop() {
 					supply := NewSupply(f.Sites, 0)
-					f.Fleet, idle.Fleet = Fleet{Supply: supply, Position: f.Position}, Fleet{Supply: supply, Position: idle.Position}
+					f.Fleet, idle.Fleet = Fleet{Supply: supply, Position: f.Position},
+						Fleet{Supply: supply, Position: idle.Position}
 					operation.run()
 				}
 			})

@@ -118,7 +118,8 @@ func (e *Escrow) keepDivision(earlier *solution) {
 		return
 	}
 	passedCount := max(len(earlier.slots)-len(e.planned.slots), 0)
-	if slices.EqualFunc(earlier.slots[passedCount:], e.planned.slots, func(x, y slot) bool { return x.isSolvedLike(&y) }) {
+	isSameSlot := func(x, y slot) bool { return x.isSolvedLike(&y) }
+	if slices.EqualFunc(earlier.slots[passedCount:], e.planned.slots, isSameSlot) {
 		newest := e.allowances
 		e.fitting, e.allowances = earlier, e.computeAllowances(true, earlier, e.planned)
 		e.narrowAllowances(newest)
@@ -139,7 +140,8 @@ func (e *Escrow) narrowAllowances(needed [][]Allowance) {
 }
 
 func (s *solution) countNearSlots() (count int) {
-	for count < min(len(s.slots), maxAllowanceSlotCount) && s.slots[count].start < s.slots[0].start.Add(allowanceHorizon) {
+	for count < min(len(s.slots), maxAllowanceSlotCount) &&
+		s.slots[count].start < s.slots[0].start.Add(allowanceHorizon) {
 		count++
 	}
 	return count
@@ -280,7 +282,8 @@ func (e *Escrow) ListBands(at, end fleet.UnixMilli) iter.Seq[Band] {
 	return func(yield func(Band) bool) {
 		slotIndex := -1
 		if len(e.soldSteps) > 0 {
-			slotIndex = slices.IndexFunc(e.sold.slots[:len(e.soldSteps[0])], func(near slot) bool { return at < near.end })
+			nearSlots := e.sold.slots[:len(e.soldSteps[0])]
+			slotIndex = slices.IndexFunc(nearSlots, func(near slot) bool { return at < near.end })
 		}
 		if slotIndex < 0 {
 			return

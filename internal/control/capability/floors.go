@@ -1,6 +1,8 @@
 package capability
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
@@ -26,6 +28,43 @@ type Raise struct {
 // maxPower easily adds it in the remaining time. So a raise has no effect until it needs the time (D4).
 func ComputeRaiseSlack(remaining time.Duration, maxPower units.Watts) units.WattHours {
 	return (maxPower / raisePowerDivisor).For(max(remaining-RaiseLeadTime, 0))
+}
+
+// placeDisplacedShares adds, to each raise, the shares for which its sites will have no room. The sites that have room
+// must hold them for the same time.
+func placeDisplacedShares(sites []Site) {
+	displaced := map[fleet.RaiseID]Raise{}
+	for index := range sites {
+		for _, raise := range sites[index].Raises {
+			excess := min(sites[index].Share, raise.Target-sites[index].ShareHeadroom)
+			if excess > 0 {
+				raise.Held, raise.Target = 0, displaced[raise.ID].Target+excess
+				displaced[raise.ID] = raise
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(displaced)) {
+		var headroomSum units.WattHours
+		for index := range sites {
+			site := &sites[index]
+			headroomSum += max(site.ShareHeadroom-site.findRaise(displaced[id]).Target, 0)
+		}
+		fraction := float64(displaced[id].Target) / float64(max(headroomSum, displaced[id].Target))
+		for index := range sites {
+			raise := sites[index].findRaise(displaced[id])
+			raise.Target += units.WattHours(fraction * float64(max(sites[index].ShareHeadroom-raise.Target, 0)))
+		}
+	}
+}
+
+// findRaise returns the site's part of raise, which it adds without a target if the site has none.
+func (s *Site) findRaise(raise Raise) *Raise {
+	index := slices.IndexFunc(s.Raises, func(own Raise) bool { return own.ID == raise.ID })
+	if index < 0 {
+		raise.Target = 0
+		index, s.Raises = len(s.Raises), append(s.Raises, raise)
+	}
+	return &s.Raises[index]
 }
 
 // addFloors returns bounds with the floors that raises and standby calls give the cohort at the end of a slot.

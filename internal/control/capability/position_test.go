@@ -96,7 +96,8 @@ func TestCohortsAcceptNoMoreThanAThirdOfTheMarginBeyondTheSites(t *testing.T) {
 			})
 		}
 		ratio := findEdge(f.Supply) / findEdge(newUngroupedSupply(f.Sites))
-		t.Logf("%s: %d cohorts accept %.4f of what the sites do", shapes[int(seed)%len(shapes)].name, len(f.cohorts), ratio)
+		t.Logf("%s: %d cohorts accept %.4f of what the sites do",
+			shapes[int(seed)%len(shapes)].name, len(f.cohorts), ratio)
 		lowest, highest = min(lowest, ratio), max(highest, ratio)
 	}
 	require.Less(t, highest, 1.0101)

@@ -114,7 +114,9 @@ func (w Window) newBlock(power units.Watts, end fleet.UnixMilli) Sale {
 }
 
 // findBinding returns the first claim from start on that sets limit for a sale in scope, or nil.
-func findBinding(claims position.Position, scope int, start fleet.UnixMilli, side direction, limit Limit) *position.Claim {
+func findBinding(
+	claims position.Position, scope int, start fleet.UnixMilli, side direction, limit Limit,
+) *position.Claim {
 	index := slices.IndexFunc(claims.Claims, func(claim position.Claim) bool {
 		switch {
 		case claim.End <= start || !claim.Concerns(scope):
@@ -155,8 +157,8 @@ func (f *Fleet) FindLongestDuration(window Window, power units.Watts) time.Durat
 // offerSum adds up the sites' parts of an Offer.
 type offerSum struct {
 	power, cost float64
-	// ratingByLimit holds the rated power of the sites at which each limit binds.
-	ratingByLimit [limitCount]units.Watts
+	// lossByLimit holds the rated power that each limit takes from the offer.
+	lossByLimit [limitCount]units.Watts
 }
 
 // sumOffers returns, for each of intervals and each direction, the constant power that the sites of scope can add
@@ -175,7 +177,8 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 		steps = solved.traceCohort(cohortIndex, steps)
 		for index, slots := range periods {
 			for side := range sums[index] {
-				sums[index][side].addCohort(site, direction(side), solved.slots[slots.first:slots.end], steps[slots.first:])
+				sums[index][side].addCohort(site, direction(side), solved.slots[slots.first:slots.end],
+					steps[slots.first:])
 			}
 		}
 	}
@@ -186,7 +189,7 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 			offers[index][side] = Offer{
 				Power: units.Watts(sign * sum.power / solved.targetFactor),
 				Cost:  sum.cost / solved.targetFactor,
-				Limit: Limit(slices.Index(sum.ratingByLimit[:], slices.Max(sum.ratingByLimit[:]))),
+				Limit: Limit(slices.Index(sum.lossByLimit[:], slices.Max(sum.lossByLimit[:]))),
 			}
 		}
 	}
@@ -220,10 +223,12 @@ func (o *offerSum) addCohort(site *cohort, side direction, slots []slot, steps [
 			rating, meter, start = site.Power.Min, step.minPower, steps[0].before.low
 			end, raised, required = site.getUsableCapacity(), site.getUsableCapacity(), step.required.high
 		}
-		applyLimit(LimitPower, float64(rating))
-		applyLimit(LimitMeter, meter)
-		applyLimit(LimitEnergy, site.computePower(start-end, hours))
-		applyLimit(LimitRaise, site.computePower(start-raised, hours))
+		// A sale in the other direction extends the limits of the equipment.
+		opposedPower, opposedDrain := sign*min(sign*step.power, 0), sign*min(sign*soldDrain, 0)
+		applyLimit(LimitPower, float64(rating)-opposedPower)
+		applyLimit(LimitMeter, meter-opposedPower)
+		applyLimit(LimitEnergy, site.computePower(start-opposedDrain-end, hours))
+		applyLimit(LimitRaise, site.computePower(start-opposedDrain-raised, hours))
 		applyLimit(LimitSoldPower, meter-step.power)
 		applyLimit(LimitSoldEnergy, site.computePower(start-soldDrain-required, hours))
 		if side == charge && current.hasClaim(position.KindCall) {
@@ -232,7 +237,7 @@ func (o *offerSum) addCohort(site *cohort, side direction, slots []slot, steps [
 	}
 	power = max(power, 0)
 	o.power += power
-	o.ratingByLimit[binding] += site.Power.Max
+	o.lossByLimit[binding] += max(-site.Power.Min-units.Watts(power), 0) + 1
 	var addedPeakCost float64
 	for index := range slots {
 		sold := steps[index].power

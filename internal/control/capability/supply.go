@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync"
 
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -21,7 +20,7 @@ const (
 )
 
 // Supply is what the batteries can give, as a few hundred cohorts of similar sites. The time of a computation depends
-// on the number of cohorts, and not on that of the sites. A Supply is immutable and safe for concurrent use.
+// on the number of cohorts, and not on that of the sites. It is not safe for concurrent use, but Share is.
 type Supply struct {
 	// Sites lists the sites that can be dispatched, by ascending Index.
 	Sites []Site
@@ -30,10 +29,7 @@ type Supply struct {
 	// cohortIndexes is indexed like Sites.
 	cohortIndexes []int32
 	// limits holds the limits of the cohorts by variant and outlook slot. A block is summed when it is first needed.
-	limits [variantCount][OutlookSlotCount / limitBlockSize]struct {
-		once  sync.Once
-		slots [limitBlockSize][]limits
-	}
+	limits [variantCount][OutlookSlotCount][]limits
 }
 
 // cohort is the sum of sites that reach their limits together. Its Outlook is that of one of them.
@@ -58,6 +54,7 @@ type cohortKey struct {
 // NewSupply takes ownership of sites. pending is the part of the commitment that no site holds yet.
 func NewSupply(sites []Site, pending units.WattHours) *Supply {
 	placePending(sites, float64(pending))
+	placeDisplacedShares(sites)
 	supply := &Supply{Sites: sites, cohortIndexes: make([]int32, len(sites))}
 	indexByKey, shareSum := map[cohortKey]int32{}, 0.0
 	for index := range sites {
@@ -153,21 +150,27 @@ func (c *cohort) addSite(site *Site) {
 
 // listLimits returns the limits of each cohort in a quarter hour. The caller must not modify them.
 func (s *Supply) listLimits(outlookSlot int, variant assumptions) []limits {
-	block, first := &s.limits[variant.index][outlookSlot/limitBlockSize], outlookSlot-outlookSlot%limitBlockSize
-	block.once.Do(func() {
-		for offset := range block.slots {
-			block.slots[offset] = make([]limits, len(s.cohorts))
+	first := outlookSlot - outlookSlot%limitBlockSize
+	block := s.limits[variant.index][first : first+limitBlockSize]
+	if block[0] == nil {
+		for offset := range block {
+			block[offset] = make([]limits, len(s.cohorts))
 		}
 		for index, cohortIndex := range s.cohortIndexes {
-			for offset, sums := range &block.slots {
+			for offset, sums := range block {
 				bounds, sum := s.Sites[index].getLimits(first+offset, variant), &sums[cohortIndex]
 				sum.minPower += bounds.minPower
 				sum.maxPower += bounds.maxPower
 				sum.peakEnergy += bounds.peakEnergy
 			}
 		}
-	})
-	return block.slots[outlookSlot-first]
+	}
+	return block[outlookSlot-first]
+}
+
+// Share returns a supply for another computation, with the same immutable sites and cohorts.
+func (s *Supply) Share() *Supply {
+	return &Supply{Sites: s.Sites, cohorts: s.cohorts, cohortIndexes: s.cohortIndexes}
 }
 
 // findSite returns the site with the given Index and the index of its cohort. The site is nil if there is none.

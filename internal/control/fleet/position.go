@@ -132,7 +132,8 @@ func (s Signals) appendClaims(claims []position.Claim) []position.Claim {
 		if !signal.IsExpired {
 			claims = append(claims, position.Claim{
 				Kind: position.KindSignal, Scope: signal.Scope,
-				Start: signal.SavedAt, End: signal.GetExpiry(), Power: signal.Power, TakesSoldEnergy: signal.TakesSoldEnergy,
+				Start: signal.SavedAt, End: signal.GetExpiry(), Power: signal.Power,
+				TakesSoldEnergy: signal.TakesSoldEnergy,
 			})
 		}
 	}

@@ -14,6 +14,9 @@ const (
 	// PowerHoldTime is the time for which the sites under an order or a signal claim their rated power, because the
 	// next value may ask for all of it. That claim outranks only the restoring of a contingency (D1).
 	PowerHoldTime = 15 * time.Minute
+	// SplitPowerHoldTime replaces it in a split. No share can then make room for a client's raised reserve, so that
+	// charge must also cover those raises. See journal/position.md.
+	SplitPowerHoldTime = 40 * time.Minute
 )
 
 // Displacement is the time from Start to End in which an order or a call keeps a schedule from being delivered.

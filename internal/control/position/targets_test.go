@@ -36,7 +36,8 @@ func TestComputeTargets(t *testing.T) {
 		},
 		"an order displaces the schedules of its scope, and the signal and the call add to it": {
 			[]Claim{
-				newClaim(KindSchedule, fleet, 2000), newClaim(KindOrder, fleet, 100), newClaim(KindSignal, fleet, 5), call,
+				newClaim(KindSchedule, fleet, 2000), newClaim(KindOrder, fleet, 100),
+				newClaim(KindSignal, fleet, 5), call,
 			},
 			[]dispatch.Target{{Region: fleet, Power: 1105, OnTop: 1005, Optional: 105}},
 		},

@@ -1,9 +1,7 @@
 package round
 
 import (
-	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/control/capability"
@@ -22,12 +20,10 @@ const (
 	supplyAgePerSite = 10 * time.Microsecond
 )
 
-// supplyCache holds the newest supply. Readers of the replica share it, so it has its own lock.
-type supplyCache struct {
-	sync.Mutex
-	supply *capability.Supply
-	readAt units.Instant
-	// revision is the value of Engine.supplyRevision when supply was read.
+// supplyReading is a supply with the time and the Engine.supplyRevision at which its reading began.
+type supplyReading struct {
+	supply   *capability.Supply
+	readAt   units.Instant
 	revision uint64
 }
 
@@ -46,24 +42,30 @@ func VisitSites(read func(func(*View)), visit func(*View, units.SiteIndex)) {
 
 // ReadCapability returns the position, and the supply of the sites that can be dispatched. read is that of VisitSites.
 func ReadCapability(read func(func(*View))) *capability.Fleet {
-	var result capability.Fleet
-	var cache *supplyCache
-	var readAt units.Instant
-	var revision uint64
+	inputs, _ := readCapability(read)
+	return inputs
+}
+
+// readCapability reuses the supply of the leader's newest escrow while that is recent.
+func readCapability(read func(func(*View))) (*capability.Fleet, supplyReading) {
+	var reading supplyReading
 	var pending, released units.WattHours
 	var siteCount int
 	read(func(view *View) {
-		cache = cmp.Or(view.supply, &supplyCache{}) // A view that no Engine made has none.
-		readAt, revision, siteCount = view.Now, view.supplyRevision, len(view.Records)
+		siteCount = len(view.Records)
+		if l := view.leader; l != nil {
+			reading = supplyReading{readAt: view.Now, revision: l.supplyRevision}
+			maxAge := supplyAgePerSite * time.Duration(siteCount)
+			if newest := l.sales.reading; newest.revision == l.supplyRevision && view.Now.Sub(newest.readAt) < maxAge {
+				reading = newest
+			}
+		}
 		pending = view.State.Ledger.Policy.Commitment
 		for _, call := range view.State.Calls.ListActive() {
 			released += call.Released
 		}
 	})
-	cache.Lock()
-	defer cache.Unlock()
-	isRecent := readAt.Sub(cache.readAt) < supplyAgePerSite*time.Duration(siteCount)
-	if cache.supply == nil || siteCount <= supplyPageSize || cache.revision < revision || !isRecent {
+	if reading.supply == nil {
 		sites := make([]capability.Site, 0, siteCount)
 		VisitSites(read, func(view *View, index units.SiteIndex) {
 			sites = view.appendSupply(sites, index)
@@ -72,12 +74,11 @@ func ReadCapability(read func(func(*View))) *capability.Fleet {
 			}
 		})
 		// The solver releases the energy of an active call itself, so the floors include it again.
-		cache.supply = capability.NewSupply(sites, max(pending, released))
-		cache.readAt, cache.revision = readAt, revision
+		reading.supply = capability.NewSupply(sites, max(pending, released))
 	}
-	result.Supply = cache.supply
-	read(func(view *View) { result.Position = view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli())) })
-	return &result
+	inputs := &capability.Fleet{Supply: reading.supply.Share()}
+	read(func(view *View) { inputs.Position = view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli())) })
+	return inputs, reading
 }
 
 // appendSupply appends a site if it can be dispatched now.

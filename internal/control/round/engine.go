@@ -20,8 +20,7 @@ type Engine struct {
 	outages         outageClock
 	// leader is nil unless this node leads.
 	leader *leader
-	// supplyRevision counts the requests that may have changed a floor or a limit, and so outdate supply.
-	supply         supplyCache
+	// supplyRevision counts the requests that may have changed a floor or a limit, and so outdate a supply.
 	supplyRevision uint64
 }
 

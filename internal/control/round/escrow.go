@@ -23,7 +23,11 @@ const (
 )
 
 // addClaims sets the charge of each site that outranks restoring a contingency (D1), and the sold part of it.
-func (l *leader) addClaims(view *View, sites []allocator.Site) {
+func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
+	holdTime := position.PowerHoldTime
+	if isSplit {
+		holdTime = position.SplitPowerHoldTime
+	}
 	for index := range min(len(sites), len(l.sitePlans.bySite)) {
 		sites[index].Claimed = l.sitePlans.bySite[index].PeakEnergy
 	}
@@ -35,11 +39,12 @@ func (l *leader) addClaims(view *View, sites []allocator.Site) {
 		}
 	}
 	// Until the escrow says what each site must keep, the claims may need all of it.
-	isKnown := !claims.Has(powerKinds...) || l.sales.escrow != nil && l.sales.escrow.Revision == l.State.Schedules.Revision
+	isKnown := !claims.Has(powerKinds...) ||
+		l.sales.escrow != nil && l.sales.escrow.Revision == l.State.Schedules.Revision
 	for index := range sites {
 		site := &sites[index]
 		if len(isOrdered) > 0 && (isOrdered[dispatch.FleetRegion] || isOrdered[site.Region]) {
-			site.Claimed += l.State.Sites[index].RatedPower.For(position.PowerHoldTime)
+			site.Claimed += l.State.Sites[index].RatedPower.For(holdTime)
 		}
 		if !isKnown {
 			site.Claimed, site.Sold = site.Present, site.Present
@@ -50,10 +55,12 @@ func (l *leader) addClaims(view *View, sites []allocator.Site) {
 	}
 	needsCapacity := l.State.HasSoldEnergy()
 	for _, holding := range l.sales.escrow.Holdings {
-		site, floor := &sites[holding.Site], max(l.State.GetFloors(holding.Site).Total(), view.Records[holding.Site].Status.RestLevel)
+		site := &sites[holding.Site]
+		floor := max(l.State.GetFloors(holding.Site).Total(), view.Records[holding.Site].Status.RestLevel)
 		site.Sold, site.Claimed = holding.Sold, site.Claimed+holding.Claimed
 		if needsCapacity {
-			kept := site.Present - site.Granted - l.State.GetDelivery(holding.Site).SubtractLoss(max(holding.MaxFloor-floor, 0))
+			maxRaise := l.State.GetDelivery(holding.Site).SubtractLoss(max(holding.MaxFloor-floor, 0))
+			kept := site.Present - site.Granted - maxRaise
 			site.Sold, site.Claimed = max(site.Sold, kept), max(site.Claimed, kept)
 		}
 	}
@@ -179,7 +186,8 @@ func (l *leader) listUnsoldRanges(view *View, at fleet.UnixMilli) []lease.PowerR
 	}
 	for band := range l.sales.escrow.ListBands(at, end.Add(bandHorizon)) {
 		record, efficiency := &view.Records[band.Site], l.State.Economics.GetTerms(band.Site).Efficiency
-		charge := record.Status.Charge - record.Status.Power.For((view.Now.Sub(record.SampledAt) - age).Round(bandHorizon/10))
+		elapsed := (view.Now.Sub(record.SampledAt) - age).Round(bandHorizon / 10)
+		charge := record.Status.Charge - record.Status.Power.For(elapsed)
 		unsold := lease.PowerRange{
 			Min: units.Watts(float64(min(charge-band.Max, 0).Over(bandHorizon)) / efficiency),
 			Max: units.Watts(float64(max(charge-band.Min, 0).Over(bandHorizon)) * efficiency),

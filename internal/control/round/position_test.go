@@ -92,6 +92,18 @@ func TestDistantRaiseLeavesThePresentAlone(t *testing.T) {
 	require.Equal(t, before, m.getBlockOffer(dispatch.FleetRegion, start.Add(20*time.Hour), 10*time.Minute).Up.Power)
 }
 
+func TestDistantRaiseMovesNoShareButClaimsTheRoomForIt(t *testing.T) {
+	m := newSeededModel(modelFleet{[]int{8, 8, 8, 8}, 0, 0.7, 0.8, 150 * units.KilowattHour})
+	readyBy := m.getTime().Wall.Add(15 * time.Hour)
+	m.runFor(time.Minute)
+	before := m.getBlockOffer(1, readyBy, 4*time.Hour).Up.Power
+	m.shareChangeCount = 0
+	m.submitChange(newRaiseChange(85, readyBy, 15*time.Hour))
+	m.runFor(time.Minute)
+	require.Zero(t, m.shareChangeCount)
+	require.Less(t, m.getBlockOffer(1, readyBy, 4*time.Hour).Up.Power, before*9/10)
+}
+
 func TestOpenOrderBlocksNoMoveOfShares(t *testing.T) {
 	weights := []fleet.SiteWeight{{Site: "site-0"}, {Site: "site-1"}}
 	for name, test := range map[string]struct {

@@ -33,6 +33,8 @@ type salesState struct {
 	awaitsEntry bool
 	// escrow is nil while no claim on power is open, and until a new leader has computed it.
 	escrow *capability.Escrow
+	// reading is the supply behind escrow.
+	reading supplyReading
 	// The next escrow is due at nextEscrowAt or, once another request has made it outdated, at earliestEscrowAt.
 	nextEscrowAt, earliestEscrowAt units.Instant
 	isOutdated                     bool
@@ -48,12 +50,14 @@ type SalesTask struct {
 	// request is the change to admit. Without one, the task replaces escrow.
 	request *fleet.Request
 	escrow  *capability.Escrow
+	reading supplyReading
 }
 
 // Run performs the computation. read is that of VisitSites.
 func (t *SalesTask) Run(read func(func(*View))) {
 	if t.request == nil {
-		t.escrow = ReadCapability(read).ComputeEscrow(t.escrow)
+		inputs, reading := readCapability(read)
+		t.escrow, t.reading = inputs.ComputeEscrow(t.escrow), reading
 		t.escrow.Revision = t.revision
 		return
 	}
@@ -88,8 +92,9 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 		state.unadmitted, state.awaitsEntry = state.unadmitted[1:], true
 		return task
 	case !hasClaims:
-		state.escrow, state.nextEscrowAt = nil, 0
-	case isEscrowDue || state.escrow.GetRevision() != task.revision || state.isOutdated && view.Now >= state.earliestEscrowAt:
+		state.escrow, state.reading, state.nextEscrowAt = nil, supplyReading{}, 0
+	case isEscrowDue || state.escrow.GetRevision() != task.revision,
+		state.isOutdated && view.Now >= state.earliestEscrowAt:
 		task.escrow, state.isOutdated = state.escrow, false
 		return task
 	}
@@ -104,7 +109,7 @@ func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 		return
 	}
 	interval := escrowIntervalPerStep * time.Duration(task.escrow.CountSteps())
-	l.sales.escrow = task.escrow
+	l.sales.escrow, l.sales.reading = task.escrow, task.reading
 	l.sales.earliestEscrowAt = now.Add(min(max(interval, minEscrowSpacing), maxEscrowInterval))
 	l.sales.nextEscrowAt = now.Add(min(max(interval, minEscrowInterval), maxEscrowInterval))
 	// Until a new leader has forecasts, every meter limit looks tighter than it is.

@@ -55,7 +55,7 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 		sites = append(sites, site)
 	}
 	l.allocation.sites = sites
-	l.addClaims(view, sites)
+	l.addClaims(view, sites, isSplit)
 	return sites
 }
 
@@ -72,7 +72,7 @@ func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocat
 	row.Capacity = v.GetCapacity(index)
 	canRaise := !row.HasPendingBase() && v.canHoldShare(index)
 	needsRoom := row.Service == escrow.InService && row.Confirmed > row.GetShareLimit(v.State.Ledger.Policy.Accounting)
-	if yieldsToRaises {
+	if yieldsToRaises && saved.RaiseTarget > row.ClientReserve && v.hasNearRaise(index) {
 		row.ClientReserve = max(row.ClientReserve, min(saved.RaiseTarget, escrow.GetUsableCapacity(row.Capacity)))
 	}
 	accounting, delivery, status := v.State.Ledger.Policy.Accounting, v.getInstalledDelivery(index), &record.Status

@@ -23,9 +23,7 @@ type View struct {
 	OutdatedVoters []units.NodeID
 
 	// leader is nil unless this node leads.
-	leader         *leader
-	supply         *supplyCache
-	supplyRevision uint64
+	leader *leader
 }
 
 // GetView returns a view of the replica.
@@ -34,7 +32,6 @@ func (r *Engine) GetView(at contact.Time) *View {
 		State: r.State, Records: r.Contacts.ListBySite(len(r.State.Sites)),
 		Now: at.Now, Time: r.Contacts.GetFleetTime(at), HeldStep: r.Contacts.GetHeldStep(at),
 		Divergences: r.Agreement.Divergences, OutdatedVoters: r.ListOutdatedVoters(), leader: r.leader,
-		supply: &r.supply, supplyRevision: r.supplyRevision,
 	}
 }
 

@@ -191,7 +191,7 @@ var mutants = []mutant{
 		}},
 	{"D1 contingency takes an order's charge",
 		detector{"control/round", "TestHeldOrderOutranksRestoringTheContingency", "power after"}, []replacement{
-			{"control/round/shares.go", "l.addClaims(view, sites)", ""},
+			{"control/round/shares.go", "l.addClaims(view, sites, isSplit)", ""},
 		}},
 	{"D4 an outdated admission is valid",
 		detector{"control/round", "TestOneOfTwoRacingSchedulesWinsEvenAcrossLeaders", "sold twice"}, []replacement{
@@ -203,8 +203,11 @@ var mutants = []mutant{
 		}},
 	{"D4 contingency takes sold energy",
 		detector{"control/round", "TestPlansAndContingencyYieldToSoldEnergy", "sold power"}, []replacement{
-			{"control/round/shares.go", "l.addClaims(view, sites)", ""},
+			{"control/round/shares.go", "l.addClaims(view, sites, isSplit)", ""},
 		}},
+	{"D5 trades take an ended call's release",
+		detector{"control/round", "TestOrderGetsNothingOfAnOverlappingCallThatEndsEarly", "discharged energy"},
+		[]replacement{{"control/round/call_supply.go", " + s.view.State.Calls.GetUnusedRelease()", ""}}},
 	{"D4 an order takes sold energy",
 		detector{"control/round", "TestOrdersAndSignalsTakeSoldEnergyOnlyByOption", "sold energy"}, []replacement{
 			{"control/round/dispatch.go", "l.withholdSoldEnergy(view, intervals[position])", ""},
