@@ -23,6 +23,7 @@ outside those two. No tolerance says when clocks "agree": clocks that disagree, 
 | Where an accepted step lives | In each node; in the log | In the log, as a sum that is added to the running time. A replay or a failover then cannot apply it twice |
 | A restart of all voters | Alarm after every outage above 5 s; follow the clocks forward | Follow them, less the step that the log shows as held. Otherwise each outage would delay every schedule until an operator came |
 | A schedule after a step back | Refuse the step; a mark of delivered time | The mark. A refusal would keep a long schedule on the wrong hours |
+| An order after a step back | Move its start; also save its run before the step | Both, as for a call. With the moved start alone, settlement looked for the earlier part an hour before its readings |
 
 A wrong guess: 1% seemed too little to matter to a call. In the simulation, a call of 2 minutes that ran while calendar
 time was catching up delivered 0.05% less than it owed, despite its extra second. Time no longer speeds up during a call.

@@ -64,17 +64,19 @@ func (t *transaction) advanceCalendar() {
 	for index := range t.Sites {
 		t.Sites[index].AnchorTime = t.Sites[index].AnchorTime.Add(step)
 	}
-	t.shiftCalls(t.command.Time.Add(-step), step)
+	steppedAt := t.command.Time.Add(-step)
+	t.shiftCalls(steppedAt, step)
 	if step < 0 {
-		t.Orders.shiftActive(step)
-		t.Schedules.markDelivered(t.command.Time.Add(-step))
+		t.Orders.shiftActive(steppedAt, step)
+		t.Schedules.markDelivered(steppedAt)
 	}
 }
 
 // shiftActive moves the active orders by step, so that none runs for longer than its duration.
-func (b *OrderBook) shiftActive(step time.Duration) {
+func (b *OrderBook) shiftActive(steppedAt UnixMilli, step time.Duration) {
 	for index := range b.Open {
 		if order := &b.Open[index]; order.State == OrderActive {
+			order.EarlierRuns = cutLastRun(order.ListRuns(), steppedAt)
 			order.Start, order.SavedAt = order.Start.Add(step), order.SavedAt.Add(step)
 			order.Run.SampledUntil = max(order.Run.SampledUntil.Add(step), 0)
 		}

@@ -79,8 +79,8 @@ type Call struct {
 	SuspendsOrders bool
 	// Run is the part of the fleet's power that served the call.
 	Run OrderRun
-	// EarlierRuns holds the period before each accepted clock step, which moved Start and End (R6).
-	EarlierRuns []CallRun
+	// EarlierRuns has a period for each accepted clock step.
+	EarlierRuns EarlierRuns
 	// Metering is the newest result of settlement for a closed call.
 	Metering CallMetering
 }

@@ -68,6 +68,8 @@ type Order struct {
 	// SavedAt is the time of the entry that saved the order. It and Run are zero for an entry in format 1.
 	SavedAt UnixMilli
 	Run     OrderRun
+	// EarlierRuns has a period for each accepted clock step back.
+	EarlierRuns EarlierRuns
 }
 
 // GetEnd returns the time at which the order completes, or 0 if it has no duration.

@@ -64,3 +64,20 @@ func TestOrderKeepsItsDurationAfterAStepBack(t *testing.T) {
 	f.advanceTime(6 * time.Second)
 	f.assertPower(len(f.sites), 0)
 }
+
+func TestOrderKeepsTheDatesOfItsRunBeforeAStepBack(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt, Duration: time.Minute}}, "")
+	start := f.State.Orders.Open[0].Start
+	f.advanceTime(19 * time.Second)
+	f.stepClock(-time.Hour, true)
+	for _, elapsed := range []time.Duration{10 * time.Second, time.Minute} {
+		f.advanceTime(elapsed)
+		runs := f.State.Orders.Find(1).ListRuns()
+		steppedAt := runs[0].End
+		require.WithinDuration(t, start.Add(20*time.Second).Time(), steppedAt.Time(), time.Second)
+		require.Equal(t, []fleet.RunPeriod{
+			{Start: start, End: steppedAt}, {Start: steppedAt.Add(-time.Hour), End: start.Add(time.Minute - time.Hour)},
+		}, runs)
+	}
+}

@@ -85,7 +85,7 @@ func TestCallKeepsTheDatesOfItsRunBeforeAnAcceptedClockStep(t *testing.T) {
 	require.Len(t, runs, 2)
 	steppedAt := runs[0].End
 	require.WithinDuration(t, start.Add(10*time.Second).Time(), steppedAt.Time(), time.Second)
-	require.Equal(t, []fleet.CallRun{
+	require.Equal(t, []fleet.RunPeriod{
 		{Start: start, End: steppedAt}, {Start: steppedAt.Add(3 * time.Hour), End: end.Add(3 * time.Hour)},
 	}, runs)
 }

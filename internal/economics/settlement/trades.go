@@ -134,13 +134,11 @@ func addTrades[Source any](inputs *Inputs, convert func(*Source) Trade, lists ..
 }
 
 func convertOrder(order *fleet.Order) Trade {
-	span := Span{Period: Period{order.GetRunStart(), math.MaxInt64}, Power: order.Power}
-	if order.ClosedAt != 0 {
-		span.End = order.GetRunEnd()
-	} else if order.Duration != 0 {
-		span.End = order.GetEnd()
+	var spans []Span
+	for _, run := range order.ListRuns() {
+		spans = append(spans, Span{Period: Period(run), Power: order.Power})
 	}
-	return Trade{Kind: KindOrder, ID: uint64(order.ID), Scope: order.Scope, Price: order.Price, Spans: []Span{span}}
+	return Trade{KindOrder, uint64(order.ID), order.Scope, "", order.Price, removeOverlaps(spans)}
 }
 
 func convertSchedule(schedule *fleet.Schedule) Trade {
@@ -160,7 +158,11 @@ func convertCall(call *fleet.Call) Trade {
 		spans = append(spans, Span{Period: Period{run.Start, dueAt}, Power: call.Power},
 			Span{Period: Period{dueAt, run.End}, Power: call.Power, IsOverrun: true})
 	}
-	// After a clock step back, runs can overlap. Each time is settled once.
+	return Trade{KindCall, uint64(call.ID), dispatch.FleetRegion, call.Reference, call.Price, removeOverlaps(spans)}
+}
+
+// removeOverlaps sorts spans, and shortens them so that each time is settled once. Runs overlap after a clock step back.
+func removeOverlaps(spans []Span) []Span {
 	spans = slices.DeleteFunc(spans, Span.isEmpty)
 	slices.SortStableFunc(spans, func(a, b Span) int { return cmp.Compare(a.Start, b.Start) })
 	var settledUntil fleet.UnixMilli
@@ -168,7 +170,7 @@ func convertCall(call *fleet.Call) Trade {
 		spans[index].Start = max(spans[index].Start, settledUntil)
 		settledUntil = max(settledUntil, spans[index].End)
 	}
-	return Trade{KindCall, uint64(call.ID), dispatch.FleetRegion, call.Reference, call.Price, spans}
+	return spans
 }
 
 func convertSignals(history fleet.SignalHistory) (trades []Trade) {

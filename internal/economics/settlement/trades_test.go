@@ -23,8 +23,22 @@ func TestCallIsSettledOnBothSidesOfAClockStep(t *testing.T) {
 		start := fleet.UnixMilli(100_000).Add(step)
 		call := fleet.Call{
 			CallRequest: fleet.CallRequest{Power: 1, Duration: time.Minute, Start: start},
-			End:         start.Add(61 * time.Second), EarlierRuns: []fleet.CallRun{{Start: 100_000, End: 120_000}},
+			End:         start.Add(61 * time.Second), EarlierRuns: []fleet.RunPeriod{{Start: 100_000, End: 120_000}},
 		}
 		require.Equal(t, expected, slices.DeleteFunc(convertCall(&call).Spans, Span.isEmpty), "step %s", step)
+	}
+}
+
+// The order runs for 60 s from 100 s on, and calendar time steps at 120 s.
+func TestOrderIsSettledOnBothSidesOfAStepBack(t *testing.T) {
+	for step, expected := range map[time.Duration][]Span{
+		-10 * time.Second: {{Period{100_000, 120_000}, 1, false}, {Period{120_000, 150_000}, 1, false}},
+		-90 * time.Second: {{Period{30_000, 70_000}, 1, false}, {Period{100_000, 120_000}, 1, false}},
+	} {
+		order := fleet.Order{
+			OrderRequest: fleet.OrderRequest{Power: 1, Duration: time.Minute, Start: fleet.UnixMilli(100_000).Add(step)},
+			EarlierRuns:  fleet.EarlierRuns{{Start: 100_000, End: 120_000}},
+		}
+		require.Equal(t, expected, convertOrder(&order).Spans, "step %s", step)
 	}
 }

@@ -32,7 +32,7 @@ var mutants = []mutant{
 		{"control/contact/calendar.go", "lowerBounds[(len(e.voters)-1)/2]", "lowerBounds[len(e.voters)-1]"},
 	}},
 	{"R6 a step back repeats a schedule", detector{"control/round", "TestScheduleDeliversNoTimeTwiceAfterAStepBack", "expected 0 W"}, []replacement{
-		{"control/fleet/calendar.go", "t.Schedules.markDelivered(t.command.Time.Add(-step))", ""},
+		{"control/fleet/calendar.go", "t.Schedules.markDelivered(steppedAt)", ""},
 	}},
 	{"L3 expiry after 25 s", expectViolation("L3: "), []replacement{
 		{"protocol/lease/timing.go", "Duration + Duration/driftDivisor + expiryGuard", "Duration - expiryGuard"},

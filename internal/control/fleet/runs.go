@@ -1,0 +1,35 @@
+package fleet
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// RunPeriod is a period of calendar time in which a call or an order ran, and no clock step moved its start.
+type RunPeriod struct{ Start, End UnixMilli }
+
+// EarlierRuns holds the period before each accepted clock step that moved the start of a call or an order (R6).
+// Each is dated like the readings that were taken in it.
+type EarlierRuns []RunPeriod
+
+// listRuns returns all runs in the order of elapsed time. Their lengths add up to that of moved, which is the period
+// from the moved start to the end.
+func (r EarlierRuns) listRuns(moved RunPeriod) []RunPeriod {
+	for _, run := range r {
+		moved.Start += run.End - run.Start
+	}
+	return append(slices.Clone(r), moved)
+}
+
+// cutLastRun ends the last of runs at steppedAt, which is the last calendar time before a step.
+func cutLastRun(runs []RunPeriod, steppedAt UnixMilli) EarlierRuns {
+	last := &runs[len(runs)-1]
+	last.End = max(min(last.End, steppedAt), last.Start)
+	return runs
+}
+
+// ListRuns returns the periods in which the order ran or will run. Without an end, the last one is unbounded.
+func (o *Order) ListRuns() []RunPeriod {
+	return o.EarlierRuns.listRuns(RunPeriod{o.GetRunStart(), o.limitToEnd(cmp.Or(o.ClosedAt, math.MaxInt64))})
+}
