@@ -71,11 +71,12 @@ func TestOrderKeepsTheDatesOfItsRunBeforeAStepBack(t *testing.T) {
 	start := f.State.Orders.Open[0].Start
 	f.advanceTime(19 * time.Second)
 	f.stepClock(-time.Hour, true)
+	acceptedAt := f.getTime().Wall.Add(time.Hour)
 	for _, elapsed := range []time.Duration{10 * time.Second, time.Minute} {
 		f.advanceTime(elapsed)
 		runs := f.State.Orders.Find(1).ListRuns()
 		steppedAt := runs[0].End
-		require.WithinDuration(t, start.Add(20*time.Second).Time(), steppedAt.Time(), time.Second)
+		require.WithinDuration(t, acceptedAt, steppedAt.Time(), fleet.PowerSampleInterval)
 		require.Equal(t, []fleet.RunPeriod{
 			{Start: start, End: steppedAt}, {Start: steppedAt.Add(-time.Hour), End: start.Add(time.Minute - time.Hour)},
 		}, runs)
