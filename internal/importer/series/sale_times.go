@@ -27,10 +27,10 @@ func parseDurations(data table.Table, columns layout, samples []sample) error {
 	}
 	suffix := durationUnitPattern.FindString(splitWords(columns.getHeading(data, columns.duration)))
 	for index, row := range data.Rows {
-		if math.IsNaN(samples[index].value) || !samples[index].end.wall.IsZero() {
+		cell := row.GetCell(columns.duration)
+		if math.IsNaN(samples[index].value) || cell == "" && !samples[index].end.wall.IsZero() {
 			continue
 		}
-		cell := row.GetCell(columns.duration)
 		text := hoursAndMinutes.ReplaceAllString(strings.ToLower(strings.TrimPrefix(cell, "PT")), "${1}h${2}m")
 		if table.IsNumber(cell) && suffix != "" {
 			text += suffix[:1]
@@ -40,7 +40,7 @@ func parseDurations(data table.Table, columns layout, samples []sample) error {
 			return fmt.Errorf("line %d: %q is not a duration such as 90m beside a start; give its unit, or replace the "+
 				`column with one named "end"`, row.Line, cell)
 		}
-		samples[index].length = length.Round(time.Second)
+		samples[index].length, samples[index].duration = length, length
 	}
 	return nil
 }
@@ -93,9 +93,42 @@ func (f *File) resolveSales(samples []sample, location *time.Location, isEnding 
 				return nil, err
 			}
 		}
+		if err := checkSaleTimes(sale, row.duration); err != nil {
+			return nil, err
+		}
 		sales = append(sales, sale)
 	}
 	return sales, nil
+}
+
+// checkSaleTimes refuses a time that a schedule cannot hold, and a nonzero duration that is not the sale's length.
+func checkSaleTimes(sale Sale, duration time.Duration) error {
+	for _, instant := range []time.Time{sale.Start, sale.End} {
+		if instant.Nanosecond() != 0 {
+			return fmt.Errorf("line %d: %s has a fraction of a second; give whole seconds",
+				sale.line, instant.Format(time.RFC3339Nano))
+		}
+	}
+	if length := sale.End.Sub(sale.Start); duration != 0 && duration != length {
+		return fmt.Errorf("line %d: the duration is %s, but the end is %s after the start; correct or remove one",
+			sale.line, duration, length)
+	}
+	return nil
+}
+
+// checkSharedOffset refuses a row in which only one time has a UTC offset, unless the other time is the same instant
+// with that offset as in location.
+func checkSharedOffset(row sample, location *time.Location) error {
+	stated, other := row.timestamp, row.end
+	if other.hasOffset {
+		stated, other = other, stated
+	}
+	if !stated.hasOffset || other.hasOffset ||
+		slices.ContainsFunc(other.listInstants(location), other.wall.Add(-stated.offset).Equal) {
+		return nil
+	}
+	return fmt.Errorf("line %d: %s has no UTC offset, unlike the other time of its row; add it",
+		row.line, other.wall.Format(time.DateTime))
 }
 
 // resolveEnd returns the end of a row that states its length or its end. An end at the moment of a clock change may
@@ -104,8 +137,8 @@ func resolveEnd(row sample, start time.Time) (time.Time, error) {
 	if row.end.wall.IsZero() {
 		return start.Add(row.length), nil
 	}
-	if row.hasOffset && !row.end.hasOffset {
-		row.end.offset, row.end.hasOffset = row.offset, true
+	if err := checkSharedOffset(row, start.Location()); err != nil {
+		return time.Time{}, err
 	}
 	ends := slices.DeleteFunc(row.end.listInstants(start.Location()),
 		func(end time.Time) bool { return !end.After(start) })

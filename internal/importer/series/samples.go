@@ -19,6 +19,7 @@ type sample struct {
 	line            int
 	end             timestamp     // Zero if the row does not state it.
 	length          time.Duration // Zero if the row does not state it.
+	duration        time.Duration // From a schedule's duration column. Zero without one.
 	hourNumber      int           // From a column of hour numbers; not yet part of wall. -1 without one.
 	firstHourNumber int           // 0 or 1, or -1 if the row and its header do not say.
 	isMarked        bool          // The file has a column that marks repeated hours.
@@ -124,8 +125,10 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 		}
 		err = parsed.parseEnd(end, columns, order, defaultYear)
 	}
-	if !parsed.hasOffset && marker != "" {
-		parsed.offset, parsed.hasOffset = parseOffset(marker)
+	for _, stamp := range []*timestamp{&parsed.timestamp, &parsed.end} {
+		if !stamp.hasOffset && marker != "" {
+			stamp.offset, stamp.hasOffset = parseOffset(marker)
+		}
 	}
 	return parsed, err
 }
@@ -161,7 +164,7 @@ func (s *sample) parseEnd(text string, columns layout, order DateOrder, defaultY
 	if err != nil {
 		return err
 	}
-	if isClock(text) {
+	if isClock(text) && !columns.isExact {
 		s.end.offset, s.end.hasOffset = s.offset, s.hasOffset
 	}
 	s.length = measureLength(s.timestamp, s.end, columns.location)

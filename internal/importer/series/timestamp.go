@@ -101,15 +101,17 @@ func parseTimestamp(text string, order DateOrder, defaultYear int) (timestamp, e
 	return result, nil
 }
 
-// parseSerialDate returns a whole minute if one lies within the last digit of text, and else a whole second.
+// parseSerialDate returns a whole minute or second if one lies within the last digit of text.
 func parseSerialDate(text string) time.Time {
 	dayCount, _ := strconv.ParseFloat(text, 64)
 	_, decimals, _ := strings.Cut(text, ".")
 	wall := serialDateEpoch.Add(time.Duration(dayCount * float64(day)))
-	if wall.Sub(wall.Round(time.Minute)).Abs() <= time.Duration(float64(day)*math.Pow10(-len(decimals))) {
-		return wall.Round(time.Minute)
+	for _, unit := range []time.Duration{time.Minute, time.Second} {
+		if wall.Sub(wall.Round(unit)).Abs() <= time.Duration(float64(day)*math.Pow10(-len(decimals))) {
+			return wall.Round(unit)
+		}
 	}
-	return wall.Round(time.Second)
+	return wall.Round(time.Millisecond)
 }
 
 // parseDate splits the date of a timestampPattern match. The year is 0 if it is absent.
