@@ -58,7 +58,7 @@ type Site struct {
 	Floor          WattHours      `json:"floor_wh" doc:"Highest of the three saved floors."`
 	Setpoint       Watts          `json:"setpoint_w"`
 	Credential     SiteCredential `json:"credential"`
-	Reading        *LiveReading   `json:"reading,omitempty" doc:"Absent if the site has not reported since the responding node started."`
+	Reading        *LiveReading   `json:"reading,omitempty" doc:"Absent if the site has not reported since the responding node started, or has just connected and its clock is not yet known."`
 
 	// RegisteredCapacity exceeds Capacity while the site reports a smaller battery.
 	RegisteredCapacity WattHours `json:"registered_capacity_wh" doc:"capacity_wh is less if less is installed."`

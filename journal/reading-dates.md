@@ -35,4 +35,12 @@ a live reading early by its delay: the status that a node publishes, and its con
 Both now use the best echo of their link, through the function that stored readings use. No threshold was added.
 The leader's timeouts still need the newest round trip, so a record carries the difference.
 
-The first status of a connection has only one echo. As a live reading it is early by the delay of its Welcome.
+## The first status of a connection
+
+It has only one echo, so as a live reading it was early by the delay of its Welcome. One exchange cannot tell a late
+Welcome from a late report, so every estimate from it is wrong in one of the two cases. Live and stored readings now
+follow one rule: a reading is shown only once its connection's clock is known. The status still earns a lease at once,
+and the site's answer to that envelope dates it, usually one round trip later.
+
+Rejected, by reasoning: the site's wall clock, clamped to the round trip, is wrong for a skewed clock. The previous
+connection's bound is missing after a restart, and loses 1% of the outage. Holding the status back delays the lease.

@@ -119,7 +119,7 @@ func writeSite(output io.Writer, site client.Site) {
 	table.addRow("Setpoint", site.Setpoint)
 	reading := site.Reading
 	if reading == nil {
-		table.addRow("Reading", "none since the node started; see `zephra sites history`")
+		table.addRow("Reading", "none yet on this node; see `zephra sites history`")
 		return
 	}
 	table.addField("Reading", "%v (age %v; site clock %v)", reading.Timestamp, convertMilliseconds(reading.StalenessMS), reading.SiteTimestamp)

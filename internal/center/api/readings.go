@@ -67,7 +67,7 @@ func newFreshness(now time.Time, age time.Duration, siteUnixMilli int64) client.
 
 func convertLiveReading(view *round.View, site units.SiteIndex) *client.LiveReading {
 	record := &view.Records[site]
-	if !record.IsKnown() {
+	if !record.IsKnown() || record.IsUndated {
 		return nil
 	}
 	status := &record.Status

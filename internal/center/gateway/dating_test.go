@@ -45,6 +45,18 @@ func TestDelayedWelcomeDoesNotDateReadingEarly(t *testing.T) {
 	require.Equal(t, first.Sequence, f.requireDatedSubmission())
 }
 
+func TestStatusAfterDelayedWelcomeIsUndatedUntilTheNextRoundTrip(t *testing.T) {
+	f := startFixture(t)
+	site := f.connectSite(subjectIndex)
+	time.Sleep(downlinkDelay)
+	_, receipt := site.exchangeTimedReport(site.stamp)
+	require.True(t, authtest.ReceiveValue(t, f.records).IsUndated)
+	site.exchangeTimedReport(receipt.Stamp)
+	record := authtest.ReceiveValue(t, f.records)
+	require.False(t, record.IsUndated)
+	require.Less(t, record.Status.SampledAt.Sub(record.SampledAt), downlinkDelay/2)
+}
+
 func TestDelayedReceiptDoesNotDateReadingEarly(t *testing.T) {
 	f := startFixture(t)
 	site := f.connectSite(subjectIndex)

@@ -27,7 +27,7 @@ type siteClock struct {
 	// firstStatusAt is the arrival time of the connection's first status.
 	firstStatusAt units.Instant
 	// isKnown is set once the bound is within maxDatingError, or the link has been slow for slowLinkDuration.
-	// Until then the site keeps its readings, and sends them again as a backlog.
+	// Until then no reading is shown or stored. The site keeps its readings, and sends them again as a backlog.
 	isKnown bool
 }
 
@@ -40,4 +40,5 @@ func (c *siteClock) dateRecord(record *contact.StatusRecord) {
 	record.SampledAt, record.EchoDelay = sampledAt, sampledAt.Sub(record.SampledAt)
 	c.isKnown = c.isKnown || record.ReceivedAt.Sub(record.SampledAt) <= maxDatingError ||
 		record.ContactAt.Sub(c.firstStatusAt) >= slowLinkDuration
+	record.IsUndated = !c.isKnown
 }

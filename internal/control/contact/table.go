@@ -28,6 +28,8 @@ type StatusRecord struct {
 	SampledAt, ContactAt, ReceivedAt units.Instant
 	// EchoDelay is how much earlier the status's own echo would put SampledAt than the best echo of its connection does.
 	EchoDelay time.Duration
+	// IsUndated is set while the connection's round trips leave SampledAt too uncertain to be shown as a timestamp.
+	IsUndated bool
 	// driftMargin is the amount by which Exchange.Receive lowered those instants for a drift that is usually absent.
 	driftMargin time.Duration
 	// relayedAt is the local time at which the record arrived from another node, and so an upper bound of ReceivedAt.
