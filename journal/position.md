@@ -33,6 +33,10 @@ value would do. `BenchmarkRegionLoss/raises`, percent of orders infeasible, one 
 
 That claim outranks only the restoring of a contingency. A share that moves ignores it.
 
+I expected that to end the pending regional raise in `make timings`, and it did not. The shares still fitted the capacity,
+so they stayed, and each site had to charge for its new base. A share now also moves when the present charge cannot hold
+it beside a pending base. Five raises of 1,200 sites then took a median of 0.2 s and at most 4.2 s, against over 60 s.
+
 ## Cohorts
 
 A solve took time in proportion to the sites. Sites whose ratios of energy, capacity and meter limits agree are now summed

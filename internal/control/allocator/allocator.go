@@ -27,6 +27,9 @@ type Site struct {
 	Confirmed units.WattHours
 	// Limit is the largest share that the capacity can hold. It may drop below Granted.
 	Limit units.WattHours
+	// Displaced is the part of Confirmed whose charge a raised base needs. It moves if it can, and otherwise the site
+	// charges for its base.
+	Displaced units.WattHours
 	// Present is the share that the present charge could confirm at once, without Buffer.
 	Present units.WattHours
 	// Claimed is the part of Present that orders and demand limits need. They outrank restoring a contingency (D1).
@@ -79,7 +82,7 @@ func (r Requirement) getTotal() units.WattHours { return max(r.Total, r.Commitme
 func (r Requirement) getHysteresis() units.WattHours { return r.getTotal() / hysteresisDivisor }
 
 // getHeld returns the confirmed share that the site can keep.
-func (s *Site) getHeld() units.WattHours { return max(0, min(s.Confirmed, s.Limit)) }
+func (s *Site) getHeld() units.WattHours { return max(0, min(s.Confirmed-s.Displaced, s.Limit)) }
 
 // clampShare returns the share nearest to share that lowers nothing and that the site can hold.
 func (s *Site) clampShare(share units.WattHours) units.WattHours {

@@ -45,7 +45,7 @@ func ComputeChargeEffects(sites []Site, r Requirement) []ChargeEffect {
 func (s *Site) GetCoverage() units.WattHours {
 	switch s.State {
 	case Active:
-		return s.getConfirmableCeiling()
+		return max(s.getConfirmableCeiling(), min(s.Confirmed, s.Limit))
 	case Frozen:
 		return s.Granted
 	default:

@@ -40,7 +40,7 @@ func (p *placement) replaceUnheldShares(grants []units.WattHours) {
 		if site.State != Excluded {
 			confirmed[site.Region] += site.Confirmed
 		}
-		if site.State == Active && site.Confirmed > site.Limit && len(ceilings) < 2 {
+		if site.State == Active && site.Confirmed > site.getHeld() && len(ceilings) < 2 {
 			ceilings = []func(*Site) units.WattHours{(*Site).getUnsoldCeiling}
 			if site.FloorNeedsRoom {
 				ceilings = append(ceilings, (*Site).getPresentCeiling)

@@ -118,6 +118,10 @@ func TestOpenOrderBlocksNoMoveOfShares(t *testing.T) {
 			newReserveChange(80, "site-0"),
 			func(state *fleet.State) bool { return state.GetFloors(0).Total() <= state.Ledger.Rows[0].Capacity },
 		},
+		"raise above the charge": {
+			newReserveChange(50, "site-0"),
+			func(state *fleet.State) bool { return !state.Ledger.Rows[0].HasPendingBase() },
+		},
 		"rebalance": {
 			fleet.Change{Rebalance: &fleet.RebalanceStart{Weights: weights}},
 			func(state *fleet.State) bool { return !state.Rebalance.Running && state.Ledger.Rows[0].Granted == 0 },

@@ -47,6 +47,8 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 		if isSplit {
 			// The excess cannot be lowered (E5), so it needs no replacement yet.
 			site.Limit = max(site.Limit, site.Confirmed)
+		} else if site.State == allocator.Active {
+			site.Displaced = min(view.computeDisplacedShare(index), site.Confirmed)
 		}
 		if site.State == allocator.Excluded && awaitsSites {
 			// The site still enforces its share, so the first sites to return need not replace it.
@@ -57,6 +59,18 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 	l.allocation.sites = sites
 	l.addClaims(view, sites, isSplit)
 	return sites
+}
+
+// computeDisplacedShare returns the part of a site's confirmed share, after losses, that its present charge cannot hold
+// beside a pending base. Moving it spares the site from charging against an order (D1).
+func (v *View) computeDisplacedShare(site units.SiteIndex) units.WattHours {
+	row, status := &v.State.Ledger.Rows[site], &v.Records[site].Status
+	offset := v.State.Ledger.Policy.Accounting.GetShareOffset(row.GetBase())
+	if !row.HasPendingBase() || offset == 0 || !v.canHoldShare(site) || status.Flags&wire.FlagChargeInvalid != 0 {
+		return 0
+	}
+	missing := offset + row.Confirmed + 2*row.Capacity/restMarginDivisor - status.Charge
+	return row.Delivery.SubtractLoss(min(max(missing, 0), row.GetBase()-row.ActiveBase))
 }
 
 // canYieldToRaises reports whether the commitment fits beside the targets of the temporary raises. A later change can
