@@ -88,11 +88,11 @@ func (f *fleetSummary) getOwnSummary(scope int) *scopeSummary {
 	if scope == dispatch.FleetRegion {
 		return &f.fleet
 	}
-	own, total := f.regions[scope], dispatch.FindTarget(f.targets, dispatch.FleetRegion)
-	if target := dispatch.FindTarget(f.targets, scope); target != nil && total != nil {
-		onTop := lease.PowerRange{Min: min(total.OnTop, 0), Max: max(total.OnTop, 0)}
-		own.subtractPower(onTop.Clamp(own.dispatchedPower + own.unconfirmedPower - target.Power))
+	own, powers := f.regions[scope], make([]units.Watts, len(f.regions))
+	for index := range f.regions {
+		powers[index] = f.regions[index].dispatchedPower + f.regions[index].unconfirmedPower
 	}
+	own.subtractPower(powers[scope] - position.ComputeOwnPowers(f.claims, powers)[scope])
 	return &own
 }
 

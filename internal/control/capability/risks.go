@@ -52,8 +52,10 @@ func (s *solution) listRisks() (risks []fleet.ScheduleRisk) {
 		for _, sale := range s.listSales(&found) {
 			if !isListed[sale.ID] {
 				isListed[sale.ID] = true
+				// The target includes other claims, and a floor can force a charge, so it can miss more than the sale.
+				missing := min(found.missing.Abs(), cmp.Or(sale.Power, found.missing).Abs())
 				risks = append(risks,
-					fleet.ScheduleRisk{Schedule: fleet.ScheduleID(sale.ID), At: found.at, Shortfall: found.missing.Abs()})
+					fleet.ScheduleRisk{Schedule: fleet.ScheduleID(sale.ID), At: found.at, Shortfall: missing})
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -91,6 +92,10 @@ func (t *transaction) recordOrderPower() {
 	for index := range t.Orders.Open {
 		if order := &t.Orders.Open[index]; order.State == OrderActive {
 			power := t.Calls.GetTradedPower(order.Scope, t.command.RegionPower)
+			if order.Scope != dispatch.FleetRegion && order.Scope < len(t.command.RegionPower) && t.HasVersion3() {
+				claims := t.ListActiveClaims(t.Schedules.AdvancedTo)
+				power = position.ComputeOwnPowers(claims, t.command.RegionPower)[order.Scope]
+			}
 			order.Run.addSample(order.GetRunStart(), order.limitToEnd(t.command.Time), power)
 		}
 	}

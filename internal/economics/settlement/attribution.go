@@ -2,6 +2,7 @@ package settlement
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -31,7 +32,7 @@ func AttributeEnergy(trades []Trade, period Period, regionEnergy []units.WattHou
 }
 
 // attributeSegment divides the energy that each region metered in segment among the lines. Each watt-hour goes to at
-// most one line: first to the standby calls, then to the trades of its region, and else to the fleet's trades.
+// most one line, in the order of their ranks (D1).
 func attributeSegment(lines []Line, segment Period, regionEnergy []units.WattHours) {
 	calls, scopes := selectClaims(lines, segment)
 	fleetClaims := scopes[dispatch.FleetRegion]
@@ -68,31 +69,15 @@ func attributeSegment(lines []Line, segment Period, regionEnergy []units.WattHou
 
 func (c claim) isOrder() bool { return c.Kind == KindOrder }
 
-// separateRegions divides each region's energy into that for its own trades and that for the fleet's. The fleet's
-// claims can land on any site, so they get what a region delivered beyond its trades, as far as they lack it.
+// separateRegions divides each region's energy into that for its own trades and that for the fleet's.
 func separateRegions(calls []claim, scopes map[int][]claim, segment Period, regionEnergy []units.WattHours,
 ) (regional, remaining []units.WattHours) {
-	regional, remaining = make([]units.WattHours, len(regionEnergy)), slices.Clone(regionEnergy)
-	fleetClaims := slices.Concat(calls, scopes[dispatch.FleetRegion])
-	surpluses, demand := make([]units.WattHours, len(regionEnergy)), sumEnergy(listEnergies(fleetClaims, segment))
-	for region, energy := range regionEnergy {
-		if len(scopes[region]) == 0 {
-			continue
-		}
-		requested := sumEnergy(listEnergies(scopes[region], segment))
-		regional[region], remaining[region], surpluses[region] = energy, 0, energy-requested
-		if slices.ContainsFunc(fleetClaims, claim.isOrder) {
-			demand -= requested
-		}
-	}
-	sign := units.WattHours(cmp.Compare(demand, 0))
-	for region, surplus := range surpluses {
-		surpluses[region] = max(sign*surplus, 0)
-	}
-	units.ReduceProportionally(surpluses, sign*(demand-sumEnergy(remaining)))
-	for region, surplus := range surpluses {
-		regional[region] -= sign * surplus
-		remaining[region] += sign * surplus
+	claims := slices.Concat(calls, slices.Concat(slices.Collect(maps.Values(scopes))...))
+	getDue := func(index int) units.WattHours { return claims[index].span.getEnergy(segment) }
+	regional = position.ComputeOwnParts(convertClaims(claims), getDue, regionEnergy)
+	remaining = slices.Clone(regionEnergy)
+	for region, energy := range regional {
+		remaining[region] -= energy
 	}
 	return regional, remaining
 }
@@ -126,20 +111,25 @@ var claimKinds = map[Kind]position.Kind{
 	KindOrder: position.KindOrder, KindSignal: position.KindSignal,
 }
 
+func convertClaims(claims []claim) []position.Claim {
+	converted := make([]position.Claim, len(claims))
+	for index, c := range claims {
+		converted[index] = position.Claim{Kind: claimKinds[c.Kind], Scope: c.Scope, Power: c.span.Power}
+	}
+	return converted
+}
+
 // selectClaims returns the standby calls, and by scope the other trades that dispatch followed in segment.
 // It records on each line whether it applied or was displaced.
 func selectClaims(lines []Line, segment Period) (calls []claim, scopes map[int][]claim) {
 	var claims []claim
-	var active []position.Claim
 	for index := range lines {
 		line := &lines[index]
 		if spans := line.selectSpans(segment); len(spans) > 0 {
 			claims = append(claims, claim{line, spans[0]})
-			kind := claimKinds[line.Kind]
-			active = append(active, position.Claim{Kind: kind, Scope: line.Scope, Power: spans[0].Power})
 		}
 	}
-	scopes = map[int][]claim{}
+	active, scopes := convertClaims(claims), map[int][]claim{}
 	for index, c := range claims {
 		if position.FindDisplacer(active, &active[index]) != nil {
 			c.Displaced += c.span.getRequested(segment)

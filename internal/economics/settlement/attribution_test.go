@@ -42,6 +42,9 @@ func TestOverlappingTradesShareTheMeteredEnergy(t *testing.T) {
 		"shortfall of a region under a fleet schedule": {
 			schedule(500), newLine(KindOrder, 0, 100), energies{40, 500}, energies{500, 40}, energies{0, 0},
 		},
+		"fleet schedule before a region's order": {
+			schedule(500), newLine(KindOrder, 0, 900), energies{400, 150}, energies{500, 50}, energies{0, 0},
+		},
 		"two calls":                   {call(300), call(100), energies{100, 100}, energies{150, 50}, energies{0, 0}},
 		"call beside a schedule":      {call(300), schedule(200), energies{250, 250}, energies{300, 200}, energies{0, 0}},
 		"call takes only what it got": {call(50), schedule(200), energies{30, 30}, energies{50, 10}, energies{0, 50}},

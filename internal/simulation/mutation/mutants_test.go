@@ -353,7 +353,7 @@ var mutants = []mutant{
 	{"P6 fleet trade also takes the energy of a regional trade",
 		detector{"economics/settlement", "TestNoEnergyIsAttributedTwiceOrLost", "Not equal"},
 		[]replacement{
-			{"economics/settlement/attribution.go", "= energy, 0, energy-requested", "= energy, energy, energy-requested"},
+			{"economics/settlement/attribution.go", "remaining[region] -= energy", "remaining[region] -= 0 * energy"},
 		},
 	},
 	{"retention deletes a closed month",

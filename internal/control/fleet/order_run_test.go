@@ -1,0 +1,22 @@
+package fleet
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Entries of cluster version 2 must replay to the whole power of the region.
+func TestRunOfARegionalOrderLeavesOutTheFleetsSale(t *testing.T) {
+	for version, expected := range map[ClusterVersion]units.Watts{2: 900_000, 3: 100_000} {
+		s := tradingState{NewState(), t}
+		s.Regions, s.ClusterVersion = []string{"north", "south"}, version
+		s.applyChange(1, newSchedule("a", ScheduleInterval{1_000, 60_000, 1_000_000}))
+		s.applyChange(1, Change{PlaceOrder: &OrderRequest{Region: "north", Power: 100_000}})
+		sample := &Command{Kind: KindDispatch, Time: 2_000, RegionPower: []units.Watts{900_000, 200_000}}
+		s.Apply(s.Version.Index+1, 1, sample)
+		require.Equal(t, expected, s.Orders.Open[0].Run.GetMeanPower(), "cluster version %d", version)
+	}
+}

@@ -1,0 +1,59 @@
+package position
+
+import (
+	"cmp"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// ComputeOwnPowers is ComputeOwnParts for the power of each region.
+func ComputeOwnPowers(active []Claim, regionPower []units.Watts) []units.Watts {
+	return ComputeOwnParts(active, func(index int) units.Watts { return active[index].Power }, regionPower)
+}
+
+// ComputeOwnParts returns the part of each region's delivered power or energy that serves the region's own claims.
+// getDue returns what an element of active asks for, in the same unit.
+//
+// The fleet's claims can land on any site. As far as they lack it, they get what a region delivers beyond its claims.
+// The fleet's calls and schedules then also get that of the regions' orders and signals, which they outrank (D1).
+func ComputeOwnParts[T ~int64](active []Claim, getDue func(index int) T, delivered []T) []T {
+	own, due, sold := make([]T, len(delivered)), make([]T, len(delivered)), make([]T, len(delivered))
+	var fleetDue, fleetSold, regionalDue T
+	for index, claim := range active {
+		if !claim.Kind.HasPower() || claim.Scope >= len(delivered) || FindDisplacer(active, &active[index]) != nil {
+			continue
+		}
+		dueSum, soldSum := &fleetDue, &fleetSold
+		if region := claim.Scope; region != dispatch.FleetRegion {
+			own[region], dueSum, soldSum = delivered[region], &due[region], &sold[region]
+			regionalDue += getDue(index)
+		}
+		*dueSum += getDue(index)
+		if claim.Kind <= KindSchedule {
+			*soldSum += getDue(index)
+		}
+	}
+	if order := findClaim(active, KindOrder, dispatch.FleetRegion); order != nil && FindDisplacer(active, order) == nil {
+		fleetDue -= regionalDue // A fleet order includes the regions' targets (D4).
+	}
+	yieldToFleet(own, delivered, due, fleetDue)
+	yieldToFleet(own, delivered, sold, limitAmount(fleetDue, fleetSold))
+	return own
+}
+
+// yieldToFleet moves each element of own toward that of kept, until the rest of delivered covers fleetDue.
+func yieldToFleet[T ~int64](own, delivered, kept []T, fleetDue T) {
+	sign, surpluses := T(cmp.Compare(fleetDue, 0)), make([]T, len(own))
+	for region := range own {
+		fleetDue -= delivered[region] - own[region]
+		surpluses[region] = max(sign*(own[region]-kept[region]), 0)
+	}
+	units.ReduceProportionally(surpluses, sign*fleetDue)
+	for region, surplus := range surpluses {
+		own[region] -= sign * surplus
+	}
+}
+
+// limitAmount returns the value between zero and limit that is nearest to amount.
+func limitAmount[T ~int64](amount, limit T) T { return min(max(amount, min(limit, 0)), max(limit, 0)) }

@@ -1,0 +1,45 @@
+package position
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func TestComputeOwnPowers(t *testing.T) {
+	sale, order := newClaim(KindSchedule, fleet, 1100), newClaim(KindOrder, north, 2000)
+	for name, test := range map[string]struct {
+		claims              []Claim
+		delivered, expected []units.Watts
+	}{
+		"the fleet gets what a region delivers beyond its order": {
+			[]Claim{sale, newClaim(KindOrder, north, 100)}, []units.Watts{900, 300}, []units.Watts{100, 0},
+		},
+		"the fleet's sale outranks a region's order": {
+			[]Claim{sale, order}, []units.Watts{860, 310}, []units.Watts{70, 0},
+		},
+		"the fleet's sold charge outranks a region's signal": {
+			[]Claim{newClaim(KindSchedule, fleet, -500), newClaim(KindSignal, north, -400)},
+			[]units.Watts{-400, -200}, []units.Watts{-100, 0},
+		},
+		"a region's sale keeps its power": {
+			[]Claim{sale, newClaim(KindSchedule, north, 800), newClaim(KindSignal, north, 500)},
+			[]units.Watts{860, 310}, []units.Watts{800, 0},
+		},
+		"the fleet's signal takes nothing of a region's order": {
+			[]Claim{newClaim(KindSignal, fleet, 1100), order}, []units.Watts{860, 310}, []units.Watts{860, 0},
+		},
+		"an opposite signal reduces what the fleet's sale lacks": {
+			[]Claim{sale, newClaim(KindSignal, fleet, -800), order}, []units.Watts{2000, 300}, []units.Watts{2000, 0},
+		},
+		"a displaced sale takes nothing": {
+			[]Claim{sale, newClaim(KindOrder, fleet, 3000), order}, []units.Watts{860, 310}, []units.Watts{860, 0},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, test.expected, ComputeOwnPowers(test.claims, test.delivered))
+		})
+	}
+}
