@@ -1,6 +1,6 @@
 # Timetables and site statements
 
-This replaces the design in silent-site-dispatch.md.
+This replaces the design in silent-site-dispatch.md. Its rules for confirming a step were replaced in turn: see step-lapses.md.
 
 ## Problem
 

@@ -21,8 +21,6 @@ const (
 	// intervalGuard is the distance from a change of target at which statements are evaluated. It covers the error
 	// of the site clock estimate, so that a site's own part of that change is counted on the right side.
 	intervalGuard = 100 * time.Millisecond
-	// maxLeadTime bounds the time by which a correction precedes the end of a recharge.
-	maxLeadTime = 500 * time.Millisecond
 )
 
 // dispatchState is the leader's memory between dispatch rounds.
@@ -39,7 +37,9 @@ type dispatchState struct {
 	hasNewAllowances bool
 	// minRoundTrip is the shortest round trip of any responsive site in the previous round.
 	minRoundTrip time.Duration
-	split        splitState
+	// leadTime is the time that a correction takes to reach the sites, so it answers the statements of that later time.
+	leadTime time.Duration
+	split    splitState
 	// targets are those of the previous round, and intervalCount is the number of its intervals.
 	targets       []dispatch.Target
 	intervalCount int
@@ -112,8 +112,6 @@ func (l *leader) describeSites(view *View, command *fleet.Command, targets []dis
 	state.forcedPowers = append(state.forcedPowers[:0], make([]units.Watts, siteCount)...)
 	state.unresponsive, state.slow = state.unresponsive[:0], state.slow[:0]
 	slowRoundTrip := 2*state.minRoundTrip + l.scaleBySiteCount(slowRoundTripMargin, answerTimeoutPerSite)
-	// A correction takes half a round trip to reach the other sites, so it answers the statements of that later time.
-	leadTime := min(state.minRoundTrip/2, maxLeadTime)
 	state.minRoundTrip = lease.Duration
 	command.RegionPower = make([]units.Watts, len(l.State.Regions))
 	hasPlans := l.startSitePlans()
@@ -126,7 +124,7 @@ func (l *leader) describeSites(view *View, command *fleet.Command, targets []dis
 			continue
 		}
 		command.RegionPower[row.Region] += record.Status.Power
-		*site = describeResponsiveSite(view, index, l.predictAvailable(view, index, leadTime))
+		*site = describeResponsiveSite(view, index, l.predictAvailable(view, index))
 		state.forcedPowers[index] = min(site.Available.Max, 0)
 		state.minRoundTrip = min(state.minRoundTrip, record.GetRoundTrip())
 		if record.GetRoundTrip() > slowRoundTrip {
@@ -142,6 +140,10 @@ func (l *leader) describeSites(view *View, command *fleet.Command, targets []dis
 		}
 		l.preferRaiseCharging(index, site)
 		l.preferCharging(index, hasFleetOrder, site)
+	}
+	state.leadTime = 0
+	if len(state.unresponsive) < siteCount {
+		state.leadTime = state.minRoundTrip / 2
 	}
 }
 
@@ -164,11 +166,7 @@ func (l *leader) describeInterval(
 		site := &state.sites[index]
 		site.Sustained = lease.PowerRange{Min: site.Current, Max: site.Current}
 	}
-	var leadTime time.Duration
-	if len(state.unresponsive) < len(state.sites) {
-		leadTime = state.minRoundTrip / 2
-	}
-	delay := max(leadTime, state.targetChangedAt.Add(intervalGuard).Sub(view.Now))
+	delay := max(state.leadTime, state.targetChangedAt.Add(intervalGuard).Sub(view.Now))
 	if position > 0 {
 		delay = (start - now).GetOffset() + intervalGuard
 	}
@@ -225,7 +223,8 @@ func (l *leader) saveTimetables(view *View, intervals []fleet.TargetInterval, co
 			changes = changes[:0]
 			for position := 1; position < len(intervals); position++ {
 				if power := state.setpoints[position][index]; power != state.setpoints[position-1][index] {
-					changes = append(changes, lease.PowerChange{Offset: intervals[position].Start.GetOffset(), Power: power})
+					offset := intervals[position].Start.GetOffset()
+					changes = append(changes, lease.PowerChange{Offset: offset, Power: power})
 				}
 			}
 			timetable = lease.Timetable{Initial: state.setpoints[0][index], Changes: changes}
@@ -246,7 +245,9 @@ func (l *leader) saveTimetables(view *View, intervals []fleet.TargetInterval, co
 
 // restateTimetable returns the setpoints under which a silent site keeps to its statement whether or not they arrive
 // (D3), with their origin at the Unix epoch. isSaved is true if its saved setpoints have that effect.
-func (l *leader) restateTimetable(view *View, index units.SiteIndex, now fleet.UnixMilli) (_ lease.Timetable, isSaved bool) {
+func (l *leader) restateTimetable(
+	view *View, index units.SiteIndex, now fleet.UnixMilli,
+) (_ lease.Timetable, isSaved bool) {
 	delay, site := l.dispatch.statementDelay, &l.State.Sites[index]
 	stated := lease.Timetable{Initial: l.dispatch.setpoints[0][index]}
 	if l.State.Ledger.Rows[index].State == escrow.Leased {
@@ -258,9 +259,9 @@ func (l *leader) restateTimetable(view *View, index units.SiteIndex, now fleet.U
 	return stated.MoveOrigin(-origin), isSaved
 }
 
-// predictAvailable returns the setpoints that a responsive site will deliver when an envelope of this round arrives,
-// which takes leadTime. The other sites then make up for a recharge as it starts and ends, and not a round trip later.
-func (l *leader) predictAvailable(view *View, index units.SiteIndex, leadTime time.Duration) lease.PowerRange {
+// predictAvailable returns the setpoints that a responsive site will deliver when an envelope of this round arrives.
+// The other sites then make up for a recharge as it starts and ends, and not a round trip later.
+func (l *leader) predictAvailable(view *View, index units.SiteIndex) lease.PowerRange {
 	site, status := &l.State.Sites[index], &view.Records[index].Status
 	available := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}.ClampRange(status.Available)
 	if status.Version.Before(site.Version) && available.Max >= 0 &&
@@ -268,7 +269,7 @@ func (l *leader) predictAvailable(view *View, index units.SiteIndex, leadTime ti
 		return lease.PowerRange{Min: available.Min, Max: available.Min}
 	}
 	if available.Max < 0 && status.Limit == wire.LimitRecharge {
-		stated := view.GetStatedPower(index, leadTime)
+		stated := view.GetStatedPower(index, l.dispatch.leadTime)
 		l.dispatch.wakeAt = min(l.dispatch.wakeAt, view.Now.Add(stated.ChangesIn))
 		if stated.Expected != status.Statement.Power.Initial {
 			return lease.PowerRange{Min: stated.Expected, Max: stated.Expected}

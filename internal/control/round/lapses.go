@@ -1,6 +1,7 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
@@ -12,18 +13,21 @@ const (
 	// A region's step is large if it exceeds both 1/stepPowerDivisor of its power and 1/stepRatingDivisor of its rating.
 	stepPowerDivisor  = 10
 	stepRatingDivisor = 100
-	// Large steps are frequent from the time at which burstStepCount of them fall within burstWindow, until none
-	// follows for burstTimeout.
-	burstStepCount = 10
-	burstWindow    = 7 * time.Second
-	burstTimeout   = 2500 * time.Millisecond
+	// Large steps are frequent from the time at which burstWindow holds burstStartCount of them, until it holds fewer
+	// than burstEndCount. Two random orders a second usually reach that, and one rarely does.
+	burstStartCount = 14
+	burstEndCount   = 10
+	burstWindow     = 7 * time.Second
+	// minProlongedRoundTrip is the shortest round trip that gets prolongations. Below it, frequent steps are in doubt for
+	// under 2% of the time, which is not worth the loss of an order in a stall.
+	minProlongedRoundTrip = 25 * time.Millisecond
 	// prolongationInterval leaves the rest of fleet.ProlongationTimeout for the commit and for retries.
 	prolongationInterval = fleet.ProlongationTimeout / 2
 )
 
 // stepHistory holds the recent large steps of one region.
 type stepHistory struct {
-	// stepTimes holds the times of the newest burstStepCount steps, oldest first.
+	// stepTimes holds the times of the steps in burstWindow, oldest first.
 	stepTimes []units.Instant
 	// prolongAt is the time of the next prolongation. It is zero unless large steps are frequent.
 	prolongAt units.Instant
@@ -31,11 +35,12 @@ type stepHistory struct {
 
 // selectLapse records a round. It returns the region's kind of lapse, and whether the round must save that lapse.
 func (h *stepHistory) selectLapse(now units.Instant, isLargeStep bool) (kind fleet.LapseKind, isDue bool) {
+	h.stepTimes = slices.DeleteFunc(h.stepTimes, func(at units.Instant) bool { return now.Sub(at) > burstWindow })
 	if isLargeStep {
-		h.stepTimes = append(h.stepTimes[max(len(h.stepTimes)+1-burstStepCount, 0):], now)
+		h.stepTimes = append(h.stepTimes, now)
 	}
-	startsBurst := isLargeStep && len(h.stepTimes) == burstStepCount && now.Sub(h.stepTimes[0]) <= burstWindow
-	continuesBurst := h.prolongAt != 0 && now.Sub(h.stepTimes[len(h.stepTimes)-1]) < burstTimeout
+	startsBurst := len(h.stepTimes) >= burstStartCount
+	continuesBurst := h.prolongAt != 0 && len(h.stepTimes) >= burstEndCount
 	if !startsBurst && !continuesBurst {
 		h.prolongAt = 0
 		return fleet.LapseUnlessConfirmed, isLargeStep
@@ -73,8 +78,9 @@ func (l *leader) saveLapses(view *View, hasNewRequest bool, command *fleet.Comma
 	regionCount := len(l.State.Regions)
 	state.steps = append(state.steps, make([]stepHistory, regionCount-len(state.steps))...)
 	kinds, isDue := make([]fleet.LapseKind, regionCount), make([]bool, regionCount)
-	if l.getFanOutInterval() > prolongationInterval {
-		clear(state.steps) // Prolongations could not reach so large a fleet in time.
+	// Prolongations are not worth their cost on fast links, and could not reach a very large fleet in time.
+	if state.minRoundTrip < minProlongedRoundTrip || l.getFanOutInterval() > prolongationInterval {
+		clear(state.steps)
 	}
 	if hasNewRequest {
 		isDue = l.findLargeSteps(command.Time)

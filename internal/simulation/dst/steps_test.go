@@ -192,6 +192,18 @@ func TestCutUnderFrequentOrdersCausesNoLastingError(t *testing.T) {
 	}
 }
 
+func TestStallUnderFrequentOrdersKeepsTheLastOneOnFastLinks(t *testing.T) {
+	_, maxMiss := runSteps(t, 0, func(r *stepRun) {
+		for _, h := range r.sites {
+			h.latency = time.Millisecond
+		}
+		r.startOrders(func() time.Duration { return 450 * time.Millisecond })
+		r.isStalled = true
+		r.scheduleStall(300 * time.Millisecond)
+	})
+	require.Less(t, maxMiss, time.Second)
+}
+
 func describeDurations(durations []time.Duration) string {
 	slices.Sort(durations)
 	getPercentAbove := func(limit time.Duration) float64 {

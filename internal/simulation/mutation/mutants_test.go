@@ -216,6 +216,15 @@ var mutants = []mutant{
 		detector{"control/round", "TestOpenOrderBlocksNoMoveOfShares", "the move"}, []replacement{
 			{"control/allocator/raise.go", "p.replaceUnheldShares(grants)", ""},
 		}},
+	{"D2 any confirmation cancels a lapse",
+		detector{"site/controller", "TestUnconfirmedStepLapsesToThePowerThatItsEnvelopeNames", "power after the lapse is"},
+		[]replacement{{"site/controller/timetable.go", "!f.confirmed.Before(f.lapse.Step)", "f.confirmed.Index != 0"}}},
+	{"D2 node confirms no step",
+		detector{"simulation/dst", "TestStallSoonAfterAnOrderKeepsIt", "is not less than"},
+		[]replacement{{"center/session/ingest.go", "if status.AwaitsConfirmation {", "if false {"}}},
+	{"D2 frequent steps become final",
+		detector{"simulation/dst", "TestCutUnderFrequentOrdersCausesNoLastingError", "is not less than"},
+		[]replacement{{"control/round/lapses.go", "if !startsBurst && !continuesBurst {", "if true || startsBurst || continuesBurst {"}}},
 	{"D4 signal never returns to zero",
 		detector{"control/fleet", "TestSignalValuesDoNotGrowTheStateOrOvertakeEachOther", "1010=none"}, []replacement{
 			{"control/fleet/signals.go", "s.SavedAt.Add(s.Timeout)", "s.SavedAt.Add(time.Hour)"},

@@ -1,0 +1,130 @@
+# One rule for steps
+
+This replaces the three confirmation modes of site-statements.md. Statements and the contact limit stay as described there.
+
+## Problem
+
+At b11ac84 each site decided which steps were provisional, and returned to an older version's setpoints if no Receipt
+answered a later report. The Receipt waited for a majority of voters. A stall up to 0.9 s after an order therefore lost
+that order, overloaded voters made whole fleets withdraw a step, and the return to an older version broke P3.
+
+No rule removes all doubt, because any message can be the last before a cut. A rule only chooses which message that is,
+and how long the error lasts.
+
+## Design
+
+- The leader lists, in the entry of a large step, the sites whose envelopes get a lapse. A region's step is large above
+  10% of its power and 1% of its rating. Only a request makes one, so corrections and changes known in advance are final.
+- **Unless confirmed.** The lapse is the timetable before the step, 1.5 s plus one round trip after the site applied the
+  envelope. The state machine derives it, so it costs two bytes of log for each site. The site's acknowledgement asks for
+  a Confirmation, which its node sends at once. Later envelopes repeat the lapse until a renewal follows the timeout;
+  otherwise a renewal in a one-way cut would make the step final.
+- **Unless prolonged.** From 14 large steps within 7 s until there are fewer than 10, no Confirmation counts. Each envelope
+  lapses to zero after 0.8 s plus one round trip, and the leader sends a new one after 0.4 s without an order. Every
+  statement then ends in the same power, so a lost message costs at most that timeout. Zero is used because an older order
+  may have the wrong sign. A fleet never starts this if its fan-out interval exceeds 0.4 s (70,000 sites), or if its
+  shortest round trip is below 25 ms.
+- A timeout counts from the site's application of the envelope. It therefore needs no estimate of the site's clock.
+- A lapse that has begun lasts until the next envelope, so the statement after it is certain. The leader issues one at once.
+- A silent site is sent its whole stated timetable, without a lapse.
+- Controllers of b11ac84 skip the new fields, never ask for a Confirmation, and get their Receipt at once. Sixty of them
+  followed 100 orders through a killed leader on the new nodes, with no fallback and no violation.
+
+## Options
+
+`go test ./internal/simulation/dst -run TestFaultSweep -v -sweep-runs 150`: 32 unequal sites, an 80 ms round trip, and a
+fault at 150 instants in the 3 s after an order. A cut takes 30% of rated power, in one or both directions, at the node,
+in mid-path or at the site. A stall pauses all voters for 10 s. Each figure is the share of instants after which the fleet
+was off its last saved target for over 3 s at a time (in brackets: over 1 s). One instant is 0.7%.
+
+| Fault | Traffic | b11ac84 | All final (b84b89e) | All confirmed (8d5746e) | With prolongations (d2f835c) |
+| --- | --- | ---: | ---: | ---: | ---: |
+| Stall | Isolated order | 22.7 (22.7) | 0 (0) | 3.3 (3.3) | 3.3 (3.3) |
+| | Order and signal | 80.7 (81.3) | 0 (0.7) | 3.3 (3.3) | 3.3 (3.3) |
+| | 2 orders a second | 99.3 (99.3) | 4.0 (4.0) | 19.3 (22.0) | 96.7 (96.7) |
+| Cut | Isolated order | 16.0 (28.0) | 1.3 (9.3) | 2.0 (8.7) | 2.0 (8.7) |
+| | Order and signal | 27.3 (34.7) | 2.0 (16.7) | 2.0 (10.7) | 2.0 (10.7) |
+| | 2 orders a second | 0.7 (22.0) | 12.0 (24.0) | 9.3 (21.3) | 0 (2.0) |
+| Uplink cut | Isolated order | 17.3 (20.7) | 0 (0) | 0 (0) | 0 (0) |
+| | Order and signal | 30.0 (32.0) | 0 (0) | 0 (0.7) | 0 (0.7) |
+| | 2 orders a second | 2.0 (2.7) | 0 (0) | 0 (0.7) | 0 (0) |
+| Downlink cut | Isolated order | 0 (11.3) | 0 (0.7) | 0 (0) | 0 (0) |
+| | Order and signal | 0 (56.0) | 0 (0) | 0 (1.3) | 0 (1.3) |
+| | 2 orders a second | 0 (58.7) | 0 (0.7) | 0 (0.7) | 0 (1.3) |
+
+Final steps are the simplest, and win every stall. They fail three rows of `TestDeliveryDuringFaults` at 100 seeds, among
+them "cut before the acknowledgement" (21.4 s) and "killed controllers" (2.0 s). d2f835c passes every row at 100 seeds, those
+two with 2.6 and 0.8 s. Prolongations give up the stall under frequent orders, as b11ac84 did.
+
+The parameters of prolongations, under 2 orders a second:
+
+| Start | Timeout | Cut | Longest error in a cut | Stall |
+| --- | --- | ---: | ---: | ---: |
+| 10 steps in 7 s (d2f835c) | 0.8 s | 0 (2.0) | 2.0 s | 96.7 |
+| 10 steps in 7 s (a4f42d8) | 1.6 s | 0.7 (16.7) | 10.6 s | 97.3 |
+| 3 steps in 5 s (2ae99b9) | 0.8 s | 0 (1.3) | 1.0 s | 100 |
+| 6 steps in 4 s (98e5428) | 0.8 s | 0 (0) | 1.0 s | 99.3 |
+| 14 steps in 7 s, until fewer than 10 (kept) | 0.8 s | 2.0 (3.3) | 16.4 s | 83.3 |
+
+Three steps in 5 s would also catch a signal with large values every 2 s, and an operator who corrects an order twice.
+A stall would then take their whole power away. Six in 4 s would often catch one order every 2 s, and in four real runs
+it met the target on the same two seeds as ten in 7 s.
+
+## Real processes
+
+The three failures at 2 orders a second, scaled to 1,000 sites in 10 processes, on 32 cores with a load average of 40 to 100.
+They started prolongations at 10 steps in 7 s, and seeds 16 to 19 ran beside b11ac84. No run had a violation.
+
+| Seed | 15 | 16 | 17 | 18 | 19 | 20 | 21 | 22 | 23 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Settling p99, ms | 679 | 981 | 1,887 | 1,775 | 844 | 1,206 | 627 | 682 | 1,158 |
+| The same at b11ac84 | | 20,925 | 1,595 | 1,840 | 1,245 | | | | |
+| Longest time off target, s | 0.78 | 0.61 | 1.50 | 1.49 | 0.77 | 0.42 | 0.44 | 0.57 | 0.56 |
+| Error energy, % | 13.7 | 15.6 | 14.3 | 26.7 | 15.1 | 11.5 | 12.3 | 10.8 | 9.9 |
+
+Five of nine meet the target of 1 s. Reruns of seeds 17 to 19 showed three causes of slow orders:
+
+- The orders paused before the cut, so the last step had a lapse of 1.5 s, and the cut fell in its round trip (seed 17).
+- Sites that were cut off at a nonzero power end their leases over 2 s. The leader answers each end only half a round trip
+  ahead, so the fleet leaves a small tolerance for 5 to 75 ms at a time. Putting those ends into the other sites'
+  timetables is the likely remedy, and was not built.
+- A single miss of 5 to 100 ms, seconds after an order, counts as that order's settling time. Its source was not traced.
+
+**A quorum loss under frequent orders is the price.** At one random order a second without link delay, three quorum losses
+each took the saved order away for 4.6 to 5.3 s; in the first, no newer order was due for 3.4 s. With every step confirmed,
+the same run had no violation. A site cannot tell that outage from a cut, so no rule wins both. The doubt that prolongations
+remove is proportional to the round trip, so fast links no longer get them. On slower links the loss remains, so the start
+was also raised. In 2,000 draws of random orders, 10 steps in 7 s was active 47% of the time at one order a second, and 99% at
+two. The kept rule is active for 2% and 66%, and for 55% at the eighth second, when the three failures cut a region.
+That gives back some of the gain in a cut.
+
+## Costs and limits
+
+- "Isolated minority" rose from 0.5 to 2.0 s in the median, and from 2.1 s (30 seeds) to 3.4 s (100 seeds) at most; its limit
+  is 4.1 s. The likely cause: a node that is cut off with its sites now answers their reports until it notices, so their leases
+  end up to one report later than the leader knows.
+- A confirmed step takes four packets by design: the Grant, the status, the Confirmation and its acknowledgement. Any other takes two.
+- Two large steps within one answer timeout of a one-way cut lapse to the first of them, which the leader does not count.
+
+# Staying on target between orders
+
+| Change | Test | At b11ac84 | Now |
+| --- | --- | --- | --- |
+| A timetable holds 64 changes, and a round 512 intervals. A region whose target stays the same keeps its setpoints, so other scopes take no room. | `TestDenseScheduleRunsThroughAStall`, `TestEverySignalTimesOutDuringAStall` | Both fail | Both pass |
+| A new split moves in slices 200 ms apart. Each sums to zero in its scope, and moves half the tolerance, or more if the split would otherwise exceed 10 s. | `TestNewSplitKeepsAHeldOrderWithinItsTolerance` | Leaves the tolerance | Stays within it |
+| The leader counts a recharge from the entry that raises the floor, and ends it at the stated time. | `TestRechargeIsCompensatedWithoutARoundTrip` | Off for 120 ms at a time | 20 ms |
+| A refill after an island waits for a Receipt or for the end of the lease. | 10 of 30 sites get their grid back during a 14 s cut | Not rerun | Off for at most 0.03 s at a time |
+
+Changes became a slice that nobody modifies. An array of 64 would have added 2 KiB to every status record. On the wire the
+first six changes keep their tag, because controllers of b11ac84 refuse a longer list.
+
+The error of a recharge is now as long as the difference between two links' delays, but it is not gone. Removing it would
+need a ramp, and a site below its floor must stop discharging at once.
+
+## Wrong guesses
+
+1. **A stated recharge ends when stated.** A control step inside the deadband ended it up to 0.3 s early, so 4 of 16
+   ends still cost a round trip. A running recharge now continues to the rest level.
+2. **The least recharge is negligible.** Deferred refills first kept it, and ten sites held a 1 MW schedule 39 kW off for 11 s.
+3. **The saved setpoint describes a site.** A recharging site has a setpoint of zero, so a center that restarted without
+   statuses missed its power. A renewal now saves the statement of such a site.
