@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -99,14 +100,19 @@ type changeKeyInput struct {
 }
 
 func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.Change, error) {
-	actor, _ := ctx.Value(actorKey{}).(string)
+	token, _ := s.checkActor(ctx) // A token that was revoked during the request keeps its name and role.
 	return readAppliedView(s.backend, func(view *round.View) (client.Change, error) {
-		if change, isSignal := findSignalChange(view, actor, input.Key); isSignal {
+		if change, isSignal := findSignalChange(view, token.Name, input.Key); isSignal {
 			return change, nil
 		}
-		result := cmp.Or(view.State.Results.FindForActor(actor, input.Key), view.State.Results.Find(input.Key))
+		result := view.State.Results.FindForActor(token.Name, input.Key)
+		if config.Role(token.Role) == config.RoleReadOnly {
+			// This role makes no changes, so it cannot take another actor's result for its own.
+			result = view.State.Results.Find(input.Key)
+		}
 		if result == nil {
-			failure := newRefusal(client.CodeNotFound, "no recent result is saved under idempotency key %q", input.Key)
+			failure := newRefusal(client.CodeNotFound, "token %q has no recent result under idempotency key %q",
+				token.Name, input.Key)
 			failure.Outcome = client.OutcomeUnknown
 			return client.Change{}, failure
 		}
