@@ -60,8 +60,10 @@ type Session struct {
 
 	limiter                   *rate.Limiter
 	welcomedAt, lastMessageAt units.Instant
-	// waitingElement is nil unless the Hello that arrived at lastMessageAt is in Table.waiting.
+	// waitingElement is nil unless the Hello or Spare that arrived at lastMessageAt is in Table.waiting.
+	// waitingPrimary is the node that such a Spare names.
 	waitingElement *list.Element
+	waitingPrimary units.NodeID
 	// welcome is the unsent Welcome, or nil.
 	welcome                      *wire.Welcome
 	record                       contact.StatusRecord
@@ -116,7 +118,7 @@ func (s *Session) processMessage(now units.Instant, message wire.Message) error 
 	if _, isGoodbye := message.(*wire.Goodbye); isGoodbye {
 		return errGoodbye
 	}
-	if s.waitingElement != nil {
+	if s.waitingElement != nil && s.waitingPrimary == 0 {
 		return fmt.Errorf("%T precedes Welcome", message)
 	}
 	if s.welcomedAt == 0 {
@@ -153,6 +155,10 @@ func (s *Session) handleFirstMessage(now units.Instant, message wire.Message) er
 func (s *Session) admitSite(now units.Instant, primary units.NodeID) error {
 	config := &s.table.config
 	site, err := config.Handler.AdmitSite(s.id, s.key)
+	if errors.Is(err, ErrAdmissionPending) {
+		s.table.postponeAdmission(s, primary)
+		return nil
+	}
 	if errors.Is(err, ErrRevoked) && primary == 0 {
 		config.Handler.HandleRecord(new(contact.NewRevocationRecord(site.Index, now)), true)
 	}

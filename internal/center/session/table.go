@@ -127,12 +127,10 @@ func NewTable(config Config) *Table { return &Table{config: config} }
 // SetServing admits sites or, with false, lets HandOverSites send all of them to other nodes (R3).
 func (t *Table) SetServing(isServing bool) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	t.isServing = isServing
+	t.mutex.Unlock()
 	if isServing {
-		for element := t.waiting.Front(); element != nil; element = element.Next() {
-			element.Value.(*Session).output.RequestDrain()
-		}
+		t.RetryAdmissions()
 	}
 }
 

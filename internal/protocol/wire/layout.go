@@ -38,7 +38,8 @@ func CodeFloors(c *codec.Codec, floors *lease.Floors) {
 	codec.Uint(c, 4, &floors.Accounting)
 }
 
-func codeEnvelope(c *codec.Codec, envelope *lease.Envelope) {
+// CodeEnvelope is the layout of an envelope.
+func CodeEnvelope(c *codec.Codec, envelope *lease.Envelope) {
 	codec.Uint(c, 1, &envelope.ClusterID)
 	codec.Struct(c, 2, &envelope.Version, CodeVersion)
 	codec.Struct(c, 3, &envelope.Anchor, CodeAnchor)
@@ -50,7 +51,7 @@ func codeEnvelope(c *codec.Codec, envelope *lease.Envelope) {
 	codec.Struct(c, 9, &envelope.Meter, CodeMeterLimits)
 	codeFirstChanges(c, 10, &envelope.Changes)
 	codeLaterChanges(c, 11, &envelope.Changes)
-	codec.Struct(c, 12, &envelope.Lapse, codeLapse)
+	codec.Struct(c, 12, &envelope.Lapse, CodeLapse)
 	codec.Bool(c, 15, &envelope.IsIslandLossSaved)
 }
 
@@ -60,7 +61,8 @@ func CodePowerChange(c *codec.Codec, change *lease.PowerChange) {
 	codec.Int(c, codec.Untagged, &change.Power)
 }
 
-func codeLapse(c *codec.Codec, lapse *lease.Lapse) {
+// CodeLapse is the layout of a lapse.
+func CodeLapse(c *codec.Codec, lapse *lease.Lapse) {
 	codeMilliseconds(c, 1, &lapse.Timeout)
 	codec.Struct(c, 2, &lapse.Step, CodeVersion)
 	codec.Int(c, 3, &lapse.Setpoints.Initial)
@@ -221,7 +223,7 @@ func (m *Refusal) code(c *codec.Codec) {
 
 func (m *Grant) code(c *codec.Codec) {
 	codec.Int(c, 1, &m.Stamp)
-	codec.Struct(c, 2, &m.Envelope, codeEnvelope)
+	codec.Struct(c, 2, &m.Envelope, CodeEnvelope)
 }
 
 func (m *Probe) code(c *codec.Codec) {
