@@ -42,8 +42,10 @@ test:
 # Runs many seeds of the deterministic simulation. See docs/simulation.md.
 PROFILE := minute
 SEEDS := 100000
+TRACKING := true
 seeds:
-	go test ./internal/simulation/dst -run TestSeeds -v -count 1 -timeout 0 -profile $(PROFILE) -seeds $(SEEDS)
+	go test ./internal/simulation/dst -run TestSeeds -v -count 1 -timeout 0 -profile $(PROFILE) -seeds $(SEEDS) \
+	  -tracking=$(TRACKING)
 
 # Breaks each safety rule in turn, and requires that a test fails. See docs/verification.md.
 mutations:

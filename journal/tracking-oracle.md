@@ -50,3 +50,20 @@ Before the matching changes of the product, with 24 or 25 sites:
   one lease (measured: 16.8 s) and the recharge of 35 s (measured: 33.3 s).
 - A demand limit counted as a meter limit. An order outranks it (D1), so it now binds only a silent site.
 - Truncating each 100 ms of energy to whole watt-hours made settlement look 4% short on small sales.
+
+## Still open
+
+The check is not yet the default of `go test`, because the product does not pass it: 13 of the first 700 `minute` seeds
+failed, and 5 of 500 `market` seeds. Some traces show a trade that yields more than a higher claim needs, a call that
+makes up energy that it did not lose, or a site that lapses on a slow link. Others are not explained. Two `market` seeds
+show a sale at the edge that is short by 1.6% and 4.7%.
+
+- With the check on, the `hour` and `day` profiles did not finish in ten minutes. The likely cause is that each 100 ms off
+  target scans every claim, and integrates each open call from its start.
+- Each region may carry all of what the fleet adds, although together they may carry it only once. If every region has a
+  target, a fleet order beside a signal can therefore count as feasible when it is not.
+- On real processes the check of sales does not read the alarms or the settlement. Only the simulation does, and it
+  reads the alarms' condition, not the alarms.
+
+With 4,000 sites in 20 processes, `scenarios/mixed-trading.yaml` had no violation in one run. Its three sales of 39, 15 and
+256 MWh, two of them scaled to what fitted, lacked 0, 82 and 0 Wh.

@@ -58,7 +58,8 @@ func (o *saleObserver) checkSales(sales []tracking.SaleOutcome) {
 		}
 		o.sim.counts["sale displaced or short"]++
 		if !o.isNamed[fleet.ScheduleID(sale.ID)] {
-			reportViolation("sale", "no alarm named schedule %d, although of its %.0f Wh, %.0f were displaced and %.0f missing",
+			reportViolation("sale",
+				"no alarm named schedule %d, although of its %.0f Wh, %.0f were displaced and %.0f missing",
 				sale.ID, sale.SoldWh, sale.DisplacedWh, sale.MissingWh)
 		}
 	}
@@ -87,7 +88,8 @@ func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fl
 	for index := 1; index < len(times); index++ {
 		period := settlement.Period{Start: times[index-1], End: times[index]}
 		window := tracking.Interval{
-			Start: r.calendar.convertDeadline(period.Start, 0).Start, End: r.calendar.convertDeadline(period.End, 0).Start,
+			Start: r.calendar.convertDeadline(period.Start, 0).Start,
+			End:   r.calendar.convertDeadline(period.End, 0).Start,
 		}
 		trades := slices.DeleteFunc(slices.Clone(inputs.Trades), func(trade settlement.Trade) bool {
 			return !slices.ContainsFunc(trade.Spans, func(span settlement.Span) bool {
@@ -135,7 +137,9 @@ func settlePeriod(
 		isTraded := slices.ContainsFunc(trades, func(trade settlement.Trade) bool {
 			return trade.Kind != settlement.KindCall && (trade.Scope == region || trade.Scope == dispatch.FleetRegion)
 		})
-		hasCall := slices.ContainsFunc(trades, func(trade settlement.Trade) bool { return trade.Kind == settlement.KindCall })
+		hasCall := slices.ContainsFunc(trades, func(trade settlement.Trade) bool {
+			return trade.Kind == settlement.KindCall
+		})
 		if isTraded && !hasCall && settled[region] != metered[region] {
 			reportViolation("settlement", "from %v, %d Wh of %s are settled, expected the metered %d Wh",
 				time.Duration(window.Start), settled[region], regions[region].Region, metered[region])

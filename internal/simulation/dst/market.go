@@ -107,12 +107,13 @@ func (s *simulation) sellAtTheEdge() {
 		if first.result == nil || first.result.Refusal == nil || first.result.Refusal.Fit == nil {
 			return
 		}
-		reduced := sale
+		// This stays 1% below what fitted a second ago.
+		reduced, percent := sale, first.result.Refusal.Fit.Percent
 		reduced.Intervals = slices.Clone(sale.Intervals)
 		for index, interval := range sale.Intervals {
-			reduced.Intervals[index].Power = units.Watts(float64(interval.Power) * first.result.Refusal.Fit.Percent / 101)
+			reduced.Intervals[index].Power = units.Watts(float64(interval.Power) * percent / 101)
 		}
-		s.recordEvent("sale at the edge", "%.1f%% of request %s", first.result.Refusal.Fit.Percent, first.change.Key)
+		s.recordEvent("sale at the edge", "%.1f%% of request %s", percent, first.change.Key)
 		s.submitChange(fleet.Change{SetSchedule: &reduced})
 	})
 }

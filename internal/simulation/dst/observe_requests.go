@@ -42,7 +42,8 @@ func (l *claimList) addRequest(r *request) {
 	case change.SetSignal != nil && change.SetSignal.Sequence >= l.signalSequences[change.SetSignal.Region]:
 		signal := change.SetSignal
 		l.signalSequences[signal.Region] = signal.Sequence
-		l.addClaim(r, tracking.Claim{Region: signal.Region, Kind: tracking.Signal, Power: signal.Power}, 0, 0, signal.Timeout)
+		claim := tracking.Claim{Region: signal.Region, Kind: tracking.Signal, Power: signal.Power}
+		l.addClaim(r, claim, 0, 0, signal.Timeout)
 	case change.PlaceCall != nil:
 		call := change.PlaceCall
 		claim := tracking.Claim{Kind: tracking.Call, ID: uint64(result.Call), Power: call.Power}

@@ -95,7 +95,8 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 	}
 	state.MustCharge = limits.HeadroomWh < 0 && state.Power < 0
 	state.Range = limits.ComputeRange()
-	state.DeliverableWh, state.FreeCapacityWh = o.battery.GetNameplate().Efficiency*limits.HeadroomWh, limits.FreeCapacityWh
+	state.DeliverableWh = o.battery.GetNameplate().Efficiency * limits.HeadroomWh
+	state.FreeCapacityWh = limits.FreeCapacityWh
 	if limit := o.getExportLimit(); limit.IsSet {
 		state.Range = state.Range.LimitExport(o.load, limit.Power)
 	}

@@ -97,7 +97,8 @@ func (o *Operator) Rebalance(ctx context.Context, scheduledAt units.Instant, wei
 func (o *Operator) RaiseReserves(ctx context.Context, scheduledAt units.Instant, raise history.Raise) {
 	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Raise: &raise}
 	terms := client.RaiseTerms{
-		ReservePercent: raise.Percent, ReadyBy: o.convertToCalendar(raise.ReadyBy), Until: o.convertToCalendar(raise.Until),
+		ReservePercent: raise.Percent,
+		ReadyBy:        o.convertToCalendar(raise.ReadyBy), Until: o.convertToCalendar(raise.Until),
 	}
 	change, err := o.Client.StartReserveRaise(ctx, client.ReserveRaiseRequest{RaiseTerms: terms, SiteIDs: raise.Sites})
 	o.recordRequest(request, change.Version, err)

@@ -163,7 +163,7 @@ func (s *server) readSegments(source net.Conn, route route, queue chan<- *segmen
 	buffer := make([]byte, minBufferBytes)
 	for {
 		length, err := source.Read(buffer)
-		queue <- &segment{data: bytes.Clone(buffer[:length]), sentAt: time.Now(), delay: s.rules.getConditions(route).delay}
+		queue <- &segment{bytes.Clone(buffer[:length]), time.Now(), s.rules.getConditions(route).delay}
 		if err != nil {
 			return
 		}

@@ -114,11 +114,12 @@ func sumSupplies(sites []Site, scope *Scope, t units.Instant, sign direction, bl
 }
 
 // boundFirmPower returns target, extended to the power that is left once lower claims have yielded their energy at t
-// (D1). A sale keeps its energy from orders and signals, and a call from all three. Neither gives any to offset recharge.
+// (D1). A sale keeps its energy from orders and signals, and a call from all three. Neither offsets recharge.
 func (f *Fleet) boundFirmPower(scope *Scope, t units.Instant, target PowerRange, recharge units.Watts) PowerRange {
 	isClaimed := func(sign direction, lowestKind ClaimKind) bool {
 		return slices.ContainsFunc(f.Scopes, func(other *Scope) bool {
-			return (scope.includes(other.Region) || other.includes(scope.Region)) && f.lacksEnergy(other, t, sign, lowestKind)
+			overlaps := scope.includes(other.Region) || other.includes(scope.Region)
+			return overlaps && f.lacksEnergy(other, t, sign, lowestKind)
 		})
 	}
 	sums := f.getRequested(t).sumByKind(scope.index)

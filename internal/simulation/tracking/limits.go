@@ -212,7 +212,7 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 	}
 	if state.MustCharge && (state.Base > before.Base || before.Range == PowerRange{}) ||
 		!state.IsLeased && state.Power < 0 {
-		// The site charges for a floor of its own that the center cannot know of: one that it heard of in the silence, or
+		// The site charges for a floor of its own of which the center cannot know: one from the silence, or
 		// that it keeps without a lease or on the return of the grid.
 		l.silentError.Low += state.Power - max(0, assigned.High)
 	}

@@ -25,7 +25,8 @@ func (a *analysis) checkChosenCharging(fleet *tracking.Fleet) {
 		}
 		if a.countCheck(Tracking, importTime > tracking.MaxOffTarget) {
 			a.addViolation(Tracking, window.start,
-				"the fleet charged for a pending commitment for %v against a discharge target", importTime.Round(time.Millisecond))
+				"the fleet charged for a pending commitment for %v against a discharge target",
+				importTime.Round(time.Millisecond))
 		}
 	}
 }

@@ -126,7 +126,8 @@ func (a *analysis) checkMaintenance() {
 			}
 			share := s.findState(window.end).Share
 			if hasFreeCharge[r.ScheduledAt] && a.countCheck(Maintenance, share > 0) {
-				a.addViolation(Maintenance, window.end, "site %s still has a share of %d Wh, %s after its drain was saved",
+				a.addViolation(Maintenance, window.end,
+					"site %s still has a share of %d Wh, %s after its drain was saved",
 					s.id, share, maintenanceTimeout)
 			}
 		}
@@ -188,7 +189,8 @@ func (a *analysis) checkRaiseInForce(s *site, r request, window interval) {
 
 func (a *analysis) checkRaiseEnded(s *site, window interval) {
 	_, regular := s.clientReserve.getRange(window, nil)
-	expected := max(regular, s.findHighestRaise(window.end, func(r request) bool { return r.Raise.Until > window.start }))
+	isOpen := func(r request) bool { return r.Raise.Until > window.start }
+	expected := max(regular, s.findHighestRaise(window.end, isOpen))
 	if actual := s.findState(window.end).ClientReserve; a.countCheck(Maintenance, actual > expected) {
 		a.addViolation(Maintenance, window.end,
 			"site %s has a client reserve of %d Wh, %s after its raise ended, expected at most %d Wh",

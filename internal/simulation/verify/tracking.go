@@ -152,7 +152,7 @@ func (a *analysis) convertClaim(r request, part history.Order, kind tracking.Cla
 	}
 }
 
-// getExpiry bounds the end of an order of r. Without a start time, its duration counts from when the leader received it.
+// getExpiry bounds the end of an order of r. Without a start, its duration counts from when the leader got it.
 func (r request) getExpiry(order *history.Order) interval {
 	switch {
 	case order.Duration == 0:
