@@ -96,7 +96,8 @@ the same run had no violation. A site cannot tell that outage from a cut, so no 
 remove is proportional to the round trip, so fast links no longer get them. On slower links the loss remains, so the start
 was also raised. In 2,000 draws of random orders, 10 steps in 7 s was active 47% of the time at one order a second, and 99% at
 two. The kept rule is active for 2% and 66%, and for 55% at the eighth second, when the three failures cut a region.
-That gives back some of the gain in a cut.
+That gives back some of the gain in a cut. With the kept rule and a load average near 20, seeds 16 and 21 had a p99 of
+680 and 621 ms, and the quorum losses caused no violation with an 80 ms round trip either (one run).
 
 ## Costs and limits
 
@@ -128,3 +129,6 @@ need a ramp, and a site below its floor must stop discharging at once.
 2. **The least recharge is negligible.** Deferred refills first kept it, and ten sites held a 1 MW schedule 39 kW off for 11 s.
 3. **The saved setpoint describes a site.** A recharging site has a setpoint of zero, so a center that restarted without
    statuses missed its power. A renewal now saves the statement of such a site.
+4. **One drift margin is enough.** Each node that repeats a record lowers its times by 1% of its age, and only the last
+   margin was added back. After a rolling restart the leader ended stated recharges about 0.6 s early, and that row reached
+   4.5 s against its limit of 4.1 s. With the summed margin in the record, its worst of 200 seeds is 2.5 s.

@@ -90,6 +90,7 @@ func codeRecord(c *codec.Codec, record *StatusRecord) {
 	codec.Int(c, 5, &record.ContactAt)
 	codec.Int(c, 6, &record.ReceivedAt)
 	codec.Uint(c, 7, &record.Closure)
+	codec.Int(c, 8, &record.driftMargin)
 	codec.Int(c, 12, &record.EchoDelay)
 	codec.Bool(c, 13, &record.IsUndated)
 }

@@ -192,7 +192,9 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) {
 	for index := range batch.Records {
 		record := &batch.Records[index]
 		record.Node, record.relayedAt = from, now
-		record.driftMargin = lease.BoundDrift(record.ReceivedAt.Sub(link.tightestEcho.ReceivedAt))
+		// A repeated record may have passed other nodes, each of which lowered its instants.
+		earlierMargin := min(max(record.driftMargin, 0), lease.Duration)
+		record.driftMargin = earlierMargin + lease.BoundDrift(record.ReceivedAt.Sub(link.tightestEcho.ReceivedAt))
 		for _, instant := range []*units.Instant{&record.SampledAt, &record.ContactAt, &record.ReceivedAt} {
 			*instant = min(link.tightestEcho.ComputeEarliest(*instant), now)
 		}

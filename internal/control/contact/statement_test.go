@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -89,4 +90,20 @@ func TestRepeatedRecordKeepsItsSiteClock(t *testing.T) {
 	}, now)
 	estimate := exchange.Records[0].ConvertSiteInstant(testSampleTime.Add(siteClockLead))
 	require.Less(t, estimate.Sub(testSampleTime).Abs(), time.Millisecond)
+}
+
+func TestRecordKeepsItsSiteClockAcrossSeveralNodes(t *testing.T) {
+	record, now := newStatingRecord(1, testSampleTime, 40*time.Millisecond), testSampleTime.Add(20*time.Second)
+	for range 3 {
+		sent := Batch{
+			Incarnation: 1, EchoIncarnation: 7, Echo: lease.Echo{Stamp: now, ReceivedAt: now}, Records: []StatusRecord{record},
+		}
+		var received Batch
+		require.NoError(t, codec.Decode(codec.Append(nil, sent.Code), received.Code))
+		exchange := NewExchange(1, 7)
+		exchange.Receive(2, &received, now)
+		record = exchange.Records[0]
+	}
+	estimate := record.ConvertSiteInstant(testSampleTime.Add(siteClockLead))
+	require.Less(t, estimate.Sub(testSampleTime).Abs(), 3*time.Millisecond, "1 ms for each node")
 }
