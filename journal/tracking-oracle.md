@@ -49,6 +49,8 @@ Before the matching changes of the product, with 24 or 25 sites:
   then rests at a floor that the center does not know it has. The two delivery rows that allowed 40 s of 40 s now allow
   one lease (measured: 16.8 s) and the recharge of 35 s (measured: 33.3 s).
 - A demand limit counted as a meter limit. An order outranks it (D1), so it now binds only a silent site.
+- Each region could carry all of what the fleet adds. Together they may carry it once, so a fleet order looked feasible
+  when every region had a target.
 - Truncating each 100 ms of energy to whole watt-hours made settlement look 4% short on small sales.
 
 ## Still open
@@ -60,8 +62,6 @@ show a sale at the edge that is short by 1.6% and 4.7%.
 
 - With the check on, the `hour` and `day` profiles did not finish in ten minutes. The likely cause is that each 100 ms off
   target scans every claim, and integrates each open call from its start.
-- Each region may carry all of what the fleet adds, although together they may carry it only once. If every region has a
-  target, a fleet order beside a signal can therefore count as feasible when it is not.
 - On real processes the check of sales does not read the alarms or the settlement. Only the simulation does, and it
   reads the alarms' condition, not the alarms.
 

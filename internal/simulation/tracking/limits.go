@@ -59,6 +59,10 @@ type limits struct {
 	silentSince units.Instant
 }
 
+func (l *limits) listBounds() [3]*PowerRange {
+	return [...]*PowerRange{&l.feasible, &l.permitted, &l.reachable}
+}
+
 func (l *limits) add(other limits) {
 	l.feasible = l.feasible.add(other.feasible)
 	l.permitted = l.permitted.add(other.permitted)
@@ -126,6 +130,9 @@ func (f *Fleet) findTargetAge(scope *Scope, t, knownUntil units.Instant) targetA
 // computeLimits sums the limits of the scope's sites. In the fleet, a region with a target is held at that target.
 func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (total limits) {
 	heldRegions := map[string]bool{}
+	// withoutAddition holds the regions at their own power, and addition is what the fleet's claims put on top of them.
+	var withoutAddition limits
+	var addition PowerRange
 	for _, region := range f.Scopes {
 		if region == scope || !scope.includes(region.Region) {
 			continue
@@ -135,16 +142,25 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (tot
 			continue
 		}
 		// If the region's target is in doubt, the center may hold it at any of them.
-		held := region.FindTarget(t).getRange()
+		target := region.FindTarget(t)
+		addition = addition.cover(target.addition)
 		if possible.mayBeIdle || len(possible.powers) > 1 {
-			held = newPoint(region.getPower(t))
+			target = Target{Power: region.getPower(t)}
 		}
 		regional := f.computeLimits(region, t, age)
-		for _, bound := range []*PowerRange{&regional.feasible, &regional.permitted, &regional.reachable} {
-			*bound = bound.clampRange(held)
+		for index, bound := range regional.listBounds() {
+			sum := withoutAddition.listBounds()[index]
+			*sum = sum.add(newPoint(bound.clamp(target.Power)))
+			*bound = bound.clampRange(target.getRange())
 		}
 		total.add(regional)
 		heldRegions[region.Region] = true
+	}
+	if len(heldRegions) > 0 && !f.getRequested(t)[fleetIndex][Order].mayBeIdle {
+		// Together the regions carry the addition only once, and none of a fleet order.
+		for index, bound := range total.listBounds() {
+			*bound = withoutAddition.listBounds()[index].add(addition).clampRange(*bound)
+		}
 	}
 	total.add(f.sumSiteLimits(scope, limitsQuery{t, age}, heldRegions))
 	return total

@@ -149,3 +149,16 @@ func TestSaleOutcome(t *testing.T) {
 	assert.InDelta(t, 5, sales[0].DisplacedWh, 1e-6)
 	assert.True(t, sales[0].IsShort() && sales[0].NeedsAlarm())
 }
+
+func TestRegionsCarryTheFleetsAdditionOnlyOnce(t *testing.T) {
+	getState := func(units.Instant) SiteState { return SiteState{Range: PowerRange{-1000, 1000}, IsLeased: true} }
+	fleet := Fleet{
+		End: Never, Scopes: []*Scope{{}, {Region: "north"}, {Region: "south"}},
+		Sites: []Site{{Region: "north", GetState: getState}, {Region: "south", GetState: getState}},
+	}
+	fleet.SetClaims([]Claim{
+		newClaim("", Order, 500, 1, 9), newClaim("", Signal, 200, 1, 9),
+		newClaim("north", Order, 10, 1, 9), newClaim("south", Order, 20, 1, 9),
+	})
+	assert.EqualValues(t, 230, fleet.ComputeFeasiblePower(fleet.Scopes[0], getInstant(5), 700))
+}
