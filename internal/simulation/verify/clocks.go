@@ -173,6 +173,9 @@ func (f *fileRecorder) Append(record history.Record) {
 	}
 	if source := getRecordSource(&record); source != 0 && record.Site != "" {
 		entry := f.findSite(record.Site)
+		if entry.sources&source == 0 && !entry.site.claimSource(source, record.Time) {
+			return
+		}
 		entry.sources |= source
 		entry.site.appendRecord(&record, f.clock)
 		return

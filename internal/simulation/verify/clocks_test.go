@@ -43,7 +43,7 @@ func (f *scriptedFleet) checkOnSkewedClocks(t *testing.T) *Report {
 		}
 	}
 	require.NoError(t, checker.fitClocks())
-	machines := map[string]skewedMachine{}
+	machines, files := map[string]skewedMachine{}, map[string]*fileRecorder{}
 	for index, s := range f.sites {
 		machines[s.id] = skewedMachines[index%len(skewedMachines)]
 	}
@@ -65,9 +65,11 @@ func (f *scriptedFleet) checkOnSkewedClocks(t *testing.T) *Report {
 			record.Fault = new(*record.Fault)
 			record.Fault.UndoAt, record.Fault.End = record.Fault.UndoAt.Add(tickInterval), record.Fault.End.Add(tickInterval)
 		}
-		file := newFileRecorder(checker)
-		file.Append(history.Record{Header: &history.Header{Clock: machine.id}})
-		file.Append(record)
+		if files[machine.id] == nil {
+			files[machine.id] = newFileRecorder(checker)
+			files[machine.id].Append(history.Record{Header: &history.Header{Clock: machine.id}})
+		}
+		files[machine.id].Append(record)
 	}
 	report, err := checker.Check()
 	require.NoError(t, err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
 )
 
@@ -32,13 +33,28 @@ type recording struct {
 	readingLog
 	// meters holds the registers at the start of each segment of site.battery.
 	meters []meters
-	// endedSources have had their file read to the end.
-	endedSources recordSources
+	// claimedSources have a file, and endedSources have had it read to the end.
+	claimedSources, endedSources recordSources
 }
 
 func newSite(id string) *site {
 	// buildIndexes completes the first state.
 	return &site{id: id, clock: &machineClock{}, states: make([]state, 1), recording: &recording{}}
+}
+
+// claimSource reserves source for the caller's file. Files are read concurrently, so a second file of the same source
+// must be refused at its first record, whether or not the first file has ended.
+func (s *site) claimSource(source recordSources, t units.Instant) (isClaimed bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.recording == nil || s.recording.claimedSources&source != 0 {
+		if s.err == nil {
+			s.err = fmt.Errorf("the record at t=%d is in a second file of its battery or controller, expected one", t)
+		}
+		return false
+	}
+	s.recording.claimedSources |= source
+	return true
 }
 
 // appendRecord adds a record whose times are on the reference clock. clock is that of its file, or nil.
@@ -58,8 +74,6 @@ func (s *site) appendRecord(record *history.Record, clock *machineClock) {
 		var readings []history.Reading
 		readings, err = record.StoredRun.ListReadings()
 		s.stored = append(s.stored, packStoredReadings(readings))
-	case s.recording == nil && getRecordSource(record) != 0:
-		err = fmt.Errorf("the record at t=%d is in a second file of its battery or controller, expected one", t)
 	case record.Battery != nil:
 		s.clock = cmp.Or(clock, s.clock)
 		err = s.appendBatteryRecord(t, record.Battery)
