@@ -62,6 +62,7 @@ func (c *testCenter) ProposeCommand(term uint64, command *fleet.Command) error {
 func (*testCenter) DrawRandom() uint32                        { return 1 }
 func (*testCenter) RequestPlan()                              {}
 func (*testCenter) RequestFlush()                             {}
+func (*testCenter) SendFeedMessage(units.NodeID, []byte)      {}
 func (*testCenter) SendBatches([]contact.Outgoing)            {}
 func (*testCenter) IsNodeRemoved(units.NodeID) bool           { return false }
 func (*testCenter) HandleEntry(*fleet.Command, *fleet.Effect) {}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"zephra.example/zephra/internal/center/feed"
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
@@ -29,6 +30,8 @@ type Host interface {
 	RequestFlush()
 	// SendBatches does not retain outgoing.
 	SendBatches(outgoing []contact.Outgoing)
+	// SendFeedMessage owns payload. It is called concurrently, and does not block.
+	SendFeedMessage(to units.NodeID, payload []byte)
 	ProposeCommand(term uint64, command *fleet.Command) error
 	IsNodeRemoved(node units.NodeID) bool
 	// HandleEntry and HandleLeaderReset run under the node's lock: after each entry, and whenever the leader's
@@ -44,6 +47,8 @@ type Node struct {
 	*round.Engine
 	// Sessions must be set, to a table whose Handler is this node, before any method but SetVoters is called.
 	Sessions *session.Table
+	// Publisher serves the gateways. The caller passes it their requests and the status of the control log.
+	Publisher *feed.Publisher
 
 	// A change of State holds stateMutex too. Sessions take only that, so they never wait for a pass over the fleet.
 	stateMutex sync.RWMutex
@@ -62,10 +67,20 @@ type Node struct {
 
 // New returns a node with the state of a new cluster.
 func New(clusterID lease.ClusterID, contacts *contact.Exchange, host Host, logger *slog.Logger) *Node {
-	return &Node{
+	n := &Node{
 		Engine: round.NewEngine(contacts), clusterID: clusterID, host: host, logger: logger,
 		invalidInputLog: rate.Sometimes{Interval: time.Second},
 	}
+	n.Publisher = feed.NewPublisher(feed.PublisherConfig{
+		ClusterID: clusterID, ReadState: n.readState, Send: host.SendFeedMessage,
+	})
+	return n
+}
+
+func (n *Node) readState(read func(*fleet.State)) {
+	n.stateMutex.RLock()
+	defer n.stateMutex.RUnlock()
+	read(n.State)
 }
 
 // GetPresentView returns a view that is valid while the caller holds the lock.
@@ -74,7 +89,7 @@ func (n *Node) GetPresentView() *round.View { return n.GetView(n.host.ReadClocks
 // RequestPlan is called after a change of the leader's input.
 func (n *Node) RequestPlan() { n.host.RequestPlan() }
 
-// ApplyEntry applies a committed entry and sends the resulting envelopes to this node's sites (L1).
+// ApplyEntry applies a committed entry and sends the resulting envelopes to gateways and to this node's sites (L1).
 func (n *Node) ApplyEntry(index, term uint64, data []byte) error {
 	command, err := fleet.DecodeCommand(data)
 	if err != nil {
@@ -88,13 +103,13 @@ func (n *Node) ApplyEntry(index, term uint64, data []byte) error {
 	n.Unlock()
 
 	// Only this goroutine changes the state, so it reads it without the lock.
-	n.Sessions.SendEnvelopes(effect.Updated, func(site units.SiteIndex) (lease.Envelope, bool) {
+	n.Publisher.PublishEffect(n.host.ReadClocks().Now, n.State, &effect)
+	n.deliverChanges(effect.Updated, effect.Revoked, func(site units.SiteIndex) (lease.Envelope, bool) {
 		return n.State.GetEnvelope(n.clusterID, site)
 	})
 	for _, site := range effect.Revoked {
 		// docs/recovery.md reads these lines to repeat the changes that a backup lacks.
 		n.logger.Info("site key changed", "site", n.State.Sites[site].ID, "index", index)
-		n.Sessions.Disconnect(site, errAccessRevoked)
 	}
 	n.host.RequestPlan()
 	n.hashStateIfDue(command)
@@ -108,10 +123,9 @@ func (n *Node) RestoreState(state *fleet.State) {
 	n.stateMutex.Lock()
 	defer n.stateMutex.Unlock()
 	n.setLeaderTerm(0)
-	for _, site := range state.ListRevokedSites(n.State) {
-		n.Sessions.Disconnect(site, errAccessRevoked)
-	}
+	n.deliverChanges(nil, state.ListRevokedSites(n.State), nil)
 	n.Restore(state, n.host.ReadClocks().Now)
+	n.Publisher.RestoreState(state)
 }
 
 // SetLeadership passes on the status of the control log.

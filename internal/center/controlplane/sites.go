@@ -6,7 +6,7 @@ import (
 
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/control/contact"
-	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -19,27 +19,43 @@ var (
 	errAccessRevoked = fmt.Errorf("%w: the site is retired, or its certificate is revoked or replaced", session.ErrRevoked)
 )
 
+func newUnregisteredError(id string) error { return fmt.Errorf("site %q is not registered", id) }
+
 // AdmitSite implements session.Handler.
 func (n *Node) AdmitSite(id string, key auth.SiteKey) (session.Site, error) {
-	isIssuerRemoved := key.Issuer != 0 && n.host.IsNodeRemoved(key.Issuer)
 	n.stateMutex.RLock()
-	defer n.stateMutex.RUnlock()
-	state := n.State
-	index, exists := state.FindSite(id)
+	index, exists := n.State.FindSite(id)
 	if !exists {
-		return session.Site{}, fmt.Errorf("site %q is not registered", id)
+		n.stateMutex.RUnlock()
+		return session.Site{}, newUnregisteredError(id)
 	}
-	if state.Ledger.Rows[index].State == escrow.Retired {
-		return session.Site{Index: index}, errRetired
+	access := n.State.GetAccess(index)
+	n.stateMutex.RUnlock()
+	return n.checkAccess(access, key)
+}
+
+func (n *Node) checkAccess(access fleet.SiteAccess, key auth.SiteKey) (session.Site, error) {
+	site := session.Site{Index: access.Index, Capacity: access.Capacity, RatedPower: access.RatedPower}
+	switch {
+	case access.IsRetired:
+		return site, errRetired
+	case !access.Key.AdmitsKey(key.Hash):
+		return site, errKeyRefused
+	case access.Key.KeyHash == "" && key.Issuer != 0 && n.host.IsNodeRemoved(key.Issuer):
+		return site, fmt.Errorf("the key is not enrolled, and its issuer, node %d, was removed: %w", key.Issuer, errKeyRefused)
+	default:
+		return site, nil
 	}
-	credential := state.GetCredential(index)
-	if !credential.AdmitsKey(key.Hash) {
-		return session.Site{Index: index}, errKeyRefused
+}
+
+// deliverChanges is the one path from committed state to the sessions, on a voter and on a gateway.
+func (n *Node) deliverChanges(
+	updated, revoked []units.SiteIndex, getEnvelope func(units.SiteIndex) (lease.Envelope, bool),
+) {
+	n.Sessions.SendEnvelopes(updated, getEnvelope)
+	for _, site := range revoked {
+		n.Sessions.Disconnect(site, errAccessRevoked)
 	}
-	if credential.KeyHash == "" && isIssuerRemoved {
-		return session.Site{Index: index}, fmt.Errorf("the key is not enrolled, and its issuer, node %d, was removed: %w", key.Issuer, errKeyRefused)
-	}
-	return session.Site{Index: index, Capacity: state.Ledger.Rows[index].Capacity, RatedPower: state.Sites[index].RatedPower}, nil
 }
 
 // GetEnvelope implements session.Handler.

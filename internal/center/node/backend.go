@@ -41,12 +41,3 @@ func (b *apiBackend) ReadApplied(read func(*round.View)) {
 	defer b.replica.RUnlock()
 	read(b.replica.GetPresentView())
 }
-
-func (b *apiBackend) Progress() consensus.Progress {
-	if b.group != nil {
-		return b.group.Progress()
-	}
-	b.replica.RLock()
-	defer b.replica.RUnlock()
-	return consensus.Progress{CommitIndex: b.replica.State.Version.Index, AppliedIndex: b.replica.State.Version.Index}
-}

@@ -3,16 +3,23 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 
 	"zephra.example/zephra/internal/center/api"
-	"zephra.example/zephra/internal/center/controlplane"
+	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/identity/enrollment"
 )
 
+// A gateway waits for up to lookupTimeout for its voter's answer about a site.
+const (
+	lookupTimeout      = 2 * time.Second
+	lookupPollInterval = 5 * time.Millisecond
+)
+
 // keyRegistry implements enrollment.Registry.
 type keyRegistry struct {
-	sites       *controlplane.Node
+	sites       session.Handler
 	log         *controlLog
 	operatorAPI *api.Server
 }
@@ -26,6 +33,10 @@ func (r *keyRegistry) CheckSiteKey(siteID string, key auth.SiteKey) error {
 	if !r.log.getStatus().CaughtUp {
 		return errors.New("the node has not caught up")
 	}
-	_, err := r.sites.AdmitSite(siteID, key)
-	return err
+	for deadline := time.Now().Add(lookupTimeout); ; time.Sleep(lookupPollInterval) {
+		_, err := r.sites.AdmitSite(siteID, key)
+		if !errors.Is(err, session.ErrAdmissionPending) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }

@@ -28,6 +28,10 @@ func (h *controlHost) ReadClocks() contact.Time {
 
 func (*controlHost) DrawRandom() uint32 { return rand.Uint32() }
 
+func (h *controlHost) SendFeedMessage(to units.NodeID, payload []byte) {
+	h.transport.Send(to, channelFeed, payload)
+}
+
 func (h *controlHost) HandleEntry(command *fleet.Command, effect *fleet.Effect) {
 	h.tokens.Store(h.proposer.replica.State.Tokens)
 	isReserveRound := command.Kind == fleet.KindLease || command.Kind == fleet.KindAllocation

@@ -5,8 +5,6 @@ import (
 	"os"
 	"runtime/debug"
 	"time"
-
-	"zephra.example/zephra/internal/center/controlplane"
 )
 
 // From largeFleetSiteCount sites on, the heap may grow by largeFleetGCPercent between collections, and not by Go's 100%.
@@ -20,12 +18,9 @@ const (
 const heapCheckInterval = time.Second
 
 // limitHeapGrowth applies largeFleetGCPercent once the fleet is large, unless the operator has set GOGC.
-func limitHeapGrowth(ctx context.Context, replica *controlplane.Node) {
+func limitHeapGrowth(ctx context.Context, countSites func() int) {
 	for ticks := time.Tick(heapCheckInterval); os.Getenv("GOGC") == ""; {
-		replica.RLock()
-		siteCount := len(replica.State.Sites)
-		replica.RUnlock()
-		if siteCount >= largeFleetSiteCount {
+		if countSites() >= largeFleetSiteCount {
 			debug.SetGCPercent(largeFleetGCPercent)
 			return
 		}
@@ -35,4 +30,14 @@ func limitHeapGrowth(ctx context.Context, replica *controlplane.Node) {
 		case <-ticks:
 		}
 	}
+}
+
+// countSites returns the size of the fleet.
+func (n *node) countSites() int {
+	if n.follower != nil {
+		return n.follower.getView().SiteCount
+	}
+	n.replica.RLock()
+	defer n.replica.RUnlock()
+	return len(n.replica.State.Sites)
 }

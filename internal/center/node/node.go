@@ -35,6 +35,7 @@ const (
 	channelStatus
 	channelTelemetry
 	channelIngest
+	channelFeed
 )
 
 // keepaliveInterval is the period of TCP keepalives, which end dead standby connections and keep live ones open through NAT.
@@ -70,6 +71,8 @@ type node struct {
 	supervisor *supervisor
 	watchdog   watchdog
 	backend    *apiBackend
+	// follower is nil on a voter.
+	follower *feedFollower
 
 	operatorAPI *api.Server
 	sites       *gateway.Server
@@ -135,9 +138,6 @@ func runNode(ctx context.Context, options Options) error {
 	defer n.transport.Close()
 	n.host = &controlHost{}
 	n.replica = controlplane.New(settings.ClusterID, contact.NewExchange(settings.ID, rand.Uint64()|1), n.host, n.Logger)
-	if settings.IsGateway() {
-		n.replica.Contacts.MakeSparse()
-	}
 	n.exchange = &statusExchange{
 		replica: n.replica, transport: n.transport, logger: n.Logger, flushRequests: make(signal, 1),
 		monitor: &n.watchdog.publishing,
@@ -159,10 +159,12 @@ func runNode(ctx context.Context, options Options) error {
 	if err := n.createSiteServer(); err != nil {
 		return err
 	}
-	if err := n.openControlLog(); err != nil {
-		return fmt.Errorf("open the control log: %w", err)
+	if !settings.IsGateway() {
+		if err := n.openControlLog(); err != nil {
+			return fmt.Errorf("open the control log: %w", err)
+		}
+		defer n.log.group.Close()
 	}
-	defer n.log.Close()
 	return n.runWorkers(ctx, siteListener, apiListener)
 }
 
@@ -177,6 +179,10 @@ func (n *node) createControlParts() {
 	}
 	n.machine = &stateMachine{
 		replica: replica, admission: admission, tokens: &n.backend.tokens, monitor: &n.watchdog.applying, logger: n.Logger,
+	}
+	if n.Node.IsGateway() {
+		n.follower = n.createFeedFollower()
+		log.logReader = n.follower
 	}
 	n.proposer = &proposer{
 		replica: replica, log: log, audit: auditLog, planRequests: make(signal, 1), monitor: &n.watchdog.planning,
@@ -228,9 +234,13 @@ func (n *node) createSiteServer() error {
 	if err != nil {
 		return err
 	}
-	registry := &keyRegistry{sites: n.replica, log: &n.log, operatorAPI: n.operatorAPI}
+	var handler session.Handler = n.replica
+	if n.follower != nil {
+		handler = n.follower.gateway
+	}
+	registry := &keyRegistry{sites: handler, log: &n.log, operatorAPI: n.operatorAPI}
 	n.sites = gateway.New(gateway.Config{
-		Sessions:        session.Config{ClusterID: n.Node.ClusterID, Node: n.Node.ID, Handler: n.replica, Ingest: n.readings},
+		Sessions:        session.Config{ClusterID: n.Node.ClusterID, Node: n.Node.ID, Handler: handler, Ingest: n.readings},
 		Logger:          n.Logger,
 		DescriptorLimit: descriptorLimit, TLS: enrollment.NewListenerConfig(n.credentials),
 		ServeEnrollment: enrollment.Server{Issuer: n.issuer, Registry: registry}.ServeConnection,
@@ -251,13 +261,20 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 	for _, job := range n.jobs {
 		workers.Go(func() { job.run(ctx, n.Logger) })
 	}
+	var logFailure <-chan struct{}
+	if n.follower != nil {
+		workers.Go(func() { n.follower.run(ctx, n.transport) })
+	} else {
+		logFailure = n.log.group.Done()
+		n.serveFeed()
+	}
 	replanner := &replanWorker{replica: n.replica, readings: n.readings, logger: n.Logger}
 	workers.Go(func() { replanner.run(ctx) })
 	workers.Go(func() { n.exchange.receiveBatches(ctx) })
 	workers.Go(func() { n.exchange.publishRecords(ctx) })
 	workers.Go(func() { n.proposer.run(ctx) })
 	workers.Go(func() { n.watchdog.run(ctx, n.Logger) })
-	workers.Go(func() { limitHeapGrowth(ctx, n.replica) })
+	workers.Go(func() { limitHeapGrowth(ctx, n.countSites) })
 	workerResults := make(chan error, 3)
 	workers.Go(func() { workerResults <- n.operatorAPI.Serve(apiListener) })
 	workers.Go(func() {
@@ -275,8 +292,8 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 	select {
 	case err := <-workerResults:
 		return err
-	case <-n.log.Done():
-		return fmt.Errorf("control log: %w", n.log.Err())
+	case <-logFailure:
+		return fmt.Errorf("control log: %w", n.log.group.Err())
 	case <-n.readings.Done():
 		return fmt.Errorf("telemetry log: %w", n.readings.Err())
 	}
@@ -284,13 +301,6 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 
 func (n *node) openControlLog() (err error) {
 	members, logger := n.Node.ListVoters(), n.Logger.With("log", "control")
-	if n.Node.IsGateway() {
-		n.log.logReader = consensus.StartObserver(consensus.ObserverConfig{
-			Members: members, Transport: n.transport, Channel: channelControl,
-			State: n.machine, OnStatus: n.machine.handleStatus, Logger: logger,
-		})
-		return nil
-	}
 	directory := filepath.Join(n.Node.DataDirectory, config.ControlDirectory)
 	n.log.group, err = consensus.Open(consensus.Config{
 		ID: n.Node.ID, Directory: directory, Members: members, Transport: n.transport, Channel: channelControl,

@@ -14,13 +14,11 @@ func (s signal) notify() {
 	}
 }
 
-// logReader is what a consensus.Group and a consensus.Observer have in common.
+// logReader is what a consensus.Group and a feedFollower have in common.
 type logReader interface {
 	WatchStatus() (consensus.Status, <-chan struct{})
 	Membership() consensus.Membership
-	Done() <-chan struct{}
-	Err() error
-	Close() error
+	Progress() consensus.Progress
 }
 
 // controlLog is the node's access to the control log. Its fields are set before any worker starts.

@@ -45,8 +45,13 @@ func (m *stateMachine) RestoreState(_ uint64, data []byte) error {
 }
 
 func (m *stateMachine) handleStatus(status consensus.Status) {
-	m.logger.Info("control log status",
-		"leader", status.Leader, "term", status.Term, "quorum", status.HasQuorum, "caught_up", status.CaughtUp)
+	logStatus(m.logger, status)
 	m.admission.setCaughtUp(status.CaughtUp)
+	m.replica.Publisher.SetStatus(status)
 	m.replica.SetLeadership(status.IsLeader, status.Term)
+}
+
+func logStatus(logger *slog.Logger, status consensus.Status) {
+	logger.Info("control log status",
+		"leader", status.Leader, "term", status.Term, "quorum", status.HasQuorum, "caught_up", status.CaughtUp)
 }

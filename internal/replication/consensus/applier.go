@@ -25,8 +25,6 @@ type applier struct {
 	bytesSinceCheckpoint int
 	checkpoint           *backgroundJob
 	snapshotTransfers    map[units.NodeID]*backgroundJob
-	feeds                []observerFeed
-	recent               recentEntries
 }
 
 func newApplier(group *Group, stateIndex uint64) *applier {
@@ -70,10 +68,7 @@ func (a *applier) runTasks() error {
 		case task.SendSnapshot != nil:
 			a.startSnapshotTransfer(*task.SendSnapshot)
 		case task.Notification != nil:
-			if status := task.Notification.Status; status != g.Status() {
-				g.publishStatus(status)
-				a.publishUpdate(observerUpdate{})
-			}
+			g.publishStatus(task.Notification.Status)
 			g.readSequence.setValue(task.Notification.ReadSequence)
 		default:
 			if err := a.applyEntries(task.Entries); err != nil {
@@ -93,12 +88,7 @@ func (a *applier) applyEntries(committed []*raftpb.Entry) error {
 			entries = append(entries, convertEntry(entry))
 			a.bytesSinceCheckpoint += replica.GetEntrySize(entry)
 		}
-		if entry.GetType() == raftpb.EntryConfChange {
-			a.publishUpdate(observerUpdate{Membership: new(a.group.Membership())})
-		}
 	}
-	a.recent.addEntries(entries, min(a.group.config.CheckpointBytes/2, maxResidentLogBytes))
-	a.publishUpdate(observerUpdate{Entries: entries}) // Observers apply in parallel with this voter.
 	return applyEntries(entries, &a.index, a.machine.Apply)
 }
 

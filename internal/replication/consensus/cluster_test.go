@@ -20,7 +20,7 @@ import (
 const (
 	testTimeout = time.Minute
 	voterCount  = 3
-	observerID  = voterCount + 1
+	gatewayID   = voterCount + 1
 	testChannel = peer.Channel(1)
 )
 
@@ -32,9 +32,6 @@ type listState struct {
 	values     []string
 	applyError error
 	valueCount watchedValue[int]
-	// encodeDelay is a time.Duration that EncodeState sleeps for.
-	encodeDelay  atomic.Int64
-	restoreCount atomic.Int64
 }
 
 func (s *listState) Apply(entry Entry) error {
@@ -48,7 +45,6 @@ func (s *listState) Apply(entry Entry) error {
 }
 
 func (s *listState) EncodeState() []byte {
-	time.Sleep(time.Duration(s.encodeDelay.Load()))
 	data, _ := json.Marshal(s.getValues()) // A string slice always encodes.
 	return data
 }
@@ -57,7 +53,6 @@ func (s *listState) RestoreState(_ uint64, data []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.values = nil
-	s.restoreCount.Add(1)
 	return json.Unmarshal(data, &s.values)
 }
 

@@ -1,6 +1,6 @@
 // Package consensus replicates a state machine with Raft. A Group is a voter: it drives the
-// deterministic core in package replica with a clock, a log store and the peer transport. An
-// Observer is a diskless, non-voting copy of the state. See docs/replication.md.
+// deterministic core in package replica with a clock, a log store and the peer transport.
+// See docs/replication.md.
 package consensus
 
 import (

@@ -207,7 +207,7 @@ func (g *Group) handleStream(from units.NodeID, connection net.Conn) {
 			return err
 		}
 		if len(request.SnapshotMessage) == 0 {
-			return g.serveObserver(s, request.ObserverIndex)
+			return fmt.Errorf("node %d requests the whole log, as gateways of an earlier release do; upgrade it", from)
 		}
 		return g.receiveSnapshot(s, from, request.SnapshotMessage)
 	})

@@ -131,25 +131,6 @@ func TestFormatRefusesExistingLog(t *testing.T) {
 	require.ErrorContains(t, Format(directory, members), "already contains a log")
 }
 
-func TestObserverFollowsAcrossVoterFailures(t *testing.T) {
-	c := startCluster(t, smallCheckpointBytes)
-	c.saveValues(5, snapshotChunkSize/4)
-	observer, state := c.startObserver()
-	for _, voter := range c.voters {
-		c.requireSavedValues()
-		c.stopVoter(voter)
-		c.saveValues(5, 10)
-		leader, _ := c.waitForLeader()
-		c.waitUntil("the observer is current", func() bool { return c.hasSavedValues(state) && observer.Status().Leader == leader.id })
-		require.False(t, observer.Status().IsLeader)
-		c.startVoter(voter)
-	}
-	c.stopVoter(c.voters[0])
-	c.stopVoter(c.voters[1])
-	c.waitUntil("the observer notices the lost quorum", func() bool { return !observer.Status().CaughtUp })
-	require.NoError(t, observer.Err())
-}
-
 // BenchmarkCommit measures the time from Propose until a follower has applied the entry.
 func BenchmarkCommit(b *testing.B) {
 	c := startCluster(b, 0)

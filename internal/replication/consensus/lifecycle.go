@@ -6,7 +6,7 @@ import (
 	"sync"
 )
 
-// lifecycle is the part that Group and Observer share: their goroutines and their published Status.
+// lifecycle holds a Group's goroutines and its published Status.
 type lifecycle struct {
 	ctx      context.Context
 	stop     context.CancelCauseFunc

@@ -78,10 +78,8 @@ func checkProtocolVersion(version uint8) error {
 // streamRequest is the first value of a stream.
 type streamRequest struct {
 	Version uint8
-	// SnapshotMessage is the encoded message that a snapshot follows. If it is empty, the sender is
-	// an Observer whose state is at ObserverIndex.
+	// SnapshotMessage is the encoded message that a snapshot follows.
 	SnapshotMessage []byte
-	ObserverIndex   uint64
 }
 
 // stream exchanges gob values with an authenticated node. Each value must pass within timeout.

@@ -11,14 +11,14 @@ import (
 )
 
 func TestVoterWithoutQuorumFollowsAnUnknownVoterAndNoGateway(t *testing.T) {
-	const unknownVoterID, voterTerm, gatewayTerm = observerID + 1, 1000, 2000
+	const unknownVoterID, voterTerm, gatewayTerm = gatewayID + 1, 1000, 2000
 	c := startCluster(t, 0)
 	c.saveValues(1, 1)
 	c.requireSavedValues()
 	for _, voter := range c.voters[1:] {
 		c.stopVoter(voter)
 	}
-	voter, gateway := c.voters[0], c.StartTransport(observerID)
+	voter, gateway := c.voters[0], c.StartTransport(gatewayID)
 	defer gateway.Close()
 	c.waitUntil("the quorum is lost", func() bool { return !voter.group.Status().HasQuorum })
 	encodeHeartbeat := func(from units.NodeID, term uint64) []byte {
@@ -28,17 +28,17 @@ func TestVoterWithoutQuorumFollowsAnUnknownVoterAndNoGateway(t *testing.T) {
 		require.NoError(t, err)
 		return payload
 	}
-	heartbeat := encodeHeartbeat(observerID, gatewayTerm)
+	heartbeat := encodeHeartbeat(gatewayID, gatewayTerm)
 	c.waitUntil("the gateway connects", func() bool {
 		gateway.Send(voter.id, testChannel, heartbeat)
-		return voter.transport.IsGateway(observerID)
+		return voter.transport.IsGateway(gatewayID)
 	})
 	voterHeartbeat := encodeHeartbeat(unknownVoterID, voterTerm)
 	c.waitUntil("the term rises", func() bool {
-		voter.group.handleMessage(observerID, heartbeat)
+		voter.group.handleMessage(gatewayID, heartbeat)
 		voter.group.handleMessage(unknownVoterID, voterHeartbeat)
 		return voter.group.Status().Term >= voterTerm
 	})
-	voter.group.handleMessage(observerID, heartbeat)
+	voter.group.handleMessage(gatewayID, heartbeat)
 	require.EqualValues(t, voterTerm, voter.group.Status().Term)
 }

@@ -113,7 +113,6 @@ func (a *applier) restoreSnapshot(index uint64, source io.Reader) error {
 	for _, transfer := range a.snapshotTransfers {
 		transfer.cancelAndWait()
 	}
-	a.closeFeeds()
 	if err := a.machine.Restore(index, source); err != nil {
 		return err
 	}

@@ -142,6 +142,8 @@ func (n *node) SendBatches(outgoing []contact.Outgoing) {
 	}
 }
 
+func (*node) SendFeedMessage(units.NodeID, []byte) {}
+
 func (n *node) sendBatch(to units.NodeID, sent *contact.Batch) {
 	receiver, saved := n.sim.voters[to-1].node, *sent
 	saved.Records = slices.Clone(sent.Records)

@@ -1,0 +1,81 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/replication/replica"
+)
+
+// returnDelay is the time for which a preferred voter must be available before a gateway moves to it.
+const returnDelay = 10 * time.Second
+
+// voterState holds the first and the newest of a voter's uninterrupted answers. Both are zero while it is unavailable.
+type voterState struct {
+	id                        units.NodeID
+	availableAt, lastAnswerAt units.Instant
+}
+
+func (v *voterState) isAvailable(now units.Instant) bool {
+	return v.lastAnswerAt != 0 && now.Sub(v.lastAnswerAt) <= replica.LeaderTimeout
+}
+
+// voterSelector spreads gateways with consecutive IDs evenly over the voters, also while one of those is down.
+type voterSelector struct {
+	self    units.NodeID
+	members []replica.Member
+	// voters is in the order of preference.
+	voters []voterState
+}
+
+func (s *voterSelector) setMembers(members []replica.Member) {
+	if slices.Equal(members, s.members) {
+		return
+	}
+	count := units.NodeID(len(members))
+	voters := make([]voterState, count)
+	for rank := range count {
+		position := s.self % count
+		if rank > 0 {
+			position = (position + 1 + (s.self/count+rank-1)%(count-1)) % count
+		}
+		voters[rank].id = members[position].ID
+		if known := s.findVoter(voters[rank].id); known != nil {
+			voters[rank] = *known
+		}
+	}
+	s.members, s.voters = members, voters
+}
+
+func (s *voterSelector) findVoter(id units.NodeID) *voterState {
+	if index := slices.IndexFunc(s.voters, func(voter voterState) bool { return voter.id == id }); index >= 0 {
+		return &s.voters[index]
+	}
+	return nil
+}
+
+func (s *voterSelector) markAvailable(id units.NodeID, now units.Instant) {
+	if voter := s.findVoter(id); voter != nil {
+		if !voter.isAvailable(now) {
+			voter.availableAt = now
+		}
+		voter.lastAnswerAt = now
+	}
+}
+
+func (s *voterSelector) markUnavailable(id units.NodeID) {
+	if voter := s.findVoter(id); voter != nil {
+		*voter = voterState{id: id}
+	}
+}
+
+// selectVoter returns the voter to follow instead of current, which is 0 if there is none.
+func (s *voterSelector) selectVoter(now units.Instant, current units.NodeID) units.NodeID {
+	for _, voter := range s.voters {
+		if voter.id == current || voter.isAvailable(now) && (current == 0 || now.Sub(voter.availableAt) >= returnDelay) {
+			return voter.id
+		}
+	}
+	return current
+}

@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"zephra.example/zephra/internal/center/controlplane"
+	"zephra.example/zephra/internal/center/feed"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/replication/consensus"
+	"zephra.example/zephra/internal/replication/peer"
+	"zephra.example/zephra/internal/replication/replica"
+)
+
+// feedFlushPause lets the admissions of a reconnect storm share a request.
+const feedFlushPause = time.Millisecond
+
+// handleFeedMessages passes the feed's messages to handle, and logs its errors.
+func handleFeedMessages(transport *peer.Transport, logger *slog.Logger, handle func(units.NodeID, []byte) error) {
+	failureLog := rate.Sometimes{Interval: time.Second}
+	transport.Handle(channelFeed, func(from units.NodeID, payload []byte) {
+		if err := handle(from, payload); err != nil {
+			failureLog.Do(func() { logger.Warn("dropped a message of the feed", "from", from, "error", err) })
+		}
+	})
+}
+
+// serveFeed makes a voter answer gateways. A stalled one stays silent, so that they move to another (R5).
+func (n *node) serveFeed() {
+	handleFeedMessages(n.transport, n.Logger, func(from units.NodeID, payload []byte) error {
+		if n.watchdog.isStalled.Load() {
+			return nil
+		}
+		return n.replica.Publisher.HandleRequest(clock.Now(), from, payload, n.log.Membership())
+	})
+}
+
+// feedFollower drives a gateway's feed.Subscriber, and presents its view as a logReader.
+type feedFollower struct {
+	gateway       *controlplane.Gateway
+	admission     *siteAdmission
+	logger        *slog.Logger
+	flushRequests signal
+	// tokens holds the fleet.Tokens of the view.
+	tokens *atomic.Value
+
+	// mutex protects view, and statusChanged, which is closed and replaced when view.Status changes.
+	mutex         sync.Mutex
+	view          feed.View
+	statusChanged chan struct{}
+}
+
+func (n *node) createFeedFollower() *feedFollower {
+	follower := &feedFollower{
+		admission: n.machine.admission, logger: n.Logger, flushRequests: make(signal, 1), tokens: &n.backend.tokens,
+		statusChanged: make(chan struct{}),
+	}
+	follower.view.Membership.Members = n.Node.ListVoters()
+	follower.gateway = controlplane.NewGateway(n.replica, n.Node.ID, n.Node.ListVoters(), follower)
+	return follower
+}
+
+// run returns when ctx ends.
+func (f *feedFollower) run(ctx context.Context, transport *peer.Transport) {
+	subscriber := f.gateway.Subscriber
+	transport.HandleDisconnect(channelFeed, subscriber.HandleReset)
+	handleFeedMessages(transport, f.logger, func(from units.NodeID, payload []byte) error {
+		return subscriber.HandleUpdate(clock.Now(), from, payload)
+	})
+	for ticks := time.Tick(replica.HeartbeatInterval); ; time.Sleep(feedFlushPause) {
+		subscriber.Flush(clock.Now())
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.flushRequests:
+		case <-ticks:
+		}
+	}
+}
+
+func (f *feedFollower) RequestFeedFlush() { f.flushRequests.notify() }
+
+func (f *feedFollower) HandleView(view feed.View) {
+	f.tokens.Store(view.Tokens)
+	f.mutex.Lock()
+	isStatusChanged := view.Status != f.view.Status
+	f.view = view
+	if isStatusChanged {
+		close(f.statusChanged)
+		f.statusChanged = make(chan struct{})
+	}
+	f.mutex.Unlock()
+	if isStatusChanged {
+		logStatus(f.logger, view.Status)
+		f.admission.setCaughtUp(view.Status.CaughtUp)
+	}
+}
+
+func (f *feedFollower) WatchStatus() (consensus.Status, <-chan struct{}) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.view.Status, f.statusChanged
+}
+
+func (f *feedFollower) getView() feed.View {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.view
+}
+
+func (f *feedFollower) Membership() consensus.Membership { return f.getView().Membership }
+
+func (f *feedFollower) Progress() consensus.Progress {
+	index := f.getView().Version.Index
+	return consensus.Progress{CommitIndex: index, AppliedIndex: index}
+}
