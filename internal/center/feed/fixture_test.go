@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	testClusterID  lease.ClusterID = 7
-	testVoterCount                 = 3
+	testClusterID  = lease.ClusterID(7)
+	testVoterCount = 3
 )
 
 var caughtUp = replica.Status{Leader: 1, Term: 1, CaughtUp: true, HasQuorum: true}
