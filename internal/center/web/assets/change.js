@@ -63,6 +63,7 @@ export function proposeChange({ title, method, path, body, numbering, details = 
   let activationTimer = 0;
   /** Those of an order's estimate are only in the first response. @type {string[] | undefined} */
   let savedWarnings;
+  let versionText = "";
   const content = createGroup("stack");
   const actions = createHtml("fieldset", { class: "actions" });
 
@@ -92,12 +93,14 @@ export function proposeChange({ title, method, path, body, numbering, details = 
     const { state, version } = change;
     savedWarnings ??= change.warnings ?? [];
     const texts = [...savedWarnings, ...(change.warnings ?? [])];
-    showState(state, `${EXPLANATIONS[state]} Version ${version.epoch}.${version.index}.`, [...new Set(texts)]);
+    versionText = `Version ${version.epoch}.${version.index}.`;
+    showState(state, `${EXPLANATIONS[state]} ${versionText}`, [...new Set(texts)]);
   }
 
   /** A signal's value has no state once the next has replaced it. @param {ErrorBody} error @returns {void} */
   function showLostProgress({ code }) {
-    if (code === "not_found") showState("saved", "The center reports no further state of this change.", savedWarnings);
+    if (code !== "not_found") return;
+    showState("saved", `${versionText} The center reports no further state of this change.`, savedWarnings);
   }
 
   /** @returns {Promise<void>} */
