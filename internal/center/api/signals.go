@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -17,11 +18,38 @@ func (s *Server) sendSignal(ctx context.Context, input *changeInput[client.Signa
 	if err != nil {
 		return client.Change{}, err
 	}
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetSignal: &fleet.SignalValue{
+	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, SetSignal: &fleet.SignalValue{
 		Region: body.Region, Power: body.Power, Source: body.Source, Sequence: body.Sequence,
 		Timeout:         cmp.Or(time.Duration(body.TimeoutMS)*time.Millisecond, client.DefaultSignalTimeout),
 		TakesSoldEnergy: body.TakesSoldEnergy,
 	}})
+	if err == nil && !body.TakesSoldEnergy {
+		change.Warnings = appendText(change.Warnings, s.describeCurtailment(ctx, body.Region))
+	}
+	return change, err
+}
+
+// describeCurtailment says when sold energy will curtail the saved value of the signal of region. It returns "" if the
+// value expires first.
+func (s *Server) describeCurtailment(ctx context.Context, region string) string {
+	var scope int
+	var hasSchedules bool
+	s.backend.ReadApplied(func(view *round.View) {
+		scope, _ = view.State.FindScope(region)
+		hasSchedules = len(view.State.Schedules.Open) > 0
+	})
+	if !hasSchedules {
+		return ""
+	}
+	if !s.capabilityLimiter.startEstimate(ctx) {
+		return "the leader was too busy to check whether open schedules curtail this value"
+	}
+	defer s.capabilityLimiter.estimates.Release(1)
+	duration, isCurtailed := round.ReadCapability(s.backend.ReadApplied).EstimateSignal(scope)
+	if !isCurtailed {
+		return ""
+	}
+	return fmt.Sprintf("the value will be curtailed after %s, because %s", duration.Truncate(time.Second), soldEnergyReason)
 }
 
 // findSignalChange returns the state of the change that actor sent under key, if it is the newest value of a signal.

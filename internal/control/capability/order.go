@@ -62,7 +62,20 @@ func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
 	return estimate, true
 }
 
-// findUnsoldEnd returns the time until which an order takes nothing that the schedules need with their margin (D4).
+// EstimateSignal returns the time for which the present value of the signal of scope takes no sold energy (D4).
+// isCurtailed is false if that is until the value expires.
+func (f *Fleet) EstimateSignal(scope int) (_ time.Duration, isCurtailed bool) {
+	for _, claim := range f.Position.Claims {
+		if claim.Kind == position.KindSignal && claim.Scope == scope && claim.Power != 0 && claim.End > f.Position.Time {
+			end := f.findUnsoldEnd(claim)
+			return (end - f.Position.Time).GetOffset(), end < claim.End
+		}
+	}
+	return 0, false
+}
+
+// findUnsoldEnd returns the time until which an order or a signal takes nothing that the schedules need with their
+// margin (D4).
 func (f *Fleet) findUnsoldEnd(order position.Claim) fleet.UnixMilli {
 	if order.IsFirm() || !f.Position.Has(position.KindSchedule) {
 		return order.End

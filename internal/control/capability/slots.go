@@ -23,6 +23,8 @@ type slot struct {
 	targetByRegion []int
 	// isShared is true if the fleet's target also steers the sites of the regions that have one of their own.
 	isShared bool
+	// hasFleetOrder is true if an order of the fleet makes up for what the regions lack of their targets.
+	hasFleetOrder bool
 	// precedesDischarge is true if a discharge target follows without a slot in which all sites are free to charge.
 	precedesDischarge bool
 	// releasedEnergy is what the active calls have taken from the commitment by the end of the slot. followsCall is
@@ -70,6 +72,9 @@ func buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
 		current.setTargets(position.ComputeTargets(interval.Claims), claims.RegionCount)
 		var commitment float64
 		for _, claim := range interval.Claims {
+			if claim.Kind == position.KindOrder && claim.Scope == dispatch.FleetRegion {
+				current.hasFleetOrder = true
+			}
 			if claim.Kind == position.KindCommitment {
 				commitment = float64(claim.Energy)
 			}
@@ -108,6 +113,6 @@ func (s *slot) hasClaim(kind position.Kind) bool {
 
 // isSolvedLike reports whether s and other, which start at the same time, give the same result from the same state.
 func (s *slot) isSolvedLike(other *slot) bool {
-	return s.end == other.end && slices.Equal(s.targets, other.targets) &&
+	return s.end == other.end && slices.Equal(s.targets, other.targets) && s.hasFleetOrder == other.hasFleetOrder &&
 		(s.precedesDischarge == other.precedesDischarge || len(s.targets) == 0)
 }

@@ -94,15 +94,18 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 			bounds[index] = f.cohorts[index].addFloors(sum, current, variant)
 		}
 		groups = f.collectBids(groups, current, bounds, reaches)
-		var regionalPower float64
+		var regionalPower, regionalMissing float64
 		for targetIndex, target := range current.targets {
 			group, power := &groups[targetIndex], float64(target.Power)*variant.targetFactor
+			if target.Region == dispatch.FleetRegion && !current.hasFleetOrder {
+				power -= regionalMissing
+			}
 			if target.Region == dispatch.FleetRegion && !current.isShared {
 				power -= regionalPower
 			}
 			found, delivered := group.findLevel(power)
 			result.levels[slotIndex] = append(result.levels[slotIndex], found)
-			regionalPower += delivered
+			regionalPower, regionalMissing = regionalPower+delivered, regionalMissing+power-delivered
 			if missing := (power - delivered) / variant.targetFactor; math.Abs(missing) > getTolerance(target.Power) {
 				heldTime := fleet.UnixMilli(group.computeHeldFraction(power) * float64(current.end-current.start))
 				added := shortfall{slotIndex, target, units.Watts(missing), current.start + heldTime}

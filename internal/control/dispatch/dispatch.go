@@ -42,6 +42,8 @@ type Target struct {
 	OnTop units.Watts
 	// Optional is the part of Power that must not spend sold energy. The caller restricts the sites for it.
 	Optional units.Watts
+	// CoversRegions is set if a firm order of the fleet may spend sold energy on power that a region cannot deliver.
+	CoversRegions bool
 }
 
 // FindTarget returns the element of targets for the scope region, or nil.

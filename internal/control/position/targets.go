@@ -83,6 +83,8 @@ func ComputeTargets(active []Claim) (targets []dispatch.Target) {
 			hasFleetTarget = true
 			if claim.Kind != KindOrder {
 				fleet.OnTop += claim.Power
+			} else {
+				fleet.CoversRegions = claim.IsFirm()
 			}
 			continue
 		}

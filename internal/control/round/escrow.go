@@ -125,15 +125,22 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 	hasRegionalSale := slices.ContainsFunc(l.State.Schedules.Open, func(schedule fleet.Schedule) bool {
 		return schedule.Scope != dispatch.FleetRegion
 	})
-	competes := func(target dispatch.Target) bool { return target.Optional != 0 || target.OnTop != 0 && hasRegionalSale }
+	competes := func(target dispatch.Target) bool {
+		includesRegions := target.Region == dispatch.FleetRegion && len(interval.Targets) > 1
+		return target.Optional != 0 || target.OnTop != 0 && hasRegionalSale || includesRegions && !target.CoversRegions
+	}
 	if len(state.unrestricted) == 0 || !slices.ContainsFunc(interval.Targets, competes) {
 		return
 	}
 	ranges := l.listUnsoldRanges(view, interval.Start)
+	var missing units.Watts // The firm power that the regions cannot deliver. Their targets precede the fleet's.
 	for _, target := range interval.Targets {
 		firm := target.Power - target.Optional
+		if target.Region == dispatch.FleetRegion && !target.CoversRegions {
+			firm -= missing
+		}
 		needed := lease.PowerRange{Min: min(firm, 0), Max: max(firm, 0)}.Clamp(target.Power)
-		widenRanges(state.sites, ranges, target.Region, needed)
+		missing += widenRanges(state.sites, ranges, target.Region, needed)
 	}
 	for index, unsold := range ranges {
 		site := &state.sites[index]
@@ -147,7 +154,8 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 }
 
 // widenRanges moves the ranges of the sites of scope toward their available ones, until their sum includes power.
-func widenRanges(sites []dispatch.Site, ranges []lease.PowerRange, scope int, power units.Watts) {
+// It returns the part of power that the available ranges lack.
+func widenRanges(sites []dispatch.Site, ranges []lease.PowerRange, scope int, power units.Watts) (missing units.Watts) {
 	getLimit := func(limits *lease.PowerRange) *units.Watts {
 		if power < 0 {
 			return &limits.Min
@@ -160,8 +168,9 @@ func widenRanges(sites []dispatch.Site, ranges []lease.PowerRange, scope int, po
 			sum, availableSum = sum+*getLimit(&ranges[index]), availableSum+*getLimit(&sites[index].Available)
 		}
 	}
+	missing = lease.PowerRange{Min: min(power, 0), Max: max(power, 0)}.Clamp(power - availableSum)
 	if power == 0 || sum == availableSum {
-		return
+		return missing
 	}
 	fraction := min(max(float64(power-sum)/float64(availableSum-sum), 0), 1)
 	for index := range sites {
@@ -169,6 +178,7 @@ func widenRanges(sites []dispatch.Site, ranges []lease.PowerRange, scope int, po
 			*limit += units.Watts(math.Round(fraction * float64(*getLimit(&sites[index].Available)-*limit)))
 		}
 	}
+	return missing
 }
 
 // listUnsoldRanges returns the part of each site's available range that keeps it within its band at the given time.

@@ -68,6 +68,23 @@ func TestOrdersAndSignalsTakeSoldEnergyOnlyByOption(t *testing.T) {
 	}
 }
 
+func TestFleetOrderSpendsNoSoldEnergyOnARegionsShortfall(t *testing.T) {
+	m := newSeededModel(modelFleet{siteCounts: []int{5, 5}, minCharge: 0.4, maxCharge: 0.5})
+	start, rated := m.getTime().Wall.Add(30*time.Minute), m.sumPower((*modelSite).getRatedPower)
+	power := m.getBlockOffer(1, m.getTime().Wall, time.Hour).Up.Power * 3 / 4
+	sale := newBlockSale("a", start, time.Hour, power)
+	sale.SetSchedule.Region = "region-1"
+	m.submitChange(sale)
+	m.runStep()
+	duration := start.Sub(m.getTime().Wall)
+	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: rated, Duration: duration}})
+	m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{
+		Region: "region-0", Power: rated, Duration: duration, TakesSoldEnergy: true,
+	}})
+	m.runUntil(start, func() {})
+	require.InEpsilon(t, power.KW(), m.runUntil(start.Add(time.Hour), func() {}).KWh(), 0.01, "sold energy")
+}
+
 func TestRegionsDeliverTheFleetsSaleOnTopOfTheirOwn(t *testing.T) {
 	m := newSeededModel(modelFleet{siteCounts: []int{5, 5}, minCharge: 0.8, maxCharge: 0.9})
 	start, rated := m.getTime().Wall, m.sumPower((*modelSite).getRatedPower)
