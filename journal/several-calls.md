@@ -45,6 +45,19 @@ and dropped before it ran: it delivers outside the time that the utility asked f
 every shortfall with power would double the export after a long split. So only this energy is made up, at most one
 lease of it, with at most twice the called power.
 
+## Correcting the samples from the registers
+
+A sample counts a silent site at its statement, and nothing corrected that while the call ran. With 3 of 8 controllers
+frozen for 14 s, a call of one minute delivered 97.3% and took itself for complete. Each status now carries the site's
+net register, and once a second the leader compares their sum, extended by the statements, with its samples. That call
+now delivers in full. Calls are the first to gain from the difference and the last to lose, as they outrank trades.
+
+The correction is a function of the whole difference since the call began. Saving each second's difference instead would
+turn noise into a gain, because only its positive half would reach a call that runs beside an order. A threshold of 0.2 s
+of the called power made an ordinary call release 6.8 kWh too much, so the threshold is the call's margin. A new leader
+starts a new comparison, and leaves an earlier error to settlement. Delay and loss alone, up to 20 s and 30% on 6 of 8
+sites, moved the estimate by under 0.5%, with and without the correction.
+
 ## The refill
 
 Keeping the earliest deadline for everything would make a large call due within minutes of a small one's deadline.

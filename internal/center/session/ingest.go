@@ -28,6 +28,7 @@ func (s *Session) ingestMessage(now units.Instant, message wire.Message) error {
 		if err := s.handleStatus(now, &message.Status, !s.record.IsKnown()); err != nil {
 			return err
 		}
+		s.record.Meter = contact.NewMeter(&message.Reading)
 		s.submitReadings([]wire.Reading{message.Reading}, telemetry.Live)
 		s.isReportUnanswered = true
 		return nil
@@ -49,6 +50,7 @@ func (s *Session) handleStatus(now units.Instant, status *wire.Status, isUrgent 
 	s.site.limitToRatings(&record.Status)
 	s.removeUnissued(&record.Status)
 	s.siteClock.dateRecord(&record)
+	record.Meter = s.record.EstimateMeter(status.SampledAt)
 	s.record, s.hasNewRecord, s.isRecordUrgent = record, true, s.isRecordUrgent || isUrgent
 	if status.AwaitsConfirmation {
 		s.confirmation.Version = status.Version

@@ -93,4 +93,7 @@ func codeRecord(c *codec.Codec, record *StatusRecord) {
 	codec.Int(c, 8, &record.driftMargin)
 	codec.Int(c, 12, &record.EchoDelay)
 	codec.Bool(c, 13, &record.IsUndated)
+	codec.Bool(c, 14, &record.Meter.IsValid)
+	codec.Uint(c, 15, &record.Meter.Epoch)
+	codec.Int(c, 16, &record.Meter.Energy)
 }

@@ -30,6 +30,7 @@ type StatusRecord struct {
 	EchoDelay time.Duration
 	// IsUndated is set while the connection's round trips leave SampledAt too uncertain to be shown as a timestamp.
 	IsUndated bool
+	Meter     Meter
 	// driftMargin is the amount by which Exchange.Receive lowered those instants for a drift that is usually absent.
 	driftMargin time.Duration
 	// relayedAt is the local time at which the record arrived from another node, and so an upper bound of ReceivedAt.

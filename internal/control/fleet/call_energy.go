@@ -52,7 +52,7 @@ func (s *State) GetCallExcess(call *Call, now UnixMilli) units.WattHours {
 	}
 	if excess := call.getUnreleasedEnergy(now) - s.Ledger.ActiveCommitment; excess > 0 {
 		// The error of the samples must not pass for a loss, which the contingency would replace.
-		return excess + call.Power.For(callEnergyMargin+2*PowerSampleInterval)
+		return excess + call.Power.For(CallEnergyMargin+2*PowerSampleInterval)
 	}
 	return 0
 }
@@ -78,7 +78,9 @@ func (t *transaction) recordCallPower() {
 		power := units.Watts(float64(servedPower) * part)
 		call.Run.addSampleWithin(maxGap, call.Start, min(now, call.End), power)
 		diverted := min(call.Power-power, units.Watts(float64(t.command.SilentCharging)*part))
-		call.updateCatchUp(diverted.For(call.Run.Observed-observed), now)
+		correction := OrderRun{WattSeconds: int64(float64(t.command.CallCorrection) * part)}
+		call.Run.WattSeconds += correction.WattSeconds
+		call.updateCatchUp(diverted.For(call.Run.Observed-observed)-max(correction.GetEnergy(), 0), now)
 		call.extendForMissingEnergy(now)
 	}
 }

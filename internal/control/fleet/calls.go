@@ -19,8 +19,8 @@ const (
 	DefaultRefillTime = 12 * time.Hour
 	// callResponseTime is the time that the fleet may take to reach a call's power. Every call runs that much longer.
 	callResponseTime = time.Second
-	// callEnergyMargin, at the call's power, covers the error of the sampled power against the meters.
-	callEnergyMargin = 350 * time.Millisecond
+	// CallEnergyMargin, at the call's power, covers the error of the sampled power against the meters.
+	CallEnergyMargin = 350 * time.Millisecond
 	// A call that is behind its energy runs on for at most maxCallOverrun plus 1% of its duration.
 	maxCallOverrun     = 5 * time.Second
 	callOverrunDivisor = 100
@@ -111,7 +111,7 @@ func (c *Call) GetRemainingTime(now UnixMilli) time.Duration {
 
 // GetMissingEnergy returns the energy that the call has yet to deliver after its newest sample, with a margin.
 func (c *Call) GetMissingEnergy() units.WattHours {
-	return max(c.Power.For(c.Duration+callEnergyMargin)-c.Run.GetEnergy(), 0)
+	return max(c.Power.For(c.Duration+CallEnergyMargin)-c.Run.GetEnergy(), 0)
 }
 
 // GetRemainingEnergy is GetMissingEnergy as far as the time of an open call allows.

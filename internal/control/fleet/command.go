@@ -84,6 +84,8 @@ type Command struct {
 	RegionPower []units.Watts
 	// SilentCharging is the magnitude of the part of RegionPower with which silent sites charge during a standby call.
 	SilentCharging units.Watts
+	// CallCorrection is the energy, in watt-seconds, that the registers add to the samples of the active calls.
+	CallCorrection int64
 	// Risks replaces ScheduleBook.Risks if SetsRisks.
 	SetsRisks bool
 	Risks     []ScheduleRisk

@@ -91,6 +91,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.PackedList(coder, 32, &c.IslandLosses, MaxSiteCount, func(coder *codec.Codec, site *units.SiteIndex) {
 		codec.Uint(coder, codec.Untagged, site)
 	})
+	codec.Int(coder, 35, &c.CallCorrection)
 	codec.Bool(coder, 40, &c.SetsRisks)
 	codec.List(coder, 41, &c.Risks, maxOpenScheduleCount, codeScheduleRisk)
 	codeSiteInts(coder, 45, &c.RaisedReserves)

@@ -41,6 +41,7 @@ type leader struct {
 	sitePlans  sitePlanState
 	sales      salesState
 	raises     raiseState
+	callMeters callMeters
 }
 
 func newLeader(engine *Engine, term uint64, random uint32, now units.Instant) *leader {
@@ -131,6 +132,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 		propose(command)
 	}
 	l.requests = nil
+	l.correctCallEnergy(view, plan.Commands)
 	return plan
 }
 

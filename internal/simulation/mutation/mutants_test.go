@@ -229,6 +229,9 @@ var mutants = []mutant{
 		detector{"control/fleet", "TestSignalValuesDoNotGrowTheStateOrOvertakeEachOther", "1010=none"}, []replacement{
 			{"control/fleet/signals.go", "s.SavedAt.Add(s.Timeout)", "s.SavedAt.Add(time.Hour)"},
 		}},
+	{"D5 call trusts its samples",
+		detector{"simulation/dst", "TestCallMakesUpForFrozenControllers", "the call is short"},
+		[]replacement{{"control/fleet/call_energy.go", "call.Run.WattSeconds += correction.WattSeconds", ""}}},
 	{"D5 call lowers the commitment too far", expectViolation("E7: the active commitment"), []replacement{
 		{"control/escrow/call.go", "l.ActiveCommitment-energy", "l.ActiveCommitment-2*energy"},
 	}},

@@ -1,0 +1,103 @@
+package round
+
+import (
+	"math"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// callMeters compares the power samples of the active standby calls with the batteries' registers. A sample counts a
+// silent site at its statement and a slow one at an old status, and only the registers show what it really delivered.
+// All energies are in watt-seconds since startedAt.
+type callMeters struct {
+	// lastCall and callCount identify the set of active calls.
+	lastCall                     fleet.CallID
+	callCount                    int
+	startedAt, sampledAt, readAt units.Instant
+	sites                        []siteEnergy
+	// sampled is the fleet's energy according to the samples. In those, the calls lacked shortfall, and surplus
+	// was beyond them.
+	sampled, shortfall, surplus float64
+	// corrected is the sum of the proposed corrections.
+	corrected float64
+}
+
+// siteEnergy is the energy of one battery. If hasOffset, it is the register of epoch less offset.
+type siteEnergy struct {
+	energy, offset float64
+	epoch          uint64
+	hasOffset      bool
+}
+
+// correctCallEnergy sets the CallCorrection of those commands that hold a power sample.
+func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
+	meters, active := &l.callMeters, l.State.Calls.ListActive()
+	if len(active) == 0 || !l.State.HasVersion3() {
+		*meters = callMeters{}
+		return
+	}
+	for _, command := range commands {
+		switch lastCall := active.GetActive().ID; {
+		case len(command.RegionPower) == 0:
+		case meters.lastCall != lastCall || meters.callCount != len(active):
+			*meters = callMeters{
+				lastCall: lastCall, callCount: len(active), startedAt: view.Now, sampledAt: view.Now, readAt: view.Now,
+			}
+			meters.readRegisters(view)
+		default:
+			command.CallCorrection = meters.addSample(view, command.RegionPower, active.GetActivePower())
+		}
+	}
+}
+
+// addSample returns the correction that is due with a sample.
+func (m *callMeters) addSample(view *View, regionPower []units.Watts, calledPower units.Watts) (wattSeconds int64) {
+	var power units.Watts
+	for _, part := range regionPower {
+		power += part
+	}
+	seconds := view.Now.Sub(m.sampledAt).Seconds()
+	m.sampledAt = view.Now
+	m.sampled += float64(power) * seconds
+	m.shortfall += float64(max(calledPower-max(power, 0), 0)) * seconds
+	m.surplus += float64(max(power-calledPower, 0)) * seconds
+	if view.Now.Sub(m.readAt) < fleet.PowerSampleInterval {
+		return 0
+	}
+	// The calls have the first claim on the fleet's energy: they are the first to gain and the last to lose.
+	excess := m.readRegisters(view) - m.sampled
+	correction := min(max(excess, 0), m.shortfall) + min(excess+m.surplus, 0) - m.corrected
+	// The margin covers a small error, such as that of the registers' resolution or of the sites' clocks.
+	if math.Abs(correction) < float64(calledPower)*fleet.CallEnergyMargin.Seconds() {
+		return 0
+	}
+	m.corrected += correction
+	return int64(correction)
+}
+
+// readRegisters returns the fleet's energy. A site without a usable register is counted at its statement.
+func (m *callMeters) readRegisters(view *View) (total float64) {
+	m.sites = append(m.sites, make([]siteEnergy, len(view.Records)-len(m.sites))...)
+	for index := range units.SiteIndex(len(m.sites)) {
+		site, record := &m.sites[index], &view.Records[index]
+		// What a site did in a silence before the calls is no part of them.
+		isUsable := record.Meter.IsValid && !view.isRecordOutdated(index) &&
+			m.startedAt.Sub(record.SampledAt) < contact.EvidenceTimeout
+		if isUsable && site.hasOffset && site.epoch == record.Meter.Epoch {
+			// A false register moves the sum by no more than the site could (R5).
+			limit := float64(view.State.Sites[index].RatedPower) * view.Now.Sub(m.startedAt).Seconds()
+			site.energy = min(max(record.GetStatedWattSeconds(view.Now)-site.offset, -limit), limit)
+		} else {
+			site.energy += float64(view.GetStatedPower(index, 0).Expected) * view.Now.Sub(m.readAt).Seconds()
+			if isUsable {
+				site.offset = record.GetStatedWattSeconds(view.Now) - site.energy
+				site.epoch, site.hasOffset = record.Meter.Epoch, true
+			}
+		}
+		total += site.energy
+	}
+	m.readAt = view.Now
+	return total
+}

@@ -1,0 +1,70 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/site/siteconfig"
+)
+
+func (s *simulation) sumRegisters() (energy units.WattHours) {
+	for _, h := range s.sites {
+		state := h.battery.ComputeState()
+		energy += units.WattHours(state.DischargedWh - state.ChargedWh)
+	}
+	return energy
+}
+
+// runCallWithFault runs a call of one minute on 8 full batteries, and calls injectFault 10 s after its start.
+// It returns the true energy and the center's estimate, as fractions of the called energy.
+func runCallWithFault(t *testing.T, injectFault func(*simulation)) (metered, estimated float64) {
+	t.Helper()
+	_, err := runScript(Profile{MaxChargeTime: 10 * time.Minute}, 1, nil, func(s *simulation) {
+		s.regionCount = 2
+		s.addSites(8)
+		s.runFor(10 * time.Second)
+		var ratedPower units.Watts
+		for _, h := range s.sites {
+			battery := h.battery.GetNameplate()
+			h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: battery.Capacity})
+			ratedPower += battery.RatedPower
+		}
+		s.runFor(10 * time.Second)
+		s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: ratedPower / 10, Duration: time.Minute}})
+		before := s.sumRegisters()
+		s.runFor(10 * time.Second)
+		injectFault(s)
+		s.runFor(65 * time.Second)
+		energy := s.sumRegisters() - before
+		call := s.findLeader().control.State.Calls.Find(1)
+		metered, estimated = energy.KWh()/call.GetEnergy().KWh(), call.Run.GetEnergy().KWh()/call.GetEnergy().KWh()
+	})
+	require.NoError(t, err)
+	return metered, estimated
+}
+
+func TestCallMakesUpForFrozenControllers(t *testing.T) {
+	metered, estimated := runCallWithFault(t, func(s *simulation) {
+		for _, h := range s.sites[:3] {
+			h.controller.isPaused = true
+			s.scheduleAfter(nil, 14*time.Second, h.controller.resumeEvents)
+		}
+	})
+	require.GreaterOrEqual(t, metered, 1.0, "the call is short")
+	require.InDelta(t, metered, estimated, 0.01)
+}
+
+func TestCallEstimateMatchesTheMetersAfterDegradedLinks(t *testing.T) {
+	for _, maxDelay := range []time.Duration{8 * time.Second, 20 * time.Second} {
+		metered, estimated := runCallWithFault(t, func(s *simulation) {
+			for _, h := range s.sites[:6] {
+				h.degradation = degradation{until: s.now.Add(40 * time.Second), lossProbability: 0.3, maxDelay: maxDelay}
+			}
+		})
+		require.InDelta(t, metered, estimated, 0.01, "maxDelay=%v", maxDelay)
+	}
+}
