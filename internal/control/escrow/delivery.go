@@ -29,6 +29,15 @@ func NewDelivery(efficiency float64, power units.Watts, duration time.Duration) 
 	}
 }
 
+// TruncateEfficiency rounds efficiency down to the whole parts per million in which a Delivery counts.
+func TruncateEfficiency(efficiency float64) float64 {
+	nearest := math.Round(efficiency * partsPerMillion)
+	if nearest/partsPerMillion > efficiency {
+		nearest--
+	}
+	return nearest / partsPerMillion
+}
+
 // SubtractLoss returns the energy that discharging stored yields, rounded toward zero.
 func (d Delivery) SubtractLoss(stored units.WattHours) units.WattHours {
 	return stored * units.WattHours(partsPerMillion-d.LossPPM) / partsPerMillion

@@ -48,14 +48,17 @@ func (s *State) GetDelivery(site units.SiteIndex) escrow.Delivery {
 }
 
 func (s *State) computeDelivery(site units.SiteIndex, callDuration time.Duration) escrow.Delivery {
-	return s.Economics.GetTerms(site).computeDelivery(s.Sites[site].RatedPower, callDuration)
+	return s.computeDeliveryUnder(s.Economics.GetTerms(site), s.Sites[site].RatedPower, callDuration)
 }
 
-func (t Terms) computeDelivery(power units.Watts, callDuration time.Duration) escrow.Delivery {
-	if t.Export.IsSet {
-		power = min(power, t.Export.Power)
+func (s *State) computeDeliveryUnder(terms Terms, power units.Watts, callDuration time.Duration) escrow.Delivery {
+	if terms.Export.IsSet {
+		power = min(power, terms.Export.Power)
 	}
-	return escrow.NewDelivery(t.Efficiency, power, callDuration)
+	if s.HasVersion3() { // Earlier versions round to the nearest part per million, which can overstate the reserve.
+		terms.Efficiency = escrow.TruncateEfficiency(terms.Efficiency)
+	}
+	return escrow.NewDelivery(terms.Efficiency, power, callDuration)
 }
 
 // projectLedger returns a copy of the ledger that counts by callDuration.

@@ -18,8 +18,8 @@ func (s *State) isLoweredByTerms(update *TermsUpdate, site units.SiteIndex) bool
 	next, power := s.projectTerms(update, site), s.Sites[site].RatedPower
 	durations := []time.Duration{s.Standby.ActiveCallDuration, s.Standby.GetCallDuration()}
 	return slices.ContainsFunc(durations, func(duration time.Duration) bool {
-		return next.computeDelivery(power, duration).ComputeReserve(share) <
-			current.computeDelivery(power, duration).ComputeReserve(share)
+		return s.computeDeliveryUnder(next, power, duration).ComputeReserve(share) <
+			s.computeDeliveryUnder(current, power, duration).ComputeReserve(share)
 	})
 }
 
@@ -39,7 +39,7 @@ func (t *transaction) lowerDelivery(update *TermsUpdate, site units.SiteIndex, e
 	if refusal != nil || t.Standby.ActiveCallDuration == 0 {
 		return refusal
 	}
-	delivery := t.projectTerms(update, site).computeDelivery(t.Sites[site].RatedPower, t.Standby.ActiveCallDuration)
+	delivery := t.computeDeliveryUnder(t.projectTerms(update, site), t.Sites[site].RatedPower, t.Standby.ActiveCallDuration)
 	if err := t.Ledger.ValidateDelivery(site, delivery); err != nil {
 		return convertLedgerError(fmt.Errorf("%w; first drain the site or lower the commitment", err))
 	}

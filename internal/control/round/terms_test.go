@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 func newTermsChange(update fleet.TermsUpdate) fleet.Change {
@@ -77,5 +78,14 @@ func TestPendingRecountWaitsForEvidence(t *testing.T) {
 		f.setCut(testRegionSize, false)
 		f.advanceTime(10 * time.Second)
 		require.False(t, f.State.HasPendingRecount(), name)
+	}
+}
+
+func TestReserveNeverCountsMoreThanTheStatedEfficiency(t *testing.T) {
+	f := newTestFleet(t)
+	for efficiency, expected := range map[float64]units.WattHours{0.9600009: 9_600_000, 0.97: 9_700_000} {
+		update := &fleet.TermsUpdate{Sites: []string{"site-0"}, Efficiency: &efficiency}
+		f.assertOutcome(fleet.Change{Economics: &fleet.EconomicsUpdate{SetTerms: update}}, "")
+		require.Equal(t, expected, f.State.Ledger.Rows[0].Delivery.SubtractLoss(10*units.MegawattHour))
 	}
 }
