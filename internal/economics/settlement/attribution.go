@@ -37,7 +37,7 @@ func attributeSegment(lines []Line, segment Period, regionEnergy []units.WattHou
 	calls, scopes := selectClaims(lines, segment)
 	fleetClaims := scopes[dispatch.FleetRegion]
 	regional, remaining := separateRegions(calls, scopes, segment, regionEnergy)
-	called := takeCalledEnergy(calls, segment, len(fleetClaims) > 0, regional, remaining)
+	called := takeCalledEnergy(calls, fleetClaims, segment, regional, remaining)
 	var trades []claim
 	var shortfalls []units.WattHours
 	addTrade := func(c claim, due, part units.WattHours) {
@@ -50,10 +50,8 @@ func attributeSegment(lines []Line, segment Period, regionEnergy []units.WattHou
 			addTrade(scopes[region][index], due[index], part)
 		}
 	}
-	due := listEnergies(fleetClaims, segment)
+	due := listFleetEnergies(fleetClaims, segment, regional)
 	if index := slices.IndexFunc(fleetClaims, claim.isOrder); index >= 0 {
-		// A fleet order includes the regions' targets, so it is not expected to deliver that part (D4).
-		due[index] -= sumEnergy(regional)
 		fleetClaims[index].Displaced += sumEnergy(regional)
 	}
 	for index, part := range divideEnergy(sumEnergy(remaining), due) {
@@ -69,6 +67,16 @@ func attributeSegment(lines []Line, segment Period, regionEnergy []units.WattHou
 
 func (c claim) isOrder() bool { return c.Kind == KindOrder }
 
+// listFleetEnergies returns what each of the fleet's trades must deliver beside the energy of the regions' trades.
+// A fleet order includes the regions' targets, so it is not expected to deliver that part (D4).
+func listFleetEnergies(fleetClaims []claim, segment Period, regional []units.WattHours) []units.WattHours {
+	due := listEnergies(fleetClaims, segment)
+	if index := slices.IndexFunc(fleetClaims, claim.isOrder); index >= 0 {
+		due[index] -= sumEnergy(regional)
+	}
+	return due
+}
+
 // separateRegions divides each region's energy into that for its own trades and that for the fleet's.
 func separateRegions(calls []claim, scopes map[int][]claim, segment Period, regionEnergy []units.WattHours,
 ) (regional, remaining []units.WattHours) {
@@ -83,16 +91,18 @@ func separateRegions(calls []claim, scopes map[int][]claim, segment Period, regi
 }
 
 // takeCalledEnergy moves the energy of calls out of remaining and, if that is too little, out of regional.
-// It returns that energy. Unless hasFleetTrades, the calls also get what the fleet delivered beyond them.
-func takeCalledEnergy(calls []claim, segment Period, hasFleetTrades bool, regional, remaining []units.WattHours,
+// It returns that energy. Without fleetClaims, the calls also get what the fleet delivered beyond them.
+func takeCalledEnergy(calls, fleetClaims []claim, segment Period, regional, remaining []units.WattHours,
 ) units.WattHours {
 	if len(calls) == 0 {
 		return 0
 	}
 	requested := listEnergies(calls, segment)
 	due := min(max(sumEnergy(regional)+sumEnergy(remaining), 0), sumEnergy(requested))
-	available := max(sumEnergy(remaining), 0)
-	if hasFleetTrades {
+	// A fleet order below the regions' targets charges the difference, which hides that much of the calls in remaining.
+	charged := min(sumEnergy(listFleetEnergies(fleetClaims, segment, regional)), 0)
+	available := max(sumEnergy(remaining)-charged, 0)
+	if len(fleetClaims) > 0 {
 		available = min(available, due)
 	}
 	takeFrom := func(pool []units.WattHours, energy units.WattHours) {

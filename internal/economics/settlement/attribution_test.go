@@ -71,6 +71,18 @@ func TestOverlappingTradesShareTheMeteredEnergy(t *testing.T) {
 	}
 }
 
+func TestCallLeavesARegionsSaleWhileAFleetOrderChargesElsewhere(t *testing.T) {
+	trades := []Trade{
+		newLine(KindCall, fleetScope, 700).Trade, newLine(KindOrder, fleetScope, 150).Trade,
+		newLine(KindSchedule, 0, 1500).Trade,
+	}
+	var metered energies
+	for _, line := range AttributeEnergy(trades, oneHour, energies{1500, -650}) {
+		metered = append(metered, sumEnergy(line.RegionEnergy))
+	}
+	require.Equal(t, energies{700, -1350, 1500}, metered)
+}
+
 // With a trade for the whole fleet, the trades together have exactly the energy of each region.
 func TestNoEnergyIsAttributedTwiceOrLost(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
