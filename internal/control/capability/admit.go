@@ -91,15 +91,17 @@ func findNewDisplacement(before, after position.Position) *shortfall {
 	return nil
 }
 
-// findNewShortfall returns the first shortfall of after that is larger than in before, or nil.
+// findNewShortfall returns the first shortfall of after that is larger than in before, or whose target after has moved
+// further out of reach by however little. It returns nil if there is none.
 func (f *Fleet) findNewShortfall(before, after position.Position, variant assumptions) (found *shortfall) {
-	boundaries := listBoundaries([]position.Position{before, after})
+	boundaries := f.listBoundaries([]position.Position{before, after})
 	var oldSlots []slot
 	var baseline *solution
 	f.solveSlots(buildSlots(after, boundaries), variant, func(added shortfall) bool {
 		isAsLarge := func(old shortfall) bool {
 			return old.slot == added.slot && old.target.Region == added.target.Region &&
 				(old.missing > 0) == (added.missing > 0) &&
+				(added.target.Power == old.target.Power || (added.target.Power > old.target.Power) != (old.missing > 0)) &&
 				float64(added.missing.Abs()-old.missing.Abs()) <= getTolerance(added.target.Power)
 		}
 		if oldSlots == nil {

@@ -1,6 +1,7 @@
 package capability
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -14,6 +15,8 @@ const (
 	RaiseLeadTime = 15 * time.Minute
 	// raisePowerDivisor is the ratio of a site's charging power to that which a raise counts on.
 	raisePowerDivisor = 2
+	// maxRechargeCount bounds the slots that recharges add.
+	maxRechargeCount = 8
 )
 
 // Raise is one site's part of a temporary raise of client reserves. Its energies lie above Site.Floor.
@@ -85,4 +88,26 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) li
 		bounds.minEnergy -= min(c.releaseFraction*current.releasedEnergy*variant.targetFactor, float64(c.Share))
 	}
 	return bounds
+}
+
+// listRechargeEnds returns the times, rounded down to seconds, until which the most powerful cohorts below their floors
+// charge. They do so at full power (S2), which a slot that lasts beyond that time would average away.
+func (s *Supply) listRechargeEnds(now fleet.UnixMilli) (ends []fleet.UnixMilli) {
+	getEnd := func(c *cohort) fleet.UnixMilli {
+		floor := c.addFloors(limits{minPower: float64(c.Power.Min)}, &slot{start: now, end: now}, exact).forcedEnergy
+		hours := (min(floor, c.getUsableCapacity()) - c.getEnergy()) / max(-c.computeDrain(float64(c.Power.Min), 1), 1)
+		end := now.Add(time.Duration(clamp(hours, 0, fleet.ScheduleHorizon.Hours()) * float64(time.Hour)))
+		return fleet.UnixMilli(end.GetOffset().Truncate(time.Second).Milliseconds())
+	}
+	var recharging []*cohort
+	for index := range s.cohorts {
+		if getEnd(&s.cohorts[index]) > now.Add(time.Second) {
+			recharging = append(recharging, &s.cohorts[index])
+		}
+	}
+	slices.SortStableFunc(recharging, func(x, y *cohort) int { return cmp.Compare(x.Power.Min, y.Power.Min) })
+	for _, c := range recharging[:min(len(recharging), maxRechargeCount)] {
+		ends = append(ends, getEnd(c))
+	}
+	return ends
 }

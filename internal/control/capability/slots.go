@@ -35,17 +35,24 @@ type slot struct {
 	needsRefill bool
 }
 
-// listBoundaries returns the starts and ends of the claims of positions, the extra times, and the quarter hours between
-// them. It ends with the last claim on power or extra time, and at the latest after fleet.ScheduleHorizon.
-func listBoundaries(positions []position.Position, extra ...fleet.UnixMilli) []fleet.UnixMilli {
+// listBoundaries returns the starts and ends of the claims of positions, the extra times, the quarter hours between
+// them, and the ends of recharges under a target. It ends with the last claim on power or extra time, and at the latest
+// after fleet.ScheduleHorizon.
+func (s *Supply) listBoundaries(positions []position.Position, extra ...fleet.UnixMilli) []fleet.UnixMilli {
 	now, step := positions[0].Time, fleet.UnixMilli(OutlookStep.Milliseconds())
 	times := append([]fleet.UnixMilli{now}, extra...)
-	end := slices.Max(times)
+	end, rechargeEnds := slices.Max(times), s.listRechargeEnds(now)
 	for _, claims := range positions {
 		for _, claim := range claims.Claims {
 			times = append(times, claim.Start, claim.End)
-			if claim.Kind.HasPower() {
-				end = max(end, claim.End)
+			if !claim.Kind.HasPower() {
+				continue
+			}
+			end = max(end, claim.End)
+			for _, rechargeEnd := range rechargeEnds {
+				if claim.Start < rechargeEnd && rechargeEnd < claim.End {
+					times = append(times, rechargeEnd)
+				}
 			}
 		}
 	}
