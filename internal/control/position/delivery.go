@@ -2,6 +2,7 @@ package position
 
 import (
 	"cmp"
+	"slices"
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/protocol/units"
@@ -40,6 +41,34 @@ func ComputeOwnParts[T ~int64](active []Claim, getDue func(index int) T, deliver
 	yieldToFleet(own, delivered, due, fleetDue)
 	yieldToFleet(own, delivered, sold, limitAmount(fleetDue, fleetSold))
 	return own
+}
+
+// ComputeSaleShortfalls returns the power that each element of active lacks if it is a sale, with the sale's sign.
+// A scope's shortfall comes first out of its orders and signals, and a call's out of the fleet's sales (D1).
+func ComputeSaleShortfalls(active []Claim, regionPower []units.Watts) []units.Watts {
+	own, served := ComputeOwnPowers(active, regionPower), listServed(active)
+	// The fleet's elements come first.
+	missing, unsold := make([]units.Watts, 1+len(own)), make([]units.Watts, 1+len(own))
+	for region, power := range own {
+		missing[0] -= regionPower[region] - power
+		missing[1+region] -= power
+	}
+	for _, claim := range served {
+		if index := claim.Scope - dispatch.FleetRegion; index < len(missing) {
+			missing[index] += claim.Power
+			if claim.Kind > KindSchedule {
+				unsold[index] += claim.Power
+			}
+		}
+	}
+	shortfalls := make([]units.Watts, len(active))
+	for position, claim := range active {
+		if index := claim.Scope - dispatch.FleetRegion; index < len(missing) && claim.IsSale() &&
+			slices.Contains(served, claim) {
+			shortfalls[position] = limitAmount(missing[index]-limitAmount(missing[index], unsold[index]), claim.Power)
+		}
+	}
+	return shortfalls
 }
 
 // yieldToFleet moves each element of own toward that of kept, until the rest of delivered covers fleetDue.

@@ -43,3 +43,21 @@ func TestComputeOwnPowers(t *testing.T) {
 		})
 	}
 }
+
+func TestComputeSaleShortfalls(t *testing.T) {
+	sale, regionalSale := newClaim(KindSchedule, fleet, 1000), newClaim(KindSchedule, north, 300)
+	sale.ID, regionalSale.ID = 1, 2
+	for name, test := range map[string]struct {
+		other               Claim
+		delivered, expected []units.Watts
+	}{
+		"both are delivered":    {regionalSale, []units.Watts{900, 400}, []units.Watts{0, 0}},
+		"the fleet is short":    {regionalSale, []units.Watts{900, 300}, []units.Watts{100, 0}},
+		"the region is short":   {regionalSale, []units.Watts{200, 1000}, []units.Watts{0, 100}},
+		"a signal yields first": {newClaim(KindSignal, fleet, 200), []units.Watts{500, 450}, []units.Watts{50, 0}},
+		"a call comes first":    {newClaim(KindCall, fleet, 200), []units.Watts{500, 450}, []units.Watts{250, 0}},
+		"an order displaces it": {newClaim(KindOrder, fleet, 200), []units.Watts{0, 0}, []units.Watts{0, 0}},
+	} {
+		require.Equal(t, test.expected, ComputeSaleShortfalls([]Claim{sale, test.other}, test.delivered), name)
+	}
+}

@@ -18,9 +18,6 @@ const (
 	minEscrowInterval     = 5 * time.Second
 	escrowIntervalPerStep = time.Microsecond
 	maxEscrowInterval     = time.Minute
-	// A saved risk is replaced when its time moves by riskTimeTolerance, or its shortfall by 1/riskShortfallDivisor.
-	riskTimeTolerance    = time.Minute
-	riskShortfallDivisor = 10
 )
 
 var powerKinds = []position.Kind{position.KindCall, position.KindSchedule, position.KindOrder, position.KindSignal}
@@ -38,8 +35,7 @@ type salesState struct {
 	// The next escrow is due at nextEscrowAt or, once another request has made it outdated, at earliestEscrowAt.
 	nextEscrowAt, earliestEscrowAt units.Instant
 	isOutdated                     bool
-	// hasNewRisks is set while the risks of escrow have yet to be proposed.
-	hasNewRisks bool
+	risks                          riskState
 }
 
 // SalesTask is a computation that is too slow for a round. The node runs one at a time, without the replica's lock.
@@ -114,13 +110,8 @@ func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 	l.sales.nextEscrowAt = now.Add(min(max(interval, minEscrowInterval), maxEscrowInterval))
 	// Until a new leader has forecasts, every meter limit looks tighter than it is.
 	awaitsPlans := l.sitePlans.bySite == nil && len(r.State.Plans) > 0 && now < l.sitePlans.savedUntil
-	l.sales.hasNewRisks = !awaitsPlans && !slices.EqualFunc(r.State.Schedules.Risks, task.escrow.Risks, isSameRisk)
+	l.sales.risks.hasForecast, l.sales.risks.isOutdated = !awaitsPlans, true
 	l.dispatch.hasNewAllowances = true
-}
-
-func isSameRisk(saved, found fleet.ScheduleRisk) bool {
-	return saved.Schedule == found.Schedule && (saved.At-found.At).GetOffset().Abs() < riskTimeTolerance &&
-		(saved.Shortfall-found.Shortfall).Abs() <= saved.Shortfall/riskShortfallDivisor
 }
 
 func (s *salesState) handleApplied(command *fleet.Command, effect fleet.Effect) {
@@ -128,15 +119,8 @@ func (s *salesState) handleApplied(command *fleet.Command, effect fleet.Effect) 
 		s.awaitsEntry = false
 	}
 	s.isOutdated = s.isOutdated || len(command.Requests) > 0
-	s.unadmitted = append(s.unadmitted, effect.Unadmitted...)
-}
-
-// planRisks saves the risks of a new escrow, so that every node can report them.
-func (l *leader) planRisks(view *View) *fleet.Command {
-	command := newCommand(fleet.KindOperator, view)
-	if l.sales.hasNewRisks && l.sales.escrow != nil {
-		command.SetsRisks, command.Risks = true, l.sales.escrow.Risks
+	if len(command.RegionPower) > 0 {
+		s.risks.sampledAt, s.risks.regionPower = command.Time, command.RegionPower
 	}
-	l.sales.hasNewRisks = false
-	return command
+	s.unadmitted = append(s.unadmitted, effect.Unadmitted...)
 }
