@@ -175,15 +175,15 @@ var mutants = []mutant{
 		detector{"replication/replica", "TestMessagesOfNonMemberChangeNothing", "Not equal"},
 		[]replacement{{"replication/replica/replica.go", "!r.AcceptsSender(message.From)", "false"}}},
 	{"E8 reserve is counted before losses", expectViolation("P2: "), []replacement{
-		{"control/fleet/delivery.go", "escrow.NewDelivery(t.Efficiency,", "escrow.NewDelivery(1,"},
+		{"control/fleet/delivery.go", "escrow.NewDelivery(terms.Efficiency,", "escrow.NewDelivery(1,"},
 	}},
 	{"E8 export limit is ignored",
 		detector{"control/round", "TestOnlyDeliverableEnergyIsReserve", "share of site"}, []replacement{
-			{"control/fleet/delivery.go", "if t.Export.IsSet {", "if false {"},
+			{"control/fleet/delivery.go", "if terms.Export.IsSet {", "if false {"},
 		}},
 	{"P2 a share counts beyond its export limit",
 		detector{"simulation/dst", "TestCommitmentIsHeldWithinExportLimits", "P2: the sites hold"}, []replacement{
-			{"control/fleet/delivery.go", "if t.Export.IsSet {", "if false {"},
+			{"control/fleet/delivery.go", "if terms.Export.IsSet {", "if false {"},
 		}},
 	{"D1 first sites back replace the others",
 		detector{"control/round", "TestFirstSitesBackKeepTheirFreeCharge", "share changes"}, []replacement{
