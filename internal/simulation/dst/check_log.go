@@ -19,15 +19,19 @@ type logTruth struct {
 	// leaders holds the process that led each term.
 	leaders map[uint64]*node
 	// evidence is keyed by the data of a proposed entry.
-	evidence map[string]*contactEvidence
-	hasher   statehash.Hasher[*fleet.State]
+	evidence       map[string]*contactEvidence
+	envelopeHashes map[envelopeKey]uint64
+	hasher         statehash.Hasher[*fleet.State]
 }
 
 // stateHashInterval is the number of entries between comparisons of the replicas' whole states (R4).
 const stateHashInterval = 16
 
 func newLogTruth() logTruth {
-	return logTruth{digests: make([]uint64, replica.InitialIndex+1), leaders: map[uint64]*node{}, evidence: map[string]*contactEvidence{}}
+	return logTruth{
+		digests: make([]uint64, replica.InitialIndex+1), leaders: map[uint64]*node{},
+		evidence: map[string]*contactEvidence{}, envelopeHashes: map[envelopeKey]uint64{},
+	}
 }
 
 func (l *logTruth) getLastIndex() uint64 { return uint64(len(l.digests) - 1) }

@@ -135,6 +135,7 @@ func (c *siteProcess) checkEnvelope(next *history.Apply) {
 	if envelope.Anchor.BootID != c.bootID {
 		reportViolation("S3", "%s applies version %v, which is not anchored in boot %d", id, next.Version, c.bootID)
 	}
+	c.checkCommittedEnvelope(&envelope)
 	deadline := c.readings[next.AnchorSequence-1].sampledAt.Add(leaseDuration)
 	if deadline < c.sim.now || index < c.expiryIndex {
 		reportViolation("L2", "%s applies version %v after its deadline of %v or its expiry at index %d", id, next.Version, time.Duration(deadline), c.expiryIndex)

@@ -52,7 +52,7 @@ func (c *connection) WriteFrames(frames []byte) {
 		return
 	}
 	// A restarted host answers data for its earlier process with a reset.
-	if successor := c.sim.voters[c.link.NodeIndex].node; c.node.isStopped && !successor.isStopped {
+	if successor := c.sim.machines[c.link.NodeIndex].node; c.node.isStopped && !successor.isStopped {
 		c.sim.sendDatagram(&c.controller.host, &successor.host, successor.process, func() { c.closeAtNode(nil) })
 	}
 	c.sim.sendOnStream(&c.toNode, func() { c.receiveAtNode(frame, receivedAt) })
@@ -74,7 +74,7 @@ func (c *connection) Abort(error) {
 
 // sendSYN opens the TCP connection, which needs only the node's host. The TLS handshake then needs its process.
 func (c *connection) sendSYN() {
-	s, site, n := c.sim, c.controller, c.sim.voters[c.link.NodeIndex].node
+	s, site, n := c.sim, c.controller, c.sim.machines[c.link.NodeIndex].node
 	if s.isCut(&site.host, &n.host) || s.isCut(&n.host, &site.host) {
 		s.scheduleAfter(site.process, time.Second, c.bindToSite(func(controller.Time) { c.sendSYN() }))
 		return
@@ -192,8 +192,8 @@ type checkedHandler struct {
 }
 
 func (h checkedHandler) HandleRecord(record *contact.StatusRecord, isUrgent bool) {
-	s, stored := h.node.sim, h.node.control.Contacts.Records[record.Site].Status.Power
-	if record.Status.Limit == wire.LimitFloor && record.Status.Power == 0 && stored > 0 {
+	s, isAtFloor := h.node.sim, record.Status.Limit == wire.LimitFloor && record.Status.Power == 0
+	if isAtFloor && !h.node.isGateway && h.node.control.Contacts.Records[record.Site].Status.Power > 0 {
 		s.recordEvent("discharge stopped at floor", "%s", s.registered[record.Site].definition.ID)
 	}
 	if site := s.registered[record.Site]; record.IsKnown() && !record.Disconnected {

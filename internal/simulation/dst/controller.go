@@ -61,7 +61,7 @@ func (h *siteHost) startController() {
 	c.callSite(func(now controller.Time) {
 		c.logic = controller.New(now, controller.Config{BootID: c.bootID, Battery: h.battery, Spool: c, Record: c.checkRecord})
 		c.dialer = dialer.New(now.Instant, dialer.Config{
-			SiteID: h.definition.ID, NodeCount: len(s.voters), HasSpare: true, Site: c.logic, Network: c,
+			SiteID: h.definition.ID, NodeCount: len(s.machines), HasSpare: true, Site: c.logic, Network: c,
 		})
 	})
 }

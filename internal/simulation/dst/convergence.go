@@ -20,7 +20,7 @@ const recoveryTimeout = 90 * time.Second
 // waitForConvergence runs without faults until the cluster has recovered, and then until reserve and power are as requested.
 func (s *simulation) waitForConvergence() {
 	s.waitUntil(recoveryTimeout, func(state *fleet.State) error {
-		return cmp.Or(s.compareReplicas(state), s.compareRequests(state), s.compareSites(state))
+		return cmp.Or(s.compareReplicas(state), s.compareGateways(), s.compareRequests(state), s.compareSites(state))
 	})
 	s.waitUntil(recoveryTimeout+3*s.profile.MaxChargeTime, func(state *fleet.State) error {
 		return cmp.Or(s.compareRequests(state), s.compareActiveCommitment(state), s.comparePower(state))

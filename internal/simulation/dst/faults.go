@@ -62,14 +62,14 @@ func (s *simulation) drawVoterHosts() []*host {
 }
 
 func (s *simulation) cutSites() {
-	voters, end := s.drawVoterHosts(), s.drawFaultEnd()
+	nodes, end := s.drawNodeHosts(), s.drawFaultEnd()
 	if s.drawBool(0.4) {
 		end = min(s.faultsEnd, s.now.Add(28*time.Second+s.drawDuration(12*time.Second))) // The return races with the expiry.
 	}
 	if s.drawBool(0.25) {
-		s.cutLinks("partial site cut", s.drawSiteHosts(), voters[:1+s.random.IntN(len(voters)-1)], end)
+		s.cutLinks("partial site cut", s.drawSiteHosts(), nodes[:1+s.random.IntN(len(nodes)-1)], end)
 	} else {
-		s.cutLinks("site cut", s.drawSiteHosts(), voters, end)
+		s.cutLinks("site cut", s.drawSiteHosts(), nodes, end)
 	}
 }
 
@@ -83,7 +83,10 @@ func (s *simulation) cutVoters() {
 }
 
 func (s *simulation) degradeLinks() {
-	hosts := drawElement(s.random, s.drawSiteHosts(), s.drawVoterHosts()[:1+s.random.IntN(len(s.voters))])
+	s.degradeHosts(drawElement(s.random, s.drawSiteHosts(), s.drawVoterHosts()[:1+s.random.IntN(len(s.voters))]))
+}
+
+func (s *simulation) degradeHosts(hosts []*host) {
 	degraded := degradation{
 		until: s.drawFaultEnd(), lossProbability: drawElement(s.random, 0, 0.05, 0.3), duplicateProbability: drawElement(s.random, 0, 0.3),
 		maxDelay: drawElement(s.random, 50*time.Millisecond, 500*time.Millisecond, 4*time.Second, 20*time.Second), isOrdered: s.drawBool(0.3),

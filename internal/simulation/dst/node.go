@@ -22,7 +22,7 @@ const (
 	planDelay        = 200 * time.Microsecond
 )
 
-// node is one process of a voter. It connects the production logic as package node does.
+// node is one process of a voter or a gateway. It connects the production logic as package node does.
 type node struct {
 	*voter
 	*process
@@ -30,6 +30,9 @@ type node struct {
 	consensus *replica.Replica
 	control   *controlplane.Node
 	status    replica.Status
+	// gateway is nil on a voter, and consensus on a gateway.
+	gateway     *gatewayRole
+	feedStreams [maxVoterCount + maxGatewayCount]stream
 	// indexAtStart is the highest index that any node had applied when this process started.
 	indexAtStart uint64
 
@@ -48,8 +51,15 @@ func (s *simulation) startNode(v *voter) {
 	n := &node{voter: v, process: s.newProcess(), sim: s, indexAtStart: s.log.getLastIndex()}
 	v.node = n
 	n.control = controlplane.New(clusterID, contact.NewExchange(v.id, s.random.Uint64()|1), n, slog.New(slog.DiscardHandler))
+	var handler session.Handler = n.control
+	if v.isGateway {
+		n.startGateway()
+		handler = n.gateway
+	} else {
+		s.scheduleAfter(n.process, 0, n.startConsensus)
+	}
 	n.control.Sessions = session.NewTable(session.Config{
-		ClusterID: clusterID, Node: v.id, Handler: checkedHandler{n.control, n}, Ingest: n, FlushOutput: func() {},
+		ClusterID: clusterID, Node: v.id, Handler: checkedHandler{handler, n}, Ingest: n, FlushOutput: func() {},
 	})
 	var ids []units.NodeID
 	for _, member := range s.members {
@@ -60,7 +70,6 @@ func (s *simulation) startNode(v *voter) {
 	n.taskTimer = timer{owner: n.process, run: func() { n.runConsensus(n.runTasks) }}
 	n.flushTimer = timer{owner: n.process, run: n.flushRecords}
 	n.planTimer = timer{owner: n.process, run: n.planRounds}
-	s.scheduleAfter(n.process, 0, n.startConsensus)
 	n.flushTimer.requestCallAfter(0)
 }
 
@@ -72,6 +81,10 @@ func (s *simulation) stopNode(n *node, isSilent bool) {
 		return
 	}
 	n.closeConnections()
+	if n.isGateway {
+		return // Only the end that has dialled a connection reports its reset.
+	}
+	s.sendResetsToGateways(n)
 	for _, v := range s.voters {
 		peer := v.node
 		s.sendDatagram(&n.host, &peer.host, peer.process, func() {
@@ -104,6 +117,7 @@ func (n *node) handleStatus(status replica.Status) {
 	if status.IsLeader && n.control.GetLeaderTerm() != status.Term {
 		n.sim.recordEvent("leader elected", "node %d, term %d", n.id, status.Term)
 	}
+	n.control.Publisher.SetStatus(status)
 	n.control.SetLeadership(status.IsLeader, status.Term)
 }
 
@@ -142,10 +156,8 @@ func (n *node) SendBatches(outgoing []contact.Outgoing) {
 	}
 }
 
-func (*node) SendFeedMessage(units.NodeID, []byte) {}
-
 func (n *node) sendBatch(to units.NodeID, sent *contact.Batch) {
-	receiver, saved := n.sim.voters[to-1].node, *sent
+	receiver, saved := n.sim.machines[to-1].node, *sent
 	saved.Records = slices.Clone(sent.Records)
 	n.sim.sendDatagram(&n.host, &receiver.host, receiver.process, func() {
 		batch := saved
@@ -174,6 +186,7 @@ func (*node) IsNodeRemoved(units.NodeID) bool { return false }
 
 func (n *node) HandleEntry(command *fleet.Command, effect *fleet.Effect) {
 	n.sim.checkEntry(n, n.entry, command)
+	n.sim.recordEnvelopes(n.control.State, effect)
 	for _, result := range effect.Results {
 		n.sim.handleResult(result)
 	}

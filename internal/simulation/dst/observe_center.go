@@ -14,7 +14,7 @@ type centerObserver struct {
 	sim *simulation
 	// leader is nil unless an unimpaired node leads a majority of unimpaired nodes.
 	leader *node
-	// faultAt is the newest time at which a fault affected a voter or a link between voters.
+	// faultAt is the newest time at which a fault affected a node or a link between nodes.
 	faultAt units.Instant
 }
 
@@ -30,6 +30,10 @@ func (s *simulation) canReplicate(first, second *node) bool {
 
 // isFollowing reports whether the entries of leader reach n without delay. A leader follows itself.
 func (s *simulation) isFollowing(n, leader *node) bool {
+	if n.isGateway {
+		source := n.gateway.source
+		return n.status.CaughtUp && s.canReplicate(n, leader) && s.canReplicate(n, source) && s.isFollowing(source, leader)
+	}
 	// An operation that began while the node was slow may outlast that time.
 	isDelayed := n.slowUntil != 0 && s.now.Sub(n.slowUntil) < max(n.maxWriteDelay, n.maxApplyDelay)
 	return s.canReplicate(leader, n) && !isDelayed && n.status.CaughtUp && n.status.Term == leader.status.Term &&
@@ -42,6 +46,11 @@ func (o *centerObserver) takeSample() {
 	for index, v := range s.voters {
 		for _, other := range s.voters[:index] {
 			if !s.canReplicate(v.node, other.node) {
+				o.faultAt = s.now
+			}
+		}
+		for _, gateway := range s.gateways {
+			if !s.canReplicate(v.node, gateway.node) {
 				o.faultAt = s.now
 			}
 		}

@@ -109,7 +109,7 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 func (o *siteObserver) measureSilence(state *tracking.SiteState) {
 	s := o.sim
 	hasLinkFault := func(v *voter) bool { return !s.isLinkIntact(&o.host, &v.host) }
-	if state.IsStopped || slices.ContainsFunc(s.voters, hasLinkFault) {
+	if state.IsStopped || slices.ContainsFunc(s.machines, hasLinkFault) {
 		o.faultAt = s.now
 	}
 	isInOutage := o.previous.IsLeased && o.center.hasRecentFault() || o.previous.HasLapsedInOutage
@@ -121,7 +121,7 @@ func (o *siteObserver) measureSilence(state *tracking.SiteState) {
 	}
 	state.SilentSince = cmp.Or(o.previous.SilentSince, s.now)
 	isDegraded := func(v *voter) bool { return s.findDegradation(&o.host, &v.host) != nil || s.now < v.slowUntil }
-	state.HasSlowLink = o.previous.HasSlowLink || slices.ContainsFunc(s.voters, isDegraded)
+	state.HasSlowLink = o.previous.HasSlowLink || slices.ContainsFunc(s.machines, isDegraded)
 	// A battery that changes after the site's last report leaves no more evidence than a stopped controller.
 	if state.IsStopped || o.batteryEventAt != 0 && o.batteryEventAt > state.SilentSince.Add(-reportInterval) {
 		o.hiddenUntil = o.leaseDeadline

@@ -45,17 +45,22 @@ func (s *simulation) checkPersistentFault() {
 }
 
 func (s *simulation) injectPersistentFault() {
-	voters := s.drawVoterHosts()
+	nodes := s.drawNodeHosts()
+	voters := nodes[:len(s.voters)]
 	minorityCount := 1 + s.random.IntN(len(voters)/2)
-	switch s.random.IntN(7) {
+	kindCount := 7
+	if len(s.gateways) > 0 {
+		kindCount += 2
+	}
+	switch s.random.IntN(kindCount) {
 	case 0:
 		hosts := s.drawSiteHosts()
-		s.cutLinks("persistent site cut", hosts, voters, maxInstant)
+		s.cutLinks("persistent site cut", hosts, nodes, maxInstant)
 		for _, h := range hosts {
 			s.sites[h.address-maxVoterCount].hasPersistentFault = true
 		}
 	case 1:
-		s.cutLinks("persistent partial site cut", s.drawSiteHosts(), voters[1:], maxInstant)
+		s.cutLinks("persistent partial site cut", s.drawSiteHosts(), nodes[1:], maxInstant)
 	case 2:
 		s.cutLinks("persistent voter cut", voters[:minorityCount], voters[minorityCount:], maxInstant)
 	case 3:
@@ -68,11 +73,16 @@ func (s *simulation) injectPersistentFault() {
 		v := s.drawVoter()
 		s.recordEvent("persistent disk stall", "node %d", v.id)
 		v.slowUntil, v.maxWriteDelay, v.maxApplyDelay = maxInstant, time.Duration(maxInstant), time.Millisecond
-	default:
+	case 6:
 		h := s.drawSite()
 		s.recordEvent("persistent battery failure", "%s", h.definition.ID)
 		h.recordEnergyLoss()
 		h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionFail})
 		h.hasPersistentFault = true
+	case 7:
+		s.cutLinks("persistent gateway cut", nodes[len(nodes)-1:], voters, maxInstant)
+	default:
+		s.recordEvent("persistent gateway crash", "node %d", s.gateways[0].id)
+		s.stopNode(s.gateways[0].node, s.drawBool(0.5))
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -57,10 +58,11 @@ type simulation struct {
 	trace     io.Writer
 	counts    map[string]int
 
-	members              []replica.Member
-	voters               []*voter
-	checkpointEntryCount uint64
-	regionCount          int
+	members []replica.Member
+	// machines holds voters and then gateways, by ID.
+	machines, voters, gateways []*voter
+	checkpointEntryCount       uint64
+	regionCount                int
 	// sites is in order of creation. registered is indexed by units.SiteIndex.
 	sites, registered []*siteHost
 	requests          []*request
@@ -91,12 +93,17 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 		return runScript(profile, seed, trace, (*simulation).runMarket)
 	}
 	return runScript(profile, seed, trace, func(s *simulation) {
+		candidates := actions
+		if seed%gatewaySeedInterval == 0 {
+			s.addGateways()
+			candidates = slices.Concat(actions, gatewayActions)
+		}
 		var recorder *trackingRecorder
 		if !profile.SkipsTracking {
 			recorder = s.startTracking()
 		}
 		s.createFleet()
-		s.scheduleBurst(s.drawActions(actions, (*simulation).placeOrder))
+		s.scheduleBurst(s.drawActions(candidates, (*simulation).placeOrder))
 		s.runUntil(s.faultsEnd)
 		s.waitForConvergence()
 		if s.drawBool(0.25) {

@@ -29,6 +29,7 @@ var expectedEvents = []string{
 	"saved submit_schedule", "saved amend_schedule", "saved withdraw_schedule", "saved start_signal",
 	"fallback", "takeover", "lease expired", "site lowering", "share raised above charge", "discharge stopped at floor", "snapshot restored",
 	"old voter disk", "empty voter disk", "read answered", "refused as split", "refused as no_contact", "refused as capacity",
+	"gateway follows a voter", "gateway crash", "gateway pause", "gateway cut, both ways",
 	"refused as commitment", "saved rebalance", "saved retire_site", "saved cancel_order",
 }
 

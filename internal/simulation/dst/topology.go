@@ -2,6 +2,7 @@ package dst
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
@@ -16,7 +17,7 @@ const (
 	minSiteCount  = 3
 	maxSiteCount  = 32
 	maxVoterCount = 5
-	maxHostCount  = maxVoterCount + maxSiteCount
+	maxHostCount  = maxVoterCount + maxSiteCount + maxGatewayCount
 )
 
 func (s *simulation) createCluster() {
@@ -27,6 +28,7 @@ func (s *simulation) createCluster() {
 		s.members = append(s.members, replica.Member{ID: id, Address: fmt.Sprintf("node-%d", id)})
 		s.voters = append(s.voters, &voter{id: id, host: host{address: index, latency: latency, wallOffset: s.drawWallOffset(5 * time.Second)}})
 	}
+	s.machines = slices.Clone(s.voters)
 	write, err := replica.NewInitialWrite(s.members)
 	requireNoError(err)
 	for _, v := range s.voters {

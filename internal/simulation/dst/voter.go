@@ -30,7 +30,9 @@ type voterDisk struct {
 // voter is the machine of a center node.
 type voter struct {
 	host
-	id           units.NodeID
+	id units.NodeID
+	// isGateway marks a machine that has no vote, and uses none of the fields about disks.
+	isGateway    bool
 	disk, backup voterDisk
 	// witness outlives a process and a rollback of the disk, but not a power loss.
 	witness replica.Witness
@@ -143,6 +145,7 @@ func (n *node) restoreCheckpoint(saved checkpoint) {
 	requireNoError(err)
 	n.disk.checkpoint = saved
 	n.control.Restore(state, n.readClock())
+	n.control.Publisher.RestoreState(state)
 }
 
 func (n *node) sendSnapshot(message replica.Message) {
