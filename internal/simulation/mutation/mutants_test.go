@@ -11,6 +11,32 @@ var mutants = []mutant{
 	{"L1 leader applies a round before its commit", expectViolation("P3: node"), []replacement{
 		{"control/round/leader.go", "plan.Commands = append(plan.Commands, command)", "plan.Commands = append(plan.Commands, command); if command.Kind == fleet.KindLease { l.State.Apply(l.State.Version.Index, l.term, command) }"},
 	}},
+	{"L1 gateway applies a change after a gap", expectViolation("L1: "), []replacement{
+		{"center/feed/subscriber.go", "received.sequence == s.updateCount+1", "true"},
+	}},
+	{"L1 feed omits changed floors", expectViolation("L1: "), []replacement{
+		{"center/feed/changes.go", "next.Floors != previous.Floors", "false"},
+	}},
+	{"P3 gateway follows a voter that is behind it", expectViolation("P3: gateway"), []replacement{
+		{"center/feed/subscriber.go", "received.header.Version.Before(s.view.Version)", "false"},
+	}},
+	{"R3 gateway serves without a voter",
+		detector{"center/feed", "TestGatewayFollowsNoVoterThatHasNotCaughtUp", "status without a quorum"},
+		[]replacement{{"center/feed/subscriber.go", "now.Sub(s.updatedAt) > replica.QuorumTimeout", "false"}},
+	},
+	{"D2 gateway keeps a retired site", expectViolation("convergence: .* which is retired"), []replacement{
+		{"center/feed/sites.go", " || next.IsRetired", ""},
+	}},
+	{"D2 feed omits revocations", detector{"center/feed", "TestRevocationReachesSessionsAndSpares", "revoked sites"},
+		[]replacement{{"center/feed/publisher.go", "p.watches.markChanged(effect.Revoked)", ""}},
+	},
+	{"D2 gateway admits from an ended subscription",
+		detector{"center/feed", "TestLaggingVoterCannotReadmitRevokedKey", "lookup at a lagging voter"},
+		[]replacement{{"center/feed/sites.go", "site.lookup = LookupPending", "_ = site"}},
+	},
+	{"D2 feed outlasts a snapshot", detector{"center/feed", "TestSnapshotOnTheVoterLeavesNoGap", "revoked sites"},
+		[]replacement{{"center/feed/publisher.go", "p.listStreams() {\n\t\tp.closeStream(s)", "p.listStreams() {\n\t\t_ = s"}},
+	},
 	{"acknowledged alarm hides a new failure",
 		detector{"center/api", "TestAcknowledgementSurvivesFlappingAndHidesNoNewFailure", "2 device_fault"},
 		[]replacement{{"control/fleet/alarms.go", " || !open.PresentScope.Contains(condition.Scope)", ""}},
