@@ -17,6 +17,7 @@ division. Nothing new is saved but the option `TakesSoldEnergy`.
 | What if firm power needs more than the bands? | Drop all optional power; or widen the bands just enough. | The first was built, and stopped one region's order for another's shortfall (market seeds 153, 187, 315). |
 | May a sale count on recharging under an order? | Yes, and charge against the order; or no. | No, because D1 forbids that charging. An order without a duration therefore gets little beside a week of sales. |
 | When does a raise claim energy? | At once; or on a ramp at half of the charging power. | The ramp. Its shares move once the ramp is within one capacity of its target. |
+| Who makes up for a region's firm order beyond its power? | The fleet's target, as at first; or only a fleet order, and only from unsold energy unless it has the option. | The second. Under the first, another region's sale got 22% of its energy. The solver had the same fault, so changing dispatch alone gained nothing. |
 
 A call is a target whose energy the shares release evenly. Before a later sale the model makes the sites refill, because
 the allocator takes the free charge of every site for that.
