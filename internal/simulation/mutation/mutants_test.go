@@ -238,6 +238,9 @@ var mutants = []mutant{
 		detector{"control/round", "TestOrdersAndSignalsTakeSoldEnergyOnlyByOption", "sold energy"}, []replacement{
 			{"control/round/dispatch.go", "l.withholdSoldEnergy(view, intervals[position])", ""},
 		}},
+	{"D4 other regions spend sold energy on a region's shortfall",
+		detector{"control/round", "TestFleetOrderSpendsNoSoldEnergyOnARegionsShortfall", "sold energy"},
+		[]replacement{{"control/capability/solve.go", "power -= regionalMissing", ""}}},
 	{"D1 an order blocks a move of shares",
 		detector{"control/round", "TestOpenOrderBlocksNoMoveOfShares", "the move"}, []replacement{
 			{"control/allocator/raise.go", "p.replaceUnheldShares(grants)", ""},
