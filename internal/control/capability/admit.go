@@ -91,17 +91,22 @@ func findNewDisplacement(before, after position.Position) *shortfall {
 	return nil
 }
 
-// findNewShortfall returns the first shortfall of after that is larger than in before, or whose target after has moved
-// further out of reach by however little. It returns nil if there is none.
+// findNewShortfall returns the first shortfall of after that is larger than in before, or nil. A sale may join a target
+// that falls short only if it moves that target toward what the sites can hold.
 func (f *Fleet) findNewShortfall(before, after position.Position, variant assumptions) (found *shortfall) {
 	boundaries := f.listBoundaries([]position.Position{before, after})
+	newSlots := buildSlots(after, boundaries)
 	var oldSlots []slot
 	var baseline *solution
-	f.solveSlots(buildSlots(after, boundaries), variant, func(added shortfall) bool {
+	f.solveSlots(newSlots, variant, func(added shortfall) bool {
+		hasNewSale := slices.ContainsFunc(newSlots[added.slot].claims, func(claim position.Claim) bool {
+			return claim.ID == requestedID && claim.Scope == added.target.Region
+		})
 		isAsLarge := func(old shortfall) bool {
+			change := added.target.Power - old.target.Power
+			isNoFurther := change == 0 && !hasNewSale || change != 0 && (change > 0) != (old.missing > 0)
 			return old.slot == added.slot && old.target.Region == added.target.Region &&
-				(old.missing > 0) == (added.missing > 0) &&
-				(added.target.Power == old.target.Power || (added.target.Power > old.target.Power) != (old.missing > 0)) &&
+				(old.missing > 0) == (added.missing > 0) && isNoFurther &&
 				float64(added.missing.Abs()-old.missing.Abs()) <= getTolerance(added.target.Power)
 		}
 		if oldSlots == nil {

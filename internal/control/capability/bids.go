@@ -98,6 +98,19 @@ type bidGroup struct {
 	sides []side
 }
 
+// powerRange is lease.PowerRange in the solver's units.
+type powerRange struct{ low, high float64 }
+
+// sumRanges returns the power that the group can hold throughout the slot.
+func (g *bidGroup) sumRanges() (sum powerRange) {
+	for index := range g.bids {
+		offered := &g.bids[index]
+		sum.low += offered.base - offered.sides[charge].headroom
+		sum.high += offered.base + offered.sides[discharge].headroom
+	}
+	return sum
+}
+
 // findLevel returns the level at which the group delivers power, or else the nearest power, and that power.
 func (g *bidGroup) findLevel(power float64) (found level, delivered float64) {
 	g.base, g.sides = 0, slices.Grow(g.sides[:0], len(g.bids))

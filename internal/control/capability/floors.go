@@ -15,6 +15,8 @@ const (
 	RaiseLeadTime = 15 * time.Minute
 	// raisePowerDivisor is the ratio of a site's charging power to that which a raise counts on.
 	raisePowerDivisor = 2
+	// raiseReleaseTime is the time after Raise.Until in which the floors come down, which needs a contact check (E5).
+	raiseReleaseTime = 10 * time.Second
 	// maxRechargeCount bounds the slots that recharges add.
 	maxRechargeCount = 8
 )
@@ -73,7 +75,7 @@ func (s *Site) findRaise(raise Raise) *Raise {
 // addFloors returns bounds with the floors that raises and standby calls give the cohort at the end of a slot.
 func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) limits {
 	for _, raise := range c.Raises {
-		if current.start < raise.Until {
+		if current.start < raise.Until.Add(raiseReleaseTime) {
 			maxPower := max(units.Watts(-bounds.minPower), -c.Power.Min/10)
 			slack := ComputeRaiseSlack((raise.ReadyBy - current.end).GetOffset(), maxPower)
 			energy := min(float64(max(raise.Held, raise.Target-slack)), c.getUsableCapacity())

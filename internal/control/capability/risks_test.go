@@ -2,9 +2,12 @@ package capability
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -25,6 +28,7 @@ func TestNoSaleIsAddedToATargetThatFallsShort(t *testing.T) {
 	require.Nil(t, f.submitSchedule(newRequest(0, 1, 90)).Refusal)
 	f.Fleet = Fleet{Supply: newTestFleet(newSite(150)).Supply, Position: f.Position}
 	require.NotNil(t, f.submitSchedule(newRequest(0, 1, 0.005)).Refusal)
+	require.NotNil(t, f.submitSchedule(newRequest(0, 1, 0)).Refusal)
 	require.Nil(t, f.submitSchedule(newRequest(0, 1, -10)).Refusal, "a purchase reduces the shortfall")
 }
 
@@ -33,4 +37,31 @@ func TestRechargeCountsAtFullPower(t *testing.T) {
 	f := newTestFleet(newSite(400), newSite(90))
 	require.NotNil(t, f.submitSchedule(newRequest(0, 0.25, 40)).Refusal)
 	require.Nil(t, f.submitSchedule(newRequest(0.125, 0.125, 90)).Refusal)
+}
+
+func TestRegionWithASaleOffsetsNoRechargeForTheFleet(t *testing.T) {
+	south, regional := newSite(50), newRequest(0, 0.25, 10)
+	south.Region, south.Power.Min, regional.Scope = 1, -20*units.Kilowatt, 0
+	f := newTestFleet(newSite(400), south)
+	require.Nil(t, f.submitSchedule(regional).Refusal)
+	require.NotNil(t, f.submitSchedule(newRequest(0, 0.25, 10)).Refusal)
+}
+
+func TestNoSaleReliesOnChargingUnderASignal(t *testing.T) {
+	f := newTestFleet(newSite(100))
+	require.Nil(t, f.AdmitSchedule(newRequest(1, 0.25, 50)).Refusal)
+	f.Position = f.Position.Add(position.Claim{
+		Kind: position.KindSignal, Scope: dispatch.FleetRegion, Start: testTime, End: testTime.Add(time.Minute),
+	})
+	require.NotNil(t, f.AdmitSchedule(newRequest(1, 0.25, 50)).Refusal)
+	require.Nil(t, f.AdmitSchedule(newRequest(2, 0.25, 50)).Refusal)
+}
+
+func TestRaisedEnergyIsSoldOnlyAfterItsRelease(t *testing.T) {
+	site := newSite(500)
+	site.Raises = []Raise{{ID: 1, Until: getHour(1), Held: 400_000, Target: 400_000}}
+	f := newTestFleet(site)
+	f.Position = f.Position.Add(position.Claim{Kind: position.KindRaise, ID: 1, Start: testTime, End: getHour(1)})
+	require.NotNil(t, f.AdmitSchedule(newRequest(1, 0.25, 50)).Refusal)
+	require.Nil(t, f.AdmitSchedule(newRequest(1.01, 0.25, 50)).Refusal)
 }

@@ -45,6 +45,9 @@ func (s *Supply) listBoundaries(positions []position.Position, extra ...fleet.Un
 	for _, claims := range positions {
 		for _, claim := range claims.Claims {
 			times = append(times, claim.Start, claim.End)
+			if claim.Kind == position.KindRaise {
+				times = append(times, claim.End.Add(raiseReleaseTime))
+			}
 			if !claim.Kind.HasPower() {
 				continue
 			}

@@ -95,6 +95,10 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 		}
 		groups = f.collectBids(groups, current, bounds, reaches)
 		var regionalPower, regionalMissing float64
+		var untargeted powerRange
+		if current.isShared {
+			untargeted = groups[len(current.targets)-1].sumRanges()
+		}
 		for targetIndex, target := range current.targets {
 			group, power := &groups[targetIndex], float64(target.Power)*variant.targetFactor
 			if target.Region == dispatch.FleetRegion && !current.hasFleetOrder {
@@ -103,11 +107,21 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 			if target.Region == dispatch.FleetRegion && !current.isShared {
 				power -= regionalPower
 			}
-			found, delivered := group.findLevel(power)
+			permitted := power
+			if target.Region == dispatch.FleetRegion && current.isShared {
+				// The regions with a target deliver at most OnTop beyond it, so they offset no recharge elsewhere (D4).
+				onTop := float64(target.OnTop) * variant.targetFactor
+				permitted = regionalPower +
+					clamp(power-regionalPower, untargeted.low+min(onTop, 0), untargeted.high+max(onTop, 0))
+			}
+			found, delivered := group.findLevel(permitted)
 			result.levels[slotIndex] = append(result.levels[slotIndex], found)
 			regionalPower, regionalMissing = regionalPower+delivered, regionalMissing+power-delivered
 			if missing := (power - delivered) / variant.targetFactor; math.Abs(missing) > getTolerance(target.Power) {
-				heldTime := fleet.UnixMilli(group.computeHeldFraction(power) * float64(current.end-current.start))
+				var heldTime fleet.UnixMilli
+				if math.Abs(permitted-delivered) > getTolerance(target.Power) {
+					heldTime = fleet.UnixMilli(group.computeHeldFraction(power) * float64(current.end-current.start))
+				}
 				added := shortfall{slotIndex, target, units.Watts(missing), current.start + heldTime}
 				result.shortfalls = append(result.shortfalls, added)
 				if shouldStop != nil && shouldStop(added) {

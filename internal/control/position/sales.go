@@ -81,10 +81,13 @@ func (p Position) visitSchedules(visit func(part Claim, displacer *Claim)) {
 	}
 }
 
-// GetPlanned returns the claims whose power is known ahead. It leaves out the signals, and ends each order without a
-// duration after OpenEndedHorizon.
+// GetPlanned returns the claims whose power is known ahead. It ends each order without a duration after
+// OpenEndedHorizon. A signal holds its scope at rest for as long, because no sale charges against it (D1).
 func (p Position) GetPlanned() Position {
-	return p.Remove(func(claim Claim) bool { return claim.Kind == KindSignal }).Edit(func(claim *Claim) {
+	return p.Edit(func(claim *Claim) {
+		if claim.Kind == KindSignal {
+			claim.Power, claim.End = 0, p.Time.Add(OpenEndedHorizon)
+		}
 		if claim.Kind == KindOrder && claim.End == NoEnd {
 			claim.End = max(claim.Start, p.Time).Add(OpenEndedHorizon)
 		}
