@@ -2,6 +2,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -67,6 +68,8 @@ type Node struct {
 	Members         []Member     `yaml:"members"`
 	Tokens          []Token      `yaml:"tokens"`
 	Retention       Retention    `yaml:"retention"`
+	// PublicSiteAddress is where sites reach a gateway, if that is not Listen.Site.
+	PublicSiteAddress string `yaml:"public_site_address,omitempty"`
 }
 
 // LoadNode reads and validates the node.yaml at path.
@@ -100,6 +103,9 @@ func (n *Node) validate() error {
 	if _, err := n.Listen.parseHosts(); err != nil {
 		return fmt.Errorf("listen: %w", err)
 	}
+	if _, _, err := net.SplitHostPort(cmp.Or(n.PublicSiteAddress, n.Listen.Site)); err != nil {
+		return fmt.Errorf("public_site_address: expected HOST:PORT: %w", err)
+	}
 	for index, member := range n.Members {
 		if member.ID == 0 || n.FindMember(member.ID) != &n.Members[index] {
 			return fmt.Errorf("members[%d]: id %d is zero or repeated", index, member.ID)
@@ -117,6 +123,19 @@ func (n *Node) validate() error {
 		}
 	}
 	return nil
+}
+
+// GetSiteAddress returns the address to which sites may be sent, or "" if the node knows only a wildcard address.
+func (n *Node) GetSiteAddress() string {
+	address := n.Listen.Site
+	if member := n.FindMember(n.ID); member != nil {
+		address = member.Site
+	}
+	address = cmp.Or(n.PublicSiteAddress, address)
+	if host, _, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
+		return ""
+	}
+	return address
 }
 
 // FindMember returns the voter with the given ID, or nil.

@@ -51,8 +51,8 @@ func (n *Node) SetVoters(voters []units.NodeID) {
 	n.Contacts.SetVoters(voters)
 }
 
-// FlushRecords sends this node's site statuses, the leader's probes and state hashes to the other nodes, and takes over
-// the sites of lost nodes. Call it at least every contact.FlushInterval. It returns the size of the fleet.
+// FlushRecords sends this node's site statuses, the leader's probes and state hashes to the other nodes.
+// Call it at least every contact.FlushInterval. It returns the size of the fleet.
 func (n *Node) FlushRecords() (siteCount int) {
 	records, probeToken := n.outbox.takeAll()
 	n.Lock()
@@ -61,17 +61,12 @@ func (n *Node) FlushRecords() (siteCount int) {
 	for index := range outgoing {
 		n.Agreement.FillBatch(&outgoing[index].Batch, uint32(fleet.SupportedVersion))
 	}
-	lostNodes := n.Contacts.DetectLostNodes(at.Now)
 	n.fleetTimeOffset.Store(n.Contacts.GetFleetTime(at).UnixNano() - int64(at.Now))
 	n.Unlock()
 	n.host.RequestPlan()
 	n.host.SendBatches(outgoing)
 	if probeToken != 0 {
 		n.Sessions.SendProbe(probeToken)
-	}
-	for _, node := range lostNodes {
-		n.logger.Warn("node lost; taking over its sites", "lost_node", node)
-		n.Sessions.TakeOverSites(node)
 	}
 	return siteCount
 }

@@ -56,18 +56,13 @@ func (s *Server) authenticateConnection(ctx context.Context, plain net.Conn) {
 	c := &connection{server: s, socket: netpoll.Conn{Conn: plain}}
 	c.stream = tls.Server(&c.socket, s.config.TLS)
 	if err := c.openSession(ctx); err != nil {
-		s.logRefusal(c, err)
-		_ = c.socket.Close()
-		s.connectionCount.Add(-1)
+		s.dropConnection(&c.socket, err)
 		return
 	}
 	c.RequestDrain()
 }
 
 func (c *connection) openSession(ctx context.Context) error {
-	if err := c.server.countConnection(); err != nil {
-		return err
-	}
 	if err := c.stream.HandshakeContext(ctx); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/net/ipv4"
 
+	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/platform/netpoll"
 	"zephra.example/zephra/internal/protocol/datagram"
@@ -136,6 +137,10 @@ func (l *loop) processPackets() {
 func (l *loop) collectPackets(packets []receivedPacket) {
 	l.batch = l.batch[:0]
 	for _, packet := range packets {
+		if placement.IsTicket(packet.data) {
+			l.Balancer.HandleTicket(packet.data, packet.source.(*net.UDPAddr).AddrPort())
+			continue
+		}
 		c, exists := l.FindOutput(packet.data).(*connection)
 		if !exists || !c.route.acceptsSource(packet.source) {
 			continue

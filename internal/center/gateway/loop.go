@@ -38,7 +38,7 @@ type loop struct {
 
 func (l *loop) run(ctx context.Context) {
 	poll, sweep := time.NewTicker(pollInterval), time.NewTicker(sweepInterval)
-	l.grantAccepts(acceptBurst)
+	l.grantAccepts(cap(l.acceptTokens))
 	for {
 		select {
 		case <-l.wake:
@@ -136,7 +136,7 @@ func (l *loop) writeBatch(count int) {
 func (l *loop) finishBatch() {
 	for _, c := range l.batch {
 		if c.failure != nil && !c.isClosed {
-			l.logRefusal(c, c.failure)
+			l.logRefusal(&c.socket, c.failure)
 			l.closeConnection(c)
 		}
 		c.session.PublishRecord()

@@ -3,44 +3,110 @@ package gateway
 import (
 	"errors"
 	"net"
+	"runtime"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // A handshake costs as much CPU as a hundred reports. These rates are per pass of the loop, so they fall
 // when the node is short of CPU. Without them a reconnect storm sustains itself; see journal/reconnect-storms.md.
 const (
-	acceptsPerPoll   = 10
-	acceptBurst      = 512
+	acceptsPerPoll   = 20
 	handoversPerPoll = 32
-	// listenBacklog keeps the wait for an accept near one second. Further sites retry, which costs no cryptography.
-	listenBacklog = 1024
+	// maxQueueWait leaves a site time to finish the handshake before its own timeout of 10 s.
+	maxQueueWait     = 8 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
 )
 
-// pacedListener takes a token for each connection.
+// getAcceptBurst returns the number of handshakes that an idle node starts at once, which take it about 50 ms.
+func getAcceptBurst() int { return min(64*runtime.GOMAXPROCS(0), 512) }
+
+type queuedConnection struct {
+	net.Conn
+	acceptedAt units.Instant
+}
+
+// pacedListener returns one connection for each token. The others wait in its queue and not in the kernel's: a full
+// kernel queue drops packets of sites that believe that they are connected, and their retries back off for seconds.
 type pacedListener struct {
 	net.Listener
+	server *Server
 	tokens <-chan struct{}
 }
 
-func (l pacedListener) Accept() (net.Conn, error) {
-	<-l.tokens
-	return l.Listener.Accept()
+// queueConnections accepts connections until the listener is closed.
+func (l pacedListener) queueConnections() {
+	defer close(l.server.handshakeQueue)
+	for {
+		connection, err := l.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			l.server.config.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		if err := l.server.countConnection(); err != nil {
+			l.server.dropConnection(connection, err)
+			continue
+		}
+		select {
+		case l.server.handshakeQueue <- queuedConnection{connection, clock.Now()}:
+		default:
+			l.server.dropConnection(connection, errOverloaded)
+		}
+	}
 }
 
-// configureListener sets the backlog, and the segment size that accepted connections inherit and advertise.
+var errOverloaded = errors.New("too many connections wait for a handshake at this node")
+
+// Accept spends no handshake on a site that has left, or soon will.
+func (l pacedListener) Accept() (net.Conn, error) {
+	<-l.tokens
+	for queued := range l.server.handshakeQueue {
+		switch {
+		case isAbandoned(queued.Conn):
+			l.server.dropConnection(queued.Conn, syscall.ECONNRESET)
+		case clock.Now().Sub(queued.acceptedAt) > maxQueueWait:
+			l.server.dropConnection(queued.Conn, errOverloaded)
+		default:
+			return queued.Conn, nil
+		}
+	}
+	return nil, net.ErrClosed
+}
+
+// isAbandoned reports whether the peer has closed connection, even if its data is unread.
+func isAbandoned(connection net.Conn) bool {
+	events := []unix.PollFd{{Events: unix.POLLRDHUP}}
+	raw, err := connection.(syscall.Conn).SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			events[0].Fd = int32(descriptor)
+			_, _ = unix.Poll(events, 0) // After a failure the handshake finds out.
+		})
+	}
+	return events[0].Revents != 0
+}
+
+// configureListener sets the segment size that accepted connections inherit and advertise.
 func configureListener(listener net.Listener) error {
 	raw, err := listener.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
 	}
-	controlErr := raw.Control(func(descriptor uintptr) { err = syscall.Listen(int(descriptor), listenBacklog) })
-	return errors.Join(controlErr, err, auth.LimitSegmentSize(raw))
+	return auth.LimitSegmentSize(raw)
 }
 
 func (l *loop) grantAccepts(count int) {
-	for range min(count, acceptBurst-len(l.acceptTokens)) {
+	for range min(count, cap(l.acceptTokens)-len(l.acceptTokens)) {
 		l.acceptTokens <- struct{}{}
 	}
 }

@@ -3,8 +3,10 @@ package gateway
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"crypto/tls"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -12,12 +14,14 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/platform/netpoll"
 )
 
 // MaxHandshakeCount is the number of newer connections that evict one that has yet to authenticate.
+// As many may wait for the start of their handshake.
 const MaxHandshakeCount = 8192
 
 // Config holds the dependencies of a Server.
@@ -28,6 +32,9 @@ type Config struct {
 	Logger   *slog.Logger
 	// DescriptorLimit is the result of ReadDescriptorLimit.
 	DescriptorLimit int
+	// Address is where sites reach this node, or empty.
+	Address   string
+	IsGateway bool
 	// ServeEnrollment serves a connection that negotiated an application protocol. It runs outside the loop and may block.
 	ServeEnrollment func(context.Context, *tls.Conn) error
 }
@@ -35,6 +42,7 @@ type Config struct {
 // Server is the site listener of one node.
 type Server struct {
 	*session.Table
+	Balancer   *placement.Balancer
 	config     Config
 	refusalLog rate.Sometimes
 	wake       chan struct{}
@@ -42,6 +50,8 @@ type Server struct {
 	datagrams *datagramSocket
 	// connectionCount is the number of open sockets, handshakes included.
 	connectionCount atomic.Int64
+	// handshakeQueue holds the accepted connections whose handshake has yet to start.
+	handshakeQueue chan queuedConnection
 
 	// queueMutex protects queue, the connections that the loop must write to.
 	queueMutex sync.Mutex
@@ -53,6 +63,13 @@ func New(config Config) *Server {
 	s := &Server{config: config, refusalLog: rate.Sometimes{Interval: time.Second}, wake: make(chan struct{}, 1)}
 	config.Sessions.FlushOutput = s.wakeLoop
 	s.Table = session.NewTable(config.Sessions)
+	s.handshakeQueue = make(chan queuedConnection, MaxHandshakeCount)
+	s.Balancer = placement.NewBalancer(placement.Config{
+		Own: placement.NodeStatus{
+			Node: config.Sessions.Node, IsGateway: config.IsGateway, Address: config.Address, TicketKey: cryptorand.Text(),
+		},
+		Sessions: s.Table, MaxSpareSiteCount: placement.MaxSpareSiteCount, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+	})
 	return s
 }
 
@@ -72,21 +89,31 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	defer s.datagrams.closeSocket()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	acceptTokens := make(chan struct{}, acceptBurst)
+	acceptTokens := make(chan struct{}, getAcceptBurst())
 	defer close(acceptTokens)
-	go auth.AcceptConnections(pacedListener{listener, acceptTokens}, MaxHandshakeCount, s.config.Logger, func(connection net.Conn, markAuthenticated func()) {
+	paced := pacedListener{listener, s, acceptTokens}
+	go paced.queueConnections()
+	serveConnection := func(connection net.Conn, markAuthenticated func()) {
 		defer markAuthenticated()
 		s.authenticateConnection(ctx, connection)
-	})
+	}
+	go auth.AcceptConnections(paced, MaxHandshakeCount, s.config.Logger, serveConnection)
 	pacer := rate.NewLimiter(packetRate, packetBurst)
 	(&loop{Server: s, poller: poller, acceptTokens: acceptTokens, packetPacer: pacer}).run(ctx)
 	return nil
 }
 
-func (s *Server) logRefusal(c *connection, err error) {
+// dropConnection closes a counted connection that has not reached the loop.
+func (s *Server) dropConnection(connection net.Conn, reason error) {
+	s.logRefusal(connection, reason)
+	_ = connection.Close()
+	s.connectionCount.Add(-1)
+}
+
+func (s *Server) logRefusal(connection net.Conn, err error) {
 	if !session.IsRoutine(err) {
 		s.refusalLog.Do(func() {
-			s.config.Logger.Warn("site connection ended", "address", c.socket.RemoteAddr(), "error", err)
+			s.config.Logger.Warn("site connection ended", "address", connection.RemoteAddr(), "error", err)
 		})
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/center/gateway"
 	"zephra.example/zephra/internal/center/openadr"
+	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
@@ -36,6 +37,7 @@ const (
 	channelTelemetry
 	channelIngest
 	channelFeed
+	channelPlacement
 )
 
 // keepaliveInterval is the period of TCP keepalives, which end dead standby connections and keep live ones open through NAT.
@@ -244,7 +246,9 @@ func (n *node) createSiteServer() error {
 		Logger:          n.Logger,
 		DescriptorLimit: descriptorLimit, TLS: enrollment.NewListenerConfig(n.credentials),
 		ServeEnrollment: enrollment.Server{Issuer: n.issuer, Registry: registry}.ServeConnection,
+		Address:         n.Node.GetSiteAddress(), IsGateway: n.Node.IsGateway(),
 	})
+	n.jobs = append(n.jobs, periodicJob{interval: placement.TickInterval, runOnce: n.updatePlacementVoters})
 	n.replica.Sessions, n.machine.admission.sites = n.sites.Table, n.sites.Table
 	return nil
 }
@@ -286,6 +290,7 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 		workers.Go(func() { n.supervisor.reconcileTelemetryMembers(ctx) })
 		workerResults <- n.supervisor.run(ctx, shutdown, n.operatorAPI)
 	})
+	workers.Go(func() { n.runPlacement(ctx) })
 	workers.Go(func() { workerResults <- n.sites.Serve(ctx, siteListener) })
 	n.Logger.Info("node started", "gateway", n.Node.IsGateway(), "api", n.Node.Listen.API, "sites", n.Node.Listen.Site)
 

@@ -20,6 +20,8 @@ type outbox struct {
 	isGrantDue, isReceiptDue, isTakeoverDue bool
 	answersBacklog, isBacklogWithinRate     bool
 	refusal                                 error
+	// placementFrames holds Move and Watch, which always use the stream.
+	placementFrames []byte
 }
 
 // updateOutbox runs update, and requests a drain if messages are then due.
@@ -34,7 +36,8 @@ func (s *Session) updateOutbox(update func(*outbox)) {
 	if max(len(o.receipt.Saved), len(o.receipt.Dropped)) > wire.MaxReceiptRanges {
 		o.refusal = errors.New("the readings form too many ranges for one receipt")
 	}
-	if o.isGrantDue || o.probe.Token != 0 || o.isReceiptDue || o.isTakeoverDue || o.refusal != nil {
+	if o.isGrantDue || o.probe.Token != 0 || o.isReceiptDue || o.isTakeoverDue || o.placementFrames != nil ||
+		o.refusal != nil {
 		s.output.RequestDrain()
 	}
 }
@@ -68,6 +71,7 @@ func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refus
 	if o.isTakeoverDue && s.welcomedAt == 0 {
 		frames = wire.AppendFrame(frames, &wire.Takeover{})
 	}
+	frames, o.placementFrames = append(frames, o.placementFrames...), nil
 	if o.isGrantDue {
 		frames = s.appendMessage(frames, &o.grant, s.table.loss.countCopies(s.sentSetpoint, &o.grant.Envelope))
 		s.sentSetpoint = o.grant.Envelope.Setpoint

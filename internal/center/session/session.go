@@ -31,6 +31,7 @@ const (
 
 var (
 	errGoodbye = errors.New("the site has ended the session")
+	errMoved   = fmt.Errorf("%w and moved to another node", errGoodbye)
 	errSilent  = errors.New("the site has sent nothing for 15 s")
 )
 
@@ -55,8 +56,9 @@ type Session struct {
 	// sentSetpoint is that of the newest envelope that was sent.
 	sentSetpoint units.Watts
 	// site and primary change only under Table.mutex. primary is nonzero while the connection is a spare.
-	site    Site
-	primary units.NodeID
+	site      Site
+	primary   units.NodeID
+	placement placementState
 
 	limiter                   *rate.Limiter
 	welcomedAt, lastMessageAt units.Instant
@@ -115,7 +117,10 @@ func (s *Session) processMessage(now units.Instant, message wire.Message) error 
 	} else if !takeToken(s.limiter, now) {
 		return fmt.Errorf("the site exceeds %d unsolicited messages per second", unsolicitedRate)
 	}
-	if _, isGoodbye := message.(*wire.Goodbye); isGoodbye {
+	if goodbye, isGoodbye := message.(*wire.Goodbye); isGoodbye {
+		if goodbye.HasMoved {
+			return errMoved
+		}
 		return errGoodbye
 	}
 	if s.waitingElement != nil && s.waitingPrimary == 0 {
@@ -140,6 +145,7 @@ func (s *Session) handleFirstMessage(now units.Instant, message wire.Message) er
 		if message.SiteID != s.id {
 			return fmt.Errorf("site ID %q differs from the certificate's identity %q", message.SiteID, s.id)
 		}
+		s.placement.canMove = message.CanMove
 		return s.answerHello(now)
 	case *wire.Spare:
 		if message.Primary == 0 {
@@ -207,6 +213,9 @@ func (s *Session) PublishRecord() {
 // Close notes that the connection has ended because of failure.
 func (s *Session) Close(now units.Instant, failure error) {
 	s.table.unregisterSession(s)
+	if errors.Is(failure, errMoved) {
+		return
+	}
 	closure := classifyClosure(failure)
 	if s.primary != 0 && closure == contact.ClosureStopped {
 		s.table.config.Handler.HandleRecord(new(contact.NewSpareClosureRecord(s.site.Index, now)), true)

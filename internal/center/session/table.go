@@ -135,7 +135,8 @@ func (t *Table) SetServing(isServing bool) {
 }
 
 // HandOverSites refuses up to count sessions of a node that does not serve.
-// If it is called periodically, most sites are still connected after a short outage.
+// If it is called periodically, most sites are still connected after a short outage. A site with a watcher stays:
+// it moves once another node serves, and otherwise needs no handshake when the quorum returns.
 func (t *Table) HandOverSites(now units.Instant, count int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -149,6 +150,9 @@ func (t *Table) HandOverSites(now units.Instant, count int) {
 	for session := range t.primaries.iterateSessions {
 		if count == 0 {
 			return
+		}
+		if session.placement.watcher != "" && !t.isDraining {
+			continue
 		}
 		t.primaries.removeSession(session)
 		session.Refuse(errNotServing)

@@ -38,9 +38,6 @@ type link struct {
 	wallOffset     clockOffset
 	wallMeasuredAt units.Instant
 	isReset        bool
-	// suspectedAt is when this node, hearing a majority, first missed the other. isLost is set once that is reported.
-	suspectedAt units.Instant
-	isLost      bool
 	// needsAllRecords is set when the node may have missed batches.
 	needsAllRecords bool
 	nextRepeatAt    units.Instant
@@ -75,9 +72,6 @@ type Exchange struct {
 	voters      []units.NodeID
 	links       []*link
 	calendar    calendar
-	// checkedAt is the time of the last DetectLostNodes, and recentStall the decayed maximum of its lateness.
-	checkedAt   units.Instant
-	recentStall time.Duration
 }
 
 // NewExchange returns the exchange of node self. incarnation is random and nonzero; it keeps the stamps

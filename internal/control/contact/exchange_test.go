@@ -121,25 +121,6 @@ func TestStoredReadingAgeDoesNotDependOnCalendarTime(t *testing.T) {
 	}
 }
 
-func TestOnlyNodeWithMajorityReportsLoss(t *testing.T) {
-	isolated, observer, other := newTestNode(1, 1), newTestNode(2, 1), newTestNode(3, 1)
-	deliverBatches(t, isolated, observer, nil, 0, 0)
-	deliverBatches(t, observer, isolated, nil, 0, 0)
-	deliverBatches(t, other, isolated, nil, 0, FlushInterval)
-	var lost []units.NodeID
-	for elapsed := FlushInterval; elapsed < 2*time.Second; elapsed += FlushInterval {
-		deliverBatches(t, other, observer, nil, elapsed, elapsed)
-		lost = append(lost, observer.DetectLostNodes(observer.getTime(elapsed).Now)...)
-		lost = append(lost, isolated.DetectLostNodes(isolated.getTime(elapsed).Now)...)
-		if elapsed <= nodeTimeout && len(lost) > 0 {
-			t.Fatalf("nodes %v are reported after only %v", lost, elapsed)
-		}
-	}
-	if len(lost) != 1 || lost[0] != 1 {
-		t.Fatalf("lost nodes: expected node 1 once, actual %v", lost)
-	}
-}
-
 func TestEncodeBatchesMatchesTheLayout(t *testing.T) {
 	node, records := newTestNode(4, 1), make([]StatusRecord, maxBatchRecordCount+1)
 	for index := range records {

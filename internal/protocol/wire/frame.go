@@ -41,6 +41,8 @@ const (
 	typeTakeover
 	typeGoodbye
 	typeConfirmation
+	typeMove
+	typeWatch
 	// TypeCount is above every message type.
 	TypeCount
 )
@@ -75,6 +77,8 @@ var constructors = [256]func() Message{
 	typeGoodbye:  func() Message { return new(Goodbye) },
 
 	typeConfirmation: func() Message { return new(Confirmation) },
+	typeMove:         func() Message { return new(Move) },
+	typeWatch:        func() Message { return new(Watch) },
 }
 
 // AppendFrame appends the frame of message to buffer.

@@ -187,13 +187,14 @@ func codeSequenceRange(c *codec.Codec, sequences *SequenceRange) {
 func (m *Hello) code(c *codec.Codec) {
 	codec.Uint(c, codec.Untagged, &m.ProtocolVersion)
 	codec.String(c, codec.Untagged, &m.SiteID, MaxSiteIDLength)
+	codec.Bool(c, 5, &m.CanMove)
 }
 
 func (m *Spare) code(c *codec.Codec) { codec.Uint(c, 1, &m.Primary) }
 
 func (*Takeover) code(*codec.Codec) {}
 
-func (*Goodbye) code(*codec.Codec) {}
+func (m *Goodbye) code(c *codec.Codec) { codec.Bool(c, 1, &m.HasMoved) }
 
 func (m *Report) code(c *codec.Codec) {
 	codec.Struct(c, 1, &m.Status, CodeStatus)

@@ -157,10 +157,14 @@ func (s *Status) HasLastingChargeFault() bool { return s.Flags&FlagChargeInvalid
 type Hello struct {
 	ProtocolVersion uint64
 	SiteID          string
+	// CanMove means that the site understands Move and Watch.
+	CanMove bool
 }
 
 // NewHello returns the Hello of this protocol version.
-func NewHello(siteID string) *Hello { return &Hello{ProtocolVersion: ProtocolVersion, SiteID: siteID} }
+func NewHello(siteID string) *Hello {
+	return &Hello{ProtocolVersion: ProtocolVersion, SiteID: siteID, CanMove: true}
+}
 
 // Spare replaces Hello as the first message of a spare connection. The site sends Hello on it when
 // its session with the node Primary ends, and so changes nodes without a handshake.
@@ -173,7 +177,10 @@ type Takeover struct{}
 
 // Goodbye precedes the close of a connection by a controller that keeps running. Without it, a close shows
 // that the controller has stopped (D3).
-type Goodbye struct{}
+type Goodbye struct {
+	// HasMoved means that another node has answered a report of the site, which is therefore not disconnected.
+	HasMoved bool
+}
 
 // Report is a live reading. The site sends one after Welcome and then every lease.ReportInterval.
 type Report struct {

@@ -22,7 +22,10 @@ import (
 
 const clusterID lease.ClusterID = 1
 
-var goodbyeFrame = wire.AppendFrame(nil, &wire.Goodbye{})
+var (
+	goodbyeFrame = wire.AppendFrame(nil, &wire.Goodbye{})
+	movedFrame   = wire.AppendFrame(nil, &wire.Goodbye{HasMoved: true})
+)
 
 // connection links one site process to one node process. It is the site's dialer.Connection, and the
 // session.Output of the node.
@@ -47,7 +50,7 @@ type connection struct {
 // WriteFrames implements dialer.Connection.
 func (c *connection) WriteFrames(frames []byte) {
 	receivedAt, frame := c.controller.receivedAt, slices.Clone(frames)
-	if bytes.Equal(frame, goodbyeFrame) {
+	if bytes.Equal(frame, goodbyeFrame) || bytes.Equal(frame, movedFrame) {
 		c.goodbye = frame
 		return
 	}
@@ -153,6 +156,9 @@ func (c *connection) drainOutbox() {
 		c.isAdmitted = c.isAdmitted || isWelcome
 		if _, isTakeover := message.(*wire.Takeover); isTakeover {
 			c.sim.recordEvent("takeover", "%s to node %d", c.controller.definition.ID, c.node.id)
+		}
+		if _, isMove := message.(*wire.Move); isMove {
+			c.sim.recordEvent("move", "%s from node %d", c.controller.definition.ID, c.node.id)
 		}
 		c.sendToSite(message)
 	}

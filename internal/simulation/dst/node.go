@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"zephra.example/zephra/internal/center/controlplane"
+	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
@@ -45,6 +46,8 @@ type node struct {
 	// entry is the one that is being applied.
 	entry *raftpb.Entry
 	reads []pendingRead
+
+	balancer *placement.Balancer
 }
 
 func (s *simulation) startNode(v *voter) {
@@ -71,6 +74,7 @@ func (s *simulation) startNode(v *voter) {
 	n.flushTimer = timer{owner: n.process, run: n.flushRecords}
 	n.planTimer = timer{owner: n.process, run: n.planRounds}
 	n.flushTimer.requestCallAfter(0)
+	n.startPlacement(ids)
 }
 
 // stopNode ends the process. Its peers see connection resets unless isSilent, as in a power loss.

@@ -30,7 +30,7 @@ var expectedEvents = []string{
 	"fallback", "takeover", "lease expired", "site lowering", "share raised above charge", "discharge stopped at floor", "snapshot restored",
 	"old voter disk", "empty voter disk", "read answered", "refused as split", "refused as no_contact", "refused as capacity",
 	"gateway follows a voter", "gateway crash", "gateway pause", "gateway cut, both ways",
-	"refused as commitment", "saved rebalance", "saved retire_site", "saved cancel_order",
+	"refused as commitment", "move", "notice", "saved rebalance", "saved retire_site", "saved cancel_order",
 }
 
 var expectedMarketEvents = []string{

@@ -1,6 +1,6 @@
-// Package dialer keeps a site connected to the center: it races attempts at the nodes, holds a spare connection,
-// and passes the messages of the session to the controller. It performs no I/O and reads no clock.
-// See journal/site-standby.md.
+// Package dialer keeps a site connected to the center: it races attempts at the nodes, holds a spare connection or
+// a watch, moves when its node asks, and passes the messages of the session to the controller.
+// It performs no I/O and reads no clock. See journal/site-standby.md.
 package dialer
 
 import (
@@ -32,6 +32,10 @@ type Connection interface {
 type Network interface {
 	// Dial starts a connection to link.NodeIndex, and later passes its events to the Dialer's Handle methods.
 	Dial(link *Link) Connection
+	// FindNode returns the index of a node's address. One that is not configured gets an index from Config.NodeCount on.
+	FindNode(address string) (nodeIndex int, exists bool)
+	// OpenWatch opens a socket, and later passes its packets to HandleNotice.
+	OpenWatch(nodeIndex int) WatchSocket
 	// ReserveSocket asks for a file descriptor for an attempt that runs beside another.
 	ReserveSocket() bool
 	ReleaseSocket()
@@ -80,10 +84,12 @@ type Dialer struct {
 	schedule *schedule
 	// session is nil while the dialer searches for a node.
 	session *Link
-	// attempts is in start order. Each attempt beyond one holds a reserved socket.
+	// attempts is in start order. Each attempt beyond one holds a reserved socket. Beside a session, only a move has one.
 	attempts      []*Link
 	nextAttemptAt units.Instant
 	spare         spareState
+	watch         watchState
+	move          moveState
 }
 
 // New returns a Dialer whose first attempt is due at now.
@@ -122,7 +128,10 @@ func (d *Dialer) HandleTimer(now controller.Time) {
 	d.finishEvent(now)
 	if d.session == nil {
 		d.continueSearch(now)
-	} else if d.spare.deadline != 0 && now.Instant >= d.spare.deadline {
+		return
+	}
+	d.expireAttempts(now)
+	if d.spare.deadline != 0 && now.Instant >= d.spare.deadline {
 		d.handleSpareTimer(now.Instant)
 	}
 }
@@ -144,19 +153,34 @@ func (d *Dialer) HandleHandshake(now controller.Time, link *Link) {
 // HandleMessage processes a message from the node of link.
 func (d *Dialer) HandleMessage(now controller.Time, link *Link, message wire.Message) {
 	switch {
-	case link.closeReason != nil:
+	case link.closeReason != nil, link == d.move.previous:
 	case link == d.session:
-		link.path.isStreamUnproven = false
-		d.config.Site.HandleMessage(now, message)
-		if _, isReceipt := message.(*wire.Receipt); isReceipt && link.path.probeAt == 0 {
-			link.path.probeAt = now.Instant
-		}
+		d.handleSessionMessage(now, message)
 	case link == d.spare.link:
 		d.handleSpareMessage(now.Instant, message)
 	default:
 		d.handleAnswer(now, link, message)
 	}
 	d.finishEvent(now)
+}
+
+func (d *Dialer) handleSessionMessage(now controller.Time, message wire.Message) {
+	path := &d.session.path
+	path.isStreamUnproven = false
+	switch message := message.(type) {
+	case *wire.Move:
+		d.handleMove(now.Instant, message)
+	case *wire.Watch:
+		d.handleWatch(message)
+	default:
+		d.config.Site.HandleMessage(now, message)
+	}
+	if _, isReceipt := message.(*wire.Receipt); isReceipt && path.probeAt == 0 {
+		path.probeAt = now.Instant
+		if d.move.previous != nil {
+			d.endMove(true)
+		}
+	}
 }
 
 // HandleClose notes that link has failed.
@@ -176,30 +200,37 @@ func (d *Dialer) finishEvent(now controller.Time) {
 	d.replaceClosedSession(now)
 	if d.session != nil {
 		d.session.flushPath(now.Instant)
+		d.continueWatch(now.Instant)
 	}
 }
 
-// replaceClosedSession starts a search if the session has ended. The spare connection is its first attempt.
+// replaceClosedSession starts a search if the session has ended. Its first attempt is the spare connection, a move that
+// has started, or one at the watcher.
 func (d *Dialer) replaceClosedSession(now controller.Time) {
-	closed, spare := d.session, d.spare.link
+	closed, spare, watch := d.session, d.spare.link, d.watch
 	if closed == nil || closed.closeReason == nil {
 		return
 	}
-	d.session, d.spare = nil, spareState{}
+	d.session = nil
+	d.endMove(false)
+	d.closeWatch()
 	d.config.Site.HandleDisconnect()
 	d.config.Network.ReportFailure(closed.NodeIndex, closed.closeReason)
 	d.nextAttemptAt = now.Instant.Add(d.schedule.endAttempt(now.Instant, true))
 	switch {
-	case spare == nil:
-	case !spare.isAuthenticated:
-		spare.Abort(closed.closeReason)
 	case errors.As(closed.closeReason, new(controller.SilenceError)):
 		// Silence without a Takeover means that the site's own link is down, for both connections.
-		spare.Send(&wire.Goodbye{})
-		spare.Abort(closed.closeReason)
-	default:
+	case spare != nil && spare.isAuthenticated:
+		d.spare.link = nil
+		d.cancelAttempts(func(*Link) bool { return true })
 		d.schedule.setAttempt(now.Instant, spare.NodeIndex)
 		d.addAttempt(now.Instant, spare)
 		d.sendHello(now.Instant, spare)
+	case len(d.attempts) > 0:
+		d.nextAttemptAt = d.attempts[0].startedAt.Add(DialInterval)
+	case watch.ticket != "":
+		d.schedule.setAttempt(now.Instant, watch.nodeIndex)
+		d.dialNode(now.Instant, watch.nodeIndex)
 	}
+	d.dismissSpare(closed.closeReason)
 }

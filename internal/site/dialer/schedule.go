@@ -16,13 +16,13 @@ const DialInterval = 700 * time.Millisecond
 // handshake, or two have accepted TCP.
 const BusyInterval = 5 * DialInterval
 
-// An attempt that fails after TCP has connected shows an overloaded node. Each doubles the time between attempts,
-// up to maxOverloadInterval, for overloadTimeout. Only a cluster with gateways has enough sites for their attempts
-// to sustain an overload, so a site with fewer than minOverloadNodeCount nodes always retries at once.
-// See journal/overload-collapse.md.
+// An attempt that fails after TCP has connected shows an overloaded node. Each but the first, which may only
+// have met a full one, doubles the time between attempts, up to maxOverloadInterval, for overloadTimeout.
+// Only a cluster with gateways has enough sites for their attempts to sustain an overload, so a site with fewer than
+// minOverloadNodeCount nodes always retries at once. See journal/overload-collapse.md.
 const (
 	minOverloadNodeCount = 6
-	maxOverloadInterval  = 8 * time.Second
+	maxOverloadInterval  = 4 * time.Second
 	overloadTimeout      = 20 * time.Second
 )
 
@@ -50,10 +50,10 @@ func (d *schedule) recordOverload(now units.Instant) {
 
 // drawOverloadDelay returns the least time before the next attempt.
 func (d *schedule) drawOverloadDelay(now units.Instant) time.Duration {
-	if d.overloadCount == 0 || len(d.order) < minOverloadNodeCount || now.Sub(d.overloadedAt) > overloadTimeout {
+	if d.overloadCount < 2 || len(d.order) < minOverloadNodeCount || now.Sub(d.overloadedAt) > overloadTimeout {
 		return 0
 	}
-	interval := min(2*DialInterval<<min(d.overloadCount, 8), maxOverloadInterval)
+	interval := min(DialInterval<<min(d.overloadCount-1, 8), maxOverloadInterval)
 	return interval/2 + time.Duration(d.random.Int64N(int64(interval/2)))
 }
 
@@ -74,7 +74,7 @@ func (d *schedule) startAttempt(now units.Instant) int {
 
 // setAttempt makes an attempt at nodeIndex the last one, so that the schedule continues with the other nodes.
 func (d *schedule) setAttempt(startedAt units.Instant, nodeIndex int) {
-	d.attemptCount, d.startedAt = slices.Index(d.order, nodeIndex), startedAt
+	d.attemptCount, d.startedAt = max(slices.Index(d.order, nodeIndex), 0), startedAt
 }
 
 // listOtherNodes returns the indexes of all nodes but that of the last attempt, in the order of the next attempts.

@@ -43,7 +43,7 @@ func TestOnlySitesOfLargeClustersBackOffFromOverload(t *testing.T) {
 	now := units.Instant(time.Hour)
 	small, large := newSchedule("north-0", 5), newSchedule("north-0", 15)
 	require.Zero(t, large.drawOverloadDelay(now))
-	for _, expectedSeconds := range []float64{2.8, 5.6, 8, 8} {
+	for _, expectedSeconds := range []float64{0, 1.4, 2.8, 4, 4} {
 		small.recordOverload(now)
 		large.recordOverload(now)
 		require.Zero(t, small.drawOverloadDelay(now))

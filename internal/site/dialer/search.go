@@ -18,13 +18,17 @@ var (
 // continueSearch ends the attempts that have timed out, and starts one if it is due. It never abandons a handshake
 // for a newer one, and has at most one at each node, so slow nodes do not multiply their own load.
 func (d *Dialer) continueSearch(now controller.Time) {
-	for len(d.attempts) > 0 && now.Instant.Sub(d.attempts[0].startedAt) >= HandshakeTimeout {
-		d.failAttempt(now, d.attempts[0], errHandshakeTimeout)
-	}
+	d.expireAttempts(now)
 	if now.Instant >= d.nextAttemptAt {
 		d.nextAttemptAt = now.Instant.Add(DialInterval)
 		d.dialNextNode(now.Instant)
 		d.nextAttemptAt = max(d.nextAttemptAt, now.Instant.Add(d.schedule.drawOverloadDelay(now.Instant)))
+	}
+}
+
+func (d *Dialer) expireAttempts(now controller.Time) {
+	for len(d.attempts) > 0 && now.Instant.Sub(d.attempts[0].startedAt) >= HandshakeTimeout {
+		d.failAttempt(now, d.attempts[0], errHandshakeTimeout)
 	}
 }
 
@@ -53,10 +57,15 @@ func (d *Dialer) dialNextNode(now units.Instant) {
 			return
 		}
 	}
-	link := &Link{NodeIndex: d.schedule.startAttempt(now)}
-	for slices.Contains(connectedNodes, link.NodeIndex) {
-		link.NodeIndex = d.schedule.startAttempt(now)
+	nodeIndex := d.schedule.startAttempt(now)
+	for slices.Contains(connectedNodes, nodeIndex) {
+		nodeIndex = d.schedule.startAttempt(now)
 	}
+	d.dialNode(now, nodeIndex)
+}
+
+func (d *Dialer) dialNode(now units.Instant, nodeIndex int) {
+	link := &Link{NodeIndex: nodeIndex}
 	link.connection = d.config.Network.Dial(link)
 	d.addAttempt(now, link)
 }
@@ -91,6 +100,11 @@ func (d *Dialer) failAttempt(now controller.Time, link *Link, reason error) {
 	link.Abort(reason)
 	d.config.Site.HandleFailure(now, reason)
 	d.config.Network.ReportFailure(link.NodeIndex, reason)
+	if d.session != nil {
+		d.removeAttempt(link)
+		d.endMove(false)
+		return
+	}
 	if link == d.attempts[len(d.attempts)-1] {
 		d.nextAttemptAt = now.Instant.Add(d.schedule.endAttempt(now.Instant, link.isConnected))
 	}
@@ -113,6 +127,9 @@ func (d *Dialer) handleAnswer(now controller.Time, link *Link, message wire.Mess
 	case *wire.Refusal:
 		d.failAttempt(now, link, controller.ConvertRefusal(message))
 	case *wire.Welcome:
+		if d.session != nil {
+			d.leaveSession()
+		}
 		d.removeAttempt(link)
 		d.cancelAttempts(func(*Link) bool { return true })
 		d.schedule.setAttempt(link.startedAt, link.NodeIndex)

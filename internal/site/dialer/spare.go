@@ -67,3 +67,14 @@ func (d *Dialer) closeSpare(now units.Instant, reason error, retryDelay time.Dur
 	d.spare.link = nil
 	d.scheduleSpare(now, retryDelay)
 }
+
+// dismissSpare closes the spare connection, if there is one, and opens no other in this session.
+func (d *Dialer) dismissSpare(reason error) {
+	if link := d.spare.link; link != nil {
+		if link.isAuthenticated {
+			link.Send(&wire.Goodbye{})
+		}
+		link.Abort(reason)
+	}
+	d.spare = spareState{}
+}

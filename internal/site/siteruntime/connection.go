@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/identity/auth"
@@ -19,6 +20,8 @@ import (
 // failureLogInterval is the least time between two log records of one site about one node.
 const failureLogInterval = time.Minute
 
+const maxLearnedNodeCount = 1024
+
 // spareKeepAlive keeps an idle connection in NAT tables, and finds a node that has lost power.
 var spareKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interval: 10 * time.Second, Count: 3}
 
@@ -26,15 +29,43 @@ var spareKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Minute, Interv
 type network struct {
 	*runner
 	ctx context.Context
-	// loggedAt has an entry for each node.
+	// learnedNodes holds the addresses that nodes have named and that are not configured.
+	learnedNodes []string
+	// loggedAt has an entry for each configured node, and one for all learned ones.
 	loggedAt []units.Instant
+}
+
+// FindNode implements dialer.Network.
+func (n *network) FindNode(address string) (nodeIndex int, exists bool) {
+	configured := n.process.config.Nodes
+	if index := slices.Index(configured, address); index >= 0 {
+		return index, true
+	}
+	if !slices.Contains(n.learnedNodes, address) && len(n.learnedNodes) < maxLearnedNodeCount {
+		n.learnedNodes = append(n.learnedNodes, address)
+	}
+	index := slices.Index(n.learnedNodes, address)
+	return len(configured) + index, index >= 0
+}
+
+func (n *network) getNodeAddress(nodeIndex int) string {
+	configured := n.process.config.Nodes
+	if nodeIndex < len(configured) {
+		return configured[nodeIndex]
+	}
+	return n.learnedNodes[nodeIndex-len(configured)]
+}
+
+func (n *network) getDialAddress(nodeIndex int) string {
+	return n.settings.GetDialAddress(n.getNodeAddress(nodeIndex))
 }
 
 func (n *network) Dial(link *dialer.Link) dialer.Connection {
 	ctx, cancel := context.WithCancelCause(n.ctx)
 	c := &connection{runner: n.runner, link: link, ctx: ctx, cancel: cancel}
+	address := n.getDialAddress(link.NodeIndex)
 	go func() {
-		if err := c.openStream(); err != nil {
+		if err := c.openStream(address); err != nil {
 			c.reportClose(err)
 			return
 		}
@@ -48,9 +79,10 @@ func (n *network) ReserveSocket() bool { return n.process.extraSockets.TryAcquir
 func (n *network) ReleaseSocket() { n.process.extraSockets.Release(1) }
 
 func (n *network) ReportFailure(nodeIndex int, reason error) {
-	if now, last := clock.Now(), n.loggedAt[nodeIndex]; last == 0 || now.Sub(last) >= failureLogInterval {
-		n.loggedAt[nodeIndex] = now
-		n.logger.Warn("connection failed", "node", n.process.config.Nodes[nodeIndex], "error", reason)
+	loggedAt := &n.loggedAt[min(nodeIndex, len(n.loggedAt)-1)]
+	if now := clock.Now(); *loggedAt == 0 || now.Sub(*loggedAt) >= failureLogInterval {
+		*loggedAt = now
+		n.logger.Warn("connection failed", "node", n.getNodeAddress(nodeIndex), "error", reason)
 	}
 }
 
@@ -66,8 +98,7 @@ type connection struct {
 	datagrams *socket
 }
 
-func (c *connection) openStream() error {
-	address := c.settings.GetDialAddress(c.process.config.Nodes[c.link.NodeIndex])
+func (c *connection) openStream(address string) error {
 	plain, err := auth.DialFromSite(c.ctx, address, c.settings.Proxy, c.settings.ID)
 	if err != nil {
 		return err

@@ -88,7 +88,7 @@ func startRunner(
 		nodeCount := len(process.config.Nodes)
 		r.dialer = dialer.New(now.Instant, dialer.Config{
 			SiteID: settings.ID, NodeCount: nodeCount, HasSpare: hasSpare, Site: r.site,
-			Network: &network{runner: r, ctx: ctx, loggedAt: make([]units.Instant, nodeCount)},
+			Network: &network{runner: r, ctx: ctx, loggedAt: make([]units.Instant, nodeCount+1)},
 		})
 		r.timer = time.AfterFunc(lease.ReportInterval, r.handleTimer)
 	})

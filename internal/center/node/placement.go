@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"zephra.example/zephra/internal/center/placement"
+	"zephra.example/zephra/internal/protocol/codec"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// runPlacement exchanges loads with the other nodes until ctx ends. It takes no lock of the control plane, so a slow
+// plan never makes a node look lost.
+func (n *node) runPlacement(ctx context.Context) {
+	n.transport.Handle(channelPlacement, func(from units.NodeID, payload []byte) {
+		var report placement.Report
+		if err := codec.Decode(payload, report.Code); err != nil {
+			n.Logger.Error("cannot decode a placement report", "from", from, "error", err)
+			return
+		}
+		n.sites.Balancer.HandleReport(from, report)
+	})
+	for ticks := time.Tick(placement.TickInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		output := n.sites.RunPlacementTick()
+		payload := codec.Append(nil, output.Report.Code)
+		for _, receiver := range output.Receivers {
+			n.transport.Send(receiver, channelPlacement, payload)
+		}
+		for _, node := range output.LostNodes {
+			n.Logger.Warn("node lost; taking over its sites", "lost_node", node)
+		}
+	}
+}
+
+// updatePlacementVoters is a job of its own, because reading the membership can wait for the log.
+func (n *node) updatePlacementVoters(context.Context) error {
+	var voters []units.NodeID
+	for _, member := range n.log.Membership().Members {
+		voters = append(voters, member.ID)
+	}
+	n.sites.Balancer.SetVoters(voters)
+	return nil
+}

@@ -1,0 +1,76 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// maxFill is the part of a node's capacity to which moves fill it. The rest is for sites that dial it by themselves.
+	maxFill = 0.95
+	// A host that is within relativeTolerance of its target, plus absoluteTolerance sites, causes no move.
+	relativeTolerance = 0.03
+	absoluteTolerance = 16
+	// correctionRate is the part of a deficit that moves each second. A move shows in the reports after about a second.
+	correctionRate = 0.5
+	// maxArrivalRate, in sites per second, costs a node about a fifth of a core in handshakes.
+	maxArrivalRate = 300
+	// A node at which more than maxQueuedCount connections wait for a handshake is sent no site.
+	maxQueuedCount = 64
+)
+
+// flow is a movement of sites to address, in sites per second.
+type flow struct {
+	address string
+	rate    float64
+}
+
+// divideSites sets the targets of hosts to equal parts of siteCount, within their capacities. It returns the rest.
+func divideSites(targets map[units.NodeID]float64, hosts []NodeStatus, siteCount float64) (restCount float64) {
+	hosts = slices.SortedStableFunc(slices.Values(hosts), func(a, b NodeStatus) int {
+		return cmp.Compare(a.Capacity, b.Capacity)
+	})
+	for index, host := range hosts {
+		targets[host.Node] = min(siteCount/float64(len(hosts)-index), maxFill*float64(host.Capacity))
+		siteCount -= targets[host.Node]
+	}
+	return siteCount
+}
+
+// planFlows returns the moves away from the node self. Voters keep only the sites for which gateways have no room.
+// Every node computes the same targets, and serves each deficit in proportion to its own surplus.
+func planFlows(nodes []NodeStatus, self units.NodeID) (flows []flow) {
+	// No site can be sent to a node without an address, so it keeps those that have found it.
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n NodeStatus) bool { return n.IsServing && n.Address == "" })
+	var siteCount, totalSurplus, ownSurplus float64
+	for _, node := range nodes {
+		siteCount += float64(node.SiteCount)
+	}
+	targets := map[units.NodeID]float64{}
+	gateways, voters := listHosts(nodes)
+	divideSites(targets, voters, divideSites(targets, gateways, siteCount))
+	for _, node := range nodes {
+		surplus := max(float64(node.SiteCount)-targets[node.Node], 0)
+		totalSurplus += surplus
+		if node.Node == self {
+			ownSurplus = surplus
+		}
+	}
+	for _, node := range nodes {
+		deficit := targets[node.Node] - float64(node.SiteCount)
+		isUnbalanced := ownSurplus > getTolerance(targets[self]) || deficit > getTolerance(targets[node.Node])
+		if isUnbalanced && ownSurplus > 0 && deficit > 0 && node.QueuedCount <= maxQueuedCount {
+			flows = append(flows, flow{node.Address, min(correctionRate*deficit, maxArrivalRate) * ownSurplus / totalSurplus})
+		}
+	}
+	return flows
+}
+
+func getTolerance(target float64) float64 {
+	if target == 0 {
+		return 0
+	}
+	return relativeTolerance*target + absoluteTolerance
+}

@@ -1,0 +1,142 @@
+// Package placement decides which node holds each site. Nodes exchange their loads through the voters. Each node then
+// moves its own surplus of sites to emptier nodes, and tells the sites of a lost node to come to it.
+// The package performs no I/O and reads no clock. See journal/site-placement.md.
+package placement
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"zephra.example/zephra/internal/center/session"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// TickInterval is the period of Balancer.RunTick.
+	TickInterval = 100 * time.Millisecond
+	// MaxSpareSiteCount is the usual value of Config.MaxSpareSiteCount.
+	MaxSpareSiteCount = 2048
+	// assignmentTickCount is the period at which sites are given watchers.
+	assignmentTickCount = 5
+	// A node that has not served for isolationTickCount, and knows none that does, may be the only one that is cut off.
+	// It asks isolationMoveCount sites in each tick to try another node. All others keep their sessions for its return.
+	isolationTickCount = 50
+	isolationMoveCount = 10
+)
+
+// Config holds the dependencies of a Balancer.
+type Config struct {
+	// Own supplies Node, IsGateway, Address and TicketKey.
+	Own      NodeStatus
+	Sessions *session.Table
+	// MaxSpareSiteCount is the number of sessions above which sites replace their spare connection with a watch.
+	MaxSpareSiteCount int
+	Random            *rand.Rand
+}
+
+// Output is the result of a tick.
+type Output struct {
+	Report    Report
+	Receivers []units.NodeID
+	Notices   []Notice
+	// LostNodes holds each lost node once for each outage.
+	LostNodes []units.NodeID
+}
+
+// Balancer is one node's part of the placement. It is safe for concurrent use.
+type Balancer struct {
+	config Config
+
+	// mutex protects the fields below.
+	mutex     sync.Mutex
+	directory directory
+	view      view
+	watches   watchTable
+	// servedAtTick is the newest tick in which any known node served.
+	tick, servedAtTick int
+}
+
+// NewBalancer returns a Balancer that knows no other node.
+func NewBalancer(config Config) *Balancer { return &Balancer{config: config, watches: watchTable{}} }
+
+// SetVoters sets the nodes that relay reports.
+func (b *Balancer) SetVoters(voters []units.NodeID) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.directory.voters = voters
+}
+
+// HandleReport stores a report of the node from, unless it claims another sender.
+func (b *Balancer) HandleReport(from units.NodeID, report Report) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(report.Nodes) > 0 && report.Nodes[0].Node == from {
+		b.directory.storeReport(report.Nodes)
+	}
+}
+
+// HandleTicket processes a packet for which IsTicket is true.
+func (b *Balancer) HandleTicket(packet []byte, source netip.AddrPort) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.watches.storeTicket(b.view.heard, packet, source, b.tick)
+}
+
+// RunTick moves sites, and returns what the caller must send. It sets load's IsServing and SiteCount itself.
+func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
+	own := b.config.Own
+	own.Load = load
+	own.SiteCount, own.IsServing = b.config.Sessions.GetLoad()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.tick++
+	b.directory.ageReports()
+	output.Report, output.Receivers = b.directory.createReport(own)
+	previous := b.view
+	b.view = b.directory.mergeReports(output.Report)
+	for _, node := range b.view.lost {
+		if !slices.Contains(previous.lost, node) {
+			output.LostNodes = append(output.LostNodes, node)
+			b.config.Sessions.TakeOverSites(node)
+		}
+	}
+	output.Notices = b.watches.takeNotices(b.view.lost, b.tick)
+	b.config.Sessions.MoveSites(now, b.drawDestinations(), b.config.Random)
+	if b.tick%assignmentTickCount == 0 && own.SiteCount > b.config.MaxSpareSiteCount {
+		b.assignWatchers()
+	}
+	return output
+}
+
+// drawDestinations returns a wire.Move.Address for each site that should move in this tick.
+func (b *Balancer) drawDestinations() (addresses []string) {
+	if slices.ContainsFunc(b.view.heard, func(status NodeStatus) bool { return status.IsServing }) {
+		b.servedAtTick = b.tick
+	}
+	if b.tick-b.servedAtTick > isolationTickCount {
+		return make([]string, isolationMoveCount)
+	}
+	for _, planned := range planFlows(b.view.heard, b.config.Own.Node) {
+		count := int(planned.rate*TickInterval.Seconds() + b.config.Random.Float64())
+		addresses = append(addresses, slices.Repeat([]string{planned.address}, count)...)
+	}
+	return addresses
+}
+
+// assignWatchers spreads the watches of this node's sites over the other gateways or, without any, over the voters.
+func (b *Balancer) assignWatchers() {
+	own := &b.config.Own
+	others := slices.DeleteFunc(slices.Clone(b.view.heard), func(n NodeStatus) bool { return n.Node == own.Node })
+	candidates, voters := listHosts(others)
+	if len(candidates) == 0 {
+		candidates = voters
+	}
+	if len(candidates) == 0 {
+		return
+	}
+	b.config.Sessions.AssignWatchers(func(site units.SiteIndex) string { return selectWatcher(candidates, site).Address },
+		func(site units.SiteIndex) string { return string(createTicket(own, site)) })
+}

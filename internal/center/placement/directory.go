@@ -1,0 +1,112 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Silence is counted in ticks and not in time, so a node that was itself paused reports no other as silent.
+const (
+	silentTickCount = 7
+	forgetTickCount = 300
+)
+
+// receivedReport is the newest report of one node.
+type receivedReport struct {
+	nodes        []NodeStatus
+	ageTickCount int
+}
+
+func (r *receivedReport) getSender() units.NodeID { return r.nodes[0].Node }
+
+// directory holds the reports that a node has received, in the order of their senders.
+type directory struct {
+	voters  []units.NodeID
+	reports []receivedReport
+}
+
+// view is the cluster as one node knows it. Both lists ascend by node.
+type view struct {
+	// heard holds the nodes that any voter hears, and this node.
+	heard []NodeStatus
+	// lost holds the nodes that a majority of all voters have stopped hearing.
+	lost []units.NodeID
+}
+
+func (d *directory) isVoter(node units.NodeID) bool { return slices.Contains(d.voters, node) }
+
+func (d *directory) storeReport(nodes []NodeStatus) {
+	index, exists := slices.BinarySearchFunc(d.reports, nodes[0].Node, func(report receivedReport, node units.NodeID) int {
+		return cmp.Compare(report.getSender(), node)
+	})
+	if !exists {
+		d.reports = slices.Insert(d.reports, index, receivedReport{})
+	}
+	d.reports[index] = receivedReport{nodes: nodes}
+}
+
+func (d *directory) ageReports() {
+	for index := range d.reports {
+		d.reports[index].ageTickCount++
+	}
+	d.reports = slices.DeleteFunc(d.reports, func(r receivedReport) bool { return r.ageTickCount > forgetTickCount })
+}
+
+// createReport returns the report of the node own, and its receivers.
+func (d *directory) createReport(own NodeStatus) (report Report, receivers []units.NodeID) {
+	report.Nodes = []NodeStatus{own}
+	receivers = slices.DeleteFunc(slices.Clone(d.voters), func(voter units.NodeID) bool { return voter == own.Node })
+	if !d.isVoter(own.Node) {
+		return report, receivers
+	}
+	for _, received := range d.reports {
+		status := received.nodes[0]
+		status.IsSilent = received.ageTickCount > silentTickCount
+		report.Nodes = append(report.Nodes, status)
+		if !status.IsSilent && !d.isVoter(status.Node) {
+			receivers = append(receivers, status.Node)
+		}
+	}
+	return report, receivers
+}
+
+// mergeReports combines this node's own report with the recent ones of voters.
+func (d *directory) mergeReports(own Report) (merged view) {
+	statuses := slices.Clone(own.Nodes)
+	for _, received := range d.reports {
+		if d.isVoter(received.getSender()) && received.ageTickCount <= silentTickCount {
+			statuses = append(statuses, received.nodes...)
+		}
+	}
+	slices.SortStableFunc(statuses, func(a, b NodeStatus) int { return cmp.Compare(a.Node, b.Node) })
+	silentCounts := map[units.NodeID]int{}
+	for _, status := range statuses {
+		if status.IsSilent {
+			silentCounts[status.Node]++
+			if silentCounts[status.Node] == len(d.voters)/2+1 {
+				merged.lost = append(merged.lost, status.Node)
+			}
+		}
+	}
+	statuses = slices.DeleteFunc(statuses, func(status NodeStatus) bool {
+		return status.IsSilent || slices.Contains(merged.lost, status.Node)
+	})
+	merged.heard = slices.CompactFunc(statuses, func(a, b NodeStatus) bool { return a.Node == b.Node })
+	return merged
+}
+
+// listHosts returns those of nodes to which sites may be sent, as gateways and voters.
+func listHosts(nodes []NodeStatus) (gateways, voters []NodeStatus) {
+	for _, status := range nodes {
+		switch {
+		case !status.IsServing || status.Address == "":
+		case status.IsGateway:
+			gateways = append(gateways, status)
+		default:
+			voters = append(voters, status)
+		}
+	}
+	return gateways, voters
+}

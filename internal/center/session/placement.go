@@ -1,0 +1,77 @@
+package session
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+const (
+	// moveRetryDelay is the least time between two requests to one site, which may not reach its destination.
+	moveRetryDelay = 10 * time.Second
+	// maxAssignmentCount bounds the messages of one AssignWatchers, so that they delay no order.
+	maxAssignmentCount = 500
+)
+
+// placementState is a session's part of the placement. Table.mutex protects it once the session is registered.
+type placementState struct {
+	canMove    bool
+	nextMoveAt units.Instant
+	// watcher is the address in the newest Watch.
+	watcher string
+}
+
+// GetLoad returns the number of sessions, and whether the node admits sites.
+func (t *Table) GetLoad() (sessionCount int, isServing bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.primaries.count, t.isServing
+}
+
+// MoveSites asks one site to move to each of addresses. It draws them at random, so that regions stay spread.
+func (t *Table) MoveSites(now units.Instant, addresses []string, random *rand.Rand) {
+	if len(addresses) == 0 {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var movable []*Session
+	for session := range t.primaries.iterateSessions {
+		if session.placement.canMove && now >= session.placement.nextMoveAt {
+			movable = append(movable, session)
+		}
+	}
+	for index, address := range addresses[:min(len(addresses), len(movable))] {
+		drawnIndex := index + random.IntN(len(movable)-index)
+		session := movable[drawnIndex]
+		movable[drawnIndex] = movable[index]
+		session.placement.nextMoveAt = now.Add(moveRetryDelay)
+		session.queuePlacement(&wire.Move{Address: address})
+	}
+}
+
+// AssignWatchers sends a Watch to the sites whose watcher has changed.
+func (t *Table) AssignWatchers(selectAddress, createTicket func(units.SiteIndex) string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	assignedCount := 0
+	for session := range t.primaries.iterateSessions {
+		if !session.placement.canMove {
+			continue
+		}
+		if address := selectAddress(session.site.Index); address != session.placement.watcher {
+			session.placement.watcher = address
+			session.queuePlacement(&wire.Watch{Address: address, Ticket: createTicket(session.site.Index)})
+			assignedCount++
+		}
+		if assignedCount == maxAssignmentCount {
+			return
+		}
+	}
+}
+
+func (s *Session) queuePlacement(message wire.Message) {
+	s.updateOutbox(func(o *outbox) { o.placementFrames = wire.AppendFrame(o.placementFrames, message) })
+}

@@ -1,0 +1,57 @@
+package dialer
+
+import (
+	"errors"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+var errMoved = errors.New("the site has moved to another node")
+
+// handleMove dials the node that message names or, if it names none, the next one.
+func (d *Dialer) handleMove(now units.Instant, message *wire.Move) {
+	if message.Address != "" {
+		if nodeIndex, exists := d.config.Network.FindNode(message.Address); exists {
+			d.startMove(now, nodeIndex)
+		}
+	} else if nodeIndex := d.schedule.startAttempt(now); nodeIndex != d.session.NodeIndex {
+		d.startMove(now, nodeIndex)
+	}
+}
+
+// moveState describes a change of node. The session continues until the attempt at the other node has a Welcome, and
+// its connection stays open until that node has answered a report. So some node is always responsible for the site.
+type moveState struct {
+	// hasSocket is true from the start of the attempt until only one of the two connections remains.
+	hasSocket bool
+	// previous is the connection of the session before the Welcome, or nil.
+	previous *Link
+}
+
+func (d *Dialer) startMove(now units.Instant, nodeIndex int) {
+	if !d.move.hasSocket && d.config.Network.ReserveSocket() {
+		d.move.hasSocket = true
+		d.dialNode(now, nodeIndex)
+	}
+}
+
+// leaveSession ends the session in favor of one that has just been welcomed.
+func (d *Dialer) leaveSession() {
+	d.move.previous = d.session
+	d.config.Site.HandleDisconnect()
+	d.dismissSpare(errMoved)
+	d.closeWatch()
+}
+
+// endMove closes the previous connection, if there is one. An attempt continues as part of a search.
+func (d *Dialer) endMove(hasMoved bool) {
+	if previous := d.move.previous; previous != nil && previous.closeReason == nil {
+		previous.Send(&wire.Goodbye{HasMoved: hasMoved})
+		previous.Abort(errMoved)
+	}
+	if d.move.hasSocket {
+		d.config.Network.ReleaseSocket()
+	}
+	d.move = moveState{}
+}
