@@ -56,7 +56,7 @@ func BenchmarkChangeOfVoter(b *testing.B) {
 	c.gateways = c.gateways[:1]
 	for b.Loop() {
 		for _, voter := range c.voters {
-			gateway.voters.markAvailable(voter.id, c.now)
+			gateway.voters.markAvailable(voter.id, caughtUp, c.now)
 		}
 		gateway.HandleReset(gateway.current.voter)
 		c.exchangeMessages()

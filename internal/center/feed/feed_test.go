@@ -175,6 +175,22 @@ func TestGatewayFollowsNoVoterThatHasNotCaughtUp(t *testing.T) {
 	require.Equal(t, caughtUp, c.gateways[0].view.Status)
 }
 
+func TestGatewayLeavesVoterThatMissesAnElection(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	gateway := c.gateways[0]
+	gateway.connectSites(0)
+	deposed := gateway.getVoter()
+	deposed.isLagging = true
+	for _, voter := range c.voters {
+		if voter != deposed {
+			voter.SetStatus(replica.Status{Leader: deposed.id%testVoterCount + 1, Term: 2, CaughtUp: true, HasQuorum: true})
+		}
+	}
+	c.commitCommand(createStep(1, 100))
+	c.advanceTime(replica.HeartbeatInterval + termDelay)
+	gateway.requireCurrentEnvelope(0)
+}
+
 func TestSnapshotOnTheVoterLeavesNoGap(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	gateway := c.gateways[0]

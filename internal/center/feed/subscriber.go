@@ -142,7 +142,7 @@ func (s *Subscriber) HandleUpdate(now units.Instant, from units.NodeID, payload 
 	case err != nil || !received.header.Status.CaughtUp:
 		s.abandonVoter(from)
 	case from != current.voter || received.subscription != current.number:
-		s.voters.markAvailable(from, now)
+		s.voters.markAvailable(from, received.header.Status, now)
 		if current.voter == 0 {
 			s.gateway.RequestFlush()
 		}
@@ -181,7 +181,7 @@ func (s *Subscriber) applyUpdate(now units.Instant, received *update) error {
 		s.gateway.RequestFlush()
 	}
 	current.activeAt, s.updatedAt = now, now
-	s.voters.markAvailable(current.voter, now)
+	s.voters.markAvailable(current.voter, received.header.Status, now)
 	updated, revoked, err := s.Sites.applyUpdate(received)
 	s.gateway.DeliverChanges(updated, revoked)
 	if len(current.settings.Membership.Members) == 0 {

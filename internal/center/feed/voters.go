@@ -8,13 +8,20 @@ import (
 	"zephra.example/zephra/internal/replication/replica"
 )
 
-// returnDelay is the time for which a preferred voter must be available before a gateway moves to it.
-const returnDelay = 10 * time.Second
+const (
+	// returnDelay is the time for which a preferred voter must be available before a gateway moves to it.
+	returnDelay = 10 * time.Second
+	// termDelay is the time in which a voter that is not cut off learns of a new leader.
+	termDelay = 2 * replica.HeartbeatInterval
+)
 
 // voterState holds the first and the newest of a voter's uninterrupted answers. Both are zero while it is unavailable.
 type voterState struct {
 	id                        units.NodeID
 	availableAt, lastAnswerAt units.Instant
+	// leaderTerm is the newest term in which the voter knew a leader, and leaderTermAt the first answer that said so.
+	leaderTerm   uint64
+	leaderTermAt units.Instant
 }
 
 func (v *voterState) isAvailable(now units.Instant) bool {
@@ -55,12 +62,15 @@ func (s *voterSelector) findVoter(id units.NodeID) *voterState {
 	return nil
 }
 
-func (s *voterSelector) markAvailable(id units.NodeID, now units.Instant) {
+func (s *voterSelector) markAvailable(id units.NodeID, status replica.Status, now units.Instant) {
 	if voter := s.findVoter(id); voter != nil {
 		if !voter.isAvailable(now) {
 			voter.availableAt = now
 		}
 		voter.lastAnswerAt = now
+		if status.Leader != 0 && status.Term != voter.leaderTerm {
+			voter.leaderTerm, voter.leaderTermAt = status.Term, now
+		}
 	}
 }
 
@@ -70,10 +80,20 @@ func (s *voterSelector) markUnavailable(id units.NodeID) {
 	}
 }
 
+// isOutdated reports whether another voter has a newer leader. A voter in a minority claims a quorum for up to 3 s.
+func (s *voterSelector) isOutdated(voter *voterState, now units.Instant) bool {
+	return slices.ContainsFunc(s.voters, func(other voterState) bool {
+		return other.leaderTerm > voter.leaderTerm && other.isAvailable(now) && now.Sub(other.leaderTermAt) >= termDelay
+	})
+}
+
 // selectVoter returns the voter to follow instead of current, which is 0 if there is none.
 func (s *voterSelector) selectVoter(now units.Instant, current units.NodeID) units.NodeID {
+	followed := s.findVoter(current)
+	mustMove := followed == nil || s.isOutdated(followed, now)
 	for _, voter := range s.voters {
-		if voter.id == current || voter.isAvailable(now) && (current == 0 || now.Sub(voter.availableAt) >= returnDelay) {
+		isReady := voter.isAvailable(now) && (mustMove || now.Sub(voter.availableAt) >= returnDelay)
+		if (isReady || voter.id == current) && !s.isOutdated(&voter, now) {
 			return voter.id
 		}
 	}
