@@ -62,7 +62,9 @@ func (n *Node) FlushRecords() (siteCount int) {
 		n.Agreement.FillBatch(&outgoing[index].Batch, uint32(fleet.SupportedVersion))
 	}
 	n.fleetTimeOffset.Store(n.Contacts.GetFleetTime(at).UnixNano() - int64(at.Now))
+	hasJustLostMajority := n.Contacts.HasJustLostMajority(at.Now)
 	n.Unlock()
+	n.Sessions.UpdateIsolation(hasJustLostMajority)
 	n.host.RequestPlan()
 	n.host.SendBatches(outgoing)
 	if probeToken != 0 {

@@ -86,6 +86,7 @@ func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refus
 		s.confirmation = wire.Confirmation{}
 	}
 	if o.isReceiptDue || s.isReportUnanswered {
+		o.receipt.IsIsolated = s.table.isIsolated.Load()
 		frames = s.appendMessage(frames, &o.receipt, 0)
 		o.receipt.Saved, o.receipt.Dropped = o.receipt.Saved[:0], nil
 		s.isBacklogInFlight, o.answersBacklog = s.isBacklogInFlight && !o.answersBacklog, false

@@ -7,6 +7,7 @@ import (
 	"container/list"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/internal/center/telemetry"
@@ -111,6 +112,8 @@ func (s *sessionSet) iterateSessions(yield func(*Session) bool) {
 type Table struct {
 	config Config
 	loss   lossEstimate
+	// isIsolated is the value of wire.Receipt.IsIsolated.
+	isIsolated atomic.Bool
 
 	// mutex protects the fields below.
 	mutex             sync.RWMutex

@@ -238,4 +238,5 @@ func (m *Receipt) code(c *codec.Codec) {
 	codec.Int(c, 1, &m.Stamp)
 	codec.PackedList(c, 2, &m.Saved, MaxReceiptRanges, codeSequenceRange)
 	codec.PackedList(c, 3, &m.Dropped, MaxReceiptRanges, codeSequenceRange)
+	codec.Bool(c, 9, &m.IsIsolated)
 }

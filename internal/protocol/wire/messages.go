@@ -257,4 +257,6 @@ type Receipt struct {
 	Saved []SequenceRange
 	// Dropped lists readings that the node could not save. The site sends them again in a Backlog.
 	Dropped []SequenceRange
+	// IsIsolated is set if the leader may never see the report. The Receipt then extends no lease (D3).
+	IsIsolated bool
 }

@@ -116,7 +116,7 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 			return nil // The node repeated an old Receipt on the stream. It answers no later report.
 		}
 		s.recordAnswer(now, message.Stamp)
-		needsStep := s.controller.confirmReport(now.Instant)
+		needsStep := !message.IsIsolated && s.controller.confirmReport(now.Instant)
 		if !needsStep {
 			return nil
 		}

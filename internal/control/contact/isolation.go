@@ -1,0 +1,30 @@
+package contact
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// isolationDelay is the silence of a majority of voters after which a node suspects that it is cut off.
+	isolationDelay = 3 * FlushInterval
+	// isolationTimeout ends that suspicion. By then a node that is cut off has stopped serving, and one that still
+	// serves has a quorum through another node.
+	isolationTimeout = 2500 * time.Millisecond
+)
+
+// HasJustLostMajority reports whether this node may be cut off, although the control log does not yet say so.
+func (e *Exchange) HasJustLostMajority(now units.Instant) bool {
+	return !e.hasHeardMajority(now, isolationDelay) && e.hasHeardMajority(now, isolationTimeout)
+}
+
+func (e *Exchange) hasHeardMajority(now units.Instant, period time.Duration) bool {
+	heardCount := 0
+	for _, voter := range e.voters {
+		if voter == e.self || now.Sub(e.findLink(voter).echo.ReceivedAt) <= period {
+			heardCount++
+		}
+	}
+	return 2*heardCount > len(e.voters)
+}
