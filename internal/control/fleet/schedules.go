@@ -79,7 +79,7 @@ func (s *Schedule) FindPower(at UnixMilli) (power units.Watts, isSold bool) {
 type ScheduleBook struct {
 	Open, Closed []Schedule
 	LastID       ScheduleID
-	// Revision counts the saved changes of schedules. An Admission is valid for one revision.
+	// Revision counts the saved changes of schedules, and the placed calls. An Admission is valid for one revision.
 	Revision uint64
 	// AdvancedTo is the time of the newest dispatch entry that found or left a schedule open.
 	AdvancedTo UnixMilli

@@ -46,6 +46,17 @@ func TestOneOfTwoRacingSchedulesWinsEvenAcrossLeaders(t *testing.T) {
 	}
 }
 
+func TestCallVoidsAVerdictInFlight(t *testing.T) {
+	f := newTestFleet(t)
+	start := f.getTime().Wall.Add(time.Hour)
+	call := &fleet.CallRequest{Start: fleet.UnixMilli(start.UnixMilli()), Duration: time.Minute, Power: 20 * testRatedPower}
+	f.Submit(fleet.Change{Key: "call", PlaceCall: call})
+	saleKey := f.submitChange(newBlockSale("a", start, time.Minute, 30*testRatedPower))
+	f.advanceTime(time.Second)
+	require.Nil(t, f.State.Results.Find("call").Refusal)
+	require.NotNil(t, f.State.Results.Find(saleKey).Refusal, "the call's power was sold")
+}
+
 func TestLossOfSitesPutsAScheduleAtRiskUntilTheyReturn(t *testing.T) {
 	f := newTestFleet(t)
 	f.assertOutcome(newBlockSale("a", f.getTime().Wall.Add(time.Hour), time.Minute, 35*testRatedPower), "")
