@@ -16,7 +16,8 @@ func TestSumOverNoReadingIsNull(t *testing.T) {
 	}{
 		{Region{}, []string{"charge_wh", "tradable_wh", "free_capacity_wh", "power_w"}},
 		{Region{Totals: Totals{ReachableCount: 1}}, nil},
-		{FleetStatus{Regions: []Region{}, Orders: []Order{}, Totals: Totals{ReachableCount: 1, UnknownChargeCount: 1}},
+		{FleetStatus{Regions: []Region{}, Orders: []Order{}, Claims: []Claim{},
+			Totals: Totals{ReachableCount: 1, UnknownChargeCount: 1}},
 			[]string{"charge_wh", "tradable_wh", "free_capacity_wh"}},
 		{Delivery{}, []string{"delivered_w"}},
 		{Delivery{Coverage: Coverage{ReportingCount: 1}}, nil},
