@@ -17,6 +17,8 @@ import (
 func (f fixture) sellNow(t *testing.T, power client.Watts, duration time.Duration) {
 	t.Helper()
 	f.cluster.ApplyCommand(fleet.Command{ClusterVersion: fleet.SupportedVersion})
+	// Below its client's reserve, site 1 would charge at its rated power and so cancel all that site 0 can deliver.
+	f.cluster.ReportSite(1, 100_000, 0)
 	_, err := f.operator.SubmitSchedule(t.Context(), client.ScheduleRequest{
 		Reference: "DA",
 		Intervals: []client.ScheduleInterval{{Start: apitest.StartTime, End: apitest.StartTime.Add(duration), Power: power}},
