@@ -53,7 +53,7 @@ func (r *AlarmRecorder) SaveTransitions(ctx context.Context) error {
 		return nil
 	}
 	members := r.backend.Progress().Members
-	update, err := readView(ctx, r.backend, func(view *round.View) (fleet.AlarmUpdate, error) {
+	update, err := readCommittedFleetView(ctx, r.backend, func(view *round.View) (fleet.AlarmUpdate, error) {
 		conditions := findConditions(view, members)
 		return fleet.AlarmUpdate{
 			Observations: r.selectObservations(view, status.Term, conditions), Revisions: selectRevisions(view, conditions),

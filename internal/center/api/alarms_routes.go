@@ -48,7 +48,9 @@ func convertAlarm(alarm fleet.Alarm) client.Alarm {
 // findAlarms returns the active alarms: critical ones first, and then in the order of alarmRules. A rule without a
 // delay is active while this node sees its condition, even if nothing can be saved. Any other is active while it has
 // an open alarm.
-func findAlarms(view *round.View) []client.Alarm {
+func findAlarms(view *round.View) []client.Alarm { return round.Memoize(view, computeAlarms) }
+
+func computeAlarms(view *round.View) []client.Alarm {
 	alarms, saved := []client.Alarm{}, view.State.Alarms
 	for index, condition := range findConditions(view, nil) {
 		alarm, open := fleet.Alarm{}, saved.FindOpen(condition.Name)
@@ -70,8 +72,8 @@ func findAlarms(view *round.View) []client.Alarm {
 	return alarms
 }
 
-func (s *Server) listAlarms(context.Context, *struct{}) (client.AlarmList, error) {
-	return readAppliedView(s.backend, func(view *round.View) (client.AlarmList, error) {
+func (s *Server) listAlarms(ctx context.Context, _ *struct{}) (client.AlarmList, error) {
+	return readFleetView(ctx, s.backend, func(view *round.View) (client.AlarmList, error) {
 		return client.AlarmList{
 			Time: convertUnixMilli(view.Time.UnixMilli()), Alarms: findAlarms(view),
 			Coverage: summarizeFleet(view).fleet.Coverage,

@@ -42,7 +42,11 @@ func (s *Server) meterCalls(ctx context.Context, horizon fleet.UnixMilli) error 
 		}
 	})
 	for _, call := range calls {
-		report, err := s.settlement.BuildReport(ctx, s.copySettlementInputs(), settlement.Query{
+		inputs, err := s.copySettlementInputs(ctx)
+		if err != nil {
+			return err
+		}
+		report, err := s.settlement.BuildReport(ctx, inputs, settlement.Query{
 			Period: settlement.Period(call.GetExtent()).Align(),
 			Trade:  settlement.FormatTradeName(settlement.KindCall, uint64(call.ID)), By: client.ByTrade,
 		})

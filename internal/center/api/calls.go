@@ -43,11 +43,14 @@ func (s *Server) placeCall(ctx context.Context, input *changeInput[client.Standb
 	if err != nil {
 		return change, err
 	}
-	s.backend.ReadApplied(func(view *round.View) {
+	err = s.backend.ReadFleet(ctx, func(view *round.View) {
 		if call := view.State.Calls.ListOpen().Find(fleet.CallID(change.CallID)); call != nil {
 			change.Warnings = append(change.Warnings, listCallWarnings(view, call)...)
 		}
 	})
+	if err != nil {
+		change.Warnings = append(change.Warnings, "the leader was too busy to forecast the call")
+	}
 	return change, nil
 }
 
@@ -60,8 +63,8 @@ func (s *Server) endCall(ctx context.Context, input *endCallInput) (client.Chang
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, EndCall: input.CallID})
 }
 
-func (s *Server) getCall(_ context.Context, input *CallPath) (client.StandbyCall, error) {
-	return readAppliedView(s.backend, func(view *round.View) (client.StandbyCall, error) {
+func (s *Server) getCall(ctx context.Context, input *CallPath) (client.StandbyCall, error) {
+	return readFleetView(ctx, s.backend, func(view *round.View) (client.StandbyCall, error) {
 		call := view.State.Calls.Find(input.CallID)
 		if call == nil {
 			return client.StandbyCall{}, newRefusal(client.CodeNotFound,
@@ -71,8 +74,8 @@ func (s *Server) getCall(_ context.Context, input *CallPath) (client.StandbyCall
 	})
 }
 
-func (s *Server) listCalls(context.Context, *struct{}) (client.StandbyCallList, error) {
-	return readAppliedView(s.backend, func(view *round.View) (client.StandbyCallList, error) {
+func (s *Server) listCalls(ctx context.Context, _ *struct{}) (client.StandbyCallList, error) {
+	return readFleetView(ctx, s.backend, func(view *round.View) (client.StandbyCallList, error) {
 		calls := convertCalls(view, view.State.Calls)
 		slices.SortFunc(calls, func(a, b client.StandbyCall) int { return cmp.Compare(b.ID, a.ID) })
 		now := convertUnixMilli(view.Time.UnixMilli())
@@ -85,7 +88,7 @@ func convertCalls(view *round.View, calls fleet.CallLog) []client.StandbyCall {
 	var forecasts map[fleet.CallID]round.CallForecast
 	var coverage client.Coverage
 	if len(calls.ListOpen()) > 0 {
-		forecasts, coverage = view.ForecastCalls(), summarizeFleet(view).fleet.Coverage
+		forecasts, coverage = round.Memoize(view, (*round.View).ForecastCalls), summarizeFleet(view).fleet.Coverage
 	}
 	return convertAll(calls, func(call fleet.Call) client.StandbyCall {
 		converted := convertCall(&call)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
@@ -95,15 +96,22 @@ func convertResult(result *fleet.Result, progress round.Progress, warnings []str
 	}, nil
 }
 
+var errNeedsPass = errors.New("the progress of the change needs a pass over the fleet")
+
 type changeKeyInput struct {
 	Key string `path:"key" maxLength:"128"`
 }
 
 func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.Change, error) {
 	token, _ := s.checkActor(ctx) // A token that was revoked during the request keeps its name and role.
-	return readAppliedView(s.backend, func(view *round.View) (client.Change, error) {
-		if change, isSignal := findSignalChange(view, token.Name, input.Key); isSignal {
-			return change, nil
+	var needsPass bool            // The progress of a target is that of every site in its scope.
+	convert := func(view *round.View) (client.Change, error) {
+		if signal := findSignal(view, token.Name, input.Key); signal != nil {
+			if !needsPass {
+				return client.Change{}, errNeedsPass
+			}
+			state := client.ChangeState(view.GetSignalProgress(signal))
+			return client.Change{Key: input.Key, State: state, Version: client.Version(signal.Version)}, nil
 		}
 		result := view.State.Results.FindForActor(token.Name, input.Key)
 		if config.Role(token.Role) == config.RoleReadOnly {
@@ -116,8 +124,17 @@ func (s *Server) getChange(ctx context.Context, input *changeKeyInput) (client.C
 			failure.Outcome = client.OutcomeUnknown
 			return client.Change{}, failure
 		}
+		if !needsPass && (result.Order != 0 || result.Call != 0 || result.Raise != 0 || result.Schedule != 0) {
+			return client.Change{}, errNeedsPass
+		}
 		return convertResult(result, view.GetProgress(result), listWarnings(view, result))
-	})
+	}
+	change, err := readAppliedView(s.backend, convert)
+	needsPass = errors.Is(err, errNeedsPass)
+	if needsPass {
+		return readFleetView(ctx, s.backend, convert)
+	}
+	return change, err
 }
 
 func parseSiteSpec(site client.SiteSpec) fleet.SiteDefinition {

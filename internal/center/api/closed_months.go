@@ -48,11 +48,15 @@ func (s *Server) saveStatement(ctx context.Context, request client.CloseMonthReq
 	if err != nil {
 		return closure, err
 	}
-	sites, err := s.readEarningsInputs("", nil)
+	sites, err := readFleetView(ctx, s.backend, newEarningsCopier("", nil))
 	if err != nil {
 		return closure, err
 	}
-	inputs, period := s.copySettlementInputs(), settlement.GetMonthPeriod(month)
+	inputs, err := s.copySettlementInputs(ctx)
+	if err != nil {
+		return closure, err
+	}
+	period := settlement.GetMonthPeriod(month)
 	sites.Time = inputs.Horizon.Time()
 	if inputs.Horizon < period.End || sites.GetEarliestLocalTime().Format(settlement.MonthLayout) <= request.Month {
 		return closure, newFinalRefusal(client.CodeConflict,

@@ -22,9 +22,9 @@ type earningsInput struct {
 	IncludeSites bool   `query:"include_sites" doc:"Add a row for each site."`
 }
 
-// readEarningsInputs copies the state of the site siteID, or else of permittedSites, or else of all sites.
-func (s dataSources) readEarningsInputs(siteID string, permittedSites []units.SiteIndex) (*economics.Inputs, error) {
-	return readAppliedView(s.backend, func(view *round.View) (*economics.Inputs, error) {
+// newEarningsCopier copies the state of the site siteID, or else of permittedSites, or else of all sites.
+func newEarningsCopier(siteID string, permittedSites []units.SiteIndex) func(*round.View) (*economics.Inputs, error) {
+	return func(view *round.View) (*economics.Inputs, error) {
 		if siteID == "" && permittedSites == nil {
 			return economics.CopyInputs(view, 0, units.SiteIndex(len(view.Records))), nil
 		}
@@ -40,12 +40,12 @@ func (s dataSources) readEarningsInputs(siteID string, permittedSites []units.Si
 			return nil, err
 		}
 		return economics.CopyInputs(view, index, index+1), nil
-	})
+	}
 }
 
 func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.EarningsReport, error) {
 	permittedSites := s.listPermittedSites(ctx)
-	inputs, err := s.readEarningsInputs(input.SiteID, permittedSites)
+	inputs, err := readFleetView(ctx, s.backend, newEarningsCopier(input.SiteID, permittedSites))
 	if err != nil {
 		return client.EarningsReport{}, err
 	}

@@ -131,7 +131,7 @@ func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (his
 
 func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history client.EnergyHistory, err error) {
 	var reachableSites []units.SiteIndex
-	period, err := readAppliedView(s.backend, func(view *round.View) (telemetry.TimeRange, error) {
+	period, err := readFleetView(ctx, s.backend, func(view *round.View) (telemetry.TimeRange, error) {
 		history.Coverage = summarizeFleet(view).fleet.Coverage
 		for index := range units.SiteIndex(len(view.Records)) {
 			if view.Records[index].IsReachable(view.Now) {

@@ -24,7 +24,7 @@ func (s *Server) checkImport(ctx context.Context, csv []byte, key string) (*site
 		return nil, newFinalRefusal(client.CodeInvalid, "%v", err)
 	}
 	actor, _ := ctx.Value(actorKey{}).(string)
-	return readView(ctx, s.backend, func(view *round.View) (*siteimport.File, error) {
+	return readCommittedFleetView(ctx, s.backend, func(view *round.View) (*siteimport.File, error) {
 		if view.State.Results.FindForActor(actor, key) == nil {
 			if err := file.CheckConflicts(view.State); err != nil {
 				return nil, newFinalRefusal(client.CodeConflict, "%v", err)

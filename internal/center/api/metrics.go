@@ -88,9 +88,12 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	var alarms []client.Alarm
 	var pendingCount, droppedCount float64
-	c.backend.ReadApplied(func(view *round.View) {
+	err := c.backend.ReadFleet(ctx, func(view *round.View) {
 		alarms, pendingCount, droppedCount = findAlarms(view), float64(len(view.State.Audit.Changes)), float64(view.State.Audit.DroppedCount)
 	})
+	if err != nil {
+		return
+	}
 	gauges.writeValue("audit_pending_changes", "Decided changes that the control state holds for the audit log.", pendingCount, nil)
 	output <- prometheus.MustNewConstMetric(droppedChangesMetric, prometheus.CounterValue, droppedCount)
 	gauges.writeValue("audit_dropped_changes", "Deprecated: use zephra_audit_dropped_changes_total.", droppedCount, nil)

@@ -26,8 +26,8 @@ type OrderPath struct {
 	OrderID fleet.OrderID `path:"order_id" minimum:"1"`
 }
 
-func (s *Server) getOrder(_ context.Context, input *OrderPath) (client.Order, error) {
-	return readAppliedView(s.backend, func(view *round.View) (client.Order, error) {
+func (s *Server) getOrder(ctx context.Context, input *OrderPath) (client.Order, error) {
+	return readFleetView(ctx, s.backend, func(view *round.View) (client.Order, error) {
 		order := view.State.Orders.Find(input.OrderID)
 		if order == nil {
 			return client.Order{}, newRefusal(client.CodeNotFound, "order %d does not exist or is no longer kept", input.OrderID)
@@ -40,8 +40,8 @@ type listOrdersInput struct {
 	EndedCount int `query:"ended_count" minimum:"0" maximum:"10000" doc:"Number of ended orders to include."`
 }
 
-func (s *Server) listOrders(_ context.Context, input *listOrdersInput) (client.OrderList, error) {
-	return readAppliedView(s.backend, func(view *round.View) (client.OrderList, error) {
+func (s *Server) listOrders(ctx context.Context, input *listOrdersInput) (client.OrderList, error) {
+	return readFleetView(ctx, s.backend, func(view *round.View) (client.OrderList, error) {
 		book := &view.State.Orders
 		orders := slices.Concat(book.Open, book.Closed[max(len(book.Closed)-input.EndedCount, 0):])
 		slices.Reverse(orders[len(book.Open):])

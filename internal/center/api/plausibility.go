@@ -116,7 +116,7 @@ func checkSignalPower(view *round.View, value *fleet.SignalValue) ([]string, err
 	state := view.State
 	scope, refusal := state.FindScope(value.Region)
 	var ratedPower units.Watts
-	for site := range state.Sites {
+	for site := 0; site < len(state.Sites) && ratedPower < value.Power.Abs(); site++ {
 		row := &state.Ledger.Rows[site]
 		if row.State != escrow.Retired && (scope == dispatch.FleetRegion || scope == row.Region) {
 			ratedPower += state.Sites[site].RatedPower

@@ -50,8 +50,8 @@ func (s *Server) endRaise(ctx context.Context, input *endRaiseInput) (client.Cha
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, EndRaise: input.RaiseID})
 }
 
-func (s *Server) listRaises(context.Context, *struct{}) (client.ReserveRaiseList, error) {
-	return readAppliedView(s.backend, func(view *round.View) (client.ReserveRaiseList, error) {
+func (s *Server) listRaises(ctx context.Context, _ *struct{}) (client.ReserveRaiseList, error) {
+	return readFleetView(ctx, s.backend, func(view *round.View) (client.ReserveRaiseList, error) {
 		raises := []client.ReserveRaise{}
 		for _, raise := range view.State.Raises.Open {
 			raises = append(raises, convertRaise(view, &raise))

@@ -23,7 +23,7 @@ func (r *ReportRefresher) RefreshReports(ctx context.Context) error {
 	if err := r.backend.WaitForRead(readContext); err != nil {
 		return err
 	}
-	inputs, err := r.readEarningsInputs("", nil)
+	inputs, err := readFleetView(ctx, r.backend, newEarningsCopier("", nil))
 	if err != nil || len(inputs.Sites) == 0 {
 		return err
 	}

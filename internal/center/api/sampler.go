@@ -25,7 +25,7 @@ func NewSampler(backend Backend, logger *slog.Logger) *Sampler {
 func (s *Sampler) RecordSample(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, SampleInterval)
 	defer cancel()
-	alarms, err := readView(ctx, s.backend, func(view *round.View) ([]client.Alarm, error) {
+	alarms, err := readCommittedFleetView(ctx, s.backend, func(view *round.View) ([]client.Alarm, error) {
 		s.series.addSample(newFleetSample(view))
 		return findAlarms(view), nil
 	})

@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
-	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/center/telemetry"
@@ -51,7 +50,10 @@ type Backend interface {
 	WaitForRead(ctx context.Context) error
 	// ReadApplied calls read with a view of this node's applied state, which is valid only during the call.
 	// The view is linearizable if the same request has called WaitForRead.
+	// Orders wait for read, so it must not pass over the fleet.
 	ReadApplied(read func(*round.View))
+	// ReadFleet is ReadApplied for a pass over the fleet. No order waits for read, and an overloaded node sheds it.
+	ReadFleet(ctx context.Context, read func(*round.View)) error
 	// GetTokens returns the saved API tokens as of this node's applied index.
 	GetTokens() fleet.Tokens
 	// WatchStatus returns the status and a channel that is closed when it changes.
@@ -111,7 +113,6 @@ type Server struct {
 	transport, bulkTransport *http.Transport
 	sampler                  *Sampler
 	reports                  *ReportRefresher
-	fleetStatus              batchedRead[client.FleetStatus]
 	capabilityLimiter        capabilityLimiter
 
 	records    RecordStore

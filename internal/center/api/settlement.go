@@ -56,11 +56,10 @@ func checkRecordSupport(view *round.View) error {
 	return nil
 }
 
-func (s *Server) copySettlementInputs() (inputs *settlement.Inputs) {
-	s.backend.ReadApplied(func(view *round.View) {
-		inputs = settlement.CopyInputs(view.State, fleet.UnixMilli(view.Time.UnixMilli()))
+func (s *Server) copySettlementInputs(ctx context.Context) (*settlement.Inputs, error) {
+	return readFleetView(ctx, s.backend, func(view *round.View) (*settlement.Inputs, error) {
+		return settlement.CopyInputs(view.State, fleet.UnixMilli(view.Time.UnixMilli())), nil
 	})
-	return inputs
 }
 
 type settlementInput struct {
@@ -94,7 +93,10 @@ func (s *Server) getSettlement(ctx context.Context, input *settlementInput) (rep
 	if input.By == client.BySite && input.Trade == "" {
 		return report, newFinalRefusal(client.CodeInvalid, "a settlement by site needs a trade, such as order-12")
 	}
-	inputs := s.copySettlementInputs()
+	inputs, err := s.copySettlementInputs(ctx)
+	if err != nil {
+		return report, err
+	}
 	period, err := input.resolvePeriod(inputs)
 	if err != nil {
 		return report, err

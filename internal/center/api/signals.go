@@ -52,16 +52,14 @@ func (s *Server) describeCurtailment(ctx context.Context, region string) string 
 	return fmt.Sprintf("the value will be curtailed after %s, because %s", duration.Truncate(time.Second), soldEnergyReason)
 }
 
-// findSignalChange returns the state of the change that actor sent under key, if it is the newest value of a signal.
-// Earlier values have no saved result.
-func findSignalChange(view *round.View, actor, key string) (_ client.Change, isFound bool) {
+// findSignal returns the signal whose newest value actor sent under key, or nil. Earlier values have no saved result.
+func findSignal(view *round.View, actor, key string) *fleet.Signal {
 	for _, signal := range view.State.Signals {
 		if signal.Key == key && signal.Actor == actor && signal.Version != (lease.Version{}) {
-			state := client.ChangeState(view.GetSignalProgress(&signal))
-			return client.Change{Key: key, State: state, Version: client.Version(signal.Version)}, true
+			return &signal
 		}
 	}
-	return client.Change{}, false
+	return nil
 }
 
 func (s *Server) listSignals(context.Context, *struct{}) (client.SignalList, error) {

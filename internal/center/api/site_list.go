@@ -103,8 +103,7 @@ func (i *listSitesInput) matchesSite(view *round.View, site units.SiteIndex, reg
 		i.matchesLevel(view, site)
 }
 
-// lowestPositions selects the lowest count positions. It avoids a sort of the whole fleet, because orders wait for
-// the lock that a view holds.
+// lowestPositions selects the lowest count positions. It avoids a sort of the whole fleet.
 type lowestPositions struct {
 	count     int
 	positions []sitePosition
@@ -131,7 +130,7 @@ func (s *Server) listSites(ctx context.Context, input *listSitesInput) (client.S
 	input.Search = strings.ToLower(input.Search)
 	first, permittedSites := parsePageToken(input.PageToken), s.listPermittedSites(ctx)
 	page := client.SitePage{Sites: make([]client.Site, 0, input.Limit)}
-	return readAppliedView(s.backend, func(view *round.View) (client.SitePage, error) {
+	return readFleetView(ctx, s.backend, func(view *round.View) (client.SitePage, error) {
 		region, err := findRegion(view, input.Region)
 		if err != nil {
 			return page, err

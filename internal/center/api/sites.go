@@ -49,7 +49,7 @@ type selectSitesInput struct {
 }
 
 func (s *Server) selectSites(ctx context.Context, input *selectSitesInput) (client.SiteSelection, error) {
-	return readAppliedView(s.backend, func(view *round.View) (client.SiteSelection, error) {
+	return readFleetView(ctx, s.backend, func(view *round.View) (client.SiteSelection, error) {
 		region, err := findRegion(view, input.Region)
 		if err != nil {
 			return client.SiteSelection{}, err

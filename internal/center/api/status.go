@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"time"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/escrow"
@@ -11,54 +10,41 @@ import (
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
-// statusPauseFactor keeps the passes for status requests, which block orders, to a tenth of the time.
-// maxStatusPausePerSite bounds the pause after a pass that a stall has prolonged.
-const (
-	statusPauseFactor     = 9
-	maxStatusPausePerSite = 3 * time.Microsecond
-)
-
 func (s *Server) getFleetStatus(ctx context.Context, _ *struct{}) (client.FleetStatus, error) {
-	return s.fleetStatus.getResult(func() (client.FleetStatus, time.Duration, error) {
-		startedAt := time.Now()
-		status, err := s.computeFleetStatus()
-		maxPause := maxStatusPausePerSite * time.Duration(status.SiteCount)
-		return status, min(statusPauseFactor*time.Since(startedAt), maxPause), err
+	return readFleetView(ctx, s.backend, func(view *round.View) (client.FleetStatus, error) {
+		return round.Memoize(view, computeFleetStatus), nil
 	})
 }
 
-func (s *Server) computeFleetStatus() (client.FleetStatus, error) {
-	return readAppliedView(s.backend, func(view *round.View) (client.FleetStatus, error) {
-		state, ledger := view.State, &view.State.Ledger
-		summary, split := summarizeFleet(view), describeSplit(view)
-		summary.addLiveDetails(view)
-		regions := make([]client.Region, len(state.Regions))
-		for index, name := range state.Regions {
-			regions[index] = client.Region{Name: name, Totals: summary.regions[index].Totals}
-		}
-		return client.FleetStatus{
-			Version:          client.Version(state.Version),
-			Time:             convertUnixMilli(view.Time.UnixMilli()),
-			Totals:           summary.fleet.Totals,
-			Settings:         convertSettings(state),
-			ActiveCommitment: ledger.ActiveCommitment,
-			CommitmentState:  client.ChangeState(view.GetProgress(&fleet.Result{Operation: fleet.OperationSetSettings})),
-			Callable:         min(ledger.ActiveCommitment, summary.fleet.releasableReserve),
-			Deficit:          ledger.GetDeficit(),
-			Contingency:      convertContingency(ledger),
-			ShareCapacity:    ledger.ShareCapacity - summary.missingReserve,
-			Split:            split != "",
-			AwaitsCommitment: state.AwaitsCommitment,
-			SplitReason:      split,
-			Rebalance: client.RebalanceStatus{
-				Active: state.Rebalance.Running, SavedChangeCount: state.Rebalance.SavedCount, TotalChangeCount: state.Rebalance.TotalCount,
-			},
-			Refill:  convertRefill(state),
-			Regions: regions,
-			Orders:  summary.convertOrders(&state.Orders, state.Orders.Open...),
-			Claims:  listActiveClaims(view), Target: summary.sumTargets(),
-		}, nil
-	})
+func computeFleetStatus(view *round.View) client.FleetStatus {
+	state, ledger := view.State, &view.State.Ledger
+	summary, split := summarizeFleet(view), describeSplit(view)
+	regions := make([]client.Region, len(state.Regions))
+	for index, name := range state.Regions {
+		regions[index] = client.Region{Name: name, Totals: summary.regions[index].Totals}
+	}
+	return client.FleetStatus{
+		Version:          client.Version(state.Version),
+		Time:             convertUnixMilli(view.Time.UnixMilli()),
+		Totals:           summary.fleet.Totals,
+		Settings:         convertSettings(state),
+		ActiveCommitment: ledger.ActiveCommitment,
+		CommitmentState:  client.ChangeState(view.GetProgress(&fleet.Result{Operation: fleet.OperationSetSettings})),
+		Callable:         min(ledger.ActiveCommitment, summary.fleet.releasableReserve),
+		Deficit:          ledger.GetDeficit(),
+		Contingency:      convertContingency(ledger),
+		ShareCapacity:    ledger.ShareCapacity - summary.missingReserve,
+		Split:            split != "",
+		AwaitsCommitment: state.AwaitsCommitment,
+		SplitReason:      split,
+		Rebalance: client.RebalanceStatus{
+			Active: state.Rebalance.Running, SavedChangeCount: state.Rebalance.SavedCount, TotalChangeCount: state.Rebalance.TotalCount,
+		},
+		Refill:  convertRefill(state),
+		Regions: regions,
+		Orders:  summary.convertOrders(&state.Orders, state.Orders.Open...),
+		Claims:  listActiveClaims(view), Target: summary.sumTargets(),
+	}
 }
 
 func convertSettings(state *fleet.State) client.Settings {

@@ -42,7 +42,10 @@ type fleetSummary struct {
 	missingReserve units.WattHours
 }
 
-func summarizeFleet(view *round.View) *fleetSummary {
+// summarizeFleet returns a summary that other readers of view may share.
+func summarizeFleet(view *round.View) *fleetSummary { return round.Memoize(view, computeSummary) }
+
+func computeSummary(view *round.View) *fleetSummary {
 	summary := &fleetSummary{regions: make([]scopeSummary, len(view.State.Regions))}
 	now := fleet.UnixMilli(view.Time.UnixMilli())
 	summary.claims, summary.hasSchedules = view.State.ListActiveClaims(now), len(view.State.Schedules.Open) > 0
@@ -65,6 +68,7 @@ func summarizeFleet(view *round.View) *fleetSummary {
 		region.Tradable = units.WattHours(float64(region.Tradable) * tradableFraction)
 		region.setCoverage(view.Time)
 	}
+	summary.addLiveDetails(view)
 	return summary
 }
 

@@ -24,6 +24,27 @@ func readAppliedView[Body any](backend Backend, convert func(*round.View) (Body,
 	return body, err
 }
 
+// readFleetView is readAppliedView for a pass over the fleet.
+func readFleetView[Body any](
+	ctx context.Context, backend Backend, convert func(*round.View) (Body, error),
+) (body Body, err error) {
+	readError := backend.ReadFleet(ctx, func(view *round.View) { body, err = convert(view) })
+	if readError != nil {
+		return body, newRefusal(client.CodeOverloaded, "%v", readError)
+	}
+	return body, err
+}
+
+// readCommittedFleetView is readView for a pass over the fleet.
+func readCommittedFleetView[Body any](
+	ctx context.Context, backend Backend, convert func(*round.View) (Body, error),
+) (body Body, _ error) {
+	if err := backend.WaitForRead(ctx); err != nil {
+		return body, convertBackendError(err)
+	}
+	return readFleetView(ctx, backend, convert)
+}
+
 // noQuorumReadTimeout bounds a read that arrives without a quorum, so that the client gets the cause before its own
 // timeout.
 const noQuorumReadTimeout = requestTimeout / 2

@@ -156,7 +156,7 @@ func recoverCluster(options Options, data source) (restored Restored, err error)
 	}
 	control.state.ReserveSiteIndexes(readings.SiteCount)
 	control.state.StartEpoch(restored.Epoch, fleet.UnixMilli(now.UnixMilli()))
-	snapshot, earlierNodes := control.EncodeState(), issuer.ListIssuedNodes()
+	snapshot, earlierNodes := control.state.EncodeSnapshot(), issuer.ListIssuedNodes()
 	restored.Nodes, err = issuer.IssueCluster(options.ClusterSpec, options.KeptTokens, func(node *config.Node) error {
 		membership := consensus.Membership{Index: controlIndex, Members: node.ListVoters(), Removed: earlierNodes}
 		return errors.Join(
@@ -177,7 +177,10 @@ func (c *controlState) Apply(entry consensus.Entry) error {
 	return err
 }
 
-func (c *controlState) EncodeState() []byte { return c.state.EncodeSnapshot() }
+func (c *controlState) PrepareSnapshot() func() []byte {
+	data := c.state.EncodeSnapshot()
+	return func() []byte { return data }
+}
 
 func (c *controlState) RestoreState(_ uint64, data []byte) error {
 	return c.readSnapshot(bytes.NewReader(data))

@@ -15,14 +15,17 @@ func (n *Node) RunSalesTask(context.Context) error {
 	if task == nil {
 		return nil
 	}
-	task.Run(func(read func(*round.View)) {
-		n.RLock()
-		defer n.RUnlock()
-		read(n.GetPresentView())
-	})
+	task.Run(n.ReadView)
 	n.Lock()
 	n.FinishSalesTask(task, n.host.ReadClocks().Now)
 	n.Unlock()
 	n.host.RequestPlan()
 	return nil
+}
+
+// ReadView calls read under the lock, for which orders wait. So read must not pass over the fleet.
+func (n *Node) ReadView(read func(*round.View)) {
+	n.RLock()
+	defer n.RUnlock()
+	read(n.GetPresentView())
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"zephra.example/zephra/internal/center/controlplane"
+	"zephra.example/zephra/internal/center/readreplica"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/replication/consensus"
 )
@@ -14,6 +15,7 @@ type apiBackend struct {
 	*changeQueue
 	*controlLog
 	replica  *controlplane.Node
+	reads    *readreplica.Replica
 	barrier  statusBarrier
 	watchdog *watchdog
 	// tokens holds the fleet.Tokens of the applied state.
@@ -36,8 +38,8 @@ func (b *apiBackend) WaitForRead(ctx context.Context) error {
 	return b.barrier.waitForSiteStatuses(ctx)
 }
 
-func (b *apiBackend) ReadApplied(read func(*round.View)) {
-	b.replica.RLock()
-	defer b.replica.RUnlock()
-	read(b.replica.GetPresentView())
+func (b *apiBackend) ReadApplied(read func(*round.View)) { b.replica.ReadView(read) }
+
+func (b *apiBackend) ReadFleet(ctx context.Context, read func(*round.View)) error {
+	return b.reads.Read(ctx, read)
 }

@@ -36,14 +36,14 @@ func (h *controlHost) HandleEntry(command *fleet.Command, effect *fleet.Effect) 
 	h.tokens.Store(h.proposer.replica.State.Tokens)
 	isReserveRound := command.Kind == fleet.KindLease || command.Kind == fleet.KindAllocation
 	if isReserveRound || slices.ContainsFunc(effect.Results, changesReserve) {
-		h.standby.observeReserve()
+		h.standby.observeReserve(effect.Renewed)
 	}
 	h.changes.deliverResults(effect.Results)
 }
 
 func (h *controlHost) HandleLeaderReset() {
 	h.changes.abandonAll()
-	h.standby.discardSpans()
+	h.standby.tracker.DiscardSpans()
 }
 
 // changesReserve reports whether an operator change can alter the commitment or a confirmed share.

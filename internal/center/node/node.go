@@ -20,6 +20,7 @@ import (
 	"zephra.example/zephra/internal/center/gateway"
 	"zephra.example/zephra/internal/center/openadr"
 	"zephra.example/zephra/internal/center/placement"
+	"zephra.example/zephra/internal/center/readreplica"
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
@@ -43,7 +44,7 @@ const (
 // keepaliveInterval is the period of TCP keepalives, which end dead standby connections and keep live ones open through NAT.
 const keepaliveInterval = time.Minute
 
-// controlCheckpointBytes is large, because no order is applied while a checkpoint encodes the state.
+// controlCheckpointBytes is large, because a checkpoint encodes the whole state.
 const controlCheckpointBytes = 128 << 20
 
 // Options are the parameters of Run.
@@ -175,12 +176,14 @@ func (n *node) createControlParts() {
 	changes := &changeQueue{replica: replica, waiters: map[changeIdentity]*waiter{}}
 	auditLog := &auditRecorder{replica: replica, log: log, store: n.readings}
 	standbyLog := &standbyRecorder{replica: replica, log: log, store: n.readings, nodeID: n.Node.ID}
+	reads := readreplica.New(replica.ReadView)
 	n.backend = &apiBackend{
 		changeQueue: changes, controlLog: log, replica: replica, barrier: statusBarrier{replica: replica, log: log},
-		watchdog: &n.watchdog,
+		watchdog: &n.watchdog, reads: reads,
 	}
 	n.machine = &stateMachine{
 		replica: replica, admission: admission, tokens: &n.backend.tokens, monitor: &n.watchdog.applying, logger: n.Logger,
+		reads: reads,
 	}
 	if n.Node.IsGateway() {
 		n.follower = n.createFeedFollower()
@@ -220,6 +223,7 @@ func (n *node) createOperatorAPI() {
 		utility := openadr.NewClient(n.backend, n.Node.LoadSecretKey)
 		alarms := api.NewAlarmRecorder(n.backend, n.readings)
 		n.jobs = append(n.jobs,
+			periodicJob{readreplica.ApplyInterval, n.backend.reads.ApplyQueued, "the read replica is behind"},
 			periodicJob{salesPollInterval, n.replica.RunSalesTask, "schedules were not checked"},
 			periodicJob{api.AlarmInterval, alarms.SaveTransitions, "alarms not saved; retrying"},
 			periodicJob{api.AlarmInterval, alarms.ArchiveAlarms, "ended alarms not archived; retrying"},
@@ -272,7 +276,7 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 		logFailure = n.log.group.Done()
 		n.serveFeed()
 	}
-	replanner := &replanWorker{replica: n.replica, readings: n.readings, logger: n.Logger}
+	replanner := &replanWorker{replica: n.replica, reads: n.backend.reads, readings: n.readings, logger: n.Logger}
 	workers.Go(func() { replanner.run(ctx) })
 	workers.Go(func() { n.exchange.receiveBatches(ctx) })
 	workers.Go(func() { n.exchange.publishRecords(ctx) })

@@ -58,14 +58,13 @@ type standbyRecorder struct {
 }
 
 // observeReserve adds the present reserve to the leader's spans. The caller holds the replica's lock.
-func (r *standbyRecorder) observeReserve() {
+func (r *standbyRecorder) observeReserve(renewed []units.SiteIndex) {
 	if r.replica.GetLeaderTerm() != 0 {
-		r.tracker.ObserveView(r.replica.GetPresentView())
+		view := r.replica.GetPresentView()
+		r.tracker.VisitSites(view, slices.Values(renewed))
+		r.tracker.ObserveView(view)
 	}
 }
-
-// discardSpans drops the observations of a term that has ended. The caller holds the replica's lock.
-func (r *standbyRecorder) discardSpans() { r.tracker.Spans = nil }
 
 // saveRecords does nothing unless this node leads.
 func (r *standbyRecorder) saveRecords(ctx context.Context) error {
@@ -73,7 +72,7 @@ func (r *standbyRecorder) saveRecords(ctx context.Context) error {
 		return nil
 	}
 	r.replica.Lock()
-	r.observeReserve()
+	r.observeReserve(nil)
 	term, spans := r.replica.GetLeaderTerm(), slices.Clone(r.tracker.Spans)
 	r.replica.Unlock()
 	// A deposed leader's observations are out of date, so a quorum must confirm the term after them.

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/center/controlplane"
+	"zephra.example/zephra/internal/center/readreplica"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -29,9 +31,10 @@ type replanTrigger struct {
 }
 
 // replanWorker computes plans while this node leads a fleet that has tariffs or prices. It holds
-// the replica's lock only to copy its inputs and to hand over the result.
+// the replica's lock only to hand over the result.
 type replanWorker struct {
 	replica  *controlplane.Node
+	reads    *readreplica.Replica
 	readings *telemetry.Service
 	logger   *slog.Logger
 }
@@ -47,21 +50,22 @@ func (r *replanWorker) run(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		var inputs *economics.Inputs
 		r.replica.RLock()
 		view := r.replica.GetPresentView()
 		trigger := replanTrigger{r.replica.GetLeaderTerm(), view.State.Economics.Revision}
 		isNewSlot := !view.Time.Truncate(fleet.PriceInterval).Equal(plannedAt.Truncate(fleet.PriceInterval))
-		if trigger.term != 0 && trigger.revision != (lease.Version{}) && (trigger != planned || isNewSlot || view.Time.Sub(plannedAt) >= interval) {
-			inputs = economics.CopyInputs(view, 0, units.SiteIndex(len(view.Records)))
-		}
+		isDue := trigger != planned || isNewSlot || view.Time.Sub(plannedAt) >= interval
 		r.replica.RUnlock()
 		if trigger.term == 0 {
 			replanner = economics.Replanner{}
 		}
-		if inputs == nil {
+		if trigger.term == 0 || trigger.revision == (lease.Version{}) || !isDue {
 			continue
 		}
+		var inputs *economics.Inputs
+		r.reads.ReadNow(func(view *round.View) {
+			inputs = economics.CopyInputs(view, 0, units.SiteIndex(len(view.Records)))
+		})
 		interval = min(2*interval, maxReplanInterval)
 		if trigger != planned {
 			interval = minReplanInterval

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"zephra.example/zephra/internal/center/controlplane"
+	"zephra.example/zephra/internal/center/readreplica"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/replication/consensus"
 )
@@ -14,6 +15,7 @@ import (
 // It implements consensus.MemoryState.
 type stateMachine struct {
 	replica   *controlplane.Node
+	reads     *readreplica.Replica
 	admission *siteAdmission
 	monitor   *stepMonitor
 	logger    *slog.Logger
@@ -25,13 +27,12 @@ type stateMachine struct {
 func (m *stateMachine) Apply(entry consensus.Entry) error {
 	m.monitor.startStep()
 	defer m.monitor.endStep()
+	m.reads.QueueEntry(entry.Index, entry.Term, entry.Data)
 	return m.replica.ApplyEntry(entry.Index, entry.Term, entry.Data)
 }
 
-// EncodeState returns a snapshot. It needs no lock, because only the calling goroutine changes the state.
-func (m *stateMachine) EncodeState() []byte {
-	return m.replica.State.EncodeSnapshot()
-}
+// PrepareSnapshot leaves all work to the function that it returns.
+func (m *stateMachine) PrepareSnapshot() func() []byte { return m.reads.PrepareSnapshot() }
 
 // RestoreState replaces the state with a snapshot.
 func (m *stateMachine) RestoreState(_ uint64, data []byte) error {
@@ -39,6 +40,7 @@ func (m *stateMachine) RestoreState(_ uint64, data []byte) error {
 	if err != nil {
 		return err
 	}
+	m.reads.RestoreState(state)
 	m.replica.RestoreState(state)
 	m.tokens.Store(state.Tokens)
 	return nil

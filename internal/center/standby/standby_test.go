@@ -30,6 +30,7 @@ func newFixture(siteCount int) *fixture {
 	f := &fixture{view: round.View{State: fleet.NewState(), Time: startTime}}
 	f.view.State.Ledger = escrow.Ledger{
 		Rows: slices.Repeat([]escrow.Row{{Confirmed: 100, Counted: true}}, siteCount), Enforced: units.WattHours(100 * siteCount), ActiveCommitment: 150,
+		Confirmed: units.WattHours(100 * siteCount),
 	}
 	f.view.Records = slices.Repeat([]contact.StatusRecord{{Status: wire.Status{Mode: wire.ModeLeased, LeaseEnd: units.Instant(time.Hour)}}}, siteCount)
 	f.ObserveView(&f.view)

@@ -3,6 +3,7 @@ package standby
 
 import (
 	"encoding/json"
+	"iter"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -52,18 +53,54 @@ type Tracker struct {
 	previous   client.StandbyReserve
 	observedAt units.Instant
 	spanCount  uint32
+	// doubtful lists the sites that had no lease, or little of it, at their newest visit. isListed marks them by site.
+	doubtful []units.SiteIndex
+	isListed []bool
+	sweep    round.Sweep
 }
 
-func measureReserve(view *round.View) client.StandbyReserve {
+// DiscardSpans drops the observations of a term that has ended.
+func (t *Tracker) DiscardSpans() {
+	t.Spans, t.doubtful, t.isListed, t.sweep = nil, nil, nil, round.Sweep{}
+}
+
+// VisitSites makes the next observation read the leases of sites. Call it for those that an entry renews, because a
+// site that has restarted loses its lease without notice.
+func (t *Tracker) VisitSites(view *round.View, sites iter.Seq[units.SiteIndex]) {
+	t.isListed = append(t.isListed, make([]bool, len(view.Records)-len(t.isListed))...)
+	for site := range sites {
+		if !t.isListed[site] && isDoubtful(view, site) {
+			t.doubtful, t.isListed[site] = append(t.doubtful, site), true
+		}
+	}
+}
+
+func isDoubtful(view *round.View, site units.SiteIndex) bool {
+	return view.State.Ledger.Rows[site].Counted && !view.Records[site].HasLease(view.Now.Add(2*round.SweepPeriod))
+}
+
+// sumLeasedShares returns the sum of View.GetLeasedShare without a pass over the fleet.
+func (t *Tracker) sumLeasedShares(view *round.View) units.WattHours {
+	t.VisitSites(view, t.sweep.ListDueSites(view))
+	sum, remaining := view.State.Ledger.Confirmed, t.doubtful[:0]
+	for _, site := range t.doubtful {
+		t.isListed[site] = isDoubtful(view, site)
+		if t.isListed[site] {
+			sum -= view.State.Ledger.Rows[site].GetReserve() - view.GetLeasedShare(site)
+			remaining = append(remaining, site)
+		}
+	}
+	t.doubtful = remaining
+	return sum
+}
+
+func (t *Tracker) measureReserve(view *round.View) client.StandbyReserve {
 	ledger := &view.State.Ledger
-	reserve := client.StandbyReserve{
+	return client.StandbyReserve{
 		MinCommitment: ledger.ActiveCommitment, MaxCommitment: ledger.ActiveCommitment,
 		MinEnforced: ledger.Enforced, MaxDeficit: ledger.GetDeficit(), MaxCalled: view.State.GetCalledEnergy(),
+		MinLeased: t.sumLeasedShares(view),
 	}
-	for index := range units.SiteIndex(len(view.Records)) {
-		reserve.MinLeased += view.GetLeasedShare(index)
-	}
-	return reserve
 }
 
 func mergeReserves(a, b client.StandbyReserve) client.StandbyReserve {
@@ -77,7 +114,7 @@ func mergeReserves(a, b client.StandbyReserve) client.StandbyReserve {
 // ObserveView records the present reserve. Call it periodically, and after each log entry that can change a
 // share or renew a lease, so that a decrease is observed before the entry that reverses it.
 func (t *Tracker) ObserveView(view *round.View) {
-	reserve, now := measureReserve(view), view.Time.UnixMilli()
+	reserve, now := t.measureReserve(view), view.Time.UnixMilli()
 	isContinuous := len(t.Spans) > 0 && view.Now.Sub(t.observedAt) <= maxObservationGap &&
 		view.Time.Sub(time.UnixMilli(t.Spans[len(t.Spans)-1].EndUnixMilli)).Abs() <= maxObservationGap
 	if isContinuous {

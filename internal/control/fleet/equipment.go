@@ -19,6 +19,9 @@ type Equipment struct {
 // SiteEquipment holds the Equipment that can affect one request.
 type SiteEquipment map[units.SiteIndex]Equipment
 
+// OtherSites is the key of SiteEquipment for the sum over the sites that a reserve change does not name.
+const OtherSites units.SiteIndex = MaxSiteCount
+
 // NeedsMeter reports whether the terms depend on the building's load. An export limit is also safe without it.
 func (t Terms) NeedsMeter() bool { return t.Tariff != "" || t.Import.IsSet }
 
@@ -48,11 +51,12 @@ func (t *transaction) checkInstalledCapacity(site units.SiteIndex, base units.Wa
 // checkInstalledReserve refuses a raise of the fleet's reserve that the installed batteries cannot hold beside the
 // targets of the temporary raises (E7).
 func (t *transaction) checkInstalledReserve(policy escrow.Policy) *Refusal {
-	missing := t.equipment.sumMissingReserve() + t.Ledger.ShareCapacity - t.ComputeRaisedShareCapacity()
+	missing := t.equipment.SumMissingReserve() + t.Ledger.ShareCapacity - t.ComputeRaisedShareCapacity()
 	return convertLedgerError(t.Ledger.ValidatePolicy(policy, missing))
 }
 
-func (s SiteEquipment) sumMissingReserve() (missing units.WattHours) {
+// SumMissingReserve returns the share capacity that the listed batteries lack.
+func (s SiteEquipment) SumMissingReserve() (missing units.WattHours) {
 	for _, equipment := range s {
 		missing += equipment.MissingReserve
 	}
@@ -80,7 +84,7 @@ func (t *transaction) checkInstalledLoss(loss, missing units.WattHours) *Refusal
 func (t *transaction) checkInstalledRemoval(site units.SiteIndex) *Refusal {
 	row := &t.Ledger.Rows[site]
 	loss := row.ComputeInstalledLoss(t.Ledger.Policy.Accounting, row.Capacity, 0, t.equipment[site].MissingReserve)
-	return t.checkInstalledLoss(loss, t.equipment.sumMissingReserve())
+	return t.checkInstalledLoss(loss, t.equipment.SumMissingReserve())
 }
 
 func (t *transaction) checkMeters(update *TermsUpdate, sites []units.SiteIndex) *Refusal {

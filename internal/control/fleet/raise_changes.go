@@ -73,7 +73,7 @@ func (t *transaction) checkRaiseCapacity(raise *Raise) *Refusal {
 			_ = ledger.SetBase(site, row.MakerMinimum, target, t.Version) // A target is within the usable capacity.
 		}
 	}
-	if refusal := t.checkInstalledLoss(installedLoss, t.equipment.sumMissingReserve()); refusal != nil {
+	if refusal := t.checkInstalledLoss(installedLoss, t.equipment.SumMissingReserve()); refusal != nil {
 		return refusal
 	}
 	return convertLedgerError(escrow.ValidateTarget(t.Ledger.Policy.Commitment, ledger.ShareCapacity))

@@ -138,7 +138,7 @@ func (t *transaction) setReserves(updates []ReserveUpdate, evidence *Evidence, r
 	if refusal := checkUniqueSites(updates, func(u ReserveUpdate) string { return u.Site }); refusal != nil {
 		return refusal
 	}
-	missing := t.equipment.sumMissingReserve()
+	missing := t.equipment.SumMissingReserve()
 	for _, update := range updates {
 		if refusal := t.setReserve(update, evidence, &missing, result); refusal != nil {
 			refusal.Site = update.Site

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"zephra.example/zephra/internal/control/deepcopy"
 	"zephra.example/zephra/internal/control/statehash"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -74,6 +75,13 @@ func decodeSnapshot(decoder *gob.Decoder) (*State, error) {
 		return nil, fmt.Errorf("unknown fields %q; upgrade this program", unknownFields)
 	}
 	return state, state.ClusterVersion.checkSupport()
+}
+
+// Clone returns a copy that shares no memory with s.
+func (s *State) Clone() *State {
+	copied := deepcopy.Copy(s)
+	copied.rebuildIndexes()
+	return copied
 }
 
 // rebuildIndexes derives the unexported fields, which a snapshot omits.

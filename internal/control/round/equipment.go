@@ -71,6 +71,7 @@ func (v *View) LacksMeter(site units.SiteIndex) bool {
 }
 
 // describeEquipment returns the reported equipment for which the state machine may have to refuse change.
+// It is a pass over the fleet, which a reserve change avoids through missingReserves.
 func (v *View) describeEquipment(change *fleet.Change) fleet.SiteEquipment {
 	equipment := fleet.SiteEquipment{}
 	if update := change.Economics; update != nil && update.SetTerms != nil && update.SetTerms.NeedsMeter() {
@@ -86,14 +87,70 @@ func (v *View) describeEquipment(change *fleet.Change) fleet.SiteEquipment {
 			accounting = *update.Accounting
 		}
 		for site := range units.SiteIndex(len(v.Records)) {
-			capacity, missing := v.GetCapacity(site), v.GetMissingReserve(site, accounting)
-			if missing > 0 || capacity < v.State.Ledger.Rows[site].Capacity {
-				equipment[site] = fleet.Equipment{Capacity: capacity, MissingReserve: missing}
-			}
+			v.addEquipment(equipment, site, accounting)
 		}
 	}
 	if len(equipment) == 0 {
 		return nil
+	}
+	return equipment
+}
+
+// addEquipment adds a site whose installed battery is smaller or weaker than the registered one.
+func (v *View) addEquipment(equipment fleet.SiteEquipment, site units.SiteIndex, accounting lease.Accounting) {
+	capacity, missing := v.GetCapacity(site), v.GetMissingReserve(site, accounting)
+	if missing > 0 || capacity < v.State.Ledger.Rows[site].Capacity {
+		equipment[site] = fleet.Equipment{Capacity: capacity, MissingReserve: missing}
+	}
+}
+
+// missingReserves is the sum of View.GetMissingReserve. It follows saved changes at once, and statuses within
+// SweepPeriod.
+type missingReserves struct {
+	bySite []units.WattHours
+	sum    units.WattHours
+	sweep  Sweep
+	// changed lists the sites whose reserves were saved since the sum was last read.
+	changed []units.SiteIndex
+}
+
+func (m *missingReserves) handleResults(results []*fleet.Result) {
+	for _, result := range results {
+		if result.Operation == fleet.OperationSetReserves {
+			m.changed = append(m.changed, result.Sites...)
+		} else if len(result.Sites) > 0 || result.Operation == fleet.OperationSetSettings {
+			m.sweep = Sweep{}
+		}
+	}
+}
+
+func (m *missingReserves) updateSite(view *View, site units.SiteIndex) {
+	missing := view.GetMissingReserve(site, view.State.Ledger.Policy.Accounting)
+	m.sum, m.bySite[site] = m.sum+missing-m.bySite[site], missing
+}
+
+// describeEquipment is View.describeEquipment. For a reserve change it lists the named sites, and sums the others.
+func (m *missingReserves) describeEquipment(view *View, change *fleet.Change) fleet.SiteEquipment {
+	if len(change.SetReserves) == 0 {
+		return view.describeEquipment(change)
+	}
+	m.bySite = append(m.bySite, make([]units.WattHours, len(view.Records)-len(m.bySite))...)
+	for site := range m.sweep.ListDueSites(view) {
+		m.updateSite(view, site)
+	}
+	equipment := fleet.SiteEquipment{}
+	for _, update := range change.SetReserves {
+		if site, exists := view.State.FindSite(update.Site); exists {
+			m.changed = append(m.changed, site)
+			view.addEquipment(equipment, site, view.State.Ledger.Policy.Accounting)
+		}
+	}
+	for _, site := range m.changed {
+		m.updateSite(view, site)
+	}
+	m.changed = m.changed[:0]
+	if others := m.sum - equipment.SumMissingReserve(); others > 0 {
+		equipment[fleet.OtherSites] = fleet.Equipment{MissingReserve: others}
 	}
 	return equipment
 }

@@ -34,14 +34,15 @@ type leader struct {
 	// nextPowerSampleAt is the earliest time for the next command of planPowerSample.
 	nextPowerSampleAt units.Instant
 
-	deliveries []delivery
-	checks     contactChecks
-	allocation allocationState
-	dispatch   dispatchState
-	sitePlans  sitePlanState
-	sales      salesState
-	raises     raiseState
-	callMeters callMeters
+	deliveries      []delivery
+	checks          contactChecks
+	allocation      allocationState
+	dispatch        dispatchState
+	sitePlans       sitePlanState
+	sales           salesState
+	raises          raiseState
+	missingReserves missingReserves
+	callMeters      callMeters
 }
 
 func newLeader(engine *Engine, term uint64, random uint32, now units.Instant) *leader {
@@ -74,6 +75,7 @@ func (l *leader) submit(change fleet.Change) {
 func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now units.Instant) {
 	l.isInFlight[command.Kind] = false
 	l.sales.handleApplied(command, effect)
+	l.missingReserves.handleResults(effect.Results)
 	l.deliveries = append(l.deliveries, make([]delivery, len(l.State.Sites)-len(l.deliveries))...)
 	for _, site := range effect.Updated {
 		l.deliveries[site].recordSend(l.State.Version, now)
@@ -127,7 +129,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 	propose(l.planRisks(view))
 	for index := range l.requests {
 		command := newCommand(fleet.KindOperator, view)
-		l.requests[index].Equipment = view.describeEquipment(&l.requests[index].Change)
+		l.requests[index].Equipment = l.missingReserves.describeEquipment(view, &l.requests[index].Change)
 		command.Requests = l.requests[index : index+1]
 		propose(command)
 	}

@@ -26,7 +26,10 @@ func (f *silentFraction[T]) exceeds(percent float64) bool {
 
 // FindSplit describes the split among unreachable sites. It returns "" if there is none.
 func (v *View) FindSplit() string {
-	return v.findSplitBy(func(record *contact.StatusRecord) bool { return record.IsReachable(v.Now) })
+	type knownSplit string
+	return string(Memoize(v, func(v *View) knownSplit {
+		return knownSplit(v.findSplitBy(func(record *contact.StatusRecord) bool { return record.IsReachable(v.Now) }))
+	}))
 }
 
 // findSplitBy applies the split thresholds to the sites from which contact is expected.

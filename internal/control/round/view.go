@@ -1,6 +1,7 @@
 package round
 
 import (
+	"reflect"
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
@@ -24,6 +25,9 @@ type View struct {
 
 	// leader is nil unless this node leads.
 	leader *leader
+	// memos and copyTime are set only by CopyView. copyTime is the time that it took.
+	memos    map[reflect.Type]any
+	copyTime time.Duration
 }
 
 // GetView returns a view of the replica.

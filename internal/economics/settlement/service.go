@@ -96,7 +96,9 @@ func (s *Service) updateLines(ctx context.Context, inputs *Inputs, lines []Line,
 
 // RecordIntervals meters and stores the intervals that have ended by horizon and are new or have received a backlog,
 // newest first. It calls copyInputs only if there is one. Only the leader calls it, from one goroutine.
-func (s *Service) RecordIntervals(ctx context.Context, horizon fleet.UnixMilli, copyInputs func() *Inputs) error {
+func (s *Service) RecordIntervals(
+	ctx context.Context, horizon fleet.UnixMilli, copyInputs func(context.Context) (*Inputs, error),
+) error {
 	end := truncateTime(horizon, intervalLength)
 	period := Period{end.Add(-recordedAge), end}
 	current, err := s.readFingerprints(ctx, period, horizon)
@@ -111,7 +113,10 @@ func (s *Service) RecordIntervals(ctx context.Context, horizon fleet.UnixMilli, 
 			continue
 		}
 		if inputs == nil {
-			inputs = copyInputs()
+			inputs, err = copyInputs(ctx)
+			if err != nil {
+				return err
+			}
 			hasTrade = findTradedIntervals(inputs.Trades, period)
 		}
 		if hasTrade[start] || current[start] != 0 {

@@ -82,7 +82,8 @@ func newFixture(t *testing.T) fixture {
 }
 
 func (f fixture) recordIntervals() {
-	require.NoError(f.t, f.service.RecordIntervals(f.t.Context(), f.inputs.Horizon, func() *Inputs { return f.inputs }))
+	copyInputs := func(context.Context) (*Inputs, error) { return f.inputs, nil }
+	require.NoError(f.t, f.service.RecordIntervals(f.t.Context(), f.inputs.Horizon, copyInputs))
 }
 
 func (f fixture) buildReport(by client.SettlementGrouping) client.SettlementReport {

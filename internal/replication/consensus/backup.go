@@ -87,7 +87,7 @@ func ReplayDirectory(directory string, machine StateMachine) (index uint64, err 
 	return index, nil
 }
 
-// ImportState is FormatAt for a voter that uses NewFileStateMachine. state is a result of MemoryState.EncodeState.
+// ImportState is FormatAt for a voter that uses NewFileStateMachine. state is a snapshot of a MemoryState.
 func ImportState(directory string, membership Membership, state []byte) error {
 	if err := FormatAt(directory, membership); err != nil {
 		return err

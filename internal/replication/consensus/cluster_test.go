@@ -44,9 +44,9 @@ func (s *listState) Apply(entry Entry) error {
 	return s.applyError
 }
 
-func (s *listState) EncodeState() []byte {
+func (s *listState) PrepareSnapshot() func() []byte {
 	data, _ := json.Marshal(s.getValues()) // A string slice always encodes.
-	return data
+	return func() []byte { return data }
 }
 
 func (s *listState) RestoreState(_ uint64, data []byte) error {

@@ -63,12 +63,12 @@ func (m *fileStateMachine) Apply(entry Entry) error {
 }
 
 func (m *fileStateMachine) PrepareCheckpoint() func() error {
-	index, data := m.index, m.state.EncodeState()
-	return func() error { return m.writeCheckpoint(index, data) }
+	index, encode := m.index, m.state.PrepareSnapshot()
+	return func() error { return m.writeCheckpoint(index, encode()) }
 }
 
 func (m *fileStateMachine) OpenSnapshot() (Snapshot, error) {
-	return memorySnapshot{bytes.NewReader(m.state.EncodeState())}, nil
+	return memorySnapshot{m.state.PrepareSnapshot()}, nil
 }
 
 func (m *fileStateMachine) Restore(index uint64, source io.Reader) error {
@@ -107,6 +107,10 @@ func decodeCheckpoint(contents []byte) (index uint64, data []byte, err error) {
 	return binary.BigEndian.Uint64(contents[5:]), contents[checkpointHeaderSize:], nil
 }
 
-type memorySnapshot struct{ *bytes.Reader }
+type memorySnapshot struct{ encode func() []byte }
+
+func (s memorySnapshot) WriteTo(writer io.Writer) (int64, error) {
+	return bytes.NewReader(s.encode()).WriteTo(writer)
+}
 
 func (memorySnapshot) Close() error { return nil }

@@ -39,7 +39,7 @@ func TestStoppedVoterExportsEverySavedValue(t *testing.T) {
 	for _, voter := range c.voters {
 		c.stopVoter(voter)
 		require.NoError(t, os.RemoveAll(voter.directory))
-		require.NoError(t, ImportState(voter.directory, Membership{Index: index, Members: c.members}, state.EncodeState()))
+		require.NoError(t, ImportState(voter.directory, Membership{Index: index, Members: c.members}, state.PrepareSnapshot()()))
 	}
 	for _, voter := range c.voters {
 		c.startVoter(voter)

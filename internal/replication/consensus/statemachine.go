@@ -38,14 +38,15 @@ type Snapshot interface {
 	io.Closer
 }
 
-// MemoryState is replicated state that is small enough to be serialized between two entries.
+// MemoryState is replicated state whose snapshot fits in memory.
 // Its methods are never called concurrently.
 type MemoryState interface {
 	// Apply is as in StateMachine.
 	Apply(entry Entry) error
-	// EncodeState returns the serialized state in a new buffer.
-	EncodeState() []byte
-	// RestoreState replaces the state with data that EncodeState returned at index.
+	// PrepareSnapshot returns a function that serializes the entries applied so far into a new buffer. That function
+	// is called at most once, and concurrently with every method.
+	PrepareSnapshot() (encode func() []byte)
+	// RestoreState replaces the state with a snapshot that was prepared at index.
 	// After an error the state must be unchanged.
 	RestoreState(index uint64, data []byte) error
 }

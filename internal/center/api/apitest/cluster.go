@@ -239,6 +239,11 @@ func (b backend) WaitForRead(context.Context) error {
 
 func (b backend) ReadApplied(read func(*round.View)) { b.UpdateView(read) }
 
+func (b backend) ReadFleet(_ context.Context, read func(*round.View)) error {
+	b.UpdateView(read)
+	return nil
+}
+
 func (b backend) GetTokens() (tokens fleet.Tokens) {
 	b.UpdateView(func(view *round.View) { tokens = view.State.Tokens })
 	return tokens

@@ -1,0 +1,60 @@
+package round
+
+import (
+	"reflect"
+	"slices"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// ViewCopier builds views that need no lock of the replica. Each one is valid until the next.
+type ViewCopier struct{ records []contact.StatusRecord }
+
+// CopyView returns a view of state, which is the caller's own copy, and of the present statuses.
+// read is that of VisitSites.
+func (c *ViewCopier) CopyView(read func(func(*View)), state *fleet.State) *View {
+	var copied View
+	var startedAt units.Instant
+	read(func(live *View) { startedAt = live.Now })
+	c.records = slices.Grow(c.records[:0], len(state.Sites))[:len(state.Sites)]
+	for first := 0; first < len(c.records); first += supplyPageSize {
+		page := c.records[first:min(first+supplyPageSize, len(c.records))]
+		read(func(live *View) { clear(page[copy(page, live.Records[min(first, len(live.Records)):]):]) })
+	}
+	read(func(live *View) { // The clocks are read last, so that no age is understated (T4).
+		copied = *live
+		copied.Divergences, copied.leader = slices.Clone(live.Divergences), live.leader.copyFor(state)
+	})
+	copied.State, copied.Records, copied.memos = state, c.records, map[reflect.Type]any{}
+	copied.copyTime = copied.Now.Sub(startedAt)
+	return &copied
+}
+
+// copyFor returns a leader of state with what allocation and reads need of l, which may be nil. It shares only memory
+// that l replaces and never changes.
+func (l *leader) copyFor(state *fleet.State) *leader {
+	if l == nil {
+		return nil
+	}
+	copied := &leader{
+		Engine: &Engine{State: state, outages: l.outages}, term: l.term,
+		checks: l.checks, allocation: l.allocation, raises: l.raises,
+		sales: salesState{escrow: l.sales.escrow}, sitePlans: sitePlanState{bySite: l.sitePlans.bySite},
+	}
+	copied.checks.lowerings, copied.checks.isProbeRequested = nil, false
+	return copied
+}
+
+// Memoize returns compute(view). A copied view computes each Result type once, so callers must not change the result.
+func Memoize[Result any](view *View, compute func(*View) Result) Result {
+	result, exists := view.memos[reflect.TypeFor[Result]()].(Result)
+	if !exists {
+		result = compute(view)
+		if view.memos != nil {
+			view.memos[reflect.TypeFor[Result]()] = result
+		}
+	}
+	return result
+}
