@@ -109,6 +109,9 @@ func (c *testCenter) advanceTime(duration time.Duration) {
 			site.runStep()
 		}
 		c.node.FlushRecords()
+		if finish := c.node.RunReserveTask(c.node.ReadView); finish != nil {
+			finish()
+		}
 		_, err := c.node.PlanRounds()
 		require.NoError(c.t, err)
 	}

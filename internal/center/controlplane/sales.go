@@ -23,6 +23,24 @@ func (n *Node) RunSalesTask(context.Context) error {
 	return nil
 }
 
+// RunReserveTask runs the pass for shares, raises or lowerings that is due, on a view that read takes after this call
+// has begun. It returns a function that hands the result to the leader, or nil if nothing was due.
+func (n *Node) RunReserveTask(read func(func(*round.View))) (finish func()) {
+	n.Lock()
+	task := n.StartReserveTask(n.host.ReadClocks().Now)
+	n.Unlock()
+	if task == nil {
+		return nil
+	}
+	read(task.Run)
+	return func() {
+		n.Lock()
+		n.FinishReserveTask(task)
+		n.Unlock()
+		n.host.RequestPlan()
+	}
+}
+
 // ReadView calls read under the lock, for which orders wait. So read must not pass over the fleet.
 func (n *Node) ReadView(read func(*round.View)) {
 	n.RLock()

@@ -224,6 +224,7 @@ func (n *node) createOperatorAPI() {
 		alarms := api.NewAlarmRecorder(n.backend, n.readings)
 		n.jobs = append(n.jobs,
 			periodicJob{readreplica.ApplyInterval, n.backend.reads.ApplyQueued, "the read replica is behind"},
+			periodicJob{reservePollInterval, n.runReserveTask, "the reserve was not planned"},
 			periodicJob{salesPollInterval, n.replica.RunSalesTask, "schedules were not checked"},
 			periodicJob{api.AlarmInterval, alarms.SaveTransitions, "alarms not saved; retrying"},
 			periodicJob{api.AlarmInterval, alarms.ArchiveAlarms, "ended alarms not archived; retrying"},
@@ -233,6 +234,13 @@ func (n *node) createOperatorAPI() {
 			periodicJob{api.SampleInterval, sampler.RecordSample, "the fleet series has a gap"},
 			periodicJob{api.RefreshPollInterval, reports.RefreshReports, "earnings were not refreshed"})
 	}
+}
+
+func (n *node) runReserveTask(context.Context) error {
+	if finish := n.replica.RunReserveTask(n.backend.reads.ReadNow); finish != nil {
+		finish()
+	}
+	return nil
 }
 
 func (n *node) createSiteServer() error {

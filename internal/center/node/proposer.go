@@ -13,6 +13,9 @@ import (
 // proposalRetryDelay spaces plans while the log refuses proposals, as it does during a leadership transfer.
 const proposalRetryDelay = 10 * time.Millisecond
 
+// reservePollInterval is the longest time for which a due task of allocation or lowerings waits.
+const reservePollInterval = 5 * time.Millisecond
+
 // salesPollInterval is the longest time for which a submitted schedule waits on an idle leader.
 const salesPollInterval = 25 * time.Millisecond
 

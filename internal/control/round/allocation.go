@@ -14,12 +14,9 @@ const (
 	allocationStartDelay = 1500 * time.Millisecond
 	// reconnectTimeout bounds a new leader's wait for silent sites before it saves goals, which leave such sites unchanged.
 	// Some sites are always silent, so the longer wait applies only while the fleet is split.
-	reconnectTimeout          = 3 * time.Second
-	splitReconnectTimeout     = 10 * time.Second
-	minAllocationInterval     = 200 * time.Millisecond
-	allocationIntervalPerSite = 10 * time.Microsecond
-	// rebalanceIntervalPerSite replaces allocationIntervalPerSite during a rebalance.
-	rebalanceIntervalPerSite = 5 * time.Microsecond
+	reconnectTimeout      = 3 * time.Second
+	splitReconnectTimeout = 10 * time.Second
+	allocationInterval    = 200 * time.Millisecond
 	// isolatedCheckInterval is the time without a contact check after which the allocator's next one is worth a probe.
 	// That releases the surplus after a cut at once, and leaves continual lowerings to the periodic reports.
 	isolatedCheckInterval = 30 * time.Second
@@ -27,6 +24,8 @@ const (
 
 type allocationState struct {
 	nextAt, electedAt units.Instant
+	// pause is the time after the newest round before which no other starts.
+	pause time.Duration
 	// check is the contact check for the next lowerings. Its firstToken is 0 if none was started.
 	check contactCheck
 	// checkedAt is the start of the allocator's newest check.
@@ -45,11 +44,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	if view.Now < state.nextAt && !needsGoals && !hasCallChanged {
 		return command
 	}
-	intervalPerSite := allocationIntervalPerSite
-	if isRebalancing {
-		intervalPerSite = rebalanceIntervalPerSite
-	}
-	state.nextAt = view.Now.Add(l.scaleBySiteCount(minAllocationInterval, intervalPerSite))
+	state.nextAt = view.Now.Add(allocationInterval)
 	policy := l.State.Ledger.Policy
 	requirement := allocator.Requirement{RegionCount: len(l.State.Regions), Commitment: policy.GetCommitment()}
 	// During a call, as in a split, the allocator lowers nothing: only the called energy is released (D5).

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// minCallCheckInterval is the period at which the leader looks at the contact check that a call waits for.
-	minCallCheckInterval = 10 * time.Millisecond
+	// callCheckInterval is the period at which the leader looks at the contact check that a call waits for.
+	callCheckInterval = 10 * time.Millisecond
 	// splitAnswerTime is the time for which a call in a split gathers answers, so that the first sites to answer
 	// do not give all of its energy.
 	splitAnswerTime = 300 * time.Millisecond
@@ -30,12 +30,16 @@ type callState struct {
 	sustainedPowers []units.Watts
 }
 
+func (l *leader) getActiveCallID() fleet.CallID {
+	if call := l.State.Calls.GetActive(); call != nil {
+		return call.ID
+	}
+	return 0
+}
+
 // updateCallState reports whether a call has started or ended since the newest allocation round.
 func (l *leader) updateCallState() bool {
-	var id fleet.CallID
-	if call := l.State.Calls.GetActive(); call != nil {
-		id = call.ID
-	}
+	id := l.getActiveCallID()
 	if id == l.allocation.call.id {
 		return false
 	}
@@ -55,7 +59,7 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 		round.IsInSplit = round.Spends && l.checks.findSplit(check, view) != ""
 	}
 	if awaitsFirstRelease := !call.HasSpent && state.check.firstToken != 0; !awaitsFirstRelease {
-		checkInterval := l.scaleBySiteCount(minAllocationInterval, allocationIntervalPerSite)
+		checkInterval := max(allocationInterval, 2*state.pause) // A round takes less than its pause.
 		round.SuspendsOrders = !supply.canServeOrders(checkInterval + suspensionTime)
 	}
 	if round.Spends || round.SuspendsOrders != call.SuspendsOrders {
@@ -63,7 +67,7 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 	}
 	state.call.sustainedPowers = supply.listSustainedPowers()
 	if round.Spends {
-		state.call.nextSplitAt = view.Now.Add(minAllocationInterval) // By then most sites have their new floors.
+		state.call.nextSplitAt = view.Now.Add(allocationInterval) // By then most sites have their new floors.
 	} else if view.Now >= state.call.nextSplitAt {
 		state.call.nextSplitAt = view.Now.Add(max(supply.getMeanTime()/callSplitDivisor, time.Second))
 		l.sitePlans.needsSplit = true
@@ -92,7 +96,7 @@ func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Comm
 			return true
 		}
 	}
-	state.nextAt = view.Now.Add(l.scaleBySiteCount(minCallCheckInterval, rebalanceIntervalPerSite))
+	state.nextAt = view.Now.Add(callCheckInterval)
 	return false
 }
 

@@ -132,7 +132,7 @@ func (m *energyModel) runStep() {
 	for range 2 {
 		m.now = m.now.Add(testStep)
 		m.runSalesTask(m.getTime())
-		plan := m.Plan(m.getTime())
+		plan := m.planWithTasks(m.getTime())
 		for _, command := range plan.Commands {
 			m.commitCommand(command)
 		}

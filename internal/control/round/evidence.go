@@ -23,8 +23,8 @@ const (
 	probeIntervalPerSite = 30 * time.Microsecond
 	// callProbeIntervalPerSite replaces probeIntervalPerSite during a standby call.
 	callProbeIntervalPerSite = 10 * time.Microsecond
-	// decisionIntervalPerSite bounds the time that the passes of decideLowerings take.
-	decisionIntervalPerSite = 3 * time.Microsecond
+	// minDecisionInterval is the least time between two verdicts on the pending lowerings.
+	minDecisionInterval = 10 * time.Millisecond
 	// probeRepeatInterval is the period of further probes for sites that connect during a check.
 	probeRepeatInterval = 500 * time.Millisecond
 )
@@ -40,8 +40,7 @@ type contactChecks struct {
 	// urgentCheckAt is the start of the newest check of startUrgentCheck.
 	urgentCheckAt units.Instant
 	// lowerings are ordered by the start of their checks.
-	lowerings      []pendingLowering
-	nextDecisionAt units.Instant
+	lowerings []pendingLowering
 }
 
 // contactCheck is one request's claim on the contact that follows it.
@@ -146,26 +145,38 @@ func (c *contactChecks) countPassedLowerings(view *View) (count int, split strin
 	return count, split
 }
 
-// decideLowerings resubmits each lowering whose check has passed or failed, with its evidence.
-func (l *leader) decideLowerings(view *View) {
-	checks := &l.checks
-	if len(checks.lowerings) == 0 || view.Now < checks.nextDecisionAt {
-		return
-	}
-	checks.nextDecisionAt = view.Now.Add(l.scaleBySiteCount(0, decisionIntervalPerSite))
-	if view.Now.Sub(checks.lowerings[0].check.deadline) > minProbeTimeout { // This process was stalled.
-		for index := range checks.lowerings {
-			checks.lowerings[index].check = l.startUrgentCheck(view.Now)
+// splitVerdict is the result of the split checks of the first count pending lowerings at one time.
+type splitVerdict struct {
+	at units.Instant
+	// passedCount and split are the results of countPassedLowerings, and knownSplit that of View.FindSplit.
+	count, passedCount int
+	split, knownSplit  string
+}
+
+func (c *contactChecks) findVerdict(view *View) splitVerdict {
+	verdict := splitVerdict{at: view.Now, count: len(c.lowerings), knownSplit: view.FindSplit()}
+	verdict.passedCount, verdict.split = c.countPassedLowerings(view)
+	return verdict
+}
+
+// restartStalledChecks keeps a stall of this process from looking like a split. It needs a pending lowering.
+func (l *leader) restartStalledChecks(now units.Instant) {
+	if lowerings := l.checks.lowerings; now.Sub(lowerings[0].check.deadline) > minProbeTimeout {
+		for index := range lowerings {
+			lowerings[index].check = l.startUrgentCheck(now)
 		}
 	}
-	knownSplit := view.FindSplit()
-	passedCount, split := checks.countPassedLowerings(view)
+}
+
+// decideLowerings resubmits each lowering whose check has passed or failed, with its evidence.
+func (l *leader) decideLowerings(view *View, verdict splitVerdict) {
+	checks := &l.checks
 	undecided := checks.lowerings[:0]
-	for index, lowering := range checks.lowerings {
+	for index, lowering := range checks.lowerings[:verdict.count] {
 		evidence := &fleet.Evidence{Term: l.term}
-		isComplete := index < passedCount
+		isComplete := index < verdict.passedCount
 		if !isComplete {
-			evidence.Split = split
+			evidence.Split = verdict.split
 		}
 		for _, site := range lowering.Sites {
 			if record := &view.Records[site]; checks.hasAnswered(lowering.check, record, view.Now) {
@@ -175,14 +186,14 @@ func (l *leader) decideLowerings(view *View) {
 			}
 		}
 		switch {
-		case knownSplit != "":
-			evidence.Split = knownSplit
-		case !isComplete && view.Now < lowering.check.deadline:
+		case verdict.knownSplit != "":
+			evidence.Split = verdict.knownSplit
+		case !isComplete && verdict.at < lowering.check.deadline:
 			undecided = append(undecided, lowering)
 			continue
 		}
 		slices.Sort(evidence.Contacted)
 		l.requests = append(l.requests, fleet.Request{Change: lowering.Change, Evidence: evidence})
 	}
-	checks.lowerings = undecided
+	checks.lowerings = append(undecided, checks.lowerings[verdict.count:]...)
 }

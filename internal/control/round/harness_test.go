@@ -126,7 +126,7 @@ func (f *testFleet) advanceTime(duration time.Duration) {
 	for range duration / testStep {
 		f.now = f.now.Add(testStep)
 		f.runSalesTask(f.getTime())
-		plan := f.Plan(f.getTime())
+		plan := f.planWithTasks(f.getTime())
 		for _, command := range plan.Commands {
 			f.commitCommand(command)
 		}

@@ -41,6 +41,7 @@ type leader struct {
 	sitePlans       sitePlanState
 	sales           salesState
 	raises          raiseState
+	tasks           taskState
 	missingReserves missingReserves
 	callMeters      callMeters
 }
@@ -110,17 +111,15 @@ func (l *leader) plan(view *View) (plan Proposal) {
 		propose(command)
 		plan.Commands = append(plan.Commands, l.planPowerSample(view, command)...)
 	}
+	for _, command := range l.adoptReserveTask(view) {
+		propose(command)
+	}
 	if isScanDue {
 		if !l.isInFlight[fleet.KindLease] {
 			propose(l.planLeases(view))
 		}
-		if !l.isInFlight[fleet.KindAllocation] {
-			propose(l.planAllocation(view))
-		}
-		propose(l.planRaises(view))
-		l.decideLowerings(view)
 		plan.ProbeToken, plan.WakeAt = l.planProbe(view)
-		for _, wakeAt := range []units.Instant{l.dispatch.wakeAt, l.checks.nextDecisionAt} {
+		for _, wakeAt := range []units.Instant{l.dispatch.wakeAt} {
 			if wakeAt > view.Now && (plan.WakeAt == 0 || wakeAt < plan.WakeAt) {
 				plan.WakeAt = wakeAt
 			}

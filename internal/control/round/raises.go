@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	minRaiseInterval     = time.Second
-	raiseIntervalPerSite = 50 * time.Microsecond
+	raiseInterval = time.Second
 	// A floor takes its target, which forces charging, when the remaining time is at most forcedChargeMargin plus
 	// forcedChargeFactor times the charging time at full power.
 	forcedChargeMargin = 2 * time.Minute
@@ -71,11 +70,8 @@ func (v *View) ListChargeGoals(site units.SiteIndex) (goals []ChargeGoal) {
 // planRaises advances the temporary raises. It needs only saved state, so any leader continues them.
 func (l *leader) planRaises(view *View) *fleet.Command {
 	command, state := newCommand(fleet.KindOperator, view), &l.raises
-	if l.State.Raises.LastID == 0 || view.Now < state.nextAt {
-		return command
-	}
-	state.nextAt = view.Now.Add(l.scaleBySiteCount(minRaiseInterval, raiseIntervalPerSite))
-	state.chargePowers = append(state.chargePowers[:0], make([]units.Watts, len(view.Records))...)
+	state.nextAt = view.Now.Add(raiseInterval)
+	state.chargePowers = make([]units.Watts, len(view.Records)) // Dispatch still reads the previous ones.
 	if endedCount := l.State.Raises.EndedCount; endedCount != state.endedCount {
 		state.check, state.endedCount = l.checks.startCheck(view.Now), endedCount
 	}

@@ -139,7 +139,7 @@ func TestLoneInvalidChargeMovesNoShare(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newTestFleet(t)
 			planShares := func(update func(*wire.Status)) fleet.SiteValues[units.WattHours] {
-				f.now = f.now.Add(minAllocationInterval)
+				f.now = f.now.Add(allocationInterval)
 				f.sendStatus(0, update)
 				status, command := f.sites[0].status, &fleet.Command{}
 				command.Acknowledgements.Add(0, escrow.Acknowledgement{Held: status.Held})

@@ -37,9 +37,9 @@ func (c *outageClock) awaitsSites(now units.Instant) bool {
 	return c.isInOutage(now) || now.Sub(c.endedAt) < lease.Duration
 }
 
-// describeShares returns the allocator's input, in a buffer that the next call reuses.
+// describeShares returns the allocator's input, in the buffer of the last call but one. Dispatch reads the other.
 func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
-	sites, awaitsSites := l.allocation.sites[:0], l.outages.awaitsSites(view.Now)
+	sites, awaitsSites := l.tasks.shareBuffer[:0], l.outages.awaitsSites(view.Now)
 	yieldsToRaises := view.canYieldToRaises()
 	for index := range units.SiteIndex(len(view.Records)) {
 		site := view.describeShare(index, yieldsToRaises)
@@ -56,7 +56,7 @@ func (l *leader) describeShares(view *View, isSplit bool) []allocator.Site {
 		}
 		sites = append(sites, site)
 	}
-	l.allocation.sites = sites
+	l.allocation.sites, l.tasks.shareBuffer = sites, l.allocation.sites
 	l.addClaims(view, sites, isSplit)
 	return sites
 }

@@ -17,6 +17,9 @@ import (
 	"zephra.example/zephra/internal/replication/replica"
 )
 
+// maxReserveTaskTime bounds the random duration of a reserve task.
+const maxReserveTaskTime = 4 * time.Millisecond
+
 // urgentFlushDelay and planDelay are the times from a signal to the goroutine of package node that it wakes.
 const (
 	urgentFlushDelay = 3 * time.Millisecond
@@ -46,6 +49,8 @@ type node struct {
 	// entry is the one that is being applied.
 	entry *raftpb.Entry
 	reads []pendingRead
+	// taskResultTimer ends the running reserve task, so entries and statuses arrive while it runs.
+	taskResultTimer timer
 
 	balancer *placement.Balancer
 }
@@ -70,6 +75,7 @@ func (s *simulation) startNode(v *voter) {
 	}
 	n.control.SetVoters(ids)
 	n.consensusTimer = timer{owner: n.process, run: func() { n.runConsensus(func() {}) }}
+	n.taskResultTimer = timer{owner: n.process}
 	n.taskTimer = timer{owner: n.process, run: func() { n.runConsensus(n.runTasks) }}
 	n.flushTimer = timer{owner: n.process, run: n.flushRecords}
 	n.planTimer = timer{owner: n.process, run: n.planRounds}
@@ -128,6 +134,10 @@ func (n *node) handleStatus(status replica.Status) {
 func (n *node) planRounds() {
 	if wakeAt, _ := n.control.PlanRounds(); wakeAt != 0 {
 		n.planTimer.requestCallAt(n.convertToTrue(wakeAt))
+	}
+	if finish := n.control.RunReserveTask(n.control.ReadView); finish != nil {
+		n.taskResultTimer.run = finish
+		n.taskResultTimer.requestCallAfter(time.Duration(n.sim.random.Int64N(int64(maxReserveTaskTime))))
 	}
 }
 
