@@ -12,14 +12,15 @@ import (
 )
 
 // meterFor runs for duration, and returns the net energy that the batteries discharge.
-func (s *simulation) meterFor(duration time.Duration) (energy units.WattHours) {
+func (s *simulation) meterFor(duration time.Duration) units.WattHours {
+	var powerSum units.Watts // Watts.For would drop up to 1 Wh of each sample.
 	for range duration / trackingInterval {
 		for _, h := range s.sites {
-			energy += h.battery.ComputeState().Power.For(trackingInterval)
+			powerSum += h.battery.ComputeState().Power
 		}
 		s.runFor(trackingInterval)
 	}
-	return energy
+	return powerSum.For(trackingInterval)
 }
 
 func TestCallGetsItsEnergyDespiteOrderAndLeaderCrash(t *testing.T) {
