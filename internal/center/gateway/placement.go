@@ -2,15 +2,50 @@ package gateway
 
 import (
 	"net"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
+// A node is sent no site while it uses more than maxUtilization of its processors over about utilizationWindow, or
+// more than maxQueuedCount connections wait for a handshake.
+const (
+	maxUtilization    = 0.85
+	utilizationWindow = 2 * time.Second
+	maxQueuedCount    = 64
+)
+
+// cpuMeter is a moving average of the part of its processors that this process uses.
+type cpuMeter struct {
+	measuredAt  units.Instant
+	cpuTime     time.Duration
+	utilization float64
+}
+
+func (m *cpuMeter) measureUtilization(now units.Instant) float64 {
+	var total unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &total) // Linux always has this clock.
+	cpuTime, elapsed := time.Duration(total.Nano()), now.Sub(m.measuredAt)
+	if m.measuredAt != 0 && elapsed > 0 {
+		newest := (cpuTime - m.cpuTime).Seconds() / elapsed.Seconds() / float64(runtime.GOMAXPROCS(0))
+		m.utilization += (newest - m.utilization) * min(elapsed.Seconds()/utilizationWindow.Seconds(), 1)
+	}
+	m.measuredAt, m.cpuTime = now, cpuTime
+	return m.utilization
+}
+
 // RunPlacementTick runs a tick of Balancer, and sends its notices to the sites. The caller sends the report.
+// Calls must not overlap.
 func (s *Server) RunPlacementTick() placement.Output {
-	output := s.Balancer.RunTick(clock.Now(), placement.Load{
-		Capacity: ComputeConnectionLimit(s.config.DescriptorLimit), QueuedCount: len(s.handshakeQueue),
+	now := clock.Now()
+	output := s.Balancer.RunTick(now, placement.Load{
+		Capacity: ComputeConnectionLimit(s.config.DescriptorLimit),
+		IsBusy:   s.cpu.measureUtilization(now) > maxUtilization || len(s.handshakeQueue) > maxQueuedCount,
 	})
 	for _, notice := range output.Notices { // There are notices only once the socket has received tickets.
 		_, _ = s.datagrams.writers[0].WriteTo(notice.Ticket[:], nil, net.UDPAddrFromAddrPort(notice.To))

@@ -52,6 +52,7 @@ type Server struct {
 	connectionCount atomic.Int64
 	// handshakeQueue holds the accepted connections whose handshake has yet to start.
 	handshakeQueue chan queuedConnection
+	cpu            cpuMeter
 
 	// queueMutex protects queue, the connections that the loop must write to.
 	queueMutex sync.Mutex

@@ -17,8 +17,6 @@ const (
 	correctionRate = 0.5
 	// maxArrivalRate, in sites per second, costs a node about a fifth of a core in handshakes.
 	maxArrivalRate = 300
-	// A node at which more than maxQueuedCount connections wait for a handshake is sent no site.
-	maxQueuedCount = 64
 )
 
 // flow is a movement of sites to address, in sites per second.
@@ -61,7 +59,7 @@ func planFlows(nodes []NodeStatus, self units.NodeID) (flows []flow) {
 	for _, node := range nodes {
 		deficit := targets[node.Node] - float64(node.SiteCount)
 		isUnbalanced := ownSurplus > getTolerance(targets[self]) || deficit > getTolerance(targets[node.Node])
-		if isUnbalanced && ownSurplus > 0 && deficit > 0 && node.QueuedCount <= maxQueuedCount {
+		if isUnbalanced && ownSurplus > 0 && deficit > 0 && !node.IsBusy {
 			flows = append(flows, flow{node.Address, min(correctionRate*deficit, maxArrivalRate) * ownSurplus / totalSurplus})
 		}
 	}

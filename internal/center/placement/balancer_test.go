@@ -65,9 +65,9 @@ func TestVotersKeepOnlyWhatGatewaysHaveNoRoomFor(t *testing.T) {
 func TestSitesAreSentOnlyToNodesThatCanAdmitThem(t *testing.T) {
 	nodes := createStatuses(600, 0, 0, 0, 0, 0)
 	nodes[3].IsServing, nodes[4].Address = false, ""
-	nodes[5].QueuedCount = maxQueuedCount + 1
+	nodes[5].IsBusy = true
 	require.Empty(t, planFlows(nodes, 1))
-	nodes[5].QueuedCount = 0
+	nodes[5].IsBusy = false
 	require.Equal(t, []int{0, 0, 0, 0, 0, 600}, runFlows(t, nodes))
 }
 

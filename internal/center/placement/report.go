@@ -13,8 +13,8 @@ type Load struct {
 	IsServing bool
 	// SiteCount is the number of sessions, and Capacity the most that the open-file limit permits.
 	SiteCount, Capacity int
-	// QueuedCount is the number of connections that wait for a handshake.
-	QueuedCount int
+	// IsBusy means that the node has no CPU time for further sites at present.
+	IsBusy bool
 }
 
 // NodeStatus is what the other nodes know of one node.
@@ -43,7 +43,7 @@ func codeNodeStatus(c *codec.Codec, status *NodeStatus) {
 	codec.Bool(c, 4, &status.IsServing)
 	codec.Int(c, 5, &status.SiteCount)
 	codec.Int(c, 6, &status.Capacity)
-	codec.Int(c, 7, &status.QueuedCount)
+	codec.Bool(c, 7, &status.IsBusy)
 	codec.Bool(c, 8, &status.IsSilent)
 	codec.Bool(c, 9, &status.IsGateway)
 }
