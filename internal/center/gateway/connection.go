@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -12,6 +11,7 @@ import (
 
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/identity/auth"
+	"zephra.example/zephra/internal/identity/tlsstream"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/platform/netpoll"
 	"zephra.example/zephra/internal/protocol/datagram"
@@ -28,7 +28,7 @@ type connection struct {
 	session *session.Session
 
 	socket netpoll.Conn
-	stream *tls.Conn
+	stream *tlsstream.Stream
 	frames []byte
 	// packets wait for handlePackets. datagramAddress is the source of the newest authentic one.
 	packets         []receivedPacket
@@ -54,7 +54,6 @@ func (s *Server) authenticateConnection(ctx context.Context, plain net.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	c := &connection{server: s, socket: netpoll.Conn{Conn: plain}}
-	c.stream = tls.Server(&c.socket, s.config.TLS)
 	if err := c.openSession(ctx); err != nil {
 		s.dropConnection(&c.socket, err)
 		return
@@ -63,18 +62,23 @@ func (s *Server) authenticateConnection(ctx context.Context, plain net.Conn) {
 }
 
 func (c *connection) openSession(ctx context.Context) error {
-	if err := c.stream.HandshakeContext(ctx); err != nil {
+	handshake := tlsstream.NewHandshake(&c.socket, c.server.config.TLS)
+	if err := handshake.HandshakeContext(ctx); err != nil {
 		return err
 	}
-	state := c.stream.ConnectionState()
+	state := handshake.ConnectionState()
 	if state.NegotiatedProtocol != "" {
-		return cmp.Or(c.server.config.ServeEnrollment(ctx, c.stream), io.EOF)
+		return cmp.Or(c.server.config.ServeEnrollment(ctx, handshake.Conn), io.EOF)
 	}
 	id, err := auth.GetSiteID(state)
 	if err != nil {
-		return errors.Join(err, wire.WriteFrame(c.stream, &wire.Refusal{Reason: err.Error()}))
+		return errors.Join(err, wire.WriteFrame(handshake, &wire.Refusal{Reason: err.Error()}))
 	}
 	material, err := state.ExportKeyingMaterial(datagram.ExporterLabel, nil, len(datagram.Secret{}))
+	if err != nil {
+		return err
+	}
+	c.stream, err = handshake.Detach()
 	if err != nil {
 		return err
 	}
