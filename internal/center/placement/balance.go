@@ -42,13 +42,10 @@ func divideSites(targets map[units.NodeID]float64, hosts []NodeStatus, siteCount
 func planFlows(nodes []NodeStatus, self units.NodeID) (flows []flow) {
 	// No site can be sent to a node without an address, so it keeps those that have found it.
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n NodeStatus) bool { return n.IsServing && n.Address == "" })
-	var siteCount, totalSurplus, ownSurplus float64
-	for _, node := range nodes {
-		siteCount += float64(node.SiteCount)
-	}
+	var totalSurplus, ownSurplus float64
 	targets := map[units.NodeID]float64{}
 	gateways, voters := listHosts(nodes)
-	divideSites(targets, voters, divideSites(targets, gateways, siteCount))
+	divideSites(targets, voters, divideSites(targets, gateways, float64(countSites(nodes))))
 	for _, node := range nodes {
 		surplus := max(float64(node.SiteCount)-targets[node.Node], 0)
 		totalSurplus += surplus
@@ -64,6 +61,13 @@ func planFlows(nodes []NodeStatus, self units.NodeID) (flows []flow) {
 		}
 	}
 	return flows
+}
+
+func countSites(nodes []NodeStatus) (siteCount int) {
+	for _, node := range nodes {
+		siteCount += node.SiteCount
+	}
+	return siteCount
 }
 
 func getTolerance(target float64) float64 {

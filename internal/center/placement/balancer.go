@@ -18,7 +18,7 @@ const (
 	// TickInterval is the period of Balancer.RunTick.
 	TickInterval = 100 * time.Millisecond
 	// MaxSpareSiteCount is the usual value of Config.MaxSpareSiteCount.
-	MaxSpareSiteCount = 2048
+	MaxSpareSiteCount = 8192
 	// assignmentTickCount is the period at which sites are given watchers.
 	assignmentTickCount = 5
 	// A node that has not served for isolationTickCount, and knows none that does, may be the only one that is cut off.
@@ -32,7 +32,7 @@ type Config struct {
 	// Own supplies Node, IsGateway, Address and TicketKey.
 	Own      NodeStatus
 	Sessions *session.Table
-	// MaxSpareSiteCount is the number of sessions above which sites replace their spare connection with a watch.
+	// MaxSpareSiteCount is the cluster's session count above which sites replace their spare connection with a watch.
 	MaxSpareSiteCount int
 	Random            *rand.Rand
 }
@@ -105,7 +105,7 @@ func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 	}
 	output.Notices = b.watches.takeNotices(b.view.lost, b.tick)
 	b.config.Sessions.MoveSites(now, b.drawDestinations(), b.config.Random)
-	if b.tick%assignmentTickCount == 0 && own.SiteCount > b.config.MaxSpareSiteCount {
+	if b.tick%assignmentTickCount == 0 && countSites(b.view.heard) > b.config.MaxSpareSiteCount {
 		b.assignWatchers()
 	}
 	return output

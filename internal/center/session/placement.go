@@ -12,7 +12,7 @@ const (
 	// moveRetryDelay is the least time between two requests to one site, which may not reach its destination.
 	moveRetryDelay = 10 * time.Second
 	// maxAssignmentCount bounds the messages of one AssignWatchers, so that they delay no order.
-	maxAssignmentCount = 500
+	maxAssignmentCount = 1000
 )
 
 // placementState is a session's part of the placement. Table.mutex protects it once the session is registered.
