@@ -48,7 +48,8 @@ in fleets of up to 8,192 sites, and for sites without UDP. In a larger fleet, a 
 looks like a cut. At 250,000 sites that was already so, because spares did not fit.
 
 A site with a ticket also stays at a node that has lost the quorum, until another node serves. It needs no handshake when
-the quorum returns.
+the quorum returns. At first that had no limit, and 2 of 900 seeds left a site in fallback: its watcher was cut off too, or
+the voters still heard its node. A node now refuses its last 2,000 sites, as a small one always did.
 
 ## Memory
 

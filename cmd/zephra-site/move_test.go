@@ -23,7 +23,9 @@ type moveFixture struct {
 
 func startMoveFixture(t *testing.T) *moveFixture {
 	t.Parallel()
-	f := &moveFixture{fixture: newFixture(t, 1), messages: make(chan wire.Message, 1000), isSecondAdmitting: make(chan struct{})}
+	f := &moveFixture{
+		fixture: newFixture(t, 1), messages: make(chan wire.Message, 1000), isSecondAdmitting: make(chan struct{}),
+	}
 	f.config.Nodes = nil
 	sockets := make(chan net.Conn, 10)
 	f.addNode(func(socket net.Conn) error {

@@ -34,14 +34,11 @@ func TestMovedSiteIsNotReportedAsDisconnected(t *testing.T) {
 	require.Empty(t, f.records)
 }
 
-func TestOnlyASiteWithAWatcherStaysAtANodeWithoutQuorum(t *testing.T) {
+func TestNodeWithoutQuorumRefusesItsFewSitesDespiteTheirWatchers(t *testing.T) {
 	f := startFixture(t)
 	site := f.connectMovableSite()
 	f.AssignWatchers(func(units.SiteIndex) string { return "other:1" }, func(units.SiteIndex) string { return "ticket" })
 	require.Equal(t, &wire.Watch{Address: "other:1", Ticket: "ticket"}, receiveMessage[*wire.Watch](site))
 	f.SetServing(false)
-	f.control.requireRefusal("no quorum")
-	site.exchangeReport()
-	f.SetDraining(true)
 	site.requireRefusal("no quorum")
 }

@@ -43,6 +43,7 @@ func planFlows(nodes []NodeStatus, self units.NodeID) (flows []flow) {
 	// No site can be sent to a node without an address, so it keeps those that have found it.
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n NodeStatus) bool { return n.IsServing && n.Address == "" })
 	var totalSurplus, ownSurplus float64
+	var isUrgent bool
 	targets := map[units.NodeID]float64{}
 	gateways, voters := listHosts(nodes)
 	divideSites(targets, voters, divideSites(targets, gateways, float64(countSites(nodes))))
@@ -50,14 +51,15 @@ func planFlows(nodes []NodeStatus, self units.NodeID) (flows []flow) {
 		surplus := max(float64(node.SiteCount)-targets[node.Node], 0)
 		totalSurplus += surplus
 		if node.Node == self {
-			ownSurplus = surplus
+			ownSurplus, isUrgent = surplus, !node.IsServing
 		}
 	}
 	for _, node := range nodes {
 		deficit := targets[node.Node] - float64(node.SiteCount)
 		isUnbalanced := ownSurplus > getTolerance(targets[self]) || deficit > getTolerance(targets[node.Node])
-		if isUnbalanced && ownSurplus > 0 && deficit > 0 && !node.IsBusy {
-			flows = append(flows, flow{node.Address, min(correctionRate*deficit, maxArrivalRate) * ownSurplus / totalSurplus})
+		if isUnbalanced && ownSurplus > 0 && deficit > 0 && (isUrgent || !node.IsBusy) {
+			arrivalRate := min(correctionRate*deficit, maxArrivalRate)
+			flows = append(flows, flow{node.Address, arrivalRate * ownSurplus / totalSurplus})
 		}
 	}
 	return flows

@@ -36,7 +36,8 @@ func runFlows(t *testing.T, nodes []NodeStatus) (siteCounts []int) {
 			for _, planned := range planFlows(history[0], nodes[index].Node) {
 				count := min(int(planned.rate*TickInterval.Seconds()+random.Float64()), nodes[index].SiteCount)
 				nodes[index].SiteCount -= count
-				nodes[slices.IndexFunc(nodes, func(n NodeStatus) bool { return n.Address == planned.address })].SiteCount += count
+				isDestination := func(n NodeStatus) bool { return n.Address == planned.address }
+				nodes[slices.IndexFunc(nodes, isDestination)].SiteCount += count
 				arrivalRates[planned.address] += planned.rate
 				require.LessOrEqual(t, arrivalRates[planned.address], maxArrivalRate+0.001)
 			}
@@ -67,7 +68,9 @@ func TestSitesAreSentOnlyToNodesThatCanAdmitThem(t *testing.T) {
 	nodes[3].IsServing, nodes[4].Address = false, ""
 	nodes[5].IsBusy = true
 	require.Empty(t, planFlows(nodes, 1))
-	nodes[5].IsBusy = false
+	nodes[0].IsServing = false
+	require.Len(t, planFlows(nodes, 1), 1, "a busy node is better than one that does not serve")
+	nodes[0].IsServing, nodes[5].IsBusy = true, false
 	require.Equal(t, []int{0, 0, 0, 0, 0, 600}, runFlows(t, nodes))
 }
 
@@ -88,7 +91,8 @@ func newTestCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t, isCut: func(_, _ units.NodeID) bool { return false }}
 	for _, own := range createStatuses(0, 0, 0, 0, 0) {
 		balancer := NewBalancer(Config{
-			Own: own, Sessions: session.NewTable(session.Config{FlushOutput: func() {}}), Random: rand.New(rand.NewPCG(1, 1)),
+			Own: own, Sessions: session.NewTable(session.Config{FlushOutput: func() {}}),
+			Random: rand.New(rand.NewPCG(1, 1)),
 		})
 		balancer.SetVoters([]units.NodeID{1, 2, 3})
 		c.balancers = append(c.balancers, balancer)

@@ -138,8 +138,8 @@ func (t *Table) SetServing(isServing bool) {
 }
 
 // HandOverSites refuses up to count sessions of a node that does not serve.
-// If it is called periodically, most sites are still connected after a short outage. A site with a watcher stays:
-// it moves once another node serves, and otherwise needs no handshake when the quorum returns.
+// If it is called periodically, most sites are still connected after a short outage. Sites with a watcher stay while they
+// are many: they move once another node serves, and otherwise need no handshake when the quorum returns.
 func (t *Table) HandOverSites(now units.Instant, count int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -154,7 +154,7 @@ func (t *Table) HandOverSites(now units.Instant, count int) {
 		if count == 0 {
 			return
 		}
-		if session.placement.watcher != "" && !t.isDraining {
+		if session.placement.watcher != "" && !t.isDraining && t.primaries.count > promptHandoverCount {
 			continue
 		}
 		t.primaries.removeSession(session)
