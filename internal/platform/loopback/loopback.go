@@ -8,10 +8,11 @@ import (
 	"syscall"
 )
 
-// The ports are below Linux's ephemeral range, so neither an outgoing connection nor a listener on port 0 takes one.
+// The ports are below the ephemeral range, which starts at 16384 on some hosts, so neither an outgoing connection nor
+// a listener on port 0 takes one.
 const (
 	firstPort = 10_000
-	portCount = 22_000
+	portCount = 6_000
 )
 
 // Reservation holds an abstract Unix socket for each reserved port, as a lock against the reservations of all
