@@ -31,12 +31,13 @@ type connection struct {
 	stream *tlsstream.Stream
 	frames []byte
 	// packets wait for handlePackets. datagramAddress is the source of the newest authentic one.
-	packets         []receivedPacket
-	datagramAddress net.Addr
+	packets         []*receivedPacket
+	datagramAddress netpoll.Address
 	route           datagramRoute
-	// unsentPacket and deadline are the session's packet, if any, and its deadline after the newest flushOutbox.
-	unsentPacket [1][]byte
+	// unsentPacket, deadline and hasCopies are those of the session after the newest flushOutbox.
+	unsentPacket []byte
 	deadline     units.Instant
+	hasCopies    bool
 	// isRepeating is true while the connection is in loop.repeating.
 	isRepeating bool
 	// isPolled is set once the socket is in the poller, and isStarted once its buffered messages are read.
@@ -113,16 +114,18 @@ func (c *connection) readMessages() {
 }
 
 func (c *connection) flushOutbox(now units.Instant) {
-	c.unsentPacket[0] = nil
+	c.unsentPacket = nil
 	if c.failure != nil {
 		return
 	}
 	c.frames, c.failure = c.session.DrainOutbox(now, c.frames[:0])
-	c.deadline = c.session.GetDeadline()
+	c.deadline, c.hasCopies = c.session.GetDeadline(), c.session.HasCopies()
 	if len(c.frames) > 0 {
 		_, err := c.stream.Write(c.frames)
 		c.failure = cmp.Or(c.failure, err)
 	}
 }
 
-func (c *connection) getSiteIndex() units.SiteIndex { return c.session.GetSiteIndex() }
+func (c *connection) getWriteKey() writeKey {
+	return writeKey{c.session.GetStepClass(), c.session.GetSiteIndex()}
+}

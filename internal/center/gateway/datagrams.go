@@ -1,16 +1,10 @@
 package gateway
 
 import (
-	"bytes"
 	"errors"
 	"net"
 	"slices"
-	"sync"
-	"sync/atomic"
-	"syscall"
 	"time"
-
-	"golang.org/x/net/ipv4"
 
 	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/platform/clock"
@@ -20,14 +14,11 @@ import (
 )
 
 const (
-	// writerCount is the number of descriptors of the one UDP socket. Go serializes the writes to each.
-	writerCount       = 8
 	socketBufferBytes = 8 << 20
-	readBatchSize     = 64
 	writeBatchSize    = 32
-	// The reader pauses, so that each packet does not wake it. The pause lasts while packets of receivedPacketBytes
-	// each, at packetRate, fill a quarter of the receive buffer that the host has granted.
-	minReadPause        = 2 * time.Millisecond
+	// The socket is read before packets of receivedPacketBytes each, at packetRate, fill a quarter of the receive buffer
+	// that the host has granted, but at most every minReadInterval.
+	minReadInterval     = 2 * time.Millisecond
 	receivedPacketBytes = 1024
 	// maxQueuedPacketCount bounds the packets that wait for the loop. A sender repeats a dropped one.
 	maxQueuedPacketCount = 1 << 16
@@ -38,111 +29,83 @@ const (
 
 type receivedPacket struct {
 	data   []byte
-	source net.Addr
+	source netpoll.Address
 }
 
-// datagramSocket is the UDP socket at the address of the site listener.
-type datagramSocket struct {
-	writers []*ipv4.PacketConn
-
-	// mutex protects received.
-	mutex    sync.Mutex
-	received []receivedPacket
+// packetQueue holds received packets, and their data in storage.
+type packetQueue struct {
+	packets []receivedPacket
+	storage []byte
 }
 
-func openDatagramSocket(address *net.TCPAddr) (*datagramSocket, error) {
-	first, err := net.ListenUDP("udp", (*net.UDPAddr)(address))
+// openDatagramSocket opens the UDP socket at the address of the site listener.
+func openDatagramSocket(address *net.TCPAddr) (*netpoll.DatagramSocket, error) {
+	socket, err := net.ListenUDP("udp", (*net.UDPAddr)(address))
 	if err != nil {
 		return nil, err
 	}
-	s := &datagramSocket{writers: []*ipv4.PacketConn{ipv4.NewPacketConn(first)}}
-	file, err := first.File()
+	err = errors.Join(socket.SetReadBuffer(socketBufferBytes), socket.SetWriteBuffer(socketBufferBytes))
 	if err != nil {
-		return nil, errors.Join(err, first.Close())
+		return nil, errors.Join(err, socket.Close())
 	}
-	defer file.Close()
-	err = errors.Join(first.SetReadBuffer(socketBufferBytes), first.SetWriteBuffer(socketBufferBytes))
-	for err == nil && len(s.writers) < writerCount {
-		var duplicate net.PacketConn
-		duplicate, err = net.FilePacketConn(file)
-		if err == nil {
-			s.writers = append(s.writers, ipv4.NewPacketConn(duplicate))
-		}
-	}
-	if err != nil {
-		s.closeSocket()
-		return nil, err
-	}
-	go s.readPackets(computeReadPause(first))
-	return s, nil
+	return netpoll.DetachDatagramSocket(socket, datagram.MaxPacketSize)
 }
 
-func (s *datagramSocket) closeSocket() {
-	for _, writer := range s.writers {
-		_ = writer.Close()
-	}
+func computeReadInterval(socket *netpoll.DatagramSocket) time.Duration {
+	fillTime := time.Duration(socket.GetReceiveBufferSize()/receivedPacketBytes) * time.Second / packetRate
+	return max(fillTime/4, minReadInterval)
 }
 
-func computeReadPause(socket *net.UDPConn) time.Duration {
-	var bufferBytes int
-	raw, err := socket.SyscallConn()
-	if err == nil {
-		_ = raw.Control(func(descriptor uintptr) {
-			bufferBytes, _ = syscall.GetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF)
-		})
+// readPackets moves the waiting packets from the socket, whose buffer may be small, to l.received.
+func (l *loop) readPackets() {
+	queue, previousCount := &l.received, len(l.received.packets)
+	for packet := range l.datagrams.ReceiveDatagrams {
+		if len(queue.packets) == maxQueuedPacketCount {
+			break
+		}
+		start := len(queue.storage)
+		queue.storage = append(queue.storage, packet.Data...)
+		queue.packets = append(queue.packets, receivedPacket{queue.storage[start:], packet.Peer})
 	}
-	fillTime := time.Duration(bufferBytes/receivedPacketBytes) * time.Second / packetRate
-	return min(max(fillTime/4, minReadPause), pollInterval)
-}
-
-func (s *datagramSocket) readPackets(readPause time.Duration) {
-	reader, messages := s.writers[0], make([]ipv4.Message, readBatchSize)
-	for index := range messages {
-		messages[index].Buffers = [][]byte{make([]byte, datagram.MaxPacketSize)}
-	}
-	for {
-		count, err := reader.ReadBatch(messages, 0)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		s.mutex.Lock()
-		for _, message := range messages[:min(max(count, 0), maxQueuedPacketCount-len(s.received))] {
-			s.received = append(s.received, receivedPacket{bytes.Clone(message.Buffers[0][:message.N]), message.Addr})
-		}
-		s.mutex.Unlock()
-		if count < readBatchSize {
-			time.Sleep(readPause)
-		}
+	if l.readInterval < pollInterval && len(queue.packets) > previousCount {
+		l.readTimer.Reset(l.readInterval)
 	}
 }
 
-// processPackets handles the received packets. New envelopes do not wait for all of them.
+// processPackets handles the received packets. New envelopes and their copies do not wait for all of them.
+// Retries do, because their acknowledgements may be among those packets.
 func (l *loop) processPackets() {
-	l.datagrams.mutex.Lock()
-	l.packets, l.datagrams.received = l.datagrams.received, l.packets[:0]
-	l.datagrams.mutex.Unlock()
-	for packets := range slices.Chunk(l.packets, netpoll.MaxBatchSize) {
+	l.readPackets()
+	readAt, queue := clock.Now(), l.received
+	l.received = l.emptyQueue
+	for packets := range slices.Chunk(queue.packets, windowSize) {
+		l.queueRepetitions(0)
+		l.writeQueue()
 		l.collectPackets(packets)
 		now := clock.Now()
 		l.processBatch(func(c *connection) {
 			c.handlePackets(now)
 			c.flushOutbox(now)
 		})
-		l.writeQueue()
+		if len(packets) == windowSize {
+			l.readPackets()
+		}
 	}
-	clear(l.packets)
+	l.queueRepetitions(readAt)
+	l.emptyQueue = packetQueue{queue.packets[:0], queue.storage[:0]}
 }
 
 // collectPackets passes packets to their connections, and sets the batch to those connections.
 func (l *loop) collectPackets(packets []receivedPacket) {
 	l.batch = l.batch[:0]
-	for _, packet := range packets {
+	for index := range packets {
+		packet := &packets[index]
 		if placement.IsTicket(packet.data) {
-			l.Balancer.HandleTicket(packet.data, packet.source.(*net.UDPAddr).AddrPort())
+			l.Balancer.HandleTicket(packet.data, packet.source.GetAddrPort())
 			continue
 		}
 		c, exists := l.FindOutput(packet.data).(*connection)
-		if !exists || !c.route.acceptsSource(packet.source) {
+		if !exists || !c.route.acceptsSource(packet.source.GetAddrPort()) {
 			continue
 		}
 		if len(c.packets) == 0 {
@@ -152,15 +115,21 @@ func (l *loop) collectPackets(packets []receivedPacket) {
 	}
 }
 
-// queueRepetitions queues the connections that have a copy or a retry due.
-func (l *loop) queueRepetitions() {
+// queueRepetitions queues the connections that have a copy due, or a retry that was due at retryDueAt.
+func (l *loop) queueRepetitions(retryDueAt units.Instant) {
+	if retryDueAt == 0 && !l.hasCopies {
+		return
+	}
 	now := clock.Now()
+	l.hasCopies = false
 	l.repeating = slices.DeleteFunc(l.repeating, func(c *connection) bool {
-		deadline := c.deadline
-		if deadline != 0 && deadline <= now && !c.isClosed {
+		isDue := c.deadline <= retryDueAt || c.hasCopies && c.deadline <= now
+		isWaiting := c.deadline != 0 && !c.isClosed
+		if isWaiting && isDue {
 			c.RequestDrain()
 		}
-		c.isRepeating = deadline > now && !c.isClosed
+		c.isRepeating = isWaiting && !isDue
+		l.hasCopies = l.hasCopies || c.isRepeating && c.hasCopies
 		return !c.isRepeating
 	})
 }
@@ -180,26 +149,23 @@ func (c *connection) handlePackets(now units.Instant) {
 }
 
 // SendDatagram implements session.Output. sendPackets follows each DrainOutbox.
-func (c *connection) SendDatagram(packet []byte) { c.unsentPacket[0] = packet }
+func (c *connection) SendDatagram(packet []byte) { c.unsentPacket = packet }
 
-// sendPackets sends the packets of the batch, and returns their number.
-func (l *loop) sendPackets() int {
-	messages := l.messages[:0]
+// sendPackets sends the packets of the batch, and returns the number of those that enter a transmit queue.
+// The channel treats a failed write as a loss.
+func (l *loop) sendPackets() (queuedCount int) {
+	l.unsent = l.unsent[:0]
 	for _, c := range l.batch {
-		if c.unsentPacket[0] != nil {
-			messages = append(messages, ipv4.Message{
-				Buffers: c.unsentPacket[:], Addr: c.datagramAddress, OOB: c.route.sourceControl,
-			})
+		if c.unsentPacket == nil {
+			continue
+		}
+		l.unsent = append(l.unsent, netpoll.Datagram{
+			Data: c.unsentPacket, Peer: c.datagramAddress, Control: c.route.sourceControl,
+		})
+		if !c.route.siteIP.IsLoopback() {
+			queuedCount++
 		}
 	}
-	var callCount atomic.Uint32
-	netpoll.ForEachChunk(messages, writeBatchSize, func(unsent []ipv4.Message) {
-		writer := l.datagrams.writers[callCount.Add(1)%writerCount]
-		for len(unsent) > 0 {
-			sentCount, _ := writer.WriteBatch(unsent, 0)
-			unsent = unsent[max(sentCount, 1):] // The channel treats a failed write as a loss.
-		}
-	})
-	l.messages = messages
-	return len(messages)
+	netpoll.ForEachChunk(l.unsent, writeBatchSize, l.datagrams.SendDatagrams)
+	return queuedCount
 }

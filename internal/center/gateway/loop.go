@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/net/ipv4"
 	"golang.org/x/time/rate"
 
 	"zephra.example/zephra/internal/platform/clock"
@@ -30,29 +29,37 @@ type loop struct {
 	window      sendWindow
 	windowRetry <-chan time.Time
 	packetPacer *rate.Limiter
-	packets     []receivedPacket
-	messages    []ipv4.Message
-	// repeating holds the connections whose session has a deadline.
+	order       writeOrder[*connection]
+	unsent      []netpoll.Datagram
+	// received holds the packets that wait for processPackets, and emptyQueue the storage of those before them.
+	received, emptyQueue packetQueue
+	// readTimer runs while packets arrive, if readInterval is shorter than pollInterval.
+	readTimer    *time.Timer
+	readInterval time.Duration
+	// repeating holds the connections whose session has a deadline. hasCopies is set if any of those is for a copy.
 	repeating []*connection
+	hasCopies bool
 }
 
 func (l *loop) run(ctx context.Context) {
 	poll, sweep := time.NewTicker(pollInterval), time.NewTicker(sweepInterval)
+	l.readInterval, l.readTimer = computeReadInterval(l.datagrams), time.NewTimer(0)
 	l.grantAccepts(cap(l.acceptTokens))
 	for {
 		select {
 		case <-l.wake:
 		case <-l.windowRetry:
+		case <-l.readTimer.C:
+			l.readPackets()
 		case <-poll.C:
 			l.grantAccepts(acceptsPerPoll)
 			l.HandOverSites(clock.Now(), handoversPerPoll)
 			l.processPackets()
-			l.queueRepetitions()
 			for l.readBatch() == netpoll.MaxBatchSize && ctx.Err() == nil {
 				l.writeQueue()
 			}
 		case <-sweep.C:
-			l.refuseSilentSessions()
+			l.sweepConnections()
 		case <-ctx.Done():
 			l.takeQueue()
 			l.writeBatch(len(l.unwritten))
@@ -86,7 +93,7 @@ func (l *loop) takeQueue() {
 	l.queueMutex.Lock()
 	l.batch, l.queue = l.queue, l.batch[:0]
 	l.queueMutex.Unlock()
-	l.unwritten = appendInWriteOrder(l.unwritten, l.batch, (*connection).getSiteIndex)
+	l.unwritten = l.order.appendSorted(l.unwritten, l.batch, (*connection).getWriteKey)
 }
 
 // writeQueue writes to the queued connections until the window is full.
@@ -98,6 +105,9 @@ func (l *loop) writeQueue() {
 			return
 		}
 		l.writeBatch(min(freeCount, len(l.unwritten)))
+		if len(l.unwritten) > 0 {
+			l.readPackets()
+		}
 	}
 }
 
@@ -140,7 +150,8 @@ func (l *loop) finishBatch() {
 			l.closeConnection(c)
 		}
 		c.session.PublishRecord()
-		if !c.isRepeating && !c.isClosed && c.session.GetDeadline() != 0 {
+		l.hasCopies = l.hasCopies || c.hasCopies
+		if !c.isRepeating && !c.isClosed && c.deadline != 0 {
 			c.isRepeating, l.repeating = true, append(l.repeating, c)
 		}
 	}
@@ -153,9 +164,10 @@ func (l *loop) closeConnection(c *connection) {
 	c.session.Close(clock.Now(), c.failure)
 }
 
-func (l *loop) refuseSilentSessions() {
+func (l *loop) sweepConnections() {
 	now := clock.Now()
 	for c := range l.poller.All {
 		c.session.RefuseIfSilent(now)
+		c.stream.ReleaseIdleCiphers()
 	}
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"net"
 	"runtime"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 
 	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/platform/netpoll"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -48,7 +48,7 @@ func (s *Server) RunPlacementTick() placement.Output {
 		IsBusy:   s.cpu.measureUtilization(now) > maxUtilization || len(s.handshakeQueue) > maxQueuedCount,
 	})
 	for _, notice := range output.Notices { // There are notices only once the socket has received tickets.
-		_, _ = s.datagrams.writers[0].WriteTo(notice.Ticket[:], nil, net.UDPAddrFromAddrPort(notice.To))
+		s.datagrams.SendDatagrams([]netpoll.Datagram{{Data: notice.Ticket[:], Peer: netpoll.NewAddress(notice.To)}})
 	}
 	return output
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net"
+	"net/netip"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,14 +11,14 @@ import (
 type datagramRoute struct {
 	// siteIP has completed the TCP handshake. The source of a datagram proves nothing, so replies to any other address
 	// would let a site direct packets at a third party.
-	siteIP net.IP
+	siteIP netip.Addr
 	// sourceControl is the control message that sends a packet from the address that the site dialled. On a wildcard
 	// socket the kernel would choose the primary address, which the site and its NAT discard.
 	sourceControl []byte
 }
 
 func newDatagramRoute(local, remote net.Addr) datagramRoute {
-	route := datagramRoute{siteIP: remote.(*net.TCPAddr).IP}
+	route := datagramRoute{siteIP: remote.(*net.TCPAddr).AddrPort().Addr().Unmap().WithZone("")}
 	if source := local.(*net.TCPAddr).AddrPort().Addr().Unmap(); source.Is4() {
 		route.sourceControl = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: source.As4()})
 	} else {
@@ -27,7 +28,4 @@ func newDatagramRoute(local, remote net.Addr) datagramRoute {
 }
 
 // acceptsSource permits any port, because a NAT maps UDP apart from TCP and may change that mapping.
-func (r *datagramRoute) acceptsSource(source net.Addr) bool {
-	address, isUDP := source.(*net.UDPAddr)
-	return isUDP && address.IP.Equal(r.siteIP)
-}
+func (r *datagramRoute) acceptsSource(source netip.AddrPort) bool { return source.Addr() == r.siteIP }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net"
+	"net/netip"
 	"syscall"
 	"testing"
 	"time"
@@ -10,29 +11,31 @@ import (
 
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/identity/auth/authtest"
+	"zephra.example/zephra/internal/platform/netpoll"
 )
 
 func TestDatagramsMustComeFromTheAddressOfTheConnection(t *testing.T) {
 	siteIP := net.IPv4(127, 0, 0, 1)
 	route := newDatagramRoute(&net.TCPAddr{IP: siteIP}, &net.TCPAddr{IP: siteIP.To4(), Port: 1})
-	require.True(t, route.acceptsSource(&net.UDPAddr{IP: siteIP.To16(), Port: 2}))
-	require.False(t, route.acceptsSource(&net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: 1}))
+	mapped := netpoll.Address{Family: syscall.AF_INET6, Addr: [16]byte(siteIP.To16()), Port: 2}
+	require.True(t, route.acceptsSource(mapped.GetAddrPort()))
+	require.False(t, route.acceptsSource(netip.MustParseAddrPort("127.0.0.2:1")))
 }
 
 func TestWildcardSocketAnswersFromTheDialledAddress(t *testing.T) {
 	socket, err := openDatagramSocket(&net.TCPAddr{})
 	require.NoError(t, err)
-	defer socket.closeSocket()
+	defer socket.Close()
 	site, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	defer site.Close()
 	dialled := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}
 	c := &connection{
 		route:           newDatagramRoute(dialled, (*net.TCPAddr)(site.LocalAddr().(*net.UDPAddr))),
-		datagramAddress: site.LocalAddr(), unsentPacket: [1][]byte{{1}},
+		datagramAddress: netpoll.NewAddress(site.LocalAddr().(*net.UDPAddr).AddrPort()), unsentPacket: []byte{1},
 	}
 	l := &loop{Server: &Server{datagrams: socket}, batch: []*connection{c}}
-	require.Equal(t, 1, l.sendPackets())
+	l.sendPackets()
 	require.NoError(t, site.SetReadDeadline(time.Now().Add(authtest.Timeout)))
 	_, source, err := site.ReadFromUDP(make([]byte, 1))
 	require.NoError(t, err)

@@ -47,7 +47,7 @@ type Server struct {
 	refusalLog rate.Sometimes
 	wake       chan struct{}
 	// Serve sets datagrams.
-	datagrams *datagramSocket
+	datagrams *netpoll.DatagramSocket
 	// connectionCount is the number of open sockets, handshakes included.
 	connectionCount atomic.Int64
 	// handshakeQueue holds the accepted connections whose handshake has yet to start.
@@ -88,7 +88,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if err != nil {
 		return err
 	}
-	defer s.datagrams.closeSocket()
+	defer s.datagrams.Close()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	acceptTokens := make(chan struct{}, getAcceptBurst())
 	defer close(acceptTokens)

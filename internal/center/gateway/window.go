@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -68,14 +70,44 @@ func (w *sendWindow) countFreeSlots(now units.Instant) int {
 	return max(freeCount, 0)
 }
 
-// appendInWriteOrder sorts connections, and appends them to ordered in groups. Sites with adjacent indexes tend to
-// share a route, on which a tunnel forwards consecutive packets faster. They also tend to be unreachable
-// together, so the groups are in random order.
-func appendInWriteOrder[T any](ordered, connections []T, getIndex func(T) units.SiteIndex) []T {
-	slices.SortFunc(connections, func(a, b T) int { return cmp.Compare(getIndex(a), getIndex(b)) })
-	groups := slices.Collect(slices.Chunk(connections, writeGroupSize))
-	for _, index := range rand.Perm(len(groups)) {
-		ordered = append(ordered, groups[index]...)
+// writeKey determines the position of a connection in a fan-out.
+type writeKey struct {
+	class session.StepClass
+	index units.SiteIndex
+}
+
+// writeOrder sorts the connections of a fan-out. It retains only storage between calls.
+type writeOrder[T any] struct {
+	// classes holds the connections by the doubling of their step.
+	classes [(math.MaxUint8 + 1) / session.ClassesPerDoubling][]indexedConnection[T]
+}
+
+type indexedConnection[T any] struct {
+	index      units.SiteIndex
+	connection T
+}
+
+// appendSorted appends connections to ordered. The largest steps go first, so that the power is within tolerance
+// before the fan-out ends. Steps of one size go in groups. Sites with adjacent indexes tend to share a route, on which
+// a tunnel forwards consecutive packets faster. They also tend to be unreachable together, so the groups are shuffled.
+func (o *writeOrder[T]) appendSorted(ordered, connections []T, getKey func(T) writeKey) []T {
+	for _, connection := range connections {
+		key := getKey(connection)
+		class := &o.classes[key.class/session.ClassesPerDoubling]
+		*class = append(*class, indexedConnection[T]{key.index, connection})
+	}
+	for position, class := range slices.Backward(o.classes[:]) {
+		if len(class) == 0 {
+			continue
+		}
+		slices.SortFunc(class, func(a, b indexedConnection[T]) int { return cmp.Compare(a.index, b.index) })
+		for _, group := range rand.Perm((len(class) + writeGroupSize - 1) / writeGroupSize) {
+			for _, entry := range class[group*writeGroupSize : min((group+1)*writeGroupSize, len(class))] {
+				ordered = append(ordered, entry.connection)
+			}
+		}
+		clear(class)
+		o.classes[position] = class[:0]
 	}
 	return ordered
 }

@@ -2,12 +2,12 @@ package gateway
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -62,7 +62,9 @@ func TestWindowLimitsOnlyQueuedWrites(t *testing.T) {
 
 func TestWriteOrderHasEverySessionOnce(t *testing.T) {
 	sites := rand.New(rand.NewPCG(1, 2)).Perm(5*writeGroupSize + 1)
-	ordered := appendInWriteOrder(nil, slices.Clone(sites), func(site int) units.SiteIndex { return units.SiteIndex(site) })
+	ordered := new(writeOrder[int]).appendSorted(nil, sites, func(site int) writeKey {
+		return writeKey{index: units.SiteIndex(site)}
+	})
 	gapCount := 0
 	for index, site := range ordered {
 		if index > 0 && site != ordered[index-1]+1 {
@@ -71,4 +73,10 @@ func TestWriteOrderHasEverySessionOnce(t *testing.T) {
 	}
 	require.ElementsMatch(t, sites, ordered)
 	require.LessOrEqual(t, gapCount, 5)
+}
+
+func TestLargestStepsAreWrittenFirst(t *testing.T) {
+	getKey := func(class session.StepClass) writeKey { return writeKey{class: class} }
+	ordered := new(writeOrder[session.StepClass]).appendSorted(nil, []session.StepClass{0, 40, 255, 8}, getKey)
+	require.Equal(t, []session.StepClass{255, 40, 8, 0}, ordered)
 }

@@ -54,12 +54,12 @@ func (s *Session) HandleDatagram(now units.Instant, packet []byte) (isAuthentic 
 }
 
 // appendMessage queues message on the datagram channel if that is up, and otherwise appends it to the stream's frames.
-func (s *Session) appendMessage(frames []byte, message wire.Message, copyCount int) []byte {
-	extended := wire.AppendFrame(frames, message)
+func (s *Session) appendMessage(frames []byte, message wire.Message) []byte {
+	extended := s.coder.AppendFrame(frames, message)
 	if s.channel == nil || !s.channel.IsUp() {
 		return extended
 	}
-	s.channel.Queue(extended[len(frames):], copyCount)
+	s.channel.Queue(extended[len(frames):])
 	return extended[:len(frames)]
 }
 
@@ -67,6 +67,7 @@ func (s *Session) flushChannel(now units.Instant, frames []byte) []byte {
 	if s.channel == nil {
 		return frames
 	}
+	s.channel.RequestCopies(s.outbox.copyCount)
 	packet, streamFrames := s.channel.Flush(now, s.isReportUnanswered)
 	if packet != nil {
 		s.output.SendDatagram(packet)
@@ -81,3 +82,6 @@ func (s *Session) GetDeadline() units.Instant {
 	}
 	return s.channel.GetDeadline()
 }
+
+// HasCopies reports whether GetDeadline is that of a copy, and not of a retry.
+func (s *Session) HasCopies() bool { return s.channel != nil && s.channel.HasCopies() }

@@ -1,6 +1,9 @@
 package session
 
 import (
+	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,6 +50,42 @@ func TestCopiesFollowTheLossOfMostSites(t *testing.T) {
 				loss.addPacket(units.SiteIndex(site), maxLossRun)
 			}
 		}
-		require.Equal(t, test.expectedCopyCount, loss.countCopies(0, envelope), "%+v", test)
+		var f fanOut
+		f.addStep(nil, envelope.Setpoint, envelope)
+		f.planCopies(loss.selectMedian())
+		require.Equal(t, test.expectedCopyCount, f.groups[f.classes[0]].copyCount, "%+v", test)
+	}
+}
+
+// In each row 4,000 lognormal sites step by their rated power, to powerFraction of it.
+func TestCopiesKeepTheLostPowerWithinTolerance(t *testing.T) {
+	for _, test := range []struct{ loss, sigma, powerFraction, maxCopiesPerSite float64 }{
+		{0.02, 0.5, 1, 1}, {0.02, 2, 1, 0.3}, {0.05, 2, 1, 0.5}, {0.05, 0.5, 0, 3}, {0.05, 2, 0, 2},
+		{0.002, 0.5, 1, 0},
+	} {
+		random := rand.New(rand.NewPCG(1, 2))
+		var f fanOut
+		steps := make([]units.Watts, 4000)
+		for index := range steps {
+			steps[index] = units.Watts(100_000 * math.Exp(test.sigma*random.NormFloat64()))
+			f.addStep(nil, steps[index], &lease.Envelope{
+				Setpoint: units.Watts(test.powerFraction) * steps[index], Power: lease.PowerRange{Max: steps[index]},
+			})
+		}
+		f.planCopies(lossSums{packetCount: 1, lostCount: test.loss, runCount: test.loss * (1 - test.loss)})
+		copyCount, lostPowers := 0, make([]units.Watts, 1000)
+		for _, step := range steps {
+			count := f.groups[classifyStep(step)].copyCount
+			copyCount += count
+			probability := math.Pow(test.loss, float64(count+1))
+			for trial := range lostPowers {
+				if random.Float64() < probability {
+					lostPowers[trial] += step
+				}
+			}
+		}
+		slices.Sort(lostPowers)
+		require.Less(t, lostPowers[994], max(f.power/100, f.ratedPower/2000), "%+v", test)
+		require.LessOrEqual(t, float64(copyCount)/float64(len(steps)), test.maxCopiesPerSite, "%+v", test)
 	}
 }

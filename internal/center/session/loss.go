@@ -5,16 +5,10 @@ import (
 	"slices"
 	"sync"
 
-	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
-	// A step is repeated until the expected lost power is below the larger of these fractions of the site's setpoint
-	// and of its rated power. Both are about a third of the tolerance of an order.
-	setpointLossBudget = 0.003
-	ratedLossBudget    = 0.00015
-	maxCopyCount       = 6
 	// lossWindow is the number of packets over which loss is averaged. A run above maxLossRun is an outage.
 	lossWindow = 4096
 	maxLossRun = 8
@@ -34,6 +28,11 @@ type lossEstimate struct {
 type lossSums struct{ packetCount, lostCount, runCount float64 }
 
 func (s lossSums) getLoss() float64 { return s.lostCount / max(s.packetCount, 1) }
+
+// getLossAfterLoss returns the probability that a packet is lost after its predecessor was.
+func (s lossSums) getLossAfterLoss() float64 {
+	return max(s.getLoss(), 1-s.runCount/max(s.lostCount, s.runCount, 1e-9))
+}
 
 func (l *lossEstimate) addPacket(site units.SiteIndex, missingCount uint64) {
 	l.mutex.Lock()
@@ -58,17 +57,4 @@ func (l *lossEstimate) selectMedian() lossSums {
 	measured := slices.DeleteFunc(groups[:], func(sums lossSums) bool { return sums.packetCount == 0 })
 	slices.SortFunc(measured, func(a, b lossSums) int { return cmp.Compare(a.getLoss(), b.getLoss()) })
 	return groups[max(len(measured)-1, 0)/2]
-}
-
-// countCopies returns the number of copies that the step from the setpoint previous to envelope is worth.
-func (l *lossEstimate) countCopies(previous units.Watts, envelope *lease.Envelope) (copyCount int) {
-	sums := l.selectMedian()
-	loss := sums.getLoss()
-	lossAfterLoss := max(loss, 1-sums.runCount/max(sums.lostCount, sums.runCount, 1e-9))
-	budget := max(setpointLossBudget*float64(envelope.Setpoint.Abs()), ratedLossBudget*float64(envelope.Power.Max))
-	for lost := loss * float64((envelope.Setpoint - previous).Abs()); lost > budget && copyCount < maxCopyCount; {
-		lost *= lossAfterLoss
-		copyCount++
-	}
-	return copyCount
 }

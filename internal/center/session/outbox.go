@@ -11,6 +11,9 @@ import (
 // outbox holds a session's unsent messages. A newer message replaces an older one, so its size is bounded.
 type outbox struct {
 	grant wire.Grant
+	// stepClass and copyCount belong to the steps that grant makes.
+	stepClass StepClass
+	copyCount int
 	// probe is due if its token is not zero.
 	probe wire.Probe
 	// maxProbeToken is the highest token of any probe of the session.
@@ -36,8 +39,8 @@ func (s *Session) updateOutbox(update func(*outbox)) {
 	if max(len(o.receipt.Saved), len(o.receipt.Dropped)) > wire.MaxReceiptRanges {
 		o.refusal = errors.New("the readings form too many ranges for one receipt")
 	}
-	if o.isGrantDue || o.probe.Token != 0 || o.isReceiptDue || o.isTakeoverDue || o.placementFrames != nil ||
-		o.refusal != nil {
+	if o.isGrantDue || o.copyCount > 0 || o.probe.Token != 0 || o.isReceiptDue || o.isTakeoverDue ||
+		o.placementFrames != nil || o.refusal != nil {
 		s.output.RequestDrain()
 	}
 }
@@ -45,12 +48,28 @@ func (s *Session) updateOutbox(update func(*outbox)) {
 // Refuse sends reason and then closes the connection.
 func (s *Session) Refuse(reason error) { s.updateOutbox(func(o *outbox) { o.refusal = reason }) }
 
-func (s *Session) queueEnvelope(envelope *lease.Envelope) {
-	s.updateOutbox(func(o *outbox) {
-		if o.grant.Envelope.Version.Before(envelope.Version) {
-			o.grant.Envelope, o.isGrantDue = *envelope, true
-		}
-	})
+// storeEnvelope makes envelope the next Grant unless it is outdated, and returns the magnitude of its step.
+// The caller then calls releaseEnvelope or DrainOutbox.
+func (s *Session) storeEnvelope(envelope *lease.Envelope) (step units.Watts) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if o := &s.outbox; o.grant.Envelope.Version.Before(envelope.Version) {
+		step = (envelope.Setpoint - o.grant.Envelope.Setpoint).Abs()
+		o.grant.Envelope, o.isGrantDue = *envelope, true
+	}
+	return step
+}
+
+// releaseEnvelope requests the drain of a stored envelope, with copyCount copies.
+func (s *Session) releaseEnvelope(class StepClass, copyCount int) {
+	s.updateOutbox(func(o *outbox) { o.stepClass, o.copyCount = max(o.stepClass, class), max(o.copyCount, copyCount) })
+}
+
+// GetStepClass returns the class of the largest step whose Grant or copies are unsent.
+func (s *Session) GetStepClass() StepClass {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.outbox.stepClass
 }
 
 // DrainOutbox appends the due frames to frames, and returns the reason if they end the session.
@@ -73,25 +92,29 @@ func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refus
 	}
 	frames, o.placementFrames = append(frames, o.placementFrames...), nil
 	if o.isGrantDue {
-		frames = s.appendMessage(frames, &o.grant, s.table.loss.countCopies(s.sentSetpoint, &o.grant.Envelope))
-		s.sentSetpoint = o.grant.Envelope.Setpoint
+		frames = s.appendMessage(frames, &o.grant)
 		s.solicitedCount++
 	}
 	if o.probe.Token != 0 {
-		frames = s.appendMessage(frames, &o.probe, 0)
+		frames = s.appendMessage(frames, &o.probe)
 		s.solicitedCount++
 	}
 	if s.confirmation.Version != (lease.Version{}) {
-		frames = s.appendMessage(frames, &s.confirmation, 0)
+		frames = s.appendMessage(frames, &s.confirmation)
 		s.confirmation = wire.Confirmation{}
 	}
 	if o.isReceiptDue || s.isReportUnanswered {
 		o.receipt.IsIsolated = s.table.isIsolated.Load()
-		frames = s.appendMessage(frames, &o.receipt, 0)
+		frames = s.appendMessage(frames, &o.receipt)
 		o.receipt.Saved, o.receipt.Dropped = o.receipt.Saved[:0], nil
 		s.isBacklogInFlight, o.answersBacklog = s.isBacklogInFlight && !o.answersBacklog, false
 		o.isReceiptDue, s.isReportUnanswered = false, false
 	}
 	o.probe.Token, o.isGrantDue, o.isTakeoverDue = 0, false, false
-	return s.flushChannel(now, frames), nil
+	frames = s.flushChannel(now, frames)
+	o.copyCount = 0
+	if !s.HasCopies() {
+		o.stepClass = 0
+	}
+	return frames, nil
 }

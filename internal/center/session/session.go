@@ -39,7 +39,7 @@ var (
 type Output interface {
 	// RequestDrain asks for a call of Session.DrainOutbox. It is called from any goroutine, and does not block.
 	RequestDrain()
-	// SendDatagram is called by DrainOutbox.
+	// SendDatagram is called by DrainOutbox. packet is valid until the next such call.
 	SendDatagram(packet []byte)
 }
 
@@ -53,8 +53,7 @@ type Session struct {
 	// secret is from the TLS connection. channel is nil until Welcome.
 	secret  *datagram.Secret
 	channel *datagram.Channel
-	// sentSetpoint is that of the newest envelope that was sent.
-	sentSetpoint units.Watts
+	coder   wire.Coder
 	// site and primary change only under Table.mutex. primary is nonzero while the connection is a spare.
 	site      Site
 	primary   units.NodeID
@@ -180,7 +179,7 @@ func (s *Session) admitSite(now units.Instant, primary units.NodeID) error {
 		return err
 	}
 	if envelope, exists := config.Handler.GetEnvelope(site.Index); exists {
-		s.queueEnvelope(&envelope)
+		s.storeEnvelope(&envelope)
 	}
 	s.welcomedAt = now
 	s.welcome = &wire.Welcome{

@@ -197,23 +197,6 @@ func (t *Table) Disconnect(site units.SiteIndex, reason error) {
 	}
 }
 
-// SendEnvelopes sends those of sites that are connected the committed envelope that getEnvelope returns.
-// It does not wait for the writes. An envelope replaces an older unsent one.
-func (t *Table) SendEnvelopes(sites []units.SiteIndex, getEnvelope func(units.SiteIndex) (lease.Envelope, bool)) {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	for _, site := range sites {
-		if session := t.primaries.getSession(site); session != nil {
-			if envelope, exists := getEnvelope(site); exists {
-				session.queueEnvelope(&envelope)
-			}
-		}
-	}
-	if len(sites) > 0 {
-		t.config.FlushOutput()
-	}
-}
-
 // SendProbe asks every connected site for a status that echoes token (E5).
 func (t *Table) SendProbe(token uint64) {
 	t.mutex.RLock()

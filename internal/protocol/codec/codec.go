@@ -33,15 +33,23 @@ type Codec struct {
 }
 
 // Append appends the encoding of layout to buffer.
-func Append(buffer []byte, layout func(*Codec)) []byte {
-	c := Codec{buffer: buffer}
-	layout(&c)
-	return c.buffer
+func Append(buffer []byte, layout func(*Codec)) []byte { return new(Codec).Append(buffer, layout) }
+
+// Append is the function Append without its allocation. A layout must not call it.
+func (c *Codec) Append(buffer []byte, layout func(*Codec)) []byte {
+	*c = Codec{buffer: buffer}
+	layout(c)
+	buffer, c.buffer = c.buffer, nil
+	return buffer
 }
 
 // Decode fills the fields of layout from data, and skips the fields that layout does not list.
-func Decode(data []byte, layout func(*Codec)) error {
-	return (&Codec{buffer: data, isDecoding: true}).decode(layout)
+func Decode(data []byte, layout func(*Codec)) error { return new(Codec).Decode(data, layout) }
+
+// Decode is the function Decode without its allocation. A layout must not call it.
+func (c *Codec) Decode(data []byte, layout func(*Codec)) error {
+	*c = Codec{buffer: data, isDecoding: true}
+	return c.decode(layout)
 }
 
 // DecodeStrict is like Decode, but refuses a field that layout does not list.

@@ -15,12 +15,15 @@ func BenchmarkGrantAndStatus(b *testing.B) {
 	node.isUp, site.isUp = true, true
 	now, byteCount := units.Instant(time.Hour), 0
 	var frame []byte
+	var coder wire.Coder
+	reusable := []wire.Message{new(wire.Grant), new(wire.Status)}
+	b.ReportAllocs()
 	transferMessage := func(sender, receiver *Channel, message wire.Message) {
-		frame = wire.AppendFrame(frame[:0], message)
-		sender.Queue(frame, 0)
+		frame = coder.AppendFrame(frame[:0], message)
+		sender.Queue(frame)
 		packet, _ := sender.Flush(now, false)
 		byteCount += len(packet)
-		arrival, err := receiver.Receive(now, packet)
+		arrival, err := receiver.Receive(now, packet, reusable...)
 		if len(arrival.Messages) != 1 {
 			b.Fatalf("received %d messages, expected 1; error: %v", len(arrival.Messages), err)
 		}

@@ -5,6 +5,7 @@
 package datagram
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -26,6 +27,8 @@ const (
 	maxRetryCount = 4
 	// retryMargin, plus one and a half round trips, is the wait for an acknowledgement.
 	retryMargin = 40 * time.Millisecond
+	// answerMargin lengthens the first wait after AwaitAnswer. All sites then ask at once, so their node answers late.
+	answerMargin = 300 * time.Millisecond
 	// roundTripWeight is the number of samples over which the round trip is averaged.
 	roundTripWeight = 4
 )
@@ -43,26 +46,34 @@ const (
 
 // pendingFrame is a frame that the peer has yet to acknowledge.
 type pendingFrame struct {
-	plain, compressed []byte
+	// plainSize and compressedSize are those of its two consecutive encodings in Channel.pendingData.
+	plainSize, compressedSize int32
 	// sentAt is zero until the frame is first sent.
 	sentAt units.Instant
 }
+
+func (f pendingFrame) getSize() int32 { return f.plainSize + f.compressedSize }
 
 // Channel is one end of a session's datagram path. It is not safe for concurrent use. After Queue, Probe or Receive,
 // and at GetDeadline, the caller calls Flush.
 type Channel struct {
 	cipher packetCipher
+	coder  wire.Coder
 	isSite bool
 	// isUp is true while frames should use the channel.
 	isUp bool
 	// sentBodies and receivedBodies hold the previous body of each message type, which is the base of the next delta.
-	sentBodies, receivedBodies [wire.TypeCount][]byte
+	sentBodies, receivedBodies bodySet
+	// packet and messages are the storage of the results of Flush and Receive.
+	packet   []byte
+	messages []wire.Message
 
-	pending []pendingFrame
+	pending     []pendingFrame
+	pendingData []byte
 	// firstPending is the sequence number of pending[0], and nextExpected that of the peer's next frame.
 	firstPending, nextExpected uint64
 	// These fields describe the next packet. owesAcknowledgement means that the peer retries until it gets one.
-	owesAcknowledgement, owesAllFrames, needsRetry bool
+	owesAcknowledgement, owesAllFrames, needsRetry, awaitsAnswer bool
 
 	roundTrip time.Duration
 	// awaitedSince is the send time of the oldest packet that awaits an acknowledgement, or zero.
@@ -88,19 +99,34 @@ func (c *Channel) SetDown() { c.isUp = false }
 // Probe tests the path. Only a site does so, because only its packets open a NAT.
 func (c *Channel) Probe() { c.needsRetry = true }
 
-// Queue adds the frame of a message without strings. Its packet is followed by copyCount copies.
-func (c *Channel) Queue(frame []byte, copyCount int) {
+// Queue adds the frame of a message without strings.
+func (c *Channel) Queue(frame []byte) {
 	messageType, body := wire.SplitFrame(frame)
-	kind, content := uint64(messageType)<<1, body
-	if delta := appendDelta(make([]byte, 0, 256), c.sentBodies[messageType], body); len(delta) < len(body) && len(body) < maxVarintCount {
+	kind, content, base := uint64(messageType)<<1, body, c.sentBodies.getBody(messageType)
+	if delta := appendDelta(make([]byte, 0, 256), *base, body); len(delta) < len(body) && len(body) < maxVarintCount {
 		kind, content = kind|1, delta
 	}
-	plain := append(make([]byte, 0, len(frame)+len(content)+4), frame...)
-	_, c.sentBodies[messageType] = wire.SplitFrame(plain)
-	compressed := binary.AppendUvarint(binary.AppendUvarint(plain[len(plain):], kind), uint64(len(content)))
-	c.pending = append(c.pending, pendingFrame{plain: plain, compressed: append(compressed, content...)})
-	c.copyCount = max(c.copyCount, copyCount)
+	*base = append((*base)[:0], body...)
+	data := append(c.pendingData, frame...)
+	plainEnd := len(data)
+	c.pendingData = append(binary.AppendUvarint(binary.AppendUvarint(data, kind), uint64(len(content))), content...)
+	compressedSize := len(c.pendingData) - plainEnd
+	c.pending = append(c.pending, pendingFrame{plainSize: int32(len(frame)), compressedSize: int32(compressedSize)})
 }
+
+// RequestCopies has the newest packet followed by copyCount copies, unless the peer acknowledges its frames first.
+func (c *Channel) RequestCopies(copyCount int) {
+	if len(c.pending) > 0 {
+		c.copyCount = max(c.copyCount, copyCount)
+	}
+}
+
+// AwaitAnswer makes the queued frame a request even if it travels with an acknowledgement. This end then retries, so
+// the peer's answer needs no acknowledgement of its own.
+func (c *Channel) AwaitAnswer() { c.awaitsAnswer = true }
+
+// HasCopies reports whether GetDeadline is that of a copy.
+func (c *Channel) HasCopies() bool { return c.copyCount > 0 }
 
 // GetDeadline returns the time of the next copy or retry, or zero.
 func (c *Channel) GetDeadline() units.Instant {
@@ -111,6 +137,7 @@ func (c *Channel) GetDeadline() units.Instant {
 }
 
 // Flush returns the packet that is due, or nil, and the frames that must now go over the stream.
+// The packet is valid until the next call.
 // With expectsAnswer, an acknowledgement waits for the frame that the caller is about to queue.
 func (c *Channel) Flush(now units.Instant, expectsAnswer bool) (packet, streamFrames []byte) {
 	if c.retryAt != 0 && now >= c.retryAt {
@@ -119,7 +146,7 @@ func (c *Channel) Flush(now units.Instant, expectsAnswer bool) (packet, streamFr
 	}
 	pendingBytes := 0
 	for index := range c.pending {
-		pendingBytes += len(c.pending[index].compressed)
+		pendingBytes += int(c.pending[index].compressedSize)
 	}
 	if c.retryCount > maxRetryCount || pendingBytes > maxPendingBytes || !c.isUp && pendingBytes > 0 {
 		return nil, c.abandonPath()
@@ -130,33 +157,37 @@ func (c *Channel) Flush(now units.Instant, expectsAnswer bool) (packet, streamFr
 		c.copyCount--
 	}
 	if hasNewFrame || isCopyDue || c.needsRetry || c.owesAllFrames || c.owesAcknowledgement && !expectsAnswer {
-		packet = c.createPacket(now, hasNewFrame)
+		packet = c.createPacket(now, hasNewFrame, isCopyDue)
 	}
 	return packet, nil
 }
 
 func (c *Channel) abandonPath() (streamFrames []byte) {
+	data := c.pendingData
 	for _, frame := range c.pending {
-		streamFrames = append(streamFrames, frame.plain...)
+		streamFrames, data = append(streamFrames, data[:frame.plainSize]...), data[frame.getSize():]
 	}
 	c.firstPending += uint64(len(c.pending))
-	c.pending, c.sentBodies = nil, [wire.TypeCount][]byte{}
-	c.isUp, c.needsRetry, c.copyCount = false, false, 0
+	c.pending, c.pendingData, c.sentBodies = nil, nil, nil
+	c.isUp, c.needsRetry, c.awaitsAnswer, c.copyCount = false, false, false, 0
 	c.stopRetries()
 	return streamFrames
 }
 
 func (c *Channel) stopRetries() { c.awaitedSince, c.retryAt, c.retryCount = 0, 0, 0 }
 
-func (c *Channel) createPacket(now units.Instant, hasNewFrame bool) []byte {
+func (c *Channel) createPacket(now units.Instant, hasNewFrame, isCopy bool) []byte {
 	retryTimeout := c.roundTrip*3/2 + retryMargin
 	var flags byte
 	// A frame that travels with an awaited acknowledgement needs no timer, because the peer retries if it is lost.
-	if c.needsRetry || hasNewFrame && !c.owesAcknowledgement {
+	if c.needsRetry || hasNewFrame && (c.awaitsAnswer || !c.owesAcknowledgement) {
 		if c.awaitedSince == 0 {
 			c.awaitedSince = now
 		}
-		if c.needsRetry || c.retryAt == 0 {
+		switch {
+		case c.retryAt == 0 && c.awaitsAnswer && !c.needsRetry:
+			c.retryAt = now.Add(retryTimeout + answerMargin)
+		case c.retryAt == 0 || c.needsRetry:
 			c.retryAt = now.Add(retryTimeout)
 		}
 		c.awaitedSequence = c.firstPending + uint64(len(c.pending))
@@ -167,27 +198,30 @@ func (c *Channel) createPacket(now units.Instant, hasNewFrame bool) []byte {
 	if c.needsRetry {
 		flags |= flagRetry
 	}
-	// By now the peer would have retried for an old answer that was lost, so that is not repeated.
-	start := 0
-	for !c.needsRetry && !c.owesAllFrames && c.retryCount == 0 && start < len(c.pending) &&
+	// By now the peer would have retried for an old answer that was lost, so that is not repeated. A packet with
+	// copies repeats it anyway, because the peer could not use that packet before its retry is answered.
+	start, sendsAllFrames := 0, c.needsRetry || c.owesAllFrames || c.retryCount > 0 || c.copyCount > 0 || isCopy
+	for !sendsAllFrames && start < len(c.pending) &&
 		c.pending[start].sentAt != 0 && now.Sub(c.pending[start].sentAt) > retryTimeout {
 		start++
 	}
 	if start == 0 {
 		flags |= flagComplete
 	}
-	payload := append(make([]byte, 0, 128), flags)
+	payload := append(make([]byte, 0, 256), flags)
 	payload = binary.AppendUvarint(binary.AppendUvarint(payload, c.firstPending+uint64(start)), c.nextExpected)
-	for index := start; index < len(c.pending); index++ {
+	data := c.pendingData
+	for index := range c.pending {
 		frame := &c.pending[index]
-		payload = append(payload, frame.compressed...)
-		if frame.sentAt == 0 {
-			frame.sentAt = now
+		if index >= start {
+			payload = append(payload, data[frame.plainSize:frame.getSize()]...)
 		}
+		data, frame.sentAt = data[frame.getSize():], cmp.Or(frame.sentAt, now)
 	}
-	c.owesAcknowledgement, c.owesAllFrames, c.needsRetry = false, false, false
+	c.owesAcknowledgement, c.owesAllFrames, c.needsRetry, c.awaitsAnswer = false, false, false, false
 	c.copyAt = now.Add(CopyInterval)
-	return c.cipher.sealPacket(payload)
+	c.packet = c.cipher.sealPacket(c.packet, payload)
+	return c.packet
 }
 
 // Arrival is the content of a packet.
@@ -196,12 +230,12 @@ type Arrival struct {
 	IsAuthentic bool
 	// MissingCount is the number of the peer's packets that were lost just before this one.
 	MissingCount uint64
-	// Messages holds those that no earlier packet delivered.
+	// Messages holds those that no earlier packet delivered. The slice is valid until the next Receive.
 	Messages []wire.Message
 }
 
-// Receive processes a packet. An error means that the peer sent malformed data.
-// The first message may be one of reusable, as in wire.DecodeMessage.
+// Receive processes and overwrites a packet. An error means that the peer sent malformed data.
+// The first message may be one of reusable, as in wire.Coder.DecodeMessage.
 func (c *Channel) Receive(now units.Instant, packet []byte, reusable ...wire.Message) (arrival Arrival, err error) {
 	var payload reader
 	payload.data, arrival.MissingCount, arrival.IsAuthentic = c.cipher.openPacket(packet)
@@ -229,7 +263,8 @@ func (c *Channel) Receive(now units.Instant, packet []byte, reusable ...wire.Mes
 		if err != nil {
 			return arrival, err
 		}
-		arrival.Messages, reusable = append(arrival.Messages, message), nil
+		c.messages = append(c.messages[:len(arrival.Messages)], message)
+		arrival.Messages, reusable = c.messages, nil
 		c.nextExpected++
 		c.owesAcknowledgement = c.owesAcknowledgement || flags&flagAwaitsAcknowledgement != 0
 	}
@@ -239,7 +274,11 @@ func (c *Channel) Receive(now units.Instant, packet []byte, reusable ...wire.Mes
 func (c *Channel) handleAcknowledgement(now units.Instant, acknowledged uint64) {
 	isProgress := acknowledged > c.firstPending
 	if isProgress {
-		c.pending = slices.Delete(c.pending, 0, int(acknowledged-c.firstPending))
+		count, size := int(acknowledged-c.firstPending), 0
+		for _, frame := range c.pending[:count] {
+			size += int(frame.getSize())
+		}
+		c.pending, c.pendingData = slices.Delete(c.pending, 0, count), slices.Delete(c.pendingData, 0, size)
 		c.firstPending = acknowledged
 	}
 	if len(c.pending) == 0 {
@@ -257,13 +296,17 @@ func (c *Channel) handleAcknowledgement(now units.Instant, acknowledged uint64) 
 }
 
 func (c *Channel) decodeFrame(kind uint64, content []byte, reusable []wire.Message) (wire.Message, error) {
-	messageType, body, isValid := kind>>1, content, kind>>1 < wire.TypeCount
-	if isValid && kind&1 != 0 {
-		body, isValid = applyDelta(make([]byte, 0, 512), c.receivedBodies[messageType], content)
+	if kind>>1 >= wire.TypeCount {
+		return nil, fmt.Errorf("%w: a packet has a frame of the unknown type %d", codec.ErrMalformed, kind>>1)
+	}
+	messageType, body, isValid := byte(kind>>1), content, true
+	base := c.receivedBodies.getBody(messageType)
+	if kind&1 != 0 {
+		body, isValid = applyDelta(make([]byte, 0, 512), *base, content)
 	}
 	if !isValid {
 		return nil, fmt.Errorf("%w: a packet has an invalid frame of type %d", codec.ErrMalformed, messageType)
 	}
-	c.receivedBodies[messageType] = append(c.receivedBodies[messageType][:0], body...)
-	return wire.DecodeMessage(byte(messageType), c.receivedBodies[messageType], reusable...)
+	*base = append((*base)[:0], body...)
+	return c.coder.DecodeMessage(messageType, *base, reusable...)
 }

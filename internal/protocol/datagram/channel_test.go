@@ -36,6 +36,8 @@ type testPath struct {
 	// drawDelays returns the delay of each copy of a packet that arrives.
 	drawDelays  func() []time.Duration
 	packetCount int
+	// handleMessage, if set, is called for each received message.
+	handleMessage func(receiver int, token uint64)
 	// sentCount is by sender. received and streamed hold tokens by receiver.
 	sentCount          [2]uint64
 	received, streamed [2][]uint64
@@ -57,7 +59,8 @@ func newTestPath(t *testing.T) *testPath {
 func (p *testPath) sendMessage(sender, copyCount int) {
 	p.sentCount[sender]++
 	if channel := p.channels[sender]; channel.IsUp() {
-		channel.Queue(wire.AppendFrame(nil, &wire.Probe{Stamp: p.now, Token: p.sentCount[sender]}), copyCount)
+		channel.Queue(wire.AppendFrame(nil, &wire.Probe{Stamp: p.now, Token: p.sentCount[sender]}))
+		channel.RequestCopies(copyCount)
 	} else {
 		p.streamed[1-sender] = append(p.streamed[1-sender], p.sentCount[sender])
 	}
@@ -73,6 +76,9 @@ func (p *testPath) advanceTime(duration time.Duration) {
 			require.NoError(p.t, err)
 			for _, message := range arrival.Messages {
 				p.received[packet.receiver] = append(p.received[packet.receiver], message.(*wire.Probe).Token)
+				if p.handleMessage != nil {
+					p.handleMessage(packet.receiver, message.(*wire.Probe).Token)
+				}
 			}
 			return true
 		})
@@ -87,7 +93,7 @@ func (p *testPath) flushChannel(sender int) {
 		require.LessOrEqual(p.t, len(packet), MaxPacketSize)
 		p.packetCount++
 		for _, delay := range p.drawDelays() {
-			p.inTransit = append(p.inTransit, packetInTransit{1 - sender, p.now.Add(delay), packet})
+			p.inTransit = append(p.inTransit, packetInTransit{1 - sender, p.now.Add(delay), slices.Clone(packet)})
 		}
 	}
 	for stream := bytes.NewReader(frames); stream.Len() > 0; {
@@ -141,6 +147,22 @@ func TestCopyReplacesALostPacketWithoutARoundTrip(t *testing.T) {
 	require.Equal(t, []uint64{1}, p.received[siteEnd])
 }
 
+func TestPacketWithCopiesDoesNotWaitForAnEarlierLostAnswer(t *testing.T) {
+	p := newTestPath(t)
+	p.handleMessage = func(receiver int, _ uint64) {
+		if receiver == nodeEnd {
+			p.sendMessage(nodeEnd, 0)
+			p.drawDelays = func() []time.Duration { return nil }
+		}
+	}
+	p.sendMessage(siteEnd, 0)
+	p.advanceTime(3 * testRoundTrip)
+	p.drawDelays = deliverOnce
+	p.sendMessage(nodeEnd, 1)
+	p.advanceTime(testRoundTrip/2 + 2*CopyInterval)
+	require.Equal(t, []uint64{1, 2}, p.received[siteEnd])
+}
+
 func TestRequestAndAnswerTakeTwoPackets(t *testing.T) {
 	p := newTestPath(t)
 	site, node := p.channels[siteEnd], p.channels[nodeEnd]
@@ -156,12 +178,41 @@ func TestRequestAndAnswerTakeTwoPackets(t *testing.T) {
 	require.Equal(t, 1, p.packetCount)
 }
 
+// A step, the status that asks for a confirmation, and that confirmation take three packets. Any of them may be lost.
+func TestAnswerThatAwaitsAnAnswerNeedsNoFourthPacket(t *testing.T) {
+	for lostIndex := range 4 {
+		p := newTestPath(t)
+		p.packetCount = 0
+		p.drawDelays = func() []time.Duration {
+			if p.packetCount == lostIndex {
+				return nil
+			}
+			return deliverOnce()
+		}
+		p.handleMessage = func(receiver int, token uint64) {
+			if receiver == nodeEnd || token == 1 {
+				p.sendMessage(receiver, 0)
+			}
+			if receiver == siteEnd && token == 1 {
+				p.channels[siteEnd].AwaitAnswer()
+			}
+		}
+		p.sendMessage(nodeEnd, 0)
+		p.advanceTime(time.Second)
+		require.Equal(t, []uint64{1, 2}, p.received[siteEnd], "lost packet %d", lostIndex)
+		p.advanceTime(10 * time.Second)
+		if lostIndex == 0 {
+			require.Equal(t, 3, p.packetCount)
+		}
+	}
+}
+
 func TestForgedReplayedAndReflectedPacketsHaveNoEffect(t *testing.T) {
 	p := newTestPath(t)
 	p.sendMessage(siteEnd, 0)
 	packet, _ := p.channels[siteEnd].Flush(p.now, false)
 	isAuthentic := func(receiver *Channel, packet []byte) bool {
-		arrival, err := receiver.Receive(p.now, packet)
+		arrival, err := receiver.Receive(p.now, slices.Clone(packet))
 		require.NoError(t, err)
 		return arrival.IsAuthentic
 	}
@@ -180,7 +231,7 @@ func FuzzAuthenticPayload(f *testing.F) {
 	f.Add([]byte{flagComplete, 0, 0, 16, 2, 16, 1, 17, 3, 1, 2, 0})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		sender, receiver := newPacketCipher(&testSecret, 7, true), NewChannel(&testSecret, 7, false, 0)
-		arrival, _ := receiver.Receive(1, sender.sealPacket(payload))
+		arrival, _ := receiver.Receive(1, sender.sealPacket(nil, payload))
 		require.True(t, arrival.IsAuthentic)
 		require.LessOrEqual(t, len(arrival.Messages), len(payload))
 	})

@@ -3,6 +3,7 @@ package datagram
 import (
 	"crypto/cipher"
 	"encoding/binary"
+	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
 )
@@ -37,17 +38,18 @@ func GetChannelID(packet []byte) uint64 {
 	return id
 }
 
-func (c *packetCipher) sealPacket(payload []byte) []byte {
+// sealPacket returns the packet, in storage if it fits.
+func (c *packetCipher) sealPacket(storage, payload []byte) []byte {
 	c.sentCounter++
-	packet := make([]byte, 0, 2*binary.MaxVarintLen64+len(payload)+chacha20poly1305.Overhead)
+	packet := slices.Grow(storage[:0], 2*binary.MaxVarintLen64+len(payload)+chacha20poly1305.Overhead)
 	header := binary.AppendUvarint(binary.AppendUvarint(packet, c.channelID), c.sentCounter)
 	binary.LittleEndian.PutUint64(c.nonce[4:], c.sentCounter)
 	plaintext := append(header[len(header):], payload...) // Sealing in place lets payload stay on the stack.
 	return c.sealer.Seal(header, c.nonce[:], plaintext, header)
 }
 
-// openPacket returns the payload, and the number of packets that are missing before it. It accepts only a counter above
-// all earlier ones, which excludes a replay.
+// openPacket decrypts the payload in place, and returns the number of packets that are missing before it. It accepts
+// only a counter above all earlier ones, which excludes a replay.
 func (c *packetCipher) openPacket(packet []byte) (payload []byte, missingCount uint64, isAuthentic bool) {
 	fields := reader{data: packet}
 	fields.readUint()
@@ -56,7 +58,7 @@ func (c *packetCipher) openPacket(packet []byte) (payload []byte, missingCount u
 		return nil, 0, false
 	}
 	binary.LittleEndian.PutUint64(c.nonce[4:], counter)
-	payload, err := c.opener.Open(nil, c.nonce[:], fields.data, packet[:len(packet)-len(fields.data)])
+	payload, err := c.opener.Open(fields.data[:0], c.nonce[:], fields.data, packet[:len(packet)-len(fields.data)])
 	if err != nil {
 		return nil, 0, false
 	}

@@ -2,12 +2,30 @@ package datagram
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // maxVarintCount bounds the size of a body that a delta can describe.
 const maxVarintCount = 2048
+
+// bodySet holds one body for each of the few message types that a channel has carried.
+type bodySet []typedBody
+
+type typedBody struct {
+	messageType byte
+	body        []byte
+}
+
+// getBody returns the body of messageType, which is empty at first. The pointer is valid until the next call.
+func (s *bodySet) getBody(messageType byte) *[]byte {
+	index := slices.IndexFunc(*s, func(entry typedBody) bool { return entry.messageType == messageType })
+	if index < 0 {
+		index, *s = len(*s), append(*s, typedBody{messageType: messageType})
+	}
+	return &(*s)[index].body
+}
 
 // appendDelta appends the difference of body from base. Both are sequences of varints, as are the messages without
 // strings. The delta alternates a count of equal varints with the difference of one, and ends with a count.

@@ -5,8 +5,8 @@ import "zephra.example/zephra/internal/protocol/units"
 // CreateDuplicate returns a packet with a frame that the caller also sends over the stream. It is not retried.
 // The channel must be down, and flushed since.
 func (c *Channel) CreateDuplicate(frame []byte) []byte {
-	c.Queue(frame, 0)
-	packet := c.createPacket(units.Instant(1), true)
+	c.Queue(frame)
+	packet := c.createPacket(units.Instant(1), true, false)
 	c.abandonPath()
 	return packet
 }

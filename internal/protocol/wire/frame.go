@@ -83,8 +83,16 @@ var constructors = [256]func() Message{
 
 // AppendFrame appends the frame of message to buffer.
 func AppendFrame(buffer []byte, message Message) []byte {
+	return new(Coder).AppendFrame(buffer, message)
+}
+
+// Coder codes one message at a time without allocating a codec.Codec for each.
+type Coder struct{ codec codec.Codec }
+
+// AppendFrame is like the function AppendFrame.
+func (c *Coder) AppendFrame(buffer []byte, message Message) []byte {
 	start := len(buffer)
-	buffer = codec.Append(append(buffer, 0, 0, message.getType()), message.code)
+	buffer = c.codec.Append(append(buffer, 0, 0, message.getType()), message.code)
 	binary.BigEndian.PutUint16(buffer[start:], uint16(len(buffer)-start-headerSize))
 	return buffer
 }
@@ -125,7 +133,7 @@ func (r *FrameReader) ReadFrame(reader io.Reader) (Message, error) {
 	}
 	messageType, body := SplitFrame(r.frame)
 	r.frame = nil
-	return DecodeMessage(messageType, body)
+	return new(Coder).DecodeMessage(messageType, body)
 }
 
 // SplitFrame returns the parts of one complete frame.
@@ -134,7 +142,7 @@ func SplitFrame(frame []byte) (messageType byte, body []byte) {
 }
 
 // DecodeMessage decodes the body of a frame. If reusable has a message of its type, that is overwritten and returned.
-func DecodeMessage(messageType byte, body []byte, reusable ...Message) (Message, error) {
+func (c *Coder) DecodeMessage(messageType byte, body []byte, reusable ...Message) (Message, error) {
 	if err := checkType(messageType); err != nil {
 		return nil, err
 	}
@@ -147,7 +155,7 @@ func DecodeMessage(messageType byte, body []byte, reusable ...Message) (Message,
 	if message == nil {
 		message = constructors[messageType]()
 	}
-	if err := codec.Decode(body, message.code); err != nil {
+	if err := c.codec.Decode(body, message.code); err != nil {
 		return nil, fmt.Errorf("decode %T: %w", message, err)
 	}
 	return message, nil

@@ -1,6 +1,8 @@
 package dst
 
 import (
+	"slices"
+
 	"zephra.example/zephra/internal/protocol/datagram"
 	"zephra.example/zephra/internal/site/controller"
 )
@@ -19,6 +21,7 @@ func (c *connection) SendDatagram(packet []byte) {
 	if c.blocksDatagrams {
 		return
 	}
+	packet = slices.Clone(packet)
 	contactAt := c.controller.receivedAt
 	c.sim.sendDatagram(&c.controller.host, &c.node.host, c.node.process, func() {
 		output, exists := c.node.control.Sessions.FindOutput(packet).(nodeOutput)
@@ -26,7 +29,7 @@ func (c *connection) SendDatagram(packet []byte) {
 			return
 		}
 		c.node.pendingContactAt = contactAt
-		if _, err := output.session.HandleDatagram(c.node.readClock(), packet); err != nil {
+		if _, err := output.session.HandleDatagram(c.node.readClock(), slices.Clone(packet)); err != nil {
 			output.session.Refuse(err)
 		}
 		output.session.PublishRecord()
@@ -38,9 +41,9 @@ func (c *connection) SendDatagram(packet []byte) {
 type nodeOutput struct{ *connection }
 
 func (o nodeOutput) SendDatagram(packet []byte) {
-	site := o.controller
+	site, packet := o.controller, slices.Clone(packet)
 	o.sim.sendDatagram(&o.node.host, &site.host, site.process, o.bindToSite(func(now controller.Time) {
 		site.receivedAt = o.sim.now
-		site.dialer.HandleDatagram(now, o.link, packet)
+		site.dialer.HandleDatagram(now, o.link, slices.Clone(packet))
 	}))
 }

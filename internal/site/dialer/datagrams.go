@@ -28,11 +28,14 @@ type datagramPath struct {
 
 // Send implements controller.Connection.
 func (l *Link) Send(message wire.Message) {
-	frame := wire.AppendFrame(l.frameStorage[:0], message)
+	frame := l.coder.AppendFrame(l.frameStorage[:0], message)
 	switch message.(type) {
 	case *wire.Report, *wire.Status:
 		if channel := l.path.channel; channel != nil && channel.IsUp() {
-			channel.Queue(frame, 0)
+			channel.Queue(frame)
+			if status, isStatus := message.(*wire.Status); isStatus && status.AwaitsConfirmation {
+				channel.AwaitAnswer()
+			}
 			return
 		}
 		if l.path.isStreamUnproven {

@@ -24,6 +24,7 @@ type Connection interface {
 	WriteFrames(frames []byte)
 	// OpenDatagrams opens a UDP socket to the node, and returns the keys from the stream, or nil if it cannot.
 	OpenDatagrams() *datagram.Secret
+	// SendDatagram must not retain packet.
 	SendDatagram(packet []byte)
 	Abort(reason error)
 }
@@ -67,6 +68,7 @@ type Link struct {
 	path        datagramPath
 	// frameStorage holds each outgoing frame that fits.
 	frameStorage [320]byte
+	coder        wire.Coder
 }
 
 // Abort implements controller.Connection.
