@@ -116,7 +116,7 @@ func convertSite(view *round.View, index units.SiteIndex) client.Site {
 		GrantedShare:   row.Granted,
 		ConfirmedShare: row.Confirmed,
 		Floor:          view.State.GetFloors(index).Total(),
-		Setpoint:       site.Setpoint,
+		Setpoint:       view.GetSetpoint(index),
 		Conditions:     listSiteConditions(view, index, client.ConditionAny),
 		Reading:        convertLiveReading(view, index),
 	}

@@ -141,10 +141,10 @@ func (s *scopeSummary) addSite(view *round.View, index units.SiteIndex) {
 		s.Charge += status.Charge
 		s.Tradable += max(status.Charge-view.State.GetFloors(index).Total(), 0)
 	}
-	s.dispatchedPower += site.Setpoint
+	s.dispatchedPower += view.GetSetpoint(index)
 	s.available.Min += status.Available.Min
 	s.available.Max += status.Available.Max
-	if status.Setpoint != site.Setpoint {
+	if status.Setpoint != view.GetSetpoint(index) {
 		s.unacknowledgedCount++
 	}
 	s.countByLimit[getLimitIndex(status.Limit)]++

@@ -17,18 +17,33 @@ const (
 // A larger error is removed as far as feasible by changing few sites, first within Sustained and then
 // within Available. Sites under no order get Preferred. Offers apply as in Split.
 func Adjust(sites []Site, targets []Target, setpoints []units.Watts) {
-	solveScopes(sites, targets, setpoints, true,
-		(*Site).getCurrent,
-		func(s *scope) {
-			if s.shortfall.Abs() > s.getDeadband() {
-				s.removeShortfall(selectLargest)
-			}
-		})
+	AdjustWithOptions(sites, targets, setpoints, Options{})
 }
 
-// AdjustExactly is Adjust without a deadband.
-func AdjustExactly(sites []Site, targets []Target, setpoints []units.Watts) {
-	solveScopes(sites, targets, setpoints, true, (*Site).getCurrent, func(s *scope) { s.removeShortfall(selectLargest) })
+// Options modify Adjust.
+type Options struct {
+	// IsExact removes an error within the deadband too.
+	IsExact bool
+	// UsesFirstTierOnly is for a part of the fleet. It leaves the later tiers, which are due only once all sites have
+	// used up the first, and any error of a target with OnTop.
+	UsesFirstTierOnly bool
+}
+
+// AdjustWithOptions is Adjust with options. It reports whether no scope has an error left that was to be removed.
+func AdjustWithOptions(sites []Site, targets []Target, setpoints []units.Watts, options Options) (isComplete bool) {
+	isComplete = true
+	solveScopes(sites, targets, setpoints, true, (*Site).getCurrent, func(s *scope) {
+		switch {
+		case !options.IsExact && s.shortfall.Abs() <= s.getDeadband():
+			return
+		case !options.UsesFirstTierOnly:
+			s.removeShortfall(selectLargest)
+		case s.target.OnTop == 0:
+			s.useTier((*Site).getSpare, make([]units.Watts, len(s.members)), selectLargest)
+		}
+		isComplete = isComplete && s.shortfall == 0
+	})
+	return isComplete
 }
 
 func (s *scope) getDeadband() units.Watts {

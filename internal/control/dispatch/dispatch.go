@@ -28,6 +28,22 @@ type Site struct {
 	Current units.Watts
 	// Offer is nil for a site without a plan, whose power costs nothing.
 	Offer *Offer
+	// MergedWidth is the summed width of the Available ranges of the sites that this element stands for, if it is the
+	// sum of several that keep their setpoints. It widens the deadband.
+	MergedWidth units.Watts
+}
+
+// Restrict returns the setpoint that replaces power without regard to other sites. It is Preferred unless the site is
+// under one of targets. With keepsPeak, a power beyond the site's demand limit stays.
+func (s *Site) Restrict(power units.Watts, targets []Target, keepsPeak bool) units.Watts {
+	switch {
+	case !HasTarget(targets, s.Region):
+		return s.getPhysical().Clamp(s.Preferred)
+	case keepsPeak:
+		return s.getPhysical().Clamp(power)
+	default:
+		return s.Available.Clamp(power)
+	}
 }
 
 // Target is an order for the summed battery power of a scope. A regional order counts toward the
@@ -52,6 +68,16 @@ func FindTarget(targets []Target, region int) *Target {
 		return &targets[index]
 	}
 	return nil
+}
+
+// HasTarget reports whether one of targets controls the sites of region.
+func HasTarget(targets []Target, region int) bool {
+	for index := range targets {
+		if scope := targets[index].Region; scope == region || scope == FleetRegion {
+			return true
+		}
+	}
+	return false
 }
 
 // scope is one order and the sites that it controls.
@@ -104,7 +130,7 @@ func solveScopes(
 		s.members = append(s.members, units.SiteIndex(index))
 		s.shortfall -= setpoints[index]
 		s.hasOffers = s.hasOffers || site.Offer != nil
-		s.width += site.Available.Max - site.Available.Min
+		s.width += site.Available.Max - site.Available.Min + site.MergedWidth
 	}
 	for _, s := range regions {
 		if s == nil {

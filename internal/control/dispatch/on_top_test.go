@@ -24,8 +24,8 @@ func TestRegionsDeliverOnTopOnlyWhatOthersCannot(t *testing.T) {
 	require.Equal(t, []units.Watts{800, 1000}, setpoints)
 
 	sites[0].Current, sites[1].Current = 900, 900
-	AdjustExactly(sites, newTargets(1800, 1500), setpoints)
+	AdjustWithOptions(sites, newTargets(1800, 1500), setpoints, Options{IsExact: true})
 	require.Equal(t, []units.Watts{900, 900}, setpoints, "a correction changes nothing while the targets are met")
-	AdjustExactly(sites, newTargets(1100, 800), setpoints)
+	AdjustWithOptions(sites, newTargets(1100, 800), setpoints, Options{IsExact: true})
 	require.Equal(t, []units.Watts{300, 800}, setpoints, "the region returns to its target first")
 }

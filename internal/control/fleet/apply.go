@@ -3,6 +3,7 @@ package fleet
 import (
 	"slices"
 
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -45,6 +46,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	}
 	s.raiseClusterVersion(command)
 	t := transaction{State: s, command: command, term: term}
+	t.effect.Updated = slices.Grow(t.effect.Updated, max(len(command.Setpoints), len(command.Renewals)))
 	t.advanceCalendar()
 	t.recordOrderPower()
 	t.recordCallPower()
@@ -89,6 +91,14 @@ func (t *transaction) issueAllEnvelopes() {
 	}
 }
 
+// ResolveAnchor returns the anchor of an item of Command.Renewals that is about to be applied.
+func (s *State) ResolveAnchor(renewal SiteValue[lease.Anchor]) lease.Anchor {
+	if renewal.Value.BootID == SameBoot && s.HasVersion3() {
+		renewal.Value.BootID = s.Ledger.Rows[renewal.Site].Anchor.BootID
+	}
+	return renewal.Value
+}
+
 func (t *transaction) applyLeases() {
 	for _, adoption := range t.command.Adoptions {
 		t.Ledger.AdoptFloors(adoption.Site, adoption.Value, t.Version)
@@ -97,6 +107,7 @@ func (t *transaction) applyLeases() {
 		t.Ledger.DiscardAnchor(refuted.Site, refuted.Value)
 	}
 	for _, renewal := range t.command.Renewals {
+		renewal.Value = t.ResolveAnchor(renewal)
 		if t.Ledger.Renew(renewal.Site, renewal.Value) {
 			t.effect.Renewed = append(t.effect.Renewed, renewal.Site)
 		}

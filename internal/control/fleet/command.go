@@ -43,6 +43,10 @@ type Command struct {
 	IsFormat1 bool
 	// isTermStart marks the entry without data that every version writes at the start of a term.
 	isTermStart bool
+	// IsCompact selects the encoding of cluster version 3 for the most frequent lists.
+	IsCompact bool
+	// IsTargetChangeDue is not encoded. It marks a round that is needed only to start or end what is due at Time.
+	IsTargetChangeDue bool
 	// ClusterVersion, if it is higher than the state's, raises it before the rest of the command is applied.
 	ClusterVersion ClusterVersion
 
@@ -72,7 +76,8 @@ type Command struct {
 	// client reserves fall after a raise has ended. They need EvidenceTerm.
 	RaisedReserves, ReleasedReserves SiteValues[units.WattHours]
 
-	// Setpoints lists the setpoints that change. IssuesAllEnvelopes gives the other sites this version too.
+	// Setpoints lists the setpoints that change. IssuesAllEnvelopes, which only entries of earlier releases set, gives
+	// the other sites this version too.
 	Setpoints          SiteValues[units.Watts]
 	IssuesAllEnvelopes bool
 	Plans              SiteValues[SavedPlan]
@@ -97,6 +102,6 @@ type Command struct {
 func (c *Command) IsEmpty() bool {
 	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) + len(c.Setpoints) + len(c.Plans)
 	return itemCount == 0 && c.EvidenceTerm == 0 &&
-		c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IssuesAllEnvelopes &&
+		c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IsTargetChangeDue &&
 		len(c.Statements)+len(c.Lapses) == 0 && !c.SetsRisks && len(c.RaisedReserves)+len(c.ReleasedReserves) == 0
 }

@@ -8,7 +8,6 @@ import (
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/codec"
-	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -66,9 +65,10 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.Uint(coder, 1, &c.Kind)
 	codec.Int(coder, 2, &c.Time)
 	codec.String(coder, 3, requests, math.MaxInt32)
-	codeSiteStructs(coder, 4, &c.Renewals, wire.CodeAnchor)
+	plain := c.getPlainLists(coder)
+	codeSiteStructs(coder, 4, plain.renewals, wire.CodeAnchor)
 	codeSiteStructs(coder, 5, &c.Expiries, wire.CodeAnchor)
-	codeSiteStructs(coder, 6, &c.Acknowledgements, codeAcknowledgement)
+	codeSiteStructs(coder, 6, plain.acknowledgements, codeAcknowledgement)
 	codeSiteStructs(coder, 7, &c.Adoptions, wire.CodeFloors)
 	codeSiteInts(coder, 8, &c.Shares)
 	codec.Uint(coder, 9, &c.EvidenceTerm)
@@ -76,16 +76,14 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codec.Uint(coder, 11, &c.AuditedSequence)
 	codec.IntList(coder, 12, &c.Goals, MaxSiteCount)
 	codec.Bool(coder, 13, &c.FinishesRebalance)
-	codeSiteInts(coder, 14, &c.Setpoints)
+	codeSiteInts(coder, 14, plain.setpoints)
 	codec.Bool(coder, 15, &c.IssuesAllEnvelopes)
 	codeSiteStructs(coder, 16, &c.Plans, codePlan)
 	codec.IntList(coder, 17, &c.RegionPower, MaxRegionCount)
-	codeSiteStructs(coder, 18, &c.SetpointChanges, func(coder *codec.Codec, changes *[]lease.PowerChange) {
-		codec.PackedList(coder, 1, changes, lease.MaxChangeCount, wire.CodePowerChange)
-	})
-	codeSiteInts(coder, 19, &c.AnchorTimes)
+	codeSiteStructs(coder, 18, plain.setpointChanges, codeSetpointChanges)
+	codeSiteInts(coder, 19, plain.anchorTimes)
 	codeSiteStructs(coder, 20, &c.Statements, codeStatement)
-	codeSiteInts(coder, 21, &c.Lapses)
+	codeSiteInts(coder, 21, plain.lapses)
 	codec.Struct(coder, 30, &c.Call, codeCallRound)
 	codec.Int(coder, 31, &c.SilentCharging)
 	codec.PackedList(coder, 32, &c.IslandLosses, MaxSiteCount, func(coder *codec.Codec, site *units.SiteIndex) {
@@ -99,6 +97,7 @@ func (c *Command) code(coder *codec.Codec, requests *string) {
 	codeSiteStructs(coder, 50, &c.RefutedAnchors, wire.CodeAnchor)
 	codec.Int(coder, 60, &c.ClockSteps.Accepted)
 	codec.Int(coder, 61, &c.ClockSteps.Held)
+	codec.Struct(coder, 70, c, codeCompactLists)
 }
 
 func codeScheduleRisk(coder *codec.Codec, risk *ScheduleRisk) {

@@ -42,6 +42,33 @@ func assertRoundTrip(t *testing.T, expected *Command) {
 
 func TestCommandRoundTrip(t *testing.T) { assertRoundTrip(t, newFullCommand()) }
 
+func newCompactCommand() *Command {
+	command := newFullCommand()
+	command.IsCompact = true
+	for _, site := range []units.SiteIndex{2, 3, 4, 9, 10, 7} {
+		command.Renewals.Add(site, lease.Anchor{BootID: SameBoot, Sequence: uint64(site) << 20})
+		command.AnchorTimes.Add(site, UnixMilli(site))
+		command.Setpoints.Add(site, units.Watts(site)-5)
+		command.Lapses.Add(site, LapseKind(site/4))
+		command.SetpointChanges.Add(site, []lease.PowerChange{{Offset: 70, Power: -1}, {Offset: 80, Power: 1}}[site%2:])
+		command.Acknowledgements.Add(site, escrow.Acknowledgement{Version: lease.Version{Index: uint64(site % 3)}})
+	}
+	return command
+}
+
+func TestCompactCommandRoundTrip(t *testing.T) { assertRoundTrip(t, newCompactCommand()) }
+
+func TestRenewalInTheSameBootKeepsTheSavedBoot(t *testing.T) {
+	state := NewState()
+	state.Apply(1, 1, &Command{ClusterVersion: SupportedVersion, Requests: newFullCommand().Requests[:1]})
+	for index, anchor := range []lease.Anchor{{BootID: 9, Sequence: 3}, {BootID: SameBoot, Sequence: 4}} {
+		effect := state.Apply(uint64(index+2), 1, &Command{Renewals: SiteValues[lease.Anchor]{{Site: 1, Value: anchor}}})
+		require.Len(t, effect.Renewed, 1)
+	}
+	envelope, _ := state.GetEnvelope(1, 1)
+	require.Equal(t, lease.Anchor{BootID: 9, Sequence: 4}, envelope.Anchor)
+}
+
 func TestSnapshotRestoresStateAndIdempotency(t *testing.T) {
 	expected := NewState()
 	expected.Apply(1, 1, &Command{Requests: newFullCommand().Requests[:1]})
@@ -64,8 +91,10 @@ func TestSnapshotRestoresStateAndIdempotency(t *testing.T) {
 }
 
 func FuzzDecodeCommand(f *testing.F) {
-	seed, _ := newFullCommand().Encode()
-	f.Add(seed)
+	for _, command := range []*Command{newFullCommand(), newCompactCommand()} {
+		seed, _ := command.Encode()
+		f.Add(seed)
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if command, err := DecodeCommand(data); err == nil {
 			command.IsFormat1, command.isTermStart = false, false

@@ -24,9 +24,15 @@ type TargetInterval struct {
 
 // ProjectTargets returns the targets that would hold from command on, without changing the state. The first interval
 // starts at the command's time. All requests of command must satisfy Change.IsDispatch.
-func (s *State) ProjectTargets(command *Command) (intervals []TargetInterval) {
+func (s *State) ProjectTargets(command *Command) []TargetInterval {
+	intervals, _ := s.ProjectRequests(command)
+	return intervals
+}
+
+// ProjectRequests is ProjectTargets, and also reports whether a request would be saved, and not refused or repeated.
+func (s *State) ProjectRequests(command *Command) (intervals []TargetInterval, hasNewRequest bool) {
 	if len(command.Requests) == 0 && s.hasConstantTargets(command.Time) {
-		return []TargetInterval{{Start: command.Time, Targets: s.GetTargets(command.Time)}}
+		return []TargetInterval{{Start: command.Time, Targets: s.GetTargets(command.Time)}}, false
 	}
 	projection := transaction{State: s.cloneTargetSources(), command: command}
 	projection.advanceTargets(command)
@@ -44,7 +50,8 @@ func (s *State) ProjectTargets(command *Command) (intervals []TargetInterval) {
 			intervals = append(intervals, interval)
 		}
 	}
-	return intervals
+	isSaved := func(result *Result) bool { return result.Refusal == nil }
+	return intervals, slices.ContainsFunc(projection.effect.Results, isSaved)
 }
 
 // hasConstantTargets reports whether no target changes up to TargetHorizon after now. That holds for most of the

@@ -12,58 +12,91 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// BenchmarkStagesOf100000Sites times each pass over the fleet that an order may have to wait for.
-func BenchmarkStagesOf100000Sites(b *testing.B) {
-	const siteCount, batchSize = 100_000, 10_000
+const benchmarkSiteCount = 250_000
+
+// newBenchmarkFleet returns benchmarkSiteCount leased sites in ten interleaved regions, under an order.
+func newBenchmarkFleet() *testFleet {
+	const batchSize = 10_000
 	f := &testFleet{Engine: NewEngine(contact.NewExchange(1, 1)), now: units.Instant(time.Hour)}
 	f.electLeader()
-	for first := 0; first < siteCount; first += batchSize {
+	for first := 0; first < benchmarkSiteCount; first += batchSize {
 		definitions := make([]fleet.SiteDefinition, batchSize)
 		for index := range definitions {
 			definitions[index] = fleet.SiteDefinition{
-				ID: fmt.Sprint(first + index), Region: fmt.Sprint("region-", first),
+				ID: fmt.Sprint(first + index), Region: fmt.Sprint("region-", index%10),
 				Capacity: testCapacity, RatedPower: testRatedPower,
 			}
 		}
 		f.submitChange(fleet.Change{AddSites: definitions})
 	}
 	f.advanceTime(testStep)
-	f.sites = make([]idealSite, siteCount)
+	f.sites = make([]idealSite, benchmarkSiteCount)
 	f.advanceTime(time.Second)
-	f.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(siteCount * testCapacity / 4)}})
-	f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: siteCount * testRatedPower / 4}})
-	f.advanceTime(5 * time.Second)
+	f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: benchmarkSiteCount * testRatedPower / 4}})
+	f.advanceTime(time.Second)
+	return f
+}
 
-	view := f.GetView(f.getTime())
-	planOrder := func() *fleet.Command {
-		f.leader.dispatch.fanOutEnd = 0
-		f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: siteCount * testRatedPower / 2}})
-		return f.leader.planDispatch(view)
-	}
-	timeStage := func(name string, runStage func()) {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				runStage()
-			}
-		})
-	}
-	timeStage("scan_dispatch", func() { f.leader.planDispatch(view) })
-	timeStage("scan_leases", func() { f.leader.planLeases(view) })
-	timeStage("scan_allocation", func() {
-		f.leader.allocation.nextAt = 0
-		f.leader.planAllocation(view)
+// BenchmarkRounds times the leader's rounds for benchmarkSiteCount sites.
+func BenchmarkRounds(b *testing.B) {
+	f := newBenchmarkFleet()
+	b.Run("idle_scan", func(b *testing.B) {
+		view := f.GetView(f.getTime())
+		for b.Loop() {
+			f.leader.planDispatch(view)
+			f.leader.planLeases(view)
+		}
 	})
-	timeStage("find_split", func() { view.FindSplit() })
-	timeStage("plan_order", func() { planOrder() })
-	order := planOrder()
-	require.Len(b, order.Setpoints, siteCount)
-	entry, err := order.Encode()
-	require.NoError(b, err)
-	b.Logf("an order's entry has %d bytes", len(entry))
-	timeStage("encode_order", func() { _, _ = order.Encode() })
-	timeStage("decode_order", func() { _, _ = fleet.DecodeCommand(entry) })
-	timeStage("apply_order", func() {
+	b.Run("scan_after_all_statuses", func(b *testing.B) {
+		view := f.GetView(f.getTime())
+		for b.Loop() {
+			f.leader.dispatch.changed.addRange(0, benchmarkSiteCount)
+			f.leader.leases.changed.addRange(0, benchmarkSiteCount)
+			f.leader.planDispatch(view)
+			f.leader.planLeases(view)
+		}
+	})
+	b.Run("order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })
+	b.Run("regional_order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{Region: "region-0"}) })
+	f.setSitePlans(time.Hour)
+	f.advanceTime(testStep)
+	b.Run("order_with_plans", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })
+	b.Run("order_with_plans_and_timetables", func(b *testing.B) {
+		f.timeOrders(b, fleet.OrderRequest{Duration: 10 * time.Second})
+	})
+}
+
+// timeOrders reports the time of each stage of an order, and the size of its entry.
+func (f *testFleet) timeOrders(b *testing.B, request fleet.OrderRequest) {
+	b.Helper()
+	view, sums := f.GetView(f.getTime()), map[string]float64{}
+	timeStage := func(unit string, runStage func()) {
+		start := time.Now()
+		runStage()
+		sums[unit] += time.Since(start).Seconds() * 1000
+	}
+	for b.Loop() {
+		order := request
+		order.Power = benchmarkSiteCount * testRatedPower / units.Watts(2+f.changeCount%2*3)
+		if order.Region != "" {
+			order.Power /= 10
+		}
+		f.leader.dispatch.fanOut = fanOutLimit{}
+		f.submitChange(fleet.Change{PlaceOrder: &order})
+		var command *fleet.Command
+		var entry []byte
+		var err error
+		timeStage("plan-ms", func() { command = f.leader.planDispatch(view) })
+		timeStage("encode-ms", func() { entry, err = command.Encode() })
+		require.NoError(b, err)
+		timeStage("decode-ms", func() { command, err = fleet.DecodeCommand(entry) })
+		require.NoError(b, err)
 		f.index++
-		f.Apply(f.index, f.term, order, f.now)
-	})
+		timeStage("apply-ms", func() { f.Apply(f.index, f.term, command, f.now) })
+		sums["entry-bytes"] += float64(len(entry))
+		sums["setpoints"] += float64(len(command.Setpoints))
+	}
+	for unit, sum := range sums {
+		b.ReportMetric(sum/float64(b.N), unit)
+	}
 }

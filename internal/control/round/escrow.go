@@ -74,54 +74,97 @@ func (l *leader) listAllowances(at fleet.UnixMilli) []capability.Allowance {
 	return l.sales.escrow.ListAllowances(at)
 }
 
-// prepareEscrow completes describeSites. It reports whether the setpoints exceed the allowances of a new escrow.
+// allowanceTables holds the allowances of the escrow by site index.
+type allowanceTables struct {
+	escrow *capability.Escrow
+	// bySlot is keyed by the first element of a list of Escrow.ListAllowances.
+	bySlot map[*capability.Allowance][]lease.PowerRange
+	// byInterval is indexed like dispatchState.intervals. It is empty unless energy is sold.
+	byInterval [][]lease.PowerRange
+}
+
+// noAllowance is the element of a table for a site that the escrow does not limit.
+var noAllowance = lease.PowerRange{Min: math.MinInt64, Max: math.MaxInt64}
+
+func (t *allowanceTables) getTable(allowances []capability.Allowance, siteCount int) []lease.PowerRange {
+	if len(allowances) == 0 {
+		return nil
+	}
+	table := t.bySlot[&allowances[0]]
+	if table == nil {
+		table = slices.Repeat([]lease.PowerRange{noAllowance}, siteCount)
+		for _, allowance := range allowances {
+			table[allowance.Site] = allowance.Power
+		}
+		t.bySlot[&allowances[0]] = table
+	}
+	return table
+}
+
+// find returns the allowance of a site in the interval at position.
+func (t *allowanceTables) find(site units.SiteIndex, position int) (_ lease.PowerRange, exists bool) {
+	if len(t.byInterval) == 0 || int(site) >= len(t.byInterval[position]) {
+		return noAllowance, false
+	}
+	return t.byInterval[position][site], t.byInterval[position][site] != noAllowance
+}
+
+// prepareEscrow finds the allowances of the round's intervals. It reports whether the setpoints exceed those of a new
+// escrow.
 func (l *leader) prepareEscrow(now fleet.UnixMilli) (needsSplit bool) {
-	state := &l.dispatch
-	state.unrestricted = state.unrestricted[:0]
+	state, tables := &l.dispatch, &l.dispatch.allowances
 	if l.sales.escrow == nil || !l.State.HasSoldEnergy() {
+		*tables = allowanceTables{}
 		return false
 	}
-	var excess, ratedPower units.Watts
-	for _, allowance := range l.listAllowances(now) {
-		site, saved := &state.sites[allowance.Site], &l.State.Sites[allowance.Site]
-		if state.isUnresponsive(allowance.Site) {
-			continue
-		}
-		// Sold energy outranks a demand limit (D1). exceedDemandLimit would ignore a power of zero.
-		if l.sales.escrow.OverridesDemandLimits && exceedDemandLimit(site, cmp.Or(allowance.Power.Max, -1)) {
-			site.Preferred = site.Available.Min
-		}
-		setpoint := saved.GetSetpoint(now)
-		excess += (setpoint - site.Available.Clamp(allowance.Power.Clamp(setpoint))).Abs()
-		ratedPower += saved.RatedPower
+	isNew := tables.escrow != l.sales.escrow
+	if isNew {
+		tables.escrow, tables.bySlot = l.sales.escrow, map[*capability.Allowance][]lease.PowerRange{}
 	}
-	state.unrestricted = append(state.unrestricted, state.sites...)
-	needsSplit = state.hasNewAllowances && excess > ratedPower/allowanceToleranceDivisor
-	state.hasNewAllowances = false
-	return needsSplit
+	tables.byInterval = tables.byInterval[:0]
+	for _, interval := range state.intervals {
+		tables.byInterval = append(tables.byInterval, tables.getTable(l.listAllowances(interval.Start), len(l.State.Sites)))
+	}
+	var excess, ratedPower units.Watts
+	for index := 0; isNew && index < len(state.inputs); index++ {
+		input := &state.inputs[index]
+		if allowance, exists := tables.find(units.SiteIndex(index), 0); exists && input.isResponsive {
+			setpoint := input.timetable.GetPower(now.GetOffset())
+			excess += (setpoint - input.Available.Clamp(allowance.Clamp(setpoint))).Abs()
+			ratedPower += input.ratedPower
+		}
+	}
+	return excess > ratedPower/allowanceToleranceDivisor
 }
 
-// applyAllowances keeps each site's plan within its allowance at the given time, so that the site charges for sold
-// energy and does not spend it (D4). A target exceeds an allowance only when all others are used up.
-func (l *leader) applyAllowances(at fleet.UnixMilli) {
-	if len(l.dispatch.unrestricted) == 0 {
+// exceedDemandLimitForSales lets a site charge above its demand limit for sold energy, which outranks that limit (D1).
+func (l *leader) exceedDemandLimitForSales(index units.SiteIndex, site *dispatch.Site) {
+	allowance, exists := l.dispatch.allowances.find(index, 0)
+	// exceedDemandLimit would ignore a power of zero.
+	if exists && l.sales.escrow.OverridesDemandLimits && exceedDemandLimit(site, cmp.Or(allowance.Max, -1)) {
+		site.Preferred = site.Available.Min
+	}
+}
+
+// applyAllowance keeps a site's plan within its allowance in the interval at position, so that the site charges for
+// sold energy and does not spend it (D4). A target exceeds an allowance only when all others are used up.
+func (l *leader) applyAllowance(index units.SiteIndex, position int, site *dispatch.Site) {
+	power, exists := l.dispatch.allowances.find(index, position)
+	if !exists {
 		return
 	}
-	copy(l.dispatch.sites, l.dispatch.unrestricted)
-	for _, allowance := range l.listAllowances(at) {
-		site, power := &l.dispatch.sites[allowance.Site], allowance.Power
-		site.Preferred = power.Clamp(site.Preferred)
-		site.Sustained = power.ClampRange(site.Sustained)
-		if site.Offer != nil && l.sales.escrow.OverridesDemandLimits {
-			site.Offer.SustainedPeakHeadroom = min(site.Offer.PeakHeadroom, max(site.Available.Min-power.Min, 0))
-		}
+	site.Preferred = power.Clamp(site.Preferred)
+	site.Sustained = power.ClampRange(site.Sustained)
+	if site.Offer != nil && l.sales.escrow.OverridesDemandLimits {
+		site.Offer.SustainedPeakHeadroom = min(site.Offer.PeakHeadroom, max(site.Available.Min-power.Min, 0))
 	}
 }
 
-// withholdSoldEnergy keeps the optional power of an interval's targets from spending sold energy, and the fleet's power
-// from spending a region's (D4). It limits each site to its band, and exceeds the bands only as firm power needs.
-func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
-	state := &l.dispatch
+// competesWithSales reports whether a target of interval could spend sold energy that it has no claim on.
+func (l *leader) competesWithSales(interval fleet.TargetInterval) bool {
+	if l.dispatch.allowances.escrow == nil {
+		return false
+	}
 	hasRegionalSale := slices.ContainsFunc(l.State.Schedules.Open, func(schedule fleet.Schedule) bool {
 		return schedule.Scope != dispatch.FleetRegion
 	})
@@ -129,9 +172,13 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 		includesRegions := target.Region == dispatch.FleetRegion && len(interval.Targets) > 1
 		return target.Optional != 0 || target.OnTop != 0 && hasRegionalSale || includesRegions && !target.CoversRegions
 	}
-	if len(state.unrestricted) == 0 || !slices.ContainsFunc(interval.Targets, competes) {
-		return
-	}
+	return slices.ContainsFunc(interval.Targets, competes)
+}
+
+// withholdSoldEnergy keeps the optional power of an interval's targets from spending sold energy, and the fleet's power
+// from spending a region's (D4). It limits each site to its band, and exceeds the bands only as firm power needs.
+func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
+	state := &l.dispatch
 	ranges := l.listUnsoldRanges(view, interval.Start)
 	var missing units.Watts // The firm power that the regions cannot deliver. Their targets precede the fleet's.
 	for _, target := range interval.Targets {

@@ -13,35 +13,35 @@ const (
 	// smallChangeDivisor is the ratio of a scope's rated power to the largest order change that moves only the sites
 	// that it needs. A larger change is split anew, so that it goes to the cheapest sites that can sustain it.
 	smallChangeDivisor = 400
-	// minFanOutInterval and fanOutIntervalPerSite give the least mean time between rounds to all sites. After
-	// fanOutBurst quicker rounds, orders wait and share a round. See journal/order-fan-out.md.
-	minFanOutInterval     = 50 * time.Millisecond
-	fanOutIntervalPerSite = 5 * time.Microsecond
-	fanOutBurst           = 4
+	// minFanOutInterval and fanOutIntervalPerSetpoint give the least mean time between the rounds of large changes.
+	// After fanOutBurst quicker rounds, orders wait and share a round. See journal/order-fan-out.md.
+	minFanOutInterval         = 50 * time.Millisecond
+	fanOutIntervalPerSetpoint = time.Microsecond
+	fanOutBurst               = 4
 )
 
-func (l *leader) getFanOutInterval() time.Duration {
-	return minFanOutInterval + l.scaleBySiteCount(0, fanOutIntervalPerSite)
+// fanOutLimit limits the rate of the rounds of large changes.
+type fanOutLimit struct {
+	// end is the time at which the rounds so far would be complete, and ordersDueAt the earliest time for the next.
+	end, ordersDueAt units.Instant
 }
 
-// getOrdersDueAt returns the earliest time for a round with the queued orders.
-func (l *leader) getOrdersDueAt() units.Instant {
-	return l.dispatch.fanOutEnd.Add(-(fanOutBurst - 1) * l.getFanOutInterval())
+func (f *fanOutLimit) recordRound(now units.Instant, setpointCount int) {
+	interval := minFanOutInterval + fanOutIntervalPerSetpoint*time.Duration(setpointCount)
+	f.end = max(f.end, now).Add(interval)
+	f.ordersDueAt = f.end.Add(-(fanOutBurst - 1) * interval)
 }
 
-// isSmallChange reports whether intervals only change the power of one target, and by little.
-func (l *leader) isSmallChange(now fleet.UnixMilli, intervals []fleet.TargetInterval) bool {
-	previous, next := l.State.GetTargets(now), intervals[0].Targets
-	removed := slices.DeleteFunc(slices.Clone(previous), func(t dispatch.Target) bool { return slices.Contains(next, t) })
-	added := slices.DeleteFunc(slices.Clone(next), func(t dispatch.Target) bool { return slices.Contains(previous, t) })
-	if len(intervals) > 1 || len(removed) != 1 || len(added) != 1 || removed[0].Region != added[0].Region {
+// isSmallChange reports whether the round only changes the power of one target of previous, and by little.
+func (s *dispatchState) isSmallChange(previous []fleet.TargetInterval) bool {
+	if len(s.intervals) > 1 || len(previous) > 1 {
 		return false
 	}
-	var ratedPower units.Watts
-	for index := range l.State.Sites {
-		if scope := added[0].Region; scope == dispatch.FleetRegion || scope == l.dispatch.sites[index].Region {
-			ratedPower += l.State.Sites[index].RatedPower
-		}
+	before, after := previous[0].Targets, s.intervals[0].Targets
+	removed := slices.DeleteFunc(slices.Clone(before), func(t dispatch.Target) bool { return slices.Contains(after, t) })
+	added := slices.DeleteFunc(slices.Clone(after), func(t dispatch.Target) bool { return slices.Contains(before, t) })
+	if len(removed) != 1 || len(added) != 1 || removed[0].Region != added[0].Region {
+		return false
 	}
-	return (added[0].Power - removed[0].Power).Abs() <= ratedPower/smallChangeDivisor
+	return (added[0].Power - removed[0].Power).Abs() <= s.sumRatedPower(added[0].Region)/smallChangeDivisor
 }

@@ -14,7 +14,6 @@ func TestSmallOrderChangeMovesOneSite(t *testing.T) {
 	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 4 * units.Megawatt}}, "")
 	movedCount := 0
 	f.beforeCommit = func(command *fleet.Command) {
-		require.False(t, command.IssuesAllEnvelopes)
 		movedCount += len(command.Setpoints)
 	}
 	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 4008 * units.Kilowatt}}, "")
@@ -30,7 +29,7 @@ func TestFloodOfOrdersSharesRounds(t *testing.T) {
 	f := newTestFleet(t)
 	roundCount := 0
 	f.beforeCommit = func(command *fleet.Command) {
-		if command.IssuesAllEnvelopes {
+		if len(command.Requests) > 0 {
 			roundCount++
 		}
 	}

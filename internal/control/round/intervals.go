@@ -6,6 +6,7 @@ import (
 
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -38,62 +39,81 @@ func (s *splitState) startSlice(now units.Instant, needsSplit bool) (maxSliceCou
 // finish schedules the next split for the time at which the sustained ranges behind this one are outdated.
 func (s *splitState) finish(now units.Instant) { *s = splitState{nextAt: now.Add(sustainHorizon)} }
 
-// intervalPlan says how one round divides its intervals.
-type intervalPlan struct {
-	// savedUntil is the start of the last interval whose division is kept. Later ones are split anew.
-	savedUntil fleet.UnixMilli
-	// maxSliceCount is not zero if the kept divisions move by one slice toward a new split.
-	maxSliceCount int
-	// isExact removes errors within the deadband too.
-	isExact bool
+// splitChangedTargets replans each region from the first time at which its target differs from that of previous, the
+// intervals of the previous round. A region whose target stays the same keeps its setpoints, so that a change in one
+// scope neither moves the sites of another nor takes room in their timetables. It reports whether it has split the
+// present power of every region.
+func (l *leader) splitChangedTargets(view *View, previous []fleet.TargetInterval) (isComplete bool) {
+	state := &l.dispatch
+	isReplanned, needsSplit := make([]bool, len(state.regions)), make([]bool, len(state.regions))
+	for at := state.getNow(); at != lease.Never; {
+		position, previousPosition := findInterval(state.intervals, at), findInterval(previous, at)
+		interval := &state.intervals[position]
+		for region := range state.regions {
+			isFirst := !isReplanned[region] &&
+				dispatch.IsRegionAffected(region, previous[previousPosition].Targets, interval.Targets)
+			isReplanned[region] = isReplanned[region] || isFirst
+			needsSplit[region] = isReplanned[region] && at == interval.Start.GetOffset() &&
+				state.startsTarget(region, position)
+			if isFirst && !needsSplit[region] { // A change that the timetables hold has been withdrawn.
+				for _, index := range state.regions[region].sites {
+					state.setPower(index, at, lease.Never, state.inputs[index].timetable.GetPower(at-1))
+				}
+			}
+		}
+		if slices.Contains(needsSplit, true) {
+			l.splitRegions(view, position, needsSplit)
+			for member, index := range state.members {
+				if needsSplit[state.sites[member].Region] {
+					state.setPower(index, at, lease.Never, state.setpoints[member])
+				}
+			}
+			isComplete = isComplete || position == 0 && !slices.Contains(needsSplit, false)
+		}
+		at = min(getIntervalEnd(state.intervals, position), getIntervalEnd(previous, previousPosition))
+	}
+	return isComplete
 }
 
-// divideIntervals fills dispatchState.setpoints. A region whose target stays the same keeps its setpoints, so that a
-// change in one scope neither moves the sites of another nor takes room in their timetables.
-func (l *leader) divideIntervals(view *View, intervals []fleet.TargetInterval, plan intervalPlan) {
-	state := &l.dispatch
-	state.setpoints = append(state.setpoints, make([][]units.Watts, max(len(intervals)-len(state.setpoints), 0))...)
-	previousTargets, isAffected := state.targets, make([]bool, len(l.State.Regions))
-	isSplitComplete := true
-	for position, interval := range intervals {
-		for region := range isAffected {
-			isAffected[region] = dispatch.IsRegionAffected(region, previousTargets, interval.Targets)
-		}
-		previousTargets = interval.Targets
-		targets := l.describeInterval(view, intervals, position, isAffected)
-		setpoints := slices.Grow(state.setpoints[position][:0], len(state.sites))[:len(state.sites)]
-		state.setpoints[position] = setpoints
+// getIntervalEnd returns the offset at which the interval at position ends, or lease.Never.
+func getIntervalEnd(intervals []fleet.TargetInterval, position int) time.Duration {
+	if position+1 < len(intervals) {
+		return intervals[position+1].Start.GetOffset()
+	}
+	return lease.Never
+}
 
-		needsSplit := interval.Start > plan.savedUntil && slices.Contains(isAffected, true)
-		if needsSplit || plan.maxSliceCount > 0 {
-			dispatch.Split(state.sites, targets, setpoints)
+// splitRegions selects the sites of the marked regions, and divides the targets of the interval at position anew.
+func (l *leader) splitRegions(view *View, position int, isSelected []bool) {
+	state, interval := &l.dispatch, &l.dispatch.intervals[position]
+	l.selectSites(view, position, interval.Start.GetOffset(), func(region int) int {
+		if isSelected[region] {
+			return len(state.inputs)
 		}
-		if needsSplit && !slices.Contains(isAffected, false) {
-			l.clearForcedCharges(targets, setpoints)
-			if position == 0 {
-				state.split.finish(view.Now)
-			}
+		return 0
+	})
+	dispatch.Split(state.sites, interval.Targets, state.setpoints)
+}
+
+// moveSlice moves the division of each interval by one slice toward a new split.
+func (l *leader) moveSlice(view *View, maxSliceCount int) {
+	state := &l.dispatch
+	isComplete, isSelected := true, make([]bool, len(state.regions))
+	for position, interval := range state.intervals {
+		for region := range isSelected {
+			isSelected[region] = dispatch.HasTarget(interval.Targets, region) && state.startsTarget(region, position)
+		}
+		if !slices.Contains(isSelected, true) {
 			continue
 		}
-		for index := 0; needsSplit && index < len(setpoints); index++ {
-			if site := &state.sites[index]; isAffected[site.Region] {
-				site.Current = setpoints[index]
-			}
+		l.splitRegions(view, position, isSelected)
+		isComplete = dispatch.MoveCurrent(state.sites, interval.Targets, state.setpoints, maxSliceCount) && isComplete
+		for member := range state.members {
+			state.setpoints[member] = state.sites[member].Current
 		}
-		if plan.maxSliceCount > 0 {
-			isComplete := dispatch.MoveCurrent(state.sites, targets, setpoints, plan.maxSliceCount)
-			isSplitComplete = isSplitComplete && isComplete
-		}
-		if plan.isExact {
-			dispatch.AdjustExactly(state.sites, targets, setpoints)
-		} else {
-			dispatch.Adjust(state.sites, targets, setpoints)
-		}
-		l.clearForcedCharges(targets, setpoints)
+		state.applySetpoints(position, interval.Start.GetOffset())
 	}
-	if plan.maxSliceCount > 0 && isSplitComplete {
+	if isComplete {
 		state.split.finish(view.Now)
 	}
-	state.targets, state.intervalCount = intervals[0].Targets, len(intervals)
-	state.plannedUntil = intervals[len(intervals)-1].Start
 }

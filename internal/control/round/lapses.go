@@ -21,6 +21,8 @@ const (
 	// minProlongedRoundTrip is the shortest round trip that gets prolongations. Below it, frequent steps are in doubt for
 	// under 2% of the time, which is not worth the loss of an order in a stall.
 	minProlongedRoundTrip = 25 * time.Millisecond
+	// maxProlongedSiteCount is the largest fleet that gets prolongations.
+	maxProlongedSiteCount = 70_000
 	// prolongationInterval leaves the rest of fleet.ProlongationTimeout for the commit and for retries.
 	prolongationInterval = fleet.ProlongationTimeout / 2
 )
@@ -52,58 +54,54 @@ func (h *stepHistory) selectLapse(now units.Instant, isLargeStep bool) (kind fle
 	return fleet.LapseUnlessProlonged, isDue
 }
 
-// findLargeSteps reports, by region, whether the planned setpoints are a large step from the saved ones.
-func (l *leader) findLargeSteps(now fleet.UnixMilli) []bool {
-	sums := make([]struct{ step, power, rating units.Watts }, len(l.State.Regions))
-	for index, setpoint := range l.dispatch.setpoints[0] {
-		site, sum := &l.State.Sites[index], &sums[l.dispatch.sites[index].Region]
-		sum.step += setpoint - site.GetSetpoint(now)
-		sum.power += setpoint
-		sum.rating += site.RatedPower
-	}
-	isLarge := make([]bool, len(sums))
-	for region, sum := range sums {
-		isLarge[region] = sum.step.Abs() > max(sum.power.Abs()/stepPowerDivisor, sum.rating/stepRatingDivisor)
-	}
-	return isLarge
+// hasLargeStep reports whether the setpoints that the round saves are a large step from the saved ones.
+func (r *regionState) hasLargeStep(now time.Duration) bool {
+	return r.step.Abs() > max(r.timetable.getPower(now).Abs()/stepPowerDivisor, r.ratedPower/stepRatingDivisor)
 }
 
-// saveLapses adds the lapses of the planned setpoints to command (D2). Only a request makes a large step: a site
+// saveLapses adds the lapses of the command's setpoints to it (D2). Only a request makes a large step: a site
 // already has each change that was known in advance, and a correction should outlast a stall.
 func (l *leader) saveLapses(view *View, hasNewRequest bool, command *fleet.Command) {
 	state := &l.dispatch
 	if !l.State.HasVersion3() {
 		return
 	}
-	regionCount := len(l.State.Regions)
-	state.steps = append(state.steps, make([]stepHistory, regionCount-len(state.steps))...)
-	kinds, isDue := make([]fleet.LapseKind, regionCount), make([]bool, regionCount)
-	// Prolongations are not worth their cost on fast links, and could not reach a very large fleet in time.
-	if state.minRoundTrip < minProlongedRoundTrip || l.getFanOutInterval() > prolongationInterval {
-		clear(state.steps)
-	}
-	if hasNewRequest {
-		isDue = l.findLargeSteps(command.Time)
-	}
-	for region := range state.steps {
-		history := &state.steps[region]
-		kinds[region], isDue[region] = history.selectLapse(view.Now, isDue[region])
-		if history.prolongAt != 0 {
-			state.wakeAt = min(state.wakeAt, history.prolongAt)
+	kinds, isDue := make([]fleet.LapseKind, len(state.regions)), make([]bool, len(state.regions))
+	for index := range state.regions {
+		region := &state.regions[index]
+		wasProlonged := region.history.prolongAt != 0
+		// Prolongations are not worth their cost on fast links, and could not reach a very large fleet in time.
+		if state.sweep.minRoundTrip < minProlongedRoundTrip || len(state.inputs) > maxProlongedSiteCount {
+			region.history = stepHistory{}
+		}
+		isLargeStep := hasNewRequest && region.hasLargeStep(state.getNow())
+		kinds[index], isDue[index] = region.history.selectLapse(view.Now, isLargeStep)
+		isProlonged := region.history.prolongAt != 0
+		if isProlonged {
+			state.wakeAt = min(state.wakeAt, region.history.prolongAt)
+		}
+		if isProlonged && isDue[index] || wasProlonged && !isProlonged {
+			state.unsaved.addAll(region.sites)
 		}
 	}
-	unresponsive := state.unresponsive
-	for index := range units.SiteIndex(len(state.sites)) {
-		region, saved := state.sites[index].Region, l.State.Sites[index].Lapse.Kind
-		switch {
-		case len(unresponsive) > 0 && unresponsive[0] == index:
+	setpoints := command.Setpoints
+	if slices.Contains(isDue, true) {
+		command.Lapses = make(fleet.SiteValues[fleet.LapseKind], 0, len(setpoints))
+	}
+	for index := range state.unsaved.listBelow(len(state.inputs)) {
+		for len(setpoints) > 0 && setpoints[0].Site < index {
+			setpoints = setpoints[1:]
+		}
+		input, hasSetpoint := &state.inputs[index], len(setpoints) > 0 && setpoints[0].Site == index
+		switch kind := kinds[input.Region]; {
+		case !input.isResponsive:
 			// Its setpoints are its own statement, which already includes any lapse (D3).
-			unresponsive = unresponsive[1:]
-			if saved != fleet.LapseNever {
+			if l.State.Sites[index].Lapse.Kind != fleet.LapseNever {
 				command.Lapses.Add(index, fleet.LapseNever)
 			}
-		case isDue[region], saved == fleet.LapseUnlessProlonged && kinds[region] != saved:
-			command.Lapses.Add(index, kinds[region])
+		case isDue[input.Region] && (hasSetpoint || kind == fleet.LapseUnlessProlonged),
+			kind != fleet.LapseUnlessProlonged && l.State.Sites[index].Lapse.Kind == fleet.LapseUnlessProlonged:
+			command.Lapses.Add(index, kind)
 		}
 	}
 }

@@ -1,14 +1,20 @@
 package round
 
 import (
+	"cmp"
 	"time"
 
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// intervalsPerScan is the number of target intervals that a scan can divide at its usual period.
-const intervalsPerScan = 4
+const (
+	// scanInterval is the least time between two rounds that answer statuses and timers.
+	scanInterval = 5 * time.Millisecond
+	// pausePerVisit is the pause of corrections after a dispatch round, for each site that it passed to the dispatcher.
+	// A target that the fleet cannot meet then takes a bounded part of a core. Orders do not wait.
+	pausePerVisit = 400 * time.Nanosecond
+)
 
 // Proposal is what the leader asks its node to do.
 type Proposal struct {
@@ -28,11 +34,14 @@ type leader struct {
 	// and kinds are independent, so lease and allocation rounds never delay an order.
 	isInFlight [fleet.KindCount]bool
 	// orders and requests hold the changes for the next dispatch command and the next operator command.
-	orders, requests          []fleet.Request
-	nextScanAt, nextRenewalAt units.Instant
-	isScanPostponed           bool
+	orders, requests             []fleet.Request
+	nextScanAt, nextCorrectionAt units.Instant
+	// delayed holds the requests that wait for ramps.
+	delayed []delayedRequest
 	// nextPowerSampleAt is the earliest time for the next command of planPowerSample.
 	nextPowerSampleAt units.Instant
+	// sampledChange is the newest known change of a target that a sample has preceded.
+	sampledChange fleet.UnixMilli
 
 	deliveries      []delivery
 	checks          contactChecks
@@ -44,16 +53,20 @@ type leader struct {
 	tasks           taskState
 	missingReserves missingReserves
 	callMeters      callMeters
+	leases          leaseState
 }
 
 func newLeader(engine *Engine, term uint64, random uint32, now units.Instant) *leader {
-	return &leader{
+	l := &leader{
 		Engine: engine, term: term,
 		deliveries: make([]delivery, len(engine.State.Sites)),
 		checks:     contactChecks{token: uint64(random) << 31},
 		sitePlans:  sitePlanState{savedUntil: now.Add(replanTimeout)},
 		allocation: allocationState{nextAt: now.Add(allocationStartDelay), electedAt: now},
 	}
+	l.dispatch.ramps = map[units.SiteIndex]ramp{}
+	l.leases.changed.addRange(0, len(engine.State.Sites))
+	return l
 }
 
 // scaleBySiteCount returns the larger of minimum and perSite for every site, so that periodic passes
@@ -77,12 +90,41 @@ func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now 
 	l.isInFlight[command.Kind] = false
 	l.sales.handleApplied(command, effect)
 	l.missingReserves.handleResults(effect.Results)
+	l.markAppliedSites(command, effect)
 	l.deliveries = append(l.deliveries, make([]delivery, len(l.State.Sites)-len(l.deliveries))...)
 	for _, site := range effect.Updated {
 		l.deliveries[site].recordSend(l.State.Version, now)
 	}
 	for _, lowering := range effect.Undecided {
 		l.checks.lowerings = append(l.checks.lowerings, pendingLowering{lowering, l.startUrgentCheck(now)})
+	}
+}
+
+// collectChangedSites passes the sites whose status or responsiveness has changed to the planners.
+func (l *leader) collectChangedSites() {
+	l.dispatch.changed.addRange(0, len(l.State.Sites))
+	l.leases.changed.addRange(0, len(l.State.Sites))
+}
+
+func (l *leader) markChanged(sites ...units.SiteIndex) {
+	l.dispatch.changed.addAll(sites)
+	l.leases.changed.addAll(sites)
+}
+
+// markAppliedSites passes the sites that an entry has changed to the planners. Dispatch knows its own setpoints.
+func (l *leader) markAppliedSites(command *fleet.Command, effect fleet.Effect) {
+	if command.Kind != fleet.KindDispatch {
+		l.markChanged(effect.Updated...)
+	}
+	l.markChanged(effect.Revoked...)
+	for _, result := range effect.Results {
+		l.markChanged(result.Sites...)
+	}
+	for _, expiry := range command.Expiries {
+		l.markChanged(expiry.Site)
+	}
+	for _, statement := range command.Statements {
+		l.markChanged(statement.Site)
 	}
 }
 
@@ -93,23 +135,21 @@ func (l *leader) plan(view *View) (plan Proposal) {
 			plan.Commands = append(plan.Commands, command)
 		}
 	}
-	scanInterval := l.scaleBySiteCount(5*time.Millisecond, 2*time.Microsecond)
-	scanInterval *= time.Duration(max(l.dispatch.intervalCount/intervalsPerScan, 1))
-	hasDueOrders := len(l.orders) > 0 && view.Now >= l.getOrdersDueAt()
-	if hasDueOrders && !l.isScanPostponed {
-		// A scan would delay the order's proposal and its application. Each scan is postponed at most once.
-		l.nextScanAt, l.isScanPostponed = max(l.nextScanAt, view.Now.Add(scanInterval)), true
-	}
+	l.delayLargeRaises(view)
+	hasDueOrders := len(l.orders) > 0 && view.Now >= l.dispatch.fanOut.ordersDueAt
 	isScanDue := view.Now >= l.nextScanAt
 	if isScanDue {
-		l.nextScanAt, l.isScanPostponed = view.Now.Add(scanInterval), false
+		l.nextScanAt = view.Now.Add(l.scaleBySiteCount(scanInterval, 2*time.Microsecond))
 	} else {
 		plan.WakeAt = l.nextScanAt
 	}
-	if !l.isInFlight[fleet.KindDispatch] && (isScanDue || hasDueOrders) {
+	if !l.isInFlight[fleet.KindDispatch] && (hasDueOrders || isScanDue && view.Now >= l.nextCorrectionAt) {
 		command := l.planDispatch(view)
+		l.nextCorrectionAt = view.Now.Add(pausePerVisit * time.Duration(l.dispatch.visitCount))
 		propose(command)
 		plan.Commands = append(plan.Commands, l.planPowerSample(view, command)...)
+	} else if isScanDue {
+		l.dispatch.wakeAt = l.nextCorrectionAt
 	}
 	for _, command := range l.adoptReserveTask(view) {
 		propose(command)
@@ -119,7 +159,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 			propose(l.planLeases(view))
 		}
 		plan.ProbeToken, plan.WakeAt = l.planProbe(view)
-		for _, wakeAt := range []units.Instant{l.dispatch.wakeAt} {
+		for _, wakeAt := range []units.Instant{l.dispatch.wakeAt, l.leases.timers.getNextAt(view.Now.Add(renewalAge))} {
 			if wakeAt > view.Now && (plan.WakeAt == 0 || wakeAt < plan.WakeAt) {
 				plan.WakeAt = wakeAt
 			}
@@ -133,6 +173,9 @@ func (l *leader) plan(view *View) (plan Proposal) {
 		propose(command)
 	}
 	l.requests = nil
+	for index := range l.delayed {
+		plan.WakeAt = min(cmp.Or(plan.WakeAt, l.delayed[index].dueAt), l.delayed[index].dueAt)
+	}
 	l.correctCallEnergy(view, plan.Commands)
 	return plan
 }
@@ -140,6 +183,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 func newCommand(kind fleet.Kind, view *View) *fleet.Command {
 	command := &fleet.Command{Kind: kind, Time: fleet.UnixMilli(view.Time.UnixMilli())}
 	if view.State.HasVersion3() {
+		command.IsCompact = true
 		held := view.HeldStep.Round(time.Millisecond)
 		command.ClockSteps = fleet.ClockSteps{Accepted: view.State.Calendar.AcceptedSteps, Held: held}
 	}

@@ -20,67 +20,104 @@ const (
 	maxRenewalAge = lease.RenewalInterval + time.Second
 )
 
+// leaseState is the leader's memory between lease rounds.
+type leaseState struct {
+	// changed holds the sites that the next round examines. timers adds those whose renewal, statement or expiry is due.
+	changed     siteSet
+	timers      siteTimers
+	nextSliceAt units.Instant
+}
+
 // planLeases renews reachable sites (L6), saves their acknowledgements (E1, E2) and expires silent sites (L3).
 func (l *leader) planLeases(view *View) *fleet.Command {
-	command := newCommand(fleet.KindLease, view)
+	state, command := &l.leases, newCommand(fleet.KindLease, view)
+	l.collectChangedSites()
+	state.timers.fire(view.Now, &state.changed)
 	renewalBudget := 0
-	if view.Now >= l.nextRenewalAt {
-		l.nextRenewalAt = view.Now.Add(renewalSliceInterval)
+	if view.Now >= state.nextSliceAt {
+		state.nextSliceAt = roundUp(view.Now+1, renewalSliceInterval)
 		renewalBudget = max(minRenewalSliceSize, len(view.Records)/renewalSliceCount)
 	}
-	for site := range units.SiteIndex(len(view.Records)) {
-		row, record := &l.State.Ledger.Rows[site], &view.Records[site]
-		status, anchorAge := &record.Status, view.Now.Sub(l.anchorAppliedAt[site])
-		isSameBoot := status.Anchor.BootID == row.Anchor.BootID
-		// A lower anchor in a status that follows the renewal shows that the saved one was false (R5).
-		isAnchorRefuted := isSameBoot && status.Anchor.Sequence < row.Anchor.Sequence &&
-			record.ContactAt > l.anchorAppliedAt[site] && l.State.HasVersion3()
-		hasNewAnchor := !isSameBoot || status.Anchor.Sequence > row.Anchor.Sequence || isAnchorRefuted
-		isReturning := !isSameBoot || row.State != escrow.Leased || status.Mode != wire.ModeLeased || anchorAge > 2*lease.RenewalInterval
-		isDue := anchorAge >= renewalAge && len(command.Renewals) < renewalBudget || anchorAge >= maxRenewalAge
-		isDue = isDue || l.State.Sites[site].Statement != nil && status.Limit != wire.LimitRecharge // It is outdated.
-		isIslanded := status.Flags&wire.FlagIslanded != 0 && l.State.HasVersion3()
-		needsAcknowledgement := false
-		statementCount := len(command.Statements)
-		view.saveStatement(site, command)
-		switch {
-		case row.State == escrow.Retired:
-			continue
-		case hasNewAnchor && (isReturning || isDue) && l.isResponsive(view, site):
-			if isAnchorRefuted {
-				command.RefutedAnchors.Add(site, row.Anchor)
-			}
-			command.Renewals.Add(site, status.Anchor)
-			anchorTime := view.Time.Add(record.ConvertSiteInstant(status.SampledAt.Add(-status.AnchorAge)).Sub(view.Now))
-			command.AnchorTimes.Add(site, fleet.UnixMilli(anchorTime.UnixMilli()))
-			if status.Limit == wire.LimitRecharge && len(command.Statements) == statementCount {
-				// The saved setpoint does not show a recharge, and a restart of the center loses the status.
-				view.addStatement(site, command)
-			}
-			if row.AwaitsFloors {
-				command.Adoptions.Add(site, l.getEnforcedFloors(row, status))
-			}
-			// IsChangedBy cannot see that the renewal precedes the acknowledgement. That of an island is saved
-			// even if it changes nothing, so that no older one can count the share again (S4).
-			needsAcknowledgement = row.State == escrow.Expired || isIslanded
-		case row.State == escrow.Leased && anchorAge >= lease.ExpiryWait:
-			command.Expiries.Add(site, row.Anchor)
-		}
-		ack := escrow.Acknowledgement{Version: status.Version, Sequence: status.Sequence, Held: view.getCountableEnergy(site)}
-		if status.Flags&wire.FlagChargeInvalid != 0 || status.Faults&wire.FaultTimerUntested != 0 {
-			ack.Version = lease.Version{} // Held is unproven, so it may lower the count but confirms no newer floors.
-		}
-		if l.State.Version.Before(ack.Version) {
-			ack.Version = lease.Version{} // A node of an older release passes on versions that were never issued (R5).
-		}
-		if needsAcknowledgement && isIslanded && ack.Version != (lease.Version{}) {
-			command.IslandLosses = append(command.IslandLosses, site)
-		}
-		if needsAcknowledgement || record.IsReachable(view.Now) && l.State.Ledger.IsChangedBy(site, ack) {
-			command.Acknowledgements.Add(site, ack)
+	for site := range state.changed.listBelow(len(view.Records)) {
+		if l.State.Ledger.Rows[site].State != escrow.Retired {
+			l.planSiteLease(view, site, renewalBudget, command)
+			l.startLeaseTimer(view, site)
 		}
 	}
+	clear(state.changed)
 	return command
+}
+
+// startLeaseTimer starts the timer for the next time at which a site needs a round without a new status.
+func (l *leader) startLeaseTimer(view *View, site units.SiteIndex) {
+	state, appliedAt := &l.leases, l.anchorAppliedAt[site]
+	if at := view.Records[site].ReceivedAt.Add(statementSaveDelay); at > view.Now {
+		state.timers.start(site, at)
+	}
+	if l.State.Ledger.Rows[site].State != escrow.Leased {
+		return
+	}
+	at := max(roundUp(appliedAt.Add(renewalAge), renewalSliceInterval), state.nextSliceAt)
+	if view.Now.Sub(appliedAt) >= maxRenewalAge { // Only a new status can renew it now.
+		at = appliedAt.Add(lease.ExpiryWait)
+	}
+	state.timers.start(site, at)
+}
+
+// planSiteLease adds what is due for one site to command. renewalBudget limits its periodic renewals.
+func (l *leader) planSiteLease(view *View, site units.SiteIndex, renewalBudget int, command *fleet.Command) {
+	row, record := &l.State.Ledger.Rows[site], &view.Records[site]
+	status, anchorAge := &record.Status, view.Now.Sub(l.anchorAppliedAt[site])
+	isSameBoot := status.Anchor.BootID == row.Anchor.BootID
+	// A lower anchor in a status that follows the renewal shows that the saved one was false (R5).
+	isAnchorRefuted := isSameBoot && status.Anchor.Sequence < row.Anchor.Sequence &&
+		record.ContactAt > l.anchorAppliedAt[site] && l.State.HasVersion3()
+	hasNewAnchor := !isSameBoot || status.Anchor.Sequence > row.Anchor.Sequence || isAnchorRefuted
+	isReturning := !isSameBoot || row.State != escrow.Leased || status.Mode != wire.ModeLeased || anchorAge > 2*lease.RenewalInterval
+	isDue := anchorAge >= renewalAge && len(command.Renewals) < renewalBudget || anchorAge >= maxRenewalAge
+	isDue = isDue || l.State.Sites[site].Statement != nil && status.Limit != wire.LimitRecharge // It is outdated.
+	isIslanded := status.Flags&wire.FlagIslanded != 0 && l.State.HasVersion3()
+	needsAcknowledgement := false
+	statementCount := len(command.Statements)
+	view.saveStatement(site, command)
+	switch {
+	case hasNewAnchor && (isReturning || isDue) && l.isResponsive(view, site):
+		if isAnchorRefuted {
+			command.RefutedAnchors.Add(site, row.Anchor)
+		}
+		anchor := status.Anchor
+		if isSameBoot && l.State.HasVersion3() {
+			anchor.BootID = fleet.SameBoot
+		}
+		command.Renewals.Add(site, anchor)
+		anchorTime := view.Time.Add(record.ConvertSiteInstant(status.SampledAt.Add(-status.AnchorAge)).Sub(view.Now))
+		command.AnchorTimes.Add(site, fleet.UnixMilli(anchorTime.UnixMilli()))
+		if status.Limit == wire.LimitRecharge && len(command.Statements) == statementCount {
+			// The saved setpoint does not show a recharge, and a restart of the center loses the status.
+			view.addStatement(site, command)
+		}
+		if row.AwaitsFloors {
+			command.Adoptions.Add(site, l.getEnforcedFloors(row, status))
+		}
+		// IsChangedBy cannot see that the renewal precedes the acknowledgement. That of an island is saved
+		// even if it changes nothing, so that no older one can count the share again (S4).
+		needsAcknowledgement = row.State == escrow.Expired || isIslanded
+	case row.State == escrow.Leased && anchorAge >= lease.ExpiryWait:
+		command.Expiries.Add(site, row.Anchor)
+	}
+	ack := escrow.Acknowledgement{Version: status.Version, Sequence: status.Sequence, Held: view.getCountableEnergy(site)}
+	if status.Flags&wire.FlagChargeInvalid != 0 || status.Faults&wire.FaultTimerUntested != 0 {
+		ack.Version = lease.Version{} // Held is unproven, so it may lower the count but confirms no newer floors.
+	}
+	if l.State.Version.Before(ack.Version) {
+		ack.Version = lease.Version{} // A node of an older release passes on versions that were never issued (R5).
+	}
+	if needsAcknowledgement && isIslanded && ack.Version != (lease.Version{}) {
+		command.IslandLosses = append(command.IslandLosses, site)
+	}
+	if needsAcknowledgement || record.IsReachable(view.Now) && l.State.Ledger.IsChangedBy(site, ack) {
+		command.Acknowledgements.Add(site, ack)
+	}
 }
 
 // getEnforcedFloors returns the floors that a site's first envelope in a recovery epoch must keep.

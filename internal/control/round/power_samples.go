@@ -6,7 +6,18 @@ import "zephra.example/zephra/internal/control/fleet"
 // of the active orders. A round that is proposed saves its power itself. The sample is no dispatch round, so an
 // order never waits for its commit.
 func (l *leader) planPowerSample(view *View, planned *fleet.Command) []*fleet.Command {
-	if !planned.IsEmpty() || view.Now < l.nextPowerSampleAt || len(l.State.GetTargets(planned.Time)) == 0 {
+	// A sample stands for the time since the previous one. Some sites are early at a known change, so the sample
+	// at that change must stand for little.
+	var nearChange fleet.UnixMilli
+	if intervals := l.dispatch.intervals; len(intervals) > 1 {
+		if remaining := (intervals[1].Start - planned.Time).GetOffset(); remaining > intervalGuard {
+			l.dispatch.wakeAt = min(l.dispatch.wakeAt, view.Now.Add(remaining-intervalGuard))
+		} else if intervals[1].Start != l.sampledChange {
+			nearChange, l.sampledChange = intervals[1].Start, intervals[1].Start
+		}
+	}
+	isDue := view.Now >= l.nextPowerSampleAt || nearChange != 0
+	if !planned.IsEmpty() || !isDue || len(l.State.GetTargets(planned.Time)) == 0 {
 		return nil
 	}
 	l.nextPowerSampleAt = view.Now.Add(fleet.PowerSampleInterval)

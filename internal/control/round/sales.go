@@ -111,7 +111,6 @@ func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 	// Until a new leader has forecasts, every meter limit looks tighter than it is.
 	awaitsPlans := l.sitePlans.bySite == nil && len(r.State.Plans) > 0 && now < l.sitePlans.savedUntil
 	l.sales.risks.hasForecast, l.sales.risks.isOutdated = !awaitsPlans, true
-	l.dispatch.hasNewAllowances = true
 }
 
 func (s *salesState) handleApplied(command *fleet.Command, effect fleet.Effect) {

@@ -1,7 +1,6 @@
 package round
 
 import (
-	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/allocator"
@@ -41,9 +40,8 @@ type sitePlanState struct {
 	bySite []SitePlan
 	// savedUntil is the end of replanTimeout.
 	savedUntil units.Instant
-	// steps holds, by site, the step of the newest dispatch round. appliedSites lists the sites that it applied to.
-	steps        []Step
-	appliedSites []units.SiteIndex
+	// steps holds, by site, the step behind the site's dispatch input.
+	steps []Step
 	// needsSplit is set when costs have changed since the active orders were last split.
 	needsSplit bool
 }
@@ -52,13 +50,13 @@ type sitePlanState struct {
 func (r *Engine) SetSitePlans(term uint64, plans []SitePlan) {
 	if r.leader != nil && r.leader.term == term {
 		r.leader.sitePlans.bySite, r.leader.sitePlans.needsSplit = plans, true
+		r.leader.dispatch.changed.addRange(0, len(r.State.Sites))
 	}
 }
 
 // startSitePlans begins a dispatch round, and reports whether any site can have a plan.
 func (l *leader) startSitePlans() bool {
 	state := &l.sitePlans
-	state.appliedSites = state.appliedSites[:0]
 	if state.bySite == nil && len(l.State.Plans) == 0 {
 		return false
 	}
@@ -97,7 +95,10 @@ const commandHorizon = 5 * time.Second
 // applySitePlan adds the plan of a responsive site to its description.
 func (l *leader) applySitePlan(view *View, index units.SiteIndex, now fleet.UnixMilli, site *dispatch.Site) {
 	step, status := &l.sitePlans.steps[index], &view.Records[index].Status
-	*step, l.sitePlans.appliedSites = l.getStep(view, index, now), append(l.sitePlans.appliedSites, index)
+	*step = l.getStep(view, index, now)
+	if remaining := (step.End - now).GetOffset(); remaining > 0 && remaining <= 2*sweepPeriod {
+		l.dispatch.timers.start(index, view.Now.Add(remaining))
+	}
 	if *step == (Step{}) {
 		return
 	}
@@ -119,18 +120,20 @@ func (l *leader) applySitePlan(view *View, index units.SiteIndex, now fleet.Unix
 	}
 }
 
-// savePlans adds the changed plans to command. It suspends a demand limit that an order's setpoint exceeds.
-func (l *leader) savePlans(targets []dispatch.Target, command *fleet.Command) {
-	l.sitePlans.needsSplit = false
-	for _, index := range l.sitePlans.appliedSites {
-		site, plan := &l.dispatch.sites[index], l.sitePlans.steps[index].Plan
-		plan.IsOverridden = l.dispatch.setpoints[0][index] < site.Available.Min && slices.ContainsFunc(targets, func(target dispatch.Target) bool {
-			return target.Region == dispatch.FleetRegion || target.Region == site.Region
-		})
-		plan.IsOverridden = plan.IsOverridden || l.sitePlans.steps[index].Offer.ExceedsDemandLimit
-		if plan != l.State.GetPlan(index) {
-			command.Plans.Add(index, plan)
-		}
+// savePlan adds a responsive site's plan to command if it has changed. It suspends a demand limit that an order's
+// setpoint exceeds.
+func (l *leader) savePlan(index units.SiteIndex, command *fleet.Command) {
+	state := &l.dispatch
+	if !state.policy.hasPlans {
+		return
+	}
+	input, step := &state.inputs[index], &l.sitePlans.steps[index]
+	plan := step.Plan
+	isBelowLimit := input.timetable.GetPower(state.getNow()) < input.Available.Min
+	plan.IsOverridden = step.Offer.ExceedsDemandLimit || input.isRamping && plan.Demand.IsSet ||
+		isBelowLimit && dispatch.HasTarget(state.intervals[0].Targets, input.Region)
+	if plan != l.State.GetPlan(index) {
+		command.Plans.Add(index, plan)
 	}
 }
 

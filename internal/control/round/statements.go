@@ -34,15 +34,6 @@ func (v *View) GetStatedPower(index units.SiteIndex, delay time.Duration) contac
 	}
 }
 
-// addStatedPower adds the power of a silent site to the command's sample. Orders and calls count its statement (D3).
-func (v *View) addStatedPower(index units.SiteIndex, command *fleet.Command) {
-	power := v.GetStatedPower(index, 0).Expected
-	command.RegionPower[v.State.Ledger.Rows[index].Region] += power
-	if v.State.HasVersion3() && v.State.Calls.GetActive() != nil {
-		command.SilentCharging += max(-power, 0)
-	}
-}
-
 // getStatedTimetable returns the power that GetStatedPower expects from delay on, with its origin at delay.
 func (v *View) getStatedTimetable(index units.SiteIndex, delay time.Duration) (timetable lease.Timetable) {
 	for offset := time.Duration(0); offset < lease.Never/2; {

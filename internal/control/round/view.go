@@ -46,3 +46,8 @@ func (v *View) GetLeasedShare(site units.SiteIndex) units.WattHours {
 	}
 	return 0
 }
+
+// GetSetpoint returns the present setpoint of a site's saved timetable.
+func (v *View) GetSetpoint(site units.SiteIndex) units.Watts {
+	return v.State.Sites[site].GetSetpoint(fleet.UnixMilli(v.Time.UnixMilli()))
+}

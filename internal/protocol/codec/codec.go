@@ -66,6 +66,9 @@ func (c *Codec) decode(layout func(*Codec)) error {
 // IsDecoding reports the direction.
 func (c *Codec) IsDecoding() bool { return c.isDecoding }
 
+// HasFailed reports whether decoding has met an error.
+func (c *Codec) HasFailed() bool { return c.err != nil }
+
 // Fail records a decoding error, unless there is an earlier one.
 func (c *Codec) Fail(format string, arguments ...any) {
 	if !c.isDecoding {

@@ -25,7 +25,7 @@ type contactEvidence struct {
 func (s *simulation) checkProposal(state *fleet.State, command *fleet.Command, data []byte) {
 	for _, renewal := range command.Renewals {
 		h, saved := s.registered[renewal.Site], state.Ledger.Rows[renewal.Site].Anchor
-		isNewer := renewal.Value.BootID != saved.BootID || renewal.Value.Sequence > saved.Sequence
+		isNewer := state.ResolveAnchor(renewal).BootID != saved.BootID || renewal.Value.Sequence > saved.Sequence
 		if age := s.now.Sub(h.contactAt); isNewer && age > maxContactAge {
 			reportViolation("L6", "%s is renewed %v after its last two-way contact", h.definition.ID, age)
 		}

@@ -231,6 +231,11 @@ var mutants = []mutant{
 		detector{"control/round", "TestHeldOrderOutranksRestoringTheContingency", "power after"}, []replacement{
 			{"control/round/shares.go", "l.addClaims(view, sites, isSplit)", ""},
 		}},
+	{"D3 a silent site's lease end is answered late",
+		detector{"control/round", "TestLeaseEndsOfSilentSitesAreInOtherTimetablesAheadOfTime", "power at"},
+		[]replacement{{"control/round/corrections.go", "getNow() + anticipationHorizon", "getNow()"}}},
+	{"D3 an isolated node extends a lease", detector{"simulation/dst", "TestIsolatedNodeExtendsNoLease", "outlasts"},
+		[]replacement{{"site/controller/session.go", "!message.IsIsolated && ", ""}}},
 	{"D4 an outdated admission is valid",
 		detector{"control/round", "TestOneOfTwoRacingSchedulesWinsEvenAcrossLeaders", "sold twice"}, []replacement{
 			{"control/fleet/schedule_changes.go", " || request.Admission.Revision != t.Schedules.Revision", ""},
@@ -248,7 +253,7 @@ var mutants = []mutant{
 		[]replacement{{"control/round/call_supply.go", " + s.view.State.Calls.GetUnusedRelease()", ""}}},
 	{"D4 an order takes sold energy",
 		detector{"control/round", "TestOrdersAndSignalsTakeSoldEnergyOnlyByOption", "sold energy"}, []replacement{
-			{"control/round/dispatch.go", "l.withholdSoldEnergy(view, intervals[position])", ""},
+			{"control/round/selection.go", "l.withholdSoldEnergy(view, intervals[position])", ""},
 		}},
 	{"D4 other regions spend sold energy on a region's shortfall",
 		detector{"control/round", "TestFleetOrderSpendsNoSoldEnergyOnARegionsShortfall", "sold energy"},

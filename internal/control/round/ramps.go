@@ -1,0 +1,166 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// Two sites never change their power at quite the same time. So the start or end of a recharge that would take its
+// scope out of tolerance becomes a ramp of setpoints, for which the other sites make up step by step.
+const (
+	// rampLeadTime lets the envelopes of a ramp arrive before its first step, also after a lost packet.
+	rampLeadTime = 350 * time.Millisecond
+	// rampStepInterval exceeds the usual error between two sites' timetables.
+	rampStepInterval = 50 * time.Millisecond
+	maxRampStepCount = 10
+	// A step is at most two thirds of the tolerance: the larger of these parts of the scope's target and rated power.
+	rampStepTargetDivisor = 150
+	rampStepRatingDivisor = 3000
+)
+
+// ramp fixes the power of a responsive site from start on. It is removed at end. Both are offsets of timetable.
+type ramp struct {
+	start, end time.Duration
+	timetable  lease.Timetable
+}
+
+// getLastStep returns the offset of the ramp's last step, or 0 if it has none.
+func (r ramp) getLastStep() time.Duration {
+	if changes := r.timetable.Changes; len(changes) > 0 {
+		return changes[len(changes)-1].Offset
+	}
+	return 0
+}
+
+// delayedRequest is a raise of reserves that waits for the ramps of its sites.
+type delayedRequest struct {
+	request fleet.Request
+	dueAt   units.Instant
+}
+
+// newRampTimetable returns stepCount equal steps from one power to another. The first is at the offset firstStep.
+func newRampTimetable(from, to units.Watts, firstStep time.Duration, stepCount int) lease.Timetable {
+	timetable := lease.Timetable{Initial: from}
+	for step := range stepCount {
+		power := from + (to-from)*units.Watts(step+1)/units.Watts(stepCount)
+		timetable.SetPowerFrom(firstStep+time.Duration(step)*rampStepInterval, power)
+	}
+	return timetable
+}
+
+// countRampSteps returns the number of steps for a change of power in region, or 0 if that needs no ramp.
+// It is also 0 for a change that no ramp keeps within tolerance, because a single step then has the shortest error.
+func (s *dispatchState) countRampSteps(region int, change units.Watts) int {
+	target := dispatch.FindTarget(s.intervals[0].Targets, region)
+	if target == nil {
+		target = dispatch.FindTarget(s.intervals[0].Targets, dispatch.FleetRegion)
+	}
+	if target == nil {
+		return 0
+	}
+	maxStep := max(target.Power.Abs()/rampStepTargetDivisor, s.sumRatedPower(target.Region)/rampStepRatingDivisor, 1)
+	if change.Abs() <= maxStep || change.Abs() > maxStep*maxRampStepCount {
+		return 0
+	}
+	return int((change.Abs() + maxStep - 1) / maxStep)
+}
+
+// sumRatedPower returns the rated power of a region, or of the fleet.
+func (s *dispatchState) sumRatedPower(scope int) (sum units.Watts) {
+	for region := range s.regions {
+		if scope == dispatch.FleetRegion || scope == region {
+			sum += s.regions[region].ratedPower
+		}
+	}
+	return sum
+}
+
+// getRechargePower returns the power at which a site recharges to its floor. No demand limit applies to it.
+func (v *View) getRechargePower(index units.SiteIndex) units.Watts {
+	power := -v.getRatedPower(index)
+	if limit := v.State.Economics.GetTerms(index).Import; limit.IsSet {
+		power = min(max(power, v.Records[index].Status.Load-limit.Power), 0)
+	}
+	return power
+}
+
+// mustRecharge reports whether a site would recharge at full power under the total floor.
+func (v *View) mustRecharge(index units.SiteIndex, floor units.WattHours) bool {
+	status := &v.Records[index].Status
+	return status.Available.Max >= 0 && status.Available.Min < 0 && max(status.Charge, status.RestLevel) < floor
+}
+
+// delayLargeRaises moves the queued requests that would start large recharges to delayed, and starts their ramps.
+// It then returns the delayed requests that are due to the queue.
+func (l *leader) delayLargeRaises(view *View) {
+	l.requests = slices.DeleteFunc(l.requests, func(request fleet.Request) bool {
+		delay := l.startRaiseRamps(view, &request)
+		if delay > 0 {
+			l.delayed = append(l.delayed, delayedRequest{request: request, dueAt: view.Now.Add(delay)})
+		}
+		return delay > 0
+	})
+	l.delayed = slices.DeleteFunc(l.delayed, func(delayed delayedRequest) bool {
+		if view.Now >= delayed.dueAt {
+			l.requests = append(l.requests, delayed.request)
+		}
+		return view.Now >= delayed.dueAt
+	})
+}
+
+// startRaiseRamps returns the time until the last step of the ramps that request needs, or 0 if it needs none.
+func (l *leader) startRaiseRamps(view *View, request *fleet.Request) time.Duration {
+	state := &l.dispatch
+	if len(request.Change.SetReserves) == 0 || request.Evidence != nil || l.State.FindResult(&request.Change) != nil {
+		return 0
+	}
+	now := time.Duration(view.Time.UnixNano())
+	start, lastStep := (now + rampLeadTime).Round(statedTimeStep), now
+	var sites []units.SiteIndex
+	var change units.Watts
+	for _, raised := range l.State.ProjectRaisedFloors(request.Change.SetReserves) {
+		index := raised.Site
+		if int(index) >= len(state.inputs) || !state.inputs[index].isResponsive || !view.mustRecharge(index, raised.Value) {
+			continue
+		}
+		if active, exists := state.ramps[index]; exists { // A repeated request waits for the same ramp.
+			lastStep = max(lastStep, active.getLastStep())
+			continue
+		}
+		sites = append(sites, index)
+		change += state.inputs[index].timetable.GetPower(start) - view.getRechargePower(index)
+	}
+	for _, index := range sites {
+		input := &state.inputs[index]
+		if stepCount := state.countRampSteps(input.Region, change); stepCount > 0 {
+			timetable := newRampTimetable(input.timetable.GetPower(start), view.getRechargePower(index), start, stepCount)
+			state.ramps[index] = ramp{start: start, end: start + anticipationHorizon, timetable: timetable}
+			state.changed.add(index)
+			lastStep = max(lastStep, state.ramps[index].getLastStep())
+		}
+	}
+	return min(lastStep-now, rampLeadTime+maxRampStepCount*rampStepInterval)
+}
+
+// fixRechargeEnd fixes the power of a site whose recharge at power ends at the offset end, and is followed by
+// nextPower. It returns the timetable from input.fixedFrom on.
+func (s *dispatchState) fixRechargeEnd(
+	index units.SiteIndex, end time.Duration, power, nextPower units.Watts,
+) lease.Timetable {
+	input, now := &s.inputs[index], s.getNow()
+	stepCount := s.countRampSteps(input.Region, nextPower-power)
+	if stepCount == 0 || end-now < rampLeadTime {
+		input.fixedFrom = end
+		return lease.Timetable{Initial: nextPower}
+	}
+	// The setpoint continues the recharge for one interval, so that an error of the stated time has no effect.
+	timetable := newRampTimetable(power, nextPower, end+rampStepInterval, stepCount)
+	s.ramps[index] = ramp{start: now, end: end + time.Duration(stepCount+1)*rampStepInterval, timetable: timetable}
+	input.fixedFrom, input.isRamping = now, true
+	return timetable
+}

@@ -1,0 +1,160 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// selection is the part of the fleet that one call of the dispatcher may move.
+type selection struct {
+	members []units.SiteIndex
+	// sites and setpoints are indexed like members. One more element for each region stands for its other sites.
+	sites     []dispatch.Site
+	setpoints []units.Watts
+}
+
+// unsoldRanges holds, by site, the ranges that withholdSoldEnergy has left in one interval.
+type unsoldRanges struct {
+	ranges []lease.PowerRange
+	// The ranges hold for these targets and this escrow, until the end of a whole second.
+	targets []dispatch.Target
+	escrow  *capability.Escrow
+	second  int64
+}
+
+// selectSites describes countSites(region) sites of each region, from its cursor on, at the offset at of the interval
+// at position. It reports whether that is every site under a target.
+func (l *leader) selectSites(view *View, position int, at time.Duration, countSites func(region int) int) (isAll bool) {
+	state, interval := &l.dispatch, l.dispatch.intervals[position]
+	state.members, isAll = state.members[:0], true
+	for region := range state.regions {
+		sites := state.regions[region].sites
+		count, first := min(countSites(region), len(sites)), 0
+		if count < len(sites) {
+			first = state.regions[region].cursor % len(sites)
+			isAll = isAll && !dispatch.HasTarget(interval.Targets, region)
+		}
+		end := min(first+count, len(sites))
+		state.members = append(append(state.members, sites[first:end]...), sites[:count-(end-first)]...)
+	}
+	var unsold *unsoldRanges
+	if l.competesWithSales(interval) {
+		state.unsold = append(state.unsold, make([]unsoldRanges, max(position+1-len(state.unsold), 0))...)
+		unsold = &state.unsold[position]
+		if isAll || unsold.escrow != l.sales.escrow || unsold.second != view.Time.Unix() ||
+			len(unsold.ranges) != len(state.inputs) || !slices.Equal(unsold.targets, interval.Targets) {
+			l.selectUnsoldPower(view, position, at)
+			return true
+		}
+	}
+	l.describeMembers(position, at)
+	state.appendOtherSites(at)
+	for member := 0; unsold != nil && member < len(state.members); member++ {
+		site, limits := &state.sites[member], unsold.ranges[state.members[member]]
+		limits = lease.PowerRange{Min: min(limits.Min, site.Current), Max: max(limits.Max, site.Current)}
+		site.Available = site.Available.ClampRange(limits)
+	}
+	state.setpoints = slices.Grow(state.setpoints[:0], len(state.sites))[:len(state.sites)]
+	return isAll
+}
+
+// selectUnsoldPower selects the whole fleet, by site index, without the power that would spend sold energy.
+func (l *leader) selectUnsoldPower(view *View, position int, at time.Duration) {
+	state, intervals := &l.dispatch, l.dispatch.intervals
+	state.members = state.members[:0]
+	for index := range units.SiteIndex(len(state.inputs)) {
+		state.members = append(state.members, index)
+	}
+	l.describeMembers(position, at)
+	l.withholdSoldEnergy(view, intervals[position])
+	ranges := state.unsold[position].ranges[:0]
+	for index := range state.sites {
+		ranges = append(ranges, state.sites[index].Available)
+	}
+	state.unsold[position] = unsoldRanges{
+		ranges: ranges, targets: intervals[position].Targets, escrow: l.sales.escrow, second: view.Time.Unix(),
+	}
+	state.setpoints = slices.Grow(state.setpoints[:0], len(state.sites))[:len(state.sites)]
+}
+
+func (l *leader) describeMembers(position int, at time.Duration) {
+	state := &l.dispatch
+	state.visitCount += len(state.members) + len(state.regions)
+	state.sites = slices.Grow(state.sites[:0], len(state.members)+len(state.regions))[:len(state.members)]
+	for member, index := range state.members {
+		l.describeSiteAt(index, position, at, &state.sites[member])
+	}
+}
+
+// appendOtherSites appends one fixed element for each region's sites that are no members.
+func (s *dispatchState) appendOtherSites(at time.Duration) {
+	for region := range s.regions {
+		sums := &s.regions[region]
+		s.sites = append(s.sites, dispatch.Site{Current: sums.timetable.getPower(at), MergedWidth: sums.width})
+	}
+	others := s.sites[len(s.members):]
+	for member, index := range s.members {
+		site := &s.sites[member]
+		others[site.Region].Current -= s.inputs[index].timetable.GetPower(at)
+		others[site.Region].MergedWidth -= site.Available.Max - site.Available.Min
+	}
+	for region, other := range others {
+		others[region] = newFixedSite(region, other.Current)
+		others[region].MergedWidth = other.MergedWidth
+	}
+}
+
+// setPower sets the power of a site from the offset start up to end, as far as it is free.
+func (s *dispatchState) setPower(index units.SiteIndex, start, end time.Duration, power units.Watts) {
+	input := &s.inputs[index]
+	if !input.isResponsive || start >= input.fixedFrom {
+		return
+	}
+	end = min(end, input.fixedFrom)
+	timetable := input.timetable
+	if start <= s.getNow() {
+		start = 0
+	}
+	timetable.SetPowerFrom(start, power)
+	if end != lease.Never {
+		timetable.ReplaceFrom(end, &input.timetable)
+	}
+	s.setTimetable(index, timetable)
+}
+
+// applySetpoints gives each member that has moved its new setpoint, from the offset at of the interval at position
+// until the target of its region changes.
+func (s *dispatchState) applySetpoints(position int, at time.Duration) {
+	ends := make([]time.Duration, len(s.regions))
+	for member, index := range s.members {
+		input := &s.inputs[index]
+		if s.setpoints[member] == input.timetable.GetPower(at) {
+			continue
+		}
+		if ends[input.Region] == 0 {
+			ends[input.Region] = s.findTargetEnd(input.Region, position)
+		}
+		s.setPower(index, at, ends[input.Region], s.setpoints[member])
+	}
+}
+
+// findTargetEnd returns the offset of the first change of region's target after the interval at position.
+func (s *dispatchState) findTargetEnd(region, position int) time.Duration {
+	for position++; position < len(s.intervals); position++ {
+		if s.startsTarget(region, position) {
+			return s.intervals[position].Start.GetOffset()
+		}
+	}
+	return lease.Never
+}
+
+// startsTarget reports whether the interval at position is the first, or changes the target of region.
+func (s *dispatchState) startsTarget(region, position int) bool {
+	return position == 0 ||
+		dispatch.IsRegionAffected(region, s.intervals[position-1].Targets, s.intervals[position].Targets)
+}

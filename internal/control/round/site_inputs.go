@@ -1,0 +1,341 @@
+package round
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/allocator"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+const (
+	// slowRoundTripMargin is the round trip, beyond twice the fleet's shortest, from which a site is slow.
+	slowRoundTripMargin = 250 * time.Millisecond
+	// intervalGuard is the distance from a change of target within which a stated change counts as a part of it.
+	// It covers the error of the site clock estimate.
+	intervalGuard = 100 * time.Millisecond
+	// statedTimeStep is the step to which the time of any other stated change is rounded, which bounds a powerSum.
+	statedTimeStep = 10 * time.Millisecond
+	// sweepPeriod is the time in which every site's input follows the results of the other planners.
+	sweepPeriod       = time.Second
+	minSweepSiteCount = 64
+)
+
+// siteInput is what dispatch knows of one site. The ranges of an unresponsive site are zero.
+type siteInput struct {
+	// Site holds in every interval, and has no Current.
+	dispatch.Site
+	// timetable is the power at which the site is counted: its setpoints as it will deliver them, or its statement.
+	timetable lease.Timetable
+	// forcedPower is the power of a responsive site that must recharge, or else zero.
+	forcedPower units.Watts
+	// fixedFrom is the offset from which a ramp or the end of a recharge fixes the site's power, or lease.Never.
+	fixedFrom time.Duration
+	// power is the measured or stated power at present.
+	power, ratedPower units.Watts
+	// isPeak is set if the saved plan suspends the demand limit, and isRamping if the site has a ramp.
+	isResponsive, isSlow, hasLapsed, isPeak, isRamping bool
+}
+
+// regionState holds the sums of the inputs of one region's sites.
+type regionState struct {
+	sites     []units.SiteIndex
+	timetable powerSum
+	// width sums the widths of the Available ranges, and silentCharging the magnitudes of silent sites' charging.
+	power, ratedPower, width, silentCharging units.Watts
+	// step is the sum of the changes of present setpoints that the newest round saves.
+	step units.Watts
+	// cursor is the position in sites of the first candidate for the next correction.
+	cursor  int
+	history stepHistory
+}
+
+// add adds input to the sums if sign is 1, and removes it if sign is -1. It leaves out the timetable.
+func (r *regionState) add(input *siteInput, sign units.Watts) {
+	r.power += sign * input.power
+	r.ratedPower += sign * input.ratedPower
+	r.width += sign * (input.Available.Max - input.Available.Min)
+	if !input.isResponsive {
+		r.silentCharging += sign * max(-input.power, 0)
+	}
+}
+
+// sweepState marks the sites as changed in turn.
+type sweepState struct {
+	nextSite int
+	sweptAt  units.Instant
+	// minRoundTrip is the shortest round trip of any responsive site in this sweep and the previous one, and
+	// sweepRoundTrip that in this sweep.
+	minRoundTrip, sweepRoundTrip time.Duration
+}
+
+func (s *sweepState) advance(now units.Instant, siteCount int, changed *siteSet) {
+	count := int(time.Duration(siteCount) * min(now.Sub(s.sweptAt), sweepPeriod) / sweepPeriod)
+	s.sweptAt = now
+	for range min(max(count, minSweepSiteCount), siteCount) {
+		if s.nextSite %= siteCount; s.nextSite == 0 {
+			s.minRoundTrip, s.sweepRoundTrip = s.sweepRoundTrip, lease.Duration
+		}
+		changed.add(units.SiteIndex(s.nextSite))
+		s.nextSite++
+	}
+}
+
+// sitePolicy holds the conditions of all inputs that a new order must not find outdated.
+type sitePolicy struct {
+	hasPlans, hasCall bool
+	// chargesUnderFleetOrder is set if sites should charge for the reserve while the fleet has a target.
+	chargesUnderFleetOrder bool
+}
+
+// updateInputs describes the sites that have changed, and sets the power sample of command.
+func (l *leader) updateInputs(view *View, command *fleet.Command) {
+	state, siteCount := &l.dispatch, len(view.Records)
+	l.collectChangedSites()
+	state.regions = append(state.regions, make([]regionState, len(l.State.Regions)-len(state.regions))...)
+	state.inputs = slices.Grow(state.inputs, siteCount-len(state.inputs))
+	for index := len(state.inputs); index < siteCount; index++ {
+		region := l.State.Ledger.Rows[index].Region
+		state.inputs = append(state.inputs, siteInput{Site: dispatch.Site{Region: region}})
+		state.regions[region].sites = append(state.regions[region].sites, units.SiteIndex(index))
+		state.changed.add(units.SiteIndex(index))
+	}
+	hasEffect := func(effect allocator.ChargeEffect) bool { return effect != allocator.NoEffect }
+	policy := sitePolicy{
+		hasPlans: l.startSitePlans(), hasCall: l.State.Calls.GetActive() != nil,
+		chargesUnderFleetOrder: dispatch.FindTarget(state.intervals[0].Targets, dispatch.FleetRegion) != nil &&
+			slices.ContainsFunc(l.allocation.charging.effects, hasEffect),
+	}
+	if policy != state.policy {
+		state.policy = policy
+		state.changed.addRange(0, siteCount)
+	}
+	state.timers.fire(view.Now, &state.changed)
+	state.sweep.advance(view.Now, siteCount, &state.changed)
+	for index := range state.changed.listBelow(siteCount) {
+		l.updateInput(view, index)
+	}
+	clear(state.changed)
+	command.RegionPower = make([]units.Watts, len(state.regions))
+	for region := range state.regions {
+		command.RegionPower[region] = state.regions[region].power
+		if l.State.HasVersion3() && policy.hasCall {
+			command.SilentCharging += state.regions[region].silentCharging
+		}
+	}
+}
+
+func (l *leader) updateInput(view *View, index units.SiteIndex) {
+	state, row := &l.dispatch, &l.State.Ledger.Rows[index]
+	input := &state.inputs[index]
+	previous := *input
+	state.regions[input.Region].add(input, -1)
+	*input = siteInput{
+		Site: dispatch.Site{Region: row.Region}, timetable: previous.timetable, fixedFrom: lease.Never,
+		ratedPower: l.State.Sites[index].RatedPower,
+		isResponsive: row.State == escrow.Leased && view.Records[index].Status.Mode == wire.ModeLeased &&
+			l.isResponsive(view, index),
+	}
+	if row.Region != previous.Region {
+		state.moveSite(index, previous.Region)
+	}
+	if input.isResponsive {
+		l.describeSite(view, index, input)
+		timetable := l.restrictSetpoints(index, !previous.isResponsive)
+		if fixed := l.fixPower(view, index, previous.fixedFrom); input.fixedFrom <= state.getNow() {
+			timetable = fixed
+		} else if input.fixedFrom != lease.Never {
+			timetable.ReplaceFrom(input.fixedFrom, &fixed)
+		}
+		state.setTimetable(index, timetable)
+	} else {
+		delete(state.ramps, index)
+		l.countStatement(view, index, input)
+	}
+	state.regions[input.Region].add(input, 1)
+	state.unsaved.add(index)
+}
+
+// moveSite moves a site and its timetable from previousRegion to the region of its input.
+func (s *dispatchState) moveSite(index units.SiteIndex, previousRegion int) {
+	input := &s.inputs[index]
+	from, to := &s.regions[previousRegion], &s.regions[input.Region]
+	from.sites = slices.DeleteFunc(from.sites, func(site units.SiteIndex) bool { return site == index })
+	to.sites = append(to.sites, index)
+	from.timetable.add(&input.timetable, -1)
+	to.timetable.add(&input.timetable, 1)
+}
+
+// setTimetable replaces the timetable at which a site is counted.
+func (s *dispatchState) setTimetable(index units.SiteIndex, timetable lease.Timetable) {
+	input := &s.inputs[index]
+	if timetable.IsSimilar(&input.timetable, 0) {
+		return
+	}
+	sum := &s.regions[input.Region].timetable
+	sum.add(&input.timetable, -1)
+	sum.add(&timetable, 1)
+	input.timetable = timetable
+	s.unsaved.add(index)
+}
+
+// countStatement counts a site that takes no envelope at its statement (D3).
+func (l *leader) countStatement(view *View, index units.SiteIndex, input *siteInput) {
+	state := &l.dispatch
+	now, stated := state.getNow(), view.getStatedTimetable(index, -intervalGuard)
+	input.power = stated.GetPower(intervalGuard)
+	if next := stated.GetNextChange(intervalGuard); next != lease.Never {
+		state.timers.start(index, view.Now.Add(next-intervalGuard))
+	}
+	counted := lease.Timetable{Initial: stated.Initial}
+	for _, change := range stated.Changes {
+		at := state.alignStatedTime(now - intervalGuard + change.Offset)
+		if at <= now {
+			at = 0
+		}
+		counted.SetPowerFrom(at, change.Power)
+	}
+	if !counted.IsSimilar(&input.timetable, statedTimeStep) {
+		state.setTimetable(index, counted)
+	}
+}
+
+// alignStatedTime returns the time at which a change is counted that a site has stated for the offset at.
+func (s *dispatchState) alignStatedTime(at time.Duration) time.Duration {
+	start := s.targetChangedAt.GetOffset()
+	if position := findInterval(s.intervals, at+intervalGuard); position > 0 {
+		start = s.intervals[position].Start.GetOffset()
+	}
+	if (at - start).Abs() <= intervalGuard {
+		return start
+	}
+	return at.Round(statedTimeStep)
+}
+
+// describeSite fills the input of a responsive site.
+func (l *leader) describeSite(view *View, index units.SiteIndex, input *siteInput) {
+	state, record, site := &l.dispatch, &view.Records[index], &input.Site
+	*site = describeResponsiveSite(view, index, view.predictAvailable(index))
+	input.power, input.forcedPower, input.hasLapsed = record.Status.Power, min(site.Available.Max, 0), view.hasLapsed(index)
+	sweep, roundTrip := &state.sweep, record.GetRoundTrip()
+	sweep.minRoundTrip, sweep.sweepRoundTrip = min(sweep.minRoundTrip, roundTrip), min(sweep.sweepRoundTrip, roundTrip)
+	input.isSlow = roundTrip > 2*sweep.minRoundTrip+slowRoundTripMargin
+	if state.policy.hasPlans {
+		l.applySitePlan(view, index, state.intervals[0].Start, site)
+		input.isPeak = l.State.GetPlan(index).IsOverridden
+	}
+	if l.State.Ledger.Rows[index].Service == escrow.OutOfService {
+		idle := lease.PowerRange{Min: site.Available.Clamp(0), Max: site.Available.Clamp(0)}
+		site.Available, site.Sustained = idle, idle
+		return
+	}
+	l.preferRaiseCharging(index, site)
+	l.preferCharging(index, state.policy.chargesUnderFleetOrder, site)
+	l.exceedDemandLimitForSales(index, site)
+}
+
+// describeSiteAt sets site to the dispatcher's input at the offset at, which lies in the interval at position.
+func (l *leader) describeSiteAt(index units.SiteIndex, position int, at time.Duration, site *dispatch.Site) {
+	input := &l.dispatch.inputs[index]
+	current := input.timetable.GetPower(at)
+	if !input.isResponsive || at >= input.fixedFrom {
+		*site = newFixedSite(input.Region, current)
+		return
+	}
+	*site = input.Site
+	site.Current = current
+	l.applyAllowance(index, position, site)
+	if input.isSlow { // It would delay the whole order, so it keeps its setpoint unless the others are exhausted.
+		site.Sustained = lease.PowerRange{Min: current, Max: current}
+	}
+}
+
+func newFixedSite(region int, power units.Watts) dispatch.Site {
+	fixed := lease.PowerRange{Min: power, Max: power}
+	return dispatch.Site{Region: region, Available: fixed, Sustained: fixed, Current: power}
+}
+
+// restrictSetpoints returns the saved setpoints of a responsive site, as far as its input allows them. If it has
+// returned, they may be its statement, so only the changes of its target stay.
+func (l *leader) restrictSetpoints(index units.SiteIndex, hasReturned bool) lease.Timetable {
+	state, input, saved := &l.dispatch, &l.dispatch.inputs[index], l.State.Sites[index].GetTimetable()
+	if hasReturned && len(saved.Changes) > 0 {
+		restated := saved
+		saved = lease.Timetable{Initial: restated.GetPower(state.getNow())}
+		for position := 1; position < len(state.intervals); position++ {
+			if start := state.intervals[position].Start.GetOffset(); state.startsTarget(input.Region, position) {
+				saved.SetPowerFrom(start, restated.GetPower(start))
+			}
+		}
+	}
+	return state.mapTimetable(&saved, func(position int, at time.Duration, power units.Watts) units.Watts {
+		var site dispatch.Site
+		l.describeSiteAt(index, position, at, &site)
+		return site.Restrict(power, state.intervals[position].Targets, input.isPeak)
+	})
+}
+
+// predictAvailable returns the setpoints that a responsive site will deliver when an envelope of this round arrives.
+// The other sites then make up for a recharge as it starts and ends, and not a round trip later.
+func (v *View) predictAvailable(index units.SiteIndex) lease.PowerRange {
+	site, status := &v.State.Sites[index], &v.Records[index].Status
+	available := lease.PowerRange{Min: -site.RatedPower, Max: site.RatedPower}.ClampRange(status.Available)
+	if status.Version.Before(site.Version) && v.mustRecharge(index, v.State.GetFloors(index).Total()) {
+		return lease.PowerRange{Min: v.getRechargePower(index), Max: v.getRechargePower(index)}
+	}
+	if available.Max < 0 && status.Limit == wire.LimitRecharge {
+		if stated := v.GetStatedPower(index, 0); stated.Expected != status.Statement.Power.Initial {
+			return lease.PowerRange{Min: stated.Expected, Max: stated.Expected}
+		}
+	}
+	return available
+}
+
+// fixPower sets fixedFrom in the input of a responsive site, and returns its power from then on.
+func (l *leader) fixPower(view *View, index units.SiteIndex, previousFixedFrom time.Duration) lease.Timetable {
+	state, status := &l.dispatch, &view.Records[index].Status
+	input, now := &state.inputs[index], state.getNow()
+	if active, exists := state.ramps[index]; exists {
+		if now < active.end && now > active.start-anticipationHorizon { // The calendar may have stepped back.
+			state.timers.start(index, view.Now.Add(active.end-now))
+			input.fixedFrom, input.isRamping = active.start, true
+			return active.timetable
+		}
+		delete(state.ramps, index)
+	}
+	if input.forcedPower == 0 || status.Limit != wire.LimitRecharge {
+		return lease.Timetable{}
+	}
+	switch stated := view.GetStatedPower(index, 0); {
+	case stated.Expected != status.Statement.Power.Initial:
+	case stated.ChangesIn <= anticipationHorizon:
+		end := (now + stated.ChangesIn).Round(statedTimeStep)
+		if (end - previousFixedFrom).Abs() <= statedTimeStep {
+			end = previousFixedFrom // Each status dates it a little differently.
+		}
+		state.timers.start(index, view.Now.Add(stated.ChangesIn))
+		return state.fixRechargeEnd(index, end, input.forcedPower, view.GetStatedPower(index, stated.ChangesIn).Expected)
+	case stated.ChangesIn < lease.Duration:
+		state.timers.start(index, view.Now.Add(stated.ChangesIn-anticipationHorizon))
+	}
+	return lease.Timetable{}
+}
+
+func describeResponsiveSite(view *View, index units.SiteIndex, available lease.PowerRange) dispatch.Site {
+	row, status := &view.State.Ledger.Rows[index], &view.Records[index].Status
+	headroom := max(status.Charge-max(view.State.GetFloors(index).Total(), status.RestLevel), 0)
+	// A site at its floor adds no power to a peak order, so dispatch keeps or restores the 1% of capacity that shares leave free.
+	capacity := view.GetCapacity(index)
+	buffer := capacity - escrow.GetUsableCapacity(capacity)
+	chargeHeadroom := max(capacity-status.Charge, 0)
+	sustained := lease.PowerRange{
+		Min: available.Clamp(-chargeHeadroom.Over(sustainHorizon)),
+		Max: available.Clamp(max(headroom-buffer, -chargeHeadroom).Over(sustainHorizon)),
+	}
+	return dispatch.Site{Region: row.Region, Available: available, Sustained: sustained}
+}

@@ -1,0 +1,45 @@
+package round
+
+import (
+	"iter"
+	"math/bits"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// siteSet is a bit set of site indexes. The zero value is empty.
+type siteSet []uint64
+
+func (s *siteSet) add(site units.SiteIndex) {
+	for int(site/64) >= len(*s) {
+		*s = append(*s, 0)
+	}
+	(*s)[site/64] |= 1 << (site % 64)
+}
+
+func (s *siteSet) addAll(sites []units.SiteIndex) {
+	for _, site := range sites {
+		s.add(site)
+	}
+}
+
+// addRange adds the sites from first up to, but not including, end.
+func (s *siteSet) addRange(first, end int) {
+	for site := first; site < end; site++ {
+		s.add(units.SiteIndex(site))
+	}
+}
+
+// listBelow returns the members below siteCount in ascending order.
+func (s siteSet) listBelow(siteCount int) iter.Seq[units.SiteIndex] {
+	return func(yield func(units.SiteIndex) bool) {
+		for position, word := range s {
+			for ; word != 0; word &= word - 1 {
+				site := position*64 + bits.TrailingZeros64(word)
+				if site >= siteCount || !yield(units.SiteIndex(site)) {
+					return
+				}
+			}
+		}
+	}
+}
