@@ -1,6 +1,7 @@
 package telemetry
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strconv"
@@ -18,15 +19,21 @@ import (
 type fleetLoad struct {
 	*testStore
 	generators   []*readingGenerator
+	reportOrder  []int
+	readings     []Reading
+	outbox       outbox
 	checkpointAt units.Instant
 	logSize      int
 
-	readingCount, entryBytes  int
-	applyTime, checkpointTime time.Duration
+	readingCount, entryBytes              int
+	generationTime, submitTime, applyTime time.Duration
+	// peakHeapBytes is measured at the start of the first checkpoint.
+	peakHeapBytes float64
 }
 
 func newFleetLoad(b *testing.B, siteCount int, retention Retention) *fleetLoad {
 	load := &fleetLoad{testStore: openTestStore(b, vfs.Default, b.TempDir(), retention)}
+	load.reportOrder, load.outbox.leader = rand.New(rand.NewPCG(1, 1)).Perm(siteCount), leadership{1, 1}
 	for site := range siteCount {
 		load.generators = append(load.generators, newReadingGenerator(uint64(site)))
 	}
@@ -35,28 +42,44 @@ func newFleetLoad(b *testing.B, siteCount int, retention Retention) *fleetLoad {
 
 func (l *fleetLoad) applyReports(duration time.Duration) {
 	for range duration / lease.ReportInterval {
-		var site units.SiteIndex
-		for generators := range slices.Chunk(l.generators, 1000) {
-			writer := newBatchWriter(batchHeader{})
-			for _, generator := range generators {
-				writer.appendSubmission(site, []Reading{generator.generateReading()})
-				site++
-			}
-			start := time.Now()
-			l.applyEntry(writer.data)
-			l.applyTime += time.Since(start)
-			l.logSize += len(writer.data)
-			l.entryBytes += len(writer.data)
-			l.readingCount += writer.readingCount
+		for sites := range slices.Chunk(l.reportOrder, 1000) {
+			l.applyBatchOf(sites)
 		}
 		l.now = l.now.Add(lease.ReportInterval)
 		if l.now.Sub(l.checkpointAt) >= l.retention.computeCheckpointInterval() || l.logSize >= defaultCheckpointBytes {
-			start := time.Now()
-			l.writeCheckpoint()
-			l.checkpointTime += time.Since(start)
+			writeCheckpoint := l.PrepareCheckpoint()
+			if l.checkpointAt == 0 {
+				l.peakHeapBytes = measureHeapBytes()
+			}
+			require.NoError(l.t, writeCheckpoint())
 			l.checkpointAt, l.logSize = l.now, 0
 		}
 	}
+}
+
+// applyBatchOf passes the next reading of each of sites through the outbox to the store.
+func (l *fleetLoad) applyBatchOf(sites []int) {
+	start := time.Now()
+	l.readings = l.readings[:0]
+	for _, site := range sites {
+		l.readings = append(l.readings, l.generators[site].generateReading())
+	}
+	generatedAt := time.Now()
+	for index, site := range sites {
+		if err := l.outbox.addSubmission(l.now, units.SiteIndex(site), Live, l.readings[index:index+1], nil); err != nil {
+			l.t.Fatalf("submit site %d: %v", site, err)
+		}
+	}
+	entry := l.outbox.collectDue(l.now.Add(time.Second))[0]
+	l.outbox.confirmBatch(l.outbox.lastBatchID)
+	submittedAt := time.Now()
+	l.applyEntry(entry)
+	l.generationTime += generatedAt.Sub(start)
+	l.submitTime += submittedAt.Sub(generatedAt)
+	l.applyTime += time.Since(submittedAt)
+	l.logSize += len(entry)
+	l.entryBytes += len(entry)
+	l.readingCount += len(sites)
 }
 
 func (l *fleetLoad) reportCosts(b *testing.B) {
@@ -66,7 +89,7 @@ func (l *fleetLoad) reportCosts(b *testing.B) {
 	b.ReportMetric(float64(total.TableBytesFlushed-total.TableBytesIn+total.TableBytesCompacted)/count, "written-B/reading")
 	b.ReportMetric(float64(l.entryBytes)/count, "log-B/reading")
 	b.ReportMetric(float64(l.applyTime)/count, "apply-ns/reading")
-	b.ReportMetric(float64(l.checkpointTime)/count, "checkpoint-ns/reading")
+	b.ReportMetric(float64(l.submitTime)/count, "submit-ns/reading")
 }
 
 func measureHeapBytes() float64 {
@@ -92,22 +115,6 @@ func BenchmarkFleetDay(b *testing.B) {
 		slices.Sort(latencies)
 		b.ReportMetric(latencies[len(latencies)/2], "query-p50-ms")
 		b.ReportMetric(slices.Max(latencies), "query-max-ms")
-	}
-}
-
-// BenchmarkLargeFleet stores 10 minutes of 100,000 sites. It measures the heap shortly before the first checkpoint.
-func BenchmarkLargeFleet(b *testing.B) {
-	const siteCount = 100_000
-	for b.Loop() {
-		load := newFleetLoad(b, siteCount, Retention{})
-		initialHeap := measureHeapBytes()
-		for load.logSize < defaultCheckpointBytes*97/100 {
-			load.applyReports(lease.ReportInterval)
-		}
-		b.ReportMetric((measureHeapBytes()-initialHeap)/siteCount, "heap-B/site")
-		load.applyReports(10*time.Minute - load.now.Sub(load.createdAt))
-		load.writeCheckpoint()
-		load.reportCosts(b)
 	}
 }
 
