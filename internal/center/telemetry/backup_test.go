@@ -45,7 +45,7 @@ func TestExportedFilesFormClusterWithEverySavedReading(t *testing.T) {
 	c.requireSaved(histories, 60)
 
 	// The batch of a removed node is not saved.
-	refused := newBatchWriter(batchHeader{origin: gatewayID})
+	refused := newBatchWriter(batchHeader{origin: gatewayID}, true)
 	refused.appendSubmission(0, histories[0][90:])
 	c.services[c.waitForLeader()].handlePayload(gatewayID, message{kind: messageProposal, entry: refused.data}.encode())
 	c.submitRange(1, Backlog, histories, 50, 90)()

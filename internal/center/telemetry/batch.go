@@ -2,12 +2,17 @@ package telemetry
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// batchHeader starts a log entry. Submissions follow it, each as site index, reading count and rows.
+// compactVersion is the version of log entries that hold compact rows. A node writes it only once every voter can
+// apply it (R4), and formatVersion until then.
+const compactVersion = 2
+
+// batchHeader starts a log entry, after its version. Submissions follow it, as docs/telemetry.md describes.
 type batchHeader struct {
 	// origin is the node that waits for the confirmation of id.
 	origin   units.NodeID
@@ -18,19 +23,27 @@ type batchHeader struct {
 // batch is a validated log entry.
 type batch struct {
 	batchHeader
-	submissions []int64
+	isCompact   bool
+	submissions []byte
 	records     []storedRecord
 }
 
 // batchWriter encodes a log entry.
 type batchWriter struct {
-	rowWriter
+	data      []byte
+	isCompact bool
+	// previous is the last row that appendSubmission wrote.
+	previous     row
 	readingCount int
 }
 
-func newBatchWriter(header batchHeader) batchWriter {
-	data := appendVarints(nil, formatVersion, int64(header.origin), int64(header.id), int64(header.priority))
-	return batchWriter{rowWriter: rowWriter{data: data}}
+func newBatchWriter(header batchHeader, isCompact bool) batchWriter {
+	version := int64(formatVersion)
+	if isCompact {
+		version = compactVersion
+	}
+	data := appendVarints(nil, version, int64(header.origin), int64(header.id), int64(header.priority))
+	return batchWriter{data: data, isCompact: isCompact}
 }
 
 // validateSubmission returns an error for arguments that parseBatch would reject, or that exceed MaxSubmissionSize.
@@ -50,55 +63,95 @@ func validateSubmission(site units.SiteIndex, priority Priority, readings []Read
 }
 
 func (w *batchWriter) appendSubmission(site units.SiteIndex, readings []Reading) {
-	w.data = appendVarints(w.data, int64(site), int64(len(readings)))
+	appendRow := appendPlainRow
+	if w.isCompact {
+		appendRow = appendCompactRow
+		w.data = binary.AppendUvarint(binary.AppendUvarint(w.data, uint64(site)<<1), uint64(len(readings)))
+	} else {
+		w.data = appendVarints(w.data, int64(site), int64(len(readings)))
+	}
 	for index := range readings {
-		w.appendReading(&readings[index])
+		w.data = appendRow(w.data, &w.previous, newRow(&readings[index]))
 	}
 	w.readingCount += len(readings)
+}
+
+// appendSuccessor adds a submission of one row to a compact entry, as its difference from base. A voter saves it
+// only if base is its newest reading of site. It advances base to next.
+func (w *batchWriter) appendSuccessor(site units.SiteIndex, base *row, next row) {
+	w.data = binary.LittleEndian.AppendUint32(binary.AppendUvarint(w.data, uint64(site)<<1|1), base.computeChecksum())
+	w.data = appendCompactRow(w.data, base, next)
+	w.readingCount++
 }
 
 func parseBatch(data []byte) (batch, error) {
 	if body, hasRecords := bytes.CutPrefix(data, []byte(recordEntryPrefix)); hasRecords {
 		return parseRecordBatch(body)
 	}
-	values, err := parseVersioned(data, 3)
-	if err != nil {
-		return batch{}, err
+	reader := valueReader{data: data}
+	version, origin, id, priority := reader.readInt(), reader.readInt(), reader.readInt(), reader.readInt()
+	switch {
+	case reader.hasFailed:
+		return batch{}, fmt.Errorf("%w: batch has no complete header", errMalformed)
+	case version != formatVersion && version != compactVersion:
+		return batch{}, fmt.Errorf("%w: batch version is %d, expected at most %d", errMalformed, version, compactVersion)
+	case uint64(priority) >= priorityCount:
+		return batch{}, fmt.Errorf("%w: batch priority is %d", errMalformed, priority)
 	}
-	if uint64(values[2]) >= priorityCount {
-		return batch{}, fmt.Errorf("%w: batch priority is %d", errMalformed, values[2])
+	parsed := batch{
+		batchHeader: batchHeader{units.NodeID(origin), uint64(id), Priority(priority)},
+		isCompact:   version == compactVersion, submissions: reader.data,
 	}
-	parsed := batch{batchHeader: batchHeader{units.NodeID(values[0]), uint64(values[1]), Priority(values[2])}, submissions: values[3:]}
-	hasZeroSequence := false
-	remainingCount := parsed.visitReadings(func(_ units.SiteIndex, reading *Reading) {
-		hasZeroSequence = hasZeroSequence || reading.Sequence == 0
-	})
-	if remainingCount > 0 {
-		return batch{}, fmt.Errorf("%w: batch has an invalid submission at value %d", errMalformed, len(values)-remainingCount)
-	}
-	if hasZeroSequence {
-		return batch{}, fmt.Errorf("%w: batch has a reading with sequence 0", errMalformed)
-	}
-	return parsed, nil
+	return parsed, parsed.visitRows(nil, func(units.SiteIndex, *row) {})
 }
 
-// visitReadings calls visit, which must not retain reading, up to the first invalid submission.
-// It returns the number of values not consumed.
-func (b *batch) visitReadings(visit func(site units.SiteIndex, reading *Reading)) int {
-	var current row
-	var reading Reading
-	values := b.submissions
-	for len(values) >= 2 {
-		site, readingCount := uint64(values[0]), uint64(values[1])
-		if site >= uint64(fleetIndex) || readingCount > uint64(len(values)-2)/columnCount {
-			break
+// visitRows calls visit, which must not retain the row, up to the first invalid submission, for which it returns an
+// error. It skips a successor unless loadBase, which may be nil, sets the row that has the given checksum.
+func (b *batch) visitRows(
+	loadBase func(submissionIndex int, site units.SiteIndex, checksum uint32, base *row) bool,
+	visit func(units.SiteIndex, *row),
+) error {
+	var current, successor row
+	reader := valueReader{data: b.submissions}
+	for index := 0; len(reader.data) > 0; index++ {
+		site, rowCount, isSuccessor := b.readSubmissionHeader(&reader)
+		isValid := site < uint64(fleetIndex) && !reader.hasFailed
+		if isValid && isSuccessor {
+			checksum := reader.readUint32()
+			hasBase := loadBase != nil && loadBase(index, units.SiteIndex(site), checksum, &successor)
+			sequence := successor[columnSequence] + 1
+			reader.readCompactRow(&successor)
+			isValid = !reader.hasFailed && successor[columnSequence] == sequence
+			if hasBase && isValid {
+				visit(units.SiteIndex(site), &successor)
+			}
 		}
-		for values = values[2:]; readingCount > 0; readingCount-- {
-			current.addDifferences(values)
-			values = values[columnCount:]
-			reading = current.toReading()
-			visit(units.SiteIndex(site), &reading)
+		for ; isValid && rowCount > 0; rowCount-- {
+			if b.isCompact {
+				reader.readCompactRow(&current)
+			} else {
+				reader.readPlainRow(&current)
+			}
+			isValid = !reader.hasFailed && current[columnSequence] != 0
+			if isValid {
+				visit(units.SiteIndex(site), &current)
+			}
+		}
+		if !isValid || reader.hasFailed {
+			return fmt.Errorf("%w: submission %d is truncated, or has an invalid site or sequence", errMalformed, index)
 		}
 	}
-	return len(values)
+	return nil
+}
+
+// readSubmissionHeader returns a rowCount of 0 for a successor.
+func (b *batch) readSubmissionHeader(reader *valueReader) (site, rowCount uint64, isSuccessor bool) {
+	if !b.isCompact {
+		return uint64(reader.readInt()), uint64(reader.readInt()), false
+	}
+	tagged := reader.readUint()
+	if tagged&1 != 0 {
+		return tagged >> 1, 0, true
+	}
+	return tagged >> 1, reader.readUint(), false
 }

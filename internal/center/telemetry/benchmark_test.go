@@ -71,7 +71,7 @@ func (l *fleetLoad) applyBatchOf(sites []int) {
 		}
 	}
 	entry := l.outbox.collectDue(l.now.Add(time.Second))[0]
-	l.outbox.confirmBatch(l.outbox.lastBatchID)
+	l.outbox.confirmBatch(message{value: l.outbox.lastBatchID, allowsCompact: true})
 	submittedAt := time.Now()
 	l.applyEntry(entry)
 	l.generationTime += generatedAt.Sub(start)
@@ -166,7 +166,7 @@ func BenchmarkBacklogAfterRestarts(b *testing.B) {
 		b.Run(strconv.Itoa(restartCount), func(b *testing.B) {
 			load := newFleetLoad(b, siteCount, Retention{})
 			for site, generator := range load.generators {
-				state := getOrCreate(load.sites, units.SiteIndex(site))
+				state := load.sites.getOrCreate(units.SiteIndex(site))
 				for range restartCount {
 					generator.restartSite()
 					generator.previous.CorrectedUnixMilli += generator.random.Int64N(16 * time.Hour.Milliseconds())

@@ -57,14 +57,16 @@ func (s *store) prepareUrgentCheckpoint() func() error {
 func (s *store) sealBuffer(target *snapshot) *sealedBuffer {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
-	for site, changes := range s.open {
-		if site != fleetIndex {
-			changes.state = s.sites[site].encode()
+	var encoded []byte
+	for site, changes := range s.open.iterateValues() {
+		if changes.isChanged {
+			encoded = s.sites.findValue(site).appendEncoded(encoded[:0])
+			changes.state = slices.Clone(encoded)
 		}
 	}
 	sealed := &sealedBuffer{changes: s.open, index: s.appliedIndex, age: s.readClock().Sub(s.createdAt), snapshot: target}
 	s.sealed = append(s.sealed, sealed)
-	s.open = make(buffer, len(s.open))
+	s.open, s.openByteCount = make(buffer, len(s.open)), 0
 	return sealed
 }
 
@@ -92,7 +94,7 @@ func (s *store) commitBuffer(sealed *sealedBuffer) error {
 		partitions: map[partition]bool{},
 	}
 	defer func() { _ = builder.batch.Close() }()
-	for site, changes := range sealed.changes {
+	for site, changes := range sealed.changes.iterateValues() {
 		if err := errors.Join(builder.addSite(site, changes), builder.addTotals(site, changes.totals)); err != nil {
 			return err
 		}
@@ -125,7 +127,9 @@ type checkpointBuilder struct {
 	generation time.Duration
 	// partitions is the set of partitions that batch writes to.
 	partitions map[partition]bool
-	chunk      []byte
+	// rows and chunk are reused memory.
+	rows  []row
+	chunk []byte
 }
 
 // addSite writes the state and the readings of site, or the records of fleetIndex.
@@ -133,7 +137,11 @@ func (b *checkpointBuilder) addSite(site units.SiteIndex, changes *siteChanges) 
 	if site == fleetIndex {
 		return b.addRecords(changes.records)
 	}
-	rows, err := parseRows(changes.rows.data)
+	if !changes.isChanged {
+		return nil
+	}
+	rows, err := parseRows(b.rows[:0], changes.rows)
+	b.rows = rows
 	if err != nil {
 		return err
 	}

@@ -76,6 +76,7 @@ func (g *readingGenerator) generateReading() Reading {
 	r := &g.previous
 	elapsedMilli := 1998 + g.random.Int64N(5)
 	r.Sequence++
+	r.SampledAt = r.SampledAt.Add(lease.ReportInterval)
 	r.SiteUnixMilli += elapsedMilli
 	r.CorrectedUnixMilli += elapsedMilli + g.random.Int64N(5) - 2
 	r.Power, r.Load, r.Charge = units.Watts(power), units.Watts(g.load), units.WattHours(g.charge)
@@ -149,10 +150,10 @@ func openMemoryStore(t tester) *testStore {
 	return openTestStore(t, vfs.NewMem(), "store", Retention{})
 }
 
-func (s *testStore) applyEntry(data []byte) {
+func (s *testStore) applyEntry(data []byte) (unmatched []int64) {
 	entry, err := parseBatch(data)
 	require.NoError(s.t, err)
-	s.applyBatch(s.appliedIndex+1, &entry)
+	return s.applyBatch(s.appliedIndex+1, &entry)
 }
 
 func (s *testStore) applyReadings(site units.SiteIndex, priority Priority, readings ...Reading) {
@@ -160,7 +161,7 @@ func (s *testStore) applyReadings(site units.SiteIndex, priority Priority, readi
 }
 
 func encodeEntry(site units.SiteIndex, priority Priority, readings []Reading) []byte {
-	writer := newBatchWriter(batchHeader{origin: 1, id: 1, priority: priority})
+	writer := newBatchWriter(batchHeader{origin: 1, id: 1, priority: priority}, true)
 	writer.appendSubmission(site, readings)
 	return writer.data
 }

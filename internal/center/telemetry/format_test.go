@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
-
-	"zephra.example/zephra/internal/protocol/units"
 )
 
 func TestChunkRoundTrip(t *testing.T) {
@@ -43,12 +41,13 @@ func FuzzParseChunk(f *testing.F) {
 
 func FuzzApplyBatch(f *testing.F) {
 	f.Add(encodeEntry(0, Live, newReadingGenerator(1).generateReadings(5)))
+	f.Add(encodeSuccessor(newReadingGenerator(1).generateReadings(2)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entry, err := parseBatch(data)
-		if err != nil || len(entry.submissions) > maxRunCount*columnCount {
+		if err != nil || len(entry.submissions) > maxRunCount {
 			return
 		}
-		s := &store{sites: map[units.SiteIndex]*SiteState{}, open: buffer{}}
+		s := &store{sites: siteTable[residentSite]{}, open: buffer{}}
 		entry.priority = Backlog
 		s.applyBatch(1, &entry)
 		expected := s.getSiteSummary(0)
@@ -59,10 +58,10 @@ func FuzzApplyBatch(f *testing.F) {
 
 func FuzzParseSiteState(f *testing.F) {
 	reading := newReadingGenerator(1).generateReading()
-	f.Add((&SiteState{SiteSummary: SiteSummary{Newest: reading}, runs: runList{newRun(&reading)}}).encode())
+	f.Add((&SiteState{SiteSummary: SiteSummary{Newest: reading}, runs: runList{newRun(&reading)}}).appendEncoded(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if expected, err := parseSiteState(data); err == nil {
-			actual, err := parseSiteState(expected.encode())
+			actual, err := parseSiteState(expected.appendEncoded(nil))
 			require.NoError(t, err)
 			requireEqual(t, "summary", expected.SiteSummary, actual.SiteSummary)
 			requireEqualSlices(t, "runs", expected.runs, actual.runs)
@@ -127,7 +126,7 @@ func TestInvalidEntriesAreRefused(t *testing.T) {
 	for name, entry := range map[string][]byte{
 		"empty":         nil,
 		"truncated":     valid[:len(valid)-1],
-		"newer version": appendVarints(nil, formatVersion+1, 1, 1, 0),
+		"newer version": appendVarints(nil, compactVersion+1, 1, 1, 0),
 		"priority":      encodeEntry(0, priorityCount, readings),
 		"site index":    encodeEntry(fleetIndex, Live, readings),
 		"sequence":      encodeEntry(0, Live, []Reading{{}}),

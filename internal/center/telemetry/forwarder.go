@@ -39,7 +39,7 @@ func (f *forwarder) run(ctx context.Context) {
 		case <-ticker.C:
 			f.sendDueBatches(clock.Now())
 		case <-ctx.Done():
-			f.completeBatches(ErrStopped, func() []func(error) {
+			f.completeBatches(ErrStopped, func() []submission {
 				f.isStopped = true
 				return f.outbox.removeBatches(func(*pendingBatch) bool { return true })
 			})
@@ -49,7 +49,7 @@ func (f *forwarder) run(ctx context.Context) {
 }
 
 func (f *forwarder) sendDueBatches(now units.Instant) {
-	f.completeBatches(ErrTimeout, func() []func(error) { return f.outbox.expireBatches(now) })
+	f.completeBatches(ErrTimeout, func() []submission { return f.outbox.expireBatches(now) })
 
 	f.mutex.Lock()
 	leader, entries, needsQuery := f.outbox.leader.node, f.outbox.collectDue(now), f.outbox.needsLeaderQuery(now)
@@ -71,16 +71,20 @@ func (f *forwarder) setLeader(leader leadership) {
 	f.outbox.leader = leader
 }
 
-func (f *forwarder) confirmBatch(id uint64) {
-	f.completeBatches(nil, func() []func(error) { return f.outbox.confirmBatch(id) })
+func (f *forwarder) confirmBatch(confirmation message) {
+	f.completeBatches(nil, func() []submission { return f.outbox.confirmBatch(confirmation) })
 }
 
 // completeBatches calls removeBatches under the mutex, and the callbacks that it returns outside it.
-func (f *forwarder) completeBatches(result error, removeBatches func() []func(error)) {
+func (f *forwarder) completeBatches(result error, removeBatches func() []submission) {
 	f.mutex.Lock()
-	callbacks := removeBatches()
+	submissions := removeBatches()
 	f.mutex.Unlock()
-	for _, done := range callbacks {
-		done(result)
+	for _, completed := range submissions {
+		if completed.isUnmatched {
+			completed.done(ErrUnmatchedBase)
+		} else {
+			completed.done(result)
+		}
 	}
 }

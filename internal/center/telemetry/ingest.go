@@ -8,7 +8,7 @@ import (
 // stateMachine completes a store's implementation of consensus.StateMachine.
 type stateMachine struct {
 	*store
-	confirmBatch func(batchHeader)
+	confirmBatch func(header batchHeader, unmatched []int64)
 }
 
 // Apply implements consensus.StateMachine.
@@ -21,16 +21,25 @@ func (m stateMachine) Apply(entry consensus.Entry) error {
 	if err != nil {
 		return err
 	}
-	m.applyBatch(entry.Index, &parsed)
-	m.confirmBatch(parsed.batchHeader)
+	m.confirmBatch(parsed.batchHeader, m.applyBatch(entry.Index, &parsed))
 	return nil
 }
 
 // confirmBatch reports an applied batch to its origin.
-func (s *Service) confirmBatch(header batchHeader) {
+func (s *Service) confirmBatch(header batchHeader, unmatched []int64) {
 	if header.origin == s.config.ID || s.leaderTerm.Load() != 0 {
-		s.sendMessage(header.origin, message{kind: messageConfirmation, value: header.id})
+		s.sendMessage(header.origin, message{
+			kind: messageConfirmation, value: header.id, allowsCompact: s.allowsCompactEntries(), unmatched: unmatched,
+		})
 	}
+}
+
+// allowsCompactEntries stops calling Config.AreVotersUpgraded once that has returned true.
+func (s *Service) allowsCompactEntries() bool {
+	if !s.areVotersUpgraded.Load() && s.config.AreVotersUpgraded != nil && s.config.AreVotersUpgraded() {
+		s.areVotersUpgraded.Store(true)
+	}
+	return s.areVotersUpgraded.Load()
 }
 
 func (s *Service) handleStatus(status consensus.Status) {
@@ -66,7 +75,7 @@ func (s *Service) handleMessage(from units.NodeID, m message) {
 	term := s.leaderTerm.Load()
 	switch {
 	case m.kind == messageConfirmation:
-		s.forwarder.confirmBatch(m.value)
+		s.forwarder.confirmBatch(m)
 	case m.kind == messageLeaderReply:
 		s.forwarder.setLeader(leadership{from, m.value})
 	case term == 0:

@@ -25,13 +25,22 @@ type message struct {
 	// entry is the body of a messageProposal, and value that of the other kinds.
 	entry []byte
 	value uint64
+	// allowsCompact and unmatched belong to a messageConfirmation. They follow value, where earlier releases ignore
+	// them. allowsCompact says that every voter applies compactVersion. unmatched lists, in ascending order, the
+	// submissions that were not saved because the voters lack their base.
+	allowsCompact bool
+	unmatched     []int64
 }
 
 func (m message) encode() []byte {
 	if m.kind == messageProposal {
 		return slices.Concat([]byte{byte(m.kind)}, m.entry)
 	}
-	return appendVarints([]byte{byte(m.kind)}, formatVersion, int64(m.value))
+	entryVersion := int64(formatVersion)
+	if m.allowsCompact {
+		entryVersion = compactVersion
+	}
+	return appendVarints(appendVarints([]byte{byte(m.kind)}, formatVersion, int64(m.value), entryVersion), m.unmatched...)
 }
 
 // parseMessage also validates the entry of a proposal, because an invalid entry in the log would stop every voter.
@@ -48,5 +57,9 @@ func parseMessage(data []byte) (message, error) {
 	if err != nil {
 		return message{}, err
 	}
-	return message{kind: kind, value: uint64(values[0])}, nil
+	parsed := message{kind: kind, value: uint64(values[0])}
+	if len(values) > 1 {
+		parsed.allowsCompact, parsed.unmatched = values[1] >= compactVersion, values[2:]
+	}
+	return parsed, nil
 }

@@ -123,7 +123,7 @@ func (s *store) getMeteredIntervals(site units.SiteIndex) (first, last int64) {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
 	first, last = math.MaxInt64, math.MinInt64
-	if state := s.sites[site]; state != nil {
+	if state := s.sites.findValue(site); state != nil {
 		for index := range state.runs {
 			if r := &state.runs[index]; r.head.isValid {
 				first, last = min(first, r.head.interval), max(last, r.tail.interval)
@@ -154,11 +154,14 @@ var meterCurvePool = sync.Pool{New: func() any { return new(meterCurve) }}
 // loadCurve replaces the points of curve with those of site in window.
 func (s *store) loadCurve(curve *meterCurve, site units.SiteIndex, window TimeRange, buffered []siteChanges) error {
 	curve.points = curve.points[:0]
-	addRow := func(r *row) {
-		if window.contains(r[columnTime]) && wire.Flags(r[columnFlags])&wire.FlagMeterInvalid == 0 {
-			point := curvePoint{time: r[columnTime], epoch: uint64(r[columnMeterEpoch])}
-			point.registers, point.power = decodeEnergy(r[columnCharged:]), units.Watts(r[columnPower])
-			curve.points = append(curve.points, point)
+	addRows := func() {
+		for index := range curve.rows {
+			r := &curve.rows[index]
+			if window.contains(r[columnTime]) && wire.Flags(r[columnFlags])&wire.FlagMeterInvalid == 0 {
+				point := curvePoint{time: r[columnTime], epoch: uint64(r[columnMeterEpoch])}
+				point.registers, point.power = decodeEnergy(r[columnCharged:]), units.Watts(r[columnPower])
+				curve.points = append(curve.points, point)
+			}
 		}
 	}
 	err := scanRange(s.db, buildMarkerRange(prefixChunk, chunkPeriod, window), func(marker, _ []byte) error {
@@ -167,14 +170,13 @@ func (s *store) loadCurve(curve *meterCurve, site units.SiteIndex, window TimeRa
 				return nil
 			}
 			curve.rows, err = parseChunk(curve.rows[:0], chunk)
-			for index := range curve.rows {
-				addRow(&curve.rows[index])
-			}
+			addRows()
 			return err
 		})
 	})
-	for _, changes := range buffered {
-		err = cmp.Or(err, visitRows(changes.rows.data, addRow))
+	for index := 0; err == nil && index < len(buffered); index++ {
+		curve.rows, err = parseRows(curve.rows[:0], buffered[index].rows)
+		addRows()
 	}
 	points := curve.points
 	slices.SortStableFunc(points, func(a, b curvePoint) int { return cmp.Compare(a.time, b.time) })

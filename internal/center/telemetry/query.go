@@ -15,7 +15,7 @@ import (
 func (s *store) getSiteSummary(site units.SiteIndex) SiteSummary {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
-	if state := s.sites[site]; state != nil {
+	if state := s.sites.findValue(site); state != nil {
 		return state.SiteSummary
 	}
 	return SiteSummary{}
@@ -79,7 +79,7 @@ func (s *store) listReadings(query ReadingQuery) (ReadingPage, error) {
 			return err
 		}
 		for _, changes := range buffered {
-			rows, err := parseRows(changes.rows.data)
+			rows, err := parseRows(nil, changes.rows)
 			if err != nil {
 				return err
 			}
@@ -134,7 +134,7 @@ func (s *store) copyChanges(site units.SiteIndex) []siteChanges {
 	}
 	var copies []siteChanges
 	for _, source := range append(buffers, s.open) {
-		if changes := source[site]; changes != nil {
+		if changes := source.findValue(site); changes != nil {
 			// Row data is append-only, so the copy can share it.
 			copies = append(copies, siteChanges{rows: changes.rows, records: changes.records, totals: slices.Clone(changes.totals)})
 		}

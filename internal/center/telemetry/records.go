@@ -85,7 +85,8 @@ func (f *forwarder) addRecords(records []storedRecord) <-chan error {
 	id := f.outbox.lastBatchID
 	f.mutex.Unlock()
 	encoded, _ := json.Marshal(recordBatch{f.outbox.origin, id, records}) // Encoding integers and bytes cannot fail.
-	pending := &pendingBatch{id: id, createdAt: clock.Now(), hasRecords: true, callbacks: []func(error){func(err error) { result <- err }}}
+	pending := &pendingBatch{id: id, createdAt: clock.Now(), hasRecords: true}
+	pending.submissions = []submission{{site: fleetIndex, done: func(err error) { result <- err }}}
 	pending.data = append([]byte(recordEntryPrefix), encoded...)
 
 	f.mutex.Lock()

@@ -64,7 +64,7 @@ func StageVoter(workDirectory string, retention Retention) (*StagedStore, error)
 		if err := errors.Join(checkCorruptionMarker(opened.directory), opened.verifyTables()); err != nil {
 			return err
 		}
-		if _, err := consensus.ReplayDirectory(workDirectory, stateMachine{opened, func(batchHeader) {}}); err != nil {
+		if _, err := consensus.ReplayDirectory(workDirectory, stateMachine{opened, func(batchHeader, []int64) {}}); err != nil {
 			return err
 		}
 		return opened.prepareUrgentCheckpoint()()
@@ -97,8 +97,10 @@ func stageStore(workDirectory string, retention Retention, prepare func(*store) 
 		return nil, err
 	}
 	staged := &StagedStore{directory: opened.directory, index: max(opened.appliedIndex, replica.InitialIndex)}
-	for site := range opened.sites {
-		staged.SiteCount = max(staged.SiteCount, int(site)+1)
+	for site, state := range opened.sites.iterateValues() {
+		if state.ReadingCount > 0 {
+			staged.SiteCount = int(site) + 1
+		}
 	}
 	return staged, nil
 }

@@ -11,7 +11,7 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// formatVersion is the version of log entries, ingest messages, snapshots and the store's keys and values.
+// formatVersion is the version of ingest messages, snapshots, the store's keys and values, and plain log entries.
 const formatVersion = 1
 
 var errMalformed = errors.New("malformed telemetry data")
@@ -112,45 +112,13 @@ func (r *row) toReading() Reading {
 	}}
 }
 
-// addDifferences advances r to the next row of a rowWriter, given that row's columnCount values.
-func (r *row) addDifferences(differences []int64) {
-	for column := range r {
-		r[column] += differences[column]
+// computeChecksum identifies r as the base of a successor. The low byte is that of the sequence, so that a lost or
+// repeated entry never relies on the hash.
+func (r *row) computeChecksum() uint32 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	var hash uint64
+	for _, value := range r {
+		hash = (hash ^ hash>>32 ^ uint64(value)) * oddMultiplier
 	}
-}
-
-// rowWriter encodes each row as its differences from the previous row.
-type rowWriter struct {
-	data     []byte
-	previous row
-}
-
-func (w *rowWriter) appendReading(reading *Reading) {
-	current := newRow(reading)
-	for column, value := range current {
-		w.data = binary.AppendVarint(w.data, value-w.previous[column])
-	}
-	w.previous = current
-}
-
-// parseRows decodes the data of a rowWriter.
-func parseRows(data []byte) (rows []row, err error) {
-	err = visitRows(data, func(r *row) { rows = append(rows, *r) })
-	return rows, err
-}
-
-// visitRows is parseRows without a list. visit must not retain the row.
-func visitRows(data []byte, visit func(*row)) error {
-	var current row
-	for offset := 0; offset < len(data); visit(&current) {
-		for column := range current {
-			difference, size := binary.Varint(data[offset:])
-			if size <= 0 {
-				return fmt.Errorf("%w: rows have a missing or invalid varint at offset %d", errMalformed, offset)
-			}
-			current[column] += difference
-			offset += size
-		}
-	}
-	return nil
+	return uint32(hash>>40)<<8 | uint32(uint8(r[columnSequence]))
 }

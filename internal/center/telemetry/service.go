@@ -29,6 +29,9 @@ type Config struct {
 	ReplicationChannel, IngestChannel peer.Channel
 	Retention                         Retention
 	Logger                            *slog.Logger
+	// AreVotersUpgraded reports whether every voter applies compact log entries (R4). Only voters call it.
+	// If it is nil, entries stay plain.
+	AreVotersUpgraded func() bool
 
 	// checkpointBytes replaces defaultCheckpointBytes in tests.
 	checkpointBytes int
@@ -43,7 +46,8 @@ type Service struct {
 	store   *store
 	group   *consensus.Group
 	// leaderTerm is the term that this node leads, or zero.
-	leaderTerm atomic.Uint64
+	leaderTerm        atomic.Uint64
+	areVotersUpgraded atomic.Bool
 
 	ctx     context.Context
 	stop    context.CancelCauseFunc

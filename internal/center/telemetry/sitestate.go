@@ -58,9 +58,9 @@ const (
 	runValueCount     = 3 + 2*pointValueCount
 )
 
-func (s *SiteState) encode() []byte {
+func (s *SiteState) appendEncoded(data []byte) []byte {
 	newest := newRow(&s.Newest)
-	data := appendVarints(make([]byte, 0, 128), int64(s.Lifetime.Charged), int64(s.Lifetime.Discharged), int64(s.ReadingCount))
+	data = appendVarints(data, int64(s.Lifetime.Charged), int64(s.Lifetime.Discharged), int64(s.ReadingCount))
 	data = appendVarints(data, newest[:]...)
 	for index := range s.runs {
 		r := &s.runs[index]

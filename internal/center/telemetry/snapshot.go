@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/consensus"
 	"zephra.example/zephra/internal/replication/replica"
 )
@@ -78,7 +77,7 @@ func (s *snapshot) Close() error {
 // Restore implements consensus.StateMachine. It writes the snapshot to table files, which then replace
 // all keys in one atomic ingestion.
 func (s *store) Restore(index uint64, source io.Reader) error {
-	received := residentState{sites: map[units.SiteIndex]*SiteState{}}
+	received := residentState{sites: siteTable[residentSite]{}}
 	paths, err := s.receiveTables(bufio.NewReaderSize(source, 64<<10), received.parseRecord)
 	if err == nil && max(received.index, replica.InitialIndex) != index {
 		err = fmt.Errorf("%w: snapshot metadata has index %d", errMalformed, received.index)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,19 +43,31 @@ type store struct {
 
 	memoryMutex  sync.Mutex
 	appliedIndex uint64
-	sites        map[units.SiteIndex]*SiteState
+	sites        siteTable[residentSite]
 	open         buffer
-	sealed       []*sealedBuffer
+	// openByteCount is the size of the rows in open.
+	openByteCount int
+	sealed        []*sealedBuffer
 	// createdAt is such that the clock's distance from it is the store's age: its running time summed
 	// over restarts. Retention uses only this age.
 	createdAt units.Instant
 }
 
 // buffer holds the changes since the previous checkpoint, for each changed site and for fleetIndex.
-type buffer map[units.SiteIndex]*siteChanges
+type buffer = siteTable[siteChanges]
+
+// residentSite is what a store keeps in memory for a site across checkpoints.
+type residentSite struct {
+	SiteState
+	// lastBuffered is the site's last row in the open buffer, if that has any.
+	lastBuffered row
+}
 
 type siteChanges struct {
-	rows   rowWriter
+	// isChanged is set if the SiteState may have changed.
+	isChanged bool
+	// rows is append-only, and is decoded by parseRows.
+	rows   []byte
 	totals totalList
 	// records is append-only, and belongs to fleetIndex.
 	records []storedRecord
@@ -91,7 +104,7 @@ func (s *store) Load() (uint64, error) {
 	if err := errors.Join(s.options.FS.RemoveAll(s.getRestoreDirectory()), s.options.FS.RemoveAll(s.getBackupDirectory())); err != nil {
 		return 0, err
 	}
-	loaded := residentState{sites: map[units.SiteIndex]*SiteState{}}
+	loaded := residentState{sites: siteTable[residentSite]{}}
 	for _, prefix := range []byte{prefixMetadata, prefixSite} {
 		if err := scanRange(s.db, buildPrefixRange(prefix), loaded.parseRecord); err != nil {
 			return 0, fmt.Errorf("load telemetry store %s: %w", s.directory, err)
@@ -105,7 +118,7 @@ func (s *store) Load() (uint64, error) {
 type residentState struct {
 	index uint64
 	age   time.Duration
-	sites map[units.SiteIndex]*SiteState
+	sites siteTable[residentSite]
 }
 
 // parseRecord is a keyVisitor that reads the metadata and the site states, and skips other keys.
@@ -125,7 +138,7 @@ func (r *residentState) parseRecord(key, value []byte) error {
 		if err != nil {
 			return err
 		}
-		r.sites[units.SiteIndex(binary.BigEndian.Uint32(key[1:]))] = state
+		r.sites.getOrCreate(units.SiteIndex(binary.BigEndian.Uint32(key[1:]))).SiteState = *state
 	}
 	return nil
 }
@@ -134,47 +147,70 @@ func (r *residentState) parseRecord(key, value []byte) error {
 func (s *store) installState(state residentState) {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
-	s.appliedIndex, s.sites, s.open, s.sealed = state.index, state.sites, buffer{}, nil
+	s.appliedIndex, s.sites, s.open, s.openByteCount, s.sealed = state.index, state.sites, buffer{}, 0, nil
 	s.createdAt = s.readClock().Add(-state.age)
 	s.usageGeneration.Add(1)
 }
 
-// applyBatch applies the log entry at index.
-func (s *store) applyBatch(index uint64, entry *batch) {
+// applyBatch applies the log entry at index. It returns the indexes of the submissions that it skipped, because
+// their base is not their site's newest reading.
+func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
 	s.appliedIndex = index
 
 	var changes *siteChanges
-	var state *SiteState
-	fleet := getOrCreate(s.open, fleetIndex)
+	var state *residentSite
+	fleet := s.open.getOrCreate(fleetIndex)
 	fleet.records = append(fleet.records, entry.records...)
 	record := func(interval int64, change Energy) {
 		changes.totals.addEnergy(interval, change)
 		fleet.totals.addEnergy(interval, change)
 		state.usageVersion.RecordChange(interval)
 	}
-	entry.visitReadings(func(site units.SiteIndex, reading *Reading) {
-		changes, state = getOrCreate(s.open, site), getOrCreate(s.sites, site)
-		if state.AddReading(reading, entry.priority, record) {
-			changes.rows.appendReading(reading)
-			if reading.Flags&wire.FlagMeterInvalid == 0 {
-				interval := computePeriod(reading.CorrectedUnixMilli, TotalInterval)
-				changes.totals.addUsage(interval, Energy{}, newLoadSamples(&reading.Reading))
-				fleet.totals.countReading(reading.CorrectedUnixMilli)
-				state.usageVersion.RecordChange(interval)
-			}
+	loadBase := func(submissionIndex int, site units.SiteIndex, checksum uint32, base *row) bool {
+		*base = newRow(&s.sites.getOrCreate(site).Newest)
+		// Sequence 0 means that the site has no reading, and -1 has no successor.
+		isMatched := base.computeChecksum() == checksum && base[columnSequence] != 0 && base[columnSequence] != -1
+		if !isMatched {
+			unmatched = append(unmatched, int64(submissionIndex))
+		}
+		return isMatched
+	}
+	// parseBatch has found no error in this entry.
+	_ = entry.visitRows(loadBase, func(site units.SiteIndex, r *row) {
+		reading := r.toReading()
+		changes, state = s.open.getOrCreate(site), s.sites.getOrCreate(site)
+		changes.isChanged = true
+		if !state.AddReading(&reading, entry.priority, record) {
+			return
+		}
+		s.openByteCount += changes.appendRow(&state.lastBuffered, r)
+		if reading.Flags&wire.FlagMeterInvalid == 0 {
+			interval := computePeriod(reading.CorrectedUnixMilli, TotalInterval)
+			changes.totals.addUsage(interval, Energy{}, newLoadSamples(&reading.Reading))
+			fleet.totals.countReading(reading.CorrectedUnixMilli)
+			state.usageVersion.RecordChange(interval)
 		}
 	})
+	return unmatched
 }
 
-func getOrCreate[V any](values map[units.SiteIndex]*V, site units.SiteIndex) *V {
-	value := values[site]
-	if value == nil {
-		value = new(V)
-		values[site] = value
+// rowGrowthBytes is the least step by which a site's rows grow. Doubling would leave a third of their memory unused.
+const rowGrowthBytes = 96
+
+// appendRow buffers next, advances last to it, and returns its encoded size.
+func (c *siteChanges) appendRow(last, next *row) int {
+	if len(c.rows) == 0 {
+		*last = row{}
 	}
-	return value
+	var scratch [(columnCount + 1) * binary.MaxVarintLen64]byte
+	encoded := appendCompactRow(scratch[:0], last, *next)
+	if size := len(c.rows) + len(encoded); size > cap(c.rows) {
+		c.rows = append(slices.Grow([]byte(nil), size+max(rowGrowthBytes, size/4)), c.rows...)
+	}
+	c.rows = append(c.rows, encoded...)
+	return len(encoded)
 }
 
 // Close waits for running queries and closes the database. Buffered entries remain in the Raft log.

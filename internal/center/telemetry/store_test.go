@@ -170,7 +170,7 @@ func TestRunCountIsBoundedInACrashLoop(t *testing.T) {
 	}
 	s.applyReadings(0, Backlog, history...)
 	s.applyReadings(0, Backlog, history[len(history)-2*maxRunCount:]...)
-	requireEqual(t, "run count", maxRunCount, len(s.sites[0].runs))
+	requireEqual(t, "run count", maxRunCount, len(s.sites.findValue(0).runs))
 	s.requireHistories(history)
 }
 

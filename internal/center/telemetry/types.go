@@ -30,6 +30,7 @@ const (
 var (
 	ErrOverloaded      = errors.New("telemetry ingest queue is full")
 	ErrTimeout         = errors.New("no telemetry leader confirmed the readings before the timeout")
+	ErrUnmatchedBase   = errors.New("the voters lack the previous reading, against which this one was encoded")
 	ErrStopped         = errors.New("telemetry service is stopped")
 	ErrNotVoter        = errors.New("telemetry queries require a voter")
 	ErrInvalidArgument = errors.New("invalid telemetry argument")

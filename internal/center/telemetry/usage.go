@@ -98,7 +98,7 @@ func (s *Service) GetUsageVersion(site units.SiteIndex) UsageVersion {
 func (s *store) getUsageVersion(site units.SiteIndex) (version UsageVersion) {
 	s.memoryMutex.Lock()
 	defer s.memoryMutex.Unlock()
-	if state := s.sites[site]; state != nil {
+	if state := s.sites.findValue(site); state != nil {
 		version = state.usageVersion
 	}
 	version.Generation = s.usageGeneration.Load()
