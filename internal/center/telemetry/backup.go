@@ -39,7 +39,7 @@ type fileSnapshot struct {
 	writeCheckpoint func() error
 }
 
-func (s *store) openFileSnapshot() fileSnapshot { return fileSnapshot{s, s.prepareUrgentCheckpoint()} }
+func (s *store) openFileSnapshot() fileSnapshot { return fileSnapshot{s, s.PrepareCheckpoint()} }
 
 // getBackupDirectory returns the directory that holds hard links to the tables during a backup.
 func (s *store) getBackupDirectory() string { return s.options.FS.PathJoin(s.directory, "backup") }

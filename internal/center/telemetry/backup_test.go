@@ -59,13 +59,11 @@ func TestCorruptTableIsNeitherExportedNorStaged(t *testing.T) {
 	service := c.services[1]
 	_, err := service.ExportFiles(c.ctx, io.Discard)
 	require.NoError(t, err)
-	paths, err := filepath.Glob(filepath.Join(service.store.directory, "*.sst"))
-	require.NoError(t, err)
-	require.Len(t, paths, 1)
-	data, err := os.ReadFile(paths[0])
+	path := findChunkTable(t, service.store)
+	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	data[100]++
-	require.NoError(t, os.WriteFile(paths[0], data, 0o600))
+	require.NoError(t, os.WriteFile(path, data, 0o600))
 
 	_, err = service.ExportFiles(c.ctx, io.Discard)
 	require.ErrorContains(t, err, "checksum mismatch")
@@ -73,7 +71,7 @@ func TestCorruptTableIsNeitherExportedNorStaged(t *testing.T) {
 	c.stopNode(1)
 	require.NoError(t, os.Remove(filepath.Join(service.store.directory, corruptionMarkerName)))
 	_, err = StageVoter(c.directories[1], Retention{})
-	require.ErrorContains(t, err, "telemetry table "+filepath.Base(paths[0]))
+	require.ErrorContains(t, err, "telemetry table "+filepath.Base(path))
 }
 
 func FuzzExtractFiles(f *testing.F) {

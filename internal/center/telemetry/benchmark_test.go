@@ -46,7 +46,8 @@ func (l *fleetLoad) applyReports(duration time.Duration) {
 			l.applyBatchOf(sites)
 		}
 		l.now = l.now.Add(lease.ReportInterval)
-		if l.now.Sub(l.checkpointAt) >= l.retention.computeCheckpointInterval() || l.logSize >= defaultCheckpointBytes {
+		if l.now.Sub(l.checkpointAt) >= l.retention.computeCheckpointInterval() || l.logSize >= defaultCheckpointBytes ||
+			l.isCheckpointDue() {
 			writeCheckpoint := l.PrepareCheckpoint()
 			if l.checkpointAt == 0 {
 				l.peakHeapBytes = measureHeapBytes()

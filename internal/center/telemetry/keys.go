@@ -69,7 +69,7 @@ func newPartition(prefix byte, period int64, generation time.Duration) partition
 
 func (p partition) hasSamePeriod(other partition) bool { return [9]byte(p[:]) == [9]byte(other[:]) }
 
-// buildMarkerKey returns the key whose value is the store's age at the last write to p.
+// buildMarkerKey returns the key of the marker of p.
 func (p partition) buildMarkerKey() []byte { return append([]byte{prefixPartition}, p[:]...) }
 
 // buildSiteKey returns the key of a site's totals, or the key prefix of its chunks.

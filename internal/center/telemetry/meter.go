@@ -164,11 +164,8 @@ func (s *store) loadCurve(curve *meterCurve, site units.SiteIndex, window TimeRa
 			}
 		}
 	}
-	err := scanRange(s.db, buildMarkerRange(prefixChunk, chunkPeriod, window), func(marker, _ []byte) error {
-		return s.scanPartition(marker, site, func(_, chunk []byte) (err error) {
-			if !mayOverlap(chunk, window) {
-				return nil
-			}
+	err := s.scanChunkPartitions(window, func(source partition) error {
+		return s.scanChunks(source, site, window, func(chunk []byte) (err error) {
 			curve.rows, err = parseChunk(curve.rows[:0], chunk)
 			addRows()
 			return err

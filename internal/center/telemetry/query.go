@@ -58,8 +58,10 @@ func (s *store) listUsage(site units.SiteIndex, timeRange TimeRange, buffer []In
 func (s *store) sumTotals(sum *totalList, site units.SiteIndex, timeRange TimeRange, buffered []siteChanges) error {
 	*sum = (*sum)[:0]
 	// The stored totals are older than most buffered ones, so this order appends instead of inserting.
-	err := scanRange(s.db, buildMarkerRange(prefixTotals, totalsPeriod, timeRange), func(marker, _ []byte) error {
-		return s.scanPartition(marker, site, func(_, value []byte) error { return parseTotals(value, sum.addUsage) })
+	err := scanRange(s.db, buildMarkerRange(prefixTotals, totalsPeriod, timeRange), func(key, _ []byte) error {
+		return s.scanPartition(partition(key[1:]), site, func(_, value []byte) error {
+			return parseTotals(value, sum.addUsage)
+		})
 	})
 	for _, changes := range buffered {
 		for _, change := range changes.totals {
@@ -97,17 +99,37 @@ func (s *store) listReadings(query ReadingQuery) (ReadingPage, error) {
 func (s *store) collectChunks(collector *pageCollector) error {
 	var rows []row
 	var previous partition
-	return scanRange(s.db, buildMarkerRange(prefixChunk, chunkPeriod, collector.Range), func(marker, _ []byte) error {
-		current := partition(marker[1:])
+	return s.scanChunkPartitions(collector.Range, func(current partition) error {
 		if len(collector.rows) > collector.Limit && !current.hasSamePeriod(previous) {
 			return errStopScan
 		}
 		previous = current
-		return s.scanPartition(marker, collector.Site, func(_, chunk []byte) (err error) {
+		return s.scanChunks(current, collector.Site, collector.Range, func(chunk []byte) (err error) {
 			rows, err = parseChunk(rows[:0], chunk)
 			collector.addRows(rows)
 			return err
 		})
+	})
+}
+
+// scanChunkPartitions visits, in ascending order, the partitions that may have readings in timeRange.
+func (s *store) scanChunkPartitions(timeRange TimeRange, visit func(partition) error) error {
+	return scanRange(s.db, buildMarkerRange(prefixChunk, chunkPeriod, timeRange), func(key, value []byte) error {
+		stored, err := parseMarker(value)
+		if err != nil || !stored.overlaps(timeRange) {
+			return err
+		}
+		return visit(partition(key[1:]))
+	})
+}
+
+// scanChunks visits the chunks of site in source that have readings in timeRange.
+func (s *store) scanChunks(source partition, site units.SiteIndex, timeRange TimeRange, visit func([]byte) error) error {
+	return s.scanPartition(source, site, func(_, chunk []byte) error {
+		if !mayOverlap(chunk, timeRange) {
+			return nil
+		}
+		return visit(chunk)
 	})
 }
 
@@ -142,8 +164,8 @@ func (s *store) copyChanges(site units.SiteIndex) []siteChanges {
 	return copies
 }
 
-func (s *store) scanPartition(marker []byte, site units.SiteIndex, visit keyVisitor) error {
-	return scanRange(s.db, buildPrefixRange(partition(marker[1:]).buildSiteKey(site)...), visit)
+func (s *store) scanPartition(source partition, site units.SiteIndex, visit keyVisitor) error {
+	return scanRange(s.db, buildPrefixRange(source.buildSiteKey(site)...), visit)
 }
 
 // buildMarkerRange returns the marker keys of the partitions that overlap timeRange.

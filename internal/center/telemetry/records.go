@@ -99,16 +99,6 @@ func (f *forwarder) addRecords(records []storedRecord) <-chan error {
 	return result
 }
 
-func (b *checkpointBuilder) addRecords(records []storedRecord) error {
-	for _, record := range records {
-		b.partitions[partition(record.Key)] = true
-		if err := b.batch.Set(record.Key, record.Value, nil); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // ScanRecords implements recordstore.Reader.
 func (s *Service) ScanRecords(
 	ctx context.Context, kind recordstore.Kind, from, to recordstore.Key, visit func(recordstore.Item) bool,

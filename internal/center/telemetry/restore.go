@@ -54,7 +54,7 @@ func StageFiles(workDirectory string, index uint64, source io.Reader) (*StagedSt
 // StageSnapshot is StageFiles for the key stream of a Raft snapshot at index.
 func StageSnapshot(workDirectory string, index uint64, source io.Reader) (*StagedStore, error) {
 	return stageStore(workDirectory, Retention{}, func(opened *store) error {
-		return errors.Join(opened.Restore(index, source), os.RemoveAll(opened.getRestoreDirectory()))
+		return errors.Join(opened.Restore(index, source), os.RemoveAll(opened.getStagingDirectory()))
 	})
 }
 
@@ -67,7 +67,7 @@ func StageVoter(workDirectory string, retention Retention) (*StagedStore, error)
 		if _, err := consensus.ReplayDirectory(workDirectory, stateMachine{opened, func(batchHeader, []int64) {}}); err != nil {
 			return err
 		}
-		return opened.prepareUrgentCheckpoint()()
+		return opened.PrepareCheckpoint()()
 	})
 }
 

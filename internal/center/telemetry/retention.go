@@ -1,10 +1,11 @@
 package telemetry
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -35,14 +36,11 @@ func (r Retention) computeGenerationLength() time.Duration {
 
 // applyRetention marks the written partitions with age and deletes those whose mark is older than their
 // retention. No wall clock takes part, so a reading with a wrong time is kept as long as any other.
-func (s *store) applyRetention(batch *pebble.Batch, written map[partition]bool, age time.Duration) error {
-	for target := range written {
-		if err := batch.Set(target.buildMarkerKey(), appendVarints(nil, formatVersion, int64(age)), nil); err != nil {
-			return err
-		}
-	}
-	return scanRange(s.db, buildPrefixRange(prefixPartition), func(key, value []byte) error {
-		values, err := parseVersioned(value, 1)
+func (b *checkpointBuilder) applyRetention(age time.Duration) error {
+	s := b.store
+	var updates []tableRecord
+	err := scanRange(s.db, buildPrefixRange(prefixPartition), func(key, value []byte) error {
+		stored, err := parseMarker(value)
 		if err != nil {
 			return err
 		}
@@ -50,15 +48,29 @@ func (s *store) applyRetention(batch *pebble.Batch, written map[partition]bool, 
 		if target[0] == prefixChunk {
 			retention = s.retention.Readings
 		}
+		if _, isWritten := b.markers[target]; isWritten {
+			b.markers.addTimes(target, stored)
+			return nil
+		}
 		isPermanent := recordstore.Kind(target[0]) == recordstore.Statement
-		if isPermanent || written[target] || age-time.Duration(values[0]) <= retention {
+		if isPermanent || age-stored.age <= retention {
 			return nil
 		}
 		if target[0] == prefixTotals {
 			defer s.usageGeneration.Add(1)
 		}
 		// Excise releases disk space without a compaction, unlike DeleteRange (journal/telemetry-retention.md).
-		// After a crash before the commit of batch, the marker remains and the excise is repeated.
-		return errors.Join(s.db.Excise(context.Background(), buildPrefixRange(target[:]...)), batch.Delete(key, nil))
+		// After a crash before the ingestion, the marker remains and the excise is repeated.
+		updates = append(updates, tableRecord{kind: pebble.InternalKeyKindDelete, key: target.buildMarkerKey()})
+		return s.db.Excise(context.Background(), buildPrefixRange(target[:]...))
 	})
+	for target, written := range b.markers {
+		written.age = age
+		updates = append(updates, tableRecord{pebble.InternalKeyKindSet, target.buildMarkerKey(), written.encode()})
+	}
+	slices.SortFunc(updates, func(a, b tableRecord) int { return bytes.Compare(a.key, b.key) })
+	for index := 0; err == nil && index < len(updates); index++ {
+		err = b.addRecord(1, updates[index])
+	}
+	return err
 }

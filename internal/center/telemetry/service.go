@@ -115,6 +115,7 @@ func (s *Service) openReplica() (err error) {
 		StateMachine:       stateMachine{s.store, s.confirmBatch},
 		CheckpointInterval: config.Retention.computeCheckpointInterval(),
 		CheckpointBytes:    cmp.Or(config.checkpointBytes, defaultCheckpointBytes),
+		IsCheckpointDue:    s.store.isCheckpointDue,
 		OnStatus:           s.handleStatus,
 		Logger:             config.Logger,
 	})

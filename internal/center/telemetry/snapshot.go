@@ -9,8 +9,6 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
@@ -83,22 +81,16 @@ func (s *store) Restore(index uint64, source io.Reader) error {
 		err = fmt.Errorf("%w: snapshot metadata has index %d", errMalformed, received.index)
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("receive telemetry snapshot at index %d: %w", index, err), s.options.FS.RemoveAll(s.getRestoreDirectory()))
+		return errors.Join(fmt.Errorf("receive telemetry snapshot at index %d: %w", index, err), s.options.FS.RemoveAll(s.getStagingDirectory()))
 	}
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()
-	// An ingestion that overlaps a memtable can depend on Pebble's write-ahead log, which is disabled.
-	if err := s.db.Flush(); err != nil {
-		return err
-	}
 	if _, err := s.db.IngestAndExcise(context.Background(), paths, nil, nil, allKeys); err != nil {
 		return fmt.Errorf("ingest telemetry snapshot at index %d: %w", index, err)
 	}
 	s.installState(received)
 	return nil
 }
-
-func (s *store) getRestoreDirectory() string { return s.options.FS.PathJoin(s.directory, "restore") }
 
 // receiveTables writes the snapshot in source to table files, passes each record to visit, and returns the paths.
 func (s *store) receiveTables(source *bufio.Reader, visit keyVisitor) ([]string, error) {
@@ -109,27 +101,22 @@ func (s *store) receiveTables(source *bufio.Reader, visit keyVisitor) ([]string,
 	if _, err := parseVersioned(header, 0); err != nil {
 		return nil, err
 	}
-	if err := s.options.FS.MkdirAll(s.getRestoreDirectory(), 0o700); err != nil {
-		return nil, err
-	}
 	var paths []string
 	writers, ctx := errgroup.WithContext(context.Background())
 	writers.SetLimit(tableWriterCount)
 	records, err := readTableRecords(source, visit)
 	for ; err == nil && len(records) > 0 && ctx.Err() == nil; records, err = readTableRecords(source, visit) {
-		path, tableRecords := s.options.FS.PathJoin(s.getRestoreDirectory(), fmt.Sprint(len(paths), tableExtension)), records
+		path, tableRecords := s.buildStagingPath(len(paths)), records
 		paths = append(paths, path)
 		writers.Go(func() error { return s.writeTable(path, tableRecords) })
 	}
 	return paths, errors.Join(err, writers.Wait())
 }
 
-type tableRecord struct{ key, value []byte }
-
 // readTableRecords returns the records of the next table, or none at the empty key, which it leaves in source.
 func readTableRecords(source *bufio.Reader, visit keyVisitor) (records []tableRecord, err error) {
 	for size := 0; size < restoredTableSize; {
-		var record tableRecord
+		record := tableRecord{kind: pebble.InternalKeyKindSet}
 		record.key, err = readField(source)
 		if err != nil {
 			return nil, err
@@ -150,13 +137,12 @@ func readTableRecords(source *bufio.Reader, visit keyVisitor) (records []tableRe
 }
 
 func (s *store) writeTable(path string, records []tableRecord) error {
-	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	table, err := s.createTable(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
 	for index := 0; err == nil && index < len(records); index++ {
-		err = table.Set(records[index].key, records[index].value)
+		err = records[index].writeTo(table)
 	}
 	return errors.Join(err, table.Close())
 }

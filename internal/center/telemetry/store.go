@@ -18,7 +18,8 @@ import (
 )
 
 // store holds a voter's telemetry. Applied entries accumulate in a memory buffer, for which the Raft log
-// is the write-ahead log. A checkpoint moves the buffer to Pebble in one atomic batch.
+// is the write-ahead log. A checkpoint moves the buffer to Pebble in one atomic ingestion of tables,
+// so Pebble needs neither a log nor a memtable.
 //
 // The lock order is commitMutex, diskMutex, memoryMutex.
 type store struct {
@@ -27,11 +28,9 @@ type store struct {
 	retention Retention
 	readClock func() units.Instant
 
-	// isFlushUrgent selects fast compression for new level-0 tables. Compactions then rewrite them with zstd.
-	isFlushUrgent atomic.Bool
-
-	// commitMutex orders the commits of sealed buffers.
+	// commitMutex orders the commits of sealed buffers, and protects generation.
 	commitMutex sync.Mutex
+	generation  generation
 
 	// diskMutex keeps a buffer from moving to db during a query. Applying an entry does not take it.
 	diskMutex sync.RWMutex
@@ -83,14 +82,11 @@ func openStore(directory string, options *pebble.Options, retention Retention, r
 	options.CacheSize = 32 << 20
 	options.Levels[0].BlockSize = 32 << 10
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
-		settings := pebble.UniformDBCompressionSettings(sstable.ZstdCompression)
-		if s.isFlushUrgent.Load() {
-			settings.Levels[0] = sstable.SnappyCompression
-		}
-		return settings
+		return pebble.UniformDBCompressionSettings(sstable.ZstdCompression)
 	})
 	options.FormatMajorVersion = pebble.FormatVirtualSSTables
 	options.EnsureDefaults()
+	options.FS = pacedFS{options.FS}
 	db, err := logstore.OpenPebble(directory, options)
 	if err != nil {
 		return nil, fmt.Errorf("open telemetry store %s: %w", directory, err)
@@ -101,7 +97,7 @@ func openStore(directory string, options *pebble.Options, retention Retention, r
 
 // Load implements consensus.StateMachine.
 func (s *store) Load() (uint64, error) {
-	if err := errors.Join(s.options.FS.RemoveAll(s.getRestoreDirectory()), s.options.FS.RemoveAll(s.getBackupDirectory())); err != nil {
+	if err := errors.Join(s.options.FS.RemoveAll(s.getStagingDirectory()), s.options.FS.RemoveAll(s.getBackupDirectory())); err != nil {
 		return 0, err
 	}
 	loaded := residentState{sites: siteTable[residentSite]{}}

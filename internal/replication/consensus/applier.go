@@ -121,6 +121,7 @@ func applyEntries(entries []Entry, index *uint64, apply func(Entry) error) error
 func (a *applier) startCheckpointIfDue() {
 	g := a.group
 	isDue := a.bytesSinceCheckpoint >= g.config.CheckpointBytes || time.Since(a.checkpointAt) >= g.config.CheckpointInterval
+	isDue = isDue || g.config.IsCheckpointDue != nil && g.config.IsCheckpointDue()
 	if isDue && !a.checkpoint.isRunning() {
 		a.startCheckpoint()
 	}

@@ -65,6 +65,8 @@ type Config struct {
 	// entries (default 16 MiB), whichever comes first.
 	CheckpointInterval time.Duration
 	CheckpointBytes    int
+	// IsCheckpointDue, if set, starts a checkpoint earlier. It is called between calls of StateMachine.Apply.
+	IsCheckpointDue func() bool
 	// OnStatus, if set, is called after each change of the Status, between calls of StateMachine.Apply.
 	// Both may call any method of the Group that does not block.
 	OnStatus func(Status)
