@@ -79,13 +79,19 @@ func (s *supervisor) run(ctx context.Context, shutdown <-chan struct{}, operator
 	}
 }
 
-// reconcileTelemetryMembers makes the telemetry leader copy the control log's target voters.
+// reconcileTelemetryMembers makes the telemetry leader copy the control log's target voters. It also passes on the
+// cluster version that allows compact telemetry entries.
 func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
+	isUpgraded := false
 	for ticks := time.Tick(supervisionInterval); s.log.group != nil; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
+		}
+		if !isUpgraded && s.hasVersion3() {
+			isUpgraded = true
+			s.readings.AllowCompactEntries()
 		}
 		control, readings := s.GetMemberships()
 		if !s.readings.Group().Status().IsLeader || consensus.HaveSameIDs(control.ListTargetVoters(), readings.ListTargetVoters()) {
@@ -101,6 +107,12 @@ func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
 			s.logger.Warn("telemetry membership not changed; retrying", "error", err)
 		}
 	}
+}
+
+func (s *supervisor) hasVersion3() bool {
+	s.exchange.replica.RLock()
+	defer s.exchange.replica.RUnlock()
+	return s.exchange.replica.State.HasVersion3()
 }
 
 // drainNode sends this node's sites to other nodes, and transfers its leadership of either log.

@@ -55,9 +55,9 @@ func startCluster(t testing.TB, checkpointBytes int) *testCluster {
 
 func (c *testCluster) startNode(id units.NodeID) {
 	service, err := New(Config{ID: id, Directory: c.directories[id], Members: c.members, Transport: c.network.StartTransport(id),
-		ReplicationChannel: 1, IngestChannel: 2, Logger: slog.New(slog.DiscardHandler), checkpointBytes: c.checkpointBytes,
-		AreVotersUpgraded: func() bool { return true }})
+		ReplicationChannel: 1, IngestChannel: 2, Logger: slog.New(slog.DiscardHandler), checkpointBytes: c.checkpointBytes})
 	require.NoError(c.t, err)
+	service.AllowCompactEntries()
 	require.NoError(c.t, service.Start())
 	c.services[id] = service
 }

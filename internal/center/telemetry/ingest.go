@@ -29,18 +29,14 @@ func (m stateMachine) Apply(entry consensus.Entry) error {
 func (s *Service) confirmBatch(header batchHeader, unmatched []int64) {
 	if header.origin == s.config.ID || s.leaderTerm.Load() != 0 {
 		s.sendMessage(header.origin, message{
-			kind: messageConfirmation, value: header.id, allowsCompact: s.allowsCompactEntries(), unmatched: unmatched,
+			kind: messageConfirmation, value: header.id, allowsCompact: s.allowsCompact.Load(), unmatched: unmatched,
 		})
 	}
 }
 
-// allowsCompactEntries stops calling Config.AreVotersUpgraded once that has returned true.
-func (s *Service) allowsCompactEntries() bool {
-	if !s.areVotersUpgraded.Load() && s.config.AreVotersUpgraded != nil && s.config.AreVotersUpgraded() {
-		s.areVotersUpgraded.Store(true)
-	}
-	return s.areVotersUpgraded.Load()
-}
+// AllowCompactEntries tells a voter that every voter applies compact log entries (R4). Its confirmations pass that on
+// to the other nodes.
+func (s *Service) AllowCompactEntries() { s.allowsCompact.Store(true) }
 
 func (s *Service) handleStatus(status consensus.Status) {
 	var term uint64

@@ -29,9 +29,6 @@ type Config struct {
 	ReplicationChannel, IngestChannel peer.Channel
 	Retention                         Retention
 	Logger                            *slog.Logger
-	// AreVotersUpgraded reports whether every voter applies compact log entries (R4). Only voters call it.
-	// If it is nil, entries stay plain.
-	AreVotersUpgraded func() bool
 
 	// checkpointBytes replaces defaultCheckpointBytes in tests.
 	checkpointBytes int
@@ -46,8 +43,8 @@ type Service struct {
 	store   *store
 	group   *consensus.Group
 	// leaderTerm is the term that this node leads, or zero.
-	leaderTerm        atomic.Uint64
-	areVotersUpgraded atomic.Bool
+	leaderTerm    atomic.Uint64
+	allowsCompact atomic.Bool
 
 	ctx     context.Context
 	stop    context.CancelCauseFunc

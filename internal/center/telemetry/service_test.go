@@ -98,17 +98,24 @@ func TestCorruptStoreIsRecoveredFromOtherVoters(t *testing.T) {
 			c.submitRange(1, Backlog, histories, 0, 300)()
 			c.requireSaved(histories, 300)
 			require.NoError(t, c.services[1].store.PrepareCheckpoint()())
-			path := findChunkTable(t, c.services[1].store)
+			paths := []string{findChunkTable(t, c.services[1].store)}
 			c.stopNode(1)
 
-			data, err := os.ReadFile(path)
-			require.NoError(t, err)
 			if isFoundAtOpen {
-				data[len(data)-1]++
-			} else {
-				data[100]++
+				var err error
+				paths, err = filepath.Glob(filepath.Join(c.directories[1], storeDirectoryName, "*.sst"))
+				require.NoError(t, err)
 			}
-			require.NoError(t, os.WriteFile(path, data, 0o600))
+			for _, path := range paths {
+				data, err := os.ReadFile(path)
+				require.NoError(t, err)
+				if isFoundAtOpen {
+					data[len(data)-1]++
+				} else {
+					data[100]++
+				}
+				require.NoError(t, os.WriteFile(path, data, 0o600))
+			}
 
 			c.startNode(1)
 			if !isFoundAtOpen {

@@ -12,7 +12,7 @@ const sitePageLength = 64
 
 // siteTable holds a value for each site, in pages of consecutive indexes. Its map stays small enough for the CPU's
 // cache, and a large index allocates only one page. Sites that share a page with a used one have the zero value.
-type siteTable[V any] map[units.SiteIndex]*[sitePageLength]V
+type siteTable[V any] map[units.SiteIndex][]V
 
 // findValue returns nil if the page of site does not exist.
 func (t siteTable[V]) findValue(site units.SiteIndex) *V {
@@ -25,7 +25,7 @@ func (t siteTable[V]) findValue(site units.SiteIndex) *V {
 func (t siteTable[V]) getOrCreate(site units.SiteIndex) *V {
 	page := t[site/sitePageLength]
 	if page == nil {
-		page = new([sitePageLength]V)
+		page = make([]V, sitePageLength)
 		t[site/sitePageLength] = page
 	}
 	return &page[site%sitePageLength]

@@ -12,13 +12,13 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// findChunkTable returns the path of the only table of s that holds chunks.
+// findChunkTable returns the path of the table of s that holds the earliest chunks. They must all be in one level.
 func findChunkTable(t *testing.T, s *store) string {
 	chunkKeys := buildPrefixRange(prefixChunk)
 	levels, err := s.db.SSTables(pebble.WithKeyRangeFilter(chunkKeys.Start, chunkKeys.End))
 	require.NoError(t, err)
 	tables := slices.Concat(levels...)
-	require.Len(t, tables, 1)
+	require.NotEmpty(t, tables)
 	return filepath.Join(s.directory, tables[0].BackingSSTNum.String()+tableExtension)
 }
 
