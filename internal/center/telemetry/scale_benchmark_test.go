@@ -3,6 +3,8 @@ package telemetry
 import (
 	"math/rand/v2"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -53,4 +55,70 @@ func (l *fleetLoad) measureRecentRead(b *testing.B) time.Duration {
 		requireEqual(b, "reading count", 30, len(readings))
 	}
 	return (readProcessTime(b) - start) / readCount
+}
+
+// BenchmarkClusterReturningSites saves the one-minute backlogs of 75,000 sites, after their next live readings, through
+// one gateway. A refused backlog is submitted again a report interval later.
+func BenchmarkClusterReturningSites(b *testing.B) {
+	const siteCount, backlogLength = 75_000, 30
+	for b.Loop() {
+		c, histories := startCluster(b, 0), generateHistories(siteCount, backlogLength+2)
+		c.submitRange(gatewayID, Live, histories, 0, 1)()
+		c.submitRange(gatewayID, Live, histories, backlogLength+1, backlogLength+2)()
+		start := time.Now()
+		var unsaved sync.WaitGroup
+		var submitBacklog func(site int)
+		submitBacklog = func(site int) {
+			c.services[gatewayID].Submit(units.SiteIndex(site), Backlog, histories[site][1:backlogLength+1], func(err error) {
+				if err != nil {
+					time.AfterFunc(lease.ReportInterval, func() { submitBacklog(site) })
+				} else {
+					unsaved.Done()
+				}
+			})
+		}
+		unsaved.Add(siteCount)
+		for site := range siteCount {
+			submitBacklog(site)
+		}
+		unsaved.Wait()
+		b.ReportMetric(time.Since(start).Seconds(), "saved-s")
+		expected, _ := computeExpectedTotals(histories...)
+		actual, err := c.services[1].ListFleetTotals(c.ctx, allTime)
+		require.NoError(b, err)
+		requireEqualSlices(b, "fleet totals", expected, actual)
+	}
+}
+
+// BenchmarkClusterSteadyLoad measures the CPU time of three voters and a gateway, which share the sites evenly.
+func BenchmarkClusterSteadyLoad(b *testing.B) {
+	const reportCount, stepCount = 6, 100
+	for _, siteCount := range []int{0, 4000, 100_000} {
+		b.Run(strconv.Itoa(siteCount), func(b *testing.B) {
+			for b.Loop() {
+				c, histories := startCluster(b, 0), generateHistories(siteCount, reportCount+1)
+				c.waitForLeader()
+				var failureCount atomic.Int64
+				countFailure := func(err error) {
+					if err != nil {
+						failureCount.Add(1)
+					}
+				}
+				var start time.Duration
+				ticks := time.Tick(lease.ReportInterval / stepCount)
+				for step := range (reportCount + 1) * stepCount {
+					if step == stepCount {
+						start = readProcessTime(b)
+					}
+					<-ticks
+					for site := step % stepCount; site < siteCount; site += stepCount {
+						node := c.services[1+units.NodeID(site/stepCount)%gatewayID]
+						node.Submit(units.SiteIndex(site), Live, histories[site][step/stepCount:][:1], countFailure)
+					}
+				}
+				b.ReportMetric(float64(readProcessTime(b)-start)/float64(reportCount*lease.ReportInterval), "cores")
+				requireEqual(b, "failed submissions", 0, failureCount.Load())
+			}
+		})
+	}
 }
