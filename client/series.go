@@ -17,7 +17,7 @@ type FleetSample struct {
 	Coverage        Coverage  `json:"coverage" doc:"Of the whole fleet, as of time."`
 }
 
-// FleetSeries is the recent history that one voter has sampled.
+// FleetSeries is the recent history that the present leader has sampled.
 type FleetSeries struct {
 	IntervalMS int64         `json:"interval_ms"`
 	Samples    []FleetSample `json:"samples" doc:"Oldest first. There are none from before the voter started, or while it had no quorum."`

@@ -14,7 +14,7 @@ func findDivergences(view *round.View, _ []replica.MemberProgress) (_ string, sc
 	var messages []string
 	for _, divergence := range view.Divergences {
 		scope.Nodes = append(scope.Nodes, divergence.Node)
-		messages = append(messages, fmt.Sprintf("the state of node %d differs from this node's at log index %d",
+		messages = append(messages, fmt.Sprintf("the state of node %d differs from the others' at log index %d",
 			divergence.Node, divergence.Index))
 	}
 	return strings.Join(messages, "; "), scope

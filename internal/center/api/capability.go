@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -26,7 +25,11 @@ const (
 	sitePlanPath   = "/v1/sites/{site_id}/plan"
 	// estimateQueueTimeout is the time for which a saved change waits for other estimates. It then has none.
 	estimateQueueTimeout = 100 * time.Millisecond
-	soldEnergyReason     = "open schedules need the remaining energy, which only the option take_sold_energy spends"
+	// Estimates share a supply of minSharedSupplySize sites or more for supplyReuseFactor times its reading time.
+	minSharedSupplySize = 10_000
+	supplyReuseFactor   = 40
+	maxSupplyAge        = 5 * time.Second
+	soldEnergyReason    = "open schedules need the remaining energy, which only the option take_sold_energy spends"
 )
 
 var capabilityLimitNames = []string{
@@ -36,23 +39,36 @@ var capabilityLimitNames = []string{
 }
 
 // capabilityLimiter gives queries and order estimates one core each, which leaves the others to dispatch.
-type capabilityLimiter struct{ queries, estimates *semaphore.Weighted }
+type capabilityLimiter struct {
+	queries, estimates *semaphore.Weighted
+	// supply and supplyExpiresAt are protected by estimates.
+	supply          *capability.Supply
+	supplyExpiresAt time.Time
+}
 
 func newCapabilityLimiter() capabilityLimiter {
 	return capabilityLimiter{queries: semaphore.NewWeighted(1), estimates: semaphore.NewWeighted(1)}
 }
 
 // startEstimate reports whether it has acquired estimates within estimateQueueTimeout.
-func (l capabilityLimiter) startEstimate(ctx context.Context) bool {
+func (l *capabilityLimiter) startEstimate(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, estimateQueueTimeout)
 	defer cancel()
 	return l.estimates.Acquire(ctx, 1) == nil
 }
 
-// needsPlans reports whether the operation with the given pattern reads the sites' plans, which only the leader has.
-func needsPlans(pattern string) bool {
-	return strings.HasSuffix(pattern, capabilityPath) || strings.HasSuffix(pattern, positionPath) ||
-		strings.HasSuffix(pattern, sitePlanPath)
+// readEstimateInputs needs estimates. Where reading the sites is slow, consecutive estimates share one supply.
+func (l *capabilityLimiter) readEstimateInputs(backend Backend) *capability.Fleet {
+	startedAt := time.Now()
+	if startedAt.Before(l.supplyExpiresAt) {
+		return round.ReadPosition(backend.ReadApplied, l.supply)
+	}
+	inputs := round.ReadCapability(backend.ReadApplied)
+	l.supply = nil
+	if elapsed := time.Since(startedAt); len(inputs.Sites) >= minSharedSupplySize {
+		l.supply, l.supplyExpiresAt = inputs.Supply, startedAt.Add(min(supplyReuseFactor*elapsed, maxSupplyAge))
+	}
+	return inputs
 }
 
 // WindowQuery holds the query parameters that select a future window of a scope.
@@ -166,7 +182,7 @@ func (s *Server) addOrderEstimate(ctx context.Context, change *client.Change) {
 		return
 	}
 	defer s.capabilityLimiter.estimates.Release(1)
-	estimate, isKnown := round.ReadCapability(s.backend.ReadApplied).EstimateOrder(fleet.OrderID(change.OrderID))
+	estimate, isKnown := s.capabilityLimiter.readEstimateInputs(s.backend).EstimateOrder(fleet.OrderID(change.OrderID))
 	if !isKnown {
 		return
 	}

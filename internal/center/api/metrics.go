@@ -75,7 +75,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	gauges.writeFlag("node_leader", "Whether the node leads the control log.", status.IsLeader, nil)
 	gauges.writeValue("control_term", "Raft term of the control log.", float64(status.Term), nil)
 	gauges.writeValue("control_applied_index", "Last applied index of the control log.", float64(c.backend.Progress().AppliedIndex), nil)
-	if c.node.IsGateway() {
+	if !status.IsLeader { // No other node has the sites' statuses.
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)

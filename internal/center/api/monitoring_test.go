@@ -59,6 +59,7 @@ func TestMetricsAndProbesAnswerWithoutQuorum(t *testing.T) {
 	cluster, operator := startFleet(t, 2)
 	cluster.ReportSite(0, 50_000, 7_000)
 	requireValue(operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 9_000}))(t)
+	cluster.SetLeader(2)
 	getBody := func(expectedStatus int, token, path string) string {
 		status, body := sendRequest(t, cluster, 2, token, "GET "+path)
 		require.Equal(t, expectedStatus, status, path)
@@ -74,6 +75,9 @@ func TestMetricsAndProbesAnswerWithoutQuorum(t *testing.T) {
 	for _, name := range names {
 		require.Regexp(t, `\n`+name+`[ {]`, metrics)
 	}
+
+	cluster.SetLeader(1)
+	require.NotContains(t, getBody(http.StatusOK, cluster.ReadOnlyToken, "/metrics"), "zephra_power_watts")
 
 	cluster.SetLeader(0)
 	getBody(http.StatusOK, "", "/healthz")

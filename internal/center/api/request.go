@@ -61,8 +61,8 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), actorKey{}, actor), requestTimeout)
 	defer cancel()
 	request = request.Clone(ctx)
-	hasData := !s.node.IsGateway() && !needsPlans(pattern) || request.URL.Path == clusterPath
-	if request.Method == http.MethodGet && hasData {
+	status, _ := s.backend.WatchStatus() // Only the leader has the sites' statuses and plans.
+	if request.Method == http.MethodGet && (status.IsLeader || request.URL.Path == clusterPath) {
 		s.setLeaderHeader(writer)
 		// authenticateRequest has waited for a read index, except on a node-local path.
 		s.operations.ServeHTTP(writer, request)

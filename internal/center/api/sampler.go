@@ -21,8 +21,12 @@ func NewSampler(backend Backend, logger *slog.Logger) *Sampler {
 	return &Sampler{backend: backend, logger: logger}
 }
 
-// RecordSample samples the present state. It needs a voter, and must not run concurrently with itself.
+// RecordSample samples the present state. It does nothing unless this node leads, and must not run concurrently
+// with itself.
 func (s *Sampler) RecordSample(ctx context.Context) error {
+	if status, _ := s.backend.WatchStatus(); !status.IsLeader {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, SampleInterval)
 	defer cancel()
 	alarms, err := readCommittedFleetView(ctx, s.backend, func(view *round.View) ([]client.Alarm, error) {

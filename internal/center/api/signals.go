@@ -45,7 +45,7 @@ func (s *Server) describeCurtailment(ctx context.Context, region string) string 
 		return "the leader was too busy to check whether open schedules curtail this value"
 	}
 	defer s.capabilityLimiter.estimates.Release(1)
-	duration, isCurtailed := round.ReadCapability(s.backend.ReadApplied).EstimateSignal(scope)
+	duration, isCurtailed := s.capabilityLimiter.readEstimateInputs(s.backend).EstimateSignal(scope)
 	if !isCurtailed {
 		return ""
 	}

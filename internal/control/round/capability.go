@@ -76,9 +76,14 @@ func readCapability(read func(func(*View))) (*capability.Fleet, supplyReading) {
 		// The solver releases the energy of an active call itself, so the floors include it again.
 		reading.supply = capability.NewSupply(sites, max(pending, released))
 	}
-	inputs := &capability.Fleet{Supply: reading.supply.Share()}
+	return ReadPosition(read, reading.supply), reading
+}
+
+// ReadPosition is ReadCapability with the supply of an earlier call.
+func ReadPosition(read func(func(*View)), supply *capability.Supply) *capability.Fleet {
+	inputs := &capability.Fleet{Supply: supply.Share()}
 	read(func(view *View) { inputs.Position = view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli())) })
-	return inputs, reading
+	return inputs
 }
 
 // appendSupply appends a site if it can be dispatched now.

@@ -19,7 +19,7 @@ type View struct {
 	Time time.Time
 	// HeldStep is the step of the voters' wall clocks that Time has not followed, or 0 (R6).
 	HeldStep time.Duration
-	// Divergences lists the nodes whose state differs from this one's, and OutdatedVoters those that await an upgrade.
+	// Divergences lists the nodes whose state differs from the others', and OutdatedVoters those that await an upgrade.
 	Divergences    []contact.Divergence
 	OutdatedVoters []units.NodeID
 
@@ -35,7 +35,7 @@ func (r *Engine) GetView(at contact.Time) *View {
 	return &View{
 		State: r.State, Records: r.Contacts.ListBySite(len(r.State.Sites)),
 		Now: at.Now, Time: r.Contacts.GetFleetTime(at), HeldStep: r.Contacts.GetHeldStep(at),
-		Divergences: r.Agreement.Divergences, OutdatedVoters: r.ListOutdatedVoters(), leader: r.leader,
+		Divergences: r.Contacts.ListOutliers(&r.Agreement), OutdatedVoters: r.ListOutdatedVoters(), leader: r.leader,
 	}
 }
 
