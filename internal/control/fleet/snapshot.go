@@ -86,7 +86,7 @@ func (s *State) Clone() *State {
 
 // rebuildIndexes derives the unexported fields, which a snapshot omits.
 func (s *State) rebuildIndexes() {
-	s.siteIndexes = map[string]units.SiteIndex{}
+	s.siteIndexes = make(map[string]units.SiteIndex, len(s.Sites))
 	for index := range units.SiteIndex(len(s.Sites)) {
 		s.siteIndexes[s.Sites[index].ID] = index
 	}
