@@ -76,6 +76,8 @@ type Channel struct {
 	owesAcknowledgement, owesAllFrames, needsRetry, awaitsAnswer bool
 
 	roundTrip time.Duration
+	// receivedAt is the arrival time of the newest authentic packet.
+	receivedAt units.Instant
 	// awaitedSince is the send time of the oldest packet that awaits an acknowledgement, or zero.
 	// That acknowledgement must reach awaitedSequence.
 	awaitedSince, retryAt units.Instant
@@ -198,12 +200,9 @@ func (c *Channel) createPacket(now units.Instant, hasNewFrame, isCopy bool) []by
 	if c.needsRetry {
 		flags |= flagRetry
 	}
-	// By now the peer would have retried for an old answer that was lost, so that is not repeated. A packet with
-	// copies repeats it anyway, because the peer could not use that packet before its retry is answered.
-	start, sendsAllFrames := 0, c.needsRetry || c.owesAllFrames || c.retryCount > 0 || c.copyCount > 0 || isCopy
-	for !sendsAllFrames && start < len(c.pending) &&
-		c.pending[start].sentAt != 0 && now.Sub(c.pending[start].sentAt) > retryTimeout {
-		start++
+	start := 0
+	if !c.needsRetry && !c.owesAllFrames && c.retryCount == 0 && c.copyCount == 0 && !isCopy {
+		start = c.countOmittedFrames(now, retryTimeout)
 	}
 	if start == 0 {
 		flags |= flagComplete
@@ -222,6 +221,19 @@ func (c *Channel) createPacket(now units.Instant, hasNewFrame, isCopy bool) []by
 	c.copyAt = now.Add(CopyInterval)
 	c.packet = c.cipher.sealPacket(c.packet, payload)
 	return c.packet
+}
+
+// countOmittedFrames returns the number of old answers that a packet leaves out, because the peer would have retried
+// for a lost one. If that is wrong, the packet is useless for a round trip. So nothing is left out of a packet with
+// copies, or once the peer has had time to acknowledge a frame and has not.
+func (c *Channel) countOmittedFrames(now units.Instant, retryTimeout time.Duration) (count int) {
+	for _, frame := range c.pending {
+		if frame.sentAt == 0 || now.Sub(frame.sentAt) <= retryTimeout || c.receivedAt.Sub(frame.sentAt) > c.roundTrip {
+			break
+		}
+		count++
+	}
+	return count
 }
 
 // Arrival is the content of a packet.
@@ -248,6 +260,7 @@ func (c *Channel) Receive(now units.Instant, packet []byte, reusable ...wire.Mes
 	}
 	// A site knows that both directions work from an answer, and a node from a site that sends frames.
 	c.isUp = c.isUp || c.isSite && c.awaitedSince != 0 || !c.isSite && len(payload.data) > 0
+	c.receivedAt = now
 	c.handleAcknowledgement(now, acknowledged)
 	c.owesAllFrames = c.owesAllFrames || flags&flagRetry != 0
 	if sequence > c.nextExpected && flags&flagComplete == 0 {

@@ -163,6 +163,24 @@ func TestPacketWithCopiesDoesNotWaitForAnEarlierLostAnswer(t *testing.T) {
 	require.Equal(t, []uint64{1, 2}, p.received[siteEnd])
 }
 
+func TestAnswerRepeatsAnEarlierOneThatItsRequestDidNotAcknowledge(t *testing.T) {
+	p := newTestPath(t)
+	p.handleMessage = func(receiver int, token uint64) {
+		if receiver == siteEnd {
+			p.sendMessage(siteEnd, 0)
+		}
+		if receiver == siteEnd && token == 1 {
+			p.drawDelays = func() []time.Duration { return nil } // This loses the answer and the first retry.
+		}
+	}
+	p.sendMessage(nodeEnd, 0)
+	p.advanceTime(3 * testRoundTrip)
+	p.drawDelays = deliverOnce
+	p.sendMessage(nodeEnd, 0)
+	p.advanceTime(testRoundTrip + 2*CopyInterval)
+	require.Equal(t, []uint64{1, 2, 3}, p.received[nodeEnd])
+}
+
 func TestRequestAndAnswerTakeTwoPackets(t *testing.T) {
 	p := newTestPath(t)
 	site, node := p.channels[siteEnd], p.channels[nodeEnd]
