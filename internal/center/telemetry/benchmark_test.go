@@ -87,7 +87,7 @@ func (l *fleetLoad) reportCosts(b *testing.B) {
 	count, metrics := float64(l.readingCount), l.db.Metrics()
 	total := metrics.Total()
 	b.ReportMetric(float64(metrics.DiskSpaceUsage())/count, "disk-B/reading")
-	b.ReportMetric(float64(total.TableBytesFlushed-total.TableBytesIn+total.TableBytesCompacted)/count, "written-B/reading")
+	b.ReportMetric(float64(total.TableBytesIngested+total.TableBytesCompacted)/count, "written-B/reading")
 	b.ReportMetric(float64(l.entryBytes)/count, "log-B/reading")
 	b.ReportMetric(float64(l.applyTime)/count, "apply-ns/reading")
 	b.ReportMetric(float64(l.submitTime)/count, "submit-ns/reading")

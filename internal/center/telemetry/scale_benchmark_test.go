@@ -21,15 +21,15 @@ func readProcessTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkLargeFleet stores 4 minutes of a fleet that reports in no order, and reads the last minute of some sites.
-// A voter's CPU time includes checkpoints, compactions and garbage collection.
+// BenchmarkLargeFleet stores 30 million readings of a fleet that reports in no order, and reads the last minute of some
+// sites. A voter's CPU time includes checkpoints, compactions and garbage collection.
 func BenchmarkLargeFleet(b *testing.B) {
 	for _, siteCount := range []int{100_000, 250_000} {
 		b.Run(strconv.Itoa(siteCount), func(b *testing.B) {
 			for b.Loop() {
 				load := newFleetLoad(b, siteCount, Retention{})
 				initialHeap, start := measureHeapBytes(), readProcessTime(b)
-				load.applyReports(4 * time.Minute)
+				load.applyReports(30_000_000 / time.Duration(siteCount) * lease.ReportInterval)
 				for load.db.Metrics().Compact.NumInProgress > 0 {
 					time.Sleep(10 * time.Millisecond)
 				}
