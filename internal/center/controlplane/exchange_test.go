@@ -18,6 +18,7 @@ type removalHost struct{ Host }
 
 func (removalHost) IsNodeRemoved(node units.NodeID) bool { return node == 2 }
 func (removalHost) ReadClocks() contact.Time             { return contact.Time{Now: 1} }
+func (removalHost) RequestFlush()                        {}
 func (removalHost) RequestPlan()                         {}
 
 func TestStatusBatchOfRemovedNodeIsIgnored(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/codec"
-	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -100,15 +99,29 @@ func FuzzSiteReport(f *testing.F) {
 
 func FuzzPeerBatch(f *testing.F) {
 	addSeeds(f)
+	for fieldIndex := range uint8(maxFieldCount / 4) {
+		for _, offset := range []int64{1 << 30, 1 << 62, math.MinInt64} {
+			f.Add(uint8(0), int64(0), fieldIndex, offset)
+		}
+	}
 	f.Fuzz(func(t *testing.T, firstField uint8, firstOffset int64, secondField uint8, secondOffset int64) {
 		c := startCenter(t)
 		record := contact.NewStatusRecord(0, 2, &c.sites[0].createReport().Status, c.now)
 		record.Status.Held--
-		sent := &contact.Batch{
-			Incarnation: 2, Stamp: c.now, EchoIncarnation: 1, Echo: lease.Echo{Stamp: c.now, ReceivedAt: c.now},
-			Records: []contact.StatusRecord{record},
-		}
-		corruptField(t, sent, firstField, firstOffset)
+		exchange, outbox := contact.NewExchange(2, 2), &contact.Outbox{}
+		streams := contact.NewStreams(exchange, outbox)
+		exchange.SetVoters([]units.NodeID{1, 2})
+		createBatch := func() *contact.Batch { return &streams.FillBatches(exchange.Publish(0, c.ReadClocks()))[0].Batch }
+		c.node.HandleBatches(Incoming{From: 2, Batch: createBatch(), ReceivedAt: c.now})
+		request := &c.node.streams.FillBatches(c.node.Contacts.Publish(0, c.ReadClocks()))[0].Batch
+		_, err := streams.DecodeBatch(1, request, c.now)
+		require.NoError(t, err)
+		exchange.Receive(1, request, c.now)
+
+		corruptField(t, &record, firstField, firstOffset)
+		outbox.AddRecord(&record)
+		sent := createBatch()
+		require.NotEmpty(t, sent.Part.Chunk)
 		corruptField(t, sent, secondField, secondOffset)
 		received := &contact.Batch{}
 		if codec.Decode(codec.Append(nil, sent.Code), received.Code) == nil {

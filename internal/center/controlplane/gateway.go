@@ -26,7 +26,7 @@ type Gateway struct {
 
 // NewGateway makes node, whose ID is self, a gateway. members serve until a voter has sent the membership.
 func NewGateway(node *Node, self units.NodeID, members []replica.Member, host GatewayHost) *Gateway {
-	node.Contacts.MakeSparse()
+	node.Contacts.MakeGateway()
 	gateway := &Gateway{Node: node}
 	gateway.Subscriber = feed.NewSubscriber(self, members, feedReceiver{gateway, host})
 	return gateway
@@ -75,6 +75,7 @@ func (r feedReceiver) SetView(view feed.View) {
 	r.gateway.Lock()
 	r.gateway.Contacts.SetSavedCalendar(view.Calendar)
 	r.gateway.Contacts.Grow(view.SiteCount)
+	r.gateway.Contacts.SetAppliedIndex(view.Version.Index)
 	r.gateway.Unlock()
 	r.host.HandleView(view)
 }

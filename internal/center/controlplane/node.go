@@ -56,7 +56,13 @@ type Node struct {
 	clusterID lease.ClusterID
 	host      Host
 	logger    *slog.Logger
-	outbox    recordOutbox
+	outbox    contact.Outbox
+	streams   *contact.Streams
+	// ownRecords is a buffer, and outboxCursor marks what Contacts has of outbox. Only FlushRecords uses them.
+	ownRecords   []contact.StatusRecord
+	outboxCursor uint64
+	// probeToken is that of a probe for the next FlushRecords, or 0.
+	probeToken atomic.Uint64
 	// invalidInputLog limits the log records about invalid batches.
 	invalidInputLog rate.Sometimes
 	// fleetTimeOffset is fleet time minus monotonic time, in nanoseconds.
@@ -71,6 +77,7 @@ func New(clusterID lease.ClusterID, contacts *contact.Exchange, host Host, logge
 		Engine: round.NewEngine(contacts), clusterID: clusterID, host: host, logger: logger,
 		invalidInputLog: rate.Sometimes{Interval: time.Second},
 	}
+	n.streams = contact.NewStreams(contacts, &n.outbox)
 	n.Publisher = feed.NewPublisher(feed.PublisherConfig{
 		ClusterID: clusterID, ReadState: n.readState, Send: host.SendFeedMessage,
 	})
@@ -146,6 +153,7 @@ func (n *Node) setLeaderTerm(term uint64) {
 	if term != 0 {
 		n.StartLeading(term, n.host.DrawRandom(), n.host.ReadClocks().Now)
 		n.host.RequestPlan()
+		n.host.RequestFlush()
 	}
 }
 
@@ -162,7 +170,7 @@ func (n *Node) PlanRounds() (wakeAt units.Instant, err error) {
 		}
 	}
 	if plan.ProbeToken != 0 {
-		n.outbox.addProbe(plan.ProbeToken)
+		n.probeToken.Store(plan.ProbeToken)
 		n.host.RequestFlush()
 	}
 	return plan.WakeAt, nil

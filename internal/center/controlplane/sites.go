@@ -67,8 +67,19 @@ func (n *Node) GetEnvelope(site units.SiteIndex) (lease.Envelope, bool) {
 
 // HandleRecord implements session.Handler.
 func (n *Node) HandleRecord(record *contact.StatusRecord, isUrgent bool) {
-	n.outbox.addRecord(record)
-	if isUrgent {
+	if n.outbox.AddRecord(record) || isUrgent {
+		n.host.RequestFlush()
+	}
+}
+
+// HandleEnvelopeSent implements session.Handler.
+func (n *Node) HandleEnvelopeSent(site units.SiteIndex, version lease.Version, now units.Instant) {
+	n.outbox.RecordEnvelope(site, version, now)
+}
+
+// DetectTimeouts implements session.Handler.
+func (n *Node) DetectTimeouts(readThrough units.Instant) {
+	if n.outbox.DetectTimeouts(readThrough) {
 		n.host.RequestFlush()
 	}
 }

@@ -89,6 +89,10 @@ func (f *fixture) GetEnvelope(units.SiteIndex) (lease.Envelope, bool) {
 	return lease.Envelope{Version: lease.Version{Index: 1}}, true
 }
 
+func (*fixture) HandleEnvelopeSent(units.SiteIndex, lease.Version, units.Instant) {}
+
+func (*fixture) DetectTimeouts(units.Instant) {}
+
 func (f *fixture) HandleRecord(record *contact.StatusRecord, _ bool) {
 	if record.Site == subjectIndex {
 		f.records <- *record

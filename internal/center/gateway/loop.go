@@ -45,7 +45,7 @@ func (l *loop) run(ctx context.Context) {
 	poll, sweep := time.NewTicker(pollInterval), time.NewTicker(sweepInterval)
 	l.readInterval, l.readTimer = computeReadInterval(l.datagrams), time.NewTimer(0)
 	l.grantAccepts(cap(l.acceptTokens))
-	for {
+	for previousPollAt := clock.Now(); ; {
 		select {
 		case <-l.wake:
 		case <-l.windowRetry:
@@ -53,11 +53,15 @@ func (l *loop) run(ctx context.Context) {
 			l.readPackets()
 		case <-poll.C:
 			l.grantAccepts(acceptsPerPoll)
-			l.HandOverSites(clock.Now(), handoversPerPoll)
+			polledAt := clock.Now()
+			l.HandOverSites(polledAt, handoversPerPoll)
 			l.processPackets()
 			for l.readBatch() == netpoll.MaxBatchSize && ctx.Err() == nil {
 				l.writeQueue()
 			}
+			// After a stall, the reader of the UDP socket needs one more pass to catch up.
+			l.DetectTimeouts(previousPollAt)
+			previousPollAt = polledAt
 		case <-sweep.C:
 			l.sweepConnections()
 		case <-ctx.Done():

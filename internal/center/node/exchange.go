@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// inboxCapacity bounds the decoded batches that wait for the replica's lock.
-	inboxCapacity = 64
+	// inboxCapacity bounds the batches that wait for the replica's lock.
+	inboxCapacity = 1024
+	// maxBatchHeaderSize is the size of an encoded batch without its chunk, in bytes.
+	maxBatchHeaderSize = 192
 	// minFlushPause and flushPausePerSite let urgent records share a batch. A voter takes its lock once for each
 	// batch, and in a large fleet each wait for that lock is long.
 	minFlushPause     = 3 * time.Millisecond
@@ -56,8 +58,10 @@ func (e *statusExchange) publishRecords(ctx context.Context) {
 func (e *statusExchange) RequestFlush() { e.flushRequests.notify() }
 
 func (e *statusExchange) SendBatches(outgoing []contact.Outgoing) {
-	for index, payload := range contact.EncodeBatches(outgoing) {
-		e.transport.Send(outgoing[index].To, channelStatus, payload[:]...)
+	for index := range outgoing {
+		batch := &outgoing[index].Batch
+		buffer := make([]byte, 0, maxBatchHeaderSize+len(batch.Part.Chunk))
+		e.transport.Send(outgoing[index].To, channelStatus, codec.Append(buffer, batch.Code))
 	}
 }
 
@@ -99,7 +103,7 @@ func (e *statusExchange) receiveBatches(ctx context.Context) {
 	}
 }
 
-// setMembership sets the nodes that receive status records, and the peers that this node dials.
+// setMembership sets the voters, and the peers that this node dials.
 func (e *statusExchange) setMembership(membership consensus.Membership, peers []consensus.Member) {
 	var voters []units.NodeID
 	addresses := map[units.NodeID]string{}

@@ -93,6 +93,9 @@ func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refus
 	frames, o.placementFrames = append(frames, o.placementFrames...), nil
 	if o.isGrantDue {
 		frames = s.appendMessage(frames, &o.grant)
+		if s.record.IsKnown() { // The envelope that follows Welcome may be for an earlier boot.
+			s.table.config.Handler.HandleEnvelopeSent(s.site.Index, o.grant.Envelope.Version, now)
+		}
 		s.solicitedCount++
 	}
 	if o.probe.Token != 0 {

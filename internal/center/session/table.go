@@ -50,6 +50,10 @@ type Handler interface {
 	GetEnvelope(site units.SiteIndex) (lease.Envelope, bool)
 	// HandleRecord receives each status and disconnect. isUrgent is false for a periodic report.
 	HandleRecord(record *contact.StatusRecord, isUrgent bool)
+	// HandleEnvelopeSent receives each envelope that the site should acknowledge at once.
+	HandleEnvelopeSent(site units.SiteIndex, version lease.Version, now units.Instant)
+	// DetectTimeouts is called often, once every message that arrived before readThrough is processed.
+	DetectTimeouts(readThrough units.Instant)
 	// ConvertToFleetTime returns the calendar time of an instant on the host's monotonic clock.
 	ConvertToFleetTime(instant units.Instant) time.Time
 }
@@ -161,6 +165,11 @@ func (t *Table) HandOverSites(now units.Instant, count int) {
 		session.Refuse(errNotServing)
 		count--
 	}
+}
+
+// DetectTimeouts calls Handler.DetectTimeouts.
+func (t *Table) DetectTimeouts(readThrough units.Instant) {
+	t.config.Handler.DetectTimeouts(readThrough)
 }
 
 // EvictSpare refuses one spare connection, if there is any.

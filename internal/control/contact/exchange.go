@@ -15,13 +15,6 @@ const (
 	nodeTimeout = 6 * FlushInterval
 	// fleetTimeError is the assumed bound of the difference between two nodes' fleet times.
 	fleetTimeError = time.Second
-	// maxBatchRecordCount bounds the size of one message.
-	maxBatchRecordCount = 4096
-	// repeatIntervalPerSite spaces the repetitions of all records to one voter, which may only have been slow.
-	repeatIntervalPerSite = 100 * time.Microsecond
-	// A voter whose echo is maxEchoAge old gets only the reports and disconnects from minSheddingCount or more records.
-	maxEchoAge       = time.Second
-	minSheddingCount = 64
 )
 
 // link is the state of the exchange with one other node.
@@ -32,23 +25,16 @@ type link struct {
 	echo lease.Echo
 	// tightestEcho converts the node's instants to the local clock.
 	tightestEcho lease.Echo
-	// publishedThrough is the newest of this node's stamps that the other has echoed.
-	publishedThrough units.Instant
 	// wallOffset is the node's wall clock minus the local monotonic clock, as of wallMeasuredAt.
 	wallOffset     clockOffset
 	wallMeasuredAt units.Instant
 	isReset        bool
-	// needsAllRecords is set when the node may have missed batches.
-	needsAllRecords bool
-	nextRepeatAt    units.Instant
+	isLeading      bool
+	nodeProgress
 }
 
 func (l *link) isAlive(now units.Instant) bool {
 	return l.incarnation != 0 && !l.isReset && now.Sub(l.echo.ReceivedAt) < nodeTimeout
-}
-
-func (l *link) isLagging(now units.Instant) bool {
-	return l.publishedThrough != 0 && now.Sub(l.publishedThrough) > maxEchoAge
 }
 
 // Time is one reading of a node's two clocks.
@@ -72,6 +58,14 @@ type Exchange struct {
 	voters      []units.NodeID
 	links       []*link
 	calendar    calendar
+	isLeading   bool
+	// recordDeadline ends a new leader's wait for records. It is zero once that wait is over.
+	recordDeadline units.Instant
+	// publishedIndex was appliedIndex at publishedAt, the time of the newest Publish.
+	appliedIndex, publishedIndex uint64
+	publishedAt                  units.Instant
+	// inputTime is the arrival time of the newest processed batch.
+	inputTime units.Instant
 }
 
 // NewExchange returns the exchange of node self. incarnation is random and nonzero; it keeps the stamps
@@ -80,7 +74,7 @@ func NewExchange(self units.NodeID, incarnation uint64) *Exchange {
 	return &Exchange{self: self, incarnation: incarnation}
 }
 
-// SetVoters sets the nodes that receive records.
+// SetVoters sets the nodes that receive batches even if they are silent.
 func (e *Exchange) SetVoters(voters []units.NodeID) {
 	e.voters = voters
 	for _, voter := range voters {
@@ -113,80 +107,51 @@ func (e *Exchange) IsNodeAlive(node units.NodeID, now units.Instant) bool {
 }
 
 // HandleReset marks node as down until its next batch.
-func (e *Exchange) HandleReset(node units.NodeID) { e.getLink(node).isReset = true }
+func (e *Exchange) HandleReset(node units.NodeID) {
+	link := e.getLink(node)
+	link.isReset = true
+	e.setServing(link, false)
+}
 
-// Publish stores records from this node's own connections and returns the batches to send.
-// Call it at least every FlushInterval. The batches share memory with records.
-func (e *Exchange) Publish(records []StatusRecord, probeToken uint64, at Time) (outgoing []Outgoing) {
-	e.Store(records)
-	var essential []StatusRecord
+// Publish returns one batch for each other node, which Streams.FillBatches completes.
+// Call it at least every FlushInterval.
+func (e *Exchange) Publish(probeToken uint64, at Time) (outgoing []Outgoing) {
+	e.publishedIndex, e.publishedAt = e.appliedIndex, at.Now
 	for _, link := range e.links {
-		var selected []StatusRecord
-		switch isVoter := slices.Contains(e.voters, link.node); {
-		case isVoter && link.needsAllRecords && at.Now >= link.nextRepeatAt:
-			selected, link.needsAllRecords = e.listRepeatedRecords(at.Now), false
-			link.nextRepeatAt = at.Now.Add(repeatIntervalPerSite * time.Duration(e.siteCount))
-		case isVoter && len(records) >= minSheddingCount && link.isLagging(at.Now):
-			if essential == nil {
-				essential = slices.DeleteFunc(slices.Clone(records), isBetweenReports)
-			}
-			selected = essential
-		case isVoter:
-			selected = records
-		case !link.isAlive(at.Now):
+		link.hasRecords = link.hasRecords && e.needsRecords(link)
+		if !link.isAlive(at.Now) && !slices.Contains(e.voters, link.node) && (link.isReset || link.lag >= nodeTimeout) {
 			continue
 		}
-		batch := Batch{Incarnation: e.incarnation, EchoIncarnation: link.incarnation, Echo: link.echo, ProbeToken: probeToken}
-		e.fillClocks(&batch, at)
-		for start := 0; start == 0 || start < len(selected); start += maxBatchRecordCount {
-			batch.Records = selected[start:min(start+maxBatchRecordCount, len(selected))]
-			outgoing = append(outgoing, Outgoing{To: link.node, Batch: batch})
-			batch.ProbeToken = 0
+		batch := Batch{
+			Incarnation: e.incarnation, EchoIncarnation: link.incarnation, Echo: link.echo, ProbeToken: probeToken,
+			AppliedIndex: e.appliedIndex, IsLeading: e.isLeading, Request: StreamRequest{IsActive: e.needsRecords(link)},
 		}
+		e.fillClocks(&batch, at)
+		outgoing = append(outgoing, Outgoing{To: link.node, Batch: batch})
 	}
 	return outgoing
 }
 
-// listRepeatedRecords returns this node's own records, and the statements of silent sites.
-// The node that received those may have restarted since. Their number is limited, because all sites look silent to
-// an overloaded node, and the log soon holds such statements too.
-func (e *Exchange) listRepeatedRecords(now units.Instant) (records []StatusRecord) {
-	silentCount := 0
-	for index := range e.Records {
-		switch record := &e.Records[index]; {
-		case record.Node == e.self:
-			records = append(records, *record)
-		case record.IsKnown() && now.Sub(record.ReceivedAt) > lease.ReportInterval && silentCount < maxBatchRecordCount:
-			records = append(records, *record)
-			silentCount++
-		}
-	}
-	return records
-}
-
-func isBetweenReports(record StatusRecord) bool {
-	return record.Status.AnchorAge > 0 && !record.Disconnected
-}
-
-// Receive converts the batch's records to the local clock, in place, and stores them.
-func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) {
+// Receive converts the batch's records to the local clock, in place, and stores them. If the sender has restarted, it
+// returns the records that the sender has lost. They belong in this node's Outbox, so that a later leader gets them.
+func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) (orphans []StatusRecord) {
+	e.advanceInputTime(now)
 	link := e.getLink(from)
-	link.needsAllRecords = link.needsAllRecords || !link.isAlive(now) || link.incarnation != batch.Incarnation
 	if link.incarnation != batch.Incarnation {
-		link.nextRepeatAt, link.tightestEcho = 0, lease.Echo{}
+		link.tightestEcho, link.hasRecords, orphans = lease.Echo{}, false, e.markOrphans(from)
 	}
+	link.isLeading = batch.IsLeading
 	link.incarnation, link.isReset = batch.Incarnation, false
 	link.echo = lease.Echo{Stamp: batch.Stamp, ReceivedAt: now}
 	if batch.EchoIncarnation != e.incarnation {
-		return // The age of the records is unbounded. The sender repeats them once it has heard this process.
+		return orphans // The age of the batch is unbounded.
 	}
 	link.tightestEcho = SelectTighterEcho(link.tightestEcho, batch.Echo, batch.Stamp, now)
 	e.receiveClocks(link, batch, now)
-	link.publishedThrough = max(link.publishedThrough, min(batch.Echo.Stamp, now))
 	for index := range batch.Records {
 		record := &batch.Records[index]
 		record.Node, record.relayedAt = from, now
-		// A repeated record may have passed other nodes, each of which lowered its instants.
+		// An orphaned record may have passed other nodes, each of which lowered its instants.
 		earlierMargin := min(max(record.driftMargin, 0), lease.Duration)
 		record.driftMargin = earlierMargin + lease.BoundDrift(record.ReceivedAt.Sub(link.tightestEcho.ReceivedAt))
 		for _, instant := range []*units.Instant{&record.SampledAt, &record.ContactAt, &record.ReceivedAt} {
@@ -194,4 +159,6 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) {
 		}
 	}
 	e.Store(batch.Records)
+	e.recordProgress(link, batch, now)
+	return orphans
 }

@@ -1,7 +1,6 @@
 package contact
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +15,10 @@ import (
 // testNode has a monotonic clock that is its ID in hours ahead of true time.
 type testNode struct {
 	*Exchange
+	outbox  Outbox
+	streams *Streams
+	// batch is a buffer for decoding.
+	batch      Batch
 	wallOffset time.Duration
 }
 
@@ -23,6 +26,7 @@ func newTestNode(id units.NodeID, incarnation uint64) *testNode {
 	node := &testNode{Exchange: NewExchange(id, incarnation)}
 	node.SetVoters([]units.NodeID{1, 2, 3})
 	node.Grow(1)
+	node.streams = NewStreams(node.Exchange, &node.outbox)
 	return node
 }
 
@@ -36,23 +40,68 @@ func (n *testNode) newRecord(boot lease.BootID, sequence uint64, elapsed time.Du
 	return []StatusRecord{NewStatusRecord(0, n.self, &status, now)}
 }
 
-func deliverBatches(t *testing.T, from, to *testNode, records []StatusRecord, sentAt, receivedAt time.Duration) {
-	t.Helper()
-	outgoing := from.Publish(records, 0, from.getTime(sentAt))
-	for index, parts := range EncodeBatches(outgoing) {
-		var batch Batch
-		if err := codec.Decode(slices.Concat(parts[:]...), batch.Code); err != nil {
-			t.Fatal(err)
+// encodeBatches returns the payloads of one flush for the node to.
+func (n *testNode) encodeBatches(to units.NodeID, elapsed time.Duration) (payloads [][]byte) {
+	for _, outgoing := range n.streams.FillBatches(n.Publish(0, n.getTime(elapsed))) {
+		if outgoing.To == to {
+			payloads = append(payloads, codec.Append(nil, outgoing.Batch.Code))
 		}
-		if outgoing[index].To == to.self {
-			to.Receive(from.self, &batch, to.getTime(receivedAt).Now)
+	}
+	return payloads
+}
+
+// receivePayloads returns the number of decoded records.
+func (n *testNode) receivePayloads(t testing.TB, from units.NodeID, payloads [][]byte, elapsed time.Duration) (count int) {
+	t.Helper()
+	for _, payload := range payloads {
+		batch, now := &n.batch, n.getTime(elapsed).Now
+		require.NoError(t, codec.Decode(payload, batch.Code))
+		_, err := n.streams.DecodeBatch(from, batch, now)
+		require.NoError(t, err)
+		n.addRecords(n.Receive(from, batch, now))
+		count += len(batch.Records)
+	}
+	return count
+}
+
+func (n *testNode) addRecords(records []StatusRecord) {
+	for index := range records {
+		n.outbox.AddRecord(&records[index])
+	}
+}
+
+func deliverBatches(t testing.TB, from, to *testNode, records []StatusRecord, sentAt, receivedAt time.Duration) int {
+	t.Helper()
+	from.addRecords(records)
+	return to.receivePayloads(t, from.self, from.encodeBatches(to.self, sentAt), receivedAt)
+}
+
+// exchangeBatches lets each node send to each other, often enough for every stream to start.
+func exchangeBatches(t testing.TB, elapsed time.Duration, nodes ...*testNode) {
+	t.Helper()
+	for range 3 {
+		for _, from := range nodes {
+			for _, outgoing := range from.streams.FillBatches(from.Publish(0, from.getTime(elapsed))) {
+				for _, to := range nodes {
+					if to.self == outgoing.To {
+						to.receivePayloads(t, from.self, [][]byte{codec.Append(nil, outgoing.Batch.Code)}, elapsed)
+					}
+				}
+			}
 		}
 	}
 }
 
+// startPair returns node 1 and its leader, node 2.
+func startPair(t testing.TB) (sender, leader *testNode) {
+	sender, leader = newTestNode(1, 1), newTestNode(2, 1)
+	leader.StartLeading(leader.getTime(0).Now)
+	exchangeBatches(t, 0, sender, leader)
+	return sender, leader
+}
+
 func TestDelayedBatchDoesNotUnderstateAge(t *testing.T) {
-	sender, receiver := newTestNode(1, 1), newTestNode(2, 1)
-	deliverBatches(t, receiver, sender, nil, 0, time.Millisecond)
+	sender, receiver := startPair(t)
 	deliverBatches(t, sender, receiver, sender.newRecord(1, 1, time.Second), time.Second, 21*time.Second)
 	record, now := &receiver.Records[0], receiver.getTime(21*time.Second).Now
 	if age := now.Sub(record.SampledAt); age < 20*time.Second || age > 20100*time.Millisecond || record.IsReachable(now) {
@@ -60,18 +109,16 @@ func TestDelayedBatchDoesNotUnderstateAge(t *testing.T) {
 	}
 }
 
-func TestRestartedVoterReceivesAllRecordsOnceItsClockIsKnown(t *testing.T) {
-	sender, receiver := newTestNode(1, 1), newTestNode(2, 2)
-	deliverBatches(t, newTestNode(2, 1), sender, nil, 0, 0)
+func TestRestartedLeaderReceivesAllRecordsOnceItsClockIsKnown(t *testing.T) {
+	sender, _ := startPair(t)
+	receiver := newTestNode(2, 2)
+	receiver.StartLeading(receiver.getTime(0).Now)
+	receiver.encodeBatches(1, 0) // Its request has the same ID as that of the earlier process, and is lost.
 	deliverBatches(t, sender, receiver, sender.newRecord(1, 1, 0), 0, 0)
-	if receiver.Records[0].IsKnown() {
-		t.Fatal("a record was dated with the stamp of an earlier process")
-	}
+	require.False(t, receiver.Records[0].IsKnown(), "a record was dated with the stamp of an earlier process")
 	deliverBatches(t, receiver, sender, nil, 1, 1)
 	deliverBatches(t, sender, receiver, nil, 2, 2)
-	if !receiver.Records[0].IsKnown() {
-		t.Fatal("the record was not repeated")
-	}
+	require.True(t, receiver.Records[0].IsKnown())
 }
 
 func TestOlderStatusNeverReplacesNewer(t *testing.T) {
@@ -86,16 +133,14 @@ func TestOlderStatusNeverReplacesNewer(t *testing.T) {
 }
 
 func TestDelayedEchoDoesNotDateARecordEarly(t *testing.T) {
-	sender, receiver := newTestNode(1, 1), newTestNode(2, 1)
-	deliverBatches(t, receiver, sender, nil, 0, 0)
-	deliverBatches(t, sender, receiver, nil, 0, 0)
+	sender, receiver := startPair(t)
 	deliverBatches(t, receiver, sender, nil, time.Second, 8*time.Second)
 	deliverBatches(t, sender, receiver, sender.newRecord(1, 1, 8*time.Second), 8*time.Second, 8*time.Second)
 	require.Equal(t, 80*time.Millisecond, receiver.getTime(8*time.Second).Now.Sub(receiver.Records[0].SampledAt))
 }
 
 func FuzzBatch(f *testing.F) {
-	f.Add(codec.Append(nil, (&Batch{Records: make([]StatusRecord, 2)}).Code))
+	f.Add(codec.Append(nil, (&Batch{Part: StreamPart{ID: 1, Chunk: []byte{1, 2}}}).Code))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var batch Batch
 		if codec.Decode(data, batch.Code) == nil && len(codec.Append(nil, batch.Code)) > len(data) {
@@ -119,55 +164,4 @@ func TestStoredReadingAgeDoesNotDependOnCalendarTime(t *testing.T) {
 	if age, isBounded := new(StatusRecord).BoundReadingAge(&wire.Reading{BootID: 1}, -time.Hour, minute); isBounded {
 		t.Errorf("without a live status: expected no bound, actual %v", age)
 	}
-}
-
-func TestEncodeBatchesMatchesTheLayout(t *testing.T) {
-	node, records := newTestNode(4, 1), make([]StatusRecord, maxBatchRecordCount+1)
-	for index := range records {
-		records[index].Site = units.SiteIndex(index)
-	}
-	outgoing := node.Publish(records, 7, node.getTime(0))
-	require.Len(t, outgoing, 6)
-	outgoing[0].Batch.SupportedVersion = 2
-	for index, parts := range EncodeBatches(outgoing) {
-		require.Equal(t, codec.Append(nil, outgoing[index].Batch.Code), slices.Concat(parts[:]...))
-	}
-}
-
-func TestSparseTableRepeatsTheNewestRecordOfEachOwnSite(t *testing.T) {
-	gateway := &testNode{Exchange: NewExchange(4, 1)}
-	gateway.MakeSparse()
-	gateway.Grow(1000)
-	for sequence, site := range []units.SiteIndex{900, 5, 900} {
-		records := gateway.newRecord(1, uint64(sequence+1), 0)
-		records[0].Site = site
-		gateway.Store(records)
-	}
-	require.Len(t, gateway.Records, 2)
-	actual := map[units.SiteIndex]uint64{}
-	for _, record := range gateway.listRepeatedRecords(gateway.getTime(0).Now) {
-		actual[record.Site] = record.Status.Sequence
-	}
-	require.Equal(t, map[units.SiteIndex]uint64{5: 2, 900: 3}, actual)
-}
-
-func TestSlowVoterGetsOnlyReportsAndFewRepetitions(t *testing.T) {
-	sender, receiver := newTestNode(1, 1), newTestNode(2, 2)
-	sender.Grow(100_000)
-	records := make([]StatusRecord, 100)
-	for index := range records {
-		records[index] = sender.newRecord(1, 1, 0)[0]
-		records[index].Site, records[index].Status.AnchorAge = units.SiteIndex(index), time.Duration(index%4)
-	}
-	records[1].Disconnected = true
-	countSent := func(elapsed time.Duration) int {
-		return len(sender.Publish(records, 0, sender.getTime(elapsed))[0].Batch.Records)
-	}
-	deliverBatches(t, sender, receiver, nil, 0, 0)
-	deliverBatches(t, receiver, sender, nil, 0, 0)
-	require.Equal(t, 100, countSent(0), "repetition for a new process")
-	require.Equal(t, 100, countSent(time.Second))
-	deliverBatches(t, receiver, sender, nil, 0, 2*time.Second)
-	require.Equal(t, 26, countSent(2*time.Second), "reports and disconnects")
-	require.Equal(t, 100, countSent(10*time.Second), "postponed repetition")
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -95,11 +94,9 @@ func TestRepeatedRecordKeepsItsSiteClock(t *testing.T) {
 func TestRecordKeepsItsSiteClockAcrossSeveralNodes(t *testing.T) {
 	record, now := newStatingRecord(1, testSampleTime, 40*time.Millisecond), testSampleTime.Add(20*time.Second)
 	for range 3 {
-		sent := Batch{
-			Incarnation: 1, EchoIncarnation: 7, Echo: lease.Echo{Stamp: now, ReceivedAt: now}, Records: []StatusRecord{record},
-		}
-		var received Batch
-		require.NoError(t, codec.Decode(codec.Append(nil, sent.Code), received.Code))
+		records, err := new(recordCoder).decodeChunk(nil, new(recordCoder).appendRecord(nil, 0, &record, now))
+		require.NoError(t, err)
+		received := Batch{Incarnation: 1, EchoIncarnation: 7, Echo: lease.Echo{Stamp: now, ReceivedAt: now}, Records: records}
 		exchange := NewExchange(1, 7)
 		exchange.Receive(2, &received, now)
 		record = exchange.Records[0]

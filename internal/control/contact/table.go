@@ -1,5 +1,5 @@
 // Package contact tracks the newest live status of every site, and carries those statuses from the
-// node that holds a site's connection to all voters. Nothing in it is replicated or durable.
+// node that holds a site's connection to the leader. Nothing in it is replicated or durable.
 package contact
 
 import (
@@ -23,6 +23,8 @@ type StatusRecord struct {
 	Node         units.NodeID
 	Disconnected bool
 	Closure      Closure
+	// IsOverdue is set once Node has missed the site's next report, or its acknowledgement of an envelope.
+	IsOverdue bool
 	// SampledAt is when the site read its battery, ContactAt when Node sent the message that the
 	// status echoes, and ReceivedAt when the status reached Node.
 	SampledAt, ContactAt, ReceivedAt units.Instant
@@ -102,64 +104,88 @@ type Table struct {
 	Records []StatusRecord
 	// siteCount is the size of the fleet.
 	siteCount int
-	// positions is nil unless the table is sparse. It then holds the index in Records of each stored site.
-	positions map[units.SiteIndex]int
+	// isGateway is set if the table stays empty.
+	isGateway bool
+	// changed lists the sites for TakeChangedSites, and taken is its previous result. isChanged is by site index.
+	changed, taken []units.SiteIndex
+	isChanged      []bool
 }
 
-// MakeSparse makes an empty table hold only the stored sites, in no order. A gateway knows only its own.
-func (t *Table) MakeSparse() { t.positions = map[units.SiteIndex]int{} }
+// MakeGateway keeps the table empty. A gateway needs only its Outbox.
+func (t *Table) MakeGateway() { t.isGateway = true }
 
-// ListBySite returns the first siteCount records by site index, or nil if the table is sparse.
+// ListBySite returns the first siteCount records by site index, or nil on a gateway.
 func (t *Table) ListBySite(siteCount int) []StatusRecord {
-	if t.positions != nil {
+	if t.isGateway {
 		return nil
 	}
 	return t.Records[:siteCount]
 }
 
-func (t *Table) getRecord(site units.SiteIndex) *StatusRecord {
-	if t.positions == nil {
-		t.extendRecords(int(site) + 1) // The sender may have applied more of the log than this node.
-		return &t.Records[site]
-	}
-	position, exists := t.positions[site]
-	if !exists {
-		position = len(t.Records)
-		t.positions[site], t.Records = position, append(t.Records, StatusRecord{})
-	}
-	return &t.Records[position]
-}
-
 // Grow extends the table to at least siteCount records.
 func (t *Table) Grow(siteCount int) {
 	t.siteCount = max(t.siteCount, siteCount)
-	if t.positions == nil {
+	if !t.isGateway {
 		t.extendRecords(siteCount)
 	}
 }
 
 func (t *Table) extendRecords(count int) {
-	t.Records = append(t.Records, make([]StatusRecord, max(count-len(t.Records), 0))...)
+	if addedCount := count - len(t.Records); addedCount > 0 {
+		t.Records = append(t.Records, make([]StatusRecord, addedCount)...)
+		t.isChanged = append(t.isChanged, make([]bool, addedCount)...)
+	}
 }
 
-// Store saves each record that is newer than the stored one.
+func (t *Table) markChanged(site units.SiteIndex) {
+	if !t.isChanged[site] {
+		t.isChanged[site], t.changed = true, append(t.changed, site)
+	}
+}
+
+// TakeChangedSites returns, in no order, each site whose record has changed since the previous call, or whose node has
+// stopped or resumed serving. The result is valid until the next call.
+func (t *Table) TakeChangedSites() []units.SiteIndex {
+	changed := t.changed
+	t.changed, t.taken = t.changed[:0], t.taken[:0]
+	for _, site := range changed {
+		if int(site) < t.siteCount {
+			t.isChanged[site], t.taken = false, append(t.taken, site)
+		} else {
+			t.changed = append(t.changed, site)
+		}
+	}
+	return t.taken
+}
+
+// Store saves each record that is newer than the stored one. Storing a record again changes nothing.
 func (t *Table) Store(records []StatusRecord) {
+	if t.isGateway {
+		return
+	}
 	for index := range records {
 		record := &records[index]
-		stored := t.getRecord(record.Site)
-		switch {
-		case record.Status.Sequence == 0 && record.Closure == ClosureRevoked:
-			// The refused key may be an old one of a site that still reports with its new key.
-			if stored.Disconnected || record.ReceivedAt.Sub(stored.ReceivedAt) > EvidenceTimeout {
-				stored.Closure = ClosureRevoked
-			}
-		case record.Status.Sequence == 0 && record.Closure == ClosureStopped:
-			stored.isSpareClosed = !stored.Disconnected && record.ReceivedAt >= stored.ReceivedAt &&
-				record.ReceivedAt.Sub(stored.SampledAt) < EvidenceTimeout
-		case record.supersedes(stored):
-			offset := record.estimateClockOffset(stored)
-			*stored = *record
-			stored.clockOffset = offset
+		t.extendRecords(int(record.Site) + 1) // The sender may have applied more of the log than this node.
+		t.Records[record.Site].merge(record)
+		t.markChanged(record.Site)
+	}
+}
+
+func (r *StatusRecord) merge(record *StatusRecord) {
+	switch delay := record.ReceivedAt.Sub(r.ReceivedAt); {
+	case record.Status.Sequence == 0 && record.Closure == ClosureRevoked:
+		// The refused key may be an old one of a site that still reports with its new key.
+		if r.Disconnected && delay > -EvidenceTimeout || delay > EvidenceTimeout {
+			r.Closure = ClosureRevoked
 		}
+	case record.Status.Sequence == 0 && record.Closure == ClosureStopped:
+		r.isSpareClosed = r.isSpareClosed ||
+			!r.Disconnected && delay >= 0 && record.ReceivedAt.Sub(r.SampledAt) < EvidenceTimeout
+	case record.supersedes(r):
+		offset := record.estimateClockOffset(r)
+		*r = *record
+		r.clockOffset = offset
+	case record.Status.Anchor.BootID == r.Status.Anchor.BootID && record.Status.Sequence == r.Status.Sequence:
+		r.IsOverdue = r.IsOverdue || record.IsOverdue
 	}
 }

@@ -36,6 +36,7 @@ type energyModel struct {
 	requestCount     int
 	shareChangeCount int
 	wallOffset       time.Duration
+	outbox           testOutbox
 }
 
 // modelFleet describes sites with a mean capacity of 600 kWh, 2 to 4 hours of duration and client reserves of 10 to 30%.
@@ -118,7 +119,9 @@ func (m *energyModel) sendStatus(index units.SiteIndex) {
 	if !site.isCut {
 		site.status.Sequence, site.status.SampledAt = site.status.Sequence+1, m.now
 		site.status.Statement = newLeaseStatement(&site.status)
-		m.Contacts.Store([]contact.StatusRecord{{Site: index, Status: site.status, Node: 1, SampledAt: m.now, ContactAt: m.now, ReceivedAt: m.now}})
+		m.outbox.publishRecord(m.Contacts, contact.StatusRecord{
+			Site: index, Status: site.status, Node: 1, SampledAt: m.now, ContactAt: m.now, ReceivedAt: m.now,
+		})
 	}
 }
 
@@ -131,6 +134,7 @@ func (m *energyModel) runStep() {
 	end := m.now.Add(modelStep)
 	for range 2 {
 		m.now = m.now.Add(testStep)
+		m.outbox.publishTimeouts(m.Contacts, m.now)
 		m.runSalesTask(m.getTime())
 		plan := m.planWithTasks(m.getTime())
 		for _, command := range plan.Commands {
@@ -163,6 +167,7 @@ func (m *energyModel) commitCommand(command *fleet.Command) {
 	m.shareChangeCount += len(command.Shares)
 	for _, index := range m.Apply(m.index, 1, command, m.now).Updated {
 		site := &m.sites[index]
+		m.outbox.RecordEnvelope(index, m.State.Version, m.now)
 		if envelope, exists := m.State.GetEnvelope(1, index); exists && !site.isCut {
 			status := &site.status
 			status.Version, status.LeaseSequence, status.Setpoint = envelope.Version, envelope.Anchor.Sequence, envelope.Setpoint

@@ -42,6 +42,7 @@ func (r *Engine) growToSiteCount(now units.Instant) {
 		r.anchorAppliedAt = append(r.anchorAppliedAt, now)
 	}
 	r.Contacts.Grow(len(r.State.Sites))
+	r.Contacts.SetAppliedIndex(r.State.Version.Index)
 }
 
 // Apply applies the committed command at index and term.
@@ -64,14 +65,14 @@ func (r *Engine) Apply(index, term uint64, command *fleet.Command, now units.Ins
 
 // StartLeading makes this replica plan rounds. It must have applied an entry of term.
 func (r *Engine) StartLeading(term uint64, random uint32, now units.Instant) {
-	r.Contacts.StopSteering()
+	r.Contacts.StartLeading(now)
 	r.leader = newLeader(r, term, random, now)
 }
 
 // StopLeading discards all undecided changes. A lowering is never carried into another term (E5).
 func (r *Engine) StopLeading() {
 	r.leader = nil
-	r.Contacts.StopSteering()
+	r.Contacts.StopLeading()
 }
 
 // GetLeaderTerm returns the term in which this replica leads, or 0.
@@ -93,7 +94,8 @@ func (r *Engine) Submit(change fleet.Change) bool {
 
 // Plan returns the leader's next actions. Call it after each Submit, Apply and batch of records, and at its WakeAt.
 func (r *Engine) Plan(at contact.Time) Proposal {
-	if r.leader == nil || !r.Contacts.SteerCalendar(at, r.State.Calls.GetActive() == nil) {
+	if r.leader == nil || !r.Contacts.SteerCalendar(at, r.State.Calls.GetActive() == nil) ||
+		r.Contacts.IsAwaitingRecords(at.Now) {
 		return Proposal{}
 	}
 	return r.leader.planWithVersion(r.GetView(at))

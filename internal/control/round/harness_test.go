@@ -38,6 +38,7 @@ type testFleet struct {
 	sites       []idealSite
 	changeCount int
 	wallOffset  time.Duration
+	outbox      testOutbox
 
 	isHeldLimitedByCharge bool
 	// beforeCommit, if set, receives each command before it is applied at index.
@@ -96,7 +97,28 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 		status.Held = min(status.Held, status.Charge)
 	}
 	status.Statement = newLeaseStatement(status)
-	f.Contacts.Store([]contact.StatusRecord{{Site: index, Status: *status, Node: 1, SampledAt: f.now.Add(-f.sites[index].roundTrip), ContactAt: f.now, ReceivedAt: f.now}})
+	record := contact.StatusRecord{
+		Site: index, Status: *status, Node: 1,
+		SampledAt: f.now.Add(-f.sites[index].roundTrip), ContactAt: f.now, ReceivedAt: f.now,
+	}
+	f.outbox.publishRecord(f.Contacts, record)
+}
+
+// testOutbox stands in for the node of all sites.
+type testOutbox struct {
+	contact.Outbox
+	cursor uint64
+}
+
+func (o *testOutbox) publishRecord(contacts *contact.Exchange, record contact.StatusRecord) {
+	o.AddRecord(&record)
+	contacts.Store([]contact.StatusRecord{record})
+}
+
+func (o *testOutbox) publishTimeouts(contacts *contact.Exchange, now units.Instant) {
+	if o.DetectTimeouts(now) {
+		contacts.Store(o.AppendChanges(nil, &o.cursor))
+	}
 }
 
 // newLeaseStatement states the present power until the lease ends.
@@ -113,6 +135,7 @@ func (f *testFleet) commitCommand(command *fleet.Command) {
 	}
 	for _, site := range f.Apply(f.index, f.term, command, f.now).Updated {
 		if envelope, exists := f.State.GetEnvelope(1, site); exists {
+			f.outbox.RecordEnvelope(site, envelope.Version, f.now)
 			f.sendStatus(site, func(status *wire.Status) {
 				status.Version, status.LeaseSequence, status.Held = envelope.Version, envelope.Anchor.Sequence, envelope.Floors.Total()
 				status.Mode, status.LeaseEnd = wire.ModeLeased, lease.ComputeEnd(f.sites[site].reportedAt, envelope.Duration)
@@ -125,6 +148,7 @@ func (f *testFleet) commitCommand(command *fleet.Command) {
 func (f *testFleet) advanceTime(duration time.Duration) {
 	for range duration / testStep {
 		f.now = f.now.Add(testStep)
+		f.outbox.publishTimeouts(f.Contacts, f.now)
 		f.runSalesTask(f.getTime())
 		plan := f.planWithTasks(f.getTime())
 		for _, command := range plan.Commands {

@@ -43,7 +43,6 @@ type leader struct {
 	// sampledChange is the newest known change of a target that a sample has preceded.
 	sampledChange fleet.UnixMilli
 
-	deliveries      []delivery
 	checks          contactChecks
 	allocation      allocationState
 	dispatch        dispatchState
@@ -59,7 +58,6 @@ type leader struct {
 func newLeader(engine *Engine, term uint64, random uint32, now units.Instant) *leader {
 	l := &leader{
 		Engine: engine, term: term,
-		deliveries: make([]delivery, len(engine.State.Sites)),
 		checks:     contactChecks{token: uint64(random) << 31},
 		sitePlans:  sitePlanState{savedUntil: now.Add(replanTimeout)},
 		allocation: allocationState{nextAt: now.Add(allocationStartDelay), electedAt: now},
@@ -91,20 +89,13 @@ func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now 
 	l.sales.handleApplied(command, effect)
 	l.missingReserves.handleResults(effect.Results)
 	l.markAppliedSites(command, effect)
-	l.deliveries = append(l.deliveries, make([]delivery, len(l.State.Sites)-len(l.deliveries))...)
-	for _, site := range effect.Updated {
-		l.deliveries[site].recordSend(l.State.Version, now)
-	}
 	for _, lowering := range effect.Undecided {
 		l.checks.lowerings = append(l.checks.lowerings, pendingLowering{lowering, l.startUrgentCheck(now)})
 	}
 }
 
 // collectChangedSites passes the sites whose status or responsiveness has changed to the planners.
-func (l *leader) collectChangedSites() {
-	l.dispatch.changed.addRange(0, len(l.State.Sites))
-	l.leases.changed.addRange(0, len(l.State.Sites))
-}
+func (l *leader) collectChangedSites() { l.markChanged(l.Contacts.TakeChangedSites()...) }
 
 func (l *leader) markChanged(sites ...units.SiteIndex) {
 	l.dispatch.changed.addAll(sites)
@@ -139,7 +130,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 	hasDueOrders := len(l.orders) > 0 && view.Now >= l.dispatch.fanOut.ordersDueAt
 	isScanDue := view.Now >= l.nextScanAt
 	if isScanDue {
-		l.nextScanAt = view.Now.Add(l.scaleBySiteCount(scanInterval, 2*time.Microsecond))
+		l.nextScanAt = view.Now.Add(scanInterval)
 	} else {
 		plan.WakeAt = l.nextScanAt
 	}

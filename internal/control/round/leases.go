@@ -81,7 +81,7 @@ func (l *leader) planSiteLease(view *View, site units.SiteIndex, renewalBudget i
 	statementCount := len(command.Statements)
 	view.saveStatement(site, command)
 	switch {
-	case hasNewAnchor && (isReturning || isDue) && l.isResponsive(view, site):
+	case hasNewAnchor && (isReturning || isDue) && l.Contacts.IsResponsive(site, view.Now):
 		if isAnchorRefuted {
 			command.RefutedAnchors.Add(site, row.Anchor)
 		}

@@ -139,7 +139,7 @@ func (l *leader) updateInput(view *View, index units.SiteIndex) {
 		Site: dispatch.Site{Region: row.Region}, timetable: previous.timetable, fixedFrom: lease.Never,
 		ratedPower: l.State.Sites[index].RatedPower,
 		isResponsive: row.State == escrow.Leased && view.Records[index].Status.Mode == wire.ModeLeased &&
-			l.isResponsive(view, index),
+			l.Contacts.IsResponsive(index, view.Now),
 	}
 	if row.Region != previous.Region {
 		state.moveSite(index, previous.Region)

@@ -16,6 +16,7 @@ func startLeaderOfVersion(version fleet.ClusterVersion) *Engine {
 	replica.Contacts.SetVoters([]units.NodeID{1, 2, 3})
 	for _, voter := range []units.NodeID{2, 3} {
 		replica.Contacts.Receive(voter, &contact.Batch{Incarnation: 1, UnixNano: 1e9, EchoIncarnation: 1}, 1)
+		replica.Contacts.HandleReset(voter) // The leader then waits for no records.
 	}
 	replica.State.ClusterVersion = version
 	replica.StartLeading(1, 1, 1)

@@ -59,6 +59,15 @@ func String(c *Codec, tag Tag, field *string, limit int) {
 	*field = string(content)
 }
 
+// Bytes codes a byte slice. A decoded one shares memory with the input.
+func Bytes(c *Codec, tag Tag, field *[]byte) {
+	if c.isDecoding {
+		*field = c.decodeBytes(tag)
+	} else {
+		c.encodeDelimited(tag, func() { c.buffer = append(c.buffer, *field...) })
+	}
+}
+
 // Struct codes a nested value. Its layout has its own tags, and no untagged values.
 func Struct[T any](c *Codec, tag Tag, field *T, layout func(*Codec, *T)) {
 	c.codeDelimited(tag, func() { layout(c, field) })

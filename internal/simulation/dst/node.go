@@ -3,7 +3,6 @@ package dst
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,6 +12,7 @@ import (
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
 )
@@ -143,6 +143,7 @@ func (n *node) planRounds() {
 
 // flushRecords also does the periodic work of the gateway's loop, and the leader's sales tasks.
 func (n *node) flushRecords() {
+	n.control.DetectTimeouts(n.readClock())
 	n.control.FlushRecords()
 	requireNoError(n.control.RunSalesTask(context.Background()))
 	n.control.Sessions.HandOverSites(n.ReadClocks().Now, maxSiteCount)
@@ -171,11 +172,10 @@ func (n *node) SendBatches(outgoing []contact.Outgoing) {
 }
 
 func (n *node) sendBatch(to units.NodeID, sent *contact.Batch) {
-	receiver, saved := n.sim.machines[to-1].node, *sent
-	saved.Records = slices.Clone(sent.Records)
+	receiver, payload := n.sim.machines[to-1].node, codec.Append(nil, sent.Code)
 	n.sim.sendDatagram(&n.host, &receiver.host, receiver.process, func() {
-		batch := saved
-		batch.Records = slices.Clone(saved.Records)
+		var batch contact.Batch
+		requireNoError(codec.Decode(payload, batch.Code))
 		receiver.control.HandleBatches(
 			controlplane.Incoming{From: n.id, Batch: &batch, ReceivedAt: receiver.ReadClocks().Now})
 		stored := receiver.control.Contacts.Records

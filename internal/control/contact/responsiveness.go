@@ -1,0 +1,112 @@
+package contact
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// maxRecordWait bounds the time for which a new leader waits for the records of a node that it can hear.
+const maxRecordWait = 3 * time.Second
+
+// nodeProgress tracks whether another node passes on committed envelopes and its sites' records in time.
+type nodeProgress struct {
+	// awaitedIndex is the log index that this node had applied at awaitedAt, when the other last made progress.
+	awaitedIndex uint64
+	awaitedAt    units.Instant
+	// lag is the input time since awaitedAt. See Exchange.advanceInputTime.
+	lag       time.Duration
+	isServing bool
+	// hasRecords is set once the node has sent all of its records, for as long as this node asks for them.
+	hasRecords bool
+}
+
+// IsResponsive reports whether an envelope for the site can be expected to take effect at once.
+// It detects a loss of contact sooner than Timeout does.
+func (e *Exchange) IsResponsive(site units.SiteIndex, now units.Instant) bool {
+	record := &e.Records[site]
+	return record.IsReachable(now) && !record.Disconnected && !record.IsOverdue && e.isNodeServing(record.Node)
+}
+
+func (e *Exchange) isNodeServing(node units.NodeID) bool {
+	link := e.findLink(node)
+	return node == e.self || link != nil && link.isServing
+}
+
+// SetAppliedIndex sets the log index up to which this node has passed envelopes to its sessions.
+func (e *Exchange) SetAppliedIndex(index uint64) { e.appliedIndex = index }
+
+// StartLeading makes this node ask every other for its records.
+func (e *Exchange) StartLeading(now units.Instant) {
+	e.isLeading, e.recordDeadline = true, now.Add(maxRecordWait)
+	e.StopSteering()
+}
+
+// StopLeading ends the effect of StartLeading.
+func (e *Exchange) StopLeading() {
+	e.isLeading, e.recordDeadline = false, 0
+	e.StopSteering()
+}
+
+// IsAwaitingRecords reports whether this node is a new leader that lacks the records of a running node.
+// Its table then says nothing about which sites are silent.
+func (e *Exchange) IsAwaitingRecords(now units.Instant) bool {
+	return now < e.recordDeadline && slices.ContainsFunc(e.links, func(link *link) bool {
+		return link.incarnation != 0 && !link.isReset && link.lag < nodeTimeout && !link.hasRecords
+	})
+}
+
+// needsRecords reports whether this node asks another for its records. The leader's own go to every voter, so that
+// no record is lost with one node.
+func (e *Exchange) needsRecords(link *link) bool {
+	return e.isLeading || !e.isGateway && (link.isLeading || true)
+}
+
+// advanceInputTime adds the time since the arrival of the previous batch, from any node, to the lag of every node.
+// A node therefore lags only while later batches of the others are processed. A backlog or a stall of this node
+// delays all batches alike, and counts against none.
+func (e *Exchange) advanceInputTime(arrivedAt units.Instant) {
+	for _, link := range e.links {
+		link.lag += min(max(arrivedAt.Sub(max(e.inputTime, link.awaitedAt)), 0), FlushInterval)
+		if link.lag >= nodeTimeout {
+			e.setServing(link, false)
+		}
+	}
+	e.inputTime = max(e.inputTime, arrivedAt)
+}
+
+func (e *Exchange) recordProgress(link *link, batch *Batch, arrivedAt units.Instant) {
+	link.hasRecords = link.hasRecords || batch.isStreamCurrent
+	if batch.AppliedIndex >= link.awaitedIndex && (batch.isStreamCurrent || !link.hasRecords) {
+		e.setServing(link, link.lag < nodeTimeout) // A node that is always late stays excluded.
+		link.awaitedIndex, link.awaitedAt, link.lag = e.publishedIndex, max(e.publishedAt, arrivedAt), 0
+	}
+	if !e.IsAwaitingRecords(arrivedAt) {
+		e.recordDeadline = 0
+	}
+}
+
+func (e *Exchange) setServing(link *link, isServing bool) {
+	if link.isServing == isServing {
+		return
+	}
+	link.isServing = isServing
+	for site := range units.SiteIndex(len(e.Records)) {
+		if e.Records[site].Node == link.node {
+			e.markChanged(site)
+		}
+	}
+}
+
+// markOrphans marks the records of a node's earlier process as overdue, because no node times them out, and returns them.
+func (e *Exchange) markOrphans(node units.NodeID) (orphans []StatusRecord) {
+	for site := range units.SiteIndex(len(e.Records)) {
+		if record := &e.Records[site]; record.Node == node {
+			record.IsOverdue = true
+			e.markChanged(site)
+			orphans = append(orphans, *record)
+		}
+	}
+	return orphans
+}
