@@ -20,8 +20,8 @@ func (s *simulation) sumRegisters() (energy units.WattHours) {
 }
 
 // runCallWithFault runs a call of one minute on 8 full batteries, and calls injectFault 10 s after its start.
-// It returns the true energy and the center's estimate, as fractions of the called energy.
-func runCallWithFault(t *testing.T, injectFault func(*simulation)) (metered, estimated float64) {
+// It checks the center's estimate, and returns the true energy as a fraction of the called energy.
+func runCallWithFault(t *testing.T, injectFault func(*simulation)) (metered float64) {
 	t.Helper()
 	_, err := runScript(Profile{MaxChargeTime: 10 * time.Minute}, 1, nil, func(s *simulation) {
 		s.regionCount = 2
@@ -34,37 +34,45 @@ func runCallWithFault(t *testing.T, injectFault func(*simulation)) (metered, est
 			ratedPower += battery.RatedPower
 		}
 		s.runFor(10 * time.Second)
-		s.submitChange(fleet.Change{PlaceCall: &fleet.CallRequest{Power: ratedPower / 10, Duration: time.Minute}})
-		before := s.sumRegisters()
-		s.runFor(10 * time.Second)
-		injectFault(s)
-		s.runFor(65 * time.Second)
-		energy := s.sumRegisters() - before
+		request := &fleet.CallRequest{Power: ratedPower / 10, Duration: time.Minute}
+		s.submitChange(fleet.Change{PlaceCall: request})
+		var total, served units.WattHours
+		for second := range 75 {
+			if second == 10 {
+				injectFault(s)
+			}
+			before := s.sumRegisters()
+			s.runFor(time.Second)
+			energy := s.sumRegisters() - before
+			total, served = total+energy, served+min(energy, request.Power.For(time.Second))
+		}
+		// Power beyond the called one counts only as far as the call was short.
 		call := s.findLeader().control.State.Calls.Find(1)
-		metered, estimated = energy.KWh()/call.GetEnergy().KWh(), call.Run.GetEnergy().KWh()/call.GetEnergy().KWh()
+		tolerance := call.GetEnergy() / 100
+		require.GreaterOrEqual(t, call.Run.GetEnergy(), served-tolerance, "the estimate is low")
+		require.LessOrEqual(t, call.Run.GetEnergy(), total+tolerance, "the estimate is high")
+		metered = total.KWh() / call.GetEnergy().KWh()
 	})
 	require.NoError(t, err)
-	return metered, estimated
+	return metered
 }
 
 func TestCallMakesUpForFrozenControllers(t *testing.T) {
-	metered, estimated := runCallWithFault(t, func(s *simulation) {
+	metered := runCallWithFault(t, func(s *simulation) {
 		for _, h := range s.sites[:3] {
 			h.controller.isPaused = true
 			s.scheduleAfter(nil, 14*time.Second, h.controller.resumeEvents)
 		}
 	})
 	require.GreaterOrEqual(t, metered, 1.0, "the call is short")
-	require.InDelta(t, metered, estimated, 0.01)
 }
 
 func TestCallEstimateMatchesTheMetersAfterDegradedLinks(t *testing.T) {
 	for _, maxDelay := range []time.Duration{8 * time.Second, 20 * time.Second} {
-		metered, estimated := runCallWithFault(t, func(s *simulation) {
+		runCallWithFault(t, func(s *simulation) {
 			for _, h := range s.sites[:6] {
 				h.degradation = degradation{until: s.now.Add(40 * time.Second), lossProbability: 0.3, maxDelay: maxDelay}
 			}
 		})
-		require.InDelta(t, metered, estimated, 0.01, "maxDelay=%v", maxDelay)
 	}
 }

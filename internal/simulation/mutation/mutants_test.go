@@ -288,7 +288,7 @@ var mutants = []mutant{
 		detector{"control/contact", "TestRoundingDoesNotUnderstateAge", "Not equal"},
 		[]replacement{{"control/contact/delta.go", "Add(-remainder - lease.BoundDrift(remainder))", "Add(remainder)"}}},
 	{"D5 call trusts its samples",
-		detector{"simulation/dst", "TestCallMakesUpForFrozenControllers", "the call is short"},
+		detector{"simulation/dst", "TestCallMakesUpForFrozenControllers", "the estimate is high"},
 		[]replacement{{"control/fleet/call_energy.go", "call.Run.WattSeconds += correction.WattSeconds", ""}}},
 	{"D5 call lowers the commitment too far", expectViolation("E7: the active commitment"), []replacement{
 		{"control/escrow/call.go", "l.ActiveCommitment-energy", "l.ActiveCommitment-2*energy"},
