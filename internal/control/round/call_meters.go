@@ -2,6 +2,7 @@ package round
 
 import (
 	"math"
+	"slices"
 
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
@@ -47,25 +48,30 @@ func (l *leader) correctCallEnergy(view *View, commands []*fleet.Command) {
 			}
 			meters.readRegisters(view)
 		default:
-			command.CallCorrection = meters.addSample(view, command.RegionPower, active.GetActivePower())
+			meters.addSample(view.Now, command.RegionPower, active.GetActivePower())
+			// A call's last sample is too low, because some sites have already reported its end.
+			endsCall := slices.ContainsFunc(active, func(call fleet.Call) bool { return call.End <= command.Time })
+			if endsCall || view.Now.Sub(meters.readAt) >= fleet.PowerSampleInterval {
+				command.CallCorrection = meters.takeCorrection(view, active.GetActivePower())
+			}
 		}
 	}
 }
 
-// addSample returns the correction that is due with a sample.
-func (m *callMeters) addSample(view *View, regionPower []units.Watts, calledPower units.Watts) (wattSeconds int64) {
+func (m *callMeters) addSample(now units.Instant, regionPower []units.Watts, calledPower units.Watts) {
 	var power units.Watts
 	for _, part := range regionPower {
 		power += part
 	}
-	seconds := view.Now.Sub(m.sampledAt).Seconds()
-	m.sampledAt = view.Now
+	seconds := now.Sub(m.sampledAt).Seconds()
+	m.sampledAt = now
 	m.sampled += float64(power) * seconds
 	m.shortfall += float64(max(calledPower-max(power, 0), 0)) * seconds
 	m.surplus += float64(max(power-calledPower, 0)) * seconds
-	if view.Now.Sub(m.readAt) < fleet.PowerSampleInterval {
-		return 0
-	}
+}
+
+// takeCorrection reads the registers, and returns the correction that is due.
+func (m *callMeters) takeCorrection(view *View, calledPower units.Watts) (wattSeconds int64) {
 	// The calls have the first claim on the fleet's energy: they are the first to gain and the last to lose.
 	excess := m.readRegisters(view) - m.sampled
 	correction := min(max(excess, 0), m.shortfall) + min(excess+m.surplus, 0) - m.corrected
