@@ -41,9 +41,9 @@ var capabilityLimitNames = []string{
 // capabilityLimiter gives queries and order estimates one core each, which leaves the others to dispatch.
 type capabilityLimiter struct {
 	queries, estimates *semaphore.Weighted
-	// supply and supplyExpiresAt are protected by estimates.
-	supply          *capability.Supply
-	supplyExpiresAt time.Time
+	// estimates protects the other fields.
+	supply                             *capability.Supply
+	supplyExpiresAt, nextReserveReadAt time.Time
 }
 
 func newCapabilityLimiter() capabilityLimiter {
@@ -59,12 +59,29 @@ func (l *capabilityLimiter) startEstimate(ctx context.Context) bool {
 
 // readEstimateInputs needs estimates. Where reading the sites is slow, consecutive estimates share one supply.
 func (l *capabilityLimiter) readEstimateInputs(backend Backend) *capability.Fleet {
-	startedAt := time.Now()
-	if startedAt.Before(l.supplyExpiresAt) {
+	if time.Now().Before(l.supplyExpiresAt) {
 		return round.ReadPosition(backend.ReadApplied, l.supply)
 	}
+	return l.readNewInputs(backend)
+}
+
+// readRiskInputs needs estimates. It returns nil if a reserve change would read a large fleet too soon after another.
+func (l *capabilityLimiter) readRiskInputs(backend Backend, change *fleet.Change) *capability.Fleet {
+	switch {
+	case change.PlaceOrder != nil: // An order changes no supply.
+		return l.readEstimateInputs(backend)
+	case change.SetReserves != nil && time.Now().Before(l.nextReserveReadAt):
+		return nil
+	}
+	inputs := l.readNewInputs(backend)
+	l.nextReserveReadAt = l.supplyExpiresAt
+	return inputs
+}
+
+func (l *capabilityLimiter) readNewInputs(backend Backend) *capability.Fleet {
+	startedAt := time.Now()
 	inputs := round.ReadCapability(backend.ReadApplied)
-	l.supply = nil
+	l.supply, l.supplyExpiresAt = nil, time.Time{}
 	if elapsed := time.Since(startedAt); len(inputs.Sites) >= minSharedSupplySize {
 		l.supply, l.supplyExpiresAt = inputs.Supply, startedAt.Add(min(supplyReuseFactor*elapsed, maxSupplyAge))
 	}

@@ -13,6 +13,8 @@ import (
 	"zephra.example/zephra/internal/control/round"
 )
 
+const uncheckedSalesWarning = "the leader was too busy to check the open schedules; watch the alarm schedule_at_risk"
+
 func (s *Server) getPosition(ctx context.Context, input *WindowQuery) (result client.Position, err error) {
 	err = s.runQuery(ctx, input, func(query *capabilityQuery) {
 		claims, window := query.inputs.Position, query.window
@@ -123,10 +125,14 @@ func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, res
 		return warnings
 	}
 	if !s.capabilityLimiter.startEstimate(ctx) {
-		return append(warnings, "the leader was too busy to check the open schedules; watch the alarm schedule_at_risk")
+		return append(warnings, uncheckedSalesWarning)
 	}
 	defer s.capabilityLimiter.estimates.Release(1)
-	risks := round.ReadCapability(s.backend.ReadApplied).ListRisks()
+	inputs := s.capabilityLimiter.readRiskInputs(s.backend, change)
+	if inputs == nil {
+		return append(warnings, uncheckedSalesWarning)
+	}
+	risks := inputs.ListRisks()
 	s.backend.ReadApplied(func(view *round.View) {
 		warnings = slices.Concat(warnings, describeRisks(&view.State.Schedules, risks))
 	})

@@ -69,6 +69,20 @@ func TestDecreaseOfOneMillisecondIsTheMinimumOfItsInterval(t *testing.T) {
 	f.requireRows(t, "0,150,200,200,0", "0,150,140,100,10", "0,150,200,200,0", "59999,150,200,200,0")
 }
 
+func TestLargeFleetMissesNoBriefLossOfALease(t *testing.T) {
+	const siteCount = 50_000
+	f := newFixture(siteCount)
+	f.view.Records[7].Status.LeaseEnd = units.Instant(10 * time.Second)
+	f.observeRepeatedly(999, 10*time.Millisecond)
+	require.EqualValues(t, 100*siteCount, f.Spans[0].MinLeased)
+	f.observeRepeatedly(1, 10*time.Millisecond)
+	require.EqualValues(t, 100*(siteCount-1), f.Spans[0].MinLeased, "at the end of a lease")
+	f.view.Records[30_000].Status.Mode = wire.ModeHold
+	f.VisitSites(&f.view, slices.Values([]units.SiteIndex{30_000}))
+	f.observeRepeatedly(1, time.Millisecond)
+	require.EqualValues(t, 100*(siteCount-2), f.Spans[0].MinLeased, "at the renewal of a restarted site")
+}
+
 func TestPausedLeaderLeavesTimeUnobserved(t *testing.T) {
 	f := newFixture(2)
 	f.observeRepeatedly(20, time.Second)

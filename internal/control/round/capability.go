@@ -76,12 +76,12 @@ func readCapability(read func(func(*View))) (*capability.Fleet, supplyReading) {
 		// The solver releases the energy of an active call itself, so the floors include it again.
 		reading.supply = capability.NewSupply(sites, max(pending, released))
 	}
-	return ReadPosition(read, reading.supply), reading
+	return ReadPosition(read, reading.supply.Share()), reading
 }
 
-// ReadPosition is ReadCapability with the supply of an earlier call.
+// ReadPosition is ReadCapability with the supply of an earlier call, whose result is no longer in use.
 func ReadPosition(read func(func(*View)), supply *capability.Supply) *capability.Fleet {
-	inputs := &capability.Fleet{Supply: supply.Share()}
+	inputs := &capability.Fleet{Supply: supply}
 	read(func(view *View) { inputs.Position = view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli())) })
 	return inputs
 }

@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	// minProbeTimeout and probeTimeoutPerSite give the time for which a check waits for answers after its first probe.
-	minProbeTimeout     = 2 * time.Second
-	probeTimeoutPerSite = 40 * time.Microsecond
+	// probeTimeout is the time for which a check waits for answers after its first probe, if probes can be repeated.
+	probeTimeout = 2 * time.Second
 	// reportCycle is the time in which a site gets a Receipt, and echoes it in its next report.
 	reportCycle = 2 * lease.ReportInterval
 	// maxEvidenceAge is below the 5 s of E5, which leaves time to commit the lowering.
@@ -119,7 +118,10 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 	}
 	checks.token++
 	checks.probedAt, checks.isProbeRequested = view.Now, false
-	timeout := l.scaleBySiteCount(minProbeTimeout, probeTimeoutPerSite)
+	timeout := contact.Timeout // Periodic reports make up for the lost answers to a single probe.
+	if l.canProbeOften() {
+		timeout = probeTimeout
+	}
 	l.allocation.check.recordProbe(checks.token, view.Now, timeout)
 	for index := range checks.lowerings {
 		checks.lowerings[index].check.recordProbe(checks.token, view.Now, timeout)
@@ -161,7 +163,7 @@ func (c *contactChecks) findVerdict(view *View) splitVerdict {
 
 // restartStalledChecks keeps a stall of this process from looking like a split. It needs a pending lowering.
 func (l *leader) restartStalledChecks(now units.Instant) {
-	if lowerings := l.checks.lowerings; now.Sub(lowerings[0].check.deadline) > minProbeTimeout {
+	if lowerings := l.checks.lowerings; now.Sub(lowerings[0].check.deadline) > probeTimeout {
 		for index := range lowerings {
 			lowerings[index].check = l.startUrgentCheck(now)
 		}
