@@ -239,3 +239,10 @@ Both failures had one cause. The old planner assumed a peak of up to 2.5 times a
 `earning` then passed 18 of 18 runs, and the raise test 4 of 4. Neither test changed, nor those of 2c8e5b5.
 
 The held-out cases were not run again. The two rules act only before a site's first working day is complete.
+
+`TestSitesFollowPricesAcrossAFailover` was missed. It required an office without history to hold a limit below its first
+load, 297 kW at 19:01. That saves nothing: the next day at 16:00, in the same demand period, the load is 616 kW, which
+its battery of 258 kW cannot bring below 358 kW.
+The planner is unchanged. The office now imports a history with half its present load, so that shaving pays, and keeps
+all three assertions. A second office without history must take its load as the limit, and not charge above it at a
+negative price. A first version also expected that office to rest, which was wrong: it discharges against the retail price.

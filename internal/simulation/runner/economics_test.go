@@ -1,6 +1,7 @@
 package runner_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/economics/planner"
 	"zephra.example/zephra/internal/simulation/deployment"
 	"zephra.example/zephra/internal/simulation/runner"
 	"zephra.example/zephra/internal/simulation/scenario"
@@ -47,6 +49,15 @@ func TestSitesFollowPricesAcrossAFailover(t *testing.T) {
 		require.InDelta(t, (report.Discharged-report.Charged).MWh()*pricePerMWh, report.Revenue, 1e-9)
 	})
 
+	// With this history, the present load of north-0 is a new monthly peak, so shaving it pays at any price.
+	office, err := api.GetSite(ctx, "north-0")
+	require.NoError(t, err)
+	_, err = api.SetPastLoad(ctx, "north-0", client.PastLoad{
+		End:    source.StartTime.Truncate(time.Hour),
+		Hourly: slices.Repeat([]client.Watts{office.Reading.Load / 2}, planner.WeekHours),
+	})
+	require.NoError(t, err)
+
 	status, err := api.GetClusterStatus(ctx)
 	require.NoError(t, err)
 	target.Nodes[status.LeaderID-1].Kill()
@@ -67,5 +78,14 @@ func TestSitesFollowPricesAcrossAFailover(t *testing.T) {
 		require.Less(t, terms.DemandLimit, office.Reading.Load)
 		require.LessOrEqual(t, office.Reading.Load-office.Reading.Power, terms.DemandLimit)
 		require.LessOrEqual(t, office.Reading.Power, office.Reading.Load+1, "no export at a negative price")
+
+		// north-1 has no history, so its limit is its first load: it does not charge above it, even at this price.
+		terms, err = api.GetSiteTerms(ctx, "north-1")
+		require.NoError(t, err)
+		newOffice, err := api.GetSite(ctx, "north-1")
+		require.NoError(t, err)
+		require.InDelta(t, float64(newOffice.Reading.Load), float64(terms.DemandLimit), 1)
+		require.LessOrEqual(t, newOffice.Reading.Load-newOffice.Reading.Power, terms.DemandLimit)
+		require.LessOrEqual(t, newOffice.Reading.Power, newOffice.Reading.Load+1, "no export at a negative price")
 	})
 }
