@@ -33,11 +33,14 @@ release:
 	cd dist && sha256sum *.tar.gz > SHA256SUMS
 
 # These tests mostly wait, and check the product's deadlines in real time. They run after the others, which
-# use every core. A live cluster uses about a quarter of a core, so four of them fit on two cores.
+# use every core. A live cluster uses about a quarter of a core, so four of them fit on two cores, but a restart of
+# all its nodes needs both. On a small machine, no other package therefore builds or runs beside these tests.
+CORE_COUNT := $(shell nproc)
+REAL_TIME_FLAGS := -p $(shell expr 1 + $(CORE_COUNT) / 8) -parallel $(shell expr 4 + $(CORE_COUNT) / 3)
 REAL_TIME_PACKAGES := ./internal/simulation/runner ./cmd/zephra-site ./internal/identity/enrollment ./internal/center/gateway
 test:
 	@go test -vet=off -timeout 30m $(filter-out $(shell go list $(REAL_TIME_PACKAGES)),$(shell go list ./...))
-	go test -vet=off -p 4 -parallel 4 -timeout 30m $(REAL_TIME_PACKAGES)
+	go test -vet=off $(REAL_TIME_FLAGS) -timeout 30m $(REAL_TIME_PACKAGES)
 
 # Runs many seeds of the deterministic simulation. See docs/simulation.md.
 PROFILE := minute
