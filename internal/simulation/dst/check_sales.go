@@ -99,7 +99,7 @@ func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fl
 		for tradeIndex, energy := range settlePeriod(trades, period, regions, window) {
 			if trade := trades[tradeIndex]; trade.Kind == settlement.KindSchedule {
 				settledWh[trade.ID] += float64(energy)
-				slackWh[trade.ID] += tracked.BoundAttributionError(window)
+				slackWh[trade.ID] += tracked.BoundAttributionError(window, (period.End - period.Start).GetOffset())
 			}
 		}
 	}
@@ -108,9 +108,10 @@ func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fl
 			continue
 		}
 		o.sim.counts["sale settled"]++
-		if math.Abs(settledWh[sale.ID]-sale.NetWh) > sale.SoldWh/100+slackWh[sale.ID] {
+		toleranceWh := sale.SoldWh/100 + sale.UncertainWh + slackWh[sale.ID]
+		if math.Abs(settledWh[sale.ID]-sale.NetWh) > toleranceWh {
 			reportViolation("settlement", "schedule %d is settled at %.0f Wh, expected %.0f Wh within %.0f Wh",
-				sale.ID, settledWh[sale.ID], sale.NetWh, sale.SoldWh/100+slackWh[sale.ID])
+				sale.ID, settledWh[sale.ID], sale.NetWh, toleranceWh)
 		}
 	}
 }

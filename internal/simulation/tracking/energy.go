@@ -113,26 +113,37 @@ func sumSupplies(sites []Site, scope *Scope, t units.Instant, sign direction, bl
 	return suppliesWh
 }
 
+// isClaimed is lacksEnergy for any scope that shares sites with scope.
+func (f *Fleet) isClaimed(scope *Scope, t units.Instant, sign direction, lowestKind ClaimKind) bool {
+	return slices.ContainsFunc(f.Scopes, func(other *Scope) bool {
+		overlaps := scope.includes(other.Region) || other.includes(scope.Region)
+		return overlaps && f.lacksEnergy(other, t, sign, lowestKind)
+	})
+}
+
+// isPreparingForSale reports whether s is off a target of orders and signals alone, toward the energy or the empty
+// capacity that a sale lacks. The time for that is sold too (D1).
+func (f *Fleet) isPreparingForSale(scope *Scope, s *span) bool {
+	p := f.getRequested(s.Start)
+	hasFirmClaim := func(d *scopeDemands) bool { return !d[Call].mayBeIdle || !d[Sale].mayBeIdle && d[Order].mayBeIdle }
+	return s.period.target.Kind == Active && !hasFirmClaim(&p[fleetIndex]) && !hasFirmClaim(&p[scope.index]) &&
+		f.isClaimed(scope, s.Start, direction(cmp.Compare(s.getShortfall(), 0)), Sale)
+}
+
 // boundFirmPower returns target, extended to the power that is left once lower claims have yielded their energy at t
 // (D1). A sale keeps its energy from orders and signals, and a call from all three. Neither offsets recharge.
 func (f *Fleet) boundFirmPower(scope *Scope, t units.Instant, target PowerRange, recharge units.Watts) PowerRange {
-	isClaimed := func(sign direction, lowestKind ClaimKind) bool {
-		return slices.ContainsFunc(f.Scopes, func(other *Scope) bool {
-			overlaps := scope.includes(other.Region) || other.includes(scope.Region)
-			return overlaps && f.lacksEnergy(other, t, sign, lowestKind)
-		})
-	}
 	sums := f.getRequested(t).sumByKind(scope.index)
 	unsold := sums[Order].add(sums[Signal])
 	firm := newPoint(sums[Call].High + sums[Sale].Low + sums[Sale].High).add(scope.FindTarget(t).addition)
 	lowest, highest := firm.Low+unsold.Low+recharge, firm.High+unsold.High
 	switch {
-	case isClaimed(1, Call):
+	case f.isClaimed(scope, t, 1, Call):
 		target = target.include(min(lowest-sums[Sale].High, target.Low+recharge))
-	case isClaimed(1, Sale):
+	case f.isClaimed(scope, t, 1, Sale):
 		target = target.include(min(lowest, target.Low+recharge))
 	}
-	if highest > target.High && isClaimed(-1, Sale) {
+	if highest > target.High && f.isClaimed(scope, t, -1, Sale) {
 		target = target.include(highest)
 	}
 	return target
@@ -173,23 +184,31 @@ func (f *Fleet) listOpenCalls(t units.Instant) (calls []*Claim) {
 }
 
 // MeasureCallEnergy returns the energy that a call of the given power and run has had up to t. The running calls get
-// the fleet's discharge first, in proportion to their power. The open ones share whatever exceeds the fleet's target.
+// the fleet's discharge first, in proportion to their power. What exceeds the fleet's target goes to those that may run
+// on, and else to the running ones.
 func (f *Fleet) MeasureCallEnergy(power units.Watts, run Interval, t units.Instant) (energyWh float64) {
 	fleet := f.Scopes[fleetIndex]
 	for start := run.Start; start < t; {
 		window := Interval{start, min(t, fleet.findNextChange(start))}
-		var ownPower, openPower units.Watts
+		var ownPower, openPower, overrunPower units.Watts
 		if start < run.End {
 			window.End, ownPower = min(window.End, run.End), power
 		}
 		for _, call := range f.listOpenCalls(start) {
 			openPower += call.Power
+			if start >= call.End.Start {
+				overrunPower += call.Power
+			}
+		}
+		surplusFraction := float64(power) / float64(max(cmp.Or(overrunPower, openPower), power))
+		if ownPower > 0 && overrunPower > 0 {
+			surplusFraction = 0
 		}
 		runningPower := max(f.getRequested(start)[fleetIndex][Call].getHull().High, ownPower, 1)
 		target := max(fleet.FindTarget(start).Power, ownPower)
 		for part, actual := range fleet.IteratePower(window) {
 			credit := float64(ownPower)*float64(PowerRange{0, runningPower}.clamp(actual))/float64(runningPower) +
-				float64(power)*float64(max(actual-target, 0))/float64(max(openPower, power))
+				surplusFraction*float64(max(actual-target, 0))
 			energyWh += credit * part.getDuration().Hours()
 		}
 		start = window.End

@@ -17,6 +17,8 @@ type SaleOutcome struct {
 	Region string
 	// SoldWh leaves out what was withdrawn. NetWh is its discharge less its charge.
 	SoldWh, NetWh float64
+	// UncertainWh is the part of SoldWh in intervals that may have been withdrawn before they began.
+	UncertainWh float64
 	// DisplacedWh is what an order of its scope or a call replaced, and MissingWh what is lacking of the rest.
 	DisplacedWh, MissingWh float64
 	// EvidentTime is the time for which the center could see that the sale was displaced or short.
@@ -52,6 +54,9 @@ func (f *Fleet) measureSales(spans [][]span) (outcomes []SaleOutcome) {
 		outcome.Start, outcome.End = min(outcome.Start, claim.Request.Start), max(outcome.End, end)
 		if claim.isCancelledBy(claim.End.Start) {
 			setbacks = append(setbacks, claim.Cancellation.End)
+		}
+		if claim.isCancelledBy(claim.Start.End.Add(f.ResponseTime)) {
+			outcome.UncertainWh += float64(claim.Power.Abs()) * max(end.Sub(claim.Start.Start), 0).Hours()
 		}
 		scope := f.Scopes[slices.IndexFunc(f.Scopes, func(s *Scope) bool { return s.Region == claim.Region })]
 		for t := claim.Start.Start; t < end; t = t.Add(limitsInterval) {
@@ -125,9 +130,13 @@ func (s *span) isEvident() bool {
 }
 
 // BoundAttributionError bounds the energy in window that meters cannot assign to one trade: the error of every scope,
-// the energy of signals, and the steps at the ends of window, whose times are uncertain by OnsetError.
-func (f *Fleet) BoundAttributionError(window Interval) (energyWh float64) {
+// the energy of signals, and the steps at the ends of window, whose times are uncertain by OnsetError. The trades are
+// due for calendarDuration, which differs from that of window by the drift of the center's clocks. Each scope's energy
+// is rounded to whole watt-hours.
+func (f *Fleet) BoundAttributionError(window Interval, calendarDuration time.Duration) (energyWh float64) {
+	drift := (window.getDuration() - calendarDuration).Abs()
 	for _, scope := range f.Scopes {
+		energyWh += 0.5 + float64(scope.getPower((window.Start+window.End)/2).Abs())*drift.Hours()
 		for _, t := range [...]units.Instant{window.Start, window.End} {
 			step := scope.getPower(t.Add(f.ResponseTime)) - scope.getPower(t.Add(-f.ResponseTime))
 			energyWh += float64(step.Abs()) * f.OnsetError.Hours()
@@ -135,13 +144,14 @@ func (f *Fleet) BoundAttributionError(window Interval) (energyWh float64) {
 	}
 	for t := window.Start; t < window.End; t = t.Add(limitsInterval) {
 		signals := f.getRequested(t).sumByKind(fleetIndex)[Signal]
-		power := signals.High - signals.Low
+		energyWh += float64(signals.High-signals.Low) * limitsInterval.Hours()
 		for _, scope := range f.Scopes {
 			if target := scope.FindTarget(t); target.Kind == Active {
-				power += target.getRange().getDistance(scope.getPower(t))
+				for part, power := range scope.IteratePower(Interval{t, t.Add(limitsInterval)}) {
+					energyWh += float64(target.getRange().getDistance(power)) * part.getDuration().Hours()
+				}
 			}
 		}
-		energyWh += float64(power) * limitsInterval.Hours()
 	}
 	return energyWh
 }

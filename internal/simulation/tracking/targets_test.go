@@ -162,3 +162,21 @@ func TestRegionsCarryTheFleetsAdditionOnlyOnce(t *testing.T) {
 	})
 	assert.EqualValues(t, 230, fleet.ComputeFeasiblePower(fleet.Scopes[0], getInstant(5), 700))
 }
+
+func TestOverrunOfOneCallIsNoEnergyOfAnother(t *testing.T) {
+	// Both calls lack 4 s of their power, and each makes up for that after its end.
+	claims := []Claim{newClaim("", Call, 6000, 1, 9), newClaim("", Call, 4000, 1, 14), newClaim("", Order, 0, 1, 21)}
+	fleet := newFleet(claims, [][2]float64{{1, 5000}, {9, 10_000}, {13, 4000}, {18, 0}}...)
+	start, end := getInstant(1), getInstant(14)
+	assert.InDelta(t, 8*6000.0/3600, fleet.MeasureCallEnergy(6000, Interval{start, getInstant(9)}, end), 1e-6)
+	assert.InDelta(t, 9*4000.0/3600, fleet.MeasureCallEnergy(4000, Interval{start, end}, end), 1e-6)
+}
+
+func TestOrderYieldsToARechargeOnlyIfASaleLacksEnergy(t *testing.T) {
+	claims := []Claim{newClaim("", Order, 1000, 1, 11), newClaim("", Sale, 3600, 11, 21)}
+	for deliverableWh, isViolation := range map[float64]bool{11: false, 12: true} {
+		fleet := newFleet(claims, [][2]float64{{1, -2000}, {11, 3600}}...)
+		result := editStates(fleet, func(_ units.Instant, state *SiteState) { state.DeliverableWh = deliverableWh })
+		assert.Equal(t, isViolation, len(result.Violations) > 0, "with %.0f Wh", deliverableWh)
+	}
+}
