@@ -29,7 +29,8 @@ const (
 	minSharedSupplySize = 10_000
 	supplyReuseFactor   = 40
 	maxSupplyAge        = 5 * time.Second
-	soldEnergyReason    = "open schedules need the remaining energy, which only the option take_sold_energy spends"
+	soldEnergyReason    = "open schedules need the remaining energy or the time to recharge, " +
+		"which only the option take_sold_energy spends"
 )
 
 var capabilityLimitNames = []string{

@@ -55,8 +55,8 @@ func (f *Fleet) AdmitSchedule(request Sale) (admission fleet.Admission) {
 	return admission
 }
 
-// findFailure returns the first shortfall that request causes or worsens, or nil. An order can be cancelled, so the
-// schedules that it displaces must also fit without any order.
+// findFailure returns the first shortfall that request causes or worsens, or nil. An order can be cancelled and a
+// signal can end, so the schedules must also fit without them.
 func (f *Fleet) findFailure(request Sale, variant assumptions) *shortfall {
 	if len(request.Intervals) == 0 {
 		return nil
@@ -64,8 +64,10 @@ func (f *Fleet) findFailure(request Sale, variant assumptions) *shortfall {
 	before := f.Position.GetPlanned()
 	after := request.addTo(before)
 	failures := []*shortfall{f.findNewShortfall(before, after, variant)}
-	if len(after.ListDisplacements()) > 0 {
-		isOrder := func(claim position.Claim) bool { return claim.Kind == position.KindOrder }
+	if after.Has(position.KindOrder, position.KindSignal) || len(after.ListDisplacements()) > 0 {
+		isOrder := func(claim position.Claim) bool {
+			return claim.Kind == position.KindOrder || claim.Kind == position.KindSignal
+		}
 		before, after = before.Remove(isOrder), after.Remove(isOrder)
 		failures = append(failures, f.findNewShortfall(before, after, variant), findNewDisplacement(before, after))
 	}

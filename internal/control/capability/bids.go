@@ -3,6 +3,8 @@ package capability
 import (
 	"math"
 	"slices"
+
+	"zephra.example/zephra/internal/control/dispatch"
 )
 
 const (
@@ -111,12 +113,29 @@ func (g *bidGroup) sumRanges() (sum powerRange) {
 	return sum
 }
 
+func (g *bidGroup) sumBases() (sum float64) {
+	for index := range g.bids {
+		sum += g.bids[index].base
+	}
+	return sum
+}
+
+// limitOptional returns the part of power that moves the sites in the direction of an optional target. Such a target
+// offsets no recharge with sold energy (D4).
+func (g *bidGroup) limitOptional(power float64, target dispatch.Target) float64 {
+	ownPower, base := target.Power, g.sumBases()
+	if target.Region == dispatch.FleetRegion {
+		ownPower = target.OnTop
+	}
+	if (power-base)*float64(ownPower) <= 0 {
+		return base
+	}
+	return power
+}
+
 // findLevel returns the level at which the group delivers power, or else the nearest power, and that power.
 func (g *bidGroup) findLevel(power float64) (found level, delivered float64) {
-	g.base, g.sides = 0, slices.Grow(g.sides[:0], len(g.bids))
-	for index := range g.bids {
-		g.base += g.bids[index].base
-	}
+	g.base, g.sides = g.sumBases(), slices.Grow(g.sides[:0], len(g.bids))
 	if power < g.base {
 		found.direction = charge
 	}

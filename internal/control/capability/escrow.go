@@ -30,6 +30,8 @@ type Escrow struct {
 	Risks []fleet.ScheduleRisk
 	// OverridesDemandLimits is true if the claims do not fit under the demand limits of the sites' plans.
 	OverridesDemandLimits bool
+	// OverridesOrders is true if orders and signals yield to the recharge that the schedules need (D1).
+	OverridesOrders bool
 	// Holdings is indexed like Supply.Sites.
 	Holdings []Holding
 
@@ -56,6 +58,8 @@ type Holding struct {
 type Allowance struct {
 	Site  units.SiteIndex
 	Power lease.PowerRange
+	// Duty is the site's part of its target, with the margin. It is zero without a target.
+	Duty units.Watts
 }
 
 // Band is the range of a site's charge that leaves its part of the schedules deliverable.
@@ -84,6 +88,18 @@ func (f *Fleet) ComputeEscrow(previous *Escrow) *Escrow {
 			escrow.planned = escrow.sold // The orders get only what the schedules leave.
 		}
 	}
+	var expected *solution
+	if hasSales && (hasOrders || len(escrow.planned.shortfalls) > 0) {
+		// Sites keep as much of the margin as they can, but a schedule is at risk only if it falls short without one.
+		expected, escrow.OverridesOrders = f.solveServed(exact)
+		escrow.Risks = expected.listRisks()
+		if !escrow.OverridesOrders && previous != nil && previous.OverridesOrders {
+			_, escrow.OverridesOrders = f.solveServed(firm) // A recharge that has begun also restores the margin.
+		}
+	}
+	if escrow.OverridesOrders {
+		escrow.planned = f.solveClaims(f.getServed().RemoveOptional().GetFirm(), firm)
+	}
 	escrow.OverridesDemandLimits = !escrow.planned.keepsPeaks
 	makesRoom := f.Position.HasSoldCharge()
 	escrow.allowances = escrow.computeAllowances(makesRoom, escrow.planned)
@@ -92,13 +108,8 @@ func (f *Fleet) ComputeEscrow(previous *Escrow) *Escrow {
 	} else if hasSales && previous != nil && makesRoom {
 		escrow.keepDivision(previous.fitting)
 	}
-	if hasSales && (hasOrders || len(escrow.planned.shortfalls) > 0) {
-		// Sites keep as much of the margin as they can, but a schedule is at risk only if it falls short without one.
-		expected := f.solveExpected()
-		escrow.Risks = expected.listRisks()
-		if !hasOrders {
-			escrow.narrowAllowances(escrow.computeAllowances(makesRoom, expected))
-		}
+	if expected != nil && !hasOrders {
+		escrow.narrowAllowances(escrow.computeAllowances(makesRoom, expected))
 	}
 	return escrow
 }
@@ -194,7 +205,8 @@ func (e *Escrow) computeAllowances(makesRoom bool, divisions ...*solution) [][]A
 			if !makesRoom {
 				power.Min = min(power.Min, 0)
 			}
-			bySlot[slotIndex] = append(bySlot[slotIndex], Allowance{Site: site.Index, Power: power})
+			duty := units.Watts(sum.dividePower(traced, step.power))
+			bySlot[slotIndex] = append(bySlot[slotIndex], Allowance{Site: site.Index, Power: power, Duty: duty})
 			state.low -= site.computeDrain(float64(power.Max), hours)
 			state.high -= site.computeDrain(float64(power.Min), hours)
 		}
@@ -276,6 +288,20 @@ func (e *Escrow) ListAllowances(at fleet.UnixMilli) []Allowance {
 	return nil
 }
 
+// ListRecharges returns those allowances at the given time that override an order or a signal.
+func (e *Escrow) ListRecharges(at fleet.UnixMilli) (recharges []Allowance) {
+	slotIndex := slices.IndexFunc(e.planned.slots[:len(e.allowances)], func(near slot) bool { return at < near.end })
+	if !e.OverridesOrders || slotIndex < 0 {
+		return nil
+	}
+	for index, allowance := range e.allowances[slotIndex] {
+		if e.planned.slots[slotIndex].targetByRegion[e.planned.supply.Sites[index].Region] == noTarget {
+			recharges = append(recharges, allowance)
+		}
+	}
+	return recharges
+}
+
 // ListBands returns the band that each site would have at end, if the claims that apply at the time at lasted until
 // then. It returns none unless the position had schedules.
 func (e *Escrow) ListBands(at, end fleet.UnixMilli) iter.Seq[Band] {
@@ -343,7 +369,7 @@ func (e *Escrow) ListDuties(index units.SiteIndex, start fleet.UnixMilli, step t
 			overlap := max(min(end, current.end)-max(from, current.start), 0).GetOffset()
 			lowestPower := traced.minPower
 			if traced.hasTarget {
-				power := traced.power * float64(site.Power.Min) / float64(min(sum.Power.Min, -1))
+				power := sum.dividePower(site, traced.power)
 				soldTimes[dutyIndex] += overlap
 				duty.IsSold = soldTimes[dutyIndex] == (end - from).GetOffset()
 				duty.Power += units.Watts(power * float64(overlap) / float64((end - from).GetOffset()))

@@ -35,38 +35,57 @@ func ComputeRaiseSlack(remaining time.Duration, maxPower units.Watts) units.Watt
 	return (maxPower / raisePowerDivisor).For(max(remaining-RaiseLeadTime, 0))
 }
 
-// placeDisplacedShares adds, to each raise, the shares for which its sites will have no room. The sites that have room
-// must hold them for the same time.
+// placeDisplacedShares moves, for each raise, the shares for which its sites will have no room to the sites that have.
+// Those hold them for the time of the raise. Once it has begun they keep them, because no share moves back by itself.
 func placeDisplacedShares(sites []Site) {
 	displaced := map[fleet.RaiseID]Raise{}
 	for index := range sites {
 		for _, raise := range sites[index].Raises {
-			excess := min(sites[index].Share, raise.Target-sites[index].ShareHeadroom)
-			if excess > 0 {
-				raise.Held, raise.Target = 0, displaced[raise.ID].Target+excess
+			if excess := sites[index].getDisplacedShare(&raise); excess > 0 {
+				raise.Held, raise.Target = displaced[raise.ID].Held+raise.Held, displaced[raise.ID].Target+excess
 				displaced[raise.ID] = raise
 			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(displaced)) {
 		var headroomSum units.WattHours
+		sum := displaced[id]
 		for index := range sites {
 			site := &sites[index]
-			headroomSum += max(site.ShareHeadroom-site.findRaise(displaced[id]).Target, 0)
+			headroomSum += max(site.ShareHeadroom-site.findRaise(sum).Target, 0)
 		}
-		fraction := float64(displaced[id].Target) / float64(max(headroomSum, displaced[id].Target))
+		moved := float64(min(sum.Target, headroomSum))
 		for index := range sites {
-			raise := sites[index].findRaise(displaced[id])
-			raise.Target += units.WattHours(fraction * float64(max(sites[index].ShareHeadroom-raise.Target, 0)))
+			site := &sites[index]
+			raise := site.findRaise(sum)
+			headroom := max(site.ShareHeadroom-raise.Target, 0)
+			added := units.WattHours(moved * float64(headroom) / float64(max(headroomSum, 1)))
+			if sum.Held == 0 {
+				raise.Target += added
+				continue
+			}
+			removed := units.WattHours(moved * float64(site.getDisplacedShare(raise)) / float64(sum.Target))
+			site.addPendingShare(added - removed)
 		}
 	}
+}
+
+// getDisplacedShare returns the part of the site's share for which raise leaves no room.
+func (s *Site) getDisplacedShare(raise *Raise) units.WattHours {
+	return max(min(s.Share, raise.Target-s.ShareHeadroom), 0)
+}
+
+// addPendingShare adds a share that the site does not hold yet. A negative energy takes the pending part first.
+func (s *Site) addPendingShare(energy units.WattHours) {
+	s.Floor, s.Share, s.pending = s.Floor+energy, s.Share+energy, max(s.pending+energy, 0)
+	s.ShareHeadroom -= energy
 }
 
 // findRaise returns the site's part of raise, which it adds without a target if the site has none.
 func (s *Site) findRaise(raise Raise) *Raise {
 	index := slices.IndexFunc(s.Raises, func(own Raise) bool { return own.ID == raise.ID })
 	if index < 0 {
-		raise.Target = 0
+		raise.Held, raise.Target = 0, 0
 		index, s.Raises = len(s.Raises), append(s.Raises, raise)
 	}
 	return &s.Raises[index]

@@ -80,10 +80,23 @@ func (f *Fleet) findUnsoldEnd(order position.Claim) fleet.UnixMilli {
 	if order.IsFirm() || !f.Position.Has(position.KindSchedule) {
 		return order.End
 	}
-	claims, start := f.Position.GetFirm(), max(order.Start, f.Position.Time)
+	end := f.searchUnsoldEnd(f.Position.GetFirm(), order)
+	if _, needsRecharge := f.solveServed(exact); needsRecharge {
+		// A site spreads its recharge over a whole slot.
+		latest := f.searchUnsoldEnd(f.getServed().RemoveOptional().GetFirm(), order)
+		if latest < order.End {
+			end = min(end, latest-latest%fleet.UnixMilli(OutlookStep.Milliseconds()))
+		}
+	}
+	return max(end, order.Start, f.Position.Time)
+}
+
+// searchUnsoldEnd returns the latest end of order at which it costs the schedules of claims nothing.
+func (f *Fleet) searchUnsoldEnd(claims position.Position, order position.Claim) fleet.UnixMilli {
+	start := max(order.Start, f.Position.Time)
 	length := float64(order.End - start)
 	order.Power = scalePower(order.Power, 1/marginFactor)
-	tolerated := 1 + f.solveClaims(claims, firm).sumMissedSales()*(1+searchPrecision)
+	tolerated := f.solveClaims(claims, firm).getToleratedMiss()
 	return start + fleet.UnixMilli(length*searchFraction(1, func(fraction float64) bool {
 		order.End = start + fleet.UnixMilli(length*fraction)
 		return f.solveClaims(claims.Add(order), firm).sumMissedSales() <= tolerated

@@ -104,11 +104,51 @@ func TestCohortsAcceptNoMoreThanAThirdOfTheMarginBeyondTheSites(t *testing.T) {
 	require.Greater(t, lowest, 0.95)
 }
 
-func TestOrderThatBlocksTheRechargePutsASaleAtRisk(t *testing.T) {
+func TestOrderYieldsToTheRechargeOfASale(t *testing.T) {
 	f := newTestFleet(newSite(100))
 	id := f.submitSchedule(newRequest(2, 1, 60)).Schedule
 	f.placeOrder(0, 2*time.Hour, -50)
 	require.Empty(t, f.ListRisks())
-	f.placeOrder(0, 2*time.Hour, 0)
+	require.False(t, f.ComputeEscrow(nil).OverridesOrders, "the order itself charges enough")
+
+	estimate, _ := f.EstimateOrder(f.placeOrder(0, 2*time.Hour, 0))
+	require.Equal(t, OrderEstimate{Duration: time.Hour, YieldsToSales: true}, estimate)
+	require.Empty(t, f.ListRisks())
+	require.Zero(t, f.ComputeEscrow(nil).ListRecharges(testTime)[0].Power.Max)
+	f.Position.Time = getHour(1.25)
+	require.Less(t, f.ComputeEscrow(nil).ListRecharges(getHour(1.25))[0].Power.Max, -90*units.Kilowatt)
+
+	order := &fleet.OrderRequest{Duration: 2 * time.Hour, TakesSoldEnergy: true}
+	f.applyRequest(fleet.Request{Change: fleet.Change{PlaceOrder: order}})
 	require.Equal(t, []fleet.ScheduleRisk{{Schedule: id, At: getHour(2), Shortfall: 60 * units.Kilowatt}}, f.ListRisks())
+	require.Empty(t, f.ComputeEscrow(nil).ListRecharges(testTime))
+}
+
+func TestSignalHidesNoRechargeFromASale(t *testing.T) {
+	recharging, other := newSite(0), newSite(500)
+	other.Region = 1
+	f := newTestFleet(recharging, other)
+	f.Position = f.Position.Add(position.Claim{Kind: position.KindSignal, Start: testTime, End: getHour(0.01)})
+	require.NotNil(t, f.AdmitSchedule(newRequest(0.25, 0.25, 50)).Refusal)
+}
+
+func TestShareThatARaiseHasDisplacedStaysAtItsNewSite(t *testing.T) {
+	for held, expectedKWh := range map[units.WattHours]float64{0: 400, 1: 320} {
+		raised, other := newSite(500), newSite(500)
+		raised.Share, raised.ShareHeadroom, other.ShareHeadroom, other.Region = 80_000, 320_000, 400_000, 1
+		raised.Raises = []Raise{{ID: 1, Until: getHour(1), Held: held, Target: 400_000}}
+		window := newWindow(10, 16, time.Hour)
+		window.Scope = 1
+		_, block := newTestFleet(raised, other).ComputeOffers(window)
+		requireFirmPower(t, expectedKWh*0.9/6, block.Up.Power)
+	}
+}
+
+func TestOrderBesideARechargeIsNotCountedAsSoldEnergy(t *testing.T) {
+	f := newTestFleet(newSite(0), newSite(200))
+	require.Nil(t, f.submitSchedule(newRequest(1.5, 1, 85)).Refusal)
+	f.placeOrder(0, 90*time.Minute, 1)
+	escrow := f.ComputeEscrow(nil)
+	require.False(t, escrow.OverridesOrders, "the second site has the sold energy unless it offsets the first")
+	require.Empty(t, escrow.Risks)
 }

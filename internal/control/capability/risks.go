@@ -15,16 +15,35 @@ func (f *Fleet) ListRisks() []fleet.ScheduleRisk {
 	if !f.Position.Has(position.KindSchedule) {
 		return nil
 	}
-	return f.solveExpected().listRisks()
+	expected, _ := f.solveServed(exact)
+	return expected.listRisks()
 }
 
-func (f *Fleet) solveExpected() *solution {
-	claims := f.Position
-	if claims.Has(position.KindOrder) {
-		claims = claims.RemoveDisplaced()
+// getServed returns the position without the parts of its schedules that are displaced.
+func (f *Fleet) getServed() position.Position {
+	if f.Position.Has(position.KindOrder) {
+		return f.Position.RemoveDisplaced()
 	}
-	return f.solveClaims(claims.GetFirm(), exact)
+	return f.Position
 }
+
+// solveServed returns the solution for the schedules that are not displaced. The time in which a schedule must recharge
+// is sold like its energy (D1). needsRecharge is true if that is time of an order or a signal, which then yields.
+func (f *Fleet) solveServed(variant assumptions) (_ *solution, needsRecharge bool) {
+	claims := f.getServed()
+	resting := f.solveClaims(claims.GetFirm(), variant)
+	if resting.sumMissedSales() == 0 || !claims.Has(position.KindOrder, position.KindSignal) {
+		return resting, false
+	}
+	recharging := f.solveClaims(claims.RemoveOptional().GetFirm(), variant)
+	if resting.sumMissedSales() <= recharging.getToleratedMiss() {
+		return resting, false
+	}
+	return recharging, true
+}
+
+// getToleratedMiss returns the highest sumMissedSales that counts as no worse than that of s.
+func (s *solution) getToleratedMiss() float64 { return 1 + s.sumMissedSales()*(1+searchPrecision) }
 
 // listSales returns the schedules that a shortfall can hit: those of its scope and, if the fleet's shortfall exceeds
 // them, the regions', whose power a call then takes (D1).

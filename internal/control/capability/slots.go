@@ -19,6 +19,8 @@ type slot struct {
 	claims      []position.Claim
 	// targets ends with the fleet's, if there is one.
 	targets []dispatch.Target
+	// isOptional is indexed like targets. It marks those that only stand for orders and signals (Position.GetFirm).
+	isOptional []bool
 	// targetByRegion holds the index of the first target that steers each region's sites, or noTarget.
 	targetByRegion []int
 	// isShared is true if the fleet's target also steers the sites of the regions that have one of their own.
@@ -108,7 +110,12 @@ func buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
 
 func (s *slot) setTargets(targets []dispatch.Target, regionCount int) {
 	s.targets, s.targetByRegion = targets, slices.Repeat([]int{noTarget}, regionCount)
+	s.isOptional = make([]bool, len(targets))
 	for index, target := range slices.Backward(targets) {
+		s.isOptional[index] = !slices.ContainsFunc(s.claims, func(claim position.Claim) bool {
+			isPlaceholder := claim.Kind == position.KindSchedule && !claim.IsSale()
+			return claim.Scope == target.Region && claim.Kind.HasPower() && !isPlaceholder
+		})
 		if target.Region == dispatch.FleetRegion {
 			s.targetByRegion, s.isShared = slices.Repeat([]int{index}, regionCount), target.OnTop != 0
 		} else {
@@ -124,5 +131,6 @@ func (s *slot) hasClaim(kind position.Kind) bool {
 // isSolvedLike reports whether s and other, which start at the same time, give the same result from the same state.
 func (s *slot) isSolvedLike(other *slot) bool {
 	return s.end == other.end && slices.Equal(s.targets, other.targets) && s.hasFleetOrder == other.hasFleetOrder &&
+		slices.Equal(s.isOptional, other.isOptional) &&
 		(s.precedesDischarge == other.precedesDischarge || len(s.targets) == 0)
 }

@@ -114,6 +114,9 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 				permitted = regionalPower +
 					clamp(power-regionalPower, untargeted.low+min(onTop, 0), untargeted.high+max(onTop, 0))
 			}
+			if current.isOptional[targetIndex] {
+				permitted = group.limitOptional(permitted, target)
+			}
 			found, delivered := group.findLevel(permitted)
 			result.levels[slotIndex] = append(result.levels[slotIndex], found)
 			regionalPower, regionalMissing = regionalPower+delivered, regionalMissing+power-delivered

@@ -98,9 +98,7 @@ func placePending(sites []Site, pending float64) {
 		}
 		for index := range sites {
 			site := &sites[index]
-			energy := units.WattHours(getHeadroom(site) * pending / max(headroomSum, pending))
-			site.Floor, site.Share, site.pending = site.Floor+energy, site.Share+energy, site.pending+energy
-			site.ShareHeadroom -= energy
+			site.addPendingShare(units.WattHours(getHeadroom(site) * pending / max(headroomSum, pending)))
 		}
 		pending -= headroomSum
 	}
@@ -194,4 +192,9 @@ func (c *cohort) divideEnergy(site *Site, energy float64) float64 {
 		part = max(site.getEnergy(), 0) / c.freeEnergy
 	}
 	return site.getEnergy() + part*change
+}
+
+// dividePower returns a site's part of a power of its cohort.
+func (c *cohort) dividePower(site *Site, power float64) float64 {
+	return power * float64(site.Power.Min) / float64(min(c.Power.Min, -1))
 }

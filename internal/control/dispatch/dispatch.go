@@ -179,6 +179,7 @@ type selectFunc func(headrooms []units.Watts, headroomSum, amount units.Watts)
 func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
 	s.returnOnTop(selectHeadrooms)
 	headrooms, regional := make([]units.Watts, len(s.members)), s.mergeRegions()
+	s.relieveRegions(&regional, selectHeadrooms)
 	useTier := func(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
 		s.useTier(getRange, headrooms, selectHeadrooms)
 		s.useRegions(&regional, getRange, selectHeadrooms)

@@ -60,3 +60,15 @@ func (s *scope) useRegions(merged *scope, getRange func(*Site) lease.PowerRange,
 	s.shortfall -= amount - merged.shortfall
 	merged.target.Power -= amount - merged.shortfall
 }
+
+// relieveRegions gives the fleet's OnTop first to those sites of merged that it returns toward their sustained ranges.
+// A region's sale may count on that charge.
+func (s *scope) relieveRegions(merged *scope, selectHeadrooms selectFunc) {
+	s.useRegions(merged, func(site *Site) lease.PowerRange {
+		limit := site.getSustained().Min
+		if s.shortfall < 0 {
+			limit = site.getSustained().Max
+		}
+		return lease.PowerRange{Min: limit, Max: limit}
+	}, selectHeadrooms)
+}

@@ -29,3 +29,14 @@ func TestRegionsDeliverOnTopOnlyWhatOthersCannot(t *testing.T) {
 	AdjustWithOptions(sites, newTargets(1100, 800), setpoints, Options{IsExact: true})
 	require.Equal(t, []units.Watts{300, 800}, setpoints, "the region returns to its target first")
 }
+
+func TestOnTopFirstRelievesARegionThatCannotSustainItsTarget(t *testing.T) {
+	rated := lease.PowerRange{Min: -1000, Max: 1000}
+	sites := []Site{
+		{Region: 0, Available: rated, Sustained: lease.PowerRange{Min: -1000, Max: 100}},
+		{Region: 1, Available: rated, Sustained: rated},
+	}
+	setpoints := make([]units.Watts, len(sites))
+	Split(sites, []Target{{Region: 0, Power: 300}, {Region: FleetRegion, Power: -500, OnTop: -800}}, setpoints)
+	require.Equal(t, []units.Watts{100, -600}, setpoints)
+}

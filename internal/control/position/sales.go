@@ -82,7 +82,7 @@ func (p Position) visitSchedules(visit func(part Claim, displacer *Claim)) {
 }
 
 // GetPlanned returns the claims whose power is known ahead. It ends each order without a duration after
-// OpenEndedHorizon. A signal holds its scope at rest for as long, because no sale charges against it (D1).
+// OpenEndedHorizon. A signal holds its scope at rest for as long, because no new sale may displace it.
 func (p Position) GetPlanned() Position {
 	return p.Edit(func(claim *Claim) {
 		if claim.Kind == KindSignal {
@@ -95,8 +95,8 @@ func (p Position) GetPlanned() Position {
 }
 
 // GetFirm returns the position in which orders and signals take nothing that a schedule needs, unless they say so
-// (D4). Each of them becomes a schedule with the ID 0 that holds its scope at rest, because no sale charges against an
-// order (D1). An order whose direction no schedule has keeps its power, which can only help the schedules.
+// (D4). Each of them becomes a schedule with the ID 0 that holds its scope at rest, because a sale recharges in that
+// time only if it must. An order whose direction no schedule has keeps its power, which can only help the schedules.
 func (p Position) GetFirm() Position {
 	end, hasDirection := p.Time, map[bool]bool{}
 	for _, claim := range p.Claims {
@@ -117,6 +117,11 @@ func (p Position) GetFirm() Position {
 		}
 		claim.Kind, claim.ID, claim.End = KindSchedule, 0, min(claim.End, end)
 	}).Add(firmOrders.Claims...)
+}
+
+// RemoveOptional returns the position without the orders and signals that yield to schedules (D4).
+func (p Position) RemoveOptional() Position {
+	return p.Remove(func(claim Claim) bool { return claim.Kind.HasPower() && !claim.IsFirm() })
 }
 
 // IsSale reports whether the claim is a part of an accepted or a requested schedule.

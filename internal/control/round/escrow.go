@@ -78,23 +78,29 @@ func (l *leader) listAllowances(at fleet.UnixMilli) []capability.Allowance {
 type allowanceTables struct {
 	escrow *capability.Escrow
 	// bySlot is keyed by the first element of a list of Escrow.ListAllowances.
-	bySlot map[*capability.Allowance][]lease.PowerRange
+	bySlot map[*capability.Allowance][]allowedPower
 	// byInterval is indexed like dispatchState.intervals. It is empty unless energy is sold.
-	byInterval [][]lease.PowerRange
+	byInterval [][]allowedPower
+}
+
+// allowedPower holds Allowance.Power and Allowance.Duty.
+type allowedPower struct {
+	lease.PowerRange
+	duty units.Watts
 }
 
 // noAllowance is the element of a table for a site that the escrow does not limit.
-var noAllowance = lease.PowerRange{Min: math.MinInt64, Max: math.MaxInt64}
+var noAllowance = allowedPower{PowerRange: lease.PowerRange{Min: math.MinInt64, Max: math.MaxInt64}}
 
-func (t *allowanceTables) getTable(allowances []capability.Allowance, siteCount int) []lease.PowerRange {
+func (t *allowanceTables) getTable(allowances []capability.Allowance, siteCount int) []allowedPower {
 	if len(allowances) == 0 {
 		return nil
 	}
 	table := t.bySlot[&allowances[0]]
 	if table == nil {
-		table = slices.Repeat([]lease.PowerRange{noAllowance}, siteCount)
+		table = slices.Repeat([]allowedPower{noAllowance}, siteCount)
 		for _, allowance := range allowances {
-			table[allowance.Site] = allowance.Power
+			table[allowance.Site] = allowedPower{allowance.Power, allowance.Duty}
 		}
 		t.bySlot[&allowances[0]] = table
 	}
@@ -102,7 +108,7 @@ func (t *allowanceTables) getTable(allowances []capability.Allowance, siteCount 
 }
 
 // find returns the allowance of a site in the interval at position.
-func (t *allowanceTables) find(site units.SiteIndex, position int) (_ lease.PowerRange, exists bool) {
+func (t *allowanceTables) find(site units.SiteIndex, position int) (_ allowedPower, exists bool) {
 	if len(t.byInterval) == 0 || int(site) >= len(t.byInterval[position]) {
 		return noAllowance, false
 	}
@@ -119,7 +125,7 @@ func (l *leader) prepareEscrow(now fleet.UnixMilli) (needsSplit bool) {
 	}
 	isNew := tables.escrow != l.sales.escrow
 	if isNew {
-		tables.escrow, tables.bySlot = l.sales.escrow, map[*capability.Allowance][]lease.PowerRange{}
+		tables.escrow, tables.bySlot = l.sales.escrow, map[*capability.Allowance][]allowedPower{}
 	}
 	tables.byInterval = tables.byInterval[:0]
 	for _, interval := range state.intervals {
@@ -154,6 +160,12 @@ func (l *leader) applyAllowance(index units.SiteIndex, position int, site *dispa
 		return
 	}
 	site.Preferred = power.Clamp(site.Preferred)
+	// A site needs to sustain its part of a target only for as long as that lasts.
+	if power.duty > 0 {
+		site.Sustained.Max = max(site.Sustained.Max, power.duty)
+	} else if power.duty < 0 {
+		site.Sustained.Min = min(site.Sustained.Min, power.duty)
+	}
 	site.Sustained = power.ClampRange(site.Sustained)
 	if site.Offer != nil && l.sales.escrow.OverridesDemandLimits {
 		site.Offer.SustainedPeakHeadroom = min(site.Offer.PeakHeadroom, max(site.Available.Min-power.Min, 0))
@@ -172,11 +184,12 @@ func (l *leader) competesWithSales(interval fleet.TargetInterval) bool {
 		includesRegions := target.Region == dispatch.FleetRegion && len(interval.Targets) > 1
 		return target.Optional != 0 || target.OnTop != 0 && hasRegionalSale || includesRegions && !target.CoversRegions
 	}
-	return slices.ContainsFunc(interval.Targets, competes)
+	return l.sales.escrow.OverridesOrders && len(interval.Targets) > 0 || slices.ContainsFunc(interval.Targets, competes)
 }
 
 // withholdSoldEnergy keeps the optional power of an interval's targets from spending sold energy, and the fleet's power
 // from spending a region's (D4). It limits each site to its band, and exceeds the bands only as firm power needs.
+// A site that must recharge for a sale does so against the optional power (D1).
 func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 	state := &l.dispatch
 	ranges := l.listUnsoldRanges(view, interval.Start)
@@ -188,6 +201,10 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 		}
 		needed := lease.PowerRange{Min: min(firm, 0), Max: max(firm, 0)}.Clamp(target.Power)
 		missing += widenRanges(state.sites, ranges, target.Region, needed)
+	}
+	for _, recharge := range l.sales.escrow.ListRecharges(interval.Start) {
+		unsold := &ranges[recharge.Site]
+		*unsold = state.sites[recharge.Site].Available.ClampRange(recharge.Power.ClampRange(*unsold))
 	}
 	for index, unsold := range ranges {
 		site := &state.sites[index]

@@ -153,3 +153,41 @@ func TestOpenOrderBlocksNoMoveOfShares(t *testing.T) {
 		require.Zero(t, m.State.Ledger.GetRequirementShortfall(), name)
 	}
 }
+
+func TestOrdersAndSignalsYieldToTheRechargeOfASale(t *testing.T) {
+	for name, power := range map[string]units.Watts{"order": 10_000, "order of zero": 0, "signal": -10_000} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newSeededModel(modelFleet{siteCounts: []int{3, 3}, minCharge: 0.31, maxCharge: 0.32})
+			start, sold := m.getTime().Wall.Add(time.Hour), m.sumPower((*modelSite).getRatedPower)*3/4
+			m.submitChange(newBlockSale("a", start, time.Hour, sold))
+			m.runStep()
+			if name != "signal" {
+				m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power, Duration: 3599 * time.Second}})
+			}
+			m.runUntil(start, func() {
+				if name == "signal" {
+					m.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{Power: power, Timeout: 2 * time.Second}})
+				}
+			})
+			require.InEpsilon(t, sold.KW(), m.runUntil(start.Add(time.Hour), func() {}).KWh(), 0.01, "sold energy")
+		})
+	}
+}
+
+// No site can hold its part for sustainHorizon, and a division by rated power would empty some of them early.
+func TestShortSaleAtTheEdgeIsDividedAsItWasAdmitted(t *testing.T) {
+	m := newSeededModel(modelFleet{siteCounts: []int{4}, minCharge: 0.5, maxCharge: 0.5})
+	for index := range m.sites {
+		site := &m.sites[index]
+		site.chargeWh = float64(site.ClientReserve + site.RatedPower.For(time.Duration(10+15*index)*time.Second))
+	}
+	m.runFor(10 * time.Second)
+	start, duration := m.getTime().Wall, 50*time.Second
+	power := m.getBlockOffer(dispatch.FleetRegion, start, duration).Up.Power
+	m.submitChange(newBlockSale("a", start.Add(2*modelStep), duration, power))
+	m.runFor(2 * modelStep)
+	const steadyTime = 45 * time.Second // The model's sites reduce their power in the last 4 s of their energy.
+	sold := m.runUntil(m.getTime().Wall.Add(steadyTime), func() {})
+	require.InEpsilon(t, power.For(steadyTime).KWh(), sold.KWh(), 0.01, "sold energy")
+}

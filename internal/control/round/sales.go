@@ -110,6 +110,7 @@ func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 	l.sales.nextEscrowAt = now.Add(min(max(interval, minEscrowInterval), maxEscrowInterval))
 	// Until a new leader has forecasts, every meter limit looks tighter than it is.
 	awaitsPlans := l.sitePlans.bySite == nil && len(r.State.Plans) > 0 && now < l.sitePlans.savedUntil
+	l.sales.isOutdated = l.sales.isOutdated || task.escrow.OverridesOrders // They resume as soon as they can.
 	l.sales.risks.hasForecast, l.sales.risks.isOutdated = !awaitsPlans, true
 }
 
@@ -117,7 +118,7 @@ func (s *salesState) handleApplied(command *fleet.Command, effect fleet.Effect) 
 	if slices.ContainsFunc(command.Requests, func(request fleet.Request) bool { return request.Admission != nil }) {
 		s.awaitsEntry = false
 	}
-	s.isOutdated = s.isOutdated || len(command.Requests) > 0
+	s.isOutdated = s.isOutdated || len(command.Requests)+len(command.ReleasedReserves) > 0
 	if len(command.RegionPower) > 0 {
 		s.risks.sampledAt, s.risks.regionPower = command.Time, command.RegionPower
 	}
