@@ -166,17 +166,27 @@ func (t *transaction) applyAllocation() {
 	}
 }
 
+// applySetpoints takes the three lists, which ascend by site, in one pass, so that it loads each site once.
 func (t *transaction) applySetpoints() {
-	t.applyLapses()
 	if t.command.IssuesAllEnvelopes {
 		t.issueAllEnvelopes()
 	}
+	lapses, changes := t.command.Lapses, t.command.SetpointChanges
 	for _, setpoint := range t.command.Setpoints {
+		for ; len(lapses) > 0 && lapses[0].Site <= setpoint.Site; lapses = lapses[1:] {
+			t.applyLapse(lapses[0])
+		}
 		site := &t.Sites[setpoint.Site]
 		site.Setpoint, site.Changes = setpoint.Value, nil
+		if len(changes) > 0 && changes[0].Site == setpoint.Site {
+			site.Changes, changes = changes[0].Value, changes[1:]
+		}
 		t.issueEnvelope(setpoint.Site)
 	}
-	for _, changes := range t.command.SetpointChanges {
-		t.Sites[changes.Site].Changes = changes.Value
+	for _, lapse := range lapses {
+		t.applyLapse(lapse)
+	}
+	for _, item := range changes {
+		t.Sites[item.Site].Changes = item.Value
 	}
 }

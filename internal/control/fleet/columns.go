@@ -52,20 +52,33 @@ func codeCompactLists(coder *codec.Codec, c *Command) {
 	})
 	codeColumn(coder, 5, &c.Setpoints, codec.UntaggedInt[units.Watts])
 	codeRepeatedColumn(coder, 6, &c.Lapses)
-	var previousChanges []lease.PowerChange
-	codeColumn(coder, 7, &c.SetpointChanges, func(coder *codec.Codec, changes *[]lease.PowerChange) {
-		position := 0 // Most sites of a round change at the same times.
-		codec.UntaggedList(coder, changes, lease.MaxChangeCount, func(coder *codec.Codec, change *lease.PowerChange) {
-			base := c.Time.GetOffset()
-			if position < len(previousChanges) {
-				base = previousChanges[position].Offset
+	codeColumn(coder, 7, &c.SetpointChanges, newChangesLayout(c.Time))
+}
+
+// newChangesLayout returns the layout of the values of one list. Most sites of a round change at the same times, so it
+// codes each time as a difference from the same change of the previous site, or else from now.
+func newChangesLayout(now UnixMilli) func(*codec.Codec, *[]lease.PowerChange) {
+	var previous []lease.PowerChange
+	var arena lease.ChangeArena
+	return func(coder *codec.Codec, changes *[]lease.PowerChange) {
+		count := uint32(len(*changes))
+		codec.Uint(coder, codec.Untagged, &count)
+		if count > lease.MaxChangeCount {
+			coder.Fail("%d changes exceed the limit of %d", count, lease.MaxChangeCount)
+		}
+		if coder.IsDecoding() && !coder.HasFailed() && count > 0 {
+			*changes = arena.Allocate(int(count))
+		}
+		for position := range *changes {
+			change, base := &(*changes)[position], now.GetOffset()
+			if position < len(previous) {
+				base = previous[position].Offset
 			}
 			codeDifference(coder, &change.Offset, base)
 			codec.Int(coder, codec.Untagged, &change.Power)
-			position++
-		})
-		previousChanges = *changes
-	})
+		}
+		previous = *changes
+	}
 }
 
 // codeDifference codes field as its difference, modulo 2^64, from base.
@@ -130,7 +143,9 @@ func codeRuns[T any](
 }
 
 // codeRunHeader codes the sites of the run that starts rest, and returns it. length is needed only for encoding.
-func codeRunHeader[T any](coder *codec.Codec, rest SiteValues[T], length int, previousEnd units.SiteIndex) SiteValues[T] {
+func codeRunHeader[T any](
+	coder *codec.Codec, rest SiteValues[T], length int, previousEnd units.SiteIndex,
+) SiteValues[T] {
 	header, extraCount := uint64(rest[0].Site-previousEnd)<<1|uint64(min(length-1, 1)), uint64(max(length-2, 0))
 	codec.Uint(coder, codec.Untagged, &header)
 	if header&1 != 0 {

@@ -25,7 +25,7 @@ func (c *Command) Encode() ([]byte, error) {
 		}
 		requests = string(encoded)
 	}
-	buffer := make([]byte, 0, 256+len(requests)+4*len(c.Setpoints))
+	buffer := make([]byte, 0, 256+len(requests)+4*len(c.Setpoints)+6*len(c.SetpointChanges))
 	return codec.Append(buffer, func(coder *codec.Codec) { c.code(coder, &requests) }), nil
 }
 

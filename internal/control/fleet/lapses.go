@@ -52,20 +52,18 @@ func (s *State) getLapse(index units.SiteIndex) lease.Lapse {
 	}
 }
 
-// applyLapses must precede the command's setpoints, because a lapse returns to those that they replace.
-func (t *transaction) applyLapses() {
-	for _, item := range t.command.Lapses {
-		site, lapse := &t.Sites[item.Site], SavedLapse{Kind: item.Value}
-		if lapse.Kind == LapseUnlessConfirmed {
-			lapse.StepIndex, lapse.StepTime = t.Version.Index, t.command.Time
-			// Without this envelope, a site that awaits a prolongation would return to zero.
-			if site.Lapse.Kind != LapseUnlessProlonged {
-				lapse.Setpoints = site.GetTimetable()
-			}
+// applyLapse must precede the site's setpoints, because a lapse returns to those that they replace.
+func (t *transaction) applyLapse(item SiteValue[LapseKind]) {
+	site, lapse := &t.Sites[item.Site], SavedLapse{Kind: item.Value}
+	if lapse.Kind == LapseUnlessConfirmed {
+		lapse.StepIndex, lapse.StepTime = t.Version.Index, t.command.Time
+		// Without this envelope, a site that awaits a prolongation would return to zero.
+		if site.Lapse.Kind != LapseUnlessProlonged {
+			lapse.Setpoints = site.GetTimetable()
 		}
-		site.Lapse = lapse
-		t.issueEnvelope(item.Site)
 	}
+	site.Lapse = lapse
+	t.issueEnvelope(item.Site)
 }
 
 // setAnchorTime dates the site's anchor. A site that has reported after the timeout of a step has also reported the

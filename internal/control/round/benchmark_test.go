@@ -14,7 +14,7 @@ import (
 
 const benchmarkSiteCount = 250_000
 
-// newBenchmarkFleet returns benchmarkSiteCount leased sites in ten interleaved regions, under an order.
+// newBenchmarkFleet returns benchmarkSiteCount leased sites in ten interleaved regions.
 func newBenchmarkFleet() *testFleet {
 	const batchSize = 10_000
 	f := &testFleet{Engine: NewEngine(contact.NewExchange(1, 1)), now: units.Instant(time.Hour)}
@@ -32,8 +32,6 @@ func newBenchmarkFleet() *testFleet {
 	f.advanceTime(testStep)
 	f.sites = make([]idealSite, benchmarkSiteCount)
 	f.advanceTime(time.Second)
-	f.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: benchmarkSiteCount * testRatedPower / 4}})
-	f.advanceTime(time.Second)
 	return f
 }
 
@@ -42,6 +40,8 @@ func BenchmarkRounds(b *testing.B) {
 	f := newBenchmarkFleet()
 	b.Run("idle_scan", func(b *testing.B) {
 		view := f.GetView(f.getTime())
+		f.leader.planDispatch(view)
+		f.leader.planLeases(view)
 		for b.Loop() {
 			f.leader.planDispatch(view)
 			f.leader.planLeases(view)
@@ -56,8 +56,8 @@ func BenchmarkRounds(b *testing.B) {
 			f.leader.planLeases(view)
 		}
 	})
-	b.Run("order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })
 	b.Run("regional_order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{Region: "region-0"}) })
+	b.Run("order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })
 	f.setSitePlans(time.Hour)
 	f.advanceTime(testStep)
 	b.Run("order_with_plans", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })

@@ -90,6 +90,11 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 // getNow returns the time of the newest round as an offset of its timetables.
 func (s *dispatchState) getNow() time.Duration { return s.intervals[0].Start.GetOffset() }
 
+// isResponsive reports whether the newest round has found a site responsive.
+func (s *dispatchState) isResponsive(site units.SiteIndex) bool {
+	return int(site) < len(s.inputs) && s.inputs[site].isResponsive
+}
+
 // findInterval returns the position of the interval that holds the offset at, or else of the first one.
 func findInterval(intervals []fleet.TargetInterval, at time.Duration) (position int) {
 	for position+1 < len(intervals) && intervals[position+1].Start.GetOffset() <= at {
@@ -103,6 +108,9 @@ func (l *leader) saveTimetables(view *View, hasNewRequest bool, command *fleet.C
 	state := &l.dispatch
 	if hasNewRequest {
 		command.Setpoints = make(fleet.SiteValues[units.Watts], 0, min(state.visitCount, len(state.inputs)))
+		if len(state.intervals) > 1 {
+			command.SetpointChanges = make(fleet.SiteValues[[]lease.PowerChange], 0, cap(command.Setpoints))
+		}
 	}
 	for region := range state.regions {
 		state.regions[region].step = 0
@@ -154,7 +162,7 @@ func (l *leader) repeatTimetables(command *fleet.Command) {
 	var repeated siteSet
 	for region := range l.dispatch.regions {
 		sites := l.dispatch.regions[region].sites
-		position := slices.IndexFunc(sites, func(site units.SiteIndex) bool { return l.dispatch.inputs[site].isResponsive })
+		position := slices.IndexFunc(sites, l.dispatch.isResponsive)
 		if position >= 0 {
 			repeated.add(sites[position])
 		}

@@ -129,7 +129,8 @@ func (l *leader) prepareEscrow(now fleet.UnixMilli) (needsSplit bool) {
 	}
 	tables.byInterval = tables.byInterval[:0]
 	for _, interval := range state.intervals {
-		tables.byInterval = append(tables.byInterval, tables.getTable(l.listAllowances(interval.Start), len(l.State.Sites)))
+		table := tables.getTable(l.listAllowances(interval.Start), len(l.State.Sites))
+		tables.byInterval = append(tables.byInterval, table)
 	}
 	var excess, ratedPower units.Watts
 	for index := 0; isNew && index < len(state.inputs); index++ {

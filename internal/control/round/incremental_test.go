@@ -145,3 +145,26 @@ func TestLogTakesUnderFiveBytesForEachSiteAndSecond(t *testing.T) {
 	t.Logf("%.2f bytes for each site and second", rate)
 	require.Less(t, rate, 5.0)
 }
+
+func TestLargeRaiseIsSavedAfterARampThatKeepsTheOrder(t *testing.T) {
+	const power = 20 * units.Megawatt
+	f := newScaledFleet(t, 5)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power}}, "")
+	raise := newReserveChange(95, "site-7")
+	raise.Key = "raise"
+	previous := f.State.Sites[7].Setpoint
+	for f.State.Results.Find(raise.Key) == nil {
+		f.submitChange(raise) // A repeated request must not overtake the ramp.
+		f.advanceTime(testStep)
+		view := f.GetView(f.getTime())
+		var total units.Watts
+		for index := range units.SiteIndex(len(f.sites)) {
+			total += view.GetSetpoint(index)
+		}
+		require.InEpsilon(t, power.KW(), total.KW(), 0.005)
+		require.Less(t, previous-view.GetSetpoint(7), power/100, "step of the raised site")
+		previous = view.GetSetpoint(7)
+		require.Less(t, f.now.Sub(f.leader.allocation.electedAt), 10*time.Second, "time without a result")
+	}
+	require.Equal(t, -testRatedPower, previous)
+}

@@ -73,7 +73,8 @@ func (l *leader) planSiteLease(view *View, site units.SiteIndex, renewalBudget i
 	isAnchorRefuted := isSameBoot && status.Anchor.Sequence < row.Anchor.Sequence &&
 		record.ContactAt > l.anchorAppliedAt[site] && l.State.HasVersion3()
 	hasNewAnchor := !isSameBoot || status.Anchor.Sequence > row.Anchor.Sequence || isAnchorRefuted
-	isReturning := !isSameBoot || row.State != escrow.Leased || status.Mode != wire.ModeLeased || anchorAge > 2*lease.RenewalInterval
+	isReturning := !isSameBoot || row.State != escrow.Leased || status.Mode != wire.ModeLeased ||
+		anchorAge > 2*lease.RenewalInterval
 	isDue := anchorAge >= renewalAge && len(command.Renewals) < renewalBudget || anchorAge >= maxRenewalAge
 	isDue = isDue || l.State.Sites[site].Statement != nil && status.Limit != wire.LimitRecharge // It is outdated.
 	isIslanded := status.Flags&wire.FlagIslanded != 0 && l.State.HasVersion3()
@@ -105,7 +106,9 @@ func (l *leader) planSiteLease(view *View, site units.SiteIndex, renewalBudget i
 	case row.State == escrow.Leased && anchorAge >= lease.ExpiryWait:
 		command.Expiries.Add(site, row.Anchor)
 	}
-	ack := escrow.Acknowledgement{Version: status.Version, Sequence: status.Sequence, Held: view.getCountableEnergy(site)}
+	ack := escrow.Acknowledgement{
+		Version: status.Version, Sequence: status.Sequence, Held: view.getCountableEnergy(site),
+	}
 	if status.Flags&wire.FlagChargeInvalid != 0 || status.Faults&wire.FaultTimerUntested != 0 {
 		ack.Version = lease.Version{} // Held is unproven, so it may lower the count but confirms no newer floors.
 	}

@@ -8,6 +8,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // Two sites never change their power at quite the same time. So the start or end of a recharge that would take its
@@ -92,7 +93,9 @@ func (v *View) getRechargePower(index units.SiteIndex) units.Watts {
 // mustRecharge reports whether a site would recharge at full power under the total floor.
 func (v *View) mustRecharge(index units.SiteIndex, floor units.WattHours) bool {
 	status := &v.Records[index].Status
-	return status.Available.Max >= 0 && status.Available.Min < 0 && max(status.Charge, status.RestLevel) < floor
+	canCharge := status.Flags&(wire.FlagIslanded|wire.FlagDeviceFault|wire.FlagChargeInvalid) == 0 &&
+		status.Faults&wire.FaultsWithoutPower == 0
+	return canCharge && status.Available.Max >= 0 && max(status.Charge, status.RestLevel) < floor
 }
 
 // delayLargeRaises moves the queued requests that would start large recharges to delayed, and starts their ramps.
@@ -125,7 +128,7 @@ func (l *leader) startRaiseRamps(view *View, request *fleet.Request) time.Durati
 	var change units.Watts
 	for _, raised := range l.State.ProjectRaisedFloors(request.Change.SetReserves) {
 		index := raised.Site
-		if int(index) >= len(state.inputs) || !state.inputs[index].isResponsive || !view.mustRecharge(index, raised.Value) {
+		if !state.isResponsive(index) || !view.mustRecharge(index, raised.Value) {
 			continue
 		}
 		if active, exists := state.ramps[index]; exists { // A repeated request waits for the same ramp.
@@ -138,7 +141,8 @@ func (l *leader) startRaiseRamps(view *View, request *fleet.Request) time.Durati
 	for _, index := range sites {
 		input := &state.inputs[index]
 		if stepCount := state.countRampSteps(input.Region, change); stepCount > 0 {
-			timetable := newRampTimetable(input.timetable.GetPower(start), view.getRechargePower(index), start, stepCount)
+			from, to := input.timetable.GetPower(start), view.getRechargePower(index)
+			timetable := newRampTimetable(from, to, start, stepCount)
 			state.ramps[index] = ramp{start: start, end: start + anticipationHorizon, timetable: timetable}
 			state.changed.add(index)
 			lastStep = max(lastStep, state.ramps[index].getLastStep())

@@ -16,6 +16,7 @@ type selection struct {
 	// sites and setpoints are indexed like members. One more element for each region stands for its other sites.
 	sites     []dispatch.Site
 	setpoints []units.Watts
+	arena     lease.ChangeArena
 }
 
 // unsoldRanges holds, by site, the ranges that withholdSoldEnergy has left in one interval.
@@ -116,11 +117,19 @@ func (s *dispatchState) setPower(index units.SiteIndex, start, end time.Duration
 		return
 	}
 	end = min(end, input.fixedFrom)
-	timetable := input.timetable
-	if start <= s.getNow() {
-		start = 0
+	timetable, count := input.timetable, len(input.timetable.Changes)
+	switch {
+	case start <= s.getNow():
+		timetable = lease.Timetable{Initial: power}
+	case count < lease.MaxChangeCount && timetable.GetNextChange(start-1) == lease.Never &&
+		timetable.GetPower(start) != power:
+		// A new order appends a change for every site, so this case has no allocation of its own.
+		timetable.Changes = s.arena.Allocate(count + 1)
+		copy(timetable.Changes, input.timetable.Changes)
+		timetable.Changes[count] = lease.PowerChange{Offset: start, Power: power}
+	default:
+		timetable.SetPowerFrom(start, power)
 	}
-	timetable.SetPowerFrom(start, power)
 	if end != lease.Never {
 		timetable.ReplaceFrom(end, &input.timetable)
 	}

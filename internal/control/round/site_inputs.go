@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -79,7 +80,7 @@ func (s *sweepState) advance(now units.Instant, siteCount int, changed *siteSet)
 	s.sweptAt = now
 	for range min(max(count, minSweepSiteCount), siteCount) {
 		if s.nextSite %= siteCount; s.nextSite == 0 {
-			s.minRoundTrip, s.sweepRoundTrip = s.sweepRoundTrip, lease.Duration
+			s.minRoundTrip, s.sweepRoundTrip = cmp.Or(s.sweepRoundTrip, lease.Duration), lease.Duration
 		}
 		changed.add(units.SiteIndex(s.nextSite))
 		s.nextSite++
@@ -221,7 +222,8 @@ func (s *dispatchState) alignStatedTime(at time.Duration) time.Duration {
 func (l *leader) describeSite(view *View, index units.SiteIndex, input *siteInput) {
 	state, record, site := &l.dispatch, &view.Records[index], &input.Site
 	*site = describeResponsiveSite(view, index, view.predictAvailable(index))
-	input.power, input.forcedPower, input.hasLapsed = record.Status.Power, min(site.Available.Max, 0), view.hasLapsed(index)
+	input.power, input.forcedPower = record.Status.Power, min(site.Available.Max, 0)
+	input.hasLapsed = view.hasLapsed(index)
 	sweep, roundTrip := &state.sweep, record.GetRoundTrip()
 	sweep.minRoundTrip, sweep.sweepRoundTrip = min(sweep.minRoundTrip, roundTrip), min(sweep.sweepRoundTrip, roundTrip)
 	input.isSlow = roundTrip > 2*sweep.minRoundTrip+slowRoundTripMargin
@@ -329,7 +331,8 @@ func (l *leader) fixPower(view *View, index units.SiteIndex, previousFixedFrom t
 func describeResponsiveSite(view *View, index units.SiteIndex, available lease.PowerRange) dispatch.Site {
 	row, status := &view.State.Ledger.Rows[index], &view.Records[index].Status
 	headroom := max(status.Charge-max(view.State.GetFloors(index).Total(), status.RestLevel), 0)
-	// A site at its floor adds no power to a peak order, so dispatch keeps or restores the 1% of capacity that shares leave free.
+	// A site at its floor adds no power to a peak order, so dispatch keeps or restores the 1% of capacity that
+	// shares leave free.
 	capacity := view.GetCapacity(index)
 	buffer := capacity - escrow.GetUsableCapacity(capacity)
 	chargeHeadroom := max(capacity-status.Charge, 0)
