@@ -23,10 +23,10 @@ const (
 
 // idealSite applies every envelope at once and always has charge.
 type idealSite struct {
-	status     wire.Status
-	reportedAt units.Instant
-	isCut      bool
-	roundTrip  time.Duration
+	status              wire.Status
+	reportedAt          units.Instant
+	isCut, isRecharging bool
+	roundTrip           time.Duration
 }
 
 // testFleet is one replica that commits its own proposals, and its sites.
@@ -90,6 +90,9 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 	update(status)
 	status.Sequence++
 	status.SampledAt, status.Charge, status.Available = f.now, testCapacity*9/10, lease.PowerRange{Min: -testRatedPower, Max: testRatedPower}
+	if f.sites[index].isRecharging {
+		status.Available.Max = -testRatedPower
+	}
 	if status.Flags&wire.FlagIslanded != 0 {
 		status.Held = 0
 	}

@@ -168,3 +168,24 @@ func TestLargeRaiseIsSavedAfterARampThatKeepsTheOrder(t *testing.T) {
 	}
 	require.Equal(t, -testRatedPower, previous)
 }
+
+func TestRechargeThatALoweringEndsContinuesAsARamp(t *testing.T) {
+	const power = 20 * units.Megawatt
+	f := newScaledFleet(t, 5)
+	f.assertOutcome(newReserveChange(95, "site-7"), "")
+	f.sites[7].isRecharging = true
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power}}, "")
+	f.advanceTime(3 * time.Second)
+	require.Zero(t, f.State.Sites[7].Setpoint)
+	f.beforeCommit = func(command *fleet.Command) {
+		if len(command.Requests) > 0 && command.Requests[0].Evidence != nil {
+			require.Equal(t, -testRatedPower, f.State.Sites[7].Setpoint, "setpoint before the lowering")
+			f.sites[7].isRecharging = false
+		}
+	}
+	f.assertOutcome(newReserveChange(0, "site-7"), "")
+	require.Len(t, f.State.Sites[7].Changes, 2)
+	f.advanceTime(3 * time.Second)
+	require.Zero(t, f.State.Sites[7].Setpoint)
+	f.assertPower(len(f.sites), power)
+}

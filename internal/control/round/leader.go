@@ -134,7 +134,13 @@ func (l *leader) plan(view *View) (plan Proposal) {
 	} else {
 		plan.WakeAt = l.nextScanAt
 	}
-	if !l.isInFlight[fleet.KindDispatch] && (hasDueOrders || isScanDue && view.Now >= l.nextCorrectionAt) {
+	var reserveCommands []*fleet.Command
+	// New shares may end recharges, whose ramps need a dispatch round before them.
+	if task := l.tasks.finished; task != nil && (task.kind != taskAllocation || !l.isInFlight[fleet.KindDispatch]) {
+		reserveCommands = l.adoptReserveTask(view)
+	}
+	if !l.isInFlight[fleet.KindDispatch] &&
+		(l.continueRecharges(view, reserveCommands) || hasDueOrders || isScanDue && view.Now >= l.nextCorrectionAt) {
 		command := l.planDispatch(view)
 		l.nextCorrectionAt = view.Now.Add(pausePerVisit * time.Duration(l.dispatch.visitCount))
 		propose(command)
@@ -142,7 +148,7 @@ func (l *leader) plan(view *View) (plan Proposal) {
 	} else if isScanDue {
 		l.dispatch.wakeAt = l.nextCorrectionAt
 	}
-	for _, command := range l.adoptReserveTask(view) {
+	for _, command := range reserveCommands {
 		propose(command)
 	}
 	if isScanDue {

@@ -18,7 +18,9 @@ const (
 	rampLeadTime = 350 * time.Millisecond
 	// rampStepInterval exceeds the usual error between two sites' timetables.
 	rampStepInterval = 50 * time.Millisecond
-	maxRampStepCount = 10
+	// A client waits for the ramp of a raise, and nobody for that at the end of a recharge.
+	maxRaiseStepCount = 10
+	maxEndStepCount   = 50
 	// A step is at most two thirds of the tolerance: the larger of these parts of the scope's target and rated power.
 	rampStepTargetDivisor = 150
 	rampStepRatingDivisor = 3000
@@ -56,7 +58,7 @@ func newRampTimetable(from, to units.Watts, firstStep time.Duration, stepCount i
 
 // countRampSteps returns the number of steps for a change of power in region, or 0 if that needs no ramp.
 // It is also 0 for a change that no ramp keeps within tolerance, because a single step then has the shortest error.
-func (s *dispatchState) countRampSteps(region int, change units.Watts) int {
+func (s *dispatchState) countRampSteps(region int, change, maxStepCount units.Watts) int {
 	target := dispatch.FindTarget(s.intervals[0].Targets, region)
 	if target == nil {
 		target = dispatch.FindTarget(s.intervals[0].Targets, dispatch.FleetRegion)
@@ -65,7 +67,7 @@ func (s *dispatchState) countRampSteps(region int, change units.Watts) int {
 		return 0
 	}
 	maxStep := max(target.Power.Abs()/rampStepTargetDivisor, s.sumRatedPower(target.Region)/rampStepRatingDivisor, 1)
-	if change.Abs() <= maxStep || change.Abs() > maxStep*maxRampStepCount {
+	if change.Abs() <= maxStep || change.Abs() > maxStep*maxStepCount {
 		return 0
 	}
 	return int((change.Abs() + maxStep - 1) / maxStep)
@@ -122,11 +124,15 @@ func (l *leader) startRaiseRamps(view *View, request *fleet.Request) time.Durati
 	if len(request.Change.SetReserves) == 0 || request.Evidence != nil || l.State.FindResult(&request.Change) != nil {
 		return 0
 	}
+	totals, hasLowering := l.State.ProjectFloors(request.Change.SetReserves)
+	if hasLowering {
+		return 0
+	}
 	now := time.Duration(view.Time.UnixNano())
 	start, lastStep := (now + rampLeadTime).Round(statedTimeStep), now
 	var sites []units.SiteIndex
 	var change units.Watts
-	for _, raised := range l.State.ProjectRaisedFloors(request.Change.SetReserves) {
+	for _, raised := range totals {
 		index := raised.Site
 		if !state.isResponsive(index) || !view.mustRecharge(index, raised.Value) {
 			continue
@@ -140,7 +146,7 @@ func (l *leader) startRaiseRamps(view *View, request *fleet.Request) time.Durati
 	}
 	for _, index := range sites {
 		input := &state.inputs[index]
-		if stepCount := state.countRampSteps(input.Region, change); stepCount > 0 {
+		if stepCount := state.countRampSteps(input.Region, change, maxRaiseStepCount); stepCount > 0 {
 			from, to := input.timetable.GetPower(start), view.getRechargePower(index)
 			timetable := newRampTimetable(from, to, start, stepCount)
 			state.ramps[index] = ramp{start: start, end: start + anticipationHorizon, timetable: timetable}
@@ -148,7 +154,7 @@ func (l *leader) startRaiseRamps(view *View, request *fleet.Request) time.Durati
 			lastStep = max(lastStep, state.ramps[index].getLastStep())
 		}
 	}
-	return min(lastStep-now, rampLeadTime+maxRampStepCount*rampStepInterval)
+	return min(lastStep-now, rampLeadTime+maxRaiseStepCount*rampStepInterval)
 }
 
 // fixRechargeEnd fixes the power of a site whose recharge at power ends at the offset end, and is followed by
@@ -157,14 +163,71 @@ func (s *dispatchState) fixRechargeEnd(
 	index units.SiteIndex, end time.Duration, power, nextPower units.Watts,
 ) lease.Timetable {
 	input, now := &s.inputs[index], s.getNow()
-	stepCount := s.countRampSteps(input.Region, nextPower-power)
+	stepCount := s.countRampSteps(input.Region, nextPower-power, maxEndStepCount)
 	if stepCount == 0 || end-now < rampLeadTime {
 		input.fixedFrom = end
 		return lease.Timetable{Initial: nextPower}
 	}
 	// The setpoint continues the recharge for one interval, so that an error of the stated time has no effect.
-	timetable := newRampTimetable(power, nextPower, end+rampStepInterval, stepCount)
-	s.ramps[index] = ramp{start: now, end: end + time.Duration(stepCount+1)*rampStepInterval, timetable: timetable}
+	s.ramps[index] = newEndRamp(now, newRampTimetable(power, nextPower, end+rampStepInterval, stepCount))
 	input.fixedFrom, input.isRamping = now, true
-	return timetable
+	return s.ramps[index].timetable
+}
+
+// newEndRamp returns a ramp that continues a recharge from now until the steps of timetable.
+func newEndRamp(now time.Duration, timetable lease.Timetable) ramp {
+	result := ramp{start: now, timetable: timetable}
+	result.end = result.getLastStep() + rampStepInterval
+	return result
+}
+
+// continueRecharges starts the ramps for the recharges that the queued requests, or the shares of commands, would end
+// by lowering a floor. It reports whether there are any. Their setpoints must be saved before those floors.
+func (l *leader) continueRecharges(view *View, commands []*fleet.Command) (hasRamps bool) {
+	state := &l.dispatch
+	if l.State.Calls.GetActive() != nil {
+		return false
+	}
+	var sites []units.SiteIndex
+	var change units.Watts
+	addSite := func(index units.SiteIndex, getFloor func() units.WattHours) {
+		if !state.isResponsive(index) || state.inputs[index].forcedPower == 0 || state.inputs[index].isRamping {
+			return
+		}
+		status, power := &view.Records[index].Status, -state.inputs[index].forcedPower
+		decrease := l.State.GetFloors(index).Total() - getFloor()
+		if decrease > 0 && status.RestLevel-decrease <= status.Charge+power.For(rampLeadTime) {
+			sites, change = append(sites, index), change+power
+		}
+	}
+	for _, command := range commands {
+		for _, share := range command.Shares {
+			addSite(share.Site, func() units.WattHours {
+				floors := l.State.GetFloors(share.Site)
+				floors.Share = share.Value
+				return floors.Total()
+			})
+		}
+	}
+	for index := range l.requests {
+		if request := &l.requests[index]; request.Evidence != nil && request.Evidence.Split == "" {
+			totals, _ := l.State.ProjectFloors(request.Change.SetReserves)
+			for _, total := range totals {
+				if _, isContacted := slices.BinarySearch(request.Evidence.Contacted, total.Site); isContacted {
+					addSite(total.Site, func() units.WattHours { return total.Value })
+				}
+			}
+		}
+	}
+	now := time.Duration(view.Time.UnixMilli()) * time.Millisecond
+	for _, index := range sites {
+		input := &state.inputs[index]
+		if stepCount := state.countRampSteps(input.Region, change, maxEndStepCount); stepCount > 0 {
+			firstStep := (now + rampLeadTime).Round(statedTimeStep)
+			state.ramps[index] = newEndRamp(now, newRampTimetable(input.forcedPower, 0, firstStep, stepCount))
+			hasRamps = true
+			state.changed.add(index)
+		}
+	}
+	return hasRamps
 }

@@ -1,7 +1,6 @@
 package round
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -77,10 +76,13 @@ type sweepState struct {
 
 func (s *sweepState) advance(now units.Instant, siteCount int, changed *siteSet) {
 	count := int(time.Duration(siteCount) * min(now.Sub(s.sweptAt), sweepPeriod) / sweepPeriod)
+	if s.sweptAt == 0 {
+		s.sweepRoundTrip = lease.Duration
+	}
 	s.sweptAt = now
 	for range min(max(count, minSweepSiteCount), siteCount) {
 		if s.nextSite %= siteCount; s.nextSite == 0 {
-			s.minRoundTrip, s.sweepRoundTrip = cmp.Or(s.sweepRoundTrip, lease.Duration), lease.Duration
+			s.minRoundTrip, s.sweepRoundTrip = s.sweepRoundTrip, lease.Duration
 		}
 		changed.add(units.SiteIndex(s.nextSite))
 		s.nextSite++
