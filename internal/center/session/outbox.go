@@ -14,6 +14,9 @@ type outbox struct {
 	// stepClass and copyCount belong to the steps that grant makes.
 	stepClass StepClass
 	copyCount int
+	// isRenewalWaiting is set while grant only renews the sent envelope, and waits for the next Receipt.
+	// canRenewalWait is the result of Session.canDeferRenewal at the newest drain.
+	isRenewalWaiting, canRenewalWait bool
 	// probe is due if its token is not zero.
 	probe wire.Probe
 	// maxProbeToken is the highest token of any probe of the session.
@@ -53,10 +56,16 @@ func (s *Session) Refuse(reason error) { s.updateOutbox(func(o *outbox) { o.refu
 func (s *Session) storeEnvelope(envelope *lease.Envelope) (step units.Watts) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if o := &s.outbox; o.grant.Envelope.Version.Before(envelope.Version) {
-		step = (envelope.Setpoint - o.grant.Envelope.Setpoint).Abs()
-		o.grant.Envelope, o.isGrantDue = *envelope, true
+	o := &s.outbox
+	switch previous := &o.grant.Envelope; {
+	case !previous.Version.Before(envelope.Version):
+		return 0
+	case envelope.IsRenewalOf(previous):
+		o.isRenewalWaiting, o.isGrantDue = true, o.isGrantDue || !o.canRenewalWait
+	default:
+		step, o.isGrantDue = (envelope.Setpoint - previous.Setpoint).Abs(), true
 	}
+	o.grant.Envelope = *envelope
 	return step
 }
 
@@ -91,13 +100,7 @@ func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refus
 		frames = wire.AppendFrame(frames, &wire.Takeover{})
 	}
 	frames, o.placementFrames = append(frames, o.placementFrames...), nil
-	if o.isGrantDue {
-		frames = s.appendMessage(frames, &o.grant)
-		if s.record.IsKnown() { // The envelope that follows Welcome may be for an earlier boot.
-			s.table.config.Handler.HandleEnvelopeSent(s.site.Index, o.grant.Envelope.Version, now)
-		}
-		s.solicitedCount++
-	}
+	frames = s.appendGrant(now, frames)
 	if o.probe.Token != 0 {
 		frames = s.appendMessage(frames, &o.probe)
 		s.solicitedCount++
@@ -113,11 +116,40 @@ func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refus
 		s.isBacklogInFlight, o.answersBacklog = s.isBacklogInFlight && !o.answersBacklog, false
 		o.isReceiptDue, s.isReportUnanswered = false, false
 	}
-	o.probe.Token, o.isGrantDue, o.isTakeoverDue = 0, false, false
+	o.probe.Token, o.isTakeoverDue = 0, false
 	frames = s.flushChannel(now, frames)
 	o.copyCount = 0
 	if !s.HasCopies() {
 		o.stepClass = 0
 	}
 	return frames, nil
+}
+
+// appendGrant sends the envelope if it is due. A renewal otherwise travels with the Receipt of the next Report, and
+// the Report after that acknowledges it, so it costs no packet. The caller holds s.mutex.
+func (s *Session) appendGrant(now units.Instant, frames []byte) []byte {
+	o, envelope := &s.outbox, &s.outbox.grant.Envelope
+	o.grant.IsRenewal = o.isRenewalWaiting && !o.isGrantDue && s.isReportUnanswered
+	if o.isGrantDue || o.isRenewalWaiting && (o.grant.IsRenewal || !s.canDeferRenewal()) {
+		frames = s.appendMessage(frames, &o.grant)
+		o.isGrantDue, o.isRenewalWaiting, s.sentAnchor = false, false, envelope.Anchor
+		if !o.grant.IsRenewal {
+			s.solicitedVersion = envelope.Version
+			s.solicitedCount++
+			if s.record.IsKnown() { // The envelope that follows Welcome may be for an earlier boot.
+				s.table.config.Handler.HandleEnvelopeSent(s.site.Index, envelope.Version, now)
+			}
+		}
+	}
+	o.canRenewalWait = s.canDeferRenewal()
+	return frames
+}
+
+// canDeferRenewal reports whether the site follows the envelope that it was sent, and whether that envelope covers
+// the lease end which the next Report will state (D3).
+func (s *Session) canDeferRenewal() bool {
+	status := &s.record.Status
+	return status.Mode == wire.ModeLeased && status.Limit != wire.LimitNoContact &&
+		!status.Version.Before(s.solicitedVersion) && status.Anchor.BootID == s.sentAnchor.BootID &&
+		status.Anchor.Sequence < s.sentAnchor.Sequence+lease.MaxAnchorLag
 }

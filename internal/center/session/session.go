@@ -14,6 +14,7 @@ import (
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/protocol/datagram"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -54,6 +55,9 @@ type Session struct {
 	secret  *datagram.Secret
 	channel *datagram.Channel
 	coder   wire.Coder
+	// sentAnchor is that of the newest Grant, and solicitedVersion that of the newest one that a Status must answer.
+	sentAnchor       lease.Anchor
+	solicitedVersion lease.Version
 	// site and primary change only under Table.mutex. primary is nonzero while the connection is a spare.
 	site      Site
 	primary   units.NodeID

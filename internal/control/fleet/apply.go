@@ -77,8 +77,15 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	return t.effect
 }
 
-// issueEnvelope gives a site's envelope the version of this entry.
+// issueEnvelope gives a site's changed envelope the version of this entry.
 func (t *transaction) issueEnvelope(index units.SiteIndex) {
+	if t.HasVersion3() {
+		t.Sites[index].ChangeIndex = t.Version.Index
+	}
+	t.setEnvelopeVersion(index)
+}
+
+func (t *transaction) setEnvelopeVersion(index units.SiteIndex) {
 	if site := &t.Sites[index]; site.Version != t.Version {
 		site.Version = t.Version
 		t.effect.Updated = append(t.effect.Updated, index)
@@ -113,7 +120,7 @@ func (t *transaction) applyLeases() {
 		}
 		t.Sites[renewal.Site].Anchor, t.Sites[renewal.Site].Statement = renewal.Value, nil
 		t.Sites[renewal.Site].IsIslandLossSaved = false
-		t.issueEnvelope(renewal.Site)
+		t.setEnvelopeVersion(renewal.Site)
 	}
 	for _, anchorTime := range t.command.AnchorTimes {
 		t.Sites[anchorTime.Site].setAnchorTime(anchorTime.Value)

@@ -20,6 +20,8 @@ type Site struct {
 	Version  lease.Version
 	Anchor   lease.Anchor
 	Setpoint units.Watts
+	// ChangeIndex, if not zero, is that of the newest entry that changed the envelope other than by a renewal.
+	ChangeIndex uint64
 	// Changes are the later setpoints, with their origin at the Unix epoch. AnchorTime relates them to Anchor (D2).
 	Changes    []lease.PowerChange
 	AnchorTime UnixMilli
@@ -33,6 +35,12 @@ type Site struct {
 	ShareBeforeCalls units.WattHours
 	// IsIslandLossSaved belongs to the newest renewal. See lease.Envelope.
 	IsIslandLossSaved bool
+}
+
+// HasChangedSince reports whether the envelope may have changed at version or later. A renewal is no change, and a
+// site acknowledges it only with a later report.
+func (s *Site) HasChangedSince(version lease.Version) bool {
+	return !s.Version.Before(version) && (s.ChangeIndex == 0 || s.ChangeIndex >= version.Index)
 }
 
 // GetSetpoint returns the setpoint of the site's timetable at the given time.

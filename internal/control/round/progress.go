@@ -133,7 +133,7 @@ func (v *View) getTargetProgress(scope int, version lease.Version, isCancellatio
 		}
 		record := &v.Records[index]
 		hasApplied := !record.Status.Version.Before(version)
-		hasNewEnvelope := !v.State.Sites[index].Version.Before(version)
+		hasNewEnvelope := v.State.Sites[index].HasChangedSince(version)
 		if hasNewEnvelope && !hasApplied && record.IsReachable(v.Now) && !record.Disconnected {
 			return ProgressSaved
 		}

@@ -14,8 +14,9 @@ const (
 	// ReportInterval is the period of a site's reports and of its control tick.
 	ReportInterval = 2 * time.Second
 	// ContactDuration is the longest time for which a lease outlasts the newest answered report. A lease whose anchor is
-	// three reports older lasts as long, so its end does not depend on a renewal that the site could not acknowledge.
-	ContactDuration = Duration - Duration/driftDivisor - 4*ReportInterval
+	// up to MaxAnchorLag reports older lasts as long, so its end does not depend on an unacknowledged renewal.
+	ContactDuration = Duration - Duration/driftDivisor - (MaxAnchorLag+1)*ReportInterval
+	MaxAnchorLag    = 3
 	// ExpiryWait is the time after a replica first applies an anchor at which the lease has surely expired (L3).
 	ExpiryWait = Duration + Duration/driftDivisor + expiryGuard
 

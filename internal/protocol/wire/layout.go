@@ -225,6 +225,7 @@ func (m *Refusal) code(c *codec.Codec) {
 func (m *Grant) code(c *codec.Codec) {
 	codec.Int(c, 1, &m.Stamp)
 	codec.Struct(c, 2, &m.Envelope, CodeEnvelope)
+	codec.Bool(c, 3, &m.IsRenewal)
 }
 
 func (m *Probe) code(c *codec.Codec) {

@@ -219,6 +219,8 @@ type Refusal struct {
 type Grant struct {
 	Stamp    units.Instant
 	Envelope lease.Envelope
+	// IsRenewal marks a renewal that travels with a Receipt. The next Report may acknowledge it instead of a Status.
+	IsRenewal bool
 }
 
 // Probe asks for a Status at once, as evidence of two-way contact (E5).

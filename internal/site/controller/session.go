@@ -104,8 +104,12 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 	switch message := message.(type) {
 	case *wire.Grant:
 		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}
+		needsStatus := !message.IsRenewal || !s.controller.keepsStatement(&message.Envelope)
 		if message.Envelope.ClusterID == s.session.clusterID {
 			s.controller.acceptEnvelope(now, message.Envelope, s.session.receiptWait)
+		}
+		if !needsStatus {
+			return nil
 		}
 	case *wire.Probe:
 		s.session.echo = lease.Echo{Stamp: message.Stamp, ReceivedAt: now.Instant}

@@ -13,6 +13,8 @@ const (
 	maxProjectionStepCount = 2 * (lease.MaxChangeCount + 2)
 	// minRechargeCheckInterval limits the statuses of a battery whose reported charge lags.
 	minRechargeCheckInterval = 200 * time.Millisecond
+	// tickTolerance is the amount by which timers can stretch a few report intervals.
+	tickTolerance = units.Instant(50 * time.Millisecond)
 	// projectionHorizon exceeds the time in which a battery charges or empties at a relevant power.
 	projectionHorizon = 24 * time.Hour
 )
@@ -35,6 +37,12 @@ func (c *controller) createStatement() wire.Statement {
 		statement.Power, statement.PowerAfterLapse = r.projectPower(target, confirmed.getSetpoints(now)), statement.Power
 	}
 	return statement
+}
+
+// keepsStatement reports whether envelope would change neither the running command nor what the site has stated.
+func (c *controller) keepsStatement(envelope *lease.Envelope) bool {
+	return c.mode == wire.ModeLeased && c.timetable.lapseAt == 0 && c.reportedEnd <= c.grantedEnd+tickTolerance &&
+		c.leaseEnd.Sub(c.reports[len(c.reports)-1].sentAt) > 2*CommandTimeout && envelope.IsRenewalOf(&c.envelope)
 }
 
 // projectPower runs a copy of the regulator from its newest sample, at a constant load, from each change of

@@ -166,3 +166,18 @@ func TestEndOfARechargeUnderAnEqualSetpointIsReportedAtOnce(t *testing.T) {
 		assertInRange(t, "Available.Max after the recharge", f.getStatus().Available.Max, 0, testPower)
 	}
 }
+
+func TestRenewalWithAReceiptIsAnsweredOnlyIfItChangesTheStatement(t *testing.T) {
+	f := newFixture(t, 2*testFloor)
+	countAnswers := func(delay time.Duration, setpoint units.Watts) int {
+		f.advanceTime(delay)
+		messageCount, envelope := len(f.connection.messages), f.createEnvelope(testFloor, setpoint)
+		f.deliverMessage(&wire.Grant{Stamp: f.now, Envelope: envelope, IsRenewal: true})
+		assertEqual(t, "applied version", f.site.GetEnvelope().Version, envelope.Version)
+		return len(f.connection.messages) - messageCount
+	}
+	assertEqual(t, "answers to the first lease", countAnswers(lease.ReportInterval, 1000), 1)
+	assertEqual(t, "answers to a renewal", countAnswers(lease.MaxAnchorLag*lease.ReportInterval, 1000), 0)
+	assertEqual(t, "answers to a late one", countAnswers((lease.MaxAnchorLag+1)*lease.ReportInterval, 1000), 1)
+	assertEqual(t, "answers to a new setpoint", countAnswers(lease.ReportInterval, 2000), 1)
+}
