@@ -37,6 +37,22 @@ A site retries its first failure at once. In one pair of runs, 11,000 of 12,000 
 gateways of one core. They held leases after 9.7 s instead of 16.5 s. The load average was about 90 on 32 cores, and the
 gateways got half a core each, so only the ratio says anything.
 
+## A starved heartbeat
+
+In one mass connect the voters declared a live gateway lost. With 4,000 clients dialling a node of one processor, a goroutine
+that ticks every 100 ms then showed gaps of up to 2.9 s, in which the process kept computing and had 1,000 to 3,000
+goroutines. New handshakes enter Go's local run queue, and the half-done ones wait in the global queue, as does any goroutine
+that was preempted. That explanation is inferred from the fix.
+
+| Change | Runs with a gap above 700 ms, on a loaded machine |
+| --- | --- |
+| None | 7 of 12 |
+| A semaphore, so that one handshake computes at a time | 4 of 9 |
+| Growing the descriptor table at the start. Each doubling blocks accepts for about 35 ms, which was a wrong guess at the cause | 6 of 6 |
+| The acceptor yields before each handshake | 0 of 9; the longest was 361 ms |
+
+Only the last is kept. It also gives handshakes just the time that connected sites leave.
+
 ## The spare connection
 
 It did three jobs: it saved a handshake, it told a site that its node was silent, and its close showed that a controller

@@ -70,6 +70,9 @@ var errOverloaded = errors.New("too many connections wait for a handshake at thi
 // Accept spends no handshake on a site that has left, or soon will.
 func (l pacedListener) Accept() (net.Conn, error) {
 	<-l.tokens
+	// Yielding puts each new handshake behind all runnable work. New goroutines would otherwise overtake the runtime's
+	// global queue, in which thousands of half-done handshakes then delayed this node's heartbeat by seconds.
+	runtime.Gosched()
 	for queued := range l.server.handshakeQueue {
 		switch {
 		case isAbandoned(queued.Conn):
