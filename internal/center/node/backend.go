@@ -38,8 +38,14 @@ func (b *apiBackend) WaitForRead(ctx context.Context) error {
 	return b.barrier.waitForSiteStatuses(ctx)
 }
 
-func (b *apiBackend) ReadApplied(read func(*round.View)) { b.replica.ReadView(read) }
+func (b *apiBackend) ReadApplied(read func(*round.View)) {
+	_ = b.barrier.waitForSiteStatuses(context.Background()) // Only the end of the context is an error.
+	b.replica.ReadView(read)
+}
 
 func (b *apiBackend) ReadFleet(ctx context.Context, read func(*round.View)) error {
+	if err := b.barrier.waitForSiteStatuses(ctx); err != nil {
+		return err
+	}
 	return b.reads.Read(ctx, read)
 }

@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/center/standby"
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -59,7 +60,7 @@ type standbyRecorder struct {
 
 // observeReserve adds the present reserve to the leader's spans. The caller holds the replica's lock.
 func (r *standbyRecorder) observeReserve(renewed []units.SiteIndex) {
-	if r.replica.GetLeaderTerm() != 0 {
+	if r.replica.GetInformedTerm(clock.Now()) != 0 {
 		view := r.replica.GetPresentView()
 		r.tracker.VisitSites(view, slices.Values(renewed))
 		r.tracker.ObserveView(view)

@@ -52,7 +52,7 @@ func (r *replanWorker) run(ctx context.Context) {
 		}
 		r.replica.RLock()
 		view := r.replica.GetPresentView()
-		trigger := replanTrigger{r.replica.GetLeaderTerm(), view.State.Economics.Revision}
+		trigger := replanTrigger{r.replica.GetInformedTerm(view.Now), view.State.Economics.Revision}
 		isNewSlot := !view.Time.Truncate(fleet.PriceInterval).Equal(plannedAt.Truncate(fleet.PriceInterval))
 		isDue := trigger != planned || isNewSlot || view.Time.Sub(plannedAt) >= interval
 		r.replica.RUnlock()

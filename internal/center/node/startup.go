@@ -6,47 +6,34 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/center/controlplane"
-	"zephra.example/zephra/internal/control/contact"
-	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/platform/clock"
-	"zephra.example/zephra/internal/protocol/lease"
 )
 
-const (
-	// statusTimeout is the time in which every connected site reports and its status reaches this node.
-	statusTimeout      = lease.ReportInterval + 3*contact.FlushInterval
-	statusPollInterval = 20 * time.Millisecond
-)
+const statusPollInterval = 5 * time.Millisecond
 
 // statusBarrier is the state of waitForSiteStatuses.
 type statusBarrier struct {
-	replica  *controlplane.Node
-	log      *controlLog
-	deadline atomic.Int64
-	isPassed atomic.Bool
+	replica *controlplane.Node
+	log     *controlLog
+	// passedTerm is the newest term in which this node has had the statuses.
+	passedTerm atomic.Uint64
 }
 
-// waitForSiteStatuses delays a restarted follower's first reads, which would otherwise show live sites as
-// unreachable. The leader never waits, so a client always has a node that answers.
+// waitForSiteStatuses delays a new leader's first reads, which would otherwise show live sites as unreachable.
 func (b *statusBarrier) waitForSiteStatuses(ctx context.Context) error {
-	for !b.isPassed.Load() && ctx.Err() == nil {
-		b.deadline.CompareAndSwap(0, int64(clock.Now().Add(statusTimeout)))
-		if b.log.getStatus().IsLeader || int64(clock.Now()) >= b.deadline.Load() || b.hasAllSiteStatuses() {
-			b.isPassed.Store(true)
+	for ctx.Err() == nil {
+		status := b.log.getStatus()
+		if !status.IsLeader || b.passedTerm.Load() == status.Term {
+			break
+		}
+		b.replica.RLock()
+		informedTerm := b.replica.GetInformedTerm(clock.Now())
+		b.replica.RUnlock()
+		if informedTerm == status.Term {
+			b.passedTerm.Store(informedTerm)
 		} else {
 			time.Sleep(statusPollInterval)
 		}
 	}
 	return ctx.Err()
-}
-
-func (b *statusBarrier) hasAllSiteStatuses() bool {
-	b.replica.RLock()
-	defer b.replica.RUnlock()
-	for index := range b.replica.State.Ledger.Rows {
-		if b.replica.State.Ledger.Rows[index].State == escrow.Leased && !b.replica.Contacts.Records[index].IsKnown() {
-			return false
-		}
-	}
-	return true
 }

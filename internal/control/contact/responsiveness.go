@@ -60,7 +60,7 @@ func (e *Exchange) IsAwaitingRecords(now units.Instant) bool {
 // needsRecords reports whether this node asks another for its records. The leader's own go to every voter, so that
 // no record is lost with one node.
 func (e *Exchange) needsRecords(link *link) bool {
-	return e.isLeading || !e.isGateway && (link.isLeading || true)
+	return e.isLeading || !e.isGateway && link.isLeading
 }
 
 // advanceInputTime adds the time since the arrival of the previous batch, from any node, to the lag of every node.

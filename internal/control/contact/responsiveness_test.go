@@ -120,7 +120,8 @@ func TestNewLeaderWaitsOnlyForRunningNodes(t *testing.T) {
 	isAwaiting := func() bool { return c.another.IsAwaitingRecords(c.another.getTime(c.elapsed).Now) }
 	c.another.HandleReset(c.leader.self)
 	c.another.StartLeading(c.another.getTime(c.elapsed).Now)
-	require.True(t, isAwaiting() || c.another.Records[0].IsKnown())
+	require.True(t, isAwaiting())
+	require.False(t, c.another.Records[0].IsKnown(), "only the leader gets the records of a follower")
 	c.runFor(FlushInterval, c.another, c.host)
 	require.False(t, isAwaiting())
 	require.True(t, c.another.IsResponsive(0, c.another.getTime(c.elapsed).Now))

@@ -83,6 +83,15 @@ func (r *Engine) GetLeaderTerm() uint64 {
 	return r.leader.term
 }
 
+// GetInformedTerm is GetLeaderTerm, but 0 while a new leader lacks the statuses of a running node. Until then live
+// sites would look silent, so nothing may be planned, shown or recorded from them.
+func (r *Engine) GetInformedTerm(now units.Instant) uint64 {
+	if r.Contacts.IsAwaitingRecords(now) {
+		return 0
+	}
+	return r.GetLeaderTerm()
+}
+
 // Submit queues a change for the next Plan. It returns false if this replica does not lead.
 // The result appears in the Effect of a later Apply, unless leadership ends first.
 func (r *Engine) Submit(change fleet.Change) bool {
@@ -94,8 +103,7 @@ func (r *Engine) Submit(change fleet.Change) bool {
 
 // Plan returns the leader's next actions. Call it after each Submit, Apply and batch of records, and at its WakeAt.
 func (r *Engine) Plan(at contact.Time) Proposal {
-	if r.leader == nil || !r.Contacts.SteerCalendar(at, r.State.Calls.GetActive() == nil) ||
-		r.Contacts.IsAwaitingRecords(at.Now) {
+	if r.GetInformedTerm(at.Now) == 0 || !r.Contacts.SteerCalendar(at, r.State.Calls.GetActive() == nil) {
 		return Proposal{}
 	}
 	return r.leader.planWithVersion(r.GetView(at))

@@ -77,7 +77,7 @@ func AdmitSchedule(read func(func(*View)), request *fleet.ScheduleRequest) (admi
 
 // StartSalesTask returns the task that is due, or nil. The caller runs it and passes it to FinishSalesTask.
 func (r *Engine) StartSalesTask(view *View) *SalesTask {
-	if r.leader == nil {
+	if r.GetInformedTerm(view.Now) == 0 {
 		return nil
 	}
 	state, task := &r.leader.sales, &SalesTask{leader: r.leader, revision: r.State.Schedules.Revision}
