@@ -11,7 +11,7 @@ export CGO_ENABLED := 0
 BUILD = go build $(BUILD_FLAGS) -ldflags '$(STRIP_FLAGS) -X main.version=$(VERSION)'
 PROGRAMS := ./cmd/zephra ./cmd/zephra-site
 
-.PHONY: mutations install release lint-deploy bench timings build test seeds demo lint lint-console lint-peers
+.PHONY: mutations install release lint-deploy bench timings build test test-packages test-long-profiles seeds demo lint lint-console lint-peers
 
 build:
 	$(BUILD) -o bin/ $(PROGRAMS)
@@ -38,9 +38,17 @@ release:
 CORE_COUNT := $(shell nproc)
 REAL_TIME_FLAGS := -p $(shell expr 1 + $(CORE_COUNT) / 8) -parallel $(shell expr 4 + $(CORE_COUNT) / 3)
 REAL_TIME_PACKAGES := ./internal/simulation/runner ./cmd/zephra-site ./internal/identity/enrollment ./internal/center/gateway
-test:
-	@go test -vet=off -timeout 30m $(filter-out $(shell go list $(REAL_TIME_PACKAGES)),$(shell go list ./...))
+test-packages:
+	@go test -vet=off -timeout 30m -skip TestLongProfiles \
+	  $(filter-out $(shell go list $(REAL_TIME_PACKAGES)),$(shell go list ./...))
 	go test -vet=off $(REAL_TIME_FLAGS) -timeout 30m $(REAL_TIME_PACKAGES)
+
+# A simulated day takes minutes on a single core, so from 16 cores it runs beside the other tests.
+test-long-profiles:
+	go test -vet=off -timeout 30m -run TestLongProfiles ./internal/simulation/dst
+
+test:
+	@$(MAKE) --no-print-directory -j $(shell expr 1 + $(CORE_COUNT) / 16) test-packages test-long-profiles
 
 # Runs many seeds of the deterministic simulation. See docs/simulation.md.
 PROFILE := minute
