@@ -53,9 +53,7 @@ func StageFiles(workDirectory string, index uint64, source io.Reader) (*StagedSt
 
 // StageSnapshot is StageFiles for the key stream of a Raft snapshot at index.
 func StageSnapshot(workDirectory string, index uint64, source io.Reader) (*StagedStore, error) {
-	return stageStore(workDirectory, Retention{}, func(opened *store) error {
-		return errors.Join(opened.Restore(index, source), os.RemoveAll(opened.getStagingDirectory()))
-	})
+	return stageStore(workDirectory, Retention{}, func(opened *store) error { return opened.Restore(index, source) })
 }
 
 // StageVoter verifies the store in workDirectory, a copy of a voter's directory, and applies its log. See consensus.ReplayDirectory.
@@ -93,7 +91,8 @@ func stageStore(workDirectory string, retention Retention, prepare func(*store) 
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(prepare(opened), opened.Close()); err != nil {
+	// Every ingestion leaves its staging directory, and WriteVoter copies only regular files.
+	if err := errors.Join(prepare(opened), opened.Close(), os.RemoveAll(opened.getStagingDirectory())); err != nil {
 		return nil, err
 	}
 	staged := &StagedStore{directory: opened.directory, index: max(opened.appliedIndex, replica.InitialIndex)}
