@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -25,6 +26,8 @@ const (
 )
 
 var runsMutants = flag.Bool("mutants", false, "compile and test every mutant")
+
+var allMutants = slices.Concat(mutants, readingMutants)
 
 // mutant is a defect that breaks one rule. Its name starts with the rule's.
 type mutant struct {
@@ -94,7 +97,7 @@ func (m mutant) writeOverlay(t *testing.T) string {
 
 func TestMutantsMatchSourceAndCoverRules(t *testing.T) {
 	var rules []string
-	for _, m := range mutants {
+	for _, m := range allMutants {
 		t.Run(m.name, func(t *testing.T) { m.writeOverlay(t) })
 		rules = append(rules, strings.Fields(m.name)[0])
 	}
@@ -106,11 +109,11 @@ func TestMutantsAreDetected(t *testing.T) {
 		t.Skip("needs -mutants; run make mutations")
 	}
 	originals := map[string]func() (executable string, err error){}
-	for _, m := range mutants {
+	for _, m := range allMutants {
 		executable := filepath.Join(t.TempDir(), "original.test")
 		originals[m.detector.packagePath] = sync.OnceValues(func() (string, error) { return executable, m.detector.compileTest(executable) })
 	}
-	for _, m := range mutants {
+	for _, m := range allMutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			arguments := m.findFailingRun(t)
