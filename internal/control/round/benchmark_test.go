@@ -57,6 +57,8 @@ func BenchmarkRounds(b *testing.B) {
 		}
 	})
 	b.Run("regional_order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{Region: "region-0"}) })
+	f.submitChange(fleet.Change{CancelOrder: f.State.Orders.LastID})
+	f.advanceTime(time.Second)
 	b.Run("order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })
 	f.setSitePlans(time.Hour)
 	f.advanceTime(testStep)

@@ -53,8 +53,14 @@ func (l *leader) selectSites(view *View, position int, at time.Duration, countSi
 			return true
 		}
 	}
+	isWholeFleet := len(state.members) == len(state.inputs)
+	if isWholeFleet {
+		state.selectFleet()
+	}
 	l.describeMembers(position, at)
-	state.appendOtherSites(at)
+	if !isWholeFleet {
+		state.appendOtherSites(at)
+	}
 	for member := 0; unsold != nil && member < len(state.members); member++ {
 		site, limits := &state.sites[member], unsold.ranges[state.members[member]]
 		limits = lease.PowerRange{Min: min(limits.Min, site.Current), Max: max(limits.Max, site.Current)}
@@ -67,10 +73,7 @@ func (l *leader) selectSites(view *View, position int, at time.Duration, countSi
 // selectUnsoldPower selects the whole fleet, by site index, without the power that would spend sold energy.
 func (l *leader) selectUnsoldPower(view *View, position int, at time.Duration) {
 	state, intervals := &l.dispatch, l.dispatch.intervals
-	state.members = state.members[:0]
-	for index := range units.SiteIndex(len(state.inputs)) {
-		state.members = append(state.members, index)
-	}
+	state.selectFleet()
 	l.describeMembers(position, at)
 	l.withholdSoldEnergy(view, intervals[position])
 	ranges := state.unsold[position].ranges[:0]
@@ -81,6 +84,14 @@ func (l *leader) selectUnsoldPower(view *View, position int, at time.Duration) {
 		ranges: ranges, targets: intervals[position].Targets, escrow: l.sales.escrow, second: view.Time.Unix(),
 	}
 	state.setpoints = slices.Grow(state.setpoints[:0], len(state.sites))[:len(state.sites)]
+}
+
+// selectFleet makes every site a member, by site index, so that a pass reads memory in order.
+func (s *dispatchState) selectFleet() {
+	s.members = s.members[:0]
+	for index := range units.SiteIndex(len(s.inputs)) {
+		s.members = append(s.members, index)
+	}
 }
 
 func (l *leader) describeMembers(position int, at time.Duration) {
