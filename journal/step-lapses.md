@@ -87,7 +87,7 @@ Five of nine meet the target of 1 s. Reruns of seeds 17 to 19 showed three cause
 - The orders paused before the cut, so the last step had a lapse of 1.5 s, and the cut fell in its round trip (seed 17).
 - Sites that were cut off at a nonzero power end their leases over 2 s. The leader answers each end only half a round trip
   ahead, so the fleet leaves a small tolerance for 5 to 75 ms at a time. Putting those ends into the other sites'
-  timetables is the likely remedy, and was not built.
+  timetables is the likely remedy (since built: incremental-dispatch.md).
 - A single miss of 5 to 100 ms, seconds after an order, counts as that order's settling time. Its source was not traced.
 
 **A quorum loss under frequent orders is the price.** At one random order a second without link delay, three quorum losses
