@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/center/placement"
@@ -20,8 +21,9 @@ const (
 	// that the host has granted, but at most every minReadInterval.
 	minReadInterval     = 2 * time.Millisecond
 	receivedPacketBytes = 1024
-	// maxQueuedPacketCount bounds the packets that wait for the loop. A sender repeats a dropped one.
-	maxQueuedPacketCount = 1 << 16
+	// maxQueuedChunkCount bounds the packets that wait for the loop. A sender repeats a dropped one.
+	maxQueuedChunkCount = 1 << 16 / windowSize
+	typicalPacketSize   = 128
 	// packetRate, per second, and packetBurst keep a fan-out from overflowing the host's transmit queue.
 	packetRate  = 150_000
 	packetBurst = 768
@@ -32,11 +34,16 @@ type receivedPacket struct {
 	source netpoll.Address
 }
 
-// packetQueue holds received packets, and their data in storage.
-type packetQueue struct {
+// packetChunk holds up to windowSize received packets, and their data in storage.
+type packetChunk struct {
 	packets []receivedPacket
 	storage []byte
 }
+
+// chunkPool lets the garbage collector free the chunks of a burst.
+var chunkPool = sync.Pool{New: func() any {
+	return &packetChunk{make([]receivedPacket, 0, windowSize), make([]byte, 0, windowSize*typicalPacketSize)}
+}}
 
 // openDatagramSocket opens the UDP socket at the address of the site listener.
 func openDatagramSocket(address *net.TCPAddr) (*netpoll.DatagramSocket, error) {
@@ -58,16 +65,20 @@ func computeReadInterval(socket *netpoll.DatagramSocket) time.Duration {
 
 // readPackets moves the waiting packets from the socket, whose buffer may be small, to l.received.
 func (l *loop) readPackets() {
-	queue, previousCount := &l.received, len(l.received.packets)
+	hasPackets := false
 	for packet := range l.datagrams.ReceiveDatagrams {
-		if len(queue.packets) == maxQueuedPacketCount {
-			break
+		if count := len(l.received); count == 0 || len(l.received[count-1].packets) == windowSize {
+			if count == maxQueuedChunkCount {
+				break
+			}
+			l.received = append(l.received, chunkPool.Get().(*packetChunk))
 		}
-		start := len(queue.storage)
-		queue.storage = append(queue.storage, packet.Data...)
-		queue.packets = append(queue.packets, receivedPacket{queue.storage[start:], packet.Peer})
+		chunk := l.received[len(l.received)-1]
+		start := len(chunk.storage)
+		chunk.storage = append(chunk.storage, packet.Data...)
+		chunk.packets, hasPackets = append(chunk.packets, receivedPacket{chunk.storage[start:], packet.Peer}), true
 	}
-	if l.readInterval < pollInterval && len(queue.packets) > previousCount {
+	if hasPackets && l.readInterval < pollInterval {
 		l.readTimer.Reset(l.readInterval)
 	}
 }
@@ -76,23 +87,25 @@ func (l *loop) readPackets() {
 // Retries do, because their acknowledgements may be among those packets.
 func (l *loop) processPackets() {
 	l.readPackets()
-	readAt, queue := clock.Now(), l.received
-	l.received = l.emptyQueue
-	for packets := range slices.Chunk(queue.packets, windowSize) {
+	readAt := clock.Now()
+	for range len(l.received) {
 		l.queueRepetitions(0)
 		l.writeQueue()
-		l.collectPackets(packets)
+		chunk := l.received[0]
+		l.received = slices.Delete(l.received, 0, 1)
+		l.collectPackets(chunk.packets)
 		now := clock.Now()
 		l.processBatch(func(c *connection) {
 			c.handlePackets(now)
 			c.flushOutbox(now)
 		})
-		if len(packets) == windowSize {
+		if len(chunk.packets) == windowSize {
 			l.readPackets()
 		}
+		chunk.packets, chunk.storage = chunk.packets[:0], chunk.storage[:0]
+		chunkPool.Put(chunk)
 	}
 	l.queueRepetitions(readAt)
-	l.emptyQueue = packetQueue{queue.packets[:0], queue.storage[:0]}
 }
 
 // collectPackets passes packets to their connections, and sets the batch to those connections.

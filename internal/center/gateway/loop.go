@@ -31,8 +31,8 @@ type loop struct {
 	packetPacer *rate.Limiter
 	order       writeOrder[*connection]
 	unsent      []netpoll.Datagram
-	// received holds the packets that wait for processPackets, and emptyQueue the storage of those before them.
-	received, emptyQueue packetQueue
+	// received holds the packets that wait for processPackets.
+	received []*packetChunk
 	// readTimer runs while packets arrive, if readInterval is shorter than pollInterval.
 	readTimer    *time.Timer
 	readInterval time.Duration

@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -102,7 +103,11 @@ func (s *simulation) compareSites(state *fleet.State) error {
 			h.applied.ClientReserve != floors.ClientReserve || h.applied.MakerMinimum != floors.MakerMinimum {
 			return fmt.Errorf("%s has envelope %+v, expected a new lease with floors %+v", h.definition.ID, h.applied, floors)
 		}
-		if status := &s.findLeader().control.Contacts.Records[index].Status; status.Anchor.BootID != h.controller.bootID || status.LeaseSequence != h.applied.AnchorSequence {
+		// Only the next report acknowledges a renewal. The lease before that one must also have begun after the faults.
+		status := &s.findLeader().control.Contacts.Records[index].Status
+		lag := h.applied.AnchorSequence - status.LeaseSequence
+		if status.Anchor.BootID != h.controller.bootID || lag >= lease.MaxAnchorLag ||
+			h.leaseDeadline < s.faultsEnd.Add(leaseDuration+time.Duration(lag)*lease.ReportInterval) {
 			return fmt.Errorf("%s has acknowledged the lease with anchor sequence %d, expected %d", h.definition.ID, status.LeaseSequence, h.applied.AnchorSequence)
 		}
 		missingCount := 0
