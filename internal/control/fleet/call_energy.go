@@ -81,6 +81,10 @@ func (t *transaction) recordCallPower() {
 		correction := OrderRun{WattSeconds: int64(float64(t.command.CallCorrection) * part)}
 		call.Run.WattSeconds += correction.WattSeconds
 		call.updateCatchUp(diverted.For(call.Run.Observed-observed)-max(correction.GetEnergy(), 0), now)
+		if t.command.CallCorrection > 0 {
+			// An extension may have been for the energy that the registers have now shown.
+			call.End = min(call.End, max(call.GetDueEnd().Add(callResponseTime), call.getNeededEnd(now), now))
+		}
 		call.extendForMissingEnergy(now)
 	}
 }
@@ -95,9 +99,13 @@ func (c *Call) updateCatchUp(diverted units.WattHours, now UnixMilli) {
 	c.CatchUpPower = min((c.Diverted.Over(remaining)+step-1)/step*step, c.Power)
 }
 
+// getNeededEnd returns the time at which the call has its energy, if it gets its power from now on.
+func (c *Call) getNeededEnd(now UnixMilli) UnixMilli {
+	return now.Add(time.Duration(float64(c.GetMissingEnergy()) / float64(c.GetPower()) * float64(time.Hour)))
+}
+
 func (c *Call) extendForMissingEnergy(now UnixMilli) {
-	missingTime := time.Duration(float64(c.GetMissingEnergy()) / float64(c.GetPower()) * float64(time.Hour))
-	if neededEnd := now.Add(missingTime); now < c.End && c.End < neededEnd {
+	if neededEnd := c.getNeededEnd(now); now < c.End && c.End < neededEnd {
 		// Each new end changes every timetable, so it moves in steps.
 		c.End = min(max(neededEnd, c.End.Add(callResponseTime/2)), c.GetLatestEnd())
 	}

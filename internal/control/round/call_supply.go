@@ -75,10 +75,7 @@ func (v *View) describeCallSource(index units.SiteIndex, site *allocator.Site) c
 	if limit := v.State.Economics.GetTerms(index).Export; limit.IsSet {
 		power = min(power, max(limit.Power+record.Status.Load, 0))
 	}
-	row, restLevel := &v.State.Ledger.Rows[index], record.Status.RestLevel
-	if record.Status.Version.Before(row.FloorsVersion) {
-		restLevel = v.State.GetFloors(index).Total() + row.Capacity/restMarginDivisor
-	}
+	row, restLevel := &v.State.Ledger.Rows[index], v.predictRestLevel(index)
 	discharged := max(record.Status.Power, 0).For(v.Now.Sub(record.SampledAt))
 	source := callSource{
 		free:      max(v.State.GetDelivery(index).SubtractLoss(record.Status.Charge-restLevel)-discharged, 0),

@@ -97,7 +97,8 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 	// The reserve of an active raise is a claim with an end. That of an ended one stays until it is released.
 	reserve := v.State.GetRegularReserve(index) + v.State.GetExcessReserve(index)
 	floor, present := v.computeRaisedFloor(index, reserve), v.computeRaisedFloor(index, row.ClientReserve)
-	guard, terms, rated := max(status.RestLevel-present, 0), v.State.Economics.GetTerms(index), v.getRatedPower(index)
+	guard := max(v.predictRestLevel(index)-present, 0)
+	terms, rated := v.State.Economics.GetTerms(index), v.getRatedPower(index)
 	site := capability.Site{
 		Index: index, Region: row.Region, Charge: status.Charge, Capacity: v.GetCapacity(index), Floor: floor + guard,
 		Share: max(row.Granted-accounting.GetOverlap(row.GetBase()), 0), Efficiency: terms.Efficiency,
@@ -112,6 +113,15 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 		})
 	}
 	return append(sites, site)
+}
+
+// predictRestLevel returns the charge at which a site stops discharging once it has its saved floors.
+func (v *View) predictRestLevel(index units.SiteIndex) units.WattHours {
+	row, status := &v.State.Ledger.Rows[index], &v.Records[index].Status
+	if status.Version.Before(row.FloorsVersion) {
+		return v.State.GetFloors(index).Total() + row.Capacity/restMarginDivisor
+	}
+	return status.RestLevel
 }
 
 // GetOutlook returns a site's plan for the next 24 hours. It is nil without a plan, and on every node but the leader.

@@ -191,3 +191,13 @@ func TestShortSaleAtTheEdgeIsDividedAsItWasAdmitted(t *testing.T) {
 	sold := m.runUntil(m.getTime().Wall.Add(steadyTime), func() {})
 	require.InEpsilon(t, power.For(steadyTime).KWh(), sold.KWh(), 0.01, "sold energy")
 }
+
+func TestSupplyFollowsALoweredFloorBeforeItsSiteAnswers(t *testing.T) {
+	m := newSeededModel(modelFleet{siteCounts: []int{1}, minCharge: 0.9, maxCharge: 0.9})
+	getFloor := func() units.WattHours { return m.GetView(m.getTime()).appendSupply(nil, 0)[0].Floor }
+	expected := getFloor()
+	m.sites[0].status.RestLevel += 100_000
+	m.sites[0].status.Version.Index = m.State.Ledger.Rows[0].FloorsVersion.Index - 1
+	m.sendStatus(0)
+	require.InDelta(t, expected.KWh(), getFloor().KWh(), 1)
+}

@@ -156,8 +156,7 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (tot
 		total.add(regional)
 		heldRegions[region.Region] = true
 	}
-	if len(heldRegions) > 0 && !f.getRequested(t)[fleetIndex][Order].mayBeIdle {
-		// Together the regions carry the addition only once, and none of a fleet order.
+	if len(heldRegions) > 0 && f.getRequested(t)[fleetIndex].isAddedOnce() {
 		for index, bound := range total.listBounds() {
 			*bound = withoutAddition.listBounds()[index].add(addition).clampRange(*bound)
 		}

@@ -161,6 +161,12 @@ func TestRegionsCarryTheFleetsAdditionOnlyOnce(t *testing.T) {
 		newClaim("north", Order, 10, 1, 9), newClaim("south", Order, 20, 1, 9),
 	})
 	assert.EqualValues(t, 230, fleet.ComputeFeasiblePower(fleet.Scopes[0], getInstant(5), 700))
+
+	// The north lacks 500 W of its own order, and the south may add no more than the fleet's sale.
+	fleet.SetClaims([]Claim{
+		newClaim("", Sale, 200, 1, 9), newClaim("north", Order, 1500, 1, 9), newClaim("south", Order, 20, 1, 9),
+	})
+	assert.EqualValues(t, 1220, fleet.ComputeFeasiblePower(fleet.Scopes[0], getInstant(5), 1720))
 }
 
 func TestOverrunOfOneCallIsNoEnergyOfAnother(t *testing.T) {
