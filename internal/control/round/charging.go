@@ -124,8 +124,14 @@ func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site 
 		return
 	}
 	state, shares := &l.allocation.charging, l.allocation.sites
-	if int(index) >= len(shares) || site.Region >= len(state.effects) ||
-		state.effects[site.Region] == allocator.NoEffect || !canChargeForShare(&shares[index]) {
+	if int(index) >= len(shares) || site.Region >= len(state.effects) {
+		return
+	}
+	effect := state.effects[site.Region]
+	if state.overridesSince != 0 && l.State.Ledger.Rows[index].HasPendingBase() {
+		// The site can hold a share only above its base, and after an island it charges slowly by itself.
+		effect = allocator.ReducesDeficit
+	} else if effect == allocator.NoEffect || !canChargeForShare(&shares[index]) {
 		return
 	}
 	ratedPower := l.State.Sites[index].RatedPower
@@ -141,7 +147,7 @@ func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site 
 	// Only its plan tells a site with a tariff which import sets a demand peak.
 	awaitsPlan := site.Offer == nil && l.State.Economics.GetTerms(index).Tariff != ""
 	reducesTotal := hasFleetOrder && site.Offer == nil && shares[index].Weight > 0
-	if !awaitsPlan && (state.effects[site.Region] == allocator.ReducesDeficit || reducesTotal) {
+	if !awaitsPlan && (effect == allocator.ReducesDeficit || reducesTotal) {
 		site.Preferred = preferred
 	}
 }

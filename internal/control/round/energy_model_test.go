@@ -25,6 +25,8 @@ type modelSite struct {
 	chargeWh   float64
 	reportedAt units.Instant
 	isCut      bool
+	// isRefilling makes the site recharge at a quarter of its power, as after an island.
+	isRefilling bool
 }
 
 // energyModel runs the leader's logic on batteries with finite charge, fast enough to simulate hours.
@@ -106,6 +108,9 @@ func (s *modelSite) updateStatus(now units.Instant) {
 	status.Available = lease.PowerRange{Min: -getLimit(s.Capacity - status.Charge), Max: getLimit(status.Charge - status.RestLevel)}
 	if status.Charge < status.RestLevel-guardBand {
 		status.Available.Max = status.Available.Min
+		if s.isRefilling {
+			status.Available.Max /= 4
+		}
 	}
 	status.Power = status.Available.Clamp(status.Setpoint)
 	if now >= status.LeaseEnd {

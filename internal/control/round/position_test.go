@@ -201,3 +201,13 @@ func TestSupplyFollowsALoweredFloorBeforeItsSiteAnswers(t *testing.T) {
 	m.sendStatus(0)
 	require.InDelta(t, expected.KWh(), getFloor().KWh(), 1)
 }
+
+func TestUncoveredCommitmentSpeedsUpARefillToAPendingBase(t *testing.T) {
+	m := newSeededModel(modelFleet{siteCounts: []int{2}, minCharge: 0.6, maxCharge: 0.6, commitmentPerSite: 100_000})
+	site := &m.sites[0]
+	site.isRefilling, site.chargeWh, m.sites[1].chargeWh = true, 0, 0
+	m.submitChange(newReserveChange(35, site.ID))
+	m.runFor(2 * overrideRampTime)
+	require.True(t, m.State.Ledger.Rows[0].HasPendingBase())
+	require.Equal(t, -site.RatedPower, site.status.Power)
+}
