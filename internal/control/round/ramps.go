@@ -66,6 +66,9 @@ func (s *dispatchState) countRampSteps(region int, change, maxStepCount units.Wa
 	if target == nil {
 		return 0
 	}
+	if change > 0 && s.sumCountedPower(target.Region)+change <= target.Power {
+		return 0 // The scope lacks that power, so a ramp would only go on charging against its target (D1).
+	}
 	maxStep := max(target.Power.Abs()/rampStepTargetDivisor, s.sumRatedPower(target.Region)/rampStepRatingDivisor, 1)
 	if change.Abs() <= maxStep || change.Abs() > maxStep*maxStepCount {
 		return 0
@@ -78,6 +81,16 @@ func (s *dispatchState) sumRatedPower(scope int) (sum units.Watts) {
 	for region := range s.regions {
 		if scope == dispatch.FleetRegion || scope == region {
 			sum += s.regions[region].ratedPower
+		}
+	}
+	return sum
+}
+
+// sumCountedPower returns the power at which a region, or the fleet, is counted now.
+func (s *dispatchState) sumCountedPower(scope int) (sum units.Watts) {
+	for region := range s.regions {
+		if scope == dispatch.FleetRegion || scope == region {
+			sum += s.regions[region].timetable.getPower(s.getNow())
 		}
 	}
 	return sum
