@@ -36,9 +36,13 @@ func TestMovedSiteIsNotReportedAsDisconnected(t *testing.T) {
 
 func TestNodeWithoutQuorumRefusesItsFewSitesDespiteTheirWatchers(t *testing.T) {
 	f := startFixture(t)
+	f.AssignWatchers(true, nil, nil) // The control site cannot move.
 	site := f.connectMovableSite()
-	f.AssignWatchers(func(units.SiteIndex) string { return "other:1" }, func(units.SiteIndex) string { return "ticket" })
-	require.Equal(t, &wire.Watch{Address: "other:1", Ticket: "ticket"}, receiveMessage[*wire.Watch](site))
+	for index, address := range []string{"first:1", "second:1"} {
+		selectAddress := func(units.SiteIndex) string { return address }
+		f.AssignWatchers(index > 0, selectAddress, func(units.SiteIndex) string { return "ticket" })
+		require.Equal(t, &wire.Watch{Address: address, Ticket: "ticket"}, receiveMessage[*wire.Watch](site))
+	}
 	f.SetServing(false)
 	site.requireRefusal("no quorum")
 }

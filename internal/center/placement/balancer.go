@@ -55,6 +55,8 @@ type Balancer struct {
 	directory directory
 	view      view
 	watches   watchTable
+	// watchers holds the nodes among which those of this node's sites were last selected.
+	watchers []NodeStatus
 	// servedAtTick is the newest tick in which any known node served.
 	tick, servedAtTick int
 }
@@ -137,6 +139,9 @@ func (b *Balancer) assignWatchers() {
 	if len(candidates) == 0 {
 		return
 	}
-	b.config.Sessions.AssignWatchers(func(site units.SiteIndex) string { return selectWatcher(candidates, site).Address },
+	isSameNode := func(a, b NodeStatus) bool { return a.Node == b.Node && a.Address == b.Address }
+	b.config.Sessions.AssignWatchers(!slices.EqualFunc(candidates, b.watchers, isSameNode),
+		func(site units.SiteIndex) string { return selectWatcher(candidates, site).Address },
 		func(site units.SiteIndex) string { return string(createTicket(own, site)) })
+	b.watchers = candidates
 }

@@ -52,10 +52,15 @@ func (t *Table) MoveSites(now units.Instant, addresses []string, random *rand.Ra
 	}
 }
 
-// AssignWatchers sends a Watch to the sites whose watcher has changed.
-func (t *Table) AssignWatchers(selectAddress, createTicket func(units.SiteIndex) string) {
+// AssignWatchers sends a Watch to the sites whose watcher has changed. Without isSelectionNew, selectAddress must be
+// that of the previous call, so that a steady node visits no session.
+func (t *Table) AssignWatchers(isSelectionNew bool, selectAddress, createTicket func(units.SiteIndex) string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.areWatchersAssigned && !isSelectionNew {
+		return
+	}
+	t.areWatchersAssigned = false
 	assignedCount := 0
 	for session := range t.primaries.iterateSessions {
 		if !session.placement.canMove {
@@ -70,6 +75,7 @@ func (t *Table) AssignWatchers(selectAddress, createTicket func(units.SiteIndex)
 			return
 		}
 	}
+	t.areWatchersAssigned = true
 }
 
 func (s *Session) queuePlacement(message wire.Message) {

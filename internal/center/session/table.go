@@ -125,6 +125,7 @@ type Table struct {
 	// waiting holds the sessions whose Hello is postponed.
 	waiting               list.List
 	isServing, isDraining bool
+	areWatchersAssigned   bool
 	handoverAt            units.Instant
 }
 
@@ -228,6 +229,7 @@ func (t *Table) registerSession(added *Session, site Site, primary units.NodeID)
 	added.site, added.primary = site, primary
 	if primary == 0 {
 		t.primaries.addSession(added)
+		t.areWatchersAssigned = false
 	} else {
 		t.spares.addSession(added)
 	}
