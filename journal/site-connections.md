@@ -37,6 +37,10 @@ A site retries its first failure at once. In one pair of runs, 11,000 of 12,000 
 gateways of one core. They held leases after 9.7 s instead of 16.5 s. The load average was about 90 on 32 cores, and the
 gateways got half a core each, so only the ratio says anything.
 
+A later start of 16,000 sites on five nodes that each got about a third of a core connected all of them in 37 s. In that
+run one gateway then fell behind an order and lost most of its sites, and the run was stopped during the cold start that
+followed. A cold start of 250,000 sites was not measured here.
+
 ## A starved heartbeat
 
 In one mass connect the voters declared a live gateway lost. With 4,000 clients dialling a node of one processor, a goroutine
