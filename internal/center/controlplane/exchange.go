@@ -20,7 +20,11 @@ func (n *Node) SetVoters(voters []units.NodeID) {
 // Call it at least every contact.FlushInterval. It returns the size of the fleet.
 func (n *Node) FlushRecords() (siteCount int) {
 	probeToken := n.probeToken.Swap(0)
-	n.ownRecords = n.outbox.AppendChanges(n.ownRecords[:0], &n.outboxCursor)
+	if !n.Contacts.IsGateway() {
+		n.outboxMutex.Lock()
+		n.ownRecords = n.outbox.AppendChanges(n.ownRecords[:0], &n.outboxCursor)
+		n.outboxMutex.Unlock()
+	}
 	n.Lock()
 	n.Contacts.Store(n.ownRecords)
 	at, siteCount := n.host.ReadClocks(), len(n.State.Sites)
@@ -33,11 +37,19 @@ func (n *Node) FlushRecords() (siteCount int) {
 	n.Unlock()
 	n.Sessions.UpdateIsolation(hasJustLostMajority)
 	n.host.RequestPlan()
-	n.host.SendBatches(n.streams.FillBatches(outgoing))
+	n.host.SendBatches(n.fillBatches(outgoing))
 	if probeToken != 0 {
 		n.Sessions.SendProbe(probeToken)
 	}
 	return siteCount
+}
+
+func (n *Node) fillBatches(heartbeats []contact.Outgoing) []contact.Outgoing {
+	n.streamsMutex.Lock()
+	defer n.streamsMutex.Unlock()
+	n.outboxMutex.Lock()
+	defer n.outboxMutex.Unlock()
+	return n.streams.FillBatches(heartbeats)
 }
 
 // Incoming is a batch from another node, and the time of its arrival. A nil Batch is a reset of the connection.
@@ -47,10 +59,17 @@ type Incoming struct {
 	ReceivedAt units.Instant
 }
 
-// HandleBatches processes batches in order, under one acquisition of the lock. It changes batches and their records.
+// HandleBatches processes batches in order, many under one acquisition of the lock. It changes batches.
 func (n *Node) HandleBatches(batches ...Incoming) {
 	batches = slices.DeleteFunc(batches, func(incoming Incoming) bool { return n.host.IsNodeRemoved(incoming.From) })
-	batches = n.decodeBatches(batches)
+	for len(batches) > 0 {
+		var decoded []Incoming
+		decoded, batches = n.decodeBatches(batches)
+		n.storeBatches(decoded)
+	}
+}
+
+func (n *Node) storeBatches(batches []Incoming) {
 	var orphans []contact.StatusRecord
 	var divergences []contact.Divergence
 	var probeToken uint64
@@ -66,7 +85,7 @@ func (n *Node) HandleBatches(batches ...Incoming) {
 	}
 	n.Unlock()
 	for index := range orphans {
-		n.outbox.AddRecord(&orphans[index])
+		n.HandleRecord(&orphans[index], false)
 	}
 	n.logDivergences(divergences)
 	n.host.RequestPlan()

@@ -111,7 +111,9 @@ func FuzzPeerBatch(f *testing.F) {
 		exchange, outbox := contact.NewExchange(2, 2), &contact.Outbox{}
 		streams := contact.NewStreams(exchange, outbox)
 		exchange.SetVoters([]units.NodeID{1, 2})
-		createBatch := func() *contact.Batch { return &streams.FillBatches(exchange.Publish(0, c.ReadClocks()))[0].Batch }
+		createBatch := func() *contact.Batch {
+			return &streams.FillBatches(exchange.Publish(0, c.ReadClocks()))[0].Batch
+		}
 		c.node.HandleBatches(Incoming{From: 2, Batch: createBatch(), ReceivedAt: c.now})
 		request := &c.node.streams.FillBatches(c.node.Contacts.Publish(0, c.ReadClocks()))[0].Batch
 		_, err := streams.DecodeBatch(1, request, c.now)

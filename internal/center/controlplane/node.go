@@ -40,8 +40,8 @@ type Host interface {
 	HandleLeaderReset()
 }
 
-// Node is safe for concurrent use, but one goroutine must call ApplyEntry and RestoreState, and one FlushRecords.
-// Other users of Replica hold the lock.
+// Node is safe for concurrent use, but one goroutine must call ApplyEntry and RestoreState, one FlushRecords,
+// and one HandleBatches. Other users of Replica hold the lock.
 type Node struct {
 	sync.RWMutex
 	*round.Engine
@@ -56,8 +56,13 @@ type Node struct {
 	clusterID lease.ClusterID
 	host      Host
 	logger    *slog.Logger
-	outbox    contact.Outbox
-	streams   *contact.Streams
+
+	// outboxMutex protects outbox, and streamsMutex streams. Whoever needs both takes streamsMutex first.
+	outboxMutex, streamsMutex sync.Mutex
+	outbox                    contact.Outbox
+	streams                   *contact.Streams
+	// decodedRecords is a buffer of HandleBatches.
+	decodedRecords []contact.StatusRecord
 	// ownRecords is a buffer, and outboxCursor marks what Contacts has of outbox. Only FlushRecords uses them.
 	ownRecords   []contact.StatusRecord
 	outboxCursor uint64

@@ -67,19 +67,27 @@ func (n *Node) GetEnvelope(site units.SiteIndex) (lease.Envelope, bool) {
 
 // HandleRecord implements session.Handler.
 func (n *Node) HandleRecord(record *contact.StatusRecord, isUrgent bool) {
-	if n.outbox.AddRecord(record) || isUrgent {
+	n.outboxMutex.Lock()
+	isUrgent = n.outbox.AddRecord(record) || isUrgent
+	n.outboxMutex.Unlock()
+	if isUrgent {
 		n.host.RequestFlush()
 	}
 }
 
 // HandleEnvelopeSent implements session.Handler.
 func (n *Node) HandleEnvelopeSent(site units.SiteIndex, version lease.Version, now units.Instant) {
+	n.outboxMutex.Lock()
+	defer n.outboxMutex.Unlock()
 	n.outbox.RecordEnvelope(site, version, now)
 }
 
 // DetectTimeouts implements session.Handler.
 func (n *Node) DetectTimeouts(readThrough units.Instant) {
-	if n.outbox.DetectTimeouts(readThrough) {
+	n.outboxMutex.Lock()
+	hasFound := n.outbox.DetectTimeouts(readThrough)
+	n.outboxMutex.Unlock()
+	if hasFound {
 		n.host.RequestFlush()
 	}
 }

@@ -13,24 +13,40 @@ import (
 // A record's site index sizes the table of statuses. The site's next report replaces a dropped record.
 const maxUnappliedSiteCount = 1 << 17
 
-// decodeBatches decodes the records of batches, and removes the batches and the records whose values no node can have
-// sent (R5).
-func (n *Node) decodeBatches(batches []Incoming) []Incoming {
-	return slices.DeleteFunc(batches, func(incoming Incoming) bool {
-		if incoming.Batch == nil {
-			return false
+// decodedRecordCapacity bounds the records that are stored under one acquisition of the lock.
+const decodedRecordCapacity = 1 << 14
+
+// decodeBatches decodes the records of the first batches, which stay valid until the next call. It leaves out the
+// batches and the records whose values no node can have sent (R5).
+func (n *Node) decodeBatches(batches []Incoming) (decoded, remaining []Incoming) {
+	decoded, buffer, usedCount := batches[:0], n.decodedRecords, 0
+	for ; len(batches) > 0 && usedCount <= decodedRecordCapacity/2; batches = batches[1:] {
+		incoming := batches[0]
+		if batch := incoming.Batch; batch != nil {
+			if n.logInvalidInput(incoming.From, session.ValidateEcho(batch.Echo)) {
+				continue
+			}
+			batch.Records = buffer[min(usedCount, len(buffer)):][:0]
+			n.decodeRecords(incoming)
+			usedCount += len(batch.Records)
 		}
-		if n.logInvalidInput(incoming.From, session.ValidateEcho(incoming.Batch.Echo)) {
-			return true
-		}
-		needsFlush, err := n.streams.DecodeBatch(incoming.From, incoming.Batch, incoming.ReceivedAt)
-		n.logInvalidInput(incoming.From, err)
-		if needsFlush {
-			n.host.RequestFlush()
-		}
-		n.removeInvalidRecords(incoming.From, incoming.Batch)
-		return false
-	})
+		decoded = append(decoded, incoming)
+	}
+	if size := min(2*usedCount, decodedRecordCapacity); usedCount > len(buffer) && size > len(buffer) {
+		n.decodedRecords = make([]contact.StatusRecord, size)
+	}
+	return decoded, batches
+}
+
+func (n *Node) decodeRecords(incoming Incoming) {
+	n.streamsMutex.Lock()
+	needsFlush, err := n.streams.DecodeBatch(incoming.From, incoming.Batch, incoming.ReceivedAt)
+	n.streamsMutex.Unlock()
+	n.logInvalidInput(incoming.From, err)
+	if needsFlush {
+		n.host.RequestFlush()
+	}
+	n.removeInvalidRecords(incoming.From, incoming.Batch)
 }
 
 func (n *Node) removeInvalidRecords(from units.NodeID, batch *contact.Batch) {

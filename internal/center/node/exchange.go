@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/center/controlplane"
@@ -26,8 +25,6 @@ const (
 	flushPausePerSite = 250 * time.Nanosecond
 	maxFlushPause     = contact.FlushInterval / 2
 )
-
-var batchPool = sync.Pool{New: func() any { return new(contact.Batch) }}
 
 // statusExchange carries site statuses, the leader's probes and state hashes between this node and the others.
 type statusExchange struct {
@@ -77,7 +74,7 @@ func (e *statusExchange) receiveBatches(ctx context.Context) {
 	}
 	e.transport.HandleDisconnect(channelStatus, func(from units.NodeID) { queueBatch(from, nil) })
 	e.transport.Handle(channelStatus, func(from units.NodeID, payload []byte) {
-		batch := batchPool.Get().(*contact.Batch)
+		batch := new(contact.Batch)
 		if err := codec.Decode(payload, batch.Code); err != nil {
 			e.logger.Error("cannot decode a status batch", "from", from, "error", err)
 			return
@@ -95,11 +92,6 @@ func (e *statusExchange) receiveBatches(ctx context.Context) {
 			}
 		}
 		e.replica.HandleBatches(batches...)
-		for _, incoming := range batches {
-			if incoming.Batch != nil {
-				batchPool.Put(incoming.Batch)
-			}
-		}
 	}
 }
 

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -42,10 +44,14 @@ func limitPowers(status *wire.Status, maxPower units.Watts) {
 	status.Power, status.Setpoint = rated.Clamp(status.Power), rated.Clamp(status.Setpoint)
 	status.BackupPower = rated.Clamp(status.BackupPower)
 	status.Available = rated.ClampRange(status.Available)
+	isBeyondRating := func(change lease.PowerChange) bool { return change.Power != rated.Clamp(change.Power) }
 	for _, timetable := range []*lease.Timetable{&status.Statement.Power, &status.Statement.PowerAfterLapse} {
 		timetable.Initial = rated.Clamp(timetable.Initial)
-		for index, change := range timetable.Changes {
-			timetable.Changes[index].Power = rated.Clamp(change.Power)
+		if slices.ContainsFunc(timetable.Changes, isBeyondRating) {
+			timetable.Changes = slices.Clone(timetable.Changes) // The decoder predicts the next status from them.
+			for index, change := range timetable.Changes {
+				timetable.Changes[index].Power = rated.Clamp(change.Power)
+			}
 		}
 	}
 }

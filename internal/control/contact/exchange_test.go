@@ -51,10 +51,13 @@ func (n *testNode) encodeBatches(to units.NodeID, elapsed time.Duration) (payloa
 }
 
 // receivePayloads returns the number of decoded records.
-func (n *testNode) receivePayloads(t testing.TB, from units.NodeID, payloads [][]byte, elapsed time.Duration) (count int) {
+func (n *testNode) receivePayloads(
+	t testing.TB, from units.NodeID, payloads [][]byte, elapsed time.Duration,
+) (count int) {
 	t.Helper()
 	for _, payload := range payloads {
 		batch, now := &n.batch, n.getTime(elapsed).Now
+		batch.Records = batch.Records[:0]
 		require.NoError(t, codec.Decode(payload, batch.Code))
 		_, err := n.streams.DecodeBatch(from, batch, now)
 		require.NoError(t, err)

@@ -2,7 +2,6 @@ package contact
 
 import (
 	"math"
-	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -18,11 +17,8 @@ const (
 )
 
 // Outbox holds the newest record of each site that this node has served, and times out those sites. A reader keeps a
-// cursor and gets only the newest record of each site, so a slow reader costs no memory. Its zero value is ready for
-// use, and it is safe for concurrent use.
+// cursor and gets only the newest record of each site, so a slow reader costs no memory. Its zero value is ready.
 type Outbox struct {
-	// mutex protects the fields below.
-	mutex sync.Mutex
 	// slots holds the indexes into entries, deadlines and revisions. The last two are apart so that a scan is short.
 	slots     map[slotKey]int
 	entries   []*outboxEntry
@@ -69,8 +65,6 @@ func (e *outboxEntry) updateDeadline() units.Instant {
 
 // AddRecord saves record unless the site has a newer one. It reports whether the site was or is overdue.
 func (o *Outbox) AddRecord(record *StatusRecord) (isUrgent bool) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
 	key := slotKey{site: record.Site}
 	if record.Status.Sequence == 0 {
 		key.closure = record.Closure
@@ -115,8 +109,6 @@ func (o *Outbox) markOverdue(slot int) {
 
 // RecordEnvelope starts the timeout for the acknowledgement of an envelope that was sent at now.
 func (o *Outbox) RecordEnvelope(site units.SiteIndex, version lease.Version, now units.Instant) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
 	slot, exists := o.slots[slotKey{site: site}]
 	if !exists {
 		return
@@ -132,8 +124,6 @@ func (o *Outbox) RecordEnvelope(site units.SiteIndex, version lease.Version, now
 // DetectTimeouts marks the sites that are overdue, and reports whether it found any. The node must have processed all
 // that arrived before readThrough, so that its own delay does not count against a site.
 func (o *Outbox) DetectTimeouts(readThrough units.Instant) (hasFound bool) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
 	for slot, deadline := range o.deadlines {
 		if deadline < readThrough {
 			o.markOverdue(slot)
@@ -150,8 +140,6 @@ func (o *Outbox) AppendChanges(records []StatusRecord, cursor *uint64) []StatusR
 }
 
 func (o *Outbox) visitChanges(cursor *uint64, visit func(slot int, record *StatusRecord)) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
 	for slot, revision := range o.revisions {
 		if revision > *cursor {
 			visit(slot, &o.entries[slot].record)

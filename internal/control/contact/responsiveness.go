@@ -99,7 +99,7 @@ func (e *Exchange) setServing(link *link, isServing bool) {
 	}
 }
 
-// markOrphans marks the records of a node's earlier process as overdue, because no node times them out, and returns them.
+// markOrphans marks and returns the records of a node's earlier process. They are overdue, as no node times them out.
 func (e *Exchange) markOrphans(node units.NodeID) (orphans []StatusRecord) {
 	for site := range units.SiteIndex(len(e.Records)) {
 		if record := &e.Records[site]; record.Node == node {

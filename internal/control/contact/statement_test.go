@@ -96,7 +96,9 @@ func TestRecordKeepsItsSiteClockAcrossSeveralNodes(t *testing.T) {
 	for range 3 {
 		records, err := new(recordCoder).decodeChunk(nil, new(recordCoder).appendRecord(nil, 0, &record, now))
 		require.NoError(t, err)
-		received := Batch{Incarnation: 1, EchoIncarnation: 7, Echo: lease.Echo{Stamp: now, ReceivedAt: now}, Records: records}
+		received := Batch{
+			Incarnation: 1, EchoIncarnation: 7, Echo: lease.Echo{Stamp: now, ReceivedAt: now}, Records: records,
+		}
 		exchange := NewExchange(1, 7)
 		exchange.Receive(2, &received, now)
 		record = exchange.Records[0]

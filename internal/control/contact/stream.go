@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -40,15 +39,12 @@ type StreamPart struct {
 }
 
 // Streams carries the records of an Outbox to the voters that ask for them, and decodes those of other nodes.
-// Batches may be lost, repeated or reordered. It is safe for concurrent use.
+// Batches may be lost, repeated or reordered. Only FillBatches reads the Outbox.
 type Streams struct {
 	outbox      *Outbox
 	incarnation uint64
-
-	// mutex protects the fields below.
-	mutex  sync.Mutex
-	peers  map[units.NodeID]*streamPeer
-	lastID uint64
+	peers       map[units.NodeID]*streamPeer
+	lastID      uint64
 }
 
 // NewStreams returns the streams of the node that owns exchange.
@@ -96,8 +92,6 @@ func (s *Streams) restartReceiver(peer *streamPeer, isActive bool) {
 
 // FillBatches adds this node's requests and changed records to the result of Exchange.Publish.
 func (s *Streams) FillBatches(heartbeats []Outgoing) (outgoing []Outgoing) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.peers, func(node units.NodeID, _ *streamPeer) bool {
 		return !slices.ContainsFunc(heartbeats, func(heartbeat Outgoing) bool { return heartbeat.To == node })
 	})
@@ -153,12 +147,10 @@ func (s *streamSender) encodeChanges(outbox *Outbox, now units.Instant) (parts [
 	return parts
 }
 
-// DecodeBatch sets the Records of a batch that arrived at now, and notes its request.
+// DecodeBatch appends to the Records of a batch that arrived at now, and notes its request.
 // needsFlush is true if a stream starts, so that the next batch should not wait.
 func (s *Streams) DecodeBatch(from units.NodeID, batch *Batch, now units.Instant) (needsFlush bool, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	batch.Records, batch.isStreamCurrent = batch.Records[:0], false
+	batch.isStreamCurrent = false
 	peer := s.getPeer(from)
 	if peer.incarnation != batch.Incarnation {
 		peer.incarnation, peer.sender, needsFlush = batch.Incarnation, streamSender{}, true

@@ -102,7 +102,8 @@ func TestStreamSurvivesLossDuplicationAndReordering(t *testing.T) {
 				inFlight[side] = payloads
 			}
 			for _, record := range leader.Records {
-				require.EqualValues(t, record.Status.Sequence*record.Status.Sequence, record.Status.Charge, "seed %d", seed)
+				status := record.Status
+				require.EqualValues(t, status.Sequence*status.Sequence, status.Charge, "seed %d", seed)
 			}
 		}
 		exchangeBatches(t, elapsed, sender, leader)
@@ -118,7 +119,8 @@ func TestSlowLeaderGetsOnlyTheNewestRecordsAtALowRate(t *testing.T) {
 	recordCount := 0
 	for step := range 30 {
 		elapsed := time.Duration(step) * FlushInterval
-		recordCount += deliverBatches(t, sender, leader, sender.newSiteRecord(0, uint64(step+1), elapsed), elapsed, elapsed)
+		records := sender.newSiteRecord(0, uint64(step+1), elapsed)
+		recordCount += deliverBatches(t, sender, leader, records, elapsed, elapsed)
 	}
 	require.Equal(t, 6+2, recordCount, "until maxChunkAge, and then one in each throttledInterval")
 	exchangeBatches(t, 3*time.Second, leader, sender)
@@ -164,4 +166,22 @@ func BenchmarkReceiveReports(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*siteCount), "ns/record")
 	b.ReportMetric(float64(byteCount)/float64(b.N*siteCount), "B/record")
+}
+
+// BenchmarkStartLeading measures a new leader's cost of receiving the records of 250,000 sites.
+func BenchmarkStartLeading(b *testing.B) {
+	const siteCount = 250_000
+	for b.Loop() {
+		b.StopTimer()
+		sender, leader := startPair(b)
+		leader.Grow(siteCount)
+		for site := range units.SiteIndex(siteCount) {
+			record := newStatingRecord(1, sender.getTime(0).Now, 40*time.Millisecond)
+			record.Site = site
+			sender.outbox.AddRecord(&record)
+		}
+		payloads := sender.encodeBatches(leader.self, 0)
+		b.StartTimer()
+		require.Equal(b, siteCount, leader.receivePayloads(b, sender.self, payloads, 0))
+	}
 }

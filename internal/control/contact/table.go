@@ -114,6 +114,9 @@ type Table struct {
 // MakeGateway keeps the table empty. A gateway needs only its Outbox.
 func (t *Table) MakeGateway() { t.isGateway = true }
 
+// IsGateway reports whether MakeGateway was called.
+func (t *Table) IsGateway() bool { return t.isGateway }
+
 // ListBySite returns the first siteCount records by site index, or nil on a gateway.
 func (t *Table) ListBySite(siteCount int) []StatusRecord {
 	if t.isGateway {
@@ -160,9 +163,6 @@ func (t *Table) TakeChangedSites() []units.SiteIndex {
 
 // Store saves each record that is newer than the stored one. Storing a record again changes nothing.
 func (t *Table) Store(records []StatusRecord) {
-	if t.isGateway {
-		return
-	}
 	for index := range records {
 		record := &records[index]
 		t.extendRecords(int(record.Site) + 1) // The sender may have applied more of the log than this node.
