@@ -38,6 +38,8 @@ type contactChecks struct {
 	isProbeRequested bool
 	// urgentCheckAt is the start of the newest check of startUrgentCheck.
 	urgentCheckAt units.Instant
+	// minConfirmed is the Ledger.Confirmed below which a check that passed in a ReserveTask must be repeated.
+	minConfirmed units.WattHours
 	// lowerings are ordered by the start of their checks.
 	lowerings []pendingLowering
 }
@@ -83,7 +85,11 @@ func (c *contactChecks) hasAnswered(check contactCheck, record *contact.StatusRe
 }
 
 func (c *contactChecks) findSplit(check contactCheck, view *View) string {
-	return view.findSplitBy(func(record *contact.StatusRecord) bool { return c.hasAnswered(check, record, view.Now) })
+	split, minConfirmed := view.findSplitBy(func(record *contact.StatusRecord) bool {
+		return c.hasAnswered(check, record, view.Now)
+	})
+	c.minConfirmed = max(c.minConfirmed, minConfirmed)
+	return split
 }
 
 // getProbeAge returns the time since the check's first probe, or 0 before it.

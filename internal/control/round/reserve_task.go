@@ -86,6 +86,7 @@ func (t *ReserveTask) Run(view *View) {
 		return
 	}
 	t.worker, t.plannedAt, t.copyTime = view.leader.copyFor(view.State), view.Now, view.copyTime
+	t.worker.checks.minConfirmed = 0
 	switch t.kind {
 	case taskAllocation:
 		t.worker.tasks.shareBuffer = t.shareBuffer
@@ -116,6 +117,8 @@ func (l *leader) adoptReserveTask(view *View) []*fleet.Command {
 		pauseFactor = urgentPauseFactor
 	}
 	pause, isLate := min(pauseFactor*(age+task.copyTime), maxTaskPause), age > maxTaskAge
+	// A loss of confirmed share since the view makes the silent sites a larger part of the rest (E5).
+	isLate = isLate || l.State.Ledger.Confirmed < task.worker.checks.minConfirmed
 	var check contactCheck
 	switch worker := task.worker; task.kind {
 	case taskAllocation:

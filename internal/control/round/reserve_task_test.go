@@ -7,8 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // planWithTasks is Plan with every reserve task that is due. Each takes no time, and reads a copied view.
@@ -83,4 +85,29 @@ func TestSweepVisitsEverySiteInEachPeriod(t *testing.T) {
 	}
 	require.Len(t, visits, siteCount)
 	require.LessOrEqual(t, visitCount, siteCount+callCount)
+}
+
+func TestLossOfSharesDuringATaskRevealsASplit(t *testing.T) {
+	f := newTestFleet(t)
+	const silentCount, failedCount = 3, 20
+	f.setCut(silentCount, true)
+	f.leader.tasks.pausedUntil[taskLowerings] = f.now.Add(time.Second)
+	key := f.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment / 2)}})
+	f.advanceTime(time.Second - testStep)
+	f.now = f.now.Add(testStep)
+	task := f.startAndRunTask(f.getTime())
+	require.Equal(t, 1, task.verdict.passedCount)
+
+	losses := &fleet.Command{Kind: fleet.KindLease, Time: fleet.UnixMilli(f.getTime().Wall.UnixMilli())}
+	for site := units.SiteIndex(silentCount); site < silentCount+failedCount; site++ {
+		f.sendStatus(site, func(status *wire.Status) { status.Flags = wire.FlagIslanded })
+		status := &f.sites[site].status
+		losses.Acknowledgements.Add(site, escrow.Acknowledgement{Version: status.Version, Sequence: status.Sequence})
+	}
+	f.commitCommand(losses)
+	f.FinishReserveTask(task)
+	for _, command := range f.Plan(f.getTime()).Commands {
+		f.commitCommand(command)
+	}
+	require.Nil(t, f.State.Results.Find(key), "expected a wait for the silent sites, or a refusal")
 }
