@@ -65,7 +65,12 @@ The collector's headroom comes on top, so the budget of 1.5 KiB resident is prob
 ## Wrong guesses and what is left
 
 - Paged tables were expected to make applying faster than two maps. They did not: a reading costs about five cache
-  misses either way, and the base adds a checksum. Loading a batch's sites in a first pass might overlap the misses.
+  misses either way, and the base adds a checksum. On separate machines, at 100,000 sites, applying took about 3 µs.
+  The store now loads the memory of 32 sites together, so that the misses overlap, and tries the last interval of a
+  total before searching. At 100,000 sites that cut applying from 1.8, 1.8 and 1.6 µs to 0.9, 1.0 and 0.9, and the
+  voter's whole cost from 2.8, 2.9 and 2.6 µs to 1.9, 2.0 and 2.0. The table above precedes this change.
+- Ingestion left an empty staging directory in the store, which broke forced recovery until staging removed it.
+- The memtables of the two Raft logs take 64 to 79 MB on each voter. Smaller ones were not tried.
 - The telemetry leader may still be the control leader. By estimate, leading adds one validation and two sends of 17
   bytes to each reading, a few percent of a core. That did not justify elections that no failure requires.
 - Sending a snapshot or a backup, and receiving a snapshot, are not paced.

@@ -25,7 +25,9 @@ type batch struct {
 	batchHeader
 	isCompact   bool
 	submissions []byte
-	records     []storedRecord
+	// successorSites lists the site of each successor, in order.
+	successorSites []units.SiteIndex
+	records        []storedRecord
 }
 
 // batchWriter encodes a log entry.
@@ -102,11 +104,16 @@ func parseBatch(data []byte) (batch, error) {
 		batchHeader: batchHeader{units.NodeID(origin), uint64(id), Priority(priority)},
 		isCompact:   version == compactVersion, submissions: reader.data,
 	}
-	return parsed, parsed.visitRows(nil, func(units.SiteIndex, *row) {})
+	listSite := func(_ int, site units.SiteIndex, _ uint32, _ *row) bool {
+		parsed.successorSites = append(parsed.successorSites, site)
+		return false
+	}
+	err := parsed.visitRows(listSite, func(units.SiteIndex, *row) {})
+	return parsed, err
 }
 
 // visitRows calls visit, which must not retain the row, up to the first invalid submission, for which it returns an
-// error. It skips a successor unless loadBase, which may be nil, sets the row that has the given checksum.
+// error. It skips a successor unless loadBase sets the row that has the given checksum.
 func (b *batch) visitRows(
 	loadBase func(submissionIndex int, site units.SiteIndex, checksum uint32, base *row) bool,
 	visit func(units.SiteIndex, *row),
@@ -118,7 +125,7 @@ func (b *batch) visitRows(
 		isValid := site < uint64(fleetIndex) && !reader.hasFailed
 		if isValid && isSuccessor {
 			checksum := reader.readUint32()
-			hasBase := loadBase != nil && loadBase(index, units.SiteIndex(site), checksum, &successor)
+			hasBase := loadBase(index, units.SiteIndex(site), checksum, &successor)
 			sequence := successor[columnSequence] + 1
 			reader.readCompactRow(&successor)
 			isValid = !reader.hasFailed && successor[columnSequence] == sequence

@@ -46,7 +46,9 @@ type store struct {
 	open         buffer
 	// openByteCount is the size of the rows in open.
 	openByteCount int
-	sealed        []*sealedBuffer
+	// prefetchSum keeps the compiler from removing the loads of prefetchSites.
+	prefetchSum int64
+	sealed      []*sealedBuffer
 	// createdAt is such that the clock's distance from it is the store's age: its running time summed
 	// over restarts. Retention uses only this age.
 	createdAt units.Instant
@@ -164,7 +166,13 @@ func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
 		fleet.totals.addEnergy(interval, change)
 		state.usageVersion.RecordChange(interval)
 	}
+	successorCount := 0
 	loadBase := func(submissionIndex int, site units.SiteIndex, checksum uint32, base *row) bool {
+		if successorCount%prefetchCount == 0 {
+			remaining := entry.successorSites[successorCount:]
+			s.prefetchSites(remaining[:min(len(remaining), prefetchCount)])
+		}
+		successorCount++
 		*base = newRow(&s.sites.getOrCreate(site).Newest)
 		// Sequence 0 means that the site has no reading, and -1 has no successor.
 		isMatched := base.computeChecksum() == checksum && base[columnSequence] != 0 && base[columnSequence] != -1

@@ -39,9 +39,13 @@ func (l *totalList) addUsage(interval int64, change Energy, load LoadSamples) {
 		*l = append(*l, intervalEnergy{interval, change, load})
 		return
 	}
-	index, isPresent := slices.BinarySearchFunc(*l, interval, func(total intervalEnergy, interval int64) int {
-		return cmp.Compare(total.interval, interval)
-	})
+	index := len(*l) - 1
+	isPresent := (*l)[index].interval == interval
+	if !isPresent {
+		index, isPresent = slices.BinarySearchFunc(*l, interval, func(total intervalEnergy, interval int64) int {
+			return cmp.Compare(total.interval, interval)
+		})
+	}
 	if !isPresent {
 		*l = slices.Insert(*l, index, intervalEnergy{interval: interval})
 	}
