@@ -16,8 +16,11 @@ func NewReportRefresher(backend Backend, readings Telemetry) *ReportRefresher {
 	return &ReportRefresher{dataSources: dataSources{backend, readings}}
 }
 
-// RefreshReports replaces the cached reports that are about to expire. It needs a voter.
+// RefreshReports replaces the cached reports that are about to expire. It does nothing unless this node leads.
 func (r *ReportRefresher) RefreshReports(ctx context.Context) error {
+	if status, _ := r.backend.WatchStatus(); !status.IsLeader {
+		return nil
+	}
 	readContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if err := r.backend.WaitForRead(readContext); err != nil {

@@ -21,8 +21,8 @@ const (
 	ApplyInterval = 250 * time.Millisecond
 	// pauseFactor is the ratio of the pause between batches of reads to the time that they took. Reads owe no pause
 	// until it exceeds pauseCredit, and none beyond maxPause, which only a stalled process reaches.
-	pauseFactor = 3
-	pauseCredit = 100 * time.Millisecond
+	pauseFactor = 7
+	pauseCredit = 200 * time.Millisecond
 	maxPause    = time.Second
 	// maxReaderCount bounds the reads that wait.
 	maxReaderCount = 512

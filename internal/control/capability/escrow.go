@@ -101,6 +101,9 @@ func (f *Fleet) ComputeEscrow(previous *Escrow) *Escrow {
 		escrow.planned = f.solveClaims(f.getServed().RemoveOptional().GetFirm(), firm)
 	}
 	escrow.OverridesDemandLimits = !escrow.planned.keepsPeaks
+	if f.SkipsAllowances && !hasSales {
+		return escrow
+	}
 	makesRoom := f.Position.HasSoldCharge()
 	escrow.allowances = escrow.computeAllowances(makesRoom, escrow.planned)
 	if len(escrow.planned.shortfalls) == 0 {
@@ -182,6 +185,9 @@ func (e *Escrow) computeAllowances(makesRoom bool, divisions ...*solution) [][]A
 	bySlot, traces := make([][]Allowance, e.planned.countNearSlots()), make([][][]siteStep, len(divisions))
 	for index, division := range divisions {
 		traces[index] = division.traceCohorts(len(division.slots)-len(slots), len(bySlot), true)
+	}
+	for index := range bySlot {
+		bySlot[index] = make([]Allowance, 0, len(sites))
 	}
 	for index := range sites {
 		site, division := &sites[index], 0

@@ -32,6 +32,8 @@ const (
 type Fleet struct {
 	*Supply
 	Position position.Position
+	// SkipsAllowances saves ComputeEscrow most of its time, for a caller that has no sold energy to protect.
+	SkipsAllowances bool
 
 	// newest and newestBaseline save work in a search, which solves many similar timelines.
 	newest, newestBaseline *solution

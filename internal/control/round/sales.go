@@ -17,7 +17,9 @@ const (
 	// core.
 	minEscrowInterval     = 5 * time.Second
 	escrowIntervalPerStep = time.Microsecond
-	maxEscrowInterval     = time.Minute
+	// unsoldPauseFactor is the ratio of the pause after an escrow without sold energy to the time that it took.
+	unsoldPauseFactor = 30
+	maxEscrowInterval = time.Minute
 )
 
 var powerKinds = []position.Kind{position.KindCall, position.KindSchedule, position.KindOrder, position.KindSignal}
@@ -30,6 +32,8 @@ type salesState struct {
 	awaitsEntry bool
 	// escrow is nil while no claim on power is open, and until a new leader has computed it.
 	escrow *capability.Escrow
+	// isUnsold is that of the newest task for an escrow, which then has no allowances.
+	isUnsold bool
 	// reading is the supply behind escrow.
 	reading supplyReading
 	// The next escrow is due at nextEscrowAt or, once another request has made it outdated, at earliestEscrowAt.
@@ -42,7 +46,10 @@ type salesState struct {
 type SalesTask struct {
 	leader *leader
 	// revision is the ScheduleBook.Revision at the start of the task.
-	revision uint64
+	revision  uint64
+	startedAt units.Instant
+	// isUnsold is set if no energy was sold at startedAt.
+	isUnsold bool
 	// request is the change to admit. Without one, the task replaces escrow.
 	request *fleet.Request
 	escrow  *capability.Escrow
@@ -53,6 +60,7 @@ type SalesTask struct {
 func (t *SalesTask) Run(read func(func(*View))) {
 	if t.request == nil {
 		inputs, reading := readCapability(read)
+		inputs.SkipsAllowances = t.isUnsold
 		t.escrow, t.reading = inputs.ComputeEscrow(t.escrow), reading
 		t.escrow.Revision = t.revision
 		return
@@ -80,7 +88,7 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 	if r.GetInformedTerm(view.Now) == 0 {
 		return nil
 	}
-	state, task := &r.leader.sales, &SalesTask{leader: r.leader, revision: r.State.Schedules.Revision}
+	state, task := &r.leader.sales, &SalesTask{leader: r.leader, revision: r.State.Schedules.Revision, startedAt: view.Now}
 	isEscrowDue := view.Now >= state.nextEscrowAt
 	switch hasClaims := r.State.HasPowerClaims(); {
 	case len(state.unadmitted) > 0 && !state.awaitsEntry && (!isEscrowDue || !hasClaims):
@@ -89,9 +97,10 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 		return task
 	case !hasClaims:
 		state.escrow, state.reading, state.nextEscrowAt = nil, supplyReading{}, 0
-	case isEscrowDue || state.escrow.GetRevision() != task.revision,
+	case isEscrowDue || state.escrow.GetRevision() != task.revision, state.isUnsold && r.State.HasSoldEnergy(),
 		state.isOutdated && view.Now >= state.earliestEscrowAt:
-		task.escrow, state.isOutdated = state.escrow, false
+		task.isUnsold = !r.State.HasSoldEnergy()
+		task.escrow, state.isOutdated, state.isUnsold = state.escrow, false, task.isUnsold
 		return task
 	}
 	return nil
@@ -105,6 +114,9 @@ func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 		return
 	}
 	interval := escrowIntervalPerStep * time.Duration(task.escrow.CountSteps())
+	if task.isUnsold { // The escrow then only ranks orders above the restoring of a contingency.
+		interval = min(unsoldPauseFactor*now.Sub(task.startedAt), minEscrowInterval)
+	}
 	l.sales.escrow, l.sales.reading = task.escrow, task.reading
 	l.sales.earliestEscrowAt = now.Add(min(max(interval, minEscrowSpacing), maxEscrowInterval))
 	l.sales.nextEscrowAt = now.Add(min(max(interval, minEscrowInterval), maxEscrowInterval))
