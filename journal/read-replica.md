@@ -36,10 +36,12 @@ Tasks never pause for reads.
 ## Tasks
 
 Allocation, raises and the split checks run on a copy of the leader's memory, and the next round adopts the result. Each
-kind pauses for nine times its own duration, which replaced four timeouts that grew with the fleet. Three hazards needed
+kind pauses for nine times its own duration, which replaced four timeouts that grew with the fleet. These hazards needed
 rules:
 
 - Evidence ages during a task. After 250 ms it is checked again on the live statuses, which is a pass under the lock.
+- Entries are applied during a task. I missed that they can make a split, which seed 224 found. A large loss of confirmed
+  share, a setting, a retirement or a change of service now causes the same second check.
 - A probe that is sent during a task may precede the call that the task finds. So a new check starts at the adoption.
 - A command gets its time at the adoption. An older time would look like a step back of the calendar.
 

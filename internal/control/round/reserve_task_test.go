@@ -70,6 +70,20 @@ func TestVerdictDecidesNoLoweringThatArrivedDuringItsTask(t *testing.T) {
 	require.Equal(t, []pendingLowering{later}, checks.lowerings)
 }
 
+func TestVerdictFollowsAThresholdThatFellDuringItsTask(t *testing.T) {
+	f := newTestFleet(t)
+	checks := &f.leader.checks
+	checks.lowerings = []pendingLowering{{check: checks.startCheck(f.now.Add(-reportCycle))}}
+	f.Contacts.Records[0].ContactAt = f.now.Add(-contact.Timeout)
+	task := f.startAndRunTask(f.getTime())
+	require.Equal(t, 1, task.verdict.passedCount)
+	change := fleet.Change{Key: "threshold", SetSettings: &fleet.SettingsUpdate{SplitFleetPercent: new(0.1)}}
+	f.commitCommand(&fleet.Command{Requests: []fleet.Request{{Change: change}}})
+	f.FinishReserveTask(task)
+	f.leader.adoptReserveTask(f.GetView(f.getTime()))
+	require.Contains(t, f.leader.requests[0].Evidence.Split, "out of contact")
+}
+
 func TestSweepVisitsEverySiteInEachPeriod(t *testing.T) {
 	const siteCount, callCount = 100 * supplyPageSize, 20
 	view, sweep := &View{Records: make([]contact.StatusRecord, siteCount), Now: 1}, Sweep{}
