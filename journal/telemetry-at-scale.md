@@ -70,7 +70,10 @@ The collector's headroom comes on top, so the budget of 1.5 KiB resident is prob
   total before searching. At 100,000 sites that cut applying from 1.8, 1.8 and 1.6 µs to 0.9, 1.0 and 0.9, and the
   voter's whole cost from 2.8, 2.9 and 2.6 µs to 1.9, 2.0 and 2.0. The table above precedes this change.
 - Ingestion left an empty staging directory in the store, which broke forced recovery until staging removed it.
-- The memtables of the two Raft logs take 64 to 79 MB on each voter. Smaller ones were not tried.
+- The memtables of the two Raft logs take 64 to 79 MB on each voter. In one trial of 160 MB of entries, 4 MiB
+  memtables instead of 16 MiB cut the process's peak from 117 to 48 MB, but compacted 323 MB instead of 130. They were
+  not adopted, because a control log's large entries might then wait for a flush.
+- The audit records of adding 100,000 sites held 39 MB that no checkpoint limit counted. They now count.
 - The telemetry leader may still be the control leader. By estimate, leading adds one validation and two sends of 17
   bytes to each reading, a few percent of a core. That did not justify elections that no failure requires.
 - Sending a snapshot or a backup, and receiving a snapshot, are not paced.

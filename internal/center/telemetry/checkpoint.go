@@ -50,7 +50,7 @@ func (r Retention) computeCheckpointInterval() time.Duration {
 // sealedBuffer is an immutable buffer that waits for its commit. Queries read it until then.
 type sealedBuffer struct {
 	changes buffer
-	// byteCount is the size of the rows in changes.
+	// byteCount is the size of the rows and records in changes.
 	byteCount int
 	index     uint64
 	age       time.Duration

@@ -22,7 +22,8 @@ type checkpointBuilder struct {
 }
 
 func (s *store) newCheckpointBuilder(index uint64) *checkpointBuilder {
-	return &checkpointBuilder{tableSet: tableSet{store: s, ranges: map[string]*keyRange{}}, index: index, markers: markerSet{}}
+	tables := tableSet{store: s, ranges: map[string]*keyRange{}}
+	return &checkpointBuilder{tableSet: tables, index: index, markers: markerSet{}}
 }
 
 func (b *checkpointBuilder) addBuffer(sealed *sealedBuffer) error {
@@ -60,7 +61,8 @@ func (b *checkpointBuilder) addSite(site units.SiteIndex, changes *siteChanges) 
 	}
 	slices.SortFunc(b.rows, compareRows)
 	var chunkIndex uint32
-	for period, group := range groupByPeriod(b.rows, func(r *row) int64 { return computePeriod(r[columnTime], chunkPeriod) }) {
+	getPeriod := func(r *row) int64 { return computePeriod(r[columnTime], chunkPeriod) }
+	for period, group := range groupByPeriod(b.rows, getPeriod) {
 		target := newPartition(prefixChunk, period, b.store.generation.startAge)
 		for rows := range slices.Chunk(group, maxChunkRowCount) {
 			b.chunk = appendChunk(b.chunk[:0], rows)

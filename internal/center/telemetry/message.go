@@ -40,7 +40,8 @@ func (m message) encode() []byte {
 	if m.allowsCompact {
 		entryVersion = compactVersion
 	}
-	return appendVarints(appendVarints([]byte{byte(m.kind)}, formatVersion, int64(m.value), entryVersion), m.unmatched...)
+	data := appendVarints([]byte{byte(m.kind)}, formatVersion, int64(m.value), entryVersion)
+	return appendVarints(data, m.unmatched...)
 }
 
 // parseMessage also validates the entry of a proposal, because an invalid entry in the log would stop every voter.

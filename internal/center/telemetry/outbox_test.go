@@ -25,7 +25,8 @@ func collectHeaders(t *testing.T, o *outbox, elapsed time.Duration) []batchHeade
 
 func TestOutboxResendsUntilTimeout(t *testing.T) {
 	o := &outbox{origin: 7}
-	require.NoError(t, o.addSubmission(startInstant, 0, Live, newReadingGenerator(1).generateReadings(largeBatchSize), nil))
+	readings := newReadingGenerator(1).generateReadings(largeBatchSize)
+	require.NoError(t, o.addSubmission(startInstant, 0, Live, readings, nil))
 	for _, step := range []struct {
 		elapsed       time.Duration
 		leader        leadership

@@ -124,7 +124,9 @@ func (s *store) scanChunkPartitions(timeRange TimeRange, visit func(partition) e
 }
 
 // scanChunks visits the chunks of site in source that have readings in timeRange.
-func (s *store) scanChunks(source partition, site units.SiteIndex, timeRange TimeRange, visit func([]byte) error) error {
+func (s *store) scanChunks(
+	source partition, site units.SiteIndex, timeRange TimeRange, visit func([]byte) error,
+) error {
 	return s.scanPartition(source, site, func(_, chunk []byte) error {
 		if !mayOverlap(chunk, timeRange) {
 			return nil

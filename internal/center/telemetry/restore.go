@@ -62,7 +62,8 @@ func StageVoter(workDirectory string, retention Retention) (*StagedStore, error)
 		if err := errors.Join(checkCorruptionMarker(opened.directory), opened.verifyTables()); err != nil {
 			return err
 		}
-		if _, err := consensus.ReplayDirectory(workDirectory, stateMachine{opened, func(batchHeader, []int64) {}}); err != nil {
+		machine := stateMachine{opened, func(batchHeader, []int64) {}}
+		if _, err := consensus.ReplayDirectory(workDirectory, machine); err != nil {
 			return err
 		}
 		return opened.PrepareCheckpoint()()

@@ -69,7 +69,8 @@ func BenchmarkClusterReturningSites(b *testing.B) {
 		var unsaved sync.WaitGroup
 		var submitBacklog func(site int)
 		submitBacklog = func(site int) {
-			c.services[gatewayID].Submit(units.SiteIndex(site), Backlog, histories[site][1:backlogLength+1], func(err error) {
+			backlog := histories[site][1 : backlogLength+1]
+			c.services[gatewayID].Submit(units.SiteIndex(site), Backlog, backlog, func(err error) {
 				if err != nil {
 					time.AfterFunc(lease.ReportInterval, func() { submitBacklog(site) })
 				} else {

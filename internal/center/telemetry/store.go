@@ -44,7 +44,7 @@ type store struct {
 	appliedIndex uint64
 	sites        siteTable[residentSite]
 	open         buffer
-	// openByteCount is the size of the rows in open.
+	// openByteCount is the size of the rows and records in open.
 	openByteCount int
 	// prefetchSum keeps the compiler from removing the loads of prefetchSites.
 	prefetchSum int64
@@ -161,6 +161,9 @@ func (s *store) applyBatch(index uint64, entry *batch) (unmatched []int64) {
 	var state *residentSite
 	fleet := s.open.getOrCreate(fleetIndex)
 	fleet.records = append(fleet.records, entry.records...)
+	for _, stored := range entry.records {
+		s.openByteCount += len(stored.Key) + len(stored.Value)
+	}
 	record := func(interval int64, change Energy) {
 		changes.totals.addEnergy(interval, change)
 		fleet.totals.addEnergy(interval, change)

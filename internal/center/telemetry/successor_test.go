@@ -30,7 +30,8 @@ func TestEntryFormatsAreStable(t *testing.T) {
 	pair := []Reading{base.toReading(), next.toReading()}
 	plain := newBatchWriter(batchHeader{origin: 1, id: 2}, false)
 	plain.appendSubmission(3, pair)
-	require.Equal(t, "02020400"+"0604"+"a09c010e02006400000000000000"+"a21f00020003000000000000"+"28", hex.EncodeToString(plain.data))
+	require.Equal(t, "02020400"+"0604"+"a09c010e02006400000000000000"+"a21f00020003000000000000"+"28",
+		hex.EncodeToString(plain.data))
 	require.Equal(t, "04020200"+"0602"+"8509807d64270e"+"050203", hex.EncodeToString(encodeEntry(3, Live, pair)))
 	require.Equal(t, "04000000"+"01018820d0"+"050203", hex.EncodeToString(encodeSuccessor(pair)))
 }

@@ -63,7 +63,8 @@ func (t *tableSet) addRecord(prefixSize int, record tableRecord) error {
 	if target.table != nil {
 		return record.writeTo(target.table)
 	}
-	target.pending = append(target.pending, tableRecord{record.kind, slices.Clone(record.key), slices.Clone(record.value)})
+	record.key, record.value = slices.Clone(record.key), slices.Clone(record.value)
+	target.pending = append(target.pending, record)
 	target.pendingByteCount += len(record.key) + len(record.value)
 	if target.pendingByteCount < maxPendingBytes {
 		return nil

@@ -58,6 +58,12 @@ func TestChunksOfFullGenerationsNeedNoCompaction(t *testing.T) {
 	s.requireHistories(histories...)
 }
 
+func TestRecordsCountTowardsACheckpoint(t *testing.T) {
+	s, record := openMemoryStore(t), storedRecord{Value: make([]byte, maxRecordSize)}
+	s.applyBatch(1, &batch{records: slices.Repeat([]storedRecord{record}, fullGenerationBytes/maxRecordSize)})
+	require.True(t, s.isCheckpointDue())
+}
+
 func TestNarrowQueriesFindEachCheckpointOfAPartition(t *testing.T) {
 	s, history := openMemoryStore(t), newReadingGenerator(1).generateReadings(30)
 	for _, start := range []int{10, 20, 0} {
