@@ -64,21 +64,26 @@ func (p *placement) replaceUnheldShares(grants []units.WattHours) {
 func getHalfStep(fairShare float64) float64 { return fairShare / 2 }
 
 // raiseForCommitment covers what grants lack of commitment from claimed charge and buffers. Every site gives the
-// same fraction of its free charge, so that all keep their power for as long as any does.
+// same fraction of its free charge, so that all keep their power for as long as any does. Sold charge comes last (D1).
 func raiseForCommitment(sites []Site, commitment units.WattHours, grants []units.WattHours) {
 	// While charge is short, a share follows it in steps of 0.1% of Limit.
 	const stepDivisor = 1000
-	headrooms := make([]units.WattHours, len(sites))
+	headrooms, soldHeadrooms := make([]units.WattHours, len(sites)), make([]units.WattHours, len(sites))
 	deficit, headroomSum := commitment, units.WattHours(0)
 	for index := range sites {
 		coverage := sites[index].GetCoverage()
 		headrooms[index] = max(coverage-grants[index], 0)
 		deficit -= coverage - headrooms[index]
 		headroomSum += headrooms[index]
+		if site := &sites[index]; site.Sold > 0 {
+			soldHeadrooms[index] = min(max(coverage-site.getUnsoldCeiling(), 0), headrooms[index])
+			headrooms[index] -= soldHeadrooms[index]
+		}
 	}
-	units.ReduceProportionally(headrooms, deficit)
-	for index, amount := range headrooms {
-		limit := sites[index].Limit
+	unsoldSum := units.ReduceProportionally(headrooms, deficit)
+	units.ReduceProportionally(soldHeadrooms, deficit-unsoldSum)
+	for index := range sites {
+		amount, limit := headrooms[index]+soldHeadrooms[index], sites[index].Limit
 		if deficit <= headroomSum || amount >= min(limit/stepDivisor, limit-grants[index]) {
 			grants[index] += amount
 		}
