@@ -7,8 +7,17 @@ const sliceDeadbandRatio = 2
 
 // MoveCurrent moves the Current of each site under a target by one slice toward goals, and reports whether that was
 // the last slice. In each scope the changes sum to zero, and are small enough to arrive in any order. They are larger
-// only if they would otherwise need more than maxSliceCount slices.
+// only if they would otherwise need more than maxSliceCount slices. The fleet's OnTop moves between the scopes last,
+// when no region has changes in both directions left, so that each stays between its present power and its goal.
 func MoveCurrent(sites []Site, targets []Target, goals []units.Watts, maxSliceCount int) (isComplete bool) {
+	isComplete = moveWithinScopes(sites, targets, goals, maxSliceCount)
+	if fleet := FindTarget(targets, FleetRegion); isComplete && len(targets) > 1 && fleet != nil && fleet.OnTop != 0 {
+		return moveWithinScopes(sites, []Target{*fleet}, goals, maxSliceCount)
+	}
+	return isComplete
+}
+
+func moveWithinScopes(sites []Site, targets []Target, goals []units.Watts, maxSliceCount int) (isComplete bool) {
 	isComplete = true
 	solveScopes(sites, targets, make([]units.Watts, len(sites)), false, (*Site).getCurrent, func(s *scope) {
 		raises, cuts := make([]units.Watts, len(s.members)), make([]units.Watts, len(s.members))
