@@ -53,3 +53,32 @@ inferred; the failure was not reproduced. The test now decodes a file only once 
 
 `TestFailoverUsesOnlyALiveStandby` failed once under load while it injected its fault: `Close` found the socket already closed.
 From the source, the fixture closes it as soon as the site does. The test now only ends the stream (fb24097), with the same assertions.
+
+## every-action off target from 50.1 s
+
+On two cores of a busy machine, the fleet was off a feasible target for 4.7 s after all six nodes restarted at 48 s.
+Four copies on two cores, at a load average of 50, reproduced it once: 8.1 s from 50.06 s. Another copy missed by 0.07 s
+at 32 s, and two passed. No copy violated P1 to P6.
+
+The cause is a lack of processor time. In the failed copy the nodes needed 1.3 to 1.8 s to open their logs and had a first
+leader after 4.2 s. Late votes then deposed it, and three more terms cost 1.5 s. With free cores, the same directories
+elected a leader 0.2 s after opening. A voter's start takes about 230 ms of CPU time, mostly for TLS handshakes (25%),
+replay (20%) and the API's schemas (10%), so six nodes need both cores for 0.7 s. No part is large enough to matter alone.
+
+The test runs before the other live clusters, but `make test` built and ran three more live packages at that moment.
+On a small machine they now run one after another. The limits and the scenario are unchanged, so other programs that take
+most of both cores can still fail it.
+
+| Part | Two cores | Larger machine |
+| --- | --- | --- |
+| `runner` | 9.7 min with 4 clusters | 4.6 min with 14 clusters, on 32 busy cores |
+| Simulated day and hours | After the other tests | Beside them from 16 cores. The day took 7.9 min on a busy core. |
+| Other packages without `dst` | 9 min of CPU time | |
+
+## Two tests that depended on chance
+
+- The recovery test read a corrupt store through its node. Since reads go to the leader, that node's log could still lack
+  the recovery when the test checked it. The test now makes it the leader first. A follower finds a corrupt block only in
+  a backup, a snapshot or Pebble's own background reads.
+- The tariff test's savings were 17% low when its 6 s of discharge ended 0.4 s into a new five-minute interval. Savings
+  count only up to an interval's sampled load, and that interval had no sample. The test now starts clear of a boundary.

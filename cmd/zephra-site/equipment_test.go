@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/site/siteconfig"
 )
 
@@ -73,6 +74,9 @@ func (f *buildingFixture) confirmCommitment() {
 func TestSiteSavesOnItsTariffUntilItLosesItsMeter(t *testing.T) {
 	t.Parallel()
 	const peakPricePerKWh = 0.6
+	// Savings count only up to an interval's sampled load, so the short discharge must not reach into a new interval.
+	const maxDuration = 30 * time.Second
+	time.Sleep(time.Until(time.Now().Add(maxDuration).Truncate(telemetry.TotalInterval)))
 	b := newBuilding(600, 300)
 	b.consumptionW, b.solarW = 120_000, 40_000
 	f := startBuilding(t, b, siteconfig.SunSpec{

@@ -184,6 +184,8 @@ func TestFleetSurvivesReplacementRestoreAndForcedRecovery(t *testing.T) {
 	f.waitUntil(func(t *assert.CollectT) {
 		// The damaged block holds the oldest audit records, and also readings only if those records do not fill it.
 		api := f.newNodeClient(17)
+		_, err := api.TransferLeadership(f.t.Context(), 17) // Only the leader answers reads from its store.
+		require.NoError(t, err)
 		audit, err := api.ListAuditRecords(f.t.Context(), client.AuditQuery{Limit: 10_000})
 		require.NoError(t, err)
 		require.NotEmpty(t, audit.Records)
