@@ -104,7 +104,7 @@ That gives back some of the gain in a cut. With the kept rule and a load average
 - "Isolated minority" rose from 0.5 to 2.0 s in the median, and from 2.1 s (30 seeds) to 3.4 s (100 seeds) at most; its limit
   is 4.1 s. The likely cause: a node that is cut off with its sites now answers their reports until it notices, so their leases
   end up to one report later than the leader knows.
-- A confirmed step takes four packets by design: the Grant, the status, the Confirmation and its acknowledgement. Any other takes two.
+- A confirmed step takes three packets: the Grant, the status and the Confirmation (gateway-packets.md). Any other takes two.
 - Two large steps within one answer timeout of a one-way cut lapse to the first of them, which the leader does not count.
 
 # Staying on target between orders
