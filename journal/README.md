@@ -8,12 +8,16 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [escrow-form](escrow-form.md): Why there is one ledger, and why a share outlasts its lease.
 - [ledger-rules](ledger-rules.md): Where the ledger is stricter than the rules.
 - [lowering-evidence](lowering-evidence.md): Proving contact before a reserve is lowered.
+- [lowerings-by-effect](lowerings-by-effect.md): Treating any change that weakens a reserve as a lowering.
 - [share-placement](share-placement.md): Choosing the sites that hold the reserve.
 - [deliverable-reserve](deliverable-reserve.md): Counting only energy that reaches the grid.
 - [charging-for-the-reserve](charging-for-the-reserve.md): When the fleet charges for shares, and what outranks that.
+  **Partly superseded** by position.
 - [contingency-charging](contingency-charging.md): The first design of that charging. **Superseded** by
   charging-for-the-reserve.
 - [standby-call](standby-call.md): Spending the commitment for the utility.
+  **Partly superseded** by several-calls.
+- [several-calls](several-calls.md): Overlapping calls, and the limit on what they release.
 - [openadr-client](openadr-client.md): Following the utility's events through a failover.
 - [standby-minima](standby-minima.md): The lowest reserve of each reported interval.
 - [standby-cost](standby-cost.md): The yearly cost of the reserve settings.
@@ -21,20 +25,31 @@ the code of its time. For the present product, start with [how Zephra works](../
 ## Dispatch and trading
 
 - [site-statements](site-statements.md): Timetables, and what a silent site is taken to do.
+  **Partly superseded** by step-lapses.
+- [step-lapses](step-lapses.md): What a site does with a step that is never confirmed.
 - [silent-site-dispatch](silent-site-dispatch.md): Suspending a setpoint without contact. **Superseded** by
   site-statements.
+- [isolated-receipts](isolated-receipts.md): Why a node that is cut off extends no lease.
 - [order-splitting](order-splitting.md): Dividing an order among sites.
 - [order-fan-out](order-fan-out.md): Sending fewer envelopes for small or frequent orders.
+  **Partly superseded** by incremental-dispatch.
+- [incremental-dispatch](incremental-dispatch.md): Corrections whose cost grows with what changed, and ramps.
 - [round-format](round-format.md): Whether setpoints belong in the log.
+- [position](position.md): One list of all claims on energy and power.
 - [firm-schedules](firm-schedules.md): Accepting schedules and setting their energy aside.
+  **Partly superseded** by position.
 - [regulation-signal](regulation-signal.md): Following a new value every 2 s.
 
 ## Replication and recovery
 
 - [raft-runtime](raft-runtime.md): Threads, elections and gateways around the Raft library.
+  **Partly superseded** by gateway-feed.
 - [replica-restart](replica-restart.md): Restarting a voter whose disk may be old.
 - [restart-witness](restart-witness.md): Skipping that procedure when the disk is current.
+- [quorum-return](quorum-return.md): Where the time goes after a loss of the majority.
+- [calendar-time](calendar-time.md): Following the voters' clocks, and holding their steps.
 - [failing-disks](failing-disks.md): Slow, full and corrupt disks.
+- [full-disks-and-small-mtus](full-disks-and-small-mtus.md): Stopping on a full disk, and fitting a small MTU.
 - [membership-changes](membership-changes.md): Replacing voters in two logs.
 - [restore-and-forced-recovery](restore-and-forced-recovery.md): Starting from state that is older than the sites'.
 - [backup-speed](backup-speed.md): The speed of backup and restore.
@@ -43,14 +58,23 @@ the code of its time. For the present product, start with [how Zephra works](../
 ## Network and scale
 
 - [gateway-io](gateway-io.md): Batched reads instead of a goroutine for each connection.
+- [gateway-feed](gateway-feed.md): A gateway that holds only its own sites.
+- [status-streams](status-streams.md): Timeouts at the site's node, and only changes to the leader.
+- [read-replica](read-replica.md): A second state, so that no read delays an order.
+- [site-placement](site-placement.md): Spreading sites over the gateways.
+- [site-connections](site-connections.md): Handshakes, tickets and memory in a large fleet.
 - [site-standby](site-standby.md): The spare connection, under its earlier name.
+  **Partly superseded** by site-connections.
 - [datagram-transport](datagram-transport.md): UDP beside the TLS stream.
 - [fan-out-window](fan-out-window.md): Sending to all sites without overflowing a queue.
 - [reconnect-storms](reconnect-storms.md): Pacing many handshakes.
+  **Partly superseded** by site-connections.
 - [bad-peers](bad-peers.md): Bounding what a faulty site or node can cost.
+- [bad-messages](bad-messages.md): Keeping one bad report from stalling a leader.
 - [center-memory](center-memory.md): The center's memory for each site.
 - [scale-limits](scale-limits.md): 100,000 sites, and what breaks beyond.
 - [large-fleet-datagrams](large-fleet-datagrams.md): The cost of 100,000 sites on lossy links.
+  **Partly superseded** by status-streams and gateway-feed.
 - [overload-collapse](overload-collapse.md): Overloads that sustain themselves.
 - [overloaded-cores](overloaded-cores.md): Failures when processes get too little CPU time.
 
@@ -62,11 +86,15 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [sunspec-driver](sunspec-driver.md): Keeping the floors with a real inverter's timers.
 - [measured-power](measured-power.md): Correcting power, device faults and the timer test.
 - [meters-and-islands](meters-and-islands.md): Building meters, replaced batteries and blackouts.
+  **Partly superseded** by untrusted-meters.
+- [untrusted-meters](untrusted-meters.md): Slow, stuck and reversed meters.
 - [meter-epochs](meter-epochs.md): Marking meter resets without a trustworthy disk.
 
 ## Telemetry
 
 - [telemetry-disk-format](telemetry-disk-format.md): Storing a reading in a few bytes.
+  **Partly superseded** by telemetry-at-scale.
+- [telemetry-at-scale](telemetry-at-scale.md): Smaller log entries and paced checkpoints.
 - [telemetry-energy-totals](telemetry-energy-totals.md): Totals that do not depend on arrival order.
 - [telemetry-retention](telemetry-retention.md): Deleting old data without trusting a wall clock.
 - [reading-dates](reading-dates.md): Dating a reading after a delayed message.
@@ -85,10 +113,12 @@ the code of its time. For the present product, start with [how Zephra works](../
 
 - [operator-request-outcomes](operator-request-outcomes.md): Saved, refused or unknown, across retries.
 - [operator-reads](operator-reads.md): Site lists and totals without indexes.
+  **Partly superseded** by read-replica.
 - [change-states-and-reports](change-states-and-reports.md): What the API says when it does not know.
 - [alarm-history](alarm-history.md): Storing and acknowledging alarms.
 - [audit-log](audit-log.md): Where the audit log is stored.
 - [web-console](web-console.md): A console without a build step.
+- [console-corrections](console-corrections.md): Screens and answers that misled a new user.
 - [site-import](site-import.md): Reading a spreadsheet of sites.
 - [command-latency](command-latency.md): Command times in large fleets.
 - [request-bodies](request-bodies.md): Bounding the memory of requests.
@@ -105,11 +135,15 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [history-format](history-format.md): What a battery and a site record.
 - [history-writer](history-writer.md): Recording without system calls.
 - [history-checker](history-checker.md): Checking the promises without the ledger.
+- [large-history](large-history.md): Checking the history of a large fleet.
 - [tracking-check](tracking-check.md): Checking that power stays on its target.
+  **Partly superseded** by tracking-oracle.
+- [tracking-oracle](tracking-oracle.md): Deriving the target from the requests alone.
 - [machine-clocks](machine-clocks.md): Checking a history from many clocks.
 - [multi-machine-runs](multi-machine-runs.md): Runs on separate machines.
 - [deterministic-simulation](deterministic-simulation.md): The seeded simulation and the defects that it found.
 - [seeds-with-calls-and-raises](seeds-with-calls-and-raises.md): Defects of calls and raises, and the cost of seeds.
+- [market-seeds](market-seeds.md): Defects of sales and settlement that the seeds found.
 - [mutants-and-reported-failures](mutants-and-reported-failures.md): Broken rules, and other systems' bugs as tests.
 - [maintenance-and-storms](maintenance-and-storms.md): Sites out of service, and temporary raises.
 - [promise-check](promise-check.md): An independent check of the promises.
