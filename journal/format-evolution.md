@@ -46,3 +46,10 @@ A hash of the whole state takes 38 ms at 100,000 sites, and an order would wait 
 elements of each list takes 0.24 ms (`BenchmarkStateOf100000Sites`, one run on a shared machine). The windows were kept;
 the cost is a later detection. A diverged node raises an alarm and keeps running, because two nodes cannot tell which of
 them is wrong, and a defect in the hash must not stop a cluster. The simulation compares whole states every 16 entries.
+
+## The archive of b11ac84
+
+It adds trades, a raise, a closed month and alarms. Two recordings were discarded, because a signal has no saved result and
+a silent site's stated power ends with time. Settlement of an open order grows with time too, so the archive holds only
+ended trades. Restoring its backup showed a defect: the signal settled at 14 instead of 28 Wh, because a recovery dropped
+the last value of each signal from the history.

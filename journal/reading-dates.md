@@ -44,3 +44,14 @@ and the site's answer to that envelope dates it, usually one round trip later.
 
 Rejected, by reasoning: the site's wall clock, clamped to the round trip, is wrong for a skewed clock. The previous
 connection's bound is missing after a restart, and loses 1% of the outage. Holding the status back delays the lease.
+
+## Late records that looked like early dates
+
+Two runs of 100,000 sites on separate machines reported 18 and 4 violations of P5, of 1.2 to 3.0 s, all for readings from
+a mass connect. I traced the worst. Its stored date was on the site's 2 s cadence, but the site recorded it and its
+successor within 38 µs of each other: the process of 1,000 sites had stalled for 3 s between reading its clock and writing
+the history. The checker took the time of the record for that of the sample.
+
+I first blamed the disk of the site machines, but the second run used tmpfs. Handshakes that fill the run queue are the
+likely cause of the stall. A reading's record now holds the length of its step, and the checker takes the sample to lie
+within it. A date more than 1 s outside that interval is still a violation.

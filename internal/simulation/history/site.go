@@ -77,6 +77,8 @@ type Reading struct {
 	Load units.Watts `json:"load_w,omitempty"`
 	// MeterInvalid is true if the site flagged the registers as unusable for energy totals.
 	MeterInvalid bool `json:"meter_invalid,omitempty"`
+	// StepMillis is the time from the start of the controller's step to this record. The sample was taken within it.
+	StepMillis int64 `json:"step_ms,omitempty"`
 }
 
 // Confirmed is a closed range of readings that the center confirmed as saved.

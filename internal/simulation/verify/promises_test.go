@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
 )
@@ -489,4 +491,13 @@ func TestLiveness(t *testing.T) {
 			f.addRecord(history.Record{Failure: &history.Failure{Promise: "trigger", Detail: "never fired"}})
 		}},
 	})
+}
+
+func TestSampleLiesWithinItsStep(t *testing.T) {
+	recordedAt := units.Instant(10 * time.Second)
+	for stepMillis, expectedStart := range map[int64]units.Instant{0: recordedAt, 3000: units.Instant(7 * time.Second)} {
+		produced := reading{Reading: history.Reading{BootID: 1, Sequence: 1, StepMillis: stepMillis}, producedAt: recordedAt}
+		actual := new(site).getSampleTimes(packReadings([]reading{produced}).unpack().findReading(1, 1))
+		require.Equal(t, interval{expectedStart, recordedAt}, actual)
+	}
 }

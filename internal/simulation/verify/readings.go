@@ -64,7 +64,7 @@ type packedReadings struct {
 	count int
 }
 
-type readingColumns [10]int64
+type readingColumns [11]int64
 
 func (r *reading) getColumns() readingColumns {
 	var invalidFlag int64
@@ -73,7 +73,7 @@ func (r *reading) getColumns() readingColumns {
 	}
 	return readingColumns{
 		int64(r.BootID), int64(r.Sequence), int64(r.Charge), int64(r.Charged), int64(r.Discharged), int64(r.MeterEpoch),
-		int64(r.Load), invalidFlag, int64(r.producedAt), int64(r.confirmedAt),
+		int64(r.Load), invalidFlag, int64(r.producedAt), int64(r.confirmedAt), r.StepMillis,
 	}
 }
 
@@ -82,7 +82,7 @@ func (c *readingColumns) toReading() reading {
 		Reading: history.Reading{
 			BootID: uint64(c[0]), Sequence: uint64(c[1]), Charge: units.WattHours(c[2]), Charged: units.WattHours(c[3]),
 			Discharged: units.WattHours(c[4]), MeterEpoch: uint64(c[5]),
-			Load: units.Watts(c[6]), MeterInvalid: c[7] != 0,
+			Load: units.Watts(c[6]), MeterInvalid: c[7] != 0, StepMillis: c[10],
 		},
 		producedAt: units.Instant(c[8]), confirmedAt: units.Instant(c[9]),
 	}

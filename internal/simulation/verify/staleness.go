@@ -79,7 +79,7 @@ func (a *analysis) checkShownReading(
 			return
 		}
 		sampledBefore = produced.producedAt.Add(s.clockError)
-		sampled = s.getSampleTimes(produced.producedAt)
+		sampled = s.getSampleTimes(produced)
 	}
 	a.checkTimestamp(r, shown, s, sampled)
 	if age := r.SentAt.Sub(sampledBefore); shown.Staleness < age-stalenessResolution {

@@ -22,7 +22,8 @@ func (a *analysis) checkReadings(s *site, log *readingLog) {
 			continue
 		}
 		stored.MeterInvalid = produced.MeterInvalid // The flag is not read back; checkEnergy covers its effect.
-		stored.Load = produced.Load                 // It is not read back either.
+		// These are not read back either.
+		stored.Load, stored.StepMillis = produced.Load, produced.StepMillis
 		if stored != produced.Reading {
 			a.addViolation(NoDoubleCount, produced.producedAt, "site %s: a stored reading differs: expected %+v, actual %+v", s.id, produced.Reading, stored)
 		}

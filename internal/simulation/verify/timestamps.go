@@ -59,11 +59,11 @@ func (a *analysis) getTimestampError(s *site, window interval) time.Duration {
 // unrecordedClockStep stands in for the offset of a clock step in a history that predates Fault.Offset.
 const unrecordedClockStep = 24 * time.Hour
 
-// getSampleTimes bounds the time of a sample that was recorded at recordedAt. A pause may lie between the two.
-func (s *site) getSampleTimes(recordedAt units.Instant) interval {
-	sampled := interval{recordedAt, recordedAt}
+// getSampleTimes bounds the time of a reading's sample. A slow step or a pause may lie between it and its record.
+func (s *site) getSampleTimes(r *reading) interval {
+	sampled := interval{r.producedAt, r.producedAt}.extendBack(time.Duration(r.StepMillis) * time.Millisecond)
 	if stop, exists := s.stops.findOverlap(sampled.extendBack(reconnectTime)); exists {
-		sampled.start = stop.start
+		sampled.start = min(sampled.start, stop.start)
 	}
 	return sampled
 }

@@ -52,6 +52,8 @@ type runner struct {
 	// deadline is the site's deadline for which timer is set, or zero.
 	deadline  units.Instant
 	isStopped bool
+	// stepStartedAt is the host's time at the start of the newest callSite.
+	stepStartedAt units.Instant
 }
 
 func startRunner(
@@ -102,6 +104,7 @@ func (r *runner) callSite(call func(controller.Time)) {
 	if r.isStopped {
 		return
 	}
+	r.stepStartedAt = clock.Now()
 	call(r.readTime())
 	if deadline := r.dialer.GetDeadline(); deadline != r.deadline {
 		r.deadline = deadline
@@ -123,6 +126,9 @@ func (r *runner) readTime() controller.Time {
 func (r *runner) appendRecord(record history.Record) {
 	if r.recorder != nil {
 		record.Time, record.Site = clock.Now(), r.settings.ID
+		if record.Reading != nil {
+			record.Reading.StepMillis = record.Time.Sub(r.stepStartedAt).Milliseconds()
+		}
 		r.recorder.Append(record)
 	}
 }
