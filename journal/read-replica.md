@@ -40,8 +40,9 @@ kind pauses for nine times its own duration, which replaced four timeouts that g
 rules:
 
 - Evidence ages during a task. After 250 ms it is checked again on the live statuses, which is a pass under the lock.
-- Entries are applied during a task. I missed that they can make a split, which seed 224 found. A large loss of confirmed
-  share, a setting, a retirement or a change of service now causes the same second check.
+- Entries are applied during a task. I missed that they can make a split, which seed 224 found. The same second check
+  now follows a large loss or gain of confirmed share, a setting, and any change of the sites that count. Seeds 2323 and
+  2853 showed that a first lease is one.
 - A probe that is sent during a task may precede the call that the task finds. So a new check starts at the adoption.
 - A command gets its time at the adoption. An older time would look like a step back of the calendar.
 

@@ -47,6 +47,9 @@ func (r *Engine) growToSiteCount(now units.Instant) {
 
 // Apply applies the committed command at index and term.
 func (r *Engine) Apply(index, term uint64, command *fleet.Command, now units.Instant) fleet.Effect {
+	if r.leader != nil && r.leader.tasks.isRunning {
+		r.leader.tasks.splitInputs.recordLeases(r.State, command)
+	}
 	effect := r.State.Apply(index, term, command)
 	r.Contacts.SetSavedCalendar(r.State.Calendar.GetSaved())
 	r.growToSiteCount(now)

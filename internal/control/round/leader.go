@@ -88,7 +88,7 @@ func (l *leader) handleApplied(command *fleet.Command, effect fleet.Effect, now 
 	l.isInFlight[command.Kind] = false
 	l.sales.handleApplied(command, effect)
 	l.missingReserves.handleResults(effect.Results)
-	l.tasks.handleResults(effect.Results)
+	l.tasks.splitInputs.recordResults(effect.Results)
 	l.markAppliedSites(command, effect)
 	for _, lowering := range effect.Undecided {
 		l.checks.lowerings = append(l.checks.lowerings, pendingLowering{lowering, l.startUrgentCheck(now)})

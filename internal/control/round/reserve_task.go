@@ -54,15 +54,7 @@ type taskState struct {
 	finished    *ReserveTask
 	pausedUntil [taskKindCount]units.Instant
 	shareBuffer []allocator.Site
-	// hasSplitRuleChanged is set if the thresholds of a split, or the sites that count, may have changed in the task.
-	hasSplitRuleChanged bool
-}
-
-func (s *taskState) handleResults(results []*fleet.Result) {
-	s.hasSplitRuleChanged = s.hasSplitRuleChanged || slices.ContainsFunc(results, func(result *fleet.Result) bool {
-		return result.Operation == fleet.OperationSetSettings || result.Operation == fleet.OperationSetService ||
-			result.Operation == fleet.OperationRetireSite
-	})
+	splitInputs splitInputChanges
 }
 
 // StartReserveTask returns the task that is due, or nil. The caller runs it and passes it to FinishReserveTask.
@@ -85,7 +77,7 @@ func (r *Engine) StartReserveTask(now units.Instant) *ReserveTask {
 	default:
 		return nil
 	}
-	l.tasks.isRunning, l.tasks.hasSplitRuleChanged = true, false
+	l.tasks.isRunning, l.tasks.splitInputs = true, splitInputChanges{initial: getSplitScope(r.State)}
 	return task
 }
 
@@ -126,9 +118,7 @@ func (l *leader) adoptReserveTask(view *View) []*fleet.Command {
 		pauseFactor = urgentPauseFactor
 	}
 	pause, isLate := min(pauseFactor*(age+task.copyTime), maxTaskPause), age > maxTaskAge
-	// A loss of confirmed share since the view makes the silent sites a larger part of the rest (E5).
-	isLate = isLate || l.State.Ledger.Confirmed < task.worker.checks.minConfirmed
-	isLate = isLate || l.tasks.hasSplitRuleChanged
+	isLate = isLate || l.tasks.splitInputs.canMakeSplit(l.State, task.worker.checks.minConfirmed)
 	var check contactCheck
 	switch worker := task.worker; task.kind {
 	case taskAllocation:

@@ -64,7 +64,7 @@ func (v *View) findSplitBy(hasContact func(*contact.StatusRecord) bool) (split s
 		return fmt.Sprintf("sites that hold %.3f of %.3f MWh of confirmed shares are out of contact",
 			shares.silent.MWh(), shares.total.MWh()), 0
 	}
-	if shares.silent == 0 {
+	if sites.silent == 0 {
 		return "", 0
 	}
 	// Ledger.Confirmed is after discharge losses, so it falls by less than the shares do.
