@@ -21,30 +21,47 @@ verdict also changes the rest of that seed, so a seed that now passes proves lit
 The first version of the rule for signals added failures: a sale of zero was accepted beside the signal's own shortfall,
 and the signal then yielded to it. That is why the third rule includes zero.
 
+## Second pass
+
+At `76b168c`, 192 of 20,016 seeds failed: 137 off target, 39 short sales, 12 without an alarm and 4 in settlement.
+
+| Cause | Rule |
+| --- | --- |
+| A later order or signal kept a sale from recharging. An order of 93 kW cost one sale 118 kWh. | The time to recharge is sold. If the sales fall short with the orders at rest, and less so without them, the sites follow their allowances against the orders. |
+| Dispatch divided a short sale by rated power, because no site could sustain its part for a minute. Strong sites were empty early. | A site's sustained range includes its part in the solver's division. |
+| A region's sale counted on the fleet's charge, which dispatch gave to the other regions. Slices never moved it back. | The fleet's power first relieves a region, and a new split moves it between scopes. |
+| A signal hid its region's recharge from the admission of a fleet sale. | A sale must also fit without the signals. |
+| The solver returned displaced shares at the end of a raise. The allocator does not. | Once the raise has begun, they stay. |
+| The commitment took sold charge while unsold charge was left. | Sold charge comes last. |
+| The solver let an order at rest offset a recharge, and then protected that energy as sold. | An optional target offsets nothing. |
+| A released floor stayed in the supply for up to 5 s. | A release renews the escrow, with the predicted rest level. |
+| A correction from the registers extended a call for good, or made it release more than its energy (P6). | The next correction takes the extension back. A call lacks at most its energy. |
+| The ramp at the end of a recharge went on charging against an unmet discharge target. | Such a recharge ends in one step. |
+| A site with a pending base refilled slowly after an island, while the commitment was uncovered. | It charges on the commitment's ramp. |
+
+The first version of the first rule made orders yield for nothing, through the two faults of the solver and the supply
+above. My guess that slow slices caused the short sales at the edge was wrong.
+
+The check was wrong in these cases:
+
+- It credited the overrun of one call to the calls beside it, which then looked complete.
+- Settlement's bound lacked the drift of the center's clocks, rounding, and an interval that was withdrawn as it began.
+- Under a fleet sale, every region could carry all that the fleet adds.
+
+It also follows the new rule: orders and signals may yield to a recharge while a sale lacks energy.
+
 ## Still open
 
-At `76b168c`, before the rule for verdicts in flight, 192 of the seeds from 10,000 to 30,015 failed. None broke P1 to P6.
+At `66d7d35`, 44 of the seeds from 10,000 to 15,999 failed (0.7%): 31 off target, 7 short sales, 5 without an alarm and
+1 in settlement. None broke P1 to P6. These causes come from a sample of traces.
 
-| Check | Seeds that fail |
-| --- | --- |
-| Off a feasible target | 137 |
-| A sale is short without a higher claim or a fault | 39 |
-| No alarm named a sale, mostly one that is 1 to 2% short | 12 |
-| Settlement | 4 |
+- **A pending commitment takes a region's charge**, and no share moves back when charge appears elsewhere. The alarm
+  names the sale. The allocator would have to move shares away from a sale that lacks energy.
+- **Slices in transit.** A small regional sale loses the moved power times the difference of its sites' delays. That is
+  a few percent, for too short a time to raise the alarm. Slices would have to be timed ahead.
+- **A signal is settled by its means over 10 s**, so a sale that starts within such a span gets a part of it (11323).
+- **An order yields earlier than the check allows.** The bands protect one division of the sales, with margins, whereas
+  the check sums the energy of all sites. This was the most frequent cause in the sample.
+- **A timetable in doubt.** A site that is cut off as a schedule arrives may follow steps that the center does not count.
 
-These causes come from reading a sample of traces. Seeds below 10,000 are from the runs between the fixes.
-
-- **A later order or signal keeps a sale from recharging** (11509, 11973, 17498, 23011). That is 8 of 19 large
-  shortfalls. An order of 93 kW cost one sale 118 kWh. D1 lets no sale charge against an order, so the product warns and
-  raises the alarm, whereas the check wants the sale delivered. One of the two rules must change: either such an order
-  needs `take_sold_energy`, or the sale charges against it.
-- **The commitment takes a region's charge** (2085, 19399). The solver spreads a pending commitment over all headroom,
-  but the allocator takes charge wherever it appears first. Giving every region the whole pending amount would refuse
-  most sales during a refill, and was not tried.
-- **Sales at the edge end 1 to 2% short** (1755, 3616). Some sites are empty early. A likely cause is that a new split
-  takes up to 10 s, of an interval of 20 to 40 s.
-- **Slices in transit** (2402). In a region of two sites, one slice is a third of a small target.
-- **A call runs on for seconds** when the check holds it to be complete (2030, 3271). These seeds have overlapping
-  calls. Whether the product or the check divides their energy wrongly is unknown.
-- **The check seems to lack an excuse** where a recharge meets a silence (1597, 6233), or needs energy that a signal
-  would spend (4161). It was left as it is.
+At `0535203`, 21 of the first 1,500 `minute` seeds failed the tracking check, and two more the P6 fault above.

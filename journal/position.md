@@ -15,7 +15,7 @@ division. Nothing new is saved but the option `TakesSoldEnergy`.
 | Who delivers the fleet's part? | All sites alike; or the regions without a target first. | The second, tier by tier. A region's meter then equals its own target whenever it can. |
 | How does an order yield? | A mean power for each slot; or a band of charge for each site. | The band. A mean over a quarter hour would limit a 10 s order that has ample energy. |
 | What if firm power needs more than the bands? | Drop all optional power; or widen the bands just enough. | The first was built, and stopped one region's order for another's shortfall (market seeds 153, 187, 315). |
-| May a sale count on recharging under an order? | Yes, and charge against the order; or no. | No, because D1 forbids that charging. An order without a duration therefore gets little beside a week of sales. |
+| May a sale count on recharging under an order? | Yes, and charge against the order; or no. | Not at its admission. An accepted sale [does so if it must](market-seeds.md#second-pass). An order without a duration therefore gets little beside a week of sales. |
 | When does a raise claim energy? | At once; or on a ramp at half of the charging power. | The ramp. Its shares move once the ramp is within one capacity of its target. |
 | Who makes up for a region's firm order beyond its power? | The fleet's target, as at first; or only a fleet order, and only from unsold energy unless it has the option. | The second. Under the first, another region's sale got 22% of its energy. The solver had the same fault, so changing dispatch alone gained nothing. |
 

@@ -21,8 +21,18 @@ func TestCallGivesUpAnExtensionThatTheRegistersRefute(t *testing.T) {
 			CallCorrection: correction,
 		})
 	}
-	applySample(101, -4_000_000)
+	for second := range UnixMilli(5) {
+		applySample(101+second, 0)
+	}
+	applySample(106, -4_000_000)
 	require.Greater(t, call.End, plannedEnd.Add(3*time.Second))
-	applySample(102, 4_000_000)
+	applySample(107, 4_000_000)
 	require.Equal(t, plannedEnd, call.End)
+}
+
+func TestCallLacksNoMoreThanItsEnergy(t *testing.T) {
+	call := Call{CallRequest: CallRequest{Power: units.Megawatt, Duration: time.Minute}}
+	expected := call.GetMissingEnergy()
+	call.Run.WattSeconds = -5_000_000
+	require.Equal(t, expected, call.GetMissingEnergy())
 }

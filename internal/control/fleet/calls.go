@@ -110,8 +110,9 @@ func (c *Call) GetRemainingTime(now UnixMilli) time.Duration {
 }
 
 // GetMissingEnergy returns the energy that the call has yet to deliver after its newest sample, with a margin.
+// A correction can make the delivered energy negative, but a call never gets more than was called (P6).
 func (c *Call) GetMissingEnergy() units.WattHours {
-	return max(c.Power.For(c.Duration+CallEnergyMargin)-c.Run.GetEnergy(), 0)
+	return max(c.Power.For(c.Duration+CallEnergyMargin)-max(c.Run.GetEnergy(), 0), 0)
 }
 
 // GetRemainingEnergy is GetMissingEnergy as far as the time of an open call allows.

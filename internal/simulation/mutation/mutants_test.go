@@ -240,6 +240,10 @@ var mutants = []mutant{
 		detector{"control/round", "TestOneOfTwoRacingSchedulesWinsEvenAcrossLeaders", "sold twice"}, []replacement{
 			{"control/fleet/schedule_changes.go", " || request.Admission.Revision != t.Schedules.Revision", ""},
 		}},
+	{"D1 an order keeps a sale from recharging",
+		detector{"control/round", "TestOrdersAndSignalsYieldToTheRechargeOfASale", "sold energy"}, []replacement{
+			{"control/round/escrow.go", "ListRecharges(interval.Start)", "ListRecharges(interval.Start)[:0]"},
+		}},
 	{"D4 plans spend sold energy",
 		detector{"control/round", "TestPlansAndContingencyYieldToSoldEnergy", "sold power"}, []replacement{
 			{"control/round/escrow.go", "site.Preferred = power.Clamp(site.Preferred)", ""},
