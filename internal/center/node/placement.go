@@ -40,9 +40,10 @@ func (n *node) runPlacement(ctx context.Context) {
 // updatePlacementVoters is a job of its own, because reading the membership can wait for the log.
 func (n *node) updatePlacementVoters(context.Context) error {
 	var voters []units.NodeID
-	for _, member := range n.log.Membership().Members {
+	membership := n.log.Membership()
+	for _, member := range membership.Members {
 		voters = append(voters, member.ID)
 	}
-	n.sites.Balancer.SetVoters(voters)
+	n.sites.Balancer.SetVoters(voters, membership.Removed)
 	return nil
 }

@@ -64,18 +64,18 @@ type Balancer struct {
 // NewBalancer returns a Balancer that knows no other node.
 func NewBalancer(config Config) *Balancer { return &Balancer{config: config, watches: watchTable{}} }
 
-// SetVoters sets the nodes that relay reports.
-func (b *Balancer) SetVoters(voters []units.NodeID) {
+// SetVoters sets the nodes that relay reports, and the former voters, whose reports are ignored.
+func (b *Balancer) SetVoters(voters, removedVoters []units.NodeID) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.directory.voters = voters
+	b.directory.voters, b.directory.removedVoters = voters, removedVoters
 }
 
-// HandleReport stores a report of the node from, unless it claims another sender.
+// HandleReport stores a report of the node from, unless it claims another sender or from is a removed voter.
 func (b *Balancer) HandleReport(from units.NodeID, report Report) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(report.Nodes) > 0 && report.Nodes[0].Node == from {
+	if len(report.Nodes) > 0 && report.Nodes[0].Node == from && !slices.Contains(b.directory.removedVoters, from) {
 		b.directory.storeReport(report.Nodes)
 	}
 }

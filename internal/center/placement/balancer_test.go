@@ -94,7 +94,7 @@ func newTestCluster(t *testing.T) *testCluster {
 			Own: own, Sessions: session.NewTable(session.Config{FlushOutput: func() {}}),
 			Random: rand.New(rand.NewPCG(1, 1)),
 		})
-		balancer.SetVoters([]units.NodeID{1, 2, 3})
+		balancer.SetVoters([]units.NodeID{1, 2, 3}, nil)
 		c.balancers = append(c.balancers, balancer)
 	}
 	c.runTicks(3)
@@ -153,6 +153,21 @@ func TestPausedVotersReportNoLoss(t *testing.T) {
 	c.pausedNodes = nil
 	lost, _ = c.runTicks(30)
 	require.Empty(t, lost)
+}
+
+func TestRemovedVoterIsNoDestinationAndReceivesNoTicketKey(t *testing.T) {
+	const removedVoter units.NodeID = 3
+	c := newTestCluster(t)
+	for _, balancer := range c.balancers {
+		balancer.SetVoters([]units.NodeID{1, 2}, []units.NodeID{removedVoter})
+	}
+	c.runTicks(2 * silentTickCount)
+	for _, balancer := range slices.Delete(c.balancers, 2, 3) {
+		require.NotContains(t, balancer.RunTick(0, Load{}).Receivers, removedVoter)
+		for _, status := range balancer.view.heard {
+			require.NotEqual(t, removedVoter, status.Node)
+		}
+	}
 }
 
 func TestOnlyAnIssuedTicketOfALostNodeIsReturned(t *testing.T) {

@@ -23,8 +23,8 @@ func (r *receivedReport) getSender() units.NodeID { return r.nodes[0].Node }
 
 // directory holds the reports that a node has received, in the order of their senders.
 type directory struct {
-	voters  []units.NodeID
-	reports []receivedReport
+	voters, removedVoters []units.NodeID
+	reports               []receivedReport
 }
 
 // view is the cluster as one node knows it. Both lists ascend by node.

@@ -36,7 +36,7 @@ func (n *node) startPlacement(voters []units.NodeID) {
 		config.MaxSpareSiteCount, load.Capacity = 0, largeNodeCapacity
 	}
 	n.balancer = placement.NewBalancer(config)
-	n.balancer.SetVoters(voters)
+	n.balancer.SetVoters(voters, nil)
 	var runTick func()
 	runTick = func() {
 		output, shared := n.balancer.RunTick(n.readClock(), load), s.random
