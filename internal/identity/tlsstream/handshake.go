@@ -39,13 +39,15 @@ func NewHandshake(socket net.Conn, config *tls.Config) *Handshake {
 	return h
 }
 
-// Detach returns the Stream of a complete handshake. Conn must not be read or written, before or afterwards.
+// Detach returns the Stream of a complete handshake. Conn must not be read or written before, and is nil afterwards,
+// because two writers would repeat nonces.
 func (h *Handshake) Detach() (*Stream, error) {
 	state := h.ConnectionState()
 	suite := cipherSuites[state.CipherSuite]
 	if !state.HandshakeComplete || suite == nil || h.secrets.client == nil || h.secrets.server == nil {
 		return nil, errors.New("the TLS handshake is incomplete, or has an unknown cipher suite")
 	}
+	h.Conn = nil
 	return &Stream{
 		socket: h.socket.Conn,
 		input:  recordCipher{suite: suite, secret: h.secrets.client},

@@ -103,6 +103,8 @@ func (s *Stream) handleRecord(record []byte) error {
 	switch {
 	case err != nil:
 		return err
+	case len(content) > maxContentSize:
+		return fmt.Errorf("a TLS record has %d bytes of content, which exceeds %d", len(content), maxContentSize)
 	case contentType == contentApplicationData && len(content) > 0:
 		s.unread, s.emptyRecordCount = content, 0
 	case s.emptyRecordCount > maxEmptyRecordCount:

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"testing/iotest"
 
@@ -33,6 +34,7 @@ func connectClient(t *testing.T, greeting string) (*tls.Conn, *Stream) {
 	require.NoError(t, <-results)
 	stream, err := handshake.Detach()
 	require.NoError(t, err)
+	require.Nil(t, handshake.Conn)
 	return client, stream
 }
 
@@ -109,6 +111,9 @@ func TestInvalidRecordsDeliverNoData(t *testing.T) {
 		"unexpected TLS":   func(c *recordCipher) []byte { return sealText(c, contentHandshake, "other") },
 		"unexpected EOF":   func(c *recordCipher) []byte { return sealText(c, contentApplicationData, "cut")[:10] },
 		"expected at most": func(*recordCipher) []byte { return []byte{contentApplicationData, 3, 3, 255, 255} },
+		"which exceeds": func(c *recordCipher) []byte {
+			return sealText(c, contentApplicationData, strings.Repeat("x", maxContentSize+1))
+		},
 		"have no data": func(c *recordCipher) (input []byte) {
 			for range maxEmptyRecordCount + 1 {
 				input = append(input, sealText(c, contentApplicationData, "")...)
