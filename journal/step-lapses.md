@@ -107,6 +107,17 @@ That gives back some of the gain in a cut. With the kept rule and a load average
 - A confirmed step takes three packets: the Grant, the status and the Confirmation (gateway-packets.md). Any other takes two.
 - Two large steps within one answer timeout of a one-way cut lapse to the first of them, which the leader does not count.
 
+## A cut right after an election
+
+`scenarios/small/three-failures.yaml --gateways 2` was off target for 4.3 to 8.8 s at a time in three of four runs, all
+excused as `receipt_in_transit`. Without gateways, four runs stayed below 1.1 s. Its seed cuts off one 100 kW site 150 ms
+after the leader is killed. A gateway delivers the new leader's first envelope to that site 84 to 138 ms after the kill,
+so the acknowledgement or its Confirmation is lost, and the leader counts the wrong power until the lease ends.
+
+Ramps and the history of large steps are only in the leader's memory, so a new leader changes the envelopes of such sites
+at once. In the run whose log was read, its first entry replaced a ramp from -99 kW to zero with a constant -99 kW.
+A leader that continued the saved timetables would change fewer envelopes at that moment. That was not tried.
+
 # Staying on target between orders
 
 | Change | Test | At b11ac84 | Now |
