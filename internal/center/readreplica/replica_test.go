@@ -63,6 +63,29 @@ func TestReadIncludesEveryEarlierEntryAndStatus(t *testing.T) {
 	}
 }
 
+func TestReadThatArrivesWhileAViewIsBuiltGetsALaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		readLive, release := f.readLive, make(chan struct{})
+		f.readLive = func(read func(*round.View)) {
+			<-release
+			readLive(read)
+		}
+		var readers sync.WaitGroup
+		for siteCount := range 2 {
+			readers.Go(func() {
+				require.NoError(t, f.Read(t.Context(), func(view *round.View) {
+					require.GreaterOrEqual(t, len(view.State.Sites), siteCount)
+				}))
+			})
+			time.Sleep(time.Millisecond)
+			f.addSites(1)
+		}
+		close(release)
+		readers.Wait()
+	})
+}
+
 func TestSnapshotHoldsOnlyTheEntriesBeforeItsPreparation(t *testing.T) {
 	f := newFixture(t)
 	f.addSites(2)
