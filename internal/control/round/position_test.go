@@ -22,13 +22,14 @@ func (m *energyModel) getBlockOffer(scope int, start time.Time, duration time.Du
 }
 
 // runUntil returns the energy that the fleet delivers until end. It calls step before each step of the model.
-func (m *energyModel) runUntil(end time.Time, step func()) (energy units.WattHours) {
+func (m *energyModel) runUntil(end time.Time, step func()) units.WattHours {
+	var powerSum units.Watts // Watts.For would drop up to 1 Wh of each step.
 	for m.getTime().Wall.Before(end) {
 		step()
 		m.runStep()
-		energy += m.sumPower((*modelSite).getPower).For(modelStep)
+		powerSum += m.sumPower((*modelSite).getPower)
 	}
-	return energy
+	return powerSum.For(modelStep)
 }
 
 func TestOrdersAndSignalsTakeSoldEnergyOnlyByOption(t *testing.T) {
@@ -62,7 +63,7 @@ func TestOrdersAndSignalsTakeSoldEnergyOnlyByOption(t *testing.T) {
 				require.Less(t, sold, power.For(time.Hour)*95/100)
 				return
 			}
-			require.InEpsilon(t, power.KW(), sold.KWh(), 0.01, "sold energy")
+			require.InEpsilon(t, power.KW(), sold.KWh(), 0.002, "sold energy")
 			require.Greater(t, ordered, sold, "the order gets the unsold half")
 		})
 	}
