@@ -59,6 +59,19 @@ var explanationPath = regexp.MustCompile(`\.split_reason$|\.delivery\.reasons\[`
 // liveSumPath matches sums over the sites in contact. They are not stored. Without such a site, they were 0 and are null.
 var liveSumPath = regexp.MustCompile(`^GET /v1/fleet\.(regions\[\d+\]\.)?(charge_wh|power_w|tradable_wh)$|\.delivery\.delivered_w$`)
 
+var auditRecordsPath = regexp.MustCompile(`^GET /v1/audit\?.*\.records$`)
+
+// dropLaterRecords removes the audit records of log entries after that of newest. The control state held them when the
+// response was saved, and a node moves them to the audit log at any time after its start.
+func dropLaterRecords(records []any, newest any) []any {
+	getIndex := func(record any) float64 {
+		version, _ := record.(map[string]any)["version"].(map[string]any)
+		index, _ := version["index"].(float64)
+		return index
+	}
+	return slices.DeleteFunc(records, func(record any) bool { return getIndex(record) > getIndex(newest) })
+}
+
 // assertJSONSubset compares decoded JSON values. actual may have additional fields.
 func assertJSONSubset(t *testing.T, path string, expected, actual any) {
 	if explanationPath.MatchString(path) {
@@ -77,6 +90,9 @@ func assertJSONSubset(t *testing.T, path string, expected, actual any) {
 			}
 		}
 	case []any:
+		if auditRecordsPath.MatchString(path) {
+			actual = dropLaterRecords(actual.([]any), expected[0])
+		}
 		require.Len(t, actual, len(expected), path)
 		for index, value := range expected {
 			assertJSONSubset(t, fmt.Sprintf("%s[%d]", path, index), value, actual.([]any)[index])
