@@ -53,3 +53,20 @@ It adds trades, a raise, a closed month and alarms. Two recordings were discarde
 a silent site's stated power ends with time. Settlement of an open order grows with time too, so the archive holds only
 ended trades. Restoring its backup showed a defect: the signal settled at 14 instead of 28 Wh, because a recovery dropped
 the last value of each signal from the history.
+
+## Rehearsing the upgrade from b11ac84
+
+The runner of b11ac84 drove three voters, a gateway and 200 sites for 100 s, with one random order a second. The programs
+were replaced on disk by those of 7dddcf4, and the changelog's steps were followed, except for OpenADR and meters. All
+nodes got SIGTERM at 20 s and started 1 s later. 80 controllers were upgraded at 65 s, and the leader restarted at 85 s.
+Both releases' checkers read each history. Each row is one run.
+
+| Run | Violations | Sites in fallback | Longest time off target |
+| --- | --- | --- | --- |
+| Loopback | 0 | 0 | 1.7 s |
+| 100 ms, 50 ms jitter and 2% loss; the restarts only | 0 | 0 | 2.6 s |
+| Against the changelog, one node at a time over 57 s (fd8915e) | 21 refusals, 1 of tracking; none of P1 to P6 | 0 | 15.8 s |
+
+The joint restart can raise `split` briefly. The mixed cluster reported a false split and missed orders until its last
+voter was upgraded, so the changelog warns of that. The old program restored the backup of step 3 and served its sites'
+records again.

@@ -72,6 +72,7 @@ most of both cores can still fail it.
 | Part | Two cores | Larger machine |
 | --- | --- | --- |
 | `runner` | 9.7 min with 4 clusters | 4.6 min with 14 clusters, on 32 busy cores |
+| All four live packages | 11.6 min, and all passed | |
 | Simulated day and hours | After the other tests | Beside them from 16 cores. The day took 7.9 min on a busy core. |
 | Other packages without `dst` | 9 min of CPU time | |
 
@@ -81,4 +82,5 @@ most of both cores can still fail it.
   the recovery when the test checked it. The test now makes it the leader first. A follower finds a corrupt block only in
   a backup, a snapshot or Pebble's own background reads.
 - The tariff test's savings were 17% low when its 6 s of discharge ended 0.4 s into a new five-minute interval. Savings
-  count only up to an interval's sampled load, and that interval had no sample. The test now starts clear of a boundary.
+  count only up to an interval's sampled load, and that interval had no sample. A run timed to cross a boundary was 21% low.
+  The test now starts clear of a boundary.
