@@ -173,7 +173,7 @@ func (d *Dialer) handleSessionMessage(now controller.Time, message wire.Message)
 	case *wire.Move:
 		d.handleMove(now.Instant, message)
 	case *wire.Watch:
-		d.handleWatch(message)
+		d.handleWatch(now.Instant, message)
 	default:
 		d.config.Site.HandleMessage(now, message)
 	}

@@ -25,10 +25,15 @@ type watchState struct {
 	sendAt units.Instant
 }
 
-func (d *Dialer) handleWatch(message *wire.Watch) {
+func (d *Dialer) handleWatch(now units.Instant, message *wire.Watch) {
 	d.closeWatch()
 	if nodeIndex, exists := d.config.Network.FindNode(message.Address); exists && d.config.HasSpare {
 		d.watch = watchState{ticket: message.Ticket, nodeIndex: nodeIndex}
+		// An overloaded node looks like a network without UDP, and must not get a second handshake from every site.
+		d.spare.minDelay = spareFullDelay
+		if d.spare.link == nil && d.spare.deadline != 0 {
+			d.scheduleSpare(now, spareFullDelay)
+		}
 	}
 }
 
