@@ -50,6 +50,17 @@ The check was wrong in these cases:
 
 It also follows the new rule: orders and signals may yield to a recharge while a sale lacks energy.
 
+## Bands in a direction that is not sold
+
+In seed 4 the fleet imported 155 MW against a discharge order. Overdue raises required nearly all of that, so the guess
+that the order had yielded to a recharge was wrong. The fault was the last 1 to 2 MW. Only a charge was sold, so the
+solver kept the discharge order at its power, and the bands protected the order's own energy from it. One site so spread
+its charge over the rest of the order, at 10.8 of its 12.3 MW.
+
+Now a band has a minimum only if a firm claim discharges, and a maximum only if one charges. The other option was to
+solve such an order at rest, but the sale would then not count on its help. Up to seed 276, 5 failed before and the
+same ones but seed 4 after.
+
 ## Still open
 
 At `66d7d35`, 44 of the seeds from 10,000 to 15,999 failed (0.7%): 31 off target, 7 short sales, 5 without an alarm and

@@ -40,6 +40,8 @@ type Escrow struct {
 	// allowances and soldSteps are indexed by the first slots of planned, and by cohort and the first slots of sold.
 	allowances [][]Allowance
 	soldSteps  [][]siteStep
+	// firmPower covers zero and the power of each claim that no order may take energy or capacity from.
+	firmPower lease.PowerRange
 	// fitting is the newest value of planned, up to this one, that had the whole margin. It is nil if there was none.
 	fitting *solution
 }
@@ -75,7 +77,7 @@ func (f *Fleet) ComputeEscrow(previous *Escrow) *Escrow {
 	escrow.planned = f.solveSafely(claims)
 	escrow.Holdings = escrow.planned.listHoldings()
 	if hasSales {
-		escrow.sold = escrow.planned
+		escrow.sold, escrow.firmPower = escrow.planned, computePowerRange(f.Position.RemoveOptional().Claims)
 		if hasOrders {
 			escrow.sold = f.solveClaims(f.Position.GetFirm(), firm)
 		}
@@ -115,6 +117,14 @@ func (f *Fleet) ComputeEscrow(previous *Escrow) *Escrow {
 		escrow.narrowAllowances(escrow.computeAllowances(makesRoom, expected))
 	}
 	return escrow
+}
+
+// computePowerRange returns the range that covers zero and the power of each claim.
+func computePowerRange(claims []position.Claim) (power lease.PowerRange) {
+	for _, claim := range claims {
+		power = lease.PowerRange{Min: min(power.Min, claim.Power), Max: max(power.Max, claim.Power)}
+	}
+	return power
 }
 
 // solveSafely returns a solution under the sites' demand limits if there is one.
@@ -310,6 +320,9 @@ func (e *Escrow) ListRecharges(at fleet.UnixMilli) (recharges []Allowance) {
 
 // ListBands returns the band that each site would have at end, if the claims that apply at the time at lasted until
 // then. It returns none unless the position had schedules.
+//
+// Only a firm discharge sets Band.Min, and only a firm charge sets Band.Max. The solution also divides the orders that
+// help the schedules (Position.GetFirm), and their own energy must not be withheld from them.
 func (e *Escrow) ListBands(at, end fleet.UnixMilli) iter.Seq[Band] {
 	return func(yield func(Band) bool) {
 		slotIndex := -1
@@ -324,10 +337,10 @@ func (e *Escrow) ListBands(at, end fleet.UnixMilli) iter.Seq[Band] {
 		for index, cohortIndex := range supply.cohortIndexes {
 			site, sum, step := &supply.Sites[index], &supply.cohorts[cohortIndex], &e.soldSteps[cohortIndex][slotIndex]
 			band, required := Band{Site: site.Index, Max: math.MaxInt32}, sum.extendRequired(step, hours, 1)
-			if step.required.low > step.minEnergy || step.power > 0 {
+			if e.firmPower.Max > 0 && (step.required.low > step.minEnergy || step.power > 0) {
 				band.Min = site.Floor + units.WattHours(math.Ceil(sum.divideEnergy(site, required.low)))
 			}
-			if step.required.high < sum.getUsableCapacity() || step.power < 0 {
+			if e.firmPower.Min < 0 && (step.required.high < sum.getUsableCapacity() || step.power < 0) {
 				band.Max = site.Floor + units.WattHours(sum.divideEnergy(site, required.high))
 			}
 			if !yield(band) {

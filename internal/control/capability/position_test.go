@@ -3,6 +3,7 @@ package capability
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -151,4 +152,18 @@ func TestOrderBesideARechargeIsNotCountedAsSoldEnergy(t *testing.T) {
 	escrow := f.ComputeEscrow(nil)
 	require.False(t, escrow.OverridesOrders, "the second site has the sold energy unless it offsets the first")
 	require.Empty(t, escrow.Risks)
+}
+
+func TestBandLimitsAnOrderOnlyInADirectionThatIsSold(t *testing.T) {
+	for _, saleKW := range []float64{-50, 50} {
+		for _, orderKW := range []float64{-100, 100} {
+			f := newTestFleet(newSite(300))
+			require.Nil(t, f.submitSchedule(newRequest(4, 1, saleKW)).Refusal)
+			f.placeOrder(0, 4*time.Hour, orderKW)
+			bands := slices.Collect(f.ComputeEscrow(nil).ListBands(testTime, testTime.Add(5*time.Second)))
+			require.Len(t, bands, 1)
+			isLimited := orderKW > 0 && bands[0].Min > 0 || orderKW < 0 && bands[0].Max < math.MaxInt32
+			require.Equal(t, saleKW*orderKW > 0, isLimited, "sale of %v kW, order of %v kW", saleKW, orderKW)
+		}
+	}
 }
