@@ -3,9 +3,12 @@ package runner
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/platform/clock"
@@ -66,6 +69,10 @@ func (r *readBack) readSites(ctx context.Context, sites []client.Site) (stored [
 
 func readMeterData(ctx context.Context, api *client.Client, siteIDs []string) ([]client.MeterData, error) {
 	list, err := api.ListMeterData(ctx, siteIDs, "")
+	failure, isResponse := errors.AsType[*client.Error](err)
+	if isResponse && failure.Status == http.StatusNotFound {
+		return readMeterDataBySite(ctx, api, siteIDs)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -83,6 +90,37 @@ func readMeterData(ctx context.Context, api *client.Client, siteIDs []string) ([
 		}
 	}
 	return list.Sites, nil
+}
+
+// readMeterDataBySite is readMeterData for a release without GET /v1/meter-data. Each reading is a run of its own.
+func readMeterDataBySite(ctx context.Context, api *client.Client, siteIDs []string) ([]client.MeterData, error) {
+	stored := make([]client.MeterData, len(siteIDs))
+	for index, siteID := range siteIDs {
+		data := &stored[index]
+		data.SiteID = siteID
+		for query, hasMore := (client.ReadingQuery{}), true; hasMore; hasMore = query.PageToken != "" {
+			page, err := api.ListReadings(ctx, siteID, query)
+			if err != nil {
+				return nil, fmt.Errorf("list readings of site %s: %w", siteID, err)
+			}
+			for _, reading := range page.Readings {
+				data.Runs = append(data.Runs, client.MeterRun{
+					BootID: reading.BootID, FirstSequence: reading.Sequence, MeterEpoch: reading.MeterEpoch,
+					Charge:  []client.WattHours{reading.Charge},
+					Charged: []client.WattHours{reading.Charged}, Discharged: []client.WattHours{reading.Discharged},
+				})
+			}
+			query.PageToken = page.NextPageToken
+		}
+		energy, err := api.GetSiteEnergy(ctx, siteID, time.Time{}, time.Time{})
+		if err != nil {
+			return nil, fmt.Errorf("get energy of site %s: %w", siteID, err)
+		}
+		if energy.Lifetime != nil {
+			data.Lifetime = *energy.Lifetime
+		}
+	}
+	return stored, nil
 }
 
 func (r *readBack) recordMeterData(data *client.MeterData) {

@@ -142,9 +142,7 @@ func (a *analysis) checkSites() (changes []reserveChange) {
 		a.checkFallback(s)
 		a.checkCommands(s)
 		a.checkRenewals(s)
-		log := s.readings.unpack()
-		a.checkReadings(s, log)
-		a.checkEnergy(s, log)
+		a.checkTelemetry(s)
 		s.stored = nil
 		a.checkLinearizability("the client reserve of site "+s.id, &s.clientReserve)
 	}

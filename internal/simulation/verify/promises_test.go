@@ -446,6 +446,9 @@ func TestNoDoubleCount(t *testing.T) {
 		{"altered reading", "P6: differs", editStored(func(stored *history.Stored) { stored.Readings[0].Charge++ })},
 		{"unknown reading", "P6: never produced", editStored(func(stored *history.Stored) { stored.Readings[0].BootID++ })},
 		{"total off by 1 Wh", "P6: by 1 Wh", editStored(func(stored *history.Stored) { stored.Totals.Discharged++ })},
+		{"failed read-back", "convergence: not read back", editStored(func(stored *history.Stored) {
+			*stored = history.Stored{}
+		})},
 		{"no totals", "P6: no energy totals", editStored(func(stored *history.Stored) { stored.Totals = nil })},
 		{"register differs from the meter", "P6: by 40 Wh", func(_ *scriptedFleet, s *scriptedSite) { s.battery.ChargedWh += 40 }},
 		{"meter reset", "", func(f *scriptedFleet, s *scriptedSite) {

@@ -66,7 +66,9 @@ func (s *site) appendRecord(record *history.Record, clock *machineClock) {
 	case record.Member != nil:
 		s.Member = record.Member
 	case record.Stored != nil:
-		s.stored = append(s.stored, packStoredReadings(record.Stored.Readings))
+		if len(record.Stored.Readings) > 0 {
+			s.stored = append(s.stored, packStoredReadings(record.Stored.Readings))
+		}
 		if record.Stored.Totals != nil {
 			s.totals, s.totalsReadAt = record.Stored.Totals, t
 		}

@@ -147,6 +147,7 @@ type Reconnect struct {
 }
 
 // ReadingCounts counts the readings produced before Run.DrainedAt. Produced is Stored + Lost + Excused.
+// It leaves out sites that were not read back.
 type ReadingCounts struct {
 	Produced   int `json:"produced"`
 	Stored     int `json:"stored"`

@@ -7,6 +7,17 @@ import (
 	"zephra.example/zephra/internal/simulation/history"
 )
 
+// checkTelemetry checks what was read back of a site. A failed read-back shows nothing about its readings.
+func (a *analysis) checkTelemetry(s *site) {
+	if len(s.stored) == 0 && s.totals == nil {
+		a.addViolation(Convergence, a.run.SettledAt, "site %s: its readings were not read back", s.id)
+		return
+	}
+	log := s.readings.unpack()
+	a.checkReadings(s, log)
+	a.checkEnergy(s, log)
+}
+
 // checkReadings compares the readings that the site produced with those that the center returned (T1).
 func (a *analysis) checkReadings(s *site, log *readingLog) {
 	counts := &a.report.Readings
