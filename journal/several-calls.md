@@ -45,6 +45,22 @@ and dropped before it ran: it delivers outside the time that the utility asked f
 every shortfall with power would double the export after a long split. So only this energy is made up, at most one
 lease of it, with at most twice the called power.
 
+### Sites that were silent before the call
+
+Forty of 120 controllers froze 5.4 s before a call of 15 MW for 12 s, while they stated 11 MW. The call got 33 of 50 kWh
+with energy to spare at the other sites, and the checker reports that. Two rules were built for a site whose newest
+status precedes the call. Each figure is one run.
+
+| Rule for its stated discharge | Frozen before a call of 50 kWh | Cut off before a call of 41.7 kWh |
+| --- | --- | --- |
+| Count it | 32.9 kWh, a violation | 45.7 kWh |
+| Leave it out of the samples, and catch up | 47.0 kWh, a violation | Not run |
+| Count it as zero in dispatch too | 54.6 kWh | 72.8 kWh, and 9 MW over the target for 10 s, a violation |
+
+Catching up fails because power that comes late first fills the order that runs beside the call. The leader gets the same
+messages in both columns, so no rule on them is right in both. The first rule stays: cuts are the common fault, and
+without evidence of a stop a controller is taken to be running (D3). A fix needs such evidence.
+
 ## Correcting the samples from the registers
 
 A sample counts a silent site at its statement, and nothing corrected that while the call ran. With 3 of 8 controllers
