@@ -66,7 +66,9 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [site-standby](site-standby.md): The spare connection, under its earlier name.
   **Partly superseded** by site-connections.
 - [datagram-transport](datagram-transport.md): UDP beside the TLS stream.
+  **Partly superseded** by gateway-packets.
 - [fan-out-window](fan-out-window.md): Sending to all sites without overflowing a queue.
+- [gateway-packets](gateway-packets.md): Fewer and cheaper packets for each site.
 - [reconnect-storms](reconnect-storms.md): Pacing many handshakes.
   **Partly superseded** by site-connections.
 - [bad-peers](bad-peers.md): Bounding what a faulty site or node can cost.
