@@ -65,3 +65,17 @@ func TestRaisedEnergyIsSoldOnlyAfterItsRelease(t *testing.T) {
 	require.NotNil(t, f.AdmitSchedule(newRequest(1, 0.25, 50)).Refusal)
 	require.Nil(t, f.AdmitSchedule(newRequest(1.01, 0.25, 50)).Refusal)
 }
+
+// Region 0 can give 100 of the 300 kW of its order. Region 1 has 90 kWh, of which the two sales need 70.
+func TestRegionsShortfallTakesNoSoldEnergyOfAnother(t *testing.T) {
+	south, regionalSale := newSite(200), newRequest(1, 1, 60)
+	south.Region, regionalSale.Scope = 1, 1
+	f := newTestFleet(newSite(400), south)
+	require.Nil(t, f.submitSchedule(regionalSale).Refusal)
+	require.Nil(t, f.submitSchedule(newRequest(0, 1, 10)).Refusal)
+	f.Fleet = Fleet{Supply: f.Supply, Position: f.Position.Add(position.Claim{
+		Kind: position.KindOrder, Scope: 0, Power: 300 * units.Kilowatt, TakesSoldEnergy: true,
+		Start: testTime, End: testTime.Add(time.Hour),
+	})}
+	require.Empty(t, f.ListRisks(), "sold energy")
+}

@@ -264,7 +264,7 @@ var mutants = []mutant{
 			{"control/round/selection.go", "l.withholdSoldEnergy(view, intervals[position])", ""},
 		}},
 	{"D4 other regions spend sold energy on a region's shortfall",
-		detector{"control/round", "TestFleetOrderSpendsNoSoldEnergyOnARegionsShortfall", "sold energy"},
+		detector{"control/capability", "TestRegionsShortfallTakesNoSoldEnergyOfAnother", "sold energy"},
 		[]replacement{{"control/capability/solve.go", "power -= regionalMissing", ""}}},
 	{"E5 a late task lowers shares on old evidence",
 		detector{"control/round", "TestLateTaskLowersNothingOnOldEvidence", "shares were lowered"},
