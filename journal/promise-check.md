@@ -281,3 +281,58 @@ Again 30 of 31 mutations were detected.
 | A slow link's readings are dated only after 6 s | Justified. They stay in the spool while every connection is that slow and ends within about 10 s |
 | `sumReserve` expects no share in capacity that a raise needs | Weaker where the commitment needs that capacity: **corrected** |
 | E5's evidence may be 4.25 s old, and operators' probes are further apart | Justified: the rule allows 5 s, which the simulation still checks |
+
+## A new check at 22c6357, with status streams, gateway feeds and calendar time
+
+Someone who wrote none of the product wrote a new checker, client and scenarios, all outside the repository. They share no
+code with `zephra verify`, which judged every run too.
+
+| Promise | What the independent checker requires |
+| --- | --- |
+| P1 | No charge falls below its active floor, also in a blackout. A discharge command lasts at most 4 s (S2) |
+| P2 | The energy truly held under shares covers the commitment. No shown share exceeds it, and no lease is shown as expired within 30 s of its anchor |
+| P3 | Versions rise at each site and in real time. Applied floors are the saved ones. A read on any node shows every earlier save. Nothing is saved or read without a majority. A key has one result (R3) |
+| P4 | A lease and its discharge end within 30 s. No floor, share or commitment is lowered in a split, and no floor at a silent site |
+| P5 | No age of a stored reading, live status or region is understated. A timestamp is at most 1 s late |
+| P6 | Each reading is stored once and unchanged, totals match the meters, and the shown reserve is not above the true one |
+
+These are 26 checks, and each detected its own mutation of a history, at 95f6664 and at 22c6357. The client sends each change of
+a reserve to all voters and gateways at once under one key, and reads it back from the next node. It also repeats old keys,
+and reads from every node throughout. Its changes go into the history, so the built-in checker knows them.
+
+There are 12 written scenarios and 9 random ones. All but one last 80 to 90 s. They have 120 or 240 sites with sigma 1.6,
+3 or 5 voters, up to 4 gateways and up to 5% packet loss. They overlap killed, paused and isolated nodes, stale, empty and corrupt disks,
+power loss, clock steps, one-way cuts, stopped controllers and blackouts with orders, schedules, signals, calls, raises, drains
+and lowerings. Each ran once at 95f6664 or 0917098, and once more, unchanged, at 22c6357.
+
+At 22c6357, all 21 runs passed the independent checker, with 91,935 requests of its client. The lowest charge was 0.5 Wh above
+its floor, and the lowest reserve was 1.079 times the commitment. **Three runs failed the built-in checker**, as they had before.
+
+| Runs | Failure | Cause | Verdict |
+| --- | --- | --- | --- |
+| 2 | A call got 33.1 of 50 kWh (reported as P6), and one 21.4 of 41.7 kWh (as P2), with ample free charge at the sites in contact | 40 controllers froze about 6 s before the call. Their stated power counts as delivered, and the call ends before they return | **An open violation.** b11ac84 also fails the second scenario, but delivers 30.9 kWh, because it credited silent sites nothing. [Two other rules](several-calls.md#sites-that-were-silent-before-the-call) failed too. The page on standby calls now states the limit |
+| 1 | `rebalance_half_done` never fired | Paused sites held 23% of the shares, so the fleet was split before the rebalance | The scenario is wrong. It was kept, and a copy that rebalances before the pause passes |
+
+To reproduce the short call, order 25 MW from 120 sites at 1 s, pause a third of them at 8 s for 25 s, order 1 MW at 10 s,
+and call 15 MW for 10 s at 14 s. A first attempt passed, because its order ended before the call and the sites had stated that.
+The independent checker does not judge a call's energy or the tracking of orders.
+
+Other findings:
+
+- At 95f6664, the independent checker found the true reserve 4.8% below the commitment for 5 s. A region had lost its grid and its
+  network together, part of a second had a blackout, and batteries then failed in a third. That exceeds the contingency. The center
+  showed no deficit, because it still counted the silent region, as docs/site.md says. At 22c6357 the same scenario passed, because the
+  other regions were raised within seconds of the first blackout. Whether that is reported in the 0.2 s before the cut probably decides it.
+- A call in a split, beside clients' raised floors, got 1.78 of 2.5 MWh. The built-in checker accepts that, as D1 and D5 do.
+- A rebalance that started in a split became inactive after 30 s, with 0 of 55 changes saved, while the fleet was still split and had almost no free charge.
+- `--product` with b11ac84 reported every reading as lost, because the runner read them through a new operation. db76d8c addresses that, and was not run here.
+
+One wrong guess: the timestamp check failed readings that were dated 2.1 s early on a link with a delay of 2 s. Their ages were
+right, and docs/telemetry.md states that error, so the check now allows the injected delay on the early side. Nobody reviewed that correction.
+
+| Reviewed change | Verdict |
+| --- | --- |
+| 2dd515e: a sample lies anywhere in the controller's step, `step_ms` | Justified. It widens only the early side of a timestamp, by a time that is measured on the host's clock and not by the dating logic. The age check is unchanged. In one run here, 6,144 of 6,146 steps were under 1 ms, so it allows nothing without a stall |
+
+Not covered: more than 240 sites, and so tickets and the contact checks of very large fleets; mixed versions, several machines,
+an accepted clock step, tariffs, `standby_call_in_split`, membership changes, restores, SunSpec and the console.
