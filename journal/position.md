@@ -62,3 +62,9 @@ for 10 µs for each site instead.
 - The solver is not optimal for sales in both directions at the very edge. See [firm schedules](firm-schedules.md).
 - A call still suspends all trades once free energy runs out, in place of curtailing them through the bands.
 - `control/` grew. The old accounts were small because they left out the cases above.
+
+## A regional order under a smaller fleet order
+
+`make timings` found that a regional order of 100,000 MW beside a fleet order of 1.5 MW was shown as delivered in full, and
+raised no alarm. The fleet order's remainder, which is the order less the regions' targets, was taken to land on any site, so
+the region's shortfall counted as charging for the fleet. Only the claims on top of the order can land in such a region now.

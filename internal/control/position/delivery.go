@@ -20,7 +20,7 @@ func ComputeOwnPowers(active []Claim, regionPower []units.Watts) []units.Watts {
 // The fleet's calls and schedules then also get that of the regions' orders and signals, which they outrank (D1).
 func ComputeOwnParts[T ~int64](active []Claim, getDue func(index int) T, delivered []T) []T {
 	own, due, sold := make([]T, len(delivered)), make([]T, len(delivered)), make([]T, len(delivered))
-	var fleetDue, fleetSold, regionalDue T
+	var fleetDue, fleetSold, fleetOnTop, regionalDue T
 	for index, claim := range active {
 		if !claim.Kind.HasPower() || claim.Scope >= len(delivered) || FindDisplacer(active, &active[index]) != nil {
 			continue
@@ -29,16 +29,28 @@ func ComputeOwnParts[T ~int64](active []Claim, getDue func(index int) T, deliver
 		if region := claim.Scope; region != dispatch.FleetRegion {
 			own[region], dueSum, soldSum = delivered[region], &due[region], &sold[region]
 			regionalDue += getDue(index)
+		} else if claim.Kind != KindOrder {
+			fleetOnTop += getDue(index)
 		}
 		*dueSum += getDue(index)
 		if claim.Kind <= KindSchedule {
 			*soldSum += getDue(index)
 		}
 	}
+	requested := fleetDue
 	if order := findClaim(active, KindOrder, dispatch.FleetRegion); order != nil && FindDisplacer(active, order) == nil {
 		fleetDue -= regionalDue // A fleet order includes the regions' targets (D4).
+		// The order itself lands only on regions without a claim, so it explains no region's shortfall.
+		var unclaimed T
+		for region := range own {
+			unclaimed += delivered[region] - own[region]
+		}
+		requested = unclaimed + limitAmount(fleetDue-unclaimed, fleetOnTop)
+		if requested*T(cmp.Compare(fleetOnTop, 0)) <= 0 {
+			requested = 0
+		}
 	}
-	yieldToFleet(own, delivered, due, fleetDue)
+	yieldToFleet(own, delivered, due, requested)
 	yieldToFleet(own, delivered, sold, limitAmount(fleetDue, fleetSold))
 	return own
 }

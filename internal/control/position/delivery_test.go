@@ -34,6 +34,13 @@ func TestComputeOwnPowers(t *testing.T) {
 		"an opposite signal reduces what the fleet's sale lacks": {
 			[]Claim{sale, newClaim(KindSignal, fleet, -800), order}, []units.Watts{2000, 300}, []units.Watts{2000, 0},
 		},
+		"a smaller fleet order hides no shortfall of a region": {
+			[]Claim{newClaim(KindOrder, fleet, 500), order}, []units.Watts{860, -360}, []units.Watts{860, 0},
+		},
+		"a fleet signal beside it explains at most its own power": {
+			[]Claim{newClaim(KindOrder, fleet, 500), newClaim(KindSignal, fleet, -100), order},
+			[]units.Watts{860, -360}, []units.Watts{960, 0},
+		},
 		"a displaced sale takes nothing": {
 			[]Claim{sale, newClaim(KindOrder, fleet, 3000), order}, []units.Watts{860, 310}, []units.Watts{860, 0},
 		},

@@ -23,7 +23,7 @@ func measureTrading(r *timingRun) {
 		file += fmt.Sprintf("%s,%d\n", at.Format(time.RFC3339), (index%9-4)*r.siteCount)
 	}
 	r.writeFile("day.csv", file)
-	r.measureRepeatedly("signals send --power $NMW", "State +saved")
+	r.measureRepeatedly("signals send --power $NMW", enforcedPattern)
 	r.measureRepeatedly("capability --from +12h", `Z +[\d.]+ MW`)
 	r.measureRepeatedly("orders place --power $N1MW"+untilEnforced, enforcedPattern)
 	r.measureRepeatedly("schedules submit day.csv --reference $N", enforcedPattern)
