@@ -46,7 +46,7 @@ func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
 	first := findShortfall(f.solveClaims(claims, exact, min(start.Add(minDeliveryTime), end)))
 	estimate := OrderEstimate{IsComplete: first == nil}
 	if first != nil && first.at < start.Add(minDeliveryTime) {
-		order.Power = min(max(order.Power-first.missing, min(order.Power, 0)), max(order.Power, 0))
+		order.Power = units.LimitAmount(order.Power-first.missing, order.Power)
 		// At exactly their summed ratings, the first site to run out would end the estimate.
 		order.Power = scalePower(order.Power, 1-searchPrecision/2)
 		first = findShortfall(f.solveClaims(claims.Remove(isOrder).Add(order), exact))

@@ -5,29 +5,24 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// limitPower returns the power between zero and limit that is nearest to power.
-func limitPower(power, limit units.Watts) units.Watts {
-	return min(max(power, min(limit, 0)), max(limit, 0))
-}
-
 // getUnusedOnTop returns the part of the fleet's OnTop that the regions with a target do not deliver.
 func (s *scope) getUnusedOnTop() units.Watts {
 	unused := s.target.OnTop
 	for _, region := range s.regions {
-		unused -= limitPower(-region.shortfall, s.target.OnTop)
+		unused -= units.LimitAmount(-region.shortfall, s.target.OnTop)
 	}
-	return limitPower(unused, s.target.OnTop)
+	return units.LimitAmount(unused, s.target.OnTop)
 }
 
 // keepOnTop reports whether all that region delivers beyond its target counts as a part of the fleet's OnTop.
 func (s *scope) keepOnTop(region *scope) bool {
-	return region.shortfall != 0 && limitPower(-region.shortfall, s.getUnusedOnTop()) == -region.shortfall
+	return region.shortfall != 0 && units.LimitAmount(-region.shortfall, s.getUnusedOnTop()) == -region.shortfall
 }
 
 // returnOnTop takes an excess of the fleet from the regions that are beyond their targets, before any other site.
 func (s *scope) returnOnTop(selectHeadrooms selectFunc) {
 	for _, region := range s.regions {
-		amount := limitPower(s.shortfall, limitPower(region.shortfall, -s.target.OnTop))
+		amount := units.LimitAmount(s.shortfall, units.LimitAmount(region.shortfall, -s.target.OnTop))
 		if amount == 0 {
 			continue
 		}
@@ -51,7 +46,7 @@ func (s *scope) mergeRegions() scope {
 
 // useRegions moves as much of the fleet's shortfall to the result of mergeRegions as the tier and its target allow.
 func (s *scope) useRegions(merged *scope, getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
-	amount := limitPower(s.shortfall, merged.target.Power)
+	amount := units.LimitAmount(s.shortfall, merged.target.Power)
 	if amount == 0 {
 		return
 	}

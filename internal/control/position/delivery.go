@@ -45,13 +45,13 @@ func ComputeOwnParts[T ~int64](active []Claim, getDue func(index int) T, deliver
 		for region := range own {
 			unclaimed += delivered[region] - own[region]
 		}
-		requested = unclaimed + limitAmount(fleetDue-unclaimed, fleetOnTop)
+		requested = unclaimed + units.LimitAmount(fleetDue-unclaimed, fleetOnTop)
 		if requested*T(cmp.Compare(fleetOnTop, 0)) <= 0 {
 			requested = 0
 		}
 	}
 	yieldToFleet(own, delivered, due, requested)
-	yieldToFleet(own, delivered, sold, limitAmount(fleetDue, fleetSold))
+	yieldToFleet(own, delivered, sold, units.LimitAmount(fleetDue, fleetSold))
 	return own
 }
 
@@ -77,7 +77,8 @@ func ComputeSaleShortfalls(active []Claim, regionPower []units.Watts) []units.Wa
 	for position, claim := range active {
 		if index := claim.Scope - dispatch.FleetRegion; index < len(missing) && claim.IsSale() &&
 			slices.Contains(served, claim) {
-			shortfalls[position] = limitAmount(missing[index]-limitAmount(missing[index], unsold[index]), claim.Power)
+			missingSold := missing[index] - units.LimitAmount(missing[index], unsold[index])
+			shortfalls[position] = units.LimitAmount(missingSold, claim.Power)
 		}
 	}
 	return shortfalls
@@ -95,6 +96,3 @@ func yieldToFleet[T ~int64](own, delivered, kept []T, fleetDue T) {
 		own[region] -= sign * surplus
 	}
 }
-
-// limitAmount returns the value between zero and limit that is nearest to amount.
-func limitAmount[T ~int64](amount, limit T) T { return min(max(amount, min(limit, 0)), max(limit, 0)) }

@@ -92,7 +92,7 @@ func (p physics) setTarget(state State, target units.Watts, end units.Instant) S
 	target = min(max(target, -p.RatedPower), p.RatedPower)
 	power := target
 	if p.RampPercentPerSecond > 0 || p.ResponseDelayMillis > 0 {
-		power = min(max(state.Power, min(target, 0)), max(target, 0))
+		power = units.LimitAmount(state.Power, target)
 		if state.NextStepAt == 0 || (target > 0) != (state.Target > 0) {
 			state.NextStepAt = state.Time.Add(p.getResponseDelay())
 		}
