@@ -148,3 +148,13 @@ only as much power as its cause explains.
 | `stop_without_evidence` | Controllers were paused, or controllers or batteries failed while out of contact. The excuse is limited to their power and ends with their leases. |
 | `receipt_in_transit` | Contact ended within one round trip and 100 ms of a report, so the center cannot know whether its receipt confirmed the site's last step. The excuse is limited to that step and ends with the lease. |
 | `replaced` | The target was replaced within the response time. |
+
+## An open failure of `long-outage`
+
+At 86da387, `TestFleetTracksOrders/long-outage` (seed 12) failed in one full CI run, after it had passed in earlier ones. The
+run had no violation, but the test accepts only `lapsed_lease` as an excuse, and two of the three excuses had other reasons:
+`no_quorum` at 42.1 s and `commitment` at 86.2 s. Each lasted under 0.1 s, just after an outage ended (at 42 s and 86 s).
+
+The first guess was one extra `no_quorum` interval, which overlooked the second. The times suggest the moments in which sites
+get their leases back, but the history was not traced, so it is not known whether the product or the checker is wrong. The test
+is unchanged.
