@@ -84,8 +84,17 @@ func (c *Client) RevokeToken(ctx context.Context, name string) (Change, error) {
 }
 
 // CreateEnrollmentTokens replaces the enrollment tokens of up to 100,000 sites: all of them or none.
-func (c *Client) CreateEnrollmentTokens(ctx context.Context, tokens []EnrollmentToken, lifetime time.Duration) (Change, error) {
-	return c.submitChange(ctx, http.MethodPost, "/v1/enrollment-tokens", EnrollmentTokensRequest{Tokens: tokens, LifetimeMS: lifetime.Milliseconds()})
+func (c *Client) CreateEnrollmentTokens(
+	ctx context.Context,
+	tokens []EnrollmentToken,
+	lifetime time.Duration,
+) (Change, error) {
+	return c.submitChange(
+		ctx,
+		http.MethodPost,
+		"/v1/enrollment-tokens",
+		EnrollmentTokensRequest{Tokens: tokens, LifetimeMS: lifetime.Milliseconds()},
+	)
 }
 
 // RevokeCertificate disconnects a site, and refuses its certificates and its enrollment token. It can enroll with a new token.

@@ -18,7 +18,12 @@ const backupReadTimeout = time.Minute
 func (c *Client) WriteBackup(ctx context.Context, destination io.Writer) error {
 	var failures []error
 	for _, endpoint := range c.endpoints {
-		response, err := c.sendHTTPRequest(ctx, c.newBackupTransport(), endpoint, request{method: http.MethodPost, path: "/v1/cluster/backup"})
+		response, err := c.sendHTTPRequest(
+			ctx,
+			c.newBackupTransport(),
+			endpoint,
+			request{method: http.MethodPost, path: "/v1/cluster/backup"},
+		)
 		if err == nil && response.StatusCode == http.StatusOK {
 			_, err = io.Copy(destination, response.Body)
 			return errors.Join(err, response.Body.Close())
@@ -35,7 +40,9 @@ func (c *Client) WriteBackup(ctx context.Context, destination io.Writer) error {
 // newBackupTransport returns a transport for HTTP/1.1, which sends a large body at over twice the rate of HTTP/2.
 func (c *Client) newBackupTransport() *http.Transport {
 	transport := c.transport.Clone()
-	transport.Protocols, transport.TLSClientConfig.NextProtos, transport.DisableKeepAlives = new(http.Protocols), nil, true
+	transport.Protocols, transport.TLSClientConfig.NextProtos, transport.DisableKeepAlives = new(
+		http.Protocols,
+	), nil, true
 	transport.Protocols.SetHTTP1(true)
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := c.transport.DialContext(ctx, network, address)

@@ -132,7 +132,11 @@ type Error struct {
 func ParseError(status int, body []byte) *Error {
 	failure := &Error{}
 	if json.Unmarshal(body, failure) != nil || failure.Outcome == "" {
-		failure = &Error{Code: CodeInternal, Reason: fmt.Sprintf("HTTP status %d with body %.80q", status, body), Outcome: OutcomeUnknown}
+		failure = &Error{
+			Code:    CodeInternal,
+			Reason:  fmt.Sprintf("HTTP status %d with body %.80q", status, body),
+			Outcome: OutcomeUnknown,
+		}
 	}
 	failure.Status = status
 	return failure

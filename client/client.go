@@ -92,7 +92,11 @@ func (c *Client) Connect(ctx context.Context) error {
 	var group sync.WaitGroup
 	for index := range c.endpoints {
 		group.Go(func() {
-			if result := c.sendAttempt(ctx, index, request{method: http.MethodGet, path: "/v1/cluster"}); result.failure != nil {
+			if result := c.sendAttempt(
+				ctx,
+				index,
+				request{method: http.MethodGet, path: "/v1/cluster"},
+			); result.failure != nil {
 				failures[index] = result.failure
 			}
 		})
@@ -156,7 +160,11 @@ func callOperation[Body any](ctx context.Context, c *Client, r request) (Body, e
 		return body, failure
 	}
 	if err := jsonv2.Unmarshal(data, &body); err != nil {
-		return body, &Error{Code: CodeInternal, Reason: fmt.Sprintf("decode response to %s: %v", r.path, err), Outcome: OutcomeUnknown}
+		return body, &Error{
+			Code:    CodeInternal,
+			Reason:  fmt.Sprintf("decode response to %s: %v", r.path, err),
+			Outcome: OutcomeUnknown,
+		}
 	}
 	return body, nil
 }

@@ -152,8 +152,14 @@ func TestClientPrefersLeaderUnlessItIsSilent(t *testing.T) {
 func TestAttemptWithoutConnectionIsRefused(t *testing.T) {
 	api, servers := startNodes(t, time.Minute, respondSaved)
 	servers[0].Close()
-	result := api.sendAttempt(t.Context(), 0, request{method: http.MethodPost, path: "/v1/orders", idempotencyKey: "key"})
-	if failure := result.failure; failure == nil || failure.Code != CodeUnreachable || failure.Outcome != OutcomeRefused || !result.retryable {
+	result := api.sendAttempt(
+		t.Context(),
+		0,
+		request{method: http.MethodPost, path: "/v1/orders", idempotencyKey: "key"},
+	)
+	if failure := result.failure; failure == nil || failure.Code != CodeUnreachable ||
+		failure.Outcome != OutcomeRefused ||
+		!result.retryable {
 		t.Errorf("expected a retryable refusal with code unreachable, actual %+v", failure)
 	}
 }
@@ -170,7 +176,8 @@ func FuzzParseError(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		failure := ParseError(http.StatusBadGateway, body)
-		if failure.Status != http.StatusBadGateway || failure.Outcome == "" || !json.Valid(body) && failure.Outcome != OutcomeUnknown {
+		if failure.Status != http.StatusBadGateway || failure.Outcome == "" ||
+			!json.Valid(body) && failure.Outcome != OutcomeUnknown {
 			t.Errorf("body %q: actual %+v", body, *failure)
 		}
 	})

@@ -24,5 +24,10 @@ func (c *Client) GetClock(ctx context.Context) (Clock, error) {
 
 // AcceptClockStep moves calendar time to the voters' clocks. It is refused unless step is the held one.
 func (c *Client) AcceptClockStep(ctx context.Context, step time.Duration) (Change, error) {
-	return c.submitChange(ctx, http.MethodPost, "/v1/clock/acceptance", ClockStepAcceptance{StepMS: step.Milliseconds()})
+	return c.submitChange(
+		ctx,
+		http.MethodPost,
+		"/v1/clock/acceptance",
+		ClockStepAcceptance{StepMS: step.Milliseconds()},
+	)
 }

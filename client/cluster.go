@@ -36,15 +36,27 @@ func (c *Client) AddMember(ctx context.Context, member NewMember) (ClusterStatus
 	if err != nil {
 		return ClusterStatus{}, err
 	}
-	return callOperation[ClusterStatus](ctx, c, request{method: http.MethodPost, path: "/v1/cluster/members", body: body})
+	return callOperation[ClusterStatus](
+		ctx,
+		c,
+		request{method: http.MethodPost, path: "/v1/cluster/members", body: body},
+	)
 }
 
 // RemoveMember saves the removal of a replica. Repeating the call is harmless.
 func (c *Client) RemoveMember(ctx context.Context, nodeID uint64) (ClusterStatus, error) {
-	return callOperation[ClusterStatus](ctx, c, request{method: http.MethodDelete, path: fmt.Sprint("/v1/cluster/members/", nodeID)})
+	return callOperation[ClusterStatus](
+		ctx,
+		c,
+		request{method: http.MethodDelete, path: fmt.Sprint("/v1/cluster/members/", nodeID)},
+	)
 }
 
 // TransferLeadership makes an active voter the leader of the control log.
 func (c *Client) TransferLeadership(ctx context.Context, nodeID uint64) (ClusterStatus, error) {
-	return callOperation[ClusterStatus](ctx, c, request{method: http.MethodPut, path: fmt.Sprint("/v1/cluster/leader/", nodeID)})
+	return callOperation[ClusterStatus](
+		ctx,
+		c,
+		request{method: http.MethodPut, path: fmt.Sprint("/v1/cluster/leader/", nodeID)},
+	)
 }

@@ -8,10 +8,24 @@ import (
 // ListRows returns the CSV form of the report's sites, with a header. Names start with a letter or
 // a digit, so a spreadsheet reads no cell as a formula.
 func (r EarningsReport) ListRows() [][]string {
-	rows := [][]string{{
-		"month", "site_id", "region", "tariff", "bill_without_battery", "bill_with_battery", "savings", "revenue", "sold_kwh", "charged_kwh", "discharged_kwh",
-		"metered_minutes", "period_minutes", "data",
-	}}
+	rows := [][]string{
+		{
+			"month",
+			"site_id",
+			"region",
+			"tariff",
+			"bill_without_battery",
+			"bill_with_battery",
+			"savings",
+			"revenue",
+			"sold_kwh",
+			"charged_kwh",
+			"discharged_kwh",
+			"metered_minutes",
+			"period_minutes",
+			"data",
+		},
+	}
 	for _, site := range r.Sites {
 		row := []string{r.Month, site.SiteID, site.Region, site.Tariff}
 		labelCount := len(row)

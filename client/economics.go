@@ -113,7 +113,12 @@ type EarningsQuery struct {
 
 // GetEarnings returns the savings and revenue of the fleet or of one site.
 func (c *Client) GetEarnings(ctx context.Context, query EarningsQuery) (EarningsReport, error) {
-	return getResource[EarningsReport](ctx, c, "/v1/earnings", parameters{"month": query.Month, "site_id": query.SiteID, "include_sites": query.IncludeSites})
+	return getResource[EarningsReport](
+		ctx,
+		c,
+		"/v1/earnings",
+		parameters{"month": query.Month, "site_id": query.SiteID, "include_sites": query.IncludeSites},
+	)
 }
 
 // ListTariffs returns the saved tariffs.

@@ -26,5 +26,9 @@ func (c *Client) ImportSites(ctx context.Context, csv []byte) (Change, error) {
 // PreviewImport checks a CSV file as ImportSites does, and saves nothing.
 func (c *Client) PreviewImport(ctx context.Context, csv []byte) (ImportPreview, error) {
 	body, _ := json.Marshal(ImportRequest{CSV: csv}) // Encoding a byte slice cannot fail.
-	return callOperation[ImportPreview](ctx, c, request{method: http.MethodPost, path: "/v1/site-imports/dry-run", body: body})
+	return callOperation[ImportPreview](
+		ctx,
+		c,
+		request{method: http.MethodPost, path: "/v1/site-imports/dry-run", body: body},
+	)
 }

@@ -10,8 +10,18 @@ import (
 
 // SendRequest sends a JSON body to the path and query of target, with the failover of the typed methods, and
 // returns the undecoded response. A change with an empty idempotencyKey gets a random one.
-func (c *Client) SendRequest(ctx context.Context, method string, target *url.URL, idempotencyKey string, body []byte) ([]byte, *Error) {
-	r := request{method: method, path: (&url.URL{Path: "/", RawQuery: target.RawQuery}).JoinPath(target.EscapedPath()).RequestURI(), body: body}
+func (c *Client) SendRequest(
+	ctx context.Context,
+	method string,
+	target *url.URL,
+	idempotencyKey string,
+	body []byte,
+) ([]byte, *Error) {
+	r := request{
+		method: method,
+		path:   (&url.URL{Path: "/", RawQuery: target.RawQuery}).JoinPath(target.EscapedPath()).RequestURI(),
+		body:   body,
+	}
 	if method != http.MethodGet {
 		r.idempotencyKey = cmp.Or(idempotencyKey, rand.Text())
 	}

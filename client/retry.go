@@ -43,11 +43,15 @@ func (c *Client) sendWithRetries(ctx context.Context, r request) ([]byte, *Error
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	var (
-		results      = make(chan attemptResult, len(c.endpoints))
-		inFlight     = make([]bool, len(c.endpoints))
-		nextIndex    = int(c.preferredIndex.Load())
-		timer        = time.NewTimer(0)
-		failure      = &Error{Code: CodeTimeout, Reason: fmt.Sprintf("no response from %v before the timeout or cancellation", c.endpoints), Outcome: OutcomeRefused}
+		results   = make(chan attemptResult, len(c.endpoints))
+		inFlight  = make([]bool, len(c.endpoints))
+		nextIndex = int(c.preferredIndex.Load())
+		timer     = time.NewTimer(0)
+		failure   = &Error{
+			Code:    CodeTimeout,
+			Reason:  fmt.Sprintf("no response from %v before the timeout or cancellation", c.endpoints),
+			Outcome: OutcomeRefused,
+		}
 		failureCount int
 		mayBeSaved   bool
 	)
@@ -108,14 +112,21 @@ func (c *Client) sendAttempt(ctx context.Context, endpointIndex int, r request) 
 	result := attemptResult{endpointIndex: endpointIndex}
 	endpoint := c.endpoints[endpointIndex]
 	var connected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	ctx = httptrace.WithClientTrace(
+		ctx,
+		&httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }},
+	)
 	response, err := c.sendHTTPRequest(ctx, c.transport, endpoint, r)
 	if err == nil {
 		result.body, err = io.ReadAll(response.Body)
 		_ = response.Body.Close()
 	}
 	if err != nil {
-		result.failure = &Error{Code: CodeUnreachable, Reason: fmt.Sprintf("endpoint %s: %v", endpoint, err), Outcome: OutcomeRefused}
+		result.failure = &Error{
+			Code:    CodeUnreachable,
+			Reason:  fmt.Sprintf("endpoint %s: %v", endpoint, err),
+			Outcome: OutcomeRefused,
+		}
 		if connected.Load() {
 			result.failure.Outcome = OutcomeUnknown
 		}
@@ -130,7 +141,12 @@ func (c *Client) sendAttempt(ctx context.Context, endpointIndex int, r request) 
 	return result
 }
 
-func (c *Client) sendHTTPRequest(ctx context.Context, transport *http.Transport, endpoint string, r request) (*http.Response, error) {
+func (c *Client) sendHTTPRequest(
+	ctx context.Context,
+	transport *http.Transport,
+	endpoint string,
+	r request,
+) (*http.Response, error) {
 	httpRequest, err := http.NewRequestWithContext(ctx, r.method, "https://"+endpoint+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err

@@ -128,7 +128,13 @@ func (r SettlementReport) ListRows() [][]string {
 	if len(r.Sites) > 0 {
 		rows := [][]string{{"site_id", "region", "battery_kwh", "metered_kwh", "status"}}
 		for _, site := range r.Sites {
-			row := []string{site.SiteID, site.Region, formatKWh(site.Battery), formatKWh(site.Metered), string(site.Status)}
+			row := []string{
+				site.SiteID,
+				site.Region,
+				formatKWh(site.Battery),
+				formatKWh(site.Metered),
+				string(site.Status),
+			}
 			rows = append(rows, row)
 		}
 		return rows

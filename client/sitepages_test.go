@@ -19,8 +19,17 @@ func TestOutdatedPageTokensNeitherRepeatNorSkipSites(t *testing.T) {
 	}
 	result, err := collectPages("", func(token string) (SitePage, error) { return pages[token], nil })
 	require.NoError(t, err)
-	require.Equal(t, SitePage{Sites: []Site{{Weight: 1}, {Weight: 2}, {Weight: 3}, {Weight: 4}, {Weight: 5}, {Weight: 6}, {Weight: 8}}}, result)
+	require.Equal(
+		t,
+		SitePage{
+			Sites: []Site{{Weight: 1}, {Weight: 2}, {Weight: 3}, {Weight: 4}, {Weight: 5}, {Weight: 6}, {Weight: 8}},
+		},
+		result,
+	)
 
-	_, err = collectPages("", func(token string) (SitePage, error) { return pages[token], map[string]error{"5": io.EOF}[token] })
+	_, err = collectPages(
+		"",
+		func(token string) (SitePage, error) { return pages[token], map[string]error{"5": io.EOF}[token] },
+	)
 	require.ErrorIs(t, err, io.EOF)
 }

@@ -95,7 +95,10 @@ func TestSiteSavesOnItsTariffUntilItLosesItsMeter(t *testing.T) {
 		"energyweekdayschedule": schedule, "energyweekendschedule": schedule,
 	})
 	require.NoError(t, err)
-	_, err = f.api.UpdateTerms(t.Context(), client.TermsUpdate{Region: "north", Tariff: new("peak"), TimeZone: new("UTC")})
+	_, err = f.api.UpdateTerms(
+		t.Context(),
+		client.TermsUpdate{Region: "north", Tariff: new("peak"), TimeZone: new("UTC")},
+	)
 	require.NoError(t, err)
 	f.waitForSite(func(t *assert.CollectT, site client.Site, _ map[string]string) {
 		require.EqualValues(t, 80_000, site.Reading.Load)

@@ -59,15 +59,22 @@ func newFixture(t *testing.T, siteCount int) *fixture {
 	credentials, err := auth.ParseCredentials(authority.Certificate, pair)
 	require.NoError(f.t, err)
 	f.serverTLS = credentials.NewMutualServerConfig()
-	f.config = siteconfig.Config{CAFile: f.writeFile("ca.pem", authority.Certificate), BatteryStateFile: "batteries", HistoryFile: "history.jsonl"}
+	f.config = siteconfig.Config{
+		CAFile:           f.writeFile("ca.pem", authority.Certificate),
+		BatteryStateFile: "batteries",
+		HistoryFile:      "history.jsonl",
+	}
 	for index := range siteCount {
 		id := fmt.Sprintf("north-%d", index)
 		pair, err := authority.IssueSite(id)
 		require.NoError(f.t, err)
 		f.config.Sites = append(f.config.Sites, siteconfig.Site{
-			ID: id, CertificateFile: f.writeFile(id+".pem", pair.Certificate), KeyFile: f.writeFile(id+".key", pair.Key),
-			DataDirectory: id, ClockDriftPPM: 200,
-			Battery: siteconfig.Battery{Capacity: 600_000, RatedPower: 300_000, InitialCharge: 400_000},
+			ID:              id,
+			CertificateFile: f.writeFile(id+".pem", pair.Certificate),
+			KeyFile:         f.writeFile(id+".key", pair.Key),
+			DataDirectory:   id,
+			ClockDriftPPM:   200,
+			Battery:         siteconfig.Battery{Capacity: 600_000, RatedPower: 300_000, InitialCharge: 400_000},
 		})
 	}
 	f.addNode(f.serveSite)
@@ -139,10 +146,13 @@ func (f *fixture) handleMessage(siteID string, message wire.Message) []wire.Mess
 		return []wire.Message{&wire.Welcome{ClusterID: 1, Node: 1, Stamp: clock.Now()}}
 	case *wire.Report:
 		f.version.Index++
-		return []wire.Message{f.storeReadings(message.Reading), &wire.Grant{Stamp: clock.Now(), Envelope: lease.Envelope{
-			ClusterID: 1, Version: f.version, Anchor: message.Status.Anchor, Duration: lease.Duration,
-			Power: lease.PowerRange{Max: testSetpoint}, Setpoint: testSetpoint,
-		}}}
+		return []wire.Message{
+			f.storeReadings(message.Reading),
+			&wire.Grant{Stamp: clock.Now(), Envelope: lease.Envelope{
+				ClusterID: 1, Version: f.version, Anchor: message.Status.Anchor, Duration: lease.Duration,
+				Power: lease.PowerRange{Max: testSetpoint}, Setpoint: testSetpoint,
+			}},
+		}
 	case *wire.Backlog:
 		return []wire.Message{f.storeReadings(message.Readings...)}
 	case *wire.Status:

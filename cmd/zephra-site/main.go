@@ -23,8 +23,16 @@ func main() {
 	configPath := flag.String("config", "", "path of the JSON configuration `file` (required)")
 	// Off by default, because SIGTERM then skips the pending spool writes. It saves three threads, which matters
 	// when thousands of processes share a machine. See journal/site-wakeups.md.
-	fifoPath := flag.String("reload-fifo", "", "handle no signals, and reload at each write to the named pipe at `path`")
-	tokenPath := flag.String("enroll", "", "enroll with the one-time tokens in this `file` (- for standard input), and exit")
+	fifoPath := flag.String(
+		"reload-fifo",
+		"",
+		"handle no signals, and reload at each write to the named pipe at `path`",
+	)
+	tokenPath := flag.String(
+		"enroll",
+		"",
+		"enroll with the one-time tokens in this `file` (- for standard input), and exit",
+	)
 	flag.Parse()
 	if *configPath == "" || flag.NArg() > 0 {
 		flag.Usage()

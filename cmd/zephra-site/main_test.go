@@ -68,7 +68,10 @@ func TestStalledSpoolDelaysNoEnvelope(t *testing.T) {
 	spoolDirectory := filepath.Join(f.directory, "north-0", "spool")
 	require.NoError(f.t, os.MkdirAll(spoolDirectory, 0o700))
 	// Opening a FIFO without a writer blocks, as a stalled disk does.
-	require.NoError(f.t, syscall.Mkfifo(filepath.Join(spoolDirectory, fmt.Sprintf("%016x-%016x-%016x.v1", 1, 1, 1)), 0o600))
+	require.NoError(
+		f.t,
+		syscall.Mkfifo(filepath.Join(spoolDirectory, fmt.Sprintf("%016x-%016x-%016x.v1", 1, 1, 1)), 0o600),
+	)
 	f.startProcess()
 	f.waitForStatuses("is renewed while its backlog is blocked", func(status wire.Status) bool {
 		firstReading := lease.Anchor{BootID: status.Anchor.BootID, Sequence: 1}
@@ -86,7 +89,8 @@ func TestSIGHUPInjectsFaultsAndSIGTERMExitsCleanly(t *testing.T) {
 	f.saveConfig()
 	require.NoError(f.t, process.Process.Signal(syscall.SIGHUP))
 	f.waitForStatuses("shows the clock step and the failure", func(status wire.Status) bool {
-		return time.Until(time.UnixMilli(status.SiteUnixMilli)) > time.Hour && status.Flags&wire.FlagDeviceFault != 0 && status.Power == 0
+		return time.Until(time.UnixMilli(status.SiteUnixMilli)) > time.Hour && status.Flags&wire.FlagDeviceFault != 0 &&
+			status.Power == 0
 	})
 	require.NoError(f.t, process.Process.Signal(syscall.SIGTERM))
 	require.NoError(f.t, process.Wait())
@@ -104,7 +108,10 @@ func TestWriteToReloadFIFOInjectsFaults(t *testing.T) {
 		t.Error("watchFIFO accepted a regular file")
 	}
 	require.NoError(f.t, os.WriteFile(fifoPath, []byte("\n"), 0))
-	f.waitForStatuses("shows the failure", func(status wire.Status) bool { return status.Flags&wire.FlagDeviceFault != 0 })
+	f.waitForStatuses(
+		"shows the failure",
+		func(status wire.Status) bool { return status.Flags&wire.FlagDeviceFault != 0 },
+	)
 }
 
 // answerSOCKS answers one SOCKS5 request for an IPv4 address with replyCode.
@@ -155,7 +162,10 @@ func TestSetpointContinuesAfterAnyConnectionError(t *testing.T) {
 					// The first Status acknowledges the step, and the second follows the Receipt that confirms it.
 					if _, isStatus := message.(*wire.Status); isStatus && statusCount.Add(1) == 2 {
 						isDown.Store(true)
-						time.AfterFunc(2*lease.ReportInterval+time.Second, func() { hasReturned.Store(true); isDown.Store(false) })
+						time.AfterFunc(
+							2*lease.ReportInterval+time.Second,
+							func() { hasReturned.Store(true); isDown.Store(false) },
+						)
 					}
 					if isDown.Load() {
 						return io.EOF
@@ -199,7 +209,10 @@ func TestUnansweredDialNeitherBlocksNorIsAbandoned(t *testing.T) {
 				return relaySOCKS(socket, nodeAddress)
 			})
 			f.startProcess()
-			f.waitForStatuses("delivers its setpoint", func(status wire.Status) bool { return status.Power == testSetpoint })
+			f.waitForStatuses(
+				"delivers its setpoint",
+				func(status wire.Status) bool { return status.Power == testSetpoint },
+			)
 		})
 	}
 }

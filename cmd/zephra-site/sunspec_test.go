@@ -25,7 +25,11 @@ import (
 func (f *fixture) startCluster() *client.Client {
 	var spec config.ClusterSpec
 	for range 3 {
-		addresses := config.Addresses{API: loopbacktest.ReserveAddress(f.t), Site: loopbacktest.ReserveAddress(f.t), Peer: loopbacktest.ReserveAddress(f.t)}
+		addresses := config.Addresses{
+			API:  loopbacktest.ReserveAddress(f.t),
+			Site: loopbacktest.ReserveAddress(f.t),
+			Peer: loopbacktest.ReserveAddress(f.t),
+		}
 		spec.Voters, f.config.Nodes = append(spec.Voters, addresses), append(f.config.Nodes, addresses.Site)
 	}
 	directory := f.t.TempDir()
@@ -33,14 +37,24 @@ func (f *fixture) startCluster() *client.Client {
 	for index := range spec.Voters {
 		nodeConfig, err := config.LoadNode(config.GetNodeFile(directory, units.NodeID(index+1)))
 		require.NoError(f.t, err)
-		options, result := node.Options{Node: nodeConfig, WallClock: new(clock.Clock), Logger: slog.New(slog.DiscardHandler)}, make(chan error, 1)
+		options, result := node.Options{
+			Node:      nodeConfig,
+			WallClock: new(clock.Clock),
+			Logger:    slog.New(slog.DiscardHandler),
+		}, make(
+			chan error,
+			1,
+		)
 		go func() { result <- node.Run(f.t.Context(), options) }()
 		f.t.Cleanup(func() { require.NoError(f.t, <-result) })
 	}
 	f.config.CAFile = config.GetCAFile(directory)
 	issuer, err := config.OpenSiteIssuer(directory)
 	require.NoError(f.t, err)
-	require.NoError(f.t, issuer.Issue(f.config.Sites[0].ID, f.config.Sites[0].CertificateFile, f.config.Sites[0].KeyFile))
+	require.NoError(
+		f.t,
+		issuer.Issue(f.config.Sites[0].ID, f.config.Sites[0].CertificateFile, f.config.Sites[0].KeyFile),
+	)
 	profile, err := config.LoadProfile(config.GetProfileFile(directory))
 	require.NoError(f.t, err)
 	profile.Timeout = time.Minute
@@ -57,7 +71,10 @@ func TestSunSpecInverterStopsWhenItsControllerIsKilled(t *testing.T) {
 		Address: inverter.Address, SoCErrorPercent: new(0.0), RuntimeDirectory: sunspectest.CreateRuntimeDirectory(t),
 	})
 	waitForPower := func(expected units.Watts) {
-		f.waitUntil("the inverter has the expected power", func() bool { return inverter.ComputeState().Power == expected })
+		f.waitUntil(
+			"the inverter has the expected power",
+			func() bool { return inverter.ComputeState().Power == expected },
+		)
 	}
 
 	controllerProcess := f.startProcess()
@@ -79,14 +96,19 @@ func TestSunSpecInverterStopsWhenItsControllerIsKilled(t *testing.T) {
 	atKill := inverter.ComputeState()
 	require.LessOrEqual(t, atKill.Until.Sub(atKill.Time), controller.CommandTimeout)
 	waitForPower(0)
-	t.Logf("power ended %v after the kill, after %.0f Wh", atKill.Until.Sub(atKill.Time), inverter.ComputeState().DischargedWh-atKill.DischargedWh)
+	t.Logf(
+		"power ended %v after the kill, after %.0f Wh",
+		atKill.Until.Sub(atKill.Time),
+		inverter.ComputeState().DischargedWh-atKill.DischargedWh,
+	)
 
 	require.NoError(t, os.RemoveAll(f.config.Sites[0].DataDirectory))
 	f.startProcess()
 	waitForPower(sunspectest.RatedPower)
 	f.waitUntil("the site rests at its floor", func() bool {
 		status, err := api.GetSite(t.Context(), siteID)
-		return err == nil && status.Reading != nil && status.Reading.Power == 0 && status.Reading.Charge < 203_000 && len(status.Reading.Flags) == 0
+		return err == nil && status.Reading != nil && status.Reading.Power == 0 && status.Reading.Charge < 203_000 &&
+			len(status.Reading.Flags) == 0
 	})
 	f.waitUntil("the center's total equals the meter", func() bool {
 		energy, err := api.GetSiteEnergy(t.Context(), siteID, time.Time{}, time.Time{})

@@ -32,7 +32,12 @@ func newServeBatteryCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Serving a simulated battery at %s, unit ID %d.\n", address, siteconfig.DefaultUnitID)
+			fmt.Fprintf(
+				command.OutOrStdout(),
+				"Serving a simulated battery at %s, unit ID %d.\n",
+				address,
+				siteconfig.DefaultUnitID,
+			)
 			<-command.Context().Done()
 			return stop()
 		},

@@ -17,7 +17,19 @@ import (
 
 func TestServeBatteryAppliesItsFlags(t *testing.T) {
 	address, command, result := loopbacktest.ReserveAddress(t), newRootCommand(), make(chan error, 1)
-	command.SetArgs([]string{"serve-battery", "--listen", address, "--capacity-wh", "1000000", "--initial-charge-wh", "503000", "--soc-scale-factor", "0"})
+	command.SetArgs(
+		[]string{
+			"serve-battery",
+			"--listen",
+			address,
+			"--capacity-wh",
+			"1000000",
+			"--initial-charge-wh",
+			"503000",
+			"--soc-scale-factor",
+			"0",
+		},
+	)
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { result <- command.ExecuteContext(ctx) }()
 	assert.EventuallyWithT(t, func(t *assert.CollectT) {

@@ -47,7 +47,12 @@ func newCenterCommand() *cobra.Command {
 	flags.StringVar(&configPath, "config", "node.yaml", "node configuration, from zephra cluster init")
 	flags.StringVar(&dataDirectory, "data", "", "data directory, instead of the configured one")
 	flags.StringVar(&options.Proxy, "proxy", "", "HOST:PORT of a SOCKS5 proxy for connections to other nodes")
-	flags.StringVar(&offsetPath, "clock-offset-file", "", "for simulations: file with a duration to add to the wall clock, read again on SIGHUP")
+	flags.StringVar(
+		&offsetPath,
+		"clock-offset-file",
+		"",
+		"for simulations: file with a duration to add to the wall clock, read again on SIGHUP",
+	)
 	return command
 }
 

@@ -25,6 +25,11 @@ func newDemoCommand() *cobra.Command {
 			return nil
 		},
 	}
-	command.Flags().IntVar(&siteCount, "sites", demo.ComputeDefaultSiteCount(), "number of simulated sites; the default depends on the core count")
+	command.Flags().IntVar(
+		&siteCount,
+		"sites",
+		demo.ComputeDefaultSiteCount(),
+		"number of simulated sites; the default depends on the core count",
+	)
 	return command
 }

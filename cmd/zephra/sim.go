@@ -57,7 +57,12 @@ func newSimRunCommand() *cobra.Command {
 			return verifyDirectory(outputDirectory, command.OutOrStdout())
 		},
 	}
-	command.Flags().StringVar(&outputDirectory, "output", "", "directory for the history, logs and report; an earlier run in it is replaced")
+	command.Flags().StringVar(
+		&outputDirectory,
+		"output",
+		"",
+		"directory for the history, logs and report; an earlier run in it is replaced",
+	)
 	command.Flags().IntVar(&gatewayCount, "gateways", 0, "number of gateways, instead of the file's value")
 	command.Flags().Int64Var(&seed, "seed", 0, "seed, instead of the file's value")
 	command.Flags().StringVar(&signalPath, "signal-file", "", "file for every signal event, instead of its own")

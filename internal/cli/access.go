@@ -22,30 +22,38 @@ const defaultEnrollmentLifetime = 7 * 24 * time.Hour
 
 // bindSecretChange makes command save the secrets from generate in the new file at *path, and then call submit, which
 // reads that file. A repetition with --idempotency-key reuses the file, and so sends the same change.
-func bindSecretChange(command *cobra.Command, path *string, generate action[[]byte], submit action[client.Change]) *cobra.Command {
+func bindSecretChange(
+	command *cobra.Command,
+	path *string,
+	generate action[[]byte],
+	submit action[client.Change],
+) *cobra.Command {
 	requireFlags(command, "output")
-	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-		switch _, err := os.Lstat(*path); {
-		case err == nil && command.Flags().Changed(keyFlagName):
-			return submit(ctx, api, arguments)
-		case err == nil:
-			return client.Change{}, fmt.Errorf("--output %s exists; name a new file", *path)
-		case !errors.Is(err, fs.ErrNotExist):
-			return client.Change{}, err
-		}
-		secrets, err := generate(ctx, api, arguments)
-		if err == nil {
-			err = atomicfile.Replace(*path, secrets)
-		}
-		if err != nil {
-			return client.Change{}, err
-		}
-		change, err := submit(ctx, api, arguments)
-		if client.GetOutcome(err) == client.OutcomeRefused {
-			err = errors.Join(err, os.Remove(*path))
-		}
-		return change, err
-	})
+	return bindChange(
+		command,
+		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+			switch _, err := os.Lstat(*path); {
+			case err == nil && command.Flags().Changed(keyFlagName):
+				return submit(ctx, api, arguments)
+			case err == nil:
+				return client.Change{}, fmt.Errorf("--output %s exists; name a new file", *path)
+			case !errors.Is(err, fs.ErrNotExist):
+				return client.Change{}, err
+			}
+			secrets, err := generate(ctx, api, arguments)
+			if err == nil {
+				err = atomicfile.Replace(*path, secrets)
+			}
+			if err != nil {
+				return client.Change{}, err
+			}
+			change, err := submit(ctx, api, arguments)
+			if client.GetOutcome(err) == client.OutcomeRefused {
+				err = errors.Join(err, os.Remove(*path))
+			}
+			return change, err
+		},
+	)
 }
 
 func newTokensCommand() *cobra.Command {
@@ -53,7 +61,11 @@ func newTokensCommand() *cobra.Command {
 	bindQuery(list, writeTokens, func(ctx context.Context, api *client.Client, _ []string) (client.TokenList, error) {
 		return api.ListTokens(ctx)
 	})
-	revoke := &cobra.Command{Use: "revoke NAME", Short: "Revoke an API token on every node, permanently", Args: cobra.ExactArgs(1)}
+	revoke := &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Revoke an API token on every node, permanently",
+		Args:  cobra.ExactArgs(1),
+	}
 	bindChange(revoke, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
 		return api.RevokeToken(ctx, arguments[0])
 	})
@@ -81,24 +93,38 @@ func newCreateTokenCommand() *cobra.Command {
 	generate := func(context.Context, *client.Client, []string) ([]byte, error) {
 		return config.DeriveProfile(command.Flag("profile").Value.String(), *path, auth.GenerateSecret())
 	}
-	return bindSecretChange(command, path, generate, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-		profile, err := config.LoadProfile(*path)
-		if err != nil {
-			return client.Change{}, err
-		}
-		return api.CreateToken(ctx, client.TokenRequest{
-			Name: arguments[0], Role: *role, SHA256: auth.HashSecret(profile.Token), SiteIDs: *siteIDs,
-		})
-	})
+	return bindSecretChange(
+		command,
+		path,
+		generate,
+		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+			profile, err := config.LoadProfile(*path)
+			if err != nil {
+				return client.Change{}, err
+			}
+			return api.CreateToken(ctx, client.TokenRequest{
+				Name: arguments[0], Role: *role, SHA256: auth.HashSecret(profile.Token), SiteIDs: *siteIDs,
+			})
+		},
+	)
 }
 
 func newEnrollmentTokensCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "create-tokens [SITE...]", Short: "Create one-time enrollment tokens, which replace those sites' earlier tokens",
+		Use:     "create-tokens [SITE...]",
+		Short:   "Create one-time enrollment tokens, which replace those sites' earlier tokens",
 		Example: "  zephra sites create-tokens clinic-7 --output clinic-7.token\n  zephra sites create-tokens --new --output tokens.txt",
 	}
-	selectsNew := command.Flags().Bool("new", false, "all sites that have never enrolled or connected, and have no valid token")
-	lifetime := command.Flags().Duration("valid-for", defaultEnrollmentLifetime, "lifetime of the tokens, at most 2160h")
+	selectsNew := command.Flags().Bool(
+		"new",
+		false,
+		"all sites that have never enrolled or connected, and have no valid token",
+	)
+	lifetime := command.Flags().Duration(
+		"valid-for",
+		defaultEnrollmentLifetime,
+		"lifetime of the tokens, at most 2160h",
+	)
 	path := command.Flags().String("output", "", "new `file` for the tokens, one on each line")
 	generate := func(ctx context.Context, api *client.Client, siteIDs []string) (_ []byte, err error) {
 		if *selectsNew == (len(siteIDs) > 0) {
@@ -113,13 +139,18 @@ func newEnrollmentTokensCommand() *cobra.Command {
 		}
 		return enrollment.FormatTokens(tokens), err
 	}
-	return bindSecretChange(command, path, generate, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
-		hashes, err := hashTokenFile(*path)
-		if err != nil {
-			return client.Change{}, err
-		}
-		return api.CreateEnrollmentTokens(ctx, hashes, *lifetime)
-	})
+	return bindSecretChange(
+		command,
+		path,
+		generate,
+		func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
+			hashes, err := hashTokenFile(*path)
+			if err != nil {
+				return client.Change{}, err
+			}
+			return api.CreateEnrollmentTokens(ctx, hashes, *lifetime)
+		},
+	)
 }
 
 func listNewSites(ctx context.Context, api *client.Client) ([]string, error) {
@@ -144,8 +175,15 @@ func hashTokenFile(path string) (hashes []client.EnrollmentToken, err error) {
 }
 
 func newRevokeCertificateCommand() *cobra.Command {
-	command := &cobra.Command{Use: "revoke-certificate SITE", Short: "Disconnect a site until it enrolls with a new token", Args: cobra.ExactArgs(1)}
-	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-		return api.RevokeCertificate(ctx, arguments[0])
-	})
+	command := &cobra.Command{
+		Use:   "revoke-certificate SITE",
+		Short: "Disconnect a site until it enrolls with a new token",
+		Args:  cobra.ExactArgs(1),
+	}
+	return bindChange(
+		command,
+		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+			return api.RevokeCertificate(ctx, arguments[0])
+		},
+	)
 }

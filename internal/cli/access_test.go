@@ -13,7 +13,11 @@ const importCommand = "sites import ../../examples/sites.csv"
 func TestImportIsAllOrNothing(t *testing.T) {
 	startCluster(t)
 	assertOutput(t, importCommand+" --dry-run", `Sites +5\n.*east,north,south.*6.682 MWh`)
-	assertOutput(t, "sites add school-3 --region south --capacity 9kWh --power 1kW --maker-minimum 0% --client-reserve 0% --wait 0s", "saved")
+	assertOutput(
+		t,
+		"sites add school-3 --region south --capacity 9kWh --power 1kW --maker-minimum 0% --client-reserve 0% --wait 0s",
+		"saved",
+	)
 	assertError(t, importCommand+" --dry-run", `row 4, column A ("site_id"): site "school-3" already exists`)
 	assertError(t, importCommand, "row 4, column A")
 	assertOutput(t, "sites list", "1 of 1 matching")
@@ -26,8 +30,16 @@ func TestRepeatedSetupCommandsReturnTheFirstResult(t *testing.T) {
 		assertOutput(t, importCommand+" --idempotency-key a", `Version +1\.1\n`)
 	}
 	for range 2 {
-		assertOutput(t, "sites create-tokens --new --idempotency-key b --output "+filepath.Join(directory, "tokens"), `Version +1\.3\n`)
-		assertOutput(t, "tokens create bob --idempotency-key c --output "+filepath.Join(directory, "bob.yaml"), `Version +1\.4\n`)
+		assertOutput(
+			t,
+			"sites create-tokens --new --idempotency-key b --output "+filepath.Join(directory, "tokens"),
+			`Version +1\.3\n`,
+		)
+		assertOutput(
+			t,
+			"tokens create bob --idempotency-key c --output "+filepath.Join(directory, "bob.yaml"),
+			`Version +1\.4\n`,
+		)
 	}
 	assertOutput(t, "tokens list --profile "+filepath.Join(directory, "bob.yaml"), "bob +read-only +false")
 	assertError(t, "tokens revoke analyst --profile "+filepath.Join(directory, "bob.yaml"), "forbidden")

@@ -25,7 +25,11 @@ func TestBacktest(t *testing.T) {
 		}
 	}
 	const site, fleet = "backtest --tariff inputs/rate.json --load inputs/load.csv ", "backtest --tariff inputs/rate.json --fleet inputs/"
-	assertOutput(t, site+"--prices inputs/prices.csv --commitment 150kWh --json", `"trading_revenue": [1-9].*"share_kwh": 150,\s+"standby_cost": [1-9]`)
+	assertOutput(
+		t,
+		site+"--prices inputs/prices.csv --commitment 150kWh --json",
+		`"trading_revenue": [1-9].*"share_kwh": 150,\s+"standby_cost": [1-9]`,
+	)
 	assertOutput(t, fleet+"fleet.csv --commitment 100kWh", `clinic .* 103.00 .*hotel .* 103.00 .*Total .* 206.00 `)
 	assertOutput(t, fleet+"fleet.csv --commitment 1MWh", `the contingency is not met`)
 	assertError(t, site+"--efficiency 95", "efficiency is 95, expected 0.5 to 1")

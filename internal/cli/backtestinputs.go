@@ -53,7 +53,12 @@ func newBacktestInputs() *backtestInputs {
 	site.Capacity, site.RatedPower = 600*units.KilowattHour, 200*units.Kilowatt
 	flags.StringVar(&site.ID, "id", "site", "the site's name in the report")
 	flags.StringVar(&site.Region, "region", "", "the site's region, for the contingency")
-	flags.StringVar(&arguments.tariff.path, "tariff", "", "tariff `file` in OpenEI URDB JSON; without it all energy settles at --prices")
+	flags.StringVar(
+		&arguments.tariff.path,
+		"tariff",
+		"",
+		"tariff `file` in OpenEI URDB JSON; without it all energy settles at --prices",
+	)
 	flags.StringVar(&arguments.tariff.options, "rate", "", rateFlagUsage)
 	flags.StringVar(&arguments.load.path, "load", "", "load `file`, which sets the period")
 	AddLoadFlags(flags, &arguments.load.options)
@@ -162,7 +167,10 @@ func (b *backtestInputs) buildSite() (backtest.Site, error) {
 	b.addNotes(arguments.load.path, load.Notes)
 	b.addNotes(arguments.prices.path, prices.Notes)
 	if len(prices.Values) > 0 {
-		b.notes = append(b.notes, "the planner sees each price a day ahead, so revenue at real-time prices is an upper estimate")
+		b.notes = append(
+			b.notes,
+			"the planner sees each price a day ahead, so revenue at real-time prices is an upper estimate",
+		)
 	}
 	site.Tariff, site.LoadKW, site.PricesPerMWh = rate, load.Series, prices.Series
 	if err := site.Validate(); err != nil || arguments.history.path == "" {
@@ -190,7 +198,11 @@ func (b *backtestInputs) addNotes(path string, notes []string) {
 }
 
 // readCached returns the content of source, or the zero value if it names no file.
-func readCached[Options comparable, Content any](cache map[any]any, source fileSource[Options], read func(string, Options) (Content, error)) (Content, error) {
+func readCached[Options comparable, Content any](
+	cache map[any]any,
+	source fileSource[Options],
+	read func(string, Options) (Content, error),
+) (Content, error) {
 	content, isCached := cache[source].(Content)
 	if isCached || source.path == "" {
 		return content, nil

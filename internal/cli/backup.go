@@ -17,44 +17,81 @@ import (
 )
 
 func newBackupCommand() *cobra.Command {
-	command := &cobra.Command{Use: "backup FILE", Short: "Save the control state and all telemetry of a running cluster", Args: cobra.ExactArgs(1)}
-	writeText := func(output io.Writer, manifest backup.Manifest) {
-		fmt.Fprintf(output, "Saved and verified control index %d and telemetry index %d.\n", manifest.ControlIndex, manifest.TelemetryIndex)
+	command := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the control state and all telemetry of a running cluster",
+		Args:  cobra.ExactArgs(1),
 	}
-	return bindQuery(command, writeText, func(ctx context.Context, api *client.Client, arguments []string) (manifest backup.Manifest, err error) {
-		file, err := renameio.TempFile(filepath.Dir(arguments[0]), arguments[0])
-		if err != nil {
-			return manifest, err
-		}
-		defer func() { _ = file.Cleanup() }()
-		if err := api.WriteBackup(ctx, file); err != nil {
-			return manifest, err
-		}
-		manifest, err = backup.Verify(file.Name())
-		if err != nil {
-			return manifest, err
-		}
-		if err := file.CloseAtomicallyReplace(); err != nil {
-			return manifest, err
-		}
-		return manifest, atomicfile.SyncPath(filepath.Dir(arguments[0]))
-	})
+	writeText := func(output io.Writer, manifest backup.Manifest) {
+		fmt.Fprintf(
+			output,
+			"Saved and verified control index %d and telemetry index %d.\n",
+			manifest.ControlIndex,
+			manifest.TelemetryIndex,
+		)
+	}
+	return bindQuery(
+		command,
+		writeText,
+		func(ctx context.Context, api *client.Client, arguments []string) (manifest backup.Manifest, err error) {
+			file, err := renameio.TempFile(filepath.Dir(arguments[0]), arguments[0])
+			if err != nil {
+				return manifest, err
+			}
+			defer func() { _ = file.Cleanup() }()
+			if err := api.WriteBackup(ctx, file); err != nil {
+				return manifest, err
+			}
+			manifest, err = backup.Verify(file.Name())
+			if err != nil {
+				return manifest, err
+			}
+			if err := file.CloseAtomicallyReplace(); err != nil {
+				return manifest, err
+			}
+			return manifest, atomicfile.SyncPath(filepath.Dir(arguments[0]))
+		},
+	)
 }
 
 func newRestoreCommand() *cobra.Command {
-	return bindRestore(&cobra.Command{Use: "restore FILE", Short: "Replace a lost cluster with new nodes that start from a backup"}, backup.Restore)
+	return bindRestore(
+		&cobra.Command{Use: "restore FILE", Short: "Replace a lost cluster with new nodes that start from a backup"},
+		backup.Restore,
+	)
 }
 
 func newForceRecoveryCommand() *cobra.Command {
-	command := &cobra.Command{Use: "force-recovery NODE_FILE", Short: "Replace a lost majority with new nodes that start from a stopped survivor's disk"}
+	command := &cobra.Command{
+		Use:   "force-recovery NODE_FILE",
+		Short: "Replace a lost majority with new nodes that start from a stopped survivor's disk",
+	}
 	return bindRestore(command, backup.ForceRecovery)
 }
 
-func bindRestore(command *cobra.Command, restore func(path string, options backup.Options) (backup.Restored, error)) *cobra.Command {
+func bindRestore(
+	command *cobra.Command,
+	restore func(path string, options backup.Options) (backup.Restored, error),
+) *cobra.Command {
 	var options backup.Options
-	command.Flags().StringVar(&options.ClusterDirectory, "cluster", "", "`directory` from zephra cluster init, which holds the CA key")
-	command.Flags().StringSliceVar(&options.KeptTokens, "keep-token", nil, "`NAME` of each API token that stays valid; all others are revoked")
-	command.Flags().StringSliceVar(&options.RevokedSites, "revoke-site", nil, "each `SITE` that was revoked, retired or enrolled again after the data was saved")
+	command.Flags().StringVar(
+		&options.ClusterDirectory,
+		"cluster",
+		"",
+		"`directory` from zephra cluster init, which holds the CA key",
+	)
+	command.Flags().StringSliceVar(
+		&options.KeptTokens,
+		"keep-token",
+		nil,
+		"`NAME` of each API token that stays valid; all others are revoked",
+	)
+	command.Flags().StringSliceVar(
+		&options.RevokedSites,
+		"revoke-site",
+		nil,
+		"each `SITE` that was revoked, retired or enrolled again after the data was saved",
+	)
 	parseNodeFlags := addNodeFlags(command, &options.ClusterSpec, nil)
 	requireFlags(command, "cluster", "voter")
 	command.Args = cobra.ExactArgs(1)

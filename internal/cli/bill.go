@@ -18,7 +18,12 @@ const rateFlagUsage = "`label` or name of the rate, if the tariff file has sever
 // AddLoadFlags adds the flags that say how to read a load file.
 func AddLoadFlags(flags *pflag.FlagSet, options *series.LoadOptions) {
 	addSeriesFlags(flags, "load", &options.Options)
-	addLocationFlag(flags, &options.Location, "time-zone", "the site's time `zone`, such as America/Chicago; by default the load file's own clock")
+	addLocationFlag(
+		flags,
+		&options.Location,
+		"time-zone",
+		"the site's time `zone`, such as America/Chicago; by default the load file's own clock",
+	)
 	flags.StringVar(&options.Unit, "load-unit", "",
 		"`unit` of the load: kW, kWh, W, Wh, MW or MWh; by default the file's")
 	flags.StringVar(&options.ExportColumn, "export-column", "", "`name` of a column to subtract from --load-column")
@@ -38,7 +43,12 @@ func AddLoadFlags(flags *pflag.FlagSet, options *series.LoadOptions) {
 // AddPriceFlags adds the flags that say how to read a price file.
 func AddPriceFlags(flags *pflag.FlagSet, options *series.Options) {
 	addSeriesFlags(flags, "price", options)
-	addLocationFlag(flags, &options.Location, "price-time-zone", "time `zone` of the price file; by default that of the market whose columns it has")
+	addLocationFlag(
+		flags,
+		&options.Location,
+		"price-time-zone",
+		"time `zone` of the price file; by default that of the market whose columns it has",
+	)
 	flags.StringVar(&options.Unit, "price-unit", "",
 		"`unit` of the prices: MWh, kWh or cents/kWh; by default the file's")
 	flags.StringVar(&options.Zone, "zone", "", "pricing zone or node, if the price file has several")
@@ -50,9 +60,24 @@ func addSeriesFlags(flags *pflag.FlagSet, kind string, options *series.Options) 
 		"`name` or number of the column with the "+kind+"; detected by default")
 	flags.StringVar(&options.DecimalSeparator, kind+"-decimal-separator", "",
 		"point or comma, for numbers such as 1.250; detected by default")
-	flags.StringVar(&options.TimeColumn, kind+"-time-column", "", "`name` of the "+kind+" file's timestamp column; detected by default")
-	flags.StringVar((*string)(&options.DateOrder), kind+"-date-order", "", "mdy or dmy, for dates such as 01/02/2024; detected by default")
-	flags.BoolVar(&options.IsEnding, kind+"-interval-ending", false, "the "+kind+" file's timestamps mark the ends of intervals")
+	flags.StringVar(
+		&options.TimeColumn,
+		kind+"-time-column",
+		"",
+		"`name` of the "+kind+" file's timestamp column; detected by default",
+	)
+	flags.StringVar(
+		(*string)(&options.DateOrder),
+		kind+"-date-order",
+		"",
+		"mdy or dmy, for dates such as 01/02/2024; detected by default",
+	)
+	flags.BoolVar(
+		&options.IsEnding,
+		kind+"-interval-ending",
+		false,
+		"the "+kind+" file's timestamps mark the ends of intervals",
+	)
 }
 
 func addLocationFlag(flags *pflag.FlagSet, location **time.Location, name, usage string) {
@@ -79,7 +104,11 @@ func newBillCommand() *cobra.Command {
 	}
 	tariffPath := command.Flags().String("tariff", "", "tariff `file` in OpenEI URDB JSON")
 	label := command.Flags().String("rate", "", rateFlagUsage)
-	loadPath := command.Flags().String("load", "", "load `file`: CSV with timestamps, or one column of kW for a whole year")
+	loadPath := command.Flags().String(
+		"load",
+		"",
+		"load `file`: CSV with timestamps, or one column of kW for a whole year",
+	)
 	useJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
 	var earlier tariff.Carryover
 	command.Flags().Float64SliceVar(&earlier.PeaksKW, "earlier-peaks", nil,
@@ -148,7 +177,14 @@ func writeBill(output io.Writer, report billReport) {
 	defer table.Flush()
 	table.addRow("MONTH", "ENERGY", "DEMAND", "FIXED", "MINIMUM", "TOTAL")
 	for _, row := range append(report.Months, tariff.MonthBill{Month: "Total", Charges: report.Charges}) {
-		table.addRow(row.Month, formatAmount(row.Energy), formatAmount(row.Demand), formatAmount(row.Fixed), formatAmount(row.Minimum), formatAmount(row.Total))
+		table.addRow(
+			row.Month,
+			formatAmount(row.Energy),
+			formatAmount(row.Demand),
+			formatAmount(row.Fixed),
+			formatAmount(row.Minimum),
+			formatAmount(row.Total),
+		)
 	}
 	for _, note := range append(report.Unbilled, report.Notes...) {
 		table.addRow("Note: " + note)

@@ -44,9 +44,17 @@ func bindChange(command *cobra.Command, submit action[client.Change]) *cobra.Com
 	return bindChangeWithWait(command, enforcementTimeout, submit)
 }
 
-func bindChangeWithWait(command *cobra.Command, defaultWait time.Duration, submit action[client.Change]) *cobra.Command {
+func bindChangeWithWait(
+	command *cobra.Command,
+	defaultWait time.Duration,
+	submit action[client.Change],
+) *cobra.Command {
 	givenKey := addKeyFlag(command)
-	waitTimeout := command.Flags().Duration("wait", defaultWait, "longest wait for the change to be enforced, from the start of the command")
+	waitTimeout := command.Flags().Duration(
+		"wait",
+		defaultWait,
+		"longest wait for the change to be enforced, from the start of the command",
+	)
 	return bindClient(command, func(ctx context.Context, call invocation) error {
 		return runChange(ctx, call, *givenKey, *waitTimeout, submit)
 	})
@@ -56,12 +64,23 @@ func addKeyFlag(command *cobra.Command) *string {
 	return command.Flags().String(keyFlagName, "", "repeat an earlier change safely; random by default")
 }
 
-func runChange(ctx context.Context, call invocation, givenKey string, waitTimeout time.Duration, submit action[client.Change]) error {
+func runChange(
+	ctx context.Context,
+	call invocation,
+	givenKey string,
+	waitTimeout time.Duration,
+	submit action[client.Change],
+) error {
 	key, start := cmp.Or(givenKey, rand.Text()), time.Now()
 	change, err := submit(client.WithIdempotencyKey(ctx, key), call.api, call.arguments)
 	switch failure, isAPIError := errors.AsType[*client.Error](err); {
 	case err == nil:
-		change = waitUntilEnforced(ctx, call.api, change, max(waitTimeout-time.Since(start), min(waitTimeout, minPollTimeout)))
+		change = waitUntilEnforced(
+			ctx,
+			call.api,
+			change,
+			max(waitTimeout-time.Since(start), min(waitTimeout, minPollTimeout)),
+		)
 	case isAPIError && failure.Outcome == client.OutcomeUnknown:
 		err = fmt.Errorf("%w (repeat the command with --idempotency-key %s): %w", ErrUnknownOutcome, key, err)
 	case isAPIError && len(failure.RefusedSites) > 1:
@@ -76,7 +95,12 @@ func runChange(ctx context.Context, call invocation, givenKey string, waitTimeou
 }
 
 // waitUntilEnforced returns the newest known state of change. A failed poll is ignored, because the change stays saved.
-func waitUntilEnforced(ctx context.Context, api *client.Client, change client.Change, timeout time.Duration) client.Change {
+func waitUntilEnforced(
+	ctx context.Context,
+	api *client.Client,
+	change client.Change,
+	timeout time.Duration,
+) client.Change {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	savedWarnings := change.Warnings // Those of an estimate are only in the first response.
@@ -96,9 +120,13 @@ func waitUntilEnforced(ctx context.Context, api *client.Client, change client.Ch
 
 func newShowChangeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "show KEY", Short: "Show the state of a change", Args: cobra.ExactArgs(1)}
-	return bindQuery(command, writeChange, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-		return api.GetChange(ctx, arguments[0])
-	})
+	return bindQuery(
+		command,
+		writeChange,
+		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+			return api.GetChange(ctx, arguments[0])
+		},
+	)
 }
 
 func writeChange(output io.Writer, change client.Change) {

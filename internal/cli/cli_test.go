@@ -23,8 +23,16 @@ import (
 func startCluster(t *testing.T) *apitest.Cluster {
 	cluster, directory := apitest.StartCluster(t), t.TempDir()
 	profilePath := filepath.Join(directory, "operator.yaml")
-	profile := fmt.Appendf(nil, "{version: 1, endpoints: [%q], ca_file: ca.pem, token: %s}", cluster.Profile.Endpoints[1], cluster.Profile.Token)
-	err := errors.Join(os.WriteFile(profilePath, profile, 0o600), os.WriteFile(filepath.Join(directory, "ca.pem"), cluster.Profile.CACertificate, 0o600))
+	profile := fmt.Appendf(
+		nil,
+		"{version: 1, endpoints: [%q], ca_file: ca.pem, token: %s}",
+		cluster.Profile.Endpoints[1],
+		cluster.Profile.Token,
+	)
+	err := errors.Join(
+		os.WriteFile(profilePath, profile, 0o600),
+		os.WriteFile(filepath.Join(directory, "ca.pem"), cluster.Profile.CACertificate, 0o600),
+	)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,7 +68,11 @@ func assertError(t *testing.T, line, expected string) {
 func TestOperatorWorkflow(t *testing.T) {
 	cluster := startCluster(t)
 	for _, siteID := range []string{"clinic", "hotel"} {
-		assertOutput(t, "sites add "+siteID+" --region north --capacity 0.6MWh --power 200kW --maker-minimum 5% --client-reserve 100kWh --wait 0s", `State +saved`)
+		assertOutput(
+			t,
+			"sites add "+siteID+" --region north --capacity 0.6MWh --power 200kW --maker-minimum 5% --client-reserve 100kWh --wait 0s",
+			`State +saved`,
+		)
 	}
 	assertOutput(t, "sites retire hotel --wait 1m", `State +enforced`)
 	assertError(t, "reserve set clinic hotel 110kWh --wait 0s", "refused for 1 of the sites")
@@ -69,11 +81,19 @@ func TestOperatorWorkflow(t *testing.T) {
 	assertOutput(t, "changes show raise", `State +pending`)
 	assertOutput(t, "commitment set 100kWh --wait 0s", `State +saved`)
 	assertError(t, "commitment set 600MWh", "refused: capacity")
-	assertOutput(t, "settings set --contingency 50kWh --reserve-accounting overlapping --split-fleet 5% --wait 0s", `State +saved`)
+	assertOutput(
+		t,
+		"settings set --contingency 50kWh --reserve-accounting overlapping --split-fleet 5% --wait 0s",
+		`State +saved`,
+	)
 	assertOutput(t, "settings show", `100.0 kWh.*overlapping.*50.0 kWh.*3%.*5% of the fleet`)
 	assertOutput(t, "rebalance clinic=2.5 --wait 0s", `State +saved`)
 	for range 2 {
-		assertOutput(t, "orders place --power -1MW --region north --for 10m --idempotency-key trade --wait 0s", `Order +1\n`)
+		assertOutput(
+			t,
+			"orders place --power -1MW --region north --for 10m --idempotency-key trade --wait 0s",
+			`Order +1\n`,
+		)
 	}
 	cluster.ReportSite(0, 250_000, 0)
 	cluster.AdvanceTime(time.Second)

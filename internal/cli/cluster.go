@@ -30,25 +30,47 @@ func parseNodeID(text string) (uint64, error) {
 }
 
 func newClusterCommand() *cobra.Command {
-	return newGroup("cluster", "Form, inspect, change, back up and recover the cluster",
-		newInitClusterCommand(), newClusterStatusCommand(), newWriteSecretKeyCommand(),
-		bindAddReplica(&cobra.Command{Use: "add", Short: "Add a replica and write its node directory", Args: cobra.NoArgs}),
-		bindAddReplica(&cobra.Command{Use: "replace NODE", Short: "Add a replica, and remove NODE once the new one has caught up", Args: cobra.ExactArgs(1)}),
+	return newGroup(
+		"cluster",
+		"Form, inspect, change, back up and recover the cluster",
+		newInitClusterCommand(),
+		newClusterStatusCommand(),
+		newWriteSecretKeyCommand(),
+		bindAddReplica(
+			&cobra.Command{Use: "add", Short: "Add a replica and write its node directory", Args: cobra.NoArgs},
+		),
+		bindAddReplica(
+			&cobra.Command{
+				Use:   "replace NODE",
+				Short: "Add a replica, and remove NODE once the new one has caught up",
+				Args:  cobra.ExactArgs(1),
+			},
+		),
 		newNodeCommand("remove NODE", "Remove a replica, or cancel its addition", (*client.Client).RemoveMember),
 		newNodeCommand("transfer-leadership NODE", "Make a replica the leader", (*client.Client).TransferLeadership),
-		newBackupCommand(), newRestoreCommand(), newForceRecoveryCommand())
+		newBackupCommand(),
+		newRestoreCommand(),
+		newForceRecoveryCommand(),
+	)
 }
 
-func newNodeCommand(use, summary string, send func(*client.Client, context.Context, uint64) (client.ClusterStatus, error)) *cobra.Command {
+func newNodeCommand(
+	use, summary string,
+	send func(*client.Client, context.Context, uint64) (client.ClusterStatus, error),
+) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(1)}
-	return bindQuery(command, writeClusterStatus, func(ctx context.Context, api *client.Client, arguments []string) (client.ClusterStatus, error) {
-		id, err := parseNodeID(arguments[0])
-		if err != nil {
-			return client.ClusterStatus{}, err
-		}
-		status, err := send(api, ctx, id)
-		return status, markUnknownOutcome(err, "repeat the command")
-	})
+	return bindQuery(
+		command,
+		writeClusterStatus,
+		func(ctx context.Context, api *client.Client, arguments []string) (client.ClusterStatus, error) {
+			id, err := parseNodeID(arguments[0])
+			if err != nil {
+				return client.ClusterStatus{}, err
+			}
+			status, err := send(api, ctx, id)
+			return status, markUnknownOutcome(err, "repeat the command")
+		},
+	)
 }
 
 // markUnknownOutcome adds ErrUnknownOutcome and advice to the error of a request that may have been saved.
@@ -61,26 +83,45 @@ func markUnknownOutcome(err error, advice string) error {
 
 func bindAddReplica(command *cobra.Command) *cobra.Command {
 	directory := command.Flags().String("cluster", "", "`directory` from zephra cluster init, which holds the CA key")
-	voter := command.Flags().String("voter", "", "API `HOST:PORT` of the new replica; sites use PORT+1 and peers PORT+2")
+	voter := command.Flags().String(
+		"voter",
+		"",
+		"API `HOST:PORT` of the new replica; sites use PORT+1 and peers PORT+2",
+	)
 	requireFlags(command, "cluster", "voter")
 	writeText := func(output io.Writer, added addedReplica) {
 		writeClusterStatus(output, added.Cluster)
-		fmt.Fprintf(output, "\nStart node %d with `zephra center --config %s`. It votes once it has caught up.\n", added.NodeID, added.NodeFile)
+		fmt.Fprintf(
+			output,
+			"\nStart node %d with `zephra center --config %s`. It votes once it has caught up.\n",
+			added.NodeID,
+			added.NodeFile,
+		)
 	}
-	return bindQuery(command, writeText, func(ctx context.Context, api *client.Client, arguments []string) (addedReplica, error) {
-		addresses, err := parseNodeAddresses([]string{*voter})
-		var replaced uint64
-		if err == nil && len(arguments) > 0 {
-			replaced, err = parseNodeID(arguments[0])
-		}
-		if err != nil {
-			return addedReplica{}, err
-		}
-		return addReplica(ctx, api, *directory, addresses[0], replaced)
-	})
+	return bindQuery(
+		command,
+		writeText,
+		func(ctx context.Context, api *client.Client, arguments []string) (addedReplica, error) {
+			addresses, err := parseNodeAddresses([]string{*voter})
+			var replaced uint64
+			if err == nil && len(arguments) > 0 {
+				replaced, err = parseNodeID(arguments[0])
+			}
+			if err != nil {
+				return addedReplica{}, err
+			}
+			return addReplica(ctx, api, *directory, addresses[0], replaced)
+		},
+	)
 }
 
-func addReplica(ctx context.Context, api *client.Client, directory string, addresses config.Addresses, replaced uint64) (added addedReplica, err error) {
+func addReplica(
+	ctx context.Context,
+	api *client.Client,
+	directory string,
+	addresses config.Addresses,
+	replaced uint64,
+) (added addedReplica, err error) {
 	issuer, err := config.OpenNodeIssuer(directory)
 	if err != nil {
 		return added, err
@@ -96,13 +137,22 @@ func addReplica(ctx context.Context, api *client.Client, directory string, addre
 	}
 	added.NodeFile = config.GetNodeFile(directory, added.NodeID)
 	added.Cluster, err = api.AddMember(ctx, client.NewMember{
-		ID: uint64(added.NodeID), APIAddress: addresses.API, SiteAddress: addresses.Site, PeerAddress: addresses.Peer, Replaces: replaced,
+		ID: uint64(
+			added.NodeID,
+		),
+		APIAddress:  addresses.API,
+		SiteAddress: addresses.Site,
+		PeerAddress: addresses.Peer,
+		Replaces:    replaced,
 	})
 	switch client.GetOutcome(err) {
 	case client.OutcomeRefused:
 		return added, errors.Join(err, issuer.DeleteNode(added.NodeID))
 	case client.OutcomeUnknown:
-		return added, markUnknownOutcome(err, fmt.Sprintf("start %s if `zephra cluster status` lists node %d", added.NodeFile, added.NodeID))
+		return added, markUnknownOutcome(
+			err,
+			fmt.Sprintf("start %s if `zephra cluster status` lists node %d", added.NodeFile, added.NodeID),
+		)
 	default:
 		return added, issuer.UpdateProfiles(listRemainingMembers(added.Cluster))
 	}

@@ -29,23 +29,48 @@ const (
 // NewCommands returns the operator commands.
 func NewCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newStatusCommand(), newConsoleCommand(),
-		newGroup("sites", "List, show, add, import, enroll, edit and retire sites",
-			newListSitesCommand(), newShowSiteCommand(), newAddSiteCommand(), newRetireSiteCommand(), newHistoryCommand(), newIssueCertificateCommand(),
-			newEditSiteCommand(), newSetServiceCommand(),
-			newImportSitesCommand(), newEnrollmentTokensCommand(), newRevokeCertificateCommand(), newSitePlanCommand()),
+		newStatusCommand(),
+		newConsoleCommand(),
+		newGroup(
+			"sites",
+			"List, show, add, import, enroll, edit and retire sites",
+			newListSitesCommand(),
+			newShowSiteCommand(),
+			newAddSiteCommand(),
+			newRetireSiteCommand(),
+			newHistoryCommand(),
+			newIssueCertificateCommand(),
+			newEditSiteCommand(),
+			newSetServiceCommand(),
+			newImportSitesCommand(),
+			newEnrollmentTokensCommand(),
+			newRevokeCertificateCommand(),
+			newSitePlanCommand(),
+		),
 		newOpenADRCommand(),
-		newTokensCommand(), newAlarmsCommand(), newAuditCommand(), newStandbyReportCommand(), newCallsCommand(),
+		newTokensCommand(),
+		newAlarmsCommand(),
+		newAuditCommand(),
+		newStandbyReportCommand(),
+		newCallsCommand(),
 		newClockCommand(),
 		newEnergyCommand(),
-		newBillCommand(), newBacktestCommand(), newTariffsCommand(), newTermsCommand(), newPricesCommand(), newEarningsCommand(),
+		newBillCommand(),
+		newBacktestCommand(),
+		newTariffsCommand(),
+		newTermsCommand(),
+		newPricesCommand(),
+		newEarningsCommand(),
 		newReserveCommand(),
 		newGroup("commitment", "Set the reserve that the fleet holds for the utility", newSetCommitmentCommand()),
 		newGroup("settings", "Show and set fleet settings", newShowSettingsCommand(), newSetSettingsCommand()),
 		newGroup("orders", "Place, list, show and cancel power orders",
 			newPlaceOrderCommand(), newListOrdersCommand(), newShowOrderCommand(), newCancelOrderCommand()),
-		newCapabilityCommand(), newPositionCommand(),
-		newSchedulesCommand(), newSignalsCommand(), newSettlementCommand(),
+		newCapabilityCommand(),
+		newPositionCommand(),
+		newSchedulesCommand(),
+		newSignalsCommand(),
+		newSettlementCommand(),
 		newRebalanceCommand(),
 		newGroup("changes", "Look up changes by idempotency key", newShowChangeCommand()),
 		newClusterCommand(),
@@ -75,12 +100,18 @@ type action[Result any] func(ctx context.Context, api *client.Client, arguments 
 
 // bindClient adds the flags that all API commands share, and makes command call run.
 func bindClient(command *cobra.Command, run func(context.Context, invocation) error) *cobra.Command {
-	profilePath := command.Flags().String("profile", os.Getenv(ProfileVariable), "operator profile `file`; defaults to $"+ProfileVariable)
+	profilePath := command.Flags().String(
+		"profile",
+		os.Getenv(ProfileVariable),
+		"operator profile `file`; defaults to $"+ProfileVariable,
+	)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "timeout of each API call, retries included")
 	useJSON := command.Flags().Bool("json", false, "print JSON instead of a table")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *profilePath == "" {
-			return errors.New("no profile: set --profile or $" + ProfileVariable + " to the operator.yaml from `zephra cluster init` or `zephra demo`")
+			return errors.New(
+				"no profile: set --profile or $" + ProfileVariable + " to the operator.yaml from `zephra cluster init` or `zephra demo`",
+			)
 		}
 		if *timeout <= 0 {
 			return fmt.Errorf("--timeout %s must be positive", *timeout)
@@ -95,13 +126,20 @@ func bindClient(command *cobra.Command, run func(context.Context, invocation) er
 			return fmt.Errorf("%s: %w", *profilePath, err)
 		}
 		defer api.Close()
-		return run(command.Context(), invocation{api: api, arguments: arguments, output: command.OutOrStdout(), useJSON: *useJSON})
+		return run(
+			command.Context(),
+			invocation{api: api, arguments: arguments, output: command.OutOrStdout(), useJSON: *useJSON},
+		)
 	}
 	return command
 }
 
 // bindQuery makes command print the result of query.
-func bindQuery[Result any](command *cobra.Command, writeText func(io.Writer, Result), query action[Result]) *cobra.Command {
+func bindQuery[Result any](
+	command *cobra.Command,
+	writeText func(io.Writer, Result),
+	query action[Result],
+) *cobra.Command {
 	return bindClient(command, func(ctx context.Context, call invocation) error {
 		result, err := query(ctx, call.api, call.arguments)
 		return writeResult(call, writeText, result, err)
@@ -127,7 +165,10 @@ func writeResult[Result any](call invocation, writeText func(io.Writer, Result),
 // writeJSON has the output format of an indenting encoding/json.Encoder, but streams it in one pass.
 func writeJSON(output io.Writer, value any) error {
 	buffered := bufio.NewWriterSize(output, outputBufferSize)
-	if err := json.MarshalEncode(jsontext.NewEncoder(buffered, jsonv1.DefaultOptionsV1(), jsontext.WithIndent("  ")), value); err != nil {
+	if err := json.MarshalEncode(
+		jsontext.NewEncoder(buffered, jsonv1.DefaultOptionsV1(), jsontext.WithIndent("  ")),
+		value,
+	); err != nil {
 		return err
 	}
 	return buffered.Flush()

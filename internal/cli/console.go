@@ -11,7 +11,11 @@ import (
 )
 
 func newConsoleCommand() *cobra.Command {
-	command := &cobra.Command{Use: "console", Short: "Serve the web console on loopback, with the profile's rights, until Ctrl-C", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "console",
+		Short: "Serve the web console on loopback, with the profile's rights, until Ctrl-C",
+		Args:  cobra.NoArgs,
+	}
 	port := command.Flags().Uint16("port", 0, "TCP port on 127.0.0.1; a free one by default")
 	return bindClient(command, func(ctx context.Context, call invocation) error {
 		if _, err := call.api.GetClusterStatus(ctx); err != nil {

@@ -12,7 +12,9 @@ import (
 
 func newEarningsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "earnings [SITE]", Short: "Show a month's bill savings and trading revenue, from metered energy", Args: cobra.MaximumNArgs(1),
+		Use:     "earnings [SITE]",
+		Short:   "Show a month's bill savings and trading revenue, from metered energy",
+		Args:    cobra.MaximumNArgs(1),
 		Example: "  zephra earnings north-0\n  zephra earnings --month 2027-07 --csv > july.csv",
 	}
 	var query client.EarningsQuery

@@ -77,7 +77,11 @@ func formatValue(value any) string {
 	case client.Coverage:
 		text := fmt.Sprintf("%d of %d sites", value.ReportingCount, value.SiteCount)
 		if value.ReportingCount > 0 {
-			text += fmt.Sprintf(", oldest %s (age %s)", formatValue(value.OldestTimestamp), formatStaleness(value.StalenessMS))
+			text += fmt.Sprintf(
+				", oldest %s (age %s)",
+				formatValue(value.OldestTimestamp),
+				formatStaleness(value.StalenessMS),
+			)
 		}
 		return text
 	case client.Contingency:

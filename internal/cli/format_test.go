@@ -32,7 +32,12 @@ func TestRowsAreAlignedLikeATable(t *testing.T) {
 }
 
 func TestJSONOutputEqualsThatOfTheStandardLibrary(t *testing.T) {
-	reading := &client.LiveReading{BootID: 1 << 63, Limit: "<\u2028>", Flags: []string{"a", "b"}, Freshness: client.Freshness{Timestamp: time.UnixMilli(1)}}
+	reading := &client.LiveReading{
+		BootID:    1 << 63,
+		Limit:     "<\u2028>",
+		Flags:     []string{"a", "b"},
+		Freshness: client.Freshness{Timestamp: time.UnixMilli(1)},
+	}
 	for _, value := range []any{
 		client.SitePage{}, client.SitePage{Sites: []client.Site{}}, client.SitePage{Sites: []client.Site{{Weight: 1e-7}, {Reading: reading}}},
 		client.Change{}, client.FleetStatus{}, client.EarningsReport{}, client.Order{}, &client.Error{},

@@ -22,7 +22,11 @@ func newImportSitesCommand() *cobra.Command {
 			"Optional: tariff, time_zone, import_limit_kw, export_limit_kw, efficiency and wear_per_kwh.\n" +
 			"A warning names each other column.",
 	}
-	isDryRun := command.Flags().Bool("dry-run", false, "check the file against the fleet, print its totals and save nothing")
+	isDryRun := command.Flags().Bool(
+		"dry-run",
+		false,
+		"check the file against the fleet, print its totals and save nothing",
+	)
 	givenKey := addKeyFlag(command)
 	return bindClient(command, func(ctx context.Context, call invocation) error {
 		file, err := os.Open(call.arguments[0])
@@ -39,9 +43,15 @@ func newImportSitesCommand() *cobra.Command {
 			return writeResult(call, writePreview, preview, err)
 		}
 		// There is no wait for enforcement, because the sites have yet to enroll.
-		return runChange(ctx, call, *givenKey, 0, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
-			return api.ImportSites(ctx, csv)
-		})
+		return runChange(
+			ctx,
+			call,
+			*givenKey,
+			0,
+			func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
+				return api.ImportSites(ctx, csv)
+			},
+		)
 	})
 }
 

@@ -28,9 +28,13 @@ func newAuditCommand() *cobra.Command {
 	flags.StringVar(&query.Actor, "actor", "", "only changes with this token `name`")
 	flags.StringVar(&query.SiteID, "site", "", "only changes that name this site")
 	flags.StringVar((*string)(&query.Outcome), "outcome", "", "only saved, refused or unknown changes")
-	return bindQuery(command, writeAuditRecords, func(ctx context.Context, api *client.Client, _ []string) (client.AuditPage, error) {
-		return api.ListAuditRecords(ctx, query)
-	})
+	return bindQuery(
+		command,
+		writeAuditRecords,
+		func(ctx context.Context, api *client.Client, _ []string) (client.AuditPage, error) {
+			return api.ListAuditRecords(ctx, query)
+		},
+	)
 }
 
 func writeAuditRecords(output io.Writer, page client.AuditPage) {
@@ -50,7 +54,11 @@ func writeAuditRecords(output io.Writer, page client.AuditPage) {
 }
 
 func newStandbyReportCommand() *cobra.Command {
-	command := &cobra.Command{Use: "standby-report", Short: "List the lowest enforced and leased reserve in each interval", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "standby-report",
+		Short: "List the lowest enforced and leased reserve in each interval",
+		Args:  cobra.NoArgs,
+	}
 	getPeriod := addPeriodFlags(command, 24*time.Hour)
 	intervalMinutes := command.Flags().Int("interval-minutes", 15, "interval length: 1, 5, 10, 15, 30 or 60")
 	useCSV := command.Flags().Bool("csv", false, "print CSV instead of a table")

@@ -18,7 +18,9 @@ const startFlagUsage = "start `time`, in RFC 3339 or relative such as +15m; at o
 
 func newPlaceOrderCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "place", Short: "Order a summed battery power; replaces the active order of the same scope", Args: cobra.NoArgs,
+		Use:     "place",
+		Short:   "Order a summed battery power; replaces the active order of the same scope",
+		Args:    cobra.NoArgs,
 		Example: "  zephra orders place --power 5MW --for 10m\n  zephra orders place --power -800kW --region north",
 	}
 	var order client.OrderRequest
@@ -33,7 +35,10 @@ func newPlaceOrderCommand() *cobra.Command {
 	return bindChange(command, func(ctx context.Context, api *client.Client, _ []string) (client.Change, error) {
 		// The API reads an empty region as the fleet.
 		if command.Flags().Changed("region") && order.Region == "" {
-			return client.Change{}, fmt.Errorf("--region %q is empty; omit it to order from the whole fleet", order.Region)
+			return client.Change{}, fmt.Errorf(
+				"--region %q is empty; omit it to order from the whole fleet",
+				order.Region,
+			)
 		}
 		order.DurationMS = duration.Milliseconds()
 		return api.PlaceOrder(ctx, order)
@@ -54,12 +59,20 @@ func bindID[Result any](
 }
 
 func newCancelOrderCommand() *cobra.Command {
-	command := &cobra.Command{Use: "cancel ORDER", Short: "Cancel an active or scheduled order", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use:   "cancel ORDER",
+		Short: "Cancel an active or scheduled order",
+		Args:  cobra.ExactArgs(1),
+	}
 	return bindChange(command, bindID("order", (*client.Client).CancelOrder))
 }
 
 func newShowOrderCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show ORDER", Short: "Show requested and delivered power, and why they differ", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use:   "show ORDER",
+		Short: "Show requested and delivered power, and why they differ",
+		Args:  cobra.ExactArgs(1),
+	}
 	writeOrder := func(output io.Writer, order client.Order) {
 		writeOrders(output, client.OrderList{Orders: []client.Order{order}})
 	}
@@ -69,9 +82,13 @@ func newShowOrderCommand() *cobra.Command {
 func newListOrdersCommand() *cobra.Command {
 	command := &cobra.Command{Use: "list", Short: "List open orders and the newest ended ones", Args: cobra.NoArgs}
 	endedCount := command.Flags().Int("ended", 10, "number of ended orders to list")
-	return bindQuery(command, writeOrders, func(ctx context.Context, api *client.Client, _ []string) (client.OrderList, error) {
-		return api.ListOrders(ctx, *endedCount)
-	})
+	return bindQuery(
+		command,
+		writeOrders,
+		func(ctx context.Context, api *client.Client, _ []string) (client.OrderList, error) {
+			return api.ListOrders(ctx, *endedCount)
+		},
+	)
 }
 
 func writeOrders(output io.Writer, list client.OrderList) {
@@ -94,10 +111,26 @@ func writeOrders(output io.Writer, list client.OrderList) {
 			delivered, coverage = formatOrderRun(order)
 		}
 		if next := order.Interruption; next != nil {
-			reasons = append(reasons,
-				fmt.Sprintf("Order %d ends early: order %d replaces it at %s", order.ID, next.OrderID, formatValue(next.At)))
+			reasons = append(
+				reasons,
+				fmt.Sprintf(
+					"Order %d ends early: order %d replaces it at %s",
+					order.ID,
+					next.OrderID,
+					formatValue(next.At),
+				),
+			)
 		}
-		table.addRow(order.ID, cmp.Or(order.Region, "(fleet)"), order.State, order.Start, duration, order.Requested, delivered, coverage)
+		table.addRow(
+			order.ID,
+			cmp.Or(order.Region, "(fleet)"),
+			order.State,
+			order.Start,
+			duration,
+			order.Requested,
+			delivered,
+			coverage,
+		)
 	}
 	for _, reason := range reasons {
 		table.addRow(reason)

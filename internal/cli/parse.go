@@ -37,7 +37,10 @@ func parseTime(text string) (time.Time, error) {
 	if timestamp, err := time.Parse(time.RFC3339, text); err == nil {
 		return timestamp, nil
 	}
-	return time.Time{}, fmt.Errorf("%q is neither a time such as 2027-07-14T16:00:00-07:00 nor a signed duration such as -1h", text)
+	return time.Time{}, fmt.Errorf(
+		"%q is neither a time such as 2027-07-14T16:00:00-07:00 nor a signed duration such as -1h",
+		text,
+	)
 }
 
 func parseWeight(text string) (client.SiteWeight, error) {
@@ -57,7 +60,12 @@ func addFlag[Value any](command *cobra.Command, target *Value, parse func(string
 }
 
 // addOptionalFlag is like addFlag, but target stays nil if the flag is absent.
-func addOptionalFlag[Value any](command *cobra.Command, target **Value, parse func(string) (Value, error), name, usage string) {
+func addOptionalFlag[Value any](
+	command *cobra.Command,
+	target **Value,
+	parse func(string) (Value, error),
+	name, usage string,
+) {
 	addFlag(command, target, func(text string) (*Value, error) {
 		value, err := parse(text)
 		return &value, err

@@ -21,23 +21,36 @@ func newImportHistoryCommand() *cobra.Command {
 	var options series.LoadOptions
 	AddLoadFlags(command.Flags(), &options)
 	command.Flags().Lookup("time-zone").Usage = "time `zone` of the file's timestamps; by default the site's"
-	window := command.Flags().Duration("demand-window", 15*time.Minute, "interval over which the tariff averages demand")
-	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-		if *window < time.Minute || time.Hour%*window != 0 {
-			return client.Change{}, fmt.Errorf("--demand-window is %s, expected a divisor of 1h of at least 1m", *window)
-		}
-		load, err := readSiteLoad(ctx, api, arguments[0], arguments[1], options)
-		if err != nil {
-			return client.Change{}, err
-		}
-		past, err := planner.SummarizeLoad(load.Series, time.Now(), *window)
-		if err != nil {
-			return client.Change{}, err
-		}
-		writeNotes(command, append(load.Notes, fmt.Sprintf("importing the %d days up to %s, and the peaks of %d months",
-			len(past.Hourly)/24, past.End.Format(time.RFC3339), len(past.MonthPeaks))))
-		return api.SetPastLoad(ctx, arguments[0], client.PastLoad(past))
-	})
+	window := command.Flags().Duration(
+		"demand-window",
+		15*time.Minute,
+		"interval over which the tariff averages demand",
+	)
+	return bindChange(
+		command,
+		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+			if *window < time.Minute || time.Hour%*window != 0 {
+				return client.Change{}, fmt.Errorf(
+					"--demand-window is %s, expected a divisor of 1h of at least 1m",
+					*window,
+				)
+			}
+			load, err := readSiteLoad(ctx, api, arguments[0], arguments[1], options)
+			if err != nil {
+				return client.Change{}, err
+			}
+			past, err := planner.SummarizeLoad(load.Series, time.Now(), *window)
+			if err != nil {
+				return client.Change{}, err
+			}
+			writeNotes(
+				command,
+				append(load.Notes, fmt.Sprintf("importing the %d days up to %s, and the peaks of %d months",
+					len(past.Hourly)/24, past.End.Format(time.RFC3339), len(past.MonthPeaks))),
+			)
+			return api.SetPastLoad(ctx, arguments[0], client.PastLoad(past))
+		},
+	)
 }
 
 // readSiteLoad returns the load file at path in the time zone of the site.

@@ -39,9 +39,17 @@ func writePosition(output io.Writer, position client.Position) {
 	table.addRow()
 	table.addRow("START", "CALLED", "SCHEDULED", "ORDERED", "DISPLACED", "UP", "LIMIT", "DOWN", "LIMIT")
 	for _, interval := range position.Intervals {
-		table.addRow(interval.Start, omitZero(interval.Called), omitZero(interval.Scheduled), omitZero(interval.Ordered),
-			omitZero(interval.Displaced), interval.Up.Power, nameLimit(interval.Up),
-			interval.Down.Power, nameLimit(interval.Down))
+		table.addRow(
+			interval.Start,
+			omitZero(interval.Called),
+			omitZero(interval.Scheduled),
+			omitZero(interval.Ordered),
+			omitZero(interval.Displaced),
+			interval.Up.Power,
+			nameLimit(interval.Up),
+			interval.Down.Power,
+			nameLimit(interval.Down),
+		)
 	}
 }
 

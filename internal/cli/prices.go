@@ -16,7 +16,12 @@ import (
 )
 
 func newPricesCommand() *cobra.Command {
-	return newGroup("prices", "Save and show the wholesale prices of regions", newSetPricesCommand(), newShowPricesCommand())
+	return newGroup(
+		"prices",
+		"Save and show the wholesale prices of regions",
+		newSetPricesCommand(),
+		newShowPricesCommand(),
+	)
 }
 
 func addMarketFlag(command *cobra.Command) (getMarket func() client.Market) {
@@ -42,7 +47,11 @@ func addTradePriceFlag(command *cobra.Command, target **float64) {
 
 // ConvertPrices returns the API form of prices per MWh.
 func ConvertPrices(source series.Series) client.Prices {
-	prices := client.Prices{Start: source.Start, IntervalMinutes: int(source.Step.Minutes()), PerMWh: make([]*float64, len(source.Values))}
+	prices := client.Prices{
+		Start:           source.Start,
+		IntervalMinutes: int(source.Step.Minutes()),
+		PerMWh:          make([]*float64, len(source.Values)),
+	}
 	for index, price := range source.Values {
 		if !math.IsNaN(price) {
 			prices.PerMWh[index] = &price
@@ -53,34 +62,53 @@ func ConvertPrices(source series.Series) client.Prices {
 
 func newSetPricesCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "set REGION FILE", Short: "Save prices from a market's CSV; they replace saved prices of the same intervals", Args: cobra.ExactArgs(2),
+		Use:     "set REGION FILE",
+		Short:   "Save prices from a market's CSV; they replace saved prices of the same intervals",
+		Args:    cobra.ExactArgs(2),
 		Example: "  zephra prices set north day-ahead.csv --zone HB_NORTH",
 	}
 	var options series.Options
 	AddPriceFlags(command.Flags(), &options)
 	getMarket := addMarketFlag(command)
-	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-		file, err := series.ReadPriceFile(arguments[1], options)
-		if err != nil {
-			return client.Change{}, err
-		}
-		summary := fmt.Sprintf("read %d intervals of %s from %s to %s", len(file.Values), file.Step, file.Start.Format(time.RFC3339), file.End().Format(time.RFC3339))
-		writeNotes(command, append(file.Notes, summary))
-		prices := ConvertPrices(file.Series)
-		prices.Market = getMarket()
-		return api.SetPrices(ctx, arguments[0], prices)
-	})
+	return bindChange(
+		command,
+		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+			file, err := series.ReadPriceFile(arguments[1], options)
+			if err != nil {
+				return client.Change{}, err
+			}
+			summary := fmt.Sprintf(
+				"read %d intervals of %s from %s to %s",
+				len(file.Values),
+				file.Step,
+				file.Start.Format(time.RFC3339),
+				file.End().Format(time.RFC3339),
+			)
+			writeNotes(command, append(file.Notes, summary))
+			prices := ConvertPrices(file.Series)
+			prices.Market = getMarket()
+			return api.SetPrices(ctx, arguments[0], prices)
+		},
+	)
 }
 
 func newShowPricesCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show REGION", Short: "Show saved prices, one row for each change", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use:   "show REGION",
+		Short: "Show saved prices, one row for each change",
+		Args:  cobra.ExactArgs(1),
+	}
 	var from, to time.Time
 	addFlag(command, &from, parseTime, "from", "start `time`, in RFC 3339 or relative such as -1h; now by default")
 	addFlag(command, &to, parseTime, "to", "end `time`; 24 hours after --from by default")
 	getMarket := addMarketFlag(command)
-	return bindQuery(command, writePrices, func(ctx context.Context, api *client.Client, arguments []string) (client.Prices, error) {
-		return api.GetMarketPrices(ctx, arguments[0], getMarket(), from, to)
-	})
+	return bindQuery(
+		command,
+		writePrices,
+		func(ctx context.Context, api *client.Client, arguments []string) (client.Prices, error) {
+			return api.GetMarketPrices(ctx, arguments[0], getMarket(), from, to)
+		},
+	)
 }
 
 func writePrices(output io.Writer, prices client.Prices) {

@@ -53,7 +53,18 @@ func writeSettlement(output io.Writer, report client.SettlementReport) {
 	table.addField("Energy", "%v requested, %v metered", report.Requested, report.Metered)
 	table.addRow("Revenue", formatAmount(report.Revenue))
 	table.addRow()
-	table.addRow("TRADE", "REFERENCE", "SCOPE", "START", "END", "REQUESTED", "METERED", "DISPLACED", "REVENUE", "STATUS")
+	table.addRow(
+		"TRADE",
+		"REFERENCE",
+		"SCOPE",
+		"START",
+		"END",
+		"REQUESTED",
+		"METERED",
+		"DISPLACED",
+		"REVENUE",
+		"STATUS",
+	)
 	for _, row := range report.Rows {
 		status := string(row.Status)
 		if row.MissingSiteCount > 0 {
@@ -85,9 +96,15 @@ func newCloseMonthCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1), Example: "  zephra settlement close 2027-07",
 	}
 	allowsIncomplete := command.Flags().Bool("allow-incomplete", false, "close although readings or prices are missing")
-	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-		return api.CloseMonth(ctx, client.CloseMonthRequest{Month: arguments[0], AllowsIncomplete: *allowsIncomplete})
-	})
+	return bindChange(
+		command,
+		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+			return api.CloseMonth(
+				ctx,
+				client.CloseMonthRequest{Month: arguments[0], AllowsIncomplete: *allowsIncomplete},
+			)
+		},
+	)
 }
 
 func newListClosedMonthsCommand() *cobra.Command {

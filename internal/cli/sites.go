@@ -18,7 +18,12 @@ func newListSitesCommand() *cobra.Command {
 	var query client.SiteQuery
 	command.Flags().StringVar(&query.Search, "search", "", "only sites whose ID contains this text")
 	command.Flags().StringVar(&query.Region, "region", "", "only sites of this region")
-	command.Flags().StringVar((*string)(&query.Lease), "lease", "", "only sites in this `state`: none, live, silent, expired or retired")
+	command.Flags().StringVar(
+		(*string)(&query.Lease),
+		"lease",
+		"",
+		"only sites in this `state`: none, live, silent, expired or retired",
+	)
 	command.Flags().StringVar((*string)(&query.Condition), "condition", "",
 		"only sites with this `condition`: any, below_floor, pending_floor, out_of_contact, fallback, "+
 			"device_fault, islanded, draining or out_of_service")
@@ -32,14 +37,18 @@ func newListSitesCommand() *cobra.Command {
 	listsAll := command.Flags().Bool("all", false, "list every matching site")
 	command.MarkFlagsMutuallyExclusive("all", "limit")
 	command.MarkFlagsMutuallyExclusive("all", "sort")
-	return bindQuery(command, writeSites, func(ctx context.Context, api *client.Client, _ []string) (client.SitePage, error) {
-		if *listsAll {
-			return api.ListAllSites(ctx, query)
-		}
-		page, err := api.ListSites(ctx, query)
-		page.LaterPageTokens = nil
-		return page, err
-	})
+	return bindQuery(
+		command,
+		writeSites,
+		func(ctx context.Context, api *client.Client, _ []string) (client.SitePage, error) {
+			if *listsAll {
+				return api.ListAllSites(ctx, query)
+			}
+			page, err := api.ListSites(ctx, query)
+			page.LaterPageTokens = nil
+			return page, err
+		},
+	)
 }
 
 // formatCharge hides a charge that the site marked as invalid.
@@ -91,10 +100,18 @@ func writeSites(output io.Writer, page client.SitePage) {
 }
 
 func newShowSiteCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show SITE", Short: "Show a site's floors, lease and newest reading", Args: cobra.ExactArgs(1)}
-	return bindQuery(command, writeSite, func(ctx context.Context, api *client.Client, arguments []string) (client.Site, error) {
-		return api.GetSite(ctx, arguments[0])
-	})
+	command := &cobra.Command{
+		Use:   "show SITE",
+		Short: "Show a site's floors, lease and newest reading",
+		Args:  cobra.ExactArgs(1),
+	}
+	return bindQuery(
+		command,
+		writeSite,
+		func(ctx context.Context, api *client.Client, arguments []string) (client.Site, error) {
+			return api.GetSite(ctx, arguments[0])
+		},
+	)
 }
 
 func writeSite(output io.Writer, site client.Site) {
@@ -114,7 +131,13 @@ func writeSite(output io.Writer, site client.Site) {
 	if site.RegularReserve != site.ClientReserve {
 		table.addField("Regular reserve", "%v, after the temporary raise", site.RegularReserve)
 	}
-	table.addField("Fleet share", "%v granted, %v confirmed, weight %v", site.GrantedShare, site.ConfirmedShare, site.Weight)
+	table.addField(
+		"Fleet share",
+		"%v granted, %v confirmed, weight %v",
+		site.GrantedShare,
+		site.ConfirmedShare,
+		site.Weight,
+	)
 	table.addRow("Total floor", site.Floor)
 	table.addRow("Setpoint", site.Setpoint)
 	reading := site.Reading
@@ -122,7 +145,13 @@ func writeSite(output io.Writer, site client.Site) {
 		table.addRow("Reading", "none yet on this node; see `zephra sites history`")
 		return
 	}
-	table.addField("Reading", "%v (age %v; site clock %v)", reading.Timestamp, convertMilliseconds(reading.StalenessMS), reading.SiteTimestamp)
+	table.addField(
+		"Reading",
+		"%v (age %v; site clock %v)",
+		reading.Timestamp,
+		convertMilliseconds(reading.StalenessMS),
+		reading.SiteTimestamp,
+	)
 	table.addRow("  Charge", formatCharge(reading.Charge, reading.Flags))
 	table.addField("  Power", "%v, limit: %v", formatPower(reading.Power, reading.Flags), reading.Limit)
 	for _, row := range listEquipmentRows(reading) {
@@ -136,7 +165,9 @@ func writeSite(output io.Writer, site client.Site) {
 
 func newAddSiteCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "add SITE", Short: "Add a site", Args: cobra.ExactArgs(1),
+		Use:     "add SITE",
+		Short:   "Add a site",
+		Args:    cobra.ExactArgs(1),
 		Example: "  zephra sites add clinic-7 --region north --capacity 600kWh --power 250kW --maker-minimum 5% --client-reserve 20%",
 	}
 	var site client.SiteSpec
@@ -150,17 +181,28 @@ func newAddSiteCommand() *cobra.Command {
 		"client's backup reserve, an `amount` such as 120kWh or 20%")
 	requireFlags(command, "region", "capacity", "power", "maker-minimum", "client-reserve")
 	// There is no default wait for enforcement, because the site has yet to enroll.
-	return bindChangeWithWait(command, 0, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-		site.ID = arguments[0]
-		site.MakerMinimum = makerMinimum.ResolveEnergy(site.Capacity)
-		site.ClientReserve = clientReserve.ResolveEnergy(site.Capacity)
-		return api.AddSites(ctx, []client.SiteSpec{site})
-	})
+	return bindChangeWithWait(
+		command,
+		0,
+		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+			site.ID = arguments[0]
+			site.MakerMinimum = makerMinimum.ResolveEnergy(site.Capacity)
+			site.ClientReserve = clientReserve.ResolveEnergy(site.Capacity)
+			return api.AddSites(ctx, []client.SiteSpec{site})
+		},
+	)
 }
 
 func newRetireSiteCommand() *cobra.Command {
-	command := &cobra.Command{Use: "retire SITE", Short: "Remove a site from every total, permanently; it keeps its floors", Args: cobra.ExactArgs(1)}
-	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-		return api.RetireSite(ctx, arguments[0])
-	})
+	command := &cobra.Command{
+		Use:   "retire SITE",
+		Short: "Remove a site from every total, permanently; it keeps its floors",
+		Args:  cobra.ExactArgs(1),
+	}
+	return bindChange(
+		command,
+		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+			return api.RetireSite(ctx, arguments[0])
+		},
+	)
 }

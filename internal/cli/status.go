@@ -11,10 +11,18 @@ import (
 )
 
 func newStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status", Short: "Show the fleet's reserve, power, regions and orders", Args: cobra.NoArgs}
-	return bindQuery(command, WriteFleetStatus, func(ctx context.Context, api *client.Client, _ []string) (client.FleetStatus, error) {
-		return api.GetFleetStatus(ctx)
-	})
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the fleet's reserve, power, regions and orders",
+		Args:  cobra.NoArgs,
+	}
+	return bindQuery(
+		command,
+		WriteFleetStatus,
+		func(ctx context.Context, api *client.Client, _ []string) (client.FleetStatus, error) {
+			return api.GetFleetStatus(ctx)
+		},
+	)
 }
 
 // WriteFleetStatus prints status as `zephra status` does.
@@ -36,7 +44,12 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 	table.addField("Power", "%v of %v rated", formatSum(status.Power, status.ReachableCount), status.RatedPower)
 	table.addRow("Readings", formatReadings(status.Totals))
 	if status.Rebalance.Active {
-		table.addField("Rebalance", "%v of %v share changes saved", status.Rebalance.SavedChangeCount, status.Rebalance.TotalChangeCount)
+		table.addField(
+			"Rebalance",
+			"%v of %v share changes saved",
+			status.Rebalance.SavedChangeCount,
+			status.Rebalance.TotalChangeCount,
+		)
 	}
 	if status.Deficit > 0 {
 		table.addField("DEFICIT", "the enforced reserve is %v below the commitment", status.Deficit)
@@ -53,8 +66,16 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 	table.addRow()
 	table.addRow("REGION", "ENFORCED", "LEASED", "CHARGE", "POWER", "READINGS")
 	for _, region := range status.Regions {
-		table.addRow(region.Name, region.EnforcedReserve, region.LeasedReserve,
-			formatTotalCharge(region.Totals), formatSum(region.Power, region.ReachableCount), formatReadings(region.Totals))
+		table.addRow(
+			region.Name,
+			region.EnforcedReserve,
+			region.LeasedReserve,
+			formatTotalCharge(
+				region.Totals,
+			),
+			formatSum(region.Power, region.ReachableCount),
+			formatReadings(region.Totals),
+		)
 	}
 	if len(status.Orders) > 0 {
 		table.addRow()
@@ -69,7 +90,11 @@ func formatTotalCharge(totals client.Totals) string {
 func formatReadings(totals client.Totals) string {
 	text := formatValue(totals.Coverage)
 	if last := totals.LastContact; last != nil {
-		text += fmt.Sprintf(", last contact %s (age %s)", formatValue(last.Timestamp), formatStaleness(last.StalenessMS))
+		text += fmt.Sprintf(
+			", last contact %s (age %s)",
+			formatValue(last.Timestamp),
+			formatStaleness(last.StalenessMS),
+		)
 	}
 	if totals.UnknownChargeCount > 0 {
 		text += fmt.Sprintf(", %d with an unknown charge", totals.UnknownChargeCount)
@@ -79,14 +104,18 @@ func formatReadings(totals client.Totals) string {
 
 func newClusterStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show the leader and the voters", Args: cobra.NoArgs}
-	return bindQuery(command, writeClusterStatus, func(ctx context.Context, api *client.Client, _ []string) (client.ClusterStatus, error) {
-		status, err := api.GetClusterStatus(ctx)
-		if err != nil || status.NodeID == status.LeaderID {
-			return status, err
-		}
-		// Only the leader knows the voters' progress, and the first response has directed the client to it.
-		return api.GetClusterStatus(ctx)
-	})
+	return bindQuery(
+		command,
+		writeClusterStatus,
+		func(ctx context.Context, api *client.Client, _ []string) (client.ClusterStatus, error) {
+			status, err := api.GetClusterStatus(ctx)
+			if err != nil || status.NodeID == status.LeaderID {
+				return status, err
+			}
+			// Only the leader knows the voters' progress, and the first response has directed the client to it.
+			return api.GetClusterStatus(ctx)
+		},
+	)
 }
 
 func writeClusterStatus(output io.Writer, status client.ClusterStatus) {

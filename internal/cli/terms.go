@@ -14,11 +14,19 @@ import (
 
 func newTermsCommand() *cobra.Command {
 	show := &cobra.Command{Use: "show SITE", Short: "Show a site's terms and present plan", Args: cobra.ExactArgs(1)}
-	return newGroup("terms", "Show and set the tariff, time zone and meter limits of sites", newSetTermsCommand(),
+	return newGroup(
+		"terms",
+		"Show and set the tariff, time zone and meter limits of sites",
+		newSetTermsCommand(),
 		newImportHistoryCommand(),
-		bindQuery(show, writeTerms, func(ctx context.Context, api *client.Client, arguments []string) (client.SiteTerms, error) {
-			return api.GetSiteTerms(ctx, arguments[0])
-		}))
+		bindQuery(
+			show,
+			writeTerms,
+			func(ctx context.Context, api *client.Client, arguments []string) (client.SiteTerms, error) {
+				return api.GetSiteTerms(ctx, arguments[0])
+			},
+		),
+	)
 }
 
 func parseLimit(text string) (client.Watts, error) {
@@ -41,7 +49,8 @@ func formatLimit(power client.Watts) string {
 
 func newSetTermsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "set [SITE...]", Short: "Change the given terms of sites, all or none",
+		Use:     "set [SITE...]",
+		Short:   "Change the given terms of sites, all or none",
 		Example: "  zephra terms set --region north --tariff commercial --time-zone America/Los_Angeles\n  zephra terms set north-0 --export-limit 0kW",
 	}
 	var update client.TermsUpdate
@@ -52,12 +61,21 @@ func newSetTermsCommand() *cobra.Command {
 	addOptionalFlag(command, &update.TimeZone, parseText, "time-zone", "IANA time `zone`; required with a tariff")
 	addOptionalFlag(command, &update.ImportLimit, parseLimit, "import-limit", "highest `power` from the grid, or none")
 	addOptionalFlag(command, &update.ExportLimit, parseLimit, "export-limit", "highest `power` into the grid, or none")
-	addOptionalFlag(command, &update.Efficiency, parseNumber, "efficiency", "one-way efficiency that plans assume, a `fraction` from 0.5 to 1")
+	addOptionalFlag(
+		command,
+		&update.Efficiency,
+		parseNumber,
+		"efficiency",
+		"one-way efficiency that plans assume, a `fraction` from 0.5 to 1",
+	)
 	addOptionalFlag(command, &update.WearPerKWh, parseNumber, "wear-per-kwh", "`cost` of each discharged kWh")
-	return bindChange(command, func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
-		update.SiteIDs = arguments
-		return api.UpdateTerms(ctx, update)
-	})
+	return bindChange(
+		command,
+		func(ctx context.Context, api *client.Client, arguments []string) (client.Change, error) {
+			update.SiteIDs = arguments
+			return api.UpdateTerms(ctx, update)
+		},
+	)
 }
 
 func writeTerms(output io.Writer, terms client.SiteTerms) {

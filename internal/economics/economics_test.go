@@ -93,7 +93,14 @@ func BenchmarkFleet(b *testing.B) {
 					replanner = economics.Replanner{}
 				}
 				if name == "earnings" {
-					_, err = earnings.UpdateReport(earnings.Report{}, inputs, economicstest.Time, false, getVersion, readUsage)
+					_, err = earnings.UpdateReport(
+						earnings.Report{},
+						inputs,
+						economicstest.Time,
+						false,
+						getVersion,
+						readUsage,
+					)
 				} else {
 					_, err = replanner.ComputePlans(b.Context(), inputs, readUsage)
 				}

@@ -74,7 +74,12 @@ type Inputs struct {
 // CopyInputs copies the sites with an index from first up to end.
 func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 	state := view.State
-	inputs := &Inputs{Time: view.Time, Saved: state.Economics, Regions: slices.Clone(state.Regions), FleetSize: len(state.Sites)}
+	inputs := &Inputs{
+		Time:      view.Time,
+		Saved:     state.Economics,
+		Regions:   slices.Clone(state.Regions),
+		FleetSize: len(state.Sites),
+	}
 	if inputs.Saved.Revision == (lease.Version{}) {
 		return inputs
 	}
@@ -146,7 +151,11 @@ func (i *Inputs) groupSites() ([]*Group, error) {
 			if err != nil {
 				return nil, fmt.Errorf("terms of site %q: %w", site.ID, err)
 			}
-			byKey[key] = &Group{Tariff: tariffs[terms.Tariff], Location: location, prices: i.Saved.GetPrices(site.Region)}
+			byKey[key] = &Group{
+				Tariff:   tariffs[terms.Tariff],
+				Location: location,
+				prices:   i.Saved.GetPrices(site.Region),
+			}
 			groups = append(groups, byKey[key])
 		}
 		byKey[key].positions = append(byKey[key].positions, position)

@@ -52,7 +52,14 @@ func TestImportedPeaksEnterPlansAndEarnings(t *testing.T) {
 	for _, expectedKW := range []float64{100, 300} {
 		require.InDelta(t, expectedKW, computeSteps(t, &replanner, inputs, readUsage)[0].Plan.Demand.Power.KW(), 0.01)
 		var err error
-		report, err = earnings.UpdateReport(report, inputs, economicstest.Time.AddDate(0, -1, 0), false, getVersion, readUsage)
+		report, err = earnings.UpdateReport(
+			report,
+			inputs,
+			economicstest.Time.AddDate(0, -1, 0),
+			false,
+			getVersion,
+			readUsage,
+		)
 		require.NoError(t, err)
 		require.InDelta(t, 10*expectedKW, report.Sites[0].BillWithoutBattery, 1e-6)
 		require.InDelta(t, 10*expectedKW, report.Sites[0].BillWithBattery, 1e-6)

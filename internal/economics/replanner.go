@@ -69,7 +69,11 @@ type setpointBasis struct {
 }
 
 // ComputePlans returns a plan for each site of the fleet.
-func (r *Replanner) ComputePlans(ctx context.Context, inputs *Inputs, readUsage telemetry.UsageReader) ([]round.SitePlan, error) {
+func (r *Replanner) ComputePlans(
+	ctx context.Context,
+	inputs *Inputs,
+	readUsage telemetry.UsageReader,
+) ([]round.SitePlan, error) {
 	r.sites = append(r.sites, make([]siteMemory, inputs.FleetSize-len(r.sites))...)
 	plans := make([]round.SitePlan, inputs.FleetSize)
 	pastEnd := inputs.Time.Add(-ingestDelay).Truncate(telemetry.TotalInterval)
@@ -153,7 +157,10 @@ func (g *Group) buildHorizon(now time.Time) planner.Calendar {
 	start := now.Truncate(defaultStep)
 	fine := g.BuildCalendar(start, start.Add(horizon), fleet.PriceInterval)
 	for quarter := range slices.Chunk(fine.Intervals, int(defaultStep/fleet.PriceInterval)) {
-		if slices.ContainsFunc(quarter, func(interval planner.Interval) bool { return interval.PricePerKWh != quarter[0].PricePerKWh }) {
+		if slices.ContainsFunc(
+			quarter,
+			func(interval planner.Interval) bool { return interval.PricePerKWh != quarter[0].PricePerKWh },
+		) {
 			return fine.Slice(int(now.Sub(start)/fleet.PriceInterval), len(fine.Intervals))
 		}
 	}
@@ -235,10 +242,19 @@ func (m *siteMemory) planSite(
 func convertSlot(plan *planner.Plan, calendar planner.Calendar, slot int) round.Step {
 	interval, limits, offer := &calendar.Intervals[slot], plan.GetMeterLimits(slot), plan.GetOffer(slot)
 	step := round.Step{End: fleet.UnixMilli(interval.Start.Add(calendar.Step).UnixMilli())}
-	step.Plan = fleet.SavedPlan{Setpoint: plan.GetSetpoint(slot), Demand: limits.Demand, FallbackDemand: limits.FallbackDemand}
+	step.Plan = fleet.SavedPlan{
+		Setpoint:       plan.GetSetpoint(slot),
+		Demand:         limits.Demand,
+		FallbackDemand: limits.FallbackDemand,
+	}
 	step.Offer = dispatch.Offer{
-		DischargeCost: dispatch.ClassifyCost(offer.DischargeCostPerKWh), ChargeCost: dispatch.ClassifyCost(offer.ChargeCostPerKWh),
-		SpareMax: units.Watts((plan.Slots[slot].PowerKW + offer.SpareKWh/spareDuration.Hours()) * float64(units.Kilowatt)),
+		DischargeCost: dispatch.ClassifyCost(
+			offer.DischargeCostPerKWh,
+		),
+		ChargeCost: dispatch.ClassifyCost(offer.ChargeCostPerKWh),
+		SpareMax: units.Watts(
+			(plan.Slots[slot].PowerKW + offer.SpareKWh/spareDuration.Hours()) * float64(units.Kilowatt),
+		),
 	}
 	return step
 }

@@ -35,7 +35,10 @@ type alarmRule struct {
 
 var alarmRules = []alarmRule{
 	{name: "reserve_deficit", severity: "critical", describeFleet: func(view *round.View) string {
-		return describeShortfall("the enforced reserve is %.3f kWh below the active commitment", view.State.Ledger.GetDeficit())
+		return describeShortfall(
+			"the enforced reserve is %.3f kWh below the active commitment",
+			view.State.Ledger.GetDeficit(),
+		)
 	}},
 	{name: "reserve_overrides_orders", severity: "critical", describeFleet: func(view *round.View) string {
 		return describeShortfall("the unexpired sites lack %.3f kWh of charge for the commitment, "+
@@ -46,15 +49,28 @@ var alarmRules = []alarmRule{
 	{name: "openadr_event_refused", severity: "critical", describeFleet: describeOpenADRProblem},
 	{name: "standby_call_missed", severity: "critical", describeFleet: describeMissedCalls},
 	{name: "refill_overdue", severity: "critical", describeFleet: describeOverdueRefill},
-	{name: "site_below_floor", severity: "critical", affectsSite: isBelowFloor, siteCondition: "charge is below the enforced floor"},
+	{
+		name:          "site_below_floor",
+		severity:      "critical",
+		affectsSite:   isBelowFloor,
+		siteCondition: "charge is below the enforced floor",
+	},
 	{name: "schedule_at_risk", severity: "critical", describeFleet: describeSchedulesAtRisk},
 	{name: "schedule_displaced", severity: "warning", describeFleet: describeDisplacedSchedules},
 	{name: "split", severity: "warning", findCondition: findSplit},
 	{name: "region_cut_off", severity: "warning", findCondition: findCutRegions},
 	{name: "contingency_unmet", severity: "warning", describeFleet: func(view *round.View) string {
-		return describeShortfall("the confirmed reserve is %.3f kWh below the contingency requirement", view.State.Ledger.GetContingencyShortfall())
+		return describeShortfall(
+			"the confirmed reserve is %.3f kWh below the contingency requirement",
+			view.State.Ledger.GetContingencyShortfall(),
+		)
 	}},
-	{name: "spool_nearly_full", severity: "warning", affectsSite: matchFlags(wire.FlagSpoolNearlyFull), siteCondition: "the spool of unconfirmed readings is nearly full"},
+	{
+		name:          "spool_nearly_full",
+		severity:      "warning",
+		affectsSite:   matchFlags(wire.FlagSpoolNearlyFull),
+		siteCondition: "the spool of unconfirmed readings is nearly full",
+	},
 	{name: "device_fault", severity: "warning", affectsSite: hasDeviceFault, describeCause: describeDeviceFault,
 		siteCondition: "the battery has a fault"},
 	{name: "battery_mismatch", severity: "warning", affectsSite: hasBatteryMismatch,

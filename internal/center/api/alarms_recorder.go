@@ -56,7 +56,12 @@ func (r *AlarmRecorder) SaveTransitions(ctx context.Context) error {
 	update, err := readCommittedFleetView(ctx, r.backend, func(view *round.View) (fleet.AlarmUpdate, error) {
 		conditions := findConditions(view, members)
 		return fleet.AlarmUpdate{
-			Observations: r.selectObservations(view, status.Term, conditions), Revisions: selectRevisions(view, conditions),
+			Observations: r.selectObservations(
+				view,
+				status.Term,
+				conditions,
+			),
+			Revisions: selectRevisions(view, conditions),
 		}, nil
 	})
 	if len(update.Observations)+len(update.Revisions) == 0 {

@@ -23,8 +23,12 @@ func findDivergences(view *round.View, _ []replica.MemberProgress) (_ string, sc
 func findOutdatedVoters(view *round.View, _ []replica.MemberProgress) (message string, scope fleet.AlarmScope) {
 	scope.Nodes = slices.Clone(view.OutdatedVoters)
 	if len(scope.Nodes) > 0 {
-		message = fmt.Sprintf("the cluster stays at version %d until nodes %d support version %d; upgrade or replace them",
-			view.State.ClusterVersion, scope.Nodes, fleet.SupportedVersion)
+		message = fmt.Sprintf(
+			"the cluster stays at version %d until nodes %d support version %d; upgrade or replace them",
+			view.State.ClusterVersion,
+			scope.Nodes,
+			fleet.SupportedVersion,
+		)
 	}
 	return message, scope
 }

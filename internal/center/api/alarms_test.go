@@ -169,7 +169,11 @@ func TestExportLimitOfZeroRaisesAnAlarmUnderACommitment(t *testing.T) {
 		isExpected bool
 	}{{0, 0, false}, {0, 100_000, false}, {1000, 0, true}, {1000, 100_000, false}} {
 		requireValue(f.operator.UpdateSettings(t.Context(), client.SettingsUpdate{Commitment: &test.commitment}))(t)
-		requireValue(f.operator.UpdateTerms(t.Context(), client.TermsUpdate{Region: "north", ExportLimit: &test.limit}))(t)
+		requireValue(
+			f.operator.UpdateTerms(t.Context(), client.TermsUpdate{Region: "north", ExportLimit: &test.limit}),
+		)(
+			t,
+		)
 		f.runSeconds(70)
 		alarms := strings.Join(f.listActive(), "\n")
 		require.Equal(t, test.isExpected, strings.Contains(alarms, "export_blocked [north]"), alarms)

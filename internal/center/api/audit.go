@@ -38,7 +38,10 @@ func markAudited(ctx context.Context) {
 // routeWithAudit calls routeToLeader, and records a change's outcome unless something else does.
 func (s *Server) routeWithAudit(request *http.Request, actor string, body []byte) ([]byte, *client.Error) {
 	isAudited := strings.HasSuffix(request.URL.Path, "/site-imports/dry-run") || request.URL.Path == scheduleFilePath
-	response, failure := s.routeToLeader(request.WithContext(context.WithValue(request.Context(), auditedKey{}, &isAudited)), body)
+	response, failure := s.routeToLeader(
+		request.WithContext(context.WithValue(request.Context(), auditedKey{}, &isAudited)),
+		body,
+	)
 	isRetriedBySender := request.Header.Get(headerForwarded) != "" && failure != nil && !failure.Final
 	isRepeatedEnrollment := actor == enrollmentActor && failure == nil
 	if !isAudited && !isRetriedBySender && !isRepeatedEnrollment {
@@ -53,9 +56,12 @@ func (s *Server) auditRequest(request *http.Request, actor string, body []byte, 
 		return
 	}
 	record := client.AuditRecord{
-		Time: time.Now(), Actor: cmp.Or(actor, anonymousActor), Operation: fmt.Sprintf("%.10s %.200s", request.Method, request.URL.EscapedPath()),
-		SiteID: findPathSite(request), Outcome: client.OutcomeSaved,
-		Key: fmt.Sprintf("%.128s", cmp.Or(request.Header.Get(client.HeaderIdempotencyKey), rand.Text())),
+		Time:      time.Now(),
+		Actor:     cmp.Or(actor, anonymousActor),
+		Operation: fmt.Sprintf("%.10s %.200s", request.Method, request.URL.EscapedPath()),
+		SiteID:    findPathSite(request),
+		Outcome:   client.OutcomeSaved,
+		Key:       fmt.Sprintf("%.128s", cmp.Or(request.Header.Get(client.HeaderIdempotencyKey), rand.Text())),
 	}
 	if request.URL.Path == backupPath && failure == nil {
 		record.Detail = "download started"

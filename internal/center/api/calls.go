@@ -101,11 +101,20 @@ func convertCalls(view *round.View, calls fleet.CallLog) []client.StandbyCall {
 
 func convertCall(call *fleet.Call) client.StandbyCall {
 	converted := client.StandbyCall{
-		ID: uint64(call.ID), State: client.StandbyCallState(call.State), Actor: call.Actor, Reference: call.Reference,
-		PricePerMWh: convertTradePrice(call.Price),
-		Power:       call.Power, Start: call.Start.Time(), DurationMS: call.Duration.Milliseconds(), End: call.End.Time(),
-		Called: call.GetEnergy(), Released: call.Released, Delivered: call.GetDeliveredEnergy(),
-		IsMetered: call.IsMetered(), UnobservedMS: call.GetUnobservedTime().Milliseconds(),
+		ID:             uint64(call.ID),
+		State:          client.StandbyCallState(call.State),
+		Actor:          call.Actor,
+		Reference:      call.Reference,
+		PricePerMWh:    convertTradePrice(call.Price),
+		Power:          call.Power,
+		Start:          call.Start.Time(),
+		DurationMS:     call.Duration.Milliseconds(),
+		End:            call.End.Time(),
+		Called:         call.GetEnergy(),
+		Released:       call.Released,
+		Delivered:      call.GetDeliveredEnergy(),
+		IsMetered:      call.IsMetered(),
+		UnobservedMS:   call.GetUnobservedTime().Milliseconds(),
 		SuspendsOrders: call.IsOpen() && call.SuspendsOrders,
 	}
 	if call.IsMetered() {

@@ -65,7 +65,12 @@ func (s *Server) saveChange(ctx context.Context, change fleet.Change) (client.Ch
 		return client.Change{}, err
 	}
 	if len(encoded) > maxChangeSize {
-		return client.Change{}, newFinalRefusal(client.CodeInvalid, "the change takes %d bytes in the log and the limit is %d: send fewer sites", len(encoded), maxChangeSize)
+		return client.Change{}, newFinalRefusal(
+			client.CodeInvalid,
+			"the change takes %d bytes in the log and the limit is %d: send fewer sites",
+			len(encoded),
+			maxChangeSize,
+		)
 	}
 	result, err := s.backend.Submit(ctx, change)
 	if err != nil {
@@ -158,7 +163,10 @@ func (s *Server) retireSite(ctx context.Context, input *retireSiteInput) (client
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, RetireSite: input.SiteID})
 }
 
-func (s *Server) setClientReserves(ctx context.Context, input *changeInput[client.ClientReservesRequest]) (client.Change, error) {
+func (s *Server) setClientReserves(
+	ctx context.Context,
+	input *changeInput[client.ClientReservesRequest],
+) (client.Change, error) {
 	updates := convertAll(input.Body.Reserves, func(reserve client.ClientReserve) fleet.ReserveUpdate {
 		update := fleet.ReserveUpdate{Site: reserve.SiteID, ClientReserve: &fleet.Amount{Energy: reserve.Reserve}}
 		if reserve.MakerMinimum != nil {
@@ -187,15 +195,26 @@ func (s *Server) updateSettings(ctx context.Context, input *changeInput[client.S
 	}
 	if contingency := body.Contingency; contingency != nil {
 		if contingency.Mode != client.ContingencyFixed && contingency.Energy != 0 {
-			return client.Change{}, newFinalRefusal(client.CodeInvalid, "contingency.energy_wh %d needs mode fixed, not %s", contingency.Energy, contingency.Mode)
+			return client.Change{}, newFinalRefusal(
+				client.CodeInvalid,
+				"contingency.energy_wh %d needs mode fixed, not %s",
+				contingency.Energy,
+				contingency.Mode,
+			)
 		}
-		update.Contingency = &escrow.Contingency{Kind: escrow.ContingencyKind(slices.Index(contingencyModes, contingency.Mode)), Energy: contingency.Energy}
+		update.Contingency = &escrow.Contingency{
+			Kind:   escrow.ContingencyKind(slices.Index(contingencyModes, contingency.Mode)),
+			Energy: contingency.Energy,
+		}
 	}
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetSettings: update})
 }
 
 // startRebalance returns once the goals are saved too, so that the next fleet status shows the share changes.
-func (s *Server) startRebalance(ctx context.Context, input *changeInput[client.RebalanceRequest]) (client.Change, error) {
+func (s *Server) startRebalance(
+	ctx context.Context,
+	input *changeInput[client.RebalanceRequest],
+) (client.Change, error) {
 	weights := convertAll(input.Body.Weights, func(weight client.SiteWeight) fleet.SiteWeight {
 		return fleet.SiteWeight{Site: weight.SiteID, Weight: weight.Weight}
 	})
@@ -211,7 +230,11 @@ func (s *Server) waitForGoals(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, goalTimeout)
 	defer cancel()
 	for ctx.Err() == nil {
-		hasGoals, err := readView(ctx, s.backend, func(view *round.View) (bool, error) { return view.State.Rebalance.HasGoals, nil })
+		hasGoals, err := readView(
+			ctx,
+			s.backend,
+			func(view *round.View) (bool, error) { return view.State.Rebalance.HasGoals, nil },
+		)
 		if hasGoals || err != nil {
 			return
 		}

@@ -14,14 +14,24 @@ import (
 )
 
 func (s *Server) registerClock(api huma.API) {
-	registerOperation(api, http.MethodGet, "/v1/clock", "get-clock", "Calendar time and any held clock step", s.getClock)
+	registerOperation(
+		api,
+		http.MethodGet,
+		"/v1/clock",
+		"get-clock",
+		"Calendar time and any held clock step",
+		s.getClock,
+	)
 	registerOperation(api, http.MethodPost, "/v1/clock/acceptance", "accept-clock-step",
 		"Move calendar time to the voters' clocks", s.acceptClockStep)
 }
 
 func (s *Server) getClock(context.Context, *struct{}) (client.Clock, error) {
 	return readAppliedView(s.backend, func(view *round.View) (client.Clock, error) {
-		return client.Clock{Time: convertUnixMilli(view.Time.UnixMilli()), HeldStepMS: view.HeldStep.Milliseconds()}, nil
+		return client.Clock{
+			Time:       convertUnixMilli(view.Time.UnixMilli()),
+			HeldStepMS: view.HeldStep.Milliseconds(),
+		}, nil
 	})
 }
 
@@ -34,7 +44,10 @@ func (s *Server) acceptClockStep(ctx context.Context, input *acceptClockStepInpu
 	var isSupported bool
 	s.backend.ReadApplied(func(view *round.View) { isSupported = view.State.HasVersion3() })
 	if !isSupported {
-		return client.Change{}, newRefusal(client.CodeConflict, "accepting a clock step needs every voter to be upgraded")
+		return client.Change{}, newRefusal(
+			client.CodeConflict,
+			"accepting a clock step needs every voter to be upgraded",
+		)
 	}
 	step := time.Duration(input.Body.StepMS) * time.Millisecond
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, AcceptClockStep: &step})

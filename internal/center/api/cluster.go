@@ -40,12 +40,38 @@ func (s *Server) findMember(id units.NodeID) *replica.Member {
 }
 
 func (s *Server) registerClusterOperations(api huma.API) {
-	registerOperation(api, http.MethodPost, clusterPath+"/members", "add-member", "Add or replace a replica", s.addMember)
-	registerOperation(api, http.MethodDelete, clusterPath+"/members/{node_id}", "remove-member", "Remove a replica", s.removeMember)
-	registerOperation(api, http.MethodPut, clusterPath+"/leader/{node_id}", "transfer-leadership", "Make a replica the leader", s.transferLeadership)
+	registerOperation(
+		api,
+		http.MethodPost,
+		clusterPath+"/members",
+		"add-member",
+		"Add or replace a replica",
+		s.addMember,
+	)
+	registerOperation(
+		api,
+		http.MethodDelete,
+		clusterPath+"/members/{node_id}",
+		"remove-member",
+		"Remove a replica",
+		s.removeMember,
+	)
+	registerOperation(
+		api,
+		http.MethodPut,
+		clusterPath+"/leader/{node_id}",
+		"transfer-leadership",
+		"Make a replica the leader",
+		s.transferLeadership,
+	)
 	api.OpenAPI().AddOperation(&huma.Operation{
-		Method: http.MethodPost, Path: backupPath, OperationID: "create-backup", Summary: "Stream a backup of both logs",
-		Responses: map[string]*huma.Response{"200": {Description: "OK", Content: map[string]*huma.MediaType{backupMediaType: {}}}},
+		Method:      http.MethodPost,
+		Path:        backupPath,
+		OperationID: "create-backup",
+		Summary:     "Stream a backup of both logs",
+		Responses: map[string]*huma.Response{
+			"200": {Description: "OK", Content: map[string]*huma.MediaType{backupMediaType: {}}},
+		},
 	})
 }
 
@@ -59,7 +85,12 @@ func omitMember(members []replica.Member, id units.NodeID) []replica.Member {
 
 func (s *Server) addMember(ctx context.Context, input *struct{ Body client.NewMember }) (client.ClusterStatus, error) {
 	body, replaced := input.Body, units.NodeID(input.Body.Replaces)
-	added := replica.Member{ID: units.NodeID(body.ID), Address: body.PeerAddress, APIAddress: body.APIAddress, SiteAddress: body.SiteAddress}
+	added := replica.Member{
+		ID:          units.NodeID(body.ID),
+		Address:     body.PeerAddress,
+		APIAddress:  body.APIAddress,
+		SiteAddress: body.SiteAddress,
+	}
 	return s.changeMembers(ctx, func(current replica.Membership) ([]replica.Member, error) {
 		for _, address := range []string{added.Address, added.APIAddress, added.SiteAddress} {
 			if _, _, err := net.SplitHostPort(address); err != nil {
@@ -71,7 +102,11 @@ func (s *Server) addMember(ctx context.Context, input *struct{ Body client.NewMe
 		case slices.Contains(target, added) && replica.FindMember(target, replaced) == nil:
 			return target, nil // The request is a repetition.
 		case replica.FindMember(current.Members, added.ID) != nil || current.IsRemoved(added.ID):
-			return nil, newFinalRefusal(client.CodeConflict, "node ID %d is or was in use; IDs are not reused", added.ID)
+			return nil, newFinalRefusal(
+				client.CodeConflict,
+				"node ID %d is or was in use; IDs are not reused",
+				added.ID,
+			)
 		case replaced != 0 && replica.FindMember(current.Members, replaced) == nil:
 			return nil, newFinalRefusal(client.CodeNotFound, "replaces: node %d is not a member", replaced)
 		}
@@ -97,7 +132,12 @@ func (s *Server) removeMember(ctx context.Context, input *memberInput) (client.C
 			}
 		}
 		if activeCount <= len(target)/2 {
-			return nil, newFinalRefusal(client.CodeConflict, "only %d of the %d remaining voters are active", activeCount, len(target))
+			return nil, newFinalRefusal(
+				client.CodeConflict,
+				"only %d of the %d remaining voters are active",
+				activeCount,
+				len(target),
+			)
 		}
 		return target, checkNoChangeInProgress(current)
 	})
@@ -106,13 +146,20 @@ func (s *Server) removeMember(ctx context.Context, input *memberInput) (client.C
 func checkNoChangeInProgress(current replica.Membership) error {
 	for _, member := range current.Members {
 		if member.IsLearner || member.IsLeaving {
-			return newFinalRefusal(client.CodeConflict, "node %d is still joining or leaving; wait, or remove the joining node to cancel", member.ID)
+			return newFinalRefusal(
+				client.CodeConflict,
+				"node %d is still joining or leaving; wait, or remove the joining node to cancel",
+				member.ID,
+			)
 		}
 	}
 	return nil
 }
 
-func (s *Server) changeMembers(ctx context.Context, computeTarget func(replica.Membership) ([]replica.Member, error)) (client.ClusterStatus, error) {
+func (s *Server) changeMembers(
+	ctx context.Context,
+	computeTarget func(replica.Membership) ([]replica.Member, error),
+) (client.ClusterStatus, error) {
 	s.membershipMutex.Lock()
 	defer s.membershipMutex.Unlock()
 	// A deposed leader must not answer from its old membership.
@@ -122,7 +169,13 @@ func (s *Server) changeMembers(ctx context.Context, computeTarget func(replica.M
 	current, _ := s.cluster.GetMemberships()
 	target, err := computeTarget(current)
 	if err == nil && (len(target) < minVoterCount || len(target) > maxVoterCount) {
-		err = newFinalRefusal(client.CodeConflict, "the cluster would have %d voters, expected %d to %d", len(target), minVoterCount, maxVoterCount)
+		err = newFinalRefusal(
+			client.CodeConflict,
+			"the cluster would have %d voters, expected %d to %d",
+			len(target),
+			minVoterCount,
+			maxVoterCount,
+		)
 	}
 	if err != nil {
 		return client.ClusterStatus{}, err
@@ -137,7 +190,11 @@ func (s *Server) transferLeadership(ctx context.Context, input *memberInput) (cl
 	if !slices.ContainsFunc(s.backend.Progress().Members, func(member replica.MemberProgress) bool {
 		return member.ID == input.NodeID && member.IsActive && !member.IsLearner
 	}) {
-		return client.ClusterStatus{}, newFinalRefusal(client.CodeConflict, "node %d is not an active voter", input.NodeID)
+		return client.ClusterStatus{}, newFinalRefusal(
+			client.CodeConflict,
+			"node %d is not an active voter",
+			input.NodeID,
+		)
 	}
 	if err := s.cluster.TransferLeadership(ctx, input.NodeID); err != nil {
 		return client.ClusterStatus{}, convertBackendError(err)
@@ -151,7 +208,13 @@ func (s *Server) listMembers(progress replica.Progress) []client.Member {
 	members, target := replica.MergeMembers(control.Members, telemetry.Members), control.ListTargetVoters()
 	return convertAll(members, func(saved replica.Member) client.Member {
 		member := client.Member{
-			ID: uint64(saved.ID), APIAddress: saved.APIAddress, SiteAddress: saved.SiteAddress, PeerAddress: saved.Address, State: client.MemberVoter,
+			ID: uint64(
+				saved.ID,
+			),
+			APIAddress:  saved.APIAddress,
+			SiteAddress: saved.SiteAddress,
+			PeerAddress: saved.Address,
+			State:       client.MemberVoter,
 		}
 		if replica.FindMember(target, saved.ID) == nil {
 			member.State = client.MemberLeaving
@@ -174,7 +237,11 @@ type streamingWriter struct {
 }
 
 func (w *streamingWriter) Write(data []byte) (int, error) {
-	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+	if err := http.NewResponseController(
+		w.ResponseWriter,
+	).SetWriteDeadline(
+		time.Now().Add(transferTimeout),
+	); err != nil {
 		return 0, err
 	}
 	w.hasWritten = true

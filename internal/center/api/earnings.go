@@ -120,13 +120,19 @@ func (s dataSources) newSettleFunc(ctx context.Context, inputs *economics.Inputs
 		if err != nil {
 			return result, convertBackendError(err)
 		}
-		result.Report, err = earnings.UpdateReport(previous, inputs, month, acceptsStale, s.telemetry.GetUsageVersion,
+		result.Report, err = earnings.UpdateReport(
+			previous,
+			inputs,
+			month,
+			acceptsStale,
+			s.telemetry.GetUsageVersion,
 			func(site units.SiteIndex, period telemetry.TimeRange, buffer []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
 				if ctx.Err() != nil {
 					return nil, ctx.Err()
 				}
 				return readUsage(site, period, buffer)
-			})
+			},
+		)
 		result.SetFleetUsage(fleetUsage)
 		return result, err
 	}

@@ -25,14 +25,69 @@ const (
 
 func (s *Server) registerEconomics(api huma.API) {
 	registerOperation(api, http.MethodGet, "/v1/tariffs", "list-tariffs", "Saved tariffs", s.listTariffs)
-	registerOperation(api, http.MethodPut, "/v1/tariffs/{name}", "set-tariff", "Save or replace a tariff, given in OpenEI URDB form", s.setTariff)
-	registerOperation(api, http.MethodDelete, "/v1/tariffs/{name}", "delete-tariff", "Delete a tariff that no site has", s.deleteTariff)
-	registerOperation(api, http.MethodPatch, "/v1/terms", "update-terms", "Set the tariff, time zone and meter limits of sites", s.updateTerms)
-	registerOperation(api, http.MethodGet, "/v1/sites/{site_id}/terms", "get-site-terms", "Terms and present plan of a site", s.getSiteTerms)
-	registerOperation(api, http.MethodGet, "/v1/prices/{region}", "get-prices", "Wholesale prices of a region", s.getPrices)
-	registerOperation(api, http.MethodPatch, "/v1/prices/{region}", "set-prices", "Save wholesale prices of a region", s.setPrices)
-	registerOperation(api, http.MethodGet, "/v1/earnings", "get-earnings", "A month's savings and revenue of the fleet or a site", s.getEarnings)
-	registerCSV(api, "/v1/earnings.csv", "export-earnings", "A month's savings and revenue as CSV, one row for each site", s.exportEarnings)
+	registerOperation(
+		api,
+		http.MethodPut,
+		"/v1/tariffs/{name}",
+		"set-tariff",
+		"Save or replace a tariff, given in OpenEI URDB form",
+		s.setTariff,
+	)
+	registerOperation(
+		api,
+		http.MethodDelete,
+		"/v1/tariffs/{name}",
+		"delete-tariff",
+		"Delete a tariff that no site has",
+		s.deleteTariff,
+	)
+	registerOperation(
+		api,
+		http.MethodPatch,
+		"/v1/terms",
+		"update-terms",
+		"Set the tariff, time zone and meter limits of sites",
+		s.updateTerms,
+	)
+	registerOperation(
+		api,
+		http.MethodGet,
+		"/v1/sites/{site_id}/terms",
+		"get-site-terms",
+		"Terms and present plan of a site",
+		s.getSiteTerms,
+	)
+	registerOperation(
+		api,
+		http.MethodGet,
+		"/v1/prices/{region}",
+		"get-prices",
+		"Wholesale prices of a region",
+		s.getPrices,
+	)
+	registerOperation(
+		api,
+		http.MethodPatch,
+		"/v1/prices/{region}",
+		"set-prices",
+		"Save wholesale prices of a region",
+		s.setPrices,
+	)
+	registerOperation(
+		api,
+		http.MethodGet,
+		"/v1/earnings",
+		"get-earnings",
+		"A month's savings and revenue of the fleet or a site",
+		s.getEarnings,
+	)
+	registerCSV(
+		api,
+		"/v1/earnings.csv",
+		"export-earnings",
+		"A month's savings and revenue as CSV, one row for each site",
+		s.exportEarnings,
+	)
 }
 
 // TariffPath is the path parameter that names a tariff, and the headers of a change.
@@ -53,14 +108,22 @@ func (s *Server) setTariff(ctx context.Context, input *setTariffInput) (client.C
 		return client.Change{}, newFinalRefusal(client.CodeInvalid, "%v", err)
 	}
 	if len(rate.Source) > maxTariffSize {
-		return client.Change{}, newFinalRefusal(client.CodeInvalid, "the rate takes %d bytes and the limit is %d", len(rate.Source), maxTariffSize)
+		return client.Change{}, newFinalRefusal(
+			client.CodeInvalid,
+			"the rate takes %d bytes and the limit is %d",
+			len(rate.Source),
+			maxTariffSize,
+		)
 	}
 	saved := &fleet.Tariff{Name: input.Name, Source: string(rate.Source)}
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, Economics: &fleet.EconomicsUpdate{SetTariff: saved}})
 }
 
 func (s *Server) deleteTariff(ctx context.Context, input *TariffPath) (client.Change, error) {
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, Economics: &fleet.EconomicsUpdate{DeleteTariff: input.Name}})
+	return s.submitChange(
+		ctx,
+		fleet.Change{Key: input.Key, Economics: &fleet.EconomicsUpdate{DeleteTariff: input.Name}},
+	)
 }
 
 func (s *Server) listTariffs(ctx context.Context, _ *struct{}) (client.TariffList, error) {
@@ -81,7 +144,11 @@ func (s *Server) listTariffs(ctx context.Context, _ *struct{}) (client.TariffLis
 			return list, err
 		}
 		list.Tariffs = append(list.Tariffs, client.Tariff{
-			Name: entry.Name, RateName: rate.Name, Utility: rate.Utility, SiteCount: siteCounts[entry.Name], Unbilled: append([]string{}, rate.Unbilled...),
+			Name:      entry.Name,
+			RateName:  rate.Name,
+			Utility:   rate.Utility,
+			SiteCount: siteCounts[entry.Name],
+			Unbilled:  append([]string{}, rate.Unbilled...),
 		})
 	}
 	slices.SortFunc(list.Tariffs, func(a, b client.Tariff) int { return cmp.Compare(a.Name, b.Name) })
@@ -104,8 +171,16 @@ func convertMeterLimit(limit lease.MeterLimit) client.Watts {
 
 func parseTermsUpdate(body client.TermsUpdate) *fleet.TermsUpdate {
 	return &fleet.TermsUpdate{
-		Sites: body.SiteIDs, Region: body.Region, Tariff: body.Tariff, TimeZone: body.TimeZone, Efficiency: body.Efficiency,
-		Import: parseMeterLimit(body.ImportLimit), Export: parseMeterLimit(body.ExportLimit), WearPerKWh: body.WearPerKWh,
+		Sites:      body.SiteIDs,
+		Region:     body.Region,
+		Tariff:     body.Tariff,
+		TimeZone:   body.TimeZone,
+		Efficiency: body.Efficiency,
+		Import: parseMeterLimit(
+			body.ImportLimit,
+		),
+		Export:     parseMeterLimit(body.ExportLimit),
+		WearPerKWh: body.WearPerKWh,
 	}
 }
 
@@ -114,13 +189,18 @@ func (s *Server) updateTerms(ctx context.Context, input *changeInput[client.Term
 	if (len(body.SiteIDs) == 0) == (body.Region == "") {
 		return client.Change{}, newFinalRefusal(client.CodeInvalid, "expected either site IDs or a region")
 	}
-	if cmp.Or(body.Tariff, body.TimeZone) == nil && cmp.Or(body.ImportLimit, body.ExportLimit) == nil && cmp.Or(body.Efficiency, body.WearPerKWh) == nil {
+	if cmp.Or(body.Tariff, body.TimeZone) == nil && cmp.Or(body.ImportLimit, body.ExportLimit) == nil &&
+		cmp.Or(body.Efficiency, body.WearPerKWh) == nil {
 		return client.Change{}, newFinalRefusal(client.CodeInvalid, "the request changes no term")
 	}
 	if zone := body.TimeZone; zone != nil {
 		// "Local" would differ between nodes.
 		if _, err := time.LoadLocation(*zone); err != nil || *zone == "Local" {
-			return client.Change{}, newFinalRefusal(client.CodeInvalid, "time_zone %q is not an IANA name such as America/Chicago", *zone)
+			return client.Change{}, newFinalRefusal(
+				client.CodeInvalid,
+				"time_zone %q is not an IANA name such as America/Chicago",
+				*zone,
+			)
 		}
 	}
 	update := parseTermsUpdate(body)
@@ -155,12 +235,24 @@ type setPricesInput struct {
 
 func (s *Server) setPrices(ctx context.Context, input *setPricesInput) (client.Change, error) {
 	body := input.Body
-	if year := body.Start.UTC().Year(); year < 2000 || year > 2200 || !body.Start.Equal(body.Start.Truncate(fleet.PriceInterval)) {
-		return client.Change{}, newFinalRefusal(client.CodeInvalid, "start %s is not a multiple of %s in the years 2000 to 2200", body.Start.Format(time.RFC3339Nano), fleet.PriceInterval)
+	if year := body.Start.UTC().Year(); year < 2000 || year > 2200 ||
+		!body.Start.Equal(body.Start.Truncate(fleet.PriceInterval)) {
+		return client.Change{}, newFinalRefusal(
+			client.CodeInvalid,
+			"start %s is not a multiple of %s in the years 2000 to 2200",
+			body.Start.Format(time.RFC3339Nano),
+			fleet.PriceInterval,
+		)
 	}
 	for index, price := range body.PerMWh {
 		if price != nil && math.Abs(*price) > maxPricePerMWh {
-			return client.Change{}, newFinalRefusal(client.CodeInvalid, "prices_per_mwh[%d]: the magnitude of %g exceeds %g", index, *price, maxPricePerMWh)
+			return client.Change{}, newFinalRefusal(
+				client.CodeInvalid,
+				"prices_per_mwh[%d]: the magnitude of %g exceeds %g",
+				index,
+				*price,
+				maxPricePerMWh,
+			)
 		}
 	}
 	update := &fleet.PriceUpdate{
@@ -192,7 +284,12 @@ func (s *Server) getPrices(ctx context.Context, input *getPricesInput) (client.P
 	}
 	end := cmp.Or(input.To, prices.Start.Add(24*time.Hour))
 	if length, limit := end.Sub(prices.Start), client.MaxPriceCount*fleet.PriceInterval; length <= 0 || length > limit {
-		return prices, newFinalRefusal(client.CodeInvalid, "from and to span %s; expected more than 0 and at most %s", length, limit)
+		return prices, newFinalRefusal(
+			client.CodeInvalid,
+			"from and to span %s; expected more than 0 and at most %s",
+			length,
+			limit,
+		)
 	}
 	for start := prices.Start; start.Before(end); start = start.Add(fleet.PriceInterval) {
 		prices.PerMWh = append(prices.PerMWh, nil)

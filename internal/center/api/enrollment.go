@@ -25,18 +25,45 @@ const (
 )
 
 func (s *Server) registerEnrollment(api huma.API) {
-	registerOperation(api, http.MethodPost, "/v1/enrollment-tokens", "create-enrollment-tokens", "Create one-time tokens for sites, all or none", s.createEnrollmentTokens)
-	registerOperation(api, http.MethodDelete, "/v1/sites/{site_id}/certificate", "revoke-certificate", "Revoke a site's certificates and token", s.revokeCertificate)
-	registerOperation(api, http.MethodPost, enrollmentPath, "enroll-site", "Redeem a one-time token; a node calls this for a site", s.enrollSite)
+	registerOperation(
+		api,
+		http.MethodPost,
+		"/v1/enrollment-tokens",
+		"create-enrollment-tokens",
+		"Create one-time tokens for sites, all or none",
+		s.createEnrollmentTokens,
+	)
+	registerOperation(
+		api,
+		http.MethodDelete,
+		"/v1/sites/{site_id}/certificate",
+		"revoke-certificate",
+		"Revoke a site's certificates and token",
+		s.revokeCertificate,
+	)
+	registerOperation(
+		api,
+		http.MethodPost,
+		enrollmentPath,
+		"enroll-site",
+		"Redeem a one-time token; a node calls this for a site",
+		s.enrollSite,
+	)
 	api.OpenAPI().Paths[enrollmentPath].Post.Security = []map[string][]string{{}}
 }
 
-func (s *Server) createEnrollmentTokens(ctx context.Context, input *changeInput[client.EnrollmentTokensRequest]) (client.Change, error) {
+func (s *Server) createEnrollmentTokens(
+	ctx context.Context,
+	input *changeInput[client.EnrollmentTokensRequest],
+) (client.Change, error) {
 	tokens := convertAll(input.Body.Tokens, func(token client.EnrollmentToken) fleet.EnrollmentToken {
 		return fleet.EnrollmentToken{Site: token.SiteID, TokenHash: token.SHA256}
 	})
 	lifetime := time.Duration(input.Body.LifetimeMS) * time.Millisecond
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, EnrollmentTokens: &fleet.EnrollmentTokens{Tokens: tokens, Lifetime: lifetime}})
+	return s.submitChange(
+		ctx,
+		fleet.Change{Key: input.Key, EnrollmentTokens: &fleet.EnrollmentTokens{Tokens: tokens, Lifetime: lifetime}},
+	)
 }
 
 func (s *Server) revokeCertificate(ctx context.Context, input *retireSiteInput) (client.Change, error) {
@@ -51,9 +78,15 @@ type enrollmentRequest struct {
 }
 
 // enrollSite reads before it proposes, so that neither a wrong secret nor a retry writes to the log.
-func (s *Server) enrollSite(ctx context.Context, input *struct{ Body enrollmentRequest }) (client.SiteCredential, error) {
+func (s *Server) enrollSite(
+	ctx context.Context,
+	input *struct{ Body enrollmentRequest },
+) (client.SiteCredential, error) {
 	token := fleet.EnrollmentToken{Site: input.Body.SiteID, TokenHash: auth.HashSecret(input.Body.Secret)}
-	change := fleet.Change{Key: rand.Text(), EnrollSite: &fleet.Enrollment{EnrollmentToken: token, KeyHash: input.Body.KeySHA256}}
+	change := fleet.Change{
+		Key:        rand.Text(),
+		EnrollSite: &fleet.Enrollment{EnrollmentToken: token, KeyHash: input.Body.KeySHA256},
+	}
 	isSaved, err := readView(ctx, s.backend, func(view *round.View) (bool, error) {
 		isSaved, refusal := view.State.CheckEnrollment(change.EnrollSite, fleet.UnixMilli(view.Time.UnixMilli()))
 		if refusal != nil {
@@ -75,7 +108,9 @@ func (s *Server) RedeemToken(ctx context.Context, token enrollment.Token, keyHas
 	if err != nil {
 		return err
 	}
-	body, _ := json.Marshal(enrollmentRequest{SiteID: token.SiteID, Secret: token.Secret, KeySHA256: keyHash}) // Encoding strings cannot fail.
+	body, _ := json.Marshal(
+		enrollmentRequest{SiteID: token.SiteID, Secret: token.Secret, KeySHA256: keyHash},
+	) // Encoding strings cannot fail.
 	switch _, failure := s.routeWithAudit(request, enrollmentActor, body); {
 	case failure == nil:
 		return nil

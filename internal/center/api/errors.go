@@ -45,7 +45,12 @@ func init() {
 
 // newRefusal returns the error for an attempt that saved nothing.
 func newRefusal(code client.Code, format string, arguments ...any) *client.Error {
-	return &client.Error{Status: statusByCode[code], Code: code, Reason: fmt.Sprintf(format, arguments...), Outcome: client.OutcomeRefused}
+	return &client.Error{
+		Status:  statusByCode[code],
+		Code:    code,
+		Reason:  fmt.Sprintf(format, arguments...),
+		Outcome: client.OutcomeRefused,
+	}
 }
 
 // newFinalRefusal returns a refusal that holds for every attempt of the request.

@@ -84,7 +84,12 @@ func (s *Server) forwardRequest(request *http.Request, body []byte, leader *repl
 		defer cancel()
 		s.waitForLeaderChange(ctx, leader)
 	}()
-	forwarded, err := http.NewRequestWithContext(ctx, request.Method, "https://"+leader.APIAddress+request.URL.RequestURI(), bytes.NewReader(body))
+	forwarded, err := http.NewRequestWithContext(
+		ctx,
+		request.Method,
+		"https://"+leader.APIAddress+request.URL.RequestURI(),
+		bytes.NewReader(body),
+	)
 	if err != nil {
 		return nil, newRefusal(client.CodeInternal, "forward to node %d: %v", leader.ID, err)
 	}

@@ -32,7 +32,12 @@ func (p Period) resolveRange() (telemetry.TimeRange, error) {
 		period.ToUnixMilli = p.To.UnixMilli()
 	}
 	if period.FromUnixMilli > period.ToUnixMilli {
-		return period, newFinalRefusal(client.CodeInvalid, "from %s is after to %s", p.From.Format(time.RFC3339), p.To.Format(time.RFC3339))
+		return period, newFinalRefusal(
+			client.CodeInvalid,
+			"from %s is after to %s",
+			p.From.Format(time.RFC3339),
+			p.To.Format(time.RFC3339),
+		)
 	}
 	return period, nil
 }
@@ -46,7 +51,12 @@ func (p Period) resolveBoundedRange(now time.Time, maxLength time.Duration) (tel
 		p.From = p.To.Add(-defaultPeriod)
 	}
 	if length := p.To.Sub(p.From); length > maxLength {
-		return telemetry.TimeRange{}, newFinalRefusal(client.CodeInvalid, "from and to span %s and the limit is %s", length, maxLength)
+		return telemetry.TimeRange{}, newFinalRefusal(
+			client.CodeInvalid,
+			"from and to span %s and the limit is %s",
+			length,
+			maxLength,
+		)
 	}
 	return p.resolveRange()
 }
@@ -67,7 +77,13 @@ func (s *Server) lookUpSite(path *SitePath) (siteLookup, error) {
 		if err != nil {
 			return siteLookup{}, err
 		}
-		return siteLookup{index: index, record: view.Records[index], now: view.Now, fleetTime: view.Time, readAt: readAt}, nil
+		return siteLookup{
+			index:     index,
+			record:    view.Records[index],
+			now:       view.Now,
+			fleetTime: view.Time,
+			readAt:    readAt,
+		}, nil
 	})
 }
 
@@ -87,7 +103,10 @@ func (s *Server) listReadings(ctx context.Context, input *listReadingsInput) (cl
 	if err != nil {
 		return client.ReadingPage{}, err
 	}
-	page, err := s.telemetry.ListReadings(ctx, telemetry.ReadingQuery{Site: site.index, Range: period, Cursor: input.PageToken, Limit: input.Limit})
+	page, err := s.telemetry.ListReadings(
+		ctx,
+		telemetry.ReadingQuery{Site: site.index, Range: period, Cursor: input.PageToken, Limit: input.Limit},
+	)
 	if err != nil {
 		return client.ReadingPage{}, convertBackendError(err)
 	}
@@ -126,7 +145,11 @@ func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (his
 		newest := site.convertStoredReading(summary.Newest)
 		coverage.OldestTimestamp, coverage.StalenessMS, coverage.ReportingCount = newest.Timestamp, newest.StalenessMS, 1
 	}
-	return client.EnergyHistory{Intervals: convertAll(totals, convertInterval), Lifetime: new(client.Energy(summary.Lifetime)), Coverage: coverage}, nil
+	return client.EnergyHistory{
+		Intervals: convertAll(totals, convertInterval),
+		Lifetime:  new(client.Energy(summary.Lifetime)),
+		Coverage:  coverage,
+	}, nil
 }
 
 func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history client.EnergyHistory, err error) {
@@ -168,7 +191,9 @@ func (s dataSources) setStoredStaleness(ctx context.Context, coverage *client.Co
 			for position, index := range chunk {
 				if newest[position].Sequence != 0 && view.State.Ledger.Rows[index].State != escrow.Retired {
 					site := siteLookup{record: view.Records[index], now: view.Now, fleetTime: view.Time, readAt: readAt}
-					if reading := site.convertStoredReading(newest[position]); reading.StalenessMS > coverage.StalenessMS {
+					if reading := site.convertStoredReading(
+						newest[position],
+					); reading.StalenessMS > coverage.StalenessMS {
 						coverage.OldestTimestamp, coverage.StalenessMS = reading.Timestamp, reading.StalenessMS
 					}
 				}

@@ -13,8 +13,22 @@ import (
 )
 
 func (s *Server) registerImport(api huma.API) {
-	registerOperation(api, http.MethodPost, "/v1/site-imports", "import-sites", "Add the sites of a CSV file, all or none", s.importSites)
-	registerOperation(api, http.MethodPost, "/v1/site-imports/dry-run", "preview-import", "Check a CSV file of sites and save nothing", s.previewImport)
+	registerOperation(
+		api,
+		http.MethodPost,
+		"/v1/site-imports",
+		"import-sites",
+		"Add the sites of a CSV file, all or none",
+		s.importSites,
+	)
+	registerOperation(
+		api,
+		http.MethodPost,
+		"/v1/site-imports/dry-run",
+		"preview-import",
+		"Check a CSV file of sites and save nothing",
+		s.previewImport,
+	)
 }
 
 // checkImport parses and checks a file. If key has a saved result, the request is a retry, whose sites may exist (R3).
@@ -34,7 +48,10 @@ func (s *Server) checkImport(ctx context.Context, csv []byte, key string) (*site
 	})
 }
 
-func (s *Server) previewImport(ctx context.Context, input *struct{ Body client.ImportRequest }) (client.ImportPreview, error) {
+func (s *Server) previewImport(
+	ctx context.Context,
+	input *struct{ Body client.ImportRequest },
+) (client.ImportPreview, error) {
 	file, err := s.checkImport(ctx, input.Body.CSV, "")
 	if err != nil {
 		return client.ImportPreview{}, err

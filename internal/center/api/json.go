@@ -32,7 +32,10 @@ func checkStructure(data []byte) error {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowInvalidUTF8(true))
 	for range maxTokenCount {
 		_, err := decoder.ReadToken()
-		if failure, ok := errors.AsType[*jsontext.SyntacticError](err); ok && errors.Is(err, jsontext.ErrDuplicateName) {
+		if failure, ok := errors.AsType[*jsontext.SyntacticError](
+			err,
+		); ok &&
+			errors.Is(err, jsontext.ErrDuplicateName) {
 			return fmt.Errorf("field %q appears twice in one object", failure.JSONPointer.LastToken())
 		}
 		if err != nil || decoder.StackDepth() == 0 {

@@ -17,7 +17,9 @@ func TestLookupShowsNoOtherActorsChangeAsOwn(t *testing.T) {
 	placeOrder := func(actor string) uint64 {
 		change := fleet.Change{Key: key, Actor: actor, PlaceOrder: &fleet.OrderRequest{Power: 1000}}
 		effect := cluster.ApplyCommand(fleet.Command{
-			Kind: fleet.KindDispatch, ClusterVersion: fleet.SupportedVersion, Requests: []fleet.Request{{Change: change}},
+			Kind:           fleet.KindDispatch,
+			ClusterVersion: fleet.SupportedVersion,
+			Requests:       []fleet.Request{{Change: change}},
 		})
 		require.Nil(t, effect.Results[0].Refusal)
 		return uint64(effect.Results[0].Order)

@@ -39,7 +39,8 @@ func newServerMetrics(s *Server) serverMetrics {
 			Name: "zephra_api_request_duration_seconds", Help: "Duration of API requests, forwarded ones included.",
 		}, []string{"method", "code"}),
 		droppedAuditCount: prometheus.NewCounter(prometheus.CounterOpts{
-			Name: "zephra_audit_dropped_requests_total", Help: "Requests that this node left out of the audit log because of its rate or queue limit.",
+			Name: "zephra_audit_dropped_requests_total",
+			Help: "Requests that this node left out of the audit log because of its rate or queue limit.",
 		}),
 	}
 	registry.MustRegister(stateCollector{s}, metrics.requestDuration, metrics.droppedAuditCount,
@@ -74,7 +75,12 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	gauges.writeFlag("node_ready", "Whether the node has a quorum and has caught up on both logs.", c.isReady(), nil)
 	gauges.writeFlag("node_leader", "Whether the node leads the control log.", status.IsLeader, nil)
 	gauges.writeValue("control_term", "Raft term of the control log.", float64(status.Term), nil)
-	gauges.writeValue("control_applied_index", "Last applied index of the control log.", float64(c.backend.Progress().AppliedIndex), nil)
+	gauges.writeValue(
+		"control_applied_index",
+		"Last applied index of the control log.",
+		float64(c.backend.Progress().AppliedIndex),
+		nil,
+	)
 	if !status.IsLeader { // No other node has the sites' statuses.
 		return
 	}
@@ -89,16 +95,32 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	var alarms []client.Alarm
 	var pendingCount, droppedCount float64
 	err := c.backend.ReadFleet(ctx, func(view *round.View) {
-		alarms, pendingCount, droppedCount = findAlarms(view), float64(len(view.State.Audit.Changes)), float64(view.State.Audit.DroppedCount)
+		alarms, pendingCount, droppedCount = findAlarms(
+			view,
+		), float64(
+			len(view.State.Audit.Changes),
+		), float64(
+			view.State.Audit.DroppedCount,
+		)
 	})
 	if err != nil {
 		return
 	}
-	gauges.writeValue("audit_pending_changes", "Decided changes that the control state holds for the audit log.", pendingCount, nil)
+	gauges.writeValue(
+		"audit_pending_changes",
+		"Decided changes that the control state holds for the audit log.",
+		pendingCount,
+		nil,
+	)
 	output <- prometheus.MustNewConstMetric(droppedChangesMetric, prometheus.CounterValue, droppedCount)
 	gauges.writeValue("audit_dropped_changes", "Deprecated: use zephra_audit_dropped_changes_total.", droppedCount, nil)
 	for _, rule := range alarmRules {
-		gauges.writeFlag("alarm_active", "Whether the alarm is active.", containsAlarm(alarms, rule.name), prometheus.Labels{"alarm": rule.name, "severity": rule.severity})
+		gauges.writeFlag(
+			"alarm_active",
+			"Whether the alarm is active.",
+			containsAlarm(alarms, rule.name),
+			prometheus.Labels{"alarm": rule.name, "severity": rule.severity},
+		)
 	}
 	for _, alarm := range alarms {
 		labels := prometheus.Labels{"alarm": alarm.Name, "alarm_id": fmt.Sprint(alarm.ID), "severity": alarm.Severity}
@@ -130,27 +152,62 @@ func (w gaugeWriter) writeFleet(fleet client.FleetStatus) {
 		w.writeValue("sites", "Unretired sites.", float64(region.SiteCount), labels)
 		w.writeValue("reachable_sites", "Sites with recent two-way contact.", float64(region.ReachableCount), labels)
 		w.writeValue("leased_sites", "Sites with a live lease.", float64(region.LeasedCount), labels)
-		w.writeValue("enforced_reserve_watthours", "Confirmed shares, sites in fallback included.", float64(region.EnforcedReserve), labels)
-		w.writeValue("leased_reserve_watthours", "Confirmed shares under a live lease.", float64(region.LeasedReserve), labels)
+		w.writeValue(
+			"enforced_reserve_watthours",
+			"Confirmed shares, sites in fallback included.",
+			float64(region.EnforcedReserve),
+			labels,
+		)
+		w.writeValue(
+			"leased_reserve_watthours",
+			"Confirmed shares under a live lease.",
+			float64(region.LeasedReserve),
+			labels,
+		)
 		// A sum without readings is unknown, so it has no sample.
 		if region.ReachableCount > region.UnknownChargeCount {
-			w.writeValue("tradable_watthours", "Charge above the floors at reachable sites.", float64(region.Tradable), labels)
+			w.writeValue(
+				"tradable_watthours",
+				"Charge above the floors at reachable sites.",
+				float64(region.Tradable),
+				labels,
+			)
 		}
 		if region.ReachableCount == 0 {
 			continue
 		}
-		w.writeValue("power_watts", "Battery power of reachable sites. Positive is discharge.", float64(region.Power), labels)
-		w.writeValue("reading_staleness_seconds", "Upper bound on the age of the oldest reading of a reachable site.", float64(region.Coverage.StalenessMS)/1000, labels)
+		w.writeValue(
+			"power_watts",
+			"Battery power of reachable sites. Positive is discharge.",
+			float64(region.Power),
+			labels,
+		)
+		w.writeValue(
+			"reading_staleness_seconds",
+			"Upper bound on the age of the oldest reading of a reachable site.",
+			float64(region.Coverage.StalenessMS)/1000,
+			labels,
+		)
 	}
 	for _, order := range fleet.Orders {
 		if order.State == client.OrderActive {
 			labels := prometheus.Labels{"region": order.Region}
-			w.writeValue("order_requested_watts", "Power of the active order. The fleet order has no region.", float64(order.Requested), labels)
+			w.writeValue(
+				"order_requested_watts",
+				"Power of the active order. The fleet order has no region.",
+				float64(order.Requested),
+				labels,
+			)
 			if order.Delivery.Coverage.ReportingCount > 0 {
 				w.writeValue("order_delivered_watts", "Power of the reachable sites in the order's scope.",
 					float64(order.Delivery.Delivered), labels)
 			}
-			w.writeFlag("order_unmet", "Whether delivered power is outside the order's tolerance.", len(order.Delivery.Reasons) > 0, labels)
+			w.writeFlag(
+				"order_unmet",
+				"Whether delivered power is outside the order's tolerance.",
+				len(order.Delivery.Reasons) > 0,
+				labels,
+			)
 		}
 	}
 }

@@ -31,10 +31,17 @@ func TestAlarmsFollowTheirConditions(t *testing.T) {
 	}
 	cluster.ReportSite(0, 400_000, 0)
 	cluster.ReportSite(1, 400_000, 0)
-	requireValue(operator.SetClientReserves(t.Context(), []client.ClientReserve{{SiteID: "site-1", Reserve: 500_000}}))(t)
+	requireValue(
+		operator.SetClientReserves(t.Context(), []client.ClientReserve{{SiteID: "site-1", Reserve: 500_000}}),
+	)(
+		t,
+	)
 	requireAlarms()
 	requireValue(operator.UpdateSettings(t.Context(), client.SettingsUpdate{
-		Commitment: new(client.WattHours(100_000)), Contingency: &client.Contingency{Mode: client.ContingencyFixed, Energy: 10_000},
+		Commitment: new(
+			client.WattHours(100_000),
+		),
+		Contingency: &client.Contingency{Mode: client.ContingencyFixed, Energy: 10_000},
 	}))(t)
 	requireAlarms("contingency_unmet")
 	var raise fleet.Command
@@ -70,7 +77,12 @@ func TestMetricsAndProbesAnswerWithoutQuorum(t *testing.T) {
 	metrics := getBody(http.StatusOK, cluster.ReadOnlyToken, "/metrics")
 	require.Contains(t, metrics, `zephra_power_watts{region="north"} 7000`)
 	require.Contains(t, metrics, `zephra_alarm_active{alarm="site_below_floor",severity="critical"} 1`)
-	names := regexp.MustCompile(`zephra_\w+`).FindAllString(string(requireValue(os.ReadFile("../../../deploy/prometheus/alerts.yml"))(t)), -1)
+	names := regexp.MustCompile(
+		`zephra_\w+`,
+	).FindAllString(
+		string(requireValue(os.ReadFile("../../../deploy/prometheus/alerts.yml"))(t)),
+		-1,
+	)
 	require.NotEmpty(t, names)
 	for _, name := range names {
 		require.Regexp(t, `\n`+name+`[ {]`, metrics)
@@ -91,7 +103,14 @@ func TestAuditLogHasOneRecordForEachOutcome(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
 	gateway := cluster.NewClient(t, apitest.GatewayID)
 	for range 2 {
-		requireValue(gateway.SetClientReserves(client.WithIdempotencyKey(t.Context(), "repeated"), []client.ClientReserve{{SiteID: "site-0"}, {SiteID: "absent"}}))(t)
+		requireValue(
+			gateway.SetClientReserves(
+				client.WithIdempotencyKey(t.Context(), "repeated"),
+				[]client.ClientReserve{{SiteID: "site-0"}, {SiteID: "absent"}},
+			),
+		)(
+			t,
+		)
 	}
 	sendRequest(t, cluster, 2, cluster.ReadOnlyToken, orderRequest)
 	sendRequest(t, cluster, 2, "", orderRequest)
@@ -106,7 +125,17 @@ func TestAuditLogHasOneRecordForEachOutcome(t *testing.T) {
 			page, err := operator.ListAuditRecords(t.Context(), query)
 			assert.NoError(t, err)
 			for _, record := range page.Records {
-				lines = append(lines, fmt.Sprintf("%s|%s|%s|%s|%s", record.Actor, record.Operation, record.SiteID, record.Outcome, record.Code))
+				lines = append(
+					lines,
+					fmt.Sprintf(
+						"%s|%s|%s|%s|%s",
+						record.Actor,
+						record.Operation,
+						record.SiteID,
+						record.Outcome,
+						record.Code,
+					),
+				)
 			}
 			query.PageToken = page.NextPageToken
 			if query.PageToken == "" {
@@ -115,11 +144,20 @@ func TestAuditLogHasOneRecordForEachOutcome(t *testing.T) {
 		}
 	}
 	expected := []string{
-		"dispatcher|set_reserves|site-0|saved|", "dispatcher|add_sites|site-0|saved|", "analyst|POST /v1/orders||refused|forbidden",
-		"dispatcher|set_reserves|absent|refused|not_found", "(anonymous)|POST /v1/orders||refused|unauthenticated",
-		"dispatcher|POST /v1/orders||refused|invalid", "dispatcher|POST /v1/orders||refused|no_quorum",
+		"dispatcher|set_reserves|site-0|saved|",
+		"dispatcher|add_sites|site-0|saved|",
+		"analyst|POST /v1/orders||refused|forbidden",
+		"dispatcher|set_reserves|absent|refused|not_found",
+		"(anonymous)|POST /v1/orders||refused|unauthenticated",
+		"dispatcher|POST /v1/orders||refused|invalid",
+		"dispatcher|POST /v1/orders||refused|no_quorum",
 	}
-	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.ElementsMatch(t, expected, listRecords(client.AuditQuery{})) }, 30*time.Second, 100*time.Millisecond)
+	require.EventuallyWithT(
+		t,
+		func(t *assert.CollectT) { assert.ElementsMatch(t, expected, listRecords(client.AuditQuery{})) },
+		30*time.Second,
+		100*time.Millisecond,
+	)
 	require.Equal(t, expected[:2], listRecords(client.AuditQuery{SiteID: "site-0"}))
 	require.Equal(t, expected[2:3], listRecords(client.AuditQuery{Actor: "analyst", Outcome: client.OutcomeRefused}))
 	require.Empty(t, listRecords(client.AuditQuery{Actor: "analys"}))
@@ -127,10 +165,20 @@ func TestAuditLogHasOneRecordForEachOutcome(t *testing.T) {
 
 func TestStandbyReportAlignsAndLimitsItsPeriod(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
-	_, body := sendRequest(t, cluster, apitest.GatewayID, cluster.ReadOnlyToken, "GET /v1/standby-report.csv?from=2027-07-14T08:20:00-07:00&to=2027-07-14T15:45:00Z")
-	require.Equal(t, "start,end,unobserved_ms,max_commitment_wh,min_enforced_wh,min_leased_wh,max_deficit_wh,min_commitment_wh,max_called_wh,status\n"+
-		"2027-07-14T15:15:00Z,2027-07-14T15:30:00Z,900000,,,,,,,before_records\n"+
-		"2027-07-14T15:30:00Z,2027-07-14T15:45:00Z,900000,,,,,,,before_records\n", string(body))
+	_, body := sendRequest(
+		t,
+		cluster,
+		apitest.GatewayID,
+		cluster.ReadOnlyToken,
+		"GET /v1/standby-report.csv?from=2027-07-14T08:20:00-07:00&to=2027-07-14T15:45:00Z",
+	)
+	require.Equal(
+		t,
+		"start,end,unobserved_ms,max_commitment_wh,min_enforced_wh,min_leased_wh,max_deficit_wh,min_commitment_wh,max_called_wh,status\n"+
+			"2027-07-14T15:15:00Z,2027-07-14T15:30:00Z,900000,,,,,,,before_records\n"+
+			"2027-07-14T15:30:00Z,2027-07-14T15:45:00Z,900000,,,,,,,before_records\n",
+		string(body),
+	)
 	_, err := operator.GetStandbyReport(t.Context(), time.Time{}, time.Time{}, 7)
 	assertRefused(t, client.CodeInvalid, err)
 	_, err = operator.GetStandbyReport(t.Context(), apitest.StartTime.AddDate(0, 0, -94), time.Time{}, 0)

@@ -30,7 +30,11 @@ func (s *Server) getOrder(ctx context.Context, input *OrderPath) (client.Order, 
 	return readFleetView(ctx, s.backend, func(view *round.View) (client.Order, error) {
 		order := view.State.Orders.Find(input.OrderID)
 		if order == nil {
-			return client.Order{}, newRefusal(client.CodeNotFound, "order %d does not exist or is no longer kept", input.OrderID)
+			return client.Order{}, newRefusal(
+				client.CodeNotFound,
+				"order %d does not exist or is no longer kept",
+				input.OrderID,
+			)
 		}
 		return summarizeFleet(view).convertOrders(&view.State.Orders, *order)[0], nil
 	})
@@ -110,7 +114,9 @@ func convertOrderRun(run fleet.OrderRun, length time.Duration) *client.OrderRun 
 		return nil
 	}
 	return &client.OrderRun{
-		MeanPower: run.GetMeanPower(), Energy: run.GetEnergy(), UnobservedMS: max(length-run.Observed, 0).Milliseconds(),
+		MeanPower:    run.GetMeanPower(),
+		Energy:       run.GetEnergy(),
+		UnobservedMS: max(length-run.Observed, 0).Milliseconds(),
 	}
 }
 
@@ -126,13 +132,26 @@ func (s *scopeSummary) explainDifference(requested units.Watts) (reasons []strin
 	}
 	addReason := func(format string, arguments ...any) { reasons = append(reasons, fmt.Sprintf(format, arguments...)) }
 	if unreachableCount := s.SiteCount - s.ReachableCount; unreachableCount > 0 {
-		addReason("%d of %d sites are unreachable; they stated %.3f MW, and deliver %.3f to %.3f MW",
-			unreachableCount, s.SiteCount, s.unconfirmedPower.MW(), s.unconfirmedRange.Min.MW(), s.unconfirmedRange.Max.MW())
+		addReason(
+			"%d of %d sites are unreachable; they stated %.3f MW, and deliver %.3f to %.3f MW",
+			unreachableCount,
+			s.SiteCount,
+			s.unconfirmedPower.MW(),
+			s.unconfirmedRange.Min.MW(),
+			s.unconfirmedRange.Max.MW(),
+		)
 	}
 	if remaining := requested - s.unconfirmedPower; s.available.Clamp(remaining) != remaining {
-		addReason("ratings, floors and charge limit the reachable sites to the range %.3f to %.3f MW", s.available.Min.MW(), s.available.Max.MW())
+		addReason(
+			"ratings, floors and charge limit the reachable sites to the range %.3f to %.3f MW",
+			s.available.Min.MW(),
+			s.available.Max.MW(),
+		)
 	} else if (remaining - s.dispatchedPower).Abs() > tolerance {
-		addReason("%.3f MW is dispatched: a regional order takes precedence, or the next round has yet to run", s.dispatchedPower.MW())
+		addReason(
+			"%.3f MW is dispatched: a regional order takes precedence, or the next round has yet to run",
+			s.dispatchedPower.MW(),
+		)
 	}
 	if s.unacknowledgedCount > 0 {
 		addReason("%d of %d sites have not acknowledged their setpoints", s.unacknowledgedCount, s.SiteCount)
@@ -143,7 +162,11 @@ func (s *scopeSummary) explainDifference(requested units.Watts) (reasons []strin
 		}
 	}
 	if len(reasons) == 0 {
-		addReason("the batteries report %.3f MW for acknowledged setpoints of %.3f MW", s.Power.MW(), s.dispatchedPower.MW())
+		addReason(
+			"the batteries report %.3f MW for acknowledged setpoints of %.3f MW",
+			s.Power.MW(),
+			s.dispatchedPower.MW(),
+		)
 	}
 	return reasons
 }

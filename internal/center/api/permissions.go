@@ -175,7 +175,10 @@ func (s *Server) checkSiteParameters(request huma.Context, next func(huma.Contex
 		for _, siteID := range []string{request.Param("site_id"), request.Query("site_id")} {
 			if siteID != "" && !slices.Contains(siteIDs, siteID) {
 				_, writer := humago.Unwrap(request)
-				writeError(writer, newRefusal(client.CodeForbidden, "site %.64q is not one of this token's sites", siteID))
+				writeError(
+					writer,
+					newRefusal(client.CodeForbidden, "site %.64q is not one of this token's sites", siteID),
+				)
 				return
 			}
 		}

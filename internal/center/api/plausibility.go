@@ -100,12 +100,24 @@ func listEditWarnings(view *round.View, edit *fleet.SiteEdit) (warnings []string
 	}
 	status := &view.Records[site].Status
 	if edit.Capacity != 0 && isMismatch(status.Capacity, edit.Capacity) {
-		warnings = append(warnings,
-			fmt.Sprintf("the battery reports a capacity of %g kWh, not %g kWh", status.Capacity.KWh(), edit.Capacity.KWh()))
+		warnings = append(
+			warnings,
+			fmt.Sprintf(
+				"the battery reports a capacity of %g kWh, not %g kWh",
+				status.Capacity.KWh(),
+				edit.Capacity.KWh(),
+			),
+		)
 	}
 	if edit.RatedPower != 0 && isMismatch(status.RatedPower, edit.RatedPower) {
-		return append(warnings,
-			fmt.Sprintf("the battery reports a power of %g kW, not %g kW", status.RatedPower.KW(), edit.RatedPower.KW()))
+		return append(
+			warnings,
+			fmt.Sprintf(
+				"the battery reports a power of %g kW, not %g kW",
+				status.RatedPower.KW(),
+				edit.RatedPower.KW(),
+			),
+		)
 	}
 	capacity := cmp.Or(edit.Capacity, view.State.Ledger.Rows[site].Capacity)
 	power := cmp.Or(edit.RatedPower, view.State.Sites[site].RatedPower)

@@ -109,6 +109,10 @@ func TestChargeLevelRefersToTheInstalledBattery(t *testing.T) {
 	f.cluster.ReportSite(0, 600_000, 0)
 	for installed, expectedPercent := range map[units.WattHours]float64{800_000: 75, 0: 100} {
 		f.cluster.UpdateView(func(view *round.View) { view.Records[0].Status.Capacity = installed })
-		require.Equal(t, expectedPercent, requireValue(f.operator.GetSite(t.Context(), "site-0"))(t).Reading.Level.Percent)
+		require.Equal(
+			t,
+			expectedPercent,
+			requireValue(f.operator.GetSite(t.Context(), "site-0"))(t).Reading.Level.Percent,
+		)
 	}
 }

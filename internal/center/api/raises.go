@@ -64,8 +64,11 @@ func describeLateRaises(view *round.View) string {
 	var descriptions []string
 	for _, raise := range view.State.Raises.Open {
 		if converted := convertRaise(view, &raise); converted.State == "late" {
-			descriptions = append(descriptions, fmt.Sprintf("raise %d was due at %s, and %d of its %d sites lack their reserve",
-				raise.ID, raise.ReadyBy.FormatRFC3339(), converted.PendingCount, converted.SiteCount))
+			descriptions = append(
+				descriptions,
+				fmt.Sprintf("raise %d was due at %s, and %d of its %d sites lack their reserve",
+					raise.ID, raise.ReadyBy.FormatRFC3339(), converted.PendingCount, converted.SiteCount),
+			)
 		}
 	}
 	return strings.Join(descriptions, "; ")

@@ -16,10 +16,20 @@ const maxUnixMilli = 253_402_300_799_999
 var (
 	modeNames  = map[wire.Mode]string{wire.ModeHold: "hold", wire.ModeLeased: "leased", wire.ModeFallback: "fallback"}
 	limitNames = [...]string{
-		wire.LimitNone: "none", wire.LimitFloor: "floor", wire.LimitRecharge: "recharge", wire.LimitFull: "full",
-		wire.LimitPower: "power", wire.LimitUnknownCharge: "unknown_charge", wire.LimitNoLease: "no_lease",
-		wire.LimitImport: "import", wire.LimitExport: "export", wire.LimitDemand: "demand", wire.LimitNoContact: "no_contact",
-		wire.LimitDevice: "device", wire.LimitUnknownLoad: "unknown_load", wire.LimitIsland: "island",
+		wire.LimitNone:          "none",
+		wire.LimitFloor:         "floor",
+		wire.LimitRecharge:      "recharge",
+		wire.LimitFull:          "full",
+		wire.LimitPower:         "power",
+		wire.LimitUnknownCharge: "unknown_charge",
+		wire.LimitNoLease:       "no_lease",
+		wire.LimitImport:        "import",
+		wire.LimitExport:        "export",
+		wire.LimitDemand:        "demand",
+		wire.LimitNoContact:     "no_contact",
+		wire.LimitDevice:        "device",
+		wire.LimitUnknownLoad:   "unknown_load",
+		wire.LimitIsland:        "island",
 		"other",
 	}
 	flagNames = []struct {
@@ -62,7 +72,11 @@ func describeAge(now time.Time, age time.Duration) (timestamp time.Time, stalene
 
 func newFreshness(now time.Time, age time.Duration, siteUnixMilli int64) client.Freshness {
 	timestamp, stalenessMS := describeAge(now, age)
-	return client.Freshness{Timestamp: timestamp, SiteTimestamp: convertUnixMilli(siteUnixMilli), StalenessMS: stalenessMS}
+	return client.Freshness{
+		Timestamp:     timestamp,
+		SiteTimestamp: convertUnixMilli(siteUnixMilli),
+		StalenessMS:   stalenessMS,
+	}
 }
 
 func convertLiveReading(view *round.View, site units.SiteIndex) *client.LiveReading {

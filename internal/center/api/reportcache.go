@@ -49,7 +49,10 @@ type settleFunc func(previous earnings.Report, acceptsStale bool) (cachedReport,
 type reportCaches [refreshedMonthCount + 1]reportCache
 
 func (c *reportCaches) selectCache(month, presentTime time.Time) *reportCache {
-	if age := (presentTime.Year()-month.Year())*12 + int(presentTime.Month()-month.Month()); age < 0 || age >= refreshedMonthCount {
+	if age := (presentTime.Year()-month.Year())*12 + int(
+		presentTime.Month()-month.Month(),
+	); age < 0 ||
+		age >= refreshedMonthCount {
 		return &c[refreshedMonthCount]
 	}
 	return &c[month.Month()%refreshedMonthCount]
@@ -102,7 +105,8 @@ func (c *reportCache) updateReport(settle settleFunc, acceptsStale bool) (*cache
 		return nil, err
 	case result.IsStale:
 		result.refreshAt, result.expireAt = previous.refreshAt, previous.expireAt
-		if previous.coverage.OldestTimestamp.IsZero() || previous.getCoverage().StalenessMS >= result.getCoverage().StalenessMS {
+		if previous.coverage.OldestTimestamp.IsZero() ||
+			previous.getCoverage().StalenessMS >= result.getCoverage().StalenessMS {
 			result.coverage, result.readAt = previous.coverage, previous.readAt
 		}
 		c.newest.CompareAndSwap(previous, &result) // A concurrent refresh takes precedence.

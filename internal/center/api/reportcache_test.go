@@ -33,7 +33,14 @@ func TestReportIsRefreshedBeforeItExpiresAndStatesItsAge(t *testing.T) {
 			result, err := cache.getReport(t.Context(), settleLiveFleet)
 			require.NoError(t, err)
 			require.Equal(t, expectedDelay, time.Since(start))
-			require.Equal(t, client.Coverage{OldestTimestamp: time.Now().Add(-expectedAge), StalenessMS: expectedAge.Milliseconds() + 1}, result.getCoverage())
+			require.Equal(
+				t,
+				client.Coverage{
+					OldestTimestamp: time.Now().Add(-expectedAge),
+					StalenessMS:     expectedAge.Milliseconds() + 1,
+				},
+				result.getCoverage(),
+			)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 		defer cancel()
@@ -61,6 +68,12 @@ func TestReportKeepsItsCacheWhenTheMonthEnds(t *testing.T) {
 	december := time.Date(2026, time.December, 1, 0, 0, 0, 0, time.UTC)
 	january, expected := december.AddDate(0, 1, 0), caches.selectCache(december, december)
 	for offset := -13; offset <= 13; offset++ {
-		require.Equal(t, offset == 0, expected == caches.selectCache(december.AddDate(0, offset, 0), january), "offset %d", offset)
+		require.Equal(
+			t,
+			offset == 0,
+			expected == caches.selectCache(december.AddDate(0, offset, 0), january),
+			"offset %d",
+			offset,
+		)
 	}
 }

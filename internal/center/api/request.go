@@ -46,7 +46,16 @@ func (s *Server) handleRequest(writer http.ResponseWriter, request *http.Request
 	}
 	_, pattern := s.operations.Handler(request)
 	if pattern == "" {
-		writeError(writer, newFinalRefusal(client.CodeNotFound, "no operation %s %.200q; see %s.json", request.Method, request.URL.Path, openAPIPath))
+		writeError(
+			writer,
+			newFinalRefusal(
+				client.CodeNotFound,
+				"no operation %s %.200q; see %s.json",
+				request.Method,
+				request.URL.Path,
+				openAPIPath,
+			),
+		)
 		return
 	}
 	var body requestBody

@@ -15,10 +15,19 @@ import (
 )
 
 // sendRequest sends "METHOD PATH BODY" once, without the client's retries.
-func sendRequest(t testing.TB, cluster *apitest.Cluster, node units.NodeID, token, text string) (status int, body []byte) {
+func sendRequest(
+	t testing.TB,
+	cluster *apitest.Cluster,
+	node units.NodeID,
+	token, text string,
+) (status int, body []byte) {
 	t.Helper()
 	parts := strings.SplitN(text+" ", " ", 3)
-	request := requireValue(http.NewRequest(parts[0], "https://"+cluster.Profile.Endpoints[node-1]+parts[1], strings.NewReader(parts[2])))(t)
+	request := requireValue(
+		http.NewRequest(parts[0], "https://"+cluster.Profile.Endpoints[node-1]+parts[1], strings.NewReader(parts[2])),
+	)(
+		t,
+	)
 	request.Header.Set("Authorization", "Bearer "+token)
 	transport := &http.Transport{TLSClientConfig: cluster.ClientTLS, DisableKeepAlives: true}
 	response, err := transport.RoundTrip(request)
@@ -48,7 +57,10 @@ func assertEqual[Value comparable](t testing.TB, name string, expected, actual V
 
 func assertRefused(t *testing.T, expected client.Code, err error) {
 	t.Helper()
-	if failure, ok := errors.AsType[*client.Error](err); !ok || failure.Code != expected || failure.Outcome != client.OutcomeRefused {
+	if failure, ok := errors.AsType[*client.Error](
+		err,
+	); !ok || failure.Code != expected ||
+		failure.Outcome != client.OutcomeRefused {
 		t.Errorf("expected a refusal with code %s, actual %#v", expected, err)
 	}
 }
@@ -58,10 +70,18 @@ const orderRequest = `POST /v1/orders {"power_w":1}`
 func TestTokensAndRoles(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
 	for _, token := range []string{"", "wrong"} {
-		assertRefused(t, client.CodeUnauthenticated, client.ParseError(sendRequest(t, cluster, 1, token, "GET /v1/cluster")))
+		assertRefused(
+			t,
+			client.CodeUnauthenticated,
+			client.ParseError(sendRequest(t, cluster, 1, token, "GET /v1/cluster")),
+		)
 	}
 	for _, request := range []string{orderRequest, "DELETE /v1/sites/site-0", `PATCH /v1/settings {"commitment_wh":1}`} {
-		assertRefused(t, client.CodeForbidden, client.ParseError(sendRequest(t, cluster, 2, cluster.ReadOnlyToken, request)))
+		assertRefused(
+			t,
+			client.CodeForbidden,
+			client.ParseError(sendRequest(t, cluster, 2, cluster.ReadOnlyToken, request)),
+		)
 	}
 	status, _ := sendRequest(t, cluster, 1, cluster.ReadOnlyToken, "GET /v1/fleet")
 	assertEqual(t, "status of a read", http.StatusOK, status)
@@ -70,7 +90,10 @@ func TestTokensAndRoles(t *testing.T) {
 
 func TestRefusedEnrollmentOmitsTheSecretAndSavesNothing(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
-	request := `POST /v1/enrollments {"secret":"zephra_A","site_id":"site-0","key_sha256":"` + strings.Repeat("0", 64) + `"`
+	request := `POST /v1/enrollments {"secret":"zephra_A","site_id":"site-0","key_sha256":"` + strings.Repeat(
+		"0",
+		64,
+	) + `"`
 	for suffix, code := range map[string]client.Code{"": client.CodeInvalid, "}": client.CodeNotFound} {
 		failure := client.ParseError(sendRequest(t, cluster, 2, "", request+suffix))
 		assertRefused(t, code, failure)
@@ -147,9 +170,16 @@ func FuzzChangeBody(f *testing.F) {
 	}
 	cluster, operator := startFleet(f, 1)
 	f.Fuzz(func(t *testing.T, index uint8, body string) {
-		status, response := sendRequest(t, cluster, 1, cluster.Profile.Token, operations[int(index)%len(operations)]+body)
+		status, response := sendRequest(
+			t,
+			cluster,
+			1,
+			cluster.Profile.Token,
+			operations[int(index)%len(operations)]+body,
+		)
 		settings := requireValue(operator.GetFleetStatus(t.Context()))(t).Settings
-		if status >= http.StatusInternalServerError || !json.Valid(response) || settings.Commitment < 0 || settings.Contingency.Energy < 0 {
+		if status >= http.StatusInternalServerError || !json.Valid(response) || settings.Commitment < 0 ||
+			settings.Contingency.Energy < 0 {
 			t.Errorf("body %q: status %d, response %s, settings %+v", body, status, response, settings)
 		}
 	})
@@ -185,7 +215,12 @@ func TestChangeFollowsLeaderChange(t *testing.T) {
 			}
 			status, _ := sendRequest(t, cluster, entryNode, cluster.Profile.Token, orderRequest)
 			assertEqual(t, "status", http.StatusOK, status)
-			assertEqual(t, "order count", 1, len(requireValue(cluster.NewClient(t, 2).ListOrders(t.Context(), 10))(t).Orders))
+			assertEqual(
+				t,
+				"order count",
+				1,
+				len(requireValue(cluster.NewClient(t, 2).ListOrders(t.Context(), 10))(t).Orders),
+			)
 		})
 	}
 }
@@ -202,7 +237,11 @@ func TestQuorumLoss(t *testing.T) {
 		assertEqual(t, "outcome", expected, failure.Outcome)
 		assertEqual(t, "final", false, failure.Final)
 	}
-	assertRefused(t, client.CodeNoQuorum, client.ParseError(sendRequest(t, cluster, 2, cluster.Profile.Token, "GET /v1/fleet")))
+	assertRefused(
+		t,
+		client.CodeNoQuorum,
+		client.ParseError(sendRequest(t, cluster, 2, cluster.Profile.Token, "GET /v1/fleet")),
+	)
 	assertEqual(t, "quorum", false, requireValue(cluster.NewClient(t, 2).GetClusterStatus(t.Context()))(t).HasQuorum)
 }
 

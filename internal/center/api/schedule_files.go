@@ -44,8 +44,12 @@ func parseScheduleFile(_ context.Context, input *struct{ Body client.ScheduleFil
 	}
 	start, end := file.Sales[0].Start, file.Sales[len(file.Sales)-1].End
 	if end.Sub(start) > fleet.MaxScheduleLength {
-		return client.ParsedSchedule{}, newFinalRefusal(client.CodeInvalid,
-			"the file runs from %s to %s, and the limit is a week", start.Format(time.RFC3339), end.Format(time.RFC3339))
+		return client.ParsedSchedule{}, newFinalRefusal(
+			client.CodeInvalid,
+			"the file runs from %s to %s, and the limit is a week",
+			start.Format(time.RFC3339),
+			end.Format(time.RFC3339),
+		)
 	}
 	parsed.Notes = append(convertAll(file.Notes, renameFlags), fmt.Sprintf(
 		"read %d intervals from %s to %s, with %.3f MWh of discharge and %.3f MWh of charge",

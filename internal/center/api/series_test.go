@@ -70,5 +70,9 @@ func TestUnconfirmedPowerIncludesSitesInFallback(t *testing.T) {
 	requireValue(operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 10_000}))(t)
 	cluster.AdvanceTime(time.Minute)
 	delivery := requireValue(operator.GetOrder(t.Context(), 1))(t).Delivery
-	require.Equal(t, []client.Watts{-50_000, -50_000, 0}, []client.Watts{delivery.Unconfirmed, delivery.UnconfirmedMin, delivery.UnconfirmedMax})
+	require.Equal(
+		t,
+		[]client.Watts{-50_000, -50_000, 0},
+		[]client.Watts{delivery.Unconfirmed, delivery.UnconfirmedMin, delivery.UnconfirmedMax},
+	)
 }

@@ -68,7 +68,11 @@ type Telemetry interface {
 	VisitSitePages(
 		ctx context.Context, queries []telemetry.ReadingQuery, visit func(telemetry.ReadingPage, telemetry.SiteSummary),
 	) error
-	ListSiteTotals(ctx context.Context, site units.SiteIndex, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error)
+	ListSiteTotals(
+		ctx context.Context,
+		site units.SiteIndex,
+		period telemetry.TimeRange,
+	) ([]telemetry.IntervalTotal, error)
 	ListFleetTotals(ctx context.Context, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error)
 	GetSiteSummary(ctx context.Context, site units.SiteIndex) (telemetry.SiteSummary, error)
 	ListNewestReadings(ctx context.Context, sites []units.SiteIndex) ([]telemetry.Reading, error)
@@ -143,7 +147,10 @@ func New(settings Config) *Server {
 	s.SetMembers(settings.Node.ListVoters())
 	s.operations = s.registerOperations()
 	s.server = &http.Server{
-		Handler:           promhttp.InstrumentHandlerDuration(s.metrics.requestDuration, http.HandlerFunc(s.handleRequest)),
+		Handler: promhttp.InstrumentHandlerDuration(
+			s.metrics.requestDuration,
+			http.HandlerFunc(s.handleRequest),
+		),
 		TLSConfig:         settings.ServerTLS.Clone(),
 		ReadHeaderTimeout: requestTimeout,
 		ReadTimeout:       transferTimeout,

@@ -26,7 +26,14 @@ func (s *Server) registerSettlement(api huma.API) {
 	registerOperation(api, http.MethodGet, "/v1/settlement", "get-settlement",
 		"Requested and metered energy of trades, and their revenue", s.getSettlement)
 	registerCSV(api, "/v1/settlement.csv", "export-settlement", "The settlement as CSV", s.exportSettlement)
-	registerOperation(api, http.MethodGet, "/v1/closed-months", "list-closed-months", "Closed months", s.listClosedMonths)
+	registerOperation(
+		api,
+		http.MethodGet,
+		"/v1/closed-months",
+		"list-closed-months",
+		"Closed months",
+		s.listClosedMonths,
+	)
 	registerOperation(api, http.MethodPost, "/v1/closed-months", "close-month",
 		"Freeze a month's settlement and earnings", s.closeMonth)
 }
@@ -108,8 +115,13 @@ func (s *Server) getSettlement(ctx context.Context, input *settlementInput) (rep
 		return report, convertSettlementError(err)
 	}
 	if _, exists := inputs.FindExtent(input.Trade); input.Trade != "" && !exists && len(report.Rows) == 0 {
-		return report, newRefusal(client.CodeNotFound, "trade %q did not run from %s to %s; for an old one, name its month",
-			input.Trade, period.Start.FormatRFC3339(), period.End.FormatRFC3339())
+		return report, newRefusal(
+			client.CodeNotFound,
+			"trade %q did not run from %s to %s; for an old one, name its month",
+			input.Trade,
+			period.Start.FormatRFC3339(),
+			period.End.FormatRFC3339(),
+		)
 	}
 	if closed := inputs.ClosedMonths.Find(input.Month); closed != nil {
 		report.Closure = new(convertClosedMonth(*closed))

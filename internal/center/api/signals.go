@@ -49,7 +49,11 @@ func (s *Server) describeCurtailment(ctx context.Context, region string) string 
 	if !isCurtailed {
 		return ""
 	}
-	return fmt.Sprintf("the value will be curtailed after %s, because %s", duration.Truncate(time.Second), soldEnergyReason)
+	return fmt.Sprintf(
+		"the value will be curtailed after %s, because %s",
+		duration.Truncate(time.Second),
+		soldEnergyReason,
+	)
 }
 
 // findSignal returns the signal whose newest value actor sent under key, or nil. Earlier values have no saved result.

@@ -57,7 +57,11 @@ func TestSiteFiltersSelectWhatNeedsAttention(t *testing.T) {
 	for index, charge := range []units.WattHours{90_000, 300_000, 400_000, 400_000, 150_000} {
 		cluster.ReportSite(units.SiteIndex(2+index), charge, 0)
 	}
-	requireValue(operator.SetClientReserves(t.Context(), []client.ClientReserve{{SiteID: "site-3", Reserve: 500_000}}))(t)
+	requireValue(
+		operator.SetClientReserves(t.Context(), []client.ClientReserve{{SiteID: "site-3", Reserve: 500_000}}),
+	)(
+		t,
+	)
 	cluster.UpdateView(func(view *round.View) {
 		view.Records[4].Status.Flags = wire.FlagDeviceFault | wire.FlagChargeInvalid
 		view.Records[5].Status.Flags = wire.FlagIslanded
@@ -88,6 +92,12 @@ func TestAuditSearchIgnoresCaseAndFieldNames(t *testing.T) {
 		{Search: "NORTH"}: 2, {Search: `site "absent" does`}: 1, {Search: "outcome"}: 0, {Search: "actor"}: 0,
 		{Actor: "DISPATCHER", SiteID: "Site-1"}: 1, {SiteID: "site"}: 0,
 	} {
-		assert.Len(t, requireValue(operator.ListAuditRecords(t.Context(), query))(t).Records, expectedCount, "%+v", query)
+		assert.Len(
+			t,
+			requireValue(operator.ListAuditRecords(t.Context(), query))(t).Records,
+			expectedCount,
+			"%+v",
+			query,
+		)
 	}
 }

@@ -16,7 +16,12 @@ func TestListAllSitesJoinsPagesInOrder(t *testing.T) {
 	defer operator.Close()
 	sites := make([]client.SiteSpec, 10_002)
 	for index := range sites {
-		sites[index] = client.SiteSpec{ID: fmt.Sprint("site-", index), Region: fmt.Sprint("region-", index%2), Capacity: client.WattHours(1000 + index), RatedPower: 200_000}
+		sites[index] = client.SiteSpec{
+			ID:         fmt.Sprint("site-", index),
+			Region:     fmt.Sprint("region-", index%2),
+			Capacity:   client.WattHours(1000 + index),
+			RatedPower: 200_000,
+		}
 	}
 	_, err = operator.AddSites(t.Context(), sites)
 	require.NoError(t, err)

@@ -55,10 +55,14 @@ func (s *Server) selectSites(ctx context.Context, input *selectSitesInput) (clie
 			return client.SiteSelection{}, err
 		}
 		siteCount := len(view.State.Sites)
-		selection := client.SiteSelection{SiteIDs: make([]string, 0, siteCount), Capacities: make([]client.WattHours, 0, siteCount)}
+		selection := client.SiteSelection{
+			SiteIDs:    make([]string, 0, siteCount),
+			Capacities: make([]client.WattHours, 0, siteCount),
+		}
 		for index := range units.SiteIndex(siteCount) {
 			row := &view.State.Ledger.Rows[index]
-			if (region < 0 || row.Region == region) && row.State != escrow.Retired && (!input.IsNew || isNewSite(view, index)) {
+			if (region < 0 || row.Region == region) && row.State != escrow.Retired &&
+				(!input.IsNew || isNewSite(view, index)) {
 				selection.SiteIDs = append(selection.SiteIDs, view.State.Sites[index].ID)
 				selection.Capacities = append(selection.Capacities, view.GetCapacity(index))
 			}
@@ -69,7 +73,8 @@ func (s *Server) selectSites(ctx context.Context, input *selectSitesInput) (clie
 
 func isNewSite(view *round.View, index units.SiteIndex) bool {
 	credential := convertCredential(view.State.GetCredential(index))
-	return getLeaseState(view, index) == client.LeaseNone && credential.State == "unenrolled" && credential.TokenExpiresAt.Before(view.Time)
+	return getLeaseState(view, index) == client.LeaseNone && credential.State == "unenrolled" &&
+		credential.TokenExpiresAt.Before(view.Time)
 }
 
 func getLeaseState(view *round.View, index units.SiteIndex) client.LeaseState {

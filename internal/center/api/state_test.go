@@ -46,13 +46,30 @@ func TestSitePagesCoverEachMatchOnce(t *testing.T) {
 		}
 	}
 	assertEqual(t, "sites", "site-1 site-11 site-13 site-15 site-17 site-19", strings.Join(siteIDs, " "))
-	assertEqual(t, "unretired count", 19, requireValue(operator.ListSites(t.Context(), client.SiteQuery{Limit: 1}))(t).MatchCount)
-	assertEqual(t, "retired count", 6, requireValue(operator.ListSites(t.Context(), client.SiteQuery{Lease: client.LeaseRetired}))(t).MatchCount)
+	assertEqual(
+		t,
+		"unretired count",
+		19,
+		requireValue(operator.ListSites(t.Context(), client.SiteQuery{Limit: 1}))(t).MatchCount,
+	)
+	assertEqual(
+		t,
+		"retired count",
+		6,
+		requireValue(operator.ListSites(t.Context(), client.SiteQuery{Lease: client.LeaseRetired}))(t).MatchCount,
+	)
 }
 
 func TestReserveIsSavedThenPendingThenEnforced(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
-	change := requireValue(operator.SetClientReserves(t.Context(), []client.ClientReserve{{SiteID: "site-0", Reserve: 400_000}, {SiteID: "absent"}}))(t)
+	change := requireValue(
+		operator.SetClientReserves(
+			t.Context(),
+			[]client.ClientReserve{{SiteID: "site-0", Reserve: 400_000}, {SiteID: "absent"}},
+		),
+	)(
+		t,
+	)
 	assertEqual(t, "refused site", "absent", change.RefusedSites[0].SiteID)
 	assertState := func(expected client.ChangeState) {
 		t.Helper()
@@ -72,8 +89,17 @@ func TestReserveIsSavedThenPendingThenEnforced(t *testing.T) {
 
 func TestStatusSeparatesEnforcedFromLeasedReserve(t *testing.T) {
 	cluster, operator := startFleet(t, 2)
-	requireValue(operator.UpdateSettings(t.Context(), client.SettingsUpdate{Commitment: new(client.WattHours(100_000))}))(t)
-	assertEqual(t, "commitment state", client.StatePending, requireValue(operator.GetFleetStatus(t.Context()))(t).CommitmentState)
+	requireValue(
+		operator.UpdateSettings(t.Context(), client.SettingsUpdate{Commitment: new(client.WattHours(100_000))}),
+	)(
+		t,
+	)
+	assertEqual(
+		t,
+		"commitment state",
+		client.StatePending,
+		requireValue(operator.GetFleetStatus(t.Context()))(t).CommitmentState,
+	)
 	for site := range units.SiteIndex(2) {
 		cluster.ReportSite(site, 500_000, 0)
 		cluster.ApplyCommand(fleet.Command{Shares: fleet.SiteValues[units.WattHours]{{Site: site, Value: 110_000}}})
@@ -89,12 +115,32 @@ func TestStatusSeparatesEnforcedFromLeasedReserve(t *testing.T) {
 	assertEqual(t, "leased reserve", 110_000*0.95, status.LeasedReserve)
 	assertEqual(t, "leased reserve of south", 0, status.Regions[1].LeasedReserve)
 	assertEqual(t, "charge", 450_000, status.Charge)
-	assertEqual(t, "contingency", client.ContingencyStatus{Required: 107_500, Held: 109_000, Met: true}, status.Contingency)
-	assertEqual(t, "coverage", client.Coverage{OldestTimestamp: apitest.StartTime.Add(30 * time.Second), StalenessMS: 2, ReportingCount: 1, SiteCount: 2}, status.Coverage)
+	assertEqual(
+		t,
+		"contingency",
+		client.ContingencyStatus{Required: 107_500, Held: 109_000, Met: true},
+		status.Contingency,
+	)
+	assertEqual(
+		t,
+		"coverage",
+		client.Coverage{
+			OldestTimestamp: apitest.StartTime.Add(30 * time.Second),
+			StalenessMS:     2,
+			ReportingCount:  1,
+			SiteCount:       2,
+		},
+		status.Coverage,
+	)
 	assertEqual(t, "split", true, status.Split)
 	site := requireValue(operator.GetSite(t.Context(), "site-1"))(t)
 	assertEqual(t, "lease", client.LeaseSilent, site.Lease)
-	assertEqual(t, "freshness", client.Freshness{Timestamp: apitest.StartTime, SiteTimestamp: apitest.StartTime, StalenessMS: 30_002}, site.Reading.Freshness)
+	assertEqual(
+		t,
+		"freshness",
+		client.Freshness{Timestamp: apitest.StartTime, SiteTimestamp: apitest.StartTime, StalenessMS: 30_002},
+		site.Reading.Freshness,
+	)
 	_, err := operator.SetClientReserves(t.Context(), []client.ClientReserve{{SiteID: "site-0", Reserve: 0}})
 	assertRefused(t, client.CodeSplit, err)
 }
@@ -103,12 +149,17 @@ func TestOrderExplainsDifference(t *testing.T) {
 	cluster, operator := startFleet(t, 3)
 	cluster.ReportSite(0, 500_000, 0)
 	cluster.ReportSite(1, 500_000, 77_000)
-	orderID := requireValue(operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 300_000, Region: "north"}))(t).OrderID
+	orderID := requireValue(
+		operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 300_000, Region: "north"}),
+	)(
+		t,
+	).OrderID
 	cluster.ApplyCommand(fleet.Command{Setpoints: fleet.SiteValues[units.Watts]{{Site: 0, Value: 200_000}}})
 	assertDelivery := func(expectedPower units.Watts, expectedReasons ...string) {
 		t.Helper()
 		delivery := requireValue(operator.GetOrder(t.Context(), orderID))(t).Delivery
-		if delivery.Delivered != expectedPower || !slices.EqualFunc(delivery.Reasons, expectedReasons, strings.Contains) {
+		if delivery.Delivered != expectedPower ||
+			!slices.EqualFunc(delivery.Reasons, expectedReasons, strings.Contains) {
 			t.Errorf("delivery: expected %d W and reasons %q, actual %+v", expectedPower, expectedReasons, *delivery)
 		}
 	}
@@ -129,7 +180,14 @@ func TestStoredDataCarriesTimestampAndStaleness(t *testing.T) {
 	assertEqual(t, "timestamp", sampleTime, reading.Timestamp)
 	assertEqual(t, "site timestamp", sampleTime.Add(5*time.Second), reading.SiteTimestamp)
 	assertEqual(t, "staleness exceeds a minute plus 1% drift", true, reading.StalenessMS > 60_600)
-	assertEqual(t, "count before the reading", 0, len(requireValue(operator.ListReadings(t.Context(), "site-0", client.ReadingQuery{To: sampleTime}))(t).Readings))
+	assertEqual(
+		t,
+		"count before the reading",
+		0,
+		len(
+			requireValue(operator.ListReadings(t.Context(), "site-0", client.ReadingQuery{To: sampleTime}))(t).Readings,
+		),
+	)
 	energy := requireValue(operator.GetSiteEnergy(t.Context(), "site-0", time.Time{}, time.Time{}))(t)
 	assertEqual(t, "interval energy", client.Energy(apitest.StoredEnergy), energy.Intervals[0].Energy)
 	assertEqual(t, "oldest input", sampleTime, energy.Coverage.OldestTimestamp)
@@ -144,7 +202,12 @@ func TestSiteClockBeyondYear9999DoesNotFailListing(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
 	cluster.ReportSite(0, 500_000, 0)
 	cluster.UpdateView(func(view *round.View) { view.Records[0].Status.SiteUnixMilli = math.MaxInt64 })
-	assertEqual(t, "year", 9999, requireValue(operator.ListSites(t.Context(), client.SiteQuery{}))(t).Sites[0].Reading.SiteTimestamp.Year())
+	assertEqual(
+		t,
+		"year",
+		9999,
+		requireValue(operator.ListSites(t.Context(), client.SiteQuery{}))(t).Sites[0].Reading.SiteTimestamp.Year(),
+	)
 }
 
 const benchmarkSiteCount = 100_000
@@ -170,8 +233,17 @@ func BenchmarkRequests(b *testing.B) {
 	}
 	measureRequest("site", func(b *testing.B) { requireValue(operator.GetSite(ctx, "site-99999"))(b) })
 	measureRequest("status", func(b *testing.B) { requireValue(operator.GetFleetStatus(ctx))(b) })
-	measureRequest("page", func(b *testing.B) { requireValue(operator.ListSites(ctx, client.SiteQuery{PageToken: "90000"}))(b) })
-	measureRequest("search", func(b *testing.B) { requireValue(operator.ListSites(ctx, client.SiteQuery{Search: "999"}))(b) })
+	measureRequest(
+		"page",
+		func(b *testing.B) { requireValue(operator.ListSites(ctx, client.SiteQuery{PageToken: "90000"}))(b) },
+	)
+	measureRequest(
+		"search",
+		func(b *testing.B) { requireValue(operator.ListSites(ctx, client.SiteQuery{Search: "999"}))(b) },
+	)
 	measureRequest("order", func(b *testing.B) { requireValue(operator.PlaceOrder(ctx, client.OrderRequest{}))(b) })
-	measureRequest("forwarded_order", func(b *testing.B) { requireValue(follower.PlaceOrder(ctx, client.OrderRequest{}))(b) })
+	measureRequest(
+		"forwarded_order",
+		func(b *testing.B) { requireValue(follower.PlaceOrder(ctx, client.OrderRequest{}))(b) },
+	)
 }

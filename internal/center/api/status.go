@@ -38,7 +38,9 @@ func computeFleetStatus(view *round.View) client.FleetStatus {
 		AwaitsCommitment: state.AwaitsCommitment,
 		SplitReason:      split,
 		Rebalance: client.RebalanceStatus{
-			Active: state.Rebalance.Running, SavedChangeCount: state.Rebalance.SavedCount, TotalChangeCount: state.Rebalance.TotalCount,
+			Active:           state.Rebalance.Running,
+			SavedChangeCount: state.Rebalance.SavedCount,
+			TotalChangeCount: state.Rebalance.TotalCount,
 		},
 		Refill:  convertRefill(state),
 		Regions: regions,
@@ -50,9 +52,12 @@ func computeFleetStatus(view *round.View) client.FleetStatus {
 func convertSettings(state *fleet.State) client.Settings {
 	policy := state.Ledger.Policy
 	return client.Settings{
-		Commitment:         policy.Commitment,
-		ReserveAccounting:  lease.AccountingNames[policy.Accounting],
-		Contingency:        client.Contingency{Mode: contingencyModes[policy.Contingency.Kind], Energy: policy.Contingency.Energy},
+		Commitment:        policy.Commitment,
+		ReserveAccounting: lease.AccountingNames[policy.Accounting],
+		Contingency: client.Contingency{
+			Mode:   contingencyModes[policy.Contingency.Kind],
+			Energy: policy.Contingency.Energy,
+		},
 		ChurnMarginPercent: policy.ChurnMarginPercent,
 		SplitFleetPercent:  state.Split.FleetPercent,
 		SplitRegionPercent: state.Split.RegionPercent,
@@ -80,7 +85,12 @@ func (s *Server) getClusterStatus(context.Context, *struct{}) (client.ClusterSta
 	status, _ := s.backend.WatchStatus()
 	progress := s.backend.Progress()
 	return client.ClusterStatus{
-		NodeID: uint64(s.node.ID), LeaderID: uint64(status.Leader), Term: status.Term,
-		HasQuorum: status.HasQuorum, CaughtUp: status.CaughtUp, AppliedIndex: progress.AppliedIndex, Members: s.listMembers(progress),
+		NodeID:       uint64(s.node.ID),
+		LeaderID:     uint64(status.Leader),
+		Term:         status.Term,
+		HasQuorum:    status.HasQuorum,
+		CaughtUp:     status.CaughtUp,
+		AppliedIndex: progress.AppliedIndex,
+		Members:      s.listMembers(progress),
 	}, nil
 }

@@ -21,7 +21,14 @@ const ownTokenPath = "/v1/token"
 func (s *Server) registerTokens(api huma.API) {
 	registerOperation(api, http.MethodGet, ownTokenPath, "get-own-token", "Rights of this token", s.getOwnToken)
 	registerOperation(api, http.MethodGet, "/v1/tokens", "list-tokens", "All API tokens", s.listTokens)
-	registerOperation(api, http.MethodPost, "/v1/tokens", "create-token", "Create an API token from the hash of its secret", s.createToken)
+	registerOperation(
+		api,
+		http.MethodPost,
+		"/v1/tokens",
+		"create-token",
+		"Create an API token from the hash of its secret",
+		s.createToken,
+	)
 	registerOperation(api, http.MethodDelete, "/v1/tokens/{name}", "revoke-token", "Revoke an API token", s.revokeToken)
 }
 
@@ -38,9 +45,18 @@ func convertToken(token fleet.Token) client.Token {
 func acceptToken(tokens fleet.Tokens, index int) (client.Token, *client.Error) {
 	switch {
 	case index < 0:
-		return client.Token{}, newRefusal(client.CodeUnauthenticated, "the Authorization header has no valid bearer token")
+		return client.Token{}, newRefusal(
+			client.CodeUnauthenticated,
+			"the Authorization header has no valid bearer token",
+		)
 	case tokens[index].IsRevoked:
-		return convertToken(tokens[index]), newRefusal(client.CodeUnauthenticated, "token %q is revoked", tokens[index].Name)
+		return convertToken(
+				tokens[index],
+			), newRefusal(
+				client.CodeUnauthenticated,
+				"token %q is revoked",
+				tokens[index].Name,
+			)
 	default:
 		return convertToken(tokens[index]), nil
 	}
@@ -113,11 +129,18 @@ func (s *Server) listTokens(context.Context, *struct{}) (client.TokenList, error
 func (s *Server) createToken(ctx context.Context, input *changeInput[client.TokenRequest]) (client.Change, error) {
 	body := input.Body
 	if (config.Role(body.Role) == config.RoleClient) != (len(body.SiteIDs) > 0) {
-		return client.Change{}, newFinalRefusal(client.CodeInvalid,
-			"expected sites with role client and with no other, actual role %s with %d sites", body.Role, len(body.SiteIDs))
+		return client.Change{}, newFinalRefusal(
+			client.CodeInvalid,
+			"expected sites with role client and with no other, actual role %s with %d sites",
+			body.Role,
+			len(body.SiteIDs),
+		)
 	}
 	token := &fleet.Token{Name: body.Name, Role: body.Role, SHA256: body.SHA256, Sites: body.SiteIDs}
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, Tokens: &fleet.TokenUpdate{Configured: s.node.ListTokens(), Create: token}})
+	return s.submitChange(
+		ctx,
+		fleet.Change{Key: input.Key, Tokens: &fleet.TokenUpdate{Configured: s.node.ListTokens(), Create: token}},
+	)
 }
 
 type revokeTokenInput struct {
@@ -126,5 +149,8 @@ type revokeTokenInput struct {
 }
 
 func (s *Server) revokeToken(ctx context.Context, input *revokeTokenInput) (client.Change, error) {
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, Tokens: &fleet.TokenUpdate{Configured: s.node.ListTokens(), Revoke: input.Name}})
+	return s.submitChange(
+		ctx,
+		fleet.Change{Key: input.Key, Tokens: &fleet.TokenUpdate{Configured: s.node.ListTokens(), Revoke: input.Name}},
+	)
 }

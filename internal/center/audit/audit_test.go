@@ -47,7 +47,12 @@ func (f writerFunc) SaveRecords(_ context.Context, _ recordstore.Kind, records [
 
 func TestQueueMergesRetriesLimitsEachActorAndKeepsUnsavedRecords(t *testing.T) {
 	var queue Queue
-	record := client.AuditRecord{Time: time.Unix(1, 0), Actor: "first", Outcome: client.OutcomeRefused, Reason: "a\x1b\nb"}
+	record := client.AuditRecord{
+		Time:    time.Unix(1, 0),
+		Actor:   "first",
+		Outcome: client.OutcomeRefused,
+		Reason:  "a\x1b\nb",
+	}
 	for index := range 2 * (refusalBurst + 5) {
 		record.Key = fmt.Sprint(index / 2)
 		require.Equal(t, index/2 < refusalBurst, queue.AddRequest(record, nil))

@@ -16,18 +16,42 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 	switch {
 	case len(change.AddSites) > 0:
 		for _, site := range change.AddSites {
-			addPart(site.ID, formatFields("region", site.Region, "capacity_wh", site.Capacity, "rated_power_w", site.RatedPower,
-				"maker_minimum_wh", &site.MakerMinimum, "client_reserve_wh", &site.ClientReserve))
+			addPart(
+				site.ID,
+				formatFields("region", site.Region, "capacity_wh", site.Capacity, "rated_power_w", site.RatedPower,
+					"maker_minimum_wh", &site.MakerMinimum, "client_reserve_wh", &site.ClientReserve),
+			)
 		}
 	case len(change.SetReserves) > 0:
 		for _, update := range change.SetReserves {
-			addPart(update.Site, formatFields("client_reserve", update.ClientReserve, "maker_minimum", update.MakerMinimum))
+			addPart(
+				update.Site,
+				formatFields("client_reserve", update.ClientReserve, "maker_minimum", update.MakerMinimum),
+			)
 		}
 	case change.SetSettings != nil:
 		update := change.SetSettings
-		addPart("", formatFields("commitment_wh", update.Commitment, "reserve_accounting", update.Accounting, "contingency", update.Contingency,
-			"churn_margin_percent", update.ChurnMarginPercent, "split_fleet_percent", update.SplitFleetPercent, "split_region_percent", update.SplitRegionPercent,
-			"call_duration", update.CallDuration, "standby_call_in_split", update.AllowsCallInSplit))
+		addPart(
+			"",
+			formatFields(
+				"commitment_wh",
+				update.Commitment,
+				"reserve_accounting",
+				update.Accounting,
+				"contingency",
+				update.Contingency,
+				"churn_margin_percent",
+				update.ChurnMarginPercent,
+				"split_fleet_percent",
+				update.SplitFleetPercent,
+				"split_region_percent",
+				update.SplitRegionPercent,
+				"call_duration",
+				update.CallDuration,
+				"standby_call_in_split",
+				update.AllowsCallInSplit,
+			),
+		)
 	case change.EditSite != nil:
 		edit := change.EditSite
 		addPart(edit.Site,
@@ -52,8 +76,22 @@ func describeChange(change *fleet.Change, result *fleet.Result, addPart func(sit
 		addPart("", formatFields("region", value.Region, "power_w", &value.Power, "timeout", value.Timeout))
 	case change.PlaceCall != nil:
 		call := change.PlaceCall
-		addPart("", formatFields("call_id", result.Call, "power_w", call.Power, "start", call.Start,
-			"duration", call.Duration, "refill", call.RefillTime, "reference", call.Reference, "price_per_mwh", call.Price))
+		addPart("", formatFields(
+			"call_id",
+			result.Call,
+			"power_w",
+			call.Power,
+			"start",
+			call.Start,
+			"duration",
+			call.Duration,
+			"refill",
+			call.RefillTime,
+			"reference",
+			call.Reference,
+			"price_per_mwh",
+			call.Price,
+		))
 	case change.EndCall != 0:
 		addPart("", formatFields("call_id", change.EndCall))
 	case change.PlaceOrder != nil:
@@ -121,8 +159,22 @@ func describeEconomics(update *fleet.EconomicsUpdate, addPart func(siteID, detai
 		addPart("", formatFields("region", prices.Region, "start", prices.Start, "interval", prices.Interval,
 			"price_count", len(prices.PerMWh), "market", prices.Market, "removed", prices.RemovesOverride))
 	case terms != nil:
-		detail := formatFields("region", terms.Region, "tariff", terms.Tariff, "time_zone", terms.TimeZone, "import_limit_w", terms.Import,
-			"export_limit_w", terms.Export, "efficiency", terms.Efficiency, "wear_per_kwh", terms.WearPerKWh)
+		detail := formatFields(
+			"region",
+			terms.Region,
+			"tariff",
+			terms.Tariff,
+			"time_zone",
+			terms.TimeZone,
+			"import_limit_w",
+			terms.Import,
+			"export_limit_w",
+			terms.Export,
+			"efficiency",
+			terms.Efficiency,
+			"wear_per_kwh",
+			terms.WearPerKWh,
+		)
 		for _, site := range terms.Sites {
 			addPart(site, detail)
 		}

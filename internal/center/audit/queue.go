@@ -36,14 +36,21 @@ func (q *Queue) AddRequest(record client.AuditRecord, body []byte) bool {
 	if q.records == nil {
 		q.records, q.limiters = map[client.AuditRecord][]recordstore.Item{}, map[string]*rate.Limiter{}
 	}
-	identity := client.AuditRecord{Actor: record.Actor, Operation: record.Operation, Key: record.Key, Outcome: record.Outcome, Code: record.Code}
+	identity := client.AuditRecord{
+		Actor:     record.Actor,
+		Operation: record.Operation,
+		Key:       record.Key,
+		Outcome:   record.Outcome,
+		Code:      record.Code,
+	}
 	if _, isRetry := q.records[identity]; isRetry {
 		return true
 	}
 	if q.limiters[record.Actor] == nil {
 		q.limiters[record.Actor] = rate.NewLimiter(refusalRate, refusalBurst)
 	}
-	if len(q.records) >= maxQueueLength || record.Outcome != client.OutcomeSaved && !q.limiters[record.Actor].AllowN(record.Time, 1) {
+	if len(q.records) >= maxQueueLength ||
+		record.Outcome != client.OutcomeSaved && !q.limiters[record.Actor].AllowN(record.Time, 1) {
 		return false
 	}
 	source, sequence := rand.Uint64(), rand.Uint64()

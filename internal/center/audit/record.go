@@ -51,16 +51,26 @@ func ConvertChange(decided fleet.DecidedChange) []recordstore.Item {
 	previous := describePrevious(decided.PreviousJSON)
 	describeChange(&change, result, func(siteID, detail string) {
 		record := client.AuditRecord{
-			Time: time.UnixMilli(int64(result.Time)), Actor: change.Actor, Operation: string(result.Operation), SiteID: siteID, Detail: detail,
-			Outcome: client.OutcomeSaved, Key: change.Key, Version: client.Version(result.Version),
-			Previous: previous[siteID],
+			Time: time.UnixMilli(
+				int64(result.Time),
+			),
+			Actor:     change.Actor,
+			Operation: string(result.Operation),
+			SiteID:    siteID,
+			Detail:    detail,
+			Outcome:   client.OutcomeSaved,
+			Key:       change.Key,
+			Version:   client.Version(result.Version),
+			Previous:  previous[siteID],
 		}
 		if record.Operation == "" {
 			record.Operation = "reuse_idempotency_key"
 		}
 		for _, refusal := range []*fleet.Refusal{result.Refusal, siteRefusals[siteID]} {
 			if refusal != nil {
-				record.Outcome, record.Code, record.Reason = client.OutcomeRefused, client.Code(refusal.Code), refusal.Reason
+				record.Outcome, record.Code, record.Reason = client.OutcomeRefused, client.Code(
+					refusal.Code,
+				), refusal.Reason
 			}
 		}
 		records = append(records, encodeRecord(record, result.Version.Epoch, decided.Sequence, uint32(len(records))))

@@ -59,7 +59,9 @@ func Write(destination io.Writer, cluster lease.ClusterID, exporters Exporters) 
 }
 
 func writeSnapshot(archive *zip.Writer, name string, export func(io.Writer) (uint64, error)) (index uint64, err error) {
-	writer, err := archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store}) // The store's files are compressed.
+	writer, err := archive.CreateHeader(
+		&zip.FileHeader{Name: name, Method: zip.Store},
+	) // The store's files are compressed.
 	if err == nil {
 		index, err = export(writer)
 	}
@@ -76,7 +78,10 @@ func Verify(path string) (Manifest, error) {
 		return manifest, err
 	}
 	skipContents := func(io.Reader) error { return nil }
-	return manifest, errors.Join(readEntry(path, controlName, skipContents), readEntry(path, telemetryName, skipContents))
+	return manifest, errors.Join(
+		readEntry(path, controlName, skipContents),
+		readEntry(path, telemetryName, skipContents),
+	)
 }
 
 func readManifest(path string) (manifest Manifest, err error) {
@@ -84,7 +89,13 @@ func readManifest(path string) (manifest Manifest, err error) {
 		return json.NewDecoder(io.LimitReader(source, maxManifestSize)).Decode(&manifest)
 	})
 	if err == nil && (manifest.FormatVersion < keyStreamVersion || manifest.FormatVersion > formatVersion) {
-		err = fmt.Errorf("backup %s has format version %d, expected %d to %d", path, manifest.FormatVersion, keyStreamVersion, formatVersion)
+		err = fmt.Errorf(
+			"backup %s has format version %d, expected %d to %d",
+			path,
+			manifest.FormatVersion,
+			keyStreamVersion,
+			formatVersion,
+		)
 	}
 	return manifest, err
 }

@@ -22,7 +22,10 @@ import (
 func initCluster(t *testing.T) (options Options, firstNodeFile string) {
 	for index := range 3 {
 		host := fmt.Sprint("127.0.0.", index+1)
-		options.Voters = append(options.Voters, config.Addresses{API: host + ":1", Site: host + ":2", Peer: host + ":3"})
+		options.Voters = append(
+			options.Voters,
+			config.Addresses{API: host + ":1", Site: host + ":2", Peer: host + ":3"},
+		)
 	}
 	options.ClusterDirectory = t.TempDir()
 	require.NoError(t, config.InitCluster(options.ClusterDirectory, options.ClusterSpec))
@@ -31,7 +34,10 @@ func initCluster(t *testing.T) (options Options, firstNodeFile string) {
 
 // readControlState returns the state in the directory of a voter that is never started.
 func readControlState(t *testing.T, options Options, id units.NodeID) *fleet.State {
-	directory, control := filepath.Join(config.GetDataDirectory(options.ClusterDirectory, id), config.ControlDirectory), &controlState{}
+	directory, control := filepath.Join(
+		config.GetDataDirectory(options.ClusterDirectory, id),
+		config.ControlDirectory,
+	), &controlState{}
 	_, err := consensus.ReplayDirectory(directory, consensus.NewFileStateMachine(directory, control))
 	require.NoError(t, err)
 	return control.state
@@ -84,7 +90,14 @@ func restoreVersion1(t *testing.T, options Options) Restored {
 	templateFile := config.GetNodeFile(options.ClusterDirectory, 3)
 	text, err := os.ReadFile(templateFile)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(templateFile, regexp.MustCompile(`cluster_id: \d+`).ReplaceAll(text, fmt.Append(nil, "cluster_id: ", manifest.ClusterID)), 0o600))
+	require.NoError(
+		t,
+		os.WriteFile(
+			templateFile,
+			regexp.MustCompile(`cluster_id: \d+`).ReplaceAll(text, fmt.Append(nil, "cluster_id: ", manifest.ClusterID)),
+			0o600,
+		),
+	)
 	restored, err := Restore(version1Path, options)
 	require.NoError(t, err)
 	return restored

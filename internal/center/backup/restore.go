@@ -96,7 +96,11 @@ func ForceRecovery(path string, options Options) (Restored, error) {
 }
 
 // replayLogs copies both logs of survivor to workDirectory, and applies them concurrently.
-func replayLogs(survivor *config.Node, workDirectory string, control *controlState) (controlIndex uint64, staged *telemetry.StagedStore, err error) {
+func replayLogs(
+	survivor *config.Node,
+	workDirectory string,
+	control *controlState,
+) (controlIndex uint64, staged *telemetry.StagedStore, err error) {
 	var replays errgroup.Group
 	startReplay := func(name string, replay func(directory string) error) {
 		replays.Go(func() error {
@@ -126,7 +130,12 @@ func recoverCluster(options Options, data source) (restored Restored, err error)
 	}
 	defer issuer.Close()
 	if data.clusterID != issuer.Template.ClusterID {
-		return restored, fmt.Errorf("the data has cluster ID %d, expected %d of %s", data.clusterID, issuer.Template.ClusterID, options.ClusterDirectory)
+		return restored, fmt.Errorf(
+			"the data has cluster ID %d, expected %d of %s",
+			data.clusterID,
+			issuer.Template.ClusterID,
+			options.ClusterDirectory,
+		)
 	}
 	workDirectory := filepath.Join(options.ClusterDirectory, workDirectoryName)
 	if err := errors.Join(os.RemoveAll(workDirectory), os.Mkdir(workDirectory, 0o700)); err != nil {

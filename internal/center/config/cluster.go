@@ -69,7 +69,13 @@ func InitCluster(directory string, spec ClusterSpec) error {
 	}
 	return errors.Join(
 		saveKeyPair(authority.KeyPair, GetCAFile(directory), filepath.Join(directory, caKeyFileName)),
-		issuedRecord{Version: formatVersion, LastNodeID: units.NodeID(len(nodes)), RecoveryEpoch: lease.FirstEpoch}.saveFile(directory),
+		issuedRecord{
+			Version:       formatVersion,
+			LastNodeID:    units.NodeID(len(nodes)),
+			RecoveryEpoch: lease.FirstEpoch,
+		}.saveFile(
+			directory,
+		),
 		secrets.writeProfiles(directory, nodes[0].Members),
 	)
 }
@@ -85,9 +91,15 @@ func generateProfileTokens(nameSuffix string) (profileSecrets, []Token) {
 
 func (s profileSecrets) writeProfiles(directory string, members []Member) error {
 	writeProfile := func(path, secret string) error {
-		return writeYAML(path, profile{Version: formatVersion, Endpoints: listEndpoints(members), CAFile: caFileName, Token: secret})
+		return writeYAML(
+			path,
+			profile{Version: formatVersion, Endpoints: listEndpoints(members), CAFile: caFileName, Token: secret},
+		)
 	}
-	return errors.Join(writeProfile(GetProfileFile(directory), s.operator), writeProfile(filepath.Join(directory, readOnlyProfileName), s.readOnly))
+	return errors.Join(
+		writeProfile(GetProfileFile(directory), s.operator),
+		writeProfile(filepath.Join(directory, readOnlyProfileName), s.readOnly),
+	)
 }
 
 func listEndpoints(members []Member) (endpoints []string) {
@@ -152,7 +164,12 @@ func (s ClusterSpec) buildNodesFrom(node Node, firstID units.NodeID) (nodes []No
 }
 
 // writeNodeDirectories writes the nodes concurrently, because each mostly waits for fsync.
-func writeNodeDirectories(directory string, nodes []Node, authority *auth.Authority, formatData func(*Node) error) error {
+func writeNodeDirectories(
+	directory string,
+	nodes []Node,
+	authority *auth.Authority,
+	formatData func(*Node) error,
+) error {
 	var writers errgroup.Group
 	for _, node := range nodes {
 		writers.Go(func() error {

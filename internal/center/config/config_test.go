@@ -46,10 +46,20 @@ func TestNodeDirectoriesAreSelfContained(t *testing.T) {
 		credentials, err := auth.LoadCredentials(node.CAFile, node.CertificateFile, node.KeyFile)
 		require.NoError(t, err)
 		require.NoError(t, credentials.GetCertificate().Leaf.VerifyHostname("127.0.0.1"))
-		if _, err := os.Stat(filepath.Join(node.DataDirectory, ControlDirectory)); os.IsNotExist(err) != isGateway || node.IsGateway() != isGateway {
-			t.Errorf("node %d: expected gateway %t, actual %t with control directory error %v", id, isGateway, node.IsGateway(), err)
+		if _, err := os.Stat(
+			filepath.Join(node.DataDirectory, ControlDirectory),
+		); os.IsNotExist(err) != isGateway ||
+			node.IsGateway() != isGateway {
+			t.Errorf(
+				"node %d: expected gateway %t, actual %t with control directory error %v",
+				id,
+				isGateway,
+				node.IsGateway(),
+				err,
+			)
 		}
-		if node.Tokens[0] != (Token{"operator", RoleOperator, auth.HashSecret(operator.Token)}) || node.Tokens[1] != (Token{"read-only", RoleReadOnly, auth.HashSecret(reader.Token)}) {
+		if node.Tokens[0] != (Token{"operator", RoleOperator, auth.HashSecret(operator.Token)}) ||
+			node.Tokens[1] != (Token{"read-only", RoleReadOnly, auth.HashSecret(reader.Token)}) {
 			t.Errorf("node %d: the profiles' tokens have the wrong roles: %+v", id, node.Tokens)
 		}
 	}
@@ -59,7 +69,10 @@ func TestSecretsAreReadableByOwnerOnly(t *testing.T) {
 	directory, _ := initTestCluster(t)
 	issuer, err := OpenSiteIssuer(directory)
 	require.NoError(t, err)
-	require.NoError(t, issuer.Issue("north-0", filepath.Join(directory, "site.pem"), filepath.Join(directory, "site-key.pem")))
+	require.NoError(
+		t,
+		issuer.Issue("north-0", filepath.Join(directory, "site.pem"), filepath.Join(directory, "site-key.pem")),
+	)
 	for _, name := range []string{"ca-key.pem", "operator.yaml", "read-only.yaml",
 		"node-1/node-key.pem", "node-1/secret.key", "site-key.pem"} {
 		info, err := os.Stat(filepath.Join(directory, name))
@@ -115,7 +128,11 @@ func FuzzLoadNode(f *testing.F) {
 	_, valid := initTestCluster(f)
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, text string) {
-		if node, err := loadNodeText(t, text); err == nil && (node.ID == 0 || len(node.ListVoters()) < 3 || !filepath.IsAbs(node.KeyFile)) {
+		if node, err := loadNodeText(
+			t,
+			text,
+		); err == nil &&
+			(node.ID == 0 || len(node.ListVoters()) < 3 || !filepath.IsAbs(node.KeyFile)) {
 			t.Errorf("accepted an unusable node: %+v", node)
 		}
 	})

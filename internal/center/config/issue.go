@@ -62,7 +62,14 @@ func (i *NodeIssuer) loadFiles() error {
 		return err
 	}
 	for id := i.issued.LastNodeID; id > 0; id-- {
-		if err := readYAML(GetNodeFile(i.directory, id), &i.Template, &i.Template.Version); !errors.Is(err, fs.ErrNotExist) {
+		if err := readYAML(
+			GetNodeFile(i.directory, id),
+			&i.Template,
+			&i.Template.Version,
+		); !errors.Is(
+			err,
+			fs.ErrNotExist,
+		) {
 			i.Template.setDefaultPaths()
 			return err
 		}
@@ -104,7 +111,12 @@ func (i *NodeIssuer) ListIssuedNodes() (ids []units.NodeID) {
 func (i *NodeIssuer) IssueCluster(spec ClusterSpec, keptTokens []string, formatData func(*Node) error) ([]Node, error) {
 	template := i.Template
 	secrets, tokens := generateProfileTokens(fmt.Sprint("-", i.issued.RecoveryEpoch))
-	template.Tokens = append(tokens, slices.DeleteFunc(slices.Clone(template.Tokens), func(token Token) bool { return !slices.Contains(keptTokens, token.Name) })...)
+	template.Tokens = append(
+		tokens,
+		slices.DeleteFunc(
+			slices.Clone(template.Tokens),
+			func(token Token) bool { return !slices.Contains(keptTokens, token.Name) },
+		)...)
 	nodes, err := spec.buildNodesFrom(template, i.issued.LastNodeID+1)
 	if err == nil {
 		err = i.writeNodes(nodes, formatData)

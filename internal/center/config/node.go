@@ -153,7 +153,12 @@ func (n *Node) IsGateway() bool { return n.FindMember(n.ID) == nil }
 func (n *Node) ListVoters() []replica.Member {
 	voters := make([]replica.Member, len(n.Members))
 	for index, member := range n.Members {
-		voters[index] = replica.Member{ID: member.ID, Address: member.Peer, APIAddress: member.API, SiteAddress: member.Site}
+		voters[index] = replica.Member{
+			ID:          member.ID,
+			Address:     member.Peer,
+			APIAddress:  member.API,
+			SiteAddress: member.Site,
+		}
 	}
 	return voters
 }

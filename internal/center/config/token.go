@@ -46,7 +46,13 @@ func (n *Node) ListTokens() fleet.Tokens {
 
 func (t Token) validate() error {
 	if t.Name == "" || t.Role != RoleReadOnly && t.Role != RoleOperator {
-		return fmt.Errorf("expected a name and role %s or %s, actual name %q and role %q", RoleReadOnly, RoleOperator, t.Name, t.Role)
+		return fmt.Errorf(
+			"expected a name and role %s or %s, actual name %q and role %q",
+			RoleReadOnly,
+			RoleOperator,
+			t.Name,
+			t.Role,
+		)
 	}
 	if hash, err := hex.DecodeString(t.SHA256); err != nil || len(hash) != sha256.Size {
 		return fmt.Errorf("sha256 of token %q is not 64 hexadecimal digits", t.Name)

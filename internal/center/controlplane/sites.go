@@ -16,7 +16,10 @@ var (
 	errRetired    = fmt.Errorf("%w: the site is retired", session.ErrRevoked)
 	errKeyRefused = fmt.Errorf(
 		"%w: the site's certificate is revoked or replaced; enroll the site with a new token", session.ErrRevoked)
-	errAccessRevoked = fmt.Errorf("%w: the site is retired, or its certificate is revoked or replaced", session.ErrRevoked)
+	errAccessRevoked = fmt.Errorf(
+		"%w: the site is retired, or its certificate is revoked or replaced",
+		session.ErrRevoked,
+	)
 )
 
 func newUnregisteredError(id string) error { return fmt.Errorf("site %q is not registered", id) }
@@ -42,7 +45,11 @@ func (n *Node) checkAccess(access fleet.SiteAccess, key auth.SiteKey) (session.S
 	case !access.Key.AdmitsKey(key.Hash):
 		return site, errKeyRefused
 	case access.Key.KeyHash == "" && key.Issuer != 0 && n.host.IsNodeRemoved(key.Issuer):
-		return site, fmt.Errorf("the key is not enrolled, and its issuer, node %d, was removed: %w", key.Issuer, errKeyRefused)
+		return site, fmt.Errorf(
+			"the key is not enrolled, and its issuer, node %d, was removed: %w",
+			key.Issuer,
+			errKeyRefused,
+		)
 	default:
 		return site, nil
 	}

@@ -28,7 +28,11 @@ func TestGatewayGetsCompactChangesOfOnlyItsOwnSites(t *testing.T) {
 	c := startCluster(t, siteCount, 1)
 	gateway, held := c.gateways[0], listSites(0, 2, siteCount)
 	gateway.connectSites(held...)
-	commands := []*fleet.Command{createStep(siteCount, 200_000), createRenewals(siteCount, 90_000), createStep(siteCount, -9)}
+	commands := []*fleet.Command{
+		createStep(siteCount, 200_000),
+		createRenewals(siteCount, 90_000),
+		createStep(siteCount, -9),
+	}
 	for _, command := range commands {
 		gateway.updated = nil
 		c.commitCommand(command)
@@ -183,7 +187,9 @@ func TestGatewayLeavesVoterThatMissesAnElection(t *testing.T) {
 	deposed.isLagging = true
 	for _, voter := range c.voters {
 		if voter != deposed {
-			voter.SetStatus(replica.Status{Leader: deposed.id%testVoterCount + 1, Term: 2, CaughtUp: true, HasQuorum: true})
+			voter.SetStatus(
+				replica.Status{Leader: deposed.id%testVoterCount + 1, Term: 2, CaughtUp: true, HasQuorum: true},
+			)
 		}
 	}
 	c.commitCommand(createStep(1, 100))
@@ -228,7 +234,9 @@ func TestSiteIsAdmittedOnceItIsRegistered(t *testing.T) {
 	c.exchangeMessages()
 	_, lookup := gateway.Sites.FindAccess(siteID)
 	require.Equal(t, LookupNotRegistered, lookup)
-	c.commitChange(fleet.Change{AddSites: []fleet.SiteDefinition{{ID: siteID, Region: "north", Capacity: 9, RatedPower: 9}}})
+	c.commitChange(
+		fleet.Change{AddSites: []fleet.SiteDefinition{{ID: siteID, Region: "north", Capacity: 9, RatedPower: 9}}},
+	)
 	gateway.connectSites(1)
 }
 

@@ -38,7 +38,12 @@ func (w *watch) readSite(state *fleet.State, cluster lease.ClusterID, site units
 }
 
 func (w *watch) createRecord(state *fleet.State) siteRecord {
-	return siteRecord{siteID: state.Sites[w.access.Index].ID, isRegistered: true, access: w.access, envelope: w.envelope}
+	return siteRecord{
+		siteID:       state.Sites[w.access.Index].ID,
+		isRegistered: true,
+		access:       w.access,
+		envelope:     w.envelope,
+	}
 }
 
 // watchLink is an element of a site's list of watches.

@@ -22,7 +22,11 @@ func ComputeConnectionLimit(descriptorLimit int) int { return descriptorLimit / 
 // countConnection increments connectionCount, also when it returns an error.
 func (s *Server) countConnection() error {
 	if limit := ComputeConnectionLimit(s.config.DescriptorLimit); s.connectionCount.Add(1) > int64(limit) {
-		return fmt.Errorf("this node has %d site connections, the maximum for its open-file limit of %d; raise the limit or add gateways", limit, s.config.DescriptorLimit)
+		return fmt.Errorf(
+			"this node has %d site connections, the maximum for its open-file limit of %d; raise the limit or add gateways",
+			limit,
+			s.config.DescriptorLimit,
+		)
 	}
 	return nil
 }

@@ -22,6 +22,11 @@ func TestConnectionsLeaveDescriptorsForStorage(t *testing.T) {
 	f.requireControlIsServed()
 
 	require.NoError(t, newest.Close())
-	require.Eventually(t, func() bool { return f.dialServer(credentials).Handshake() == nil }, 10*time.Second, 20*time.Millisecond)
+	require.Eventually(
+		t,
+		func() bool { return f.dialServer(credentials).Handshake() == nil },
+		10*time.Second,
+		20*time.Millisecond,
+	)
 	require.Error(t, f.dialServer(credentials).Handshake())
 }

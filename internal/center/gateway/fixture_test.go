@@ -103,7 +103,12 @@ func (f *fixture) ConvertToFleetTime(instant units.Instant) time.Time {
 	return time.Unix(1_800_000_000, int64(instant))
 }
 
-func (f *fixture) Submit(site units.SiteIndex, priority telemetry.Priority, readings []telemetry.Reading, done func(error)) {
+func (f *fixture) Submit(
+	site units.SiteIndex,
+	priority telemetry.Priority,
+	readings []telemetry.Reading,
+	done func(error),
+) {
 	if site == subjectIndex {
 		f.submissions <- submission{priority, slices.Clone(readings), done}
 	}
@@ -154,10 +159,24 @@ func (s *testSite) newReport() *wire.Report {
 	s.sequence++
 	return &wire.Report{
 		Status: wire.Status{
-			Anchor: lease.Anchor{BootID: 5, Sequence: s.sequence}, Sequence: s.sequence, Charge: 500, Held: 400,
-			Echo: lease.Echo{Stamp: s.stamp, ReceivedAt: siteInstant}, SampledAt: siteInstant, SiteUnixMilli: siteUnixMilli,
+			Anchor:   lease.Anchor{BootID: 5, Sequence: s.sequence},
+			Sequence: s.sequence,
+			Charge:   500,
+			Held:     400,
+			Echo: lease.Echo{
+				Stamp:      s.stamp,
+				ReceivedAt: siteInstant,
+			},
+			SampledAt:     siteInstant,
+			SiteUnixMilli: siteUnixMilli,
 		},
-		Reading: wire.Reading{BootID: 5, Sequence: s.sequence, Charge: 500, SampledAt: siteInstant, SiteUnixMilli: siteUnixMilli},
+		Reading: wire.Reading{
+			BootID:        5,
+			Sequence:      s.sequence,
+			Charge:        500,
+			SampledAt:     siteInstant,
+			SiteUnixMilli: siteUnixMilli,
+		},
 	}
 }
 

@@ -67,9 +67,14 @@ func New(config Config) *Server {
 	s.handshakeQueue = make(chan queuedConnection, MaxHandshakeCount)
 	s.Balancer = placement.NewBalancer(placement.Config{
 		Own: placement.NodeStatus{
-			Node: config.Sessions.Node, IsGateway: config.IsGateway, Address: config.Address, TicketKey: cryptorand.Text(),
+			Node:      config.Sessions.Node,
+			IsGateway: config.IsGateway,
+			Address:   config.Address,
+			TicketKey: cryptorand.Text(),
 		},
-		Sessions: s.Table, MaxSpareSiteCount: placement.MaxSpareSiteCount, Random: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+		Sessions:          s.Table,
+		MaxSpareSiteCount: placement.MaxSpareSiteCount,
+		Random:            rand.New(rand.NewPCG(rand.Uint64(), 0)),
 	})
 	return s
 }

@@ -54,7 +54,13 @@ func TestBacklogGetsCorrectedTimesAndFlags(t *testing.T) {
 	require.Equal(t, f.ConvertToFleetTime(site.stamp).UnixMilli(), liveUnixMilli)
 
 	site.sendMessage(&wire.Backlog{Readings: []wire.Reading{
-		{BootID: 4, Sequence: 8, SiteUnixMilli: siteUnixMilli - 60_000, SampledAt: siteInstant.Add(-time.Minute), Charge: 5000},
+		{
+			BootID:        4,
+			Sequence:      8,
+			SiteUnixMilli: siteUnixMilli - 60_000,
+			SampledAt:     siteInstant.Add(-time.Minute),
+			Charge:        5000,
+		},
 		{BootID: 5, Sequence: 1, SiteUnixMilli: 1, SampledAt: siteInstant.Add(-20 * time.Second)},
 	}})
 	backlog := authtest.ReceiveValue(t, f.submissions)
@@ -64,7 +70,11 @@ func TestBacklogGetsCorrectedTimesAndFlags(t *testing.T) {
 	require.Equal(t, liveUnixMilli-20_000, backlog.readings[1].CorrectedUnixMilli)
 	require.Zero(t, backlog.readings[1].Flags)
 	backlog.done(nil)
-	require.Equal(t, []wire.SequenceRange{{BootID: 4, First: 8, Last: 8}, {BootID: 5, First: 1, Last: 1}}, receiveMessage[*wire.Receipt](site).Saved)
+	require.Equal(
+		t,
+		[]wire.SequenceRange{{BootID: 4, First: 8, Last: 8}, {BootID: 5, First: 1, Last: 1}},
+		receiveMessage[*wire.Receipt](site).Saved,
+	)
 }
 
 func TestBacklogFromBeforeAHostRestartHasAnEstimatedTime(t *testing.T) {

@@ -50,7 +50,15 @@ func TestWindowLimitsOnlyQueuedWrites(t *testing.T) {
 				for range freeCount {
 					now = now.Add(writeTime)
 					drainedAt = max(drainedAt, now).Add(network.packetTime)
-					window.recordWrite(modelSocket{&now, drainedAt.Add(network.roundTrip), network.roundTrip, random.Float64() < network.lossFraction}, now)
+					window.recordWrite(
+						modelSocket{
+							&now,
+							drainedAt.Add(network.roundTrip),
+							network.roundTrip,
+							random.Float64() < network.lossFraction,
+						},
+						now,
+					)
 				}
 				maxQueuedCount := 2*windowSize + network.roundTrip/writeTime
 				require.LessOrEqual(t, drainedAt.Sub(now), maxQueuedCount*network.packetTime, "queueing delay")

@@ -64,11 +64,19 @@ func newFixture(t *testing.T) *fixture {
 
 	sitePath := filepath.Join(keyDirectory, "site.json")
 	require.NoError(t, siteconfig.Save(sitePath, siteconfig.Config{
-		Version: siteconfig.FormatVersion, Nodes: []string{f.node.Listen.Site}, CAFile: f.node.CAFile, BatteryStateFile: filepath.Join(f.dataDirectory, "battery.bin"),
-		Sites: []siteconfig.Site{{
-			ID: "clinic", CertificateFile: "site.pem", KeyFile: "site.key", DataDirectory: filepath.Join(f.dataDirectory, "site"),
-			Battery: siteconfig.Battery{Capacity: 600_000, RatedPower: 200_000, InitialCharge: 500_000},
-		}},
+		Version:          siteconfig.FormatVersion,
+		Nodes:            []string{f.node.Listen.Site},
+		CAFile:           f.node.CAFile,
+		BatteryStateFile: filepath.Join(f.dataDirectory, "battery.bin"),
+		Sites: []siteconfig.Site{
+			{
+				ID:              "clinic",
+				CertificateFile: "site.pem",
+				KeyFile:         "site.key",
+				DataDirectory:   filepath.Join(f.dataDirectory, "site"),
+				Battery:         siteconfig.Battery{Capacity: 600_000, RatedPower: 200_000, InitialCharge: 500_000},
+			},
+		},
 	}))
 	f.site, err = siteconfig.Load(sitePath)
 	require.NoError(t, err)
@@ -108,7 +116,8 @@ func (f *fixture) waitUntilReady() {
 func (f *fixture) startSite() (stopSite func()) {
 	secret := auth.GenerateSecret()
 	f.sendRequest(f.t, request{
-		Operation: "POST /v1/enrollment-tokens", Body: `{"lifetime_ms":600000,"tokens":[{"site_id":"clinic","sha256":"` + auth.HashSecret(secret) + `"}]}`,
+		Operation: "POST /v1/enrollment-tokens",
+		Body:      `{"lifetime_ms":600000,"tokens":[{"site_id":"clinic","sha256":"` + auth.HashSecret(secret) + `"}]}`,
 	})
 	require.NoError(f.t, enrollment.EnrollSite(f.t.Context(), f.site, f.site.Sites[0], secret))
 	process, err := siteruntime.Start(f.site, f.logger)
@@ -129,7 +138,12 @@ type request struct{ Operation, Key, Body string }
 // sendRequest requires status 200, and returns the response body.
 func (f *fixture) sendRequest(t require.TestingT, r request) []byte {
 	method, path, _ := strings.Cut(r.Operation, " ")
-	outgoing, err := http.NewRequestWithContext(f.t.Context(), method, "https://"+f.node.Listen.API+path, strings.NewReader(r.Body))
+	outgoing, err := http.NewRequestWithContext(
+		f.t.Context(),
+		method,
+		"https://"+f.node.Listen.API+path,
+		strings.NewReader(r.Body),
+	)
 	require.NoError(t, err)
 	outgoing.Header.Set("Authorization", "Bearer "+f.token)
 	outgoing.Header.Set(client.HeaderIdempotencyKey, r.Key)

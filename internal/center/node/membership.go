@@ -94,7 +94,8 @@ func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
 			s.readings.AllowCompactEntries()
 		}
 		control, readings := s.GetMemberships()
-		if !s.readings.Group().Status().IsLeader || consensus.HaveSameIDs(control.ListTargetVoters(), readings.ListTargetVoters()) {
+		if !s.readings.Group().Status().IsLeader ||
+			consensus.HaveSameIDs(control.ListTargetVoters(), readings.ListTargetVoters()) {
 			continue
 		}
 		attemptContext, cancel := context.WithTimeout(ctx, handoverTimeout)

@@ -137,10 +137,23 @@ func runNode(ctx context.Context, options Options) error {
 	peerListener, siteListener, apiListener := listeners[0], listeners[1], listeners[2]
 
 	n := &node{Options: options, credentials: credentials, issuer: issuer}
-	n.transport = peer.Start(peer.Config{ID: settings.ID, Credentials: credentials, Listener: peerListener, Proxy: n.Proxy, Logger: n.Logger})
+	n.transport = peer.Start(
+		peer.Config{
+			ID:          settings.ID,
+			Credentials: credentials,
+			Listener:    peerListener,
+			Proxy:       n.Proxy,
+			Logger:      n.Logger,
+		},
+	)
 	defer n.transport.Close()
 	n.host = &controlHost{}
-	n.replica = controlplane.New(settings.ClusterID, contact.NewExchange(settings.ID, rand.Uint64()|1), n.host, n.Logger)
+	n.replica = controlplane.New(
+		settings.ClusterID,
+		contact.NewExchange(settings.ID, rand.Uint64()|1),
+		n.host,
+		n.Logger,
+	)
 	n.exchange = &statusExchange{
 		replica: n.replica, transport: n.transport, logger: n.Logger, flushRequests: make(signal, 1),
 		monitor: &n.watchdog.publishing,
@@ -148,10 +161,15 @@ func runNode(ctx context.Context, options Options) error {
 	n.exchange.setMembership(consensus.Membership{Members: settings.ListVoters()}, settings.ListVoters())
 
 	n.readings, err = telemetry.New(telemetry.Config{
-		ID: settings.ID, Directory: filepath.Join(settings.DataDirectory, config.TelemetryDirectory), Members: settings.ListVoters(),
-		Transport: n.transport, ReplicationChannel: channelTelemetry, IngestChannel: channelIngest,
-		WitnessPath: settings.GetWitnessPath(config.TelemetryDirectory),
-		Retention:   telemetry.Retention(settings.Retention), Logger: n.Logger.With("log", "telemetry"),
+		ID:                 settings.ID,
+		Directory:          filepath.Join(settings.DataDirectory, config.TelemetryDirectory),
+		Members:            settings.ListVoters(),
+		Transport:          n.transport,
+		ReplicationChannel: channelTelemetry,
+		IngestChannel:      channelIngest,
+		WitnessPath:        settings.GetWitnessPath(config.TelemetryDirectory),
+		Retention:          telemetry.Retention(settings.Retention),
+		Logger:             n.Logger.With("log", "telemetry"),
 	})
 	if err != nil {
 		return fmt.Errorf("configure telemetry: %w", err)
@@ -182,8 +200,12 @@ func (n *node) createControlParts() {
 		watchdog: &n.watchdog, reads: reads,
 	}
 	n.machine = &stateMachine{
-		replica: replica, admission: admission, tokens: &n.backend.tokens, monitor: &n.watchdog.applying, logger: n.Logger,
-		reads: reads,
+		replica:   replica,
+		admission: admission,
+		tokens:    &n.backend.tokens,
+		monitor:   &n.watchdog.applying,
+		logger:    n.Logger,
+		reads:     reads,
 	}
 	if n.Node.IsGateway() {
 		n.follower = n.createFeedFollower()
@@ -254,11 +276,18 @@ func (n *node) createSiteServer() error {
 	}
 	registry := &keyRegistry{sites: handler, log: &n.log, operatorAPI: n.operatorAPI}
 	n.sites = gateway.New(gateway.Config{
-		Sessions:        session.Config{ClusterID: n.Node.ClusterID, Node: n.Node.ID, Handler: handler, Ingest: n.readings},
+		Sessions: session.Config{
+			ClusterID: n.Node.ClusterID,
+			Node:      n.Node.ID,
+			Handler:   handler,
+			Ingest:    n.readings,
+		},
 		Logger:          n.Logger,
-		DescriptorLimit: descriptorLimit, TLS: enrollment.NewListenerConfig(n.credentials),
+		DescriptorLimit: descriptorLimit,
+		TLS:             enrollment.NewListenerConfig(n.credentials),
 		ServeEnrollment: enrollment.Server{Issuer: n.issuer, Registry: registry}.ServeConnection,
-		Address:         n.Node.GetSiteAddress(), IsGateway: n.Node.IsGateway(),
+		Address:         n.Node.GetSiteAddress(),
+		IsGateway:       n.Node.IsGateway(),
 	})
 	n.jobs = append(n.jobs, periodicJob{interval: placement.TickInterval, runOnce: n.updatePlacementVoters})
 	n.replica.Sessions, n.machine.admission.sites = n.sites.Table, n.sites.Table

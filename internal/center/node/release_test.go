@@ -57,7 +57,9 @@ var volatileFields = []string{
 var explanationPath = regexp.MustCompile(`\.split_reason$|\.delivery\.reasons\[`)
 
 // liveSumPath matches sums over the sites in contact. They are not stored. Without such a site, they were 0 and are null.
-var liveSumPath = regexp.MustCompile(`^GET /v1/fleet\.(regions\[\d+\]\.)?(charge_wh|power_w|tradable_wh)$|\.delivery\.delivered_w$`)
+var liveSumPath = regexp.MustCompile(
+	`^GET /v1/fleet\.(regions\[\d+\]\.)?(charge_wh|power_w|tradable_wh)$|\.delivery\.delivered_w$`,
+)
 
 var auditRecordsPath = regexp.MustCompile(`^GET /v1/audit\?.*\.records$`)
 
@@ -170,8 +172,25 @@ func requireSpoolAndBatteryState(t require.TestingT, spooled []wire.Reading, sto
 	require.Len(t, archived, int(last.Sequence))
 	for _, expected := range spooled {
 		actual := archived[expected.Sequence-1]
-		require.Equal(t, []any{expected.Sequence, expected.SiteUnixMilli, expected.Charge, expected.Power, expected.MeterEpoch, expected.Discharged},
-			[]any{actual.Sequence, actual.SiteTimestamp.UnixMilli(), actual.Charge, actual.Power, actual.MeterEpoch, actual.Discharged})
+		require.Equal(
+			t,
+			[]any{
+				expected.Sequence,
+				expected.SiteUnixMilli,
+				expected.Charge,
+				expected.Power,
+				expected.MeterEpoch,
+				expected.Discharged,
+			},
+			[]any{
+				actual.Sequence,
+				actual.SiteTimestamp.UnixMilli(),
+				actual.Charge,
+				actual.Power,
+				actual.MeterEpoch,
+				actual.Discharged,
+			},
+		)
 	}
 	require.NotEmpty(t, later)
 	require.Positive(t, last.Discharged)
@@ -196,11 +215,20 @@ func TestWriteReleaseArchive(t *testing.T) {
 		f.sendRequest(t, requests[len(requests)-1])
 	}
 	stopCenter := f.startCenter()
-	f.sendRequest(t, request{Operation: "POST /v1/tokens", Body: `{"name":"archive","role":"operator","sha256":"` + auth.HashSecret(archiveToken) + `"}`})
+	f.sendRequest(
+		t,
+		request{
+			Operation: "POST /v1/tokens",
+			Body:      `{"name":"archive","role":"operator","sha256":"` + auth.HashSecret(archiveToken) + `"}`,
+		},
+	)
 	f.token = archiveToken
 	f.sendRequest(t, request{Operation: "DELETE /v1/tokens/operator"})
 	for _, id := range []string{"clinic", "school", "depot"} {
-		saveChange("POST /v1/sites", `{"sites":[{"id":"`+id+`","region":"north","capacity_wh":600000,"rated_power_w":200000,"maker_minimum_wh":30000,"client_reserve_wh":90000}]}`)
+		saveChange(
+			"POST /v1/sites",
+			`{"sites":[{"id":"`+id+`","region":"north","capacity_wh":600000,"rated_power_w":200000,"maker_minimum_wh":30000,"client_reserve_wh":90000}]}`,
+		)
 	}
 	stopSite := f.startSite()
 	saveChange("DELETE /v1/sites/depot", "")
@@ -208,12 +236,24 @@ func TestWriteReleaseArchive(t *testing.T) {
 	saveChange("PUT /v1/tariffs/office", string(tariff))
 	saveChange("PATCH /v1/terms", `{"region":"north","tariff":"office","time_zone":"UTC","import_limit_w":800000}`)
 	for index, pause := range []time.Duration{630 * time.Second, 40 * time.Second} {
-		saveChange("PATCH /v1/settings", fmt.Sprintf(`{"commitment_wh":%d,"contingency":{"mode":"fixed","energy_wh":5000}}`, 100_000+index))
-		saveChange("POST /v1/client-reserves", fmt.Sprintf(`{"reserves":[{"site_id":"clinic","client_reserve_wh":%d}]}`, 120_000-index))
+		saveChange(
+			"PATCH /v1/settings",
+			fmt.Sprintf(`{"commitment_wh":%d,"contingency":{"mode":"fixed","energy_wh":5000}}`, 100_000+index),
+		)
+		saveChange(
+			"POST /v1/client-reserves",
+			fmt.Sprintf(`{"reserves":[{"site_id":"clinic","client_reserve_wh":%d}]}`, 120_000-index),
+		)
 		saveChange("POST /v1/rebalance", fmt.Sprintf(`{"weights":[{"site_id":"clinic","weight":%d}]}`, 2+index))
-		saveChange("PATCH /v1/prices/north", fmt.Sprintf(`{"start":%q,"interval_minutes":60,"prices_per_mwh":[41.5,%d]}`, from, 50+index))
+		saveChange(
+			"PATCH /v1/prices/north",
+			fmt.Sprintf(`{"start":%q,"interval_minutes":60,"prices_per_mwh":[41.5,%d]}`, from, 50+index),
+		)
 		saveChange("POST /v1/orders", fmt.Sprintf(`{"power_w":%d}`, 100_000+index))
-		saveChange("POST /v1/orders", `{"power_w":-50000,"region":"north","start":"2199-01-01T00:00:00Z","duration_ms":60000}`)
+		saveChange(
+			"POST /v1/orders",
+			`{"power_w":-50000,"region":"north","start":"2199-01-01T00:00:00Z","duration_ms":60000}`,
+		)
 		formatTime := func(delay time.Duration) string { return time.Now().Add(delay).UTC().Format(time.RFC3339) }
 		time.Sleep(10 * time.Second) // Only a site with a lease can be sold.
 		saveChange("POST /v1/schedules", fmt.Sprintf(
@@ -223,7 +263,10 @@ func TestWriteReleaseArchive(t *testing.T) {
 		saveChange("POST /v1/standby-calls", fmt.Sprintf(
 			`{"power_w":20000,"start":%q,"duration_ms":10000,"price_per_mwh":300}`, formatTime(16*time.Second)))
 		saveChange("POST /v1/reserve-raises", fmt.Sprintf(
-			`{"region":"north","reserve_percent":25,"ready_by":%q,"until":%q}`, formatTime(0), formatTime(10*time.Second)))
+			`{"region":"north","reserve_percent":25,"ready_by":%q,"until":%q}`,
+			formatTime(0),
+			formatTime(10*time.Second),
+		))
 		time.Sleep(pause)
 	}
 	lastMonth := startedAt.AddDate(0, 0, -startedAt.Day()-1).Format("2006-01")
@@ -274,7 +317,10 @@ func (f *fixture) recordManifest(requests []request) (contents manifest) {
 	spooled, err := readings.LoadBacklog(nil, maxReadingCount)
 	require.NoError(f.t, err)
 	storedCount := uint64(len(f.listReadings(f.t)))
-	contents.Spooled = slices.DeleteFunc(spooled, func(reading wire.Reading) bool { return reading.Sequence <= storedCount })
+	contents.Spooled = slices.DeleteFunc(
+		spooled,
+		func(reading wire.Reading) bool { return reading.Sequence <= storedCount },
+	)
 	require.NotEmpty(f.t, contents.Spooled)
 	return contents
 }

@@ -62,8 +62,11 @@ func TestStalledLeaderIsNotReadyAndResigns(t *testing.T) {
 	}
 	f.waitUntilReady()
 	f.waitUntil(func(t *assert.CollectT) {
-		f.sendRequest(t, request{Operation: "POST /v1/sites", Key: "sites", Body: `{"sites":[{"id":"clinic","region":"north",
-			"capacity_wh":600000,"rated_power_w":200000,"maker_minimum_wh":0,"client_reserve_wh":0}]}`})
+		f.sendRequest(
+			t,
+			request{Operation: "POST /v1/sites", Key: "sites", Body: `{"sites":[{"id":"clinic","region":"north",
+			"capacity_wh":600000,"rated_power_w":200000,"maker_minimum_wh":0,"client_reserve_wh":0}]}`},
+		)
 		f.sendRequest(t, request{Operation: "PUT /v1/cluster/leader/3"})
 		require.Equal(t, stalled.ID, f.getLeader(t))
 		require.Equal(t, http.StatusOK, f.getReadinessCode(t, stalled))
@@ -81,5 +84,10 @@ func TestStalledLeaderIsNotReadyAndResigns(t *testing.T) {
 	require.NotEqual(t, stalled.ID, f.getLeader(t))
 
 	releaseStall()
-	require.Eventually(t, func() bool { return f.getReadinessCode(t, stalled) == http.StatusOK }, time.Minute, time.Millisecond)
+	require.Eventually(
+		t,
+		func() bool { return f.getReadinessCode(t, stalled) == http.StatusOK },
+		time.Minute,
+		time.Millisecond,
+	)
 }

@@ -132,7 +132,10 @@ func (c *Client) savePrices(ctx context.Context, state *snapshot, events []*save
 				update.Region, update.Market, update.IsOverride = region, market, update.IsOverride && state.hasVersion3
 				key := fmt.Sprintf("openadr-%s-%d-%d-%d-%t",
 					action, state.Progress.Revision, int64(state.now), index, update.RemovesOverride)
-				err := c.submitChange(ctx, fleet.Change{Key: key, Economics: &fleet.EconomicsUpdate{SetPrices: &update}})
+				err := c.submitChange(
+					ctx,
+					fleet.Change{Key: key, Economics: &fleet.EconomicsUpdate{SetPrices: &update}},
+				)
 				if err != nil {
 					return fmt.Errorf("save prices: %w", err)
 				}

@@ -176,7 +176,10 @@ func TestOnlyAnIssuedTicketOfALostNodeIsReturned(t *testing.T) {
 	ticket := createTicket(&c.balancers[3].config.Own, 7)
 	require.True(t, IsTicket(ticket))
 	watcher.HandleTicket(ticket, source)
-	watcher.HandleTicket(createTicket(&NodeStatus{Node: 4, TicketKey: "other"}, 7), netip.MustParseAddrPort("192.0.2.2:1"))
+	watcher.HandleTicket(
+		createTicket(&NodeStatus{Node: 4, TicketKey: "other"}, 7),
+		netip.MustParseAddrPort("192.0.2.2:1"),
+	)
 	watcher.HandleTicket(createTicket(&c.balancers[0].config.Own, 8), source)
 	_, notices := c.runTicks(10)
 	require.Empty(t, notices)

@@ -38,9 +38,13 @@ type view struct {
 func (d *directory) isVoter(node units.NodeID) bool { return slices.Contains(d.voters, node) }
 
 func (d *directory) storeReport(nodes []NodeStatus) {
-	index, exists := slices.BinarySearchFunc(d.reports, nodes[0].Node, func(report receivedReport, node units.NodeID) int {
-		return cmp.Compare(report.getSender(), node)
-	})
+	index, exists := slices.BinarySearchFunc(
+		d.reports,
+		nodes[0].Node,
+		func(report receivedReport, node units.NodeID) int {
+			return cmp.Compare(report.getSender(), node)
+		},
+	)
 	if !exists {
 		d.reports = slices.Insert(d.reports, index, receivedReport{})
 	}

@@ -36,7 +36,9 @@ func (f *fixture) addSites(count int) {
 		id := fmt.Sprint(index, "-", position)
 		sites[position] = fleet.SiteDefinition{ID: id, Region: "north", Capacity: 1000, RatedPower: 500}
 	}
-	command := &fleet.Command{Requests: []fleet.Request{{Change: fleet.Change{Key: fmt.Sprint(index), AddSites: sites}}}}
+	command := &fleet.Command{
+		Requests: []fleet.Request{{Change: fleet.Change{Key: fmt.Sprint(index), AddSites: sites}}},
+	}
 	data, err := command.Encode()
 	require.NoError(f.t, err)
 	f.QueueEntry(index, 1, data)

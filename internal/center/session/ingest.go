@@ -42,7 +42,11 @@ func (s *Session) ingestMessage(now units.Instant, message wire.Message) error {
 func (s *Session) handleStatus(now units.Instant, status *wire.Status, isUrgent bool) error {
 	record := contact.NewStatusRecord(s.site.Index, s.table.config.Node, status, now)
 	if record.ContactAt < s.welcomedAt || max(record.ContactAt, record.SampledAt) > now {
-		return fmt.Errorf("echo %+v and sample time %d contradict this connection's stamps", status.Echo, status.SampledAt)
+		return fmt.Errorf(
+			"echo %+v and sample time %d contradict this connection's stamps",
+			status.Echo,
+			status.SampledAt,
+		)
 	}
 	if err := s.site.withInstalledRatings(status).validateStatus(status); err != nil {
 		return err
@@ -94,9 +98,17 @@ func (s *Session) submitReadings(readings []wire.Reading, priority telemetry.Pri
 			age = wallAge
 			reading.Flags |= wire.FlagTimeEstimated
 		}
-		corrected[index] = telemetry.Reading{Reading: reading, CorrectedUnixMilli: statusTime.Add(-max(age, 0)).UnixMilli()}
+		corrected[index] = telemetry.Reading{
+			Reading:            reading,
+			CorrectedUnixMilli: statusTime.Add(-max(age, 0)).UnixMilli(),
+		}
 	}
-	config.Ingest.Submit(s.site.Index, priority, corrected, func(err error) { s.answerReadings(readings, priority, err) })
+	config.Ingest.Submit(
+		s.site.Index,
+		priority,
+		corrected,
+		func(err error) { s.answerReadings(readings, priority, err) },
+	)
 }
 
 // answerReadings adds readings to the next Receipt: as saved if err is nil, and otherwise as dropped.

@@ -92,8 +92,14 @@ func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refus
 		s.welcome = nil
 	}
 	if o.refusal != nil {
-		return wire.AppendFrame(frames, &wire.Refusal{Reason: o.refusal.Error(),
-			IsRevocation: errors.Is(o.refusal, ErrRevoked), IsSpareLimit: errors.Is(o.refusal, errSpareFull)}), o.refusal
+		return wire.AppendFrame(frames, &wire.Refusal{
+			Reason: o.refusal.Error(),
+			IsRevocation: errors.Is(
+				o.refusal,
+				ErrRevoked,
+			),
+			IsSpareLimit: errors.Is(o.refusal, errSpareFull),
+		}), o.refusal
 	}
 	o.grant.Stamp, o.probe.Stamp, o.receipt.Stamp = now, now, now
 	if o.isTakeoverDue && s.welcomedAt == 0 {

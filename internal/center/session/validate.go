@@ -108,7 +108,11 @@ func (s Site) validateMeasurement(charge units.WattHours, powers ...units.Watts)
 
 func validateIdentity(reading *wire.Reading) error {
 	if reading.BootID == 0 || reading.Sequence == 0 || reading.Sequence > maxSequence {
-		return fmt.Errorf("reading has boot ID %d and sequence %d, expected both nonzero and a sequence of at most 2^48", reading.BootID, reading.Sequence)
+		return fmt.Errorf(
+			"reading has boot ID %d and sequence %d, expected both nonzero and a sequence of at most 2^48",
+			reading.BootID,
+			reading.Sequence,
+		)
 	}
 	return nil
 }
@@ -118,7 +122,12 @@ func (s Site) validateReading(reading *wire.Reading) error {
 		return err
 	}
 	if min(reading.Charged, reading.Discharged) < 0 || max(reading.Charged, reading.Discharged) > maxRegister {
-		return fmt.Errorf("meter registers %d Wh and %d Wh must not be negative or above %d Wh", reading.Charged, reading.Discharged, maxRegister)
+		return fmt.Errorf(
+			"meter registers %d Wh and %d Wh must not be negative or above %d Wh",
+			reading.Charged,
+			reading.Discharged,
+			maxRegister,
+		)
 	}
 	return errors.Join(validateSample(reading.Load, reading.SampledAt, reading.SiteUnixMilli),
 		s.validateMeasurement(reading.Charge, reading.Power))
@@ -129,11 +138,20 @@ func (s Site) validateStatus(status *wire.Status) error {
 	case min(floors.MakerMinimum, floors.ClientReserve, floors.Share) < 0 || max(floors.Base(), floors.Share) > s.Capacity:
 		return fmt.Errorf("floors %+v are impossible for the registered capacity of %d Wh", *floors, s.Capacity)
 	case status.Anchor.BootID == 0 || status.Mode > wire.ModeFallback || status.Available.Min > status.Available.Max:
-		return fmt.Errorf("status has an invalid anchor %+v, mode %d or power range %+v", status.Anchor, status.Mode, status.Available)
+		return fmt.Errorf(
+			"status has an invalid anchor %+v, mode %d or power range %+v",
+			status.Anchor,
+			status.Mode,
+			status.Available,
+		)
 	case status.Held < 0 || status.Held > s.Capacity*ratingTolerancePercent/100 || status.Held > status.Charge && status.Flags&wire.FlagChargeInvalid == 0:
 		return fmt.Errorf("held energy %d Wh is impossible with a charge of %d Wh", status.Held, status.Charge)
 	case status.RestLevel < 0 || status.RestLevel > 3*s.Capacity: // A base and a share may each be near the capacity.
-		return fmt.Errorf("rest level %d Wh is impossible for the registered capacity of %d Wh", status.RestLevel, s.Capacity)
+		return fmt.Errorf(
+			"rest level %d Wh is impossible for the registered capacity of %d Wh",
+			status.RestLevel,
+			s.Capacity,
+		)
 	case status.Capacity < 0 || status.Capacity > s.Capacity || status.RatedPower > s.RatedPower ||
 		status.Derating < 0 || status.Derating > status.RatedPower:
 		return fmt.Errorf("installed capacity %d Wh, power %d W or derating %d W is impossible",

@@ -29,10 +29,18 @@ type fixture struct {
 func newFixture(siteCount int) *fixture {
 	f := &fixture{view: round.View{State: fleet.NewState(), Time: startTime}}
 	f.view.State.Ledger = escrow.Ledger{
-		Rows: slices.Repeat([]escrow.Row{{Confirmed: 100, Counted: true}}, siteCount), Enforced: units.WattHours(100 * siteCount), ActiveCommitment: 150,
-		Confirmed: units.WattHours(100 * siteCount),
+		Rows: slices.Repeat(
+			[]escrow.Row{{Confirmed: 100, Counted: true}},
+			siteCount,
+		),
+		Enforced:         units.WattHours(100 * siteCount),
+		ActiveCommitment: 150,
+		Confirmed:        units.WattHours(100 * siteCount),
 	}
-	f.view.Records = slices.Repeat([]contact.StatusRecord{{Status: wire.Status{Mode: wire.ModeLeased, LeaseEnd: units.Instant(time.Hour)}}}, siteCount)
+	f.view.Records = slices.Repeat(
+		[]contact.StatusRecord{{Status: wire.Status{Mode: wire.ModeLeased, LeaseEnd: units.Instant(time.Hour)}}},
+		siteCount,
+	)
 	f.ObserveView(&f.view)
 	return f
 }
@@ -124,7 +132,9 @@ func TestSpanThatChangedDuringItsSaveIsKept(t *testing.T) {
 }
 
 func TestOlderRecordWithARaisedCommitmentIsNoBreach(t *testing.T) {
-	span, err := DecodeSpan([]byte(`{"start":1,"end":2,"max_commitment_wh":130,"min_enforced_wh":115,"max_deficit_wh":0}`))
+	span, err := DecodeSpan(
+		[]byte(`{"start":1,"end":2,"max_commitment_wh":130,"min_enforced_wh":115,"max_deficit_wh":0}`),
+	)
 	require.NoError(t, err)
 	require.EqualValues(t, 115, span.MinCommitment)
 }

@@ -30,7 +30,11 @@ func (s *Service) ExportFiles(ctx context.Context, destination io.Writer) (index
 	if err := s.waitForStart(ctx); err != nil {
 		return 0, err
 	}
-	return s.group.ExportSnapshot(ctx, func() (consensus.Snapshot, error) { return s.store.openFileSnapshot(), nil }, destination)
+	return s.group.ExportSnapshot(
+		ctx,
+		func() (consensus.Snapshot, error) { return s.store.openFileSnapshot(), nil },
+		destination,
+	)
 }
 
 // fileSnapshot copies the compressed tables as they are, unlike snapshot, which decodes every key.

@@ -37,7 +37,13 @@ func TestExportedFilesFormClusterWithEverySavedReading(t *testing.T) {
 	}
 	for id := range c.directories {
 		c.directories[id] = t.TempDir()
-		require.NoError(t, staged.WriteVoter(c.directories[id], consensus.Membership{Members: c.members, Removed: []units.NodeID{gatewayID}}))
+		require.NoError(
+			t,
+			staged.WriteVoter(
+				c.directories[id],
+				consensus.Membership{Members: c.members, Removed: []units.NodeID{gatewayID}},
+			),
+		)
 	}
 	for id := range c.directories {
 		c.startNode(id)

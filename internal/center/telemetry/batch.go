@@ -96,7 +96,12 @@ func parseBatch(data []byte) (batch, error) {
 	case reader.hasFailed:
 		return batch{}, fmt.Errorf("%w: batch has no complete header", errMalformed)
 	case version != formatVersion && version != compactVersion:
-		return batch{}, fmt.Errorf("%w: batch version is %d, expected at most %d", errMalformed, version, compactVersion)
+		return batch{}, fmt.Errorf(
+			"%w: batch version is %d, expected at most %d",
+			errMalformed,
+			version,
+			compactVersion,
+		)
 	case uint64(priority) >= priorityCount:
 		return batch{}, fmt.Errorf("%w: batch priority is %d", errMalformed, priority)
 	}

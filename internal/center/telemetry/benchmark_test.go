@@ -46,7 +46,8 @@ func (l *fleetLoad) applyReports(duration time.Duration) {
 			l.applyBatchOf(sites)
 		}
 		l.now = l.now.Add(lease.ReportInterval)
-		if l.now.Sub(l.checkpointAt) >= l.retention.computeCheckpointInterval() || l.logSize >= defaultCheckpointBytes ||
+		if l.now.Sub(l.checkpointAt) >= l.retention.computeCheckpointInterval() ||
+			l.logSize >= defaultCheckpointBytes ||
 			l.isCheckpointDue() {
 			writeCheckpoint := l.PrepareCheckpoint()
 			if l.checkpointAt == 0 {
@@ -67,7 +68,13 @@ func (l *fleetLoad) applyBatchOf(sites []int) {
 	}
 	generatedAt := time.Now()
 	for index, site := range sites {
-		if err := l.outbox.addSubmission(l.now, units.SiteIndex(site), Live, l.readings[index:index+1], nil); err != nil {
+		if err := l.outbox.addSubmission(
+			l.now,
+			units.SiteIndex(site),
+			Live,
+			l.readings[index:index+1],
+			nil,
+		); err != nil {
 			l.t.Fatalf("submit site %d: %v", site, err)
 		}
 	}
@@ -125,7 +132,12 @@ func BenchmarkRetention(b *testing.B) {
 		load := newFleetLoad(b, 1000, Retention{Readings: 6 * time.Hour})
 		for period := 1; period <= 8; period++ {
 			load.applyReports(load.retention.Readings)
-			b.Logf("period %d: disk %.0f MB, heap %.1f MB", period, float64(load.db.Metrics().DiskSpaceUsage())/1e6, measureHeapBytes()/1e6)
+			b.Logf(
+				"period %d: disk %.0f MB, heap %.1f MB",
+				period,
+				float64(load.db.Metrics().DiskSpaceUsage())/1e6,
+				measureHeapBytes()/1e6,
+			)
 		}
 	}
 }

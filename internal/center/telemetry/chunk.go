@@ -98,7 +98,13 @@ func parseColumn(rows []row, column int, values []int64) ([]int64, error) {
 		residualCount = 1
 	}
 	if len(residuals) < residualCount {
-		return nil, fmt.Errorf("%w: chunk column %d has %d residuals, expected %d", errMalformed, column, len(residuals), residualCount)
+		return nil, fmt.Errorf(
+			"%w: chunk column %d has %d residuals, expected %d",
+			errMalformed,
+			column,
+			len(residuals),
+			residualCount,
+		)
 	}
 	rows[0][column] = values[1]
 	var delta int64

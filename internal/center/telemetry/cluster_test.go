@@ -54,8 +54,18 @@ func startCluster(t testing.TB, checkpointBytes int) *testCluster {
 }
 
 func (c *testCluster) startNode(id units.NodeID) {
-	service, err := New(Config{ID: id, Directory: c.directories[id], Members: c.members, Transport: c.network.StartTransport(id),
-		ReplicationChannel: 1, IngestChannel: 2, Logger: slog.New(slog.DiscardHandler), checkpointBytes: c.checkpointBytes})
+	service, err := New(
+		Config{
+			ID:                 id,
+			Directory:          c.directories[id],
+			Members:            c.members,
+			Transport:          c.network.StartTransport(id),
+			ReplicationChannel: 1,
+			IngestChannel:      2,
+			Logger:             slog.New(slog.DiscardHandler),
+			checkpointBytes:    c.checkpointBytes,
+		},
+	)
 	require.NoError(c.t, err)
 	service.AllowCompactEntries()
 	require.NoError(c.t, service.Start())
@@ -82,7 +92,12 @@ func (c *testCluster) waitForLeader() units.NodeID {
 }
 
 // submitRange submits readings [start, end) of each history and returns a function that waits until all are saved.
-func (c *testCluster) submitRange(id units.NodeID, priority Priority, histories [][]Reading, start, end int) (waitUntilSaved func()) {
+func (c *testCluster) submitRange(
+	id units.NodeID,
+	priority Priority,
+	histories [][]Reading,
+	start, end int,
+) (waitUntilSaved func()) {
 	var pending sync.WaitGroup
 	results := make([]error, len(histories))
 	pending.Add(len(histories))
@@ -109,7 +124,10 @@ func (c *testCluster) requireSaved(histories [][]Reading, count int) {
 		var saved [][]Reading
 		for site, history := range histories {
 			saved = append(saved, history[:count])
-			page, err := service.ListReadings(c.ctx, ReadingQuery{Site: units.SiteIndex(site), Range: allTime, Limit: MaxPageSize})
+			page, err := service.ListReadings(
+				c.ctx,
+				ReadingQuery{Site: units.SiteIndex(site), Range: allTime, Limit: MaxPageSize},
+			)
 			require.NoError(c.t, err)
 			requireEqualSlices(c.t, "readings", history[:count], page.Readings)
 		}

@@ -57,7 +57,12 @@ func checkStore(directory string, config Config) error {
 func openMonitoredStore(directory string, config Config, reportCorruption func(error)) (*store, error) {
 	listener := &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 		markerErr := os.WriteFile(filepath.Join(directory, corruptionMarkerName), []byte(info.Path), 0o600)
-		reportCorruption(errors.Join(fmt.Errorf("%w; a restart recovers it from the other voters: %w", logstore.ErrCorrupt, info.Details), markerErr))
+		reportCorruption(
+			errors.Join(
+				fmt.Errorf("%w; a restart recovers it from the other voters: %w", logstore.ErrCorrupt, info.Details),
+				markerErr,
+			),
+		)
 	}}
 	options := &pebble.Options{Logger: logstore.PebbleLogger{Logger: config.Logger}, EventListener: listener}
 	return openStore(directory, options, config.Retention, clock.Now)

@@ -19,8 +19,16 @@ func OpenSyntheticUsage(b *testing.B, siteCount int, timeRange TimeRange) UsageR
 		totals := make(totalList, intervalsPerPeriod)
 		for site := range units.SiteIndex(siteCount + 1) {
 			for index := range intervalsPerPeriod {
-				energy, load := units.WattHours(random.Int64N(20_000)-10_000), units.Watts(200_000+500*index+random.Int64N(50_000))
-				totals[index] = intervalEnergy{day*intervalsPerPeriod + index, Energy{max(-energy, 0), max(energy, 0)}, LoadSamples{150 * load, 150}}
+				energy, load := units.WattHours(
+					random.Int64N(20_000)-10_000,
+				), units.Watts(
+					200_000+500*index+random.Int64N(50_000),
+				)
+				totals[index] = intervalEnergy{
+					day*intervalsPerPeriod + index,
+					Energy{max(-energy, 0), max(energy, 0)},
+					LoadSamples{150 * load, 150},
+				}
 			}
 			if int(site) == siteCount {
 				site = fleetIndex

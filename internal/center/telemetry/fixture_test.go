@@ -138,7 +138,12 @@ func openTestStore(t tester, fs vfs.FS, directory string, retention Retention) *
 	retention, err := retention.resolveDefaults()
 	require.NoError(t, err)
 	s := &testStore{t: t, now: 1}
-	s.store, err = openStore(directory, &pebble.Options{FS: fs, Logger: silentLogger{pebble.DefaultLogger}}, retention, func() units.Instant { return s.now })
+	s.store, err = openStore(
+		directory,
+		&pebble.Options{FS: fs, Logger: silentLogger{pebble.DefaultLogger}},
+		retention,
+		func() units.Instant { return s.now },
+	)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, s.Close()) })
 	_, err = s.Load()
@@ -193,8 +198,16 @@ func (s *testStore) requireHistories(histories ...[]Reading) {
 	s.t.Helper()
 	for index, history := range histories {
 		site := units.SiteIndex(index)
-		sorted := slices.SortedFunc(slices.Values(history), func(a, b Reading) int { return compareRows(newRow(&a), newRow(&b)) })
-		requireEqualSlices(s.t, "readings", sorted, s.readAllPages(ReadingQuery{Site: site, Range: allTime, Limit: len(history)/3 + 1}))
+		sorted := slices.SortedFunc(
+			slices.Values(history),
+			func(a, b Reading) int { return compareRows(newRow(&a), newRow(&b)) },
+		)
+		requireEqualSlices(
+			s.t,
+			"readings",
+			sorted,
+			s.readAllPages(ReadingQuery{Site: site, Range: allTime, Limit: len(history)/3 + 1}),
+		)
 		totals, lifetime := computeExpectedTotals(history)
 		requireEqualSlices(s.t, "site totals", totals, s.readAllTotals(site))
 		summary := s.getSiteSummary(site)

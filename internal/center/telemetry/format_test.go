@@ -109,7 +109,12 @@ func FuzzRestore(f *testing.F) {
 
 func FuzzParseMessage(f *testing.F) {
 	f.Add(message{kind: messageConfirmation, value: 1 << 63}.encode())
-	f.Add(message{kind: messageProposal, entry: encodeEntry(0, Live, newReadingGenerator(1).generateReadings(2))}.encode())
+	f.Add(
+		message{
+			kind:  messageProposal,
+			entry: encodeEntry(0, Live, newReadingGenerator(1).generateReadings(2)),
+		}.encode(),
+	)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if expected, err := parseMessage(data); err == nil {
 			actual, err := parseMessage(expected.encode())
@@ -131,7 +136,12 @@ func TestInvalidEntriesAreRefused(t *testing.T) {
 		"site index":    encodeEntry(fleetIndex, Live, readings),
 		"sequence":      encodeEntry(0, Live, []Reading{{}}),
 	} {
-		if _, err := parseMessage(message{kind: messageProposal, entry: entry}.encode()); !errors.Is(err, errMalformed) {
+		if _, err := parseMessage(
+			message{kind: messageProposal, entry: entry}.encode(),
+		); !errors.Is(
+			err,
+			errMalformed,
+		) {
 			t.Errorf("%s: expected errMalformed, actual %v", name, err)
 		}
 	}

@@ -80,7 +80,13 @@ func (s *Service) handleMessage(from units.NodeID, m message) {
 		s.sendMessage(from, message{kind: messageLeaderReply, value: term})
 	case m.kind == messageProposal:
 		if err := s.group.Propose(term, m.entry); err != nil {
-			s.config.Logger.Debug("telemetry batch was not proposed; its origin resends it", "origin", from, "error", err)
+			s.config.Logger.Debug(
+				"telemetry batch was not proposed; its origin resends it",
+				"origin",
+				from,
+				"error",
+				err,
+			)
 		}
 	}
 }

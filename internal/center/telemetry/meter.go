@@ -98,7 +98,12 @@ func (s *store) readMeter(site units.SiteIndex, times []int64) ([]MeterValue, er
 					}
 				}
 				margin := meterSearchMargin.Milliseconds()
-				if err := s.loadCurve(curve, site, TimeRange{end - length - margin, end + margin}, buffered); err != nil {
+				if err := s.loadCurve(
+					curve,
+					site,
+					TimeRange{end - length - margin, end + margin},
+					buffered,
+				); err != nil {
 					return err
 				}
 			}

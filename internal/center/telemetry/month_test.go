@@ -22,11 +22,22 @@ var monthSiteCount = flag.Int("month-sites", 4000, "number of sites in Benchmark
 func BenchmarkMonthEarnings(b *testing.B) {
 	start := time.Date(2026, time.December, 1, 8, 0, 0, 0, time.UTC)
 	end := start.AddDate(0, 1, 0)
-	readUsage := telemetry.OpenSyntheticUsage(b, *monthSiteCount, telemetry.TimeRange{FromUnixMilli: start.UnixMilli(), ToUnixMilli: end.UnixMilli()})
+	readUsage := telemetry.OpenSyntheticUsage(
+		b,
+		*monthSiteCount,
+		telemetry.TimeRange{FromUnixMilli: start.UnixMilli(), ToUnixMilli: end.UnixMilli()},
+	)
 	inputs := &economics.Inputs{Time: end, Regions: []string{"north"}}
-	inputs.Saved.Tariffs, inputs.Saved.Prices = []fleet.Tariff{{Name: "sample", Source: string(examples.Tariff)}}, []fleet.PriceBook{nil}
+	inputs.Saved.Tariffs, inputs.Saved.Prices = []fleet.Tariff{
+		{Name: "sample", Source: string(examples.Tariff)},
+	}, []fleet.PriceBook{
+		nil,
+	}
 	for day := start.Unix() / 86400; day <= end.Unix()/86400; day++ {
-		inputs.Saved.Prices[0] = append(inputs.Saved.Prices[0], fleet.PriceDay{Day: day, PerMWh: slices.Repeat([]float64{30, 40, 50, -5, 60, 300}, 48)})
+		inputs.Saved.Prices[0] = append(
+			inputs.Saved.Prices[0],
+			fleet.PriceDay{Day: day, PerMWh: slices.Repeat([]float64{30, 40, 50, -5, 60, 300}, 48)},
+		)
 	}
 	for index := range units.SiteIndex(*monthSiteCount) {
 		inputs.Saved.Terms = append(inputs.Saved.Terms, fleet.Terms{Tariff: "sample", TimeZone: examples.TimeZone})

@@ -82,7 +82,13 @@ type pendingBatch struct {
 }
 
 // addSubmission queues readings. done is returned later in a submission of a removed batch.
-func (o *outbox) addSubmission(now units.Instant, site units.SiteIndex, priority Priority, readings []Reading, done func(error)) error {
+func (o *outbox) addSubmission(
+	now units.Instant,
+	site units.SiteIndex,
+	priority Priority,
+	readings []Reading,
+	done func(error),
+) error {
 	if err := validateSubmission(site, priority, readings); err != nil {
 		return err
 	}
@@ -91,7 +97,8 @@ func (o *outbox) addSubmission(now units.Instant, site units.SiteIndex, priority
 		return fmt.Errorf("%w: %d readings are unconfirmed", ErrOverloaded, queue.readingCount)
 	}
 	last := len(queue.batches) - 1
-	if last < 0 || queue.batches[last].hasRecords || queue.batches[last].resendAt != 0 || queue.batches[last].readingCount >= fullBatchSize {
+	if last < 0 || queue.batches[last].hasRecords || queue.batches[last].resendAt != 0 ||
+		queue.batches[last].readingCount >= fullBatchSize {
 		o.lastBatchID++
 		writer := newBatchWriter(batchHeader{o.origin, o.lastBatchID, priority}, o.allowsCompact)
 		queue.batches = append(queue.batches, &pendingBatch{batchWriter: writer, id: o.lastBatchID, createdAt: now})

@@ -41,8 +41,18 @@ func TestOutboxResendsUntilTimeout(t *testing.T) {
 		{2 * time.Second, leadership{1, 2}, 1, true},
 	} {
 		o.leader = step.leader
-		requireEqual(t, "batches sent at "+step.elapsed.String(), step.expectedCount, len(collectHeaders(t, o, step.elapsed)))
-		requireEqual(t, "leader query at "+step.elapsed.String(), step.expectsQuery, o.needsLeaderQuery(startInstant.Add(step.elapsed)))
+		requireEqual(
+			t,
+			"batches sent at "+step.elapsed.String(),
+			step.expectedCount,
+			len(collectHeaders(t, o, step.elapsed)),
+		)
+		requireEqual(
+			t,
+			"leader query at "+step.elapsed.String(),
+			step.expectsQuery,
+			o.needsLeaderQuery(startInstant.Add(step.elapsed)),
+		)
 	}
 	requireEqual(t, "callbacks of an unknown batch", 0, len(o.confirmBatch(message{value: 2})))
 	requireEqual(t, "callbacks before the timeout", 0, len(o.expireBatches(startInstant.Add(submitTimeout-1))))

@@ -160,7 +160,10 @@ func (s *store) copyChanges(site units.SiteIndex) []siteChanges {
 	for _, source := range append(buffers, s.open) {
 		if changes := source.findValue(site); changes != nil {
 			// Row data is append-only, so the copy can share it.
-			copies = append(copies, siteChanges{rows: changes.rows, records: changes.records, totals: slices.Clone(changes.totals)})
+			copies = append(
+				copies,
+				siteChanges{rows: changes.rows, records: changes.records, totals: slices.Clone(changes.totals)},
+			)
 		}
 	}
 	return copies

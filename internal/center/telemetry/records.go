@@ -44,8 +44,14 @@ func parseRecordBatch(data []byte) (batch, error) {
 		return batch{}, fmt.Errorf("%w: record batch: %w", errMalformed, err)
 	}
 	for _, record := range decoded.Records {
-		if len(record.Key) != recordKeySize || keySizes[record.Key[0]] != recordKeySize || len(record.Value) > maxRecordSize {
-			return batch{}, fmt.Errorf("%w: record with key %.64x and %d bytes", errMalformed, record.Key, len(record.Value))
+		if len(record.Key) != recordKeySize || keySizes[record.Key[0]] != recordKeySize ||
+			len(record.Value) > maxRecordSize {
+			return batch{}, fmt.Errorf(
+				"%w: record with key %.64x and %d bytes",
+				errMalformed,
+				record.Key,
+				len(record.Value),
+			)
 		}
 	}
 	return batch{batchHeader: batchHeader{origin: decoded.Origin, id: decoded.ID}, records: decoded.Records}, nil

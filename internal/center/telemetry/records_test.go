@@ -26,7 +26,11 @@ func TestRecordScanMatchesModelAcrossCheckpoints(t *testing.T) {
 		index := random.IntN(keyCount)
 		model[index] = fmt.Sprint(step)
 		entry, err := json.Marshal(recordBatch{Records: []storedRecord{
-			{buildKey(recordstore.Audit, index), []byte(model[index])}, {buildKey(recordstore.Standby, index), []byte("other kind")},
+			{
+				buildKey(recordstore.Audit, index),
+				[]byte(model[index]),
+			},
+			{buildKey(recordstore.Standby, index), []byte("other kind")},
 		}})
 		require.NoError(t, err)
 		s.applyEntry(append([]byte(recordEntryPrefix), entry...))
@@ -40,20 +44,30 @@ func TestRecordScanMatchesModelAcrossCheckpoints(t *testing.T) {
 				expected = append(expected, model[index])
 			}
 		}
-		require.NoError(t, s.scanRecords(buildKey(recordstore.Audit, from), buildKey(recordstore.Audit, to), func(_, value []byte) bool {
-			actual = append(actual, string(value))
-			return len(actual) < limit
-		}))
+		require.NoError(
+			t,
+			s.scanRecords(
+				buildKey(recordstore.Audit, from),
+				buildKey(recordstore.Audit, to),
+				func(_, value []byte) bool {
+					actual = append(actual, string(value))
+					return len(actual) < limit
+				},
+			),
+		)
 		require.Equal(t, expected, actual, "step %d", step)
 	}
 
 	s.writeCheckpoint()
 	s.createdAt = s.createdAt.Add(-DefaultTotalRetention - 1)
 	s.writeCheckpoint()
-	require.NoError(t, s.scanRecords(buildKey(recordstore.Audit, 0), buildKey(recordstore.Audit, keyCount), func(key, _ []byte) bool {
-		t.Errorf("record %x outlived its retention", key)
-		return false
-	}))
+	require.NoError(
+		t,
+		s.scanRecords(buildKey(recordstore.Audit, 0), buildKey(recordstore.Audit, keyCount), func(key, _ []byte) bool {
+			t.Errorf("record %x outlived its retention", key)
+			return false
+		}),
+	)
 }
 
 func TestRecordBatchCannotWriteOtherKeys(t *testing.T) {
@@ -69,7 +83,10 @@ func TestRecordsFromAGatewayReachAnEmptyDisk(t *testing.T) {
 	c := startCluster(t, 1<<20)
 	records := make([]recordstore.Item, 50)
 	for index := range records {
-		records[index] = recordstore.Item{Key: recordstore.NewKey(int64(len(records)-index), 0, 0, 0), Value: bytes.Repeat([]byte{byte(index)}, maxRecordSize)}
+		records[index] = recordstore.Item{
+			Key:   recordstore.NewKey(int64(len(records)-index), 0, 0, 0),
+			Value: bytes.Repeat([]byte{byte(index)}, maxRecordSize),
+		}
 	}
 	require.NoError(t, c.services[gatewayID].SaveRecords(c.ctx, recordstore.Audit, records))
 	leader := c.waitForLeader()
@@ -80,10 +97,19 @@ func TestRecordsFromAGatewayReachAnEmptyDisk(t *testing.T) {
 		require.NoError(t, c.services[gatewayID].SaveRecords(c.ctx, recordstore.Audit, records[:1]))
 	}
 	var actual []recordstore.Item
-	require.NoError(t, c.services[leader].ScanRecords(c.ctx, recordstore.Audit, recordstore.Key{}, lastRecordKey, func(record recordstore.Item) bool {
-		actual = append(actual, recordstore.Item{Key: record.Key, Value: bytes.Clone(record.Value)})
-		return true
-	}))
+	require.NoError(
+		t,
+		c.services[leader].ScanRecords(
+			c.ctx,
+			recordstore.Audit,
+			recordstore.Key{},
+			lastRecordKey,
+			func(record recordstore.Item) bool {
+				actual = append(actual, recordstore.Item{Key: record.Key, Value: bytes.Clone(record.Value)})
+				return true
+			},
+		),
+	)
 	require.Equal(t, records, actual)
 }
 
@@ -93,10 +119,13 @@ func TestRecordScanShowsTheNewestValueDuringACheckpoint(t *testing.T) {
 		s.PrepareCheckpoint() // The buffer stays sealed, because the checkpoint is not written.
 		s.applyBatch(s.appliedIndex+1, &batch{records: []storedRecord{{key, []byte(expected)}}})
 		var actual []string
-		require.NoError(t, s.scanRecords(key, buildStoreKey(recordstore.Standby, lastRecordKey), func(_, value []byte) bool {
-			actual = append(actual, string(value))
-			return true
-		}))
+		require.NoError(
+			t,
+			s.scanRecords(key, buildStoreKey(recordstore.Standby, lastRecordKey), func(_, value []byte) bool {
+				actual = append(actual, string(value))
+				return true
+			}),
+		)
 		require.Equal(t, []string{expected}, actual)
 	}
 }

@@ -120,7 +120,12 @@ func (s *StagedStore) WriteVoter(directory string, membership consensus.Membersh
 		return errors.Join(vfs.LinkOrCopy(vfs.Default, source, destination), atomicfile.SyncPath(destination))
 	})
 	membership.Index = s.index
-	return errors.Join(err, atomicfile.SyncPath(storeDirectory), consensus.FormatAt(directory, membership), atomicfile.SyncPath(filepath.Dir(directory)))
+	return errors.Join(
+		err,
+		atomicfile.SyncPath(storeDirectory),
+		consensus.FormatAt(directory, membership),
+		atomicfile.SyncPath(filepath.Dir(directory)),
+	)
 }
 
 func visitConcurrently[T any](files []T, visit func(T) error) error {

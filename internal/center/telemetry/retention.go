@@ -25,7 +25,13 @@ const (
 func (r Retention) resolveDefaults() (Retention, error) {
 	r = Retention{cmp.Or(r.Readings, DefaultReadingRetention), cmp.Or(r.Totals, DefaultTotalRetention)}
 	if min(r.Readings, r.Totals) < MinRetention {
-		return r, fmt.Errorf("%w: retention of readings (%v) and of totals (%v) must be at least %v", ErrInvalidArgument, r.Readings, r.Totals, MinRetention)
+		return r, fmt.Errorf(
+			"%w: retention of readings (%v) and of totals (%v) must be at least %v",
+			ErrInvalidArgument,
+			r.Readings,
+			r.Totals,
+			MinRetention,
+		)
 	}
 	return r, nil
 }

@@ -60,7 +60,10 @@ func (l *runList) insertReading(reading *Reading, record energyRecorder) bool {
 	// Only net changes are recorded, because a write to an interval restarts the retention of its day.
 	var changes totalList
 	isAffected := runs.selectAffectedRuns(added)
-	runs.recordGaps(isAffected, func(interval int64, gap Energy) { changes.addEnergy(interval, Energy{}.subtract(gap)) })
+	runs.recordGaps(
+		isAffected,
+		func(interval int64, gap Energy) { changes.addEnergy(interval, Energy{}.subtract(gap)) },
+	)
 	runs = slices.DeleteFunc(runs, func(existing run) bool {
 		switch {
 		case existing.precedes(&added):
@@ -108,7 +111,8 @@ func (l runList) selectAffectedRuns(added run) func(*run) bool {
 		}
 	}
 	return func(r *run) bool {
-		return !tail.isValid || r.contains(added.bootID, added.first-1) || r.head.exceeds(&tail) || r.tail.exceeds(&tail) ||
+		return !tail.isValid || r.contains(added.bootID, added.first-1) || r.head.exceeds(&tail) ||
+			r.tail.exceeds(&tail) ||
 			r.head.epoch == tail.epoch && r.tail.epoch != tail.epoch
 	}
 }
@@ -181,7 +185,8 @@ func (r *run) precedes(next *run) bool { return r.bootID == next.bootID && r.las
 // isExtendedBy reports whether added, a single reading, follows r without a first valid register, a reset or a decrease.
 func (r *run) isExtendedBy(added *run) bool {
 	point := &added.head
-	return r.precedes(added) && (!point.isValid || r.tail.isValid && point.epoch == r.tail.epoch && !r.tail.exceeds(point))
+	return r.precedes(added) &&
+		(!point.isValid || r.tail.isValid && point.epoch == r.tail.epoch && !r.tail.exceeds(point))
 }
 
 // joinRuns concatenates two adjacent runs and records the energy between them. A decrease that the site

@@ -60,7 +60,11 @@ func New(config Config) (*Service, error) {
 	config.Retention, config.Logger = retention, cmp.Or(config.Logger, slog.Default())
 	ctx, stop := context.WithCancelCause(context.Background())
 	s := &Service{config: config, ctx: ctx, stop: stop, started: make(chan struct{})}
-	s.forwarder = forwarder{voters: config.Members, sendMessage: s.sendMessage, outbox: outbox{origin: config.ID, lastBatchID: rand.Uint64()}}
+	s.forwarder = forwarder{
+		voters:      config.Members,
+		sendMessage: s.sendMessage,
+		outbox:      outbox{origin: config.ID, lastBatchID: rand.Uint64()},
+	}
 	return s, nil
 }
 
@@ -148,7 +152,11 @@ func (s *Service) ListReadings(ctx context.Context, query ReadingQuery) (Reading
 }
 
 // ListSiteTotals returns, in ascending order, the intervals that start in timeRange and in which site metered energy.
-func (s *Service) ListSiteTotals(ctx context.Context, site units.SiteIndex, timeRange TimeRange) ([]IntervalTotal, error) {
+func (s *Service) ListSiteTotals(
+	ctx context.Context,
+	site units.SiteIndex,
+	timeRange TimeRange,
+) ([]IntervalTotal, error) {
 	if err := s.waitForRead(ctx); err != nil {
 		return nil, err
 	}

@@ -122,7 +122,12 @@ func TestCorruptStoreIsRecoveredFromOtherVoters(t *testing.T) {
 				if _, err := c.services[1].ListReadings(c.ctx, ReadingQuery{Range: allTime, Limit: 1}); err == nil {
 					t.Fatal("a query of a corrupt block succeeded")
 				}
-				requireEqual(t, "the service's error is logstore.ErrCorrupt", true, errors.Is(c.services[1].Err(), logstore.ErrCorrupt))
+				requireEqual(
+					t,
+					"the service's error is logstore.ErrCorrupt",
+					true,
+					errors.Is(c.services[1].Err(), logstore.ErrCorrupt),
+				)
 				c.stopNode(1)
 				c.startNode(1)
 			}

@@ -79,7 +79,13 @@ func parseSiteState(data []byte) (*SiteState, error) {
 		return nil, fmt.Errorf("%w: site state has %d values", errMalformed, len(values))
 	}
 	newest := row(values[3:summaryValueCount])
-	state := &SiteState{SiteSummary: SiteSummary{Newest: newest.toReading(), Lifetime: decodeEnergy(values), ReadingCount: uint64(values[2])}}
+	state := &SiteState{
+		SiteSummary: SiteSummary{
+			Newest:       newest.toReading(),
+			Lifetime:     decodeEnergy(values),
+			ReadingCount: uint64(values[2]),
+		},
+	}
 	for fields := range slices.Chunk(values[summaryValueCount:], runValueCount) {
 		state.runs = append(state.runs, run{
 			bootID: lease.BootID(fields[0]), first: uint64(fields[1]), last: uint64(fields[2]),
@@ -94,11 +100,23 @@ func appendMeterPoint(data []byte, point meterPoint) []byte {
 	if point.isValid {
 		isValid = 1
 	}
-	return appendVarints(data, isValid, int64(point.epoch), point.interval, int64(point.registers.Charged), int64(point.registers.Discharged))
+	return appendVarints(
+		data,
+		isValid,
+		int64(point.epoch),
+		point.interval,
+		int64(point.registers.Charged),
+		int64(point.registers.Discharged),
+	)
 }
 
 func decodeMeterPoint(values []int64) meterPoint {
-	return meterPoint{isValid: values[0] != 0, epoch: uint64(values[1]), interval: values[2], registers: decodeEnergy(values[3:])}
+	return meterPoint{
+		isValid:   values[0] != 0,
+		epoch:     uint64(values[1]),
+		interval:  values[2],
+		registers: decodeEnergy(values[3:]),
+	}
 }
 
 func decodeEnergy(values []int64) Energy {

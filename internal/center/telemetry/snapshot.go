@@ -47,13 +47,18 @@ func (s *snapshot) WriteTo(destination io.Writer) (int64, error) {
 	writer := bufio.NewWriterSize(destination, 64<<10)
 	var size int64
 	writeField := func(field []byte) error {
-		written, err := writer.Write(append(binary.AppendUvarint(writer.AvailableBuffer(), uint64(len(field))), field...))
+		written, err := writer.Write(
+			append(binary.AppendUvarint(writer.AvailableBuffer(), uint64(len(field))), field...),
+		)
 		size += int64(written)
 		return err
 	}
 	err := writeField(appendVarints(nil, formatVersion))
 	if err == nil {
-		err = scanIterator(s.iterator, func(key, value []byte) error { return errors.Join(writeField(key), writeField(value)) })
+		err = scanIterator(
+			s.iterator,
+			func(key, value []byte) error { return errors.Join(writeField(key), writeField(value)) },
+		)
 	}
 	if err == nil {
 		err = errors.Join(writeField(nil), writer.Flush())
@@ -81,7 +86,10 @@ func (s *store) Restore(index uint64, source io.Reader) error {
 		err = fmt.Errorf("%w: snapshot metadata has index %d", errMalformed, received.index)
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("receive telemetry snapshot at index %d: %w", index, err), s.options.FS.RemoveAll(s.getStagingDirectory()))
+		return errors.Join(
+			fmt.Errorf("receive telemetry snapshot at index %d: %w", index, err),
+			s.options.FS.RemoveAll(s.getStagingDirectory()),
+		)
 	}
 	s.diskMutex.Lock()
 	defer s.diskMutex.Unlock()

@@ -77,7 +77,12 @@ type siteChanges struct {
 }
 
 // openStore opens or creates the store in directory. options supplies the file system and the logger.
-func openStore(directory string, options *pebble.Options, retention Retention, readClock func() units.Instant) (*store, error) {
+func openStore(
+	directory string,
+	options *pebble.Options,
+	retention Retention,
+	readClock func() units.Instant,
+) (*store, error) {
 	s := &store{directory: directory, options: options, retention: retention, readClock: readClock}
 	options.DisableWAL = true
 	options.Merger = totalMerger
@@ -99,7 +104,10 @@ func openStore(directory string, options *pebble.Options, retention Retention, r
 
 // Load implements consensus.StateMachine.
 func (s *store) Load() (uint64, error) {
-	if err := errors.Join(s.options.FS.RemoveAll(s.getStagingDirectory()), s.options.FS.RemoveAll(s.getBackupDirectory())); err != nil {
+	if err := errors.Join(
+		s.options.FS.RemoveAll(s.getStagingDirectory()),
+		s.options.FS.RemoveAll(s.getBackupDirectory()),
+	); err != nil {
 		return 0, err
 	}
 	loaded := residentState{sites: siteTable[residentSite]{}}

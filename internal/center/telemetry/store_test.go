@@ -67,7 +67,10 @@ func TestResultsDoNotDependOnOrderRepetitionOrBatching(t *testing.T) {
 		history := drawHistory(t)
 		var submissions [][]Reading
 		for range rapid.IntRange(1, 3).Draw(t, "copy count") {
-			submissions = slices.AppendSeq(submissions, slices.Chunk(history, rapid.IntRange(1, 12).Draw(t, "submission size")))
+			submissions = slices.AppendSeq(
+				submissions,
+				slices.Chunk(history, rapid.IntRange(1, 12).Draw(t, "submission size")),
+			)
 		}
 		s := openMemoryStore(t)
 		for _, submission := range rapid.Permutation(submissions).Draw(t, "arrival order") {
@@ -107,7 +110,12 @@ func TestMeterFaultsAddNoEnergy(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 1))
 			for site := range units.SiteIndex(30) {
 				s.applyReadings(site, Backlog, readings...)
-				requireEqualSlices(t, "totals", []IntervalTotal{{startUnixMilli, Energy{0, test.expected}}}, s.readAllTotals(site))
+				requireEqualSlices(
+					t,
+					"totals",
+					[]IntervalTotal{{startUnixMilli, Energy{0, test.expected}}},
+					s.readAllTotals(site),
+				)
 				random.Shuffle(len(readings), func(i, j int) { readings[i], readings[j] = readings[j], readings[i] })
 			}
 		})
@@ -125,7 +133,12 @@ func TestBacklogsReplayedTwiceOutOfOrder(t *testing.T) {
 	for step, number := range rand.New(rand.NewPCG(9, 9)).Perm(2 * siteCount * partCount) {
 		site, part := number%siteCount, number/siteCount%partCount
 		s.applyReadings(units.SiteIndex(site), Backlog, histories[site][part*partSize:][:partSize]...)
-		requireEqual(t, "newest reading", histories[site][partCount*partSize], s.getSiteSummary(units.SiteIndex(site)).Newest)
+		requireEqual(
+			t,
+			"newest reading",
+			histories[site][partCount*partSize],
+			s.getSiteSummary(units.SiteIndex(site)).Newest,
+		)
 		if step%3000 == 0 {
 			s.writeCheckpoint()
 		}
@@ -182,7 +195,12 @@ func TestQueriesApplyHalfOpenRanges(t *testing.T) {
 	s.applyReadings(0, Live, history[4000:]...)
 	timeRange := TimeRange{history[10].CorrectedUnixMilli, history[4500].CorrectedUnixMilli}
 	requireEqualSlices(t, "readings", history[10:4500], s.readAllPages(ReadingQuery{Range: timeRange, Limit: 449}))
-	requireEqualSlices(t, "readings of an unknown site", nil, s.readAllPages(ReadingQuery{Site: 1, Range: allTime, Limit: 1}))
+	requireEqualSlices(
+		t,
+		"readings of an unknown site",
+		nil,
+		s.readAllPages(ReadingQuery{Site: 1, Range: allTime, Limit: 1}),
+	)
 
 	expected, _ := computeExpectedTotals(history)
 	actual, err := s.listTotals(0, TimeRange{expected[1].StartUnixMilli, expected[30].StartUnixMilli})

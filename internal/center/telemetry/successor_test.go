@@ -125,7 +125,12 @@ func TestUnmatchedSuccessorFailsOnlyItsOwnSubmission(t *testing.T) {
 	results := make([]chan error, len(histories))
 	for site, history := range histories {
 		results[site] = make(chan error, 1)
-		c.services[gatewayID].Submit(units.SiteIndex(site), Live, history[2:3], func(err error) { results[site] <- err })
+		c.services[gatewayID].Submit(
+			units.SiteIndex(site),
+			Live,
+			history[2:3],
+			func(err error) { results[site] <- err },
+		)
 	}
 	require.Equal(t, []error{ErrUnmatchedBase, nil, nil}, []error{<-results[0], <-results[1], <-results[2]})
 	c.submitRange(gatewayID, Live, histories, 3, 4)()

@@ -58,7 +58,14 @@ func (l *totalList) encode() []byte {
 	var data []byte
 	var previous int64
 	for _, total := range *l {
-		data = appendVarints(data, total.interval-previous, int64(total.Charged), int64(total.Discharged), int64(total.load.Sum), total.load.Count)
+		data = appendVarints(
+			data,
+			total.interval-previous,
+			int64(total.Charged),
+			int64(total.Discharged),
+			int64(total.load.Sum),
+			total.load.Count,
+		)
 		previous = total.interval
 	}
 	return data

@@ -97,7 +97,12 @@ func (r TimeRange) contains(unixMilli int64) bool {
 
 func (r TimeRange) validate() error {
 	if r.FromUnixMilli > r.ToUnixMilli {
-		return fmt.Errorf("%w: range start %d ms is after range end %d ms", ErrInvalidArgument, r.FromUnixMilli, r.ToUnixMilli)
+		return fmt.Errorf(
+			"%w: range start %d ms is after range end %d ms",
+			ErrInvalidArgument,
+			r.FromUnixMilli,
+			r.ToUnixMilli,
+		)
 	}
 	return nil
 }

@@ -57,7 +57,14 @@ func TestUsageVersionDetectsEachChangeOfAMonth(t *testing.T) {
 		} {
 			earlier := s.getUsageVersion(0)
 			step.change()
-			require.Equal(t, step.isUnchanged, s.getUsageVersion(0).IsUnchangedSince(earlier, monthEnd), "%s at offset %d h", step.name, offsetHours)
+			require.Equal(
+				t,
+				step.isUnchanged,
+				s.getUsageVersion(0).IsUnchangedSince(earlier, monthEnd),
+				"%s at offset %d h",
+				step.name,
+				offsetHours,
+			)
 		}
 	}
 }

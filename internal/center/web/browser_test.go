@@ -33,7 +33,14 @@ func startFixture(t *testing.T) fixture {
 	sites := make([]client.SiteSpec, 120)
 	for index := range sites {
 		sites[index] = client.SiteSpec{
-			ID: fmt.Sprint("site-", index), Region: []string{"north", "south"}[index%2], Capacity: 500_000, RatedPower: 250_000, ClientReserve: 100_000,
+			ID: fmt.Sprint(
+				"site-",
+				index,
+			),
+			Region:        []string{"north", "south"}[index%2],
+			Capacity:      500_000,
+			RatedPower:    250_000,
+			ClientReserve: 100_000,
 		}
 	}
 	_, err := f.operator.AddSites(t.Context(), sites)
@@ -94,8 +101,13 @@ func TestFleetPageOpensWithHistoryAndAgesWithoutCenter(t *testing.T) {
 		f.cluster.AdvanceTime(2 * time.Second)
 	}
 	f.signIn(2, "/", f.cluster.ReadOnlyToken)
-	f.WaitForText(`Tradable energy 300 kWh Of 460 kWh stored 2 of 120 sites 16:00:00 · ≤ [67] s old.* Values at 16:00:02 Target – Delivered 50 kW`)
-	pathData := webtest.RunAction(f.Browser, chromedp.Evaluate[string](`document.querySelector("path.series-1").getAttribute("d")`))
+	f.WaitForText(
+		`Tradable energy 300 kWh Of 460 kWh stored 2 of 120 sites 16:00:00 · ≤ [67] s old.* Values at 16:00:02 Target – Delivered 50 kW`,
+	)
+	pathData := webtest.RunAction(
+		f.Browser,
+		chromedp.Evaluate[string](`document.querySelector("path.series-1").getAttribute("d")`),
+	)
 	require.Regexp(t, `^M[^LM]+L[^LM]+$`, pathData, "expected one segment between the two samples")
 
 	f.cluster.SetLeader(0)
@@ -110,7 +122,9 @@ func TestFleetPageOpensWithHistoryAndAgesWithoutCenter(t *testing.T) {
 func TestSiteTablePagesFiltersAndLinks(t *testing.T) {
 	f := startFixture(t)
 	f.signIn(1, "/sites", f.cluster.ReadOnlyToken)
-	f.WaitForText(`120 matching Page 1 .* site-0 north Live 400 kWh .* 16:00:00 · ≤ \d+ s old .* site-49 south None [^a]* No reading ?$`)
+	f.WaitForText(
+		`120 matching Page 1 .* site-0 north Live 400 kWh .* 16:00:00 · ≤ \d+ s old .* site-49 south None [^a]* No reading ?$`,
+	)
 	f.ClickText("Next")
 	f.WaitForText("Page 2 .* Reading site-50 ")
 	f.FillField("search", "SITE-1")

@@ -39,24 +39,35 @@ func StartLocalServer(port uint16, api *client.Client, demoHandler http.Handler)
 		return nil, err
 	}
 	routes := http.NewServeMux()
-	routes.HandleFunc("/v1/", func(writer http.ResponseWriter, request *http.Request) { forwardRequest(api, writer, request) })
+	routes.HandleFunc(
+		"/v1/",
+		func(writer http.ResponseWriter, request *http.Request) { forwardRequest(api, writer, request) },
+	)
 	if demoHandler != nil {
 		routes.Handle("/demo/", demoHandler)
 	}
 	token := rand.Text()
-	server := &http.Server{ReadTimeout: readTimeout, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if IsAssetRequest(request) {
-			ServeAsset(writer, request)
-			return
-		}
-		writer.Header().Set("Content-Type", "application/json")
-		writer.Header().Set("Cache-Control", "no-store")
-		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+token)) != 1 {
-			WriteRefusal(writer, http.StatusUnauthorized, client.CodeUnauthenticated, "the session token is invalid; open the address that zephra printed")
-			return
-		}
-		routes.ServeHTTP(writer, request)
-	})}
+	server := &http.Server{
+		ReadTimeout: readTimeout,
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if IsAssetRequest(request) {
+				ServeAsset(writer, request)
+				return
+			}
+			writer.Header().Set("Content-Type", "application/json")
+			writer.Header().Set("Cache-Control", "no-store")
+			if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), []byte("Bearer "+token)) != 1 {
+				WriteRefusal(
+					writer,
+					http.StatusUnauthorized,
+					client.CodeUnauthenticated,
+					"the session token is invalid; open the address that zephra printed",
+				)
+				return
+			}
+			routes.ServeHTTP(writer, request)
+		}),
+	}
 	go func() { _ = server.Serve(listener) }()
 	return &LocalServer{URL: "http://" + listener.Addr().String() + "/#token=" + token, server: server}, nil
 }

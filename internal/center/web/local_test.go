@@ -37,7 +37,12 @@ func TestLocalServerForwardsOnlyWithSessionToken(t *testing.T) {
 		{"GET", "/v1/sites?region=south", token, "", 404, `region \"south\" does not exist`},
 		{"GET", "/v1/sites/a%2Fb%3F", token, "", 404, `site \"a/b?\" does not exist`},
 	} {
-		request, err := http.NewRequestWithContext(t.Context(), test.method, origin+test.path, strings.NewReader(test.body))
+		request, err := http.NewRequestWithContext(
+			t.Context(),
+			test.method,
+			origin+test.path,
+			strings.NewReader(test.body),
+		)
 		require.NoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+test.token)
 		request.Header.Set(client.HeaderIdempotencyKey, "trade-1")
@@ -49,7 +54,11 @@ func TestLocalServerForwardsOnlyWithSessionToken(t *testing.T) {
 		require.Equal(t, test.expectedStatus, response.StatusCode, "%s %s: %s", test.method, test.path, body)
 		require.Contains(t, string(body), test.expectedText)
 		if test.path == "/" {
-			require.Regexp(t, "^default-src 'none'; .*require-trusted-types-for", response.Header.Get("Content-Security-Policy"))
+			require.Regexp(
+				t,
+				"^default-src 'none'; .*require-trusted-types-for",
+				response.Header.Get("Content-Security-Policy"),
+			)
 		}
 	}
 }

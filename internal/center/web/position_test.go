@@ -21,7 +21,9 @@ func (f fixture) sellNow(t *testing.T, power client.Watts, duration time.Duratio
 	f.cluster.ReportSite(1, 100_000, 0)
 	_, err := f.operator.SubmitSchedule(t.Context(), client.ScheduleRequest{
 		Reference: "DA",
-		Intervals: []client.ScheduleInterval{{Start: apitest.StartTime, End: apitest.StartTime.Add(duration), Power: power}},
+		Intervals: []client.ScheduleInterval{
+			{Start: apitest.StartTime, End: apitest.StartTime.Add(duration), Power: power},
+		},
 	})
 	require.NoError(t, err)
 }
@@ -34,7 +36,9 @@ func TestFleetPageShowsAScheduleAndACall(t *testing.T) {
 	f.WaitForText("Target 10 kW for schedule #1 .* Claims on power now .* Schedule #1 Whole fleet .* 17:00:00 10 kW")
 	_, err := f.operator.PlaceStandbyCall(t.Context(), client.StandbyCallRequest{Power: 30_000, DurationMS: 3_600_000})
 	require.NoError(t, err)
-	f.WaitForText(`Required \d.* Target 40 kW for .* Excludes what the standby call is owed .* Standby call #1 .* 30 kW`)
+	f.WaitForText(
+		`Required \d.* Target 40 kW for .* Excludes what the standby call is owed .* Standby call #1 .* 30 kW`,
+	)
 }
 
 func TestTraderReadsThePositionAndTakesSoldEnergy(t *testing.T) {

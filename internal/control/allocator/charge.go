@@ -16,7 +16,16 @@ const (
 
 // ComputeChargeEffects returns the ChargeEffect of each region.
 func ComputeChargeEffects(sites []Site, r Requirement) []ChargeEffect {
-	presentSums, chargedSums, floors := make(regionSums, r.RegionCount), make(regionSums, r.RegionCount), make(regionSums, r.RegionCount)
+	presentSums, chargedSums, floors := make(
+		regionSums,
+		r.RegionCount,
+	), make(
+		regionSums,
+		r.RegionCount,
+	), make(
+		regionSums,
+		r.RegionCount,
+	)
 	for index := range sites {
 		if site := &sites[index]; site.State == Active {
 			presentSums[site.Region] += site.getUnclaimedCeiling()

@@ -41,7 +41,10 @@ func TestSplitPreventsRaisesThatOnlyMoveShare(t *testing.T) {
 func TestComputeChargeEffects(t *testing.T) {
 	var sites []Site
 	for region, present := range []units.WattHours{900, 700, 100} {
-		sites = append(sites, Site{Region: region, State: Active, CanRaise: true, Weight: 1, Limit: 1000, Present: present})
+		sites = append(
+			sites,
+			Site{Region: region, State: Active, CanRaise: true, Weight: 1, Limit: 1000, Present: present},
+		)
 	}
 	for name, test := range map[string]struct {
 		requirement Requirement

@@ -46,7 +46,12 @@ func newTestFleet(siteCounts ...int) *testFleet {
 	}
 	commitment := 150 * units.KilowattHour * units.WattHours(len(f.sites))
 	total := commitment * 103 / 100
-	f.requirement = Requirement{RegionCount: len(siteCounts), Commitment: commitment, Total: total, OutsideRegion: total}
+	f.requirement = Requirement{
+		RegionCount:   len(siteCounts),
+		Commitment:    commitment,
+		Total:         total,
+		OutsideRegion: total,
+	}
 	return f
 }
 

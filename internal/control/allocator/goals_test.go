@@ -37,7 +37,18 @@ func TestComputeGoals(t *testing.T) {
 			var sites []Site
 			for _, s := range test.sites {
 				r.RegionCount = max(r.RegionCount, s.region+1)
-				sites = append(sites, Site{Region: s.region, State: Active, CanRaise: true, Limit: s.limit, Present: s.present, Weight: s.weight, Cost: s.cost})
+				sites = append(
+					sites,
+					Site{
+						Region:   s.region,
+						State:    Active,
+						CanRaise: true,
+						Limit:    s.limit,
+						Present:  s.present,
+						Weight:   s.weight,
+						Cost:     s.cost,
+					},
+				)
 			}
 			if actual := ComputeGoals(sites, r); !slices.Equal(test.expected, actual) {
 				t.Errorf("goals: expected %v, actual %v", test.expected, actual)
@@ -50,7 +61,11 @@ func TestGoalsUseEveryOverlapBeforeTheCheapestSite(t *testing.T) {
 	cheap := Site{State: Active, Limit: 1000, Present: 1000, Overlap: 200, CanRaise: true, Weight: 1}
 	expensive := cheap
 	expensive.Cost = 1
-	if goals := ComputeGoals([]Site{cheap, expensive}, Requirement{RegionCount: 1, Commitment: 500}); goals[0] != 300 || goals[1] != 200 {
+	if goals := ComputeGoals(
+		[]Site{cheap, expensive},
+		Requirement{RegionCount: 1, Commitment: 500},
+	); goals[0] != 300 ||
+		goals[1] != 200 {
 		t.Errorf("goals: expected [300 200], actual %v", goals)
 	}
 }

@@ -65,7 +65,8 @@ func (l *lowering) breaksBound(confirmed, capacity regionSums, lossRegion int, l
 	crossesBound := func(sum, bound units.WattHours) bool { return sum >= bound && sum-loss < bound }
 	r, total, totalCapacity := l.requirement, confirmed.computeTotal(), capacity.computeTotal()
 	for region, sum := range confirmed {
-		if region != lossRegion && totalCapacity-capacity[region] >= r.OutsideRegion && crossesBound(total-sum, r.OutsideRegion) {
+		if region != lossRegion && totalCapacity-capacity[region] >= r.OutsideRegion &&
+			crossesBound(total-sum, r.OutsideRegion) {
 			return true
 		}
 	}

@@ -36,7 +36,10 @@ func getGranted(site *Site) units.WattHours   { return site.Granted }
 func getConfirmed(site *Site) units.WattHours { return site.Confirmed }
 
 // setBounds defines the problem. getBounds is called for each Active site.
-func (p *placement) setBounds(getFrozenShare func(*Site) units.WattHours, getBounds func(index int, site *Site) bounds) {
+func (p *placement) setBounds(
+	getFrozenShare func(*Site) units.WattHours,
+	getBounds func(index int, site *Site) bounds,
+) {
 	p.floors = make(regionSums, p.requirement.RegionCount)
 	p.shares = make(regionSums, p.requirement.RegionCount)
 	ceilings := make(regionSums, p.requirement.RegionCount)
@@ -76,8 +79,14 @@ var (
 		{getCeiling: (*Site).getOverlapCeiling, needsWholeStep: true},
 		{getCeiling: (*Site).getHeadroomCeiling, needsWholeStep: true},
 	}
-	presentTiers = []tier{{getCeiling: (*Site).getPresentCeiling}, {isLastResort: true, getCeiling: (*Site).getPresentCeiling}}
-	chargedTiers = []tier{{getCeiling: (*Site).getChargedCeiling}, {isLastResort: true, getCeiling: (*Site).getChargedCeiling}}
+	presentTiers = []tier{
+		{getCeiling: (*Site).getPresentCeiling},
+		{isLastResort: true, getCeiling: (*Site).getPresentCeiling},
+	}
+	chargedTiers = []tier{
+		{getCeiling: (*Site).getChargedCeiling},
+		{isLastResort: true, getCeiling: (*Site).getChargedCeiling},
+	}
 	// retentionTiers order the shares to keep in a release. Headroom is not among them: it would
 	// spread each small release over all sites that are near their floors.
 	retentionTiers = slices.Concat(presentTiers, chargedTiers)
@@ -192,7 +201,13 @@ func (p *placement) appendCandidates(candidates []candidate, t tier, regionHeadr
 		}
 		if headroom := min(b.ceiling, t.getCeiling(site)) - b.share; headroom > 0 {
 			candidates = append(candidates, candidate{
-				index: int32(index), region: int32(site.Region), headroom: headroom, proportion: site.getProportion(), cost: site.Cost,
+				index: int32(
+					index,
+				),
+				region:     int32(site.Region),
+				headroom:   headroom,
+				proportion: site.getProportion(),
+				cost:       site.Cost,
 			})
 		}
 	}

@@ -38,7 +38,16 @@ func drawFleet(t *rapid.T) *testFleet {
 		capacity += site.Limit
 	}
 	r := Requirement{RegionCount: regionCount}
-	r.Commitment = drawEnergy(t, "commitment", capacity) / rapid.SampledFrom([]units.WattHours{3, 1, 30}).Draw(t, "divisor")
+	r.Commitment = drawEnergy(
+		t,
+		"commitment",
+		capacity,
+	) / rapid.SampledFrom(
+		[]units.WattHours{3, 1, 30},
+	).Draw(
+		t,
+		"divisor",
+	)
 	r.Total = r.Commitment + drawEnergy(t, "margin", r.Commitment/5)
 	if rapid.Bool().Draw(t, "hasContingency") {
 		r.OutsideRegion = r.Total
@@ -129,7 +138,18 @@ func TestPlansAreDeterministicAndKeepInput(t *testing.T) {
 		f := drawFleet(t)
 		original := slices.Clone(f.sites)
 		for _, plan := range []func([]Site, Requirement, bool) []Change{PlanRaises, PlanLowerings} {
-			if first, second := plan(f.sites, f.requirement, false), plan(f.sites, f.requirement, false); !slices.Equal(first, second) {
+			if first, second := plan(
+				f.sites,
+				f.requirement,
+				false,
+			), plan(
+				f.sites,
+				f.requirement,
+				false,
+			); !slices.Equal(
+				first,
+				second,
+			) {
 				t.Fatalf("plans for equal input differ: %v and %v", first, second)
 			}
 		}
@@ -161,7 +181,13 @@ func (f *testFleet) searchLeastTotal(index int) units.WattHours {
 
 func TestGoalsMatchExhaustiveSearch(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		f := testFleet{requirement: Requirement{RegionCount: 4, Total: drawEnergy(t, "total", 13), OutsideRegion: drawEnergy(t, "outside", 9)}}
+		f := testFleet{
+			requirement: Requirement{
+				RegionCount:   4,
+				Total:         drawEnergy(t, "total", 13),
+				OutsideRegion: drawEnergy(t, "outside", 9),
+			},
+		}
 		for index := range 5 {
 			limit := 6 - drawEnergy(t, "base", 6)
 			site := Site{Region: index % 4, State: Active, Limit: limit, Present: limit, CanRaise: true, Weight: 1}

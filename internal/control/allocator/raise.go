@@ -112,7 +112,8 @@ func grantFirstShares(sites []Site, r Requirement, grants []units.WattHours) {
 	var newIndexes []int
 	for index, grant := range grants {
 		site := &sites[index]
-		if grant == 0 && site.isRaisable() && !site.isLastResort() && site.getHeadroomCeiling() >= site.getMinimumHeadroom() {
+		if grant == 0 && site.isRaisable() && !site.isLastResort() &&
+			site.getHeadroomCeiling() >= site.getMinimumHeadroom() {
 			newIndexes = append(newIndexes, index)
 		}
 	}

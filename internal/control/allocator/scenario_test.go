@@ -192,7 +192,12 @@ func TestChurn(t *testing.T) {
 				goalShift += max(goal-initialGoals[region], initialGoals[region]-goal)
 			}
 			excess := f.sumConfirmed().computeTotal() - finalGoals.computeTotal()
-			t.Logf("expiries: %d, shift of regional goals: %.1f MWh, final excess: %.2f MWh", churn.expiryCount, goalShift.MWh(), excess.MWh())
+			t.Logf(
+				"expiries: %d, shift of regional goals: %.1f MWh, final excess: %.2f MWh",
+				churn.expiryCount,
+				goalShift.MWh(),
+				excess.MWh(),
+			)
 			maxChangeCount := 5 * churn.expiryCount
 			// A moving optimum justifies changes in one direction only. An expiry justifies a raise and its release.
 			assertCountWithin(t, "changes that reverse a site's previous one", 0, maxChangeCount/2, reversalCount)

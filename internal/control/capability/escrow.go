@@ -73,7 +73,12 @@ type Band struct {
 // ComputeEscrow divides the position among the sites. previous may be nil.
 func (f *Fleet) ComputeEscrow(previous *Escrow) *Escrow {
 	escrow, claims := &Escrow{}, f.Position.GetPlanned()
-	hasSales, hasOrders := f.Position.Has(position.KindSchedule), f.Position.Has(position.KindOrder, position.KindSignal)
+	hasSales, hasOrders := f.Position.Has(
+		position.KindSchedule,
+	), f.Position.Has(
+		position.KindOrder,
+		position.KindSignal,
+	)
 	escrow.planned = f.solveSafely(claims)
 	escrow.Holdings = escrow.planned.listHoldings()
 	if hasSales {

@@ -66,7 +66,8 @@ func (f *Fleet) EstimateOrder(id fleet.OrderID) (OrderEstimate, bool) {
 // isCurtailed is false if that is until the value expires.
 func (f *Fleet) EstimateSignal(scope int) (_ time.Duration, isCurtailed bool) {
 	for _, claim := range f.Position.Claims {
-		if claim.Kind == position.KindSignal && claim.Scope == scope && claim.Power != 0 && claim.End > f.Position.Time {
+		if claim.Kind == position.KindSignal && claim.Scope == scope && claim.Power != 0 &&
+			claim.End > f.Position.Time {
 			end := f.findUnsoldEnd(claim)
 			return (end - f.Position.Time).GetOffset(), end < claim.End
 		}

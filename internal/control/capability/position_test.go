@@ -121,7 +121,11 @@ func TestOrderYieldsToTheRechargeOfASale(t *testing.T) {
 
 	order := &fleet.OrderRequest{Duration: 2 * time.Hour, TakesSoldEnergy: true}
 	f.applyRequest(fleet.Request{Change: fleet.Change{PlaceOrder: order}})
-	require.Equal(t, []fleet.ScheduleRisk{{Schedule: id, At: getHour(2), Shortfall: 60 * units.Kilowatt}}, f.ListRisks())
+	require.Equal(
+		t,
+		[]fleet.ScheduleRisk{{Schedule: id, At: getHour(2), Shortfall: 60 * units.Kilowatt}},
+		f.ListRisks(),
+	)
 	require.Empty(t, f.ComputeEscrow(nil).ListRecharges(testTime))
 }
 

@@ -274,6 +274,10 @@ func (s *Site) extendRequired(step *siteStep, hours, powerFraction float64) reac
 		highestPower = min(step.maxPower, step.maxPower*powerFraction)
 	}
 	return reach{
-		step.required.low + s.computeDrain(lowestPower, hours), step.required.high + s.computeDrain(highestPower, hours),
+		step.required.low + s.computeDrain(
+			lowestPower,
+			hours,
+		),
+		step.required.high + s.computeDrain(highestPower, hours),
 	}
 }

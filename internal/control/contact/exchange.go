@@ -123,8 +123,13 @@ func (e *Exchange) Publish(probeToken uint64, at Time) (outgoing []Outgoing) {
 			continue
 		}
 		batch := Batch{
-			Incarnation: e.incarnation, EchoIncarnation: link.incarnation, Echo: link.echo, ProbeToken: probeToken,
-			AppliedIndex: e.appliedIndex, IsLeading: e.isLeading, Request: StreamRequest{IsActive: e.needsRecords(link)},
+			Incarnation:     e.incarnation,
+			EchoIncarnation: link.incarnation,
+			Echo:            link.echo,
+			ProbeToken:      probeToken,
+			AppliedIndex:    e.appliedIndex,
+			IsLeading:       e.isLeading,
+			Request:         StreamRequest{IsActive: e.needsRecords(link)},
 		}
 		e.fillClocks(&batch, at)
 		outgoing = append(outgoing, Outgoing{To: link.node, Batch: batch})

@@ -31,7 +31,10 @@ func newTestNode(id units.NodeID, incarnation uint64) *testNode {
 }
 
 func (n *testNode) getTime(elapsed time.Duration) Time {
-	return Time{Now: units.Instant(time.Duration(n.self)*time.Hour + elapsed), Wall: time.Unix(0, 0).Add(elapsed + n.wallOffset)}
+	return Time{
+		Now:  units.Instant(time.Duration(n.self)*time.Hour + elapsed),
+		Wall: time.Unix(0, 0).Add(elapsed + n.wallOffset),
+	}
 }
 
 func (n *testNode) newRecord(boot lease.BootID, sequence uint64, elapsed time.Duration) []StatusRecord {
@@ -107,7 +110,10 @@ func TestDelayedBatchDoesNotUnderstateAge(t *testing.T) {
 	sender, receiver := startPair(t)
 	deliverBatches(t, sender, receiver, sender.newRecord(1, 1, time.Second), time.Second, 21*time.Second)
 	record, now := &receiver.Records[0], receiver.getTime(21*time.Second).Now
-	if age := now.Sub(record.SampledAt); age < 20*time.Second || age > 20100*time.Millisecond || record.IsReachable(now) {
+	if age := now.Sub(
+		record.SampledAt,
+	); age < 20*time.Second || age > 20100*time.Millisecond ||
+		record.IsReachable(now) {
 		t.Fatalf("age: expected 20 s to 20.1 s and an unreachable site, actual %v", age)
 	}
 }
@@ -154,14 +160,30 @@ func FuzzBatch(f *testing.F) {
 
 func TestStoredReadingAgeDoesNotDependOnCalendarTime(t *testing.T) {
 	const minute = units.Instant(time.Minute)
-	record := StatusRecord{Node: 1, SampledAt: 50 * minute, Status: wire.Status{Anchor: lease.Anchor{BootID: 1}, SampledAt: 3 * minute}}
-	if age, _ := record.BoundReadingAge(&wire.Reading{BootID: 1, SampledAt: 2 * minute}, -time.Hour, 51*minute); age != 120600*time.Millisecond {
+	record := StatusRecord{
+		Node:      1,
+		SampledAt: 50 * minute,
+		Status:    wire.Status{Anchor: lease.Anchor{BootID: 1}, SampledAt: 3 * minute},
+	}
+	if age, _ := record.BoundReadingAge(
+		&wire.Reading{BootID: 1, SampledAt: 2 * minute},
+		-time.Hour,
+		51*minute,
+	); age != 120600*time.Millisecond {
 		t.Errorf("same boot: expected 2m0.6s, actual %v", age)
 	}
-	if age, _ := record.BoundReadingAge(&wire.Reading{BootID: 2, SampledAt: 90 * minute}, time.Hour, 51*minute); age <= time.Hour {
+	if age, _ := record.BoundReadingAge(
+		&wire.Reading{BootID: 2, SampledAt: 90 * minute},
+		time.Hour,
+		51*minute,
+	); age <= time.Hour {
 		t.Errorf("before a host restart: expected more than 1h, actual %v", age)
 	}
-	if age, isBounded := record.BoundReadingAge(&wire.Reading{BootID: 2, Flags: wire.FlagTimeEstimated}, time.Minute, 51*minute); isBounded {
+	if age, isBounded := record.BoundReadingAge(
+		&wire.Reading{BootID: 2, Flags: wire.FlagTimeEstimated},
+		time.Minute,
+		51*minute,
+	); isBounded {
 		t.Errorf("dated by the site's wall clock: expected no bound, actual %v", age)
 	}
 	if age, isBounded := new(StatusRecord).BoundReadingAge(&wire.Reading{BootID: 1}, -time.Hour, minute); isBounded {

@@ -20,7 +20,9 @@ const (
 func newStatingRecord(sequence uint64, sampledAt units.Instant, uplinkDelay time.Duration) StatusRecord {
 	siteTime := sampledAt.Add(siteClockLead)
 	status := wire.Status{
-		Sequence: sequence, SampledAt: siteTime, Echo: lease.Echo{Stamp: sampledAt.Add(-40 * time.Millisecond), ReceivedAt: siteTime},
+		Sequence:  sequence,
+		SampledAt: siteTime,
+		Echo:      lease.Echo{Stamp: sampledAt.Add(-40 * time.Millisecond), ReceivedAt: siteTime},
 		Statement: wire.Statement{
 			Power:          lease.Timetable{Initial: 100, Changes: lease.PowerChanges{{Offset: 20 * time.Second}}},
 			CommandTimeout: 4 * time.Second,
@@ -32,7 +34,12 @@ func newStatingRecord(sequence uint64, sampledAt units.Instant, uplinkDelay time
 func TestDelayedStatusDoesNotMoveTheSiteClock(t *testing.T) {
 	var table Table
 	sampledAt := testSampleTime.Add(lease.ReportInterval)
-	table.Store([]StatusRecord{newStatingRecord(1, testSampleTime, 40*time.Millisecond), newStatingRecord(2, sampledAt, 3*time.Second)})
+	table.Store(
+		[]StatusRecord{
+			newStatingRecord(1, testSampleTime, 40*time.Millisecond),
+			newStatingRecord(2, sampledAt, 3*time.Second),
+		},
+	)
 	estimate := table.Records[0].ConvertSiteInstant(sampledAt.Add(siteClockLead))
 	require.LessOrEqual(t, estimate.Sub(sampledAt).Abs(), 10*time.Millisecond)
 }
@@ -55,14 +62,23 @@ func TestOnlyATimelyClosureIsEvidence(t *testing.T) {
 		record.RecordDisconnect(test.closure, testSampleTime.Add(test.delay))
 		table.Store([]StatusRecord{record})
 		for index, age := range []time.Duration{3 * time.Second, 10 * time.Second, 25 * time.Second} {
-			require.Equal(t, test.expected[index], table.Records[0].GetStatedPower(testSampleTime.Add(age)).Expected, "%s, %v", name, age)
+			require.Equal(
+				t,
+				test.expected[index],
+				table.Records[0].GetStatedPower(testSampleTime.Add(age)).Expected,
+				"%s, %v",
+				name,
+				age,
+			)
 		}
 	}
 }
 
 func TestRefusedKeyCountsOnlyForASilentSite(t *testing.T) {
 	var table Table
-	table.Store([]StatusRecord{newStatingRecord(1, testSampleTime, 0), NewRevocationRecord(0, testSampleTime.Add(time.Second))})
+	table.Store(
+		[]StatusRecord{newStatingRecord(1, testSampleTime, 0), NewRevocationRecord(0, testSampleTime.Add(time.Second))},
+	)
 	require.Equal(t, ClosureInconclusive, table.Records[0].Closure)
 	table.Store([]StatusRecord{NewRevocationRecord(0, testSampleTime.Add(10*time.Second))})
 	require.Equal(t, ClosureRevoked, table.Records[0].Closure)

@@ -73,13 +73,20 @@ func (r *StatusRecord) HasLease(now units.Instant) bool {
 // of another boot, because the site's monotonic clock restarts if its host did. There is no bound until the
 // site has reported since the whole center last started: no monotonic clock spans that restart. Nor is there
 // one for a reading with wire.FlagTimeEstimated.
-func (r *StatusRecord) BoundReadingAge(reading *wire.Reading, calendarAge time.Duration, now units.Instant) (age time.Duration, isBounded bool) {
+func (r *StatusRecord) BoundReadingAge(
+	reading *wire.Reading,
+	calendarAge time.Duration,
+	now units.Instant,
+) (age time.Duration, isBounded bool) {
 	if !r.IsKnown() || reading.Flags&wire.FlagTimeEstimated != 0 {
 		return 0, false
 	}
 	earliest := lease.Echo{Stamp: r.SampledAt, ReceivedAt: r.Status.SampledAt}.ComputeEarliest(reading.SampledAt)
 	if reading.BootID != r.Status.Anchor.BootID {
-		earliest = min(earliest, lease.Echo{Stamp: now, ReceivedAt: now}.ComputeEarliest(now.Add(-calendarAge-fleetTimeError)))
+		earliest = min(
+			earliest,
+			lease.Echo{Stamp: now, ReceivedAt: now}.ComputeEarliest(now.Add(-calendarAge-fleetTimeError)),
+		)
 	}
 	return now.Sub(earliest), true
 }

@@ -13,8 +13,21 @@ import (
 func TestOrdersUseTheCheapestPowerAndPeaksLast(t *testing.T) {
 	limits := lease.PowerRange{Min: -20, Max: 100}
 	sites := []Site{
-		{Available: limits, Sustained: limits, Offer: &Offer{DischargeCost: ClassifyCost(0.30), SpareMax: 100, PeakHeadroom: 80}},
-		{Available: limits, Sustained: limits, Offer: &Offer{DischargeCost: ClassifyCost(0.05), ChargeCost: ClassifyCost(0.1), SpareMax: 60, PeakHeadroom: 80}},
+		{
+			Available: limits,
+			Sustained: limits,
+			Offer:     &Offer{DischargeCost: ClassifyCost(0.30), SpareMax: 100, PeakHeadroom: 80},
+		},
+		{
+			Available: limits,
+			Sustained: limits,
+			Offer: &Offer{
+				DischargeCost: ClassifyCost(0.05),
+				ChargeCost:    ClassifyCost(0.1),
+				SpareMax:      60,
+				PeakHeadroom:  80,
+			},
+		},
 	}
 	for order, expected := range map[units.Watts][]units.Watts{
 		50: {0, 50}, 100: {40, 60}, 180: {100, 80}, -10: {-10, 0}, -40: {-20, -20}, -70: {-50, -20}, -500: {-100, -100},
@@ -33,12 +46,19 @@ func TestSplitWithOffersIsExactAndExceedsNoLimitNeedlessly(t *testing.T) {
 			site := &sites[index]
 			if rapid.Bool().Draw(t, "hasOffer") {
 				site.Offer = &Offer{
-					DischargeCost: CostClass(rapid.Int8().Draw(t, "cost")), ChargeCost: CostClass(rapid.Int8().Draw(t, "cost")),
-					SpareMax: drawPower(t), PeakHeadroom: drawPower(t).Abs(),
+					DischargeCost: CostClass(
+						rapid.Int8().Draw(t, "cost"),
+					),
+					ChargeCost:   CostClass(rapid.Int8().Draw(t, "cost")),
+					SpareMax:     drawPower(t),
+					PeakHeadroom: drawPower(t).Abs(),
 				}
 			}
 			available.Min += site.Available.Min
-			physical = lease.PowerRange{Min: physical.Min + site.getPhysical().Min, Max: physical.Max + site.Available.Max}
+			physical = lease.PowerRange{
+				Min: physical.Min + site.getPhysical().Min,
+				Max: physical.Max + site.Available.Max,
+			}
 		}
 		order, setpoints := drawPower(t), make([]units.Watts, len(sites))
 		Split(sites, []Target{{Region: FleetRegion, Power: order}}, setpoints)

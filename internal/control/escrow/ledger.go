@@ -66,14 +66,26 @@ func (l *Ledger) updateRow(site units.SiteIndex, update func(*Row)) {
 // ValidateBase returns ErrCapacity if a battery of the given capacity cannot hold base.
 func ValidateBase(capacity, base units.WattHours) error {
 	if usable := GetUsableCapacity(capacity); base > usable {
-		return fmt.Errorf("%w: a floor of %d Wh exceeds the usable %d Wh (%d%% of capacity)", ErrCapacity, base, usable, usablePercent)
+		return fmt.Errorf(
+			"%w: a floor of %d Wh exceeds the usable %d Wh (%d%% of capacity)",
+			ErrCapacity,
+			base,
+			usable,
+			usablePercent,
+		)
 	}
 	return nil
 }
 
 // AddSite appends a row. The caller has checked the floors with ValidateBase.
 func (l *Ledger) AddSite(region int, capacity, makerMinimum, clientReserve units.WattHours, version lease.Version) {
-	row := Row{Region: region, Capacity: capacity, MakerMinimum: makerMinimum, ClientReserve: clientReserve, FloorsVersion: version}
+	row := Row{
+		Region:        region,
+		Capacity:      capacity,
+		MakerMinimum:  makerMinimum,
+		ClientReserve: clientReserve,
+		FloorsVersion: version,
+	}
 	// A site that is added to a recovered cluster may have been a member of the lost one.
 	row.ActiveBase, row.AwaitsFloors = row.GetBase(), version.Epoch > lease.FirstEpoch
 	l.Rows = append(l.Rows, row)
@@ -86,7 +98,8 @@ func (l *Ledger) AddSite(region int, capacity, makerMinimum, clientReserve units
 // Renew records anchor and reports whether it is newer than the row's.
 func (l *Ledger) Renew(site units.SiteIndex, anchor lease.Anchor) bool {
 	row := &l.Rows[site]
-	if row.State == Retired || row.AwaitsFloors || anchor.BootID == row.Anchor.BootID && anchor.Sequence <= row.Anchor.Sequence {
+	if row.State == Retired || row.AwaitsFloors ||
+		anchor.BootID == row.Anchor.BootID && anchor.Sequence <= row.Anchor.Sequence {
 		return false
 	}
 	row.State, row.Anchor = Leased, anchor
@@ -155,7 +168,11 @@ func (l *Ledger) SetShare(site units.SiteIndex, share units.WattHours, version l
 }
 
 // SetBase saves a site's own floors. A raise is pending until the site acknowledges the charge (E7).
-func (l *Ledger) SetBase(site units.SiteIndex, makerMinimum, clientReserve units.WattHours, version lease.Version) error {
+func (l *Ledger) SetBase(
+	site units.SiteIndex,
+	makerMinimum, clientReserve units.WattHours,
+	version lease.Version,
+) error {
 	row, base, accounting := &l.Rows[site], max(makerMinimum, clientReserve), l.Policy.Accounting
 	if row.State == Retired {
 		return fmt.Errorf("%w: site %d is retired", ErrSiteState, site)
@@ -239,7 +256,12 @@ func (l *Ledger) checkContingency(row *Row, confirmed units.WattHours) error {
 	}
 	for region, regionConfirmed := range l.RegionConfirmed {
 		if region != row.Region && isGivenUp(l.Confirmed-regionConfirmed, outsideRegion) {
-			return fmt.Errorf("%w: the total outside region %d would be below %d Wh", ErrContingency, region, outsideRegion)
+			return fmt.Errorf(
+				"%w: the total outside region %d would be below %d Wh",
+				ErrContingency,
+				region,
+				outsideRegion,
+			)
 		}
 	}
 	return nil

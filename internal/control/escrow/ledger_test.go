@@ -56,7 +56,13 @@ func (l *testLedger) assertError(actual, expected error) {
 func (l *testLedger) assertTotals(confirmed, enforced units.WattHours) {
 	l.t.Helper()
 	if l.Confirmed != confirmed || l.Enforced != enforced {
-		l.t.Fatalf("confirmed, enforced: expected %d, %d Wh, actual %d, %d Wh", confirmed, enforced, l.Confirmed, l.Enforced)
+		l.t.Fatalf(
+			"confirmed, enforced: expected %d, %d Wh, actual %d, %d Wh",
+			confirmed,
+			enforced,
+			l.Confirmed,
+			l.Enforced,
+		)
 	}
 }
 
@@ -225,7 +231,13 @@ func TestRandomOperationsKeepTotalsConsistent(t *testing.T) {
 		}
 		l.assertTotals(confirmed, enforced)
 		if !mayLose && l.Confirmed < min(before, 500) || l.ShareCapacity != l.computeShareCapacity(lease.Stacked) {
-			t.Fatalf("step %d: confirmed went from %d to %d Wh, share capacity is %d Wh", step, before, l.Confirmed, l.ShareCapacity)
+			t.Fatalf(
+				"step %d: confirmed went from %d to %d Wh, share capacity is %d Wh",
+				step,
+				before,
+				l.Confirmed,
+				l.ShareCapacity,
+			)
 		}
 	}
 }

@@ -63,7 +63,12 @@ func GetUsableCapacity(capacity units.WattHours) units.WattHours {
 
 // GetFloors returns the floors that the site's envelope carries.
 func (r *Row) GetFloors(accounting lease.Accounting) lease.Floors {
-	return lease.Floors{MakerMinimum: r.MakerMinimum, ClientReserve: r.ClientReserve, Share: r.Granted, Accounting: accounting}
+	return lease.Floors{
+		MakerMinimum:  r.MakerMinimum,
+		ClientReserve: r.ClientReserve,
+		Share:         r.Granted,
+		Accounting:    accounting,
+	}
 }
 
 // GetBase returns the higher of the maker minimum and the client reserve.

@@ -166,7 +166,10 @@ func (l *AlarmLog) applyUpdate(update *AlarmUpdate) {
 		if transition == AlarmRaised {
 			l.LastID++
 			l.Alarms = append(l.Alarms, Alarm{
-				AlarmCondition: observed.AlarmCondition, ID: l.LastID, PresentScope: observed.Scope, Start: observed.Since,
+				AlarmCondition: observed.AlarmCondition,
+				ID:             l.LastID,
+				PresentScope:   observed.Scope,
+				Start:          observed.Since,
 			})
 		}
 	}

@@ -158,7 +158,8 @@ func (t *transaction) applyAllocation() {
 		if precedesCall && share.Value < t.Ledger.Rows[share.Site].Granted {
 			continue
 		}
-		lacksEvidence := share.Value < t.Ledger.Rows[share.Site].Granted && (command.EvidenceTerm != t.term || t.AwaitsCommitment)
+		lacksEvidence := share.Value < t.Ledger.Rows[share.Site].Granted &&
+			(command.EvidenceTerm != t.term || t.AwaitsCommitment)
 		if lacksEvidence || t.Ledger.SetShare(share.Site, share.Value, t.Version) != nil {
 			continue
 		}

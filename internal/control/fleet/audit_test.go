@@ -27,7 +27,11 @@ func TestAuditOutboxHoldsEachChangeOnceUntilItIsAudited(t *testing.T) {
 func TestAuditOutboxCountsOverflow(t *testing.T) {
 	var outbox AuditOutbox
 	for index := range 5 {
-		outbox.addChange(&Change{Key: fmt.Sprint(index), RetireSite: strings.Repeat("x", maxAuditOutboxBytes/4)}, &Result{}, nil)
+		outbox.addChange(
+			&Change{Key: fmt.Sprint(index), RetireSite: strings.Repeat("x", maxAuditOutboxBytes/4)},
+			&Result{},
+			nil,
+		)
 	}
 	require.EqualValues(t, 2, outbox.DroppedCount)
 	require.EqualValues(t, 3, outbox.Changes[0].Sequence)

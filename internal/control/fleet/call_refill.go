@@ -51,9 +51,12 @@ func (s *State) GetCalledEnergy() units.WattHours { return s.GetRefillEnergy(s.R
 
 // ListRefills returns the outstanding parts that have a deadline. Each includes the energy of those before it.
 func (s *State) ListRefills() []RefillPart {
-	return slices.DeleteFunc(append(slices.Clone(s.Refill.Earlier), s.Refill.getLastPart()), func(part RefillPart) bool {
-		return part.Deadline == 0 || s.GetRefillEnergy(part) == 0
-	})
+	return slices.DeleteFunc(
+		append(slices.Clone(s.Refill.Earlier), s.Refill.getLastPart()),
+		func(part RefillPart) bool {
+			return part.Deadline == 0 || s.GetRefillEnergy(part) == 0
+		},
+	)
 }
 
 // GetUrgentRefill returns the energy for which charging overrides orders now, and the time by which that charging must

@@ -100,7 +100,21 @@ type Command struct {
 
 // IsEmpty reports whether the command would change nothing.
 func (c *Command) IsEmpty() bool {
-	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) + len(c.Setpoints) + len(c.Plans)
+	itemCount := len(
+		c.Requests,
+	) + len(
+		c.Renewals,
+	) + len(
+		c.Expiries,
+	) + len(
+		c.Acknowledgements,
+	) + len(
+		c.Shares,
+	) + len(
+		c.Setpoints,
+	) + len(
+		c.Plans,
+	)
 	return itemCount == 0 && c.EvidenceTerm == 0 &&
 		c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IsTargetChangeDue &&
 		len(c.Statements)+len(c.Lapses) == 0 && !c.SetsRisks && len(c.RaisedReserves)+len(c.ReleasedReserves) == 0

@@ -105,7 +105,10 @@ func (t *transaction) updateEconomics(
 }
 
 func (t *transaction) setTariff(tariff Tariff) *Refusal {
-	others := slices.DeleteFunc(slices.Clone(t.Economics.Tariffs), func(saved Tariff) bool { return saved.Name == tariff.Name })
+	others := slices.DeleteFunc(
+		slices.Clone(t.Economics.Tariffs),
+		func(saved Tariff) bool { return saved.Name == tariff.Name },
+	)
 	if len(others) >= maxTariffCount {
 		return newRefusal(RefusedCapacity, "%d tariffs are saved, which is the limit", len(others))
 	}

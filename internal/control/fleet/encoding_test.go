@@ -13,9 +13,25 @@ import (
 )
 
 func newFullCommand() *Command {
-	command := &Command{Kind: KindDispatch, Time: 5, EvidenceTerm: 1, RebalanceIndex: 2, Goals: []units.WattHours{7, 8}, IssuesAllEnvelopes: true, RegionPower: []units.Watts{-3}}
+	command := &Command{
+		Kind:               KindDispatch,
+		Time:               5,
+		EvidenceTerm:       1,
+		RebalanceIndex:     2,
+		Goals:              []units.WattHours{7, 8},
+		IssuesAllEnvelopes: true,
+		RegionPower:        []units.Watts{-3},
+	}
 	command.Requests = []Request{
-		{Change: Change{Key: "add", AddSites: []SiteDefinition{{ID: "a", Region: "r", Capacity: 900}, {ID: "b", Region: "r", Capacity: 900}}}},
+		{
+			Change: Change{
+				Key: "add",
+				AddSites: []SiteDefinition{
+					{ID: "a", Region: "r", Capacity: 900},
+					{ID: "b", Region: "r", Capacity: 900},
+				},
+			},
+		},
 		{Change: Change{Key: "order", PlaceOrder: &OrderRequest{Power: 40}}},
 		{Change: Change{Key: "rebalance", Rebalance: &RebalanceStart{}}, Evidence: &Evidence{Term: 1}},
 		{Change: Change{Key: "refused", RetireSite: "missing"}},
@@ -23,7 +39,10 @@ func newFullCommand() *Command {
 	command.Renewals.Add(1, lease.Anchor{BootID: 9, Sequence: 3})
 	command.Renewals.Add(0, lease.Anchor{BootID: 8, Sequence: 2})
 	command.Expiries.Add(0, lease.Anchor{BootID: 8, Sequence: 2})
-	command.Acknowledgements.Add(1, escrow.Acknowledgement{Version: lease.Version{Epoch: 1, Index: 2}, Sequence: 4, Held: 6})
+	command.Acknowledgements.Add(
+		1,
+		escrow.Acknowledgement{Version: lease.Version{Epoch: 1, Index: 2}, Sequence: 4, Held: 6},
+	)
 	command.Shares.Add(1, 8)
 	command.Setpoints.Add(1, -40)
 	return command
@@ -62,7 +81,11 @@ func TestRenewalInTheSameBootKeepsTheSavedBoot(t *testing.T) {
 	state := NewState()
 	state.Apply(1, 1, &Command{ClusterVersion: SupportedVersion, Requests: newFullCommand().Requests[:1]})
 	for index, anchor := range []lease.Anchor{{BootID: 9, Sequence: 3}, {BootID: SameBoot, Sequence: 4}} {
-		effect := state.Apply(uint64(index+2), 1, &Command{Renewals: SiteValues[lease.Anchor]{{Site: 1, Value: anchor}}})
+		effect := state.Apply(
+			uint64(index+2),
+			1,
+			&Command{Renewals: SiteValues[lease.Anchor]{{Site: 1, Value: anchor}}},
+		)
 		require.Len(t, effect.Renewed, 1)
 	}
 	envelope, _ := state.GetEnvelope(1, 1)

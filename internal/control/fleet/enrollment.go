@@ -62,7 +62,8 @@ func (k SiteKey) AdmitsKey(keyHash string) bool {
 // ListRevokedSites returns the sites that Effect.Revoked would have listed between previous and s.
 func (s *State) ListRevokedSites(previous *State) (sites []units.SiteIndex) {
 	for index := range units.SiteIndex(len(s.Sites)) {
-		if s.Ledger.Rows[index].State == escrow.Retired || s.GetCredential(index).SiteKey != previous.GetCredential(index).SiteKey {
+		if s.Ledger.Rows[index].State == escrow.Retired ||
+			s.GetCredential(index).SiteKey != previous.GetCredential(index).SiteKey {
 			sites = append(sites, index)
 		}
 	}
@@ -74,11 +75,19 @@ func (s *State) CheckEnrollment(enrollment *Enrollment, now UnixMilli) (isSaved 
 	index, exists := s.FindSite(enrollment.Site)
 	switch credential := s.GetCredential(index); {
 	case !exists || credential.TokenHash != enrollment.TokenHash:
-		return false, newRefusal(RefusedNotFound, "the enrollment token of site %q is wrong, replaced or revoked", enrollment.Site)
+		return false, newRefusal(
+			RefusedNotFound,
+			"the enrollment token of site %q is wrong, replaced or revoked",
+			enrollment.Site,
+		)
 	case s.Ledger.Rows[index].State == escrow.Retired:
 		return false, newRefusal(RefusedConflict, "site %q is retired", enrollment.Site)
 	case credential.IsTokenUsed && credential.KeyHash != enrollment.KeyHash:
-		return false, newRefusal(RefusedConflict, "the enrollment token of site %q was already used for another key", enrollment.Site)
+		return false, newRefusal(
+			RefusedConflict,
+			"the enrollment token of site %q was already used for another key",
+			enrollment.Site,
+		)
 	case !credential.IsTokenUsed && now >= credential.TokenExpiresAt:
 		return false, newRefusal(RefusedConflict, "the enrollment token of site %q has expired", enrollment.Site)
 	default:
@@ -92,7 +101,10 @@ func (s *State) editCredential(index units.SiteIndex) *SiteCredential {
 }
 
 func (t *transaction) createEnrollmentTokens(request *EnrollmentTokens) *Refusal {
-	if refusal := checkUniqueSites(request.Tokens, func(token EnrollmentToken) string { return token.Site }); refusal != nil {
+	if refusal := checkUniqueSites(
+		request.Tokens,
+		func(token EnrollmentToken) string { return token.Site },
+	); refusal != nil {
 		return refusal
 	}
 	for _, token := range request.Tokens {

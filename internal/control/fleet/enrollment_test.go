@@ -24,22 +24,43 @@ func TestSnapshotKeepsUsedTokensAndRevocations(t *testing.T) {
 		require.NoError(t, err)
 		return restored
 	}
-	require.Nil(t, applyChange(Change{AddSites: []SiteDefinition{{ID: "a", Capacity: 1000}, {ID: "b", Capacity: 1000}, {ID: "c", Capacity: 1000}}}))
+	require.Nil(
+		t,
+		applyChange(
+			Change{
+				AddSites: []SiteDefinition{
+					{ID: "a", Capacity: 1000},
+					{ID: "b", Capacity: 1000},
+					{ID: "c", Capacity: 1000},
+				},
+			},
+		),
+	)
 	outdated, token := copyState(), EnrollmentToken{Site: "a", TokenHash: "hash"}
-	require.Nil(t, applyChange(Change{EnrollmentTokens: &EnrollmentTokens{Tokens: []EnrollmentToken{token}, Lifetime: time.Hour}}))
+	require.Nil(
+		t,
+		applyChange(Change{EnrollmentTokens: &EnrollmentTokens{Tokens: []EnrollmentToken{token}, Lifetime: time.Hour}}),
+	)
 	require.Nil(t, applyChange(Change{EnrollSite: &Enrollment{EnrollmentToken: token, KeyHash: "first"}}))
 	require.Nil(t, applyChange(Change{RevokeCertificate: "c"}))
 
 	state = copyState()
 	require.Equal(t, []units.SiteIndex{0, 2}, state.ListRevokedSites(outdated))
-	require.Contains(t, applyChange(Change{EnrollSite: &Enrollment{EnrollmentToken: token, KeyHash: "second"}}).Reason, "already used")
+	require.Contains(
+		t,
+		applyChange(Change{EnrollSite: &Enrollment{EnrollmentToken: token, KeyHash: "second"}}).Reason,
+		"already used",
+	)
 	require.Nil(t, applyChange(Change{EnrollSite: &Enrollment{EnrollmentToken: token, KeyHash: "first"}}))
 	require.True(t, state.GetCredential(0).AdmitsKey("first"))
 	require.False(t, state.GetCredential(0).AdmitsKey("second"))
 	require.False(t, state.GetCredential(2).AdmitsKey("first"))
 
 	token.Site = "b"
-	require.Nil(t, applyChange(Change{EnrollmentTokens: &EnrollmentTokens{Tokens: []EnrollmentToken{token}, Lifetime: time.Hour}}))
+	require.Nil(
+		t,
+		applyChange(Change{EnrollmentTokens: &EnrollmentTokens{Tokens: []EnrollmentToken{token}, Lifetime: time.Hour}}),
+	)
 	state.StartEpoch(2, 0)
 	require.NotNil(t, applyChange(Change{EnrollSite: &Enrollment{EnrollmentToken: token, KeyHash: "first"}}))
 }

@@ -90,8 +90,12 @@ func (t *transaction) checkInstalledRemoval(site units.SiteIndex) *Refusal {
 func (t *transaction) checkMeters(update *TermsUpdate, sites []units.SiteIndex) *Refusal {
 	for _, site := range sites {
 		if t.equipment[site].IsUnmetered && update.NeedsMeter() {
-			return newRefusal(RefusedConflict, "site %q has no building meter, which a tariff or an import limit needs; "+
-				"set sunspec.meter in its configuration", t.Sites[site].ID)
+			return newRefusal(
+				RefusedConflict,
+				"site %q has no building meter, which a tariff or an import limit needs; "+
+					"set sunspec.meter in its configuration",
+				t.Sites[site].ID,
+			)
 		}
 	}
 	return nil

@@ -155,12 +155,22 @@ func (b *OrderBook) advance(command *Command) {
 			return order.State == OrderActive && order.Scope == started.Scope && order.ID != started.ID
 		})
 	}
-	b.closeOrders(command, OrderCompleted, func(order *Order) bool { return order.Duration != 0 && order.GetEnd() <= command.Time })
+	b.closeOrders(
+		command,
+		OrderCompleted,
+		func(order *Order) bool { return order.Duration != 0 && order.GetEnd() <= command.Time },
+	)
 }
 
 func (t *transaction) placeOrder(change *Change, result *Result) *Refusal {
 	book := &t.Orders
-	order := Order{OrderRequest: *change.PlaceOrder, Actor: change.Actor, Version: t.Version, State: OrderScheduled, Scope: dispatch.FleetRegion}
+	order := Order{
+		OrderRequest: *change.PlaceOrder,
+		Actor:        change.Actor,
+		Version:      t.Version,
+		State:        OrderScheduled,
+		Scope:        dispatch.FleetRegion,
+	}
 	if order.Region != "" {
 		order.Scope = slices.Index(t.Regions, order.Region)
 		if order.Scope < 0 {
@@ -177,8 +187,10 @@ func (t *transaction) placeOrder(change *Change, result *Result) *Refusal {
 	}
 	isNewer := func(other Order) bool {
 		// Start alone does not decide, because calendar time can step back.
-		hasStarted := other.State != OrderScheduled && other.State != OrderCancelled || other.Start <= max(order.Start, other.ClosedAt)
-		return other.Source == order.Source && other.Scope == order.Scope && other.Sequence > order.Sequence && hasStarted
+		hasStarted := other.State != OrderScheduled && other.State != OrderCancelled ||
+			other.Start <= max(order.Start, other.ClosedAt)
+		return other.Source == order.Source && other.Scope == order.Scope && other.Sequence > order.Sequence &&
+			hasStarted
 	}
 	isSuperseded := isImmediate && order.Source != "" &&
 		(slices.ContainsFunc(book.Open, isNewer) || slices.ContainsFunc(book.getRecentlyClosed(), isNewer))

@@ -22,10 +22,23 @@ func TestDelayedOrderDoesNotReplaceAStartedOrderWithAHigherSequence(t *testing.T
 	} {
 		state := NewState()
 		placeOrder := func(key string, at UnixMilli, order OrderRequest) {
-			state.Apply(state.Version.Index+1, 1, &Command{Kind: KindDispatch, Time: at, Requests: []Request{{Change: Change{Key: key, PlaceOrder: &order}}}})
+			state.Apply(
+				state.Version.Index+1,
+				1,
+				&Command{
+					Kind:     KindDispatch,
+					Time:     at,
+					Requests: []Request{{Change: Change{Key: key, PlaceOrder: &order}}},
+				},
+			)
 		}
 		placeOrder("newer", savedAt, OrderRequest{Power: 200, Source: "trader", Sequence: 2, Start: test.newerStart})
 		placeOrder("delayed", test.delayedAt, OrderRequest{Power: 100, Source: "trader", Sequence: 1})
-		require.Equal(t, []dispatch.Target{{Region: dispatch.FleetRegion, Power: test.expectedPower}}, state.Orders.GetTargets(), test.name)
+		require.Equal(
+			t,
+			[]dispatch.Target{{Region: dispatch.FleetRegion, Power: test.expectedPower}},
+			state.Orders.GetTargets(),
+			test.name,
+		)
 	}
 }

@@ -75,7 +75,8 @@ func (s *State) ListDisplacements(schedule *Schedule) []position.Displacement {
 	}
 	start, end, claims := schedule.Intervals[0].Start, schedule.GetEnd(), schedule.ListClaims(schedule.Intervals)
 	addClaim := func(claim position.Claim) {
-		if claim.Start < end && claim.End > start && (claim.Kind == position.KindCall || claim.Scope == schedule.Scope) {
+		if claim.Start < end && claim.End > start &&
+			(claim.Kind == position.KindCall || claim.Scope == schedule.Scope) {
 			claims = append(claims, claim)
 		}
 	}

@@ -116,15 +116,27 @@ func (t *transaction) setPrices(update *PriceUpdate) *Refusal {
 				book[index].PerMWh = slices.Clone(book[index].PerMWh)
 				book[index].BasePerMWh = slices.Clone(book[index].BasePerMWh)
 			} else {
-				book = slices.Insert(book, index, PriceDay{Day: day, PerMWh: slices.Repeat([]float64{math.NaN()}, int(pricesPerDay))})
+				book = slices.Insert(
+					book,
+					index,
+					PriceDay{Day: day, PerMWh: slices.Repeat([]float64{math.NaN()}, int(pricesPerDay))},
+				)
 			}
 			current = &book[index]
 		}
 		current.setPrice(interval%pricesPerDay, *price, update)
 	}
 	if excess := len(book) - maxPriceDayCount; excess > 0 {
-		if newest := book[excess-1].Day; newest >= min(first, int64(t.command.Time)/PriceInterval.Milliseconds())/pricesPerDay {
-			return newRefusal(RefusedCapacity, "region %q keeps its latest %d days of prices, which would exclude new or future ones", update.Region, maxPriceDayCount)
+		if newest := book[excess-1].Day; newest >= min(
+			first,
+			int64(t.command.Time)/PriceInterval.Milliseconds(),
+		)/pricesPerDay {
+			return newRefusal(
+				RefusedCapacity,
+				"region %q keeps its latest %d days of prices, which would exclude new or future ones",
+				update.Region,
+				maxPriceDayCount,
+			)
 		}
 		book = book[excess:]
 	}

@@ -76,7 +76,12 @@ func (s *State) CountAdmittedSites() (siteCount int) {
 // than its control state, and a site that took one of those indexes would show another site's readings.
 func (s *State) ReserveSiteIndexes(siteCount int) {
 	for index := len(s.Sites); index < siteCount; index++ {
-		definition := SiteDefinition{ID: fmt.Sprintf("lost-%v-%d", s.Version, index), Region: "lost", Capacity: units.KilowattHour, RatedPower: 1}
+		definition := SiteDefinition{
+			ID:         fmt.Sprintf("lost-%v-%d", s.Version, index),
+			Region:     "lost",
+			Capacity:   units.KilowattHour,
+			RatedPower: 1,
+		}
 		if len(s.Regions) > 0 {
 			definition.Region = s.Regions[0]
 		}

@@ -151,8 +151,16 @@ func (t *transaction) checkEvidence(evidence *Evidence, sites ...units.SiteIndex
 	}
 	for _, index := range sites {
 		// A site that never had a lease enforces no floor yet.
-		if _, isContacted := slices.BinarySearch(evidence.Contacted, index); !isContacted && t.Ledger.Rows[index].State != escrow.NeverLeased {
-			return newRefusal(RefusedNoContact, "site %q did not answer the contact check that a lowering needs", t.Sites[index].ID)
+		if _, isContacted := slices.BinarySearch(
+			evidence.Contacted,
+			index,
+		); !isContacted &&
+			t.Ledger.Rows[index].State != escrow.NeverLeased {
+			return newRefusal(
+				RefusedNoContact,
+				"site %q did not answer the contact check that a lowering needs",
+				t.Sites[index].ID,
+			)
 		}
 	}
 	return nil

@@ -10,7 +10,9 @@ func assignIfSet[T any](target, value *T) {
 
 // resolveSettings returns the settings after update. Raising a split threshold counts as a lowering,
 // because it would otherwise end a split by definition.
-func (t *transaction) resolveSettings(update *SettingsUpdate) (policy escrow.Policy, split SplitThresholds, isLowering bool) {
+func (t *transaction) resolveSettings(
+	update *SettingsUpdate,
+) (policy escrow.Policy, split SplitThresholds, isLowering bool) {
 	policy, split = t.Ledger.Policy, t.Split
 	assignIfSet(&policy.Commitment, update.Commitment)
 	assignIfSet(&policy.Accounting, update.Accounting)
@@ -18,7 +20,8 @@ func (t *transaction) resolveSettings(update *SettingsUpdate) (policy escrow.Pol
 	assignIfSet(&policy.ChurnMarginPercent, update.ChurnMarginPercent)
 	assignIfSet(&split.FleetPercent, update.SplitFleetPercent)
 	assignIfSet(&split.RegionPercent, update.SplitRegionPercent)
-	isLowering = t.Ledger.Policy.IsLoweredBy(policy) || split.FleetPercent > t.Split.FleetPercent || split.RegionPercent > t.Split.RegionPercent
+	isLowering = t.Ledger.Policy.IsLoweredBy(policy) || split.FleetPercent > t.Split.FleetPercent ||
+		split.RegionPercent > t.Split.RegionPercent
 	isLowering = isLowering || t.Standby.isLoweredBy(t.resolveContract(update))
 	// After a recovery, any commitment may be below the lost one.
 	return policy, split, isLowering || t.AwaitsCommitment && update.Commitment != nil

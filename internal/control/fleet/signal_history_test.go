@@ -18,7 +18,11 @@ func TestSignalHistorySumsValuesUntilTheyAreReplacedOrExpire(t *testing.T) {
 		{35_000, SignalValue{Power: 7, Timeout: 10 * time.Second}},
 	} {
 		change := Change{Key: value.at.FormatRFC3339(), SetSignal: &value.value}
-		state.Apply(uint64(index+1), 1, &Command{Kind: KindDispatch, Time: value.at, Requests: []Request{{Change: change}}})
+		state.Apply(
+			uint64(index+1),
+			1,
+			&Command{Kind: KindDispatch, Time: value.at, Requests: []Request{{Change: change}}},
+		)
 	}
 	require.Equal(t, SignalHistory{
 		{Scope: -1, Start: 1_000, End: 10_000, WattMilliseconds: 100*3_000 - 20*6_000},

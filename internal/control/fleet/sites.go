@@ -50,15 +50,27 @@ func (t *transaction) addSites(definitions []SiteDefinition, result *Result) *Re
 	regions := slices.Clone(t.Regions)
 	for _, definition := range definitions {
 		if _, exists := t.FindSite(definition.ID); exists {
-			return newRefusal(RefusedConflict, "site %q already exists or was retired; IDs are not reused", definition.ID)
+			return newRefusal(
+				RefusedConflict,
+				"site %q already exists or was retired; IDs are not reused",
+				definition.ID,
+			)
 		}
-		if err := escrow.ValidateBase(definition.Capacity, max(definition.MakerMinimum, definition.ClientReserve)); err != nil {
+		if err := escrow.ValidateBase(
+			definition.Capacity,
+			max(definition.MakerMinimum, definition.ClientReserve),
+		); err != nil {
 			return newRefusal(RefusedCapacity, "site %q: %v", definition.ID, err)
 		}
 		if !slices.Contains(regions, definition.Region) {
 			regions = append(regions, definition.Region)
 			if len(regions) > MaxRegionCount {
-				return newRefusal(RefusedInvalid, "region %q exceeds the limit of %d regions", definition.Region, MaxRegionCount)
+				return newRefusal(
+					RefusedInvalid,
+					"region %q exceeds the limit of %d regions",
+					definition.Region,
+					MaxRegionCount,
+				)
 			}
 		}
 	}
@@ -71,7 +83,13 @@ func (t *transaction) addSites(definitions []SiteDefinition, result *Result) *Re
 		index := units.SiteIndex(len(t.Sites))
 		t.siteIndexes[definition.ID] = index
 		t.Sites = append(t.Sites, Site{ID: definition.ID, RatedPower: definition.RatedPower, Weight: 1})
-		t.Ledger.AddSite(slices.Index(regions, definition.Region), definition.Capacity, definition.MakerMinimum, definition.ClientReserve, t.Version)
+		t.Ledger.AddSite(
+			slices.Index(regions, definition.Region),
+			definition.Capacity,
+			definition.MakerMinimum,
+			definition.ClientReserve,
+			t.Version,
+		)
 		result.Sites = append(result.Sites, index)
 	}
 	return nil

@@ -86,7 +86,11 @@ func (s *State) GetTargets(at UnixMilli) []dispatch.Target {
 
 // cloneTargetSources returns a state with a private copy of everything that a dispatch request changes.
 func (s *State) cloneTargetSources() *State {
-	book := OrderBook{Open: slices.Clone(s.Orders.Open), Closed: slices.Clone(s.Orders.getRecentlyClosed()), LastID: s.Orders.LastID}
+	book := OrderBook{
+		Open:   slices.Clone(s.Orders.Open),
+		Closed: slices.Clone(s.Orders.getRecentlyClosed()),
+		LastID: s.Orders.LastID,
+	}
 	return &State{
 		ClusterVersion: s.ClusterVersion, Regions: s.Regions, Orders: book, Calls: s.Calls.cloneOpen(),
 		Schedules: s.Schedules.cloneOpen(), Signals: slices.Clone(s.Signals),

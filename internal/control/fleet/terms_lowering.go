@@ -26,7 +26,10 @@ func (s *State) isLoweredByTerms(update *TermsUpdate, site units.SiteIndex) bool
 // classifyTerms is classifyChange for an update of terms.
 func (t *transaction) classifyTerms(update *TermsUpdate) (sites []units.SiteIndex, isLowering bool) {
 	sites, _ = t.selectSites(update.Sites, update.Region) // setTerms returns the refusal.
-	return sites, slices.ContainsFunc(sites, func(site units.SiteIndex) bool { return t.isLoweredByTerms(update, site) })
+	return sites, slices.ContainsFunc(
+		sites,
+		func(site units.SiteIndex) bool { return t.isLoweredByTerms(update, site) },
+	)
 }
 
 // lowerDelivery counts a site's share by the terms after update, if that is a lowering. It needs evidence (E5), and
@@ -39,7 +42,11 @@ func (t *transaction) lowerDelivery(update *TermsUpdate, site units.SiteIndex, e
 	if refusal != nil || t.Standby.ActiveCallDuration == 0 {
 		return refusal
 	}
-	delivery := t.computeDeliveryUnder(t.projectTerms(update, site), t.Sites[site].RatedPower, t.Standby.ActiveCallDuration)
+	delivery := t.computeDeliveryUnder(
+		t.projectTerms(update, site),
+		t.Sites[site].RatedPower,
+		t.Standby.ActiveCallDuration,
+	)
 	if err := t.Ledger.ValidateDelivery(site, delivery); err != nil {
 		return convertLedgerError(fmt.Errorf("%w; first drain the site or lower the commitment", err))
 	}

@@ -67,7 +67,11 @@ func (t *transaction) updateTokens(update *TokenUpdate) (Operation, *Refusal) {
 
 func (t *transaction) createToken(tokens Tokens, token Token) *Refusal {
 	if tokens.hasConflict(token) {
-		return newRefusal(RefusedConflict, "a token with the name %q or the same secret exists or was revoked; neither is reused", token.Name)
+		return newRefusal(
+			RefusedConflict,
+			"a token with the name %q or the same secret exists or was revoked; neither is reused",
+			token.Name,
+		)
 	}
 	if len(tokens) >= maxTokenCount {
 		return newRefusal(RefusedCapacity, "the cluster has reached its limit of %d tokens", maxTokenCount)
@@ -88,7 +92,12 @@ func (t *transaction) revokeToken(tokens Tokens, name string) *Refusal {
 	}
 	tokens[index].IsRevoked = true
 	if !slices.ContainsFunc(tokens, func(token Token) bool { return token.Role == RoleOperator && !token.IsRevoked }) {
-		return newRefusal(RefusedConflict, "token %q is the last with role %s; create another first", name, RoleOperator)
+		return newRefusal(
+			RefusedConflict,
+			"token %q is the last with role %s; create another first",
+			name,
+			RoleOperator,
+		)
 	}
 	t.Tokens = tokens
 	return nil

@@ -38,7 +38,12 @@ func ComputeOwnParts[T ~int64](active []Claim, getDue func(index int) T, deliver
 		}
 	}
 	requested := fleetDue
-	if order := findClaim(active, KindOrder, dispatch.FleetRegion); order != nil && FindDisplacer(active, order) == nil {
+	if order := findClaim(
+		active,
+		KindOrder,
+		dispatch.FleetRegion,
+	); order != nil &&
+		FindDisplacer(active, order) == nil {
 		fleetDue -= regionalDue // A fleet order includes the regions' targets (D4).
 		// The order itself lands only on regions without a claim, so it explains no region's shortfall.
 		var unclaimed T

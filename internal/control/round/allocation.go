@@ -76,9 +76,10 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 		l.planLowerings(view, requirement, isRebalancing, command)
 	default:
 		state.check = contactCheck{}
-		command.FinishesRebalance = isRebalancing && len(command.Shares) == 0 && !slices.ContainsFunc(sites, func(site allocator.Site) bool {
-			return site.State == allocator.Active && site.CanRaise && site.Confirmed < min(site.Granted, site.Present) // Charging may take hours (E7).
-		})
+		command.FinishesRebalance = isRebalancing && len(command.Shares) == 0 &&
+			!slices.ContainsFunc(sites, func(site allocator.Site) bool {
+				return site.State == allocator.Active && site.CanRaise && site.Confirmed < min(site.Granted, site.Present) // Charging may take hours (E7).
+			})
 	}
 	return command
 }
@@ -95,7 +96,12 @@ func (l *leader) awaitsReconnects(view *View) bool {
 }
 
 // planLowerings adds the lowerings that the allocator's contact check permits, or starts that check (E5).
-func (l *leader) planLowerings(view *View, requirement allocator.Requirement, isRebalancing bool, command *fleet.Command) {
+func (l *leader) planLowerings(
+	view *View,
+	requirement allocator.Requirement,
+	isRebalancing bool,
+	command *fleet.Command,
+) {
 	state := &l.allocation
 	switch {
 	case l.State.AwaitsCommitment || requirement.IsSplit:

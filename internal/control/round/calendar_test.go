@@ -57,7 +57,10 @@ func TestScheduleDeliversNoTimeTwiceAfterAStepBack(t *testing.T) {
 
 func TestOrderKeepsItsDurationAfterAStepBack(t *testing.T) {
 	f := newTestFleet(t)
-	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt, Duration: 20 * time.Second}}, "")
+	f.assertOutcome(
+		fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt, Duration: 20 * time.Second}},
+		"",
+	)
 	f.stepClock(-time.Hour, true)
 	f.advanceTime(15 * time.Second)
 	f.assertPower(len(f.sites), units.Megawatt)

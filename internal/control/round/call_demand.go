@@ -33,7 +33,10 @@ func newCallDemand(state *fleet.State, calls fleet.CallLog, now fleet.UnixMilli,
 		call := &calls[index]
 		claim := state.GetCallClaim(call)
 		claim.Start = max(claim.Start, now)
-		unsampledTime := min(max(now-max(call.Run.SampledUntil, call.Start), 0).GetOffset(), 2*fleet.PowerSampleInterval)
+		unsampledTime := min(
+			max(now-max(call.Run.SampledUntil, call.Start), 0).GetOffset(),
+			2*fleet.PowerSampleInterval,
+		)
 		undelivered := max(call.GetMissingEnergy()-units.Watts(servedRatio*float64(claim.Power)).For(unsampledTime), 0)
 		claim.Energy = min(call.GetRemainingEnergy(now), undelivered)
 		demand.claims, demand.energy = append(demand.claims, claim), demand.energy+claim.Energy

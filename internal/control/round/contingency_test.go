@@ -43,7 +43,17 @@ func (m *energyModel) computeExcess() units.WattHours {
 	var sites []allocator.Site
 	for _, row := range ledger.Rows {
 		if limit := row.GetShareLimit(ledger.Policy.Accounting); row.Counted {
-			sites = append(sites, allocator.Site{Region: row.Region, State: allocator.Active, CanRaise: true, Weight: 1, Limit: limit, Present: limit})
+			sites = append(
+				sites,
+				allocator.Site{
+					Region:   row.Region,
+					State:    allocator.Active,
+					CanRaise: true,
+					Weight:   1,
+					Limit:    limit,
+					Present:  limit,
+				},
+			)
 		}
 	}
 	requirement, excess := allocator.Requirement{RegionCount: len(m.State.Regions)}, ledger.Confirmed
@@ -104,7 +114,16 @@ func (c lossCase) runModel(seed uint64) (result lossResult) {
 var shortFleet = modelFleet{[]int{30, 25, 20, 15, 10}, 0, 0.7, 0.8, 150 * units.KilowattHour}
 
 func TestOrdersStayFeasibleWhileContingencyCharges(t *testing.T) {
-	result := lossCase{modelFleet: shortFleet, minOrder: -0.5, maxOrder: 0.5, orderInterval: time.Second, cutDuration: time.Hour, duration: 3 * time.Minute}.runModel(1)
+	result := lossCase{
+		modelFleet:    shortFleet,
+		minOrder:      -0.5,
+		maxOrder:      0.5,
+		orderInterval: time.Second,
+		cutDuration:   time.Hour,
+		duration:      3 * time.Minute,
+	}.runModel(
+		1,
+	)
 	require.Greater(t, result.unmetTime, time.Minute)
 	require.LessOrEqual(t, result.infeasibleCount, 2, "only the orders before the cut is detected may miss")
 }
@@ -122,7 +141,10 @@ func TestIdleFleetRestoresContingencyAtFullPower(t *testing.T) {
 }
 
 func TestDisplacedShareIsNotReplacedInSplit(t *testing.T) {
-	m := newEnergyModel(modelFleet{[]int{10, 10, 10, 10}, 0, 0.9, 0.9, 150 * units.KilowattHour}, rand.New(rand.NewPCG(1, 0)))
+	m := newEnergyModel(
+		modelFleet{[]int{10, 10, 10, 10}, 0, 0.9, 0.9, 150 * units.KilowattHour},
+		rand.New(rand.NewPCG(1, 0)),
+	)
 	m.setRegionCut(0, true)
 	m.runFor(time.Minute)
 	m.shareChangeCount = 0
@@ -147,7 +169,10 @@ func TestOrderRestoresBufferAndThenStopsCharging(t *testing.T) {
 }
 
 func TestFleetOrderMovesChargeToSmallRegions(t *testing.T) {
-	m := newEnergyModel(modelFleet{[]int{18, 12, 6, 4}, 0, 0.8, 0.8, 150 * units.KilowattHour}, rand.New(rand.NewPCG(1, 0)))
+	m := newEnergyModel(
+		modelFleet{[]int{18, 12, 6, 4}, 0, 0.8, 0.8, 150 * units.KilowattHour},
+		rand.New(rand.NewPCG(1, 0)),
+	)
 	commitment := m.State.Ledger.Policy.Commitment
 	require.Greater(t, m.computeExcess(), commitment/20)
 	require.Zero(t, m.sumPower((*modelSite).getPower))

@@ -59,21 +59,45 @@ func newEnergyModel(shape modelFleet, random *rand.Rand) *energyModel {
 	var definitions []fleet.SiteDefinition
 	for region, siteCount := range shape.siteCounts {
 		for range siteCount {
-			capacity := float64(testCapacity) * math.Exp(shape.capacitySigma*(random.NormFloat64()-shape.capacitySigma/2))
+			capacity := float64(
+				testCapacity,
+			) * math.Exp(
+				shape.capacitySigma*(random.NormFloat64()-shape.capacitySigma/2),
+			)
 			capacity = max(capacity, float64(units.KilowattHour))
 			definition := fleet.SiteDefinition{
-				ID: fmt.Sprint("site-", len(definitions)), Region: fmt.Sprint("region-", region), Capacity: units.WattHours(capacity),
-				ClientReserve: units.WattHours(capacity * drawUniform(random, 0.1, 0.3)), RatedPower: units.Watts(capacity / drawUniform(random, 2, 4)),
+				ID: fmt.Sprint(
+					"site-",
+					len(definitions),
+				),
+				Region:   fmt.Sprint("region-", region),
+				Capacity: units.WattHours(capacity),
+				ClientReserve: units.WattHours(
+					capacity * drawUniform(random, 0.1, 0.3),
+				),
+				RatedPower: units.Watts(capacity / drawUniform(random, 2, 4)),
 			}
 			definitions = append(definitions, definition)
-			m.sites = append(m.sites, modelSite{SiteDefinition: definition, chargeWh: capacity * drawUniform(random, shape.minCharge, shape.maxCharge)})
+			m.sites = append(
+				m.sites,
+				modelSite{
+					SiteDefinition: definition,
+					chargeWh:       capacity * drawUniform(random, shape.minCharge, shape.maxCharge),
+				},
+			)
 		}
 	}
 	m.submitChange(fleet.Change{AddSites: definitions})
 	for step := range 10 {
 		m.runStep()
 		if step == 3 {
-			m.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(shape.commitmentPerSite * units.WattHours(len(m.sites)))}})
+			m.submitChange(
+				fleet.Change{
+					SetSettings: &fleet.SettingsUpdate{
+						Commitment: new(shape.commitmentPerSite * units.WattHours(len(m.sites))),
+					},
+				},
+			)
 		}
 	}
 	return m
@@ -105,7 +129,10 @@ func (s *modelSite) updateStatus(now units.Instant) {
 	}
 	status.Charge = units.WattHours(s.chargeWh)
 	status.Held = max(0, min(status.Charge-guardBand, status.RestLevel-2*guardBand))
-	status.Available = lease.PowerRange{Min: -getLimit(s.Capacity - status.Charge), Max: getLimit(status.Charge - status.RestLevel)}
+	status.Available = lease.PowerRange{
+		Min: -getLimit(s.Capacity - status.Charge),
+		Max: getLimit(status.Charge - status.RestLevel),
+	}
 	if status.Charge < status.RestLevel-guardBand {
 		status.Available.Max = status.Available.Min
 		if s.isRefilling {
@@ -155,7 +182,10 @@ func (m *energyModel) runStep() {
 		energyWh := float64(site.status.Power) * modelStep.Hours()
 		site.chargeWh -= max(energyWh/modelEfficiency, energyWh*modelEfficiency)
 		if !site.isCut {
-			site.status.Anchor, site.reportedAt = lease.Anchor{BootID: 1, Sequence: site.status.Anchor.Sequence + 1}, m.now
+			site.status.Anchor, site.reportedAt = lease.Anchor{
+				BootID:   1,
+				Sequence: site.status.Anchor.Sequence + 1,
+			}, m.now
 		}
 		m.sendStatus(index)
 	}

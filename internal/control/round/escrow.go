@@ -185,7 +185,8 @@ func (l *leader) competesWithSales(interval fleet.TargetInterval) bool {
 		includesRegions := target.Region == dispatch.FleetRegion && len(interval.Targets) > 1
 		return target.Optional != 0 || target.OnTop != 0 && hasRegionalSale || includesRegions && !target.CoversRegions
 	}
-	return l.sales.escrow.OverridesOrders && len(interval.Targets) > 0 || slices.ContainsFunc(interval.Targets, competes)
+	return l.sales.escrow.OverridesOrders && len(interval.Targets) > 0 ||
+		slices.ContainsFunc(interval.Targets, competes)
 }
 
 // withholdSoldEnergy keeps the optional power of an interval's targets from spending sold energy, and the fleet's power

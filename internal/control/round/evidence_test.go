@@ -27,13 +27,23 @@ func TestProbeIntervalDependsOnRequesterAndSiteCount(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			probedAt := units.Instant(time.Hour)
 			l := newLeader(&Engine{State: &fleet.State{Sites: make([]fleet.Site, test.siteCount)}}, 1, 0, probedAt)
-			l.checks = contactChecks{token: 7, probedAt: probedAt, isProbeRequested: test.isProbeRequested, lowerings: make([]pendingLowering, test.loweringCount)}
+			l.checks = contactChecks{
+				token:            7,
+				probedAt:         probedAt,
+				isProbeRequested: test.isProbeRequested,
+				lowerings:        make([]pendingLowering, test.loweringCount),
+			}
 			if test.hasCall {
 				l.allocation.call.id = 1
 			}
 			expectedAt := probedAt.Add(test.expected)
 			if token, dueAt := l.planProbe(&View{Now: expectedAt - 1}); token != 0 || dueAt != expectedAt {
-				t.Errorf("before the interval ends: token %d, due after %v; expected token 0, due after %v", token, dueAt.Sub(probedAt), test.expected)
+				t.Errorf(
+					"before the interval ends: token %d, due after %v; expected token 0, due after %v",
+					token,
+					dueAt.Sub(probedAt),
+					test.expected,
+				)
 			}
 			if token, _ := l.planProbe(&View{Now: expectedAt}); token != 8 {
 				t.Errorf("after %v: token %d, expected 8", test.expected, token)

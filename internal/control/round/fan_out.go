@@ -38,7 +38,10 @@ func (s *dispatchState) isSmallChange(previous []fleet.TargetInterval) bool {
 		return false
 	}
 	before, after := previous[0].Targets, s.intervals[0].Targets
-	removed := slices.DeleteFunc(slices.Clone(before), func(t dispatch.Target) bool { return slices.Contains(after, t) })
+	removed := slices.DeleteFunc(
+		slices.Clone(before),
+		func(t dispatch.Target) bool { return slices.Contains(after, t) },
+	)
 	added := slices.DeleteFunc(slices.Clone(after), func(t dispatch.Target) bool { return slices.Contains(before, t) })
 	if len(removed) != 1 || len(added) != 1 || removed[0].Region != added[0].Region {
 		return false

@@ -62,7 +62,10 @@ func newScaledFleet(t *testing.T, scale int) *testFleet {
 	f.assertOutcome(fleet.Change{AddSites: definitions}, "")
 	f.sites = make([]idealSite, len(definitions))
 	f.advanceTime(time.Second)
-	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment * units.WattHours(scale))}}, "")
+	f.assertOutcome(
+		fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment * units.WattHours(scale))}},
+		"",
+	)
 	f.advanceTime(5 * time.Second)
 	return f
 }
@@ -89,7 +92,10 @@ func (f *testFleet) sendStatus(index units.SiteIndex, update func(*wire.Status))
 	status := &f.sites[index].status
 	update(status)
 	status.Sequence++
-	status.SampledAt, status.Charge, status.Available = f.now, testCapacity*9/10, lease.PowerRange{Min: -testRatedPower, Max: testRatedPower}
+	status.SampledAt, status.Charge, status.Available = f.now, testCapacity*9/10, lease.PowerRange{
+		Min: -testRatedPower,
+		Max: testRatedPower,
+	}
 	if f.sites[index].isRecharging {
 		status.Available.Max = -testRatedPower
 	}
@@ -141,7 +147,10 @@ func (f *testFleet) commitCommand(command *fleet.Command) {
 			f.outbox.RecordEnvelope(site, envelope.Version, f.now)
 			f.sendStatus(site, func(status *wire.Status) {
 				status.Version, status.LeaseSequence, status.Held = envelope.Version, envelope.Anchor.Sequence, envelope.Floors.Total()
-				status.Mode, status.LeaseEnd = wire.ModeLeased, lease.ComputeEnd(f.sites[site].reportedAt, envelope.Duration)
+				status.Mode, status.LeaseEnd = wire.ModeLeased, lease.ComputeEnd(
+					f.sites[site].reportedAt,
+					envelope.Duration,
+				)
 				status.Setpoint, status.Power, status.RestLevel = envelope.Setpoint, envelope.Setpoint, envelope.Floors.Total()
 			})
 		}
@@ -221,7 +230,10 @@ func (f *testFleet) sumGranted() (total units.WattHours) {
 
 func newReserveChange(percent float64, sites ...string) (change fleet.Change) {
 	for _, site := range sites {
-		change.SetReserves = append(change.SetReserves, fleet.ReserveUpdate{Site: site, ClientReserve: &fleet.Amount{Percent: percent}})
+		change.SetReserves = append(
+			change.SetReserves,
+			fleet.ReserveUpdate{Site: site, ClientReserve: &fleet.Amount{Percent: percent}},
+		)
 	}
 	return change
 }

@@ -23,8 +23,13 @@ func TestSharesMoveOnlyAfterSureExpiryDespiteElections(t *testing.T) {
 		t.Fatalf("before sure expiry: state %d, granted %d Wh, expected %d Wh", row.State, f.sumGranted(), initial)
 	}
 	f.advanceTime(time.Second)
-	if row := f.State.Ledger.Rows[0]; row.State != escrow.Expired || row.Granted == 0 || f.State.Ledger.GetRequirementShortfall() != 0 {
-		t.Fatalf("after sure expiry: row %+v, contingency shortfall %d Wh", row, f.State.Ledger.GetRequirementShortfall())
+	if row := f.State.Ledger.Rows[0]; row.State != escrow.Expired || row.Granted == 0 ||
+		f.State.Ledger.GetRequirementShortfall() != 0 {
+		t.Fatalf(
+			"after sure expiry: row %+v, contingency shortfall %d Wh",
+			row,
+			f.State.Ledger.GetRequirementShortfall(),
+		)
 	}
 	f.setCut(testRegionSize, false)
 	f.advanceTime(5 * time.Second)
@@ -44,7 +49,10 @@ func TestLoweringNeedsContactAfterRequest(t *testing.T) {
 	}
 	f.setCut(5, true)
 	f.assertOutcome(newReserveChange(17, "site-39"), fleet.RefusedSplit)
-	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment - 1)}}, fleet.RefusedSplit)
+	f.assertOutcome(
+		fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment - 1)}},
+		fleet.RefusedSplit,
+	)
 	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{SplitFleetPercent: new(90.0)}}, fleet.RefusedSplit)
 	f.assertOutcome(fleet.Change{RetireSite: "site-39"}, fleet.RefusedSplit)
 	raise := f.assertOutcome(newReserveChange(30, "site-0"), "")
@@ -79,7 +87,10 @@ func TestNewLeaderFinishesRebalanceAfterSplit(t *testing.T) {
 	f := newTestFleet(t)
 	var start fleet.RebalanceStart
 	for index := range f.sites {
-		start.Weights = append(start.Weights, fleet.SiteWeight{Site: fmt.Sprint("site-", index), Weight: float64(2 + index%2)})
+		start.Weights = append(
+			start.Weights,
+			fleet.SiteWeight{Site: fmt.Sprint("site-", index), Weight: float64(2 + index%2)},
+		)
 	}
 	f.assertOutcome(fleet.Change{Rebalance: &start}, "")
 	f.advanceTime(2 * testStep)
@@ -93,7 +104,13 @@ func TestNewLeaderFinishesRebalanceAfterSplit(t *testing.T) {
 	f.advanceTime(4 * time.Second)
 	for index, row := range f.State.Ledger.Rows {
 		if goal := f.State.Sites[index].Goal; row.Confirmed != goal || f.State.Rebalance.Running {
-			t.Fatalf("site %d: expected %d Wh, actual %d Wh; rebalance %+v", index, goal, row.Confirmed, f.State.Rebalance)
+			t.Fatalf(
+				"site %d: expected %d Wh, actual %d Wh; rebalance %+v",
+				index,
+				goal,
+				row.Confirmed,
+				f.State.Rebalance,
+			)
 		}
 	}
 }
@@ -111,12 +128,28 @@ func TestPowerOfSilentSitesIsMadeUp(t *testing.T) {
 
 func TestOrdersCombineReplaceAndComplete(t *testing.T) {
 	f := newTestFleet(t)
-	newer := fleet.Change{Key: "newer", PlaceOrder: &fleet.OrderRequest{Power: 2 * units.Megawatt, Source: "desk", Sequence: 2}}
+	newer := fleet.Change{
+		Key:        "newer",
+		PlaceOrder: &fleet.OrderRequest{Power: 2 * units.Megawatt, Source: "desk", Sequence: 2},
+	}
 	result := f.assertOutcome(newer, "")
-	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 5 * units.Megawatt, Source: "desk", Sequence: 1}}, "")
+	f.assertOutcome(
+		fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 5 * units.Megawatt, Source: "desk", Sequence: 1}},
+		"",
+	)
 	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "missing"}}, fleet.RefusedNotFound)
 	start := fleet.UnixMilli(f.getTime().Wall.Add(time.Second).UnixMilli())
-	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-0", Power: -units.Megawatt, Start: start, Duration: 3 * time.Second}}, "")
+	f.assertOutcome(
+		fleet.Change{
+			PlaceOrder: &fleet.OrderRequest{
+				Region:   "region-0",
+				Power:    -units.Megawatt,
+				Start:    start,
+				Duration: 3 * time.Second,
+			},
+		},
+		"",
+	)
 	f.assertPower(testRegionSize, units.Megawatt/2)
 	f.advanceTime(2 * time.Second)
 	f.assertPower(testRegionSize, -units.Megawatt)
@@ -131,7 +164,10 @@ func TestLateLeaderRenewsEverySite(t *testing.T) {
 	f := newTestFleet(t)
 	var definitions []fleet.SiteDefinition
 	for index := range 2 * minRenewalSliceSize {
-		definitions = append(definitions, fleet.SiteDefinition{ID: fmt.Sprint("added-", index), Region: "added", Capacity: testCapacity})
+		definitions = append(
+			definitions,
+			fleet.SiteDefinition{ID: fmt.Sprint("added-", index), Region: "added", Capacity: testCapacity},
+		)
 	}
 	f.assertOutcome(fleet.Change{AddSites: definitions}, "")
 	f.sites = append(f.sites, make([]idealSite, len(definitions))...)

@@ -32,7 +32,12 @@ func TestRenewalOfExpiredSiteCountsItsLoss(t *testing.T) {
 
 func TestUnknownChargeConfirmsNoRaise(t *testing.T) {
 	f := newTestFleet(t)
-	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(units.WattHours(0)), Accounting: new(lease.Overlapping)}}, "")
+	f.assertOutcome(
+		fleet.Change{
+			SetSettings: &fleet.SettingsUpdate{Commitment: new(units.WattHours(0)), Accounting: new(lease.Overlapping)},
+		},
+		"",
+	)
 	f.advanceTime(5 * time.Second)
 	row := &f.State.Ledger.Rows[0]
 	require.Zero(t, row.Granted)
@@ -52,7 +57,9 @@ func TestLateAcknowledgementDoesNotRevertARenewal(t *testing.T) {
 	f := newTestFleet(t)
 	f.advanceTime(2 * time.Second)
 	f.setCut(1, true)
-	f.commitCommand(&fleet.Command{Renewals: fleet.SiteValues[lease.Anchor]{{Site: 0, Value: f.sites[0].status.Anchor}}})
+	f.commitCommand(
+		&fleet.Command{Renewals: fleet.SiteValues[lease.Anchor]{{Site: 0, Value: f.sites[0].status.Anchor}}},
+	)
 	f.advanceTime(500 * time.Millisecond)
 	require.Equal(t, f.sites[0].status.Anchor, f.State.Sites[0].Anchor)
 }

@@ -94,7 +94,9 @@ func TestRegionsDeliverTheFleetsSaleOnTopOfTheirOwn(t *testing.T) {
 		sale.SetSchedule.Region = region
 		m.submitChange(sale)
 	}
-	m.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{Region: "region-0", Power: 100_000, Timeout: time.Minute}})
+	m.submitChange(
+		fleet.Change{SetSignal: &fleet.SignalValue{Region: "region-0", Power: 100_000, Timeout: time.Minute}},
+	)
 	m.runFor(10 * time.Second)
 	require.InEpsilon(t, (rated*3/4 + 100_000).KW(), m.sumPower((*modelSite).getPower).KW(), 0.001)
 }
@@ -164,7 +166,9 @@ func TestOrdersAndSignalsYieldToTheRechargeOfASale(t *testing.T) {
 			m.submitChange(newBlockSale("a", start, time.Hour, sold))
 			m.runStep()
 			if name != "signal" {
-				m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power, Duration: 3599 * time.Second}})
+				m.submitChange(
+					fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power, Duration: 3599 * time.Second}},
+				)
 			}
 			m.runUntil(start, func() {
 				if name == "signal" {

@@ -20,7 +20,15 @@ func TestRestoredStateLowersNothingWithoutEvidence(t *testing.T) {
 		restored, err := fleet.ReadSnapshot(bytes.NewReader(f.State.EncodeSnapshot()))
 		require.NoError(t, err)
 		f.assertOutcome(newReserveChange(40, "site-1"), "")
-		f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment * 3 / 2), Accounting: new(lease.Stacked)}}, "")
+		f.assertOutcome(
+			fleet.Change{
+				SetSettings: &fleet.SettingsUpdate{
+					Commitment: new(testCommitment * 3 / 2),
+					Accounting: new(lease.Stacked),
+				},
+			},
+			"",
+		)
 		f.advanceTime(5 * time.Second)
 
 		lost, lostGranted := f.State, f.sumGranted()
@@ -32,7 +40,11 @@ func TestRestoredStateLowersNothingWithoutEvidence(t *testing.T) {
 		})
 		restored.StartEpoch(2, 1)
 		require.Zero(t, restored.Ledger.Confirmed+restored.Ledger.Enforced)
-		require.False(t, restored.Ledger.Renew(1, lease.Anchor{BootID: 1, Sequence: 1}), "a renewal must not precede the adoption")
+		require.False(
+			t,
+			restored.Ledger.Renew(1, lease.Anchor{BootID: 1, Sequence: 1}),
+			"a renewal must not precede the adoption",
+		)
 		f.Restore(restored, f.now)
 		f.electLeader()
 		f.advanceTime(20 * time.Second)

@@ -36,7 +36,14 @@ func TestRenewalSurvivesExpiryAndReassignmentInEveryOrder(t *testing.T) {
 			f.commitCommand(commands[step])
 			isRenewed = isRenewed || step == "renew"
 			if isRenewed {
-				require.Equal(t, escrow.Leased, rows[0].State, "the site holds a live lease after %s in %q", step, order)
+				require.Equal(
+					t,
+					escrow.Leased,
+					rows[0].State,
+					"the site holds a live lease after %s in %q",
+					step,
+					order,
+				)
 			}
 			require.Equal(t, before.Granted, rows[0].Granted, "share after %s in %q", step, order)
 		}
@@ -91,7 +98,10 @@ func TestDelayedReportsReviveNoExpiredShare(t *testing.T) {
 		record, status := &delayed[index], &delayed[index].Status
 		record.ReceivedAt, status.Sequence, status.Anchor.Sequence = f.now, status.Sequence+1, status.Anchor.Sequence+1
 		command.Renewals.Add(record.Site, status.Anchor)
-		command.Acknowledgements.Add(record.Site, escrow.Acknowledgement{Version: status.Version, Sequence: status.Sequence, Held: status.Held})
+		command.Acknowledgements.Add(
+			record.Site,
+			escrow.Acknowledgement{Version: status.Version, Sequence: status.Sequence, Held: status.Held},
+		)
 	}
 	f.Contacts.Store(delayed)
 	f.advanceTime(time.Second)
@@ -115,7 +125,13 @@ func TestCheckpointAtEachEntryOfARebalanceGivesTheSameLedger(t *testing.T) {
 		entry, err := command.Encode()
 		require.NoError(t, err)
 		for checkpointIndex, state := range restarted {
-			require.True(t, slices.Equal(f.State.Ledger.Rows, state.Ledger.Rows), "rows before index %d, from checkpoint %d", f.index, checkpointIndex)
+			require.True(
+				t,
+				slices.Equal(f.State.Ledger.Rows, state.Ledger.Rows),
+				"rows before index %d, from checkpoint %d",
+				f.index,
+				checkpointIndex,
+			)
 			require.Equal(t, f.State.Ledger.RegionConfirmed, state.Ledger.RegionConfirmed)
 			require.Equal(t, f.State.Rebalance, state.Rebalance)
 			decoded, err := fleet.DecodeCommand(entry)
@@ -147,7 +163,11 @@ func TestLoneInvalidChargeMovesNoShare(t *testing.T) {
 				return f.leader.planAllocation(f.GetView(f.getTime())).Shares
 			}
 			require.Empty(t, planShares(func(status *wire.Status) { status.Held -= shortfall }))
-			require.Empty(t, planShares(func(status *wire.Status) { status.Flags = wire.FlagChargeInvalid }), "after one invalid sample")
+			require.Empty(
+				t,
+				planShares(func(status *wire.Status) { status.Flags = wire.FlagChargeInvalid }),
+				"after one invalid sample",
+			)
 			require.NotEmpty(t, planShares(func(status *wire.Status) { status.Held = 0 }), "after a lasting failure")
 		})
 	}

@@ -65,7 +65,8 @@ func (r *Engine) StartReserveTask(now units.Instant) *ReserveTask {
 	}
 	isPaused := func(kind taskKind) bool { return now < l.tasks.pausedUntil[kind] }
 	rebalance, task := &r.State.Rebalance, &ReserveTask{owner: l}
-	isAllocationDue := !isPaused(taskAllocation) && (now >= l.allocation.nextAt || rebalance.Running && !rebalance.HasGoals)
+	isAllocationDue := !isPaused(taskAllocation) &&
+		(now >= l.allocation.nextAt || rebalance.Running && !rebalance.HasGoals)
 	switch {
 	case len(l.checks.lowerings) > 0 && !isPaused(taskLowerings):
 		l.restartStalledChecks(now)
@@ -149,7 +150,12 @@ func (l *leader) adoptReserveTask(view *View) []*fleet.Command {
 
 // adoptCheck returns the check that replaces owned. One that task started starts again now, because a probe that the
 // leader sent during the task may have preceded its cause (E5).
-func (l *leader) adoptCheck(owned contactCheck, task *ReserveTask, planned contactCheck, now units.Instant) contactCheck {
+func (l *leader) adoptCheck(
+	owned contactCheck,
+	task *ReserveTask,
+	planned contactCheck,
+	now units.Instant,
+) contactCheck {
 	switch {
 	case planned.firstToken == 0:
 		return planned

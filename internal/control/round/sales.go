@@ -88,7 +88,11 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 	if r.GetInformedTerm(view.Now) == 0 {
 		return nil
 	}
-	state, task := &r.leader.sales, &SalesTask{leader: r.leader, revision: r.State.Schedules.Revision, startedAt: view.Now}
+	state, task := &r.leader.sales, &SalesTask{
+		leader:    r.leader,
+		revision:  r.State.Schedules.Revision,
+		startedAt: view.Now,
+	}
 	isEscrowDue := view.Now >= state.nextEscrowAt
 	switch hasClaims := r.State.HasPowerClaims(); {
 	case len(state.unadmitted) > 0 && !state.awaitsEntry && (!isEscrowDue || !hasClaims):

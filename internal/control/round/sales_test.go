@@ -49,7 +49,11 @@ func TestOneOfTwoRacingSchedulesWinsEvenAcrossLeaders(t *testing.T) {
 func TestCallVoidsAVerdictInFlight(t *testing.T) {
 	f := newTestFleet(t)
 	start := f.getTime().Wall.Add(time.Hour)
-	call := &fleet.CallRequest{Start: fleet.UnixMilli(start.UnixMilli()), Duration: time.Minute, Power: 20 * testRatedPower}
+	call := &fleet.CallRequest{
+		Start:    fleet.UnixMilli(start.UnixMilli()),
+		Duration: time.Minute,
+		Power:    20 * testRatedPower,
+	}
 	f.Submit(fleet.Change{Key: "call", PlaceCall: call})
 	saleKey := f.submitChange(newBlockSale("a", start, time.Minute, 30*testRatedPower))
 	f.advanceTime(time.Second)

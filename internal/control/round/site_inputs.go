@@ -323,7 +323,12 @@ func (l *leader) fixPower(view *View, index units.SiteIndex, previousFixedFrom t
 			end = previousFixedFrom // Each status dates it a little differently.
 		}
 		state.timers.start(index, view.Now.Add(stated.ChangesIn))
-		return state.fixRechargeEnd(index, end, input.forcedPower, view.GetStatedPower(index, stated.ChangesIn).Expected)
+		return state.fixRechargeEnd(
+			index,
+			end,
+			input.forcedPower,
+			view.GetStatedPower(index, stated.ChangesIn).Expected,
+		)
 	case stated.ChangesIn < lease.Duration:
 		state.timers.start(index, view.Now.Add(stated.ChangesIn-anticipationHorizon))
 	}

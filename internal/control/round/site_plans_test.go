@@ -95,7 +95,13 @@ func TestPeakShavingOfRetiredSiteCountsTowardNoOrder(t *testing.T) {
 	f := newTestFleet(t)
 	f.assertOutcome(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(units.WattHours(0))}}, "")
 	f.sites[39].status.Load = 100 * units.Kilowatt
-	f.commitCommand(&fleet.Command{Plans: fleet.SiteValues[fleet.SavedPlan]{{Site: 39, Value: fleet.SavedPlan{FallbackDemand: lease.MeterLimit{IsSet: true}}}}})
+	f.commitCommand(
+		&fleet.Command{
+			Plans: fleet.SiteValues[fleet.SavedPlan]{
+				{Site: 39, Value: fleet.SavedPlan{FallbackDemand: lease.MeterLimit{IsSet: true}}},
+			},
+		},
+	)
 	f.advanceTime(5 * time.Second)
 	f.assertOutcome(fleet.Change{RetireSite: "site-39"}, "")
 	f.sites[39].isCut = true
@@ -112,7 +118,12 @@ func BenchmarkOrderWithPlans(b *testing.B) {
 			f.electLeader()
 			definitions := make([]fleet.SiteDefinition, 4000)
 			for index := range definitions {
-				definitions[index] = fleet.SiteDefinition{ID: fmt.Sprint(index), Region: "north", Capacity: testCapacity, RatedPower: testRatedPower}
+				definitions[index] = fleet.SiteDefinition{
+					ID:         fmt.Sprint(index),
+					Region:     "north",
+					Capacity:   testCapacity,
+					RatedPower: testRatedPower,
+				}
 			}
 			f.submitChange(fleet.Change{AddSites: definitions})
 			f.advanceTime(time.Second)

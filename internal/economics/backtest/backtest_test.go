@@ -33,7 +33,10 @@ func createSite(t testing.TB, random *rand.Rand, dayCount int) Site {
 	for range dayCount {
 		amplitudeKW := 100 + 30*random.Float64()
 		for hour := range 24 {
-			load.Values = append(load.Values, 20+amplitudeKW*(1+math.Cos((float64(hour)-peakHour)*math.Pi/12))+20*random.Float64())
+			load.Values = append(
+				load.Values,
+				20+amplitudeKW*(1+math.Cos((float64(hour)-peakHour)*math.Pi/12))+20*random.Float64(),
+			)
 		}
 	}
 	return Site{
@@ -54,11 +57,23 @@ func TestForesightReachesTheLinearProgrammingOptimum(t *testing.T) {
 			}
 		}
 		if seed%3 == 0 {
-			site.Import, site.Export = lease.MeterLimit{IsSet: true, Power: 260_000}, lease.MeterLimit{IsSet: true, Power: 10_000}
+			site.Import, site.Export = lease.MeterLimit{
+				IsSet: true,
+				Power: 260_000,
+			}, lease.MeterLimit{
+				IsSet: true,
+				Power: 10_000,
+			}
 		}
 		optimum, err := computeOptimalSaving(&site, site.Floors.Base().KWh(), t.TempDir())
 		requireNoError(t, err)
-		assertBetween(t, fmt.Sprint("saving of seed ", seed), site.replay(site.Floors.Base(), true).NetSaving, 0.99*optimum, optimum+0.01)
+		assertBetween(
+			t,
+			fmt.Sprint("saving of seed ", seed),
+			site.replay(site.Floors.Base(), true).NetSaving,
+			0.99*optimum,
+			optimum+0.01,
+		)
 	}
 }
 
@@ -71,7 +86,11 @@ func TestForecastsReachMostOfTheSavingOfForesight(t *testing.T) {
 // Operators have reported planners that fail before a clock change, or run an hour late after one.
 func TestClockChangesMoveNoDischarge(t *testing.T) {
 	// Energy costs 1 from 17:00 to 18:00, and otherwise 0.1.
-	rate := &tariff.Tariff{Energy: []tariff.Tiers{{{Max: math.Inf(1), Rate: 0.1}}, {{Max: math.Inf(1), Rate: 1}}}, Demand: []tariff.Tiers{{{}}}, FlatDemand: []tariff.Tiers{{{}}}}
+	rate := &tariff.Tariff{
+		Energy:     []tariff.Tiers{{{Max: math.Inf(1), Rate: 0.1}}, {{Max: math.Inf(1), Rate: 1}}},
+		Demand:     []tariff.Tiers{{{}}},
+		FlatDemand: []tariff.Tiers{{{}}},
+	}
 	for month := range 12 {
 		rate.EnergySchedule.Weekday[month][17], rate.EnergySchedule.Weekend[month][17] = 1, 1
 	}
@@ -86,12 +105,29 @@ func TestClockChangesMoveNoDischarge(t *testing.T) {
 		requireNoError(t, err)
 		day, err := time.ParseInLocation(time.DateOnly, test.day, location)
 		requireNoError(t, err)
-		load := series.Series{Start: day.AddDate(0, 0, -1), Step: 15 * time.Minute, Values: slices.Repeat([]float64{100}, 96+test.slotCount+96)}
-		site := Site{Tariff: rate, LoadKW: load, Capacity: 100_000, RatedPower: 100_000, Efficiency: 1, WearPerKWh: 0.02}
+		load := series.Series{
+			Start:  day.AddDate(0, 0, -1),
+			Step:   15 * time.Minute,
+			Values: slices.Repeat([]float64{100}, 96+test.slotCount+96),
+		}
+		site := Site{
+			Tariff:     rate,
+			LoadKW:     load,
+			Capacity:   100_000,
+			RatedPower: 100_000,
+			Efficiency: 1,
+			WearPerKWh: 0.02,
+		}
 		outcome := site.replay(0, false)
 		expected := float64(len(load.Values)) / 4 * 100 * 0.1
 		assertBetween(t, test.day+": bill with battery", outcome.BillWithBattery.Total, expected-0.01, expected+0.01)
-		assertBetween(t, test.day+": bill without battery", outcome.BillWithoutBattery.Total, expected+3*90-0.01, expected+3*90+0.01)
+		assertBetween(
+			t,
+			test.day+": bill without battery",
+			outcome.BillWithoutBattery.Total,
+			expected+3*90-0.01,
+			expected+3*90+0.01,
+		)
 	}
 }
 
@@ -112,13 +148,24 @@ func TestStandbyCostFollowsThePolicy(t *testing.T) {
 		{escrow.Policy{Commitment: 600_000, Contingency: none}, 600},
 		{escrow.Policy{Commitment: 600_000}, 900},
 	} {
-		report, err := Run(t.Context(), sites, Options{Policy: test.policy, HasForesight: true, ReportProgress: func() {}})
+		report, err := Run(
+			t.Context(),
+			sites,
+			Options{Policy: test.policy, HasForesight: true, ReportProgress: func() {}},
+		)
 		requireNoError(t, err)
 		assertBetween(t, "ShareKWh", report.ShareKWh, test.expectedShareKWh, test.expectedShareKWh+0.01)
 		assertBetween(t, "StandbyCost", report.StandbyCost, previousCost+1, report.BillWithoutBattery.Total)
 		previousCost = report.StandbyCost
 	}
-	if _, err := Run(t.Context(), sites, Options{Policy: escrow.Policy{Commitment: 1_440_001}}); !errors.Is(err, escrow.ErrCapacity) {
+	if _, err := Run(
+		t.Context(),
+		sites,
+		Options{Policy: escrow.Policy{Commitment: 1_440_001}},
+	); !errors.Is(
+		err,
+		escrow.ErrCapacity,
+	) {
 		t.Errorf("error for a commitment above capacity: expected ErrCapacity, actual %v", err)
 	}
 }

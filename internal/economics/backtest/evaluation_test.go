@@ -13,7 +13,11 @@ import (
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
-var dataDirectory = flag.String("data", "", "`directory` with the public tariffs, loads and prices that docs/planning.md lists")
+var dataDirectory = flag.String(
+	"data",
+	"",
+	"`directory` with the public tariffs, loads and prices that docs/planning.md lists",
+)
 
 type publicLoad struct {
 	name, file string
@@ -30,7 +34,12 @@ var (
 		{"metered", "wisconsin_15min_2022_reopt_scenario.json", 2022, 0},
 	}
 	publicTariffs = []string{
-		"coned_sc9_tod_zone_j", "sce_tou8_option_d", "fpl_gsldt1", "pge_b19_secondary", "pge_e20_hospital_reopt_result", "south_central_ppd_lp1",
+		"coned_sc9_tod_zone_j",
+		"sce_tou8_option_d",
+		"fpl_gsldt1",
+		"pge_b19_secondary",
+		"pge_e20_hospital_reopt_result",
+		"south_central_ppd_lp1",
 	}
 )
 
@@ -46,24 +55,38 @@ func readPublicSites(t *testing.T) []Site {
 	if *dataDirectory == "" {
 		t.Skip("-data is not set")
 	}
-	prices, err := series.ReadPriceFile(filepath.Join(*dataDirectory, "prices", "caiso_rt15_standfd2_2020.csv"), series.Options{})
+	prices, err := series.ReadPriceFile(
+		filepath.Join(*dataDirectory, "prices", "caiso_rt15_standfd2_2020.csv"),
+		series.Options{},
+	)
 	requireNoError(t, err)
 	var sites []Site
 	for _, source := range publicLoads {
-		load, err := series.ReadLoadFile(filepath.Join(*dataDirectory, "loads", source.file), series.LoadOptions{Year: source.year, AnnualKWh: source.annualKWh})
+		load, err := series.ReadLoadFile(
+			filepath.Join(*dataDirectory, "loads", source.file),
+			series.LoadOptions{Year: source.year, AnnualKWh: source.annualKWh},
+		)
 		requireNoError(t, err)
 		for _, name := range publicTariffs {
 			rate, err := tariff.ReadFile(filepath.Join(*dataDirectory, "tariffs", name+".json"), "")
 			requireNoError(t, err)
 			site := Site{
-				ID: source.name + "," + name, Tariff: rate, LoadKW: load.Series,
-				Capacity: 600_000, RatedPower: 200_000, Floors: lease.Floors{ClientReserve: 120_000}, Efficiency: 0.95, WearPerKWh: 0.02,
+				ID:         source.name + "," + name,
+				Tariff:     rate,
+				LoadKW:     load.Series,
+				Capacity:   600_000,
+				RatedPower: 200_000,
+				Floors:     lease.Floors{ClientReserve: 120_000},
+				Efficiency: 0.95,
+				WearPerKWh: 0.02,
 			}
 			sites = append(sites, site)
 			if name == "pge_b19_secondary" {
 				// The prices move from 2020 in Pacific Standard Time to the load's year and clock.
 				site.ID, site.PricesPerMWh = site.ID+",caiso", prices.Series
-				site.PricesPerMWh.Start = load.Start.Add(prices.Start.Sub(time.Date(2020, time.January, 1, 8, 0, 0, 0, time.UTC)))
+				site.PricesPerMWh.Start = load.Start.Add(
+					prices.Start.Sub(time.Date(2020, time.January, 1, 8, 0, 0, 0, time.UTC)),
+				)
 				sites = append(sites, site)
 			}
 		}
@@ -102,10 +125,19 @@ func TestSavingsOnPublicData(t *testing.T) {
 				requireNoError(t, err)
 				foresightPercent := 100 * site.replay(floor, true).NetSaving / optimum
 				forecastPercents[index] = 100 * site.replay(floor, false).NetSaving / optimum
-				rows[index] = fmt.Sprintf("%s: optimum %.0f, foresight %.2f%%, forecast %.1f%%, night rule %.1f%%",
-					site.ID, optimum, foresightPercent, forecastPercents[index], 100*computeNightRuleSaving(&site, floor.KWh())/optimum)
+				rows[index] = fmt.Sprintf(
+					"%s: optimum %.0f, foresight %.2f%%, forecast %.1f%%, night rule %.1f%%",
+					site.ID,
+					optimum,
+					foresightPercent,
+					forecastPercents[index],
+					100*computeNightRuleSaving(&site, floor.KWh())/optimum,
+				)
 				if foresightPercent < 99 {
-					t.Errorf("saving with foresight: expected at least 99%% of the optimum, actual %.2f%%", foresightPercent)
+					t.Errorf(
+						"saving with foresight: expected at least 99%% of the optimum, actual %.2f%%",
+						foresightPercent,
+					)
 				}
 			})
 		}

@@ -58,7 +58,10 @@ func Run(ctx context.Context, sites []Site, options Options) (Report, error) {
 	for _, candidate := range candidates {
 		shareCapacity += candidate.Limit
 	}
-	if err := escrow.ValidateTarget(options.Policy.Commitment+options.Policy.Contingency.Energy, shareCapacity); err != nil {
+	if err := escrow.ValidateTarget(
+		options.Policy.Commitment+options.Policy.Contingency.Energy,
+		shareCapacity,
+	); err != nil {
 		return Report{}, err
 	}
 
@@ -72,13 +75,23 @@ func Run(ctx context.Context, sites []Site, options Options) (Report, error) {
 	if err == nil && requirement.Total > 0 {
 		shares := allocator.ComputeGoals(candidates, requirement)
 		if shortfall := computeShortfall(candidates, shares, options.Policy, requirement.RegionCount); shortfall > 0 {
-			report.Notes = append(report.Notes, fmt.Sprintf("the contingency is not met: %.3f MWh are missing", shortfall.MWh()))
+			report.Notes = append(
+				report.Notes,
+				fmt.Sprintf("the contingency is not met: %.3f MWh are missing", shortfall.MWh()),
+			)
 		}
 		err = replaySites(ctx, len(sites), options, func(index int) {
 			if floors := sites[index].Floors; shares[index] > 0 {
 				floors.Share, floors.Accounting = shares[index], options.Policy.Accounting
-				result, outcome := &report.Sites[index].Result, sites[index].replay(floors.Total(), options.HasForesight)
-				*result = Result{Outcome: outcome, ShareKWh: floors.Share.KWh(), StandbyCost: result.NetSaving - outcome.NetSaving}
+				result, outcome := &report.Sites[index].Result, sites[index].replay(
+					floors.Total(),
+					options.HasForesight,
+				)
+				*result = Result{
+					Outcome:     outcome,
+					ShareKWh:    floors.Share.KWh(),
+					StandbyCost: result.NetSaving - outcome.NetSaving,
+				}
 			}
 		})
 	}
@@ -118,7 +131,12 @@ func describeFleet(sites []Site, policy escrow.Policy) ([]allocator.Site, alloca
 	return candidates, requirement
 }
 
-func computeShortfall(candidates []allocator.Site, shares []units.WattHours, policy escrow.Policy, regionCount int) units.WattHours {
+func computeShortfall(
+	candidates []allocator.Site,
+	shares []units.WattHours,
+	policy escrow.Policy,
+	regionCount int,
+) units.WattHours {
 	ledger := escrow.Ledger{Policy: policy, RegionConfirmed: make([]units.WattHours, regionCount)}
 	for index, share := range shares {
 		ledger.Confirmed += share

@@ -81,7 +81,13 @@ func computeOptimalSaving(s *Site, floorKWh float64, directory string) (float64,
 			if math.Abs(rates.flatDemand-previousRate) < 1e-6 {
 				continue
 			}
-			program, constant := createMonthProgram(s, floorKWh, tangent, calendar.Slice(from, to), loadKW.Values[from:to])
+			program, constant := createMonthProgram(
+				s,
+				floorKWh,
+				tangent,
+				calendar.Slice(from, to),
+				loadKW.Values[from:to],
+			)
 			program.addGain(-boundaryPrices[index], "stored", 0)
 			program.addGain(boundaryPrices[index+1], "stored", to-from)
 			optimum, err := program.solve(directory)
@@ -125,7 +131,13 @@ func measureRates(rate *tariff.Tariff, usage tariff.Usage) marginalRates {
 
 // createMonthProgram returns a program whose optimum, plus constant, is the net saving relative to the bill of usage.
 // A slot's discharge is either consumed, which lowers the bill, or sold.
-func createMonthProgram(s *Site, floorKWh float64, usage tariff.Usage, calendar planner.Calendar, loadKW []float64) (p *linearProgram, constant float64) {
+func createMonthProgram(
+	s *Site,
+	floorKWh float64,
+	usage tariff.Usage,
+	calendar planner.Calendar,
+	loadKW []float64,
+) (p *linearProgram, constant float64) {
 	p = &linearProgram{}
 	rates, hours := measureRates(s.Tariff, usage), calendar.Step.Hours()
 	constant = rates.flatDemand * usage.PeakKW
@@ -156,7 +168,16 @@ func createMonthProgram(s *Site, floorKWh float64, usage tariff.Usage, calendar 
 		if s.Import.IsSet {
 			p.addConstraint("charged%[1]d - consumed%[1]d - sold%[1]d <= %[2]g", slot, s.Import.Power.KW()-loadKW[slot])
 		}
-		fmt.Fprintf(&p.bounds, " charged%d <= %g\n consumed%d <= %g\n stored%d <= %g\n", slot, s.RatedPower.KW(), slot, loadKW[slot], slot+1, s.Capacity.KWh()-floorKWh)
+		fmt.Fprintf(
+			&p.bounds,
+			" charged%d <= %g\n consumed%d <= %g\n stored%d <= %g\n",
+			slot,
+			s.RatedPower.KW(),
+			slot,
+			loadKW[slot],
+			slot+1,
+			s.Capacity.KWh()-floorKWh,
+		)
 	}
 	return p, constant
 }

@@ -80,8 +80,13 @@ func (s *Site) Validate() error {
 	case s.Tariff == nil && len(prices.Values) == 0:
 		return fmt.Errorf("site %q has neither a tariff nor prices", s.ID)
 	case len(prices.Values) > 0 && (!prices.Start.Before(load.End()) || !load.Start.Before(prices.End())):
-		return fmt.Errorf("the prices (%s to %s) do not overlap the load (%s to %s)", prices.Start.Format(time.DateOnly),
-			prices.End().Format(time.DateOnly), load.Start.Format(time.DateOnly), load.End().Format(time.DateOnly))
+		return fmt.Errorf(
+			"the prices (%s to %s) do not overlap the load (%s to %s)",
+			prices.Start.Format(time.DateOnly),
+			prices.End().Format(time.DateOnly),
+			load.Start.Format(time.DateOnly),
+			load.End().Format(time.DateOnly),
+		)
 	}
 	return nil
 }
@@ -140,10 +145,19 @@ func (s *Site) replay(floor units.WattHours, hasForesight bool) Outcome {
 	for slot, actualKW := range loadKW.Values {
 		switch {
 		case !hasForesight && slot%int(forecastReplanInterval/calendar.Step) == 0:
-			plan, planStart = sitePlanner.PlanSite(calendar.Slice(slot, slot+int(forecastHorizon/calendar.Step)), &history, battery), slot
+			plan, planStart = sitePlanner.PlanSite(
+				calendar.Slice(slot, slot+int(forecastHorizon/calendar.Step)),
+				&history,
+				battery,
+			), slot
 		case hasForesight && slot%int(foresightReplanInterval/calendar.Step) == 0:
 			horizon := calendar.Slice(slot, slot+int(foresightHorizon/calendar.Step))
-			plan, planStart = sitePlanner.PlanKnownLoad(horizon, &history, battery, loadKW.Values[slot:][:len(horizon.Intervals)]), slot
+			plan, planStart = sitePlanner.PlanKnownLoad(
+				horizon,
+				&history,
+				battery,
+				loadKW.Values[slot:][:len(horizon.Intervals)],
+			), slot
 		}
 		batteryKW[slot] = runSlot(&battery, plan, slot-planStart, actualKW, calendar.Step.Hours())
 		history.Observe(calendar, slot, actualKW, batteryKW[slot])
@@ -166,10 +180,17 @@ func (s *Site) replay(floor units.WattHours, hasForesight bool) Outcome {
 // runSlot returns the battery's mean power in a slot of plan under the actual load, and updates its charge.
 func runSlot(battery *planner.Battery, plan *planner.Plan, slot int, loadKW, hours float64) float64 {
 	sustainable := lease.PowerRange{
-		Min: -units.ConvertKW(min(battery.PowerKW, max(battery.CapacityKWh-battery.ChargeKWh, 0)/(hours*battery.Efficiency))),
+		Min: -units.ConvertKW(
+			min(battery.PowerKW, max(battery.CapacityKWh-battery.ChargeKWh, 0)/(hours*battery.Efficiency)),
+		),
 		Max: units.ConvertKW(min(battery.PowerKW, max(battery.ChargeKWh-battery.FloorKWh, 0)*battery.Efficiency/hours)),
 	}
-	powerKW := controller.ApplyMeterLimits(plan.GetMeterLimits(slot), sustainable, units.ConvertKW(loadKW), plan.GetSetpoint(slot)).KW()
+	powerKW := controller.ApplyMeterLimits(
+		plan.GetMeterLimits(slot),
+		sustainable,
+		units.ConvertKW(loadKW),
+		plan.GetSetpoint(slot),
+	).KW()
 	battery.ChargeKWh -= hours * max(powerKW/battery.Efficiency, powerKW*battery.Efficiency)
 	return powerKW
 }

@@ -78,10 +78,15 @@ func computeEarnings(inputs *economics.Inputs, month time.Time, cached map[units
 					return err
 				}
 				results[position] = Earnings{
-					SiteID: site.ID, Region: inputs.Regions[site.Region], Tariff: inputs.Saved.GetTerms(site.Index).Tariff,
-					site: site.Index, monthStart: fleet.UnixMilli(start.UnixMilli()), monthEnd: fleet.UnixMilli(end.UnixMilli()),
-					carryoverStart: fleet.UnixMilli(carryoverStart.UnixMilli()), carryovers: earlier,
-					extent: measureExtent(metered.Intervals, inputs.Time),
+					SiteID:         site.ID,
+					Region:         inputs.Regions[site.Region],
+					Tariff:         inputs.Saved.GetTerms(site.Index).Tariff,
+					site:           site.Index,
+					monthStart:     fleet.UnixMilli(start.UnixMilli()),
+					monthEnd:       fleet.UnixMilli(end.UnixMilli()),
+					carryoverStart: fleet.UnixMilli(carryoverStart.UnixMilli()),
+					carryovers:     earlier,
+					extent:         measureExtent(metered.Intervals, inputs.Time),
 				}
 				if len(metered.LoadKW.Values) > 0 {
 					results[position].setAmounts(sites.Tariff, metered)

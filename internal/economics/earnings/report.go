@@ -43,7 +43,8 @@ func UpdateReport(previous Report, inputs *economics.Inputs, month time.Time, ac
 		for len(previous.Sites) > 0 && previous.Sites[0].site < site.Index {
 			previous.Sites = previous.Sites[1:]
 		}
-		if len(previous.Sites) > 0 && previous.Sites[0].site == site.Index && hasSameRates(&previous.Sites[0], site.Region) {
+		if len(previous.Sites) > 0 && previous.Sites[0].site == site.Index &&
+			hasSameRates(&previous.Sites[0], site.Region) {
 			earlier := &previous.Sites[0]
 			isUnchanged := version.IsUnchangedSince(earlier.usageVersion, earlier.monthEnd.Time())
 			if isUnchanged || acceptsStale && inputs.Time.Before(earlier.monthEnd.Time()) {
@@ -105,7 +106,11 @@ func findPriceChange(before, after fleet.PriceBook, start, end fleet.UnixMilli) 
 	}
 	for ; start < end; start += fleet.UnixMilli(fleet.PriceInterval.Milliseconds()) {
 		priceBefore, existedBefore := before.GetPrice(start.Time(), fleet.PriceInterval)
-		if price, exists := after.GetPrice(start.Time(), fleet.PriceInterval); exists != existedBefore || exists && price != priceBefore {
+		if price, exists := after.GetPrice(
+			start.Time(),
+			fleet.PriceInterval,
+		); exists != existedBefore ||
+			exists && price != priceBefore {
 			break
 		}
 	}

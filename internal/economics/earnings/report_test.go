@@ -27,14 +27,20 @@ func TestUpdatedReportEqualsANewOneAndReadsOnlyChangedSites(t *testing.T) {
 	var version telemetry.UsageVersion
 	updateReport := func(previous Report) (Report, int) {
 		var readCount atomic.Int64
-		report, err := UpdateReport(previous, inputs, month, acceptsStale, func(units.SiteIndex) telemetry.UsageVersion { return version },
+		report, err := UpdateReport(
+			previous,
+			inputs,
+			month,
+			acceptsStale,
+			func(units.SiteIndex) telemetry.UsageVersion { return version },
 			func(site units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
 				readCount.Add(1)
 				// Each site has a shorter history than the one whose memory it reuses, and a gap.
 				period.FromUnixMilli += int64(site) * 300_000
 				intervals, err := generate(site, period, nil)
 				return slices.Delete(intervals, 10, 10+int(site)), err
-			})
+			},
+		)
 		require.NoError(t, err)
 		return report, int(readCount.Load())
 	}

@@ -45,7 +45,9 @@ func NewReader(inputs *economics.Inputs, getKW func(time.Time) (load, battery in
 	) (intervals []telemetry.IntervalUsage, _ error) {
 		for start := period.FromUnixMilli; start < min(period.ToUnixMilli, inputs.Time.UnixMilli()); start += 300_000 {
 			if load, battery := getKW(time.UnixMilli(start).UTC()); load >= 0 {
-				usage := telemetry.IntervalUsage{Load: telemetry.LoadSamples{Sum: units.Watts(load * 150_000), Count: 150}}
+				usage := telemetry.IntervalUsage{
+					Load: telemetry.LoadSamples{Sum: units.Watts(load * 150_000), Count: 150},
+				}
 				usage.StartUnixMilli, usage.Discharged = start, units.WattHours(battery*1000/12)
 				intervals = append(intervals, usage)
 			}

@@ -76,7 +76,11 @@ func (m *cutModel) getMinimum() (point []float64, value float64) {
 
 // addCut adds the tangent plane at point and moves to the new minimum.
 func (m *cutModel) addCut(point []float64, value float64, gradient []float64) {
-	cut := halfSpace{m.allocateVector(len(point) + 1), value - computeDot(gradient, point), m.allocateVector(len(point))}
+	cut := halfSpace{
+		m.allocateVector(len(point) + 1),
+		value - computeDot(gradient, point),
+		m.allocateVector(len(point)),
+	}
 	copy(cut.point, point)
 	addScaled(cut.normal, -1, gradient)
 	cut.normal[len(point)] = 1
@@ -102,7 +106,11 @@ func (m *cutModel) enterConstraint(constraint int, violation float64) {
 	var leaving *edge
 	leastRatio, leavingRate := math.Inf(1), 0.0
 	for index, candidate := range m.edges {
-		if rate := computeDot(normal, candidate.direction); rate > tolerance && candidate.getWeight()/rate < leastRatio {
+		if rate := computeDot(
+			normal,
+			candidate.direction,
+		); rate > tolerance &&
+			candidate.getWeight()/rate < leastRatio {
 			leaving, leastRatio, leavingRate = &m.edges[index], candidate.getWeight()/rate, rate
 		}
 	}

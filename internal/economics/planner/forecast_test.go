@@ -34,14 +34,30 @@ func TestForecastOfAWorkingDay(t *testing.T) {
 				}
 				history.Observe(calendar, slot, loadKW, 0)
 			}
-			plan := new(Planner).PlanSite(calendar.Slice((30*24+11)*slotsPerHour, len(calendar.Intervals)), &history, testBattery)
-			assertNear(t, test.name+", slots of "+step.String(), plan.Slots[3*slotsPerHour].LoadKW, test.expectedKW, test.allowedKW)
+			plan := new(
+				Planner,
+			).PlanSite(
+				calendar.Slice((30*24+11)*slotsPerHour, len(calendar.Intervals)),
+				&history,
+				testBattery,
+			)
+			assertNear(
+				t,
+				test.name+", slots of "+step.String(),
+				plan.Slots[3*slotsPerHour].LoadKW,
+				test.expectedKW,
+				test.allowedKW,
+			)
 		}
 	}
 }
 
 // forecastAfter observes hourCount hours of getLoad, and returns the forecast for leadHours after the last.
-func forecastAfter(t *testing.T, hourCount, leadHours int, getLoad func(day, hour int, isWorkingDay bool) float64) float64 {
+func forecastAfter(
+	t *testing.T,
+	hourCount, leadHours int,
+	getLoad func(day, hour int, isWorkingDay bool) float64,
+) float64 {
 	calendar := createCalendar(t, testStart, time.Hour, hourCount/24+2, nil)
 	var history History
 	for slot, interval := range calendar.Intervals[:hourCount] {

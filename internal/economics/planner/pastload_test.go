@@ -54,7 +54,11 @@ func TestImportedHistoryPredictsTheFirstDay(t *testing.T) {
 }
 
 func TestImportedPeakIsTheMeanOfAnAlignedDemandWindow(t *testing.T) {
-	loadKW := series.Series{Start: testStart.Add(15 * time.Minute), Step: 15 * time.Minute, Values: make([]float64, 800)}
+	loadKW := series.Series{
+		Start:  testStart.Add(15 * time.Minute),
+		Step:   15 * time.Minute,
+		Values: make([]float64, 800),
+	}
 	loadKW.Values[2], loadKW.Values[3] = 100, 100 // From 00:45 to 01:15.
 	for window, expectedKW := range map[time.Duration]float64{15 * time.Minute: 100, 30 * time.Minute: 50} {
 		past, err := SummarizeLoad(loadKW, loadKW.End(), window)
@@ -64,8 +68,11 @@ func TestImportedPeakIsTheMeanOfAnAlignedDemandWindow(t *testing.T) {
 }
 
 func TestPlanUnderARatchet(t *testing.T) {
-	rate, err := tariff.Parse([]byte(`{"energyratestructure": [[{"rate": 0.1}]], "flatdemandstructure": [[{"rate": 10}]],
-		"lookbackpercent": 0.8, "lookbackrange": 11}`), "")
+	rate, err := tariff.Parse(
+		[]byte(`{"energyratestructure": [[{"rate": 0.1}]], "flatdemandstructure": [[{"rate": 10}]],
+		"lookbackpercent": 0.8, "lookbackrange": 11}`),
+		"",
+	)
 	require.NoError(t, err)
 	planDay := func(earlierPeaksKW, loadKW []float64) *Plan {
 		var history History

@@ -80,7 +80,12 @@ func (p *Plan) setSlots(source *problem, loadKW, limitsKW, storedKWh []float64) 
 	for index := range p.Slots {
 		chargeKWh += storedKWh[index]
 		limitKW, _ := source.slots[index].getDemandLimit(limitsKW)
-		p.Slots[index] = Slot{LoadKW: loadKW[index], PowerKW: -source.convertToDraw(storedKWh[index]), ChargeKWh: chargeKWh, DemandLimitKW: limitKW}
+		p.Slots[index] = Slot{
+			LoadKW:        loadKW[index],
+			PowerKW:       -source.convertToDraw(storedKWh[index]),
+			ChargeKWh:     chargeKWh,
+			DemandLimitKW: limitKW,
+		}
 	}
 }
 
@@ -114,6 +119,9 @@ func (p *Plan) setMarginalCosts(source *problem, limitsKW, energyValues []float6
 				}
 			}
 		}
-		p.ReserveCostPerKWhDay += max(energyValues[index]-energyValues[index+1], 0) * 24 / (p.slotHours * float64(len(p.Slots)))
+		p.ReserveCostPerKWhDay += max(
+			energyValues[index]-energyValues[index+1],
+			0,
+		) * 24 / (p.slotHours * float64(len(p.Slots)))
 	}
 }

@@ -88,7 +88,8 @@ func (p *Planner) buildProblem(calendar Calendar, history *History, battery Batt
 	var charges [chargeKindCount]int
 	for index := range calendar.Intervals {
 		interval := &calendar.Intervals[index]
-		if previous := &calendar.Intervals[max(index-1, 0)]; index == 0 || interval.periods != previous.periods || interval.month != previous.month {
+		if previous := &calendar.Intervals[max(index-1, 0)]; index == 0 || interval.periods != previous.periods ||
+			interval.month != previous.month {
 			if calendar.Tariff != nil {
 				buy, sell = calendar.Tariff.GetEnergyRates(interval.Start, monthKWh, monthPeakKW)
 			}
@@ -117,7 +118,13 @@ func (p *Planner) priceCharges() {
 	p.lowerKW = resize(p.lowerKW, len(p.upperKW))
 	for index, highestLoadKW := range p.upperKW {
 		charge := &p.problem.charges[index]
-		p.lowerKW[index], p.upperKW[index] = max(charge.peakKW, highestLoadKW-battery.PowerKW), max(charge.peakKW, highestLoadKW+battery.PowerKW)
+		p.lowerKW[index], p.upperKW[index] = max(
+			charge.peakKW,
+			highestLoadKW-battery.PowerKW,
+		), max(
+			charge.peakKW,
+			highestLoadKW+battery.PowerKW,
+		)
 		charge.ratePerKW = max(charge.tiers.GetMarginalRate(max(charge.peakKW, highestLoadKW)), 0)
 	}
 	for index := range p.problem.slots {
@@ -131,7 +138,10 @@ func (p *Planner) priceCharges() {
 }
 
 func (p *Planner) findOrAddCharge(calendar Calendar, history *History, key chargeKey) int {
-	if index := slices.IndexFunc(p.problem.charges, func(charge demandCharge) bool { return charge.key == key }); index >= 0 {
+	if index := slices.IndexFunc(
+		p.problem.charges,
+		func(charge demandCharge) bool { return charge.key == key },
+	); index >= 0 {
 		return index
 	}
 	tiers := history.computeDemandTiers(calendar, key)
@@ -155,7 +165,10 @@ func (p *Planner) solveProblem(loadKW []float64) *Plan {
 		slot := &p.problem.slots[index]
 		for _, charge := range slot.charges {
 			if charge != noCharge {
-				p.bestKW[charge] = max(p.bestKW[charge], slot.peakLoadKW+p.problem.convertToDraw(p.storage.storedKWh[index]))
+				p.bestKW[charge] = max(
+					p.bestKW[charge],
+					slot.peakLoadKW+p.problem.convertToDraw(p.storage.storedKWh[index]),
+				)
 			}
 		}
 	}

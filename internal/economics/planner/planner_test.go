@@ -14,7 +14,14 @@ import (
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
-var testBattery = Battery{CapacityKWh: 400, FloorKWh: 100, ChargeKWh: 400, PowerKW: 100, Efficiency: 0.95, WearPerKWh: 0.02}
+var testBattery = Battery{
+	CapacityKWh: 400,
+	FloorKWh:    100,
+	ChargeKWh:   400,
+	PowerKW:     100,
+	Efficiency:  0.95,
+	WearPerKWh:  0.02,
+}
 
 func assertNear(t testing.TB, name string, actual, expected, allowed float64) {
 	t.Helper()
@@ -26,7 +33,13 @@ func assertNear(t testing.TB, name string, actual, expected, allowed float64) {
 // testStart is a Wednesday. The example tariff's peak period is then from 16:00 to 21:00.
 var testStart = time.Date(2027, time.July, 14, 0, 0, 0, 0, time.UTC)
 
-func createCalendar(t testing.TB, start time.Time, step time.Duration, dayCount int, getPrice func(time.Time) (float64, bool)) Calendar {
+func createCalendar(
+	t testing.TB,
+	start time.Time,
+	step time.Duration,
+	dayCount int,
+	getPrice func(time.Time) (float64, bool),
+) Calendar {
 	t.Helper()
 	rate, err := tariff.Parse(examples.Tariff, "")
 	if err != nil {
@@ -37,19 +50,29 @@ func createCalendar(t testing.TB, start time.Time, step time.Duration, dayCount 
 
 // createPeakLoad returns a day of hourly load: 200 kW, and 300 kW from 16:00 to 21:00.
 func createPeakLoad() []float64 {
-	return slices.Concat(slices.Repeat([]float64{200}, 16), slices.Repeat([]float64{300}, 5), slices.Repeat([]float64{200}, 3))
+	return slices.Concat(
+		slices.Repeat([]float64{200}, 16),
+		slices.Repeat([]float64{300}, 5),
+		slices.Repeat([]float64{200}, 3),
+	)
 }
 
 // Operators have reported planners that flatten prices to hours.
 func TestDischargeFallsInTheSlotOfAPriceSpike(t *testing.T) {
 	for _, step := range []time.Duration{5 * time.Minute, 15 * time.Minute, 30 * time.Minute, time.Hour} {
 		spike := testStart.Add(17*time.Hour + step)
-		calendar := NewCalendar(nil, testStart, step, int(24*time.Hour/step), func(slotStart time.Time) (float64, bool) {
-			if slotStart.Equal(spike) {
-				return 1, true
-			}
-			return 0.03, true
-		})
+		calendar := NewCalendar(
+			nil,
+			testStart,
+			step,
+			int(24*time.Hour/step),
+			func(slotStart time.Time) (float64, bool) {
+				if slotStart.Equal(spike) {
+					return 1, true
+				}
+				return 0.03, true
+			},
+		)
 		battery := testBattery
 		battery.ChargeKWh = battery.FloorKWh
 		for index, slot := range new(Planner).PlanSite(calendar, &History{}, battery).Slots {
@@ -57,7 +80,13 @@ func TestDischargeFallsInTheSlotOfAPriceSpike(t *testing.T) {
 			if calendar.Intervals[index].Start.Equal(spike) {
 				expectedKW = battery.PowerKW
 			}
-			assertNear(t, "discharge at "+calendar.Intervals[index].Start.String(), max(slot.PowerKW, 0), expectedKW, 1e-6)
+			assertNear(
+				t,
+				"discharge at "+calendar.Intervals[index].Start.String(),
+				max(slot.PowerKW, 0),
+				expectedKW,
+				1e-6,
+			)
 		}
 	}
 }
@@ -78,13 +107,25 @@ func TestPlanDischargesBeforeNegativePrices(t *testing.T) {
 }
 
 func TestSiteWithoutATariffIdlesInAPriceGap(t *testing.T) {
-	calendar := NewCalendar(nil, testStart, time.Hour, 24, func(start time.Time) (float64, bool) { return 0.5, start.Hour() >= 12 })
+	calendar := NewCalendar(
+		nil,
+		testStart,
+		time.Hour,
+		24,
+		func(start time.Time) (float64, bool) { return 0.5, start.Hour() >= 12 },
+	)
 	battery := testBattery
 	battery.ChargeKWh = 200
 	for _, slot := range new(Planner).PlanSite(calendar, &History{}, battery).Slots[:12] {
 		assertNear(t, "power without a price", slot.PowerKW, 0, 1e-6)
 	}
-	assertNear(t, "power without any price", new(Planner).PlanSite(calendar.Slice(0, 12), &History{}, battery).Slots[0].PowerKW, 0, 1e-6)
+	assertNear(
+		t,
+		"power without any price",
+		new(Planner).PlanSite(calendar.Slice(0, 12), &History{}, battery).Slots[0].PowerKW,
+		0,
+		1e-6,
+	)
 }
 
 func TestDemandLimitStartsFromThisMonthsPeak(t *testing.T) {
@@ -94,7 +135,13 @@ func TestDemandLimitStartsFromThisMonthsPeak(t *testing.T) {
 		history.Observe(createCalendar(t, testStart.AddDate(0, 0, -dayCount), time.Hour, 1, nil), 17, 290, 10)
 		plan := new(Planner).PlanKnownLoad(calendar, &history, testBattery, createPeakLoad())
 		assertNear(t, "demand limit", plan.GetMeterLimits(17).Demand.Power.KW(), expectedKW, 0.01)
-		assertNear(t, "fallback limit an hour before the peak period", plan.GetMeterLimits(15).FallbackDemand.Power.KW(), expectedKW, 0.01)
+		assertNear(
+			t,
+			"fallback limit an hour before the peak period",
+			plan.GetMeterLimits(15).FallbackDemand.Power.KW(),
+			expectedKW,
+			0.01,
+		)
 	}
 }
 
@@ -103,8 +150,19 @@ func TestPlanShavesNoPeakInAFreeDemandTier(t *testing.T) {
 		280: {{Max: 280}, {Max: math.Inf(1), Rate: 10}},
 		300: {{Max: 100, Rate: 10}, {Max: math.Inf(1)}},
 	} {
-		rate := &tariff.Tariff{Energy: []tariff.Tiers{{{Rate: 0.1}}}, Demand: []tariff.Tiers{{{}}}, FlatDemand: []tariff.Tiers{tiers}}
-		plan := new(Planner).PlanKnownLoad(NewCalendar(rate, testStart, time.Hour, 24, nil), &History{}, testBattery, createPeakLoad())
+		rate := &tariff.Tariff{
+			Energy:     []tariff.Tiers{{{Rate: 0.1}}},
+			Demand:     []tariff.Tiers{{{}}},
+			FlatDemand: []tariff.Tiers{tiers},
+		}
+		plan := new(
+			Planner,
+		).PlanKnownLoad(
+			NewCalendar(rate, testStart, time.Hour, 24, nil),
+			&History{},
+			testBattery,
+			createPeakLoad(),
+		)
 		assertNear(t, "demand limit", plan.Slots[17].DemandLimitKW, expectedKW, 0.01)
 	}
 }
@@ -117,13 +175,27 @@ func TestEnergyTierFollowsTheMonthsConsumption(t *testing.T) {
 	}
 	rate.EnergySchedule.Weekday[testStart.Month()-1][17] = 1
 	for loadKW, expectedKW := range map[float64]float64{120: 0, 150: 100} {
-		plan := new(Planner).PlanKnownLoad(NewCalendar(rate, testStart, time.Hour, 24, nil), &History{}, testBattery, slices.Repeat([]float64{loadKW}, 24))
+		plan := new(
+			Planner,
+		).PlanKnownLoad(
+			NewCalendar(rate, testStart, time.Hour, 24, nil),
+			&History{},
+			testBattery,
+			slices.Repeat([]float64{loadKW}, 24),
+		)
 		assertNear(t, "power at 17:00", plan.Slots[17].PowerKW, expectedKW, 1e-6)
 	}
 }
 
 func TestMarginalCostsIncludeTheDemandCharges(t *testing.T) {
-	plan := new(Planner).PlanKnownLoad(createCalendar(t, testStart, time.Hour, 1, nil), &History{}, testBattery, createPeakLoad())
+	plan := new(
+		Planner,
+	).PlanKnownLoad(
+		createCalendar(t, testStart, time.Hour, 1, nil),
+		&History{},
+		testBattery,
+		createPeakLoad(),
+	)
 	// A kWh that is missing in the 5-hour peak raises both peaks by 0.2 kW.
 	const demandCost = (14 + 19) / 5.0
 	assertNear(t, "ReserveCostPerKWhDay", plan.ReserveCostPerKWhDay, 0.95*(demandCost+0.24-0.02)-0.09/0.95, 1e-3)
@@ -138,15 +210,26 @@ func TestRandomPlansObeyEveryLimit(t *testing.T) {
 	draw := func(low, high float64) float64 { return low + (high-low)*random.Float64() }
 	var sitePlanner Planner
 	for trial := range 500 {
-		calendar := createCalendar(t, testStart.Add(time.Duration(trial)*time.Hour), 15*time.Minute, 1, func(time.Time) (float64, bool) {
-			return draw(-1, 1), random.IntN(4) > 0
-		})
+		calendar := createCalendar(
+			t,
+			testStart.Add(time.Duration(trial)*time.Hour),
+			15*time.Minute,
+			1,
+			func(time.Time) (float64, bool) {
+				return draw(-1, 1), random.IntN(4) > 0
+			},
+		)
 		if trial%3 == 0 {
 			calendar.Tariff = nil
 		}
 		battery := Battery{
-			CapacityKWh: 400, FloorKWh: draw(0, 400), ChargeKWh: draw(0, 400), PowerKW: draw(10, 400), Efficiency: draw(0.8, 1),
-			Import: lease.MeterLimit{IsSet: true, Power: 320_000}, Export: lease.MeterLimit{IsSet: true, Power: 60_000},
+			CapacityKWh: 400,
+			FloorKWh:    draw(0, 400),
+			ChargeKWh:   draw(0, 400),
+			PowerKW:     draw(10, 400),
+			Efficiency:  draw(0.8, 1),
+			Import:      lease.MeterLimit{IsSet: true, Power: 320_000},
+			Export:      lease.MeterLimit{IsSet: true, Power: 60_000},
 		}
 		loadKW := make([]float64, len(calendar.Intervals))
 		for index := range loadKW {
@@ -173,13 +256,24 @@ func TestRandomPlansObeyEveryLimit(t *testing.T) {
 func BenchmarkReplanFleet(b *testing.B) {
 	const pastSlotCount = 14 * 96
 	random := rand.New(rand.NewPCG(1, 2))
-	calendar := createCalendar(b, time.Date(2027, time.June, 16, 19, 0, 0, 0, time.UTC), 15*time.Minute, 15, func(time.Time) (float64, bool) {
-		return 0.1 * random.ExpFloat64(), true
-	})
+	calendar := createCalendar(
+		b,
+		time.Date(2027, time.June, 16, 19, 0, 0, 0, time.UTC),
+		15*time.Minute,
+		15,
+		func(time.Time) (float64, bool) {
+			return 0.1 * random.ExpFloat64(), true
+		},
+	)
 	histories := make([]History, 4000)
 	for index := range histories {
 		for slot := range pastSlotCount {
-			histories[index].Observe(calendar, slot, 300+150*math.Sin(float64(slot+index)*math.Pi/48)+30*random.NormFloat64(), 50)
+			histories[index].Observe(
+				calendar,
+				slot,
+				300+150*math.Sin(float64(slot+index)*math.Pi/48)+30*random.NormFloat64(),
+				50,
+			)
 		}
 	}
 	for b.Loop() {

@@ -72,7 +72,13 @@ func (c costPiece) getCostPerStoredKWh() float64 { return c.costPerKW / c.stored
 func (p *problem) reset(battery Battery, slotHours float64) {
 	battery.FloorKWh = min(battery.FloorKWh, battery.CapacityKWh)
 	battery.ChargeKWh = min(battery.ChargeKWh, battery.CapacityKWh)
-	*p = problem{battery: battery, slotHours: slotHours, slots: p.slots[:0], charges: p.charges[:0], finalValuePerKWh: math.Inf(1)}
+	*p = problem{
+		battery:          battery,
+		slotHours:        slotHours,
+		slots:            p.slots[:0],
+		charges:          p.charges[:0],
+		finalValuePerKWh: math.Inf(1),
+	}
 }
 
 func (p *problem) addSlot(loadKW, peakLoadKW float64, rates energyRates, charges [chargeKindCount]int) {

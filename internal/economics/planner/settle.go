@@ -54,7 +54,13 @@ func (s *Settler) Settle(calendar Calendar, loadKW, batteryKW []float64) Settlem
 		}
 		for slot := start; slot < end; slot++ {
 			if interval := &calendar.Intervals[slot]; interval.HasPrice && !math.IsNaN(settlement.BilledKW[slot]) {
-				tradedKW := s.windows[s.firstSlots[slot]].takeTradedPower(calendar, interval, &usage, settlement.BilledKW[slot], batteryKW[slot])
+				tradedKW := s.windows[s.firstSlots[slot]].takeTradedPower(
+					calendar,
+					interval,
+					&usage,
+					settlement.BilledKW[slot],
+					batteryKW[slot],
+				)
 				settlement.BilledKW[slot] += tradedKW
 				settlement.SoldKWh += max(tradedKW, 0) * stepHours
 				settlement.Revenue += tradedKW * stepHours * interval.PricePerKWh
@@ -66,7 +72,12 @@ func (s *Settler) Settle(calendar Calendar, loadKW, batteryKW []float64) Settlem
 
 // takeTradedPower returns the part of one slot's batteryKW that settles in the market, and adds it to the
 // window's billed import.
-func (w *demandWindow) takeTradedPower(calendar Calendar, interval *Interval, usage *monthUsage, gridKW, batteryKW float64) float64 {
+func (w *demandWindow) takeTradedPower(
+	calendar Calendar,
+	interval *Interval,
+	usage *monthUsage,
+	gridKW, batteryKW float64,
+) float64 {
 	if calendar.Tariff == nil {
 		return batteryKW
 	}
@@ -75,7 +86,11 @@ func (w *demandWindow) takeTradedPower(calendar Calendar, interval *Interval, us
 	}
 	tradedKW := -gridKW
 	keys := interval.getChargeKeys()
-	if buy, _ := calendar.Tariff.GetEnergyRates(interval.Start, usage.importKWh, usage.peaks.getPeak(keys[1])); interval.PricePerKWh > buy {
+	if buy, _ := calendar.Tariff.GetEnergyRates(
+		interval.Start,
+		usage.importKWh,
+		usage.peaks.getPeak(keys[1]),
+	); interval.PricePerKWh > buy {
 		headroomKW := math.Inf(1)
 		for _, key := range keys {
 			if calendar.getDemandTiers(key) != nil {
@@ -94,12 +109,22 @@ func getSettledRates(calendar Calendar, interval *Interval, buy, sell float64) e
 	price, sell := interval.PricePerKWh, min(sell, buy)
 	switch {
 	case calendar.Tariff == nil && !interval.HasPrice:
-		return energyRates{imported: unknownPricePerKWh, surplus: unknownPricePerKWh, consumed: -unknownPricePerKWh, exported: -unknownPricePerKWh}
+		return energyRates{
+			imported: unknownPricePerKWh,
+			surplus:  unknownPricePerKWh,
+			consumed: -unknownPricePerKWh,
+			exported: -unknownPricePerKWh,
+		}
 	case calendar.Tariff == nil:
 		return energyRates{imported: price, surplus: price, consumed: price, exported: price}
 	case interval.HasPrice:
 		return energyRates{imported: buy, surplus: sell, consumed: max(buy, price), exported: price}
 	}
 	// Net metering credits exports only up to the month's imports, so no plan counts on that credit.
-	return energyRates{imported: buy, surplus: sell, consumed: buy, exported: min(calendar.Tariff.Energy[interval.periods.Energy][0].Sell, sell)}
+	return energyRates{
+		imported: buy,
+		surplus:  sell,
+		consumed: buy,
+		exported: min(calendar.Tariff.Energy[interval.periods.Energy][0].Sell, sell),
+	}
 }

@@ -23,8 +23,18 @@ func TestSettlementOfOneSlot(t *testing.T) {
 		{"charge", 0.5, 100, -60, 160, 0},
 		{"surplus generation", 0.5, -30, 60, -30, 30},
 	} {
-		calendar := createCalendar(t, testStart, time.Hour, 1, func(time.Time) (float64, bool) { return test.price, true })
-		settlement := Settle(calendar.Slice(0, 3), []float64{test.loadKW, math.NaN(), 300}, []float64{test.batteryKW, math.NaN(), 0})
+		calendar := createCalendar(
+			t,
+			testStart,
+			time.Hour,
+			1,
+			func(time.Time) (float64, bool) { return test.price, true },
+		)
+		settlement := Settle(
+			calendar.Slice(0, 3),
+			[]float64{test.loadKW, math.NaN(), 300},
+			[]float64{test.batteryKW, math.NaN(), 0},
+		)
 		assertNear(t, test.name+": BilledKW", settlement.BilledKW[0], test.expectedBilledKW, 1e-9)
 		assertNear(t, test.name+": Revenue", settlement.Revenue, test.expectedRevenue, 1e-9)
 	}
@@ -33,8 +43,23 @@ func TestSettlementOfOneSlot(t *testing.T) {
 func TestNoEnergyIsCreditedToBothTariffAndMarket(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, step := range []time.Duration{5 * time.Minute, time.Hour} {
-		calendar := createCalendar(t, testStart, step, 40, func(time.Time) (float64, bool) { return random.NormFloat64(), random.IntN(9) > 0 })
-		loadKW, batteryKW, gridKW := make([]float64, len(calendar.Intervals)), make([]float64, len(calendar.Intervals)), make([]float64, len(calendar.Intervals))
+		calendar := createCalendar(
+			t,
+			testStart,
+			step,
+			40,
+			func(time.Time) (float64, bool) { return random.NormFloat64(), random.IntN(9) > 0 },
+		)
+		loadKW, batteryKW, gridKW := make(
+			[]float64,
+			len(calendar.Intervals),
+		), make(
+			[]float64,
+			len(calendar.Intervals),
+		), make(
+			[]float64,
+			len(calendar.Intervals),
+		)
 		for slot := range loadKW {
 			loadKW[slot], batteryKW[slot] = 600*random.Float64(), 400*random.Float64()-50
 			gridKW[slot] = loadKW[slot] - batteryKW[slot]
@@ -49,6 +74,12 @@ func TestNoEnergyIsCreditedToBothTariffAndMarket(t *testing.T) {
 		computeDemandCharge := func(powerKW []float64) float64 {
 			return calendar.Tariff.ComputeBill(series.Series{Start: testStart, Step: step, Values: powerKW}).Demand
 		}
-		assertNear(t, "demand charge at "+step.String(), computeDemandCharge(settlement.BilledKW), computeDemandCharge(gridKW), 1e-6)
+		assertNear(
+			t,
+			"demand charge at "+step.String(),
+			computeDemandCharge(settlement.BilledKW),
+			computeDemandCharge(gridKW),
+			1e-6,
+		)
 	}
 }

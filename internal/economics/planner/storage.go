@@ -75,8 +75,16 @@ func (s *storageSolver) addSegments(p *problem, index int, limitsKW []float64) {
 	startKW := slot.minDrawKW
 	for _, piece := range slot.getPieces() {
 		splitKW := min(max(maxDrawKW, startKW), piece.endKW)
-		s.insertSegment(segment{piece.costPerKW/piece.storedPerKW + offset, (splitKW - startKW) * piece.storedPerKW, index})
-		s.insertSegment(segment{(piece.costPerKW+slot.penaltyPerKW)/piece.storedPerKW + offset, (piece.endKW - splitKW) * piece.storedPerKW, index})
+		s.insertSegment(
+			segment{piece.costPerKW/piece.storedPerKW + offset, (splitKW - startKW) * piece.storedPerKW, index},
+		)
+		s.insertSegment(
+			segment{
+				(piece.costPerKW+slot.penaltyPerKW)/piece.storedPerKW + offset,
+				(piece.endKW - splitKW) * piece.storedPerKW,
+				index,
+			},
+		)
 		startKW = piece.endKW
 	}
 }

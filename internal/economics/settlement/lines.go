@@ -135,7 +135,12 @@ func (s *Service) saveLines(ctx context.Context, lines []Line) error {
 		if err != nil {
 			return err
 		}
-		key := recordstore.NewKey(int64(line.getIntervalStart()), uint64(slices.Index(storedKinds, line.Kind)), line.ID, 0)
+		key := recordstore.NewKey(
+			int64(line.getIntervalStart()),
+			uint64(slices.Index(storedKinds, line.Kind)),
+			line.ID,
+			0,
+		)
 		items[index] = recordstore.Item{Key: key, Value: value}
 	}
 	return s.records.SaveRecords(ctx, recordstore.Settlement, items)

@@ -87,7 +87,11 @@ func groupLines(inputs *Inputs, lines []Line, query Query) []client.SettlementRo
 
 func newRow(inputs *Inputs, first *Line) client.SettlementRow {
 	row := client.SettlementRow{
-		Trade: inputs.formatName(&first.Trade), Start: first.getExtent().Start.Time(), Status: client.SettlementComplete,
+		Trade: inputs.formatName(
+			&first.Trade,
+		),
+		Start:  first.getExtent().Start.Time(),
+		Status: client.SettlementComplete,
 	}
 	if first.Scope != dispatch.FleetRegion {
 		row.Region = inputs.Regions[first.Scope]

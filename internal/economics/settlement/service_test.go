@@ -135,7 +135,11 @@ func TestOnlyTheRunningIntervalIsInProgress(t *testing.T) {
 	f.recordIntervals()
 	rows := f.buildReport(client.ByInterval).Rows
 	require.Len(t, rows, 2)
-	require.Equal(t, []any{client.SettlementComplete, client.SettlementInProgress}, []any{rows[0].Status, rows[1].Status})
+	require.Equal(
+		t,
+		[]any{client.SettlementComplete, client.SettlementInProgress},
+		[]any{rows[0].Status, rows[1].Status},
+	)
 	require.Equal(t, energies{1_800, 840}, energies{rows[0].Metered, rows[1].Metered})
 }
 
@@ -153,7 +157,10 @@ func TestContractAndImbalanceHaveSeparatePrices(t *testing.T) {
 		if !math.IsNaN(test.own) {
 			f.inputs.Trades[0].Price = fleet.TradePrice{IsSet: true, PerMWh: test.own}
 		}
-		f.inputs.Economics = fleet.Economics{Prices: buildPrices(test.dayAhead), RealTimePrices: buildPrices(test.realTime)}
+		f.inputs.Economics = fleet.Economics{
+			Prices:         buildPrices(test.dayAhead),
+			RealTimePrices: buildPrices(test.realTime),
+		}
 		f.recordIntervals()
 		row := f.buildReport(client.ByTrade).Rows[0]
 		require.InDelta(t, test.expectedContract, row.ContractAmount, 1e-9, "%+v", test)

@@ -57,7 +57,12 @@ func (s *Statement) DescribeGap(inputs *Inputs) string {
 		if !line.isComplete() {
 			missing = "readings"
 		}
-		return fmt.Sprintf("%s lacks %s at %s", inputs.formatName(&line.Trade), missing, line.Spans[0].Start.FormatRFC3339())
+		return fmt.Sprintf(
+			"%s lacks %s at %s",
+			inputs.formatName(&line.Trade),
+			missing,
+			line.Spans[0].Start.FormatRFC3339(),
+		)
 	}
 	for _, site := range s.Earnings.Sites {
 		if !site.IsComplete {

@@ -36,8 +36,12 @@ func TestOrderIsSettledOnBothSidesOfAStepBack(t *testing.T) {
 		-90 * time.Second: {{Period{30_000, 70_000}, 1, false}, {Period{100_000, 120_000}, 1, false}},
 	} {
 		order := fleet.Order{
-			OrderRequest: fleet.OrderRequest{Power: 1, Duration: time.Minute, Start: fleet.UnixMilli(100_000).Add(step)},
-			EarlierRuns:  fleet.EarlierRuns{{Start: 100_000, End: 120_000}},
+			OrderRequest: fleet.OrderRequest{
+				Power:    1,
+				Duration: time.Minute,
+				Start:    fleet.UnixMilli(100_000).Add(step),
+			},
+			EarlierRuns: fleet.EarlierRuns{{Start: 100_000, End: 120_000}},
 		}
 		require.Equal(t, expected, convertOrder(&order).Spans, "step %s", step)
 	}

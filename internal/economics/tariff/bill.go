@@ -25,7 +25,13 @@ type Charges struct {
 }
 
 func (c *Charges) add(other Charges) {
-	*c = Charges{c.Energy + other.Energy, c.Demand + other.Demand, c.Fixed + other.Fixed, c.Minimum + other.Minimum, c.Total + other.Total}
+	*c = Charges{
+		c.Energy + other.Energy,
+		c.Demand + other.Demand,
+		c.Fixed + other.Fixed,
+		c.Minimum + other.Minimum,
+		c.Total + other.Total,
+	}
 }
 
 func (c *Charges) applyMinimum(minimum float64) {
@@ -59,7 +65,10 @@ func (t *Tariff) MeasureMonths(gridKW series.Series) []Usage {
 		start := gridKW.GetTime(index)
 		remaining := GetMonthStart(start).AddDate(0, 1, 0).Sub(start)
 		end := min(index+max(1, int((remaining+gridKW.Step-1)/gridKW.Step)), len(gridKW.Values))
-		months = append(months, t.measureMonth(series.Series{Start: start, Step: gridKW.Step, Values: gridKW.Values[index:end]}))
+		months = append(
+			months,
+			t.measureMonth(series.Series{Start: start, Step: gridKW.Step, Values: gridKW.Values[index:end]}),
+		)
 		index = end
 	}
 	return months

@@ -72,7 +72,12 @@ func parseDocument(data []byte, label string, isSaved bool) (*Tariff, error) {
 		return label != "" && rate.getText("label") != label && rate.getText("name") != label
 	})
 	if len(rates) != 1 {
-		return nil, fmt.Errorf("%d rates match label %q; set --rate to one of %s", len(rates), label, strings.Join(labels, ", "))
+		return nil, fmt.Errorf(
+			"%d rates match label %q; set --rate to one of %s",
+			len(rates),
+			label,
+			strings.Join(labels, ", "),
+		)
 	}
 	return convertRate(rates[0], isSaved)
 }

@@ -89,7 +89,11 @@ func (t *Tariff) GetPeriods(localTime time.Time) Periods {
 	if weekday := localTime.Weekday(); weekday == time.Saturday || weekday == time.Sunday {
 		energy, demand = &t.EnergySchedule.Weekend, &t.DemandSchedule.Weekend
 	}
-	return Periods{Energy: int(energy[month][hour]), Demand: int(demand[month][hour]), FlatDemand: int(t.FlatDemandMonths[month])}
+	return Periods{
+		Energy:     int(energy[month][hour]),
+		Demand:     int(demand[month][hour]),
+		FlatDemand: int(t.FlatDemandMonths[month]),
+	}
 }
 
 // GetEnergyRates returns the marginal prices of an imported and an exported kWh at localTime,

@@ -24,7 +24,11 @@ func mustParse(t *testing.T, text string) *Tariff {
 
 // newJuneLoad returns the 720 hours of June 2027 at 10 kW, with first in the first hours.
 func newJuneLoad(first ...float64) series.Series {
-	load := series.Series{Start: time.Date(2027, time.June, 1, 0, 0, 0, 0, time.UTC), Step: time.Hour, Values: slices.Repeat([]float64{10}, 720)}
+	load := series.Series{
+		Start:  time.Date(2027, time.June, 1, 0, 0, 0, 0, time.UTC),
+		Step:   time.Hour,
+		Values: slices.Repeat([]float64{10}, 720),
+	}
 	copy(load.Values, first)
 	return load
 }
@@ -63,7 +67,11 @@ func TestBillOfDaysWithAClockChange(t *testing.T) {
 		require.NoError(t, err)
 		start, err := time.ParseInLocation(time.DateOnly, test.date, location)
 		require.NoError(t, err)
-		load := series.Series{Start: start, Step: 15 * time.Minute, Values: slices.Repeat([]float64{4}, test.quarterCount)}
+		load := series.Series{
+			Start:  start,
+			Step:   15 * time.Minute,
+			Values: slices.Repeat([]float64{4}, test.quarterCount),
+		}
 		load.Values[test.quarterCount-32] += 400 // 16:00, the first quarter of the peak period.
 		load.Values[test.quarterCount-13] += 400 // 20:45, its last.
 		bill := tariff.ComputeBill(load)
@@ -73,7 +81,11 @@ func TestBillOfDaysWithAClockChange(t *testing.T) {
 }
 
 func TestDemandIsTheMeanOfAlignedWindows(t *testing.T) {
-	load := series.Series{Start: time.Date(2027, time.June, 1, 0, 10, 0, 0, time.UTC), Step: 5 * time.Minute, Values: []float64{10, 90, 0, 0, 0}}
+	load := series.Series{
+		Start:  time.Date(2027, time.June, 1, 0, 10, 0, 0, time.UTC),
+		Step:   5 * time.Minute,
+		Values: []float64{10, 90, 0, 0, 0},
+	}
 	require.InDelta(t, 30, mustParse(t, `{"flatdemandstructure": [[{"rate": 1}]]}`).ComputeBill(load).Demand, 1e-9)
 }
 
@@ -118,7 +130,11 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 
 func FuzzParse(f *testing.F) {
 	f.Add(examples.Tariff)
-	f.Add([]byte(`[{"energyratestructure": [[{"rate": 1, "max": 100, "unit": "kWh/kW"}, {"sell": 2}]], "demandwindow": 30, "mincharge": 1}]`))
+	f.Add(
+		[]byte(
+			`[{"energyratestructure": [[{"rate": 1, "max": 100, "unit": "kWh/kW"}, {"sell": 2}]], "demandwindow": 30, "mincharge": 1}]`,
+		),
+	)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if tariff, err := Parse(data, ""); err == nil {
 			require.Less(t, tariff.ComputeBill(newJuneLoad(-5)).Total, 1e18)

@@ -46,9 +46,15 @@ func convertRate(rate object, isSaved bool) (*Tariff, error) {
 	tariff := &Tariff{Name: rate.getText("name"), Utility: rate.getText("utility"), Source: source}
 	tariff.Energy = c.readStructure("energyratestructure", "kWh")
 	tariff.EnergySchedule = c.readSchedule("energy", len(tariff.Energy))
-	tariff.Demand = c.readStructure("demandratestructure", cmp.Or(rate.getText("demandrateunit"), rate.getText("demandunits"), "kW"))
+	tariff.Demand = c.readStructure(
+		"demandratestructure",
+		cmp.Or(rate.getText("demandrateunit"), rate.getText("demandunits"), "kW"),
+	)
 	tariff.DemandSchedule = c.readSchedule("demand", len(tariff.Demand))
-	tariff.FlatDemand = c.readStructure("flatdemandstructure", cmp.Or(rate.getText("flatdemandunit"), rate.getText("demandunits"), "kW"))
+	tariff.FlatDemand = c.readStructure(
+		"flatdemandstructure",
+		cmp.Or(rate.getText("flatdemandunit"), rate.getText("demandunits"), "kW"),
+	)
 	if len(tariff.FlatDemand) > 1 || hasAmount(rate["flatdemandmonths"]) {
 		c.readPeriods(tariff.FlatDemandMonths[:], "flatdemandmonths", rate["flatdemandmonths"], len(tariff.FlatDemand))
 	}
@@ -62,7 +68,11 @@ func convertRate(rate object, isSaved bool) (*Tariff, error) {
 	tariff.DemandWindow = cmp.Or(time.Duration(minutes)*time.Minute, defaultDemandWindow)
 	if minutes < 0 || minutes > 60 || time.Hour%tariff.DemandWindow != 0 {
 		tariff.DemandWindow = defaultDemandWindow
-		c.addUnbilled("demandwindow of %g minutes does not divide an hour: demand is averaged over %s", minutes, defaultDemandWindow)
+		c.addUnbilled(
+			"demandwindow of %g minutes does not divide an hour: demand is averaged over %s",
+			minutes,
+			defaultDemandWindow,
+		)
 	}
 	var annualFixed float64
 	tariff.Fixed, annualFixed = c.readRecurring("fixedchargefirstmeter", "fixedchargeunits", "fixedmonthlycharge")
@@ -71,7 +81,10 @@ func convertRate(rate object, isSaved bool) (*Tariff, error) {
 	tariff.AnnualMinimum = cmp.Or(tariff.AnnualMinimum, c.readAmount("annualmincharge", c.takeField("annualmincharge")))
 	tariff.NetMetering = strings.EqualFold(rate.getText("dgrules"), "Net Metering") || rate["usenetmetering"] == true
 	if strings.EqualFold(rate.getText("dgrules"), "Buy All Sell All") {
-		c.addUnbilled("dgrules %q needs a generation meter: only net exports earn the sell rate", rate.getText("dgrules"))
+		c.addUnbilled(
+			"dgrules %q needs a generation meter: only net exports earn the sell rate",
+			rate.getText("dgrules"),
+		)
 	}
 	if rule := rate.getText("dgrules"); !exportRulePattern.MatchString(rule) {
 		c.refuseUnlessSaved("dgrules %.60q is not Net Metering, Net Billing Instantaneous, Net Billing Hourly "+

@@ -15,7 +15,12 @@ const acceptRetryDelay = 50 * time.Millisecond
 //
 // An unauthenticated connection is closed when pendingLimit newer ones have arrived. Evicting the
 // oldest bounds memory and file descriptors, and idle connections cannot lock out a valid client.
-func AcceptConnections(listener net.Listener, pendingLimit int, logger *slog.Logger, serve func(connection net.Conn, markAuthenticated func())) {
+func AcceptConnections(
+	listener net.Listener,
+	pendingLimit int,
+	logger *slog.Logger,
+	serve func(connection net.Conn, markAuthenticated func()),
+) {
 	pending := make([]atomic.Pointer[net.Conn], pendingLimit)
 	replacePending := func(index int, connection *net.Conn) {
 		if evicted := pending[index].Swap(connection); evicted != nil {

@@ -13,7 +13,11 @@ import (
 	"zephra.example/zephra/internal/identity/auth/authtest"
 )
 
-func runHandshake(t *testing.T, server *auth.Credentials, client *tls.Config) (state tls.ConnectionState, serverErr, clientErr error) {
+func runHandshake(
+	t *testing.T,
+	server *auth.Credentials,
+	client *tls.Config,
+) (state tls.ConnectionState, serverErr, clientErr error) {
 	listener := authtest.OpenListener(t)
 	dialed, clientErrors := authtest.DialListener(t, listener), make(chan error, 1)
 	go func() { clientErrors <- tls.Client(dialed, client).Handshake() }()
@@ -57,13 +61,18 @@ func TestServerRefusesUntrustedClients(t *testing.T) {
 
 func TestAcceptConnectionsEvictsOnlyTheOldestUnauthenticated(t *testing.T) {
 	listener := authtest.OpenListener(t)
-	go auth.AcceptConnections(listener, 2, slog.New(slog.DiscardHandler), func(connection net.Conn, markAuthenticated func()) {
-		buffer := make([]byte, 1)
-		for _, err := connection.Read(buffer); err == nil; _, err = connection.Read(buffer) {
-			markAuthenticated()
-			_, _ = connection.Write(buffer)
-		}
-	})
+	go auth.AcceptConnections(
+		listener,
+		2,
+		slog.New(slog.DiscardHandler),
+		func(connection net.Conn, markAuthenticated func()) {
+			buffer := make([]byte, 1)
+			for _, err := connection.Read(buffer); err == nil; _, err = connection.Read(buffer) {
+				markAuthenticated()
+				_, _ = connection.Write(buffer)
+			}
+		},
+	)
 	requireEcho := func(connection net.Conn) {
 		_, _ = connection.Write([]byte{1})
 		_, err := connection.Read(make([]byte, 1))

@@ -72,8 +72,10 @@ func (a *Authority) issueNodeKeyPair(node units.NodeID, hosts, organization []st
 	subject, issuer := newSubject(kindNode, FormatNodeName(node)), newSubject(kindIssuer, FormatNodeName(node))
 	subject.Organization, issuer.Organization = organization, organization
 	template := &x509.Certificate{
-		Subject: subject, DNSNames: []string{NodeServerName},
-		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		Subject:     subject,
+		DNSNames:    []string{NodeServerName},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 	for _, host := range hosts {
 		if address := net.ParseIP(host); address != nil {
@@ -100,7 +102,12 @@ func (c *Credentials) OpenIssuer() (*Authority, error) {
 
 func newSiteTemplate(siteID string) *x509.Certificate {
 	return &x509.Certificate{
-		Subject: newSubject(kindSite, siteID), KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		Subject: newSubject(
+			kindSite,
+			siteID,
+		),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 }
 

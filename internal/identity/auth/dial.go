@@ -62,5 +62,6 @@ type socksDialer interface {
 // IsConnectionLoss reports whether err comes from a closed, refused or timed-out connection,
 // as opposed to a certificate or protocol error that this end detected.
 func IsConnectionLoss(err error) bool {
-	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.Canceled) || errors.As(err, new(net.Error))
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.Canceled) ||
+		errors.As(err, new(net.Error))
 }

@@ -43,7 +43,8 @@ func getName(state tls.ConnectionState, kind string) (string, error) {
 	if !slices.Equal(subject.OrganizationalUnit, []string{kind}) {
 		return "", fmt.Errorf("certificate %q is not a %s certificate", subject.CommonName, kind)
 	}
-	if kind == kindNode && slices.Contains(issuer.OrganizationalUnit, kindIssuer) && issuer.CommonName != subject.CommonName {
+	if kind == kindNode && slices.Contains(issuer.OrganizationalUnit, kindIssuer) &&
+		issuer.CommonName != subject.CommonName {
 		return "", fmt.Errorf("certificate %q was issued by another node, %q", subject.CommonName, issuer.CommonName)
 	}
 	return subject.CommonName, nil

@@ -45,7 +45,9 @@ func findOfflineCertificate(state tls.ConnectionState) *x509.Certificate {
 	if len(chain) == 2 {
 		return leaf
 	}
-	if bytes.Equal(last.RawSubject, leaf.RawSubject) && bytes.Equal(last.RawSubjectPublicKeyInfo, leaf.RawSubjectPublicKeyInfo) && last.CheckSignatureFrom(root) == nil {
+	if bytes.Equal(last.RawSubject, leaf.RawSubject) &&
+		bytes.Equal(last.RawSubjectPublicKeyInfo, leaf.RawSubjectPublicKeyInfo) &&
+		last.CheckSignatureFrom(root) == nil {
 		return last
 	}
 	return nil

@@ -72,7 +72,11 @@ func TestRevocationClosesConnectionsOnEveryNode(t *testing.T) {
 	offline := c.configureOfflineSite(siteID)
 	var connections []*siteConnection
 	for index := range nodeCount {
-		connections = append(connections, c.waitForWelcome(offline, index), c.dialNode(offline, index, &wire.Spare{Primary: 9}))
+		connections = append(
+			connections,
+			c.waitForWelcome(offline, index),
+			c.dialNode(offline, index, &wire.Spare{Primary: 9}),
+		)
 	}
 	c.requireCommand("sites revoke-certificate " + siteID)
 	for _, connection := range connections {
@@ -87,9 +91,16 @@ func TestRevocationClosesConnectionsOnEveryNode(t *testing.T) {
 	}
 
 	// A new token in the same directory replaces the key, and so closes the old key's connections.
-	oldKey := c.loadCredentials(enrolled.Sites[0].CertificateFile, enrolled.Sites[0].KeyFile).GetCertificate().Leaf.PublicKey
+	oldKey := c.loadCredentials(
+		enrolled.Sites[0].CertificateFile,
+		enrolled.Sites[0].KeyFile,
+	).GetCertificate().Leaf.PublicKey
 	require.NoError(t, c.enrollSite(enrolled, c.createSecret(siteID)))
-	require.NotEqual(t, oldKey, c.loadCredentials(enrolled.Sites[0].CertificateFile, enrolled.Sites[0].KeyFile).GetCertificate().Leaf.PublicKey)
+	require.NotEqual(
+		t,
+		oldKey,
+		c.loadCredentials(enrolled.Sites[0].CertificateFile, enrolled.Sites[0].KeyFile).GetCertificate().Leaf.PublicKey,
+	)
 	for _, connection := range connections[:nodeCount] {
 		c.requireRevocation(connection)
 	}
@@ -113,7 +124,12 @@ func TestRenewedCertificatesServeWithoutARestart(t *testing.T) {
 	defer func() { require.NoError(t, process.Close()) }()
 	for _, paths := range [][2]string{{files.CertificateFile, files.KeyFile}, {c.loadNode(0).CertificateFile, c.loadNode(0).KeyFile}} {
 		c.waitForSuccess(func() error {
-			if expiresAt := c.loadCredentials(paths[0], paths[1]).GetCertificate().Leaf.NotAfter; expiresAt.Before(time.Now().AddDate(0, 11, 0)) {
+			if expiresAt := c.loadCredentials(
+				paths[0],
+				paths[1],
+			).GetCertificate().Leaf.NotAfter; expiresAt.Before(
+				time.Now().AddDate(0, 11, 0),
+			) {
 				return fmt.Errorf("%s expires at %v", paths[0], expiresAt)
 			}
 			return nil
@@ -163,7 +179,13 @@ func TestRevokedTokenIsRefusedByEveryNode(t *testing.T) {
 		list, err := c.newClient(second, index).ListTokens(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, []client.Token{
-			{Name: "operator", Role: "operator", IsRevoked: true}, {Name: "read-only", Role: "read-only"}, {Name: "alice", Role: "operator"},
+			{
+				Name:      "operator",
+				Role:      "operator",
+				IsRevoked: true,
+			},
+			{Name: "read-only", Role: "read-only"},
+			{Name: "alice", Role: "operator"},
 		}, list.Tokens)
 	}
 }

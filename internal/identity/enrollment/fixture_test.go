@@ -59,9 +59,22 @@ type cluster struct {
 func initCluster(t *testing.T) *cluster {
 	c := &cluster{T: t, directory: t.TempDir()}
 	for range nodeCount {
-		c.addresses = append(c.addresses, config.Addresses{API: loopbacktest.ReserveAddress(t), Site: loopbacktest.ReserveAddress(t), Peer: loopbacktest.ReserveAddress(t)})
+		c.addresses = append(
+			c.addresses,
+			config.Addresses{
+				API:  loopbacktest.ReserveAddress(t),
+				Site: loopbacktest.ReserveAddress(t),
+				Peer: loopbacktest.ReserveAddress(t),
+			},
+		)
 	}
-	require.NoError(t, config.InitCluster(c.directory, config.ClusterSpec{Voters: c.addresses[:voterCount], Gateways: c.addresses[voterCount:]}))
+	require.NoError(
+		t,
+		config.InitCluster(
+			c.directory,
+			config.ClusterSpec{Voters: c.addresses[:voterCount], Gateways: c.addresses[voterCount:]},
+		),
+	)
 	logFile, err := os.Create(filepath.Join(c.directory, "all.log"))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = logFile.Close() })
@@ -87,7 +100,14 @@ func (c *cluster) startNode(index int) { c.runNode(index, c.loadNode(index)) }
 
 func (c *cluster) runNode(index int, nodeConfig *config.Node) {
 	ctx, cancel := context.WithCancel(context.Background())
-	options, result := node.Options{Node: nodeConfig, WallClock: new(clock.Clock), Logger: c.logger}, make(chan error, 1)
+	options, result := node.Options{
+		Node:      nodeConfig,
+		WallClock: new(clock.Clock),
+		Logger:    c.logger,
+	}, make(
+		chan error,
+		1,
+	)
 	go func() { result <- node.Run(ctx, options) }()
 	c.stopNode[index] = sync.OnceFunc(func() {
 		cancel()
@@ -108,7 +128,15 @@ func (c *cluster) runCommand(line string) (string, error) {
 	var output strings.Builder
 	root := &cobra.Command{SilenceErrors: true, SilenceUsage: true}
 	root.AddCommand(cli.NewCommands()...)
-	root.SetArgs(append(strings.Fields(line), "--profile", config.GetProfileFile(c.directory), "--timeout", authtest.Timeout.String()))
+	root.SetArgs(
+		append(
+			strings.Fields(line),
+			"--profile",
+			config.GetProfileFile(c.directory),
+			"--timeout",
+			authtest.Timeout.String(),
+		),
+	)
 	root.SetOut(&output)
 	err := root.ExecuteContext(c.Context())
 	return output.String(), err
@@ -145,10 +173,14 @@ func (c *cluster) createSecret(flags string) string {
 // configureSite returns the configuration of a controller that has no key yet.
 func (c *cluster) configureSite() siteconfig.Config {
 	directory := c.TempDir()
-	settings := siteconfig.Config{CAFile: config.GetCAFile(c.directory), BatteryStateFile: "batteries", Sites: []siteconfig.Site{{
-		ID: siteID, CertificateFile: "site.pem", KeyFile: "keys/site.key", DataDirectory: "data",
-		Battery: siteconfig.Battery{Capacity: 600_000, RatedPower: 250_000, InitialCharge: 500_000},
-	}}}
+	settings := siteconfig.Config{
+		CAFile:           config.GetCAFile(c.directory),
+		BatteryStateFile: "batteries",
+		Sites: []siteconfig.Site{{
+			ID: siteID, CertificateFile: "site.pem", KeyFile: "keys/site.key", DataDirectory: "data",
+			Battery: siteconfig.Battery{Capacity: 600_000, RatedPower: 250_000, InitialCharge: 500_000},
+		}},
+	}
 	for _, addresses := range c.addresses {
 		settings.Nodes = append(settings.Nodes, addresses.Site)
 	}
@@ -199,7 +231,10 @@ func (c *cluster) dialNode(settings siteconfig.Config, nodeIndex int, first wire
 	require.NoError(c, err)
 	c.Cleanup(func() { _ = plain.Close() })
 	require.NoError(c, plain.SetDeadline(time.Now().Add(authtest.Timeout)))
-	stream := tls.Client(plain, c.loadCredentials(settings.Sites[0].CertificateFile, settings.Sites[0].KeyFile).NewClientConfig())
+	stream := tls.Client(
+		plain,
+		c.loadCredentials(settings.Sites[0].CertificateFile, settings.Sites[0].KeyFile).NewClientConfig(),
+	)
 	require.NoError(c, wire.WriteFrame(stream, first))
 	return &siteConnection{stream: stream}
 }

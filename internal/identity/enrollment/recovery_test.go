@@ -19,7 +19,9 @@ import (
 )
 
 func (c *cluster) addSite(id string) {
-	c.requireCommand("sites add " + id + " --region test --capacity 600kWh --power 250kW --maker-minimum 5% --client-reserve 10% --wait 0s")
+	c.requireCommand(
+		"sites add " + id + " --region test --capacity 600kWh --power 250kW --maker-minimum 5% --client-reserve 10% --wait 0s",
+	)
 }
 
 func (c *cluster) enrollNewKey(id string) siteconfig.Config {
@@ -45,12 +47,33 @@ func TestRestoreAcceptsNoCredentialThatMayHaveBeenRevoked(t *testing.T) {
 	for _, id := range []string{"enrolled", "revoked", "enrolled-later", "offline"} {
 		c.addSite(id)
 	}
-	enrolled, revoked, offline := c.enrollNewKey("enrolled"), c.enrollNewKey("revoked"), c.configureOfflineSite("offline")
+	enrolled, revoked, offline := c.enrollNewKey(
+		"enrolled",
+	), c.enrollNewKey(
+		"revoked",
+	), c.configureOfflineSite(
+		"offline",
+	)
 	files := offline.Sites[0]
 	c.setExpiry(files.CertificateFile, time.Now().Add(time.Hour))
-	enrollment.StartRenewal(t.Context(), offline, files, c.loadCredentials(files.CertificateFile, files.KeyFile), c.logger)
+	enrollment.StartRenewal(
+		t.Context(),
+		offline,
+		files,
+		c.loadCredentials(files.CertificateFile, files.KeyFile),
+		c.logger,
+	)
 	c.waitForLogLines("certificate renewed", 1) // Its issuer is now a node.
-	revokedProfile, keptProfile, backupPath := filepath.Join(c.directory, "alice.yaml"), filepath.Join(c.directory, "bob.yaml"), filepath.Join(t.TempDir(), "backup.zip")
+	revokedProfile, keptProfile, backupPath := filepath.Join(
+		c.directory,
+		"alice.yaml",
+	), filepath.Join(
+		c.directory,
+		"bob.yaml",
+	), filepath.Join(
+		t.TempDir(),
+		"backup.zip",
+	)
 	c.requireCommand("tokens create alice --role operator --output " + revokedProfile)
 	c.requireCommand("tokens create bob --output " + keptProfile)
 	initialOperator, earlierGateway := c.newClient(config.GetProfileFile(c.directory), 0), c.loadNode(voterCount)

@@ -30,7 +30,10 @@ func EnrollSite(ctx context.Context, config siteconfig.Config, site siteconfig.S
 	if err != nil {
 		return fmt.Errorf("ca_file: %w", err)
 	}
-	if err := errors.Join(os.MkdirAll(filepath.Dir(site.KeyFile), 0o700), os.MkdirAll(filepath.Dir(site.CertificateFile), 0o700)); err != nil {
+	if err := errors.Join(
+		os.MkdirAll(filepath.Dir(site.KeyFile), 0o700),
+		os.MkdirAll(filepath.Dir(site.CertificateFile), 0o700),
+	); err != nil {
 		return err
 	}
 	pendingFile := site.KeyFile + ".pending"
@@ -42,7 +45,15 @@ func EnrollSite(ctx context.Context, config siteconfig.Config, site siteconfig.S
 	if err != nil {
 		return fmt.Errorf("load %s and %s: %w", config.CAFile, pendingFile, err)
 	}
-	chain, err := newClient(config, site, credentials).requestCertificate(ctx, protocolEnroll, request{SiteID: site.ID, Secret: secret})
+	chain, err := newClient(
+		config,
+		site,
+		credentials,
+	).requestCertificate(
+		ctx,
+		protocolEnroll,
+		request{SiteID: site.ID, Secret: secret},
+	)
 	if err != nil {
 		return err
 	}
@@ -77,7 +88,13 @@ func prepareKey(keyFile, pendingFile, secret string) ([]byte, error) {
 }
 
 // StartRenewal keeps the site's certificate valid until ctx ends. It does not wait for a node.
-func StartRenewal(ctx context.Context, config siteconfig.Config, site siteconfig.Site, credentials *auth.Credentials, logger *slog.Logger) {
+func StartRenewal(
+	ctx context.Context,
+	config siteconfig.Config,
+	site siteconfig.Site,
+	credentials *auth.Credentials,
+	logger *slog.Logger,
+) {
 	client := newClient(config, site, credentials)
 	go auth.Renewal{
 		Credentials: credentials, CertificateFile: site.CertificateFile, Logger: logger,
@@ -117,7 +134,11 @@ func (c client) requestCertificate(ctx context.Context, protocol string, message
 }
 
 // exchangeMessages verifies the node against the cluster's CA before it sends message.
-func (c client) exchangeMessages(ctx context.Context, address, protocol string, message request) (reply response, err error) {
+func (c client) exchangeMessages(
+	ctx context.Context,
+	address, protocol string,
+	message request,
+) (reply response, err error) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	plain, err := auth.DialFromSite(ctx, address, c.proxy, c.siteID)

@@ -23,19 +23,22 @@ type Handshake struct {
 // NewHandshake is tls.Server for TLS 1.3 without session tickets, so the server sends no record after its handshake.
 func NewHandshake(socket net.Conn, config *tls.Config) *Handshake {
 	h := &Handshake{socket: recordSocket{Conn: socket}}
-	h.Conn = tls.Server(&h.socket, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		selected := config
-		if config.GetConfigForClient != nil {
-			specific, err := config.GetConfigForClient(hello)
-			if err != nil {
-				return nil, err
+	h.Conn = tls.Server(
+		&h.socket,
+		&tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			selected := config
+			if config.GetConfigForClient != nil {
+				specific, err := config.GetConfigForClient(hello)
+				if err != nil {
+					return nil, err
+				}
+				selected = cmp.Or(specific, config)
 			}
-			selected = cmp.Or(specific, config)
-		}
-		selected = selected.Clone()
-		selected.MinVersion, selected.SessionTicketsDisabled, selected.KeyLogWriter = tls.VersionTLS13, true, &h.secrets
-		return selected, nil
-	}})
+			selected = selected.Clone()
+			selected.MinVersion, selected.SessionTicketsDisabled, selected.KeyLogWriter = tls.VersionTLS13, true, &h.secrets
+			return selected, nil
+		}},
+	)
 	return h
 }
 

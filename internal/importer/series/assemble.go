@@ -88,7 +88,10 @@ func (f *File) detectEnding(data table.Table, columns layout, samples []sample) 
 	}
 	first, last := slices.MinFunc(samples, compareWallTimes).wall, slices.MaxFunc(samples, compareWallTimes).wall
 	isStart := samples[0].length != 0 || columns.isStart
-	if step, _ := findStep(samples); isStart || first.Sub(first.Truncate(day)) != step || !last.Equal(last.Truncate(day)) {
+	if step, _ := findStep(
+		samples,
+	); isStart || first.Sub(first.Truncate(day)) != step ||
+		!last.Equal(last.Truncate(day)) {
 		return false
 	}
 	f.addNote("the timestamps run from %s to midnight, and were read as interval ends", first.Format("15:04"))
@@ -145,9 +148,16 @@ func assembleSeries(samples []sample, location *time.Location, isEnding bool) (S
 		if len(starts) == 0 && !math.IsNaN(row.value) {
 			return Series{}, newSkippedTimeError(row.line, row.wall, location)
 		}
-		if free := slices.IndexFunc(starts, func(start time.Time) bool { return byStart[start.Unix()] == nil }); free >= 0 {
+		if free := slices.IndexFunc(
+			starts,
+			func(start time.Time) bool { return byStart[start.Unix()] == nil },
+		); free >= 0 {
 			byStart[starts[free].Unix()] = &samples[index]
-		} else if !math.IsNaN(row.value) && !slices.ContainsFunc(starts, func(start time.Time) bool { return byStart[start.Unix()].value == row.value }) {
+		} else if !math.IsNaN(row.value) &&
+			!slices.ContainsFunc(
+				starts,
+				func(start time.Time) bool { return byStart[start.Unix()].value == row.value },
+			) {
 			return Series{}, fmt.Errorf("lines %d and %d have different values for %s in time zone %s",
 				byStart[starts[0].Unix()].line, row.line, row.wall.Format(time.DateTime), location)
 		}
@@ -170,10 +180,20 @@ func fillSeries(byStart map[int64]*sample, step time.Duration, location *time.Lo
 		}
 		gap := start.Sub(result.End())
 		if gap < 0 || gap%step != 0 || row.length%step != 0 {
-			return Series{}, fmt.Errorf("line %d: the interval from %s is not aligned with the file's %s intervals", row.line, start.Format(time.RFC3339), step)
+			return Series{}, fmt.Errorf(
+				"line %d: the interval from %s is not aligned with the file's %s intervals",
+				row.line,
+				start.Format(time.RFC3339),
+				step,
+			)
 		}
 		if start.Add(row.length).Sub(result.Start)/step >= maxIntervalCount {
-			return Series{}, fmt.Errorf("line %d: the file spans more than %d intervals of %s", row.line, maxIntervalCount, step)
+			return Series{}, fmt.Errorf(
+				"line %d: the file spans more than %d intervals of %s",
+				row.line,
+				maxIntervalCount,
+				step,
+			)
 		}
 		result.Values = append(result.Values, slices.Repeat([]float64{math.NaN()}, int(gap/step))...)
 		result.Values = append(result.Values, slices.Repeat([]float64{row.value}, int(max(row.length/step, 1)))...)

@@ -175,7 +175,10 @@ func splitHeader(data *table.Table) (unitRow table.Row, _ error) {
 		first-- // A leading row without a value.
 	}
 	if first < 0 {
-		first = slices.IndexFunc(data.Rows, func(row table.Row) bool { return slices.ContainsFunc(row.Cells, table.IsNumber) })
+		first = slices.IndexFunc(
+			data.Rows,
+			func(row table.Row) bool { return slices.ContainsFunc(row.Cells, table.IsNumber) },
+		)
 	}
 	if first < 0 {
 		return unitRow, errors.New("the file has no row with a number")
@@ -184,7 +187,8 @@ func splitHeader(data *table.Table) (unitRow table.Row, _ error) {
 	namesValue := func(row table.Row) bool { return findColumn(row, `kw|mw|price|load`) >= 0 }
 	for index, row := range data.Rows[:first] {
 		width := len(slices.DeleteFunc(slices.Clone(row.Cells), func(cell string) bool { return cell == "" }))
-		if width > headerWidth || headerWidth == 1 || width == headerWidth && namesValue(row) && !namesValue(data.Rows[header]) {
+		if width > headerWidth || headerWidth == 1 ||
+			width == headerWidth && namesValue(row) && !namesValue(data.Rows[header]) {
 			header, headerWidth = index, width
 		}
 	}
@@ -227,7 +231,8 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 				score += 1 << weight
 			}
 		}
-		if score > bestScore && (isTimestamp(cell) || slices.Contains(namedColumns, column) && canParseTimestamp(cell)) {
+		if score > bestScore &&
+			(isTimestamp(cell) || slices.Contains(namedColumns, column) && canParseTimestamp(cell)) {
 			columns.time, bestScore = column, score
 		}
 	}
@@ -239,7 +244,8 @@ func findTimeColumns(data table.Table, options Options) (layout, error) {
 		}
 	}
 	hasTimeOfDay := slices.ContainsFunc(data.Rows, func(row table.Row) bool {
-		return strings.Contains(row.GetCell(columns.time), ":") && !midnightPattern.MatchString(row.GetCell(columns.time))
+		return strings.Contains(row.GetCell(columns.time), ":") &&
+			!midnightPattern.MatchString(row.GetCell(columns.time))
 	})
 	if !hasTimeOfDay {
 		columns.clock = findClockColumn(data, isEnding)
@@ -320,8 +326,12 @@ func newColumnError(header table.Row, candidates []int, flag string) error {
 
 // selectZone keeps the rows of options.Zone. Without that option the file must have one zone only.
 func selectZone(data *table.Table, options Options) error {
-	column := findColumn(data.Header, `^(settlementpoint|settlementlocation|pnode|location|node|zone)name$`,
-		`^(settlementpoint|settlementlocation|location|node|name)$`, `^(zone|region|regionid|area|mapcode|hub|pnodeid|nodeid)$`)
+	column := findColumn(
+		data.Header,
+		`^(settlementpoint|settlementlocation|pnode|location|node|zone)name$`,
+		`^(settlementpoint|settlementlocation|location|node|name)$`,
+		`^(zone|region|regionid|area|mapcode|hub|pnodeid|nodeid)$`,
+	)
 	if options.ZoneColumn != "" {
 		var err error
 		column, err = requireColumn(*data, options.ZoneColumn)
@@ -337,7 +347,12 @@ func selectZone(data *table.Table, options Options) error {
 	zones = slices.Compact(zones)
 	if options.Zone == "" {
 		if len(zones) > 1 {
-			return fmt.Errorf("column %q has %d zones; set --zone to one of %s", data.Header.GetCell(column), len(zones), listNames(zones))
+			return fmt.Errorf(
+				"column %q has %d zones; set --zone to one of %s",
+				data.Header.GetCell(column),
+				len(zones),
+				listNames(zones),
+			)
 		}
 		return nil
 	}

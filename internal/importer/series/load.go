@@ -75,7 +75,11 @@ func ReadLoad(input io.Reader, options LoadOptions) (File, error) {
 	if options.AnnualKWh != 0 {
 		factor := options.AnnualKWh / (sum * file.Step.Hours())
 		if !(factor > 0) || math.IsInf(factor, 0) {
-			return File{}, fmt.Errorf("a load of %g kWh cannot be scaled to %g kWh", sum*file.Step.Hours(), options.AnnualKWh)
+			return File{}, fmt.Errorf(
+				"a load of %g kWh cannot be scaled to %g kWh",
+				sum*file.Step.Hours(),
+				options.AnnualKWh,
+			)
 		}
 		file.scaleValues(factor)
 	} else if math.Abs(sum-1) < 1e-3 && options.Unit == "" && file.End().Sub(file.Start) >= 365*day {
@@ -163,16 +167,35 @@ func spreadOverYear(values []float64, options LoadOptions) (File, error) {
 	start := time.Date(options.Year, time.January, 1, 0, 0, 0, 0, time.UTC)
 	yearDayCount := start.AddDate(1, 0, -1).YearDay()
 	for _, dayCount := range []int{yearDayCount, 365} {
-		if perHour := len(values) / (dayCount * 24); perHour > 0 && perHour*dayCount*24 == len(values) && 60%perHour == 0 {
-			file := File{Series: Series{Start: start, Step: time.Hour / time.Duration(perHour), Values: values}.moveToZone(options.Location)}
+		if perHour := len(
+			values,
+		) / (dayCount * 24); perHour > 0 && perHour*dayCount*24 == len(values) &&
+			60%perHour == 0 {
+			file := File{
+				Series: Series{
+					Start:  start,
+					Step:   time.Hour / time.Duration(perHour),
+					Values: values,
+				}.moveToZone(
+					options.Location,
+				),
+			}
 			if dayCount < yearDayCount {
-				file.addNote("the file has 365 days and %d is a leap year, so the load ends on 30 December", options.Year)
+				file.addNote(
+					"the file has 365 days and %d is a leap year, so the load ends on 30 December",
+					options.Year,
+				)
 			}
 			return file, nil
 		}
 	}
-	return File{}, fmt.Errorf("the file has %d values and no timestamps; year %d needs %d hourly values, or a multiple such as %d",
-		len(values), options.Year, yearDayCount*24, yearDayCount*96)
+	return File{}, fmt.Errorf(
+		"the file has %d values and no timestamps; year %d needs %d hourly values, or a multiple such as %d",
+		len(values),
+		options.Year,
+		yearDayCount*24,
+		yearDayCount*96,
+	)
 }
 
 // moveToZone takes a series of wall clock times. The result omits the hour that location skips, and repeats the one it repeats.
@@ -180,7 +203,19 @@ func (s Series) moveToZone(location *time.Location) Series {
 	if location == nil {
 		return s
 	}
-	result := Series{Start: time.Date(s.Start.Year(), s.Start.Month(), s.Start.Day(), s.Start.Hour(), s.Start.Minute(), 0, 0, location), Step: s.Step}
+	result := Series{
+		Start: time.Date(
+			s.Start.Year(),
+			s.Start.Month(),
+			s.Start.Day(),
+			s.Start.Hour(),
+			s.Start.Minute(),
+			0,
+			0,
+			location,
+		),
+		Step: s.Step,
+	}
 	for getWallTime(result.End()).Before(s.End()) {
 		value, _ := s.GetValue(getWallTime(result.End()))
 		result.Values = append(result.Values, value)
@@ -303,7 +338,10 @@ func assembleLoad(samples []sample, location *time.Location, isEnding bool) (Ser
 	if best.Values != nil {
 		return best, nil
 	}
-	return Series{}, cmp.Or(firstErr, fmt.Errorf("the UTC offsets from line %d on fit no common time zone; set --time-zone", samples[0].line))
+	return Series{}, cmp.Or(
+		firstErr,
+		fmt.Errorf("the UTC offsets from line %d on fit no common time zone; set --time-zone", samples[0].line),
+	)
 }
 
 // interpolateGaps fills gaps of at most a day linearly.
@@ -320,7 +358,11 @@ func (f *File) interpolateGaps() error {
 			continue
 		}
 		if time.Duration(to-from)*f.Step > day {
-			return fmt.Errorf("the load has no values from %s to %s; the limit for a gap is 24 hours", f.GetTime(from).Format(time.DateTime), f.GetTime(to).Format(time.DateTime))
+			return fmt.Errorf(
+				"the load has no values from %s to %s; the limit for a gap is 24 hours",
+				f.GetTime(from).Format(time.DateTime),
+				f.GetTime(to).Format(time.DateTime),
+			)
 		}
 		before, after := from-1, to
 		if before < 0 {
@@ -329,7 +371,11 @@ func (f *File) interpolateGaps() error {
 			after = before
 		}
 		for index := from; index < to; index++ {
-			f.Values[index] = f.Values[before] + (f.Values[after]-f.Values[before])*float64(index-from+1)/float64(to-from+1)
+			f.Values[index] = f.Values[before] + (f.Values[after]-f.Values[before])*float64(
+				index-from+1,
+			)/float64(
+				to-from+1,
+			)
 		}
 	}
 	return nil

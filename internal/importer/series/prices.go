@@ -37,11 +37,31 @@ var marketConventions = []struct {
 	location      string
 	dateOrder     DateOrder
 }{
-	{`^ptid$|^lbmp|^datetime(beginning|ending)(ept|utc)$|^locationalmarginalprice$`, "America/New_York", MonthFirst}, // NYISO, PJM, ISO-NE
-	{`^settlementpoint|^settlementlocation$`, "America/Chicago", MonthFirst},                                         // ERCOT, SPP
-	{`^oprdt$`, "America/Los_Angeles", MonthFirst},                                                                   // CAISO
-	{`^rrp$`, "Australia/Brisbane", DayFirst},                                                                        // AEMO
-	{`^mtu.*eet`, "Europe/Helsinki", DayFirst},                                                                       // ENTSO-E
+	{
+		`^ptid$|^lbmp|^datetime(beginning|ending)(ept|utc)$|^locationalmarginalprice$`,
+		"America/New_York",
+		MonthFirst,
+	}, // NYISO, PJM, ISO-NE
+	{
+		`^settlementpoint|^settlementlocation$`,
+		"America/Chicago",
+		MonthFirst,
+	}, // ERCOT, SPP
+	{
+		`^oprdt$`,
+		"America/Los_Angeles",
+		MonthFirst,
+	}, // CAISO
+	{
+		`^rrp$`,
+		"Australia/Brisbane",
+		DayFirst,
+	}, // AEMO
+	{
+		`^mtu.*eet`,
+		"Europe/Helsinki",
+		DayFirst,
+	}, // ENTSO-E
 	{`^mtu.*wet`, "Europe/Lisbon", DayFirst},
 	{`^mtu.*(cet|utc)`, "Europe/Brussels", DayFirst},
 }
@@ -65,7 +85,10 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 	}
 	for _, market := range marketConventions {
 		if findColumn(data.Header, market.columnPattern) >= 0 {
-			options.Location, columns.dateOrder = cmp.Or(options.Location, mustLoadLocation(market.location)), market.dateOrder
+			options.Location, columns.dateOrder = cmp.Or(
+				options.Location,
+				mustLoadLocation(market.location),
+			), market.dateOrder
 			break
 		}
 	}
@@ -152,7 +175,10 @@ func (f *File) alignRealTimeRows(data *table.Table, columns layout) bool {
 	}) {
 		return false
 	}
-	data.Rows = slices.DeleteFunc(data.Rows, func(row table.Row) bool { return !fiveMinutePattern.MatchString(row.GetCell(columns.time)) })
+	data.Rows = slices.DeleteFunc(
+		data.Rows,
+		func(row table.Row) bool { return !fiveMinutePattern.MatchString(row.GetCell(columns.time)) },
+	)
 	if len(data.Rows) < rowCount {
 		f.addNote("%d rows between the 5-minute marks were omitted", rowCount-len(data.Rows))
 	}
@@ -188,7 +214,10 @@ func dropComponents(data *table.Table) error {
 	}
 	// PJM keeps the superseded versions of a corrected price.
 	currentColumn := data.Header.FindColumn("row_is_current")
-	if isSuperseded := func(row table.Row) bool { return strings.EqualFold(row.GetCell(currentColumn), "false") }; slices.ContainsFunc(data.Rows, isSuperseded) {
+	if isSuperseded := func(row table.Row) bool { return strings.EqualFold(row.GetCell(currentColumn), "false") }; slices.ContainsFunc(
+		data.Rows,
+		isSuperseded,
+	) {
 		data.Rows = slices.DeleteFunc(data.Rows, isSuperseded)
 		if len(data.Rows) == 0 {
 			return errors.New("row_is_current is false in every row")

@@ -28,18 +28,33 @@ var marketFiles = []struct {
 	{"ERCOT midnight", `DeliveryDate,HourEnding,SettlementPoint,SettlementPointPrice,DSTFlag
 01/02/2024,24:00,HB_NORTH,1,N
 01/03/2024,01:00,HB_NORTH,2,N`, Options{}, "2024-01-03 05:00 1h0m0s [1 2]"},
-	{"ERCOT real time", `DeliveryDate,DeliveryHour,DeliveryInterval,SettlementPointName,SettlementPointType,SettlementPointPrice,DSTFlag
+	{
+		"ERCOT real time",
+		`DeliveryDate,DeliveryHour,DeliveryInterval,SettlementPointName,SettlementPointType,SettlementPointPrice,DSTFlag
 11/03/2024,2,1,LZ_WEST,LZ,2,Y
 11/03/2024,2,1,LZ_WEST,LZEW,2.1,Y
-11/03/2024,2,4,LZ_WEST,LZ,1,N`, Options{}, "2024-11-03 06:45 15m0s [1 2]"},
-	{"PJM", `datetime_beginning_utc,datetime_beginning_ept,pnode_id,pnode_name,type,zone,system_energy_price_da,total_lmp_da,congestion_price_da
+11/03/2024,2,4,LZ_WEST,LZ,1,N`,
+		Options{},
+		"2024-11-03 06:45 15m0s [1 2]",
+	},
+	{
+		"PJM",
+		`datetime_beginning_utc,datetime_beginning_ept,pnode_id,pnode_name,type,zone,system_energy_price_da,total_lmp_da,congestion_price_da
 1/2/2024 12:00:00 AM,1/1/2024 7:00:00 PM,1,PJM-RTO,ZONE,,5,7,2
 1/2/2024 1:00:00 AM,1/1/2024 8:00:00 PM,1,PJM-RTO,ZONE,,5,8,3
-1/2/2024 1:00:00 AM,1/1/2024 8:00:00 PM,3,PSEG,ZONE,,5,9,4`, Options{Zone: "PJM-RTO"}, "2024-01-02 00:00 1h0m0s [7 8]"},
-	{"CAISO OASIS", `INTERVALSTARTTIME_GMT,INTERVALENDTIME_GMT,OPR_DT,OPR_HR,OPR_INTERVAL,NODE_ID,NODE,LMP_TYPE,XML_DATA_ITEM,POS,MW,GROUP
+1/2/2024 1:00:00 AM,1/1/2024 8:00:00 PM,3,PSEG,ZONE,,5,9,4`,
+		Options{Zone: "PJM-RTO"},
+		"2024-01-02 00:00 1h0m0s [7 8]",
+	},
+	{
+		"CAISO OASIS",
+		`INTERVALSTARTTIME_GMT,INTERVALENDTIME_GMT,OPR_DT,OPR_HR,OPR_INTERVAL,NODE_ID,NODE,LMP_TYPE,XML_DATA_ITEM,POS,MW,GROUP
 2024-01-01T08:10:00-00:00,2024-01-01T08:15:00-00:00,2024-01-01,1,3,A,A,LMP,LMP_PRC,1,30,1
 2024-01-01T08:00:00-00:00,2024-01-01T08:05:00-00:00,2024-01-01,1,1,A,A,LMP,LMP_PRC,1,10,1
-2024-01-01T08:00:00-00:00,2024-01-01T08:05:00-00:00,2024-01-01,1,1,A,A,MCC,LMP_CONG_PRC,1,4,2`, Options{}, "2024-01-01 08:00 5m0s [10 NaN 30]"},
+2024-01-01T08:00:00-00:00,2024-01-01T08:05:00-00:00,2024-01-01,1,1,A,A,MCC,LMP_CONG_PRC,1,4,2`,
+		Options{},
+		"2024-01-01 08:00 5m0s [10 NaN 30]",
+	},
 	{"AEMO", `REGION,SETTLEMENTDATE,TOTALDEMAND,RRP,PERIODTYPE
 NSW1,2024/01/01 00:05:00,6574.92,57.98,TRADE
 NSW1,2024/01/01 00:10:00,6651.09,-70.27,TRADE`, Options{}, "2023-12-31 14:00 5m0s [57.98 -70.27]"},
@@ -47,9 +62,14 @@ NSW1,2024/01/01 00:10:00,6651.09,-70.27,TRADE`, Options{}, "2023-12-31 14:00 5m0
 "26.03.2023 01:00 - 26.03.2023 02:00","39.23","EUR"
 "26.03.2023 02:00 - 26.03.2023 03:00","",""
 "26.03.2023 03:00 - 26.03.2023 04:00","40.12","EUR"`, Options{Zone: "DE-LU"}, "2023-03-26 00:00 1h0m0s [39.23 40.12]"},
-	{"ENTSO-E mixed intervals", `MTU (CET/CEST),Area,Sequence,Day-ahead Price (EUR/MWh),Intraday Period (CET/CEST),Intraday Price (EUR/MWh)
+	{
+		"ENTSO-E mixed intervals",
+		`MTU (CET/CEST),Area,Sequence,Day-ahead Price (EUR/MWh),Intraday Period (CET/CEST),Intraday Price (EUR/MWh)
 26/10/2025 02:00:00 (CEST) - 26/10/2025 02:00:00 (CET),BZN|FR,Without Sequence,1,,
-26/10/2025 02:00:00 (CET) - 26/10/2025 02:30:00 (CET),BZN|FR,Without Sequence,2,,`, Options{}, "2025-10-26 00:00 30m0s [1 1 2]"},
+26/10/2025 02:00:00 (CET) - 26/10/2025 02:30:00 (CET),BZN|FR,Without Sequence,2,,`,
+		Options{},
+		"2025-10-26 00:00 30m0s [1 1 2]",
+	},
 	{"ENTSO-E with two auctions", `MTU (CET/CEST),Area,Sequence,Day-ahead Price (EUR/MWh)
 20/01/2027 00:00:00 - 20/01/2027 00:15:00,BZN|AT,Sequence 2,9
 20/01/2027 00:00:00 - 20/01/2027 00:15:00,BZN|AT,Sequence 1,1`, Options{}, "2027-01-19 23:00 15m0s [1]"},
@@ -71,13 +91,30 @@ NSW1,2024/01/01 00:10:00,6651.09,-70.27,TRADE`, Options{}, "2023-12-31 14:00 5m0
 	{"25 numbered hours, a column for each zone", "Date;Hour;ES;PT\n27.10.2024;24;1,5;9\n27.10.2024;25;2,5;9",
 		Options{Zone: "ES", Unit: "MWh", Location: mustLoadLocation("Europe/Madrid")},
 		"2024-10-27 21:00 1h0m0s [1.5 2.5]"},
-	{"bare midnight, prices per kWh", "start_utc,price ($/kWh)\n2024-01-01 23:30,0.5\n2024-01-02,(0.25)", Options{}, "2024-01-01 23:30 30m0s [500 -250]"},
-	{"NYISO real time at 15 minutes", "Time Stamp,Name,PTID,LBMP ($/MWHr)\n01/02/2024 00:15:00,WEST,1,10\n01/02/2024 00:30:00,WEST,1,20",
-		Options{}, "2024-01-02 05:00 15m0s [10 20]"},
-	{"PJM superseded row", "datetime_beginning_utc,total_lmp_rt,row_is_current\n1/2/2024 1:00,5,False\n1/2/2024 1:00,7,True\n1/2/2024 2:00,8,True",
-		Options{}, "2024-01-02 01:00 1h0m0s [7 8]"},
-	{"MISO, two concatenated days", createMISOReport("07/01/2024") + createMISOReport("07/02/2024"), Options{Zone: "b.hub"},
-		"2024-07-01 05:00 1h0m0s [" + strings.Repeat(formatHours(" %d"), 2)[1:] + "]"},
+	{
+		"bare midnight, prices per kWh",
+		"start_utc,price ($/kWh)\n2024-01-01 23:30,0.5\n2024-01-02,(0.25)",
+		Options{},
+		"2024-01-01 23:30 30m0s [500 -250]",
+	},
+	{
+		"NYISO real time at 15 minutes",
+		"Time Stamp,Name,PTID,LBMP ($/MWHr)\n01/02/2024 00:15:00,WEST,1,10\n01/02/2024 00:30:00,WEST,1,20",
+		Options{},
+		"2024-01-02 05:00 15m0s [10 20]",
+	},
+	{
+		"PJM superseded row",
+		"datetime_beginning_utc,total_lmp_rt,row_is_current\n1/2/2024 1:00,5,False\n1/2/2024 1:00,7,True\n1/2/2024 2:00,8,True",
+		Options{},
+		"2024-01-02 01:00 1h0m0s [7 8]",
+	},
+	{
+		"MISO, two concatenated days",
+		createMISOReport("07/01/2024") + createMISOReport("07/02/2024"),
+		Options{Zone: "b.hub"},
+		"2024-07-01 05:00 1h0m0s [" + strings.Repeat(formatHours(" %d"), 2)[1:] + "]",
+	},
 	{"NYISO real time", `Time Stamp,Name,PTID,LBMP ($/MWHr)
 01/02/2024 00:05:00,WEST,1,10
 01/02/2024 00:10:00,WEST,1,20`, Options{}, "2024-01-02 05:00 5m0s [10 20]"},
@@ -102,7 +139,11 @@ func TestReadPricesOfEachMarket(t *testing.T) {
 		t.Run(market.name, func(t *testing.T) {
 			file, err := ReadPrices(strings.NewReader(market.text), market.options)
 			require.NoError(t, err)
-			require.Equal(t, market.expected, fmt.Sprint(file.Start.UTC().Format("2006-01-02 15:04 "), file.Step, file.Values))
+			require.Equal(
+				t,
+				market.expected,
+				fmt.Sprint(file.Start.UTC().Format("2006-01-02 15:04 "), file.Step, file.Values),
+			)
 		})
 	}
 }

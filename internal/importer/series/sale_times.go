@@ -37,8 +37,12 @@ func parseDurations(data table.Table, columns layout, samples []sample) error {
 		}
 		length, err := time.ParseDuration(text)
 		if err != nil || length < time.Second || columns.isEnding {
-			return fmt.Errorf("line %d: %q is not a duration such as 90m beside a start; give its unit, or replace the "+
-				`column with one named "end"`, row.Line, cell)
+			return fmt.Errorf(
+				"line %d: %q is not a duration such as 90m beside a start; give its unit, or replace the "+
+					`column with one named "end"`,
+				row.Line,
+				cell,
+			)
 		}
 		samples[index].length, samples[index].duration = length, length
 	}

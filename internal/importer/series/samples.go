@@ -44,14 +44,18 @@ func parseSamples(data table.Table, columns layout, order DateOrder, defaultYear
 		return nil, fmt.Errorf("date order %q is not %q or %q", order, MonthFirst, DayFirst)
 	}
 	monthFirst, monthFirstErr := parseRows(data, columns, MonthFirst, defaultYear)
-	if !slices.ContainsFunc(data.Rows, func(row table.Row) bool { return !yearFirstPattern.MatchString(row.GetCell(columns.time)) }) {
+	if !slices.ContainsFunc(
+		data.Rows,
+		func(row table.Row) bool { return !yearFirstPattern.MatchString(row.GetCell(columns.time)) },
+	) {
 		return monthFirst, monthFirstErr
 	}
 	dayFirst, dayFirstErr := parseRows(data, columns, DayFirst, defaultYear)
 	if len(dayFirst) > len(monthFirst) {
 		return dayFirst, dayFirstErr
 	}
-	if dayFirstErr != nil || slices.EqualFunc(monthFirst, dayFirst, func(a, b sample) bool { return a.wall.Equal(b.wall) }) {
+	if dayFirstErr != nil ||
+		slices.EqualFunc(monthFirst, dayFirst, func(a, b sample) bool { return a.wall.Equal(b.wall) }) {
 		return monthFirst, monthFirstErr
 	}
 	switch cmp.Compare(measureSpan(monthFirst), measureSpan(dayFirst)) {
@@ -113,7 +117,10 @@ func parseRowTime(row table.Row, columns layout, order DateOrder, defaultYear in
 	if columns.quarter >= 0 {
 		quarter := parseInteger(row.GetCell(columns.quarter))
 		if quarter < 1 || quarter > 4 || parsed.hourNumber < 0 {
-			return parsed, fmt.Errorf("delivery interval %q is not from 1 to 4 beside an hour number", row.GetCell(columns.quarter))
+			return parsed, fmt.Errorf(
+				"delivery interval %q is not from 1 to 4 beside an hour number",
+				row.GetCell(columns.quarter),
+			)
 		}
 		parsed.length = time.Hour / 4
 		parsed.wall = parsed.wall.Add(time.Duration(quarter-1) * parsed.length)

@@ -46,8 +46,26 @@ var (
 	serialDateEpoch = time.Date(1899, time.December, 30, 0, 0, 0, 0, time.UTC)
 	monthNames      = strings.Fields("JAN FEB MAR APR MAY JUN JUL AUG SEP OCT NOV DEC")
 	offsetHours     = map[string]time.Duration{
-		"Z": 0, "UTC": 0, "GMT": 0, "WET": 0, "WEST": 1, "BST": 1, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "AEST": 10, "AEDT": 11,
-		"EDT": -4, "EST": -5, "CDT": -5, "CST": -6, "MDT": -6, "MST": -7, "PDT": -7, "PST": -8,
+		"Z":    0,
+		"UTC":  0,
+		"GMT":  0,
+		"WET":  0,
+		"WEST": 1,
+		"BST":  1,
+		"CET":  1,
+		"CEST": 2,
+		"EET":  2,
+		"EEST": 3,
+		"AEST": 10,
+		"AEDT": 11,
+		"EDT":  -4,
+		"EST":  -5,
+		"CDT":  -5,
+		"CST":  -6,
+		"MDT":  -6,
+		"MST":  -7,
+		"PDT":  -7,
+		"PST":  -8,
 	}
 )
 
@@ -83,7 +101,12 @@ func parseTimestamp(text string, order DateOrder, defaultYear int) (timestamp, e
 	date := time.Date(year, time.Month(month), dayOfMonth, 0, 0, 0, 0, time.UTC)
 	isClockValid := minute < 60 && seconds < 60 && (hour < 24 || hour == 24 && minute == 0)
 	if year < minYear || year > maxYear || int(date.Month()) != month || date.Day() != dayOfMonth || !isClockValid {
-		return timestamp{}, fmt.Errorf("timestamp %q is not a valid date and time from %d to %d", text, minYear, maxYear)
+		return timestamp{}, fmt.Errorf(
+			"timestamp %q is not a valid date and time from %d to %d",
+			text,
+			minYear,
+			maxYear,
+		)
 	}
 	switch match[5] {
 	case "AM":
@@ -177,7 +200,15 @@ func (t timestamp) listInstants(location *time.Location) []time.Time {
 func findInstants(wall time.Time, location *time.Location) []time.Time {
 	var instants []time.Time
 	for _, shift := range []time.Duration{-day, day} {
-		if instant := wall.Add(-getOffset(wall.Add(shift).In(location))).In(location); getWallTime(instant).Equal(wall) {
+		if instant := wall.Add(
+			-getOffset(wall.Add(shift).In(location)),
+		).In(
+			location,
+		); getWallTime(
+			instant,
+		).Equal(
+			wall,
+		) {
 			instants = append(instants, instant)
 		}
 	}

@@ -62,15 +62,26 @@ func unpivotDays(data *table.Table, zone string, keepsEmpty bool) error {
 		if row.GetCell(0) == strings.Join(row.Cells, "") && isTimestamp(row.GetCell(0)) {
 			titleDate = row.GetCell(0)
 		}
-		if index <= headerIndex || len(row.Cells) <= from || isFiltered && !hasZone(row) || !slices.ContainsFunc(row.Cells[from:], table.IsNumber) {
+		if index <= headerIndex || len(row.Cells) <= from || isFiltered && !hasZone(row) ||
+			!slices.ContainsFunc(row.Cells[from:], table.IsNumber) {
 			continue
 		}
 		if (len(rows)+len(clocks))*from > 4*maxIntervalCount {
-			return fmt.Errorf("line %d: the file has more than %d values; set --zone or split the file", row.Line, len(rows))
+			return fmt.Errorf(
+				"line %d: the file has more than %d values; set --zone or split the file",
+				row.Line,
+				len(rows),
+			)
 		}
 		for offset, clock := range clocks {
 			if value := row.GetCell(from + offset); value != "" || keepsEmpty && isClock(clock) {
-				rows = append(rows, table.Row{Line: row.Line, Cells: slices.Concat(row.Cells[:from], []string{titleDate, clock, value})})
+				rows = append(
+					rows,
+					table.Row{
+						Line:  row.Line,
+						Cells: slices.Concat(row.Cells[:from], []string{titleDate, clock, value}),
+					},
+				)
 			}
 		}
 	}

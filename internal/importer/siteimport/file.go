@@ -60,7 +60,11 @@ func ParseFile(data []byte) (*File, error) {
 		return nil, err
 	}
 	if len(content.Rows) == 0 || len(content.Rows) > maxSiteCount {
-		return nil, fmt.Errorf("the file has %d rows below its header, expected 1 to %d", len(content.Rows), maxSiteCount)
+		return nil, fmt.Errorf(
+			"the file has %d rows below its header, expected 1 to %d",
+			len(content.Rows),
+			maxSiteCount,
+		)
 	}
 	f.numberFormat, f.Warnings = f.detectNumberFormat(), f.listIgnoredColumns()
 	linesByID := make(map[string]int, len(content.Rows))
@@ -98,9 +102,21 @@ func (f *File) CheckConflicts(state *fleet.State) error {
 		case !exists && regionCount < fleet.MaxRegionCount:
 			regions[key], regionCount = site.Region, regionCount+1
 		case !exists:
-			f.addFailure(row, f.columns[fieldRegion], "region %q exceeds the limit of %d regions", site.Region, fleet.MaxRegionCount)
+			f.addFailure(
+				row,
+				f.columns[fieldRegion],
+				"region %q exceeds the limit of %d regions",
+				site.Region,
+				fleet.MaxRegionCount,
+			)
 		case similar != site.Region && !slices.Contains(state.Regions, site.Region):
-			f.addFailure(row, f.columns[fieldRegion], "region %q differs from region %q only in case or trailing punctuation", site.Region, similar)
+			f.addFailure(
+				row,
+				f.columns[fieldRegion],
+				"region %q differs from region %q only in case or trailing punctuation",
+				site.Region,
+				similar,
+			)
 		}
 	}
 	return f.joinFailures()
@@ -126,11 +142,20 @@ func (f *File) parseRow(row table.Row) client.SiteSpec {
 		}
 		return floor
 	}
-	site.Capacity, site.RatedPower = units.WattHours(readQuantity(fieldCapacity, 1000)), units.Watts(readQuantity(fieldPower, 1))
+	site.Capacity, site.RatedPower = units.WattHours(
+		readQuantity(fieldCapacity, 1000),
+	), units.Watts(
+		readQuantity(fieldPower, 1),
+	)
 	site.MakerMinimum, site.ClientReserve = readFloor(fieldMakerMinimum), readFloor(fieldClientReserve)
 	for index := len(f.table.Header.Cells); index < len(row.Cells); index++ {
 		if row.Cells[index] != "" {
-			f.addFailure(row, column{index: index}, "%.40q is beyond the header; put a cell that contains the delimiter in quotes", row.Cells[index])
+			f.addFailure(
+				row,
+				column{index: index},
+				"%.40q is beyond the header; put a cell that contains the delimiter in quotes",
+				row.Cells[index],
+			)
 		}
 	}
 	return site
@@ -139,7 +164,12 @@ func (f *File) parseRow(row table.Row) client.SiteSpec {
 func (f *File) readName(row table.Row, fieldIndex int) string {
 	name := row.GetCell(f.columns[fieldIndex].index)
 	if !namePattern.MatchString(name) {
-		f.addFailure(row, f.columns[fieldIndex], "%.80q is not 1 to 64 ASCII letters, digits, '.', '_' or '-' that start with a letter or digit", name)
+		f.addFailure(
+			row,
+			f.columns[fieldIndex],
+			"%.80q is not 1 to 64 ASCII letters, digits, '.', '_' or '-' that start with a letter or digit",
+			name,
+		)
 	}
 	return name
 }
@@ -147,7 +177,10 @@ func (f *File) readName(row table.Row, fieldIndex int) string {
 func (f *File) addFailure(row table.Row, column column, format string, arguments ...any) {
 	f.failureCount++
 	if f.failureCount <= maxReportedCount {
-		f.failures = append(f.failures, fmt.Errorf("row %d, %s: %s", row.Line, f.describeColumn(column.index), fmt.Sprintf(format, arguments...)))
+		f.failures = append(
+			f.failures,
+			fmt.Errorf("row %d, %s: %s", row.Line, f.describeColumn(column.index), fmt.Sprintf(format, arguments...)),
+		)
 	}
 }
 

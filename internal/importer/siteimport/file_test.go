@@ -47,7 +47,14 @@ var invalidFiles = map[string]string{
 }
 
 func TestSpreadsheetFormsGiveTheSameSite(t *testing.T) {
-	expected := client.SiteSpec{ID: "007", Region: "north", Capacity: 1_200_500, RatedPower: 250_000, MakerMinimum: 30_000, ClientReserve: 240_100}
+	expected := client.SiteSpec{
+		ID:            "007",
+		Region:        "north",
+		Capacity:      1_200_500,
+		RatedPower:    250_000,
+		MakerMinimum:  30_000,
+		ClientReserve: 240_100,
+	}
 	for _, text := range equivalentFiles {
 		file, err := ParseFile([]byte(text))
 		require.NoError(t, err, text)
@@ -85,7 +92,11 @@ func TestErrorsNameRowAndColumn(t *testing.T) {
 func TestRegionWithTwoSpellingsIsRefused(t *testing.T) {
 	file, err := ParseFile([]byte(header + "a,North,9,1,0,0\nb,south,9,1,0,0\nc,south.,9,1,0,0"))
 	require.NoError(t, err)
-	require.Regexp(t, `^row 2, column B .*"north".*\nrow 4, column B .*"south"`, file.CheckConflicts(&fleet.State{Regions: []string{"north"}}))
+	require.Regexp(
+		t,
+		`^row 2, column B .*"north".*\nrow 4, column B .*"south"`,
+		file.CheckConflicts(&fleet.State{Regions: []string{"north"}}),
+	)
 }
 
 func TestLimits(t *testing.T) {
@@ -116,9 +127,16 @@ func FuzzParseFile(f *testing.F) {
 		for _, site := range file.Sites {
 			require.GreaterOrEqual(t, int64(min(site.MakerMinimum, site.ClientReserve)), int64(0))
 			request.Change.AddSites = append(request.Change.AddSites, fleet.SiteDefinition{
-				ID: site.ID, Region: site.Region, Capacity: site.Capacity, MakerMinimum: site.MakerMinimum, ClientReserve: site.ClientReserve,
+				ID:            site.ID,
+				Region:        site.Region,
+				Capacity:      site.Capacity,
+				MakerMinimum:  site.MakerMinimum,
+				ClientReserve: site.ClientReserve,
 			})
 		}
-		require.Nil(t, fleet.NewState().Apply(1, 1, &fleet.Command{Requests: []fleet.Request{request}}).Results[0].Refusal)
+		require.Nil(
+			t,
+			fleet.NewState().Apply(1, 1, &fleet.Command{Requests: []fleet.Request{request}}).Results[0].Refusal,
+		)
 	})
 }

@@ -63,7 +63,11 @@ func (f *File) parseQuantity(cell string, fieldIndex int, minimum float64, capac
 	case err != nil:
 		return 0, err
 	case factor == 0:
-		return 0, fmt.Errorf("%.40q has no valid unit; give one in the cell, or in a header such as %s", cell, fields[fieldIndex].example)
+		return 0, fmt.Errorf(
+			"%.40q has no valid unit; give one in the cell, or in a header such as %s",
+			cell,
+			fields[fieldIndex].example,
+		)
 	case unit == unitPercent && cellUnit == "" && value > 0 && value < 1:
 		return 0, fmt.Errorf("%.40q may be a fraction or a percentage; write it with a %% sign", cell)
 	case unit == unitPercent:

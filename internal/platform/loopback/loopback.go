@@ -38,7 +38,13 @@ func (r *Reservation) ReserveAddresses(count int) ([]string, error) {
 			return addresses, nil
 		}
 	}
-	return nil, fmt.Errorf("found no %d consecutive free loopback ports from %d to %d: %w", count, firstPort, firstPort+portCount-1, err)
+	return nil, fmt.Errorf(
+		"found no %d consecutive free loopback ports from %d to %d: %w",
+		count,
+		firstPort,
+		firstPort+portCount-1,
+		err,
+	)
 }
 
 func (r *Reservation) lockAddress(address string) error {

@@ -16,7 +16,11 @@ func TestReservedAddressesAreConsecutiveAndExclusive(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, addresses, 3)
 	for index, address := range addresses {
-		require.EqualValues(t, index, netip.MustParseAddrPort(address).Port()-netip.MustParseAddrPort(addresses[0]).Port())
+		require.EqualValues(
+			t,
+			index,
+			netip.MustParseAddrPort(address).Port()-netip.MustParseAddrPort(addresses[0]).Port(),
+		)
 		require.ErrorIs(t, other.lockAddress(address), syscall.EADDRINUSE)
 		listener, err := net.Listen("tcp", address)
 		require.NoError(t, err)

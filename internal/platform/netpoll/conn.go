@@ -35,7 +35,9 @@ func (c *Conn) Detach() error {
 	if err != nil {
 		return err
 	}
-	controlErr := raw.Control(func(descriptor uintptr) { c.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	controlErr := raw.Control(
+		func(descriptor uintptr) { c.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) },
+	)
 	if err = errors.Join(controlErr, err); err != nil {
 		return err
 	}
@@ -46,7 +48,15 @@ func (c *Conn) Detach() error {
 // transferBytes bypasses the scheduler's bookkeeping for blocking calls, which would wake its monitor thread.
 func transferBytes(call uintptr, descriptor int, buffer []byte) (int, error) {
 	pointer := unsafe.Pointer(unsafe.SliceData(buffer))
-	count, _, errno := unix.RawSyscall6(call, uintptr(descriptor), uintptr(pointer), uintptr(len(buffer)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	count, _, errno := unix.RawSyscall6(
+		call,
+		uintptr(descriptor),
+		uintptr(pointer),
+		uintptr(len(buffer)),
+		unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL,
+		0,
+		0,
+	)
 	if errno != 0 {
 		return 0, errno
 	}
@@ -97,7 +107,15 @@ func SendBytes(descriptor int, buffer []byte) (int, error) {
 func (c *Conn) ReadSendState() (isAcknowledged bool, minRoundTrip time.Duration) {
 	var info unix.TCPInfo
 	size := uint32(unix.SizeofTCPInfo)
-	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(c.descriptor), unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	_, _, errno := unix.RawSyscall6(
+		unix.SYS_GETSOCKOPT,
+		uintptr(c.descriptor),
+		unix.IPPROTO_TCP,
+		unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)),
+		uintptr(unsafe.Pointer(&size)),
+		0,
+	)
 	return errno == 0 && info.Unacked == 0 && info.Notsent_bytes == 0, time.Duration(info.Min_rtt) * time.Microsecond
 }
 

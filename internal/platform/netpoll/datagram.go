@@ -80,7 +80,14 @@ func (b *messageBatch) transferDatagrams(call uintptr, descriptor int, datagrams
 		header.SetControllen(len(datagram.Control))
 	}
 	count, _, errno := unix.RawSyscall6(
-		call, uintptr(descriptor), uintptr(unsafe.Pointer(&b.headers)), uintptr(len(datagrams)), unix.MSG_DONTWAIT, 0, 0)
+		call,
+		uintptr(descriptor),
+		uintptr(unsafe.Pointer(&b.headers)),
+		uintptr(len(datagrams)),
+		unix.MSG_DONTWAIT,
+		0,
+		0,
+	)
 	if errno != 0 {
 		return 0, errno
 	}

@@ -52,7 +52,15 @@ func (p *Poller[T]) All(yield func(T) bool) {
 
 // Poll appends the values of the connections that are readable or closed to ready. It does not wait.
 func (p *Poller[T]) Poll(ready []T) []T {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor), uintptr(unsafe.Pointer(&p.events)), MaxBatchSize, 0, 0, 0)
+	count, _, errno := unix.RawSyscall6(
+		unix.SYS_EPOLL_PWAIT,
+		uintptr(p.descriptor),
+		uintptr(unsafe.Pointer(&p.events)),
+		MaxBatchSize,
+		0,
+		0,
+		0,
+	)
 	if errno != 0 {
 		return ready // With valid arguments only a signal causes this. The next call returns the events.
 	}

@@ -47,7 +47,10 @@ func deliverOnce() []time.Duration { return []time.Duration{testRoundTrip / 2} }
 
 func newTestPath(t *testing.T) *testPath {
 	p := &testPath{t: t, now: 1, drawDelays: deliverOnce}
-	p.channels = [2]*Channel{NewChannel(&testSecret, 7, true, testRoundTrip), NewChannel(&testSecret, 7, false, testRoundTrip)}
+	p.channels = [2]*Channel{
+		NewChannel(&testSecret, 7, true, testRoundTrip),
+		NewChannel(&testSecret, 7, false, testRoundTrip),
+	}
 	p.channels[siteEnd].Probe()
 	p.advanceTime(time.Second)
 	p.sendMessage(siteEnd, 0)
@@ -133,7 +136,12 @@ func TestEveryMessageArrivesDespiteLossDuplicationAndReordering(t *testing.T) {
 			streamedCount += len(p.streamed[receiver])
 		}
 	}
-	require.True(t, streamedCount > 0 && streamedCount < 3000, "%d of about 31,000 messages used the stream", streamedCount)
+	require.True(
+		t,
+		streamedCount > 0 && streamedCount < 3000,
+		"%d of about 31,000 messages used the stream",
+		streamedCount,
+	)
 }
 
 func TestCopyReplacesALostPacketWithoutARoundTrip(t *testing.T) {

@@ -39,7 +39,11 @@ func TestLeaseOnASlowClockEndsBeforeItsExpiry(t *testing.T) {
 func TestEchoNeverOverstatesAnInstant(t *testing.T) {
 	echo := Echo{Stamp: units.Instant(time.Hour), ReceivedAt: units.Instant(time.Minute)}
 	require.Equal(t, echo.Stamp.Add(9900*time.Millisecond), echo.ComputeEarliest(echo.ReceivedAt.Add(10*time.Second)))
-	require.Equal(t, echo.Stamp.Add(-10100*time.Millisecond), echo.ComputeEarliest(echo.ReceivedAt.Add(-10*time.Second)))
+	require.Equal(
+		t,
+		echo.Stamp.Add(-10100*time.Millisecond),
+		echo.ComputeEarliest(echo.ReceivedAt.Add(-10*time.Second)),
+	)
 }
 
 func TestTimetableAgreesWithAnArrayOfPowers(t *testing.T) {

@@ -90,7 +90,9 @@ func isTruncation(err error) bool {
 
 func TestElementLimitsFitInAFrame(t *testing.T) {
 	const unsigned, signed = math.MaxUint64, math.MinInt64
-	readings := []Reading{{unsigned, unsigned, signed, signed, signed, signed, signed, unsigned, signed, signed, math.MaxUint8}}
+	readings := []Reading{
+		{unsigned, unsigned, signed, signed, signed, signed, signed, unsigned, signed, signed, math.MaxUint8},
+	}
 	for excessCount, expected := range []error{nil, codec.ErrMalformed} {
 		ranges := slices.Repeat([]SequenceRange{{unsigned, unsigned, unsigned}}, MaxReceiptRanges+excessCount)
 		for _, message := range []Message{&Backlog{Readings: slices.Repeat(readings, MaxBacklogReadings+excessCount)}, &Receipt{Saved: ranges, Dropped: ranges}} {

@@ -28,8 +28,17 @@ type applier struct {
 }
 
 func newApplier(group *Group, stateIndex uint64) *applier {
-	return &applier{group: group, machine: group.config.StateMachine, calls: make(chan func()),
-		index: max(stateIndex, replica.InitialIndex), checkpointAt: time.Now(), snapshotTransfers: map[units.NodeID]*backgroundJob{}}
+	return &applier{
+		group:   group,
+		machine: group.config.StateMachine,
+		calls:   make(chan func()),
+		index: max(
+			stateIndex,
+			replica.InitialIndex,
+		),
+		checkpointAt:      time.Now(),
+		snapshotTransfers: map[units.NodeID]*backgroundJob{},
+	}
 }
 
 func (a *applier) run() {
@@ -120,7 +129,8 @@ func applyEntries(entries []Entry, index *uint64, apply func(Entry) error) error
 
 func (a *applier) startCheckpointIfDue() {
 	g := a.group
-	isDue := a.bytesSinceCheckpoint >= g.config.CheckpointBytes || time.Since(a.checkpointAt) >= g.config.CheckpointInterval
+	isDue := a.bytesSinceCheckpoint >= g.config.CheckpointBytes ||
+		time.Since(a.checkpointAt) >= g.config.CheckpointInterval
 	isDue = isDue || g.config.IsCheckpointDue != nil && g.config.IsCheckpointDue()
 	if isDue && !a.checkpoint.isRunning() {
 		a.startCheckpoint()

@@ -23,7 +23,11 @@ func (g *Group) ExportState(ctx context.Context, destination io.Writer) (index u
 }
 
 // ExportSnapshot is ExportState with openSnapshot instead of StateMachine.OpenSnapshot.
-func (g *Group) ExportSnapshot(ctx context.Context, openSnapshot func() (Snapshot, error), destination io.Writer) (index uint64, err error) {
+func (g *Group) ExportSnapshot(
+	ctx context.Context,
+	openSnapshot func() (Snapshot, error),
+	destination io.Writer,
+) (index uint64, err error) {
 	readContext, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
 	if err := g.WaitForRead(readContext); err != nil {

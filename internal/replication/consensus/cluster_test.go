@@ -99,9 +99,22 @@ func startCluster(t testing.TB, checkpointBytes int) *testCluster {
 
 func (c *testCluster) startVoter(voter *testVoter) {
 	voter.state, voter.transport = &listState{}, c.StartTransport(voter.id)
-	group, err := Open(Config{ID: voter.id, Directory: voter.directory, Members: c.members, Transport: voter.transport, Channel: testChannel,
-		fileSystem:   voter.newFileSystem(),
-		StateMachine: NewFileStateMachine(voter.directory, voter.state), CheckpointBytes: c.checkpointBytes, Logger: discardLogger})
+	group, err := Open(
+		Config{
+			ID:         voter.id,
+			Directory:  voter.directory,
+			Members:    c.members,
+			Transport:  voter.transport,
+			Channel:    testChannel,
+			fileSystem: voter.newFileSystem(),
+			StateMachine: NewFileStateMachine(
+				voter.directory,
+				voter.state,
+			),
+			CheckpointBytes: c.checkpointBytes,
+			Logger:          discardLogger,
+		},
+	)
 	require.NoError(c.t, err)
 	voter.group = group
 }
@@ -123,7 +136,10 @@ func (c *testCluster) waitForLeader() (leader *testVoter, followers []*testVoter
 	c.t.Helper()
 	var index int
 	c.waitUntil("a leader is elected", func() bool {
-		index = slices.IndexFunc(c.voters, func(voter *testVoter) bool { return voter.group != nil && voter.group.Status().IsLeader })
+		index = slices.IndexFunc(
+			c.voters,
+			func(voter *testVoter) bool { return voter.group != nil && voter.group.Status().IsLeader },
+		)
 		return index >= 0
 	})
 	return c.voters[index], slices.Delete(slices.Clone(c.voters), index, index+1)
@@ -163,7 +179,14 @@ func (c *testCluster) requireSavedValues() {
 	for _, voter := range c.voters {
 		if voter.group != nil {
 			require.NoError(c.t, voter.group.WaitForRead(ctx), "voter %d", voter.id)
-			require.True(c.t, c.hasSavedValues(voter.state), "voter %d has %d values, expected %d", voter.id, len(voter.state.getValues()), len(c.saved))
+			require.True(
+				c.t,
+				c.hasSavedValues(voter.state),
+				"voter %d has %d values, expected %d",
+				voter.id,
+				len(voter.state.getValues()),
+				len(c.saved),
+			)
 		}
 	}
 }

@@ -74,7 +74,10 @@ func Open(config Config) (*Group, error) {
 	g.workers.Go(g.applier.run)
 	config.Transport.Handle(config.Channel, g.handleMessage)
 	config.Transport.HandleStream(config.Channel, g.handleStream)
-	config.Transport.HandleDisconnect(config.Channel, func(id units.NodeID) { g.runReplica(func() { g.replica.ReportPeerDown(id) }) })
+	config.Transport.HandleDisconnect(
+		config.Channel,
+		func(id units.NodeID) { g.runReplica(func() { g.replica.ReportPeerDown(id) }) },
+	)
 	return g, nil
 }
 

@@ -139,7 +139,14 @@ func BenchmarkCommit(b *testing.B) {
 	term, data := leader.group.Status().Term, make([]byte, 1000)
 	for expected := 1; b.Loop(); expected++ {
 		require.NoError(b, leader.group.Propose(term, data))
-		require.NoError(b, followers[0].state.valueCount.waitUntil(b.Context(), nil, func(count int) bool { return count == expected }))
+		require.NoError(
+			b,
+			followers[0].state.valueCount.waitUntil(
+				b.Context(),
+				nil,
+				func(count int) bool { return count == expected },
+			),
+		)
 	}
 }
 

@@ -21,7 +21,8 @@ func (g *Group) Membership() Membership {
 
 // HaveSameIDs reports whether two lists of distinct members name the same nodes.
 func HaveSameIDs(first, second []Member) bool {
-	return len(first) == len(second) && !slices.ContainsFunc(first, func(member Member) bool { return replica.FindMember(second, member.ID) == nil })
+	return len(first) == len(second) &&
+		!slices.ContainsFunc(first, func(member Member) bool { return replica.FindMember(second, member.ID) == nil })
 }
 
 // ChangeMembers, on the leader, saves target as the future voters. The leader and its successors then

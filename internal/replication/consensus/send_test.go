@@ -21,7 +21,11 @@ func TestFollowerCatchesUpFromEvictedEntries(t *testing.T) {
 	c.saveValues(checkpointBytes*9/10/valueSize, valueSize) // Memory holds half of checkpointBytes.
 	c.startVoter(followers[0])
 	c.requireSavedValues()
-	require.NoFileExists(t, filepath.Join(followers[0].directory, checkpointFileName), "the follower must need no snapshot")
+	require.NoFileExists(
+		t,
+		filepath.Join(followers[0].directory, checkpointFileName),
+		"the follower must need no snapshot",
+	)
 }
 
 func TestStoppedVoterExportsEverySavedValue(t *testing.T) {
@@ -39,7 +43,10 @@ func TestStoppedVoterExportsEverySavedValue(t *testing.T) {
 	for _, voter := range c.voters {
 		c.stopVoter(voter)
 		require.NoError(t, os.RemoveAll(voter.directory))
-		require.NoError(t, ImportState(voter.directory, Membership{Index: index, Members: c.members}, state.PrepareSnapshot()()))
+		require.NoError(
+			t,
+			ImportState(voter.directory, Membership{Index: index, Members: c.members}, state.PrepareSnapshot()()),
+		)
 	}
 	for _, voter := range c.voters {
 		c.startVoter(voter)
@@ -59,14 +66,21 @@ func BenchmarkUncompactedLog(b *testing.B) {
 		network, directory := newTestNetwork(b), b.TempDir()
 		members, transport := network.members[:1], network.StartTransport(1)
 		require.NoError(b, Format(directory, members))
-		group, err := Open(Config{ID: 1, Directory: directory, Members: members, Transport: transport, Logger: discardLogger,
-			StateMachine: NewFileStateMachine(directory, &discardingState{}), CheckpointBytes: 256 << 20})
+		group, err := Open(
+			Config{ID: 1, Directory: directory, Members: members, Transport: transport, Logger: discardLogger,
+				StateMachine: NewFileStateMachine(directory, &discardingState{}), CheckpointBytes: 256 << 20},
+		)
 		require.NoError(b, err)
 		for range 240 {
 			require.NoError(b, group.WaitForRead(b.Context()))
 			index := group.Progress().AppliedIndex
 			require.NoError(b, group.Propose(group.Status().Term, make([]byte, 1<<20)))
-			require.Eventually(b, func() bool { return group.Progress().AppliedIndex > index }, testTimeout, time.Millisecond)
+			require.Eventually(
+				b,
+				func() bool { return group.Progress().AppliedIndex > index },
+				testTimeout,
+				time.Millisecond,
+			)
 		}
 		var memory runtime.MemStats
 		runtime.GC()

@@ -32,7 +32,8 @@ var injectedFailures = map[string]struct {
 func writeToFailingDisk(t *testing.T, fileSuffix string, failure error) {
 	var isOpen atomic.Bool
 	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isOpen.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasSuffix(operation.Path, fileSuffix) {
+		if isOpen.Load() && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite &&
+			strings.HasSuffix(operation.Path, fileSuffix) {
 			return failure
 		}
 		return nil

@@ -76,7 +76,13 @@ func readDisk(db *pebble.DB) (disk replica.Disk, err error) {
 	}
 	commitIndex, baseIndex := disk.HardState.GetCommit(), replica.GetSnapshotPosition(disk.Base).Index
 	if commitIndex < baseIndex || commitIndex > getLastIndex(disk) {
-		return disk, fmt.Errorf("%w: commit index %d is outside [%d, %d]", ErrCorrupt, commitIndex, baseIndex, getLastIndex(disk))
+		return disk, fmt.Errorf(
+			"%w: commit index %d is outside [%d, %d]",
+			ErrCorrupt,
+			commitIndex,
+			baseIndex,
+			getLastIndex(disk),
+		)
 	}
 	return disk, nil
 }
@@ -112,7 +118,10 @@ func decodeRecord(disk *replica.Disk, key, value []byte) error {
 // Save makes write durable with one fsync. After an error the store can only be closed.
 func (s *Store) Save(write replica.Write) error {
 	batch := s.db.NewBatch()
-	errs := []error{setMessage(batch, []byte{hardStateKey}, write.HardState), batch.Set([]byte{versionKey}, []byte(formatVersion), nil)}
+	errs := []error{
+		setMessage(batch, []byte{hardStateKey}, write.HardState),
+		batch.Set([]byte{versionKey}, []byte(formatVersion), nil),
+	}
 	deleteEntries := func(firstIndex, endIndex uint64) {
 		errs = append(errs, batch.DeleteRange(getEntryKey(firstIndex), getEntryKey(endIndex), nil))
 	}

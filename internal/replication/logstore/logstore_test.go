@@ -42,7 +42,10 @@ func generateWrite(random *rand.Rand, disk replica.Disk, term uint64) replica.Wr
 	}
 	firstIndex := lastIndex + 1 - min(lastIndex-baseIndex, random.Uint64N(4))
 	for offset := range random.Uint64N(6) {
-		write.Entries = append(write.Entries, &raftpb.Entry{Index: new(firstIndex + offset), Term: &term, Data: []byte{byte(offset)}})
+		write.Entries = append(
+			write.Entries,
+			&raftpb.Entry{Index: new(firstIndex + offset), Term: &term, Data: []byte{byte(offset)}},
+		)
 	}
 	write.HardState = &raftpb.HardState{Term: &term, Commit: &baseIndex}
 	return write
@@ -59,7 +62,11 @@ func TestSavedWritesSurvivePowerLoss(t *testing.T) {
 		recovered, actual := openStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 		require.NoError(t, recovered.Close())
 		isEqual := proto.Equal(expected.HardState, actual.HardState) && proto.Equal(expected.Base, actual.Base) &&
-			slices.EqualFunc(expected.Entries, actual.Entries, func(a, b *raftpb.Entry) bool { return proto.Equal(a, b) })
+			slices.EqualFunc(
+				expected.Entries,
+				actual.Entries,
+				func(a, b *raftpb.Entry) bool { return proto.Equal(a, b) },
+			)
 		require.True(t, isEqual, "write %d: expected %v, actual %v", term, expected, actual)
 	}
 	require.NoError(t, store.Close())

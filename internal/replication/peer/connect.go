@@ -64,11 +64,19 @@ func (c abortingConn) Close() error { return c.NetConn().Close() }
 
 func (t *Transport) acceptConnections() {
 	config := t.config.Credentials.NewMutualServerConfig()
-	auth.AcceptConnections(t.config.Listener, maxPendingHandshakes, t.config.Logger, func(plain net.Conn, markAuthenticated func()) {
-		stop := context.AfterFunc(t.ctx, func() { _ = plain.Close() })
-		defer stop()
-		t.logFailure(plain.RemoteAddr().String(), t.serveConnection(abortingConn{tls.Server(plain, config)}, markAuthenticated))
-	})
+	auth.AcceptConnections(
+		t.config.Listener,
+		maxPendingHandshakes,
+		t.config.Logger,
+		func(plain net.Conn, markAuthenticated func()) {
+			stop := context.AfterFunc(t.ctx, func() { _ = plain.Close() })
+			defer stop()
+			t.logFailure(
+				plain.RemoteAddr().String(),
+				t.serveConnection(abortingConn{tls.Server(plain, config)}, markAuthenticated),
+			)
+		},
+	)
 }
 
 // logFailure reports errors that an operator must correct, such as a certificate of another cluster.

@@ -40,7 +40,12 @@ type link struct {
 }
 
 func startLink(transport *Transport, key linkKey) *link {
-	l := &link{linkKey: key, transport: transport, queue: make(chan message, maxQueuedCount), accepted: make(chan struct{}, 1)}
+	l := &link{
+		linkKey:   key,
+		transport: transport,
+		queue:     make(chan message, maxQueuedCount),
+		accepted:  make(chan struct{}, 1),
+	}
 	go l.maintainConnection()
 	return l
 }
@@ -85,7 +90,10 @@ func (l *link) maintainConnection() {
 			(*closeAccepted)() // The node has gained an address, and two consumers would reorder the queue.
 		}
 		err := l.exchangeMessages(ctx, connection, l.queue)
-		if handler := l.transport.getHandlers(l.channel).disconnect; handler != nil && ctx.Err() == nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		if handler := l.transport.getHandlers(
+			l.channel,
+		).disconnect; handler != nil && ctx.Err() == nil &&
+			!errors.Is(err, os.ErrDeadlineExceeded) {
 			handler(l.node)
 		}
 		<-redial

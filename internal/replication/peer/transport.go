@@ -60,7 +60,13 @@ type Transport struct {
 // Start returns a running Transport.
 func Start(config Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
-	t := &Transport{config: config, ctx: ctx, cancel: cancel, failureLog: rate.Sometimes{Interval: 5 * time.Second}, links: map[linkKey]*link{}}
+	t := &Transport{
+		config:     config,
+		ctx:        ctx,
+		cancel:     cancel,
+		failureLog: rate.Sometimes{Interval: 5 * time.Second},
+		links:      map[linkKey]*link{},
+	}
 	if config.Listener != nil {
 		go t.acceptConnections()
 	}
@@ -129,7 +135,17 @@ func (t *Transport) Send(to units.NodeID, channel Channel, parts ...[]byte) {
 	payload := message(parts)
 	if payload.getSize() > MaxMessageSize {
 		// The receiver would close the connection, which this node would report as a disconnect.
-		t.config.Logger.Error("peer message exceeds the size limit", "to", to, "channel", channel, "size", payload.getSize(), "limit", MaxMessageSize)
+		t.config.Logger.Error(
+			"peer message exceeds the size limit",
+			"to",
+			to,
+			"channel",
+			channel,
+			"size",
+			payload.getSize(),
+			"limit",
+			MaxMessageSize,
+		)
 		return
 	}
 	t.getLink(linkKey{node: to, channel: channel}).enqueueMessage(payload)

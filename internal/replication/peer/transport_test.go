@@ -27,7 +27,12 @@ type testNode struct {
 }
 
 func startNode(t *testing.T, issuer authtest.Issuer, id units.NodeID, peers ...testNode) testNode {
-	config := Config{ID: id, Credentials: issuer.IssueNode(id), Listener: authtest.OpenListener(t), Logger: slog.New(slog.DiscardHandler)}
+	config := Config{
+		ID:          id,
+		Credentials: issuer.IssueNode(id),
+		Listener:    authtest.OpenListener(t),
+		Logger:      slog.New(slog.DiscardHandler),
+	}
 	node := testNode{Start(config), make(chan units.NodeID, 10_000), make(chan []byte, 10_000)}
 	t.Cleanup(func() { _ = node.Close() })
 	node.Handle(testChannel, func(from units.NodeID, payload []byte) {
@@ -68,7 +73,11 @@ func TestMessagesArriveInOrderInBothDirections(t *testing.T) {
 	_, client, server := startPair(t)
 	server.waitForDelivery(t, client)
 	for from, to := range map[testNode]testNode{client: server, server: client} {
-		from.Send(to.config.ID, testChannel, make([]byte, MaxMessageSize+1)) // It is dropped without closing the connection.
+		from.Send(
+			to.config.ID,
+			testChannel,
+			make([]byte, MaxMessageSize+1),
+		) // It is dropped without closing the connection.
 		var payloads [][]byte
 		for index := range 500 {
 			payloads = append(payloads, bytes.Repeat([]byte{byte(index)}, 2+index*100))
@@ -88,7 +97,11 @@ func TestBlockedChannelIsBoundedAndBlocksNoOther(t *testing.T) {
 	for range 2 * maxQueuedCount {
 		client.Send(1, blockedChannel, payload)
 	}
-	require.LessOrEqual(t, client.getLink(linkKey{1, blockedChannel}).queuedBytes.Load(), int64(maxQueuedBytes+len(payload)))
+	require.LessOrEqual(
+		t,
+		client.getLink(linkKey{1, blockedChannel}).queuedBytes.Load(),
+		int64(maxQueuedBytes+len(payload)),
+	)
 	client.Send(1, testChannel, []byte("control"))
 	require.Equal(t, "control", string(authtest.ReceiveValue(t, server.payloads)))
 }
@@ -123,7 +136,10 @@ func TestSilentConnectionIsReplacedWithoutADisconnect(t *testing.T) {
 
 func TestStreamVerifiesBothIdentities(t *testing.T) {
 	_, client, server := startPair(t)
-	server.HandleStream(testChannel, func(from units.NodeID, stream net.Conn) { _, _ = stream.Write([]byte{byte(from)}) })
+	server.HandleStream(
+		testChannel,
+		func(from units.NodeID, stream net.Conn) { _, _ = stream.Write([]byte{byte(from)}) },
+	)
 	stream, err := client.OpenStream(t.Context(), 1, testChannel)
 	require.NoError(t, err)
 	defer stream.Close()

@@ -132,7 +132,12 @@ func (c *simulatedCluster) startNode(node *simulatedNode) {
 
 // startProcess starts a new process, and kills the previous one if it is running.
 func (c *simulatedCluster) startProcess(node *simulatedNode) {
-	config := Config{ID: node.id, Members: c.members, Random: rand.New(rand.NewPCG(c.random.Uint64(), 0)), RetainedLogBytes: 1000}
+	config := Config{
+		ID:               node.id,
+		Members:          c.members,
+		Random:           rand.New(rand.NewPCG(c.random.Uint64(), 0)),
+		RetainedLogBytes: 1000,
+	}
 	config.Witness = node.witness
 	replica, err := New(config, node.disk.log, node.disk.checkpoint.index, c.now)
 	require.NoError(c.t, err)
@@ -148,7 +153,11 @@ func (c *simulatedCluster) restartWithDisk(node *simulatedNode, disk simulatedDi
 
 func (c *simulatedCluster) scheduleEvent(delay time.Duration, run func()) {
 	at := c.now.Add(delay)
-	index, _ := slices.BinarySearchFunc(c.events, at+1, func(event simulatedEvent, t units.Instant) int { return cmp.Compare(event.at, t) })
+	index, _ := slices.BinarySearchFunc(
+		c.events,
+		at+1,
+		func(event simulatedEvent, t units.Instant) int { return cmp.Compare(event.at, t) },
+	)
 	c.events = slices.Insert(c.events, index, simulatedEvent{at, run})
 }
 
@@ -247,7 +256,14 @@ func (c *simulatedCluster) runTask(node *simulatedNode, task Task) {
 		digest := crc64.Update(node.state.digest+entry.GetTerm(), digestTable, entry.Data)
 		c.digests[index] = cmp.Or(c.digests[index], digest)
 		if index != max(node.state.index, InitialIndex)+1 || c.digests[index] != digest {
-			c.t.Fatalf("node %d applied index %d after %d with digest %x, expected %x", node.id, index, node.state.index, digest, c.digests[index])
+			c.t.Fatalf(
+				"node %d applied index %d after %d with digest %x, expected %x",
+				node.id,
+				index,
+				node.state.index,
+				digest,
+				c.digests[index],
+			)
 		}
 		node.state, c.highestIndex = simulatedState{index, digest}, max(c.highestIndex, index)
 	}
@@ -294,7 +310,10 @@ func (c *simulatedCluster) proposeEntry(node *simulatedNode) (err error) {
 }
 
 func (c *simulatedCluster) requestRead(node *simulatedNode) {
-	c.runInput(node, func() { node.reads = append(node.reads, confirmedRead{node.replica.RequestRead(), c.highestIndex}) })
+	c.runInput(
+		node,
+		func() { node.reads = append(node.reads, confirmedRead{node.replica.RequestRead(), c.highestIndex}) },
+	)
 }
 
 func (c *simulatedCluster) listMemberNodes() (nodes []*simulatedNode) {
@@ -305,7 +324,10 @@ func (c *simulatedCluster) listMemberNodes() (nodes []*simulatedNode) {
 }
 
 // waitForLeader waits for a leader of a term above previousTerm.
-func (c *simulatedCluster) waitForLeader(previousTerm uint64, timeout time.Duration) (leader *simulatedNode, followers []*simulatedNode) {
+func (c *simulatedCluster) waitForLeader(
+	previousTerm uint64,
+	timeout time.Duration,
+) (leader *simulatedNode, followers []*simulatedNode) {
 	c.t.Helper()
 	index := -1
 	c.runUntil(timeout, func() bool {
@@ -319,13 +341,16 @@ func (c *simulatedCluster) waitForLeader(previousTerm uint64, timeout time.Durat
 }
 
 // waitForConvergence waits until all nodes follow one leader, have applied every entry and have no pending read.
-func (c *simulatedCluster) waitForConvergence(timeout time.Duration) (leader *simulatedNode, followers []*simulatedNode) {
+func (c *simulatedCluster) waitForConvergence(
+	timeout time.Duration,
+) (leader *simulatedNode, followers []*simulatedNode) {
 	c.t.Helper()
 	elapsed := c.runUntil(timeout, func() bool {
 		members := c.listMemberNodes()
 		return !slices.ContainsFunc(members, func(node *simulatedNode) bool {
 			return !node.status.CaughtUp || node.status.Leader == 0 || node.status.Term != members[0].replica.getTerm() ||
-				node.state.index != c.highestIndex || len(node.reads) > 0 || !node.replica.recovery.isComplete
+				node.state.index != c.highestIndex || len(node.reads) > 0 ||
+				!node.replica.recovery.isComplete
 		})
 	})
 	if elapsed == timeout {

@@ -32,7 +32,13 @@ func FindMember(members []Member, id units.NodeID) *Member {
 
 // MergeMembers returns first, followed by the members of second that have other IDs.
 func MergeMembers(first, second []Member) []Member {
-	return slices.Concat(first, slices.DeleteFunc(slices.Clone(second), func(member Member) bool { return FindMember(first, member.ID) != nil }))
+	return slices.Concat(
+		first,
+		slices.DeleteFunc(
+			slices.Clone(second),
+			func(member Member) bool { return FindMember(first, member.ID) != nil },
+		),
+	)
 }
 
 // IsRemoved reports whether id is a former member.

@@ -82,7 +82,10 @@ func (r *Replica) confirmReads(responses []raft.ReadState) {
 		state.confirmed, state.confirmedAt = sequence, r.now
 		state.confirmedIndex = response.Index
 		// On overflow the newest request replaces its predecessor, whose reads it covers.
-		state.unapplied = append(state.unapplied[:min(len(state.unapplied), maxUnappliedReads-1)], confirmedRead{sequence, response.Index})
+		state.unapplied = append(
+			state.unapplied[:min(len(state.unapplied), maxUnappliedReads-1)],
+			confirmedRead{sequence, response.Index},
+		)
 	}
 }
 

@@ -87,7 +87,10 @@ func (r *Replica) advanceMembership() {
 	case learner.ID != 0:
 		members := slices.Clone(r.membership.Members)
 		FindMember(members, learner.ID).IsLearner = false
-		_ = r.proposeMembers(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(learner.ID))}, members)
+		_ = r.proposeMembers(
+			&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(learner.ID))},
+			members,
+		)
 	}
 }
 
@@ -102,9 +105,19 @@ func (r *Replica) removeMember(id units.NodeID) {
 		r.resignLeadership()
 		return
 	}
-	members := slices.DeleteFunc(slices.Clone(r.membership.Members), func(member Member) bool { return member.ID == id })
-	if contactAt := r.getMajorityContactTime(Membership{Members: members}.ListVoters()); r.now.Sub(contactAt) < LeaderTimeout {
-		_ = r.proposeMembers(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(id))}, members)
+	members := slices.DeleteFunc(
+		slices.Clone(r.membership.Members),
+		func(member Member) bool { return member.ID == id },
+	)
+	if contactAt := r.getMajorityContactTime(
+		Membership{Members: members}.ListVoters(),
+	); r.now.Sub(
+		contactAt,
+	) < LeaderTimeout {
+		_ = r.proposeMembers(
+			&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(id))},
+			members,
+		)
 	}
 }
 
@@ -118,7 +131,8 @@ func (r *Replica) resignLeadership() {
 func (r *Replica) SelectSuccessor() units.NodeID {
 	var best MemberProgress
 	for _, member := range r.GetProgress().Members {
-		if member.ID != r.config.ID && member.IsActive && !member.IsLearner && !member.IsLeaving && member.MatchIndex > best.MatchIndex {
+		if member.ID != r.config.ID && member.IsActive && !member.IsLearner && !member.IsLeaving &&
+			member.MatchIndex > best.MatchIndex {
 			best = member
 		}
 	}

@@ -85,7 +85,10 @@ func (r *Replica) receiveRecoveryMessage(message Message) {
 		r.processReady() // Queues the write of the term, which the response must follow.
 		r.runWhenDurable(func() { r.sendRecoveryResponse(message, KindFenceResponse) })
 	case state.requestKind != 0 && message.Nonce == state.nonce:
-		state.responses = slices.DeleteFunc(state.responses, func(earlier Message) bool { return earlier.From == message.From })
+		state.responses = slices.DeleteFunc(
+			state.responses,
+			func(earlier Message) bool { return earlier.From == message.From },
+		)
 		state.responses = append(state.responses, message)
 		r.finishRecoveryRound()
 	}
@@ -113,7 +116,8 @@ func (r *Replica) hasEnoughResponses() bool {
 		memberships = append(memberships, response.Memberships...)
 	}
 	isUncoveredSuccessor := func(membership Membership) bool {
-		return membership.PreviousIndex >= max(r.membership.Index, InitialIndex) && !r.coversVoters(membership.ListVoters())
+		return membership.PreviousIndex >= max(r.membership.Index, InitialIndex) &&
+			!r.coversVoters(membership.ListVoters())
 	}
 	return FindMember(r.membership.Members, r.config.ID) != nil && r.coversVoters(r.membership.ListVoters()) &&
 		!slices.ContainsFunc(memberships, isUncoveredSuccessor)
@@ -146,11 +150,12 @@ func (r *Replica) coversVoters(voters []Member) bool {
 // that may have been promoted beside two voters, where it forms a majority with this replica alone.
 func (r *Replica) setsVoteFloor(peer units.NodeID) bool {
 	voters := r.membership.ListVoters()
-	return FindMember(voters, peer) != nil || len(voters) == 2 && slices.ContainsFunc(r.recovery.responses, func(response Message) bool {
-		return FindMember(voters, response.From) != nil && slices.ContainsFunc(response.Memberships, func(membership Membership) bool {
-			return FindMember(membership.ListVoters(), peer) != nil
+	return FindMember(voters, peer) != nil ||
+		len(voters) == 2 && slices.ContainsFunc(r.recovery.responses, func(response Message) bool {
+			return FindMember(voters, response.From) != nil && slices.ContainsFunc(response.Memberships, func(membership Membership) bool {
+				return FindMember(membership.ListVoters(), peer) != nil
+			})
 		})
-	})
 }
 
 func (r *Replica) finishRecoveryRound() {

@@ -8,7 +8,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-func startConvergedCluster(t *testing.T, voterCount int) (c *simulatedCluster, leader *simulatedNode, followers []*simulatedNode) {
+func startConvergedCluster(
+	t *testing.T,
+	voterCount int,
+) (c *simulatedCluster, leader *simulatedNode, followers []*simulatedNode) {
 	t.Helper()
 	c = newSimulatedCluster(t, 1, voterCount)
 	leader, followers = c.waitForConvergence(2 * time.Second)
@@ -107,16 +110,31 @@ func TestVoteFloorIsRefreshed(t *testing.T) {
 }
 
 // requestVote delivers a vote request with an up-to-date log and reports whether voter granted it.
-func (c *simulatedCluster) requestVote(kind raftpb.MessageType, term uint64, candidate, voter *simulatedNode) (isGranted bool) {
+func (c *simulatedCluster) requestVote(
+	kind raftpb.MessageType,
+	term uint64,
+	candidate, voter *simulatedNode,
+) (isGranted bool) {
 	c.getDelays = func(message Message) []time.Duration {
 		response := message.Raft
 		if response.GetType() == raftpb.MsgVoteResp || response.GetType() == raftpb.MsgPreVoteResp {
 			isGranted = !response.GetReject()
-			require.GreaterOrEqual(c.t, voter.disk.log.HardState.GetTerm(), term-1, "durable term at the time of the response")
+			require.GreaterOrEqual(
+				c.t,
+				voter.disk.log.HardState.GetTerm(),
+				term-1,
+				"durable term at the time of the response",
+			)
 		}
 		return nil
 	}
-	request := &raftpb.Message{Type: &kind, From: new(uint64(candidate.id)), To: new(uint64(voter.id)), Term: &term, LogTerm: &term}
+	request := &raftpb.Message{
+		Type:    &kind,
+		From:    new(uint64(candidate.id)),
+		To:      new(uint64(voter.id)),
+		Term:    &term,
+		LogTerm: &term,
+	}
 	c.runInput(voter, func() { voter.replica.Receive(Message{From: candidate.id, Kind: KindRaft, Raft: request}) })
 	c.runFor(10 * time.Millisecond)
 	return isGranted

@@ -15,7 +15,10 @@ func TestMessagesOfNonMemberChangeNothing(t *testing.T) {
 	term := leader.replica.getTerm()
 	for _, node := range c.nodes {
 		heartbeat := &raftpb.Message{
-			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(outsider)), To: new(uint64(node.id)), Term: new(term + 5),
+			Type: raftpb.MsgHeartbeat.Enum(),
+			From: new(uint64(outsider)),
+			To:   new(uint64(node.id)),
+			Term: new(term + 5),
 		}
 		for _, message := range []Message{
 			{From: outsider, Kind: KindRaft, Raft: heartbeat},

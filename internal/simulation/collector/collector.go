@@ -47,7 +47,10 @@ func (c Config) Serve(ctx context.Context, historyDirectory string) error {
 		return err
 	}
 	server := &http.Server{
-		Addr: c.Address, Handler: newUploadHandler(historyDirectory), TLSConfig: credentials.NewMutualServerConfig(), ReadHeaderTimeout: time.Minute,
+		Addr:              c.Address,
+		Handler:           newUploadHandler(historyDirectory),
+		TLSConfig:         credentials.NewMutualServerConfig(),
+		ReadHeaderTimeout: time.Minute,
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.answerProbes(socket) })

@@ -30,7 +30,11 @@ func TestRefusedUploadLeavesNoFile(t *testing.T) {
 	require.ErrorContains(t, storeFile(directory, "nested/north-0.jsonl", strings.NewReader("")), "does not match")
 	require.ErrorContains(t, storeFile(directory, "report.json", strings.NewReader("")), "does not match")
 	require.ErrorContains(t, storeFile(directory, "load.jsonl", strings.NewReader("")), "already")
-	require.ErrorIs(t, storeFile(directory, "north-0.jsonl", iotest.TimeoutReader(strings.NewReader("partial"))), iotest.ErrTimeout)
+	require.ErrorIs(
+		t,
+		storeFile(directory, "north-0.jsonl", iotest.TimeoutReader(strings.NewReader("partial"))),
+		iotest.ErrTimeout,
+	)
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Len(t, entries, 1)

@@ -26,14 +26,22 @@ type probeHeader struct {
 
 func (c Config) encodeProbe(probe history.Probe) []byte {
 	// Append fails only for a type without a fixed size.
-	datagram, _ := binary.Append(nil, binary.BigEndian, probeHeader{probeVersion, c.RunID, probe.SentAt, probe.ReferenceTime})
+	datagram, _ := binary.Append(
+		nil,
+		binary.BigEndian,
+		probeHeader{probeVersion, c.RunID, probe.SentAt, probe.ReferenceTime},
+	)
 	return append(datagram, probe.ReferenceClock...)
 }
 
 func (c Config) decodeProbe(datagram []byte) (probe history.Probe, isValid bool) {
 	var header probeHeader
 	size, err := binary.Decode(datagram, binary.BigEndian, &header)
-	probe = history.Probe{SentAt: header.SentAt, ReferenceTime: header.ReferenceTime, ReferenceClock: string(datagram[size:])}
+	probe = history.Probe{
+		SentAt:         header.SentAt,
+		ReferenceTime:  header.ReferenceTime,
+		ReferenceClock: string(datagram[size:]),
+	}
 	return probe, err == nil && header.Version == probeVersion && header.RunID == c.RunID
 }
 

@@ -66,7 +66,9 @@ func (c Config) UploadHistory(ctx context.Context, historyDirectory string) erro
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, entry := range entries {
 		if historyFileName.MatchString(entry.Name()) {
-			group.Go(func() error { return c.uploadFile(ctx, httpClient, filepath.Join(historyDirectory, entry.Name())) })
+			group.Go(
+				func() error { return c.uploadFile(ctx, httpClient, filepath.Join(historyDirectory, entry.Name())) },
+			)
 		}
 	}
 	return group.Wait()
@@ -76,7 +78,12 @@ func (c Config) uploadFile(ctx context.Context, httpClient *http.Client, path st
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	go func() { writer.CloseWithError(compressFile(writer, path)) }()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "https://"+c.Address+"/v1/history/"+filepath.Base(path), reader)
+	request, err := http.NewRequestWithContext(
+		ctx,
+		http.MethodPut,
+		"https://"+c.Address+"/v1/history/"+filepath.Base(path),
+		reader,
+	)
 	if err != nil {
 		return err
 	}

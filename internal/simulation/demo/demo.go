@@ -63,7 +63,10 @@ func Run(ctx context.Context, executable string, siteCount int, output *os.File)
 	if err != nil {
 		return err
 	}
-	target, err := deployment.Prepare(newPlan(siteCount, economics), deployment.Options{Executable: executable, Directory: directory})
+	target, err := deployment.Prepare(
+		newPlan(siteCount, economics),
+		deployment.Options{Executable: executable, Directory: directory},
+	)
 	if err != nil {
 		return err
 	}
@@ -73,7 +76,10 @@ func Run(ctx context.Context, executable string, siteCount int, output *os.File)
 	}
 	power := units.Watts(siteCount) * 50 * units.Kilowatt
 	fmt.Fprintf(output, "ordering a discharge of %g MW for one hour\n", power.MW())
-	if _, err := target.Client.PlaceOrder(ctx, client.OrderRequest{Power: power, DurationMS: time.Hour.Milliseconds()}); err != nil {
+	if _, err := target.Client.PlaceOrder(
+		ctx,
+		client.OrderRequest{Power: power, DurationMS: time.Hour.Milliseconds()},
+	); err != nil {
 		return err
 	}
 	console, err := web.StartLocalServer(0, target.Client, newFaultHandler(target))
@@ -81,7 +87,13 @@ func Run(ctx context.Context, executable string, siteCount int, output *os.File)
 		return err
 	}
 	defer console.Close()
-	usage := fmt.Sprintf(usageFormat, console.URL, quoteForShell(target.GetProfilePath()), quoteForShell(filepath.Dir(executable)), (2 * power).MW())
+	usage := fmt.Sprintf(
+		usageFormat,
+		console.URL,
+		quoteForShell(target.GetProfilePath()),
+		quoteForShell(filepath.Dir(executable)),
+		(2 * power).MW(),
+	)
 	return showStatus(ctx, target, usage, output)
 }
 
@@ -90,12 +102,20 @@ func newPlan(siteCount int, economics []scenario.Economics) *scenario.Setup {
 	source.Economics = economics
 	source.CommitmentMWh = (units.WattHours(siteCount) * 150 * units.KilowattHour).MWh()
 	regionSize := siteCount * 7 / 40
-	source.Fleet.Regions = map[string]int{"north": siteCount - 4*regionSize, "south": regionSize, "east": regionSize, "west": regionSize, "central": regionSize}
+	source.Fleet.Regions = map[string]int{
+		"north":   siteCount - 4*regionSize,
+		"south":   regionSize,
+		"east":    regionSize,
+		"west":    regionSize,
+		"central": regionSize,
+	}
 	source.Fleet.SitesPerProcess = 50
 	source.Fleet.CapacityKWh.Sigma = 0.5
 	source.Fleet.ClockOffset = scenario.Range[time.Duration]{Min: -5 * time.Second, Max: 5 * time.Second}
 	// The demo never runs this event. It routes every site through a relay, so that the console can cut off any region.
-	source.Events = []scenario.Event{{Action: scenario.IsolateSites, Sites: &scenario.SiteSelector{Percent: new(100.0)}}}
+	source.Events = []scenario.Event{
+		{Action: scenario.IsolateSites, Sites: &scenario.SiteSelector{Percent: new(100.0)}},
+	}
 	return scenario.NewSetup(source)
 }
 

@@ -26,7 +26,14 @@ func ReadExamples() ([]scenario.Economics, error) {
 		return nil, err
 	}
 	now := time.Now().In(location)
-	return []scenario.Economics{{TimeZone: examples.TimeZone, Tariff: rate, Load: repeatWeek(load.Series, now), Prices: repeatWeek(prices.Series, now)}}, nil
+	return []scenario.Economics{
+		{
+			TimeZone: examples.TimeZone,
+			Tariff:   rate,
+			Load:     repeatWeek(load.Series, now),
+			Prices:   repeatWeek(prices.Series, now),
+		},
+	}, nil
 }
 
 // repeatWeek takes one week from a midnight, and repeats it from the latest such weekday up to now.

@@ -33,7 +33,10 @@ func NewCluster(source *scenario.Scenario) (cluster Cluster) {
 
 // Initialize fills Directory.
 func (c *Cluster) Initialize(voterCount int) error {
-	return config.InitCluster(c.Directory, config.ClusterSpec{Voters: c.Nodes[:voterCount], Gateways: c.Nodes[voterCount:]})
+	return config.InitCluster(
+		c.Directory,
+		config.ClusterSpec{Voters: c.Nodes[:voterCount], Gateways: c.Nodes[voterCount:]},
+	)
 }
 
 // CopyInitialData durably copies a node's empty logs to dataDirectory, which must be absent or empty.

@@ -65,7 +65,11 @@ func (d *Deployment) configureNodes() error {
 	return err
 }
 
-func (d *Deployment) configureNode(id units.NodeID, addresses config.Addresses, profile client.Config) (node *Node, err error) {
+func (d *Deployment) configureNode(
+	id units.NodeID,
+	addresses config.Addresses,
+	profile client.Config,
+) (node *Node, err error) {
 	configPath := config.GetNodeFile(d.cluster.Directory, id)
 	dataDirectory := config.GetDataDirectory(d.options.getClusterDirectory(), id)
 	node = &Node{
@@ -76,7 +80,14 @@ func (d *Deployment) configureNode(id units.NodeID, addresses config.Addresses, 
 	}
 	node.dataDirectory = dataDirectory
 	node.LogPath = filepath.Join(filepath.Dir(dataDirectory), "node.log")
-	node.Arguments = []string{d.options.getNodeExecutable(), "center", "--config", configPath, "--clock-offset-file", node.clockOffsetPath}
+	node.Arguments = []string{
+		d.options.getNodeExecutable(),
+		"center",
+		"--config",
+		configPath,
+		"--clock-offset-file",
+		node.clockOffsetPath,
+	}
 	profile.Endpoints = []string{addresses.API}
 	node.Client, err = client.New(profile)
 	return node, errors.Join(err, os.MkdirAll(node.dataDirectory, 0o700), node.StepClock(d.cluster.CalendarOffset))
@@ -90,7 +101,10 @@ func (d *Deployment) configureSites() error {
 	for range d.Plan.ProcessSites {
 		d.siteProcesses = append(d.siteProcesses, &siteProcess{})
 	}
-	return ForEach(d.Plan.ProcessSites, func(siteIndexes []int) error { return d.configureSiteProcess(siteIndexes, issuer) })
+	return ForEach(
+		d.Plan.ProcessSites,
+		func(siteIndexes []int) error { return d.configureSiteProcess(siteIndexes, issuer) },
+	)
 }
 
 // configureSiteProcess fills the directory of one process, which has the name of its first site.
@@ -102,7 +116,13 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 	target.dataDirectory = filepath.Join(directory, "data")
 	target.LogPath = filepath.Join(directory, "site.log")
 	target.ReloadFIFO = filepath.Join(directory, "reload")
-	target.Arguments = []string{d.options.getSiteExecutable(), "--config", target.configPath, "--reload-fifo", target.ReloadFIFO}
+	target.Arguments = []string{
+		d.options.getSiteExecutable(),
+		"--config",
+		target.configPath,
+		"--reload-fifo",
+		target.ReloadFIFO,
+	}
 	// The runtime starts threads before main can lower GOMAXPROCS, and 4,000 processes would exhaust pid_max.
 	target.Environment = []string{fmt.Sprint("GOMAXPROCS=", siteconfig.ComputeProcessorCount(len(siteIndexes)))}
 	target.config.CAFile = config.GetCAFile(d.cluster.Directory)
@@ -115,7 +135,10 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 	for _, node := range d.Nodes {
 		target.config.Nodes = append(target.config.Nodes, node.addresses.Site)
 	}
-	if err := errors.Join(os.MkdirAll(target.dataDirectory, 0o700), syscall.Mkfifo(target.ReloadFIFO, 0o600)); err != nil {
+	if err := errors.Join(
+		os.MkdirAll(target.dataDirectory, 0o700),
+		syscall.Mkfifo(target.ReloadFIFO, 0o600),
+	); err != nil {
 		return err
 	}
 	for _, index := range siteIndexes {
@@ -127,7 +150,11 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 			DataDirectory:     filepath.Join(target.dataDirectory, planned.ID),
 			ClockOffsetMillis: (d.cluster.CalendarOffset + planned.ClockOffset).Milliseconds(),
 			ClockDriftPPM:     planned.ClockDriftPPM,
-			Battery:           siteconfig.Battery{Capacity: planned.Capacity, RatedPower: planned.RatedPower, InitialCharge: planned.InitialCharge},
+			Battery: siteconfig.Battery{
+				Capacity:      planned.Capacity,
+				RatedPower:    planned.RatedPower,
+				InitialCharge: planned.InitialCharge,
+			},
 		}
 		site.Battery.LoadProfile = planned.LoadProfile
 		site.Battery.RampPercentPerSecond = planned.RampPercentPerSecond

@@ -93,10 +93,18 @@ func (d *Deployment) checkMachine() error {
 	}
 	const otherFileCount = 256
 	if count := len(d.Plan.Sites) / (d.Plan.Replicas + d.Plan.Gateways); count > gateway.ComputeConnectionLimit(limit) {
-		return fmt.Errorf("%d connections on each node exceed the open-file limit of %d; increase --gateways", count, limit)
+		return fmt.Errorf(
+			"%d connections on each node exceed the open-file limit of %d; increase --gateways",
+			count,
+			limit,
+		)
 	}
 	if count := len(d.Plan.ProcessSites); count+otherFileCount > limit {
-		return fmt.Errorf("%d site processes exceed the open-file limit of %d; increase fleet.sites_per_process", count, limit)
+		return fmt.Errorf(
+			"%d site processes exceed the open-file limit of %d; increase fleet.sites_per_process",
+			count,
+			limit,
+		)
 	}
 	return nil
 }

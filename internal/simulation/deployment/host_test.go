@@ -15,7 +15,12 @@ func TestRestartSelectsDiskContent(t *testing.T) {
 		host.Arguments, host.LogPath = []string{"sleep", "600"}, filepath.Join(t.TempDir(), "log")
 		t.Cleanup(host.Kill)
 		path := filepath.Join(host.dataDirectory, "state")
-		err := errors.Join(os.WriteFile(path, []byte("old"), 0o600), host.Start(), host.SaveStaleDisk(), os.WriteFile(path, []byte("new"), 0o600))
+		err := errors.Join(
+			os.WriteFile(path, []byte("old"), 0o600),
+			host.Start(),
+			host.SaveStaleDisk(),
+			os.WriteFile(path, []byte("new"), 0o600),
+		)
 		host.Kill()
 		if err := errors.Join(err, host.RestartWithDisk(disk)); err != nil {
 			t.Fatal(err)

@@ -19,7 +19,11 @@ func (s *simulation) startBlackout() {
 	load := h.definition.RatedPower / drawElement[units.Watts](s.random, 1, 4)
 	h.recordEnergyLoss()
 	h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionBlackout, Load: load})
-	s.scheduleAt(nil, end, func() { h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionRestoreGrid}) })
+	s.scheduleAt(
+		nil,
+		end,
+		func() { h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionRestoreGrid}) },
+	)
 }
 
 // updateApplicableFloor returns the total floor that applies now. An island releases the client's reserve, and from

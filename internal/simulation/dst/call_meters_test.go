@@ -71,7 +71,11 @@ func TestCallEstimateMatchesTheMetersAfterDegradedLinks(t *testing.T) {
 	for _, maxDelay := range []time.Duration{8 * time.Second, 20 * time.Second} {
 		runCallWithFault(t, func(s *simulation) {
 			for _, h := range s.sites[:6] {
-				h.degradation = degradation{until: s.now.Add(40 * time.Second), lossProbability: 0.3, maxDelay: maxDelay}
+				h.degradation = degradation{
+					until:           s.now.Add(40 * time.Second),
+					lossProbability: 0.3,
+					maxDelay:        maxDelay,
+				}
 			}
 		})
 	}

@@ -64,7 +64,8 @@ func (s *simulation) checkProposal(state *fleet.State, command *fleet.Command, d
 	evidence.isSplit = 100*silentCounts[fleetIndex] > state.Split.FleetPercent*siteCounts[fleetIndex] ||
 		100*silentShareWh > state.Split.FleetPercent*shareWh
 	for region, siteCount := range siteCounts[:fleetIndex] {
-		evidence.isSplit = evidence.isSplit || siteCount >= minSplitRegionSize && 100*silentCounts[region] > state.Split.RegionPercent*siteCount
+		evidence.isSplit = evidence.isSplit ||
+			siteCount >= minSplitRegionSize && 100*silentCounts[region] > state.Split.RegionPercent*siteCount
 	}
 	s.log.evidence[string(data)] = evidence
 }

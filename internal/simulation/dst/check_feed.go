@@ -35,7 +35,8 @@ func (s *simulation) recordEnvelopes(state *fleet.State, effect *fleet.Effect) {
 // checkCommittedEnvelope checks that a site applies exactly what an entry has saved for it (L1).
 func (h *siteHost) checkCommittedEnvelope(envelope *lease.Envelope) {
 	s := h.sim
-	if len(s.gateways) > 0 && s.log.envelopeHashes[envelopeKey{h.index, envelope.Version.Index}] != hashEnvelope(envelope) {
+	if len(s.gateways) > 0 &&
+		s.log.envelopeHashes[envelopeKey{h.index, envelope.Version.Index}] != hashEnvelope(envelope) {
 		reportViolation("L1", "%s applies %+v, which no entry has saved", h.definition.ID, *envelope)
 	}
 }

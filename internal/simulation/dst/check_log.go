@@ -46,7 +46,14 @@ func (s *simulation) checkEntry(n *node, entry *raftpb.Entry, command *fleet.Com
 	digest := crc64.Update(s.log.digests[index-1]+entry.GetTerm()+totals, digestTable, entry.Data)
 	if index <= s.log.getLastIndex() {
 		if digest != s.log.digests[index] {
-			reportViolation("P3", "node %d has digest %x at index %d, expected %x", n.id, digest, index, s.log.digests[index])
+			reportViolation(
+				"P3",
+				"node %d has digest %x at index %d, expected %x",
+				n.id,
+				digest,
+				index,
+				s.log.digests[index],
+			)
 		}
 		return
 	}
@@ -63,14 +70,27 @@ func (s *simulation) checkEntry(n *node, entry *raftpb.Entry, command *fleet.Com
 		}
 	}
 	if savedCount <= len(s.voters)/2 {
-		reportViolation("R1", "node %d applies index %d, which %d of %d voters have saved", n.id, index, savedCount, len(s.voters))
+		reportViolation(
+			"R1",
+			"node %d applies index %d, which %d of %d voters have saved",
+			n.id,
+			index,
+			savedCount,
+			len(s.voters),
+		)
 	}
 	s.checkTransition(n.control.State, s.log.evidence[string(entry.Data)])
 }
 
 func (s *simulation) checkStatus(n *node) {
 	if n.status.CaughtUp && n.getAppliedIndex() < n.indexAtStart {
-		reportViolation("R2", "node %d serves at index %d, but index %d was applied before it started", n.id, n.getAppliedIndex(), n.indexAtStart)
+		reportViolation(
+			"R2",
+			"node %d serves at index %d, but index %d was applied before it started",
+			n.id,
+			n.getAppliedIndex(),
+			n.indexAtStart,
+		)
 	}
 	if !n.status.IsLeader {
 		return

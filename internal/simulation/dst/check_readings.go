@@ -32,7 +32,10 @@ func (h *siteHost) storeReadings(readings []wire.Reading, priority telemetry.Pri
 	for index := range readings {
 		reading := &readings[index]
 		state := h.getReadingState(reading)
-		corrected := telemetry.Reading{Reading: *reading, CorrectedUnixMilli: calendarOrigin.Add(state.sampledAt.Sub(0)).UnixMilli()}
+		corrected := telemetry.Reading{
+			Reading:            *reading,
+			CorrectedUnixMilli: calendarOrigin.Add(state.sampledAt.Sub(0)).UnixMilli(),
+		}
 		h.store.AddReading(&corrected, priority, func(int64, telemetry.Energy) {})
 		if !state.isStored {
 			state.isStored = true
@@ -41,9 +44,16 @@ func (h *siteHost) storeReadings(readings []wire.Reading, priority telemetry.Pri
 		}
 	}
 	if h.store.ReadingCount != h.storedCount {
-		reportViolation("T1", "the store counts %d readings of %s, expected %d", h.store.ReadingCount, h.definition.ID, h.storedCount)
+		reportViolation(
+			"T1",
+			"the store counts %d readings of %s, expected %d",
+			h.store.ReadingCount,
+			h.definition.ID,
+			h.storedCount,
+		)
 	}
-	if total, metered := h.store.Lifetime, h.sumMeteredEnergy(); total.Charged > metered.Charged || total.Discharged > metered.Discharged {
+	if total, metered := h.store.Lifetime, h.sumMeteredEnergy(); total.Charged > metered.Charged ||
+		total.Discharged > metered.Discharged {
 		reportViolation("T2", "the store counts %+v for %s, more than the metered %+v", total, h.definition.ID, metered)
 	}
 }
@@ -57,8 +67,14 @@ func (t *readingTruth) extendMeterRange(reading *wire.Reading) {
 		r.low = telemetry.Energy{Charged: reading.Charged, Discharged: reading.Discharged}
 	}
 	t.meterRanges[reading.MeterEpoch] = meterRange{
-		low:  telemetry.Energy{Charged: min(r.low.Charged, reading.Charged), Discharged: min(r.low.Discharged, reading.Discharged)},
-		high: telemetry.Energy{Charged: max(r.high.Charged, reading.Charged), Discharged: max(r.high.Discharged, reading.Discharged)},
+		low: telemetry.Energy{
+			Charged:    min(r.low.Charged, reading.Charged),
+			Discharged: min(r.low.Discharged, reading.Discharged),
+		},
+		high: telemetry.Energy{
+			Charged:    max(r.high.Charged, reading.Charged),
+			Discharged: max(r.high.Discharged, reading.Discharged),
+		},
 	}
 }
 

@@ -12,7 +12,9 @@ type pendingRead struct{ sequence, minIndex uint64 }
 func (s *simulation) readStatus() {
 	for _, v := range s.voters {
 		if n := v.node; n.isRunning() {
-			n.runConsensus(func() { n.reads = append(n.reads, pendingRead{n.consensus.RequestRead(), s.log.getLastIndex()}) })
+			n.runConsensus(
+				func() { n.reads = append(n.reads, pendingRead{n.consensus.RequestRead(), s.log.getLastIndex()}) },
+			)
 		}
 	}
 }
@@ -22,7 +24,13 @@ func (n *node) completeReads(sequence uint64) {
 	for ; len(n.reads) > 0 && n.reads[0].sequence <= sequence; n.reads = n.reads[1:] {
 		n.sim.recordEvent("read answered", "node %d", n.id)
 		if n.getAppliedIndex() < n.reads[0].minIndex {
-			reportViolation("R3", "node %d answers a read at index %d, expected at least %d", n.id, n.getAppliedIndex(), n.reads[0].minIndex)
+			reportViolation(
+				"R3",
+				"node %d answers a read at index %d, expected at least %d",
+				n.id,
+				n.getAppliedIndex(),
+				n.reads[0].minIndex,
+			)
 		}
 		n.sim.checkProgress(n.control.GetView(n.ReadClocks()))
 	}
@@ -37,11 +45,24 @@ func (s *simulation) checkProgress(view *round.View) {
 		for _, index := range result.Sites {
 			h, row := s.registered[index], &view.State.Ledger.Rows[index]
 			if h.applied.Version[1] < result.Version.Index {
-				reportViolation("E7", "request %s shows as enforced, but %s has applied only version %v", result.Key, h.definition.ID, h.applied.Version)
+				reportViolation(
+					"E7",
+					"request %s shows as enforced, but %s has applied only version %v",
+					result.Key,
+					h.definition.ID,
+					h.applied.Version,
+				)
 			}
 			isCurrent := h.baseIndex == result.Version.Index && h.lossAt == 0
 			if energyWh := h.computeProtectedEnergy(); isCurrent && energyWh < float64(row.GetBase()) {
-				reportViolation("E7", "request %s shows as enforced, but %s protects %.0f Wh of %d Wh", result.Key, h.definition.ID, energyWh, row.GetBase())
+				reportViolation(
+					"E7",
+					"request %s shows as enforced, but %s protects %.0f Wh of %d Wh",
+					result.Key,
+					h.definition.ID,
+					energyWh,
+					row.GetBase(),
+				)
 			}
 		}
 	}

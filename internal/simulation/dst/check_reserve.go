@@ -84,7 +84,13 @@ func (s *simulation) checkReserve() {
 	for index, h := range s.registered {
 		heldWh := h.computeHeldShare()
 		if confirmed := ledger.Rows[index].Confirmed; heldWh < float64(confirmed)-floatErrorWh && !h.isLossUnreported {
-			reportViolation("E1", "%s holds a share of %.3f Wh, but the ledger counts %d Wh", h.definition.ID, heldWh, confirmed)
+			reportViolation(
+				"E1",
+				"%s holds a share of %.3f Wh, but the ledger counts %d Wh",
+				h.definition.ID,
+				heldWh,
+				confirmed,
+			)
 		}
 		totalWh += h.computeDeliverable(heldWh)
 		isAnyLossUnreported = isAnyLossUnreported || h.isLossUnreported && !h.isRetired
@@ -116,10 +122,17 @@ func (s *simulation) checkTransition(state *fleet.State, evidence *contactEviden
 		}
 	}
 	if after.ActiveCommitment < min(before.ActiveCommitment-calledEnergy, after.Policy.Commitment) {
-		reportViolation("E7", "the active commitment falls from %d Wh to %d Wh without a lowering", before.ActiveCommitment, after.ActiveCommitment)
+		reportViolation(
+			"E7",
+			"the active commitment falls from %d Wh to %d Wh without a lowering",
+			before.ActiveCommitment,
+			after.ActiveCommitment,
+		)
 	}
-	if old, next := before.Policy, after.Policy; next.Commitment < old.Commitment || next.Accounting != old.Accounting ||
-		next.ChurnMarginPercent < old.ChurnMarginPercent || next.Contingency.Energy < old.Contingency.Energy {
+	if old, next := before.Policy, after.Policy; next.Commitment < old.Commitment ||
+		next.Accounting != old.Accounting ||
+		next.ChurnMarginPercent < old.ChurnMarginPercent ||
+		next.Contingency.Energy < old.Contingency.Energy {
 		evidence.checkLowering(nil)
 	}
 	s.reserve.published, s.reserve.economics = after.Clone(), state.Economics
@@ -131,7 +144,8 @@ func (h *siteHost) checkLeaseChange(before, after *escrow.Row) {
 	if after.Anchor != before.Anchor && h.isLossUnreported {
 		// A site accepts a step of its charge after three ticks, which a pause delays.
 		readings := h.boots[after.Anchor.BootID].readings[:after.Anchor.Sequence]
-		h.isLossUnreported = readings[len(readings)-1].sampledAt.Sub(h.lossAt) < lossDetectionTime || readings[max(len(readings)-5, 0)].sampledAt < h.lossAt
+		h.isLossUnreported = readings[len(readings)-1].sampledAt.Sub(h.lossAt) < lossDetectionTime ||
+			readings[max(len(readings)-5, 0)].sampledAt < h.lossAt
 	}
 	isExpiry := before.State == escrow.Leased && after.State == escrow.Expired
 	if !isExpiry && (!before.Counted || after.Counted || h.isRetired) {
@@ -140,10 +154,21 @@ func (h *siteHost) checkLeaseChange(before, after *escrow.Row) {
 	h.sim.recordEvent("lease expired", "%s", h.definition.ID)
 	h.expiryIndex = h.sim.log.getLastIndex()
 	if h.sim.now < h.leaseDeadline {
-		reportViolation("L3", "%s is no longer counted before its lease deadline of %v", h.definition.ID, time.Duration(h.leaseDeadline))
+		reportViolation(
+			"L3",
+			"%s is no longer counted before its lease deadline of %v",
+			h.definition.ID,
+			time.Duration(h.leaseDeadline),
+		)
 	}
 	if after.Granted != before.Granted {
-		reportViolation("E4", "the expiry of %s changes its share from %d Wh to %d Wh", h.definition.ID, before.Granted, after.Granted)
+		reportViolation(
+			"E4",
+			"the expiry of %s changes its share from %d Wh to %d Wh",
+			h.definition.ID,
+			before.Granted,
+			after.Granted,
+		)
 	}
 }
 
@@ -151,18 +176,36 @@ func (h *siteHost) checkFloorChange(before, after *escrow.Row, evidence *contact
 	if after.GetBase() != before.GetBase() {
 		h.baseIndex = h.sim.log.getLastIndex()
 	}
-	isLowering := after.Granted < before.Granted || after.ClientReserve < before.ClientReserve || after.MakerMinimum < before.MakerMinimum
+	isLowering := after.Granted < before.Granted || after.ClientReserve < before.ClientReserve ||
+		after.MakerMinimum < before.MakerMinimum
 	if isLowering && before.State != escrow.NeverLeased || before.State == escrow.Leased && h.isRetired {
 		h.sim.recordEvent("site lowering", "%s", h.definition.ID)
 		evidence.checkLowering(h)
 	}
-	if after.Granted > before.Granted && float64(after.GetFloors(h.sim.reserve.published.Policy.Accounting).Total()) > h.battery.ComputeState().ChargeWh {
+	if after.Granted > before.Granted &&
+		float64(
+			after.GetFloors(h.sim.reserve.published.Policy.Accounting).Total(),
+		) > h.battery.ComputeState().ChargeWh {
 		h.sim.recordEvent("share raised above charge", "%s", h.definition.ID)
 	}
 	if after.ActiveBase < min(before.ActiveBase, max(after.MakerMinimum, after.ClientReserve)) {
-		reportViolation("P6", "the active base of %s falls from %d Wh to %d Wh without a lowering", h.definition.ID, before.ActiveBase, after.ActiveBase)
+		reportViolation(
+			"P6",
+			"the active base of %s falls from %d Wh to %d Wh without a lowering",
+			h.definition.ID,
+			before.ActiveBase,
+			after.ActiveBase,
+		)
 	}
-	if energyWh := h.computeProtectedEnergy(); after.ActiveBase > before.ActiveBase && float64(after.ActiveBase) > energyWh && !h.isLossUnreported {
-		reportViolation("E7", "the active base of %s rises to %d Wh, but the site protects %.3f Wh", h.definition.ID, after.ActiveBase, energyWh)
+	if energyWh := h.computeProtectedEnergy(); after.ActiveBase > before.ActiveBase &&
+		float64(after.ActiveBase) > energyWh &&
+		!h.isLossUnreported {
+		reportViolation(
+			"E7",
+			"the active base of %s rises to %d Wh, but the site protects %.3f Wh",
+			h.definition.ID,
+			after.ActiveBase,
+			energyWh,
+		)
 	}
 }

@@ -66,7 +66,13 @@ func (h *siteHost) checkFloor() {
 		h.activeFloorWh = min(h.activeFloorWh, floorWh)
 	}
 	if state.ChargeWh < h.activeFloorWh-floatErrorWh {
-		reportViolation("P1", "%s has charge %.3f Wh, below its active floor of %.3f Wh", h.definition.ID, state.ChargeWh, h.activeFloorWh)
+		reportViolation(
+			"P1",
+			"%s has charge %.3f Wh, below its active floor of %.3f Wh",
+			h.definition.ID,
+			state.ChargeWh,
+			h.activeFloorWh,
+		)
 	}
 	if h.controller.envelope != nil { // A restarted controller cannot know that a floor is pending.
 		h.activeFloorWh = min(floorWh, max(h.activeFloorWh, reachedWh))
@@ -78,7 +84,13 @@ func (h *siteHost) checkBatteryChange(next simulated.State) {
 	h.checkFloor()
 	h.sim.checkReserve()
 	if timeout := next.Until.Sub(h.sim.now); next.Power > 0 && timeout > commandTimeout {
-		reportViolation("S2", "%s has a discharge command with a timeout of %v, above %v", h.definition.ID, timeout, commandTimeout)
+		reportViolation(
+			"S2",
+			"%s has a discharge command with a timeout of %v, above %v",
+			h.definition.ID,
+			timeout,
+			commandTimeout,
+		)
 	}
 	if next.Power > h.controller.getFallbackDischargeLimit() && !next.IsEventResult && !next.IsIslanded &&
 		(!h.isLeased || next.Until > h.leaseDeadline) {
@@ -118,8 +130,17 @@ func (c *siteProcess) checkFallback() {
 		return
 	}
 	state, restLevel := c.battery.ComputeState(), c.getTotalFloor()+c.definition.Capacity/restLevelDivisor
-	if c.isLeased || c.envelope != nil && c.getFallbackDischargeLimit() == 0 && state.Power < 0 && state.ChargeWh > float64(restLevel) {
-		reportViolation("P4", "%s has isLeased=%t and power %d W after its lease deadline of %v", c.definition.ID, c.isLeased, state.Power, time.Duration(c.leaseDeadline))
+	if c.isLeased ||
+		c.envelope != nil && c.getFallbackDischargeLimit() == 0 && state.Power < 0 &&
+			state.ChargeWh > float64(restLevel) {
+		reportViolation(
+			"P4",
+			"%s has isLeased=%t and power %d W after its lease deadline of %v",
+			c.definition.ID,
+			c.isLeased,
+			state.Power,
+			time.Duration(c.leaseDeadline),
+		)
 	}
 }
 
@@ -138,7 +159,14 @@ func (c *siteProcess) checkEnvelope(next *history.Apply) {
 	c.checkCommittedEnvelope(&envelope)
 	deadline := c.readings[next.AnchorSequence-1].sampledAt.Add(leaseDuration)
 	if deadline < c.sim.now || index < c.expiryIndex {
-		reportViolation("L2", "%s applies version %v after its deadline of %v or its expiry at index %d", id, next.Version, time.Duration(deadline), c.expiryIndex)
+		reportViolation(
+			"L2",
+			"%s applies version %v after its deadline of %v or its expiry at index %d",
+			id,
+			next.Version,
+			time.Duration(deadline),
+			c.expiryIndex,
+		)
 	}
 	c.checkFloor()
 	c.applied, c.leaseDeadline, c.isLeased, c.envelope = *next, deadline, true, &envelope
@@ -149,7 +177,11 @@ func (c *siteProcess) checkEnvelope(next *history.Apply) {
 // checkStaleness checks that n does not understate the age of record (P5).
 func (s *simulation) checkStaleness(n *node, record *contact.StatusRecord) {
 	source := s.registered[record.Site].boots[record.Status.Anchor.BootID]
-	if excess := n.convertToTrue(record.SampledAt).Sub(source.convertToTrue(record.Status.SampledAt)); excess > clockError {
+	if excess := n.convertToTrue(
+		record.SampledAt,
+	).Sub(
+		source.convertToTrue(record.Status.SampledAt),
+	); excess > clockError {
 		reportViolation("P5", "node %d understates the age of a status of %s by %v", n.id, source.definition.ID, excess)
 	}
 }

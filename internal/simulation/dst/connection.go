@@ -64,7 +64,10 @@ func (c *connection) WriteFrames(frames []byte) {
 // Abort implements dialer.Connection.
 func (c *connection) Abort(error) {
 	c.isClosedAtSite = true
-	c.controller.connections = slices.DeleteFunc(c.controller.connections, func(open *connection) bool { return open == c })
+	c.controller.connections = slices.DeleteFunc(
+		c.controller.connections,
+		func(open *connection) bool { return open == c },
+	)
 	if c.node != nil {
 		c.sim.sendOnStream(&c.toNode, func() {
 			if c.goodbye != nil {
@@ -117,7 +120,13 @@ func (c *connection) sendToSite(message wire.Message) {
 
 func (c *connection) acceptAtNode() {
 	if !c.isClosedAtNode {
-		c.session = c.node.control.Sessions.OpenSession(c.node.readClock(), c.controller.definition.ID, auth.SiteKey{}, &c.secret, nodeOutput{c})
+		c.session = c.node.control.Sessions.OpenSession(
+			c.node.readClock(),
+			c.controller.definition.ID,
+			auth.SiteKey{},
+			&c.secret,
+			nodeOutput{c},
+		)
 		c.drainTimer = timer{owner: c.node.process, run: c.drainOutbox}
 		c.node.connections = append(c.node.connections, c)
 	}

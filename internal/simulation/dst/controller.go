@@ -59,7 +59,10 @@ func (h *siteHost) startController() {
 	h.controller, h.boots[c.bootID] = c, c
 	c.stepTimer = timer{owner: c.process, run: func() { c.callSite(c.dialer.HandleTimer) }}
 	c.callSite(func(now controller.Time) {
-		c.logic = controller.New(now, controller.Config{BootID: c.bootID, Battery: h.battery, Spool: c, Record: c.checkRecord})
+		c.logic = controller.New(
+			now,
+			controller.Config{BootID: c.bootID, Battery: h.battery, Spool: c, Record: c.checkRecord},
+		)
 		c.dialer = dialer.New(now.Instant, dialer.Config{
 			SiteID: h.definition.ID, NodeCount: len(s.machines), HasSpare: true, Site: c.logic, Network: c,
 		})
@@ -115,14 +118,21 @@ func (c *siteProcess) ConfirmReadings(saved []wire.SequenceRange) {
 }
 
 // LoadBacklog implements site.Spool.
-func (c *siteProcess) LoadBacklog(excluded []wire.SequenceRange, done func(controller.Time, []wire.Reading, error)) error {
+func (c *siteProcess) LoadBacklog(
+	excluded []wire.SequenceRange,
+	done func(controller.Time, []wire.Reading, error),
+) error {
 	var readings []wire.Reading
 	for index := 0; index < len(c.spool) && len(readings) < wire.MaxBacklogReadings; index++ {
 		if !containsReading(excluded, &c.spool[index]) {
 			readings = append(readings, c.spool[index])
 		}
 	}
-	c.sim.scheduleAfter(c.process, time.Millisecond, func() { c.callSite(func(now controller.Time) { done(now, readings, nil) }) })
+	c.sim.scheduleAfter(
+		c.process,
+		time.Millisecond,
+		func() { c.callSite(func(now controller.Time) { done(now, readings, nil) }) },
+	)
 	return nil
 }
 

@@ -72,7 +72,13 @@ func (s *simulation) compareReplicas(expected *fleet.State) error {
 	for _, v := range s.voters {
 		state := v.node.control.State
 		if !v.node.status.CaughtUp || state.Version.Index != s.log.getLastIndex() || state.Version != expected.Version {
-			return fmt.Errorf("node %d has status %+v at index %d of %d", v.id, v.node.status, state.Version.Index, s.log.getLastIndex())
+			return fmt.Errorf(
+				"node %d has status %+v at index %d of %d",
+				v.id,
+				v.node.status,
+				state.Version.Index,
+				s.log.getLastIndex(),
+			)
 		}
 		if !reflect.DeepEqual([]any{state.Ledger, state.Sites, state.Rebalance, state.Orders.GetTargets()},
 			[]any{expected.Ledger, expected.Sites, expected.Rebalance, expected.Orders.GetTargets()}) {
@@ -87,7 +93,10 @@ func (s *simulation) compareRequests(state *fleet.State) error {
 		if r.change.SetSignal != nil && r.result != nil {
 			continue // Its result is not kept.
 		}
-		if saved := state.Results.Find(r.change.Key); r.result == nil || saved == nil || saved.Version != r.result.Version {
+		if saved := state.Results.Find(
+			r.change.Key,
+		); r.result == nil || saved == nil ||
+			saved.Version != r.result.Version {
 			return fmt.Errorf("request %s returned %+v, and the leader has %+v", r.change.Key, r.result, saved)
 		}
 	}
@@ -99,16 +108,29 @@ func (s *simulation) compareSites(state *fleet.State) error {
 		if h.isRetired {
 			continue
 		}
-		if floors := state.GetFloors(units.SiteIndex(index)); !h.isLeased || h.leaseDeadline < s.faultsEnd.Add(leaseDuration) ||
-			h.applied.ClientReserve != floors.ClientReserve || h.applied.MakerMinimum != floors.MakerMinimum {
-			return fmt.Errorf("%s has envelope %+v, expected a new lease with floors %+v", h.definition.ID, h.applied, floors)
+		if floors := state.GetFloors(
+			units.SiteIndex(index),
+		); !h.isLeased || h.leaseDeadline < s.faultsEnd.Add(leaseDuration) ||
+			h.applied.ClientReserve != floors.ClientReserve ||
+			h.applied.MakerMinimum != floors.MakerMinimum {
+			return fmt.Errorf(
+				"%s has envelope %+v, expected a new lease with floors %+v",
+				h.definition.ID,
+				h.applied,
+				floors,
+			)
 		}
 		// Only the next report acknowledges a renewal. The lease before that one must also have begun after the faults.
 		status := &s.findLeader().control.Contacts.Records[index].Status
 		lag := h.applied.AnchorSequence - status.LeaseSequence
 		if status.Anchor.BootID != h.controller.bootID || lag >= lease.MaxAnchorLag ||
 			h.leaseDeadline < s.faultsEnd.Add(leaseDuration+time.Duration(lag)*lease.ReportInterval) {
-			return fmt.Errorf("%s has acknowledged the lease with anchor sequence %d, expected %d", h.definition.ID, status.LeaseSequence, h.applied.AnchorSequence)
+			return fmt.Errorf(
+				"%s has acknowledged the lease with anchor sequence %d, expected %d",
+				h.definition.ID,
+				status.LeaseSequence,
+				h.applied.AnchorSequence,
+			)
 		}
 		missingCount := 0
 		for _, boot := range h.boots {
@@ -119,7 +141,13 @@ func (s *simulation) compareSites(state *fleet.State) error {
 			}
 		}
 		if metered := h.sumMeteredEnergy(); missingCount > 0 || h.store.Lifetime != metered {
-			return fmt.Errorf("the store lacks %d readings of %s and counts %+v, expected %+v", missingCount, h.definition.ID, h.store.Lifetime, metered)
+			return fmt.Errorf(
+				"the store lacks %d readings of %s and counts %+v, expected %+v",
+				missingCount,
+				h.definition.ID,
+				h.store.Lifetime,
+				metered,
+			)
 		}
 	}
 	return nil
@@ -137,11 +165,13 @@ func (s *simulation) compareReserve(state *fleet.State) error {
 	ledger := &state.Ledger
 	for index, h := range s.registered {
 		row, energyWh := &ledger.Rows[index], h.computeProtectedEnergy()
-		if !h.isRetired && (energyWh != float64(state.GetFloors(h.index).Total()) || row.HasPendingBase() || row.Confirmed != row.Granted) {
+		if !h.isRetired &&
+			(energyWh != float64(state.GetFloors(h.index).Total()) || row.HasPendingBase() || row.Confirmed != row.Granted) {
 			return fmt.Errorf("%s protects %.0f Wh and has the pending row %+v", h.definition.ID, energyWh, *row)
 		}
 	}
-	if state.Rebalance.Running || ledger.ActiveCommitment != ledger.Policy.Commitment || ledger.ActiveAccounting != ledger.Policy.Accounting {
+	if state.Rebalance.Running || ledger.ActiveCommitment != ledger.Policy.Commitment ||
+		ledger.ActiveAccounting != ledger.Policy.Accounting {
 		return fmt.Errorf("rebalance %+v or policy %+v is pending", state.Rebalance, ledger.Policy)
 	}
 	sums := s.sumReserve(state)
@@ -155,7 +185,10 @@ type reserveSums struct {
 }
 
 func (s *simulation) sumReserve(state *fleet.State) reserveSums {
-	sums := reserveSums{regionHeld: make([]units.WattHours, len(state.Regions)), regionLimit: make([]units.WattHours, len(state.Regions))}
+	sums := reserveSums{
+		regionHeld:  make([]units.WattHours, len(state.Regions)),
+		regionLimit: make([]units.WattHours, len(state.Regions)),
+	}
 	// A raise can outlast the faults if the calendar time has stepped back. Its target is no capacity for shares,
 	// unless the commitment needs it.
 	fitsBesideRaises := state.ComputeRaisedShareCapacity() >= state.Ledger.Policy.Commitment
@@ -181,7 +214,10 @@ func (r reserveSums) compareBounds(policy escrow.Policy) error {
 		return fmt.Errorf("the sites hold %d Wh, expected %d Wh", r.held, min(total, r.limit))
 	}
 	for region := range r.regionHeld {
-		if outside, expected := r.held-r.regionHeld[region], min(outsideRegion, r.limit-r.regionLimit[region]); outside < expected {
+		if outside, expected := r.held-r.regionHeld[region], min(
+			outsideRegion,
+			r.limit-r.regionLimit[region],
+		); outside < expected {
 			return fmt.Errorf("the sites outside region %d hold %d Wh, expected %d Wh", region, outside, expected)
 		}
 	}
@@ -199,7 +235,12 @@ func (r reserveSums) compareSurplus(policy escrow.Policy) error {
 			}
 		}
 		if surplus > total/100+maxSiteCount {
-			return fmt.Errorf("region %d holds a surplus of %d Wh, above 1%% of the required %d Wh", region, surplus, total)
+			return fmt.Errorf(
+				"region %d holds a surplus of %d Wh, above 1%% of the required %d Wh",
+				region,
+				surplus,
+				total,
+			)
 		}
 	}
 	return nil
@@ -224,7 +265,11 @@ func (s *simulation) comparePower(state *fleet.State) error {
 				continue
 			}
 			// A battery that is further than marginWh from a limit can run at its rated power.
-			marginWh := float64(h.definition.RatedPower)*2*commandTimeout.Hours() + float64(h.definition.Capacity)/restLevelDivisor
+			marginWh := float64(
+				h.definition.RatedPower,
+			)*2*commandTimeout.Hours() + float64(
+				h.definition.Capacity,
+			)/restLevelDivisor
 			if battery.ChargeWh > float64(h.getTotalFloor())+marginWh {
 				dischargeHeadroom += h.definition.RatedPower - battery.Power
 			}

@@ -37,7 +37,9 @@ func startDeliveryRun(s *simulation) *deliveryRun {
 	s.addSites(16)
 	var totalRated, affectedRated units.Watts
 	for _, h := range s.sites {
-		h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: h.definition.Capacity * 7 / 10})
+		h.injectBatteryEvent(
+			siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: h.definition.Capacity * 7 / 10},
+		)
 		totalRated += h.definition.RatedPower
 	}
 	for _, h := range s.sites {
@@ -139,8 +141,13 @@ func (r *deliveryRun) stopVoters(voters []*voter, isSilent bool) {
 func (r *deliveryRun) raiseReserves(chargeTime time.Duration) {
 	var updates []fleet.ReserveUpdate
 	for _, h := range r.affected {
-		reserve := units.WattHours(h.battery.ComputeState().ChargeWh + float64(h.definition.RatedPower)*chargeTime.Hours())
-		updates = append(updates, fleet.ReserveUpdate{Site: h.definition.ID, ClientReserve: &fleet.Amount{Energy: reserve}})
+		reserve := units.WattHours(
+			h.battery.ComputeState().ChargeWh + float64(h.definition.RatedPower)*chargeTime.Hours(),
+		)
+		updates = append(
+			updates,
+			fleet.ReserveUpdate{Site: h.definition.ID, ClientReserve: &fleet.Amount{Energy: reserve}},
+		)
 	}
 	r.submitChange(fleet.Change{SetReserves: updates})
 }
@@ -159,7 +166,10 @@ func boundRecharge(chargeTime time.Duration) time.Duration {
 
 func (r *deliveryRun) startRecharge() {
 	for _, h := range r.affected {
-		terms := &fleet.TermsUpdate{Sites: []string{h.definition.ID}, Efficiency: new(h.battery.GetNameplate().Efficiency)}
+		terms := &fleet.TermsUpdate{
+			Sites:      []string{h.definition.ID},
+			Efficiency: new(h.battery.GetNameplate().Efficiency),
+		}
 		r.submitChange(fleet.Change{Economics: &fleet.EconomicsUpdate{SetTerms: terms}})
 	}
 	r.raiseReserves(25 * time.Second)
@@ -235,8 +245,13 @@ func TestDeliveryDuringFaults(t *testing.T) {
 				require.NoError(t, err, "seed %d", seed)
 			}
 			slices.Sort(missedTimes)
-			t.Logf("%s: missed for %.1f s (median), %.1f s (maximum); mean error of %.2f s at the order's power", test.name,
-				missedTimes[len(missedTimes)/2].Seconds(), slices.Max(missedTimes).Seconds(), errorSum.Seconds()/float64(len(missedTimes)))
+			t.Logf(
+				"%s: missed for %.1f s (median), %.1f s (maximum); mean error of %.2f s at the order's power",
+				test.name,
+				missedTimes[len(missedTimes)/2].Seconds(),
+				slices.Max(missedTimes).Seconds(),
+				errorSum.Seconds()/float64(len(missedTimes)),
+			)
 			require.LessOrEqual(t, slices.Max(missedTimes), test.maxMissedTime)
 		})
 	}

@@ -19,7 +19,13 @@ func (s *simulation) drawFaultEnd() units.Instant {
 // cutLinks cuts the traffic from side to others, from others to side, or both.
 func (s *simulation) cutLinks(name string, side, others []*host, end units.Instant) {
 	direction := drawElement(s.random, "both ways", "both ways", "outgoing", "incoming")
-	s.recordEvent(name+", "+direction, "addresses %v from %v until %v", listAddresses(side), listAddresses(others), time.Duration(end))
+	s.recordEvent(
+		name+", "+direction,
+		"addresses %v from %v until %v",
+		listAddresses(side),
+		listAddresses(others),
+		time.Duration(end),
+	)
 	for _, inside := range side {
 		for _, outside := range others {
 			if direction != "incoming" {
@@ -64,7 +70,10 @@ func (s *simulation) drawVoterHosts() []*host {
 func (s *simulation) cutSites() {
 	nodes, end := s.drawNodeHosts(), s.drawFaultEnd()
 	if s.drawBool(0.4) {
-		end = min(s.faultsEnd, s.now.Add(28*time.Second+s.drawDuration(12*time.Second))) // The return races with the expiry.
+		end = min(
+			s.faultsEnd,
+			s.now.Add(28*time.Second+s.drawDuration(12*time.Second)),
+		) // The return races with the expiry.
 	}
 	if s.drawBool(0.25) {
 		s.cutLinks("partial site cut", s.drawSiteHosts(), nodes[:1+s.random.IntN(len(nodes)-1)], end)
@@ -88,8 +97,17 @@ func (s *simulation) degradeLinks() {
 
 func (s *simulation) degradeHosts(hosts []*host) {
 	degraded := degradation{
-		until: s.drawFaultEnd(), lossProbability: drawElement(s.random, 0, 0.05, 0.3), duplicateProbability: drawElement(s.random, 0, 0.3),
-		maxDelay: drawElement(s.random, 50*time.Millisecond, 500*time.Millisecond, 4*time.Second, 20*time.Second), isOrdered: s.drawBool(0.3),
+		until:                s.drawFaultEnd(),
+		lossProbability:      drawElement(s.random, 0, 0.05, 0.3),
+		duplicateProbability: drawElement(s.random, 0, 0.3),
+		maxDelay: drawElement(
+			s.random,
+			50*time.Millisecond,
+			500*time.Millisecond,
+			4*time.Second,
+			20*time.Second,
+		),
+		isOrdered: s.drawBool(0.3),
 	}
 	s.recordEvent("degraded links", "addresses %v, %+v", listAddresses(hosts), degraded)
 	for _, h := range hosts {
@@ -106,7 +124,8 @@ func (s *simulation) crashVoter() {
 	s.stopNode(v.node, s.drawBool(0.3))
 	s.scheduleAt(nil, end, func() { s.startNode(v) })
 	// R2 tolerates one rolled-back disk at a time.
-	if s.drawBool(0.4) || slices.ContainsFunc(s.voters, func(other *voter) bool { return other != v && other.isRolledBack }) {
+	if s.drawBool(0.4) ||
+		slices.ContainsFunc(s.voters, func(other *voter) bool { return other != v && other.isRolledBack }) {
 		return
 	}
 	v.isRolledBack = true
@@ -153,13 +172,25 @@ func (s *simulation) slowVoter() {
 	v.slowUntil = s.drawFaultEnd()
 	v.maxWriteDelay = drawElement(s.random, 20*time.Millisecond, 400*time.Millisecond, 10*time.Second)
 	v.maxApplyDelay = drawElement(s.random, time.Millisecond, 200*time.Millisecond, 5*time.Second)
-	s.recordEvent("slow voter", "node %d until %v, writes %v, applies %v", v.id, time.Duration(v.slowUntil), v.maxWriteDelay, v.maxApplyDelay)
+	s.recordEvent(
+		"slow voter",
+		"node %d until %v, writes %v, applies %v",
+		v.id,
+		time.Duration(v.slowUntil),
+		v.maxWriteDelay,
+		v.maxApplyDelay,
+	)
 }
 
 func (s *simulation) transferLeadership() {
 	if leader, target := s.findLeader(), drawElement(s.random, s.voters...); leader != nil {
 		leader.runConsensus(func() {
-			s.recordEvent("leadership transfer", "to node %d, error %v", target.id, leader.consensus.TransferLeadership(target.id))
+			s.recordEvent(
+				"leadership transfer",
+				"to node %d, error %v",
+				target.id,
+				leader.consensus.TransferLeadership(target.id),
+			)
 		})
 	}
 }
@@ -207,7 +238,11 @@ func (s *simulation) failBattery() {
 	h := s.drawSite()
 	h.recordEnergyLoss()
 	h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionFail})
-	s.scheduleAt(nil, s.drawFaultEnd(), func() { h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionRepair}) })
+	s.scheduleAt(
+		nil,
+		s.drawFaultEnd(),
+		func() { h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionRepair}) },
+	)
 }
 
 func (s *simulation) stepCharge() {

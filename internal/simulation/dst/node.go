@@ -58,7 +58,12 @@ type node struct {
 func (s *simulation) startNode(v *voter) {
 	n := &node{voter: v, process: s.newProcess(), sim: s, indexAtStart: s.log.getLastIndex()}
 	v.node = n
-	n.control = controlplane.New(clusterID, contact.NewExchange(v.id, s.random.Uint64()|1), n, slog.New(slog.DiscardHandler))
+	n.control = controlplane.New(
+		clusterID,
+		contact.NewExchange(v.id, s.random.Uint64()|1),
+		n,
+		slog.New(slog.DiscardHandler),
+	)
 	var handler session.Handler = n.control
 	if v.isGateway {
 		n.startGateway()

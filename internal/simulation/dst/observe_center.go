@@ -32,7 +32,8 @@ func (s *simulation) canReplicate(first, second *node) bool {
 func (s *simulation) isFollowing(n, leader *node) bool {
 	if n.isGateway {
 		source := n.gateway.source
-		return n.status.CaughtUp && s.canReplicate(n, leader) && s.canReplicate(n, source) && s.isFollowing(source, leader)
+		return n.status.CaughtUp && s.canReplicate(n, leader) && s.canReplicate(n, source) &&
+			s.isFollowing(source, leader)
 	}
 	// An operation that began while the node was slow may outlast that time.
 	isDelayed := n.slowUntil != 0 && s.now.Sub(n.slowUntil) < max(n.maxWriteDelay, n.maxApplyDelay)

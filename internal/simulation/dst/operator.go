@@ -74,7 +74,19 @@ func (s *simulation) handleResult(result *fleet.Result) {
 }
 
 func (s *simulation) placeOrder() {
-	order := &fleet.OrderRequest{Power: s.drawEnergy(s.sumCapacity(), -0.8, 1.6).Over(s.profile.MaxChargeTime) / drawElement[units.Watts](s.random, 1, 10)}
+	order := &fleet.OrderRequest{
+		Power: s.drawEnergy(
+			s.sumCapacity(),
+			-0.8,
+			1.6,
+		).Over(
+			s.profile.MaxChargeTime,
+		) / drawElement[units.Watts](
+			s.random,
+			1,
+			10,
+		),
+	}
 	if s.drawBool(0.3) {
 		order.Region, order.Power = s.drawSite().definition.Region, order.Power/units.Watts(s.regionCount)
 	}
@@ -104,7 +116,9 @@ func (s *simulation) setReserves() {
 		if s.drawBool(0.2) {
 			update.MakerMinimum = &fleet.Amount{Percent: s.drawFloat(1, 20)}
 		} else {
-			update.ClientReserve = &fleet.Amount{Energy: s.drawEnergy(definition.Capacity, 0, drawElement(s.random, 0.4, 0.4, 1.02))}
+			update.ClientReserve = &fleet.Amount{
+				Energy: s.drawEnergy(definition.Capacity, 0, drawElement(s.random, 0.4, 0.4, 1.02)),
+			}
 		}
 		updates = append(updates, update)
 	}
@@ -112,11 +126,23 @@ func (s *simulation) setReserves() {
 }
 
 func (s *simulation) setCommitment() {
-	s.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: new(s.drawEnergy(s.sumCapacity(), 0, drawElement(s.random, 0.35, 0.35, 0.9)))}})
+	s.submitChange(
+		fleet.Change{
+			SetSettings: &fleet.SettingsUpdate{
+				Commitment: new(s.drawEnergy(s.sumCapacity(), 0, drawElement(s.random, 0.35, 0.35, 0.9))),
+			},
+		},
+	)
 }
 
 func (s *simulation) setAccounting() {
-	s.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Accounting: new(drawElement(s.random, lease.Stacked, lease.Overlapping))}})
+	s.submitChange(
+		fleet.Change{
+			SetSettings: &fleet.SettingsUpdate{
+				Accounting: new(drawElement(s.random, lease.Stacked, lease.Overlapping)),
+			},
+		},
+	)
 }
 
 func (s *simulation) drawContingency() *escrow.Contingency {
@@ -127,17 +153,25 @@ func (s *simulation) drawContingency() *escrow.Contingency {
 }
 
 func (s *simulation) setMargins() {
-	s.submitChange(fleet.Change{SetSettings: drawElement(s.random,
+	s.submitChange(fleet.Change{SetSettings: drawElement(
+		s.random,
 		&fleet.SettingsUpdate{Contingency: s.drawContingency()},
 		&fleet.SettingsUpdate{ChurnMarginPercent: new(s.drawFloat(0, 10))},
-		&fleet.SettingsUpdate{SplitFleetPercent: new(s.drawFloat(5, 70)), SplitRegionPercent: new(s.drawFloat(20, 80))})})
+		&fleet.SettingsUpdate{
+			SplitFleetPercent:  new(s.drawFloat(5, 70)),
+			SplitRegionPercent: new(s.drawFloat(20, 80)),
+		},
+	)})
 }
 
 func (s *simulation) startRebalance() {
 	start := &fleet.RebalanceStart{}
 	for _, h := range s.registered {
 		if !h.isRetired && s.drawBool(0.5) {
-			start.Weights = append(start.Weights, fleet.SiteWeight{Site: h.definition.ID, Weight: drawElement(s.random, 0, 0.2, 1, 5)})
+			start.Weights = append(
+				start.Weights,
+				fleet.SiteWeight{Site: h.definition.ID, Weight: drawElement(s.random, 0, 0.2, 1, 5)},
+			)
 		}
 	}
 	s.submitChange(fleet.Change{Rebalance: start})

@@ -29,15 +29,25 @@ func runOnConvergedFleet(t *testing.T, seedCount int, script func(t *testing.T, 
 				s.regionCount = 2
 				s.addSites(8)
 				for _, h := range s.sites {
-					h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: h.definition.Capacity})
+					h.injectBatteryEvent(
+						siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: h.definition.Capacity},
+					)
 				}
 				s.runFor(10 * time.Second)
 				s.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
-					Commitment: new(s.sumCapacity() / 5), Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone},
+					Commitment: new(
+						s.sumCapacity() / 5,
+					),
+					Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone},
 				}})
-				s.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: s.sumCapacity().Over(5 * time.Hour)}})
+				s.submitChange(
+					fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: s.sumCapacity().Over(5 * time.Hour)}},
+				)
 				s.waitForConvergence()
-				smallest := slices.MinFunc(s.sites, func(a, b *siteHost) int { return cmp.Compare(a.definition.Capacity, b.definition.Capacity) })
+				smallest := slices.MinFunc(
+					s.sites,
+					func(a, b *siteHost) int { return cmp.Compare(a.definition.Capacity, b.definition.Capacity) },
+				)
 				require.Positive(t, smallest.getRow().Confirmed)
 				script(t, s, smallest)
 				s.faultsEnd = s.now
@@ -72,7 +82,11 @@ func (s *simulation) findFollower() *voter { return s.voters[int(s.findLeader().
 func TestLeaderWithBlockedDiskExpiresNoLiveLease(t *testing.T) {
 	runOnConvergedFleet(t, scriptSeedCount, func(t *testing.T, s *simulation, _ *siteHost) {
 		stalled := s.findLeader()
-		stalled.slowUntil, stalled.maxWriteDelay, stalled.maxApplyDelay = s.now.Add(45*time.Second), time.Duration(maxInstant), time.Millisecond
+		stalled.slowUntil, stalled.maxWriteDelay, stalled.maxApplyDelay = s.now.Add(
+			45*time.Second,
+		), time.Duration(
+			maxInstant,
+		), time.Millisecond
 		s.runUntil(stalled.slowUntil)
 		require.Zero(t, stalled.control.GetLeaderTerm(), "leader term of the stalled node")
 
@@ -98,7 +112,12 @@ func TestLeaderChangesDoNotPostponeExpiry(t *testing.T) {
 			s.runFor(19 * time.Second)
 			s.electVoter(t, s.findFollower())
 			leader := s.findLeader()
-			require.LessOrEqual(t, leader.convertToTrue(leader.control.Contacts.Records[h.index].SampledAt), cutAt, "time of the newest status")
+			require.LessOrEqual(
+				t,
+				leader.convertToTrue(leader.control.Contacts.Records[h.index].SampledAt),
+				cutAt,
+				"time of the newest status",
+			)
 		}
 		s.runFor(5 * time.Second)
 		require.False(t, h.isLeased)
@@ -124,7 +143,11 @@ func TestLongRunningFollowerAndFormerLeaderWaitAFullLease(t *testing.T) {
 func TestResumedLeaderServesNoStaleRead(t *testing.T) {
 	runOnConvergedFleet(t, scriptSeedCount, func(t *testing.T, s *simulation, _ *siteHost) {
 		paused := s.findLeader()
-		paused.degradation = degradation{until: s.now.Add(10 * time.Second), duplicateProbability: 0.9, maxDelay: 50 * time.Millisecond}
+		paused.degradation = degradation{
+			until:                s.now.Add(10 * time.Second),
+			duplicateProbability: 0.9,
+			maxDelay:             50 * time.Millisecond,
+		}
 		s.readStatus() // The pause holds the answers to this read's heartbeats.
 		paused.isPaused = true
 		s.waitUntil(5*time.Second, func(*fleet.State) error { return nil })
@@ -153,7 +176,11 @@ func TestPowerLossAfterEachLogWriteOfARebalance(t *testing.T) {
 				return sum
 			}
 			s.checkpointEntryCount = 2
-			s.submitChange(fleet.Change{Rebalance: &fleet.RebalanceStart{Weights: []fleet.SiteWeight{{Site: h.definition.ID, Weight: 0.1}}}})
+			s.submitChange(
+				fleet.Change{
+					Rebalance: &fleet.RebalanceStart{Weights: []fleet.SiteWeight{{Site: h.definition.ID, Weight: 0.1}}},
+				},
+			)
 			for range writeCount {
 				for previous := sumSavedIndexes(); sumSavedIndexes() == previous; {
 					s.runUntil(s.events[len(s.events)-1].at)

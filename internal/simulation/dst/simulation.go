@@ -32,9 +32,27 @@ type Profile struct {
 
 // The profiles. Batteries are faster in the shorter ones, so that they reach their floors in all.
 var (
-	Minute = Profile{Name: "minute", FaultPeriod: 70 * time.Second, BurstCount: 14, MaxChargeTime: 90 * time.Second, MaxSiteCount: 12}
-	Hour   = Profile{Name: "hour", FaultPeriod: time.Hour, BurstCount: 120, MaxChargeTime: 30 * time.Minute, MaxSiteCount: 28}
-	Day    = Profile{Name: "day", FaultPeriod: 24 * time.Hour, BurstCount: 200, MaxChargeTime: 4 * time.Hour, MaxSiteCount: 12}
+	Minute = Profile{
+		Name:          "minute",
+		FaultPeriod:   70 * time.Second,
+		BurstCount:    14,
+		MaxChargeTime: 90 * time.Second,
+		MaxSiteCount:  12,
+	}
+	Hour = Profile{
+		Name:          "hour",
+		FaultPeriod:   time.Hour,
+		BurstCount:    120,
+		MaxChargeTime: 30 * time.Minute,
+		MaxSiteCount:  28,
+	}
+	Day = Profile{
+		Name:          "day",
+		FaultPeriod:   24 * time.Hour,
+		BurstCount:    200,
+		MaxChargeTime: 4 * time.Hour,
+		MaxSiteCount:  12,
+	}
 	Market = Profile{
 		Name: "market", FaultPeriod: 2 * time.Minute, BurstCount: 6, MaxChargeTime: 10 * time.Minute, MaxSiteCount: 14,
 		IsMarket: true,
@@ -119,10 +137,19 @@ func Run(profile Profile, seed uint64, trace io.Writer) (Summary, error) {
 func runScript(profile Profile, seed uint64, trace io.Writer, script func(*simulation)) (summary Summary, err error) {
 	s := &simulation{
 		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, uint64(profile.FaultPeriod))), now: 1},
-		profile:   profile, faultsEnd: units.Instant(profile.FaultPeriod), trace: trace, counts: map[string]int{}, log: newLogTruth(),
+		profile:   profile,
+		faultsEnd: units.Instant(profile.FaultPeriod),
+		trace:     trace,
+		counts:    map[string]int{},
+		log:       newLogTruth(),
 	}
 	defer func() {
-		summary = Summary{VirtualTime: time.Duration(s.now), EventCount: s.eventCount, LogDigest: s.log.digests[s.log.getLastIndex()], Counts: s.counts}
+		summary = Summary{
+			VirtualTime: time.Duration(s.now),
+			EventCount:  s.eventCount,
+			LogDigest:   s.log.digests[s.log.getLastIndex()],
+			Counts:      s.counts,
+		}
 		switch cause := recover().(type) {
 		case nil:
 		case violation:
@@ -152,7 +179,14 @@ func (s *simulation) writeTrace(format string, arguments ...any) {
 func (s *simulation) traceState() {
 	ledger := s.reserve.published
 	for index, h := range s.registered {
-		s.writeTrace("%s has row %d %+v, envelope %+v, battery %+v", h.definition.ID, index, ledger.Rows[index], h.applied, h.battery.ComputeState())
+		s.writeTrace(
+			"%s has row %d %+v, envelope %+v, battery %+v",
+			h.definition.ID,
+			index,
+			ledger.Rows[index],
+			h.applied,
+			h.battery.ComputeState(),
+		)
 	}
 	ledger.Rows = nil
 	s.writeTrace("ledger %+v", ledger)

@@ -26,11 +26,33 @@ const (
 
 // expectedEvents keeps a change of the fault generator from making the checks vacuous.
 var expectedEvents = []string{
-	"saved submit_schedule", "saved amend_schedule", "saved withdraw_schedule", "saved start_signal",
-	"fallback", "takeover", "lease expired", "site lowering", "share raised above charge", "discharge stopped at floor", "snapshot restored",
-	"old voter disk", "empty voter disk", "read answered", "refused as split", "refused as no_contact", "refused as capacity",
-	"gateway follows a voter", "gateway crash", "gateway pause", "gateway cut, both ways",
-	"refused as commitment", "move", "notice", "saved rebalance", "saved retire_site", "saved cancel_order",
+	"saved submit_schedule",
+	"saved amend_schedule",
+	"saved withdraw_schedule",
+	"saved start_signal",
+	"fallback",
+	"takeover",
+	"lease expired",
+	"site lowering",
+	"share raised above charge",
+	"discharge stopped at floor",
+	"snapshot restored",
+	"old voter disk",
+	"empty voter disk",
+	"read answered",
+	"refused as split",
+	"refused as no_contact",
+	"refused as capacity",
+	"gateway follows a voter",
+	"gateway crash",
+	"gateway pause",
+	"gateway cut, both ways",
+	"refused as commitment",
+	"move",
+	"notice",
+	"saved rebalance",
+	"saved retire_site",
+	"saved cancel_order",
 }
 
 var expectedMarketEvents = []string{
@@ -89,7 +111,11 @@ func runSeeds(t *testing.T, profile Profile, first, count uint64) map[string]int
 }
 
 func formatReplayCommand(profile Profile, seed uint64) string {
-	return fmt.Sprintf("go test ./internal/simulation/dst -run TestSeeds -v -profile %s -seed %d -seeds 1 -events", profile.Name, seed)
+	return fmt.Sprintf(
+		"go test ./internal/simulation/dst -run TestSeeds -v -profile %s -seed %d -seeds 1 -events",
+		profile.Name,
+		seed,
+	)
 }
 
 func TestSeeds(t *testing.T) {

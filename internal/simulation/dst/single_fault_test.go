@@ -70,7 +70,12 @@ func TestSingleFaultTracking(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			_, err := runScript(singleFault, seed, trace, (*simulation).runSingleFault)
-			require.NoError(t, err, "replay with -run TestSingleFaultTracking -seed %d -single-fault-seeds 1 -events", seed)
+			require.NoError(
+				t,
+				err,
+				"replay with -run TestSingleFaultTracking -seed %d -single-fault-seeds 1 -events",
+				seed,
+			)
 		})
 	}
 }

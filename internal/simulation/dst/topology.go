@@ -26,7 +26,10 @@ func (s *simulation) createCluster() {
 	for index := range drawElement(s.random, 3, 3, maxVoterCount) {
 		id := units.NodeID(index + 1)
 		s.members = append(s.members, replica.Member{ID: id, Address: fmt.Sprintf("node-%d", id)})
-		s.voters = append(s.voters, &voter{id: id, host: host{address: index, latency: latency, wallOffset: s.drawWallOffset(5 * time.Second)}})
+		s.voters = append(
+			s.voters,
+			&voter{id: id, host: host{address: index, latency: latency, wallOffset: s.drawWallOffset(5 * time.Second)}},
+		)
 	}
 	s.machines = slices.Clone(s.voters)
 	write, err := replica.NewInitialWrite(s.members)
@@ -83,15 +86,25 @@ func (s *simulation) drawSiteHost() *siteHost {
 	if s.drawBool(1.0 / 8) {
 		capacity *= 20
 	}
-	h := &siteHost{sim: s, boots: map[lease.BootID]*siteProcess{}, readingTruth: readingTruth{meterRanges: map[uint64]meterRange{}}}
+	h := &siteHost{
+		sim:          s,
+		boots:        map[lease.BootID]*siteProcess{},
+		readingTruth: readingTruth{meterRanges: map[uint64]meterRange{}},
+	}
 	h.host = host{
 		address: maxVoterCount + len(s.sites), wallOffset: s.drawWallOffset(5 * time.Second),
 		latency: drawElement(s.random, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
 	}
 	h.definition = fleet.SiteDefinition{
-		ID: fmt.Sprintf("site-%d", len(s.sites)), Region: fmt.Sprintf("region-%d", min(s.random.IntN(s.regionCount), s.random.IntN(s.regionCount+1))),
-		Capacity: capacity, MakerMinimum: s.drawEnergy(capacity, 0, 0.1), ClientReserve: s.drawEnergy(capacity, 0, 0.4),
-		RatedPower: capacity.Over(time.Duration(float64(s.profile.MaxChargeTime) * s.drawFloat(0.4, 1))),
+		ID: fmt.Sprintf(
+			"site-%d",
+			len(s.sites),
+		),
+		Region:        fmt.Sprintf("region-%d", min(s.random.IntN(s.regionCount), s.random.IntN(s.regionCount+1))),
+		Capacity:      capacity,
+		MakerMinimum:  s.drawEnergy(capacity, 0, 0.1),
+		ClientReserve: s.drawEnergy(capacity, 0, 0.4),
+		RatedPower:    capacity.Over(time.Duration(float64(s.profile.MaxChargeTime) * s.drawFloat(0.4, 1))),
 	}
 	return h
 }

@@ -59,7 +59,12 @@ func (n *node) startConsensus() {
 	if n.disk.checkpoint.index != 0 {
 		n.restoreCheckpoint(n.disk.checkpoint)
 	}
-	config := replica.Config{ID: n.id, Members: n.sim.members, Random: rand.New(rand.NewPCG(n.sim.random.Uint64(), 0)), RetainedLogBytes: retainedLogBytes}
+	config := replica.Config{
+		ID:               n.id,
+		Members:          n.sim.members,
+		Random:           rand.New(rand.NewPCG(n.sim.random.Uint64(), 0)),
+		RetainedLogBytes: retainedLogBytes,
+	}
 	config.Witness = n.witness
 	var err error
 	n.consensus, err = replica.New(config, n.disk.log, n.disk.checkpoint.index, n.readClock())
@@ -75,7 +80,10 @@ func (n *node) runConsensus(input func()) {
 	n.consensus.AdvanceTime(n.readClock())
 	input()
 	for _, message := range n.consensus.TakeMessages() {
-		n.sendConsensusMessage(message, func(receiver *node, message replica.Message) { receiver.consensus.Receive(message) })
+		n.sendConsensusMessage(
+			message,
+			func(receiver *node, message replica.Message) { receiver.consensus.Receive(message) },
+		)
 	}
 	if write, exists := n.consensus.TakeWrite(); exists {
 		// A crash between the two events leaves a durable write that was never acknowledged.

@@ -123,7 +123,12 @@ func DecodeWith(unmarshal func(line []byte, record any) error, input io.Reader, 
 		case lineNumber == 1 && record.Header == nil:
 			return errors.New("line 1: expected a header record")
 		case record.Header != nil && record.Header.Version != FormatVersion:
-			return fmt.Errorf("line %d: format version is %d, expected %d", lineNumber, record.Header.Version, FormatVersion)
+			return fmt.Errorf(
+				"line %d: format version is %d, expected %d",
+				lineNumber,
+				record.Header.Version,
+				FormatVersion,
+			)
 		}
 		recorder.Append(record)
 	}

@@ -37,7 +37,11 @@ func OpenMappedWriter(path string) (*MappedWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &MappedWriter{writer: writer, windows: map[int64][]byte{}, block: append(bytes.Repeat([]byte{' '}, blockSize-1), '\n')}, nil
+	return &MappedWriter{
+		writer:  writer,
+		windows: map[int64][]byte{},
+		block:   append(bytes.Repeat([]byte{' '}, blockSize-1), '\n'),
+	}, nil
 }
 
 // appendBlock writes a block that starts with line, and returns its mapped spaces.
@@ -57,7 +61,13 @@ func (w *MappedWriter) appendBlock(line []byte) ([]byte, error) {
 	}
 	windowIndex, start := (end-blockSize)/windowSize, int((end-blockSize)%windowSize)
 	if w.windows[windowIndex] == nil {
-		window, err := unix.Mmap(int(file.Fd()), windowIndex*windowSize, windowSize+blockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+		window, err := unix.Mmap(
+			int(file.Fd()),
+			windowIndex*windowSize,
+			windowSize+blockSize,
+			unix.PROT_READ|unix.PROT_WRITE,
+			unix.MAP_SHARED,
+		)
 		if err != nil {
 			return nil, fmt.Errorf("map %s: %w", file.Name(), err)
 		}

@@ -62,8 +62,16 @@ func TestMappedFileIsPlainJSONLinesAcrossWindows(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "site"+Extension)
 	appendConcurrently(t, path, recordCount, func(Record) {})
 	lastTimes, content := readLastTimes(t, path)
-	if lineCount := bytes.Count(content, []byte("\n")); lineCount != 1+testShardCount*recordCount || lastTimes["s"] != recordCount || len(content) <= windowSize {
-		t.Fatalf("file has %d lines and %d bytes, expected all records and more than one window", lineCount, len(content))
+	if lineCount := bytes.Count(
+		content,
+		[]byte("\n"),
+	); lineCount != 1+testShardCount*recordCount || lastTimes["s"] != recordCount ||
+		len(content) <= windowSize {
+		t.Fatalf(
+			"file has %d lines and %d bytes, expected all records and more than one window",
+			lineCount,
+			len(content),
+		)
 	}
 	for line := range bytes.Lines(content) {
 		if !json.Valid(line) || len(line) > blockSize {
@@ -94,8 +102,17 @@ func TestAppendedRecordsSurviveSIGKILL(t *testing.T) {
 		require.NoError(t, child.Process.Kill())
 		_ = child.Wait()
 		appendToFile(t, path, Record{Time: 1, Site: "restarted", Fallback: &Fallback{}})
-		if lastTimes, _ := readLastTimes(t, path); lastTimes[string(site)] < acknowledgedCount || lastTimes["restarted"] != 1 {
-			t.Fatalf("last times are %v, expected at least %d for %s and 1 after the restart", lastTimes, acknowledgedCount, site)
+		if lastTimes, _ := readLastTimes(
+			t,
+			path,
+		); lastTimes[string(site)] < acknowledgedCount ||
+			lastTimes["restarted"] != 1 {
+			t.Fatalf(
+				"last times are %v, expected at least %d for %s and 1 after the restart",
+				lastTimes,
+				acknowledgedCount,
+				site,
+			)
 		}
 	}
 }
@@ -122,7 +139,11 @@ func BenchmarkParallelAppend(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.RunParallel(func(iterations *testing.PB) {
-				record := Record{Time: 1 << 42, Site: "north-1000", Apply: &Apply{Version: Version{1, 5000}, Share: 190_000, Setpoint: 120_000}}
+				record := Record{
+					Time:  1 << 42,
+					Site:  "north-1000",
+					Apply: &Apply{Version: Version{1, 5000}, Share: 190_000, Setpoint: 120_000},
+				}
 				for recorder := createRecorder(); iterations.Next(); {
 					recorder.Append(record)
 				}

@@ -32,7 +32,9 @@ func Generate(ctx context.Context, operator *Operator, plan *scenario.Setup, sta
 		drawSite := newSiteSampler(plan, changes.Zipf, random)
 		for scheduledAt := range waitForArrivals(ctx, random, changes.PerSecond, start, plan.Duration) {
 			site := drawSite()
-			reserves := []client.ClientReserve{{SiteID: site.ID, Reserve: site.ScaleCapacity(changes.Percent.Draw(random))}}
+			reserves := []client.ClientReserve{
+				{SiteID: site.ID, Reserve: site.ScaleCapacity(changes.Percent.Draw(random))},
+			}
 			group.Go(func() { operator.SetClientReserves(ctx, scheduledAt, reserves) })
 		}
 	})
@@ -56,7 +58,13 @@ func Generate(ctx context.Context, operator *Operator, plan *scenario.Setup, sta
 }
 
 // waitForArrivals yields each instant of a Poisson process when it is due. A late wake-up does not shift later arrivals.
-func waitForArrivals(ctx context.Context, random *rand.Rand, perSecond float64, start units.Instant, duration time.Duration) iter.Seq[units.Instant] {
+func waitForArrivals(
+	ctx context.Context,
+	random *rand.Rand,
+	perSecond float64,
+	start units.Instant,
+	duration time.Duration,
+) iter.Seq[units.Instant] {
 	return func(yield func(units.Instant) bool) {
 		for seconds := random.ExpFloat64() / perSecond; perSecond > 0 && seconds < duration.Seconds(); seconds += random.ExpFloat64() / perSecond {
 			arrival := start.Add(time.Duration(seconds * float64(time.Second)))

@@ -21,7 +21,9 @@ func newPlan() *scenario.Setup {
 func TestOverdueArrivalsKeepTheirScheduledTimes(t *testing.T) {
 	start := clock.Now().Add(-time.Hour)
 	for _, perSecond := range []float64{0, 100} {
-		arrivals := slices.Collect(waitForArrivals(t.Context(), newPlan().NewRandom("test"), perSecond, start, time.Minute))
+		arrivals := slices.Collect(
+			waitForArrivals(t.Context(), newPlan().NewRandom("test"), perSecond, start, time.Minute),
+		)
 		if expected := 60 * perSecond; math.Abs(float64(len(arrivals))-expected) > 0.05*expected {
 			t.Errorf("expected about %g arrivals, actual %d", expected, len(arrivals))
 		}

@@ -128,7 +128,11 @@ func (o *Operator) SetClientReserves(ctx context.Context, scheduledAt units.Inst
 	change, err := o.Client.SetClientReserves(ctx, reserves)
 	refusals := map[string]error{}
 	for _, refusal := range change.RefusedSites {
-		refusals[refusal.SiteID] = &client.Error{Code: refusal.Code, Reason: refusal.Reason, Outcome: client.OutcomeRefused}
+		refusals[refusal.SiteID] = &client.Error{
+			Code:    refusal.Code,
+			Reason:  refusal.Reason,
+			Outcome: client.OutcomeRefused,
+		}
 	}
 	for _, reserve := range reserves {
 		request.Reserve = &history.ReserveChange{Site: reserve.SiteID, ClientReserve: reserve.Reserve}

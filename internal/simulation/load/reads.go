@@ -44,7 +44,11 @@ func describeSite(read *history.Read, site *client.Site) {
 func (o *Operator) ReadHistory(ctx context.Context, scheduledAt units.Instant, siteID string) {
 	read := &history.Read{Kind: history.ReadHistory, Site: siteID}
 	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Read: read}
-	page, err := o.Client.ListReadings(ctx, siteID, client.ReadingQuery{From: o.Calendar.ReadWall().Add(-historyWindow)})
+	page, err := o.Client.ListReadings(
+		ctx,
+		siteID,
+		client.ReadingQuery{From: o.Calendar.ReadWall().Add(-historyWindow)},
+	)
 	for _, reading := range page.Readings {
 		shown := newShownReading(reading.Timestamp, reading.StalenessMS)
 		shown.BootID, shown.Sequence = reading.BootID, reading.Sequence

@@ -2,15 +2,35 @@ package mutation
 
 // mutants use the simulation as their detector, unless another safeguard hides the defect from it or few seeds reach it.
 var mutants = []mutant{
-	{"L1 site applies an older version", expectViolation("P3: .* applies version"), []replacement{
-		{"site/controller/controller.go", "!c.envelope.Version.Before(envelope.Version)", "c.envelope.Version == envelope.Version"},
-	}},
-	{"L1 version order ignores the epoch", detector{"site/controller", "TestInadmissibleEnvelopeIsAnsweredButNotApplied", "Version is 0.1000"}, []replacement{
-		{"protocol/lease/envelope.go", "v.Epoch != other.Epoch", "false"},
-	}},
-	{"L1 leader applies a round before its commit", expectViolation("P3: node"), []replacement{
-		{"control/round/leader.go", "plan.Commands = append(plan.Commands, command)", "plan.Commands = append(plan.Commands, command); if command.Kind == fleet.KindLease { l.State.Apply(l.State.Version.Index, l.term, command) }"},
-	}},
+	{
+		"L1 site applies an older version",
+		expectViolation("P3: .* applies version"),
+		[]replacement{
+			{
+				"site/controller/controller.go",
+				"!c.envelope.Version.Before(envelope.Version)",
+				"c.envelope.Version == envelope.Version",
+			},
+		},
+	},
+	{
+		"L1 version order ignores the epoch",
+		detector{"site/controller", "TestInadmissibleEnvelopeIsAnsweredButNotApplied", "Version is 0.1000"},
+		[]replacement{
+			{"protocol/lease/envelope.go", "v.Epoch != other.Epoch", "false"},
+		},
+	},
+	{
+		"L1 leader applies a round before its commit",
+		expectViolation("P3: node"),
+		[]replacement{
+			{
+				"control/round/leader.go",
+				"plan.Commands = append(plan.Commands, command)",
+				"plan.Commands = append(plan.Commands, command); if command.Kind == fleet.KindLease { l.State.Apply(l.State.Version.Index, l.term, command) }",
+			},
+		},
+	},
 	{"L1 gateway applies a change after a gap", expectViolation("L1: "), []replacement{
 		{"center/feed/subscriber.go", "received.sequence == s.updateCount+1", "true"},
 	}},
@@ -34,8 +54,12 @@ var mutants = []mutant{
 		detector{"center/feed", "TestLaggingVoterCannotReadmitRevokedKey", "lookup at a lagging voter"},
 		[]replacement{{"center/feed/sites.go", "site.lookup = LookupPending", "_ = site"}},
 	},
-	{"D2 feed outlasts a snapshot", detector{"center/feed", "TestSnapshotOnTheVoterLeavesNoGap", "revoked sites"},
-		[]replacement{{"center/feed/publisher.go", "p.listStreams() {\n\t\tp.closeStream(s)", "p.listStreams() {\n\t\t_ = s"}},
+	{
+		"D2 feed outlasts a snapshot",
+		detector{"center/feed", "TestSnapshotOnTheVoterLeavesNoGap", "revoked sites"},
+		[]replacement{
+			{"center/feed/publisher.go", "p.listStreams() {\n\t\tp.closeStream(s)", "p.listStreams() {\n\t\t_ = s"},
+		},
 	},
 	{"one voter declares a node lost",
 		detector{"center/placement", "TestNodeIsLostOnlyIfAMajorityOfVotersMissesIt", "Not equal"},
@@ -61,85 +85,193 @@ var mutants = []mutant{
 		detector{"center/api", "TestClientTokenShowsNoOtherSiteOnAnyRoute", "GET /v1/earnings"},
 		[]replacement{{"center/api/earnings.go", "(input.SiteID, permittedSites)", "(input.SiteID, nil)"}},
 	},
-	{"L2 lease starts at receipt", expectViolation("S2: .* discharges until|P4: .* after its lease deadline"), []replacement{
-		{"site/controller/controller.go", "lease.ComputeEnd(c.reports[index].sentAt,", "lease.ComputeEnd(now.Instant,"},
-	}},
+	{
+		"L2 lease starts at receipt",
+		expectViolation("S2: .* discharges until|P4: .* after its lease deadline"),
+		[]replacement{
+			{
+				"site/controller/controller.go",
+				"lease.ComputeEnd(c.reports[index].sentAt,",
+				"lease.ComputeEnd(now.Instant,",
+			},
+		},
+	},
 	{"L2 lease has no margin for drift", expectViolation("S2: .* discharges until"), []replacement{
 		{"protocol/lease/timing.go", "duration - duration/driftDivisor - ReportInterval", "duration"},
 	}},
-	{"L2 site applies an expired envelope", detector{"site/controller", "TestInadmissibleEnvelopeIsAnsweredButNotApplied", "Version is 1.2"}, []replacement{
-		{"site/controller/controller.go", "if now.Instant >= leaseEnd {", "if false {"},
-	}},
-	{"R6 one clock moves calendar time", detector{"control/contact", "TestOneWrongClockDoesNotMoveCalendarTime", "Max difference"}, []replacement{
-		{"control/contact/calendar.go", "lowerBounds[(len(e.voters)-1)/2]", "lowerBounds[len(e.voters)-1]"},
-	}},
-	{"R6 a step back repeats a schedule", detector{"control/round", "TestScheduleDeliversNoTimeTwiceAfterAStepBack", "expected 0 W"}, []replacement{
-		{"control/fleet/calendar.go", "t.Schedules.markDelivered(steppedAt)", ""},
-	}},
+	{
+		"L2 site applies an expired envelope",
+		detector{"site/controller", "TestInadmissibleEnvelopeIsAnsweredButNotApplied", "Version is 1.2"},
+		[]replacement{
+			{"site/controller/controller.go", "if now.Instant >= leaseEnd {", "if false {"},
+		},
+	},
+	{
+		"R6 one clock moves calendar time",
+		detector{"control/contact", "TestOneWrongClockDoesNotMoveCalendarTime", "Max difference"},
+		[]replacement{
+			{"control/contact/calendar.go", "lowerBounds[(len(e.voters)-1)/2]", "lowerBounds[len(e.voters)-1]"},
+		},
+	},
+	{
+		"R6 a step back repeats a schedule",
+		detector{"control/round", "TestScheduleDeliversNoTimeTwiceAfterAStepBack", "expected 0 W"},
+		[]replacement{
+			{"control/fleet/calendar.go", "t.Schedules.markDelivered(steppedAt)", ""},
+		},
+	},
 	{"L3 expiry after 25 s", expectViolation("L3: "), []replacement{
 		{"protocol/lease/timing.go", "Duration + Duration/driftDivisor + expiryGuard", "Duration - expiryGuard"},
 	}},
-	{"L3 only the leader notes anchors", expectViolation("L3: "), []replacement{
-		{"control/round/engine.go", "r.anchorAppliedAt[site] = now", "if r.leader != nil { r.anchorAppliedAt[site] = now }"},
-	}},
-	{"L3 failover restarts the wait", detector{"simulation/dst", "TestLeaderChangesDoNotPostponeExpiry", "lease state 45 s after the cut"}, []replacement{
-		{"control/round/engine.go", "r.leader = newLeader(r, term, random, now)", "r.Restore(r.State, now); r.leader = newLeader(r, term, random, now)"},
-	}},
-	{"L3 snapshot skips the wait", detector{"control/round", "TestRestoredReplicaWaitsAFullLease", "lease state before the full wait"}, []replacement{
-		{"control/round/engine.go", "r.anchorAppliedAt = append(r.anchorAppliedAt, now)", "r.anchorAppliedAt = append(r.anchorAppliedAt, 0)"},
-	}},
-	{"L4 expiry ignores its anchor", detector{"control/round", "TestRenewalSurvivesExpiryAndReassignmentInEveryOrder", "the site holds a live lease"}, []replacement{
-		{"control/escrow/ledger.go", " && row.Anchor == anchor", ""},
-	}},
-	{"L5 fallback drops the share", expectViolation("P1: |E1: "), []replacement{
-		{"site/controller/controller.go", "c.mode = wire.ModeFallback", "c.mode, c.envelope.Floors.Share = wire.ModeFallback, 0"},
-	}},
+	{
+		"L3 only the leader notes anchors",
+		expectViolation("L3: "),
+		[]replacement{
+			{
+				"control/round/engine.go",
+				"r.anchorAppliedAt[site] = now",
+				"if r.leader != nil { r.anchorAppliedAt[site] = now }",
+			},
+		},
+	},
+	{
+		"L3 failover restarts the wait",
+		detector{"simulation/dst", "TestLeaderChangesDoNotPostponeExpiry", "lease state 45 s after the cut"},
+		[]replacement{
+			{
+				"control/round/engine.go",
+				"r.leader = newLeader(r, term, random, now)",
+				"r.Restore(r.State, now); r.leader = newLeader(r, term, random, now)",
+			},
+		},
+	},
+	{
+		"L3 snapshot skips the wait",
+		detector{"control/round", "TestRestoredReplicaWaitsAFullLease", "lease state before the full wait"},
+		[]replacement{
+			{
+				"control/round/engine.go",
+				"r.anchorAppliedAt = append(r.anchorAppliedAt, now)",
+				"r.anchorAppliedAt = append(r.anchorAppliedAt, 0)",
+			},
+		},
+	},
+	{
+		"L4 expiry ignores its anchor",
+		detector{
+			"control/round",
+			"TestRenewalSurvivesExpiryAndReassignmentInEveryOrder",
+			"the site holds a live lease",
+		},
+		[]replacement{
+			{"control/escrow/ledger.go", " && row.Anchor == anchor", ""},
+		},
+	},
+	{
+		"L5 fallback drops the share",
+		expectViolation("P1: |E1: "),
+		[]replacement{
+			{
+				"site/controller/controller.go",
+				"c.mode = wire.ModeFallback",
+				"c.mode, c.envelope.Floors.Share = wire.ModeFallback, 0",
+			},
+		},
+	},
 	{"L5 fallback keeps the setpoint", expectViolation("S2: .* isLeased=false"), []replacement{
 		{"site/controller/regulator.go", "if now >= target.leaseEnd {", "if !target.hasFloor {"},
 	}},
 	{"E1 raise counts when granted", expectViolation("E1: "), []replacement{
 		{"control/escrow/ledger.go", "= share, min(row.Confirmed, share)", "= share, share"},
 	}},
-	{"E1 acknowledgement of superseded floors counts", detector{"control/escrow", "TestLoweringCountsAtOnceAndVoidsOlderAcknowledgements", "expected 400, 400 Wh, actual 600"}, []replacement{
-		{"control/escrow/row.go", " || ack.Version.Before(r.FloorsVersion)", ""},
-	}},
+	{
+		"E1 acknowledgement of superseded floors counts",
+		detector{
+			"control/escrow",
+			"TestLoweringCountsAtOnceAndVoidsOlderAcknowledgements",
+			"expected 400, 400 Wh, actual 600",
+		},
+		[]replacement{
+			{"control/escrow/row.go", " || ack.Version.Before(r.FloorsVersion)", ""},
+		},
+	},
 	{"E1 client energy counts as share", expectViolation("E1: "), []replacement{
 		{"control/escrow/row.go", "held-accounting.GetShareOffset(r.ActiveBase)", "held"},
 	}},
-	{"E1 held energy includes outstanding discharge", detector{"site/controller", "TestRefusedCommandCountsTheOutstandingDischarge", "charge above Held"}, []replacement{
-		{"site/controller/regulator.go", "-r.computeOutstanding(command)", ""},
-	}},
+	{
+		"E1 held energy includes outstanding discharge",
+		detector{"site/controller", "TestRefusedCommandCountsTheOutstandingDischarge", "charge above Held"},
+		[]replacement{
+			{"site/controller/regulator.go", "-r.computeOutstanding(command)", ""},
+		},
+	},
 	{"E2 lowering counts when acknowledged", expectViolation("E1: "), []replacement{
 		{"control/escrow/ledger.go", "= share, min(row.Confirmed, share)", "= share, row.Confirmed"},
 	}},
-	{"E2 reported loss is ignored", expectViolation("E1: "), []replacement{
-		{"control/escrow/row.go", "heldShare := r.computeHeldShare(ack.Held, accounting)", "heldShare := max(r.Confirmed, r.computeHeldShare(ack.Held, accounting))"},
-	}},
-	{"E3 retirement ignores the commitment", detector{"control/escrow", "TestLoweringStopsAtCommitment", "below the commitment, actual <nil>"}, []replacement{
-		{"control/escrow/ledger.go", "row.Confirmed > 0 {", "false {"},
-	}},
+	{
+		"E2 reported loss is ignored",
+		expectViolation("E1: "),
+		[]replacement{
+			{
+				"control/escrow/row.go",
+				"heldShare := r.computeHeldShare(ack.Held, accounting)",
+				"heldShare := max(r.Confirmed, r.computeHeldShare(ack.Held, accounting))",
+			},
+		},
+	},
+	{
+		"E3 retirement ignores the commitment",
+		detector{"control/escrow", "TestLoweringStopsAtCommitment", "below the commitment, actual <nil>"},
+		[]replacement{
+			{"control/escrow/ledger.go", "row.Confirmed > 0 {", "false {"},
+		},
+	},
 	{"E3 removal ignores an unconfirmed share",
 		detector{"control/escrow", "TestUnconfirmedShareIsNotRemovedInADeficit", "below the commitment, actual <nil>"},
 		[]replacement{{"control/escrow/ledger.go", "l.GetDeficit() == 0", "true"}}},
 	{"D5 release in flight outlives its setting",
 		detector{"control/round", "TestReleaseInASplitNeedsItsSettingAtTheCommit", "Should be false"},
 		[]replacement{{"control/fleet/call_energy.go", "round.IsInSplit && !t.Standby.AllowsCallInSplit", "false"}}},
-	{"E3 ledger ignores the contingency", detector{"control/escrow", "TestLoweringKeepsContingencyThatWasMet", "expected a contingency that is met"}, []replacement{
-		{"control/escrow/ledger.go", "actual >= required && actual-decrease < required", "decrease < 0"},
-	}},
-	{"E3 ledger trusts an allocator that releases too much", expectViolation("P2: "), []replacement{
-		{"control/escrow/ledger.go", "isRaise := share > row.Granted", "isRaise := share > row.Granted; l.updateRow(site, func(r *Row) { r.Confirmed = min(r.Confirmed, share) })"},
-		{"control/allocator/lower.go", "l.grants[index] = b.share", "l.grants[index] = b.share / 2"},
-	}},
+	{
+		"E3 ledger ignores the contingency",
+		detector{"control/escrow", "TestLoweringKeepsContingencyThatWasMet", "expected a contingency that is met"},
+		[]replacement{
+			{"control/escrow/ledger.go", "actual >= required && actual-decrease < required", "decrease < 0"},
+		},
+	},
+	{
+		"E3 ledger trusts an allocator that releases too much",
+		expectViolation("P2: "),
+		[]replacement{
+			{
+				"control/escrow/ledger.go",
+				"isRaise := share > row.Granted",
+				"isRaise := share > row.Granted; l.updateRow(site, func(r *Row) { r.Confirmed = min(r.Confirmed, share) })",
+			},
+			{"control/allocator/lower.go", "l.grants[index] = b.share", "l.grants[index] = b.share / 2"},
+		},
+	},
 	{"E4 expiry removes the share", expectViolation("E4: "), []replacement{
 		{"control/escrow/ledger.go", "= Expired, false, version", "= Expired, false, version; row.Granted = 0"},
 	}},
-	{"E4 silent site is replaced before its expiry", detector{"control/round", "TestSharesMoveOnlyAfterSureExpiryDespiteElections", "before sure expiry"}, []replacement{
-		{"control/round/shares.go", "if !row.Counted {", "if !row.Counted || !record.IsReachable(v.Now) {"},
-	}},
-	{"E5 contact before the request counts", expectViolation("E5: .* without contact"), []replacement{
-		{"control/round/evidence.go", "check.firstToken <= record.Status.ProbeToken && record.Status.ProbeToken <= c.token", "true"},
-	}},
+	{
+		"E4 silent site is replaced before its expiry",
+		detector{"control/round", "TestSharesMoveOnlyAfterSureExpiryDespiteElections", "before sure expiry"},
+		[]replacement{
+			{"control/round/shares.go", "if !row.Counted {", "if !row.Counted || !record.IsReachable(v.Now) {"},
+		},
+	},
+	{
+		"E5 contact before the request counts",
+		expectViolation("E5: .* without contact"),
+		[]replacement{
+			{
+				"control/round/evidence.go",
+				"check.firstToken <= record.Status.ProbeToken && record.Status.ProbeToken <= c.token",
+				"true",
+			},
+		},
+	},
 	{"E5 a report that echoes an earlier message counts", detector{
 		"control/round", "TestReportIsEvidenceOnlyIfItEchoesRecentMessageAfterRequest", "Should be false",
 	}, []replacement{
@@ -160,12 +292,20 @@ var mutants = []mutant{
 		detector{"control/round", "TestRaiseEndsOnlyWithContactAndNoSplit", "client reserve of site"}, []replacement{
 			{"control/round/raises.go", ` && l.checks.findSplit(state.check, view) == ""`, ""},
 		}},
-	{"E5 evidence of an earlier term counts", detector{"control/round", "TestEvidenceOfAnotherTermIsVoid", "row: expected"}, []replacement{
-		{"control/fleet/requests.go", " || request.Evidence.Term != t.term", ""},
-	}},
-	{"E5 allocator needs no evidence", detector{"control/round", "TestEvidenceOfAnotherTermIsVoid", "row: expected"}, []replacement{
-		{"control/fleet/apply.go", "command.EvidenceTerm != t.term || ", ""},
-	}},
+	{
+		"E5 evidence of an earlier term counts",
+		detector{"control/round", "TestEvidenceOfAnotherTermIsVoid", "row: expected"},
+		[]replacement{
+			{"control/fleet/requests.go", " || request.Evidence.Term != t.term", ""},
+		},
+	},
+	{
+		"E5 allocator needs no evidence",
+		detector{"control/round", "TestEvidenceOfAnotherTermIsVoid", "row: expected"},
+		[]replacement{
+			{"control/fleet/apply.go", "command.EvidenceTerm != t.term || ", ""},
+		},
+	},
 	{"E5 terms need no evidence",
 		detector{"control/round", "TestTermsThatReduceTheCountedReserveAreRefusedInASplit", "expected code"},
 		[]replacement{{"control/fleet/terms_lowering.go", "if !s.HasVersion3() {", "if true {"}}},
@@ -279,21 +419,41 @@ var mutants = []mutant{
 		detector{"control/round", "TestOpenOrderBlocksNoMoveOfShares", "the move"}, []replacement{
 			{"control/allocator/raise.go", "p.replaceUnheldShares(grants)", ""},
 		}},
-	{"D2 any confirmation cancels a lapse",
-		detector{"site/controller", "TestUnconfirmedStepLapsesToThePowerThatItsEnvelopeNames", "power after the lapse is"},
-		[]replacement{{"site/controller/timetable.go", "!f.confirmed.Before(f.lapse.Step)", "f.confirmed.Index != 0"}}},
+	{
+		"D2 any confirmation cancels a lapse",
+		detector{
+			"site/controller",
+			"TestUnconfirmedStepLapsesToThePowerThatItsEnvelopeNames",
+			"power after the lapse is",
+		},
+		[]replacement{{"site/controller/timetable.go", "!f.confirmed.Before(f.lapse.Step)", "f.confirmed.Index != 0"}},
+	},
 	{"D3 a renewal waits although the lease does not cover the next report",
 		detector{"center/gateway", "TestRenewalWaitsForAReceiptOnlyWhileTheLeaseCoversTheNextReport", "wire.Probe"},
 		[]replacement{{"center/session/outbox.go", "Sequence+lease.MaxAnchorLag", "Sequence+9"}}},
-	{"D3 a renewal that changes the statement gets no status",
-		detector{"site/controller", "TestRenewalWithAReceiptIsAnsweredOnlyIfItChangesTheStatement", "answers to a late"},
-		[]replacement{{"site/controller/statement.go", "c.reportedEnd <= c.grantedEnd+tickTolerance", "true"}}},
+	{
+		"D3 a renewal that changes the statement gets no status",
+		detector{
+			"site/controller",
+			"TestRenewalWithAReceiptIsAnsweredOnlyIfItChangesTheStatement",
+			"answers to a late",
+		},
+		[]replacement{{"site/controller/statement.go", "c.reportedEnd <= c.grantedEnd+tickTolerance", "true"}},
+	},
 	{"D2 node confirms no step",
 		detector{"simulation/dst", "TestStallSoonAfterAnOrderKeepsIt", "is not less than"},
 		[]replacement{{"center/session/ingest.go", "if status.AwaitsConfirmation {", "if false {"}}},
-	{"D2 frequent steps become final",
+	{
+		"D2 frequent steps become final",
 		detector{"simulation/dst", "TestCutUnderFrequentOrdersCausesNoLastingError", "is not less than"},
-		[]replacement{{"control/round/lapses.go", "if !startsBurst && !continuesBurst {", "if true || startsBurst || continuesBurst {"}}},
+		[]replacement{
+			{
+				"control/round/lapses.go",
+				"if !startsBurst && !continuesBurst {",
+				"if true || startsBurst || continuesBurst {",
+			},
+		},
+	},
 	{"D4 signal never returns to zero",
 		detector{"control/fleet", "TestSignalValuesDoNotGrowTheStateOrOvertakeEachOther", "1010=none"}, []replacement{
 			{"control/fleet/signals.go", "s.SavedAt.Add(s.Timeout)", "s.SavedAt.Add(time.Hour)"},
@@ -370,9 +530,13 @@ var mutants = []mutant{
 	{"S2 command runs through the floor", expectViolation("P1: "), []replacement{
 		{"site/controller/regulator.go", "r.computeTimeout(now, command.Power, isForced)", "CommandTimeout"},
 	}},
-	{"S2 unknown charge permits discharge", detector{"site/controller", "TestLastingLossOfChargeLowersHeld", "true power is"}, []replacement{
-		{"site/controller/regulator.go", "if !r.isChargeValid() {", "if false {"},
-	}},
+	{
+		"S2 unknown charge permits discharge",
+		detector{"site/controller", "TestLastingLossOfChargeLowersHeld", "true power is"},
+		[]replacement{
+			{"site/controller/regulator.go", "if !r.isChargeValid() {", "if false {"},
+		},
+	},
 	{"S2 an untested reversion timer is trusted",
 		detector{"site/device/sunspec", "TestOnlyAProvenTimerPermitsPower", "An error is expected"}, []replacement{
 			{"site/device/sunspec/timertest.go", ", fault: wire.FaultTimerUntested}", "}"},
@@ -389,16 +553,36 @@ var mutants = []mutant{
 		detector{"site/controller", "TestBriefEvidenceOfAnIslandReleasesNothing", "MinimumReserve is"}, []replacement{
 			{"site/controller/island.go", " || now.Sub(i.since) < confirmationTime", ""},
 		}},
-	{"S3 anchor of another boot is accepted", detector{"site/controller", "TestRestartRevivesNoLease", "Mode is"}, []replacement{
-		{"site/controller/controller.go", "report.anchor == envelope.Anchor", "report.anchor.Sequence == envelope.Anchor.Sequence"},
-	}},
-	{"S3 restarted site assumes a floor of zero", detector{"site/controller", "TestSelfDischargeNeverEntersTheGuardBandWithoutALease", "lowest charge is"}, []replacement{
-		{"site/controller/controller.go", "hasFloor: c.mode != wire.ModeHold", "hasFloor: true"},
-	}},
-	{"R2 voter trusts its disk", expectViolation("P3: |R2: |panic: tocommit"), []replacement{
-		{"replication/replica/recovery.go", "r.startRecoveryRound(KindTermRequest)", "r.recovery.isFenced, r.recovery.isComplete = true, true"},
-		{"replication/replica/replica.go", "r.provesLostEntries(message)", "false"},
-	}},
+	{
+		"S3 anchor of another boot is accepted",
+		detector{"site/controller", "TestRestartRevivesNoLease", "Mode is"},
+		[]replacement{
+			{
+				"site/controller/controller.go",
+				"report.anchor == envelope.Anchor",
+				"report.anchor.Sequence == envelope.Anchor.Sequence",
+			},
+		},
+	},
+	{
+		"S3 restarted site assumes a floor of zero",
+		detector{"site/controller", "TestSelfDischargeNeverEntersTheGuardBandWithoutALease", "lowest charge is"},
+		[]replacement{
+			{"site/controller/controller.go", "hasFloor: c.mode != wire.ModeHold", "hasFloor: true"},
+		},
+	},
+	{
+		"R2 voter trusts its disk",
+		expectViolation("P3: |R2: |panic: tocommit"),
+		[]replacement{
+			{
+				"replication/replica/recovery.go",
+				"r.startRecoveryRound(KindTermRequest)",
+				"r.recovery.isFenced, r.recovery.isComplete = true, true",
+			},
+			{"replication/replica/replica.go", "r.provesLostEntries(message)", "false"},
+		},
+	},
 	{"R2 voter skips its recovery",
 		detector{"replication/replica", "TestOldDiskDoesNotElectLaggingVoter", "applied index .* with digest"},
 		[]replacement{{"replication/replica/recovery.go", "r.startRecoveryRound(KindTermRequest)",
@@ -415,18 +599,40 @@ var mutants = []mutant{
 	{"R2 witness omits an unsaved term",
 		detector{"replication/replica", "TestWitnessKeepsTermThatWasWonButNotSaved", "term after the restart"},
 		[]replacement{{"replication/replica/witness.go", "r.raiseTerm(witness.Term)", ""}}},
-	{"R1 voter acknowledges an unsaved entry",
-		detector{"replication/replica", "TestEntryIsNotAppliedBeforeMajorityHasSavedIt", "time until the entry is applied"},
-		[]replacement{{"replication/replica/log.go", "== raftpb.MsgStorageAppendResp", "!= raftpb.MsgVoteResp"}}},
-	{"R2 voter elects a log behind its vote floor", detector{"replication/replica", "TestOldDiskDoesNotElectLaggingVoter", "applied index .* with digest"}, []replacement{
-		{"replication/replica/recovery.go", " && (s.isComplete || !candidate.isBehind(s.voteFloor))", " && !candidate.isBehind(Position{})"},
-	}},
-	{"R2 voter votes in its fence term", detector{"replication/replica", "TestRestartedVoterVotesOnlyAboveFenceTerm", "Should be false"}, []replacement{
-		{"replication/replica/recovery.go", " && message.GetTerm() > s.fenceTerm", ""},
-	}},
-	{"R2 response to an earlier process counts", detector{"replication/replica", "TestResponsesToEarlierProcessAreIgnored", "Should be false"}, []replacement{
-		{"replication/replica/recovery.go", " && message.Nonce == state.nonce", ""},
-	}},
+	{
+		"R1 voter acknowledges an unsaved entry",
+		detector{
+			"replication/replica",
+			"TestEntryIsNotAppliedBeforeMajorityHasSavedIt",
+			"time until the entry is applied",
+		},
+		[]replacement{{"replication/replica/log.go", "== raftpb.MsgStorageAppendResp", "!= raftpb.MsgVoteResp"}},
+	},
+	{
+		"R2 voter elects a log behind its vote floor",
+		detector{"replication/replica", "TestOldDiskDoesNotElectLaggingVoter", "applied index .* with digest"},
+		[]replacement{
+			{
+				"replication/replica/recovery.go",
+				" && (s.isComplete || !candidate.isBehind(s.voteFloor))",
+				" && !candidate.isBehind(Position{})",
+			},
+		},
+	},
+	{
+		"R2 voter votes in its fence term",
+		detector{"replication/replica", "TestRestartedVoterVotesOnlyAboveFenceTerm", "Should be false"},
+		[]replacement{
+			{"replication/replica/recovery.go", " && message.GetTerm() > s.fenceTerm", ""},
+		},
+	},
+	{
+		"R2 response to an earlier process counts",
+		detector{"replication/replica", "TestResponsesToEarlierProcessAreIgnored", "Should be false"},
+		[]replacement{
+			{"replication/replica/recovery.go", " && message.Nonce == state.nonce", ""},
+		},
+	},
 	{"R4 leader writes before every member is upgraded", detector{
 		"control/round", "TestClusterVersionRisesOnlyOnceEveryMemberSupportsIt", "commands while a member",
 	}, []replacement{
@@ -443,12 +649,24 @@ var mutants = []mutant{
 	{"T1 duplicate reading is stored", expectViolation("T1: the store counts"), []replacement{
 		{"center/telemetry/runs.go", "r.contains(added.bootID, added.first)", "false"},
 	}},
-	{"T1 site discards a dropped reading", expectViolation("T1: "), []replacement{
-		{"site/controller/session.go", "s.session.upload.handleReceipt(receipt)", "s.config.Spool.ConfirmReadings(receipt.Dropped); s.session.upload.handleReceipt(receipt)"},
-	}},
-	{"T2 difference spans two meter epochs", detector{"center/telemetry", "TestMeterFaultsAddNoEnergy", "totals.*: expected"}, []replacement{
-		{"center/telemetry/runs.go", " && earlier.tail.epoch == later.head.epoch", ""},
-	}},
+	{
+		"T1 site discards a dropped reading",
+		expectViolation("T1: "),
+		[]replacement{
+			{
+				"site/controller/session.go",
+				"s.session.upload.handleReceipt(receipt)",
+				"s.config.Spool.ConfirmReadings(receipt.Dropped); s.session.upload.handleReceipt(receipt)",
+			},
+		},
+	},
+	{
+		"T2 difference spans two meter epochs",
+		detector{"center/telemetry", "TestMeterFaultsAddNoEnergy", "totals.*: expected"},
+		[]replacement{
+			{"center/telemetry/runs.go", " && earlier.tail.epoch == later.head.epoch", ""},
+		},
+	},
 	{"T2 backlog adds energy that a register difference covered", expectViolation("T2: "), []replacement{
 		{"center/telemetry/runs.go", "changes.addEnergy(interval, Energy{}.subtract(gap))", ""},
 	}},
@@ -462,7 +680,11 @@ var mutants = []mutant{
 		detector{"center/telemetry", "TestStatementsOutliveRetention", "Not equal"},
 		[]replacement{{"center/telemetry/retention.go", "if isPermanent ||", "if isPermanent && false ||"}},
 	},
-	{"T2 site does not mark a reset", detector{"site/controller", "TestMeterDiscontinuitiesAddNoEnergy", "register is"}, []replacement{
-		{"site/controller/measurements.go", "result == verdictStep", "false"},
-	}},
+	{
+		"T2 site does not mark a reset",
+		detector{"site/controller", "TestMeterDiscontinuitiesAddNoEnergy", "register is"},
+		[]replacement{
+			{"site/controller/measurements.go", "result == verdictStep", "false"},
+		},
+	},
 }

@@ -84,9 +84,20 @@ func (m mutant) writeOverlay(t *testing.T) string {
 		require.NotContains(t, paths, path, "a mutant has one replacement in each file")
 		source, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.Equal(t, 1, strings.Count(string(source), r.original), "occurrences of %q in %s; update mutant %q", r.original, r.file, m.name)
+		require.Equal(
+			t,
+			1,
+			strings.Count(string(source), r.original),
+			"occurrences of %q in %s; update mutant %q",
+			r.original,
+			r.file,
+			m.name,
+		)
 		paths[path] = filepath.Join(directory, strconv.Itoa(index)+".go")
-		require.NoError(t, os.WriteFile(paths[path], []byte(strings.Replace(string(source), r.original, r.mutated, 1)), 0o600))
+		require.NoError(
+			t,
+			os.WriteFile(paths[path], []byte(strings.Replace(string(source), r.original, r.mutated, 1)), 0o600),
+		)
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": paths})
 	require.NoError(t, err)
@@ -111,7 +122,9 @@ func TestMutantsAreDetected(t *testing.T) {
 	originals := map[string]func() (executable string, err error){}
 	for _, m := range allMutants {
 		executable := filepath.Join(t.TempDir(), "original.test")
-		originals[m.detector.packagePath] = sync.OnceValues(func() (string, error) { return executable, m.detector.compileTest(executable) })
+		originals[m.detector.packagePath] = sync.OnceValues(
+			func() (string, error) { return executable, m.detector.compileTest(executable) },
+		)
 	}
 	for _, m := range allMutants {
 		t.Run(m.name, func(t *testing.T) {
@@ -140,6 +153,11 @@ func (m mutant) findFailingRun(t *testing.T) []string {
 			otherFailure = output
 		}
 	}
-	t.Fatalf("%s had no failure that matches %q; last other failure: %.2000s", m.detector.testName, m.detector.failurePattern, otherFailure)
+	t.Fatalf(
+		"%s had no failure that matches %q; last other failure: %.2000s",
+		m.detector.testName,
+		m.detector.failurePattern,
+		otherFailure,
+	)
 	return nil
 }

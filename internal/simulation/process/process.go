@@ -175,7 +175,12 @@ func (p *Process) detectExit() {
 	}
 	if exited, err := p.waitForState(unix.WEXITED | unix.WNOHANG); exited || err != nil {
 		_ = p.command.Wait() // ProcessState holds the exit status.
-		p.exitError = fmt.Errorf("%s exited unexpectedly (%v); see %s", p.Arguments[0], p.command.ProcessState, p.LogPath)
+		p.exitError = fmt.Errorf(
+			"%s exited unexpectedly (%v); see %s",
+			p.Arguments[0],
+			p.command.ProcessState,
+			p.LogPath,
+		)
 		p.command = nil
 	}
 }

@@ -139,11 +139,21 @@ func TestCutAppliesToNewConnections(t *testing.T) {
 	remove := f.addRule(Rule{CutDownlink: true})
 	require.NoError(f, f.listener.Close())
 	var networkError net.Error
-	if _, err := f.dialTarget("north-0", f.listener, silenceInterval); !errors.As(err, &networkError) || !networkError.Timeout() {
+	if _, err := f.dialTarget(
+		"north-0",
+		f.listener,
+		silenceInterval,
+	); !errors.As(err, &networkError) ||
+		!networkError.Timeout() {
 		t.Fatalf("dial during the cut: expected a timeout, actual %v", err)
 	}
 	require.NoError(f, remove())
-	if _, err := f.dialTarget("north-0", f.listener, deliveryTimeout); !errors.As(err, &networkError) || networkError.Timeout() {
+	if _, err := f.dialTarget(
+		"north-0",
+		f.listener,
+		deliveryTimeout,
+	); !errors.As(err, &networkError) ||
+		networkError.Timeout() {
 		t.Fatalf("dial after the cut: expected a refusal, actual %v", err)
 	}
 }
@@ -196,7 +206,10 @@ func TestReadConnectHost(t *testing.T) {
 	for expected, address := range map[string]string{
 		"127.0.0.1": "\x01\x7f\x00\x00\x01", "localhost": "\x03\x09localhost", "::1": "\x04" + string(net.IPv6loopback),
 	} {
-		if actual, err := readConnectHost(bytes.NewBufferString("\x05\x01\x00" + address)); err != nil || actual != expected {
+		if actual, err := readConnectHost(
+			bytes.NewBufferString("\x05\x01\x00" + address),
+		); err != nil ||
+			actual != expected {
 			t.Errorf("expected host %q, actual %q and error %v", expected, actual, err)
 		}
 	}
@@ -243,7 +256,12 @@ func TestCutHoldsOnlyDataThatHasNotPassedItsPosition(t *testing.T) {
 		position           float64
 		isUplink, expected bool
 	}{{0.2, false, false}, {0.5, false, true}, {0.5, true, true}, {0.8, true, false}} {
-		rule := Rule{CutUplink: true, CutDownlink: true, Position: &c.position, addedAt: time.Now().Add(-40 * time.Minute)}
+		rule := Rule{
+			CutUplink:   true,
+			CutDownlink: true,
+			Position:    &c.position,
+			addedAt:     time.Now().Add(-40 * time.Minute),
+		}
 		require.Equal(t, c.expected, rule.cuts(transit{isUplink: c.isUplink, duration: time.Hour}), "%+v", c)
 	}
 }

@@ -50,14 +50,24 @@ func (s *scheduler) applyFault(event *firing) (deployment.Undo, error) {
 		repair := func() error {
 			return s.injectBatteryEvent(event, siteconfig.BatteryEvent{Action: siteconfig.ActionRepair})
 		}
-		return deployment.Undo{repair}, s.injectBatteryEvent(event, siteconfig.BatteryEvent{Action: siteconfig.ActionFail})
+		return deployment.Undo{
+				repair,
+			}, s.injectBatteryEvent(
+				event,
+				siteconfig.BatteryEvent{Action: siteconfig.ActionFail},
+			)
 	case scenario.Blackout:
 		restoreGrid := func() error {
 			return s.injectBatteryEvent(event, siteconfig.BatteryEvent{Action: siteconfig.ActionRestoreGrid})
 		}
 		return deployment.Undo{restoreGrid}, s.startBlackout(event)
 	case scenario.StepClock:
-		return deployment.Undo{func() error { return s.stepClocks(event, -*event.Offset) }}, s.stepClocks(event, *event.Offset)
+		return deployment.Undo{
+				func() error { return s.stepClocks(event, -*event.Offset) },
+			}, s.stepClocks(
+				event,
+				*event.Offset,
+			)
 	}
 	return nil, fmt.Errorf("action %s is not a fault", event.Action)
 }
@@ -91,8 +101,14 @@ func (s *scheduler) isolateNodes(nodeIndexes []int) (undo deployment.Undo, err e
 
 func (s *scheduler) stepClocks(event *firing, offset time.Duration) error {
 	return errors.Join(
-		deployment.ForEach(event.nodeIndexes, func(index int) error { return s.deployment.Nodes[index].StepClock(offset) }),
-		s.deployment.UpdateSites(event.siteIndexes, func(_ int, site *siteconfig.Site) { site.ClockOffsetMillis += offset.Milliseconds() }),
+		deployment.ForEach(
+			event.nodeIndexes,
+			func(index int) error { return s.deployment.Nodes[index].StepClock(offset) },
+		),
+		s.deployment.UpdateSites(
+			event.siteIndexes,
+			func(_ int, site *siteconfig.Site) { site.ClockOffsetMillis += offset.Milliseconds() },
+		),
 	)
 }
 
@@ -121,7 +137,10 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 		var changed, initial []client.ClientReserve
 		for _, index := range event.siteIndexes {
 			site := &s.plan.Sites[index]
-			changed = append(changed, client.ClientReserve{SiteID: site.ID, Reserve: site.ScaleCapacity(*event.Percent)})
+			changed = append(
+				changed,
+				client.ClientReserve{SiteID: site.ID, Reserve: site.ScaleCapacity(*event.Percent)},
+			)
 			initial = append(initial, client.ClientReserve{SiteID: site.ID, Reserve: site.ClientReserve})
 		}
 		s.operator.SetClientReserves(ctx, event.scheduledAt, changed)
@@ -133,7 +152,10 @@ func (s *scheduler) applyRequest(ctx context.Context, event *firing) deployment.
 		sendInitial = func() { s.setService(ctx, event, clock.Now(), true) }
 	case scenario.RetireSites, scenario.RevokeSites:
 		_ = deployment.ForEach(event.siteIndexes, func(index int) error {
-			decommission := history.Decommission{Site: s.plan.Sites[index].ID, IsRetirement: event.Action == scenario.RetireSites}
+			decommission := history.Decommission{
+				Site:         s.plan.Sites[index].ID,
+				IsRetirement: event.Action == scenario.RetireSites,
+			}
 			s.operator.DecommissionSite(ctx, event.scheduledAt, decommission)
 			return nil
 		})

@@ -115,7 +115,11 @@ func TestIncidentIsPagedAcknowledgedAndKeptThroughCrashes(t *testing.T) {
 	for name, expected := range ended {
 		require.Equal(t, expected, i.waitForAlarm(name, true))
 	}
-	require.Regexp(t, `order_missed .*Z +operator: Oversold`, i.runCommand(0, "alarms", "history", "--search", "OVERSOLD"))
+	require.Regexp(
+		t,
+		`order_missed .*Z +operator: Oversold`,
+		i.runCommand(0, "alarms", "history", "--search", "OVERSOLD"),
+	)
 	require.Contains(t, i.runCommand(0, "audit", "--search", "OVERSOLD"), "acknowledge_alarm")
 	require.Contains(t, i.runWithProfile("desk", 1, "reserve set south-1 0%"), "forbidden")
 	require.Contains(t, i.runWithProfile("clinic", 1, "sites show south-2"), "forbidden")

@@ -101,7 +101,11 @@ func newBundle(source *scenario.Scenario, layout Layout) (bundle *Bundle, err er
 		return nil, err
 	}
 	if expected := source.Replicas + source.Gateways; len(layout.NodeAddresses) != expected {
-		return nil, fmt.Errorf("expected %d node addresses for the replicas and gateways, actual %d", expected, len(layout.NodeAddresses))
+		return nil, fmt.Errorf(
+			"expected %d node addresses for the replicas and gateways, actual %d",
+			expected,
+			len(layout.NodeAddresses),
+		)
 	}
 	if _, _, err := net.SplitHostPort(layout.CollectorAddress); err != nil {
 		return nil, fmt.Errorf("collector address %q: %w", layout.CollectorAddress, err)
@@ -115,7 +119,10 @@ func newBundle(source *scenario.Scenario, layout Layout) (bundle *Bundle, err er
 			return nil, fmt.Errorf("node address %q: expected HOST:PORT with a port from 1 to 65533", address)
 		}
 		getAddress := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(port+offset)) }
-		bundle.Cluster.Nodes = append(bundle.Cluster.Nodes, config.Addresses{Peer: getAddress(0), Site: getAddress(1), API: getAddress(2)})
+		bundle.Cluster.Nodes = append(
+			bundle.Cluster.Nodes,
+			config.Addresses{Peer: getAddress(0), Site: getAddress(1), API: getAddress(2)},
+		)
 	}
 	bundle.SiteMachines, err = source.DivideFleet(layout.SiteMachineCount)
 	if err != nil {
@@ -127,15 +134,21 @@ func newBundle(source *scenario.Scenario, layout Layout) (bundle *Bundle, err er
 
 func checkDistributable(source *scenario.Scenario, layout Layout) error {
 	if source.CommitmentMWh == 0 {
-		return errors.New("commitment_mwh is 0, expected a positive value: its confirmation starts the run on every machine")
+		return errors.New(
+			"commitment_mwh is 0, expected a positive value: its confirmation starts the run on every machine",
+		)
 	}
 	if source.Network.RelaysPackets() && !layout.HasExternalNetwork {
 		return errors.New("network.loss_percent works only on one machine; apply it yourself, with --external-network")
 	}
 	for index, event := range source.Events {
-		stopsLeader := event.Replica == scenario.Leader && (event.Action == scenario.KillReplica || event.Action == scenario.PauseReplica)
+		stopsLeader := event.Replica == scenario.Leader &&
+			(event.Action == scenario.KillReplica || event.Action == scenario.PauseReplica)
 		if isAppliedByLeader(event) && (!stopsLeader || event.Disk == scenario.Stale) {
-			return fmt.Errorf("events[%d]: on several machines, a fault with a trigger must kill or pause the leader, without a stale disk", index)
+			return fmt.Errorf(
+				"events[%d]: on several machines, a fault with a trigger must kill or pause the leader, without a stale disk",
+				index,
+			)
 		}
 	}
 	return nil

@@ -15,7 +15,9 @@ import (
 func TestClockStepIsHeldThroughARestartUntilItIsAccepted(t *testing.T) {
 	const step = 3 * time.Hour
 	o := newClusterOperator(t, t.ArtifactDir())
-	source, err := scenario.Parse([]byte("{duration: 5m, replicas: 3, commitment_mwh: 1, fleet: {regions: {a: 6, b: 6}}}"))
+	source, err := scenario.Parse(
+		[]byte("{duration: 5m, replicas: 3, commitment_mwh: 1, fleet: {regions: {a: 6, b: 6}}}"),
+	)
 	require.NoError(t, err)
 	options := deployment.Options{Executable: o.executable, Directory: t.ArtifactDir()}
 	target, err := deployment.Prepare(scenario.NewSetup(source), options)

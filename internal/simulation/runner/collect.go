@@ -71,7 +71,11 @@ func waitForConvergence(ctx context.Context, api *client.Client, drainedAt units
 		status.SiteCount -= revokedCount
 		err = checkSettled(&status)
 		if status.GrantedReserve < peakGranted-peakGranted/1000 {
-			err, peakGranted = fmt.Errorf("granted reserve fell from %.3f to %.3f MWh", peakGranted.MWh(), status.GrantedReserve.MWh()), 0
+			err, peakGranted = fmt.Errorf(
+				"granted reserve fell from %.3f to %.3f MWh",
+				peakGranted.MWh(),
+				status.GrantedReserve.MWh(),
+			), 0
 		}
 		peakGranted = max(peakGranted, status.GrantedReserve)
 		if err != nil {
@@ -102,10 +106,18 @@ func awaitsCharge(status *client.FleetStatus) bool {
 // checkSettled does not require confirmed shares, because a raise may be pending for hours while batteries charge (E7).
 func checkSettled(status *client.FleetStatus) error {
 	if progress := status.Rebalance; progress.Active {
-		return fmt.Errorf("the rebalance has saved %d of %d share changes", progress.SavedChangeCount, progress.TotalChangeCount)
+		return fmt.Errorf(
+			"the rebalance has saved %d of %d share changes",
+			progress.SavedChangeCount,
+			progress.TotalChangeCount,
+		)
 	}
 	if status.GrantedReserve < status.Settings.Commitment && !awaitsCharge(status) {
-		return fmt.Errorf("granted reserve is %.3f MWh, expected at least %.3f", status.GrantedReserve.MWh(), status.Settings.Commitment.MWh())
+		return fmt.Errorf(
+			"granted reserve is %.3f MWh, expected at least %.3f",
+			status.GrantedReserve.MWh(),
+			status.Settings.Commitment.MWh(),
+		)
 	}
 	return checkLeases(status)
 }

@@ -61,8 +61,15 @@ func runSmallScenarios(t *testing.T, names ...string) {
 				Windows   []json.RawMessage
 			}
 			require.NoError(t, json.Unmarshal(data, &report))
-			if report.SiteCount != source.Fleet.CountSites() || len(report.Windows) != len(source.Events) || report.Delivery.Count == 0 || report.Readings.Stored == 0 {
-				t.Errorf("expected %d sites, %d windows, delivered orders and stored readings; actual report:\n%s", source.Fleet.CountSites(), len(source.Events), data)
+			if report.SiteCount != source.Fleet.CountSites() || len(report.Windows) != len(source.Events) ||
+				report.Delivery.Count == 0 ||
+				report.Readings.Stored == 0 {
+				t.Errorf(
+					"expected %d sites, %d windows, delivered orders and stored readings; actual report:\n%s",
+					source.Fleet.CountSites(),
+					len(source.Events),
+					data,
+				)
 			}
 		})
 	}
@@ -85,7 +92,19 @@ func TestSimRunExitCodes(t *testing.T) {
 		path, existingPath := filepath.Join(directory, "scenario.yaml"), filepath.Join(directory, testCase.existingName)
 		require.NoError(t, os.WriteFile(path, []byte(testCase.file), 0o600))
 		require.NoError(t, os.Mkdir(existingPath, 0o700))
-		if output := runProgram(t, testCase.expectedCode, executable, "sim", "run", path, "--output", directory); !strings.Contains(output, testCase.expectedOutput) {
+		if output := runProgram(
+			t,
+			testCase.expectedCode,
+			executable,
+			"sim",
+			"run",
+			path,
+			"--output",
+			directory,
+		); !strings.Contains(
+			output,
+			testCase.expectedOutput,
+		) {
 			t.Errorf("expected output containing %q, actual:\n%s", testCase.expectedOutput, output)
 		}
 		_, err := os.Stat(existingPath)
@@ -104,7 +123,17 @@ func TestDemoLeavesNoProcess(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, demo.Start())
 		profilePath := readProfilePath(t, output)
-		if status := runProgram(t, 0, executable, "status", "--profile", profilePath); !strings.Contains(status, "north") {
+		if status := runProgram(
+			t,
+			0,
+			executable,
+			"status",
+			"--profile",
+			profilePath,
+		); !strings.Contains(
+			status,
+			"north",
+		) {
 			t.Errorf("expected the status to list the region north, actual:\n%s", status)
 		}
 		if count := countProcesses(t, executable); count != 6 {

@@ -59,7 +59,12 @@ func checkNodes(ctx context.Context, target *deployment.Deployment) error {
 	return deployment.ForEach(target.Nodes, func(node *deployment.Node) error {
 		status, err := node.Client.GetClusterStatus(ctx)
 		if err == nil && (!status.CaughtUp || !status.HasQuorum) {
-			return fmt.Errorf("node %d is not ready: caught_up is %t, has_quorum is %t", status.NodeID, status.CaughtUp, status.HasQuorum)
+			return fmt.Errorf(
+				"node %d is not ready: caught_up is %t, has_quorum is %t",
+				status.NodeID,
+				status.CaughtUp,
+				status.HasQuorum,
+			)
 		}
 		return err
 	})
@@ -67,7 +72,12 @@ func checkNodes(ctx context.Context, target *deployment.Deployment) error {
 
 func checkLeases(status *client.FleetStatus) error {
 	if min(status.ReachableCount, status.LeasedCount) < status.SiteCount {
-		return fmt.Errorf("of %d sites, %d are reachable and %d are leased", status.SiteCount, status.ReachableCount, status.LeasedCount)
+		return fmt.Errorf(
+			"of %d sites, %d are reachable and %d are leased",
+			status.SiteCount,
+			status.ReachableCount,
+			status.LeasedCount,
+		)
 	}
 	return nil
 }

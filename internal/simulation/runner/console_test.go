@@ -85,5 +85,7 @@ func TestDemoConsoleInjectsFaults(t *testing.T) {
 	browser.WaitForText("Follower .* Follower")
 	browser.ClickText("Dispatch")
 	// The order ran across the failover. Its full energy is 3 kWh.
-	browser.WaitForText(`#2 Completed Whole fleet 900 kW (8[6-9]|9[0-3])\d(\.\d)? kW mean (2\.[89]\d*|3(\.[01]\d*)?) kWh`)
+	browser.WaitForText(
+		`#2 Completed Whole fleet 900 kW (8[6-9]|9[0-3])\d(\.\d)? kW mean (2\.[89]\d*|3(\.[01]\d*)?) kWh`,
+	)
 }

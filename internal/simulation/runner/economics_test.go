@@ -24,7 +24,10 @@ func launchEarningFleet(t *testing.T) *deployment.Deployment {
 	t.Parallel()
 	source, err := scenario.ReadFile(moduleRoot + "/scenarios/small/earning.yaml")
 	require.NoError(t, err)
-	target, err := deployment.Prepare(scenario.NewSetup(source), deployment.Options{Executable: buildPrograms(t), Directory: t.TempDir()})
+	target, err := deployment.Prepare(
+		scenario.NewSetup(source),
+		deployment.Options{Executable: buildPrograms(t), Directory: t.TempDir()},
+	)
 	require.NoError(t, err)
 	t.Cleanup(func() { target.Stop() })
 	require.NoError(t, runner.Launch(t.Context(), target, func(string) {}))
@@ -63,7 +66,15 @@ func TestSitesFollowPricesAcrossAFailover(t *testing.T) {
 	target.Nodes[status.LeaderID-1].Kill()
 	for _, region := range []string{"east", "north"} {
 		waitUntilMet(func(t *assert.CollectT) {
-			_, err := api.SetPrices(ctx, region, client.Prices{Start: source.StartTime.Truncate(time.Hour), IntervalMinutes: 60, PerMWh: []*float64{new(-500.0)}})
+			_, err := api.SetPrices(
+				ctx,
+				region,
+				client.Prices{
+					Start:           source.StartTime.Truncate(time.Hour),
+					IntervalMinutes: 60,
+					PerMWh:          []*float64{new(-500.0)},
+				},
+			)
 			require.NoError(t, err)
 		})
 	}

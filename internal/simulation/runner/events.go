@@ -54,7 +54,13 @@ func RunEvents(
 	start units.Instant, includeEvent func(index int) bool,
 ) error {
 	plan := target.Plan
-	s := &scheduler{plan: plan, deployment: target, operator: operator, roles: newRoleTracker(ctx, target), end: start.Add(plan.Duration)}
+	s := &scheduler{
+		plan:       plan,
+		deployment: target,
+		operator:   operator,
+		roles:      newRoleTracker(ctx, target),
+		end:        start.Add(plan.Duration),
+	}
 	ctx, s.abort = context.WithCancelCause(ctx)
 	defer s.abort(nil)
 	firings := map[time.Duration][]*firing{plan.Duration: nil}
@@ -98,7 +104,8 @@ func (s *scheduler) armTriggeredEvents(ctx context.Context, events []*firing) (i
 func (s *scheduler) waitForHalfDoneRebalance(ctx context.Context) bool {
 	for load.SleepUntil(ctx, clock.Now().Add(triggerPollInterval)) && clock.Now() < s.end {
 		status, err := s.operator.Client.GetFleetStatus(ctx)
-		if progress := status.Rebalance; err == nil && progress.Active && progress.SavedChangeCount > 0 && progress.SavedChangeCount < progress.TotalChangeCount {
+		if progress := status.Rebalance; err == nil && progress.Active && progress.SavedChangeCount > 0 &&
+			progress.SavedChangeCount < progress.TotalChangeCount {
 			return true
 		}
 	}
@@ -115,7 +122,11 @@ func (s *scheduler) fireArmedEvents(ctx context.Context, triggered bool) {
 		return
 	}
 	for _, event := range events {
-		recordFailure(s.operator.Recorder, "trigger", fmt.Errorf("%s: trigger %s never fired", event.name, event.Trigger))
+		recordFailure(
+			s.operator.Recorder,
+			"trigger",
+			fmt.Errorf("%s: trigger %s never fired", event.name, event.Trigger),
+		)
 	}
 }
 

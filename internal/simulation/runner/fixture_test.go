@@ -35,11 +35,23 @@ func TestMain(m *testing.M) {
 var buildOnce = sync.OnceValue(func() error {
 	// The test cache tracks only the files that this process accesses, not those that the compiler reads.
 	for _, name := range []string{"client", "cmd", "examples", "internal"} {
-		if err := filepath.Walk(filepath.Join(moduleRoot, name), func(_ string, _ fs.FileInfo, err error) error { return err }); err != nil {
+		if err := filepath.Walk(
+			filepath.Join(moduleRoot, name),
+			func(_ string, _ fs.FileInfo, err error) error { return err },
+		); err != nil {
 			return err
 		}
 	}
-	if output, err := exec.Command("go", "build", "-C", moduleRoot, "-o", buildDirectory, "./cmd/zephra", "./cmd/zephra-site").CombinedOutput(); err != nil {
+	if output, err := exec.Command(
+		"go",
+		"build",
+		"-C",
+		moduleRoot,
+		"-o",
+		buildDirectory,
+		"./cmd/zephra",
+		"./cmd/zephra-site",
+	).CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return nil

@@ -57,31 +57,49 @@ func (m *Machine) writeHistory(fileName string, write func(history.Recorder) err
 }
 
 // runPart prepares the given sites and a client of every node, and calls run with the history file of name.
-func (m *Machine) runPart(name string, sites scenario.Machine, run func(*deployment.Deployment, history.Recorder) error) error {
+func (m *Machine) runPart(
+	name string,
+	sites scenario.Machine,
+	run func(*deployment.Deployment, history.Recorder) error,
+) error {
 	signal.Ignore(syscall.SIGHUP) // See Run.
 	part := m.plan.SelectMachine(sites)
 	if m.HasExternalNetwork {
 		part.Network = scenario.Network{}
 	}
 	target, err := deployment.Prepare(part, deployment.Options{
-		Executable: m.Executable, Directory: filepath.Join(m.OutputDirectory, name), HistoryDirectory: m.getHistoryDirectory(), Cluster: &m.Cluster,
+		Executable:       m.Executable,
+		Directory:        filepath.Join(m.OutputDirectory, name),
+		HistoryDirectory: m.getHistoryDirectory(),
+		Cluster:          &m.Cluster,
 	})
 	if err != nil {
 		return err
 	}
 	defer target.Stop()
-	return m.writeHistory(name+history.Extension, func(recorder history.Recorder) error { return run(target, recorder) })
+	return m.writeHistory(
+		name+history.Extension,
+		func(recorder history.Recorder) error { return run(target, recorder) },
+	)
 }
 
 // supervisePart is runPart for a part with processes. It probes the reference clock and lasts until ctx
 // ends, run fails or a process exits.
-func (m *Machine) supervisePart(ctx context.Context, name string, sites scenario.Machine, run func(context.Context, *deployment.Deployment, history.Recorder) error) error {
+func (m *Machine) supervisePart(
+	ctx context.Context,
+	name string,
+	sites scenario.Machine,
+	run func(context.Context, *deployment.Deployment, history.Recorder) error,
+) error {
 	return m.runPart(name, sites, func(target *deployment.Deployment, recorder history.Recorder) error {
 		group, groupContext := errgroup.WithContext(ctx)
 		group.Go(func() error { return run(groupContext, target, recorder) })
 		group.Go(func() error { return waitForExit(groupContext, target) })
 		group.Go(func() error {
-			return m.writeHistory(name+history.ProbeSuffix, func(probes history.Recorder) error { return m.Collector.RecordProbes(groupContext, probes) })
+			return m.writeHistory(
+				name+history.ProbeSuffix,
+				func(probes history.Recorder) error { return m.Collector.RecordProbes(groupContext, probes) },
+			)
 		})
 		if err := group.Wait(); ctx.Err() == nil {
 			recordFailure(recorder, "process", err)

@@ -32,20 +32,25 @@ func (m *Machine) RunCenter(ctx context.Context, nodeIndex int, dataDirectory st
 	}
 	// Each start has its own files, so a replacement machine does not overwrite the upload of its predecessor.
 	name := fmt.Sprintf("center_%d_%08x", nodeIndex, rand.Uint32())
-	return m.supervisePart(ctx, name, scenario.Machine{}, func(ctx context.Context, target *deployment.Deployment, recorder history.Recorder) error {
-		m.Announce(fmt.Sprintf("running node %d of %d", nodeIndex, len(target.Nodes)))
-		node := target.Nodes[nodeIndex]
-		node.SetDataDirectory(dataDirectory)
-		if err := target.StartNode(node); err != nil {
-			return err
-		}
-		group, ctx := errgroup.WithContext(ctx)
-		if !isRestart && nodeIndex < m.plan.Replicas {
-			group.Go(func() error { return m.runLeaderEvents(ctx, target, nodeIndex, recorder) })
-		}
-		recordUsage(ctx, node, nodeIndex, readTraffic, recorder)
-		return group.Wait()
-	})
+	return m.supervisePart(
+		ctx,
+		name,
+		scenario.Machine{},
+		func(ctx context.Context, target *deployment.Deployment, recorder history.Recorder) error {
+			m.Announce(fmt.Sprintf("running node %d of %d", nodeIndex, len(target.Nodes)))
+			node := target.Nodes[nodeIndex]
+			node.SetDataDirectory(dataDirectory)
+			if err := target.StartNode(node); err != nil {
+				return err
+			}
+			group, ctx := errgroup.WithContext(ctx)
+			if !isRestart && nodeIndex < m.plan.Replicas {
+				group.Go(func() error { return m.runLeaderEvents(ctx, target, nodeIndex, recorder) })
+			}
+			recordUsage(ctx, node, nodeIndex, readTraffic, recorder)
+			return group.Wait()
+		},
+	)
 }
 
 // runLeaderEvents applies each fault with a trigger if this node leads when the trigger is armed.

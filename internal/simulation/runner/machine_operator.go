@@ -19,16 +19,20 @@ import (
 func (m *Machine) RegisterSites(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, setupStepTimeout)
 	defer cancel()
-	return m.runPart("register", scenario.Machine{}, func(target *deployment.Deployment, recorder history.Recorder) error {
-		target.Plan = m.plan
-		recordMembers(recorder, m.plan)
-		m.Announce(fmt.Sprintf("adding %d sites", len(m.plan.Sites)))
-		if err := addSites(ctx, target); err != nil {
-			return err
-		}
-		m.Announce("waiting until every site is leased")
-		return waitForFleet(ctx, target.Client, checkLeases)
-	})
+	return m.runPart(
+		"register",
+		scenario.Machine{},
+		func(target *deployment.Deployment, recorder history.Recorder) error {
+			target.Plan = m.plan
+			recordMembers(recorder, m.plan)
+			m.Announce(fmt.Sprintf("adding %d sites", len(m.plan.Sites)))
+			if err := addSites(ctx, target); err != nil {
+				return err
+			}
+			m.Announce("waiting until every site is leased")
+			return waitForFleet(ctx, target.Client, checkLeases)
+		},
+	)
 }
 
 // RunLoad sets the commitment, sends the load and the events that are operator requests, and reads back the final state.
@@ -46,11 +50,21 @@ func (m *Machine) RunLoad(ctx context.Context) error {
 			return err
 		}
 		start, err := waitForStart(setupContext, target, pollInterval)
-		if err := cmp.Or(err, saveEconomics(setupContext, target.Client, m.plan.Scenario), target.Client.Connect(setupContext)); err != nil {
+		if err := cmp.Or(
+			err,
+			saveEconomics(setupContext, target.Client, m.plan.Scenario),
+			target.Client.Connect(setupContext),
+		); err != nil {
 			return err
 		}
 		load.SleepUntil(ctx, start)
-		return measureRun(ctx, target, recorder, m.Announce, func(index int) bool { return m.plan.Events[index].Action.IsRequest() })
+		return measureRun(
+			ctx,
+			target,
+			recorder,
+			m.Announce,
+			func(index int) bool { return m.plan.Events[index].Action.IsRequest() },
+		)
 	})
 }
 
@@ -71,14 +85,24 @@ func (m *Machine) MarkFault(eventIndex int, phase history.Phase, nodeIndexes []i
 	case event.Action.IsRequest() || isAppliedByLeader(event):
 		return fmt.Errorf("events[%d] (%s) is applied by the run itself and takes no mark", eventIndex, event.Action)
 	case (isFirst && event.Replica != "") != (len(nodeIndexes) > 0):
-		return fmt.Errorf("events[%d]: nodes is %v; expected nodes exactly at the start of an event with a replica", eventIndex, nodeIndexes)
+		return fmt.Errorf(
+			"events[%d]: nodes is %v; expected nodes exactly at the start of an event with a replica",
+			eventIndex,
+			nodeIndexes,
+		)
 	case isFirst:
-		mark.Fault = describeEvent(m.plan, &firing{Event: event, siteIndexes: m.plan.EventSites[eventIndex], nodeIndexes: nodeIndexes})
+		mark.Fault = describeEvent(
+			m.plan,
+			&firing{Event: event, siteIndexes: m.plan.EventSites[eventIndex], nodeIndexes: nodeIndexes},
+		)
 	}
-	return m.writeHistory(fmt.Sprintf("mark_%d_%s%s", eventIndex, phase, history.Extension), func(recorder history.Recorder) error {
-		recorder.Append(history.Record{Time: clock.Now(), Mark: mark})
-		return nil
-	})
+	return m.writeHistory(
+		fmt.Sprintf("mark_%d_%s%s", eventIndex, phase, history.Extension),
+		func(recorder history.Recorder) error {
+			recorder.Append(history.Record{Time: clock.Now(), Mark: mark})
+			return nil
+		},
+	)
 }
 
 // ServeCollector answers clock probes and receives history files until ctx ends.

@@ -22,18 +22,35 @@ func (m *Machine) RunSites(ctx context.Context, machineIndex int) error {
 		return err
 	}
 	defer lock.Close()
-	return m.supervisePart(ctx, name, m.SiteMachines[machineIndex], func(ctx context.Context, target *deployment.Deployment, recorder history.Recorder) error {
-		m.Announce(fmt.Sprintf("running %d sites of region %s", len(target.Plan.Sites), m.SiteMachines[machineIndex].Region))
-		if err := target.StartSites(ctx); err != nil {
-			return err
-		}
-		start, err := waitForStart(ctx, target, machinePollInterval)
-		if err != nil {
-			return err
-		}
-		if _, err := setInitialCharges(ctx, target); err != nil {
-			return err
-		}
-		return RunEvents(ctx, target, &load.Operator{Client: target.Client, Recorder: recorder}, start, includeAllEvents)
-	})
+	return m.supervisePart(
+		ctx,
+		name,
+		m.SiteMachines[machineIndex],
+		func(ctx context.Context, target *deployment.Deployment, recorder history.Recorder) error {
+			m.Announce(
+				fmt.Sprintf(
+					"running %d sites of region %s",
+					len(target.Plan.Sites),
+					m.SiteMachines[machineIndex].Region,
+				),
+			)
+			if err := target.StartSites(ctx); err != nil {
+				return err
+			}
+			start, err := waitForStart(ctx, target, machinePollInterval)
+			if err != nil {
+				return err
+			}
+			if _, err := setInitialCharges(ctx, target); err != nil {
+				return err
+			}
+			return RunEvents(
+				ctx,
+				target,
+				&load.Operator{Client: target.Client, Recorder: recorder},
+				start,
+				includeAllEvents,
+			)
+		},
+	)
 }

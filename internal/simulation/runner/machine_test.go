@@ -40,7 +40,13 @@ func TestSeparateCommandsRecordOneHistory(t *testing.T) {
 	executable, directory := buildPrograms(t), t.ArtifactDir()
 	getPath := func(name string) string { return filepath.Join(directory, name) }
 	getArguments := func(machine string, arguments ...string) []string {
-		return append(append([]string{"sim"}, arguments...), "--bundle", getPath("bundle"), "--output", getPath(machine))
+		return append(
+			append([]string{"sim"}, arguments...),
+			"--bundle",
+			getPath("bundle"),
+			"--output",
+			getPath(machine),
+		)
 	}
 	runOn := func(machine string, expectedCode int, arguments ...string) string {
 		return runProgram(t, expectedCode, executable, getArguments(machine, arguments...)...)
@@ -58,9 +64,23 @@ func TestSeparateCommandsRecordOneHistory(t *testing.T) {
 
 	addresses := loopbacktest.ReserveAddresses(t, 1+4*3) // A node uses three consecutive ports.
 	require.NoError(t, os.WriteFile(getPath("scenario.yaml"), []byte(multiMachineScenario), 0o600))
-	output := runProgram(t, 0, executable, "sim", "prepare", getPath("scenario.yaml"), "--bundle", getPath("bundle"), "--site-machines", "3",
+	output := runProgram(
+		t,
+		0,
+		executable,
+		"sim",
+		"prepare",
+		getPath("scenario.yaml"),
+		"--bundle",
+		getPath("bundle"),
+		"--site-machines",
+		"3",
 		"--external-network",
-		"--collector", addresses[0], "--nodes", strings.Join([]string{addresses[1], addresses[4], addresses[7], addresses[10]}, ","))
+		"--collector",
+		addresses[0],
+		"--nodes",
+		strings.Join([]string{addresses[1], addresses[4], addresses[7], addresses[10]}, ","),
+	)
 	require.Contains(t, output, "region south: site machines 1 to 1")
 	startOn("operator", "collect")
 	for _, index := range []string{"0", "1", "2", "3"} {

@@ -36,12 +36,21 @@ func newClusterOperator(t *testing.T, deploymentDirectory string) *clusterOperat
 		t.Skip("the cluster runs in real time")
 	}
 	t.Parallel()
-	return &clusterOperator{t: t, executable: buildPrograms(t), directory: filepath.Join(deploymentDirectory, "cluster"), nodes: map[uint64]*process.Process{}}
+	return &clusterOperator{
+		t:          t,
+		executable: buildPrograms(t),
+		directory:  filepath.Join(deploymentDirectory, "cluster"),
+		nodes:      map[uint64]*process.Process{},
+	}
 }
 
 func (o *clusterOperator) runCommand(expectedCode int, arguments ...string) string {
 	o.t.Helper()
-	return runProgram(o.t, expectedCode, o.executable, append(arguments, "--profile", config.GetProfileFile(o.directory))...)
+	return runProgram(
+		o.t,
+		expectedCode,
+		o.executable,
+		append(arguments, "--profile", config.GetProfileFile(o.directory))...)
 }
 
 // newClient returns a client of endpoints or, without any, of the profile's.
@@ -67,7 +76,10 @@ func (o *clusterOperator) getNodeFile(id uint64) string {
 func (o *clusterOperator) startNodes(ids ...uint64) {
 	for _, id := range ids {
 		path := o.getNodeFile(id)
-		o.nodes[id] = &process.Process{Arguments: []string{o.executable, "center", "--config", path}, LogPath: filepath.Join(filepath.Dir(path), "node.log")}
+		o.nodes[id] = &process.Process{
+			Arguments: []string{o.executable, "center", "--config", path},
+			LogPath:   filepath.Join(filepath.Dir(path), "node.log"),
+		}
 		require.NoError(o.t, o.nodes[id].Start())
 		o.t.Cleanup(o.nodes[id].Kill)
 	}
@@ -76,7 +88,13 @@ func (o *clusterOperator) startNodes(ids ...uint64) {
 // addNode runs `cluster add` or `cluster replace NODE`, and starts the new node.
 func (o *clusterOperator) addNode(expectedID uint64, arguments ...string) {
 	o.t.Helper()
-	output := o.runCommand(0, slices.Concat([]string{"cluster"}, arguments, []string{"--cluster", o.directory, "--voter", o.reserveAddress()})...)
+	output := o.runCommand(
+		0,
+		slices.Concat(
+			[]string{"cluster"},
+			arguments,
+			[]string{"--cluster", o.directory, "--voter", o.reserveAddress()},
+		)...)
 	require.Contains(o.t, output, o.getNodeFile(expectedID))
 	o.startNodes(expectedID)
 }
@@ -104,13 +122,26 @@ func (o *clusterOperator) waitForVoters(expectedIDs ...uint64) {
 }
 
 func requireNoFallback(t *testing.T, outputDirectory string) {
-	scanHistory(t, outputDirectory, func(record history.Record) { require.Nil(t, record.Fallback, "site %s", record.Site) })
+	scanHistory(
+		t,
+		outputDirectory,
+		func(record history.Record) { require.Nil(t, record.Fallback, "site %s", record.Site) },
+	)
 }
 
 func TestRollingRestartSendsNoSiteToFallback(t *testing.T) {
 	outputDirectory := t.ArtifactDir()
 	o := newClusterOperator(t, outputDirectory)
-	runProgram(t, 0, o.executable, "sim", "run", filepath.Join(moduleRoot, "scenarios", "small", "rolling-restart.yaml"), "--output", outputDirectory)
+	runProgram(
+		t,
+		0,
+		o.executable,
+		"sim",
+		"run",
+		filepath.Join(moduleRoot, "scenarios", "small", "rolling-restart.yaml"),
+		"--output",
+		outputDirectory,
+	)
 	requireNoFallback(t, outputDirectory)
 }
 
@@ -121,7 +152,15 @@ func TestClusterCommandsKeepEveryPromise(t *testing.T) {
 	var run sync.WaitGroup
 	t.Cleanup(run.Wait)
 	run.Go(func() {
-		output, err := newCommand(t, o.executable, "sim", "run", operationsScenario, "--output", outputDirectory).CombinedOutput()
+		output, err := newCommand(
+			t,
+			o.executable,
+			"sim",
+			"run",
+			operationsScenario,
+			"--output",
+			outputDirectory,
+		).CombinedOutput()
 		assert.NoError(t, err)
 		t.Log(string(output))
 	})
@@ -148,7 +187,16 @@ func TestClusterCommandsKeepEveryPromise(t *testing.T) {
 	o.addNode(8, "replace", "6")
 	o.waitForVoters(1, 2, 3, 7, 8)
 
-	o.runCommand(0, "cluster", "replace", "7", "--cluster", o.directory, "--voter", o.reserveAddress()) // Node 9 never starts.
+	o.runCommand(
+		0,
+		"cluster",
+		"replace",
+		"7",
+		"--cluster",
+		o.directory,
+		"--voter",
+		o.reserveAddress(),
+	) // Node 9 never starts.
 	require.Contains(t, o.runCommand(1, "cluster", "remove", "8"), "still joining or leaving")
 	o.runCommand(0, "cluster", "remove", "9")
 	o.waitForVoters(1, 2, 3, 7, 8)

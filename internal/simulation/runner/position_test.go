@@ -94,7 +94,9 @@ func TestClaimsAddUpAndNameWhatTheyDisplace(t *testing.T) {
 	d.requireSaved(d.api.SendSignal(ctx, client.SignalValue{Region: "south", Power: 100_000, TimeoutMS: 5_000}))
 	d.waitForPower(3_100_000)
 	d.waitForPower(3_000_000)
-	call := d.requireSaved(d.api.PlaceStandbyCall(ctx, client.StandbyCallRequest{Power: 1_000_000, DurationMS: 600_000}))
+	call := d.requireSaved(
+		d.api.PlaceStandbyCall(ctx, client.StandbyCallRequest{Power: 1_000_000, DurationMS: 600_000}),
+	)
 	d.waitForPower(4_000_000)
 	require.Len(t, d.getStatus().Claims, 3)
 	d.requireSaved(d.api.EndStandbyCall(ctx, call.CallID))

@@ -31,24 +31,28 @@ type readBack struct {
 // every site is read back at least once.
 func (r *readBack) recordSites(ctx, retryContext context.Context, sites []client.Site) error {
 	batches := slices.Collect(slices.Chunk(sites, client.MaxMeterDataSites))
-	return deployment.ForEachWithLimit(readBackRequestsPerVoter*len(r.voters), batches, func(batch []client.Site) error {
-		var stored []client.MeterData
-		err := waitUntil(retryContext, func() error {
-			newest, err := r.readSites(ctx, batch)
-			if err != nil {
+	return deployment.ForEachWithLimit(
+		readBackRequestsPerVoter*len(r.voters),
+		batches,
+		func(batch []client.Site) error {
+			var stored []client.MeterData
+			err := waitUntil(retryContext, func() error {
+				newest, err := r.readSites(ctx, batch)
+				if err != nil {
+					return err
+				}
+				stored = newest
+				for index := range batch {
+					err = cmp.Or(err, r.checkDrained(&batch[index], stored[index].Runs))
+				}
 				return err
-			}
-			stored = newest
-			for index := range batch {
-				err = cmp.Or(err, r.checkDrained(&batch[index], stored[index].Runs))
+			})
+			for index := range stored {
+				r.recordMeterData(&stored[index])
 			}
 			return err
-		})
-		for index := range stored {
-			r.recordMeterData(&stored[index])
-		}
-		return err
-	})
+		},
+	)
 }
 
 // readSites returns all pages of each site. It tries each voter once.

@@ -12,7 +12,20 @@ import (
 )
 
 func (o *clusterOperator) startEmptyCluster() (status client.ClusterStatus) {
-	runProgram(o.t, 0, o.executable, "cluster", "init", o.directory, "--voter", o.reserveAddress(), "--voter", o.reserveAddress(), "--voter", o.reserveAddress())
+	runProgram(
+		o.t,
+		0,
+		o.executable,
+		"cluster",
+		"init",
+		o.directory,
+		"--voter",
+		o.reserveAddress(),
+		"--voter",
+		o.reserveAddress(),
+		"--voter",
+		o.reserveAddress(),
+	)
 	o.startNodes(1, 2, 3)
 	api := o.newClient()
 	o.waitUntil(func(t *assert.CollectT) {
@@ -34,7 +47,10 @@ func TestAuditLogAndStandbyReportSurviveCrashes(t *testing.T) {
 		for range 20 {
 			key := fmt.Sprint("change-", len(expectedKeys))
 			o.waitUntil(func(c *assert.CollectT) {
-				_, err := api.AddSites(client.WithIdempotencyKey(t.Context(), key), []client.SiteSpec{{ID: key, Region: "north", Capacity: 600_000, RatedPower: 1000}})
+				_, err := api.AddSites(
+					client.WithIdempotencyKey(t.Context(), key),
+					[]client.SiteSpec{{ID: key, Region: "north", Capacity: 600_000, RatedPower: 1000}},
+				)
 				require.NoError(c, err)
 			})
 			expectedKeys = append(expectedKeys, key)

@@ -36,7 +36,11 @@ func launchFleet(t *testing.T, scenarioPath, outputDirectory string) *recoveryFi
 	source, err := scenario.ReadFile(scenarioPath)
 	require.NoError(t, err)
 	f := &recoveryFixture{clusterOperator: newClusterOperator(t, outputDirectory), plan: scenario.NewSetup(source)}
-	options := deployment.Options{Executable: f.executable, Directory: outputDirectory, HistoryDirectory: filepath.Join(outputDirectory, "history")}
+	options := deployment.Options{
+		Executable:       f.executable,
+		Directory:        outputDirectory,
+		HistoryDirectory: filepath.Join(outputDirectory, "history"),
+	}
 	require.NoError(t, os.Mkdir(options.HistoryDirectory, 0o700))
 	target, err := deployment.Prepare(f.plan, options)
 	require.NoError(t, err)
@@ -95,8 +99,22 @@ func (f *recoveryFixture) recoverCluster(firstID uint64, command, path string) (
 
 func (f *recoveryFixture) runRecoveryCommand(expectedCode int, command, path string) string {
 	voters := strings.Join([]string{f.reserveAddress(), f.reserveAddress(), f.reserveAddress()}, ",")
-	return runProgram(f.t, expectedCode, f.executable, "cluster", command, path, "--cluster", f.directory, "--voter", voters, "--gateway", f.reserveAddress(),
-		"--keep-token", "operator")
+	return runProgram(
+		f.t,
+		expectedCode,
+		f.executable,
+		"cluster",
+		command,
+		path,
+		"--cluster",
+		f.directory,
+		"--voter",
+		voters,
+		"--gateway",
+		f.reserveAddress(),
+		"--keep-token",
+		"operator",
+	)
 }
 
 // listSequences returns the sequence numbers of the first site's stored readings, once there are minCount.
@@ -125,7 +143,9 @@ func (f *recoveryFixture) newNodeClient(id uint64) *client.Client {
 // corruptTelemetryTables restarts a node with damage in the first block of each table.
 func (f *recoveryFixture) corruptTelemetryTables(id uint64) {
 	f.nodes[id].Kill()
-	paths, err := filepath.Glob(filepath.Join(f.loadNode(id).DataDirectory, config.TelemetryDirectory, "store", "*.sst"))
+	paths, err := filepath.Glob(
+		filepath.Join(f.loadNode(id).DataDirectory, config.TelemetryDirectory, "store", "*.sst"),
+	)
 	require.NoError(f.t, err)
 	for _, path := range paths {
 		data, err := os.ReadFile(path)
@@ -157,7 +177,11 @@ func TestFleetSurvivesReplacementRestoreAndForcedRecovery(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, status.Contingency.Met)
 	})
-	require.Contains(t, f.runRecoveryCommand(1, "force-recovery", f.getNodeFile(5)), "not the directory of a stopped voter")
+	require.Contains(
+		t,
+		f.runRecoveryCommand(1, "force-recovery", f.getNodeFile(5)),
+		"not the directory of a stopped voter",
+	)
 
 	firstEpoch := f.recoverCluster(8, "restore", backupPath)
 	secondEpoch := f.recoverCluster(12, "restore", backupPath)
@@ -166,7 +190,13 @@ func TestFleetSurvivesReplacementRestoreAndForcedRecovery(t *testing.T) {
 
 	f.runCommand(0, "sites", "add", "late", "--region", "north", "--capacity", "600kWh", "--power", "200kW",
 		"--maker-minimum", "5%", "--client-reserve", "10%", "--wait", "0s")
-	_, err := f.newNodeClient(13).ListReadings(t.Context(), "late", client.ReadingQuery{}) // Both of its logs are now current.
+	_, err := f.newNodeClient(
+		13,
+	).ListReadings(
+		t.Context(),
+		"late",
+		client.ReadingQuery{},
+	) // Both of its logs are now current.
 	require.NoError(t, err)
 	thirdEpoch := f.recoverCluster(16, "force-recovery", f.getNodeFile(13))
 	require.IsIncreasing(t, []uint64{1, firstEpoch, secondEpoch, thirdEpoch})

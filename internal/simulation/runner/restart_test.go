@@ -17,16 +17,37 @@ func TestRestartedFollowerShowsLiveSiteInItsFirstAnswer(t *testing.T) {
 	o := newClusterOperator(t, directory)
 	cluster := o.startEmptyCluster()
 	configPath, tokenPath := filepath.Join(directory, "site.json"), filepath.Join(directory, "token.txt")
-	o.runCommand(0, "sites", "add", "a", "--region", "north", "--capacity", "600kWh", "--power", "200kW", "--maker-minimum", "5%", "--client-reserve", "20%")
+	o.runCommand(
+		0,
+		"sites",
+		"add",
+		"a",
+		"--region",
+		"north",
+		"--capacity",
+		"600kWh",
+		"--power",
+		"200kW",
+		"--maker-minimum",
+		"5%",
+		"--client-reserve",
+		"20%",
+	)
 	o.runCommand(0, "sites", "create-tokens", "a", "--output", tokenPath)
 	require.NoError(t, siteconfig.Save(configPath, siteconfig.Config{
-		Version: siteconfig.FormatVersion, Nodes: []string{cluster.Members[cluster.LeaderID-1].SiteAddress}, CAFile: config.GetCAFile(o.directory), BatteryStateFile: "battery.bin",
+		Version:          siteconfig.FormatVersion,
+		Nodes:            []string{cluster.Members[cluster.LeaderID-1].SiteAddress},
+		CAFile:           config.GetCAFile(o.directory),
+		BatteryStateFile: "battery.bin",
 		Sites: []siteconfig.Site{{
 			ID: "a", CertificateFile: "a.pem", KeyFile: "a.key", DataDirectory: "a",
 			Battery: siteconfig.Battery{Capacity: 600_000, RatedPower: 200_000, InitialCharge: 500_000},
 		}},
 	}))
-	site := &process.Process{Arguments: []string{o.executable + "-site", "--config", configPath}, LogPath: filepath.Join(directory, "site.log")}
+	site := &process.Process{
+		Arguments: []string{o.executable + "-site", "--config", configPath},
+		LogPath:   filepath.Join(directory, "site.log"),
+	}
 	runProgram(t, 0, site.Arguments[0], "--config", configPath, "--enroll", tokenPath)
 	require.NoError(t, site.Start())
 	t.Cleanup(site.Kill)

@@ -97,7 +97,9 @@ func (r *roleTracker) resolveReplica(replica scenario.ReplicaSelector) []int {
 		return []int{r.leaderIndex}
 	case scenario.Follower:
 		// An election decides which voters are followers, so all of them may have a stepped clock.
-		candidates = append(r.listUnaffected(0, r.voterCount, anyEvent), r.listUnaffected(0, r.voterCount, disablesNode)...)
+		candidates = append(
+			r.listUnaffected(0, r.voterCount, anyEvent),
+			r.listUnaffected(0, r.voterCount, disablesNode)...)
 		candidates = slices.DeleteFunc(candidates, func(index int) bool { return index == r.leaderIndex })
 	case scenario.Gateway:
 		candidates = append(r.listUnaffected(r.voterCount, len(r.nodes), anyEvent), r.voterCount)
@@ -112,7 +114,10 @@ func (r *roleTracker) resolveReplica(replica scenario.ReplicaSelector) []int {
 func (r *roleTracker) listUnaffected(from, to int, filter func(*firing) bool) []int {
 	var indexes []int
 	for index := from; index < to; index++ {
-		if !slices.ContainsFunc(r.activeEvents, func(event *firing) bool { return filter(event) && slices.Contains(event.nodeIndexes, index) }) {
+		if !slices.ContainsFunc(
+			r.activeEvents,
+			func(event *firing) bool { return filter(event) && slices.Contains(event.nodeIndexes, index) },
+		) {
 			indexes = append(indexes, index)
 		}
 	}

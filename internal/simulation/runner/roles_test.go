@@ -18,7 +18,10 @@ func TestFollowerWithSteppedClockIsTheLastResort(t *testing.T) {
 		{scenario.KillReplica, []int{2}, []int{1}},
 		{scenario.PauseReplica, []int{1}, nil},
 	} {
-		tracker.activeEvents = append(tracker.activeEvents, &firing{Event: scenario.Event{Action: step.action}, nodeIndexes: step.nodes})
+		tracker.activeEvents = append(
+			tracker.activeEvents,
+			&firing{Event: scenario.Event{Action: step.action}, nodeIndexes: step.nodes},
+		)
 		require.ElementsMatch(t, step.expected, tracker.resolveReplica(scenario.Follower))
 	}
 }

@@ -76,15 +76,28 @@ func Run(
 func recordMembers(recorder history.Recorder, plan *scenario.Setup) {
 	for _, site := range plan.Sites {
 		recorder.Append(history.Record{Time: clock.Now(), Site: site.ID, Member: &history.Member{
-			Region: site.Region, Capacity: site.Capacity, RatedPower: site.RatedPower, MakerMinimum: site.MakerMinimum, ClientReserve: site.ClientReserve,
+			Region:        site.Region,
+			Capacity:      site.Capacity,
+			RatedPower:    site.RatedPower,
+			MakerMinimum:  site.MakerMinimum,
+			ClientReserve: site.ClientReserve,
 		}})
 	}
 }
 
 // measureRun applies the load and the events that includeEvent accepts, and records the final state and the run.
-func measureRun(ctx context.Context, target *deployment.Deployment, recorder history.Recorder, announce func(stage string), includeEvent func(index int) bool) error {
+func measureRun(
+	ctx context.Context,
+	target *deployment.Deployment,
+	recorder history.Recorder,
+	announce func(stage string),
+	includeEvent func(index int) bool,
+) error {
 	plan := target.Plan
-	if err := deployment.ForEach(target.ReadClients, func(readClient *client.Client) error { return readClient.Connect(ctx) }); err != nil {
+	if err := deployment.ForEach(
+		target.ReadClients,
+		func(readClient *client.Client) error { return readClient.Connect(ctx) },
+	); err != nil {
 		return fmt.Errorf("connect load.reads.clients: %w", err)
 	}
 	if !load.SleepUntil(ctx, clock.Now().Add(plan.WarmUp)) {
@@ -94,7 +107,12 @@ func measureRun(ctx context.Context, target *deployment.Deployment, recorder his
 	if err != nil {
 		return err
 	}
-	operator := &load.Operator{Client: target.Client, ReadClients: target.ReadClients, Recorder: recorder, Calendar: target.NewCalendar()}
+	operator := &load.Operator{
+		Client:      target.Client,
+		ReadClients: target.ReadClients,
+		Recorder:    recorder,
+		Calendar:    target.NewCalendar(),
+	}
 	run := describeRun(plan, status.Settings)
 
 	announce(fmt.Sprintf("applying the load and %d events for %v", len(plan.Events), plan.Duration))
@@ -156,11 +174,17 @@ func resetOutputDirectory(directory string) (options deployment.Options, err err
 	if err != nil {
 		return options, err
 	}
-	options = deployment.Options{Directory: filepath.Join(directory, "deployment"), HistoryDirectory: filepath.Join(directory, verify.HistoryDirectory)}
+	options = deployment.Options{
+		Directory:        filepath.Join(directory, "deployment"),
+		HistoryDirectory: filepath.Join(directory, verify.HistoryDirectory),
+	}
 	_, markerError := os.Stat(filepath.Join(options.HistoryDirectory, runnerHistoryName))
 	for _, path := range []string{filepath.Join(directory, verify.ReportFile), options.Directory, options.HistoryDirectory} {
 		if _, err := os.Lstat(path); err == nil && markerError != nil {
-			return options, fmt.Errorf("%s exists and is not the output of an earlier run; choose another output directory", path)
+			return options, fmt.Errorf(
+				"%s exists and is not the output of an earlier run; choose another output directory",
+				path,
+			)
 		}
 		if err := os.RemoveAll(path); err != nil {
 			return options, err
@@ -172,6 +196,8 @@ func resetOutputDirectory(directory string) (options deployment.Options, err err
 // recordFailure records err, unless it is nil, as a violation of promise.
 func recordFailure(recorder history.Recorder, promise string, err error) {
 	if err != nil {
-		recorder.Append(history.Record{Time: clock.Now(), Failure: &history.Failure{Promise: promise, Detail: err.Error()}})
+		recorder.Append(
+			history.Record{Time: clock.Now(), Failure: &history.Failure{Promise: promise, Detail: err.Error()}},
+		)
 	}
 }

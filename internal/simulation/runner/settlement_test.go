@@ -136,7 +136,10 @@ func (f settlementFixture) setPrices(market client.Market, perMWh float64) {
 	for _, region := range []string{"north", "south", "east"} {
 		f.waitUntil(func(t *assert.CollectT) {
 			_, err := f.api.SetPrices(f.t.Context(), region, client.Prices{
-				Market: market, Start: f.plan.StartTime.Truncate(time.Hour), IntervalMinutes: 60, PerMWh: []*float64{&perMWh},
+				Market:          market,
+				Start:           f.plan.StartTime.Truncate(time.Hour),
+				IntervalMinutes: 60,
+				PerMWh:          []*float64{&perMWh},
 			})
 			require.NoError(t, err)
 		})

@@ -131,7 +131,8 @@ func waitForCommitment(ctx context.Context, target *deployment.Deployment, inter
 		if err != nil {
 			return err
 		}
-		if status.Settings.Commitment != scenario.ConvertMWh(target.Plan.CommitmentMWh) || status.CommitmentState != client.StateEnforced {
+		if status.Settings.Commitment != scenario.ConvertMWh(target.Plan.CommitmentMWh) ||
+			status.CommitmentState != client.StateEnforced {
 			return fmt.Errorf("sites have confirmed %.3f MWh", status.EnforcedReserve.MWh())
 		}
 		confirmedAt = cmp.Or(confirmedAt, clock.Now())
@@ -178,7 +179,10 @@ func setInitialCharges(ctx context.Context, target *deployment.Deployment) ([]un
 		return nil, err
 	}
 	return charges, target.UpdateSites(siteIndexes, func(index int, site *siteconfig.Site) {
-		site.Battery.Events = append(site.Battery.Events, siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: charges[index]})
+		site.Battery.Events = append(
+			site.Battery.Events,
+			siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: charges[index]},
+		)
 	})
 }
 

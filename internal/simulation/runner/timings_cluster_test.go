@@ -14,13 +14,22 @@ import (
 
 // measureCluster leaves the fleet with its initial voters, nodes 1 to 3, and its profile.
 func measureCluster(r *timingRun) {
-	o := &clusterOperator{t: r.t, executable: r.executable, directory: filepath.Join(r.directory, "cluster"), nodes: map[uint64]*process.Process{}}
+	o := &clusterOperator{
+		t:          r.t,
+		executable: r.executable,
+		directory:  filepath.Join(r.directory, "cluster"),
+		nodes:      map[uint64]*process.Process{},
+	}
 	r.measureRepeatedly("cluster backup fleet.zip", "Saved and verified")
 	for index := range timingRepetitionCount {
 		status, err := r.target.Client.GetClusterStatus(r.t.Context())
 		require.NoError(r.t, err)
 		target := status.LeaderID%3 + 1
-		r.measureCommand("`cluster transfer-leadership NODE`", fmt.Sprint("cluster transfer-leadership ", target), fmt.Sprintf(`\n%d +\S+ +leader`, target))
+		r.measureCommand(
+			"`cluster transfer-leadership NODE`",
+			fmt.Sprint("cluster transfer-leadership ", target),
+			fmt.Sprintf(`\n%d +\S+ +leader`, target),
+		)
 
 		added := uint64(len(r.target.Nodes) + 1 + 2*index)
 		measureAddition(r, o, "add", "", added)

@@ -67,8 +67,16 @@ func measureChanges(r *timingRun) {
 	r.measureRepeatedly("orders place --power 5MW --start +$Nh", "State +saved ")
 	for index := range timingRepetitionCount {
 		orderID := 2 + 2*timingRepetitionCount + index
-		r.measureCommand("`orders place --region north --wait 1m`", "orders place --region north --power 5MW"+untilEnforced, fmt.Sprintf("Order +%d\nDeliverable .*\n%s", orderID, enforcedPattern))
-		r.measureCommand("`orders cancel --wait 1m`", fmt.Sprint("orders cancel ", orderID, untilEnforced), enforcedPattern)
+		r.measureCommand(
+			"`orders place --region north --wait 1m`",
+			"orders place --region north --power 5MW"+untilEnforced,
+			fmt.Sprintf("Order +%d\nDeliverable .*\n%s", orderID, enforcedPattern),
+		)
+		r.measureCommand(
+			"`orders cancel --wait 1m`",
+			fmt.Sprint("orders cancel ", orderID, untilEnforced),
+			enforcedPattern,
+		)
 	}
 	// Each value rises from first in equal steps, and then falls in consecutive lowerings.
 	for _, change := range []struct {
@@ -82,7 +90,11 @@ func measureChanges(r *timingRun) {
 	} {
 		measureValue := func(direction string, value int) {
 			rowName := fmt.Sprintf("`%s VALUE%s`, %s", change.command, untilEnforced, direction)
-			r.measureCommand(rowName, fmt.Sprint(change.command, " ", value, change.unit, untilEnforced), enforcedPattern)
+			r.measureCommand(
+				rowName,
+				fmt.Sprint(change.command, " ", value, change.unit, untilEnforced),
+				enforcedPattern,
+			)
 		}
 		for index := range timingRepetitionCount {
 			measureValue("raising", change.first+index+1)
@@ -110,7 +122,10 @@ func measureChanges(r *timingRun) {
 }
 
 func measureHistoryImport(r *timingRun) {
-	r.writeFile("history.csv", strings.ReplaceAll(examples.Load, "2027-", fmt.Sprint(time.Now().AddDate(0, -8, 0).Year(), "-")))
+	r.writeFile(
+		"history.csv",
+		strings.ReplaceAll(examples.Load, "2027-", fmt.Sprint(time.Now().AddDate(0, -8, 0).Year(), "-")),
+	)
 	r.measureRepeatedly("terms import-history north-$N history.csv"+untilEnforced, enforcedPattern)
 }
 
@@ -125,12 +140,18 @@ func measureOfflineCommands(r *timingRun) {
 }
 
 func measureEnrollment(r *timingRun) {
-	r.measureRepeatedly("sites add added-$N --region north --capacity 600kWh --power 250kW --maker-minimum 5% --client-reserve 20%", savedPattern)
+	r.measureRepeatedly(
+		"sites add added-$N --region north --capacity 600kWh --power 250kW --maker-minimum 5% --client-reserve 20%",
+		savedPattern,
+	)
 	r.measureRepeatedly("sites create-tokens added-$N --output added-$N.token"+untilEnforced, enforcedPattern)
 	for number := 1; number <= timingRepetitionCount; number++ {
 		id := fmt.Sprint("added-", number)
 		configuration, err := json.Marshal(map[string]any{
-			"version": 1, "nodes": []string{r.readAddresses().Site}, "ca_file": "cluster/ca.pem", "battery_state_file": id + ".bin",
+			"version":            1,
+			"nodes":              []string{r.readAddresses().Site},
+			"ca_file":            "cluster/ca.pem",
+			"battery_state_file": id + ".bin",
 			"sites": []map[string]any{{
 				"id": id, "certificate_file": id + ".pem", "key_file": id + ".key", "data_directory": id,
 				"battery": map[string]int{"capacity_wh": 600_000, "rated_power_w": 250_000},
@@ -154,7 +175,10 @@ func measureEnrollment(r *timingRun) {
 	r.measureRepeatedly("sites import sites.csv --dry-run", fmt.Sprintf("Sites +%d\n", r.siteCount))
 	r.measureCommand("`sites import` of as many new sites, once", "sites import sites.csv", savedPattern)
 	// These tokens expire at once, so each repetition finds the same new sites.
-	r.measureRepeatedly("sites create-tokens --new --valid-for 1ms --output tokens-$N.txt"+untilEnforced, enforcedPattern)
+	r.measureRepeatedly(
+		"sites create-tokens --new --valid-for 1ms --output tokens-$N.txt"+untilEnforced,
+		enforcedPattern,
+	)
 	tokens, err := os.ReadFile(filepath.Join(r.directory, fmt.Sprintf("tokens-%d.txt", timingRepetitionCount)))
 	require.NoError(r.t, err)
 	require.Equal(r.t, r.siteCount, strings.Count(string(tokens), "imported-"))

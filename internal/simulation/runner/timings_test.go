@@ -100,12 +100,19 @@ func (r *timingRun) startFleet() {
 	source.Fleet.DisableDatagrams = r.siteCount > 25_000
 	source.Economics, err = demo.ReadExamples()
 	require.NoError(r.t, err)
-	r.target, err = deployment.Prepare(scenario.NewSetup(source), deployment.Options{Executable: r.executable, Directory: r.directory})
+	r.target, err = deployment.Prepare(
+		scenario.NewSetup(source),
+		deployment.Options{Executable: r.executable, Directory: r.directory},
+	)
 	require.NoError(r.t, err)
 	r.t.Cleanup(r.target.Stop)
 	require.NoError(r.t, runner.Launch(r.t.Context(), r.target, func(step string) { r.t.Log(step) }))
 	r.t.Setenv(cli.ProfileVariable, r.target.GetProfilePath())
-	r.runCommand(r.executable, fmt.Sprintf("orders place --power %dkW --idempotency-key first-order --wait 1m", 50*r.siteCount), `Order +1\n`)
+	r.runCommand(
+		r.executable,
+		fmt.Sprintf("orders place --power %dkW --idempotency-key first-order --wait 1m", 50*r.siteCount),
+		`Order +1\n`,
+	)
 }
 
 // readAddresses returns the addresses of node 1.
@@ -133,7 +140,13 @@ func (r *timingRun) runCommand(executable, commandLine, expectedPattern string) 
 	err := command.Run()
 	duration := time.Since(start)
 	if err != nil || !regexp.MustCompile(expectedPattern).Match(output.tail.Bytes()) {
-		r.t.Errorf("%s: expected exit code 0 and %q, actual error %v and\n%s", commandLine, expectedPattern, err, &output.tail)
+		r.t.Errorf(
+			"%s: expected exit code 0 and %q, actual error %v and\n%s",
+			commandLine,
+			expectedPattern,
+			err,
+			&output.tail,
+		)
 	}
 	return duration, output.tail.String()
 }
@@ -162,7 +175,11 @@ func (r *timingRun) measureCommand(rowName, commandLine, expectedPattern string)
 func (r *timingRun) measureRepeatedly(commandLine, expectedPattern string) {
 	r.t.Helper()
 	for index := range timingRepetitionCount {
-		r.measureCommand("`"+commandLine+"`", strings.ReplaceAll(commandLine, "$N", fmt.Sprint(index+1)), expectedPattern)
+		r.measureCommand(
+			"`"+commandLine+"`",
+			strings.ReplaceAll(commandLine, "$N", fmt.Sprint(index+1)),
+			expectedPattern,
+		)
 	}
 }
 
@@ -171,12 +188,16 @@ func (r *timingRun) checkCommandsAreTimed(path string) {
 	if slices.Contains(untimedCommands, path) {
 		return
 	}
-	_, list, isGroup := strings.Cut(runProgram(r.t, 0, r.executable, strings.Fields(path+" --help")...), "Available Commands:\n")
+	_, list, isGroup := strings.Cut(
+		runProgram(r.t, 0, r.executable, strings.Fields(path+" --help")...),
+		"Available Commands:\n",
+	)
 	list, _, _ = strings.Cut(list, "\n\n")
 	for line := range strings.Lines(list) {
 		r.checkCommandsAreTimed(strings.TrimSpace(path + " " + strings.Fields(line)[0]))
 	}
-	if !isGroup && !slices.ContainsFunc(r.commandLines, func(line string) bool { return strings.HasPrefix(line+" ", path+" ") }) {
+	if !isGroup &&
+		!slices.ContainsFunc(r.commandLines, func(line string) bool { return strings.HasPrefix(line+" ", path+" ") }) {
 		r.t.Errorf("no stage times zephra %s", path)
 	}
 }
@@ -192,6 +213,12 @@ func (r *timingRun) printTable() {
 		if count := r.unenforcedCounts[name]; count > 0 {
 			note = fmt.Sprintf(", %d not yet enforced", count)
 		}
-		fmt.Printf("| %s | %d (%d)%s |\n", name, durations[len(durations)/2].Milliseconds(), slices.Max(durations).Milliseconds(), note)
+		fmt.Printf(
+			"| %s | %d (%d)%s |\n",
+			name,
+			durations[len(durations)/2].Milliseconds(),
+			slices.Max(durations).Milliseconds(),
+			note,
+		)
 	}
 }

@@ -62,7 +62,13 @@ var trackingExpectations = map[string]func(*testing.T, *verify.Report){
 		require.Len(t, report.Sales, 3)
 		for _, sale := range report.Sales {
 			assert.Positive(t, sale.SoldMWh)
-			assert.LessOrEqual(t, sale.MissingMWh+sale.DisplacedMWh, sale.SoldMWh/100, "the sale from %.0f s", sale.AcceptedS)
+			assert.LessOrEqual(
+				t,
+				sale.MissingMWh+sale.DisplacedMWh,
+				sale.SoldMWh/100,
+				"the sale from %.0f s",
+				sale.AcceptedS,
+			)
 		}
 	},
 	"three-failures": assertOrdersSettle,

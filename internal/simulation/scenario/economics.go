@@ -83,7 +83,10 @@ func (e *Economics) validate(fleet *Fleet) error {
 	case e.TimeZone == "":
 		return errors.New("time_zone is missing")
 	case ratio != nil:
-		return errors.Join(checkBounds("peak_load_ratio", ratio.Min, 0, 100), checkBounds("peak_load_ratio", ratio.Max, ratio.Min, 100))
+		return errors.Join(
+			checkBounds("peak_load_ratio", ratio.Min, 0, 100),
+			checkBounds("peak_load_ratio", ratio.Max, ratio.Min, 100),
+		)
 	}
 	return nil
 }
@@ -141,12 +144,19 @@ func (p *Setup) assignLoads() {
 		if entry.PeakLoadRatio != nil {
 			ratio = *entry.PeakLoadRatio
 		}
-		load, peakKW := entry.Load, max(slices.Max(entry.Load.Values), -slices.Min(entry.Load.Values), math.SmallestNonzeroFloat64)
+		load, peakKW := entry.Load, max(
+			slices.Max(entry.Load.Values),
+			-slices.Min(entry.Load.Values),
+			math.SmallestNonzeroFloat64,
+		)
 		first := min(int(start.Sub(load.Start)/load.Step), len(load.Values)-1)
 		values := load.Values[first:min(first+int(loadProfileLength/load.Step), len(load.Values))]
 		for _, siteIndex := range p.FilterSites(func(index int) bool { return p.FindEconomics(p.Sites[index].Region) == entry }) {
 			site := &p.Sites[siteIndex]
-			site.LoadProfile = &siteconfig.LoadProfile{Start: load.GetTime(first), StepSeconds: uint32(load.Step.Seconds())}
+			site.LoadProfile = &siteconfig.LoadProfile{
+				Start:       load.GetTime(first),
+				StepSeconds: uint32(load.Step.Seconds()),
+			}
 			peak := float64(site.RatedPower) * ratio.Draw(random)
 			for _, value := range values {
 				site.LoadProfile.Loads = append(site.LoadProfile.Loads, units.Watts(value/peakKW*peak))

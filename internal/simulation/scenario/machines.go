@@ -21,7 +21,12 @@ func (s *Scenario) DivideFleet(machineCount int) ([]Machine, error) {
 	for _, region := range slices.Sorted(maps.Keys(s.Fleet.Regions)) {
 		siteCount := s.Fleet.Regions[region]
 		if siteCount%sitesPerProcess != 0 {
-			return nil, fmt.Errorf("fleet.regions.%s is %d, expected a multiple of fleet.sites_per_process (%d)", region, siteCount, sitesPerProcess)
+			return nil, fmt.Errorf(
+				"fleet.regions.%s is %d, expected a multiple of fleet.sites_per_process (%d)",
+				region,
+				siteCount,
+				sitesPerProcess,
+			)
 		}
 		processCount := siteCount / sitesPerProcess
 		count := ((firstSite+siteCount)*machineCount+totalSiteCount/2)/totalSiteCount - len(machines)

@@ -7,7 +7,11 @@ import (
 )
 
 func TestMachinesPartitionSitesAndChurn(t *testing.T) {
-	source, err := Parse([]byte("duration: 60s\nchurn: {offline_percent: 2}\nfleet: {sites_per_process: 2, regions: {north: 1200, south: 2600, island: 200}}"))
+	source, err := Parse(
+		[]byte(
+			"duration: 60s\nchurn: {offline_percent: 2}\nfleet: {sites_per_process: 2, regions: {north: 1200, south: 2600, island: 200}}",
+		),
+	)
 	require.NoError(t, err)
 	plan := NewSetup(source)
 	countSitesAndOutages := func(counts map[string]int, part *Setup) {

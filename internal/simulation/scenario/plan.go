@@ -67,7 +67,11 @@ func NewSetup(scenario *Scenario) *Setup {
 			continue
 		}
 		wholeProcesses := event.Action == KillSites || event.Action == PauseSites
-		plan.EventSites[index] = plan.selectSites(event.Sites, wholeProcesses, scenario.NewRandom(fmt.Sprint("event sites ", index)))
+		plan.EventSites[index] = plan.selectSites(
+			event.Sites,
+			wholeProcesses,
+			scenario.NewRandom(fmt.Sprint("event sites ", index)),
+		)
 	}
 	plan.assignLoads()
 	plan.Outages = generateOutages(scenario)
@@ -86,7 +90,11 @@ func generateSites(scenario *Scenario) []Site {
 	for _, region := range slices.Sorted(maps.Keys(fleet.Regions)) {
 		for number := range fleet.Regions[region] {
 			site := Site{
-				SiteSpec:      client.SiteSpec{ID: fmt.Sprintf("%s-%d", region, number), Region: region, Capacity: capacities[len(sites)]},
+				SiteSpec: client.SiteSpec{
+					ID:       fmt.Sprintf("%s-%d", region, number),
+					Region:   region,
+					Capacity: capacities[len(sites)],
+				},
 				ProcessIndex:  len(sites) / fleet.SitesPerProcess,
 				ClockOffset:   fleet.ClockOffset.Draw(random),
 				ClockDriftPPM: fleet.ClockDriftPPM.Draw(random),
@@ -102,7 +110,9 @@ func generateSites(scenario *Scenario) []Site {
 	}
 	if fleet.InitialHeadroomKWh != nil {
 		for _, index := range random.Perm(len(sites))[:len(sites)/2] {
-			sites[index].Headroom = new(units.WattHours(fleet.InitialHeadroomKWh.Draw(random) * float64(units.KilowattHour)))
+			sites[index].Headroom = new(
+				units.WattHours(fleet.InitialHeadroomKWh.Draw(random) * float64(units.KilowattHour)),
+			)
 		}
 	}
 	return sites
@@ -155,10 +165,15 @@ func (p *Setup) FilterSites(include func(index int) bool) []int {
 // selectSites resolves selector. With wholeProcesses, a percentage is drawn process by process, and
 // the result includes every site that shares a process with a selected one.
 func (p *Setup) selectSites(selector *SiteSelector, wholeProcesses bool, random *rand.Rand) []int {
-	selected := p.FilterSites(func(index int) bool { return selector.Region == "" || p.Sites[index].Region == selector.Region })
+	selected := p.FilterSites(
+		func(index int) bool { return selector.Region == "" || p.Sites[index].Region == selector.Region },
+	)
 	switch {
 	case selector.Largest != nil:
-		slices.SortStableFunc(selected, func(a, b int) int { return cmp.Compare(p.Sites[b].Capacity, p.Sites[a].Capacity) })
+		slices.SortStableFunc(
+			selected,
+			func(a, b int) int { return cmp.Compare(p.Sites[b].Capacity, p.Sites[a].Capacity) },
+		)
 		selected = selected[:*selector.Largest]
 	case selector.Percent != nil:
 		ranks := random.Perm(len(p.Sites))

@@ -97,7 +97,10 @@ func (s *Settings) validate() error {
 		checkOptional("settings.split_region_percent", s.SplitRegionPercent, 0, 100),
 	}
 	if s.ReserveAccounting != nil {
-		problems = append(problems, checkChoice("settings.reserve_accounting", *s.ReserveAccounting, "stacked", "overlapping"))
+		problems = append(
+			problems,
+			checkChoice("settings.reserve_accounting", *s.ReserveAccounting, "stacked", "overlapping"),
+		)
 	}
 	if s.Contingency != nil {
 		if mwh, err := strconv.ParseFloat(*s.Contingency, 64); err == nil {

@@ -118,7 +118,8 @@ func (s *source) getPossible(t, knownUntil units.Instant) (possible demand) {
 	for index := s.countStarted(t) - 1; index >= 0 && s.latestStarts[index] > replacedUntil; index-- {
 		claim := s.claims[index]
 		isCancelled := claim.isCancelledBy(t) && claim.Cancellation.End <= knownUntil
-		isVoid := claim.IsRefused && claim.Request.End <= t || isCancelled && claim.Cancellation.End <= claim.Start.Start
+		isVoid := claim.IsRefused && claim.Request.End <= t ||
+			isCancelled && claim.Cancellation.End <= claim.Start.Start
 		if isVoid || claim.Start.End <= replacedUntil {
 			continue
 		}

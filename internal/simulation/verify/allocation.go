@@ -102,8 +102,14 @@ func (a *analysis) checkEarlyReplacement(fault *history.Fault) {
 	limit := earlyReplacementFraction*silentWh + allocationTolerance*float64(commitment)
 	for _, raise := range accumulateSteps(changes) {
 		if a.countCheck(FleetReserve, raise.value > limit) {
-			a.addViolation(FleetReserve, raise.time, "shares rose by an unexplained %.6f MWh before the leases of %d silent sites, holding %.6f MWh, had surely expired",
-				convertToMWh(raise.value), len(fault.Sites), convertToMWh(silentWh))
+			a.addViolation(
+				FleetReserve,
+				raise.time,
+				"shares rose by an unexplained %.6f MWh before the leases of %d silent sites, holding %.6f MWh, had surely expired",
+				convertToMWh(raise.value),
+				len(fault.Sites),
+				convertToMWh(silentWh),
+			)
 			return
 		}
 	}
@@ -219,7 +225,18 @@ func (a *analysis) checkSurplus() {
 		return s.getHeldShare(end)
 	})
 	leastTotal := a.computeLeastTotal(float64(commitment), held)
-	if surplus := held.sumOutside(noRegion) - leastTotal; a.countCheck(Allocation, surplus > allocationTolerance*leastTotal+roundingWh) {
-		a.addViolation(Allocation, end, "a surplus of %.6f MWh above the required %.6f MWh was not released", convertToMWh(surplus), convertToMWh(leastTotal))
+	if surplus := held.sumOutside(
+		noRegion,
+	) - leastTotal; a.countCheck(
+		Allocation,
+		surplus > allocationTolerance*leastTotal+roundingWh,
+	) {
+		a.addViolation(
+			Allocation,
+			end,
+			"a surplus of %.6f MWh above the required %.6f MWh was not released",
+			convertToMWh(surplus),
+			convertToMWh(leastTotal),
+		)
 	}
 }

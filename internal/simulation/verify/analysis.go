@@ -44,8 +44,13 @@ func newAnalysis(c *Checker) (*analysis, error) {
 	case run == nil:
 		return nil, errors.New("the history has no run record; the run did not finish")
 	case run.Start <= 0 || run.End <= run.Start || run.DrainedAt < run.End || run.SettledAt < run.DrainedAt:
-		return nil, fmt.Errorf("run record: expected 0 < start < end <= drained_at <= settled_at, actual %d, %d, %d, %d",
-			run.Start, run.End, run.DrainedAt, run.SettledAt)
+		return nil, fmt.Errorf(
+			"run record: expected 0 < start < end <= drained_at <= settled_at, actual %d, %d, %d, %d",
+			run.Start,
+			run.End,
+			run.DrainedAt,
+			run.SettledAt,
+		)
 	}
 	a := &analysis{run: c.run, sitesByID: map[string]*site{}, commitment: register{initial: c.run.Commitment}}
 	for _, value := range c.sites.Range {
@@ -151,7 +156,13 @@ func (a *analysis) sortViolations() {
 // checkCoverage reports each promise that the run exercised but that had no observation, and missing events.
 func (a *analysis) checkCoverage() {
 	if len(a.events) < a.run.EventCount {
-		a.addViolation(Event, a.run.End, "the history has %d of the scenario's %d events", len(a.events), a.run.EventCount)
+		a.addViolation(
+			Event,
+			a.run.End,
+			"the history has %d of the scenario's %d events",
+			len(a.events),
+			a.run.EventCount,
+		)
 	}
 	hasReads := slices.ContainsFunc(a.requests, func(r request) bool { return r.Read != nil && !r.Read.Auxiliary })
 	if len(a.listClaims()) > 0 && a.report.Checked[Tracking] == 0 {

@@ -52,7 +52,12 @@ func (s *site) appendBatteryRecord(t units.Instant, record *history.Battery) err
 			return fmt.Errorf("the battery record at t=%d follows one at t=%d", t, last.start)
 		}
 		if expected := last.getCharge(t); record.Event == "" && math.Abs(expected-record.ChargeWh) > roundingWh {
-			return fmt.Errorf("the battery record at t=%d has %.1f Wh, but its predecessor leads to %.1f Wh", t, record.ChargeWh, expected)
+			return fmt.Errorf(
+				"the battery record at t=%d has %.1f Wh, but its predecessor leads to %.1f Wh",
+				t,
+				record.ChargeWh,
+				expected,
+			)
 		}
 	}
 	s.battery, s.recording.meters = segments, s.recording.meters[:len(segments)]

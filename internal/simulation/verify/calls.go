@@ -145,8 +145,14 @@ func (a *analysis) checkCallDelivery(fleet *tracking.Fleet, c call, report *Call
 		a.addViolation(NoDoubleCount, run.end, "orders took %.6f MWh during %s, which got only %.6f of its %.6f MWh",
 			report.TradedMWh, c, report.MeteredMWh, report.CalledMWh)
 	} else if a.countCheck(FleetReserve, isShort && isDeliverable) {
-		a.addViolation(FleetReserve, run.end, "%s got only %.6f of its %.6f MWh, although the sites in contact had them",
-			c, report.MeteredMWh, report.CalledMWh)
+		a.addViolation(
+			FleetReserve,
+			run.end,
+			"%s got only %.6f of its %.6f MWh, although the sites in contact had them",
+			c,
+			report.MeteredMWh,
+			report.CalledMWh,
+		)
 	}
 }
 

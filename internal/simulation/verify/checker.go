@@ -84,7 +84,11 @@ func (c *Checker) Append(record history.Record) {
 // setReferenceClock requires that the caller holds mutex.
 func (c *Checker) setReferenceClock(id string) {
 	if c.clock != "" && c.clock != id {
-		c.err = fmt.Errorf("the history has the clocks %q and %q, expected one host clock or probes that relate them", c.clock, id)
+		c.err = fmt.Errorf(
+			"the history has the clocks %q and %q, expected one host clock or probes that relate them",
+			c.clock,
+			id,
+		)
 	}
 	c.clock = id
 }

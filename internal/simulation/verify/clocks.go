@@ -34,7 +34,10 @@ type machineClock struct {
 
 func (m *machineClock) addProbe(receivedAt units.Instant, probe *history.Probe) {
 	upper := float64(probe.ReferenceTime - probe.SentAt)
-	m.bounds = append(m.bounds, offsetBound{probe.SentAt, upper - (1+maxClockDrift)*float64(receivedAt-probe.SentAt), upper})
+	m.bounds = append(
+		m.bounds,
+		offsetBound{probe.SentAt, upper - (1+maxClockDrift)*float64(receivedAt-probe.SentAt), upper},
+	)
 }
 
 // fitProbes narrows each bound by all others, and fits the map to the midpoints by least squares.
@@ -115,8 +118,13 @@ func (m *machineClock) computeErrorBound(window interval) time.Duration {
 		worst = max(worst, m.getProbeError(last)+rate*float64(distance))
 	}
 	for index, next := range m.bounds[1:] {
-		if previous := m.bounds[index]; window.overlaps(interval{m.convertTime(previous.time), m.convertTime(next.time)}) {
-			worst = max(worst, (m.getProbeError(previous)+m.getProbeError(next)+rate*float64(next.time-previous.time))/2)
+		if previous := m.bounds[index]; window.overlaps(
+			interval{m.convertTime(previous.time), m.convertTime(next.time)},
+		) {
+			worst = max(
+				worst,
+				(m.getProbeError(previous)+m.getProbeError(next)+rate*float64(next.time-previous.time))/2,
+			)
 		}
 	}
 	return time.Duration(worst) + time.Microsecond
@@ -125,7 +133,10 @@ func (m *machineClock) computeErrorBound(window interval) time.Duration {
 // findCutEnd estimates when a cut that was undone during window ended for this machine: at its last
 // unanswered probe, if the cut affected its probes.
 func (m *machineClock) findCutEnd(window interval) units.Instant {
-	index := sort.Search(len(m.bounds), func(index int) bool { return m.convertTime(m.bounds[index].time) >= window.start })
+	index := sort.Search(
+		len(m.bounds),
+		func(index int) bool { return m.convertTime(m.bounds[index].time) >= window.start },
+	)
 	if index == len(m.bounds) {
 		return window.start
 	}

@@ -63,7 +63,11 @@ func (f *scriptedFleet) checkOnSkewedClocks(t *testing.T) *Report {
 		if record.Fault != nil {
 			// Scripts undo a fault at the instant of their last action, which no inexact clock can order. Its effect lasts one more tick.
 			record.Fault = new(*record.Fault)
-			record.Fault.UndoAt, record.Fault.End = record.Fault.UndoAt.Add(tickInterval), record.Fault.End.Add(tickInterval)
+			record.Fault.UndoAt, record.Fault.End = record.Fault.UndoAt.Add(
+				tickInterval,
+			), record.Fault.End.Add(
+				tickInterval,
+			)
 		}
 		if files[machine.id] == nil {
 			files[machine.id] = newFileRecorder(checker)
@@ -111,13 +115,24 @@ func TestErrorBoundHoldsAcrossCutWithVaryingDrift(t *testing.T) {
 		periodSeconds, phase := 10+200*random.Float64(), 2*math.Pi*random.Float64()
 		readClock := func(t units.Instant) units.Instant {
 			amplitude := 0.99 * maxClockDrift * periodSeconds / (2 * math.Pi) * float64(time.Second)
-			return t.Add(time.Hour + time.Duration(amplitude*math.Sin(phase+2*math.Pi*t.Sub(runStart).Seconds()/periodSeconds)))
+			return t.Add(
+				time.Hour + time.Duration(amplitude*math.Sin(phase+2*math.Pi*t.Sub(runStart).Seconds()/periodSeconds)),
+			)
 		}
-		run, cut := interval{getInstant(0), getInstant(120)}, interval{getInstant(float64(seed % 100)), getInstant(float64(seed%100 + 60))}
+		run, cut := interval{
+			getInstant(0),
+			getInstant(120),
+		}, interval{
+			getInstant(float64(seed % 100)),
+			getInstant(float64(seed%100 + 60)),
+		}
 		var clock machineClock
 		for now := run.start; now < run.end; now = now.Add(history.ProbeInterval) {
 			if !cut.contains(interval{now, now}) {
-				clock.addProbe(readClock(now.Add(drawDelay())), &history.Probe{SentAt: readClock(now.Add(-drawDelay())), ReferenceTime: now})
+				clock.addProbe(
+					readClock(now.Add(drawDelay())),
+					&history.Probe{SentAt: readClock(now.Add(-drawDelay())), ReferenceTime: now},
+				)
 			}
 		}
 		require.NoError(t, clock.fitProbes())
@@ -150,7 +165,14 @@ func TestMarkedFaults(t *testing.T) {
 	markKill := func(f *scriptedFleet, phases ...history.Phase) {
 		for _, phase := range phases {
 			f.advanceTick()
-			f.addRecord(history.Record{Mark: &history.Mark{Phase: phase, Fault: &history.Fault{Action: history.KillReplica, Nodes: []int{0, 1}}}})
+			f.addRecord(
+				history.Record{
+					Mark: &history.Mark{
+						Phase: phase,
+						Fault: &history.Fault{Action: history.KillReplica, Nodes: []int{0, 1}},
+					},
+				},
+			)
 		}
 	}
 	saveAfterMarks := func(markCount int) func(*scriptedFleet, *scriptedSite) {

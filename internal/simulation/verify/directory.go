@@ -31,9 +31,18 @@ func CheckDirectory(directory string) (*Report, error) {
 	var probePaths, otherPaths []string
 	for _, entry := range entries {
 		path := filepath.Join(directory, HistoryDirectory, entry.Name())
-		if name := strings.TrimSuffix(entry.Name(), history.GzipExtension); strings.HasSuffix(name, history.ProbeSuffix) {
+		if name := strings.TrimSuffix(
+			entry.Name(),
+			history.GzipExtension,
+		); strings.HasSuffix(
+			name,
+			history.ProbeSuffix,
+		) {
 			probePaths = append(probePaths, path)
-		} else if strings.HasSuffix(name, history.Extension) {
+		} else if strings.HasSuffix(
+			name,
+			history.Extension,
+		) {
 			otherPaths = append(otherPaths, path)
 		}
 	}

@@ -90,7 +90,13 @@ func (a *analysis) indexSiteFaults(s *site) {
 			s.stops = append(s.stops, getOuterInterval(fault))
 		}
 	}
-	s.possibleOutages, s.sureOutages, s.stops = mergeIntervals(s.possibleOutages), mergeIntervals(s.sureOutages), mergeIntervals(s.stops)
+	s.possibleOutages, s.sureOutages, s.stops = mergeIntervals(
+		s.possibleOutages,
+	), mergeIntervals(
+		s.sureOutages,
+	), mergeIntervals(
+		s.stops,
+	)
 }
 
 // isDisturbed reports whether a fault other than excluded, or the reconnect after it, overlaps window.
@@ -107,7 +113,11 @@ func (a *analysis) indexNodeFaults() {
 			continue
 		}
 		if fault.Action == history.KillReplica {
-			a.disruptions = append(a.disruptions, interval{fault.Start, fault.AppliedAt}, interval{fault.UndoAt, fault.End})
+			a.disruptions = append(
+				a.disruptions,
+				interval{fault.Start, fault.AppliedAt},
+				interval{fault.UndoAt, fault.End},
+			)
 		} else {
 			a.disruptions = append(a.disruptions, getOuterInterval(fault))
 		}

@@ -54,18 +54,34 @@ type scriptedFleet struct {
 
 func newScriptedFleet(regionSize int) *scriptedFleet {
 	f := &scriptedFleet{now: getInstant(-1), version: history.Version{1, 1}, run: history.Run{
-		Name: "scripted", Start: runStart, ReplicaCount: 3, SiteProcessCount: 1, Commitment: units.WattHours(3*regionSize) * commitmentPerSite,
-		Settings: history.Settings{LargestRegion: true, ChurnMarginPercent: 3, SplitFleetPercent: 10, SplitRegionPercent: 50},
+		Name:             "scripted",
+		Start:            runStart,
+		ReplicaCount:     3,
+		SiteProcessCount: 1,
+		Commitment:       units.WattHours(3*regionSize) * commitmentPerSite,
+		Settings: history.Settings{
+			LargestRegion:      true,
+			ChurnMarginPercent: 3,
+			SplitFleetPercent:  10,
+			SplitRegionPercent: 50,
+		},
 	}}
 	for _, region := range []string{"north", "south", "west"} {
 		for index := range regionSize {
 			s := &scriptedSite{
-				fleet: f, id: fmt.Sprintf("%s-%d", region, index), battery: history.Battery{ChargeWh: 800_000}, batteryTime: f.now,
-				envelope: history.Apply{MakerMinimum: 50 * kWh, ClientReserve: initialReserve, Share: initialShare},
+				fleet:       f,
+				id:          fmt.Sprintf("%s-%d", region, index),
+				battery:     history.Battery{ChargeWh: 800_000},
+				batteryTime: f.now,
+				envelope:    history.Apply{MakerMinimum: 50 * kWh, ClientReserve: initialReserve, Share: initialShare},
 			}
 			f.sites = append(f.sites, s)
 			s.addRecord(history.Record{Member: &history.Member{
-				Region: region, Capacity: 1000 * kWh, RatedPower: ratedPower, MakerMinimum: 50 * kWh, ClientReserve: initialReserve,
+				Region:        region,
+				Capacity:      1000 * kWh,
+				RatedPower:    ratedPower,
+				MakerMinimum:  50 * kWh,
+				ClientReserve: initialReserve,
 			}})
 			s.commandBattery(0, 0)
 			s.bootController()
@@ -130,13 +146,22 @@ func (s *scriptedSite) produceReading() {
 	s.advanceBattery()
 	s.sequence, s.readingTime = s.sequence+1, s.fleet.now
 	produced := history.Reading{
-		BootID: s.bootID, Sequence: s.sequence, Load: s.load, Charge: units.WattHours(s.battery.ChargeWh), MeterEpoch: s.battery.MeterEpoch,
-		Charged: units.WattHours(s.battery.ChargedWh), Discharged: units.WattHours(s.battery.DischargedWh),
+		BootID:     s.bootID,
+		Sequence:   s.sequence,
+		Load:       s.load,
+		Charge:     units.WattHours(s.battery.ChargeWh),
+		MeterEpoch: s.battery.MeterEpoch,
+		Charged:    units.WattHours(s.battery.ChargedWh),
+		Discharged: units.WattHours(s.battery.DischargedWh),
 	}
 	s.readings = append(s.readings, produced)
 	s.addRecord(history.Record{Reading: &produced})
 	if s.cutCount == 0 {
-		s.addRecord(history.Record{Confirmed: &history.Confirmed{BootID: s.bootID, First: s.confirmedSequence + 1, Last: s.sequence}})
+		s.addRecord(
+			history.Record{
+				Confirmed: &history.Confirmed{BootID: s.bootID, First: s.confirmedSequence + 1, Last: s.sequence},
+			},
+		)
 		s.confirmedSequence = s.sequence
 	}
 }
@@ -223,7 +248,10 @@ func (f *scriptedFleet) sendRequest(outcome history.Outcome, r history.Request) 
 }
 
 func (s *scriptedSite) requestReserve(outcome history.Outcome, reserve units.WattHours) *history.Request {
-	r := s.fleet.sendRequest(outcome, history.Request{Reserve: &history.ReserveChange{Site: s.id, ClientReserve: reserve}})
+	r := s.fleet.sendRequest(
+		outcome,
+		history.Request{Reserve: &history.ReserveChange{Site: s.id, ClientReserve: reserve}},
+	)
 	if outcome == history.Saved {
 		s.envelope.ClientReserve = reserve
 		s.applyEnvelope()

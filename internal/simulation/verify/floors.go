@@ -123,10 +123,16 @@ func findCrossing(part *segment, span interval, chargeWh float64) units.Instant 
 
 func (f *floorTracker) setHeldShare(t units.Instant, held linear, isLeased bool) {
 	previous := f.held.advance(t.Sub(f.heldSince))
-	if isLeased == f.isLeased && held.slopeW == previous.slopeW && math.Abs(held.valueWh-previous.valueWh) < floatErrorWh {
+	if isLeased == f.isLeased && held.slopeW == previous.slopeW &&
+		math.Abs(held.valueWh-previous.valueWh) < floatErrorWh {
 		return
 	}
-	change := reserveChange{time: t, region: f.site.region, enforced: held.subtract(previous), endsLease: f.isLeased && !isLeased}
+	change := reserveChange{
+		time:      t,
+		region:    f.site.region,
+		enforced:  held.subtract(previous),
+		endsLease: f.isLeased && !isLeased,
+	}
 	if isLeased {
 		change.leased = held
 	}

@@ -56,7 +56,13 @@ func (a *analysis) checkBackup(s *site, index int) {
 		s.findHighestLoad(dueAt.Add(backupStartTime/2)) > 0 &&
 		part.chargeWh > current.getIslandFloor()+rechargeFraction*float64(s.Capacity)
 	if a.countCheck(SiteFloor, part.power == 0 && isDue) {
-		a.addViolation(SiteFloor, part.start, "site %s withheld its backup reserve for %s in a blackout", s.id, duration)
+		a.addViolation(
+			SiteFloor,
+			part.start,
+			"site %s withheld its backup reserve for %s in a blackout",
+			s.id,
+			duration,
+		)
 	} else if part.power != 0 && duration > maxShavingTimeout {
 		a.addViolation(Fallback, part.start, "site %s ran one command for %s in a blackout; the limit is %s",
 			s.id, duration, maxShavingTimeout)

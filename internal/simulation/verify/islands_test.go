@@ -58,7 +58,11 @@ func TestFloorsInAnIsland(t *testing.T) {
 	runCases(t, []historyCase{
 		{"client's reserve is used", "", scriptBlackout(initialFloor+100, supplyBuilding)},
 		{"leased share is used", belowFloor, scriptBlackout(makerMinimum+initialShare+100, supplyBuilding)},
-		{"share is used in fallback", belowFloor, scriptBlackout(makerMinimum+initialShare+100, supplyBuildingAfterCut(31))},
+		{
+			"share is used in fallback",
+			belowFloor,
+			scriptBlackout(makerMinimum+initialShare+100, supplyBuildingAfterCut(31)),
+		},
 		{"expired share is used", "", scriptBlackout(makerMinimum+initialShare+100, supplyBuildingAfterCut(36))},
 		{"maker's minimum is used", belowFloor, scriptBlackout(makerMinimum+100, supplyBuildingAfterCut(36))},
 		{"backup is withheld", "P1: withheld", scriptBlackout(initialFloor, func(f *scriptedFleet, _ *scriptedSite) {

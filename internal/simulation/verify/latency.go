@@ -87,7 +87,14 @@ func (a *analysis) appendApplySample(set samples, r request, s *site) samples {
 	if sample.end == endOfTime {
 		sample.end = max(a.run.SettledAt, r.repliedAt)
 		if sample.end.Sub(r.repliedAt) > recoveryTime && !s.mayBeDecommissioned() {
-			a.addViolation(SavedAndOrdered, sample.end, "site %s never applied %s, saved at version %v", s.id, r, r.Version)
+			a.addViolation(
+				SavedAndOrdered,
+				sample.end,
+				"site %s never applied %s, saved at version %v",
+				s.id,
+				r,
+				r.Version,
+			)
 		}
 	}
 	if s.isDisturbed(sample, nil) {

@@ -32,15 +32,35 @@ func (a *analysis) checkEnvelopes(s *site) {
 		t := current.start
 		switch {
 		case a.countCheck(SavedAndOrdered, !previous.Version.Before(current.Version)):
-			a.addViolation(SavedAndOrdered, t, "site %s applied version %v after version %v", s.id, current.Version, previous.Version)
+			a.addViolation(
+				SavedAndOrdered,
+				t,
+				"site %s applied version %v after version %v",
+				s.id,
+				current.Version,
+				previous.Version,
+			)
 		case current.anchoredAt == 0:
 			a.addViolation(SavedAndOrdered, t, "site %s applied an envelope whose anchor %d is not of this boot",
 				s.id, current.anchorSequence)
 		case current.MakerMinimum != s.MakerMinimum || !s.allowsClientReserve(saved, current):
-			a.addViolation(SavedAndOrdered, t, "site %s: maker minimum %d Wh and client reserve %d Wh are not the floors saved at version %v",
-				s.id, current.MakerMinimum, current.ClientReserve, current.Version)
+			a.addViolation(
+				SavedAndOrdered,
+				t,
+				"site %s: maker minimum %d Wh and client reserve %d Wh are not the floors saved at version %v",
+				s.id,
+				current.MakerMinimum,
+				current.ClientReserve,
+				current.Version,
+			)
 		case t > current.getDeadline() && !s.stops.overlaps(interval{current.getDeadline(), t}):
-			a.addViolation(Fallback, t, "site %s applied an expired envelope, %s after its anchor", s.id, t.Sub(current.anchoredAt))
+			a.addViolation(
+				Fallback,
+				t,
+				"site %s applied an expired envelope, %s after its anchor",
+				s.id,
+				t.Sub(current.anchoredAt),
+			)
 		}
 	}
 }
@@ -55,16 +75,32 @@ func (a *analysis) checkFallback(s *site) {
 			continue
 		}
 		if current.mode == modeFallback && current.start <= a.run.SettledAt {
-			a.report.MaxFallbackDelayS = max(a.report.MaxFallbackDelayS, current.start.Sub(s.findContactLoss(current)).Seconds())
+			a.report.MaxFallbackDelayS = max(
+				a.report.MaxFallbackDelayS,
+				current.start.Sub(s.findContactLoss(current)).Seconds(),
+			)
 		}
 		if current.mode == modeLeased && a.countCheck(Fallback, min(s.getStateEnd(index), a.run.SettledAt) > deadline) {
-			a.addViolation(Fallback, max(deadline, current.start), "site %s was not in fallback %s after the anchor of version %v", s.id, leaseDuration, current.Version)
+			a.addViolation(
+				Fallback,
+				max(deadline, current.start),
+				"site %s was not in fallback %s after the anchor of version %v",
+				s.id,
+				leaseDuration,
+				current.Version,
+			)
 		}
 	}
 	for _, outage := range s.sureOutages {
 		overdue := interval{outage.start.Add(leaseDuration + 1), outage.end - 1}
 		if overdue.start <= overdue.end && a.countCheck(Fallback, s.leases.overlaps(overdue)) {
-			a.addViolation(Fallback, overdue.start, "site %s held a lease more than %s after it was cut off", s.id, leaseDuration)
+			a.addViolation(
+				Fallback,
+				overdue.start,
+				"site %s held a lease more than %s after it was cut off",
+				s.id,
+				leaseDuration,
+			)
 		}
 	}
 }
@@ -89,7 +125,8 @@ func (a *analysis) checkCommands(s *site) {
 			continue
 		}
 		current := s.findState(part.start)
-		mayRecharge := current.mode == modeHold || part.chargeWh < current.getTotalFloor()+rechargeFraction*float64(s.Capacity)
+		mayRecharge := current.mode == modeHold ||
+			part.chargeWh < current.getTotalFloor()+rechargeFraction*float64(s.Capacity)
 		if part.power < 0 && (mayRecharge || part.isInjected) {
 			continue
 		}
@@ -101,8 +138,17 @@ func (a *analysis) checkCommands(s *site) {
 			continue
 		}
 		isNewCommand := index == 0 || s.battery[index-1].power != part.power
-		if a.countCheck(Fallback, s.battery.getEnd(index) > current.getDeadline() || isNewCommand && current.mode != modeLeased) {
-			a.addViolation(Fallback, part.start, "site %s ran its battery at %d W without a live lease", s.id, part.power)
+		if a.countCheck(
+			Fallback,
+			s.battery.getEnd(index) > current.getDeadline() || isNewCommand && current.mode != modeLeased,
+		) {
+			a.addViolation(
+				Fallback,
+				part.start,
+				"site %s ran its battery at %d W without a live lease",
+				s.id,
+				part.power,
+			)
 		}
 	}
 }
@@ -114,13 +160,42 @@ func (a *analysis) checkPeakShaving(s *site, index int, limit units.Watts, refil
 	load, duration := s.findHighestLoad(part.start), s.battery.getEnd(index).Sub(part.start)
 	switch {
 	case a.countCheck(Fallback, part.power > max(load, 0)):
-		a.addViolation(Fallback, part.start, "site %s exported in fallback: it discharged %d W into a load of %d W", s.id, part.power, load)
+		a.addViolation(
+			Fallback,
+			part.start,
+			"site %s exported in fallback: it discharged %d W into a load of %d W",
+			s.id,
+			part.power,
+			load,
+		)
 	case part.power > max(load-limit, 0):
-		a.addViolation(Fallback, part.start, "site %s traded in fallback: it discharged %d W at a load of %d W and a limit of %d W", s.id, part.power, load, limit)
+		a.addViolation(
+			Fallback,
+			part.start,
+			"site %s traded in fallback: it discharged %d W at a load of %d W and a limit of %d W",
+			s.id,
+			part.power,
+			load,
+			limit,
+		)
 	case part.power < 0 && part.chargeWh > refillWh:
-		a.addViolation(Fallback, part.start, "site %s traded in fallback: it charged at %.0f Wh, above the %.0f Wh that it had to restore", s.id, part.chargeWh, refillWh)
+		a.addViolation(
+			Fallback,
+			part.start,
+			"site %s traded in fallback: it charged at %.0f Wh, above the %.0f Wh that it had to restore",
+			s.id,
+			part.chargeWh,
+			refillWh,
+		)
 	case duration > maxShavingTimeout:
-		a.addViolation(Fallback, part.start, "site %s ran one command for %s in fallback; the limit is %s", s.id, duration, maxShavingTimeout)
+		a.addViolation(
+			Fallback,
+			part.start,
+			"site %s ran one command for %s in fallback; the limit is %s",
+			s.id,
+			duration,
+			maxShavingTimeout,
+		)
 	}
 }
 
@@ -149,7 +224,14 @@ func (a *analysis) checkRenewalGap(s *site, gap interval) {
 		limit = failoverRenewalGap
 	}
 	if duration := gap.end.Sub(gap.start); a.countCheck(Renewal, duration > limit) {
-		a.addViolation(Renewal, gap.end, "site %s, which no fault affected, was not renewed for %s; the limit is %s", s.id, duration, limit)
+		a.addViolation(
+			Renewal,
+			gap.end,
+			"site %s, which no fault affected, was not renewed for %s; the limit is %s",
+			s.id,
+			duration,
+			limit,
+		)
 	}
 }
 

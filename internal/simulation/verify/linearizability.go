@@ -47,9 +47,20 @@ func (a *analysis) checkLinearizability(name string, g *register) {
 		return
 	}
 	a.report.Checked[SavedAndOrdered] += len(g.writes) + len(g.reads)
-	if result := porcupine.CheckOperationsTimeout(registerModel, g.listOperations(), searchTimeout); result != porcupine.Ok {
-		a.addViolation(SavedAndOrdered, a.run.SettledAt, "the %d writes and %d reads of %s are not linearizable (search result: %s)",
-			len(g.writes), len(g.reads), name, result)
+	if result := porcupine.CheckOperationsTimeout(
+		registerModel,
+		g.listOperations(),
+		searchTimeout,
+	); result != porcupine.Ok {
+		a.addViolation(
+			SavedAndOrdered,
+			a.run.SettledAt,
+			"the %d writes and %d reads of %s are not linearizable (search result: %s)",
+			len(g.writes),
+			len(g.reads),
+			name,
+			result,
+		)
 	}
 }
 
@@ -76,13 +87,19 @@ func (g *register) listOperations() []porcupine.Operation {
 			unreadCounts[value] = len(reads)
 		}
 		for _, read := range reads {
-			operations = append(operations, porcupine.Operation{Call: int64(read.SentAt), Return: int64(read.repliedAt), Output: value})
+			operations = append(
+				operations,
+				porcupine.Operation{Call: int64(read.SentAt), Return: int64(read.repliedAt), Output: value},
+			)
 		}
 	}
 
 	addWrite := func(span interval, value units.WattHours, rank int) {
 		input := registerState{value, rank, unreadCounts[value]}
-		operations = append(operations, porcupine.Operation{Call: int64(span.start), Return: int64(span.end), Input: input})
+		operations = append(
+			operations,
+			porcupine.Operation{Call: int64(span.start), Return: int64(span.end), Input: input},
+		)
 	}
 	addWrite(interval{}, g.initial, 0)
 	saved, rank := g.listSavedWrites(), 0

@@ -18,7 +18,10 @@ func generateRegister(random *rand.Rand, operationCount, overlap, valueCount int
 	var value units.WattHours
 	for index := range operationCount {
 		point := index + overlap + 1
-		r := request{&history.Request{SentAt: units.Instant(point - random.IntN(overlap))}, units.Instant(point + random.IntN(overlap))}
+		r := request{
+			&history.Request{SentAt: units.Instant(point - random.IntN(overlap))},
+			units.Instant(point + random.IntN(overlap)),
+		}
 		next := units.WattHours(random.IntN(valueCount))
 		switch kind := random.IntN(40); {
 		case kind < 10:
@@ -49,7 +52,10 @@ func isLinearizableWithoutPruning(g *register) bool {
 		if operation.Outcome == history.Unknown {
 			operation.repliedAt = endOfTime
 		}
-		operations = append(operations, porcupine.Operation{Call: int64(operation.SentAt), Return: int64(operation.repliedAt), Input: operation})
+		operations = append(
+			operations,
+			porcupine.Operation{Call: int64(operation.SentAt), Return: int64(operation.repliedAt), Input: operation},
+		)
 	}
 	return porcupine.CheckOperations(porcupine.Model{
 		Init: func() any { return modelState{value: g.initial} },
@@ -75,7 +81,12 @@ func TestPruningPreservesTheResult(t *testing.T) {
 		if len(g.reads) > 0 && len(g.writes) > 0 {
 			g.reads[random.IntN(len(g.reads))].value = g.writes[random.IntN(len(g.writes))].value
 		}
-		expected, actual := isLinearizableWithoutPruning(g), porcupine.CheckOperations(registerModel, g.listOperations())
+		expected, actual := isLinearizableWithoutPruning(
+			g,
+		), porcupine.CheckOperations(
+			registerModel,
+			g.listOperations(),
+		)
 		resultCounts[expected]++
 		if expected != actual {
 			t.Fatalf("iteration %d: linearizable: expected %t, actual %t", iteration, expected, actual)
@@ -88,7 +99,17 @@ func TestPruningPreservesTheResult(t *testing.T) {
 
 func TestHundredsOfConcurrentRequestsAreDecided(t *testing.T) {
 	g := generateRegister(rand.New(rand.NewPCG(2, 2)), 800, 200, 1<<30)
-	assertEqual(t, "result", porcupine.Ok, porcupine.CheckOperationsTimeout(registerModel, g.listOperations(), searchTimeout))
+	assertEqual(
+		t,
+		"result",
+		porcupine.Ok,
+		porcupine.CheckOperationsTimeout(registerModel, g.listOperations(), searchTimeout),
+	)
 	g.reads[len(g.reads)-1].value = g.initial
-	assertEqual(t, "result with a stale read", porcupine.Illegal, porcupine.CheckOperationsTimeout(registerModel, g.listOperations(), searchTimeout))
+	assertEqual(
+		t,
+		"result with a stale read",
+		porcupine.Illegal,
+		porcupine.CheckOperationsTimeout(registerModel, g.listOperations(), searchTimeout),
+	)
 }

@@ -30,7 +30,12 @@ func assembleFaults(marks []history.Record) (faults []*history.Fault, err error)
 			phases = append(phases, record.Mark.Phase)
 		}
 		if !slices.Equal(phases, history.Phases[:]) || records[0].Mark.Fault == nil {
-			return nil, fmt.Errorf("events[%d]: expected a fault with the marks %v, actual marks %v", eventIndex, history.Phases, phases)
+			return nil, fmt.Errorf(
+				"events[%d]: expected a fault with the marks %v, actual marks %v",
+				eventIndex,
+				history.Phases,
+				phases,
+			)
 		}
 		fault := *records[0].Mark.Fault
 		for index, t := range listFaultTimes(&fault) {

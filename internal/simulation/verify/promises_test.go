@@ -48,8 +48,14 @@ func runCases(t *testing.T, cases []historyCase) {
 				if index := strings.IndexAny(detail, "0123456789"); index >= 0 && report != exact {
 					detail = detail[:index] // Durations differ by the clock error.
 				}
-				if violations := report.Violations; slices.ContainsFunc(violations, isExpected) != expectsViolation || slices.ContainsFunc(violations, isOtherPromise) {
-					t.Errorf("violations on %d clocks: expected %q, actual %v", report.Clocks.Count, c.expected, violations[:min(3, len(violations))])
+				if violations := report.Violations; slices.ContainsFunc(violations, isExpected) != expectsViolation ||
+					slices.ContainsFunc(violations, isOtherPromise) {
+					t.Errorf(
+						"violations on %d clocks: expected %q, actual %v",
+						report.Clocks.Count,
+						c.expected,
+						violations[:min(3, len(violations))],
+					)
 				}
 			}
 		})
@@ -157,7 +163,12 @@ func TestFleetReserve(t *testing.T) {
 		{"commitment shown active before it is held", "P2: commitment of 7.0", func(f *scriptedFleet, _ *scriptedSite) {
 			removeContingency(f)
 			f.sendRequest(history.Saved, history.Request{Commitment: new(7000 * kWh)})
-			f.sendRequest(history.Answered, history.Request{Read: &history.Read{Kind: history.ReadFleet, Auxiliary: true, ActiveCommitment: new(7000 * kWh)}})
+			f.sendRequest(
+				history.Answered,
+				history.Request{
+					Read: &history.Read{Kind: history.ReadFleet, Auxiliary: true, ActiveCommitment: new(7000 * kWh)},
+				},
+			)
 		}},
 		{"confirmed contingency given up", "P2: leased reserve", func(f *scriptedFleet, _ *scriptedSite) {
 			undoCut := f.cutSites(f.getNorth()...)
@@ -284,16 +295,44 @@ func TestFallback(t *testing.T) {
 		}
 	}
 	runCases(t, []historyCase{
-		{"late fallback", "P4: not in fallback", duringCut(history.IsolateSites, func(_ *scriptedFleet, s *scriptedSite) { s.leaseEnd = getInstant(30.1) })},
+		{
+			"late fallback",
+			"P4: not in fallback",
+			duringCut(history.IsolateSites, func(_ *scriptedFleet, s *scriptedSite) { s.leaseEnd = getInstant(30.1) }),
+		},
 		{"paused controller", "", duringCut(history.PauseSites, commandAt(1, ratedPower))},
-		{"command outlasts the lease", "P4: without a live lease", duringCut(history.IsolateSites, commandAt(26, ratedPower))},
-		{"charge setpoint in fallback", "P4: without a live lease", duringCut(history.IsolateSites, commandAt(32, -ratedPower))},
+		{
+			"command outlasts the lease",
+			"P4: without a live lease",
+			duringCut(history.IsolateSites, commandAt(26, ratedPower)),
+		},
+		{
+			"charge setpoint in fallback",
+			"P4: without a live lease",
+			duringCut(history.IsolateSites, commandAt(32, -ratedPower)),
+		},
 		{"peak shaving in fallback", "", shaveLoad(ratedPower*101/100, 0, time.Second, ratedPower)},
 		{"export in fallback", "P4: exported in fallback", shaveLoad(ratedPower*99/100, 0, time.Second, ratedPower)},
-		{"discharge below the limit", "P4: traded in fallback: it discharged", shaveLoad(2*ratedPower, ratedPower*101/100, time.Second, ratedPower)},
-		{"recharge after peak shaving", "", shaveLoad(2*ratedPower, ratedPower*99/100, time.Second, ratedPower, -ratedPower/2)},
-		{"charge without peak shaving", "P4: traded in fallback: it charged", shaveLoad(0, ratedPower, time.Second, -ratedPower)},
-		{"long command in fallback", "P4: ran one command", shaveLoad(2*ratedPower, ratedPower*99/100, 6*time.Second, ratedPower)},
+		{
+			"discharge below the limit",
+			"P4: traded in fallback: it discharged",
+			shaveLoad(2*ratedPower, ratedPower*101/100, time.Second, ratedPower),
+		},
+		{
+			"recharge after peak shaving",
+			"",
+			shaveLoad(2*ratedPower, ratedPower*99/100, time.Second, ratedPower, -ratedPower/2),
+		},
+		{
+			"charge without peak shaving",
+			"P4: traded in fallback: it charged",
+			shaveLoad(0, ratedPower, time.Second, -ratedPower),
+		},
+		{
+			"long command in fallback",
+			"P4: ran one command",
+			shaveLoad(2*ratedPower, ratedPower*99/100, 6*time.Second, ratedPower),
+		},
 		{"recharge in fallback", "", duringCut(history.IsolateSites, func(f *scriptedFleet, s *scriptedSite) {
 			s.injectCharge(initialFloor + 300)
 			commandAt(32, -ratedPower)(f, s)
@@ -302,16 +341,24 @@ func TestFallback(t *testing.T) {
 			s.bootController()
 			commandAt(2, ratedPower)(f, s)
 		}},
-		{"expired envelope", "P4: expired envelope", duringCut(history.DelaySites, func(f *scriptedFleet, s *scriptedSite) {
-			f.advanceTo(31)
-			s.envelope.Version = f.version
-			s.addRecord(history.Record{Apply: new(s.envelope)})
-		})},
-		{"lease renewed during a cut", "P4: after it was cut off", duringCut(history.IsolateSites, func(f *scriptedFleet, s *scriptedSite) {
-			s.cutCount--
-			f.advanceTo(11)
-			s.cutCount++
-		})},
+		{
+			"expired envelope",
+			"P4: expired envelope",
+			duringCut(history.DelaySites, func(f *scriptedFleet, s *scriptedSite) {
+				f.advanceTo(31)
+				s.envelope.Version = f.version
+				s.addRecord(history.Record{Apply: new(s.envelope)})
+			}),
+		},
+		{
+			"lease renewed during a cut",
+			"P4: after it was cut off",
+			duringCut(history.IsolateSites, func(f *scriptedFleet, s *scriptedSite) {
+				s.cutCount--
+				f.advanceTo(11)
+				s.cutCount++
+			}),
+		},
 	})
 }
 
@@ -342,12 +389,20 @@ func TestLoweringsAndRefusals(t *testing.T) {
 	}
 	runCases(t, []historyCase{
 		{"lowering saved with 10% cut", "", requestDuringCut(0, 6, history.Saved, 100*kWh)},
-		{"lowering refused with 10% cut", "refusal: was refused without", requestDuringCut(0, 6, history.Refused, 100*kWh)},
+		{
+			"lowering refused with 10% cut",
+			"refusal: was refused without",
+			requestDuringCut(0, 6, history.Refused, 100*kWh),
+		},
 		{"lowering saved in a split", "P4: a lowering, was saved", requestDuringCut(0, 7, history.Saved, 100*kWh)},
 		{"raise saved in a split", "", requestDuringCut(0, 7, history.Saved, 300*kWh)},
 		{"raise refused in a split", "refusal: was refused without", requestDuringCut(0, 7, history.Refused, 300*kWh)},
 		{"raise beyond capacity refused", "", requestDuringCut(0, 0, history.Refused, 995*kWh)},
-		{"lowering of a silent site saved", "P4: a lowering, was saved", requestDuringCut(59, 60, history.Saved, 100*kWh)},
+		{
+			"lowering of a silent site saved",
+			"P4: a lowering, was saved",
+			requestDuringCut(59, 60, history.Saved, 100*kWh),
+		},
 		{"lowering of a silent site refused", "", requestDuringCut(59, 60, history.Refused, 100*kWh)},
 		{"refusal 9 s after a split", "", refuseAfterCut(9)},
 		{"refusal 11 s after a split", "refusal: was refused without", refuseAfterCut(11)},
@@ -389,14 +444,35 @@ func TestStaleness(t *testing.T) {
 			s.readSite(history.Read{Shown: append([]history.ShownReading{}, shown...)})
 		}
 	}
-	cut, fresh := history.Fault{Action: history.IsolateSites}, history.ShownReading{UnixMilli: 1, Staleness: time.Second}
+	cut, fresh := history.Fault{
+		Action: history.IsolateSites,
+	}, history.ShownReading{
+		UnixMilli: 1,
+		Staleness: time.Second,
+	}
 	runCases(t, []historyCase{
 		{"exact staleness", "", readDuring(cut, history.ShownReading{UnixMilli: 1, Staleness: 10 * time.Second})},
 		{"fresh status of a cut site", "P5: at least 10s old", readDuring(cut, fresh)},
-		{"fresh status in a downlink cut", "", readDuring(history.Fault{Action: history.IsolateSites, Direction: "downlink"}, fresh)},
-		{"transit delay ignored", "P5: at least 3.9s old", readDuring(history.Fault{Action: history.DelaySites, Delay: 4 * time.Second}, fresh)},
-		{"understated stored reading", "P5: at least 11s old", readDuring(cut, history.ShownReading{BootID: 1, Sequence: 2, UnixMilli: 1, Staleness: 10 * time.Second})},
-		{"unknown reading", "P5: never produced", readDuring(cut, history.ShownReading{BootID: 9, Sequence: 2, UnixMilli: 1})},
+		{
+			"fresh status in a downlink cut",
+			"",
+			readDuring(history.Fault{Action: history.IsolateSites, Direction: "downlink"}, fresh),
+		},
+		{
+			"transit delay ignored",
+			"P5: at least 3.9s old",
+			readDuring(history.Fault{Action: history.DelaySites, Delay: 4 * time.Second}, fresh),
+		},
+		{
+			"understated stored reading",
+			"P5: at least 11s old",
+			readDuring(cut, history.ShownReading{BootID: 1, Sequence: 2, UnixMilli: 1, Staleness: 10 * time.Second}),
+		},
+		{
+			"unknown reading",
+			"P5: never produced",
+			readDuring(cut, history.ShownReading{BootID: 9, Sequence: 2, UnixMilli: 1}),
+		},
 		{"no timestamp", "P5: timestamp 0", readDuring(cut, history.ShownReading{Staleness: time.Minute})},
 		{"no observation", "P5: no observation", readDuring(cut)},
 	})
@@ -410,8 +486,15 @@ func TestFleetSummaryStaleness(t *testing.T) {
 			f.advanceTo(8)
 			defer f.startFault(history.Fault{Action: history.IsolateSites}, f.sites[0])()
 			f.advanceTo(10.9)
-			shown := history.ShownReading{UnixMilli: 1, Staleness: staleness, ReportingCount: len(f.sites) - omittedCount}
-			f.sendRequest(history.Answered, history.Request{Read: &history.Read{Kind: history.ReadFleet, Shown: []history.ShownReading{shown}}})
+			shown := history.ShownReading{
+				UnixMilli:      1,
+				Staleness:      staleness,
+				ReportingCount: len(f.sites) - omittedCount,
+			}
+			f.sendRequest(
+				history.Answered,
+				history.Request{Read: &history.Read{Kind: history.ReadFleet, Shown: []history.ShownReading{shown}}},
+			)
 		}
 	}
 	runCases(t, []historyCase{
@@ -441,16 +524,32 @@ func TestNoDoubleCount(t *testing.T) {
 		}
 	}
 	runCases(t, []historyCase{
-		{"lost reading", "P6: is lost", editStored(func(stored *history.Stored) { stored.Readings = stored.Readings[1:] })},
-		{"duplicated reading", "P6: is duplicated", editStored(func(stored *history.Stored) { stored.Readings = append(stored.Readings, stored.Readings[0]) })},
+		{
+			"lost reading",
+			"P6: is lost",
+			editStored(func(stored *history.Stored) { stored.Readings = stored.Readings[1:] }),
+		},
+		{
+			"duplicated reading",
+			"P6: is duplicated",
+			editStored(func(stored *history.Stored) { stored.Readings = append(stored.Readings, stored.Readings[0]) }),
+		},
 		{"altered reading", "P6: differs", editStored(func(stored *history.Stored) { stored.Readings[0].Charge++ })},
-		{"unknown reading", "P6: never produced", editStored(func(stored *history.Stored) { stored.Readings[0].BootID++ })},
+		{
+			"unknown reading",
+			"P6: never produced",
+			editStored(func(stored *history.Stored) { stored.Readings[0].BootID++ }),
+		},
 		{"total off by 1 Wh", "P6: by 1 Wh", editStored(func(stored *history.Stored) { stored.Totals.Discharged++ })},
 		{"failed read-back", "convergence: not read back", editStored(func(stored *history.Stored) {
 			*stored = history.Stored{}
 		})},
 		{"no totals", "P6: no energy totals", editStored(func(stored *history.Stored) { stored.Totals = nil })},
-		{"register differs from the meter", "P6: by 40 Wh", func(_ *scriptedFleet, s *scriptedSite) { s.battery.ChargedWh += 40 }},
+		{
+			"register differs from the meter",
+			"P6: by 40 Wh",
+			func(_ *scriptedFleet, s *scriptedSite) { s.battery.ChargedWh += 40 },
+		},
 		{"meter reset", "", func(f *scriptedFleet, s *scriptedSite) {
 			s.commandBattery(ratedPower, 5*time.Second)
 			f.advanceTo(3)
@@ -478,7 +577,11 @@ func TestLiveness(t *testing.T) {
 			defer f.startFault(history.Fault{Action: history.PauseReplica, Nodes: []int{0}})()
 			withholdRenewal(f, s)
 		}},
-		{"no lease at the end", "convergence: no live lease", func(_ *scriptedFleet, s *scriptedSite) { s.bootController() }},
+		{
+			"no lease at the end",
+			"convergence: no live lease",
+			func(_ *scriptedFleet, s *scriptedSite) { s.bootController() },
+		},
 		{"feasible order never delivered", offTarget, func(f *scriptedFleet, _ *scriptedSite) {
 			f.placeOrder(history.Order{Power: units.Megawatt})
 			f.advanceTo(15)
@@ -499,7 +602,10 @@ func TestLiveness(t *testing.T) {
 func TestSampleLiesWithinItsStep(t *testing.T) {
 	recordedAt := units.Instant(10 * time.Second)
 	for stepMillis, expectedStart := range map[int64]units.Instant{0: recordedAt, 3000: units.Instant(7 * time.Second)} {
-		produced := reading{Reading: history.Reading{BootID: 1, Sequence: 1, StepMillis: stepMillis}, producedAt: recordedAt}
+		produced := reading{
+			Reading:    history.Reading{BootID: 1, Sequence: 1, StepMillis: stepMillis},
+			producedAt: recordedAt,
+		}
 		actual := new(site).getSampleTimes(packReadings([]reading{produced}).unpack().findReading(1, 1))
 		require.Equal(t, interval{expectedStart, recordedAt}, actual)
 	}

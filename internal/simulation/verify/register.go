@@ -53,7 +53,10 @@ func (g *register) getRange(window interval, excluded *history.Request) (lowest,
 
 // listSavedWrites returns the saved writes by version.
 func (g *register) listSavedWrites() []access {
-	saved := slices.DeleteFunc(slices.Clone(g.writes), func(write access) bool { return write.Outcome != history.Saved })
+	saved := slices.DeleteFunc(
+		slices.Clone(g.writes),
+		func(write access) bool { return write.Outcome != history.Saved },
+	)
 	slices.SortStableFunc(saved, func(x, y access) int { return slices.Compare(x.Version[:], y.Version[:]) })
 	return saved
 }

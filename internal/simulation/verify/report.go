@@ -159,8 +159,17 @@ type ReadingCounts struct {
 
 func newReport(run *history.Run, siteCount int) *Report {
 	return &Report{
-		Name: run.Name, Seed: run.Seed, SiteCount: siteCount, SiteProcessCount: run.SiteProcessCount, Clocks: ClockSummary{MinProvenReserveMWh: math.MaxFloat64},
-		Violations: []Violation{}, ViolationCounts: map[Promise]int{}, Checked: map[Promise]int{Staleness: 0}, Windows: []Window{},
-		MinEnforcedReserveMWh: math.MaxFloat64, MinLeasedReserveMWh: math.MaxFloat64, MinFloorMarginWh: math.MaxFloat64,
+		Name:                  run.Name,
+		Seed:                  run.Seed,
+		SiteCount:             siteCount,
+		SiteProcessCount:      run.SiteProcessCount,
+		Clocks:                ClockSummary{MinProvenReserveMWh: math.MaxFloat64},
+		Violations:            []Violation{},
+		ViolationCounts:       map[Promise]int{},
+		Checked:               map[Promise]int{Staleness: 0},
+		Windows:               []Window{},
+		MinEnforcedReserveMWh: math.MaxFloat64,
+		MinLeasedReserveMWh:   math.MaxFloat64,
+		MinFloorMarginWh:      math.MaxFloat64,
 	}
 }

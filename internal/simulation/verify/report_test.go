@@ -130,7 +130,9 @@ func TestFilesAndMemoryGiveTheSameReport(t *testing.T) {
 	writers := map[string]*history.Writer{}
 	for _, record := range f.records {
 		if writers[record.Site] == nil {
-			writer, err := history.OpenWriter(filepath.Join(directory, HistoryDirectory, "process-"+record.Site+history.Extension))
+			writer, err := history.OpenWriter(
+				filepath.Join(directory, HistoryDirectory, "process-"+record.Site+history.Extension),
+			)
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -47,7 +47,13 @@ func (a *analysis) checkRequests() {
 			audit.checkLowering(r)
 			if a.countCheck(Refusal, !audit.isRefusalJustified(r)) {
 				counts.UnjustifiedRefusals++
-				a.addViolation(Refusal, r.repliedAt, "%s was refused without a split, lost contact, lost quorum or capacity limit: %s", r, r.Reason)
+				a.addViolation(
+					Refusal,
+					r.repliedAt,
+					"%s was refused without a split, lost contact, lost quorum or capacity limit: %s",
+					r,
+					r.Reason,
+				)
 			}
 		default:
 			counts.Unknown++
@@ -142,7 +148,12 @@ func (u *requestAudit) checkLowering(r request) {
 	if least, _ := u.getDecreaseRange(r); least > 0 {
 		u.report.Requests.ForbiddenLowerings++
 		if u.countCheck(Fallback, r.Outcome == history.Saved) {
-			u.addViolation(Fallback, r.repliedAt, "%s, a lowering, was saved during a split or without contact with its site", r)
+			u.addViolation(
+				Fallback,
+				r.repliedAt,
+				"%s, a lowering, was saved during a split or without contact with its site",
+				r,
+			)
 		}
 	}
 }
@@ -164,7 +175,14 @@ func (u *requestAudit) checkShareLowerings(s *site) {
 			forbidden = s.sureOutages
 		}
 		if u.countCheck(Fallback, forbidden.contains(proposal.extendBack(evidenceAge))) {
-			u.addViolation(Fallback, current.start, "site %s: the share was lowered from %d Wh to %d Wh during a split", s.id, previous.Share, current.Share)
+			u.addViolation(
+				Fallback,
+				current.start,
+				"site %s: the share was lowered from %d Wh to %d Wh during a split",
+				s.id,
+				previous.Share,
+				current.Share,
+			)
 		}
 	}
 }
@@ -202,7 +220,8 @@ func (u *requestAudit) isRefusalJustified(r request) bool {
 	case r.Reserve != nil:
 		target := *s.findState(r.repliedAt)
 		target.ClientReserve = r.Reserve.ClientReserve
-		exceedsCapacity = target.getTotalFloor() > s.getUsableCapacity() || u.getRequirement(float64(commitment)) > u.shareCapacityWh+float64(least)
+		exceedsCapacity = target.getTotalFloor() > s.getUsableCapacity() ||
+			u.getRequirement(float64(commitment)) > u.shareCapacityWh+float64(least)
 	}
 	return u.quorumLosses.overlaps(r.getInterval().extendBack(recoveryTime-electionTime)) ||
 		greatest > 0 && lacksContact || least < 0 && exceedsCapacity
@@ -222,10 +241,23 @@ func (a *analysis) checkSavedVersions(saved []request) {
 			}
 		}
 		if a.countCheck(SavedAndOrdered, !newest.Before(r.Version)) {
-			a.addViolation(SavedAndOrdered, r.repliedAt, "%s was saved at version %v, although version %v was saved before it was sent", r, r.Version, newest)
+			a.addViolation(
+				SavedAndOrdered,
+				r.repliedAt,
+				"%s was saved at version %v, although version %v was saved before it was sent",
+				r,
+				r.Version,
+				newest,
+			)
 		}
 		if a.lacksQuorum(r.getInterval()) {
-			a.addViolation(SavedAndOrdered, r.repliedAt, "%s was saved without a majority of the %d replicas", r, a.run.ReplicaCount)
+			a.addViolation(
+				SavedAndOrdered,
+				r.repliedAt,
+				"%s was saved without a majority of the %d replicas",
+				r,
+				a.run.ReplicaCount,
+			)
 		}
 	}
 }

@@ -94,16 +94,28 @@ func (a *analysis) checkReserve(changes []reserveChange) {
 
 // appendCheckpoints adds the limits of the run and the instants at which the commitment may change.
 func (a *analysis) appendCheckpoints(changes []reserveChange) []reserveChange {
-	changes = append(changes, reserveChange{time: a.run.Start}, reserveChange{time: a.run.End}, reserveChange{time: a.run.SettledAt})
+	changes = append(
+		changes,
+		reserveChange{time: a.run.Start},
+		reserveChange{time: a.run.End},
+		reserveChange{time: a.run.SettledAt},
+	)
 	for _, c := range a.calls {
 		changes = append(changes, reserveChange{time: c.SentAt - a.getFaultMargin(), calledWh: c.getEnergy() + 1})
 	}
 	for _, r := range a.requests {
 		if r.Commitment != nil {
-			changes = append(changes, reserveChange{time: r.SentAt}, reserveChange{time: r.repliedAt.Add(leaseDuration + 1)})
+			changes = append(
+				changes,
+				reserveChange{time: r.SentAt},
+				reserveChange{time: r.repliedAt.Add(leaseDuration + 1)},
+			)
 		} else if r.Outcome == history.Answered && r.Read != nil && r.Read.ActiveCommitment != nil {
 			lowest, _ := a.commitment.getRange(r.getInterval(), nil)
-			changes = append(changes, reserveChange{time: r.repliedAt, shownWh: float64(min(lowest, *r.Read.ActiveCommitment))})
+			changes = append(
+				changes,
+				reserveChange{time: r.repliedAt, shownWh: float64(min(lowest, *r.Read.ActiveCommitment))},
+			)
 		}
 	}
 	return changes
@@ -203,21 +215,41 @@ func (w *reserveSweep) updateRequirement() {
 
 // checkTotals reports the start of each deficit.
 func (w *reserveSweep) checkTotals() {
-	enforced, leased, required := convertToMWh(w.enforced.valueWh), convertToMWh(w.leased.valueWh), convertToMWh(w.requiredWh)
+	enforced, leased, required := convertToMWh(
+		w.enforced.valueWh,
+	), convertToMWh(
+		w.leased.valueWh,
+	), convertToMWh(
+		w.requiredWh,
+	)
 	w.report.MinEnforcedReserveMWh = min(w.report.MinEnforcedReserveMWh, enforced)
 	w.report.MinLeasedReserveMWh = min(w.report.MinLeasedReserveMWh, leased)
 
 	limit := w.requiredWh - w.excusedWh - roundingWh
-	isWithinContingency := slices.ContainsFunc(w.bounds, func(bound contingencyBound) bool { return bound.budgetWh >= 0 })
+	isWithinContingency := slices.ContainsFunc(
+		w.bounds,
+		func(bound contingencyBound) bool { return bound.budgetWh >= 0 },
+	)
 	isEnforcedShort := w.enforced.valueWh+w.aboveWh < limit
 	isLeasedShort := w.leased.valueWh+w.aboveWh < limit && isWithinContingency
 	mayBeShort := w.enforced.valueWh-w.belowWh < limit || w.leased.valueWh-w.belowWh < limit && isWithinContingency
 	w.recordUncertainty(mayBeShort && !isEnforcedShort && !isLeasedShort)
 	if w.countCheck(FleetReserve, isEnforcedShort && !w.isEnforcedShort) {
-		w.addViolation(FleetReserve, w.time, "enforced reserve %.6f MWh is below the commitment of %.6f MWh", enforced, required)
+		w.addViolation(
+			FleetReserve,
+			w.time,
+			"enforced reserve %.6f MWh is below the commitment of %.6f MWh",
+			enforced,
+			required,
+		)
 	} else if isLeasedShort && !w.isLeasedShort {
-		w.addViolation(FleetReserve, w.time,
-			"leased reserve %.6f MWh is below the commitment of %.6f MWh, although the lost sites were within the contingency", leased, required)
+		w.addViolation(
+			FleetReserve,
+			w.time,
+			"leased reserve %.6f MWh is below the commitment of %.6f MWh, although the lost sites were within the contingency",
+			leased,
+			required,
+		)
 	}
 	w.isEnforcedShort, w.isLeasedShort = isEnforcedShort, isLeasedShort
 }

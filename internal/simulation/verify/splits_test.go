@@ -38,7 +38,10 @@ func TestSplitByShare(t *testing.T) {
 
 func TestDecommissions(t *testing.T) {
 	retireSite := func(f *scriptedFleet, s *scriptedSite) {
-		f.sendRequest(history.Saved, history.Request{Decommission: &history.Decommission{Site: s.id, IsRetirement: true}})
+		f.sendRequest(
+			history.Saved,
+			history.Request{Decommission: &history.Decommission{Site: s.id, IsRetirement: true}},
+		)
 		s.cutCount++
 		f.advanceTo(40)
 	}

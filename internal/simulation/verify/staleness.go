@@ -61,7 +61,15 @@ func (a *analysis) checkShownReading(
 	r request, shown history.ShownReading, groups []faultGroup, getLog func() *readingLog,
 ) {
 	if a.countCheck(Staleness, shown.UnixMilli <= 0 || shown.Staleness < 0) {
-		a.addViolation(Staleness, r.repliedAt, "a %s read (site %q) showed timestamp %d ms and staleness %s", r.Read.Kind, r.Read.Site, shown.UnixMilli, shown.Staleness)
+		a.addViolation(
+			Staleness,
+			r.repliedAt,
+			"a %s read (site %q) showed timestamp %d ms and staleness %s",
+			r.Read.Kind,
+			r.Read.Site,
+			shown.UnixMilli,
+			shown.Staleness,
+		)
 		return
 	}
 	sampled := interval{r.SentAt.Add(-shown.Staleness), r.repliedAt}
@@ -75,7 +83,14 @@ func (a *analysis) checkShownReading(
 	if shown.Sequence != 0 {
 		produced := getLog().findReading(shown.BootID, shown.Sequence)
 		if produced == nil {
-			a.addViolation(Staleness, r.repliedAt, "site %s: a read showed reading %d of boot %d, which was never produced", s.id, shown.Sequence, shown.BootID)
+			a.addViolation(
+				Staleness,
+				r.repliedAt,
+				"site %s: a read showed reading %d of boot %d, which was never produced",
+				s.id,
+				shown.Sequence,
+				shown.BootID,
+			)
 			return
 		}
 		sampledBefore = produced.producedAt.Add(s.clockError)
@@ -83,7 +98,15 @@ func (a *analysis) checkShownReading(
 	}
 	a.checkTimestamp(r, shown, s, sampled)
 	if age := r.SentAt.Sub(sampledBefore); shown.Staleness < age-stalenessResolution {
-		a.addViolation(Staleness, r.repliedAt, "site %s: a %s read showed staleness %s for a reading at least %s old", s.id, r.Read.Kind, shown.Staleness, age)
+		a.addViolation(
+			Staleness,
+			r.repliedAt,
+			"site %s: a %s read showed staleness %s for a reading at least %s old",
+			s.id,
+			r.Read.Kind,
+			shown.Staleness,
+			age,
+		)
 	}
 }
 
@@ -97,8 +120,14 @@ func (a *analysis) checkShownAggregate(r request, shown history.ShownReading, gr
 		}
 	}
 	if freshCount < shown.ReportingCount {
-		a.addViolation(Staleness, r.repliedAt, "a fleet read showed staleness %s for %d sites, but at most %d had a status that recent",
-			shown.Staleness, shown.ReportingCount, freshCount)
+		a.addViolation(
+			Staleness,
+			r.repliedAt,
+			"a fleet read showed staleness %s for %d sites, but at most %d had a status that recent",
+			shown.Staleness,
+			shown.ReportingCount,
+			freshCount,
+		)
 	}
 }
 

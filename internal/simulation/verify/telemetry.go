@@ -29,19 +29,40 @@ func (a *analysis) checkReadings(s *site, log *readingLog) {
 		stored := storedReadings[index].Reading
 		produced := log.findReading(stored.BootID, stored.Sequence)
 		if produced == nil {
-			a.addViolation(NoDoubleCount, a.run.SettledAt, "site %s: stored reading %d of boot %d was never produced", s.id, stored.Sequence, stored.BootID)
+			a.addViolation(
+				NoDoubleCount,
+				a.run.SettledAt,
+				"site %s: stored reading %d of boot %d was never produced",
+				s.id,
+				stored.Sequence,
+				stored.BootID,
+			)
 			continue
 		}
 		stored.MeterInvalid = produced.MeterInvalid // The flag is not read back; checkEnergy covers its effect.
 		// These are not read back either.
 		stored.Load, stored.StepMillis = produced.Load, produced.StepMillis
 		if stored != produced.Reading {
-			a.addViolation(NoDoubleCount, produced.producedAt, "site %s: a stored reading differs: expected %+v, actual %+v", s.id, produced.Reading, stored)
+			a.addViolation(
+				NoDoubleCount,
+				produced.producedAt,
+				"site %s: a stored reading differs: expected %+v, actual %+v",
+				s.id,
+				produced.Reading,
+				stored,
+			)
 		}
 		produced.storedCount++
 		if produced.storedCount > 1 {
 			counts.Duplicated++
-			a.addViolation(NoDoubleCount, produced.producedAt, "site %s: reading %d of boot %d is duplicated", s.id, stored.Sequence, stored.BootID)
+			a.addViolation(
+				NoDoubleCount,
+				produced.producedAt,
+				"site %s: reading %d of boot %d is duplicated",
+				s.id,
+				stored.Sequence,
+				stored.BootID,
+			)
 		}
 	}
 	drainedAt := a.run.DrainedAt.Add(-s.clockError)
@@ -54,7 +75,15 @@ func (a *analysis) checkReadings(s *site, log *readingLog) {
 			counts.Excused++
 		default:
 			counts.Lost++
-			a.addViolation(NoDoubleCount, r.producedAt, "site %s: reading %d of boot %d is lost (confirmed: %t)", s.id, r.Sequence, r.BootID, r.confirmedAt != 0)
+			a.addViolation(
+				NoDoubleCount,
+				r.producedAt,
+				"site %s: reading %d of boot %d is lost (confirmed: %t)",
+				s.id,
+				r.Sequence,
+				r.BootID,
+				r.confirmedAt != 0,
+			)
 		}
 	}
 }
@@ -68,7 +97,8 @@ func (s *site) isLossExcused(log *readingLog, index int) bool {
 	}
 	isLastOfBoot := index+1 == len(log.readings) || log.readings[index+1].BootID != r.BootID
 	return slices.ContainsFunc(s.faults, func(fault *history.Fault) bool {
-		return fault.Action == history.KillSites && r.producedAt <= fault.UndoAt && (isLastOfBoot || !hasIntactDisk(fault))
+		return fault.Action == history.KillSites && r.producedAt <= fault.UndoAt &&
+			(isLastOfBoot || !hasIntactDisk(fault))
 	})
 }
 
@@ -82,8 +112,15 @@ func (a *analysis) checkEnergy(s *site, log *readingLog) {
 	errorWh := max(a.computeTotalsError(s, log), s.registerErrorWh)
 	a.report.EnergyErrorWh = max(a.report.EnergyErrorWh, errorWh)
 	if a.countCheck(NoDoubleCount, errorWh > 0) {
-		a.addViolation(NoDoubleCount, s.totalsReadAt, "site %s: the energy totals (%d Wh charged, %d Wh discharged) or their readings differ from the meter by %.0f Wh",
-			s.id, s.totals.Charged, s.totals.Discharged, errorWh)
+		a.addViolation(
+			NoDoubleCount,
+			s.totalsReadAt,
+			"site %s: the energy totals (%d Wh charged, %d Wh discharged) or their readings differ from the meter by %.0f Wh",
+			s.id,
+			s.totals.Charged,
+			s.totals.Discharged,
+			errorWh,
+		)
 	}
 }
 
@@ -93,7 +130,10 @@ func (a *analysis) computeTotalsError(s *site, log *readingLog) float64 {
 	var metered history.EnergyTotals
 	var previous *reading
 	getError := func() float64 {
-		return max(math.Abs(float64(s.totals.Charged-metered.Charged)), math.Abs(float64(s.totals.Discharged-metered.Discharged)))
+		return max(
+			math.Abs(float64(s.totals.Charged-metered.Charged)),
+			math.Abs(float64(s.totals.Discharged-metered.Discharged)),
+		)
 	}
 	leastError := getError()
 	readAt := s.totalsReadAt.Add(s.clockError)

@@ -22,7 +22,10 @@ func (s *site) appendUncertainty(changes []reserveChange, firstIndex int) []rese
 		slopeErrorWh := (math.Abs(slopeW+change.enforced.slopeW) - math.Abs(slopeW)) * s.clockError.Hours()
 		slopeW += change.enforced.slopeW
 		appendStep := func(t units.Instant, aboveWh, belowWh, bothWh float64) {
-			changes = append(changes, reserveChange{time: t, uncertainty: uncertainty{aboveWh + bothWh, belowWh + bothWh}})
+			changes = append(
+				changes,
+				reserveChange{time: t, uncertainty: uncertainty{aboveWh + bothWh, belowWh + bothWh}},
+			)
 		}
 		appendStep(change.time.Add(-s.clockError), riseWh, fallWh, max(0, slopeErrorWh))
 		appendStep(change.time, fallWh-riseWh, riseWh-fallWh, 0)

@@ -53,7 +53,11 @@ type controller struct {
 }
 
 func newController(now Time, config Config) *controller {
-	c := &controller{regulator: newRegulator(config.Battery, config.BootID, now.Instant), bootID: config.BootID, record: config.Record}
+	c := &controller{
+		regulator: newRegulator(config.Battery, config.BootID, now.Instant),
+		bootID:    config.BootID,
+		record:    config.Record,
+	}
 	if config.PreviousReading != nil {
 		c.regulator.resumeMeter(config.PreviousReading)
 	}
@@ -123,7 +127,13 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 	// The running command must obey the new floor and lease end before they count as applied.
 	floors, transition, running := envelope.Floors, c.getGoal(now.Instant), c.regulator.command
 	if running.Power > 0 && floors.Total() > transition.floor || running.Power != 0 && leaseEnd < running.GetEnd() {
-		transition.floor, transition.leaseEnd = max(transition.floor, floors.Total()), min(transition.leaseEnd, leaseEnd)
+		transition.floor, transition.leaseEnd = max(
+			transition.floor,
+			floors.Total(),
+		), min(
+			transition.leaseEnd,
+			leaseEnd,
+		)
 		transition.floors, transition.isTransition = raiseFloors(transition.floors, floors), true
 		c.regulator.runStep(now, transition, false)
 	}
@@ -164,7 +174,8 @@ func isEnvelopeValid(envelope lease.Envelope) bool {
 	floors, timetable := envelope.Floors, envelope.GetTimetable()
 	return min(floors.MakerMinimum, floors.ClientReserve, floors.Share) >= 0 && max(floors.Base(), floors.Share) <= maxFloor &&
 		envelope.Power.Min <= envelope.Power.Max && envelope.Duration > 0 && areMeterLimitsValid(envelope.Meter) &&
-		timetable.IsValid(math.MaxInt64) && envelope.Lapse.Setpoints.IsValid(math.MaxInt64)
+		timetable.IsValid(math.MaxInt64) &&
+		envelope.Lapse.Setpoints.IsValid(math.MaxInt64)
 }
 
 // createReading returns the sample of the newest step as the next reading.
@@ -190,7 +201,10 @@ func (c *controller) addAnchor(reading wire.Reading) {
 	c.reports = slices.DeleteFunc(c.reports, func(report sentReading) bool {
 		return reading.SampledAt.Sub(report.sentAt) > lease.Duration
 	})
-	c.reports = append(c.reports, sentReading{lease.Anchor{BootID: c.bootID, Sequence: reading.Sequence}, reading.SampledAt})
+	c.reports = append(
+		c.reports,
+		sentReading{lease.Anchor{BootID: c.bootID, Sequence: reading.Sequence}, reading.SampledAt},
+	)
 }
 
 // getStatus returns the state after the newest step, without the fields of the session. It needs an anchor.

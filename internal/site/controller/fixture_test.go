@@ -139,7 +139,10 @@ type fixture struct {
 }
 
 func newFixture(t failer, charge units.WattHours) *fixture {
-	return newFixtureWithBattery(t, siteconfig.Battery{Capacity: testCapacity, RatedPower: testPower, InitialCharge: charge})
+	return newFixtureWithBattery(
+		t,
+		siteconfig.Battery{Capacity: testCapacity, RatedPower: testPower, InitialCharge: charge},
+	)
 }
 
 func newFixtureWithBattery(t failer, parameters siteconfig.Battery) *fixture {
@@ -166,7 +169,10 @@ func (f *fixture) getTime() Time { return Time{Instant: f.now, UnixMilli: int64(
 func (f *fixture) restartSite() {
 	f.bootCount++
 	bootID := lease.BootID(f.bootCount * 0x9e3779b97f4a7c15)
-	f.site = New(f.getTime(), Config{BootID: bootID, Battery: cmp.Or[device.Device](f.driver, f.battery), Spool: f.spool, Record: f.Append})
+	f.site = New(
+		f.getTime(),
+		Config{BootID: bootID, Battery: cmp.Or[device.Device](f.driver, f.battery), Spool: f.spool, Record: f.Append},
+	)
 	f.connectSite(testClusterID)
 }
 

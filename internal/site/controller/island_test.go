@@ -27,7 +27,10 @@ var (
 // newIslandFixture returns a site at its rest level, after the first eventCount of gridEvents.
 func newIslandFixture(t *testing.T, eventCount int) *fixture {
 	f := newFixtureWithBattery(t, siteconfig.Battery{
-		Capacity: testCapacity, RatedPower: testPower, InitialCharge: islandTotalFloor + 2*testGuardBand, Load: gridLoad,
+		Capacity:      testCapacity,
+		RatedPower:    testPower,
+		InitialCharge: islandTotalFloor + 2*testGuardBand,
+		Load:          gridLoad,
 	})
 	f.renewFloors(islandFloors, lease.MeterLimit{}, lease.RenewalInterval)
 	assertEqual(t, "error", f.battery.ApplyEvents(gridEvents[:eventCount]), nil)

@@ -52,7 +52,8 @@ func newMeasurements(nameplate device.Nameplate, bootID lease.BootID) *measureme
 	}
 	m.meter.isReachable = func(earlier, later device.Meter, elapsed time.Duration) bool {
 		charged, discharged := later.Charged-earlier.Charged, later.Discharged-earlier.Discharged
-		return later.Epoch != earlier.Epoch || min(charged, discharged) >= 0 && max(charged, discharged) <= m.computeMaxChange(elapsed)
+		return later.Epoch != earlier.Epoch ||
+			min(charged, discharged) >= 0 && max(charged, discharged) <= m.computeMaxChange(elapsed)
 	}
 	return m
 }
@@ -60,7 +61,10 @@ func newMeasurements(nameplate device.Nameplate, bootID lease.BootID) *measureme
 // resumeMeter restores the meter filter, so that a restart has the effect of a pause.
 func (m *measurements) resumeMeter(previous *wire.Reading) {
 	m.localEpoch = previous.MeterEpoch
-	m.meter.accepted = observation[device.Meter]{device.Meter{Charged: previous.Charged, Discharged: previous.Discharged}, previous.SampledAt}
+	m.meter.accepted = observation[device.Meter]{
+		device.Meter{Charged: previous.Charged, Discharged: previous.Discharged},
+		previous.SampledAt,
+	}
 }
 
 // computeDrain returns an upper bound on the charge that power takes from the battery in duration.

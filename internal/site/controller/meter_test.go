@@ -42,11 +42,19 @@ func TestExportLimitHoldsWhenLoadDropsAtFullDischarge(t *testing.T) {
 
 func TestImportLimitHoldsWhenLoadRisesDuringARecharge(t *testing.T) {
 	f := newFixture(t, testFloor/2)
-	f.grantMeterLimits(0, lease.MeterLimits{Import: createLimit(500), Demand: createLimit(100), FallbackDemand: createLimit(100)})
+	f.grantMeterLimits(
+		0,
+		lease.MeterLimits{Import: createLimit(500), Demand: createLimit(100), FallbackDemand: createLimit(100)},
+	)
 	for _, mode := range []wire.Mode{wire.ModeLeased, wire.ModeFallback} {
 		assertEqual(t, "import under low load", f.measureImportKW(100), 400)
 		assertEqual(t, "import under high load", f.measureImportKW(450), 500)
-		assertEqual(t, "import under a load above the limit", f.measureImportKW(600), 600+testPower.KW()/minRechargeDivisor)
+		assertEqual(
+			t,
+			"import under a load above the limit",
+			f.measureImportKW(600),
+			600+testPower.KW()/minRechargeDivisor,
+		)
 		assertEqual(t, "Mode", f.getStatus().Mode, mode)
 		f.advanceTime(lease.Duration)
 	}
@@ -111,7 +119,11 @@ func TestLostMeterStopsThePowerThatCouldBreakALimit(t *testing.T) {
 func TestLaggingMeterDoesNotFeedBack(t *testing.T) {
 	const load, meterLag = 100 * units.Kilowatt, 900 * time.Millisecond
 	f := newFixtureWithBattery(t, siteconfig.Battery{
-		Capacity: testCapacity, RatedPower: testPower, InitialCharge: 2 * testFloor, Load: load, ResponseDelayMillis: 1000,
+		Capacity:            testCapacity,
+		RatedPower:          testPower,
+		InitialCharge:       2 * testFloor,
+		Load:                load,
+		ResponseDelayMillis: 1000,
 	})
 	f.battery.modifySample = func(s *device.Sample) {
 		var meteredPower units.Watts

@@ -95,7 +95,10 @@ func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant)
 	nameplate := battery.GetNameplate()
 	measured := newMeasurements(nameplate, bootID)
 	// On a slow clock a command lasts up to 1% longer than computed. That is the larger term above about 20C.
-	guardBand := max(nameplate.Capacity/guardBandDivisor, measured.computeDrain(nameplate.RatedPower, CommandTimeout/100)) + nameplate.MeasurementError
+	guardBand := max(
+		nameplate.Capacity/guardBandDivisor,
+		measured.computeDrain(nameplate.RatedPower, CommandTimeout/100),
+	) + nameplate.MeasurementError
 	return &regulator{
 		measurements: measured,
 		device:       battery,
@@ -258,7 +261,10 @@ func (r *regulator) computeTimeout(now units.Instant, power units.Watts, isForce
 	remaining, drain := max(r.dischargeEnd.Sub(now), 0), float64(power)/r.nameplate.Efficiency
 	excess := r.computeDrain(max(r.dischargePower-power, 0), remaining)
 	// See computeOutstanding. During remaining, a lower power adds nothing to what the previous command may take.
-	return min(computeTransferTime(charge-restLevel, drain), max(computeTransferTime(charge-restLevel-excess, drain), remaining))
+	return min(
+		computeTransferTime(charge-restLevel, drain),
+		max(computeTransferTime(charge-restLevel-excess, drain), remaining),
+	)
 }
 
 // computeOutstanding bounds the charge that can leave the battery after the newest sample. A pause before
@@ -303,7 +309,8 @@ func (r *regulator) updateHeld(command device.Command, target goal) {
 // isCommandReusable reports whether the present command can stand in for next until the next tick.
 func (r *regulator) isCommandReusable(next device.Command) bool {
 	isRecent := next.IssuedAt.Sub(r.command.IssuedAt) < lease.ReportInterval
-	hasSameLimit := next.GetEnd() == r.command.GetEnd() || next.Timeout == r.command.Timeout && next.Timeout >= CommandTimeout
+	hasSameLimit := next.GetEnd() == r.command.GetEnd() ||
+		next.Timeout == r.command.Timeout && next.Timeout >= CommandTimeout
 	return isRecent && hasSameLimit && next.Power == r.command.Power && next.MinimumReserve == r.command.MinimumReserve
 }
 

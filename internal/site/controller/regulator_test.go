@@ -136,8 +136,13 @@ func TestRaisedFloorIsRecordedOnlyAfterDischargeHasStopped(t *testing.T) {
 		f.grantEnvelope(f.createEnvelope(testFloor, testPower))
 		f.records = nil
 		f.grantEnvelope(f.createEnvelope(floor, testPower))
-		if len(f.records) != recordCount || f.records[0].Battery == nil || f.records[0].Battery.Power != 0 || f.records[1].Apply == nil {
-			t.Fatalf("records at floor %d Wh are %+v, expected a battery record with zero power and then an apply record", floor, f.records)
+		if len(f.records) != recordCount || f.records[0].Battery == nil || f.records[0].Battery.Power != 0 ||
+			f.records[1].Apply == nil {
+			t.Fatalf(
+				"records at floor %d Wh are %+v, expected a battery record with zero power and then an apply record",
+				floor,
+				f.records,
+			)
 		}
 	}
 }
@@ -152,7 +157,10 @@ func drawDuration(t *rapid.T, limit time.Duration) time.Duration {
 func TestHeldEnergyStaysInTheBattery(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rated := testPower * rapid.SampledFrom([]units.Watts{8, 1}).Draw(t, "power factor")
-		f := newFixtureWithBattery(t, siteconfig.Battery{Capacity: testCapacity, RatedPower: rated, InitialCharge: 2 * testFloor})
+		f := newFixtureWithBattery(
+			t,
+			siteconfig.Battery{Capacity: testCapacity, RatedPower: rated, InitialCharge: 2 * testFloor},
+		)
 		var promised units.WattHours
 		checkCharge := func() {
 			// Self-discharge may use part of the guard band while the controller cannot act.
@@ -173,7 +181,9 @@ func TestHeldEnergyStaysInTheBattery(t *testing.T) {
 			case "grant":
 				floor := f.getTrueCharge() - 200*units.WattHours(rapid.IntRange(-2, 25).Draw(t, "headroom"))
 				promised = min(promised, floor)
-				f.grantEnvelope(f.createEnvelope(floor, rated-rated/4*units.Watts(rapid.IntRange(0, 8).Draw(t, "setpoint"))))
+				f.grantEnvelope(
+					f.createEnvelope(floor, rated-rated/4*units.Watts(rapid.IntRange(0, 8).Draw(t, "setpoint"))),
+				)
 			case "run":
 				f.advanceTime(drawDuration(t, 6*time.Second))
 			case "pause":
@@ -191,14 +201,20 @@ func TestHeldEnergyStaysInTheBattery(t *testing.T) {
 }
 
 func TestConstraintOfHigherPriorityWinsAConflict(t *testing.T) {
-	allowed, limit := solveConstraints([]constraint{requireAtMost(wire.LimitFloor, 10), requireAtLeast(wire.LimitPower, 50)}, 70)
+	allowed, limit := solveConstraints(
+		[]constraint{requireAtMost(wire.LimitFloor, 10), requireAtLeast(wire.LimitPower, 50)},
+		70,
+	)
 	assertEqual(t, "allowed", allowed, lease.PowerRange{Min: 10, Max: 10})
 	assertEqual(t, "limit", limit, wire.LimitFloor)
 }
 
 func TestGuardBandCoversClockDriftOfFastBattery(t *testing.T) {
 	const ratedPower = 100 * units.Watts(testCapacity)
-	f := newFixtureWithBattery(t, siteconfig.Battery{Capacity: testCapacity, RatedPower: ratedPower, InitialCharge: testFloor + testCapacity/10})
+	f := newFixtureWithBattery(
+		t,
+		siteconfig.Battery{Capacity: testCapacity, RatedPower: ratedPower, InitialCharge: testFloor + testCapacity/10},
+	)
 	envelope := f.createEnvelope(testFloor, ratedPower)
 	envelope.Power.Max = ratedPower
 	f.grantEnvelope(envelope)

@@ -63,7 +63,9 @@ func (s *Site) StartSession(now Time, connection Connection, welcome *wire.Welco
 	}
 	// Versions of different clusters are not comparable (L1).
 	if applied := s.controller.envelope.ClusterID; s.controller.mode != wire.ModeHold && welcome.ClusterID != applied {
-		s.abortSession(fmt.Errorf("node has cluster ID %x, expected %x of the applied envelope", welcome.ClusterID, applied))
+		s.abortSession(
+			fmt.Errorf("node has cluster ID %x, expected %x of the applied envelope", welcome.ClusterID, applied),
+		)
 		return
 	}
 	s.controller.runStep(now, false)
@@ -148,7 +150,11 @@ func (s *Site) recordAnswer(now Time, stamp units.Instant) {
 
 func (s *Site) handleSavedReadings(receipt *wire.Receipt) {
 	for _, saved := range receipt.Saved {
-		s.config.Record(history.Record{Confirmed: &history.Confirmed{BootID: uint64(saved.BootID), First: saved.First, Last: saved.Last}})
+		s.config.Record(
+			history.Record{
+				Confirmed: &history.Confirmed{BootID: uint64(saved.BootID), First: saved.First, Last: saved.Last},
+			},
+		)
 	}
 	if len(receipt.Saved) > 0 {
 		s.config.Spool.ConfirmReadings(receipt.Saved)

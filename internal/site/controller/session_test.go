@@ -12,7 +12,10 @@ import (
 func listRanges(readings []wire.Reading) []wire.SequenceRange {
 	var ranges []wire.SequenceRange
 	for _, reading := range readings {
-		ranges = append(ranges, wire.SequenceRange{BootID: reading.BootID, First: reading.Sequence, Last: reading.Sequence})
+		ranges = append(
+			ranges,
+			wire.SequenceRange{BootID: reading.BootID, First: reading.Sequence, Last: reading.Sequence},
+		)
 	}
 	return ranges
 }

@@ -34,7 +34,10 @@ func (c *controller) createStatement() wire.Statement {
 	if statement.IsInDoubt {
 		confirmed := c.timetable
 		confirmed.confirmVersion(now, c.envelope.Version)
-		statement.Power, statement.PowerAfterLapse = r.projectPower(target, confirmed.getSetpoints(now)), statement.Power
+		statement.Power, statement.PowerAfterLapse = r.projectPower(
+			target,
+			confirmed.getSetpoints(now),
+		), statement.Power
 	}
 	return statement
 }
@@ -50,7 +53,10 @@ func (c *controller) keepsStatement(envelope *lease.Envelope) bool {
 func (r *regulator) projectPower(target goal, setpoints lease.Timetable) (result lease.Timetable) {
 	if r.refusedSince != 0 && !r.island.isActive() || r.hasInheritedRecharge {
 		result.Initial = r.power // The running command is unknown, and no command lasts longer than this.
-		result.SetPowerFrom(target.getMaxTimeout(r.sampledAt.Instant, r.hasInheritedRecharge).Round(time.Millisecond), 0)
+		result.SetPowerFrom(
+			target.getMaxTimeout(r.sampledAt.Instant, r.hasInheritedRecharge).Round(time.Millisecond),
+			0,
+		)
 		return result
 	}
 	projected, measured := *r, *r.measurements
@@ -86,7 +92,11 @@ func (r *regulator) projectPower(target goal, setpoints lease.Timetable) (result
 }
 
 // transferCharge changes the charge as power does, up to level or for maxDuration, and returns the time that it took.
-func (m *measurements) transferCharge(power units.Watts, level units.WattHours, maxDuration time.Duration) time.Duration {
+func (m *measurements) transferCharge(
+	power units.Watts,
+	level units.WattHours,
+	maxDuration time.Duration,
+) time.Duration {
 	if power == 0 {
 		return maxDuration
 	}

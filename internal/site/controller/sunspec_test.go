@@ -28,7 +28,11 @@ func newSunSpecFixture(t *testing.T, charge units.WattHours, percentFactor int16
 	stop, err := sunspec.StartServer(address, inverter)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, stop()) })
-	driver, err := sunspec.Open(siteconfig.SunSpec{Address: address, SoCErrorPercent: new(0.0)}, getNow, slog.New(slog.DiscardHandler))
+	driver, err := sunspec.Open(
+		siteconfig.SunSpec{Address: address, SoCErrorPercent: new(0.0)},
+		getNow,
+		slog.New(slog.DiscardHandler),
+	)
 	require.NoError(t, err)
 	t.Cleanup(driver.Close)
 	f.driver, f.records = driver, nil
@@ -98,7 +102,11 @@ func TestChangedRegistersAreRewrittenAndFlagged(t *testing.T) {
 			f, inverter := newSunSpecFixture(t, 2*testFloor, -2)
 			accessRegisters := func(values []uint16) []uint16 {
 				registers, err := inverter.HandleHoldingRegisters(&modbus.HoldingRegistersRequest{
-					UnitId: 1, Addr: change.address, Quantity: uint16(len(change.values)), IsWrite: values != nil, Args: values,
+					UnitId:   1,
+					Addr:     change.address,
+					Quantity: uint16(len(change.values)),
+					IsWrite:  values != nil,
+					Args:     values,
 				})
 				require.NoError(t, err)
 				return registers
@@ -128,7 +136,16 @@ func TestPreviousReadingContinuesOnlyAContinuousMeter(t *testing.T) {
 		f.renewLease(testFloor, testPower, 10*time.Second)
 		reports := listMessages[*wire.Report](f.connection)
 		f.now, offset = f.now.Add(10*time.Second), offset+jump
-		f.site = New(f.getTime(), Config{BootID: 1, Battery: f.driver, Spool: f.spool, Record: f.Append, PreviousReading: &reports[len(reports)-1].Reading})
+		f.site = New(
+			f.getTime(),
+			Config{
+				BootID:          1,
+				Battery:         f.driver,
+				Spool:           f.spool,
+				Record:          f.Append,
+				PreviousReading: &reports[len(reports)-1].Reading,
+			},
+		)
 		f.connectSite(testClusterID)
 		f.renewLease(testFloor, 0, 10*time.Second)
 		missed := units.WattHours(f.battery.ComputeState().DischargedWh) - f.sumDischarged()

@@ -16,7 +16,10 @@ import (
 func TestConfirmedTimetableRunsWithoutContactUntilTheLeaseEnds(t *testing.T) {
 	f := newFixture(t, 2*testFloor)
 	envelope, anchoredAt := f.createEnvelope(testFloor, testPower), f.now
-	envelope.Changes = lease.PowerChanges{{Offset: 11 * time.Second, Power: -testPower}, {Offset: 20 * time.Second, Power: 1000}}
+	envelope.Changes = lease.PowerChanges{
+		{Offset: 11 * time.Second, Power: -testPower},
+		{Offset: 20 * time.Second, Power: 1000},
+	}
 	f.grantEnvelope(envelope)
 	f.advanceTime(700 * time.Millisecond)
 	f.isNodeSilent = true
@@ -47,7 +50,12 @@ func TestUnconfirmedStepLapsesToThePowerThatItsEnvelopeNames(t *testing.T) {
 	status := f.grantEnvelope(step)
 	assertEqual(t, "AwaitsConfirmation", status.AwaitsConfirmation, true)
 	assertEqual(t, "stated power", status.Statement.Power.GetPower(5*time.Second), testPower)
-	assertEqual(t, "stated power after the lapse", status.Statement.PowerAfterLapse.GetPower(5*time.Second), testPower/2)
+	assertEqual(
+		t,
+		"stated power after the lapse",
+		status.Statement.PowerAfterLapse.GetPower(5*time.Second),
+		testPower/2,
+	)
 	f.deliverMessage(&wire.Confirmation{Version: olderVersion})
 	f.advanceTime(time.Second - 1)
 	assertEqual(t, "power before the lapse", f.getTruePower(), testPower)

@@ -24,7 +24,9 @@ func TestRampAndDelayCauseNoTrimLimitOrFault(t *testing.T) {
 		for range 30 {
 			setpoint = testPower / 10 * units.Watts(rapid.IntRange(-10, 10).Draw(t, "setpoint"))
 			f.grantEnvelope(f.createEnvelope(testFloor, setpoint))
-			f.advanceTime(drawDuration(t, rapid.SampledFrom([]time.Duration{time.Second, 10 * time.Second}).Draw(t, "gap")))
+			f.advanceTime(
+				drawDuration(t, rapid.SampledFrom([]time.Duration{time.Second, 10 * time.Second}).Draw(t, "gap")),
+			)
 			assertEqual(t, "commanded power", f.site.controller.regulator.command.Power, setpoint)
 			assertEqual(t, "Available", f.getStatus().Available, lease.PowerRange{Min: -testPower, Max: testPower})
 			assertEqual(t, "Faults", f.getStatus().Faults, 0)

@@ -26,7 +26,8 @@ type upload struct {
 func (u *upload) handleReceipt(receipt *wire.Receipt) {
 	isResolved := func(report sentReading) bool {
 		contains := func(r wire.SequenceRange) bool {
-			return r.BootID == report.anchor.BootID && r.First <= report.anchor.Sequence && report.anchor.Sequence <= r.Last
+			return r.BootID == report.anchor.BootID && r.First <= report.anchor.Sequence &&
+				report.anchor.Sequence <= r.Last
 		}
 		return slices.ContainsFunc(receipt.Saved, contains) || slices.ContainsFunc(receipt.Dropped, contains)
 	}
@@ -44,7 +45,11 @@ func (u *upload) canLoadBacklog() bool {
 func (u *upload) listLiveRanges() []wire.SequenceRange {
 	ranges := make([]wire.SequenceRange, len(u.live))
 	for index, report := range u.live {
-		ranges[index] = wire.SequenceRange{BootID: report.anchor.BootID, First: report.anchor.Sequence, Last: report.anchor.Sequence}
+		ranges[index] = wire.SequenceRange{
+			BootID: report.anchor.BootID,
+			First:  report.anchor.Sequence,
+			Last:   report.anchor.Sequence,
+		}
 	}
 	return ranges
 }
@@ -60,6 +65,9 @@ func (u *upload) handleLoad(now units.Instant, readings []wire.Reading, err erro
 	u.mayHaveBacklog = u.mayHaveBacklog || len(readings) > 0 || err != nil
 	u.isDeferred = u.isDeferred || err != nil
 	for _, reading := range readings {
-		u.backlog = append(u.backlog, sentReading{lease.Anchor{BootID: reading.BootID, Sequence: reading.Sequence}, now})
+		u.backlog = append(
+			u.backlog,
+			sentReading{lease.Anchor{BootID: reading.BootID, Sequence: reading.Sequence}, now},
+		)
 	}
 }

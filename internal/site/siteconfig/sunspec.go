@@ -103,8 +103,11 @@ func (s Site) validateSunSpec() error {
 	case !reflect.ValueOf(s.Battery).IsZero():
 		return errors.New("battery and sunspec are both set, expected one")
 	case s.ClockOffsetMillis != 0 || s.ClockDriftPPM != 0:
-		return fmt.Errorf("clock_offset_ms is %d and clock_drift_ppm is %g, expected no simulated clock error with sunspec",
-			s.ClockOffsetMillis, s.ClockDriftPPM)
+		return fmt.Errorf(
+			"clock_offset_ms is %d and clock_drift_ppm is %g, expected no simulated clock error with sunspec",
+			s.ClockOffsetMillis,
+			s.ClockDriftPPM,
+		)
 	case settings.Efficiency < 0.5 || settings.Efficiency > 1:
 		return fmt.Errorf("sunspec.efficiency is %g, expected 0.5 to 1", settings.Efficiency)
 	case *settings.SoCErrorPercent < 0 || *settings.SoCErrorPercent > 10:
@@ -131,7 +134,9 @@ func (s SunSpec) validateSolar() error {
 		return nil
 	}
 	if *s.Solar == s.GetEndpoint() {
-		return errors.New("sunspec.solar has the address and unit_id of the battery's inverter, expected another device")
+		return errors.New(
+			"sunspec.solar has the address and unit_id of the battery's inverter, expected another device",
+		)
 	}
 	return s.Solar.validate("sunspec.solar")
 }
@@ -145,7 +150,13 @@ func (c Config) checkDistinctInverters() error {
 		}
 		key := site.SunSpec.GetEndpoint()
 		if owner, exists := owners[key]; exists {
-			return fmt.Errorf("sites[%d]: site %q already uses sunspec.address %s with unit_id %d", index, owner, key.Address, key.UnitID)
+			return fmt.Errorf(
+				"sites[%d]: site %q already uses sunspec.address %s with unit_id %d",
+				index,
+				owner,
+				key.Address,
+				key.UnitID,
+			)
 		}
 		owners[key] = site.ID
 	}

@@ -22,7 +22,16 @@ func TestInvalidSunSpecSettingsAreRefused(t *testing.T) {
 	} {
 		config, path := Config{Nodes: []string{"node:1"}, CAFile: "ca.pem"}, filepath.Join(t.TempDir(), "site.json")
 		for _, id := range []string{"a", "b"} {
-			config.Sites = append(config.Sites, Site{ID: id, CertificateFile: id, KeyFile: id, DataDirectory: id, SunSpec: &SunSpec{Address: id + ":502"}})
+			config.Sites = append(
+				config.Sites,
+				Site{
+					ID:              id,
+					CertificateFile: id,
+					KeyFile:         id,
+					DataDirectory:   id,
+					SunSpec:         &SunSpec{Address: id + ":502"},
+				},
+			)
 		}
 		modify(&config.Sites[1])
 		require.NoError(t, Save(path, config))

@@ -81,7 +81,11 @@ func (b Battery) Validate() error {
 	case b.InitialCharge < 0 || b.InitialCharge > b.Capacity:
 		return fmt.Errorf("initial_charge_wh is %d, expected 0 to capacity_wh %d", b.InitialCharge, b.Capacity)
 	case b.LoadProfile != nil && (b.LoadProfile.StepSeconds == 0 || len(b.LoadProfile.Loads) == 0):
-		return fmt.Errorf("load_profile has step_s %d and %d loads_w, expected both to be positive", b.LoadProfile.StepSeconds, len(b.LoadProfile.Loads))
+		return fmt.Errorf(
+			"load_profile has step_s %d and %d loads_w, expected both to be positive",
+			b.LoadProfile.StepSeconds,
+			len(b.LoadProfile.Loads),
+		)
 	case b.Efficiency < 0.5 || b.Efficiency > 1:
 		return fmt.Errorf("efficiency is %g, expected 0.5 to 1", b.Efficiency)
 	case b.SelfDischargePercentPerDay < 0 || b.SelfDischargePercentPerDay > 10:
@@ -105,7 +109,12 @@ func (b Battery) Validate() error {
 			return fmt.Errorf("events[%d]: load_w is %d, expected at least 0", index, event.Load)
 		}
 		if event.Charge < 0 || event.Charge > b.Capacity {
-			return fmt.Errorf("events[%d]: charge_wh is %d, expected 0 to capacity_wh %d", index, event.Charge, b.Capacity)
+			return fmt.Errorf(
+				"events[%d]: charge_wh is %d, expected 0 to capacity_wh %d",
+				index,
+				event.Charge,
+				b.Capacity,
+			)
 		}
 	}
 	return nil

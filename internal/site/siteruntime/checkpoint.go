@@ -38,7 +38,11 @@ func (c *checkpointSpool) takeReading(directory, siteID string, now units.Instan
 		return nil, fmt.Errorf("sunspec.runtime_directory %s: %w", directory, err)
 	}
 	if filesystem.Type != unix.TMPFS_MAGIC {
-		return nil, fmt.Errorf("sunspec.runtime_directory %s has file system type %#x, expected tmpfs", directory, filesystem.Type)
+		return nil, fmt.Errorf(
+			"sunspec.runtime_directory %s has file system type %#x, expected tmpfs",
+			directory,
+			filesystem.Type,
+		)
 	}
 	c.path = filepath.Join(directory, url.PathEscape(siteID)+".meter.v1")
 	data, err := os.ReadFile(c.path)
@@ -49,7 +53,12 @@ func (c *checkpointSpool) takeReading(directory, siteID string, now units.Instan
 		return nil, err
 	}
 	var reading wire.Reading
-	if _, err := binary.Decode(data, binary.LittleEndian, &reading); err != nil || reading.SampledAt > now || now.Sub(reading.SampledAt) > maxCheckpointAge {
+	if _, err := binary.Decode(
+		data,
+		binary.LittleEndian,
+		&reading,
+	); err != nil || reading.SampledAt > now ||
+		now.Sub(reading.SampledAt) > maxCheckpointAge {
 		return nil, nil
 	}
 	return &reading, nil
@@ -60,7 +69,11 @@ func (c *checkpointSpool) AppendReading(reading wire.Reading) {
 		data, err := binary.Append(nil, binary.LittleEndian, &reading)
 		if err = errors.Join(err, os.WriteFile(c.path, data, 0o600)); err != nil {
 			c.hasFailed = true
-			c.logger.Error("meter checkpoint failed: the next boot starts a meter epoch", "error", errors.Join(err, os.Remove(c.path)))
+			c.logger.Error(
+				"meter checkpoint failed: the next boot starts a meter epoch",
+				"error",
+				errors.Join(err, os.Remove(c.path)),
+			)
 		}
 	}
 	c.Spool.AppendReading(reading)

@@ -48,7 +48,10 @@ func lockDirectory(path string) (*os.File, error) {
 		return nil, err
 	}
 	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("data_directory %s is locked by another process: %w", path, err), directory.Close())
+		return nil, errors.Join(
+			fmt.Errorf("data_directory %s is locked by another process: %w", path, err),
+			directory.Close(),
+		)
 	}
 	return directory, nil
 }

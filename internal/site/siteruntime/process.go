@@ -95,7 +95,10 @@ func (p *Process) InjectFaults(config siteconfig.Config) error {
 		if target, exists := p.runners[settings.ID]; exists {
 			failures = append(failures, target.injectFaults(settings))
 		} else {
-			failures = append(failures, fmt.Errorf("site %q is not running: adding a site needs a restart", settings.ID))
+			failures = append(
+				failures,
+				fmt.Errorf("site %q is not running: adding a site needs a restart", settings.ID),
+			)
 		}
 	}
 	return errors.Join(failures...)

@@ -71,7 +71,10 @@ func (a *asyncSpool) completeOperations() {
 	a.queue.waitUntilIdle()
 }
 
-func (a *asyncSpool) LoadBacklog(excluded []wire.SequenceRange, done func(controller.Time, []wire.Reading, error)) error {
+func (a *asyncSpool) LoadBacklog(
+	excluded []wire.SequenceRange,
+	done func(controller.Time, []wire.Reading, error),
+) error {
 	return a.addOperation(func() {
 		readings, err := a.spool.LoadBacklog(excluded, wire.MaxBacklogReadings)
 		a.logFailure(err)

@@ -25,5 +25,6 @@ func decodeRecord(data []byte, index int) (reading wire.Reading, isValid bool) {
 	}
 	record := data[index*recordSize:]
 	_, err := binary.Decode(record[:payloadSize], binary.LittleEndian, &reading)
-	return reading, err == nil && crc32.ChecksumIEEE(record[:payloadSize]) == binary.LittleEndian.Uint32(record[payloadSize:])
+	return reading, err == nil &&
+		crc32.ChecksumIEEE(record[:payloadSize]) == binary.LittleEndian.Uint32(record[payloadSize:])
 }

@@ -61,7 +61,10 @@ func (s *Spool) AppendReading(reading wire.Reading) error {
 	}
 	var err error
 	if newest.bootID != reading.BootID || newest.firstSequence != reading.Sequence-index {
-		s.segments = append(s.segments, segment{ordinal: newest.ordinal + 1, bootID: reading.BootID, firstSequence: reading.Sequence - index})
+		s.segments = append(
+			s.segments,
+			segment{ordinal: newest.ordinal + 1, bootID: reading.BootID, firstSequence: reading.Sequence - index},
+		)
 		err = s.enforceCapacity()
 	}
 	return errors.Join(err, s.writeRecord(&s.segments[len(s.segments)-1], index, reading))

@@ -59,7 +59,11 @@ func TestRecordFormatIsStable(t *testing.T) {
 	record, err := encodeRecord(createReading(1, 2))
 	require.NoError(t, err)
 	if actual := hex.EncodeToString(record[:payloadSize]); actual != expected || len(record) != recordSize {
-		t.Fatalf("record is %x, expected payload %s: a change of wire.Reading needs a new format version", record, expected)
+		t.Fatalf(
+			"record is %x, expected payload %s: a change of wire.Reading needs a new format version",
+			record,
+			expected,
+		)
 	}
 }
 
@@ -81,7 +85,11 @@ func TestBacklogEqualsTheUnconfirmedReadings(t *testing.T) {
 					continue
 				}
 				last := rapid.SampledFrom(expected).Draw(t, "last")
-				saved := wire.SequenceRange{BootID: last.BootID, First: rapid.Uint64Range(0, last.Sequence).Draw(t, "first"), Last: last.Sequence}
+				saved := wire.SequenceRange{
+					BootID: last.BootID,
+					First:  rapid.Uint64Range(0, last.Sequence).Draw(t, "first"),
+					Last:   last.Sequence,
+				}
 				require.NoError(t, s.ConfirmReadings([]wire.SequenceRange{saved}))
 				confirmed = append(confirmed, saved)
 				expected = slices.DeleteFunc(expected, func(r wire.Reading) bool {
@@ -128,7 +136,11 @@ func TestFullSpoolWarnsAndThenDeletesItsOldestSegment(t *testing.T) {
 	wasNearlyFull := s.IsNearlyFull()
 	appendReadings(t, s, 1, 4*segmentLength+1, 2*segmentLength)
 	if wasNearlyFull || !s.IsNearlyFull() {
-		t.Fatalf("IsNearlyFull is %v at 4 segments and %v at 6, expected false and true", wasNearlyFull, s.IsNearlyFull())
+		t.Fatalf(
+			"IsNearlyFull is %v at 4 segments and %v at 6, expected false and true",
+			wasNearlyFull,
+			s.IsNearlyFull(),
+		)
 	}
 	if err := s.AppendReading(createReading(1, 6*segmentLength+1)); !errors.Is(err, ErrOverflow) {
 		t.Fatalf("error is %v, expected ErrOverflow", err)

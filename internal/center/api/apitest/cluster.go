@@ -69,7 +69,9 @@ func StartCluster(t testing.TB) *Cluster {
 		leader:    1, changed: make(chan struct{}),
 	}
 	c.ClientTLS.RootCAs.AddCert(certificateSource.Certificate())
-	c.Profile.CACertificate = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw})
+	c.Profile.CACertificate = pem.EncodeToMemory(
+		&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw},
+	)
 	c.KeyFile = filepath.Join(t.TempDir(), "secret.key")
 	if err := os.WriteFile(c.KeyFile, make([]byte, len(auth.SecretKey{})), 0o600); err != nil {
 		t.Fatal(err)
@@ -181,8 +183,17 @@ func (c *Cluster) ReportSite(site units.SiteIndex, charge units.WattHours, power
 			Mode: wire.ModeLeased, SampledAt: view.Now, LeaseEnd: lease.ComputeEnd(view.Now, lease.Duration),
 			SiteUnixMilli: view.Time.UnixMilli(), Charge: charge, Power: power,
 		}
-		view.Records[site] = contact.StatusRecord{Site: site, Status: status, Node: 1, SampledAt: view.Now, ContactAt: view.Now}
-		acknowledgement.Acknowledgements.Add(site, escrow.Acknowledgement{Version: envelope.Version, Held: min(charge, envelope.Floors.Total())})
+		view.Records[site] = contact.StatusRecord{
+			Site:      site,
+			Status:    status,
+			Node:      1,
+			SampledAt: view.Now,
+			ContactAt: view.Now,
+		}
+		acknowledgement.Acknowledgements.Add(
+			site,
+			escrow.Acknowledgement{Version: envelope.Version, Held: min(charge, envelope.Floors.Total())},
+		)
 	})
 	c.ApplyCommand(acknowledgement)
 }
@@ -211,7 +222,9 @@ func (b backend) Submit(ctx context.Context, change fleet.Change) (*fleet.Result
 	request := fleet.Request{Change: change, Evidence: evidence}
 	b.UpdateView(func(view *round.View) {
 		if change.SetSchedule != nil {
-			request.Admission = new(round.AdmitSchedule(func(read func(*round.View)) { read(view) }, change.SetSchedule))
+			request.Admission = new(
+				round.AdmitSchedule(func(read func(*round.View)) { read(view) }, change.SetSchedule),
+			)
 		}
 		if change.IsDispatch() {
 			return
@@ -252,7 +265,13 @@ func (b backend) GetTokens() (tokens fleet.Tokens) {
 func (b backend) WatchStatus() (replica.Status, <-chan struct{}) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return replica.Status{Leader: b.leader, Term: 1, IsLeader: b.leader == b.id, HasQuorum: b.leader != 0, CaughtUp: b.leader != 0}, b.changed
+	return replica.Status{
+		Leader:    b.leader,
+		Term:      1,
+		IsLeader:  b.leader == b.id,
+		HasQuorum: b.leader != 0,
+		CaughtUp:  b.leader != 0,
+	}, b.changed
 }
 
 func (backend) Progress() replica.Progress { return replica.Progress{} }

@@ -13,7 +13,13 @@ import (
 
 // StoredReading is the only stored reading of each site. It was taken a minute before StartTime, on a clock that is 5 s ahead.
 var StoredReading = telemetry.Reading{
-	Reading:            wire.Reading{BootID: math.MaxUint64, Sequence: 7, SiteUnixMilli: StartTime.Add(-55 * time.Second).UnixMilli(), SampledAt: units.Instant(59 * time.Minute), Charge: 321_000},
+	Reading: wire.Reading{
+		BootID:        math.MaxUint64,
+		Sequence:      7,
+		SiteUnixMilli: StartTime.Add(-55 * time.Second).UnixMilli(),
+		SampledAt:     units.Instant(59 * time.Minute),
+		Charge:        321_000,
+	},
 	CorrectedUnixMilli: StartTime.Add(-time.Minute).UnixMilli(),
 }
 
@@ -23,10 +29,14 @@ var StoredEnergy = telemetry.Energy{Charged: 1_500, Discharged: 2_500}
 type fixedTelemetry struct{}
 
 func includesStoredReading(period telemetry.TimeRange) bool {
-	return period.FromUnixMilli <= StoredReading.CorrectedUnixMilli && StoredReading.CorrectedUnixMilli < period.ToUnixMilli
+	return period.FromUnixMilli <= StoredReading.CorrectedUnixMilli &&
+		StoredReading.CorrectedUnixMilli < period.ToUnixMilli
 }
 
-func (fixedTelemetry) ListReadings(_ context.Context, query telemetry.ReadingQuery) (page telemetry.ReadingPage, err error) {
+func (fixedTelemetry) ListReadings(
+	_ context.Context,
+	query telemetry.ReadingQuery,
+) (page telemetry.ReadingPage, err error) {
 	if query.Cursor != "" {
 		return page, telemetry.ErrInvalidArgument
 	}
@@ -50,13 +60,26 @@ func (f fixedTelemetry) VisitSitePages(
 	return nil
 }
 
-func (f fixedTelemetry) ListSiteTotals(ctx context.Context, _ units.SiteIndex, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error) {
+func (f fixedTelemetry) ListSiteTotals(
+	ctx context.Context,
+	_ units.SiteIndex,
+	period telemetry.TimeRange,
+) ([]telemetry.IntervalTotal, error) {
 	return f.ListFleetTotals(ctx, period)
 }
 
-func (fixedTelemetry) ListFleetTotals(_ context.Context, period telemetry.TimeRange) (totals []telemetry.IntervalTotal, err error) {
+func (fixedTelemetry) ListFleetTotals(
+	_ context.Context,
+	period telemetry.TimeRange,
+) (totals []telemetry.IntervalTotal, err error) {
 	if includesStoredReading(period) {
-		totals = append(totals, telemetry.IntervalTotal{StartUnixMilli: StartTime.Add(-telemetry.TotalInterval).UnixMilli(), Energy: StoredEnergy})
+		totals = append(
+			totals,
+			telemetry.IntervalTotal{
+				StartUnixMilli: StartTime.Add(-telemetry.TotalInterval).UnixMilli(),
+				Energy:         StoredEnergy,
+			},
+		)
 	}
 	return totals, nil
 }
@@ -69,7 +92,13 @@ func (f fixedTelemetry) OpenUsageReader(ctx context.Context) (telemetry.UsageRea
 	return func(_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage) (intervals []telemetry.IntervalUsage, _ error) {
 		totals, err := f.ListFleetTotals(ctx, period)
 		for _, total := range totals {
-			intervals = append(intervals, telemetry.IntervalUsage{IntervalTotal: total, Load: telemetry.LoadSamples{Sum: 150 * 120 * units.Kilowatt, Count: 150}})
+			intervals = append(
+				intervals,
+				telemetry.IntervalUsage{
+					IntervalTotal: total,
+					Load:          telemetry.LoadSamples{Sum: 150 * 120 * units.Kilowatt, Count: 150},
+				},
+			)
 		}
 		return intervals, err
 	}, nil

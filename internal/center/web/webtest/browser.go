@@ -33,11 +33,25 @@ func StartBrowser(t testing.TB) *Browser {
 	if index < 0 {
 		t.Skipf("this test needs a browser, and PATH has none of %v", names)
 	}
-	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(names[index]), chromedp.DisableGPU, chromedp.IgnoreCertErrors, chromedp.StartTimeout(actionTimeout),
-		// The browser can reach loopback only.
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-proxy-server", true),
-		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))...)
+	allocator, stopAllocator := chromedp.NewExecAllocator(
+		context.Background(),
+		append(
+			chromedp.DefaultExecAllocatorOptions[:],
+			chromedp.ExecPath(
+				names[index],
+			),
+			chromedp.DisableGPU,
+			chromedp.IgnoreCertErrors,
+			chromedp.StartTimeout(actionTimeout),
+			// The browser can reach loopback only.
+			chromedp.Flag(
+				"host-resolver-rules",
+				"MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+			),
+			chromedp.Flag("no-proxy-server", true),
+			chromedp.Flag("disable-component-update", true),
+			chromedp.Flag("disable-quic", true),
+		)...)
 	ctx, stopBrowser := chromedp.NewContext(allocator)
 	var listener sync.WaitGroup
 	t.Cleanup(func() {
@@ -50,7 +64,8 @@ func StartBrowser(t testing.TB) *Browser {
 	messages := chromedp.Console(ctx)
 	listener.Go(func() {
 		for message, err := range messages {
-			if err == nil && (message.IsException() || message.Type == chromedp.ConsoleError && message.Source != "network") {
+			if err == nil &&
+				(message.IsException() || message.Type == chromedp.ConsoleError && message.Source != "network") {
 				t.Errorf("browser error: %s", message)
 			}
 		}
@@ -122,7 +137,11 @@ func (b *Browser) WaitForScript(function string) {
 func (b *Browser) DownloadFile(text string) string {
 	b.t.Helper()
 	directory := b.t.TempDir()
-	_, err := chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: directory})
+	_, err := chromedp.CallBrowser(
+		b.ctx,
+		cdpbrowser.SetDownloadBehavior,
+		cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: directory},
+	)
 	require.NoError(b.t, err)
 	b.ClickText(text)
 	var content []byte
@@ -144,6 +163,12 @@ func (b *Browser) FillField(name, value string) {
 // WaitForText waits until the visible text, with each run of white space as one space, matches the regular expression pattern.
 func (b *Browser) WaitForText(pattern string) {
 	b.t.Helper()
-	RunAction(b, chromedp.PollFunction[chromedp.Void](`(pattern) => new RegExp(pattern).test(document.body.innerText.replace(/\s+/g, " "))`,
-		chromedp.WithPollingArgs(pattern), chromedp.WithPollingTimeout(0)))
+	RunAction(
+		b,
+		chromedp.PollFunction[chromedp.Void](
+			`(pattern) => new RegExp(pattern).test(document.body.innerText.replace(/\s+/g, " "))`,
+			chromedp.WithPollingArgs(pattern),
+			chromedp.WithPollingTimeout(0),
+		),
+	)
 }

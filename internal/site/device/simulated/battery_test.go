@@ -54,8 +54,14 @@ func (f *fixture) openBattery(siteID string) *Battery {
 	battery, err := f.file.OpenBattery(Config{
 		SiteID: siteID, Recorder: f,
 		Parameters: siteconfig.Battery{
-			Capacity: 240_000, RatedPower: 100_000, InitialCharge: 200_000, Efficiency: 0.8, SelfDischargePercentPerDay: 1, Events: f.events,
-			RampPercentPerSecond: f.rampPercentPerSecond, ResponseDelayMillis: f.responseDelayMillis,
+			Capacity:                   240_000,
+			RatedPower:                 100_000,
+			InitialCharge:              200_000,
+			Efficiency:                 0.8,
+			SelfDischargePercentPerDay: 1,
+			Events:                     f.events,
+			RampPercentPerSecond:       f.rampPercentPerSecond,
+			ResponseDelayMillis:        f.responseDelayMillis,
 		},
 		Now:           func() units.Instant { return f.now },
 		ConvertToTrue: func(instant units.Instant) units.Instant { return instant },
@@ -65,14 +71,23 @@ func (f *fixture) openBattery(siteID string) *Battery {
 }
 
 func (f *fixture) runCommand(battery *Battery, power units.Watts, timeout, duration time.Duration) {
-	require.NoError(f.t, battery.WriteCommand(device.Command{Power: power, IssuedAt: f.now, Timeout: timeout, MinimumReserve: 190_000}))
+	require.NoError(
+		f.t,
+		battery.WriteCommand(device.Command{Power: power, IssuedAt: f.now, Timeout: timeout, MinimumReserve: 190_000}),
+	)
 	f.now = f.now.Add(duration)
 }
 
 func (f *fixture) assertEnergy(battery *Battery, charge, charged, discharged float64) {
 	f.t.Helper()
 	state := battery.ComputeState()
-	if math.Abs(state.ChargeWh-charge)+math.Abs(state.ChargedWh-charged)+math.Abs(state.DischargedWh-discharged) > 1e-3 {
+	if math.Abs(
+		state.ChargeWh-charge,
+	)+math.Abs(
+		state.ChargedWh-charged,
+	)+math.Abs(
+		state.DischargedWh-discharged,
+	) > 1e-3 {
 		f.t.Fatalf("state is %+v, expected charge %g, charged %g, discharged %g", state, charge, charged, discharged)
 	}
 }
@@ -116,7 +131,11 @@ func TestEachEventTakesEffectOnce(t *testing.T) {
 	f := newFixture(t)
 	f.events = []siteconfig.BatteryEvent{{Action: siteconfig.ActionSetCharge, Charge: 1000}}
 	f.runCommand(f.openBattery("a"), -10_000, time.Hour, time.Hour)
-	f.events = append(f.events, siteconfig.BatteryEvent{Action: siteconfig.ActionResetMeter}, siteconfig.BatteryEvent{Action: siteconfig.ActionFail})
+	f.events = append(
+		f.events,
+		siteconfig.BatteryEvent{Action: siteconfig.ActionResetMeter},
+		siteconfig.BatteryEvent{Action: siteconfig.ActionFail},
+	)
 	f.restartProcess()
 	battery := f.openBattery("a")
 	f.assertEnergy(battery, 8900, 0, 0)
@@ -129,7 +148,10 @@ func TestEachEventTakesEffectOnce(t *testing.T) {
 }
 
 func TestStateFileIsLocked(t *testing.T) {
-	if _, err := OpenStateFile(newFixture(t).path); err == nil || !strings.Contains(err.Error(), "locked by another process") {
+	if _, err := OpenStateFile(
+		newFixture(t).path,
+	); err == nil ||
+		!strings.Contains(err.Error(), "locked by another process") {
 		t.Fatalf("error is %v, expected a lock conflict", err)
 	}
 }
@@ -142,7 +164,10 @@ func FuzzOpenStateFile(f *testing.F) {
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if file, err := OpenStateFile(path); err == nil && file.Close() == nil && len(data) > 0 && data[0] != slotVersion {
+		if file, err := OpenStateFile(
+			path,
+		); err == nil && file.Close() == nil && len(data) > 0 &&
+			data[0] != slotVersion {
 			t.Fatalf("accepted slot version %d", data[0])
 		}
 	})
@@ -182,7 +207,10 @@ func TestIslandedBatteryRunsOnlyUnderABackupCommand(t *testing.T) {
 		return battery.ComputeState().Power
 	}
 	require.Zero(t, getPower(true))
-	require.NoError(t, battery.ApplyEvents([]siteconfig.BatteryEvent{{Action: siteconfig.ActionBlackout, Load: 30_000}}))
+	require.NoError(
+		t,
+		battery.ApplyEvents([]siteconfig.BatteryEvent{{Action: siteconfig.ActionBlackout, Load: 30_000}}),
+	)
 	require.Zero(t, getPower(false))
 	require.EqualValues(t, 30_000, getPower(true))
 }

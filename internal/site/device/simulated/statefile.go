@@ -78,7 +78,13 @@ func (f *StateFile) mapSlots() error {
 	if size%slotSize != 0 {
 		return fmt.Errorf("size is %d, expected a multiple of %d", size, slotSize)
 	}
-	f.mapping, err = unix.Mmap(int(f.file.Fd()), 0, f.size+siteconfig.MaxSiteCount*slotSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	f.mapping, err = unix.Mmap(
+		int(f.file.Fd()),
+		0,
+		f.size+siteconfig.MaxSiteCount*slotSize,
+		unix.PROT_READ|unix.PROT_WRITE,
+		unix.MAP_SHARED,
+	)
 	if err != nil {
 		return err
 	}
@@ -115,7 +121,11 @@ func (f *StateFile) OpenBattery(config Config) (*Battery, error) {
 	}
 	target := f.slots[hash]
 	var saved State
-	if _, err := binary.Decode(target.getStateBytes(target[validIndexOffset]), binary.LittleEndian, &saved); err != nil {
+	if _, err := binary.Decode(
+		target.getStateBytes(target[validIndexOffset]),
+		binary.LittleEndian,
+		&saved,
+	); err != nil {
 		return nil, err
 	}
 	config.SaveState = target.saveState

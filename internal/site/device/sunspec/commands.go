@@ -22,7 +22,14 @@ const (
 
 // listControlPoints returns the points that a command sets. The first is pointSetpoint.
 func listControlPoints() []point {
-	return []point{pointSetpoint, pointEnable, pointMode, pointReversionSetpoint, pointReversionEnable, pointReversionTimeout}
+	return []point{
+		pointSetpoint,
+		pointEnable,
+		pointMode,
+		pointReversionSetpoint,
+		pointReversionEnable,
+		pointReversionTimeout,
+	}
 }
 
 func (d *Driver) applySetpoint(command device.Command) error {
@@ -56,7 +63,11 @@ func (d *Driver) writePower(power units.Watts, getTimeout func() time.Duration) 
 	if timeout := getTimeout(); timeout >= time.Second {
 		err = d.writeControls(power, timeout.Truncate(time.Second))
 	} else {
-		err = fmt.Errorf("command has %v left, expected at least %v", timeout+requestTimeout, time.Second+requestTimeout)
+		err = fmt.Errorf(
+			"command has %v left, expected at least %v",
+			timeout+requestTimeout,
+			time.Second+requestTimeout,
+		)
 	}
 	if err != nil && !d.connection.isClosed {
 		return errors.Join(err, d.writeControls(0, idleTimeout))

@@ -60,7 +60,8 @@ func decodeCondition(blocks modelBlocks) (c condition) {
 	c.addFault(wire.FaultStopped, alarms&alarmManualShutdown != 0)
 	connection, hasConnectionState := measurement.getValue(pointConnectionState)
 	isOffGrid := hasConnectionState && connection == 0 || alarms&alarmsDisconnected != 0
-	c.isIslanded = isOffGrid && measurement.getBitfield(pointOperatingMode)&modeGridForming != 0 && !c.preventsSetpoints()
+	c.isIslanded = isOffGrid && measurement.getBitfield(pointOperatingMode)&modeGridForming != 0 &&
+		!c.preventsSetpoints()
 	c.addFault(wire.FaultDisconnected, isOffGrid && !c.isIslanded)
 	if c.isIslanded {
 		alarms &^= alarmsGridQuality

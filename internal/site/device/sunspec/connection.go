@@ -82,7 +82,10 @@ func (c *connection) readRange(address, count uint16) ([]uint16, error) {
 // isException reports whether the device answered a request with a refusal.
 func isException(err error) bool {
 	return slices.ContainsFunc([]error{
-		modbus.ErrIllegalFunction, modbus.ErrIllegalDataAddress, modbus.ErrIllegalDataValue, modbus.ErrServerDeviceFailure,
+		modbus.ErrIllegalFunction,
+		modbus.ErrIllegalDataAddress,
+		modbus.ErrIllegalDataValue,
+		modbus.ErrServerDeviceFailure,
 	}, func(exception error) bool { return errors.Is(err, exception) })
 }
 
@@ -135,7 +138,12 @@ func (c *connection) discoverModels() error {
 			return nil
 		}
 		if int(address)+headerSize+int(length) > math.MaxUint16 {
-			return fmt.Errorf("model %d at register %d has length %d, which exceeds the address space", id, address, length)
+			return fmt.Errorf(
+				"model %d at register %d has length %d, which exceeds the address space",
+				id,
+				address,
+				length,
+			)
 		}
 		c.chain = append(c.chain, chainEntry{id, registerRange{address, headerSize + length}})
 		if !c.hasModel(id) {

@@ -36,7 +36,12 @@ type fixture struct {
 
 func newFixture(t testing.TB, setpointFactor int16) *fixture {
 	f := &fixture{t: t}
-	f.Server = sunspectest.StartServer(t, f.getNow, testCharge, sunspec.ScaleFactors{Setpoint: setpointFactor, Percent: -2})
+	f.Server = sunspectest.StartServer(
+		t,
+		f.getNow,
+		testCharge,
+		sunspec.ScaleFactors{Setpoint: setpointFactor, Percent: -2},
+	)
 	require.NoError(t, f.openDriver())
 	return f
 }

@@ -113,11 +113,17 @@ func (i *Inverter) updateRegisters() error {
 	}
 	controls.setBits(pointReversionRemaining, uint64(math.Ceil(max(i.reversionAt.Sub(now), 0).Seconds())))
 	sample, err := i.battery.ReadSample()
-	err = errors.Join(err,
+	err = errors.Join(
+		err,
 		measurement.setValue(pointPower, float64(sample.Power), math.Round),
 		measurement.setValue(pointCharged, float64(sample.Meter.Charged), math.Floor),
 		measurement.setValue(pointDischarged, float64(sample.Meter.Discharged), math.Floor),
-		storage.setValue(pointStateOfCharge, 100*float64(sample.Charge)/float64(i.battery.GetNameplate().Capacity), math.Round))
+		storage.setValue(
+			pointStateOfCharge,
+			100*float64(sample.Charge)/float64(i.battery.GetNameplate().Capacity),
+			math.Round,
+		),
+	)
 	if !sample.HasCharge {
 		storage.setBits(pointStateOfCharge, pointStateOfCharge.getUnimplemented())
 	}
@@ -187,7 +193,10 @@ func (*Inverter) HandleInputRegisters(*modbus.InputRegistersRequest) ([]uint16, 
 
 // StartServer serves handler over Modbus TCP at address, a HOST:PORT, until the call of stop.
 func StartServer(address string, handler modbus.RequestHandler) (stop func() error, err error) {
-	server, err := modbus.NewServer(&modbus.ServerConfiguration{URL: "tcp://" + address, Logger: newDiscardLogger()}, handler)
+	server, err := modbus.NewServer(
+		&modbus.ServerConfiguration{URL: "tcp://" + address, Logger: newDiscardLogger()},
+		handler,
+	)
 	if err != nil {
 		return nil, fmt.Errorf("listen address %q: %w", address, err)
 	}

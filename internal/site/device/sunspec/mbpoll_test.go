@@ -20,7 +20,21 @@ const typeUint16, typeInt32 = "4", "4:int"
 func (f *fixture) runMbpoll(registerType string, address int, value ...string) string {
 	host, port, err := net.SplitHostPort(f.Address)
 	require.NoError(f.t, err)
-	arguments := []string{"-0", "-1", "-B", "-o", "10", "-p", port, "-t", registerType, "-r", strconv.Itoa(address), host, "--"}
+	arguments := []string{
+		"-0",
+		"-1",
+		"-B",
+		"-o",
+		"10",
+		"-p",
+		port,
+		"-t",
+		registerType,
+		"-r",
+		strconv.Itoa(address),
+		host,
+		"--",
+	}
 	output, err := exec.CommandContext(f.t.Context(), "mbpoll", append(arguments, value...)...).CombinedOutput()
 	require.NoError(f.t, err, "%s", output)
 	return string(output)
@@ -28,7 +42,11 @@ func (f *fixture) runMbpoll(registerType string, address int, value ...string) s
 
 func (f *fixture) requireRegisters(registerType string, expected map[int]int) {
 	for address, value := range expected {
-		require.Regexp(f.t, regexp.QuoteMeta("["+strconv.Itoa(address)+"]:")+`\s+`+strconv.Itoa(value)+`\s`, f.runMbpoll(registerType, address))
+		require.Regexp(
+			f.t,
+			regexp.QuoteMeta("["+strconv.Itoa(address)+"]:")+`\s+`+strconv.Itoa(value)+`\s`,
+			f.runMbpoll(registerType, address),
+		)
 	}
 }
 
@@ -59,7 +77,13 @@ func TestRawRegistersMatchInMbpoll(t *testing.T) {
 		40299: 1, 40300: 1, 40307: 1, // WSetEna, WSetMod, WSetEnaRvrt
 		40346: 60_000, 40351: 1, 40348: 7499, 40363: 3334, // WHRtg, WH_SF, SoC, SoCRsvMin rounded up
 	})
-	f.requireRegisters(typeInt32, map[int]int{40000: 0x53756E53, 40303: 0, 40308: 3, 40310: 2}) // marker, WSetRvrt, WSetRvrtTms, WSetRvrtRem
+	f.requireRegisters(
+		typeInt32,
+		map[int]int{40000: 0x53756E53, 40303: 0, 40308: 3, 40310: 2},
+	) // marker, WSetRvrt, WSetRvrtTms, WSetRvrtRem
 	f.elapsed.Add(int64(2 * time.Second))
-	f.requireRegisters(typeInt32, map[int]int{40301: 0, 40310: 0, 40091: 102, 40095: 3}) // WSet, WSetRvrtRem, low halves of TotWhInj and TotWhAbs
+	f.requireRegisters(
+		typeInt32,
+		map[int]int{40301: 0, 40310: 0, 40091: 102, 40095: 3},
+	) // WSet, WSetRvrtRem, low halves of TotWhInj and TotWhAbs
 }

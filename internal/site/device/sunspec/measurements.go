@@ -51,8 +51,15 @@ func (c *connection) readRatings() (modelBlocks, ratings, error) {
 func decodeRatings(blocks modelBlocks) (found ratings, err error) {
 	storage, measurement := blocks[modelStorage], blocks[modelMeasurement]
 	if err := errors.Join(
-		measurement.requirePoints(pointPower, pointCharged, pointDischarged), blocks[modelRatings].requirePoints(pointRatedPower),
-		blocks[modelControls].requirePoints(listControlPoints()...), storage.requirePoints(pointRatedEnergy, pointStateOfCharge),
+		measurement.requirePoints(
+			pointPower,
+			pointCharged,
+			pointDischarged,
+		),
+		blocks[modelRatings].requirePoints(pointRatedPower),
+		blocks[modelControls].requirePoints(
+			listControlPoints()...),
+		storage.requirePoints(pointRatedEnergy, pointStateOfCharge),
 	); err != nil {
 		return found, err
 	}
@@ -65,13 +72,24 @@ func decodeRatings(blocks modelBlocks) (found ratings, err error) {
 			found.ratedPower = min(found.ratedPower, power)
 		}
 	}
-	found.percentResolution, found.meterResolution = storage.getResolution(pointStateOfCharge), measurement.getResolution(pointCharged)
-	found.powerResolution = max(measurement.getResolution(pointPower), blocks[modelControls].getResolution(pointSetpoint))
+	found.percentResolution, found.meterResolution = storage.getResolution(
+		pointStateOfCharge,
+	), measurement.getResolution(
+		pointCharged,
+	)
+	found.powerResolution = max(
+		measurement.getResolution(pointPower),
+		blocks[modelControls].getResolution(pointSetpoint),
+	)
 	found.rampPercent, _ = blocks[modelControls].getValue(pointRamp)
 	found.capacity = computeCapacity(storage)
 	_, found.hasMinimumReserve = blocks[modelBattery].getValue(pointMinimumReserve)
 	if found.capacity < 1 || found.ratedPower < 1 {
-		return found, fmt.Errorf("capacity is %g Wh and rated power is %g W, expected at least 1 for both", found.capacity, found.ratedPower)
+		return found, fmt.Errorf(
+			"capacity is %g Wh and rated power is %g W, expected at least 1 for both",
+			found.capacity,
+			found.ratedPower,
+		)
 	}
 	return found, nil
 }
@@ -113,7 +131,10 @@ func decodeSample(blocks modelBlocks, nameplate device.Nameplate) device.Sample 
 	charged, hasCharged := measurement.getValue(pointCharged)
 	discharged, hasDischarged := measurement.getValue(pointDischarged)
 	if hasCharged && hasDischarged && max(charged, discharged) < maxQuantity {
-		sample.HasMeter, sample.Meter = true, device.Meter{Charged: units.WattHours(charged), Discharged: units.WattHours(discharged)}
+		sample.HasMeter, sample.Meter = true, device.Meter{
+			Charged:    units.WattHours(charged),
+			Discharged: units.WattHours(discharged),
+		}
 	}
 	return sample
 }

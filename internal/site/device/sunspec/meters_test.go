@@ -56,7 +56,10 @@ func TestMeterModelsGiveTheLoadOrAFault(t *testing.T) {
 		for id := test.firstID; id < test.firstID+4; id++ {
 			f.driver.Close()
 			f.appendModel(id, test.length, test.values)
-			require.NoError(t, f.connectDriver(siteconfig.SunSpec{Meter: &siteconfig.Meter{PositiveDirection: test.direction}}))
+			require.NoError(
+				t,
+				f.connectDriver(siteconfig.SunSpec{Meter: &siteconfig.Meter{PositiveDirection: test.direction}}),
+			)
 			sample, err := f.driver.ReadSample()
 			require.NoError(t, err)
 			require.Equal(t, test.expected, sample.Load, "%s, model %d", name, id)

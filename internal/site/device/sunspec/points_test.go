@@ -19,7 +19,12 @@ func FuzzDecodeSample(f *testing.F) {
 		sample := decodeSample(blocks, device.Nameplate{Capacity: capacity})
 		c := decodeCondition(blocks)
 		require.False(t, c.isIslanded && c.faults&wire.FaultsWithoutPower != 0, "condition is %+v", c)
-		require.True(t, min(sample.Charge, capacity-sample.Charge, sample.Meter.Charged, sample.Meter.Discharged) >= 0, "sample is %+v", sample)
+		require.True(
+			t,
+			min(sample.Charge, capacity-sample.Charge, sample.Meter.Charged, sample.Meter.Discharged) >= 0,
+			"sample is %+v",
+			sample,
+		)
 	})
 }
 

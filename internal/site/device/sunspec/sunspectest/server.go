@@ -45,7 +45,10 @@ type Server struct {
 
 // StartServer serves a battery until the end of the test.
 func StartServer(t testing.TB, now func() units.Instant, charge units.WattHours, factors sunspec.ScaleFactors) *Server {
-	battery, err := simulated.NewInMemory(siteconfig.Battery{Capacity: Capacity, RatedPower: RatedPower, InitialCharge: charge}, now)
+	battery, err := simulated.NewInMemory(
+		siteconfig.Battery{Capacity: Capacity, RatedPower: RatedPower, InitialCharge: charge},
+		now,
+	)
 	require.NoError(t, err)
 	s := &Server{Address: loopbacktest.ReserveAddress(t), battery: battery}
 	s.Inverter, err = sunspec.NewInverter(battery, now, factors)
