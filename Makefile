@@ -37,7 +37,7 @@ release:
 # all its nodes needs both. On a small machine, no other package therefore builds or runs beside these tests.
 CORE_COUNT := $(shell nproc)
 REAL_TIME_FLAGS := -p $(shell expr 1 + $(CORE_COUNT) / 8) -parallel $(shell expr 4 + $(CORE_COUNT) / 3)
-REAL_TIME_PACKAGES := ./internal/simulation/runner ./cmd/zephra-site ./internal/identity/enrollment ./internal/center/gateway
+REAL_TIME_PACKAGES := ./internal/simulation/runner ./cmd/zephra-site ./internal/identity/enrollment ./internal/center/siteserver
 test-packages:
 	@go test -vet=off -timeout 30m -skip TestLongProfiles \
 	  $(filter-out $(shell go list $(REAL_TIME_PACKAGES)),$(shell go list ./...))

@@ -89,7 +89,7 @@ type ClosedMonth struct {
 	Month    string    `json:"month"`
 	ClosedAt time.Time `json:"closed_at"`
 	Actor    string    `json:"actor"`
-	Digest   string    `json:"sha256" doc:"Hash of the stored statement."`
+	Digest   string    `json:"sha256" doc:"Hash of the stored month record."`
 }
 
 // ClosedMonthList is in the order of closing.

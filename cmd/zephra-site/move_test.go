@@ -62,7 +62,7 @@ func TestSiteKeepsItsSessionUntilAnotherNodeAnswers(t *testing.T) {
 	require.NoError(t, wire.WriteFrame(f.first, &wire.Move{Address: f.secondAddress}))
 	waitForMessage[*wire.Report](f)
 	close(f.isSecondAdmitting)
-	require.True(t, waitForMessage[*wire.Goodbye](f).HasMoved)
+	require.True(t, waitForMessage[*wire.CloseNotice](f).HasMoved)
 }
 
 func TestSiteMovesAfterAFailedMove(t *testing.T) {
@@ -73,5 +73,5 @@ func TestSiteMovesAfterAFailedMove(t *testing.T) {
 	waitForMessage[*wire.Report](f)
 	waitForMessage[*wire.Report](f)
 	require.NoError(t, wire.WriteFrame(f.first, &wire.Move{Address: f.secondAddress}))
-	require.True(t, waitForMessage[*wire.Goodbye](f).HasMoved)
+	require.True(t, waitForMessage[*wire.CloseNotice](f).HasMoved)
 }

@@ -65,8 +65,8 @@ type Inputs struct {
 	// Sites holds the sites that have a tariff or prices. FleetSize counts all.
 	Sites     []Site
 	FleetSize int
-	// Escrow is nil unless this node leads and energy is sold ahead.
-	Escrow *capability.Escrow
+	// Reservation is nil unless this node leads and energy is sold ahead.
+	Reservation *capability.Reservation
 	// IsBackground, unless nil, limits UpdateReport to one core for as long as it returns true.
 	IsBackground func() bool
 }
@@ -83,17 +83,23 @@ func CopyInputs(view *round.View, first, end units.SiteIndex) *Inputs {
 	if inputs.Saved.Revision == (lease.Version{}) {
 		return inputs
 	}
-	inputs.Escrow = view.GetEscrow()
+	inputs.Reservation = view.GetReservation()
 	inputs.Sites = make([]Site, 0, end-first)
 	for index := first; index < end; index++ {
 		row, record := &state.Ledger.Rows[index], &view.Records[index]
 		if inputs.Saved.GetTerms(index).Tariff != "" || len(inputs.Saved.GetPrices(row.Region)) > 0 {
 			inputs.Sites = append(inputs.Sites, Site{
-				Index: index, ID: state.Sites[index].ID, Region: row.Region,
-				Capacity: view.GetCapacity(index), Floor: state.GetFloors(index).Total(),
-				Charge: record.Status.Charge, RatedPower: state.Sites[index].RatedPower, Load: record.Status.Load,
+				Index:      index,
+				ID:         state.Sites[index].ID,
+				Region:     row.Region,
+				Capacity:   view.GetCapacity(index),
+				Floor:      state.GetFloors(index).Total(),
+				Charge:     record.Status.Charge,
+				RatedPower: state.Sites[index].RatedPower,
+				Load:       record.Status.Load,
 				HasStatus: record.IsKnown() && !record.Status.HasLastingChargeFault() && row.State != escrow.Retired &&
-					record.Status.Flags&wire.FlagLoadUnknown == 0 && !view.LacksMeter(index) &&
+					record.Status.Flags&wire.FlagLoadUnknown == 0 &&
+					!view.LacksMeter(index) &&
 					row.Service != escrow.OutOfService,
 				IsRefilling: record.Status.Flags&(wire.FlagIslanded|wire.FlagRefilling) != 0,
 				ChargeGoals: view.ListChargeGoals(index),

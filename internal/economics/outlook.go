@@ -35,9 +35,9 @@ func buildOutlook(plan *planner.Plan, calendar planner.Calendar, site *Site, inp
 }
 
 // listDuties returns a site's part of the fleet's sales in each slot of calendar, or nil if it has none.
-func listDuties(escrow *capability.Escrow, site *Site, calendar planner.Calendar) (duties []planner.Duty) {
+func listDuties(reservation *capability.Reservation, site *Site, calendar planner.Calendar) (duties []planner.Duty) {
 	start := fleet.UnixMilli(calendar.Intervals[0].Start.UnixMilli())
-	for _, duty := range escrow.ListDuties(site.Index, start, calendar.Step, len(calendar.Intervals)) {
+	for _, duty := range reservation.ListDuties(site.Index, start, calendar.Step, len(calendar.Intervals)) {
 		duties = append(duties,
 			planner.Duty{MinChargeKWh: duty.MinCharge.KWh(), IsSold: duty.IsSold, PowerKW: duty.Power.KW()})
 	}

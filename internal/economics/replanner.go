@@ -211,7 +211,7 @@ func (m *siteMemory) planSite(
 		history.ImportPast(inputs.GetPastLoad(site), future.Intervals[0].Start)
 		history.Observe(future, 0, site.Load.KW(), site.Load.KW()) // A new site has only its present load.
 	}
-	duties := addChargeGoals(listDuties(inputs.Escrow, site, future), site.ChargeGoals, future)
+	duties := addChargeGoals(listDuties(inputs.Reservation, site, future), site.ChargeGoals, future)
 	plan := solver.PlanSite(future, history, planner.Battery{
 		CapacityKWh: site.Capacity.KWh(), FloorKWh: site.getPlannedFloor().KWh(),
 		ChargeKWh: site.Charge.KWh(), PowerKW: site.RatedPower.KW(),
@@ -231,7 +231,7 @@ func (m *siteMemory) planSite(
 	}
 	running := &sitePlan.Steps[0]
 	isSold := len(duties) > 0 && duties[0].IsSold
-	basis := setpointBasis{running.End, saved.Revision, site.Floor, inputs.Escrow.GetRevision(), isSold}
+	basis := setpointBasis{running.End, saved.Revision, site.Floor, inputs.Reservation.GetRevision(), isSold}
 	if basis != m.basis {
 		m.basis, m.setpoint = basis, running.Plan.Setpoint
 	}

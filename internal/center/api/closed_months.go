@@ -25,7 +25,7 @@ func (s *Server) listClosedMonths(context.Context, *struct{}) (client.ClosedMont
 	return client.ClosedMonthList{Months: convertAll(s.getClosedMonths(), convertClosedMonth)}, nil
 }
 
-// closeMonth stores the statement first, and then commits its digest to the control log.
+// closeMonth stores the month record first, and then commits its digest to the control log.
 func (s *Server) closeMonth(ctx context.Context, input *changeInput[client.CloseMonthRequest]) (client.Change, error) {
 	closed, err := readView(ctx, s.backend, func(view *round.View) (*fleet.ClosedMonth, error) {
 		return view.State.ClosedMonths.Find(input.Body.Month), checkRecordSupport(view)
@@ -34,7 +34,7 @@ func (s *Server) closeMonth(ctx context.Context, input *changeInput[client.Close
 	if closed != nil {
 		closure = closed.MonthClosure // A repeated key returns the first result, and any other is refused.
 	} else if err == nil {
-		closure, err = s.saveStatement(ctx, input.Body)
+		closure, err = s.saveMonthRecord(ctx, input.Body)
 	}
 	if err != nil {
 		return client.Change{}, err
@@ -42,7 +42,7 @@ func (s *Server) closeMonth(ctx context.Context, input *changeInput[client.Close
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, CloseMonth: &closure})
 }
 
-func (s *Server) saveStatement(ctx context.Context, request client.CloseMonthRequest,
+func (s *Server) saveMonthRecord(ctx context.Context, request client.CloseMonthRequest,
 ) (closure fleet.MonthClosure, _ error) {
 	month, err := time.Parse(settlement.MonthLayout, request.Month)
 	if err != nil {
@@ -62,23 +62,23 @@ func (s *Server) saveStatement(ctx context.Context, request client.CloseMonthReq
 		return closure, newFinalRefusal(client.CodeConflict,
 			"month %s has not ended in UTC and in the time zone of every site", request.Month)
 	}
-	var statement settlement.Statement
-	statement.Earnings, err = s.getEarnings(ctx, &earningsInput{Month: request.Month, IncludeSites: true})
+	var monthRecord settlement.MonthRecord
+	monthRecord.Earnings, err = s.getEarnings(ctx, &earningsInput{Month: request.Month, IncludeSites: true})
 	if err != nil {
 		return closure, err
 	}
 	if err := s.settlement.RecordPeriod(ctx, inputs, period); err != nil {
 		return closure, convertSettlementError(err)
 	}
-	statement.Lines, err = s.settlement.ListLines(ctx, inputs, period)
+	monthRecord.Lines, err = s.settlement.ListLines(ctx, inputs, period)
 	if err != nil {
 		return closure, convertSettlementError(err)
 	}
-	if gap := statement.DescribeGap(inputs); gap != "" && !request.AllowsIncomplete {
+	if gap := monthRecord.DescribeGap(inputs); gap != "" && !request.AllowsIncomplete {
 		return closure, newFinalRefusal(client.CodeConflict,
-			"month %s is incomplete: %s; wait for the data, or allow an incomplete statement", request.Month, gap)
+			"month %s is incomplete: %s; wait for the data, or allow an incomplete month record", request.Month, gap)
 	}
-	closure, err = s.settlement.SaveStatement(ctx, request.Month, statement)
+	closure, err = s.settlement.SaveMonthRecord(ctx, request.Month, monthRecord)
 	if err != nil {
 		return closure, convertSettlementError(err)
 	}
@@ -89,12 +89,12 @@ func (s *Server) saveStatement(ctx context.Context, request client.CloseMonthReq
 func (s *Server) getClosedEarnings(ctx context.Context, input *earningsInput, closed *fleet.ClosedMonth,
 ) (client.EarningsReport, error) {
 	report := client.EarningsReport{Month: closed.Month, Closure: new(convertClosedMonth(*closed))}
-	statement, err := s.settlement.LoadStatement(ctx, closed.MonthClosure)
+	monthRecord, err := s.settlement.LoadMonthRecord(ctx, closed.MonthClosure)
 	if err != nil {
 		return report, convertSettlementError(err)
 	}
 	permittedSites, isPermitted := s.listPermittedSites(ctx), map[string]bool{}
-	report.Coverage = statement.Earnings.Coverage
+	report.Coverage = monthRecord.Earnings.Coverage
 	s.backend.ReadApplied(func(view *round.View) {
 		for _, index := range permittedSites {
 			isPermitted[view.State.Sites[index].ID] = true
@@ -102,7 +102,7 @@ func (s *Server) getClosedEarnings(ctx context.Context, input *earningsInput, cl
 		report.Coverage = addStaleness(report.Coverage, view.Time.Sub(closed.ClosedAt.Time())+requestTimeout)
 	})
 	report.Coverage.SiteCount, report.Coverage.ReportingCount = 0, 0
-	for _, site := range statement.Earnings.Sites {
+	for _, site := range monthRecord.Earnings.Sites {
 		if (input.SiteID == "" || input.SiteID == site.SiteID) && (permittedSites == nil || isPermitted[site.SiteID]) {
 			addEarnings(&report, site, site.MeteredMS > 0, input.IncludeSites)
 		}

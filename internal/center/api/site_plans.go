@@ -25,13 +25,13 @@ func (s *Server) getSitePlan(_ context.Context, input *SitePath) (client.SitePla
 		}
 		return client.SitePlan{
 			SiteID: input.SiteID, PlannedAt: outlook.PlannedAt.Time(),
-			Intervals: convertOutlook(outlook, view.GetEscrow(), site),
+			Intervals: convertOutlook(outlook, view.GetReservation(), site),
 		}, nil
 	})
 }
 
 func convertOutlook(
-	outlook *capability.Outlook, escrow *capability.Escrow, site units.SiteIndex,
+	outlook *capability.Outlook, reservation *capability.Reservation, site units.SiteIndex,
 ) []client.PlanInterval {
 	first := fleet.UnixMilli(outlook.PlannedAt.Time().Truncate(capability.OutlookStep).UnixMilli())
 	intervals := make([]client.PlanInterval, len(outlook.Slots))
@@ -47,7 +47,7 @@ func convertOutlook(
 			intervals[index].DemandLimit = new(units.ConvertKW(limitKW))
 		}
 	}
-	for index, duty := range escrow.ListDuties(site, first, capability.OutlookStep, len(intervals)) {
+	for index, duty := range reservation.ListDuties(site, first, capability.OutlookStep, len(intervals)) {
 		intervals[index].MinCharge, intervals[index].IsSold = duty.MinCharge, duty.IsSold
 	}
 	return intervals

@@ -73,9 +73,7 @@ func InitCluster(directory string, spec ClusterSpec) error {
 			Version:       formatVersion,
 			LastNodeID:    units.NodeID(len(nodes)),
 			RecoveryEpoch: lease.FirstEpoch,
-		}.saveFile(
-			directory,
-		),
+		}.saveFile(directory),
 		secrets.writeProfiles(directory, nodes[0].Members),
 	)
 }

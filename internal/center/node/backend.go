@@ -14,7 +14,7 @@ import (
 type apiBackend struct {
 	*changeQueue
 	*controlLog
-	replica  *controlplane.Node
+	plane    *controlplane.Node
 	reads    *readreplica.Replica
 	barrier  statusBarrier
 	watchdog *watchdog
@@ -40,7 +40,7 @@ func (b *apiBackend) WaitForRead(ctx context.Context) error {
 
 func (b *apiBackend) ReadApplied(read func(*round.View)) {
 	_ = b.barrier.waitForSiteStatuses(context.Background()) // Only the end of the context is an error.
-	b.replica.ReadView(read)
+	b.plane.ReadView(read)
 }
 
 func (b *apiBackend) ReadFleet(ctx context.Context, read func(*round.View)) error {

@@ -28,7 +28,7 @@ const (
 
 // statusExchange carries site statuses, the leader's probes and state hashes between this node and the others.
 type statusExchange struct {
-	replica   *controlplane.Node
+	plane     *controlplane.Node
 	transport *peer.Transport
 	monitor   *stepMonitor
 	logger    *slog.Logger
@@ -46,7 +46,7 @@ func (e *statusExchange) publishRecords(ctx context.Context) {
 		}
 		timer.Reset(contact.FlushInterval)
 		e.monitor.startStep()
-		siteCount := e.replica.FlushRecords()
+		siteCount := e.plane.FlushRecords()
 		e.monitor.endStep()
 		time.Sleep(min(max(minFlushPause, flushPausePerSite*time.Duration(siteCount)), maxFlushPause))
 	}
@@ -91,7 +91,7 @@ func (e *statusExchange) receiveBatches(ctx context.Context) {
 				return
 			}
 		}
-		e.replica.HandleBatches(batches...)
+		e.plane.HandleBatches(batches...)
 	}
 }
 
@@ -106,10 +106,10 @@ func (e *statusExchange) setMembership(membership consensus.Membership, peers []
 		addresses[member.ID] = member.Address
 	}
 	e.transport.SetPeers(addresses)
-	e.replica.SetVoters(voters)
-	e.replica.Lock()
-	defer e.replica.Unlock()
+	e.plane.SetVoters(voters)
+	e.plane.Lock()
+	defer e.plane.Unlock()
 	for _, node := range membership.Removed {
-		e.replica.Agreement.ForgetNode(node)
+		e.plane.Agreement.ForgetNode(node)
 	}
 }

@@ -37,7 +37,7 @@ func (n *node) serveFeed() {
 		if n.watchdog.isStalled.Load() {
 			return nil
 		}
-		return n.replica.Publisher.HandleRequest(clock.Now(), from, payload, n.log.Membership())
+		return n.plane.Publisher.HandleRequest(clock.Now(), from, payload, n.log.Membership())
 	})
 }
 
@@ -62,7 +62,7 @@ func (n *node) createFeedFollower() *feedFollower {
 		statusChanged: make(chan struct{}),
 	}
 	follower.view.Membership.Members = n.Node.ListVoters()
-	follower.gateway = controlplane.NewGateway(n.replica, n.Node.ID, n.Node.ListVoters(), follower)
+	follower.gateway = controlplane.NewGateway(n.plane, n.Node.ID, n.Node.ListVoters(), follower)
 	return follower
 }
 

@@ -33,7 +33,7 @@ func (h *controlHost) SendFeedMessage(to units.NodeID, payload []byte) {
 }
 
 func (h *controlHost) HandleEntry(command *fleet.Command, effect *fleet.Effect) {
-	h.tokens.Store(h.proposer.replica.State.Tokens)
+	h.tokens.Store(h.proposer.plane.State.Tokens)
 	isReserveRound := command.Kind == fleet.KindLease || command.Kind == fleet.KindAllocation
 	if isReserveRound || slices.ContainsFunc(effect.Results, changesReserve) {
 		h.standby.observeReserve(effect.Renewed)

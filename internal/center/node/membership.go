@@ -111,9 +111,9 @@ func (s *supervisor) reconcileTelemetryMembers(ctx context.Context) {
 }
 
 func (s *supervisor) hasVersion3() bool {
-	s.exchange.replica.RLock()
-	defer s.exchange.replica.RUnlock()
-	return s.exchange.replica.State.HasVersion3()
+	s.exchange.plane.RLock()
+	defer s.exchange.plane.RUnlock()
+	return s.exchange.plane.State.HasVersion3()
 }
 
 // drainNode sends this node's sites to other nodes, and transfers its leadership of either log.

@@ -37,7 +37,7 @@ func (n *node) countSites() int {
 	if n.follower != nil {
 		return n.follower.getView().SiteCount
 	}
-	n.replica.RLock()
-	defer n.replica.RUnlock()
-	return len(n.replica.State.Sites)
+	n.plane.RLock()
+	defer n.plane.RUnlock()
+	return len(n.plane.State.Sites)
 }

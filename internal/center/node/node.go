@@ -17,11 +17,11 @@ import (
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/center/controlplane"
-	"zephra.example/zephra/internal/center/gateway"
 	"zephra.example/zephra/internal/center/openadr"
 	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/center/readreplica"
 	"zephra.example/zephra/internal/center/session"
+	"zephra.example/zephra/internal/center/siteserver"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/identity/auth"
@@ -66,7 +66,7 @@ type node struct {
 	readings    *telemetry.Service
 	log         controlLog
 
-	replica    *controlplane.Node
+	plane      *controlplane.Node
 	host       *controlHost
 	machine    *stateMachine
 	exchange   *statusExchange
@@ -78,7 +78,7 @@ type node struct {
 	follower *feedFollower
 
 	operatorAPI *api.Server
-	sites       *gateway.Server
+	sites       *siteserver.Server
 	jobs        []periodicJob
 }
 
@@ -148,14 +148,14 @@ func runNode(ctx context.Context, options Options) error {
 	)
 	defer n.transport.Close()
 	n.host = &controlHost{}
-	n.replica = controlplane.New(
+	n.plane = controlplane.New(
 		settings.ClusterID,
 		contact.NewExchange(settings.ID, rand.Uint64()|1),
 		n.host,
 		n.Logger,
 	)
 	n.exchange = &statusExchange{
-		replica: n.replica, transport: n.transport, logger: n.Logger, flushRequests: make(signal, 1),
+		plane: n.plane, transport: n.transport, logger: n.Logger, flushRequests: make(signal, 1),
 		monitor: &n.watchdog.publishing,
 	}
 	n.exchange.setMembership(consensus.Membership{Members: settings.ListVoters()}, settings.ListVoters())
@@ -190,17 +190,17 @@ func runNode(ctx context.Context, options Options) error {
 }
 
 func (n *node) createControlParts() {
-	replica, log, admission := n.replica, &n.log, &siteAdmission{}
-	changes := &changeQueue{replica: replica, waiters: map[changeIdentity]*waiter{}}
-	auditLog := &auditRecorder{replica: replica, log: log, store: n.readings}
-	standbyLog := &standbyRecorder{replica: replica, log: log, store: n.readings, nodeID: n.Node.ID}
+	replica, log, admission := n.plane, &n.log, &siteAdmission{}
+	changes := &changeQueue{plane: replica, waiters: map[changeIdentity]*waiter{}}
+	auditLog := &auditRecorder{plane: replica, log: log, store: n.readings}
+	standbyLog := &standbyRecorder{plane: replica, log: log, store: n.readings, nodeID: n.Node.ID}
 	reads := readreplica.New(replica.ReadView)
 	n.backend = &apiBackend{
-		changeQueue: changes, controlLog: log, replica: replica, barrier: statusBarrier{replica: replica, log: log},
+		changeQueue: changes, controlLog: log, plane: replica, barrier: statusBarrier{plane: replica, log: log},
 		watchdog: &n.watchdog, reads: reads,
 	}
 	n.machine = &stateMachine{
-		replica:   replica,
+		plane:     replica,
 		admission: admission,
 		tokens:    &n.backend.tokens,
 		monitor:   &n.watchdog.applying,
@@ -212,7 +212,7 @@ func (n *node) createControlParts() {
 		log.logReader = n.follower
 	}
 	n.proposer = &proposer{
-		replica: replica, log: log, audit: auditLog, planRequests: make(signal, 1), monitor: &n.watchdog.planning,
+		plane: replica, log: log, audit: auditLog, planRequests: make(signal, 1), monitor: &n.watchdog.planning,
 		logger: n.Logger,
 	}
 	*n.host = controlHost{
@@ -247,7 +247,7 @@ func (n *node) createOperatorAPI() {
 		n.jobs = append(n.jobs,
 			periodicJob{readreplica.ApplyInterval, n.backend.reads.ApplyQueued, "the read replica is behind"},
 			periodicJob{reservePollInterval, n.runReserveTask, "the reserve was not planned"},
-			periodicJob{salesPollInterval, n.replica.RunSalesTask, "schedules were not checked"},
+			periodicJob{salesPollInterval, n.plane.RunSalesTask, "schedules were not checked"},
 			periodicJob{api.AlarmInterval, alarms.SaveTransitions, "alarms not saved; retrying"},
 			periodicJob{api.AlarmInterval, alarms.ArchiveAlarms, "ended alarms not archived; retrying"},
 			periodicJob{openadr.JobInterval, utility.PollServer, "OpenADR events not saved; retrying"},
@@ -259,23 +259,23 @@ func (n *node) createOperatorAPI() {
 }
 
 func (n *node) runReserveTask(context.Context) error {
-	if finish := n.replica.RunReserveTask(n.backend.reads.ReadNow); finish != nil {
+	if finish := n.plane.RunReserveTask(n.backend.reads.ReadNow); finish != nil {
 		finish()
 	}
 	return nil
 }
 
 func (n *node) createSiteServer() error {
-	descriptorLimit, err := gateway.ReadDescriptorLimit()
+	descriptorLimit, err := siteserver.ReadDescriptorLimit()
 	if err != nil {
 		return err
 	}
-	var handler session.Handler = n.replica
+	var handler session.Handler = n.plane
 	if n.follower != nil {
 		handler = n.follower.gateway
 	}
 	registry := &keyRegistry{sites: handler, log: &n.log, operatorAPI: n.operatorAPI}
-	n.sites = gateway.New(gateway.Config{
+	n.sites = siteserver.New(siteserver.Config{
 		Sessions: session.Config{
 			ClusterID: n.Node.ClusterID,
 			Node:      n.Node.ID,
@@ -290,7 +290,7 @@ func (n *node) createSiteServer() error {
 		IsGateway:       n.Node.IsGateway(),
 	})
 	n.jobs = append(n.jobs, periodicJob{interval: placement.TickInterval, runOnce: n.updatePlacementVoters})
-	n.replica.Sessions, n.machine.admission.sites = n.sites.Table, n.sites.Table
+	n.plane.Sessions, n.machine.admission.sites = n.sites.Table, n.sites.Table
 	return nil
 }
 
@@ -313,7 +313,7 @@ func (n *node) runWorkers(ctx context.Context, siteListener, apiListener net.Lis
 		logFailure = n.log.group.Done()
 		n.serveFeed()
 	}
-	replanner := &replanWorker{replica: n.replica, reads: n.backend.reads, readings: n.readings, logger: n.Logger}
+	replanner := &replanWorker{plane: n.plane, reads: n.backend.reads, readings: n.readings, logger: n.Logger}
 	workers.Go(func() { replanner.run(ctx) })
 	workers.Go(func() { n.exchange.receiveBatches(ctx) })
 	workers.Go(func() { n.exchange.publishRecords(ctx) })

@@ -21,7 +21,7 @@ const salesPollInterval = 25 * time.Millisecond
 
 // proposer appends the leader's rounds to the control log.
 type proposer struct {
-	replica      *controlplane.Node
+	plane        *controlplane.Node
 	log          *controlLog
 	audit        *auditRecorder
 	planRequests signal
@@ -40,7 +40,7 @@ func (p *proposer) run(ctx context.Context) {
 		case <-timer.C:
 		}
 		p.monitor.startStep()
-		wakeAt, err := p.replica.PlanRounds()
+		wakeAt, err := p.plane.PlanRounds()
 		p.monitor.endStep()
 		if err != nil {
 			p.logger.Warn("round not proposed", "error", err)

@@ -20,9 +20,9 @@ const recordInterval = 500 * time.Millisecond
 
 // auditRecorder copies decided changes from the control state to the audit log.
 type auditRecorder struct {
-	replica *controlplane.Node
-	log     *controlLog
-	store   *telemetry.Service
+	plane *controlplane.Node
+	log   *controlLog
+	store *telemetry.Service
 	// savedSequence is the newest change that this node has saved. The next log entry removes it from the state.
 	savedSequence atomic.Uint64
 }
@@ -32,9 +32,9 @@ func (r *auditRecorder) saveRecords(ctx context.Context) error {
 	if !r.log.getStatus().IsLeader {
 		return nil
 	}
-	r.replica.RLock()
-	changes, lastSequence := slices.Clone(r.replica.State.Audit.Changes), r.replica.State.Audit.LastSequence
-	r.replica.RUnlock()
+	r.plane.RLock()
+	changes, lastSequence := slices.Clone(r.plane.State.Audit.Changes), r.plane.State.Audit.LastSequence
+	r.plane.RUnlock()
 	var records []recordstore.Item
 	for _, change := range changes {
 		if change.Sequence > r.savedSequence.Load() {
@@ -50,18 +50,18 @@ func (r *auditRecorder) saveRecords(ctx context.Context) error {
 
 // standbyRecorder saves the leader's observations of the reserve, from which the standby report is computed.
 type standbyRecorder struct {
-	replica *controlplane.Node
-	log     *controlLog
-	store   *telemetry.Service
-	nodeID  units.NodeID
+	plane  *controlplane.Node
+	log    *controlLog
+	store  *telemetry.Service
+	nodeID units.NodeID
 	// tracker is protected by the replica's lock.
 	tracker standby.Tracker
 }
 
 // observeReserve adds the present reserve to the leader's spans. The caller holds the replica's lock.
 func (r *standbyRecorder) observeReserve(renewed []units.SiteIndex) {
-	if r.replica.GetInformedTerm(clock.Now()) != 0 {
-		view := r.replica.GetPresentView()
+	if r.plane.GetInformedTerm(clock.Now()) != 0 {
+		view := r.plane.GetPresentView()
 		r.tracker.VisitSites(view, slices.Values(renewed))
 		r.tracker.ObserveView(view)
 	}
@@ -72,10 +72,10 @@ func (r *standbyRecorder) saveRecords(ctx context.Context) error {
 	if !r.log.getStatus().IsLeader {
 		return nil
 	}
-	r.replica.Lock()
+	r.plane.Lock()
 	r.observeReserve(nil)
-	term, spans := r.replica.GetLeaderTerm(), slices.Clone(r.tracker.Spans)
-	r.replica.Unlock()
+	term, spans := r.plane.GetLeaderTerm(), slices.Clone(r.tracker.Spans)
+	r.plane.Unlock()
 	// A deposed leader's observations are out of date, so a quorum must confirm the term after them.
 	if err := r.log.group.WaitForRead(ctx); err != nil {
 		return err
@@ -90,8 +90,8 @@ func (r *standbyRecorder) saveRecords(ctx context.Context) error {
 	if err := r.store.SaveRecords(ctx, recordstore.Standby, records); err != nil {
 		return err
 	}
-	r.replica.Lock()
-	defer r.replica.Unlock()
+	r.plane.Lock()
+	defer r.plane.Unlock()
 	r.tracker.RemoveSpans(spans)
 	return nil
 }

@@ -33,7 +33,7 @@ type replanTrigger struct {
 // replanWorker computes plans while this node leads a fleet that has tariffs or prices. It holds
 // the replica's lock only to hand over the result.
 type replanWorker struct {
-	replica  *controlplane.Node
+	plane    *controlplane.Node
 	reads    *readreplica.Replica
 	readings *telemetry.Service
 	logger   *slog.Logger
@@ -50,12 +50,12 @@ func (r *replanWorker) run(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		r.replica.RLock()
-		view := r.replica.GetPresentView()
-		trigger := replanTrigger{r.replica.GetInformedTerm(view.Now), view.State.Economics.Revision}
+		r.plane.RLock()
+		view := r.plane.GetPresentView()
+		trigger := replanTrigger{r.plane.GetInformedTerm(view.Now), view.State.Economics.Revision}
 		isNewSlot := !view.Time.Truncate(fleet.PriceInterval).Equal(plannedAt.Truncate(fleet.PriceInterval))
 		isDue := trigger != planned || isNewSlot || view.Time.Sub(plannedAt) >= interval
-		r.replica.RUnlock()
+		r.plane.RUnlock()
 		if trigger.term == 0 {
 			replanner = economics.Replanner{}
 		}
@@ -91,10 +91,10 @@ func (r *replanWorker) replanFleet(
 	if err != nil {
 		return err
 	}
-	r.replica.Lock()
-	r.replica.SetSitePlans(term, plans)
-	r.replica.Unlock()
-	r.replica.RequestPlan()
+	r.plane.Lock()
+	r.plane.SetSitePlans(term, plans)
+	r.plane.Unlock()
+	r.plane.RequestPlan()
 	r.logger.Info("sites replanned", "term", term, "site_count", len(inputs.Sites), "duration", time.Since(startedAt))
 	return nil
 }

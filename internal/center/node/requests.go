@@ -29,7 +29,7 @@ type waiter struct {
 
 // changeQueue hands operator changes to the leader, and their results back to the waiting requests.
 type changeQueue struct {
-	replica *controlplane.Node
+	plane *controlplane.Node
 	// waiters is protected by the replica's lock.
 	waiters map[changeIdentity]*waiter
 }
@@ -57,20 +57,20 @@ func (q *changeQueue) queueChange(change fleet.Change) (*waiter, error) {
 		return nil, err
 	}
 	identity := changeIdentity{key: change.Key, digest: digest}
-	q.replica.Lock()
-	defer q.replica.Unlock()
+	q.plane.Lock()
+	defer q.plane.Unlock()
 	switch {
 	case q.waiters[identity] != nil:
 	case len(q.waiters) >= maxWaiterCount && !change.IsDispatch(), len(q.waiters) >= 2*maxWaiterCount:
 		return nil, consensus.ErrOverloaded
-	case !q.replica.CanWriteEntries():
+	case !q.plane.CanWriteEntries():
 		return nil, fmt.Errorf("%w: nodes %d are down or run an older version",
-			api.ErrUpgradeIncomplete, q.replica.ListOutdatedVoters())
-	case !q.replica.Submit(change):
+			api.ErrUpgradeIncomplete, q.plane.ListOutdatedVoters())
+	case !q.plane.Submit(change):
 		return nil, consensus.ErrNotLeader
 	default:
 		q.waiters[identity] = &waiter{done: make(chan struct{})}
-		q.replica.RequestPlan()
+		q.plane.RequestPlan()
 	}
 	return q.waiters[identity], nil
 }

@@ -13,8 +13,8 @@ const statusPollInterval = 5 * time.Millisecond
 
 // statusBarrier is the state of waitForSiteStatuses.
 type statusBarrier struct {
-	replica *controlplane.Node
-	log     *controlLog
+	plane *controlplane.Node
+	log   *controlLog
 	// passedTerm is the newest term in which this node has had the statuses.
 	passedTerm atomic.Uint64
 }
@@ -26,9 +26,9 @@ func (b *statusBarrier) waitForSiteStatuses(ctx context.Context) error {
 		if !status.IsLeader || b.passedTerm.Load() == status.Term {
 			break
 		}
-		b.replica.RLock()
-		informedTerm := b.replica.GetInformedTerm(clock.Now())
-		b.replica.RUnlock()
+		b.plane.RLock()
+		informedTerm := b.plane.GetInformedTerm(clock.Now())
+		b.plane.RUnlock()
 		if informedTerm == status.Term {
 			b.passedTerm.Store(informedTerm)
 		} else {

@@ -14,7 +14,7 @@ import (
 // stateMachine passes the entries, snapshots and status of the control log to the replica.
 // It implements consensus.MemoryState.
 type stateMachine struct {
-	replica   *controlplane.Node
+	plane     *controlplane.Node
 	reads     *readreplica.Replica
 	admission *siteAdmission
 	monitor   *stepMonitor
@@ -28,7 +28,7 @@ func (m *stateMachine) Apply(entry consensus.Entry) error {
 	m.monitor.startStep()
 	defer m.monitor.endStep()
 	m.reads.QueueEntry(entry.Index, entry.Term, entry.Data)
-	return m.replica.ApplyEntry(entry.Index, entry.Term, entry.Data)
+	return m.plane.ApplyEntry(entry.Index, entry.Term, entry.Data)
 }
 
 // PrepareSnapshot leaves all work to the function that it returns.
@@ -41,7 +41,7 @@ func (m *stateMachine) RestoreState(_ uint64, data []byte) error {
 		return err
 	}
 	m.reads.RestoreState(state)
-	m.replica.RestoreState(state)
+	m.plane.RestoreState(state)
 	m.tokens.Store(state.Tokens)
 	return nil
 }
@@ -49,8 +49,8 @@ func (m *stateMachine) RestoreState(_ uint64, data []byte) error {
 func (m *stateMachine) handleStatus(status consensus.Status) {
 	logStatus(m.logger, status)
 	m.admission.setCaughtUp(status.CaughtUp)
-	m.replica.Publisher.SetStatus(status)
-	m.replica.SetLeadership(status.IsLeader, status.Term)
+	m.plane.Publisher.SetStatus(status)
+	m.plane.SetLeadership(status.IsLeader, status.Term)
 }
 
 func logStatus(logger *slog.Logger, status consensus.Status) {

@@ -15,13 +15,13 @@ const (
 	Audit   Kind = 'a'
 	Alarm   Kind = 'l'
 	Standby Kind = 'r'
-	// Settlement holds the metered energy of trades, and Statement the closed months, which retention never deletes.
-	Settlement Kind = 'e'
-	Statement  Kind = 'f'
+	// Settlement holds the metered energy of trades, and MonthRecord the closed months, which retention never deletes.
+	Settlement  Kind = 'e'
+	MonthRecord Kind = 'f'
 )
 
 // Kinds lists every Kind.
-var Kinds = []Kind{Audit, Alarm, Standby, Settlement, Statement}
+var Kinds = []Kind{Audit, Alarm, Standby, Settlement, MonthRecord}
 
 // Key identifies a record, and sorts by its time.
 type Key [28]byte

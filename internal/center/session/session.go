@@ -31,9 +31,9 @@ const (
 )
 
 var (
-	errGoodbye = errors.New("the site has ended the session")
-	errMoved   = fmt.Errorf("%w and moved to another node", errGoodbye)
-	errSilent  = errors.New("the site has sent nothing for 15 s")
+	errClosedBySite = errors.New("the site has ended the session")
+	errMoved        = fmt.Errorf("%w and moved to another node", errClosedBySite)
+	errSilent       = errors.New("the site has sent nothing for 15 s")
 )
 
 // Output is the connection of a Session.
@@ -120,11 +120,11 @@ func (s *Session) processMessage(now units.Instant, message wire.Message) error 
 	} else if !takeToken(s.limiter, now) {
 		return fmt.Errorf("the site exceeds %d unsolicited messages per second", unsolicitedRate)
 	}
-	if goodbye, isGoodbye := message.(*wire.Goodbye); isGoodbye {
-		if goodbye.HasMoved {
+	if notice, isNotice := message.(*wire.CloseNotice); isNotice {
+		if notice.HasMoved {
 			return errMoved
 		}
-		return errGoodbye
+		return errClosedBySite
 	}
 	if s.waitingElement != nil && s.waitingPrimary == 0 {
 		return fmt.Errorf("%T precedes Welcome", message)
@@ -241,6 +241,6 @@ func classifyClosure(failure error) contact.Closure {
 
 // IsRoutine reports whether failure is an ordinary end of a session, which needs no log record.
 func IsRoutine(failure error) bool {
-	return classifyClosure(failure) == contact.ClosureStopped || errors.Is(failure, errGoodbye) ||
+	return classifyClosure(failure) == contact.ClosureStopped || errors.Is(failure, errClosedBySite) ||
 		errors.Is(failure, errNotServing)
 }

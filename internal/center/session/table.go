@@ -1,6 +1,6 @@
 // Package session is a node's side of the site protocol. It admits sites, queues their envelopes, probes and receipts,
 // validates what they send, and passes statuses to the control plane and readings to telemetry. It performs no I/O and
-// reads no clock; package gateway and the deterministic simulation drive it.
+// reads no clock; package siteserver and the deterministic simulation drive it.
 package session
 
 import (

@@ -74,7 +74,7 @@ func TestMeterFlagsEachEstimate(t *testing.T) {
 	require.False(t, isComplete(10, 200), "after retention")
 }
 
-func TestStatementsOutliveRetention(t *testing.T) {
+func TestMonthRecordsOutliveRetention(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem(), "store", shortRetention)
 	for _, kind := range recordstore.Kinds {
 		entry, err := json.Marshal(recordBatch{Records: []storedRecord{{Key: buildStoreKey(kind, recordstore.Key{})}}})
@@ -90,7 +90,7 @@ func TestStatementsOutliveRetention(t *testing.T) {
 		}
 		return nil
 	}))
-	require.Equal(t, []recordstore.Kind{recordstore.Statement}, kinds)
+	require.Equal(t, []recordstore.Kind{recordstore.MonthRecord}, kinds)
 }
 
 func TestFleetUsageChangesWithTheReadingAfterAnInterval(t *testing.T) {

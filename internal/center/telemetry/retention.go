@@ -58,7 +58,7 @@ func (b *checkpointBuilder) applyRetention(age time.Duration) error {
 			b.markers.addTimes(target, stored)
 			return nil
 		}
-		isPermanent := recordstore.Kind(target[0]) == recordstore.Statement
+		isPermanent := recordstore.Kind(target[0]) == recordstore.MonthRecord
 		if isPermanent || age-stored.age <= retention {
 			return nil
 		}

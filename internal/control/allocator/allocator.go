@@ -42,8 +42,8 @@ type Site struct {
 	Overlap units.WattHours
 	// Goal is the saved result of ComputeGoals. It is read only during a rebalance.
 	Goal units.WattHours
-	// CanRaise is false while the site's base is pending or its battery has failed.
-	CanRaise bool
+	// CanIncrease is false while the site's base is pending or its battery has failed.
+	CanIncrease bool
 	// FloorNeedsRoom is true while the base and the share together exceed the capacity.
 	FloorNeedsRoom bool
 	// Weight scales the site's part of the reserve. The default is 1, and 0 makes the site a last resort.
@@ -61,7 +61,7 @@ type Requirement struct {
 	Total units.WattHours
 	// OutsideRegion is the bound on the sum outside each region (E6), or 0 for none.
 	OutsideRegion units.WattHours
-	// IsSplit is true while E5 refuses all lowerings. A raise that only prepares one would then lock energy for nothing.
+	// IsSplit is true while E5 refuses all lowerings. An increase that only prepares one would then lock energy for nothing.
 	IsSplit bool
 }
 
@@ -115,7 +115,7 @@ func (s *Site) getPreferredCeiling() units.WattHours {
 
 // getChargedCeiling returns the largest share that the site can confirm after charging.
 func (s *Site) getChargedCeiling() units.WattHours {
-	if !s.CanRaise {
+	if !s.CanIncrease {
 		return s.getHeld()
 	}
 	return max(0, s.Limit)
@@ -133,7 +133,7 @@ func (s *Site) getHeadroomCeiling() units.WattHours {
 // have room. Without it a share would follow a rising charge in every call.
 func (s *Site) getMinimumHeadroom() units.WattHours { return max(1, s.Limit/50) }
 
-func (s *Site) isRaisable() bool { return s.State == Active && s.CanRaise }
+func (s *Site) isRaisable() bool { return s.State == Active && s.CanIncrease }
 
 func (s *Site) isLastResort() bool { return !(s.Weight > 0) }
 

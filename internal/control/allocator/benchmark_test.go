@@ -8,7 +8,7 @@ import (
 
 func BenchmarkAllocator(b *testing.B) {
 	computeGoals := func(f *testFleet) { ComputeGoals(f.sites, f.requirement) }
-	planRaises := func(f *testFleet) { PlanRaises(f.sites, f.requirement, false) }
+	planRaises := func(f *testFleet) { PlanIncreases(f.sites, f.requirement, false) }
 	planLowerings := func(f *testFleet) { PlanLowerings(f.sites, f.requirement, false) }
 	requireCharging := func(f *testFleet) {
 		f.setRegionState(0, Excluded)

@@ -10,7 +10,7 @@ func TestShareAboveLimitIsWithdrawnIfContingencyExceedsCapacity(t *testing.T) {
 	requirement := Requirement{RegionCount: 1, Commitment: 1000, Total: 1600}
 	sites := []Site{
 		{State: Active, Weight: 1, Granted: 800, Confirmed: 800, Limit: 500, Present: 500},
-		{State: Active, Weight: 1, Granted: 800, Confirmed: 800, Limit: 1100, Present: 800, CanRaise: true},
+		{State: Active, Weight: 1, Granted: 800, Confirmed: 800, Limit: 1100, Present: 800, CanIncrease: true},
 	}
 	require.Empty(t, PlanLowerings(sites, requirement, false), "site 1 can replace the excess of site 0")
 	sites[1].Limit--

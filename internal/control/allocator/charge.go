@@ -2,7 +2,7 @@ package allocator
 
 import "zephra.example/zephra/internal/protocol/units"
 
-// ChargeEffect is what more charge in a region would achieve once PlanRaises has reserved it.
+// ChargeEffect is what more charge in a region would achieve once PlanIncreases has reserved it.
 type ChargeEffect uint8
 
 const (

@@ -9,7 +9,7 @@ import (
 )
 
 func TestOnlyTheCommitmentTakesClaimedCharge(t *testing.T) {
-	site := Site{State: Active, CanRaise: true, Weight: 1, Limit: 1000, Present: 600, Claimed: 200, Buffer: 10}
+	site := Site{State: Active, CanIncrease: true, Weight: 1, Limit: 1000, Present: 600, Claimed: 200, Buffer: 10}
 	for name, test := range map[string]struct{ commitment, total, expectedShare units.WattHours }{
 		"contingency":              {500, 1500, 400},
 		"commitment within claims": {1000, 1500, 500},
@@ -17,12 +17,14 @@ func TestOnlyTheCommitmentTakesClaimedCharge(t *testing.T) {
 	} {
 		requirement := Requirement{RegionCount: 1, Commitment: test.commitment, Total: test.total}
 		expected := []Change{{0, test.expectedShare}, {1, test.expectedShare}}
-		require.Equal(t, expected, PlanRaises([]Site{site, site}, requirement, false), name)
+		require.Equal(t, expected, PlanIncreases([]Site{site, site}, requirement, false), name)
 	}
 }
 
 func TestGrantAboveChargeIsWithdrawnOnceCommitmentIsMet(t *testing.T) {
-	sites := []Site{{State: Active, CanRaise: true, Weight: 1, Limit: 1000, Granted: 900, Confirmed: 600, Present: 600}}
+	sites := []Site{
+		{State: Active, CanIncrease: true, Weight: 1, Limit: 1000, Granted: 900, Confirmed: 600, Present: 600},
+	}
 	requirement := Requirement{RegionCount: 1, Commitment: 600, Total: 900}
 	require.Equal(t, []Change{{0, 600}}, PlanLowerings(sites, requirement, false))
 }
@@ -33,9 +35,9 @@ func TestSplitPreventsRaisesThatOnlyMoveShare(t *testing.T) {
 	f.sites[2000].State = Excluded
 	f.runUntilStable(t, false)
 	f.updateSites(func(site *Site) { site.State = Active })
-	require.NotEmpty(t, PlanRaises(f.sites, f.requirement, false))
+	require.NotEmpty(t, PlanIncreases(f.sites, f.requirement, false))
 	f.requirement.IsSplit = true
-	require.Empty(t, PlanRaises(f.sites, f.requirement, false))
+	require.Empty(t, PlanIncreases(f.sites, f.requirement, false))
 }
 
 func TestComputeChargeEffects(t *testing.T) {
@@ -43,7 +45,7 @@ func TestComputeChargeEffects(t *testing.T) {
 	for region, present := range []units.WattHours{900, 700, 100} {
 		sites = append(
 			sites,
-			Site{Region: region, State: Active, CanRaise: true, Weight: 1, Limit: 1000, Present: present},
+			Site{Region: region, State: Active, CanIncrease: true, Weight: 1, Limit: 1000, Present: present},
 		)
 	}
 	for name, test := range map[string]struct {

@@ -39,7 +39,7 @@ func newTestFleet(siteCounts ...int) *testFleet {
 			capacity := 600_000 * math.Exp(0.5*random.NormFloat64()-0.125)
 			base, charge := 0.1+0.2*random.Float64(), 0.6+0.35*random.Float64()
 			f.sites = append(f.sites, Site{
-				Region: region, State: Active, CanRaise: true, Weight: 1,
+				Region: region, State: Active, CanIncrease: true, Weight: 1,
 				Limit: units.WattHours(capacity * (1 - base)), Present: units.WattHours(capacity * (charge - base)),
 			})
 		}
@@ -91,10 +91,10 @@ func (f *testFleet) assertAllBoundsMet(t rapid.TB) {
 
 func (f *testFleet) applyRaises(t rapid.TB, rebalancing bool) (changeCount int) {
 	t.Helper()
-	changes := PlanRaises(f.sites, f.requirement, rebalancing)
+	changes := PlanIncreases(f.sites, f.requirement, rebalancing)
 	for _, change := range changes {
 		site := &f.sites[change.Site]
-		if site.State != Active || !site.CanRaise || change.Share <= site.Granted ||
+		if site.State != Active || !site.CanIncrease || change.Share <= site.Granted ||
 			change.Share > min(site.Limit, site.Present+site.Buffer) {
 			t.Fatalf("invalid raise %+v of site %+v", change, *site)
 		}
@@ -128,7 +128,7 @@ func (f *testFleet) applyLowerings(t rapid.TB, rebalancing bool) (changeCount in
 }
 
 func confirmShare(site *Site) {
-	if site.State == Active && site.CanRaise {
+	if site.State == Active && site.CanIncrease {
 		site.Confirmed = max(site.Confirmed, min(site.Granted, site.Present+site.Buffer, site.Limit))
 	}
 }

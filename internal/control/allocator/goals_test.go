@@ -40,13 +40,13 @@ func TestComputeGoals(t *testing.T) {
 				sites = append(
 					sites,
 					Site{
-						Region:   s.region,
-						State:    Active,
-						CanRaise: true,
-						Limit:    s.limit,
-						Present:  s.present,
-						Weight:   s.weight,
-						Cost:     s.cost,
+						Region:      s.region,
+						State:       Active,
+						CanIncrease: true,
+						Limit:       s.limit,
+						Present:     s.present,
+						Weight:      s.weight,
+						Cost:        s.cost,
 					},
 				)
 			}
@@ -58,7 +58,7 @@ func TestComputeGoals(t *testing.T) {
 }
 
 func TestGoalsUseEveryOverlapBeforeTheCheapestSite(t *testing.T) {
-	cheap := Site{State: Active, Limit: 1000, Present: 1000, Overlap: 200, CanRaise: true, Weight: 1}
+	cheap := Site{State: Active, Limit: 1000, Present: 1000, Overlap: 200, CanIncrease: true, Weight: 1}
 	expensive := cheap
 	expensive.Cost = 1
 	if goals := ComputeGoals(

@@ -15,7 +15,7 @@ type bounds struct {
 
 func fixShare(share units.WattHours) bounds { return bounds{share, share, share} }
 
-// placement is the one optimization problem behind goals, raises and lowerings: add to the shares,
+// placement is the one optimization problem behind goals, increases and lowerings: add to the shares,
 // within their bounds, until they contain a placement of least total that meets the constraints.
 type placement struct {
 	sites       []Site
@@ -30,7 +30,7 @@ func newPlacement(sites []Site, r Requirement) *placement {
 	return &placement{sites: sites, requirement: r, bounds: make([]bounds, len(sites))}
 }
 
-// Raises count a Frozen site's whole grant, so that it is never replaced (E4). Lowerings count only
+// Increases count a Frozen site's whole grant, so that it is never replaced (E4). Lowerings count only
 // what the ledger counts (E3).
 func getGranted(site *Site) units.WattHours   { return site.Granted }
 func getConfirmed(site *Site) units.WattHours { return site.Confirmed }

@@ -21,14 +21,14 @@ func drawFleet(t *rapid.T) *testFleet {
 	sites := rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Site {
 		capacity := rapid.SampledFrom([]units.WattHours{600_000, 250_001, 900_007, 20_000_000, 7}).Draw(t, "capacity")
 		site := Site{
-			Region:   rapid.IntRange(0, regionCount-1).Draw(t, "region"),
-			State:    rapid.SampledFrom([]State{Active, Active, Active, Frozen, Excluded}).Draw(t, "state"),
-			Granted:  drawEnergy(t, "granted", capacity),
-			Limit:    capacity - drawEnergy(t, "base", capacity+1),
-			Present:  capacity - drawEnergy(t, "discharged", capacity+1),
-			CanRaise: rapid.IntRange(0, 7).Draw(t, "failure") < 7,
-			Weight:   rapid.SampledFrom([]float64{1, 1, 0, 0.3, 5, 1e-300, 1e300}).Draw(t, "weight"),
-			Cost:     rapid.SampledFrom([]float64{0, 0, 0.1, -2}).Draw(t, "cost"),
+			Region:      rapid.IntRange(0, regionCount-1).Draw(t, "region"),
+			State:       rapid.SampledFrom([]State{Active, Active, Active, Frozen, Excluded}).Draw(t, "state"),
+			Granted:     drawEnergy(t, "granted", capacity),
+			Limit:       capacity - drawEnergy(t, "base", capacity+1),
+			Present:     capacity - drawEnergy(t, "discharged", capacity+1),
+			CanIncrease: rapid.IntRange(0, 7).Draw(t, "failure") < 7,
+			Weight:      rapid.SampledFrom([]float64{1, 1, 0, 0.3, 5, 1e-300, 1e300}).Draw(t, "weight"),
+			Cost:        rapid.SampledFrom([]float64{0, 0, 0.1, -2}).Draw(t, "cost"),
 		}
 		site.Confirmed = site.Granted - drawEnergy(t, "unconfirmed", site.Granted)
 		return site
@@ -72,7 +72,7 @@ func (f *testFleet) listFeasibleBounds(getShare func(*Site) units.WattHours) []b
 		if site.State != Active {
 			return
 		}
-		if site.CanRaise {
+		if site.CanIncrease {
 			site.Confirmed = max(site.Confirmed, getShare(site))
 		}
 		site.Confirmed = max(0, min(site.Confirmed, site.Limit))
@@ -137,7 +137,7 @@ func TestPlansAreDeterministicAndKeepInput(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		f := drawFleet(t)
 		original := slices.Clone(f.sites)
-		for _, plan := range []func([]Site, Requirement, bool) []Change{PlanRaises, PlanLowerings} {
+		for _, plan := range []func([]Site, Requirement, bool) []Change{PlanIncreases, PlanLowerings} {
 			if first, second := plan(
 				f.sites,
 				f.requirement,
@@ -190,7 +190,7 @@ func TestGoalsMatchExhaustiveSearch(t *testing.T) {
 		}
 		for index := range 5 {
 			limit := 6 - drawEnergy(t, "base", 6)
-			site := Site{Region: index % 4, State: Active, Limit: limit, Present: limit, CanRaise: true, Weight: 1}
+			site := Site{Region: index % 4, State: Active, Limit: limit, Present: limit, CanIncrease: true, Weight: 1}
 			if rapid.IntRange(0, 4).Draw(t, "silence") == 4 {
 				site.State, site.Granted, site.Confirmed = Frozen, limit, limit
 			}

@@ -58,8 +58,8 @@ func TestGradualStartSpreadsReserve(t *testing.T) {
 func TestSmallDeficitChangesFewSites(t *testing.T) {
 	for name, injectFault := range map[string]func(*Site){
 		"expiry":         func(site *Site) { site.State = Excluded },
-		"failed battery": func(site *Site) { site.CanRaise, site.Confirmed, site.Present = false, 0, 0 },
-		"reduced limit":  func(site *Site) { site.CanRaise, site.Limit = false, site.Granted/2 },
+		"failed battery": func(site *Site) { site.CanIncrease, site.Confirmed, site.Present = false, 0, 0 },
+		"reduced limit":  func(site *Site) { site.CanIncrease, site.Limit = false, site.Granted/2 },
 		"lost charge":    func(site *Site) { site.Confirmed, site.Present = site.Granted/2, site.Granted/2 },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -101,8 +101,8 @@ func TestCommitmentAboveChargeFollowsChargeAndIsReleased(t *testing.T) {
 
 func TestSmallRoomCompletesBound(t *testing.T) {
 	f := testFleet{requirement: Requirement{RegionCount: 1, Total: 1000}, sites: []Site{
-		{State: Active, CanRaise: true, Weight: 1, Limit: 1000, Granted: 500, Confirmed: 495, Present: 495},
-		{State: Active, CanRaise: true, Weight: 1, Limit: 1000, Granted: 500, Confirmed: 500, Present: 505},
+		{State: Active, CanIncrease: true, Weight: 1, Limit: 1000, Granted: 500, Confirmed: 495, Present: 495},
+		{State: Active, CanIncrease: true, Weight: 1, Limit: 1000, Granted: 500, Confirmed: 500, Present: 505},
 	}}
 	f.runUntilStable(t, false)
 	f.assertAllBoundsMet(t)
@@ -110,9 +110,9 @@ func TestSmallRoomCompletesBound(t *testing.T) {
 
 func TestFirstShareDoesNotUndoRelease(t *testing.T) {
 	f := testFleet{requirement: Requirement{RegionCount: 1, Total: 100}, sites: []Site{
-		{State: Active, CanRaise: true, Weight: 1, Limit: 1000, Present: 1000},
-		{State: Active, CanRaise: true, Weight: 1, Limit: 1000, Present: 1000, Granted: 100, Confirmed: 100},
-		{State: Active, CanRaise: true, Weight: 1, Limit: 1000, Present: 1000, Granted: 99, Confirmed: 99, Cost: -1},
+		{State: Active, CanIncrease: true, Weight: 1, Limit: 1000, Present: 1000},
+		{State: Active, CanIncrease: true, Weight: 1, Limit: 1000, Present: 1000, Granted: 100, Confirmed: 100},
+		{State: Active, CanIncrease: true, Weight: 1, Limit: 1000, Present: 1000, Granted: 99, Confirmed: 99, Cost: -1},
 	}}
 	assertCountWithin(t, "changes", 1, 4, f.runUntilStable(t, false))
 }

@@ -62,7 +62,7 @@ func TestOffersFollowMeterAndDemandLimits(t *testing.T) {
 	require.InEpsilon(t, 20*(97-20), block.Down.Cost, 0.01)
 	require.Empty(t, f.AdmitSchedule(newRequest(0, 1, -19)).Warnings)
 	require.Contains(t, f.submitSchedule(newRequest(0, 1, -50)).Warnings[0], "may raise the demand peaks")
-	require.True(t, f.ComputeEscrow(nil).OverridesDemandLimits)
+	require.True(t, f.ComputeReservation(nil).OverridesDemandLimits)
 }
 
 func TestUnequalSitesAreNotPooled(t *testing.T) {
@@ -111,7 +111,7 @@ func TestOrderDoesNotHideAnUndeliverableSchedule(t *testing.T) {
 func TestLossOfSitesPutsScheduleAtRiskUntilItIsReduced(t *testing.T) {
 	f := newTestFleet(newSite(300), newSite(300))
 	id := f.submitSchedule(newRequest(0, 1, 50, 180)).Schedule
-	require.Empty(t, f.ComputeEscrow(nil).Risks)
+	require.Empty(t, f.ComputeReservation(nil).Risks)
 	f.Fleet = Fleet{Supply: NewSupply(f.Sites[:1], 0), Position: f.Position}
 	for _, powerKW := range []float64{180, 120, 99} {
 		amendment := newRequest(0, 1, 50, powerKW)
@@ -121,17 +121,17 @@ func TestLossOfSitesPutsScheduleAtRiskUntilItIsReduced(t *testing.T) {
 		if powerKW > 100 {
 			expected = []fleet.ScheduleRisk{{Schedule: id, At: getHour(1), Shortfall: units.ConvertKW(powerKW - 100)}}
 		}
-		require.Equal(t, expected, f.ComputeEscrow(nil).Risks)
+		require.Equal(t, expected, f.ComputeReservation(nil).Risks)
 	}
 }
 
-func TestEscrowMakesSitesChargeAndKeepSoldEnergy(t *testing.T) {
+func TestReservationMakesSitesChargeAndKeepSoldEnergy(t *testing.T) {
 	f := newTestFleet(newSite(100))
 	require.Nil(t, f.submitSchedule(newRequest(1, 1, 0.97*63)).Refusal)
-	escrow := f.ComputeEscrow(nil)
+	reservation := f.ComputeReservation(nil)
 	// The sale needs 70 kWh, of which the last three quarter hours store 54 at 80% of the rated power.
-	require.InEpsilon(t, -16*4/0.9, escrow.ListAllowances(testTime)[0].Power.Max.KW(), 0.001)
-	duties := escrow.ListDuties(0, testTime, 30*time.Minute, 5)
+	require.InEpsilon(t, -16*4/0.9, reservation.ListAllowances(testTime)[0].Power.Max.KW(), 0.001)
+	duties := reservation.ListDuties(0, testTime, 30*time.Minute, 5)
 	for index, expectedKWh := range []float64{134, 170, 135, 0, 0} {
 		require.InDelta(t, expectedKWh, duties[index].MinCharge.KWh(), 0.01)
 		require.Equal(t, index == 2 || index == 3, duties[index].IsSold)
@@ -142,9 +142,9 @@ func TestEscrowMakesSitesChargeAndKeepSoldEnergy(t *testing.T) {
 func TestOnlyAScheduleMakesSitesDischargeForRoom(t *testing.T) {
 	f := newTestFleet(newSite(500))
 	f.placeOrder(0.25, 15*time.Minute, -50)
-	require.Zero(t, f.ComputeEscrow(nil).ListAllowances(testTime)[0].Power.Min)
+	require.Zero(t, f.ComputeReservation(nil).ListAllowances(testTime)[0].Power.Min)
 	require.Nil(t, f.submitSchedule(newRequest(0.25, 0.25, -50)).Refusal)
-	require.InEpsilon(t, 50/0.97*0.9*0.9, f.ComputeEscrow(nil).ListAllowances(testTime)[0].Power.Min.KW(), 0.001)
+	require.InEpsilon(t, 50/0.97*0.9*0.9, f.ComputeReservation(nil).ListAllowances(testTime)[0].Power.Min.KW(), 0.001)
 }
 
 func TestOrderEstimateStatesPowerAndDuration(t *testing.T) {
@@ -200,20 +200,20 @@ func TestStatedPowerIsDeliverable(t *testing.T) {
 	}
 }
 
-// The sites go to either end of their allowances until a schedule starts, while the escrow is computed again and again.
+// The sites go to either end of their allowances until a schedule starts, while the reservation is computed again and again.
 func TestAllowancesAlwaysCoverAScheduleInBothDirections(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 6))
 		f, request := drawFleet(random, 8), newRequest(2, 0.25, drawPowers(random, 16, -50_000, 50_000)...)
 		request.Intervals = scaleIntervals(request.Intervals, f.submitSchedule(request).Refusal.Fit.Percent/100)
 		require.Nil(t, f.submitSchedule(request).Refusal)
-		var escrow *Escrow
+		var reservation *Reservation
 		for now := testTime; now < getHour(6); now = now.Add(OutlookStep) {
 			supply := NewSupply(slices.Clone(f.Sites), 0)
-			escrow = (&Fleet{Supply: supply, Position: f.state.GetPosition(now)}).ComputeEscrow(escrow)
+			reservation = (&Fleet{Supply: supply, Position: f.state.GetPosition(now)}).ComputeReservation(reservation)
 			var ranges []lease.PowerRange
 			var sum lease.PowerRange
-			for index, allowance := range escrow.ListAllowances(now) {
+			for index, allowance := range reservation.ListAllowances(now) {
 				bounds := f.Sites[index].getLimits(FindOutlookSlot(now), exact)
 				meter := lease.PowerRange{Min: units.Watts(bounds.minPower), Max: units.Watts(bounds.maxPower)}
 				power := lease.PowerRange{Min: meter.Clamp(allowance.Power.Min), Max: meter.Clamp(allowance.Power.Max)}
@@ -289,7 +289,7 @@ func BenchmarkDayAhead(b *testing.B) {
 			{"duration", func() { f.FindLongestDuration(window, 50_000*units.Watts(siteCount)) }},
 			{"acceptance", func() { require.Nil(b, f.AdmitSchedule(fitting).Refusal) }},
 			{"refusal", func() { require.NotNil(b, f.AdmitSchedule(excessive).Refusal) }},
-			{"escrow", func() { f.ComputeEscrow(nil) }},
+			{"reservation", func() { f.ComputeReservation(nil) }},
 			{"order", func() { idle.EstimateOrder(order) }},
 		} {
 			b.Run(fmt.Sprintf("%s/%d", operation.name, siteCount), func(b *testing.B) {

@@ -32,7 +32,7 @@ const (
 type Fleet struct {
 	*Supply
 	Position position.Position
-	// SkipsAllowances saves ComputeEscrow most of its time, for a caller that has no sold energy to protect.
+	// SkipsAllowances saves ComputeReservation most of its time, for a caller that has no sold energy to protect.
 	SkipsAllowances bool
 
 	// newest and newestBaseline save work in a search, which solves many similar timelines.

@@ -110,14 +110,14 @@ func TestOrderYieldsToTheRechargeOfASale(t *testing.T) {
 	id := f.submitSchedule(newRequest(2, 1, 60)).Schedule
 	f.placeOrder(0, 2*time.Hour, -50)
 	require.Empty(t, f.ListRisks())
-	require.False(t, f.ComputeEscrow(nil).OverridesOrders, "the order itself charges enough")
+	require.False(t, f.ComputeReservation(nil).OverridesOrders, "the order itself charges enough")
 
 	estimate, _ := f.EstimateOrder(f.placeOrder(0, 2*time.Hour, 0))
 	require.Equal(t, OrderEstimate{Duration: time.Hour, YieldsToSales: true}, estimate)
 	require.Empty(t, f.ListRisks())
-	require.Zero(t, f.ComputeEscrow(nil).ListRecharges(testTime)[0].Power.Max)
+	require.Zero(t, f.ComputeReservation(nil).ListRecharges(testTime)[0].Power.Max)
 	f.Position.Time = getHour(1.25)
-	require.Less(t, f.ComputeEscrow(nil).ListRecharges(getHour(1.25))[0].Power.Max, -90*units.Kilowatt)
+	require.Less(t, f.ComputeReservation(nil).ListRecharges(getHour(1.25))[0].Power.Max, -90*units.Kilowatt)
 
 	order := &fleet.OrderRequest{Duration: 2 * time.Hour, TakesSoldEnergy: true}
 	f.applyRequest(fleet.Request{Change: fleet.Change{PlaceOrder: order}})
@@ -126,7 +126,7 @@ func TestOrderYieldsToTheRechargeOfASale(t *testing.T) {
 		[]fleet.ScheduleRisk{{Schedule: id, At: getHour(2), Shortfall: 60 * units.Kilowatt}},
 		f.ListRisks(),
 	)
-	require.Empty(t, f.ComputeEscrow(nil).ListRecharges(testTime))
+	require.Empty(t, f.ComputeReservation(nil).ListRecharges(testTime))
 }
 
 func TestSignalHidesNoRechargeFromASale(t *testing.T) {
@@ -153,9 +153,9 @@ func TestOrderBesideARechargeIsNotCountedAsSoldEnergy(t *testing.T) {
 	f := newTestFleet(newSite(0), newSite(200))
 	require.Nil(t, f.submitSchedule(newRequest(1.5, 1, 85)).Refusal)
 	f.placeOrder(0, 90*time.Minute, 1)
-	escrow := f.ComputeEscrow(nil)
-	require.False(t, escrow.OverridesOrders, "the second site has the sold energy unless it offsets the first")
-	require.Empty(t, escrow.Risks)
+	reservation := f.ComputeReservation(nil)
+	require.False(t, reservation.OverridesOrders, "the second site has the sold energy unless it offsets the first")
+	require.Empty(t, reservation.Risks)
 }
 
 func TestBandLimitsAnOrderOnlyInADirectionThatIsSold(t *testing.T) {
@@ -164,7 +164,7 @@ func TestBandLimitsAnOrderOnlyInADirectionThatIsSold(t *testing.T) {
 			f := newTestFleet(newSite(300))
 			require.Nil(t, f.submitSchedule(newRequest(4, 1, saleKW)).Refusal)
 			f.placeOrder(0, 4*time.Hour, orderKW)
-			bands := slices.Collect(f.ComputeEscrow(nil).ListBands(testTime, testTime.Add(5*time.Second)))
+			bands := slices.Collect(f.ComputeReservation(nil).ListBands(testTime, testTime.Add(5*time.Second)))
 			require.Len(t, bands, 1)
 			isLimited := orderKW > 0 && bands[0].Min > 0 || orderKW < 0 && bands[0].Max < math.MaxInt32
 			require.Equal(t, saleKW*orderKW > 0, isLimited, "sale of %v kW, order of %v kW", saleKW, orderKW)

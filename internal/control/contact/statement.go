@@ -13,14 +13,14 @@ type Closure uint8
 const (
 	// ClosureInconclusive means that the connection is open, or that the controller may still be running.
 	ClosureInconclusive Closure = iota
-	// ClosureStopped means that the site's host closed the connection without the controller's Goodbye.
+	// ClosureStopped means that the site's host closed the connection without the controller's CloseNotice.
 	ClosureStopped
 	// ClosureRevoked means that the site was told that it is retired, or that its key is revoked.
 	ClosureRevoked
 )
 
 // EvidenceTimeout is the age of a site's newest status beyond which the end of its connection proves nothing:
-// a cut may have lost a Goodbye or a revocation. A site abandons a silent connection only after a longer time.
+// a cut may have lost a CloseNotice or a revocation. A site abandons a silent connection only after a longer time.
 const EvidenceTimeout = 3 * lease.ReportInterval / 2
 
 // RecordDisconnect notes that the connection of the status has ended at now.
@@ -37,7 +37,7 @@ func NewRevocationRecord(site units.SiteIndex, now units.Instant) StatusRecord {
 }
 
 // NewSpareClosureRecord returns a record without a status, for a site whose host closed its spare connection without
-// a Goodbye. That is the only evidence of a controller that stopped together with its node. A proxy may also close
+// a CloseNotice. That is the only evidence of a controller that stopped together with its node. A proxy may also close
 // an idle connection, so the site stays reachable, and its next status removes the evidence.
 func NewSpareClosureRecord(site units.SiteIndex, now units.Instant) StatusRecord {
 	return StatusRecord{Site: site, Closure: ClosureStopped, ReceivedAt: now}

@@ -51,7 +51,7 @@ func TestOnlyATimelyClosureIsEvidence(t *testing.T) {
 		// expected is the power 3, 10 and 25 s after the sample.
 		expected [3]units.Watts
 	}{
-		"goodbye":         {ClosureInconclusive, time.Second, [3]units.Watts{100, 100, 0}},
+		"notice":          {ClosureInconclusive, time.Second, [3]units.Watts{100, 100, 0}},
 		"stop":            {ClosureStopped, time.Second, [3]units.Watts{100, 0, 0}},
 		"late reset":      {ClosureStopped, 6 * time.Second, [3]units.Watts{100, 100, 0}},
 		"revocation":      {ClosureRevoked, time.Second, [3]units.Watts{}},

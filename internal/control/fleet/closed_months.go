@@ -5,9 +5,9 @@ import "slices"
 // OperationCloseMonth is the Operation of a MonthClosure.
 const OperationCloseMonth Operation = "close_month"
 
-// MonthClosure makes a statement final. The record store must hold the statement before the change is submitted.
+// MonthClosure makes a month record final. The record store must hold the month record before the change is submitted.
 type MonthClosure struct {
-	// Month is written as 2027-07. Digest is the SHA-256 hash of the stored statement, in hexadecimal.
+	// Month is written as 2027-07. Digest is the SHA-256 hash of the stored month record, in hexadecimal.
 	Month, Digest string
 }
 

@@ -62,7 +62,7 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 			command.Goals[index] = view.convertToShare(units.SiteIndex(index), goal)
 		}
 	}
-	for _, raise := range allocator.PlanRaises(sites, requirement, isRebalancing) {
+	for _, raise := range allocator.PlanIncreases(sites, requirement, isRebalancing) {
 		command.Shares.Add(raise.Site, view.convertToShare(raise.Site, raise.Share))
 		sites[raise.Site].Granted, sites[raise.Site].State = raise.Share, allocator.Frozen
 	}
@@ -78,7 +78,8 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 		state.check = contactCheck{}
 		command.FinishesRebalance = isRebalancing && len(command.Shares) == 0 &&
 			!slices.ContainsFunc(sites, func(site allocator.Site) bool {
-				return site.State == allocator.Active && site.CanRaise && site.Confirmed < min(site.Granted, site.Present) // Charging may take hours (E7).
+				return site.State == allocator.Active && site.CanIncrease &&
+					site.Confirmed < min(site.Granted, site.Present) // Charging may take hours (E7).
 			})
 	}
 	return command

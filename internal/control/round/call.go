@@ -100,8 +100,8 @@ func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Comm
 	return false
 }
 
-// spreadCall makes dispatch take a call from each site in proportion to its free energy, so that none runs out early.
-func (l *leader) spreadCall(index units.SiteIndex, site *dispatch.Site) {
+// distributeCall makes dispatch take a call from each site in proportion to its free energy, so that none runs out early.
+func (l *leader) distributeCall(index units.SiteIndex, site *dispatch.Site) {
 	if powers := l.allocation.call.sustainedPowers; int(index) < len(powers) {
 		site.Sustained = lease.PowerRange{Min: site.Available.Clamp(0), Max: site.Available.Clamp(powers[index])}
 	}

@@ -49,7 +49,7 @@ func (v *View) computeCallSupply(calls fleet.CallLog) *callSupply {
 	}
 	var fleetPower units.Watts
 	for index := range units.SiteIndex(len(v.Records)) {
-		if site := v.describeShare(index, false); site.State == allocator.Active && site.CanRaise {
+		if site := v.describeShare(index, false); site.State == allocator.Active && site.CanIncrease {
 			supply.sites[index] = v.describeCallSource(index, &site)
 			supply.maxPower += v.State.Sites[index].RatedPower
 			fleetPower += v.Records[index].Status.Power

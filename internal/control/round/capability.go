@@ -132,17 +132,17 @@ func (v *View) GetOutlook(site units.SiteIndex) *capability.Outlook {
 	return v.leader.sitePlans.bySite[site].Outlook
 }
 
-// GetEscrow returns what each site must keep for sold energy. It is nil without any, and on every node but the leader.
-func (v *View) GetEscrow() *capability.Escrow {
+// GetReservation returns what each site must keep for sold energy. It is nil without any, and on every node but the leader.
+func (v *View) GetReservation() *capability.Reservation {
 	if v.leader == nil || !v.State.HasSoldEnergy() {
 		return nil
 	}
-	return v.leader.sales.escrow
+	return v.leader.sales.reservation
 }
 
 // KeepsSoldEnergy reports whether the escrow shows that the present floors of sites leave them their sold energy.
 func (v *View) KeepsSoldEnergy(sites []units.SiteIndex) bool {
-	sold := v.GetEscrow()
+	sold := v.GetReservation()
 	if sold == nil || sold.Revision != v.State.Schedules.Revision {
 		return false
 	}

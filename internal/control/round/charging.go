@@ -112,7 +112,9 @@ func (v *View) computePeakFraction(sites []allocator.Site, deficit units.WattHou
 	return math.Ceil(fraction*100) / 100 // Whole percents keep the setpoints steady.
 }
 
-func canChargeForShare(site *allocator.Site) bool { return site.CanRaise && site.Granted < site.Limit }
+func canChargeForShare(site *allocator.Site) bool {
+	return site.CanIncrease && site.Granted < site.Limit
+}
 
 // preferCharging makes a responsive site charge for the reserve, within its demand limit. It has no other effect.
 //
@@ -120,7 +122,7 @@ func canChargeForShare(site *allocator.Site) bool { return site.CanRaise && site
 // A smaller total alone overrides no plan and buys no energy: under a fleet order it comes from other regions.
 func (l *leader) preferCharging(index units.SiteIndex, hasFleetOrder bool, site *dispatch.Site) {
 	if l.State.Calls.GetActive() != nil {
-		l.spreadCall(index, site)
+		l.distributeCall(index, site)
 		return
 	}
 	state, shares := &l.allocation.charging, l.allocation.sites

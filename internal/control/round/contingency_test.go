@@ -46,12 +46,12 @@ func (m *energyModel) computeExcess() units.WattHours {
 			sites = append(
 				sites,
 				allocator.Site{
-					Region:   row.Region,
-					State:    allocator.Active,
-					CanRaise: true,
-					Weight:   1,
-					Limit:    limit,
-					Present:  limit,
+					Region:      row.Region,
+					State:       allocator.Active,
+					CanIncrease: true,
+					Weight:      1,
+					Limit:       limit,
+					Present:     limit,
 				},
 			)
 		}
@@ -121,9 +121,7 @@ func TestOrdersStayFeasibleWhileContingencyCharges(t *testing.T) {
 		orderInterval: time.Second,
 		cutDuration:   time.Hour,
 		duration:      3 * time.Minute,
-	}.runModel(
-		1,
-	)
+	}.runModel(1)
 	require.Greater(t, result.unmetTime, time.Minute)
 	require.LessOrEqual(t, result.infeasibleCount, 2, "only the orders before the cut is detected may miss")
 }

@@ -60,7 +60,7 @@ func (l *leader) planDispatch(view *View) *fleet.Command {
 	}
 	intervals, hasNewRequest := l.State.ProjectRequests(command)
 	state.intervals, state.visitCount, state.wakeAt = intervals, 0, view.Now.Add(sweepPeriod/2)
-	needsSplit := l.prepareEscrow(command.Time)
+	needsSplit := l.prepareReservation(command.Time)
 	l.updateInputs(view, command)
 	maxSliceCount := state.split.startSlice(view.Now, needsSplit || l.sitePlans.needsSplit)
 	l.sitePlans.needsSplit = false

@@ -24,10 +24,10 @@ const (
 	ratedToleranceDivisor = 2000
 )
 
-// riskState holds the two sources of the risks of schedules: the escrow's forecast, and the power that the sites report.
+// riskState holds the two sources of the risks of schedules: the reservation's forecast, and the power that the sites report.
 // The second names a sale that falls short for a cause that the forecast does not model (D4).
 type riskState struct {
-	// hasForecast is set if the escrow's risks are valid, and isOutdated while a source has yet to be proposed.
+	// hasForecast is set if the reservation's risks are valid, and isOutdated while a source has yet to be proposed.
 	hasForecast, isOutdated bool
 	// regionPower is the newest saved power. evaluatedAt is the sampledAt behind shortSales.
 	regionPower            []units.Watts
@@ -43,11 +43,11 @@ func (l *leader) planRisks(view *View) *fleet.Command {
 		(state.sampledAt-state.evaluatedAt).GetOffset().Abs() >= fleet.PowerSampleInterval/2 {
 		state.updateShortSales(l.State)
 	}
-	if !state.isOutdated || !state.hasForecast || l.sales.escrow == nil {
+	if !state.isOutdated || !state.hasForecast || l.sales.reservation == nil {
 		return command
 	}
 	state.isOutdated = false
-	risks := slices.Clone(l.sales.escrow.Risks)
+	risks := slices.Clone(l.sales.reservation.Risks)
 	for _, short := range state.shortSales {
 		if (state.evaluatedAt - short.At).GetOffset() >= l.scaleBySiteCount(minShortfallTime, shortfallTimePerSite) {
 			risks = append(risks, short)

@@ -11,35 +11,35 @@ import (
 )
 
 const (
-	// minEscrowSpacing is the least time between two escrows while orders or signals keep changing the position.
-	minEscrowSpacing = 500 * time.Millisecond
-	// minEscrowInterval and escrowIntervalPerStep give the period of the escrow, which so takes a bounded part of a
+	// minReservationSpacing is the least time between two reservations while orders or signals keep changing the position.
+	minReservationSpacing = 500 * time.Millisecond
+	// minReservationInterval and reservationIntervalPerStep give the period of the reservation, which so takes a bounded part of a
 	// core.
-	minEscrowInterval     = 5 * time.Second
-	escrowIntervalPerStep = time.Microsecond
-	// unsoldPauseFactor is the ratio of the pause after an escrow without sold energy to the time that it took.
-	unsoldPauseFactor = 30
-	maxEscrowInterval = time.Minute
+	minReservationInterval     = 5 * time.Second
+	reservationIntervalPerStep = time.Microsecond
+	// unsoldPauseFactor is the ratio of the pause after a reservation without sold energy to the time that it took.
+	unsoldPauseFactor      = 30
+	maxReservationInterval = time.Minute
 )
 
 var powerKinds = []position.Kind{position.KindCall, position.KindSchedule, position.KindOrder, position.KindSignal}
 
-// salesState is the leader's admission of schedules, and its escrow of the energy that they have sold (D4).
+// salesState is the leader's admission of schedules, and its reservation of the energy that they have sold (D4).
 type salesState struct {
 	// unadmitted holds the changes that await a verdict, oldest first.
 	unadmitted []fleet.Change
 	// awaitsEntry is set from the start of an admission until its entry is applied. The next one needs that state.
 	awaitsEntry bool
-	// escrow is nil while no claim on power is open, and until a new leader has computed it.
-	escrow *capability.Escrow
-	// isUnsold is that of the newest task for an escrow, which then has no allowances.
+	// reservation is nil while no claim on power is open, and until a new leader has computed it.
+	reservation *capability.Reservation
+	// isUnsold is that of the newest task for a reservation, which then has no allowances.
 	isUnsold bool
-	// reading is the supply behind escrow.
+	// reading is the supply behind reservation.
 	reading supplyReading
-	// The next escrow is due at nextEscrowAt or, once another request has made it outdated, at earliestEscrowAt.
-	nextEscrowAt, earliestEscrowAt units.Instant
-	isOutdated                     bool
-	risks                          riskState
+	// The next reservation is due at nextReservationAt or, once another request has made it outdated, at earliestReservationAt.
+	nextReservationAt, earliestReservationAt units.Instant
+	isOutdated                               bool
+	risks                                    riskState
 }
 
 // SalesTask is a computation that is too slow for a round. The node runs one at a time, without the replica's lock.
@@ -50,10 +50,10 @@ type SalesTask struct {
 	startedAt units.Instant
 	// isUnsold is set if no energy was sold at startedAt.
 	isUnsold bool
-	// request is the change to admit. Without one, the task replaces escrow.
-	request *fleet.Request
-	escrow  *capability.Escrow
-	reading supplyReading
+	// request is the change to admit. Without one, the task replaces reservation.
+	request     *fleet.Request
+	reservation *capability.Reservation
+	reading     supplyReading
 }
 
 // Run performs the computation. read is that of VisitSites.
@@ -61,8 +61,8 @@ func (t *SalesTask) Run(read func(func(*View))) {
 	if t.request == nil {
 		inputs, reading := readCapability(read)
 		inputs.SkipsAllowances = t.isUnsold
-		t.escrow, t.reading = inputs.ComputeEscrow(t.escrow), reading
-		t.escrow.Revision = t.revision
+		t.reservation, t.reading = inputs.ComputeReservation(t.reservation), reading
+		t.reservation.Revision = t.revision
 		return
 	}
 	t.request.Admission = new(AdmitSchedule(read, t.request.Change.SetSchedule))
@@ -93,18 +93,19 @@ func (r *Engine) StartSalesTask(view *View) *SalesTask {
 		revision:  r.State.Schedules.Revision,
 		startedAt: view.Now,
 	}
-	isEscrowDue := view.Now >= state.nextEscrowAt
+	isReservationDue := view.Now >= state.nextReservationAt
 	switch hasClaims := r.State.HasPowerClaims(); {
-	case len(state.unadmitted) > 0 && !state.awaitsEntry && (!isEscrowDue || !hasClaims):
+	case len(state.unadmitted) > 0 && !state.awaitsEntry && (!isReservationDue || !hasClaims):
 		task.request = &fleet.Request{Change: state.unadmitted[0]}
 		state.unadmitted, state.awaitsEntry = state.unadmitted[1:], true
 		return task
 	case !hasClaims:
-		state.escrow, state.reading, state.nextEscrowAt = nil, supplyReading{}, 0
-	case isEscrowDue || state.escrow.GetRevision() != task.revision, state.isUnsold && r.State.HasSoldEnergy(),
-		state.isOutdated && view.Now >= state.earliestEscrowAt:
+		state.reservation, state.reading, state.nextReservationAt = nil, supplyReading{}, 0
+	case isReservationDue || state.reservation.GetRevision() != task.revision,
+		state.isUnsold && r.State.HasSoldEnergy(),
+		state.isOutdated && view.Now >= state.earliestReservationAt:
 		task.isUnsold = !r.State.HasSoldEnergy()
-		task.escrow, state.isOutdated, state.isUnsold = state.escrow, false, task.isUnsold
+		task.reservation, state.isOutdated, state.isUnsold = state.reservation, false, task.isUnsold
 		return task
 	}
 	return nil
@@ -117,16 +118,16 @@ func (r *Engine) FinishSalesTask(task *SalesTask, now units.Instant) {
 		l.orders = append(l.orders, *task.request)
 		return
 	}
-	interval := escrowIntervalPerStep * time.Duration(task.escrow.CountSteps())
-	if task.isUnsold { // The escrow then only ranks orders above the restoring of a contingency.
-		interval = min(unsoldPauseFactor*now.Sub(task.startedAt), minEscrowInterval)
+	interval := reservationIntervalPerStep * time.Duration(task.reservation.CountSteps())
+	if task.isUnsold { // The reservation then only ranks orders above the restoring of a contingency.
+		interval = min(unsoldPauseFactor*now.Sub(task.startedAt), minReservationInterval)
 	}
-	l.sales.escrow, l.sales.reading = task.escrow, task.reading
-	l.sales.earliestEscrowAt = now.Add(min(max(interval, minEscrowSpacing), maxEscrowInterval))
-	l.sales.nextEscrowAt = now.Add(min(max(interval, minEscrowInterval), maxEscrowInterval))
+	l.sales.reservation, l.sales.reading = task.reservation, task.reading
+	l.sales.earliestReservationAt = now.Add(min(max(interval, minReservationSpacing), maxReservationInterval))
+	l.sales.nextReservationAt = now.Add(min(max(interval, minReservationInterval), maxReservationInterval))
 	// Until a new leader has forecasts, every meter limit looks tighter than it is.
 	awaitsPlans := l.sitePlans.bySite == nil && len(r.State.Plans) > 0 && now < l.sitePlans.savedUntil
-	l.sales.isOutdated = l.sales.isOutdated || task.escrow.OverridesOrders // They resume as soon as they can.
+	l.sales.isOutdated = l.sales.isOutdated || task.reservation.OverridesOrders // They resume as soon as they can.
 	l.sales.risks.hasForecast, l.sales.risks.isOutdated = !awaitsPlans, true
 }
 

@@ -65,11 +65,11 @@ func TestLossOfSitesPutsAScheduleAtRiskUntilTheyReturn(t *testing.T) {
 	f := newTestFleet(t)
 	f.assertOutcome(newBlockSale("a", f.getTime().Wall.Add(time.Hour), time.Minute, 35*testRatedPower), "")
 	f.setCut(10, true)
-	f.advanceTime(contact.Timeout + minEscrowInterval)
+	f.advanceTime(contact.Timeout + minReservationInterval)
 	require.Len(t, f.State.Schedules.Risks, 1)
 	require.InEpsilon(t, 5*testRatedPower.KW(), f.State.Schedules.Risks[0].Shortfall.KW(), 0.01)
 	f.setCut(10, false)
-	f.advanceTime(2 * minEscrowInterval)
+	f.advanceTime(2 * minReservationInterval)
 	require.Empty(t, f.State.Schedules.Risks)
 }
 

@@ -22,10 +22,10 @@ type selection struct {
 // unsoldRanges holds, by site, the ranges that withholdSoldEnergy has left in one interval.
 type unsoldRanges struct {
 	ranges []lease.PowerRange
-	// The ranges hold for these targets and this escrow, until the end of a whole second.
-	targets []dispatch.Target
-	escrow  *capability.Escrow
-	second  int64
+	// The ranges hold for these targets and this reservation, until the end of a whole second.
+	targets     []dispatch.Target
+	reservation *capability.Reservation
+	second      int64
 }
 
 // selectSites describes countSites(region) sites of each region, from its cursor on, at the offset at of the interval
@@ -47,7 +47,7 @@ func (l *leader) selectSites(view *View, position int, at time.Duration, countSi
 	if l.competesWithSales(interval) {
 		state.unsold = append(state.unsold, make([]unsoldRanges, max(position+1-len(state.unsold), 0))...)
 		unsold = &state.unsold[position]
-		if isAll || unsold.escrow != l.sales.escrow || unsold.second != view.Time.Unix() ||
+		if isAll || unsold.reservation != l.sales.reservation || unsold.second != view.Time.Unix() ||
 			len(unsold.ranges) != len(state.inputs) || !slices.Equal(unsold.targets, interval.Targets) {
 			l.selectUnsoldPower(view, position, at)
 			return true
@@ -81,7 +81,10 @@ func (l *leader) selectUnsoldPower(view *View, position int, at time.Duration) {
 		ranges = append(ranges, state.sites[index].Available)
 	}
 	state.unsold[position] = unsoldRanges{
-		ranges: ranges, targets: intervals[position].Targets, escrow: l.sales.escrow, second: view.Time.Unix(),
+		ranges:      ranges,
+		targets:     intervals[position].Targets,
+		reservation: l.sales.reservation,
+		second:      view.Time.Unix(),
 	}
 	state.setpoints = slices.Grow(state.setpoints[:0], len(state.sites))[:len(state.sites)]
 }

@@ -93,7 +93,7 @@ func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocat
 	present, confirmable := computePresentShares(&row, status, accounting, v.getRampTime())
 	site := allocator.Site{
 		Region: row.Region, State: allocator.Active, Weight: saved.Weight,
-		CanRaise: canRaise, FloorNeedsRoom: needsRoom,
+		CanIncrease: canRaise, FloorNeedsRoom: needsRoom,
 		Granted:   delivery.SubtractLoss(row.Granted), // A grant above Limit is visible, so that it is withdrawn.
 		Confirmed: delivery.ComputeReserve(row.Confirmed),
 		Limit:     delivery.ComputeReserve(row.GetShareLimit(accounting)),

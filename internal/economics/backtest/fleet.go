@@ -122,7 +122,7 @@ func describeFleet(sites []Site, policy escrow.Policy) ([]allocator.Site, alloca
 		}
 		limit := site.Capacity - policy.Accounting.GetShareOffset(site.Floors.Base())
 		candidates[index] = allocator.Site{
-			Region: regionIndexes[site.Region], State: allocator.Active, CanRaise: true, Weight: 1,
+			Region: regionIndexes[site.Region], State: allocator.Active, CanIncrease: true, Weight: 1,
 			Limit: limit, Present: limit, Overlap: policy.Accounting.GetOverlap(site.Floors.Base()),
 		}
 	}

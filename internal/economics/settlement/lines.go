@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// formatVersion is the version of stored lines and statements, whose field names are part of the format.
+	// formatVersion is the version of stored lines and month records, whose field names are part of the format.
 	formatVersion = 1
 	// intervalLength is the length of a settlement interval. It is also the resolution of prices.
 	intervalLength = fleet.UnixMilli(telemetry.TotalInterval / time.Millisecond)
@@ -38,7 +38,7 @@ type Line struct {
 	Metering
 	// Fingerprint identifies the readings that were stored when the line was metered.
 	Fingerprint uint64
-	// Amounts are stored only in the statement of a closed month.
+	// Amounts are stored only in the month record of a closed month.
 	Amounts Amounts `json:",omitzero"`
 }
 

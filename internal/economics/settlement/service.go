@@ -27,7 +27,7 @@ type Meters interface {
 	ListFleetUsage(ctx context.Context, period telemetry.TimeRange) ([]telemetry.IntervalUsage, error)
 }
 
-// Records stores lines and statements.
+// Records stores lines and month records.
 type Records interface {
 	recordstore.Reader
 	recordstore.Writer
@@ -38,8 +38,8 @@ type Service struct {
 	meters  Meters
 	records Records
 	// recorded holds the fingerprint of each interval as of the last time that RecordIntervals examined it.
-	recorded        fingerprints
-	newestStatement atomic.Pointer[Statement]
+	recorded          fingerprints
+	newestMonthRecord atomic.Pointer[MonthRecord]
 }
 
 // NewService returns a Service that has examined no interval.
@@ -171,7 +171,7 @@ func (s *Service) recordOutdated(ctx context.Context, inputs *Inputs, period Per
 }
 
 // ListLines returns the priced lines of an aligned period in the order of their intervals. Those of a closed month
-// come from its statement.
+// come from its month record.
 func (s *Service) ListLines(ctx context.Context, inputs *Inputs, period Period) (all []Line, _ error) {
 	for !period.isEmpty() {
 		month := period.Start.Time()

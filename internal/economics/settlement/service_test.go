@@ -169,7 +169,7 @@ func TestContractAndImbalanceHaveSeparatePrices(t *testing.T) {
 	}
 }
 
-func TestClosedMonthNeedsOnlyItsStatement(t *testing.T) {
+func TestClosedMonthNeedsOnlyItsMonthRecord(t *testing.T) {
 	f := newFixture(t)
 	f.inputs.Economics.Prices = buildPrices(1_000)
 	require.NoError(t, f.service.RecordPeriod(t.Context(), f.inputs, GetMonthPeriod(tradeStart.Time())))
@@ -177,14 +177,14 @@ func TestClosedMonthNeedsOnlyItsStatement(t *testing.T) {
 	expected := f.buildReport(client.ByInterval)
 	lines, err := f.service.ListLines(t.Context(), f.inputs, GetMonthPeriod(tradeStart.Time()))
 	require.NoError(t, err)
-	closure, err := f.service.SaveStatement(t.Context(), "2027-07", Statement{Lines: lines})
+	closure, err := f.service.SaveMonthRecord(t.Context(), "2027-07", MonthRecord{Lines: lines})
 	require.NoError(t, err)
 	f.inputs.ClosedMonths = fleet.ClosedMonths{{MonthClosure: closure}}
 	f.inputs.Trades, f.inputs.Economics.Prices, f.silentCount = nil, buildPrices(-50), 2
 	delete(f.records, recordstore.Settlement)
 	require.Equal(t, expected, f.buildReport(client.ByInterval))
 
-	f.records[recordstore.Statement][0].Value[20]++
-	_, err = NewService(f, f).LoadStatement(t.Context(), closure)
+	f.records[recordstore.MonthRecord][0].Value[20]++
+	_, err = NewService(f, f).LoadMonthRecord(t.Context(), closure)
 	require.ErrorIs(t, err, ErrUnreadable)
 }

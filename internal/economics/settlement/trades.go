@@ -1,5 +1,5 @@
 // Package settlement compares what each trade requested with what the batteries' meters counted, prices the result,
-// and stores the statements of closed months. See docs/settlement.md.
+// and stores the month records of closed months. See docs/settlement.md.
 package settlement
 
 import (

@@ -176,9 +176,7 @@ func spreadOverYear(values []float64, options LoadOptions) (File, error) {
 					Start:  start,
 					Step:   time.Hour / time.Duration(perHour),
 					Values: values,
-				}.moveToZone(
-					options.Location,
-				),
+				}.moveToZone(options.Location),
 			}
 			if dayCount < yearDayCount {
 				file.addNote(

@@ -72,8 +72,8 @@ type Channel struct {
 	pendingData []byte
 	// firstPending is the sequence number of pending[0], and nextExpected that of the peer's next frame.
 	firstPending, nextExpected uint64
-	// These fields describe the next packet. owesAcknowledgement means that the peer retries until it gets one.
-	owesAcknowledgement, owesAllFrames, needsRetry, awaitsAnswer bool
+	// These fields describe the next packet. needsAcknowledgement means that the peer retries until it gets one.
+	needsAcknowledgement, needsAllFrames, needsRetry, awaitsAnswer bool
 
 	roundTrip time.Duration
 	// receivedAt is the arrival time of the newest authentic packet.
@@ -158,7 +158,7 @@ func (c *Channel) Flush(now units.Instant, expectsAnswer bool) (packet, streamFr
 	if isCopyDue {
 		c.copyCount--
 	}
-	if hasNewFrame || isCopyDue || c.needsRetry || c.owesAllFrames || c.owesAcknowledgement && !expectsAnswer {
+	if hasNewFrame || isCopyDue || c.needsRetry || c.needsAllFrames || c.needsAcknowledgement && !expectsAnswer {
 		packet = c.createPacket(now, hasNewFrame, isCopyDue)
 	}
 	return packet, nil
@@ -182,7 +182,7 @@ func (c *Channel) createPacket(now units.Instant, hasNewFrame, isCopy bool) []by
 	retryTimeout := c.roundTrip*3/2 + retryMargin
 	var flags byte
 	// A frame that travels with an awaited acknowledgement needs no timer, because the peer retries if it is lost.
-	if c.needsRetry || hasNewFrame && (c.awaitsAnswer || !c.owesAcknowledgement) {
+	if c.needsRetry || hasNewFrame && (c.awaitsAnswer || !c.needsAcknowledgement) {
 		if c.awaitedSince == 0 {
 			c.awaitedSince = now
 		}
@@ -201,7 +201,7 @@ func (c *Channel) createPacket(now units.Instant, hasNewFrame, isCopy bool) []by
 		flags |= flagRetry
 	}
 	start := 0
-	if !c.needsRetry && !c.owesAllFrames && c.retryCount == 0 && c.copyCount == 0 && !isCopy {
+	if !c.needsRetry && !c.needsAllFrames && c.retryCount == 0 && c.copyCount == 0 && !isCopy {
 		start = c.countOmittedFrames(now, retryTimeout)
 	}
 	if start == 0 {
@@ -217,7 +217,7 @@ func (c *Channel) createPacket(now units.Instant, hasNewFrame, isCopy bool) []by
 		}
 		data, frame.sentAt = data[frame.getSize():], cmp.Or(frame.sentAt, now)
 	}
-	c.owesAcknowledgement, c.owesAllFrames, c.needsRetry, c.awaitsAnswer = false, false, false, false
+	c.needsAcknowledgement, c.needsAllFrames, c.needsRetry, c.awaitsAnswer = false, false, false, false
 	c.copyAt = now.Add(CopyInterval)
 	c.packet = c.cipher.sealPacket(c.packet, payload)
 	return c.packet
@@ -262,7 +262,7 @@ func (c *Channel) Receive(now units.Instant, packet []byte, reusable ...wire.Mes
 	c.isUp = c.isUp || c.isSite && c.awaitedSince != 0 || !c.isSite && len(payload.data) > 0
 	c.receivedAt = now
 	c.handleAcknowledgement(now, acknowledged)
-	c.owesAllFrames = c.owesAllFrames || flags&flagRetry != 0
+	c.needsAllFrames = c.needsAllFrames || flags&flagRetry != 0
 	if sequence > c.nextExpected && flags&flagComplete == 0 {
 		c.needsRetry = true
 		return arrival, nil
@@ -279,7 +279,7 @@ func (c *Channel) Receive(now units.Instant, packet []byte, reusable ...wire.Mes
 		c.messages = append(c.messages[:len(arrival.Messages)], message)
 		arrival.Messages, reusable = c.messages, nil
 		c.nextExpected++
-		c.owesAcknowledgement = c.owesAcknowledgement || flags&flagAwaitsAcknowledgement != 0
+		c.needsAcknowledgement = c.needsAcknowledgement || flags&flagAwaitsAcknowledgement != 0
 	}
 	return arrival, nil
 }

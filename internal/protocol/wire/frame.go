@@ -39,7 +39,7 @@ const (
 	typeReceipt
 	typeSpare
 	typeTakeover
-	typeGoodbye
+	typeCloseNotice
 	typeConfirmation
 	typeMove
 	typeWatch
@@ -47,34 +47,34 @@ const (
 	TypeCount
 )
 
-func (*Hello) getType() byte    { return typeHello }
-func (*Report) getType() byte   { return typeReport }
-func (*Status) getType() byte   { return typeStatus }
-func (*Backlog) getType() byte  { return typeBacklog }
-func (*Welcome) getType() byte  { return typeWelcome }
-func (*Refusal) getType() byte  { return typeRefusal }
-func (*Grant) getType() byte    { return typeGrant }
-func (*Probe) getType() byte    { return typeProbe }
-func (*Receipt) getType() byte  { return typeReceipt }
-func (*Spare) getType() byte    { return typeSpare }
-func (*Takeover) getType() byte { return typeTakeover }
-func (*Goodbye) getType() byte  { return typeGoodbye }
+func (*Hello) getType() byte       { return typeHello }
+func (*Report) getType() byte      { return typeReport }
+func (*Status) getType() byte      { return typeStatus }
+func (*Backlog) getType() byte     { return typeBacklog }
+func (*Welcome) getType() byte     { return typeWelcome }
+func (*Refusal) getType() byte     { return typeRefusal }
+func (*Grant) getType() byte       { return typeGrant }
+func (*Probe) getType() byte       { return typeProbe }
+func (*Receipt) getType() byte     { return typeReceipt }
+func (*Spare) getType() byte       { return typeSpare }
+func (*Takeover) getType() byte    { return typeTakeover }
+func (*CloseNotice) getType() byte { return typeCloseNotice }
 
 func (*Confirmation) getType() byte { return typeConfirmation }
 
 var constructors = [256]func() Message{
-	typeHello:    func() Message { return new(Hello) },
-	typeReport:   func() Message { return new(Report) },
-	typeStatus:   func() Message { return new(Status) },
-	typeBacklog:  func() Message { return new(Backlog) },
-	typeWelcome:  func() Message { return new(Welcome) },
-	typeRefusal:  func() Message { return new(Refusal) },
-	typeGrant:    func() Message { return new(Grant) },
-	typeProbe:    func() Message { return new(Probe) },
-	typeReceipt:  func() Message { return new(Receipt) },
-	typeSpare:    func() Message { return new(Spare) },
-	typeTakeover: func() Message { return new(Takeover) },
-	typeGoodbye:  func() Message { return new(Goodbye) },
+	typeHello:       func() Message { return new(Hello) },
+	typeReport:      func() Message { return new(Report) },
+	typeStatus:      func() Message { return new(Status) },
+	typeBacklog:     func() Message { return new(Backlog) },
+	typeWelcome:     func() Message { return new(Welcome) },
+	typeRefusal:     func() Message { return new(Refusal) },
+	typeGrant:       func() Message { return new(Grant) },
+	typeProbe:       func() Message { return new(Probe) },
+	typeReceipt:     func() Message { return new(Receipt) },
+	typeSpare:       func() Message { return new(Spare) },
+	typeTakeover:    func() Message { return new(Takeover) },
+	typeCloseNotice: func() Message { return new(CloseNotice) },
 
 	typeConfirmation: func() Message { return new(Confirmation) },
 	typeMove:         func() Message { return new(Move) },

@@ -194,7 +194,7 @@ func (m *Spare) code(c *codec.Codec) { codec.Uint(c, 1, &m.Primary) }
 
 func (*Takeover) code(*codec.Codec) {}
 
-func (m *Goodbye) code(c *codec.Codec) { codec.Bool(c, 1, &m.HasMoved) }
+func (m *CloseNotice) code(c *codec.Codec) { codec.Bool(c, 1, &m.HasMoved) }
 
 func (m *Report) code(c *codec.Codec) {
 	codec.Struct(c, 1, &m.Status, CodeStatus)

@@ -175,9 +175,9 @@ type Spare struct {
 // Takeover tells a site, on its spare connection, that the cluster has lost its primary node.
 type Takeover struct{}
 
-// Goodbye precedes the close of a connection by a controller that keeps running. Without it, a close shows
+// CloseNotice precedes the close of a connection by a controller that keeps running. Without it, a close shows
 // that the controller has stopped (D3).
-type Goodbye struct {
+type CloseNotice struct {
 	// HasMoved means that another node has answered a report of the site, which is therefore not disconnected.
 	HasMoved bool
 }

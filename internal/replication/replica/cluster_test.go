@@ -348,8 +348,10 @@ func (c *simulatedCluster) waitForConvergence(
 	elapsed := c.runUntil(timeout, func() bool {
 		members := c.listMemberNodes()
 		return !slices.ContainsFunc(members, func(node *simulatedNode) bool {
-			return !node.status.CaughtUp || node.status.Leader == 0 || node.status.Term != members[0].replica.getTerm() ||
-				node.state.index != c.highestIndex || len(node.reads) > 0 ||
+			return !node.status.CaughtUp || node.status.Leader == 0 ||
+				node.status.Term != members[0].replica.getTerm() ||
+				node.state.index != c.highestIndex ||
+				len(node.reads) > 0 ||
 				!node.replica.recovery.isComplete
 		})
 	})

@@ -152,9 +152,10 @@ func (r *Replica) setsVoteFloor(peer units.NodeID) bool {
 	voters := r.membership.ListVoters()
 	return FindMember(voters, peer) != nil ||
 		len(voters) == 2 && slices.ContainsFunc(r.recovery.responses, func(response Message) bool {
-			return FindMember(voters, response.From) != nil && slices.ContainsFunc(response.Memberships, func(membership Membership) bool {
-				return FindMember(membership.ListVoters(), peer) != nil
-			})
+			return FindMember(voters, response.From) != nil &&
+				slices.ContainsFunc(response.Memberships, func(membership Membership) bool {
+					return FindMember(membership.ListVoters(), peer) != nil
+				})
 		})
 }
 

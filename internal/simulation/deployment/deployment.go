@@ -15,7 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/gateway"
+	"zephra.example/zephra/internal/center/siteserver"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/platform/loopback"
 	"zephra.example/zephra/internal/simulation/process"
@@ -87,12 +87,16 @@ func (d *Deployment) checkMachine() error {
 	if _, err := os.Stat(d.options.getSiteExecutable()); err != nil {
 		return fmt.Errorf("zephra-site must be in the same directory as zephra (make build puts it there): %w", err)
 	}
-	limit, err := gateway.ReadDescriptorLimit()
+	limit, err := siteserver.ReadDescriptorLimit()
 	if err != nil {
 		return err
 	}
 	const otherFileCount = 256
-	if count := len(d.Plan.Sites) / (d.Plan.Replicas + d.Plan.Gateways); count > gateway.ComputeConnectionLimit(limit) {
+	if count := len(
+		d.Plan.Sites,
+	) / (d.Plan.Replicas + d.Plan.Gateways); count > siteserver.ComputeConnectionLimit(
+		limit,
+	) {
 		return fmt.Errorf(
 			"%d connections on each node exceed the open-file limit of %d; increase --gateways",
 			count,

@@ -23,8 +23,8 @@ import (
 const clusterID lease.ClusterID = 1
 
 var (
-	goodbyeFrame = wire.AppendFrame(nil, &wire.Goodbye{})
-	movedFrame   = wire.AppendFrame(nil, &wire.Goodbye{HasMoved: true})
+	closeFrame = wire.AppendFrame(nil, &wire.CloseNotice{})
+	movedFrame = wire.AppendFrame(nil, &wire.CloseNotice{HasMoved: true})
 )
 
 // connection links one site process to one node process. It is the site's dialer.Connection, and the
@@ -36,8 +36,8 @@ type connection struct {
 	toNode, toSite stream
 	link           *dialer.Link
 	isClosedAtSite bool
-	// goodbye travels with the close, because TCP never delivers a close without the data before it.
-	goodbye         []byte
+	// notice travels with the close, because TCP never delivers a close without the data before it.
+	notice          []byte
 	secret          datagram.Secret
 	blocksDatagrams bool
 
@@ -50,8 +50,8 @@ type connection struct {
 // WriteFrames implements dialer.Connection.
 func (c *connection) WriteFrames(frames []byte) {
 	receivedAt, frame := c.controller.receivedAt, slices.Clone(frames)
-	if bytes.Equal(frame, goodbyeFrame) || bytes.Equal(frame, movedFrame) {
-		c.goodbye = frame
+	if bytes.Equal(frame, closeFrame) || bytes.Equal(frame, movedFrame) {
+		c.notice = frame
 		return
 	}
 	// A restarted host answers data for its earlier process with a reset.
@@ -70,8 +70,8 @@ func (c *connection) Abort(error) {
 	)
 	if c.node != nil {
 		c.sim.sendOnStream(&c.toNode, func() {
-			if c.goodbye != nil {
-				c.receiveAtNode(c.goodbye, 0)
+			if c.notice != nil {
+				c.receiveAtNode(c.notice, 0)
 			}
 			c.closeAtNode(io.EOF)
 		})

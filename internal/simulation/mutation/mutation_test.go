@@ -27,7 +27,18 @@ const (
 
 var runsMutants = flag.Bool("mutants", false, "compile and test every mutant")
 
-var allMutants = slices.Concat(mutants, readingMutants)
+// Mutants use the simulation as their detector, unless another safeguard hides the defect from it or few seeds reach it.
+var allMutants = slices.Concat(
+	callMutants,
+	centerMutants,
+	contactMutants,
+	ledgerMutants,
+	positionMutants,
+	readingMutants,
+	replicationMutants,
+	roundMutants,
+	siteMutants,
+)
 
 // mutant is a defect that breaks one rule. Its name starts with the rule's.
 type mutant struct {

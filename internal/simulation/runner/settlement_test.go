@@ -146,7 +146,7 @@ func (f settlementFixture) setPrices(market client.Market, perMWh float64) {
 	}
 }
 
-func (f settlementFixture) readStatement() (rows [][]string) {
+func (f settlementFixture) readMonthRecord() (rows [][]string) {
 	f.waitUntil(func(t *assert.CollectT) {
 		trades, err := f.api.GetSettlement(f.t.Context(), client.SettlementQuery{Month: settledMonth})
 		require.NoError(t, err)
@@ -177,7 +177,7 @@ func TestSettlementMatchesTheBatteriesAndStaysClosed(t *testing.T) {
 	require.Regexp(t, `schedule-1,'=1\+1,,[^,]*,[^,]*,2.500,[^,]*,[^,]*,2.50,-`, exported)
 	require.Regexp(t, `order-2,,,[^,]*,[^,]*,1.000,[^,]*,[^,]*,4.00,`, exported)
 
-	expected := f.readStatement()
+	expected := f.readMonthRecord()
 	closeArguments := strings.Fields("settlement close " + settledMonth + " --allow-incomplete --idempotency-key")
 	f.runCommand(0, append(closeArguments, "first")...)
 	f.runCommand(0, append(closeArguments, "first")...)
@@ -190,7 +190,7 @@ func TestSettlementMatchesTheBatteriesAndStaysClosed(t *testing.T) {
 	f.nodes[status.LeaderID].Kill()
 	f.setPrices(client.DayAhead, 30)
 	f.setPrices(client.RealTime, 40)
-	require.Equal(t, expected, f.readStatement(), "after a failover and new prices")
+	require.Equal(t, expected, f.readMonthRecord(), "after a failover and new prices")
 
 	backupPath := filepath.Join(f.outputDirectory, "backup.zip")
 	f.runCommand(0, "cluster", "backup", backupPath)
@@ -200,6 +200,6 @@ func TestSettlementMatchesTheBatteriesAndStaysClosed(t *testing.T) {
 	f.runRecoveryCommand(0, "restore", backupPath)
 	f.startNodes(4, 5, 6)
 	f.api = f.newNodeClient(4)
-	require.Equal(t, expected, f.readStatement(), "after a restore")
+	require.Equal(t, expected, f.readMonthRecord(), "after a restore")
 	require.Contains(t, f.runCommand(0, "settlement", "months"), settledMonth)
 }

@@ -173,7 +173,9 @@ func raiseFloors(present, next lease.Floors) lease.Floors {
 func isEnvelopeValid(envelope lease.Envelope) bool {
 	floors, timetable := envelope.Floors, envelope.GetTimetable()
 	return min(floors.MakerMinimum, floors.ClientReserve, floors.Share) >= 0 && max(floors.Base(), floors.Share) <= maxFloor &&
-		envelope.Power.Min <= envelope.Power.Max && envelope.Duration > 0 && areMeterLimitsValid(envelope.Meter) &&
+		envelope.Power.Min <= envelope.Power.Max &&
+		envelope.Duration > 0 &&
+		areMeterLimitsValid(envelope.Meter) &&
 		timetable.IsValid(math.MaxInt64) &&
 		envelope.Lapse.Setpoints.IsValid(math.MaxInt64)
 }

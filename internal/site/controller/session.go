@@ -207,7 +207,7 @@ func (s *session) getReceiptTimeout() time.Duration {
 }
 
 func (s *Site) abortSession(reason error) {
-	s.session.connection.Send(&wire.Goodbye{})
+	s.session.connection.Send(&wire.CloseNotice{})
 	s.session.connection.Abort(reason)
 	s.session = nil
 }

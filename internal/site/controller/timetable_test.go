@@ -104,7 +104,7 @@ func TestOnlyARevocationEndsTheLeaseEarly(t *testing.T) {
 	f.renewLease(testFloor, testPower, lease.RenewalInterval)
 	f.deliverMessage(&wire.Refusal{Reason: "retired"})
 	f.site.HandleFailure(f.getTime(), io.EOF)
-	assertEqual(t, "Goodbye count", len(listMessages[*wire.Goodbye](f.connection)), 1)
+	assertEqual(t, "CloseNotice count", len(listMessages[*wire.CloseNotice](f.connection)), 1)
 	f.advanceTime(10 * time.Second)
 	assertEqual(t, "true power after other failures", f.getTruePower(), testPower)
 	f.connectSite(testClusterID)

@@ -47,7 +47,7 @@ func (d *Dialer) leaveSession() {
 // endMove closes the previous connection, if there is one. An attempt continues as part of a search.
 func (d *Dialer) endMove(hasMoved bool) {
 	if previous := d.move.previous; previous != nil && previous.closeReason == nil {
-		previous.Send(&wire.Goodbye{HasMoved: hasMoved})
+		previous.Send(&wire.CloseNotice{HasMoved: hasMoved})
 		previous.Abort(errMoved)
 	}
 	if d.move.hasSocket {

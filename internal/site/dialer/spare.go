@@ -51,7 +51,7 @@ func (d *Dialer) handleSpareTimer(now units.Instant) {
 
 func (d *Dialer) handleSpareMessage(now units.Instant, message wire.Message) {
 	if _, isTakeover := message.(*wire.Takeover); isTakeover {
-		d.session.Send(&wire.Goodbye{})
+		d.session.Send(&wire.CloseNotice{})
 		d.session.Abort(errTakeover)
 		return
 	}
@@ -72,7 +72,7 @@ func (d *Dialer) closeSpare(now units.Instant, reason error, retryDelay time.Dur
 func (d *Dialer) dismissSpare(reason error) {
 	if link := d.spare.link; link != nil {
 		if link.isAuthenticated {
-			link.Send(&wire.Goodbye{})
+			link.Send(&wire.CloseNotice{})
 		}
 		link.Abort(reason)
 	}

@@ -27,7 +27,8 @@ func TestLoadResolvesPathsAndDefaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if site := config.Sites[0]; config.CAFile != filepath.Join(filepath.Dir(path), "ca.pem") || config.HistoryFile != "" ||
+	if site := config.Sites[0]; config.CAFile != filepath.Join(filepath.Dir(path), "ca.pem") ||
+		config.HistoryFile != "" ||
 		site.KeyFile != "/a.key" ||
 		site.Battery.Efficiency != DefaultEfficiency {
 		t.Fatalf("config is %+v, expected resolved paths and the default efficiency", config)

@@ -7,23 +7,23 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// PlanRaises returns the raises to save now, at most one for each site, in index order.
+// PlanIncreases returns the increases to save now, at most one for each site, in index order.
 //
 // If rebalancing, it raises sites to their goals. Otherwise, unless r.IsSplit, it gives a share to sites that
 // have none, and raises regions whose larger share would let PlanLowerings reduce the total. In all cases it
-// covers the contingency from unclaimed charge, and the commitment from any charge. No raise makes a site
-// charge (D1). A raise counts as soon as it is in Granted, so it is not repeated before its confirmation.
-func PlanRaises(sites []Site, r Requirement, rebalancing bool) []Change {
+// covers the contingency from unclaimed charge, and the commitment from any charge. No increase makes a site
+// charge (D1). An increase counts as soon as it is in Granted, so it is not repeated before its confirmation.
+func PlanIncreases(sites []Site, r Requirement, rebalancing bool) []Change {
 	grants := copyGrants(sites)
 	if rebalancing {
-		raiseToGoals(sites, r, grants)
+		increaseToGoals(sites, r, grants)
 	} else if !r.IsSplit {
 		grantFirstShares(sites, r, grants)
 	}
 	p := newPlacement(sites, r)
-	p.raiseWithinCharge(grants, !rebalancing && !r.IsSplit)
+	p.increaseWithinCharge(grants, !rebalancing && !r.IsSplit)
 	if p.constraints.reducedCount > 0 {
-		raiseForCommitment(sites, r.Commitment, grants)
+		increaseForCommitment(sites, r.Commitment, grants)
 	}
 	if !r.IsSplit {
 		p.replaceUnheldShares(grants)
@@ -55,7 +55,7 @@ func (p *placement) replaceUnheldShares(grants []units.WattHours) {
 		p.constraints.dropUnmetBounds(p.requirement, confirmed)
 		if !p.constraints.areMetBy(p.shares) {
 			p.fill(grantTiers, getHalfStep)
-			p.raiseGrants(grants)
+			p.increaseGrants(grants)
 		}
 	}
 }
@@ -63,9 +63,9 @@ func (p *placement) replaceUnheldShares(grants []units.WattHours) {
 // getHalfStep makes about 2 sites replace one site of their own size.
 func getHalfStep(fairShare float64) float64 { return fairShare / 2 }
 
-// raiseForCommitment covers what grants lack of commitment from claimed charge and buffers. Every site gives the
+// increaseForCommitment covers what grants lack of commitment from claimed charge and buffers. Every site gives the
 // same fraction of its free charge, so that all keep their power for as long as any does. Sold charge comes last (D1).
-func raiseForCommitment(sites []Site, commitment units.WattHours, grants []units.WattHours) {
+func increaseForCommitment(sites []Site, commitment units.WattHours, grants []units.WattHours) {
 	// While charge is short, a share follows it in steps of 0.1% of Limit.
 	const stepDivisor = 1000
 	headrooms, soldHeadrooms := make([]units.WattHours, len(sites)), make([]units.WattHours, len(sites))
@@ -90,9 +90,9 @@ func raiseForCommitment(sites []Site, commitment units.WattHours, grants []units
 	}
 }
 
-// raiseToGoals raises sites toward Goal within unsold charge. In a split no lowering returns that charge to
+// increaseToGoals raises sites toward Goal within unsold charge. In a split no lowering returns that charge to
 // orders, so their claims apply.
-func raiseToGoals(sites []Site, r Requirement, grants []units.WattHours) {
+func increaseToGoals(sites []Site, r Requirement, grants []units.WattHours) {
 	for index := range sites {
 		site := &sites[index]
 		share := min(site.Goal, site.getUnsoldCeiling())
@@ -138,17 +138,17 @@ func grantFirstShares(sites []Site, r Requirement, grants []units.WattHours) {
 	}
 }
 
-// raiseWithinCharge raises grants as far as unclaimed charge allows, if the shares that present charge
+// increaseWithinCharge raises grants as far as unclaimed charge allows, if the shares that present charge
 // can confirm miss a bound or, if allowsMoves, are in the wrong regions.
-func (p *placement) raiseWithinCharge(grants []units.WattHours, allowsMoves bool) {
+func (p *placement) increaseWithinCharge(grants []units.WattHours, allowsMoves bool) {
 	p.selectPresentBounds(grants)
 	if !p.constraints.areMetBy(p.shares) || (allowsMoves && p.computeMoveSaving() > p.requirement.getHysteresis()) {
 		p.fill(grantTiers, getHalfStep)
-		p.raiseGrants(grants)
+		p.increaseGrants(grants)
 	}
 }
 
-// selectPresentBounds limits raises to unclaimed charge. It includes last-resort sites only if a bound
+// selectPresentBounds limits increases to unclaimed charge. It includes last-resort sites only if a bound
 // needs them, and headrooms below getMinimumHeadroom only if they complete a bound or fill a site.
 func (p *placement) selectPresentBounds(grants []units.WattHours) {
 	includeHeadrooms := func(isIncluded func(site *Site, headroom units.WattHours) bool) (reducedCount int) {
@@ -178,12 +178,12 @@ func (p *placement) selectPresentBounds(grants []units.WattHours) {
 }
 
 // computeMoveSaving returns the least total that lowerings alone can reach, less the least total that
-// raises and lowerings can reach.
+// increases and lowerings can reach.
 func (p *placement) computeMoveSaving() units.WattHours {
 	return newConstraints(p.requirement, p.shares).computeLeastTotal(p.floors) - p.computeLeastTotal()
 }
 
-func (p *placement) raiseGrants(grants []units.WattHours) {
+func (p *placement) increaseGrants(grants []units.WattHours) {
 	for index := range grants {
 		grants[index] = max(grants[index], p.bounds[index].share)
 	}

@@ -1,4 +1,4 @@
-package gateway_test
+package siteserver_test
 
 import (
 	"testing"

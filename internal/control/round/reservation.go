@@ -38,9 +38,9 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 			isOrdered[claim.Scope] = true
 		}
 	}
-	// Until the escrow says what each site must keep, the claims may need all of it.
+	// Until the reservation says what each site must keep, the claims may need all of it.
 	isKnown := !claims.Has(powerKinds...) ||
-		l.sales.escrow != nil && l.sales.escrow.Revision == l.State.Schedules.Revision
+		l.sales.reservation != nil && l.sales.reservation.Revision == l.State.Schedules.Revision
 	for index := range sites {
 		site := &sites[index]
 		if len(isOrdered) > 0 && (isOrdered[dispatch.FleetRegion] || isOrdered[site.Region]) {
@@ -50,11 +50,11 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 			site.Claimed, site.Sold = site.Present, site.Present
 		}
 	}
-	if !isKnown || l.sales.escrow == nil {
+	if !isKnown || l.sales.reservation == nil {
 		return
 	}
 	needsCapacity := l.State.HasSoldEnergy()
-	for _, holding := range l.sales.escrow.Holdings {
+	for _, holding := range l.sales.reservation.Holdings {
 		site := &sites[holding.Site]
 		floor := max(l.State.GetFloors(holding.Site).Total(), view.Records[holding.Site].Status.RestLevel)
 		site.Sold, site.Claimed = holding.Sold, site.Claimed+holding.Claimed
@@ -68,16 +68,16 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 
 // listAllowances returns the limits that sold energy puts on the sites at the given time. A standby call outranks it.
 func (l *leader) listAllowances(at fleet.UnixMilli) []capability.Allowance {
-	if l.sales.escrow == nil || l.State.Calls.GetActive() != nil {
+	if l.sales.reservation == nil || l.State.Calls.GetActive() != nil {
 		return nil
 	}
-	return l.sales.escrow.ListAllowances(at)
+	return l.sales.reservation.ListAllowances(at)
 }
 
-// allowanceTables holds the allowances of the escrow by site index.
+// allowanceTables holds the allowances of the reservation by site index.
 type allowanceTables struct {
-	escrow *capability.Escrow
-	// bySlot is keyed by the first element of a list of Escrow.ListAllowances.
+	reservation *capability.Reservation
+	// bySlot is keyed by the first element of a list of Reservation.ListAllowances.
 	bySlot map[*capability.Allowance][]allowedPower
 	// byInterval is indexed like dispatchState.intervals. It is empty unless energy is sold.
 	byInterval [][]allowedPower
@@ -89,7 +89,7 @@ type allowedPower struct {
 	duty units.Watts
 }
 
-// noAllowance is the element of a table for a site that the escrow does not limit.
+// noAllowance is the element of a table for a site that the reservation does not limit.
 var noAllowance = allowedPower{PowerRange: lease.PowerRange{Min: math.MinInt64, Max: math.MaxInt64}}
 
 func (t *allowanceTables) getTable(allowances []capability.Allowance, siteCount int) []allowedPower {
@@ -115,17 +115,17 @@ func (t *allowanceTables) find(site units.SiteIndex, position int) (_ allowedPow
 	return t.byInterval[position][site], t.byInterval[position][site] != noAllowance
 }
 
-// prepareEscrow finds the allowances of the round's intervals. It reports whether the setpoints exceed those of a new
-// escrow.
-func (l *leader) prepareEscrow(now fleet.UnixMilli) (needsSplit bool) {
+// prepareReservation finds the allowances of the round's intervals. It reports whether the setpoints exceed those of a new
+// reservation.
+func (l *leader) prepareReservation(now fleet.UnixMilli) (needsSplit bool) {
 	state, tables := &l.dispatch, &l.dispatch.allowances
-	if l.sales.escrow == nil || !l.State.HasSoldEnergy() {
+	if l.sales.reservation == nil || !l.State.HasSoldEnergy() {
 		*tables = allowanceTables{}
 		return false
 	}
-	isNew := tables.escrow != l.sales.escrow
+	isNew := tables.reservation != l.sales.reservation
 	if isNew {
-		tables.escrow, tables.bySlot = l.sales.escrow, map[*capability.Allowance][]allowedPower{}
+		tables.reservation, tables.bySlot = l.sales.reservation, map[*capability.Allowance][]allowedPower{}
 	}
 	tables.byInterval = tables.byInterval[:0]
 	for _, interval := range state.intervals {
@@ -148,7 +148,7 @@ func (l *leader) prepareEscrow(now fleet.UnixMilli) (needsSplit bool) {
 func (l *leader) exceedDemandLimitForSales(index units.SiteIndex, site *dispatch.Site) {
 	allowance, exists := l.dispatch.allowances.find(index, 0)
 	// exceedDemandLimit would ignore a power of zero.
-	if exists && l.sales.escrow.OverridesDemandLimits && exceedDemandLimit(site, cmp.Or(allowance.Max, -1)) {
+	if exists && l.sales.reservation.OverridesDemandLimits && exceedDemandLimit(site, cmp.Or(allowance.Max, -1)) {
 		site.Preferred = site.Available.Min
 	}
 }
@@ -168,14 +168,14 @@ func (l *leader) applyAllowance(index units.SiteIndex, position int, site *dispa
 		site.Sustained.Min = min(site.Sustained.Min, power.duty)
 	}
 	site.Sustained = power.ClampRange(site.Sustained)
-	if site.Offer != nil && l.sales.escrow.OverridesDemandLimits {
+	if site.Offer != nil && l.sales.reservation.OverridesDemandLimits {
 		site.Offer.SustainedPeakHeadroom = min(site.Offer.PeakHeadroom, max(site.Available.Min-power.Min, 0))
 	}
 }
 
 // competesWithSales reports whether a target of interval could spend sold energy that it has no claim on.
 func (l *leader) competesWithSales(interval fleet.TargetInterval) bool {
-	if l.dispatch.allowances.escrow == nil {
+	if l.dispatch.allowances.reservation == nil {
 		return false
 	}
 	hasRegionalSale := slices.ContainsFunc(l.State.Schedules.Open, func(schedule fleet.Schedule) bool {
@@ -185,7 +185,7 @@ func (l *leader) competesWithSales(interval fleet.TargetInterval) bool {
 		includesRegions := target.Region == dispatch.FleetRegion && len(interval.Targets) > 1
 		return target.Optional != 0 || target.OnTop != 0 && hasRegionalSale || includesRegions && !target.CoversRegions
 	}
-	return l.sales.escrow.OverridesOrders && len(interval.Targets) > 0 ||
+	return l.sales.reservation.OverridesOrders && len(interval.Targets) > 0 ||
 		slices.ContainsFunc(interval.Targets, competes)
 }
 
@@ -204,7 +204,7 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 		needed := lease.PowerRange{Min: min(firm, 0), Max: max(firm, 0)}.Clamp(target.Power)
 		missing += widenRanges(state.sites, ranges, target.Region, needed)
 	}
-	for _, recharge := range l.sales.escrow.ListRecharges(interval.Start) {
+	for _, recharge := range l.sales.reservation.ListRecharges(interval.Start) {
 		unsold := &ranges[recharge.Site]
 		*unsold = state.sites[recharge.Site].Available.ClampRange(recharge.Power.ClampRange(*unsold))
 	}
@@ -260,7 +260,7 @@ func (l *leader) listUnsoldRanges(view *View, at fleet.UnixMilli) []lease.PowerR
 	if at.Time().After(view.Time) {
 		end = at
 	}
-	for band := range l.sales.escrow.ListBands(at, end.Add(bandHorizon)) {
+	for band := range l.sales.reservation.ListBands(at, end.Add(bandHorizon)) {
 		record, efficiency := &view.Records[band.Site], l.State.Economics.GetTerms(band.Site).Efficiency
 		elapsed := (view.Now.Sub(record.SampledAt) - age).Round(bandHorizon / 10)
 		charge := record.Status.Charge - record.Status.Power.For(elapsed)

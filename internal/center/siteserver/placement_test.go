@@ -1,4 +1,4 @@
-package gateway_test
+package siteserver_test
 
 import (
 	"math/rand/v2"
@@ -28,7 +28,7 @@ func TestMovedSiteIsNotReportedAsDisconnected(t *testing.T) {
 	require.False(t, authtest.ReceiveValue(t, f.records).Disconnected)
 	f.MoveSites(clock.Now(), []string{"other:1", "other:1"}, rand.New(rand.NewPCG(1, 1)))
 	require.Equal(t, "other:1", receiveMessage[*wire.Move](site).Address)
-	site.sendMessage(&wire.Goodbye{HasMoved: true})
+	site.sendMessage(&wire.CloseNotice{HasMoved: true})
 	site.requireRefusal("moved")
 	f.requireControlIsServed()
 	require.Empty(t, f.records)

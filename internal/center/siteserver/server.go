@@ -1,5 +1,5 @@
-// Package gateway holds the sockets of a node's sites, and drives package session with them.
-package gateway
+// Package siteserver holds the sockets of a node's sites, and drives package session with them.
+package siteserver
 
 import (
 	"context"

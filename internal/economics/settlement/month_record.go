@@ -22,12 +22,12 @@ import (
 const (
 	// MonthLayout is the time layout of a month's name.
 	MonthLayout = planner.MonthLayout
-	// statementPartSize is below the largest size of a record.
-	statementPartSize = 32 << 10
+	// monthRecordPartSize is below the largest size of a record.
+	monthRecordPartSize = 32 << 10
 )
 
-// Statement holds all that a closed month freezes. It is stored as compressed JSON, and is immutable.
-type Statement struct {
+// MonthRecord holds all that a closed month freezes. It is stored as compressed JSON, and is immutable.
+type MonthRecord struct {
 	Version  int
 	Lines    []Line
 	Earnings client.EarningsReport
@@ -46,8 +46,8 @@ func getClosedPeriod(closure fleet.MonthClosure) Period {
 	return GetMonthPeriod(month)
 }
 
-// DescribeGap names the first readings or price that the statement lacks. It is empty if none is missing.
-func (s *Statement) DescribeGap(inputs *Inputs) string {
+// DescribeGap names the first readings or price that the month record lacks. It is empty if none is missing.
+func (s *MonthRecord) DescribeGap(inputs *Inputs) string {
 	for index := range s.Lines {
 		line := &s.Lines[index]
 		if line.isComplete() && !line.Amounts.LacksPrice {
@@ -80,30 +80,34 @@ func buildPartKey(closure fleet.MonthClosure, part uint32) recordstore.Key {
 
 func computeDigest(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
-// SaveStatement stores statement on a majority. It takes effect once the control log has saved the returned closure.
-func (s *Service) SaveStatement(ctx context.Context, month string, statement Statement) (fleet.MonthClosure, error) {
-	statement.Version = formatVersion
+// SaveMonthRecord stores month record on a majority. It takes effect once the control log has saved the returned closure.
+func (s *Service) SaveMonthRecord(
+	ctx context.Context,
+	month string,
+	monthRecord MonthRecord,
+) (fleet.MonthClosure, error) {
+	monthRecord.Version = formatVersion
 	var data bytes.Buffer
 	writer := gzip.NewWriter(&data)
-	if err := errors.Join(json.NewEncoder(writer).Encode(statement), writer.Close()); err != nil {
+	if err := errors.Join(json.NewEncoder(writer).Encode(monthRecord), writer.Close()); err != nil {
 		return fleet.MonthClosure{}, err
 	}
 	closure := fleet.MonthClosure{Month: month, Digest: computeDigest(data.Bytes())}
 	var items []recordstore.Item
-	for part := range slices.Chunk(data.Bytes(), statementPartSize) {
+	for part := range slices.Chunk(data.Bytes(), monthRecordPartSize) {
 		items = append(items, recordstore.Item{Key: buildPartKey(closure, uint32(len(items))), Value: part})
 	}
-	return closure, s.records.SaveRecords(ctx, recordstore.Statement, items)
+	return closure, s.records.SaveRecords(ctx, recordstore.MonthRecord, items)
 }
 
-// LoadStatement returns the statement of closure, which the caller must not modify.
-func (s *Service) LoadStatement(ctx context.Context, closure fleet.MonthClosure) (*Statement, error) {
-	if cached := s.newestStatement.Load(); cached != nil && cached.digest == closure.Digest {
+// LoadMonthRecord returns the month record of closure, which the caller must not modify.
+func (s *Service) LoadMonthRecord(ctx context.Context, closure fleet.MonthClosure) (*MonthRecord, error) {
+	if cached := s.newestMonthRecord.Load(); cached != nil && cached.digest == closure.Digest {
 		return cached, nil
 	}
 	var parts [][]byte
 	from, to := buildPartKey(closure, 0), buildPartKey(closure, math.MaxUint32)
-	err := s.records.ScanRecords(ctx, recordstore.Statement, from, to, func(item recordstore.Item) bool {
+	err := s.records.ScanRecords(ctx, recordstore.MonthRecord, from, to, func(item recordstore.Item) bool {
 		parts = append(parts, slices.Clone(item.Value))
 		return true
 	})
@@ -111,39 +115,44 @@ func (s *Service) LoadStatement(ctx context.Context, closure fleet.MonthClosure)
 		return nil, err
 	}
 	slices.Reverse(parts)
-	statement, err := decodeStatement(slices.Concat(parts...), closure.Digest)
+	monthRecord, err := decodeMonthRecord(slices.Concat(parts...), closure.Digest)
 	if err != nil {
 		return nil, fmt.Errorf("%w: month %s: %w", ErrUnreadable, closure.Month, err)
 	}
-	s.newestStatement.Store(statement)
-	return statement, nil
+	s.newestMonthRecord.Store(monthRecord)
+	return monthRecord, nil
 }
 
-// ErrUnreadable means that the stored statement of a closed month is missing, damaged or of a newer version.
-var ErrUnreadable = errors.New("the stored statement is unreadable")
+// ErrUnreadable means that the stored month record of a closed month is missing, damaged or of a newer version.
+var ErrUnreadable = errors.New("the stored month record is unreadable")
 
-func decodeStatement(data []byte, expectedDigest string) (*Statement, error) {
-	statement := &Statement{digest: computeDigest(data)}
-	if statement.digest != expectedDigest {
-		return nil, fmt.Errorf("its %d bytes have SHA-256 %s, expected %s", len(data), statement.digest, expectedDigest)
+func decodeMonthRecord(data []byte, expectedDigest string) (*MonthRecord, error) {
+	monthRecord := &MonthRecord{digest: computeDigest(data)}
+	if monthRecord.digest != expectedDigest {
+		return nil, fmt.Errorf(
+			"its %d bytes have SHA-256 %s, expected %s",
+			len(data),
+			monthRecord.digest,
+			expectedDigest,
+		)
 	}
 	reader, err := gzip.NewReader(bytes.NewReader(data))
 	if err == nil {
-		err = json.NewDecoder(reader).Decode(statement)
+		err = json.NewDecoder(reader).Decode(monthRecord)
 	}
-	if err == nil && statement.Version != formatVersion {
-		err = fmt.Errorf("its version is %d, expected %d", statement.Version, formatVersion)
+	if err == nil && monthRecord.Version != formatVersion {
+		err = fmt.Errorf("its version is %d, expected %d", monthRecord.Version, formatVersion)
 	}
-	return statement, err
+	return monthRecord, err
 }
 
 // listClosedLines takes a period within one closed month.
 func (s *Service) listClosedLines(ctx context.Context, inputs *Inputs, period Period) ([]Line, error) {
 	closed := inputs.ClosedMonths.Find(period.Start.Time().Format(MonthLayout))
-	statement, err := s.LoadStatement(ctx, closed.MonthClosure)
+	monthRecord, err := s.LoadMonthRecord(ctx, closed.MonthClosure)
 	if err != nil {
 		return nil, err
 	}
 	isOutside := func(line Line) bool { return line.getExtent().intersect(period).isEmpty() }
-	return slices.DeleteFunc(slices.Clone(statement.Lines), isOutside), nil
+	return slices.DeleteFunc(slices.Clone(monthRecord.Lines), isOutside), nil
 }

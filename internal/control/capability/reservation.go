@@ -14,17 +14,17 @@ import (
 )
 
 const (
-	// allowanceHorizon and maxAllowanceSlotCount bound the slots for which an Escrow holds allowances.
+	// allowanceHorizon and maxAllowanceSlotCount bound the slots for which a Reservation holds allowances.
 	allowanceHorizon      = 3 * time.Minute
 	maxAllowanceSlotCount = 16
 	// preparationFraction leaves a site time to make up for a lost contact or an unexpected load.
 	preparationFraction = 0.8
 )
 
-// Escrow is the position divided among the sites: what each must keep for its part of the claims (D4).
+// Reservation is the position divided among the sites: what each must keep for its part of the claims (D4).
 // It is immutable.
-type Escrow struct {
-	// Revision is the fleet.ScheduleBook.Revision that the position includes. The caller of ComputeEscrow sets it.
+type Reservation struct {
+	// Revision is the fleet.ScheduleBook.Revision that the position includes. The caller of ComputeReservation sets it.
 	Revision uint64
 	// Risks lists the schedules that the sites cannot deliver even without the margin.
 	Risks []fleet.ScheduleRisk
@@ -70,58 +70,60 @@ type Band struct {
 	Min, Max units.WattHours
 }
 
-// ComputeEscrow divides the position among the sites. previous may be nil.
-func (f *Fleet) ComputeEscrow(previous *Escrow) *Escrow {
-	escrow, claims := &Escrow{}, f.Position.GetPlanned()
+// ComputeReservation divides the position among the sites. previous may be nil.
+func (f *Fleet) ComputeReservation(previous *Reservation) *Reservation {
+	reservation, claims := &Reservation{}, f.Position.GetPlanned()
 	hasSales, hasOrders := f.Position.Has(
 		position.KindSchedule,
 	), f.Position.Has(
 		position.KindOrder,
 		position.KindSignal,
 	)
-	escrow.planned = f.solveSafely(claims)
-	escrow.Holdings = escrow.planned.listHoldings()
+	reservation.planned = f.solveSafely(claims)
+	reservation.Holdings = reservation.planned.listHoldings()
 	if hasSales {
-		escrow.sold, escrow.firmPower = escrow.planned, computePowerRange(f.Position.RemoveOptional().Claims)
+		reservation.sold, reservation.firmPower = reservation.planned, computePowerRange(
+			f.Position.RemoveOptional().Claims,
+		)
 		if hasOrders {
-			escrow.sold = f.solveClaims(f.Position.GetFirm(), firm)
+			reservation.sold = f.solveClaims(f.Position.GetFirm(), firm)
 		}
-		escrow.soldSteps = escrow.sold.traceCohorts(0, escrow.sold.countNearSlots(), false)
-		for index, sold := range escrow.sold.listHoldings() {
-			holding := &escrow.Holdings[index]
+		reservation.soldSteps = reservation.sold.traceCohorts(0, reservation.sold.countNearSlots(), false)
+		for index, sold := range reservation.sold.listHoldings() {
+			holding := &reservation.Holdings[index]
 			holding.Sold, holding.Claimed = sold.Claimed, max(holding.Claimed, sold.Claimed)
 		}
-		if hasOrders && escrow.planned.sumMissedSales() > escrow.sold.sumMissedSales() {
-			escrow.planned = escrow.sold // The orders get only what the schedules leave.
+		if hasOrders && reservation.planned.sumMissedSales() > reservation.sold.sumMissedSales() {
+			reservation.planned = reservation.sold // The orders get only what the schedules leave.
 		}
 	}
 	var expected *solution
-	if hasSales && (hasOrders || len(escrow.planned.shortfalls) > 0) {
+	if hasSales && (hasOrders || len(reservation.planned.shortfalls) > 0) {
 		// Sites keep as much of the margin as they can, but a schedule is at risk only if it falls short without one.
-		expected, escrow.OverridesOrders = f.solveServed(exact)
-		escrow.Risks = expected.listRisks()
-		if !escrow.OverridesOrders && previous != nil && previous.OverridesOrders {
-			_, escrow.OverridesOrders = f.solveServed(firm) // A recharge that has begun also restores the margin.
+		expected, reservation.OverridesOrders = f.solveServed(exact)
+		reservation.Risks = expected.listRisks()
+		if !reservation.OverridesOrders && previous != nil && previous.OverridesOrders {
+			_, reservation.OverridesOrders = f.solveServed(firm) // A recharge that has begun also restores the margin.
 		}
 	}
-	if escrow.OverridesOrders {
-		escrow.planned = f.solveClaims(f.getServed().RemoveOptional().GetFirm(), firm)
+	if reservation.OverridesOrders {
+		reservation.planned = f.solveClaims(f.getServed().RemoveOptional().GetFirm(), firm)
 	}
-	escrow.OverridesDemandLimits = !escrow.planned.keepsPeaks
+	reservation.OverridesDemandLimits = !reservation.planned.keepsPeaks
 	if f.SkipsAllowances && !hasSales {
-		return escrow
+		return reservation
 	}
 	makesRoom := f.Position.HasSoldCharge()
-	escrow.allowances = escrow.computeAllowances(makesRoom, escrow.planned)
-	if len(escrow.planned.shortfalls) == 0 {
-		escrow.fitting = escrow.planned
+	reservation.allowances = reservation.computeAllowances(makesRoom, reservation.planned)
+	if len(reservation.planned.shortfalls) == 0 {
+		reservation.fitting = reservation.planned
 	} else if hasSales && previous != nil && makesRoom {
-		escrow.keepDivision(previous.fitting)
+		reservation.keepDivision(previous.fitting)
 	}
 	if expected != nil && !hasOrders {
-		escrow.narrowAllowances(escrow.computeAllowances(makesRoom, expected))
+		reservation.narrowAllowances(reservation.computeAllowances(makesRoom, expected))
 	}
-	return escrow
+	return reservation
 }
 
 // computePowerRange returns the range that covers zero and the power of each claim.
@@ -142,7 +144,7 @@ func (f *Fleet) solveSafely(claims position.Position) *solution {
 
 // keepDivision returns to an earlier division of the same claims. With both directions, the solver is not optimal: it
 // can fail from a state that one of its own solutions permitted, and which that solution still serves.
-func (e *Escrow) keepDivision(earlier *solution) {
+func (e *Reservation) keepDivision(earlier *solution) {
 	if earlier == nil {
 		return
 	}
@@ -157,7 +159,7 @@ func (e *Escrow) keepDivision(earlier *solution) {
 
 // narrowAllowances makes the sites without a target also prepare for another division of the claims, as far as
 // their allowances permit.
-func (e *Escrow) narrowAllowances(needed [][]Allowance) {
+func (e *Reservation) narrowAllowances(needed [][]Allowance) {
 	for slotIndex, allowances := range e.allowances {
 		for index := range allowances {
 			if e.planned.slots[slotIndex].targetByRegion[e.planned.supply.Sites[index].Region] == noTarget {
@@ -195,7 +197,7 @@ func (s *solution) traceCohorts(first, count int, isEarly bool) [][]siteStep {
 // discharges to make room only if makesRoom, which an order alone does not justify.
 //
 // A site follows the first of divisions that has it with its present floor. They end with the same slots as e.planned.
-func (e *Escrow) computeAllowances(makesRoom bool, divisions ...*solution) [][]Allowance {
+func (e *Reservation) computeAllowances(makesRoom bool, divisions ...*solution) [][]Allowance {
 	slots, sites := e.planned.slots, e.planned.supply.Sites
 	bySlot, traces := make([][]Allowance, e.planned.countNearSlots()), make([][][]siteStep, len(divisions))
 	for index, division := range divisions {
@@ -281,7 +283,7 @@ func (s *solution) listHoldings() []Holding {
 }
 
 // FindHolding returns the holding of a site. It is zero for a site that could not be dispatched.
-func (e *Escrow) FindHolding(site units.SiteIndex) Holding {
+func (e *Reservation) FindHolding(site units.SiteIndex) Holding {
 	index, exists := slices.BinarySearchFunc(e.Holdings, site, func(holding Holding, site units.SiteIndex) int {
 		return cmp.Compare(holding.Site, site)
 	})
@@ -292,7 +294,7 @@ func (e *Escrow) FindHolding(site units.SiteIndex) Holding {
 }
 
 // GetRevision returns e.Revision, or 0 if e is nil.
-func (e *Escrow) GetRevision() uint64 {
+func (e *Reservation) GetRevision() uint64 {
 	if e == nil {
 		return 0
 	}
@@ -300,7 +302,7 @@ func (e *Escrow) GetRevision() uint64 {
 }
 
 // ListAllowances returns the allowances at the given time. It returns nil after the time that e covers.
-func (e *Escrow) ListAllowances(at fleet.UnixMilli) []Allowance {
+func (e *Reservation) ListAllowances(at fleet.UnixMilli) []Allowance {
 	for index, allowances := range e.allowances {
 		if at < e.planned.slots[index].end {
 			return allowances
@@ -310,7 +312,7 @@ func (e *Escrow) ListAllowances(at fleet.UnixMilli) []Allowance {
 }
 
 // ListRecharges returns those allowances at the given time that override an order or a signal.
-func (e *Escrow) ListRecharges(at fleet.UnixMilli) (recharges []Allowance) {
+func (e *Reservation) ListRecharges(at fleet.UnixMilli) (recharges []Allowance) {
 	slotIndex := slices.IndexFunc(e.planned.slots[:len(e.allowances)], func(near slot) bool { return at < near.end })
 	if !e.OverridesOrders || slotIndex < 0 {
 		return nil
@@ -328,7 +330,7 @@ func (e *Escrow) ListRecharges(at fleet.UnixMilli) (recharges []Allowance) {
 //
 // Only a firm discharge sets Band.Min, and only a firm charge sets Band.Max. The solution also divides the orders that
 // help the schedules (Position.GetFirm), and their own energy must not be withheld from them.
-func (e *Escrow) ListBands(at, end fleet.UnixMilli) iter.Seq[Band] {
+func (e *Reservation) ListBands(at, end fleet.UnixMilli) iter.Seq[Band] {
 	return func(yield func(Band) bool) {
 		slotIndex := -1
 		if len(e.soldSteps) > 0 {
@@ -355,8 +357,8 @@ func (e *Escrow) ListBands(at, end fleet.UnixMilli) iter.Seq[Band] {
 	}
 }
 
-// CountSteps returns a number to which the time of ComputeEscrow is proportional.
-func (e *Escrow) CountSteps() int {
+// CountSteps returns a number to which the time of ComputeReservation is proportional.
+func (e *Reservation) CountSteps() int {
 	supply, slotCount := e.planned.supply, len(e.planned.slots)
 	return len(supply.cohorts)*slotCount + len(supply.Sites)*(1+min(slotCount, OutlookSlotCount)/10)
 }
@@ -372,7 +374,7 @@ type Duty struct {
 
 // ListDuties returns a site's duties in count intervals of length step from start, or nil if it has none.
 // e may be nil.
-func (e *Escrow) ListDuties(index units.SiteIndex, start fleet.UnixMilli, step time.Duration, count int) []Duty {
+func (e *Reservation) ListDuties(index units.SiteIndex, start fleet.UnixMilli, step time.Duration, count int) []Duty {
 	if e == nil {
 		return nil
 	}

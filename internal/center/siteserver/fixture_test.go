@@ -1,4 +1,4 @@
-package gateway_test
+package siteserver_test
 
 import (
 	"crypto/tls"
@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/center/gateway"
 	"zephra.example/zephra/internal/center/session"
+	"zephra.example/zephra/internal/center/siteserver"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/identity/auth"
@@ -44,7 +44,7 @@ type submission struct {
 
 // fixture is a Server on a loopback TLS socket, with its Handler and Ingest. It records the subject's data.
 type fixture struct {
-	*gateway.Server
+	*siteserver.Server
 	t           *testing.T
 	issuer      authtest.Issuer
 	listener    net.Listener
@@ -64,7 +64,7 @@ func startLimitedFixture(t *testing.T, descriptorLimit int) *fixture {
 		t: t, issuer: authtest.NewIssuer(t), listener: listener,
 		records: make(chan contact.StatusRecord, 4096), submissions: make(chan submission, 4096),
 	}
-	f.Server = gateway.New(gateway.Config{
+	f.Server = siteserver.New(siteserver.Config{
 		Sessions: session.Config{ClusterID: 7, Node: 1, Handler: f, Ingest: f},
 		TLS:      f.issuer.IssueNode(1).NewMutualServerConfig(), Logger: slog.New(slog.DiscardHandler),
 		DescriptorLimit: descriptorLimit,

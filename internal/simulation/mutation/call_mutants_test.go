@@ -1,0 +1,40 @@
+package mutation
+
+// callMutants break the rules of standby calls.
+var callMutants = []mutant{
+	{"D5 release in flight outlives its setting",
+		detector{"control/round", "TestReleaseInASplitNeedsItsSettingAtTheCommit", "Should be false"},
+		[]replacement{{"control/fleet/call_energy.go", "round.IsInSplit && !t.Standby.AllowsCallInSplit", "false"}}},
+	{"D5 trades take an ended call's release",
+		detector{"control/round", "TestOrderGetsNothingOfAnOverlappingCallThatEndsEarly", "discharged energy"},
+		[]replacement{{"control/round/call_supply.go", " + s.view.State.Calls.GetUnusedRelease()", ""}}},
+	{"D5 call trusts its samples",
+		detector{"simulation/dst", "TestCallMakesUpForFrozenControllers", "the estimate is high"},
+		[]replacement{{"control/fleet/call_energy.go", "call.Run.WattSeconds += correction.WattSeconds", ""}}},
+	{"D5 call releases more than its energy", expectViolation("P6: a standby call"), []replacement{
+		{"control/round/call_supply.go", "energy := s.view.State.GetCallBacking(s.call, s.now)",
+			"energy := 2 * s.call.GetEnergy()"},
+	}},
+	{"D5 long call releases the contingency",
+		detector{"control/round", "TestLongCallReleasesOnlyTheCommitment", "released energy"}, []replacement{
+			{"control/round/call_supply.go", "s.getDeficit()-s.excess", "s.getDeficit()"},
+		}},
+	{"D5 later call moves an overdue refill's deadline",
+		detector{"control/round", "TestLaterCallKeepsTheDeadlineOfAnOverdueRefill", "earlier refill"}, []replacement{
+			{"control/fleet/call_refill.go", "next.Earlier = append(next.Earlier, part)", ""},
+		}},
+	{"D5 call in a split ignores the setting", expectViolation("P4: a lowering is saved"), []replacement{
+		{"control/round/call.go", "l.State.Standby.AllowsCallInSplit", "true"},
+		{"control/fleet/call_energy.go", "t.Standby.AllowsCallInSplit", "true"},
+	}},
+	{"D5 call spends the shares of silent sites", expectViolation("E5: .* without contact"), []replacement{
+		{"control/round/call.go", "supply.sites[index].releasable = 0", ""},
+	}},
+	{"D5 orders take the called energy",
+		detector{"simulation/dst", "TestCallGetsItsEnergyDespiteOrderAndLeaderCrash", "first half"}, []replacement{
+			{"control/round/call.go", "!supply.canServeOrders(", "false && supply.canServeOrders("},
+		}},
+	{"D5 commitment does not return", expectViolation("P2: the commitment stays"), []replacement{
+		{"control/fleet/call_refill.go", "t.Ledger.RestoreCommitment()", ""},
+	}},
+}

@@ -1,0 +1,12 @@
+package mutation
+
+// positionMutants break the rules of the position and the allocator.
+var positionMutants = []mutant{
+	{"D4 other regions spend sold energy on a region's shortfall",
+		detector{"control/capability", "TestRegionsShortfallTakesNoSoldEnergyOfAnother", "sold energy"},
+		[]replacement{{"control/capability/solve.go", "power -= regionalMissing", ""}}},
+	{"D1 an order blocks a move of shares",
+		detector{"control/round", "TestOpenOrderBlocksNoMoveOfShares", "the move"}, []replacement{
+			{"control/allocator/increase.go", "p.replaceUnheldShares(grants)", ""},
+		}},
+}

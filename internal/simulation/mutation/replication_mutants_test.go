@@ -1,0 +1,74 @@
+package mutation
+
+// replicationMutants break the rules of replication.
+var replicationMutants = []mutant{
+	{"R5 a gateway moves the term",
+		detector{"replication/consensus", "TestVoterWithoutQuorumFollowsAnUnknownVoterAndNoGateway", "Not equal"},
+		[]replacement{{"replication/consensus/group.go", "if g.isGateway(from) {", "if false {"}},
+	},
+	{"R5 a node that is no member moves the term",
+		detector{"replication/replica", "TestMessagesOfNonMemberChangeNothing", "Not equal"},
+		[]replacement{{"replication/replica/replica.go", "!r.AcceptsSender(message.From)", "false"}}},
+	{
+		"R2 voter trusts its disk",
+		expectViolation("P3: |R2: |panic: tocommit"),
+		[]replacement{
+			{
+				"replication/replica/recovery.go",
+				"r.startRecoveryRound(KindTermRequest)",
+				"r.recovery.isFenced, r.recovery.isComplete = true, true",
+			},
+			{"replication/replica/replica.go", "r.provesLostEntries(message)", "false"},
+		},
+	},
+	{"R2 voter skips its recovery",
+		detector{"replication/replica", "TestOldDiskDoesNotElectLaggingVoter", "applied index .* with digest"},
+		[]replacement{{"replication/replica/recovery.go", "r.startRecoveryRound(KindTermRequest)",
+			"r.recovery.isFenced, r.recovery.isComplete = true, true"}}},
+	{"R2 witness matches any disk", expectViolation("P3: |R2: |panic: "), []replacement{
+		{"replication/replica/witness.go", "(state == w.Saved || state == w.Writing)", "state.Last.Index > 0"},
+	}},
+	{"R2 recovering voter leaves a witness",
+		detector{"replication/replica", "TestRestartDuringRecoveryDoesNotTrustOldDisk", "applied index .* with digest"},
+		[]replacement{{"replication/replica/witness.go", "if !r.recovery.isComplete {", "if false {"}}},
+	{"R2 witness omits the fence term",
+		detector{"replication/replica", "TestWitnessKeepsFenceTerm", "Should be false"},
+		[]replacement{{"replication/replica/witness.go", "fenceTerm: witness.FenceTerm, ", ""}}},
+	{"R2 witness omits an unsaved term",
+		detector{"replication/replica", "TestWitnessKeepsTermThatWasWonButNotSaved", "term after the restart"},
+		[]replacement{{"replication/replica/witness.go", "r.raiseTerm(witness.Term)", ""}}},
+	{
+		"R1 voter acknowledges an unsaved entry",
+		detector{
+			"replication/replica",
+			"TestEntryIsNotAppliedBeforeMajorityHasSavedIt",
+			"time until the entry is applied",
+		},
+		[]replacement{{"replication/replica/log.go", "== raftpb.MsgStorageAppendResp", "!= raftpb.MsgVoteResp"}},
+	},
+	{
+		"R2 voter elects a log behind its vote floor",
+		detector{"replication/replica", "TestOldDiskDoesNotElectLaggingVoter", "applied index .* with digest"},
+		[]replacement{
+			{
+				"replication/replica/recovery.go",
+				" && (s.isComplete || !candidate.isBehind(s.voteFloor))",
+				" && !candidate.isBehind(Position{})",
+			},
+		},
+	},
+	{
+		"R2 voter votes in its fence term",
+		detector{"replication/replica", "TestRestartedVoterVotesOnlyAboveFenceTerm", "Should be false"},
+		[]replacement{
+			{"replication/replica/recovery.go", " && message.GetTerm() > s.fenceTerm", ""},
+		},
+	},
+	{
+		"R2 response to an earlier process counts",
+		detector{"replication/replica", "TestResponsesToEarlierProcessAreIgnored", "Should be false"},
+		[]replacement{
+			{"replication/replica/recovery.go", " && message.Nonce == state.nonce", ""},
+		},
+	},
+}
