@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/economics/backtest"
 	"zephra.example/zephra/internal/economics/tariff"
 	"zephra.example/zephra/internal/importer/series"
@@ -70,8 +70,13 @@ func newBacktestInputs() *backtestInputs {
 	AddPriceFlags(flags, &arguments.prices.options)
 	addFlag(&command, &site.Capacity, parseEnergy, "capacity", "the battery's `energy` (default 600kWh)")
 	addFlag(&command, &site.RatedPower, parsePower, "power", "the battery's rated `power` (default 200kW)")
-	flags.Float64Var(&site.Efficiency, "efficiency", fleet.DefaultTerms.Efficiency, "efficiency of each direction")
-	flags.Float64Var(&site.WearPerKWh, "wear-per-kwh", fleet.DefaultTerms.WearPerKWh, "cost of each discharged kWh")
+	flags.Float64Var(&site.Efficiency, "efficiency", commercial.DefaultTerms.Efficiency, "efficiency of each direction")
+	flags.Float64Var(
+		&site.WearPerKWh,
+		"wear-per-kwh",
+		commercial.DefaultTerms.WearPerKWh,
+		"cost of each discharged kWh",
+	)
 	addFlag(&command, &arguments.makerMinimum, quantity.ParseFloor, "maker-minimum",
 		"`energy` or percent of capacity (default 0%)")
 	addFlag(&command, &arguments.clientReserve, quantity.ParseFloor, "client-reserve",

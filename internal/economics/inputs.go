@@ -13,8 +13,8 @@ import (
 
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
-	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/planner"
 	"zephra.example/zephra/internal/economics/tariff"
@@ -60,7 +60,7 @@ func (s *Site) getPlannedFloor() units.WattHours {
 // Inputs is the state that plans and earnings need.
 type Inputs struct {
 	Time    time.Time
-	Saved   fleet.Economics
+	Saved   commercial.Inputs
 	Regions []string
 	// Sites holds the sites that have a tariff or prices. FleetSize counts all.
 	Sites     []Site
@@ -134,7 +134,7 @@ func (i *Inputs) GetEarliestLocalTime() time.Time {
 type Group struct {
 	Tariff   *tariff.Tariff
 	Location *time.Location
-	prices   fleet.PriceBook
+	prices   commercial.PriceBook
 	// positions are indexes into Inputs.Sites.
 	positions []int
 }

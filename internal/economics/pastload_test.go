@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/economics/earnings"
 	"zephra.example/zephra/internal/economics/economicstest"
@@ -15,8 +15,8 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-func setPastLoad(inputs *economics.Inputs, past fleet.PastLoad) {
-	inputs.Saved.PastLoads = []fleet.SavedPastLoad{{Revision: lease.Version{Index: 1}, Load: past}}
+func setPastLoad(inputs *economics.Inputs, past commercial.PastLoad) {
+	inputs.Saved.PastLoads = []commercial.SavedPastLoad{{Revision: lease.Version{Index: 1}, Load: past}}
 }
 
 // newRatchetInputs returns sites that pay for at least half of their peak in March.
@@ -63,7 +63,7 @@ func TestImportedPeaksEnterPlansAndEarnings(t *testing.T) {
 		require.NoError(t, err)
 		require.InDelta(t, 10*expectedKW, report.Sites[0].BillWithoutBattery, 1e-6)
 		require.InDelta(t, 10*expectedKW, report.Sites[0].BillWithBattery, 1e-6)
-		setPastLoad(inputs, fleet.PastLoad{MonthPeaks: map[string]units.Watts{"2027-03": 600 * units.Kilowatt}})
+		setPastLoad(inputs, commercial.PastLoad{MonthPeaks: map[string]units.Watts{"2027-03": 600 * units.Kilowatt}})
 	}
 }
 
@@ -82,7 +82,7 @@ func TestImportedLoadRaisesTheFirstDemandLimit(t *testing.T) {
 		var replanner economics.Replanner
 		require.LessOrEqual(t, computeSteps(t, &replanner, inputs, readUsage)[0].Plan.Demand.Power.KW(), 200.0)
 		end := economicstest.Time.Truncate(time.Hour).AddDate(0, 0, -3)
-		setPastLoad(inputs, fleet.PastLoad{End: end, Hourly: slices.Repeat(day, 7)})
+		setPastLoad(inputs, commercial.PastLoad{End: end, Hourly: slices.Repeat(day, 7)})
 		require.InDelta(t, 900-500*0.95/6, computeSteps(t, &replanner, inputs, readUsage)[0].Plan.Demand.Power.KW(), 10)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -155,13 +156,13 @@ func (m *siteMemory) updateHistory(
 // buildHorizon returns quarter hours from the running one, or 5-minute slots if a price changes within a quarter hour.
 func (g *Group) buildHorizon(now time.Time) planner.Calendar {
 	start := now.Truncate(defaultStep)
-	fine := g.BuildCalendar(start, start.Add(horizon), fleet.PriceInterval)
-	for quarter := range slices.Chunk(fine.Intervals, int(defaultStep/fleet.PriceInterval)) {
+	fine := g.BuildCalendar(start, start.Add(horizon), commercial.PriceInterval)
+	for quarter := range slices.Chunk(fine.Intervals, int(defaultStep/commercial.PriceInterval)) {
 		if slices.ContainsFunc(
 			quarter,
 			func(interval planner.Interval) bool { return interval.PricePerKWh != quarter[0].PricePerKWh },
 		) {
-			return fine.Slice(int(now.Sub(start)/fleet.PriceInterval), len(fine.Intervals))
+			return fine.Slice(int(now.Sub(start)/commercial.PriceInterval), len(fine.Intervals))
 		}
 	}
 	return g.BuildCalendar(start, start.Add(horizon), defaultStep)
@@ -242,7 +243,7 @@ func (m *siteMemory) planSite(
 func convertSlot(plan *planner.Plan, calendar planner.Calendar, slot int) round.Step {
 	interval, limits, offer := &calendar.Intervals[slot], plan.GetMeterLimits(slot), plan.GetOffer(slot)
 	step := round.Step{End: fleet.UnixMilli(interval.Start.Add(calendar.Step).UnixMilli())}
-	step.Plan = fleet.SavedPlan{
+	step.Plan = commercial.SavedPlan{
 		Setpoint:       plan.GetSetpoint(slot),
 		Demand:         limits.Demand,
 		FallbackDemand: limits.FallbackDemand,

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/escrow"
-	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -24,7 +24,7 @@ type alarmRule struct {
 	delay time.Duration
 	// describeFleet and findCondition return "" while the alarm is inactive. members is nil except on the leader.
 	describeFleet func(*round.View) string
-	findCondition func(view *round.View, members []replica.MemberProgress) (string, fleet.AlarmScope)
+	findCondition func(view *round.View, members []replica.MemberProgress) (string, alarmlog.Scope)
 	// affectsSite is called for reachable sites or, if isForSilentSites is set, for the others.
 	isForSilentSites bool
 	affectsSite      func(*round.View, units.SiteIndex) bool
@@ -125,8 +125,8 @@ func matchFlags(flags wire.Flags) func(*round.View, units.SiteIndex) bool {
 }
 
 // findConditions evaluates each of alarmRules. A condition that does not hold has no message.
-func findConditions(view *round.View, members []replica.MemberProgress) []fleet.AlarmCondition {
-	conditions := make([]fleet.AlarmCondition, len(alarmRules))
+func findConditions(view *round.View, members []replica.MemberProgress) []alarmlog.AlarmCondition {
+	conditions := make([]alarmlog.AlarmCondition, len(alarmRules))
 	for site := range units.SiteIndex(len(view.Records)) {
 		if view.State.Ledger.Rows[site].State == escrow.Retired {
 			continue
@@ -154,7 +154,7 @@ func findConditions(view *round.View, members []replica.MemberProgress) []fleet.
 	return conditions
 }
 
-func addSiteToScope(scope *fleet.AlarmScope, view *round.View, site units.SiteIndex) {
+func addSiteToScope(scope *alarmlog.Scope, view *round.View, site units.SiteIndex) {
 	scope.SiteCount++
 	if scope.SiteCount <= maxAlarmSiteCount {
 		scope.Sites = append(scope.Sites, view.State.Sites[site].ID)
@@ -164,7 +164,7 @@ func addSiteToScope(scope *fleet.AlarmScope, view *round.View, site units.SiteIn
 	}
 }
 
-func (r *alarmRule) describeSites(view *round.View, scope fleet.AlarmScope) string {
+func (r *alarmRule) describeSites(view *round.View, scope alarmlog.Scope) string {
 	contact := "reachable"
 	if r.isForSilentSites {
 		contact = "unreachable"

@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
@@ -36,7 +37,7 @@ type AlarmRecorder struct {
 
 // pendingTransition is a difference from the saved alarms that the leader of term has seen without interruption.
 type pendingTransition struct {
-	transition fleet.AlarmTransition
+	transition alarmlog.Transition
 	term       uint64
 	since      units.Instant
 }
@@ -53,9 +54,9 @@ func (r *AlarmRecorder) SaveTransitions(ctx context.Context) error {
 		return nil
 	}
 	members := r.backend.Progress().Members
-	update, err := readCommittedFleetView(ctx, r.backend, func(view *round.View) (fleet.AlarmUpdate, error) {
+	update, err := readCommittedFleetView(ctx, r.backend, func(view *round.View) (alarmlog.Update, error) {
 		conditions := findConditions(view, members)
-		return fleet.AlarmUpdate{
+		return alarmlog.Update{
 			Observations: r.selectObservations(
 				view,
 				status.Term,
@@ -71,38 +72,38 @@ func (r *AlarmRecorder) SaveTransitions(ctx context.Context) error {
 }
 
 // selectRevisions returns the conditions whose open alarm has an outdated message.
-func selectRevisions(view *round.View, conditions []fleet.AlarmCondition) (revisions []fleet.AlarmObservation) {
+func selectRevisions(view *round.View, conditions []alarmlog.AlarmCondition) (revisions []alarmlog.Observation) {
 	if !view.State.HasVersion3() {
 		return nil
 	}
 	alarms, now := view.State.Alarms, fleet.UnixMilli(view.Time.UnixMilli())
 	for _, condition := range conditions {
-		if condition.Message == "" || alarms.ClassifyCondition(condition) == fleet.AlarmRaised {
+		if condition.Message == "" || alarms.ClassifyCondition(condition) == alarmlog.Raised {
 			continue
 		}
 		newest := alarms.FindOpen(condition.Name).GetNewestRevision()
 		if newest.Message != condition.Message && view.Time.Sub(newest.Time.Time()).Abs() >= minRevisionInterval {
-			revisions = append(revisions, fleet.AlarmObservation{AlarmCondition: condition, Since: now})
+			revisions = append(revisions, alarmlog.Observation{AlarmCondition: condition, Since: now})
 		}
 	}
 	return revisions
 }
 
 func (r *AlarmRecorder) selectObservations(
-	view *round.View, term uint64, conditions []fleet.AlarmCondition,
-) (observations []fleet.AlarmObservation) {
+	view *round.View, term uint64, conditions []alarmlog.AlarmCondition,
+) (observations []alarmlog.Observation) {
 	for index, condition := range conditions {
 		pending, transition := &r.pending[index], view.State.Alarms.ClassifyCondition(condition)
 		if pending.transition != transition || pending.term != term {
 			*pending = pendingTransition{transition: transition, term: term, since: view.Now}
 		}
 		delay := recoveryDelay
-		if transition == fleet.AlarmRaised {
+		if transition == alarmlog.Raised {
 			delay = alarmRules[index].delay
 		}
-		if elapsed := view.Now.Sub(pending.since); transition != fleet.AlarmUnchanged && elapsed >= delay {
+		if elapsed := view.Now.Sub(pending.since); transition != alarmlog.Unchanged && elapsed >= delay {
 			since := fleet.UnixMilli(view.Time.Add(-elapsed).UnixMilli())
-			observations = append(observations, fleet.AlarmObservation{AlarmCondition: condition, Since: since})
+			observations = append(observations, alarmlog.Observation{AlarmCondition: condition, Since: since})
 		}
 	}
 	return observations
@@ -114,7 +115,7 @@ func (r *AlarmRecorder) ArchiveAlarms(ctx context.Context) error {
 	if status, _ := r.backend.WatchStatus(); !status.IsLeader {
 		return nil
 	}
-	var update fleet.AlarmUpdate
+	var update alarmlog.Update
 	var records []recordstore.Item
 	for _, alarm := range listUnarchivedAlarms(r.backend) {
 		if alarm.End != 0 {
@@ -131,7 +132,7 @@ func (r *AlarmRecorder) ArchiveAlarms(ctx context.Context) error {
 	return r.submitUpdate(ctx, update)
 }
 
-func (r *AlarmRecorder) submitUpdate(ctx context.Context, update fleet.AlarmUpdate) error {
+func (r *AlarmRecorder) submitUpdate(ctx context.Context, update alarmlog.Update) error {
 	_, err := r.backend.Submit(ctx, fleet.Change{UpdateAlarms: &update})
 	if errors.Is(err, ErrUpgradeIncomplete) { // The alarm upgrade_incomplete reports this.
 		return nil
@@ -139,14 +140,14 @@ func (r *AlarmRecorder) submitUpdate(ctx context.Context, update fleet.AlarmUpda
 	return err
 }
 
-func listUnarchivedAlarms(backend Backend) (alarms []fleet.Alarm) {
+func listUnarchivedAlarms(backend Backend) (alarms []alarmlog.Alarm) {
 	backend.ReadApplied(func(view *round.View) { alarms = view.State.Alarms.Alarms })
 	return alarms
 }
 
-func encodeAlarm(alarm fleet.Alarm) recordstore.Item {
+func encodeAlarm(alarm alarmlog.Alarm) recordstore.Item {
 	converted := convertAlarm(alarm)
-	converted.Revisions = convertAll(alarm.Revisions, func(revision fleet.AlarmRevision) client.AlarmRevision {
+	converted.Revisions = convertAll(alarm.Revisions, func(revision alarmlog.Revision) client.AlarmRevision {
 		return client.AlarmRevision{Time: revision.Time.Time(), Message: revision.Message}
 	})
 	value, _ := json.Marshal(converted) // Only a year after 9999 fails.

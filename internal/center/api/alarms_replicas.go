@@ -5,12 +5,13 @@ import (
 	"slices"
 	"strings"
 
+	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
-func findDivergences(view *round.View, _ []replica.MemberProgress) (_ string, scope fleet.AlarmScope) {
+func findDivergences(view *round.View, _ []replica.MemberProgress) (_ string, scope alarmlog.Scope) {
 	var messages []string
 	for _, divergence := range view.Divergences {
 		scope.Nodes = append(scope.Nodes, divergence.Node)
@@ -20,7 +21,7 @@ func findDivergences(view *round.View, _ []replica.MemberProgress) (_ string, sc
 	return strings.Join(messages, "; "), scope
 }
 
-func findOutdatedVoters(view *round.View, _ []replica.MemberProgress) (message string, scope fleet.AlarmScope) {
+func findOutdatedVoters(view *round.View, _ []replica.MemberProgress) (message string, scope alarmlog.Scope) {
 	scope.Nodes = slices.Clone(view.OutdatedVoters)
 	if len(scope.Nodes) > 0 {
 		message = fmt.Sprintf(
@@ -34,7 +35,7 @@ func findOutdatedVoters(view *round.View, _ []replica.MemberProgress) (message s
 }
 
 // findInactiveReplicas ignores a member that has yet to join, or is leaving.
-func findInactiveReplicas(_ *round.View, members []replica.MemberProgress) (message string, scope fleet.AlarmScope) {
+func findInactiveReplicas(_ *round.View, members []replica.MemberProgress) (message string, scope alarmlog.Scope) {
 	for _, member := range members {
 		if !member.IsActive && !member.IsLearner && !member.IsLeaving {
 			message = "the leader gets no response from a voter"

@@ -10,6 +10,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
@@ -25,7 +26,7 @@ func (s *Server) registerAlarms(api huma.API) {
 	api.OpenAPI().Components.Schemas.Map()["Alarm"].Properties["name"].Enum = names
 }
 
-func convertAlarm(alarm fleet.Alarm) client.Alarm {
+func convertAlarm(alarm alarmlog.Alarm) client.Alarm {
 	converted := client.Alarm{
 		ID: uint64(alarm.ID), Name: alarm.Name, Severity: alarm.Severity, Message: alarm.Message,
 		Regions: alarm.Scope.Regions, SiteIDs: alarm.Scope.Sites, SiteCount: alarm.Scope.SiteCount,
@@ -53,9 +54,9 @@ func findAlarms(view *round.View) []client.Alarm { return round.Memoize(view, co
 func computeAlarms(view *round.View) []client.Alarm {
 	alarms, saved := []client.Alarm{}, view.State.Alarms
 	for index, condition := range findConditions(view, nil) {
-		alarm, open := fleet.Alarm{}, saved.FindOpen(condition.Name)
+		alarm, open := alarmlog.Alarm{}, saved.FindOpen(condition.Name)
 		switch {
-		case condition.Message != "" && saved.ClassifyCondition(condition) != fleet.AlarmRaised:
+		case condition.Message != "" && saved.ClassifyCondition(condition) != alarmlog.Raised:
 			alarm = *open
 			alarm.AlarmCondition = condition
 		case alarmRules[index].delay == 0:
@@ -90,11 +91,11 @@ func (s *Server) listAlarmHistory(ctx context.Context, query *RecordQuery) (page
 
 type acknowledgeAlarmInput struct {
 	ChangeHeaders
-	AlarmID fleet.AlarmID `path:"alarm_id" minimum:"1"`
+	AlarmID alarmlog.ID `path:"alarm_id" minimum:"1"`
 	Body    client.AcknowledgementRequest
 }
 
 func (s *Server) acknowledgeAlarm(ctx context.Context, input *acknowledgeAlarmInput) (client.Change, error) {
-	request := &fleet.AlarmAcknowledgement{ID: input.AlarmID, Note: input.Body.Note}
+	request := &alarmlog.Acknowledgement{ID: input.AlarmID, Note: input.Body.Note}
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, AcknowledgeAlarm: request})
 }

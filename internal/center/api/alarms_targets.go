@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -14,10 +15,10 @@ import (
 
 // findMissedTargets describes each scope that is off its target, whatever its silent sites deliver within their
 // stated range. A target may come from an order, a schedule, a signal or a standby call.
-func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, fleet.AlarmScope) {
+func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, alarmlog.Scope) {
 	targets := view.State.GetTargets(fleet.UnixMilli(view.Time.UnixMilli()))
 	if len(targets) == 0 {
-		return "", fleet.AlarmScope{}
+		return "", alarmlog.Scope{}
 	}
 	var messages, missedRegions []string
 	summary := summarizeFleet(view)
@@ -34,7 +35,7 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, fl
 		}
 	}
 	slices.Sort(missedRegions)
-	return strings.Join(messages, "; "), fleet.AlarmScope{Regions: slices.Compact(missedRegions)}
+	return strings.Join(messages, "; "), alarmlog.Scope{Regions: slices.Compact(missedRegions)}
 }
 
 // compareWithTarget returns the least difference from target that the range of the scope's silent sites allows.

@@ -10,6 +10,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
+	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -124,7 +125,7 @@ func TestHistoryIsTheSameBeforeAndAfterArchiving(t *testing.T) {
 	}
 	checkHistory()
 
-	var unarchived []fleet.Alarm
+	var unarchived []alarmlog.Alarm
 	f.cluster.UpdateView(func(view *round.View) { unarchived = view.State.Alarms.Alarms })
 	require.NoError(t, f.cluster.AlarmRecorders[0].ArchiveAlarms(t.Context()))
 	checkHistory()

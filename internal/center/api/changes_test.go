@@ -9,6 +9,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/fleet"
 )
@@ -22,17 +23,17 @@ func TestOverwrittenChangeIsSuperseded(t *testing.T) {
 		return change
 	}
 	setSettings := func(update fleet.SettingsUpdate) fleet.Change { return fleet.Change{SetSettings: &update} }
-	setTerms := func(update fleet.TermsUpdate) fleet.Change {
+	setTerms := func(update commercial.TermsUpdate) fleet.Change {
 		update.Region = "north"
-		return fleet.Change{Economics: &fleet.EconomicsUpdate{SetTerms: &update}}
+		return fleet.Change{Economics: &commercial.Update{SetTerms: &update}}
 	}
 	setPrices := func(prices ...*float64) fleet.Change {
-		return fleet.Change{Economics: &fleet.EconomicsUpdate{SetPrices: &fleet.PriceUpdate{
+		return fleet.Change{Economics: &commercial.Update{SetPrices: &commercial.PriceUpdate{
 			Region: "north", Start: fleet.UnixMilli(apitest.StartTime.UnixMilli()), Interval: time.Hour, PerMWh: prices,
 		}}}
 	}
 	setTariff := func(name string) fleet.Change {
-		return fleet.Change{Economics: &fleet.EconomicsUpdate{SetTariff: &fleet.Tariff{Name: name}}}
+		return fleet.Change{Economics: &commercial.Update{SetTariff: &commercial.Tariff{Name: name}}}
 	}
 	value := new(0.9)
 	for name, test := range map[string]struct {
@@ -49,8 +50,8 @@ func TestOverwrittenChangeIsSuperseded(t *testing.T) {
 			setSettings(fleet.SettingsUpdate{SplitFleetPercent: new(0.0)}),
 		}, client.StateEnforced},
 		"terms": {[...]fleet.Change{
-			setTerms(fleet.TermsUpdate{Efficiency: value, WearPerKWh: value}),
-			setTerms(fleet.TermsUpdate{Efficiency: value}), setTerms(fleet.TermsUpdate{WearPerKWh: value}),
+			setTerms(commercial.TermsUpdate{Efficiency: value, WearPerKWh: value}),
+			setTerms(commercial.TermsUpdate{Efficiency: value}), setTerms(commercial.TermsUpdate{WearPerKWh: value}),
 		}, client.StatePartlySuperseded},
 		"prices":  {[...]fleet.Change{setPrices(value), setPrices(nil, value), setPrices(value)}, client.StateEnforced},
 		"tariffs": {[...]fleet.Change{setTariff("a"), setTariff("b"), setTariff("a")}, client.StateEnforced},

@@ -5,18 +5,19 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/settlement"
 )
 
-func convertClosedMonth(closed fleet.ClosedMonth) client.ClosedMonth {
+func convertClosedMonth(closed commercial.ClosedMonth) client.ClosedMonth {
 	return client.ClosedMonth{
 		Month: closed.Month, ClosedAt: closed.ClosedAt.Time(), Actor: closed.Actor, Digest: closed.Digest,
 	}
 }
 
-func (s *Server) getClosedMonths() (months fleet.ClosedMonths) {
+func (s *Server) getClosedMonths() (months commercial.ClosedMonths) {
 	s.backend.ReadApplied(func(view *round.View) { months = view.State.ClosedMonths })
 	return months
 }
@@ -27,10 +28,10 @@ func (s *Server) listClosedMonths(context.Context, *struct{}) (client.ClosedMont
 
 // closeMonth stores the month record first, and then commits its digest to the control log.
 func (s *Server) closeMonth(ctx context.Context, input *changeInput[client.CloseMonthRequest]) (client.Change, error) {
-	closed, err := readView(ctx, s.backend, func(view *round.View) (*fleet.ClosedMonth, error) {
+	closed, err := readView(ctx, s.backend, func(view *round.View) (*commercial.ClosedMonth, error) {
 		return view.State.ClosedMonths.Find(input.Body.Month), checkRecordSupport(view)
 	})
-	var closure fleet.MonthClosure
+	var closure commercial.MonthClosure
 	if closed != nil {
 		closure = closed.MonthClosure // A repeated key returns the first result, and any other is refused.
 	} else if err == nil {
@@ -43,7 +44,7 @@ func (s *Server) closeMonth(ctx context.Context, input *changeInput[client.Close
 }
 
 func (s *Server) saveMonthRecord(ctx context.Context, request client.CloseMonthRequest,
-) (closure fleet.MonthClosure, _ error) {
+) (closure commercial.MonthClosure, _ error) {
 	month, err := time.Parse(settlement.MonthLayout, request.Month)
 	if err != nil {
 		return closure, err
@@ -86,7 +87,7 @@ func (s *Server) saveMonthRecord(ctx context.Context, request client.CloseMonthR
 }
 
 // getClosedEarnings returns the frozen earnings of the sites that input selects and that the token may read.
-func (s *Server) getClosedEarnings(ctx context.Context, input *earningsInput, closed *fleet.ClosedMonth,
+func (s *Server) getClosedEarnings(ctx context.Context, input *earningsInput, closed *commercial.ClosedMonth,
 ) (client.EarningsReport, error) {
 	report := client.EarningsReport{Month: closed.Month, Closure: new(convertClosedMonth(*closed))}
 	monthRecord, err := s.settlement.LoadMonthRecord(ctx, closed.MonthClosure)

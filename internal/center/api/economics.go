@@ -12,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/tariff"
@@ -115,20 +116,20 @@ func (s *Server) setTariff(ctx context.Context, input *setTariffInput) (client.C
 			maxTariffSize,
 		)
 	}
-	saved := &fleet.Tariff{Name: input.Name, Source: string(rate.Source)}
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, Economics: &fleet.EconomicsUpdate{SetTariff: saved}})
+	saved := &commercial.Tariff{Name: input.Name, Source: string(rate.Source)}
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, Economics: &commercial.Update{SetTariff: saved}})
 }
 
 func (s *Server) deleteTariff(ctx context.Context, input *TariffPath) (client.Change, error) {
 	return s.submitChange(
 		ctx,
-		fleet.Change{Key: input.Key, Economics: &fleet.EconomicsUpdate{DeleteTariff: input.Name}},
+		fleet.Change{Key: input.Key, Economics: &commercial.Update{DeleteTariff: input.Name}},
 	)
 }
 
 func (s *Server) listTariffs(ctx context.Context, _ *struct{}) (client.TariffList, error) {
 	list := client.TariffList{Tariffs: []client.Tariff{}}
-	saved, err := readAppliedView(s.backend, func(view *round.View) (fleet.Economics, error) {
+	saved, err := readAppliedView(s.backend, func(view *round.View) (commercial.Inputs, error) {
 		return view.State.Economics, nil
 	})
 	if err != nil {
@@ -169,8 +170,8 @@ func convertMeterLimit(limit lease.MeterLimit) client.Watts {
 	return limit.Power
 }
 
-func parseTermsUpdate(body client.TermsUpdate) *fleet.TermsUpdate {
-	return &fleet.TermsUpdate{
+func parseTermsUpdate(body client.TermsUpdate) *commercial.TermsUpdate {
+	return &commercial.TermsUpdate{
 		Sites:      body.SiteIDs,
 		Region:     body.Region,
 		Tariff:     body.Tariff,
@@ -204,7 +205,7 @@ func (s *Server) updateTerms(ctx context.Context, input *changeInput[client.Term
 		}
 	}
 	update := parseTermsUpdate(body)
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, Economics: &fleet.EconomicsUpdate{SetTerms: update}})
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, Economics: &commercial.Update{SetTerms: update}})
 }
 
 func (s *Server) getSiteTerms(ctx context.Context, input *SitePath) (client.SiteTerms, error) {
@@ -224,8 +225,11 @@ type RegionPath struct {
 	Region string `path:"region" maxLength:"64"`
 }
 
-// markets gives fleet.DayAhead for an absent market too.
-var markets = map[client.Market]fleet.Market{client.DayAhead: fleet.DayAhead, client.RealTime: fleet.RealTime}
+// markets gives commercial.DayAhead for an absent market too.
+var markets = map[client.Market]commercial.Market{
+	client.DayAhead: commercial.DayAhead,
+	client.RealTime: commercial.RealTime,
+}
 
 type setPricesInput struct {
 	ChangeHeaders
@@ -236,12 +240,12 @@ type setPricesInput struct {
 func (s *Server) setPrices(ctx context.Context, input *setPricesInput) (client.Change, error) {
 	body := input.Body
 	if year := body.Start.UTC().Year(); year < 2000 || year > 2200 ||
-		!body.Start.Equal(body.Start.Truncate(fleet.PriceInterval)) {
+		!body.Start.Equal(body.Start.Truncate(commercial.PriceInterval)) {
 		return client.Change{}, newFinalRefusal(
 			client.CodeInvalid,
 			"start %s is not a multiple of %s in the years 2000 to 2200",
 			body.Start.Format(time.RFC3339Nano),
-			fleet.PriceInterval,
+			commercial.PriceInterval,
 		)
 	}
 	for index, price := range body.PerMWh {
@@ -255,12 +259,12 @@ func (s *Server) setPrices(ctx context.Context, input *setPricesInput) (client.C
 			)
 		}
 	}
-	update := &fleet.PriceUpdate{
+	update := &commercial.PriceUpdate{
 		Region: input.Region, Start: fleet.UnixMilli(body.Start.UnixMilli()),
 		Interval: time.Duration(body.IntervalMinutes) * time.Minute,
 		PerMWh:   body.PerMWh, Market: markets[body.Market],
 	}
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, Economics: &fleet.EconomicsUpdate{SetPrices: update}})
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, Economics: &commercial.Update{SetPrices: update}})
 }
 
 type getPricesInput struct {
@@ -270,9 +274,9 @@ type getPricesInput struct {
 }
 
 func (s *Server) getPrices(ctx context.Context, input *getPricesInput) (client.Prices, error) {
-	prices := client.Prices{IntervalMinutes: int(fleet.PriceInterval.Minutes()), Market: input.Market}
-	book, err := readAppliedView(s.backend, func(view *round.View) (fleet.PriceBook, error) {
-		prices.Start = cmp.Or(input.From, view.Time).Truncate(fleet.PriceInterval).UTC()
+	prices := client.Prices{IntervalMinutes: int(commercial.PriceInterval.Minutes()), Market: input.Market}
+	book, err := readAppliedView(s.backend, func(view *round.View) (commercial.PriceBook, error) {
+		prices.Start = cmp.Or(input.From, view.Time).Truncate(commercial.PriceInterval).UTC()
 		region := slices.Index(view.State.Regions, input.Region)
 		if region < 0 {
 			return nil, newRefusal(client.CodeNotFound, "region %q does not exist", input.Region)
@@ -283,7 +287,10 @@ func (s *Server) getPrices(ctx context.Context, input *getPricesInput) (client.P
 		return prices, err
 	}
 	end := cmp.Or(input.To, prices.Start.Add(24*time.Hour))
-	if length, limit := end.Sub(prices.Start), client.MaxPriceCount*fleet.PriceInterval; length <= 0 || length > limit {
+	if length, limit := end.Sub(
+		prices.Start,
+	), client.MaxPriceCount*commercial.PriceInterval; length <= 0 ||
+		length > limit {
 		return prices, newFinalRefusal(
 			client.CodeInvalid,
 			"from and to span %s; expected more than 0 and at most %s",
@@ -291,9 +298,9 @@ func (s *Server) getPrices(ctx context.Context, input *getPricesInput) (client.P
 			limit,
 		)
 	}
-	for start := prices.Start; start.Before(end); start = start.Add(fleet.PriceInterval) {
+	for start := prices.Start; start.Before(end); start = start.Add(commercial.PriceInterval) {
 		prices.PerMWh = append(prices.PerMWh, nil)
-		if price, exists := book.GetPrice(start, fleet.PriceInterval); exists {
+		if price, exists := book.GetPrice(start, commercial.PriceInterval); exists {
 			prices.PerMWh[len(prices.PerMWh)-1] = &price
 		}
 	}

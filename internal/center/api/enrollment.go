@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/identity/auth"
@@ -56,13 +57,16 @@ func (s *Server) createEnrollmentTokens(
 	ctx context.Context,
 	input *changeInput[client.EnrollmentTokensRequest],
 ) (client.Change, error) {
-	tokens := convertAll(input.Body.Tokens, func(token client.EnrollmentToken) fleet.EnrollmentToken {
-		return fleet.EnrollmentToken{Site: token.SiteID, TokenHash: token.SHA256}
+	tokens := convertAll(input.Body.Tokens, func(token client.EnrollmentToken) credential.EnrollmentToken {
+		return credential.EnrollmentToken{Site: token.SiteID, TokenHash: token.SHA256}
 	})
 	lifetime := time.Duration(input.Body.LifetimeMS) * time.Millisecond
 	return s.submitChange(
 		ctx,
-		fleet.Change{Key: input.Key, EnrollmentTokens: &fleet.EnrollmentTokens{Tokens: tokens, Lifetime: lifetime}},
+		fleet.Change{
+			Key:              input.Key,
+			EnrollmentTokens: &credential.EnrollmentTokens{Tokens: tokens, Lifetime: lifetime},
+		},
 	)
 }
 
@@ -82,10 +86,10 @@ func (s *Server) enrollSite(
 	ctx context.Context,
 	input *struct{ Body enrollmentRequest },
 ) (client.SiteCredential, error) {
-	token := fleet.EnrollmentToken{Site: input.Body.SiteID, TokenHash: auth.HashSecret(input.Body.Secret)}
+	token := credential.EnrollmentToken{Site: input.Body.SiteID, TokenHash: auth.HashSecret(input.Body.Secret)}
 	change := fleet.Change{
 		Key:        rand.Text(),
-		EnrollSite: &fleet.Enrollment{EnrollmentToken: token, KeyHash: input.Body.KeySHA256},
+		EnrollSite: &credential.Enrollment{EnrollmentToken: token, KeyHash: input.Body.KeySHA256},
 	}
 	isSaved, err := readView(ctx, s.backend, func(view *round.View) (bool, error) {
 		isSaved, refusal := view.State.CheckEnrollment(change.EnrollSite, fleet.UnixMilli(view.Time.UnixMilli()))
@@ -97,7 +101,7 @@ func (s *Server) enrollSite(
 	if err == nil && !isSaved {
 		_, err = s.submitChange(ctx, change)
 	}
-	return convertCredential(fleet.SiteCredential{SiteKey: fleet.SiteKey{KeyHash: input.Body.KeySHA256}}), err
+	return convertCredential(credential.Site{SiteKey: credential.SiteKey{KeyHash: input.Body.KeySHA256}}), err
 }
 
 // RedeemToken has the leader bind the token's site to the key with the fingerprint keyHash.
@@ -121,7 +125,7 @@ func (s *Server) RedeemToken(ctx context.Context, token enrollment.Token, keyHas
 	}
 }
 
-func convertCredential(credential fleet.SiteCredential) client.SiteCredential {
+func convertCredential(credential credential.Site) client.SiteCredential {
 	converted := client.SiteCredential{State: "unenrolled", KeySHA256: credential.KeyHash}
 	if credential.IsRevoked {
 		converted.State = "revoked"

@@ -7,6 +7,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/importer/siteimport"
@@ -64,7 +65,7 @@ func (s *Server) importSites(ctx context.Context, input *changeInput[client.Impo
 	if err != nil {
 		return client.Change{}, err
 	}
-	termsByID := map[string]*fleet.TermsUpdate{}
+	termsByID := map[string]*commercial.TermsUpdate{}
 	for _, terms := range file.Terms {
 		siteID := terms.SiteIDs[0]
 		terms.SiteIDs = nil

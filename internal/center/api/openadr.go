@@ -12,6 +12,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/openadrstate"
 	"zephra.example/zephra/internal/control/round"
 )
 
@@ -66,18 +67,18 @@ func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenA
 	if err != nil {
 		return client.Change{}, newFinalRefusal(client.CodeConflict, "%v", err)
 	}
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetOpenADR: &fleet.OpenADRSettings{
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetOpenADR: &openadrstate.Settings{
 		URL: body.URL, ProgramID: body.ProgramID, ClientName: body.ClientName, ClientID: body.ClientID,
 		EncryptedSecret: key.Encrypt(body.ClientSecret), CACertificate: body.CACertificate, Targets: body.Targets,
 		PollSeconds: cmp.Or(body.PollSeconds, defaultPollSeconds),
-		Mappings: convertAll(body.Mappings, func(mapping client.OpenADRMapping) fleet.OpenADRMapping {
-			return fleet.OpenADRMapping(mapping)
+		Mappings: convertAll(body.Mappings, func(mapping client.OpenADRMapping) openadrstate.Mapping {
+			return openadrstate.Mapping(mapping)
 		}),
 	}})
 }
 
 func (s *Server) disableOpenADR(ctx context.Context, input *ChangeHeaders) (client.Change, error) {
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetOpenADR: &fleet.OpenADRSettings{}})
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, SetOpenADR: &openadrstate.Settings{}})
 }
 
 func (s *Server) getOpenADR(context.Context, *struct{}) (client.OpenADRStatus, error) {
@@ -86,7 +87,7 @@ func (s *Server) getOpenADR(context.Context, *struct{}) (client.OpenADRStatus, e
 	})
 }
 
-func convertOpenADR(settings fleet.OpenADRSettings, progress fleet.OpenADRProgress) client.OpenADRStatus {
+func convertOpenADR(settings openadrstate.Settings, progress openadrstate.Progress) client.OpenADRStatus {
 	status := client.OpenADRStatus{State: "connecting", Failure: progress.Failure}
 	switch {
 	case settings.URL == "":
@@ -99,11 +100,11 @@ func convertOpenADR(settings fleet.OpenADRSettings, progress fleet.OpenADRProgre
 	status.Settings = &client.OpenADRSettings{
 		URL: settings.URL, ProgramID: settings.ProgramID, ClientName: settings.ClientName, ClientID: settings.ClientID,
 		CACertificate: settings.CACertificate, Targets: settings.Targets, PollSeconds: settings.PollSeconds,
-		Mappings: convertAll(settings.Mappings, func(mapping fleet.OpenADRMapping) client.OpenADRMapping {
+		Mappings: convertAll(settings.Mappings, func(mapping openadrstate.Mapping) client.OpenADRMapping {
 			return client.OpenADRMapping(mapping)
 		}),
 	}
-	status.Events = convertAll(progress.Events, func(event fleet.OpenADREvent) client.OpenADREvent {
+	status.Events = convertAll(progress.Events, func(event openadrstate.Event) client.OpenADREvent {
 		return client.OpenADREvent{
 			ID: event.ID, ReceivedAt: event.ReceivedAt.Time(), IsReported: event.IsReported, Problem: event.Problem,
 		}

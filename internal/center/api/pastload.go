@@ -9,6 +9,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/planner"
@@ -36,15 +37,15 @@ type setPastLoadInput struct {
 }
 
 func (s *Server) setPastLoad(ctx context.Context, input *setPastLoadInput) (client.Change, error) {
-	update := &fleet.PastLoadUpdate{Site: input.SiteID, Load: fleet.PastLoad(input.Body)}
+	update := &commercial.PastLoadUpdate{Site: input.SiteID, Load: commercial.PastLoad(input.Body)}
 	update.Load.End = update.Load.End.UTC()
 	if err := validatePastLoad(update.Load); err != nil {
 		return client.Change{}, newFinalRefusal(client.CodeInvalid, "%v", err)
 	}
-	return s.submitChange(ctx, fleet.Change{Key: input.Key, Economics: &fleet.EconomicsUpdate{SetPastLoad: update}})
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, Economics: &commercial.Update{SetPastLoad: update}})
 }
 
-func validatePastLoad(past fleet.PastLoad) error {
+func validatePastLoad(past commercial.PastLoad) error {
 	if len(past.Hourly)%planner.WeekHours != 0 {
 		return fmt.Errorf("hourly_load_w has %d values, expected %d or %d",
 			len(past.Hourly), planner.WeekHours, planner.MaxPastHours)

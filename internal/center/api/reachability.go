@@ -5,9 +5,9 @@ import (
 	"strings"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/escrow"
-	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -59,18 +59,18 @@ func describeSplit(view *round.View) string {
 }
 
 // findSplit returns the split, with the regions of the sites that are out of contact.
-func findSplit(view *round.View, _ []replica.MemberProgress) (string, fleet.AlarmScope) {
+func findSplit(view *round.View, _ []replica.MemberProgress) (string, alarmlog.Scope) {
 	message := describeSplit(view)
 	if message == "" {
-		return "", fleet.AlarmScope{}
+		return "", alarmlog.Scope{}
 	}
-	var silent fleet.AlarmScope
+	var silent alarmlog.Scope
 	for site := range units.SiteIndex(len(view.Records)) {
 		if isOutOfContact(view, site) {
 			addSiteToScope(&silent, view, site)
 		}
 	}
-	return message, fleet.AlarmScope{Regions: silent.Regions}
+	return message, alarmlog.Scope{Regions: silent.Regions}
 }
 
 // isOutOfContact ignores a site that has never had a lease, is retired or is out of service.
@@ -79,12 +79,12 @@ func isOutOfContact(view *round.View, site units.SiteIndex) bool {
 }
 
 // findCutRegions names the cut-off regions, unless a split already does. They can be too small to cause one.
-func findCutRegions(view *round.View, _ []replica.MemberProgress) (string, fleet.AlarmScope) {
+func findCutRegions(view *round.View, _ []replica.MemberProgress) (string, alarmlog.Scope) {
 	regions := listCutRegions(view)
 	if len(regions) == 0 || view.FindSplit() != "" {
-		return "", fleet.AlarmScope{}
+		return "", alarmlog.Scope{}
 	}
-	return strings.Join(convertAll(regions, describeCutRegion), "; "), fleet.AlarmScope{Regions: regions}
+	return strings.Join(convertAll(regions, describeCutRegion), "; "), alarmlog.Scope{Regions: regions}
 }
 
 func describeCutRegion(name string) string { return fmt.Sprintf("region %q is cut off", name) }

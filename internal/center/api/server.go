@@ -20,6 +20,7 @@ import (
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/settlement"
@@ -55,7 +56,7 @@ type Backend interface {
 	// ReadFleet is ReadApplied for a pass over the fleet. No order waits for read, and an overloaded node sheds it.
 	ReadFleet(ctx context.Context, read func(*round.View)) error
 	// GetTokens returns the saved API tokens as of this node's applied index.
-	GetTokens() fleet.Tokens
+	GetTokens() credential.Tokens
 	// WatchStatus returns the status and a channel that is closed when it changes.
 	WatchStatus() (replica.Status, <-chan struct{})
 	Progress() replica.Progress

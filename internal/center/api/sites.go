@@ -72,7 +72,7 @@ func (s *Server) selectSites(ctx context.Context, input *selectSitesInput) (clie
 }
 
 func isNewSite(view *round.View, index units.SiteIndex) bool {
-	credential := convertCredential(view.State.GetCredential(index))
+	credential := convertCredential(view.State.Credentials.Get(index))
 	return getLeaseState(view, index) == client.LeaseNone && credential.State == "unenrolled" &&
 		credential.TokenExpiresAt.Before(view.Time)
 }
@@ -103,7 +103,7 @@ func getReserveState(view *round.View, index units.SiteIndex) client.ChangeState
 func convertSite(view *round.View, index units.SiteIndex) client.Site {
 	site, row := &view.State.Sites[index], &view.State.Ledger.Rows[index]
 	return client.Site{
-		Credential: convertCredential(view.State.GetCredential(index)),
+		Credential: convertCredential(view.State.Credentials.Get(index)),
 		SiteSpec: client.SiteSpec{
 			ID: site.ID, Region: view.State.Regions[row.Region], Capacity: view.GetCapacity(index),
 			RatedPower:   site.RatedPower,

@@ -11,6 +11,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/identity/auth"
@@ -33,16 +34,16 @@ func (s *Server) registerTokens(api huma.API) {
 }
 
 // listLocalTokens returns the tokens as of this node's applied index.
-func (s *Server) listLocalTokens() fleet.Tokens {
+func (s *Server) listLocalTokens() credential.Tokens {
 	return s.backend.GetTokens().MergeConfigured(s.node.ListTokens())
 }
 
-func convertToken(token fleet.Token) client.Token {
+func convertToken(token credential.Token) client.Token {
 	return client.Token{Name: token.Name, Role: token.Role, SiteIDs: token.Sites, IsRevoked: token.IsRevoked}
 }
 
 // acceptToken returns tokens[index], unless index is negative or the token is revoked.
-func acceptToken(tokens fleet.Tokens, index int) (client.Token, *client.Error) {
+func acceptToken(tokens credential.Tokens, index int) (client.Token, *client.Error) {
 	switch {
 	case index < 0:
 		return client.Token{}, newRefusal(
@@ -136,10 +137,10 @@ func (s *Server) createToken(ctx context.Context, input *changeInput[client.Toke
 			len(body.SiteIDs),
 		)
 	}
-	token := &fleet.Token{Name: body.Name, Role: body.Role, SHA256: body.SHA256, Sites: body.SiteIDs}
+	token := &credential.Token{Name: body.Name, Role: body.Role, SHA256: body.SHA256, Sites: body.SiteIDs}
 	return s.submitChange(
 		ctx,
-		fleet.Change{Key: input.Key, Tokens: &fleet.TokenUpdate{Configured: s.node.ListTokens(), Create: token}},
+		fleet.Change{Key: input.Key, Tokens: &credential.TokenUpdate{Configured: s.node.ListTokens(), Create: token}},
 	)
 }
 
@@ -151,6 +152,9 @@ type revokeTokenInput struct {
 func (s *Server) revokeToken(ctx context.Context, input *revokeTokenInput) (client.Change, error) {
 	return s.submitChange(
 		ctx,
-		fleet.Change{Key: input.Key, Tokens: &fleet.TokenUpdate{Configured: s.node.ListTokens(), Revoke: input.Name}},
+		fleet.Change{
+			Key:    input.Key,
+			Tokens: &credential.TokenUpdate{Configured: s.node.ListTokens(), Revoke: input.Name},
+		},
 	)
 }

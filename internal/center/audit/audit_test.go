@@ -11,24 +11,26 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/control/commercial"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
 func TestDescriptionsNameValuesAndOmitSecretHashes(t *testing.T) {
-	token := fleet.EnrollmentToken{Site: "a", TokenHash: "secret"}
+	token := credential.EnrollmentToken{Site: "a", TokenHash: "secret"}
 	for expected, change := range map[string]fleet.Change{
 		":commitment_wh=0 reserve_accounting=stacked contingency=5Wh;": {SetSettings: &fleet.SettingsUpdate{
 			Commitment: new(client.WattHours), Accounting: new(lease.Stacked), Contingency: &escrow.Contingency{Kind: escrow.ContingencyFixed, Energy: 5},
 		}},
 		":power_w=0 start=1970-01-01T00:00:01Z duration=1m0s;": {PlaceOrder: &fleet.OrderRequest{Start: 1000, Duration: time.Minute}},
-		"a:import_limit_w=none;b:import_limit_w=none;": {Economics: &fleet.EconomicsUpdate{
-			SetTerms: &fleet.TermsUpdate{Sites: []string{"a", "b"}, Import: &lease.MeterLimit{}},
+		"a:import_limit_w=none;b:import_limit_w=none;": {Economics: &commercial.Update{
+			SetTerms: &commercial.TermsUpdate{Sites: []string{"a", "b"}, Import: &lease.MeterLimit{}},
 		}},
-		":name=alice role=operator;": {Tokens: &fleet.TokenUpdate{Create: &fleet.Token{Name: "alice", Role: "operator", SHA256: "secret"}}},
-		"a:key_sha256=key;":          {EnrollSite: &fleet.Enrollment{EnrollmentToken: token, KeyHash: "key"}},
-		"a:lifetime=1h0m0s;":         {EnrollmentTokens: &fleet.EnrollmentTokens{Tokens: []fleet.EnrollmentToken{token}, Lifetime: time.Hour}},
+		":name=alice role=operator;": {Tokens: &credential.TokenUpdate{Create: &credential.Token{Name: "alice", Role: "operator", SHA256: "secret"}}},
+		"a:key_sha256=key;":          {EnrollSite: &credential.Enrollment{EnrollmentToken: token, KeyHash: "key"}},
+		"a:lifetime=1h0m0s;":         {EnrollmentTokens: &credential.EnrollmentTokens{Tokens: []credential.EnrollmentToken{token}, Lifetime: time.Hour}},
 		":order_id=7;":               {CancelOrder: 7},
 		"a:;":                        {RetireSite: "a"},
 		":;":                         {Rebalance: &fleet.RebalanceStart{}},

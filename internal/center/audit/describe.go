@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -153,7 +154,7 @@ func describeSchedule(request *fleet.ScheduleRequest, result *fleet.Result) stri
 	return strings.TrimSpace(string(text))
 }
 
-func describeEconomics(update *fleet.EconomicsUpdate, addPart func(siteID, detail string)) {
+func describeEconomics(update *commercial.Update, addPart func(siteID, detail string)) {
 	switch prices, terms := update.SetPrices, update.SetTerms; {
 	case prices != nil:
 		addPart("", formatFields("region", prices.Region, "start", prices.Start, "interval", prices.Interval,

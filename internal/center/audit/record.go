@@ -12,6 +12,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/control/auditlog"
 	"zephra.example/zephra/internal/control/fleet"
 )
 
@@ -40,7 +41,7 @@ func encodeRecord(record client.AuditRecord, source, sequence uint64, part uint3
 
 // ConvertChange returns one record for each site that a change names, or else one record.
 // Every replica derives the same keys, so a new leader can save them again.
-func ConvertChange(decided fleet.DecidedChange) []recordstore.Item {
+func ConvertChange(decided auditlog.DecidedChange[fleet.Result]) []recordstore.Item {
 	var change fleet.Change
 	_ = json.Unmarshal(decided.ChangeJSON, &change) // The outbox encoded it.
 	result, siteRefusals := decided.Result, map[string]*fleet.Refusal{}

@@ -148,7 +148,7 @@ func recoverCluster(options Options, data source) (restored Restored, err error)
 	if err != nil {
 		return restored, err
 	}
-	restored.RevokedTokens, err = control.state.RevokeTokensExcept(options.KeptTokens, issuer.Template.ListTokens())
+	restored.RevokedTokens, err = control.state.Tokens.RevokeExcept(options.KeptTokens, issuer.Template.ListTokens())
 	if err := errors.Join(err, control.state.RevokeSiteKeys(options.RevokedSites)); err != nil {
 		return restored, err
 	}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/identity/auth"
 )
 
@@ -16,7 +16,7 @@ type Role string
 // Values of Role.
 const (
 	RoleReadOnly Role = "read-only"
-	RoleOperator Role = fleet.RoleOperator
+	RoleOperator Role = credential.RoleOperator
 	// A node's configuration cannot hold tokens with the restricted roles. The API creates them.
 	RoleTrader Role = "trader"
 	RoleClient Role = "client"
@@ -36,10 +36,14 @@ func GenerateToken(name string, role Role) (secret string, token Token) {
 }
 
 // ListTokens returns the node's tokens in the form of the replicated state.
-func (n *Node) ListTokens() fleet.Tokens {
-	tokens := make(fleet.Tokens, len(n.Tokens))
+func (n *Node) ListTokens() credential.Tokens {
+	tokens := make(credential.Tokens, len(n.Tokens))
 	for index, token := range n.Tokens {
-		tokens[index] = fleet.Token{Name: token.Name, Role: string(token.Role), SHA256: strings.ToLower(token.SHA256)}
+		tokens[index] = credential.Token{
+			Name:   token.Name,
+			Role:   string(token.Role),
+			SHA256: strings.ToLower(token.SHA256),
+		}
 	}
 	return tokens
 }

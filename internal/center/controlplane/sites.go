@@ -6,7 +6,7 @@ import (
 
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/control/contact"
-	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -37,7 +37,7 @@ func (n *Node) AdmitSite(id string, key auth.SiteKey) (session.Site, error) {
 	return n.checkAccess(access, key)
 }
 
-func (n *Node) checkAccess(access fleet.SiteAccess, key auth.SiteKey) (session.Site, error) {
+func (n *Node) checkAccess(access credential.SiteAccess, key auth.SiteKey) (session.Site, error) {
 	site := session.Site{Index: access.Index, Capacity: access.Capacity, RatedPower: access.RatedPower}
 	switch {
 	case access.IsRetired:

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -242,11 +243,11 @@ func TestSiteIsAdmittedOnceItIsRegistered(t *testing.T) {
 
 func TestGatewayLearnsTokensAndMembership(t *testing.T) {
 	c := startCluster(t, 1, 1)
-	token := fleet.Token{Name: "dispatcher", Role: fleet.RoleOperator, SHA256: "00"}
-	c.commitChange(fleet.Change{Tokens: &fleet.TokenUpdate{Create: &token}})
+	token := credential.Token{Name: "dispatcher", Role: credential.RoleOperator, SHA256: "00"}
+	c.commitChange(fleet.Change{Tokens: &credential.TokenUpdate{Create: &token}})
 	c.membership = replica.Membership{Index: 9, Members: c.membership.Members[:2], Removed: []units.NodeID{3}}
 	c.advanceTime(replica.HeartbeatInterval)
-	require.Equal(t, Settings{Membership: c.membership, Tokens: fleet.Tokens{token}}, c.gateways[0].view.Settings)
+	require.Equal(t, Settings{Membership: c.membership, Tokens: credential.Tokens{token}}, c.gateways[0].view.Settings)
 }
 
 func TestGatewaysSpreadOverTheAvailableVoters(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -73,14 +74,14 @@ type Header struct {
 // Settings is the part of a voter's state that is sent, as JSON, only after it has changed.
 type Settings struct {
 	Membership replica.Membership
-	Tokens     fleet.Tokens
+	Tokens     credential.Tokens
 }
 
 // siteRecord is the whole state of one site. envelope is zero at levelAccess and for a site without a lease.
 type siteRecord struct {
 	siteID       string
 	isRegistered bool
-	access       fleet.SiteAccess
+	access       credential.SiteAccess
 	envelope     lease.Envelope
 }
 

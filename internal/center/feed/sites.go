@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -30,7 +30,7 @@ type heldSite struct {
 	hasAccess bool
 	// isUsed is set by each use, and cleared by each sweep, so that no site is dropped during its admission.
 	isUsed   bool
-	access   fleet.SiteAccess
+	access   credential.SiteAccess
 	envelope lease.Envelope
 }
 
@@ -49,7 +49,7 @@ type SiteTable struct {
 }
 
 // FindAccess returns the access of the site with the given ID. After LookupPending, Gateway.RetryAdmissions follows.
-func (t *SiteTable) FindAccess(siteID string) (fleet.SiteAccess, Lookup) {
+func (t *SiteTable) FindAccess(siteID string) (credential.SiteAccess, Lookup) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	site := t.byID[siteID]
@@ -193,7 +193,7 @@ func (t *SiteTable) applyUpdate(received *update) (updated, revoked []units.Site
 }
 
 // isRevocation reports whether record ends the connections that previous admitted.
-func isRevocation(previous fleet.SiteAccess, record *siteRecord) bool {
+func isRevocation(previous credential.SiteAccess, record *siteRecord) bool {
 	next := &record.access
 	return !record.isRegistered || next.Index != previous.Index || next.Key != previous.Key || next.IsRetired
 }

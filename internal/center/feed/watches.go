@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -21,7 +22,7 @@ type stream struct {
 // watch is one gateway's interest in one site, and what that gateway was last sent.
 type watch struct {
 	level    level
-	access   fleet.SiteAccess
+	access   credential.SiteAccess
 	envelope lease.Envelope
 }
 

@@ -18,7 +18,7 @@ type apiBackend struct {
 	reads    *readreplica.Replica
 	barrier  statusBarrier
 	watchdog *watchdog
-	// tokens holds the fleet.Tokens of the applied state.
+	// tokens holds the credential.Tokens of the applied state.
 	tokens atomic.Value
 }
 

@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 
-	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/identity/auth"
 )
 
@@ -18,7 +18,7 @@ func startRenewal(ctx context.Context, options Options, credentials *auth.Creden
 }
 
 // GetTokens takes no lock, so authentication never waits for a round.
-func (b *apiBackend) GetTokens() fleet.Tokens {
-	tokens, _ := b.tokens.Load().(fleet.Tokens)
+func (b *apiBackend) GetTokens() credential.Tokens {
+	tokens, _ := b.tokens.Load().(credential.Tokens)
 	return tokens
 }

@@ -47,7 +47,7 @@ type feedFollower struct {
 	admission     *siteAdmission
 	logger        *slog.Logger
 	flushRequests signal
-	// tokens holds the fleet.Tokens of the view.
+	// tokens holds the credential.Tokens of the view.
 	tokens *atomic.Value
 
 	// mutex protects view, and statusChanged, which is closed and replaced when view.Status changes.

@@ -18,7 +18,7 @@ type controlHost struct {
 	wallClock *clock.Clock
 	changes   *changeQueue
 	standby   *standbyRecorder
-	// tokens holds the fleet.Tokens of the applied state.
+	// tokens holds the credential.Tokens of the applied state.
 	tokens *atomic.Value
 }
 

@@ -8,7 +8,7 @@ import (
 	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/center/readreplica"
 	"zephra.example/zephra/internal/center/telemetry"
-	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -53,7 +53,7 @@ func (r *replanWorker) run(ctx context.Context) {
 		r.plane.RLock()
 		view := r.plane.GetPresentView()
 		trigger := replanTrigger{r.plane.GetInformedTerm(view.Now), view.State.Economics.Revision}
-		isNewSlot := !view.Time.Truncate(fleet.PriceInterval).Equal(plannedAt.Truncate(fleet.PriceInterval))
+		isNewSlot := !view.Time.Truncate(commercial.PriceInterval).Equal(plannedAt.Truncate(commercial.PriceInterval))
 		isDue := trigger != planned || isNewSlot || view.Time.Sub(plannedAt) >= interval
 		r.plane.RUnlock()
 		if trigger.term == 0 {

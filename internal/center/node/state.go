@@ -19,7 +19,7 @@ type stateMachine struct {
 	admission *siteAdmission
 	monitor   *stepMonitor
 	logger    *slog.Logger
-	// tokens holds the fleet.Tokens of the applied state.
+	// tokens holds the credential.Tokens of the applied state.
 	tokens *atomic.Value
 }
 

@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/openadrstate"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/replication/replica"
@@ -48,11 +50,11 @@ func NewClient(backend Backend, loadKey func() (auth.SecretKey, error)) *Client 
 
 // snapshot is a copy of the replicated state that the client needs.
 type snapshot struct {
-	fleet.OpenADRState
+	openadrstate.State
 	now         fleet.UnixMilli
 	regions     []string
 	calls       fleet.CallLog
-	economics   fleet.Economics
+	economics   commercial.Inputs
 	hasVersion3 bool
 	// isFinished holds the references of the calls that completed or that an operator ended.
 	isFinished map[string]bool
@@ -68,7 +70,7 @@ func (c *Client) readSnapshot() (state *snapshot) {
 			return
 		}
 		state = &snapshot{
-			OpenADRState: view.State.OpenADR, now: fleet.UnixMilli(view.Time.UnixMilli()),
+			State: view.State.OpenADR, now: fleet.UnixMilli(view.Time.UnixMilli()),
 			regions: slices.Clone(view.State.Regions), calls: slices.Clone(view.State.Calls),
 			economics: view.State.Economics, hasVersion3: view.State.HasVersion3(), isFinished: map[string]bool{},
 		}

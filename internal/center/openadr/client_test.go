@@ -15,6 +15,7 @@ import (
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/center/openadr"
 	"zephra.example/zephra/internal/center/openadr/openadrtest"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
@@ -78,7 +79,7 @@ func TestConsecutivePricesFillConsecutiveHours(t *testing.T) {
 		"intervals":[`+strings.Join(intervals, ",")+"]")
 	require.Equal(t, "connected", f.pollAfter(0).State)
 	f.cluster.UpdateView(func(view *round.View) {
-		for market, step := range map[fleet.Market]int{fleet.DayAhead: 1000, fleet.RealTime: -1000} {
+		for market, step := range map[commercial.Market]int{commercial.DayAhead: 1000, commercial.RealTime: -1000} {
 			for hour := range 24 {
 				start := apitest.StartTime.Add(time.Duration(hour) * time.Hour)
 				actual, _ := view.State.Economics.GetMarketPrices(0, market).GetPrice(start, time.Hour)

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/oauth2"
 	"golang.org/x/oauth2/clientcredentials"
 
-	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/openadrstate"
 	"zephra.example/zephra/internal/identity/auth"
 )
 
@@ -36,7 +36,7 @@ func (e statusError) Error() string { return fmt.Sprintf("HTTP status %d", int(e
 
 // connection sends authenticated requests to one server.
 type connection struct {
-	settings fleet.OpenADRSettings
+	settings openadrstate.Settings
 	loadKey  func() (auth.SecretKey, error)
 	// secret is empty until the first token request.
 	secret     string
@@ -44,7 +44,7 @@ type connection struct {
 	token      *oauth2.Token
 }
 
-func newConnection(settings fleet.OpenADRSettings, loadKey func() (auth.SecretKey, error)) *connection {
+func newConnection(settings openadrstate.Settings, loadKey func() (auth.SecretKey, error)) *connection {
 	config := &tls.Config{MinVersion: tls.VersionTLS12}
 	if settings.CACertificate != "" {
 		config.RootCAs = x509.NewCertPool()

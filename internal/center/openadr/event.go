@@ -15,6 +15,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/openadrstate"
 )
 
 const (
@@ -96,7 +97,7 @@ func parseStart(text string, defaultStart fleet.UnixMilli) (fleet.UnixMilli, err
 }
 
 // parseEvent returns an event without segments together with any error.
-func parseEvent(saved fleet.OpenADREvent, mappings []fleet.OpenADRMapping) (event, error) {
+func parseEvent(saved openadrstate.Event, mappings []openadrstate.Mapping) (event, error) {
 	parsed := event{Priority: math.MaxUint32, segments: map[string][]segment{}}
 	if err := json.Unmarshal([]byte(saved.JSON), &parsed); err != nil {
 		return event{}, err
@@ -138,7 +139,7 @@ func (e *event) parsePeriods(receivedAt fleet.UnixMilli) (periods []segment, _ e
 	return periods, err
 }
 
-func (e *event) addIntervals(periods []segment, mappings []fleet.OpenADRMapping) error {
+func (e *event) addIntervals(periods []segment, mappings []openadrstate.Mapping) error {
 	var lastEnd fleet.UnixMilli
 	var unmappedType string
 	for index, whole := range periods {
@@ -179,7 +180,7 @@ var (
 )
 
 // checkUnits refuses an event that states a unit which contradicts the action or the scale of its mapping.
-func (e *event) checkUnits(mappings []fleet.OpenADRMapping) error {
+func (e *event) checkUnits(mappings []openadrstate.Mapping) error {
 	for _, descriptor := range e.PayloadDescriptors {
 		mapping := findMapping(mappings, descriptor.PayloadType)
 		scales := scalesByAction[mapping.Action]
@@ -201,17 +202,17 @@ func (e *event) hasExpired(now fleet.UnixMilli) bool {
 	return e.end != 0 && e.end.Add(retentionTime) <= now && !e.startsOnReceipt
 }
 
-func findMapping(mappings []fleet.OpenADRMapping, payloadType string) fleet.OpenADRMapping {
+func findMapping(mappings []openadrstate.Mapping, payloadType string) openadrstate.Mapping {
 	for _, mapping := range mappings {
 		if mapping.PayloadType == payloadType {
 			return mapping
 		}
 	}
-	return fleet.OpenADRMapping{}
+	return openadrstate.Mapping{}
 }
 
 // addPayload divides whole evenly among the payload's values, and drops the time after the event's end.
-func (e *event) addPayload(current payload, mapping fleet.OpenADRMapping, whole segment) error {
+func (e *event) addPayload(current payload, mapping openadrstate.Mapping, whole segment) error {
 	if scalesByAction[mapping.Action] == nil {
 		return nil
 	}

@@ -6,16 +6,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/commercial"
+	"zephra.example/zephra/internal/control/openadrstate"
 )
 
-var priceMappings = []fleet.OpenADRMapping{{PayloadType: "PRICE", Action: client.OpenADRDayAheadPrice, Scale: 1}}
+var priceMappings = []openadrstate.Mapping{{PayloadType: "PRICE", Action: client.OpenADRDayAheadPrice, Scale: 1}}
 
 const truncatedEvent = `{"duration":"PT45M","intervalPeriod":{"start":"0001-01-01","duration":"PT1H"},
 	"intervals":[{"payloads":[{"type":"PRICE","values":[1,2]}]},{"payloads":[{"type":"PRICE","values":[3]}]}]}`
 
 func TestDateOnlyStartPackedValuesAndTruncation(t *testing.T) {
-	parsed, err := parseEvent(fleet.OpenADREvent{JSON: truncatedEvent, ReceivedAt: 5}, priceMappings)
+	parsed, err := parseEvent(openadrstate.Event{JSON: truncatedEvent, ReceivedAt: 5}, priceMappings)
 	require.NoError(t, err)
 	expected := []segment{{start: 5, end: 1_800_005, value: 1}, {start: 1_800_005, end: 2_700_005, value: 2}}
 	require.Equal(t, expected, parsed.segments[client.OpenADRDayAheadPrice])
@@ -24,7 +25,7 @@ func TestDateOnlyStartPackedValuesAndTruncation(t *testing.T) {
 func FuzzParseEvent(f *testing.F) {
 	f.Add(truncatedEvent)
 	f.Fuzz(func(t *testing.T, text string) {
-		parsed, _ := parseEvent(fleet.OpenADREvent{JSON: text}, priceMappings)
+		parsed, _ := parseEvent(openadrstate.Event{JSON: text}, priceMappings)
 		for _, segments := range parsed.segments {
 			for _, part := range segments {
 				require.Less(t, part.start, part.end)
@@ -33,14 +34,14 @@ func FuzzParseEvent(f *testing.F) {
 		events := []*savedEvent{{event: parsed}}
 		for _, update := range resolvePrices(events, client.OpenADRDayAheadPrice, 1_800_000_000_000).listUpdates(nil) {
 			require.Zero(t, update.Start%priceStep)
-			require.LessOrEqual(t, len(update.PerMWh), int((retentionTime+priceHorizon)/fleet.PriceInterval))
+			require.LessOrEqual(t, len(update.PerMWh), int((retentionTime+priceHorizon)/commercial.PriceInterval))
 		}
 	})
 }
 
 func TestStatedUnitMustMatchTheScale(t *testing.T) {
-	saved := fleet.OpenADREvent{JSON: `{"payloadDescriptors": [{"payloadType": "POWER", "units": "KW"}]}`}
-	mappings := []fleet.OpenADRMapping{{PayloadType: "POWER", Action: client.OpenADRStandbyCall, Scale: -1000}}
+	saved := openadrstate.Event{JSON: `{"payloadDescriptors": [{"payloadType": "POWER", "units": "KW"}]}`}
+	mappings := []openadrstate.Mapping{{PayloadType: "POWER", Action: client.OpenADRStandbyCall, Scale: -1000}}
 	_, err := parseEvent(saved, mappings)
 	require.NoError(t, err)
 	mappings[0].Scale = 1e6

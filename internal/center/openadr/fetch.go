@@ -14,6 +14,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/openadrstate"
 )
 
 // maxEventBytes bounds the JSON of the listed events, which one log entry holds.
@@ -24,7 +25,7 @@ var objectIDPattern = regexp.MustCompile(`^[a-zA-Z0-9_-]{1,128}$`)
 // fetchEvents updates progress.Events. isListed is nil if the list failed. An event that the list lacks is deleted
 // only if the server confirms that by ID, because pages can shift between requests.
 func (c *connection) fetchEvents(
-	ctx context.Context, progress *fleet.OpenADRProgress, now fleet.UnixMilli,
+	ctx context.Context, progress *openadrstate.Progress, now fleet.UnixMilli,
 ) (isListed map[string]bool, failure error) {
 	listed, listErr := c.listEvents(ctx, now)
 	isListed = map[string]bool{}
@@ -70,8 +71,8 @@ func (c *connection) fetchEvents(
 // listEvents returns the fleet's events that have not expired, with those of standby calls first. With an error it
 // returns those that it has received. A server answers a query for targets without the events for the whole program,
 // and may ignore the filter for active events.
-func (c *connection) listEvents(ctx context.Context, now fleet.UnixMilli) (_ []fleet.OpenADREvent, err error) {
-	var calls, others []fleet.OpenADREvent
+func (c *connection) listEvents(ctx context.Context, now fleet.UnixMilli) (_ []openadrstate.Event, err error) {
+	var calls, others []openadrstate.Event
 	addEvent := func(encoded json.RawMessage) {
 		received := newReceivedEvent(decodeHeader(encoded).ID, encoded, now)
 		parsed, _ := parseEvent(received, c.settings.Mappings) // PollServer reports the error.
@@ -111,12 +112,12 @@ func decodeHeader(encoded []byte) (header eventHeader) {
 	return header
 }
 
-func newReceivedEvent(id string, encoded []byte, now fleet.UnixMilli) fleet.OpenADREvent {
-	return fleet.OpenADREvent{ID: id, JSON: strings.ToValidUTF8(string(encoded), "?"), ReceivedAt: now}
+func newReceivedEvent(id string, encoded []byte, now fleet.UnixMilli) openadrstate.Event {
+	return openadrstate.Event{ID: id, JSON: strings.ToValidUTF8(string(encoded), "?"), ReceivedAt: now}
 }
 
 // findLatestVersion returns the index of the last event with the given ID, or -1.
-func findLatestVersion(events []fleet.OpenADREvent, id string) int {
+func findLatestVersion(events []openadrstate.Event, id string) int {
 	index := len(events) - 1
 	for index >= 0 && events[index].ID != id {
 		index--
@@ -124,11 +125,11 @@ func findLatestVersion(events []fleet.OpenADREvent, id string) int {
 	return index
 }
 
-func markDeleted(saved *fleet.OpenADREvent) { saved.IsDeleted, saved.IsApplied = true, false }
+func markDeleted(saved *openadrstate.Event) { saved.IsDeleted, saved.IsApplied = true, false }
 
 // mergeEvent appends a new or modified event. The earlier version stays as a deleted event until its prices are
 // removed. "Now" keeps its meaning unless the modification changes the start.
-func mergeEvent(progress *fleet.OpenADRProgress, received fleet.OpenADREvent) {
+func mergeEvent(progress *openadrstate.Progress, received openadrstate.Event) {
 	if index := findLatestVersion(progress.Events, received.ID); index >= 0 {
 		saved := &progress.Events[index]
 		if saved.JSON == received.JSON && !saved.IsDeleted {

@@ -13,6 +13,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/api/apitest"
 	"zephra.example/zephra/internal/center/openadr/openadrtest"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 )
@@ -40,9 +41,9 @@ func (f *fixture) requirePricesAfter(delay time.Duration, expected map[time.Dura
 	actual := map[time.Duration]float64{}
 	f.cluster.UpdateView(func(view *round.View) {
 		for offset := range expected {
-			book := view.State.Economics.GetMarketPrices(0, fleet.DayAhead)
+			book := view.State.Economics.GetMarketPrices(0, commercial.DayAhead)
 			actual[offset] = 0
-			if price, isSaved := book.GetPrice(apitest.StartTime.Add(offset), fleet.PriceInterval); isSaved {
+			if price, isSaved := book.GetPrice(apitest.StartTime.Add(offset), commercial.PriceInterval); isSaved {
 				actual[offset] = price
 			}
 		}
@@ -143,11 +144,11 @@ func TestDeletedEventRestoresTheOperatorsPrices(t *testing.T) {
 	type prices = map[time.Duration]float64
 	f := startFixture(t)
 	setOperatorPrices := func(offset time.Duration, perMWh ...*float64) {
-		update := fleet.PriceUpdate{
+		update := commercial.PriceUpdate{
 			Region: "north", Start: fleet.UnixMilli(apitest.StartTime.Add(offset).UnixMilli()), Interval: time.Hour,
 			PerMWh: perMWh,
 		}
-		change := fleet.Change{Key: offset.String(), Economics: &fleet.EconomicsUpdate{SetPrices: &update}}
+		change := fleet.Change{Key: offset.String(), Economics: &commercial.Update{SetPrices: &update}}
 		f.cluster.ApplyCommand(fleet.Command{Requests: []fleet.Request{{Change: change}}})
 	}
 	setOperatorPrices(time.Hour, new(30.0), new(9000.0), new(40.0))

@@ -13,6 +13,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/openadrstate"
 )
 
 var errSuperseded = errors.New("the leader or the settings changed during the poll")
@@ -43,10 +44,10 @@ func (c *Client) PollServer(ctx context.Context) error {
 		return err
 	}
 	failure = cmp.Or(failure, err)
-	progress = fleet.OpenADRProgress{Revision: state.Progress.Revision, HasPolled: true}
+	progress = openadrstate.Progress{Revision: state.Progress.Revision, HasPolled: true}
 	callProblems := state.findCallProblems(events, *c.refusals.Load())
 	for index, current := range events {
-		saved := current.OpenADREvent
+		saved := current.Event
 		if findLatestVersion(state.Progress.Events, saved.ID) != index {
 			continue
 		}
@@ -69,7 +70,7 @@ func (c *Client) PollServer(ctx context.Context) error {
 
 // savedEvent is a saved event and its content under the present mappings.
 type savedEvent struct {
-	fleet.OpenADREvent
+	openadrstate.Event
 	event
 	parseErr error
 }
@@ -77,7 +78,7 @@ type savedEvent struct {
 func (s *snapshot) parseEvents() (events []*savedEvent) {
 	for _, saved := range s.Progress.Events {
 		parsed, err := parseEvent(saved, s.Settings.Mappings)
-		events = append(events, &savedEvent{OpenADREvent: saved, event: parsed, parseErr: err})
+		events = append(events, &savedEvent{Event: saved, event: parsed, parseErr: err})
 	}
 	return events
 }
@@ -96,7 +97,7 @@ func (e *savedEvent) describeProblem(state *snapshot, callProblem error) string 
 }
 
 // saveProgress returns the state with progress. It writes no log entry if nothing differs.
-func (c *Client) saveProgress(ctx context.Context, state *snapshot, progress fleet.OpenADRProgress) (*snapshot, error) {
+func (c *Client) saveProgress(ctx context.Context, state *snapshot, progress openadrstate.Progress) (*snapshot, error) {
 	old := state.Progress
 	hasSameOutcome := old.Failure == progress.Failure && old.HasPolled == progress.HasPolled
 	if hasSameOutcome && slices.Equal(old.Events, progress.Events) {
@@ -113,7 +114,7 @@ func (c *Client) saveProgress(ctx context.Context, state *snapshot, progress fle
 }
 
 // reportEvent sends the event's report if it is due. isPending is set while the event has work left.
-func (c *Client) reportEvent(ctx context.Context, state *snapshot, saved *fleet.OpenADREvent) (bool, error) {
+func (c *Client) reportEvent(ctx context.Context, state *snapshot, saved *openadrstate.Event) (bool, error) {
 	outgoing, isPending := state.buildReport(*saved)
 	if outgoing == nil {
 		return isPending, nil

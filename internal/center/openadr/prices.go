@@ -7,17 +7,18 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 )
 
 const (
 	// priceHorizon is how far ahead prices are saved. The saved part of a longer event grows once a day.
 	priceHorizon = 32 * 24 * time.Hour
-	priceStep    = fleet.UnixMilli(fleet.PriceInterval / time.Millisecond)
+	priceStep    = fleet.UnixMilli(commercial.PriceInterval / time.Millisecond)
 )
 
-var marketsByAction = map[string]fleet.Market{
-	client.OpenADRDayAheadPrice: fleet.DayAhead, client.OpenADRRealTimePrice: fleet.RealTime,
+var marketsByAction = map[string]commercial.Market{
+	client.OpenADRDayAheadPrice: commercial.DayAhead, client.OpenADRRealTimePrice: commercial.RealTime,
 }
 
 func (e *event) hasPrices() bool {
@@ -33,14 +34,14 @@ func (e *savedEvent) listPrices(action string) (claims []claim, _ error) {
 		}
 		if part.start%priceStep != 0 || part.end%priceStep != 0 {
 			return nil, fmt.Errorf("interval %d: prices must start and end on multiples of %s",
-				part.intervalID, fleet.PriceInterval)
+				part.intervalID, commercial.PriceInterval)
 		}
 		claims = append(claims, claim{segment: part, source: e})
 	}
 	return claims, nil
 }
 
-// priceSlot is what the events say about one fleet.PriceInterval.
+// priceSlot is what the events say about one commercial.PriceInterval.
 type priceSlot struct {
 	// expected is nil if no event has a price.
 	expected *float64
@@ -67,9 +68,12 @@ func (w priceWindow) updateSlots(start, end fleet.UnixMilli, update func(*priceS
 // resolvePrices returns the slots of action around now. A past price stays, because it was in force, unless an interval
 // that is wholly past corrects it. Among equal priorities the latest modification prevails.
 func resolvePrices(events []*savedEvent, action string, now fleet.UnixMilli) priceWindow {
-	first := now.Time().Add(-retentionTime).Truncate(fleet.PriceInterval)
+	first := now.Time().Add(-retentionTime).Truncate(commercial.PriceInterval)
 	last := now.Time().Truncate(24 * time.Hour).Add(priceHorizon)
-	window := priceWindow{fleet.UnixMilli(first.UnixMilli()), make([]priceSlot, last.Sub(first)/fleet.PriceInterval)}
+	window := priceWindow{
+		fleet.UnixMilli(first.UnixMilli()),
+		make([]priceSlot, last.Sub(first)/commercial.PriceInterval),
+	}
 	var live []claim
 	for _, current := range events {
 		claims, _ := current.listPrices(action) // describeProblem reports the error.
@@ -98,11 +102,15 @@ func resolvePrices(events []*savedEvent, action string, now fleet.UnixMilli) pri
 }
 
 // listUpdates returns what book lacks, without region and market. It leaves alone an operator's later prices.
-func (w priceWindow) listUpdates(book fleet.PriceBook) []fleet.PriceUpdate {
-	updates := []fleet.PriceUpdate{
-		{Interval: fleet.PriceInterval, IsOverride: true}, {Interval: fleet.PriceInterval, RemovesOverride: true},
+func (w priceWindow) listUpdates(book commercial.PriceBook) []commercial.PriceUpdate {
+	updates := []commercial.PriceUpdate{
+		{
+			Interval:   commercial.PriceInterval,
+			IsOverride: true,
+		},
+		{Interval: commercial.PriceInterval, RemovesOverride: true},
 	}
-	addPrice := func(update *fleet.PriceUpdate, start fleet.UnixMilli, price float64) {
+	addPrice := func(update *commercial.PriceUpdate, start fleet.UnixMilli, price float64) {
 		if update.PerMWh == nil {
 			update.Start = start
 		}
@@ -110,14 +118,14 @@ func (w priceWindow) listUpdates(book fleet.PriceBook) []fleet.PriceUpdate {
 		update.PerMWh = append(append(update.PerMWh, make([]*float64, gapCount)...), &price)
 	}
 	for index, slot := range w.slots {
-		switch saved, isSaved := book.GetPrice(w.getTime(index).Time(), fleet.PriceInterval); {
+		switch saved, isSaved := book.GetPrice(w.getTime(index).Time(), commercial.PriceInterval); {
 		case slot.expected != nil && (!isSaved || slot.isChanged && saved != *slot.expected):
 			addPrice(&updates[0], w.getTime(index), *slot.expected)
 		case slot.expected == nil && isSaved && slot.isChanged:
 			addPrice(&updates[1], w.getTime(index), saved)
 		}
 	}
-	return slices.DeleteFunc(updates, func(update fleet.PriceUpdate) bool { return update.PerMWh == nil })
+	return slices.DeleteFunc(updates, func(update commercial.PriceUpdate) bool { return update.PerMWh == nil })
 }
 
 // savePrices makes the prices of every region match the events. A repetition changes nothing.
@@ -134,7 +142,7 @@ func (c *Client) savePrices(ctx context.Context, state *snapshot, events []*save
 					action, state.Progress.Revision, int64(state.now), index, update.RemovesOverride)
 				err := c.submitChange(
 					ctx,
-					fleet.Change{Key: key, Economics: &fleet.EconomicsUpdate{SetPrices: &update}},
+					fleet.Change{Key: key, Economics: &commercial.Update{SetPrices: &update}},
 				)
 				if err != nil {
 					return fmt.Errorf("save prices: %w", err)

@@ -10,6 +10,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/openadrstate"
 )
 
 // reportName identifies, with the event ID and the client name, the one report of an event.
@@ -46,7 +47,7 @@ type resource struct {
 }
 
 // listReportMappings returns the mappings of the supported descriptors, and an error if there is any other.
-func (e *event) listReportMappings(mappings []fleet.OpenADRMapping) (requested []fleet.OpenADRMapping, err error) {
+func (e *event) listReportMappings(mappings []openadrstate.Mapping) (requested []openadrstate.Mapping, err error) {
 	for index, encoded := range e.ReportDescriptors {
 		descriptor := struct {
 			reportTiming
@@ -66,7 +67,7 @@ func (e *event) listReportMappings(mappings []fleet.OpenADRMapping) (requested [
 
 // buildReport returns one interval for each call of the event that has started. isPending is set while a call of
 // the event is open or still to come.
-func (s *snapshot) buildReport(saved fleet.OpenADREvent) (result *report, isPending bool) {
+func (s *snapshot) buildReport(saved openadrstate.Event) (result *report, isPending bool) {
 	parsed, _ := parseEvent(saved, s.Settings.Mappings) // describeProblem reports both errors.
 	mappings, _ := parsed.listReportMappings(s.Settings.Mappings)
 	isUnfinished := func(part segment) bool { return s.now < part.end }

@@ -10,7 +10,7 @@ import (
 
 	"zephra.example/zephra/examples"
 	"zephra.example/zephra/internal/center/telemetry"
-	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/economics/earnings"
 	"zephra.example/zephra/internal/protocol/units"
@@ -28,19 +28,19 @@ func BenchmarkMonthEarnings(b *testing.B) {
 		telemetry.TimeRange{FromUnixMilli: start.UnixMilli(), ToUnixMilli: end.UnixMilli()},
 	)
 	inputs := &economics.Inputs{Time: end, Regions: []string{"north"}}
-	inputs.Saved.Tariffs, inputs.Saved.Prices = []fleet.Tariff{
+	inputs.Saved.Tariffs, inputs.Saved.Prices = []commercial.Tariff{
 		{Name: "sample", Source: string(examples.Tariff)},
-	}, []fleet.PriceBook{
+	}, []commercial.PriceBook{
 		nil,
 	}
 	for day := start.Unix() / 86400; day <= end.Unix()/86400; day++ {
 		inputs.Saved.Prices[0] = append(
 			inputs.Saved.Prices[0],
-			fleet.PriceDay{Day: day, PerMWh: slices.Repeat([]float64{30, 40, 50, -5, 60, 300}, 48)},
+			commercial.PriceDay{Day: day, PerMWh: slices.Repeat([]float64{30, 40, 50, -5, 60, 300}, 48)},
 		)
 	}
 	for index := range units.SiteIndex(*monthSiteCount) {
-		inputs.Saved.Terms = append(inputs.Saved.Terms, fleet.Terms{Tariff: "sample", TimeZone: examples.TimeZone})
+		inputs.Saved.Terms = append(inputs.Saved.Terms, commercial.Terms{Tariff: "sample", TimeZone: examples.TimeZone})
 		inputs.Sites = append(inputs.Sites, economics.Site{Index: index, RatedPower: 200 * units.Kilowatt})
 	}
 	getVersion := func(units.SiteIndex) telemetry.UsageVersion { return telemetry.UsageVersion{} }

@@ -73,7 +73,7 @@ func (s *State) Apply(index, term uint64, command *Command) Effect {
 	t.updateDeliveries()
 	t.activateLedger()
 	t.updateRefill()
-	s.Audit.removeThrough(command.AuditedSequence)
+	s.Audit.RemoveThrough(command.AuditedSequence)
 	return t.effect
 }
 

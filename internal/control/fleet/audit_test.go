@@ -2,8 +2,6 @@ package fleet
 
 import (
 	"bytes"
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,17 +20,4 @@ func TestAuditOutboxHoldsEachChangeOnceUntilItIsAudited(t *testing.T) {
 	restored.Apply(5, 1, &Command{AuditedSequence: 2})
 	require.Empty(t, restored.Audit.Changes)
 	require.Zero(t, restored.Audit.ByteCount)
-}
-
-func TestAuditOutboxCountsOverflow(t *testing.T) {
-	var outbox AuditOutbox
-	for index := range 5 {
-		outbox.addChange(
-			&Change{Key: fmt.Sprint(index), RetireSite: strings.Repeat("x", maxAuditOutboxBytes/4)},
-			&Result{},
-			nil,
-		)
-	}
-	require.EqualValues(t, 2, outbox.DroppedCount)
-	require.EqualValues(t, 3, outbox.Changes[0].Sequence)
 }

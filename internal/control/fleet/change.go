@@ -3,7 +3,11 @@ package fleet
 import (
 	"time"
 
+	"zephra.example/zephra/internal/control/alarmlog"
+	"zephra.example/zephra/internal/control/commercial"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/openadrstate"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -16,16 +20,16 @@ type Change struct {
 	// Actor is the name of the operator's token.
 	Actor string
 
-	AddSites    []SiteDefinition `json:",omitempty"`
-	RetireSite  string           `json:",omitempty"`
-	SetReserves []ReserveUpdate  `json:",omitempty"`
-	SetSettings *SettingsUpdate  `json:",omitempty"`
-	Rebalance   *RebalanceStart  `json:",omitempty"`
-	PlaceOrder  *OrderRequest    `json:",omitempty"`
-	Economics   *EconomicsUpdate `json:",omitempty"`
-	CancelOrder OrderID          `json:",omitempty"`
-	PlaceCall   *CallRequest     `json:",omitempty"`
-	EndCall     CallID           `json:",omitempty"`
+	AddSites    []SiteDefinition   `json:",omitempty"`
+	RetireSite  string             `json:",omitempty"`
+	SetReserves []ReserveUpdate    `json:",omitempty"`
+	SetSettings *SettingsUpdate    `json:",omitempty"`
+	Rebalance   *RebalanceStart    `json:",omitempty"`
+	PlaceOrder  *OrderRequest      `json:",omitempty"`
+	Economics   *commercial.Update `json:",omitempty"`
+	CancelOrder OrderID            `json:",omitempty"`
+	PlaceCall   *CallRequest       `json:",omitempty"`
+	EndCall     CallID             `json:",omitempty"`
 
 	MeterCall *CallMeteringUpdate `json:",omitempty"`
 
@@ -34,23 +38,23 @@ type Change struct {
 	StartRaise *RaiseRequest  `json:",omitempty"`
 	EndRaise   RaiseID        `json:",omitempty"`
 
-	SetSchedule      *ScheduleRequest `json:",omitempty"`
-	WithdrawSchedule ScheduleID       `json:",omitempty"`
-	SetSignal        *SignalValue     `json:",omitempty"`
-	CloseMonth       *MonthClosure    `json:",omitempty"`
+	SetSchedule      *ScheduleRequest         `json:",omitempty"`
+	WithdrawSchedule ScheduleID               `json:",omitempty"`
+	SetSignal        *SignalValue             `json:",omitempty"`
+	CloseMonth       *commercial.MonthClosure `json:",omitempty"`
 
-	Tokens            *TokenUpdate      `json:",omitempty"`
-	EnrollmentTokens  *EnrollmentTokens `json:",omitempty"`
-	EnrollSite        *Enrollment       `json:",omitempty"`
-	RevokeCertificate string            `json:",omitempty"`
+	Tokens            *credential.TokenUpdate      `json:",omitempty"`
+	EnrollmentTokens  *credential.EnrollmentTokens `json:",omitempty"`
+	EnrollSite        *credential.Enrollment       `json:",omitempty"`
+	RevokeCertificate string                       `json:",omitempty"`
 
-	SetOpenADR    *OpenADRSettings `json:",omitempty"`
-	UpdateOpenADR *OpenADRProgress `json:",omitempty"`
+	SetOpenADR    *openadrstate.Settings `json:",omitempty"`
+	UpdateOpenADR *openadrstate.Progress `json:",omitempty"`
 
 	AcceptClockStep *time.Duration `json:",omitempty"`
 
-	AcknowledgeAlarm *AlarmAcknowledgement `json:",omitempty"`
-	UpdateAlarms     *AlarmUpdate          `json:",omitempty"`
+	AcknowledgeAlarm *alarmlog.Acknowledgement `json:",omitempty"`
+	UpdateAlarms     *alarmlog.Update          `json:",omitempty"`
 }
 
 // IsDispatch reports whether the change changes a target.
@@ -64,8 +68,8 @@ type SiteDefinition struct {
 	ID, Region                            string
 	Capacity, MakerMinimum, ClientReserve units.WattHours
 	RatedPower                            units.Watts
-	// Terms, unless nil, replaces some of DefaultTerms. It selects no sites.
-	Terms *TermsUpdate `json:",omitempty"`
+	// Terms, unless nil, replaces some of commercial.DefaultTerms. It selects no sites.
+	Terms *commercial.TermsUpdate `json:",omitempty"`
 }
 
 // Amount is an energy, given directly or, if Percent is not zero, as a percentage of a site's capacity.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -80,7 +81,7 @@ type Command struct {
 	// the other sites this version too.
 	Setpoints          SiteValues[units.Watts]
 	IssuesAllEnvelopes bool
-	Plans              SiteValues[SavedPlan]
+	Plans              SiteValues[commercial.SavedPlan]
 	// SetpointChanges holds Site.Changes for those sites of Setpoints that have any.
 	SetpointChanges SiteValues[[]lease.PowerChange]
 	// Lapses sets the lapse of each listed site, and issues its envelope.
@@ -100,21 +101,8 @@ type Command struct {
 
 // IsEmpty reports whether the command would change nothing.
 func (c *Command) IsEmpty() bool {
-	itemCount := len(
-		c.Requests,
-	) + len(
-		c.Renewals,
-	) + len(
-		c.Expiries,
-	) + len(
-		c.Acknowledgements,
-	) + len(
-		c.Shares,
-	) + len(
-		c.Setpoints,
-	) + len(
-		c.Plans,
-	)
+	itemCount := len(c.Requests) + len(c.Renewals) + len(c.Expiries) + len(c.Acknowledgements) + len(c.Shares) +
+		len(c.Setpoints) + len(c.Plans)
 	return itemCount == 0 && c.EvidenceTerm == 0 &&
 		c.Call.ID == 0 && c.Goals == nil && !c.FinishesRebalance && !c.IsTargetChangeDue &&
 		len(c.Statements)+len(c.Lapses) == 0 && !c.SetsRisks && len(c.RaisedReserves)+len(c.ReleasedReserves) == 0

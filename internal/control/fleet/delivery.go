@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -51,7 +52,11 @@ func (s *State) computeDelivery(site units.SiteIndex, callDuration time.Duration
 	return s.computeDeliveryUnder(s.Economics.GetTerms(site), s.Sites[site].RatedPower, callDuration)
 }
 
-func (s *State) computeDeliveryUnder(terms Terms, power units.Watts, callDuration time.Duration) escrow.Delivery {
+func (s *State) computeDeliveryUnder(
+	terms commercial.Terms,
+	power units.Watts,
+	callDuration time.Duration,
+) escrow.Delivery {
 	if terms.Export.IsSet {
 		power = min(power, terms.Export.Power)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/protocol/lease"
 )
 
@@ -25,10 +26,15 @@ func TestEconomicsSurviveTheLogAndSnapshotsAndLeaveCopiesUnchanged(t *testing.T)
 		require.Nil(t, applyCommand(Command{Requests: []Request{{Change: change}}}).Results[0].Refusal)
 	}
 	savePrices := func(interval time.Duration, prices ...*float64) {
-		update := PriceUpdate{Region: "north", Start: UnixMilli(start.UnixMilli()), Interval: interval, PerMWh: prices}
-		saveChange(Change{Economics: &EconomicsUpdate{SetPrices: &update}})
+		update := commercial.PriceUpdate{
+			Region:   "north",
+			Start:    UnixMilli(start.UnixMilli()),
+			Interval: interval,
+			PerMWh:   prices,
+		}
+		saveChange(Change{Economics: &commercial.Update{SetPrices: &update}})
 	}
-	listPrices := func(saved Economics) (prices []any) {
+	listPrices := func(saved commercial.Inputs) (prices []any) {
 		for index := range time.Duration(6) {
 			if price, exists := saved.GetPrices(0).GetPrice(start.Add(index*30*time.Minute), 30*time.Minute); exists {
 				prices = append(prices, price)
@@ -43,8 +49,16 @@ func TestEconomicsSurviveTheLogAndSnapshotsAndLeaveCopiesUnchanged(t *testing.T)
 	savePrices(time.Hour, new(0.0), nil, new(-30.0))
 	earlier := state.Economics
 	savePrices(15*time.Minute, nil, new(50.0))
-	saveChange(Change{Economics: &EconomicsUpdate{SetTerms: &TermsUpdate{Region: "north", Export: &limit}}})
-	require.Len(t, applyCommand(Command{Plans: SiteValues[SavedPlan]{{Value: SavedPlan{Demand: limit}}}}).Updated, 1)
+	saveChange(
+		Change{Economics: &commercial.Update{SetTerms: &commercial.TermsUpdate{Region: "north", Export: &limit}}},
+	)
+	require.Len(
+		t,
+		applyCommand(
+			Command{Plans: SiteValues[commercial.SavedPlan]{{Value: commercial.SavedPlan{Demand: limit}}}},
+		).Updated,
+		1,
+	)
 
 	var snapshot bytes.Buffer
 	require.NoError(t, state.WriteSnapshot(&snapshot))

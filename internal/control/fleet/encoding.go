@@ -6,6 +6,7 @@ import (
 	"math"
 	"strings"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/units"
@@ -119,7 +120,7 @@ func codeAcknowledgement(coder *codec.Codec, acknowledgement *escrow.Acknowledge
 	codec.Int(coder, 3, &acknowledgement.Held)
 }
 
-func codePlan(coder *codec.Codec, plan *SavedPlan) {
+func codePlan(coder *codec.Codec, plan *commercial.SavedPlan) {
 	codec.Int(coder, 1, &plan.Setpoint)
 	codec.Struct(coder, 2, &plan.Demand, wire.CodeMeterLimit)
 	codec.Struct(coder, 3, &plan.FallbackDemand, wire.CodeMeterLimit)

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -21,17 +22,6 @@ type SiteEquipment map[units.SiteIndex]Equipment
 
 // OtherSites is the key of SiteEquipment for the sum over the sites that a reserve change does not name.
 const OtherSites units.SiteIndex = MaxSiteCount
-
-// NeedsMeter reports whether the terms depend on the building's load. An export limit is also safe without it.
-func (t Terms) NeedsMeter() bool { return t.Tariff != "" || t.Import.IsSet }
-
-// NeedsMeter reports whether the update sets a term that depends on the building's load.
-func (u *TermsUpdate) NeedsMeter() bool {
-	var terms Terms
-	assignIfSet(&terms.Tariff, u.Tariff)
-	assignIfSet(&terms.Import, u.Import)
-	return terms.NeedsMeter()
-}
 
 // DependsOnCapacity reports whether the change is checked against the share capacity of the installed batteries.
 func (c *Change) DependsOnCapacity() bool {
@@ -87,7 +77,7 @@ func (t *transaction) checkInstalledRemoval(site units.SiteIndex) *Refusal {
 	return t.checkInstalledLoss(loss, t.equipment.SumMissingReserve())
 }
 
-func (t *transaction) checkMeters(update *TermsUpdate, sites []units.SiteIndex) *Refusal {
+func (t *transaction) checkMeters(update *commercial.TermsUpdate, sites []units.SiteIndex) *Refusal {
 	for _, site := range sites {
 		if t.equipment[site].IsUnmetered && update.NeedsMeter() {
 			return newRefusal(

@@ -3,6 +3,7 @@ package fleet
 import (
 	"math"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -50,7 +51,7 @@ func codeFormat1Floors(coder *codec.Codec, floors *lease.Floors) {
 	codec.Uint(coder, codec.Untagged, &floors.Accounting)
 }
 
-func codeFormat1Plan(coder *codec.Codec, plan *SavedPlan) {
+func codeFormat1Plan(coder *codec.Codec, plan *commercial.SavedPlan) {
 	codec.Int(coder, codec.Untagged, &plan.Setpoint)
 	for _, limit := range []*lease.MeterLimit{&plan.Demand, &plan.FallbackDemand} {
 		codec.Bool(coder, codec.Untagged, &limit.IsSet)

@@ -1,25 +1,17 @@
 package fleet
 
 import (
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// SavedPlan is the part of a site's plan that its envelope needs, and that a new leader follows until it has replanned.
-type SavedPlan struct {
-	// Setpoint is the site's power without an order.
-	Setpoint               units.Watts
-	Demand, FallbackDemand lease.MeterLimit
-	// IsOverridden suspends Demand, for an order that cannot be met otherwise.
-	IsOverridden bool
-}
-
 // GetPlan returns the saved plan of a site. It is zero for a site without one.
-func (s *State) GetPlan(site units.SiteIndex) SavedPlan {
+func (s *State) GetPlan(site units.SiteIndex) commercial.SavedPlan {
 	if int(site) < len(s.Plans) {
 		return s.Plans[site]
 	}
-	return SavedPlan{}
+	return commercial.SavedPlan{}
 }
 
 func (s *State) getMeterLimits(site units.SiteIndex) (limits lease.MeterLimits) {
@@ -38,7 +30,7 @@ func (s *State) getMeterLimits(site units.SiteIndex) (limits lease.MeterLimits) 
 
 func (t *transaction) applyPlans() {
 	for _, plan := range t.command.Plans {
-		t.Plans = append(t.Plans, make([]SavedPlan, len(t.Sites)-len(t.Plans))...)
+		t.Plans = append(t.Plans, make([]commercial.SavedPlan, len(t.Sites)-len(t.Plans))...)
 		previous := t.getMeterLimits(plan.Site)
 		t.Plans[plan.Site] = plan.Value
 		if t.getMeterLimits(plan.Site) != previous {

@@ -1,6 +1,10 @@
 package fleet
 
-import "encoding/json"
+import (
+	"encoding/json"
+
+	"zephra.example/zephra/internal/control/commercial"
+)
 
 // readPreviousValues returns the present values of what change names, as the changes that would restore them.
 // An order is a change with both PlaceOrder and, for its ID, CancelOrder.
@@ -67,14 +71,14 @@ func (t *transaction) readWeights(updates []SiteWeight) (weights []SiteWeight) {
 }
 
 // readTerms returns one change for each group of the update's sites that have equal terms.
-func (t *transaction) readTerms(update *TermsUpdate) (changes []Change) {
+func (t *transaction) readTerms(update *commercial.TermsUpdate) (changes []Change) {
 	sites, _ := t.selectSites(update.Sites, update.Region) // An unknown site or region has no terms.
-	groups := map[Terms]*TermsUpdate{}
+	groups := map[commercial.Terms]*commercial.TermsUpdate{}
 	for _, site := range sites {
 		terms := t.Economics.GetTerms(site)
 		if groups[terms] == nil {
 			groups[terms] = selectFields(update, terms)
-			changes = append(changes, Change{Economics: &EconomicsUpdate{SetTerms: groups[terms]}})
+			changes = append(changes, Change{Economics: &commercial.Update{SetTerms: groups[terms]}})
 		}
 		groups[terms].Sites = append(groups[terms].Sites, t.Sites[site].ID)
 	}

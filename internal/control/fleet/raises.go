@@ -148,6 +148,6 @@ func (t *transaction) completeRaise(raise Raise) bool {
 		return false
 	}
 	result := &Result{Operation: OperationCompleteRaise, Version: t.Version, Time: t.command.Time}
-	t.Audit.addChange(&Change{Actor: raise.Actor, EndRaise: raise.ID}, result, nil)
+	t.Audit.AddChange(&Change{Actor: raise.Actor, EndRaise: raise.ID}, result, nil)
 	return true
 }

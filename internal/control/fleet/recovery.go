@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"fmt"
-	"slices"
 
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/units"
@@ -21,29 +20,10 @@ func (s *State) StartEpoch(epoch uint64, now UnixMilli) {
 	if s.Rebalance.Running {
 		s.Rebalance.Running, s.Rebalance.FinishedAt = false, now
 	}
-	for index := range s.Credentials {
-		s.Credentials[index].TokenHash = "" // A lost entry may have used or revoked the token.
-	}
+	s.Credentials.CancelTokens() // A lost entry may have used or revoked a token.
 	for index := range s.Sites {
 		s.Sites[index].Setpoint, s.Sites[index].Changes, s.Sites[index].Lapse = 0, nil, SavedLapse{}
 	}
-}
-
-// RevokeTokensExcept revokes each saved or configured API token whose name is not in keptNames, and returns their names.
-func (s *State) RevokeTokensExcept(keptNames []string, configured Tokens) (revokedNames []string, err error) {
-	tokens := slices.Clone(s.Tokens.MergeConfigured(configured))
-	for _, name := range keptNames {
-		if index := tokens.FindName(name); index < 0 || tokens[index].IsRevoked {
-			return nil, fmt.Errorf("cannot keep token %q: the recovered data has no valid token of that name", name)
-		}
-	}
-	for index, token := range tokens {
-		if !token.IsRevoked && !slices.Contains(keptNames, token.Name) {
-			tokens[index].IsRevoked, revokedNames = true, append(revokedNames, token.Name)
-		}
-	}
-	s.Tokens = tokens
-	return revokedNames, nil
 }
 
 // RevokeSiteKeys revokes the certificates of siteIDs in a state that no cluster runs yet.
@@ -51,7 +31,7 @@ func (s *State) RevokeSiteKeys(siteIDs []string) error {
 	var unknownIDs []string
 	for _, id := range siteIDs {
 		if index, exists := s.FindSite(id); exists {
-			*s.editCredential(index) = SiteCredential{SiteKey: SiteKey{IsRevoked: true}}
+			s.Credentials.Edit(index, len(s.Sites)).Revoke()
 		} else {
 			unknownIDs = append(unknownIDs, id)
 		}
@@ -65,7 +45,7 @@ func (s *State) RevokeSiteKeys(siteIDs []string) error {
 // CountAdmittedSites returns the number of sites that are neither retired nor revoked.
 func (s *State) CountAdmittedSites() (siteCount int) {
 	for index := range units.SiteIndex(len(s.Sites)) {
-		if s.Ledger.Rows[index].State != escrow.Retired && !s.GetCredential(index).IsRevoked {
+		if s.Ledger.Rows[index].State != escrow.Retired && !s.Credentials.Get(index).IsRevoked {
 			siteCount++
 		}
 	}

@@ -38,14 +38,14 @@ func (t *transaction) applyRequest(request *Request) {
 	case change.UpdateOpenADR != nil:
 		t.applyOpenADRProgress(change)
 	case change.UpdateAlarms != nil:
-		t.Alarms.applyUpdate(change.UpdateAlarms)
+		t.Alarms.ApplyUpdate(change.UpdateAlarms)
 	case change.MeterCall != nil:
 		t.applyCallMetering(change.MeterCall)
 	case saved != nil && saved.Digest == digest:
 		result = saved
 	case saved != nil:
 		result.Refusal = newRefusal(RefusedConflict, "idempotency key %q was used for a different change", change.Key)
-		t.Audit.addChange(change, result, nil)
+		t.Audit.AddChange(change, result, nil)
 	case change.SetSignal != nil:
 		t.applySignalValue(change, result)
 	case t.lacksAdmission(request):
@@ -61,7 +61,7 @@ func (t *transaction) applyRequest(request *Request) {
 		result.Operation, result.Refusal = t.executeChange(request, result)
 		result.Writes = t.listWrites(change, result)
 		t.Results.add(result)
-		t.Audit.addChange(change, result, previous)
+		t.Audit.AddChange(change, result, previous)
 	}
 	t.effect.Results = append(t.effect.Results, result)
 }
@@ -123,12 +123,14 @@ func (t *transaction) executeChange(request *Request, result *Result) (Operation
 	case change.AcceptClockStep != nil:
 		return OperationAcceptClockStep, t.acceptClockStep(*change.AcceptClockStep)
 	case change.AcknowledgeAlarm != nil:
-		return OperationAcknowledgeAlarm, t.acknowledgeAlarm(change.AcknowledgeAlarm, change.Actor)
+		err := t.Alarms.Acknowledge(change.AcknowledgeAlarm, change.Actor, t.command.Time)
+		return OperationAcknowledgeAlarm, convertRefusal(err)
 	case change.SetOpenADR != nil:
-		t.OpenADR.setSettings(change.SetOpenADR)
+		t.OpenADR.SetSettings(change.SetOpenADR)
 		return OperationSetOpenADR, nil
 	case change.CloseMonth != nil:
-		return OperationCloseMonth, t.closeMonth(change)
+		err := t.ClosedMonths.Add(*change.CloseMonth, change.Actor, t.command.Time)
+		return OperationCloseMonth, convertRefusal(err)
 	case change.Tokens != nil:
 		return t.updateTokens(change.Tokens)
 	case change.EnrollmentTokens != nil:
@@ -151,16 +153,10 @@ func (t *transaction) checkEvidence(evidence *Evidence, sites ...units.SiteIndex
 	}
 	for _, index := range sites {
 		// A site that never had a lease enforces no floor yet.
-		if _, isContacted := slices.BinarySearch(
-			evidence.Contacted,
-			index,
-		); !isContacted &&
-			t.Ledger.Rows[index].State != escrow.NeverLeased {
-			return newRefusal(
-				RefusedNoContact,
-				"site %q did not answer the contact check that a lowering needs",
-				t.Sites[index].ID,
-			)
+		_, isContacted := slices.BinarySearch(evidence.Contacted, index)
+		if !isContacted && t.Ledger.Rows[index].State != escrow.NeverLeased {
+			return newRefusal(RefusedNoContact,
+				"site %q did not answer the contact check that a lowering needs", t.Sites[index].ID)
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/refusal"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -17,11 +18,11 @@ type RefusalCode string
 const (
 	RefusedSplit      RefusalCode = "split"
 	RefusedNoContact  RefusalCode = "no_contact"
-	RefusedCapacity   RefusalCode = "capacity"
+	RefusedCapacity               = RefusalCode(refusal.Capacity)
 	RefusedCommitment RefusalCode = "commitment"
-	RefusedNotFound   RefusalCode = "not_found"
-	RefusedConflict   RefusalCode = "conflict"
-	RefusedInvalid    RefusalCode = "invalid"
+	RefusedNotFound               = RefusalCode(refusal.NotFound)
+	RefusedConflict               = RefusalCode(refusal.Conflict)
+	RefusedInvalid                = RefusalCode(refusal.Invalid)
 )
 
 // Refusal is the reason why a change, or one site's part of it, was not saved.
@@ -36,6 +37,18 @@ type Refusal struct {
 
 func newRefusal(code RefusalCode, format string, arguments ...any) *Refusal {
 	return &Refusal{Code: code, Reason: fmt.Sprintf(format, arguments...)}
+}
+
+// convertRefusal converts a *refusal.Error, which the parts of the state return. It returns nil for a nil error.
+func convertRefusal(err error) *Refusal {
+	if err == nil {
+		return nil
+	}
+	code := RefusedInvalid
+	if refused, ok := errors.AsType[*refusal.Error](err); ok {
+		code = RefusalCode(refused.Code)
+	}
+	return &Refusal{Code: code, Reason: err.Error()}
 }
 
 // convertLedgerError returns nil for a nil error.
@@ -105,6 +118,8 @@ const (
 	OperationRebalance   Operation = "rebalance"
 	OperationPlaceOrder  Operation = "place_order"
 	OperationCancelOrder Operation = "cancel_order"
+
+	OperationAcknowledgeAlarm Operation = "acknowledge_alarm"
 )
 
 const (

@@ -77,7 +77,7 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 	scope, refusal := t.FindScope(value.Region)
 	result.Operation, result.Refusal = OperationStartSignal, refusal
 	if refusal != nil {
-		t.Audit.addChange(change, result, nil)
+		t.Audit.AddChange(change, result, nil)
 		return
 	}
 	index := slices.IndexFunc(t.Signals, func(signal Signal) bool { return signal.Scope == scope })
@@ -96,7 +96,7 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 			previous = []Change{{SetSignal: &signal.SignalValue}}
 		}
 		signal.StartedAt = now
-		t.Audit.addChange(change, result, previous)
+		t.Audit.AddChange(change, result, previous)
 	}
 	t.SignalHistory.addValue(signal, now)
 	signal.SignalValue, signal.Key, signal.Actor = *value, change.Key, change.Actor

@@ -3,7 +3,12 @@
 package fleet
 
 import (
+	"zephra.example/zephra/internal/control/alarmlog"
+	"zephra.example/zephra/internal/control/auditlog"
+	"zephra.example/zephra/internal/control/commercial"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/openadrstate"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -84,16 +89,16 @@ type State struct {
 	Orders    OrderBook
 	Rebalance Rebalance
 	Results   ResultLog
-	Economics Economics
+	Economics commercial.Inputs
 	// Plans is indexed by site. It is empty until a site has a plan.
-	Plans []SavedPlan
+	Plans []commercial.SavedPlan
 	// AwaitsCommitment is set from StartEpoch until an operator sets the commitment. No share is lowered meanwhile.
 	AwaitsCommitment bool
-	// Credentials is indexed by site, and may be shorter than Sites.
-	Credentials []SiteCredential
-	Tokens      Tokens
-	Alarms      AlarmLog
-	Audit       AuditOutbox
+
+	Credentials credential.Sites
+	Tokens      credential.Tokens
+	Alarms      alarmlog.Log
+	Audit       auditlog.Outbox[Change, Result]
 	Standby     StandbyContract
 	Calls       CallLog
 	Refill      Refill
@@ -101,8 +106,8 @@ type State struct {
 	Signals     Signals
 
 	SignalHistory SignalHistory
-	OpenADR       OpenADRState
-	ClosedMonths  ClosedMonths
+	OpenADR       openadrstate.State
+	ClosedMonths  commercial.ClosedMonths
 	Raises        RaiseBook
 	Calendar      Calendar
 	// DrainingSites lists the rows whose Service is escrow.Draining.

@@ -3,6 +3,8 @@ package fleet
 import (
 	"maps"
 	"slices"
+
+	"zephra.example/zephra/internal/control/commercial"
 )
 
 // Write names values that a change set, so that a later change of the same values is known to supersede it.
@@ -96,7 +98,7 @@ func (t *transaction) addSiteWrites(written writeSet, change *Change, result *Re
 	}
 }
 
-func (w writeSet) addEconomics(update *EconomicsUpdate, result *Result) {
+func (w writeSet) addEconomics(update *commercial.Update, result *Result) {
 	switch {
 	case update.SetTariff != nil:
 		w.addValue("tariff " + update.SetTariff.Name)
@@ -112,13 +114,8 @@ func (w writeSet) addEconomics(update *EconomicsUpdate, result *Result) {
 		}
 	case update.SetPrices != nil:
 		prices := update.SetPrices
-		first, width := uint32(int64(prices.Start)/PriceInterval.Milliseconds()), uint32(prices.Interval/PriceInterval)
 		var intervals []uint32
-		for offset := range width * uint32(len(prices.PerMWh)) {
-			if prices.PerMWh[offset/width] != nil {
-				intervals = append(intervals, first+offset)
-			}
-		}
+		prices.VisitPrices(func(interval int64, _ float64) { intervals = append(intervals, uint32(interval)) })
 		w[string(prices.Market)+"prices "+prices.Region] = intervals
 	case update.SetPastLoad != nil:
 		w.addValue("past load " + update.SetPastLoad.Site)

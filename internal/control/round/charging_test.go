@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -122,12 +123,12 @@ func newModelWithoutContingency() *energyModel {
 
 func TestOnlyDeliverableEnergyIsReserve(t *testing.T) {
 	m := newModelWithoutContingency()
-	for _, update := range []fleet.TermsUpdate{
+	for _, update := range []commercial.TermsUpdate{
 		{Sites: []string{"site-0"}, Export: &lease.MeterLimit{IsSet: true}},
 		{Sites: []string{"site-1"}, Export: &lease.MeterLimit{IsSet: true, Power: 10 * units.Kilowatt}},
 		{Sites: []string{"site-2"}, Efficiency: new(0.6)},
 	} {
-		m.submitChange(fleet.Change{Economics: &fleet.EconomicsUpdate{SetTerms: &update}})
+		m.submitChange(fleet.Change{Economics: &commercial.Update{SetTerms: &update}})
 	}
 	ledger := &m.State.Ledger
 	assertDeliverable := func(callDuration time.Duration) {

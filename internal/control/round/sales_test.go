@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -98,7 +99,7 @@ func TestPlansAndContingencyYieldToSoldEnergy(t *testing.T) {
 			for index := range plans {
 				end := fleet.UnixMilli(start.Add(24 * time.Hour).UnixMilli())
 				plans[index].Steps = []Step{
-					{End: end, Plan: fleet.SavedPlan{Setpoint: test.sign * m.sites[index].RatedPower}},
+					{End: end, Plan: commercial.SavedPlan{Setpoint: test.sign * m.sites[index].RatedPower}},
 				}
 			}
 			m.SetSitePlans(1, plans)

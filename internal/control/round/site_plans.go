@@ -5,6 +5,7 @@ import (
 
 	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/capability"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -20,7 +21,7 @@ const (
 // Step is one interval of a site's plan.
 type Step struct {
 	End   fleet.UnixMilli
-	Plan  fleet.SavedPlan
+	Plan  commercial.SavedPlan
 	Offer dispatch.Offer
 }
 

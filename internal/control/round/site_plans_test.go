@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
@@ -20,7 +21,7 @@ func (f *testFleet) setSitePlans(duration time.Duration) {
 	for index := range plans {
 		plans[index] = SitePlan{ReserveCostPerKWhDay: float64(index % 2), Steps: []Step{{
 			End:   fleet.UnixMilli(f.getTime().Wall.Add(duration).UnixMilli()),
-			Plan:  fleet.SavedPlan{Setpoint: 10 * units.Kilowatt, Demand: limit, FallbackDemand: limit},
+			Plan:  commercial.SavedPlan{Setpoint: 10 * units.Kilowatt, Demand: limit, FallbackDemand: limit},
 			Offer: dispatch.Offer{DischargeCost: dispatch.CostClass(index % 2), SpareMax: testRatedPower},
 		}}}
 	}
@@ -97,8 +98,8 @@ func TestPeakShavingOfRetiredSiteCountsTowardNoOrder(t *testing.T) {
 	f.sites[39].status.Load = 100 * units.Kilowatt
 	f.commitCommand(
 		&fleet.Command{
-			Plans: fleet.SiteValues[fleet.SavedPlan]{
-				{Site: 39, Value: fleet.SavedPlan{FallbackDemand: lease.MeterLimit{IsSet: true}}},
+			Plans: fleet.SiteValues[commercial.SavedPlan]{
+				{Site: 39, Value: commercial.SavedPlan{FallbackDemand: lease.MeterLimit{IsSet: true}}},
 			},
 		},
 	)
@@ -143,7 +144,7 @@ func BenchmarkOrderWithPlans(b *testing.B) {
 func TestChargeAboveDemandLimitDoesNotTaper(t *testing.T) {
 	f := newTestFleet(t)
 	f.SetSitePlans(f.term,
-		[]SitePlan{{Steps: []Step{{End: 1, Plan: fleet.SavedPlan{Demand: lease.MeterLimit{IsSet: true}}}}}})
+		[]SitePlan{{Steps: []Step{{End: 1, Plan: commercial.SavedPlan{Demand: lease.MeterLimit{IsSet: true}}}}}})
 	f.leader.startSitePlans()
 	view := f.GetView(f.getTime())
 	status := &view.Records[0].Status

@@ -6,13 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-func newTermsChange(update fleet.TermsUpdate) fleet.Change {
-	return fleet.Change{Economics: &fleet.EconomicsUpdate{SetTerms: &update}}
+func newTermsChange(update commercial.TermsUpdate) fleet.Change {
+	return fleet.Change{Economics: &commercial.Update{SetTerms: &update}}
 }
 
 func TestTermsThatReduceTheCountedReserveAreRefusedInASplit(t *testing.T) {
@@ -21,12 +22,12 @@ func TestTermsThatReduceTheCountedReserveAreRefusedInASplit(t *testing.T) {
 	f.advanceTime(10 * time.Second)
 	enforced := f.State.Ledger.Enforced
 	for _, region := range []string{"region-0", "region-1"} {
-		for _, update := range []fleet.TermsUpdate{
+		for _, update := range []commercial.TermsUpdate{
 			{Region: region, Export: &lease.MeterLimit{IsSet: true}}, {Region: region, Efficiency: new(0.9)},
 		} {
 			require.Len(t, f.assertOutcome(newTermsChange(update), fleet.RefusedSplit).SiteRefusals, testRegionSize)
 		}
-		f.assertOutcome(newTermsChange(fleet.TermsUpdate{
+		f.assertOutcome(newTermsChange(commercial.TermsUpdate{
 			Region: region, Export: &lease.MeterLimit{IsSet: true, Power: testRatedPower}, WearPerKWh: new(0.1),
 		}), "")
 	}
@@ -36,7 +37,7 @@ func TestTermsThatReduceTheCountedReserveAreRefusedInASplit(t *testing.T) {
 func TestTermsAreLoweredOnlyAtSitesThatAnswer(t *testing.T) {
 	f := newTestFleet(t)
 	f.setCut(1, true)
-	update := fleet.TermsUpdate{Sites: []string{"site-0", "site-1"}, Export: &lease.MeterLimit{IsSet: true}}
+	update := commercial.TermsUpdate{Sites: []string{"site-0", "site-1"}, Export: &lease.MeterLimit{IsSet: true}}
 	result := f.assertOutcome(newTermsChange(update), "")
 	require.Len(t, result.SiteRefusals, 1)
 	require.Equal(t, "site-0", result.SiteRefusals[0].Site)
@@ -47,7 +48,7 @@ func TestTermsAreLoweredOnlyAtSitesThatAnswer(t *testing.T) {
 
 func TestTermsNeverTakeTheReserveBelowTheCommitment(t *testing.T) {
 	f := newTestFleet(t)
-	update := fleet.TermsUpdate{Export: &lease.MeterLimit{IsSet: true}}
+	update := commercial.TermsUpdate{Export: &lease.MeterLimit{IsSet: true}}
 	for _, site := range f.State.Sites {
 		update.Sites = append(update.Sites, site.ID)
 	}
@@ -84,8 +85,8 @@ func TestPendingRecountWaitsForEvidence(t *testing.T) {
 func TestReserveNeverCountsMoreThanTheStatedEfficiency(t *testing.T) {
 	f := newTestFleet(t)
 	for efficiency, expected := range map[float64]units.WattHours{0.9600009: 9_600_000, 0.97: 9_700_000} {
-		update := &fleet.TermsUpdate{Sites: []string{"site-0"}, Efficiency: &efficiency}
-		f.assertOutcome(fleet.Change{Economics: &fleet.EconomicsUpdate{SetTerms: update}}, "")
+		update := &commercial.TermsUpdate{Sites: []string{"site-0"}, Efficiency: &efficiency}
+		f.assertOutcome(fleet.Change{Economics: &commercial.Update{SetTerms: update}}, "")
 		require.Equal(t, expected, f.State.Ledger.Rows[0].Delivery.SubtractLoss(10*units.MegawattHour))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/protocol/units"
@@ -20,7 +21,7 @@ type Report struct {
 	ComputeTime time.Duration
 
 	month time.Time
-	saved fleet.Economics
+	saved commercial.Inputs
 	// fleetStart, unless zero, is a time by which the fleet had readings.
 	fleetStart fleet.UnixMilli
 }
@@ -73,7 +74,7 @@ func UpdateReport(previous Report, inputs *economics.Inputs, month time.Time, ac
 
 // newRateComparison returns a function that reports whether before and after have the same tariff, time zone,
 // past load and prices for the metered period of earnings that were computed from before.
-func newRateComparison(before, after *fleet.Economics) func(earnings *Earnings, region int) bool {
+func newRateComparison(before, after *commercial.Inputs) func(earnings *Earnings, region int) bool {
 	sources, isSameTariff := map[string]string{}, map[string]bool{"": true}
 	for _, tariff := range before.Tariffs {
 		sources[tariff.Name] = tariff.Source
@@ -100,15 +101,15 @@ func newRateComparison(before, after *fleet.Economics) func(earnings *Earnings, 
 }
 
 // findPriceChange returns the start of the first interval from start whose price differs, or else end.
-func findPriceChange(before, after fleet.PriceBook, start, end fleet.UnixMilli) fleet.UnixMilli {
+func findPriceChange(before, after commercial.PriceBook, start, end fleet.UnixMilli) fleet.UnixMilli {
 	if len(before) == len(after) && (len(before) == 0 || &before[0] == &after[0]) {
 		return end // A change replaces the slice.
 	}
-	for ; start < end; start += fleet.UnixMilli(fleet.PriceInterval.Milliseconds()) {
-		priceBefore, existedBefore := before.GetPrice(start.Time(), fleet.PriceInterval)
+	for ; start < end; start += fleet.UnixMilli(commercial.PriceInterval.Milliseconds()) {
+		priceBefore, existedBefore := before.GetPrice(start.Time(), commercial.PriceInterval)
 		if price, exists := after.GetPrice(
 			start.Time(),
-			fleet.PriceInterval,
+			commercial.PriceInterval,
 		); exists != existedBefore ||
 			exists && price != priceBefore {
 			break

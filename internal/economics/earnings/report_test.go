@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/center/telemetry"
-	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/economics/economicstest"
 	"zephra.example/zephra/internal/protocol/units"
@@ -44,7 +44,7 @@ func TestUpdatedReportEqualsANewOneAndReadsOnlyChangedSites(t *testing.T) {
 		require.NoError(t, err)
 		return report, int(readCount.Load())
 	}
-	copyTerms := func(site int) *fleet.Terms {
+	copyTerms := func(site int) *commercial.Terms {
 		inputs.Saved.Terms = slices.Clone(inputs.Saved.Terms)
 		return &inputs.Saved.Terms[site]
 	}
@@ -72,7 +72,7 @@ func TestUpdatedReportEqualsANewOneAndReadsOnlyChangedSites(t *testing.T) {
 		{"time zone", func() { copyTerms(1).TimeZone = "Asia/Tokyo" }, 1, false},
 		{"no tariff", func() { copyTerms(2).Tariff = "" }, 1, false},
 		{"replaced tariff", func() {
-			inputs.Saved.Tariffs = []fleet.Tariff{{Name: "sample", Source: strings.Replace(inputs.Saved.Tariffs[0].Source, "0.08", "0.5", 1)}}
+			inputs.Saved.Tariffs = []commercial.Tariff{{Name: "sample", Source: strings.Replace(inputs.Saved.Tariffs[0].Source, "0.08", "0.5", 1)}}
 		}, 2, false},
 		{"readings in a running month", addReadings, 0, true},
 		{"refresh", func() { acceptsStale = false }, 3, false},

@@ -8,7 +8,7 @@ import (
 
 	"zephra.example/zephra/examples"
 	"zephra.example/zephra/internal/center/telemetry"
-	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -19,9 +19,9 @@ var Time = time.Date(2027, time.July, 14, 16, 1, 0, 0, time.UTC)
 // NewInputs returns equal sites under the tariff of the examples.
 func NewInputs(siteCount int) *economics.Inputs {
 	inputs := &economics.Inputs{Time: Time, Regions: []string{"north"}, FleetSize: siteCount}
-	inputs.Saved.Tariffs = []fleet.Tariff{{Name: "sample", Source: string(examples.Tariff)}}
+	inputs.Saved.Tariffs = []commercial.Tariff{{Name: "sample", Source: string(examples.Tariff)}}
 	for index := range units.SiteIndex(siteCount) {
-		inputs.Saved.Terms = append(inputs.Saved.Terms, fleet.Terms{
+		inputs.Saved.Terms = append(inputs.Saved.Terms, commercial.Terms{
 			Tariff: "sample", TimeZone: examples.TimeZone, Efficiency: 0.95, WearPerKWh: 0.02,
 		})
 		inputs.Sites = append(inputs.Sites, economics.Site{
@@ -34,9 +34,9 @@ func NewInputs(siteCount int) *economics.Inputs {
 
 // SetPrices gives the day of Time a price of base, and spike in the 5 minutes from 16:05 UTC.
 func SetPrices(inputs *economics.Inputs, base, spike float64) {
-	day := fleet.PriceDay{Day: Time.Unix() / 86400, PerMWh: slices.Repeat([]float64{base}, 288)}
+	day := commercial.PriceDay{Day: Time.Unix() / 86400, PerMWh: slices.Repeat([]float64{base}, 288)}
 	day.PerMWh[16*12+1] = spike
-	inputs.Saved.Prices = []fleet.PriceBook{{day}}
+	inputs.Saved.Prices = []commercial.PriceBook{{day}}
 }
 
 // NewReader returns complete intervals up to inputs.Time, with the powers of getKW. A negative load is a gap.

@@ -3,6 +3,7 @@ package settlement
 import (
 	"cmp"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 )
@@ -17,9 +18,9 @@ type Amounts struct {
 // computeAmounts prices each region's part of line. The contract price is the first that exists of the trade's own,
 // the day-ahead and the real-time price. The imbalance price is the real-time price, or else the contract price.
 // A line that is not metered earns nothing.
-func computeAmounts(line *Line, saved *fleet.Economics) (amounts Amounts) {
-	findPrice := func(book fleet.PriceBook) (price fleet.TradePrice) {
-		if perMWh, exists := book.GetPrice(line.getIntervalStart().Time(), fleet.PriceInterval); exists {
+func computeAmounts(line *Line, saved *commercial.Inputs) (amounts Amounts) {
+	findPrice := func(book commercial.PriceBook) (price fleet.TradePrice) {
+		if perMWh, exists := book.GetPrice(line.getIntervalStart().Time(), commercial.PriceInterval); exists {
 			price = fleet.TradePrice{IsSet: true, PerMWh: perMWh}
 		}
 		return price
@@ -29,7 +30,7 @@ func computeAmounts(line *Line, saved *fleet.Economics) (amounts Amounts) {
 		firstRegion, metered = line.Scope, metered[line.Scope:line.Scope+1]
 	}
 	for index, requested := range divideEnergy(line.Requested, metered) {
-		realTime := findPrice(saved.GetMarketPrices(firstRegion+index, fleet.RealTime))
+		realTime := findPrice(saved.GetMarketPrices(firstRegion+index, commercial.RealTime))
 		contract := cmp.Or(line.Price, findPrice(saved.GetPrices(firstRegion+index)), realTime)
 		amounts.Contract += requested.MWh() * contract.PerMWh
 		amounts.Imbalance += (metered[index] - requested).MWh() * cmp.Or(realTime, contract).PerMWh

@@ -15,6 +15,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics/planner"
 )
@@ -41,7 +42,7 @@ func GetMonthPeriod(at time.Time) Period {
 	return Period{fleet.UnixMilli(start.UnixMilli()), fleet.UnixMilli(start.AddDate(0, 1, 0).UnixMilli())}
 }
 
-func getClosedPeriod(closure fleet.MonthClosure) Period {
+func getClosedPeriod(closure commercial.MonthClosure) Period {
 	month, _ := time.Parse(MonthLayout, closure.Month) // The API has validated the month.
 	return GetMonthPeriod(month)
 }
@@ -73,7 +74,7 @@ func (s *MonthRecord) DescribeGap(inputs *Inputs) string {
 }
 
 // buildPartKey includes the digest, so that concurrent attempts to close a month do not overwrite each other.
-func buildPartKey(closure fleet.MonthClosure, part uint32) recordstore.Key {
+func buildPartKey(closure commercial.MonthClosure, part uint32) recordstore.Key {
 	attempt := crc64.Checksum([]byte(closure.Digest), crc64.MakeTable(crc64.ECMA))
 	return recordstore.NewKey(int64(getClosedPeriod(closure).Start), attempt, 0, part)
 }
@@ -85,14 +86,14 @@ func (s *Service) SaveMonthRecord(
 	ctx context.Context,
 	month string,
 	monthRecord MonthRecord,
-) (fleet.MonthClosure, error) {
+) (commercial.MonthClosure, error) {
 	monthRecord.Version = formatVersion
 	var data bytes.Buffer
 	writer := gzip.NewWriter(&data)
 	if err := errors.Join(json.NewEncoder(writer).Encode(monthRecord), writer.Close()); err != nil {
-		return fleet.MonthClosure{}, err
+		return commercial.MonthClosure{}, err
 	}
-	closure := fleet.MonthClosure{Month: month, Digest: computeDigest(data.Bytes())}
+	closure := commercial.MonthClosure{Month: month, Digest: computeDigest(data.Bytes())}
 	var items []recordstore.Item
 	for part := range slices.Chunk(data.Bytes(), monthRecordPartSize) {
 		items = append(items, recordstore.Item{Key: buildPartKey(closure, uint32(len(items))), Value: part})
@@ -101,7 +102,7 @@ func (s *Service) SaveMonthRecord(
 }
 
 // LoadMonthRecord returns the month record of closure, which the caller must not modify.
-func (s *Service) LoadMonthRecord(ctx context.Context, closure fleet.MonthClosure) (*MonthRecord, error) {
+func (s *Service) LoadMonthRecord(ctx context.Context, closure commercial.MonthClosure) (*MonthRecord, error) {
 	if cached := s.newestMonthRecord.Load(); cached != nil && cached.digest == closure.Digest {
 		return cached, nil
 	}

@@ -12,6 +12,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -100,9 +101,9 @@ func (f fixture) requireResult(expectedStatus client.SettlementStatus, expectedE
 	require.EqualValues(f.t, 8_000, row.Requested)
 }
 
-func buildPrices(perMWh float64) []fleet.PriceBook {
+func buildPrices(perMWh float64) []commercial.PriceBook {
 	day := int64(tradeStart.GetOffset() / (24 * time.Hour))
-	return []fleet.PriceBook{{{Day: day, PerMWh: slices.Repeat([]float64{perMWh}, 288)}}}
+	return []commercial.PriceBook{{{Day: day, PerMWh: slices.Repeat([]float64{perMWh}, 288)}}}
 }
 
 func TestBacklogCompletesATradeThatTheStateHasDropped(t *testing.T) {
@@ -157,7 +158,7 @@ func TestContractAndImbalanceHaveSeparatePrices(t *testing.T) {
 		if !math.IsNaN(test.own) {
 			f.inputs.Trades[0].Price = fleet.TradePrice{IsSet: true, PerMWh: test.own}
 		}
-		f.inputs.Economics = fleet.Economics{
+		f.inputs.Economics = commercial.Inputs{
 			Prices:         buildPrices(test.dayAhead),
 			RealTimePrices: buildPrices(test.realTime),
 		}
@@ -179,7 +180,7 @@ func TestClosedMonthNeedsOnlyItsMonthRecord(t *testing.T) {
 	require.NoError(t, err)
 	closure, err := f.service.SaveMonthRecord(t.Context(), "2027-07", MonthRecord{Lines: lines})
 	require.NoError(t, err)
-	f.inputs.ClosedMonths = fleet.ClosedMonths{{MonthClosure: closure}}
+	f.inputs.ClosedMonths = commercial.ClosedMonths{{MonthClosure: closure}}
 	f.inputs.Trades, f.inputs.Economics.Prices, f.silentCount = nil, buildPrices(-50), 2
 	delete(f.records, recordstore.Settlement)
 	require.Equal(t, expected, f.buildReport(client.ByInterval))

@@ -10,6 +10,7 @@ import (
 	"sort"
 
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -92,8 +93,8 @@ type Inputs struct {
 	// Sites is indexed like the ledger.
 	Sites        []Site
 	Regions      []string
-	Economics    fleet.Economics
-	ClosedMonths fleet.ClosedMonths
+	Economics    commercial.Inputs
+	ClosedMonths commercial.ClosedMonths
 }
 
 // GetHorizon returns Inputs.Horizon for the given time.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -32,8 +33,8 @@ func TestCallGetsItsEnergyDespiteOrderAndLeaderCrash(t *testing.T) {
 		for _, h := range s.sites {
 			battery := h.battery.GetNameplate()
 			h.injectBatteryEvent(siteconfig.BatteryEvent{Action: siteconfig.ActionSetCharge, Charge: battery.Capacity})
-			terms := &fleet.TermsUpdate{Sites: []string{h.definition.ID}, Efficiency: &battery.Efficiency}
-			s.submitChange(fleet.Change{Economics: &fleet.EconomicsUpdate{SetTerms: terms}})
+			terms := &commercial.TermsUpdate{Sites: []string{h.definition.ID}, Efficiency: &battery.Efficiency}
+			s.submitChange(fleet.Change{Economics: &commercial.Update{SetTerms: terms}})
 		}
 		s.runFor(10 * time.Second)
 		s.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Commitment: &commitment}})

@@ -3,6 +3,7 @@ package dst
 import (
 	"time"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -17,7 +18,7 @@ type reserveTruth struct {
 	// published is the ledger after the newest committed entry. It supplies claims, never evidence.
 	published escrow.Ledger
 	// economics holds the efficiencies that operators have stated (E8).
-	economics fleet.Economics
+	economics commercial.Inputs
 	// exemptWh is the reserve at the sites that injected losses hit since the commitment was last met.
 	exemptWh float64
 }

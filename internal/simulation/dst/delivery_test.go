@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -166,11 +167,11 @@ func boundRecharge(chargeTime time.Duration) time.Duration {
 
 func (r *deliveryRun) startRecharge() {
 	for _, h := range r.affected {
-		terms := &fleet.TermsUpdate{
+		terms := &commercial.TermsUpdate{
 			Sites:      []string{h.definition.ID},
 			Efficiency: new(h.battery.GetNameplate().Efficiency),
 		}
-		r.submitChange(fleet.Change{Economics: &fleet.EconomicsUpdate{SetTerms: terms}})
+		r.submitChange(fleet.Change{Economics: &commercial.Update{SetTerms: terms}})
 	}
 	r.raiseReserves(25 * time.Second)
 	r.runFor(3 * time.Second)

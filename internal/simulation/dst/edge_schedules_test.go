@@ -16,6 +16,7 @@ import (
 
 	"zephra.example/zephra/examples"
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -46,8 +47,8 @@ type marketRun struct {
 func startMarketRun(s *simulation) *marketRun {
 	r := &marketRun{simulation: s}
 	s.regionCount = 3
-	s.submitChange(fleet.Change{Economics: &fleet.EconomicsUpdate{
-		SetTariff: &fleet.Tariff{Name: "sample", Source: string(examples.Tariff)},
+	s.submitChange(fleet.Change{Economics: &commercial.Update{
+		SetTariff: &commercial.Tariff{Name: "sample", Source: string(examples.Tariff)},
 	}})
 	s.runFor(5 * time.Second)
 	startHour := s.random.IntN(24) - 11
@@ -61,14 +62,14 @@ func startMarketRun(s *simulation) *marketRun {
 		Commitment: new(s.drawEnergy(s.sumCapacity(), 0.05, 0.2)), Contingency: s.drawContingency(),
 	}})
 	for _, region := range s.findLeader().control.State.Regions {
-		prices := &fleet.PriceUpdate{
+		prices := &commercial.PriceUpdate{
 			Region: region, Start: fleet.UnixMilli(calendarOrigin.UnixMilli()), Interval: loadStep,
 		}
 		for range 2 * 96 {
 			// A spike makes every plan sell all that it may.
 			prices.PerMWh = append(prices.PerMWh, new(s.drawFloat(20, drawElement(s.random, 60.0, 60, 60, 3000))))
 		}
-		s.submitChange(fleet.Change{Economics: &fleet.EconomicsUpdate{SetPrices: prices}})
+		s.submitChange(fleet.Change{Economics: &commercial.Update{SetPrices: prices}})
 	}
 	s.scheduleAfter(nil, 5*time.Second, r.replanSites)
 	s.runFor(time.Minute + s.drawDuration(10*time.Minute))
@@ -87,7 +88,7 @@ func (r *marketRun) createBuilding(startHour int) fleet.SiteDefinition {
 		load.Loads = append(load.Loads, units.Watts(peak*shape*(1+noise)))
 	}
 	h.load = slices.Max(load.Loads)
-	h.definition.Terms = &fleet.TermsUpdate{
+	h.definition.Terms = &commercial.TermsUpdate{
 		Tariff: new("sample"), TimeZone: new(fmt.Sprintf("Etc/GMT%+d", -startHour)),
 		Import: &lease.MeterLimit{IsSet: r.drawBool(0.3), Power: h.load},
 		Export: &lease.MeterLimit{IsSet: r.drawBool(0.3)},

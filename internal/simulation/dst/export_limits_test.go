@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -19,7 +20,7 @@ func TestCommitmentIsHeldWithinExportLimits(t *testing.T) {
 		var definitions []fleet.SiteDefinition
 		for index := range 6 {
 			h := s.drawSiteHost()
-			h.definition.Terms = &fleet.TermsUpdate{Export: &lease.MeterLimit{IsSet: index > 2}}
+			h.definition.Terms = &commercial.TermsUpdate{Export: &lease.MeterLimit{IsSet: index > 2}}
 			s.startSite(h, siteconfig.Battery{InitialCharge: h.definition.Capacity, Efficiency: 1})
 			definitions = append(definitions, h.definition)
 		}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -72,7 +73,7 @@ func (s *simulation) createMarketFleet() {
 	var definitions []fleet.SiteDefinition
 	for range s.profile.MaxSiteCount/2 + s.random.IntN(s.profile.MaxSiteCount/2) {
 		h, efficiency := s.drawSiteHost(), s.drawFloat(0.85, 1)
-		h.load, h.definition.Terms = h.definition.RatedPower/2, &fleet.TermsUpdate{Efficiency: &efficiency}
+		h.load, h.definition.Terms = h.definition.RatedPower/2, &commercial.TermsUpdate{Efficiency: &efficiency}
 		if s.drawBool(0.1) {
 			limit := s.drawEnergy(h.definition.Capacity, 0, 0.1).Over(fleet.DefaultCallDuration)
 			h.definition.Terms.Export = &lease.MeterLimit{IsSet: true, Power: limit}

@@ -1,8 +1,8 @@
 package dst
 
 import (
+	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/dispatch"
-	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -36,7 +36,7 @@ func (s *simulation) drawStep(h *siteHost) round.Step {
 	rated := h.definition.RatedPower
 	return round.Step{
 		End:  s.drawFutureTime(2 * s.profile.MaxChargeTime),
-		Plan: fleet.SavedPlan{Setpoint: drawPower(rated, -1, 1), Demand: drawLimit(), FallbackDemand: drawLimit()},
+		Plan: commercial.SavedPlan{Setpoint: drawPower(rated, -1, 1), Demand: drawLimit(), FallbackDemand: drawLimit()},
 		Offer: dispatch.Offer{
 			DischargeCost: dispatch.CostClass(
 				s.random.IntN(4),

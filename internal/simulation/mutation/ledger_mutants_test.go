@@ -4,7 +4,7 @@ package mutation
 var ledgerMutants = []mutant{
 	{"acknowledged alarm hides a new failure",
 		detector{"center/api", "TestAcknowledgementSurvivesFlappingAndHidesNoNewFailure", "2 device_fault"},
-		[]replacement{{"control/fleet/alarms.go", " || !open.PresentScope.Contains(condition.Scope)", ""}},
+		[]replacement{{"control/alarmlog/alarmlog.go", " || !open.PresentScope.Contains(condition.Scope)", ""}},
 	},
 	{
 		"R6 a step back repeats a schedule",

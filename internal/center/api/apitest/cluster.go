@@ -20,6 +20,7 @@ import (
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -257,7 +258,7 @@ func (b backend) ReadFleet(_ context.Context, read func(*round.View)) error {
 	return nil
 }
 
-func (b backend) GetTokens() (tokens fleet.Tokens) {
+func (b backend) GetTokens() (tokens credential.Tokens) {
 	b.UpdateView(func(view *round.View) { tokens = view.State.Tokens })
 	return tokens
 }

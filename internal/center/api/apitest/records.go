@@ -8,6 +8,7 @@ import (
 
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/recordstore"
+	"zephra.example/zephra/internal/control/auditlog"
 	"zephra.example/zephra/internal/control/fleet"
 )
 
@@ -15,10 +16,10 @@ import (
 type memoryRecords struct {
 	mutex   sync.Mutex
 	records map[recordstore.Kind][]recordstore.Item
-	changes []fleet.DecidedChange
+	changes []auditlog.DecidedChange[fleet.Result]
 }
 
-func (m *memoryRecords) addChanges(changes []fleet.DecidedChange) {
+func (m *memoryRecords) addChanges(changes []auditlog.DecidedChange[fleet.Result]) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.changes = append(m.changes, changes...)

@@ -1,11 +1,14 @@
-package fleet
+package commercial
 
-import "slices"
+import (
+	"slices"
 
-// OperationCloseMonth is the Operation of a MonthClosure.
-const OperationCloseMonth Operation = "close_month"
+	"zephra.example/zephra/internal/control/refusal"
+	"zephra.example/zephra/internal/protocol/units"
+)
 
-// MonthClosure makes a month record final. The record store must hold the month record before the change is submitted.
+// MonthClosure makes a month record final. The record store must hold the month record before the change is
+// submitted. Snapshots store the name of this type, because ClosedMonth embeds it.
 type MonthClosure struct {
 	// Month is written as 2027-07. Digest is the SHA-256 hash of the stored month record, in hexadecimal.
 	Month, Digest string
@@ -15,7 +18,7 @@ type MonthClosure struct {
 type ClosedMonth struct {
 	MonthClosure
 	Actor    string
-	ClosedAt UnixMilli
+	ClosedAt units.UnixMilli
 }
 
 // ClosedMonths is in the order of closing. It is only appended to, so a copy stays valid without a lock.
@@ -29,11 +32,12 @@ func (c ClosedMonths) Find(month string) *ClosedMonth {
 	return nil
 }
 
-func (t *transaction) closeMonth(change *Change) *Refusal {
-	if closed := t.ClosedMonths.Find(change.CloseMonth.Month); closed != nil {
-		return newRefusal(RefusedConflict, "month %s was closed at %s by %q",
+// Add saves closure, unless its month is already closed.
+func (c *ClosedMonths) Add(closure MonthClosure, actor string, now units.UnixMilli) error {
+	if closed := c.Find(closure.Month); closed != nil {
+		return refusal.Errorf(refusal.Conflict, "month %s was closed at %s by %q",
 			closed.Month, closed.ClosedAt.FormatRFC3339(), closed.Actor)
 	}
-	t.ClosedMonths = append(t.ClosedMonths, ClosedMonth{*change.CloseMonth, change.Actor, t.command.Time})
+	*c = append(*c, ClosedMonth{closure, actor, now})
 	return nil
 }

@@ -1,10 +1,13 @@
-package fleet
+package commercial
 
 import (
 	"cmp"
 	"math"
 	"slices"
 	"time"
+
+	"zephra.example/zephra/internal/control/refusal"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
@@ -46,7 +49,7 @@ func (d *PriceDay) setPrice(index int64, price float64, update *PriceUpdate) {
 // PriceInterval. A nil price keeps the saved one.
 type PriceUpdate struct {
 	Region   string
-	Start    UnixMilli
+	Start    units.UnixMilli
 	Interval time.Duration
 	PerMWh   []*float64
 	Market   Market `json:",omitempty"`
@@ -65,16 +68,16 @@ const (
 	RealTime Market = "real_time"
 )
 
-func (e *Economics) selectBooks(market Market) *[]PriceBook {
+func (i *Inputs) selectBooks(market Market) *[]PriceBook {
 	if market == RealTime {
-		return &e.RealTimePrices
+		return &i.RealTimePrices
 	}
-	return &e.Prices
+	return &i.Prices
 }
 
 // GetMarketPrices returns the prices of a region in one market.
-func (e *Economics) GetMarketPrices(region int, market Market) PriceBook {
-	if books := *e.selectBooks(market); region < len(books) {
+func (i *Inputs) GetMarketPrices(region int, market Market) PriceBook {
+	if books := *i.selectBooks(market); region < len(books) {
 		return books[region]
 	}
 	return nil
@@ -97,50 +100,54 @@ func (b PriceBook) GetPrice(start time.Time, length time.Duration) (float64, boo
 	return sum / float64(count), !math.IsNaN(sum)
 }
 
-func (t *transaction) setPrices(update *PriceUpdate) *Refusal {
-	region := slices.Index(t.Regions, update.Region)
-	if region < 0 {
-		return newRefusal(RefusedNotFound, "region %q does not exist", update.Region)
+// VisitPrices calls visit with each PriceInterval that the update names, counted from the Unix epoch, and its price.
+func (u *PriceUpdate) VisitPrices(visit func(interval int64, price float64)) {
+	first, width := findPriceInterval(u.Start), int64(u.Interval/PriceInterval)
+	for offset := range width * int64(len(u.PerMWh)) {
+		if price := u.PerMWh[offset/width]; price != nil {
+			visit(first+offset, *price)
+		}
 	}
-	book := slices.Clone(t.Economics.GetMarketPrices(region, update.Market))
-	first, width := int64(update.Start)/PriceInterval.Milliseconds(), int64(update.Interval/PriceInterval)
+}
+
+func findPriceInterval(at units.UnixMilli) int64 { return int64(at) / PriceInterval.Milliseconds() }
+
+// editDay returns the day with prices that no other book shares. It inserts a day that b lacks.
+func (b *PriceBook) editDay(day int64) *PriceDay {
+	index, exists := b.findDay(day)
+	if !exists {
+		*b = slices.Insert(
+			*b,
+			index,
+			PriceDay{Day: day, PerMWh: slices.Repeat([]float64{math.NaN()}, int(pricesPerDay))},
+		)
+		return &(*b)[index]
+	}
+	saved := &(*b)[index]
+	saved.PerMWh, saved.BasePerMWh = slices.Clone(saved.PerMWh), slices.Clone(saved.BasePerMWh)
+	return saved
+}
+
+// SetPrices applies update to the one of regionCount regions that has the index region. An error changes nothing.
+func (i *Inputs) SetPrices(update *PriceUpdate, region, regionCount int, now units.UnixMilli) error {
+	book := slices.Clone(i.GetMarketPrices(region, update.Market))
 	var current *PriceDay
-	for offset := range width * int64(len(update.PerMWh)) {
-		price, interval := update.PerMWh[offset/width], first+offset
-		if price == nil {
-			continue
-		}
+	update.VisitPrices(func(interval int64, price float64) {
 		if day := interval / pricesPerDay; current == nil || current.Day != day {
-			index, exists := book.findDay(day)
-			if exists {
-				book[index].PerMWh = slices.Clone(book[index].PerMWh)
-				book[index].BasePerMWh = slices.Clone(book[index].BasePerMWh)
-			} else {
-				book = slices.Insert(
-					book,
-					index,
-					PriceDay{Day: day, PerMWh: slices.Repeat([]float64{math.NaN()}, int(pricesPerDay))},
-				)
-			}
-			current = &book[index]
+			current = book.editDay(day)
 		}
-		current.setPrice(interval%pricesPerDay, *price, update)
-	}
+		current.setPrice(interval%pricesPerDay, price, update)
+	})
 	if excess := len(book) - maxPriceDayCount; excess > 0 {
-		if newest := book[excess-1].Day; newest >= min(
-			first,
-			int64(t.command.Time)/PriceInterval.Milliseconds(),
-		)/pricesPerDay {
-			return newRefusal(
-				RefusedCapacity,
+		firstNeededDay := findPriceInterval(min(update.Start, now)) / pricesPerDay
+		if book[excess-1].Day >= firstNeededDay {
+			return refusal.Errorf(refusal.Capacity,
 				"region %q keeps its latest %d days of prices, which would exclude new or future ones",
-				update.Region,
-				maxPriceDayCount,
-			)
+				update.Region, maxPriceDayCount)
 		}
 		book = book[excess:]
 	}
-	books, saved := make([]PriceBook, len(t.Regions)), t.Economics.selectBooks(update.Market)
+	books, saved := make([]PriceBook, regionCount), i.selectBooks(update.Market)
 	copy(books, *saved)
 	books[region], *saved = book, books
 	return nil

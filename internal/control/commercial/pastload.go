@@ -1,4 +1,4 @@
-package fleet
+package commercial
 
 import (
 	"time"
@@ -6,9 +6,6 @@ import (
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
-
-// OperationSetPastLoad is the Operation of a PastLoadUpdate.
-const OperationSetPastLoad Operation = "set_past_load"
 
 // PastLoad is the saved form of planner.PastLoad, which the API has validated. End is in UTC.
 type PastLoad struct {
@@ -30,21 +27,17 @@ type SavedPastLoad struct {
 }
 
 // GetPastLoad returns the zero value for a site without an import.
-func (e *Economics) GetPastLoad(site units.SiteIndex) SavedPastLoad {
-	if int(site) < len(e.PastLoads) {
-		return e.PastLoads[site]
+func (i *Inputs) GetPastLoad(site units.SiteIndex) SavedPastLoad {
+	if int(site) < len(i.PastLoads) {
+		return i.PastLoads[site]
 	}
 	return SavedPastLoad{}
 }
 
-func (t *transaction) setPastLoad(update *PastLoadUpdate) *Refusal {
-	site, refusal := t.findActiveSite(update.Site)
-	if refusal != nil {
-		return refusal
-	}
-	all := make([]SavedPastLoad, len(t.Sites))
-	copy(all, t.Economics.PastLoads)
-	all[site] = SavedPastLoad{Revision: t.Version, Load: update.Load}
-	t.Economics.PastLoads = all
-	return nil
+// SetPastLoad replaces the past load of one of siteCount sites.
+func (i *Inputs) SetPastLoad(site units.SiteIndex, siteCount int, saved SavedPastLoad) {
+	all := make([]SavedPastLoad, siteCount)
+	copy(all, i.PastLoads)
+	all[site] = saved
+	i.PastLoads = all
 }
