@@ -25,6 +25,11 @@ linters:
           files: ["**/internal/site/**", "!$test"]
           deny:
             - {pkg: zephra.example/zephra/internal/center/, desc: center and site share code only through protocol}
+        # Only the node starts the API, so the rest of the center never depends on HTTP handlers.
+        jobs:
+          files: ["**/internal/center/**", "!**/internal/center/api/**", "!**/internal/center/node/**", "!$test"]
+          deny:
+            - {pkg: zephra.example/zephra/internal/center/api, desc: only the node may import the API}
         # protocol and control perform no I/O, so they import only each other and packages without system calls.
         pure:
           files: ["**/internal/protocol/**", "**/internal/control/**", "!$test"]

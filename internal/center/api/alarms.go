@@ -1,194 +1,52 @@
 package api
 
 import (
-	"fmt"
-	"slices"
-	"time"
+	"context"
+	"net/http"
+
+	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/alarming"
+	"zephra.example/zephra/internal/center/presenter"
+	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/alarmlog"
-	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/protocol/lease"
-	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/protocol/wire"
-	"zephra.example/zephra/internal/replication/replica"
 )
 
-const maxAlarmSiteCount = 20
-
-// alarmRule is a kind of alarm. It has either describeFleet, or findCondition, or affectsSite and siteCondition.
-type alarmRule struct {
-	name, severity string
-	// delay is the time for which the leader must see the condition before the alarm is active.
-	delay time.Duration
-	// describeFleet and findCondition return "" while the alarm is inactive. members is nil except on the leader.
-	describeFleet func(*round.View) string
-	findCondition func(view *round.View, members []replica.MemberProgress) (string, alarmlog.Scope)
-	// affectsSite is called for reachable sites or, if isForSilentSites is set, for the others.
-	isForSilentSites bool
-	affectsSite      func(*round.View, units.SiteIndex) bool
-	siteCondition    string
-	// describeCause, if set, explains the condition of an affected site.
-	describeCause func(*round.View, units.SiteIndex) string
+func (s *Server) registerAlarms(api huma.API) {
+	registerOperation(api, http.MethodGet, "/v1/alarms", "list-alarms", "Active alarms", s.listAlarms)
+	registerOperation(api, http.MethodGet, "/v1/alarm-history", "list-alarm-history",
+		"Open and ended alarms, newest first", s.listAlarmHistory)
+	registerOperation(api, http.MethodPost, "/v1/alarms/{alarm_id}/acknowledgement", "acknowledge-alarm",
+		"Record who handles an alarm", s.acknowledgeAlarm)
+	names := presenter.ConvertAll(alarming.ListKinds(), func(kind alarming.Kind) any { return kind.Name })
+	api.OpenAPI().Components.Schemas.Map()["Alarm"].Properties["name"].Enum = names
 }
 
-var alarmRules = []alarmRule{
-	{name: "reserve_deficit", severity: "critical", describeFleet: func(view *round.View) string {
-		return describeShortfall(
-			"the enforced reserve is %.3f kWh below the active commitment",
-			view.State.Ledger.GetDeficit(),
-		)
-	}},
-	{name: "reserve_overrides_orders", severity: "critical", describeFleet: func(view *round.View) string {
-		return describeShortfall("the unexpired sites lack %.3f kWh of charge for the commitment, "+
-			"so charging takes precedence over orders", view.GetUncoveredCommitment())
-	}},
-	{name: "standby_call_short", severity: "critical", describeFleet: describeCallShortfall},
-	{name: "openadr_unreachable", severity: "critical", delay: 15 * time.Second, describeFleet: describeOpenADRFailure},
-	{name: "openadr_event_refused", severity: "critical", describeFleet: describeOpenADRProblem},
-	{name: "standby_call_missed", severity: "critical", describeFleet: describeMissedCalls},
-	{name: "refill_overdue", severity: "critical", describeFleet: describeOverdueRefill},
-	{
-		name:          "site_below_floor",
-		severity:      "critical",
-		affectsSite:   isBelowFloor,
-		siteCondition: "charge is below the enforced floor",
-	},
-	{name: "schedule_at_risk", severity: "critical", describeFleet: describeSchedulesAtRisk},
-	{name: "schedule_displaced", severity: "warning", describeFleet: describeDisplacedSchedules},
-	{name: "split", severity: "warning", findCondition: findSplit},
-	{name: "region_cut_off", severity: "warning", findCondition: findCutRegions},
-	{name: "contingency_unmet", severity: "warning", describeFleet: func(view *round.View) string {
-		return describeShortfall(
-			"the confirmed reserve is %.3f kWh below the contingency requirement",
-			view.State.Ledger.GetContingencyShortfall(),
-		)
-	}},
-	{
-		name:          "spool_nearly_full",
-		severity:      "warning",
-		affectsSite:   matchFlags(wire.FlagSpoolNearlyFull),
-		siteCondition: "the spool of unconfirmed readings is nearly full",
-	},
-	{name: "device_fault", severity: "warning", affectsSite: hasDeviceFault, describeCause: describeDeviceFault,
-		siteCondition: "the battery has a fault"},
-	{name: "battery_mismatch", severity: "warning", affectsSite: hasBatteryMismatch,
-		describeCause: describeBatteryMismatch, siteCondition: "the battery differs from the registered one"},
-	{name: "meter_lost", severity: "warning", affectsSite: hasLostMeter, describeCause: describeLostMeter,
-		siteCondition: "a meter is lost"},
-	{name: "meter_missing", severity: "warning", affectsSite: (*round.View).LacksMeter,
-		siteCondition: "a tariff or an import limit has no building meter"},
-	{name: "site_islanded", severity: "warning", affectsSite: matchFlags(wire.FlagIslanded),
-		siteCondition: "the grid has failed and the battery supplies the building"},
-	{name: "awaits_commitment", severity: "warning", describeFleet: func(view *round.View) string {
-		if !view.State.AwaitsCommitment {
-			return ""
-		}
-		return "the cluster was recovered, and lowers no share until the commitment is set again"
-	}},
-	{name: "clock_step", severity: "critical", describeFleet: describeHeldStep},
-	{name: "replica_divergence", severity: "critical", findCondition: findDivergences},
-	{name: "upgrade_incomplete", severity: "critical", findCondition: findOutdatedVoters},
-	{name: "replica_down", severity: "critical", delay: 15 * time.Second, findCondition: findInactiveReplicas},
-	{name: "order_missed", severity: "critical", delay: 30 * time.Second, findCondition: findMissedTargets},
-	{name: "site_offline", severity: "warning", isForSilentSites: true, affectsSite: hasExpiredLease,
-		siteCondition: "the lease has expired"},
-	{name: "raise_late", severity: "warning", describeFleet: describeLateRaises},
-	{name: "export_blocked", severity: "warning", affectsSite: isReserveExportBlocked,
-		siteCondition: "the export limit is 0, so no reserve counts"},
+func (s *Server) listAlarms(ctx context.Context, _ *struct{}) (client.AlarmList, error) {
+	return readFleetView(ctx, s.backend, func(view *round.View) (client.AlarmList, error) {
+		return client.AlarmList{
+			Time: presenter.ConvertUnixMilli(view.Time.UnixMilli()), Alarms: alarming.ListActive(view),
+			Coverage: presenter.GetFleetCoverage(view),
+		}, nil
+	})
 }
 
-func describeShortfall(format string, shortfall client.WattHours) string {
-	if shortfall <= 0 {
-		return ""
-	}
-	return fmt.Sprintf(format, float64(shortfall)/1000)
+func (s *Server) listAlarmHistory(ctx context.Context, query *RecordQuery) (page client.AlarmPage, err error) {
+	reader := alarming.OverlayUnarchived(s.backend, s.records)
+	page.Alarms, page.NextPageToken, err = readRecordPage[client.Alarm](ctx, reader, recordstore.Alarm, query, nil)
+	return page, err
 }
 
-// isBelowFloor ignores a raise toward which the site is still charging (E7), and a reserve that a blackout used (S4).
-func isBelowFloor(view *round.View, site units.SiteIndex) bool {
-	ledger, status := &view.State.Ledger, &view.Records[site].Status
-	row := &ledger.Rows[site]
-	floors := lease.Floors{ClientReserve: row.ActiveBase, Share: row.Confirmed, Accounting: ledger.ActiveAccounting}
-	return status.Flags&(wire.FlagChargeInvalid|wire.FlagIslanded|wire.FlagRefilling) == 0 &&
-		status.Charge < floors.Total()
+type acknowledgeAlarmInput struct {
+	ChangeHeaders
+	AlarmID alarmlog.ID `path:"alarm_id" minimum:"1"`
+	Body    client.AcknowledgementRequest
 }
 
-func hasExpiredLease(view *round.View, site units.SiteIndex) bool {
-	row := &view.State.Ledger.Rows[site]
-	return row.State == escrow.Expired && row.IsContactExpected()
-}
-
-func matchFlags(flags wire.Flags) func(*round.View, units.SiteIndex) bool {
-	return func(view *round.View, site units.SiteIndex) bool { return view.Records[site].Status.Flags&flags != 0 }
-}
-
-// findConditions evaluates each of alarmRules. A condition that does not hold has no message.
-func findConditions(view *round.View, members []replica.MemberProgress) []alarmlog.AlarmCondition {
-	conditions := make([]alarmlog.AlarmCondition, len(alarmRules))
-	for site := range units.SiteIndex(len(view.Records)) {
-		if view.State.Ledger.Rows[site].State == escrow.Retired {
-			continue
-		}
-		isSilent := !view.Records[site].IsReachable(view.Now)
-		for index := range alarmRules {
-			rule := &alarmRules[index]
-			if rule.affectsSite != nil && rule.isForSilentSites == isSilent && rule.affectsSite(view, site) {
-				addSiteToScope(&conditions[index].Scope, view, site)
-			}
-		}
-	}
-	for index, rule := range alarmRules {
-		condition := &conditions[index]
-		condition.Name, condition.Severity = rule.name, rule.severity
-		switch {
-		case rule.describeFleet != nil:
-			condition.Message = rule.describeFleet(view)
-		case rule.findCondition != nil:
-			condition.Message, condition.Scope = rule.findCondition(view, members)
-		case condition.Scope.SiteCount > 0:
-			condition.Message = rule.describeSites(view, condition.Scope)
-		}
-	}
-	return conditions
-}
-
-func addSiteToScope(scope *alarmlog.Scope, view *round.View, site units.SiteIndex) {
-	scope.SiteCount++
-	if scope.SiteCount <= maxAlarmSiteCount {
-		scope.Sites = append(scope.Sites, view.State.Sites[site].ID)
-	}
-	if region := view.State.Regions[view.State.Ledger.Rows[site].Region]; !slices.Contains(scope.Regions, region) {
-		scope.Regions = append(scope.Regions, region)
-	}
-}
-
-func (r *alarmRule) describeSites(view *round.View, scope alarmlog.Scope) string {
-	contact := "reachable"
-	if r.isForSilentSites {
-		contact = "unreachable"
-	}
-	causes := r.listCauses(view, scope.Sites)
-	return fmt.Sprintf("%s at %d of the %s sites%s", r.siteCondition, scope.SiteCount, contact, causes)
-}
-
-// listCauses returns a suffix for the alarm's message: each distinct cause, with the first of siteIDs that has it.
-func (r *alarmRule) listCauses(view *round.View, siteIDs []string) (suffix string) {
-	if r.describeCause == nil {
-		return ""
-	}
-	var causes []string
-	for _, id := range siteIDs {
-		site, _ := view.State.FindSite(id)
-		if cause := r.describeCause(view, site); !slices.Contains(causes, cause) {
-			causes = append(causes, cause)
-			suffix += fmt.Sprintf("; at %s, %s", id, cause)
-		}
-	}
-	return suffix
-}
-
-func containsAlarm(alarms []client.Alarm, name string) bool {
-	return slices.ContainsFunc(alarms, func(alarm client.Alarm) bool { return alarm.Name == name })
+func (s *Server) acknowledgeAlarm(ctx context.Context, input *acknowledgeAlarmInput) (client.Change, error) {
+	request := &alarmlog.Acknowledgement{ID: input.AlarmID, Note: input.Body.Note}
+	return s.submitChange(ctx, fleet.Change{Key: input.Key, AcknowledgeAlarm: request})
 }

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 )
@@ -78,8 +78,8 @@ func (s *Server) listCalls(ctx context.Context, _ *struct{}) (client.StandbyCall
 	return readFleetView(ctx, s.backend, func(view *round.View) (client.StandbyCallList, error) {
 		calls := convertCalls(view, view.State.Calls)
 		slices.SortFunc(calls, func(a, b client.StandbyCall) int { return cmp.Compare(b.ID, a.ID) })
-		now := convertUnixMilli(view.Time.UnixMilli())
-		return client.StandbyCallList{Time: now, Calls: calls, Refill: convertRefill(view.State)}, nil
+		now := presenter.ConvertUnixMilli(view.Time.UnixMilli())
+		return client.StandbyCallList{Time: now, Calls: calls, Refill: presenter.ConvertRefill(view.State)}, nil
 	})
 }
 
@@ -88,9 +88,9 @@ func convertCalls(view *round.View, calls fleet.CallLog) []client.StandbyCall {
 	var forecasts map[fleet.CallID]round.CallForecast
 	var coverage client.Coverage
 	if len(calls.ListOpen()) > 0 {
-		forecasts, coverage = round.Memoize(view, (*round.View).ForecastCalls), summarizeFleet(view).fleet.Coverage
+		forecasts, coverage = round.Memoize(view, (*round.View).ForecastCalls), presenter.GetFleetCoverage(view)
 	}
-	return convertAll(calls, func(call fleet.Call) client.StandbyCall {
+	return presenter.ConvertAll(calls, func(call fleet.Call) client.StandbyCall {
 		converted := convertCall(&call)
 		if forecast, exists := forecasts[call.ID]; exists {
 			converted.Shortfall, converted.Obstacle, converted.Coverage = forecast.Shortfall, forecast.Obstacle, coverage
@@ -105,7 +105,7 @@ func convertCall(call *fleet.Call) client.StandbyCall {
 		State:          client.StandbyCallState(call.State),
 		Actor:          call.Actor,
 		Reference:      call.Reference,
-		PricePerMWh:    convertTradePrice(call.Price),
+		PricePerMWh:    presenter.ConvertTradePrice(call.Price),
 		Power:          call.Power,
 		Start:          call.Start.Time(),
 		DurationMS:     call.Duration.Milliseconds(),
@@ -128,46 +128,10 @@ func convertCall(call *fleet.Call) client.StandbyCall {
 	return converted
 }
 
-// convertRefill returns nil while the commitment is whole.
-func convertRefill(state *fleet.State) *client.Refill {
-	refill := &client.Refill{Missing: state.GetCalledEnergy()}
-	if refill.Missing == 0 {
-		return nil
-	}
-	if parts := state.ListRefills(); len(parts) > 0 {
-		first := slices.MinFunc(parts, func(a, b fleet.RefillPart) int { return cmp.Compare(a.Deadline, b.Deadline) })
-		refill.Due = state.GetRefillEnergy(first)
-		refill.OverridesAt, refill.Deadline = first.OverridesAt.Time(), first.Deadline.Time()
-	}
-	return refill
-}
-
-// describeCallShortfall returns "" unless an open standby call is expected to miss its energy.
-func describeCallShortfall(view *round.View) string {
-	var messages []string
-	forecasts := view.ForecastCalls()
-	for _, call := range view.State.Calls.ListOpen() {
-		messages = appendText(messages, describeForecast(&call, forecasts[call.ID]))
-	}
-	return strings.Join(messages, ". ")
-}
-
-func describeForecast(call *fleet.Call, forecast round.CallForecast) string {
-	if forecast.Shortfall == 0 {
-		return ""
-	}
-	message := fmt.Sprintf("standby call %d will be %.3f kWh short of its %.3f kWh",
-		call.ID, forecast.Shortfall.KWh(), call.GetEnergy().KWh())
-	if forecast.Obstacle != "" {
-		message += "; it can release no share, because " + forecast.Obstacle
-	}
-	return message
-}
-
 // listCallWarnings describes what keeps an open call from its energy, and the calls to which it adds.
 func listCallWarnings(view *round.View, call *fleet.Call) []string {
 	forecast, hasForecast := view.ForecastCalls()[call.ID]
-	warnings := appendText(nil, describeForecast(call, forecast))
+	warnings := presenter.AppendText(nil, presenter.DescribeForecast(call, forecast))
 	if hasForecast && call.GetEnergy()-forecast.Spendable >= call.Power.For(time.Second) {
 		warnings = append(warnings, fmt.Sprintf("the call asks for %.3f kWh and can spend %.3f kWh of the commitment; "+
 			"the rest must come from free charge", call.GetEnergy().KWh(), forecast.Spendable.KWh()))
@@ -178,14 +142,4 @@ func listCallWarnings(view *round.View, call *fleet.Call) []string {
 		}
 	}
 	return warnings
-}
-
-// describeOverdueRefill returns "" unless the commitment has missed a deadline after a standby call.
-func describeOverdueRefill(view *round.View) string {
-	refill := convertRefill(view.State)
-	if refill == nil || refill.Deadline.IsZero() || view.Time.Before(refill.Deadline) {
-		return ""
-	}
-	return fmt.Sprintf("%.3f kWh of the commitment were due to be refilled by %s",
-		refill.Due.KWh(), refill.Deadline.Format(time.RFC3339))
 }

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/controllog"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/capability"
-	"zephra.example/zephra/internal/control/dispatch"
-	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
@@ -29,8 +29,6 @@ const (
 	minSharedSupplySize = 10_000
 	supplyReuseFactor   = 40
 	maxSupplyAge        = 5 * time.Second
-	soldEnergyReason    = "open schedules need the remaining energy or the time to recharge, " +
-		"which only the option take_sold_energy spends"
 )
 
 var capabilityLimitNames = []string{
@@ -59,7 +57,7 @@ func (l *capabilityLimiter) startEstimate(ctx context.Context) bool {
 }
 
 // readEstimateInputs needs estimates. Where reading the sites is slow, consecutive estimates share one supply.
-func (l *capabilityLimiter) readEstimateInputs(backend Backend) *capability.Fleet {
+func (l *capabilityLimiter) readEstimateInputs(backend controllog.Backend) *capability.Fleet {
 	if time.Now().Before(l.supplyExpiresAt) {
 		return round.ReadPosition(backend.ReadApplied, l.supply)
 	}
@@ -67,7 +65,7 @@ func (l *capabilityLimiter) readEstimateInputs(backend Backend) *capability.Flee
 }
 
 // readRiskInputs needs estimates. It returns nil if a reserve change would read a large fleet too soon after another.
-func (l *capabilityLimiter) readRiskInputs(backend Backend, change *fleet.Change) *capability.Fleet {
+func (l *capabilityLimiter) readRiskInputs(backend controllog.Backend, change *fleet.Change) *capability.Fleet {
 	switch {
 	case change.PlaceOrder != nil: // An order changes no supply.
 		return l.readEstimateInputs(backend)
@@ -79,7 +77,7 @@ func (l *capabilityLimiter) readRiskInputs(backend Backend, change *fleet.Change
 	return inputs
 }
 
-func (l *capabilityLimiter) readNewInputs(backend Backend) *capability.Fleet {
+func (l *capabilityLimiter) readNewInputs(backend controllog.Backend) *capability.Fleet {
 	startedAt := time.Now()
 	inputs := round.ReadCapability(backend.ReadApplied)
 	l.supply, l.supplyExpiresAt = nil, time.Time{}
@@ -146,22 +144,9 @@ func (s *Server) runQuery(ctx context.Context, input *WindowQuery, compute func(
 	if err != nil {
 		return err
 	}
-	query.coverage = s.readCoverage(query.window.Scope)
+	query.coverage = presenter.ReadCoverage(s.backend.ReadApplied, query.window.Scope)
 	compute(query)
 	return nil
-}
-
-// readCoverage returns the coverage of scope. It holds the replica's lock for a page of sites at a time.
-func (s *Server) readCoverage(scope int) client.Coverage {
-	var summary scopeSummary
-	round.VisitSites(s.backend.ReadApplied, func(view *round.View, site units.SiteIndex) {
-		row := &view.State.Ledger.Rows[site]
-		if row.State != escrow.Retired && (scope == dispatch.FleetRegion || scope == row.Region) {
-			summary.addSite(view, site)
-		}
-	})
-	s.backend.ReadApplied(func(view *round.View) { summary.setCoverage(view.Time) })
-	return summary.Coverage
 }
 
 func (s *Server) getCapability(ctx context.Context, input *capabilityInput) (client.Capability, error) {
@@ -169,7 +154,12 @@ func (s *Server) getCapability(ctx context.Context, input *capabilityInput) (cli
 	err := s.runQuery(ctx, &input.WindowQuery, func(query *capabilityQuery) {
 		intervals, block := query.inputs.ComputeOffers(query.window)
 		result.Time, result.Coverage = query.inputs.Position.Time.Time(), query.coverage
-		result.Block, result.Intervals = query.convertOffers(block), convertAll(intervals, query.convertOffers)
+		result.Block, result.Intervals = query.convertOffers(
+			block,
+		), presenter.ConvertAll(
+			intervals,
+			query.convertOffers,
+		)
 		if input.Power != 0 {
 			result.LongestDurationMS = new(query.inputs.FindLongestDuration(query.window, input.Power).Milliseconds())
 		}
@@ -184,7 +174,7 @@ func (q *capabilityQuery) convertOffers(offers capability.IntervalOffers) client
 			Limit: capabilityLimitNames[offer.Limit],
 		}
 		if offer.Binding != nil {
-			converted.Binding = new(convertClaim(*offer.Binding, q.regions))
+			converted.Binding = new(presenter.ConvertClaim(*offer.Binding, q.regions))
 		}
 		return converted
 	}
@@ -211,7 +201,7 @@ func (s *Server) addOrderEstimate(ctx context.Context, change *client.Change) {
 		warning := fmt.Sprintf("the reachable sites can deliver only %.3f MW for %s",
 			estimate.Power.MW(), estimate.Duration.Truncate(time.Second))
 		if estimate.YieldsToSales {
-			warning += ", because " + soldEnergyReason
+			warning += ", because " + presenter.SoldEnergyReason
 		}
 		change.Warnings = append(change.Warnings, warning)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -24,13 +25,6 @@ const (
 	goalTimeout      = time.Second
 	goalPollInterval = 5 * time.Millisecond
 )
-
-// contingencyModes holds the API name of each escrow.ContingencyKind.
-var contingencyModes = []client.ContingencyMode{
-	escrow.ContingencyLargestRegion: client.ContingencyLargestRegion,
-	escrow.ContingencyNone:          client.ContingencyNone,
-	escrow.ContingencyFixed:         client.ContingencyFixed,
-}
 
 // ChangeHeaders are the headers of every change. huma binds an embedded struct only if it is exported.
 type ChangeHeaders struct {
@@ -85,7 +79,7 @@ func (s *Server) saveChange(ctx context.Context, change fleet.Change) (client.Ch
 }
 
 func convertResult(result *fleet.Result, progress round.Progress, warnings []string) (client.Change, error) {
-	refusedSites := convertAll(result.SiteRefusals, func(refusal fleet.Refusal) client.SiteRefusal {
+	refusedSites := presenter.ConvertAll(result.SiteRefusals, func(refusal fleet.Refusal) client.SiteRefusal {
 		return client.SiteRefusal{SiteID: refusal.Site, Code: client.Code(refusal.Code), Reason: refusal.Reason}
 	})
 	if result.Refusal != nil {
@@ -150,7 +144,7 @@ func parseSiteSpec(site client.SiteSpec) fleet.SiteDefinition {
 }
 
 func (s *Server) addSites(ctx context.Context, input *changeInput[client.AddSitesRequest]) (client.Change, error) {
-	sites := convertAll(input.Body.Sites, parseSiteSpec)
+	sites := presenter.ConvertAll(input.Body.Sites, parseSiteSpec)
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, AddSites: sites})
 }
 
@@ -167,7 +161,7 @@ func (s *Server) setClientReserves(
 	ctx context.Context,
 	input *changeInput[client.ClientReservesRequest],
 ) (client.Change, error) {
-	updates := convertAll(input.Body.Reserves, func(reserve client.ClientReserve) fleet.ReserveUpdate {
+	updates := presenter.ConvertAll(input.Body.Reserves, func(reserve client.ClientReserve) fleet.ReserveUpdate {
 		update := fleet.ReserveUpdate{Site: reserve.SiteID, ClientReserve: &fleet.Amount{Energy: reserve.Reserve}}
 		if reserve.MakerMinimum != nil {
 			update.MakerMinimum = &fleet.Amount{Energy: *reserve.MakerMinimum}
@@ -203,7 +197,7 @@ func (s *Server) updateSettings(ctx context.Context, input *changeInput[client.S
 			)
 		}
 		update.Contingency = &escrow.Contingency{
-			Kind:   escrow.ContingencyKind(slices.Index(contingencyModes, contingency.Mode)),
+			Kind:   escrow.ContingencyKind(slices.Index(presenter.ContingencyModes, contingency.Mode)),
 			Energy: contingency.Energy,
 		}
 	}
@@ -215,7 +209,7 @@ func (s *Server) startRebalance(
 	ctx context.Context,
 	input *changeInput[client.RebalanceRequest],
 ) (client.Change, error) {
-	weights := convertAll(input.Body.Weights, func(weight client.SiteWeight) fleet.SiteWeight {
+	weights := presenter.ConvertAll(input.Body.Weights, func(weight client.SiteWeight) fleet.SiteWeight {
 		return fleet.SiteWeight{Site: weight.SiteID, Weight: weight.Weight}
 	})
 	change, err := s.submitChange(ctx, fleet.Change{Key: input.Key, Rebalance: &fleet.RebalanceStart{Weights: weights}})

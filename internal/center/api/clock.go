@@ -2,13 +2,13 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 )
@@ -29,7 +29,7 @@ func (s *Server) registerClock(api huma.API) {
 func (s *Server) getClock(context.Context, *struct{}) (client.Clock, error) {
 	return readAppliedView(s.backend, func(view *round.View) (client.Clock, error) {
 		return client.Clock{
-			Time:       convertUnixMilli(view.Time.UnixMilli()),
+			Time:       presenter.ConvertUnixMilli(view.Time.UnixMilli()),
 			HeldStepMS: view.HeldStep.Milliseconds(),
 		}, nil
 	})
@@ -51,16 +51,4 @@ func (s *Server) acceptClockStep(ctx context.Context, input *acceptClockStepInpu
 	}
 	step := time.Duration(input.Body.StepMS) * time.Millisecond
 	return s.submitChange(ctx, fleet.Change{Key: input.Key, AcceptClockStep: &step})
-}
-
-func describeHeldStep(view *round.View) string {
-	if view.HeldStep == 0 {
-		return ""
-	}
-	direction := "ahead of"
-	if view.HeldStep < 0 {
-		direction = "behind"
-	}
-	return fmt.Sprintf("the clocks of most voters are %v %s calendar time; correct them, or accept the step",
-		view.HeldStep.Abs().Round(time.Second), direction)
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
+	"zephra.example/zephra/internal/center/reporting"
+	"zephra.example/zephra/internal/center/settling"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -23,13 +26,17 @@ func (s *Server) getClosedMonths() (months commercial.ClosedMonths) {
 }
 
 func (s *Server) listClosedMonths(context.Context, *struct{}) (client.ClosedMonthList, error) {
-	return client.ClosedMonthList{Months: convertAll(s.getClosedMonths(), convertClosedMonth)}, nil
+	return client.ClosedMonthList{Months: presenter.ConvertAll(s.getClosedMonths(), convertClosedMonth)}, nil
 }
 
 // closeMonth stores the month record first, and then commits its digest to the control log.
 func (s *Server) closeMonth(ctx context.Context, input *changeInput[client.CloseMonthRequest]) (client.Change, error) {
 	closed, err := readView(ctx, s.backend, func(view *round.View) (*commercial.ClosedMonth, error) {
-		return view.State.ClosedMonths.Find(input.Body.Month), checkRecordSupport(view)
+		closed := view.State.ClosedMonths.Find(input.Body.Month)
+		if err := settling.CheckRecordSupport(view); err != nil {
+			return closed, convertBackendError(err)
+		}
+		return closed, nil
 	})
 	var closure commercial.MonthClosure
 	if closed != nil {
@@ -100,7 +107,7 @@ func (s *Server) getClosedEarnings(ctx context.Context, input *earningsInput, cl
 		for _, index := range permittedSites {
 			isPermitted[view.State.Sites[index].ID] = true
 		}
-		report.Coverage = addStaleness(report.Coverage, view.Time.Sub(closed.ClosedAt.Time())+requestTimeout)
+		report.Coverage = reporting.AddStaleness(report.Coverage, view.Time.Sub(closed.ClosedAt.Time())+requestTimeout)
 	})
 	report.Coverage.SiteCount, report.Coverage.ReportingCount = 0, 0
 	for _, site := range monthRecord.Earnings.Sites {

@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
 )
@@ -206,7 +207,7 @@ func (s *Server) transferLeadership(ctx context.Context, input *memberInput) (cl
 func (s *Server) listMembers(progress replica.Progress) []client.Member {
 	control, telemetry := s.cluster.GetMemberships()
 	members, target := replica.MergeMembers(control.Members, telemetry.Members), control.ListTargetVoters()
-	return convertAll(members, func(saved replica.Member) client.Member {
+	return presenter.ConvertAll(members, func(saved replica.Member) client.Member {
 		member := client.Member{
 			ID: uint64(
 				saved.ID,

@@ -5,10 +5,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/csv"
+	"errors"
 	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/center/reporting"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics"
 	"zephra.example/zephra/internal/economics/earnings"
@@ -26,7 +27,7 @@ type earningsInput struct {
 func newEarningsCopier(siteID string, permittedSites []units.SiteIndex) func(*round.View) (*economics.Inputs, error) {
 	return func(view *round.View) (*economics.Inputs, error) {
 		if siteID == "" && permittedSites == nil {
-			return economics.CopyInputs(view, 0, units.SiteIndex(len(view.Records))), nil
+			return reporting.CopyFleetInputs(view), nil
 		}
 		if siteID == "" {
 			inputs := economics.CopyInputs(view, 0, 0)
@@ -61,22 +62,26 @@ func (s *Server) getEarnings(ctx context.Context, input *earningsInput) (client.
 	if err != nil {
 		return report, err
 	}
-	cache := new(reportCache) // Only the report of the whole fleet is reused.
-	if input.SiteID == "" && permittedSites == nil {
-		cache = s.reports.caches.selectCache(month, presentTime)
-	}
-	cache.requestCount.Add(1)
-	defer cache.requestCount.Add(-1)
-	result, err := cache.getReport(ctx, s.newSettleFunc(context.WithoutCancel(ctx), inputs, month))
+	result, err := s.reports.GetReport(ctx, inputs, month, input.SiteID == "" && permittedSites == nil)
 	if err != nil {
-		return report, err
+		return report, convertReportError(err)
 	}
-	report.Coverage = result.getCoverage()
+	report.Coverage = result.GetCoverage()
 	for index, completeness := range result.ListCompleteness() {
 		site := &result.Sites[index]
 		addEarnings(&report, convertEarnings(site, completeness), site.HasReadings, input.IncludeSites)
 	}
 	return report, nil
+}
+
+func convertReportError(err error) error {
+	if errors.Is(err, reporting.ErrStillComputing) {
+		return newRefusal(client.CodeTimeout, "%v; repeat the request", err)
+	}
+	if _, isReadError := errors.AsType[reporting.ReadError](err); isReadError {
+		return convertBackendError(err)
+	}
+	return err
 }
 
 const csvMediaType = "text/csv; charset=utf-8"
@@ -99,43 +104,6 @@ func newCSVOutput(rows [][]string) (*csvOutput, error) {
 	var body bytes.Buffer
 	err := csv.NewWriter(&body).WriteAll(rows)
 	return &csvOutput{ContentType: csvMediaType, Body: body.Bytes()}, err
-}
-
-func (s dataSources) newSettleFunc(ctx context.Context, inputs *economics.Inputs, month time.Time) settleFunc {
-	return func(previous earnings.Report, acceptsStale bool) (result cachedReport, err error) {
-		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		result.readAt = time.Now()
-		indexes := convertAll(inputs.Sites, func(site economics.Site) units.SiteIndex { return site.Index })
-		if err := s.setStoredStaleness(readContext, &result.coverage, indexes); err != nil {
-			return result, err
-		}
-		readUsage, err := s.telemetry.OpenUsageReader(readContext)
-		if err != nil {
-			return result, convertBackendError(err)
-		}
-		fleetUsage, err := s.telemetry.ListFleetUsage(readContext, telemetry.TimeRange{
-			FromUnixMilli: month.AddDate(0, -1, 0).UnixMilli(), ToUnixMilli: month.AddDate(0, 1, 1).UnixMilli(),
-		})
-		if err != nil {
-			return result, convertBackendError(err)
-		}
-		result.Report, err = earnings.UpdateReport(
-			previous,
-			inputs,
-			month,
-			acceptsStale,
-			s.telemetry.GetUsageVersion,
-			func(site units.SiteIndex, period telemetry.TimeRange, buffer []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
-				if ctx.Err() != nil {
-					return nil, ctx.Err()
-				}
-				return readUsage(site, period, buffer)
-			},
-		)
-		result.SetFleetUsage(fleetUsage)
-		return result, err
-	}
 }
 
 func convertEarnings(site *earnings.Earnings, completeness earnings.Completeness) client.SiteEarnings {

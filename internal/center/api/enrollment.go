@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -57,7 +58,7 @@ func (s *Server) createEnrollmentTokens(
 	ctx context.Context,
 	input *changeInput[client.EnrollmentTokensRequest],
 ) (client.Change, error) {
-	tokens := convertAll(input.Body.Tokens, func(token client.EnrollmentToken) credential.EnrollmentToken {
+	tokens := presenter.ConvertAll(input.Body.Tokens, func(token client.EnrollmentToken) credential.EnrollmentToken {
 		return credential.EnrollmentToken{Site: token.SiteID, TokenHash: token.SHA256}
 	})
 	lifetime := time.Duration(input.Body.LifetimeMS) * time.Millisecond

@@ -10,15 +10,14 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/controllog"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
 // maxDetailCount bounds the validation failures that one response lists.
 const maxDetailCount = 5
-
-// ErrUpgradeIncomplete means that the cluster saves nothing, because a member could not decode the entry (R4).
-var ErrUpgradeIncomplete = errors.New("the cluster saves no change until every voter is upgraded")
 
 var statusByCode = map[client.Code]int{
 	client.CodeInvalid:         http.StatusUnprocessableEntity,
@@ -79,7 +78,7 @@ func describeCause(cause error) string {
 
 func newValidationError(status int, message string, causes ...error) huma.StatusError {
 	if len(causes) > 0 {
-		message = strings.Join(convertAll(causes[:min(len(causes), maxDetailCount)], describeCause), "; ")
+		message = strings.Join(presenter.ConvertAll(causes[:min(len(causes), maxDetailCount)], describeCause), "; ")
 	}
 	if status >= http.StatusInternalServerError {
 		return &client.Error{Status: status, Code: client.CodeInternal, Reason: message, Outcome: client.OutcomeUnknown}
@@ -95,7 +94,7 @@ func convertBackendError(err error) *client.Error {
 	switch {
 	case errors.Is(err, telemetry.ErrInvalidArgument):
 		return newFinalRefusal(client.CodeInvalid, "%v", err)
-	case errors.Is(err, ErrUpgradeIncomplete):
+	case errors.Is(err, controllog.ErrUpgradeIncomplete):
 		return newRefusal(client.CodeConflict, "%v", err)
 	case errors.Is(err, replica.ErrNotLeader):
 		return newRefusal(client.CodeNoQuorum, "%v", err)
@@ -108,3 +107,6 @@ func convertBackendError(err error) *client.Error {
 	failure.Outcome = client.OutcomeUnknown
 	return failure
 }
+
+// ErrUpgradeIncomplete remains only until the node's change queue uses the error of package controllog.
+var ErrUpgradeIncomplete = controllog.ErrUpgradeIncomplete

@@ -3,13 +3,11 @@ package api
 import (
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/center/telemetry"
-	"zephra.example/zephra/internal/control/contact"
-	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -61,13 +59,11 @@ func (p Period) resolveBoundedRange(now time.Time, maxLength time.Duration) (tel
 	return p.resolveRange()
 }
 
-// siteLookup is a site's index, its live status, and a reading of the node's clocks.
+// siteLookup is what the reads of a site's history need from one view.
 type siteLookup struct {
 	index     units.SiteIndex
-	record    contact.StatusRecord
-	now       units.Instant
 	fleetTime time.Time
-	readAt    time.Time
+	readings  presenter.ReadingConverter
 }
 
 func (s *Server) lookUpSite(path *SitePath) (siteLookup, error) {
@@ -77,13 +73,7 @@ func (s *Server) lookUpSite(path *SitePath) (siteLookup, error) {
 		if err != nil {
 			return siteLookup{}, err
 		}
-		return siteLookup{
-			index:     index,
-			record:    view.Records[index],
-			now:       view.Now,
-			fleetTime: view.Time,
-			readAt:    readAt,
-		}, nil
+		return siteLookup{index, view.Time, presenter.NewReadingConverter(view, index, readAt)}, nil
 	})
 }
 
@@ -110,12 +100,15 @@ func (s *Server) listReadings(ctx context.Context, input *listReadingsInput) (cl
 	if err != nil {
 		return client.ReadingPage{}, convertBackendError(err)
 	}
-	readings := convertAll(page.Readings, site.convertStoredReading)
+	readings := presenter.ConvertAll(page.Readings, site.readings.ConvertStoredReading)
 	return client.ReadingPage{Readings: readings, NextPageToken: page.NextCursor}, nil
 }
 
 func convertInterval(total telemetry.IntervalTotal) client.EnergyInterval {
-	return client.EnergyInterval{Start: convertUnixMilli(total.StartUnixMilli), Energy: client.Energy(total.Energy)}
+	return client.EnergyInterval{
+		Start:  presenter.ConvertUnixMilli(total.StartUnixMilli),
+		Energy: client.Energy(total.Energy),
+	}
 }
 
 type siteEnergyInput struct {
@@ -142,11 +135,11 @@ func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (his
 	}
 	coverage := client.Coverage{SiteCount: 1}
 	if summary.Newest.Sequence != 0 {
-		newest := site.convertStoredReading(summary.Newest)
+		newest := site.readings.ConvertStoredReading(summary.Newest)
 		coverage.OldestTimestamp, coverage.StalenessMS, coverage.ReportingCount = newest.Timestamp, newest.StalenessMS, 1
 	}
 	return client.EnergyHistory{
-		Intervals: convertAll(totals, convertInterval),
+		Intervals: presenter.ConvertAll(totals, convertInterval),
 		Lifetime:  new(client.Energy(summary.Lifetime)),
 		Coverage:  coverage,
 	}, nil
@@ -155,7 +148,7 @@ func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (his
 func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history client.EnergyHistory, err error) {
 	var reachableSites []units.SiteIndex
 	period, err := readFleetView(ctx, s.backend, func(view *round.View) (telemetry.TimeRange, error) {
-		history.Coverage = summarizeFleet(view).fleet.Coverage
+		history.Coverage = presenter.GetFleetCoverage(view)
 		for index := range units.SiteIndex(len(view.Records)) {
 			if view.Records[index].IsReachable(view.Now) {
 				reachableSites = append(reachableSites, index)
@@ -166,40 +159,13 @@ func (s *Server) getFleetEnergy(ctx context.Context, input *Period) (history cli
 	if err != nil {
 		return history, err
 	}
-	if err := s.setStoredStaleness(ctx, &history.Coverage, reachableSites); err != nil {
-		return history, err
+	if err := s.reports.SetStoredStaleness(ctx, &history.Coverage, reachableSites); err != nil {
+		return history, convertBackendError(err)
 	}
 	totals, err := s.telemetry.ListFleetTotals(ctx, period)
 	if err != nil {
 		return history, convertBackendError(err)
 	}
-	history.Intervals = convertAll(totals, convertInterval)
+	history.Intervals = presenter.ConvertAll(totals, convertInterval)
 	return history, nil
-}
-
-// setStoredStaleness raises the staleness of coverage to that of the newest stored reading of each unretired site in sites.
-// Call it before reading the data that coverage describes.
-func (s dataSources) setStoredStaleness(ctx context.Context, coverage *client.Coverage, sites []units.SiteIndex) error {
-	readAt := time.Now()
-	newest, err := s.telemetry.ListNewestReadings(ctx, sites)
-	if err != nil {
-		return convertBackendError(err)
-	}
-	const sitesPerView = 1000 // A view holds the replica's lock, for which orders wait.
-	for chunk := range slices.Chunk(sites, sitesPerView) {
-		s.backend.ReadApplied(func(view *round.View) {
-			for position, index := range chunk {
-				if newest[position].Sequence != 0 && view.State.Ledger.Rows[index].State != escrow.Retired {
-					site := siteLookup{record: view.Records[index], now: view.Now, fleetTime: view.Time, readAt: readAt}
-					if reading := site.convertStoredReading(
-						newest[position],
-					); reading.StalenessMS > coverage.StalenessMS {
-						coverage.OldestTimestamp, coverage.StalenessMS = reading.Timestamp, reading.StalenessMS
-					}
-				}
-			}
-		})
-		newest = newest[len(chunk):]
-	}
-	return nil
 }

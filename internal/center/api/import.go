@@ -7,6 +7,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/commercial"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -71,7 +72,7 @@ func (s *Server) importSites(ctx context.Context, input *changeInput[client.Impo
 		terms.SiteIDs = nil
 		termsByID[siteID] = parseTermsUpdate(terms)
 	}
-	sites := convertAll(file.Sites, parseSiteSpec)
+	sites := presenter.ConvertAll(file.Sites, parseSiteSpec)
 	for index, site := range sites {
 		sites[index].Terms = termsByID[site.ID]
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/alarming"
 	"zephra.example/zephra/internal/control/round"
 )
 
@@ -95,13 +96,8 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	var alarms []client.Alarm
 	var pendingCount, droppedCount float64
 	err := c.backend.ReadFleet(ctx, func(view *round.View) {
-		alarms, pendingCount, droppedCount = findAlarms(
-			view,
-		), float64(
-			len(view.State.Audit.Changes),
-		), float64(
-			view.State.Audit.DroppedCount,
-		)
+		alarms = alarming.ListActive(view)
+		pendingCount, droppedCount = float64(len(view.State.Audit.Changes)), float64(view.State.Audit.DroppedCount)
 	})
 	if err != nil {
 		return
@@ -114,12 +110,12 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	)
 	output <- prometheus.MustNewConstMetric(droppedChangesMetric, prometheus.CounterValue, droppedCount)
 	gauges.writeValue("audit_dropped_changes", "Deprecated: use zephra_audit_dropped_changes_total.", droppedCount, nil)
-	for _, rule := range alarmRules {
+	for _, kind := range alarming.ListKinds() {
 		gauges.writeFlag(
 			"alarm_active",
 			"Whether the alarm is active.",
-			containsAlarm(alarms, rule.name),
-			prometheus.Labels{"alarm": rule.name, "severity": rule.severity},
+			alarming.Contains(alarms, kind.Name),
+			prometheus.Labels{"alarm": kind.Name, "severity": kind.Severity},
 		)
 	}
 	for _, alarm := range alarms {

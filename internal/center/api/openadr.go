@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/openadrstate"
 	"zephra.example/zephra/internal/control/round"
@@ -71,7 +72,7 @@ func (s *Server) setOpenADR(ctx context.Context, input *changeInput[client.OpenA
 		URL: body.URL, ProgramID: body.ProgramID, ClientName: body.ClientName, ClientID: body.ClientID,
 		EncryptedSecret: key.Encrypt(body.ClientSecret), CACertificate: body.CACertificate, Targets: body.Targets,
 		PollSeconds: cmp.Or(body.PollSeconds, defaultPollSeconds),
-		Mappings: convertAll(body.Mappings, func(mapping client.OpenADRMapping) openadrstate.Mapping {
+		Mappings: presenter.ConvertAll(body.Mappings, func(mapping client.OpenADRMapping) openadrstate.Mapping {
 			return openadrstate.Mapping(mapping)
 		}),
 	}})
@@ -100,31 +101,14 @@ func convertOpenADR(settings openadrstate.Settings, progress openadrstate.Progre
 	status.Settings = &client.OpenADRSettings{
 		URL: settings.URL, ProgramID: settings.ProgramID, ClientName: settings.ClientName, ClientID: settings.ClientID,
 		CACertificate: settings.CACertificate, Targets: settings.Targets, PollSeconds: settings.PollSeconds,
-		Mappings: convertAll(settings.Mappings, func(mapping openadrstate.Mapping) client.OpenADRMapping {
+		Mappings: presenter.ConvertAll(settings.Mappings, func(mapping openadrstate.Mapping) client.OpenADRMapping {
 			return client.OpenADRMapping(mapping)
 		}),
 	}
-	status.Events = convertAll(progress.Events, func(event openadrstate.Event) client.OpenADREvent {
+	status.Events = presenter.ConvertAll(progress.Events, func(event openadrstate.Event) client.OpenADREvent {
 		return client.OpenADREvent{
 			ID: event.ID, ReceivedAt: event.ReceivedAt.Time(), IsReported: event.IsReported, Problem: event.Problem,
 		}
 	})
 	return status
-}
-
-func describeOpenADRFailure(view *round.View) string { return view.State.OpenADR.Progress.Failure }
-
-// describeOpenADRProblem describes the newest event that is not followed in full, and counts the others.
-func describeOpenADRProblem(view *round.View) (message string) {
-	eventCount := 0
-	for _, event := range view.State.OpenADR.Progress.Events {
-		if event.Problem != "" {
-			message = fmt.Sprintf("OpenADR event %q: %s", event.ID, event.Problem)
-			eventCount++
-		}
-	}
-	if eventCount > 1 {
-		message += fmt.Sprintf(" (`zephra openadr show` lists all %d such events)", eventCount)
-	}
-	return message
 }

@@ -232,12 +232,3 @@ func registerCSV[Input any](
 		},
 	}, handler)
 }
-
-// convertAll maps items to a slice that is never nil, so that JSON shows [] instead of null.
-func convertAll[From, To any](items []From, convert func(From) To) []To {
-	converted := make([]To, len(items))
-	for index, item := range items {
-		converted[index] = convert(item)
-	}
-	return converted
-}

@@ -2,23 +2,12 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"time"
 
 	"zephra.example/zephra/client"
-	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/protocol/wire"
-)
-
-// An order is delivered within 2% of its power, or 0.2% of its scope's rated power if that is more.
-const (
-	orderToleranceDivisor = 50
-	ratedToleranceDivisor = 500
 )
 
 // OrderPath is the path parameter that names an order.
@@ -36,7 +25,7 @@ func (s *Server) getOrder(ctx context.Context, input *OrderPath) (client.Order, 
 				input.OrderID,
 			)
 		}
-		return summarizeFleet(view).convertOrders(&view.State.Orders, *order)[0], nil
+		return presenter.ConvertOrders(view, *order)[0], nil
 	})
 }
 
@@ -49,124 +38,6 @@ func (s *Server) listOrders(ctx context.Context, input *listOrdersInput) (client
 		book := &view.State.Orders
 		orders := slices.Concat(book.Open, book.Closed[max(len(book.Closed)-input.EndedCount, 0):])
 		slices.Reverse(orders[len(book.Open):])
-		return client.OrderList{Orders: summarizeFleet(view).convertOrders(book, orders...)}, nil
+		return client.OrderList{Orders: presenter.ConvertOrders(view, orders...)}, nil
 	})
-}
-
-// convertOrders converts orders of book, each with the order that will cut it short.
-func (f *fleetSummary) convertOrders(book *fleet.OrderBook, orders ...fleet.Order) []client.Order {
-	return convertAll(orders, func(order fleet.Order) client.Order {
-		converted := f.convertOrder(order)
-		if next := book.FindInterruption(&order); next.Order != 0 {
-			converted.Interruption = &client.Interruption{OrderID: uint64(next.Order), At: next.At.Time()}
-		}
-		return converted
-	})
-}
-
-func (f *fleetSummary) convertOrder(order fleet.Order) client.Order {
-	converted := client.Order{
-		ID: uint64(order.ID), State: client.OrderState(order.GetReportedState()), Region: order.Region,
-		Requested: order.Power, Actor: order.Actor, Version: client.Version(order.Version),
-		Start: order.GetRunStart().Time(), PricePerMWh: convertTradePrice(order.Price),
-	}
-	if order.Duration != 0 {
-		converted.DurationMS = int64(order.GetEnd() - order.GetRunStart())
-	}
-	if order.ClosedAt != 0 {
-		converted.EndedAt, converted.FinalPower = order.GetRunEnd().Time(), order.FinalPower
-		converted.Run = convertOrderRun(order.Run, converted.EndedAt.Sub(converted.Start))
-	}
-	if order.State == fleet.OrderActive {
-		converted.Delivery = f.convertDelivery(&order)
-	}
-	return converted
-}
-
-func (f *fleetSummary) convertDelivery(order *fleet.Order) *client.Delivery {
-	scope := *f.getOwnSummary(order.Scope)
-	if reason := describeSuspension(f.claims, order); reason != "" {
-		return &client.Delivery{Coverage: scope.Coverage, Reasons: []string{reason}, IsMissed: true}
-	}
-	target := dispatch.FindTarget(f.targets, order.Scope).Power
-	for _, claim := range f.claims {
-		if claim.Kind == position.KindCall && claim.Scope == order.Scope { // The call's power is not the order's.
-			scope.subtractPower(claim.Power)
-			target -= claim.Power
-		}
-	}
-	delivery := &client.Delivery{
-		Dispatched: scope.dispatchedPower, Delivered: scope.Power, Unconfirmed: scope.unconfirmedPower,
-		UnconfirmedMin: scope.unconfirmedRange.Min, UnconfirmedMax: scope.unconfirmedRange.Max,
-		Coverage: scope.Coverage, Reasons: scope.explainDifference(order.Power),
-	}
-	_, delivery.IsMissed = scope.compareWithTarget(target)
-	isWithheld := scope.available.Clamp(target).Abs()-scope.dispatchedPower.Abs() > scope.getTolerance(target)
-	if delivery.IsMissed && isWithheld && f.hasSchedules && !order.TakesSoldEnergy {
-		delivery.Reasons = []string{soldEnergyReason}
-	}
-	return delivery
-}
-
-// convertOrderRun returns nil for a run of which nothing was observed.
-func convertOrderRun(run fleet.OrderRun, length time.Duration) *client.OrderRun {
-	if run.Observed == 0 {
-		return nil
-	}
-	return &client.OrderRun{
-		MeanPower:    run.GetMeanPower(),
-		Energy:       run.GetEnergy(),
-		UnobservedMS: max(length-run.Observed, 0).Milliseconds(),
-	}
-}
-
-func (s *scopeSummary) getTolerance(requested units.Watts) units.Watts {
-	return max(requested.Abs()/orderToleranceDivisor, s.RatedPower/ratedToleranceDivisor)
-}
-
-// explainDifference lists the causes of a difference between requested and the scope's reported power.
-func (s *scopeSummary) explainDifference(requested units.Watts) (reasons []string) {
-	tolerance := s.getTolerance(requested)
-	if (requested - s.Power).Abs() <= tolerance {
-		return nil
-	}
-	addReason := func(format string, arguments ...any) { reasons = append(reasons, fmt.Sprintf(format, arguments...)) }
-	if unreachableCount := s.SiteCount - s.ReachableCount; unreachableCount > 0 {
-		addReason(
-			"%d of %d sites are unreachable; they stated %.3f MW, and deliver %.3f to %.3f MW",
-			unreachableCount,
-			s.SiteCount,
-			s.unconfirmedPower.MW(),
-			s.unconfirmedRange.Min.MW(),
-			s.unconfirmedRange.Max.MW(),
-		)
-	}
-	if remaining := requested - s.unconfirmedPower; s.available.Clamp(remaining) != remaining {
-		addReason(
-			"ratings, floors and charge limit the reachable sites to the range %.3f to %.3f MW",
-			s.available.Min.MW(),
-			s.available.Max.MW(),
-		)
-	} else if (remaining - s.dispatchedPower).Abs() > tolerance {
-		addReason(
-			"%.3f MW is dispatched: a regional order takes precedence, or the next round has yet to run",
-			s.dispatchedPower.MW(),
-		)
-	}
-	if s.unacknowledgedCount > 0 {
-		addReason("%d of %d sites have not acknowledged their setpoints", s.unacknowledgedCount, s.SiteCount)
-	}
-	for limit, count := range s.countByLimit {
-		if count > 0 && wire.Limit(limit) != wire.LimitNone {
-			addReason("%d of %d sites report the limit %q", count, s.SiteCount, limitNames[limit])
-		}
-	}
-	if len(reasons) == 0 {
-		addReason(
-			"the batteries report %.3f MW for acknowledged setpoints of %.3f MW",
-			s.Power.MW(),
-			s.dispatchedPower.MW(),
-		)
-	}
-	return reasons
 }

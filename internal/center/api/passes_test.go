@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"zephra.example/zephra/internal/center/alarming"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -33,8 +35,8 @@ func BenchmarkPassesOver250000Sites(b *testing.B) {
 	copyView := func() *round.View { return copier.CopyView(func(read func(*round.View)) { read(live) }, live.State) }
 	for name, runPass := range map[string]func(){
 		"copy_view":        func() { copyView() },
-		"copy_with_status": func() { computeFleetStatus(copyView()) },
-		"copy_with_alarms": func() { findConditions(copyView(), nil) },
+		"copy_with_status": func() { presenter.GetFleetStatus(copyView()) },
+		"copy_with_alarms": func() { alarming.ListActive(copyView()) },
 		"clone_state":      func() { live.State.Clone() },
 	} {
 		b.Run(name, func(b *testing.B) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -50,7 +51,7 @@ func checkNewSites(view *round.View, sites []fleet.SiteDefinition) (warnings []s
 			return nil, err
 		}
 		if len(warnings) == 0 {
-			warnings = appendText(nil, describeImplausiblePower(site.ID, site.Capacity, site.RatedPower))
+			warnings = presenter.AppendText(nil, describeImplausiblePower(site.ID, site.Capacity, site.RatedPower))
 		}
 	}
 	return warnings, nil
@@ -99,7 +100,7 @@ func listEditWarnings(view *round.View, edit *fleet.SiteEdit) (warnings []string
 		warnings = append(warnings, fmt.Sprintf("region %q is new, and has no other site", edit.Region))
 	}
 	status := &view.Records[site].Status
-	if edit.Capacity != 0 && isMismatch(status.Capacity, edit.Capacity) {
+	if edit.Capacity != 0 && presenter.IsMismatch(status.Capacity, edit.Capacity) {
 		warnings = append(
 			warnings,
 			fmt.Sprintf(
@@ -109,7 +110,7 @@ func listEditWarnings(view *round.View, edit *fleet.SiteEdit) (warnings []string
 			),
 		)
 	}
-	if edit.RatedPower != 0 && isMismatch(status.RatedPower, edit.RatedPower) {
+	if edit.RatedPower != 0 && presenter.IsMismatch(status.RatedPower, edit.RatedPower) {
 		return append(
 			warnings,
 			fmt.Sprintf(
@@ -121,7 +122,7 @@ func listEditWarnings(view *round.View, edit *fleet.SiteEdit) (warnings []string
 	}
 	capacity := cmp.Or(edit.Capacity, view.State.Ledger.Rows[site].Capacity)
 	power := cmp.Or(edit.RatedPower, view.State.Sites[site].RatedPower)
-	return appendText(warnings, describeImplausiblePower(edit.Site, capacity, power))
+	return presenter.AppendText(warnings, describeImplausiblePower(edit.Site, capacity, power))
 }
 
 func checkSignalPower(view *round.View, value *fleet.SignalValue) ([]string, error) {

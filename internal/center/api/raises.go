@@ -3,13 +3,12 @@ package api
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net/http"
-	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 )
@@ -54,41 +53,8 @@ func (s *Server) listRaises(ctx context.Context, _ *struct{}) (client.ReserveRai
 	return readFleetView(ctx, s.backend, func(view *round.View) (client.ReserveRaiseList, error) {
 		raises := []client.ReserveRaise{}
 		for _, raise := range view.State.Raises.Open {
-			raises = append(raises, convertRaise(view, &raise))
+			raises = append(raises, presenter.ConvertRaise(view, &raise))
 		}
 		return client.ReserveRaiseList{Raises: raises}, nil
 	})
-}
-
-func describeLateRaises(view *round.View) string {
-	var descriptions []string
-	for _, raise := range view.State.Raises.Open {
-		if converted := convertRaise(view, &raise); converted.State == "late" {
-			descriptions = append(
-				descriptions,
-				fmt.Sprintf("raise %d was due at %s, and %d of its %d sites lack their reserve",
-					raise.ID, raise.ReadyBy.FormatRFC3339(), converted.PendingCount, converted.SiteCount),
-			)
-		}
-	}
-	return strings.Join(descriptions, "; ")
-}
-
-func convertRaise(view *round.View, raise *fleet.Raise) client.ReserveRaise {
-	converted := client.ReserveRaise{ID: uint64(raise.ID), Actor: raise.Actor, RaiseTerms: client.RaiseTerms{
-		Region: raise.Region, Reserve: raise.Reserve.Energy, ReservePercent: raise.Reserve.Percent,
-		ReadyBy: raise.ReadyBy.Time(), Until: raise.Until.Time(),
-	}}
-	converted.SiteCount, converted.PendingCount = view.CountRaiseSites(raise)
-	switch {
-	case raise.HasEnded:
-		converted.State = "ending"
-	case converted.PendingCount == 0:
-		converted.State = "ready"
-	case view.Time.After(converted.ReadyBy):
-		converted.State = "late"
-	default:
-		converted.State = "charging"
-	}
-	return converted
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/importer/series"
 	"zephra.example/zephra/internal/protocol/units"
@@ -51,7 +52,7 @@ func parseScheduleFile(_ context.Context, input *struct{ Body client.ScheduleFil
 			end.Format(time.RFC3339),
 		)
 	}
-	parsed.Notes = append(convertAll(file.Notes, renameFlags), fmt.Sprintf(
+	parsed.Notes = append(presenter.ConvertAll(file.Notes, renameFlags), fmt.Sprintf(
 		"read %d intervals from %s to %s, with %.3f MWh of discharge and %.3f MWh of charge",
 		len(parsed.Intervals), start.Format(time.RFC3339), end.Format(time.RFC3339), dischargeMWh, chargeMWh))
 	return parsed, nil

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -13,6 +12,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 )
@@ -113,7 +113,7 @@ func (s *Server) getSchedule(_ context.Context, input *SchedulePath) (client.Sch
 				newRefusal(client.CodeNotFound, "schedule %d does not exist or is no longer kept", input.ScheduleID)
 		}
 		converted := convertSchedule(view, *schedule)
-		converted.Intervals = convertAll(schedule.Intervals, convertScheduleInterval)
+		converted.Intervals = presenter.ConvertAll(schedule.Intervals, convertScheduleInterval)
 		return converted, nil
 	})
 }
@@ -128,7 +128,7 @@ func (s *Server) listSchedules(_ context.Context, input *listSchedulesInput) (cl
 		schedules := slices.Concat(book.Open, book.Closed[max(len(book.Closed)-input.EndedCount, 0):])
 		slices.Reverse(schedules[len(book.Open):])
 		convert := func(schedule fleet.Schedule) client.Schedule { return convertSchedule(view, schedule) }
-		return client.ScheduleList{Schedules: convertAll(schedules, convert)}, nil
+		return client.ScheduleList{Schedules: presenter.ConvertAll(schedules, convert)}, nil
 	})
 }
 
@@ -137,7 +137,7 @@ func convertSchedule(view *round.View, schedule fleet.Schedule) client.Schedule 
 		ID: uint64(schedule.ID), State: client.ScheduleAccepted, Reference: schedule.Reference, Region: schedule.Region,
 		Actor: schedule.Actor, Version: client.Version(schedule.Version),
 	}
-	converted.PricePerMWh = convertTradePrice(schedule.Price)
+	converted.PricePerMWh = presenter.ConvertTradePrice(schedule.Price)
 	if len(schedule.Intervals) > 0 {
 		converted.Start, converted.End = schedule.Intervals[0].Start.Time(), schedule.GetEnd().Time()
 	}
@@ -175,19 +175,4 @@ func convertScheduleFit(fit *fleet.ScheduleFit) *client.ScheduleFit {
 		return nil
 	}
 	return &client.ScheduleFit{Interval: convertScheduleInterval(fit.Interval), Power: fit.Power, Percent: fit.Percent}
-}
-
-func describeRisks(book *fleet.ScheduleBook, risks []fleet.ScheduleRisk) []string {
-	return convertAll(risks, func(risk fleet.ScheduleRisk) string {
-		return fmt.Sprintf("%s is expected to fall %.3f MW short from %s",
-			nameSchedule(book, risk.Schedule), risk.Shortfall.MW(), risk.At.FormatRFC3339())
-	})
-}
-
-func nameSchedule(book *fleet.ScheduleBook, id fleet.ScheduleID) string {
-	return fmt.Sprintf("schedule %d (%q)", id, cmp.Or(book.Find(id), &fleet.Schedule{}).Reference)
-}
-
-func describeSchedulesAtRisk(view *round.View) string {
-	return strings.Join(describeRisks(&view.State.Schedules, view.State.Schedules.Risks), "; ")
 }

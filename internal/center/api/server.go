@@ -1,5 +1,5 @@
 // Package api serves the operator API: HTTPS and JSON, described by OpenAPI. It authenticates and validates
-// requests, routes changes to the leader, and converts replicated state to the types of package client.
+// requests, routes changes to the leader, and answers with the types of package client. It runs no periodic job.
 package api
 
 import (
@@ -19,10 +19,10 @@ import (
 
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/controllog"
+	"zephra.example/zephra/internal/center/reporting"
+	"zephra.example/zephra/internal/center/sampling"
 	"zephra.example/zephra/internal/center/telemetry"
-	"zephra.example/zephra/internal/control/credential"
-	"zephra.example/zephra/internal/control/fleet"
-	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
@@ -41,30 +41,8 @@ const (
 	connectionWindowSize = 4<<20 - 1
 )
 
-// Backend is the node's replica of the control log.
-type Backend interface {
-	// Submit proposes change on the leader and returns its saved result. An error that wraps
-	// replica.ErrNotLeader, replica.ErrOverloaded or ErrUpgradeIncomplete means that this call saves nothing.
-	// After any other error the outcome is unknown.
-	Submit(ctx context.Context, change fleet.Change) (*fleet.Result, error)
-	// WaitForRead returns once this node has applied every entry that was committed before the call. It needs a voter.
-	WaitForRead(ctx context.Context) error
-	// ReadApplied calls read with a view of this node's applied state, which is valid only during the call.
-	// The view is linearizable if the same request has called WaitForRead.
-	// Orders wait for read, so it must not pass over the fleet.
-	ReadApplied(read func(*round.View))
-	// ReadFleet is ReadApplied for a pass over the fleet. No order waits for read, and an overloaded node sheds it.
-	ReadFleet(ctx context.Context, read func(*round.View)) error
-	// GetTokens returns the saved API tokens as of this node's applied index.
-	GetTokens() credential.Tokens
-	// WatchStatus returns the status and a channel that is closed when it changes.
-	WatchStatus() (replica.Status, <-chan struct{})
-	Progress() replica.Progress
-}
-
 // Telemetry is the query side of telemetry.Service.
 type Telemetry interface {
-	settlement.Meters
 	ListReadings(ctx context.Context, query telemetry.ReadingQuery) (telemetry.ReadingPage, error)
 	VisitSitePages(
 		ctx context.Context, queries []telemetry.ReadingQuery, visit func(telemetry.ReadingPage, telemetry.SiteSummary),
@@ -76,22 +54,20 @@ type Telemetry interface {
 	) ([]telemetry.IntervalTotal, error)
 	ListFleetTotals(ctx context.Context, period telemetry.TimeRange) ([]telemetry.IntervalTotal, error)
 	GetSiteSummary(ctx context.Context, site units.SiteIndex) (telemetry.SiteSummary, error)
-	ListNewestReadings(ctx context.Context, sites []units.SiteIndex) ([]telemetry.Reading, error)
-	OpenUsageReader(ctx context.Context) (telemetry.UsageReader, error)
-	GetUsageVersion(site units.SiteIndex) telemetry.UsageVersion
 }
 
 // Config holds the dependencies of a Server.
 type Config struct {
 	Node    *config.Node
-	Backend Backend
+	Backend controllog.Backend
 	Cluster Cluster
 	// Telemetry is unused on a gateway, which forwards reads too.
 	Telemetry Telemetry
 	Records   RecordStore
-	// The server reads Sampler and Reports, and fills AuditQueue. The caller runs their periodic work.
-	Sampler    *Sampler
-	Reports    *ReportRefresher
+	// The server shares the next four with periodic jobs, which the caller runs.
+	Settlement *settlement.Service
+	Sampler    *sampling.Sampler
+	Reports    *reporting.Service
 	AuditQueue *audit.Queue
 	// ServerTLS serves the API. ClientTLS verifies the leader when a request is forwarded.
 	ServerTLS, ClientTLS *tls.Config
@@ -100,15 +76,10 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// dataSources are the node's replicas of the two logs.
-type dataSources struct {
-	backend   Backend
-	telemetry Telemetry
-}
-
 // Server is one node's operator API.
 type Server struct {
-	dataSources
+	backend        controllog.Backend
+	telemetry      Telemetry
 	node           *config.Node
 	operations     *http.ServeMux
 	server         *http.Server
@@ -116,8 +87,8 @@ type Server struct {
 	discardLimiter *rate.Limiter
 	// bulkTransport forwards all but small bodies, so that they share no connection with orders.
 	transport, bulkTransport *http.Transport
-	sampler                  *Sampler
-	reports                  *ReportRefresher
+	sampler                  *sampling.Sampler
+	reports                  *reporting.Service
 	capabilityLimiter        capabilityLimiter
 
 	records    RecordStore
@@ -137,13 +108,12 @@ type Server struct {
 // New returns a Server that is ready for Serve.
 func New(settings Config) *Server {
 	s := &Server{
-		dataSources: dataSources{settings.Backend, settings.Telemetry}, node: settings.Node, cluster: settings.Cluster,
+		backend: settings.Backend, telemetry: settings.Telemetry, node: settings.Node, cluster: settings.Cluster,
 		records: settings.Records, auditQueue: settings.AuditQueue,
-		sampler: settings.Sampler, reports: settings.Reports,
+		sampler: settings.Sampler, reports: settings.Reports, settlement: settings.Settlement,
 		bodies: newBodyAdmission(), discardLimiter: rate.NewLimiter(discardRate, discardBurst),
 	}
 	s.capabilityLimiter = newCapabilityLimiter()
-	s.settlement = settlement.NewService(settings.Telemetry, settings.Records)
 	s.metrics = newServerMetrics(s)
 	s.SetMembers(settings.Node.ListVoters())
 	s.operations = s.registerOperations()

@@ -9,18 +9,13 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/settling"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/economics/settlement"
 )
 
-const (
-	// SettlementInterval is the period of Server.RecordSettlement.
-	SettlementInterval = 10 * time.Second
-	// recordingTimeout bounds one call of RecordSettlement, so that a long backlog does not delay new intervals.
-	recordingTimeout    = 4 * time.Minute
-	maxSettlementPeriod = 32 * 24 * time.Hour
-)
+const maxSettlementPeriod = 32 * 24 * time.Hour
 
 func (s *Server) registerSettlement(api huma.API) {
 	registerOperation(api, http.MethodGet, "/v1/settlement", "get-settlement",
@@ -38,34 +33,9 @@ func (s *Server) registerSettlement(api huma.API) {
 		"Freeze a month's settlement and earnings", s.closeMonth)
 }
 
-// RecordSettlement stores the settlement of the intervals and the standby calls that have ended. It does nothing unless
-// this node leads.
-func (s *Server) RecordSettlement(ctx context.Context) error {
-	if status, _ := s.backend.WatchStatus(); !status.IsLeader {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, recordingTimeout)
-	defer cancel()
-	horizon, err := readView(ctx, s.backend, func(view *round.View) (fleet.UnixMilli, error) {
-		return settlement.GetHorizon(fleet.UnixMilli(view.Time.UnixMilli())), checkRecordSupport(view)
-	})
-	if err != nil {
-		return err
-	}
-	return errors.Join(s.settlement.RecordIntervals(ctx, horizon, s.copySettlementInputs), s.meterCalls(ctx, horizon))
-}
-
-// checkRecordSupport returns a refusal while a voter may be unable to decode the records of settlement (R4).
-func checkRecordSupport(view *round.View) error {
-	if version := view.State.ClusterVersion; version < fleet.MinWritableVersion && len(view.State.Sites) > 0 {
-		return convertBackendError(ErrUpgradeIncomplete)
-	}
-	return nil
-}
-
 func (s *Server) copySettlementInputs(ctx context.Context) (*settlement.Inputs, error) {
 	return readFleetView(ctx, s.backend, func(view *round.View) (*settlement.Inputs, error) {
-		return settlement.CopyInputs(view.State, fleet.UnixMilli(view.Time.UnixMilli())), nil
+		return settling.CopyInputs(view), nil
 	})
 }
 
@@ -156,11 +126,4 @@ func parseTradePrice(perMWh *float64) fleet.TradePrice {
 		return fleet.TradePrice{}
 	}
 	return fleet.TradePrice{IsSet: true, PerMWh: *perMWh + 0} // The sum is never -0.
-}
-
-func convertTradePrice(price fleet.TradePrice) *float64 {
-	if !price.IsSet {
-		return nil
-	}
-	return &price.PerMWh
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -24,7 +25,7 @@ func (s *Server) sendSignal(ctx context.Context, input *changeInput[client.Signa
 		TakesSoldEnergy: body.TakesSoldEnergy,
 	}})
 	if err == nil && !body.TakesSoldEnergy {
-		change.Warnings = appendText(change.Warnings, s.describeCurtailment(ctx, body.Region))
+		change.Warnings = presenter.AppendText(change.Warnings, s.describeCurtailment(ctx, body.Region))
 	}
 	return change, err
 }
@@ -52,7 +53,7 @@ func (s *Server) describeCurtailment(ctx context.Context, region string) string 
 	return fmt.Sprintf(
 		"the value will be curtailed after %s, because %s",
 		duration.Truncate(time.Second),
-		soldEnergyReason,
+		presenter.SoldEnergyReason,
 	)
 }
 

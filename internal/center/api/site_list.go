@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
@@ -70,7 +71,7 @@ func (i *listSitesInput) computeSortKey(view *round.View, site units.SiteIndex) 
 	if i.Sort == "" {
 		return 0
 	}
-	level, isKnown := getChargeLevel(view, site)
+	level, isKnown := presenter.GetChargeLevel(view, site)
 	if !isKnown {
 		return math.MaxInt64
 	}
@@ -89,7 +90,7 @@ func (i *listSitesInput) matchesLevel(view *round.View, site units.SiteIndex) bo
 	if i.MaxChargePercent == noChargeLimit && i.MaxMargin == noMarginLimit {
 		return true
 	}
-	level, isKnown := getChargeLevel(view, site)
+	level, isKnown := presenter.GetChargeLevel(view, site)
 	return isKnown && level.Percent <= i.MaxChargePercent && level.Margin <= i.MaxMargin
 }
 
@@ -99,7 +100,7 @@ func (i *listSitesInput) matchesSite(view *round.View, site units.SiteIndex, reg
 	return (region < 0 || row.Region == region) &&
 		(i.Lease == "" && row.State != escrow.Retired || i.Lease == getLeaseState(view, site)) &&
 		(i.Search == "" || strings.Contains(strings.ToLower(view.State.Sites[site].ID), i.Search)) &&
-		(i.Condition == "" || listSiteConditions(view, site, client.SiteCondition(i.Condition)) != nil) &&
+		(i.Condition == "" || presenter.ListSiteConditions(view, site, client.SiteCondition(i.Condition)) != nil) &&
 		i.matchesLevel(view, site)
 }
 

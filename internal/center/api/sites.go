@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/lease"
@@ -122,7 +123,7 @@ func convertSite(view *round.View, index units.SiteIndex) client.Site {
 		ConfirmedShare: row.Confirmed,
 		Floor:          view.State.GetFloors(index).Total(),
 		Setpoint:       view.GetSetpoint(index),
-		Conditions:     listSiteConditions(view, index, client.ConditionAny),
-		Reading:        convertLiveReading(view, index),
+		Conditions:     presenter.ListSiteConditions(view, index, client.ConditionAny),
+		Reading:        presenter.ConvertLiveReading(view, index),
 	}
 }

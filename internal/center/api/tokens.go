@@ -11,6 +11,7 @@ import (
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -118,13 +119,13 @@ func (s *Server) getOwnToken(ctx context.Context, _ *struct{}) (client.OwnToken,
 		return client.OwnToken{}, failure
 	}
 	own := client.OwnToken{Token: token, Operations: s.listPermittedOperations(token)}
-	s.backend.ReadApplied(func(view *round.View) { own.Time = convertUnixMilli(view.Time.UnixMilli()) })
+	s.backend.ReadApplied(func(view *round.View) { own.Time = presenter.ConvertUnixMilli(view.Time.UnixMilli()) })
 	return own, nil
 }
 
 // listTokens is linearizable, because authenticateRequest has waited for the read index.
 func (s *Server) listTokens(context.Context, *struct{}) (client.TokenList, error) {
-	return client.TokenList{Tokens: convertAll(s.listLocalTokens(), convertToken)}, nil
+	return client.TokenList{Tokens: presenter.ConvertAll(s.listLocalTokens(), convertToken)}, nil
 }
 
 func (s *Server) createToken(ctx context.Context, input *changeInput[client.TokenRequest]) (client.Change, error) {

@@ -4,11 +4,16 @@ import (
 	"context"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/control/round"
 )
 
 // readView is a linearizable read: it waits until this node has applied every earlier commit, and converts a view.
-func readView[Body any](ctx context.Context, backend Backend, convert func(*round.View) (Body, error)) (Body, error) {
+func readView[Body any](
+	ctx context.Context,
+	backend controllog.Backend,
+	convert func(*round.View) (Body, error),
+) (Body, error) {
 	if err := backend.WaitForRead(ctx); err != nil {
 		var empty Body
 		return empty, convertBackendError(err)
@@ -19,14 +24,17 @@ func readView[Body any](ctx context.Context, backend Backend, convert func(*roun
 // readAppliedView converts a view without a round trip to a majority. It is linearizable in the handler of a GET
 // request, because authenticateRequest has called Backend.WaitForRead. Other callers use readView.
 // convert runs under the replica's read lock and must not retain the view.
-func readAppliedView[Body any](backend Backend, convert func(*round.View) (Body, error)) (body Body, err error) {
+func readAppliedView[Body any](
+	backend controllog.Backend,
+	convert func(*round.View) (Body, error),
+) (body Body, err error) {
 	backend.ReadApplied(func(view *round.View) { body, err = convert(view) })
 	return body, err
 }
 
 // readFleetView is readAppliedView for a pass over the fleet.
 func readFleetView[Body any](
-	ctx context.Context, backend Backend, convert func(*round.View) (Body, error),
+	ctx context.Context, backend controllog.Backend, convert func(*round.View) (Body, error),
 ) (body Body, err error) {
 	readError := backend.ReadFleet(ctx, func(view *round.View) { body, err = convert(view) })
 	if readError != nil {
@@ -37,7 +45,7 @@ func readFleetView[Body any](
 
 // readCommittedFleetView is readView for a pass over the fleet.
 func readCommittedFleetView[Body any](
-	ctx context.Context, backend Backend, convert func(*round.View) (Body, error),
+	ctx context.Context, backend controllog.Backend, convert func(*round.View) (Body, error),
 ) (body Body, _ error) {
 	if err := backend.WaitForRead(ctx); err != nil {
 		return body, convertBackendError(err)
@@ -50,7 +58,7 @@ func readCommittedFleetView[Body any](
 const noQuorumReadTimeout = requestTimeout / 2
 
 // waitForQuorumRead calls Backend.WaitForRead, and returns CodeNoQuorum if that times out for lack of a quorum.
-func waitForQuorumRead(ctx context.Context, backend Backend) *client.Error {
+func waitForQuorumRead(ctx context.Context, backend controllog.Backend) *client.Error {
 	timeout := requestTimeout
 	if status, _ := backend.WatchStatus(); !status.HasQuorum {
 		timeout = noQuorumReadTimeout

@@ -9,11 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
 // minorityBackend blocks every read, like a replica without a quorum.
-type minorityBackend struct{ Backend }
+type minorityBackend struct{ controllog.Backend }
 
 func (minorityBackend) WatchStatus() (replica.Status, <-chan struct{}) { return replica.Status{}, nil }
 

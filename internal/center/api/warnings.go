@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
@@ -27,15 +28,7 @@ func listWarnings(view *round.View, result *fleet.Result) []string {
 		warnings = append(warnings, "no site in the order's scope is in contact")
 	}
 	active := view.State.ListActiveClaims(fleet.UnixMilli(view.Time.UnixMilli()))
-	return appendText(warnings, describeSuspension(active, order))
-}
-
-// appendText appends text unless it is empty.
-func appendText(texts []string, text string) []string {
-	if text == "" {
-		return texts
-	}
-	return append(texts, text)
+	return presenter.AppendText(warnings, presenter.DescribeSuspension(active, order))
 }
 
 func describeInterruption(next fleet.Interruption) []string {

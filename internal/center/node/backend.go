@@ -10,7 +10,7 @@ import (
 	"zephra.example/zephra/internal/replication/consensus"
 )
 
-// apiBackend implements api.Backend.
+// apiBackend implements controllog.Backend.
 type apiBackend struct {
 	*changeQueue
 	*controlLog

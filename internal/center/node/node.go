@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"zephra.example/zephra/internal/center/alarming"
 	"zephra.example/zephra/internal/center/api"
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/config"
@@ -20,10 +21,14 @@ import (
 	"zephra.example/zephra/internal/center/openadr"
 	"zephra.example/zephra/internal/center/placement"
 	"zephra.example/zephra/internal/center/readreplica"
+	"zephra.example/zephra/internal/center/reporting"
+	"zephra.example/zephra/internal/center/sampling"
 	"zephra.example/zephra/internal/center/session"
+	"zephra.example/zephra/internal/center/settling"
 	"zephra.example/zephra/internal/center/siteserver"
 	"zephra.example/zephra/internal/center/telemetry"
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/identity/enrollment"
 	"zephra.example/zephra/internal/platform/clock"
@@ -229,11 +234,11 @@ func (n *node) createControlParts() {
 }
 
 func (n *node) createOperatorAPI() {
-	sampler, reports := api.NewSampler(n.backend, n.Logger), api.NewReportRefresher(n.backend, n.readings)
-	auditQueue := &audit.Queue{}
+	sampler, reports := sampling.NewSampler(n.backend, n.Logger), reporting.NewService(n.backend, n.readings)
+	settlements, auditQueue := settlement.NewService(n.readings, n.readings), &audit.Queue{}
 	n.operatorAPI = api.New(api.Config{
 		Node: n.Node, Backend: n.backend, Cluster: n.supervisor, Telemetry: n.readings, Records: n.readings,
-		Sampler: sampler, Reports: reports, AuditQueue: auditQueue, Logger: n.Logger,
+		Sampler: sampler, Reports: reports, Settlement: settlements, AuditQueue: auditQueue, Logger: n.Logger,
 		ServerTLS: n.credentials.NewAPIServerConfig(), ClientTLS: n.credentials.NewClientConfig(),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return auth.DialTCP(ctx, address, n.Proxy, auth.FormatNodeName(n.Node.ID))
@@ -243,18 +248,18 @@ func (n *node) createOperatorAPI() {
 	n.jobs = append(n.jobs, periodicJob{recordInterval, saveRequests, "audit records of requests not saved; retrying"})
 	if !n.Node.IsGateway() {
 		utility := openadr.NewClient(n.backend, n.Node.LoadSecretKey)
-		alarms := api.NewAlarmRecorder(n.backend, n.readings)
+		alarms, trades := alarming.NewRecorder(n.backend, n.readings), settling.NewRecorder(n.backend, settlements)
 		n.jobs = append(n.jobs,
 			periodicJob{readreplica.ApplyInterval, n.backend.reads.ApplyQueued, "the read replica is behind"},
 			periodicJob{reservePollInterval, n.runReserveTask, "the reserve was not planned"},
 			periodicJob{salesPollInterval, n.plane.RunSalesTask, "schedules were not checked"},
-			periodicJob{api.AlarmInterval, alarms.SaveTransitions, "alarms not saved; retrying"},
-			periodicJob{api.AlarmInterval, alarms.ArchiveAlarms, "ended alarms not archived; retrying"},
+			periodicJob{alarming.JobInterval, alarms.SaveTransitions, "alarms not saved; retrying"},
+			periodicJob{alarming.JobInterval, alarms.ArchiveAlarms, "ended alarms not archived; retrying"},
 			periodicJob{openadr.JobInterval, utility.PollServer, "OpenADR events not saved; retrying"},
 			periodicJob{openadr.JobInterval, utility.ReconcileCalls, "OpenADR call not saved; retrying"},
-			periodicJob{api.SettlementInterval, n.operatorAPI.RecordSettlement, "trades not settled; retrying"},
-			periodicJob{api.SampleInterval, sampler.RecordSample, "the fleet series has a gap"},
-			periodicJob{api.RefreshPollInterval, reports.RefreshReports, "earnings were not refreshed"})
+			periodicJob{settling.JobInterval, trades.RecordSettlement, "trades not settled; retrying"},
+			periodicJob{sampling.Interval, sampler.RecordSample, "the fleet series has a gap"},
+			periodicJob{reporting.RefreshPollInterval, reports.RefreshReports, "earnings were not refreshed"})
 	}
 }
 

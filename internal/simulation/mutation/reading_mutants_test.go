@@ -16,6 +16,6 @@ var readingMutants = []mutant{
 	},
 	{"T4 undated status is shown",
 		detector{"center/api", "TestUndatedStatusIsNotShownAsAReading", "Not equal"},
-		[]replacement{{"center/api/readings.go", " || record.IsUndated", ""}},
+		[]replacement{{"center/presenter/readings.go", " || record.IsUndated", ""}},
 	},
 }

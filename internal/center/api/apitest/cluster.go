@@ -16,14 +16,18 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/alarming"
 	"zephra.example/zephra/internal/center/api"
 	"zephra.example/zephra/internal/center/audit"
 	"zephra.example/zephra/internal/center/config"
+	"zephra.example/zephra/internal/center/reporting"
+	"zephra.example/zephra/internal/center/sampling"
 	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/credential"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/economics/settlement"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -43,10 +47,10 @@ type Cluster struct {
 	// InterceptSubmit, if set before the first request, runs after a change is applied and can fail the call.
 	InterceptSubmit func(ctx context.Context, node units.NodeID) error
 
-	samplers []*api.Sampler
+	samplers []*sampling.Sampler
 	records  memoryRecords
 	// AlarmRecorders is in order of node ID. Only tests run their methods.
-	AlarmRecorders []*api.AlarmRecorder
+	AlarmRecorders []*alarming.Recorder
 	// KeyFile is the path of every node's secret.key.
 	KeyFile string
 
@@ -93,17 +97,17 @@ func StartCluster(t testing.TB) *Cluster {
 	for index, member := range members {
 		node := &config.Node{ID: member.ID, Members: members[:GatewayID-1], Tokens: tokens, KeyFile: c.KeyFile}
 		replica, logger := backend{Cluster: c, id: member.ID}, slog.New(slog.DiscardHandler)
-		sampler, auditQueue := api.NewSampler(replica, logger), &audit.Queue{}
+		sampler, auditQueue := sampling.NewSampler(replica, logger), &audit.Queue{}
 		server := api.New(api.Config{
 			Node: node, Cluster: fixedMembership{members: node.ListVoters()},
 			Backend: replica, Telemetry: fixedTelemetry{}, Records: &c.records,
 			ServerTLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}, ClientTLS: c.ClientTLS,
 			Dial:    func(_ context.Context, address string) (net.Conn, error) { return net.Dial("tcp", address) },
-			Sampler: sampler, Reports: api.NewReportRefresher(replica, fixedTelemetry{}),
-			AuditQueue: auditQueue, Logger: logger,
+			Sampler: sampler, Reports: reporting.NewService(replica, fixedTelemetry{}),
+			Settlement: settlement.NewService(fixedTelemetry{}, &c.records), AuditQueue: auditQueue, Logger: logger,
 		})
 		c.samplers = append(c.samplers, sampler)
-		c.AlarmRecorders = append(c.AlarmRecorders, api.NewAlarmRecorder(replica, &c.records))
+		c.AlarmRecorders = append(c.AlarmRecorders, alarming.NewRecorder(replica, &c.records))
 		go c.saveAuditRecords(t.Context(), auditQueue)
 		go func() { _ = server.Serve(listeners[index]) }()
 		t.Cleanup(func() { _ = server.Close() })

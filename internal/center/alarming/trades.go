@@ -1,15 +1,16 @@
-package api
+package alarming
 
 import (
 	"fmt"
 	"slices"
 	"strings"
 
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/control/round"
-	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/replication/replica"
 )
 
@@ -21,14 +22,13 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, al
 		return "", alarmlog.Scope{}
 	}
 	var messages, missedRegions []string
-	summary := summarizeFleet(view)
 	for _, target := range targets {
-		scope, name, regions := summary.getOwnSummary(target.Region), "the fleet", view.State.Regions
+		name, regions := "the fleet", view.State.Regions
 		if target.Region != dispatch.FleetRegion {
 			regions = regions[target.Region : target.Region+1]
 			name = fmt.Sprintf("region %q", regions[0])
 		}
-		if difference, isMissed := scope.compareWithTarget(target.Power); isMissed {
+		if difference, isMissed := presenter.CompareWithTarget(view, target); isMissed {
 			missedRegions = append(missedRegions, regions...)
 			messages = append(messages,
 				fmt.Sprintf("%s misses its target of %.3f MW by %.3f MW", name, target.Power.MW(), difference.MW()))
@@ -38,8 +38,24 @@ func findMissedTargets(view *round.View, _ []replica.MemberProgress) (string, al
 	return strings.Join(messages, "; "), alarmlog.Scope{Regions: slices.Compact(missedRegions)}
 }
 
-// compareWithTarget returns the least difference from target that the range of the scope's silent sites allows.
-func (s *scopeSummary) compareWithTarget(target units.Watts) (difference units.Watts, isMissed bool) {
-	difference = (target - s.Power - s.unconfirmedRange.Clamp(target-s.Power)).Abs()
-	return difference, difference > s.getTolerance(target)
+func describeSchedulesAtRisk(view *round.View) string {
+	return strings.Join(presenter.DescribeRisks(&view.State.Schedules, view.State.Schedules.Risks), "; ")
+}
+
+func describeDisplacedSchedules(view *round.View) string {
+	return strings.Join(presenter.DescribeDisplacements(view, func(position.Displacement) bool { return true }), "; ")
+}
+
+func describeLateRaises(view *round.View) string {
+	var descriptions []string
+	for _, raise := range view.State.Raises.Open {
+		if converted := presenter.ConvertRaise(view, &raise); converted.State == "late" {
+			descriptions = append(
+				descriptions,
+				fmt.Sprintf("raise %d was due at %s, and %d of its %d sites lack their reserve",
+					raise.ID, raise.ReadyBy.FormatRFC3339(), converted.PendingCount, converted.SiteCount),
+			)
+		}
+	}
+	return strings.Join(descriptions, "; ")
 }

@@ -1,9 +1,10 @@
-package api
+package alarming
 
 import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/fleet"
@@ -43,4 +44,16 @@ func findInactiveReplicas(_ *round.View, members []replica.MemberProgress) (mess
 		}
 	}
 	return message, scope
+}
+
+func describeHeldStep(view *round.View) string {
+	if view.HeldStep == 0 {
+		return ""
+	}
+	direction := "ahead of"
+	if view.HeldStep < 0 {
+		direction = "behind"
+	}
+	return fmt.Sprintf("the clocks of most voters are %v %s calendar time; correct them, or accept the step",
+		view.HeldStep.Abs().Round(time.Second), direction)
 }

@@ -1,4 +1,4 @@
-package api
+package reporting
 
 import (
 	"context"
@@ -13,8 +13,8 @@ import (
 )
 
 // settleLiveFleet is the settleFunc of a fleet that always has new readings, and takes 1 s to compute.
-func settleLiveFleet(_ earnings.Report, acceptsStale bool) (cachedReport, error) {
-	result := cachedReport{
+func settleLiveFleet(_ earnings.Report, acceptsStale bool) (Report, error) {
+	result := Report{
 		Report: earnings.Report{IsStale: acceptsStale, ComputeTime: time.Second},
 		readAt: time.Now(), coverage: client.Coverage{OldestTimestamp: time.Now()},
 	}
@@ -39,7 +39,7 @@ func TestReportIsRefreshedBeforeItExpiresAndStatesItsAge(t *testing.T) {
 					OldestTimestamp: time.Now().Add(-expectedAge),
 					StalenessMS:     expectedAge.Milliseconds() + 1,
 				},
-				result.getCoverage(),
+				result.GetCoverage(),
 			)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)

@@ -1,4 +1,4 @@
-package api
+package reporting
 
 import (
 	"context"
@@ -20,8 +20,8 @@ const (
 	refreshedMonthCount = 2
 )
 
-// cachedReport holds the earnings of some sites, and the timestamp and staleness of their readings at readAt.
-type cachedReport struct {
+// Report holds the earnings of some sites, and the timestamp and staleness of their readings at readAt.
+type Report struct {
 	earnings.Report
 	coverage client.Coverage
 	readAt   time.Time
@@ -29,13 +29,13 @@ type cachedReport struct {
 	refreshAt, expireAt time.Time
 }
 
-// getCoverage returns the timestamp and the present staleness of the readings.
-func (s *cachedReport) getCoverage() client.Coverage {
-	return addStaleness(s.coverage, time.Since(s.readAt))
+// GetCoverage returns the timestamp and the present staleness of the readings.
+func (r *Report) GetCoverage() client.Coverage {
+	return AddStaleness(r.coverage, time.Since(r.readAt))
 }
 
-// addStaleness returns coverage as of elapsed later.
-func addStaleness(coverage client.Coverage, elapsed time.Duration) client.Coverage {
+// AddStaleness returns coverage as of elapsed later.
+func AddStaleness(coverage client.Coverage, elapsed time.Duration) client.Coverage {
 	if !coverage.OldestTimestamp.IsZero() && coverage.StalenessMS != client.UnknownStalenessMS {
 		coverage.StalenessMS += max(elapsed.Milliseconds(), 0) + 1
 	}
@@ -43,16 +43,14 @@ func addStaleness(coverage client.Coverage, elapsed time.Duration) client.Covera
 }
 
 // settleFunc calls earnings.UpdateReport with the inputs of one request.
-type settleFunc func(previous earnings.Report, acceptsStale bool) (cachedReport, error)
+type settleFunc func(previous earnings.Report, acceptsStale bool) (Report, error)
 
 // reportCaches has a cache for each refreshed month, and one that all other months share.
 type reportCaches [refreshedMonthCount + 1]reportCache
 
 func (c *reportCaches) selectCache(month, presentTime time.Time) *reportCache {
-	if age := (presentTime.Year()-month.Year())*12 + int(
-		presentTime.Month()-month.Month(),
-	); age < 0 ||
-		age >= refreshedMonthCount {
+	age := (presentTime.Year()-month.Year())*12 + int(presentTime.Month()-month.Month())
+	if age < 0 || age >= refreshedMonthCount {
 		return &c[refreshedMonthCount]
 	}
 	return &c[month.Month()%refreshedMonthCount]
@@ -62,14 +60,14 @@ func (c *reportCaches) selectCache(month, presentTime time.Time) *reportCache {
 type reportCache struct {
 	// mutex serializes getReport, so that concurrent requests compute each site once.
 	mutex  sync.Mutex
-	newest atomic.Pointer[cachedReport]
+	newest atomic.Pointer[Report]
 	// requestCount is the number of API requests that wait for getReport.
 	requestCount atomic.Int32
 }
 
 // getReport returns a result of settle that has not expired. A computation that has started continues after ctx ends.
-func (c *reportCache) getReport(ctx context.Context, settle settleFunc) (*cachedReport, error) {
-	var result *cachedReport
+func (c *reportCache) getReport(ctx context.Context, settle settleFunc) (*Report, error) {
+	var result *Report
 	failures := make(chan error, 1)
 	go func() {
 		c.mutex.Lock()
@@ -81,7 +79,7 @@ func (c *reportCache) getReport(ctx context.Context, settle settleFunc) (*cached
 	}()
 	select {
 	case <-ctx.Done():
-		return nil, newRefusal(client.CodeTimeout, "the report is still being computed; repeat the request")
+		return nil, ErrStillComputing
 	case err := <-failures:
 		return result, err
 	}
@@ -96,8 +94,8 @@ func (c *reportCache) refreshReport(ctx context.Context, settle settleFunc) erro
 	return err
 }
 
-func (c *reportCache) updateReport(settle settleFunc, acceptsStale bool) (*cachedReport, error) {
-	c.newest.CompareAndSwap(nil, new(cachedReport))
+func (c *reportCache) updateReport(settle settleFunc, acceptsStale bool) (*Report, error) {
+	c.newest.CompareAndSwap(nil, new(Report))
 	previous, start := c.newest.Load(), time.Now()
 	result, err := settle(previous.Report, acceptsStale && start.Before(previous.expireAt))
 	switch {
@@ -106,7 +104,7 @@ func (c *reportCache) updateReport(settle settleFunc, acceptsStale bool) (*cache
 	case result.IsStale:
 		result.refreshAt, result.expireAt = previous.refreshAt, previous.expireAt
 		if previous.coverage.OldestTimestamp.IsZero() ||
-			previous.getCoverage().StalenessMS >= result.getCoverage().StalenessMS {
+			previous.GetCoverage().StalenessMS >= result.GetCoverage().StalenessMS {
 			result.coverage, result.readAt = previous.coverage, previous.readAt
 		}
 		c.newest.CompareAndSwap(previous, &result) // A concurrent refresh takes precedence.

@@ -1,9 +1,10 @@
-package api
+package presenter
 
 import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
@@ -155,4 +156,67 @@ func (s *scopeSummary) setCoverage(now time.Time) {
 	if s.ReachableCount > 0 {
 		s.Coverage.OldestTimestamp, s.Coverage.StalenessMS = describeAge(now, s.oldestAge)
 	}
+}
+
+// compareWithTarget returns the least difference from target that the range of the scope's silent sites allows.
+func (s *scopeSummary) compareWithTarget(target units.Watts) (difference units.Watts, isMissed bool) {
+	difference = (target - s.Power - s.unconfirmedRange.Clamp(target-s.Power)).Abs()
+	return difference, difference > s.getTolerance(target)
+}
+
+// addLiveDetails adds to each scope's totals what only the fleet status shows: what its sites can still do, and
+// what its sums leave out, so that an unknown sum is not taken for zero.
+func (f *fleetSummary) addLiveDetails(view *round.View) {
+	for index := range view.Records {
+		row, record := &view.State.Ledger.Rows[index], &view.Records[index]
+		if row.State == escrow.Retired || row.Service == escrow.OutOfService || !record.IsKnown() {
+			continue
+		}
+		for _, totals := range [...]*client.Totals{&f.fleet.Totals, &f.regions[row.Region].Totals} {
+			if record.IsReachable(view.Now) {
+				addOffer(totals, view.GetCapacity(record.Site), &record.Status)
+			} else if totals.ReachableCount == 0 {
+				addLastContact(totals, view, record)
+			}
+		}
+	}
+}
+
+func addOffer(totals *client.Totals, capacity client.WattHours, status *wire.Status) {
+	totals.MinPower += status.Available.Min
+	totals.MaxPower += status.Available.Max
+	if status.Flags&wire.FlagChargeInvalid != 0 {
+		totals.UnknownChargeCount++
+	} else {
+		totals.FreeCapacity += max(capacity-status.Charge, 0)
+	}
+}
+
+func addLastContact(totals *client.Totals, view *round.View, record *contact.StatusRecord) {
+	timestamp, stalenessMS := describeAge(view.Time, view.Now.Sub(record.ContactAt))
+	if totals.LastContact == nil || stalenessMS < totals.LastContact.StalenessMS {
+		totals.LastContact = &client.Contact{Timestamp: timestamp, StalenessMS: stalenessMS}
+	}
+}
+
+// GetFleetCoverage returns the coverage of the fleet's totals.
+func GetFleetCoverage(view *round.View) client.Coverage { return summarizeFleet(view).fleet.Coverage }
+
+// ReadCoverage returns the coverage of scope. It calls readView for a page of sites at a time.
+func ReadCoverage(readView func(read func(*round.View)), scope int) client.Coverage {
+	var summary scopeSummary
+	round.VisitSites(readView, func(view *round.View, site units.SiteIndex) {
+		row := &view.State.Ledger.Rows[site]
+		if row.State != escrow.Retired && (scope == dispatch.FleetRegion || scope == row.Region) {
+			summary.addSite(view, site)
+		}
+	})
+	readView(func(view *round.View) { summary.setCoverage(view.Time) })
+	return summary.Coverage
+}
+
+// CompareWithTarget returns the least difference from target that the ranges of its scope's silent sites allow, and
+// whether that exceeds the tolerance of an order.
+func CompareWithTarget(view *round.View, target dispatch.Target) (difference units.Watts, isMissed bool) {
+	return summarizeFleet(view).getOwnSummary(target.Region).compareWithTarget(target.Power)
 }

@@ -1,4 +1,4 @@
-package api
+package presenter
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -16,19 +17,19 @@ var siteConditions = []struct {
 	holds func(*round.View, units.SiteIndex) bool
 }{
 	{client.ConditionBelowFloor, func(view *round.View, site units.SiteIndex) bool {
-		return view.Records[site].IsKnown() && isBelowFloor(view, site)
+		return view.Records[site].IsKnown() && IsBelowFloor(view, site)
 	}},
 	{client.ConditionPendingFloor, func(view *round.View, site units.SiteIndex) bool {
 		charge, isKnown := getKnownCharge(view, site)
-		return isKnown && charge < view.State.GetFloors(site).Total() && !isBelowFloor(view, site)
+		return isKnown && charge < view.State.GetFloors(site).Total() && !IsBelowFloor(view, site)
 	}},
-	{client.ConditionOutOfContact, isOutOfContact},
+	{client.ConditionOutOfContact, IsOutOfContact},
 	{client.ConditionFallback, func(view *round.View, site units.SiteIndex) bool {
 		record := &view.Records[site]
-		return record.Status.Mode == wire.ModeFallback || isOutOfContact(view, site) && !record.HasLease(view.Now)
+		return record.Status.Mode == wire.ModeFallback || IsOutOfContact(view, site) && !record.HasLease(view.Now)
 	}},
-	{client.ConditionDeviceFault, hasDeviceFault},
-	{client.ConditionIslanded, matchFlags(wire.FlagIslanded)},
+	{client.ConditionDeviceFault, HasDeviceFault},
+	{client.ConditionIslanded, MatchFlags(wire.FlagIslanded)},
 	{client.ConditionDraining, matchService(escrow.Draining)},
 	{client.ConditionOutOfService, matchService(escrow.OutOfService)},
 }
@@ -37,8 +38,8 @@ func matchService(service escrow.ServiceState) func(*round.View, units.SiteIndex
 	return func(view *round.View, site units.SiteIndex) bool { return view.GetService(site) == service }
 }
 
-// listSiteConditions returns the conditions that hold at an unretired site and that filter selects.
-func listSiteConditions(
+// ListSiteConditions returns the conditions that hold at an unretired site and that filter selects.
+func ListSiteConditions(
 	view *round.View, site units.SiteIndex, filter client.SiteCondition,
 ) (names []client.SiteCondition) {
 	if view.State.Ledger.Rows[site].State == escrow.Retired {
@@ -57,8 +58,8 @@ func getKnownCharge(view *round.View, site units.SiteIndex) (charge units.WattHo
 	return record.Status.Charge, record.IsKnown() && record.Status.Flags&wire.FlagChargeInvalid == 0
 }
 
-// getChargeLevel compares the charge with the battery that holds it, which may be larger than the registered one.
-func getChargeLevel(view *round.View, site units.SiteIndex) (level client.ChargeLevel, isKnown bool) {
+// GetChargeLevel compares the charge with the battery that holds it, which may be larger than the registered one.
+func GetChargeLevel(view *round.View, site units.SiteIndex) (level client.ChargeLevel, isKnown bool) {
 	charge, isKnown := getKnownCharge(view, site)
 	capacity := cmp.Or(view.Records[site].Status.Capacity, view.State.Ledger.Rows[site].Capacity)
 	return client.ChargeLevel{
@@ -68,8 +69,22 @@ func getChargeLevel(view *round.View, site units.SiteIndex) (level client.Charge
 }
 
 func convertChargeLevel(view *round.View, site units.SiteIndex) *client.ChargeLevel {
-	if level, isKnown := getChargeLevel(view, site); isKnown {
+	if level, isKnown := GetChargeLevel(view, site); isKnown {
 		return &level
 	}
 	return nil
+}
+
+// IsBelowFloor ignores a raise toward which the site is still charging (E7), and a reserve that a blackout used (S4).
+func IsBelowFloor(view *round.View, site units.SiteIndex) bool {
+	ledger, status := &view.State.Ledger, &view.Records[site].Status
+	row := &ledger.Rows[site]
+	floors := lease.Floors{ClientReserve: row.ActiveBase, Share: row.Confirmed, Accounting: ledger.ActiveAccounting}
+	return status.Flags&(wire.FlagChargeInvalid|wire.FlagIslanded|wire.FlagRefilling) == 0 &&
+		status.Charge < floors.Total()
+}
+
+// MatchFlags returns a test of whether a site's newest status has any of flags.
+func MatchFlags(flags wire.Flags) func(*round.View, units.SiteIndex) bool {
+	return func(view *round.View, site units.SiteIndex) bool { return view.Records[site].Status.Flags&flags != 0 }
 }

@@ -1,10 +1,11 @@
-package api
+package presenter
 
 import (
 	"time"
 
 	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/telemetry"
+	"zephra.example/zephra/internal/control/contact"
 	"zephra.example/zephra/internal/control/round"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -59,27 +60,28 @@ func convertFlags(flags wire.Flags) (names []string) {
 	return names
 }
 
-// convertUnixMilli clamps the value, so that one site with a broken clock cannot make a response unencodable.
-func convertUnixMilli(unixMilli int64) time.Time {
+// ConvertUnixMilli clamps the value, so that one site with a broken clock cannot make a response unencodable.
+func ConvertUnixMilli(unixMilli int64) time.Time {
 	return time.UnixMilli(min(max(unixMilli, 0), maxUnixMilli)).UTC()
 }
 
 // describeAge returns the timestamp and staleness of data that has the given age at now.
 // It rounds the staleness up, so that it is never understated (T4).
 func describeAge(now time.Time, age time.Duration) (timestamp time.Time, stalenessMS int64) {
-	return convertUnixMilli(now.Add(-age).UnixMilli()), max(age, 0).Milliseconds() + 1
+	return ConvertUnixMilli(now.Add(-age).UnixMilli()), max(age, 0).Milliseconds() + 1
 }
 
 func newFreshness(now time.Time, age time.Duration, siteUnixMilli int64) client.Freshness {
 	timestamp, stalenessMS := describeAge(now, age)
 	return client.Freshness{
 		Timestamp:     timestamp,
-		SiteTimestamp: convertUnixMilli(siteUnixMilli),
+		SiteTimestamp: ConvertUnixMilli(siteUnixMilli),
 		StalenessMS:   stalenessMS,
 	}
 }
 
-func convertLiveReading(view *round.View, site units.SiteIndex) *client.LiveReading {
+// ConvertLiveReading returns nil unless the site has a status with a known age.
+func ConvertLiveReading(view *round.View, site units.SiteIndex) *client.LiveReading {
 	record := &view.Records[site]
 	if !record.IsKnown() || record.IsUndated {
 		return nil
@@ -95,13 +97,28 @@ func convertLiveReading(view *round.View, site units.SiteIndex) *client.LiveRead
 	}
 }
 
-func (l *siteLookup) convertStoredReading(reading telemetry.Reading) client.Reading {
-	elapsed := time.Since(l.readAt)
-	now := l.fleetTime.Add(elapsed)
-	calendarAge := now.Sub(convertUnixMilli(reading.CorrectedUnixMilli))
+// ReadingConverter dates the stored readings of one site. It stays valid after its view.
+type ReadingConverter struct {
+	record    contact.StatusRecord
+	now       units.Instant
+	fleetTime time.Time
+	readAt    time.Time
+}
+
+// NewReadingConverter copies a site's live status and the clocks of view. readAt must not be later than the view, so
+// that staleness is never understated.
+func NewReadingConverter(view *round.View, site units.SiteIndex, readAt time.Time) ReadingConverter {
+	return ReadingConverter{record: view.Records[site], now: view.Now, fleetTime: view.Time, readAt: readAt}
+}
+
+// ConvertStoredReading returns reading with its present staleness.
+func (c *ReadingConverter) ConvertStoredReading(reading telemetry.Reading) client.Reading {
+	elapsed := time.Since(c.readAt)
+	now := c.fleetTime.Add(elapsed)
+	calendarAge := now.Sub(ConvertUnixMilli(reading.CorrectedUnixMilli))
 	freshness := newFreshness(now, calendarAge, reading.SiteUnixMilli)
 	freshness.StalenessMS = client.UnknownStalenessMS
-	if age, isBounded := l.record.BoundReadingAge(&reading.Reading, calendarAge, l.now.Add(elapsed)); isBounded {
+	if age, isBounded := c.record.BoundReadingAge(&reading.Reading, calendarAge, c.now.Add(elapsed)); isBounded {
 		_, freshness.StalenessMS = describeAge(now, age)
 	}
 	return client.Reading{

@@ -1,37 +1,48 @@
-package api
+// Package sampling records the recent series of the fleet's totals, and logs the changes of alarms.
+package sampling
 
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/alarming"
+	"zephra.example/zephra/internal/center/controllog"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/control/round"
+)
+
+const (
+	// Interval is the period of Sampler.RecordSample.
+	Interval       = 2 * time.Second
+	maxSampleCount = int(time.Hour / Interval)
 )
 
 // Sampler records the fleet series and logs the changes of alarms.
 type Sampler struct {
-	backend      Backend
+	backend      controllog.Backend
 	logger       *slog.Logger
 	series       sampleBuffer
 	loggedAlarms []client.Alarm
 }
 
 // NewSampler returns a sampler with an empty series.
-func NewSampler(backend Backend, logger *slog.Logger) *Sampler {
+func NewSampler(backend controllog.Backend, logger *slog.Logger) *Sampler {
 	return &Sampler{backend: backend, logger: logger}
 }
 
 // RecordSample samples the present state. It does nothing unless this node leads, and must not run concurrently
 // with itself.
 func (s *Sampler) RecordSample(ctx context.Context) error {
-	if status, _ := s.backend.WatchStatus(); !status.IsLeader {
+	if !controllog.IsLeader(s.backend) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, SampleInterval)
+	ctx, cancel := context.WithTimeout(ctx, Interval)
 	defer cancel()
-	alarms, err := readCommittedFleetView(ctx, s.backend, func(view *round.View) ([]client.Alarm, error) {
-		s.series.addSample(newFleetSample(view))
-		return findAlarms(view), nil
+	alarms, err := controllog.ReadCommittedFleet(ctx, s.backend, func(view *round.View) []client.Alarm {
+		s.series.addSample(presenter.NewFleetSample(view))
+		return alarming.ListActive(view)
 	})
 	if err == nil {
 		s.logAlarmChanges(alarms)
@@ -42,15 +53,20 @@ func (s *Sampler) RecordSample(ctx context.Context) error {
 // logAlarmChanges logs the differences from the previous call.
 func (s *Sampler) logAlarmChanges(alarms []client.Alarm) {
 	for _, alarm := range alarms {
-		if !containsAlarm(s.loggedAlarms, alarm.Name) {
+		if !alarming.Contains(s.loggedAlarms, alarm.Name) {
 			s.logger.Warn("alarm raised",
 				"alarm", alarm.Name, "severity", alarm.Severity, "detail", alarm.Message, "sites", alarm.SiteIDs)
 		}
 	}
 	for _, alarm := range s.loggedAlarms {
-		if !containsAlarm(alarms, alarm.Name) {
+		if !alarming.Contains(alarms, alarm.Name) {
 			s.logger.Info("alarm cleared", "alarm", alarm.Name)
 		}
 	}
 	s.loggedAlarms = alarms
+}
+
+// ListSamples returns the samples that are later than after, oldest first.
+func (s *Sampler) ListSamples(after time.Time) []client.FleetSample {
+	return s.series.listSamples(after)
 }

@@ -1,4 +1,4 @@
-package api
+package alarming
 
 import (
 	"context"
@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/controllog"
+	"zephra.example/zephra/internal/center/presenter"
 	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/control/alarmlog"
 	"zephra.example/zephra/internal/control/fleet"
@@ -15,8 +17,8 @@ import (
 )
 
 const (
-	// AlarmInterval is the period of the methods of AlarmRecorder.
-	AlarmInterval = time.Second
+	// JobInterval is the period of the methods of Recorder.
+	JobInterval = time.Second
 	// recoveryDelay is the time for which a recovery must last, so that a failover or a flapping condition neither
 	// splits an alarm nor drops its acknowledgement.
 	recoveryDelay = 10 * time.Second
@@ -26,10 +28,10 @@ const (
 	alarmRecordVersion = 1
 )
 
-// AlarmRecorder saves alarms in the control state, and moves ended ones to the record store.
+// Recorder saves alarms in the control state, and moves ended ones to the record store.
 // Its methods do nothing unless this node leads. Neither may run concurrently with itself.
-type AlarmRecorder struct {
-	backend Backend
+type Recorder struct {
+	backend controllog.Backend
 	store   recordstore.Writer
 	// pending is indexed like alarmRules.
 	pending []pendingTransition
@@ -42,28 +44,24 @@ type pendingTransition struct {
 	since      units.Instant
 }
 
-// NewAlarmRecorder returns a recorder that archives to store.
-func NewAlarmRecorder(backend Backend, store recordstore.Writer) *AlarmRecorder {
-	return &AlarmRecorder{backend: backend, store: store, pending: make([]pendingTransition, len(alarmRules))}
+// NewRecorder returns a recorder that archives to store.
+func NewRecorder(backend controllog.Backend, store recordstore.Writer) *Recorder {
+	return &Recorder{backend: backend, store: store, pending: make([]pendingTransition, len(alarmRules))}
 }
 
 // SaveTransitions evaluates every rule, and saves the transitions that have lasted for their delay.
-func (r *AlarmRecorder) SaveTransitions(ctx context.Context) error {
+func (r *Recorder) SaveTransitions(ctx context.Context) error {
 	status, _ := r.backend.WatchStatus()
 	if !status.IsLeader {
 		return nil
 	}
 	members := r.backend.Progress().Members
-	update, err := readCommittedFleetView(ctx, r.backend, func(view *round.View) (alarmlog.Update, error) {
+	update, err := controllog.ReadCommittedFleet(ctx, r.backend, func(view *round.View) alarmlog.Update {
 		conditions := findConditions(view, members)
 		return alarmlog.Update{
-			Observations: r.selectObservations(
-				view,
-				status.Term,
-				conditions,
-			),
-			Revisions: selectRevisions(view, conditions),
-		}, nil
+			Observations: r.selectObservations(view, status.Term, conditions),
+			Revisions:    selectRevisions(view, conditions),
+		}
 	})
 	if len(update.Observations)+len(update.Revisions) == 0 {
 		return err
@@ -89,7 +87,7 @@ func selectRevisions(view *round.View, conditions []alarmlog.AlarmCondition) (re
 	return revisions
 }
 
-func (r *AlarmRecorder) selectObservations(
+func (r *Recorder) selectObservations(
 	view *round.View, term uint64, conditions []alarmlog.AlarmCondition,
 ) (observations []alarmlog.Observation) {
 	for index, condition := range conditions {
@@ -111,8 +109,8 @@ func (r *AlarmRecorder) selectObservations(
 
 // ArchiveAlarms copies the ended alarms to the record store, and then removes them from the control state.
 // Every replica derives the same keys, so a new leader can repeat the copy.
-func (r *AlarmRecorder) ArchiveAlarms(ctx context.Context) error {
-	if status, _ := r.backend.WatchStatus(); !status.IsLeader {
+func (r *Recorder) ArchiveAlarms(ctx context.Context) error {
+	if !controllog.IsLeader(r.backend) {
 		return nil
 	}
 	var update alarmlog.Update
@@ -132,25 +130,31 @@ func (r *AlarmRecorder) ArchiveAlarms(ctx context.Context) error {
 	return r.submitUpdate(ctx, update)
 }
 
-func (r *AlarmRecorder) submitUpdate(ctx context.Context, update alarmlog.Update) error {
+func (r *Recorder) submitUpdate(ctx context.Context, update alarmlog.Update) error {
 	_, err := r.backend.Submit(ctx, fleet.Change{UpdateAlarms: &update})
-	if errors.Is(err, ErrUpgradeIncomplete) { // The alarm upgrade_incomplete reports this.
+	if errors.Is(err, controllog.ErrUpgradeIncomplete) { // The alarm upgrade_incomplete reports this.
 		return nil
 	}
 	return err
 }
 
-func listUnarchivedAlarms(backend Backend) (alarms []alarmlog.Alarm) {
+func listUnarchivedAlarms(backend controllog.Backend) (alarms []alarmlog.Alarm) {
 	backend.ReadApplied(func(view *round.View) { alarms = view.State.Alarms.Alarms })
 	return alarms
 }
 
 func encodeAlarm(alarm alarmlog.Alarm) recordstore.Item {
 	converted := convertAlarm(alarm)
-	converted.Revisions = convertAll(alarm.Revisions, func(revision alarmlog.Revision) client.AlarmRevision {
+	converted.Revisions = presenter.ConvertAll(alarm.Revisions, func(revision alarmlog.Revision) client.AlarmRevision {
 		return client.AlarmRevision{Time: revision.Time.Time(), Message: revision.Message}
 	})
 	value, _ := json.Marshal(converted) // Only a year after 9999 fails.
 	key := recordstore.NewKey(int64(alarm.Start), alarmRecordVersion, uint64(alarm.ID), 0)
 	return recordstore.Item{Key: key, Value: value}
+}
+
+// OverlayUnarchived returns a reader of the alarms in archive and those that only the control state holds. It reads the
+// control state first, because an alarm leaves it only after the record store has it.
+func OverlayUnarchived(backend controllog.Backend, archive recordstore.Reader) recordstore.Reader {
+	return recordstore.Overlay{Base: archive, Items: presenter.ConvertAll(listUnarchivedAlarms(backend), encodeAlarm)}
 }

@@ -1,0 +1,196 @@
+// Package alarming evaluates the rules of alarms. Its Recorder saves their transitions, and archives the ended alarms.
+package alarming
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/center/presenter"
+	"zephra.example/zephra/internal/control/alarmlog"
+	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+	"zephra.example/zephra/internal/replication/replica"
+)
+
+const maxAlarmSiteCount = 20
+
+// alarmRule is a kind of alarm. It has either describeFleet, or findCondition, or affectsSite and siteCondition.
+type alarmRule struct {
+	name, severity string
+	// delay is the time for which the leader must see the condition before the alarm is active.
+	delay time.Duration
+	// describeFleet and findCondition return "" while the alarm is inactive. members is nil except on the leader.
+	describeFleet func(*round.View) string
+	findCondition func(view *round.View, members []replica.MemberProgress) (string, alarmlog.Scope)
+	// affectsSite is called for reachable sites or, if isForSilentSites is set, for the others.
+	isForSilentSites bool
+	affectsSite      func(*round.View, units.SiteIndex) bool
+	siteCondition    string
+	// describeCause, if set, explains the condition of an affected site.
+	describeCause func(*round.View, units.SiteIndex) string
+}
+
+var alarmRules = []alarmRule{
+	{name: "reserve_deficit", severity: "critical", describeFleet: func(view *round.View) string {
+		return describeShortfall(
+			"the enforced reserve is %.3f kWh below the active commitment",
+			view.State.Ledger.GetDeficit(),
+		)
+	}},
+	{name: "reserve_overrides_orders", severity: "critical", describeFleet: func(view *round.View) string {
+		return describeShortfall("the unexpired sites lack %.3f kWh of charge for the commitment, "+
+			"so charging takes precedence over orders", view.GetUncoveredCommitment())
+	}},
+	{name: "standby_call_short", severity: "critical", describeFleet: describeCallShortfall},
+	{name: "openadr_unreachable", severity: "critical", delay: 15 * time.Second, describeFleet: describeOpenADRFailure},
+	{name: "openadr_event_refused", severity: "critical", describeFleet: describeOpenADRProblem},
+	{name: "standby_call_missed", severity: "critical", describeFleet: describeMissedCalls},
+	{name: "refill_overdue", severity: "critical", describeFleet: describeOverdueRefill},
+	{
+		name:          "site_below_floor",
+		severity:      "critical",
+		affectsSite:   presenter.IsBelowFloor,
+		siteCondition: "charge is below the enforced floor",
+	},
+	{name: "schedule_at_risk", severity: "critical", describeFleet: describeSchedulesAtRisk},
+	{name: "schedule_displaced", severity: "warning", describeFleet: describeDisplacedSchedules},
+	{name: "split", severity: "warning", findCondition: findSplit},
+	{name: "region_cut_off", severity: "warning", findCondition: findCutRegions},
+	{name: "contingency_unmet", severity: "warning", describeFleet: func(view *round.View) string {
+		return describeShortfall(
+			"the confirmed reserve is %.3f kWh below the contingency requirement",
+			view.State.Ledger.GetContingencyShortfall(),
+		)
+	}},
+	{
+		name:          "spool_nearly_full",
+		severity:      "warning",
+		affectsSite:   presenter.MatchFlags(wire.FlagSpoolNearlyFull),
+		siteCondition: "the spool of unconfirmed readings is nearly full",
+	},
+	{
+		name:          "device_fault",
+		severity:      "warning",
+		affectsSite:   presenter.HasDeviceFault,
+		describeCause: describeDeviceFault,
+		siteCondition: "the battery has a fault",
+	},
+	{name: "battery_mismatch", severity: "warning", affectsSite: hasBatteryMismatch,
+		describeCause: describeBatteryMismatch, siteCondition: "the battery differs from the registered one"},
+	{name: "meter_lost", severity: "warning", affectsSite: hasLostMeter, describeCause: describeLostMeter,
+		siteCondition: "a meter is lost"},
+	{name: "meter_missing", severity: "warning", affectsSite: (*round.View).LacksMeter,
+		siteCondition: "a tariff or an import limit has no building meter"},
+	{name: "site_islanded", severity: "warning", affectsSite: presenter.MatchFlags(wire.FlagIslanded),
+		siteCondition: "the grid has failed and the battery supplies the building"},
+	{name: "awaits_commitment", severity: "warning", describeFleet: func(view *round.View) string {
+		if !view.State.AwaitsCommitment {
+			return ""
+		}
+		return "the cluster was recovered, and lowers no share until the commitment is set again"
+	}},
+	{name: "clock_step", severity: "critical", describeFleet: describeHeldStep},
+	{name: "replica_divergence", severity: "critical", findCondition: findDivergences},
+	{name: "upgrade_incomplete", severity: "critical", findCondition: findOutdatedVoters},
+	{name: "replica_down", severity: "critical", delay: 15 * time.Second, findCondition: findInactiveReplicas},
+	{name: "order_missed", severity: "critical", delay: 30 * time.Second, findCondition: findMissedTargets},
+	{name: "site_offline", severity: "warning", isForSilentSites: true, affectsSite: hasExpiredLease,
+		siteCondition: "the lease has expired"},
+	{name: "raise_late", severity: "warning", describeFleet: describeLateRaises},
+	{name: "export_blocked", severity: "warning", affectsSite: isReserveExportBlocked,
+		siteCondition: "the export limit is 0, so no reserve counts"},
+}
+
+func describeShortfall(format string, shortfall client.WattHours) string {
+	if shortfall <= 0 {
+		return ""
+	}
+	return fmt.Sprintf(format, float64(shortfall)/1000)
+}
+
+func hasExpiredLease(view *round.View, site units.SiteIndex) bool {
+	row := &view.State.Ledger.Rows[site]
+	return row.State == escrow.Expired && row.IsContactExpected()
+}
+
+// findConditions evaluates each of alarmRules. A condition that does not hold has no message.
+func findConditions(view *round.View, members []replica.MemberProgress) []alarmlog.AlarmCondition {
+	conditions := make([]alarmlog.AlarmCondition, len(alarmRules))
+	for site := range units.SiteIndex(len(view.Records)) {
+		if view.State.Ledger.Rows[site].State == escrow.Retired {
+			continue
+		}
+		isSilent := !view.Records[site].IsReachable(view.Now)
+		for index := range alarmRules {
+			rule := &alarmRules[index]
+			if rule.affectsSite != nil && rule.isForSilentSites == isSilent && rule.affectsSite(view, site) {
+				addSiteToScope(&conditions[index].Scope, view, site)
+			}
+		}
+	}
+	for index, rule := range alarmRules {
+		condition := &conditions[index]
+		condition.Name, condition.Severity = rule.name, rule.severity
+		switch {
+		case rule.describeFleet != nil:
+			condition.Message = rule.describeFleet(view)
+		case rule.findCondition != nil:
+			condition.Message, condition.Scope = rule.findCondition(view, members)
+		case condition.Scope.SiteCount > 0:
+			condition.Message = rule.describeSites(view, condition.Scope)
+		}
+	}
+	return conditions
+}
+
+func addSiteToScope(scope *alarmlog.Scope, view *round.View, site units.SiteIndex) {
+	scope.SiteCount++
+	if scope.SiteCount <= maxAlarmSiteCount {
+		scope.Sites = append(scope.Sites, view.State.Sites[site].ID)
+	}
+	if region := view.State.Regions[view.State.Ledger.Rows[site].Region]; !slices.Contains(scope.Regions, region) {
+		scope.Regions = append(scope.Regions, region)
+	}
+}
+
+func (r *alarmRule) describeSites(view *round.View, scope alarmlog.Scope) string {
+	contact := "reachable"
+	if r.isForSilentSites {
+		contact = "unreachable"
+	}
+	causes := r.listCauses(view, scope.Sites)
+	return fmt.Sprintf("%s at %d of the %s sites%s", r.siteCondition, scope.SiteCount, contact, causes)
+}
+
+// listCauses returns a suffix for the alarm's message: each distinct cause, with the first of siteIDs that has it.
+func (r *alarmRule) listCauses(view *round.View, siteIDs []string) (suffix string) {
+	if r.describeCause == nil {
+		return ""
+	}
+	var causes []string
+	for _, id := range siteIDs {
+		site, _ := view.State.FindSite(id)
+		if cause := r.describeCause(view, site); !slices.Contains(causes, cause) {
+			causes = append(causes, cause)
+			suffix += fmt.Sprintf("; at %s, %s", id, cause)
+		}
+	}
+	return suffix
+}
+
+// Contains reports whether alarms has one with the given name.
+func Contains(alarms []client.Alarm, name string) bool {
+	return slices.ContainsFunc(alarms, func(alarm client.Alarm) bool { return alarm.Name == name })
+}
+
+// Kind is the name and the severity of one rule's alarms.
+type Kind struct{ Name, Severity string }
+
+// ListKinds returns the kind of each rule.
+func ListKinds() []Kind {
+	return presenter.ConvertAll(alarmRules, func(rule alarmRule) Kind { return Kind{rule.name, rule.severity} })
+}

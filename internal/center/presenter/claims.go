@@ -1,0 +1,110 @@
+package presenter
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/control/round"
+)
+
+// ConvertClaim converts claim, whose scope is an index of regions.
+func ConvertClaim(claim position.Claim, regions []string) client.Claim {
+	converted := client.Claim{Kind: claim.Kind.String(), ID: claim.ID, Power: claim.Power, Energy: claim.Energy}
+	if claim.Scope != dispatch.FleetRegion {
+		converted.Region = regions[claim.Scope]
+	}
+	if claim.Start != 0 {
+		converted.Start = claim.Start.Time()
+	}
+	if claim.End != position.NoEnd {
+		converted.End = claim.End.Time()
+	}
+	return converted
+}
+
+// listActiveClaims returns the claims on power that apply now.
+func listActiveClaims(view *round.View) []client.Claim {
+	return ConvertAll(view.State.ListActiveClaims(fleet.UnixMilli(view.Time.UnixMilli())),
+		func(claim position.Claim) client.Claim { return ConvertClaim(claim, view.State.Regions) })
+}
+
+// DescribeDisplacements describes the displacements of the open schedules that satisfy isIncluded.
+func DescribeDisplacements(view *round.View, isIncluded func(position.Displacement) bool) (messages []string) {
+	if len(view.State.Schedules.Open) == 0 {
+		return nil
+	}
+	for _, found := range view.State.GetPosition(fleet.UnixMilli(view.Time.UnixMilli())).ListDisplacements() {
+		if isIncluded(found) {
+			// The energy falls as time passes, so it would change the alarm's message in every second.
+			messages = append(messages, fmt.Sprintf("%s %d displaces %s until %s",
+				strings.ReplaceAll(found.Displacer.Kind.String(), "_", " "), found.Displacer.ID,
+				nameSchedule(&view.State.Schedules, fleet.ScheduleID(found.Schedule)), found.End.FormatRFC3339()))
+		}
+	}
+	return messages
+}
+
+// DescribeRisks returns a message for each of risks, which concern schedules of book.
+func DescribeRisks(book *fleet.ScheduleBook, risks []fleet.ScheduleRisk) []string {
+	return ConvertAll(risks, func(risk fleet.ScheduleRisk) string {
+		return fmt.Sprintf("%s is expected to fall %.3f MW short from %s",
+			nameSchedule(book, risk.Schedule), risk.Shortfall.MW(), risk.At.FormatRFC3339())
+	})
+}
+
+func nameSchedule(book *fleet.ScheduleBook, id fleet.ScheduleID) string {
+	return fmt.Sprintf("schedule %d (%q)", id, cmp.Or(book.Find(id), &fleet.Schedule{}).Reference)
+}
+
+// ConvertRefill returns nil while the commitment is whole.
+func ConvertRefill(state *fleet.State) *client.Refill {
+	refill := &client.Refill{Missing: state.GetCalledEnergy()}
+	if refill.Missing == 0 {
+		return nil
+	}
+	if parts := state.ListRefills(); len(parts) > 0 {
+		first := slices.MinFunc(parts, func(a, b fleet.RefillPart) int { return cmp.Compare(a.Deadline, b.Deadline) })
+		refill.Due = state.GetRefillEnergy(first)
+		refill.OverridesAt, refill.Deadline = first.OverridesAt.Time(), first.Deadline.Time()
+	}
+	return refill
+}
+
+// DescribeForecast returns "" unless forecast expects call to miss its energy.
+func DescribeForecast(call *fleet.Call, forecast round.CallForecast) string {
+	if forecast.Shortfall == 0 {
+		return ""
+	}
+	message := fmt.Sprintf("standby call %d will be %.3f kWh short of its %.3f kWh",
+		call.ID, forecast.Shortfall.KWh(), call.GetEnergy().KWh())
+	if forecast.Obstacle != "" {
+		message += "; it can release no share, because " + forecast.Obstacle
+	}
+	return message
+}
+
+// ConvertRaise converts a temporary raise, with its progress in view.
+func ConvertRaise(view *round.View, raise *fleet.Raise) client.ReserveRaise {
+	converted := client.ReserveRaise{ID: uint64(raise.ID), Actor: raise.Actor, RaiseTerms: client.RaiseTerms{
+		Region: raise.Region, Reserve: raise.Reserve.Energy, ReservePercent: raise.Reserve.Percent,
+		ReadyBy: raise.ReadyBy.Time(), Until: raise.Until.Time(),
+	}}
+	converted.SiteCount, converted.PendingCount = view.CountRaiseSites(raise)
+	switch {
+	case raise.HasEnded:
+		converted.State = "ending"
+	case converted.PendingCount == 0:
+		converted.State = "ready"
+	case view.Time.After(converted.ReadyBy):
+		converted.State = "late"
+	default:
+		converted.State = "charging"
+	}
+	return converted
+}

@@ -1,0 +1,63 @@
+package settling
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/control/round"
+	"zephra.example/zephra/internal/economics/settlement"
+)
+
+// maxMeteringAge is the time after its end for which a call is metered.
+const maxMeteringAge = 7 * 24 * time.Hour
+
+// isMeteringDue reports whether the call has ended by horizon and lacks readings. The wait doubles with each attempt,
+// because a site may stay away for days.
+func isMeteringDue(call *fleet.Call, horizon fleet.UnixMilli) bool {
+	hasRun := !call.IsOpen() && call.Start < call.End
+	end := call.GetExtent().End
+	return hasRun && !call.IsMetered() && end <= horizon && horizon < end.Add(maxMeteringAge) &&
+		call.Metering.At.Add(JobInterval<<call.Metering.Count/4) <= horizon
+}
+
+// meterCalls saves what the meters counted for each call whose metering is due.
+func (r *Recorder) meterCalls(ctx context.Context, horizon fleet.UnixMilli) error {
+	var calls fleet.CallLog
+	r.backend.ReadApplied(func(view *round.View) {
+		if view.State.HasVersion3() {
+			isSkipped := func(call fleet.Call) bool { return !isMeteringDue(&call, horizon) }
+			calls = slices.DeleteFunc(slices.Clone(view.State.Calls), isSkipped)
+		}
+	})
+	for _, call := range calls {
+		inputs, err := r.readInputs(ctx)
+		if err != nil {
+			return err
+		}
+		report, err := r.settlement.BuildReport(ctx, inputs, settlement.Query{
+			Period: settlement.Period(call.GetExtent()).Align(),
+			Trade:  settlement.FormatTradeName(settlement.KindCall, uint64(call.ID)), By: client.ByTrade,
+		})
+		if err != nil {
+			return fmt.Errorf("meter standby call %d: %w", call.ID, err)
+		}
+		if len(report.Rows) == 0 {
+			continue
+		}
+		row := report.Rows[0]
+		if row.Status != client.SettlementComplete && row.MissingSiteCount == 0 {
+			continue // The leader has yet to record some of its intervals.
+		}
+		update := &fleet.CallMeteringUpdate{ID: call.ID}
+		update.Energy, update.MissingSiteCount = row.Metered, row.MissingSiteCount
+		_, err = r.backend.Submit(ctx, fleet.Change{MeterCall: update})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
