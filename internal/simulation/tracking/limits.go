@@ -231,7 +231,9 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 		// that it keeps without a lease or on the return of the grid.
 		l.silentError.Low += state.Power - max(0, assigned.High)
 	}
-	l.hasLapsedLease = state.HasLapsedInOutage || !isNew && !state.IsLeased
+	// A site that returns within the silence gets its lease one round before its setpoint.
+	wasLeased := s.GetState(max(t.Add(-MaxOffTarget), state.SilentSince)).IsLeased
+	l.hasLapsedLease = state.HasLapsedInOutage || !isNew && !(state.IsLeased && wasLeased)
 	if state.HiddenStopAt != 0 {
 		assigned = assigned.include(s.GetState(state.HiddenStopAt - 1).Power).include(state.Setpoint)
 		l.stopError = PowerRange{state.Power - assigned.High, state.Power - assigned.Low}.include(0)

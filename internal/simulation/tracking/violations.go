@@ -99,7 +99,8 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 	if reason := f.explainBySilence(scope, s, target, l); reason != "" {
 		return reason
 	}
-	if s.power < target.Low && min(f.GetSpareEnergy(t), f.GetSpareEnergy(t.Add(-MaxOffTarget))) < 0 {
+	// A shortage that has ended explains only the charging that it started, and no missing discharge.
+	if s.power < target.Low && (f.GetSpareEnergy(t) < 0 || s.power < 0 && f.GetSpareEnergy(t.Add(-MaxOffTarget)) < 0) {
 		return Commitment
 	}
 	if reduced := f.boundFirmPower(scope, t, target, l.recharge); reduced != target {
