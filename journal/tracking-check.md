@@ -149,12 +149,17 @@ only as much power as its cause explains.
 | `receipt_in_transit` | Contact ended within one round trip and 100 ms of a report, so the center cannot know whether its receipt confirmed the site's last step. The excuse is limited to that step and ends with the lease. |
 | `replaced` | The target was replaced within the response time. |
 
-## An open failure of `long-outage`
+## Two wrong excuses after a long outage
 
-At 86da387, `TestFleetTracksOrders/long-outage` (seed 12) failed in one full CI run, after it had passed in earlier ones. The
-run had no violation, but the test accepts only `lapsed_lease` as an excuse, and two of the three excuses had other reasons:
-`no_quorum` at 42.1 s and `commitment` at 86.2 s. Each lasted under 0.1 s, just after an outage ended (at 42 s and 86 s).
+At 86da387, `TestFleetTracksOrders/long-outage` failed in one CI run. It accepts only `lapsed_lease` as an excuse, and got
+`no_quorum` and `commitment` for under 0.1 s after the two outages. Six runs side by side on two cores showed the first once
+and the second five times. A site in fallback gets its lease one round before its setpoint, because only a leased site
+states what it can deliver. Under load that left 5 to 100 ms in which the leased sites could have met the order.
 
-The first guess was one extra `no_quorum` interval, which overlooked the second. The times suggest the moments in which sites
-get their leases back, but the history was not traced, so it is not known whether the product or the checker is wrong. The test
-is unchanged.
+| Excuse | Error of the check | Correction |
+| --- | --- | --- |
+| `commitment` | It outlasted a shortage by 3 s, and a fleet that is cut off has no charge in reach. So after the cut, 6 s without power would have passed | An ended shortage excuses only charging. The 3 s limit now starts at the end of the cut |
+| `no_quorum` | It named the lapse only while some site still had no lease | A lease that was missing in the last 3 s of the same silence counts too. The excused power is the same |
+
+Limiting the first to imports under a discharge target was too narrow: in 1 of 400 seeds the fleet was still charging for
+the commitment beyond a charge order. The test is unchanged.
