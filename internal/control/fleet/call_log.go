@@ -27,21 +27,21 @@ func (l CallLog) getLastID() (id CallID) {
 	return id
 }
 
-// selectSuffix returns the longest suffix of calls that match. It shares memory with l.
-func (l CallLog) selectSuffix(matches func(*Call) bool) CallLog {
-	first := len(l)
-	for first > 0 && matches(&l[first-1]) {
+// selectSuffix returns the longest suffix of elements that match. It shares memory with list.
+func selectSuffix[Element any](list []Element, matches func(*Element) bool) []Element {
+	first := len(list)
+	for first > 0 && matches(&list[first-1]) {
 		first--
 	}
-	return l[first:]
+	return list[first:]
 }
 
 // ListOpen returns the scheduled and the active calls.
-func (l CallLog) ListOpen() CallLog { return l.selectSuffix((*Call).IsOpen) }
+func (l CallLog) ListOpen() CallLog { return selectSuffix(l, (*Call).IsOpen) }
 
 // ListActive returns the active calls. Their powers add up.
 func (l CallLog) ListActive() CallLog {
-	return l.selectSuffix(func(call *Call) bool { return call.State == CallActive })
+	return selectSuffix(l, func(call *Call) bool { return call.State == CallActive })
 }
 
 // GetActive returns the active call that started last, or nil.

@@ -1,17 +1,22 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/position"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
-	// signalSpanLength is the resolution at which past values of signals are kept. It divides PriceInterval.
+	// signalSpanLength is the longest time over which past values of a signal are summed. It divides PriceInterval.
 	signalSpanLength = UnixMilli(10 * time.Second / time.Millisecond)
 	// maxSignalSpanCount is a day of one signal. Settlement copies the spans within minutes.
 	maxSignalSpanCount = 8_640
+	// minSignalRetention covers that copy. Spans end at other trades' changes only while they are kept this long.
+	minSignalRetention = 15 * time.Minute
 )
 
 // SignalSpan sums the values that one scope's signal had within one signalSpanLength.
@@ -29,9 +34,10 @@ func (s SignalSpan) GetMeanPower() units.Watts {
 // SignalHistory holds the newest spans of replaced signal values. Those of one scope ascend and do not overlap.
 type SignalHistory []SignalSpan
 
-// addValue records the time until now for which the value of signal has applied.
-func (h *SignalHistory) addValue(signal *Signal, now UnixMilli) {
-	spans, start, end := *h, signal.SavedAt, min(signal.GetExpiry(), now)
+// addValue records the time from start until now for which the value of signal has applied. No span continues past
+// an element of boundaries, which ascend.
+func (h *SignalHistory) addValue(signal *Signal, start, now UnixMilli, boundaries []UnixMilli) {
+	spans, end := *h, min(signal.GetExpiry(), now)
 	last := len(spans) - 1
 	for last >= 0 && spans[last].Scope != signal.Scope {
 		last--
@@ -41,22 +47,119 @@ func (h *SignalHistory) addValue(signal *Signal, now UnixMilli) {
 	}
 	for start < end {
 		spanStart := start - start%signalSpanLength
+		spanEnd := min(end, spanStart+signalSpanLength)
+		next, _ := slices.BinarySearch(boundaries, start+1)
+		if next > 0 {
+			spanStart = max(spanStart, boundaries[next-1])
+		}
+		if next < len(boundaries) {
+			spanEnd = min(spanEnd, boundaries[next])
+		}
 		if last < 0 || spans[last].Start < spanStart {
 			spans, last = append(spans, SignalSpan{Scope: signal.Scope, Start: start}), len(spans)
 		}
-		span := &spans[last]
-		span.End = min(end, spanStart+signalSpanLength)
-		span.WattMilliseconds += int64(signal.Power) * int64(span.End-start)
-		start = span.End
+		spans[last].End = spanEnd
+		spans[last].WattMilliseconds += int64(signal.Power) * int64(spanEnd-start)
+		start = spanEnd
 	}
 	*h = spans[max(len(spans)-maxSignalSpanCount, 0):]
 }
 
+// isFillingFast reports whether half of the history's capacity was used within minSignalRetention.
+func (h SignalHistory) isFillingFast(now UnixMilli) bool {
+	first := len(h) - maxSignalSpanCount/2
+	return first >= 0 && h[first].End.Add(minSignalRetention) > now
+}
+
 // CopySignalHistory returns the history up to now, with the newest value of each signal.
 func (s *State) CopySignalHistory(now UnixMilli) SignalHistory {
-	history := slices.Clone(s.SignalHistory)
+	return s.appendSignalValues(slices.Clone(s.SignalHistory), now)
+}
+
+// recordSignals adds the time until now to the history, before the value of replaced changes.
+func (t *transaction) recordSignals(replaced *Signal, now UnixMilli) {
+	if !t.HasVersion3() {
+		t.SignalHistory.addValue(replaced, replaced.SavedAt, now, nil)
+		return
+	}
+	t.SignalHistory, t.SignalsRecordedUntil = t.appendSignalValues(t.SignalHistory, now), now
+}
+
+// appendSignalValues adds the values of all signals to history. Their spans end wherever another trade changes, so a
+// span's mean gives its exact energy in each period that settlement divides among the trades.
+func (s *State) appendSignalValues(history SignalHistory, now UnixMilli) SignalHistory {
 	for index := range s.Signals {
-		history.addValue(&s.Signals[index], now)
+		signal := &s.Signals[index]
+		period := RunPeriod{max(signal.SavedAt, s.SignalsRecordedUntil), min(signal.GetExpiry(), now)}
+		if period.Start >= period.End {
+			continue
+		}
+		var boundaries []UnixMilli
+		if s.HasVersion3() && !history.isFillingFast(now) {
+			boundaries = s.listTradeBoundaries(period)
+		}
+		history.addValue(signal, period.Start, now, boundaries)
 	}
 	return history
+}
+
+// listTradeBoundaries returns the ascending times in period at which a trade starts, ends or changes its power.
+// Of a signal's values, only those count that change a direction.
+func (s *State) listTradeBoundaries(period RunPeriod) (times []UnixMilli) {
+	addRuns := func(runs ...RunPeriod) {
+		for _, run := range runs {
+			for _, at := range [...]UnixMilli{run.Start, run.End} {
+				if period.Start <= at && at < period.End {
+					times = append(times, at)
+				}
+			}
+		}
+	}
+	for _, signal := range s.Signals {
+		addRuns(RunPeriod{signal.DirectionsChangedAt, signal.GetExpiry()})
+	}
+	closedOrders := selectSuffix(s.Orders.Closed, func(order *Order) bool { return order.ClosedAt >= period.Start })
+	for _, order := range slices.Concat(closedOrders, s.Orders.Open) {
+		addRuns(order.ListRuns()...)
+	}
+	for _, call := range s.Calls {
+		if call.End >= period.Start {
+			addRuns(append(call.ListRuns(), RunPeriod{call.Start, min(call.GetDueEnd(), call.End)})...)
+		}
+	}
+	for _, schedules := range [][]Schedule{s.Schedules.Closed, s.Schedules.Open} {
+		for index := range schedules {
+			for _, interval := range schedules[index].ListRemaining(period.Start - 1) {
+				if interval.Start >= period.End {
+					break
+				}
+				addRuns(RunPeriod{interval.Start, interval.End})
+			}
+		}
+	}
+	slices.Sort(times)
+	return times
+}
+
+// listDirections returns the signs on which the division of energy among the active trades depends: that of each claim
+// unless it is displaced, and those of what the fleet adds to the regions. A single trade has only its own energy.
+func (s *State) listDirections(now UnixMilli) (signs []int) {
+	claims := s.ListActiveClaims(now)
+	if len(claims) == 1 {
+		return []int{0}
+	}
+	for index, claim := range claims {
+		if position.FindDisplacer(claims, &claims[index]) != nil {
+			claim.Power = 0
+		}
+		signs = append(signs, cmp.Compare(claim.Power, 0))
+	}
+	var regionalPower units.Watts
+	for _, target := range position.ComputeTargets(claims) {
+		if target.Region == dispatch.FleetRegion {
+			signs = append(signs, cmp.Compare(target.Power, regionalPower), cmp.Compare(target.OnTop, 0))
+		}
+		regionalPower += target.Power
+	}
+	return signs
 }

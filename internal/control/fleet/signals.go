@@ -37,6 +37,9 @@ type Signal struct {
 	IsExpired          bool
 	// Version is that of the entry that saved the value. It is zero before cluster version 3.
 	Version lease.Version
+	// DirectionsChangedAt is the time of the newest value that started the signal, or changed a direction beside other
+	// trades. It is zero before cluster version 3.
+	DirectionsChangedAt UnixMilli
 }
 
 // GetExpiry returns the time at which the signal returns to zero.
@@ -98,10 +101,14 @@ func (t *transaction) applySignalValue(change *Change, result *Result) {
 		signal.StartedAt = now
 		t.Audit.AddChange(change, result, previous)
 	}
-	t.SignalHistory.addValue(signal, now)
+	t.recordSignals(signal, now)
+	directions := t.listDirections(now)
 	signal.SignalValue, signal.Key, signal.Actor = *value, change.Key, change.Actor
 	signal.SavedAt, signal.IsExpired = now, false
 	if t.HasVersion3() {
 		signal.Version = t.Version
+		if !slices.Equal(directions, t.listDirections(now)) {
+			signal.DirectionsChangedAt = now
+		}
 	}
 }

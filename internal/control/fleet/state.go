@@ -105,11 +105,14 @@ type State struct {
 	Schedules   ScheduleBook
 	Signals     Signals
 
-	SignalHistory SignalHistory
-	OpenADR       openadrstate.State
-	ClosedMonths  commercial.ClosedMonths
-	Raises        RaiseBook
-	Calendar      Calendar
+	// SignalHistory holds the values of all signals up to SignalsRecordedUntil, which is zero before cluster version 3.
+	SignalHistory        SignalHistory
+	SignalsRecordedUntil UnixMilli
+
+	OpenADR      openadrstate.State
+	ClosedMonths commercial.ClosedMonths
+	Raises       RaiseBook
+	Calendar     Calendar
 	// DrainingSites lists the rows whose Service is escrow.Draining.
 	DrainingSites []units.SiteIndex
 

@@ -45,7 +45,7 @@ func attributeSegment(lines []Line, segment Period, regionEnergy []units.WattHou
 	}
 	for region, energy := range regional {
 		due := listEnergies(scopes[region], segment)
-		for index, part := range divideEnergy(energy, due) {
+		for index, part := range divideAmongTrades(energy, scopes[region], due) {
 			scopes[region][index].RegionEnergy[region] += part
 			addTrade(scopes[region][index], due[index], part)
 		}
@@ -54,7 +54,7 @@ func attributeSegment(lines []Line, segment Period, regionEnergy []units.WattHou
 	if index := slices.IndexFunc(fleetClaims, claim.isOrder); index >= 0 {
 		fleetClaims[index].Displaced += sumEnergy(regional)
 	}
-	for index, part := range divideEnergy(sumEnergy(remaining), due) {
+	for index, part := range divideAmongTrades(sumEnergy(remaining), fleetClaims, due) {
 		fleetClaims[index].takeEnergy(part, remaining)
 		addTrade(fleetClaims[index], due[index], part)
 	}
@@ -63,6 +63,17 @@ func attributeSegment(lines []Line, segment Period, regionEnergy []units.WattHou
 	for index, trade := range trades {
 		trade.Displaced += shortfalls[index]
 	}
+}
+
+// divideAmongTrades divides total among the trades of one scope, which ask for due. A shortfall comes out of a signal
+// before it comes out of a schedule, because a signal yields to sold energy (D1).
+func divideAmongTrades(total units.WattHours, trades []claim, due []units.WattHours) []units.WattHours {
+	signal := slices.IndexFunc(trades, func(c claim) bool { return c.Kind == KindSignal })
+	if signal >= 0 && !slices.ContainsFunc(trades, claim.isOrder) {
+		due = slices.Clone(due)
+		due[signal] -= units.LimitAmount(sumEnergy(due)-total, due[signal])
+	}
+	return divideEnergy(total, due)
 }
 
 func (c claim) isOrder() bool { return c.Kind == KindOrder }

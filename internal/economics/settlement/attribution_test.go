@@ -55,6 +55,15 @@ func TestOverlappingTradesShareTheMeteredEnergy(t *testing.T) {
 		"signal against a schedule": {
 			schedule(100), newLine(KindSignal, fleetScope, -100), energies{0, 0}, energies{100, -100}, energies{0, 0},
 		},
+		"signal that yields to a schedule": {
+			schedule(100), newLine(KindSignal, fleetScope, 200), energies{60, 60}, energies{100, 20}, energies{0, 0},
+		},
+		"shortfall beyond a signal": {
+			schedule(100), newLine(KindSignal, fleetScope, 200), energies{40, 40}, energies{80, 0}, energies{0, 0},
+		},
+		"shortfall of an order and a signal": {
+			newLine(KindOrder, 0, 100), newLine(KindSignal, 0, 200), energies{150, 0}, energies{50, 100}, energies{0, 0},
+		},
 		"call before a schedule": {call(300), schedule(200), energies{200, 200}, energies{300, 100}, energies{0, 100}},
 		"call suspends charging": {call(300), schedule(-200), energies{150, 160}, energies{310, 0}, energies{0, -200}},
 		"call before a region": {

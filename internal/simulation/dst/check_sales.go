@@ -83,7 +83,7 @@ func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fl
 	for _, region := range inputs.Regions {
 		regions = append(regions, r.buildScope(region))
 	}
-	// slackWh is what a schedule can gain or lose: the fleet's error, and signals, which are settled by their means.
+	// slackWh is what a schedule can gain or lose by the fleet's error.
 	settledWh, slackWh := map[uint64]float64{}, map[uint64]float64{}
 	for index := 1; index < len(times); index++ {
 		period := settlement.Period{Start: times[index-1], End: times[index]}
