@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -36,25 +37,33 @@ func (c *Call) getUnreleasedEnergy(now UnixMilli) units.WattHours {
 	return max(min(c.GetEnergy(), c.GetRemainingEnergy(now))-c.Released, 0)
 }
 
-// GetCallBacking returns the energy that an open call may yet take from the commitment, even if the fleet has free
-// charge for it. Calls never release more than the commitment, except to replace released energy that was lost (D5).
-func (s *State) GetCallBacking(call *Call, now UnixMilli) units.WattHours {
-	if call.HasSpent {
-		return max(call.getUnreleasedEnergy(now)-call.Excess, 0)
+// GetUnspentCommitment returns the active commitment, less what calls have released for measurement error.
+func (s *State) GetUnspentCommitment() units.WattHours {
+	unspent := s.Ledger.ActiveCommitment
+	if !s.HasVersion3() {
+		return unspent
 	}
-	return min(call.getUnreleasedEnergy(now), s.Ledger.ActiveCommitment)
+	for _, call := range slices.Concat(s.Calls.ListPredecessors(), s.Calls.ListActive()) {
+		unspent -= units.LimitAmount(call.Released-call.GetEnergy(), call.Power.For(CallEnergyMargin+MaxCallSampleError))
+	}
+	return max(unspent, 0)
 }
 
-// GetCallExcess returns the part of the remaining energy of an open call that only free charge can deliver.
-func (s *State) GetCallExcess(call *Call, now UnixMilli) units.WattHours {
+// DivideCallEnergy divides the energy of an open call for which no share has been released. The call may yet take
+// backing from the commitment, even if the fleet has free charge for it. Only free charge can deliver excess (D5).
+func (s *State) DivideCallEnergy(call *Call, now UnixMilli) (backing, excess units.WattHours) {
+	unreleased := call.getUnreleasedEnergy(now)
 	if call.HasSpent {
-		return call.Excess
+		return max(unreleased-call.Excess, 0), call.Excess
 	}
-	if excess := call.getUnreleasedEnergy(now) - s.Ledger.ActiveCommitment; excess > 0 {
-		// The error of the samples must not pass for a loss, which the contingency would replace.
-		return excess + call.Power.For(CallEnergyMargin+2*PowerSampleInterval)
-	}
-	return 0
+	backing = min(unreleased, s.GetUnspentCommitment())
+	return backing, unreleased - backing
+}
+
+// GetCallBacking returns the first result of DivideCallEnergy.
+func (s *State) GetCallBacking(call *Call, now UnixMilli) units.WattHours {
+	backing, _ := s.DivideCallEnergy(call, now)
+	return backing
 }
 
 // recordCallPower divides the command's power among the active calls, and extends each that would end short.
@@ -136,9 +145,9 @@ func (t *transaction) applyCallRound() {
 }
 
 func (t *transaction) spendCommitment(call *Call) {
-	energy := t.GetCallBacking(call, t.command.Time)
+	energy, excess := t.DivideCallEnergy(call, t.command.Time)
 	if t.HasVersion3() {
-		call.Excess = t.GetCallExcess(call, t.command.Time)
+		call.Excess = excess
 	}
 	t.startRefill(energy, call.RefillTime)
 	t.Ledger.SpendCommitment(energy)

@@ -60,20 +60,25 @@ func (l CallLog) GetActivePower() (power units.Watts) {
 	return power
 }
 
-// GetUnusedRelease returns the energy that closed calls have released and not delivered, since the last time without
-// an active call. The commitment takes it back only when the active calls have ended, so no trade may spend it (D5).
-func (l CallLog) GetUnusedRelease() (energy units.WattHours) {
+// ListPredecessors returns the calls that have closed since the last time without an active call. The commitment
+// returns only when the active calls have ended, so all of them spend the same commitment (D5).
+func (l CallLog) ListPredecessors() CallLog {
 	active := l.ListActive()
 	if len(active) == 0 {
-		return 0
+		return nil
 	}
 	activeSince := active[0].GetExtent().Start
-	for _, call := range slices.Backward(l[:len(l)-len(l.ListOpen())]) {
-		if call.End < activeSince {
-			break
-		}
-		energy += max(call.Released-call.Run.GetEnergy(), 0)
+	return selectSuffix(l[:len(l)-len(l.ListOpen())], func(call *Call) bool {
+		isJoined := call.End >= activeSince
 		activeSince = min(activeSince, call.GetExtent().Start)
+		return isJoined
+	})
+}
+
+// GetUnusedRelease returns the energy that the predecessors have released and not delivered. No trade may spend it.
+func (l CallLog) GetUnusedRelease() (energy units.WattHours) {
+	for _, call := range l.ListPredecessors() {
+		energy += max(call.Released-call.Run.GetEnergy(), 0)
 	}
 	return energy
 }

@@ -21,6 +21,8 @@ const (
 	callResponseTime = time.Second
 	// CallEnergyMargin, at the call's power, covers the error of the sampled power against the meters.
 	CallEnergyMargin = 350 * time.Millisecond
+	// MaxCallSampleError, at the power by which a call's power falls, bounds the energy that the samples then miss.
+	MaxCallSampleError = 2 * PowerSampleInterval
 	// A call that is behind its energy runs on for at most maxCallOverrun plus 1% of its duration.
 	maxCallOverrun     = 5 * time.Second
 	callOverrunDivisor = 100

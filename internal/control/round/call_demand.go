@@ -18,13 +18,15 @@ type callDemand struct {
 	longestTime time.Duration
 	// missedEnergy is what the calls have no time left for.
 	missedEnergy units.WattHours
-	// excess is the part of energy that the commitment does not cover.
-	excess units.WattHours
+	// excess is the part of energy that the commitment does not cover, and unspent the commitment that the calls leave.
+	excess, unspent units.WattHours
+	// uncertainty is the part of energy that may be a margin or an error of the samples.
+	uncertainty units.WattHours
 }
 
 // newCallDemand returns the demand of calls, which have got fleetPower since their newest saved sample.
 func newCallDemand(state *fleet.State, calls fleet.CallLog, now fleet.UnixMilli, fleetPower units.Watts) callDemand {
-	var demand callDemand
+	demand := callDemand{unspent: state.GetUnspentCommitment()}
 	for index := range calls {
 		demand.power += calls[index].GetPower()
 	}
@@ -35,14 +37,26 @@ func newCallDemand(state *fleet.State, calls fleet.CallLog, now fleet.UnixMilli,
 		claim.Start = max(claim.Start, now)
 		unsampledTime := min(
 			max(now-max(call.Run.SampledUntil, call.Start), 0).GetOffset(),
-			2*fleet.PowerSampleInterval,
+			fleet.MaxCallSampleError,
 		)
 		undelivered := max(call.GetMissingEnergy()-units.Watts(servedRatio*float64(claim.Power)).For(unsampledTime), 0)
 		claim.Energy = min(call.GetRemainingEnergy(now), undelivered)
 		demand.claims, demand.energy = append(demand.claims, claim), demand.energy+claim.Energy
 		demand.longestTime = max(demand.longestTime, call.GetRemainingTime(now))
 		demand.missedEnergy += max(undelivered-claim.Power.For((call.GetLatestEnd()-claim.Start).GetOffset()), 0)
-		demand.excess += state.GetCallExcess(call, now)
+		backing, excess := state.DivideCallEnergy(call, now)
+		demand.excess += excess
+		if !call.HasSpent {
+			demand.unspent = max(demand.unspent-backing, 0)
+		}
+	}
+	if demand.excess > 0 { // Such calls run until the sites are empty, so their power falls all the way.
+		servedRatio = 0
+	}
+	demand.uncertainty = demand.power.For(fleet.CallEnergyMargin) +
+		units.Watts((1-servedRatio)*float64(demand.power)).For(fleet.MaxCallSampleError)
+	for _, call := range state.Calls.ListPredecessors() { // What they delivered beyond their energy is no loss.
+		demand.uncertainty += max(call.Run.GetEnergy()-call.GetEnergy(), 0)
 	}
 	return demand
 }

@@ -9,6 +9,9 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+// minReleaseTime, at the calls' power, exceeds the noise of their deficit while they get that power.
+const minReleaseTime = 100 * time.Millisecond
+
 // callSource is what one site in contact can give to a standby call. Its energies are after losses.
 type callSource struct {
 	// free is the energy above the site's floors, and power the most that the site can discharge.
@@ -114,9 +117,14 @@ func (s *callSupply) getDeficitWithin(horizon time.Duration) units.WattHours {
 }
 
 // getReplacement returns the part of the deficit that the commitment owes, and that a release of shares would cover.
-// Once the calls have released their energy, that is what the sites have since lost of it.
+// Calls never release more than the commitment, except to replace released energy that was surely lost (D5).
 func (s *callSupply) getReplacement() units.WattHours {
-	return min(max(s.getDeficit()-s.excess, 0), s.sumEnergy(s.getUsefulRelease))
+	owed := max(s.getDeficit()-s.excess, 0)
+	lost := owed - s.uncertainty
+	if lost < s.power.For(minReleaseTime) {
+		lost = 0
+	}
+	return min(owed, s.unspent+lost, s.sumEnergy(s.getUsefulRelease))
 }
 
 // getLedgerHeadroom returns the share that can be lowered without falling below the uncalled commitment (E3).
@@ -142,9 +150,9 @@ func (s *callSupply) getRelease() units.WattHours {
 	return max(min(energy, s.getLedgerHeadroom(), s.sumEnergy((*callSource).getReleasable)), 0)
 }
 
-// needsRelease reports whether a release is worth a contact check: it is the first, or lasts a tenth of a second.
+// needsRelease reports whether a release is worth a contact check: it is the first, or lasts minReleaseTime.
 func (s *callSupply) needsRelease() bool {
-	return !s.call.HasSpent || s.getRelease() >= max(s.power.For(100*time.Millisecond), 1)
+	return !s.call.HasSpent || s.getRelease() >= max(s.power.For(minReleaseTime), 1)
 }
 
 // releaseShares returns the lowered shares, and counts their energy as free. Sites that can deliver it come first.

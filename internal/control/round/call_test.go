@@ -67,11 +67,32 @@ func TestCallSpendsWholeCommitmentAndRefills(t *testing.T) {
 		metered += m.meterFor(t, callTestDuration/2+time.Minute)
 		require.Equal(t, fleet.CallCompleted, call.State)
 		require.InEpsilon(t, callTestCommitment.KWh(), metered.KWh(), 0.002)
-		require.InEpsilon(t, callTestCommitment.KWh(), call.Released.KWh(), 0.001)
+		require.Equal(t, callTestCommitment, call.Released, "released energy")
 		require.InDelta(t, 0, m.meterFor(t, 20*time.Minute).KWh(), 1, "the refill yields to the order at first")
 		m.runFor(39 * time.Minute)
 		require.Equal(t, callTestCommitment, ledger.ActiveCommitment, "commitment at the deadline")
 		require.Zero(t, m.State.Refill)
+	}
+}
+
+func TestCallsThatUseUpTheCommitmentReleaseNoMore(t *testing.T) {
+	for name, powers := range map[string][]units.Watts{
+		"just under the commitment": {callTestPower - 500},
+		"just over the commitment":  {callTestPower + 500},
+		"two calls":                 {callTestPower * 3 / 4, callTestPower / 4},
+	} {
+		m := newCallModel(t, escrow.ContingencyLargestRegion)
+		for _, power := range powers {
+			m.placeCall(fleet.CallRequest{Power: power, Duration: callTestDuration})
+			m.runFor(10 * time.Second)
+		}
+		m.runFor(callTestDuration + time.Minute)
+		var released units.WattHours
+		for _, call := range m.State.Calls {
+			released += call.Released
+		}
+		require.LessOrEqual(t, released, callTestCommitment, "released energy of %s", name)
+		require.InEpsilon(t, callTestCommitment.KWh(), released.KWh(), 0.001, name)
 	}
 }
 

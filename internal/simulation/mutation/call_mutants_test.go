@@ -19,6 +19,9 @@ var callMutants = []mutant{
 		detector{"control/round", "TestLongCallReleasesOnlyTheCommitment", "released energy"}, []replacement{
 			{"control/round/call_supply.go", "s.getDeficit()-s.excess", "s.getDeficit()"},
 		}},
+	{"D5 call releases its margin beyond the commitment",
+		detector{"control/round", "TestCallSpendsWholeCommitmentAndRefills", "released energy"},
+		[]replacement{{"control/round/call_supply.go", "min(owed, s.unspent+lost, ", "min(owed, "}}},
 	{"D5 later call moves an overdue refill's deadline",
 		detector{"control/round", "TestLaterCallKeepsTheDeadlineOfAnOverdueRefill", "earlier refill"}, []replacement{
 			{"control/fleet/call_refill.go", "next.Earlier = append(next.Earlier, part)", ""},
