@@ -44,7 +44,10 @@ func (s *State) GetUnspentCommitment() units.WattHours {
 		return unspent
 	}
 	for _, call := range slices.Concat(s.Calls.ListPredecessors(), s.Calls.ListActive()) {
-		unspent -= units.LimitAmount(call.Released-call.GetEnergy(), call.Power.For(CallEnergyMargin+MaxCallSampleError))
+		unspent -= units.LimitAmount(
+			call.Released-call.GetEnergy(),
+			call.Power.For(CallEnergyMargin+MaxCallSampleError),
+		)
 	}
 	return max(unspent, 0)
 }

@@ -30,6 +30,8 @@ type CallReport struct {
 	// MeteredMWh is the batteries' true discharge that served the call, and TradedMWh that which served trades.
 	MeteredMWh float64 `json:"metered_mwh"`
 	TradedMWh  float64 `json:"traded_mwh"`
+	// UnavoidableMWh is what the call lost to stops without evidence, and had no time to make up.
+	UnavoidableMWh float64 `json:"unavoidable_mwh"`
 	// RefillS is the time from the called end until the sites hold the commitment again, or -1.
 	RefillS float64 `json:"refill_s"`
 }
@@ -47,6 +49,12 @@ func (c call) getPossibleRun() interval {
 
 func (c call) getSureRun() interval {
 	return interval{c.repliedAt, max(c.repliedAt, c.SentAt.Add(c.Call.Duration))}
+}
+
+// measureEnergy returns the part of the fleet's discharge that served the call.
+func (c call) measureEnergy(fleet *tracking.Fleet) (energyWh float64) {
+	nominalRun := interval{c.ScheduledAt, c.SentAt.Add(c.Call.Duration)}
+	return fleet.MeasureCallEnergy(c.Call.Power, nominalRun.export(), c.getPossibleRun().end)
 }
 
 // mayHaveCall reports whether a standby call may be active in window.
@@ -123,8 +131,7 @@ func (s *site) isImpaired(window interval) bool {
 func (a *analysis) checkCallDelivery(fleet *tracking.Fleet, c call, report *CallReport) {
 	run, power := c.getSureRun(), c.Call.Power
 	tolerance := units.Watts(callTolerance * float64(power))
-	nominalRun := interval{c.ScheduledAt, c.SentAt.Add(c.Call.Duration)}.export()
-	meteredWh := fleet.MeasureCallEnergy(power, nominalRun, c.getPossibleRun().end)
+	meteredWh := c.measureEnergy(fleet)
 	var tradedWh float64
 	report.ResponseMS = -1
 	for part, actual := range fleet.Scopes[0].IteratePower(c.getPossibleRun().export()) {
@@ -138,7 +145,9 @@ func (a *analysis) checkCallDelivery(fleet *tracking.Fleet, c call, report *Call
 		}
 	}
 	report.MeteredMWh, report.TradedMWh = convertToMWh(meteredWh), convertToMWh(tradedWh)
-	isShort := meteredWh < c.getEnergy() && c.getPossibleRun().end < a.run.SettledAt
+	unavoidableWh := a.measureUnavoidableShortfall(fleet, c, meteredWh)
+	report.UnavoidableMWh = convertToMWh(min(unavoidableWh, max(c.getEnergy()-meteredWh, 0)))
+	isShort := meteredWh < c.getEnergy()-unavoidableWh && c.getPossibleRun().end < a.run.SettledAt
 	isDeliverable := a.computeCallSupply(c) > (1+callTolerance)*c.getEnergy()
 	isTraded := tradedWh > callTolerance*c.getEnergy() && (isDeliverable || a.isStable(run))
 	if a.countCheck(NoDoubleCount, isShort && isTraded) {
@@ -154,6 +163,47 @@ func (a *analysis) checkCallDelivery(fleet *tracking.Fleet, c call, report *Call
 			report.CalledMWh,
 		)
 	}
+}
+
+// measureUnavoidableShortfall returns the further energy that the call would have had if the controllers that stopped
+// without evidence had kept their discharge for the rest of their leases. The center gets the same messages in both
+// cases, so it cannot replace that power (D3). If all of them report again in time, the call must run on for it.
+func (a *analysis) measureUnavoidableShortfall(fleet *tracking.Fleet, c call, meteredWh float64) float64 {
+	var changes []step
+	var revealedAt units.Instant
+	for _, s := range a.sites {
+		if !slices.ContainsFunc(s.faults, stopsSites) {
+			continue
+		}
+		site := a.newCapability(s)
+		for _, stop := range site.hiddenStops {
+			if silence, _ := site.silences.findOverlap(stop); stop.overlaps(c.getPossibleRun()) {
+				changes = s.appendLostDischarge(changes, stop)
+				revealedAt = max(revealedAt, min(silence.end, a.run.SettledAt).Add(reconnectTime+reportInterval))
+			}
+		}
+	}
+	if len(changes) == 0 {
+		return 0
+	}
+	assumed, scope := *fleet, *fleet.Scopes[0]
+	scope.Power, assumed.Scopes = a.sumPower("", changes), append([]*tracking.Scope{&scope}, fleet.Scopes[1:]...)
+	lostWh := c.measureEnergy(&assumed) - meteredWh
+	if revealedAt < c.getSureRun().end {
+		lostWh -= float64(c.Call.Power.For(tracking.GetMaxCallOverrun(c.Call.Duration) - callResponseTime))
+	}
+	return max(lostWh, 0)
+}
+
+// appendLostDischarge appends each change of the power that the site lacks, during stop, of its discharge before it.
+func (s *site) appendLostDischarge(changes []step, stop interval) []step {
+	assigned := max(s.battery.findSegment(stop.start-1).getGridPower(), s.findState(stop.start).Setpoint, 0)
+	for index := s.battery.findIndex(stop.start); index < len(s.battery) && s.battery[index].start < stop.end; index++ {
+		lost := float64(max(assigned-max(s.battery[index].getGridPower(), 0), 0))
+		changes = append(changes, step{max(s.battery[index].start, stop.start), lost},
+			step{min(s.battery.getEnd(index), stop.end), -lost})
+	}
+	return changes
 }
 
 // computeCallSupply returns an energy that the sites without any fault could surely have given to the call.

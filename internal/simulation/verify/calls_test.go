@@ -1,8 +1,12 @@
 package verify
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/history"
@@ -49,4 +53,40 @@ func TestStandbyCalls(t *testing.T) {
 		{"in a split", "P4: during a split", callInSplit(false)},
 		{"in a split with the setting", "", callInSplit(true)},
 	})
+}
+
+// North gives 1 MW of an order when its fault begins, at 6 s. A call of 3 MW runs from 8 s to 28 s, without that order.
+func TestStandbyCallAfterControllersStop(t *testing.T) {
+	// The fault ends at returnSeconds. Until then the other regions give otherPower, and the call runs to endSeconds.
+	runCall := func(
+		action history.Action, otherPower units.Watts, returnSeconds, endSeconds float64,
+	) func(*scriptedFleet, *scriptedSite) {
+		return func(f *scriptedFleet, _ *scriptedSite) {
+			f.placeOrder(history.Order{Power: 3 * megawatt})
+			f.holdPower(6, megawatt, 2*megawatt)
+			undoFault := f.startFault(history.Fault{Action: action}, f.getNorth()...)
+			f.holdPower(8, 0, 2*megawatt)
+			f.placeOrder(history.Order{})
+			call := &history.Call{Power: 3 * megawatt, Duration: 20 * time.Second}
+			f.sendRequest(history.Saved, history.Request{Call: call})
+			f.holdPower(min(returnSeconds, endSeconds), 0, otherPower)
+			f.holdPower(returnSeconds, 0, -megawatt)
+			undoFault()
+			f.holdPower(endSeconds, megawatt, 2*megawatt)
+			f.holdPower(40, 0, 0)
+		}
+	}
+	for name, test := range map[string]struct {
+		script  func(*scriptedFleet, *scriptedSite)
+		isShort bool
+	}{
+		"paused until its end":                  {runCall(history.PauseSites, 2*megawatt, 30, 29), false},
+		"more is missing than paused sites had": {runCall(history.PauseSites, megawatt*18/10, 30, 29), true},
+		"killed with evidence":                  {runCall(history.KillSites, 2*megawatt, 30, 29), true},
+		"back in time, and made up":             {runCall(history.PauseSites, 2*megawatt, 20, 32.5), false},
+		"back in time, and not made up":         {runCall(history.PauseSites, 2*megawatt, 20, 29), true},
+	} {
+		violations := fmt.Sprint(checkScript(t, test.script).Violations)
+		require.Equal(t, test.isShort, strings.Contains(violations, "got only"), "%s: %s", name, violations)
+	}
 }

@@ -168,25 +168,31 @@ func (r request) getExpiry(order *history.Order) interval {
 
 // buildScope sums the true power of the batteries in region, or of all if region is empty.
 func (a *analysis) buildScope(region string) *tracking.Scope {
-	scope := &tracking.Scope{Region: region}
+	scope := &tracking.Scope{Region: region, Power: a.sumPower(region, nil)}
 	for _, s := range a.sites {
 		if s.isInScope(region) {
 			scope.RatedPower += s.RatedPower
 		}
 	}
-	sums := accumulateSteps(slices.Concat(parallel.MapParts(a.sites, func(part []*site) (changes []step) {
+	return scope
+}
+
+// sumPower returns the true power of the batteries in region, plus the power that addedChanges describe.
+func (a *analysis) sumPower(region string, addedChanges []step) []tracking.Step {
+	parts := parallel.MapParts(a.sites, func(part []*site) (changes []step) {
 		for _, s := range part {
 			if s.isInScope(region) {
 				changes = s.appendPowerChanges(changes)
 			}
 		}
 		return changes
-	})...))
-	scope.Power = make([]tracking.Step, len(sums))
+	})
+	sums := accumulateSteps(slices.Concat(append(parts, addedChanges)...))
+	power := make([]tracking.Step, len(sums))
 	for index, sum := range sums {
-		scope.Power[index] = tracking.Step{Time: sum.time, Power: units.Watts(sum.value)}
+		power[index] = tracking.Step{Time: sum.time, Power: units.Watts(sum.value)}
 	}
-	return scope
+	return power
 }
 
 // appendPowerChanges appends each change of the power that the site gives the fleet.
