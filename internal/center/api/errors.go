@@ -88,6 +88,9 @@ func newValidationError(status int, message string, causes ...error) huma.Status
 	return refusal
 }
 
+// ErrCheckIncomplete is the error of Backend.Submit for a lowering whose contact check neither passed nor failed.
+var ErrCheckIncomplete = errors.New("the center is too slow to complete the contact check that a lowering needs")
+
 // convertBackendError classifies an error of Backend, of Telemetry or of the connection to the leader.
 func convertBackendError(err error) *client.Error {
 	code := client.CodeNoQuorum
@@ -100,6 +103,10 @@ func convertBackendError(err error) *client.Error {
 		return newRefusal(client.CodeNoQuorum, "%v", err)
 	case errors.Is(err, replica.ErrOverloaded):
 		return newRefusal(client.CodeOverloaded, "%v", err)
+	case errors.Is(err, ErrCheckIncomplete):
+		failure := newRefusal(client.CodeOverloaded, "%v", err)
+		failure.Outcome = client.OutcomeUnknown // Another attempt with the same key may be in progress.
+		return failure
 	case errors.Is(err, context.DeadlineExceeded):
 		code = client.CodeTimeout
 	}

@@ -20,13 +20,15 @@ func (n *Node) SetVoters(voters []units.NodeID) {
 // Call it at least every contact.FlushInterval. It returns the size of the fleet.
 func (n *Node) FlushRecords() (siteCount int) {
 	probeToken := n.probeToken.Swap(0)
+	var watermark units.Instant
 	if !n.Contacts.IsGateway() {
 		n.outboxMutex.Lock()
-		n.ownRecords = n.outbox.AppendChanges(n.ownRecords[:0], &n.outboxCursor)
+		n.ownRecords, watermark = n.outbox.AppendChanges(n.ownRecords[:0], &n.outboxCursor), n.outbox.GetWatermark()
 		n.outboxMutex.Unlock()
 	}
 	n.Lock()
 	n.Contacts.Store(n.ownRecords)
+	n.Contacts.SetWatermark(watermark)
 	at, siteCount := n.host.ReadClocks(), len(n.State.Sites)
 	outgoing := n.Contacts.Publish(probeToken, at)
 	for index := range outgoing {

@@ -66,6 +66,7 @@ func (*testCenter) SendFeedMessage(units.NodeID, []byte)      {}
 func (*testCenter) SendBatches([]contact.Outgoing)            {}
 func (*testCenter) IsNodeRemoved(units.NodeID) bool           { return false }
 func (*testCenter) HandleEntry(*fleet.Command, *fleet.Effect) {}
+func (*testCenter) AbandonChange(*fleet.Change)               {}
 func (*testCenter) HandleLeaderReset()                        {}
 func (*testSite) RequestDrain()                               {}
 func (*testSite) SendDatagram([]byte)                         {}

@@ -38,6 +38,8 @@ type Host interface {
 	// volatile state, with its undecided changes, is discarded.
 	HandleEntry(command *fleet.Command, effect *fleet.Effect)
 	HandleLeaderReset()
+	// AbandonChange runs under that lock too, for a change that the leader has discarded without a result.
+	AbandonChange(change *fleet.Change)
 }
 
 // Node is safe for concurrent use, but one goroutine must call ApplyEntry and RestoreState, one FlushRecords,
@@ -167,6 +169,9 @@ func (n *Node) setLeaderTerm(term uint64) {
 func (n *Node) PlanRounds() (wakeAt units.Instant, err error) {
 	n.Lock()
 	term, plan := n.GetLeaderTerm(), n.Plan(n.host.ReadClocks())
+	for _, change := range n.TakeAbandonedChanges() {
+		n.host.AbandonChange(&change)
+	}
 	n.Unlock()
 	for _, command := range plan.Commands {
 		if err := n.host.ProposeCommand(term, command); err != nil {

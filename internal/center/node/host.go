@@ -46,6 +46,8 @@ func (h *controlHost) HandleLeaderReset() {
 	h.standby.tracker.DiscardSpans()
 }
 
+func (h *controlHost) AbandonChange(change *fleet.Change) { h.changes.abandonChange(change) }
+
 // changesReserve reports whether an operator change can alter the commitment or a confirmed share.
 func changesReserve(result *fleet.Result) bool {
 	return result.Operation == fleet.OperationSetSettings || result.Operation == fleet.OperationRetireSite ||

@@ -21,10 +21,11 @@ type changeIdentity struct {
 	digest uint64
 }
 
-// waiter is shared by all attempts of one change. result is nil if leadership ended first.
+// waiter is shared by all attempts of one change. It ends with either result or err.
 type waiter struct {
 	done   chan struct{}
 	result *fleet.Result
+	err    error
 }
 
 // changeQueue hands operator changes to the leader, and their results back to the waiting requests.
@@ -45,10 +46,7 @@ func (q *changeQueue) Submit(ctx context.Context, change fleet.Change) (*fleet.R
 		return nil, ctx.Err()
 	case <-pending.done:
 	}
-	if pending.result == nil {
-		return nil, errLeadershipLost
-	}
-	return pending.result, nil
+	return pending.result, pending.err
 }
 
 func (q *changeQueue) queueChange(change fleet.Change) (*waiter, error) {
@@ -78,21 +76,28 @@ func (q *changeQueue) queueChange(change fleet.Change) (*waiter, error) {
 // deliverResults completes the changes that an entry has decided. The caller holds the replica's lock.
 func (q *changeQueue) deliverResults(results []*fleet.Result) {
 	for _, result := range results {
-		q.completeWaiter(changeIdentity{key: result.Key, digest: result.Digest}, result)
+		q.completeWaiter(changeIdentity{key: result.Key, digest: result.Digest}, result, nil)
 	}
 }
 
 // abandonAll ends every waiting change with an unknown outcome. The caller holds the replica's lock.
 func (q *changeQueue) abandonAll() {
 	for identity := range q.waiters {
-		q.completeWaiter(identity, nil)
+		q.completeWaiter(identity, nil, errLeadershipLost)
 	}
 }
 
-// completeWaiter delivers result to the change's waiter, if any. The caller holds the replica's lock.
-func (q *changeQueue) completeWaiter(identity changeIdentity, result *fleet.Result) {
+// abandonChange ends the waiting attempts of change, so that a repetition is submitted again.
+// The caller holds the replica's lock.
+func (q *changeQueue) abandonChange(change *fleet.Change) {
+	digest, _ := change.ComputeDigest() // It succeeded in queueChange.
+	q.completeWaiter(changeIdentity{key: change.Key, digest: digest}, nil, api.ErrCheckIncomplete)
+}
+
+// completeWaiter delivers result or err to the change's waiter, if any. The caller holds the replica's lock.
+func (q *changeQueue) completeWaiter(identity changeIdentity, result *fleet.Result, err error) {
 	if pending := q.waiters[identity]; pending != nil {
-		pending.result = result
+		pending.result, pending.err = result, err
 		close(pending.done)
 		delete(q.waiters, identity)
 	}

@@ -30,6 +30,9 @@ type link struct {
 	wallMeasuredAt units.Instant
 	isReset        bool
 	isLeading      bool
+	// silence is the input time since the node's newest batch. watermark is on the local clock.
+	silence   time.Duration
+	watermark units.Instant
 	nodeProgress
 }
 
@@ -66,6 +69,8 @@ type Exchange struct {
 	publishedAt                  units.Instant
 	// inputTime is the arrival time of the newest processed batch.
 	inputTime units.Instant
+	// watermark is that of this node's own records, and leadingSince the time of the newest StartLeading.
+	watermark, leadingSince units.Instant
 }
 
 // NewExchange returns the exchange of node self. incarnation is random and nonzero; it keeps the stamps
@@ -146,7 +151,7 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) (
 		link.tightestEcho, link.hasRecords, orphans = lease.Echo{}, false, e.markOrphans(from)
 	}
 	link.isLeading = batch.IsLeading
-	link.incarnation, link.isReset = batch.Incarnation, false
+	link.incarnation, link.isReset, link.silence = batch.Incarnation, false, 0
 	link.echo = lease.Echo{Stamp: batch.Stamp, ReceivedAt: now}
 	if batch.EchoIncarnation != e.incarnation {
 		return orphans // The age of the batch is unbounded.
@@ -164,6 +169,9 @@ func (e *Exchange) Receive(from units.NodeID, batch *Batch, now units.Instant) (
 		}
 	}
 	e.Store(batch.Records)
+	if batch.isStreamCurrent && batch.Part.Watermark != 0 {
+		link.watermark = min(link.tightestEcho.ComputeEarliest(batch.Part.Watermark), now)
+	}
 	e.recordProgress(link, batch, now)
 	return orphans
 }

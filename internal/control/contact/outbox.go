@@ -25,6 +25,7 @@ type Outbox struct {
 	deadlines []units.Instant
 	revisions []uint64
 	revision  uint64
+	stallLog
 }
 
 // slotKey names a site's status or, if closure is set, its newest record of that closure without a status.
@@ -124,6 +125,7 @@ func (o *Outbox) RecordEnvelope(site units.SiteIndex, version lease.Version, now
 // DetectTimeouts marks the sites that are overdue, and reports whether it found any. The node must have processed all
 // that arrived before readThrough, so that its own delay does not count against a site.
 func (o *Outbox) DetectTimeouts(readThrough units.Instant) (hasFound bool) {
+	o.recordRead(readThrough)
 	for slot, deadline := range o.deadlines {
 		if deadline < readThrough {
 			o.markOverdue(slot)

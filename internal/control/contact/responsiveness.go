@@ -39,7 +39,7 @@ func (e *Exchange) SetAppliedIndex(index uint64) { e.appliedIndex = index }
 
 // StartLeading makes this node ask every other for its records.
 func (e *Exchange) StartLeading(now units.Instant) {
-	e.isLeading, e.recordDeadline = true, now.Add(maxRecordWait)
+	e.isLeading, e.leadingSince, e.recordDeadline = true, now, now.Add(maxRecordWait)
 	e.StopSteering()
 }
 
@@ -68,6 +68,7 @@ func (e *Exchange) needsRecords(link *link) bool {
 // delays all batches alike, and counts against none.
 func (e *Exchange) advanceInputTime(arrivedAt units.Instant) {
 	for _, link := range e.links {
+		link.silence += min(max(arrivedAt.Sub(e.inputTime), 0), FlushInterval)
 		link.lag += min(max(arrivedAt.Sub(max(e.inputTime, link.awaitedAt)), 0), FlushInterval)
 		if link.lag >= nodeTimeout {
 			e.setServing(link, false)

@@ -36,6 +36,8 @@ type StreamPart struct {
 	ChunkCount, InitialChunkCount uint64
 	// Chunk holds encoded records, or is empty.
 	Chunk []byte
+	// Watermark is that of the sender's Outbox when the first ChunkCount chunks held all of its records.
+	Watermark units.Instant
 }
 
 // Streams carries the records of an Outbox to the voters that ask for them, and decodes those of other nodes.
@@ -141,9 +143,11 @@ func (s *streamSender) encodeChanges(outbox *Outbox, now units.Instant) (parts [
 	if isAcknowledged {
 		s.awaitedCount, s.awaitedAt = s.part.ChunkCount, now
 	}
+	s.part.Watermark = outbox.GetWatermark()
 	if len(parts) == 0 {
 		return []StreamPart{s.part}
 	}
+	parts[len(parts)-1].Watermark = s.part.Watermark
 	return parts
 }
 

@@ -104,6 +104,14 @@ func (r *Engine) Submit(change fleet.Change) bool {
 	return r.leader != nil
 }
 
+// TakeAbandonedChanges returns the changes that Plan has discarded without a result since the previous call.
+func (r *Engine) TakeAbandonedChanges() (changes []fleet.Change) {
+	if r.leader != nil {
+		changes, r.leader.checks.abandoned = r.leader.checks.abandoned, nil
+	}
+	return changes
+}
+
 // Plan returns the leader's next actions. Call it after each Submit, Apply and batch of records, and at its WakeAt.
 func (r *Engine) Plan(at contact.Time) Proposal {
 	if r.GetInformedTerm(at.Now) == 0 || !r.Contacts.SteerCalendar(at, r.State.Calls.GetActive() == nil) {

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,10 +27,16 @@ const (
 	minDecisionInterval = 10 * time.Millisecond
 	// probeRepeatInterval is the period of further probes for sites that connect during a check.
 	probeRepeatInterval = 500 * time.Millisecond
+	// After staleEvidenceTimeout, a site also fails a check if its contact is too old to be evidence.
+	staleEvidenceTimeout = 2 * reportCycle
+	// abandonTimeout ends a check that the center's own delay keeps undecided, before the API's timeout does.
+	abandonTimeout = staleEvidenceTimeout + 1500*time.Millisecond
 )
 
 // contactChecks gathers the evidence of E5: a site has echoed a message that was sent after the request. Periodic
 // reports give it within reportCycle at no cost. A probe gives it at once, for an answer from every site.
+// A check passes on evidence that is recent now, and fails only on silence at the watermark of a site's node. While the
+// center is slow it may do neither, so overload is never reported as a split.
 // Probe tokens increase from a random start, so an answer to any later probe of this leader also counts.
 type contactChecks struct {
 	// token and probedAt describe the newest probe.
@@ -42,6 +49,8 @@ type contactChecks struct {
 	minConfirmed units.WattHours
 	// lowerings are ordered by the start of their checks.
 	lowerings []pendingLowering
+	// abandoned holds the changes for Engine.TakeAbandonedChanges.
+	abandoned []fleet.Change
 }
 
 // contactCheck is one request's claim on the contact that follows it.
@@ -78,12 +87,30 @@ func (l *leader) getProbeInterval() time.Duration {
 
 func (l *leader) canProbeOften() bool { return l.getProbeInterval() < lease.ReportInterval }
 
-func (c *contactChecks) hasAnswered(check contactCheck, record *contact.StatusRecord, now units.Instant) bool {
+// hasEchoed reports whether the site has echoed a message that was sent after the start of check.
+func (c *contactChecks) hasEchoed(check contactCheck, record *contact.StatusRecord) bool {
 	// ContactAt is a lower bound, so only the token proves a contact just after the start.
 	hasToken := check.firstToken <= record.Status.ProbeToken && record.Status.ProbeToken <= c.token
-	return (hasToken || record.ContactAt > check.startedAt) && now.Sub(record.ContactAt) < maxEvidenceAge
+	return hasToken || record.ContactAt > check.startedAt
 }
 
+func (c *contactChecks) hasAnswered(check contactCheck, record *contact.StatusRecord, now units.Instant) bool {
+	return c.hasEchoed(check, record) && now.Sub(record.ContactAt) < maxEvidenceAge
+}
+
+// hasFailed reports whether the site has failed check although its node has given it the time to answer.
+func (c *contactChecks) hasFailed(check contactCheck, record *contact.StatusRecord, view *View) bool {
+	if isOutOfContact := view.Watermarks.IsOutOfContact(record, view.Now); isOutOfContact || !record.IsKnown() {
+		return isOutOfContact
+	}
+	watermark := view.Watermarks.GetTime(record, view.Now)
+	if watermark.Sub(check.startedAt) >= staleEvidenceTimeout {
+		return !c.hasAnswered(check, record, watermark)
+	}
+	return watermark >= check.deadline && !c.hasEchoed(check, record)
+}
+
+// findSplit describes the split among the sites that have yet to answer check. Only "" permits a lowering.
 func (c *contactChecks) findSplit(check contactCheck, view *View) string {
 	split, minConfirmed := view.findSplitBy(func(record *contact.StatusRecord) bool {
 		return c.hasAnswered(check, record, view.Now)
@@ -116,6 +143,9 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 		dueAt = checks.probedAt.Add(l.getProbeInterval())
 	case len(checks.lowerings) > 0 && l.canProbeOften():
 		dueAt = checks.probedAt.Add(max(probeRepeatInterval, l.getProbeInterval()))
+	case len(checks.lowerings) > 0:
+		// Reports that reach the leader late are too old to be evidence, but the answers to a probe are not.
+		dueAt = max(checks.probedAt, checks.lowerings[0].check.startedAt).Add(maxEvidenceAge)
 	default:
 		return 0, 0
 	}
@@ -135,45 +165,41 @@ func (l *leader) planProbe(view *View) (token uint64, dueAt units.Instant) {
 	return checks.token, 0
 }
 
-// countPassedLowerings returns the number of leading lowerings whose checks show no split, and the split of the next.
+// countPassedLowerings returns the number of leading lowerings whose checks show no split.
 // A later check has no more evidence than an earlier one, so a binary search needs few passes over the fleet.
-func (c *contactChecks) countPassedLowerings(view *View) (count int, split string) {
+func (c *contactChecks) countPassedLowerings(view *View) (count int) {
 	compareToSplit := func(lowering pendingLowering, view *View) int {
-		found := c.findSplit(lowering.check, view)
-		if found == "" {
+		if c.findSplit(lowering.check, view) == "" {
 			return -1
 		}
-		split = found
 		return 1
 	}
 	if compareToSplit(c.lowerings[0], view) < 0 { // Most scans find that the oldest check is still waiting.
 		count, _ = slices.BinarySearchFunc(c.lowerings[1:], view, compareToSplit)
 		count++
 	}
-	return count, split
+	return count
 }
 
 // splitVerdict is the result of the split checks of the first count pending lowerings at one time.
 type splitVerdict struct {
 	at units.Instant
-	// passedCount and split are the results of countPassedLowerings, and knownSplit that of View.FindSplit.
+	// passedCount is the result of countPassedLowerings, and knownSplit that of View.FindSplit.
 	count, passedCount int
-	split, knownSplit  string
+	// split is that among the sites that have failed the oldest check that has not passed, once it is due.
+	split, knownSplit string
 }
 
 func (c *contactChecks) findVerdict(view *View) splitVerdict {
-	verdict := splitVerdict{at: view.Now, count: len(c.lowerings), knownSplit: view.FindSplit()}
-	verdict.passedCount, verdict.split = c.countPassedLowerings(view)
-	return verdict
-}
-
-// restartStalledChecks keeps a stall of this process from looking like a split. It needs a pending lowering.
-func (l *leader) restartStalledChecks(now units.Instant) {
-	if lowerings := l.checks.lowerings; now.Sub(lowerings[0].check.deadline) > probeTimeout {
-		for index := range lowerings {
-			lowerings[index].check = l.startUrgentCheck(now)
-		}
+	verdict := splitVerdict{
+		at: view.Now, count: len(c.lowerings), passedCount: c.countPassedLowerings(view), knownSplit: view.FindSplit(),
 	}
+	if waiting := c.lowerings[verdict.passedCount:]; len(waiting) > 0 && view.Now >= waiting[0].check.deadline {
+		verdict.split, _ = view.findSplitBy(func(record *contact.StatusRecord) bool {
+			return !c.hasFailed(waiting[0].check, record, view)
+		})
+	}
+	return verdict
 }
 
 // decideLowerings resubmits each lowering whose check has passed or failed, with its evidence.
@@ -181,27 +207,28 @@ func (l *leader) decideLowerings(view *View, verdict splitVerdict) {
 	checks := &l.checks
 	undecided := checks.lowerings[:0]
 	for index, lowering := range checks.lowerings[:verdict.count] {
-		evidence := &fleet.Evidence{Term: l.term}
-		isComplete := index < verdict.passedCount
-		if !isComplete {
-			evidence.Split = verdict.split
+		evidence := &fleet.Evidence{Term: l.term, Split: verdict.knownSplit}
+		hasPassed, isDue := index < verdict.passedCount, verdict.at >= lowering.check.deadline
+		if !hasPassed && isDue {
+			evidence.Split = cmp.Or(evidence.Split, verdict.split)
 		}
+		isComplete := hasPassed
 		for _, site := range lowering.Sites {
 			if record := &view.Records[site]; checks.hasAnswered(lowering.check, record, view.Now) {
 				evidence.Contacted = append(evidence.Contacted, site)
-			} else if record.IsReachable(view.Now) {
+			} else if !checks.hasFailed(lowering.check, record, view) {
 				isComplete = false
 			}
 		}
 		switch {
-		case verdict.knownSplit != "":
-			evidence.Split = verdict.knownSplit
-		case !isComplete && verdict.at < lowering.check.deadline:
+		case isComplete || evidence.Split != "":
+			slices.Sort(evidence.Contacted)
+			l.requests = append(l.requests, fleet.Request{Change: lowering.Change, Evidence: evidence})
+		case verdict.at.Sub(lowering.check.startedAt) >= abandonTimeout:
+			checks.abandoned = append(checks.abandoned, lowering.Change)
+		default:
 			undecided = append(undecided, lowering)
-			continue
 		}
-		slices.Sort(evidence.Contacted)
-		l.requests = append(l.requests, fleet.Request{Change: lowering.Change, Evidence: evidence})
 	}
 	checks.lowerings = append(undecided, checks.lowerings[verdict.count:]...)
 }

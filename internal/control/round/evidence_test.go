@@ -86,3 +86,31 @@ func TestContinualAllocatorLoweringsNeedNoProbe(t *testing.T) {
 	require.InEpsilon(t, int64(initial/2), int64(f.sumGranted()), 0.01)
 	require.Equal(t, operatorToken, f.leader.checks.token)
 }
+
+func TestLoweringIsAbandonedAndNotRefusedWhileRecordsAreLate(t *testing.T) {
+	f := newTestFleet(t)
+	change := fleet.Change{Key: "late", SetSettings: &fleet.SettingsUpdate{Commitment: new(testCommitment / 2)}}
+	f.submitChange(change)
+	f.setCut(len(f.sites), true)
+	f.Contacts.SetWatermark(f.now) // The node of all sites stops reading.
+	f.advanceTime(abandonTimeout + time.Second)
+	require.Nil(t, f.State.Results.Find(change.Key), "result")
+	require.Empty(t, f.GetView(f.getTime()).FindSplit())
+	require.Equal(t, []fleet.Change{change}, f.TakeAbandonedChanges())
+
+	f.setCut(len(f.sites), false)
+	f.advanceTime(3 * time.Second)
+	require.Nil(t, f.State.Results.Find(change.Key), "result without a repetition")
+	f.assertOutcome(change, "")
+}
+
+func TestVeryLargeFleetIsProbedIfReportsDoNotDecideALowering(t *testing.T) {
+	now := units.Instant(time.Hour)
+	l := newLeader(&Engine{State: &fleet.State{Sites: make([]fleet.Site, 100_000)}}, 1, 0, now)
+	l.checks.lowerings = []pendingLowering{{check: l.checks.startCheck(now)}}
+	token, dueAt := l.planProbe(&View{Now: now})
+	require.Zero(t, token)
+	require.Equal(t, now.Add(maxEvidenceAge), dueAt)
+	token, _ = l.planProbe(&View{Now: dueAt})
+	require.Equal(t, uint64(1), token)
+}

@@ -69,7 +69,6 @@ func (r *Engine) StartReserveTask(now units.Instant) *ReserveTask {
 		(now >= l.allocation.nextAt || rebalance.Running && !rebalance.HasGoals)
 	switch {
 	case len(l.checks.lowerings) > 0 && !isPaused(taskLowerings):
-		l.restartStalledChecks(now)
 		task.kind, task.lowerings = taskLowerings, slices.Clone(l.checks.lowerings)
 	case !l.isInFlight[fleet.KindAllocation] && (isAllocationDue || l.getActiveCallID() != l.allocation.call.id):
 		task.kind, task.shareBuffer = taskAllocation, l.tasks.shareBuffer
@@ -132,7 +131,6 @@ func (l *leader) adoptReserveTask(view *View) []*fleet.Command {
 		l.raises.check = l.adoptCheck(check, task, worker.raises.check, view.Now)
 	default:
 		if isLate {
-			l.restartStalledChecks(view.Now)
 			task.verdict = l.checks.findVerdict(view)
 		}
 		l.decideLowerings(view, task.verdict)

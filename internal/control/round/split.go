@@ -24,11 +24,13 @@ func (f *silentFraction[T]) exceeds(percent float64) bool {
 	return float64(f.silent)*100 > float64(f.total)*percent
 }
 
-// FindSplit describes the split among unreachable sites. It returns "" if there is none.
+// FindSplit describes the split among the sites that are out of contact. It returns "" if there is none.
 func (v *View) FindSplit() string {
 	type knownSplit string
 	return string(Memoize(v, func(v *View) knownSplit {
-		split, _ := v.findSplitBy(func(record *contact.StatusRecord) bool { return record.IsReachable(v.Now) })
+		split, _ := v.findSplitBy(func(record *contact.StatusRecord) bool {
+			return !v.Watermarks.IsOutOfContact(record, v.Now)
+		})
 		return knownSplit(split)
 	}))
 }

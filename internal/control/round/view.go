@@ -14,6 +14,8 @@ type View struct {
 	State *fleet.State
 	// Records holds each site's newest live status, by site index.
 	Records []contact.StatusRecord
+	// Watermarks are at most as new as Records.
+	Watermarks contact.Watermarks
 	// Now is on the clock of the instants in Records. Time is the fleet's calendar time.
 	Now  units.Instant
 	Time time.Time
@@ -33,7 +35,7 @@ type View struct {
 // GetView returns a view of the replica.
 func (r *Engine) GetView(at contact.Time) *View {
 	return &View{
-		State: r.State, Records: r.Contacts.ListBySite(len(r.State.Sites)),
+		State: r.State, Records: r.Contacts.ListBySite(len(r.State.Sites)), Watermarks: r.Contacts.GetWatermarks(at.Now),
 		Now: at.Now, Time: r.Contacts.GetFleetTime(at), HeldStep: r.Contacts.GetHeldStep(at),
 		Divergences: r.Contacts.ListOutliers(&r.Agreement), OutdatedVoters: r.ListOutdatedVoters(), leader: r.leader,
 	}

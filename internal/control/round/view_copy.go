@@ -17,7 +17,8 @@ type ViewCopier struct{ records []contact.StatusRecord }
 func (c *ViewCopier) CopyView(read func(func(*View)), state *fleet.State) *View {
 	var copied View
 	var startedAt units.Instant
-	read(func(live *View) { startedAt = live.Now })
+	var watermarks contact.Watermarks
+	read(func(live *View) { startedAt, watermarks = live.Now, live.Watermarks })
 	c.records = slices.Grow(c.records[:0], len(state.Sites))[:len(state.Sites)]
 	for first := 0; first < len(c.records); first += supplyPageSize {
 		page := c.records[first:min(first+supplyPageSize, len(c.records))]
@@ -28,7 +29,7 @@ func (c *ViewCopier) CopyView(read func(func(*View)), state *fleet.State) *View 
 		copied.Divergences, copied.leader = slices.Clone(live.Divergences), live.leader.copyFor(state)
 	})
 	copied.State, copied.Records, copied.memos = state, c.records, map[reflect.Type]any{}
-	copied.copyTime = copied.Now.Sub(startedAt)
+	copied.Watermarks, copied.copyTime = watermarks, copied.Now.Sub(startedAt)
 	return &copied
 }
 

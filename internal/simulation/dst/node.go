@@ -212,3 +212,7 @@ func (n *node) HandleEntry(command *fleet.Command, effect *fleet.Effect) {
 }
 
 func (*node) HandleLeaderReset() {}
+
+func (n *node) AbandonChange(change *fleet.Change) {
+	n.sim.recordEvent("abandoned", "request %s", change.Key)
+}

@@ -107,7 +107,7 @@ var roundMutants = []mutant{
 		detector{"control/round", "TestLateTaskLowersNothingOnOldEvidence", "shares were lowered"},
 		[]replacement{{"control/round/reserve_task.go", "age > maxTaskAge", "false"}}},
 	{"E5 a verdict decides a later lowering",
-		detector{"control/round", "TestVerdictDecidesNoLoweringThatArrivedDuringItsTask", "should have 1 item"},
+		detector{"control/round", "TestVerdictDecidesNoLoweringThatArrivedDuringItsTask", "Not equal"},
 		[]replacement{{"control/round/evidence.go", "checks.lowerings[:verdict.count] {", "checks.lowerings {"}}},
 	{
 		"D2 frequent steps become final",

@@ -1,0 +1,100 @@
+package contact
+
+import (
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// minStallDuration is the gap between two reads of a node's sockets from which the node has stalled.
+	minStallDuration = 2 * FlushInterval
+	// nodeLossTimeout is the silence after which a node counts as lost and not as slow. Its sites wait as long for a
+	// Receipt before they leave it.
+	nodeLossTimeout = 3 * time.Second
+	// maxWatermarkAge bounds the delay that excuses a site's silence. Its lease has ended by then.
+	maxWatermarkAge = lease.ContactDuration
+)
+
+// stallLog holds the recent periods in which this node did not read its sockets.
+type stallLog struct {
+	readThrough units.Instant
+	stalls      []stall
+}
+
+type stall struct {
+	endedAt  units.Instant
+	duration time.Duration
+}
+
+// recordRead notes that the node has processed all that arrived before readThrough.
+func (l *stallLog) recordRead(readThrough units.Instant) {
+	if gap := readThrough.Sub(l.readThrough); gap >= minStallDuration && l.readThrough != 0 {
+		l.stalls = append(l.stalls, stall{readThrough, gap})
+	}
+	l.readThrough = max(l.readThrough, readThrough)
+	l.stalls = slices.DeleteFunc(l.stalls, func(s stall) bool { return readThrough.Sub(s.endedAt) > Timeout })
+}
+
+// GetWatermark returns the time at which the silence of this node's sites may be measured. It precedes the newest read
+// by the recent stalls, because a stalled node sends nothing that a site could echo.
+func (l *stallLog) GetWatermark() units.Instant {
+	watermark := l.readThrough
+	for _, recent := range l.stalls {
+		watermark = watermark.Add(-recent.duration)
+	}
+	return watermark
+}
+
+// Watermarks holds, for each running node, the time up to which a table has its records. A site's silence is measured
+// at that time, so a delay of its node, of the stream or of this node never counts as silence. Evidence of contact
+// gets no such allowance. The zero value measures every site at the present.
+type Watermarks struct {
+	nodes []nodeWatermark
+	// isIncomplete is set while a running node has yet to send all of its records.
+	isIncomplete bool
+}
+
+type nodeWatermark struct {
+	node units.NodeID
+	at   units.Instant
+}
+
+// GetTime returns the time, at most now, at which the silence of record's site is measured.
+func (w *Watermarks) GetTime(record *StatusRecord, now units.Instant) units.Instant {
+	for _, watermark := range w.nodes {
+		if watermark.node == record.Node {
+			return min(max(watermark.at, now.Add(-maxWatermarkAge)), now)
+		}
+	}
+	return now
+}
+
+// IsOutOfContact reports whether the site is unreachable, and no delay in the center can explain that.
+func (w *Watermarks) IsOutOfContact(record *StatusRecord, now units.Instant) bool {
+	if !record.IsKnown() {
+		return !w.isIncomplete
+	}
+	return !record.IsReachable(now) && !record.IsReachable(w.GetTime(record, now))
+}
+
+// SetWatermark takes the result of Outbox.GetWatermark, once the table has the records that the Outbox had then.
+func (e *Exchange) SetWatermark(watermark units.Instant) { e.watermark = watermark }
+
+// GetWatermarks returns those of the present records. They stay valid for any later records.
+func (e *Exchange) GetWatermarks(now units.Instant) (watermarks Watermarks) {
+	watermarks.nodes = make([]nodeWatermark, 0, len(e.links)+1)
+	if e.watermark != 0 {
+		watermarks.nodes = append(watermarks.nodes, nodeWatermark{e.self, e.watermark})
+	}
+	for _, link := range e.links {
+		if link.incarnation == 0 || link.isReset || link.silence >= nodeLossTimeout || !e.needsRecords(link) {
+			continue
+		}
+		watermarks.nodes = append(watermarks.nodes, nodeWatermark{link.node, link.watermark})
+		watermarks.isIncomplete = watermarks.isIncomplete || !link.hasRecords && now.Sub(e.leadingSince) < maxWatermarkAge
+	}
+	return watermarks
+}
