@@ -163,6 +163,7 @@ func (l *loop) finishBatch() {
 
 func (l *loop) closeConnection(c *connection) {
 	c.isClosed = true
+	c.stream.CloseWrite()
 	l.poller.Remove(&c.socket)
 	l.connectionCount.Add(-1)
 	c.session.Close(clock.Now(), c.failure)

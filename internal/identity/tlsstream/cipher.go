@@ -10,7 +10,6 @@ import (
 	"crypto/subtle"
 	"crypto/tls"
 	"encoding/binary"
-	"errors"
 	"hash"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -22,6 +21,8 @@ const (
 	nonceSize      = 12
 	maxContentSize = 1 << 14
 	maxBodySize    = maxContentSize + 256
+	// maxRecordsPerKey is below the 2^24.5 records that one AES-GCM key may seal.
+	maxRecordsPerKey = 1 << 24
 
 	contentAlert           = 21
 	contentHandshake       = 22
@@ -106,10 +107,18 @@ func (c *recordCipher) sealRecord(buffer []byte, contentType byte, content []byt
 func (c *recordCipher) openRecord(record []byte) (contentType byte, content []byte, err error) {
 	c.startRecord()
 	body := record[headerSize:]
-	plaintext, err := c.aead.Open(body[:0], c.nonce[:], body, record[:headerSize])
-	plaintext = bytes.TrimRight(plaintext, "\x00")
-	if err != nil || len(plaintext) == 0 {
-		return 0, nil, errors.New("a TLS record is not authentic, or has no content type")
+	padded, err := c.aead.Open(body[:0], c.nonce[:], body, record[:headerSize])
+	plaintext := bytes.TrimRight(padded, "\x00")
+	switch {
+	case record[0] != contentApplicationData:
+		return 0, nil, newProtocolError(alertUnexpectedMessage, "a TLS record has the outer type %d", record[0])
+	case err != nil:
+		return 0, nil, newProtocolError(alertBadRecordMAC, "a TLS record is not authentic")
+	case len(padded) > maxContentSize+1:
+		return 0, nil, newProtocolError(alertRecordOverflow,
+			"a TLS record has %d bytes of content and padding, which exceeds %d", len(padded)-1, maxContentSize)
+	case len(plaintext) == 0:
+		return 0, nil, newProtocolError(alertUnexpectedMessage, "a TLS record has no content type")
 	}
 	return plaintext[len(plaintext)-1], plaintext[:len(plaintext)-1], nil
 }
