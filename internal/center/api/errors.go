@@ -88,9 +88,6 @@ func newValidationError(status int, message string, causes ...error) huma.Status
 	return refusal
 }
 
-// ErrCheckIncomplete is the error of Backend.Submit for a lowering whose contact check neither passed nor failed.
-var ErrCheckIncomplete = errors.New("the center is too slow to complete the contact check that a lowering needs")
-
 // convertBackendError classifies an error of Backend, of Telemetry or of the connection to the leader.
 func convertBackendError(err error) *client.Error {
 	code := client.CodeNoQuorum
@@ -103,7 +100,7 @@ func convertBackendError(err error) *client.Error {
 		return newRefusal(client.CodeNoQuorum, "%v", err)
 	case errors.Is(err, replica.ErrOverloaded):
 		return newRefusal(client.CodeOverloaded, "%v", err)
-	case errors.Is(err, ErrCheckIncomplete):
+	case errors.Is(err, controllog.ErrCheckIncomplete):
 		failure := newRefusal(client.CodeOverloaded, "%v", err)
 		failure.Outcome = client.OutcomeUnknown // Another attempt with the same key may be in progress.
 		return failure
@@ -114,6 +111,3 @@ func convertBackendError(err error) *client.Error {
 	failure.Outcome = client.OutcomeUnknown
 	return failure
 }
-
-// ErrUpgradeIncomplete remains only until the node's change queue uses the error of package controllog.
-var ErrUpgradeIncomplete = controllog.ErrUpgradeIncomplete

@@ -11,6 +11,9 @@ import (
 	"zephra.example/zephra/internal/replication/replica"
 )
 
+// ErrCheckIncomplete is the error for a lowering whose contact check has neither passed nor failed in time (E5).
+var ErrCheckIncomplete = errors.New("the center is too slow to complete the contact check that a lowering needs")
+
 // ErrUpgradeIncomplete means that the cluster saves nothing, because a member could not decode the entry (R4).
 var ErrUpgradeIncomplete = errors.New("the cluster saves no change until every voter is upgraded")
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"zephra.example/zephra/internal/center/api"
+	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/center/controlplane"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/replication/consensus"
@@ -63,7 +63,7 @@ func (q *changeQueue) queueChange(change fleet.Change) (*waiter, error) {
 		return nil, consensus.ErrOverloaded
 	case !q.plane.CanWriteEntries():
 		return nil, fmt.Errorf("%w: nodes %d are down or run an older version",
-			api.ErrUpgradeIncomplete, q.plane.ListOutdatedVoters())
+			controllog.ErrUpgradeIncomplete, q.plane.ListOutdatedVoters())
 	case !q.plane.Submit(change):
 		return nil, consensus.ErrNotLeader
 	default:
@@ -91,7 +91,7 @@ func (q *changeQueue) abandonAll() {
 // The caller holds the replica's lock.
 func (q *changeQueue) abandonChange(change *fleet.Change) {
 	digest, _ := change.ComputeDigest() // It succeeded in queueChange.
-	q.completeWaiter(changeIdentity{key: change.Key, digest: digest}, nil, api.ErrCheckIncomplete)
+	q.completeWaiter(changeIdentity{key: change.Key, digest: digest}, nil, controllog.ErrCheckIncomplete)
 }
 
 // completeWaiter delivers result or err to the change's waiter, if any. The caller holds the replica's lock.

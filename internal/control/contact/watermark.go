@@ -94,7 +94,8 @@ func (e *Exchange) GetWatermarks(now units.Instant) (watermarks Watermarks) {
 			continue
 		}
 		watermarks.nodes = append(watermarks.nodes, nodeWatermark{link.node, link.watermark})
-		watermarks.isIncomplete = watermarks.isIncomplete || !link.hasRecords && now.Sub(e.leadingSince) < maxWatermarkAge
+		watermarks.isIncomplete = watermarks.isIncomplete ||
+			!link.hasRecords && now.Sub(e.leadingSince) < maxWatermarkAge
 	}
 	return watermarks
 }

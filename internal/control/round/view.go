@@ -35,9 +35,15 @@ type View struct {
 // GetView returns a view of the replica.
 func (r *Engine) GetView(at contact.Time) *View {
 	return &View{
-		State: r.State, Records: r.Contacts.ListBySite(len(r.State.Sites)), Watermarks: r.Contacts.GetWatermarks(at.Now),
-		Now: at.Now, Time: r.Contacts.GetFleetTime(at), HeldStep: r.Contacts.GetHeldStep(at),
-		Divergences: r.Contacts.ListOutliers(&r.Agreement), OutdatedVoters: r.ListOutdatedVoters(), leader: r.leader,
+		State:          r.State,
+		Records:        r.Contacts.ListBySite(len(r.State.Sites)),
+		Watermarks:     r.Contacts.GetWatermarks(at.Now),
+		Now:            at.Now,
+		Time:           r.Contacts.GetFleetTime(at),
+		HeldStep:       r.Contacts.GetHeldStep(at),
+		Divergences:    r.Contacts.ListOutliers(&r.Agreement),
+		OutdatedVoters: r.ListOutdatedVoters(),
+		leader:         r.leader,
 	}
 }
 
