@@ -91,6 +91,8 @@ type scope struct {
 	shortfall units.Watts
 	// width is the summed width of Available over the same sites.
 	width units.Watts
+	// reach bounds the power that the members can deliver together.
+	reach lease.PowerRange
 	// hasOffers is set if any member has an Offer.
 	hasOffers bool
 	// regions lists the solved regional scopes, for a fleet target with OnTop.
@@ -131,6 +133,8 @@ func solveScopes(
 		s.shortfall -= setpoints[index]
 		s.hasOffers = s.hasOffers || site.Offer != nil
 		s.width += site.Available.Max - site.Available.Min + site.MergedWidth
+		s.reach.Min += site.getPhysical().Min - site.MergedWidth
+		s.reach.Max += site.Available.Max + site.MergedWidth
 	}
 	for _, s := range regions {
 		if s == nil {
@@ -178,13 +182,13 @@ type selectFunc func(headrooms []units.Watts, headroomSum, amount units.Watts)
 // removeShortfall moves setpoints, tier by tier, until s.shortfall is zero or every member is saturated.
 func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
 	s.returnOnTop(selectHeadrooms)
-	headrooms, regional := make([]units.Watts, len(s.members)), s.mergeRegions()
-	s.relieveRegions(&regional, selectHeadrooms)
+	s.relieveRegions(selectHeadrooms)
+	headrooms := make([]units.Watts, len(s.members))
 	useTier := func(getRange func(*Site) lease.PowerRange, selectHeadrooms selectFunc) {
 		s.useTier(getRange, headrooms, selectHeadrooms)
-		s.useRegions(&regional, getRange, selectHeadrooms)
+		s.useRegions(getRange, selectHeadrooms)
 	}
-	ranges, hasOffers := tiers, s.hasOffers || regional.hasOffers
+	ranges, hasOffers := tiers, s.hasOffers || slices.ContainsFunc(s.regions, func(r *scope) bool { return r.hasOffers })
 	if hasOffers {
 		ranges = offerTiers
 	}
