@@ -29,7 +29,16 @@ func (s *scope) keepOnTop(region *scope) bool {
 }
 
 // returnOnTop takes an excess of the fleet from the regions that are beyond their targets, before any other site.
+//
+// A region that gives up more than its own target returns every site toward its preferred power. Reversing a few sites
+// instead would leave them running against the rest, and the slices that undo that would cost a part of the target.
 func (s *scope) returnOnTop(selectHeadrooms selectFunc) {
+	if s.target.Region != FleetRegion && s.shortfall.Abs() > s.target.Power.Abs() {
+		s.useTier(func(site *Site) lease.PowerRange {
+			preferred := site.getSustained().Clamp(site.Preferred)
+			return lease.PowerRange{Min: preferred, Max: preferred}
+		}, make([]units.Watts, len(s.members)), units.ScaleProportionally)
+	}
 	for _, region := range s.regions {
 		amount := units.LimitAmount(s.shortfall, units.LimitAmount(region.shortfall, -s.target.OnTop))
 		if amount != 0 {

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +22,12 @@ func TestUnreachableRegionalTargetsDoNotUseUpOnTop(t *testing.T) {
 	}
 	Adjust(sites, targets, setpoints)
 	require.Equal(t, expected, setpoints, "after a correction")
+}
+
+func TestEndOfOnTopLeavesNoSitesRunningAgainstEachOther(t *testing.T) {
+	rated := lease.PowerRange{Min: -1000, Max: 1000}
+	sites := slices.Repeat([]Site{{Available: rated, Sustained: rated, Current: 400}}, 3)
+	setpoints := make([]units.Watts, len(sites))
+	Adjust(sites, []Target{{Region: 0, Power: 30}}, setpoints)
+	require.Equal(t, []units.Watts{10, 10, 10}, setpoints)
 }
