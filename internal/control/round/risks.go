@@ -15,42 +15,56 @@ const (
 	// A saved risk is replaced when its time moves by riskTimeTolerance, or its shortfall by 1/riskShortfallDivisor.
 	riskTimeTolerance    = time.Minute
 	riskShortfallDivisor = 10
-	// minShortfallTime and shortfallTimePerSite give the time for which a sale must be short. No step takes as long.
-	minShortfallTime     = fleet.PowerSampleInterval * 9 / 10
-	shortfallTimePerSite = 10 * time.Microsecond
+	// shortfallSampleInterval is the least time between two comparisons of the reported power with the sales.
+	shortfallSampleInterval = 50 * time.Millisecond
+	// minStepTime and stepTimePerSite give the time within which the sites report a new target as delivered.
+	minStepTime     = 900 * time.Millisecond
+	stepTimePerSite = 10 * time.Microsecond
 	// A sale is short if it lacks more than 1/saleToleranceDivisor of its power, and more than
 	// 1/ratedToleranceDivisor of its scope's rated power.
 	saleToleranceDivisor  = 100
 	ratedToleranceDivisor = 2000
+	// A sale that has lost 1/saleEnergyDivisor of its energy is at risk from any further shortfall, however brief.
+	saleEnergyDivisor = 200
+	// riskHoldTime is the time after its shortfall for which a sale stays at risk, so that the alarms see it.
+	riskHoldTime = 2 * time.Second
 )
 
-// riskState holds the two sources of the risks of schedules: the reservation's forecast, and the power that the sites report.
-// The second names a sale that falls short for a cause that the forecast does not model (D4).
+// riskState holds the two sources of the risks of schedules: the reservation's forecast, and the power that the sites
+// report. The second names a sale that falls short for a cause that the forecast does not model (D4).
 type riskState struct {
 	// hasForecast is set if the reservation's risks are valid, and isOutdated while a source has yet to be proposed.
 	hasForecast, isOutdated bool
-	// regionPower is the newest saved power. evaluatedAt is the sampledAt behind shortSales.
-	regionPower            []units.Watts
-	sampledAt, evaluatedAt fleet.UnixMilli
-	// shortSales lists the sales that are short, each with the time since which it has been.
-	shortSales []fleet.ScheduleRisk
+	// targets are those of the newest sample, at sampledAt. They have applied since changedAt.
+	targets              []dispatch.Target
+	sampledAt, changedAt fleet.UnixMilli
+	// shortSales holds the open schedules that have been short.
+	shortSales map[fleet.ScheduleID]*shortSale
+}
+
+// shortSale is what the reported power has lacked of one schedule.
+type shortSale struct {
+	// ScheduleRisk has the start of the newest time in which the sale was short, and shortAt its end.
+	fleet.ScheduleRisk
+	shortAt fleet.UnixMilli
+	// toleratedWh is the energy that the sale may still lose. It is negative once that is used up.
+	toleratedWh float64
+	// atRiskUntil is zero while the sale is not at risk.
+	atRiskUntil fleet.UnixMilli
 }
 
 // planRisks saves the schedules that are expected to fall short or that do, so that every node can report them.
 func (l *leader) planRisks(view *View) *fleet.Command {
 	state, command := &l.sales.risks, newCommand(fleet.KindOperator, view)
-	if len(l.State.Schedules.Open) > 0 &&
-		(state.sampledAt-state.evaluatedAt).GetOffset().Abs() >= fleet.PowerSampleInterval/2 {
-		state.updateShortSales(l.State)
-	}
+	l.sampleSales()
 	if !state.isOutdated || !state.hasForecast || l.sales.reservation == nil {
 		return command
 	}
 	state.isOutdated = false
 	risks := slices.Clone(l.sales.reservation.Risks)
 	for _, short := range state.shortSales {
-		if (state.evaluatedAt - short.At).GetOffset() >= l.scaleBySiteCount(minShortfallTime, shortfallTimePerSite) {
-			risks = append(risks, short)
+		if short.atRiskUntil != 0 {
+			risks = append(risks, short.ScheduleRisk)
 		}
 	}
 	slices.SortStableFunc(risks, func(x, y fleet.ScheduleRisk) int { return cmp.Compare(x.Schedule, y.Schedule) })
@@ -66,44 +80,69 @@ func isSameRisk(saved, found fleet.ScheduleRisk) bool {
 		(saved.Shortfall-found.Shortfall).Abs() <= saved.Shortfall/riskShortfallDivisor
 }
 
-// updateShortSales compares the newest saved power with the sales of its time.
-func (s *riskState) updateShortSales(state *fleet.State) {
-	active := slices.DeleteFunc(slices.Clone(state.GetPosition(s.sampledAt).Claims), func(claim position.Claim) bool {
-		return claim.Start > s.sampledAt
-	})
-	previous, ratedPowers := s.shortSales, map[int]units.Watts(nil)
-	s.shortSales, s.evaluatedAt = nil, s.sampledAt
-	for index, shortfall := range position.ComputeSaleShortfalls(active, s.regionPower) {
-		sale := &active[index]
-		if shortfall.Abs() <= sale.Power.Abs()/saleToleranceDivisor {
-			continue
-		}
-		if ratedPowers == nil {
-			ratedPowers = sumRatedPowers(state)
-		}
-		if shortfall.Abs() <= ratedPowers[sale.Scope]/ratedToleranceDivisor {
-			continue
-		}
-		short := fleet.ScheduleRisk{Schedule: fleet.ScheduleID(sale.ID), At: s.sampledAt, Shortfall: shortfall.Abs()}
-		for _, earlier := range previous {
-			if earlier.Schedule == short.Schedule {
-				short.At = min(short.At, earlier.At)
-			}
-		}
-		s.shortSales = append(s.shortSales, short)
+// sampleSales compares the power that the newest dispatch round has summed with the sales of its time.
+func (l *leader) sampleSales() {
+	state, regions := &l.sales.risks, l.dispatch.regions
+	if len(l.State.Schedules.Open)+len(state.shortSales) == 0 || len(l.dispatch.intervals) == 0 {
+		return
 	}
-	s.isOutdated = s.isOutdated || len(previous)+len(s.shortSales) > 0
+	interval, previousAt := &l.dispatch.intervals[0], state.sampledAt
+	now, stepTime := interval.Start, l.scaleBySiteCount(minStepTime, stepTimePerSite)
+	elapsed := (now - previousAt).GetOffset()
+	if elapsed.Abs() < shortfallSampleInterval {
+		return
+	}
+	state.sampledAt = now
+	if !slices.Equal(state.targets, interval.Targets) || elapsed < 0 {
+		state.targets, state.changedAt = interval.Targets, now
+	}
+	powers, active := make([]units.Watts, len(regions)), l.State.ListActiveClaims(now)
+	for region := range regions {
+		powers[region] = regions[region].power
+	}
+	for index, shortfall := range position.ComputeSaleShortfalls(active, powers) {
+		sale := &active[index]
+		if shortfall.Abs() <= sale.Power.Abs()/saleToleranceDivisor ||
+			shortfall.Abs() <= l.dispatch.sumRatedPower(sale.Scope)/ratedToleranceDivisor {
+			continue
+		}
+		short := l.findShortSale(fleet.ScheduleID(sale.ID))
+		if short.shortAt != previousAt {
+			short.At = now
+		}
+		short.shortAt, short.Shortfall = now, shortfall.Abs()
+		hasSettled := (now - state.changedAt).GetOffset() >= stepTime
+		if hasSettled {
+			short.toleratedWh -= float64(short.Shortfall) * min(elapsed, stepTime).Hours()
+		}
+		if (now-short.At).GetOffset() >= stepTime || hasSettled && short.toleratedWh < 0 {
+			short.atRiskUntil, state.isOutdated = now.Add(riskHoldTime), true
+		}
+	}
+	for id, short := range state.shortSales {
+		isOpen := l.State.Schedules.IsOpen(id)
+		if short.atRiskUntil != 0 && (now >= short.atRiskUntil || !isOpen) {
+			short.atRiskUntil, state.isOutdated = 0, true
+		}
+		if !isOpen {
+			delete(state.shortSales, id)
+		}
+	}
 }
 
-// sumRatedPowers returns the rated power of each scope.
-func sumRatedPowers(state *fleet.State) map[int]units.Watts {
-	byRegion := make([]units.Watts, len(state.Regions))
-	for index := range state.Sites {
-		byRegion[state.Ledger.Rows[index].Region] += state.Sites[index].RatedPower
+// findShortSale returns the record of an open schedule, which it adds if there is none.
+func (l *leader) findShortSale(id fleet.ScheduleID) *shortSale {
+	state := &l.sales.risks
+	if state.shortSales == nil {
+		state.shortSales = map[fleet.ScheduleID]*shortSale{}
 	}
-	byScope := map[int]units.Watts{}
-	for region, power := range byRegion {
-		byScope[region], byScope[dispatch.FleetRegion] = power, byScope[dispatch.FleetRegion]+power
+	if state.shortSales[id] == nil {
+		short := &shortSale{ScheduleRisk: fleet.ScheduleRisk{Schedule: id}}
+		for _, interval := range l.State.Schedules.Find(id).Intervals {
+			hours := (interval.End - interval.Start).GetOffset().Hours()
+			short.toleratedWh += float64(interval.Power.Abs()) * hours / saleEnergyDivisor
+		}
+		state.shortSales[id] = short
 	}
-	return byScope
+	return state.shortSales[id]
 }

@@ -18,17 +18,33 @@ func TestSaleIsAtRiskWhileTheReportedPowerFallsShort(t *testing.T) {
 	f.beforeCommit = func(command *fleet.Command) { require.Empty(t, command.Risks, "the sale's step is no risk") }
 	f.advanceTime(5 * time.Second)
 	f.beforeCommit = nil
-	deliverPercent := func(percent units.Watts) {
-		for range 3 * time.Second / testStep {
-			for index := range units.SiteIndex(len(f.sites)) {
-				f.sendStatus(index, func(status *wire.Status) { status.Power = status.Setpoint * percent / 100 })
-			}
-			f.advanceTime(testStep)
-		}
-	}
-	deliverPercent(75)
+	f.deliverPercent(75, 3*time.Second)
 	require.Len(t, f.State.Schedules.Risks, 1)
 	require.InEpsilon(t, 5*testRatedPower.KW(), f.State.Schedules.Risks[0].Shortfall.KW(), 0.01)
-	deliverPercent(100)
+	f.deliverPercent(100, 3*time.Second)
 	require.Empty(t, f.State.Schedules.Risks)
+}
+
+// Each shortfall is shorter than a step may take, but the sale lacks 2% of its energy.
+func TestSaleIsAtRiskOnceBriefShortfallsAddUp(t *testing.T) {
+	for duration, isAtRisk := range map[time.Duration]bool{25 * time.Second: true, time.Hour: false} {
+		f := newTestFleet(t)
+		f.assertOutcome(newBlockSale("a", f.getTime().Wall.Add(time.Second), duration, 10*testRatedPower), "")
+		f.advanceTime(5 * time.Second)
+		for range 2 {
+			f.deliverPercent(50, 500*time.Millisecond)
+			f.deliverPercent(100, 500*time.Millisecond)
+		}
+		require.Equal(t, isAtRisk, len(f.State.Schedules.Risks) > 0, "risk of a sale of %v", duration)
+	}
+}
+
+// deliverPercent makes every site report a part of its setpoint for the given time.
+func (f *testFleet) deliverPercent(percent units.Watts, duration time.Duration) {
+	for range duration / testStep {
+		for index := range units.SiteIndex(len(f.sites)) {
+			f.sendStatus(index, func(status *wire.Status) { status.Power = status.Setpoint * percent / 100 })
+		}
+		f.advanceTime(testStep)
+	}
 }

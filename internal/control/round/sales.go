@@ -136,8 +136,5 @@ func (s *salesState) handleApplied(command *fleet.Command, effect fleet.Effect) 
 		s.awaitsEntry = false
 	}
 	s.isOutdated = s.isOutdated || len(command.Requests)+len(command.ReleasedReserves) > 0
-	if len(command.RegionPower) > 0 {
-		s.risks.sampledAt, s.risks.regionPower = command.Time, command.RegionPower
-	}
 	s.unadmitted = append(s.unadmitted, effect.Unadmitted...)
 }
