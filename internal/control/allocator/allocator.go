@@ -27,8 +27,8 @@ type Site struct {
 	Confirmed units.WattHours
 	// Limit is the largest share that the capacity can hold. It may drop below Granted.
 	Limit units.WattHours
-	// Displaced is the part of Confirmed whose charge a raised base needs. It moves if it can, and otherwise the site
-	// charges for its base.
+	// Displaced is the part of Confirmed whose charge a raised base or a sale needs. It moves if it can, and
+	// otherwise the site charges for its base.
 	Displaced units.WattHours
 	// Present is the share that the present charge could confirm at once, without Buffer.
 	Present units.WattHours
@@ -42,7 +42,7 @@ type Site struct {
 	Overlap units.WattHours
 	// Goal is the saved result of ComputeGoals. It is read only during a rebalance.
 	Goal units.WattHours
-	// CanIncrease is false while the site's base is pending or its battery has failed.
+	// CanIncrease is false while the site's base is pending or its battery has failed, or a sale lacks its charge.
 	CanIncrease bool
 	// FloorNeedsRoom is true while the base and the share together exceed the capacity.
 	FloorNeedsRoom bool

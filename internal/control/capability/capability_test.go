@@ -112,7 +112,7 @@ func TestLossOfSitesPutsScheduleAtRiskUntilItIsReduced(t *testing.T) {
 	f := newTestFleet(newSite(300), newSite(300))
 	id := f.submitSchedule(newRequest(0, 1, 50, 180)).Schedule
 	require.Empty(t, f.ComputeReservation(nil).Risks)
-	f.Fleet = Fleet{Supply: NewSupply(f.Sites[:1], 0), Position: f.Position}
+	f.Fleet = Fleet{Supply: NewSupply(f.Sites[:1], Reserve{}), Position: f.Position}
 	for _, powerKW := range []float64{180, 120, 99} {
 		amendment := newRequest(0, 1, 50, powerKW)
 		amendment.ID = id
@@ -209,7 +209,7 @@ func TestAllowancesAlwaysCoverAScheduleInBothDirections(t *testing.T) {
 		require.Nil(t, f.submitSchedule(request).Refusal)
 		var reservation *Reservation
 		for now := testTime; now < getHour(6); now = now.Add(OutlookStep) {
-			supply := NewSupply(slices.Clone(f.Sites), 0)
+			supply := NewSupply(slices.Clone(f.Sites), Reserve{})
 			reservation = (&Fleet{Supply: supply, Position: f.state.GetPosition(now)}).ComputeReservation(reservation)
 			var ranges []lease.PowerRange
 			var sum lease.PowerRange
@@ -294,7 +294,7 @@ func BenchmarkDayAhead(b *testing.B) {
 		} {
 			b.Run(fmt.Sprintf("%s/%d", operation.name, siteCount), func(b *testing.B) {
 				for b.Loop() {
-					supply := NewSupply(f.Sites, 0)
+					supply := NewSupply(f.Sites, Reserve{})
 					f.Fleet, idle.Fleet = Fleet{Supply: supply, Position: f.Position},
 						Fleet{Supply: supply, Position: idle.Position}
 					operation.run()

@@ -27,7 +27,7 @@ func newTestFleet(sites ...Site) *testFleet {
 		sites[index].Index = units.SiteIndex(index)
 	}
 	f.state.Regions = []string{"north", "south"}
-	f.Fleet = Fleet{Supply: NewSupply(sites, 0), Position: f.state.GetPosition(testTime)}
+	f.Fleet = Fleet{Supply: NewSupply(sites, Reserve{}), Position: f.state.GetPosition(testTime)}
 	return f
 }
 

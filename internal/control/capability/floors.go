@@ -37,6 +37,7 @@ func ComputeRaiseSlack(remaining time.Duration, maxPower units.Watts) units.Watt
 
 // placeDisplacedShares moves, for each raise, the shares for which its sites will have no room to the sites that have.
 // Those hold them for the time of the raise. Once it has begun they keep them, because no share moves back by itself.
+// A site counts with its displaced share until that has left, because a contingency can keep it there (E3).
 func placeDisplacedShares(sites []Site) {
 	displaced := map[fleet.RaiseID]Raise{}
 	for index := range sites {
@@ -64,8 +65,7 @@ func placeDisplacedShares(sites []Site) {
 				raise.Target += added
 				continue
 			}
-			removed := units.WattHours(moved * float64(site.getDisplacedShare(raise)) / float64(sum.Target))
-			site.addPendingShare(added - removed)
+			site.addPendingShare(added)
 		}
 	}
 }
@@ -75,9 +75,9 @@ func (s *Site) getDisplacedShare(raise *Raise) units.WattHours {
 	return max(min(s.Share, raise.Target-s.ShareHeadroom), 0)
 }
 
-// addPendingShare adds a share that the site does not hold yet. A negative energy takes the pending part first.
+// addPendingShare adds a share that the site does not hold yet.
 func (s *Site) addPendingShare(energy units.WattHours) {
-	s.Floor, s.Share, s.pending = s.Floor+energy, s.Share+energy, max(s.pending+energy, 0)
+	s.Floor, s.Share, s.pending = s.Floor+energy, s.Share+energy, s.pending+energy
 	s.ShareHeadroom -= energy
 }
 
@@ -106,7 +106,11 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) li
 	// Before a firm sale it does, so that the other sites' free charge is not sold while the refill lacks it.
 	if current.followsCall && (!current.needsRefill || variant == exact) {
 		bounds.forcedEnergy = bounds.minEnergy - float64(c.Share)
-		bounds.minEnergy -= min(c.releaseFraction*current.releasedEnergy*variant.targetFactor, float64(c.Share))
+		release := c.releaseFraction * current.releasedEnergy * variant.targetFactor
+		if current.hasActiveCall {
+			release = c.refill + max(release-c.released, 0)
+		}
+		bounds.minEnergy -= min(release, float64(c.Share))
 	}
 	return bounds
 }

@@ -78,7 +78,7 @@ func TestRefusalStatesSmallPowersInWatts(t *testing.T) {
 func newUngroupedSupply(sites []Site) *Supply {
 	supply := &Supply{Sites: sites}
 	for index := range sites {
-		supply.cohorts = append(supply.cohorts, NewSupply(sites[index:index+1], 0).cohorts...)
+		supply.cohorts = append(supply.cohorts, NewSupply(sites[index:index+1], Reserve{}).cohorts...)
 		supply.cohortIndexes = append(supply.cohortIndexes, int32(index))
 	}
 	return supply
@@ -169,5 +169,38 @@ func TestBandLimitsAnOrderOnlyInADirectionThatIsSold(t *testing.T) {
 			isLimited := orderKW > 0 && bands[0].Min > 0 || orderKW < 0 && bands[0].Max < math.MaxInt32
 			require.Equal(t, saleKW*orderKW > 0, isLimited, "sale of %v kW, order of %v kW", saleKW, orderKW)
 		}
+	}
+}
+
+// A contingency may keep the share at the raised site, which then has no free charge after the raise.
+func TestNoSaleCountsOnADisplacedShareBeforeItHasLeft(t *testing.T) {
+	raised, other := newSite(100), newSite(500)
+	raised.Share, raised.Capacity, other.ShareHeadroom, other.Region = 80_000, 100_000, 400_000, 1
+	raised.Raises = []Raise{{ID: 1, Until: getHour(0.1), Held: 80_000, Target: 80_000}}
+	sale := newRequest(0.25, 0.25, 10)
+	sale.Scope = 0
+	require.NotNil(t, newTestFleet(raised, other).AdmitSchedule(sale).Refusal)
+}
+
+// The call has released its 90 kWh in the south. The north's share stays, so the north cannot sell it.
+func TestActiveCallReleasesNothingASecondTime(t *testing.T) {
+	north, south := newSite(100), newSite(400)
+	north.Share, north.ShareHeadroom, south.ShareHeadroom, south.Index, south.Region = 100_000, 400_000, 400_000, 1, 1
+	for pending, expectedKWh := range map[units.WattHours]float64{-1: 180, 90_000: 90} {
+		f := newTestFleet()
+		f.Supply = NewSupply([]Site{north, south}, Reserve{Pending: pending, Released: 90_000})
+		f.Position = f.Position.Edit(func(claim *position.Claim) { claim.Energy = 200_000 }).Add(
+			position.Claim{
+				Kind: position.KindCall, Scope: dispatch.FleetRegion, Start: testTime, End: getHour(1),
+				Power: 87_300, Energy: 87_300,
+			})
+		sale := newRequest(0, 1, 1)
+		sale.Scope = 0
+		require.NotNil(t, f.AdmitSchedule(sale).Refusal, "sale of the north")
+		// The refill takes the south's free charge only if no contingency covers the commitment.
+		window := newWindow(1, 5, time.Hour)
+		window.Scope = 1
+		_, block := f.ComputeOffers(window)
+		requireFirmPower(t, expectedKWh/4, block.Up.Power)
 	}
 }

@@ -54,6 +54,10 @@ type Holding struct {
 	Sold, Claimed units.WattHours
 	// MaxFloor is the highest floor that leaves enough capacity, which a sold charge needs too.
 	MaxFloor units.WattHours
+	// LacksCharge is set if a schedule at risk could use charge that the site's share holds. MaxShare is then the part
+	// of Site.Share that leaves that charge.
+	LacksCharge bool
+	MaxShare    units.WattHours
 }
 
 // Allowance is the power that leaves a site enough charge, and enough room, for its part of all claims.
@@ -108,6 +112,9 @@ func (f *Fleet) ComputeReservation(previous *Reservation) *Reservation {
 	}
 	if reservation.OverridesOrders {
 		reservation.planned = f.solveClaims(f.getServed().RemoveOptional().GetFirm(), firm)
+	}
+	if len(reservation.Risks) > 0 {
+		reservation.planned.limitShares(reservation.Holdings)
 	}
 	reservation.OverridesDemandLimits = !reservation.planned.keepsPeaks
 	if f.SkipsAllowances && !hasSales {
@@ -250,16 +257,16 @@ func (s *solution) prepareEarly(site *Site, steps []siteStep) {
 
 // listHoldings returns each site's Holding, with all of the solution's claims as Claimed.
 func (s *solution) listHoldings() []Holding {
-	cohorts := s.supply.cohorts
+	cohorts, missed := s.supply.cohorts, s.listMissedSales()
 	energies, spareFractions := make([]float64, len(cohorts)), make([]float64, len(cohorts))
 	var steps []siteStep
 	for index := range cohorts {
 		sum := &cohorts[index]
 		spareCapacity := sum.getUsableCapacity()
-		if s.sumMissedSales() > 0 {
+		steps = s.traceCohort(index, steps)
+		if slices.ContainsFunc(missed, func(found shortfall) bool { return found.getUnusedPower(sum, steps) > 1 }) {
 			spareCapacity = 0 // Another division of the claims may need it to regain the margin.
 		}
-		steps = s.traceCohort(index, steps)
 		for slotIndex, step := range steps {
 			drain := sum.computeDrain(step.power, s.slots[slotIndex].hours)
 			energies[index] = max(energies[index], step.required.low+drain-max(step.minEnergy, 0))

@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // ListRisks returns the schedules that the sites cannot deliver even without the margin, by ID. It leaves out their
@@ -82,12 +83,59 @@ func (s *solution) listRisks() (risks []fleet.ScheduleRisk) {
 	return risks
 }
 
-// sumMissedSales returns the energy of the shortfalls that hit a schedule.
+// listMissedSales returns the shortfalls that hit a schedule.
+func (s *solution) listMissedSales() []shortfall {
+	return slices.DeleteFunc(slices.Clone(s.shortfalls), func(found shortfall) bool {
+		return len(s.listSales(&found)) == 0
+	})
+}
+
+// sumMissedSales returns the energy of listMissedSales.
 func (s *solution) sumMissedSales() (energy float64) {
-	for _, found := range s.shortfalls {
-		if len(s.listSales(&found)) > 0 {
-			energy += float64(found.missing.Abs()) * s.slots[found.slot].hours
-		}
+	for _, found := range s.listMissedSales() {
+		energy += float64(found.missing.Abs()) * s.slots[found.slot].hours
 	}
 	return energy
+}
+
+// getUnusedPower returns the magnitude of the power that a cohort with the given steps could add toward the target, if
+// its charge allowed that.
+func (f *shortfall) getUnusedPower(sum *cohort, steps []siteStep) float64 {
+	switch step := &steps[f.slot]; {
+	case f.target.Region != sum.Region && f.target.Region != dispatch.FleetRegion:
+		return 0
+	case f.missing < 0:
+		return step.power - step.minPower
+	default:
+		return step.maxPower - step.power
+	}
+}
+
+// limitShares sets MaxShare in the holdings of the sites whose shares keep them from a schedule's missing discharge.
+func (s *solution) limitShares(holdings []Holding) {
+	shortfalls := slices.DeleteFunc(s.listMissedSales(), func(found shortfall) bool { return found.missing < 0 })
+	cohorts := s.supply.cohorts
+	usable := make([]float64, len(cohorts))
+	var usableSum, missing float64
+	var steps []siteStep
+	for index := range cohorts {
+		sum := &cohorts[index]
+		steps = s.traceCohort(index, steps)
+		for _, found := range shortfalls {
+			usable[index] += sum.computeDrain(found.getUnusedPower(sum, steps), s.slots[found.slot].hours)
+		}
+		usable[index] = clamp(usable[index], 0, float64(sum.Share))
+		usableSum += usable[index] * sum.Efficiency
+	}
+	for _, found := range shortfalls {
+		missing += float64(found.missing) * s.targetFactor * s.slots[found.slot].hours
+	}
+	neededFraction := min(missing/max(usableSum, 1), 1)
+	for index, cohortIndex := range s.supply.cohortIndexes {
+		fraction := neededFraction * usable[cohortIndex] / max(float64(cohorts[cohortIndex].Share), 1)
+		share := s.supply.Sites[index].Share
+		if moved := units.WattHours(fraction * float64(share)); moved > 0 {
+			holdings[index].LacksCharge, holdings[index].MaxShare = true, share-moved
+		}
+	}
 }

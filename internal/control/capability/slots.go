@@ -33,6 +33,8 @@ type slot struct {
 	// true from the start of the first call on.
 	releasedEnergy float64
 	followsCall    bool
+	// hasActiveCall is true if one of the slot's calls has begun, so that it may have released energy already.
+	hasActiveCall bool
 	// needsRefill is true for a discharge after a call, whose refill takes the free charge of every site first.
 	needsRefill bool
 }
@@ -93,6 +95,7 @@ func buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
 			if claim.Kind == position.KindCall {
 				progress := float64(current.end-claim.Start) / float64(claim.End-claim.Start)
 				current.releasedEnergy, followsCall = current.releasedEnergy+progress*float64(claim.Energy), true
+				current.hasActiveCall = current.hasActiveCall || claim.Start <= claims.Time
 			}
 		}
 		current.releasedEnergy, current.followsCall = min(current.releasedEnergy, commitment), followsCall

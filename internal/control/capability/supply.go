@@ -41,6 +41,9 @@ type cohort struct {
 	freeEnergy float64
 	// releaseFraction is the stored energy that the cohort releases for each Wh of a standby call.
 	releaseFraction float64
+	// released is that for the energy which the active calls have released. refill is the part of pending that
+	// replaces it once they end.
+	released, refill float64
 }
 
 // cohortKey holds what the sites of a cohort have in common.
@@ -51,9 +54,17 @@ type cohortKey struct {
 	classes [5]int8
 }
 
-// NewSupply takes ownership of sites. pending is the part of the commitment that no site holds yet.
-func NewSupply(sites []Site, pending units.WattHours) *Supply {
-	placePending(sites, float64(pending))
+// Reserve is the state of the commitment.
+type Reserve struct {
+	// Pending is the part that no site holds. A contingency makes it negative.
+	Pending units.WattHours
+	// Released is what the active calls have taken from the shares. That energy is above the sites' floors.
+	Released units.WattHours
+}
+
+// NewSupply takes ownership of sites.
+func NewSupply(sites []Site, reserve Reserve) *Supply {
+	placePending(sites, float64(reserve.Pending))
 	placeDisplacedShares(sites)
 	supply := &Supply{Sites: sites, cohortIndexes: make([]int32, len(sites))}
 	indexByKey, shareSum := map[cohortKey]int32{}, 0.0
@@ -78,6 +89,10 @@ func NewSupply(sites []Site, pending units.WattHours) *Supply {
 		sum := &supply.cohorts[index]
 		sum.outlookScale = max(float64(sum.Power.Min)/min(sum.outlookScale, -1), 1)
 		sum.releaseFraction = float64(sum.Share) / max(shareSum, 1)
+		sum.released = sum.releaseFraction * float64(reserve.Released)
+		if reserve.Pending > 0 {
+			sum.refill = float64(sum.pending) * min(float64(reserve.Released)/float64(reserve.Pending), 1)
+		}
 	}
 	return supply
 }

@@ -49,7 +49,7 @@ func ReadCapability(read func(func(*View))) *capability.Fleet {
 // readCapability reuses the supply of the leader's newest escrow while that is recent.
 func readCapability(read func(func(*View))) (*capability.Fleet, supplyReading) {
 	var reading supplyReading
-	var pending, released units.WattHours
+	var reserve capability.Reserve
 	var siteCount int
 	read(func(view *View) {
 		siteCount = len(view.Records)
@@ -60,9 +60,9 @@ func readCapability(read func(func(*View))) (*capability.Fleet, supplyReading) {
 				reading = newest
 			}
 		}
-		pending = view.State.Ledger.Policy.Commitment
+		reserve.Pending = view.State.Ledger.Policy.Commitment
 		for _, call := range view.State.Calls.ListActive() {
-			released += call.Released
+			reserve.Released += call.Released
 		}
 	})
 	if reading.supply == nil {
@@ -70,11 +70,10 @@ func readCapability(read func(func(*View))) (*capability.Fleet, supplyReading) {
 		VisitSites(read, func(view *View, index units.SiteIndex) {
 			sites = view.appendSupply(sites, index)
 			if row := &view.State.Ledger.Rows[index]; row.Counted {
-				pending -= row.Delivery.ComputeReserve(row.Granted)
+				reserve.Pending -= row.Delivery.ComputeReserve(row.Granted)
 			}
 		})
-		// The solver releases the energy of an active call itself, so the floors include it again.
-		reading.supply = capability.NewSupply(sites, max(pending, released))
+		reading.supply = capability.NewSupply(sites, reserve)
 	}
 	return ReadPosition(read, reading.supply.Share()), reading
 }

@@ -216,3 +216,25 @@ func TestUncoveredCommitmentSpeedsUpARefillToAPendingBase(t *testing.T) {
 	require.True(t, m.State.Ledger.Rows[0].HasPendingBase())
 	require.Equal(t, -site.RatedPower, site.status.Power)
 }
+
+// The first region loses its free charge, but its shares hold enough for the sale, and the second has charge to spare.
+func TestSharesMoveAwayFromASaleThatLacksCharge(t *testing.T) {
+	m := newSeededModel(modelFleet{siteCounts: []int{2, 6}, minCharge: 0.9, maxCharge: 0.9, commitmentPerSite: 100_000})
+	none := escrow.Contingency{Kind: escrow.ContingencyNone}
+	m.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{Contingency: &none}})
+	m.runFor(10 * time.Second)
+	start, duration := m.getTime().Wall.Add(time.Minute), 10*time.Minute
+	power := (m.sites[0].RatedPower + m.sites[1].RatedPower) * 3 / 4
+	sale := newBlockSale("a", start, duration, power)
+	sale.SetSchedule.Region = "region-0"
+	m.submitChange(sale)
+	m.runStep()
+	for index := range m.sites[:2] {
+		m.sites[index].chargeWh = float64(m.sites[index].status.RestLevel)
+	}
+	m.runUntil(start, func() {})
+	sold := m.runUntil(start.Add(duration), func() {
+		require.GreaterOrEqual(t, m.State.Ledger.Confirmed, m.State.Ledger.Policy.Commitment)
+	})
+	require.InEpsilon(t, power.For(duration).KWh(), sold.KWh(), 0.01, "sold energy")
+}

@@ -23,6 +23,7 @@ const (
 )
 
 // addClaims sets the charge of each site that outranks restoring a contingency (D1), and the sold part of it.
+// It displaces the shares whose charge a sale lacks, so that they move to unsold charge.
 func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 	holdTime := position.PowerHoldTime
 	if isSplit {
@@ -53,7 +54,8 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 	if !isKnown || l.sales.reservation == nil {
 		return
 	}
-	needsCapacity := l.State.HasSoldEnergy()
+	needsCapacity, ledger := l.State.HasSoldEnergy(), &l.State.Ledger
+	canMoveShares := !isSplit && ledger.Confirmed >= ledger.Policy.GetCommitment()
 	for _, holding := range l.sales.reservation.Holdings {
 		site := &sites[holding.Site]
 		floor := max(l.State.GetFloors(holding.Site).Total(), view.Records[holding.Site].Status.RestLevel)
@@ -62,6 +64,10 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 			maxRaise := l.State.GetDelivery(holding.Site).SubtractLoss(max(holding.MaxFloor-floor, 0))
 			kept := site.Present - site.Granted - maxRaise
 			site.Sold, site.Claimed = max(site.Sold, kept), max(site.Claimed, kept)
+		}
+		if holding.LacksCharge && canMoveShares && site.State == allocator.Active {
+			excess := site.Confirmed - site.Overlap - l.State.GetDelivery(holding.Site).SubtractLoss(holding.MaxShare)
+			site.Displaced, site.CanIncrease = max(site.Displaced, excess), false
 		}
 	}
 }

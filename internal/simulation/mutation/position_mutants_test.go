@@ -5,6 +5,13 @@ var positionMutants = []mutant{
 	{"D4 other regions spend sold energy on a region's shortfall",
 		detector{"control/capability", "TestRegionsShortfallTakesNoSoldEnergyOfAnother", "sold energy"},
 		[]replacement{{"control/capability/solve.go", "power -= regionalMissing", ""}}},
+	{
+		"D1 a share keeps the charge that a sale lacks",
+		detector{"control/round", "TestSharesMoveAwayFromASaleThatLacksCharge", "sold energy"},
+		[]replacement{
+			{"control/round/reservation.go", "holding.LacksCharge && canMoveShares", "false && canMoveShares"},
+		},
+	},
 	{"D1 an order blocks a move of shares",
 		detector{"control/round", "TestOpenOrderBlocksNoMoveOfShares", "the move"}, []replacement{
 			{"control/allocator/increase.go", "p.replaceUnheldShares(grants)", ""},
