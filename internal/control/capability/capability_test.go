@@ -44,6 +44,8 @@ func TestOffersFollowMeterAndDemandLimits(t *testing.T) {
 	site.Export, site.Load = lease.MeterLimit{IsSet: true, Power: 10_000}, 40_000
 	_, block := newTestFleet(site).ComputeOffers(newWindow(0, 1, time.Hour))
 	requireFirmPower(t, 10, block.Up.Power) // Without a forecast, the load may end.
+	_, block = newTestFleet(site).ComputeOffers(newWindow(0, 0.25, time.Hour))
+	requireFirmPower(t, 40*0.9+10, block.Up.Power) // It lasts for a quarter hour.
 
 	site.Outlook = &Outlook{}
 	for index := range site.Outlook.Slots {

@@ -21,6 +21,8 @@ const (
 	marginFactor = 100.0 / (100 - MarginPercent)
 	// loadMargin is the error of every forecast load under which accepted schedules still fit the meter limits.
 	loadMargin = 0.1
+	// loadPersistence is the time within which a slot must start for a site without a forecast to keep its load in it.
+	loadPersistence = 15 * time.Minute
 
 	// OutlookStep is the length of an OutlookSlot.
 	OutlookStep = 15 * time.Minute
@@ -102,14 +104,18 @@ func (s *Site) getLimits(outlookSlot int, variant assumptions) limits {
 		return result
 	}
 	// Without a forecast, the present load may last or end.
-	lowLoad, highLoad, minPower := float64(min(s.Load, 0)), float64(max(s.Load, 0)), result.minPower
+	load, minPower := float64(s.Load), result.minPower
+	lowLoad, highLoad := min(load, 0), max(load, 0)
 	if s.Outlook != nil {
 		slot := &s.Outlook.Slots[outlookSlot]
-		load := convertKilo(slot.LoadKW)
+		load = convertKilo(slot.LoadKW)
 		lowLoad, highLoad = load-variant.loadMargin*math.Abs(load), load+variant.loadMargin*math.Abs(load)
 		if variant.keepsPeaks {
 			minPower, result.peakEnergy = load-convertKilo(slot.DemandLimitKW), convertKilo(slot.PeakKWh)
 		}
+	} else if variant.keepsLoad {
+		least := load * (1 - variant.loadMargin)
+		lowLoad, highLoad = min(load, least), max(load, least)
 	}
 	if s.Import.IsSet {
 		minPower = max(minPower, highLoad-float64(s.Import.Power))

@@ -16,7 +16,9 @@ type slot struct {
 	start, end  fleet.UnixMilli
 	hours       float64
 	outlookSlot int
-	claims      []position.Claim
+	// isNear is true if the slot starts within loadPersistence.
+	isNear bool
+	claims []position.Claim
 	// targets ends with the fleet's, if there is one.
 	targets []dispatch.Target
 	// isOptional is indexed like targets. It marks those that only stand for orders and signals (Position.GetFirm).
@@ -82,6 +84,7 @@ func buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
 		*current = slot{
 			start: interval.Start, end: interval.End, hours: (interval.End - interval.Start).GetOffset().Hours(),
 			outlookSlot: FindOutlookSlot(interval.Start), claims: interval.Claims,
+			isNear: interval.Start < claims.Time.Add(loadPersistence),
 		}
 		current.setTargets(position.ComputeTargets(interval.Claims), claims.RegionCount)
 		var commitment float64

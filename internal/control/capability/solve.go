@@ -26,6 +26,8 @@ type assumptions struct {
 	targetFactor, loadMargin float64
 	// keepsPeaks makes every site hold the demand limits of its plan.
 	keepsPeaks bool
+	// keepsLoad is set for a near slot. The load of a site without a forecast then falls by at most loadMargin.
+	keepsLoad bool
 }
 
 var (
@@ -90,7 +92,7 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 			result.checkpoints = append(result.checkpoints, newest)
 		}
 		current := &slots[slotIndex]
-		for index, sum := range f.listLimits(current.outlookSlot, variant) {
+		for index, sum := range f.listLimits(current, variant) {
 			bounds[index] = f.cohorts[index].addFloors(sum, current, variant)
 		}
 		groups = f.collectBids(groups, current, bounds, reaches)
@@ -228,7 +230,7 @@ func (s *solution) traceCohort(cohortIndex int, steps []siteStep) []siteStep {
 	steps = steps[:0]
 	for index := range s.slots {
 		current, levels := &s.slots[index], s.levels[index]
-		bounds := s.supply.listLimits(current.outlookSlot, s.assumptions)[cohortIndex]
+		bounds := s.supply.listLimits(current, s.assumptions)[cohortIndex]
 		step := siteStep{limits: site.addFloors(bounds, current, s.assumptions), before: state}
 		if targetIndex := current.targetByRegion[site.Region]; targetIndex == noTarget {
 			state = site.widenReach(state, step.limits, current.hours)

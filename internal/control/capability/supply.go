@@ -29,7 +29,8 @@ type Supply struct {
 	// cohortIndexes is indexed like Sites.
 	cohortIndexes []int32
 	// limits holds the limits of the cohorts by variant and outlook slot. A block is summed when it is first needed.
-	limits [variantCount][OutlookSlotCount][]limits
+	// nearLimits holds those of the near slots, which are summed one at a time.
+	limits, nearLimits [variantCount][OutlookSlotCount][]limits
 }
 
 // cohort is the sum of sites that reach their limits together. Its Outlook is that of one of them.
@@ -123,7 +124,9 @@ func (s *Site) computeKey() cohortKey {
 	const sampleCount = 4
 	var maxPower, minPower float64
 	for sample := range sampleCount {
-		bounds := s.getLimits(sample*OutlookSlotCount/sampleCount, firm)
+		variant := firm
+		variant.keepsLoad = sample%2 == 0
+		bounds := s.getLimits(sample*OutlookSlotCount/sampleCount, variant)
 		maxPower, minPower = maxPower+bounds.maxPower/sampleCount, minPower+bounds.minPower/sampleCount
 	}
 	rated, capacity := max(-float64(s.Power.Min), 1), s.getUsableCapacity()+1
@@ -161,10 +164,14 @@ func (c *cohort) addSite(site *Site) {
 	}
 }
 
-// listLimits returns the limits of each cohort in a quarter hour. The caller must not modify them.
-func (s *Supply) listLimits(outlookSlot int, variant assumptions) []limits {
-	first := outlookSlot - outlookSlot%limitBlockSize
+// listLimits returns the limits of each cohort in a slot. The caller must not modify them.
+func (s *Supply) listLimits(current *slot, variant assumptions) []limits {
+	first := current.outlookSlot - current.outlookSlot%limitBlockSize
 	block := s.limits[variant.index][first : first+limitBlockSize]
+	if current.isNear {
+		first, variant.keepsLoad = current.outlookSlot, true
+		block = s.nearLimits[variant.index][first : first+1]
+	}
 	if block[0] == nil {
 		for offset := range block {
 			block[offset] = make([]limits, len(s.cohorts))
@@ -178,7 +185,7 @@ func (s *Supply) listLimits(outlookSlot int, variant assumptions) []limits {
 			}
 		}
 	}
-	return block[outlookSlot-first]
+	return block[current.outlookSlot-first]
 }
 
 // Share returns a supply for another computation, with the same immutable sites and cohorts.

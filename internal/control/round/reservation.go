@@ -18,8 +18,9 @@ import (
 const (
 	// allowanceToleranceDivisor is the ratio of rated power to the power beyond allowances that causes a new split.
 	allowanceToleranceDivisor = 2000
-	// bandHorizon is the time in which a site may reach its band. It covers the age of a status and a round.
-	bandHorizon = 5 * time.Second
+	// bandHorizon is the time in which a site may reach its band. It covers the second for which the site's range
+	// holds, and the way of the next one. A longer time would make an order yield while unsold energy is left.
+	bandHorizon = 2 * time.Second
 )
 
 // addClaims sets the charge of each site that outranks restoring a contingency (D1), and the sold part of it.
@@ -221,6 +222,9 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 			offer.PeakHeadroom, offer.SustainedPeakHeadroom = 0, 0
 			site.Offer = &offer
 		}
+		// A site that its band stops may need to keep less once the sales are divided anew.
+		isStopped := unsold.Clamp(site.Current) != site.Available.Clamp(site.Current)
+		l.sales.isOutdated = l.sales.isOutdated || isStopped
 		site.Available = unsold
 	}
 }
@@ -268,7 +272,7 @@ func (l *leader) listUnsoldRanges(view *View, at fleet.UnixMilli) []lease.PowerR
 	}
 	for band := range l.sales.reservation.ListBands(at, end.Add(bandHorizon)) {
 		record, efficiency := &view.Records[band.Site], l.State.Economics.GetTerms(band.Site).Efficiency
-		elapsed := (view.Now.Sub(record.SampledAt) - age).Round(bandHorizon / 10)
+		elapsed := (view.Now.Sub(record.SampledAt) - age).Round(bandHorizon / 4)
 		charge := record.Status.Charge - record.Status.Power.For(elapsed)
 		unsold := lease.PowerRange{
 			Min: units.Watts(float64(min(charge-band.Max, 0).Over(bandHorizon)) / efficiency),
