@@ -130,9 +130,9 @@ func (s *span) isEvident() bool {
 }
 
 // BoundAttributionError bounds the energy in window that meters cannot assign to one trade: the error of every scope,
-// the energy of signals, and the steps at the ends of window, whose times are uncertain by OnsetError. The trades are
-// due for calendarDuration, which differs from that of window by the drift of the center's clocks. Each scope's energy
-// is rounded to whole watt-hours.
+// and the steps at the ends of window, whose times are uncertain by OnsetError. The trades are due for calendarDuration,
+// which differs from that of window by the drift of the center's clocks. Each scope's energy is rounded to whole
+// watt-hours.
 func (f *Fleet) BoundAttributionError(window Interval, calendarDuration time.Duration) (energyWh float64) {
 	drift := (window.getDuration() - calendarDuration).Abs()
 	for _, scope := range f.Scopes {
@@ -143,8 +143,6 @@ func (f *Fleet) BoundAttributionError(window Interval, calendarDuration time.Dur
 		}
 	}
 	for t := window.Start; t < window.End; t = t.Add(limitsInterval) {
-		signals := f.getRequested(t).sumByKind(fleetIndex)[Signal]
-		energyWh += float64(signals.High-signals.Low) * limitsInterval.Hours()
 		for _, scope := range f.Scopes {
 			if target := scope.FindTarget(t); target.Kind == Active {
 				for part, power := range scope.IteratePower(Interval{t, t.Add(limitsInterval)}) {
