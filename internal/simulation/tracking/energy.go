@@ -14,6 +14,9 @@ const (
 	// SellableFraction is the least part of the batteries' deliverable energy and power that the center must offer. The
 	// rest may be its margin.
 	SellableFraction = 0.9
+	// rechargeFraction is the least part of a site's power on which the center must count for a later recharge. The rest
+	// covers the losses in both directions and its margin.
+	rechargeFraction = 0.5
 	// A call that is behind its energy may run on for maxCallOverrun plus targetTolerance of its duration.
 	maxCallOverrun = 5 * time.Second
 )
@@ -32,6 +35,11 @@ type block struct {
 	duration time.Duration
 }
 
+// isOpen reports whether the claim has been sent by t, and neither refused nor cancelled.
+func (c *Claim) isOpen(t units.Instant) bool {
+	return c.Request.Start <= t && !c.isVoid(t) && !c.isCancelledBy(t)
+}
+
 // listFutureBlocks returns the power in one direction that the claims known at t, of lowestKind and above, still need
 // within scope. The highest power comes first.
 func (f *Fleet) listFutureBlocks(scope *Scope, t units.Instant, sign direction, lowestKind ClaimKind) []block {
@@ -42,8 +50,7 @@ func (f *Fleet) listFutureBlocks(scope *Scope, t units.Instant, sign direction, 
 		if claim.Kind == Call && t >= claim.End.Start && f.hasCallBehind(t) {
 			end = end.Add(GetMaxCallOverrun(claim.End.Start.Sub(claim.Start.Start)))
 		}
-		isOpen := claim.Request.Start <= t && !claim.isVoid(t) && !claim.isCancelledBy(t) && end > t
-		if claim.Kind >= lowestKind && isOpen && power > 0 && scope.includes(claim.Region) {
+		if claim.Kind >= lowestKind && claim.isOpen(t) && end > t && power > 0 && scope.includes(claim.Region) {
 			changes = append(changes, Step{max(claim.Start.Start, t), power}, Step{end, -power})
 		}
 	}
@@ -60,37 +67,99 @@ func (f *Fleet) listFutureBlocks(scope *Scope, t units.Instant, sign direction, 
 	return blocks
 }
 
-// lacksEnergy reports whether the claims of lowestKind and above need all the energy, or all the empty capacity, that
-// the sites of scope in contact have at t. Within any duration a site supplies at most its power for that long.
-func (f *Fleet) lacksEnergy(scope *Scope, t units.Instant, sign direction, lowestKind ClaimKind) bool {
-	blocks := f.listFutureBlocks(scope, t, sign, lowestKind)
-	if len(blocks) == 0 {
-		return false
-	}
-	suppliesWh := make([]float64, len(blocks))
-	sumPart := func(sites []Site) []float64 { return sumSupplies(sites, scope, t, sign, blocks) }
-	for _, partWh := range parallel.MapParts(f.Sites, sumPart) {
-		for index := range blocks {
-			suppliesWh[index] += partWh[index]
-		}
-	}
-	var neededWh float64
-	spareWh := math.Inf(1)
-	if sign > 0 {
-		spareWh = f.GetSpareEnergy(t)
-	}
-	for index, next := range blocks {
-		neededWh += float64(next.power) * next.duration.Hours()
-		if neededWh >= SellableFraction*min(suppliesWh[index], spareWh) {
-			return true
-		}
-	}
-	return false
+// supply is the energy in one direction that sites can give to claims, up to the end of one block.
+type supply struct {
+	// presentWh needs no recharge. rechargedWh includes that in the time which no claim needs, and fullWh any.
+	presentWh, rechargedWh, fullWh float64
 }
 
-// sumSupplies returns, for each block, what those of sites that are in scope and in contact can supply up to its end.
-func sumSupplies(sites []Site, scope *Scope, t units.Instant, sign direction, blocks []block) []float64 {
-	suppliesWh := make([]float64, len(blocks))
+// balance compares the claims in one direction with the supply. Both sides include the center's margin.
+type balance struct {
+	// isClaimed is true if the claims need all the energy, or all the empty capacity, that the sites have.
+	isClaimed bool
+	// lackingWh is what they need beyond that, as far as only a recharge against other claims can add it.
+	lackingWh float64
+}
+
+// computeBalance returns the balance at t of the claims of lowestKind and above, and of the sites of scope in contact.
+// Within any duration a site supplies at most its power for that long.
+func (f *Fleet) computeBalance(scope *Scope, t units.Instant, sign direction, lowestKind ClaimKind) (result balance) {
+	blocks := f.listFutureBlocks(scope, t, sign, lowestKind)
+	if len(blocks) == 0 {
+		return result
+	}
+	freeTimes := map[string]time.Duration{}
+	for _, part := range f.Scopes {
+		freeTimes[part.Region] = f.measureFreeTime(scope, part.Region, t, sign)
+	}
+	sumPart := func(sites []Site) []supply { return sumSupplies(sites, scope, t, sign, blocks, freeTimes) }
+	parts := parallel.MapParts(f.Sites, sumPart)
+	neededWh, spareWh := 0.0, math.Inf(1)
+	if sign > 0 {
+		spareWh = f.GetSpareEnergy(t) - f.sumRefills(scope, t, lowestKind)
+	}
+	for index, next := range blocks {
+		var sum supply
+		for _, part := range parts {
+			sum.presentWh += part[index].presentWh
+			sum.rechargedWh += part[index].rechargedWh
+			sum.fullWh += part[index].fullWh
+		}
+		neededWh += float64(next.power) * next.duration.Hours() / SellableFraction
+		result.isClaimed = result.isClaimed || neededWh >= min(sum.presentWh, spareWh)
+		result.lackingWh = max(result.lackingWh, min(neededWh, sum.fullWh)-sum.rechargedWh,
+			neededWh-spareWh-(sum.rechargedWh-sum.presentWh))
+	}
+	return result
+}
+
+// sumRefills returns the energy of the calls that run at t, and after which a sale of scope discharges. The commitment
+// takes that energy back before the sale (D1, D5). It is zero unless lowestKind includes sales.
+func (f *Fleet) sumRefills(scope *Scope, t units.Instant, lowestKind ClaimKind) (energyWh float64) {
+	for _, call := range f.listOpenCalls(t) {
+		if lowestKind <= Sale && slices.ContainsFunc(f.claims, func(sale Claim) bool {
+			return sale.Kind == Sale && sale.Power > 0 && sale.isOpen(t) && scope.includes(sale.Region) &&
+				sale.End.Start > max(call.End.Start, t)
+		}) {
+			energyWh += float64(call.Power) * call.End.Start.Sub(call.Start.Start).Hours()
+		}
+	}
+	return energyWh
+}
+
+// measureFreeTime returns the time from t until the first sale of scope in one direction, in which no claim known at t
+// steers the sites of region. A signal may go on for all that time.
+func (f *Fleet) measureFreeTime(scope *Scope, region string, t units.Instant, sign direction) (free time.Duration) {
+	var steered []Interval
+	end := Never
+	for index := range f.claims {
+		claim := &f.claims[index]
+		if !claim.isOpen(t) || claim.End.End <= t {
+			continue
+		}
+		if claim.Kind >= Sale && units.Watts(sign)*claim.Power > 0 && scope.includes(claim.Region) {
+			end = min(end, claim.Start.Start)
+		}
+		if claim.Region == "" || claim.Region == region {
+			steered = append(steered, Interval{claim.Start.Start, claim.End.End})
+			if claim.Kind == Signal {
+				return 0
+			}
+		}
+	}
+	for _, next := range steered { // The claims ascend by their starts.
+		free += max(min(next.Start, end).Sub(t), 0)
+		t = max(t, next.End)
+	}
+	return free + max(end.Sub(t), 0)
+}
+
+// sumSupplies returns the supply for each block of those of sites that are in scope and in contact. freeTimes holds the
+// results of measureFreeTime by region, and that of the fleet for a region without claims.
+func sumSupplies(
+	sites []Site, scope *Scope, t units.Instant, sign direction, blocks []block, freeTimes map[string]time.Duration,
+) []supply {
+	supplies := make([]supply, len(blocks))
 	for _, site := range sites {
 		if !scope.includes(site.Region) {
 			continue
@@ -99,26 +168,52 @@ func sumSupplies(sites []Site, scope *Scope, t units.Instant, sign direction, bl
 		if !state.IsLeased || state.SilentSince != 0 {
 			continue
 		}
-		power, energyWh := state.Range.High, state.DeliverableWh
+		power, rechargePower, energyWh := state.Range.High, -state.Range.Low, state.DeliverableWh
 		if sign < 0 {
-			power, energyWh = -state.Range.Low, state.FreeCapacityWh
+			power, rechargePower, energyWh = rechargePower, power, state.FreeCapacityWh
 		}
+		freeTime, hasClaims := freeTimes[site.Region]
+		if !hasClaims {
+			freeTime = freeTimes[""]
+		}
+		fullWh := state.DeliverableWh + state.FreeCapacityWh
+		rechargedWh := min(energyWh+rechargeFraction*float64(rechargePower)*freeTime.Hours(), fullWh)
+		// A site that is nearly empty, or nearly full, has its whole power again after a recharge.
+		fullPower := max(power, rechargePower)
 		var hours float64
 		for index, next := range blocks {
 			hours += next.duration.Hours()
 			// A site below its floor takes the missing energy from the others.
-			suppliesWh[index] += min(float64(power)*hours, energyWh)
+			supplies[index].presentWh += min(float64(power)*hours, energyWh)
+			supplies[index].rechargedWh += min(float64(power)*hours, rechargedWh)
+			supplies[index].fullWh += min(float64(fullPower)*hours, fullWh)
 		}
 	}
-	return suppliesWh
+	return supplies
 }
 
-// isClaimed is lacksEnergy for any scope that shares sites with scope.
-func (f *Fleet) isClaimed(scope *Scope, t units.Instant, sign direction, lowestKind ClaimKind) bool {
-	return slices.ContainsFunc(f.Scopes, func(other *Scope) bool {
-		overlaps := scope.includes(other.Region) || other.includes(scope.Region)
-		return overlaps && f.lacksEnergy(other, t, sign, lowestKind)
-	})
+// findTightestBalance combines computeBalance for every scope that shares sites with scope.
+func (f *Fleet) findTightestBalance(scope *Scope, t units.Instant, sign direction, kind ClaimKind) (result balance) {
+	for _, other := range f.Scopes {
+		if scope.includes(other.Region) || other.includes(scope.Region) {
+			next := f.computeBalance(other, t, sign, kind)
+			result = balance{result.isClaimed || next.isClaimed, max(result.lackingWh, next.lackingWh)}
+		}
+	}
+	return result
+}
+
+// boundRecharge returns the magnitude of the power at which scope may run against a target of orders and signals alone,
+// toward the energy or the empty capacity that a sale lacks. The time for that is sold too (D1). Within MaxOffTarget,
+// which a controller has to end it, that power adds no more than the sale has lacked.
+func (f *Fleet) boundRecharge(scope *Scope, t units.Instant, sign direction, present balance) units.Watts {
+	p := f.getRequested(t)
+	hasFirmClaim := func(d *scopeDemands) bool { return !d[Call].mayBeIdle || !d[Sale].mayBeIdle && d[Order].mayBeIdle }
+	if scope.FindTarget(t).Kind != Active || hasFirmClaim(&p[fleetIndex]) || hasFirmClaim(&p[scope.index]) {
+		return 0
+	}
+	earlier := f.findTightestBalance(scope, max(t.Add(-MaxOffTarget), 0), sign, Sale)
+	return units.Watts(max(present.lackingWh, earlier.lackingWh) / MaxOffTarget.Hours())
 }
 
 // isPreparingForSale reports whether s is off a target of orders and signals alone, toward the energy or the empty
@@ -127,24 +222,45 @@ func (f *Fleet) isPreparingForSale(scope *Scope, s *span) bool {
 	p := f.getRequested(s.Start)
 	hasFirmClaim := func(d *scopeDemands) bool { return !d[Call].mayBeIdle || !d[Sale].mayBeIdle && d[Order].mayBeIdle }
 	return s.period.target.Kind == Active && !hasFirmClaim(&p[fleetIndex]) && !hasFirmClaim(&p[scope.index]) &&
-		f.isClaimed(scope, s.Start, direction(cmp.Compare(s.getShortfall(), 0)), Sale)
+		f.findTightestBalance(scope, s.Start, direction(cmp.Compare(s.getShortfall(), 0)), Sale).isClaimed
+}
+
+// sumUncoveredSales returns the power that regions within scope lack of their own sales at t, and for which other sites
+// would have to give sold energy. It is in Low for a discharge, and in High for a charge. The regions' own checks judge
+// that they lack it.
+func (f *Fleet) sumUncoveredSales(scope *Scope, t units.Instant) (missing PowerRange) {
+	for _, region := range f.Scopes {
+		target := region.FindTarget(t)
+		if region == scope || !scope.includes(region.Region) || target.Kind != Active {
+			continue
+		}
+		shortfall := f.getRequested(t).sumByKind(region.index)[Sale].clamp(target.Power - region.getPower(t))
+		if shortfall != 0 && slices.ContainsFunc(f.Scopes, func(other *Scope) bool {
+			return other != region && f.computeBalance(other, t, direction(cmp.Compare(shortfall, 0)), Sale).isClaimed
+		}) {
+			missing = missing.add(newPoint(-shortfall).include(0))
+		}
+	}
+	return missing
 }
 
 // boundFirmPower returns target, extended to the power that is left once lower claims have yielded their energy at t
-// (D1). A sale keeps its energy from orders and signals, and a call from all three. Neither offsets recharge.
+// (D1). A sale keeps its energy from orders and signals, and a call from all three. Neither offsets recharge, nor gives
+// its energy for what a region lacks.
 func (f *Fleet) boundFirmPower(scope *Scope, t units.Instant, target PowerRange, recharge units.Watts) PowerRange {
 	sums := f.getRequested(t).sumByKind(scope.index)
 	unsold := sums[Order].add(sums[Signal])
-	firm := newPoint(sums[Call].High + sums[Sale].Low + sums[Sale].High).add(scope.FindTarget(t).addition)
+	firm := newPoint(sums[Call].High + sums[Sale].Low + sums[Sale].High).add(scope.FindTarget(t).addition).
+		add(f.sumUncoveredSales(scope, t))
 	lowest, highest := firm.Low+unsold.Low+recharge, firm.High+unsold.High
-	switch {
-	case f.isClaimed(scope, t, 1, Call):
-		target = target.include(min(lowest-sums[Sale].High, target.Low+recharge))
-	case f.isClaimed(scope, t, 1, Sale):
-		target = target.include(min(lowest, target.Low+recharge))
+	if energy := f.findTightestBalance(scope, t, 1, Sale); energy.isClaimed {
+		if f.findTightestBalance(scope, t, 1, Call).isClaimed {
+			lowest -= sums[Sale].High
+		}
+		target = target.include(min(lowest, target.Low+recharge) - f.boundRecharge(scope, t, 1, energy))
 	}
-	if highest > target.High && f.isClaimed(scope, t, -1, Sale) {
-		target = target.include(highest)
+	if room := f.findTightestBalance(scope, t, -1, Sale); room.isClaimed {
+		target = target.include(max(highest, target.High) + f.boundRecharge(scope, t, -1, room))
 	}
 	return target
 }

@@ -79,7 +79,7 @@ func (f *Fleet) measureSales(spans [][]span) (outcomes []SaleOutcome) {
 // and signals (D1), and then out of its sales in proportion to their power.
 func (f *Fleet) addSaleSample(
 	outcome *SaleOutcome, scope *Scope, spans [][]span, power units.Watts, window Interval,
-) (isDisplaced bool) {
+) (hasHigherClaim bool) {
 	t, hours := window.Start, window.getDuration().Hours()
 	p := f.getRequested(t)
 	own, soldWh := &p[scope.index], float64(power.Abs())*hours
@@ -109,7 +109,7 @@ func (f *Fleet) addSaleSample(
 			outcome.EvidentTime += window.getDuration()
 		}
 	}
-	return false
+	return sold < 0 && f.hasCallBehind(t) // A call that runs on displaces a sold charge, like any call.
 }
 
 // findSpan returns the element of spans that contains t, or nil.

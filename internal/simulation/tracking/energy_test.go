@@ -1,0 +1,70 @@
+package tracking
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// The call has released 10 Wh, and needs at most that. The sale needs 5 Wh.
+func TestOrderYieldsToTheRefillBeforeASale(t *testing.T) {
+	for spareWh, isViolation := range map[float64]bool{15: false, 30: true} {
+		claims := []Claim{
+			newClaim("", Call, 3600, 1, 11),
+			newClaim("", Order, 1000, 1, 11),
+			newClaim("", Sale, 1800, 11, 21),
+		}
+		fleet := newFleet(claims, [][2]float64{{1, 3600}, {11, 1800}}...)
+		fleet.GetSpareEnergy = func(units.Instant) float64 { return spareWh }
+		result := editStates(fleet, func(_ units.Instant, state *SiteState) { state.DeliverableWh = 100 })
+		assert.Equal(t, isViolation, len(result.Violations) > 0, "with %.0f Wh", spareWh)
+	}
+}
+
+// The north cannot deliver its sale of 1,000 W. The south gives the fleet's 500 W, and its later sale needs 10 Wh.
+func TestFleetMakesUpForARegionOnlyFromUnsoldEnergy(t *testing.T) {
+	for _, test := range []struct {
+		power         units.Watts
+		deliverableWh float64
+		isViolation   bool
+	}{{500, 10, false}, {500, 100, true}, {400, 10, true}} {
+		south := &Scope{Region: "south", RatedPower: 10_000, Power: []Step{{getInstant(1), test.power}}}
+		south.Power = append(south.Power, Step{getInstant(11), 3600})
+		getSouth := func(t units.Instant) SiteState {
+			return SiteState{
+				Power: south.getPower(
+					t,
+				),
+				Range:         PowerRange{0, 10_000},
+				DeliverableWh: test.deliverableWh,
+				IsLeased:      true,
+			}
+		}
+		getNorth := func(units.Instant) SiteState { return SiteState{IsLeased: true} }
+		fleet := &Fleet{
+			End: getInstant(10), Scopes: []*Scope{{RatedPower: 10_000, Power: south.Power}, {Region: "north"}, south},
+			Sites:          []Site{{"north", getNorth}, {"south", getSouth}},
+			LacksQuorum:    func(units.Instant) bool { return false },
+			GetSpareEnergy: func(units.Instant) float64 { return math.Inf(1) },
+		}
+		fleet.SetClaims([]Claim{
+			newClaim("", Sale, 500, 1, 11), newClaim("north", Sale, 1000, 1, 11), newClaim("south", Sale, 3600, 11, 21),
+		})
+		assert.Equal(t, test.isViolation, len(fleet.Evaluate().Violations) > 0, "%+v", test)
+	}
+}
+
+// The call lacks half of its power, and makes up for that while the sale should charge.
+func TestCallThatRunsOnIsAHigherClaimForASoldCharge(t *testing.T) {
+	for callPower, hasHigherClaim := range map[float64]bool{1000: true, 2100: false} {
+		sale := newClaim("", Sale, -3600, 6, 21)
+		sale.Request = Interval{getInstant(2), getInstant(2)}
+		power := [][2]float64{{1, callPower}, {5, 2000}, {9, -3600}}
+		sales := newFleet([]Claim{newClaim("", Call, 2000, 1, 5), sale}, power...).Evaluate().Sales
+		assert.True(t, sales[0].IsShort())
+		assert.Equal(t, hasHigherClaim, sales[0].HasHigherClaim, "after a call at %.0f W", callPower)
+	}
+}
