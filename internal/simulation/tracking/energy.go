@@ -41,17 +41,23 @@ func (c *Claim) isOpen(t units.Instant) bool {
 }
 
 // listFutureBlocks returns the power in one direction that the claims known at t, of lowestKind and above, still need
-// within scope. The highest power comes first.
+// within scope. The highest power comes first. A sold charge or rest needs a discharge of zero, beside which the sites
+// must offset any recharge to a floor.
 func (f *Fleet) listFutureBlocks(scope *Scope, t units.Instant, sign direction, lowestKind ClaimKind) []block {
 	var changes []Step
+	var rest block
 	for index := range f.claims {
 		claim := &f.claims[index]
 		power, end := units.Watts(sign)*claim.Power, min(claim.End.End, max(claim.End.Start, t).Add(leaseDuration))
 		if claim.Kind == Call && t >= claim.End.Start && f.hasCallBehind(t) {
 			end = end.Add(GetMaxCallOverrun(claim.End.Start.Sub(claim.Start.Start)))
 		}
-		if claim.Kind >= lowestKind && claim.isOpen(t) && end > t && power > 0 && scope.includes(claim.Region) {
-			changes = append(changes, Step{max(claim.Start.Start, t), power}, Step{end, -power})
+		switch start := max(claim.Start.Start, t); {
+		case claim.Kind < lowestKind || !claim.isOpen(t) || end <= t || !scope.includes(claim.Region):
+		case power > 0:
+			changes = append(changes, Step{start, power}, Step{end, -power})
+		case sign > 0:
+			rest.duration += end.Sub(start)
 		}
 	}
 	slices.SortFunc(changes, func(x, y Step) int { return cmp.Compare(x.Time, y.Time) })
@@ -64,6 +70,9 @@ func (f *Fleet) listFutureBlocks(scope *Scope, t units.Instant, sign direction, 
 		}
 	}
 	slices.SortFunc(blocks, func(x, y block) int { return cmp.Compare(y.power, x.power) })
+	if rest.duration > 0 {
+		blocks = append(blocks, rest)
+	}
 	return blocks
 }
 
@@ -106,7 +115,7 @@ func (f *Fleet) computeBalance(scope *Scope, t units.Instant, sign direction, lo
 			sum.fullWh += part[index].fullWh
 		}
 		neededWh += float64(next.power) * next.duration.Hours() / SellableFraction
-		result.isClaimed = result.isClaimed || neededWh >= min(sum.presentWh, spareWh)
+		result.isClaimed = result.isClaimed || neededWh > min(sum.presentWh, spareWh)
 		result.lackingWh = max(result.lackingWh, min(neededWh, sum.fullWh)-sum.rechargedWh,
 			neededWh-spareWh-(sum.rechargedWh-sum.presentWh))
 	}
@@ -184,8 +193,9 @@ func sumSupplies(
 		for index, next := range blocks {
 			hours += next.duration.Hours()
 			// A site below its floor takes the missing energy from the others.
-			supplies[index].presentWh += min(float64(power)*hours, energyWh)
-			supplies[index].rechargedWh += min(float64(power)*hours, rechargedWh)
+			lowestWh, highestWh := -float64(rechargePower)*hours, float64(power)*hours
+			supplies[index].presentWh += min(max(energyWh, lowestWh), highestWh)
+			supplies[index].rechargedWh += min(max(rechargedWh, lowestWh), highestWh)
 			supplies[index].fullWh += min(float64(fullPower)*hours, fullWh)
 		}
 	}

@@ -68,3 +68,16 @@ func TestCallThatRunsOnIsAHigherClaimForASoldCharge(t *testing.T) {
 		assert.Equal(t, hasHigherClaim, sales[0].HasHigherClaim, "after a call at %.0f W", callPower)
 	}
 }
+
+// One site has 10 Wh. The other is below its floor, and would charge throughout the sale.
+func TestOrderYieldsToTheOffsetOfARechargeDuringASoldCharge(t *testing.T) {
+	for missingWh, isViolation := range map[float64]bool{11: false, 9: true} {
+		claims := []Claim{newClaim("", Order, 1000, 1, 11), newClaim("", Sale, -100, 11, 21)}
+		fleet := newFleet(claims, [][2]float64{{1, 0}, {11, -100}}...)
+		fleet.Sites = append(fleet.Sites, Site{"north", func(units.Instant) SiteState {
+			return SiteState{Range: PowerRange{-10_000, 0}, DeliverableWh: -missingWh, IsLeased: true}
+		}})
+		result := editStates(fleet, func(_ units.Instant, state *SiteState) { state.DeliverableWh = 10 })
+		assert.Equal(t, isViolation, len(result.Violations) > 0, "with %.0f Wh missing", missingWh)
+	}
+}
