@@ -97,7 +97,8 @@ func (c *Client) CreateEnrollmentTokens(
 	)
 }
 
-// RevokeCertificate disconnects a site, and refuses its certificates and its enrollment token. It can enroll with a new token.
+// RevokeCertificate disconnects a site, and refuses its certificates and its enrollment token. It can enroll with a new
+// token.
 func (c *Client) RevokeCertificate(ctx context.Context, siteID string) (Change, error) {
 	return c.submitChange(ctx, http.MethodDelete, getSitePath(siteID)+"/certificate", nil)
 }

@@ -40,9 +40,8 @@ func (c *Client) WriteBackup(ctx context.Context, destination io.Writer) error {
 // newBackupTransport returns a transport for HTTP/1.1, which sends a large body at over twice the rate of HTTP/2.
 func (c *Client) newBackupTransport() *http.Transport {
 	transport := c.transport.Clone()
-	transport.Protocols, transport.TLSClientConfig.NextProtos, transport.DisableKeepAlives = new(
-		http.Protocols,
-	), nil, true
+	transport.Protocols = new(http.Protocols)
+	transport.TLSClientConfig.NextProtos, transport.DisableKeepAlives = nil, true
 	transport.Protocols.SetHTTP1(true)
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := c.transport.DialContext(ctx, network, address)

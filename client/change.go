@@ -83,7 +83,7 @@ type SiteRefusal struct {
 	Reason string `json:"reason"`
 }
 
-// Outcome is how a change request ended (R3).
+// Outcome is how a change request ended: saved, refused or unknown (R3).
 type Outcome string
 
 const (

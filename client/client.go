@@ -92,11 +92,8 @@ func (c *Client) Connect(ctx context.Context) error {
 	var group sync.WaitGroup
 	for index := range c.endpoints {
 		group.Go(func() {
-			if result := c.sendAttempt(
-				ctx,
-				index,
-				request{method: http.MethodGet, path: "/v1/cluster"},
-			); result.failure != nil {
+			result := c.sendAttempt(ctx, index, request{method: http.MethodGet, path: "/v1/cluster"})
+			if result.failure != nil {
 				failures[index] = result.failure
 			}
 		})

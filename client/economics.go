@@ -146,7 +146,8 @@ func (c *Client) UpdateTerms(ctx context.Context, update TermsUpdate) (Change, e
 	return c.submitChange(ctx, http.MethodPatch, "/v1/terms", update)
 }
 
-// GetPrices returns a region's prices in [from, to) at 5 minutes. A zero from means now, and a zero to 24 hours after from.
+// GetPrices returns a region's prices in [from, to) at 5 minutes. A zero from means now, and a zero to 24 hours after
+// from.
 func (c *Client) GetPrices(ctx context.Context, region string, from, to time.Time) (Prices, error) {
 	return c.GetMarketPrices(ctx, region, "", from, to)
 }

@@ -146,7 +146,12 @@ func relaySOCKS(socket net.Conn, nodeAddress string) error {
 
 func TestSetpointContinuesAfterAnyConnectionError(t *testing.T) {
 	t.Parallel()
-	for name, replyCode := range map[string]byte{"node closes the connection": 0, "connection refused": 5, "network unreachable": 3} {
+	replyCodes := map[string]byte{
+		"node closes the connection": 0,
+		"connection refused":         5,
+		"network unreachable":        3,
+	}
+	for name, replyCode := range replyCodes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFixture(t, 1)

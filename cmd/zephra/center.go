@@ -36,7 +36,8 @@ func newCenterCommand() *cobra.Command {
 					return err
 				}
 			}
-			if err = node.Run(command.Context(), options); errors.Is(err, node.ErrRemoved) {
+			err = node.Run(command.Context(), options)
+			if errors.Is(err, node.ErrRemoved) {
 				options.Logger.Warn("stopping", "reason", err)
 				return nil // A service manager must not restart the node.
 			}
@@ -69,10 +70,10 @@ func followClockOffset(path string, options node.Options) error {
 		}
 		return err
 	}
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
+	reloadSignals := make(chan os.Signal, 1)
+	signal.Notify(reloadSignals, syscall.SIGHUP)
 	go func() {
-		for range hangups {
+		for range reloadSignals {
 			if err := loadOffset(); err != nil {
 				options.Logger.Error("cannot load the clock offset", "path", path, "error", err)
 			}

@@ -19,7 +19,8 @@ func newDemoCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := demo.Run(command.Context(), executable, siteCount, os.Stdout); command.Context().Err() == nil {
+			err = demo.Run(command.Context(), executable, siteCount, os.Stdout)
+			if command.Context().Err() == nil {
 				return err
 			}
 			return nil

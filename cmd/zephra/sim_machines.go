@@ -100,7 +100,8 @@ func newMachineCommand(name, summary string, run func(*runner.Machine, context.C
 			bundle, bundleError := runner.ReadBundle(bundleDirectory)
 			executable, executableError := os.Executable()
 			absoluteOutput, err := filepath.Abs(outputDirectory)
-			if err = errors.Join(bundleError, executableError, err); err == nil {
+			err = errors.Join(bundleError, executableError, err)
+			if err == nil {
 				err = run(
 					&runner.Machine{
 						Bundle:          bundle,

@@ -15,9 +15,9 @@ func newVerifyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "verify DIR",
 		Short: "Check a recorded run against every promise",
-		Long: `Check the history in DIR/history, which "zephra sim run --output DIR" recorded, and write DIR/report.json.
-
-The exit code is 0 with no violation, 1 with a violation, and 2 for a history that cannot be checked.`,
+		Long: `Check the history in DIR/history, which "zephra sim run --output DIR" recorded, ` +
+			"and write DIR/report.json.\n\n" +
+			"The exit code is 0 with no violation, 1 with a violation, and 2 for a history that cannot be checked.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return verifyDirectory(arguments[0], command.OutOrStdout())

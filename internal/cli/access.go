@@ -111,9 +111,10 @@ func newCreateTokenCommand() *cobra.Command {
 
 func newEnrollmentTokensCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "create-tokens [SITE...]",
-		Short:   "Create one-time enrollment tokens, which replace those sites' earlier tokens",
-		Example: "  zephra sites create-tokens clinic-7 --output clinic-7.token\n  zephra sites create-tokens --new --output tokens.txt",
+		Use:   "create-tokens [SITE...]",
+		Short: "Create one-time enrollment tokens, which replace those sites' earlier tokens",
+		Example: "  zephra sites create-tokens clinic-7 --output clinic-7.token\n" +
+			"  zephra sites create-tokens --new --output tokens.txt",
 	}
 	selectsNew := command.Flags().Bool(
 		"new",

@@ -22,8 +22,9 @@ func newBacktestCommand() *cobra.Command {
 		Use:   "backtest",
 		Short: "Replay recorded load and prices through the planner; needs no cluster",
 		Args:  cobra.NoArgs,
-		Example: `  zephra backtest --tariff rate.json --load meter.csv --year 2026 --capacity 600kWh --power 200kW --commitment 150kWh
-  zephra backtest --fleet sites.csv --year 2026 --commitment 6MWh`,
+		Example: "  zephra backtest --tariff rate.json --load meter.csv --year 2026 --capacity 600kWh " +
+			"--power 200kW --commitment 150kWh\n" +
+			"  zephra backtest --fleet sites.csv --year 2026 --commitment 6MWh",
 	}
 	inputs := newBacktestInputs()
 	command.Flags().AddFlagSet(inputs.flags)

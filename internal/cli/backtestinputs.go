@@ -37,7 +37,8 @@ type fileSource[Options comparable] struct {
 	options Options
 }
 
-// backtestInputs builds sites from flags and from the rows of a fleet file. Sites share the files that they have in common.
+// backtestInputs builds sites from flags and from the rows of a fleet file. Sites share the files that they have in
+// common.
 type backtestInputs struct {
 	flags     *pflag.FlagSet
 	arguments siteArguments

@@ -122,7 +122,8 @@ func warnOfAdmittedSites(output io.Writer, restored backup.Restored) {
 	if restored.AdmittedSiteCount > 0 {
 		fmt.Fprintf(output, "Warning: site controllers (%d) are admitted with their keys as of control index %d, "+
 			"even if you revoked, replaced or retired them later.\n"+
-			"Before you start the nodes, look for \"site key changed\" with a higher index in the earlier nodes' logs, "+
+			"Before you start the nodes, look for \"site key changed\" with a higher index "+
+			"in the earlier nodes' logs, "+
 			"and repeat this command with --revoke-site for those sites.\n",
 			restored.AdmittedSiteCount, restored.ControlIndex)
 	}

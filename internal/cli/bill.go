@@ -165,7 +165,8 @@ func describeCarryover(rate *tariff.Tariff, earlier tariff.Carryover, months []t
 }
 
 func roundCharges(charges *tariff.Charges) {
-	for _, amount := range []*float64{&charges.Energy, &charges.Demand, &charges.Fixed, &charges.Minimum, &charges.Total} {
+	amounts := []*float64{&charges.Energy, &charges.Demand, &charges.Fixed, &charges.Minimum, &charges.Total}
+	for _, amount := range amounts {
 		*amount = math.Round(*amount*100) / 100
 	}
 }

@@ -88,7 +88,8 @@ func runChange(
 	case isAPIError:
 		err = fmt.Errorf("refused: %w", err)
 	}
-	if err = writeResult(call, writeChange, change, err); err == nil && len(change.RefusedSites) > 0 {
+	err = writeResult(call, writeChange, change, err)
+	if err == nil && len(change.RefusedSites) > 0 {
 		return fmt.Errorf("refused for %d of the sites, and saved for the others", len(change.RefusedSites))
 	}
 	return err

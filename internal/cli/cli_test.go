@@ -153,7 +153,14 @@ func TestUnknownOutcomeNamesIdempotencyKey(t *testing.T) {
 }
 
 func TestParsePower(t *testing.T) {
-	for text, expected := range map[string]client.Watts{"0W": 0, "1.001kW": 1001, "-0.3 MW": -300_000, "+2GW": 2e9, "5kw": 5000} {
+	powers := map[string]client.Watts{
+		"0W":      0,
+		"1.001kW": 1001,
+		"-0.3 MW": -300_000,
+		"+2GW":    2e9,
+		"5kw":     5000,
+	}
+	for text, expected := range powers {
 		if actual, err := parsePower(text); err != nil || actual != expected {
 			t.Errorf("%q: expected %d W, actual %d W (%v)", text, expected, actual, err)
 		}

@@ -73,10 +73,10 @@ func newNodeCommand(
 	)
 }
 
-// markUnknownOutcome adds ErrUnknownOutcome and advice to the error of a request that may have been saved.
-func markUnknownOutcome(err error, advice string) error {
+// markUnknownOutcome adds ErrUnknownOutcome and nextStep to the error of a request that may have been saved.
+func markUnknownOutcome(err error, nextStep string) error {
 	if client.GetOutcome(err) == client.OutcomeUnknown {
-		return fmt.Errorf("%w; %s: %w", ErrUnknownOutcome, advice, err)
+		return fmt.Errorf("%w; %s: %w", ErrUnknownOutcome, nextStep, err)
 	}
 	return err
 }

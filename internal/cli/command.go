@@ -4,6 +4,7 @@ package cli
 import (
 	"bufio"
 	"context"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -110,7 +111,8 @@ func bindClient(command *cobra.Command, run func(context.Context, invocation) er
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *profilePath == "" {
 			return errors.New(
-				"no profile: set --profile or $" + ProfileVariable + " to the operator.yaml from `zephra cluster init` or `zephra demo`",
+				"no profile: set --profile or $" + ProfileVariable +
+					" to the operator.yaml from `zephra cluster init` or `zephra demo`",
 			)
 		}
 		if *timeout <= 0 {
@@ -146,6 +148,30 @@ func bindQuery[Result any](
 	})
 }
 
+// bindReport is bindQuery for a command with the flag --csv, whose value is useCSV.
+func bindReport[Report any](
+	command *cobra.Command,
+	useCSV *bool,
+	writeText func(io.Writer, Report),
+	writeCSV func(Report, io.Writer) error,
+	query action[Report],
+) *cobra.Command {
+	bindClient(command, func(ctx context.Context, call invocation) error {
+		report, err := query(ctx, call.api, call.arguments)
+		if err == nil && *useCSV {
+			return writeCSV(report, call.output)
+		}
+		return writeResult(call, writeText, report, err)
+	})
+	command.MarkFlagsMutuallyExclusive("csv", "json")
+	return command
+}
+
+// writeCSVRows prints the rows of report as CSV.
+func writeCSVRows[Report interface{ ListRows() [][]string }](report Report, output io.Writer) error {
+	return csv.NewWriter(output).WriteAll(report.ListRows())
+}
+
 // writeResult prints result, or returns err. With --json it also prints an API error as JSON.
 func writeResult[Result any](call invocation, writeText func(io.Writer, Result), result Result, err error) error {
 	switch failure, isAPIError := errors.AsType[*client.Error](err); {
@@ -165,10 +191,8 @@ func writeResult[Result any](call invocation, writeText func(io.Writer, Result),
 // writeJSON has the output format of an indenting encoding/json.Encoder, but streams it in one pass.
 func writeJSON(output io.Writer, value any) error {
 	buffered := bufio.NewWriterSize(output, outputBufferSize)
-	if err := json.MarshalEncode(
-		jsontext.NewEncoder(buffered, jsonv1.DefaultOptionsV1(), jsontext.WithIndent("  ")),
-		value,
-	); err != nil {
+	encoder := jsontext.NewEncoder(buffered, jsonv1.DefaultOptionsV1(), jsontext.WithIndent("  "))
+	if err := json.MarshalEncode(encoder, value); err != nil {
 		return err
 	}
 	return buffered.Flush()

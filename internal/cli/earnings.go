@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/csv"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -21,19 +20,14 @@ func newEarningsCommand() *cobra.Command {
 	command.Flags().StringVar(&query.Month, "month", "", "`month` such as 2027-07; the present one by default")
 	command.Flags().BoolVar(&query.IncludeSites, "sites", false, "add a row for each site")
 	useCSV := command.Flags().Bool("csv", false, "print CSV with a row for each site")
-	bindClient(command, func(ctx context.Context, call invocation) error {
+	getReport := func(ctx context.Context, api *client.Client, arguments []string) (client.EarningsReport, error) {
 		query.IncludeSites = query.IncludeSites || *useCSV
-		if len(call.arguments) > 0 {
-			query.SiteID = call.arguments[0]
+		if len(arguments) > 0 {
+			query.SiteID = arguments[0]
 		}
-		report, err := call.api.GetEarnings(ctx, query)
-		if err == nil && *useCSV {
-			return csv.NewWriter(call.output).WriteAll(report.ListRows())
-		}
-		return writeResult(call, writeEarnings, report, err)
-	})
-	command.MarkFlagsMutuallyExclusive("csv", "json")
-	return command
+		return api.GetEarnings(ctx, query)
+	}
+	return bindReport(command, useCSV, writeEarnings, writeCSVRows, getReport)
 }
 
 func writeEarnings(output io.Writer, report client.EarningsReport) {

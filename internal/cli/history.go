@@ -49,7 +49,8 @@ func newHistoryCommand() *cobra.Command {
 		func(ctx context.Context, api *client.Client, arguments []string) (client.ReadingPage, error) {
 			query.From, query.To = getPeriod()
 			if query.PageToken != "" {
-				query.From = time.Time{} // A relative start has advanced since the previous page, and would skip readings.
+				// A relative start has advanced since the previous page, and would skip readings.
+				query.From = time.Time{}
 			}
 			return api.ListReadings(ctx, arguments[0], query)
 		},

@@ -62,16 +62,11 @@ func newStandbyReportCommand() *cobra.Command {
 	getPeriod := addPeriodFlags(command, 24*time.Hour)
 	intervalMinutes := command.Flags().Int("interval-minutes", 15, "interval length: 1, 5, 10, 15, 30 or 60")
 	useCSV := command.Flags().Bool("csv", false, "print CSV instead of a table")
-	bindClient(command, func(ctx context.Context, call invocation) error {
+	getReport := func(ctx context.Context, api *client.Client, _ []string) (client.StandbyReport, error) {
 		from, to := getPeriod()
-		report, err := call.api.GetStandbyReport(ctx, from, to, *intervalMinutes)
-		if err == nil && *useCSV {
-			return report.WriteCSV(call.output)
-		}
-		return writeResult(call, writeStandbyReport, report, err)
-	})
-	command.MarkFlagsMutuallyExclusive("csv", "json")
-	return command
+		return api.GetStandbyReport(ctx, from, to, *intervalMinutes)
+	}
+	return bindReport(command, useCSV, writeStandbyReport, client.StandbyReport.WriteCSV, getReport)
 }
 
 func writeStandbyReport(output io.Writer, report client.StandbyReport) {

@@ -32,7 +32,8 @@ func newSetReserveCommand() *cobra.Command {
 			if err != nil {
 				return client.Change{}, err
 			}
-			// An energy for one site needs no read, so a node without a quorum receives the change and audits its refusal.
+			// An energy for one site needs no read, so a node without a quorum receives the change and audits its
+			// refusal.
 			if energy := amount.ResolveEnergy(0); energy > 0 && len(siteIDs) == 1 {
 				return api.SetClientReserves(ctx, []client.ClientReserve{{SiteID: siteIDs[0], Reserve: energy}})
 			}

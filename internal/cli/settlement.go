@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/csv"
 	"fmt"
 	"io"
 
@@ -32,18 +31,13 @@ func newShowSettlementCommand() *cobra.Command {
 	flags.StringVar((*string)(&query.By), "by", "trade", "one row for each `trade`, interval or site")
 	flags.IntVar(&query.IntervalMinutes, "interval-minutes", 15, "length of an interval: 5, 10, 15, 30 or 60")
 	useCSV := flags.Bool("csv", false, "print CSV")
-	bindClient(command, func(ctx context.Context, call invocation) error {
-		if len(call.arguments) > 0 {
-			query.Trade = call.arguments[0]
+	getReport := func(ctx context.Context, api *client.Client, arguments []string) (client.SettlementReport, error) {
+		if len(arguments) > 0 {
+			query.Trade = arguments[0]
 		}
-		report, err := call.api.GetSettlement(ctx, query)
-		if err == nil && *useCSV {
-			return csv.NewWriter(call.output).WriteAll(report.ListRows())
-		}
-		return writeResult(call, writeSettlement, report, err)
-	})
-	command.MarkFlagsMutuallyExclusive("csv", "json")
-	return command
+		return api.GetSettlement(ctx, query)
+	}
+	return bindReport(command, useCSV, writeSettlement, writeCSVRows, getReport)
 }
 
 func writeSettlement(output io.Writer, report client.SettlementReport) {

@@ -165,10 +165,11 @@ func writeSite(output io.Writer, site client.Site) {
 
 func newAddSiteCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "add SITE",
-		Short:   "Add a site",
-		Args:    cobra.ExactArgs(1),
-		Example: "  zephra sites add clinic-7 --region north --capacity 600kWh --power 250kW --maker-minimum 5% --client-reserve 20%",
+		Use:   "add SITE",
+		Short: "Add a site",
+		Args:  cobra.ExactArgs(1),
+		Example: "  zephra sites add clinic-7 --region north --capacity 600kWh --power 250kW " +
+			"--maker-minimum 5% --client-reserve 20%",
 	}
 	var site client.SiteSpec
 	var makerMinimum, clientReserve quantity.Floor

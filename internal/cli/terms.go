@@ -49,9 +49,10 @@ func formatLimit(power client.Watts) string {
 
 func newSetTermsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "set [SITE...]",
-		Short:   "Change the given terms of sites, all or none",
-		Example: "  zephra terms set --region north --tariff commercial --time-zone America/Los_Angeles\n  zephra terms set north-0 --export-limit 0kW",
+		Use:   "set [SITE...]",
+		Short: "Change the given terms of sites, all or none",
+		Example: "  zephra terms set --region north --tariff commercial --time-zone America/Los_Angeles\n" +
+			"  zephra terms set north-0 --export-limit 0kW",
 	}
 	var update client.TermsUpdate
 	parseText := func(text string) (string, error) { return text, nil }

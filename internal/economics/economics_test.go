@@ -80,9 +80,12 @@ func BenchmarkFleet(b *testing.B) {
 	})
 	historyStart := inputs.Time.Truncate(time.Hour).Add(-economics.HistoryLength)
 	stored, _ := generate(0, economics.NewTimeRange(historyStart, inputs.Time), nil)
-	readUsage := func(_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
+	readUsage := func(
+		_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage,
+	) ([]telemetry.IntervalUsage, error) {
 		first := stored[0].StartUnixMilli
-		return stored[(period.FromUnixMilli-first)/300_000 : min((period.ToUnixMilli-first)/300_000, int64(len(stored)))], nil
+		start, end := (period.FromUnixMilli-first)/300_000, (period.ToUnixMilli-first)/300_000
+		return stored[start:min(end, int64(len(stored)))], nil
 	}
 	var replanner economics.Replanner
 	for _, name := range []string{"after_failover", "replan", "earnings"} {

@@ -27,7 +27,8 @@ const (
 	readingsPerInterval = int64(telemetry.TotalInterval / lease.ReportInterval)
 	// minCompleteCount is the number of readings from which their mean stands for a whole interval.
 	minCompleteCount = readingsPerInterval * 9 / 10
-	// maxOverload is a ratio of mean power to rated power that no battery reaches, with the errors of its meter and clock.
+	// maxOverload is a ratio of mean power to rated power that no battery reaches, with the errors of its meter and
+	// clock.
 	maxOverload = 1.2
 	// SitesPerTask is the number of sites that one goroutine processes.
 	SitesPerTask = 64

@@ -156,13 +156,11 @@ func (m *siteMemory) updateHistory(
 // buildHorizon returns quarter hours from the running one, or 5-minute slots if a price changes within a quarter hour.
 func (g *Group) buildHorizon(now time.Time) planner.Calendar {
 	start := now.Truncate(defaultStep)
-	fine := g.BuildCalendar(start, start.Add(horizon), commercial.PriceInterval)
-	for quarter := range slices.Chunk(fine.Intervals, int(defaultStep/commercial.PriceInterval)) {
-		if slices.ContainsFunc(
-			quarter,
-			func(interval planner.Interval) bool { return interval.PricePerKWh != quarter[0].PricePerKWh },
-		) {
-			return fine.Slice(int(now.Sub(start)/commercial.PriceInterval), len(fine.Intervals))
+	fullResolution := g.BuildCalendar(start, start.Add(horizon), commercial.PriceInterval)
+	for quarter := range slices.Chunk(fullResolution.Intervals, int(defaultStep/commercial.PriceInterval)) {
+		hasOtherPrice := func(interval planner.Interval) bool { return interval.PricePerKWh != quarter[0].PricePerKWh }
+		if slices.ContainsFunc(quarter, hasOtherPrice) {
+			return fullResolution.Slice(int(now.Sub(start)/commercial.PriceInterval), len(fullResolution.Intervals))
 		}
 	}
 	return g.BuildCalendar(start, start.Add(horizon), defaultStep)

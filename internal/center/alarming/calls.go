@@ -12,7 +12,8 @@ import (
 const (
 	// missedCallAlarmTime is the time after its newest metering for which a call's shortfall is an alarm.
 	missedCallAlarmTime = time.Hour
-	// A shortfall of at most minMissedTime of a call's power, plus 1/missedEnergyDivisor of its energy, raises no alarm.
+	// A shortfall of at most minMissedTime of a call's power, plus 1/missedEnergyDivisor of its energy, raises no
+	// alarm.
 	minMissedTime       = 500 * time.Millisecond
 	missedEnergyDivisor = 100
 )

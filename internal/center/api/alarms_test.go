@@ -172,9 +172,7 @@ func TestExportLimitOfZeroRaisesAnAlarmUnderACommitment(t *testing.T) {
 		requireValue(f.operator.UpdateSettings(t.Context(), client.SettingsUpdate{Commitment: &test.commitment}))(t)
 		requireValue(
 			f.operator.UpdateTerms(t.Context(), client.TermsUpdate{Region: "north", ExportLimit: &test.limit}),
-		)(
-			t,
-		)
+		)(t)
 		f.runSeconds(70)
 		alarms := strings.Join(f.listActive(), "\n")
 		require.Equal(t, test.isExpected, strings.Contains(alarms, "export_blocked [north]"), alarms)

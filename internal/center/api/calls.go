@@ -93,7 +93,8 @@ func convertCalls(view *round.View, calls fleet.CallLog) []client.StandbyCall {
 	return presenter.ConvertAll(calls, func(call fleet.Call) client.StandbyCall {
 		converted := convertCall(&call)
 		if forecast, exists := forecasts[call.ID]; exists {
-			converted.Shortfall, converted.Obstacle, converted.Coverage = forecast.Shortfall, forecast.Obstacle, coverage
+			converted.Shortfall, converted.Obstacle = forecast.Shortfall, forecast.Obstacle
+			converted.Coverage = coverage
 		}
 		return converted
 	})

@@ -154,12 +154,8 @@ func (s *Server) getCapability(ctx context.Context, input *capabilityInput) (cli
 	err := s.runQuery(ctx, &input.WindowQuery, func(query *capabilityQuery) {
 		intervals, block := query.inputs.ComputeOffers(query.window)
 		result.Time, result.Coverage = query.inputs.Position.Time.Time(), query.coverage
-		result.Block, result.Intervals = query.convertOffers(
-			block,
-		), presenter.ConvertAll(
-			intervals,
-			query.convertOffers,
-		)
+		result.Block = query.convertOffers(block)
+		result.Intervals = presenter.ConvertAll(intervals, query.convertOffers)
 		if input.Power != 0 {
 			result.LongestDurationMS = new(query.inputs.FindLongestDuration(query.window, input.Power).Milliseconds())
 		}

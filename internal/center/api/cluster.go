@@ -238,11 +238,8 @@ type streamingWriter struct {
 }
 
 func (w *streamingWriter) Write(data []byte) (int, error) {
-	if err := http.NewResponseController(
-		w.ResponseWriter,
-	).SetWriteDeadline(
-		time.Now().Add(transferTimeout),
-	); err != nil {
+	controller := http.NewResponseController(w.ResponseWriter)
+	if err := controller.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
 		return 0, err
 	}
 	w.hasWritten = true

@@ -287,10 +287,8 @@ func (s *Server) getPrices(ctx context.Context, input *getPricesInput) (client.P
 		return prices, err
 	}
 	end := cmp.Or(input.To, prices.Start.Add(24*time.Hour))
-	if length, limit := end.Sub(
-		prices.Start,
-	), client.MaxPriceCount*commercial.PriceInterval; length <= 0 ||
-		length > limit {
+	length, limit := end.Sub(prices.Start), client.MaxPriceCount*commercial.PriceInterval
+	if length <= 0 || length > limit {
 		return prices, newFinalRefusal(
 			client.CodeInvalid,
 			"from and to span %s; expected more than 0 and at most %s",

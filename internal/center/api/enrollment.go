@@ -116,7 +116,8 @@ func (s *Server) RedeemToken(ctx context.Context, token enrollment.Token, keyHas
 	body, _ := json.Marshal(
 		enrollmentRequest{SiteID: token.SiteID, Secret: token.Secret, KeySHA256: keyHash},
 	) // Encoding strings cannot fail.
-	switch _, failure := s.routeWithAudit(request, enrollmentActor, body); {
+	_, failure := s.routeWithAudit(request, enrollmentActor, body)
+	switch {
 	case failure == nil:
 		return nil
 	case failure.Final:

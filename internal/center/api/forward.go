@@ -115,7 +115,11 @@ func (s *Server) forwardRequest(request *http.Request, body []byte, leader *repl
 
 // waitForLeaderChange returns when ctx ends or leader is deposed. A paused leader resets no connection.
 func (s *Server) waitForLeaderChange(ctx context.Context, leader *replica.Member) {
-	for status, changed := s.backend.WatchStatus(); status.Leader == leader.ID; status, changed = s.backend.WatchStatus() {
+	for {
+		status, changed := s.backend.WatchStatus()
+		if status.Leader != leader.ID {
+			return
+		}
 		select {
 		case <-changed:
 		case <-ctx.Done():

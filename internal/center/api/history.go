@@ -136,7 +136,8 @@ func (s *Server) getSiteEnergy(ctx context.Context, input *siteEnergyInput) (his
 	coverage := client.Coverage{SiteCount: 1}
 	if summary.Newest.Sequence != 0 {
 		newest := site.readings.ConvertStoredReading(summary.Newest)
-		coverage.OldestTimestamp, coverage.StalenessMS, coverage.ReportingCount = newest.Timestamp, newest.StalenessMS, 1
+		coverage.OldestTimestamp, coverage.StalenessMS = newest.Timestamp, newest.StalenessMS
+		coverage.ReportingCount = 1
 	}
 	return client.EnergyHistory{
 		Intervals: presenter.ConvertAll(totals, convertInterval),

@@ -32,10 +32,8 @@ func checkStructure(data []byte) error {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(data), jsontext.AllowInvalidUTF8(true))
 	for range maxTokenCount {
 		_, err := decoder.ReadToken()
-		if failure, ok := errors.AsType[*jsontext.SyntacticError](
-			err,
-		); ok &&
-			errors.Is(err, jsontext.ErrDuplicateName) {
+		failure, ok := errors.AsType[*jsontext.SyntacticError](err)
+		if ok && errors.Is(err, jsontext.ErrDuplicateName) {
 			return fmt.Errorf("field %q appears twice in one object", failure.JSONPointer.LastToken())
 		}
 		if err != nil || decoder.StackDepth() == 0 {

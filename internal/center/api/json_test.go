@@ -8,7 +8,12 @@ import (
 )
 
 func TestRepeatedFieldsAreRefused(t *testing.T) {
-	for _, body := range []string{`{"a":1,"a":2}`, `[{"b":{"a":{},"\u0061":{}}}]`, "{\"b\":\"\xff\\ud800\",\"a\":1e999,\"a\":2}"} {
+	bodies := []string{
+		`{"a":1,"a":2}`,
+		`[{"b":{"a":{},"\u0061":{}}}]`,
+		"{\"b\":\"\xff\\ud800\",\"a\":1e999,\"a\":2}",
+	}
+	for _, body := range bodies {
 		require.EqualError(t, unmarshalBody([]byte(body), new(any)), `field "a" appears twice in one object`, body)
 	}
 }

@@ -130,7 +130,8 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 type gaugeWriter chan<- prometheus.Metric
 
 func (w gaugeWriter) writeValue(name, help string, value float64, labels prometheus.Labels) {
-	w <- prometheus.MustNewConstMetric(prometheus.NewDesc("zephra_"+name, help, nil, labels), prometheus.GaugeValue, value)
+	description := prometheus.NewDesc("zephra_"+name, help, nil, labels)
+	w <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value)
 }
 
 func (w gaugeWriter) writeFlag(name, help string, isSet bool, labels prometheus.Labels) {

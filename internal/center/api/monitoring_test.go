@@ -33,9 +33,7 @@ func TestAlarmsFollowTheirConditions(t *testing.T) {
 	cluster.ReportSite(1, 400_000, 0)
 	requireValue(
 		operator.SetClientReserves(t.Context(), []client.ClientReserve{{SiteID: "site-1", Reserve: 500_000}}),
-	)(
-		t,
-	)
+	)(t)
 	requireAlarms()
 	requireValue(operator.UpdateSettings(t.Context(), client.SettingsUpdate{
 		Commitment: new(
@@ -77,12 +75,8 @@ func TestMetricsAndProbesAnswerWithoutQuorum(t *testing.T) {
 	metrics := getBody(http.StatusOK, cluster.ReadOnlyToken, "/metrics")
 	require.Contains(t, metrics, `zephra_power_watts{region="north"} 7000`)
 	require.Contains(t, metrics, `zephra_alarm_active{alarm="site_below_floor",severity="critical"} 1`)
-	names := regexp.MustCompile(
-		`zephra_\w+`,
-	).FindAllString(
-		string(requireValue(os.ReadFile("../../../deploy/prometheus/alerts.yml"))(t)),
-		-1,
-	)
+	rules := string(requireValue(os.ReadFile("../../../deploy/prometheus/alerts.yml"))(t))
+	names := regexp.MustCompile(`zephra_\w+`).FindAllString(rules, -1)
 	require.NotEmpty(t, names)
 	for _, name := range names {
 		require.Regexp(t, `\n`+name+`[ {]`, metrics)
@@ -108,9 +102,7 @@ func TestAuditLogHasOneRecordForEachOutcome(t *testing.T) {
 				client.WithIdempotencyKey(t.Context(), "repeated"),
 				[]client.ClientReserve{{SiteID: "site-0"}, {SiteID: "absent"}},
 			),
-		)(
-			t,
-		)
+		)(t)
 	}
 	sendRequest(t, cluster, 2, cluster.ReadOnlyToken, orderRequest)
 	sendRequest(t, cluster, 2, "", orderRequest)

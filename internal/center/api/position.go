@@ -50,14 +50,14 @@ func convertDisplacement(displacement position.Displacement) client.Displacement
 
 // listSaleWarnings names the schedules that a saved change displaces, and those that are at risk after it (D4).
 func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, result *fleet.Result) (warnings []string) {
-	mayEndanger := change.PlaceOrder != nil || change.PlaceCall != nil || change.SetSchedule != nil ||
+	mayAffectSchedules := change.PlaceOrder != nil || change.PlaceCall != nil || change.SetSchedule != nil ||
 		change.WithdrawSchedule != 0 || change.StartRaise != nil || change.SetSettings != nil ||
 		change.Economics != nil || change.SetService != nil || change.EditSite != nil ||
 		change.RetireSite != "" || change.RevokeCertificate != ""
 	s.backend.ReadApplied(func(view *round.View) {
 		book := &view.State.Schedules
-		mayEndanger = len(book.Open) > 0 &&
-			(mayEndanger || change.SetReserves != nil && !view.KeepsSoldEnergy(result.Sites))
+		mayAffectSchedules = len(book.Open) > 0 &&
+			(mayAffectSchedules || change.SetReserves != nil && !view.KeepsSoldEnergy(result.Sites))
 		if change.SetSignal != nil { // Its later values are unknown, so nothing can be computed ahead.
 			warnings = presenter.DescribeRisks(book, book.Risks)
 		}
@@ -70,7 +70,7 @@ func (s *Server) listSaleWarnings(ctx context.Context, change *fleet.Change, res
 			})
 		}
 	})
-	if !mayEndanger {
+	if !mayAffectSchedules {
 		return warnings
 	}
 	if !s.capabilityLimiter.startEstimate(ctx) {

@@ -25,9 +25,7 @@ func sendRequest(
 	parts := strings.SplitN(text+" ", " ", 3)
 	request := requireValue(
 		http.NewRequest(parts[0], "https://"+cluster.Profile.Endpoints[node-1]+parts[1], strings.NewReader(parts[2])),
-	)(
-		t,
-	)
+	)(t)
 	request.Header.Set("Authorization", "Bearer "+token)
 	transport := &http.Transport{TLSClientConfig: cluster.ClientTLS, DisableKeepAlives: true}
 	response, err := transport.RoundTrip(request)
@@ -57,10 +55,8 @@ func assertEqual[Value comparable](t testing.TB, name string, expected, actual V
 
 func assertRefused(t *testing.T, expected client.Code, err error) {
 	t.Helper()
-	if failure, ok := errors.AsType[*client.Error](
-		err,
-	); !ok || failure.Code != expected ||
-		failure.Outcome != client.OutcomeRefused {
+	failure, ok := errors.AsType[*client.Error](err)
+	if !ok || failure.Code != expected || failure.Outcome != client.OutcomeRefused {
 		t.Errorf("expected a refusal with code %s, actual %#v", expected, err)
 	}
 }
@@ -76,7 +72,12 @@ func TestTokensAndRoles(t *testing.T) {
 			client.ParseError(sendRequest(t, cluster, 1, token, "GET /v1/cluster")),
 		)
 	}
-	for _, request := range []string{orderRequest, "DELETE /v1/sites/site-0", `PATCH /v1/settings {"commitment_wh":1}`} {
+	requests := []string{
+		orderRequest,
+		"DELETE /v1/sites/site-0",
+		`PATCH /v1/settings {"commitment_wh":1}`,
+	}
+	for _, request := range requests {
 		assertRefused(
 			t,
 			client.CodeForbidden,
@@ -90,10 +91,8 @@ func TestTokensAndRoles(t *testing.T) {
 
 func TestRefusedEnrollmentOmitsTheSecretAndSavesNothing(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
-	request := `POST /v1/enrollments {"secret":"zephra_A","site_id":"site-0","key_sha256":"` + strings.Repeat(
-		"0",
-		64,
-	) + `"`
+	request := `POST /v1/enrollments {"secret":"zephra_A","site_id":"site-0","key_sha256":"` +
+		strings.Repeat("0", 64) + `"`
 	for suffix, code := range map[string]client.Code{"": client.CodeInvalid, "}": client.CodeNotFound} {
 		failure := client.ParseError(sendRequest(t, cluster, 2, "", request+suffix))
 		assertRefused(t, code, failure)

@@ -44,9 +44,7 @@ func TestClosedEarningsShowAClientOnlyItsSites(t *testing.T) {
 	require.ErrorContains(t, err, `the earnings of site "site-0" lack readings`)
 	requireValue(
 		operator.CloseMonth(t.Context(), client.CloseMonthRequest{Month: "2027-07", AllowsIncomplete: true}),
-	)(
-		t,
-	)
+	)(t)
 	secret := cluster.CreateToken(t, config.RoleClient, "site-2")
 	_, body := sendRequest(t, cluster, 2, secret, "GET /v1/earnings?month=2027-07&include_sites=true")
 	assert.Regexp(t, `"discharged_wh":2500.*"closure".*site-2`, string(body))

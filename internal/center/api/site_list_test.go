@@ -59,9 +59,7 @@ func TestSiteFiltersSelectWhatNeedsAttention(t *testing.T) {
 	}
 	requireValue(
 		operator.SetClientReserves(t.Context(), []client.ClientReserve{{SiteID: "site-3", Reserve: 500_000}}),
-	)(
-		t,
-	)
+	)(t)
 	cluster.UpdateView(func(view *round.View) {
 		view.Records[4].Status.Flags = wire.FlagDeviceFault | wire.FlagChargeInvalid
 		view.Records[5].Status.Flags = wire.FlagIslanded

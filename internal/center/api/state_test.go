@@ -67,9 +67,7 @@ func TestReserveIsSavedThenPendingThenEnforced(t *testing.T) {
 			t.Context(),
 			[]client.ClientReserve{{SiteID: "site-0", Reserve: 400_000}, {SiteID: "absent"}},
 		),
-	)(
-		t,
-	)
+	)(t)
 	assertEqual(t, "refused site", "absent", change.RefusedSites[0].SiteID)
 	assertState := func(expected client.ChangeState) {
 		t.Helper()
@@ -91,9 +89,7 @@ func TestStatusSeparatesEnforcedFromLeasedReserve(t *testing.T) {
 	cluster, operator := startFleet(t, 2)
 	requireValue(
 		operator.UpdateSettings(t.Context(), client.SettingsUpdate{Commitment: new(client.WattHours(100_000))}),
-	)(
-		t,
-	)
+	)(t)
 	assertEqual(
 		t,
 		"commitment state",
@@ -151,9 +147,7 @@ func TestOrderExplainsDifference(t *testing.T) {
 	cluster.ReportSite(1, 500_000, 77_000)
 	orderID := requireValue(
 		operator.PlaceOrder(t.Context(), client.OrderRequest{Power: 300_000, Region: "north"}),
-	)(
-		t,
-	).OrderID
+	)(t).OrderID
 	cluster.ApplyCommand(fleet.Command{Setpoints: fleet.SiteValues[units.Watts]{{Site: 0, Value: 200_000}}})
 	assertDelivery := func(expectedPower units.Watts, expectedReasons ...string) {
 		t.Helper()
@@ -175,7 +169,8 @@ func TestOrderExplainsDifference(t *testing.T) {
 func TestStoredDataCarriesTimestampAndStaleness(t *testing.T) {
 	cluster, operator := startFleet(t, 1)
 	sampleTime := apitest.StartTime.Add(-time.Minute)
-	reading := requireValue(operator.ListReadings(t.Context(), "site-0", client.ReadingQuery{From: sampleTime.In(time.FixedZone("", 3600))}))(t).Readings[0]
+	query := client.ReadingQuery{From: sampleTime.In(time.FixedZone("", 3600))}
+	reading := requireValue(operator.ListReadings(t.Context(), "site-0", query))(t).Readings[0]
 	assertEqual(t, "boot ID", math.MaxUint64, reading.BootID)
 	assertEqual(t, "timestamp", sampleTime, reading.Timestamp)
 	assertEqual(t, "site timestamp", sampleTime.Add(5*time.Second), reading.SiteTimestamp)

@@ -52,20 +52,16 @@ func acceptToken(tokens credential.Tokens, index int) (client.Token, *client.Err
 			"the Authorization header has no valid bearer token",
 		)
 	case tokens[index].IsRevoked:
-		return convertToken(
-				tokens[index],
-			), newRefusal(
-				client.CodeUnauthenticated,
-				"token %q is revoked",
-				tokens[index].Name,
-			)
+		token := tokens[index]
+		return convertToken(token), newRefusal(client.CodeUnauthenticated, "token %q is revoked", token.Name)
 	default:
 		return convertToken(tokens[index]), nil
 	}
 }
 
 // authenticateRequest returns the request's token. Local state may lack a creation or a revocation, so it suffices
-// only to refuse a revoked token, to pass a request to the leader, which checks again, and to describe this node itself.
+// only to refuse a revoked token, to pass a request to the leader, which checks again, and to describe this node
+// itself.
 func (s *Server) authenticateRequest(request *http.Request) (client.Token, *client.Error) {
 	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || secret == "" {

@@ -223,7 +223,9 @@ func formatValue(value any) string {
 		return lease.AccountingNames[value]
 	case escrow.Contingency:
 		return [...]string{
-			escrow.ContingencyLargestRegion: "largest_region", escrow.ContingencyNone: "none", escrow.ContingencyFixed: fmt.Sprint(value.Energy, "Wh"),
+			escrow.ContingencyLargestRegion: "largest_region",
+			escrow.ContingencyNone:          "none",
+			escrow.ContingencyFixed:         fmt.Sprint(value.Energy, "Wh"),
 		}[value.Kind]
 	default:
 		return fmt.Sprint(value)

@@ -69,9 +69,8 @@ func ConvertChange(decided auditlog.DecidedChange[fleet.Result]) []recordstore.I
 		}
 		for _, refusal := range []*fleet.Refusal{result.Refusal, siteRefusals[siteID]} {
 			if refusal != nil {
-				record.Outcome, record.Code, record.Reason = client.OutcomeRefused, client.Code(
-					refusal.Code,
-				), refusal.Reason
+				record.Outcome = client.OutcomeRefused
+				record.Code, record.Reason = client.Code(refusal.Code), refusal.Reason
 			}
 		}
 		records = append(records, encodeRecord(record, result.Version.Epoch, decided.Sequence, uint32(len(records))))

@@ -110,7 +110,8 @@ func readEntry(path, name string, consume func(io.Reader) error) error {
 	entry, err := archive.Open(name)
 	if err == nil {
 		defer entry.Close()
-		if err = consume(entry); err == nil {
+		err = consume(entry)
+		if err == nil {
 			_, err = io.Copy(io.Discard, entry)
 		}
 	}

@@ -34,10 +34,8 @@ func initCluster(t *testing.T) (options Options, firstNodeFile string) {
 
 // readControlState returns the state in the directory of a voter that is never started.
 func readControlState(t *testing.T, options Options, id units.NodeID) *fleet.State {
-	directory, control := filepath.Join(
-		config.GetDataDirectory(options.ClusterDirectory, id),
-		config.ControlDirectory,
-	), &controlState{}
+	directory := filepath.Join(config.GetDataDirectory(options.ClusterDirectory, id), config.ControlDirectory)
+	control := &controlState{}
 	_, err := consensus.ReplayDirectory(directory, consensus.NewFileStateMachine(directory, control))
 	require.NoError(t, err)
 	return control.state
@@ -80,7 +78,8 @@ func TestIndexesOfLostSitesAreNotReused(t *testing.T) {
 	require.Zero(t, state.Ledger.ShareCapacity, "every site must be retired")
 }
 
-// version1Path is a backup in format version 1, with the enrolled sites clinic, school and depot and the tokens alice and prometheus.
+// version1Path is a backup in format version 1, with the enrolled sites clinic, school and depot and the tokens alice
+// and prometheus.
 const version1Path = "testdata/version-1.zip"
 
 // restoreVersion1 gives the cluster directory the cluster ID of version1Path, and restores that file as nodes 4 to 6.

@@ -27,7 +27,8 @@ type Options struct {
 	config.ClusterSpec
 	// ClusterDirectory is the directory from config.InitCluster.
 	ClusterDirectory string
-	// KeptTokens names the API tokens that stay valid. All others are revoked, because a lost entry may have revoked them.
+	// KeptTokens names the API tokens that stay valid. All others are revoked, because a lost entry may have revoked
+	// them.
 	KeptTokens []string
 	// RevokedSites lists the sites whose certificates are revoked before the first node starts.
 	RevokedSites []string
@@ -78,7 +79,8 @@ func Restore(path string, options Options) (Restored, error) {
 	})
 }
 
-// ForceRecovery is Restore from the stopped voter whose node.yaml is at path. It works on a copy and leaves that disk unchanged.
+// ForceRecovery is Restore from the stopped voter whose node.yaml is at path. It works on a copy and leaves that disk
+// unchanged.
 func ForceRecovery(path string, options Options) (Restored, error) {
 	survivor, err := config.LoadNode(path)
 	if err != nil {

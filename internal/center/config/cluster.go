@@ -49,8 +49,8 @@ func GetProfileFile(directory string) string { return filepath.Join(directory, "
 // GetCAFile returns the path of the CA certificate.
 func GetCAFile(directory string) string { return filepath.Join(directory, caFileName) }
 
-// InitCluster forms a cluster in directory, which must be absent or empty (R2). It writes a certificate
-// authority, two profiles and one self-contained directory for each node.
+// InitCluster forms a cluster in directory, which must be absent or empty, so that it forms only once (R2). It writes
+// a certificate authority, two profiles and one self-contained directory for each node.
 func InitCluster(directory string, spec ClusterSpec) error {
 	secrets, tokens := generateProfileTokens("")
 	nodes, err := spec.buildNodes(tokens)
@@ -107,7 +107,8 @@ func listEndpoints(members []Member) (endpoints []string) {
 	return endpoints
 }
 
-// CreateEmptyDirectory creates a private directory. It fails if the directory has content, so no key or log is overwritten.
+// CreateEmptyDirectory creates a private directory. It fails if the directory has content, so no key or log is
+// overwritten.
 func CreateEmptyDirectory(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err

@@ -46,10 +46,8 @@ func TestNodeDirectoriesAreSelfContained(t *testing.T) {
 		credentials, err := auth.LoadCredentials(node.CAFile, node.CertificateFile, node.KeyFile)
 		require.NoError(t, err)
 		require.NoError(t, credentials.GetCertificate().Leaf.VerifyHostname("127.0.0.1"))
-		if _, err := os.Stat(
-			filepath.Join(node.DataDirectory, ControlDirectory),
-		); os.IsNotExist(err) != isGateway ||
-			node.IsGateway() != isGateway {
+		_, err = os.Stat(filepath.Join(node.DataDirectory, ControlDirectory))
+		if os.IsNotExist(err) != isGateway || node.IsGateway() != isGateway {
 			t.Errorf(
 				"node %d: expected gateway %t, actual %t with control directory error %v",
 				id,
@@ -92,7 +90,13 @@ func TestClusterIsFormedOnlyOnce(t *testing.T) {
 
 func TestInvalidSpecWritesNothing(t *testing.T) {
 	voters := newTestSpec().Voters
-	for _, spec := range []ClusterSpec{{}, {Voters: voters[:2]}, {Voters: voters, Gateways: voters[:1]}, {Voters: voters, Retention: Retention{Totals: -1}}} {
+	invalidSpecs := []ClusterSpec{
+		{},
+		{Voters: voters[:2]},
+		{Voters: voters, Gateways: voters[:1]},
+		{Voters: voters, Retention: Retention{Totals: -1}},
+	}
+	for _, spec := range invalidSpecs {
 		directory := filepath.Join(t.TempDir(), "cluster")
 		err := InitCluster(directory, spec)
 		if _, statErr := os.Stat(directory); err == nil || statErr == nil {
@@ -128,11 +132,8 @@ func FuzzLoadNode(f *testing.F) {
 	_, valid := initTestCluster(f)
 	f.Add(valid)
 	f.Fuzz(func(t *testing.T, text string) {
-		if node, err := loadNodeText(
-			t,
-			text,
-		); err == nil &&
-			(node.ID == 0 || len(node.ListVoters()) < 3 || !filepath.IsAbs(node.KeyFile)) {
+		node, err := loadNodeText(t, text)
+		if err == nil && (node.ID == 0 || len(node.ListVoters()) < 3 || !filepath.IsAbs(node.KeyFile)) {
 			t.Errorf("accepted an unusable node: %+v", node)
 		}
 	})

@@ -62,14 +62,8 @@ func (i *NodeIssuer) loadFiles() error {
 		return err
 	}
 	for id := i.issued.LastNodeID; id > 0; id-- {
-		if err := readYAML(
-			GetNodeFile(i.directory, id),
-			&i.Template,
-			&i.Template.Version,
-		); !errors.Is(
-			err,
-			fs.ErrNotExist,
-		) {
+		err := readYAML(GetNodeFile(i.directory, id), &i.Template, &i.Template.Version)
+		if !errors.Is(err, fs.ErrNotExist) {
 			i.Template.setDefaultPaths()
 			return err
 		}
@@ -107,16 +101,13 @@ func (i *NodeIssuer) ListIssuedNodes() (ids []units.NodeID) {
 }
 
 // IssueCluster writes the nodes of spec under new IDs, and both profiles with new tokens, whose names end with the
-// last result of IssueEpoch. Of the template's tokens only keptTokens remain. formatData fills the voters' data directories concurrently.
+// last result of IssueEpoch. Of the template's tokens only keptTokens remain. formatData fills the voters' data
+// directories concurrently.
 func (i *NodeIssuer) IssueCluster(spec ClusterSpec, keptTokens []string, formatData func(*Node) error) ([]Node, error) {
 	template := i.Template
 	secrets, tokens := generateProfileTokens(fmt.Sprint("-", i.issued.RecoveryEpoch))
-	template.Tokens = append(
-		tokens,
-		slices.DeleteFunc(
-			slices.Clone(template.Tokens),
-			func(token Token) bool { return !slices.Contains(keptTokens, token.Name) },
-		)...)
+	isDropped := func(token Token) bool { return !slices.Contains(keptTokens, token.Name) }
+	template.Tokens = append(tokens, slices.DeleteFunc(slices.Clone(template.Tokens), isDropped)...)
 	nodes, err := spec.buildNodesFrom(template, i.issued.LastNodeID+1)
 	if err == nil {
 		err = i.writeNodes(nodes, formatData)

@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-// From largeFleetSiteCount sites on, the heap may grow by largeFleetGCPercent between collections, and not by Go's 100%.
+// From largeFleetSiteCount sites on, the heap may grow by largeFleetGCPercent between collections, and not by Go's
+// 100%.
 // In a smaller fleet the memory saved would not repay the CPU. See journal/center-memory.md.
 const (
 	largeFleetSiteCount = 50_000

@@ -46,7 +46,8 @@ const (
 	channelPlacement
 )
 
-// keepaliveInterval is the period of TCP keepalives, which end dead standby connections and keep live ones open through NAT.
+// keepaliveInterval is the period of TCP keepalives, which end dead standby connections and keep live ones open through
+// NAT.
 const keepaliveInterval = time.Minute
 
 // controlCheckpointBytes is large, because a checkpoint encodes the whole state.
@@ -108,7 +109,8 @@ func (j periodicJob) run(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-// Run serves until a replicated log fails or the node is removed. When ctx ends, it hands over its sites and leadership and returns nil.
+// Run serves until a replicated log fails or the node is removed. When ctx ends, it hands over its sites and leadership
+// and returns nil.
 // A store that is found corrupt is opened again, which recovers it from the other voters.
 func Run(ctx context.Context, options Options) error {
 	const maxRestartCount = 3 // More corruption than this indicates failing hardware.
@@ -264,7 +266,8 @@ func (n *node) createOperatorAPI() {
 }
 
 func (n *node) runReserveTask(context.Context) error {
-	if finish := n.plane.RunReserveTask(n.backend.reads.ReadNow); finish != nil {
+	finish := n.plane.RunReserveTask(n.backend.reads.ReadNow)
+	if finish != nil {
 		finish()
 	}
 	return nil

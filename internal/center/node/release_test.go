@@ -56,7 +56,8 @@ var volatileFields = []string{
 // explanationPath matches sentences about present contact with the sites. They are not stored, and may be reworded.
 var explanationPath = regexp.MustCompile(`\.split_reason$|\.delivery\.reasons\[`)
 
-// liveSumPath matches sums over the sites in contact. They are not stored. Without such a site, they were 0 and are null.
+// liveSumPath matches sums over the sites in contact. They are not stored. Without such a site, they were 0 and are
+// null.
 var liveSumPath = regexp.MustCompile(
 	`^GET /v1/fleet\.(regions\[\d+\]\.)?(charge_wh|power_w|tradable_wh)$|\.delivery\.delivered_w$`,
 )
@@ -158,7 +159,8 @@ func (f *fixture) extractArchive(path string) (contents manifest) {
 	return contents
 }
 
-// requireSpoolAndBatteryState requires every reading of the archived boot once, and a new boot that continues its meter.
+// requireSpoolAndBatteryState requires every reading of the archived boot once, and a new boot that continues its
+// meter.
 func requireSpoolAndBatteryState(t require.TestingT, spooled []wire.Reading, stored []client.Reading) {
 	last := spooled[len(spooled)-1]
 	var archived, later []client.Reading

@@ -50,7 +50,8 @@ func (w *watchdog) run(ctx context.Context, logger *slog.Logger) {
 		}
 		planning, applying, publishing := w.planning.checkStall(), w.applying.checkStall(), w.publishing.checkStall()
 		isStalled := planning || applying || publishing
-		switch wasStalled := w.isStalled.Swap(isStalled); {
+		wasStalled := w.isStalled.Swap(isStalled)
+		switch {
 		case isStalled && !wasStalled:
 			logger.Error("control logic has stalled; the node is not ready",
 				"planning", planning, "applying", applying, "publishing", publishing)

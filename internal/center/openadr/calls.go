@@ -50,7 +50,7 @@ func formatEndKey(call *fleet.Call) string { return fmt.Sprint("openadr-end-", c
 
 // formatReference omits the span's start, which moves when an event of a higher priority has ended.
 func (s span) formatReference() string {
-	part := s.winner
+	part := s.selected
 	return fmt.Sprintf("%s/%d/%d-%d/%.0fW", part.source.ID, part.intervalID, part.start, s.end, part.value)
 }
 
@@ -84,7 +84,7 @@ func (s *snapshot) listCallSpans(events []*savedEvent) []span {
 		return cmp.Or(cmp.Compare(a.value, b.value), cmp.Compare(b.source.ID, a.source.ID))
 	})
 	return slices.DeleteFunc(spans, func(current span) bool {
-		return current.winner.value < 1 || current.end <= s.now || current.start > horizon
+		return current.selected.value < 1 || current.end <= s.now || current.start > horizon
 	})
 }
 
@@ -128,7 +128,7 @@ func (c *Client) placeCalls(ctx context.Context, state *snapshot, spans []span) 
 		err := c.submitChange(ctx, fleet.Change{
 			Key: fmt.Sprintf("openadr-call-%d-%d-%d", int64(state.now), version.lastID, index),
 			PlaceCall: &fleet.CallRequest{
-				Power: units.Watts(math.Round(current.winner.value)), Reference: reference,
+				Power: units.Watts(math.Round(current.selected.value)), Reference: reference,
 				Start: current.start, Duration: (current.end - current.start).GetOffset(),
 			},
 		})
@@ -151,15 +151,15 @@ func (s *snapshot) findCallProblems(events []*savedEvent, refusals map[string]ca
 			problem = fmt.Errorf("only the next %d calls are placed, so sales do not allow for later ones",
 				maxPlacedCallCount)
 		}
-		problems[current.winner.source.ID] = cmp.Or(problems[current.winner.source.ID], problem)
+		problems[current.selected.source.ID] = cmp.Or(problems[current.selected.source.ID], problem)
 	}
 	for _, current := range events {
-		asksForPower := slices.ContainsFunc(current.segments[client.OpenADRStandbyCall],
+		requestsPower := slices.ContainsFunc(current.segments[client.OpenADRStandbyCall],
 			func(part segment) bool { return part.value >= 1 })
 		hasCall := func(call fleet.Call) bool {
 			return call.Actor == actor && strings.HasPrefix(call.Reference, current.ID+"/")
 		}
-		if asksForPower && !current.IsDeleted && current.end <= s.now && !slices.ContainsFunc(s.calls, hasCall) {
+		if requestsPower && !current.IsDeleted && current.end <= s.now && !slices.ContainsFunc(s.calls, hasCall) {
 			problems[current.ID] = fmt.Errorf("it ended at %s without a call", current.end.FormatRFC3339())
 		}
 	}

@@ -43,8 +43,8 @@ type interval struct {
 	Payloads []payload `json:"payloads"`
 }
 
-// event holds the fields of an OpenADR event that the client uses.
-type event struct {
+// parsedEvent holds the fields of an OpenADR event that the client uses.
+type parsedEvent struct {
 	Priority             uint32
 	ModificationDateTime string
 	Duration             string
@@ -97,23 +97,23 @@ func parseStart(text string, defaultStart fleet.UnixMilli) (fleet.UnixMilli, err
 }
 
 // parseEvent returns an event without segments together with any error.
-func parseEvent(saved openadrstate.Event, mappings []openadrstate.Mapping) (event, error) {
-	parsed := event{Priority: math.MaxUint32, segments: map[string][]segment{}}
+func parseEvent(saved openadrstate.Event, mappings []openadrstate.Mapping) (parsedEvent, error) {
+	parsed := parsedEvent{Priority: math.MaxUint32, segments: map[string][]segment{}}
 	if err := json.Unmarshal([]byte(saved.JSON), &parsed); err != nil {
-		return event{}, err
+		return parsedEvent{}, err
 	}
 	periods, err := parsed.parsePeriods(saved.ReceivedAt)
 	if err != nil {
-		return event{}, err
+		return parsedEvent{}, err
 	}
 	if err := cmp.Or(parsed.checkUnits(mappings), parsed.addIntervals(periods, mappings)); err != nil {
-		return event{end: parsed.end, startsOnReceipt: parsed.startsOnReceipt}, err
+		return parsedEvent{end: parsed.end, startsOnReceipt: parsed.startsOnReceipt}, err
 	}
 	return parsed, nil
 }
 
 // parsePeriods returns the period of each interval, and sets the event's end.
-func (e *event) parsePeriods(receivedAt fleet.UnixMilli) (periods []segment, _ error) {
+func (e *parsedEvent) parsePeriods(receivedAt fleet.UnixMilli) (periods []segment, _ error) {
 	next, err := parseStart(e.IntervalPeriod.Start, receivedAt)
 	if err != nil || len(e.Intervals) == 0 {
 		return nil, err
@@ -139,7 +139,7 @@ func (e *event) parsePeriods(receivedAt fleet.UnixMilli) (periods []segment, _ e
 	return periods, err
 }
 
-func (e *event) addIntervals(periods []segment, mappings []openadrstate.Mapping) error {
+func (e *parsedEvent) addIntervals(periods []segment, mappings []openadrstate.Mapping) error {
 	var lastEnd fleet.UnixMilli
 	var unmappedType string
 	for index, whole := range periods {
@@ -180,7 +180,7 @@ var (
 )
 
 // checkUnits refuses an event that states a unit which contradicts the action or the scale of its mapping.
-func (e *event) checkUnits(mappings []openadrstate.Mapping) error {
+func (e *parsedEvent) checkUnits(mappings []openadrstate.Mapping) error {
 	for _, descriptor := range e.PayloadDescriptors {
 		mapping := findMapping(mappings, descriptor.PayloadType)
 		scales := scalesByAction[mapping.Action]
@@ -198,7 +198,7 @@ func (e *event) checkUnits(mappings []openadrstate.Mapping) error {
 }
 
 // hasExpired reports whether the event can be forgotten. One that starts "now" would then start again.
-func (e *event) hasExpired(now fleet.UnixMilli) bool {
+func (e *parsedEvent) hasExpired(now fleet.UnixMilli) bool {
 	return e.end != 0 && e.end.Add(retentionTime) <= now && !e.startsOnReceipt
 }
 
@@ -212,7 +212,7 @@ func findMapping(mappings []openadrstate.Mapping, payloadType string) openadrsta
 }
 
 // addPayload divides whole evenly among the payload's values, and drops the time after the event's end.
-func (e *event) addPayload(current payload, mapping openadrstate.Mapping, whole segment) error {
+func (e *parsedEvent) addPayload(current payload, mapping openadrstate.Mapping, whole segment) error {
 	if scalesByAction[mapping.Action] == nil {
 		return nil
 	}
@@ -238,7 +238,7 @@ func (e *event) addPayload(current payload, mapping openadrstate.Mapping, whole 
 }
 
 // addSegment merges adjacent segments of equal value. It drops an empty one, which is how an event is cancelled.
-func (e *event) addSegment(action string, part segment) {
+func (e *parsedEvent) addSegment(action string, part segment) {
 	segments := e.segments[action]
 	switch last := len(segments) - 1; {
 	case part.end <= part.start:

@@ -31,7 +31,7 @@ func FuzzParseEvent(f *testing.F) {
 				require.Less(t, part.start, part.end)
 			}
 		}
-		events := []*savedEvent{{event: parsed}}
+		events := []*savedEvent{{parsedEvent: parsed}}
 		for _, update := range resolvePrices(events, client.OpenADRDayAheadPrice, 1_800_000_000_000).listUpdates(nil) {
 			require.Zero(t, update.Start%priceStep)
 			require.LessOrEqual(t, len(update.PerMWh), int((retentionTime+priceHorizon)/commercial.PriceInterval))

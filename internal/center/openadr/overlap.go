@@ -16,7 +16,7 @@ type claim struct {
 // span is a time range in which one claim prevails.
 type span struct {
 	start, end fleet.UnixMilli
-	winner     *claim
+	selected   *claim
 }
 
 // resolveOverlaps returns disjoint spans in ascending order. The lowest priority number prevails, then the claim that
@@ -31,19 +31,19 @@ func resolveOverlaps(claims []claim, compareTies func(a, b claim) int) (spans []
 	}
 	slices.Sort(bounds)
 	bounds = slices.Compact(bounds)
-	winners := make([]*claim, len(bounds))
+	selectedClaims := make([]*claim, len(bounds))
 	for index, current := range claims {
 		for position, _ := slices.BinarySearch(bounds, current.start); bounds[position] < current.end; position++ {
-			winners[position] = &claims[index]
+			selectedClaims[position] = &claims[index]
 		}
 	}
-	for position, winner := range winners {
+	for position, selected := range selectedClaims {
 		switch {
-		case winner == nil:
-		case position > 0 && winners[position-1] == winner:
+		case selected == nil:
+		case position > 0 && selectedClaims[position-1] == selected:
 			spans[len(spans)-1].end = bounds[position+1]
 		default:
-			spans = append(spans, span{start: bounds[position], end: bounds[position+1], winner: winner})
+			spans = append(spans, span{start: bounds[position], end: bounds[position+1], selected: selected})
 		}
 	}
 	return spans

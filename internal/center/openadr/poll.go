@@ -71,14 +71,14 @@ func (c *Client) PollServer(ctx context.Context) error {
 // savedEvent is a saved event and its content under the present mappings.
 type savedEvent struct {
 	openadrstate.Event
-	event
+	parsedEvent
 	parseErr error
 }
 
 func (s *snapshot) parseEvents() (events []*savedEvent) {
 	for _, saved := range s.Progress.Events {
 		parsed, err := parseEvent(saved, s.Settings.Mappings)
-		events = append(events, &savedEvent{Event: saved, event: parsed, parseErr: err})
+		events = append(events, &savedEvent{Event: saved, parsedEvent: parsed, parseErr: err})
 	}
 	return events
 }

@@ -21,7 +21,7 @@ var marketsByAction = map[string]commercial.Market{
 	client.OpenADRDayAheadPrice: commercial.DayAhead, client.OpenADRRealTimePrice: commercial.RealTime,
 }
 
-func (e *event) hasPrices() bool {
+func (e *parsedEvent) hasPrices() bool {
 	return len(e.segments[client.OpenADRDayAheadPrice])+len(e.segments[client.OpenADRRealTimePrice]) > 0
 }
 
@@ -96,7 +96,11 @@ func resolvePrices(events []*savedEvent, action string, now fleet.UnixMilli) pri
 		return aTime.Compare(bTime)
 	}
 	for _, current := range resolveOverlaps(live, compareModifications) {
-		window.updateSlots(current.start, current.end, func(slot *priceSlot) { slot.expected = &current.winner.value })
+		window.updateSlots(
+			current.start,
+			current.end,
+			func(slot *priceSlot) { slot.expected = &current.selected.value },
+		)
 	}
 	return window
 }

@@ -47,7 +47,9 @@ type resource struct {
 }
 
 // listReportMappings returns the mappings of the supported descriptors, and an error if there is any other.
-func (e *event) listReportMappings(mappings []openadrstate.Mapping) (requested []openadrstate.Mapping, err error) {
+func (e *parsedEvent) listReportMappings(
+	mappings []openadrstate.Mapping,
+) (requested []openadrstate.Mapping, err error) {
 	for index, encoded := range e.ReportDescriptors {
 		descriptor := struct {
 			reportTiming

@@ -75,7 +75,8 @@ func convertChargeLevel(view *round.View, site units.SiteIndex) *client.ChargeLe
 	return nil
 }
 
-// IsBelowFloor ignores a raise toward which the site is still charging (E7), and a reserve that a blackout used (S4).
+// IsBelowFloor compares the charge with the floors that the site has confirmed.
+// It ignores a raise toward which the site is still charging (E7), and a reserve that a blackout used (S4).
 func IsBelowFloor(view *round.View, site units.SiteIndex) bool {
 	ledger, status := &view.State.Ledger, &view.Records[site].Status
 	row := &ledger.Rows[site]

@@ -64,7 +64,8 @@ func convertSettings(state *fleet.State) client.Settings {
 	}
 }
 
-// convertContingency states the requirement for the present placement of shares (E6).
+// convertContingency states the reserve beyond the commitment that the loss of any one region, or the fixed setting,
+// requires for the present placement of shares (E6).
 func convertContingency(ledger *escrow.Ledger) client.ContingencyStatus {
 	required, outsideRegion := ledger.Policy.GetRequirement()
 	if outsideRegion > 0 {

@@ -85,7 +85,8 @@ func (c *reportCache) getReport(ctx context.Context, settle settleFunc) (*Report
 	}
 }
 
-// refreshReport calls getReport, and replaces a stale result before it expires. Requests do not wait for the replacement.
+// refreshReport calls getReport, and replaces a stale result before it expires. Requests do not wait for the
+// replacement.
 func (c *reportCache) refreshReport(ctx context.Context, settle settleFunc) error {
 	result, err := c.getReport(ctx, settle)
 	if err == nil && result.IsStale && time.Now().After(result.refreshAt) {

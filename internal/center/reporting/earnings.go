@@ -144,9 +144,8 @@ func (s *Service) SetStoredStaleness(ctx context.Context, coverage *client.Cover
 					continue
 				}
 				converter := presenter.NewReadingConverter(view, index, readAt)
-				if reading := converter.ConvertStoredReading(
-					newest[position],
-				); reading.StalenessMS > coverage.StalenessMS {
+				reading := converter.ConvertStoredReading(newest[position])
+				if reading.StalenessMS > coverage.StalenessMS {
 					coverage.OldestTimestamp, coverage.StalenessMS = reading.Timestamp, reading.StalenessMS
 				}
 			}

@@ -120,13 +120,8 @@ func (t *Tracker) ObserveView(view *round.View) {
 	if isContinuous {
 		last := &t.Spans[len(t.Spans)-1]
 		boundary := time.UnixMilli(last.StartUnixMilli).Truncate(time.Minute).Add(time.Minute).UnixMilli()
-		last.EndUnixMilli, last.StandbyReserve = min(
-			max(last.EndUnixMilli, now),
-			boundary,
-		), mergeReserves(
-			last.StandbyReserve,
-			reserve,
-		)
+		last.EndUnixMilli = min(max(last.EndUnixMilli, now), boundary)
+		last.StandbyReserve = mergeReserves(last.StandbyReserve, reserve)
 		if now >= boundary {
 			t.addSpan(boundary, now, mergeReserves(t.previous, reserve))
 		}

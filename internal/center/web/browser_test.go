@@ -112,7 +112,8 @@ func TestFleetPageOpensWithHistoryAndAgesWithoutCenter(t *testing.T) {
 
 	f.cluster.SetLeader(0)
 	f.WaitForText("Disconnected.* No current data from the center")
-	// The cluster's clock is stopped and the page's wall clock steps back, so only the page's monotonic clock can add to the age.
+	// The cluster's clock is stopped and the page's wall clock steps back, so only the page's monotonic clock can add
+	// to the age.
 	webtest.RunAction(f.Browser, chromedp.Evaluate[chromedp.Void](`Date.now = () => 0`))
 	f.WaitForText(`Fleet power 50 kW No target 2 of 120 sites 16:00:00 · ≤ (9|\d\d) s old`)
 	f.cluster.SetLeader(1)
@@ -140,7 +141,13 @@ func TestOrderFormConvertsUnitsAndRetriesWithOneKey(t *testing.T) {
 	f := startFixture(t)
 	f.loseQuorumAfterNextCommit()
 	f.signIn(1, "/dispatch", f.cluster.Profile.Token)
-	for name, value := range map[string]string{"direction": "charge", "power_mw": "0.15", "region": "south", "minutes": "5"} {
+	fields := map[string]string{
+		"direction": "charge",
+		"power_mw":  "0.15",
+		"region":    "south",
+		"minutes":   "5",
+	}
+	for name, value := range fields {
 		f.FillField(name, value)
 	}
 	f.ClickText("Place order")

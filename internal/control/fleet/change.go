@@ -108,7 +108,8 @@ type SiteWeight struct {
 	Weight float64
 }
 
-// Evidence is the result of a contact check that started after a lowering was requested (E5).
+// Evidence is the result of a contact check that started after a lowering was requested. No reserve is lowered
+// without it (E5).
 type Evidence struct {
 	// Term is the Raft term of the check. Evidence in an entry of another term is void.
 	Term uint64

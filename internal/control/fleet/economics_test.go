@@ -52,13 +52,8 @@ func TestEconomicsSurviveTheLogAndSnapshotsAndLeaveCopiesUnchanged(t *testing.T)
 	saveChange(
 		Change{Economics: &commercial.Update{SetTerms: &commercial.TermsUpdate{Region: "north", Export: &limit}}},
 	)
-	require.Len(
-		t,
-		applyCommand(
-			Command{Plans: SiteValues[commercial.SavedPlan]{{Value: commercial.SavedPlan{Demand: limit}}}},
-		).Updated,
-		1,
-	)
+	plans := SiteValues[commercial.SavedPlan]{{Value: commercial.SavedPlan{Demand: limit}}}
+	require.Len(t, applyCommand(Command{Plans: plans}).Updated, 1)
 
 	var snapshot bytes.Buffer
 	require.NoError(t, state.WriteSnapshot(&snapshot))

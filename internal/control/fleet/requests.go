@@ -66,7 +66,8 @@ func (t *transaction) applyRequest(request *Request) {
 	t.effect.Results = append(t.effect.Results, result)
 }
 
-// classifyChange reports whether a change needs evidence in the present state (E5), and for which sites.
+// classifyChange reports whether a change lowers a reserve in the present state, and at which sites. A lowering needs
+// the evidence of a contact check (E5).
 func (t *transaction) classifyChange(change *Change) (sites []units.SiteIndex, isLowering bool) {
 	for _, update := range change.SetReserves {
 		if index, refusal := t.findActiveSite(update.Site); refusal == nil {

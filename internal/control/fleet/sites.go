@@ -56,10 +56,8 @@ func (t *transaction) addSites(definitions []SiteDefinition, result *Result) *Re
 				definition.ID,
 			)
 		}
-		if err := escrow.ValidateBase(
-			definition.Capacity,
-			max(definition.MakerMinimum, definition.ClientReserve),
-		); err != nil {
+		base := max(definition.MakerMinimum, definition.ClientReserve)
+		if err := escrow.ValidateBase(definition.Capacity, base); err != nil {
 			return newRefusal(RefusedCapacity, "site %q: %v", definition.ID, err)
 		}
 		if !slices.Contains(regions, definition.Region) {
@@ -151,7 +149,8 @@ func (s *State) resolveFloors(update ReserveUpdate, index units.SiteIndex) (floo
 	return floors
 }
 
-// setReserves decides each site by itself (E5). It returns a refusal only if every site was refused.
+// setReserves decides each site by itself, because a lowering needs contact with that site (E5).
+// It returns a refusal only if every site was refused.
 func (t *transaction) setReserves(updates []ReserveUpdate, evidence *Evidence, result *Result) *Refusal {
 	if refusal := checkUniqueSites(updates, func(u ReserveUpdate) string { return u.Site }); refusal != nil {
 		return refusal

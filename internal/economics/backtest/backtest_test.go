@@ -158,14 +158,8 @@ func TestStandbyCostFollowsThePolicy(t *testing.T) {
 		assertBetween(t, "StandbyCost", report.StandbyCost, previousCost+1, report.BillWithoutBattery.Total)
 		previousCost = report.StandbyCost
 	}
-	if _, err := Run(
-		t.Context(),
-		sites,
-		Options{Policy: escrow.Policy{Commitment: 1_440_001}},
-	); !errors.Is(
-		err,
-		escrow.ErrCapacity,
-	) {
+	_, err := Run(t.Context(), sites, Options{Policy: escrow.Policy{Commitment: 1_440_001}})
+	if !errors.Is(err, escrow.ErrCapacity) {
 		t.Errorf("error for a commitment above capacity: expected ErrCapacity, actual %v", err)
 	}
 }

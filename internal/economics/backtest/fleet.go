@@ -58,10 +58,8 @@ func Run(ctx context.Context, sites []Site, options Options) (Report, error) {
 	for _, candidate := range candidates {
 		shareCapacity += candidate.Limit
 	}
-	if err := escrow.ValidateTarget(
-		options.Policy.Commitment+options.Policy.Contingency.Energy,
-		shareCapacity,
-	); err != nil {
+	target := options.Policy.Commitment + options.Policy.Contingency.Energy
+	if err := escrow.ValidateTarget(target, shareCapacity); err != nil {
 		return Report{}, err
 	}
 

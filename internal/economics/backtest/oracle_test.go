@@ -66,7 +66,8 @@ func computeOptimalSaving(s *Site, floorKWh float64, directory string) (float64,
 	months := s.Tariff.MeasureMonths(loadKW)
 	boundaryPrices := make([]float64, len(months)+1)
 	for index, usage := range months {
-		boundaryPrices[index] = measureRates(s.Tariff, usage).energy[s.Tariff.GetPeriods(usage.Start).Energy] / s.Efficiency
+		period := s.Tariff.GetPeriods(usage.Start).Energy
+		boundaryPrices[index] = measureRates(s.Tariff, usage).energy[period] / s.Efficiency
 	}
 	boundaryPrices[0] = 1e4 // The battery starts at its floor.
 	var saving float64

@@ -145,19 +145,12 @@ func (s *Site) replay(floor units.WattHours, hasForesight bool) Outcome {
 	for slot, actualKW := range loadKW.Values {
 		switch {
 		case !hasForesight && slot%int(forecastReplanInterval/calendar.Step) == 0:
-			plan, planStart = sitePlanner.PlanSite(
-				calendar.Slice(slot, slot+int(forecastHorizon/calendar.Step)),
-				&history,
-				battery,
-			), slot
+			horizon := calendar.Slice(slot, slot+int(forecastHorizon/calendar.Step))
+			plan, planStart = sitePlanner.PlanSite(horizon, &history, battery), slot
 		case hasForesight && slot%int(foresightReplanInterval/calendar.Step) == 0:
 			horizon := calendar.Slice(slot, slot+int(foresightHorizon/calendar.Step))
-			plan, planStart = sitePlanner.PlanKnownLoad(
-				horizon,
-				&history,
-				battery,
-				loadKW.Values[slot:][:len(horizon.Intervals)],
-			), slot
+			knownLoadKW := loadKW.Values[slot:][:len(horizon.Intervals)]
+			plan, planStart = sitePlanner.PlanKnownLoad(horizon, &history, battery, knownLoadKW), slot
 		}
 		batteryKW[slot] = runSlot(&battery, plan, slot-planStart, actualKW, calendar.Step.Hours())
 		history.Observe(calendar, slot, actualKW, batteryKW[slot])
@@ -172,8 +165,10 @@ func (s *Site) replay(floor units.WattHours, hasForesight bool) Outcome {
 		outcome.BillWithoutBattery = s.Tariff.ComputeBillAfter(earlier, loadKW).Charges
 		outcome.BillWithBattery = s.Tariff.ComputeBillAfter(earlier, billedKW).Charges
 	}
-	outcome.TradingRevenue, outcome.SoldKWh, outcome.WearCost = settlement.Revenue, settlement.SoldKWh, outcome.DischargedKWh*s.WearPerKWh
-	outcome.NetSaving = outcome.BillWithoutBattery.Total - outcome.BillWithBattery.Total + outcome.TradingRevenue - outcome.WearCost
+	outcome.TradingRevenue, outcome.SoldKWh = settlement.Revenue, settlement.SoldKWh
+	outcome.WearCost = outcome.DischargedKWh * s.WearPerKWh
+	billSaving := outcome.BillWithoutBattery.Total - outcome.BillWithBattery.Total
+	outcome.NetSaving = billSaving + outcome.TradingRevenue - outcome.WearCost
 	return outcome
 }
 
@@ -185,12 +180,8 @@ func runSlot(battery *planner.Battery, plan *planner.Plan, slot int, loadKW, hou
 		),
 		Max: units.ConvertKW(min(battery.PowerKW, max(battery.ChargeKWh-battery.FloorKWh, 0)*battery.Efficiency/hours)),
 	}
-	powerKW := controller.ApplyMeterLimits(
-		plan.GetMeterLimits(slot),
-		sustainable,
-		units.ConvertKW(loadKW),
-		plan.GetSetpoint(slot),
-	).KW()
+	limits, setpoint := plan.GetMeterLimits(slot), plan.GetSetpoint(slot)
+	powerKW := controller.ApplyMeterLimits(limits, sustainable, units.ConvertKW(loadKW), setpoint).KW()
 	battery.ChargeKWh -= hours * max(powerKW/battery.Efficiency, powerKW*battery.Efficiency)
 	return powerKW
 }

@@ -107,11 +107,8 @@ func findPriceChange(before, after commercial.PriceBook, start, end fleet.UnixMi
 	}
 	for ; start < end; start += fleet.UnixMilli(commercial.PriceInterval.Milliseconds()) {
 		priceBefore, existedBefore := before.GetPrice(start.Time(), commercial.PriceInterval)
-		if price, exists := after.GetPrice(
-			start.Time(),
-			commercial.PriceInterval,
-		); exists != existedBefore ||
-			exists && price != priceBefore {
+		price, exists := after.GetPrice(start.Time(), commercial.PriceInterval)
+		if exists != existedBefore || exists && price != priceBefore {
 			break
 		}
 	}

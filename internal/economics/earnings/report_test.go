@@ -33,7 +33,9 @@ func TestUpdatedReportEqualsANewOneAndReadsOnlyChangedSites(t *testing.T) {
 			month,
 			acceptsStale,
 			func(units.SiteIndex) telemetry.UsageVersion { return version },
-			func(site units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
+			func(
+				site units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage,
+			) ([]telemetry.IntervalUsage, error) {
 				readCount.Add(1)
 				// Each site has a shorter history than the one whose memory it reuses, and a gap.
 				period.FromUnixMilli += int64(site) * 300_000
@@ -72,7 +74,8 @@ func TestUpdatedReportEqualsANewOneAndReadsOnlyChangedSites(t *testing.T) {
 		{"time zone", func() { copyTerms(1).TimeZone = "Asia/Tokyo" }, 1, false},
 		{"no tariff", func() { copyTerms(2).Tariff = "" }, 1, false},
 		{"replaced tariff", func() {
-			inputs.Saved.Tariffs = []commercial.Tariff{{Name: "sample", Source: strings.Replace(inputs.Saved.Tariffs[0].Source, "0.08", "0.5", 1)}}
+			source := strings.Replace(inputs.Saved.Tariffs[0].Source, "0.08", "0.5", 1)
+			inputs.Saved.Tariffs = []commercial.Tariff{{Name: "sample", Source: source}}
 		}, 2, false},
 		{"readings in a running month", addReadings, 0, true},
 		{"refresh", func() { acceptsStale = false }, 3, false},
@@ -98,7 +101,9 @@ func TestBackgroundReportReadsOneSiteAtATime(t *testing.T) {
 	inputs := economicstest.NewInputs(4 * economics.SitesPerTask)
 	inputs.IsBackground = func() bool { return true }
 	var activeCount, busyTime atomic.Int64
-	readUsage := func(units.SiteIndex, telemetry.TimeRange, []telemetry.IntervalUsage) ([]telemetry.IntervalUsage, error) {
+	readUsage := func(
+		units.SiteIndex, telemetry.TimeRange, []telemetry.IntervalUsage,
+	) ([]telemetry.IntervalUsage, error) {
 		defer activeCount.Add(-1)
 		if count := activeCount.Add(1); count > 1 {
 			t.Errorf("concurrent reads: expected 1, actual %d", count)

@@ -106,11 +106,8 @@ func (m *cutModel) enterConstraint(constraint int, violation float64) {
 	var leaving *edge
 	leastRatio, leavingRate := math.Inf(1), 0.0
 	for index, candidate := range m.edges {
-		if rate := computeDot(
-			normal,
-			candidate.direction,
-		); rate > tolerance &&
-			candidate.getWeight()/rate < leastRatio {
+		rate := computeDot(normal, candidate.direction)
+		if rate > tolerance && candidate.getWeight()/rate < leastRatio {
 			leaving, leastRatio, leavingRate = &m.edges[index], candidate.getWeight()/rate, rate
 		}
 	}

@@ -34,13 +34,8 @@ func TestForecastOfAWorkingDay(t *testing.T) {
 				}
 				history.Observe(calendar, slot, loadKW, 0)
 			}
-			plan := new(
-				Planner,
-			).PlanSite(
-				calendar.Slice((30*24+11)*slotsPerHour, len(calendar.Intervals)),
-				&history,
-				testBattery,
-			)
+			horizon := calendar.Slice((30*24+11)*slotsPerHour, len(calendar.Intervals))
+			plan := new(Planner).PlanSite(horizon, &history, testBattery)
 			assertNear(
 				t,
 				test.name+", slots of "+step.String(),
@@ -157,7 +152,8 @@ func TestPlansAreFiniteForAnyHistory(t *testing.T) {
 		for slot := 0; slot < slotCount; slot += 1 + random.IntN(4000)*(random.IntN(500)/499) {
 			history.Observe(calendar, slot, scaleKW*(random.Float64()-0.3), 0)
 		}
-		for _, slot := range sitePlanner.PlanSite(calendar.Slice(slotCount, slotCount+96), &history, testBattery).Slots {
+		horizon := calendar.Slice(slotCount, slotCount+96)
+		for _, slot := range sitePlanner.PlanSite(horizon, &history, testBattery).Slots {
 			require.InDelta(t, 0, slot.LoadKW, 5*scaleKW, "trial %d", trial)
 			require.InDelta(t, 0, slot.setpointKW, testBattery.PowerKW+1e-6, "trial %d", trial)
 			require.GreaterOrEqual(t, slot.DemandLimitKW, 0.0, "trial %d", trial)

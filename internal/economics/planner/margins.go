@@ -18,7 +18,8 @@ const (
 	chargeSpreadCount = 2
 	// marginHours is the time constant with which the limit margin and highMargin grow with the lead.
 	marginHours = 2.4
-	// holdingFraction, of the summed demand rates, is the value of keeping a kWh for an hour against an unforeseen peak.
+	// holdingFraction, of the summed demand rates, is the value of keeping a kWh for an hour against an unforeseen
+	// peak.
 	holdingFraction = 1.9e-5
 )
 

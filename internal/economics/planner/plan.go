@@ -119,9 +119,7 @@ func (p *Plan) setMarginalCosts(source *problem, limitsKW, energyValues []float6
 				}
 			}
 		}
-		p.ReserveCostPerKWhDay += max(
-			energyValues[index]-energyValues[index+1],
-			0,
-		) * 24 / (p.slotHours * float64(len(p.Slots)))
+		valueLoss := max(energyValues[index]-energyValues[index+1], 0)
+		p.ReserveCostPerKWhDay += valueLoss * 24 / (p.slotHours * float64(len(p.Slots)))
 	}
 }

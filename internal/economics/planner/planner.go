@@ -118,13 +118,8 @@ func (p *Planner) priceCharges() {
 	p.lowerKW = resize(p.lowerKW, len(p.upperKW))
 	for index, highestLoadKW := range p.upperKW {
 		charge := &p.problem.charges[index]
-		p.lowerKW[index], p.upperKW[index] = max(
-			charge.peakKW,
-			highestLoadKW-battery.PowerKW,
-		), max(
-			charge.peakKW,
-			highestLoadKW+battery.PowerKW,
-		)
+		p.lowerKW[index] = max(charge.peakKW, highestLoadKW-battery.PowerKW)
+		p.upperKW[index] = max(charge.peakKW, highestLoadKW+battery.PowerKW)
 		charge.ratePerKW = max(charge.tiers.GetMarginalRate(max(charge.peakKW, highestLoadKW)), 0)
 	}
 	for index := range p.problem.slots {
@@ -138,10 +133,8 @@ func (p *Planner) priceCharges() {
 }
 
 func (p *Planner) findOrAddCharge(calendar Calendar, history *History, key chargeKey) int {
-	if index := slices.IndexFunc(
-		p.problem.charges,
-		func(charge demandCharge) bool { return charge.key == key },
-	); index >= 0 {
+	hasKey := func(charge demandCharge) bool { return charge.key == key }
+	if index := slices.IndexFunc(p.problem.charges, hasKey); index >= 0 {
 		return index
 	}
 	tiers := history.computeDemandTiers(calendar, key)

@@ -155,14 +155,8 @@ func TestPlanShavesNoPeakInAFreeDemandTier(t *testing.T) {
 			Demand:     []tariff.Tiers{{{}}},
 			FlatDemand: []tariff.Tiers{tiers},
 		}
-		plan := new(
-			Planner,
-		).PlanKnownLoad(
-			NewCalendar(rate, testStart, time.Hour, 24, nil),
-			&History{},
-			testBattery,
-			createPeakLoad(),
-		)
+		calendar := NewCalendar(rate, testStart, time.Hour, 24, nil)
+		plan := new(Planner).PlanKnownLoad(calendar, &History{}, testBattery, createPeakLoad())
 		assertNear(t, "demand limit", plan.Slots[17].DemandLimitKW, expectedKW, 0.01)
 	}
 }
@@ -175,27 +169,15 @@ func TestEnergyTierFollowsTheMonthsConsumption(t *testing.T) {
 	}
 	rate.EnergySchedule.Weekday[testStart.Month()-1][17] = 1
 	for loadKW, expectedKW := range map[float64]float64{120: 0, 150: 100} {
-		plan := new(
-			Planner,
-		).PlanKnownLoad(
-			NewCalendar(rate, testStart, time.Hour, 24, nil),
-			&History{},
-			testBattery,
-			slices.Repeat([]float64{loadKW}, 24),
-		)
+		calendar := NewCalendar(rate, testStart, time.Hour, 24, nil)
+		plan := new(Planner).PlanKnownLoad(calendar, &History{}, testBattery, slices.Repeat([]float64{loadKW}, 24))
 		assertNear(t, "power at 17:00", plan.Slots[17].PowerKW, expectedKW, 1e-6)
 	}
 }
 
 func TestMarginalCostsIncludeTheDemandCharges(t *testing.T) {
-	plan := new(
-		Planner,
-	).PlanKnownLoad(
-		createCalendar(t, testStart, time.Hour, 1, nil),
-		&History{},
-		testBattery,
-		createPeakLoad(),
-	)
+	calendar := createCalendar(t, testStart, time.Hour, 1, nil)
+	plan := new(Planner).PlanKnownLoad(calendar, &History{}, testBattery, createPeakLoad())
 	// A kWh that is missing in the 5-hour peak raises both peaks by 0.2 kW.
 	const demandCost = (14 + 19) / 5.0
 	assertNear(t, "ReserveCostPerKWhDay", plan.ReserveCostPerKWhDay, 0.95*(demandCost+0.24-0.02)-0.09/0.95, 1e-3)

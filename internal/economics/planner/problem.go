@@ -127,7 +127,7 @@ func (p *problem) convertToDraw(storedKWh float64) float64 {
 }
 
 func (p *problem) getHoldingOffset(slot int) float64 {
-	return (holdingBonusPerKWhHour + p.holdingValuePerKWhHour) * p.slotHours * float64(slot)
+	return (tieBreakPerKWhHour + p.holdingValuePerKWhHour) * p.slotHours * float64(slot)
 }
 
 func (s *slotCost) getPieces() []costPiece { return s.pieces[:s.pieceCount] }

@@ -86,11 +86,8 @@ func (w *demandWindow) takeTradedPower(
 	}
 	tradedKW := -gridKW
 	keys := interval.getChargeKeys()
-	if buy, _ := calendar.Tariff.GetEnergyRates(
-		interval.Start,
-		usage.importKWh,
-		usage.peaks.getPeak(keys[1]),
-	); interval.PricePerKWh > buy {
+	buy, _ := calendar.Tariff.GetEnergyRates(interval.Start, usage.importKWh, usage.peaks.getPeak(keys[1]))
+	if interval.PricePerKWh > buy {
 		headroomKW := math.Inf(1)
 		for _, key := range keys {
 			if calendar.getDemandTiers(key) != nil {

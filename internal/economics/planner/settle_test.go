@@ -50,16 +50,8 @@ func TestNoEnergyIsCreditedToBothTariffAndMarket(t *testing.T) {
 			40,
 			func(time.Time) (float64, bool) { return random.NormFloat64(), random.IntN(9) > 0 },
 		)
-		loadKW, batteryKW, gridKW := make(
-			[]float64,
-			len(calendar.Intervals),
-		), make(
-			[]float64,
-			len(calendar.Intervals),
-		), make(
-			[]float64,
-			len(calendar.Intervals),
-		)
+		slotCount := len(calendar.Intervals)
+		loadKW, batteryKW, gridKW := make([]float64, slotCount), make([]float64, slotCount), make([]float64, slotCount)
 		for slot := range loadKW {
 			loadKW[slot], batteryKW[slot] = 600*random.Float64(), 400*random.Float64()-50
 			gridKW[slot] = loadKW[slot] - batteryKW[slot]

@@ -6,9 +6,9 @@ import (
 	"sort"
 )
 
-// holdingBonusPerKWhHour breaks ties toward early charge and late discharge, which leaves the most
+// tieBreakPerKWhHour breaks ties toward early charge and late discharge, which leaves the most
 // energy for a load above the forecast.
-const holdingBonusPerKWhHour = 1e-7
+const tieBreakPerKWhHour = 1e-7
 
 // segment is a linear part of one slot's cost as a function of the energy stored in that slot.
 type segment struct {

@@ -99,7 +99,8 @@ func (t *Tariff) measureMonth(gridKW series.Series) Usage {
 		gridKW = gridKW.Resample(start, t.DemandWindow, int((usage.End.Sub(start)+t.DemandWindow-1)/t.DemandWindow))
 	}
 	for index, power := range gridKW.Values {
-		if period := periods[(intoHour+time.Duration(index)*gridKW.Step)/time.Hour].Demand; power > usage.PeriodPeakKW[period] {
+		period := periods[(intoHour+time.Duration(index)*gridKW.Step)/time.Hour].Demand
+		if power > usage.PeriodPeakKW[period] {
 			usage.PeriodPeakKW[period], usage.PeakKW = power, max(usage.PeakKW, power)
 		}
 	}

@@ -100,7 +100,8 @@ func (c *converter) readRatchets(tariff *Tariff) (ratchets []Ratchet) {
 	hasFlatDemand := slices.ContainsFunc(slices.Concat(tariff.FlatDemand...), func(t Tier) bool { return t.Rate != 0 })
 	hasDemandTiers := slices.ContainsFunc(slices.Concat(tariff.Energy...), Tier.dependsOnDemand)
 	add := func(key string, read func(key string, value any) Ratchet) {
-		switch value := c.takeField(key); {
+		value := c.takeField(key)
+		switch {
 		case !hasAmount(value):
 			if _, isText := value.(string); isText && value != "" {
 				c.readFraction(key, value)

@@ -91,7 +91,13 @@ func TestDemandIsTheMeanOfAlignedWindows(t *testing.T) {
 
 func TestParseFindsTheRate(t *testing.T) {
 	rate := `{"label": "a", ` + flatEnergy + `}`
-	for _, text := range []string{"\ufeff" + rate, "[" + rate + "]", `{"items": [` + rate + `]}`, strconv.Quote(`{"items": [` + rate + `]}`)} {
+	texts := []string{
+		"\ufeff" + rate,
+		"[" + rate + "]",
+		`{"items": [` + rate + `]}`,
+		strconv.Quote(`{"items": [` + rate + `]}`),
+	}
+	for _, text := range texts {
 		require.Equal(t, mustParse(t, rate), mustParse(t, text))
 	}
 	several := []byte(`[` + rate + `, {"label": "b", "name": "Second", ` + flatEnergy + `}]`)

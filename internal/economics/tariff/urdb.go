@@ -59,7 +59,8 @@ func convertRate(rate object, isSaved bool) (*Tariff, error) {
 		c.readPeriods(tariff.FlatDemandMonths[:], "flatdemandmonths", rate["flatdemandmonths"], len(tariff.FlatDemand))
 	}
 	tariff.Ratchets = c.readRatchets(tariff)
-	if adjustments := c.takeField("fueladjustmentsmonthly"); hasAmount(adjustments) {
+	adjustments := c.takeField("fueladjustmentsmonthly")
+	if hasAmount(adjustments) {
 		for month, value := range c.readArray("fueladjustmentsmonthly", adjustments, 12, 12) {
 			tariff.FuelAdjustments[month] = c.readAmount("fueladjustmentsmonthly", value)
 		}

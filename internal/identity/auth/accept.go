@@ -23,7 +23,8 @@ func AcceptConnections(
 ) {
 	pending := make([]atomic.Pointer[net.Conn], pendingLimit)
 	replacePending := func(index int, connection *net.Conn) {
-		if evicted := pending[index].Swap(connection); evicted != nil {
+		evicted := pending[index].Swap(connection)
+		if evicted != nil {
 			_ = (*evicted).Close()
 		}
 	}

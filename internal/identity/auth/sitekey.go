@@ -35,7 +35,8 @@ func EncodeOfflineCertificate(state tls.ConnectionState) []byte {
 	return nil
 }
 
-// findOfflineCertificate returns the peer's last certificate if the root issued it for the leaf's name and key. It may have expired.
+// findOfflineCertificate returns the peer's last certificate if the root issued it for the leaf's name and key. It may
+// have expired.
 func findOfflineCertificate(state tls.ConnectionState) *x509.Certificate {
 	if len(state.VerifiedChains) == 0 {
 		return nil

@@ -91,10 +91,8 @@ func TestRevocationClosesConnectionsOnEveryNode(t *testing.T) {
 	}
 
 	// A new token in the same directory replaces the key, and so closes the old key's connections.
-	oldKey := c.loadCredentials(
-		enrolled.Sites[0].CertificateFile,
-		enrolled.Sites[0].KeyFile,
-	).GetCertificate().Leaf.PublicKey
+	oldCredentials := c.loadCredentials(enrolled.Sites[0].CertificateFile, enrolled.Sites[0].KeyFile)
+	oldKey := oldCredentials.GetCertificate().Leaf.PublicKey
 	require.NoError(t, c.enrollSite(enrolled, c.createSecret(siteID)))
 	require.NotEqual(
 		t,
@@ -122,14 +120,14 @@ func TestRenewedCertificatesServeWithoutARestart(t *testing.T) {
 	process, err := siteruntime.Start(settings, c.logger)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, process.Close()) }()
-	for _, paths := range [][2]string{{files.CertificateFile, files.KeyFile}, {c.loadNode(0).CertificateFile, c.loadNode(0).KeyFile}} {
+	keyPairs := [][2]string{
+		{files.CertificateFile, files.KeyFile},
+		{c.loadNode(0).CertificateFile, c.loadNode(0).KeyFile},
+	}
+	for _, paths := range keyPairs {
 		c.waitForSuccess(func() error {
-			if expiresAt := c.loadCredentials(
-				paths[0],
-				paths[1],
-			).GetCertificate().Leaf.NotAfter; expiresAt.Before(
-				time.Now().AddDate(0, 11, 0),
-			) {
+			expiresAt := c.loadCredentials(paths[0], paths[1]).GetCertificate().Leaf.NotAfter
+			if expiresAt.Before(time.Now().AddDate(0, 11, 0)) {
 				return fmt.Errorf("%s expires at %v", paths[0], expiresAt)
 			}
 			return nil

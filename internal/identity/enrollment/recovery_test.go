@@ -47,13 +47,8 @@ func TestRestoreAcceptsNoCredentialThatMayHaveBeenRevoked(t *testing.T) {
 	for _, id := range []string{"enrolled", "revoked", "enrolled-later", "offline"} {
 		c.addSite(id)
 	}
-	enrolled, revoked, offline := c.enrollNewKey(
-		"enrolled",
-	), c.enrollNewKey(
-		"revoked",
-	), c.configureOfflineSite(
-		"offline",
-	)
+	enrolled, revoked := c.enrollNewKey("enrolled"), c.enrollNewKey("revoked")
+	offline := c.configureOfflineSite("offline")
 	files := offline.Sites[0]
 	c.setExpiry(files.CertificateFile, time.Now().Add(time.Hour))
 	enrollment.StartRenewal(
@@ -64,23 +59,20 @@ func TestRestoreAcceptsNoCredentialThatMayHaveBeenRevoked(t *testing.T) {
 		c.logger,
 	)
 	c.waitForLogLines("certificate renewed", 1) // Its issuer is now a node.
-	revokedProfile, keptProfile, backupPath := filepath.Join(
-		c.directory,
-		"alice.yaml",
-	), filepath.Join(
-		c.directory,
-		"bob.yaml",
-	), filepath.Join(
-		t.TempDir(),
-		"backup.zip",
-	)
+	revokedProfile, keptProfile := filepath.Join(c.directory, "alice.yaml"), filepath.Join(c.directory, "bob.yaml")
+	backupPath := filepath.Join(t.TempDir(), "backup.zip")
 	c.requireCommand("tokens create alice --role operator --output " + revokedProfile)
 	c.requireCommand("tokens create bob --output " + keptProfile)
 	initialOperator, earlierGateway := c.newClient(config.GetProfileFile(c.directory), 0), c.loadNode(voterCount)
 
 	c.requireCommand("cluster backup " + backupPath)
 	enrolledLater := c.enrollNewKey("enrolled-later")
-	for _, line := range []string{"tokens revoke alice", "sites revoke-certificate revoked", "sites revoke-certificate enrolled-later"} {
+	commandLines := []string{
+		"tokens revoke alice",
+		"sites revoke-certificate revoked",
+		"sites revoke-certificate enrolled-later",
+	}
+	for _, line := range commandLines {
 		c.requireCommand(line)
 	}
 	c.waitForLogLines(`msg="site key changed" site=revoked index=`, nodeCount+1)

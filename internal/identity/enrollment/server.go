@@ -59,8 +59,11 @@ func (s Server) issueCertificate(ctx context.Context, connection *tls.Conn) (cha
 	leaf := state.PeerCertificates[0]
 	if state.NegotiatedProtocol == protocolEnroll {
 		err = s.Registry.RedeemToken(ctx, Token(message), auth.HashPublicKey(leaf))
-	} else if message.SiteID, err = auth.GetSiteID(state); err == nil {
-		err = s.Registry.CheckSiteKey(message.SiteID, auth.GetSiteKey(state))
+	} else {
+		message.SiteID, err = auth.GetSiteID(state)
+		if err == nil {
+			err = s.Registry.CheckSiteKey(message.SiteID, auth.GetSiteKey(state))
+		}
 	}
 	if err != nil {
 		return nil, err

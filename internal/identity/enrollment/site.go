@@ -30,10 +30,8 @@ func EnrollSite(ctx context.Context, config siteconfig.Config, site siteconfig.S
 	if err != nil {
 		return fmt.Errorf("ca_file: %w", err)
 	}
-	if err := errors.Join(
-		os.MkdirAll(filepath.Dir(site.KeyFile), 0o700),
-		os.MkdirAll(filepath.Dir(site.CertificateFile), 0o700),
-	); err != nil {
+	keyDirectory, certificateDirectory := filepath.Dir(site.KeyFile), filepath.Dir(site.CertificateFile)
+	if err := errors.Join(os.MkdirAll(keyDirectory, 0o700), os.MkdirAll(certificateDirectory, 0o700)); err != nil {
 		return err
 	}
 	pendingFile := site.KeyFile + ".pending"
@@ -45,15 +43,8 @@ func EnrollSite(ctx context.Context, config siteconfig.Config, site siteconfig.S
 	if err != nil {
 		return fmt.Errorf("load %s and %s: %w", config.CAFile, pendingFile, err)
 	}
-	chain, err := newClient(
-		config,
-		site,
-		credentials,
-	).requestCertificate(
-		ctx,
-		protocolEnroll,
-		request{SiteID: site.ID, Secret: secret},
-	)
+	message := request{SiteID: site.ID, Secret: secret}
+	chain, err := newClient(config, site, credentials).requestCertificate(ctx, protocolEnroll, message)
 	if err != nil {
 		return err
 	}
@@ -149,7 +140,8 @@ func (c client) exchangeMessages(
 	config := c.credentials.NewClientConfig()
 	config.NextProtos = []string{protocol}
 	connection := tls.Client(plain, config)
-	if err = json.NewEncoder(connection).Encode(message); err == nil {
+	err = json.NewEncoder(connection).Encode(message)
+	if err == nil {
 		err = readMessage(connection, &reply)
 	}
 	if err != nil && ctx.Err() != nil {

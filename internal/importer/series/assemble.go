@@ -88,10 +88,8 @@ func (f *File) detectEnding(data table.Table, columns layout, samples []sample) 
 	}
 	first, last := slices.MinFunc(samples, compareWallTimes).wall, slices.MaxFunc(samples, compareWallTimes).wall
 	isStart := samples[0].length != 0 || columns.isStart
-	if step, _ := findStep(
-		samples,
-	); isStart || first.Sub(first.Truncate(day)) != step ||
-		!last.Equal(last.Truncate(day)) {
+	step, _ := findStep(samples)
+	if isStart || first.Sub(first.Truncate(day)) != step || !last.Equal(last.Truncate(day)) {
 		return false
 	}
 	f.addNote("the timestamps run from %s to midnight, and were read as interval ends", first.Format("15:04"))
@@ -148,16 +146,11 @@ func assembleSeries(samples []sample, location *time.Location, isEnding bool) (S
 		if len(starts) == 0 && !math.IsNaN(row.value) {
 			return Series{}, newSkippedTimeError(row.line, row.wall, location)
 		}
-		if free := slices.IndexFunc(
-			starts,
-			func(start time.Time) bool { return byStart[start.Unix()] == nil },
-		); free >= 0 {
+		isUnassigned := func(start time.Time) bool { return byStart[start.Unix()] == nil }
+		hasSameValue := func(start time.Time) bool { return byStart[start.Unix()].value == row.value }
+		if free := slices.IndexFunc(starts, isUnassigned); free >= 0 {
 			byStart[starts[free].Unix()] = &samples[index]
-		} else if !math.IsNaN(row.value) &&
-			!slices.ContainsFunc(
-				starts,
-				func(start time.Time) bool { return byStart[start.Unix()].value == row.value },
-			) {
+		} else if !math.IsNaN(row.value) && !slices.ContainsFunc(starts, hasSameValue) {
 			return Series{}, fmt.Errorf("lines %d and %d have different values for %s in time zone %s",
 				byStart[starts[0].Unix()].line, row.line, row.wall.Format(time.DateTime), location)
 		}

@@ -171,7 +171,8 @@ func splitHeader(data *table.Table) (unitRow table.Row, _ error) {
 	first := slices.IndexFunc(data.Rows, func(row table.Row) bool {
 		return slices.ContainsFunc(row.Cells, table.IsNumber) && slices.ContainsFunc(row.Cells, isTimestamp)
 	})
-	for first > 0 && slices.IndexFunc(data.Rows[first-1].Cells, isTimestamp) == slices.IndexFunc(data.Rows[first].Cells, isTimestamp) {
+	findTimestampColumn := func(row int) int { return slices.IndexFunc(data.Rows[row].Cells, isTimestamp) }
+	for first > 0 && findTimestampColumn(first-1) == findTimestampColumn(first) {
 		first-- // A leading row without a value.
 	}
 	if first < 0 {

@@ -167,10 +167,8 @@ func spreadOverYear(values []float64, options LoadOptions) (File, error) {
 	start := time.Date(options.Year, time.January, 1, 0, 0, 0, 0, time.UTC)
 	yearDayCount := start.AddDate(1, 0, -1).YearDay()
 	for _, dayCount := range []int{yearDayCount, 365} {
-		if perHour := len(
-			values,
-		) / (dayCount * 24); perHour > 0 && perHour*dayCount*24 == len(values) &&
-			60%perHour == 0 {
+		perHour := len(values) / (dayCount * 24)
+		if perHour > 0 && perHour*dayCount*24 == len(values) && 60%perHour == 0 {
 			file := File{
 				Series: Series{
 					Start:  start,
@@ -196,7 +194,8 @@ func spreadOverYear(values []float64, options LoadOptions) (File, error) {
 	)
 }
 
-// moveToZone takes a series of wall clock times. The result omits the hour that location skips, and repeats the one it repeats.
+// moveToZone takes a series of wall clock times. The result omits the hour that location skips, and repeats the one it
+// repeats.
 func (s Series) moveToZone(location *time.Location) Series {
 	if location == nil {
 		return s
@@ -369,11 +368,8 @@ func (f *File) interpolateGaps() error {
 			after = before
 		}
 		for index := from; index < to; index++ {
-			f.Values[index] = f.Values[before] + (f.Values[after]-f.Values[before])*float64(
-				index-from+1,
-			)/float64(
-				to-from+1,
-			)
+			change := f.Values[after] - f.Values[before]
+			f.Values[index] = f.Values[before] + change*float64(index-from+1)/float64(to-from+1)
 		}
 	}
 	return nil

@@ -18,7 +18,8 @@ const priceUnitHint = "--price-unit to MWh, kWh or cents/kWh"
 
 // priceColumnPatterns match the total price before its components.
 var priceColumnPatterns = []string{
-	`^(lb?mp|totallmp(da|rt)?|rrp|spp|settlementpointprice|locationalmarginalprice|(dayahead|spot)?price)(usd|eur|aud|gbp)?(per)?([mk]whr?)?$`,
+	`^(lb?mp|totallmp(da|rt)?|rrp|spp|settlementpointprice|locationalmarginalprice|(dayahead|spot)?price)` +
+		`(usd|eur|aud|gbp)?(per)?([mk]whr?)?$`,
 	`price|lb?mp`,
 	`^(prc|(interval)?value|mw)$`,
 }
@@ -85,10 +86,8 @@ func ReadPrices(input io.Reader, options Options) (File, error) {
 	}
 	for _, market := range marketConventions {
 		if findColumn(data.Header, market.columnPattern) >= 0 {
-			options.Location, columns.dateOrder = cmp.Or(
-				options.Location,
-				mustLoadLocation(market.location),
-			), market.dateOrder
+			options.Location = cmp.Or(options.Location, mustLoadLocation(market.location))
+			columns.dateOrder = market.dateOrder
 			break
 		}
 	}
@@ -214,10 +213,8 @@ func dropComponents(data *table.Table) error {
 	}
 	// PJM keeps the superseded versions of a corrected price.
 	currentColumn := data.Header.FindColumn("row_is_current")
-	if isSuperseded := func(row table.Row) bool { return strings.EqualFold(row.GetCell(currentColumn), "false") }; slices.ContainsFunc(
-		data.Rows,
-		isSuperseded,
-	) {
+	isSuperseded := func(row table.Row) bool { return strings.EqualFold(row.GetCell(currentColumn), "false") }
+	if slices.ContainsFunc(data.Rows, isSuperseded) {
 		data.Rows = slices.DeleteFunc(data.Rows, isSuperseded)
 		if len(data.Rows) == 0 {
 			return errors.New("row_is_current is false in every row")

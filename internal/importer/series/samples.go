@@ -44,10 +44,8 @@ func parseSamples(data table.Table, columns layout, order DateOrder, defaultYear
 		return nil, fmt.Errorf("date order %q is not %q or %q", order, MonthFirst, DayFirst)
 	}
 	monthFirst, monthFirstErr := parseRows(data, columns, MonthFirst, defaultYear)
-	if !slices.ContainsFunc(
-		data.Rows,
-		func(row table.Row) bool { return !yearFirstPattern.MatchString(row.GetCell(columns.time)) },
-	) {
+	lacksLeadingYear := func(row table.Row) bool { return !yearFirstPattern.MatchString(row.GetCell(columns.time)) }
+	if !slices.ContainsFunc(data.Rows, lacksLeadingYear) {
 		return monthFirst, monthFirstErr
 	}
 	dayFirst, dayFirstErr := parseRows(data, columns, DayFirst, defaultYear)

@@ -200,15 +200,8 @@ func (t timestamp) listInstants(location *time.Location) []time.Time {
 func findInstants(wall time.Time, location *time.Location) []time.Time {
 	var instants []time.Time
 	for _, shift := range []time.Duration{-day, day} {
-		if instant := wall.Add(
-			-getOffset(wall.Add(shift).In(location)),
-		).In(
-			location,
-		); getWallTime(
-			instant,
-		).Equal(
-			wall,
-		) {
+		instant := wall.Add(-getOffset(wall.Add(shift).In(location))).In(location)
+		if getWallTime(instant).Equal(wall) {
 			instants = append(instants, instant)
 		}
 	}

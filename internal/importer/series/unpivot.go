@@ -13,7 +13,8 @@ import (
 var intervalColumnPattern = regexp.MustCompile(
 	`(?i)^(?:(?:HE|HR?|Hour)[ _]?(\d\d?)|(\d\d?:\d\d(?::00)? *(?:[AP]M)?)(?: *- *\d\d?:\d\d)?)$`)
 
-// findIntervalColumns returns the range of columns that name the intervals of a day. It is empty unless row has at least 24.
+// findIntervalColumns returns the range of columns that name the intervals of a day. It is empty unless row has at
+// least 24.
 func findIntervalColumns(row table.Row) (from, to int) {
 	if len(row.Cells) <= 24 {
 		return 0, 0

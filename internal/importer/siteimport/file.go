@@ -122,7 +122,8 @@ func (f *File) CheckConflicts(state *fleet.State) error {
 	return f.joinFailures()
 }
 
-// NormalizeRegion maps spellings of one region to one key. A region split by a typing error would understate the contingency.
+// NormalizeRegion maps spellings of one region to one key. A region split by a typing error would understate the
+// contingency.
 func NormalizeRegion(region string) string { return strings.ToLower(strings.TrimRight(region, "._-")) }
 
 func (f *File) parseRow(row table.Row) client.SiteSpec {
@@ -142,11 +143,8 @@ func (f *File) parseRow(row table.Row) client.SiteSpec {
 		}
 		return floor
 	}
-	site.Capacity, site.RatedPower = units.WattHours(
-		readQuantity(fieldCapacity, 1000),
-	), units.Watts(
-		readQuantity(fieldPower, 1),
-	)
+	site.Capacity = units.WattHours(readQuantity(fieldCapacity, 1000))
+	site.RatedPower = units.Watts(readQuantity(fieldPower, 1))
 	site.MakerMinimum, site.ClientReserve = readFloor(fieldMakerMinimum), readFloor(fieldClientReserve)
 	for index := len(f.table.Header.Cells); index < len(row.Cells); index++ {
 		if row.Cells[index] != "" {

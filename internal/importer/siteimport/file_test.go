@@ -100,7 +100,12 @@ func TestRegionWithTwoSpellingsIsRefused(t *testing.T) {
 }
 
 func TestLimits(t *testing.T) {
-	for rowCount, expected := range map[int]string{31: "and 10 more errors", maxSiteCount + 1: "expected 1 to 100000", maxLineCount: "exceeds the limit"} {
+	errorsByRowCount := map[int]string{
+		31:               "and 10 more errors",
+		maxSiteCount + 1: "expected 1 to 100000",
+		maxLineCount:     "exceeds the limit",
+	}
+	for rowCount, expected := range errorsByRowCount {
 		_, err := ParseFile([]byte(header + strings.Repeat("a,n,9,1,0,0\n", rowCount)))
 		require.ErrorContains(t, err, expected)
 	}

@@ -93,11 +93,8 @@ func (t *Table) SetHeader(index int) {
 func (r Row) FindColumn(names ...string) int {
 	for _, name := range names {
 		name = NormalizeName(name)
-		if column := slices.IndexFunc(
-			r.Cells,
-			func(cell string) bool { return NormalizeName(cell) == name },
-		); column >= 0 &&
-			name != "" {
+		column := slices.IndexFunc(r.Cells, func(cell string) bool { return NormalizeName(cell) == name })
+		if column >= 0 && name != "" {
 			return column
 		}
 	}

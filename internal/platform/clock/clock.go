@@ -17,13 +17,10 @@ import (
 // one host share it.
 func Now() units.Instant {
 	var value unix.Timespec
-	// unix.ClockGettime counts as a blocking call, which wakes the runtime's monitor thread. See journal/site-wakeups.md.
-	if _, _, err := unix.RawSyscall(
-		unix.SYS_CLOCK_GETTIME,
-		unix.CLOCK_BOOTTIME,
-		uintptr(unsafe.Pointer(&value)),
-		0,
-	); err != 0 {
+	// unix.ClockGettime counts as a blocking call, which wakes the runtime's monitor thread. See
+	// journal/site-wakeups.md.
+	_, _, err := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&value)), 0)
+	if err != 0 {
 		panic(fmt.Sprintf("clock_gettime(CLOCK_BOOTTIME): %v", err))
 	}
 	return units.Instant(value.Nano())

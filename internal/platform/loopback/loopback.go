@@ -32,9 +32,13 @@ func (r *Reservation) ReserveAddresses(count int) ([]string, error) {
 			addresses = nil
 		}
 		address := fmt.Sprint("127.0.0.1:", port)
-		if err = r.lockAddress(address); err != nil {
+		err = r.lockAddress(address)
+		if err != nil {
 			addresses = nil
-		} else if addresses = append(addresses, address); len(addresses) == count {
+			continue
+		}
+		addresses = append(addresses, address)
+		if len(addresses) == count {
 			return addresses, nil
 		}
 	}

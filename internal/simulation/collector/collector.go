@@ -56,7 +56,8 @@ func (c Config) Serve(ctx context.Context, historyDirectory string) error {
 	group.Go(func() error { return c.answerProbes(socket) })
 	group.Go(func() error { return server.ListenAndServeTLS("", "") })
 	<-groupContext.Done()
-	if err := errors.Join(socket.Close(), server.Close(), group.Wait()); ctx.Err() == nil {
+	err = errors.Join(socket.Close(), server.Close(), group.Wait())
+	if ctx.Err() == nil {
 		return err
 	}
 	return nil

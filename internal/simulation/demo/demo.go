@@ -76,10 +76,8 @@ func Run(ctx context.Context, executable string, siteCount int, output *os.File)
 	}
 	power := units.Watts(siteCount) * 50 * units.Kilowatt
 	fmt.Fprintf(output, "ordering a discharge of %g MW for one hour\n", power.MW())
-	if _, err := target.Client.PlaceOrder(
-		ctx,
-		client.OrderRequest{Power: power, DurationMS: time.Hour.Milliseconds()},
-	); err != nil {
+	order := client.OrderRequest{Power: power, DurationMS: time.Hour.Milliseconds()}
+	if _, err := target.Client.PlaceOrder(ctx, order); err != nil {
 		return err
 	}
 	console, err := web.StartLocalServer(0, target.Client, newFaultHandler(target))
@@ -121,12 +119,12 @@ func newPlan(siteCount int, economics []scenario.Economics) *scenario.Setup {
 
 // showStatus redraws a terminal every second. To any other output it appends a status every five seconds.
 func showStatus(ctx context.Context, target *deployment.Deployment, usage string, output *os.File) error {
-	const homeAndClear = "\x1b[H\x1b[J"
+	const clearScreenSequence = "\x1b[H\x1b[J"
 	isTerminal := term.IsTerminal(int(output.Fd()))
 	for tick := 0; load.SleepUntil(ctx, clock.Now().Add(time.Second)); tick++ {
 		var frame bytes.Buffer
 		if isTerminal {
-			frame.WriteString(homeAndClear)
+			frame.WriteString(clearScreenSequence)
 		} else if tick%5 != 0 {
 			continue
 		}

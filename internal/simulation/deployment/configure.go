@@ -135,10 +135,8 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 	for _, node := range d.Nodes {
 		target.config.Nodes = append(target.config.Nodes, node.addresses.Site)
 	}
-	if err := errors.Join(
-		os.MkdirAll(target.dataDirectory, 0o700),
-		syscall.Mkfifo(target.ReloadFIFO, 0o600),
-	); err != nil {
+	err := errors.Join(os.MkdirAll(target.dataDirectory, 0o700), syscall.Mkfifo(target.ReloadFIFO, 0o600))
+	if err != nil {
 		return err
 	}
 	for _, index := range siteIndexes {

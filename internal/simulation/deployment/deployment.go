@@ -74,7 +74,8 @@ type Deployment struct {
 // If it succeeds, the caller must call Stop.
 func Prepare(plan *scenario.Setup, options Options) (*Deployment, error) {
 	d := &Deployment{Plan: plan, options: options}
-	for _, step := range []func() error{d.checkMachine, d.createCluster, d.configureNodes, d.startRelays, d.configureSites} {
+	steps := []func() error{d.checkMachine, d.createCluster, d.configureNodes, d.startRelays, d.configureSites}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			d.Stop()
 			return nil, err
@@ -92,11 +93,8 @@ func (d *Deployment) checkMachine() error {
 		return err
 	}
 	const otherFileCount = 256
-	if count := len(
-		d.Plan.Sites,
-	) / (d.Plan.Replicas + d.Plan.Gateways); count > siteserver.ComputeConnectionLimit(
-		limit,
-	) {
+	count := len(d.Plan.Sites) / (d.Plan.Replicas + d.Plan.Gateways)
+	if count > siteserver.ComputeConnectionLimit(limit) {
 		return fmt.Errorf(
 			"%d connections on each node exceed the open-file limit of %d; increase --gateways",
 			count,

@@ -10,7 +10,12 @@ import (
 )
 
 func TestRestartSelectsDiskContent(t *testing.T) {
-	for disk, expected := range map[scenario.Disk]string{scenario.Intact: "new", scenario.Stale: "old", scenario.Empty: ""} {
+	contentsByDisk := map[scenario.Disk]string{
+		scenario.Intact: "new",
+		scenario.Stale:  "old",
+		scenario.Empty:  "",
+	}
+	for disk, expected := range contentsByDisk {
 		host := &Host{dataDirectory: t.TempDir()}
 		host.Arguments, host.LogPath = []string{"sleep", "600"}, filepath.Join(t.TempDir(), "log")
 		t.Cleanup(host.Kill)

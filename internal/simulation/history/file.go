@@ -95,7 +95,8 @@ func (w *Writer) Err() error {
 func (w *Writer) Close() error { return errors.Join(w.Err(), w.file.Close()) }
 
 // Decode appends every record of one file, headers included, to recorder.
-// It ignores the writes that SIGKILL interrupted: a last line without a newline, and a line that is blank or starts with "#".
+// It ignores the writes that SIGKILL interrupted: a last line without a newline, and a line that is blank or starts
+// with "#".
 func Decode(input io.Reader, recorder Recorder) error {
 	return DecodeWith(json.Unmarshal, input, recorder)
 }

@@ -68,11 +68,8 @@ func TestDecodeNamesTheBadLine(t *testing.T) {
 		`{"header":{"version":2}}` + "\n": "format version is 2",
 		headerLine + "{\n" + headerLine:   "line 2",
 	} {
-		if err := Decode(
-			strings.NewReader(input),
-			&recordList{},
-		); err == nil ||
-			!strings.Contains(err.Error(), expected) {
+		err := Decode(strings.NewReader(input), &recordList{})
+		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("input %q: expected error %q, actual %v", input, expected, err)
 		}
 	}

@@ -56,7 +56,8 @@ func (w *MappedWriter) appendBlock(line []byte) ([]byte, error) {
 		w.block[index] = ' '
 	}
 	end, seekErr := file.Seek(0, io.SeekCurrent)
-	if err = cmp.Or(err, seekErr); err != nil {
+	err = cmp.Or(err, seekErr)
+	if err != nil {
 		return nil, err
 	}
 	windowIndex, start := (end-blockSize)/windowSize, int((end-blockSize)%windowSize)

@@ -62,11 +62,8 @@ func TestMappedFileIsPlainJSONLinesAcrossWindows(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "site"+Extension)
 	appendConcurrently(t, path, recordCount, func(Record) {})
 	lastTimes, content := readLastTimes(t, path)
-	if lineCount := bytes.Count(
-		content,
-		[]byte("\n"),
-	); lineCount != 1+testShardCount*recordCount || lastTimes["s"] != recordCount ||
-		len(content) <= windowSize {
+	lineCount := bytes.Count(content, []byte("\n"))
+	if lineCount != 1+testShardCount*recordCount || lastTimes["s"] != recordCount || len(content) <= windowSize {
 		t.Fatalf(
 			"file has %d lines and %d bytes, expected all records and more than one window",
 			lineCount,
@@ -102,11 +99,8 @@ func TestAppendedRecordsSurviveSIGKILL(t *testing.T) {
 		require.NoError(t, child.Process.Kill())
 		_ = child.Wait()
 		appendToFile(t, path, Record{Time: 1, Site: "restarted", Fallback: &Fallback{}})
-		if lastTimes, _ := readLastTimes(
-			t,
-			path,
-		); lastTimes[string(site)] < acknowledgedCount ||
-			lastTimes["restarted"] != 1 {
+		lastTimes, _ := readLastTimes(t, path)
+		if lastTimes[string(site)] < acknowledgedCount || lastTimes["restarted"] != 1 {
 			t.Fatalf(
 				"last times are %v, expected at least %d for %s and 1 after the restart",
 				lastTimes,

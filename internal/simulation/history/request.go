@@ -123,7 +123,7 @@ type Read struct {
 	Shown []ShownReading `json:"shown,omitempty"`
 }
 
-// ShownReading is a reading as an operator saw it (P5).
+// ShownReading is a reading as an operator saw it, whose staleness must never be understated (P5).
 type ShownReading struct {
 	// BootID and Sequence identify a stored reading. They are zero for a live status or an aggregate.
 	BootID   uint64 `json:"boot,omitempty"`

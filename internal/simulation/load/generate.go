@@ -44,7 +44,8 @@ func Generate(ctx context.Context, operator *Operator, plan *scenario.Setup, sta
 		for scheduledAt := range waitForArrivals(ctx, random, reads.PerSecond, start, plan.Duration) {
 			reader := operator.selectReader(readCount)
 			readCount++
-			switch siteID := drawSite().ID; random.IntN(3) {
+			siteID := drawSite().ID
+			switch random.IntN(3) {
 			case 0:
 				group.Go(func() { reader.ReadSite(ctx, scheduledAt, siteID) })
 			case 1:
@@ -57,7 +58,8 @@ func Generate(ctx context.Context, operator *Operator, plan *scenario.Setup, sta
 	group.Wait()
 }
 
-// waitForArrivals yields each instant of a Poisson process when it is due. A late wake-up does not shift later arrivals.
+// waitForArrivals yields each instant of a Poisson process when it is due. A late wake-up does not shift later
+// arrivals.
 func waitForArrivals(
 	ctx context.Context,
 	random *rand.Rand,
@@ -66,7 +68,8 @@ func waitForArrivals(
 	duration time.Duration,
 ) iter.Seq[units.Instant] {
 	return func(yield func(units.Instant) bool) {
-		for seconds := random.ExpFloat64() / perSecond; perSecond > 0 && seconds < duration.Seconds(); seconds += random.ExpFloat64() / perSecond {
+		drawGap := func() float64 { return random.ExpFloat64() / perSecond }
+		for seconds := drawGap(); perSecond > 0 && seconds < duration.Seconds(); seconds += drawGap() {
 			arrival := start.Add(time.Duration(seconds * float64(time.Second)))
 			if !SleepUntil(ctx, arrival) || !yield(arrival) {
 				return

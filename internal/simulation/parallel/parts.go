@@ -34,7 +34,8 @@ func MapParts[Item, Result any](items []Item, compute func(part []Item) Result) 
 // Sums caches a sum over Items for each key. Its methods are not safe for concurrent use.
 type Sums[Item any, Key comparable, Sum any] struct {
 	Items []Item
-	// AddItem and AddSum add to sum, which starts as the zero value. AddItem is called concurrently for different items.
+	// AddItem and AddSum add to sum, which starts as the zero value. AddItem is called concurrently for different
+	// items.
 	AddItem func(sum *Sum, item Item, key Key)
 	AddSum  func(sum, other *Sum)
 

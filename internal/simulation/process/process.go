@@ -173,7 +173,8 @@ func (p *Process) detectExit() {
 	if p.command == nil {
 		return
 	}
-	if exited, err := p.waitForState(unix.WEXITED | unix.WNOHANG); exited || err != nil {
+	exited, err := p.waitForState(unix.WEXITED | unix.WNOHANG)
+	if exited || err != nil {
 		_ = p.command.Wait() // ProcessState holds the exit status.
 		p.exitError = fmt.Errorf(
 			"%s exited unexpectedly (%v); see %s",

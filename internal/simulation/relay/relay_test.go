@@ -139,21 +139,13 @@ func TestCutAppliesToNewConnections(t *testing.T) {
 	remove := f.addRule(Rule{CutDownlink: true})
 	require.NoError(f, f.listener.Close())
 	var networkError net.Error
-	if _, err := f.dialTarget(
-		"north-0",
-		f.listener,
-		silenceInterval,
-	); !errors.As(err, &networkError) ||
-		!networkError.Timeout() {
+	_, err := f.dialTarget("north-0", f.listener, silenceInterval)
+	if !errors.As(err, &networkError) || !networkError.Timeout() {
 		t.Fatalf("dial during the cut: expected a timeout, actual %v", err)
 	}
 	require.NoError(f, remove())
-	if _, err := f.dialTarget(
-		"north-0",
-		f.listener,
-		deliveryTimeout,
-	); !errors.As(err, &networkError) ||
-		networkError.Timeout() {
+	_, err = f.dialTarget("north-0", f.listener, deliveryTimeout)
+	if !errors.As(err, &networkError) || networkError.Timeout() {
 		t.Fatalf("dial after the cut: expected a refusal, actual %v", err)
 	}
 }
@@ -206,10 +198,8 @@ func TestReadConnectHost(t *testing.T) {
 	for expected, address := range map[string]string{
 		"127.0.0.1": "\x01\x7f\x00\x00\x01", "localhost": "\x03\x09localhost", "::1": "\x04" + string(net.IPv6loopback),
 	} {
-		if actual, err := readConnectHost(
-			bytes.NewBufferString("\x05\x01\x00" + address),
-		); err != nil ||
-			actual != expected {
+		actual, err := readConnectHost(bytes.NewBufferString("\x05\x01\x00" + address))
+		if err != nil || actual != expected {
 			t.Errorf("expected host %q, actual %q and error %v", expected, actual, err)
 		}
 	}
@@ -237,7 +227,11 @@ func BenchmarkRoundTrip(b *testing.B) {
 	directTarget, err := f.listener.Accept()
 	require.NoError(f, err)
 	defer directTarget.Close()
-	for name, ends := range map[string][2]net.Conn{"direct": {directClient, directTarget}, "relayed": {relayedClient, relayedTarget}} {
+	connectionPairs := map[string][2]net.Conn{
+		"direct":  {directClient, directTarget},
+		"relayed": {relayedClient, relayedTarget},
+	}
+	for name, ends := range connectionPairs {
 		b.Run(name, func(b *testing.B) {
 			f := &fixture{TB: b}
 			for b.Loop() {

@@ -146,7 +146,8 @@ func checkDistributable(source *scenario.Scenario, layout Layout) error {
 			(event.Action == scenario.KillReplica || event.Action == scenario.PauseReplica)
 		if isAppliedByLeader(event) && (!stopsLeader || event.Disk == scenario.Stale) {
 			return fmt.Errorf(
-				"events[%d]: on several machines, a fault with a trigger must kill or pause the leader, without a stale disk",
+				"events[%d]: on several machines, a fault with a trigger must kill or pause the leader, "+
+					"without a stale disk",
 				index,
 			)
 		}

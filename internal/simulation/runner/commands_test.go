@@ -92,19 +92,8 @@ func TestSimRunExitCodes(t *testing.T) {
 		path, existingPath := filepath.Join(directory, "scenario.yaml"), filepath.Join(directory, testCase.existingName)
 		require.NoError(t, os.WriteFile(path, []byte(testCase.file), 0o600))
 		require.NoError(t, os.Mkdir(existingPath, 0o700))
-		if output := runProgram(
-			t,
-			testCase.expectedCode,
-			executable,
-			"sim",
-			"run",
-			path,
-			"--output",
-			directory,
-		); !strings.Contains(
-			output,
-			testCase.expectedOutput,
-		) {
+		output := runProgram(t, testCase.expectedCode, executable, "sim", "run", path, "--output", directory)
+		if !strings.Contains(output, testCase.expectedOutput) {
 			t.Errorf("expected output containing %q, actual:\n%s", testCase.expectedOutput, output)
 		}
 		_, err := os.Stat(existingPath)
@@ -123,17 +112,8 @@ func TestDemoLeavesNoProcess(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, demo.Start())
 		profilePath := readProfilePath(t, output)
-		if status := runProgram(
-			t,
-			0,
-			executable,
-			"status",
-			"--profile",
-			profilePath,
-		); !strings.Contains(
-			status,
-			"north",
-		) {
+		status := runProgram(t, 0, executable, "status", "--profile", profilePath)
+		if !strings.Contains(status, "north") {
 			t.Errorf("expected the status to list the region north, actual:\n%s", status)
 		}
 		if count := countProcesses(t, executable); count != 6 {
@@ -145,7 +125,8 @@ func TestDemoLeavesNoProcess(t *testing.T) {
 		if files, _ := os.ReadDir(temporaryDirectory); signal == syscall.SIGINT && (err != nil || len(files) > 0) {
 			t.Errorf("after SIGINT: expected exit code 0 and no files, actual %v and %v", err, files)
 		}
-		for deadline := time.Now().Add(10 * time.Second); countProcesses(t, executable) > 0; time.Sleep(50 * time.Millisecond) {
+		deadline := time.Now().Add(10 * time.Second)
+		for ; countProcesses(t, executable) > 0; time.Sleep(50 * time.Millisecond) {
 			if time.Now().After(deadline) {
 				t.Fatalf("processes remain after signal %q", signal)
 			}

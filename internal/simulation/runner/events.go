@@ -94,7 +94,10 @@ func (s *scheduler) armTriggeredEvents(ctx context.Context, events []*firing) (i
 	for _, event := range events {
 		if event.Trigger == "" {
 			immediate = append(immediate, event)
-		} else if s.armed = append(s.armed, event); len(s.armed) == 1 {
+			continue
+		}
+		s.armed = append(s.armed, event)
+		if len(s.armed) == 1 {
 			s.running.Go(func() { s.fireArmedEvents(ctx, s.waitForHalfDoneRebalance(ctx)) })
 		}
 	}

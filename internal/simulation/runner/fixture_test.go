@@ -42,22 +42,16 @@ var buildOnce = sync.OnceValue(func() error {
 			return err
 		}
 	}
-	if output, err := exec.Command(
-		"go",
-		"build",
-		"-C",
-		moduleRoot,
-		"-o",
-		buildDirectory,
-		"./cmd/zephra",
-		"./cmd/zephra-site",
-	).CombinedOutput(); err != nil {
+	build := exec.Command("go", "build", "-C", moduleRoot, "-o", buildDirectory,
+		"./cmd/zephra", "./cmd/zephra-site")
+	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w\n%s", err, output)
 	}
 	return nil
 })
 
-// buildPrograms links both programs into a new directory, by which countProcesses tells tests apart, and returns the path of zephra.
+// buildPrograms links both programs into a new directory, by which countProcesses tells tests apart, and returns the
+// path of zephra.
 func buildPrograms(t *testing.T) string {
 	t.Helper()
 	require.NoError(t, buildOnce())

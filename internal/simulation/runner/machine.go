@@ -101,7 +101,8 @@ func (m *Machine) supervisePart(
 				func(probes history.Recorder) error { return m.Collector.RecordProbes(groupContext, probes) },
 			)
 		})
-		if err := group.Wait(); ctx.Err() == nil {
+		err := group.Wait()
+		if ctx.Err() == nil {
 			recordFailure(recorder, "process", err)
 			return err
 		}

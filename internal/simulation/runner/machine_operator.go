@@ -35,7 +35,8 @@ func (m *Machine) RegisterSites(ctx context.Context) error {
 	)
 }
 
-// RunLoad sets the commitment, sends the load and the events that are operator requests, and reads back the final state.
+// RunLoad sets the commitment, sends the load and the events that are operator requests, and reads back the final
+// state.
 func (m *Machine) RunLoad(ctx context.Context) error {
 	if err := m.checkUnused("load"); err != nil {
 		return err

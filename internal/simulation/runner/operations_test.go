@@ -88,13 +88,8 @@ func (o *clusterOperator) startNodes(ids ...uint64) {
 // addNode runs `cluster add` or `cluster replace NODE`, and starts the new node.
 func (o *clusterOperator) addNode(expectedID uint64, arguments ...string) {
 	o.t.Helper()
-	output := o.runCommand(
-		0,
-		slices.Concat(
-			[]string{"cluster"},
-			arguments,
-			[]string{"--cluster", o.directory, "--voter", o.reserveAddress()},
-		)...)
+	options := []string{"--cluster", o.directory, "--voter", o.reserveAddress()}
+	output := o.runCommand(0, slices.Concat([]string{"cluster"}, arguments, options)...)
 	require.Contains(o.t, output, o.getNodeFile(expectedID))
 	o.startNodes(expectedID)
 }
@@ -152,15 +147,8 @@ func TestClusterCommandsKeepEveryPromise(t *testing.T) {
 	var run sync.WaitGroup
 	t.Cleanup(run.Wait)
 	run.Go(func() {
-		output, err := newCommand(
-			t,
-			o.executable,
-			"sim",
-			"run",
-			operationsScenario,
-			"--output",
-			outputDirectory,
-		).CombinedOutput()
+		command := newCommand(t, o.executable, "sim", "run", operationsScenario, "--output", outputDirectory)
+		output, err := command.CombinedOutput()
 		assert.NoError(t, err)
 		t.Log(string(output))
 	})

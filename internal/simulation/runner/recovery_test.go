@@ -190,13 +190,8 @@ func TestFleetSurvivesReplacementRestoreAndForcedRecovery(t *testing.T) {
 
 	f.runCommand(0, "sites", "add", "late", "--region", "north", "--capacity", "600kWh", "--power", "200kW",
 		"--maker-minimum", "5%", "--client-reserve", "10%", "--wait", "0s")
-	_, err := f.newNodeClient(
-		13,
-	).ListReadings(
-		t.Context(),
-		"late",
-		client.ReadingQuery{},
-	) // Both of its logs are now current.
+	// Both of its logs are now current.
+	_, err := f.newNodeClient(13).ListReadings(t.Context(), "late", client.ReadingQuery{})
 	require.NoError(t, err)
 	thirdEpoch := f.recoverCluster(16, "force-recovery", f.getNodeFile(13))
 	require.IsIncreasing(t, []uint64{1, firstEpoch, secondEpoch, thirdEpoch})

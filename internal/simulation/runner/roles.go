@@ -114,10 +114,8 @@ func (r *roleTracker) resolveReplica(replica scenario.ReplicaSelector) []int {
 func (r *roleTracker) listUnaffected(from, to int, filter func(*firing) bool) []int {
 	var indexes []int
 	for index := from; index < to; index++ {
-		if !slices.ContainsFunc(
-			r.activeEvents,
-			func(event *firing) bool { return filter(event) && slices.Contains(event.nodeIndexes, index) },
-		) {
+		affectsNode := func(event *firing) bool { return filter(event) && slices.Contains(event.nodeIndexes, index) }
+		if !slices.ContainsFunc(r.activeEvents, affectsNode) {
 			indexes = append(indexes, index)
 		}
 	}

@@ -40,7 +40,10 @@ func Launch(ctx context.Context, target *deployment.Deployment, announce func(st
 		run  func(context.Context, *deployment.Deployment) error
 	}{
 		{fmt.Sprintf("starting %d center nodes", len(target.Nodes)), startCenter},
-		{fmt.Sprintf("starting %d sites in %d processes", len(target.Plan.Sites), len(target.Plan.ProcessSites)), startFleet},
+		{
+			fmt.Sprintf("starting %d sites in %d processes", len(target.Plan.Sites), len(target.Plan.ProcessSites)),
+			startFleet,
+		},
 		{fmt.Sprintf("allocating a commitment of %g MWh", target.Plan.CommitmentMWh), allocateCommitment},
 	} {
 		announce(step.name)
@@ -123,7 +126,8 @@ func allocateCommitment(ctx context.Context, target *deployment.Deployment) erro
 	return saveEconomics(ctx, target.Client, target.Plan.Scenario)
 }
 
-// waitForCommitment waits until the plan's commitment is confirmed, and then up to contingencyTimeout for the contingency.
+// waitForCommitment waits until the plan's commitment is confirmed, and then up to contingencyTimeout for the
+// contingency.
 func waitForCommitment(ctx context.Context, target *deployment.Deployment, interval time.Duration) error {
 	var confirmedAt units.Instant
 	return pollUntil(ctx, interval, func() error {

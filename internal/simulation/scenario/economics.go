@@ -151,7 +151,8 @@ func (p *Setup) assignLoads() {
 		)
 		first := min(int(start.Sub(load.Start)/load.Step), len(load.Values)-1)
 		values := load.Values[first:min(first+int(loadProfileLength/load.Step), len(load.Values))]
-		for _, siteIndex := range p.FilterSites(func(index int) bool { return p.FindEconomics(p.Sites[index].Region) == entry }) {
+		usesEntry := func(index int) bool { return p.FindEconomics(p.Sites[index].Region) == entry }
+		for _, siteIndex := range p.FilterSites(usesEntry) {
 			site := &p.Sites[siteIndex]
 			site.LoadProfile = &siteconfig.LoadProfile{
 				Start:       load.GetTime(first),

@@ -125,7 +125,8 @@ type ReserveLoad struct {
 
 // ReadLoad is a stream of reads of site state, site history and the fleet summary.
 type ReadLoad struct {
-	// Clients is the number of API clients that take turns, each with its own connections. With 0, reads share the client of the changes.
+	// Clients is the number of API clients that take turns, each with its own connections. With 0, reads share the
+	// client of the changes.
 	Clients   int     `yaml:"clients"`
 	PerSecond float64 `yaml:"per_second"`
 	Zipf      float64 `yaml:"zipf"`

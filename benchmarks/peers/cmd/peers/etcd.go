@@ -22,9 +22,8 @@ import (
 func newEtcdClient(addresses []string, firstIndex int) *clientv3.Client {
 	dialReplica := func(ctx context.Context, _ string) (conn net.Conn, err error) {
 		for offset := range addresses {
-			if conn, err = new(
-				net.Dialer,
-			).DialContext(ctx, "tcp", addresses[(firstIndex+offset)%len(addresses)]); err == nil {
+			conn, err = new(net.Dialer).DialContext(ctx, "tcp", addresses[(firstIndex+offset)%len(addresses)])
+			if err == nil {
 				break
 			}
 		}

@@ -189,10 +189,8 @@ func (w *workload) measureOrders(servers ...*os.Process) {
 	time.Sleep(500 * time.Millisecond)
 	generator, err := os.FindProcess(os.Getpid())
 	exitOnError(err)
-	startTime, serverCPU, generatorCPU, startReportCount := time.Now(), readCPUTime(
-		servers...), readCPUTime(
-		generator,
-	), w.reportCount.Load()
+	startTime, startReportCount := time.Now(), w.reportCount.Load()
+	serverCPU, generatorCPU := readCPUTime(servers...), readCPUTime(generator)
 	latencies := make([][]time.Duration, *orderCount)
 	var group sync.WaitGroup
 	for index := range latencies {

@@ -174,7 +174,8 @@ func (c *Cluster) ApplyCommand(command fleet.Command) (effect fleet.Effect) {
 	return effect
 }
 
-// ReportSite renews a site's lease, and records its acknowledgement of the new envelope with the given charge and power.
+// ReportSite renews a site's lease, and records its acknowledgement of the new envelope with the given charge and
+// power.
 func (c *Cluster) ReportSite(site units.SiteIndex, charge units.WattHours, power units.Watts) {
 	var renewal, acknowledgement fleet.Command
 	c.UpdateView(func(view *round.View) {

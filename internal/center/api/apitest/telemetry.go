@@ -11,7 +11,8 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// StoredReading is the only stored reading of each site. It was taken a minute before StartTime, on a clock that is 5 s ahead.
+// StoredReading is the only stored reading of each site. It was taken a minute before StartTime, on a clock that is 5 s
+// ahead.
 var StoredReading = telemetry.Reading{
 	Reading: wire.Reading{
 		BootID:        math.MaxUint64,
@@ -89,7 +90,9 @@ func (fixedTelemetry) GetSiteSummary(context.Context, units.SiteIndex) (telemetr
 }
 
 func (f fixedTelemetry) OpenUsageReader(ctx context.Context) (telemetry.UsageReader, error) {
-	return func(_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage) (intervals []telemetry.IntervalUsage, _ error) {
+	return func(
+		_ units.SiteIndex, period telemetry.TimeRange, _ []telemetry.IntervalUsage,
+	) (intervals []telemetry.IntervalUsage, _ error) {
 		totals, err := f.ListFleetTotals(ctx, period)
 		for _, total := range totals {
 			intervals = append(

@@ -36,7 +36,8 @@ export class ApiError extends Error {
  * @returns {ErrorBody}
  */
 export function describeError(error) {
-  return error instanceof ApiError ? error.body : { code: "unreachable", reason: `no valid response from ${location.host}`, outcome: "unknown" };
+  return error instanceof ApiError
+    ? error.body : { code: "unreachable", reason: `no valid response from ${location.host}`, outcome: "unknown" };
 }
 
 /**
@@ -46,7 +47,8 @@ export function describeError(error) {
  * @returns {string}
  */
 export function buildPath(path, parameters) {
-  const query = new URLSearchParams(Object.entries(parameters).flatMap(([name, value]) => (value ? [[name, value]] : [])));
+  const entries = Object.entries(parameters).flatMap(([name, value]) => (value ? [[name, value]] : []));
+  const query = new URLSearchParams(entries);
   return query.size > 0 ? `${path}?${query}` : path;
 }
 
@@ -69,7 +71,12 @@ export async function fetchResponse(method, path, { body, key } = {}) {
   throw content.outcome ? new ApiError(content) : new Error(`HTTP status ${response.status}`);
 }
 
-/** Decodes the result of fetchResponse. @template T @param {Parameters<typeof fetchResponse>} request @returns {Promise<T>} */
+/**
+ * Decodes the result of fetchResponse.
+ * @template T
+ * @param {Parameters<typeof fetchResponse>} request
+ * @returns {Promise<T>}
+ */
 export async function sendRequest(...request) {
   return (await fetchResponse(...request)).json();
 }
@@ -96,7 +103,8 @@ export class Resource {
   constructor(getPath, options) {
     this.getPath = getPath;
     this.options = options;
-    document.addEventListener("visibilitychange", () => document.hidden || this.refreshValue(), { signal: options.signal });
+    document.addEventListener("visibilitychange", () => document.hidden || this.refreshValue(),
+      { signal: options.signal });
     void this.refreshValue();
   }
 

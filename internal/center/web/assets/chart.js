@@ -33,7 +33,11 @@ export function createWindowSelector(onChange) {
   }, { "aria-pressed": String(optionMs === windowMs) })));
 }
 
-/** Returns multiples of 1, 2 or 5 times a power of ten that span zero and values. @param {number[]} values @returns {number[]} */
+/**
+ * Returns multiples of 1, 2 or 5 times a power of ten that span zero and values.
+ * @param {number[]} values
+ * @returns {number[]}
+ */
 function computeValueTicks(values) {
   const minimum = Math.min(0, ...values);
   const maximum = Math.max(1_000, ...values);
@@ -74,17 +78,20 @@ export function createChart(title, formatValue, getTimestamp, lines) {
     const scaleTime = (timeMs) => MARGIN.left + ((timeMs - startMs) / (endMs - startMs)) * (right - MARGIN.left);
     const points = samples.flatMap((sample) => {
       const timeMs = Date.parse(getTimestamp(sample));
-      return timeMs < startMs ? [] : { timeMs, x: scaleTime(timeMs), values: lines.map((line) => line.getValue(sample)) };
+      return timeMs < startMs
+        ? [] : { timeMs, x: scaleTime(timeMs), values: lines.map((line) => line.getValue(sample)) };
     });
     const ticks = computeValueTicks(points.flatMap((point) => point.values.map((value) => value ?? 0)));
     /** @type {(value: number) => number} */
-    const scaleValue = (value) => bottom - ((value - ticks[0]) / (ticks[ticks.length - 1] - ticks[0])) * (bottom - MARGIN.top);
+    const scaleValue = (value) =>
+      bottom - ((value - ticks[0]) / (ticks[ticks.length - 1] - ticks[0])) * (bottom - MARGIN.top);
     /** @type {(lineIndex: number) => string} */
     const buildPathData = (lineIndex) => points.map(({ timeMs, x, values }, index) => {
       const value = values[lineIndex];
       const previous = points[index - 1];
       const isConnected = previous?.values[lineIndex] !== undefined && timeMs - previous.timeMs <= maxGapMs;
-      return value === undefined ? "" : `${isConnected ? "L" : "M"}${x.toFixed(1)} ${scaleValue(value).toFixed(1)}${isConnected ? "" : "h0"}`;
+      return value === undefined
+        ? "" : `${isConnected ? "L" : "M"}${x.toFixed(1)} ${scaleValue(value).toFixed(1)}${isConnected ? "" : "h0"}`;
     }).join("");
     const timeStepMs = (endMs - startMs) / 5;
     const timeTicks = [0, 1, 2, 3, 4].map((index) => (Math.ceil(startMs / timeStepMs) + index) * timeStepMs);
@@ -94,13 +101,16 @@ export function createChart(title, formatValue, getTimestamp, lines) {
       ...ticks.map((tick) => createSvg("g", { transform: `translate(0 ${Math.round(scaleValue(tick)) + 0.5})` },
         createSvg("line", { x1: MARGIN.left, x2: right }),
         createSvg("text", { x: MARGIN.left - 8, y: 4, "text-anchor": "end" }, tick === 0 ? "0" : formatValue(tick)))),
-      ...timeTicks.map((tick) => createSvg("text", { x: scaleTime(tick), y: HEIGHT - 5, "text-anchor": "middle" }, formatTime(tick).slice(0, 5))),
+      ...timeTicks.map((tick) => createSvg("text", { x: scaleTime(tick), y: HEIGHT - 5, "text-anchor": "middle" },
+        formatTime(tick).slice(0, 5))),
       ...lines.map((line, index) => createSvg("path", { class: line.className, d: buildPathData(index) })).reverse(),
-      pointerX !== undefined && selected && createSvg("line", { class: "cursor", x1: selected.x, x2: selected.x, y1: MARGIN.top, y2: bottom })));
+      pointerX !== undefined && selected
+        && createSvg("line", { class: "cursor", x1: selected.x, x2: selected.x, y1: MARGIN.top, y2: bottom })));
     updateChildren(caption, selected ? `Values at ${formatTime(selected.timeMs)}` : "No samples in this window");
     updateChildren(legend, ...lines.map((line, index) => {
       const value = selected?.values[index];
-      return createHtml("span", {}, createHtml("i", { class: line.className }), line.label, createHtml("b", {}, value === undefined ? "–" : formatValue(value)));
+      return createHtml("span", {}, createHtml("i", { class: line.className }), line.label,
+        createHtml("b", {}, value === undefined ? "–" : formatValue(value)));
     }));
   }
 

@@ -38,7 +38,8 @@ export function startDemoControls(signal) {
     return createGroup("demo-bar", createHtml("strong", {}, "Demo faults"),
       ...(status?.regions ?? []).map(({ name }) => {
         const path = `/demo/cuts/${encodeURIComponent(name)}`;
-        return cutRegions.includes(name) ? createControl(`Heal ${name}`, "DELETE", path) : createControl(`Cut off ${name}`, "PUT", path);
+        return cutRegions.includes(name)
+          ? createControl(`Heal ${name}`, "DELETE", path) : createControl(`Cut off ${name}`, "PUT", path);
       }),
       createControl("Kill the leader", "POST", "/demo/kills"),
       killedNodeIds.length > 0 && createControl(`Restart node ${killedNodeIds.join(" and ")}`, "DELETE", "/demo/kills"),

@@ -28,7 +28,12 @@ export function createHtml(tag, attributes = {}, ...children) {
   return fillElement(document.createElement(tag), attributes, children);
 }
 
-/** @param {keyof SVGElementTagNameMap} tag @param {Attributes} attributes @param {Child[]} children @returns {SVGElement} */
+/**
+ * @param {keyof SVGElementTagNameMap} tag
+ * @param {Attributes} attributes
+ * @param {Child[]} children
+ * @returns {SVGElement}
+ */
 export function createSvg(tag, attributes, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 }

@@ -61,16 +61,19 @@ function renderConditions(clock, status, cluster, alarms) {
     error && createBanner("critical", `No current data from the center: ${describeOutage(error, cluster)}`,
       value && `This page shows the state of ${formatDuration(clock.getElapsedMs() + RENDER_INTERVAL_MS)} ago. `,
       "Sites keep their floors without the center."),
-    status?.awaits_commitment && createBanner("warning", "The cluster was restored from an older state", "Set the commitment again on the Dispatch page."),
+    status?.awaits_commitment && createBanner("warning", "The cluster was restored from an older state",
+      "Set the commitment again on the Dispatch page."),
     cutRegions && createBanner("warning", `No contact: ${cutRegions.message}`, "The sites there keep their floors."),
     status?.split && createBanner("warning", `The fleet is split: ${status.split_reason}`,
-      "Refused until contact returns: lowering a reserve, a share, the commitment or the contingency, changing the accounting mode, ",
+      "Refused until contact returns: lowering a reserve, a share, the commitment or the contingency, ",
+      "changing the accounting mode, ",
       "raising a split threshold, and retiring a leased site. ", !error && "Orders and raises are accepted."));
 }
 
 /** @param {Alarm[]} alarms Critical ones first. @returns {void} */
 function renderAlarmCount(alarms) {
-  updateChildren(getElement("alarm-count"), alarms.length > 0 && createHtml("span", { class: `badge ${alarms[0].severity}` }, String(alarms.length)));
+  updateChildren(getElement("alarm-count"),
+    alarms.length > 0 && createHtml("span", { class: `badge ${alarms[0].severity}` }, String(alarms.length)));
 }
 
 /**
@@ -89,7 +92,11 @@ function updateNavigation() {
   if (!permittedLinks.some((link) => link.ariaCurrent)) location.replace(permittedLinks[0].hash);
 }
 
-/** Polls the fleet and shows the page that the URL names, until signal aborts. @param {AbortSignal} signal @returns {void} */
+/**
+ * Polls the fleet and shows the page that the URL names, until signal aborts.
+ * @param {AbortSignal} signal
+ * @returns {void}
+ */
 function runConsole(signal) {
   const fleetPolling = new AbortController();
   const fleetSignal = AbortSignal.any([signal, fleetPolling.signal]);

@@ -57,7 +57,8 @@ export function createQuantityForm(id, onSubmit, ...children) {
 
 /** @returns {HTMLElement} */
 export function createPriceInput() {
-  return createInput("Price per MWh", { name: "price", pattern: "-?\\d+(\\.\\d+)?", placeholder: "Optional, as 85.50" });
+  return createInput("Price per MWh",
+    { name: "price", pattern: "-?\\d+(\\.\\d+)?", placeholder: "Optional, as 85.50" });
 }
 
 /** @returns {HTMLElement} */

@@ -16,12 +16,18 @@ const DATED_AGE_MS = 3_600_000;
 
 /** @typedef {{getElapsedMs(): number, error?: ErrorBody}} Source The resource whose response holds the reading. */
 
-/** @param {{timestamp: string, staleness_ms: number} | undefined} reading @param {Source} source @param {number} [staleAgeMs] @returns {HTMLElement} */
+/**
+ * @param {{timestamp: string, staleness_ms: number} | undefined} reading
+ * @param {Source} source
+ * @param {number} [staleAgeMs]
+ * @returns {HTMLElement}
+ */
 export function createFreshness(reading, source, staleAgeMs = STALE_AGE_MS) {
   if (!reading) return createHtml("span", { class: "freshness" }, "No reading");
   const ageMs = reading.staleness_ms + source.getElapsedMs() + RENDER_INTERVAL_MS;
   const ageText = ageMs >= UNKNOWN_STALENESS_MS ? "age unknown" : `≤ ${formatDuration(ageMs)} old`;
-  return createHtml("time", { class: ageMs > staleAgeMs ? "freshness stale" : "freshness", datetime: reading.timestamp, title: reading.timestamp },
+  const className = ageMs > staleAgeMs ? "freshness stale" : "freshness";
+  return createHtml("time", { class: className, datetime: reading.timestamp, title: reading.timestamp },
     `${(ageMs > DATED_AGE_MS ? formatDateTime : formatTime)(reading.timestamp)} · ${ageText}`);
 }
 
@@ -57,7 +63,13 @@ export function formatSum(formatValue, sum, siteCount) {
   return siteCount > 0 ? formatValue(sum) : "Unknown";
 }
 
-/** Describes the oldest input of a sum. @param {Coverage} coverage @param {Source} source @param {number} [staleAgeMs] @returns {HTMLElement} */
+/**
+ * Describes the oldest input of a sum.
+ * @param {Coverage} coverage
+ * @param {Source} source
+ * @param {number} [staleAgeMs]
+ * @returns {HTMLElement}
+ */
 export function createCoverage({ oldest_timestamp: timestamp, staleness_ms }, source, staleAgeMs) {
   return createFreshness(timestamp ? { timestamp, staleness_ms } : undefined, source, staleAgeMs);
 }
@@ -85,7 +97,9 @@ export function getMeasuredReading(reading) {
 export function createEarningsMetric(earnings) {
   const { value, error } = earnings;
   const title = "Savings this month";
-  if (!value?.coverage.site_count) return createMetric(title, undefined, "–", value ? "No tariff or prices" : error?.reason ?? "Loading…");
+  if (!value?.coverage.site_count) {
+    return createMetric(title, undefined, "–", value ? "No tariff or prices" : error?.reason ?? "Loading…");
+  }
   if (!value.coverage.reporting_site_count) return createMetric(title, undefined, "Unknown", "No readings this month");
   return createMetric(title, undefined, formatInteger(value.savings), `Trading revenue ${formatInteger(value.revenue)}`,
     formatSiteCoverage(value.coverage), createCoverage(value.coverage, earnings, STALE_EARNINGS_AGE_MS));

@@ -14,7 +14,8 @@ const SEVERITY_BY_STATE = {
   pending_floor: "warning", out_of_contact: "warning", fallback: "warning", islanded: "warning",
   draining: "warning", late: "warning", complete: "good", incomplete: "warning", not_met: "critical",
   below_floor: "critical", device_fault: "critical",
-  expired: "critical", refused: "critical", unreachable: "critical", deficit: "critical", critical: "critical", disconnected: "critical",
+  expired: "critical", refused: "critical", unreachable: "critical", deficit: "critical", critical: "critical",
+  disconnected: "critical",
 };
 
 /** @param {string} state @returns {HTMLElement} */
@@ -32,24 +33,38 @@ export function createGroup(className, ...children) {
   return createHtml("div", { class: className }, ...children);
 }
 
-/** @param {string} label @param {() => void} onClick @param {import("./dom.js").Attributes} [attributes] @returns {HTMLElement} */
+/**
+ * @param {string} label
+ * @param {() => void} onClick
+ * @param {import("./dom.js").Attributes} [attributes]
+ * @returns {HTMLElement}
+ */
 export function createButton(label, onClick, attributes = {}) {
   return Object.assign(createHtml("button", { type: "button", ...attributes }, label), { onclick: onClick });
 }
 
 /** @param {string} title @param {Child} headerDetail @param {Child[]} children @returns {HTMLElement} */
 export function createCard(title, headerDetail, ...children) {
-  return createHtml("section", { class: "card" }, createHtml("header", {}, createHtml("h2", {}, title), headerDetail), ...children);
+  return createHtml("section", { class: "card" }, createHtml("header", {}, createHtml("h2", {}, title), headerDetail),
+    ...children);
 }
 
-/** @param {string} title @param {string | undefined} state @param {string} value @param {Child[]} notes @returns {HTMLElement} */
+/**
+ * @param {string} title
+ * @param {string | undefined} state
+ * @param {string} value
+ * @param {Child[]} notes
+ * @returns {HTMLElement}
+ */
 export function createMetric(title, state, value, ...notes) {
-  return createCard(title, state && createBadge(state), createHtml("p", { class: "metric" }, value), ...notes.map((note) => note && createNote(note)));
+  return createCard(title, state && createBadge(state), createHtml("p", { class: "metric" }, value),
+    ...notes.map((note) => note && createNote(note)));
 }
 
 /** @param {Severity} severity @param {string} title @param {Child[]} details @returns {HTMLElement} */
 export function createBanner(severity, title, ...details) {
-  return createGroup(`banner ${severity}`, createHtml("strong", { role: "alert" }, title), createHtml("p", {}, ...details));
+  return createGroup(`banner ${severity}`, createHtml("strong", { role: "alert" }, title),
+    createHtml("p", {}, ...details));
 }
 
 /** @param {string} subject @param {ErrorBody | undefined} error @returns {Child} */
@@ -61,7 +76,8 @@ export function createErrorBanner(subject, error) {
 export function createBar(fraction, severity, markerFraction) {
   return createSvg("svg", { class: `bar ${severity}`, "aria-hidden": "true" },
     createSvg("rect", { width: `${Math.max(100 * fraction, 0) || 0}%`, height: "100%" }),
-    markerFraction !== undefined && createSvg("rect", { class: "marker", x: `${100 * markerFraction}%`, width: 2, height: "100%" }));
+    markerFraction !== undefined
+      && createSvg("rect", { class: "marker", x: `${100 * markerFraction}%`, width: 2, height: "100%" }));
 }
 
 /**
@@ -82,7 +98,8 @@ export function createBar(fraction, severity, markerFraction) {
 export function createTable(rows, emptyText, columns) {
   if (!rows?.length) return createHtml("p", { class: "empty" }, rows ? emptyText : "Loading…");
   return createGroup("table", createHtml("table", {},
-    createHtml("thead", {}, createHtml("tr", {}, ...columns.map(([heading, , className]) => createHtml("th", { class: className }, heading)))),
+    createHtml("thead", {}, createHtml("tr", {},
+      ...columns.map(([heading, , className]) => createHtml("th", { class: className }, heading)))),
     createHtml("tbody", {}, ...rows.map((row) =>
       createHtml("tr", {}, ...columns.map(([heading, getCell, className]) =>
         createHtml("td", { class: className, "data-heading": heading }, getCell(row) ?? "–")))))));
@@ -106,7 +123,13 @@ export function createInput(label, attributes) {
   return createHtml("label", {}, label, createHtml("input", { autocomplete: "off", ...attributes }));
 }
 
-/** @param {string} label @param {string} name @param {string[][]} options Pairs of value and text. @param {string | null} [selected] @returns {HTMLElement} */
+/**
+ * @param {string} label
+ * @param {string} name
+ * @param {string[][]} options Pairs of value and text.
+ * @param {string | null} [selected]
+ * @returns {HTMLElement}
+ */
 export function createSelect(label, name, options, selected) {
   return createHtml("label", {}, label, createHtml("select", { name },
     ...options.map(([value, text]) => createHtml("option", { value, selected: value === selected }, text))));
@@ -119,7 +142,8 @@ export function createStateSelect(label, name, states) {
 
 /** @param {FleetStatus} status @param {string | null} [selected] @returns {HTMLElement} */
 export function createRegionSelect(status, selected) {
-  return createSelect("Region", "region", [["", "Whole fleet"], ...status.regions.map(({ name }) => [name, name])], selected);
+  return createSelect("Region", "region", [["", "Whole fleet"], ...status.regions.map(({ name }) => [name, name])],
+    selected);
 }
 
 /** @param {HTMLFormElement} form @returns {Record<string, string>} */
@@ -127,7 +151,12 @@ export function readFields(form) {
   return Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()]));
 }
 
-/** @param {string} id @param {(fields: Record<string, string>) => void} onSubmit @param {Child[]} children @returns {HTMLFormElement} */
+/**
+ * @param {string} id
+ * @param {(fields: Record<string, string>) => void} onSubmit
+ * @param {Child[]} children
+ * @returns {HTMLFormElement}
+ */
 export function createForm(id, onSubmit, ...children) {
   const form = createHtml("form", { id, class: "fields" }, ...children);
   form.onsubmit = (event) => {

@@ -33,25 +33,16 @@ func StartBrowser(t testing.TB) *Browser {
 	if index < 0 {
 		t.Skipf("this test needs a browser, and PATH has none of %v", names)
 	}
-	allocator, stopAllocator := chromedp.NewExecAllocator(
-		context.Background(),
-		append(
-			chromedp.DefaultExecAllocatorOptions[:],
-			chromedp.ExecPath(
-				names[index],
-			),
-			chromedp.DisableGPU,
-			chromedp.IgnoreCertErrors,
-			chromedp.StartTimeout(actionTimeout),
-			// The browser can reach loopback only.
-			chromedp.Flag(
-				"host-resolver-rules",
-				"MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-			),
-			chromedp.Flag("no-proxy-server", true),
-			chromedp.Flag("disable-component-update", true),
-			chromedp.Flag("disable-quic", true),
-		)...)
+	options := append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(names[index]), chromedp.DisableGPU, chromedp.IgnoreCertErrors,
+		chromedp.StartTimeout(actionTimeout),
+		// The browser can reach loopback only.
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
+		chromedp.Flag("no-proxy-server", true),
+		chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("disable-quic", true),
+	)
+	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), options...)
 	ctx, stopBrowser := chromedp.NewContext(allocator)
 	var listener sync.WaitGroup
 	t.Cleanup(func() {
@@ -160,7 +151,8 @@ func (b *Browser) FillField(name, value string) {
 	RunAction(b, chromedp.SetValue(chromedp.CSS(fmt.Sprintf("[name=%q]", name)), value))
 }
 
-// WaitForText waits until the visible text, with each run of white space as one space, matches the regular expression pattern.
+// WaitForText waits until the visible text, with each run of white space as one space, matches the regular expression
+// pattern.
 func (b *Browser) WaitForText(pattern string) {
 	b.t.Helper()
 	RunAction(

@@ -81,13 +81,8 @@ func (f *fixture) runCommand(battery *Battery, power units.Watts, timeout, durat
 func (f *fixture) assertEnergy(battery *Battery, charge, charged, discharged float64) {
 	f.t.Helper()
 	state := battery.ComputeState()
-	if math.Abs(
-		state.ChargeWh-charge,
-	)+math.Abs(
-		state.ChargedWh-charged,
-	)+math.Abs(
-		state.DischargedWh-discharged,
-	) > 1e-3 {
+	chargeError := math.Abs(state.ChargeWh - charge)
+	if chargeError+math.Abs(state.ChargedWh-charged)+math.Abs(state.DischargedWh-discharged) > 1e-3 {
 		f.t.Fatalf("state is %+v, expected charge %g, charged %g, discharged %g", state, charge, charged, discharged)
 	}
 }
@@ -148,10 +143,8 @@ func TestEachEventTakesEffectOnce(t *testing.T) {
 }
 
 func TestStateFileIsLocked(t *testing.T) {
-	if _, err := OpenStateFile(
-		newFixture(t).path,
-	); err == nil ||
-		!strings.Contains(err.Error(), "locked by another process") {
+	_, err := OpenStateFile(newFixture(t).path)
+	if err == nil || !strings.Contains(err.Error(), "locked by another process") {
 		t.Fatalf("error is %v, expected a lock conflict", err)
 	}
 }
@@ -164,10 +157,8 @@ func FuzzOpenStateFile(f *testing.F) {
 		if err := os.WriteFile(path, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if file, err := OpenStateFile(
-			path,
-		); err == nil && file.Close() == nil && len(data) > 0 &&
-			data[0] != slotVersion {
+		file, err := OpenStateFile(path)
+		if err == nil && file.Close() == nil && len(data) > 0 && data[0] != slotVersion {
 			t.Fatalf("accepted slot version %d", data[0])
 		}
 	})

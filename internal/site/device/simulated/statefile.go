@@ -121,11 +121,8 @@ func (f *StateFile) OpenBattery(config Config) (*Battery, error) {
 	}
 	target := f.slots[hash]
 	var saved State
-	if _, err := binary.Decode(
-		target.getStateBytes(target[validIndexOffset]),
-		binary.LittleEndian,
-		&saved,
-	); err != nil {
+	encoded := target.getStateBytes(target[validIndexOffset])
+	if _, err := binary.Decode(encoded, binary.LittleEndian, &saved); err != nil {
 		return nil, err
 	}
 	config.SaveState = target.saveState

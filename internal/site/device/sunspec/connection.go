@@ -29,8 +29,8 @@ type connection struct {
 	chain    []chainEntry
 	models   map[uint16]registerRange
 	isClosed bool
-	// isBorrowed is true if client belongs to another connection, which alone may close its socket.
-	isBorrowed bool
+	// sharesSocket is true if client belongs to another connection, which alone may close its socket.
+	sharesSocket bool
 }
 
 type chainEntry struct {
@@ -66,10 +66,10 @@ func openConnection(endpoint siteconfig.Endpoint, checkDevice func(*connection) 
 	return c, nil
 }
 
-// borrowConnection discovers the models of unitID over the socket of c.
-func (c *connection) borrowConnection(unitID uint8) (*connection, error) {
-	borrowed := &connection{client: c.client, unitID: unitID, models: map[uint16]registerRange{}, isBorrowed: true}
-	return borrowed, borrowed.discoverModels()
+// openSharedConnection discovers the models of unitID over the socket of c.
+func (c *connection) openSharedConnection(unitID uint8) (*connection, error) {
+	shared := &connection{client: c.client, unitID: unitID, models: map[uint16]registerRange{}, sharesSocket: true}
+	return shared, shared.discoverModels()
 }
 
 func (c *connection) readRange(address, count uint16) ([]uint16, error) {
@@ -97,7 +97,7 @@ func (c *connection) closeUnlessAnswered(err error) {
 
 func (c *connection) closeSocket() {
 	c.isClosed = true
-	if !c.isBorrowed {
+	if !c.sharesSocket {
 		_ = c.client.Close()
 	}
 }
@@ -110,7 +110,7 @@ func (c *connection) findMarker() (uint16, error) {
 			return address, nil
 		}
 		failures = append(failures, err)
-		if c.isBorrowed && errors.Is(err, modbus.ErrRequestTimedOut) {
+		if c.sharesSocket && errors.Is(err, modbus.ErrRequestTimedOut) {
 			break // Each timeout delays the next command.
 		}
 	}

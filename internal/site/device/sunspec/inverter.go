@@ -89,7 +89,8 @@ func computeScaleFactor(p point, value float64) (factor int16) {
 func (i *Inverter) createModels() {
 	i.registers = []uint16{markerHigh, markerLow}
 	for _, header := range [][]uint16{
-		{modelCommon, 66}, {modelMeasurement, 153}, {modelRatings, 50}, {modelControls, 65}, {modelStorage, 7}, {modelBattery, 62}, {modelEnd, 0},
+		{modelCommon, 66}, {modelMeasurement, 153}, {modelRatings, 50}, {modelControls, 65}, {modelStorage, 7},
+		{modelBattery, 62}, {modelEnd, 0},
 	} {
 		i.addresses[header[0]] = defaultBaseAddress + len(i.registers)
 		i.registers = slices.Concat(i.registers, header, slices.Repeat([]uint16{math.MaxUint16}, int(header[1])))
@@ -103,7 +104,8 @@ func (i *Inverter) createModels() {
 
 // updateRegisters applies an expired reversion timer, and samples the battery.
 func (i *Inverter) updateRegisters() error {
-	controls, measurement, storage, now := i.models[modelControls], i.models[modelMeasurement], i.models[modelStorage], i.now()
+	controls, measurement, storage := i.models[modelControls], i.models[modelMeasurement], i.models[modelStorage]
+	now := i.now()
 	if i.reversionAt != 0 && now >= i.reversionAt {
 		copy(controls[pointSetpoint.offset:][:pointSetpoint.size], controls[pointReversionSetpoint.offset:])
 		controls[pointEnable.offset] = controls[pointReversionEnable.offset]

@@ -51,14 +51,9 @@ func (c *connection) readRatings() (modelBlocks, ratings, error) {
 func decodeRatings(blocks modelBlocks) (found ratings, err error) {
 	storage, measurement := blocks[modelStorage], blocks[modelMeasurement]
 	if err := errors.Join(
-		measurement.requirePoints(
-			pointPower,
-			pointCharged,
-			pointDischarged,
-		),
+		measurement.requirePoints(pointPower, pointCharged, pointDischarged),
 		blocks[modelRatings].requirePoints(pointRatedPower),
-		blocks[modelControls].requirePoints(
-			listControlPoints()...),
+		blocks[modelControls].requirePoints(listControlPoints()...),
 		storage.requirePoints(pointRatedEnergy, pointStateOfCharge),
 	); err != nil {
 		return found, err
@@ -72,11 +67,8 @@ func decodeRatings(blocks modelBlocks) (found ratings, err error) {
 			found.ratedPower = min(found.ratedPower, power)
 		}
 	}
-	found.percentResolution, found.meterResolution = storage.getResolution(
-		pointStateOfCharge,
-	), measurement.getResolution(
-		pointCharged,
-	)
+	found.percentResolution = storage.getResolution(pointStateOfCharge)
+	found.meterResolution = measurement.getResolution(pointCharged)
 	found.powerResolution = max(
 		measurement.getResolution(pointPower),
 		blocks[modelControls].getResolution(pointSetpoint),
@@ -106,7 +98,8 @@ func computeCapacity(storage block) float64 {
 func (r ratings) computeNameplate(efficiency, errorPercent float64) device.Nameplate {
 	allowance := latencyAllowance
 	if r.rampPercent > 0 {
-		// A device may also ramp down. From rated power that takes 100/rampPercent seconds, at half the power on average.
+		// A device may also ramp down. From rated power that takes 100/rampPercent seconds, at half the power on
+		// average.
 		allowance += time.Duration(50 / r.rampPercent * float64(time.Second))
 	}
 	chargeError := r.capacity*(r.percentResolution+errorPercent)/100 + r.ratedPower*allowance.Hours()/efficiency

@@ -63,7 +63,7 @@ func (r *powerReader) readPower() (power units.Watts, err error) {
 
 func (r *powerReader) readUnit(owner *connection) (power units.Watts, err error) {
 	if r.unit == nil || r.unit.client != owner.client {
-		r.unit, err = owner.borrowConnection(r.unitID)
+		r.unit, err = owner.openSharedConnection(r.unitID)
 		if err != nil {
 			return 0, err
 		}

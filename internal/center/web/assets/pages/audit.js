@@ -21,7 +21,8 @@ export function createAuditPage(context) {
     render() {
       const { value, error } = pager.page;
       updateChildren(table, createErrorBanner("the audit log", error),
-        createCard("Newest first", pager.createControls(), createTable(value?.records, "No record on this page matches", [
+        createCard("Newest first", pager.createControls(),
+          createTable(value?.records, "No record on this page matches", [
           ["Time", (record) => formatDateTime(record.time)],
           ["Actor", (record) => record.actor],
           ["Operation", (record) => record.operation],

@@ -44,7 +44,8 @@ export function createDispatchPage({ fleet, signal }) {
     createButton("Rebalance", proposeRebalance));
   return {
     title: "Dispatch",
-    element: createGroup("stack", createGroup("heading", createHtml("h1", {}, "Dispatch"), createNote("Positive power is discharge")),
+    element: createGroup("stack",
+      createGroup("heading", createHtml("h1", {}, "Dispatch"), createNote("Positive power is discharge")),
       createGroup("columns uneven",
         isPermitted("place-order")
           && createCard("New order", createNote("Replaces the active order of the same scope"), createOrderForm(fleet)),
@@ -53,7 +54,8 @@ export function createDispatchPage({ fleet, signal }) {
     render() {
       updateChildren(commitment, `${formatEnergy(fleet.value.settings.commitment_wh)} `,
         createBadge(getCurrentState(fleet.value.commitment_state, fleet)));
-      updateChildren(table, createErrorBanner("the orders", orders.error), createCard("Orders", undefined, createOrderTable(orders.value?.orders, orders)));
+      updateChildren(table, createErrorBanner("the orders", orders.error),
+        createCard("Orders", undefined, createOrderTable(orders.value?.orders, orders)));
     },
   };
 }

@@ -76,12 +76,15 @@ function createMetrics(fleet) {
 function createRegionCard(fleet) {
   const { active, saved_change_count: savedCount, total_change_count: totalCount } = fleet.value.rebalance;
   const progress = active
-    ? createNote(createBar(savedCount / totalCount, "good"), `Rebalancing: ${formatInteger(savedCount)} of ${formatInteger(totalCount)} share changes saved`)
+    ? createNote(createBar(savedCount / totalCount, "good"),
+      `Rebalancing: ${formatInteger(savedCount)} of ${formatInteger(totalCount)} share changes saved`)
     : createNote("No rebalance in progress");
   return createCard("Regions", progress, createTable(fleet.value.regions, "No sites yet", [
     ["Region", ({ name }) => createPageLink("list-sites", buildPath("#/sites", { region: name }), name)],
-    ["Reachable sites", ({ reachable_count: count, site_count: total }) => createHtml("span", { class: count < total / 2 && "critical" },
-      createBar(count / total, count < 0.9 * total ? "warning" : "good"), `${formatInteger(count)} / ${formatInteger(total)}`)],
+    ["Reachable sites", ({ reachable_count: count, site_count: total }) =>
+      createHtml("span", { class: count < total / 2 && "critical" },
+        createBar(count / total, count < 0.9 * total ? "warning" : "good"),
+        `${formatInteger(count)} / ${formatInteger(total)}`)],
     ["Enforced", (region) => formatEnergy(region.enforced_reserve_wh), "number"],
     ["Leased", (region) => formatEnergy(region.leased_reserve_wh), "number"],
     ["Tradable", (region) => formatChargeSum(region.tradable_wh, region), "number"],
@@ -102,7 +105,8 @@ function createReplicaCard({ value: status, error }) {
     if (active || id === status.node_id) return "follower";
     return isFromLeader ? "unreachable" : "not_reported";
   };
-  return createCard("Replicas", createNote(`${status.has_quorum ? "Quorum" : "No quorum"} · term ${status.term} · from node ${status.node_id}`),
+  return createCard("Replicas",
+    createNote(`${status.has_quorum ? "Quorum" : "No quorum"} · term ${status.term} · from node ${status.node_id}`),
     createTable(status.members, "No replicas", [
       ["Node", (member) => createHtml("div", {}, `Node ${member.id}`, createNote(member.api_address))],
       ["Role", (member) => createBadge(getRole(member))],
@@ -118,9 +122,12 @@ export function createFleetPage({ fleet, cluster, signal }) {
   function appendSamples(series) {
     // Samples far ahead of the present are from before a backward step of calendar time.
     const { endMs } = getTimeWindow(fleet);
-    samples = samples.filter(({ time }) => Date.parse(time) > endMs - MAX_WINDOW_MS && Date.parse(time) < endMs + 5_000).concat(series.samples);
+    samples = samples
+      .filter(({ time }) => Date.parse(time) > endMs - MAX_WINDOW_MS && Date.parse(time) < endMs + 5_000)
+      .concat(series.samples);
   }
-  new Resource(() => buildPath("/v1/fleet/series", { after: samples.at(-1)?.time }), { intervalMs: 1_000, signal, onValue: appendSamples });
+  new Resource(() => buildPath("/v1/fleet/series", { after: samples.at(-1)?.time }),
+    { intervalMs: 1_000, signal, onValue: appendSamples });
   /** @type {Resource<Earnings> | undefined} */
   const earnings = isPermitted("get-earnings")
     ? new Resource(() => "/v1/earnings", { intervalMs: 10_000, signal }) : undefined;
@@ -137,18 +144,21 @@ export function createFleetPage({ fleet, cluster, signal }) {
         label: "Delivered", className: "series-1",
         getValue: (sample) => (sample.coverage.reporting_site_count > 0 ? sample.delivered_w : undefined),
       },
-      { label: "With unreachable (as stated)", className: "series-3", getValue: (sample) => sample.delivered_w + sample.unconfirmed_w },
+      { label: "With unreachable (as stated)", className: "series-3",
+        getValue: (sample) => sample.delivered_w + sample.unconfirmed_w },
     ]),
   ];
   const [heading, metrics, tables] = ["heading", "metrics", "stack"].map((className) => createGroup(className));
   return {
     title: "Fleet",
-    element: createGroup("stack", heading, metrics, createGroup("columns", ...charts.map((chart) => chart.element)), tables),
+    element: createGroup("stack", heading, metrics, createGroup("columns", ...charts.map((chart) => chart.element)),
+      tables),
     render() {
       const status = fleet.value;
       for (const chart of charts) chart.render(samples, getTimeWindow(fleet));
       updateChildren(heading, createHtml("h1", {}, "Fleet"),
-        createNote(`${formatInteger(status.site_count)} sites · ${formatEnergy(status.capacity_wh)} of capacity`), createWindowSelector(requestRender));
+        createNote(`${formatInteger(status.site_count)} sites · ${formatEnergy(status.capacity_wh)} of capacity`),
+        createWindowSelector(requestRender));
       updateChildren(metrics, ...createMetrics(fleet), earnings && createEarningsMetric(earnings));
       updateChildren(tables, createGroup("columns uneven", createRegionCard(fleet), createReplicaCard(cluster)),
         createCard("Claims on power now", createHtml("a", { href: "#/trading" }, "Position"),

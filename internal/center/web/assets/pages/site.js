@@ -56,7 +56,8 @@ function createMetrics(site, source) {
       `Floor ${formatEnergy(site.floor_wh)}`, createFreshness(reading, source)),
     createMetric("Power", undefined, power === undefined ? "Unknown" : formatPower(power),
       `Setpoint ${formatPower(site.setpoint_w)}`, createFreshness(reading, source)),
-    createMetric("Binding limit", undefined, formatName(reading?.limit ?? "–"), reading && LIMIT_EXPLANATIONS[reading.limit], createFreshness(reading, source)),
+    createMetric("Binding limit", undefined, formatName(reading?.limit ?? "–"),
+      reading && LIMIT_EXPLANATIONS[reading.limit], createFreshness(reading, source)),
     createMetric("Lease", undefined, formatName(lease), LEASE_EXPLANATIONS[lease],
       reading && `Last reported mode: ${reading.mode}`),
   ];
@@ -69,7 +70,8 @@ function createFloorTable(site) {
     { name: "Client reserve", energy: site.client_reserve_wh, state: site.reserve_state },
     ...site.regular_reserve_wh < site.client_reserve_wh
       ? [{ name: "After the temporary raise", energy: site.regular_reserve_wh }] : [],
-    { name: "Fleet share", energy: site.granted_share_wh, state: site.confirmed_share_wh < site.granted_share_wh ? "pending" : "enforced" },
+    { name: "Fleet share", energy: site.granted_share_wh,
+      state: site.confirmed_share_wh < site.granted_share_wh ? "pending" : "enforced" },
     { name: "Total floor", energy: site.floor_wh },
   ], "", [
     ["Floor", (floor) => floor.name],
@@ -99,7 +101,8 @@ function createReserveForm(site) {
     async (fields) => site.value && proposeReserve(fields.reserve_kwh, site.value),
     createQuantityInput("Client reserve (kWh)", { name: "reserve_kwh", placeholder: "150 or 20%", required: true }),
     createHtml("button", { class: "primary" }, "Set reserve"),
-    createNote("A reserve above the charge is pending until the battery has charged. A lowering needs contact with the site, and no split."));
+    createNote("A reserve above the charge is pending until the battery has charged. "
+      + "A lowering needs contact with the site, and no split."));
 }
 
 /** @param {PageContext} context @returns {Page} */
@@ -114,7 +117,8 @@ export function createSitePage({ clock, fleet, signal, query }) {
   });
   /** @type {Resource<{readings: Reading[]}>} */
   const readings = new Resource(
-    () => buildPath(`${path}/readings`, { from: new Date(getTimeWindow(clock).startMs).toISOString(), limit: "10000" }), { intervalMs: 4_000, signal });
+    () => buildPath(`${path}/readings`, { from: new Date(getTimeWindow(clock).startMs).toISOString(), limit: "10000" }),
+    { intervalMs: 4_000, signal });
   /** @type {Resource<Earnings>} */
   const earnings = new Resource(() => buildPath("/v1/earnings", { site_id: siteId }), { intervalMs: 10_000, signal });
 
@@ -131,10 +135,12 @@ export function createSitePage({ clock, fleet, signal, query }) {
       { label: "Site load", className: "series-2", getValue: getValidLoad },
     ]),
   ];
-  const [heading, banners, metrics, floors] = ["heading", "stack", "metrics", "stack"].map((className) => createGroup(className));
+  const [heading, banners, metrics, floors] = ["heading", "stack", "metrics", "stack"]
+    .map((className) => createGroup(className));
   const details = createGroup("stack", metrics, createGroup("columns", ...charts.map((chart) => chart.element)),
     createGroup("columns", createCard("Floors", undefined, floors),
-      isPermitted("set-client-reserves") && createCard("Change the client reserve", undefined, createReserveForm(site))),
+      isPermitted("set-client-reserves")
+        && createCard("Change the client reserve", undefined, createReserveForm(site))),
     isPermitted("get-site-plan") && plan.element, isPermitted("edit-site") && maintenance.element);
   return {
     title: siteId,
@@ -144,9 +150,11 @@ export function createSitePage({ clock, fleet, signal, query }) {
       details.hidden = !value;
       updateChildren(heading, createHtml("h1", {}, siteId), value && createBadge(getCurrentState(value.lease, site)),
         value && value.service !== "in_service" && createBadge(value.service),
-        createNote(value && `Region ${value.region} · ${formatEnergy(value.capacity_wh)} · ${formatPower(value.rated_power_w)}`),
+        createNote(value
+          && `Region ${value.region} · ${formatEnergy(value.capacity_wh)} · ${formatPower(value.rated_power_w)}`),
         value && createWindowSelector(() => readings.refreshValue()));
-      updateChildren(banners, createErrorBanner("the site", site.error) ?? createErrorBanner("the stored readings", readings.error),
+      updateChildren(banners,
+        createErrorBanner("the site", site.error) ?? createErrorBanner("the stored readings", readings.error),
         ...createEquipmentBanners(value?.reading));
       if (!value) return;
       if (isPermitted("get-site-plan")) plan.render();

@@ -26,7 +26,8 @@ function createChargeCell({ reading, floor_wh: floor, capacity_wh: usableCapacit
   const charge = getValidCharge(reading);
   const capacity = reading?.installed_capacity_wh ?? usableCapacity;
   if (charge === undefined) return undefined;
-  return createHtml("span", {}, createBar(charge / capacity, charge < floor ? "warning" : "good", floor / capacity), formatEnergy(charge));
+  return createHtml("span", {}, createBar(charge / capacity, charge < floor ? "warning" : "good", floor / capacity),
+    formatEnergy(charge));
 }
 
 /** @param {PageContext} context @returns {Page} */
@@ -48,7 +49,8 @@ export function createSitesPage(context) {
     render() {
       const { value, error } = pager.page;
       updateChildren(table, createErrorBanner("the sites", error),
-        createCard(value ? `${formatInteger(value.match_count)} matching` : "Sites", pager.createControls(), createTable(value?.sites, "No site matches", [
+        createCard(value ? `${formatInteger(value.match_count)} matching` : "Sites", pager.createControls(),
+          createTable(value?.sites, "No site matches", [
           ["Site", (site) => createSiteLink(site.id)],
           ["Region", (site) => site.region],
           ["Lease", (site) => createBadge(getCurrentState(site.lease, pager.page))],
@@ -57,7 +59,8 @@ export function createSitesPage(context) {
           ["Margin", ({ reading }) => reading?.level && formatEnergy(reading.level.margin_wh), "number"],
           ["Floor", (site) => formatEnergy(site.floor_wh), "number secondary"],
           ["Share", (site) => formatEnergy(site.confirmed_share_wh), "number secondary"],
-          ["Capacity", (site) => formatEnergy(site.reading?.installed_capacity_wh ?? site.capacity_wh), "number secondary"],
+          ["Capacity", (site) => formatEnergy(site.reading?.installed_capacity_wh ?? site.capacity_wh),
+            "number secondary"],
           ["Power", ({ reading }) => reading && getMeasuredReading(reading) && formatPower(reading.power_w), "number"],
           ["Limit", ({ reading }) => reading && formatName(reading.limit), "secondary"],
           ["Conditions", ({ conditions }) => conditions && createGroup("scope", ...conditions.map(createBadge))],

@@ -41,7 +41,8 @@ export function createStandbyPage({ fleet, signal }) {
     const error = await downloadCsv(path, `standby-${day}.csv`).then(() => undefined, describeError);
     if (day === requestedDay) downloadError = error;
     requestRender();
-  }, createInput("Day (UTC)", { name: "day", type: "date", min: "2000-01-01", max: "9998-12-31", value: day, required: true }),
+  }, createInput("Day (UTC)",
+    { name: "day", type: "date", min: "2000-01-01", max: "9998-12-31", value: day, required: true }),
   createHtml("button", {}, "Download CSV"));
   form.oninput = () => {
     if (form.checkValidity()) day = readFields(form).day;
@@ -64,7 +65,8 @@ export function createStandbyPage({ fleet, signal }) {
           ["Lowest enforced", ({ reserve }) => reserve && formatEnergy(reserve.min_enforced_wh), "number"],
           ["Lowest leased", ({ reserve }) => reserve && formatEnergy(reserve.min_leased_wh), "number"],
           ["Largest deficit", ({ reserve }) => reserve
-            && createHtml("span", { class: reserve.max_deficit_wh > 0 && "critical" }, formatEnergy(reserve.max_deficit_wh)), "number"],
+            && createHtml("span", { class: reserve.max_deficit_wh > 0 && "critical" },
+              formatEnergy(reserve.max_deficit_wh)), "number"],
           ["Unobserved",
             (row) => (row.status === "before_records" ? "–" : formatDuration(row.unobserved_ms)), "number"],
           ["Called", ({ reserve }) => reserve && formatEnergy(reserve.max_called_wh), "number"],
