@@ -19,6 +19,18 @@ func (e *Exchange) HasJustLostMajority(now units.Instant) bool {
 	return !e.hasHeardMajority(now, isolationDelay) && e.hasHeardMajority(now, isolationTimeout)
 }
 
+// IsMajorityStopped reports whether so many voters have reset their connections, as ended processes do, that no
+// leader can exist. Silence proves nothing, because this node may be the one that is cut off.
+func (e *Exchange) IsMajorityStopped() bool {
+	stoppedCount := 0
+	for _, voter := range e.voters {
+		if voter != e.self && e.findLink(voter).isReset {
+			stoppedCount++
+		}
+	}
+	return stoppedCount > 0 && 2*stoppedCount >= len(e.voters)
+}
+
 func (e *Exchange) hasHeardMajority(now units.Instant, period time.Duration) bool {
 	heardCount := 0
 	for _, voter := range e.voters {
