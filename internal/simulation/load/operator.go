@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"slices"
 	"time"
 
 	"zephra.example/zephra/client"
@@ -88,9 +89,12 @@ func (o *Operator) SetCommitment(ctx context.Context, scheduledAt units.Instant,
 
 // Rebalance sets allocation weights and starts a rebalance.
 func (o *Operator) Rebalance(ctx context.Context, scheduledAt units.Instant, weights []client.SiteWeight) {
-	request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Rebalance: true}
-	change, err := o.Client.Rebalance(ctx, weights)
-	o.recordRequest(request, change.Version, err)
+	const maxWeightCount = 100_000 // The API's limit for one request. A later request keeps the earlier weights.
+	for part := range slices.Chunk(weights, maxWeightCount) {
+		request := history.Request{ScheduledAt: scheduledAt, SentAt: clock.Now(), Rebalance: true}
+		change, err := o.Client.Rebalance(ctx, part)
+		o.recordRequest(request, change.Version, err)
+	}
 }
 
 // RaiseReserves starts a temporary raise.
