@@ -85,3 +85,21 @@ programs hand a connection to the kernel's TLS. That needs a kernel module, so p
 with the standard library's ciphers. The bytes on the wire are unchanged. Its tests talk to `crypto/tls`, and it was checked
 once against OpenSSL with all three cipher suites, padding and key updates. The CPU cost is probably that of collecting a
 smaller heap more often.
+
+### Against the text of RFC 8446
+
+A later comparison with sections 4.6.3, 5 and 6 found the nonces, the sequence numbers and the answer to a KeyUpdate correct.
+It found seven deviations, none of which delivered false data:
+
+| Rule | Before |
+| --- | --- |
+| A violation gets a fatal alert, and nothing follows it | The node sent a Refusal instead |
+| close_notify precedes a close | None was sent |
+| The level of an alert is ignored, and user_canceled is no error | Both were errors |
+| A key is updated before 2^24.5 records | It never was |
+| A KeyUpdate may span records | It was refused |
+| Padding counts toward the size limit | It did not |
+| The outer type is 23 | Only the authentication covered it |
+
+`crypto/tls` now reads each alert in a test. Deleting the package would cost 9 KiB of live heap for each site, of a budget
+of 32 KiB, so it stays. A close without close_notify is still a plain end of data, because it is the evidence of a killed controller.

@@ -118,6 +118,8 @@ type Table struct {
 	loss   lossEstimate
 	// isIsolated is the value of wire.Receipt.IsIsolated.
 	isIsolated atomic.Bool
+	// overloadedUntil holds a units.Instant.
+	overloadedUntil atomic.Int64
 
 	// mutex protects the fields below.
 	mutex             sync.RWMutex
@@ -166,11 +168,6 @@ func (t *Table) HandOverSites(now units.Instant, count int) {
 		session.Refuse(errNotServing)
 		count--
 	}
-}
-
-// DetectTimeouts calls Handler.DetectTimeouts.
-func (t *Table) DetectTimeouts(readThrough units.Instant) {
-	t.config.Handler.DetectTimeouts(readThrough)
 }
 
 // EvictSpare refuses one spare connection, if there is any.

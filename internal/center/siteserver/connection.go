@@ -30,8 +30,8 @@ type connection struct {
 	socket netpoll.Conn
 	stream *tlsstream.Stream
 	frames []byte
-	// packets wait for handlePackets. datagramAddress is the source of the newest authentic one.
-	packets         []*receivedPacket
+	// inbox is nil unless packets wait for handlePackets. datagramAddress is the source of the newest authentic one.
+	inbox           *packetInbox
 	datagramAddress netpoll.Address
 	route           datagramRoute
 	// unsentPacket, deadline and hasCopies are those of the session after the newest flushOutbox.

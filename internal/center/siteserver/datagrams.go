@@ -21,9 +21,12 @@ const (
 	// that the host has granted, but at most every minReadInterval.
 	minReadInterval     = 2 * time.Millisecond
 	receivedPacketBytes = 1024
-	// maxQueuedChunkCount bounds the packets that wait for the loop. A sender repeats a dropped one.
-	maxQueuedChunkCount = 1 << 16 / windowSize
-	typicalPacketSize   = 128
+	// maxInboxSize bounds the bytes of one connection that wait for the loop. A sender repeats a dropped packet.
+	maxInboxSize = 2 * datagram.MaxPacketSize
+	// maxInboxPacketCount bounds their number.
+	maxInboxPacketCount = 32
+	// maxReadCount ends a read of the socket during a flood. It is a multiple of netpoll.DatagramBatchSize.
+	maxReadCount = 1 << 16
 	// packetRate, per second, and packetBurst keep a fan-out from overflowing the host's transmit queue.
 	packetRate  = 150_000
 	packetBurst = 768
@@ -34,16 +37,21 @@ type receivedPacket struct {
 	source netpoll.Address
 }
 
-// packetChunk holds up to windowSize received packets, and their data in storage.
-type packetChunk struct {
+// packetInbox holds the packets of one connection that wait for the loop, and their data in storage.
+type packetInbox struct {
 	packets []receivedPacket
 	storage []byte
 }
 
-// chunkPool lets the garbage collector free the chunks of a burst.
-var chunkPool = sync.Pool{New: func() any {
-	return &packetChunk{make([]receivedPacket, 0, windowSize), make([]byte, 0, windowSize*typicalPacketSize)}
-}}
+// inboxPool lets the garbage collector free the inboxes of a burst.
+var inboxPool = sync.Pool{New: func() any { return new(packetInbox) }}
+
+func (i *packetInbox) addPacket(packet netpoll.Datagram) {
+	if start := len(i.storage); start+len(packet.Data) <= maxInboxSize && len(i.packets) < maxInboxPacketCount {
+		i.storage = append(i.storage, packet.Data...)
+		i.packets = append(i.packets, receivedPacket{i.storage[start:], packet.Peer})
+	}
+}
 
 // openDatagramSocket opens the UDP socket at the address of the site listener.
 func openDatagramSocket(address *net.TCPAddr) (*netpoll.DatagramSocket, error) {
@@ -63,69 +71,57 @@ func computeReadInterval(socket *netpoll.DatagramSocket) time.Duration {
 	return max(fillTime/4, minReadInterval)
 }
 
-// readPackets moves the waiting packets from the socket, whose buffer may be small, to l.received.
+// readPackets moves the waiting packets from the socket, whose buffer may be small, to their connections. A request
+// and its retries then get one answer, so the cost of a packet falls as the node falls behind.
 func (l *loop) readPackets() {
-	hasPackets := false
+	count := 0
 	for packet := range l.datagrams.ReceiveDatagrams {
-		if count := len(l.received); count == 0 || len(l.received[count-1].packets) == windowSize {
-			if count == maxQueuedChunkCount {
-				break
-			}
-			l.received = append(l.received, chunkPool.Get().(*packetChunk))
+		l.routePacket(packet)
+		count++
+		if count == maxReadCount {
+			break
 		}
-		chunk := l.received[len(l.received)-1]
-		start := len(chunk.storage)
-		chunk.storage = append(chunk.storage, packet.Data...)
-		chunk.packets, hasPackets = append(chunk.packets, receivedPacket{chunk.storage[start:], packet.Peer}), true
 	}
-	if hasPackets && l.readInterval < pollInterval {
+	if count > 0 && l.readInterval < pollInterval {
 		l.readTimer.Reset(l.readInterval)
 	}
+}
+
+func (l *loop) routePacket(packet netpoll.Datagram) {
+	if placement.IsTicket(packet.Data) {
+		l.Balancer.HandleTicket(packet.Data, packet.Peer.GetAddrPort())
+		return
+	}
+	c, exists := l.FindOutput(packet.Data).(*connection)
+	if !exists || !c.route.acceptsSource(packet.Peer.GetAddrPort()) {
+		return
+	}
+	if c.inbox == nil {
+		c.inbox, l.readable = inboxPool.Get().(*packetInbox), append(l.readable, c)
+	}
+	c.inbox.addPacket(packet)
 }
 
 // processPackets handles the received packets. New envelopes and their copies do not wait for all of them.
 // Retries do, because their acknowledgements may be among those packets.
 func (l *loop) processPackets() {
 	l.readPackets()
-	readAt := clock.Now()
-	for range len(l.received) {
+	readAt, readCount := clock.Now(), len(l.readable)
+	for start := 0; start < readCount; start += windowSize {
 		l.queueRepetitions(0)
 		l.writeQueue()
-		chunk := l.received[0]
-		l.received = slices.Delete(l.received, 0, 1)
-		l.collectPackets(chunk.packets)
+		l.batch = append(l.batch[:0], l.readable[start:min(start+windowSize, readCount)]...)
 		now := clock.Now()
 		l.processBatch(func(c *connection) {
 			c.handlePackets(now)
 			c.flushOutbox(now)
 		})
-		if len(chunk.packets) == windowSize {
+		if len(l.batch) == windowSize {
 			l.readPackets()
 		}
-		chunk.packets, chunk.storage = chunk.packets[:0], chunk.storage[:0]
-		chunkPool.Put(chunk)
 	}
+	l.readable = slices.Delete(l.readable, 0, readCount)
 	l.queueRepetitions(readAt)
-}
-
-// collectPackets passes packets to their connections, and sets the batch to those connections.
-func (l *loop) collectPackets(packets []receivedPacket) {
-	l.batch = l.batch[:0]
-	for index := range packets {
-		packet := &packets[index]
-		if placement.IsTicket(packet.data) {
-			l.Balancer.HandleTicket(packet.data, packet.source.GetAddrPort())
-			continue
-		}
-		c, exists := l.FindOutput(packet.data).(*connection)
-		if !exists || !c.route.acceptsSource(packet.source.GetAddrPort()) {
-			continue
-		}
-		if len(c.packets) == 0 {
-			l.batch = append(l.batch, c)
-		}
-		c.packets = append(c.packets, packet)
-	}
 }
 
 // queueRepetitions queues the connections that have a copy due, or a retry that was due at retryDueAt.
@@ -148,7 +144,10 @@ func (l *loop) queueRepetitions(retryDueAt units.Instant) {
 }
 
 func (c *connection) handlePackets(now units.Instant) {
-	for _, packet := range c.packets {
+	for _, packet := range c.inbox.packets {
+		if c.isClosed {
+			break
+		}
 		isAuthentic, err := c.session.HandleDatagram(now, packet.data)
 		if isAuthentic {
 			c.datagramAddress = packet.source
@@ -158,7 +157,9 @@ func (c *connection) handlePackets(now units.Instant) {
 			break
 		}
 	}
-	c.packets = slices.Delete(c.packets, 0, len(c.packets))
+	c.inbox.packets, c.inbox.storage = c.inbox.packets[:0], c.inbox.storage[:0]
+	inboxPool.Put(c.inbox)
+	c.inbox = nil
 }
 
 // SendDatagram implements session.Output. sendPackets follows each DrainOutbox.

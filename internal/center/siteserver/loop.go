@@ -31,8 +31,8 @@ type loop struct {
 	packetPacer *rate.Limiter
 	order       writeOrder[*connection]
 	unsent      []netpoll.Datagram
-	// received holds the packets that wait for processPackets.
-	received []*packetChunk
+	// readable holds the connections that have an inbox.
+	readable []*connection
 	// readTimer runs while packets arrive, if readInterval is shorter than pollInterval.
 	readTimer    *time.Timer
 	readInterval time.Duration
@@ -57,10 +57,11 @@ func (l *loop) run(ctx context.Context) {
 			l.HandOverSites(polledAt, handoversPerPoll)
 			l.processPackets()
 			for l.readBatch() == netpoll.MaxBatchSize && ctx.Err() == nil {
+				l.processPackets()
 				l.writeQueue()
 			}
 			// After a stall, the reader of the UDP socket needs one more pass to catch up.
-			l.DetectTimeouts(previousPollAt)
+			l.DetectTimeouts(clock.Now(), previousPollAt)
 			previousPollAt = polledAt
 		case <-sweep.C:
 			l.sweepConnections()

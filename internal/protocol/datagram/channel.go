@@ -27,6 +27,9 @@ const (
 	maxRetryCount = 4
 	// retryMargin, plus one and a half round trips, is the wait for an acknowledgement.
 	retryMargin = 40 * time.Millisecond
+	// retryBackoff, times the number of retries so far, is the least wait after a retry. A node that is late by a
+	// second then gets few retries, and its sites stay off the stream, which would cost it far more.
+	retryBackoff = 200 * time.Millisecond
 	// answerMargin lengthens the first wait after AwaitAnswer. All sites then ask at once, so their node answers late.
 	answerMargin = 300 * time.Millisecond
 	// roundTripWeight is the number of samples over which the round trip is averaged.
@@ -190,7 +193,7 @@ func (c *Channel) createPacket(now units.Instant, hasNewFrame, isCopy bool) []by
 		case c.retryAt == 0 && c.awaitsAnswer && !c.needsRetry:
 			c.retryAt = now.Add(retryTimeout + answerMargin)
 		case c.retryAt == 0 || c.needsRetry:
-			c.retryAt = now.Add(retryTimeout)
+			c.retryAt = now.Add(max(retryTimeout, time.Duration(c.retryCount)*retryBackoff))
 		}
 		c.awaitedSequence = c.firstPending + uint64(len(c.pending))
 	}

@@ -108,7 +108,8 @@ func (p *testPath) flushChannel(sender int) {
 
 func TestEveryMessageArrivesDespiteLossDuplicationAndReordering(t *testing.T) {
 	streamedCount := 0
-	for seed := range uint64(300) {
+	const lossySeedCount = 300 // Each further seed also has an outage, which outlasts the retries.
+	for seed := range uint64(lossySeedCount + 30) {
 		p, random := newTestPath(t), rand.New(rand.NewPCG(seed, 0))
 		loss := random.Float64() * 0.6
 		p.drawDelays = func() (delays []time.Duration) {
@@ -118,7 +119,12 @@ func TestEveryMessageArrivesDespiteLossDuplicationAndReordering(t *testing.T) {
 			return delays
 		}
 		for step := range 104 {
-			if step == 100 {
+			switch {
+			case seed >= lossySeedCount && step == 40:
+				loss = 1
+			case seed >= lossySeedCount && step == 60:
+				loss = 0.3
+			case step == 100:
 				p.drawDelays = deliverOnce
 			}
 			if !p.channels[siteEnd].IsUp() {
@@ -139,9 +145,22 @@ func TestEveryMessageArrivesDespiteLossDuplicationAndReordering(t *testing.T) {
 	require.True(
 		t,
 		streamedCount > 0 && streamedCount < 3000,
-		"%d of about 31,000 messages used the stream",
+		"%d of about 34,000 messages used the stream",
 		streamedCount,
 	)
+}
+
+func TestLateNodeGetsFewRetriesAndKeepsThePath(t *testing.T) {
+	p := newTestPath(t)
+	p.drawDelays, p.packetCount = func() []time.Duration { return []time.Duration{2 * time.Second} }, 0
+	p.sendMessage(siteEnd, 0)
+	p.advanceTime(time.Second)
+	require.Equal(t, 4, p.packetCount)
+	p.drawDelays = func() []time.Duration { return nil }
+	p.advanceTime(time.Second)
+	require.True(t, p.channels[siteEnd].IsUp())
+	p.advanceTime(500 * time.Millisecond)
+	require.Len(t, p.streamed[nodeEnd], 1, "the stream must have the message before the site's timeout of 3 s")
 }
 
 func TestCopyReplacesALostPacketWithoutARoundTrip(t *testing.T) {
