@@ -35,9 +35,10 @@ func (n *Node) FlushRecords() (siteCount int) {
 		n.Agreement.FillBatch(&outgoing[index].Batch, uint32(fleet.SupportedVersion))
 	}
 	n.fleetTimeOffset.Store(n.Contacts.GetFleetTime(at).UnixNano() - int64(at.Now))
-	hasJustLostMajority := n.Contacts.HasJustLostMajority(at.Now)
+	hasJustLostMajority, isMajorityStopped := n.Contacts.HasJustLostMajority(at.Now), n.Contacts.IsMajorityStopped()
 	n.Unlock()
 	n.Sessions.UpdateIsolation(hasJustLostMajority)
+	n.Sessions.SetMajorityStopped(isMajorityStopped)
 	n.host.RequestPlan()
 	n.host.SendBatches(n.fillBatches(outgoing))
 	if probeToken != 0 {

@@ -120,6 +120,8 @@ type Table struct {
 	isIsolated atomic.Bool
 	// overloadedUntil holds a units.Instant.
 	overloadedUntil atomic.Int64
+	// isMajorityStopped is the value of wire.Grant.CancelsLapse.
+	isMajorityStopped atomic.Bool
 
 	// mutex protects the fields below.
 	mutex             sync.RWMutex
@@ -143,6 +145,10 @@ func (t *Table) SetServing(isServing bool) {
 		t.RetryAdmissions()
 	}
 }
+
+// SetMajorityStopped makes the following Grants cancel their lapses. No leader then counts on those, and the fleet
+// should stay on its last saved order (D2).
+func (t *Table) SetMajorityStopped(isStopped bool) { t.isMajorityStopped.Store(isStopped) }
 
 // HandOverSites refuses up to count sessions of a node that does not serve.
 // If it is called periodically, most sites are still connected after a short outage. Sites with a watcher stay while they

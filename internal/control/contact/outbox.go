@@ -45,6 +45,11 @@ type sentEnvelope struct {
 	sentAt  units.Instant
 }
 
+// isAcknowledgedBy also needs the echo of that message or a later one, because a node repeats some envelopes.
+func (e sentEnvelope) isAcknowledgedBy(record *StatusRecord) bool {
+	return !record.Status.Version.Before(e.version) && record.ContactAt >= e.sentAt
+}
+
 // updateDeadline discards the envelopes that the record answers, and returns the time at which the site is overdue.
 func (e *outboxEntry) updateDeadline() units.Instant {
 	record := &e.record
@@ -53,8 +58,7 @@ func (e *outboxEntry) updateDeadline() units.Instant {
 	}
 	timeout := minAnswerTimeout + 2*record.GetRoundTrip()
 	// Later contact also answers an envelope: the site ignored it, or it was lost with a connection.
-	for e.oldest.sentAt != 0 &&
-		(!record.Status.Version.Before(e.oldest.version) || record.ContactAt > e.oldest.sentAt.Add(timeout)) {
+	for e.oldest.sentAt != 0 && (e.oldest.isAcknowledgedBy(record) || record.ContactAt > e.oldest.sentAt.Add(timeout)) {
 		e.oldest, e.newest = e.newest, sentEnvelope{}
 	}
 	deadline := record.ReceivedAt.Add(lease.ReportInterval + timeout)
