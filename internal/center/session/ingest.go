@@ -67,7 +67,7 @@ func (s *Session) handleBacklog(now units.Instant, readings []wire.Reading) erro
 		return errors.New("the backlog is empty, or the previous one is unconfirmed")
 	}
 	s.isBacklogInFlight = true
-	isWithinRate := !s.table.isOverloaded(now) && takeToken(s.backlogLimiter, now)
+	isWithinRate := !s.table.IsOverloaded(now) && takeToken(s.backlogLimiter, now)
 	s.updateOutbox(func(o *outbox) { o.isBacklogWithinRate = isWithinRate })
 	for index := range readings {
 		if err := validateIdentity(&readings[index]); err != nil {

@@ -14,13 +14,14 @@ const (
 	overloadDuration = lease.ReportInterval
 )
 
-// DetectTimeouts calls Handler.DetectTimeouts, and notes whether the node is overloaded. It then sends no copies, and
-// slows down backlogs, so that its time goes to envelopes and reports.
+// DetectTimeouts calls Handler.DetectTimeouts, and notes whether the node is overloaded.
 func (t *Table) DetectTimeouts(now, readThrough units.Instant) {
 	if now.Sub(readThrough) >= overloadLag {
-		t.overloadedUntil.Store(int64(now.Add(overloadDuration)))
+		t.overloadedUntil.Store(max(t.overloadedUntil.Load(), int64(now.Add(overloadDuration))))
 	}
 	t.config.Handler.DetectTimeouts(readThrough)
 }
 
-func (t *Table) isOverloaded(now units.Instant) bool { return int64(now) < t.overloadedUntil.Load() }
+// IsOverloaded reports whether the node has recently been late. It then sends no copies and slows down backlogs, and
+// envelopes no longer precede all reports.
+func (t *Table) IsOverloaded(now units.Instant) bool { return int64(now) < t.overloadedUntil.Load() }

@@ -101,7 +101,8 @@ func (l *loop) takeQueue() {
 	l.unwritten = l.order.appendSorted(l.unwritten, l.batch, (*connection).getWriteKey)
 }
 
-// writeQueue writes to the queued connections until the window is full.
+// writeQueue writes to the queued connections until the window is full. An overloaded node writes one batch, so that
+// reports get their turn: a site leaves after a late Receipt, whereas a waiting envelope is replaced by a newer one.
 func (l *loop) writeQueue() {
 	for l.takeQueue(); len(l.unwritten) > 0; {
 		freeCount := min(l.window.countFreeSlots(clock.Now()), int(l.packetPacer.Tokens()))
@@ -110,8 +111,13 @@ func (l *loop) writeQueue() {
 			return
 		}
 		l.writeBatch(min(freeCount, len(l.unwritten)))
-		if len(l.unwritten) > 0 {
-			l.readPackets()
+		if len(l.unwritten) == 0 {
+			return
+		}
+		l.readPackets()
+		if l.IsOverloaded(clock.Now()) && len(l.readable) > 0 {
+			l.windowRetry = time.After(windowRetryInterval)
+			return
 		}
 	}
 }
