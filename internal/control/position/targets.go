@@ -54,10 +54,16 @@ func sumTrades(active []Claim, scope int) (power units.Watts) {
 // listServed returns the claims of active that set a target, by rank and with the regions' before the fleet's.
 // The power of a fleet order is reduced to what it adds, because it includes the regions' targets (D4).
 func listServed(active []Claim) []Claim {
+	return listDue(active, func(index int) units.Watts { return active[index].Power })
+}
+
+// listDue is listServed with getDue in place of each Power. An energy is due like the power that gives it in an hour.
+func listDue[T ~int64](active []Claim, getDue func(index int) T) []Claim {
 	served := make([]Claim, 0, len(active))
 	var regionalPower units.Watts
 	for index, claim := range active {
 		if claim.Kind.HasPower() && FindDisplacer(active, &active[index]) == nil {
+			claim.Power = units.Watts(getDue(index))
 			served = append(served, claim)
 			if claim.Scope != dispatch.FleetRegion {
 				regionalPower += claim.Power
