@@ -157,6 +157,8 @@ func TestOpenOrderBlocksNoMoveOfShares(t *testing.T) {
 	}
 }
 
+// This is the counterexample to a rule that no sale charges against an order. The accepted sale needs more than the free
+// energy, and the order lasts until its start, so such a rule would lose it (D4).
 func TestOrdersAndSignalsYieldToTheRechargeOfASale(t *testing.T) {
 	for name, power := range map[string]units.Watts{"order": 10_000, "order of zero": 0, "signal": -10_000} {
 		t.Run(name, func(t *testing.T) {
@@ -170,12 +172,19 @@ func TestOrdersAndSignalsYieldToTheRechargeOfASale(t *testing.T) {
 					fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power, Duration: 3599 * time.Second}},
 				)
 			}
-			m.runUntil(start, func() {
+			var free units.WattHours
+			for _, site := range m.sites {
+				free += site.status.Charge - site.status.RestLevel
+			}
+			require.Less(t, free, sold.For(time.Hour)/2, "free energy")
+			charged := -m.runUntil(start, func() {
 				if name == "signal" {
 					m.submitChange(fleet.Change{SetSignal: &fleet.SignalValue{Power: power, Timeout: 2 * time.Second}})
 				}
 			})
 			require.InEpsilon(t, sold.KW(), m.runUntil(start.Add(time.Hour), func() {}).KWh(), 0.01, "sold energy")
+			lackingKWh := (sold.KW()/modelEfficiency - free.KWh()) / modelEfficiency
+			require.InEpsilon(t, lackingKWh, charged.KWh(), 0.1, "charge against the order")
 		})
 	}
 }
