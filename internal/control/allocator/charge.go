@@ -16,16 +16,8 @@ const (
 
 // ComputeChargeEffects returns the ChargeEffect of each region.
 func ComputeChargeEffects(sites []Site, r Requirement) []ChargeEffect {
-	presentSums, chargedSums, floors := make(
-		regionSums,
-		r.RegionCount,
-	), make(
-		regionSums,
-		r.RegionCount,
-	), make(
-		regionSums,
-		r.RegionCount,
-	)
+	presentSums, chargedSums := make(regionSums, r.RegionCount), make(regionSums, r.RegionCount)
+	floors := make(regionSums, r.RegionCount)
 	for index := range sites {
 		if site := &sites[index]; site.State == Active {
 			presentSums[site.Region] += site.getUnclaimedCeiling()

@@ -201,13 +201,8 @@ func (p *placement) appendCandidates(candidates []candidate, t tier, regionHeadr
 		}
 		if headroom := min(b.ceiling, t.getCeiling(site)) - b.share; headroom > 0 {
 			candidates = append(candidates, candidate{
-				index: int32(
-					index,
-				),
-				region:     int32(site.Region),
-				headroom:   headroom,
-				proportion: site.getProportion(),
-				cost:       site.Cost,
+				index: int32(index), region: int32(site.Region),
+				headroom: headroom, proportion: site.getProportion(), cost: site.Cost,
 			})
 		}
 	}

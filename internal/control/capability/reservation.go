@@ -37,7 +37,8 @@ type Reservation struct {
 
 	// planned divides the claims for which the sites prepare, and sold those that no order may take.
 	planned, sold *solution
-	// allowances and soldSteps are indexed by the first slots of planned, and by cohort and the first slots of sold.
+	// allowances is indexed by the first slots of planned and by site index, and soldSteps by cohort and the first slots
+	// of sold.
 	allowances [][]Allowance
 	soldSteps  [][]siteStep
 	// firmPower covers zero and the power of each claim that no order may take energy or capacity from.
@@ -66,6 +67,8 @@ type Allowance struct {
 	Power lease.PowerRange
 	// Duty is the site's part of its target, with the margin. It is zero without a target.
 	Duty units.Watts
+	// IsSet is false for a site that could not be dispatched.
+	IsSet bool
 }
 
 // Band is the range of a site's charge that leaves its part of the schedules deliverable.
@@ -77,18 +80,13 @@ type Band struct {
 // ComputeReservation divides the position among the sites. previous may be nil.
 func (f *Fleet) ComputeReservation(previous *Reservation) *Reservation {
 	reservation, claims := &Reservation{}, f.Position.GetPlanned()
-	hasSales, hasOrders := f.Position.Has(
-		position.KindSchedule,
-	), f.Position.Has(
-		position.KindOrder,
-		position.KindSignal,
-	)
+	hasSales := f.Position.Has(position.KindSchedule)
+	hasOrders := f.Position.Has(position.KindOrder, position.KindSignal)
 	reservation.planned = f.solveSafely(claims)
 	reservation.Holdings = reservation.planned.listHoldings()
 	if hasSales {
-		reservation.sold, reservation.firmPower = reservation.planned, computePowerRange(
-			f.Position.RemoveOptional().Claims,
-		)
+		reservation.sold = reservation.planned
+		reservation.firmPower = computePowerRange(f.Position.RemoveOptional().Claims)
 		if hasOrders {
 			reservation.sold = f.solveClaims(f.Position.GetFirm(), firm)
 		}
@@ -168,10 +166,19 @@ func (e *Reservation) keepDivision(earlier *solution) {
 // their allowances permit.
 func (e *Reservation) narrowAllowances(needed [][]Allowance) {
 	for slotIndex, allowances := range e.allowances {
-		for index := range allowances {
-			if e.planned.slots[slotIndex].targetByRegion[e.planned.supply.Sites[index].Region] == noTarget {
-				power := &allowances[index].Power
-				*power = power.ClampRange(needed[slotIndex][index].Power)
+		for site := range e.planned.listUntargetedSites(slotIndex) {
+			allowances[site].Power = allowances[site].Power.ClampRange(needed[slotIndex][site].Power)
+		}
+	}
+}
+
+// listUntargetedSites returns the sites that follow their own plans in a slot.
+func (s *solution) listUntargetedSites(slotIndex int) iter.Seq[units.SiteIndex] {
+	return func(yield func(units.SiteIndex) bool) {
+		for index := range s.supply.Sites {
+			site := &s.supply.Sites[index]
+			if s.slots[slotIndex].targetByRegion[site.Region] == noTarget && !yield(site.Index) {
+				return
 			}
 		}
 	}
@@ -210,8 +217,8 @@ func (e *Reservation) computeAllowances(makesRoom bool, divisions ...*solution) 
 	for index, division := range divisions {
 		traces[index] = division.traceCohorts(len(division.slots)-len(slots), len(bySlot), true)
 	}
-	for index := range bySlot {
-		bySlot[index] = make([]Allowance, 0, len(sites))
+	for index := 0; index < len(bySlot) && len(sites) > 0; index++ {
+		bySlot[index] = make([]Allowance, sites[len(sites)-1].Index+1)
 	}
 	for index := range sites {
 		site, division := &sites[index], 0
@@ -236,7 +243,7 @@ func (e *Reservation) computeAllowances(makesRoom bool, divisions ...*solution) 
 				power.Min = min(power.Min, 0)
 			}
 			duty := units.Watts(sum.dividePower(traced, step.power))
-			bySlot[slotIndex] = append(bySlot[slotIndex], Allowance{Site: site.Index, Power: power, Duty: duty})
+			bySlot[slotIndex][site.Index] = Allowance{Site: site.Index, Power: power, Duty: duty, IsSet: true}
 			state.low -= site.computeDrain(float64(power.Max), hours)
 			state.high -= site.computeDrain(float64(power.Min), hours)
 		}
@@ -308,7 +315,7 @@ func (e *Reservation) GetRevision() uint64 {
 	return e.Revision
 }
 
-// ListAllowances returns the allowances at the given time. It returns nil after the time that e covers.
+// ListAllowances returns the allowances at the given time by site index, or nil after the time that e covers.
 func (e *Reservation) ListAllowances(at fleet.UnixMilli) []Allowance {
 	for index, allowances := range e.allowances {
 		if at < e.planned.slots[index].end {
@@ -324,10 +331,8 @@ func (e *Reservation) ListRecharges(at fleet.UnixMilli) (recharges []Allowance) 
 	if !e.OverridesOrders || slotIndex < 0 {
 		return nil
 	}
-	for index, allowance := range e.allowances[slotIndex] {
-		if e.planned.slots[slotIndex].targetByRegion[e.planned.supply.Sites[index].Region] == noTarget {
-			recharges = append(recharges, allowance)
-		}
+	for site := range e.planned.listUntargetedSites(slotIndex) {
+		recharges = append(recharges, e.allowances[slotIndex][site])
 	}
 	return recharges
 }

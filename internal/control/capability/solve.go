@@ -276,10 +276,7 @@ func (s *Site) extendRequired(step *siteStep, hours, powerFraction float64) reac
 		highestPower = min(step.maxPower, step.maxPower*powerFraction)
 	}
 	return reach{
-		step.required.low + s.computeDrain(
-			lowestPower,
-			hours,
-		),
-		step.required.high + s.computeDrain(highestPower, hours),
+		low:  step.required.low + s.computeDrain(lowestPower, hours),
+		high: step.required.high + s.computeDrain(highestPower, hours),
 	}
 }

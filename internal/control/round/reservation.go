@@ -73,57 +73,23 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 	}
 }
 
-// listAllowances returns the limits that sold energy puts on the sites at the given time. A standby call outranks it.
-func (l *leader) listAllowances(at fleet.UnixMilli) []capability.Allowance {
-	if l.sales.reservation == nil || l.State.Calls.GetActive() != nil {
-		return nil
-	}
-	return l.sales.reservation.ListAllowances(at)
-}
-
-// allowanceTables holds the allowances of the reservation by site index.
+// allowanceTables holds the allowances of a round.
 type allowanceTables struct {
 	reservation *capability.Reservation
-	// bySlot is keyed by the first element of a list of Reservation.ListAllowances.
-	bySlot map[*capability.Allowance][]allowedPower
-	// byInterval is indexed like dispatchState.intervals. It is empty unless energy is sold.
-	byInterval [][]allowedPower
-}
-
-// allowedPower holds Allowance.Power and Allowance.Duty.
-type allowedPower struct {
-	lease.PowerRange
-	duty units.Watts
-}
-
-// noAllowance is the element of a table for a site that the reservation does not limit.
-var noAllowance = allowedPower{PowerRange: lease.PowerRange{Min: math.MinInt64, Max: math.MaxInt64}}
-
-func (t *allowanceTables) getTable(allowances []capability.Allowance, siteCount int) []allowedPower {
-	if len(allowances) == 0 {
-		return nil
-	}
-	table := t.bySlot[&allowances[0]]
-	if table == nil {
-		table = slices.Repeat([]allowedPower{noAllowance}, siteCount)
-		for _, allowance := range allowances {
-			table[allowance.Site] = allowedPower{allowance.Power, allowance.Duty}
-		}
-		t.bySlot[&allowances[0]] = table
-	}
-	return table
+	// byInterval is indexed like dispatchState.intervals, and then by site. It is empty unless energy is sold.
+	byInterval [][]capability.Allowance
 }
 
 // find returns the allowance of a site in the interval at position.
-func (t *allowanceTables) find(site units.SiteIndex, position int) (_ allowedPower, exists bool) {
+func (t *allowanceTables) find(site units.SiteIndex, position int) (_ *capability.Allowance, exists bool) {
 	if len(t.byInterval) == 0 || int(site) >= len(t.byInterval[position]) {
-		return noAllowance, false
+		return nil, false
 	}
-	return t.byInterval[position][site], t.byInterval[position][site] != noAllowance
+	return &t.byInterval[position][site], t.byInterval[position][site].IsSet
 }
 
-// prepareReservation finds the allowances of the round's intervals. It reports whether the setpoints exceed those of a new
-// reservation.
+// prepareReservation finds the allowances of the round's intervals. It reports whether the setpoints exceed those of a
+// new reservation.
 func (l *leader) prepareReservation(now fleet.UnixMilli) (needsSplit bool) {
 	state, tables := &l.dispatch, &l.dispatch.allowances
 	if l.sales.reservation == nil || !l.State.HasSoldEnergy() {
@@ -131,20 +97,19 @@ func (l *leader) prepareReservation(now fleet.UnixMilli) (needsSplit bool) {
 		return false
 	}
 	isNew := tables.reservation != l.sales.reservation
-	if isNew {
-		tables.reservation, tables.bySlot = l.sales.reservation, map[*capability.Allowance][]allowedPower{}
+	*tables = allowanceTables{l.sales.reservation, tables.byInterval[:0]}
+	if l.State.Calls.GetActive() != nil {
+		return false // A standby call outranks sold energy.
 	}
-	tables.byInterval = tables.byInterval[:0]
 	for _, interval := range state.intervals {
-		table := tables.getTable(l.listAllowances(interval.Start), len(l.State.Sites))
-		tables.byInterval = append(tables.byInterval, table)
+		tables.byInterval = append(tables.byInterval, l.sales.reservation.ListAllowances(interval.Start))
 	}
 	var excess, ratedPower units.Watts
 	for index := 0; isNew && index < len(state.inputs); index++ {
 		input := &state.inputs[index]
 		if allowance, exists := tables.find(units.SiteIndex(index), 0); exists && input.isResponsive {
 			setpoint := input.timetable.GetPower(now.GetOffset())
-			excess += (setpoint - input.Available.Clamp(allowance.Clamp(setpoint))).Abs()
+			excess += (setpoint - input.Available.Clamp(allowance.Power.Clamp(setpoint))).Abs()
 			ratedPower += input.ratedPower
 		}
 	}
@@ -155,7 +120,7 @@ func (l *leader) prepareReservation(now fleet.UnixMilli) (needsSplit bool) {
 func (l *leader) exceedDemandLimitForSales(index units.SiteIndex, site *dispatch.Site) {
 	allowance, exists := l.dispatch.allowances.find(index, 0)
 	// exceedDemandLimit would ignore a power of zero.
-	if exists && l.sales.reservation.OverridesDemandLimits && exceedDemandLimit(site, cmp.Or(allowance.Max, -1)) {
+	if exists && l.sales.reservation.OverridesDemandLimits && exceedDemandLimit(site, cmp.Or(allowance.Power.Max, -1)) {
 		site.Preferred = site.Available.Min
 	}
 }
@@ -163,16 +128,17 @@ func (l *leader) exceedDemandLimitForSales(index units.SiteIndex, site *dispatch
 // applyAllowance keeps a site's plan within its allowance in the interval at position, so that the site charges for
 // sold energy and does not spend it (D4). A target exceeds an allowance only when all others are used up.
 func (l *leader) applyAllowance(index units.SiteIndex, position int, site *dispatch.Site) {
-	power, exists := l.dispatch.allowances.find(index, position)
+	allowance, exists := l.dispatch.allowances.find(index, position)
 	if !exists {
 		return
 	}
+	power := allowance.Power
 	site.Preferred = power.Clamp(site.Preferred)
 	// A site needs to sustain its part of a target only for as long as that lasts.
-	if power.duty > 0 {
-		site.Sustained.Max = max(site.Sustained.Max, power.duty)
-	} else if power.duty < 0 {
-		site.Sustained.Min = min(site.Sustained.Min, power.duty)
+	if allowance.Duty > 0 {
+		site.Sustained.Max = max(site.Sustained.Max, allowance.Duty)
+	} else if allowance.Duty < 0 {
+		site.Sustained.Min = min(site.Sustained.Min, allowance.Duty)
 	}
 	site.Sustained = power.ClampRange(site.Sustained)
 	if site.Offer != nil && l.sales.reservation.OverridesDemandLimits {
