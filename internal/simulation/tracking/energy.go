@@ -136,7 +136,7 @@ func (f *Fleet) sumRefills(scope *Scope, t units.Instant, lowestKind ClaimKind) 
 	return energyWh
 }
 
-// measureFreeTime returns the time from t until the first sale of scope in one direction, in which no claim known at t
+// measureFreeTime returns the time from t until the first block of scope in one direction in which no claim known at t
 // steers the sites of region. A signal may go on for all that time.
 func (f *Fleet) measureFreeTime(scope *Scope, region string, t units.Instant, sign direction) (free time.Duration) {
 	var steered []Interval
@@ -146,7 +146,7 @@ func (f *Fleet) measureFreeTime(scope *Scope, region string, t units.Instant, si
 		if !claim.isOpen(t) || claim.End.End <= t {
 			continue
 		}
-		if claim.Kind >= Sale && units.Watts(sign)*claim.Power > 0 && scope.includes(claim.Region) {
+		if claim.Kind >= Sale && (sign > 0 || claim.Power < 0) && scope.includes(claim.Region) {
 			end = min(end, claim.Start.Start)
 		}
 		if claim.Region == "" || claim.Region == region {
