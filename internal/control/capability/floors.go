@@ -93,8 +93,13 @@ func (s *Site) findRaise(raise Raise) *Raise {
 
 // addFloors returns bounds with the floors that raises and standby calls give the cohort at the end of a slot.
 func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) limits {
+	// A call suspends the sales unless all of its energy is free at its start, so none may count on a later release.
+	start := current.callStart
+	if variant == exact {
+		start = current.start
+	}
 	for _, raise := range c.Raises {
-		if current.start < raise.Until.Add(raiseReleaseTime) {
+		if start < raise.Until.Add(raiseReleaseTime) {
 			maxPower := max(units.Watts(-bounds.minPower), -c.Power.Min/10)
 			slack := ComputeRaiseSlack((raise.ReadyBy - current.end).GetOffset(), maxPower)
 			energy := min(float64(max(raise.Held, raise.Target-slack)), c.getUsableCapacity())

@@ -79,3 +79,20 @@ func TestRegionsShortfallTakesNoSoldEnergyOfAnother(t *testing.T) {
 	})}
 	require.Empty(t, f.ListRisks(), "sold energy")
 }
+
+// At its start the call finds 45 of its 60 kWh, and would suspend the sale until the raise ends.
+func TestNoSaleBesideACallCountsOnARaiseThatEndsInIt(t *testing.T) {
+	for until, isAccepted := range map[float64]bool{0.9: true, 1.25: false} {
+		site := newSite(500)
+		site.Raises = []Raise{{ID: 1, Until: getHour(until), Held: 350_000, Target: 350_000}}
+		f := newTestFleet(site)
+		f.Position = f.Position.Add(
+			position.Claim{Kind: position.KindRaise, ID: 1, Start: testTime, End: getHour(until)},
+			position.Claim{
+				Kind: position.KindCall, Scope: dispatch.FleetRegion, Start: getHour(1), End: getHour(2),
+				Power: 60 * units.Kilowatt,
+			})
+		refusal := f.AdmitSchedule(newRequest(1, 1, 10)).Refusal
+		require.Equal(t, isAccepted, refusal == nil, "beside a raise until hour %v", until)
+	}
+}

@@ -37,6 +37,8 @@ type slot struct {
 	followsCall    bool
 	// hasActiveCall is true if one of the slot's calls has begun, so that it may have released energy already.
 	hasActiveCall bool
+	// callStart is the earliest start of the slot's calls, or else start.
+	callStart fleet.UnixMilli
 	// needsRefill is true for a discharge after a call, whose refill takes the free charge of every site first.
 	needsRefill bool
 }
@@ -84,7 +86,7 @@ func buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
 		*current = slot{
 			start: interval.Start, end: interval.End, hours: (interval.End - interval.Start).GetOffset().Hours(),
 			outlookSlot: FindOutlookSlot(interval.Start), claims: interval.Claims,
-			isNear: interval.Start < claims.Time.Add(loadPersistence),
+			callStart: interval.Start, isNear: interval.Start < claims.Time.Add(loadPersistence),
 		}
 		current.setTargets(position.ComputeTargets(interval.Claims), claims.RegionCount)
 		var commitment float64
@@ -99,6 +101,7 @@ func buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
 				progress := float64(current.end-claim.Start) / float64(claim.End-claim.Start)
 				current.releasedEnergy, followsCall = current.releasedEnergy+progress*float64(claim.Energy), true
 				current.hasActiveCall = current.hasActiveCall || claim.Start <= claims.Time
+				current.callStart = min(current.callStart, claim.Start)
 			}
 		}
 		current.releasedEnergy, current.followsCall = min(current.releasedEnergy, commitment), followsCall

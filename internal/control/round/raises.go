@@ -73,7 +73,7 @@ func (l *leader) planRaises(view *View) *fleet.Command {
 	state.nextAt = view.Now.Add(raiseInterval)
 	state.chargePowers = make([]units.Watts, len(view.Records)) // Dispatch still reads the previous ones.
 	if endedCount := l.State.Raises.EndedCount; endedCount != state.endedCount {
-		state.check, state.endedCount = l.checks.startCheck(view.Now), endedCount
+		state.check, state.endedCount = l.startUrgentCheck(view.Now), endedCount
 	}
 	for site := range units.SiteIndex(len(view.Records)) {
 		row, excess := &l.State.Ledger.Rows[site], l.State.GetExcessReserve(site)
