@@ -84,8 +84,11 @@ func (b *bid) moveBase(power float64) bid {
 	moved := bid{base: power}
 	for index, offered := range b.sides {
 		used := direction(index).getSign() * (power - b.base)
-		rating := offered.rating - used
-		moved.sides[index] = side{offered.headroom - used, rating, offered.stock - used, max(offered.weight, rating)}
+		rating, weight := offered.rating-used, offered.weight
+		if weight == offered.rating { // A weight by capacity stays comparable with those of the other sites.
+			weight = max(weight, rating)
+		}
+		moved.sides[index] = side{offered.headroom - used, rating, offered.stock - used, weight}
 	}
 	return moved
 }

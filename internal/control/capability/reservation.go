@@ -242,6 +242,9 @@ func (e *Reservation) computeAllowances(makesRoom bool, divisions ...*solution) 
 			if !makesRoom {
 				power.Min = min(power.Min, 0)
 			}
+			if slots[slotIndex].hasClaim(position.KindCall) {
+				power.Max = max(power.Max, 0) // No site charges from the energy of a call (D5).
+			}
 			duty := units.Watts(sum.dividePower(traced, step.power))
 			bySlot[slotIndex][site.Index] = Allowance{Site: site.Index, Power: power, Duty: duty, IsSet: true}
 			state.low -= site.computeDrain(float64(power.Max), hours)

@@ -247,3 +247,39 @@ func TestSharesMoveAwayFromASaleThatLacksCharge(t *testing.T) {
 	})
 	require.InEpsilon(t, power.For(duration).KWh(), sold.KWh(), 0.01, "sold energy")
 }
+
+// The sale needs the power of both sites. The large one could deliver the call alone until then.
+func TestCallLeavesTheEnergyThatASaleNeedsAtASmallSite(t *testing.T) {
+	m := newSeededModel(modelFleet{siteCounts: []int{2}, minCharge: 0.9, maxCharge: 0.9})
+	small, large := &m.sites[0], &m.sites[1]
+	small.chargeWh = float64(small.status.RestLevel + small.RatedPower.For(5*time.Minute))
+	m.runFor(10 * time.Second)
+	start, duration := m.getTime().Wall.Add(30*time.Minute), 5*time.Minute
+	power := large.RatedPower + small.RatedPower*3/4
+	m.placeCall(fleet.CallRequest{Power: large.RatedPower * 9 / 10, Duration: 1795 * time.Second})
+	m.submitChange(newBlockSale("a", start, duration, power))
+	m.runUntil(start, func() {})
+	sold := m.runUntil(start.Add(duration), func() {})
+	require.InEpsilon(t, power.For(duration).KWh(), sold.KWh(), 0.01, "sold energy")
+}
+
+// The cut region is not in the reservation, which so keeps all energy of the other for the sale.
+func TestOrderResumesAsSoonAsReturningSitesCanDeliverASale(t *testing.T) {
+	for delay := time.Duration(0); delay < minReservationInterval; delay += modelStep {
+		m := newSeededModel(modelFleet{siteCounts: []int{1, 4}, minCharge: 0.4, maxCharge: 0.4})
+		start, rated := m.getTime().Wall.Add(2*time.Minute), m.sites[0].RatedPower
+		m.sites[0].chargeWh = float64(m.sites[0].status.RestLevel + (rated / 2).For(64*time.Minute))
+		m.submitChange(newBlockSale("a", start, time.Hour, rated/2))
+		m.runStep()
+		m.setRegionCut(1, true)
+		m.runFor(10 * time.Second)
+		m.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{
+			Region: "region-0", Power: rated / 2, Duration: start.Sub(m.getTime().Wall),
+		}})
+		m.runFor(6*time.Second + delay)
+		require.Less(t, m.sites[0].status.Power, rated/4)
+		m.setRegionCut(1, false)
+		m.runFor(3 * time.Second)
+		require.Equal(t, rated/2, m.sites[0].status.Power, "after a further cut of %v", delay)
+	}
+}

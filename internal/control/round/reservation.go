@@ -98,8 +98,8 @@ func (l *leader) prepareReservation(now fleet.UnixMilli) (needsSplit bool) {
 	}
 	isNew := tables.reservation != l.sales.reservation
 	*tables = allowanceTables{l.sales.reservation, tables.byInterval[:0]}
-	if l.State.Calls.GetActive() != nil {
-		return false // A standby call outranks sold energy.
+	if l.State.Calls.GetActive() != nil && l.sales.reservation.Revision != l.State.Schedules.Revision {
+		return false // The reservation may lack the standby call, which outranks sold energy.
 	}
 	for _, interval := range state.intervals {
 		tables.byInterval = append(tables.byInterval, l.sales.reservation.ListAllowances(interval.Start))
@@ -169,8 +169,13 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 	state := &l.dispatch
 	ranges := l.listUnsoldRanges(view, interval.Start)
 	var missing units.Watts // The firm power that the regions cannot deliver. Their targets precede the fleet's.
+	var optional lease.PowerRange
 	for _, target := range interval.Targets {
-		firm := target.Power - target.Optional
+		firm, own := target.Power-target.Optional, target.Optional
+		if target.Region == dispatch.FleetRegion {
+			own -= optional.Min + optional.Max
+		}
+		optional = lease.PowerRange{Min: optional.Min + min(own, 0), Max: optional.Max + max(own, 0)}
 		if target.Region == dispatch.FleetRegion && !target.CoversRegions {
 			firm -= missing
 		}
@@ -188,8 +193,9 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 			offer.PeakHeadroom, offer.SustainedPeakHeadroom = 0, 0
 			site.Offer = &offer
 		}
-		// A site that its band stops may need to keep less once the sales are divided anew.
-		isStopped := unsold.Clamp(site.Current) != site.Available.Clamp(site.Current)
+		// A site that its band stops may need to keep less once the sales are divided anew, or once others return.
+		isStopped := optional.Max > 0 && site.Current >= unsold.Max && unsold.Max < site.Available.Max ||
+			optional.Min < 0 && site.Current <= unsold.Min && unsold.Min > site.Available.Min
 		l.sales.isOutdated = l.sales.isOutdated || isStopped
 		site.Available = unsold
 	}

@@ -135,6 +135,6 @@ func (s *salesState) handleApplied(command *fleet.Command, effect fleet.Effect) 
 	if slices.ContainsFunc(command.Requests, func(request fleet.Request) bool { return request.Admission != nil }) {
 		s.awaitsEntry = false
 	}
-	s.isOutdated = s.isOutdated || len(command.Requests)+len(command.ReleasedReserves) > 0
+	s.isOutdated = s.isOutdated || len(command.Requests)+len(command.ReleasedReserves) > 0 || command.Call.Spends
 	s.unadmitted = append(s.unadmitted, effect.Unadmitted...)
 }

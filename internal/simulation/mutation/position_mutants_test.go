@@ -12,6 +12,11 @@ var positionMutants = []mutant{
 			{"control/round/reservation.go", "holding.LacksCharge && canMoveShares", "false && canMoveShares"},
 		},
 	},
+	{"D4 a call spends the energy that a sale needs at another site",
+		detector{"control/round", "TestCallLeavesTheEnergyThatASaleNeedsAtASmallSite", "sold energy"},
+		[]replacement{
+			{"control/round/reservation.go", " && l.sales.reservation.Revision != l.State.Schedules.Revision", ""},
+		}},
 	{"D1 an order blocks a move of shares",
 		detector{"control/round", "TestOpenOrderBlocksNoMoveOfShares", "the move"}, []replacement{
 			{"control/allocator/increase.go", "p.replaceUnheldShares(grants)", ""},
