@@ -49,8 +49,8 @@ func (f *Fleet) listFutureBlocks(scope *Scope, t units.Instant, sign direction, 
 	for index := range f.claims {
 		claim := &f.claims[index]
 		power, end := units.Watts(sign)*claim.Power, min(claim.End.End, max(claim.End.Start, t).Add(leaseDuration))
-		if claim.Kind == Call && t >= claim.End.Start && f.hasCallBehind(t) {
-			end = end.Add(GetMaxCallOverrun(claim.End.Start.Sub(claim.Start.Start)))
+		if claim.Kind == Call {
+			end = end.Add(f.computeCallOverrun(claim, t))
 		}
 		switch start := max(claim.Start.Start, t); {
 		case claim.Kind < lowestKind || !claim.isOpen(t) || end <= t || !scope.includes(claim.Region):
@@ -288,6 +288,22 @@ func (f *Fleet) isNeededByFleet(scope *Scope, s *span) bool {
 	return missing.getDistance(-s.getShortfall()) <= fleet.getTolerance(target)
 }
 
+// computeCallOverrun returns the time for which call may have to run on, by what it has missed up to t.
+func (f *Fleet) computeCallOverrun(call *Claim, t units.Instant) time.Duration {
+	run := Interval{call.Start.Start, call.End.Start}
+	maxOverrun := GetMaxCallOverrun(run.getDuration())
+	switch {
+	case t <= run.Start || t > call.End.End.Add(maxOverrun):
+		return 0
+	case t < run.End:
+		servedHours := f.MeasureCallEnergy(call.Power, run, t) / float64(call.Power)
+		return min(max(t.Sub(run.Start)-time.Duration(servedHours*float64(time.Hour)), 0), maxOverrun)
+	case f.hasCallBehind(t):
+		return maxOverrun
+	}
+	return 0
+}
+
 // hasCallBehind reports whether a call has had less than its energy up to t, and may still make up for that.
 func (f *Fleet) hasCallBehind(t units.Instant) bool {
 	return slices.ContainsFunc(f.listOpenCalls(t), func(call *Claim) bool {
@@ -307,6 +323,14 @@ func (f *Fleet) listOpenCalls(t units.Instant) (calls []*Claim) {
 		}
 	}
 	return calls
+}
+
+// getDischargeBesideCall returns the fleet's target at t if a call that runs on displaces the trades that charge.
+func (f *Fleet) getDischargeBesideCall(t units.Instant) units.Watts {
+	p := f.getRequested(t)
+	p[fleetIndex][Call] = p[fleetIndex][Call].add(newDemand(0))
+	target, _ := p.resolveTarget(fleetIndex)
+	return target.getHull().Low
 }
 
 // MeasureCallEnergy returns the energy that a call of the given power and run has had up to t. The running calls get
@@ -331,7 +355,7 @@ func (f *Fleet) MeasureCallEnergy(power units.Watts, run Interval, t units.Insta
 			surplusFraction = 0
 		}
 		runningPower := max(f.getRequested(start)[fleetIndex][Call].getHull().High, ownPower, 1)
-		target := max(fleet.FindTarget(start).Power, ownPower)
+		target := max(fleet.FindTarget(start).Power, ownPower, f.getDischargeBesideCall(start))
 		for part, actual := range fleet.IteratePower(window) {
 			credit := float64(ownPower)*float64(PowerRange{0, runningPower}.clamp(actual))/float64(runningPower) +
 				surplusFraction*float64(max(actual-target, 0))

@@ -81,3 +81,27 @@ func TestOrderYieldsToTheOffsetOfARechargeDuringASoldCharge(t *testing.T) {
 		assert.Equal(t, isViolation, len(result.Violations) > 0, "with %.0f Wh missing", missingWh)
 	}
 }
+
+// The call gets nothing for 2.9 s of its 15, or for none. The site's energy covers the rest of it, and 2.5 s more.
+func TestOrderYieldsToTheEnergyThatACallHasMissed(t *testing.T) {
+	for delay, isViolation := range map[float64]bool{2.9: false, 0: true} {
+		claims := []Claim{newClaim("", Call, 3600, 1, 16), newClaim("", Order, 1000, 5, 10)}
+		fleet := newFleet(claims, [][2]float64{{1 + delay, 3600}, {16 + delay, 0}}...)
+		result := editStates(fleet, func(t units.Instant, state *SiteState) {
+			state.DeliverableWh = getInstant(18.5).Sub(t).Seconds()
+		})
+		assert.Equal(t, isViolation, len(result.Violations) > 0, "after a delay of %.1f s", delay)
+	}
+}
+
+// The call of 1,000 W runs on for 4 s, and then still displaces the north's charge of 3,000 W.
+func TestDisplacedChargeIsNoEnergyOfACallThatRunsOn(t *testing.T) {
+	power := []Step{{getInstant(1), 5000}, {getInstant(5), 6000}, {getInstant(15), 2000}}
+	fleet := &Fleet{End: getInstant(21), Scopes: []*Scope{{Power: power}, {Region: "north"}}}
+	fleet.SetClaims([]Claim{
+		newClaim("", Call, 1000, 1, 11), newClaim("", Sale, 5000, 1, 21), newClaim("north", Sale, -3000, 1, 21),
+	})
+	run := Interval{getInstant(1), getInstant(11)}
+	overrunWh := fleet.MeasureCallEnergy(1000, run, getInstant(15)) - fleet.MeasureCallEnergy(1000, run, run.End)
+	assert.InDelta(t, 4*1000.0/3600, overrunWh, 1e-6)
+}
