@@ -6,12 +6,6 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// A scope's deadband is the larger of 0.25% of its target and 0.005% of the width of its Available ranges.
-const (
-	targetDeadbandDivisor = 400
-	widthDeadbandDivisor  = 20_000
-)
-
 // Adjust writes a correction of the present setpoints to setpoints, which must be as long as sites.
 // It starts from Current clamped to Available. A scope whose error is within its deadband stays so.
 // A larger error is removed as far as feasible by changing few sites, first within Sustained and then
@@ -34,7 +28,7 @@ func AdjustWithOptions(sites []Site, targets []Target, setpoints []units.Watts, 
 	isComplete = true
 	solveScopes(sites, targets, setpoints, true, (*Site).getCurrent, func(s *scope) {
 		switch {
-		case !options.IsExact && s.shortfall.Abs() <= s.getDeadband():
+		case !options.IsExact && s.shortfall.Abs() <= s.getTolerance().getDeadband():
 			return
 		case !options.UsesFirstTierOnly:
 			s.removeShortfall(selectLargest)
@@ -44,10 +38,6 @@ func AdjustWithOptions(sites []Site, targets []Target, setpoints []units.Watts, 
 		isComplete = isComplete && s.shortfall == 0
 	})
 	return isComplete
-}
-
-func (s *scope) getDeadband() units.Watts {
-	return max(s.target.Power.Abs()/targetDeadbandDivisor, s.width/widthDeadbandDivisor)
 }
 
 func (s *Site) getCurrent() units.Watts { return s.Available.Clamp(s.Current) }

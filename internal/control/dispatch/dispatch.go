@@ -188,7 +188,8 @@ func (s *scope) removeShortfall(selectHeadrooms selectFunc) {
 		s.useTier(getRange, headrooms, selectHeadrooms)
 		s.useRegions(getRange, selectHeadrooms)
 	}
-	ranges, hasOffers := tiers, s.hasOffers || slices.ContainsFunc(s.regions, func(r *scope) bool { return r.hasOffers })
+	ranges, hasOffers := tiers, s.hasOffers ||
+		slices.ContainsFunc(s.regions, func(r *scope) bool { return r.hasOffers })
 	if hasOffers {
 		ranges = offerTiers
 	}

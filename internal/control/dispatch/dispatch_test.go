@@ -46,10 +46,10 @@ func TestExamples(t *testing.T) {
 		{"split offsets forced charging", Split, []Site{small, charging}, []Target{{Region: FleetRegion, Power: 0}}, watts{200, -200}},
 		{"split offsets a saturated region", Split, []Site{small, large}, []Target{{Region: FleetRegion, Power: 500}, {Region: 0, Power: 9000}}, watts{1000, -500}},
 		{"split skips sites without an order", Split, []Site{scheduled, large}, []Target{{Region: 1, Power: 50}, {Region: 7, Power: 10}}, watts{600, 50}},
-		{"adjust at the deadband", Adjust, []Site{small, large}, []Target{{Region: FleetRegion, Power: 2005}}, watts{500, 1500}},
-		{"adjust beyond the deadband", Adjust, []Site{small, large}, []Target{{Region: FleetRegion, Power: 2006}}, watts{500, 1506}},
-		{"adjust at the width deadband", Adjust, []Site{newSite(0, 100, 20_000, 0)}, []Target{{Region: FleetRegion, Power: 2}}, watts{0}},
-		{"adjust beyond the width deadband", Adjust, []Site{newSite(0, 100, 20_000, 0)}, []Target{{Region: FleetRegion, Power: 3}}, watts{3}},
+		{"adjust at the deadband", Adjust, []Site{small, large}, []Target{{Region: FleetRegion, Power: 2002}}, watts{500, 1500}},
+		{"adjust beyond the deadband", Adjust, []Site{small, large}, []Target{{Region: FleetRegion, Power: 2003}}, watts{500, 1503}},
+		{"adjust at the width deadband", Adjust, []Site{newSite(0, 100, 40_000, 0)}, []Target{{Region: FleetRegion, Power: 2}}, watts{0}},
+		{"adjust beyond the width deadband", Adjust, []Site{newSite(0, 100, 40_000, 0)}, []Target{{Region: FleetRegion, Power: 3}}, watts{3}},
 		{"adjust replaces a silent site", Adjust, []Site{small, silent, nearFloor, large}, []Target{{Region: FleetRegion, Power: 2700}}, watts{500, 0, 0, 2200}},
 	} {
 		t.Run(test.name, func(t *testing.T) {

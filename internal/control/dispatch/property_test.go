@@ -122,7 +122,7 @@ func TestAdjustLeavesErrorWithinDeadband(t *testing.T) {
 		assertSetpointsValid(t, sites, targets, setpoints)
 		for _, target := range targets {
 			sums := sumScope(sites, targets, setpoints, target.Region)
-			deadband := max(target.Power.Abs()*25/10_000, sums.width*5/100_000)
+			deadband := max(target.Power.Abs()/1000, sums.width/40_000)
 			if (sums.setpoint-target.Power).Abs() > deadband && sums.setpoint != sums.available.Clamp(target.Power) {
 				t.Fatalf("sum %d W for %+v is neither saturated nor within %d W", sums.setpoint, target, deadband)
 			}

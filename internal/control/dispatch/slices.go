@@ -2,9 +2,6 @@ package dispatch
 
 import "zephra.example/zephra/internal/protocol/units"
 
-// A slice moves up to twice a scope's deadband each way, which is half of the tolerance of its target.
-const sliceDeadbandRatio = 2
-
 // MoveCurrent moves the Current of each site under a target by one slice toward goals, and reports whether that was
 // the last slice. In each scope the changes sum to zero, and are small enough to arrive in any order. They are larger
 // only if they would otherwise need more than maxSliceCount slices. The fleet's OnTop moves between the scopes last,
@@ -29,7 +26,7 @@ func moveWithinScopes(sites []Site, targets []Target, goals []units.Watts, maxSl
 		}
 		remainder := min(raiseSum, cutSum)
 		evenAmount := remainder / units.Watts(max(maxSliceCount, 1))
-		amount := min(remainder, max(sliceDeadbandRatio*s.getDeadband(), evenAmount, 1))
+		amount := min(remainder, max(s.getTolerance().GetStep(), evenAmount))
 		isComplete = isComplete && amount == remainder
 		selectLargest(raises, raiseSum, amount)
 		selectLargest(cuts, cutSum, amount)

@@ -184,7 +184,7 @@ func TestRechargeThatALoweringEndsContinuesAsARamp(t *testing.T) {
 		}
 	}
 	f.assertOutcome(newReserveChange(0, "site-7"), "")
-	require.Len(t, f.State.Sites[7].Changes, 2)
+	require.Len(t, f.State.Sites[7].Changes, 4)
 	f.advanceTime(3 * time.Second)
 	require.Zero(t, f.State.Sites[7].Setpoint)
 	f.assertPower(len(f.sites), power)

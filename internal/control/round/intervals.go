@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// sliceInterval lets the envelopes of one slice of a new split arrive before those of the next.
+	// sliceInterval is the time between two slices of a new split. Each is a pass over its scope.
 	sliceInterval = 200 * time.Millisecond
 	// splitDuration is the longest time in which the slices reach a new split.
 	splitDuration = 10 * time.Second
@@ -57,15 +57,18 @@ func (l *leader) splitChangedTargets(view *View, previous []fleet.TargetInterval
 				state.startsTarget(region, position)
 			if isFirst && !needsSplit[region] { // A change that the timetables hold has been withdrawn.
 				for _, index := range state.regions[region].sites {
-					state.setPower(index, at, lease.Never, state.inputs[index].timetable.GetPower(at-1))
+					state.setPower(index, at, state.inputs[index].timetable.GetPower(at-1))
 				}
 			}
 		}
 		if slices.Contains(needsSplit, true) {
-			l.splitRegions(view, position, needsSplit)
+			l.splitRegions(view, position, at, needsSplit)
 			for member, index := range state.members {
 				if needsSplit[state.sites[member].Region] {
-					state.setPower(index, at, lease.Never, state.setpoints[member])
+					state.setPower(index, at, state.setpoints[member])
+				}
+				if state.inputs[index].fixedFrom != lease.Never {
+					state.changed.add(index) // The end of its recharge may need a ramp under the new target.
 				}
 			}
 			isComplete = isComplete || position == 0 && !slices.Contains(needsSplit, false)
@@ -83,10 +86,11 @@ func getIntervalEnd(intervals []fleet.TargetInterval, position int) time.Duratio
 	return lease.Never
 }
 
-// splitRegions selects the sites of the marked regions, and divides the targets of the interval at position anew.
-func (l *leader) splitRegions(view *View, position int, isSelected []bool) {
+// splitRegions selects the sites of the marked regions at the offset at, and divides the targets of the interval at
+// position anew.
+func (l *leader) splitRegions(view *View, position int, at time.Duration, isSelected []bool) {
 	state, interval := &l.dispatch, &l.dispatch.intervals[position]
-	l.selectSites(view, position, interval.Start.GetOffset(), func(region int) int {
+	l.selectSites(view, position, at, func(region int) int {
 		if isSelected[region] {
 			return len(state.inputs)
 		}
@@ -95,7 +99,8 @@ func (l *leader) splitRegions(view *View, position int, isSelected []bool) {
 	dispatch.Split(state.sites, interval.Targets, state.setpoints)
 }
 
-// moveSlice moves the division of each interval by one slice toward a new split.
+// moveSlice moves the division of each interval by one slice toward a new split. The slice is timed ahead, so that
+// neither the delay of a link nor a lost packet separates its changes.
 func (l *leader) moveSlice(view *View, maxSliceCount int) {
 	state := &l.dispatch
 	isComplete, isSelected := true, make([]bool, len(state.regions))
@@ -103,15 +108,19 @@ func (l *leader) moveSlice(view *View, maxSliceCount int) {
 		for region := range isSelected {
 			isSelected[region] = dispatch.HasTarget(interval.Targets, region) && state.startsTarget(region, position)
 		}
+		at := max(interval.Start.GetOffset(), state.getNow()+rampLeadTime)
 		if !slices.Contains(isSelected, true) {
 			continue
 		}
-		l.splitRegions(view, position, isSelected)
+		if at >= getIntervalEnd(state.intervals, position) {
+			at = interval.Start.GetOffset()
+		}
+		l.splitRegions(view, position, at, isSelected)
 		isComplete = dispatch.MoveCurrent(state.sites, interval.Targets, state.setpoints, maxSliceCount) && isComplete
 		for member := range state.members {
 			state.setpoints[member] = state.sites[member].Current
 		}
-		state.applySetpoints(position, interval.Start.GetOffset())
+		state.applySetpoints(position, at)
 	}
 	if isComplete {
 		state.split.finish(view.Now)

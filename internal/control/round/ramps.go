@@ -1,6 +1,7 @@
 package round
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,19 +18,24 @@ const (
 	// rampLeadTime lets the envelopes of a ramp arrive before its first step, also after a lost packet.
 	rampLeadTime = 350 * time.Millisecond
 	// rampStepInterval exceeds the usual error between two sites' timetables.
-	rampStepInterval = 50 * time.Millisecond
+	rampStepInterval = 30 * time.Millisecond
 	// A client waits for the ramp of a raise, and nobody for that at the end of a recharge.
-	maxRaiseStepCount = 10
+	maxRaiseStepCount = 20
 	maxEndStepCount   = 50
-	// A step is at most two thirds of the tolerance: the larger of these parts of the scope's target and rated power.
-	rampStepTargetDivisor = 150
-	rampStepRatingDivisor = 3000
+	// maxStepRatio is the factor by which the steps of a ramp with that many may exceed Tolerance.GetStep.
+	maxStepRatio = 2
+	// maxShrinkRatio is the factor by which the tolerance may fall before a ramp needs smaller steps.
+	maxShrinkRatio = 1.25
+	// raiseHoldTime is the time after the last step of a ramp in which its raise is saved.
+	raiseHoldTime = 500 * time.Millisecond
 )
 
 // ramp fixes the power of a responsive site from start on. It is removed at end. Both are offsets of timetable.
 type ramp struct {
 	start, end time.Duration
 	timetable  lease.Timetable
+	// tolerance is the one for which the steps were sized.
+	tolerance dispatch.Tolerance
 }
 
 // getLastStep returns the offset of the ramp's last step, or 0 if it has none.
@@ -56,24 +62,63 @@ func newRampTimetable(from, to units.Watts, firstStep time.Duration, stepCount i
 	return timetable
 }
 
+// findRampTarget returns the present target of the scope that makes up for a change in region, or nil.
+func (s *dispatchState) findRampTarget(region int) *dispatch.Target {
+	targets := s.intervals[0].Targets
+	return cmp.Or(dispatch.FindTarget(targets, region), dispatch.FindTarget(targets, dispatch.FleetRegion))
+}
+
+// getTolerance returns the tolerance of the result of findRampTarget, or 0 without one.
+func (s *dispatchState) getTolerance(region int) dispatch.Tolerance {
+	target := s.findRampTarget(region)
+	if target == nil {
+		return 0
+	}
+	return dispatch.ComputeTolerance(target.Power, s.sumRatedPower(target.Region))
+}
+
 // countRampSteps returns the number of steps for a change of power in region, or 0 if that needs no ramp.
 // It is also 0 for a change that no ramp keeps within tolerance, because a single step then has the shortest error.
 func (s *dispatchState) countRampSteps(region int, change, maxStepCount units.Watts) int {
-	target := dispatch.FindTarget(s.intervals[0].Targets, region)
-	if target == nil {
-		target = dispatch.FindTarget(s.intervals[0].Targets, dispatch.FleetRegion)
-	}
+	target := s.findRampTarget(region)
 	if target == nil {
 		return 0
 	}
 	if change > 0 && s.sumCountedPower(target.Region)+change <= target.Power {
 		return 0 // The scope lacks that power, so a ramp would only go on charging against its target (D1).
 	}
-	maxStep := max(target.Power.Abs()/rampStepTargetDivisor, s.sumRatedPower(target.Region)/rampStepRatingDivisor, 1)
-	if change.Abs() <= maxStep || change.Abs() > maxStep*maxStepCount {
+	step := s.getTolerance(region).GetStep()
+	if change.Abs() <= step || change.Abs() > maxStepRatio*step*maxStepCount {
 		return 0
 	}
-	return int((change.Abs() + maxStep - 1) / maxStep)
+	return int(min((change.Abs()+step-1)/step, maxStepCount))
+}
+
+// startRamp fixes the power of a site to timetable from the offset start until holdTime after the last step.
+func (s *dispatchState) startRamp(index units.SiteIndex, start, holdTime time.Duration, timetable lease.Timetable) {
+	started := ramp{start: start, timetable: timetable, tolerance: s.getTolerance(s.inputs[index].Region)}
+	started.end = max(started.getLastStep(), start) + holdTime
+	s.ramps[index] = started
+	s.changed.add(index)
+}
+
+// resizeRamps replaces the steps that are too large for the tolerance of a new target. A client waits for a raise, so
+// that ramp ends at once, while the scope is changing its power anyway. Any other gets more steps.
+func (s *dispatchState) resizeRamps() {
+	now := s.getNow()
+	for index, active := range s.ramps {
+		tolerance, next := s.getTolerance(s.inputs[index].Region), active.timetable.GetNextChange(now)
+		if tolerance == 0 || maxShrinkRatio*float64(tolerance) >= float64(active.tolerance) || next == lease.Never {
+			continue
+		}
+		rest, to := active.timetable.MoveOrigin(now), active.timetable.GetPower(lease.Never)
+		if to < rest.Initial {
+			s.startRamp(index, now, active.end-now, lease.Timetable{Initial: to})
+			continue
+		}
+		stepCount := min(len(rest.Changes)*int(active.tolerance)/int(tolerance)+1, maxEndStepCount)
+		s.startRamp(index, now, rampStepInterval, newRampTimetable(rest.Initial, to, next, stepCount))
+	}
 }
 
 // sumRatedPower returns the rated power of a region, or of the fleet.
@@ -161,9 +206,7 @@ func (l *leader) startRaiseRamps(view *View, request *fleet.Request) time.Durati
 		input := &state.inputs[index]
 		if stepCount := state.countRampSteps(input.Region, change, maxRaiseStepCount); stepCount > 0 {
 			from, to := input.timetable.GetPower(start), view.getRechargePower(index)
-			timetable := newRampTimetable(from, to, start, stepCount)
-			state.ramps[index] = ramp{start: start, end: start + anticipationHorizon, timetable: timetable}
-			state.changed.add(index)
+			state.startRamp(index, start, raiseHoldTime, newRampTimetable(from, to, start, stepCount))
 			lastStep = max(lastStep, state.ramps[index].getLastStep())
 		}
 	}
@@ -182,16 +225,9 @@ func (s *dispatchState) fixRechargeEnd(
 		return lease.Timetable{Initial: nextPower}
 	}
 	// The setpoint continues the recharge for one interval, so that an error of the stated time has no effect.
-	s.ramps[index] = newEndRamp(now, newRampTimetable(power, nextPower, end+rampStepInterval, stepCount))
+	s.startRamp(index, now, rampStepInterval, newRampTimetable(power, nextPower, end+rampStepInterval, stepCount))
 	input.fixedFrom, input.isRamping = now, true
 	return s.ramps[index].timetable
-}
-
-// newEndRamp returns a ramp that continues a recharge from now until the steps of timetable.
-func newEndRamp(now time.Duration, timetable lease.Timetable) ramp {
-	result := ramp{start: now, timetable: timetable}
-	result.end = result.getLastStep() + rampStepInterval
-	return result
 }
 
 // continueRecharges starts the ramps for the recharges that the queued requests, or the shares of commands, would end
@@ -237,9 +273,8 @@ func (l *leader) continueRecharges(view *View, commands []*fleet.Command) (hasRa
 		input := &state.inputs[index]
 		if stepCount := state.countRampSteps(input.Region, change, maxEndStepCount); stepCount > 0 {
 			firstStep := (now + rampLeadTime).Round(statedTimeStep)
-			state.ramps[index] = newEndRamp(now, newRampTimetable(input.forcedPower, 0, firstStep, stepCount))
+			state.startRamp(index, now, rampStepInterval, newRampTimetable(input.forcedPower, 0, firstStep, stepCount))
 			hasRamps = true
-			state.changed.add(index)
 		}
 	}
 	return hasRamps

@@ -2,10 +2,13 @@ package round
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/dispatch"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -18,4 +21,70 @@ func TestRechargeEndsWithoutARampIfItsScopeLacksThePower(t *testing.T) {
 		require.Equal(t, power, dispatch.FindTarget(state.intervals[0].Targets, dispatch.FleetRegion).Power)
 		require.Equal(t, hasRamp, state.countRampSteps(0, power/10, maxEndStepCount) > 0, "order of %d W", power)
 	}
+}
+
+// getLargestStep returns the largest future change in the saved timetable of a site.
+func (f *testFleet) getLargestStep(index units.SiteIndex) (largest units.Watts) {
+	saved := f.State.Sites[index].GetTimetable()
+	rest := saved.MoveOrigin(time.Duration(f.getTime().Wall.UnixNano()))
+	for _, change := range rest.Changes {
+		largest = max(largest, (change.Power - rest.GetPower(change.Offset-1)).Abs())
+	}
+	return largest
+}
+
+func TestRampOfARaiseEndsWithAnOrderOfLessTolerance(t *testing.T) {
+	f := newScaledFleet(t, 5)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 20 * units.Megawatt}}, "")
+	f.submitChange(newReserveChange(95, "site-7"))
+	f.advanceTime(5 * testStep)
+	require.Greater(t, f.getLargestStep(7), 20*units.Kilowatt)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: units.Megawatt}}, "")
+	require.Equal(t, lease.Timetable{Initial: -testRatedPower}, f.State.Sites[7].GetTimetable())
+	f.assertPower(len(f.sites), units.Megawatt)
+}
+
+func TestRampAfterARechargeGetsSmallerStepsWithAnOrderOfLessTolerance(t *testing.T) {
+	f := newScaledFleet(t, 5)
+	f.assertOutcome(newReserveChange(95, "site-7"), "")
+	f.sites[7].isRecharging = true
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 20 * units.Megawatt}}, "")
+	f.advanceTime(3 * time.Second)
+	f.assertOutcome(newReserveChange(0, "site-7"), "")
+	require.Equal(t, 50*units.Kilowatt, f.getLargestStep(7))
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 3 * units.Megawatt}}, "")
+	require.InDelta(t, 7, f.getLargestStep(7).KW(), 3, "a third of the tolerance is 10 kW")
+}
+
+func TestCorrectionKeepsTheLaterStepsOfASite(t *testing.T) {
+	state := dispatchState{
+		intervals: []fleet.TargetInterval{{Start: 1000}}, regions: make([]regionState, 1),
+		inputs: []siteInput{{fixedFrom: lease.Never}},
+	}
+	newTimetable := func(powers ...units.Watts) lease.Timetable {
+		timetable := lease.Timetable{Initial: powers[0]}
+		for position, power := range powers[1:] {
+			timetable.SetPowerFrom(time.Duration(position+2)*time.Second, power)
+		}
+		return timetable
+	}
+	state.setTimetable(0, newTimetable(10, 30, 90, 0))
+	state.shiftPower(0, time.Second, 4*time.Second, 25, lease.PowerRange{Min: -100, Max: 100})
+	require.Equal(t, newTimetable(25, 45, 100, 0), state.inputs[0].timetable)
+}
+
+func TestSlicesOfANewSplitAreTimedAhead(t *testing.T) {
+	const power = 2 * units.Megawatt
+	f := newTestFleet(t)
+	f.setCut(testRegionSize, true)
+	f.advanceTime(3 * time.Second)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power}}, "")
+	f.setCut(testRegionSize, false)
+	f.beforeCommit = func(command *fleet.Command) {
+		for _, item := range command.Setpoints {
+			require.Equal(t, f.State.Sites[item.Site].GetSetpoint(command.Time), item.Value, "present setpoint")
+		}
+	}
+	f.advanceTime(sustainHorizon + splitDuration + time.Second)
+	f.assertPower(testRegionSize, power/testRegionCount)
 }

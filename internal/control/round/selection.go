@@ -124,13 +124,12 @@ func (s *dispatchState) appendOtherSites(at time.Duration) {
 	}
 }
 
-// setPower sets the power of a site from the offset start up to end, as far as it is free.
-func (s *dispatchState) setPower(index units.SiteIndex, start, end time.Duration, power units.Watts) {
+// setPower sets the power of a site from the offset start on, as far as it is free.
+func (s *dispatchState) setPower(index units.SiteIndex, start time.Duration, power units.Watts) {
 	input := &s.inputs[index]
 	if !input.isResponsive || start >= input.fixedFrom {
 		return
 	}
-	end = min(end, input.fixedFrom)
 	timetable, count := input.timetable, len(input.timetable.Changes)
 	switch {
 	case start <= s.getNow():
@@ -144,8 +143,32 @@ func (s *dispatchState) setPower(index units.SiteIndex, start, end time.Duration
 	default:
 		timetable.SetPowerFrom(start, power)
 	}
+	if input.fixedFrom != lease.Never {
+		timetable.ReplaceFrom(input.fixedFrom, &input.timetable)
+	}
+	s.setTimetable(index, timetable)
+}
+
+// shiftPower moves a free site to power at the offset start, and its later changes up to end by the same amount, within
+// available. Those changes make up for steps of other sites, and could not move to a third one in time.
+func (s *dispatchState) shiftPower(
+	index units.SiteIndex, start, end time.Duration, power units.Watts, available lease.PowerRange,
+) {
+	previous := s.inputs[index].timetable
+	timetable, shift := previous, power-previous.GetPower(start)
+	if start <= s.getNow() {
+		timetable = lease.Timetable{Initial: power}
+	} else {
+		timetable.SetPowerFrom(start, power)
+	}
+	end, available.Min = min(end, s.inputs[index].fixedFrom), min(available.Min, power)
+	for _, change := range previous.Changes {
+		if start < change.Offset && change.Offset < end {
+			timetable.SetPowerFrom(change.Offset, available.Clamp(change.Power+shift))
+		}
+	}
 	if end != lease.Never {
-		timetable.ReplaceFrom(end, &input.timetable)
+		timetable.ReplaceFrom(end, &previous)
 	}
 	s.setTimetable(index, timetable)
 }
@@ -156,13 +179,13 @@ func (s *dispatchState) applySetpoints(position int, at time.Duration) {
 	ends := make([]time.Duration, len(s.regions))
 	for member, index := range s.members {
 		input := &s.inputs[index]
-		if s.setpoints[member] == input.timetable.GetPower(at) {
+		if !input.isResponsive || at >= input.fixedFrom || s.setpoints[member] == input.timetable.GetPower(at) {
 			continue
 		}
 		if ends[input.Region] == 0 {
 			ends[input.Region] = s.findTargetEnd(input.Region, position)
 		}
-		s.setPower(index, at, ends[input.Region], s.setpoints[member])
+		s.shiftPower(index, at, ends[input.Region], s.setpoints[member], s.sites[member].Available)
 	}
 }
 

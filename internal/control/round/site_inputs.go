@@ -118,6 +118,7 @@ func (l *leader) updateInputs(view *View, command *fleet.Command) {
 		state.policy = policy
 		state.changed.addRange(0, siteCount)
 	}
+	state.resizeRamps()
 	state.timers.fire(view.Now, &state.changed)
 	state.sweep.advance(view.Now, siteCount, &state.changed)
 	for index := range state.changed.listBelow(siteCount) {
