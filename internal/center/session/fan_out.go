@@ -4,14 +4,12 @@ import (
 	"math"
 	"sync"
 
+	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
-	// An order's tolerance is the larger of these fractions of its power and of its sites' rated power.
-	powerTolerance = 0.01
-	ratedTolerance = 0.0005
 	// lossBudget is the part of the tolerance that lost steps may use on average.
 	lossBudget = 0.3
 	// A step above tolerance/largeStepDivisor counts for more than its power, because few such losses exceed the
@@ -30,6 +28,20 @@ type StepClass uint8
 func classifyStep(step units.Watts) StepClass {
 	const bitsPerDoubling = 1 << 23 // The bits of a float32 approximate its logarithm.
 	return StepClass((math.Float32bits(float32(step)+1) - math.Float32bits(1)) / (bitsPerDoubling / ClassesPerDoubling))
+}
+
+// measureStep returns the power by which a site errs if it misses the envelope next. A change that is timed ahead
+// counts like a present one. Two envelopes may have different origins, so it compares the sums of their changes.
+func measureStep(previous, next *lease.Envelope) units.Watts {
+	return max((next.Setpoint - previous.Setpoint).Abs(), (sumChanges(next) - sumChanges(previous)).Abs())
+}
+
+func sumChanges(envelope *lease.Envelope) (sum units.Watts) {
+	power := envelope.Setpoint
+	for _, change := range envelope.Changes {
+		sum, power = sum+(change.Power-power).Abs(), change.Power
+	}
+	return sum
 }
 
 // stepGroup holds the steps of one class.
@@ -97,7 +109,7 @@ func (f *fanOut) addStep(session *Session, step units.Watts, envelope *lease.Env
 
 // planCopies adds a copy where it lowers the risk most, until the risk of all steps is within lossBudget.
 func (f *fanOut) planCopies(loss lossSums) {
-	tolerance := max(powerTolerance*float64(f.power.Abs()), ratedTolerance*float64(f.ratedPower), 1)
+	tolerance := float64(dispatch.ComputeTolerance(f.power, f.ratedPower))
 	for _, class := range f.classes {
 		group := &f.groups[class]
 		size := min(group.stepSum/float64(group.count)/tolerance, maxStepTolerances)
