@@ -46,6 +46,7 @@ type trackingRecorder struct {
 	calendar    calendarObserver
 	sites       []*siteObserver
 	lacksQuorum timeline[bool]
+	needsCharge timeline[bool]
 	spareEnergy timeline[float64]
 }
 
@@ -58,6 +59,7 @@ func (s *simulation) startTracking() *trackingRecorder {
 func (r *trackingRecorder) takeSample() {
 	s := r.sim
 	for _, h := range s.sites[len(r.sites):] {
+		h.evidence = &evidenceObserver{}
 		r.sites = append(r.sites, &siteObserver{siteHost: h, center: &r.center})
 	}
 	r.center.takeSample()
@@ -67,6 +69,7 @@ func (r *trackingRecorder) takeSample() {
 		reserveWh += site.takeSample()
 	}
 	r.lacksQuorum.setValue(s.now, r.center.lacksQuorum())
+	r.needsCharge.setValue(s.now, r.center.needsCharge())
 	r.spareEnergy.setValue(s.now, reserveWh-float64(s.reserve.published.Policy.GetCommitment()))
 	s.scheduleAfter(nil, trackingInterval, r.takeSample)
 }
@@ -75,9 +78,14 @@ func (r *trackingRecorder) takeSample() {
 func (r *trackingRecorder) checkTracking() (*tracking.Fleet, *tracking.Result) {
 	s := r.sim
 	fleet := tracking.Fleet{
-		End: s.now, ResponseTime: responseTime, RoundTrip: roundTrip, OnsetError: trackingInterval,
-		HasPlans:    s.counts["plans set"] > 0,
-		LacksQuorum: r.lacksQuorum.getValue, GetSpareEnergy: r.spareEnergy.getValue,
+		End:            s.now,
+		ResponseTime:   responseTime,
+		RoundTrip:      roundTrip,
+		OnsetError:     trackingInterval,
+		HasPlans:       s.counts["plans set"] > 0,
+		LacksQuorum:    r.lacksQuorum.getValue,
+		NeedsCharge:    r.needsCharge.getValue,
+		GetSpareEnergy: r.spareEnergy.getValue,
 	}
 	for _, site := range r.sites {
 		fleet.Sites = append(fleet.Sites, tracking.Site{Region: site.definition.Region, GetState: site.states.getValue})

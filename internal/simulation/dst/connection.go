@@ -217,6 +217,9 @@ func (h checkedHandler) HandleRecord(record *contact.StatusRecord, isUrgent bool
 	if record.IsKnown() {
 		s.checkStaleness(h.node, record)
 	}
+	if site := s.registered[record.Site]; record.IsKnown() && !record.Disconnected && site.evidence != nil {
+		site.evidence.addStatus(site.boots[record.Status.Anchor.BootID], h.node, &record.Status)
+	}
 	h.Handler.HandleRecord(record, isUrgent)
 }
 

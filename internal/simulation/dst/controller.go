@@ -33,6 +33,8 @@ type siteHost struct {
 	// controller is the newest process, which may have stopped.
 	controller *siteProcess
 	boots      map[lease.BootID]*siteProcess
+	// evidence is nil unless the run checks tracking.
+	evidence *evidenceObserver
 }
 
 // siteProcess is one process of a site. It drives a site.Site as package siteruntime does, and is its site.Spool.

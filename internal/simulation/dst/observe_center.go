@@ -13,9 +13,15 @@ const failoverTime = 10 * time.Second
 type centerObserver struct {
 	sim *simulation
 	// leader is nil unless an unimpaired node leads a majority of unimpaired nodes.
-	leader *node
+	// A new leader first has one round trip in which to gather the statuses.
+	leader    *node
+	term      uint64
+	electedAt units.Instant
 	// faultAt is the newest time at which a fault affected a node or a link between nodes.
 	faultAt units.Instant
+	// newestVoter has applied the most entries. calendarOffset is the Unix time of true time zero on the newest leader.
+	newestVoter    *node
+	calendarOffset time.Duration
 }
 
 func (s *simulation) isLinkIntact(first, second *host) bool {
@@ -44,7 +50,14 @@ func (s *simulation) isFollowing(n, leader *node) bool {
 func (o *centerObserver) takeSample() {
 	s := o.sim
 	leader, followerCount := s.findLeader(), 0
+	if leader != nil {
+		o.calendarOffset = time.Duration(leader.control.Contacts.GetFleetTime(leader.ReadClocks()).UnixNano()) -
+			time.Duration(s.now)
+	}
 	for index, v := range s.voters {
+		if o.newestVoter == nil || o.newestVoter.control.State.Version.Before(v.node.control.State.Version) {
+			o.newestVoter = v.node
+		}
 		for _, other := range s.voters[:index] {
 			if !s.canReplicate(v.node, other.node) {
 				o.faultAt = s.now
@@ -60,7 +73,10 @@ func (o *centerObserver) takeSample() {
 		}
 	}
 	o.leader = nil
-	if followerCount > len(s.voters)/2 && s.isFollowing(leader, leader) {
+	if leader != nil && leader.status.Term != o.term {
+		o.term, o.electedAt = leader.status.Term, s.now
+	}
+	if followerCount > len(s.voters)/2 && s.isFollowing(leader, leader) && s.now.Sub(o.electedAt) >= roundTrip {
 		o.leader = leader
 	}
 }
@@ -69,10 +85,23 @@ func (o *centerObserver) hasRecentFault() bool { return o.sim.now.Sub(o.faultAt)
 
 func (o *centerObserver) lacksQuorum() bool { return o.leader == nil && o.hasRecentFault() }
 
+// needsCharge reports whether the batteries hold less than the commitment, the contingency or a raise asks for.
+func (o *centerObserver) needsCharge() bool {
+	s, state := o.sim, o.newestVoter.control.State
+	return len(state.Sites) < len(s.registered) || len(state.Raises.Open) > 0 ||
+		s.sumReserve(state).compareBounds(state.Ledger.Policy) != nil
+}
+
+// canReach reports whether a new envelope would reach the controller, even if no answer can return.
+func (o *centerObserver) canReach(c *siteProcess) bool {
+	s, link := o.sim, c.getSession()
+	return o.leader != nil && c.isRunning() && link != nil && link.isAdmitted && !link.isClosedAtNode &&
+		s.isFollowing(link.node, o.leader) && !s.isCut(&link.node.host, &c.host)
+}
+
 // canCommand reports whether a new setpoint would reach the controller, and its status the leader, without delay.
 func (o *centerObserver) canCommand(c *siteProcess) bool {
 	s, link := o.sim, c.getSession()
-	return o.leader != nil && c.isRunning() && link != nil && link.isAdmitted && !link.isClosedAtNode &&
-		s.isFollowing(link.node, o.leader) && s.isLinkIntact(&c.host, &link.node.host) &&
+	return o.canReach(c) && s.isLinkIntact(&c.host, &link.node.host) &&
 		max(link.toNode.lastArrival, link.toSite.lastArrival) < s.now.Add(responseTime)
 }

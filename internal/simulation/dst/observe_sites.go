@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/tracking"
 	"zephra.example/zephra/internal/site/device/simulated"
@@ -26,14 +27,14 @@ type siteObserver struct {
 	// previous and batteryEventCount are from the previous sample.
 	previous          tracking.SiteState
 	batteryEventCount int
-	// reachedShare is the newest share that the charge has covered.
-	reachedShare units.WattHours
+	// reachedShare is the newest applied share that the charge has covered, and coveredShare the newest saved one.
+	reachedShare, coveredShare units.WattHours
 	// faultAt is the newest time at which a fault affected the controller or one of its links.
 	faultAt units.Instant
-	// hiddenUntil is the end of the lease under which the controller stopped.
-	hiddenUntil units.Instant
-	// batteryEventAt is the time of the newest injected event.
-	batteryEventAt units.Instant
+	// limitedAt is the newest time at which the site was silent, and had a demand limit for its fallback.
+	limitedAt units.Instant
+	// hasSlowLink is true if messages can have crossed the link late in the present silence.
+	hasSlowLink bool
 	// Until distrustedUntil, the controller may distrust its battery after an injected event.
 	distrustedUntil units.Instant
 }
@@ -49,16 +50,17 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 		Base:     max(o.applied.MakerMinimum, o.applied.ClientReserve),
 		IsLeased: o.isLeased && now < o.leaseDeadline && !o.isRetired,
 	}
+	if envelope := o.controller.envelope; envelope != nil {
+		state.Setpoint = new(envelope.GetTimetable()).GetPower(now.Sub(o.leaseDeadline) + leaseDuration)
+	}
 	if o.isRetired && !o.isLeased {
 		state.Power = 0 // The site has left the fleet.
 	}
 	if len(o.batteryEvents) > o.batteryEventCount || state.IsStopped && now < o.distrustedUntil {
 		o.distrustedUntil = now.Add(lossDetectionTime)
 	}
-	if len(o.batteryEvents) > o.batteryEventCount {
-		o.batteryEventAt = now
-	}
 	o.measureSilence(&state)
+	o.measureUnobservedError(&state)
 	o.measureRange(&state, battery)
 	o.states.setValue(now, state)
 	o.previous, o.batteryEventCount = state, len(o.batteryEvents)
@@ -78,10 +80,21 @@ func (o *siteObserver) computeHeadroom(battery simulated.State, share units.Watt
 	return battery.ChargeWh - float64(truth.getTotalFloor()+o.definition.Capacity/restLevelDivisor)
 }
 
-func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated.State) {
-	if o.applied.Share < o.reachedShare || battery.ChargeWh >= float64(o.getTotalFloor()) {
+// updateReachedShare also accepts a share that the charge covered when it was saved. Its envelope may arrive late, or
+// together with a client's raise.
+func (o *siteObserver) updateReachedShare(chargeWh float64) {
+	if state := o.center.newestVoter.control.State; o.isRegistered() && int(o.index) < len(state.Sites) {
+		if floors := state.GetFloors(o.index); chargeWh >= float64(floors.Total()) {
+			o.coveredShare = floors.Share
+		}
+	}
+	if o.applied.Share < o.reachedShare || o.applied.Share == o.coveredShare || chargeWh >= float64(o.getTotalFloor()) {
 		o.reachedShare = o.applied.Share
 	}
+}
+
+func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated.State) {
+	o.updateReachedShare(battery.ChargeWh)
 	if battery.IsFailed || battery.IsIslanded || o.isOutOfService() ||
 		o.sim.now < o.distrustedUntil {
 		state.MustCharge = state.Power < 0
@@ -95,8 +108,10 @@ func (o *siteObserver) measureRange(state *tracking.SiteState, battery simulated
 	}
 	state.MustCharge = limits.HeadroomWh < 0 && state.Power < 0
 	state.Range = limits.ComputeRange()
-	state.DeliverableWh = o.battery.GetNameplate().Efficiency * limits.HeadroomWh
-	state.FreeCapacityWh = limits.FreeCapacityWh
+	if !o.isRegistered() || o.sim.reserve.published.Rows[o.index].Service == escrow.InService {
+		state.DeliverableWh = o.battery.GetNameplate().Efficiency * limits.HeadroomWh
+		state.FreeCapacityWh = limits.FreeCapacityWh
+	}
 	if limit := o.getExportLimit(); limit.IsSet {
 		state.Range = state.Range.LimitExport(o.load, limit.Power)
 	}
@@ -116,17 +131,32 @@ func (o *siteObserver) measureSilence(state *tracking.SiteState) {
 	state.HasLapsedInOutage = !state.IsLeased && isInOutage && o.faultAt != s.now && !o.isRetired
 	hasRecentFault := s.now.Sub(o.faultAt) < failoverTime || o.center.hasRecentFault()
 	if !hasRecentFault || o.center.canCommand(o.controller) {
-		o.hiddenUntil = 0
 		return
 	}
 	state.SilentSince = cmp.Or(o.previous.SilentSince, s.now)
-	isDegraded := func(v *voter) bool { return s.findDegradation(&o.host, &v.host) != nil || s.now < v.slowUntil }
-	state.HasSlowLink = o.previous.HasSlowLink || slices.ContainsFunc(s.machines, isDegraded)
-	// A battery that changes after the site's last report leaves no more evidence than a stopped controller.
-	if state.IsStopped || o.batteryEventAt != 0 && o.batteryEventAt > state.SilentSince.Add(-reportInterval) {
-		o.hiddenUntil = o.leaseDeadline
+}
+
+func (o *siteObserver) measureUnobservedError(state *tracking.SiteState) {
+	s, known := o.sim, o.evidence
+	// A controller that has restarted does not know the command that it found.
+	if state.IsStopped || o.controller.envelope == nil || s.now < o.distrustedUntil {
+		known.disturbedAt = s.now
 	}
-	if s.now < o.hiddenUntil {
-		state.HiddenStopAt = cmp.Or(o.previous.HiddenStopAt, s.now)
+	version := o.controller.logic.GetEnvelope().Version
+	if state.SilentSince == s.now || state.SilentSince != 0 && version != known.restated.version {
+		statement, origin := o.controller.logic.GetStatement()
+		known.restated = newStatedEvidence(o.controller, statement, origin, version)
+	}
+	isDegraded := func(v *voter) bool { return s.findDegradation(&o.host, &v.host) != nil || s.now < v.slowUntil }
+	o.hasSlowLink = state.SilentSince != 0 && (o.hasSlowLink || slices.ContainsFunc(s.machines, isDegraded))
+	known.readLog(o.siteHost, o.center)
+	known.discardOutdated(o.center, o.hasSlowLink)
+	if state.SilentSince != 0 {
+		if envelope := o.controller.envelope; envelope != nil && envelope.Meter.FallbackDemand.IsSet {
+			o.limitedAt = s.now
+		}
+		mustRest := s.now > o.leaseDeadline && o.limitedAt < state.SilentSince
+		isIsolated := o.hasSlowLink || !o.center.canReach(o.controller)
+		state.UnobservedError = known.boundError(s.now, state.Power, isIsolated, mustRest)
 	}
 }

@@ -79,3 +79,22 @@ func TestSingleFaultTracking(t *testing.T) {
 		})
 	}
 }
+
+// TestTrackingThroughLongCuts cuts off one site for longer than its lease, while the others can make up for it.
+func TestTrackingThroughLongCuts(t *testing.T) {
+	for seed := range uint64(8) {
+		_, err := runScript(singleFault, seed, nil, func(s *simulation) {
+			recorder := s.startTracking()
+			s.createFleet()
+			s.runUntil(s.now.Add(10 * time.Second))
+			power := s.sumCapacity().Over(s.profile.MaxChargeTime) / 4
+			s.submitChange(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power}})
+			s.runUntil(s.now.Add(10 * time.Second))
+			s.faultsEnd = s.now.Add(50 * time.Second)
+			s.cutLinks("site cut", []*host{&s.drawSite().host}, s.drawNodeHosts(), s.faultsEnd)
+			s.runUntil(s.faultsEnd.Add(10 * time.Second))
+			recorder.checkTracking()
+		})
+		require.NoError(t, err, "seed %d", seed)
+	}
+}

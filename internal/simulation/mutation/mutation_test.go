@@ -38,6 +38,7 @@ var allMutants = slices.Concat(
 	replicationMutants,
 	roundMutants,
 	siteMutants,
+	trackingMutants,
 )
 
 // mutant is a defect that breaks one rule. Its name starts with the rule's.

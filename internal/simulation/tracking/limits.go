@@ -38,6 +38,9 @@ type SiteState struct {
 	// HiddenStopAt is the time at which the controller stopped in this silence without leaving evidence. It is zero
 	// if it did not, and once the lease that the site then held has ended.
 	HiddenStopAt units.Instant
+	// UnobservedError bounds Power less the power that follows from the messages that have reached the center, if an
+	// event has made them differ. A recorder that sees those messages sets it instead of the two fields above.
+	UnobservedError PowerRange
 }
 
 // limits bounds the power of a set of sites at one time. Each range adds a restriction to the one before.
@@ -48,6 +51,8 @@ type limits struct {
 	permitted PowerRange
 	// reachable also holds the silent sites.
 	reachable PowerRange
+	// correctable holds every silent site at its power, so only the sites in contact can change it.
+	correctable PowerRange
 	// These bound the errors that silent sites, hidden stops and steps in doubt add to the reachable power.
 	silentError, stopError, doubt PowerRange
 	// recharge is the negative power of the sites that must charge.
@@ -59,14 +64,15 @@ type limits struct {
 	silentSince units.Instant
 }
 
-func (l *limits) listBounds() [3]*PowerRange {
-	return [...]*PowerRange{&l.feasible, &l.permitted, &l.reachable}
+func (l *limits) listBounds() [4]*PowerRange {
+	return [...]*PowerRange{&l.feasible, &l.permitted, &l.reachable, &l.correctable}
 }
 
 func (l *limits) add(other limits) {
 	l.feasible = l.feasible.add(other.feasible)
 	l.permitted = l.permitted.add(other.permitted)
 	l.reachable = l.reachable.add(other.reachable)
+	l.correctable = l.correctable.add(other.correctable)
 	l.silentError = l.silentError.add(other.silentError)
 	l.stopError = l.stopError.add(other.stopError)
 	l.doubt = l.doubt.add(other.doubt)
@@ -156,12 +162,19 @@ func (f *Fleet) computeLimits(scope *Scope, t units.Instant, age targetAge) (tot
 		total.add(regional)
 		heldRegions[region.Region] = true
 	}
-	if len(heldRegions) > 0 && f.getRequested(t)[fleetIndex].isAddedOnce() {
+	others := f.sumSiteLimits(scope, limitsQuery{t, age}, heldRegions)
+	if len(heldRegions) > 0 {
+		// The regions together carry the addition once, and more only as far as a call would otherwise lack its power.
+		call := f.getRequested(t)[fleetIndex][Call]
 		for index, bound := range total.listBounds() {
-			*bound = withoutAddition.listBounds()[index].add(addition).clampRange(*bound)
+			carried := withoutAddition.listBounds()[index].add(addition)
+			if !call.mayBeIdle {
+				carried.High = max(carried.High, call.getHull().High-others.listBounds()[index].High)
+			}
+			*bound = carried.clampRange(*bound)
 		}
 	}
-	total.add(f.sumSiteLimits(scope, limitsQuery{t, age}, heldRegions))
+	total.add(others)
 	return total
 }
 
@@ -183,9 +196,13 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 	} else {
 		l.permitted = l.feasible
 	}
-	l.reachable = l.permitted
+	l.reachable, l.correctable = l.permitted, l.permitted
 	if state.SilentSince != 0 || state.Power >= l.permitted.High {
-		l.uncontrolledFall = max(0, max(0, s.GetState(t.Add(-MaxOffTarget)).Power)-state.Power)
+		for age := time.Second; age <= MaxOffTarget; age += time.Second {
+			earlier := s.GetState(t.Add(-age))
+			expected := max(0, earlier.Power, min(state.Setpoint, earlier.Range.High))
+			l.uncontrolledFall = max(l.uncontrolledFall, expected-state.Power)
+		}
 	}
 	if state.SilentSince == 0 {
 		l.hasContact = l.feasible != actual
@@ -195,6 +212,7 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 	// assigned is what the site's lease may ask of it now.
 	before := s.GetState(state.SilentSince - 1)
 	assigned := newPoint(before.Power)
+	l.correctable = actual
 	isNew := age.requestedAt > state.SilentSince.Add(-f.ResponseTime)
 	isInTimetable := age.scheduledAt > state.SilentSince.Add(-transitionTime)
 	if isInTimetable {
@@ -233,12 +251,33 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 	}
 	// A site that returns within the silence gets its lease one round before its setpoint.
 	wasLeased := s.GetState(max(t.Add(-MaxOffTarget), state.SilentSince)).IsLeased
-	l.hasLapsedLease = state.HasLapsedInOutage || !isNew && !(state.IsLeased && wasLeased)
+	l.hasLapsedLease = state.HasLapsedInOutage || !isNew && (!state.IsLeased || !wasLeased)
 	if state.HiddenStopAt != 0 {
 		assigned = assigned.include(s.GetState(state.HiddenStopAt - 1).Power).include(state.Setpoint)
 		l.stopError = PowerRange{state.Power - assigned.High, state.Power - assigned.Low}.include(0)
 	}
+	if state.UnobservedError != (PowerRange{}) {
+		l.reachable, l.stopError = actual, state.UnobservedError
+	}
 	return l
+}
+
+// boundLaterChanges bounds the changes of power in scope that no timetable of a silent site had to make up for: those
+// of the sites in contact since the newest silence began, and those of the silent sites that cannot follow a setpoint.
+func (f *Fleet) boundLaterChanges(scope *Scope, silentSince units.Instant, query limitsQuery) (sum PowerRange) {
+	for _, site := range f.Sites {
+		if !scope.includes(site.Region) {
+			continue
+		}
+		state := site.GetState(query.time)
+		if state.SilentSince == 0 {
+			sum = sum.add(newPoint(0).include(state.Power - site.GetState(silentSince-1).Power))
+		} else if held := f.computeSiteLimits(site, query.time, query.age).reachable; held.Low == held.High {
+			before := site.GetState(state.SilentSince - 1)
+			sum = sum.add(newPoint(0).include(held.Low - before.Power).include(held.Low - state.Setpoint))
+		}
+	}
+	return sum
 }
 
 // measureStepInDoubt returns the size of the site's steps in the last round trip before silentSince. Whether their

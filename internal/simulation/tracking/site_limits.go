@@ -38,6 +38,7 @@ func (f *Fleet) addSiteLimits(sum *summedLimits, site Site, query limitsQuery) {
 	sum.active.add(l)
 	// Without a target, no site offsets the power that another cannot stop.
 	l.permitted, l.reachable = newPoint(l.permitted.clamp(0)), newPoint(l.reachable.clamp(0))
+	l.correctable = newPoint(l.correctable.clamp(0))
 	sum.ending.add(l)
 }
 

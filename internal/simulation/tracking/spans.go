@@ -63,9 +63,10 @@ func (f *Fleet) listPeriods(scope *Scope) (periods []period) {
 		case target.Kind == Active:
 			periods = append(periods, next)
 		case target.Kind == Ending:
+			ended := scope.Targets[index-1].Power
 			next.End = min(next.End, f.findOtherClaim(scope, next.Start))
-			next.End = scope.findStop(next.Interval, scope.Targets[index-1].Power)
-			if next.End != Never {
+			next.End = scope.findStop(next.Interval, ended)
+			if next.End != Never && (ended >= 0 || f.NeedsCharge == nil || !f.NeedsCharge(next.Start)) {
 				periods = append(periods, next)
 			}
 		}

@@ -14,10 +14,6 @@ func (d *scopeDemands) getTraded() demand {
 	return d[Order].selectByActivity(d[Order].getActive(), d[Sale]).add(d[Signal])
 }
 
-// isAddedOnce reports whether the regions together carry no more of the fleet's demands than their addition. A call may
-// need more, because it also outranks what a region lacks of its own target.
-func (d *scopeDemands) isAddedOnce() bool { return !d[Order].mayBeIdle || d[Call].mayBeIdle }
-
 // position holds the demands of each element of Fleet.Scopes at one time.
 type position []scopeDemands
 

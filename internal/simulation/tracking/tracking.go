@@ -43,6 +43,9 @@ type Fleet struct {
 	RoundTrip, OnsetError time.Duration
 	// HasPlans is true if sites may have a power of their own while no target applies to them.
 	HasPlans bool
+	// NeedsCharge, if not nil, reports whether the reserve is short of its settings at a time, so that sites without a
+	// target may charge for it.
+	NeedsCharge func(units.Instant) bool
 	// LacksQuorum reports whether the run's faults prevent a quorum at a time.
 	LacksQuorum func(units.Instant) bool
 	// GetSpareEnergy returns the Wh that the sites in reach could deliver at a time beyond the commitment, as lowered by

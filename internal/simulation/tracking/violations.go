@@ -68,7 +68,9 @@ func (f *Fleet) classifySpan(scope *Scope, s *span) {
 		s.excuse = Replaced
 	}
 	s.importExcuse = s.excuse
-	if s.excuse == "" && s.isImporting && s.power+l.uncontrolledFall >= -scope.getTolerance(0) {
+	// If no setpoints can end an import, only its size can be wrong, and that has MaxOffTarget like any other error.
+	isUnavoidable := l.correctable.High < -scope.getTolerance(0)
+	if s.excuse == "" && s.isImporting && (isUnavoidable || s.power+l.uncontrolledFall >= -scope.getTolerance(0)) {
 		s.importExcuse = f.getSilenceReason(l, s.Start)
 	}
 }
@@ -127,6 +129,7 @@ func (f *Fleet) explainBySilence(scope *Scope, s *span, target PowerRange, l lim
 	}
 	reason := f.getSilenceReason(l, s.Start)
 	knownUntil := l.silentSince.Add(-f.ResponseTime)
+	query := limitsQuery{s.Start, f.findTargetAge(scope, s.Start, s.Start)}
 	// Sites that may know of no target are free to follow a plan, or to charge for a share.
 	if known := f.listPossibleTargets(scope, s.Start, knownUntil); !l.hasContact &&
 		(!known.mayBeIdle || s.period.target.Kind == Ending) {
@@ -134,7 +137,8 @@ func (f *Fleet) explainBySilence(scope *Scope, s *span, target PowerRange, l lim
 		// An error that the center had yet to correct lasts through the silence.
 		lastTarget, lastPower := scope.FindTarget(l.silentSince-1).getRange(), scope.getPower(l.silentSince-1)
 		target = target.add(newPoint(lastPower - lastTarget.clamp(lastPower)).include(0))
-		l = f.computeLimits(scope, s.Start, f.findTargetAge(scope, s.Start, knownUntil))
+		query.age = f.findTargetAge(scope, s.Start, knownUntil)
+		l = f.computeLimits(scope, s.Start, query.age)
 	}
 	switch {
 	case s.isBetween(scope, target, l.reachable, l.silentError):
@@ -143,6 +147,11 @@ func (f *Fleet) explainBySilence(scope *Scope, s *span, target PowerRange, l lim
 		return HiddenStop
 	case s.isBetween(scope, target, l.reachable, l.sumErrors()):
 		return ReceiptInTransit
+	case s.isBetween(scope, target, l.correctable, l.sumErrors()):
+		changes := f.boundLaterChanges(scope, l.silentSince, query)
+		if s.isBetween(scope, target, target, l.sumErrors().add(changes)) {
+			return reason
+		}
 	}
 	return ""
 }

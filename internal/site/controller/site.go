@@ -55,6 +55,11 @@ func New(now Time, config Config) *Site {
 // GetEnvelope returns the newest envelope that the site has applied.
 func (s *Site) GetEnvelope() lease.Envelope { return s.controller.envelope }
 
+// GetStatement returns what the site would state now (D3), and the instant of the origin of that statement.
+func (s *Site) GetStatement() (wire.Statement, units.Instant) {
+	return s.controller.createStatement(), s.controller.regulator.sampledAt.Instant
+}
+
 // GetDeadline returns the time of the next call of HandleTimer.
 func (s *Site) GetDeadline() units.Instant {
 	return s.controller.limitDeadline(s.nextTick)

@@ -1,0 +1,116 @@
+package tracking
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+// siteScript changes the state of a leased site at a time in seconds. The site is rated at 10,000 W.
+type siteScript func(seconds float64, state *SiteState)
+
+// newScriptedFleet returns newFleet with the given sites, whose power changes only at whole seconds.
+func newScriptedFleet(claims []Claim, scripts ...siteScript) *Fleet {
+	fleet := newFleet(claims)
+	fleet.Sites = nil
+	for _, script := range scripts {
+		fleet.Sites = append(fleet.Sites, Site{Region: "north", GetState: func(t units.Instant) SiteState {
+			state := SiteState{Range: PowerRange{-10_000, 10_000}, IsLeased: true}
+			script(t.Sub(0).Seconds(), &state)
+			return state
+		}})
+	}
+	for seconds := range 21 {
+		step := Step{Time: getInstant(float64(seconds))}
+		for _, site := range fleet.Sites {
+			step.Power += site.GetState(step.Time).Power
+		}
+		fleet.Scopes[0].Power = append(fleet.Scopes[0].Power, step)
+	}
+	return fleet
+}
+
+// holdPower returns a site that has before until changeSeconds, and after from then on.
+func holdPower(before units.Watts, changeSeconds float64, after units.Watts) siteScript {
+	return func(seconds float64, state *SiteState) {
+		state.Power = before
+		if seconds >= changeSeconds {
+			state.Power = after
+		}
+		state.Setpoint = state.Power
+	}
+}
+
+// changeFrom returns script, with change applied from startSeconds on.
+func (script siteScript) changeFrom(startSeconds float64, change func(*SiteState)) siteScript {
+	return func(seconds float64, state *SiteState) {
+		script(seconds, state)
+		if seconds >= startSeconds {
+			change(state)
+		}
+	}
+}
+
+func (script siteScript) cutFrom(seconds float64) siteScript {
+	return script.changeFrom(seconds, func(state *SiteState) { state.SilentSince = getInstant(seconds) })
+}
+
+func TestExcusesBoundTheErrorOfSilentSites(t *testing.T) {
+	held := []Claim{newOrder(1, 3000)}
+	stepped := []Claim{held[0], newClaim("", Signal, 1000, 8, 30)}
+	stopWithError := func(bound units.Watts) siteScript {
+		return holdPower(1000, 10, 0).cutFrom(5).changeFrom(10, func(state *SiteState) {
+			state.UnobservedError = PowerRange{-bound, 0}
+		})
+	}
+	reachFloor := holdPower(1000, 30, 0).changeFrom(12, func(state *SiteState) { state.Power, state.Range.High = 0, 0 })
+	for name, c := range map[string]struct {
+		isViolation bool
+		claims      []Claim
+		sites       []siteScript
+	}{
+		"an unobserved stop":            {false, held, []siteScript{holdPower(2000, 30, 0), stopWithError(1000)}},
+		"more than the unobserved stop": {true, held, []siteScript{holdPower(2000, 10, 1900), stopWithError(1000)}},
+		"a stop that the site stated":   {true, held, []siteScript{holdPower(2000, 30, 0), stopWithError(0)}},
+		"a timetable lacks another silent site's floor": {
+			false, stepped, []siteScript{holdPower(2000, 8, 3000).cutFrom(5), reachFloor.cutFrom(10)},
+		},
+		"a timetable lacks the floor of a site in contact": {
+			false, stepped, []siteScript{holdPower(2000, 8, 3000).cutFrom(5), reachFloor},
+		},
+		"a timetable lacks its own step": {
+			true, stepped, []siteScript{holdPower(2000, 30, 0).cutFrom(5), reachFloor.cutFrom(5)},
+		},
+		"a site in contact could make up for the floor": {
+			true, stepped,
+			[]siteScript{holdPower(2000, 8, 3000).cutFrom(5), reachFloor.cutFrom(10), holdPower(0, 30, 0)},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			violations := newScriptedFleet(c.claims, c.sites...).Evaluate().Violations
+			assert.Equal(t, c.isViolation, len(violations) > 0, "violations: %v", violations)
+		})
+	}
+}
+
+func TestSizeOfAnUnavoidableImportHasMaxOffTarget(t *testing.T) {
+	recharge := holdPower(-5000, 30, 0).changeFrom(0, func(state *SiteState) {
+		state.MustCharge, state.Range.High = true, 0
+	})
+	for excessEndSeconds, violationCount := range map[float64]int{12: 0, 14: 1} {
+		excess := holdPower(0, 10, -1000).changeFrom(excessEndSeconds, func(state *SiteState) { state.Power = 0 }).
+			changeFrom(0, func(state *SiteState) { state.Range.High = 0 })
+		violations := newScriptedFleet([]Claim{newOrder(1, 3000)}, recharge, excess).Evaluate().Violations
+		assert.Len(t, violations, violationCount, "with an excess until %v s", excessEndSeconds)
+	}
+}
+
+func TestChargeOrderMustEndUnlessTheReserveNeedsCharge(t *testing.T) {
+	for needsCharge, violationCount := range map[bool]int{true: 0, false: 1} {
+		fleet := newFleet([]Claim{newClaim("", Order, -1000, 1, 5)}, [2]float64{1, -1000})
+		fleet.NeedsCharge = func(units.Instant) bool { return needsCharge }
+		assert.Len(t, fleet.Evaluate().Violations, violationCount)
+	}
+}
