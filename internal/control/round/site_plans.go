@@ -130,7 +130,8 @@ func (l *leader) savePlan(index units.SiteIndex, command *fleet.Command) {
 	}
 	input, step := &state.inputs[index], &l.sitePlans.steps[index]
 	plan := step.Plan
-	isBelowLimit := input.timetable.GetPower(state.getNow()) < input.Available.Min
+	isBelowLimit := input.timetable.GetPower(state.getNow()) < input.Available.Min ||
+		input.isPeak && input.forcedPower < 0 // A refill is faster without the limit, so its range no longer shows it.
 	plan.IsOverridden = step.Offer.ExceedsDemandLimit || input.isRamping && plan.Demand.IsSet ||
 		isBelowLimit && dispatch.HasTarget(state.intervals[0].Targets, input.Region)
 	if plan != l.State.GetPlan(index) {

@@ -155,3 +155,15 @@ func TestChargeAboveDemandLimitDoesNotTaper(t *testing.T) {
 		t.Fatalf("PeakRoom: expected %d W, actual %d W", testRatedPower, site.Offer.PeakHeadroom)
 	}
 }
+
+func TestDemandLimitStaysSuspendedDuringARefill(t *testing.T) {
+	f := newTestFleet(t)
+	f.setSitePlans(time.Hour)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -testRatedPower * 40}}, "")
+	f.advanceTime(3 * time.Second)
+	require.Zero(t, f.countDemandLimits())
+	// Without the limit the site refills faster, and would slow down again under it.
+	f.sites[0].isRecharging = true
+	f.advanceTime(3 * time.Second)
+	require.Zero(t, f.countDemandLimits())
+}

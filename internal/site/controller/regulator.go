@@ -256,7 +256,7 @@ func (r *regulator) computeTimeout(now units.Instant, power units.Watts, isForce
 	case isForced:
 		return computeTransferTime(min(restLevel, r.nameplate.Capacity)-charge, float64(-power)*r.nameplate.Efficiency)
 	case power < 0:
-		return computeTransferTime(r.nameplate.Capacity-charge, float64(-power))
+		return computeTransferTime(r.nameplate.Capacity-charge, float64(-power)*r.nameplate.Efficiency)
 	}
 	remaining, drain := max(r.dischargeEnd.Sub(now), 0), float64(power)/r.nameplate.Efficiency
 	excess := r.computeDrain(max(r.dischargePower-power, 0), remaining)
