@@ -63,7 +63,7 @@ func (s *Session) storeEnvelope(envelope *lease.Envelope) (step units.Watts) {
 	case envelope.IsRenewalOf(previous):
 		o.isRenewalWaiting, o.isGrantDue = true, o.isGrantDue || !o.canRenewalWait
 	default:
-		step, o.isGrantDue = (envelope.Setpoint - previous.Setpoint).Abs(), true
+		step, o.isGrantDue = measureStep(previous, envelope), true
 	}
 	o.grant.Envelope = *envelope
 	return step
