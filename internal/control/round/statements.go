@@ -7,6 +7,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // statementSaveDelay is the silence after which a site's statement is saved: its next report is overdue.
@@ -55,8 +56,10 @@ func (v *View) isRecordOutdated(index units.SiteIndex) bool {
 		return false
 	case saved != nil && saved.BootID == status.Anchor.BootID:
 		return status.Sequence < saved.Sequence || status.Sequence == saved.Sequence && saved.IsClosed
+	case status.Anchor.BootID != site.Anchor.BootID:
+		return status.Mode != wire.ModeHold // A boot that has had an envelope precedes that of the newest envelope.
 	}
-	return status.Anchor.BootID == site.Anchor.BootID && status.Anchor.Sequence < site.Anchor.Sequence
+	return status.Anchor.Sequence < site.Anchor.Sequence
 }
 
 // saveStatement adds the statement of a silent site to command, unless the log already has it.

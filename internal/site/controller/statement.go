@@ -66,7 +66,7 @@ func (r *regulator) projectPower(target goal, setpoints lease.Timetable) (result
 		now := start.Add(offset)
 		target.setpoint = setpoints.GetPower(offset)
 		projected.updateRecharge(target)
-		power, isForced := projected.selectPower(now, target)
+		power, _ := projected.selectPower(now, target)
 		result.SetPowerFrom(offset.Round(time.Millisecond), power)
 
 		next, isLeased := setpoints.GetNextChange(offset), now < target.leaseEnd
@@ -74,7 +74,7 @@ func (r *regulator) projectPower(target goal, setpoints lease.Timetable) (result
 			next = min(next, target.leaseEnd.Sub(start))
 		}
 		level := r.nameplate.Capacity
-		if power > 0 || isForced {
+		if power > 0 || projected.rechargePower > 0 {
 			level = min(level, r.restLevel)
 		} else if !isLeased && projected.refillLevel != 0 {
 			level = projected.refillLevel
