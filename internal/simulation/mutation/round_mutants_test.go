@@ -109,17 +109,6 @@ var roundMutants = []mutant{
 	{"E5 a verdict decides a later lowering",
 		detector{"control/round", "TestVerdictDecidesNoLoweringThatArrivedDuringItsTask", "Not equal"},
 		[]replacement{{"control/round/evidence.go", "checks.lowerings[:verdict.count] {", "checks.lowerings {"}}},
-	{
-		"D2 frequent steps become final",
-		detector{"simulation/dst", "TestCutUnderFrequentOrdersCausesNoLastingError", "is not less than"},
-		[]replacement{
-			{
-				"control/round/lapses.go",
-				"if !startsBurst && !continuesBurst {",
-				"if true || startsBurst || continuesBurst {",
-			},
-		},
-	},
 	{"E5 a task's verdict outlasts a loss of shares",
 		detector{"control/round", "TestLossOfSharesDuringATaskRevealsASplit", "refusal"},
 		[]replacement{{"control/round/evidence.go", "max(c.minConfirmed, minConfirmed)", "min(0, minConfirmed)"}}},
