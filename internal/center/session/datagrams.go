@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -67,7 +68,9 @@ func (s *Session) flushChannel(now units.Instant, frames []byte) []byte {
 	if s.channel == nil {
 		return frames
 	}
-	s.channel.RequestCopies(s.outbox.copyCount)
+	if !s.table.IsOverloaded(now) {
+		s.channel.RequestCopies(s.outbox.copyCount)
+	}
 	packet, streamFrames := s.channel.Flush(now, s.isReportUnanswered)
 	if packet != nil {
 		s.output.SendDatagram(packet)
@@ -75,12 +78,13 @@ func (s *Session) flushChannel(now units.Instant, frames []byte) []byte {
 	return slices.Insert(frames, 0, streamFrames...)
 }
 
-// GetDeadline returns the time at which DrainOutbox has a packet to repeat, or zero.
+// GetDeadline returns the time at which DrainOutbox has a packet or a Grant to repeat, or zero.
 func (s *Session) GetDeadline() units.Instant {
 	if s.channel == nil {
 		return 0
 	}
-	return s.channel.GetDeadline()
+	packetAt, grantAt := s.channel.GetDeadline(), s.getProlongationTime()
+	return min(cmp.Or(packetAt, grantAt), cmp.Or(grantAt, packetAt))
 }
 
 // HasCopies reports whether GetDeadline is that of a copy, and not of a retry.

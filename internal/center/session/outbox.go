@@ -106,6 +106,7 @@ func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refus
 		frames = wire.AppendFrame(frames, &wire.Takeover{})
 	}
 	frames, o.placementFrames = append(frames, o.placementFrames...), nil
+	s.queueProlongation(now)
 	frames = s.appendGrant(now, frames)
 	if o.probe.Token != 0 {
 		frames = s.appendMessage(frames, &o.probe)
@@ -135,10 +136,12 @@ func (s *Session) DrainOutbox(now units.Instant, frames []byte) (_ []byte, refus
 // the Report after that acknowledges it, so it costs no packet. The caller holds s.mutex.
 func (s *Session) appendGrant(now units.Instant, frames []byte) []byte {
 	o, envelope := &s.outbox, &s.outbox.grant.Envelope
+	o.grant.CancelsLapse = s.table.isMajorityStopped.Load()
 	o.grant.IsRenewal = o.isRenewalWaiting && !o.isGrantDue && s.isReportUnanswered
 	if o.isGrantDue || o.isRenewalWaiting && (o.grant.IsRenewal || !s.canDeferRenewal()) {
 		frames = s.appendMessage(frames, &o.grant)
 		o.isGrantDue, o.isRenewalWaiting, s.sentAnchor = false, false, envelope.Anchor
+		s.prolongation = newProlongation(&envelope.Lapse, now)
 		if !o.grant.IsRenewal {
 			s.solicitedVersion = envelope.Version
 			s.solicitedCount++

@@ -58,6 +58,7 @@ type Session struct {
 	// sentAnchor is that of the newest Grant, and solicitedVersion that of the newest one that a Status must answer.
 	sentAnchor       lease.Anchor
 	solicitedVersion lease.Version
+	prolongation     prolongation
 	// site and primary change only under Table.mutex. primary is nonzero while the connection is a spare.
 	site      Site
 	primary   units.NodeID

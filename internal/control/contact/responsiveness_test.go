@@ -78,6 +78,14 @@ func TestNodeTimesOutAMissingAcknowledgement(t *testing.T) {
 	c.requireChange(true)
 }
 
+func TestNodeTimesOutARepeatedEnvelope(t *testing.T) {
+	c := startTestCluster(t)
+	c.runAllFor(FlushInterval)
+	c.host.outbox.RecordEnvelope(0, c.leader.Records[0].Status.Version, c.host.getTime(c.elapsed).Now)
+	c.runAllFor(minAnswerTimeout + FlushInterval)
+	c.requireChange(false)
+}
+
 func TestSitesOfASilentOrLaggingNodeAreUnresponsive(t *testing.T) {
 	c := startTestCluster(t)
 	c.runFor(nodeTimeout, c.leader, c.another)

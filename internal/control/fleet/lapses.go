@@ -16,7 +16,7 @@ const (
 	LapseNever LapseKind = iota
 	// LapseUnlessConfirmed returns to the setpoints before the step, unless the site's node confirms the step.
 	LapseUnlessConfirmed
-	// LapseUnlessProlonged returns to zero, unless another envelope follows.
+	// LapseUnlessProlonged returns to zero, unless the site's node keeps repeating the envelope.
 	LapseUnlessProlonged
 )
 
@@ -46,10 +46,11 @@ func (s *State) getLapse(index units.SiteIndex) lease.Lapse {
 			Setpoints: site.Lapse.Setpoints.MoveOrigin(site.AnchorTime.GetOffset()),
 		}
 	case LapseUnlessProlonged:
-		return lease.Lapse{Timeout: ProlongationTimeout}
-	default:
-		return lease.Lapse{}
+		if site.Setpoint != 0 || len(site.Changes) > 0 {
+			return lease.Lapse{Timeout: ProlongationTimeout}
+		}
 	}
+	return lease.Lapse{}
 }
 
 // applyLapse must precede the site's setpoints, because a lapse returns to those that they replace.

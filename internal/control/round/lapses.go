@@ -13,45 +13,36 @@ const (
 	// A region's step is large if it exceeds both 1/stepPowerDivisor of its power and 1/stepRatingDivisor of its rating.
 	stepPowerDivisor  = 10
 	stepRatingDivisor = 100
-	// Large steps are frequent from the time at which burstWindow holds burstStartCount of them, until it holds fewer
-	// than burstEndCount. Two random orders a second usually reach that, and one rarely does.
-	burstStartCount = 14
-	burstEndCount   = 10
-	burstWindow     = 7 * time.Second
+	// Large steps are frequent while burstWindow holds burstStepCount of them, and the newest is not older than
+	// maxBurstPause. Two random orders a second nearly always meet that, and a signal never does.
+	burstStepCount = 8
+	burstWindow    = 8 * time.Second
+	maxBurstPause  = 3 * time.Second
 	// minProlongedRoundTrip is the shortest round trip that gets prolongations. Below it, frequent steps are in doubt for
 	// under 2% of the time, which is not worth the loss of an order in a stall.
 	minProlongedRoundTrip = 25 * time.Millisecond
 	// maxProlongedSiteCount is the largest fleet that gets prolongations.
 	maxProlongedSiteCount = 70_000
-	// prolongationInterval leaves the rest of fleet.ProlongationTimeout for the commit and for retries.
-	prolongationInterval = fleet.ProlongationTimeout / 2
 )
 
 // stepHistory holds the recent large steps of one region.
 type stepHistory struct {
-	// stepTimes holds the times of the steps in burstWindow, oldest first.
+	// stepTimes holds the times of up to burstStepCount steps, oldest first.
 	stepTimes []units.Instant
-	// prolongAt is the time of the next prolongation. It is zero unless large steps are frequent.
-	prolongAt units.Instant
+	// kind is the lapse that the newest round has selected, or LapseNever before this leader's first round.
+	kind fleet.LapseKind
 }
 
-// selectLapse records a round. It returns the region's kind of lapse, and whether the round must save that lapse.
-func (h *stepHistory) selectLapse(now units.Instant, isLargeStep bool) (kind fleet.LapseKind, isDue bool) {
-	h.stepTimes = slices.DeleteFunc(h.stepTimes, func(at units.Instant) bool { return now.Sub(at) > burstWindow })
-	if isLargeStep {
-		h.stepTimes = append(h.stepTimes, now)
+func (h *stepHistory) addStep(now units.Instant) {
+	h.stepTimes = append(h.stepTimes[max(len(h.stepTimes)+1-burstStepCount, 0):], now)
+}
+
+// getBurstEnd returns the time until which large steps are frequent without a further one, or zero.
+func (h *stepHistory) getBurstEnd() units.Instant {
+	if len(h.stepTimes) < burstStepCount {
+		return 0
 	}
-	startsBurst := len(h.stepTimes) >= burstStartCount
-	continuesBurst := h.prolongAt != 0 && len(h.stepTimes) >= burstEndCount
-	if !startsBurst && !continuesBurst {
-		h.prolongAt = 0
-		return fleet.LapseUnlessConfirmed, isLargeStep
-	}
-	isDue = isLargeStep || now >= h.prolongAt
-	if isDue {
-		h.prolongAt = now.Add(prolongationInterval)
-	}
-	return fleet.LapseUnlessProlonged, isDue
+	return min(h.stepTimes[0].Add(burstWindow), h.stepTimes[burstStepCount-1].Add(maxBurstPause))
 }
 
 // hasLargeStep reports whether the setpoints that the round saves are a large step from the saved ones.
@@ -59,33 +50,46 @@ func (r *regionState) hasLargeStep(now time.Duration) bool {
 	return r.step.Abs() > max(r.timetable.getPower(now).Abs()/stepPowerDivisor, r.ratedPower/stepRatingDivisor)
 }
 
+// selectLapse records a round in the history of region, and marks its sites as unsaved if their kind of lapse changes.
+func (l *leader) selectLapse(now units.Instant, region *regionState, isLargeStep bool) {
+	state, history := &l.dispatch, &region.history
+	if history.kind == fleet.LapseNever && slices.ContainsFunc(region.sites, l.isProlonged) {
+		history.stepTimes = slices.Repeat([]units.Instant{now}, burstStepCount) // The previous leader was in a burst.
+	}
+	if isLargeStep {
+		history.addStep(now)
+	}
+	kind, burstEnd := fleet.LapseUnlessConfirmed, history.getBurstEnd()
+	// Prolongations are not worth their cost on fast links, and could not reach a very large fleet in time.
+	if now < burstEnd && state.sweep.minRoundTrip >= minProlongedRoundTrip &&
+		len(state.inputs) <= maxProlongedSiteCount {
+		kind, state.wakeAt = fleet.LapseUnlessProlonged, min(state.wakeAt, burstEnd)
+	}
+	if kind != history.kind {
+		history.kind = kind
+		state.unsaved.addAll(region.sites)
+	}
+}
+
+func (l *leader) isProlonged(site units.SiteIndex) bool {
+	return l.State.Sites[site].Lapse.Kind == fleet.LapseUnlessProlonged
+}
+
 // saveLapses adds the lapses of the command's setpoints to it (D2). Only a request makes a large step: a site
-// already has each change that was known in advance, and a correction should outlast a stall.
+// already has each change that was known in advance, and a correction should outlast a stall. In a burst, every
+// responsive site has a prolonged lapse, which stays saved through later setpoints.
 func (l *leader) saveLapses(view *View, hasNewRequest bool, command *fleet.Command) {
 	state := &l.dispatch
 	if !l.State.HasVersion3() {
 		return
 	}
-	kinds, isDue := make([]fleet.LapseKind, len(state.regions)), make([]bool, len(state.regions))
+	isLargeStep := make([]bool, len(state.regions))
 	for index := range state.regions {
-		region := &state.regions[index]
-		wasProlonged := region.history.prolongAt != 0
-		// Prolongations are not worth their cost on fast links, and could not reach a very large fleet in time.
-		if state.sweep.minRoundTrip < minProlongedRoundTrip || len(state.inputs) > maxProlongedSiteCount {
-			region.history = stepHistory{}
-		}
-		isLargeStep := hasNewRequest && region.hasLargeStep(state.getNow())
-		kinds[index], isDue[index] = region.history.selectLapse(view.Now, isLargeStep)
-		isProlonged := region.history.prolongAt != 0
-		if isProlonged {
-			state.wakeAt = min(state.wakeAt, region.history.prolongAt)
-		}
-		if isProlonged && isDue[index] || wasProlonged && !isProlonged {
-			state.unsaved.addAll(region.sites)
-		}
+		isLargeStep[index] = hasNewRequest && state.regions[index].hasLargeStep(state.getNow())
+		l.selectLapse(view.Now, &state.regions[index], isLargeStep[index])
 	}
 	setpoints := command.Setpoints
-	if slices.Contains(isDue, true) {
+	if slices.Contains(isLargeStep, true) {
 		command.Lapses = make(fleet.SiteValues[fleet.LapseKind], 0, len(setpoints))
 	}
 	for index := range state.unsaved.listBelow(len(state.inputs)) {
@@ -93,14 +97,14 @@ func (l *leader) saveLapses(view *View, hasNewRequest bool, command *fleet.Comma
 			setpoints = setpoints[1:]
 		}
 		input, hasSetpoint := &state.inputs[index], len(setpoints) > 0 && setpoints[0].Site == index
-		switch kind := kinds[input.Region]; {
+		switch kind := state.regions[input.Region].history.kind; {
 		case !input.isResponsive:
 			// Its setpoints are its own statement, which already includes any lapse (D3).
 			if l.State.Sites[index].Lapse.Kind != fleet.LapseNever {
 				command.Lapses.Add(index, fleet.LapseNever)
 			}
-		case isDue[input.Region] && (hasSetpoint || kind == fleet.LapseUnlessProlonged),
-			kind != fleet.LapseUnlessProlonged && l.State.Sites[index].Lapse.Kind == fleet.LapseUnlessProlonged:
+		case l.isProlonged(index) != (kind == fleet.LapseUnlessProlonged),
+			kind == fleet.LapseUnlessConfirmed && isLargeStep[input.Region] && hasSetpoint:
 			command.Lapses.Add(index, kind)
 		}
 	}

@@ -23,8 +23,9 @@ func (v *View) GetStatedPower(index units.SiteIndex, delay time.Duration) contac
 	var timetable lease.Timetable
 	if saved := site.Statement; saved != nil {
 		timetable = lease.NewTimetable(saved.Power, saved.Changes, origin)
-	} else {
-		// The statement was lost before it was saved. The site is taken to follow its envelope for a mean lease.
+	} else if site.Lapse.Kind != fleet.LapseUnlessProlonged {
+		// The statement was lost before it was saved. The site is taken to follow its envelope for a mean lease,
+		// unless that lapses to zero.
 		timetable = lease.NewTimetable(site.Setpoint, site.Changes, origin)
 		timetable.SetPowerFrom(site.AnchorTime.GetOffset()+lease.RenewalInterval/2+lease.ContactDuration-origin, 0)
 	}

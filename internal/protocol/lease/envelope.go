@@ -65,14 +65,17 @@ func (r PowerRange) ClampRange(other PowerRange) PowerRange {
 type Lapse struct {
 	Timeout time.Duration
 	// Step is the version that made the step. A confirmation of that version, or of a later one, cancels the lapse.
-	// If Step is zero, only a newer envelope prevents the lapse.
+	// If Step is zero, the site asks for none, and Timeout starts anew whenever the envelope arrives again.
 	Step Version
 	// Setpoints have the same origin as those of the envelope.
 	Setpoints Timetable
 }
 
-// IsConfirmable reports whether the site's node can cancel the lapse.
+// IsConfirmable reports whether the site asks its node to cancel the lapse.
 func (l *Lapse) IsConfirmable() bool { return l.Step != Version{} }
+
+// NeedsProlongation reports whether the site's node must repeat the envelope to postpone the lapse.
+func (l *Lapse) NeedsProlongation() bool { return l.Timeout > 0 && !l.IsConfirmable() }
 
 // Envelope is a site's whole granted state, never a delta.
 type Envelope struct {

@@ -226,6 +226,7 @@ func (m *Grant) code(c *codec.Codec) {
 	codec.Int(c, 1, &m.Stamp)
 	codec.Struct(c, 2, &m.Envelope, CodeEnvelope)
 	codec.Bool(c, 3, &m.IsRenewal)
+	codec.Bool(c, 4, &m.CancelsLapse)
 }
 
 func (m *Probe) code(c *codec.Codec) {

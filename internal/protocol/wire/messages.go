@@ -221,6 +221,8 @@ type Grant struct {
 	Envelope lease.Envelope
 	// IsRenewal marks a renewal that travels with a Receipt. The next Report may acknowledge it instead of a Status.
 	IsRenewal bool
+	// CancelsLapse makes the site's newest envelope final, even after its lapse. The node knows that no leader exists.
+	CancelsLapse bool
 }
 
 // Probe asks for a Status at once, as evidence of two-way contact (E5).

@@ -204,6 +204,32 @@ func TestStallUnderFrequentOrdersKeepsTheLastOneOnFastLinks(t *testing.T) {
 	require.Less(t, maxMiss, time.Second)
 }
 
+func TestKilledMajorityUnderFrequentOrdersKeepsTheLastOne(t *testing.T) {
+	for seed := range uint64(4) {
+		_, maxMiss := runSteps(t, seed, func(r *stepRun) {
+			r.startOrders(func() time.Duration { return 450 * time.Millisecond })
+			r.isStalled = true
+			r.runFor(time.Duration(2+seed) * 100 * time.Millisecond)
+			r.stopVoters(r.voters[len(r.voters)/2:], false)
+		})
+		require.Less(t, maxMiss, time.Second, "seed %d", seed)
+	}
+}
+
+func TestCutSoonAfterAnElectionUnderFrequentOrdersCausesNoLastingError(t *testing.T) {
+	for seed := range uint64(6) {
+		_, maxMiss := runSteps(t, seed, func(r *stepRun) {
+			const interval = 450 * time.Millisecond
+			r.startOrders(func() time.Duration { return interval })
+			r.stopVoters([]*voter{r.findLeader().voter}, false)
+			r.runFor(2 * time.Second)
+			r.reverseOrder()
+			r.scheduleCut(time.Duration(3+seed)*20*time.Millisecond, sweepDelay/2, true, true)
+		})
+		require.Less(t, maxMiss, 2*time.Second, "seed %d", seed)
+	}
+}
+
 func describeDurations(durations []time.Duration) string {
 	slices.Sort(durations)
 	getPercentAbove := func(limit time.Duration) float64 {

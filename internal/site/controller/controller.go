@@ -116,6 +116,9 @@ func (c *controller) endLease(now Time) {
 
 // acceptEnvelope replaces the envelope if L1 and L2 permit it. The next runStep acts on its setpoint.
 func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWait time.Duration) {
+	if envelope.Version == c.envelope.Version {
+		c.timetable.prolongStep(now.Instant, receiptWait)
+	}
 	index := slices.IndexFunc(c.reports, func(report sentReading) bool { return report.anchor == envelope.Anchor })
 	if index < 0 || !c.envelope.Version.Before(envelope.Version) || !isEnvelopeValid(envelope) {
 		return
@@ -172,7 +175,8 @@ func raiseFloors(present, next lease.Floors) lease.Floors {
 
 func isEnvelopeValid(envelope lease.Envelope) bool {
 	floors, timetable := envelope.Floors, envelope.GetTimetable()
-	return min(floors.MakerMinimum, floors.ClientReserve, floors.Share) >= 0 && max(floors.Base(), floors.Share) <= maxFloor &&
+	return min(floors.MakerMinimum, floors.ClientReserve, floors.Share) >= 0 &&
+		max(floors.Base(), floors.Share) <= maxFloor &&
 		envelope.Power.Min <= envelope.Power.Max &&
 		envelope.Duration > 0 &&
 		areMeterLimitsValid(envelope.Meter) &&

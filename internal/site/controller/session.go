@@ -109,6 +109,9 @@ func (s *Site) dispatchMessage(now Time, message wire.Message) error {
 		needsStatus := !message.IsRenewal || !s.controller.keepsStatement(&message.Envelope)
 		if message.Envelope.ClusterID == s.session.clusterID {
 			s.controller.acceptEnvelope(now, message.Envelope, s.session.receiptWait)
+			if message.CancelsLapse {
+				s.controller.timetable.cancelLapse()
+			}
 		}
 		if !needsStatus {
 			return nil

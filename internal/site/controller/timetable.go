@@ -26,8 +26,19 @@ func (f *timetableFollower) applyEnvelope(
 ) {
 	f.origin, f.setpoints, f.lapse, f.lapseAt = origin, envelope.GetTimetable(), envelope.Lapse, 0
 	if f.lapse.Timeout > 0 && !f.isConfirmed() {
-		// A slow link delays the confirmation, and varies the time between two envelopes.
-		f.lapseAt = now.Add(min(f.lapse.Timeout, lease.Duration) + min(roundTrip, lease.ReportInterval))
+		f.startTimeout(now, roundTrip)
+	}
+}
+
+// startTimeout adds roundTrip, because a slow link delays the confirmation and varies the time between two envelopes.
+func (f *timetableFollower) startTimeout(now units.Instant, roundTrip time.Duration) {
+	f.lapseAt = now.Add(min(f.lapse.Timeout, lease.Duration) + min(roundTrip, lease.ReportInterval))
+}
+
+// prolongStep handles a repetition of the applied envelope.
+func (f *timetableFollower) prolongStep(now units.Instant, roundTrip time.Duration) {
+	if f.lapse.NeedsProlongation() && now < f.lapseAt {
+		f.startTimeout(now, roundTrip)
 	}
 }
 
@@ -44,6 +55,9 @@ func (f *timetableFollower) confirmVersion(now units.Instant, version lease.Vers
 		f.lapseAt = 0
 	}
 }
+
+// cancelLapse returns the site to the setpoints of its envelope for the rest of the lease.
+func (f *timetableFollower) cancelLapse() { f.lapseAt = 0 }
 
 func (f *timetableFollower) hasLapsed(now units.Instant) bool {
 	return f.lapseAt != 0 && now >= f.lapseAt

@@ -85,11 +85,11 @@ func TestConfirmedStepOutlastsContact(t *testing.T) {
 	assertEqual(t, "true power", f.getTruePower(), testPower)
 }
 
-func TestOnlyAnEnvelopeProlongsALapseWithoutAStep(t *testing.T) {
+func TestRepeatedEnvelopeProlongsALapseWithoutAStep(t *testing.T) {
 	f := newFixture(t, 2*testFloor)
+	envelope := f.createEnvelope(testFloor, testPower)
+	envelope.Lapse.Timeout = time.Second
 	for range 5 {
-		envelope := f.createEnvelope(testFloor, testPower)
-		envelope.Lapse.Timeout = time.Second
 		assertEqual(t, "AwaitsConfirmation", f.grantEnvelope(envelope).AwaitsConfirmation, false)
 		f.deliverMessage(&wire.Confirmation{Version: envelope.Version})
 		f.advanceTime(900 * time.Millisecond)
@@ -97,6 +97,12 @@ func TestOnlyAnEnvelopeProlongsALapseWithoutAStep(t *testing.T) {
 	}
 	f.advanceTime(100 * time.Millisecond)
 	assertEqual(t, "true power after the last envelope", f.getTruePower(), 0)
+	f.grantEnvelope(envelope)
+	assertEqual(t, "true power after a late repetition", f.getTruePower(), 0)
+
+	f.deliverMessage(&wire.Grant{Stamp: f.now, Envelope: envelope, CancelsLapse: true})
+	f.advanceTime(10 * time.Second)
+	assertEqual(t, "true power after the cancellation", f.getTruePower(), testPower)
 }
 
 func TestOnlyARevocationEndsTheLeaseEarly(t *testing.T) {
