@@ -53,6 +53,7 @@ type regionState struct {
 	// cursor is the position in sites of the first candidate for the next correction.
 	cursor  int
 	history stepHistory
+	contact regionContact
 }
 
 // add adds input to the sums if sign is 1, and removes it if sign is -1. It leaves out the timetable.
@@ -121,6 +122,7 @@ func (l *leader) updateInputs(view *View, command *fleet.Command) {
 	state.resizeRamps()
 	state.timers.fire(view.Now, &state.changed)
 	state.sweep.advance(view.Now, siteCount, &state.changed)
+	l.detectRegionCuts(view)
 	for index := range state.changed.listBelow(siteCount) {
 		l.updateInput(view, index)
 	}
@@ -143,7 +145,7 @@ func (l *leader) updateInput(view *View, index units.SiteIndex) {
 		Site: dispatch.Site{Region: row.Region}, timetable: previous.timetable, fixedFrom: lease.Never,
 		ratedPower: l.State.Sites[index].RatedPower,
 		isResponsive: row.State == escrow.Leased && view.Records[index].Status.Mode == wire.ModeLeased &&
-			l.Contacts.IsResponsive(index, view.Now),
+			l.Contacts.IsResponsive(index, view.Now) && !state.regions[row.Region].contact.isCut,
 	}
 	if row.Region != previous.Region {
 		state.moveSite(index, previous.Region)
@@ -192,6 +194,7 @@ func (s *dispatchState) setTimetable(index units.SiteIndex, timetable lease.Time
 func (l *leader) countStatement(view *View, index units.SiteIndex, input *siteInput) {
 	state := &l.dispatch
 	now, stated := state.getNow(), view.getStatedTimetable(index, -intervalGuard)
+	stated = l.discountLostReceipt(view, index, stated, -intervalGuard)
 	input.power = stated.GetPower(intervalGuard)
 	if next := stated.GetNextChange(intervalGuard); next != lease.Never {
 		state.timers.start(index, view.Now.Add(next-intervalGuard))

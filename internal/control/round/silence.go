@@ -1,0 +1,90 @@
+package round
+
+import (
+	"time"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+const (
+	// A region is cut off if nothing has come from it since missedReportCount of its reports became due, although other
+	// regions were heard for minRegionSilence longer. In a large region that is known before any site is overdue.
+	missedReportCount = 16
+	minRegionSilence  = 2 * contact.FlushInterval
+)
+
+// regionContact is the leader's evidence of a cut of one whole region. See journal/step-lapses.md.
+type regionContact struct {
+	// heardAt is the arrival time of the newest status of any of its sites.
+	heardAt units.Instant
+	isCut   bool
+	// cutAt was heardAt at the start of the newest cut.
+	cutAt units.Instant
+}
+
+// detectRegionCuts takes the statuses of the changed sites into account. It marks all sites of a region as changed when
+// that is cut off or returns.
+func (l *leader) detectRegionCuts(view *View) {
+	state := &l.dispatch
+	for index := range state.changed.listBelow(len(state.inputs)) {
+		region := &state.regions[state.inputs[index].Region]
+		if receivedAt := view.Records[index].ReceivedAt; receivedAt > region.contact.heardAt {
+			if region.contact.isCut {
+				state.changed.addAll(region.sites)
+			}
+			region.contact.heardAt, region.contact.isCut = receivedAt, false
+		}
+	}
+	var fleetHeardAt units.Instant
+	for index := range state.regions {
+		fleetHeardAt = max(fleetHeardAt, state.regions[index].contact.heardAt)
+	}
+	for index := range state.regions {
+		region := &state.regions[index]
+		if !region.contact.isCut && region.hasMissedReports(view, fleetHeardAt.Add(-minRegionSilence)) {
+			region.contact.recordCut()
+			state.changed.addAll(region.sites)
+		}
+	}
+}
+
+// hasMissedReports reports whether missedReportCount reports became due between the region's newest status and until.
+func (r *regionState) hasMissedReports(view *View, until units.Instant) bool {
+	if silence := until.Sub(r.contact.heardAt); silence <= 0 || silence > lease.ReportInterval {
+		return false // After a whole interval, the sites' nodes find each of them overdue.
+	}
+	count := 0
+	for _, index := range r.sites {
+		record := &view.Records[index]
+		dueAt := record.ReceivedAt.Add(lease.ReportInterval - record.Status.AnchorAge)
+		if r.contact.heardAt < dueAt && dueAt <= until {
+			count++
+		}
+	}
+	return count >= missedReportCount
+}
+
+func (c *regionContact) recordCut() {
+	c.isCut = true
+	if c.heardAt.Sub(c.cutAt) > lease.ReportInterval { // Otherwise a late status has interrupted the same cut.
+		c.cutAt = c.heardAt
+	}
+}
+
+// discountLostReceipt returns stated, the timetable of a silent site with its origin at delay, without the part of the
+// lease that depends on a Receipt which its region's cut has probably lost. The cut is taken to lie in mid-path,
+// where it stops the answers to the reports that were sent within a round trip of the last arrival.
+func (l *leader) discountLostReceipt(
+	view *View, index units.SiteIndex, stated lease.Timetable, delay time.Duration,
+) lease.Timetable {
+	record, cutAt := &view.Records[index], l.dispatch.regions[l.dispatch.inputs[index].Region].contact.cutAt
+	reportedAt := record.ConvertSiteInstant(record.Status.SampledAt.Add(-record.Status.AnchorAge))
+	if cutAt.Sub(reportedAt).Abs() >= record.GetRoundTrip() || view.isRecordOutdated(index) {
+		return stated
+	}
+	end := record.ConvertSiteInstant(record.Status.LeaseEnd).Sub(view.Now) - delay
+	stated.SetPowerFrom(end, stated.GetPower(end+lease.ReportInterval+intervalGuard))
+	return stated
+}
