@@ -2,6 +2,7 @@ package dst
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	minEfficiency = 0.8
 	// reportInterval is the longest time from an event to the site's report of it.
 	reportInterval = 2 * time.Second
+	// resolutionDivisor is the ratio of a battery's capacity and rated power to the resolution of its recorded limits.
+	resolutionDivisor = 10_000
 )
 
 // siteObserver records what one site did, and what it could have done.
@@ -62,6 +65,7 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	o.measureSilence(&state)
 	o.measureUnobservedError(&state)
 	o.measureRange(&state, battery)
+	o.ignoreDrift(&state)
 	o.states.setValue(now, state)
 	o.previous, o.batteryEventCount = state, len(o.batteryEvents)
 	if !o.isRegistered() || o.isRetired || o.isOutOfService() || battery.IsFailed || battery.IsIslanded ||
@@ -71,6 +75,20 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	// What one command can still discharge does not count (E1).
 	outstandingWh := float64(o.definition.RatedPower.For(commandTimeout)) / minEfficiency
 	return o.computeDeliverable(max(0, o.computeHeadroom(battery, 0)-outstandingWh))
+}
+
+// ignoreDrift keeps the limits of the previous sample while they are right within the resolution. Self-discharge would
+// otherwise add a state to the timeline at every sample.
+func (o *siteObserver) ignoreDrift(state *tracking.SiteState) {
+	previous, resolutionWh := &o.previous, float64(o.definition.Capacity)/resolutionDivisor
+	if math.Abs(state.DeliverableWh-previous.DeliverableWh) < resolutionWh &&
+		math.Abs(state.FreeCapacityWh-previous.FreeCapacityWh) < resolutionWh {
+		state.DeliverableWh, state.FreeCapacityWh = previous.DeliverableWh, previous.FreeCapacityWh
+	}
+	change := max((state.Range.Low - previous.Range.Low).Abs(), (state.Range.High - previous.Range.High).Abs())
+	if change < o.definition.RatedPower/resolutionDivisor && state.Power == previous.Power {
+		state.Range = previous.Range
+	}
 }
 
 // computeHeadroom returns the charge that the site could discharge if it had the given share.

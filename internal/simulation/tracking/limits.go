@@ -274,7 +274,11 @@ func (f *Fleet) boundLaterChanges(scope *Scope, silentSince units.Instant, query
 			sum = sum.add(newPoint(0).include(state.Power - site.GetState(silentSince-1).Power))
 		} else if held := f.computeSiteLimits(site, query.time, query.age).reachable; held.Low == held.High {
 			before := site.GetState(state.SilentSince - 1)
-			sum = sum.add(newPoint(0).include(held.Low - before.Power).include(held.Low - state.Setpoint))
+			change := newPoint(0).include(held.Low - before.Power).include(held.Low - state.Setpoint)
+			if held.Low != before.Power { // It has reached a limit, near which it may deliver any part of its range.
+				change = change.include(state.Power - before.Power)
+			}
+			sum = sum.add(change)
 		}
 	}
 	return sum

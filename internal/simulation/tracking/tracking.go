@@ -6,7 +6,6 @@ package tracking
 import (
 	"iter"
 	"math"
-	"slices"
 	"sort"
 	"time"
 
@@ -56,6 +55,8 @@ type Fleet struct {
 
 	claims     []Claim
 	siteLimits []siteLimits
+	// callEnergies caches the energy of each call at every callCheckpointInterval from its start.
+	callEnergies map[*Claim][]float64
 }
 
 // Scope is the fleet or one region.
@@ -176,9 +177,13 @@ func (s *Scope) getPower(t units.Instant) units.Watts {
 	return 0
 }
 
+func (s *Scope) countStarted(t units.Instant) int {
+	return sort.Search(len(s.Targets), func(index int) bool { return s.Targets[index].Start > t })
+}
+
 // FindTarget returns the target at t.
 func (s *Scope) FindTarget(t units.Instant) Target {
-	count := sort.Search(len(s.Targets), func(index int) bool { return s.Targets[index].Start > t })
+	count := s.countStarted(t)
 	if count == 0 {
 		return Target{}
 	}
@@ -187,8 +192,8 @@ func (s *Scope) FindTarget(t units.Instant) Target {
 
 // findNextChange returns the start of the first target after t, or Never.
 func (s *Scope) findNextChange(t units.Instant) units.Instant {
-	if index := slices.IndexFunc(s.Targets, func(next Target) bool { return next.Start > t }); index >= 0 {
-		return s.Targets[index].Start
+	if count := s.countStarted(t); count < len(s.Targets) {
+		return s.Targets[count].Start
 	}
 	return Never
 }
