@@ -49,18 +49,11 @@ func (o *saleObserver) hasSetback(sale tracking.Interval) bool {
 func (o *saleObserver) checkSales(sales []tracking.SaleOutcome) {
 	for _, sale := range sales {
 		o.sim.recordEvent("sale checked", "%+v", sale)
-		if sale.IsShort() && !sale.HasHigherClaim && !o.hasSetback(sale.Interval) {
-			reportViolation("sale", "schedule %d lacks %.0f of its %.0f Wh without a higher claim or a loss of sites",
-				sale.ID, sale.MissingWh, sale.SoldWh)
+		if sale.NeedsAlarm() {
+			o.sim.counts["sale displaced or short"]++
 		}
-		if !sale.NeedsAlarm() {
-			continue
-		}
-		o.sim.counts["sale displaced or short"]++
-		if !o.isNamed[fleet.ScheduleID(sale.ID)] {
-			reportViolation("sale",
-				"no alarm named schedule %d, although of its %.0f Wh, %.0f were displaced and %.0f missing",
-				sale.ID, sale.SoldWh, sale.DisplacedWh, sale.MissingWh)
+		if err := sale.CheckDelivery(o.hasSetback(sale.Interval), o.isNamed[fleet.ScheduleID(sale.ID)]); err != nil {
+			reportViolation("sale", "%v", err)
 		}
 	}
 }
@@ -108,10 +101,8 @@ func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fl
 			continue
 		}
 		o.sim.counts["sale settled"]++
-		toleranceWh := sale.SoldWh/100 + sale.UncertainWh + slackWh[sale.ID]
-		if math.Abs(settledWh[sale.ID]-sale.NetWh) > toleranceWh {
-			reportViolation("settlement", "schedule %d is settled at %.0f Wh, expected %.0f Wh within %.0f Wh",
-				sale.ID, settledWh[sale.ID], sale.NetWh, toleranceWh)
+		if err := sale.CheckSettlement(settledWh[sale.ID], slackWh[sale.ID]); err != nil {
+			reportViolation("settlement", "%v", err)
 		}
 	}
 }
@@ -122,11 +113,7 @@ func settlePeriod(
 ) []units.WattHours {
 	metered := make([]units.WattHours, len(regions))
 	for index, region := range regions {
-		var energyWh float64
-		for part, power := range region.IteratePower(window) {
-			energyWh += float64(power) * part.End.Sub(part.Start).Hours()
-		}
-		metered[index] = units.WattHours(math.Round(energyWh))
+		metered[index] = units.WattHours(math.Round(region.MeasureEnergy(window)))
 	}
 	energies, settled := make([]units.WattHours, len(trades)), make([]units.WattHours, len(regions))
 	for index, metering := range settlement.AttributeEnergy(trades, period, metered) {

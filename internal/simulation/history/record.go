@@ -26,14 +26,16 @@ type Record struct {
 	Confirmed *Confirmed `json:"confirmed,omitempty"`
 
 	// Written by the scenario runner.
-	Member    *Member    `json:"member,omitempty"`
-	Stored    *Stored    `json:"stored,omitempty"`
-	StoredRun *StoredRun `json:"stored_run,omitempty"`
-	Request   *Request   `json:"request,omitempty"`
-	Fault     *Fault     `json:"fault,omitempty"`
-	Failure   *Failure   `json:"failure,omitempty"`
-	Run       *Run       `json:"run,omitempty"`
-	Usage     *Usage     `json:"usage,omitempty"`
+	Member     *Member     `json:"member,omitempty"`
+	Stored     *Stored     `json:"stored,omitempty"`
+	StoredRun  *StoredRun  `json:"stored_run,omitempty"`
+	Request    *Request    `json:"request,omitempty"`
+	Fault      *Fault      `json:"fault,omitempty"`
+	Failure    *Failure    `json:"failure,omitempty"`
+	Run        *Run        `json:"run,omitempty"`
+	Usage      *Usage      `json:"usage,omitempty"`
+	Alarms     *Alarms     `json:"alarms,omitempty"`
+	Settlement *Settlement `json:"settlement,omitempty"`
 
 	// Written only in a run on several machines.
 	Probe *Probe `json:"probe,omitempty"`

@@ -41,6 +41,9 @@ func Collect(ctx context.Context, operator *load.Operator, target *deployment.De
 	recordFailure(operator.Recorder, "convergence", reader.recordSites(ctx, waitContext, sites))
 	operator.ReadFleet(ctx, clock.Now(), true)
 	run.SettledAt = clock.Now()
+	if hasSchedules(plan) {
+		recordFailure(operator.Recorder, "settlement", recordSettlement(ctx, operator, run))
+	}
 }
 
 // findSelectedSites returns the IDs of the sites that the plan's events with action select.

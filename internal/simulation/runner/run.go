@@ -119,6 +119,13 @@ func measureRun(
 	run.Start = clock.Now()
 	run.StartUnixMilli = operator.Calendar.ReadWall().UnixMilli()
 	run.End = run.Start.Add(plan.Duration)
+	if hasSchedules(plan) {
+		alarmContext, stopAlarms := context.WithCancel(ctx)
+		var alarmReader sync.WaitGroup
+		alarmReader.Go(func() { recordAlarms(alarmContext, operator) })
+		defer alarmReader.Wait()
+		defer stopAlarms()
+	}
 	group, loadContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return RunEvents(ctx, target, operator, run.Start, includeEvent) })
 	if relay.IsInPrivateNetwork() {

@@ -27,6 +27,7 @@ type analysis struct {
 	events     []*history.Fault
 	commitment register
 	nodeFaults
+	tradeRecords
 	// possibleSplits is the result of findPossibleSplits.
 	possibleSplits intervalSet
 	freeCharges    *freeCharges
@@ -53,6 +54,7 @@ func newAnalysis(c *Checker) (*analysis, error) {
 		)
 	}
 	a := &analysis{run: c.run, sitesByID: map[string]*site{}, commitment: register{initial: c.run.Commitment}}
+	a.tradeRecords = c.tradeRecords
 	for _, value := range c.sites.Range {
 		s, _ := value.(*site)
 		a.sites, a.sitesByID[s.id] = append(a.sites, s), s

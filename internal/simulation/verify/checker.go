@@ -39,7 +39,14 @@ type Checker struct {
 	requests      []request
 	faults        []*history.Fault
 	failures      []history.Record
-	err           error
+	tradeRecords
+	err error
+}
+
+// tradeRecords holds what the center has shown of the trades. It is zero for a history that lacks those records.
+type tradeRecords struct {
+	alarms     []*history.Alarms
+	settlement *history.Settlement
 }
 
 // request is an operator request with the time of its reply.
@@ -69,6 +76,10 @@ func (c *Checker) Append(record history.Record) {
 		c.requests = append(c.requests, request{record.Request, record.Time})
 	case record.Fault != nil:
 		c.faults = append(c.faults, record.Fault)
+	case record.Alarms != nil:
+		c.alarms = append(c.alarms, record.Alarms)
+	case record.Settlement != nil:
+		c.settlement = record.Settlement
 	case record.Failure != nil:
 		c.failures = append(c.failures, record)
 	case record.Run != nil:
@@ -129,6 +140,7 @@ func (c *Checker) Check() (*Report, error) {
 	fleet := a.buildFleet()
 	a.checkCalls(fleet)
 	a.measureLatencies(fleet)
+	a.checkSettlement(fleet)
 	a.checkTracking(fleet)
 	a.checkChosenCharging(fleet)
 	a.measureReconnects()

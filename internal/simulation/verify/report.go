@@ -23,6 +23,7 @@ const (
 	Event       Promise = "event"
 	Maintenance Promise = "maintenance"
 	Sale        Promise = "sale"
+	Settlement  Promise = "settlement"
 	Refusal     Promise = "refusal"
 	Renewal     Promise = "renewal"
 	Tracking    Promise = "tracking"
@@ -57,11 +58,12 @@ type Report struct {
 	// RebalanceMS is the time from the last saved rebalance request until the run's last share change at any site.
 	RebalanceMS float64 `json:"rebalance_ms"`
 	// RebalancedSiteCount counts the sites whose final share differs from that before the last saved rebalance.
-	RebalancedSiteCount int          `json:"rebalanced_site_count"`
-	Center              CenterUsage  `json:"center"`
-	Clocks              ClockSummary `json:"clocks"`
-	Calls               []CallReport `json:"standby_calls,omitempty"`
-	Sales               []SaleReport `json:"sales,omitempty"`
+	RebalancedSiteCount int               `json:"rebalanced_site_count"`
+	Center              CenterUsage       `json:"center"`
+	Clocks              ClockSummary      `json:"clocks"`
+	Calls               []CallReport      `json:"standby_calls,omitempty"`
+	Sales               []SaleReport      `json:"sales,omitempty"`
+	Settlement          *SettlementReport `json:"settlement,omitempty"`
 	// SiteTrafficMB is the IP traffic of the mean site in both directions, extrapolated to 30 days.
 	SiteTrafficMB float64 `json:"site_traffic_mb_per_30_days,omitempty"`
 }

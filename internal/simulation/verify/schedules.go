@@ -1,7 +1,9 @@
 package verify
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"zephra.example/zephra/internal/simulation/history"
@@ -15,31 +17,50 @@ type SaleReport struct {
 	SoldMWh      float64 `json:"sold_mwh"`
 	DisplacedMWh float64 `json:"displaced_mwh"`
 	MissingMWh   float64 `json:"missing_mwh"`
+	// NetMWh is the sold discharge less the sold charge, and SettledMWh the net energy that settlement gave it.
+	NetMWh         float64 `json:"net_mwh"`
+	SettledMWh     float64 `json:"settled_mwh"`
+	IsNamedByAlarm bool    `json:"named_by_alarm"`
 }
 
-// checkSales requires that each sale is delivered, unless a higher claim or a fault came after it (D4).
-func (a *analysis) checkSales(sales []tracking.SaleOutcome) {
+// checkSales requires that each sale is delivered and settled, or that its shortfall has a cause and an alarm (D4).
+func (a *analysis) checkSales(fleet *tracking.Fleet, sales []tracking.SaleOutcome) {
 	for _, sale := range sales {
-		report := SaleReport{
-			sale.Region, a.getSeconds(sale.Start),
-			convertToMWh(sale.SoldWh), convertToMWh(sale.DisplacedWh), convertToMWh(sale.MissingWh),
-		}
-		a.report.Sales = append(a.report.Sales, report)
-		window := interval{sale.Start, sale.End}
-		hasSetback := slices.ContainsFunc(a.events, func(event *history.Fault) bool {
-			isMaintenance := event.Action == "raise_reserve" || event.Action == "drain_sites"
-			return !slices.Contains(claimActions, event.Action) && getOuterInterval(event).overlaps(window) &&
-				(!isMaintenance || event.AppliedAt >= window.start)
-		}) || slices.ContainsFunc(a.sites, func(s *site) bool {
-			return s.isDisturbed(window, nil)
-		}) || slices.ContainsFunc(a.requests, func(r request) bool {
-			return r.Reserve != nil && r.Outcome != history.Refused && r.getInterval().overlaps(window)
+		sold := a.requests[sale.ID].Schedule
+		sale.ID = sold.ID
+		isNamed := a.isNamedByAlarm(sold.ID)
+		a.report.Sales = append(a.report.Sales, SaleReport{
+			Region: sale.Region, AcceptedS: a.getSeconds(sale.Start), SoldMWh: convertToMWh(sale.SoldWh),
+			DisplacedMWh: convertToMWh(sale.DisplacedWh), MissingMWh: convertToMWh(sale.MissingWh),
+			NetMWh: convertToMWh(sale.NetWh), SettledMWh: convertToMWh(a.checkSettledSale(fleet, &sale, sold)),
+			IsNamedByAlarm: isNamed,
 		})
-		if a.countCheck(Sale, sale.IsShort() && !sale.HasHigherClaim && !hasSetback) {
-			a.addViolation(Sale, sale.End, "the schedule from %.1f s lacks %.6f of its %.6f MWh without a cause",
-				report.AcceptedS, report.MissingMWh, report.SoldMWh)
+		err := sale.CheckDelivery(a.hasSetback(interval{sale.Start, sale.End}), isNamed || len(a.alarms) == 0)
+		if a.countCheck(Sale, err != nil) {
+			a.addViolation(Sale, sale.End, "%v", err)
 		}
 	}
+}
+
+// hasSetback reports whether a fault, a raise or a drain may have taken what a sale in window relied on.
+func (a *analysis) hasSetback(window interval) bool {
+	return slices.ContainsFunc(a.events, func(event *history.Fault) bool {
+		isMaintenance := event.Action == "raise_reserve" || event.Action == "drain_sites"
+		return !slices.Contains(claimActions, event.Action) && getOuterInterval(event).overlaps(window) &&
+			(!isMaintenance || event.AppliedAt >= window.start)
+	}) || slices.ContainsFunc(a.sites, func(s *site) bool {
+		return s.isDisturbed(window, nil)
+	}) || slices.ContainsFunc(a.requests, func(r request) bool {
+		return r.Reserve != nil && r.Outcome != history.Refused && r.getInterval().overlaps(window)
+	})
+}
+
+func (a *analysis) isNamedByAlarm(scheduleID uint64) bool {
+	name := fmt.Sprintf("schedule %d (", scheduleID)
+	namesSchedule := func(alarm history.Alarm) bool { return strings.Contains(alarm.Message, name) }
+	return slices.ContainsFunc(a.alarms, func(alarms *history.Alarms) bool {
+		return slices.ContainsFunc(alarms.Active, namesSchedule)
+	})
 }
 
 // appendSchedule appends the intervals of r under id.

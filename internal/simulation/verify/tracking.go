@@ -46,14 +46,14 @@ type ExcusedInterval struct {
 	Reason tracking.Reason `json:"reason"`
 }
 
-// checkTracking requires Report.Windows.
+// checkTracking requires Report.Windows and Report.Settlement.
 func (a *analysis) checkTracking(fleet *tracking.Fleet) {
 	result := fleet.Evaluate()
 	a.report.Checked[Tracking] = result.CheckedCount
 	for _, violation := range result.Violations {
 		a.addViolation(Tracking, violation.Start, "%s", violation.Detail)
 	}
-	a.checkSales(result.Sales)
+	a.checkSales(fleet, result.Sales)
 	a.report.Tracking = TrackingReport{summarizeTracking(result, interval{0, endOfTime}), []ExcusedInterval{}}
 	for _, excuse := range result.Excuses {
 		excused := ExcusedInterval{excuse.Region, a.getSeconds(excuse.Start), a.getSeconds(excuse.End), excuse.Reason}

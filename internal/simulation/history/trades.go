@@ -1,0 +1,33 @@
+package history
+
+import "zephra.example/zephra/internal/protocol/units"
+
+// Alarms holds the active alarms on schedules, in a reply received before Record.Time. A run with schedules reads them
+// once a second, and records the first reply and each that differs from the one before.
+type Alarms struct {
+	Active []Alarm `json:"active,omitempty"`
+}
+
+// Alarm is an alarm as an operator saw it. Its message names a schedule as "schedule ID (".
+type Alarm struct {
+	Name    string `json:"name"`
+	Message string `json:"message"`
+}
+
+// Settlement is the center's report on all trades of the run, read after the readings were stored.
+type Settlement struct {
+	// MeteredUntil is the end of the time that the report covers.
+	MeteredUntil units.Instant  `json:"metered_until"`
+	Trades       []SettledTrade `json:"trades,omitempty"`
+}
+
+// SettledTrade is the net energy of one trade.
+type SettledTrade struct {
+	// Name is such as "order-12", "schedule-3", "call-1" or "signal-north".
+	Name      string          `json:"name"`
+	Requested units.WattHours `json:"requested_wh,omitempty"`
+	Metered   units.WattHours `json:"metered_wh,omitempty"`
+	Displaced units.WattHours `json:"displaced_wh,omitempty"`
+	// IsIncomplete is true if the center lacks readings for the trade.
+	IsIncomplete bool `json:"incomplete,omitempty"`
+}

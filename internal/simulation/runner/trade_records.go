@@ -1,0 +1,64 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"zephra.example/zephra/client"
+	"zephra.example/zephra/internal/platform/clock"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/load"
+	"zephra.example/zephra/internal/simulation/scenario"
+)
+
+const (
+	alarmReadInterval = time.Second
+	// alarmReadTimeout keeps a paused node from hiding the alarms that the others show.
+	alarmReadTimeout = 2 * time.Second
+)
+
+func hasSchedules(plan *scenario.Setup) bool {
+	return slices.ContainsFunc(plan.Events, func(event scenario.Event) bool { return event.Action == scenario.Schedule })
+}
+
+// recordAlarms records the alarms on schedules, until ctx ends.
+func recordAlarms(ctx context.Context, operator *load.Operator) {
+	var previous *history.Alarms
+	for readAt := clock.Now(); load.SleepUntil(ctx, readAt); readAt = max(readAt.Add(alarmReadInterval), clock.Now()) {
+		readContext, cancel := context.WithTimeout(ctx, alarmReadTimeout)
+		list, err := operator.Client.ListAlarms(readContext)
+		cancel()
+		alarms := &history.Alarms{}
+		for _, alarm := range list.Alarms {
+			if strings.HasPrefix(alarm.Name, "schedule_") {
+				alarms.Active = append(alarms.Active, history.Alarm{Name: alarm.Name, Message: alarm.Message})
+			}
+		}
+		if previous == nil || err == nil && !slices.Equal(alarms.Active, previous.Active) {
+			operator.Recorder.Append(history.Record{Time: clock.Now(), Alarms: alarms})
+			previous = alarms
+		}
+	}
+}
+
+// recordSettlement records the settlement of the trades since the start of run.
+func recordSettlement(ctx context.Context, operator *load.Operator, run *history.Run) error {
+	start := time.UnixMilli(run.StartUnixMilli)
+	query := client.SettlementQuery{From: start, To: operator.Calendar.ReadWall()}
+	report, err := operator.Client.GetSettlement(ctx, query)
+	if err != nil {
+		return fmt.Errorf("get the settlement: %w", err)
+	}
+	settlement := &history.Settlement{MeteredUntil: run.Start.Add(report.MeteredUntil.Sub(start))}
+	for _, row := range report.Rows {
+		settlement.Trades = append(settlement.Trades, history.SettledTrade{
+			Name: row.Trade, Requested: row.Requested, Metered: row.Metered, Displaced: row.Displaced,
+			IsIncomplete: row.Status == client.SettlementIncomplete,
+		})
+	}
+	operator.Recorder.Append(history.Record{Time: clock.Now(), Settlement: settlement})
+	return nil
+}

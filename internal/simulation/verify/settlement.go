@@ -1,0 +1,157 @@
+package verify
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/history"
+	"zephra.example/zephra/internal/simulation/tracking"
+)
+
+const (
+	// interpolationError, at the size of a step, bounds the energy that interpolating between readings moves across it.
+	interpolationError = reportInterval / 4
+	// settlementStep is the resolution at which time is divided into that with and without a trade.
+	settlementStep = 50 * time.Millisecond
+)
+
+// SettlementReport compares the settled energy of all trades with the batteries' true net energy under them.
+type SettlementReport struct {
+	SettledMWh   float64 `json:"settled_mwh"`
+	BatteryMWh   float64 `json:"battery_mwh"`
+	ToleranceMWh float64 `json:"tolerance_mwh"`
+	// Unchecked says why the settlement could not be judged. It is empty if it was.
+	Unchecked string `json:"unchecked,omitempty"`
+}
+
+func (r request) isTrade() bool {
+	return r.Order != nil || r.Signal != nil || r.Schedule != nil || r.WithdrawnSchedule != 0 || r.Call != nil
+}
+
+// findSettlementObstacle returns the reason why the requests and the batteries do not determine the settlement, or "".
+func (a *analysis) findSettlementObstacle() string {
+	isInDoubt := func(r request) bool {
+		return r.isTrade() &&
+			(r.Outcome == history.Unknown || r.Outcome == history.Refused && r.Schedule == nil && r.Call == nil)
+	}
+	stepsClock := func(event *history.Fault) bool { return event.Action == history.StepClock }
+	isOffMeter := func(s *site) bool {
+		return s.getDepartureTime() < a.run.SettledAt || slices.ContainsFunc(s.battery, func(part segment) bool {
+			return part.isIslanded
+		})
+	}
+	switch {
+	case slices.ContainsFunc(a.requests, isInDoubt):
+		return "a trade was refused or has an unknown outcome"
+	case slices.ContainsFunc(a.events, stepsClock):
+		return "a clock was stepped"
+	case slices.ContainsFunc(a.sites, isOffMeter):
+		return "a site has left the fleet or the grid"
+	}
+	return ""
+}
+
+// checkSettlement requires that the trades together are settled at the energy that the batteries metered under them.
+func (a *analysis) checkSettlement(fleet *tracking.Fleet) {
+	if a.settlement == nil || !slices.ContainsFunc(a.requests, request.isTrade) {
+		return
+	}
+	report := &SettlementReport{Unchecked: a.findSettlementObstacle()}
+	var settledWh float64
+	for _, trade := range a.settlement.Trades {
+		settledWh += float64(trade.Metered)
+		if trade.IsIncomplete && report.Unchecked == "" {
+			report.Unchecked = trade.Name + " lacks readings"
+			if a.countCheck(Settlement, !slices.ContainsFunc(a.sites, (*site).mayLackReadings)) {
+				a.addViolation(Settlement, a.run.SettledAt, "%s is incomplete, although no site stopped", trade.Name)
+			}
+		}
+	}
+	batteryWh, toleranceWh := a.measureTradedEnergy(fleet)
+	report.SettledMWh, report.BatteryMWh = convertToMWh(settledWh), convertToMWh(batteryWh)
+	report.ToleranceMWh, a.report.Settlement = convertToMWh(toleranceWh), report
+	if report.Unchecked == "" && a.countCheck(Settlement, math.Abs(settledWh-batteryWh) > toleranceWh) {
+		a.addViolation(Settlement, a.run.SettledAt, "the trades are settled at %.0f Wh, expected %.0f Wh within %.0f Wh",
+			settledWh, batteryWh, toleranceWh)
+	}
+}
+
+func (s *site) mayLackReadings() bool {
+	return slices.ContainsFunc(s.faults, stopsSites) || s.battery.hasInjectedEvent(interval{0, endOfTime})
+}
+
+// measureTradedEnergy returns the batteries' net energy while their region or the fleet had a trade. toleranceWh is the
+// energy that may lie on either side of the start or the end of such a time, plus the rounding of the registers.
+func (a *analysis) measureTradedEnergy(fleet *tracking.Fleet) (energyWh, toleranceWh float64) {
+	margin := a.getTradeTimeError(fleet)
+	hasTrade := func(scope *tracking.Scope, t units.Instant) bool {
+		return scope.FindTarget(t).Kind == tracking.Active || fleet.Scopes[0].FindTarget(t).Kind == tracking.Active
+	}
+	wasTraded := make([]bool, len(fleet.Scopes))
+	for t := a.run.Start; t < a.settlement.MeteredUntil; t = t.Add(settlementStep) {
+		window := interval{t, min(t.Add(settlementStep), a.settlement.MeteredUntil)}
+		isNearEnd, hasCall := window.end.Add(interpolationError) > a.settlement.MeteredUntil, a.mayHaveCall(window)
+		// The fleet comes last, and stands for the sites outside the regions that have a scope.
+		var regionalWh float64
+		for index, scope := range slices.Backward(fleet.Scopes) {
+			netWh := scope.MeasureEnergy(window.export())
+			if index == 0 {
+				netWh -= regionalWh
+			}
+			regionalWh += netWh
+			isTraded := hasTrade(scope, t)
+			if isTraded {
+				energyWh += netWh
+			}
+			if isTraded != wasTraded[index] {
+				wasTraded[index], toleranceWh = isTraded, toleranceWh+float64(len(a.sites))*roundingWh
+			}
+			isNearChange := isTraded != hasTrade(scope, t.Add(-margin)) || isTraded != hasTrade(scope, t.Add(margin))
+			// A call may run on, and takes no charge.
+			if isNearChange || isTraded && isNearEnd || hasCall && (!isTraded || netWh < 0) {
+				toleranceWh += math.Abs(netWh)
+			}
+		}
+	}
+	return energyWh, toleranceWh
+}
+
+// getTradeTimeError bounds the difference between the time at which a trade changes by its request and by the meters.
+func (a *analysis) getTradeTimeError(fleet *tracking.Fleet) time.Duration {
+	var latency time.Duration
+	for _, r := range a.requests {
+		if r.isTrade() && r.Schedule == nil {
+			latency = max(latency, r.repliedAt.Sub(r.ScheduledAt))
+		}
+	}
+	return latency + fleet.OnsetError + interpolationError + settlementStep
+}
+
+// checkSettledSale requires that a sale that nothing displaced is settled at its energy, and returns the settled energy.
+func (a *analysis) checkSettledSale(fleet *tracking.Fleet, sale *tracking.SaleOutcome, sold *history.Schedule) float64 {
+	if a.report.Settlement == nil {
+		return 0
+	}
+	var settledWh, errorWh float64
+	for _, trade := range a.settlement.Trades {
+		if trade.Name == fmt.Sprint("schedule-", sold.ID) {
+			settledWh = float64(trade.Metered)
+		}
+	}
+	if a.report.Settlement.Unchecked != "" || sale.DisplacedWh > 0 || sale.End > a.settlement.MeteredUntil {
+		return settledWh
+	}
+	metered := *fleet
+	metered.OnsetError += interpolationError
+	for start := sold.Start; start < sale.End; start = start.Add(sold.Interval) {
+		window := interval{start, min(start.Add(sold.Interval), sale.End)}
+		errorWh += metered.BoundAttributionError(window.export(), window.end.Sub(window.start))
+	}
+	if err := sale.CheckSettlement(settledWh, errorWh); a.countCheck(Settlement, err != nil) {
+		a.addViolation(Settlement, sale.End, "%v", err)
+	}
+	return settledWh
+}

@@ -1,0 +1,62 @@
+package verify
+
+import (
+	"testing"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/history"
+)
+
+// saleScript sells 3.6 MW from 5 s to 35 s, which is 30 kWh. A signal adds 1.8 MW from 10 s to 30 s, which is 10 kWh.
+type saleScript struct {
+	// alarmMessage is that of the only alarm.
+	alarmMessage string
+	// isDisplaced puts an order of the same power in place of the sale from 15 s to 25 s.
+	isDisplaced bool
+	trades      []history.SettledTrade
+}
+
+func (s saleScript) run(f *scriptedFleet, _ *scriptedSite) {
+	const power = 3600 * units.Kilowatt
+	f.sendRequest(history.Saved, history.Request{Schedule: &history.Schedule{
+		ID: 7, Start: getInstant(5), Interval: 30 * time.Second, Powers: []units.Watts{power},
+	}})
+	f.holdPower(5, 0, 0)
+	f.holdPower(9.9, 0, power)
+	signal := &history.Order{Power: power / 2, Duration: 20 * time.Second}
+	if s.isDisplaced {
+		f.placeOrder(history.Order{Power: power, Start: getInstant(15), Duration: 10 * time.Second})
+	}
+	f.sendRequest(history.Saved, history.Request{Signal: signal})
+	f.holdPower(30, power/2, power)
+	f.holdPower(35, 0, power)
+	f.holdPower(40, 0, 0)
+	f.addRecord(history.Record{Alarms: &history.Alarms{Active: []history.Alarm{{Message: s.alarmMessage}}}})
+	f.addRecord(history.Record{Settlement: &history.Settlement{MeteredUntil: f.now, Trades: s.trades}})
+}
+
+func listTrades(scheduleEnergy, signalEnergy units.WattHours) []history.SettledTrade {
+	return []history.SettledTrade{{Name: "schedule-7", Metered: scheduleEnergy}, {Name: "signal", Metered: signalEnergy}}
+}
+
+func TestSettlement(t *testing.T) {
+	incomplete := listTrades(30*kWh, 10*kWh)
+	incomplete[0].IsIncomplete = true
+	runCases(t, []historyCase{
+		{"exact", "", saleScript{trades: listTrades(30*kWh, 10*kWh)}.run},
+		{"energy counted twice", "settlement: the trades are", saleScript{trades: listTrades(30*kWh, 13*kWh)}.run},
+		{"trade left out", "settlement: the trades are", saleScript{trades: listTrades(30*kWh, 10*kWh)[:1]}.run},
+		{"signal credited to the sale", "settlement: is settled at", saleScript{trades: listTrades(33*kWh, 7*kWh)}.run},
+		{"incomplete without a fault", "settlement: is incomplete", saleScript{trades: incomplete}.run},
+	})
+}
+
+func TestAlarmOnADisplacedSale(t *testing.T) {
+	trades := append(listTrades(20*kWh, 10*kWh), history.SettledTrade{Name: "order-1", Metered: 10 * kWh})
+	runCases(t, []historyCase{
+		{"named", "", saleScript{`order 1 displaces schedule 7 ("a")`, true, trades}.run},
+		{"no alarm", "sale: no alarm named", saleScript{"", true, trades}.run},
+		{"another sale named", "sale: no alarm named", saleScript{`schedule 70 ("a")`, true, trades}.run},
+	})
+}
