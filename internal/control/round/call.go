@@ -87,7 +87,7 @@ func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Comm
 	case allowsSplit && age >= splitAnswerTime || l.checks.findSplit(state.check, view) == "":
 		for index := range supply.sites {
 			if !l.checks.hasAnswered(state.check, &view.Records[index], view.Now) {
-				supply.sites[index].releasable = 0
+				supply.sites[index].releasable, supply.sites[index].chargesForGrant = 0, false
 			}
 		}
 		command.Shares = supply.releaseShares()

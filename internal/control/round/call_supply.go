@@ -1,18 +1,20 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/allocator"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/control/position"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 // minReleaseTime, at the calls' power, exceeds the noise of their deficit while they get that power.
 const minReleaseTime = 100 * time.Millisecond
 
-// callSource is what one site in contact can give to a standby call. Its energies are after losses.
+// callSource is what one site can give to a standby call. Its energies are after losses.
 type callSource struct {
 	// free is the energy above the site's floors, and power the most that the site can discharge.
 	free  units.WattHours
@@ -23,6 +25,8 @@ type callSource struct {
 	releasable units.WattHours
 	// released is the part of share that releaseShares has taken.
 	released units.WattHours
+	// chargesForGrant is set if the site charges for more than share, which it may not do against a call (D1).
+	chargesForGrant bool
 }
 
 // callSupply compares the rest of the standby calls that run together with what the fleet can give.
@@ -56,6 +60,9 @@ func (v *View) computeCallSupply(calls fleet.CallLog) *callSupply {
 			supply.sites[index] = v.describeCallSource(index, &site)
 			supply.maxPower += v.State.Sites[index].RatedPower
 			fleetPower += v.Records[index].Status.Power
+		} else if supply.call.State == fleet.CallActive && !v.Records[index].IsReachable(v.Now) {
+			supply.sites[index] = v.describeSilentSource(index)
+			fleetPower += v.GetStatedPower(index, 0).Expected
 		}
 	}
 	supply.callDemand = newCallDemand(v.State, calls, now, fleetPower)
@@ -89,7 +96,17 @@ func (v *View) describeCallSource(index units.SiteIndex, site *allocator.Site) c
 	// An acknowledgement in flight could raise an unconfirmed share first, and the lowering would then release too much.
 	if row.Confirmed == row.Granted {
 		source.releasable = source.spendable
+	} else if held := max(site.Confirmed, site.Present+site.Buffer); site.Granted > held {
+		source.share, source.chargesForGrant = held, record.Status.Available.Max < 0
 	}
+	return source
+}
+
+// describeSilentSource counts a silent site at the discharge that it has stated (D3).
+func (v *View) describeSilentSource(index units.SiteIndex) (source callSource) {
+	stated := v.GetStatedPower(index, 0)
+	source.power = max(stated.Expected, 0)
+	source.free = source.power.For(min(stated.ChangesIn, lease.Duration))
 	return source
 }
 
@@ -107,7 +124,7 @@ func (s *callSupply) sumEnergy(getEnergy func(*callSource) units.WattHours) (sum
 	return sum
 }
 
-// getDeficit returns the remaining energy that the free energy of the sites in contact does not cover.
+// getDeficit returns the remaining energy that the sites' free energy does not cover.
 func (s *callSupply) getDeficit() units.WattHours { return s.getDeficitWithin(s.horizon) }
 
 // getDeficitWithin is getDeficit for the energy that is due within horizon.
@@ -150,9 +167,11 @@ func (s *callSupply) getRelease() units.WattHours {
 	return max(min(energy, s.getLedgerHeadroom(), s.sumEnergy((*callSource).getReleasable)), 0)
 }
 
-// needsRelease reports whether a release is worth a contact check: it is the first, or lasts minReleaseTime.
+// needsRelease reports whether a release is worth a contact check: it is the first, lasts minReleaseTime, or ends a
+// site's charging.
 func (s *callSupply) needsRelease() bool {
-	return !s.call.HasSpent || s.getRelease() >= max(s.power.For(minReleaseTime), 1)
+	return !s.call.HasSpent || s.getRelease() >= max(s.power.For(minReleaseTime), 1) ||
+		slices.ContainsFunc(s.sites, func(site callSource) bool { return site.chargesForGrant })
 }
 
 // releaseShares returns the lowered shares, and counts their energy as free. Sites that can deliver it come first.
@@ -171,14 +190,14 @@ func (s *callSupply) releaseShares() (shares fleet.SiteValues[units.WattHours]) 
 		}
 	}
 	for index := range units.SiteIndex(len(s.sites)) {
-		if site := &s.sites[index]; site.released > 0 {
+		if site := &s.sites[index]; site.released > 0 || site.chargesForGrant && s.call.HasSpent {
 			shares.Add(index, s.view.convertToShare(index, site.share-site.released))
 		}
 	}
 	return shares
 }
 
-// canServeOrders reports whether the sites in contact cover the calls, and have the energy for the trades to discharge
+// canServeOrders reports whether the sites cover the calls, and have the energy for the trades to discharge
 // for a further margin. Suspended trades need twice that.
 func (s *callSupply) canServeOrders(margin time.Duration) bool {
 	if s.call.SuspendsOrders {

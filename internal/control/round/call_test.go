@@ -320,6 +320,28 @@ func TestCallCountsSilentSitesAtTheirStatements(t *testing.T) {
 	require.InEpsilon(t, call.Power.For(31*time.Second).KWh(), metered.KWh(), 0.01)
 }
 
+// Without the silent region's stated power, the others would lack the power for the call alone.
+func TestOrderRunsBesideACallThatSilentSitesServe(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 500 * units.Kilowatt}}, "")
+	f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 7 * units.Megawatt, Duration: 15 * time.Second}}, "")
+	f.advanceTime(3 * time.Second)
+	f.setCut(testRegionSize, true)
+	f.advanceTime(9 * time.Second)
+	call := f.State.Calls.GetActive()
+	require.False(t, call.SuspendsOrders)
+	require.Zero(t, f.GetView(f.getTime()).ForecastCalls()[call.ID].Shortfall)
+}
+
+func TestNoSiteChargesForAGrantAgainstACall(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyNone)
+	m.placeCall(fleet.CallRequest{Power: callTestPower / 10, Duration: callTestDuration})
+	m.runFor(5 * time.Second)
+	m.sites[0].chargeWh -= 10_000
+	m.runFor(10 * time.Second)
+	require.Zero(t, m.sumPower((*modelSite).getForcedPower), "forced charging")
+}
+
 func TestCallMakesUpForSilentSitesThatKeepCharging(t *testing.T) {
 	f := newTestFleet(t)
 	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -8 * units.Megawatt}}, "")

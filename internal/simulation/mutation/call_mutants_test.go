@@ -31,7 +31,7 @@ var callMutants = []mutant{
 		{"control/fleet/call_energy.go", "t.Standby.AllowsCallInSplit", "true"},
 	}},
 	{"D5 call spends the shares of silent sites", expectViolation("E5: .* without contact"), []replacement{
-		{"control/round/call.go", "supply.sites[index].releasable = 0", ""},
+		{"control/round/call.go", "supply.sites[index].releasable, supply.sites[index].chargesForGrant = 0, false", ""},
 	}},
 	{"D5 orders take the called energy",
 		detector{"simulation/dst", "TestCallGetsItsEnergyDespiteOrderAndLeaderCrash", "first half"}, []replacement{
