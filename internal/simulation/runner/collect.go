@@ -59,7 +59,8 @@ func findSelectedSites(plan *scenario.Setup, action scenario.Action) map[string]
 	return selected
 }
 
-// waitForConvergence returns when, for stabilityInterval, the fleet has passed checkSettled and has released no surplus.
+// waitForConvergence returns when, for stabilityInterval, the fleet has passed checkSettled and has released no
+// surplus.
 // Up to revokedCount sites never return.
 func waitForConvergence(ctx context.Context, api *client.Client, drainedAt units.Instant, revokedCount int) error {
 	stableSince := clock.Now()
@@ -74,11 +75,9 @@ func waitForConvergence(ctx context.Context, api *client.Client, drainedAt units
 		status.SiteCount -= revokedCount
 		err = checkSettled(&status)
 		if status.GrantedReserve < peakGranted-peakGranted/1000 {
-			err, peakGranted = fmt.Errorf(
-				"granted reserve fell from %.3f to %.3f MWh",
-				peakGranted.MWh(),
-				status.GrantedReserve.MWh(),
-			), 0
+			err = fmt.Errorf("granted reserve fell from %.3f to %.3f MWh",
+				peakGranted.MWh(), status.GrantedReserve.MWh())
+			peakGranted = 0
 		}
 		peakGranted = max(peakGranted, status.GrantedReserve)
 		if err != nil {

@@ -94,10 +94,8 @@ func measureRun(
 	includeEvent func(index int) bool,
 ) error {
 	plan := target.Plan
-	if err := deployment.ForEach(
-		target.ReadClients,
-		func(readClient *client.Client) error { return readClient.Connect(ctx) },
-	); err != nil {
+	connectClient := func(readClient *client.Client) error { return readClient.Connect(ctx) }
+	if err := deployment.ForEach(target.ReadClients, connectClient); err != nil {
 		return fmt.Errorf("connect load.reads.clients: %w", err)
 	}
 	if !load.SleepUntil(ctx, clock.Now().Add(plan.WarmUp)) {
@@ -186,7 +184,8 @@ func resetOutputDirectory(directory string) (options deployment.Options, err err
 		HistoryDirectory: filepath.Join(directory, verify.HistoryDirectory),
 	}
 	_, markerError := os.Stat(filepath.Join(options.HistoryDirectory, runnerHistoryName))
-	for _, path := range []string{filepath.Join(directory, verify.ReportFile), options.Directory, options.HistoryDirectory} {
+	reportPath := filepath.Join(directory, verify.ReportFile)
+	for _, path := range []string{reportPath, options.Directory, options.HistoryDirectory} {
 		if _, err := os.Lstat(path); err == nil && markerError != nil {
 			return options, fmt.Errorf(
 				"%s exists and is not the output of an earlier run; choose another output directory",
