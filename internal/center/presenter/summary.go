@@ -59,9 +59,7 @@ func computeSummary(view *round.View) *fleetSummary {
 		}
 	}
 	free := summary.fleet.Tradable
-	for _, call := range view.State.Calls.ListActive() {
-		summary.fleet.Tradable = max(summary.fleet.Tradable-call.GetRemainingEnergy(now), 0)
-	}
+	summary.fleet.Tradable = max(free-view.State.Calls.GetEarmarkedEnergy(now), 0)
 	tradableFraction := float64(summary.fleet.Tradable) / float64(max(free, 1))
 	summary.fleet.setCoverage(view.Time)
 	for index := range summary.regions {

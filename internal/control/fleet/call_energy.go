@@ -52,21 +52,13 @@ func (s *State) GetUnspentCommitment() units.WattHours {
 	return max(unspent, 0)
 }
 
-// DivideCallEnergy divides the energy of an open call for which no share has been released. The call may yet take
-// backing from the commitment, even if the fleet has free charge for it. Only free charge can deliver excess (D5).
-func (s *State) DivideCallEnergy(call *Call, now UnixMilli) (backing, excess units.WattHours) {
-	unreleased := call.getUnreleasedEnergy(now)
-	if call.HasSpent {
-		return max(unreleased-call.Excess, 0), call.Excess
-	}
-	backing = min(unreleased, s.GetUnspentCommitment())
-	return backing, unreleased - backing
-}
-
-// GetCallBacking returns the first result of DivideCallEnergy.
+// GetCallBacking returns the energy that an open call may yet take from the commitment, even if the fleet has free
+// charge for it (D5).
 func (s *State) GetCallBacking(call *Call, now UnixMilli) units.WattHours {
-	backing, _ := s.DivideCallEnergy(call, now)
-	return backing
+	if call.HasSpent {
+		return max(call.getUnreleasedEnergy(now)-call.Excess, 0)
+	}
+	return min(call.getUnreleasedEnergy(now), s.GetUnspentCommitment())
 }
 
 // recordCallPower divides the command's power among the active calls, and extends each that would end short.
@@ -148,9 +140,9 @@ func (t *transaction) applyCallRound() {
 }
 
 func (t *transaction) spendCommitment(call *Call) {
-	energy, excess := t.DivideCallEnergy(call, t.command.Time)
+	energy := t.GetCallBacking(call, t.command.Time)
 	if t.HasVersion3() {
-		call.Excess = excess
+		call.Excess = call.getUnreleasedEnergy(t.command.Time) - energy
 	}
 	t.startRefill(energy, call.RefillTime)
 	t.Ledger.SpendCommitment(energy)

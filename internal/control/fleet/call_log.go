@@ -75,8 +75,12 @@ func (l CallLog) ListPredecessors() CallLog {
 	})
 }
 
-// GetUnusedRelease returns the energy that the predecessors have released and not delivered. No trade may spend it.
-func (l CallLog) GetUnusedRelease() (energy units.WattHours) {
+// GetEarmarkedEnergy returns the free charge that no trade may spend: what the active calls have yet to deliver, and
+// what their predecessors have released and not delivered (D5).
+func (l CallLog) GetEarmarkedEnergy(now UnixMilli) (energy units.WattHours) {
+	for _, call := range l.ListActive() {
+		energy += call.GetRemainingEnergy(now)
+	}
 	for _, call := range l.ListPredecessors() {
 		energy += max(call.Released-call.Run.GetEnergy(), 0)
 	}

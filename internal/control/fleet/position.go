@@ -115,6 +115,15 @@ func (s *Schedule) ListClaims(intervals []ScheduleInterval) []position.Claim {
 	return claims
 }
 
+// GetCallClaim returns a call's claim, which it has from the moment at which it is announced (D5).
+func (s *State) GetCallClaim(call *Call) position.Claim {
+	return position.Claim{
+		Kind: position.KindCall, ID: uint64(call.ID), Scope: dispatch.FleetRegion, Start: call.Start, End: call.End,
+		Power: call.GetPower(), Energy: min(call.GetEnergy(), s.Ledger.Policy.Commitment),
+		IsExclusive: call.SuspendsOrders,
+	}
+}
+
 // GetClaim returns the claim of an open order, or that which a closed one had.
 func (o *Order) GetClaim() position.Claim {
 	claim := position.Claim{

@@ -12,43 +12,35 @@ import (
 type callDemand struct {
 	// claims are the calls' claims in the position, from now on. The Energy of each is what it has yet to deliver.
 	claims []position.Claim
-	// power and energy are the sums over claims, and longestTime the time until the last has ended.
+	// power is the sum over claims, and longestTime the time until the last has ended.
 	power       units.Watts
-	energy      units.WattHours
 	longestTime time.Duration
 	// missedEnergy is what the calls have no time left for.
 	missedEnergy units.WattHours
-	// excess is the part of energy that the commitment does not cover, and unspent the commitment that the calls leave.
+	// excess sums Call.Excess, and unspent is the commitment that the calls have left.
 	excess, unspent units.WattHours
-	// uncertainty is the part of energy that may be a margin or an error of the samples.
+	// uncertainty is the part of their energy that may be a margin or an error of the samples.
 	uncertainty units.WattHours
 }
 
 // newCallDemand returns the demand of calls, which have got fleetPower since their newest saved sample.
 func newCallDemand(state *fleet.State, calls fleet.CallLog, now fleet.UnixMilli, fleetPower units.Watts) callDemand {
 	demand := callDemand{unspent: state.GetUnspentCommitment()}
-	for index := range calls {
-		demand.power += calls[index].GetPower()
+	for _, call := range calls {
+		demand.power += call.GetPower()
 	}
 	servedRatio := min(max(float64(fleetPower)/float64(demand.power), 0), 1)
 	for index := range calls {
 		call := &calls[index]
 		claim := state.GetCallClaim(call)
 		claim.Start = max(claim.Start, now)
-		unsampledTime := min(
-			max(now-max(call.Run.SampledUntil, call.Start), 0).GetOffset(),
-			fleet.MaxCallSampleError,
-		)
+		unsampledTime := min(max(now-max(call.Run.SampledUntil, call.Start), 0).GetOffset(), fleet.MaxCallSampleError)
 		undelivered := max(call.GetMissingEnergy()-units.Watts(servedRatio*float64(claim.Power)).For(unsampledTime), 0)
 		claim.Energy = min(call.GetRemainingEnergy(now), undelivered)
-		demand.claims, demand.energy = append(demand.claims, claim), demand.energy+claim.Energy
+		demand.claims = append(demand.claims, claim)
 		demand.longestTime = max(demand.longestTime, call.GetRemainingTime(now))
 		demand.missedEnergy += max(undelivered-claim.Power.For((call.GetLatestEnd()-claim.Start).GetOffset()), 0)
-		backing, excess := state.DivideCallEnergy(call, now)
-		demand.excess += excess
-		if !call.HasSpent {
-			demand.unspent = max(demand.unspent-backing, 0)
-		}
+		demand.excess += call.Excess
 	}
 	if demand.excess > 0 { // Such calls run until the sites are empty, so their power falls all the way.
 		servedRatio = 0
@@ -61,7 +53,7 @@ func newCallDemand(state *fleet.State, calls fleet.CallLog, now fleet.UnixMilli,
 	return demand
 }
 
-// getEnergyWithin returns the part of energy that is due within horizon.
+// getEnergyWithin returns the energy that is due within horizon.
 func (d *callDemand) getEnergyWithin(horizon time.Duration) (energy units.WattHours) {
 	for _, claim := range d.claims {
 		energy += min(claim.Energy, claim.Power.For(horizon))

@@ -157,11 +157,10 @@ func (s *callSupply) getLedgerHeadroom() units.WattHours {
 	return state.Ledger.Confirmed - uncalled
 }
 
-// getRelease returns the energy to release now: the called energy once, and from the contingency only what replaces
-// lost energy. A call that has yet to spend its own energy is no reason for a replacement.
+// getRelease returns the energy to release now: first the called energy, and later what replaces a part of it.
 func (s *callSupply) getRelease() units.WattHours {
 	energy := s.view.State.GetCallBacking(s.call, s.now)
-	if s.call.HasSpent || len(s.claims) == 1 {
+	if s.call.HasSpent {
 		energy = max(energy, s.getReplacement())
 	}
 	return max(min(energy, s.getLedgerHeadroom(), s.sumEnergy((*callSource).getReleasable)), 0)
@@ -210,7 +209,7 @@ func (s *callSupply) canServeOrders(margin time.Duration) bool {
 		}
 	}
 	free := s.sumEnergy(func(site *callSource) units.WattHours { return site.free })
-	earmarked := s.energy + s.view.State.Calls.GetUnusedRelease()
+	earmarked := s.view.State.Calls.GetEarmarkedEnergy(s.now)
 	return s.getDeficit() == 0 && free >= earmarked+min(tradedPower, max(s.maxPower-s.power, 0)).For(margin)
 }
 

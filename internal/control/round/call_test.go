@@ -324,7 +324,10 @@ func TestCallCountsSilentSitesAtTheirStatements(t *testing.T) {
 func TestOrderRunsBesideACallThatSilentSitesServe(t *testing.T) {
 	f := newTestFleet(t)
 	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 500 * units.Kilowatt}}, "")
-	f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 7 * units.Megawatt, Duration: 15 * time.Second}}, "")
+	f.assertOutcome(
+		fleet.Change{PlaceCall: &fleet.CallRequest{Power: 7 * units.Megawatt, Duration: 15 * time.Second}},
+		"",
+	)
 	f.advanceTime(3 * time.Second)
 	f.setCut(testRegionSize, true)
 	f.advanceTime(9 * time.Second)

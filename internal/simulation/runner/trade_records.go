@@ -21,7 +21,10 @@ const (
 )
 
 func hasSchedules(plan *scenario.Setup) bool {
-	return slices.ContainsFunc(plan.Events, func(event scenario.Event) bool { return event.Action == scenario.Schedule })
+	return slices.ContainsFunc(
+		plan.Events,
+		func(event scenario.Event) bool { return event.Action == scenario.Schedule },
+	)
 }
 
 // recordAlarms records the alarms on schedules, until ctx ends.

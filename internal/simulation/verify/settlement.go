@@ -74,8 +74,14 @@ func (a *analysis) checkSettlement(fleet *tracking.Fleet) {
 	report.SettledMWh, report.BatteryMWh = convertToMWh(settledWh), convertToMWh(batteryWh)
 	report.ToleranceMWh, a.report.Settlement = convertToMWh(toleranceWh), report
 	if report.Unchecked == "" && a.countCheck(Settlement, math.Abs(settledWh-batteryWh) > toleranceWh) {
-		a.addViolation(Settlement, a.run.SettledAt, "the trades are settled at %.0f Wh, expected %.0f Wh within %.0f Wh",
-			settledWh, batteryWh, toleranceWh)
+		a.addViolation(
+			Settlement,
+			a.run.SettledAt,
+			"the trades are settled at %.0f Wh, expected %.0f Wh within %.0f Wh",
+			settledWh,
+			batteryWh,
+			toleranceWh,
+		)
 	}
 }
 

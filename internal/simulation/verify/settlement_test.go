@@ -37,7 +37,10 @@ func (s saleScript) run(f *scriptedFleet, _ *scriptedSite) {
 }
 
 func listTrades(scheduleEnergy, signalEnergy units.WattHours) []history.SettledTrade {
-	return []history.SettledTrade{{Name: "schedule-7", Metered: scheduleEnergy}, {Name: "signal", Metered: signalEnergy}}
+	return []history.SettledTrade{
+		{Name: "schedule-7", Metered: scheduleEnergy},
+		{Name: "signal", Metered: signalEnergy},
+	}
 }
 
 func TestSettlement(t *testing.T) {
