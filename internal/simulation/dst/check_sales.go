@@ -92,7 +92,8 @@ func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fl
 		for tradeIndex, energy := range settlePeriod(trades, period, regions, window) {
 			if trade := trades[tradeIndex]; trade.Kind == settlement.KindSchedule {
 				settledWh[trade.ID] += float64(energy)
-				slackWh[trade.ID] += tracked.BoundAttributionError(window, (period.End - period.Start).GetOffset())
+				region := leader.control.State.Schedules.Find(fleet.ScheduleID(trade.ID)).Region
+				slackWh[trade.ID] += tracked.BoundSettlementError(region, window, (period.End - period.Start).GetOffset())
 			}
 		}
 	}

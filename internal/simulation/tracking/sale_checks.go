@@ -3,6 +3,10 @@ package tracking
 import (
 	"fmt"
 	"math"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // CheckDelivery returns an error unless the sale is delivered, or its shortfall has a cause and an alarm named it (D4).
@@ -20,7 +24,7 @@ func (o *SaleOutcome) CheckDelivery(hasSetback, isNamedByAlarm bool) error {
 }
 
 // CheckSettlement returns an error unless a sale that nothing displaced is settled at its energy. attributionErrorWh
-// sums Fleet.BoundAttributionError over its time.
+// sums Fleet.BoundSettlementError over its time.
 func (o *SaleOutcome) CheckSettlement(settledWh, attributionErrorWh float64) error {
 	toleranceWh := targetTolerance*o.SoldWh + o.UncertainWh + attributionErrorWh
 	if math.Abs(settledWh-o.NetWh) > toleranceWh {
@@ -34,6 +38,44 @@ func (o *SaleOutcome) CheckSettlement(settledWh, attributionErrorWh float64) err
 func (s *Scope) MeasureEnergy(window Interval) (energyWh float64) {
 	for part, power := range s.IteratePower(window) {
 		energyWh += float64(power) * part.getDuration().Hours()
+	}
+	return energyWh
+}
+
+// BoundSettlementError bounds the energy that a sale in region can gain or lose in window: the error of its scope that
+// no order or signal bears (D1), that of the fleet beside a call, and the steps at the ends of window, whose times are
+// uncertain by OnsetError. The trades are due for calendarDuration, which differs from that of window by the drift of
+// the center's clocks. Each scope's energy is rounded to whole watt-hours.
+func (f *Fleet) BoundSettlementError(region string, window Interval, calendarDuration time.Duration) (energyWh float64) {
+	drift := (window.getDuration() - calendarDuration).Abs()
+	hasCall := len(f.listOpenCalls(window.Start)) > 0 || slices.ContainsFunc(f.claims, func(claim Claim) bool {
+		return claim.Kind == Call && window.Start <= claim.Start.Start && claim.Start.Start <= window.End
+	})
+	for _, scope := range f.Scopes {
+		energyWh += 0.5
+		if region != "" && scope.Region != region && (scope.Region != "" || !hasCall) {
+			continue
+		}
+		energyWh += float64(scope.getPower((window.Start+window.End)/2).Abs()) * drift.Hours()
+		for _, t := range [...]units.Instant{window.Start, window.End} {
+			step := scope.getPower(t.Add(f.ResponseTime)) - scope.getPower(t.Add(-f.ResponseTime))
+			energyWh += float64(step.Abs()) * f.OnsetError.Hours()
+		}
+		for t := window.Start; t < window.End; t = t.Add(limitsInterval) {
+			target, sums := scope.FindTarget(t), f.getRequested(t).sumByKind(scope.index)
+			if target.Kind != Active {
+				continue
+			}
+			fleetError := f.Scopes[fleetIndex].getPower(t) - f.Scopes[fleetIndex].FindTarget(t).Power
+			for part, power := range scope.IteratePower(Interval{t, t.Add(limitsInterval)}) {
+				shortfall := target.getRange().clamp(power) - power
+				// What a region carries of the fleet's claims cannot be told from its own shortfall, or from an error of
+				// the fleet in that direction.
+				carried := newPoint(0).include(fleetError).include(-target.Power).clamp(power + shortfall - target.Power)
+				unassigned := sums[Order].add(sums[Signal]).getDistance(shortfall) + carried.Abs()
+				energyWh += float64(unassigned) * part.getDuration().Hours()
+			}
+		}
 	}
 	return energyWh
 }

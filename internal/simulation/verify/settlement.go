@@ -141,7 +141,7 @@ func (a *analysis) checkSettledSale(fleet *tracking.Fleet, sale *tracking.SaleOu
 	if a.report.Settlement == nil {
 		return 0
 	}
-	var settledWh, errorWh float64
+	var settledWh float64
 	for _, trade := range a.settlement.Trades {
 		if trade.Name == fmt.Sprint("schedule-", sold.ID) {
 			settledWh = float64(trade.Metered)
@@ -152,10 +152,8 @@ func (a *analysis) checkSettledSale(fleet *tracking.Fleet, sale *tracking.SaleOu
 	}
 	metered := *fleet
 	metered.OnsetError += interpolationError
-	for start := sold.Start; start < sale.End; start = start.Add(sold.Interval) {
-		window := interval{start, min(start.Add(sold.Interval), sale.End)}
-		errorWh += metered.BoundAttributionError(window.export(), window.end.Sub(window.start))
-	}
+	window := interval{min(sold.Start, sale.End), sale.End}
+	errorWh := metered.BoundSettlementError(sale.Region, window.export(), window.end.Sub(window.start))
 	if err := sale.CheckSettlement(settledWh, errorWh); a.countCheck(Settlement, err != nil) {
 		a.addViolation(Settlement, sale.End, "%v", err)
 	}
