@@ -23,7 +23,8 @@ const (
 )
 
 // MeterValue is a site's net register, discharge less charge, at one time.
-// Only the differences between the values of one call of a MeterReader have a meaning.
+// Only the differences between the values of one call of a MeterReader have a meaning. They leave out what the battery
+// gave its building in an island, within each TotalInterval that holds one of the times.
 type MeterValue struct {
 	Net units.WattHours
 	// IsKnown is false if readings around the time are missing or have expired, so that Net is an estimate.
@@ -106,6 +107,9 @@ func (s *store) readMeter(site units.SiteIndex, times []int64) ([]MeterValue, er
 				); err != nil {
 					return err
 				}
+				for _, point := range curve.points[curve.findPoint(end-length):curve.findPoint(end)] {
+					netAtEnd -= point.islandEnergy
+				}
 			}
 			value := &values[index]
 			if last := curve.findPoint(end) - 1; last >= 0 {
@@ -138,13 +142,15 @@ func (s *store) getMeteredIntervals(site units.SiteIndex) (first, last int64) {
 	return first, last
 }
 
-// curvePoint is a reading with valid registers. net is the energy since the first point of its curve.
+// curvePoint is a reading with valid registers. Its power and net, the energy since the first point of its curve, are
+// those that reached the grid. islandEnergy is the rest of the energy since the previous point.
 type curvePoint struct {
-	time      int64
-	epoch     uint64
-	registers Energy
-	power     units.Watts
-	net       units.WattHours
+	time              int64
+	epoch             uint64
+	registers         Energy
+	power             units.Watts
+	net, islandEnergy units.WattHours
+	isIslanded        bool
 }
 
 // meterCurve holds successive points of one site. rows and totals are reused memory.
@@ -165,6 +171,9 @@ func (s *store) loadCurve(curve *meterCurve, site units.SiteIndex, window TimeRa
 			if window.contains(r[columnTime]) && wire.Flags(r[columnFlags])&wire.FlagMeterInvalid == 0 {
 				point := curvePoint{time: r[columnTime], epoch: uint64(r[columnMeterEpoch])}
 				point.registers, point.power = decodeEnergy(r[columnCharged:]), units.Watts(r[columnPower])
+				if wire.Flags(r[columnFlags])&wire.FlagIslanded != 0 {
+					point.isIslanded, point.power = true, 0
+				}
 				curve.points = append(curve.points, point)
 			}
 		}
@@ -185,9 +194,15 @@ func (s *store) loadCurve(curve *meterCurve, site units.SiteIndex, window TimeRa
 	for index := 1; index < len(points); index++ {
 		point, previous := &points[index], &points[index-1]
 		point.net = previous.net
-		if point.epoch == previous.epoch {
-			point.net += point.registers.subtract(previous.registers).GetNet()
+		if point.epoch != previous.epoch {
+			continue
 		}
+		energy := point.registers.subtract(previous.registers).GetNet()
+		if point.isIslanded || previous.isIslanded { // The grid is taken to fail or return halfway between them.
+			gap := min(time.Duration(point.time-previous.time)*time.Millisecond, MaxMeterGap)
+			point.islandEnergy = energy - (previous.power + point.power).For(gap/2)
+		}
+		point.net += energy - point.islandEnergy
 	}
 	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"zephra.example/zephra/internal/center/recordstore"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 func (s *testStore) readEnergy(from, to int64) (energy units.WattHours, isComplete bool) {
@@ -49,6 +50,27 @@ func TestMeterLocatesAStepBetweenReadings(t *testing.T) {
 	}
 	energy, _ := s.readEnergy(start, end)
 	require.EqualValues(t, 580, energy)
+}
+
+// The battery gives 360 kW throughout. From 201 s to 341 s, across the end of an interval, it supplies an island.
+func TestMeterLeavesOutAnIsland(t *testing.T) {
+	s := openMemoryStore(t)
+	for index := range int64(250) {
+		reading := Reading{CorrectedUnixMilli: startUnixMilli + 2000*index}
+		reading.Sequence, reading.Power = uint64(index+1), 360*units.Kilowatt
+		reading.Discharged = units.WattHours(200 * index)
+		if 100 < index && index <= 170 {
+			reading.Flags = wire.FlagIslanded
+		}
+		s.applyReadings(0, Live, reading)
+	}
+	for period, expected := range map[[2]int64]units.WattHours{
+		{100, 400}: 16_000, {100, 300}: 10_100, {300, 400}: 5_900, {220, 320}: 0, {360, 400}: 4_000,
+	} {
+		energy, isComplete := s.readEnergy(startUnixMilli+1000*period[0], startUnixMilli+1000*period[1])
+		require.Equal(t, expected, energy, "from %d s to %d s", period[0], period[1])
+		require.True(t, isComplete)
+	}
 }
 
 func TestMeterFlagsEachEstimate(t *testing.T) {

@@ -38,18 +38,14 @@ func (a *analysis) findSettlementObstacle() string {
 			(r.Outcome == history.Unknown || r.Outcome == history.Refused && r.Schedule == nil && r.Call == nil)
 	}
 	stepsClock := func(event *history.Fault) bool { return event.Action == history.StepClock }
-	isOffMeter := func(s *site) bool {
-		return s.getDepartureTime() < a.run.SettledAt || slices.ContainsFunc(s.battery, func(part segment) bool {
-			return part.isIslanded
-		})
-	}
+	hasLeft := func(s *site) bool { return s.getDepartureTime() < a.run.SettledAt }
 	switch {
 	case slices.ContainsFunc(a.requests, isInDoubt):
 		return "a trade was refused or has an unknown outcome"
 	case slices.ContainsFunc(a.events, stepsClock):
 		return "a clock was stepped"
-	case slices.ContainsFunc(a.sites, isOffMeter):
-		return "a site has left the fleet or the grid"
+	case slices.ContainsFunc(a.sites, hasLeft):
+		return "a site has left the fleet"
 	}
 	return ""
 }
@@ -71,6 +67,7 @@ func (a *analysis) checkSettlement(fleet *tracking.Fleet) {
 		}
 	}
 	batteryWh, toleranceWh := a.measureTradedEnergy(fleet)
+	toleranceWh += a.boundIslandError()
 	report.SettledMWh, report.BatteryMWh = convertToMWh(settledWh), convertToMWh(batteryWh)
 	report.ToleranceMWh, a.report.Settlement = convertToMWh(toleranceWh), report
 	if report.Unchecked == "" && a.countCheck(Settlement, math.Abs(settledWh-batteryWh) > toleranceWh) {
@@ -125,6 +122,19 @@ func (a *analysis) measureTradedEnergy(fleet *tracking.Fleet) (energyWh, toleran
 	return energyWh, toleranceWh
 }
 
+// boundIslandError bounds the energy that readings cannot assign to either side of the start or the end of an island.
+func (a *analysis) boundIslandError() (energyWh float64) {
+	for _, s := range a.sites {
+		for index := 1; index < len(s.battery); index++ {
+			if t := s.battery[index].start; s.battery[index].isIslanded != s.battery[index-1].isIslanded {
+				before, after := s.battery.findSegment(t.Add(-reportInterval)), s.battery.findSegment(t.Add(reportInterval))
+				energyWh += float64((before.getGridPower().Abs() + after.getGridPower().Abs()).For(reportInterval / 2))
+			}
+		}
+	}
+	return energyWh
+}
+
 // getTradeTimeError bounds the difference between the time at which a trade changes by its request and by the meters.
 func (a *analysis) getTradeTimeError(fleet *tracking.Fleet) time.Duration {
 	var latency time.Duration
@@ -154,7 +164,7 @@ func (a *analysis) checkSettledSale(fleet *tracking.Fleet, sale *tracking.SaleOu
 	metered.OnsetError += interpolationError
 	window := interval{min(sold.Start, sale.End), sale.End}
 	errorWh := metered.BoundSettlementError(sale.Region, window.export(), window.end.Sub(window.start))
-	if err := sale.CheckSettlement(settledWh, errorWh); a.countCheck(Settlement, err != nil) {
+	if err := sale.CheckSettlement(settledWh, errorWh+a.boundIslandError()); a.countCheck(Settlement, err != nil) {
 		a.addViolation(Settlement, sale.End, "%v", err)
 	}
 	return settledWh
