@@ -147,8 +147,9 @@ func (a *analysis) checkCallDelivery(fleet *tracking.Fleet, c call, report *Call
 	report.MeteredMWh, report.TradedMWh = convertToMWh(meteredWh), convertToMWh(tradedWh)
 	unavoidableWh := a.measureUnavoidableShortfall(fleet, c, meteredWh)
 	report.UnavoidableMWh = convertToMWh(min(unavoidableWh, max(c.getEnergy()-meteredWh, 0)))
-	isShort := meteredWh < c.getEnergy()-unavoidableWh && c.getPossibleRun().end < a.run.SettledAt
-	isDeliverable := a.computeCallSupply(c) > (1+callTolerance)*c.getEnergy()
+	freeWh, releasableWh := a.computeCallSupply(c)
+	isShort := meteredWh < a.computeOwedEnergy(c, freeWh)-unavoidableWh && c.getPossibleRun().end < a.run.SettledAt
+	isDeliverable := freeWh+releasableWh > (1+callTolerance)*c.getEnergy()
 	isTraded := tradedWh > callTolerance*c.getEnergy() && (isDeliverable || a.isStable(run))
 	if a.countCheck(NoDoubleCount, isShort && isTraded) {
 		a.addViolation(NoDoubleCount, run.end, "orders took %.6f MWh during %s, which got only %.6f of its %.6f MWh",
@@ -206,16 +207,25 @@ func (s *site) appendLostDischarge(changes []step, stop interval) []step {
 	return changes
 }
 
-// computeCallSupply returns an energy that the sites without any fault could surely have given to the call.
-func (a *analysis) computeCallSupply(c call) float64 {
+// computeOwedEnergy returns the called energy, as far as freeWh and the commitment cover it. No call may release more
+// than the commitment (D5), so one that needs all of it can lack what the center cannot measure.
+func (a *analysis) computeOwedEnergy(c call, freeWh float64) float64 {
+	commitment, _ := a.commitment.getRange(c.getPossibleRun(), nil)
+	errorWh := min(callTolerance*c.getEnergy(), float64(c.Call.Power.For(callReleaseMargin)))
+	return min(c.getEnergy(), freeWh+float64(commitment)-errorWh)
+}
+
+// computeCallSupply returns the free charge and the shares that the sites without any fault could surely have given to
+// the call.
+func (a *analysis) computeCallSupply(c call) (freeWh, releasableWh float64) {
 	run := c.getPossibleRun()
 	if a.quorumLosses.overlaps(interval{run.start, c.repliedAt.Add(callResponseTime)}) ||
 		slices.ContainsFunc(a.quorumLosses, func(loss interval) bool {
 			return loss.overlaps(run) && loss.end.Sub(loss.start) > recoveryTime
 		}) {
-		return 0
+		return 0, 0
 	}
-	var freeWh, releasableWh, shareWh float64
+	var shareWh float64
 	for _, s := range a.sites {
 		if s.isImpaired(run) {
 			continue
@@ -231,10 +241,10 @@ func (a *analysis) computeCallSupply(c call) float64 {
 		shareWh += s.getHeldShare(run.start) / a.addLosses(1)
 	}
 	if !a.run.Settings.AllowsCallInSplit && a.possibleSplits.overlaps(run) {
-		return freeWh
+		return freeWh, 0
 	}
 	_, commitment := a.commitment.getRange(run, nil)
-	return freeWh + max(min(releasableWh, shareWh-max(float64(commitment)-c.getEnergy(), 0)), 0)
+	return freeWh, max(min(releasableWh, shareWh-max(float64(commitment)-c.getEnergy(), 0)), 0)
 }
 
 // checkRefill requires that, at the deadline, the sites hold the commitment or the fleet charges for it.

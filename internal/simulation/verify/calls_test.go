@@ -90,3 +90,25 @@ func TestStandbyCallAfterControllersStop(t *testing.T) {
 		require.Equal(t, test.isShort, strings.Contains(violations, "got only"), "%s: %s", name, violations)
 	}
 }
+
+// The sites have no free charge, and the call asks for 6 kWh.
+func TestStandbyCallForTheWholeCommitment(t *testing.T) {
+	const power = 2160 * units.Kilowatt
+	for _, test := range []struct {
+		commitment units.WattHours
+		delivered  units.Watts
+		isShort    bool
+	}{{6 * kWh, power * 995 / 1000, false}, {6 * kWh, power * 985 / 1000, true}, {7 * kWh, power * 995 / 1000, true}} {
+		violations := fmt.Sprint(checkScript(t, func(f *scriptedFleet, _ *scriptedSite) {
+			f.run.Commitment = test.commitment
+			for _, s := range f.sites {
+				s.injectCharge(initialFloor + 500)
+			}
+			f.holdPower(14.9, 0, 0)
+			f.sendRequest(history.Saved, history.Request{Call: &history.Call{Power: power, Duration: 10 * time.Second}})
+			f.holdPower(25.1, 0, test.delivered)
+			f.holdPower(35, 0, 0)
+		}).Violations)
+		require.Equal(t, test.isShort, strings.Contains(violations, "got only"), "%+v: %s", test, violations)
+	}
+}
