@@ -32,7 +32,24 @@ so that must not be a search.
 The leader released whatever the call lacked, and could not tell a lost site from a call that is larger than the
 commitment. A call now saves its **excess** over the commitment when it spends, and only a deficit beyond that is a loss.
 The first version still released 800,662 of 800,000 Wh: the last sample before the sites ran empty was taken for a loss.
-The excess now includes two samples.
+
+A call for exactly the commitment then still took its margin of 0.35 s from the contingency. These rules were tried, on a
+model without losses and on simulated batteries that lose 0.17% during the call:
+
+| What is no loss | Model, of 800,000 Wh | Simulated batteries |
+| --- | --- | --- |
+| Nothing | 800,358 released | Delivered |
+| The margin and two samples, always | 800,000 | 1,464,987 of 1,468,746 Wh, because the real loss is never replaced |
+| The margin | 800,289: a sample misses energy while the power tapers | Delivered |
+| The margin, and two samples of the power that is missing | 800,000, but 800,228 in a call of 10 hours | Delivered |
+| The same, with two whole samples for a call beyond the commitment, and 0.1 s of noise | 800,000 in both | 1,471,498 Wh |
+
+The last rule stays. The margin may still come out of commitment that no call has spent. Two calls that shared the
+commitment then released 800,362 Wh, because the first call's extra second looked like a loss of the second. What an ended
+call delivered beyond its energy is therefore no loss either.
+
+The cost shows on real processes: a call of 15 s for a whole commitment of 40 kWh got 39.961 kWh, and the checker failed it.
+It had counted the contingency as the call's supply, against D5. It now allows 1%, and at most 0.5 s, for such a call alone.
 
 ## Silent sites
 
@@ -60,6 +77,24 @@ status precedes the call. Each figure is one run.
 Catching up fails because power that comes late first fills the order that runs beside the call. The leader gets the same
 messages in both columns, so no rule on them is right in both. The first rule stays: cuts are the common fault, and
 without evidence of a stop a controller is taken to be running (D3). A fix needs such evidence.
+
+Sites that are silent already get none of a call's new power, so that is no remedy. One scenario ran with its 40 sites
+paused, and again with them cut off. The call got 21.4 and 45.7 of 41.7 kWh. Any power that fills the first gap puts the
+second run that far above its target for the whole call, and the sites return only after the longest overrun. This is a
+stop that leaves no evidence, which the tracking check already excused. The check of calls now does too: it judges the
+call as if those sites had kept their earlier discharge to the end of their leases. If they report again before the call
+ends, it must run on for that energy.
+
+### The supply
+
+Random seeds showed two more faults. The supply left out what silent sites had stated, so one overdue report suspended
+the trades beside a call. And no grant was withdrawn during a call, so a site whose charge had fallen below its share
+recharged against it: 6.5 of 43.7 MW were delivered for 12 s. Both now have a rule and a test.
+
+Of 14 failing `minute` seeds with a call, 12 passed after those and two corrections of the check. It had not counted the
+energy that a call has missed as needed, and had credited a call that runs on with the charge that it displaces. Seed
+868 keeps its trades suspended beside 226 kWh of free charge, and seed 64 runs on for 3.9 s after the check takes it for
+complete. Neither was traced.
 
 ## Correcting the samples from the registers
 
@@ -101,10 +136,6 @@ site believes that only if the renewal's anchor is a report from the same island
 
 - **Unequal calls.** The supply was compared with the calls over their mean time. That spreads a short lack of power over a
   long time. The deficit is now the largest of those by the end of each call, which is exact because their sum only falls.
-- **The margin stays.** A call for exactly the commitment releases its margin of 0.35 s from the contingency: 800,358 of
-  800,000 Wh in the model. Counting the margin as excess was built and dropped. It stopped that release, but simulated
-  batteries then delivered 1,464,987 of 1,468,746 Wh instead of 1,470,680. The margin makes up for released energy that
-  never reaches the meters, and that the leader does not see as lost in time.
 - **An early end.** The commitment returns only after the last active call. Until then trades leave the ended call's
   unused energy alone. Raising the commitment at once would take that energy from a call that is larger than the commitment.
 - **A clock step** moves a call's start, so the call also saves the period before each step, and settlement reads those.
@@ -112,7 +143,9 @@ site believes that only if the renewal's anchor is a report from the same island
 - **Suspension** was saved for each call and compared for one only. A call that starts now takes over the value.
 
 The supply of a call still has its own pass over the sites. It needs confirmed shares and contact at the instant of the
-release, which the cached supply of the capability does not have. It reads only the calls' claims from the position.
+release, which the cached supply of the capability does not have. It reads only the calls' claims from the position. The
+catch-up, the registers and the parts of a refill were each considered for deletion. Each is the only fix of a row
+above, so they stay.
 
 Calendar time may still slow down during a call, which can lengthen it by 1%. Forbidding that was tried, and the same
 simulated call then delivered 1,467,523 Wh. The likely cause is that slowing down also corrects a fast monotonic clock.

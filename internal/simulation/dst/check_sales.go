@@ -93,7 +93,11 @@ func (o *saleObserver) checkSettlement(r *trackingRecorder, tracked *tracking.Fl
 			if trade := trades[tradeIndex]; trade.Kind == settlement.KindSchedule {
 				settledWh[trade.ID] += float64(energy)
 				region := leader.control.State.Schedules.Find(fleet.ScheduleID(trade.ID)).Region
-				slackWh[trade.ID] += tracked.BoundSettlementError(region, window, (period.End - period.Start).GetOffset())
+				slackWh[trade.ID] += tracked.BoundSettlementError(
+					region,
+					window,
+					(period.End - period.Start).GetOffset(),
+				)
 			}
 		}
 	}

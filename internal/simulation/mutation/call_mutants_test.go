@@ -7,7 +7,7 @@ var callMutants = []mutant{
 		[]replacement{{"control/fleet/call_energy.go", "round.IsInSplit && !t.Standby.AllowsCallInSplit", "false"}}},
 	{"D5 trades take an ended call's release",
 		detector{"control/round", "TestOrderGetsNothingOfAnOverlappingCallThatEndsEarly", "discharged energy"},
-		[]replacement{{"control/fleet/call_log.go", "energy += max(call.Released-call.Run.GetEnergy(), 0)", "_ = call"}}},
+		[]replacement{{"control/fleet/call_log.go", "max(call.Released-call.Run.GetEnergy(), 0)", "0 * call.Released"}}},
 	{"D5 call trusts its samples",
 		detector{"simulation/dst", "TestCallMakesUpForFrozenControllers", "the estimate is high"},
 		[]replacement{{"control/fleet/call_energy.go", "call.Run.WattSeconds += correction.WattSeconds", ""}}},

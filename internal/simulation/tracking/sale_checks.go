@@ -46,7 +46,11 @@ func (s *Scope) MeasureEnergy(window Interval) (energyWh float64) {
 // no order or signal bears (D1), that of the fleet beside a call, and the steps at the ends of window, whose times are
 // uncertain by OnsetError. The trades are due for calendarDuration, which differs from that of window by the drift of
 // the center's clocks. Each scope's energy is rounded to whole watt-hours.
-func (f *Fleet) BoundSettlementError(region string, window Interval, calendarDuration time.Duration) (energyWh float64) {
+func (f *Fleet) BoundSettlementError(
+	region string,
+	window Interval,
+	calendarDuration time.Duration,
+) (energyWh float64) {
 	drift := (window.getDuration() - calendarDuration).Abs()
 	hasCall := len(f.listOpenCalls(window.Start)) > 0 || slices.ContainsFunc(f.claims, func(claim Claim) bool {
 		return claim.Kind == Call && window.Start <= claim.Start.Start && claim.Start.Start <= window.End
@@ -71,7 +75,15 @@ func (f *Fleet) BoundSettlementError(region string, window Interval, calendarDur
 				shortfall := target.getRange().clamp(power) - power
 				// What a region carries of the fleet's claims cannot be told from its own shortfall, or from an error of
 				// the fleet in that direction.
-				carried := newPoint(0).include(fleetError).include(-target.Power).clamp(power + shortfall - target.Power)
+				carried := newPoint(
+					0,
+				).include(
+					fleetError,
+				).include(
+					-target.Power,
+				).clamp(
+					power + shortfall - target.Power,
+				)
 				unassigned := sums[Order].add(sums[Signal]).getDistance(shortfall) + carried.Abs()
 				energyWh += float64(unassigned) * part.getDuration().Hours()
 			}

@@ -127,7 +127,11 @@ func (a *analysis) boundIslandError() (energyWh float64) {
 	for _, s := range a.sites {
 		for index := 1; index < len(s.battery); index++ {
 			if t := s.battery[index].start; s.battery[index].isIslanded != s.battery[index-1].isIslanded {
-				before, after := s.battery.findSegment(t.Add(-reportInterval)), s.battery.findSegment(t.Add(reportInterval))
+				before, after := s.battery.findSegment(
+					t.Add(-reportInterval),
+				), s.battery.findSegment(
+					t.Add(reportInterval),
+				)
 				energyWh += float64((before.getGridPower().Abs() + after.getGridPower().Abs()).For(reportInterval / 2))
 			}
 		}
@@ -146,7 +150,7 @@ func (a *analysis) getTradeTimeError(fleet *tracking.Fleet) time.Duration {
 	return latency + fleet.OnsetError + interpolationError + settlementStep
 }
 
-// checkSettledSale requires that a sale that nothing displaced is settled at its energy, and returns the settled energy.
+// checkSettledSale requires that a sale that nothing displaced is settled at its energy. It returns what is settled.
 func (a *analysis) checkSettledSale(fleet *tracking.Fleet, sale *tracking.SaleOutcome, sold *history.Schedule) float64 {
 	if a.report.Settlement == nil {
 		return 0
