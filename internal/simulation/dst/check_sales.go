@@ -39,8 +39,12 @@ func (o *saleObserver) takeSample() {
 
 // hasSetback reports whether a fault, a raise or a drain may have taken what a sale relied on when it was accepted.
 func (o *saleObserver) hasSetback(sale tracking.Interval) bool {
+	hasRaise := false
 	return o.firstFaultAt < sale.End || slices.ContainsFunc(o.sim.requests, func(r *request) bool {
-		isHigher := r.change.StartRaise != nil || r.change.SetService != nil && !r.change.SetService.IsInService
+		// A site that returns to service takes the floors of the raises that it has missed.
+		hasRaise = hasRaise || r.change.StartRaise != nil
+		isHigher := r.change.StartRaise != nil ||
+			r.change.SetService != nil && (hasRaise || !r.change.SetService.IsInService)
 		return isHigher && sale.Start <= r.answeredAt && r.answeredAt <= sale.End
 	})
 }
