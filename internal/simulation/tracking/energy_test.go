@@ -9,6 +9,26 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+// The sale needs 11.1 Wh with the margin. A charge of 2,000 W adds 1.7 Wh within MaxOffTarget.
+func TestOrderYieldsToARechargeOnlyAsFarAsASaleLacksEnergy(t *testing.T) {
+	for name, test := range map[string]struct {
+		orderEnd, power, deliverableWh, freeCapacityWh float64
+		isViolation                                    bool
+	}{
+		"rest beside sold energy":              {11, 0, 11, 100, false},
+		"rest beside unsold energy":            {11, 0, 12, 100, true},
+		"charge for what is lacking":           {11, -2000, 9, 100, false},
+		"charge that cannot wait for that end": {6, -2000, 2, 100, false},
+	} {
+		claims := []Claim{newClaim("", Order, 1000, 1, test.orderEnd), newClaim("", Sale, 3600, 11, 21)}
+		fleet := newFleet(claims, [][2]float64{{1, test.power}, {11, 3600}}...)
+		result := editStates(fleet, func(_ units.Instant, state *SiteState) {
+			state.DeliverableWh, state.FreeCapacityWh = test.deliverableWh, test.freeCapacityWh
+		})
+		assert.Equal(t, test.isViolation, len(result.Violations) > 0, name)
+	}
+}
+
 // The call has released 10 Wh, and needs at most that. The sale needs 5 Wh.
 func TestOrderYieldsToTheRefillBeforeASale(t *testing.T) {
 	for spareWh, isViolation := range map[float64]bool{15: false, 30: true} {

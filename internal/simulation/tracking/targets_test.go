@@ -177,12 +177,3 @@ func TestOverrunOfOneCallIsNoEnergyOfAnother(t *testing.T) {
 	assert.InDelta(t, 8*6000.0/3600, fleet.MeasureCallEnergy(6000, Interval{start, getInstant(9)}, end), 1e-6)
 	assert.InDelta(t, 9*4000.0/3600, fleet.MeasureCallEnergy(4000, Interval{start, end}, end), 1e-6)
 }
-
-func TestOrderYieldsToARechargeOnlyIfASaleLacksEnergy(t *testing.T) {
-	claims := []Claim{newClaim("", Order, 1000, 1, 11), newClaim("", Sale, 3600, 11, 21)}
-	for deliverableWh, isViolation := range map[float64]bool{11: false, 12: true} {
-		fleet := newFleet(claims, [][2]float64{{1, -2000}, {11, 3600}}...)
-		result := editStates(fleet, func(_ units.Instant, state *SiteState) { state.DeliverableWh = deliverableWh })
-		assert.Equal(t, isViolation, len(result.Violations) > 0, "with %.0f Wh", deliverableWh)
-	}
-}
