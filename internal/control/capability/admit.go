@@ -97,7 +97,7 @@ func findNewDisplacement(before, after position.Position) *shortfall {
 // that falls short only if it moves that target toward what the sites can hold.
 func (f *Fleet) findNewShortfall(before, after position.Position, variant assumptions) (found *shortfall) {
 	boundaries := f.listBoundaries([]position.Position{before, after})
-	newSlots := buildSlots(after, boundaries)
+	newSlots := f.buildSlots(after, boundaries)
 	var oldSlots []slot
 	var baseline *solution
 	f.solveSlots(newSlots, variant, func(added shortfall) bool {
@@ -112,7 +112,7 @@ func (f *Fleet) findNewShortfall(before, after position.Position, variant assump
 				float64(added.missing.Abs()-old.missing.Abs()) <= getTolerance(added.target.Power)
 		}
 		if oldSlots == nil {
-			oldSlots = buildSlots(before, boundaries)
+			oldSlots = f.buildSlots(before, boundaries)
 		}
 		hadTarget := dispatch.FindTarget(oldSlots[added.slot].targets, added.target.Region) != nil
 		if hadTarget && baseline == nil {

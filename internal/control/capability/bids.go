@@ -40,9 +40,11 @@ type side struct {
 	headroom, rating, stock float64
 	// weight is the part of stock that the site keeps for each unit of a level.
 	weight float64
+	// surplus is the part of stock that the site's region does not need later. It may be negative.
+	surplus float64
 }
 
-// level divides a target: each site keeps a stock in proportion to its weight, and gives the rest.
+// level divides a target: each site keeps a surplus in proportion to its weight, and gives the rest.
 //
 // Weighing sites by rating draws on those that can last longest, which is optimal for any sequence in one direction.
 // A charge before a discharge weighs them by capacity instead, so that sites with a short duration are not left empty.
@@ -52,7 +54,7 @@ type level struct {
 }
 
 func (s *side) getPower(height float64) float64 {
-	return clamp(s.stock-height*s.weight, 0, s.headroom)
+	return clamp(s.surplus-height*s.weight, 0, s.headroom)
 }
 
 func (b *bid) getPower(at level) float64 {
@@ -73,9 +75,14 @@ func (s *Site) computeBid(state reach, bounds limits, current *slot) bid {
 	if current.precedesDischarge {
 		chargeWeight = s.getUsableCapacity() + 1
 	}
+	var kept float64
+	if current.keptHours != nil {
+		kept = bounds.maxPower * current.keptHours[s.Region] / hours
+	}
+	rating, stock := bounds.maxPower-base, emptying-base
 	return bid{base: base, sides: [2]side{
-		discharge: {maxPower - base, bounds.maxPower - base, emptying - base, bounds.maxPower - base},
-		charge:    {base - minPower, base - bounds.minPower, base - filling, chargeWeight},
+		discharge: {maxPower - base, rating, stock, rating, stock - kept},
+		charge:    {base - minPower, base - bounds.minPower, base - filling, chargeWeight, base - filling},
 	}}
 }
 
@@ -88,7 +95,7 @@ func (b *bid) moveBase(power float64) bid {
 		if weight == offered.rating { // A weight by capacity stays comparable with those of the other sites.
 			weight = max(weight, rating)
 		}
-		moved.sides[index] = side{offered.headroom - used, rating, offered.stock - used, weight}
+		moved.sides[index] = side{offered.headroom - used, rating, offered.stock - used, weight, offered.surplus - used}
 	}
 	return moved
 }
@@ -148,19 +155,23 @@ func (g *bidGroup) findLevel(power float64) (found level, delivered float64) {
 		if offered := &g.bids[index].sides[found.direction]; offered.headroom > 0 && offered.rating > 0 {
 			g.sides = append(g.sides, *offered)
 			total.headroom += offered.headroom
-			total.stock += offered.stock
+			total.surplus += offered.surplus
 			total.weight += offered.weight
-			if offered.stock > upper*offered.weight {
-				upper = offered.stock / offered.weight
+			if offered.surplus > upper*offered.weight {
+				upper = offered.surplus / offered.weight
+			}
+			if offered.surplus-offered.headroom < lower*offered.weight {
+				lower = (offered.surplus - offered.headroom) / offered.weight
 			}
 		}
 	}
 	amount := math.Abs(power - g.base)
 	if amount >= total.headroom {
+		found.height = lower
 		return found, g.base + found.direction.getSign()*total.headroom
 	}
 	// Newton's method on a piecewise linear sum, which falls from total.room at lower to zero at upper.
-	found.height = (total.stock - amount) / total.weight
+	found.height = (total.surplus - amount) / total.weight
 	if amount == 0 {
 		found.height = upper
 	}
@@ -185,7 +196,7 @@ func (g *bidGroup) findLevel(power float64) (found level, delivered float64) {
 // sumSides returns the power of sides at a level, and the rate at which it falls as the level rises.
 func sumSides(sides []side, height float64) (sum, slope float64) {
 	for _, offered := range sides {
-		if power := offered.stock - height*offered.weight; power >= offered.headroom {
+		if power := offered.surplus - height*offered.weight; power >= offered.headroom {
 			sum += offered.headroom
 		} else if power > 0 {
 			sum += power

@@ -97,7 +97,7 @@ func (f *Fleet) searchUnsoldEnd(claims position.Position, order position.Claim) 
 	start := max(order.Start, f.Position.Time)
 	length := float64(order.End - start)
 	order.Power = scalePower(order.Power, 1/marginFactor)
-	tolerated := f.solveClaims(claims, firm).getToleratedMiss()
+	tolerated := addSearchTolerance(f.solveClaims(claims, firm).sumMissedSales())
 	return start + fleet.UnixMilli(length*searchFraction(1, func(fraction float64) bool {
 		order.End = start + fleet.UnixMilli(length*fraction)
 		return f.solveClaims(claims.Add(order), firm).sumMissedSales() <= tolerated

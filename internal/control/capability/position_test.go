@@ -204,3 +204,30 @@ func TestActiveCallReleasesNothingASecondTime(t *testing.T) {
 		requireFirmPower(t, expectedKWh/4, block.Up.Power)
 	}
 }
+
+// Both sites last equally long, and the north has just enough for half of the fleet's sale and for its own. The south
+// can give all of the fleet's.
+func TestOrderGetsEnergyThatAnotherSiteCanReplace(t *testing.T) {
+	north, south := newSite(200), newSite(200)
+	south.Region, south.Capacity = 1, south.Charge
+	f := newTestFleet(north, south)
+	regional := newRequest(1.25, 1, 67.8)
+	regional.Scope = 0
+	require.Nil(t, f.submitSchedule(newRequest(0.25, 1, 39)).Refusal)
+	require.Nil(t, f.submitSchedule(regional).Refusal)
+	order := position.Claim{Kind: position.KindOrder, Start: testTime, End: getHour(0.25), Power: 100 * units.Kilowatt}
+	f.Fleet = Fleet{Supply: f.Supply, Position: f.Position.Add(order)}
+	bands := slices.Collect(f.ComputeReservation(nil).ListBands(testTime, testTime))
+	require.Greater(t, north.Charge-bands[0].Min, order.Power.For(10*time.Minute))
+}
+
+// The first site's recharge exceeds the purchase unless the second offsets it, which is no energy of the sale.
+func TestNoSiteChargesAgainstAnOrderToOffsetAFloorLater(t *testing.T) {
+	f := newTestFleet(newSite(100), newSite(100))
+	require.Nil(t, f.submitSchedule(newRequest(0.25, 0.25, -10)).Refusal)
+	f.Supply = newTestFleet(newSite(0), newSite(100)).Supply
+	f.placeOrder(0, 15*time.Minute, 10)
+	reservation := f.ComputeReservation(nil)
+	require.False(t, reservation.OverridesOrders)
+	require.Len(t, reservation.Risks, 1)
+}

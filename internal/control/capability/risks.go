@@ -33,18 +33,18 @@ func (f *Fleet) getServed() position.Position {
 func (f *Fleet) solveServed(variant assumptions) (_ *solution, needsRecharge bool) {
 	claims := f.getServed()
 	resting := f.solveClaims(claims.GetFirm(), variant)
-	if resting.sumMissedSales() == 0 || !claims.Has(position.KindOrder, position.KindSignal) {
+	if resting.sumUndelivered() == 0 || !claims.Has(position.KindOrder, position.KindSignal) {
 		return resting, false
 	}
 	recharging := f.solveClaims(claims.RemoveOptional().GetFirm(), variant)
-	if resting.sumMissedSales() <= recharging.getToleratedMiss() {
+	if resting.sumUndelivered() <= addSearchTolerance(recharging.sumUndelivered()) {
 		return resting, false
 	}
 	return recharging, true
 }
 
-// getToleratedMiss returns the highest sumMissedSales that counts as no worse than that of s.
-func (s *solution) getToleratedMiss() float64 { return 1 + s.sumMissedSales()*(1+searchPrecision) }
+// addSearchTolerance returns the highest missed energy that counts as no more than energy.
+func addSearchTolerance(energy float64) float64 { return 1 + energy*(1+searchPrecision) }
 
 // listSales returns the schedules that a shortfall can hit: those of its scope and, if the fleet's shortfall exceeds
 // them, the regions', whose power a call then takes (D1).
@@ -94,6 +94,16 @@ func (s *solution) listMissedSales() []shortfall {
 func (s *solution) sumMissedSales() (energy float64) {
 	for _, found := range s.listMissedSales() {
 		energy += float64(found.missing.Abs()) * s.slots[found.slot].hours
+	}
+	return energy
+}
+
+// sumUndelivered is sumMissedSales without the targets that the sites exceed, as a floor's recharge exceeds a purchase.
+func (s *solution) sumUndelivered() (energy float64) {
+	for _, found := range s.listMissedSales() {
+		if units.LimitAmount(found.missing, found.target.Power) != 0 {
+			energy += float64(found.missing.Abs()) * s.slots[found.slot].hours
+		}
 	}
 	return energy
 }

@@ -31,6 +31,9 @@ type slot struct {
 	hasFleetOrder bool
 	// precedesDischarge is true if a discharge target follows without a slot in which all sites are free to charge.
 	precedesDischarge bool
+	// keptHours holds, by region, the time at rated power that the region's own later targets need of its present
+	// charge. Its sites count without that energy when the fleet's target is divided. It is nil if there is none.
+	keptHours []float64
 	// releasedEnergy is what the active calls have taken from the commitment by the end of the slot. followsCall is
 	// true from the start of the first call on.
 	releasedEnergy float64
@@ -79,7 +82,7 @@ func (s *Supply) listBoundaries(positions []position.Position, extra ...fleet.Un
 }
 
 // buildSlots divides claims at boundaries, which include their starts and ends.
-func buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
+func (s *Supply) buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
 	slots, followsCall := make([]slot, len(boundaries)-1), false
 	for index, interval := range claims.ListIntervals(boundaries...)[:len(slots)] {
 		current := &slots[index]
@@ -114,7 +117,30 @@ func buildSlots(claims position.Position, boundaries []fleet.UnixMilli) []slot {
 			return target.Power > 0 || next.precedesDischarge
 		})
 	}
+	s.setKeptHours(slots, claims.RegionCount)
 	return slots
+}
+
+// setKeptHours sets keptHours in the slots in which the fleet has a target.
+func (s *Supply) setKeptHours(slots []slot, regionCount int) {
+	rated, kept := make([]float64, regionCount), make([]float64, regionCount)
+	for index := range s.cohorts {
+		rated[s.cohorts[index].Region] -= float64(s.cohorts[index].Power.Min)
+	}
+	isPositive := func(hours float64) bool { return hours > 0 }
+	for index := len(slots) - 1; index >= 0; index-- {
+		current := &slots[index]
+		if dispatch.FindTarget(current.targets, dispatch.FleetRegion) != nil && slices.ContainsFunc(kept, isPositive) {
+			current.keptHours = slices.Clone(kept)
+		}
+		for region, targetIndex := range current.targetByRegion {
+			if targetIndex == noTarget {
+				kept[region] = max(kept[region]-preparationFraction*current.hours, 0)
+			} else if target := current.targets[targetIndex]; target.Region == region {
+				kept[region] = max(kept[region]+float64(target.Power)/max(rated[region], 1)*current.hours, 0)
+			}
+		}
+	}
 }
 
 func (s *slot) setTargets(targets []dispatch.Target, regionCount int) {
@@ -140,6 +166,6 @@ func (s *slot) hasClaim(kind position.Kind) bool {
 // isSolvedLike reports whether s and other, which start at the same time, give the same result from the same state.
 func (s *slot) isSolvedLike(other *slot) bool {
 	return s.end == other.end && slices.Equal(s.targets, other.targets) && s.hasFleetOrder == other.hasFleetOrder &&
-		slices.Equal(s.isOptional, other.isOptional) &&
+		slices.Equal(s.isOptional, other.isOptional) && slices.Equal(s.keptHours, other.keptHours) &&
 		(s.precedesDischarge == other.precedesDischarge || len(s.targets) == 0)
 }

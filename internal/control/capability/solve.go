@@ -74,7 +74,7 @@ type checkpoint struct {
 
 // solveClaims returns the solution for claims, with further slot boundaries at the extra times.
 func (f *Fleet) solveClaims(claims position.Position, variant assumptions, extra ...fleet.UnixMilli) *solution {
-	return f.solveSlots(buildSlots(claims, f.listBoundaries([]position.Position{claims}, extra...)), variant, nil)
+	return f.solveSlots(f.buildSlots(claims, f.listBoundaries([]position.Position{claims}, extra...)), variant, nil)
 }
 
 // solveSlots simulates slots in order. Unless shouldStop is nil, it ends at the first shortfall that satisfies it.
