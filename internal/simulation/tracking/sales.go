@@ -128,28 +128,3 @@ func (s *span) isEvident() bool {
 	return !s.hasHiddenStop &&
 		!slices.Contains([]Reason{NoQuorum, LapsedLease, ReceiptInTransit, UnknownOutcome}, s.excuse)
 }
-
-// BoundAttributionError bounds the energy in window that meters cannot assign to one trade: the error of every scope,
-// and the steps at the ends of window, whose times are uncertain by OnsetError. The trades are due for calendarDuration,
-// which differs from that of window by the drift of the center's clocks. Each scope's energy is rounded to whole
-// watt-hours.
-func (f *Fleet) BoundAttributionError(window Interval, calendarDuration time.Duration) (energyWh float64) {
-	drift := (window.getDuration() - calendarDuration).Abs()
-	for _, scope := range f.Scopes {
-		energyWh += 0.5 + float64(scope.getPower((window.Start+window.End)/2).Abs())*drift.Hours()
-		for _, t := range [...]units.Instant{window.Start, window.End} {
-			step := scope.getPower(t.Add(f.ResponseTime)) - scope.getPower(t.Add(-f.ResponseTime))
-			energyWh += float64(step.Abs()) * f.OnsetError.Hours()
-		}
-	}
-	for t := window.Start; t < window.End; t = t.Add(limitsInterval) {
-		for _, scope := range f.Scopes {
-			if target := scope.FindTarget(t); target.Kind == Active {
-				for part, power := range scope.IteratePower(Interval{t, t.Add(limitsInterval)}) {
-					energyWh += float64(target.getRange().getDistance(power)) * part.getDuration().Hours()
-				}
-			}
-		}
-	}
-	return energyWh
-}
