@@ -100,7 +100,7 @@ func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.
 	row, record := l.State.Ledger.Rows[site], &view.Records[site]
 	row.Capacity = view.GetCapacity(site)
 	// Under overlapping accounting a share is the whole floor, so this is the highest floor that needs no charging.
-	_, maxFloor := computePresentShares(&row, &record.Status, lease.Overlapping, overrideRampTime)
+	_, maxFloor := view.computePresentShares(site, &row, lease.Overlapping, overrideRampTime)
 	isChargeKnown := record.IsReachable(view.Now) && record.Status.Flags&wire.FlagChargeInvalid == 0
 	var peakEnergy units.WattHours
 	if int(site) < len(l.sitePlans.bySite) {

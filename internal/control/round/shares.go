@@ -89,8 +89,8 @@ func (v *View) describeShare(index units.SiteIndex, yieldsToRaises bool) allocat
 	if yieldsToRaises && saved.RaiseTarget > row.ClientReserve && v.hasNearRaise(index) {
 		row.ClientReserve = max(row.ClientReserve, min(saved.RaiseTarget, escrow.GetUsableCapacity(row.Capacity)))
 	}
-	accounting, delivery, status := v.State.Ledger.Policy.Accounting, v.getInstalledDelivery(index), &record.Status
-	present, confirmable := computePresentShares(&row, status, accounting, v.getRampTime())
+	accounting, delivery := v.State.Ledger.Policy.Accounting, v.getInstalledDelivery(index)
+	present, confirmable := v.computePresentShares(index, &row, accounting, v.getRampTime())
 	site := allocator.Site{
 		Region: row.Region, State: allocator.Active, Weight: saved.Weight,
 		CanIncrease: canRaise, FloorNeedsRoom: needsRoom,
@@ -124,12 +124,16 @@ func (v *View) getRampTime() time.Duration {
 
 // computePresentShares returns the stored energy that a site can hold as a share without charging: present leaves
 // the buffer that floors never occupy in a full battery, and confirmable only what the site needs to come to rest.
-func computePresentShares(
-	row *escrow.Row, status *wire.Status, accounting lease.Accounting, rampTime time.Duration,
+func (v *View) computePresentShares(
+	index units.SiteIndex, row *escrow.Row, accounting lease.Accounting, rampTime time.Duration,
 ) (present, confirmable units.WattHours) {
+	status, statusAge := &v.Records[index].Status, v.Now.Sub(v.Records[index].SampledAt)
 	limit, buffer := row.GetShareLimit(accounting), row.Capacity-escrow.GetUsableCapacity(row.Capacity)
 	present = limit
-	if missing := row.Capacity - status.Charge; missing > buffer/2 { // A battery stops charging just short of full.
+	// The discharge goes on from the status until the envelope arrives.
+	discharged := max(status.Power, 0).For(min(statusAge, lease.Duration) + lease.ReportInterval)
+	missing := row.Capacity - status.Charge + discharged
+	if missing > buffer/2 { // A battery stops charging just short of full.
 		present = max(limit-missing, min(row.Confirmed, limit))
 	}
 	restMargin := status.RestLevel - status.Held

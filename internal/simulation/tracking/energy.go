@@ -310,8 +310,29 @@ func (f *Fleet) hasCallBehind(t units.Instant) bool {
 		run := Interval{call.Start.Start, call.End.Start}
 		// The center learns of the delivered energy only with the sites' next reports.
 		dueWh := float64(call.Power) * (min(run.End, t).Sub(run.Start) + f.ResponseTime).Hours()
-		return f.MeasureCallEnergy(call.Power, run, t) < dueWh
+		return f.getCallEnergy(call, run, t) < dueWh
 	})
+}
+
+// callCheckpointInterval bounds the time that getCallEnergy integrates anew.
+const callCheckpointInterval = 5 * time.Second
+
+// getCallEnergy is MeasureCallEnergy, continued from the last checkpoint before t.
+func (f *Fleet) getCallEnergy(call *Claim, run Interval, t units.Instant) float64 {
+	if f.callEnergies == nil {
+		f.callEnergies = map[*Claim][]float64{}
+	}
+	getTime := func(index int) units.Instant { return run.Start.Add(time.Duration(index) * callCheckpointInterval) }
+	energiesWh, last := f.callEnergies[call], int(t.Sub(run.Start)/callCheckpointInterval)
+	if energiesWh == nil {
+		energiesWh = []float64{0}
+	}
+	for index := len(energiesWh) - 1; index < last; index++ {
+		addedWh := f.MeasureCallEnergy(call.Power, Interval{getTime(index), run.End}, getTime(index+1))
+		energiesWh = append(energiesWh, energiesWh[index]+addedWh)
+	}
+	f.callEnergies[call] = energiesWh
+	return energiesWh[last] + f.MeasureCallEnergy(call.Power, Interval{getTime(last), run.End}, t)
 }
 
 // listOpenCalls returns the calls that run at t, or that may run on.

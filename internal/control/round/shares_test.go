@@ -1,0 +1,21 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/lease"
+)
+
+func TestShareLeavesWhatASiteDischargesAfterItsStatus(t *testing.T) {
+	const statusAge = 5 * time.Second
+	f := newTestFleet(t)
+	view, row, record := f.GetView(f.getTime()), f.State.Ledger.Rows[0], &f.Contacts.Records[0]
+	record.SampledAt = f.now.Add(-statusAge)
+	atRest, _ := view.computePresentShares(0, &row, lease.Stacked, 0)
+	record.Status.Power = testRatedPower
+	discharging, _ := view.computePresentShares(0, &row, lease.Stacked, 0)
+	require.Equal(t, testRatedPower.For(statusAge+lease.ReportInterval), atRest-discharging)
+}
