@@ -14,12 +14,11 @@ const (
 	overloadDuration = lease.ReportInterval
 )
 
-// DetectTimeouts calls Handler.DetectTimeouts, and notes whether the node is overloaded.
-func (t *Table) DetectTimeouts(now, readThrough units.Instant) {
-	if now.Sub(readThrough) >= overloadLag {
+// RecordLag notes that messages have waited since the given time.
+func (t *Table) RecordLag(now, since units.Instant) {
+	if now.Sub(since) >= overloadLag {
 		t.overloadedUntil.Store(max(t.overloadedUntil.Load(), int64(now.Add(overloadDuration))))
 	}
-	t.config.Handler.DetectTimeouts(readThrough)
 }
 
 // IsOverloaded reports whether the node has recently been late. It then sends no copies and slows down backlogs, and

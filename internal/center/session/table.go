@@ -176,6 +176,11 @@ func (t *Table) HandOverSites(now units.Instant, count int) {
 	}
 }
 
+// DetectTimeouts calls Handler.DetectTimeouts.
+func (t *Table) DetectTimeouts(readThrough units.Instant) {
+	t.config.Handler.DetectTimeouts(readThrough)
+}
+
 // EvictSpare refuses one spare connection, if there is any.
 func (t *Table) EvictSpare() {
 	t.mutex.Lock()

@@ -41,6 +41,8 @@ type receivedPacket struct {
 type packetInbox struct {
 	packets []receivedPacket
 	storage []byte
+	// readAt is the time at which the first was read.
+	readAt units.Instant
 }
 
 // inboxPool lets the garbage collector free the inboxes of a burst.
@@ -74,9 +76,9 @@ func computeReadInterval(socket *netpoll.DatagramSocket) time.Duration {
 // readPackets moves the waiting packets from the socket, whose buffer may be small, to their connections. A request
 // and its retries then get one answer, so the cost of a packet falls as the node falls behind.
 func (l *loop) readPackets() {
-	count := 0
+	now, count := clock.Now(), 0
 	for packet := range l.datagrams.ReceiveDatagrams {
-		l.routePacket(packet)
+		l.routePacket(packet, now)
 		count++
 		if count == maxReadCount {
 			break
@@ -85,9 +87,12 @@ func (l *loop) readPackets() {
 	if count > 0 && l.readInterval < pollInterval {
 		l.readTimer.Reset(l.readInterval)
 	}
+	if len(l.readable) > 0 {
+		l.RecordLag(now, l.readable[0].inbox.readAt)
+	}
 }
 
-func (l *loop) routePacket(packet netpoll.Datagram) {
+func (l *loop) routePacket(packet netpoll.Datagram, now units.Instant) {
 	if placement.IsTicket(packet.Data) {
 		l.Balancer.HandleTicket(packet.Data, packet.Peer.GetAddrPort())
 		return
@@ -98,6 +103,7 @@ func (l *loop) routePacket(packet netpoll.Datagram) {
 	}
 	if c.inbox == nil {
 		c.inbox, l.readable = inboxPool.Get().(*packetInbox), append(l.readable, c)
+		c.inbox.readAt = now
 	}
 	c.inbox.addPacket(packet)
 }
@@ -106,11 +112,12 @@ func (l *loop) routePacket(packet netpoll.Datagram) {
 // Retries do, because their acknowledgements may be among those packets.
 func (l *loop) processPackets() {
 	l.readPackets()
-	readAt, readCount := clock.Now(), len(l.readable)
-	for start := 0; start < readCount; start += windowSize {
+	readAt := clock.Now()
+	for remainingCount := len(l.readable); remainingCount > 0; remainingCount -= windowSize {
 		l.queueRepetitions(0)
 		l.writeQueue()
-		l.batch = append(l.batch[:0], l.readable[start:min(start+windowSize, readCount)]...)
+		l.batch = append(l.batch[:0], l.readable[:min(remainingCount, windowSize)]...)
+		l.readable = slices.Delete(l.readable, 0, len(l.batch))
 		now := clock.Now()
 		l.processBatch(func(c *connection) {
 			c.handlePackets(now)
@@ -120,7 +127,6 @@ func (l *loop) processPackets() {
 			l.readPackets()
 		}
 	}
-	l.readable = slices.Delete(l.readable, 0, readCount)
 	l.queueRepetitions(readAt)
 }
 

@@ -31,7 +31,7 @@ type loop struct {
 	packetPacer *rate.Limiter
 	order       writeOrder[*connection]
 	unsent      []netpoll.Datagram
-	// readable holds the connections that have an inbox.
+	// readable holds the connections that have an inbox, in the order of their first packets.
 	readable []*connection
 	// readTimer runs while packets arrive, if readInterval is shorter than pollInterval.
 	readTimer    *time.Timer
@@ -61,7 +61,7 @@ func (l *loop) run(ctx context.Context) {
 				l.writeQueue()
 			}
 			// After a stall, the reader of the UDP socket needs one more pass to catch up.
-			l.DetectTimeouts(clock.Now(), previousPollAt)
+			l.DetectTimeouts(previousPollAt)
 			previousPollAt = polledAt
 		case <-sweep.C:
 			l.sweepConnections()
@@ -115,7 +115,7 @@ func (l *loop) writeQueue() {
 			return
 		}
 		l.readPackets()
-		if l.IsOverloaded(clock.Now()) && len(l.readable) > 0 {
+		if len(l.readable) > 0 && l.IsOverloaded(clock.Now()) {
 			l.windowRetry = time.After(windowRetryInterval)
 			return
 		}

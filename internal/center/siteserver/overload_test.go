@@ -17,7 +17,7 @@ func TestOverloadedNodeAnswersABacklogOnlyWithTheNextReport(t *testing.T) {
 	site.exchangeReport()
 	authtest.ReceiveValue(t, f.submissions)
 	lateAt := clock.Now().Add(time.Hour) // The overload then outlasts the test.
-	f.Server.DetectTimeouts(lateAt, lateAt.Add(-time.Second))
+	f.RecordLag(lateAt, lateAt.Add(-time.Second))
 
 	site.sendMessage(&wire.Backlog{Readings: []wire.Reading{{BootID: 4, Sequence: 1}}})
 	authtest.ReceiveValue(t, f.submissions).done(nil)
