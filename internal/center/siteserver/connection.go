@@ -38,6 +38,8 @@ type connection struct {
 	unsentPacket []byte
 	deadline     units.Instant
 	hasCopies    bool
+	// readableAt is the time at which the connection entered loop.readable, or 0 while it is not in it.
+	readableAt units.Instant
 	// isRepeating is true while the connection is in loop.repeating.
 	isRepeating bool
 	// isPolled is set once the socket is in the poller, and isStarted once its buffered messages are read.

@@ -41,8 +41,6 @@ type receivedPacket struct {
 type packetInbox struct {
 	packets []receivedPacket
 	storage []byte
-	// readAt is the time at which the first was read.
-	readAt units.Instant
 }
 
 // inboxPool lets the garbage collector free the inboxes of a burst.
@@ -88,7 +86,7 @@ func (l *loop) readPackets() {
 		l.readTimer.Reset(l.readInterval)
 	}
 	if len(l.readable) > 0 {
-		l.RecordLag(now, l.readable[0].inbox.readAt)
+		l.RecordLag(now, l.readable[0].readableAt)
 	}
 }
 
@@ -102,8 +100,10 @@ func (l *loop) routePacket(packet netpoll.Datagram, now units.Instant) {
 		return
 	}
 	if c.inbox == nil {
-		c.inbox, l.readable = inboxPool.Get().(*packetInbox), append(l.readable, c)
-		c.inbox.readAt = now
+		c.inbox = inboxPool.Get().(*packetInbox)
+	}
+	if c.readableAt == 0 {
+		c.readableAt, l.readable = now, append(l.readable, c)
 	}
 	c.inbox.addPacket(packet)
 }
@@ -120,6 +120,7 @@ func (l *loop) processPackets() {
 		l.readable = slices.Delete(l.readable, 0, len(l.batch))
 		now := clock.Now()
 		l.processBatch(func(c *connection) {
+			c.readableAt = 0
 			c.handlePackets(now)
 			c.flushOutbox(now)
 		})
@@ -150,6 +151,9 @@ func (l *loop) queueRepetitions(retryDueAt units.Instant) {
 }
 
 func (c *connection) handlePackets(now units.Instant) {
+	if c.inbox == nil {
+		return
+	}
 	for _, packet := range c.inbox.packets {
 		if c.isClosed {
 			break

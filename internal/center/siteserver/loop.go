@@ -31,7 +31,7 @@ type loop struct {
 	packetPacer *rate.Limiter
 	order       writeOrder[*connection]
 	unsent      []netpoll.Datagram
-	// readable holds the connections that have an inbox, in the order of their first packets.
+	// readable holds the connections that have received packets, oldest first.
 	readable []*connection
 	// readTimer runs while packets arrive, if readInterval is shorter than pollInterval.
 	readTimer    *time.Timer
@@ -141,7 +141,9 @@ func (l *loop) writeBatch(count int) {
 			c.isStarted = true
 			c.readMessages() // The handshake may have buffered the first messages.
 		}
-		c.flushOutbox(clock.Now())
+		now := clock.Now()
+		c.handlePackets(now) // Their answers then share the packet.
+		c.flushOutbox(now)
 	})
 	l.packetPacer.ReserveN(startedAt, l.sendPackets())
 	now := clock.Now()
