@@ -38,6 +38,8 @@ type siteObserver struct {
 	limitedAt units.Instant
 	// hasSlowLink is true if messages can have crossed the link late in the present silence.
 	hasSlowLink bool
+	// batteryEventAt is the time of the newest injected event.
+	batteryEventAt units.Instant
 	// Until distrustedUntil, the controller may distrust its battery after an injected event.
 	distrustedUntil units.Instant
 }
@@ -61,6 +63,9 @@ func (o *siteObserver) takeSample() (reserveWh float64) {
 	}
 	if len(o.batteryEvents) > o.batteryEventCount || state.IsStopped && now < o.distrustedUntil {
 		o.distrustedUntil = now.Add(lossDetectionTime)
+	}
+	if len(o.batteryEvents) > o.batteryEventCount {
+		o.batteryEventAt = now
 	}
 	o.measureSilence(&state)
 	o.measureUnobservedError(&state)
@@ -99,10 +104,12 @@ func (o *siteObserver) computeHeadroom(battery simulated.State, share units.Watt
 }
 
 // updateReachedShare also accepts a share that the charge covered when it was saved. Its envelope may arrive late, or
-// together with a client's raise.
+// together with a client's raise. So does one that lay within the base, or that was saved before the site could report
+// a loss of charge.
 func (o *siteObserver) updateReachedShare(chargeWh float64) {
 	if state := o.center.newestVoter.control.State; o.isRegistered() && int(o.index) < len(state.Sites) {
-		if floors := state.GetFloors(o.index); chargeWh >= float64(floors.Total()) {
+		floors, isLossUnreported := state.GetFloors(o.index), o.sim.now.Sub(o.batteryEventAt) < saveTimeout
+		if chargeWh >= float64(floors.Total()) || floors.Total() == floors.Base() || isLossUnreported {
 			o.coveredShare = floors.Share
 		}
 	}
