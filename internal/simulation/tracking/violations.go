@@ -110,7 +110,7 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 			return HigherClaim
 		}
 	}
-	if f.isNeededByFleet(scope, s) || f.isPreparingForSale(scope, s) {
+	if f.isNeededByFleet(scope, s) {
 		return HigherClaim
 	}
 	if s.power > target.High && f.hasCallBehind(t) {
