@@ -76,15 +76,16 @@ func (l CallLog) ListPredecessors() CallLog {
 }
 
 // GetEarmarkedEnergy returns the free charge that no trade may spend: what the active calls have yet to deliver, and
-// what their predecessors have released and not delivered (D5).
-func (l CallLog) GetEarmarkedEnergy(now UnixMilli) (energy units.WattHours) {
-	for _, call := range l.ListActive() {
+// what their predecessors have released and not delivered, unless the contingency can refill that (D5).
+func (s *State) GetEarmarkedEnergy(now UnixMilli) (energy units.WattHours) {
+	for _, call := range s.Calls.ListActive() {
 		energy += call.GetRemainingEnergy(now)
 	}
-	for _, call := range l.ListPredecessors() {
-		energy += max(call.Released-call.Run.GetEnergy(), 0)
+	unused, uncovered := units.WattHours(0), s.Ledger.ActiveCommitment-s.Ledger.Confirmed
+	for _, call := range s.Calls.ListPredecessors() {
+		unused, uncovered = unused+max(call.Released-call.Run.GetEnergy(), 0), uncovered+call.Released
 	}
-	return energy
+	return energy + units.LimitAmount(uncovered, unused)
 }
 
 // cloneOpen returns a copy of all that a request or the passing of time can change. It keeps the last ID.

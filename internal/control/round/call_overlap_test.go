@@ -24,6 +24,21 @@ func TestOrderGetsNothingOfAnOverlappingCallThatEndsEarly(t *testing.T) {
 	require.InEpsilon(t, request.Power.For(duration).KWh(), m.meterFor(t, duration).KWh(), 0.01, "discharged energy")
 }
 
+// The contingency exceeds the first call's energy, so the commitment needs none of what that call has left.
+func TestOrderGetsAnEndedCallsEnergyIfTheContingencyCoversIt(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	request := fleet.CallRequest{Power: callTestPower / 4, Duration: callTestDuration / 2}
+	first := m.placeCall(request).ID
+	m.runFor(5 * time.Second)
+	m.placeCall(request)
+	m.runFor(5 * time.Second)
+	m.submitChange(fleet.Change{EndCall: first})
+	const duration = 5 * time.Minute
+	require.Greater(t, m.meterFor(t, duration), request.Power.For(duration+request.Duration/2))
+	m.runFor(request.Duration)
+	require.Equal(t, callTestCommitment, m.State.Ledger.ActiveCommitment)
+}
+
 // The fleet has 8 MW. Only the short call's 20 s lack power.
 func TestShortfallOfOverlappingCallsEndsWithTheShorter(t *testing.T) {
 	f := newTestFleet(t)
