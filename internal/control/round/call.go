@@ -78,8 +78,11 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 // It reports whether the check has passed.
 func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Command) bool {
 	state, allowsSplit := &l.allocation, l.State.Standby.AllowsCallInSplit
+	isSplit := view.FindSplit() != ""
+	// The setting lets a call spend shares in a split, and a grant that the site does not hold is none to spend (P4).
+	supply.withdrawsGrants = supply.call.HasSpent && !isSplit
 	switch age := state.check.getProbeAge(view.Now); {
-	case !supply.needsRelease() || l.State.AwaitsCommitment || !allowsSplit && view.FindSplit() != "":
+	case !supply.needsRelease() || l.State.AwaitsCommitment || !allowsSplit && isSplit:
 		state.check = contactCheck{}
 		return false
 	case view.Now > state.check.deadline:
@@ -90,6 +93,7 @@ func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Comm
 				supply.sites[index].releasable, supply.sites[index].chargesForGrant = 0, false
 			}
 		}
+		supply.withdrawsGrants = supply.withdrawsGrants && l.checks.findSplit(state.check, view) == ""
 		command.Shares = supply.releaseShares()
 		if len(command.Shares) > 0 || !supply.call.HasSpent {
 			command.EvidenceTerm, state.check = l.term, contactCheck{}

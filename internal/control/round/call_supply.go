@@ -41,6 +41,8 @@ type callSupply struct {
 	// maxPower is the rated power of the sites in contact.
 	maxPower units.Watts
 	sites    []callSource
+	// withdrawsGrants makes a release also lower the sites that charge for a grant.
+	withdrawsGrants bool
 }
 
 // computeCallSupply needs at least one call.
@@ -170,7 +172,7 @@ func (s *callSupply) getRelease() units.WattHours {
 // site's charging.
 func (s *callSupply) needsRelease() bool {
 	return !s.call.HasSpent || s.getRelease() >= max(s.power.For(minReleaseTime), 1) ||
-		slices.ContainsFunc(s.sites, func(site callSource) bool { return site.chargesForGrant })
+		s.withdrawsGrants && slices.ContainsFunc(s.sites, func(site callSource) bool { return site.chargesForGrant })
 }
 
 // releaseShares returns the lowered shares, and counts their energy as free. Sites that can deliver it come first.
@@ -189,7 +191,7 @@ func (s *callSupply) releaseShares() (shares fleet.SiteValues[units.WattHours]) 
 		}
 	}
 	for index := range units.SiteIndex(len(s.sites)) {
-		if site := &s.sites[index]; site.released > 0 || site.chargesForGrant && s.call.HasSpent {
+		if site := &s.sites[index]; site.released > 0 || site.chargesForGrant && s.withdrawsGrants {
 			shares.Add(index, s.view.convertToShare(index, site.share-site.released))
 		}
 	}

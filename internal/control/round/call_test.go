@@ -345,6 +345,20 @@ func TestNoSiteChargesForAGrantAgainstACall(t *testing.T) {
 	require.Zero(t, m.sumPower((*modelSite).getForcedPower), "forced charging")
 }
 
+func TestCallInASplitWithdrawsNoGrant(t *testing.T) {
+	m := newCallModel(t, escrow.ContingencyLargestRegion)
+	m.updateSettings(fleet.SettingsUpdate{AllowsCallInSplit: new(true)})
+	m.runFor(3 * time.Second)
+	m.placeCall(fleet.CallRequest{Power: callTestPower / 10, Duration: callTestDuration})
+	m.runFor(5 * time.Second)
+	m.setRegionCut(3, true)
+	m.runFor(10 * time.Second)
+	granted := m.State.Ledger.Rows[0].Granted
+	m.sites[0].chargeWh -= 10_000
+	m.runFor(10 * time.Second)
+	require.Equal(t, granted, m.State.Ledger.Rows[0].Granted)
+}
+
 func TestCallMakesUpForSilentSitesThatKeepCharging(t *testing.T) {
 	f := newTestFleet(t)
 	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: -8 * units.Megawatt}}, "")
