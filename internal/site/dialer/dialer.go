@@ -218,7 +218,7 @@ func (d *Dialer) replaceClosedSession(now controller.Time) {
 	d.closeWatch()
 	d.config.Site.HandleDisconnect()
 	d.config.Network.ReportFailure(closed.NodeIndex, closed.closeReason)
-	d.nextAttemptAt = now.Instant.Add(d.schedule.endAttempt(now.Instant, true))
+	d.nextAttemptAt = now.Instant.Add(d.schedule.endAttempt(now.Instant))
 	switch {
 	case errors.As(closed.closeReason, new(controller.SilenceError)):
 		// Silence without a Takeover means that the site's own link is down, for both connections.

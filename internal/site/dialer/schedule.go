@@ -16,14 +16,12 @@ const DialInterval = 700 * time.Millisecond
 // handshake, or two have accepted TCP.
 const BusyInterval = 5 * DialInterval
 
-// An attempt that fails after TCP has connected shows an overloaded node. Each but the first, which may only
-// have met a full one, doubles the time between attempts, up to maxOverloadInterval, for overloadTimeout.
-// Only a cluster with gateways has enough sites for their attempts to sustain an overload, so a site with fewer than
-// minOverloadNodeCount nodes always retries at once. See journal/overload-collapse.md.
+// A node that accepts TCP and ends the attempt within DialInterval has rejected the site: it is full, or does not know
+// the site. Each rejection but the first doubles the time between attempts, up to maxRejectionInterval, for
+// rejectionTimeout. A slower failure needs no backoff, because BusyInterval has limited the attempts beside it.
 const (
-	minOverloadNodeCount = 6
-	maxOverloadInterval  = 4 * time.Second
-	overloadTimeout      = 20 * time.Second
+	maxRejectionInterval = 4 * time.Second
+	rejectionTimeout     = 20 * time.Second
 )
 
 // schedule chooses the node and the time of each connection attempt.
@@ -35,26 +33,27 @@ type schedule struct {
 	startedAt    units.Instant
 	// failureCount is the number of attempts since the last one that outlasted DialInterval.
 	failureCount int
-	// overloadCount is the number of recent signs of overload, and overloadedAt the time of the newest.
-	overloadCount int
-	overloadedAt  units.Instant
+	// rejectionCount is the number of recent rejections, and rejectedAt the time of the newest.
+	rejectionCount int
+	rejectedAt     units.Instant
 }
 
-func (d *schedule) recordOverload(now units.Instant) {
-	if now.Sub(d.overloadedAt) > overloadTimeout {
-		d.overloadCount = 0
+// recordRejection returns the least delay before the next attempt.
+func (d *schedule) recordRejection(now units.Instant) time.Duration {
+	if now.Sub(d.rejectedAt) > rejectionTimeout {
+		d.rejectionCount = 0
 	}
-	d.overloadCount++
-	d.overloadedAt = now
-}
-
-// drawOverloadDelay returns the least time before the next attempt.
-func (d *schedule) drawOverloadDelay(now units.Instant) time.Duration {
-	if d.overloadCount < 2 || len(d.order) < minOverloadNodeCount || now.Sub(d.overloadedAt) > overloadTimeout {
+	d.rejectionCount++
+	d.rejectedAt = now
+	if d.rejectionCount == 1 {
 		return 0
 	}
-	interval := min(DialInterval<<min(d.overloadCount-1, 8), maxOverloadInterval)
-	return interval/2 + time.Duration(d.random.Int64N(int64(interval/2)))
+	return d.drawDelay(min(DialInterval<<min(d.rejectionCount-2, 8), maxRejectionInterval))
+}
+
+// drawDelay returns a random duration between half of limit and limit.
+func (d *schedule) drawDelay(limit time.Duration) time.Duration {
+	return limit - time.Duration(d.random.Int64N(int64(limit/2)))
 }
 
 // newSchedule returns the schedule of a site. It depends only on the arguments.
@@ -83,18 +82,17 @@ func (d *schedule) listOtherNodes() []int {
 	return slices.Concat(d.order[last+1:], d.order[:last])
 }
 
-// endAttempt returns the delay before the next attempt, once the last one has failed or its session has
-// ended. Each node is tried once without delay. After that, each DialInterval has at most two passes over
-// nodes that refuse TCP, or two handshakes.
-func (d *schedule) endAttempt(now units.Instant, startedHandshake bool) time.Duration {
+// endAttempt returns the delay before the next attempt, once the last one has failed or its session has ended. Each node
+// is tried once without delay. After that, each DialInterval has at most two attempts, however many nodes there are.
+func (d *schedule) endAttempt(now units.Instant) time.Duration {
 	elapsed := now.Sub(d.startedAt)
 	if elapsed >= DialInterval {
 		d.failureCount = 0
 		return 0
 	}
 	d.failureCount++
-	if d.failureCount%len(d.order) != 0 && (d.failureCount < len(d.order) || !startedHandshake) {
+	if d.failureCount < len(d.order) {
 		return 0
 	}
-	return max(DialInterval-time.Duration(d.random.Int64N(int64(DialInterval/2)))-elapsed, 0)
+	return max(d.drawDelay(DialInterval)-elapsed, 0)
 }

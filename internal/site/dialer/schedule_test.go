@@ -23,31 +23,26 @@ func TestSitesSpreadEvenlyOverFirstAndSecondNodes(t *testing.T) {
 }
 
 func TestDialRateIsBoundedOnBothSides(t *testing.T) {
-	for startedHandshake, maxAttemptCount := range map[bool]int{true: 3 + 200, false: 3 * 200} {
-		schedule, attemptCount := newSchedule("north-0", 3), 0
+	for _, nodeCount := range []int{3, 18} {
+		schedule, attemptCount := newSchedule("north-0", nodeCount), 0
 		for now := units.Instant(1); now < units.Instant(100*DialInterval); attemptCount++ {
 			schedule.startAttempt(now)
-			delay := schedule.endAttempt(now, startedHandshake)
+			delay := schedule.endAttempt(now)
 			require.True(t, delay >= 0 && delay <= DialInterval, "delay is %v", delay)
-			if attemptCount < 2 {
+			if attemptCount < nodeCount-1 {
 				require.Zero(t, delay, "delay in the first pass")
 			}
 			now = now.Add(delay)
 		}
 		require.GreaterOrEqual(t, attemptCount, 100)
-		require.LessOrEqual(t, attemptCount, maxAttemptCount)
+		require.LessOrEqual(t, attemptCount, nodeCount+200)
 	}
 }
 
-func TestOnlySitesOfLargeClustersBackOffFromOverload(t *testing.T) {
-	now := units.Instant(time.Hour)
-	small, large := newSchedule("north-0", 5), newSchedule("north-0", 15)
-	require.Zero(t, large.drawOverloadDelay(now))
-	for _, expectedSeconds := range []float64{0, 1.4, 2.8, 4, 4} {
-		small.recordOverload(now)
-		large.recordOverload(now)
-		require.Zero(t, small.drawOverloadDelay(now))
-		require.InDelta(t, 0.75*expectedSeconds, large.drawOverloadDelay(now).Seconds(), expectedSeconds/4)
+func TestRejectionsDoubleTheDelayUntilTheyTimeOut(t *testing.T) {
+	schedule, now := newSchedule("north-0", 3), units.Instant(time.Hour)
+	for _, maxSeconds := range []float64{0, 0.7, 1.4, 2.8, 4, 4} {
+		require.InDelta(t, 0.75*maxSeconds, schedule.recordRejection(now).Seconds(), maxSeconds/4)
 	}
-	require.Zero(t, large.drawOverloadDelay(now.Add(overloadTimeout+1)))
+	require.Zero(t, schedule.recordRejection(now.Add(rejectionTimeout+1)))
 }

@@ -22,7 +22,6 @@ func (d *Dialer) continueSearch(now controller.Time) {
 	if now.Instant >= d.nextAttemptAt {
 		d.nextAttemptAt = now.Instant.Add(DialInterval)
 		d.dialNextNode(now.Instant)
-		d.nextAttemptAt = max(d.nextAttemptAt, now.Instant.Add(d.schedule.drawOverloadDelay(now.Instant)))
 	}
 }
 
@@ -106,11 +105,10 @@ func (d *Dialer) failAttempt(now controller.Time, link *Link, reason error) {
 		return
 	}
 	if link == d.attempts[len(d.attempts)-1] {
-		d.nextAttemptAt = now.Instant.Add(d.schedule.endAttempt(now.Instant, link.isConnected))
+		d.nextAttemptAt = now.Instant.Add(d.schedule.endAttempt(now.Instant))
 	}
-	if link.isConnected && !link.IsSpare {
-		d.schedule.recordOverload(now.Instant)
-		d.nextAttemptAt = max(d.nextAttemptAt, now.Instant.Add(d.schedule.drawOverloadDelay(now.Instant)))
+	if link.isConnected && !link.IsSpare && now.Instant.Sub(link.startedAt) < DialInterval {
+		d.nextAttemptAt = max(d.nextAttemptAt, now.Instant.Add(d.schedule.recordRejection(now.Instant)))
 	}
 	d.removeAttempt(link)
 }
@@ -133,7 +131,7 @@ func (d *Dialer) handleAnswer(now controller.Time, link *Link, message wire.Mess
 		d.removeAttempt(link)
 		d.cancelAttempts(func(*Link) bool { return true })
 		d.schedule.setAttempt(link.startedAt, link.NodeIndex)
-		d.schedule.overloadCount = 0
+		d.schedule.rejectionCount = 0
 		d.session, d.spare = link, spareState{primary: message.Node, minDelay: message.SpareDelay}
 		d.scheduleSpare(now.Instant, spareFirstDelay)
 		roundTrip := max(now.Instant.Sub(link.helloSentAt)-message.Wait, 0)
