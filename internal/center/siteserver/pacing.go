@@ -1,6 +1,7 @@
 package siteserver
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"runtime"
@@ -11,7 +12,6 @@ import (
 
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/platform/clock"
-	"zephra.example/zephra/internal/protocol/units"
 )
 
 // A handshake costs as much CPU as a hundred reports. These rates are per pass of the loop, so they fall
@@ -27,13 +27,10 @@ const (
 // getAcceptBurst returns the number of handshakes that an idle node starts at once, which take it about 50 ms.
 func getAcceptBurst() int { return min(64*runtime.GOMAXPROCS(0), 512) }
 
-type queuedConnection struct {
-	net.Conn
-	acceptedAt units.Instant
-}
+var errOverloaded = errors.New("too many connections wait for a handshake at this node")
 
-// pacedListener returns one connection for each token. The others wait in its queue and not in the kernel's: a full
-// kernel queue drops packets of sites that believe that they are connected, and their retries back off for seconds.
+// pacedListener returns one connection for each token. The others wait in its stack and not in the kernel's queue: a
+// full kernel queue drops packets of sites that believe that they are connected, and their retries back off for seconds.
 type pacedListener struct {
 	net.Listener
 	server *Server
@@ -42,7 +39,8 @@ type pacedListener struct {
 
 // queueConnections accepts connections until the listener is closed.
 func (l pacedListener) queueConnections() {
-	defer close(l.server.handshakeQueue)
+	waiting := l.server.waiting
+	defer waiting.close()
 	for {
 		connection, err := l.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -53,19 +51,12 @@ func (l pacedListener) queueConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		if err := l.server.countConnection(); err != nil {
-			l.server.dropConnection(connection, err)
-			continue
-		}
-		select {
-		case l.server.handshakeQueue <- queuedConnection{connection, clock.Now()}:
-		default:
-			l.server.dropConnection(connection, errOverloaded)
+		limitError := l.server.countConnection()
+		for _, evicted := range waiting.push(waitingConnection{connection, clock.Now()}, limitError != nil) {
+			l.server.dropConnection(evicted.Conn, cmp.Or(limitError, errOverloaded))
 		}
 	}
 }
-
-var errOverloaded = errors.New("too many connections wait for a handshake at this node")
 
 // Accept spends no handshake on a site that has left, or soon will.
 func (l pacedListener) Accept() (net.Conn, error) {
@@ -73,17 +64,18 @@ func (l pacedListener) Accept() (net.Conn, error) {
 	// Yielding puts each new handshake behind all runnable work. New goroutines would otherwise overtake the runtime's
 	// global queue, in which thousands of half-done handshakes then delayed this node's heartbeat by seconds.
 	runtime.Gosched()
-	for queued := range l.server.handshakeQueue {
-		switch {
-		case isAbandoned(queued.Conn):
-			l.server.dropConnection(queued.Conn, syscall.ECONNRESET)
-		case clock.Now().Sub(queued.acceptedAt) > maxQueueWait:
-			l.server.dropConnection(queued.Conn, errOverloaded)
+	for {
+		switch newest, exists := l.server.waiting.takeNewest(); {
+		case !exists:
+			return nil, net.ErrClosed
+		case isAbandoned(newest.Conn):
+			l.server.dropConnection(newest.Conn, syscall.ECONNRESET)
+		case clock.Now().Sub(newest.acceptedAt) > maxQueueWait:
+			l.server.dropConnection(newest.Conn, errOverloaded)
 		default:
-			return queued.Conn, nil
+			return newest.Conn, nil
 		}
 	}
-	return nil, net.ErrClosed
 }
 
 // isAbandoned reports whether the peer has closed connection, even if its data is unread.

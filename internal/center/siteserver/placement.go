@@ -45,7 +45,7 @@ func (s *Server) RunPlacementTick() placement.Output {
 	now := clock.Now()
 	output := s.Balancer.RunTick(now, placement.Load{
 		Capacity: ComputeConnectionLimit(s.config.DescriptorLimit),
-		IsBusy:   s.cpu.measureUtilization(now) > maxUtilization || len(s.handshakeQueue) > maxQueuedCount,
+		IsBusy:   s.cpu.measureUtilization(now) > maxUtilization || s.waiting.getCount() > maxQueuedCount,
 	})
 	for _, notice := range output.Notices { // There are notices only once the socket has received tickets.
 		s.datagrams.SendDatagrams([]netpoll.Datagram{{Data: notice.Ticket[:], Peer: netpoll.NewAddress(notice.To)}})

@@ -50,9 +50,8 @@ type Server struct {
 	datagrams *netpoll.DatagramSocket
 	// connectionCount is the number of open sockets, handshakes included.
 	connectionCount atomic.Int64
-	// handshakeQueue holds the accepted connections whose handshake has yet to start.
-	handshakeQueue chan queuedConnection
-	cpu            cpuMeter
+	waiting         *handshakeStack
+	cpu             cpuMeter
 
 	// queueMutex protects queue, the connections that the loop must write to.
 	queueMutex sync.Mutex
@@ -64,7 +63,7 @@ func New(config Config) *Server {
 	s := &Server{config: config, refusalLog: rate.Sometimes{Interval: time.Second}, wake: make(chan struct{}, 1)}
 	config.Sessions.FlushOutput = s.wakeLoop
 	s.Table = session.NewTable(config.Sessions)
-	s.handshakeQueue = make(chan queuedConnection, MaxHandshakeCount)
+	s.waiting = newHandshakeStack()
 	s.Balancer = placement.NewBalancer(placement.Config{
 		Own: placement.NodeStatus{
 			Node:      config.Sessions.Node,
