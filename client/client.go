@@ -49,6 +49,7 @@ type Client struct {
 	preferredIndex atomic.Int64
 	orderSource    string
 	orderSequence  atomic.Uint64
+	retries        retryPacer
 }
 
 // New returns a Client. It opens no connection.

@@ -19,8 +19,6 @@ const (
 	hedgeDelay = 250 * time.Millisecond
 	// hedgeDelayPerByte extends hedgeDelay by 1 s for each MB of body, because bulk requests are slow to parse.
 	hedgeDelayPerByte = time.Microsecond
-	// retryDelay is the pause after as many failed attempts as there are endpoints.
-	retryDelay = 25 * time.Millisecond
 )
 
 type request struct {
@@ -85,8 +83,11 @@ func (c *Client) sendWithRetries(ctx context.Context, r request) ([]byte, *Error
 				failure = result.failure
 			}
 			failureCount++
+			if failureCount == len(c.endpoints) {
+				defer c.retries.addRequest(r)()
+			}
 			if failureCount%len(c.endpoints) == 0 {
-				timer.Reset(retryDelay)
+				timer.Reset(c.retries.drawDelay(r))
 			} else {
 				timer.Reset(0)
 			}
