@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"zephra.example/zephra/internal/center/controlplane"
@@ -20,6 +21,9 @@ type apiBackend struct {
 	watchdog *watchdog
 	// tokens holds the credential.Tokens of the applied state.
 	tokens atomic.Value
+	// readMutex lets one read at a time wait for the replica's lock. Planning would otherwise wait until every read
+	// that an outage has accumulated has been scheduled, at each acquisition. See journal/quorum-return.md.
+	readMutex sync.Mutex
 }
 
 // WatchStatus presents a stalled node as one that is not caught up, so it is not ready and clients try another.
@@ -40,6 +44,8 @@ func (b *apiBackend) WaitForRead(ctx context.Context) error {
 
 func (b *apiBackend) ReadApplied(read func(*round.View)) {
 	_ = b.barrier.waitForSiteStatuses(context.Background()) // Only the end of the context is an error.
+	b.readMutex.Lock()
+	defer b.readMutex.Unlock()
 	b.plane.ReadView(read)
 }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,23 +18,30 @@ type statusBarrier struct {
 	log   *controlLog
 	// passedTerm is the newest term in which this node has had the statuses.
 	passedTerm atomic.Uint64
+	// pollMutex lets one request poll for all. Thousands would keep the awaited statuses from the replica's lock.
+	pollMutex sync.Mutex
 }
 
 // waitForSiteStatuses delays a new leader's first reads, which would otherwise show live sites as unreachable.
 func (b *statusBarrier) waitForSiteStatuses(ctx context.Context) error {
-	for ctx.Err() == nil {
-		status := b.log.getStatus()
-		if !status.IsLeader || b.passedTerm.Load() == status.Term {
-			break
-		}
+	if b.isOpen() {
+		return ctx.Err()
+	}
+	b.pollMutex.Lock()
+	defer b.pollMutex.Unlock()
+	for ctx.Err() == nil && !b.isOpen() {
 		b.plane.RLock()
 		informedTerm := b.plane.GetInformedTerm(clock.Now())
 		b.plane.RUnlock()
-		if informedTerm == status.Term {
-			b.passedTerm.Store(informedTerm)
-		} else {
+		b.passedTerm.Store(informedTerm)
+		if !b.isOpen() {
 			time.Sleep(statusPollInterval)
 		}
 	}
 	return ctx.Err()
+}
+
+func (b *statusBarrier) isOpen() bool {
+	status := b.log.getStatus()
+	return !status.IsLeader || b.passedTerm.Load() == status.Term
 }

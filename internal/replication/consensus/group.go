@@ -30,6 +30,8 @@ type Group struct {
 	writeSignal, taskSignal chan struct{}
 	closeStore              func() error
 	diskAppends             chan replica.Message
+	// readMutex lets one read at a time wait for mutex, so that a burst of reads delays no heartbeat.
+	readMutex sync.Mutex
 
 	// mutex protects the fields below.
 	mutex   sync.Mutex
@@ -93,7 +95,10 @@ func (g *Group) Propose(term uint64, data []byte) error {
 // call. It works on any voter, and without a quorum it waits until ctx ends.
 func (g *Group) WaitForRead(ctx context.Context) error {
 	var sequence uint64
-	if !g.runReplica(func() { sequence = g.replica.RequestRead() }) {
+	g.readMutex.Lock()
+	isRunning := g.runReplica(func() { sequence = g.replica.RequestRead() })
+	g.readMutex.Unlock()
+	if !isRunning {
 		return ErrStopped
 	}
 	return g.readSequence.waitUntil(ctx, g.Done(), func(completed uint64) bool { return completed >= sequence })
