@@ -141,8 +141,10 @@ func New(settings Config) *Server {
 		},
 		TLSClientConfig:     settings.ClientTLS.Clone(),
 		TLSHandshakeTimeout: requestTimeout,
-		ForceAttemptHTTP2:   true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+		// Without a limit, every request that waited for a new leader starts its own TLS handshake there.
+		MaxConnsPerHost:   4,
+		ForceAttemptHTTP2: true,
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
 	}
 	s.bulkTransport = s.transport.Clone()
 	return s

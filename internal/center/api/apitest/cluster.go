@@ -46,6 +46,8 @@ type Cluster struct {
 	ClientTLS     *tls.Config
 	// InterceptSubmit, if set before the first request, runs after a change is applied and can fail the call.
 	InterceptSubmit func(ctx context.Context, node units.NodeID) error
+	// InterceptDial, if set before the first request, runs before a node connects to another.
+	InterceptDial func()
 
 	samplers []*sampling.Sampler
 	records  memoryRecords
@@ -102,7 +104,7 @@ func StartCluster(t testing.TB) *Cluster {
 			Node: node, Cluster: fixedMembership{members: node.ListVoters()},
 			Backend: replica, Telemetry: fixedTelemetry{}, Records: &c.records,
 			ServerTLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}, ClientTLS: c.ClientTLS,
-			Dial:    func(_ context.Context, address string) (net.Conn, error) { return net.Dial("tcp", address) },
+			Dial:    c.dialNode,
 			Sampler: sampler, Reports: reporting.NewService(replica, fixedTelemetry{}),
 			Settlement: settlement.NewService(fixedTelemetry{}, &c.records), AuditQueue: auditQueue, Logger: logger,
 		})
@@ -113,6 +115,13 @@ func StartCluster(t testing.TB) *Cluster {
 		t.Cleanup(func() { _ = server.Close() })
 	}
 	return c
+}
+
+func (c *Cluster) dialNode(_ context.Context, address string) (net.Conn, error) {
+	if c.InterceptDial != nil {
+		c.InterceptDial()
+	}
+	return net.Dial("tcp", address)
 }
 
 func (c *Cluster) saveAuditRecords(ctx context.Context, queue *audit.Queue) {
