@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -41,4 +42,15 @@ func TestOldestConnectionsAreEvicted(t *testing.T) {
 	requireEviction(time.Second, false, 0)
 	requireEviction(time.Second, true, 1)
 	require.Len(t, stack.push(newWaitingConnection(maxQueueWait+time.Second), false), MaxHandshakeCount-2)
+}
+
+func TestLateLoopStartsNoHandshake(t *testing.T) {
+	l := &loop{Server: &Server{}, acceptTokens: make(chan struct{}, acceptsPerPoll)}
+	l.acceptsGrantedAt = clock.Now().Add(-2 * maxAdmissionLag)
+	l.grantAccepts(acceptsPerPoll)
+	require.Empty(t, l.acceptTokens)
+	require.Eventually(t, func() bool {
+		l.grantAccepts(acceptsPerPoll)
+		return len(l.acceptTokens) == acceptsPerPoll
+	}, 10*time.Second, pollInterval)
 }

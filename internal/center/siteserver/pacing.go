@@ -22,6 +22,9 @@ const (
 	// maxQueueWait leaves a site time to finish the handshake before its own timeout of 10 s.
 	maxQueueWait     = 8 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
+	// maxAdmissionLag is the duration of a pass from which the node admits no site. A handshake takes several passes,
+	// and the connected sites all leave when a Receipt takes three times as long.
+	maxAdmissionLag = time.Second
 )
 
 // getAcceptBurst returns the number of handshakes that an idle node starts at once, which take it about 50 ms.
@@ -100,7 +103,13 @@ func configureListener(listener net.Listener) error {
 	return auth.LimitSegmentSize(raw)
 }
 
+// grantAccepts must be called once in each pass of the loop.
 func (l *loop) grantAccepts(count int) {
+	now, previousAt := clock.Now(), l.acceptsGrantedAt
+	l.acceptsGrantedAt = now
+	if previousAt != 0 && now.Sub(previousAt) > maxAdmissionLag {
+		return
+	}
 	for range min(count, cap(l.acceptTokens)-len(l.acceptTokens)) {
 		l.acceptTokens <- struct{}{}
 	}

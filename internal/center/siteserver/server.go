@@ -18,6 +18,7 @@ import (
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/identity/auth"
 	"zephra.example/zephra/internal/platform/netpoll"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // MaxHandshakeCount is the number of newer connections that evict one that has yet to authenticate.
@@ -51,7 +52,9 @@ type Server struct {
 	// connectionCount is the number of open sockets, handshakes included.
 	connectionCount atomic.Int64
 	waiting         *handshakeStack
-	cpu             cpuMeter
+	// acceptsGrantedAt belongs to the loop.
+	acceptsGrantedAt units.Instant
+	cpu              cpuMeter
 
 	// queueMutex protects queue, the connections that the loop must write to.
 	queueMutex sync.Mutex
