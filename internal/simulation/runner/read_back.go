@@ -43,7 +43,7 @@ func (r *readBack) recordSites(ctx, retryContext context.Context, sites []client
 				}
 				stored = newest
 				for index := range batch {
-					err = cmp.Or(err, r.checkDrained(&batch[index], stored[index].Runs))
+					err = cmp.Or(err, r.checkDrained(ctx, &batch[index], stored[index].Runs))
 				}
 				return err
 			})
@@ -138,9 +138,17 @@ func (r *readBack) recordMeterData(data *client.MeterData) {
 
 // checkDrained requires every reading of a site's current boot up to its live status, unless the site was
 // decommissioned. A backlog is sent oldest first, so the readings of earlier boots precede those.
-func (r *readBack) checkDrained(site *client.Site, runs []client.MeterRun) error {
+// If site has no live status, it is read again: a site that has just moved shows none until its clock is known.
+func (r *readBack) checkDrained(ctx context.Context, site *client.Site, runs []client.MeterRun) error {
 	if r.revoked[site.ID] || site.Lease == client.LeaseRetired {
 		return nil
+	}
+	if site.Reading == nil {
+		newest, err := r.voters[0].Client.GetSite(ctx, site.ID)
+		if err != nil {
+			return fmt.Errorf("get site %s, which had no live status: %w", site.ID, err)
+		}
+		site.Reading = newest.Reading
 	}
 	live := site.Reading
 	if live == nil {
