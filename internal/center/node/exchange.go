@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"zephra.example/zephra/internal/center/controlplane"
@@ -19,11 +20,10 @@ const (
 	inboxCapacity = 1024
 	// maxBatchHeaderSize is the size of an encoded batch without its chunk, in bytes.
 	maxBatchHeaderSize = 192
-	// minFlushPause and flushPausePerSite let urgent records share a batch. A voter takes its lock once for each
-	// batch, and in a large fleet each wait for that lock is long.
-	minFlushPause     = 3 * time.Millisecond
-	flushPausePerSite = 250 * time.Nanosecond
-	maxFlushPause     = contact.FlushInterval / 2
+	// urgentBatchInterval is the least mean time between two batches of urgent records at the leader, from all nodes
+	// together. Each node pauses for its part of that rate, so that its records share a batch.
+	urgentBatchInterval = time.Millisecond
+	maxFlushPause       = contact.FlushInterval / 2
 )
 
 // statusExchange carries site statuses, the leader's probes and state hashes between this node and the others.
@@ -34,6 +34,8 @@ type statusExchange struct {
 	logger    *slog.Logger
 
 	flushRequests signal
+	// nodeCount is the number of running voters and gateways, or 0 before the first tick of the placement.
+	nodeCount atomic.Int64
 }
 
 func (e *statusExchange) publishRecords(ctx context.Context) {
@@ -46,9 +48,9 @@ func (e *statusExchange) publishRecords(ctx context.Context) {
 		}
 		timer.Reset(contact.FlushInterval)
 		e.monitor.startStep()
-		siteCount := e.plane.FlushRecords()
+		e.plane.FlushRecords()
 		e.monitor.endStep()
-		time.Sleep(min(max(minFlushPause, flushPausePerSite*time.Duration(siteCount)), maxFlushPause))
+		time.Sleep(min(urgentBatchInterval*time.Duration(max(e.nodeCount.Load(), 1)), maxFlushPause))
 	}
 }
 

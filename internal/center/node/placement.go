@@ -27,6 +27,7 @@ func (n *node) runPlacement(ctx context.Context) {
 		case <-ticks:
 		}
 		output := n.sites.RunPlacementTick()
+		n.exchange.nodeCount.Store(int64(output.NodeCount))
 		payload := codec.Append(nil, output.Report.Code)
 		for _, receiver := range output.Receivers {
 			n.transport.Send(receiver, channelPlacement, payload)

@@ -44,6 +44,8 @@ type Output struct {
 	Notices   []Notice
 	// LostNodes holds each lost node once for each outage.
 	LostNodes []units.NodeID
+	// NodeCount is the number of nodes that any voter hears, and this one.
+	NodeCount int
 }
 
 // Balancer is one node's part of the placement. It is safe for concurrent use.
@@ -105,6 +107,7 @@ func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 			b.config.Sessions.TakeOverSites(node)
 		}
 	}
+	output.NodeCount = len(b.view.heard)
 	output.Notices = b.watches.takeNotices(b.view.lost, b.tick)
 	b.config.Sessions.MoveSites(now, b.drawDestinations(), b.config.Random)
 	if b.tick%assignmentTickCount == 0 && countSites(b.view.heard) > b.config.MaxSpareSiteCount {
