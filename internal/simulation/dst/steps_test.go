@@ -224,7 +224,7 @@ func TestCutSoonAfterAnElectionUnderFrequentOrdersCausesNoLastingError(t *testin
 			r.stopVoters([]*voter{r.findLeader().voter}, false)
 			r.runFor(2 * time.Second)
 			r.reverseOrder()
-			r.scheduleCut(time.Duration(3+seed)*20*time.Millisecond, sweepDelay/2, true, true)
+			r.scheduleCut(time.Duration(2+seed)*15*time.Millisecond, sweepDelay/2, true, true)
 		})
 		require.Less(t, maxMiss, 2*time.Second, "seed %d", seed)
 	}
