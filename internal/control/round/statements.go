@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
@@ -16,10 +17,15 @@ const statementSaveDelay = lease.ReportInterval + time.Second
 // GetStatedPower returns the power, after delay, of a site that takes no new envelope (D3).
 func (v *View) GetStatedPower(index units.SiteIndex, delay time.Duration) contact.StatedPower {
 	site, record := &v.State.Sites[index], &v.Records[index]
+	origin := time.Duration(v.Time.UnixNano()) + delay
+	// A site has left the fleet once it is dismissed, or retired without a lease. It may still recharge.
+	if record.Closure == contact.ClosureRevoked ||
+		v.State.Ledger.Rows[index].State == escrow.Retired && origin > site.AnchorTime.GetOffset()+lease.Duration {
+		return contact.StatedPower{ChangesIn: lease.Never}
+	}
 	if !v.isRecordOutdated(index) {
 		return record.GetStatedPower(v.Now.Add(delay))
 	}
-	origin := time.Duration(v.Time.UnixNano()) + delay
 	var timetable lease.Timetable
 	if saved := site.Statement; saved != nil {
 		timetable = lease.NewTimetable(saved.Power, saved.Changes, origin)
