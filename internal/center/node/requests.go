@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"zephra.example/zephra/internal/center/controllog"
 	"zephra.example/zephra/internal/center/controlplane"
@@ -31,6 +32,8 @@ type waiter struct {
 // changeQueue hands operator changes to the leader, and their results back to the waiting requests.
 type changeQueue struct {
 	plane *controlplane.Node
+	// submitMutex lets one change at a time wait for the replica's lock, so that planning never queues behind all.
+	submitMutex sync.Mutex
 	// waiters is protected by the replica's lock.
 	waiters map[changeIdentity]*waiter
 }
@@ -55,6 +58,8 @@ func (q *changeQueue) queueChange(change fleet.Change) (*waiter, error) {
 		return nil, err
 	}
 	identity := changeIdentity{key: change.Key, digest: digest}
+	q.submitMutex.Lock()
+	defer q.submitMutex.Unlock()
 	q.plane.Lock()
 	defer q.plane.Unlock()
 	switch {
