@@ -17,8 +17,8 @@ func (n *Node) SetVoters(voters []units.NodeID) {
 }
 
 // FlushRecords sends this node's site statuses, the leader's probes and state hashes to the other nodes.
-// Call it at least every contact.FlushInterval. It returns the size of the fleet.
-func (n *Node) FlushRecords() (siteCount int) {
+// Call it at least every contact.FlushInterval.
+func (n *Node) FlushRecords() {
 	probeToken := n.probeToken.Swap(0)
 	var watermark units.Instant
 	if !n.Contacts.IsGateway() {
@@ -29,7 +29,7 @@ func (n *Node) FlushRecords() (siteCount int) {
 	n.Lock()
 	n.Contacts.Store(n.ownRecords)
 	n.Contacts.SetWatermark(watermark)
-	at, siteCount := n.host.ReadClocks(), len(n.State.Sites)
+	at := n.host.ReadClocks()
 	outgoing := n.Contacts.Publish(probeToken, at)
 	for index := range outgoing {
 		n.Agreement.FillBatch(&outgoing[index].Batch, uint32(fleet.SupportedVersion))
@@ -44,7 +44,6 @@ func (n *Node) FlushRecords() (siteCount int) {
 	if probeToken != 0 {
 		n.Sessions.SendProbe(probeToken)
 	}
-	return siteCount
 }
 
 func (n *Node) fillBatches(heartbeats []contact.Outgoing) []contact.Outgoing {

@@ -63,8 +63,13 @@ func (s *Session) handleStatus(now units.Instant, status *wire.Status, isUrgent 
 }
 
 func (s *Session) handleBacklog(now units.Instant, readings []wire.Reading) error {
-	if len(readings) == 0 || s.isBacklogInFlight {
-		return errors.New("the backlog is empty, or the previous one is unconfirmed")
+	if len(readings) == 0 {
+		return errors.New("the backlog is empty")
+	}
+	if s.isBacklogInFlight {
+		// A Receipt that the stream repeats can seem to answer the previous backlog, so an honest site does this too.
+		s.updateOutbox(func(o *outbox) { o.receipt.Dropped = wire.AppendRanges(o.receipt.Dropped, readings) })
+		return nil
 	}
 	s.isBacklogInFlight = true
 	isWithinRate := !s.table.IsOverloaded(now) && takeToken(s.backlogLimiter, now)

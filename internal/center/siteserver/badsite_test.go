@@ -87,8 +87,9 @@ func TestBacklogFlowControlIsEnforced(t *testing.T) {
 	site = f.connectSite(subjectIndex)
 	site.exchangeReport()
 	site.sendMessage(backlog)
-	site.sendMessage(backlog)
-	site.requireRefusal("unconfirmed")
+	site.sendMessage(&wire.Backlog{Readings: []wire.Reading{{BootID: 4, Sequence: 2}}})
+	require.Equal(t, []wire.SequenceRange{{BootID: 4, First: 2, Last: 2}}, site.exchangeReport().Dropped)
+	require.Len(t, f.submissions, 3, "two reports and the first backlog")
 }
 
 func TestFloodingSiteIsRefused(t *testing.T) {
