@@ -92,9 +92,14 @@ the trades beside a call. And no grant was withdrawn during a call, so a site wh
 recharged against it: 6.5 of 43.7 MW were delivered for 12 s. Both now have a rule and a test.
 
 Of 14 failing `minute` seeds with a call, 12 passed after those and two corrections of the check. It had not counted the
-energy that a call has missed as needed, and had credited a call that runs on with the charge that it displaces. Seed
-868 keeps its trades suspended beside 226 kWh of free charge, and seed 64 runs on for 3.9 s after the check takes it for
-complete. Neither was traced.
+energy that a call has missed as needed, and had credited a call that runs on with the charge that it displaces.
+
+The first rule for grants also withdrew them in a split when `standby_call_in_split` was on. That broke P4 in seeds 30977
+and 31104, because the setting permits only spending. Two more causes were traced. Trades waited for an ended call's
+release although the contingency covered the refill (868), and one call's catch-up took another's power (31184).
+
+Two seeds still fail. In 20739 trades stay suspended after a call that could deliver only a part of its release, and the
+check sees spare energy. In 31489 a call catches up for the stated charge of a site that has stopped without evidence.
 
 ## Correcting the samples from the registers
 

@@ -67,7 +67,13 @@ func (t *transaction) recordCallPower() {
 	if len(active) == 0 || len(t.command.RegionPower) == 0 {
 		return
 	}
-	calledPower, servedPower := t.Calls.GetActivePower(), t.Calls.getServedPower(t.command.RegionPower)
+	// No call catches up with power that another lacks.
+	var calledPower, catchUpPower units.Watts
+	for _, call := range active {
+		calledPower, catchUpPower = calledPower+call.Power, catchUpPower+call.CatchUpPower
+	}
+	servedPower := t.Calls.getServedPower(t.command.RegionPower)
+	catchUpFraction := float64(max(servedPower-calledPower, 0)) / float64(max(catchUpPower, 1))
 	maxGap := maxCallSampleGap
 	if !t.HasVersion3() {
 		maxGap = maxPowerSampleGap
@@ -78,8 +84,8 @@ func (t *transaction) recordCallPower() {
 	}
 	for index := range active {
 		call := &active[index]
-		part, observed := float64(call.GetPower())/float64(calledPower), call.Run.Observed
-		power := units.Watts(float64(servedPower) * part)
+		part, observed := float64(call.Power)/float64(calledPower), call.Run.Observed
+		power := units.Watts(float64(min(servedPower, calledPower))*part + catchUpFraction*float64(call.CatchUpPower))
 		call.Run.addSampleWithin(maxGap, call.Start, min(now, call.End), power)
 		diverted := min(call.Power-power, units.Watts(float64(t.command.SilentCharging)*part))
 		correction := OrderRun{WattSeconds: int64(float64(t.command.CallCorrection) * part)}

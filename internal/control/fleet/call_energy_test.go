@@ -30,6 +30,19 @@ func TestCallGivesUpAnExtensionThatTheRegistersRefute(t *testing.T) {
 	require.Equal(t, plannedEnd, call.End)
 }
 
+func TestCallCatchesUpOnlyWithPowerThatNoOtherCallLacks(t *testing.T) {
+	for power, expected := range map[units.Watts][2]int64{1000: {500, 500}, 2000: {1000, 1000}, 2500: {1500, 1000}} {
+		s := tradingState{NewState(), t}
+		s.ClusterVersion, s.Regions = SupportedVersion, []string{"north"}
+		for range 2 {
+			s.applyChange(100, Change{PlaceCall: &CallRequest{Power: 1000, Duration: time.Minute}})
+		}
+		s.Calls[0].CatchUpPower = 1000
+		s.Apply(s.Version.Index+1, 1, &Command{Kind: KindDispatch, Time: 101_000, RegionPower: []units.Watts{power}})
+		require.Equal(t, expected, [2]int64{s.Calls[0].Run.WattSeconds, s.Calls[1].Run.WattSeconds}, "at %d W", power)
+	}
+}
+
 func TestCallLacksNoMoreThanItsEnergy(t *testing.T) {
 	call := Call{CallRequest: CallRequest{Power: units.Megawatt, Duration: time.Minute}}
 	expected := call.GetMissingEnergy()
