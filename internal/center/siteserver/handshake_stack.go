@@ -26,19 +26,28 @@ func newHandshakeStack() *handshakeStack {
 	return &handshakeStack{isNonempty: sync.Cond{L: new(sync.Mutex)}}
 }
 
-// push adds a connection, and evicts the oldest ones that exceed MaxHandshakeCount or maxQueueWait. With mustEvict it
-// evicts at least one, which is the added one if no other waits.
-func (s *handshakeStack) push(added waitingConnection, mustEvict bool) (evicted []waitingConnection) {
+// push returns errOverloaded if the stack is full. Evicting the oldest would make its site dial again and evict the
+// next, whereas a site that is refused at once backs off.
+func (s *handshakeStack) push(added waitingConnection) error {
 	s.isNonempty.L.Lock()
 	defer s.isNonempty.L.Unlock()
+	if len(s.connections) == MaxHandshakeCount {
+		return errOverloaded
+	}
 	s.connections = append(s.connections, added)
-	for mustEvict && len(evicted) == 0 || len(s.connections) > MaxHandshakeCount ||
-		len(s.connections) > 0 && added.acceptedAt.Sub(s.connections[0].acceptedAt) > maxQueueWait {
-		evicted = append(evicted, s.connections[0])
+	s.isNonempty.Signal()
+	return nil
+}
+
+// takeExpired removes the connections that have waited for longer than maxQueueWait.
+func (s *handshakeStack) takeExpired(now units.Instant) (expired []waitingConnection) {
+	s.isNonempty.L.Lock()
+	defer s.isNonempty.L.Unlock()
+	for len(s.connections) > 0 && now.Sub(s.connections[0].acceptedAt) > maxQueueWait {
+		expired = append(expired, s.connections[0])
 		s.connections[0], s.connections = waitingConnection{}, s.connections[1:]
 	}
-	s.isNonempty.Signal()
-	return evicted
+	return expired
 }
 
 // takeNewest waits for a connection. exists is false once the stack is closed and empty.

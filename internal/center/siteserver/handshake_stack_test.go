@@ -17,7 +17,7 @@ func newWaitingConnection(offset time.Duration) waitingConnection {
 func TestNewestConnectionGetsTheNextHandshake(t *testing.T) {
 	stack := newHandshakeStack()
 	for offset := range time.Duration(3) {
-		require.Empty(t, stack.push(newWaitingConnection(offset), false))
+		require.NoError(t, stack.push(newWaitingConnection(offset)))
 	}
 	stack.close()
 	for _, expected := range []time.Duration{2, 1, 0} {
@@ -28,20 +28,15 @@ func TestNewestConnectionGetsTheNextHandshake(t *testing.T) {
 	require.False(t, exists)
 }
 
-func TestOldestConnectionsAreEvicted(t *testing.T) {
+func TestFullStackRefusesUntilAConnectionExpires(t *testing.T) {
 	stack := newHandshakeStack()
-	requireEviction := func(added time.Duration, mustEvict bool, expected time.Duration) {
-		t.Helper()
-		actual := stack.push(newWaitingConnection(added), mustEvict)
-		require.Equal(t, []waitingConnection{newWaitingConnection(expected)}, actual)
-	}
-	requireEviction(1, true, 1)
 	for offset := range time.Duration(MaxHandshakeCount) {
-		require.Empty(t, stack.push(newWaitingConnection(offset), false))
+		require.NoError(t, stack.push(newWaitingConnection(offset)))
 	}
-	requireEviction(time.Second, false, 0)
-	requireEviction(time.Second, true, 1)
-	require.Len(t, stack.push(newWaitingConnection(maxQueueWait+time.Second), false), MaxHandshakeCount-2)
+	require.ErrorIs(t, stack.push(newWaitingConnection(time.Second)), errOverloaded)
+	require.Empty(t, stack.takeExpired(units.Instant(maxQueueWait)))
+	require.Equal(t, []waitingConnection{newWaitingConnection(0)}, stack.takeExpired(units.Instant(maxQueueWait+1)))
+	require.NoError(t, stack.push(newWaitingConnection(maxQueueWait)))
 }
 
 func TestLateLoopStartsNoHandshake(t *testing.T) {

@@ -1,7 +1,6 @@
 package siteserver
 
 import (
-	"cmp"
 	"errors"
 	"net"
 	"runtime"
@@ -54,9 +53,15 @@ func (l pacedListener) queueConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		limitError := l.server.countConnection()
-		for _, evicted := range waiting.push(waitingConnection{connection, clock.Now()}, limitError != nil) {
-			l.server.dropConnection(evicted.Conn, cmp.Or(limitError, errOverloaded))
+		for _, expired := range waiting.takeExpired(clock.Now()) {
+			l.server.dropConnection(expired.Conn, errOverloaded)
+		}
+		err = l.server.countConnection()
+		if err == nil {
+			err = waiting.push(waitingConnection{connection, clock.Now()})
+		}
+		if err != nil {
+			l.server.dropConnection(connection, err)
 		}
 	}
 }

@@ -16,11 +16,11 @@ const DialInterval = 700 * time.Millisecond
 // handshake, or two have accepted TCP.
 const BusyInterval = 5 * DialInterval
 
-// A node that accepts TCP and ends the attempt within DialInterval has rejected the site: it is full, or does not know
-// the site. Each rejection but the first doubles the time between attempts, up to maxRejectionInterval, for
-// rejectionTimeout. A slower failure needs no backoff, because BusyInterval has limited the attempts beside it.
+// A node that accepts TCP has rejected the site if it completes no handshake, or refuses within DialInterval: it is
+// overloaded, or does not know the site. Each rejection but the first doubles the time between attempts, up to
+// maxRejectionInterval, for rejectionTimeout. A later refusal is that of a node that has waited for a quorum.
 const (
-	maxRejectionInterval = 4 * time.Second
+	maxRejectionInterval = 8 * time.Second
 	rejectionTimeout     = 20 * time.Second
 )
 

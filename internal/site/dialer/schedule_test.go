@@ -41,7 +41,7 @@ func TestDialRateIsBoundedOnBothSides(t *testing.T) {
 
 func TestRejectionsDoubleTheDelayUntilTheyTimeOut(t *testing.T) {
 	schedule, now := newSchedule("north-0", 3), units.Instant(time.Hour)
-	for _, maxSeconds := range []float64{0, 0.7, 1.4, 2.8, 4, 4} {
+	for _, maxSeconds := range []float64{0, 0.7, 1.4, 2.8, 5.6, 8, 8} {
 		require.InDelta(t, 0.75*maxSeconds, schedule.recordRejection(now).Seconds(), maxSeconds/4)
 	}
 	require.Zero(t, schedule.recordRejection(now.Add(rejectionTimeout+1)))

@@ -107,7 +107,8 @@ func (d *Dialer) failAttempt(now controller.Time, link *Link, reason error) {
 	if link == d.attempts[len(d.attempts)-1] {
 		d.nextAttemptAt = now.Instant.Add(d.schedule.endAttempt(now.Instant))
 	}
-	if link.isConnected && !link.IsSpare && now.Instant.Sub(link.startedAt) < DialInterval {
+	isPrompt := now.Instant.Sub(link.startedAt) < DialInterval
+	if link.isConnected && !link.IsSpare && (isPrompt || !link.isAuthenticated) {
 		d.nextAttemptAt = max(d.nextAttemptAt, now.Instant.Add(d.schedule.recordRejection(now.Instant)))
 	}
 	d.removeAttempt(link)

@@ -1,6 +1,7 @@
 package dialer
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/protocol/units"
-	"zephra.example/zephra/internal/protocol/wire"
 	"zephra.example/zephra/internal/site/controller"
 )
 
@@ -44,25 +44,28 @@ func TestAttemptWithoutWelcomeIsAbortedAfterTheTimeout(t *testing.T) {
 }
 
 // listRefusalDelays lets the nodes refuse every attempt after answerDelay, and returns the delay before each next one.
-func listRefusalDelays(nodeCount int, answerDelay time.Duration) (delays []time.Duration) {
+func listRefusalDelays(nodeCount int, answerDelay time.Duration, hasHandshake bool) (delays []time.Duration) {
 	node, now := &silentNode{}, controller.Time{Instant: units.Instant(time.Hour)}
 	d := New(now.Instant, Config{SiteID: "north-0", NodeCount: nodeCount, Site: &controller.Site{}, Network: node})
 	for range 30 {
 		d.continueSearch(now)
 		d.HandleConnect(node.link)
-		d.HandleHandshake(now, node.link)
+		if hasHandshake {
+			d.HandleHandshake(now, node.link)
+		}
 		now.Instant = now.Instant.Add(answerDelay)
-		d.HandleMessage(now, node.link, &wire.Refusal{})
+		d.HandleClose(now, node.link, io.EOF)
 		delays, now.Instant = append(delays, d.nextAttemptAt.Sub(now.Instant)), d.nextAttemptAt
 	}
 	return delays
 }
 
-func TestOnlyPromptRefusalsSlowASiteDown(t *testing.T) {
+func TestSiteBacksOffUnlessTheNodesWaitForAQuorum(t *testing.T) {
 	for _, nodeCount := range []int{3, 18} {
-		delays := listRefusalDelays(nodeCount, 10*time.Millisecond)
+		delays := listRefusalDelays(nodeCount, 10*time.Millisecond, true)
 		require.Zero(t, delays[0], "one node may be draining")
 		require.GreaterOrEqual(t, slices.Min(delays[4:]), 2*time.Second)
-		require.Zero(t, slices.Max(listRefusalDelays(nodeCount, 2*time.Second)), "the nodes wait for a quorum")
+		require.GreaterOrEqual(t, slices.Min(listRefusalDelays(nodeCount, 8*time.Second, false)[4:]), 2*time.Second)
+		require.Zero(t, slices.Max(listRefusalDelays(nodeCount, 2*time.Second, true)))
 	}
 }
