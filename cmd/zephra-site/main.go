@@ -64,7 +64,7 @@ func runSites(configPath, fifoPath string) error {
 		return err
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(siteconfig.ComputeProcessorCount(len(config.Sites)))
+		runtime.GOMAXPROCS(siteconfig.ComputeProcessorCount(len(config.Sites), 1))
 	}
 	if len(config.Sites) > 1 && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(packedGCPercent)

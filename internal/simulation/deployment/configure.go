@@ -124,7 +124,8 @@ func (d *Deployment) configureSiteProcess(siteIndexes []int, issuer *config.Site
 		target.ReloadFIFO,
 	}
 	// The runtime starts threads before main can lower GOMAXPROCS, and 4,000 processes would exhaust pid_max.
-	target.Environment = []string{fmt.Sprint("GOMAXPROCS=", siteconfig.ComputeProcessorCount(len(siteIndexes)))}
+	processorCount := siteconfig.ComputeProcessorCount(len(siteIndexes), len(d.Plan.ProcessSites))
+	target.Environment = []string{fmt.Sprint("GOMAXPROCS=", processorCount)}
 	target.config.CAFile = config.GetCAFile(d.cluster.Directory)
 	target.config.BatteryStateFile = filepath.Join(directory, "batteries")
 	target.config.DisableSpare = d.Plan.Fleet.DisableSpare
