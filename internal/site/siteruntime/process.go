@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"runtime"
 	"syscall"
 
 	"golang.org/x/sync/semaphore"
@@ -36,6 +37,8 @@ type Process struct {
 	history      *history.MappedWriter
 	diskSlots    chan struct{}
 	extraSockets *semaphore.Weighted
+	// handshakeSlots has one slot for each processor.
+	handshakeSlots *semaphore.Weighted
 
 	runners map[string]*runner
 	cancel  context.CancelFunc
@@ -60,6 +63,7 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 	p := &Process{
 		config: config, logger: logger, batteries: batteries, runners: map[string]*runner{}, cancel: cancel,
 		diskSlots: make(chan struct{}, diskSlotCount), extraSockets: semaphore.NewWeighted(int64(extraCount)),
+		handshakeSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 	}
 	if config.HistoryFile != "" {
 		p.history, err = history.OpenMappedWriter(config.HistoryFile)

@@ -25,6 +25,8 @@ type socket struct {
 	net.Conn
 	raw         syscall.RawConn
 	read, write transfer
+	// handshake is set during a TLS handshake.
+	handshake *handshakeSlot
 }
 
 // transfer holds the arguments and results of one direction's callback, so that a call allocates nothing.
@@ -40,7 +42,11 @@ func newSocket(connection plainSocket) (*socket, error) {
 	s := &socket{Conn: connection, raw: raw}
 	s.read.callback = func(descriptor uintptr) bool {
 		s.read.count, s.read.err = netpoll.ReceiveBytes(int(descriptor), s.read.buffer)
-		return !errors.Is(s.read.err, netpoll.ErrWouldBlock)
+		mustWait := errors.Is(s.read.err, netpoll.ErrWouldBlock)
+		if mustWait && s.handshake != nil {
+			s.handshake.release()
+		}
+		return !mustWait
 	}
 	s.write.callback = func(descriptor uintptr) bool {
 		s.write.count, s.write.err = netpoll.SendBytes(int(descriptor), s.write.buffer)
@@ -49,7 +55,16 @@ func newSocket(connection plainSocket) (*socket, error) {
 	return s, errors.Join(err, connection.SetWriteBuffer(sendBufferSize))
 }
 
-func (s *socket) Read(buffer []byte) (int, error) { return s.read.runCallback(s.raw.Read, buffer) }
+func (s *socket) Read(buffer []byte) (int, error) {
+	count, err := s.read.runCallback(s.raw.Read, buffer)
+	if err == nil && s.handshake != nil {
+		err = s.handshake.acquire()
+	}
+	if err != nil {
+		return 0, err
+	}
+	return count, nil
+}
 
 // Write fails if the send buffer cannot take all of buffer.
 func (s *socket) Write(buffer []byte) (int, error) { return s.write.runCallback(s.raw.Write, buffer) }

@@ -1,0 +1,50 @@
+package siteruntime
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"zephra.example/zephra/internal/identity/auth/authtest"
+)
+
+// startHandshake returns the node's side of a connection, which has not read yet, and the result of the site's side.
+func startHandshake(ctx context.Context, t *testing.T, slots *semaphore.Weighted) (*tls.Conn, <-chan error) {
+	issuer, listener := authtest.NewIssuer(t), authtest.OpenListener(t)
+	plain, err := newSocket(authtest.DialListener(t, listener).(*net.TCPConn))
+	require.NoError(t, err)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = accepted.Close() })
+	stream, result := tls.Client(plain, issuer.IssueSite("a").NewClientConfig()), make(chan error, 1)
+	go func() { result <- runHandshake(ctx, stream, plain, slots) }()
+	return tls.Server(accepted, issuer.IssueNode(1).NewMutualServerConfig()), result
+}
+
+func TestHandshakeWithASilentNodeHoldsNoSlot(t *testing.T) {
+	slots := semaphore.NewWeighted(1)
+	silentNode, _ := startHandshake(t.Context(), t, slots)
+	_, err := silentNode.NetConn().Read(make([]byte, 1))
+	require.NoError(t, err)
+
+	node, result := startHandshake(t.Context(), t, slots)
+	require.NoError(t, node.SetDeadline(time.Now().Add(time.Minute)))
+	require.NoError(t, node.Handshake())
+	require.NoError(t, <-result)
+	require.True(t, slots.TryAcquire(1))
+}
+
+func TestCancelledHandshakeLeavesTheQueueForASlot(t *testing.T) {
+	slots := semaphore.NewWeighted(1)
+	require.True(t, slots.TryAcquire(1))
+	ctx, cancel := context.WithCancel(t.Context())
+	_, result := startHandshake(ctx, t, slots)
+	cancel()
+	require.ErrorIs(t, <-result, context.Canceled)
+	require.False(t, slots.TryAcquire(1))
+}
