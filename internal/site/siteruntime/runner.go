@@ -57,17 +57,21 @@ type runner struct {
 }
 
 func startRunner(
-	ctx context.Context, process *Process, settings siteconfig.Site, recorder history.Recorder, optionalSocketCount int,
+	ctx context.Context,
+	process *Process,
+	settings siteconfig.Site,
+	recorder history.Recorder,
+	optionalDescriptorCount int,
 ) (*runner, error) {
 	r := &runner{
 		process: process, settings: settings, recorder: recorder, logger: process.logger.With("site", settings.ID),
 		clock: clock.New(time.Duration(settings.ClockOffsetMillis)*time.Millisecond, settings.ClockDriftPPM),
 	}
-	r.hasDatagrams = optionalSocketCount > 0 && !process.config.DisableDatagrams && settings.Proxy == ""
+	r.hasDatagrams = optionalDescriptorCount > 0 && !process.config.DisableDatagrams && settings.Proxy == ""
 	if r.hasDatagrams {
-		optionalSocketCount--
+		optionalDescriptorCount--
 	}
-	hasSpare := optionalSocketCount > 0 && !process.config.DisableSpare
+	hasSpare := optionalDescriptorCount > 0 && !process.config.DisableSpare
 	credentials, err := auth.LoadCredentials(process.config.CAFile, settings.CertificateFile, settings.KeyFile)
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate and key, which --enroll creates: %w", err)
@@ -78,6 +82,7 @@ func startRunner(
 	if err != nil {
 		return nil, err
 	}
+	store.KeepsFileOpen = optionalDescriptorCount > 1
 	r.spool = &asyncSpool{spool: store, diskSlots: process.diskSlots, callSite: r.callSite, logger: r.logger}
 
 	config := controller.Config{BootID: lease.BootID(max(rand.Uint64(), 1)), Spool: r.spool, Record: r.appendRecord}

@@ -67,7 +67,7 @@ func (a *asyncSpool) ConfirmReadings(saved []wire.SequenceRange) {
 
 // completeOperations returns once all earlier calls have taken effect. No other call may overlap it.
 func (a *asyncSpool) completeOperations() {
-	a.logFailure(a.addOperation(func() {}))
+	a.logFailure(a.addOperation(func() { a.logFailure(a.spool.Close()) }))
 	a.queue.waitUntilIdle()
 }
 

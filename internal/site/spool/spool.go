@@ -1,7 +1,7 @@
 // Package spool keeps a site's readings on disk until the center confirms them (T1).
 //
-// No file stays open between calls. Confirmations are stored only by deleting whole segments, so a
-// reopened spool offers some confirmed readings again; storing a reading is idempotent.
+// Confirmations are stored only by deleting whole segments, so a reopened spool offers some confirmed readings again;
+// storing a reading is idempotent.
 package spool
 
 import (
@@ -19,10 +19,15 @@ import (
 
 // Spool is a bounded queue of readings in one directory. It is not safe for concurrent use.
 type Spool struct {
+	// KeepsFileOpen spends a file descriptor to save opening the newest segment for each reading.
+	KeepsFileOpen bool
+
 	directory       string
 	maxSegmentCount int
 	// segments is in ordinal order. Only the last one is appended to.
 	segments []segment
+	// file is the last segment, or nil.
+	file *os.File
 }
 
 // ErrOverflow means that the spool was at its capacity, and deleted its oldest unconfirmed readings.
@@ -65,7 +70,7 @@ func (s *Spool) AppendReading(reading wire.Reading) error {
 			s.segments,
 			segment{ordinal: newest.ordinal + 1, bootID: reading.BootID, firstSequence: reading.Sequence - index},
 		)
-		err = s.enforceCapacity()
+		err = errors.Join(s.Close(), s.enforceCapacity())
 	}
 	return errors.Join(err, s.writeRecord(&s.segments[len(s.segments)-1], index, reading))
 }
@@ -75,21 +80,36 @@ func (s *Spool) writeRecord(target *segment, index uint64, reading wire.Reading)
 	if err != nil {
 		return err
 	}
-	// os.OpenFile would spend five more system calls on offering the file to the runtime's poller.
-	path := s.getPath(target)
-	descriptor, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_CREAT|syscall.O_CLOEXEC, 0o600)
-	if err != nil {
-		// The next append succeeds if only the directory was missing, as after a start on a full disk.
-		return errors.Join(&fs.PathError{Op: "open", Path: path, Err: err}, os.MkdirAll(s.directory, 0o700))
+	if s.file == nil {
+		// os.OpenFile would spend five more system calls on offering the file to the runtime's poller.
+		path := s.getPath(target)
+		descriptor, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_CREAT|syscall.O_CLOEXEC, 0o600)
+		if err != nil {
+			// The next append succeeds if only the directory was missing, as after a start on a full disk.
+			return errors.Join(&fs.PathError{Op: "open", Path: path, Err: err}, os.MkdirAll(s.directory, 0o700))
+		}
+		s.file = os.NewFile(uintptr(descriptor), path)
 	}
-	file := os.NewFile(uintptr(descriptor), path)
-	_, err = file.WriteAt(record, int64(index)*recordSize)
+	_, err = s.file.WriteAt(record, int64(index)*recordSize)
 	// Only a site with a backlog pays for fsync, once for each segment.
 	if err == nil && index == segmentLength-1 && target.pending != 0 {
-		err = file.Sync()
+		err = s.file.Sync()
 	}
 	target.pending |= 1 << index
-	return errors.Join(err, file.Close())
+	if err != nil || !s.KeepsFileOpen {
+		return errors.Join(err, s.Close())
+	}
+	return nil
+}
+
+// Close closes the file that KeepsFileOpen has kept. The spool stays usable.
+func (s *Spool) Close() error {
+	file := s.file
+	if file == nil {
+		return nil
+	}
+	s.file = nil
+	return file.Close()
 }
 
 func (s *Spool) enforceCapacity() error {

@@ -105,6 +105,19 @@ func TestBacklogEqualsTheUnconfirmedReadings(t *testing.T) {
 	})
 }
 
+func TestOpenFileFollowsTheNewestSegment(t *testing.T) {
+	s := openSpool(t, t.TempDir(), testCapacity)
+	s.KeepsFileOpen = true
+	expected := slices.Concat(appendReadings(t, s, 1, 1, segmentLength+2), appendReadings(t, s, 2, 1, 2))
+	require.Equal(t, expected, loadAll(t, openSpool(t, s.directory, testCapacity)))
+
+	require.NoError(t, s.file.Close())
+	require.ErrorIs(t, s.AppendReading(createReading(2, 3)), os.ErrClosed)
+	expected = append(expected, appendReadings(t, s, 2, 4, 1)...)
+	require.NoError(t, s.Close())
+	require.Equal(t, expected, loadAll(t, s))
+}
+
 func TestConfirmedSegmentsAreDeleted(t *testing.T) {
 	s := openSpool(t, t.TempDir(), testCapacity)
 	appendReadings(t, s, 1, 1, 200)
