@@ -51,3 +51,12 @@ type Usage struct {
 	ReceivedBytes uint64 `json:"received_bytes,omitempty"`
 	PacketCount   uint64 `json:"packet_count,omitempty"`
 }
+
+// MinStall is the least Stall.Duration. The checks tolerate shorter delays.
+const MinStall = time.Second
+
+// Stall states that the process of Record.Site, which runs several sites, did not run a timer that was due for
+// Duration before Record.Time. An injected pause is recorded too.
+type Stall struct {
+	Duration time.Duration `json:"duration_ns"`
+}
