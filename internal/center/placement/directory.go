@@ -78,26 +78,36 @@ func (d *directory) createReport(own NodeStatus) (report Report, receivers []uni
 
 // mergeReports combines this node's own report with the recent ones of voters.
 func (d *directory) mergeReports(own Report) (merged view) {
-	statuses := slices.Clone(own.Nodes)
+	statuses := make([]*NodeStatus, 0, len(own.Nodes)*(len(d.voters)+1))
+	addStatuses := func(nodes []NodeStatus) {
+		for index := range nodes {
+			statuses = append(statuses, &nodes[index])
+		}
+	}
+	addStatuses(own.Nodes)
 	for _, received := range d.reports {
 		if d.isVoter(received.getSender()) && received.ageTickCount <= silentTickCount {
-			statuses = append(statuses, received.nodes...)
+			addStatuses(received.nodes)
 		}
 	}
-	slices.SortStableFunc(statuses, func(a, b NodeStatus) int { return cmp.Compare(a.Node, b.Node) })
-	silentCounts := map[units.NodeID]int{}
-	for _, status := range statuses {
-		if status.IsSilent {
-			silentCounts[status.Node]++
-			if silentCounts[status.Node] == len(d.voters)/2+1 {
-				merged.lost = append(merged.lost, status.Node)
+	slices.SortStableFunc(statuses, func(a, b *NodeStatus) int { return cmp.Compare(a.Node, b.Node) })
+	merged.heard = make([]NodeStatus, 0, len(own.Nodes))
+	for len(statuses) > 0 {
+		var heard *NodeStatus
+		node, silentCount := statuses[0].Node, 0
+		for ; len(statuses) > 0 && statuses[0].Node == node; statuses = statuses[1:] {
+			if statuses[0].IsSilent {
+				silentCount++
+			} else if heard == nil {
+				heard = statuses[0]
 			}
 		}
+		if silentCount >= len(d.voters)/2+1 {
+			merged.lost = append(merged.lost, node)
+		} else if heard != nil {
+			merged.heard = append(merged.heard, *heard)
+		}
 	}
-	statuses = slices.DeleteFunc(statuses, func(status NodeStatus) bool {
-		return status.IsSilent || slices.Contains(merged.lost, status.Node)
-	})
-	merged.heard = slices.CompactFunc(statuses, func(a, b NodeStatus) bool { return a.Node == b.Node })
 	return merged
 }
 
