@@ -104,7 +104,9 @@ func (l *leader) applySitePlan(view *View, index units.SiteIndex, now fleet.Unix
 		return
 	}
 	site.Preferred, site.Offer = step.Plan.Setpoint, &step.Offer
-	if !step.Plan.Demand.IsSet || status.Flags&(wire.FlagChargeInvalid|wire.FlagDeviceFault) != 0 {
+	isHeldAtZero := status.Flags&(wire.FlagChargeInvalid|wire.FlagDeviceFault|wire.FlagIslanded) != 0 ||
+		status.Faults&wire.FaultsWithoutPower != 0
+	if !step.Plan.Demand.IsSet || isHeldAtZero {
 		return
 	}
 	// The site reports its range under the limit that it holds now, which may be another or none.

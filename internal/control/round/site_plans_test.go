@@ -13,6 +13,7 @@ import (
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 // setSitePlans plans 10 kW at each site under a demand limit of 50 kW. Sites with an odd index cost more.
@@ -166,4 +167,16 @@ func TestDemandLimitStaysSuspendedDuringARefill(t *testing.T) {
 	f.sites[0].isRecharging = true
 	f.advanceTime(3 * time.Second)
 	require.Zero(t, f.countDemandLimits())
+}
+
+func TestIslandedSiteOffersNoPowerBeyondItsDemandLimit(t *testing.T) {
+	f := newTestFleet(t)
+	f.setSitePlans(time.Hour)
+	for flags, hasHeadroom := range map[wire.Flags]bool{0: true, wire.FlagIslanded: false} {
+		status := &f.Contacts.Records[0].Status
+		status.Flags, status.Load = flags, 60*units.Kilowatt
+		var site dispatch.Site
+		f.leader.applySitePlan(f.GetView(f.getTime()), 0, fleet.UnixMilli(f.getTime().Wall.UnixMilli()), &site)
+		require.Equal(t, hasHeadroom, site.Offer.PeakHeadroom > 0, "with flags %v", flags)
+	}
 }
