@@ -16,6 +16,8 @@ type claimList struct {
 	claims   []tracking.Claim
 	// answerIDs holds, for each claim, the ID under which a later request can end it.
 	answerIDs []uint64
+	// starts holds, for each claim, its start in calendar time.
+	starts []fleet.UnixMilli
 	// signalSequences holds the highest sequence number of each scope's signal.
 	signalSequences map[string]uint64
 	lastProposedAt  units.Instant
@@ -88,6 +90,29 @@ func (l *claimList) addClaim(
 		claim.End.End = max(claim.End.End, claim.Start.End.Add(duration))
 	}
 	l.claims, l.answerIDs = append(l.claims, claim), append(l.answerIDs, answerID)
+	l.starts = append(l.starts, max(start, r.result.Time))
+	if claim.Kind == tracking.Order && start <= r.result.Time {
+		l.sortNearStarts()
+	}
+}
+
+// sortNearStarts puts each scheduled order on its side of the newest claim, an order without a start. The conversion
+// of its start is only exact to trackingInterval, but the answer says which of the two replaces the other.
+func (l *claimList) sortNearStarts() {
+	newest, newestStart := &l.claims[len(l.claims)-1], l.starts[len(l.claims)-1]
+	for index := range l.claims[:len(l.claims)-1] {
+		claim := &l.claims[index]
+		if claim.Kind != tracking.Order || claim.Region != newest.Region || claim.Start == claim.Request ||
+			(l.starts[index]-newestStart).GetOffset().Abs() > trackingInterval {
+			continue
+		}
+		if l.starts[index] <= newestStart {
+			claim.Start.Start = min(claim.Start.Start, newest.Start.Start-1)
+		} else {
+			claim.Start.Start = max(claim.Start.Start, newest.Start.Start+1)
+			claim.Start.End = max(claim.Start.End, claim.Start.Start)
+		}
+	}
 }
 
 // cancelClaims ends the claims of kind that were answered with answerID, and returns their region.
