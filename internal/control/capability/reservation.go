@@ -32,6 +32,8 @@ type Reservation struct {
 	OverridesDemandLimits bool
 	// OverridesOrders is true if orders and signals yield to the recharge that the schedules need (D1).
 	OverridesOrders bool
+	// UnlimitedUntil is the time before which no site can reach its band, even at its rated power.
+	UnlimitedUntil fleet.UnixMilli
 	// Holdings is indexed like Supply.Sites.
 	Holdings []Holding
 
@@ -79,7 +81,7 @@ type Band struct {
 
 // ComputeReservation divides the position among the sites. previous may be nil.
 func (f *Fleet) ComputeReservation(previous *Reservation) *Reservation {
-	reservation, claims := &Reservation{}, f.Position.GetPlanned()
+	reservation, claims := &Reservation{UnlimitedUntil: position.NoEnd}, f.Position.GetPlanned()
 	hasSales := f.Position.Has(position.KindSchedule)
 	hasOrders := f.Position.Has(position.KindOrder, position.KindSignal)
 	reservation.planned = f.solveSafely(claims)
@@ -91,6 +93,7 @@ func (f *Fleet) ComputeReservation(previous *Reservation) *Reservation {
 			reservation.sold = f.solveClaims(f.Position.GetFirm(), firm)
 		}
 		reservation.soldSteps = reservation.sold.traceCohorts(0, reservation.sold.countNearSlots(), false)
+		reservation.UnlimitedUntil = reservation.findUnlimitedEnd()
 		for index, sold := range reservation.sold.listHoldings() {
 			holding := &reservation.Holdings[index]
 			holding.Sold, holding.Claimed = sold.Claimed, max(holding.Claimed, sold.Claimed)
@@ -370,6 +373,30 @@ func (e *Reservation) ListBands(at, end fleet.UnixMilli) iter.Seq[Band] {
 			}
 		}
 	}
+}
+
+// findUnlimitedEnd returns UnlimitedUntil, which it seeks within allowanceHorizon.
+func (e *Reservation) findUnlimitedEnd() fleet.UnixMilli {
+	if len(e.sold.slots) == 0 {
+		return position.NoEnd
+	}
+	now := e.sold.slots[0].start
+	end := now.Add(allowanceHorizon)
+	for _, near := range e.sold.slots[:e.sold.countNearSlots()] {
+		for _, at := range [...]fleet.UnixMilli{near.start, min(near.end, end)} {
+			index, hours := 0, allowanceHorizon.Hours()
+			for band := range e.ListBands(near.start, at) {
+				site := &e.sold.supply.Sites[index]
+				rated := max(float64(-site.Power.Min), 1)
+				if band.Min > 0 {
+					hours = min(hours, float64(site.Charge-band.Min)*site.Efficiency/rated)
+				}
+				hours, index = min(hours, float64(band.Max-site.Charge)/rated), index+1
+			}
+			end = min(end, max(near.start, now.Add(time.Duration(hours*float64(time.Hour)))))
+		}
+	}
+	return end
 }
 
 // CountSteps returns a number to which the time of ComputeReservation is proportional.

@@ -60,6 +60,16 @@ func BenchmarkRounds(b *testing.B) {
 	f.submitChange(fleet.Change{CancelOrder: f.State.Orders.LastID})
 	f.advanceTime(time.Second)
 	b.Run("order", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })
+	f.submitChange(newBlockSale("a", f.getTime().Wall.Add(time.Hour), time.Minute, testRatedPower))
+	f.advanceTime(time.Second)
+	b.Run("scan_beside_a_sale", func(b *testing.B) {
+		view := f.GetView(f.getTime())
+		for b.Loop() {
+			f.leader.dispatch.unsold = nil // As in the first round of each second.
+			f.leader.planDispatch(view)
+		}
+	})
+	f.submitChange(fleet.Change{WithdrawSchedule: 1})
 	f.setSitePlans(time.Hour)
 	f.advanceTime(testStep)
 	b.Run("order_with_plans", func(b *testing.B) { f.timeOrders(b, fleet.OrderRequest{}) })

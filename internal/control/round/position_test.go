@@ -283,3 +283,14 @@ func TestOrderResumesAsSoonAsReturningSitesCanDeliverASale(t *testing.T) {
 		require.Equal(t, rated/2, m.sites[0].status.Power, "after a further cut of %v", delay)
 	}
 }
+
+func TestOrderBesideAmpleEnergyCostsNoPassOverTheFleet(t *testing.T) {
+	f := newScaledFleet(t, 10)
+	f.assertOutcome(newBlockSale("a", f.getTime().Wall.Add(time.Minute), time.Minute, 20*testRatedPower), "")
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 20 * testRatedPower}}, "")
+	f.advanceTime(2 * time.Second)
+	for range 3 * time.Second / testStep {
+		f.advanceTime(testStep)
+		require.Less(t, f.leader.dispatch.visitCount, len(f.sites))
+	}
+}

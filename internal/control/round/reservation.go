@@ -147,6 +147,7 @@ func (l *leader) applyAllowance(index units.SiteIndex, position int, site *dispa
 }
 
 // competesWithSales reports whether a target of interval could spend sold energy that it has no claim on.
+// Only then does a round visit every site for its band.
 func (l *leader) competesWithSales(interval fleet.TargetInterval) bool {
 	if l.dispatch.allowances.reservation == nil {
 		return false
@@ -158,8 +159,10 @@ func (l *leader) competesWithSales(interval fleet.TargetInterval) bool {
 		includesRegions := target.Region == dispatch.FleetRegion && len(interval.Targets) > 1
 		return target.Optional != 0 || target.OnTop != 0 && hasRegionalSale || includesRegions && !target.CoversRegions
 	}
+	// The reservation has read each charge from a status, which was up to a report interval old.
+	isNearBand := interval.Start.Add(bandHorizon+lease.ReportInterval) >= l.sales.reservation.UnlimitedUntil
 	return l.sales.reservation.OverridesOrders && len(interval.Targets) > 0 ||
-		slices.ContainsFunc(interval.Targets, competes)
+		isNearBand && slices.ContainsFunc(interval.Targets, competes)
 }
 
 // withholdSoldEnergy keeps the optional power of an interval's targets from spending sold energy, and the fleet's power
