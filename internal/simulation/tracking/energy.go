@@ -226,15 +226,6 @@ func (f *Fleet) boundRecharge(scope *Scope, t units.Instant, sign direction, pre
 	return units.Watts(max(present.lackingWh, earlier.lackingWh) / MaxOffTarget.Hours())
 }
 
-// isPreparingForSale reports whether s is off a target of orders and signals alone, toward the energy or the empty
-// capacity that a sale lacks. The time for that is sold too (D1).
-func (f *Fleet) isPreparingForSale(scope *Scope, s *span) bool {
-	p := f.getRequested(s.Start)
-	hasFirmClaim := func(d *scopeDemands) bool { return !d[Call].mayBeIdle || !d[Sale].mayBeIdle && d[Order].mayBeIdle }
-	return s.period.target.Kind == Active && !hasFirmClaim(&p[fleetIndex]) && !hasFirmClaim(&p[scope.index]) &&
-		f.findTightestBalance(scope, s.Start, direction(cmp.Compare(s.getShortfall(), 0)), Sale).isClaimed
-}
-
 // sumUncoveredSales returns the power that regions within scope lack of their own sales at t, and for which other sites
 // would have to give sold energy. It is in Low for a discharge, and in High for a charge. The regions' own checks judge
 // that they lack it.

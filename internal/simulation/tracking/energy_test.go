@@ -18,6 +18,9 @@ func TestOrderYieldsToARechargeOnlyAsFarAsASaleLacksEnergy(t *testing.T) {
 		"rest beside sold energy":              {11, 0, 11, 100, false},
 		"rest beside unsold energy":            {11, 0, 12, 100, true},
 		"charge for what is lacking":           {11, -2000, 9, 100, false},
+		"charge for more than is lacking":      {11, -2000, 10, 100, true},
+		"charge of a full battery":             {11, -2000, 9, 0, true},
+		"charge that can wait for the order":   {6, -2000, 9, 100, true},
 		"charge that cannot wait for that end": {6, -2000, 2, 100, false},
 	} {
 		claims := []Claim{newClaim("", Order, 1000, 1, test.orderEnd), newClaim("", Sale, 3600, 11, 21)}
