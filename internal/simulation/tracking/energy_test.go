@@ -128,3 +128,11 @@ func TestDisplacedChargeIsNoEnergyOfACallThatRunsOn(t *testing.T) {
 	overrunWh := fleet.MeasureCallEnergy(1000, run, getInstant(15)) - fleet.MeasureCallEnergy(1000, run, run.End)
 	assert.InDelta(t, 4*1000.0/3600, overrunWh, 1e-6)
 }
+
+// The two sales leave 360 W, so a shortfall of that size is a tenth of the first one, and an excess a ninth of the other.
+func TestShortfallComesOutOfTheSalesInItsDirection(t *testing.T) {
+	claims := []Claim{newClaim("", Sale, 3600, 1, 21), newClaim("", Sale, -3240, 1, 21)}
+	sales := newFleet(claims, [][2]float64{{1, 360}, {5, 0}, {7, 720}, {10, 360}}...).Evaluate().Sales
+	assert.InDelta(t, 0.3, sales[0].MissingWh, 1e-6)
+	assert.InDelta(t, 0.2, sales[1].MissingWh, 1e-6)
+}

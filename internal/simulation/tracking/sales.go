@@ -76,7 +76,7 @@ func (f *Fleet) measureSales(spans [][]span) (outcomes []SaleOutcome) {
 }
 
 // addSaleSample adds window, in which power is sold, to outcome. A shortfall of the scope comes first out of its orders
-// and signals (D1), and then out of its sales in proportion to their power.
+// and signals (D1), and then out of its sales in that direction, in proportion to their power.
 func (f *Fleet) addSaleSample(
 	outcome *SaleOutcome, scope *Scope, spans [][]span, power units.Watts, window Interval,
 ) (hasHigherClaim bool) {
@@ -91,8 +91,8 @@ func (f *Fleet) addSaleSample(
 		}
 		return true
 	}
-	s, sold := findSpan(spans[scope.index], t), own[Sale].getHull().Low
-	if s == nil || !s.isOff || t.Sub(s.period.Start) < f.ResponseTime || sold*min(max(power, -1), 1) <= 0 {
+	s, sold := findSpan(spans[scope.index], t), scope.sumSales(t, power)
+	if s == nil || !s.isOff || t.Sub(s.period.Start) < f.ResponseTime || sold == 0 {
 		return false
 	}
 	shortfall := s.getShortfall()
@@ -110,6 +110,19 @@ func (f *Fleet) addSaleSample(
 		}
 	}
 	return sold < 0 && f.hasCallBehind(t) // A call that runs on displaces a sold charge, like any call.
+}
+
+// sumSales returns the summed power of the scope's own sales at t that have the sign of power.
+func (s *Scope) sumSales(t units.Instant, power units.Watts) (sum units.Watts) {
+	for _, source := range s.sources {
+		if claim := source.findActive(
+			t,
+		); claim != nil && claim.Kind == Sale &&
+			units.LimitAmount(claim.Power, power) != 0 {
+			sum += claim.Power
+		}
+	}
+	return sum
 }
 
 // findSpan returns the element of spans that contains t, or nil.
