@@ -231,3 +231,18 @@ func TestNoSiteChargesAgainstAnOrderToOffsetAFloorLater(t *testing.T) {
 	require.False(t, reservation.OverridesOrders)
 	require.Len(t, reservation.Risks, 1)
 }
+
+func TestBandBesideACallAndASoldChargeKeepsOnlyTheCallsEnergy(t *testing.T) {
+	f := newTestFleet(newSite(300))
+	require.Nil(t, f.submitSchedule(newRequest(4, 1, -10)).Refusal)
+	f.placeOrder(0, 2*time.Hour, 50)
+	f.Fleet = Fleet{Supply: f.Supply, Position: f.Position.Add(position.Claim{
+		Kind:  position.KindCall,
+		Scope: dispatch.FleetRegion,
+		Start: testTime,
+		End:   getHour(1),
+		Power: 9 * units.Kilowatt,
+	})}
+	bands := slices.Collect(f.ComputeReservation(nil).ListBands(testTime, testTime))
+	require.InDelta(t, 100+9/0.9/0.97, bands[0].Min.KWh(), 0.01)
+}

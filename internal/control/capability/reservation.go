@@ -55,12 +55,11 @@ type Holding struct {
 	// Sold is the most that schedules and calls need above the site's floor at any time, after losses.
 	// Claimed also covers the orders.
 	Sold, Claimed units.WattHours
-	// MaxFloor is the highest floor that leaves enough capacity, which a sold charge needs too.
-	MaxFloor units.WattHours
-	// LacksCharge is set if a schedule at risk could use charge that the site's share holds. MaxShare is then the part
-	// of Site.Share that leaves that charge.
+	// MaxFloor is the highest floor that leaves enough capacity, which a sold charge needs too. MaxShare is that limit
+	// for Site.Share, so that no share takes what a lower base frees before the claims are divided anew.
+	MaxFloor, MaxShare units.WattHours
+	// LacksCharge is set if a schedule at risk could use charge that the site's share holds. MaxShare then leaves it.
 	LacksCharge bool
-	MaxShare    units.WattHours
 }
 
 // Allowance is the power that leaves a site enough charge, and enough room, for its part of all claims.
@@ -294,9 +293,10 @@ func (s *solution) listHoldings() []Holding {
 		if len(s.slots) > 0 && s.slots[0].followsCall {
 			energy += float64(site.pending) // The site has released it for the call.
 		}
+		spare := units.WattHours(spareFractions[cohortIndex] * site.getUsableCapacity())
 		holdings[index] = Holding{
 			Site: site.Index, Claimed: units.WattHours(energy * site.Efficiency),
-			MaxFloor: site.Floor + units.WattHours(spareFractions[cohortIndex]*site.getUsableCapacity()),
+			MaxFloor: site.Floor + spare, MaxShare: site.Share + spare,
 		}
 	}
 	return holdings

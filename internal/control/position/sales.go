@@ -96,12 +96,15 @@ func (p Position) GetPlanned() Position {
 
 // GetFirm returns the position in which orders and signals take nothing that a schedule needs, unless they say so
 // (D4). Each of them becomes a schedule with the ID 0 that holds its scope at rest, because a sale recharges in that
-// time only if it must. An order whose direction no schedule has keeps its power, which can only help the schedules.
+// time only if it must. An order whose direction no firm claim has keeps its power, which can only help them.
 func (p Position) GetFirm() Position {
 	end, hasDirection := p.Time, map[bool]bool{}
 	for _, claim := range p.Claims {
 		if isSchedule(claim) {
-			end, hasDirection[claim.Power > 0] = max(end, claim.End), true
+			end = max(end, claim.End)
+		}
+		if claim.Kind.HasPower() && claim.IsFirm() {
+			hasDirection[claim.Power > 0] = true
 		}
 	}
 	firmOrders := p.GetPlanned().Remove(func(claim Claim) bool { return claim.Kind != KindOrder || !claim.IsFirm() })

@@ -294,3 +294,14 @@ func TestOrderBesideAmpleEnergyCostsNoPassOverTheFleet(t *testing.T) {
 		require.Less(t, f.leader.dispatch.visitCount, len(f.sites))
 	}
 }
+
+// The reservation dates from before the base fell, when the site had no capacity to spare for a sold charge.
+func TestNoShareTakesTheRoomThatALowerBaseFreesForASoldCharge(t *testing.T) {
+	f := newTestFleet(t)
+	f.assertOutcome(newBlockSale("a", f.getTime().Wall.Add(time.Hour), time.Minute, -testRatedPower), "")
+	f.advanceTime(time.Second)
+	holding := &f.leader.sales.reservation.Holdings[0]
+	holding.MaxFloor, holding.MaxShare = testCapacity, f.State.Ledger.Rows[0].Granted
+	site := f.leader.describeShares(f.GetView(f.getTime()), false)[0]
+	require.Equal(t, site.Present-site.Granted, site.Sold)
+}

@@ -61,14 +61,15 @@ func (l *leader) addClaims(view *View, sites []allocator.Site, isSplit bool) {
 		site := &sites[holding.Site]
 		floor := max(l.State.GetFloors(holding.Site).Total(), view.Records[holding.Site].Status.RestLevel)
 		site.Sold, site.Claimed = holding.Sold, site.Claimed+holding.Claimed
+		delivery := l.State.GetDelivery(holding.Site)
+		maxShare := site.Overlap + delivery.SubtractLoss(holding.MaxShare)
 		if needsCapacity {
-			maxRaise := l.State.GetDelivery(holding.Site).SubtractLoss(max(holding.MaxFloor-floor, 0))
+			maxRaise := min(delivery.SubtractLoss(max(holding.MaxFloor-floor, 0)), max(maxShare-site.Granted, 0))
 			kept := site.Present - site.Granted - maxRaise
 			site.Sold, site.Claimed = max(site.Sold, kept), max(site.Claimed, kept)
 		}
 		if holding.LacksCharge && canMoveShares && site.State == allocator.Active {
-			excess := site.Confirmed - site.Overlap - l.State.GetDelivery(holding.Site).SubtractLoss(holding.MaxShare)
-			site.Displaced, site.CanIncrease = max(site.Displaced, excess), false
+			site.Displaced, site.CanIncrease = max(site.Displaced, site.Confirmed-maxShare), false
 		}
 	}
 }
