@@ -46,6 +46,7 @@ func newClusterCommand() *cobra.Command {
 				Args:  cobra.ExactArgs(1),
 			},
 		),
+		newAddGatewayCommand(),
 		newNodeCommand("remove NODE", "Remove a replica, or cancel its addition", (*client.Client).RemoveMember),
 		newNodeCommand("transfer-leadership NODE", "Make a replica the leader", (*client.Client).TransferLeadership),
 		newBackupCommand(),

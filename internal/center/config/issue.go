@@ -80,16 +80,39 @@ func (i *NodeIssuer) IssueEpoch(previous uint64, now time.Time) (uint64, error) 
 
 // IssueVoter writes the directory of a voter that joins members. Its data directory is empty.
 func (i *NodeIssuer) IssueVoter(members []Member, addresses Addresses) (units.NodeID, error) {
+	node := i.buildNode(members, addresses)
+	node.Members = append(slices.Clip(members), Member{ID: node.ID, Addresses: addresses})
+	return node.ID, i.issueNode(node)
+}
+
+// IssueGateway writes the directory of a gateway of the cluster whose voters are members.
+func (i *NodeIssuer) IssueGateway(members []Member, addresses Addresses) (units.NodeID, error) {
+	for _, member := range members {
+		for _, address := range addresses.listAddresses() {
+			if slices.Contains(member.listAddresses(), address) {
+				return 0, fmt.Errorf("address %s belongs to node %d", address, member.ID)
+			}
+		}
+	}
+	node := i.buildNode(members, addresses)
+	return node.ID, i.issueNode(node)
+}
+
+// buildNode returns a copy of the template under an unused ID.
+func (i *NodeIssuer) buildNode(members []Member, addresses Addresses) Node {
 	node := i.Template
-	node.ID, node.Listen = i.issued.LastNodeID+1, addresses
+	node.ID, node.Listen, node.PublicSiteAddress, node.Members = i.issued.LastNodeID+1, addresses, "", members
 	for _, member := range members {
 		node.ID = max(node.ID, member.ID+1)
 	}
-	node.Members = append(slices.Clip(members), Member{ID: node.ID, Addresses: addresses})
+	return node
+}
+
+func (i *NodeIssuer) issueNode(node Node) error {
 	if err := node.validate(); err != nil {
-		return 0, err
+		return err
 	}
-	return node.ID, i.writeNodes([]Node{node}, func(*Node) error { return nil })
+	return i.writeNodes([]Node{node}, func(*Node) error { return nil })
 }
 
 // ListIssuedNodes returns every node ID that the directory has issued.
