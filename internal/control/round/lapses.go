@@ -13,11 +13,13 @@ const (
 	// A region's step is large if it exceeds both 1/stepPowerDivisor of its power and 1/stepRatingDivisor of its rating.
 	stepPowerDivisor  = 10
 	stepRatingDivisor = 100
-	// Large steps are frequent while burstWindow holds burstStepCount of them, and the newest is not older than
-	// maxBurstPause. Two random orders a second nearly always meet that, and a signal never does.
-	burstStepCount = 8
-	burstWindow    = 8 * time.Second
-	maxBurstPause  = 3 * time.Second
+	// A burst starts when burstWindow holds burstStartCount large steps. It ends when that holds fewer than
+	// burstKeepCount, or after maxBurstPause without one. Two random orders a second nearly always keep it going, and a
+	// signal never does.
+	burstStartCount = 8
+	burstKeepCount  = 6
+	burstWindow     = 8 * time.Second
+	maxBurstPause   = 3 * time.Second
 	// minProlongedRoundTrip is the shortest round trip that gets prolongations. Below it, frequent steps are in doubt for
 	// under 2% of the time, which is not worth the loss of an order in a stall.
 	minProlongedRoundTrip = 25 * time.Millisecond
@@ -27,22 +29,26 @@ const (
 
 // stepHistory holds the recent large steps of one region.
 type stepHistory struct {
-	// stepTimes holds the times of up to burstStepCount steps, oldest first.
+	// stepTimes holds the times of up to burstStartCount steps, oldest first.
 	stepTimes []units.Instant
 	// kind is the lapse that the newest round has selected, or LapseNever before this leader's first round.
 	kind fleet.LapseKind
 }
 
 func (h *stepHistory) addStep(now units.Instant) {
-	h.stepTimes = append(h.stepTimes[max(len(h.stepTimes)+1-burstStepCount, 0):], now)
+	h.stepTimes = append(h.stepTimes[max(len(h.stepTimes)+1-burstStartCount, 0):], now)
 }
 
-// getBurstEnd returns the time until which large steps are frequent without a further one, or zero.
+// getBurstEnd returns the time until which a burst lasts without a further step, or zero.
 func (h *stepHistory) getBurstEnd() units.Instant {
-	if len(h.stepTimes) < burstStepCount {
+	count, requiredCount := len(h.stepTimes), burstStartCount
+	if h.kind == fleet.LapseUnlessProlonged {
+		requiredCount = burstKeepCount
+	}
+	if count < requiredCount {
 		return 0
 	}
-	return min(h.stepTimes[0].Add(burstWindow), h.stepTimes[burstStepCount-1].Add(maxBurstPause))
+	return min(h.stepTimes[count-requiredCount].Add(burstWindow), h.stepTimes[count-1].Add(maxBurstPause))
 }
 
 // hasLargeStep reports whether the setpoints that the round saves are a large step from the saved ones.
@@ -54,7 +60,7 @@ func (r *regionState) hasLargeStep(now time.Duration) bool {
 func (l *leader) selectLapse(now units.Instant, region *regionState, isLargeStep bool) {
 	state, history := &l.dispatch, &region.history
 	if history.kind == fleet.LapseNever && slices.ContainsFunc(region.sites, l.isProlonged) {
-		history.stepTimes = slices.Repeat([]units.Instant{now}, burstStepCount) // The previous leader was in a burst.
+		history.stepTimes = slices.Repeat([]units.Instant{now}, burstStartCount) // The previous leader was in a burst.
 	}
 	if isLargeStep {
 		history.addStep(now)

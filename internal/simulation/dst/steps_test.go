@@ -217,14 +217,14 @@ func TestKilledMajorityUnderFrequentOrdersKeepsTheLastOne(t *testing.T) {
 }
 
 func TestCutSoonAfterAnElectionUnderFrequentOrdersCausesNoLastingError(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(10) {
 		_, maxMiss := runSteps(t, seed, func(r *stepRun) {
 			const interval = 450 * time.Millisecond
 			r.startOrders(func() time.Duration { return interval })
 			r.stopVoters([]*voter{r.findLeader().voter}, false)
 			r.runFor(2 * time.Second)
 			r.reverseOrder()
-			r.scheduleCut(time.Duration(2+seed)*15*time.Millisecond, sweepDelay/2, true, true)
+			r.scheduleCut(time.Duration(3+seed)*10*time.Millisecond, sweepDelay/2, true, true)
 		})
 		require.Less(t, maxMiss, 2*time.Second, "seed %d", seed)
 	}
