@@ -216,7 +216,7 @@ func TestKilledMajorityUnderFrequentOrdersKeepsTheLastOne(t *testing.T) {
 	}
 }
 
-func TestCutSoonAfterAnElectionUnderFrequentOrdersCausesNoLastingError(t *testing.T) {
+func TestCutSoonAfterAnElectionCausesNoLastingError(t *testing.T) {
 	for seed := range uint64(10) {
 		_, maxMiss := runSteps(t, seed, func(r *stepRun) {
 			const interval = 450 * time.Millisecond

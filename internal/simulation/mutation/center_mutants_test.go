@@ -73,7 +73,7 @@ var centerMutants = []mutant{
 		detector{"simulation/dst", "TestCutUnderFrequentOrdersCausesNoLastingError", "is not less than"},
 		[]replacement{{"control/round/lapses.go", "if now < burstEnd &&", "if false &&"}}},
 	{"D2 a new leader ends a burst",
-		detector{"simulation/dst", "TestCutSoonAfterAnElectionUnderFrequentOrders", "is not less than"},
+		detector{"simulation/dst", "TestCutSoonAfterAnElectionCausesNoLastingError", "is not less than"},
 		[]replacement{{"control/round/lapses.go", "if history.kind == fleet.LapseNever &&", "if false &&"}}},
 	{"D2 steps lapse when a majority stops",
 		detector{"simulation/dst", "TestKilledMajorityUnderFrequentOrdersKeepsTheLastOne", "is not less than"},
