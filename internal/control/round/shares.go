@@ -129,6 +129,9 @@ func (v *View) computePresentShares(
 ) (present, confirmable units.WattHours) {
 	status, statusAge := &v.Records[index].Status, v.Now.Sub(v.Records[index].SampledAt)
 	limit, buffer := row.GetShareLimit(accounting), row.Capacity-escrow.GetUsableCapacity(row.Capacity)
+	if status.Flags&wire.FlagChargeInvalid != 0 { // The reported charge is the last one that the site trusted.
+		return min(row.Granted, limit), min(row.Granted, limit)
+	}
 	present = limit
 	// The discharge goes on from the status until the envelope arrives.
 	discharged := max(status.Power, 0).For(min(statusAge, lease.Duration) + lease.ReportInterval)

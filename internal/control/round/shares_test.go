@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/wire"
 )
 
 func TestShareLeavesWhatASiteDischargesAfterItsStatus(t *testing.T) {
@@ -18,4 +19,15 @@ func TestShareLeavesWhatASiteDischargesAfterItsStatus(t *testing.T) {
 	record.Status.Power = testRatedPower
 	discharging, _ := view.computePresentShares(0, &row, lease.Stacked, 0)
 	require.Equal(t, testRatedPower.For(statusAge+lease.ReportInterval), atRest-discharging)
+}
+
+func TestNoShareIsGrantedAgainstADoubtfulCharge(t *testing.T) {
+	f := newTestFleet(t)
+	view, row := f.GetView(f.getTime()), f.State.Ledger.Rows[0]
+	present, _ := view.computePresentShares(0, &row, lease.Stacked, 0)
+	require.Greater(t, present, row.Granted)
+	f.Contacts.Records[0].Status.Flags = wire.FlagChargeInvalid
+	present, confirmable := view.computePresentShares(0, &row, lease.Stacked, 0)
+	require.Equal(t, row.Granted, present)
+	require.Equal(t, row.Granted, confirmable)
 }
