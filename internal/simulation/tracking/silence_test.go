@@ -114,3 +114,15 @@ func TestChargeOrderMustEndUnlessTheReserveNeedsCharge(t *testing.T) {
 		assert.Len(t, fleet.Evaluate().Violations, violationCount)
 	}
 }
+
+func TestCallRunsOnOnlyForEnergyThatNoCenterCouldObserve(t *testing.T) {
+	// The silent site delivers 1000 W of the call, of which the center can know nothing, or most.
+	for unobserved, violationCount := range map[units.Watts]int{1000: 0, 100: 1} {
+		silent := holdPower(1000, 11, 0).cutFrom(1).changeFrom(1, func(state *SiteState) {
+			state.UnobservedError.High = min(state.Power, unobserved)
+		})
+		other := holdPower(2000, 11, 2400).changeFrom(15, func(state *SiteState) { state.Power = 0 })
+		violations := newScriptedFleet([]Claim{newClaim("", Call, 3000, 1, 11)}, silent, other).Evaluate().Violations
+		assert.Len(t, violations, violationCount, "with %d W unobserved", unobserved)
+	}
+}

@@ -89,7 +89,7 @@ func (f *Fleet) isExplainedByOtherOutcome(scope *Scope, s *span, l limits) bool 
 // isBetween reports whether the power of s is between target and the best that is possible, with errorBound.
 // A restriction explains no other power.
 func (s *span) isBetween(scope *Scope, target, possible, errorBound PowerRange) bool {
-	explained := possible.clampRange(target).add(errorBound).cover(target)
+	explained := possible.clampRange(target).cover(target).add(errorBound)
 	return explained.getDistance(s.power) <= scope.getTolerance(target.clamp(s.power))
 }
 
@@ -113,10 +113,26 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 	if f.isNeededByFleet(scope, s) {
 		return HigherClaim
 	}
-	if s.power > target.High && f.hasCallBehind(t) {
+	if s.power > target.High && (f.hasCallBehind(t) || f.hasCallBehindByEvidence(t)) {
 		return CallBehind
 	}
 	return ""
+}
+
+// hasCallBehindByEvidence is hasCallBehind without the unobserved energy of the sites that are still silent.
+func (f *Fleet) hasCallBehindByEvidence(t units.Instant) bool {
+	return slices.ContainsFunc(f.listOpenCalls(t), func(call *Claim) bool {
+		run := Interval{call.Start.Start, call.End.Start}
+		dueWh := float64(call.Power) * (min(run.End, t).Sub(run.Start) + f.ResponseTime).Hours()
+		for _, site := range f.Sites {
+			// The center has MaxOffTarget to act on the meter of a site that has returned.
+			silentSince := cmp.Or(site.GetState(t.Add(-MaxOffTarget)).SilentSince, site.GetState(t).SilentSince, t)
+			for at := max(silentSince, run.Start); at < t; at = at.Add(limitsInterval) {
+				dueWh += float64(site.GetState(at).UnobservedError.High) * limitsInterval.Hours()
+			}
+		}
+		return f.getCallEnergy(call, run, t) < dueWh
+	})
 }
 
 func (l *limits) sumErrors() PowerRange { return l.silentError.add(l.stopError).add(l.doubt) }
