@@ -7,6 +7,10 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
+// usualDriftDivisor is the inverse of the drift up to which an estimate of a site's clock filters the link's jitter.
+// It is the fastest rate at which NTP slews a clock. Beyond it, the estimate is only within a round trip.
+const usualDriftDivisor = 2000
+
 // clockOffset bounds the difference between two clocks. In a StatusRecord it is the local monotonic clock less the
 // site's, which times timetables; no safety rule uses it.
 type clockOffset struct{ min, max time.Duration }
@@ -15,11 +19,14 @@ type clockOffset struct{ min, max time.Duration }
 // delayed in transit does not move the estimate.
 func (r *StatusRecord) estimateClockOffset(previous *StatusRecord) clockOffset {
 	siteInstant := r.Status.SampledAt.Add(-r.driftMargin)
-	offset := clockOffset{min: r.SampledAt.Sub(siteInstant), max: r.ReceivedAt.Sub(siteInstant)}
+	// SampledAt allows for the largest drift since the echo, which would date every periodic report 20 ms early.
+	earliest := r.SampledAt.Add(-r.EchoDelay)
+	earliest = min(earliest.Add(lease.BoundDrift(earliest.Sub(r.ContactAt))), r.ReceivedAt)
+	offset := clockOffset{min: earliest.Sub(siteInstant), max: r.ReceivedAt.Sub(siteInstant)}
 	if !previous.IsKnown() || previous.Status.Anchor.BootID != r.Status.Anchor.BootID {
 		return offset
 	}
-	drift := lease.BoundDrift(r.Status.SampledAt.Sub(previous.Status.SampledAt))
+	drift := r.Status.SampledAt.Sub(previous.Status.SampledAt).Abs() / usualDriftDivisor
 	narrowed := clockOffset{
 		min: max(offset.min, previous.clockOffset.min-drift),
 		max: min(offset.max, previous.clockOffset.max+drift),
