@@ -57,13 +57,17 @@ func (f *Fleet) BoundSettlementError(
 	})
 	for _, scope := range f.Scopes {
 		energyWh += 0.5
-		if region != "" && scope.Region != region && (scope.Region != "" || !hasCall) {
+		isOwn := region == "" || scope.Region == region
+		if !isOwn && scope.Region != "" {
 			continue
 		}
 		energyWh += float64(scope.getPower((window.Start+window.End)/2).Abs()) * drift.Hours()
 		for _, t := range [...]units.Instant{window.Start, window.End} {
 			step := scope.getPower(t.Add(f.ResponseTime)) - scope.getPower(t.Add(-f.ResponseTime))
 			energyWh += float64(step.Abs()) * f.OnsetError.Hours()
+		}
+		if !isOwn && !hasCall { // The fleet's steps count too, because the region may carry a part of them.
+			continue
 		}
 		for t := window.Start; t < window.End; t = t.Add(limitsInterval) {
 			target, sums := scope.FindTarget(t), f.getRequested(t).sumByKind(scope.index)
