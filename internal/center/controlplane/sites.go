@@ -82,6 +82,13 @@ func (n *Node) HandleRecord(record *contact.StatusRecord, isUrgent bool) {
 	}
 }
 
+// PrefetchRecords implements session.Handler.
+func (n *Node) PrefetchRecords(sites [session.PrefetchCount]units.SiteIndex) {
+	n.outboxMutex.Lock()
+	defer n.outboxMutex.Unlock()
+	n.outbox.PrefetchRecords(sites[:])
+}
+
 // HandleEnvelopeSent implements session.Handler.
 func (n *Node) HandleEnvelopeSent(site units.SiteIndex, version lease.Version, now units.Instant) {
 	n.outboxMutex.Lock()

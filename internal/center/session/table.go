@@ -50,6 +50,8 @@ type Handler interface {
 	GetEnvelope(site units.SiteIndex) (lease.Envelope, bool)
 	// HandleRecord receives each status and disconnect. isUrgent is false for a periodic report.
 	HandleRecord(record *contact.StatusRecord, isUrgent bool)
+	// PrefetchRecords announces calls for sites. It has no other effect.
+	PrefetchRecords(sites [PrefetchCount]units.SiteIndex)
 	// HandleEnvelopeSent receives each envelope that the site should acknowledge at once.
 	HandleEnvelopeSent(site units.SiteIndex, version lease.Version, now units.Instant)
 	// DetectTimeouts is called often, once every message that arrived before readThrough is processed.

@@ -30,8 +30,7 @@ type connection struct {
 	socket netpoll.Conn
 	stream *tlsstream.Stream
 	frames []byte
-	// inbox is nil unless packets wait for handlePackets. datagramAddress is the source of the newest authentic one.
-	inbox           *packetInbox
+	// datagramAddress is the source of the newest authentic packet.
 	datagramAddress netpoll.Address
 	route           datagramRoute
 	// unsentPacket, deadline and hasCopies are those of the session after the newest flushOutbox.
@@ -40,14 +39,15 @@ type connection struct {
 	hasCopies    bool
 	// readableAt is the time at which the connection entered loop.readable, or 0 while it is not in it.
 	readableAt units.Instant
-	// isRepeating is true while the connection is in loop.repeating.
-	isRepeating bool
+	// listedDeadline is that of the connection's earliest entry in a repetitionList, or 0.
+	listedDeadline units.Instant
 	// isPolled is set once the socket is in the poller, and isStarted once its buffered messages are read.
 	isPolled, isStarted, isClosed bool
 	// failure is set when the connection must be closed.
 	failure error
 
 	isQueued atomic.Bool
+	inbox    packetInbox
 	// reader is last, so that the other fields share few cache lines.
 	reader wire.FrameReader
 }

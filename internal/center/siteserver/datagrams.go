@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"zephra.example/zephra/internal/center/placement"
@@ -21,37 +20,12 @@ const (
 	// that the host has granted, but at most every minReadInterval.
 	minReadInterval     = 2 * time.Millisecond
 	receivedPacketBytes = 1024
-	// maxInboxSize bounds the bytes of one connection that wait for the loop. A sender repeats a dropped packet.
-	maxInboxSize = 2 * datagram.MaxPacketSize
-	// maxInboxPacketCount bounds their number.
-	maxInboxPacketCount = 32
 	// maxReadCount ends a read of the socket during a flood. It is a multiple of netpoll.DatagramBatchSize.
 	maxReadCount = 1 << 16
 	// packetRate, per second, and packetBurst keep a fan-out from overflowing the host's transmit queue.
 	packetRate  = 150_000
 	packetBurst = 768
 )
-
-type receivedPacket struct {
-	data   []byte
-	source netpoll.Address
-}
-
-// packetInbox holds the packets of one connection that wait for the loop, and their data in storage.
-type packetInbox struct {
-	packets []receivedPacket
-	storage []byte
-}
-
-// inboxPool lets the garbage collector free the inboxes of a burst.
-var inboxPool = sync.Pool{New: func() any { return new(packetInbox) }}
-
-func (i *packetInbox) addPacket(packet netpoll.Datagram) {
-	if start := len(i.storage); start+len(packet.Data) <= maxInboxSize && len(i.packets) < maxInboxPacketCount {
-		i.storage = append(i.storage, packet.Data...)
-		i.packets = append(i.packets, receivedPacket{i.storage[start:], packet.Peer})
-	}
-}
 
 // openDatagramSocket opens the UDP socket at the address of the site listener.
 func openDatagramSocket(address *net.TCPAddr) (*netpoll.DatagramSocket, error) {
@@ -99,9 +73,6 @@ func (l *loop) routePacket(packet netpoll.Datagram, now units.Instant) {
 	if !exists || !c.route.acceptsSource(packet.Peer.GetAddrPort()) {
 		return
 	}
-	if c.inbox == nil {
-		c.inbox = inboxPool.Get().(*packetInbox)
-	}
 	if c.readableAt == 0 {
 		c.readableAt, l.readable = now, append(l.readable, c)
 	}
@@ -114,7 +85,7 @@ func (l *loop) processPackets() {
 	l.readPackets()
 	readAt := clock.Now()
 	for remainingCount := len(l.readable); remainingCount > 0; remainingCount -= windowSize {
-		l.queueRepetitions(0)
+		l.queueRepetitions(&l.copies, clock.Now())
 		l.writeQueue()
 		l.batch = append(l.batch[:0], l.readable[:min(remainingCount, windowSize)]...)
 		l.readable = slices.Delete(l.readable, 0, len(l.batch))
@@ -128,48 +99,25 @@ func (l *loop) processPackets() {
 			l.readPackets()
 		}
 	}
-	l.queueRepetitions(readAt)
-}
-
-// queueRepetitions queues the connections that have a copy due, or a retry that was due at retryDueAt.
-func (l *loop) queueRepetitions(retryDueAt units.Instant) {
-	if retryDueAt == 0 && !l.hasCopies {
-		return
-	}
-	now := clock.Now()
-	l.hasCopies = false
-	l.repeating = slices.DeleteFunc(l.repeating, func(c *connection) bool {
-		isDue := c.deadline <= retryDueAt || c.hasCopies && c.deadline <= now
-		isWaiting := c.deadline != 0 && !c.isClosed
-		if isWaiting && isDue {
-			c.RequestDrain()
-		}
-		c.isRepeating = isWaiting && !isDue
-		l.hasCopies = l.hasCopies || c.isRepeating && c.hasCopies
-		return !c.isRepeating
-	})
+	l.queueRepetitions(&l.copies, clock.Now())
+	l.queueRepetitions(&l.retries, readAt)
 }
 
 func (c *connection) handlePackets(now units.Instant) {
-	if c.inbox == nil {
-		return
-	}
-	for _, packet := range c.inbox.packets {
+	for packet, source := range c.inbox.iteratePackets {
 		if c.isClosed {
 			break
 		}
-		isAuthentic, err := c.session.HandleDatagram(now, packet.data)
+		isAuthentic, err := c.session.HandleDatagram(now, packet)
 		if isAuthentic {
-			c.datagramAddress = packet.source
+			c.datagramAddress = source
 		}
 		if err != nil {
 			c.session.Refuse(err)
 			break
 		}
 	}
-	c.inbox.packets, c.inbox.storage = c.inbox.packets[:0], c.inbox.storage[:0]
-	inboxPool.Put(c.inbox)
-	c.inbox = nil
+	c.inbox.removePackets()
 }
 
 // SendDatagram implements session.Output. sendPackets follows each DrainOutbox.

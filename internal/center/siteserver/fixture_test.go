@@ -91,6 +91,8 @@ func (f *fixture) GetEnvelope(units.SiteIndex) (lease.Envelope, bool) {
 
 func (*fixture) HandleEnvelopeSent(units.SiteIndex, lease.Version, units.Instant) {}
 
+func (*fixture) PrefetchRecords([session.PrefetchCount]units.SiteIndex) {}
+
 func (*fixture) DetectTimeouts(units.Instant) {}
 
 func (f *fixture) HandleRecord(record *contact.StatusRecord, _ bool) {

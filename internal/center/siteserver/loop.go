@@ -7,8 +7,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/platform/netpoll"
+	"zephra.example/zephra/internal/platform/prefetch"
 )
 
 const (
@@ -34,11 +36,9 @@ type loop struct {
 	// readable holds the connections that have received packets, oldest first.
 	readable []*connection
 	// readTimer runs while packets arrive, if readInterval is shorter than pollInterval.
-	readTimer    *time.Timer
-	readInterval time.Duration
-	// repeating holds the connections whose session has a deadline. hasCopies is set if any of those is for a copy.
-	repeating []*connection
-	hasCopies bool
+	readTimer       *time.Timer
+	readInterval    time.Duration
+	copies, retries repetitionList
 }
 
 func (l *loop) run(ctx context.Context) {
@@ -88,9 +88,28 @@ func (l *loop) readBatch() (count int) {
 
 // processBatch calls process, which ends with flushOutbox, for each connection of the batch.
 func (l *loop) processBatch(process func(*connection)) {
-	netpoll.ForEach(l.batch, process)
+	l.visitBatch(process)
 	l.sendPackets()
 	l.finishBatch()
+}
+
+// visitBatch calls process for each connection of the batch, and hands the new records to the control plane.
+// Most of a packet's cost is cache misses, so it overlaps those of several connections.
+func (l *loop) visitBatch(process func(*connection)) {
+	netpoll.ForEachChunk(l.batch, session.PrefetchCount, func(chunk []*connection) {
+		for _, c := range chunk {
+			prefetch.Value(c)
+		}
+		sessions := make([]*session.Session, 0, session.PrefetchCount)
+		for _, c := range chunk {
+			sessions = append(sessions, c.session)
+		}
+		l.PrefetchSessions(sessions)
+		for _, c := range chunk {
+			process(c)
+			c.session.PublishRecord()
+		}
+	})
 }
 
 // takeQueue moves the queued connections to unwritten.
@@ -135,7 +154,7 @@ func (l *loop) writeBatch(count int) {
 			}
 		}
 	}
-	netpoll.ForEach(l.batch, func(c *connection) {
+	l.visitBatch(func(c *connection) {
 		c.isQueued.Store(false)
 		if !c.isStarted {
 			c.isStarted = true
@@ -155,18 +174,14 @@ func (l *loop) writeBatch(count int) {
 	l.finishBatch()
 }
 
-// finishBatch hands the new records to the control plane, and closes the connections that failed.
+// finishBatch closes the connections that failed, and notes the deadlines of the others.
 func (l *loop) finishBatch() {
 	for _, c := range l.batch {
 		if c.failure != nil && !c.isClosed {
 			l.logRefusal(&c.socket, c.failure)
 			l.closeConnection(c)
 		}
-		c.session.PublishRecord()
-		l.hasCopies = l.hasCopies || c.hasCopies
-		if !c.isRepeating && !c.isClosed && c.deadline != 0 {
-			c.isRepeating, l.repeating = true, append(l.repeating, c)
-		}
+		l.listRepetition(c)
 	}
 }
 

@@ -3,6 +3,7 @@ package contact
 import (
 	"time"
 
+	"zephra.example/zephra/internal/platform/prefetch"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -41,6 +42,12 @@ func (c *recordCoder) decodeChunk(records []StatusRecord, chunk []byte) (_ []Sta
 		}
 	}
 	return records, nil
+}
+
+func (c *recordCoder) prefetchBase(slot int) {
+	if slot >= 0 && slot < len(c.bases) {
+		prefetch.Value(c.bases[slot])
+	}
 }
 
 func (c *recordCoder) codeSlot(slot int, sentAt units.Instant, record *StatusRecord) (isValid bool) {

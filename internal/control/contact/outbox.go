@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"zephra.example/zephra/internal/platform/prefetch"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -19,19 +20,16 @@ const (
 // Outbox holds the newest record of each site that this node has served, and times out those sites. A reader keeps a
 // cursor and gets only the newest record of each site, so a slow reader costs no memory. Its zero value is ready.
 type Outbox struct {
-	// slots holds the indexes into entries, deadlines and revisions. The last two are apart so that a scan is short.
-	slots     map[slotKey]int
+	// slots holds the indexes into entries, deadlines and revisions, plus one. It has a table by site index for statuses,
+	// and one for each closure without a status. The last two are apart so that a scan is short.
+	slots     [ClosureRevoked + 1][]int32
 	entries   []*outboxEntry
 	deadlines []units.Instant
 	revisions []uint64
 	revision  uint64
+	// changedSlots is the storage of listChanges.
+	changedSlots []int
 	stallLog
-}
-
-// slotKey names a site's status or, if closure is set, its newest record of that closure without a status.
-type slotKey struct {
-	site    units.SiteIndex
-	closure Closure
 }
 
 type outboxEntry struct {
@@ -70,13 +68,13 @@ func (e *outboxEntry) updateDeadline() units.Instant {
 
 // AddRecord saves record unless the site has a newer one. It reports whether the site was or is overdue.
 func (o *Outbox) AddRecord(record *StatusRecord) (isUrgent bool) {
-	key := slotKey{site: record.Site}
+	closure := ClosureInconclusive
 	if record.Status.Sequence == 0 {
-		key.closure = record.Closure
+		closure = record.Closure
 	}
-	slot := o.getSlot(key)
+	slot := o.getSlot(closure, record.Site)
 	entry := o.entries[slot]
-	if key.closure == ClosureInconclusive && !record.supersedes(&entry.record) {
+	if closure == ClosureInconclusive && !record.supersedes(&entry.record) {
 		return false
 	}
 	wasOverdue := entry.record.IsOverdue
@@ -89,17 +87,33 @@ func (o *Outbox) AddRecord(record *StatusRecord) (isUrgent bool) {
 	return wasOverdue || entry.record.IsOverdue
 }
 
-func (o *Outbox) getSlot(key slotKey) int {
-	slot, exists := o.slots[key]
+func (o *Outbox) findSlot(closure Closure, site units.SiteIndex) (slot int, exists bool) {
+	if slots := o.slots[closure]; int(site) < len(slots) {
+		return int(slots[site]) - 1, slots[site] != 0
+	}
+	return 0, false
+}
+
+func (o *Outbox) getSlot(closure Closure, site units.SiteIndex) int {
+	slot, exists := o.findSlot(closure, site)
 	if !exists {
-		if o.slots == nil {
-			o.slots = map[slotKey]int{}
-		}
-		slot = len(o.entries)
-		o.slots[key], o.entries = slot, append(o.entries, &outboxEntry{})
+		slots := append(o.slots[closure], make([]int32, max(int(site)+1-len(o.slots[closure]), 0))...)
+		slot, o.entries = len(o.entries), append(o.entries, &outboxEntry{})
+		o.slots[closure], slots[site] = slots, int32(slot+1)
 		o.deadlines, o.revisions = append(o.deadlines, noDeadline), append(o.revisions, 0)
 	}
 	return slot
+}
+
+// PrefetchRecords prefetches what AddRecord and RecordEnvelope use for sites.
+func (o *Outbox) PrefetchRecords(sites []units.SiteIndex) {
+	for _, site := range sites {
+		if slot, exists := o.findSlot(ClosureInconclusive, site); exists {
+			prefetch.Value(o.entries[slot])
+			prefetch.Value(&o.deadlines[slot])
+			prefetch.Value(&o.revisions[slot])
+		}
+	}
 }
 
 func (o *Outbox) markChanged(slot int) {
@@ -114,7 +128,7 @@ func (o *Outbox) markOverdue(slot int) {
 
 // RecordEnvelope starts the timeout for the acknowledgement of an envelope that was sent at now.
 func (o *Outbox) RecordEnvelope(site units.SiteIndex, version lease.Version, now units.Instant) {
-	slot, exists := o.slots[slotKey{site: site}]
+	slot, exists := o.findSlot(ClosureInconclusive, site)
 	if !exists {
 		return
 	}
@@ -141,15 +155,20 @@ func (o *Outbox) DetectTimeouts(readThrough units.Instant) (hasFound bool) {
 
 // AppendChanges appends the records that have changed since the call that set cursor, which starts at zero.
 func (o *Outbox) AppendChanges(records []StatusRecord, cursor *uint64) []StatusRecord {
-	o.visitChanges(cursor, func(_ int, record *StatusRecord) { records = append(records, *record) })
+	for _, slot := range o.listChanges(cursor) {
+		records = append(records, o.entries[slot].record)
+	}
 	return records
 }
 
-func (o *Outbox) visitChanges(cursor *uint64, visit func(slot int, record *StatusRecord)) {
+// listChanges returns the slots that have changed since the call that set cursor. They are valid until the next call.
+func (o *Outbox) listChanges(cursor *uint64) []int {
+	o.changedSlots = o.changedSlots[:0]
 	for slot, revision := range o.revisions {
 		if revision > *cursor {
-			visit(slot, &o.entries[slot].record)
+			o.changedSlots = append(o.changedSlots, slot)
 		}
 	}
 	*cursor = o.revision
+	return o.changedSlots
 }

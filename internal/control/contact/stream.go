@@ -6,12 +6,16 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/platform/prefetch"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
 const (
 	maxChunkRecordCount = 4096
+	typicalRecordSize   = 24
+	// prefetchDistance is the number of records by which a prefetch precedes its use.
+	prefetchDistance = 4
 	// maxEarlyChunkCount bounds the chunks that wait for an earlier one.
 	maxEarlyChunkCount = 64
 	// A voter that has not acknowledged a chunk within maxChunkAge gets changes only every throttledInterval.
@@ -123,14 +127,17 @@ func (s *streamSender) encodeChanges(outbox *Outbox, now units.Instant) (parts [
 		return []StreamPart{s.part}
 	}
 	var chunks [][]byte
-	recordCount := 0
-	outbox.visitChanges(&s.cursor, func(slot int, record *StatusRecord) {
-		if recordCount%maxChunkRecordCount == 0 {
-			chunks = append(chunks, nil)
+	for slots := range slices.Chunk(outbox.listChanges(&s.cursor), maxChunkRecordCount) {
+		chunk := make([]byte, 0, typicalRecordSize*len(slots))
+		for index, slot := range slots {
+			if index+prefetchDistance < len(slots) {
+				prefetch.Value(outbox.entries[slots[index+prefetchDistance]])
+				s.coder.prefetchBase(slots[index+prefetchDistance])
+			}
+			chunk = s.coder.appendRecord(chunk, slot, &outbox.entries[slot].record, now)
 		}
-		chunks[len(chunks)-1] = s.coder.appendRecord(chunks[len(chunks)-1], slot, record, now)
-		recordCount++
-	})
+		chunks = append(chunks, chunk)
+	}
 	if s.part.ID == 0 {
 		s.part = StreamPart{ID: s.request.ID, StartedAt: now, InitialChunkCount: uint64(len(chunks))}
 	}
