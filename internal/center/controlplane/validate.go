@@ -2,10 +2,10 @@ package controlplane
 
 import (
 	"fmt"
-	"slices"
 
 	"zephra.example/zephra/internal/center/session"
 	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/platform/prefetch"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -54,9 +54,21 @@ func (n *Node) removeInvalidRecords(from units.NodeID, batch *contact.Batch) {
 	defer n.stateMutex.RUnlock()
 	sites := n.State.Sites
 	endIndex := units.SiteIndex(len(sites) + maxUnappliedSiteCount)
-	batch.Records = slices.DeleteFunc(batch.Records, func(record contact.StatusRecord) bool {
-		return n.logInvalidInput(from, validateRecord(&record, endIndex))
-	})
+	validCount := 0
+	for index := range batch.Records {
+		record := &batch.Records[index]
+		if int(record.Site) < len(sites) {
+			prefetch.Value(&sites[record.Site].RatedPower)
+		}
+		if n.logInvalidInput(from, validateRecord(record, endIndex)) {
+			continue
+		}
+		if validCount != index {
+			batch.Records[validCount] = *record
+		}
+		validCount++
+	}
+	batch.Records = batch.Records[:validCount]
 	for index := range batch.Records {
 		if record := &batch.Records[index]; int(record.Site) < len(sites) {
 			session.LimitRelayedPowers(&record.Status, sites[record.Site].RatedPower)

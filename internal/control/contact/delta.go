@@ -13,6 +13,8 @@ import (
 // Predictions use integers alone, because both ends must compute the same ones.
 type recordCoder struct {
 	residuals
+	// group holds the residuals of the records that are decoded next.
+	group [8]residuals
 	// bases holds the previous record of each slot.
 	bases []*StatusRecord
 	// nextSlot, sentAt and version are predictions from the previous record of any slot.
@@ -34,14 +36,41 @@ func (c *recordCoder) appendRecord(chunk []byte, slot int, record *StatusRecord,
 // decodeChunk appends the records of chunk. After an error the coder is unusable.
 func (c *recordCoder) decodeChunk(records []StatusRecord, chunk []byte) (_ []StatusRecord, err error) {
 	c.isDecoding = true
-	for count := 0; len(chunk) > 0; count++ {
-		chunk, err = c.readFrom(chunk)
-		records = append(records, StatusRecord{})
-		if err != nil || count == maxChunkRecordCount || !c.codeSlot(0, 0, &records[len(records)-1]) {
-			return records[:len(records)-1-count], errMalformedChunk
+	for start := len(records); len(chunk) > 0; {
+		var count int
+		chunk, count, err = c.readGroup(chunk)
+		for index := range count {
+			c.values, c.next = c.group[index].values, 0
+			records = append(records, StatusRecord{})
+			if len(records)-start > maxChunkRecordCount || !c.codeSlot(0, 0, &records[len(records)-1]) {
+				return records[:start], errMalformedChunk
+			}
+		}
+		if err != nil {
+			return records[:start], err
 		}
 	}
 	return records, nil
+}
+
+// readGroup fills group with the residuals of the next count records, and prefetches their bases.
+func (c *recordCoder) readGroup(chunk []byte) (rest []byte, count int, err error) {
+	var slots [len(c.group)]int
+	for slot := c.nextSlot; count < len(c.group) && len(chunk) > 0; count, slot = count+1, slot+1 {
+		chunk, err = c.group[count].readFrom(chunk)
+		if err != nil {
+			return nil, 0, err
+		}
+		slot += int(c.group[count].values[0])
+		slots[count] = slot
+		c.prefetchBase(slot)
+	}
+	for _, slot := range slots[:count] {
+		if slot >= 0 && slot < len(c.bases) {
+			prefetch.Slice(c.bases[slot].Status.Statement.Power.Changes)
+		}
+	}
+	return chunk, count, nil
 }
 
 func (c *recordCoder) prefetchBase(slot int) {

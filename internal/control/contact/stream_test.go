@@ -147,22 +147,29 @@ func BenchmarkReceiveReports(b *testing.B) {
 	sender, leader := startPair(b)
 	leader.Grow(siteCount)
 	sites, byteCount := rand.Perm(siteCount), 0
-	sendReports := func(sequence uint64) [][]byte {
+	// Each flush has the random twentieth of the sites that reported in its interval.
+	sendReports := func(sequence uint64) (payloads [][]byte) {
 		elapsed := time.Duration(sequence) * lease.ReportInterval
-		for _, site := range sites {
-			record := newStatingRecord(sequence, sender.getTime(elapsed).Now, 40*time.Millisecond)
-			record.Site = units.SiteIndex(site)
-			sender.outbox.AddRecord(&record)
+		rand.Shuffle(siteCount, func(a, b int) { sites[a], sites[b] = sites[b], sites[a] })
+		for reported := range slices.Chunk(sites, siteCount/20) {
+			for _, site := range reported {
+				record := newStatingRecord(sequence, sender.getTime(elapsed).Now, 40*time.Millisecond)
+				record.Site = units.SiteIndex(site)
+				sender.outbox.AddRecord(&record)
+			}
+			payloads = append(payloads, sender.encodeBatches(leader.self, elapsed)...)
 		}
-		return sender.encodeBatches(leader.self, elapsed)
+		return payloads
 	}
 	for sequence := uint64(1); b.Loop(); sequence++ {
 		b.StopTimer()
 		payloads := sendReports(sequence)
 		byteCount += len(slices.Concat(payloads...))
 		b.StartTimer()
-		leader.receivePayloads(b, sender.self, payloads, time.Duration(sequence)*lease.ReportInterval)
+		elapsed := time.Duration(sequence) * lease.ReportInterval
+		leader.receivePayloads(b, sender.self, payloads, elapsed)
 		require.Len(b, leader.TakeChangedSites(), siteCount)
+		sender.receivePayloads(b, leader.self, leader.encodeBatches(sender.self, elapsed), elapsed) // Acknowledges.
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*siteCount), "ns/record")
 	b.ReportMetric(float64(byteCount)/float64(b.N*siteCount), "B/record")

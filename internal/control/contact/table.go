@@ -5,6 +5,7 @@ package contact
 import (
 	"time"
 
+	"zephra.example/zephra/internal/platform/prefetch"
 	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
@@ -171,6 +172,9 @@ func (t *Table) TakeChangedSites() []units.SiteIndex {
 // Store saves each record that is newer than the stored one. Storing a record again changes nothing.
 func (t *Table) Store(records []StatusRecord) {
 	for index := range records {
+		if ahead := index + prefetchDistance; ahead < len(records) && int(records[ahead].Site) < len(t.Records) {
+			prefetch.Value(&t.Records[records[ahead].Site])
+		}
 		record := &records[index]
 		t.extendRecords(int(record.Site) + 1) // The sender may have applied more of the log than this node.
 		t.Records[record.Site].merge(record)
