@@ -103,6 +103,8 @@ func (l *leader) splitRegions(view *View, position int, at time.Duration, isSele
 // neither the delay of a link nor a lost packet separates its changes.
 func (l *leader) moveSlice(view *View, maxSliceCount int) {
 	state := &l.dispatch
+	// A site times a change from its anchor, which an earlier leader on a failing link may have dated seconds wrong.
+	hasOwnAnchorTimes := view.Now.Sub(l.allocation.electedAt) > maxRenewalAge
 	isComplete, isSelected := true, make([]bool, len(state.regions))
 	for position, interval := range state.intervals {
 		for region := range isSelected {
@@ -112,7 +114,7 @@ func (l *leader) moveSlice(view *View, maxSliceCount int) {
 		if !slices.Contains(isSelected, true) {
 			continue
 		}
-		if at >= getIntervalEnd(state.intervals, position) {
+		if !hasOwnAnchorTimes || at >= getIntervalEnd(state.intervals, position) {
 			at = interval.Start.GetOffset()
 		}
 		l.splitRegions(view, position, at, isSelected)

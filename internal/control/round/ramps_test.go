@@ -88,3 +88,16 @@ func TestSlicesOfANewSplitAreTimedAhead(t *testing.T) {
 	f.advanceTime(sustainHorizon + splitDuration + time.Second)
 	f.assertPower(testRegionSize, power/testRegionCount)
 }
+
+func TestNewLeaderTimesNoSliceFromAnAnchorThatItHasNotDated(t *testing.T) {
+	f := newTestFleet(t)
+	f.setCut(testRegionSize, true)
+	f.advanceTime(3 * time.Second)
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 2 * units.Megawatt}}, "")
+	f.setCut(testRegionSize, false)
+	f.advanceTime(3 * time.Second)
+	f.electLeader()
+	f.beforeCommit = func(command *fleet.Command) { require.Empty(t, command.SetpointChanges) }
+	f.advanceTime(3 * time.Second)
+	require.Positive(t, f.State.Sites[0].Setpoint, "a site that only the new split includes")
+}
