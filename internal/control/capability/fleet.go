@@ -47,7 +47,8 @@ type Site struct {
 	Region int
 	// Floor is the total floor without Raises. Charge may be below it.
 	Floor, Charge, Capacity units.WattHours
-	// Share is the part of Floor that a standby call can release, and ShareHeadroom the most by which it can rise.
+	// Share is the part of Floor that a standby call can release, and ShareHeadroom the most by which it can rise
+	// beside what the Raises hold.
 	Share, ShareHeadroom units.WattHours
 	Raises               []Raise
 	Power                lease.PowerRange

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -53,14 +54,13 @@ func placeDisplacedShares(sites []Site) {
 		sum := displaced[id]
 		for index := range sites {
 			site := &sites[index]
-			headroomSum += max(site.ShareHeadroom-site.findRaise(sum).Target, 0)
+			headroomSum += site.getHeadroomBeside(site.findRaise(sum))
 		}
 		moved := float64(min(sum.Target, headroomSum))
 		for index := range sites {
 			site := &sites[index]
 			raise := site.findRaise(sum)
-			headroom := max(site.ShareHeadroom-raise.Target, 0)
-			added := units.WattHours(moved * float64(headroom) / float64(max(headroomSum, 1)))
+			added := units.WattHours(moved * float64(site.getHeadroomBeside(raise)) / float64(max(headroomSum, 1)))
 			if sum.Held == 0 {
 				raise.Target += added
 				continue
@@ -72,7 +72,12 @@ func placeDisplacedShares(sites []Site) {
 
 // getDisplacedShare returns the part of the site's share for which raise leaves no room.
 func (s *Site) getDisplacedShare(raise *Raise) units.WattHours {
-	return max(min(s.Share, raise.Target-s.ShareHeadroom), 0)
+	return max(min(s.Share, s.Floor+raise.Target-escrow.GetUsableCapacity(s.Capacity)), 0)
+}
+
+// getHeadroomBeside returns the part of ShareHeadroom that the rest of raise leaves.
+func (s *Site) getHeadroomBeside(raise *Raise) units.WattHours {
+	return max(s.ShareHeadroom-(raise.Target-raise.Held), 0)
 }
 
 // addPendingShare adds a share that the site does not hold yet.

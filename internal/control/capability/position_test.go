@@ -140,8 +140,8 @@ func TestSignalHidesNoRechargeFromASale(t *testing.T) {
 func TestShareThatARaiseHasDisplacedStaysAtItsNewSite(t *testing.T) {
 	for held, expectedKWh := range map[units.WattHours]float64{0: 400, 1: 320} {
 		raised, other := newSite(500), newSite(500)
-		raised.Share, raised.ShareHeadroom, other.ShareHeadroom, other.Region = 80_000, 320_000, 400_000, 1
-		raised.Raises = []Raise{{ID: 1, Until: getHour(1), Held: held, Target: 400_000}}
+		raised.Share, raised.ShareHeadroom, other.ShareHeadroom, other.Region = 80_000, 395_000, 400_000, 1
+		raised.Raises = []Raise{{ID: 1, Until: getHour(1), Held: held, Target: 475_000}}
 		window := newWindow(10, 16, time.Hour)
 		window.Scope = 1
 		_, block := newTestFleet(raised, other).ComputeOffers(window)
@@ -245,4 +245,12 @@ func TestBandBesideACallAndASoldChargeKeepsOnlyTheCallsEnergy(t *testing.T) {
 	})}
 	bands := slices.Collect(f.ComputeReservation(nil).ListBands(testTime, testTime))
 	require.InDelta(t, 100+9/0.9/0.97, bands[0].Min.KWh(), 0.01)
+}
+
+// The raise holds its 300 kWh beside the share, which leaves the share a headroom of 95 kWh.
+func TestRaiseThatFitsBesideAShareDisplacesNone(t *testing.T) {
+	raised, other := newSite(500), newSite(500)
+	raised.Share, raised.ShareHeadroom, other.ShareHeadroom, other.Region = 80_000, 95_000, 400_000, 1
+	raised.Raises = []Raise{{ID: 1, Until: getHour(1), Held: 300_000, Target: 300_000}}
+	require.Equal(t, other.Floor, newTestFleet(raised, other).Sites[1].Floor)
 }
