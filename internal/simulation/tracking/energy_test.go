@@ -136,3 +136,16 @@ func TestShortfallComesOutOfTheSalesInItsDirection(t *testing.T) {
 	assert.InDelta(t, 0.3, sales[0].MissingWh, 1e-6)
 	assert.InDelta(t, 0.2, sales[1].MissingWh, 1e-6)
 }
+
+// The sales discharge 1,000 W together, so the call displaces neither while it runs on for 2 s.
+func TestPowerOfACallThatRunsOnIsNoShortfallOfASoldCharge(t *testing.T) {
+	for power, expectedWh := range map[float64]float64{3000: 0, 3360: 0.2} {
+		claims := []Claim{
+			newClaim("", Call, 2000, 1, 5),
+			newClaim("", Sale, 1720, 1, 21),
+			newClaim("", Sale, -720, 1, 21),
+		}
+		fleet := newFleet(claims, [][2]float64{{1, 3000}, {5.1, power}, {7.1, 1000}}...)
+		assert.InDelta(t, expectedWh, fleet.Evaluate().Sales[0].MissingWh, 1e-6, "at %.0f W", power)
+	}
+}

@@ -79,15 +79,8 @@ func (f *Fleet) BoundSettlementError(
 				shortfall := target.getRange().clamp(power) - power
 				// What a region carries of the fleet's claims cannot be told from its own shortfall, or from an error of
 				// the fleet in that direction.
-				carried := newPoint(
-					0,
-				).include(
-					fleetError,
-				).include(
-					-target.Power,
-				).clamp(
-					power + shortfall - target.Power,
-				)
+				carriable := newPoint(0).include(fleetError).include(-target.Power)
+				carried := carriable.clamp(power + shortfall - target.Power)
 				unassigned := sums[Order].add(sums[Signal]).getDistance(shortfall) + carried.Abs()
 				energyWh += float64(unassigned) * part.getDuration().Hours()
 			}

@@ -103,6 +103,11 @@ func (f *Fleet) addSaleSample(
 	}
 	sums := p.sumByKind(scope.index)
 	shortfall -= sums[Order].add(sums[Signal]).clamp(shortfall)
+	for _, call := range f.listOpenCalls(t) {
+		if t >= call.End.Start && own.getTraded().getHull().Low >= 0 { // The excess is that of a call that runs on.
+			shortfall -= PowerRange{-call.Power, 0}.clamp(shortfall)
+		}
+	}
 	if fraction := min(float64(shortfall)/float64(sold), 1); fraction > 0 {
 		outcome.MissingWh += fraction * soldWh
 		if s.isEvident() && !f.LacksQuorum(t) {
