@@ -230,8 +230,8 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 			l.reachable = actual
 		}
 		l.silentError = PowerRange{min(0, l.reachable.High-assigned.High), max(0, l.reachable.Low-assigned.Low)}
-		if hasRecharged {
-			l.silentError = l.silentError.include(-before.Power)
+		if hasRecharged { // Its timetable dates from a time at which it could take no setpoint.
+			l.reachable, l.silentError = actual, l.silentError.include(-before.Power)
 		}
 	default:
 		l.reachable = newPoint(l.permitted.clamp(before.Power))
