@@ -42,7 +42,7 @@ func (s *simulation) isFollowing(n, leader *node) bool {
 			s.isFollowing(source, leader)
 	}
 	// An operation that began while the node was slow may outlast that time.
-	isDelayed := n.slowUntil != 0 && s.now.Sub(n.slowUntil) < max(n.maxWriteDelay, n.maxApplyDelay)
+	isDelayed := s.now < n.delayedUntil
 	return s.canReplicate(leader, n) && !isDelayed && n.status.CaughtUp && n.status.Term == leader.status.Term &&
 		n.status.Leader == leader.id
 }

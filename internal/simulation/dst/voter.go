@@ -41,7 +41,9 @@ type voter struct {
 	// isRolledBack is true from the loss of disk contents until the node has caught up.
 	isRolledBack bool
 	// Writes and applies take up to maxWriteDelay and maxApplyDelay before slowUntil.
-	slowUntil                    units.Instant
+	slowUntil units.Instant
+	// delayedUntil is the end of the last write or apply that began before slowUntil.
+	delayedUntil                 units.Instant
 	maxWriteDelay, maxApplyDelay time.Duration
 	// node is the newest process, which may have stopped.
 	node *node
@@ -100,7 +102,9 @@ func (n *node) runConsensus(input func()) {
 
 func (n *node) drawDelay(normalLimit, slowLimit time.Duration) time.Duration {
 	if n.sim.now < n.slowUntil {
-		return n.sim.drawDuration(slowLimit)
+		delay := n.sim.drawDuration(slowLimit)
+		n.delayedUntil = max(n.delayedUntil, n.sim.now.Add(delay))
+		return delay
 	}
 	return n.sim.drawDuration(normalLimit)
 }
