@@ -1,6 +1,7 @@
 package round
 
 import (
+	"slices"
 	"time"
 
 	"zephra.example/zephra/internal/control/dispatch"
@@ -28,6 +29,8 @@ type callState struct {
 	nextSplitAt units.Instant
 	// sustainedPowers holds, by site, the power at which its free energy lasts until the end of the call.
 	sustainedPowers []units.Watts
+	// suspendedRegions lists the regions whose own discharge the calls have suspended.
+	suspendedRegions []int
 }
 
 func (l *leader) getActiveCallID() fleet.CallID {
@@ -65,7 +68,12 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 	if round.Spends || round.SuspendsOrders != call.SuspendsOrders {
 		command.Call = round
 	}
-	state.call.sustainedPowers = supply.listSustainedPowers()
+	state.call.sustainedPowers, state.call.suspendedRegions = supply.listSustainedPowers(), nil
+	for _, claim := range l.State.ListActiveClaims(supply.now) {
+		if round.SuspendsOrders && claim.Power > 0 && claim.Scope != dispatch.FleetRegion {
+			state.call.suspendedRegions = append(state.call.suspendedRegions, claim.Scope)
+		}
+	}
 	if round.Spends {
 		state.call.nextSplitAt = view.Now.Add(allocationInterval) // By then most sites have their new floors.
 	} else if view.Now >= state.call.nextSplitAt {
@@ -105,7 +113,14 @@ func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Comm
 }
 
 // distributeCall makes dispatch take a call from each site in proportion to its free energy, so that none runs out early.
+// A region whose discharge is suspended does not charge instead, for example to offset a silent site.
 func (l *leader) distributeCall(index units.SiteIndex, site *dispatch.Site) {
+	if slices.Contains(l.allocation.call.suspendedRegions, site.Region) {
+		site.Available.Min = site.Available.Clamp(0)
+		if site.Offer != nil {
+			site.Offer.PeakHeadroom = 0
+		}
+	}
 	if powers := l.allocation.call.sustainedPowers; int(index) < len(powers) {
 		site.Sustained = lease.PowerRange{Min: site.Available.Clamp(0), Max: site.Available.Clamp(powers[index])}
 	}

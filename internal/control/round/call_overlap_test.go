@@ -104,3 +104,19 @@ func TestCallKeepsTheDatesOfItsRunBeforeAnAcceptedClockStep(t *testing.T) {
 		{Start: start, End: steppedAt}, {Start: steppedAt.Add(3 * time.Hour), End: end.Add(3 * time.Hour)},
 	}, runs)
 }
+
+func TestRegionWithASuspendedOrderDoesNotCharge(t *testing.T) {
+	f := newTestFleet(t)
+	// The sites that fall silent go on delivering their part of these orders, which is more than the call.
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: 6 * units.Megawatt}}, "")
+	f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Region: "region-3", Power: units.Megawatt}}, "")
+	f.advanceTime(3 * time.Second)
+	f.setCut(3*testRegionSize, true)
+	f.advanceTime(7 * time.Second)
+	f.assertOutcome(fleet.Change{PlaceCall: &fleet.CallRequest{Power: 3 * units.Megawatt, Duration: 2 * time.Hour}}, "")
+	f.advanceTime(3 * time.Second)
+	require.True(t, f.State.Calls.GetActive().SuspendsOrders)
+	for _, site := range f.sites[3*testRegionSize:] {
+		require.Zero(t, site.status.Power)
+	}
+}
