@@ -123,7 +123,7 @@ func (l *leader) updateInputs(view *View, command *fleet.Command) {
 	state.timers.fire(view.Now, &state.changed)
 	state.sweep.advance(view.Now, siteCount, &state.changed)
 	l.detectRegionCuts(view)
-	for index := range state.changed.listBelow(siteCount) {
+	for index := range l.listPrefetched(view, state.changed) {
 		l.updateInput(view, index)
 	}
 	clear(state.changed)
