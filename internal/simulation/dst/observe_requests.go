@@ -97,13 +97,14 @@ func (l *claimList) addClaim(
 }
 
 // sortNearStarts puts each scheduled order on its side of the newest claim, an order without a start. The conversion
-// of its start is only exact to trackingInterval, but the answer says which of the two replaces the other.
+// of its start is an interval that is exact to trackingInterval, but the answer says which replaces the other.
 func (l *claimList) sortNearStarts() {
 	newest, newestStart := &l.claims[len(l.claims)-1], l.starts[len(l.claims)-1]
 	for index := range l.claims[:len(l.claims)-1] {
 		claim := &l.claims[index]
-		if claim.Kind != tracking.Order || claim.Region != newest.Region || claim.Start == claim.Request ||
-			(l.starts[index]-newestStart).GetOffset().Abs() > trackingInterval {
+		isNear := claim.Start.Start.Add(-trackingInterval) <= newest.Start.Start &&
+			newest.Start.Start <= claim.Start.End.Add(trackingInterval)
+		if claim.Kind != tracking.Order || claim.Region != newest.Region || claim.Start == claim.Request || !isNear {
 			continue
 		}
 		if l.starts[index] <= newestStart {
