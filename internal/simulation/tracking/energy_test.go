@@ -3,6 +3,7 @@ package tracking
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -147,5 +148,43 @@ func TestPowerOfACallThatRunsOnIsNoShortfallOfASoldCharge(t *testing.T) {
 		}
 		fleet := newFleet(claims, [][2]float64{{1, 3000}, {5.1, power}, {7.1, 1000}}...)
 		assert.InDelta(t, expectedWh, fleet.Evaluate().Sales[0].MissingWh, 1e-6, "at %.0f W", power)
+	}
+}
+
+// newRegionalFleet returns 10 s in which the north and the south each hold a power, which is their limit.
+func newRegionalFleet(claims []Claim, northPower, southPower units.Watts) *Fleet {
+	fleet := newFleet(nil, [2]float64{0, float64(northPower + southPower)})
+	fleet.End, fleet.Sites = getInstant(11), nil
+	for index, power := range []units.Watts{northPower, southPower} {
+		region := []string{"north", "south"}[index]
+		fleet.Scopes = append(fleet.Scopes, &Scope{Region: region, Power: []Step{{0, power}}})
+		fleet.Sites = append(fleet.Sites, Site{Region: region, GetState: func(units.Instant) SiteState {
+			return SiteState{Power: power, Range: newPoint(power), IsLeased: true}
+		}})
+	}
+	fleet.SetClaims(claims)
+	return fleet
+}
+
+// The fleet's sales charge 1,000 W together. A floor makes the north charge far beyond that.
+func TestRechargeOfARegionIsNoShortfallOfTheFleetsSale(t *testing.T) {
+	claims := []Claim{
+		newClaim("", Sale, 3600, 1, 11),
+		newClaim("", Sale, -4600, 1, 11),
+		newClaim("north", Sale, 1, 1, 11),
+	}
+	for southPower, isShort := range map[units.Watts]bool{-1000: false, -1500: true} {
+		sales := newRegionalFleet(claims, -5000, southPower).Evaluate().Sales
+		assert.Equal(t, isShort, sales[1].IsShort(), "with the south at %d W", southPower)
+	}
+}
+
+// The north lacks 3,600 W of its order, and the south makes up for that or does not.
+func TestFleetsSaleMayBeSettledWithWhatTheFleetMakesUpForARegion(t *testing.T) {
+	claims := []Claim{newClaim("", Sale, 500, 1, 11), newClaim("north", Order, 4600, 1, 11)}
+	for southPower, expectedWh := range map[units.Watts]float64{4100: 8, 500: 0} {
+		fleet, window := newRegionalFleet(claims, 1000, southPower), Interval{getInstant(2), getInstant(10)}
+		const roundingWh = 1.5
+		assert.InDelta(t, expectedWh+roundingWh, fleet.BoundSettlementError("", window, 8*time.Second), 1e-6)
 	}
 }

@@ -82,6 +82,10 @@ func (f *Fleet) BoundSettlementError(
 				carriable := newPoint(0).include(fleetError).include(-target.Power)
 				carried := carriable.clamp(power + shortfall - target.Power)
 				unassigned := sums[Order].add(sums[Signal]).getDistance(shortfall) + carried.Abs()
+				if region == "" &&
+					scope.Region != "" { // What other regions make up for this one is metered as the fleet's.
+					unassigned = max(unassigned, newPoint(0).include(shortfall).clamp(shortfall+fleetError).Abs())
+				}
 				energyWh += float64(unassigned) * part.getDuration().Hours()
 			}
 		}

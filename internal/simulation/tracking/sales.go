@@ -97,8 +97,10 @@ func (f *Fleet) addSaleSample(
 	}
 	shortfall := s.getShortfall()
 	for index := fleetIndex + 1; scope.index == fleetIndex && index < len(spans); index++ {
-		if regional := findSpan(spans[index], t); regional != nil && regional.period.target.Kind == Active {
-			shortfall -= newPoint(0).include(shortfall).clamp(regional.getShortfall())
+		// A region that is off its target carries none of the fleet's power, which the regions share only once.
+		regional := findSpan(spans[index], t)
+		if regional != nil && regional.period.target.Kind == Active && regional.getShortfall() != 0 {
+			shortfall -= newPoint(0).include(shortfall).clamp(regional.period.target.Power - regional.power)
 		}
 	}
 	sums := p.sumByKind(scope.index)
