@@ -31,6 +31,8 @@ type MeterValue struct {
 	IsKnown bool
 	// IsAfterReadings is set if the site's readings end in an earlier TotalInterval.
 	IsAfterReadings bool
+	// HasIsland is set if energy is left out within the TotalInterval of this time.
+	HasIsland bool
 	// epoch is nil before the site's first reading.
 	epoch *uint64
 }
@@ -86,7 +88,7 @@ func (s *store) readMeter(site units.SiteIndex, times []int64) ([]MeterValue, er
 		if err := s.sumTotals(&curve.totals, site, period, buffered); err != nil {
 			return err
 		}
-		var netAtEnd, intervalNet units.WattHours
+		var netAtEnd, intervalNet, islandEnergy units.WattHours
 		remaining := curve.totals
 		for index, at := range times {
 			interval := computePeriod(at, TotalInterval)
@@ -107,9 +109,8 @@ func (s *store) readMeter(site units.SiteIndex, times []int64) ([]MeterValue, er
 				); err != nil {
 					return err
 				}
-				for _, point := range curve.points[curve.findPoint(end-length):curve.findPoint(end)] {
-					netAtEnd -= point.islandEnergy
-				}
+				islandEnergy = curve.sumIslandEnergy(end-length, end)
+				netAtEnd -= islandEnergy
 			}
 			value := &values[index]
 			if last := curve.findPoint(end) - 1; last >= 0 {
@@ -120,7 +121,7 @@ func (s *store) readMeter(site units.SiteIndex, times []int64) ([]MeterValue, er
 				value.Net = netAtEnd - intervalNet*units.WattHours(end-at)/units.WattHours(length)
 				value.IsKnown = interval < firstInterval
 			}
-			value.IsAfterReadings = interval > lastInterval
+			value.IsAfterReadings, value.HasIsland = interval > lastInterval, islandEnergy != 0
 		}
 		return nil
 	})
@@ -232,6 +233,13 @@ func mayOverlap(chunk []byte, window TimeRange) bool {
 // findPoint returns the index of the first point at or after the given time.
 func (c *meterCurve) findPoint(at int64) int {
 	return sort.Search(len(c.points), func(index int) bool { return c.points[index].time >= at })
+}
+
+func (c *meterCurve) sumIslandEnergy(from, to int64) (energy units.WattHours) {
+	for _, point := range c.points[c.findPoint(from):c.findPoint(to)] {
+		energy += point.islandEnergy
+	}
+	return energy
 }
 
 // interpolate needs at least one point. Outside the points it returns the nearest one as an estimate.

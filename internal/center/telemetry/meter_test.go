@@ -71,6 +71,9 @@ func TestMeterLeavesOutAnIsland(t *testing.T) {
 		require.Equal(t, expected, energy, "from %d s to %d s", period[0], period[1])
 		require.True(t, isComplete)
 	}
+	values, err := s.readMeter(0, []int64{startUnixMilli, startUnixMilli + 400_000, startUnixMilli + 600_000})
+	require.NoError(t, err)
+	require.Equal(t, []bool{true, true, false}, []bool{values[0].HasIsland, values[1].HasIsland, values[2].HasIsland})
 }
 
 func TestMeterFlagsEachEstimate(t *testing.T) {

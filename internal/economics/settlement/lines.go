@@ -50,7 +50,15 @@ type Metering struct {
 	// Applied lists the periods in which no other trade replaced or suspended this one.
 	Applied          []Period
 	MissingSiteCount int `json:",omitempty"`
+	// IslandedGroups has the bit of getSiteGroup set for each site that supplied an island in the interval.
+	// A list of the sites could exceed the size of a record.
+	IslandedGroups uint64 `json:",omitempty"`
 }
+
+// siteGroupCount is the number of bits in Metering.IslandedGroups.
+const siteGroupCount = 64
+
+func getSiteGroup(siteIndex int) int { return siteIndex % siteGroupCount }
 
 func (l *Line) isComplete() bool { return l.Version != 0 && l.MissingSiteCount == 0 }
 

@@ -19,8 +19,9 @@ import (
 // meterWorkers is a semaphore, with which all readers together leave three quarters of the cores to orders.
 var meterWorkers = make(chan struct{}, economics.ComputeWorkerCount())
 
-// readMeters passes the registers at the ascending times of each site in scope to visit, one site at a time.
-func (s *Service) readMeters(ctx context.Context, sites []Site, scope int, times []int64,
+// readMeters passes the registers of each site in scope to visit, one site at a time. groupTimes holds the ascending
+// times for each value of getSiteGroup, or one list for all sites.
+func (s *Service) readMeters(ctx context.Context, sites []Site, scope int, groupTimes [][]int64,
 	visit func(siteIndex int, values []telemetry.MeterValue),
 ) error {
 	readMeter, err := s.meters.OpenMeterReader(ctx)
@@ -37,7 +38,7 @@ func (s *Service) readMeters(ctx context.Context, sites []Site, scope int, times
 				if !sites[index].isInScope(scope) {
 					continue
 				}
-				values, err := readMeter(units.SiteIndex(index), times)
+				values, err := readMeter(units.SiteIndex(index), groupTimes[getSiteGroup(index)%len(groupTimes)])
 				if err != nil {
 					return fmt.Errorf("read the meter of site %q: %w", sites[index].ID, err)
 				}
@@ -102,8 +103,13 @@ func (s *Service) meterLines(ctx context.Context, inputs *Inputs, lines []Line) 
 			}
 		}
 		countMissingSite(lines, site, gaps)
+		if values[0].HasIsland {
+			for index := range lines {
+				lines[index].IslandedGroups |= 1 << getSiteGroup(siteIndex)
+			}
+		}
 	}
-	if err := s.readMeters(ctx, inputs.Sites, dispatch.FleetRegion, times, addSite); err != nil {
+	if err := s.readMeters(ctx, inputs.Sites, dispatch.FleetRegion, [][]int64{times}, addSite); err != nil {
 		return nil, err
 	}
 	for index, segment := range segments {

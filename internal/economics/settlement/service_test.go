@@ -23,15 +23,29 @@ var tradeStart = fleet.UnixMilli(time.Date(2027, 7, 14, 10, 0, 0, 0, time.UTC).U
 type fakeStore struct {
 	// silentCount is the number of sites without readings.
 	silentCount int
-	records     map[recordstore.Kind][]recordstore.Item
+	// island is the whole intervals in which the first site supplies its building.
+	island  Period
+	records map[recordstore.Kind][]recordstore.Item
 }
 
 func (f *fakeStore) OpenMeterReader(context.Context) (telemetry.MeterReader, error) {
 	return func(site units.SiteIndex, times []int64) ([]telemetry.MeterValue, error) {
 		values := make([]telemetry.MeterValue, len(times))
+		// Like telemetry, this leaves out an island only in the intervals that hold one of the times.
+		isExcluded := map[fleet.UnixMilli]bool{}
 		for index, at := range times {
+			start := truncateTime(fleet.UnixMilli(at), intervalLength)
+			hasIsland := site == 0 && f.island.Start <= start && start < f.island.End
+			if hasIsland {
+				isExcluded[start] = true
+			}
+			var excluded fleet.UnixMilli
+			for start := range isExcluded {
+				excluded += min(fleet.UnixMilli(at)-start, intervalLength)
+			}
 			if int(site) >= f.silentCount {
-				values[index] = telemetry.MeterValue{Net: units.WattHours(at / 1000), IsKnown: true}
+				net := units.WattHours((at - int64(excluded)) / 1000)
+				values[index] = telemetry.MeterValue{Net: net, IsKnown: true, HasIsland: hasIsland}
 			}
 		}
 		return values, nil
@@ -119,6 +133,17 @@ func TestBacklogCompletesATradeThatTheStateHasDropped(t *testing.T) {
 	f.silentCount = 0
 	f.recordIntervals()
 	f.requireResult(client.SettlementComplete, 7_200)
+}
+
+func TestReportBySiteLeavesOutAnIslandWithinTheTrade(t *testing.T) {
+	f := newFixture(t)
+	f.island = Period{tradeStart.Add(20 * time.Minute), tradeStart.Add(40 * time.Minute)}
+	f.recordIntervals()
+	f.requireResult(client.SettlementComplete, 6_000)
+	require.Equal(t, []client.SiteSettlement{
+		{SiteID: "a", Region: "north", Battery: 2_400, Metered: 2_400, Status: client.SettlementComplete},
+		{SiteID: "b", Region: "north", Battery: 3_600, Metered: 3_600, Status: client.SettlementComplete},
+	}, f.buildReport(client.BySite).Sites)
 }
 
 func TestExpiredReadingsDoNotChangeStoredLines(t *testing.T) {

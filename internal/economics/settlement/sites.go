@@ -17,8 +17,8 @@ const maxMeterReadCount = 200_000
 
 // ErrTooFragmented means that a report by site would exceed maxMeterReadCount.
 var ErrTooFragmented = fmt.Errorf(
-	"the site count times the number of 5-minute intervals in which the trade starts or stops exceeds %d",
-	maxMeterReadCount)
+	"the site count times the number of 5-minute intervals in which the trade starts or stops, or which have a "+
+		"blackout, exceeds %d", maxMeterReadCount)
 
 // maxOverlapReadCount bounds the same product for the intervals that a trade shares with others. In further shared
 // intervals, the trade is taken to have the same fraction of each battery's energy.
@@ -29,12 +29,8 @@ const maxOverlapReadCount = 40_000
 func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, all []Line,
 	status client.SettlementStatus,
 ) ([]client.SiteSettlement, error) {
-	var periods []Period
 	regionEnergy, isMetered := make([]units.WattHours, len(inputs.Regions)), true
 	for _, line := range lines {
-		for _, period := range line.Applied {
-			periods = appendPeriod(periods, period)
-		}
 		for region, energy := range line.RegionEnergy {
 			regionEnergy[region] += energy
 		}
@@ -46,7 +42,7 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 			status = client.SettlementInProgress
 		}
 	}
-	rows, err := s.meterSites(ctx, inputs, lines[0].Scope, periods, status)
+	rows, err := s.meterSites(ctx, inputs, lines, status)
 	if err != nil {
 		return nil, err
 	}
@@ -63,21 +59,44 @@ func (s *Service) divideAmongSites(ctx context.Context, inputs *Inputs, lines, a
 	return slices.DeleteFunc(rows, func(row client.SiteSettlement) bool { return row.SiteID == "" }), nil
 }
 
-// meterSites returns what each battery metered in periods, by site index. The rows outside scope are zero.
-func (s *Service) meterSites(ctx context.Context, inputs *Inputs, scope int, periods []Period,
-	status client.SettlementStatus,
-) ([]client.SiteSettlement, error) {
-	var times []int64
+// listReadTimes returns the start and the end of each period in which lines applied, for the sites of one group, and
+// the number of intervals with such a time. A meter leaves out an island only in those, so a period starts in each
+// interval that may have one.
+func listReadTimes(lines []Line, group int) (times []int64, intervalCount int) {
+	var periods []Period
+	for _, line := range lines {
+		for _, period := range line.Applied {
+			if line.IslandedGroups&(1<<group) != 0 {
+				periods = append(periods, period)
+			} else {
+				periods = appendPeriod(periods, period)
+			}
+		}
+	}
 	isRead := map[fleet.UnixMilli]bool{}
 	for _, period := range periods {
 		times = append(times, int64(period.Start), int64(period.End))
 		isRead[period.Start/intervalLength], isRead[period.End/intervalLength] = true, true
 	}
-	if len(isRead) > 2 && len(isRead)*len(inputs.Sites) > maxMeterReadCount {
+	return times, len(isRead)
+}
+
+// meterSites returns what each battery metered while the lines of one trade applied, by site index. The rows outside
+// its scope are zero.
+func (s *Service) meterSites(ctx context.Context, inputs *Inputs, lines []Line, status client.SettlementStatus,
+) ([]client.SiteSettlement, error) {
+	times, intervalCounts, readCount := make([][]int64, siteGroupCount), make([]int, siteGroupCount), 0
+	for group := range times {
+		times[group], intervalCounts[group] = listReadTimes(lines, group)
+	}
+	for index := range inputs.Sites {
+		readCount += intervalCounts[getSiteGroup(index)]
+	}
+	if readCount > max(maxMeterReadCount, 2*len(inputs.Sites)) {
 		return nil, ErrTooFragmented
 	}
 	rows := make([]client.SiteSettlement, len(inputs.Sites))
-	err := s.readMeters(ctx, inputs.Sites, scope, times, func(siteIndex int, values []telemetry.MeterValue) {
+	err := s.readMeters(ctx, inputs.Sites, lines[0].Scope, times, func(siteIndex int, values []telemetry.MeterValue) {
 		site, row := inputs.Sites[siteIndex], &rows[siteIndex]
 		*row = client.SiteSettlement{SiteID: site.ID, Region: inputs.Regions[site.Region], Status: status}
 		for pair := range slices.Chunk(values, 2) {
@@ -125,7 +144,7 @@ func (s *Service) subtractOverlaps(ctx context.Context, inputs *Inputs, own, all
 				pool[siteIndex] = values[index+1].Net - values[index].Net
 			}
 		}
-		if err := s.readMeters(ctx, inputs.Sites, dispatch.FleetRegion, times, addSite); err != nil {
+		if err := s.readMeters(ctx, inputs.Sites, dispatch.FleetRegion, [][]int64{times}, addSite); err != nil {
 			return err
 		}
 		for index, segment := range segments {
