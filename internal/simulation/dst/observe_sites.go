@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"zephra.example/zephra/internal/control/escrow"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/simulation/tracking"
 	"zephra.example/zephra/internal/site/device/simulated"
@@ -32,6 +33,7 @@ type siteObserver struct {
 	batteryEventCount int
 	// reachedShare is the newest applied share that the charge has covered, and coveredShare the newest saved one.
 	reachedShare, coveredShare units.WattHours
+	savedFloors                timeline[lease.Floors]
 	// faultAt is the newest time at which a fault affected the controller or one of its links.
 	faultAt units.Instant
 	// limitedAt is the newest time at which the site was silent, and had a demand limit for its fallback.
@@ -103,14 +105,19 @@ func (o *siteObserver) computeHeadroom(battery simulated.State, share units.Watt
 	return battery.ChargeWh - float64(truth.getTotalFloor()+o.definition.Capacity/restLevelDivisor)
 }
 
-// updateReachedShare also accepts a share that the charge covered when it was saved. Its envelope may arrive late, or
-// together with a client's raise. So does one that lay within the base, or that was saved before the site could report
-// a loss of charge.
+// updateReachedShare also accepts a saved share if the charge covered it when the center chose it. Its envelope may
+// arrive late, and a client's raise or a loss of charge may have crossed it. A share within the base needs no charge.
 func (o *siteObserver) updateReachedShare(chargeWh float64) {
 	if state := o.center.newestVoter.control.State; o.isRegistered() && int(o.index) < len(state.Sites) {
-		floors, isLossUnreported := state.GetFloors(o.index), o.sim.now.Sub(o.batteryEventAt) < saveTimeout
-		if chargeWh >= float64(floors.Total()) || floors.Total() == floors.Base() || isLossUnreported {
-			o.coveredShare = floors.Share
+		saved := state.GetFloors(o.index)
+		o.savedFloors.setValue(o.sim.now, saved)
+		earlier := o.savedFloors.getValue(o.sim.now.Add(-responseTime))
+		earlier.Share = saved.Share
+		isCovered := func(floors lease.Floors) bool {
+			return float64(floors.Total()) <= max(chargeWh, float64(floors.Base()))
+		}
+		if isCovered(saved) || isCovered(earlier) || o.sim.now.Sub(o.batteryEventAt) < saveTimeout {
+			o.coveredShare = saved.Share
 		}
 	}
 	if o.applied.Share < o.reachedShare || o.applied.Share == o.coveredShare || chargeWh >= float64(o.getTotalFloor()) {
