@@ -32,6 +32,10 @@ func (s *bodySet) getBody(messageType byte) *[]byte {
 func appendDelta(delta, base, body []byte) []byte {
 	var equalCount uint64
 	for len(body) > 0 {
+		if len(base) > 0 && base[0] == body[0] && body[0] < 0x80 { // Most varints are tags.
+			base, body, equalCount = base[1:], body[1:], equalCount+1
+			continue
+		}
 		var previous, next uint64
 		previous, base = cutVarint(base)
 		next, body = cutVarint(body)
@@ -55,17 +59,29 @@ func applyDelta(body, base, delta []byte) (_ []byte, isValid bool) {
 			return nil, false
 		}
 		remainingCount -= equalCount
-		var previous uint64
-		for range equalCount {
-			previous, base = cutVarint(base)
-			body = binary.AppendUvarint(body, previous)
-		}
+		body, base = copyVarints(body, base, equalCount)
 		if len(changes.data) == 0 {
 			return body, true
 		}
+		var previous uint64
 		previous, base = cutVarint(base)
 		body = binary.AppendUvarint(body, previous+uint64(protowire.DecodeZigZag(changes.readUint())))
 	}
+}
+
+// copyVarints appends the first count varints of source to body, and zeros for those that source lacks.
+func copyVarints(body, source []byte, count uint64) (_, rest []byte) {
+	end := 0
+	for index := 0; count > 0 && index < len(source); index++ {
+		if source[index] < 0x80 {
+			end, count = index+1, count-1
+		}
+	}
+	body = append(body, source[:end]...)
+	if count > 0 {
+		return append(body, make([]byte, count)...), nil
+	}
+	return body, source[end:]
 }
 
 // cutVarint returns the first varint of data and the rest, or zero values. Unlike a reader, it stores no pointer,
