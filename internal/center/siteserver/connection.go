@@ -43,6 +43,8 @@ type connection struct {
 	listedDeadline units.Instant
 	// isPolled is set once the socket is in the poller, and isStarted once its buffered messages are read.
 	isPolled, isStarted, isClosed bool
+	// hasInvalidPacket is set once the session is refused for a packet. It then gets no other.
+	hasInvalidPacket bool
 	// failure is set when the connection must be closed.
 	failure error
 

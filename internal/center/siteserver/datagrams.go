@@ -76,7 +76,10 @@ func (l *loop) routePacket(packet netpoll.Datagram, now units.Instant) {
 	if c.readableAt == 0 {
 		c.readableAt, l.readable = now, append(l.readable, c)
 	}
-	c.inbox.addPacket(packet)
+	if !c.inbox.addPacket(packet) { // Only the answer then waits for the connection's turn.
+		c.handlePackets(now)
+		c.handlePacket(now, packet)
+	}
 }
 
 // processPackets handles the received packets. New envelopes and their copies do not wait for all of them.
@@ -104,20 +107,23 @@ func (l *loop) processPackets() {
 }
 
 func (c *connection) handlePackets(now units.Instant) {
-	for packet, source := range c.inbox.iteratePackets {
-		if c.isClosed {
-			break
-		}
-		isAuthentic, err := c.session.HandleDatagram(now, packet)
-		if isAuthentic {
-			c.datagramAddress = source
-		}
-		if err != nil {
-			c.session.Refuse(err)
-			break
-		}
+	for packet := range c.inbox.takePackets {
+		c.handlePacket(now, packet)
 	}
-	c.inbox.removePackets()
+}
+
+func (c *connection) handlePacket(now units.Instant, packet netpoll.Datagram) {
+	if c.isClosed || c.hasInvalidPacket {
+		return
+	}
+	isAuthentic, err := c.session.HandleDatagram(now, packet.Data)
+	if isAuthentic {
+		c.datagramAddress = packet.Peer
+	}
+	if err != nil {
+		c.hasInvalidPacket = true
+		c.session.Refuse(err)
+	}
 }
 
 // SendDatagram implements session.Output. sendPackets follows each DrainOutbox.

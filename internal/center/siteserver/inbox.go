@@ -5,21 +5,18 @@ import (
 	"unsafe"
 
 	"zephra.example/zephra/internal/platform/netpoll"
-	"zephra.example/zephra/internal/protocol/datagram"
 )
 
 const (
 	addressSize = int(unsafe.Sizeof(netpoll.Address{}))
 	// inboxHeaderSize is that of a packet's size and source.
 	inboxHeaderSize = 2 + addressSize
-	// maxInboxSize bounds the bytes of one connection that wait for the loop. A sender repeats a dropped packet.
-	maxInboxSize = 2 * (inboxHeaderSize + datagram.MaxPacketSize)
 )
 
-// packetInbox holds the packets of one connection that wait for the loop.
+// packetInbox holds the few packets of one connection that wait for the loop. It allocates nothing in a burst.
 type packetInbox struct {
-	// data holds each packet after its header. It is in storage while it fits, so that a burst allocates nothing.
-	data    []byte
+	// The first size bytes of storage hold each packet after its header.
+	size    int
 	storage [384]byte
 }
 
@@ -27,26 +24,26 @@ func getAddressBytes(address *netpoll.Address) []byte {
 	return (*[addressSize]byte)(unsafe.Pointer(address))[:]
 }
 
-func (i *packetInbox) addPacket(packet netpoll.Datagram) {
-	if i.data == nil {
-		i.data = i.storage[:0]
+// addPacket reports whether packet fits.
+func (i *packetInbox) addPacket(packet netpoll.Datagram) bool {
+	if i.size+inboxHeaderSize+len(packet.Data) > len(i.storage) {
+		return false
 	}
-	if len(i.data)+inboxHeaderSize+len(packet.Data) <= maxInboxSize {
-		i.data = binary.LittleEndian.AppendUint16(i.data, uint16(len(packet.Data)))
-		i.data = append(append(i.data, getAddressBytes(&packet.Peer)...), packet.Data...)
-	}
+	data := binary.LittleEndian.AppendUint16(i.storage[:i.size], uint16(len(packet.Data)))
+	i.size = len(append(append(data, getAddressBytes(&packet.Peer)...), packet.Data...))
+	return true
 }
 
-func (i *packetInbox) iteratePackets(yield func(packet []byte, source netpoll.Address) bool) {
-	for data := i.data; len(data) > 0; {
-		var source netpoll.Address
-		copy(getAddressBytes(&source), data[2:])
+// takePackets empties the inbox, and iterates over its packets. They are valid until the next addPacket.
+func (i *packetInbox) takePackets(yield func(netpoll.Datagram) bool) {
+	data := i.storage[:i.size]
+	for i.size = 0; len(data) > 0; {
 		end := inboxHeaderSize + int(binary.LittleEndian.Uint16(data))
-		if !yield(data[inboxHeaderSize:end:end], source) {
+		packet := netpoll.Datagram{Data: data[inboxHeaderSize:end:end]}
+		copy(getAddressBytes(&packet.Peer), data[2:])
+		if !yield(packet) {
 			return
 		}
 		data = data[end:]
 	}
 }
-
-func (i *packetInbox) removePackets() { i.data = nil }
