@@ -143,7 +143,7 @@ func (v *View) computePresentShares(
 	if status.Power >= 0 { // A site that charges anyway may recharge to its floor.
 		restMargin = max(restMargin, row.Capacity/restMarginDivisor)
 	}
-	rampEnergy := max(status.Power, 0).For(rampTime)
+	rampEnergy := max(max(status.Power, 0).For(rampTime), discharged)
 	confirmable = status.Charge - accounting.GetShareOffset(row.GetBase()) - restMargin - rampEnergy
 	return present, max(present, confirmable)
 }

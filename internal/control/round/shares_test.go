@@ -15,10 +15,11 @@ func TestShareLeavesWhatASiteDischargesAfterItsStatus(t *testing.T) {
 	f := newTestFleet(t)
 	view, row, record := f.GetView(f.getTime()), f.State.Ledger.Rows[0], &f.Contacts.Records[0]
 	record.SampledAt = f.now.Add(-statusAge)
-	atRest, _ := view.computePresentShares(0, &row, lease.Stacked, 0)
+	atRest, confirmableAtRest := view.computePresentShares(0, &row, lease.Stacked, 0)
 	record.Status.Power = testRatedPower
-	discharging, _ := view.computePresentShares(0, &row, lease.Stacked, 0)
+	discharging, confirmable := view.computePresentShares(0, &row, lease.Stacked, 0)
 	require.Equal(t, testRatedPower.For(statusAge+lease.ReportInterval), atRest-discharging)
+	require.Equal(t, atRest-discharging, confirmableAtRest-confirmable)
 }
 
 func TestNoShareIsGrantedAgainstADoubtfulCharge(t *testing.T) {

@@ -80,6 +80,8 @@ func (f *Fleet) listFutureBlocks(scope *Scope, t units.Instant, sign direction, 
 type supply struct {
 	// presentWh needs no recharge. rechargedWh includes that in the time which no claim needs, and fullWh any.
 	presentWh, rechargedWh, fullWh float64
+	// totalWh is presentWh without the limit of power.
+	totalWh float64
 }
 
 // balance compares the claims in one direction with the supply. Both sides include the center's margin.
@@ -107,15 +109,23 @@ func (f *Fleet) computeBalance(scope *Scope, t units.Instant, sign direction, lo
 	if sign > 0 {
 		spareWh = f.GetSpareEnergy(t) - f.sumRefills(scope, t, lowestKind)
 	}
+	// Trades beside a call may stop once the rest would serve them for less than MaxOffTarget.
+	var tradedWh float64
+	if sign > 0 && len(f.listOpenCalls(t)) > 0 {
+		sums := f.getRequested(t).sumByKind(scope.index)
+		tradedWh = float64(sums[Order].High+sums[Signal].High+sums[Sale].High) * MaxOffTarget.Hours()
+	}
 	for index, next := range blocks {
 		var sum supply
 		for _, part := range parts {
 			sum.presentWh += part[index].presentWh
 			sum.rechargedWh += part[index].rechargedWh
 			sum.fullWh += part[index].fullWh
+			sum.totalWh += part[index].totalWh
 		}
 		neededWh += float64(next.power) * next.duration.Hours() / SellableFraction
-		result.isClaimed = result.isClaimed || neededWh > min(sum.presentWh, spareWh)
+		result.isClaimed = result.isClaimed || neededWh > min(sum.presentWh, spareWh) ||
+			index == len(blocks)-1 && SellableFraction*neededWh+tradedWh > min(sum.totalWh, spareWh)
 		result.lackingWh = max(result.lackingWh, min(neededWh, sum.fullWh)-sum.rechargedWh,
 			neededWh-spareWh-(sum.rechargedWh-sum.presentWh))
 	}
@@ -196,6 +206,7 @@ func sumSupplies(
 			lowestWh, highestWh := -float64(rechargePower)*hours, float64(power)*hours
 			supplies[index].presentWh += min(max(energyWh, lowestWh), highestWh)
 			supplies[index].rechargedWh += min(max(rechargedWh, lowestWh), highestWh)
+			supplies[index].totalWh += max(energyWh, lowestWh)
 			supplies[index].fullWh += min(float64(fullPower)*hours, fullWh)
 		}
 	}
@@ -287,7 +298,7 @@ func (f *Fleet) computeCallOverrun(call *Claim, t units.Instant) time.Duration {
 	case t <= run.Start || t > call.End.End.Add(maxOverrun):
 		return 0
 	case t < run.End:
-		servedHours := f.MeasureCallEnergy(call.Power, run, t) / float64(call.Power)
+		servedHours := f.getCallEnergy(call, run, t) / float64(call.Power)
 		return min(max(t.Sub(run.Start)-time.Duration(servedHours*float64(time.Hour)), 0), maxOverrun)
 	case f.hasCallBehind(t):
 		return maxOverrun
@@ -306,9 +317,10 @@ func (f *Fleet) hasCallBehind(t units.Instant) bool {
 }
 
 // callCheckpointInterval bounds the time that getCallEnergy integrates anew.
-const callCheckpointInterval = 5 * time.Second
+const callCheckpointInterval = time.Second
 
-// getCallEnergy is MeasureCallEnergy, continued from the last checkpoint before t.
+// getCallEnergy is MeasureCallEnergy, continued from the last checkpoint before t. A surplus makes up for no
+// later shortfall.
 func (f *Fleet) getCallEnergy(call *Claim, run Interval, t units.Instant) float64 {
 	if f.callEnergies == nil {
 		f.callEnergies = map[*Claim][]float64{}
@@ -320,7 +332,11 @@ func (f *Fleet) getCallEnergy(call *Claim, run Interval, t units.Instant) float6
 	}
 	for index := len(energiesWh) - 1; index < last; index++ {
 		addedWh := f.MeasureCallEnergy(call.Power, Interval{getTime(index), run.End}, getTime(index+1))
-		energiesWh = append(energiesWh, energiesWh[index]+addedWh)
+		energyWh, stepWh := energiesWh[index], float64(call.Power)*callCheckpointInterval.Hours()
+		if getTime(index+1) <= run.End && addedWh < (1-targetTolerance)*stepWh {
+			energyWh = min(energyWh, float64(index)*stepWh)
+		}
+		energiesWh = append(energiesWh, energyWh+addedWh)
 	}
 	f.callEnergies[call] = energiesWh
 	return energiesWh[last] + f.MeasureCallEnergy(call.Power, Interval{getTime(last), run.End}, t)

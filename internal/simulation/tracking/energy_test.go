@@ -188,3 +188,28 @@ func TestFleetsSaleMayBeSettledWithWhatTheFleetMakesUpForARegion(t *testing.T) {
 		assert.InDelta(t, expectedWh+roundingWh, fleet.BoundSettlementError("", window, 8*time.Second), 1e-6)
 	}
 }
+
+func TestOrderYieldsToACallOnlyIfTheRestLastsUnderMaxOffTarget(t *testing.T) {
+	claims := []Claim{newClaim("", Call, 1800, 1, 11), newClaim("", Order, 7200, 1, 11)}
+	// The order takes 2 Wh a second.
+	for restWh, isViolation := range map[float64]bool{5.5: false, 6.5: true} {
+		fleet := newFleet(claims, [][2]float64{{1, 1800}, {11, 0}}...)
+		result := editStates(fleet, func(t units.Instant, state *SiteState) {
+			state.DeliverableWh = restWh + 1800*max(getInstant(11).Sub(t), 0).Hours()
+		})
+		assert.Equal(t, isViolation, len(result.Violations) > 0, "with %.1f Wh beyond the call", restWh)
+	}
+}
+
+func TestCallMayMakeUpForAShortfallAfterASurplus(t *testing.T) {
+	for endSeconds, isViolation := range map[float64]bool{15: false, 20: true} {
+		power := [][2]float64{{1, 9000}, {3, 3000}, {7, 1000}, {9, 3000}, {11, 1100}, {endSeconds, 0}}
+		result := newFleet([]Claim{newClaim("", Call, 3000, 1, 11)}, power...).Evaluate()
+		assert.Equal(t, isViolation, len(result.Violations) > 0, "until %.0f s", endSeconds)
+	}
+}
+
+func TestCallThatIsNotBehindMayNotExceedItsPower(t *testing.T) {
+	result := newFleet([]Claim{newClaim("", Call, 3000, 1, 11)}, [][2]float64{{1, 4000}, {11, 0}}...).Evaluate()
+	assert.NotEmpty(t, result.Violations)
+}
