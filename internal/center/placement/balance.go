@@ -17,6 +17,9 @@ const (
 	correctionRate = 0.5
 	// maxArrivalRate, in sites per second, costs a node about a fifth of a core in handshakes.
 	maxArrivalRate = 300
+	// maxSurplus is the number of sites beyond its target from which a node admits further ones slowly. Each needs a
+	// second handshake, and in a cold start they would take the voters' time when the leader needs it most.
+	maxSurplus = 2000
 )
 
 // flow is a movement of sites to address, in sites per second.
@@ -37,16 +40,31 @@ func divideSites(targets map[units.NodeID]float64, hosts []NodeStatus, siteCount
 	return siteCount
 }
 
-// planFlows returns the moves away from the node self. Voters keep only the sites for which gateways have no room.
-// Every node computes the same targets, and serves each deficit in proportion to its own surplus.
-func planFlows(nodes []NodeStatus, self units.NodeID) (flows []flow) {
+// computeTargets returns the nodes that take part in the placement, and the number of sites that each should hold.
+// Voters keep only the sites for which gateways have no room.
+func computeTargets(heard []NodeStatus) (nodes []NodeStatus, targets map[units.NodeID]float64) {
 	// No site can be sent to a node without an address, so it keeps those that have found it.
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n NodeStatus) bool { return n.IsServing && n.Address == "" })
-	var totalSurplus, ownSurplus float64
-	var isUrgent bool
-	targets := map[units.NodeID]float64{}
+	nodes = slices.DeleteFunc(slices.Clone(heard), func(n NodeStatus) bool { return n.IsServing && n.Address == "" })
+	targets = map[units.NodeID]float64{}
 	gateways, voters := listHosts(nodes)
 	divideSites(targets, voters, divideSites(targets, gateways, float64(countSites(nodes))))
+	return nodes, targets
+}
+
+// hasLargeSurplus reports whether the node self holds over maxSurplus sites that belong on other nodes.
+func hasLargeSurplus(heard []NodeStatus, self units.NodeID) bool {
+	nodes, targets := computeTargets(heard)
+	return slices.ContainsFunc(nodes, func(node NodeStatus) bool {
+		return node.Node == self && float64(node.SiteCount) > targets[self]+maxSurplus
+	})
+}
+
+// planFlows returns the moves away from the node self. Every node computes the same targets, and serves each deficit in
+// proportion to its own surplus.
+func planFlows(heard []NodeStatus, self units.NodeID) (flows []flow) {
+	nodes, targets := computeTargets(heard)
+	var totalSurplus, ownSurplus float64
+	var isUrgent bool
 	for _, node := range nodes {
 		surplus := max(float64(node.SiteCount)-targets[node.Node], 0)
 		totalSurplus += surplus

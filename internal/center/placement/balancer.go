@@ -46,6 +46,8 @@ type Output struct {
 	LostNodes []units.NodeID
 	// NodeCount is the number of nodes that any voter hears, and this one.
 	NodeCount int
+	// HasLargeSurplus is set while this node should leave new sites to the others.
+	HasLargeSurplus bool
 }
 
 // Balancer is one node's part of the placement. It is safe for concurrent use.
@@ -107,7 +109,7 @@ func (b *Balancer) RunTick(now units.Instant, load Load) (output Output) {
 			b.config.Sessions.TakeOverSites(node)
 		}
 	}
-	output.NodeCount = len(b.view.heard)
+	output.NodeCount, output.HasLargeSurplus = len(b.view.heard), hasLargeSurplus(b.view.heard, own.Node)
 	output.Notices = b.watches.takeNotices(b.view.lost, b.tick)
 	b.config.Sessions.MoveSites(now, b.drawDestinations(), b.config.Random)
 	if b.tick%assignmentTickCount == 0 && countSites(b.view.heard) > b.config.MaxSpareSiteCount {

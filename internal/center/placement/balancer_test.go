@@ -217,3 +217,11 @@ func FuzzReportAndTicket(f *testing.F) {
 		}
 	})
 }
+
+func TestVoterHasASurplusOnlyWhileAGatewayHasRoom(t *testing.T) {
+	require.False(t, hasLargeSurplus(createStatuses(5000, 5000, 5000), 1))
+	require.False(t, hasLargeSurplus(createStatuses(2000, 2000, 2000, 5000), 1))
+	require.True(t, hasLargeSurplus(createStatuses(3000, 3000, 3000, 5000), 1))
+	require.False(t, hasLargeSurplus(createStatuses(3000, 3000, 3000, 5000), 4))
+	require.False(t, hasLargeSurplus(createStatuses(3000, 3000, 3000, 17_000), 1))
+}

@@ -49,3 +49,10 @@ func TestLateLoopStartsNoHandshake(t *testing.T) {
 		return len(l.acceptTokens) == acceptsPerPoll
 	}, 10*time.Second, pollInterval)
 }
+
+func TestNodeWithASurplusAdmitsSlowly(t *testing.T) {
+	l := &loop{Server: &Server{}, acceptTokens: make(chan struct{}, acceptsPerPoll)}
+	l.hasLargeSurplus.Store(true)
+	l.grantAccepts(acceptsPerPoll)
+	require.Len(t, l.acceptTokens, surplusAcceptsPerPoll)
+}

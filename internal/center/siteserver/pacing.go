@@ -18,6 +18,8 @@ import (
 const (
 	acceptsPerPoll   = 20
 	handoversPerPoll = 32
+	// surplusAcceptsPerPoll is not zero, because a site may know no other node.
+	surplusAcceptsPerPoll = 2
 	// maxQueueWait leaves a site time to finish the handshake before its own timeout of 10 s.
 	maxQueueWait     = 8 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
@@ -114,6 +116,9 @@ func (l *loop) grantAccepts(count int) {
 	l.acceptsGrantedAt = now
 	if previousAt != 0 && now.Sub(previousAt) > maxAdmissionLag {
 		return
+	}
+	if l.hasLargeSurplus.Load() {
+		count = min(count, surplusAcceptsPerPoll)
 	}
 	for range min(count, cap(l.acceptTokens)-len(l.acceptTokens)) {
 		l.acceptTokens <- struct{}{}

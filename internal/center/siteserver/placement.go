@@ -47,6 +47,7 @@ func (s *Server) RunPlacementTick() placement.Output {
 		Capacity: ComputeConnectionLimit(s.config.DescriptorLimit),
 		IsBusy:   s.cpu.measureUtilization(now) > maxUtilization || s.waiting.getCount() > maxQueuedCount,
 	})
+	s.hasLargeSurplus.Store(output.HasLargeSurplus)
 	for _, notice := range output.Notices { // There are notices only once the socket has received tickets.
 		s.datagrams.SendDatagrams([]netpoll.Datagram{{Data: notice.Ticket[:], Peer: netpoll.NewAddress(notice.To)}})
 	}

@@ -52,6 +52,8 @@ type Server struct {
 	// connectionCount is the number of open sockets, handshakes included.
 	connectionCount atomic.Int64
 	waiting         *handshakeStack
+	// hasLargeSurplus is that of the newest placement.Output.
+	hasLargeSurplus atomic.Bool
 	// acceptsGrantedAt belongs to the loop.
 	acceptsGrantedAt units.Instant
 	cpu              cpuMeter
