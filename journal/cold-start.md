@@ -1,0 +1,51 @@
+# A cold start under overload
+
+## Problem
+
+With 250,000 sites on 15 gateways of one core, only 8,954 sites had a lease two minutes after a cold start. The first guess
+was a storm of handshakes. The logs of that run contradict it: the queues for handshakes were gone after 40 s, and each
+gateway then held over 13,000 connections. So most sites were connected and still had no lease.
+
+The run could not be repeated on one machine. Instead a script held each gateway to a part of a core, by stopping and
+continuing it, and counted the sites that had applied an envelope in the last 10 s. The machine's load average was 40 to 270
+on 32 cores, so only runs that were side by side can be compared closely.
+
+## Causes
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The leader renewed no site of a node that was 600 ms late | Found in the code. In the simulation, sites behind a gateway with a round trip of 0.9 s or more lost their leases. It fits the logs, but is not proven for that run | Lateness excludes a node from orders only |
+| Orders kept a gateway from its reads | One pass took 7 s, and 550 of 660 sites left for lack of a Receipt | Retries share one answer, and a late node writes one batch at a time. No handshake starts after a pass of a second |
+| Handshakes started in order of arrival, after up to 8 s | 844 of 8,000 sites logged a timeout | The newest goes first |
+| Voters admitted 18,000 sites each, only to hand them on | One lost its leader 2 s after it began to serve, and telemetry did not commit for 30 s | A node with a surplus of 2,000 sites admits at a tenth of the rate. Not measured |
+| A repeated Receipt made a site send its next backlog early, and the node ended the session | 48 of 16,000 sites | The backlog is answered as dropped |
+
+## Results
+
+One gateway with 4.5% of a core, 1,000 sites and one order a second, side by side. The fleet exceeds its capacity.
+
+| Build | Leased after 25, 50, 75 and 100 s | Sites that logged a missing Receipt |
+| --- | --- | --- |
+| Before | 396, 279, 404, 298 | 250 |
+| Newest first, and one answer for retries | 457, 605, 599, 324 | 510 |
+| Also at most 500 ms of writes between two reads | 421, 576, 668, 745 | 0 |
+
+The last rule was not kept, because the rule of one batch had been added meanwhile. In one later pair that rule still lost
+most sessions at 890 sites, where a batch of 384 takes over half a second in this model. The bound on time did not.
+
+One gateway with 0.4 cores and 12,000 sites, which is about twice its capacity, one run each:
+
+| Build | Leased after 15, 30, 45 and 60 s |
+| --- | --- |
+| 323a9ba, at a load average of up to 270 | 1,055, 1,572, 1,094, 19 |
+| Newest first, and a full queue evicts the oldest | 1,000, 1,903, 2,543, 3,031 |
+| A full queue refuses the newest, and sites back off by up to 8 s | 1,909, 3,755, 5,176, 5,972 |
+
+Eviction was a mistake: each evicted site dialled again at once and evicted the next. Accepting and closing took 37% of the
+gateway's time, and now takes 17%.
+
+## Redials
+
+An unregistered site made up to three handshakes a second unless it knew six nodes, and a site whose nodes were down dialled
+each of them up to twice in 700 ms. The first now backs off to one in 4 to 8 s, and the second makes two attempts in 700 ms,
+in a cluster of any size. A Hello that waited for a quorum is repeated at once.
