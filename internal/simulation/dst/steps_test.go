@@ -216,6 +216,16 @@ func TestKilledMajorityUnderFrequentOrdersKeepsTheLastOne(t *testing.T) {
 	}
 }
 
+func TestIsolatedMinorityUnderFrequentOrdersCausesNoLastingError(t *testing.T) {
+	for seed := range uint64(4) {
+		_, maxMiss := runSteps(t, seed, func(r *stepRun) {
+			r.startOrders(func() time.Duration { return 450 * time.Millisecond })
+			r.isolateMinority()
+		})
+		require.Less(t, maxMiss, 3*time.Second, "seed %d", seed)
+	}
+}
+
 func TestCutSoonAfterAnElectionCausesNoLastingError(t *testing.T) {
 	for seed := range uint64(10) {
 		_, maxMiss := runSteps(t, seed, func(r *stepRun) {
