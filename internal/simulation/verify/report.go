@@ -66,6 +66,10 @@ type Report struct {
 	Settlement          *SettlementReport `json:"settlement,omitempty"`
 	// SiteTrafficMB is the IP traffic of the mean site in both directions, extrapolated to 30 days.
 	SiteTrafficMB float64 `json:"site_traffic_mb_per_30_days,omitempty"`
+	// Starvation describes the stalls of site processes, if there were any.
+	Starvation string `json:"starvation,omitempty"`
+	// IsInvalid is true if those stalls can explain every violation. The run then has no verdict.
+	IsInvalid bool `json:"invalid,omitempty"`
 }
 
 // ClockSummary describes how exactly the probes relate the machines' clocks.
