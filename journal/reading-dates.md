@@ -55,3 +55,15 @@ the history. The checker took the time of the record for that of the sample.
 I first blamed the disk of the site machines, but the second run used tmpfs. Handshakes that fill the run queue are the
 likely cause of the stall. A reading's record now holds the length of its step, and the checker takes the sample to lie
 within it. A date more than 1 s outside that interval is still a violation.
+
+## Connections that were slow for more than 6 s
+
+An overloaded run of 100,000 sites had 85 violations of P5, of 1.2 to 1.8 s, in seven sites. I traced three. Each had
+a new connection whose round trips stayed slow for 6 s, so the node accepted its bound, and stored a live reading or a
+whole backlog with it. One site's next round trip was fast, and dated its older readings correctly. The sites' processes
+were starved, but an overloaded gateway delays messages in the same way, so this was the product's fault too.
+
+A stored date is final, and a reading can wait in the spool. Storing now waits 30 s for a fast round trip. A live reading
+is still shown after 6 s, because the next one replaces it. The price is that a link which is always that slow stores its
+first readings 24 s later, and offers its backlog that much longer. Correcting stored dates was rejected by reasoning: it
+would move energy between settled intervals.

@@ -12,9 +12,12 @@ import (
 // maxDatingError is small enough that a periodic reading is never dated before its predecessor.
 const maxDatingError = lease.ReportInterval / 2
 
-// slowLinkDuration is the time for which every round trip must exceed maxDatingError before the link counts as slow.
-// A node that admits many sites at once delays their first few.
-const slowLinkDuration = 3 * lease.ReportInterval
+// A busy node or site delays a connection's first round trips. Once all have exceeded maxDatingError for these times,
+// the link counts as slow. A live reading is soon replaced, but a stored date is final, and its reading can wait.
+const (
+	maxShowingDelay = 3 * lease.ReportInterval
+	maxStoringDelay = 15 * lease.ReportInterval
+)
 
 var errClockUncertain = errors.New("the site's clock is not yet known well enough to date its readings")
 
@@ -26,9 +29,11 @@ type siteClock struct {
 	echo lease.Echo
 	// firstStatusAt is the arrival time of the connection's first status.
 	firstStatusAt units.Instant
-	// isKnown is set once the bound is within maxDatingError, or the link has been slow for slowLinkDuration.
-	// Until then no reading is shown or stored. The site keeps its readings, and sends them again as a backlog.
+	// isKnown is set once the bound is within maxDatingError, or the link has been slow for maxStoringDelay.
+	// Until then no reading is stored. The site keeps its readings, and sends them again as a backlog.
 	isKnown bool
+	// isShown is the same for live readings and maxShowingDelay.
+	isShown bool
 }
 
 // dateRecord sets the record's SampledAt to the best bound.
@@ -38,7 +43,8 @@ func (c *siteClock) dateRecord(record *contact.StatusRecord) {
 	c.echo = contact.SelectTighterEcho(c.echo, status.Echo, status.SampledAt, record.ReceivedAt)
 	sampledAt := c.echo.ComputeEarliest(status.SampledAt)
 	record.SampledAt, record.EchoDelay = sampledAt, sampledAt.Sub(record.SampledAt)
-	c.isKnown = c.isKnown || record.ReceivedAt.Sub(record.SampledAt) <= maxDatingError ||
-		record.ContactAt.Sub(c.firstStatusAt) >= slowLinkDuration
-	record.IsUndated = !c.isKnown
+	waited := record.ContactAt.Sub(c.firstStatusAt)
+	c.isKnown = c.isKnown || record.ReceivedAt.Sub(record.SampledAt) <= maxDatingError || waited >= maxStoringDelay
+	c.isShown = c.isShown || c.isKnown || waited >= maxShowingDelay
+	record.IsUndated = !c.isShown
 }

@@ -67,7 +67,7 @@ func TestDelayedReceiptDoesNotDateReadingEarly(t *testing.T) {
 	f.requireDatedSubmission()
 }
 
-func TestSlowLinkSavesReadingsOnceItsDelayHasLasted(t *testing.T) {
+func TestBrieflySlowLinkDoesNotDateReadingsEarly(t *testing.T) {
 	f := startFixture(t)
 	site := f.connectSite(subjectIndex)
 	for range 6 {
@@ -75,5 +75,6 @@ func TestSlowLinkSavesReadingsOnceItsDelayHasLasted(t *testing.T) {
 		_, receipt := site.exchangeTimedReport(site.stamp)
 		site.stamp = receipt.Stamp
 	}
-	require.EqualValues(t, 6, authtest.ReceiveValue(t, f.submissions).readings[0].Sequence)
+	prompt, _ := site.exchangeTimedReport(site.stamp)
+	require.Equal(t, prompt.Sequence, f.requireDatedSubmission())
 }

@@ -1,0 +1,26 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func TestSlowLinkShowsReadingsBeforeItStoresThem(t *testing.T) {
+	const delay = 1500 * time.Millisecond
+	var clock siteClock
+	for waited := -delay; waited < time.Minute; waited += delay {
+		stamp := units.Instant(time.Hour).Add(waited)
+		arrival := stamp.Add(delay)
+		record := contact.StatusRecord{ContactAt: stamp, SampledAt: stamp, ReceivedAt: arrival}
+		record.Status.Echo, record.Status.SampledAt = lease.Echo{Stamp: stamp, ReceivedAt: arrival}, arrival
+		clock.dateRecord(&record)
+		require.Equal(t, waited < 6*time.Second, record.IsUndated, "undated after %v", waited)
+		require.Equal(t, waited >= 30*time.Second, clock.isKnown, "stored after %v", waited)
+	}
+}
