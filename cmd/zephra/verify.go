@@ -17,7 +17,8 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check a recorded run against every promise",
 		Long: `Check the history in DIR/history, which "zephra sim run --output DIR" recorded, ` +
 			"and write DIR/report.json.\n\n" +
-			"The exit code is 0 with no violation, 1 with a violation, and 2 for a history that cannot be checked.",
+			"The exit code is 0 with no violation, 1 with a violation, and 2 for a history that cannot be checked " +
+			"or a run that starved site machines have made invalid.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return verifyDirectory(arguments[0], command.OutOrStdout())
@@ -37,6 +38,9 @@ func verifyDirectory(directory string, output io.Writer) error {
 	}
 	if err := report.WriteSummary(output); err != nil {
 		return err
+	}
+	if report.IsInvalid {
+		return exitError{code: 2, err: fmt.Errorf("the site machines need more cores: %s", report.Starvation)}
 	}
 	if len(report.Violations) > 0 {
 		return fmt.Errorf("the run has violations; see %s", filepath.Join(directory, verify.ReportFile))

@@ -60,6 +60,7 @@ func CheckDirectory(directory string) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check %s: %w", directory, err)
 	}
+	checker.judgeStalls(report)
 	encoded, err := json.MarshalIndent(report, "", "  ")
 	if err != nil {
 		return nil, fmt.Errorf("encode %s: %w", ReportFile, err)

@@ -83,6 +83,8 @@ type site struct {
 	leases intervalSet
 	// confirmedSince is Run.Start, by when the center had confirmed the first shares.
 	confirmedSince units.Instant
+	// stalls are those of the site's process, if the site is its first.
+	stalls intervalSet
 	siteFaults
 	decommission
 	maintenance

@@ -41,7 +41,11 @@ Network:   {{printf "%.2f packets for each site and second; %.2f MB/s into the v
 {{end}}{{if .SiteTrafficMB}}Traffic:   {{printf "%.0f MB for each site in 30 days" .SiteTrafficMB}}
 {{end}}Checked:  {{range $promise, $count := .Checked}} {{$promise}}={{$count}}{{end}}
 
-{{if .Violations -}}
+{{with .Starvation}}Starved site machines: {{.}}
+{{end -}}
+{{if .IsInvalid -}}
+INVALID: the run has no verdict
+{{else if .Violations -}}
 FAIL: violations:{{range $promise, $count := .ViolationCounts}} {{$promise}}={{$count}}{{end}}
 {{range $index, $violation := .Violations}}{{if lt $index 20}}  {{printf "%8.3f s  %s: %s" .Time .Promise .Detail}}
 {{end}}{{end}}

@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"math"
 	"runtime"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sync/semaphore"
 
+	"zephra.example/zephra/internal/platform/clock"
 	"zephra.example/zephra/internal/simulation/history"
 	"zephra.example/zephra/internal/site/device/simulated"
 	"zephra.example/zephra/internal/site/siteconfig"
@@ -42,6 +44,8 @@ type Process struct {
 
 	runners map[string]*runner
 	cancel  context.CancelFunc
+	// stallMonitor runs recordStalls, which must end before history is closed.
+	stallMonitor sync.WaitGroup
 }
 
 // Start starts all sites of config, which must come from siteconfig.Load.
@@ -82,6 +86,9 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 		}
 		p.runners[settings.ID] = started
 	}
+	if p.history != nil && len(config.Sites) > 1 {
+		p.stallMonitor.Go(func() { recordStalls(ctx, p.history.NewShard(), config.Sites[0].ID, clock.Now) })
+	}
 	return p, nil
 }
 
@@ -114,6 +121,7 @@ func (p *Process) Close() error {
 		running.stopController()
 	}
 	p.cancel()
+	p.stallMonitor.Wait()
 	var err error
 	if p.history != nil {
 		err = p.history.Close()

@@ -1,0 +1,31 @@
+package siteruntime
+
+import (
+	"context"
+	"time"
+
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/simulation/history"
+)
+
+// stallCheckInterval is the most by which a recorded stall understates the real one.
+const stallCheckInterval = 250 * time.Millisecond
+
+// recordStalls records each time that the process runs a timer late, until ctx ends. It shares no lock with a
+// controller's step, so a controller that hangs is no stall.
+func recordStalls(ctx context.Context, recorder history.Recorder, siteID string, readClock func() units.Instant) {
+	timer := time.NewTimer(stallCheckInterval)
+	defer timer.Stop()
+	for {
+		dueAt := readClock().Add(stallCheckInterval)
+		timer.Reset(stallCheckInterval)
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		if now := readClock(); now.Sub(dueAt) >= history.MinStall {
+			recorder.Append(history.Record{Time: now, Site: siteID, Stall: &history.Stall{Duration: now.Sub(dueAt)}})
+		}
+	}
+}
