@@ -27,7 +27,15 @@ const (
 	hardStateKey = 'h'
 )
 
-const memTableBytes = 16 << 20
+// Pebble always holds two memtables, so they are small. The limits that count memtables or their tables are high in
+// return, so that writes do not wait for a flush, and entries are mostly deleted before a compaction copies them.
+// See journal/voter-cost.md.
+const (
+	memTableBytes          = 4 << 20
+	maxMemTableCount       = 16
+	compactionTableCount   = 32
+	maxLevelZeroTableCount = 128
+)
 
 // ErrCorrupt marks an error that is caused by the contents of a Pebble store.
 var ErrCorrupt = errors.New("store is corrupt")
@@ -45,6 +53,8 @@ type Store struct {
 func Open(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store, replica.Disk, error) {
 	db, err := OpenPebble(directory, &pebble.Options{FS: fileSystem, Logger: PebbleLogger{logger},
 		MemTableSize: memTableBytes, FormatMajorVersion: pebble.FormatWALSyncChunks,
+		MemTableStopWritesThreshold: maxMemTableCount,
+		L0CompactionThreshold:       compactionTableCount, L0StopWritesThreshold: maxLevelZeroTableCount,
 		// The default listener panics. The read that found the corruption also returns it as an error.
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
 			logger.Error("log file is corrupt", "path", info.Path, "error", info.Details)
