@@ -89,7 +89,10 @@ func openStore(
 	options.CacheSize = 32 << 20
 	options.Levels[0].BlockSize = 32 << 10
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings {
-		return pebble.UniformDBCompressionSettings(sstable.ZstdCompression)
+		// Level 3 saves only 1% more, and takes much longer. See journal/voter-cost.md.
+		profile := *sstable.ZstdCompression
+		profile.DataBlocks.Level = 1
+		return pebble.UniformDBCompressionSettings(&profile)
 	})
 	options.FormatMajorVersion = pebble.FormatVirtualSSTables
 	options.EnsureDefaults()
