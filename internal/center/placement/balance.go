@@ -51,11 +51,16 @@ func computeTargets(heard []NodeStatus) (nodes []NodeStatus, targets map[units.N
 	return nodes, targets
 }
 
-// hasLargeSurplus reports whether the node self holds over maxSurplus sites that belong on other nodes.
+// hasLargeSurplus reports whether the node self holds over maxSurplus sites that belong on other nodes. For a voter
+// that should hold none, one is too many while every gateway is too busy to take it.
 func hasLargeSurplus(heard []NodeStatus, self units.NodeID) bool {
 	nodes, targets := computeTargets(heard)
+	limit := targets[self] + maxSurplus
+	if targets[self] == 0 && len(planFlows(heard, self)) == 0 {
+		limit = 0
+	}
 	return slices.ContainsFunc(nodes, func(node NodeStatus) bool {
-		return node.Node == self && float64(node.SiteCount) > targets[self]+maxSurplus
+		return node.Node == self && float64(node.SiteCount) > limit
 	})
 }
 

@@ -224,4 +224,9 @@ func TestVoterHasASurplusOnlyWhileAGatewayHasRoom(t *testing.T) {
 	require.True(t, hasLargeSurplus(createStatuses(3000, 3000, 3000, 5000), 1))
 	require.False(t, hasLargeSurplus(createStatuses(3000, 3000, 3000, 5000), 4))
 	require.False(t, hasLargeSurplus(createStatuses(3000, 3000, 3000, 17_000), 1))
+	nodes := createStatuses(10, 0, 0, 5000, 5000)
+	nodes[3].IsBusy = true
+	require.False(t, hasLargeSurplus(nodes, 1))
+	nodes[4].IsBusy = true
+	require.True(t, hasLargeSurplus(nodes, 1))
 }
