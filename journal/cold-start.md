@@ -17,7 +17,8 @@ on 32 cores, so only runs that were side by side can be compared closely.
 | The leader renewed no site of a node that was 600 ms late | Found in the code. In the simulation, sites behind a gateway with a round trip of 0.9 s or more lost their leases. It fits the logs, but is not proven for that run | Lateness excludes a node from orders only |
 | Orders kept a gateway from its reads | One pass took 7 s, and 550 of 660 sites left for lack of a Receipt | Retries share one answer, and a late node writes one batch at a time. No handshake starts after a pass of a second |
 | Handshakes started in order of arrival, after up to 8 s | 844 of 8,000 sites logged a timeout | The newest goes first |
-| Voters admitted 18,000 sites each, only to hand them on | One lost its leader 2 s after it began to serve, and telemetry did not commit for 30 s | A node with a surplus of 2,000 sites admits at a tenth of the rate. Not measured |
+| Voters admitted 18,000 sites each, only to hand them on | One lost its leader 2 s after it began to serve, and telemetry did not commit for 30 s | A node with a surplus of 2,000 sites admits at a tenth of the rate, and so does a voter while all gateways are busy. Not zero, because a site may list only the voters. Not measured |
+| A running gateway was declared lost as 30,000 sites returned | A later run of 100,000 sites. Its logs do not show whether its CPU or its network delayed the heartbeat | A node that last reported itself busy is lost after 3 s and not 0.7 s. Not measured |
 | A repeated Receipt made a site send its next backlog early, and the node ended the session | 48 of 16,000 sites | The backlog is answered as dropped |
 
 ## Results
@@ -43,6 +44,14 @@ One gateway with 0.4 cores and 12,000 sites, which is about twice its capacity, 
 
 Eviction was a mistake: each evicted site dialled again at once and evicted the next. Accepting and closing took 37% of the
 gateway's time, and now takes 17%.
+
+## The return of a region
+
+2,500 sites returned to a gateway of one processor that held 6,000 others, under 0.5 orders a second. The last had its lease
+after 8.0, 10.1 and 10.4 s, at load averages of 55 to 117. The last run also missed an order for 12 s, which I did not trace.
+The gateway got about 0.6 of a core, and spent 0.67 ms on each handshake and 29% of its time on all of them. Their profile is
+flat. More tokens after a long pass gave 6.9 s in one run at a load of 44, but a later trace showed unused tokens, so that was
+not kept. The target of 5 s is still missed.
 
 ## Redials
 

@@ -53,7 +53,8 @@ Twenty clusters ran at once, ten seeds of each build. The new build was 5e1af27.
 - **Two random orders a second** did not improve. Three seeds took about 20 s, against one before. The cut came about 2 s
   after the leader's crash, and a new leader has no history of steps, so it prolongs none. That is a guess; I traced no run.
 - **A loss of two voters** recovers later than before: a median of 2.8 s from the mark after the restart, against 1.9 s. On one machine,
-  waiting Hellos had shortened it. A new leader now waits up to 3 s for the nodes' statuses, which is the first suspect.
+  waiting Hellos had shortened it. A new leader now waits up to 3 s for the nodes' statuses, which was the first suspect.
+  The cause was [the reads that had accumulated](quorum-return.md#requests-that-wait-for-the-quorum).
 
 One attempt was discarded: its sites started 17 s before they were registered, and their redials used up the machine's
 ports. That stopped eight runs of the new build and one of the old, so refused sites now probably redial faster.
