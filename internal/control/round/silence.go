@@ -51,6 +51,7 @@ func (l *leader) detectRegionCuts(view *View) {
 }
 
 // hasMissedReports reports whether missedReportCount reports became due between the region's newest status and until.
+// A report is missed only once the records of its site's node have arrived, because other regions may use faster nodes.
 func (r *regionState) hasMissedReports(view *View, until units.Instant) bool {
 	if silence := until.Sub(r.contact.heardAt); silence <= 0 || silence > lease.ReportInterval {
 		return false // After a whole interval, the sites' nodes find each of them overdue.
@@ -59,7 +60,8 @@ func (r *regionState) hasMissedReports(view *View, until units.Instant) bool {
 	for _, index := range r.sites {
 		record := &view.Records[index]
 		dueAt := record.ReceivedAt.Add(lease.ReportInterval - record.Status.AnchorAge)
-		if r.contact.heardAt < dueAt && dueAt <= until {
+		if r.contact.heardAt < dueAt && dueAt <= until &&
+			dueAt.Add(contact.FlushInterval) <= view.Watermarks.GetTime(record, view.Now) {
 			count++
 		}
 	}
