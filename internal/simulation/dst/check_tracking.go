@@ -70,7 +70,7 @@ func (r *trackingRecorder) takeSample() {
 	}
 	r.lacksQuorum.setValue(s.now, r.center.lacksQuorum())
 	r.needsCharge.setValue(s.now, r.center.needsCharge())
-	r.spareEnergy.setValue(s.now, reserveWh-float64(s.reserve.published.Policy.GetCommitment()))
+	r.spareEnergy.setValue(s.now, reserveWh-float64(r.center.getOwedCommitment()))
 	s.scheduleAfter(nil, trackingInterval, r.takeSample)
 }
 

@@ -92,6 +92,17 @@ func (o *centerObserver) needsCharge() bool {
 		s.sumReserve(state).compareBounds(state.Ledger.Policy) != nil
 }
 
+// getOwedCommitment returns the commitment less what calls have spent or may yet spend. What an ended call has left
+// unused belongs to the commitment again, even while another call delays its return (D5).
+func (o *centerObserver) getOwedCommitment() units.WattHours {
+	policy := &o.sim.reserve.published.Policy
+	owed := policy.GetCommitment()
+	for _, call := range o.newestVoter.control.State.Calls.ListPredecessors() {
+		owed += max(call.GetEnergy()-call.Run.GetEnergy(), 0)
+	}
+	return min(owed, policy.Commitment)
+}
+
 // canReach reports whether a new envelope would reach the controller, even if no answer can return.
 func (o *centerObserver) canReach(c *siteProcess) bool {
 	s, link := o.sim, c.getSession()

@@ -38,9 +38,13 @@ func (p position) resolveTarget(scopeIndex int) (target demand, addition PowerRa
 	fleet := &p[fleetIndex]
 	call, order := fleet[Call], fleet[Order]
 	unordered := fleet[Sale].add(fleet[Signal])
+	ordered := order.getActive().add(fleet[Signal])
 	if scopeIndex != fleetIndex {
 		traded, added := p[scopeIndex].getTraded(), order.selectByActivity(fleet[Signal], unordered)
-		addition = call.selectByActivity(added.getDischarge(idle).add(call), added).getHull().include(0)
+		// Beside a call the signal stays or goes with the order, by the direction of their sum.
+		kept := order.selectByActivity(
+			ordered.getDischarge(idle).selectByActivity(fleet[Signal], idle), unordered.getDischarge(idle))
+		addition = call.selectByActivity(kept.add(call), added).getHull().include(0)
 		return call.selectByActivity(traded.getDischarge(idle), traded), addition
 	}
 	regions, regionalDischarge := idle, idle
@@ -48,7 +52,6 @@ func (p position) resolveTarget(scopeIndex int) (target demand, addition PowerRa
 		traded := p[index].getTraded()
 		regions, regionalDischarge = regions.add(traded), regionalDischarge.add(traded.getDischarge(idle))
 	}
-	ordered := order.getActive().add(fleet[Signal])
 	traded := order.selectByActivity(ordered, unordered.selectByActivity(unordered.getActive().add(regions), idle))
 	discharge := order.selectByActivity(
 		ordered.getDischarge(regionalDischarge), unordered.getDischarge(idle).add(regionalDischarge))

@@ -152,3 +152,14 @@ func TestFiguresEqualThoseOfSampling(t *testing.T) {
 		require.InDelta(t, errorWh, figures.ErrorWh, 1e-9, "seed %d", seed)
 	}
 }
+
+func TestSignalBesideACallFollowsItsOrder(t *testing.T) {
+	for _, c := range []struct{ order, signal, expectedAddition units.Watts }{{500, -200, 800}, {-500, 200, 1000}} {
+		fleet := Fleet{End: Never, Scopes: []*Scope{{}, {Region: "north"}}}
+		fleet.SetClaims([]Claim{
+			newClaim("", Call, 1000, 1, 9), newClaim("", Order, c.order, 1, 9), newClaim("", Signal, c.signal, 1, 9),
+			newClaim("north", Order, 100, 1, 9),
+		})
+		assert.Equal(t, c.expectedAddition, fleet.Scopes[1].FindTarget(getInstant(5)).addition.High)
+	}
+}
