@@ -61,29 +61,25 @@ type Incoming struct {
 	ReceivedAt units.Instant
 }
 
-// HandleBatches processes batches in order, many under one acquisition of the lock. It changes batches.
+// HandleBatches processes batches in order. It changes batches. It takes the lock once: each wait for it can last a
+// whole plan, so a backlog would otherwise grow, and plans on old records cause further records.
 func (n *Node) HandleBatches(batches ...Incoming) {
 	batches = slices.DeleteFunc(batches, func(incoming Incoming) bool { return n.host.IsNodeRemoved(incoming.From) })
-	for len(batches) > 0 {
-		var decoded []Incoming
-		decoded, batches = n.decodeBatches(batches)
-		n.storeBatches(decoded)
-	}
-}
-
-func (n *Node) storeBatches(batches []Incoming) {
 	var orphans []contact.StatusRecord
 	var divergences []contact.Divergence
 	var probeToken uint64
+	decoded, remaining := n.decodeBatches(batches)
 	n.Lock()
-	for _, incoming := range batches {
-		if incoming.Batch == nil {
-			n.Contacts.HandleReset(incoming.From)
-			continue
+	for ; len(decoded)+len(remaining) > 0; decoded, remaining = n.decodeBatches(remaining) {
+		for _, incoming := range decoded {
+			if incoming.Batch == nil {
+				n.Contacts.HandleReset(incoming.From)
+				continue
+			}
+			orphans = append(orphans, n.Contacts.Receive(incoming.From, incoming.Batch, incoming.ReceivedAt)...)
+			divergences = append(divergences, n.Agreement.HandleBatch(incoming.From, incoming.Batch)...)
+			probeToken = cmp.Or(incoming.Batch.ProbeToken, probeToken)
 		}
-		orphans = append(orphans, n.Contacts.Receive(incoming.From, incoming.Batch, incoming.ReceivedAt)...)
-		divergences = append(divergences, n.Agreement.HandleBatch(incoming.From, incoming.Batch)...)
-		probeToken = cmp.Or(incoming.Batch.ProbeToken, probeToken)
 	}
 	n.Unlock()
 	for index := range orphans {

@@ -13,7 +13,7 @@ import (
 // A record's site index sizes the table of statuses. The site's next report replaces a dropped record.
 const maxUnappliedSiteCount = 1 << 17
 
-// decodedRecordCapacity bounds the records that are stored under one acquisition of the lock.
+// decodedRecordCapacity bounds the records that are decoded before they are stored.
 const decodedRecordCapacity = 1 << 14
 
 // decodeBatches decodes the records of the first batches, which stay valid until the next call. It leaves out the

@@ -40,6 +40,9 @@ func (l *link) isAlive(now units.Instant) bool {
 	return l.incarnation != 0 && !l.isReset && now.Sub(l.echo.ReceivedAt) < nodeTimeout
 }
 
+// isLost uses input time, so that a backlog of this node loses no other.
+func (l *link) isLost() bool { return l.isReset || l.silence >= nodeLossTimeout }
+
 // Time is one reading of a node's two clocks.
 type Time struct {
 	Now  units.Instant
@@ -124,8 +127,8 @@ func (e *Exchange) Publish(probeToken uint64, at Time) (outgoing []Outgoing) {
 	e.publishedIndex, e.publishedAt = e.appliedIndex, at.Now
 	for _, link := range e.links {
 		link.hasRecords = link.hasRecords && e.needsRecords(link)
-		if !link.isAlive(at.Now) && !slices.Contains(e.voters, link.node) && (link.isReset || link.lag >= nodeTimeout) {
-			continue
+		if link.isLost() && !slices.Contains(e.voters, link.node) {
+			continue // This also ends the node's stream.
 		}
 		batch := Batch{
 			Incarnation:     e.incarnation,

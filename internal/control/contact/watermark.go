@@ -90,7 +90,7 @@ func (e *Exchange) GetWatermarks(now units.Instant) (watermarks Watermarks) {
 		watermarks.nodes = append(watermarks.nodes, nodeWatermark{e.self, e.watermark})
 	}
 	for _, link := range e.links {
-		if link.incarnation == 0 || link.isReset || link.silence >= nodeLossTimeout || !e.needsRecords(link) {
+		if link.incarnation == 0 || link.isLost() || !e.needsRecords(link) {
 			continue
 		}
 		watermarks.nodes = append(watermarks.nodes, nodeWatermark{link.node, link.watermark})

@@ -65,3 +65,39 @@ func TestUnknownSiteIsNotOutOfContactWhileARunningNodeOwesRecords(t *testing.T) 
 	c.runAllFor(FlushInterval)
 	require.True(t, c.isSiteOutOfContact())
 }
+
+// The leader processes each batch 2 s after its arrival, and the gateway is once late with the log.
+func TestGatewayServesAgainDespiteTheLeadersBacklog(t *testing.T) {
+	const backlogStepCount = int(2 * time.Second / FlushInterval)
+	leader, follower, gateway := newTestNode(2, 1), newTestNode(3, 1), newTestNode(4, 1)
+	leader.StartLeading(leader.getTime(0).Now)
+	gateway.addRecords(gateway.newRecord(1, 1, 0))
+	exchangeBatches(t, 0, gateway, leader, follower)
+	requestID := leader.streams.getPeer(gateway.self).receiver.request.ID
+	var backlog [][]func()
+	for step := range 150 {
+		elapsed := time.Duration(step+1) * FlushInterval
+		leader.SetAppliedIndex(uint64(step + 1))
+		follower.SetAppliedIndex(uint64(step + 1))
+		if step < 30 || step > 60 {
+			gateway.SetAppliedIndex(uint64(step + 1))
+		}
+		gateway.addRecords(gateway.newRecord(1, uint64(step+2), elapsed))
+		gateway.receivePayloads(t, leader.self, leader.encodeBatches(gateway.self, elapsed), elapsed)
+		var arrivals []func()
+		for _, node := range []*testNode{follower, gateway} {
+			payloads := node.encodeBatches(leader.self, elapsed)
+			arrivals = append(arrivals, func() { leader.receivePayloads(t, node.self, payloads, elapsed) })
+		}
+		if backlog = append(backlog, arrivals); len(backlog) > backlogStepCount {
+			for _, process := range backlog[0] {
+				process()
+			}
+			backlog = backlog[1:]
+		}
+		if step > 110 {
+			require.True(t, leader.IsResponsive(0, leader.getTime(elapsed).Now), "step %d", step)
+		}
+	}
+	require.Equal(t, requestID, leader.streams.getPeer(gateway.self).receiver.request.ID, "the stream has restarted")
+}
