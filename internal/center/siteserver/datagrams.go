@@ -64,7 +64,7 @@ func (l *loop) readPackets() {
 	}
 }
 
-func (l *loop) routePacket(packet netpoll.Datagram, now units.Instant) {
+func (l *loop) routePacket(packet netpoll.Datagram, readAt units.Instant) {
 	if placement.IsTicket(packet.Data) {
 		l.Balancer.HandleTicket(packet.Data, packet.Peer.GetAddrPort())
 		return
@@ -74,11 +74,12 @@ func (l *loop) routePacket(packet netpoll.Datagram, now units.Instant) {
 		return
 	}
 	if c.readableAt == 0 {
-		c.readableAt, l.readable = now, append(l.readable, c)
+		c.readableAt, l.readable = readAt, append(l.readable, c)
 	}
 	if !c.inbox.addPacket(packet) { // Only the answer then waits for the connection's turn.
-		c.handlePackets(now)
-		c.handlePacket(now, packet)
+		receivedAt := clock.Now() // The packet may have arrived after readAt.
+		c.handlePackets(receivedAt)
+		c.handlePacket(receivedAt, packet)
 	}
 }
 
