@@ -10,7 +10,9 @@ import (
 // Silence is counted in ticks and not in time, so a node that was itself paused reports no other as silent.
 const (
 	silentTickCount = 7
-	forgetTickCount = 300
+	// busySilentTickCount applies to a node that was busy at its last report. Moving its sites would overload the others.
+	busySilentTickCount = 30
+	forgetTickCount     = 300
 )
 
 // receivedReport is the newest report of one node.
@@ -67,7 +69,8 @@ func (d *directory) createReport(own NodeStatus) (report Report, receivers []uni
 	}
 	for _, received := range d.reports {
 		status := received.nodes[0]
-		status.IsSilent = received.ageTickCount > silentTickCount
+		status.IsSilent = received.ageTickCount > silentTickCount && !status.IsBusy ||
+			received.ageTickCount > busySilentTickCount
 		report.Nodes = append(report.Nodes, status)
 		if !status.IsSilent && !d.isVoter(status.Node) {
 			receivers = append(receivers, status.Node)

@@ -1,0 +1,23 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/protocol/units"
+)
+
+func TestBusyNodeMayBeSilentForLonger(t *testing.T) {
+	for isBusy, expectedTickCount := range map[bool]int{false: 8, true: 31} {
+		nodes := createStatuses(0, 0, 0, 5000)
+		nodes[3].IsBusy = isBusy
+		voter := directory{voters: []units.NodeID{1, 2, 3}}
+		voter.storeReport(nodes[3:])
+		for tickCount := 1; tickCount <= expectedTickCount; tickCount++ {
+			voter.ageReports()
+			report, _ := voter.createReport(nodes[0])
+			require.Equal(t, tickCount == expectedTickCount, report.Nodes[1].IsSilent, "after %d ticks", tickCount)
+		}
+	}
+}
