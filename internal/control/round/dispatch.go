@@ -24,9 +24,11 @@ type dispatchState struct {
 	// changed holds the sites whose inputs are outdated, and unsaved those whose timetables the round must compare
 	// with the saved ones.
 	changed, unsaved siteSet
-	timers           siteTimers
-	sweep            sweepState
-	policy           sitePolicy
+	// restated holds the unresponsive sites that have been sent their statements.
+	restated siteSet
+	timers   siteTimers
+	sweep    sweepState
+	policy   sitePolicy
 	selection
 	ramps map[units.SiteIndex]ramp
 	// unsold is indexed like intervals.
@@ -118,11 +120,16 @@ func (l *leader) saveTimetables(view *View, hasNewRequest bool, command *fleet.C
 	for index := range state.unsaved.listBelow(len(state.inputs)) {
 		input, saved := &state.inputs[index], &l.State.Sites[index]
 		if !input.isResponsive {
+			if state.restated.contains(index) && view.isEnvelopeInFlight(index) {
+				continue // Restating each late status would make the site alternate between two old setpoints.
+			}
 			if timetable, isSaved := l.restateTimetable(view, index, command.Time); !isSaved {
 				addTimetable(index, timetable, command)
+				state.restated.add(index)
 			}
 			continue
 		}
+		state.restated.remove(index)
 		l.savePlan(index, command)
 		timetable := state.getSetpoints(input)
 		timetable.LimitChanges(view.getMaxChangeCount())
@@ -235,6 +242,14 @@ func (l *leader) restateTimetable(
 	// A change that is due about now may have taken effect in only one of the two.
 	isSaved = isSavedFrom(0) || isSavedFrom(intervalGuard)
 	return stated.MoveOrigin(-origin), isSaved
+}
+
+// isEnvelopeInFlight reports whether a site's status precedes its newest envelope, although its node has reported no
+// fault of the site. The delay is then that of the center, and the envelope will probably arrive.
+func (v *View) isEnvelopeInFlight(index units.SiteIndex) bool {
+	record := &v.Records[index]
+	return record.Status.Version.Before(v.State.Sites[index].Version) && record.IsReachable(v.Now) &&
+		!record.IsOverdue && !record.Disconnected
 }
 
 // hasLapsed reports whether a site has left its newest setpoints. Only a newer envelope returns it to them.

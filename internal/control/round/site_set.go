@@ -17,6 +17,16 @@ func (s *siteSet) add(site units.SiteIndex) {
 	(*s)[site/64] |= 1 << (site % 64)
 }
 
+func (s *siteSet) remove(site units.SiteIndex) {
+	if s.contains(site) {
+		(*s)[site/64] &^= 1 << (site % 64)
+	}
+}
+
+func (s *siteSet) contains(site units.SiteIndex) bool {
+	return int(site/64) < len(*s) && (*s)[site/64]&(1<<(site%64)) != 0
+}
+
 func (s *siteSet) addAll(sites []units.SiteIndex) {
 	for _, site := range sites {
 		s.add(site)
