@@ -16,9 +16,10 @@ const DialInterval = 700 * time.Millisecond
 // handshake, or two have accepted TCP.
 const BusyInterval = 5 * DialInterval
 
-// A node that accepts TCP has rejected the site if it completes no handshake, or refuses within DialInterval: it is
-// overloaded, or does not know the site. Each rejection but the first doubles the time between attempts, up to
-// maxRejectionInterval, for rejectionTimeout. A later refusal is that of a node that has waited for a quorum.
+// A node that accepts TCP has rejected the site if it closes the connection without a handshake, or refuses within
+// DialInterval: it is overloaded, or does not know the site. Each rejection but the first doubles the time between
+// attempts, up to maxRejectionInterval, for rejectionTimeout. A later refusal is that of a node that has waited for a
+// quorum, and a timeout may be that of a paused one. Both must find the site waiting when they return.
 const (
 	maxRejectionInterval = 8 * time.Second
 	rejectionTimeout     = 20 * time.Second

@@ -107,8 +107,9 @@ func (d *Dialer) failAttempt(now controller.Time, link *Link, reason error) {
 	if link == d.attempts[len(d.attempts)-1] {
 		d.nextAttemptAt = now.Instant.Add(d.schedule.endAttempt(now.Instant))
 	}
-	isPrompt := now.Instant.Sub(link.startedAt) < DialInterval
-	if link.isConnected && !link.IsSpare && (isPrompt || !link.isAuthenticated) {
+	elapsed := now.Instant.Sub(link.startedAt)
+	isRejection := elapsed < DialInterval || elapsed < HandshakeTimeout && !link.isAuthenticated
+	if link.isConnected && !link.IsSpare && isRejection {
 		d.nextAttemptAt = max(d.nextAttemptAt, now.Instant.Add(d.schedule.recordRejection(now.Instant)))
 	}
 	d.removeAttempt(link)

@@ -60,12 +60,13 @@ func listRefusalDelays(nodeCount int, answerDelay time.Duration, hasHandshake bo
 	return delays
 }
 
-func TestSiteBacksOffUnlessTheNodesWaitForAQuorum(t *testing.T) {
+func TestSiteBacksOffOnlyFromRejections(t *testing.T) {
 	for _, nodeCount := range []int{3, 18} {
 		delays := listRefusalDelays(nodeCount, 10*time.Millisecond, true)
 		require.Zero(t, delays[0], "one node may be draining")
 		require.GreaterOrEqual(t, slices.Min(delays[4:]), 2*time.Second)
 		require.GreaterOrEqual(t, slices.Min(listRefusalDelays(nodeCount, 8*time.Second, false)[4:]), 2*time.Second)
 		require.Zero(t, slices.Max(listRefusalDelays(nodeCount, 2*time.Second, true)))
+		require.Zero(t, slices.Max(listRefusalDelays(nodeCount, HandshakeTimeout, false)), "the nodes are paused")
 	}
 }
