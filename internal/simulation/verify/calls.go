@@ -148,13 +148,14 @@ func (a *analysis) checkCallDelivery(fleet *tracking.Fleet, c call, report *Call
 	unavoidableWh := a.measureUnavoidableShortfall(fleet, c, meteredWh)
 	report.UnavoidableMWh = convertToMWh(min(unavoidableWh, max(c.getEnergy()-meteredWh, 0)))
 	freeWh, releasableWh := a.computeCallSupply(c)
-	isShort := meteredWh < a.computeOwedEnergy(c, freeWh)-unavoidableWh && c.getPossibleRun().end < a.run.SettledAt
+	isShort := meteredWh < c.getEnergy()-unavoidableWh && c.getPossibleRun().end < a.run.SettledAt
+	lacksOwedEnergy := isShort && meteredWh < a.computeOwedEnergy(c, freeWh)-unavoidableWh
 	isDeliverable := freeWh+releasableWh > (1+callTolerance)*c.getEnergy()
 	isTraded := tradedWh > callTolerance*c.getEnergy() && (isDeliverable || a.isStable(run))
 	if a.countCheck(NoDoubleCount, isShort && isTraded) {
 		a.addViolation(NoDoubleCount, run.end, "orders took %.6f MWh during %s, which got only %.6f of its %.6f MWh",
 			report.TradedMWh, c, report.MeteredMWh, report.CalledMWh)
-	} else if a.countCheck(FleetReserve, isShort && isDeliverable) {
+	} else if a.countCheck(FleetReserve, lacksOwedEnergy && isDeliverable) {
 		a.addViolation(
 			FleetReserve,
 			run.end,
@@ -208,9 +209,10 @@ func (s *site) appendLostDischarge(changes []step, stop interval) []step {
 }
 
 // computeOwedEnergy returns the called energy, as far as freeWh and the commitment cover it. No call may release more
-// than the commitment (D5), so one that needs all of it can lack what the center cannot measure.
+// than the commitment (D5), so one that needs all of it can lack what the center cannot measure. A later lowering
+// takes nothing back from the call.
 func (a *analysis) computeOwedEnergy(c call, freeWh float64) float64 {
-	commitment, _ := a.commitment.getRange(c.getPossibleRun(), nil)
+	commitment, _ := a.commitment.getRange(interval{c.SentAt, c.repliedAt.Add(callResponseTime)}, nil)
 	errorWh := min(callTolerance*c.getEnergy(), float64(c.Call.Power.For(callReleaseMargin)))
 	return min(c.getEnergy(), freeWh+float64(commitment)-errorWh)
 }

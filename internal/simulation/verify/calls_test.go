@@ -112,3 +112,23 @@ func TestStandbyCallForTheWholeCommitment(t *testing.T) {
 		require.Equal(t, test.isShort, strings.Contains(violations, "got only"), "%+v: %s", test, violations)
 	}
 }
+
+// An order takes 0.2 kWh, of which the call for the whole commitment lacks a tenth.
+func TestOrderGetsNothingOfWhatACallForTheWholeCommitmentMayLack(t *testing.T) {
+	const power = 2160 * units.Kilowatt
+	violations := checkScript(t, func(f *scriptedFleet, _ *scriptedSite) {
+		f.run.Commitment = 6 * kWh
+		for _, s := range f.sites {
+			s.injectCharge(initialFloor + 500)
+		}
+		f.holdPower(14.9, 0, 0)
+		f.sendRequest(history.Saved, history.Request{Call: &history.Call{Power: power, Duration: 10 * time.Second}})
+		f.holdPower(17, 0, power*995/1000)
+		f.placeOrder(history.Order{Power: 360 * units.Kilowatt})
+		f.holdPower(19, 0, power+360*units.Kilowatt)
+		f.placeOrder(history.Order{})
+		f.holdPower(25.1, 0, power*995/1000)
+		f.holdPower(35, 0, 0)
+	}).Violations
+	require.Contains(t, fmt.Sprint(violations), "orders took")
+}
