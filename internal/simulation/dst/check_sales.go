@@ -39,12 +39,17 @@ func (o *saleObserver) takeSample() {
 
 // hasSetback reports whether a fault, a raise or a drain may have taken what a sale relied on when it was accepted.
 func (o *saleObserver) hasSetback(sale tracking.Interval) bool {
-	hasRaise := false
+	var raisedUntil fleet.UnixMilli
 	return o.firstFaultAt < sale.End || slices.ContainsFunc(o.sim.requests, func(r *request) bool {
-		// A site that returns to service takes the floors of the raises that it has missed.
-		hasRaise = hasRaise || r.change.StartRaise != nil
+		if r.result == nil || r.result.Refusal != nil {
+			return false
+		}
+		if raise := r.change.StartRaise; raise != nil {
+			raisedUntil = max(raisedUntil, raise.Until)
+		}
+		// A site that returns to service takes the floors of the raises that have not ended.
 		isHigher := r.change.StartRaise != nil ||
-			r.change.SetService != nil && (hasRaise || !r.change.SetService.IsInService)
+			r.change.SetService != nil && (r.result.Time < raisedUntil || !r.change.SetService.IsInService)
 		return isHigher && sale.Start <= r.answeredAt && r.answeredAt <= sale.End
 	})
 }
