@@ -21,20 +21,24 @@ func ComputeOwnParts[T ~int64](active []Claim, getDue func(index int) T, deliver
 	served := listDue(active, getDue)
 	fleet, regions := sumByScope[T](served, len(delivered))
 	own := make([]T, len(delivered))
+	order, onTop := findClaim(served, KindOrder, dispatch.FleetRegion), fleet.due
+	if order != nil {
+		onTop -= T(order.Power)
+	}
+	sign, requested := T(cmp.Compare(onTop, 0)), fleet.due
 	var unclaimed T
 	for region, amount := range delivered {
 		if regions[region].hasClaims {
-			own[region] = amount
+			// The fleet makes up for what a region lacks, and no other region's claims get that.
+			own[region], requested = amount, requested+sign*max(sign*(regions[region].due-amount), 0)
 		} else {
 			unclaimed += amount
 		}
 	}
-	requested := fleet.due
-	if order := findClaim(served, KindOrder, dispatch.FleetRegion); order != nil {
+	if order != nil {
 		// The order itself lands only on regions without a claim, so it explains no region's shortfall.
-		onTop := fleet.due - T(order.Power)
-		requested = unclaimed + units.LimitAmount(fleet.due-unclaimed, onTop)
-		if requested*T(cmp.Compare(onTop, 0)) <= 0 {
+		requested = unclaimed + units.LimitAmount(requested-unclaimed, onTop)
+		if requested*sign <= 0 {
 			requested = 0
 		}
 	}

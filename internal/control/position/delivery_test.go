@@ -17,6 +17,10 @@ func TestComputeOwnPowers(t *testing.T) {
 		"the fleet gets what a region delivers beyond its order": {
 			[]Claim{sale, newClaim(KindOrder, north, 100)}, []units.Watts{900, 300}, []units.Watts{100, 0},
 		},
+		"a region keeps nothing that makes up for another": {
+			[]Claim{sale, order, newClaim(KindSchedule, south, 100)},
+			[]units.Watts{1500, 600, 1100}, []units.Watts{1500, 100, 0},
+		},
 		"the fleet's sale outranks a region's order": {
 			[]Claim{sale, order}, []units.Watts{860, 310}, []units.Watts{70, 0},
 		},
