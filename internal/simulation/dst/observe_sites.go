@@ -40,8 +40,10 @@ type siteObserver struct {
 	limitedAt units.Instant
 	// hasSlowLink is true if messages can have crossed the link late in the present silence.
 	hasSlowLink bool
-	// batteryEventAt is the time of the newest injected event.
+	// batteryEventAt is the time of the newest injected event. knownChargeWh is the charge, or that before the event
+	// while a center cannot have a report of it.
 	batteryEventAt units.Instant
+	knownChargeWh  float64
 	// Until distrustedUntil, the controller may distrust its battery after an injected event.
 	distrustedUntil units.Instant
 }
@@ -105,18 +107,25 @@ func (o *siteObserver) computeHeadroom(battery simulated.State, share units.Watt
 	return battery.ChargeWh - float64(truth.getTotalFloor()+o.definition.Capacity/restLevelDivisor)
 }
 
+func (o *siteObserver) updateKnownCharge(now units.Instant, chargeWh float64) {
+	if now.Sub(o.batteryEventAt) >= saveTimeout || chargeWh > o.knownChargeWh {
+		o.knownChargeWh = chargeWh
+	}
+}
+
 // updateReachedShare also accepts a saved share if the charge covered it when the center chose it. Its envelope may
 // arrive late, and a client's raise or a loss of charge may have crossed it. A share within the base needs no charge.
 func (o *siteObserver) updateReachedShare(chargeWh float64) {
+	o.updateKnownCharge(o.sim.now, chargeWh)
 	if state := o.center.newestVoter.control.State; o.isRegistered() && int(o.index) < len(state.Sites) {
 		saved := state.GetFloors(o.index)
 		o.savedFloors.setValue(o.sim.now, saved)
 		earlier := o.savedFloors.getValue(o.sim.now.Add(-responseTime))
 		earlier.Share = saved.Share
 		isCovered := func(floors lease.Floors) bool {
-			return float64(floors.Total()) <= max(chargeWh, float64(floors.Base()))
+			return float64(floors.Total()) <= max(o.knownChargeWh, float64(floors.Base()))
 		}
-		if isCovered(saved) || isCovered(earlier) || o.sim.now.Sub(o.batteryEventAt) < saveTimeout {
+		if isCovered(saved) || isCovered(earlier) {
 			o.coveredShare = saved.Share
 		}
 	}
