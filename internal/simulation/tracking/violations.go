@@ -113,26 +113,10 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 	if f.isNeededByFleet(scope, s) {
 		return HigherClaim
 	}
-	if s.power > target.High && (f.hasCallBehind(t) || f.hasCallBehindByEvidence(t)) {
+	if s.power > target.High && f.isCallCatchingUp(t) {
 		return CallBehind
 	}
 	return ""
-}
-
-// hasCallBehindByEvidence is hasCallBehind without the unobserved energy of the sites that are still silent.
-func (f *Fleet) hasCallBehindByEvidence(t units.Instant) bool {
-	return slices.ContainsFunc(f.listOpenCalls(t), func(call *Claim) bool {
-		run := Interval{call.Start.Start, call.End.Start}
-		dueWh := float64(call.Power) * (min(run.End, t).Sub(run.Start) + f.ResponseTime).Hours()
-		for _, site := range f.Sites {
-			// The center has MaxOffTarget to act on the meter of a site that has returned.
-			silentSince := cmp.Or(site.GetState(t.Add(-MaxOffTarget)).SilentSince, site.GetState(t).SilentSince, t)
-			for at := max(silentSince, run.Start); at < t; at = at.Add(limitsInterval) {
-				dueWh += float64(site.GetState(at).UnobservedError.High) * limitsInterval.Hours()
-			}
-		}
-		return f.getCallEnergy(call, run, t) < dueWh
-	})
 }
 
 func (l *limits) sumErrors() PowerRange { return l.silentError.add(l.stopError).add(l.doubt) }

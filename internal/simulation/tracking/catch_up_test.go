@@ -1,0 +1,16 @@
+package tracking
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// Both calls get their power from the start, so the first has no reason to run on.
+func TestRunningCallExcusesNoOverrunOfAnother(t *testing.T) {
+	claims := []Claim{newClaim("", Call, 4000, 1, 6), newClaim("", Call, 1000, 1, 21)}
+	for endSeconds, violationCount := range map[float64]int{6.1: 0, 11: 1} {
+		violations := newFleet(claims, [][2]float64{{1, 5000}, {endSeconds, 1000}}...).Evaluate().Violations
+		assert.Len(t, violations, violationCount, "with the first call's power until %v s", endSeconds)
+	}
+}
