@@ -70,7 +70,7 @@ func (l *leader) planCall(view *View, command *fleet.Command) {
 	}
 	state.call.sustainedPowers, state.call.suspendedRegions = supply.listSustainedPowers(), nil
 	for _, claim := range l.State.ListActiveClaims(supply.now) {
-		if round.SuspendsOrders && claim.Power > 0 && claim.Scope != dispatch.FleetRegion {
+		if round.SuspendsOrders && claim.Power >= 0 && claim.Scope != dispatch.FleetRegion {
 			state.call.suspendedRegions = append(state.call.suspendedRegions, claim.Scope)
 		}
 	}
