@@ -98,7 +98,7 @@ func (o *centerObserver) getOwedCommitment() units.WattHours {
 	policy := &o.sim.reserve.published.Policy
 	owed := policy.GetCommitment()
 	for _, call := range o.newestVoter.control.State.Calls.ListPredecessors() {
-		owed += max(call.GetEnergy()-call.Run.GetEnergy(), 0)
+		owed += max(min(call.Released, call.GetEnergy())-call.Run.GetEnergy(), 0)
 	}
 	return min(owed, policy.Commitment)
 }

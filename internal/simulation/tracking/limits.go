@@ -231,7 +231,8 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 		}
 		l.silentError = PowerRange{min(0, l.reachable.High-assigned.High), max(0, l.reachable.Low-assigned.Low)}
 		if hasRecharged { // Its timetable dates from a time at which it could take no setpoint.
-			l.reachable, l.silentError = actual, l.silentError.include(-before.Power)
+			l.reachable = actual.include(l.permitted.clamp(state.Setpoint))
+			l.silentError = l.silentError.include(-before.Power)
 		}
 	default:
 		l.reachable = newPoint(l.permitted.clamp(before.Power))
@@ -262,6 +263,9 @@ func (f *Fleet) computeSiteLimits(s Site, t units.Instant, age targetAge) limits
 	return l
 }
 
+// restingDivisor is the ratio of a site's earlier power to a limit under which that site may rest.
+const restingDivisor = 10
+
 // boundLaterChanges bounds the changes of power in scope that no timetable of a silent site had to make up for: those
 // of the sites in contact since the newest silence began, and those of the silent sites that cannot follow a setpoint.
 func (f *Fleet) boundLaterChanges(scope *Scope, silentSince units.Instant, query limitsQuery) (sum PowerRange) {
@@ -275,8 +279,9 @@ func (f *Fleet) boundLaterChanges(scope *Scope, silentSince units.Instant, query
 		} else if held := f.computeSiteLimits(site, query.time, query.age).reachable; held.Low == held.High {
 			before := site.GetState(state.SilentSince - 1)
 			change := newPoint(0).include(held.Low - before.Power).include(held.Low - state.Setpoint)
-			if held.Low != before.Power { // It has reached a limit, near which it may deliver any part of its range.
-				change = change.include(state.Power - before.Power)
+			// A site that can sustain almost none of its power has reached its limit, and may rest.
+			if held.Low.Abs() < before.Power.Abs()/restingDivisor {
+				change = change.include(held.include(0).clamp(state.Power) - before.Power)
 			}
 			sum = sum.add(change)
 		}

@@ -66,6 +66,15 @@ func TestExcusesBoundTheErrorOfSilentSites(t *testing.T) {
 		})
 	}
 	reachFloor := holdPower(1000, 30, 0).changeFrom(12, func(state *SiteState) { state.Power, state.Range.High = 0, 0 })
+	stopWithRange := func(high units.Watts) siteScript {
+		return holdPower(1000, 10, 0).cutFrom(5).changeFrom(10, func(state *SiteState) { state.Range.High = high })
+	}
+	rechargeThenHold := func(power units.Watts) siteScript {
+		return holdPower(-1000, 6, power).cutFrom(5).changeFrom(0, func(state *SiteState) {
+			state.MustCharge, state.Setpoint = state.Power == -1000, 0
+		})
+	}
+	atLimit := holdPower(3000, 30, 0).changeFrom(0, func(state *SiteState) { state.Range.High = 3000 })
 	for name, c := range map[string]struct {
 		isViolation bool
 		claims      []Claim
@@ -74,6 +83,12 @@ func TestExcusesBoundTheErrorOfSilentSites(t *testing.T) {
 		"an unobserved stop":            {false, held, []siteScript{holdPower(2000, 30, 0), stopWithError(1000)}},
 		"more than the unobserved stop": {true, held, []siteScript{holdPower(2000, 10, 1900), stopWithError(1000)}},
 		"a stop that the site stated":   {true, held, []siteScript{holdPower(2000, 30, 0), stopWithError(0)}},
+		"a site rests near its floor":   {false, held, []siteScript{holdPower(2000, 30, 0).cutFrom(5), stopWithRange(90)}},
+		"a site rests far from its floor": {
+			true, held, []siteScript{holdPower(2000, 30, 0).cutFrom(5), stopWithRange(999)},
+		},
+		"a site rests after a recharge":      {false, stepped, []siteScript{atLimit, rechargeThenHold(0)}},
+		"a site charges on after a recharge": {true, stepped, []siteScript{atLimit, rechargeThenHold(-2500)}},
 		"a timetable lacks another silent site's floor": {
 			false, stepped, []siteScript{holdPower(2000, 8, 3000).cutFrom(5), reachFloor.cutFrom(10)},
 		},
