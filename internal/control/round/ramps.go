@@ -220,7 +220,8 @@ func (s *dispatchState) fixRechargeEnd(
 ) lease.Timetable {
 	input, now := &s.inputs[index], s.getNow()
 	stepCount := s.countRampSteps(input.Region, nextPower-power, maxEndStepCount)
-	if stepCount == 0 || end-now < rampLeadTime {
+	// During a call, the region may have a suspended discharge against which a ramp would go on charging.
+	if stepCount == 0 || end-now < rampLeadTime || s.policy.hasCall {
 		input.fixedFrom = end
 		return lease.Timetable{Initial: nextPower}
 	}

@@ -23,6 +23,18 @@ func TestRechargeEndsWithoutARampIfItsScopeLacksThePower(t *testing.T) {
 	}
 }
 
+func TestRechargeEndsWithoutARampDuringACall(t *testing.T) {
+	for _, hasCall := range []bool{false, true} {
+		m := newSeededModel(modelFleet{siteCounts: []int{10}, minCharge: 0.6, maxCharge: 0.6})
+		m.placeOrder(units.Megawatt)
+		m.runFor(3 * modelStep)
+		state := &m.leader.dispatch
+		state.policy.hasCall = hasCall
+		state.fixRechargeEnd(0, state.getNow()+anticipationHorizon, -100*units.Kilowatt, 0)
+		require.Equal(t, !hasCall, state.inputs[0].isRamping)
+	}
+}
+
 // getLargestStep returns the largest future change in the saved timetable of a site.
 func (f *testFleet) getLargestStep(index units.SiteIndex) (largest units.Watts) {
 	saved := f.State.Sites[index].GetTimetable()
