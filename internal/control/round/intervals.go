@@ -13,6 +13,9 @@ import (
 const (
 	// sliceInterval is the time between two slices of a new split. Each is a pass over its scope.
 	sliceInterval = 200 * time.Millisecond
+	// largeSliceInterval replaces it once a slice exceeds the tolerance. Each slice then takes the scope off its
+	// target, so they are fewer, and far enough apart that their errors cannot join.
+	largeSliceInterval = 600 * time.Millisecond
 	// splitDuration is the longest time in which the slices reach a new split.
 	splitDuration = 10 * time.Second
 )
@@ -22,18 +25,19 @@ const (
 type splitState struct {
 	// nextAt is the time of the next slice. endAt is that of the last one, or zero between two splits.
 	nextAt, endAt units.Instant
+	interval      time.Duration
 }
 
 // startSlice returns the number of slices that the split may still take, or 0 if no slice is due.
 func (s *splitState) startSlice(now units.Instant, needsSplit bool) (maxSliceCount int) {
 	if s.endAt == 0 && (needsSplit || now >= s.nextAt) {
-		s.nextAt, s.endAt = now, now.Add(splitDuration)
+		*s = splitState{nextAt: now, endAt: now.Add(splitDuration), interval: sliceInterval}
 	}
 	if now < s.nextAt {
 		return 0
 	}
-	s.nextAt = now.Add(sliceInterval)
-	return max(int(s.endAt.Sub(now)/sliceInterval), 1)
+	s.nextAt = now.Add(s.interval)
+	return max(int(s.endAt.Sub(now)/s.interval), 1)
 }
 
 // finish schedules the next split for the time at which the sustained ranges behind this one are outdated.
@@ -122,9 +126,29 @@ func (l *leader) moveSlice(view *View, maxSliceCount int) {
 		for member := range state.members {
 			state.setpoints[member] = state.sites[member].Current
 		}
+		if position == 0 && state.exceedsTolerance(at) {
+			state.split.interval, state.split.nextAt = largeSliceInterval, view.Now.Add(largeSliceInterval)
+		}
 		state.applySetpoints(position, at)
 	}
 	if isComplete {
 		state.split.finish(view.Now)
 	}
+}
+
+// exceedsTolerance reports whether the members' setpoints, from the offset at, raise the sites of any scope by more
+// than its present tolerance.
+func (s *dispatchState) exceedsTolerance(at time.Duration) bool {
+	raises := map[*dispatch.Target]units.Watts{}
+	for member, index := range s.members {
+		input := &s.inputs[index]
+		if raise := s.setpoints[member] - input.timetable.GetPower(at); raise > 0 {
+			target := s.findRampTarget(input.Region)
+			raises[target] += raise
+			if raises[target] > units.Watts(s.getTolerance(input.Region)) {
+				return true
+			}
+		}
+	}
+	return false
 }

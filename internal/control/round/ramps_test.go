@@ -113,3 +113,24 @@ func TestNewLeaderTimesNoSliceFromAnAnchorThatItHasNotDated(t *testing.T) {
 	f.advanceTime(3 * time.Second)
 	require.Positive(t, f.State.Sites[0].Setpoint, "a site that only the new split includes")
 }
+
+func TestSlicesBeyondTheToleranceAreFewer(t *testing.T) {
+	for cutCount, expected := range map[int]int{testRegionSize: 50, 3 * testRegionSize: 17} {
+		const power = units.Megawatt
+		f := newTestFleet(t)
+		f.setCut(cutCount, true)
+		f.advanceTime(3 * time.Second)
+		f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: power}}, "")
+		f.setCut(cutCount, false)
+		f.advanceTime(sustainHorizon - time.Second)
+		sliceTimes := map[time.Duration]bool{}
+		f.beforeCommit = func(command *fleet.Command) {
+			for _, item := range command.SetpointChanges {
+				sliceTimes[item.Value[len(item.Value)-1].Offset] = true
+			}
+		}
+		f.advanceTime(splitDuration + 2*time.Second)
+		require.InDelta(t, expected, len(sliceTimes), 1, "slices after %d sites have returned", cutCount)
+		f.assertPower(testRegionSize, power/testRegionCount)
+	}
+}
