@@ -30,6 +30,8 @@ The leader also answered the known changes of silent sites only half a round tri
 
 ## Ramps
 
+[Staying on target](staying-on-target.md) has since changed the sizes below.
+
 Two sites never switch together. Envelopes differ by the link's jitter or a lost packet, and timetables by the error of two
 clock estimates, about 20 ms. Any excursion restarts the settling time, so saving a raise and its compensation in one entry
 would not help: traces showed 25 to 230 ms between the two sites. A forced change beyond two thirds of the tolerance
