@@ -45,6 +45,9 @@ One gateway with 0.4 cores and 12,000 sites, which is about twice its capacity, 
 Eviction was a mistake: each evicted site dialled again at once and evicted the next. Accepting and closing took 37% of the
 gateway's time, and now takes 17%.
 
+At the ratio of the large run, with 12,000 sites, two gateways of 0.36 cores and voters of half a core, all sites had a lease
+17 s after the restart at b208796, and none lost it. An earlier build took 31 s, and refused 360 sites for a stale receive time.
+
 ## The return of a region
 
 2,500 sites returned to a gateway of one processor that held 6,000 others, under 0.5 orders a second. The last had its lease
@@ -57,4 +60,6 @@ not kept. The target of 5 s is still missed.
 
 An unregistered site made up to three handshakes a second unless it knew six nodes, and a site whose nodes were down dialled
 each of them up to twice in 700 ms. The first now backs off to one in 4 to 8 s, and the second makes two attempts in 700 ms,
-in a cluster of any size. A Hello that waited for a quorum is repeated at once.
+in a cluster of any size. A Hello that waited for a quorum is repeated at once, and so is a handshake that timed out. With a
+backoff after those, six runs of `long-outage` on two cores needed up to 3.3 s after the paused center resumed. Without it they
+needed up to 2.4 s, nearly all of it for the election.

@@ -162,4 +162,5 @@ states what it can deliver. Under load that left 5 to 100 ms in which the leased
 | `no_quorum` | It named the lapse only while some site still had no lease | A lease that was missing in the last 3 s of the same silence counts too. The excused power is the same |
 
 Limiting the first to imports under a discharge target was too narrow: in 1 of 400 seeds the fleet was still charging for
-the commitment beyond a charge order. The test is unchanged.
+the commitment beyond a charge order. The test is unchanged, and twelve more runs, six at a time on two cores, had only
+`lapsed_lease`.
