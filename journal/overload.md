@@ -39,9 +39,10 @@ left it about 0.3. Each row is one run, and includes the changes above it.
 | Envelopes alternate with reports once a packet has waited 0.5 s | 5,157; 0 | 0; 0 | 619; 0 | All lost; none lost |
 | A write takes the site's waiting packets along | 8,793 | 0 | 84 | All lost |
 | Prefetching, and an inbox within the connection | 0 | 0 | 0 | None lost |
+| A full inbox is handled at once | 20,661; 0 | 0; 0 | 5,079; 0 | Most lost; none lost |
 
-The runs that lost their sessions in the third and fourth rows got only 0.25 and 0.23 of a core. Every run missed an order
-by seconds. So a gateway now survives about a quarter more load than it can serve, and not twice as much: when a Receipt
+The runs that lost their sessions from the third row on got only 0.25, 0.23 and 0.15 of a core. Only the last run, with
+0.28, had no violation; all others missed an order by seconds. So a gateway now survives about a quarter more load than it can serve, and not twice as much: when a Receipt
 takes over 3 s, its site still leaves, and costs a handshake.
 
 The first loop was in the datagram channel. A site retried four times at a fixed interval and then used TCP, so a delay of
@@ -49,6 +50,20 @@ The first loop was in the datagram channel. A site retried four times at a fixed
 site and second, and 41 µs in a run with the backoff. The price is that a blocked path takes 2.2 s to reach TCP, not 1.1 s.
 
 Live readings are not shed. A dropped one returns as a backlog over TCP, which costs more than storing it.
+
+## The leader's backlog
+
+After the mass reconnect of a later run with 100,000 sites, orders reached only about 30,000 sites for 14 s. The others had
+their Receipts on time, and got envelopes that cycled through their own setpoints of 2 s before. So the leader held them at
+outdated statements. Planning had 55% of its lock. The following causes are from the code, and tests reproduce the last two:
+
+| Cause | Change |
+| --- | --- |
+| Statuses took the lock once for each 8,000 records, and each time waited for a plan. | All waiting batches share one acquisition. An order then waits about 1 µs for each of their records. |
+| A gateway that was late once counted as dead by the leader's own clock. That ended its stream, without which it could not serve again. | Only 3 s of silence, while other nodes' batches are processed, end a stream. |
+| If every gateway was 0.6 s late, no site got an order. | Slow nodes serve while they hold more sites than the prompt ones. |
+
+These changes were not run at that size.
 
 ## Cost
 
@@ -63,11 +78,15 @@ objects was among the top lines.
 | Prefetch the bases and rows of status records | The leader's time for a record, 250,000 sites: 1.65, 1.44, 1.63 µs before; 0.98, 1.06, 1.01 µs after. |
 | Copy the equal varints of a delta as bytes | A Grant and its Status, both ends: 8.5, 8.4, 8.6 µs before; 7.7, 7.9, 7.9 µs after. |
 
+On separate machines at 100,000 sites, one run of 87c08ab then had 38 µs in the gateways, against 53 µs, and 79 µs in all.
+
 Wrong guesses:
 
 1. **The misses are in the TLB.** With its heap in huge pages, a gateway used 22.5 µs of user time beside 23.3 µs.
 2. **The voter's feed waits for memory too.** Prefetching its watches changed nothing in `BenchmarkEntry`.
 3. **A pooled inbox is cheap.** A burst emptied the pool, and its growth started a collection in the middle of the overload.
+4. **One reading of the clock serves a whole read of the socket.** A packet that was handled during a long read could then be
+   dated before its arrival, and its site was refused.
 
 What is left is mostly the kernel's sending, so only fewer packets can gain much. Memory did not change. The two probe
 intervals still grow with the fleet: they are budgets of packets a second, and no rule that ignores its size was as cheap.

@@ -118,7 +118,7 @@ func (e *Exchange) IsNodeAlive(node units.NodeID, now units.Instant) bool {
 func (e *Exchange) HandleReset(node units.NodeID) {
 	link := e.getLink(node)
 	link.isReset = true
-	e.setServing(link, false)
+	e.setPace(link, paceStalled)
 }
 
 // Publish returns one batch for each other node, which Streams.FillBatches completes.

@@ -10,6 +10,16 @@ import (
 // maxRecordWait bounds the time for which a new leader waits for the records of a node that it can hear.
 const maxRecordWait = 3 * time.Second
 
+// pace is how soon a node passes on a committed envelope.
+type pace uint8
+
+const (
+	paceStalled pace = iota
+	// paceSlow takes from nodeTimeout to nodeLossTimeout.
+	paceSlow
+	pacePrompt
+)
+
 // nodeProgress tracks whether another node passes on committed envelopes and its sites' records in time.
 type nodeProgress struct {
 	// awaitedIndex is the log index that this node had applied at awaitedAt, when the other last made progress.
@@ -17,6 +27,7 @@ type nodeProgress struct {
 	awaitedAt    units.Instant
 	// lag is the input time since awaitedAt. See Exchange.advanceInputTime.
 	lag       time.Duration
+	pace      pace
 	isServing bool
 	// hasRecords is set once the node has sent all of its records, for as long as this node asks for them.
 	hasRecords bool
@@ -70,8 +81,9 @@ func (e *Exchange) advanceInputTime(arrivedAt units.Instant) {
 	for _, link := range e.links {
 		link.silence += min(max(arrivedAt.Sub(e.inputTime), 0), FlushInterval)
 		link.lag += min(max(arrivedAt.Sub(max(e.inputTime, link.awaitedAt)), 0), FlushInterval)
-		if link.lag >= nodeTimeout {
-			e.setServing(link, false)
+		isSlow := link.pace == paceSlow && link.lag < nodeLossTimeout && link.silence < nodeTimeout
+		if link.lag >= nodeTimeout && !isSlow {
+			e.setPace(link, paceStalled)
 		}
 	}
 	e.inputTime = max(e.inputTime, arrivedAt)
@@ -80,12 +92,46 @@ func (e *Exchange) advanceInputTime(arrivedAt units.Instant) {
 func (e *Exchange) recordProgress(link *link, batch *Batch, arrivedAt units.Instant) {
 	link.hasRecords = link.hasRecords || batch.isStreamCurrent
 	if batch.AppliedIndex >= link.awaitedIndex && (batch.isStreamCurrent || !link.hasRecords) {
-		e.setServing(link, link.lag < nodeTimeout) // A node that is always late stays excluded.
+		switch {
+		case link.lag < nodeTimeout:
+			e.setPace(link, pacePrompt)
+		case link.lag < nodeLossTimeout:
+			e.setPace(link, paceSlow)
+		}
 		link.awaitedIndex, link.awaitedAt, link.lag = e.publishedIndex, max(e.publishedAt, arrivedAt), 0
 	}
 	if !e.IsAwaitingRecords(arrivedAt) {
 		e.recordDeadline = 0
 	}
+}
+
+// setPace also decides which nodes serve. Other sites take over the orders of a slow node's sites, unless slow nodes
+// hold most of the fleet. A late order is then better than none.
+func (e *Exchange) setPace(changed *link, pace pace) {
+	if changed.pace == pace {
+		return
+	}
+	changed.pace = pace
+	isFleetSlow := e.isFleetSlow()
+	for _, link := range e.links {
+		e.setServing(link, link.pace == pacePrompt || link.pace == paceSlow && isFleetSlow)
+	}
+}
+
+// isFleetSlow reports whether slow nodes hold more sites than prompt ones.
+func (e *Exchange) isFleetSlow() bool {
+	if !slices.ContainsFunc(e.links, func(link *link) bool { return link.pace == paceSlow }) {
+		return false
+	}
+	var siteCounts [pacePrompt + 1]int
+	for site := range e.Records {
+		if node := e.Records[site].Node; node == e.self {
+			siteCounts[pacePrompt]++
+		} else if link := e.findLink(node); link != nil {
+			siteCounts[link.pace]++
+		}
+	}
+	return siteCounts[paceSlow] > siteCounts[pacePrompt]
 }
 
 func (e *Exchange) setServing(link *link, isServing bool) {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/units"
 )
 
 // stallGateways lets every gateway run for only a fifth of each period.
@@ -44,6 +45,28 @@ func TestSlowGatewaysCauseNoRefusal(t *testing.T) {
 				require.NotNil(t, r.result, "seed %d: request %s has no result", seed, r.change.Key)
 				require.Nil(t, r.result.Refusal, "seed %d: request %s is refused", seed, r.change.Key)
 			}
+		})
+		require.NoError(t, err)
+	}
+}
+
+func TestOrderReachesTheFleetIfAllGatewaysAreLate(t *testing.T) {
+	for seed := range uint64(4) {
+		_, err := runScript(Hour, seed, nil, func(s *simulation) {
+			s.addGateways()
+			r := startDeliveryRun(s)
+			s.runFor(time.Minute)
+			for _, machine := range s.gateways {
+				machine.latency = 450 * time.Millisecond
+			}
+			s.runFor(10 * time.Second)
+			r.setOrder(-r.order)
+			s.runFor(10 * time.Second)
+			var power units.Watts
+			for _, h := range s.sites {
+				power += h.battery.ComputeState().Power
+			}
+			require.InEpsilon(t, int64(r.order), int64(power), 0.02, "seed %d: the fleet's power", seed)
 		})
 		require.NoError(t, err)
 	}

@@ -5,9 +5,13 @@ var callMutants = []mutant{
 	{"D5 release in flight outlives its setting",
 		detector{"control/round", "TestReleaseInASplitNeedsItsSettingAtTheCommit", "Should be false"},
 		[]replacement{{"control/fleet/call_energy.go", "round.IsInSplit && !t.Standby.AllowsCallInSplit", "false"}}},
-	{"D5 trades take an ended call's release",
+	{
+		"D5 trades take an ended call's release",
 		detector{"control/round", "TestOrderGetsNothingOfAnOverlappingCallThatEndsEarly", "discharged energy"},
-		[]replacement{{"control/fleet/call_log.go", "max(call.Released-call.Run.GetEnergy(), 0)", "0 * call.Released"}}},
+		[]replacement{
+			{"control/fleet/call_log.go", "max(call.Released-call.Run.GetEnergy(), 0)", "0 * call.Released"},
+		},
+	},
 	{"D5 call trusts its samples",
 		detector{"simulation/dst", "TestCallMakesUpForFrozenControllers", "the estimate is high"},
 		[]replacement{{"control/fleet/call_energy.go", "call.Run.WattSeconds += correction.WattSeconds", ""}}},

@@ -18,6 +18,13 @@ var contactMutants = []mutant{
 	{"D3 the leader's backlog ends a gateway's stream",
 		detector{"control/contact", "TestGatewayServesAgainDespiteTheLeadersBacklog", "step 111"},
 		[]replacement{{"control/contact/exchange.go", "if link.isLost() &&", "if link.lag >= nodeTimeout &&"}}},
+	{
+		"D3 a slow fleet gets no order",
+		detector{"simulation/dst", "TestOrderReachesTheFleetIfAllGatewaysAreLate", "the fleet's power"},
+		[]replacement{
+			{"control/contact/responsiveness.go", "paceSlow && isFleetSlow", "paceSlow && isFleetSlow && false"},
+		},
+	},
 	{"R5 a false sequence hides later statuses",
 		detector{"center/controlplane", "FuzzSiteReport", "the share of a failed battery"},
 		[]replacement{{"control/contact/table.go", "r.Status.Sequence < stored.Status.Sequence", "false"}}},
