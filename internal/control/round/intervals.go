@@ -64,6 +64,9 @@ func (l *leader) splitChangedTargets(view *View, previous []fleet.TargetInterval
 					state.setPower(index, at, state.inputs[index].timetable.GetPower(at-1))
 				}
 			}
+			if !isReplanned[region] && at > state.getNow() && at != interval.Start.GetOffset() {
+				state.removeSteps(region, at)
+			}
 		}
 		if slices.Contains(needsSplit, true) {
 			l.splitRegions(view, position, at, needsSplit)
@@ -80,6 +83,18 @@ func (l *leader) splitChangedTargets(view *View, previous []fleet.TargetInterval
 		at = min(getIntervalEnd(state.intervals, position), getIntervalEnd(previous, previousPosition))
 	}
 	return isComplete
+}
+
+// removeSteps removes the steps of a region's sites at the offset at, where no interval starts any longer. They made up
+// for silent sites, and no correction would follow those sites' return until just before that time.
+func (s *dispatchState) removeSteps(region int, at time.Duration) {
+	for _, index := range s.regions[region].sites {
+		input := &s.inputs[index]
+		before := input.timetable.GetPower(at - 1)
+		if input.isResponsive && at < input.fixedFrom && before != input.timetable.GetPower(at) {
+			s.shiftPower(index, at, lease.Never, before, input.Available)
+		}
+	}
 }
 
 // getIntervalEnd returns the offset at which the interval at position ends, or lease.Never.
