@@ -60,8 +60,7 @@ failed, and 5 of 500 `market` seeds. Some traces show a trade that yields more t
 makes up energy that it did not lose, or a site that lapses on a slow link. Others are not explained. Two `market` seeds
 show a sale at the edge that is short by 1.6% and 4.7%.
 
-- With the check on, the `hour` and `day` profiles did not finish in ten minutes. The likely cause is that each 100 ms off
-  target scans every claim, and integrates each open call from its start.
+- [Tracking under overlapping faults](tracking-seeds.md) continues with the `minute`, `hour` and `day` seeds.
 - On real processes the check of sales does not read the alarms or the settlement. Only the simulation does, and it
   reads the alarms' condition, not the alarms.
 
