@@ -143,3 +143,98 @@ need a ramp, and a site below its floor must stop discharging at once.
 4. **One drift margin is enough.** Each node that repeats a record lowers its times by 1% of its age, and only the last
    margin was added back. After a rolling restart the leader ended stated recharges about 0.6 s early, and that row reached
    4.5 s against its limit of 4.1 s. With the summed margin in the record, its worst of 200 seeds is 2.5 s.
+
+# Prolongation by the site's node, and cuts of a whole region
+
+This replaces the leader's prolongations above. At 5e1af27 no seed of `benchmarks/three-failures-link.yaml` met a settling
+p99 of 1 s, and three took about 20 s.
+
+## Method
+
+The deterministic simulation ran with 1,000 unequal sites for 45 s, and with the benchmark's link, churn and reserve
+changes. The leader was killed in a rebalance after 8 to 9 s, and 30% of the sites were cut off for 30 s. For each miss it
+compared every site's true power with the power that the leader counted. A seed passes if its second worst order settles
+within 1 s. The market load had 1,200 sites, a held order and 25 recorded signal values. This harness overrode constants of
+the simulation and is not kept; the tests named below hold each cause.
+
+## Causes
+
+1. **No burst at the cut.** 14 steps in 7 s often had not happened yet, and a new leader started without a history. A
+   confirmed step is in doubt for about a fifth of the time at two orders a second, and that error lasts a lease. A single
+   large site that churn cuts off does the same. (`TestCutSoonAfterAnElectionCausesNoLastingError`)
+2. **Statements that died with the leader.** Such a site was counted at its saved setpoint, although that lapses to zero.
+3. **Sites were found one timeout at a time.** The correction for the first silent sites went to others of the same cut,
+   which cost another 0.7 s. (`TestCutRegionIsSilentBeforeItsSitesAreOverdue`)
+4. **Receipts in transit.** About 3% of the cut sites never get their last Receipt, and stop 2 s before they said. That is
+   about one tolerance. (`TestOnlyTheLastReceiptsBeforeARegionalCutAreCountedAsLost`)
+5. **Each start or end of a burst is itself a step in doubt**, so a threshold without hysteresis gave some gain back.
+
+## Design
+
+- The site's node repeats the Grant after two thirds of the timeout, once the previous one is answered. That needs no entry
+  and no leader. An isolated node stops, because the leader counts on the lapse.
+- A node that has seen a majority of voters reset their connections knows that no leader exists. Its Grants cancel the
+  lapse, also for the sites that come over from the dead nodes while it still serves.
+- A burst starts at 8 large steps in 8 s, and ends below 6 or after 3 s without one. A new leader continues a burst that the
+  saved lapses show.
+- A region is silent as a whole once 16 of its reports are missing while other regions are heard. The time of its last status
+  dates the cut. Receipts of the last half round trip are counted as lost, which is exact for a cut in mid-path and halves
+  the worst case at either end.
+
+| Change, each on top of the previous | Orders: seeds that pass | Highest second worst | Market: seeds that pass |
+| --- | ---: | ---: | ---: |
+| None (323a9ba) | 9 of 20 | 21.8 s | |
+| Node's prolongation, 9 steps in 8 s, causes 1 and 2 | 11 of 20 | 2.2 s | 6 of 12 |
+| Regional cuts, 8 steps in 8 s | 15 of 20 | 2.2 s | 5 of 12 |
+| Lost Receipts | | | 9 of 12 |
+| Smaller ramp steps and deadband (f589980) | 39 of 48 | 20.3 s | 13 of 16 |
+| Hysteresis, with the other changes up to cd17b61; new seeds | 38 of 40 | 1.9 s | |
+| Reports missed only at their node's watermark (d233892); new seeds | 36 of 40 | 6.1 s | 16 of 16 |
+
+Before the hysteresis, a cut 0.3 s after the crash passed 10 of 12 seeds, one 2 s after it 9 of 12, and cuts at either end
+of the link 5 of 8 each. The market load passed 4 of 8 with the cut at the center, and 5 of 8 with it at the site.
+
+## Real processes
+
+4,000 sites on one machine of 32 cores, two or three runs at a time. No completed run had a violation, except as noted.
+
+| Benchmark and commit | Settling p99, ms | Error energy, % | Runs lost to an overloaded relay |
+| --- | --- | --- | --- |
+| `three-failures-link`, d233892 | 935, 865, 1,075, 829, 826 | 24.0, 24.6, 23.1, 24.3, 25.5 | 5 of 10 |
+| The same, 13ff014 | 657, 884, 918, 1,486 | 28.5, 27.3, 29.2, 25.1 | 4 of 9 |
+| `market`, cd17b61 | 1,950, 1,727, 223 | 0.216, 0.244, 0.173 | 0 of 3 |
+
+The ninth run of 13ff014 got less than half of the CPU time that it asked for. Its p99 was 74 s, with violations of P5,
+renewal, refusal and tracking.
+
+With 400 sites and an order every 500 ms, a site's traffic in 30 days fell from 3.2 GB (323a9ba) to 2.0 GB; b11ac84 had 1.85.
+The repetition now comes just after such an order is due. Random orders with churn still cost about 5.2 GB, against 5.7.
+With two of three voters killed for 8 s in a burst, 400 sites dipped by 6% and then held 99% of the last order (one run).
+
+## Options that lost
+
+- **A timeout of 0.7 s**, repeated after 525 ms: 2 of 36 seeds failed at the cut, against 3 of 60, and healthy sites lapsed
+  three times as often, because the retry of one lost packet no longer always fits.
+- **Dating the cut by the newest status at any time.** One late status moved it by over a second, and no Receipt was
+  discounted. The first detection now dates it.
+- **Judging a region by its mean rate of reports.** Reports in step with each other looked like a cut. The rule now counts
+  the reports that were really due.
+- **Comparing regions by arrival time alone.** At 100,000 sites a region returned on the leader's own node while the gateways'
+  records were late, and 70,000 healthy sites were held at old statements. This rule is one of two suspects. A report now
+  counts as missed only once its own node's records have passed that time.
+- **Keeping the step when the majority is only silent** was not built. A node cannot tell that from its own isolation, in
+  which the leader would count the wrong power for a lease.
+
+## What remains
+
+- A center that stalls or loses power in a burst still takes the fleet to zero: 100% of `TestFaultSweep`'s stalls under
+  frequent orders, against 83% before, and now also often at one order a second on slow links. Its cuts have no error
+  above 1.2 s in 150 instants, against 16.4 s before. A site sees the same in both, so no rule wins both.
+- Outside a burst, a cut within half a round trip of a step is still wrong for a lease. That hit 1 of 16 market seeds.
+- An order in the first tenth of a second of a cut settles with the last lapse, after about 1 s.
+- `market.yaml` cuts its region 0.1 s after a signal value, so that value arrives and its acknowledgement is lost. The value
+  moves the signal's timeout by 2 s. The leader counts the older timeout, and 8 s later the fleet is off by the region's
+  part of the signal for 2 s. All four real runs had that miss, which was traced at 400 sites. It takes the one slow value
+  that a p99 allows, and about 0.06% of the energy. The remedy would count an unacknowledged envelope that left half a round
+  trip before the region's last status arrived. That needs the timetable which the restatement now overwrites.
+- A returning site applies a floor that was raised during the cut, and recharges for up to 0.4 s before others make up for it.
