@@ -38,7 +38,7 @@ func (l *leader) planLeases(view *View) *fleet.Command {
 		state.nextSliceAt = roundUp(view.Now+1, renewalSliceInterval)
 		renewalBudget = max(minRenewalSliceSize, len(view.Records)/renewalSliceCount)
 	}
-	for site := range state.changed.listBelow(len(view.Records)) {
+	for site := range l.listPrefetched(view, state.changed) {
 		if l.State.Ledger.Rows[site].State != escrow.Retired {
 			l.planSiteLease(view, site, renewalBudget, command)
 			l.startLeaseTimer(view, site)
