@@ -58,7 +58,8 @@ func (f *Fleet) BoundSettlementError(
 	for _, scope := range f.Scopes {
 		energyWh += 0.5
 		isOwn := region == "" || scope.Region == region
-		if !isOwn && scope.Region != "" {
+		isSteered := scope.FindTarget(window.Start).Kind == Active || scope.findNextChange(window.Start) < window.End
+		if !isOwn && (scope.Region != "" || !isSteered && !hasCall) {
 			continue
 		}
 		energyWh += float64(scope.getPower((window.Start+window.End)/2).Abs()) * drift.Hours()
