@@ -99,9 +99,10 @@ func (f *Fleet) computeBalance(scope *Scope, t units.Instant, sign direction, lo
 	if len(blocks) == 0 {
 		return result
 	}
-	freeTimes := map[string]time.Duration{}
+	freeTimes, before := map[string]time.Duration{}, Interval{t, f.findFirstSale(scope, t, sign)}
+	opposedWh := rechargeFraction * f.sumOpposedSales(scope, before, sign)
 	for _, part := range f.Scopes {
-		freeTimes[part.Region] = f.measureFreeTime(scope, part.Region, t, sign)
+		freeTimes[part.Region] = f.measureFreeTime(part.Region, before)
 	}
 	sumPart := func(sites []Site) []supply { return sumSupplies(sites, scope, t, sign, blocks, freeTimes) }
 	parts := parallel.MapParts(f.Sites, sumPart)
@@ -123,6 +124,7 @@ func (f *Fleet) computeBalance(scope *Scope, t units.Instant, sign direction, lo
 			sum.fullWh += part[index].fullWh
 			sum.totalWh += part[index].totalWh
 		}
+		sum.rechargedWh = max(min(sum.rechargedWh+opposedWh, sum.fullWh), sum.rechargedWh)
 		neededWh += float64(next.power) * next.duration.Hours() / SellableFraction
 		result.isClaimed = result.isClaimed || neededWh > min(sum.presentWh, spareWh) ||
 			index == len(blocks)-1 && SellableFraction*neededWh+tradedWh > min(sum.totalWh, spareWh)
@@ -146,20 +148,43 @@ func (f *Fleet) sumRefills(scope *Scope, t units.Instant, lowestKind ClaimKind) 
 	return energyWh
 }
 
-// measureFreeTime returns the time from t until the first block of scope in one direction in which no claim known at t
-// steers the sites of region. A signal may go on for all that time.
-func (f *Fleet) measureFreeTime(scope *Scope, region string, t units.Instant, sign direction) (free time.Duration) {
+// findFirstSale returns the start of the first sale or call of scope in one direction that is open at t, or Never.
+func (f *Fleet) findFirstSale(scope *Scope, t units.Instant, sign direction) units.Instant {
+	for index := range f.claims { // The claims ascend by their starts.
+		claim := &f.claims[index]
+		if claim.Kind >= Sale && units.Watts(sign)*claim.Power > 0 && scope.includes(claim.Region) &&
+			claim.isOpen(t) && claim.End.End > t {
+			return claim.Start.Start
+		}
+	}
+	return Never
+}
+
+// sumOpposedSales returns the energy in window of the sales of scope against one direction that are open at its start.
+// It leaves out each that an order or a call could displace.
+func (f *Fleet) sumOpposedSales(scope *Scope, window Interval, sign direction) (energyWh float64) {
+	for _, sale := range f.claims {
+		run := Interval{sale.Start.End, sale.End.Start}
+		canDisplace := func(other Claim) bool {
+			return (other.Kind == Call || other.Kind == Order && other.Region == sale.Region) &&
+				other.isOpen(window.Start) && run.getOverlap(Interval{other.Start.Start, other.End.End}) > 0
+		}
+		if sale.Kind == Sale && units.Watts(sign)*sale.Power < 0 && scope.includes(sale.Region) &&
+			sale.isOpen(window.Start) && !slices.ContainsFunc(f.claims, canDisplace) {
+			energyWh += float64(sale.Power.Abs()) * run.getOverlap(window).Hours()
+		}
+	}
+	return energyWh
+}
+
+// measureFreeTime returns the time in window in which no claim known at its start steers the sites of region. A signal
+// may go on for all of it.
+func (f *Fleet) measureFreeTime(region string, window Interval) (free time.Duration) {
 	var steered []Interval
-	end := Never
+	t, end := window.Start, window.End
 	for index := range f.claims {
 		claim := &f.claims[index]
-		if !claim.isOpen(t) || claim.End.End <= t {
-			continue
-		}
-		if claim.Kind >= Sale && (sign > 0 || claim.Power < 0) && scope.includes(claim.Region) {
-			end = min(end, claim.Start.Start)
-		}
-		if claim.Region == "" || claim.Region == region {
+		if claim.isOpen(t) && claim.End.End > t && (claim.Region == "" || claim.Region == region) {
 			steered = append(steered, Interval{claim.Start.Start, claim.End.End})
 			if claim.Kind == Signal {
 				return 0

@@ -213,3 +213,23 @@ func TestCallThatIsNotBehindMayNotExceedItsPower(t *testing.T) {
 	result := newFleet([]Claim{newClaim("", Call, 3000, 1, 11)}, [][2]float64{{1, 4000}, {11, 0}}...).Evaluate()
 	assert.NotEmpty(t, result.Violations)
 }
+
+// The last sale needs 5.6 Wh with the margin, and the site has none. A purchase comes between the order and that sale.
+func TestOrderYieldsToNoRechargeThatAPurchaseOrTheTimeAfterItCovers(t *testing.T) {
+	for name, test := range map[string]struct {
+		purchase    Claim
+		isViolation bool
+	}{
+		"a small purchase until the sale": {newClaim("", Sale, -100, 6, 16), false},
+		"a large purchase until the sale": {newClaim("", Sale, -5000, 6, 16), true},
+		"free time after the purchase":    {newClaim("", Sale, -100, 6, 7), true},
+	} {
+		claims := []Claim{newClaim("", Order, 1000, 1, 6), test.purchase, newClaim("", Sale, 3600, 16, 21)}
+		purchaseEnd := test.purchase.End.Start.Sub(0).Seconds()
+		power := [][2]float64{{1, -2000}, {6, float64(test.purchase.Power)}, {purchaseEnd, 0}, {16, 3600}}
+		result := editStates(newFleet(claims, power...), func(_ units.Instant, state *SiteState) {
+			state.FreeCapacityWh = 100
+		})
+		assert.Equal(t, test.isViolation, len(result.Violations) > 0, name)
+	}
+}
