@@ -11,6 +11,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -304,4 +305,21 @@ func TestNoShareTakesTheRoomThatALowerBaseFreesForASoldCharge(t *testing.T) {
 	holding.MaxFloor, holding.MaxShare = testCapacity, f.State.Ledger.Rows[0].Granted
 	site := f.leader.describeShares(f.GetView(f.getTime()), false)[0]
 	require.Equal(t, site.Present-site.Granted, site.Sold)
+}
+
+// Region 0 may give 110 W of its 1,000 W, so the banded site must offset the recharge of 50 W for the fleet's call.
+func TestBandsYieldToFirmPowerThatARegionWithATargetMayNotGive(t *testing.T) {
+	available := []lease.PowerRange{{Min: -1000, Max: 1000}, {Min: -50, Max: -50}, {Min: -1000, Max: 1000}}
+	sites := []dispatch.Site{
+		{
+			Region:    0,
+			Available: available[0],
+		},
+		{Region: 1, Available: available[1]},
+		{Region: 1, Available: available[2]},
+	}
+	ranges := []lease.PowerRange{available[0], available[1], {Min: -1000}}
+	targets := []dispatch.Target{{Region: 0, Power: 10}, {Region: dispatch.FleetRegion, Power: 110, OnTop: 100}}
+	widenRanges(sites, ranges, dispatch.FleetRegion, 110+sumUnusablePower(sites, ranges, targets, 110))
+	require.EqualValues(t, 50, ranges[2].Max)
 }

@@ -184,6 +184,9 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 			firm -= missing
 		}
 		needed := lease.PowerRange{Min: min(firm, 0), Max: max(firm, 0)}.Clamp(target.Power)
+		if target.Region == dispatch.FleetRegion {
+			needed += sumUnusablePower(state.sites, ranges, interval.Targets, needed)
+		}
 		missing += widenRanges(state.sites, ranges, target.Region, needed)
 	}
 	for _, recharge := range l.sales.reservation.ListRecharges(interval.Start) {
@@ -203,6 +206,24 @@ func (l *leader) withholdSoldEnergy(view *View, interval fleet.TargetInterval) {
 		l.sales.isOutdated = l.sales.isOutdated || isStopped
 		site.Available = unsold
 	}
+}
+
+// sumUnusablePower returns the part of ranges, in the direction of power, that the regions with a target cannot give to
+// the fleet's, which is the last of targets. They deliver at most its OnTop beyond their own (D4).
+func sumUnusablePower(
+	sites []dispatch.Site, ranges []lease.PowerRange, targets []dispatch.Target, power units.Watts,
+) units.Watts {
+	regional, sign := targets[:len(targets)-1], units.Watts(cmp.Compare(power, 0))
+	unusable := -max(sign*targets[len(regional)].OnTop, 0)
+	for _, target := range regional {
+		unusable -= sign * target.Power
+	}
+	for index := range sites {
+		if dispatch.HasTarget(regional, sites[index].Region) {
+			unusable += max(sign*ranges[index].Min, sign*ranges[index].Max)
+		}
+	}
+	return sign * max(unusable, 0)
 }
 
 // widenRanges moves the ranges of the sites of scope toward their available ones, until their sum includes power.
