@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -139,5 +140,39 @@ func TestCallRunsOnOnlyForEnergyThatNoCenterCouldObserve(t *testing.T) {
 		other := holdPower(2000, 11, 2400).changeFrom(15, func(state *SiteState) { state.Power = 0 })
 		violations := newScriptedFleet([]Claim{newClaim("", Call, 3000, 1, 11)}, silent, other).Evaluate().Violations
 		assert.Len(t, violations, violationCount, "with %d W unobserved", unobserved)
+	}
+}
+
+// evaluateWithNorth returns the violations of region north, which holds all of the scripted sites.
+func evaluateWithNorth(claims []Claim, scripts ...siteScript) (violations []Violation) {
+	fleet := newScriptedFleet(nil, scripts...)
+	fleet.Scopes = append(fleet.Scopes, &Scope{Region: "north", RatedPower: 10_000, Power: fleet.Scopes[0].Power})
+	fleet.SetClaims(claims)
+	for _, violation := range fleet.Evaluate().Violations {
+		if strings.HasPrefix(violation.Detail, "region north") {
+			violations = append(violations, violation)
+		}
+	}
+	return violations
+}
+
+func TestSilentRegionMayFollowAFleetOrderOnlyIfItMissedTheCancellation(t *testing.T) {
+	for cancelSeconds, violationCount := range map[float64]int{7: 0, 3: 1} {
+		order := newClaim("", Order, 3000, 10, 30)
+		order.Cancellation = Interval{getInstant(cancelSeconds), getInstant(cancelSeconds)}
+		claims := []Claim{newClaim("north", Order, 1000, 1, 10), order}
+		assert.Len(t, evaluateWithNorth(claims, holdPower(1000, 10, 3000).cutFrom(5)), violationCount,
+			"with a cancellation at %v s", cancelSeconds)
+	}
+}
+
+func TestCallThatRunsOnSuspendsARegionsChargingOnlyDownToItsRecharge(t *testing.T) {
+	claims := []Claim{newClaim("", Call, 9000, 1, 10), newClaim("north", Order, -100, 1, 30)}
+	recharge := holdPower(-2000, 14, 0).changeFrom(0, func(state *SiteState) {
+		state.MustCharge, state.DeliverableWh = state.Power < 0, 1000
+	})
+	for otherPower, violationCount := range map[units.Watts]int{0: 0, -500: 1} {
+		assert.Len(t, evaluateWithNorth(claims, recharge, holdPower(otherPower, 14, -100)), violationCount,
+			"with %d W at the other site", otherPower)
 	}
 }

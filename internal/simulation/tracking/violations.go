@@ -113,7 +113,9 @@ func (f *Fleet) explainPower(scope *Scope, s *span, target PowerRange, l limits)
 	if f.isNeededByFleet(scope, s) {
 		return HigherClaim
 	}
-	if s.power > target.High && f.isCallCatchingUp(t) {
+	// A call that runs on also goes on suspending a region's charging, so that region does not offset its recharges.
+	isSuspended := scope.index != fleetIndex && target.High < 0 && s.power >= l.recharge-scope.getTolerance(0)
+	if (s.power > target.High || isSuspended) && f.isCallCatchingUp(t) {
 		return CallBehind
 	}
 	return ""
@@ -130,9 +132,11 @@ func (f *Fleet) explainBySilence(scope *Scope, s *span, target PowerRange, l lim
 	reason := f.getSilenceReason(l, s.Start)
 	knownUntil := l.silentSince.Add(-f.ResponseTime)
 	query := limitsQuery{s.Start, f.findTargetAge(scope, s.Start, s.Start)}
-	// Sites that may know of no target are free to follow a plan, or to charge for a share.
-	if known := f.listPossibleTargets(scope, s.Start, knownUntil); !l.hasContact &&
-		(!known.mayBeIdle || s.period.target.Kind == Ending) {
+	// Sites that may know of no target are free to follow a plan, or to charge for a share. After the end of a region's
+	// target they must stop, unless they may know of one of the fleet.
+	mustStop := s.period.target.Kind == Ending && (scope.index == fleetIndex ||
+		len(f.listPossibleTargets(f.Scopes[fleetIndex], s.Start, knownUntil).powers) == 0)
+	if known := f.listPossibleTargets(scope, s.Start, knownUntil); !l.hasContact && (!known.mayBeIdle || mustStop) {
 		target = target.cover(known.getHull())
 		// An error that the center had yet to correct lasts through the silence.
 		lastTarget, lastPower := scope.FindTarget(l.silentSince-1).getRange(), scope.getPower(l.silentSince-1)
