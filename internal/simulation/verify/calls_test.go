@@ -132,3 +132,20 @@ func TestOrderGetsNothingOfWhatACallForTheWholeCommitmentMayLack(t *testing.T) {
 	}).Violations
 	require.Contains(t, fmt.Sprint(violations), "orders took")
 }
+
+func TestLoweredCommitmentTakesNothingFromARunningCall(t *testing.T) {
+	const power = 2160 * units.Kilowatt
+	violations := checkScript(t, func(f *scriptedFleet, _ *scriptedSite) {
+		f.run.Commitment = 6 * kWh
+		for _, s := range f.sites {
+			s.injectCharge(initialFloor + 500)
+		}
+		f.holdPower(14.9, 0, 0)
+		f.sendRequest(history.Saved, history.Request{Call: &history.Call{Power: power, Duration: 10 * time.Second}})
+		f.holdPower(20, 0, power*985/1000)
+		f.sendRequest(history.Saved, history.Request{Commitment: new(3 * kWh)})
+		f.holdPower(25.1, 0, power*985/1000)
+		f.holdPower(35, 0, 0)
+	}).Violations
+	require.Contains(t, fmt.Sprint(violations), "got only")
+}

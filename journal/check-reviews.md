@@ -1,0 +1,81 @@
+# Reviews of replaced checks
+
+A check that is replaced must be as strict as before, and someone who did not write it must confirm that. This entry
+records those reviews for the changes after `b11ac84`.
+
+The standard is that a check judges what the user gets. An excuse is right only if the run made the miss unavoidable for
+any controller, or if D1 requires it, and it must bound power as well as time. An excuse that ends once the excess has
+supplied the missing energy counts as bounded.
+
+## Too loose, and tightened
+
+All fixes but the last have a unit test. "Shown" means that a scripted run of the wrong behavior passed the old check.
+The other rows come from reading.
+
+| Change | Wrong behavior that passed | Fix |
+| --- | --- | --- |
+| `8e9bbfb`: a call for the whole commitment may lack 1% | An order took ten times what the call lacked (shown). A lowering of the commitment during the call also reduced what it was owed (shown). | `e9f8478` |
+| `522ef97`: a regional sale's settlement may be off by the fleet's steps | Without any claim of the fleet, another region's step allowed an error of a whole sale (shown). | `5c53861` |
+| `dfaa595`: an overrun is credited only to the call that runs on | The running call then always looked behind, so a call that had all of its energy ran on for its whole limit (shown). After a call of 4 hours that is 149 s, at any power. | `66f1d57` |
+| `dfaa595`: an order yields to a sale's recharge | Any import against an order, for any lack. | `69b534a`, `b624cab` |
+| `481d386`: the first sale of any power ends the time for a recharge | An import against an order, although a sold charge covered the later sale (shown). | `c7f6aa8` |
+| `0f314cb`: a site that returns to service may take a raise's floor | Any shortfall of a sale after a raise that had ended or was refused. | `158bd81` |
+| `942a958`: a share may cross a loss of charge | For 3.2 s after any event of a battery, a share of any size, and the charging for it. | `cd7f7f5` |
+| `4d99d51`: a silent site near its limit may deliver less | A site whose range had shrunk by 1 W stopped or imported. The change was in a commit about memory, without a test. | `a9f28ae` |
+| `e963cdf`: a site that fell silent in a recharge has no timetable | Any power of that site afterwards. It had no test. | `a9f28ae` |
+| `feee2be`: what an ended call left unused is not spare | A call that was cancelled before its start counted in full, so the commitment excused any shortfall of the running call. | `a9f28ae` |
+
+With the first three fixes and those of `0f314cb` and `942a958`, 1 of 1,200 `minute` seeds failed. Without the last,
+1 of 500 `market` seeds did. Both seeds, 723 and 70, failed in the same way without the fixes.
+
+## Sound
+
+| Change | Reason |
+| --- | --- |
+| `8e9bbfb`, the rest | D5 forbids a release beyond the commitment, and S2 tapers the last energy above a floor. The limit is 0.5 s of the call's power, as for the release. |
+| `54d4ff6` | The bound comes from delivered messages and is zero without an event that the center cannot observe. Three mutants still fail. See the limits below. |
+| `4ca3f65` | A frozen controller and a cut send the center the same messages. The excuse is that site's earlier power, until its lease ends. |
+| `e3a9f5f` | The same unobserved error applies to a reduced target, and bounds what a call makes up. |
+| `1cea538`, `ea943e8`, `42900a8` | They assign a measured error to the right sale. The check of tracking still judges all of it. |
+| `69b534a`, `2ac7478`, `8daf4dd` | D1 ranks the commitment, a call and a sale above an order. A recharge may add no more within 3 s than the sale lacks. |
+| `b6ea573` | Trades lose at most 3 s of their energy, and a call makes up no more than it lacked. |
+| `58f2f7c` | The share must fit the charge under the floors of 0.6 s before. |
+| `a74d2b4` | The requests do not determine a region's part of a fleet order. A suspended region may import only its sites' recharges. |
+| `e629441`, `ab41e8f` | They decide which of two orders is the newer one, and excuse no error. |
+| `d0ca863` | A newer status requires more readings, and one that stays missing still fails. |
+| `b0952c0` | A stall of a site process can turn a failure into a run without a verdict, but never into a pass. |
+| `cf29fc3` | Settlement was not checked at all in a run with a blackout. |
+| `344e87e`, `59721f4`, `b624cab`, `ed4f400`, `5c20103`, `c7f6aa8`, `a9f28ae`, `f589980` | They are stricter. |
+| `dfaa595`: drift, rounding and a withdrawn interval | Each term is measured, or is 0.5 Wh. |
+| `18677c0`: the regions carry the fleet's addition once | No controller can give them more without putting one off its target. |
+| `497c1ee`: one renewal may be unacknowledged | Only the next report acknowledges it. The acknowledged lease must still have begun after the faults. |
+| `72d1aa7`, `d64dd2a`: other times for the cut after an election | The earlier times, up to 160 ms, still pass. |
+| `6db74b5`, `dbc7e31`, `76eb630`, `98d79f1`, `1c19f6f`, `87876c0` | The behavior changed on purpose, and the new expectations are as exact. |
+| `11cfa94`: 24 sites in place of 18 | The 18 are rated at 3.6 MW, and two tests ask for 4 MW. Both fail there at the rating. |
+| `141568b`: an island uses its share | S4 releases it once the loss is saved. |
+| `0e40c45`, `e63e215`, `7cb5157`, `f0dc63f`, `be279ff` | They add expectations, or follow a new wording. |
+| `8cccdff`: the release test ignores an order's estimate and warnings, and `metered_until` | None is stored. The archive's only such warning is about present contact. |
+| `7dddcf4`: it ignores audit records of later entries | Every record of the saved response is still compared. |
+
+## Limits that remain
+
+- The recharge of a sale may charge against an order. The first form of D1 did not allow that, and
+  `TestOrdersAndSignalsYieldToTheRechargeOfASale` is its counterexample. The check grants the center a margin of 10% on the
+  sale, and counts on only half of the sites' power for a recharge.
+- The end of a charge order is not judged if the reserve is short or a raise is open at that instant. The scope has no
+  target then.
+- A site's own statement at the start of its silence is taken as given. A site that dropped its setpoint within the same
+  100 ms would pass.
+- A call that is larger than the commitment counts in full toward the refill before a sale.
+- A fault, a raise or a drain lets a sale lack any amount if an alarm names it. Only the check of tracking bounds that.
+
+## Product changes
+
+The changes to calls from `2851b93` to `7f3c149`, and the moves of `5c9c9c2` and `47ff95e`, were read against P2, P4, P6 and
+the replay of old entries. No fault was found. Every field path of `b11ac84`'s state and requests, 502 in all, still
+exists with the same kind and JSON tag.
+
+One wrong answer was known. A report by site read the meters only where a trade starts or stops, so it kept the energy
+of an island in between. A list of the islanded sites in each line could exceed the size of a record, and reading every
+site in each such interval would refuse a report for one site's long blackout. A line now has one bit for each of 64
+groups of sites, and the report reads only those groups in that interval.
