@@ -139,9 +139,6 @@ func (t *transaction) placeCall(change *Change, result *Result) *Refusal {
 	call.Duration, call.RefillTime = (end - call.Start).GetOffset(), cmp.Or(call.RefillTime, DefaultRefillTime)
 	t.Calls, result.Call = append(t.Calls[max(len(t.Calls)+1-maxCallCount, 0):], call), call.ID
 	t.Calls.advance(now)
-	if t.HasVersion3() {
-		t.Schedules.Revision++ // A verdict that is in flight has not seen this call (D5).
-	}
 	return nil
 }
 

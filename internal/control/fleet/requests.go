@@ -59,6 +59,10 @@ func (t *transaction) applyRequest(request *Request) {
 		}
 		previous := t.readPreviousValues(change)
 		result.Operation, result.Refusal = t.executeChange(request, result)
+		outranksSales := change.PlaceCall != nil || change.StartRaise != nil || change.SetService != nil
+		if outranksSales && result.Refusal == nil && t.HasVersion3() {
+			t.Schedules.Revision++ // A verdict that is in flight has not seen this change (D4).
+		}
 		result.Writes = t.listWrites(change, result)
 		t.Results.add(result)
 		t.Audit.AddChange(change, result, previous)

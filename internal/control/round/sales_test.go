@@ -62,6 +62,21 @@ func TestCallVoidsAVerdictInFlight(t *testing.T) {
 	require.NotNil(t, f.State.Results.Find(saleKey).Refusal, "the call's power was sold")
 }
 
+func TestRaiseVoidsAVerdictInFlight(t *testing.T) {
+	f := newTestFleet(t)
+	start := f.getTime().Wall.Add(time.Hour)
+	sale, raise := newBlockSale("a", start, time.Hour, 8*testRatedPower), newRaiseChange(80, start, time.Hour)
+	sale.SetSchedule.Region = raise.StartRaise.Region
+	saleKey := f.submitChange(sale)
+	task := f.StartSalesTask(f.GetView(f.getTime()))
+	task.Run(func(read func(*View)) { read(f.GetView(f.getTime())) })
+	require.Nil(t, task.request.Admission.Refusal)
+	f.assertOutcome(raise, "")
+	f.FinishSalesTask(task, f.now)
+	f.advanceTime(time.Second)
+	require.NotNil(t, f.State.Results.Find(saleKey).Refusal, "the raise's energy was sold")
+}
+
 func TestLossOfSitesPutsAScheduleAtRiskUntilTheyReturn(t *testing.T) {
 	f := newTestFleet(t)
 	f.assertOutcome(newBlockSale("a", f.getTime().Wall.Add(time.Hour), time.Minute, 35*testRatedPower), "")
