@@ -2,6 +2,7 @@ package siteruntime
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/units"
@@ -24,6 +25,7 @@ func recordStalls(ctx context.Context, recorder history.Recorder, siteID string,
 			return
 		case <-timer.C:
 		}
+		runtime.Gosched() // A timer's goroutine runs next, but a step that was preempted waits behind all others.
 		if now := readClock(); now.Sub(dueAt) >= history.MinStall {
 			recorder.Append(history.Record{Time: now, Site: siteID, Stall: &history.Stall{Duration: now.Sub(dueAt)}})
 		}
