@@ -3,6 +3,7 @@ package siteruntime
 import (
 	"context"
 	"crypto/tls"
+	"runtime"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -23,6 +24,8 @@ func (h *handshakeSlot) acquire() error {
 	}
 	err := h.slots.Acquire(h.ctx, 1)
 	h.isHeld = err == nil
+	// The scheduler runs each new holder next, so without a yield it would rarely reach the readers of sockets.
+	runtime.Gosched()
 	return err
 }
 
