@@ -113,7 +113,7 @@ func (c *connection) openStream(address string) error {
 	}
 	c.callSite(func(controller.Time) { c.dialer.HandleConnect(c.link) })
 	c.stream = tls.Client(socket, c.tlsConfig)
-	if err := runHandshake(c.ctx, c.stream, socket, c.process.handshakeSlots); err != nil {
+	if err := c.process.handshakes.runHandshake(c.ctx, c.stream, socket); err != nil {
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
 	c.callSite(func(now controller.Time) { c.dialer.HandleHandshake(now, c.link) })

@@ -8,9 +8,19 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// handshakeSlot is one connection's use of the process's semaphore for TLS handshakes. A handshake holds a slot while
-// it computes, and none while it waits for its node. The handshakes of a mass reconnect therefore queue here and not
-// in the scheduler, where they would delay the control steps of all sites. See journal/site-cost.md.
+// handshakeQueue limits a process's TLS handshakes that compute at once. Those of a mass reconnect then wait here and
+// not in the scheduler, where they would delay the control steps of all sites. See journal/site-cost.md.
+type handshakeQueue struct {
+	slots *semaphore.Weighted
+	// admission lets only one new handshake wait for a slot, so those that have started finish first.
+	admission *semaphore.Weighted
+}
+
+func newHandshakeQueue(slotCount int) *handshakeQueue {
+	return &handshakeQueue{slots: semaphore.NewWeighted(int64(slotCount)), admission: semaphore.NewWeighted(1)}
+}
+
+// handshakeSlot is held while a handshake computes, and not while it waits for its node.
 type handshakeSlot struct {
 	ctx    context.Context
 	slots  *semaphore.Weighted
@@ -37,13 +47,18 @@ func (h *handshakeSlot) release() {
 }
 
 // runHandshake completes the handshake of stream, whose connection is plain.
-func runHandshake(ctx context.Context, stream *tls.Conn, plain *socket, slots *semaphore.Weighted) error {
-	slot := &handshakeSlot{ctx: ctx, slots: slots}
-	if err := slot.acquire(); err != nil {
+func (q *handshakeQueue) runHandshake(ctx context.Context, stream *tls.Conn, plain *socket) error {
+	if err := q.admission.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	slot := &handshakeSlot{ctx: ctx, slots: q.slots}
+	err := slot.acquire()
+	q.admission.Release(1)
+	if err != nil {
 		return err
 	}
 	plain.handshake = slot
-	err := stream.Handshake()
+	err = stream.Handshake()
 	plain.handshake = nil
 	slot.release()
 	return err

@@ -8,13 +8,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"zephra.example/zephra/internal/identity/auth/authtest"
 )
 
 // startHandshake returns the node's side of a connection, which has not read yet, and the result of the site's side.
-func startHandshake(ctx context.Context, t *testing.T, slots *semaphore.Weighted) (*tls.Conn, <-chan error) {
+func startHandshake(ctx context.Context, t *testing.T, queue *handshakeQueue) (*tls.Conn, <-chan error) {
 	issuer, listener := authtest.NewIssuer(t), authtest.OpenListener(t)
 	plain, err := newSocket(authtest.DialListener(t, listener).(*net.TCPConn))
 	require.NoError(t, err)
@@ -22,29 +21,30 @@ func startHandshake(ctx context.Context, t *testing.T, slots *semaphore.Weighted
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = accepted.Close() })
 	stream, result := tls.Client(plain, issuer.IssueSite("a").NewClientConfig()), make(chan error, 1)
-	go func() { result <- runHandshake(ctx, stream, plain, slots) }()
+	go func() { result <- queue.runHandshake(ctx, stream, plain) }()
 	return tls.Server(accepted, issuer.IssueNode(1).NewMutualServerConfig()), result
 }
 
 func TestHandshakeWithASilentNodeHoldsNoSlot(t *testing.T) {
-	slots := semaphore.NewWeighted(1)
-	silentNode, _ := startHandshake(t.Context(), t, slots)
+	queue := newHandshakeQueue(1)
+	silentNode, _ := startHandshake(t.Context(), t, queue)
 	_, err := silentNode.NetConn().Read(make([]byte, 1))
 	require.NoError(t, err)
 
-	node, result := startHandshake(t.Context(), t, slots)
+	node, result := startHandshake(t.Context(), t, queue)
 	require.NoError(t, node.SetDeadline(time.Now().Add(time.Minute)))
 	require.NoError(t, node.Handshake())
 	require.NoError(t, <-result)
-	require.True(t, slots.TryAcquire(1))
+	require.True(t, queue.slots.TryAcquire(1))
 }
 
 func TestCancelledHandshakeLeavesTheQueueForASlot(t *testing.T) {
-	slots := semaphore.NewWeighted(1)
-	require.True(t, slots.TryAcquire(1))
+	queue := newHandshakeQueue(1)
+	require.True(t, queue.slots.TryAcquire(1))
 	ctx, cancel := context.WithCancel(t.Context())
-	_, result := startHandshake(ctx, t, slots)
+	_, result := startHandshake(ctx, t, queue)
 	cancel()
 	require.ErrorIs(t, <-result, context.Canceled)
-	require.False(t, slots.TryAcquire(1))
+	require.False(t, queue.slots.TryAcquire(1))
+	require.True(t, queue.admission.TryAcquire(1))
 }

@@ -39,8 +39,7 @@ type Process struct {
 	history      *history.MappedWriter
 	diskSlots    chan struct{}
 	extraSockets *semaphore.Weighted
-	// handshakeSlots has one slot for each processor.
-	handshakeSlots *semaphore.Weighted
+	handshakes   *handshakeQueue
 
 	runners map[string]*runner
 	cancel  context.CancelFunc
@@ -67,7 +66,7 @@ func Start(config siteconfig.Config, logger *slog.Logger) (*Process, error) {
 	p := &Process{
 		config: config, logger: logger, batteries: batteries, runners: map[string]*runner{}, cancel: cancel,
 		diskSlots: make(chan struct{}, diskSlotCount), extraSockets: semaphore.NewWeighted(int64(extraCount)),
-		handshakeSlots: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		handshakes: newHandshakeQueue(runtime.GOMAXPROCS(0)),
 	}
 	if config.HistoryFile != "" {
 		p.history, err = history.OpenMappedWriter(config.HistoryFile)
