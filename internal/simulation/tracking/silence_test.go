@@ -167,7 +167,7 @@ func TestSilentRegionMayFollowAFleetOrderOnlyIfItMissedTheCancellation(t *testin
 }
 
 func TestCallThatRunsOnSuspendsARegionsChargingOnlyDownToItsRecharge(t *testing.T) {
-	claims := []Claim{newClaim("", Call, 9000, 1, 10), newClaim("north", Order, -100, 1, 30)}
+	claims := []Claim{newClaim("", Call, 3000, 1, 10), newClaim("north", Order, -100, 1, 30)}
 	recharge := holdPower(-2000, 14, 0).changeFrom(0, func(state *SiteState) {
 		state.MustCharge, state.DeliverableWh = state.Power < 0, 1000
 	})
