@@ -61,18 +61,78 @@ Now a band has a minimum only if a firm claim discharges, and a maximum only if 
 solve such an order at rest, but the sale would then not count on its help. Up to seed 276, 5 failed before and the
 same ones but seed 4 after.
 
+## The counterexample to D1
+
+D1 first let only a floor, a refill or an uncovered commitment charge against an order. D4 accepts a sale that counts on a
+recharge, and accepts every order. An order that lasts until such a sale starts then leaves no way to keep both rules.
+`TestOrdersAndSignalsYieldToTheRechargeOfASale` shows it: the free energy is below half of the sale, and the mutant "D1 an
+order keeps a sale from recharging", which obeys the letter, loses the sale. The other options were to sell only energy
+that is present, which ends day-ahead trading, or to refuse the order. So a sale's recharge was added to the list.
+
+The exception is as narrow as that case. The test requires that the charge is what the sale lacks. Sites no longer charge
+against an order only to offset a floor's recharge during a sold charge. The check excuses a charge only up to the power
+that adds, in 3 s, what the sale lacks with a margin of 10%, and only if it cannot wait for the order's end.
+
+## Third pass
+
+At `323a9ba`, 40 of about 5,700 seeds failed. I expected that most orders yielded because the bands protect one division
+of the sales. Few traces showed that. Most had errors in what the solver assumed.
+
+| Cause | Rule |
+| --- | --- |
+| A site behind an export limit had no forecast, so it counted for nothing, and the others kept more for the sales. | Its load lasts for a quarter hour, with the usual margin. |
+| The solver added an active call's released energy back at some sites, and released it again at others. | That energy is free where it is. Only a true deficit returns to the floors. |
+| A band slowed an order 5 s before its energy was gone, and stayed for 5 s after sites had returned. | 2 s. A band that stops an order asks for a new division. |
+| The solver gave the fleet's power to a region that needed the energy for its own later sale. | A region counts without that energy. |
+| Beside a call, an order's own energy was withheld from it. | Every firm claim gives a direction. |
+| A commitment took a region's charge and kept it. | A share moves away from a sale that lacks charge. |
+| A sale counted on a displaced share leaving, which the contingency prevented. | The share counts until it has left. |
+| Dispatch dropped the allowances during a call, which emptied the small sites that a later sale needed. | They apply, but make no site charge. |
+| A sale counted on a raise that ended within a call. The call saw too little energy and suspended it. | No sale counts on that. The release also probes the sites. |
+| After a raise's release, an older reservation let the contingency take the room of a sold charge. | It limits the share as well as the floor. |
+| A region gave up the fleet's power by reversing its largest site. The slices that undid this cost its sale 2%. | All its sites return toward their preferred power. |
+| The solver took a held raise out of a headroom that already lacked it, and so moved shares that fitted. | A share is displaced only beyond the capacity. |
+| A raise was saved between a sale's verdict and its entry. | A raise or a drain voids the verdict, like a call. |
+| The bands counted on all the range of a region with a target, so a call fell short. | Such a region gives at most the fleet's own power. |
+| When the fleet made up for one region, another kept the fleet's part: a sale of 1 kWh was settled at 387. | That part is the fleet's. |
+| Short gaps cost a sale up to 7% without an alarm. | The leader integrates the reported shortfall. |
+
+For the one division I first solved again from the charges that the orders would leave after 10 s. That failed its own
+test: the solver spreads such a change evenly, so the region still gave energy away. Looking ahead removed the cause. On
+300 random mixes of regional and fleet sales it also accepted over 1% more in 13, and less in 2 (by 3% and 25%).
+
+The check was wrong in these cases. All but the returning site have a unit test.
+
+- It forgot that the commitment takes a call's energy back before a later sale.
+- It expected other regions to make up for one region's sale, from sold energy or beyond their own targets.
+- It let a floor's recharge take energy only during a sold discharge, not during a sold charge.
+- It took no call that ran on, and no site that returned to a raised floor, for a higher claim.
+- It divided a shortfall by the net of opposite sales, so 60 kW counted as all of a 5 MW sale.
+- It took a call's overrun for missing charge, and let every region carry the fleet's power at once.
+- Settlement's bound lacked what the fleet makes up for a region. That energy is credited to the fleet's sale.
+- It rounded the calendar, and so misjudged which of two orders within 50 ms came last.
+
+The changes were measured in batches, beside changes to calls and to the check of silent sites:
+
+| Commit | Seeds | Failed |
+| --- | ---: | ---: |
+| `323a9ba` | about 5,700 | 40 (0.70%) |
+| `52f4c0b`, with the bound on a recharge | 5,600 | 8 (0.14%) |
+| `b6ea573`, with stricter checks of sales and settlement | 4,900 | 10 (0.20%) |
+| `fb5c74a` | 8,800 | 15 (0.17%) |
+
 ## Still open
 
-At `66d7d35`, 44 of the seeds from 10,000 to 15,999 failed (0.7%): 31 off target, 7 short sales, 5 without an alarm and
-1 in settlement. None broke P1 to P6. These causes come from a sample of traces.
+Of the 15 failures at `fb5c74a`, 8 are short sales, 6 are off target and 1 is in settlement, by 1 Wh. None broke P1 to P6,
+and none lacked an alarm. Two were the verdict that a raise overtook, which was fixed afterwards. These causes come from a
+sample of traces, also of the batches before.
 
-- **A pending commitment takes a region's charge**, and no share moves back when charge appears elsewhere. The alarm
-  names the sale. The allocator would have to move shares away from a sale that lacks energy.
-- **Slices in transit.** A small regional sale loses the moved power times the difference of its sites' delays. That is
-  a few percent, for too short a time to raise the alarm. Slices would have to be timed ahead.
-- **A signal is settled by its means over 10 s**, so a sale that starts within such a span gets a part of it (11323).
-- **An order yields earlier than the check allows.** The bands protect one division of the sales, with margins, whereas
-  the check sums the energy of all sites. This was the most frequent cause in the sample.
-- **A timetable in doubt.** A site that is cut off as a schedule arrives may follow steps that the center does not count.
-
-At `0535203`, 21 of the first 1,500 `minute` seeds failed the tracking check, and two more the P6 fault above.
+- **A sale counts on charge that slices move too late.** It is admitted with the fleet's charge in its region from that
+  instant, and dispatch takes 10 s or more to move it there. With a recharge of seconds, one sale lost 16%.
+- **A call that is behind runs on** with energy that a sale was admitted with, 19% of it in seed 147301. The position ends
+  the call at its planned time. This cause is inferred from the energies.
+- **A refill takes all free charge** at a call's end, whereas the solver spreads it by the charge at admission (140913).
+- **A small sale beside large ones** loses 1 to 2% to their steps and slices.
+- **At the very edge an order still yields** a little earlier than the check allows, because the check sums the sites
+  without the regions' own targets.
+- **A call runs on, or catches up,** although the true power shows it complete, mostly after a fault.

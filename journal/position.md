@@ -15,7 +15,7 @@ division. Nothing new is saved but the option `TakesSoldEnergy`.
 | Who delivers the fleet's part? | All sites alike; or the regions without a target first. | The second, tier by tier. A region's meter then equals its own target whenever it can. |
 | How does an order yield? | A mean power for each slot; or a band of charge for each site. | The band. A mean over a quarter hour would limit a 10 s order that has ample energy. |
 | What if firm power needs more than the bands? | Drop all optional power; or widen the bands just enough. | The first was built, and stopped one region's order for another's shortfall (market seeds 153, 187, 315). |
-| May a sale count on recharging under an order? | Yes, and charge against the order; or no. | Not at its admission. An accepted sale [does so if it must](market-seeds.md#second-pass). An order without a duration therefore gets little beside a week of sales. |
+| May a sale count on recharging under an order? | Yes, and charge against the order; or no. | Not at its admission. An accepted sale [does so if it must](market-seeds.md#the-counterexample-to-d1). An order without a duration therefore gets little beside a week of sales. |
 | When does a raise claim energy? | At once; or on a ramp at half of the charging power. | The ramp. Its shares move once the ramp is within one capacity of its target. |
 | Who makes up for a region's firm order beyond its power? | The fleet's target, as at first; or only a fleet order, and only from unsold energy unless it has the option. | The second. Under the first, another region's sale got 22% of its energy. The solver had the same fault, so changing dispatch alone gained nothing. |
 
@@ -61,6 +61,8 @@ for 10 µs for each site instead.
 
 - The solver is not optimal for sales in both directions at the very edge. See [firm schedules](firm-schedules.md).
 - A call still suspends all trades once free energy runs out, in place of curtailing them through the bands.
+- While a site is near its band, the first round of each second visits every site: 39 to 68 ms at 250,000 sites. At other
+  times it takes 0.05 ms (`BenchmarkRounds/scan_beside_a_sale`, three alternating runs each on a loaded machine).
 - `control/` grew. The old accounts were small because they left out the cases above.
 
 ## A regional order under a smaller fleet order
