@@ -34,8 +34,9 @@ func (c *Checker) judgeStalls(report *Report) {
 	report.Starvation = fmt.Sprintf("%d of %d site processes stalled %d times for up to %.1f s, from %.0f s to %.0f s",
 		processCount, report.SiteProcessCount, stallCount, longest.Seconds(),
 		stalls[0].start.Sub(c.run.Start).Seconds(), stalls[len(stalls)-1].end.Sub(c.run.Start).Seconds())
-	// A violation of P4 that is not listed may be a lowered reserve.
-	report.IsInvalid = len(report.Violations) > 0 && report.ViolationCounts[Fallback] <= maxListedViolations &&
+	// A violation that is not listed may be a lowered reserve (P4) or an understated age (P5).
+	isListed := max(report.ViolationCounts[Fallback], report.ViolationCounts[Staleness]) <= maxListedViolations
+	report.IsInvalid = len(report.Violations) > 0 && isListed &&
 		!slices.ContainsFunc(report.Violations, func(violation Violation) bool {
 			t := c.run.Start.Add(time.Duration(violation.Time * float64(time.Second)))
 			window, exists := findStallWindow(violation, interval{t, t})
@@ -56,7 +57,7 @@ func findStallWindow(violation Violation, moment interval) (window interval, exi
 		return recent, hasDetail("was not in fallback") || hasDetail("held a lease more than")
 	case Staleness:
 		// A stored timestamp is shown by any later read.
-		return interval{0, moment.end}, hasDetail("showed timestamp")
+		return interval{0, moment.end}, hasDetail("from that of reading")
 	default:
 		return interval{}, false
 	}

@@ -76,3 +76,13 @@ func TestRunWithoutViolationsPassesDespiteAStall(t *testing.T) {
 	require.False(t, report.IsInvalid)
 	require.Equal(t, "1 of 1 site processes stalled 1 times for up to 2.0 s, from 1 s to 3 s", report.Starvation)
 }
+
+func TestStallExplainsAWrongTimestampButNoMissingOne(t *testing.T) {
+	for detail, expected := range map[string]bool{
+		`a site read (site "a") showed timestamp 2027-01-01T00:00:00Z, 2s from that of reading 7`: true,
+		`a site read (site "a") showed timestamp 0 ms and staleness 1s`:                           false,
+	} {
+		_, actual := findStallWindow(Violation{Promise: Staleness, Detail: detail}, interval{})
+		require.Equal(t, expected, actual, detail)
+	}
+}
