@@ -23,6 +23,7 @@ The other rows come from reading.
 | `942a958`: a share may cross a loss of charge | For 3.2 s after any event of a battery, a share of any size, and the charging for it. | `cd7f7f5` |
 | `4d99d51`: a silent site near its limit may deliver less | A site whose range had shrunk by 1 W stopped or imported. The change was in a commit about memory, without a test. | `a9f28ae` |
 | `e963cdf`: a site that fell silent in a recharge has no timetable | Any power of that site afterwards. It had no test. | `a9f28ae` |
+| `b0952c0`: a stalled site process leaves a run without a verdict | A read without a timestamp, or an understated age beyond the 100 listed violations, was blamed on the stall. | "Correct the check of stalls" |
 | `feee2be`: what an ended call left unused is not spare | A call that was cancelled before its start counted in full, so the commitment excused any shortfall of the running call. | `a9f28ae` |
 
 With the first three fixes and those of `0f314cb` and `942a958`, 1 of 1,200 `minute` seeds failed. Without the last,
@@ -43,14 +44,17 @@ With the first three fixes and those of `0f314cb` and `942a958`, 1 of 1,200 `min
 | `a74d2b4` | The requests do not determine a region's part of a fleet order. A suspended region may import only its sites' recharges. |
 | `e629441`, `ab41e8f` | They decide which of two orders is the newer one, and excuse no error. |
 | `d0ca863` | A newer status requires more readings, and one that stays missing still fails. |
-| `b0952c0` | A stall of a site process can turn a failure into a run without a verdict, but never into a pass. |
+| `b0952c0`, the rest | A stall of a site process can turn a failure into a run without a verdict, but never into a pass. |
+| `87876c0`: a slow link's readings are stored after 30 s, not 6 s | The test on sockets became one of a briefly slow link. A unit test has the 30 s, on the only flag that holds readings back. |
+| `1c19f6f`: a repeated envelope prolongs a lapse | D2 gives that to the site's own node. The test still requires the lapse after the last one, and now that a late one revives nothing. |
+| `f589980`: other deadbands and ramp steps | The deadband fell from 0.25% to 0.1% of the target, and its examples still lie 1 W to either side. A ramp has 4 steps for 2, each smaller, and must end in the same 3 s. |
 | `cf29fc3` | Settlement was not checked at all in a run with a blackout. |
-| `344e87e`, `59721f4`, `b624cab`, `ed4f400`, `5c20103`, `c7f6aa8`, `a9f28ae`, `f589980` | They are stricter. |
+| `344e87e`, `59721f4`, `b624cab`, `ed4f400`, `5c20103`, `c7f6aa8`, `a9f28ae` | They are stricter. |
 | `dfaa595`: drift, rounding and a withdrawn interval | Each term is measured, or is 0.5 Wh. |
 | `18677c0`: the regions carry the fleet's addition once | No controller can give them more without putting one off its target. |
 | `497c1ee`: one renewal may be unacknowledged | Only the next report acknowledges it. The acknowledged lease must still have begun after the faults. |
 | `72d1aa7`, `d64dd2a`: other times for the cut after an election | The earlier times, up to 160 ms, still pass. |
-| `6db74b5`, `dbc7e31`, `76eb630`, `98d79f1`, `1c19f6f`, `87876c0` | The behavior changed on purpose, and the new expectations are as exact. |
+| `6db74b5`, `dbc7e31`, `76eb630`, `98d79f1` | The behavior changed on purpose, and the new expectations are as exact. |
 | `11cfa94`: 24 sites in place of 18 | The 18 are rated at 3.6 MW, and two tests ask for 4 MW. Both fail there at the rating. |
 | `141568b`: an island uses its share | S4 releases it once the loss is saved. |
 | `0e40c45`, `e63e215`, `7cb5157`, `f0dc63f`, `be279ff` | They add expectations, or follow a new wording. |
@@ -66,6 +70,10 @@ With the first three fixes and those of `0f314cb` and `942a958`, 1 of 1,200 `min
   target then.
 - A site's own statement at the start of its silence is taken as given. A site that dropped its setpoint within the same
   100 ms would pass.
+- A center that has lost a site's status may count it at zero, and a region's sale may be settled without what the region
+  carries against it. With both allowances removed, no further seed failed among 1,800 of `minute` and 1,600 of `market`.
+  They stay until a larger run confirms that.
+- A sale's settlement may be off by its scope's whole error, which beside a call was half of the sale in `market` seed 1206.
 - A call that is larger than the commitment counts in full toward the refill before a sale.
 - A fault, a raise or a drain lets a sale lack any amount if an alarm names it. Only the check of tracking bounds that.
 
@@ -78,4 +86,5 @@ exists with the same kind and JSON tag.
 One wrong answer was known. A report by site read the meters only where a trade starts or stops, so it kept the energy
 of an island in between. A list of the islanded sites in each line could exceed the size of a record, and reading every
 site in each such interval would refuse a report for one site's long blackout. A line now has one bit for each of 64
-groups of sites, and the report reads only those groups in that interval.
+groups of sites, and the report reads only those groups in that interval. In a real run of 11 minutes, with one of 6 sites
+islanded for 3 minutes of the middle interval, the batteries' rows added up to the order's metered energy.
