@@ -99,36 +99,33 @@ func bindAddReplica(command *cobra.Command) *cobra.Command {
 			added.NodeFile,
 		)
 	}
-	return bindQuery(
-		command,
-		writeText,
-		func(ctx context.Context, api *client.Client, arguments []string) (addedReplica, error) {
-			addresses, err := parseNodeAddresses([]string{*voter})
-			var replaced uint64
-			if err == nil && len(arguments) > 0 {
-				replaced, err = parseNodeID(arguments[0])
-			}
-			if err != nil {
-				return addedReplica{}, err
-			}
-			return addReplica(ctx, api, *directory, addresses[0], replaced)
-		},
-	)
+	return bindClient(command, func(ctx context.Context, call invocation) error {
+		addresses, err := parseNodeAddresses([]string{*voter})
+		var replaced uint64
+		if err == nil && len(call.arguments) > 0 {
+			replaced, err = parseNodeID(call.arguments[0])
+		}
+		if err != nil {
+			return err
+		}
+		added, err := addReplica(ctx, call, *directory, addresses[0], replaced)
+		return writeResult(call, writeText, added, err)
+	})
 }
 
 func addReplica(
 	ctx context.Context,
-	api *client.Client,
+	call invocation,
 	directory string,
 	addresses config.Addresses,
 	replaced uint64,
 ) (added addedReplica, err error) {
-	issuer, err := config.OpenNodeIssuer(directory)
+	issuer, err := config.OpenNodeIssuerFor(directory, call.caCertificate)
 	if err != nil {
 		return added, err
 	}
 	defer issuer.Close()
-	added.Cluster, err = api.GetClusterStatus(ctx)
+	added.Cluster, err = call.api.GetClusterStatus(ctx)
 	if err != nil {
 		return added, err
 	}
@@ -137,10 +134,8 @@ func addReplica(
 		return added, err
 	}
 	added.NodeFile = config.GetNodeFile(directory, added.NodeID)
-	added.Cluster, err = api.AddMember(ctx, client.NewMember{
-		ID: uint64(
-			added.NodeID,
-		),
+	added.Cluster, err = call.api.AddMember(ctx, client.NewMember{
+		ID:          uint64(added.NodeID),
 		APIAddress:  addresses.API,
 		SiteAddress: addresses.Site,
 		PeerAddress: addresses.Peer,

@@ -94,6 +94,8 @@ type invocation struct {
 	arguments []string
 	output    io.Writer
 	useJSON   bool
+	// caCertificate is that of the profile.
+	caCertificate []byte
 }
 
 // action performs the API calls of a command.
@@ -128,10 +130,10 @@ func bindClient(command *cobra.Command, run func(context.Context, invocation) er
 			return fmt.Errorf("%s: %w", *profilePath, err)
 		}
 		defer api.Close()
-		return run(
-			command.Context(),
-			invocation{api: api, arguments: arguments, output: command.OutOrStdout(), useJSON: *useJSON},
-		)
+		return run(command.Context(), invocation{
+			api: api, arguments: arguments, output: command.OutOrStdout(), useJSON: *useJSON,
+			caCertificate: profile.CACertificate,
+		})
 	}
 	return command
 }

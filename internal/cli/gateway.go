@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"zephra.example/zephra/client"
 	"zephra.example/zephra/internal/center/config"
 	"zephra.example/zephra/internal/protocol/units"
 )
@@ -33,29 +32,26 @@ func newAddGatewayCommand() *cobra.Command {
 		fmt.Fprintf(output, "Start node %d with `zephra center --config %s`. Sites then move to it by themselves.\n",
 			added.NodeID, added.NodeFile)
 	}
-	return bindQuery(
-		command,
-		writeText,
-		func(ctx context.Context, api *client.Client, _ []string) (addedGateway, error) {
-			addresses, err := parseNodeAddresses([]string{*gateway})
-			if err != nil {
-				return addedGateway{}, fmt.Errorf("--gateway: %w", err)
-			}
-			return addGateway(ctx, api, *directory, addresses[0])
-		},
-	)
+	return bindClient(command, func(ctx context.Context, call invocation) error {
+		addresses, err := parseNodeAddresses([]string{*gateway})
+		if err != nil {
+			return fmt.Errorf("--gateway: %w", err)
+		}
+		added, err := addGateway(ctx, call, *directory, addresses[0])
+		return writeResult(call, writeText, added, err)
+	})
 }
 
 // addGateway changes nothing in the cluster, which knows a gateway by its certificate. It only asks for the voters.
 func addGateway(
-	ctx context.Context, api *client.Client, directory string, addresses config.Addresses,
+	ctx context.Context, call invocation, directory string, addresses config.Addresses,
 ) (added addedGateway, err error) {
-	issuer, err := config.OpenNodeIssuer(directory)
+	issuer, err := config.OpenNodeIssuerFor(directory, call.caCertificate)
 	if err != nil {
 		return added, err
 	}
 	defer issuer.Close()
-	status, err := api.GetClusterStatus(ctx)
+	status, err := call.api.GetClusterStatus(ctx)
 	if err != nil {
 		return added, err
 	}

@@ -57,6 +57,16 @@ func OpenNodeIssuer(directory string) (*NodeIssuer, error) {
 	return issuer, nil
 }
 
+// OpenNodeIssuerFor is OpenNodeIssuer for the cluster of a profile whose CA certificate is given.
+func OpenNodeIssuerFor(directory string, caCertificate []byte) (*NodeIssuer, error) {
+	issuer, err := OpenNodeIssuer(directory)
+	if err == nil && !issuer.authority.IsTrustedBy(caCertificate) {
+		err = fmt.Errorf("directory %s belongs to another cluster than the profile: their CAs differ", directory)
+		return nil, errors.Join(err, issuer.Close())
+	}
+	return issuer, err
+}
+
 func (i *NodeIssuer) loadFiles() error {
 	if err := readYAML(filepath.Join(i.directory, issuedFileName), &i.issued, &i.issued.Version); err != nil {
 		return err

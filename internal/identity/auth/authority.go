@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/rand"
 	"crypto/tls"
@@ -55,6 +56,16 @@ func ParseAuthority(pair KeyPair) (*Authority, error) {
 		return nil, fmt.Errorf("parse certificate authority: %w", err)
 	}
 	return &Authority{KeyPair: pair, certificate: parsed.Leaf, key: parsed.PrivateKey}, nil
+}
+
+// IsTrustedBy reports whether the PEM certificates in roots include this authority.
+func (a *Authority) IsTrustedBy(roots []byte) bool {
+	for block, rest := pem.Decode(roots); block != nil; block, rest = pem.Decode(rest) {
+		if bytes.Equal(block.Bytes, a.certificate.Raw) {
+			return true
+		}
+	}
+	return false
 }
 
 // IssueNode creates a node's key and certificate. hosts are the names and IP addresses of its HTTPS API.
