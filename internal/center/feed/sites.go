@@ -24,7 +24,7 @@ const (
 type heldSite struct {
 	siteID string
 	level  level
-	// lookup is LookupPending until the present subscription has answered, because an older answer may lack a revocation.
+	// lookup is LookupPending until the present subscription has answered: an older answer may lack a revocation.
 	lookup Lookup
 	// hasAccess is set while the site is in SiteTable.byIndex.
 	hasAccess bool

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxFill is the part of a node's capacity to which moves fill it. The rest is for sites that dial it by themselves.
+	// maxFill is the part of a node's capacity to which moves fill it. The rest is for sites that dial it directly.
 	maxFill = 0.95
 	// A host that is within relativeTolerance of its target, plus absoluteTolerance sites, causes no move.
 	relativeTolerance = 0.03

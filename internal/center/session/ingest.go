@@ -11,7 +11,8 @@ import (
 	"zephra.example/zephra/internal/protocol/wire"
 )
 
-// maxClockDisagreement is the largest difference between a reading's ages on a site's two clocks that shows no restart or step.
+// maxClockDisagreement is the largest difference between a reading's ages on a site's two clocks that shows no
+// restart or step.
 const maxClockDisagreement = time.Second
 
 func (s *Session) ingestMessage(now units.Instant, message wire.Message) error {

@@ -45,7 +45,7 @@ type Site struct {
 
 // Handler is the control plane of the node. Its methods are called concurrently.
 type Handler interface {
-	// AdmitSite receives the identity and the key of a verified certificate. With ErrRevoked it still returns Site.Index.
+	// AdmitSite receives a verified certificate's identity and key. With ErrRevoked it still returns Site.Index.
 	AdmitSite(id string, key auth.SiteKey) (Site, error)
 	GetEnvelope(site units.SiteIndex) (lease.Envelope, bool)
 	// HandleRecord receives each status and disconnect. isUrgent is false for a periodic report.
@@ -153,8 +153,8 @@ func (t *Table) SetServing(isServing bool) {
 func (t *Table) SetMajorityStopped(isStopped bool) { t.isMajorityStopped.Store(isStopped) }
 
 // HandOverSites refuses up to count sessions of a node that does not serve.
-// If it is called periodically, most sites are still connected after a short outage. Sites with a watcher stay while they
-// are many: they move once another node serves, and otherwise need no handshake when the quorum returns.
+// If it is called periodically, most sites are still connected after a short outage. Sites with a watcher stay while
+// they are many: they move once another node serves, and otherwise need no handshake when the quorum returns.
 func (t *Table) HandOverSites(now units.Instant, count int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -16,8 +16,8 @@ import (
 const (
 	socketBufferBytes = 8 << 20
 	writeBatchSize    = 32
-	// The socket is read before packets of receivedPacketBytes each, at packetRate, fill a quarter of the receive buffer
-	// that the host has granted, but at most every minReadInterval.
+	// The socket is read before packets of receivedPacketBytes each, at packetRate, fill a quarter of the receive
+	// buffer that the host has granted, but at most every minReadInterval.
 	minReadInterval     = 2 * time.Millisecond
 	receivedPacketBytes = 1024
 	// maxReadCount ends a read of the socket during a flood. It is a multiple of netpoll.DatagramBatchSize.

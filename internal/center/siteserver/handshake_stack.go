@@ -12,9 +12,9 @@ type waitingConnection struct {
 	acceptedAt units.Instant
 }
 
-// handshakeStack holds the accepted connections whose handshake has yet to start. The newest goes first: it has the most
-// time before its site's timeout, and that site has no later attempt at another node. In order of arrival, an overloaded
-// node would start each handshake when it is about to be useless. It is safe for concurrent use.
+// handshakeStack holds the accepted connections whose handshake has yet to start. The newest goes first: it has the
+// most time before its site's timeout, and that site has no later attempt at another node. In order of arrival, an
+// overloaded node would start each handshake when it is about to be useless. It is safe for concurrent use.
 type handshakeStack struct {
 	isNonempty sync.Cond
 	// isNonempty.L protects the fields below. connections is in the order of arrival.

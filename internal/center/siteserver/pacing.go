@@ -34,7 +34,7 @@ func getAcceptBurst() int { return min(64*runtime.GOMAXPROCS(0), 512) }
 var errOverloaded = errors.New("too many connections wait for a handshake at this node")
 
 // pacedListener returns one connection for each token. The others wait in its stack and not in the kernel's queue: a
-// full kernel queue drops packets of sites that believe that they are connected, and their retries back off for seconds.
+// full kernel queue drops packets of sites that count as connected, and their retries back off for seconds.
 type pacedListener struct {
 	net.Listener
 	server *Server

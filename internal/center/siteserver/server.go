@@ -36,7 +36,7 @@ type Config struct {
 	// Address is where sites reach this node, or empty.
 	Address   string
 	IsGateway bool
-	// ServeEnrollment serves a connection that negotiated an application protocol. It runs outside the loop and may block.
+	// ServeEnrollment serves a connection that negotiated an application protocol. It may block, outside the loop.
 	ServeEnrollment func(context.Context, *tls.Conn) error
 }
 

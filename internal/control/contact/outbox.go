@@ -20,8 +20,8 @@ const (
 // Outbox holds the newest record of each site that this node has served, and times out those sites. A reader keeps a
 // cursor and gets only the newest record of each site, so a slow reader costs no memory. Its zero value is ready.
 type Outbox struct {
-	// slots holds the indexes into entries, deadlines and revisions, plus one. It has a table by site index for statuses,
-	// and one for each closure without a status. The last two are apart so that a scan is short.
+	// slots holds the indexes into entries, deadlines and revisions, plus one. It has a table by site index for
+	// statuses, and one for each closure without a status. deadlines and revisions are apart so that a scan is short.
 	slots     [ClosureRevoked + 1][]int32
 	entries   []*outboxEntry
 	deadlines []units.Instant

@@ -29,7 +29,7 @@ type StatusRecord struct {
 	// SampledAt is when the site read its battery, ContactAt when Node sent the message that the
 	// status echoes, and ReceivedAt when the status reached Node.
 	SampledAt, ContactAt, ReceivedAt units.Instant
-	// EchoDelay is how much earlier the status's own echo would put SampledAt than the best echo of its connection does.
+	// EchoDelay is how much earlier the status's own echo would put SampledAt than its connection's best echo does.
 	EchoDelay time.Duration
 	// IsUndated is set while the connection's round trips leave SampledAt too uncertain to be shown as a timestamp.
 	IsUndated bool

@@ -1,6 +1,6 @@
 // Package prefetch starts to load memory into the CPU's cache, and does not wait for it. A loop that first prefetches
-// the state of several sites overlaps their cache misses. A prefetch is no access, so it needs no lock and cannot fault.
-// See journal/overload.md.
+// the state of several sites overlaps their cache misses. A prefetch is no access, so it needs no lock and cannot
+// fault. See journal/overload.md.
 package prefetch
 
 import (

@@ -245,10 +245,8 @@ type SequenceRange struct {
 // AppendRanges appends the identities of readings to ranges, and merges consecutive ones.
 func AppendRanges(ranges []SequenceRange, readings []Reading) []SequenceRange {
 	for _, reading := range readings {
-		if last := len(
-			ranges,
-		) - 1; last >= 0 && ranges[last].BootID == reading.BootID &&
-			ranges[last].Last+1 == reading.Sequence {
+		last := len(ranges) - 1
+		if last >= 0 && ranges[last].BootID == reading.BootID && ranges[last].Last+1 == reading.Sequence {
 			ranges[last].Last++
 		} else {
 			ranges = append(

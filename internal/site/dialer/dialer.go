@@ -33,7 +33,7 @@ type Connection interface {
 type Network interface {
 	// Dial starts a connection to link.NodeIndex, and later passes its events to the Dialer's Handle methods.
 	Dial(link *Link) Connection
-	// FindNode returns the index of a node's address. One that is not configured gets an index from Config.NodeCount on.
+	// FindNode returns the index of a node's address. An unconfigured one gets an index from Config.NodeCount on.
 	FindNode(address string) (nodeIndex int, exists bool)
 	// OpenWatch opens a socket, and later passes its packets to HandleNotice.
 	OpenWatch(nodeIndex int) WatchSocket
@@ -86,7 +86,7 @@ type Dialer struct {
 	schedule *schedule
 	// session is nil while the dialer searches for a node.
 	session *Link
-	// attempts is in start order. Each attempt beyond one holds a reserved socket. Beside a session, only a move has one.
+	// attempts is in start order. Each beyond the first holds a reserved socket. Beside a session, only a move has one.
 	attempts      []*Link
 	nextAttemptAt units.Instant
 	spare         spareState

@@ -83,8 +83,8 @@ func (d *schedule) listOtherNodes() []int {
 	return slices.Concat(d.order[last+1:], d.order[:last])
 }
 
-// endAttempt returns the delay before the next attempt, once the last one has failed or its session has ended. Each node
-// is tried once without delay. After that, each DialInterval has at most two attempts, however many nodes there are.
+// endAttempt returns the delay before the next attempt, once the last one has failed or its session has ended. Each
+// node is tried once without delay. Then each DialInterval has at most two attempts, however many nodes there are.
 func (d *schedule) endAttempt(now units.Instant) time.Duration {
 	elapsed := now.Sub(d.startedAt)
 	if elapsed >= DialInterval {

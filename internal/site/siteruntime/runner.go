@@ -25,7 +25,7 @@ import (
 	"zephra.example/zephra/internal/site/spool"
 )
 
-// timerResolution lets the sites of a process share wake-ups. A late step is safe, because commands end by themselves (S2).
+// timerResolution lets the sites of a process share wake-ups. A late step is safe, because commands expire (S2).
 const timerResolution = units.Instant(10 * time.Millisecond)
 
 // runner drives one controller.Site and its dialer. It has a permanent goroutine for each connection.

@@ -60,7 +60,8 @@ func (a *asyncSpool) handleAppendResult(err error) {
 	}
 }
 
-// ConfirmReadings takes effect with the next operation, so it starts no goroutine. If that fails, readings are sent again.
+// ConfirmReadings takes effect with the next operation, so it starts no goroutine. After a failure the readings
+// are sent again.
 func (a *asyncSpool) ConfirmReadings(saved []wire.SequenceRange) {
 	a.saved = append(a.saved, saved...)
 }
