@@ -35,6 +35,7 @@ the code of its time. For the present product, start with [how Zephra works](../
   **Partly superseded** by incremental-dispatch.
 - [incremental-dispatch](incremental-dispatch.md): Corrections whose cost grows with what changed, and ramps.
 - [round-format](round-format.md): Whether setpoints belong in the log.
+- [staying-on-target](staying-on-target.md): Why power left a met target, and where an order spends its time.
 - [position](position.md): One list of all claims on energy and power.
 - [firm-schedules](firm-schedules.md): Accepting schedules and setting their energy aside.
   **Partly superseded** by position.
@@ -47,6 +48,7 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [replica-restart](replica-restart.md): Restarting a voter whose disk may be old.
 - [restart-witness](restart-witness.md): Skipping that procedure when the disk is current.
 - [quorum-return](quorum-return.md): Where the time goes after a loss of the majority.
+- [cold-start](cold-start.md): Admitting a whole fleet at an overloaded center.
 - [calendar-time](calendar-time.md): Following the voters' clocks, and holding their steps.
 - [failing-disks](failing-disks.md): Slow, full and corrupt disks.
 - [full-disks-and-small-mtus](full-disks-and-small-mtus.md): Stopping on a full disk, and fitting a small MTU.
@@ -74,10 +76,12 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [bad-peers](bad-peers.md): Bounding what a faulty site or node can cost.
 - [bad-messages](bad-messages.md): Keeping one bad report from stalling a leader.
 - [center-memory](center-memory.md): The center's memory for each site.
+- [voter-cost](voter-cost.md): A voter's compression and memtables.
 - [scale-limits](scale-limits.md): 100,000 sites, and what breaks beyond.
 - [large-fleet-datagrams](large-fleet-datagrams.md): The cost of 100,000 sites on lossy links.
   **Partly superseded** by status-streams and gateway-feed.
 - [overload-collapse](overload-collapse.md): Overloads that sustain themselves.
+- [overload](overload.md): False splits, a leader's backlog of statuses, and a gateway's cost.
 - [overloaded-cores](overloaded-cores.md): Failures when processes get too little CPU time.
 
 ## Sites and devices
@@ -85,6 +89,7 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [site-commands](site-commands.md): Commands that are safe without a controller.
 - [site-spool](site-spool.md): Keeping readings on the site's disk.
 - [site-wakeups](site-wakeups.md): The CPU cost of a message at a site.
+- [site-cost](site-cost.md): The cost of a simulated site, and starved site machines.
 - [sunspec-driver](sunspec-driver.md): Keeping the floors with a real inverter's timers.
 - [measured-power](measured-power.md): Correcting power, device faults and the timer test.
 - [meters-and-islands](meters-and-islands.md): Building meters, replaced batteries and blackouts.
@@ -110,6 +115,7 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [live-plans](live-plans.md): Running plans on the cluster.
 - [earnings-reports](earnings-reports.md): Reporting a month's earnings quickly.
 - [settlement](settlement.md): Settling trades against the meters.
+- [exact-settlement](exact-settlement.md): Dividing metered energy among signals, schedules and calls.
 
 ## Operators and access
 
@@ -141,6 +147,8 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [tracking-check](tracking-check.md): Checking that power stays on its target.
   **Partly superseded** by tracking-oracle.
 - [tracking-oracle](tracking-oracle.md): Deriving the target from the requests alone.
+- [tracking-seeds](tracking-seeds.md): Missed targets under overlapping faults.
+- [check-reviews](check-reviews.md): Independent verdicts on replaced checks.
 - [machine-clocks](machine-clocks.md): Checking a history from many clocks.
 - [multi-machine-runs](multi-machine-runs.md): Runs on separate machines.
 - [rebuilt-center-runs](rebuilt-center-runs.md): The rebuilt center at 4,000 to 250,000 sites, beside its predecessor.
@@ -151,6 +159,7 @@ the code of its time. For the present product, start with [how Zephra works](../
 - [maintenance-and-storms](maintenance-and-storms.md): Sites out of service, and temporary raises.
 - [promise-check](promise-check.md): An independent check of the promises.
 - [code-review](code-review.md): Defects found by rereading the center.
+- [package-layout](package-layout.md): One job for `fleet` and for `api`.
 - [test-scheduling](test-scheduling.md): Running all tests on two cores.
 - [benchmark-method](benchmark-method.md): How the benchmarks measure.
 - [baseline](baseline.md): The first version that ran 4,000 sites.
