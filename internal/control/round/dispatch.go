@@ -120,6 +120,7 @@ func (l *leader) saveTimetables(view *View, hasNewRequest bool, command *fleet.C
 	for index := range state.unsaved.listBelow(len(state.inputs)) {
 		input, saved := &state.inputs[index], &l.State.Sites[index]
 		if !input.isResponsive {
+			l.restatePlan(index, command)
 			if state.restated.contains(index) && view.isEnvelopeInFlight(index) {
 				continue // Restating each late status would make the site alternate between two old setpoints.
 			}

@@ -9,6 +9,7 @@ import (
 	"zephra.example/zephra/internal/control/dispatch"
 	"zephra.example/zephra/internal/control/escrow"
 	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
 	"zephra.example/zephra/internal/protocol/units"
 	"zephra.example/zephra/internal/protocol/wire"
 )
@@ -43,8 +44,16 @@ type sitePlanState struct {
 	savedUntil units.Instant
 	// steps holds, by site, the step behind the site's dispatch input.
 	steps []Step
+	// replaced holds the plans behind the statements of the sites that may not have acknowledged a newer one.
+	replaced map[units.SiteIndex]replacedPlan
 	// needsSplit is set when costs have changed since the active orders were last split.
 	needsSplit bool
+}
+
+// replacedPlan is a site's saved plan at a version after which a round changed it.
+type replacedPlan struct {
+	plan    commercial.SavedPlan
+	version lease.Version
 }
 
 // SetSitePlans replaces the plans, by site index, if this replica still leads term. It takes ownership of them.
@@ -60,6 +69,9 @@ func (l *leader) startSitePlans() bool {
 	state := &l.sitePlans
 	if state.bySite == nil && len(l.State.Plans) == 0 {
 		return false
+	}
+	if state.replaced == nil {
+		state.replaced = map[units.SiteIndex]replacedPlan{}
 	}
 	state.steps = append(state.steps, make([]Step, len(l.State.Sites)-len(state.steps))...)
 	return true
@@ -136,7 +148,23 @@ func (l *leader) savePlan(index units.SiteIndex, command *fleet.Command) {
 		input.isPeak && input.forcedPower < 0 // A refill is faster without the limit, so its range no longer shows it.
 	plan.IsOverridden = step.Offer.ExceedsDemandLimit || input.isRamping && plan.Demand.IsSet ||
 		isBelowLimit && dispatch.HasTarget(state.intervals[0].Targets, input.Region)
-	if plan != l.State.GetPlan(index) {
+	if saved := l.State.GetPlan(index); plan != saved {
+		command.Plans.Add(index, plan)
+		if _, isPending := l.findStatedPlan(index); !isPending {
+			l.sitePlans.replaced[index] = replacedPlan{saved, l.State.Version}
+		}
+	}
+}
+
+// findStatedPlan returns the plan under which a site made its newest statement, if it has acknowledged no later one.
+func (l *leader) findStatedPlan(index units.SiteIndex) (_ commercial.SavedPlan, exists bool) {
+	replaced, exists := l.sitePlans.replaced[index]
+	return replaced.plan, exists && !replaced.version.Before(l.Contacts.Records[index].Status.Version)
+}
+
+// restatePlan returns a silent site to the demand limit of its statement, because it may have got a newer one (D3).
+func (l *leader) restatePlan(index units.SiteIndex, command *fleet.Command) {
+	if plan, exists := l.findStatedPlan(index); exists && plan != l.State.GetPlan(index) {
 		command.Plans.Add(index, plan)
 	}
 }

@@ -180,3 +180,16 @@ func TestIslandedSiteOffersNoPowerBeyondItsDemandLimit(t *testing.T) {
 		require.Equal(t, hasHeadroom, site.Offer.PeakHeadroom > 0, "with flags %v", flags)
 	}
 }
+
+func TestSilentSiteReturnsToTheDemandLimitOfItsStatement(t *testing.T) {
+	f := newTestFleet(t)
+	f.setCut(1, true)
+	f.setSitePlans(time.Hour)
+	require.Equal(t, len(f.sites)-1, f.countDemandLimits(), "the silent site has stated its power without a limit")
+	f.setCut(1, false)
+	f.advanceTime(3 * time.Second)
+	require.Equal(t, len(f.sites), f.countDemandLimits())
+	f.setCut(1, true)
+	f.advanceTime(5 * time.Second)
+	require.Equal(t, len(f.sites), f.countDemandLimits(), "an acknowledged limit stays")
+}
