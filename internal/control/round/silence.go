@@ -87,6 +87,8 @@ func (l *leader) discountLostReceipt(
 		return stated
 	}
 	end := record.ConvertSiteInstant(record.Status.LeaseEnd).Sub(view.Now) - delay
-	stated.SetPowerFrom(end, stated.GetPower(end+lease.ReportInterval+intervalGuard))
-	return stated
+	discounted, statedEnd := stated, end+lease.ReportInterval+intervalGuard
+	discounted.SetPowerFrom(end, stated.GetPower(statedEnd))
+	discounted.ReplaceFrom(statedEnd, &stated) // A recharge in fallback needs no lease, and ends as stated.
+	return discounted
 }

@@ -75,3 +75,21 @@ func TestOnlyTheLastReceiptsBeforeARegionalCutAreCountedAsLost(t *testing.T) {
 	require.Zero(t, f.leader.dispatch.inputs[late].power, "a report at the cut")
 	require.Positive(t, f.leader.dispatch.inputs[alone].power, "a site that was cut off alone")
 }
+
+func TestLostReceiptKeepsTheStatedEndOfARecharge(t *testing.T) {
+	const site, rechargeDuration = 0, 40 * time.Second
+	f := newStaggeredFleet(t)
+	f.sendStatus(site, func(*wire.Status) {})
+	status, rechargeEnd := &f.Contacts.Records[site].Status, f.now.Add(rechargeDuration)
+	status.LeaseEnd = f.now.Add(lease.ContactDuration - lease.ReportInterval)
+	status.Statement.Power = lease.Timetable{Initial: -testRatedPower}
+	status.Statement.Power.SetPowerFrom(rechargeDuration, 0)
+	f.setCut(cutRegionSize, true)
+	for _, remaining := range []time.Duration{rechargeDuration - time.Second, time.Second} {
+		f.advanceTime(rechargeEnd.Sub(f.now) - remaining)
+		state := &f.leader.dispatch
+		counted := state.inputs[site].timetable.MoveOrigin(state.getNow())
+		require.Equal(t, -testRatedPower, counted.Initial, "power %v before the end", remaining)
+		require.Zero(t, counted.GetPower(remaining+time.Second), "power after the end, counted %v before it", remaining)
+	}
+}
