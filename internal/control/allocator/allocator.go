@@ -57,6 +57,8 @@ type Requirement struct {
 	RegionCount int
 	// Commitment is the reserve promised to the utility.
 	Commitment units.WattHours
+	// ActiveCommitment is the part of Commitment that is no longer pending (E7).
+	ActiveCommitment units.WattHours
 	// Total is the bound on the sum of all shares. A value below Commitment means Commitment.
 	Total units.WattHours
 	// OutsideRegion is the bound on the sum outside each region (E6), or 0 for none.

@@ -62,3 +62,14 @@ func TestComputeChargeEffects(t *testing.T) {
 		require.Equal(t, test.expected, ComputeChargeEffects(sites, test.requirement), name)
 	}
 }
+
+func TestSmallBuffersCompleteTheActiveCommitmentBelowAPendingOne(t *testing.T) {
+	site := Site{
+		State: Active, CanIncrease: true, Weight: 1, Limit: 100_000, Granted: 1000, Confirmed: 1000, Present: 1000,
+		Buffer: 50,
+	}
+	for active, expectedCount := range map[units.WattHours]int{2000: 0, 2060: 2} {
+		r := Requirement{RegionCount: 1, Commitment: 5000, ActiveCommitment: active}
+		require.Len(t, PlanIncreases([]Site{site, site}, r, false), expectedCount, "with %d Wh active", active)
+	}
+}

@@ -23,7 +23,7 @@ func PlanIncreases(sites []Site, r Requirement, rebalancing bool) []Change {
 	p := newPlacement(sites, r)
 	p.increaseWithinCharge(grants, !rebalancing && !r.IsSplit)
 	if p.constraints.reducedCount > 0 {
-		increaseForCommitment(sites, r.Commitment, grants)
+		increaseForCommitment(sites, r, grants)
 	}
 	if !r.IsSplit {
 		p.replaceUnheldShares(grants)
@@ -63,13 +63,13 @@ func (p *placement) replaceUnheldShares(grants []units.WattHours) {
 // getHalfStep makes about 2 sites replace one site of their own size.
 func getHalfStep(fairShare float64) float64 { return fairShare / 2 }
 
-// increaseForCommitment covers what grants lack of commitment from claimed charge and buffers. Every site gives the
+// increaseForCommitment covers what grants lack of r.Commitment from claimed charge and buffers. Every site gives the
 // same fraction of its free charge, so that all keep their power for as long as any does. Sold charge comes last (D1).
-func increaseForCommitment(sites []Site, commitment units.WattHours, grants []units.WattHours) {
+func increaseForCommitment(sites []Site, r Requirement, grants []units.WattHours) {
 	// While charge is short, a share follows it in steps of 0.1% of Limit.
 	const stepDivisor = 1000
 	headrooms, soldHeadrooms := make([]units.WattHours, len(sites)), make([]units.WattHours, len(sites))
-	deficit, headroomSum := commitment, units.WattHours(0)
+	deficit, headroomSum := r.Commitment, units.WattHours(0)
 	for index := range sites {
 		coverage := sites[index].GetCoverage()
 		headrooms[index] = max(coverage-grants[index], 0)
@@ -82,9 +82,12 @@ func increaseForCommitment(sites []Site, commitment units.WattHours, grants []un
 	}
 	unsoldSum := units.ReduceProportionally(headrooms, deficit)
 	units.ReduceProportionally(soldHeadrooms, deficit-unsoldSum)
+	// No site charges for an active commitment that the headrooms cover, so they must complete it whatever their size.
+	activeDeficit := deficit - (r.Commitment - r.ActiveCommitment)
+	completesBound := deficit <= headroomSum || 0 < activeDeficit && activeDeficit <= headroomSum
 	for index := range sites {
 		amount, limit := headrooms[index]+soldHeadrooms[index], sites[index].Limit
-		if deficit <= headroomSum || amount >= min(limit/stepDivisor, limit-grants[index]) {
+		if completesBound || amount >= min(limit/stepDivisor, limit-grants[index]) {
 			grants[index] += amount
 		}
 	}

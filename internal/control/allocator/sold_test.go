@@ -13,7 +13,7 @@ func TestCommitmentTakesSoldChargeLast(t *testing.T) {
 		site := Site{State: Active, Weight: 1, CanIncrease: true, Limit: 2000, Present: 1000, Claimed: 1000}
 		sites, grants := []Site{site, site}, make([]units.WattHours, 2)
 		sites[0].Sold = 800
-		increaseForCommitment(sites, commitment, grants)
+		increaseForCommitment(sites, Requirement{Commitment: commitment}, grants)
 		require.Equal(t, expected, grants)
 	}
 }

@@ -46,7 +46,10 @@ func (l *leader) planAllocation(view *View) *fleet.Command {
 	}
 	state.nextAt = view.Now.Add(allocationInterval)
 	policy := l.State.Ledger.Policy
-	requirement := allocator.Requirement{RegionCount: len(l.State.Regions), Commitment: policy.GetCommitment()}
+	requirement := allocator.Requirement{
+		RegionCount: len(l.State.Regions), Commitment: policy.GetCommitment(),
+		ActiveCommitment: l.State.Ledger.ActiveCommitment,
+	}
 	// During a call, as in a split, the allocator lowers nothing: only the called energy is released (D5).
 	requirement.IsSplit = call != nil || view.FindSplit() != ""
 	requirement.Total, requirement.OutsideRegion = policy.GetRequirement()
