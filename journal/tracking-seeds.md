@@ -64,6 +64,8 @@ released none. Each now has a bound.
 | After a restart of the center, a retired site's recharge was counted for minutes | `hour` 15 |
 | A region whose discharge a call had suspended charged, to offset silent sites or in a ramp | 53469, 72642 |
 | A region kept a step that had made up for a silent site, after that site's return and the withdrawal of another scope's change | 723 |
+| A site got a new demand limit as its uplink failed. The leader restated its setpoints, but not its plan | 11782, 71235 |
+| The active commitment stayed 259 Wh short: buffers covered it, so no site charged, but each was below the allocator's step | 18443 at 45263c7 |
 
 ## Rates
 
@@ -78,6 +80,10 @@ rows, above all on calls and sales, so a row does not show the gain of one chang
 | Fixes of calls and of shares | 30 of 8,000, two of them for P4 in a change of calls that was then corrected | 25 |
 | No charging in a suspended region | 21 of about 5,400 | not counted |
 | feee2be, with the corrections beside a call | 7 of about 4,000, from seed 0 again | 3 |
+| a74d2b4 | 25 of 10,000 | 12 |
+| 45263c7 | 84 of 40,000, and one for convergence | 46 |
+
+Of 20 `hour` seeds near that commit, none failed. One `day` seed passed in 190 s and 2.3 GB.
 
 ## Cost
 
@@ -94,16 +100,23 @@ The first guess for the slow `day` was the scan of all claims. It did not show i
 
 ## Still open
 
-These were traced and not fixed. Each occurred once or twice in about 40,000 seeds.
+100,000 seeds do not pass. At 45263c7 about a third of the failures are a call that runs on, or catches up, for 3 s or more
+after it has had its energy. The center counts too little while it has no leader, in three ways:
 
-- A site gets a new demand limit just as its uplink fails. The leader restates its setpoints but not its plan, so the site
-  leaves its statement (11782, 71235).
-- A new leader's first sample stands for the whole time without a leader. If power has just fallen, a call takes that
-  time for missed, and runs on (64686).
-- The check measures later changes from the newest silence, so an older timetable must make up for some (2967).
-- The simulation loses frames on a degraded connection. A lost envelope then waits for the next renewal (40649).
+- Calendar time does not make up the gap during a call. In seed 103022 at a74d2b4, 13.9 s counted as 10.1 s.
+- A new leader's first sample stands for the whole gap, although sites are still returning (64686).
+- A gap beyond the time in which sites surely follow their timetables counts as nothing (107819).
+
+Each errs toward delivering too much. The fix is probably to save the sites' registers with the call, so that a new leader
+can correct the samples of an earlier one.
+
+These causes are rarer:
+
+- The simulation loses frames on a degraded connection, which TCP does not. The site then counts as unresponsive, or keeps
+  its old setpoint, until a later report or renewal (40649, 104184).
 - The check holds a silent site at its last power, although its timetable made up for another site's statement (73052).
+- The check measures later changes from the newest silence, so an older timetable must make up for some (2967).
 - The check dates a cancellation at its answer, so it can take a cancelled order to have started (64281).
 
 Trades that yield more than a sale or a call needs, a lease that ends seconds before its statement says, and steps
-during an outage of the center were seen but not traced. 100,000 seeds have not been run on this code.
+during an outage of the center were seen but not traced.
