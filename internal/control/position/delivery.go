@@ -76,9 +76,14 @@ func sumByScope[T ~int64](served []Claim, regionCount int) (fleet scopeSum[T], r
 func ComputeSaleShortfalls(active []Claim, regionPower []units.Watts) []units.Watts {
 	own, shortfalls := ComputeOwnPowers(active, regionPower), make([]units.Watts, len(active))
 	fleet, regions := sumByScope[units.Watts](listServed(active), len(own))
-	var fleetPower units.Watts
+	var fleetPower, onTop units.Watts
+	if target := dispatch.FindTarget(ComputeTargets(active), dispatch.FleetRegion); target != nil {
+		onTop = target.OnTop
+	}
 	for region, power := range own {
 		fleetPower += regionPower[region] - power
+		// A region carries at most the fleet's OnTop. The rest is its own error, even if other regions offset it.
+		own[region] = regionPower[region] - units.LimitAmount(regionPower[region]-power, onTop)
 	}
 	for index, claim := range active {
 		if !claim.IsSale() || claim.Scope >= len(own) || FindDisplacer(active, &claim) != nil {

@@ -72,3 +72,12 @@ func TestComputeSaleShortfalls(t *testing.T) {
 		require.Equal(t, test.expected, ComputeSaleShortfalls([]Claim{sale, test.other}, test.delivered), name)
 	}
 }
+
+// North discharges 1400 W, of which the fleet's sale explains 500 W. South offsets the rest.
+func TestRegionsSaleIsShortAlthoughAnotherRegionOffsetsItsError(t *testing.T) {
+	sale, regionalSale := newClaim(KindSchedule, fleet, 500), newClaim(KindSchedule, north, -300)
+	sale.ID, regionalSale.ID = 1, 2
+	active := []Claim{sale, regionalSale}
+	require.Equal(t, []units.Watts{0, -300}, ComputeSaleShortfalls(active, []units.Watts{1400, -1200}))
+	require.Equal(t, []units.Watts{0, 0}, ComputeSaleShortfalls(active, []units.Watts{200, 0}))
+}
