@@ -96,6 +96,8 @@ type limits struct {
 	peakEnergy float64
 	// minEnergy is the floor at the end of the slot. Below forcedEnergy the site charges whatever its target.
 	minEnergy, forcedEnergy float64
+	// mayStopRecharge is set if the raise behind forcedEnergy has ended, so that its release can come at any time.
+	mayStopRecharge bool
 }
 
 // getLimits returns the site's limits in a quarter hour.

@@ -108,7 +108,10 @@ func (c *cohort) addFloors(bounds limits, current *slot, variant assumptions) li
 			maxPower := max(units.Watts(-bounds.minPower), -c.Power.Min/10)
 			slack := ComputeRaiseSlack((raise.ReadyBy - current.end).GetOffset(), maxPower)
 			energy := min(float64(max(raise.Held, raise.Target-slack)), c.getUsableCapacity())
-			bounds.minEnergy = max(bounds.minEnergy, energy)
+			if energy > bounds.minEnergy {
+				bounds.minEnergy = energy
+				bounds.mayStopRecharge = variant != exact && current.start >= raise.Until && current.precedesDischarge
+			}
 		}
 	}
 	// A share that is pending or awaits its refill keeps a site from discharging, but does not make it charge (D1).

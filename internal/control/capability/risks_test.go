@@ -96,3 +96,36 @@ func TestNoSaleBesideACallCountsOnARaiseThatEndsInIt(t *testing.T) {
 		require.Equal(t, isAccepted, refusal == nil, "beside a raise until hour %v", until)
 	}
 }
+
+// The first site recharges 2.5 kWh in the 10 s after the raise, but only if the release takes that long.
+func TestNoSaleCountsOnARechargeAfterTheEndOfItsRaise(t *testing.T) {
+	const second = 1.0 / 3600
+	for saleKW, isAccepted := range map[float64]bool{400: true, 600: false} {
+		raised := newSite(100)
+		raised.Power.Min, raised.Power.Max = -units.Megawatt, units.Megawatt
+		raised.Raises = []Raise{{ID: 1, Until: getHour(10 * second), Held: 300_000, Target: 300_000}}
+		f := newTestFleet(raised)
+		f.Position = f.Position.Add(
+			position.Claim{Kind: position.KindRaise, ID: 1, Start: testTime, End: getHour(10 * second)},
+			position.Claim{
+				Kind: position.KindSchedule, ID: 1, Scope: dispatch.FleetRegion, Start: testTime,
+				End: getHour(30 * second),
+			})
+		refusal := f.AdmitSchedule(newRequest(30*second, 15*second, saleKW)).Refusal
+		require.Equal(t, isAccepted, refusal == nil, "sale of %v kW", saleKW)
+	}
+}
+
+// Region 0 recharges at 100 kW against its own sale. Region 1 has 200 kW, and dispatch offsets the recharge with it.
+func TestSaleOfTheFleetMustFitBesideARegionsRecharge(t *testing.T) {
+	for saleKW, isAccepted := range map[float64]bool{80: true, 120: false} {
+		south := newSite(500)
+		south.Region, south.Power.Max = 1, 200*units.Kilowatt
+		f := newTestFleet(newSite(0), south)
+		f.Position = f.Position.Add(position.Claim{
+			Kind: position.KindSchedule, ID: 1, Scope: 0, Power: 50 * units.Kilowatt, Start: testTime, End: getHour(0.5),
+		})
+		refusal := f.AdmitSchedule(newRequest(0, 0.5, saleKW)).Refusal
+		require.Equal(t, isAccepted, refusal == nil, "sale of %v kW", saleKW)
+	}
+}

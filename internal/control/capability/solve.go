@@ -121,7 +121,11 @@ func (f *Fleet) solveSlots(slots []slot, variant assumptions, shouldStop func(sh
 			}
 			found, delivered := group.findLevel(permitted)
 			result.levels[slotIndex] = append(result.levels[slotIndex], found)
-			regionalPower, regionalMissing = regionalPower+delivered, regionalMissing+power-delivered
+			unreplaced := power - delivered
+			if variant != exact { // Dispatch offsets a region's net recharge, so a sale of the fleet must fit beside it.
+				unreplaced = min(unreplaced, max(power, 0))
+			}
+			regionalPower, regionalMissing = regionalPower+delivered, regionalMissing+unreplaced
 			if missing := (power - delivered) / variant.targetFactor; math.Abs(missing) > getTolerance(target.Power) {
 				var heldTime fleet.UnixMilli
 				if math.Abs(permitted-delivered) > getTolerance(target.Power) {
@@ -208,6 +212,9 @@ func (s *Site) widenReach(before reach, bounds limits, hours float64) reach {
 // applyPower returns the reach after a slot at a power within the site's bid.
 func (s *Site) applyPower(before reach, bounds limits, power, hours float64) reach {
 	drain := s.computeDrain(power, hours)
+	if bounds.mayStopRecharge && before.high < bounds.forcedEnergy { // No sale counts on the energy of that recharge.
+		drain = max(drain, 0)
+	}
 	high := min(before.high-drain, s.getUsableCapacity())
 	return reach{low: clamp(before.low-drain, bounds.minEnergy, high), high: high}
 }
