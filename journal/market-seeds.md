@@ -121,6 +121,29 @@ The changes were measured in batches, beside changes to calls and to the check o
 | `b6ea573`, with stricter checks of sales and settlement | 4,900 | 10 (0.20%) |
 | `fb5c74a` | 8,800 | 15 (0.17%) |
 
+## Fourth pass
+
+At `45263c7`, 13 of 20,000 seeds had a short sale, one of them without an alarm. No check was changed.
+
+| Cause | Seed | Rule |
+| --- | --- | --- |
+| A region delivered far more than the fleet's sale explained, and another region offset it. The alarm took all of it for the fleet's power. | 10165 | For the alarm, a region carries at most the fleet's own claims. |
+| The solver keeps a raise 10 s longer, and so counted on 10 s of its recharge. The release came after 3 to 4 s. | 16430 | Admission counts the power of that recharge, but not its energy. |
+| A site out of service recharged at 148 MW to the raised floor that it had kept. The supply lacked that site. | 9521 | It is in the supply, with its recharge alone. |
+| Dispatch offset a region's net recharge with the energy of a fleet sale. The solver took the recharge for the region's own shortfall. | 11919 | A sale of the fleet must fit beside that recharge. |
+
+Each rule has a unit test. Seeds 7314 and 19721 also pass now, but their runs changed, and I did not trace their causes
+to the end. The second and fourth rules apply only with the margin, so the forecast of risks lacks them. The other option
+for the fourth was that dispatch offsets no recharge with sold energy. That would sell more, but changes every round.
+
+Not fixed:
+
+- Settlement still divides the energy of 10165 as the alarm did, so it credits the region's sale in full.
+- In 3618, 9127 and 14373 a region's sale of 62 to 531 kW is off in single samples. In 3618 two sites run against each
+  other at 2 to 3 MW, and the slices that undo this arrive at different times.
+- In 979 a sale of 6 Wh lacks under 1 Wh, beside a call of 32 MW that runs on.
+- In 12267 the region's free energy is nearly gone at the end. Seeds 14031 and 18094 were not traced.
+
 ## Still open
 
 Of the 15 failures at `fb5c74a`, 8 are short sales, 6 are off target and 1 is in settlement, by 1 Wh. None broke P1 to P6,

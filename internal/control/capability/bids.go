@@ -71,6 +71,9 @@ func (s *Site) computeBid(state reach, bounds limits, current *slot) bid {
 	}
 	maxPower := clamp(clamp(emptying, minPower, bounds.maxPower), minPower, math.MaxFloat64)
 	base := clamp(0, minPower, maxPower)
+	if s.OnlyRecharges {
+		return bid{base: base}
+	}
 	chargeWeight := base - bounds.minPower
 	if current.precedesDischarge {
 		chargeWeight = s.getUsableCapacity() + 1

@@ -58,6 +58,9 @@ type Site struct {
 	Load           units.Watts
 	// Outlook is nil for a site without a plan.
 	Outlook *Outlook
+	// OnlyRecharges is set for a site below its floor that is draining or out of service. It has no part in any claim,
+	// but the other sites must offset its recharge. Its Share, ShareHeadroom and Power.Max are zero.
+	OnlyRecharges bool
 
 	// pending is the part of Share that NewSupply has added for a commitment that no site holds yet.
 	pending units.WattHours

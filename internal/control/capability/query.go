@@ -171,7 +171,7 @@ func (f *Fleet) sumOffers(solved *solution, scope int, intervals []IntervalOffer
 	var steps []siteStep
 	for cohortIndex := range f.cohorts {
 		site := &f.cohorts[cohortIndex]
-		if scope != dispatch.FleetRegion && scope != site.Region {
+		if site.OnlyRecharges || scope != dispatch.FleetRegion && scope != site.Region {
 			continue
 		}
 		steps = solved.traceCohort(cohortIndex, steps)

@@ -224,6 +224,9 @@ func (e *Reservation) computeAllowances(makesRoom bool, divisions ...*solution) 
 	}
 	for index := range sites {
 		site, division := &sites[index], 0
+		if site.OnlyRecharges {
+			continue
+		}
 		traced, cohortIndex := divisions[0].supply.findSite(site.Index)
 		for traced == nil || traced.Floor != site.Floor {
 			division++
@@ -289,6 +292,10 @@ func (s *solution) listHoldings() []Holding {
 	holdings := make([]Holding, len(s.supply.Sites))
 	for index, cohortIndex := range s.supply.cohortIndexes {
 		site := &s.supply.Sites[index]
+		if site.OnlyRecharges {
+			holdings[index].Site = site.Index
+			continue
+		}
 		energy := max(cohorts[cohortIndex].divideEnergy(site, energies[cohortIndex]), 0)
 		if len(s.slots) > 0 && s.slots[0].followsCall {
 			energy += float64(site.pending) // The site has released it for the call.
@@ -367,6 +374,9 @@ func (e *Reservation) ListBands(at, end fleet.UnixMilli) iter.Seq[Band] {
 			}
 			if e.firmPower.Min < 0 && (step.required.high < sum.getUsableCapacity() || step.power < 0) {
 				band.Max = site.Floor + units.WattHours(sum.divideEnergy(site, required.high))
+			}
+			if site.OnlyRecharges {
+				band.Min, band.Max = 0, math.MaxInt32
 			}
 			if !yield(band) {
 				return

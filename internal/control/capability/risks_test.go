@@ -123,9 +123,27 @@ func TestSaleOfTheFleetMustFitBesideARegionsRecharge(t *testing.T) {
 		south.Region, south.Power.Max = 1, 200*units.Kilowatt
 		f := newTestFleet(newSite(0), south)
 		f.Position = f.Position.Add(position.Claim{
-			Kind: position.KindSchedule, ID: 1, Scope: 0, Power: 50 * units.Kilowatt, Start: testTime, End: getHour(0.5),
+			Kind:  position.KindSchedule,
+			ID:    1,
+			Scope: 0,
+			Power: 50 * units.Kilowatt,
+			Start: testTime,
+			End:   getHour(0.5),
 		})
 		refusal := f.AdmitSchedule(newRequest(0, 0.5, saleKW)).Refusal
 		require.Equal(t, isAccepted, refusal == nil, "sale of %v kW", saleKW)
 	}
+}
+
+// The second site is out of service. It recharges at 60 kW for 55 minutes, and takes no part of a sold charge.
+func TestSaleMustFitBesideTheRechargeOfASiteOutOfService(t *testing.T) {
+	drained := newSite(50)
+	drained.Power.Min, drained.Power.Max, drained.OnlyRecharges = -60*units.Kilowatt, 0, true
+	f := newTestFleet(newSite(300), drained)
+	require.NotNil(t, f.AdmitSchedule(newRequest(0, 0.5, 50)).Refusal)
+	require.NotNil(t, f.AdmitSchedule(newRequest(2, 0.5, -120)).Refusal)
+	require.Nil(t, f.submitSchedule(newRequest(0, 0.5, 30)).Refusal)
+	reservation := f.ComputeReservation(nil)
+	require.False(t, reservation.ListAllowances(testTime)[1].IsSet)
+	require.Equal(t, Holding{Site: 1}, reservation.FindHolding(1))
 }

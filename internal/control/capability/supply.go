@@ -22,7 +22,7 @@ const (
 // Supply is what the batteries can give, as a few hundred cohorts of similar sites. The time of a computation depends
 // on the number of cohorts, and not on that of the sites. It is not safe for concurrent use, but Share is.
 type Supply struct {
-	// Sites lists the sites that can be dispatched, by ascending Index.
+	// Sites lists the sites that can be dispatched or that only recharge, by ascending Index.
 	Sites []Site
 
 	cohorts []cohort
@@ -51,6 +51,7 @@ type cohort struct {
 type cohortKey struct {
 	region, raiseHash int
 	hasOutlook        bool
+	onlyRecharges     bool
 	// classes are those of the energy, the capacity, the two meter limits and the first raise.
 	classes [5]int8
 }
@@ -79,7 +80,8 @@ func NewSupply(sites []Site, reserve Reserve) *Supply {
 			cohortIndex = int32(len(supply.cohorts))
 			indexByKey[key] = cohortIndex
 			supply.cohorts = append(supply.cohorts, cohort{
-				Site: Site{Region: site.Region, Outlook: site.Outlook}, outlookScale: float64(site.Power.Min),
+				Site:         Site{Region: site.Region, Outlook: site.Outlook, OnlyRecharges: site.OnlyRecharges},
+				outlookScale: float64(site.Power.Min),
 			})
 		}
 		supply.cohortIndexes[index] = cohortIndex
@@ -130,7 +132,7 @@ func (s *Site) computeKey() cohortKey {
 		maxPower, minPower = maxPower+bounds.maxPower/sampleCount, minPower+bounds.minPower/sampleCount
 	}
 	rated, capacity := max(-float64(s.Power.Min), 1), s.getUsableCapacity()+1
-	key := cohortKey{region: s.Region, hasOutlook: s.Outlook != nil}
+	key := cohortKey{region: s.Region, hasOutlook: s.Outlook != nil, onlyRecharges: s.OnlyRecharges}
 	ratios := [len(key.classes)]float64{s.getEnergy() / capacity, capacity / rated, maxPower / rated, -minPower / rated}
 	for _, raise := range slices.Backward(s.Raises) {
 		key.raiseHash, ratios[4] = key.raiseHash*1_000_003+int(raise.ID), float64(raise.Target)/capacity
@@ -193,12 +195,12 @@ func (s *Supply) Share() *Supply {
 	return &Supply{Sites: s.Sites, cohorts: s.cohorts, cohortIndexes: s.cohortIndexes}
 }
 
-// findSite returns the site with the given Index and the index of its cohort. The site is nil if there is none.
+// findSite returns the site with the given Index and the index of its cohort, or nil if it cannot be dispatched.
 func (s *Supply) findSite(index units.SiteIndex) (*Site, int) {
 	position, exists := slices.BinarySearchFunc(s.Sites, index, func(site Site, index units.SiteIndex) int {
 		return cmp.Compare(site.Index, index)
 	})
-	if !exists {
+	if !exists || s.Sites[position].OnlyRecharges {
 		return nil, 0
 	}
 	return &s.Sites[position], int(s.cohortIndexes[position])

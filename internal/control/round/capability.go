@@ -85,12 +85,12 @@ func ReadPosition(read func(func(*View)), supply *capability.Supply) *capability
 	return inputs
 }
 
-// appendSupply appends a site if it can be dispatched now.
+// appendSupply appends a site if it can be dispatched now, or if it recharges although it is not in service.
 func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []capability.Site {
 	row, record := &v.State.Ledger.Rows[index], &v.Records[index]
 	status, accounting := &record.Status, v.State.Ledger.Policy.Accounting
 	isFaulted := status.HasLastingChargeFault() || status.Flags&(wire.FlagDeviceFault|wire.FlagIslanded) != 0
-	if row.State != escrow.Leased || row.Service != escrow.InService || isFaulted || !record.IsReachable(v.Now) {
+	if row.State != escrow.Leased || isFaulted || !record.IsReachable(v.Now) {
 		return sites
 	}
 	// The reserve of an active raise is a claim with an end. That of an ended one stays until it is released.
@@ -105,8 +105,18 @@ func (v *View) appendSupply(sites []capability.Site, index units.SiteIndex) []ca
 		Power:         lease.PowerRange{Min: -rated, Max: max(rated-status.Derating, 0)},
 		Import:        terms.Import, Export: terms.Export, Load: status.Load, Outlook: v.GetOutlook(index),
 	}
+	if row.Service != escrow.InService {
+		if status.Charge >= present-site.Share {
+			return sites
+		}
+		site.Floor -= site.Share
+		site.OnlyRecharges, site.Share, site.ShareHeadroom, site.Power.Max = true, 0, 0, 0
+	}
 	for raise := range v.State.Raises.ListActive(index) {
 		target := max(v.computeRaisedFloor(index, v.getRaiseTarget(raise, index))-floor, 0)
+		if site.OnlyRecharges { // It keeps the floor that it has until the release, whatever its target.
+			target = max(present-floor, 0)
+		}
 		site.Raises = append(site.Raises, capability.Raise{
 			ID: raise.ID, ReadyBy: raise.ReadyBy, Until: raise.Until, Held: min(present-floor, target), Target: target,
 		})

@@ -134,3 +134,18 @@ func TestCommitmentAndPendingRaiseCompeteForCapacity(t *testing.T) {
 	require.Equal(t, escrow.OutOfService, m.State.Ledger.Rows[0].Service, "the other sites take the share")
 	require.GreaterOrEqual(t, m.State.Ledger.Confirmed, commitment)
 }
+
+// Site 0 keeps its raised floor out of service, and recharges to it. The other sites must offset that.
+func TestOfferLeavesOutTheRechargeOfASiteOutOfService(t *testing.T) {
+	m := newSeededModel(modelFleet{siteCounts: []int{1, 5}, minCharge: 0.9, maxCharge: 0.9})
+	m.submitChange(newRaiseChange(80, m.getTime().Wall, time.Hour))
+	m.runFor(time.Minute)
+	m.submitChange(fleet.Change{SetService: &fleet.ServiceUpdate{Site: m.State.Sites[0].ID}})
+	m.runFor(time.Minute)
+	require.Equal(t, escrow.OutOfService, m.State.Ledger.Rows[0].Service)
+	atRest := m.getBlockOffer(dispatch.FleetRegion, m.getTime().Wall, time.Minute).Up.Power
+	m.sites[0].chargeWh /= 2
+	m.runFor(10 * time.Second)
+	recharging := m.getBlockOffer(dispatch.FleetRegion, m.getTime().Wall, time.Minute).Up.Power
+	require.InEpsilon(t, m.sites[0].RatedPower.MW(), (atRest - recharging).MW(), 0.05)
+}
