@@ -225,16 +225,25 @@ With two of three voters killed for 8 s in a burst, 400 sites dipped by 6% and t
 - **Keeping the step when the majority is only silent** was not built. A node cannot tell that from its own isolation, in
   which the leader would count the wrong power for a lease.
 
+## Lost acknowledgements
+
+`market.yaml` cuts its region 0.1 s after a signal value, so that value arrives and its acknowledgement is lost. The value
+moves the signal's timeout by 2 s. The leader counted the older timeout, and 8 s later the fleet was off by the region's
+part of the signal for 2 s.
+
+The leader now counts and restates the newest envelope that left half a round trip before the region's last status arrived.
+It keeps the statement after a step that lapses, and where a limit or the charge could keep the site from the setpoints.
+Each replica keeps the dispatch commands of the last 2 s for this. The saved timetable would not do, because corrections
+overwrite it before the cut is detected, and a history for each site would cost time in every order.
+
+In one pair of runs with 1,000 sites and that cut, the settlings of 4.1 s and 2.1 s around the timeout were gone, and the error
+energy fell from 0.44% to 0.25%. The two values in which the region's leases end took 1.9 s and 1.6 s in both runs.
+
 ## What remains
 
 - A center that stalls or loses power in a burst still takes the fleet to zero: 100% of `TestFaultSweep`'s stalls under
   frequent orders, against 83% before, and now also often at one order a second on slow links. Its cuts have no error
   above 1.2 s in 150 instants, against 16.4 s before. A site sees the same in both, so no rule wins both.
-- Outside a burst, a cut within half a round trip of a step is still wrong for a lease. That hit 1 of 16 market seeds.
+- Outside a burst, a cut within half a round trip of a step can still be wrong for a lease. That hit 1 of 16 market seeds.
 - An order in the first tenth of a second of a cut settles with the last lapse, after about 1 s.
-- `market.yaml` cuts its region 0.1 s after a signal value, so that value arrives and its acknowledgement is lost. The value
-  moves the signal's timeout by 2 s. The leader counts the older timeout, and 8 s later the fleet is off by the region's
-  part of the signal for 2 s. All four real runs had that miss, which was traced at 400 sites. It takes the one slow value
-  that a p99 allows, and about 0.06% of the energy. The remedy would count an unacknowledged envelope that left half a round
-  trip before the region's last status arrived. That needs the timetable which the restatement now overwrites.
 - A returning site applies a floor that was raised during the cut, and recharges for up to 0.4 s before others make up for it.

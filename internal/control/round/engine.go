@@ -18,6 +18,7 @@ type Engine struct {
 	// anchorAppliedAt holds the local time at which each site's newest anchor was first applied (L3).
 	anchorAppliedAt []units.Instant
 	outages         outageClock
+	recentRounds    recentRounds
 	// leader is nil unless this node leads.
 	leader *leader
 	// supplyRevision counts the requests that may have changed a floor or a limit, and so outdate a supply.
@@ -31,7 +32,7 @@ func NewEngine(contacts *contact.Exchange) *Engine {
 
 // Restore replaces the state with a snapshot. Its anchors count as applied now (L3).
 func (r *Engine) Restore(state *fleet.State, now units.Instant) {
-	r.State, r.anchorAppliedAt, r.leader = state, nil, nil
+	r.State, r.anchorAppliedAt, r.recentRounds, r.leader = state, nil, nil, nil
 	r.supplyRevision++
 	r.Contacts.SetSavedCalendar(state.Calendar.GetSaved())
 	r.growToSiteCount(now)
@@ -55,6 +56,9 @@ func (r *Engine) Apply(index, term uint64, command *fleet.Command, now units.Ins
 	r.growToSiteCount(now)
 	if len(command.Requests) > 0 && command.Kind != fleet.KindDispatch || command.Call.ID != 0 {
 		r.supplyRevision++
+	}
+	if len(command.Setpoints) > 0 || len(command.Lapses) > 0 {
+		r.recentRounds.add(appliedRound{version: r.State.Version, appliedAt: now, command: command})
 	}
 	for _, site := range effect.Renewed {
 		r.anchorAppliedAt[site] = now

@@ -22,6 +22,8 @@ type regionContact struct {
 	isCut   bool
 	// cutAt was heardAt at the start of the newest cut.
 	cutAt units.Instant
+	// delivered holds the envelopes whose acknowledgements that cut has lost.
+	delivered map[units.SiteIndex]deliveredEnvelope
 }
 
 // detectRegionCuts takes the statuses of the changed sites into account. It marks all sites of a region as changed when
@@ -45,6 +47,7 @@ func (l *leader) detectRegionCuts(view *View) {
 		region := &state.regions[index]
 		if !region.contact.isCut && region.hasMissedReports(view, fleetHeardAt.Add(-minRegionSilence)) {
 			region.contact.recordCut()
+			region.contact.delivered = l.findDeliveredEnvelopes(view, region)
 			state.changed.addAll(region.sites)
 		}
 	}

@@ -43,13 +43,17 @@ func (v *View) GetStatedPower(index units.SiteIndex, delay time.Duration) contac
 }
 
 // getStatedTimetable returns the power that GetStatedPower expects from delay on, with its origin at delay.
+// On the leader, it includes an envelope whose acknowledgement a regional cut has lost.
 func (v *View) getStatedTimetable(index units.SiteIndex, delay time.Duration) (timetable lease.Timetable) {
 	for offset := time.Duration(0); offset < lease.Never/2; {
 		stated := v.GetStatedPower(index, delay+offset)
 		timetable.SetPowerFrom(offset.Round(time.Millisecond), stated.Expected)
 		offset += stated.ChangesIn
 	}
-	return timetable
+	if v.leader == nil {
+		return timetable
+	}
+	return v.leader.applyDeliveredEnvelope(v, index, timetable, delay)
 }
 
 // isRecordOutdated reports whether the log knows more about a site than this node's record of it.

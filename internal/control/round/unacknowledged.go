@@ -1,0 +1,129 @@
+package round
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"zephra.example/zephra/internal/control/contact"
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+// appliedRound is a command with setpoints. Each node sends their envelopes as it applies the command.
+type appliedRound struct {
+	version   lease.Version
+	appliedAt units.Instant
+	command   *fleet.Command
+}
+
+// recentRounds holds the rounds of the time in which a cut is detected, oldest first. Every replica keeps them,
+// because a cut may coincide with an election.
+type recentRounds []appliedRound
+
+func (r *recentRounds) add(round appliedRound) {
+	*r = slices.DeleteFunc(*r, func(previous appliedRound) bool {
+		return round.appliedAt.Sub(previous.appliedAt) > lease.ReportInterval
+	})
+	*r = append(*r, round)
+}
+
+// findSiteValue returns the value of site in values, which ascend by site.
+func findSiteValue[T any](values fleet.SiteValues[T], site units.SiteIndex) (value T, exists bool) {
+	position, exists := slices.BinarySearchFunc(values, site, func(item fleet.SiteValue[T], site units.SiteIndex) int {
+		return cmp.Compare(item.Site, site)
+	})
+	if exists {
+		value = values[position].Value
+	}
+	return value, exists
+}
+
+// deliveredEnvelope is an envelope that probably reached a site, although a cut has lost its acknowledgement.
+type deliveredEnvelope struct {
+	// setpoints have their origin at the Unix epoch.
+	setpoints lease.Timetable
+	// statusSequence identifies the site's last status before the cut. Any other status is better evidence.
+	statusSequence uint64
+}
+
+// findDeliveredEnvelope returns the newest unacknowledged envelope that left for a site at least half a round trip
+// before cutAt, the arrival of its region's last status. After a step that lapses, the site returns to the setpoints
+// before that step.
+func (r recentRounds) findDeliveredEnvelope(
+	index units.SiteIndex, record *contact.StatusRecord, cutAt units.Instant,
+) (envelope deliveredEnvelope, exists bool) {
+	for _, round := range r {
+		if !record.Status.Version.Before(round.version) {
+			continue
+		}
+		lapse, _ := findSiteValue(round.command.Lapses, index)
+		if lapse != fleet.LapseNever || round.appliedAt.Add(record.GetRoundTrip()/2) > cutAt {
+			break
+		}
+		if setpoint, hasSetpoint := findSiteValue(round.command.Setpoints, index); hasSetpoint {
+			changes, _ := findSiteValue(round.command.SetpointChanges, index)
+			envelope.setpoints, exists = lease.Timetable{Initial: setpoint, Changes: changes}, true
+		}
+	}
+	envelope.statusSequence = record.Status.Sequence
+	return envelope, exists
+}
+
+// findDeliveredEnvelopes returns the delivered envelopes of a region that has just been cut off. It leaves out the
+// sites that were silent before the cut, and those whose power depends on more than their setpoints.
+func (l *leader) findDeliveredEnvelopes(view *View, region *regionState) map[units.SiteIndex]deliveredEnvelope {
+	delivered, cutAt := map[units.SiteIndex]deliveredEnvelope{}, region.contact.cutAt
+	for _, index := range region.sites {
+		record := &view.Records[index]
+		if cutAt.Sub(record.ReceivedAt) > lease.ReportInterval || l.isProlonged(index) {
+			continue
+		}
+		envelope, exists := l.recentRounds.findDeliveredEnvelope(index, record, cutAt)
+		if exists && canFollowSetpoints(view, index, &envelope.setpoints) {
+			delivered[index] = envelope
+		}
+	}
+	return delivered
+}
+
+// canFollowSetpoints reports whether no lapse, limit, floor or full battery keeps a site from setpoints for a lease.
+func canFollowSetpoints(view *View, index units.SiteIndex, setpoints *lease.Timetable) bool {
+	status := &view.Records[index].Status
+	limits := status.Available.ClampRange(lease.PowerRange{
+		Min: -max(view.GetCapacity(index)-status.Charge, 0).Over(lease.ContactDuration),
+		Max: max(status.Charge-status.RestLevel, 0).Over(lease.ContactDuration),
+	})
+	isLimited := func(change lease.PowerChange) bool { return limits.Clamp(change.Power) != change.Power }
+	return status.Mode == wire.ModeLeased && !status.Statement.IsInDoubt &&
+		limits.Clamp(setpoints.Initial) == setpoints.Initial && !slices.ContainsFunc(setpoints.Changes, isLimited)
+}
+
+// applyDeliveredEnvelope returns stated, the timetable of a silent site with its origin at delay, with the setpoints of
+// its delivered envelope until the end of its lease.
+func (l *leader) applyDeliveredEnvelope(
+	view *View, index units.SiteIndex, stated lease.Timetable, delay time.Duration,
+) lease.Timetable {
+	record, region := &view.Records[index], l.State.Ledger.Rows[index].Region
+	if region >= len(l.dispatch.regions) {
+		return stated
+	}
+	envelope, exists := l.dispatch.regions[region].contact.delivered[index]
+	if !exists || envelope.statusSequence != record.Status.Sequence || record.Closure != contact.ClosureInconclusive {
+		return stated
+	}
+	// The statement counts on the Receipt of the newest report, which extends the lease by at most one interval.
+	status := &record.Status
+	reportedAt := status.SampledAt.Add(-status.AnchorAge)
+	leaseEnd := min(reportedAt.Add(lease.ContactDuration), status.LeaseEnd.Add(lease.ReportInterval))
+	end := (record.ConvertSiteInstant(leaseEnd).Sub(view.Now) - delay).Round(time.Millisecond)
+	if end <= 0 {
+		return stated
+	}
+	timetable := envelope.setpoints.MoveOrigin(fleet.UnixMilli(view.Time.UnixMilli()).GetOffset() + delay)
+	timetable.SetPowerFrom(end, stated.GetPower(end+intervalGuard))
+	timetable.ReplaceFrom(end+intervalGuard, &stated)
+	return timetable
+}

@@ -1,0 +1,60 @@
+package round
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"zephra.example/zephra/internal/control/fleet"
+	"zephra.example/zephra/internal/protocol/lease"
+	"zephra.example/zephra/internal/protocol/units"
+	"zephra.example/zephra/internal/protocol/wire"
+)
+
+func TestEnvelopeThatPrecedesARegionalCutIsCountedWithoutItsAcknowledgement(t *testing.T) {
+	const setpoint = 123 * units.Kilowatt
+	for _, test := range []struct {
+		name string
+		// leadTime is the time from the envelope to the region's last status. The round trip is 200 ms.
+		leadTime                 time.Duration
+		lapse                    fleet.LapseKind
+		isRecharging             bool
+		hasElection, isDelivered bool
+	}{
+		{name: "over half a round trip before the cut", leadTime: 160 * time.Millisecond, isDelivered: true},
+		{name: "under a new leader", leadTime: 160 * time.Millisecond, hasElection: true, isDelivered: true},
+		{name: "under half a round trip before the cut", leadTime: 40 * time.Millisecond},
+		{name: "with a lapse", leadTime: 160 * time.Millisecond, lapse: fleet.LapseUnlessConfirmed},
+		{name: "at a recharging site", leadTime: 160 * time.Millisecond, isRecharging: true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			f := newStaggeredFleet(t)
+			f.sites[0].isRecharging = test.isRecharging
+			f.sendStatus(0, func(status *wire.Status) { status.LeaseEnd = f.now.Add(lease.ContactDuration) })
+			f.sites[0].isCut = true
+			expected := f.sites[0].status.Power
+			require.NotEqual(t, setpoint, expected)
+			command := newCommand(fleet.KindDispatch, f.GetView(f.getTime()))
+			command.Setpoints.Add(0, setpoint)
+			if test.lapse != fleet.LapseNever {
+				command.Lapses.Add(0, test.lapse)
+			}
+			f.commitCommand(command)
+			f.now = f.now.Add(test.leadTime)
+			f.sendStatus(1, func(*wire.Status) {})
+			f.setCut(cutRegionSize, true)
+			if test.hasElection {
+				f.electLeader()
+			}
+			if test.isDelivered {
+				expected = setpoint
+			}
+			f.advanceTime(10 * time.Second)
+			require.Equal(t, expected, f.leader.dispatch.inputs[0].power, "counted power")
+			require.Equal(t, expected, f.State.Sites[0].Setpoint, "restated setpoint")
+			f.advanceTime(lease.ContactDuration - 9*time.Second)
+			require.Zero(t, f.leader.dispatch.inputs[0].power, "counted power after the lease")
+		})
+	}
+}
