@@ -23,7 +23,7 @@ The other rows come from reading.
 | `942a958`: a share may cross a loss of charge | For 3.2 s after any event of a battery, a share of any size, and the charging for it. | `cd7f7f5` |
 | `4d99d51`: a silent site near its limit may deliver less | A site whose range had shrunk by 1 W stopped or imported. The change was in a commit about memory, without a test. | `a9f28ae` |
 | `e963cdf`: a site that fell silent in a recharge has no timetable | Any power of that site afterwards. It had no test. | `a9f28ae` |
-| `b0952c0`: a stalled site process leaves a run without a verdict | A read without a timestamp, or an understated age beyond the 100 listed violations, was blamed on the stall. | "Correct the check of stalls" |
+| `b0952c0`: a stalled site process leaves a run without a verdict | A read without a timestamp, or an understated age beyond the 100 listed violations, was blamed on the stall. | `a836f7e` |
 | `feee2be`: what an ended call left unused is not spare | A call that was cancelled before its start counted in full, so the commitment excused any shortfall of the running call. | `a9f28ae` |
 
 With the first three fixes and those of `0f314cb` and `942a958`, 1 of 1,200 `minute` seeds failed. Without the last,
