@@ -132,9 +132,12 @@ At `45263c7`, 13 of 20,000 seeds had a short sale, one of them without an alarm.
 | A site out of service recharged at 148 MW to the raised floor that it had kept. The supply lacked that site. | 9521 | It is in the supply, with its recharge alone. |
 | Dispatch offset a region's net recharge with the energy of a fleet sale. The solver took the recharge for the region's own shortfall. | 11919 | A sale of the fleet must fit beside that recharge. |
 
-Each rule has a unit test. Seeds 7314 and 19721 also pass now, but their runs changed, and I did not trace their causes
-to the end. The second and fourth rules apply only with the margin, so the forecast of risks lacks them. The other option
-for the fourth was that dispatch offsets no recharge with sold energy. That would sell more, but changes every round.
+Each rule has a unit test. At `e2deaad`, 7 of the 13 seeds pass, and so do 1,500 fresh ones. That is too few to show a
+lower rate. Seeds 7314, 14031 and 19721 were not traced to the end, and may pass only because their runs changed.
+
+The second and fourth rules apply only with the margin, so the forecast of risks lacks them.
+The other option for the fourth was that dispatch offsets no recharge with sold energy. That would sell more,
+but changes every round.
 
 Not fixed:
 
@@ -142,7 +145,8 @@ Not fixed:
 - In 3618, 9127 and 14373 a region's sale of 62 to 531 kW is off in single samples. In 3618 two sites run against each
   other at 2 to 3 MW, and the slices that undo this arrive at different times.
 - In 979 a sale of 6 Wh lacks under 1 Wh, beside a call of 32 MW that runs on.
-- In 12267 the region's free energy is nearly gone at the end. Seeds 14031 and 18094 were not traced.
+- In 12267 the region's free energy is nearly gone at the end.
+- In 18094 a sale of 3 to 9 MW lacks 1.2% beside opposite sales, while regions run against each other at up to 165 MW.
 
 ## Still open
 
