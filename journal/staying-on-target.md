@@ -77,7 +77,8 @@ Planning between orders is cache misses. Prefetching four sites ahead took `Benc
 
 - The lease of a silent site ends in one step, which exceeds the tolerance if the site is large. The leases of a cut region
   end within 2 s, which spoils one or two values of a signal. So do sites that return to a raised floor, and recharge at once.
-- A cut between a signal value and its acknowledgements leaves the value's timeout in doubt, for one period.
+- A site's last command ends 1 to 11 ms before the lease end that it states. Removing that bias would not suffice, because
+  the largest sites exceed the tolerance alone.
 - The sites of a cut region drop the signal together at its timeout. No other sites match such a step to within the tolerance.
   That is the probable cause of the one settling of 4.0 s in each `market` run, where the signal repeats its value then.
 - The steps of several ramps can coincide, and under a target near zero they then exceed the tolerance.

@@ -239,6 +239,9 @@ overwrite it before the cut is detected, and a history for each site would cost 
 In one pair of runs with 1,000 sites and that cut, the settlings of 4.1 s and 2.1 s around the timeout were gone, and the error
 energy fell from 0.44% to 0.25%. The two values in which the region's leases end took 1.9 s and 1.6 s in both runs.
 
+One run of the first 124 s of `market.yaml` at 12b238b had no lasting error at the timeout. Its one slow value of 44 still took
+4.0 s, through an excursion of under 1 ms as the region dropped the signal. The whole benchmark was not run again.
+
 ## What remains
 
 - A center that stalls or loses power in a burst still takes the fleet to zero: 100% of `TestFaultSweep`'s stalls under
