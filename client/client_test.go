@@ -171,7 +171,9 @@ func TestForeignErrorHasUnknownOutcome(t *testing.T) {
 }
 
 func FuzzParseError(f *testing.F) {
-	for _, body := range []string{`{"code":"split","outcome":"refused","status":1}`, `null`, `{"final":true}`, `<html>`} {
+	for _, body := range []string{
+		`{"code":"split","outcome":"refused","status":1}`, `null`, `{"final":true}`, `<html>`,
+	} {
 		f.Add([]byte(body))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

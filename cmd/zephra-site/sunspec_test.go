@@ -37,14 +37,8 @@ func (f *fixture) startCluster() *client.Client {
 	for index := range spec.Voters {
 		nodeConfig, err := config.LoadNode(config.GetNodeFile(directory, units.NodeID(index+1)))
 		require.NoError(f.t, err)
-		options, result := node.Options{
-			Node:      nodeConfig,
-			WallClock: new(clock.Clock),
-			Logger:    slog.New(slog.DiscardHandler),
-		}, make(
-			chan error,
-			1,
-		)
+		options := node.Options{Node: nodeConfig, WallClock: new(clock.Clock), Logger: slog.New(slog.DiscardHandler)}
+		result := make(chan error, 1)
 		go func() { result <- node.Run(f.t.Context(), options) }()
 		f.t.Cleanup(func() { require.NoError(f.t, <-result) })
 	}

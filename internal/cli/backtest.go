@@ -74,13 +74,9 @@ func newBacktestCommand() *cobra.Command {
 		bar := progressbar.NewOptions(
 			options.CountReplays(len(sites)),
 			progressbar.OptionSetWriter(command.ErrOrStderr()),
-			progressbar.OptionSetVisibility(
-				term.IsTerminal(int(os.Stderr.Fd())),
-			),
+			progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
 			progressbar.OptionSetRenderBlankState(true),
-			progressbar.OptionSetDescription(
-				"Replaying",
-			),
+			progressbar.OptionSetDescription("Replaying"),
 			progressbar.OptionShowCount(),
 			progressbar.OptionClearOnFinish(),
 		)
@@ -142,9 +138,7 @@ func writeBacktest(output io.Writer, report backtest.Report) {
 			formatAmount(row.BillWithoutBattery.Total),
 			formatAmount(row.BillWithBattery.Total),
 			formatAmount(row.TradingRevenue),
-			formatAmount(
-				row.WearCost,
-			),
+			formatAmount(row.WearCost),
 			formatAmount(row.NetSaving),
 			formatAmount(row.ShareKWh),
 			formatAmount(row.StandbyCost),

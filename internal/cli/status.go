@@ -70,9 +70,7 @@ func WriteFleetStatus(output io.Writer, status client.FleetStatus) {
 			region.Name,
 			region.EnforcedReserve,
 			region.LeasedReserve,
-			formatTotalCharge(
-				region.Totals,
-			),
+			formatTotalCharge(region.Totals),
 			formatSum(region.Power, region.ReachableCount),
 			formatReadings(region.Totals),
 		)

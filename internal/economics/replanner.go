@@ -247,10 +247,8 @@ func convertSlot(plan *planner.Plan, calendar planner.Calendar, slot int) round.
 		FallbackDemand: limits.FallbackDemand,
 	}
 	step.Offer = dispatch.Offer{
-		DischargeCost: dispatch.ClassifyCost(
-			offer.DischargeCostPerKWh,
-		),
-		ChargeCost: dispatch.ClassifyCost(offer.ChargeCostPerKWh),
+		DischargeCost: dispatch.ClassifyCost(offer.DischargeCostPerKWh),
+		ChargeCost:    dispatch.ClassifyCost(offer.ChargeCostPerKWh),
 		SpareMax: units.Watts(
 			(plan.Slots[slot].PowerKW + offer.SpareKWh/spareDuration.Hours()) * float64(units.Kilowatt),
 		),

@@ -209,9 +209,7 @@ func (s *Server) listMembers(progress replica.Progress) []client.Member {
 	members, target := replica.MergeMembers(control.Members, telemetry.Members), control.ListTargetVoters()
 	return presenter.ConvertAll(members, func(saved replica.Member) client.Member {
 		member := client.Member{
-			ID: uint64(
-				saved.ID,
-			),
+			ID:          uint64(saved.ID),
 			APIAddress:  saved.APIAddress,
 			SiteAddress: saved.SiteAddress,
 			PeerAddress: saved.Address,

@@ -177,9 +177,7 @@ func parseTermsUpdate(body client.TermsUpdate) *commercial.TermsUpdate {
 		Tariff:     body.Tariff,
 		TimeZone:   body.TimeZone,
 		Efficiency: body.Efficiency,
-		Import: parseMeterLimit(
-			body.ImportLimit,
-		),
+		Import:     parseMeterLimit(body.ImportLimit),
 		Export:     parseMeterLimit(body.ExportLimit),
 		WearPerKWh: body.WearPerKWh,
 	}

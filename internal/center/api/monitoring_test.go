@@ -36,9 +36,7 @@ func TestAlarmsFollowTheirConditions(t *testing.T) {
 	)(t)
 	requireAlarms()
 	requireValue(operator.UpdateSettings(t.Context(), client.SettingsUpdate{
-		Commitment: new(
-			client.WattHours(100_000),
-		),
+		Commitment:  new(client.WattHours(100_000)),
 		Contingency: &client.Contingency{Mode: client.ContingencyFixed, Energy: 10_000},
 	}))(t)
 	requireAlarms("contingency_unmet")

@@ -246,7 +246,9 @@ func TestQuorumLoss(t *testing.T) {
 
 func TestOpenAPIDocument(t *testing.T) {
 	_, body := sendRequest(t, apitest.StartCluster(t), 1, "", "GET /openapi.json")
-	for _, expected := range []string{`"operationId":"place-order"`, `"boot_id":{"type":"string"}`, `"name":"Idempotency-Key"`, `"outcome"`} {
+	for _, expected := range []string{
+		`"operationId":"place-order"`, `"boot_id":{"type":"string"}`, `"name":"Idempotency-Key"`, `"outcome"`,
+	} {
 		assertEqual(t, "document contains "+expected, true, strings.Contains(string(body), expected))
 	}
 }

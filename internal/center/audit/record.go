@@ -52,9 +52,7 @@ func ConvertChange(decided auditlog.DecidedChange[fleet.Result]) []recordstore.I
 	previous := describePrevious(decided.PreviousJSON)
 	describeChange(&change, result, func(siteID, detail string) {
 		record := client.AuditRecord{
-			Time: time.UnixMilli(
-				int64(result.Time),
-			),
+			Time:      time.UnixMilli(int64(result.Time)),
 			Actor:     change.Actor,
 			Operation: string(result.Operation),
 			SiteID:    siteID,

@@ -148,9 +148,8 @@ func (s *testSite) readMessages() (needsStatus bool) {
 			status.ProbeToken, needsStatus = message.Token, true
 		case *wire.Grant:
 			if envelope := &message.Envelope; envelope.Anchor.Sequence <= status.Anchor.Sequence {
-				status.Mode, status.Version, status.LeaseEnd = wire.ModeLeased, envelope.Version, now.Add(
-					20*time.Second,
-				)
+				status.Mode, status.Version = wire.ModeLeased, envelope.Version
+				status.LeaseEnd = now.Add(20 * time.Second)
 				status.Held, status.RestLevel = envelope.Floors.Total(), envelope.Floors.Total()
 				status.Setpoint, status.Power = envelope.Setpoint, envelope.Setpoint
 			}

@@ -6,8 +6,8 @@ import (
 	"zephra.example/zephra/internal/control/round"
 )
 
-// RunSalesTask admits a schedule or computes the reservation, if either is due. It holds the lock only for a page of inputs
-// and to hand over the result, so that orders do not wait for it.
+// RunSalesTask admits a schedule or computes the reservation, if either is due. It holds the lock only for a page of
+// inputs and to hand over the result, so that orders do not wait for it.
 func (n *Node) RunSalesTask(context.Context) error {
 	n.Lock()
 	task := n.StartSalesTask(n.GetPresentView())

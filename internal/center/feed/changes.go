@@ -14,7 +14,8 @@ import (
 type fieldSet uint8
 
 const (
-	// fieldStep is the usual lapse of a large step, which returns to the previous envelope's setpoints. It has no value.
+	// fieldStep is the usual lapse of a large step, which returns to the previous envelope's setpoints.
+	// It has no value.
 	fieldStep fieldSet = 1 << iota
 	fieldLapse
 	fieldSetpoint

@@ -54,11 +54,8 @@ type watchTable map[units.SiteIndex]watch
 
 // storeTicket ignores a ticket that none of nodes has issued.
 func (t watchTable) storeTicket(nodes []NodeStatus, ticket []byte, source netip.AddrPort, tick int) {
-	issuer, site := units.NodeID(
-		binary.BigEndian.Uint64(ticket[1:]),
-	), units.SiteIndex(
-		binary.BigEndian.Uint32(ticket[9:]),
-	)
+	issuer := units.NodeID(binary.BigEndian.Uint64(ticket[1:]))
+	site := units.SiteIndex(binary.BigEndian.Uint32(ticket[9:]))
 	index := slices.IndexFunc(nodes, func(status NodeStatus) bool { return status.Node == issuer })
 	if index >= 0 && hmac.Equal(ticket, createTicket(&nodes[index], site)) {
 		notice := Notice{source, [ticketSize]byte(ticket)}

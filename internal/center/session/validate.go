@@ -135,7 +135,8 @@ func (s Site) validateReading(reading *wire.Reading) error {
 
 func (s Site) validateStatus(status *wire.Status) error {
 	switch floors := &status.InheritedFloors; {
-	case min(floors.MakerMinimum, floors.ClientReserve, floors.Share) < 0 || max(floors.Base(), floors.Share) > s.Capacity:
+	case min(floors.MakerMinimum, floors.ClientReserve, floors.Share) < 0,
+		max(floors.Base(), floors.Share) > s.Capacity:
 		return fmt.Errorf("floors %+v are impossible for the registered capacity of %d Wh", *floors, s.Capacity)
 	case status.Anchor.BootID == 0 || status.Mode > wire.ModeFallback || status.Available.Min > status.Available.Max:
 		return fmt.Errorf(
@@ -144,7 +145,8 @@ func (s Site) validateStatus(status *wire.Status) error {
 			status.Mode,
 			status.Available,
 		)
-	case status.Held < 0 || status.Held > s.Capacity*ratingTolerancePercent/100 || status.Held > status.Charge && status.Flags&wire.FlagChargeInvalid == 0:
+	case status.Held < 0 || status.Held > s.Capacity*ratingTolerancePercent/100,
+		status.Held > status.Charge && status.Flags&wire.FlagChargeInvalid == 0:
 		return fmt.Errorf("held energy %d Wh is impossible with a charge of %d Wh", status.Held, status.Charge)
 	case status.RestLevel < 0 || status.RestLevel > 3*s.Capacity: // A base and a share may each be near the capacity.
 		return fmt.Errorf(

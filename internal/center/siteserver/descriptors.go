@@ -23,7 +23,8 @@ func ComputeConnectionLimit(descriptorLimit int) int { return descriptorLimit / 
 func (s *Server) countConnection() error {
 	if limit := ComputeConnectionLimit(s.config.DescriptorLimit); s.connectionCount.Add(1) > int64(limit) {
 		return fmt.Errorf(
-			"this node has %d site connections, the maximum for its open-file limit of %d; raise the limit or add gateways",
+			"this node has %d site connections, the maximum for its open-file limit of %d; "+
+				"raise the limit or add gateways",
 			limit,
 			s.config.DescriptorLimit,
 		)

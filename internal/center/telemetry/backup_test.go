@@ -81,7 +81,8 @@ func TestCorruptTableIsNeitherExportedNorStaged(t *testing.T) {
 }
 
 func FuzzExtractFiles(f *testing.F) {
-	for _, header := range []tar.Header{{Name: "1.sst"}, {Name: "../1.sst"}, {Name: ".."}, {Name: "link", Typeflag: tar.TypeSymlink, Linkname: ".."}} {
+	symlink := tar.Header{Name: "link", Typeflag: tar.TypeSymlink, Linkname: ".."}
+	for _, header := range []tar.Header{{Name: "1.sst"}, {Name: "../1.sst"}, {Name: ".."}, symlink} {
 		var data bytes.Buffer
 		archive := tar.NewWriter(&data)
 		require.NoError(f, archive.WriteHeader(&header))

@@ -68,13 +68,8 @@ func (l *fleetLoad) applyBatchOf(sites []int) {
 	}
 	generatedAt := time.Now()
 	for index, site := range sites {
-		if err := l.outbox.addSubmission(
-			l.now,
-			units.SiteIndex(site),
-			Live,
-			l.readings[index:index+1],
-			nil,
-		); err != nil {
+		err := l.outbox.addSubmission(l.now, units.SiteIndex(site), Live, l.readings[index:index+1], nil)
+		if err != nil {
 			l.t.Fatalf("submit site %d: %v", site, err)
 		}
 	}

@@ -115,7 +115,8 @@ func (c *testCluster) submitRange(
 	}
 }
 
-// requireSaved checks, through the queries of each running voter, that exactly the first count readings of each history are saved.
+// requireSaved checks, through the queries of each running voter, that exactly the first count readings of each history
+// are saved.
 func (c *testCluster) requireSaved(histories [][]Reading, count int) {
 	for id, service := range c.services {
 		if id == gatewayID {

@@ -11,19 +11,18 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// OpenSyntheticUsage returns the reader of a store on disk in which siteCount sites have noisy totals throughout timeRange.
+// OpenSyntheticUsage returns the reader of a store on disk in which siteCount sites have noisy totals throughout
+// timeRange.
 func OpenSyntheticUsage(b *testing.B, siteCount int, timeRange TimeRange) UsageReader {
 	s, random := openTestStore(b, vfs.Default, b.TempDir(), Retention{}), rand.New(rand.NewPCG(1, 1))
-	for day := computePeriod(timeRange.FromUnixMilli, totalsPeriod); day <= computePeriod(timeRange.ToUnixMilli-1, totalsPeriod); day++ {
+	lastDay := computePeriod(timeRange.ToUnixMilli-1, totalsPeriod)
+	for day := computePeriod(timeRange.FromUnixMilli, totalsPeriod); day <= lastDay; day++ {
 		builder := s.newCheckpointBuilder(0)
 		totals := make(totalList, intervalsPerPeriod)
 		for site := range units.SiteIndex(siteCount + 1) {
 			for index := range intervalsPerPeriod {
-				energy, load := units.WattHours(
-					random.Int64N(20_000)-10_000,
-				), units.Watts(
-					200_000+500*index+random.Int64N(50_000),
-				)
+				energy := units.WattHours(random.Int64N(20_000) - 10_000)
+				load := units.Watts(200_000 + 500*index + random.Int64N(50_000))
 				totals[index] = intervalEnergy{
 					day*intervalsPerPeriod + index,
 					Energy{max(-energy, 0), max(energy, 0)},

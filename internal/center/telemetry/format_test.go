@@ -136,12 +136,8 @@ func TestInvalidEntriesAreRefused(t *testing.T) {
 		"site index":    encodeEntry(fleetIndex, Live, readings),
 		"sequence":      encodeEntry(0, Live, []Reading{{}}),
 	} {
-		if _, err := parseMessage(
-			message{kind: messageProposal, entry: entry}.encode(),
-		); !errors.Is(
-			err,
-			errMalformed,
-		) {
+		proposal := message{kind: messageProposal, entry: entry}.encode()
+		if _, err := parseMessage(proposal); !errors.Is(err, errMalformed) {
 			t.Errorf("%s: expected errMalformed, actual %v", name, err)
 		}
 	}

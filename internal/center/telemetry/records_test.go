@@ -71,7 +71,8 @@ func TestRecordScanMatchesModelAcrossCheckpoints(t *testing.T) {
 }
 
 func TestRecordBatchCannotWriteOtherKeys(t *testing.T) {
-	for _, key := range [][]byte{nil, {prefixMetadata}, buildStoreKey(recordstore.Kind(prefixChunk), recordstore.Key{})} {
+	chunkKey := buildStoreKey(recordstore.Kind(prefixChunk), recordstore.Key{})
+	for _, key := range [][]byte{nil, {prefixMetadata}, chunkKey} {
 		entry, err := json.Marshal(recordBatch{Records: []storedRecord{{Key: key}}})
 		require.NoError(t, err)
 		_, err = parseBatch(append([]byte(recordEntryPrefix), entry...))

@@ -56,7 +56,8 @@ func StageSnapshot(workDirectory string, index uint64, source io.Reader) (*Stage
 	return stageStore(workDirectory, Retention{}, func(opened *store) error { return opened.Restore(index, source) })
 }
 
-// StageVoter verifies the store in workDirectory, a copy of a voter's directory, and applies its log. See consensus.ReplayDirectory.
+// StageVoter verifies the store in workDirectory, a copy of a voter's directory, and applies its log. See
+// consensus.ReplayDirectory.
 func StageVoter(workDirectory string, retention Retention) (*StagedStore, error) {
 	return stageStore(workDirectory, retention, func(opened *store) error {
 		if err := errors.Join(checkCorruptionMarker(opened.directory), opened.verifyTables()); err != nil {

@@ -99,7 +99,8 @@ func (l runList) canAppend(added *run) bool {
 }
 
 // selectAffectedRuns returns a filter for the runs that determine how added, a single reading, changes the gaps.
-// A reading that only raises a run's tail affects no run below that tail, so a backlog does not sort its site's history.
+// A reading that only raises a run's tail affects no run below that tail, so a backlog does not sort its site's
+// history.
 func (l runList) selectAffectedRuns(added run) func(*run) bool {
 	var tail meterPoint
 	for index := range l {
@@ -182,7 +183,8 @@ func (r *run) contains(bootID lease.BootID, sequence uint64) bool {
 
 func (r *run) precedes(next *run) bool { return r.bootID == next.bootID && r.last == next.first-1 }
 
-// isExtendedBy reports whether added, a single reading, follows r without a first valid register, a reset or a decrease.
+// isExtendedBy reports whether added, a single reading, follows r without a first valid register, a reset or a
+// decrease.
 func (r *run) isExtendedBy(added *run) bool {
 	point := &added.head
 	return r.precedes(added) &&

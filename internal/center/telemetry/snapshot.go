@@ -20,7 +20,8 @@ const (
 	// maxSnapshotFieldSize exceeds the largest chunk and the largest site state.
 	maxSnapshotFieldSize = 1 << 20
 	restoredTableSize    = 32 << 20
-	// tableWriterCount is the number of tables that a receiver compresses at once. One writer is four times slower than the sender.
+	// tableWriterCount is the number of tables that a receiver compresses at once.
+	// One writer is four times slower than the sender.
 	tableWriterCount = 4
 )
 

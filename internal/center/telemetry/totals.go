@@ -89,7 +89,8 @@ func parseTotals(data []byte, visit func(interval int64, change Energy, load Loa
 	return nil
 }
 
-// totalSum is the pebble.ValueMerger that sums encoded lists. It does not decode a single operand, which a compacted day is.
+// totalSum is the pebble.ValueMerger that sums encoded lists.
+// It does not decode a single operand, which a compacted day is.
 type totalSum struct {
 	first  []byte
 	others totalList

@@ -81,10 +81,8 @@ func Run(ctx context.Context, sites []Site, options Options) (Report, error) {
 		err = replaySites(ctx, len(sites), options, func(index int) {
 			if floors := sites[index].Floors; shares[index] > 0 {
 				floors.Share, floors.Accounting = shares[index], options.Policy.Accounting
-				result, outcome := &report.Sites[index].Result, sites[index].replay(
-					floors.Total(),
-					options.HasForesight,
-				)
+				result := &report.Sites[index].Result
+				outcome := sites[index].replay(floors.Total(), options.HasForesight)
 				*result = Result{
 					Outcome:     outcome,
 					ShareKWh:    floors.Share.KWh(),

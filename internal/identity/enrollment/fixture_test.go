@@ -100,14 +100,8 @@ func (c *cluster) startNode(index int) { c.runNode(index, c.loadNode(index)) }
 
 func (c *cluster) runNode(index int, nodeConfig *config.Node) {
 	ctx, cancel := context.WithCancel(context.Background())
-	options, result := node.Options{
-		Node:      nodeConfig,
-		WallClock: new(clock.Clock),
-		Logger:    c.logger,
-	}, make(
-		chan error,
-		1,
-	)
+	options := node.Options{Node: nodeConfig, WallClock: new(clock.Clock), Logger: c.logger}
+	result := make(chan error, 1)
 	go func() { result <- node.Run(ctx, options) }()
 	c.stopNode[index] = sync.OnceFunc(func() {
 		cancel()

@@ -35,7 +35,8 @@ func NewHandshake(socket net.Conn, config *tls.Config) *Handshake {
 				selected = cmp.Or(specific, config)
 			}
 			selected = selected.Clone()
-			selected.MinVersion, selected.SessionTicketsDisabled, selected.KeyLogWriter = tls.VersionTLS13, true, &h.secrets
+			selected.MinVersion, selected.SessionTicketsDisabled = tls.VersionTLS13, true
+			selected.KeyLogWriter = &h.secrets
 			return selected, nil
 		}},
 	)

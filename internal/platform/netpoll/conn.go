@@ -38,7 +38,8 @@ func (c *Conn) Detach() error {
 	controlErr := raw.Control(
 		func(descriptor uintptr) { c.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) },
 	)
-	if err = errors.Join(controlErr, err); err != nil {
+	err = errors.Join(controlErr, err)
+	if err != nil {
 		return err
 	}
 	c.isDetached = true
@@ -84,7 +85,8 @@ func (c *Conn) Write(buffer []byte) (int, error) {
 	return SendBytes(c.descriptor, buffer)
 }
 
-// ReceiveBytes reads from a socket without blocking. It returns ErrWouldBlock if there is no data, and io.EOF at the end.
+// ReceiveBytes reads from a socket without blocking.
+// It returns ErrWouldBlock if there is no data, and io.EOF at the end.
 func ReceiveBytes(descriptor int, buffer []byte) (int, error) {
 	count, err := transferBytes(unix.SYS_RECVFROM, descriptor, buffer)
 	if count == 0 && err == nil {

@@ -13,8 +13,8 @@ const (
 	RenewalInterval = 5 * time.Second
 	// ReportInterval is the period of a site's reports and of its control tick.
 	ReportInterval = 2 * time.Second
-	// ContactDuration is the longest time for which a lease outlasts the newest answered report. A lease whose anchor is
-	// up to MaxAnchorLag reports older lasts as long, so its end does not depend on an unacknowledged renewal.
+	// ContactDuration is the longest time for which a lease outlasts the newest answered report. A lease whose anchor
+	// is up to MaxAnchorLag reports older lasts as long, so its end does not depend on an unacknowledged renewal.
 	ContactDuration = Duration - Duration/driftDivisor - (MaxAnchorLag+1)*ReportInterval
 	MaxAnchorLag    = 3
 	// ExpiryWait is the time after a replica first applies an anchor at which the lease has surely expired (L3).

@@ -95,7 +95,8 @@ func TestElementLimitsFitInAFrame(t *testing.T) {
 	}
 	for excessCount, expected := range []error{nil, codec.ErrMalformed} {
 		ranges := slices.Repeat([]SequenceRange{{unsigned, unsigned, unsigned}}, MaxReceiptRanges+excessCount)
-		for _, message := range []Message{&Backlog{Readings: slices.Repeat(readings, MaxBacklogReadings+excessCount)}, &Receipt{Saved: ranges, Dropped: ranges}} {
+		backlog := &Backlog{Readings: slices.Repeat(readings, MaxBacklogReadings+excessCount)}
+		for _, message := range []Message{backlog, &Receipt{Saved: ranges, Dropped: ranges}} {
 			_, err := ReadFrame(bytes.NewReader(AppendFrame(nil, message)))
 			require.ErrorIs(t, err, expected, "%T", message)
 		}

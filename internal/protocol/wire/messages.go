@@ -53,7 +53,8 @@ const (
 	FlagSpoolNearlyFull
 	// FlagDeviceFault means that a fault keeps the device from following setpoints. Status.Faults names it.
 	FlagDeviceFault
-	// FlagTimeEstimated means that only the site's wall clock dates the reading, so its age has no bound. The gateway sets it.
+	// FlagTimeEstimated means that only the site's wall clock dates the reading, so its age has no bound.
+	// The node sets it.
 	FlagTimeEstimated
 	// FlagLoadUnknown means that the site has lost its building meter. Load is then the last valid value.
 	FlagLoadUnknown

@@ -68,7 +68,8 @@ func CopyStoppedVoter(destination, directory string) error {
 }
 
 // ReplayDirectory applies the whole log in directory to machine and returns the last index. Entries that are not known
-// to be committed are included, because any of them may have been confirmed as saved. No voter may use directory afterwards.
+// to be committed are included, because any of them may have been confirmed as saved.
+// No voter may use directory afterwards.
 func ReplayDirectory(directory string, machine StateMachine) (index uint64, err error) {
 	index, err = machine.Load()
 	if err != nil {

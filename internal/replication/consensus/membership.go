@@ -61,7 +61,8 @@ func (g *Group) HasLocalDiskStall() (isStalled bool) {
 	return isStalled
 }
 
-// IsDiskSlowerThanMajority reports whether this voter has waited replica.LeaderTimeout for a write that the others have committed.
+// IsDiskSlowerThanMajority reports whether this voter has waited replica.LeaderTimeout for a write that the others have
+// committed.
 func (g *Group) IsDiskSlowerThanMajority() (isSlow bool) {
 	g.runReplica(func() { isSlow = g.replica.IsDiskSlowerThanMajority() })
 	return isSlow

@@ -59,11 +59,8 @@ func decodeMessage(from units.NodeID, payload []byte) (replica.Message, error) {
 	}
 	if header.Kind == replica.KindRaft {
 		message.Raft = &raftpb.Message{}
-		if err = proto.Unmarshal(
-			payload[headerSize:],
-			message.Raft,
-		); err == nil &&
-			message.Raft.GetFrom() != uint64(from) {
+		err = proto.Unmarshal(payload[headerSize:], message.Raft)
+		if err == nil && message.Raft.GetFrom() != uint64(from) {
 			err = fmt.Errorf("message from node %d names sender %d", from, message.Raft.GetFrom())
 		}
 	} else if len(payload) > headerSize {

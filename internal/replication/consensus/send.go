@@ -18,7 +18,8 @@ const diskAppendCapacity = 1024
 // behind its earlier ones, because it would reject them out of order. The caller holds the mutex.
 func (g *Group) dispatchMessage(message replica.Message) {
 	switch {
-	case message.Raft.GetType() != raftpb.MsgApp || g.diskAppendCounts[message.To] == 0 && !slices.ContainsFunc(message.Raft.Entries, replica.IsEvicted):
+	case message.Raft.GetType() != raftpb.MsgApp,
+		g.diskAppendCounts[message.To] == 0 && !slices.ContainsFunc(message.Raft.Entries, replica.IsEvicted):
 		g.sendMessage(message)
 	case len(g.diskAppends) < diskAppendCapacity:
 		message.Raft.Entries = slices.Clone(message.Raft.Entries) // loadEvictedEntries replaces elements.

@@ -115,7 +115,8 @@ func decodeRecord(disk *replica.Disk, key, value []byte) error {
 	case string(entryPrefix):
 		entry := &raftpb.Entry{}
 		disk.Entries = append(disk.Entries, entry)
-		if err = proto.Unmarshal(value, entry); err == nil && entry.GetIndex() != getLastIndex(*disk) {
+		err = proto.Unmarshal(value, entry)
+		if err == nil && entry.GetIndex() != getLastIndex(*disk) {
 			err = fmt.Errorf("entry index is %d, expected %d", entry.GetIndex(), getLastIndex(*disk))
 		}
 	}
@@ -171,7 +172,8 @@ func (s *Store) ReadEntry(term, index uint64) (*raftpb.Entry, error) {
 	}
 	defer closer.Close()
 	entry := &raftpb.Entry{}
-	if err = proto.Unmarshal(value, entry); err == nil && entry.GetTerm() != term {
+	err = proto.Unmarshal(value, entry)
+	if err == nil && entry.GetTerm() != term {
 		err = ErrNoEntry
 	}
 	return entry, err

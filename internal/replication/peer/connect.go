@@ -47,7 +47,8 @@ func (t *Transport) dialNode(ctx context.Context, key linkKey, mode byte) (net.C
 		return err
 	}
 	connection := tls.Client(plain, config)
-	if err = connection.HandshakeContext(ctx); err == nil {
+	err = connection.HandshakeContext(ctx)
+	if err == nil {
 		_, err = connection.Write([]byte{protocolVersion, byte(key.channel), mode})
 	}
 	if err != nil {

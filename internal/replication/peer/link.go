@@ -19,7 +19,8 @@ const (
 
 	maxQueuedCount = 4096
 	maxQueuedBytes = 2 * MaxMessageSize
-	// Both ends send an empty message every keepaliveInterval, and close a connection that is silent for silenceTimeout.
+	// Both ends send an empty message every keepaliveInterval, and close a connection that is silent for
+	// silenceTimeout.
 	keepaliveInterval = 500 * time.Millisecond
 	silenceTimeout    = 3 * time.Second
 	// Dial attempts overlap, so the end of a silent cut is noticed within dialInterval.
@@ -90,10 +91,8 @@ func (l *link) maintainConnection() {
 			(*closeAccepted)() // The node has gained an address, and two consumers would reorder the queue.
 		}
 		err := l.exchangeMessages(ctx, connection, l.queue)
-		if handler := l.transport.getHandlers(
-			l.channel,
-		).disconnect; handler != nil && ctx.Err() == nil &&
-			!errors.Is(err, os.ErrDeadlineExceeded) {
+		handler := l.transport.getHandlers(l.channel).disconnect
+		if handler != nil && ctx.Err() == nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			handler(l.node)
 		}
 		<-redial

@@ -116,7 +116,8 @@ func (t *Transport) HandleStream(channel Channel, handler func(from units.NodeID
 	t.handlers[channel].stream = handler
 }
 
-// HandleDisconnect sets the function that is called when a node resets the channel's connection, as a killed process does.
+// HandleDisconnect sets the function that is called when a node resets the channel's connection, as a killed process
+// does.
 func (t *Transport) HandleDisconnect(channel Channel, handler func(units.NodeID)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

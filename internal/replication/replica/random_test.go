@@ -16,7 +16,8 @@ func (c *simulatedCluster) drawDuration(limits ...time.Duration) time.Duration {
 	return time.Duration(c.random.Int64N(int64(limits[c.random.IntN(len(limits))])))
 }
 
-// drawNetwork replaces the network with one that has random one-way cuts, a partition, loss, duplication and reordering.
+// drawNetwork replaces the network with one that has random one-way cuts, a partition, loss, duplication and
+// reordering.
 func (c *simulatedCluster) drawNetwork() {
 	var cutLinks, side uint64
 	switch c.random.IntN(3) {

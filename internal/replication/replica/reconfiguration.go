@@ -109,11 +109,8 @@ func (r *Replica) removeMember(id units.NodeID) {
 		slices.Clone(r.membership.Members),
 		func(member Member) bool { return member.ID == id },
 	)
-	if contactAt := r.getMajorityContactTime(
-		Membership{Members: members}.ListVoters(),
-	); r.now.Sub(
-		contactAt,
-	) < LeaderTimeout {
+	contactAt := r.getMajorityContactTime(Membership{Members: members}.ListVoters())
+	if r.now.Sub(contactAt) < LeaderTimeout {
 		_ = r.proposeMembers(
 			&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(id))},
 			members,

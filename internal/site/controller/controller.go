@@ -42,7 +42,8 @@ type controller struct {
 	mode     wire.Mode
 	envelope lease.Envelope
 	leaseEnd units.Instant
-	// leaseEnd is the earlier of grantedEnd, from the envelope, and contactEnd. The next Receipt sets contactEnd to reportedEnd.
+	// leaseEnd is the earlier of grantedEnd, from the envelope, and contactEnd.
+	// The next Receipt sets contactEnd to reportedEnd.
 	grantedEnd, contactEnd, reportedEnd units.Instant
 	timetable                           timetableFollower
 	// reports holds the live reports of the last lease.Duration, oldest first.
@@ -130,13 +131,8 @@ func (c *controller) acceptEnvelope(now Time, envelope lease.Envelope, receiptWa
 	// The running command must obey the new floor and lease end before they count as applied.
 	floors, transition, running := envelope.Floors, c.getGoal(now.Instant), c.regulator.command
 	if running.Power > 0 && floors.Total() > transition.floor || running.Power != 0 && leaseEnd < running.GetEnd() {
-		transition.floor, transition.leaseEnd = max(
-			transition.floor,
-			floors.Total(),
-		), min(
-			transition.leaseEnd,
-			leaseEnd,
-		)
+		transition.floor = max(transition.floor, floors.Total())
+		transition.leaseEnd = min(transition.leaseEnd, leaseEnd)
 		transition.floors, transition.isTransition = raiseFloors(transition.floors, floors), true
 		c.regulator.runStep(now, transition, false)
 	}
@@ -233,7 +229,8 @@ func (c *controller) getStatus() wire.Status {
 	return status
 }
 
-// limitDeadline returns the earliest of deadline and the next change of the setpoint, and the ends of the lease and of a running command.
+// limitDeadline returns the earliest of deadline and the next change of the setpoint, and the ends of the lease and of
+// a running command.
 func (c *controller) limitDeadline(deadline units.Instant) units.Instant {
 	if c.mode == wire.ModeLeased {
 		deadline = min(deadline, c.leaseEnd)

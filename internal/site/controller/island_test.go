@@ -84,7 +84,9 @@ func TestIslandWithoutContactKeepsTheShareUntilTheLeaseHasSurelyExpired(t *testi
 
 func TestBriefEvidenceOfAnIslandReleasesNothing(t *testing.T) {
 	f := newIslandFixture(t, 0)
-	f.battery.modifySample = func(s *device.Sample) { s.IsIslanded = time.Duration(f.now)%(5*time.Second) < 2*time.Second }
+	f.battery.modifySample = func(s *device.Sample) {
+		s.IsIslanded = time.Duration(f.now)%(5*time.Second) < 2*time.Second
+	}
 	f.battery.modifyCommand = func(c *device.Command) {
 		assertEqual(t, "MinimumReserve", c.MinimumReserve, islandTotalFloor)
 	}

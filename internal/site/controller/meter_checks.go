@@ -67,12 +67,8 @@ type responseCheck struct {
 }
 
 func (c *responseCheck) restartCheck(now units.Instant, grid units.Watts, powers lease.PowerRange) {
-	c.baseline, c.grid, c.gridFall, c.gridRise = observation[lease.PowerRange]{
-		powers,
-		now,
-	}, createPointRange(
-		grid,
-	), 0, 0
+	c.baseline = observation[lease.PowerRange]{powers, now}
+	c.grid, c.gridFall, c.gridRise = createPointRange(grid), 0, 0
 }
 
 // addReading judges a step once every recent power is beyond it. The reading must have shown half of it.

@@ -42,7 +42,8 @@ type session struct {
 	probeToken uint64
 	// inheritedVersion is the version of the envelope that was applied before this connection.
 	inheritedVersion lease.Version
-	// roundTrip is the shortest wait for a Welcome or a Receipt, so one slow answer does not delay every later failover.
+	// roundTrip is the shortest wait for a Welcome or a Receipt, so one slow answer does not delay every later
+	// failover.
 	roundTrip time.Duration
 	// receiptWait is the newest such wait.
 	receiptWait time.Duration
@@ -84,7 +85,8 @@ func ConvertRefusal(refusal *wire.Refusal) error {
 // HandleDisconnect ends the session. The lease continues.
 func (s *Site) HandleDisconnect() { s.session = nil }
 
-// HandleFailure takes the reason why a connection or an attempt ended. Only ErrRevoked has an effect: it ends the lease (D2).
+// HandleFailure takes the reason why a connection or an attempt ended.
+// Only ErrRevoked has an effect: it ends the lease (D2).
 func (s *Site) HandleFailure(now Time, reason error) {
 	if errors.Is(reason, ErrRevoked) {
 		s.controller.endLease(now)

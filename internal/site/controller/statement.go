@@ -34,10 +34,8 @@ func (c *controller) createStatement() wire.Statement {
 	if statement.IsInDoubt {
 		confirmed := c.timetable
 		confirmed.confirmVersion(now, c.envelope.Version)
-		statement.Power, statement.PowerAfterLapse = r.projectPower(
-			target,
-			confirmed.getSetpoints(now),
-		), statement.Power
+		statement.PowerAfterLapse = statement.Power
+		statement.Power = r.projectPower(target, confirmed.getSetpoints(now))
 	}
 	return statement
 }

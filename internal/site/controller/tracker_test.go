@@ -96,8 +96,12 @@ func TestUndeliverableEnergyConfirmsNoShare(t *testing.T) {
 			d.modifySample = func(s *device.Sample) { s.Faults = wire.FaultTripped }
 		},
 		wire.FaultCommandRefused: func(d *faultyDevice) { d.beforeWrite = func() error { return errInjected } },
-		wire.FaultUncontrolled:   func(d *faultyDevice) { d.modifyCommand = func(c *device.Command) { c.Power = testPower } },
-		0:                        func(d *faultyDevice) { d.modifySample = func(s *device.Sample) { s.PowerLimits.Max = 0 } },
+		wire.FaultUncontrolled: func(d *faultyDevice) {
+			d.modifyCommand = func(c *device.Command) { c.Power = testPower }
+		},
+		0: func(d *faultyDevice) {
+			d.modifySample = func(s *device.Sample) { s.PowerLimits.Max = 0 }
+		},
 	} {
 		f := newFixture(t, 2*testFloor)
 		injectFault(f.battery)

@@ -19,7 +19,8 @@ type upload struct {
 	// mayHaveBacklog is false once the spool had nothing to send, until the node drops a reading.
 	mayHaveBacklog bool
 	isLoading      bool
-	// isDeferred is true from a dropped reading until the next tick, so that an overloaded node gets no immediate retry.
+	// isDeferred is true from a dropped reading until the next tick, so that an overloaded node gets no immediate
+	// retry.
 	isDeferred bool
 }
 

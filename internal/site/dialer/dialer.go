@@ -234,5 +234,5 @@ func (d *Dialer) replaceClosedSession(now controller.Time) {
 		d.schedule.setAttempt(now.Instant, watch.nodeIndex)
 		d.dialNode(now.Instant, watch.nodeIndex)
 	}
-	d.dismissSpare(closed.closeReason)
+	d.disableSpare(closed.closeReason)
 }

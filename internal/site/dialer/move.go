@@ -40,7 +40,7 @@ func (d *Dialer) startMove(now units.Instant, nodeIndex int) {
 func (d *Dialer) leaveSession() {
 	d.move.previous = d.session
 	d.config.Site.HandleDisconnect()
-	d.dismissSpare(errMoved)
+	d.disableSpare(errMoved)
 	d.closeWatch()
 }
 

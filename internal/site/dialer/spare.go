@@ -68,8 +68,8 @@ func (d *Dialer) closeSpare(now units.Instant, reason error, retryDelay time.Dur
 	d.scheduleSpare(now, retryDelay)
 }
 
-// dismissSpare closes the spare connection, if there is one, and opens no other in this session.
-func (d *Dialer) dismissSpare(reason error) {
+// disableSpare closes the spare connection, if there is one, and opens no other in this session.
+func (d *Dialer) disableSpare(reason error) {
 	if link := d.spare.link; link != nil {
 		if link.isAuthenticated {
 			link.Send(&wire.CloseNotice{})

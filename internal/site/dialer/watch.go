@@ -47,7 +47,7 @@ func (d *Dialer) continueWatch(now units.Instant) {
 		if channel := d.session.path.channel; channel == nil || !channel.IsUp() {
 			return
 		}
-		d.dismissSpare(errCancelled)
+		d.disableSpare(errCancelled)
 		watch.socket, interval = d.config.Network.OpenWatch(watch.nodeIndex), firstWatchInterval
 	}
 	watch.socket.SendDatagram([]byte(watch.ticket))

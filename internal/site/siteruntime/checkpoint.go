@@ -53,12 +53,8 @@ func (c *checkpointSpool) takeReading(directory, siteID string, now units.Instan
 		return nil, err
 	}
 	var reading wire.Reading
-	if _, err := binary.Decode(
-		data,
-		binary.LittleEndian,
-		&reading,
-	); err != nil || reading.SampledAt > now ||
-		now.Sub(reading.SampledAt) > maxCheckpointAge {
+	_, err = binary.Decode(data, binary.LittleEndian, &reading)
+	if err != nil || reading.SampledAt > now || now.Sub(reading.SampledAt) > maxCheckpointAge {
 		return nil, nil
 	}
 	return &reading, nil
@@ -67,7 +63,8 @@ func (c *checkpointSpool) takeReading(directory, siteID string, now units.Instan
 func (c *checkpointSpool) AppendReading(reading wire.Reading) {
 	if !c.hasFailed && reading.Flags&wire.FlagMeterInvalid == 0 {
 		data, err := binary.Append(nil, binary.LittleEndian, &reading)
-		if err = errors.Join(err, os.WriteFile(c.path, data, 0o600)); err != nil {
+		err = errors.Join(err, os.WriteFile(c.path, data, 0o600))
+		if err != nil {
 			c.hasFailed = true
 			c.logger.Error(
 				"meter checkpoint failed: the next boot starts a meter epoch",
