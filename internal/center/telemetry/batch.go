@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"zephra.example/zephra/internal/protocol/codec"
 	"zephra.example/zephra/internal/protocol/units"
 )
 
@@ -90,10 +91,10 @@ func parseBatch(data []byte) (batch, error) {
 	if body, hasRecords := bytes.CutPrefix(data, []byte(recordEntryPrefix)); hasRecords {
 		return parseRecordBatch(body)
 	}
-	reader := valueReader{data: data}
-	version, origin, id, priority := reader.readInt(), reader.readInt(), reader.readInt(), reader.readInt()
+	reader := codec.Reader{Data: data}
+	version, origin, id, priority := reader.ReadInt(), reader.ReadInt(), reader.ReadInt(), reader.ReadInt()
 	switch {
-	case reader.hasFailed:
+	case reader.HasFailed:
 		return batch{}, fmt.Errorf("%w: batch has no complete header", errMalformed)
 	case version != formatVersion && version != compactVersion:
 		return batch{}, fmt.Errorf(
@@ -107,7 +108,7 @@ func parseBatch(data []byte) (batch, error) {
 	}
 	parsed := batch{
 		batchHeader: batchHeader{units.NodeID(origin), uint64(id), Priority(priority)},
-		isCompact:   version == compactVersion, submissions: reader.data,
+		isCompact:   version == compactVersion, submissions: reader.Data,
 	}
 	listSite := func(_ int, site units.SiteIndex, _ uint32, _ *row) bool {
 		parsed.successorSites = append(parsed.successorSites, site)
@@ -124,32 +125,32 @@ func (b *batch) visitRows(
 	visit func(units.SiteIndex, *row),
 ) error {
 	var current, successor row
-	reader := valueReader{data: b.submissions}
-	for index := 0; len(reader.data) > 0; index++ {
+	reader := codec.Reader{Data: b.submissions}
+	for index := 0; len(reader.Data) > 0; index++ {
 		site, rowCount, isSuccessor := b.readSubmissionHeader(&reader)
-		isValid := site < uint64(fleetIndex) && !reader.hasFailed
+		isValid := site < uint64(fleetIndex) && !reader.HasFailed
 		if isValid && isSuccessor {
-			checksum := reader.readUint32()
+			checksum := reader.ReadUint32()
 			hasBase := loadBase(index, units.SiteIndex(site), checksum, &successor)
 			sequence := successor[columnSequence] + 1
-			reader.readCompactRow(&successor)
-			isValid = !reader.hasFailed && successor[columnSequence] == sequence
+			readCompactRow(&reader, &successor)
+			isValid = !reader.HasFailed && successor[columnSequence] == sequence
 			if hasBase && isValid {
 				visit(units.SiteIndex(site), &successor)
 			}
 		}
 		for ; isValid && rowCount > 0; rowCount-- {
 			if b.isCompact {
-				reader.readCompactRow(&current)
+				readCompactRow(&reader, &current)
 			} else {
-				reader.readPlainRow(&current)
+				readPlainRow(&reader, &current)
 			}
-			isValid = !reader.hasFailed && current[columnSequence] != 0
+			isValid = !reader.HasFailed && current[columnSequence] != 0
 			if isValid {
 				visit(units.SiteIndex(site), &current)
 			}
 		}
-		if !isValid || reader.hasFailed {
+		if !isValid || reader.HasFailed {
 			return fmt.Errorf("%w: submission %d is truncated, or has an invalid site or sequence", errMalformed, index)
 		}
 	}
@@ -157,13 +158,13 @@ func (b *batch) visitRows(
 }
 
 // readSubmissionHeader returns a rowCount of 0 for a successor.
-func (b *batch) readSubmissionHeader(reader *valueReader) (site, rowCount uint64, isSuccessor bool) {
+func (b *batch) readSubmissionHeader(reader *codec.Reader) (site, rowCount uint64, isSuccessor bool) {
 	if !b.isCompact {
-		return uint64(reader.readInt()), uint64(reader.readInt()), false
+		return uint64(reader.ReadInt()), uint64(reader.ReadInt()), false
 	}
-	tagged := reader.readUint()
+	tagged := reader.ReadUint()
 	if tagged&1 != 0 {
 		return tagged >> 1, 0, true
 	}
-	return tagged >> 1, reader.readUint(), false
+	return tagged >> 1, reader.ReadUint(), false
 }

@@ -3,6 +3,8 @@ package telemetry
 import (
 	"encoding/binary"
 	"fmt"
+
+	"zephra.example/zephra/internal/protocol/codec"
 )
 
 // usualStep is the expected difference between a site's successive rows. It is part of the log's format.
@@ -39,55 +41,23 @@ func appendCompactRow(data []byte, previous *row, next row) []byte {
 	return appendVarints(binary.AppendUvarint(data, mask), residuals[:count]...)
 }
 
-// valueReader consumes data. After a missing or invalid value, hasFailed is set and every read returns 0.
-type valueReader struct {
-	data      []byte
-	hasFailed bool
-}
-
-func (r *valueReader) readUint() uint64 {
-	value, size := binary.Uvarint(r.data)
-	if size <= 0 {
-		*r = valueReader{hasFailed: true}
-		return 0
-	}
-	r.data = r.data[size:]
-	return value
-}
-
-func (r *valueReader) readInt() int64 {
-	zigzag := r.readUint()
-	return int64(zigzag>>1) ^ -int64(zigzag&1)
-}
-
-func (r *valueReader) readUint32() uint32 {
-	const size = 4
-	if len(r.data) < size {
-		*r = valueReader{hasFailed: true}
-		return 0
-	}
-	value := binary.LittleEndian.Uint32(r.data)
-	r.data = r.data[size:]
-	return value
-}
-
 // readPlainRow advances current by the output of appendPlainRow.
-func (r *valueReader) readPlainRow(current *row) {
+func readPlainRow(r *codec.Reader, current *row) {
 	for column := range current {
-		current[column] += r.readInt()
+		current[column] += r.ReadInt()
 	}
 }
 
 // readCompactRow advances current by the output of appendCompactRow.
-func (r *valueReader) readCompactRow(current *row) {
-	mask := r.readUint()
+func readCompactRow(r *codec.Reader, current *row) {
+	mask := r.ReadUint()
 	if mask>>columnCount != 0 {
-		*r = valueReader{hasFailed: true}
+		r.Fail()
 	}
 	for bit, column := range maskColumns {
 		current[column] += usualStep[column]
 		if mask&(1<<bit) != 0 {
-			current[column] += r.readInt()
+			current[column] += r.ReadInt()
 		}
 	}
 }
@@ -95,12 +65,12 @@ func (r *valueReader) readCompactRow(current *row) {
 // parseRows appends to rows the compact rows in data, the first of which follows the zero row.
 func parseRows(rows []row, data []byte) ([]row, error) {
 	var current row
-	reader := valueReader{data: data}
-	for len(reader.data) > 0 {
-		reader.readCompactRow(&current)
+	reader := codec.Reader{Data: data}
+	for len(reader.Data) > 0 {
+		readCompactRow(&reader, &current)
 		rows = append(rows, current)
 	}
-	if reader.hasFailed {
+	if reader.HasFailed {
 		return nil, fmt.Errorf("%w: row %d is truncated", errMalformed, len(rows)-1)
 	}
 	return rows, nil

@@ -252,17 +252,17 @@ type Arrival struct {
 // Receive processes and overwrites a packet. An error means that the peer sent malformed data.
 // The first message may be one of reusable, as in wire.Coder.DecodeMessage.
 func (c *Channel) Receive(now units.Instant, packet []byte, reusable ...wire.Message) (arrival Arrival, err error) {
-	var payload reader
-	payload.data, arrival.MissingCount, arrival.IsAuthentic = c.cipher.openPacket(packet)
+	var payload codec.Reader
+	payload.Data, arrival.MissingCount, arrival.IsAuthentic = c.cipher.openPacket(packet)
 	if !arrival.IsAuthentic {
 		return arrival, nil
 	}
-	flags, sequence, acknowledged := payload.readUint(), payload.readUint(), payload.readUint()
-	if payload.hasFailed || acknowledged > c.firstPending+uint64(len(c.pending)) {
+	flags, sequence, acknowledged := payload.ReadUint(), payload.ReadUint(), payload.ReadUint()
+	if payload.HasFailed || acknowledged > c.firstPending+uint64(len(c.pending)) {
 		return arrival, fmt.Errorf("%w: a packet is truncated or acknowledges unsent frames", codec.ErrMalformed)
 	}
 	// A site knows that both directions work from an answer, and a node from a site that sends frames.
-	c.isUp = c.isUp || c.isSite && c.awaitedSince != 0 || !c.isSite && len(payload.data) > 0
+	c.isUp = c.isUp || c.isSite && c.awaitedSince != 0 || !c.isSite && len(payload.Data) > 0
 	c.receivedAt = now
 	c.handleAcknowledgement(now, acknowledged)
 	c.needsAllFrames = c.needsAllFrames || flags&flagRetry != 0
@@ -270,8 +270,8 @@ func (c *Channel) Receive(now units.Instant, packet []byte, reusable ...wire.Mes
 		c.needsRetry = true
 		return arrival, nil
 	}
-	for c.nextExpected = max(c.nextExpected, sequence); len(payload.data) > 0; sequence++ {
-		kind, content := payload.readUint(), payload.readBytes()
+	for c.nextExpected = max(c.nextExpected, sequence); len(payload.Data) > 0; sequence++ {
+		kind, content := payload.ReadUint(), payload.ReadBytes()
 		if sequence < c.nextExpected {
 			continue
 		}

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"zephra.example/zephra/internal/protocol/codec"
 )
 
 // ExporterLabel derives a Secret from the TLS connection of a session (RFC 8446, section 7.5).
@@ -51,43 +53,17 @@ func (c *packetCipher) sealPacket(storage, payload []byte) []byte {
 // openPacket decrypts the payload in place, and returns the number of packets that are missing before it. It accepts
 // only a counter above all earlier ones, which excludes a replay.
 func (c *packetCipher) openPacket(packet []byte) (payload []byte, missingCount uint64, isAuthentic bool) {
-	fields := reader{data: packet}
-	fields.readUint()
-	counter := fields.readUint()
-	if fields.hasFailed || counter <= c.receivedCounter {
+	fields := codec.Reader{Data: packet}
+	fields.ReadUint()
+	counter := fields.ReadUint()
+	if fields.HasFailed || counter <= c.receivedCounter {
 		return nil, 0, false
 	}
 	binary.LittleEndian.PutUint64(c.nonce[4:], counter)
-	payload, err := c.opener.Open(fields.data[:0], c.nonce[:], fields.data, packet[:len(packet)-len(fields.data)])
+	payload, err := c.opener.Open(fields.Data[:0], c.nonce[:], fields.Data, packet[:len(packet)-len(fields.Data)])
 	if err != nil {
 		return nil, 0, false
 	}
 	missingCount, c.receivedCounter = counter-c.receivedCounter-1, counter
 	return payload, missingCount, true
-}
-
-// reader consumes data. After a failure it returns zero values.
-type reader struct {
-	data      []byte
-	hasFailed bool
-}
-
-func (r *reader) readUint() uint64 {
-	value, size := binary.Uvarint(r.data)
-	if size <= 0 {
-		*r = reader{hasFailed: true}
-		return 0
-	}
-	r.data = r.data[size:]
-	return value
-}
-
-func (r *reader) readBytes() (content []byte) {
-	size := r.readUint()
-	if size > uint64(len(r.data)) {
-		*r = reader{hasFailed: true}
-		return nil
-	}
-	content, r.data = r.data[:size], r.data[size:]
-	return content
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"zephra.example/zephra/internal/protocol/codec"
 )
 
 // maxVarintCount bounds the size of a body that a delta can describe.
@@ -52,20 +54,20 @@ func appendDelta(delta, base, body []byte) []byte {
 
 // applyDelta reverses appendDelta, and appends the result to body.
 func applyDelta(body, base, delta []byte) (_ []byte, isValid bool) {
-	changes := reader{data: delta}
+	changes := codec.Reader{Data: delta}
 	for remainingCount := uint64(maxVarintCount); ; remainingCount-- {
-		equalCount := changes.readUint()
-		if changes.hasFailed || equalCount >= remainingCount {
+		equalCount := changes.ReadUint()
+		if changes.HasFailed || equalCount >= remainingCount {
 			return nil, false
 		}
 		remainingCount -= equalCount
 		body, base = copyVarints(body, base, equalCount)
-		if len(changes.data) == 0 {
+		if len(changes.Data) == 0 {
 			return body, true
 		}
 		var previous uint64
 		previous, base = cutVarint(base)
-		body = binary.AppendUvarint(body, previous+uint64(protowire.DecodeZigZag(changes.readUint())))
+		body = binary.AppendUvarint(body, previous+uint64(changes.ReadInt()))
 	}
 }
 
