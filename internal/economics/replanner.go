@@ -246,12 +246,11 @@ func convertSlot(plan *planner.Plan, calendar planner.Calendar, slot int) round.
 		Demand:         limits.Demand,
 		FallbackDemand: limits.FallbackDemand,
 	}
+	spareMaxKW := plan.Slots[slot].PowerKW + offer.SpareKWh/spareDuration.Hours()
 	step.Offer = dispatch.Offer{
 		DischargeCost: dispatch.ClassifyCost(offer.DischargeCostPerKWh),
 		ChargeCost:    dispatch.ClassifyCost(offer.ChargeCostPerKWh),
-		SpareMax: units.Watts(
-			(plan.Slots[slot].PowerKW + offer.SpareKWh/spareDuration.Hours()) * float64(units.Kilowatt),
-		),
+		SpareMax:      units.Watts(spareMaxKW * float64(units.Kilowatt)),
 	}
 	return step
 }

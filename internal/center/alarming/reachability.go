@@ -31,10 +31,6 @@ func findCutRegions(view *round.View, _ []replica.MemberProgress) (string, alarm
 	if len(regions) == 0 || view.FindSplit() != "" {
 		return "", alarmlog.Scope{}
 	}
-	return strings.Join(
-			presenter.ConvertAll(regions, presenter.DescribeCutRegion),
-			"; ",
-		), alarmlog.Scope{
-			Regions: regions,
-		}
+	descriptions := presenter.ConvertAll(regions, presenter.DescribeCutRegion)
+	return strings.Join(descriptions, "; "), alarmlog.Scope{Regions: regions}
 }

@@ -113,9 +113,8 @@ func (s *Server) RedeemToken(ctx context.Context, token enrollment.Token, keyHas
 	if err != nil {
 		return err
 	}
-	body, _ := json.Marshal(
-		enrollmentRequest{SiteID: token.SiteID, Secret: token.Secret, KeySHA256: keyHash},
-	) // Encoding strings cannot fail.
+	// Encoding strings cannot fail.
+	body, _ := json.Marshal(enrollmentRequest{SiteID: token.SiteID, Secret: token.Secret, KeySHA256: keyHash})
 	_, failure := s.routeWithAudit(request, enrollmentActor, body)
 	switch {
 	case failure == nil:

@@ -59,9 +59,8 @@ func Write(destination io.Writer, cluster lease.ClusterID, exporters Exporters) 
 }
 
 func writeSnapshot(archive *zip.Writer, name string, export func(io.Writer) (uint64, error)) (index uint64, err error) {
-	writer, err := archive.CreateHeader(
-		&zip.FileHeader{Name: name, Method: zip.Store},
-	) // The store's files are compressed.
+	// The store's files are compressed.
+	writer, err := archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store})
 	if err == nil {
 		index, err = export(writer)
 	}

@@ -73,11 +73,8 @@ func TestMessagesArriveInOrderInBothDirections(t *testing.T) {
 	_, client, server := startPair(t)
 	server.waitForDelivery(t, client)
 	for from, to := range map[testNode]testNode{client: server, server: client} {
-		from.Send(
-			to.config.ID,
-			testChannel,
-			make([]byte, MaxMessageSize+1),
-		) // It is dropped without closing the connection.
+		// It is dropped without closing the connection.
+		from.Send(to.config.ID, testChannel, make([]byte, MaxMessageSize+1))
 		var payloads [][]byte
 		for index := range 500 {
 			payloads = append(payloads, bytes.Repeat([]byte{byte(index)}, 2+index*100))

@@ -77,13 +77,9 @@ func TestRawRegistersMatchInMbpoll(t *testing.T) {
 		40299: 1, 40300: 1, 40307: 1, // WSetEna, WSetMod, WSetEnaRvrt
 		40346: 60_000, 40351: 1, 40348: 7499, 40363: 3334, // WHRtg, WH_SF, SoC, SoCRsvMin rounded up
 	})
-	f.requireRegisters(
-		typeInt32,
-		map[int]int{40000: 0x53756E53, 40303: 0, 40308: 3, 40310: 2},
-	) // marker, WSetRvrt, WSetRvrtTms, WSetRvrtRem
+	// marker, WSetRvrt, WSetRvrtTms, WSetRvrtRem
+	f.requireRegisters(typeInt32, map[int]int{40000: 0x53756E53, 40303: 0, 40308: 3, 40310: 2})
 	f.elapsed.Add(int64(2 * time.Second))
-	f.requireRegisters(
-		typeInt32,
-		map[int]int{40301: 0, 40310: 0, 40091: 102, 40095: 3},
-	) // WSet, WSetRvrtRem, low halves of TotWhInj and TotWhAbs
+	// WSet, WSetRvrtRem, low halves of TotWhInj and TotWhAbs
+	f.requireRegisters(typeInt32, map[int]int{40301: 0, 40310: 0, 40091: 102, 40095: 3})
 }
