@@ -51,3 +51,23 @@ in the fleet's sale still passes, because its steps of gigawatts lie between rea
 All trades were settled at 320.084 MWh, and the batteries gave 320.049 MWh under them. The call got 8.609 of 8.333 MWh.
 The order got 7.48 of 8.33 MWh and the fleet was off target for 30.1 s, 16.6 s of them infeasible. No sale needed an
 alarm.
+
+## Seven market seeds that the check failed wrongly
+
+At 45263c7, seven of 20,000 `market` seeds failed the settlement check. In each, a floor or a lack of energy kept the
+fleet far from its target, and settlement divided the metered energy by its rules. The bound on a sale's error was wrong.
+
+| Seeds | What happened | The bound now |
+| --- | --- | --- |
+| 1208, 9608 | Sites charged for a floor during the fleet's sold charge. The bound gave that error to a region's order to discharge, although the region's meters showed that the order had its energy. | A region's order yields only in the direction of the fleet's sales and calls. Otherwise it bears only its region's shortfall. |
+| 2956, 4598 | Calls took nearly all energy. The bound gave the shortfall to a fleet order, which added nothing to the regional sale that it included. | A fleet order bears only what it adds to the regions' targets. |
+| 16632, 14554 | A call that owed energy ran on for 5.4 s. It took a sale's energy in one seed, and displaced a sold charge in the other. | It counts a call's power, or the displaced sale, while that call owes energy and may run on. |
+| 14923 | The fleet charged too much in a period in which a region carried a part of its sale. The period's totals showed no need for that part, so the region kept it. | A regional sale may keep what it carried, up to the fleet's mean error in the period. |
+
+To compare strictness, settlement was changed to move 10% of a scope's first trade to its second. Counting the mean error
+for the fleet's sales too hid that fault in seed 7, so it counts only for regional ones. The old and the new bound
+then both failed the same 20 of the first 110 seeds.
+
+Two results follow the rules but may surprise a trader, and are unchanged. In seed 2956 the calls took all 123 MW, yet the
+regional sale got 20 MW and the fleet order -20 MW, because a trade against the others gets its request. In seed 1208 a
+sold charge of 11.6 MW was settled at 79 MW, because the charge for a floor counts as the imbalance of the running trade.

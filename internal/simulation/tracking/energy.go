@@ -333,12 +333,14 @@ func (f *Fleet) computeCallOverrun(call *Claim, t units.Instant) time.Duration {
 
 // hasCallBehind reports whether a call has had less than its energy up to t, and may still make up for that.
 func (f *Fleet) hasCallBehind(t units.Instant) bool {
-	return slices.ContainsFunc(f.listOpenCalls(t), func(call *Claim) bool {
-		run := Interval{call.Start.Start, call.End.Start}
-		// The center learns of the delivered energy only with the sites' next reports.
-		dueWh := float64(call.Power) * (min(run.End, t).Sub(run.Start) + f.ResponseTime).Hours()
-		return f.getCallEnergy(call, run, t) < dueWh
-	})
+	return slices.ContainsFunc(f.listOpenCalls(t), func(call *Claim) bool { return f.isCallBehind(call, t) })
+}
+
+func (f *Fleet) isCallBehind(call *Claim, t units.Instant) bool {
+	run := Interval{call.Start.Start, call.End.Start}
+	// The center learns of the delivered energy only with the sites' next reports.
+	dueWh := float64(call.Power) * (min(run.End, t).Sub(run.Start) + f.ResponseTime).Hours()
+	return f.getCallEnergy(call, run, t) < dueWh
 }
 
 // callCheckpointInterval bounds the time that getCallEnergy integrates anew.

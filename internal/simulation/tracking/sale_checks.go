@@ -26,7 +26,7 @@ func (o *SaleOutcome) CheckDelivery(hasSetback, isNamedByAlarm bool) error {
 // CheckSettlement returns an error unless a sale that nothing displaced is settled at its energy. attributionErrorWh
 // sums Fleet.BoundSettlementError over its time.
 func (o *SaleOutcome) CheckSettlement(settledWh, attributionErrorWh float64) error {
-	toleranceWh := targetTolerance*o.SoldWh + o.UncertainWh + attributionErrorWh
+	toleranceWh := targetTolerance*o.SoldWh + o.UncertainWh + o.OverrunWh + attributionErrorWh
 	if math.Abs(settledWh-o.NetWh) > toleranceWh {
 		return fmt.Errorf("schedule %d is settled at %.0f Wh, expected %.0f Wh within %.0f Wh",
 			o.ID, settledWh, o.NetWh, toleranceWh)
@@ -55,6 +55,11 @@ func (f *Fleet) BoundSettlementError(
 	hasCall := len(f.listOpenCalls(window.Start)) > 0 || slices.ContainsFunc(f.claims, func(claim Claim) bool {
 		return claim.Kind == Call && window.Start <= claim.Start.Start && claim.Start.Start <= window.End
 	})
+	// Settlement divides energies, so a region can keep what it carried for an error of the fleet at any time in window.
+	var meanFleetError units.Watts
+	if region != "" {
+		meanFleetError = f.Scopes[fleetIndex].measureMeanError(window)
+	}
 	for _, scope := range f.Scopes {
 		energyWh += 0.5
 		isOwn := region == "" || scope.Region == region
@@ -71,18 +76,23 @@ func (f *Fleet) BoundSettlementError(
 			continue
 		}
 		for t := window.Start; t < window.End; t = t.Add(limitsInterval) {
-			target, sums := scope.FindTarget(t), f.getRequested(t).sumByKind(scope.index)
+			target := scope.FindTarget(t)
 			if target.Kind != Active {
 				continue
+			}
+			bearable, overrunPower := f.getBearableShortfall(scope, t), units.Watts(0)
+			if scope.index == fleetIndex {
+				overrunPower = f.sumCallOverruns(t)
 			}
 			fleetError := f.Scopes[fleetIndex].getPower(t) - f.Scopes[fleetIndex].FindTarget(t).Power
 			for part, power := range scope.IteratePower(Interval{t, t.Add(limitsInterval)}) {
 				shortfall := target.getRange().clamp(power) - power
 				// What a region carries of the fleet's claims cannot be told from its own shortfall, or from an error of
 				// the fleet in that direction.
-				carriable := newPoint(0).include(fleetError).include(-target.Power)
+				carriable := newPoint(0).include(fleetError).include(meanFleetError).include(-target.Power)
 				carried := carriable.clamp(power + shortfall - target.Power)
-				unassigned := sums[Order].add(sums[Signal]).getDistance(shortfall) + carried.Abs()
+				unassigned := carried.Abs() +
+					max(bearable.getDistance(shortfall), bearable.getDistance(shortfall+overrunPower))
 				if region == "" &&
 					scope.Region != "" { // What other regions make up for this one is metered as the fleet's.
 					unassigned = max(unassigned, newPoint(0).include(shortfall).clamp(shortfall+fleetError).Abs())
@@ -92,4 +102,57 @@ func (f *Fleet) BoundSettlementError(
 		}
 	}
 	return energyWh
+}
+
+// getBearableShortfall returns the shortfalls of scope at t that orders and signals bear in place of sales (D1).
+//
+// A fleet order bears only what it adds to the regions' targets. A region's order and signal yield to the fleet's
+// calls and sales in their direction, and otherwise bear only the region's own shortfall.
+func (f *Fleet) getBearableShortfall(scope *Scope, t units.Instant) PowerRange {
+	p := f.getRequested(t)
+	if scope.index != fleetIndex {
+		sums := p.sumByKind(scope.index)
+		return sums[Order].add(sums[Signal])
+	}
+	fleet := &p[fleetIndex]
+	bearable, addedPower := fleet[Signal].getHull().include(0), fleet[Order].getHull().Low
+	soldPower := fleet[Sale].add(fleet[Call]).getHull().Low
+	for _, region := range f.Scopes[fleetIndex+1:] {
+		target := region.FindTarget(t)
+		if target.Kind != Active {
+			continue
+		}
+		addedPower -= target.Power
+		regional := f.getBearableShortfall(region, t)
+		yielded := regional.High
+		if soldPower < 0 {
+			yielded = regional.Low
+		}
+		bearable = bearable.add(newPoint(0).include(yielded).include(regional.clamp(target.Power - region.getPower(t))))
+	}
+	if !fleet[Order].mayBeIdle {
+		bearable = bearable.add(newPoint(0).include(addedPower))
+	}
+	return bearable
+}
+
+// sumCallOverruns returns the power of the calls that may run on at t because they still owe energy.
+func (f *Fleet) sumCallOverruns(t units.Instant) (power units.Watts) {
+	for _, call := range f.listOpenCalls(t) {
+		if t >= call.End.Start && f.isCallBehind(call, t) {
+			power += call.Power
+		}
+	}
+	return power
+}
+
+// measureMeanError returns the mean of the scope's power less its target, which is zero while it has no target.
+func (s *Scope) measureMeanError(window Interval) units.Watts {
+	var mean float64
+	for part, power := range s.IteratePower(window) {
+		if target := s.FindTarget(part.Start); target.Kind == Active && part.End > part.Start {
+			mean += float64(power-target.Power) * float64(part.getDuration()) / float64(window.getDuration())
+		}
+	}
+	return units.Watts(mean)
 }

@@ -19,6 +19,8 @@ type SaleOutcome struct {
 	SoldWh, NetWh float64
 	// UncertainWh is the part of SoldWh in intervals that may have been withdrawn before they began.
 	UncertainWh float64
+	// OverrunWh is the part of SoldWh that a call may have displaced while it ran on for energy that it owed.
+	OverrunWh float64
 	// DisplacedWh is what an order of its scope or a call replaced, and MissingWh what is lacking of the rest.
 	DisplacedWh, MissingWh float64
 	// EvidentTime is the time for which the center could see that the sale was displaced or short.
@@ -90,6 +92,9 @@ func (f *Fleet) addSaleSample(
 			outcome.EvidentTime += window.getDuration()
 		}
 		return true
+	}
+	if own.getTraded().getHull().Low < 0 && f.sumCallOverruns(t) > 0 {
+		outcome.OverrunWh += soldWh
 	}
 	s, sold := findSpan(spans[scope.index], t), scope.sumSales(t, power)
 	if s == nil || !s.isOff || t.Sub(s.period.Start) < f.ResponseTime || sold == 0 {
