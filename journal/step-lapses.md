@@ -250,3 +250,10 @@ One run of the first 124 s of `market.yaml` at 12b238b had no lasting error at t
 - Outside a burst, a cut within half a round trip of a step can still be wrong for a lease. That hit 1 of 16 market seeds.
 - An order in the first tenth of a second of a cut settles with the last lapse, after about 1 s.
 - A returning site applies a floor that was raised during the cut, and recharges for up to 0.4 s before others make up for it.
+
+## The burst threshold, revisited
+
+With 8 steps in 8 s, one random order a second often started a burst. A pause of all voters for 5 s then took the fleet to zero
+in two of three runs, with 41 to 43% error energy against 20% before. A site that stops in a stall breaks D2's purpose, while a cut in
+doubt is unavoidable, so the threshold rose to 12 steps, and the burst ends below 8. Three runs then had 20 to 23%. One of them
+still failed, because no order was saved until 6 s after the pause.

@@ -14,10 +14,10 @@ const (
 	stepPowerDivisor  = 10
 	stepRatingDivisor = 100
 	// A burst starts when burstWindow holds burstStartCount large steps. It ends when that holds fewer than
-	// burstKeepCount, or after maxBurstPause without one. Two random orders a second nearly always keep it going, and a
-	// signal never does.
-	burstStartCount = 8
-	burstKeepCount  = 6
+	// burstKeepCount, or after maxBurstPause without one. Two random orders a second nearly always keep it going. One
+	// a second seldom starts it, and a signal never does.
+	burstStartCount = 12
+	burstKeepCount  = 8
 	burstWindow     = 8 * time.Second
 	maxBurstPause   = 3 * time.Second
 	// minProlongedRoundTrip is the shortest round trip that gets prolongations. Below it, frequent steps are in doubt for
