@@ -136,10 +136,18 @@ func (f *Fleet) getBearableShortfall(scope *Scope, t units.Instant) PowerRange {
 	return bearable
 }
 
-// sumCallOverruns returns the power of the calls that may run on at t because they still owe energy.
+// callStopTime is the time that a center has to end a call once it has all of its energy.
+const callStopTime = time.Second
+
+// sumCallOverruns returns the power of the calls that may run on at t because they owed energy callStopTime before.
 func (f *Fleet) sumCallOverruns(t units.Instant) (power units.Watts) {
 	for _, call := range f.listOpenCalls(t) {
-		if t >= call.End.Start && f.isCallBehind(call, t) {
+		if t < call.End.Start || !f.isCallBehind(call, t) {
+			continue
+		}
+		run := Interval{call.Start.Start, call.End.Start}
+		deliveredWh := f.getCallEnergy(call, run, max(t.Add(-callStopTime), run.End))
+		if deliveredWh < float64(call.Power)*run.getDuration().Hours() {
 			power += call.Power
 		}
 	}
