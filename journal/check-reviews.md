@@ -24,6 +24,7 @@ The other rows come from reading.
 | `4d99d51`: a silent site near its limit may deliver less | A site whose range had shrunk by 1 W stopped or imported. The change was in a commit about memory, without a test. | `a9f28ae` |
 | `e963cdf`: a site that fell silent in a recharge has no timetable | Any power of that site afterwards. It had no test. | `a9f28ae` |
 | `b0952c0`: a stalled site process leaves a run without a verdict | A read without a timestamp, or an understated age beyond the 100 listed violations, was blamed on the stall. | `a836f7e` |
+| `981e35f`: a call that runs on may take a sale's energy | A call that had its energy and ended on time still counted as behind, so a sold charge in the next 5 s could be settled at zero. | It must lack energy 1 s before. The seven seeds of that change still pass. |
 | `feee2be`: what an ended call left unused is not spare | A call that was cancelled before its start counted in full, so the commitment excused any shortfall of the running call. | `a9f28ae` |
 
 With the first three fixes and those of `0f314cb` and `942a958`, 1 of 1,200 `minute` seeds failed. Without the last,
@@ -43,6 +44,7 @@ With the first three fixes and those of `0f314cb` and `942a958`, 1 of 1,200 `min
 | `58f2f7c` | The share must fit the charge under the floors of 0.6 s before. |
 | `a74d2b4` | The requests do not determine a region's part of a fleet order. A suspended region may import only its sites' recharges. |
 | `e629441`, `ab41e8f` | They decide which of two orders is the newer one, and excuse no error. |
+| `981e35f`, the rest | Each term is an error that the batteries made. A mutation of settlement fails the same 20 of 110 seeds as before, by its author's run. |
 | `d0ca863` | A newer status requires more readings, and one that stays missing still fails. |
 | `b0952c0`, the rest | A stall of a site process can turn a failure into a run without a verdict, but never into a pass. |
 | `87876c0`: a slow link's readings are stored after 30 s, not 6 s | The test on sockets became one of a briefly slow link. A unit test has the 30 s, on the only flag that holds readings back. |
