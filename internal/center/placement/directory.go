@@ -10,7 +10,8 @@ import (
 // Silence is counted in ticks and not in time, so a node that was itself paused reports no other as silent.
 const (
 	silentTickCount = 7
-	// busySilentTickCount applies to a node that was busy at its last report. Moving its sites would overload the others.
+	// busySilentTickCount applies to a node that was busy at its last report.
+	// Moving its sites would overload the others.
 	busySilentTickCount = 30
 	forgetTickCount     = 300
 )

@@ -63,7 +63,8 @@ type Requirement struct {
 	Total units.WattHours
 	// OutsideRegion is the bound on the sum outside each region (E6), or 0 for none.
 	OutsideRegion units.WattHours
-	// IsSplit is true while E5 refuses all lowerings. An increase that only prepares one would then lock energy for nothing.
+	// IsSplit is true while E5 refuses all lowerings.
+	// An increase that only prepares one would then lock energy for nothing.
 	IsSplit bool
 }
 

@@ -202,7 +202,8 @@ func TestStatedPowerIsDeliverable(t *testing.T) {
 	}
 }
 
-// The sites go to either end of their allowances until a schedule starts, while the reservation is computed again and again.
+// The sites go to either end of their allowances until a schedule starts, while the reservation is computed again and
+// again.
 func TestAllowancesAlwaysCoverAScheduleInBothDirections(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 6))

@@ -39,8 +39,8 @@ type Reservation struct {
 
 	// planned divides the claims for which the sites prepare, and sold those that no order may take.
 	planned, sold *solution
-	// allowances is indexed by the first slots of planned and by site index, and soldSteps by cohort and the first slots
-	// of sold.
+	// allowances is indexed by the first slots of planned and by site index, and soldSteps by cohort and the first
+	// slots of sold.
 	allowances [][]Allowance
 	soldSteps  [][]siteStep
 	// firmPower covers zero and the power of each claim that no order may take energy or capacity from.

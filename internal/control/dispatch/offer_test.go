@@ -46,12 +46,10 @@ func TestSplitWithOffersIsExactAndExceedsNoLimitNeedlessly(t *testing.T) {
 			site := &sites[index]
 			if rapid.Bool().Draw(t, "hasOffer") {
 				site.Offer = &Offer{
-					DischargeCost: CostClass(
-						rapid.Int8().Draw(t, "cost"),
-					),
-					ChargeCost:   CostClass(rapid.Int8().Draw(t, "cost")),
-					SpareMax:     drawPower(t),
-					PeakHeadroom: drawPower(t).Abs(),
+					DischargeCost: CostClass(rapid.Int8().Draw(t, "cost")),
+					ChargeCost:    CostClass(rapid.Int8().Draw(t, "cost")),
+					SpareMax:      drawPower(t),
+					PeakHeadroom:  drawPower(t).Abs(),
 				}
 			}
 			available.Min += site.Available.Min

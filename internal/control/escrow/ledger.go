@@ -151,7 +151,8 @@ func (l *Ledger) SetShare(site units.SiteIndex, share units.WattHours, version l
 	case share < 0 || isRaise && share > limit:
 		return fmt.Errorf("%w: share %d Wh of site %d is outside [0, %d] Wh", ErrCapacity, share, site, limit)
 	case isDecrease && row.Delivery.ComputeReserve(share) >= row.Delivery.ComputeReserve(limit):
-		// The excess over limit keeps the site from its base, and the contingency holds only as far as capacity allows (E6).
+		// The excess over limit keeps the site from its base, and the contingency holds only as far as capacity
+		// allows (E6).
 		if err := l.checkCommitment(row, share); err != nil {
 			return err
 		}

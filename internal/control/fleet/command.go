@@ -56,7 +56,8 @@ type Command struct {
 	Acknowledgements   SiteValues[escrow.Acknowledgement]
 	// IslandLosses lists the sites of Renewals whose item of Acknowledgements is from an island (S4).
 	IslandLosses []units.SiteIndex
-	// RefutedAnchors are saved anchors that their sites have since shown to be false (R5). Each has an item in Renewals.
+	// RefutedAnchors are saved anchors that their sites have since shown to be false (R5).
+	// Each has an item in Renewals.
 	RefutedAnchors SiteValues[lease.Anchor]
 	// AnchorTimes estimate when the anchors of Renewals were sent.
 	AnchorTimes SiteValues[UnixMilli]

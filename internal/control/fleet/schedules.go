@@ -58,7 +58,8 @@ func (s *Schedule) GetEnd() UnixMilli {
 	return s.Intervals[len(s.Intervals)-1].End
 }
 
-// ListRemaining returns the intervals that end after the given time and are undelivered. The result shares memory with s.
+// ListRemaining returns the intervals that end after the given time and are undelivered.
+// The result shares memory with s.
 func (s *Schedule) ListRemaining(at UnixMilli) []ScheduleInterval {
 	at = max(at, s.DeliveredUntil)
 	first, _ := slices.BinarySearchFunc(s.Intervals, at+1, func(interval ScheduleInterval, end UnixMilli) int {

@@ -18,7 +18,8 @@ type Site struct {
 	ID         string
 	RatedPower units.Watts
 	Weight     float64
-	// Goal is the site's share at the end of the newest rebalance. AwaitsMove is set until that rebalance first changes the share.
+	// Goal is the site's share at the end of the newest rebalance.
+	// AwaitsMove is set until that rebalance first changes the share.
 	Goal       units.WattHours
 	AwaitsMove bool
 	// Version, Anchor and Setpoint belong to the site's newest envelope.

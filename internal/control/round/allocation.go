@@ -12,8 +12,8 @@ import (
 const (
 	// allocationStartDelay lets the sites of a failed leader reconnect before a new leader places shares.
 	allocationStartDelay = 1500 * time.Millisecond
-	// reconnectTimeout bounds a new leader's wait for silent sites before it saves goals, which leave such sites unchanged.
-	// Some sites are always silent, so the longer wait applies only while the fleet is split.
+	// reconnectTimeout bounds a new leader's wait for silent sites before it saves goals, which leave such sites
+	// unchanged. Some sites are always silent, so the longer wait applies only while the fleet is split.
 	reconnectTimeout      = 3 * time.Second
 	splitReconnectTimeout = 10 * time.Second
 	allocationInterval    = 200 * time.Millisecond

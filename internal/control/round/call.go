@@ -112,8 +112,8 @@ func (l *leader) planRelease(view *View, supply *callSupply, command *fleet.Comm
 	return false
 }
 
-// distributeCall makes dispatch take a call from each site in proportion to its free energy, so that none runs out early.
-// A region whose discharge is suspended does not charge instead, for example to offset a silent site.
+// distributeCall makes dispatch take a call from each site in proportion to its free energy, so that none runs out
+// early. A region whose discharge is suspended does not charge instead, for example to offset a silent site.
 func (l *leader) distributeCall(index units.SiteIndex, site *dispatch.Site) {
 	if slices.Contains(l.allocation.call.suspendedRegions, site.Region) {
 		site.Available.Min = site.Available.Clamp(0)

@@ -95,7 +95,8 @@ func (v *View) describeCallSource(index units.SiteIndex, site *allocator.Site) c
 		share:     site.Confirmed,
 		spendable: max(site.Confirmed-site.Overlap, 0),
 	}
-	// An acknowledgement in flight could raise an unconfirmed share first, and the lowering would then release too much.
+	// An acknowledgement in flight could raise an unconfirmed share first, and the lowering would then release too
+	// much.
 	if row.Confirmed == row.Granted {
 		source.releasable = source.spendable
 	} else if held := max(site.Confirmed, site.Present+site.Buffer); site.Granted > held {

@@ -141,7 +141,8 @@ func (v *View) GetOutlook(site units.SiteIndex) *capability.Outlook {
 	return v.leader.sitePlans.bySite[site].Outlook
 }
 
-// GetReservation returns what each site must keep for sold energy. It is nil without any, and on every node but the leader.
+// GetReservation returns what each site must keep for sold energy.
+// It is nil without any, and on every node but the leader.
 func (v *View) GetReservation() *capability.Reservation {
 	if v.leader == nil || !v.State.HasSoldEnergy() {
 		return nil

@@ -15,7 +15,8 @@ const (
 	// they suffice.
 	minCandidateCount     = 256
 	candidateGrowthFactor = 4
-	// anticipationVisitCount is the number of visits, beyond one for each site, after which a round anticipates no more.
+	// anticipationVisitCount is the number of visits, beyond one for each site, after which a round anticipates no
+	// more.
 	anticipationVisitCount = 50_000
 )
 

@@ -41,7 +41,8 @@ type energyModel struct {
 	outbox           testOutbox
 }
 
-// modelFleet describes sites with a mean capacity of 600 kWh, 2 to 4 hours of duration and client reserves of 10 to 30%.
+// modelFleet describes sites with a mean capacity of 600 kWh, 2 to 4 hours of duration and client reserves of 10 to
+// 30%.
 type modelFleet struct {
 	siteCounts           []int
 	capacitySigma        float64
@@ -70,12 +71,10 @@ func newEnergyModel(shape modelFleet, random *rand.Rand) *energyModel {
 					"site-",
 					len(definitions),
 				),
-				Region:   fmt.Sprint("region-", region),
-				Capacity: units.WattHours(capacity),
-				ClientReserve: units.WattHours(
-					capacity * drawUniform(random, 0.1, 0.3),
-				),
-				RatedPower: units.Watts(capacity / drawUniform(random, 2, 4)),
+				Region:        fmt.Sprint("region-", region),
+				Capacity:      units.WattHours(capacity),
+				ClientReserve: units.WattHours(capacity * drawUniform(random, 0.1, 0.3)),
+				RatedPower:    units.Watts(capacity / drawUniform(random, 2, 4)),
 			}
 			definitions = append(definitions, definition)
 			m.sites = append(

@@ -22,7 +22,8 @@ const (
 
 // leaseState is the leader's memory between lease rounds.
 type leaseState struct {
-	// changed holds the sites that the next round examines. timers adds those whose renewal, statement or expiry is due.
+	// changed holds the sites that the next round examines.
+	// timers adds those whose renewal, statement or expiry is due.
 	changed     siteSet
 	timers      siteTimers
 	nextSliceAt units.Instant

@@ -158,8 +158,8 @@ func TestOpenOrderBlocksNoMoveOfShares(t *testing.T) {
 	}
 }
 
-// This is the counterexample to a rule that no sale charges against an order. The accepted sale needs more than the free
-// energy, and the order lasts until its start, so such a rule would lose it (D4).
+// This is the counterexample to a rule that no sale charges against an order. The accepted sale needs more than the
+// free energy, and the order lasts until its start, so such a rule would lose it (D4).
 func TestOrdersAndSignalsYieldToTheRechargeOfASale(t *testing.T) {
 	for name, power := range map[string]units.Watts{"order": 10_000, "order of zero": 0, "signal": -10_000} {
 		t.Run(name, func(t *testing.T) {

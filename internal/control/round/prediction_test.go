@@ -23,7 +23,9 @@ func TestSlowSiteChangesItsPowerOnlyIfTheOthersAreExhausted(t *testing.T) {
 	f := newTestFleet(t)
 	f.sites[0].roundTrip = 3 * time.Second
 	f.advanceTime(3 * time.Second)
-	for _, test := range []struct{ order, expected units.Watts }{{units.Megawatt, 0}, {8 * units.Megawatt, testRatedPower}} {
+	for _, test := range []struct{ order, expected units.Watts }{
+		{units.Megawatt, 0}, {8 * units.Megawatt, testRatedPower},
+	} {
 		f.assertOutcome(fleet.Change{PlaceOrder: &fleet.OrderRequest{Power: test.order}}, "")
 		f.assertPower(len(f.sites), test.order)
 		f.assertPower(1, test.expected)

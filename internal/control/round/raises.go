@@ -130,8 +130,8 @@ func (l *leader) planSiteRaise(view *View, site units.SiteIndex, command *fleet.
 	}
 }
 
-// hasNearRaise reports whether a raise of the site has less slack than its capacity. Its share then starts to make room,
-// which leaves the other sites the time to charge for it.
+// hasNearRaise reports whether a raise of the site has less slack than its capacity. Its share then starts to make
+// room, which leaves the other sites the time to charge for it.
 func (v *View) hasNearRaise(site units.SiteIndex) bool {
 	for raise := range v.State.Raises.ListActive(site) {
 		slack := capability.ComputeRaiseSlack(raise.ReadyBy.Time().Sub(v.Time), v.getMaxChargePower(site))

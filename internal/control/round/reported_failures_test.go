@@ -151,7 +151,9 @@ func TestCheckpointAtEachEntryOfARebalanceGivesTheSameLedger(t *testing.T) {
 }
 
 func TestLoneInvalidChargeMovesNoShare(t *testing.T) {
-	for name, shortfall := range map[string]units.WattHours{"confirmed share": 0, "partly confirmed share": 50 * units.KilowattHour} {
+	for name, shortfall := range map[string]units.WattHours{
+		"confirmed share": 0, "partly confirmed share": 50 * units.KilowattHour,
+	} {
 		t.Run(name, func(t *testing.T) {
 			f := newTestFleet(t)
 			planShares := func(update func(*wire.Status)) fleet.SiteValues[units.WattHours] {

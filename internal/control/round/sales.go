@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// minReservationSpacing is the least time between two reservations while orders or signals keep changing the position.
+	// minReservationSpacing is the least time between two reservations while orders or signals keep changing the
+	// position.
 	minReservationSpacing = 500 * time.Millisecond
-	// minReservationInterval and reservationIntervalPerStep give the period of the reservation, which so takes a bounded part of a
-	// core.
+	// minReservationInterval and reservationIntervalPerStep give the period of the reservation, which so takes a
+	// bounded part of a core.
 	minReservationInterval     = 5 * time.Second
 	reservationIntervalPerStep = time.Microsecond
 	// unsoldPauseFactor is the ratio of the pause after a reservation without sold energy to the time that it took.
@@ -36,7 +37,8 @@ type salesState struct {
 	isUnsold bool
 	// reading is the supply behind reservation.
 	reading supplyReading
-	// The next reservation is due at nextReservationAt or, once another request has made it outdated, at earliestReservationAt.
+	// The next reservation is due at nextReservationAt or, once another request has made it outdated, at
+	// earliestReservationAt.
 	nextReservationAt, earliestReservationAt units.Instant
 	isOutdated                               bool
 	risks                                    riskState

@@ -19,7 +19,9 @@ func TestEntryDuringATaskRevealsASplit(t *testing.T) {
 			command := &fleet.Command{Kind: fleet.KindLease}
 			for _, id := range []string{"a", "b", "c", "d", "e"} {
 				command.Renewals.Add(units.SiteIndex(len(f.State.Sites)), lease.Anchor{BootID: 7, Sequence: 1})
-				site := fleet.SiteDefinition{ID: id, Region: "region-0", Capacity: testCapacity, RatedPower: testRatedPower}
+				site := fleet.SiteDefinition{
+					ID: id, Region: "region-0", Capacity: testCapacity, RatedPower: testRatedPower,
+				}
 				f.assertOutcome(fleet.Change{AddSites: []fleet.SiteDefinition{site}}, "")
 			}
 			return command, 0

@@ -81,7 +81,8 @@ func buildPartKey(closure commercial.MonthClosure, part uint32) recordstore.Key 
 
 func computeDigest(data []byte) string { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
-// SaveMonthRecord stores month record on a majority. It takes effect once the control log has saved the returned closure.
+// SaveMonthRecord stores a month record on a majority.
+// It takes effect once the control log has saved the returned closure.
 func (s *Service) SaveMonthRecord(
 	ctx context.Context,
 	month string,

@@ -87,9 +87,7 @@ func groupLines(inputs *Inputs, lines []Line, query Query) []client.SettlementRo
 
 func newRow(inputs *Inputs, first *Line) client.SettlementRow {
 	row := client.SettlementRow{
-		Trade: inputs.formatName(
-			&first.Trade,
-		),
+		Trade:  inputs.formatName(&first.Trade),
 		Start:  first.getExtent().Start.Time(),
 		Status: client.SettlementComplete,
 	}

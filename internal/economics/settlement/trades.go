@@ -162,7 +162,8 @@ func convertCall(call *fleet.Call) Trade {
 	return Trade{KindCall, uint64(call.ID), dispatch.FleetRegion, call.Reference, call.Price, removeOverlaps(spans)}
 }
 
-// removeOverlaps sorts spans, and shortens them so that each time is settled once. Runs overlap after a clock step back.
+// removeOverlaps sorts spans, and shortens them so that each time is settled once.
+// Runs overlap after a clock step back.
 func removeOverlaps(spans []Span) []Span {
 	spans = slices.DeleteFunc(spans, Span.isEmpty)
 	slices.SortStableFunc(spans, func(a, b Span) int { return cmp.Compare(a.Start, b.Start) })

@@ -78,7 +78,8 @@ func (h *siteHost) recordEnergyLoss() {
 	h.lossAt, h.isLossUnreported = h.sim.now, true
 }
 
-// checkReserve checks that the batteries hold the active commitment (P2), and each one the share that is counted (E1, E2).
+// checkReserve checks that the batteries hold the active commitment (P2), and each one the share that is counted (E1,
+// E2).
 func (s *simulation) checkReserve() {
 	ledger := &s.reserve.published
 	totalWh, isAnyLossUnreported := 0.0, false

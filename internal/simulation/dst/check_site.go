@@ -9,7 +9,8 @@ import (
 	"zephra.example/zephra/internal/site/device/simulated"
 )
 
-// The checks restate the constants and formulas of docs/promises.md, so that a defect in package lease cannot hide itself.
+// The checks restate the constants and formulas of docs/promises.md, so that a defect in package lease cannot hide
+// itself.
 const (
 	leaseDuration = 30 * time.Second
 	// commandTimeout bounds the true duration of a battery command on a slow clock.
@@ -35,7 +36,8 @@ type siteTruth struct {
 	isShareReleased bool
 	// contactAt is the newest time at which the site received a message and a node then received its status.
 	contactAt units.Instant
-	// lossAt is the time of the newest injected loss of energy. isLossUnreported is true until the center must know of it.
+	// lossAt is the time of the newest injected loss of energy.
+	// isLossUnreported is true until the center must know of it.
 	lossAt           units.Instant
 	isLossUnreported bool
 	// expiryIndex and baseIndex are the log indexes of the site's newest expiry and newest change of its base.
@@ -124,7 +126,8 @@ func (c *siteProcess) checkRecord(record history.Record) {
 	}
 }
 
-// checkFallback checks P4 after a control step. Without a lease a battery charges only to its floor, or after peak shaving (L5).
+// checkFallback checks P4 after a control step.
+// Without a lease a battery charges only to its floor, or after peak shaving (L5).
 func (c *siteProcess) checkFallback() {
 	if c.sim.now <= c.leaseDeadline {
 		return

@@ -18,7 +18,8 @@ import (
 // recoveryTimeout is the time after the last fault in which everything that needs no charging must recover.
 const recoveryTimeout = 90 * time.Second
 
-// waitForConvergence runs without faults until the cluster has recovered, and then until reserve and power are as requested.
+// waitForConvergence runs without faults until the cluster has recovered, and then until reserve and power are as
+// requested.
 func (s *simulation) waitForConvergence() {
 	s.waitUntil(recoveryTimeout, func(state *fleet.State) error {
 		return cmp.Or(s.compareReplicas(state), s.compareGateways(), s.compareRequests(state), s.compareSites(state))

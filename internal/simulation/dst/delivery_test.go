@@ -108,7 +108,8 @@ func (r *deliveryRun) restartDuringCut() {
 	}
 }
 
-// cutBeforeAcknowledgement lets an order reach the affected sites, but neither their acknowledgements nor its revert arrive.
+// cutBeforeAcknowledgement lets an order reach the affected sites, but neither their acknowledgements nor its revert
+// arrive.
 func (r *deliveryRun) cutBeforeAcknowledgement() {
 	r.cutAffectedSites(deliveryPeriod, 0)
 	r.setOrder(-r.order)
@@ -186,7 +187,8 @@ func (r *deliveryRun) restartVotersInTurn() {
 	}
 }
 
-// killLeaderAfterPause loses the leader after it has moved the power of paused sites, and before it has saved zero for all of them.
+// killLeaderAfterPause loses the leader after it has moved the power of paused sites, and before it has saved zero for
+// all of them.
 func (r *deliveryRun) killLeaderAfterPause() {
 	r.pauseControllers()
 	r.scheduleAfter(nil, 4500*time.Millisecond, func() { r.stopVoters([]*voter{r.findLeader().voter}, false) })

@@ -70,10 +70,8 @@ func (s *simulation) drawVoterHosts() []*host {
 func (s *simulation) cutSites() {
 	nodes, end := s.drawNodeHosts(), s.drawFaultEnd()
 	if s.drawBool(0.4) {
-		end = min(
-			s.faultsEnd,
-			s.now.Add(28*time.Second+s.drawDuration(12*time.Second)),
-		) // The return races with the expiry.
+		// The return races with the expiry.
+		end = min(s.faultsEnd, s.now.Add(28*time.Second+s.drawDuration(12*time.Second)))
 	}
 	if s.drawBool(0.25) {
 		s.cutLinks("partial site cut", s.drawSiteHosts(), nodes[:1+s.random.IntN(len(nodes)-1)], end)

@@ -40,7 +40,8 @@ func (s *simulation) findRequest(key string) *request {
 	return s.requests[index]
 }
 
-// sendRequest submits r to every node that claims to lead, and repeats until r has a result. A repeat can follow the result.
+// sendRequest submits r to every node that claims to lead, and repeats until r has a result.
+// A repeat can follow the result.
 func (s *simulation) sendRequest(r *request) {
 	for _, v := range s.voters {
 		if v.node.isRunning() && v.node.control.Submit(r.change) {

@@ -35,9 +35,7 @@ func runOnConvergedFleet(t *testing.T, seedCount int, script func(t *testing.T, 
 				}
 				s.runFor(10 * time.Second)
 				s.submitChange(fleet.Change{SetSettings: &fleet.SettingsUpdate{
-					Commitment: new(
-						s.sumCapacity() / 5,
-					),
+					Commitment:  new(s.sumCapacity() / 5),
 					Contingency: &escrow.Contingency{Kind: escrow.ContingencyNone},
 				}})
 				s.submitChange(

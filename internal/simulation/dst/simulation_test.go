@@ -70,9 +70,8 @@ var (
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(1600) // The live heap of a run is about 1 MB.
-	debug.SetMemoryLimit(
-		2 << 30,
-	) // A day's record of tracking is far larger, and the heap must not grow to 17 times that.
+	// A day's record of tracking is far larger, and the heap must not grow to 17 times that.
+	debug.SetMemoryLimit(2 << 30)
 	os.Exit(m.Run())
 }
 

@@ -38,11 +38,9 @@ func (s *simulation) drawStep(h *siteHost) round.Step {
 		End:  s.drawFutureTime(2 * s.profile.MaxChargeTime),
 		Plan: commercial.SavedPlan{Setpoint: drawPower(rated, -1, 1), Demand: drawLimit(), FallbackDemand: drawLimit()},
 		Offer: dispatch.Offer{
-			DischargeCost: dispatch.CostClass(
-				s.random.IntN(4),
-			),
-			ChargeCost: dispatch.CostClass(s.random.IntN(4)),
-			SpareMax:   drawPower(rated, 0, 1),
+			DischargeCost: dispatch.CostClass(s.random.IntN(4)),
+			ChargeCost:    dispatch.CostClass(s.random.IntN(4)),
+			SpareMax:      drawPower(rated, 0, 1),
 		},
 	}
 }

@@ -27,7 +27,8 @@ const (
 
 var runsMutants = flag.Bool("mutants", false, "compile and test every mutant")
 
-// Mutants use the simulation as their detector, unless another safeguard hides the defect from it or few seeds reach it.
+// Mutants use the simulation as their detector, unless another safeguard hides the defect from it or few seeds reach
+// it.
 var allMutants = slices.Concat(
 	callMutants,
 	centerMutants,

@@ -175,16 +175,8 @@ func TestClusterCommandsKeepEveryPromise(t *testing.T) {
 	o.addNode(8, "replace", "6")
 	o.waitForVoters(1, 2, 3, 7, 8)
 
-	o.runCommand(
-		0,
-		"cluster",
-		"replace",
-		"7",
-		"--cluster",
-		o.directory,
-		"--voter",
-		o.reserveAddress(),
-	) // Node 9 never starts.
+	// Node 9 never starts.
+	o.runCommand(0, "cluster", "replace", "7", "--cluster", o.directory, "--voter", o.reserveAddress())
 	require.Contains(t, o.runCommand(1, "cluster", "remove", "8"), "still joining or leaving")
 	o.runCommand(0, "cluster", "remove", "9")
 	o.waitForVoters(1, 2, 3, 7, 8)

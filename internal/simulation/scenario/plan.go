@@ -57,7 +57,7 @@ type Outage struct {
 	Start, End time.Duration
 }
 
-// NewPlan expands a valid scenario. Equal scenarios give equal plans.
+// NewSetup expands a valid scenario. Equal scenarios give equal setups.
 func NewSetup(scenario *Scenario) *Setup {
 	plan := &Setup{Scenario: scenario, Sites: generateSites(scenario)}
 	plan.ProcessSites = plan.groupSites()

@@ -7,8 +7,8 @@ import (
 	"zephra.example/zephra/internal/protocol/units"
 )
 
-// isCallCatchingUp reports whether a call may exceed the target at t, for energy that it lacks or that the center cannot
-// know it to have.
+// isCallCatchingUp reports whether a call may exceed the target at t, for energy that it lacks or that the center
+// cannot know it to have.
 func (f *Fleet) isCallCatchingUp(t units.Instant) bool {
 	measureLack := func(call *Claim) float64 { return f.measureCallLack(call, t) }
 	measureEvidentLack := func(call *Claim) float64 { return measureLack(call) + f.sumUnobservedEnergy(call, t) }

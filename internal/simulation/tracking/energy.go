@@ -14,8 +14,8 @@ const (
 	// SellableFraction is the least part of the batteries' deliverable energy and power that the center must offer. The
 	// rest may be its margin.
 	SellableFraction = 0.9
-	// rechargeFraction is the least part of a site's power on which the center must count for a later recharge. The rest
-	// covers the losses in both directions and its margin.
+	// rechargeFraction is the least part of a site's power on which the center must count for a later recharge. The
+	// rest covers the losses in both directions and its margin.
 	rechargeFraction = 0.5
 	// A call that is behind its energy may run on for maxCallOverrun plus targetTolerance of its duration.
 	maxCallOverrun = 5 * time.Second

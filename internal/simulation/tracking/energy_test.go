@@ -59,9 +59,7 @@ func TestFleetMakesUpForARegionOnlyFromUnsoldEnergy(t *testing.T) {
 		south.Power = append(south.Power, Step{getInstant(11), 3600})
 		getSouth := func(t units.Instant) SiteState {
 			return SiteState{
-				Power: south.getPower(
-					t,
-				),
+				Power:         south.getPower(t),
 				Range:         PowerRange{0, 10_000},
 				DeliverableWh: test.deliverableWh,
 				IsLeased:      true,
@@ -130,7 +128,8 @@ func TestDisplacedChargeIsNoEnergyOfACallThatRunsOn(t *testing.T) {
 	assert.InDelta(t, 4*1000.0/3600, overrunWh, 1e-6)
 }
 
-// The two sales leave 360 W, so a shortfall of that size is a tenth of the first one, and an excess a ninth of the other.
+// The two sales leave 360 W, so a shortfall of that size is a tenth of the first one, and an excess a ninth of the
+// other.
 func TestShortfallComesOutOfTheSalesInItsDirection(t *testing.T) {
 	claims := []Claim{newClaim("", Sale, 3600, 1, 21), newClaim("", Sale, -3240, 1, 21)}
 	sales := newFleet(claims, [][2]float64{{1, 360}, {5, 0}, {7, 720}, {10, 360}}...).Evaluate().Sales

@@ -55,7 +55,8 @@ func (f *Fleet) BoundSettlementError(
 	hasCall := len(f.listOpenCalls(window.Start)) > 0 || slices.ContainsFunc(f.claims, func(claim Claim) bool {
 		return claim.Kind == Call && window.Start <= claim.Start.Start && claim.Start.Start <= window.End
 	})
-	// Settlement divides energies, so a region can keep what it carried for an error of the fleet at any time in window.
+	// Settlement divides energies, so a region can keep what it carried for an error of the fleet at any time in
+	// window.
 	var meanFleetError units.Watts
 	if region != "" {
 		meanFleetError = f.Scopes[fleetIndex].measureMeanError(window)
@@ -87,8 +88,8 @@ func (f *Fleet) BoundSettlementError(
 			fleetError := f.Scopes[fleetIndex].getPower(t) - f.Scopes[fleetIndex].FindTarget(t).Power
 			for part, power := range scope.IteratePower(Interval{t, t.Add(limitsInterval)}) {
 				shortfall := target.getRange().clamp(power) - power
-				// What a region carries of the fleet's claims cannot be told from its own shortfall, or from an error of
-				// the fleet in that direction.
+				// What a region carries of the fleet's claims cannot be told from its own shortfall, or from an error
+				// of the fleet in that direction.
 				carriable := newPoint(0).include(fleetError).include(meanFleetError).include(-target.Power)
 				carried := carriable.clamp(power + shortfall - target.Power)
 				unassigned := carried.Abs() +

@@ -25,7 +25,8 @@ type SaleOutcome struct {
 	DisplacedWh, MissingWh float64
 	// EvidentTime is the time for which the center could see that the sale was displaced or short.
 	EvidentTime time.Duration
-	// HasHigherClaim is true if a call came after the sale, or a trade that it could rely on was displaced or withdrawn.
+	// HasHigherClaim is true if a call came after the sale, or a trade that it could rely on was displaced or
+	// withdrawn.
 	HasHigherClaim bool
 }
 

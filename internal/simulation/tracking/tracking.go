@@ -47,8 +47,8 @@ type Fleet struct {
 	NeedsCharge func(units.Instant) bool
 	// LacksQuorum reports whether the run's faults prevent a quorum at a time.
 	LacksQuorum func(units.Instant) bool
-	// GetSpareEnergy returns the Wh that the sites in reach could deliver at a time beyond the commitment, as lowered by
-	// running calls. It is negative if only charging can restore the commitment.
+	// GetSpareEnergy returns the Wh that the sites in reach could deliver at a time beyond the commitment, as lowered
+	// by running calls. It is negative if only charging can restore the commitment.
 	GetSpareEnergy func(units.Instant) float64
 	// PrepareSpareEnergy, if not nil, is told the times at which GetSpareEnergy will probably be called.
 	PrepareSpareEnergy func([]units.Instant)

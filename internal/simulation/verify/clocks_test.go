@@ -61,7 +61,8 @@ func (f *scriptedFleet) checkOnSkewedClocks(t *testing.T) *Report {
 			record.Battery.Power = units.Watts(float64(record.Battery.Power) / (1 + machine.drift))
 		}
 		if record.Fault != nil {
-			// Scripts undo a fault at the instant of their last action, which no inexact clock can order. Its effect lasts one more tick.
+			// Scripts undo a fault at the instant of their last action, which no inexact clock can order.
+			// Its effect lasts one more tick.
 			record.Fault = new(*record.Fault)
 			record.Fault.UndoAt, record.Fault.End = record.Fault.UndoAt.Add(
 				tickInterval,

@@ -16,8 +16,8 @@ type decommission struct {
 
 func (d decommission) mayBeDecommissioned() bool { return d.decommissionedAt != endOfTime }
 
-// indexDecommissions returns, for each retirement or revocation that was not refused, the endless loss of contact that it
-// causes. The loss is sure only after a saved request.
+// indexDecommissions returns, for each retirement or revocation that was not refused, the endless loss of contact that
+// it causes. The loss is sure only after a saved request.
 func (a *analysis) indexDecommissions(requests []request) (outages []*history.Fault, err error) {
 	for _, s := range a.sites {
 		s.decommission = decommission{decommissionedAt: endOfTime, retiredAt: endOfTime}

@@ -18,7 +18,8 @@ const (
 // floorTracker follows one site's active floors (E7) and the share that it holds.
 type floorTracker struct {
 	site *site
-	// activeFloor is the part of the total floor that binds. activeBase is the part of the base that precedes the share.
+	// activeFloor is the part of the total floor that binds.
+	// activeBase is the part of the base that precedes the share.
 	activeFloor, activeBase       float64
 	isBelowFloor, isShareReleased bool
 	// islandedAt is the start of the present island, or 0.

@@ -42,7 +42,9 @@ func runCases(t *testing.T, cases []historyCase) {
 				t.Fatal(err)
 			}
 			promise, detail, expectsViolation := strings.Cut(c.expected, ": ")
-			isExpected := func(v Violation) bool { return v.Promise == Promise(promise) && strings.Contains(v.Detail, detail) }
+			isExpected := func(v Violation) bool {
+				return v.Promise == Promise(promise) && strings.Contains(v.Detail, detail)
+			}
 			isOtherPromise := func(v Violation) bool { return v.Promise != Promise(promise) }
 			for _, report := range []*Report{exact, f.checkOnSkewedClocks(t)} {
 				if index := strings.IndexAny(detail, "0123456789"); index >= 0 && report != exact {
@@ -601,7 +603,9 @@ func TestLiveness(t *testing.T) {
 
 func TestSampleLiesWithinItsStep(t *testing.T) {
 	recordedAt := units.Instant(10 * time.Second)
-	for stepMillis, expectedStart := range map[int64]units.Instant{0: recordedAt, 3000: units.Instant(7 * time.Second)} {
+	for stepMillis, expectedStart := range map[int64]units.Instant{
+		0: recordedAt, 3000: units.Instant(7 * time.Second),
+	} {
 		produced := reading{
 			Reading:    history.Reading{BootID: 1, Sequence: 1, StepMillis: stepMillis},
 			producedAt: recordedAt,

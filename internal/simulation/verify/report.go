@@ -109,7 +109,8 @@ type Latencies struct {
 	Read          Latency `json:"read_latency_ms"`
 }
 
-// Window holds the tracking, and the latencies of the requests scheduled, from an event's start until 10 s after its end.
+// Window holds the tracking, and the latencies of the requests scheduled, from an event's start until 10 s after its
+// end.
 type Window struct {
 	Action   history.Action  `json:"action"`
 	StartS   float64         `json:"start_s"`

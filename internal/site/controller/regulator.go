@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// CommandTimeout is the longest time for which a battery discharges without its controller. It lets one tick be missed.
+	// CommandTimeout is the longest time for which a battery discharges without its controller.
+	// It lets one tick be missed.
 	CommandTimeout = 2 * lease.ReportInterval
 	// maxRechargeTimeout is the longest timeout of a recharge toward the floor.
 	maxRechargeTimeout = 5 * time.Minute
@@ -115,7 +116,8 @@ func newRegulator(battery device.Device, bootID lease.BootID, now units.Instant)
 // runStep samples the device and commands it. An unchanged command is written only if mustRewrite.
 func (r *regulator) runStep(now Time, target goal, mustRewrite bool) {
 	r.sampleDevice(now)
-	// Only a charge at about rated power can be the previous boot's recharge toward a floor that this boot does not know.
+	// Only a charge at about rated power can be the previous boot's recharge toward a floor that this boot does not
+	// know.
 	r.hasInheritedRecharge = r.hasInheritedRecharge && !target.hasFloor && r.power < -r.nameplate.RatedPower*9/10
 	if r.hasInheritedRecharge {
 		r.holdLevel = max(r.holdLevel, r.getCharge())
