@@ -51,6 +51,28 @@ call delivered beyond its energy is therefore no loss either.
 The cost shows on real processes: a call of 15 s for a whole commitment of 40 kWh got 39.961 kWh, and the checker failed it.
 It had counted the contingency as the call's supply, against D5. It now allows 1%, and at most 0.5 s, for such a call alone.
 
+### Self-discharge
+
+That call still got 39,988 to 39,994 Wh in four runs, and its test requires 40,000. In the three that were traced,
+40,003 Wh were released, and all sites but one ended within 2 Wh of their charge before the call. So neither the taper,
+the guard band nor an early end kept the energy. The fleet's self-discharge is 1 kW, or 4 Wh in 15 s, and the rest
+matches the readings' resolution of 1 Wh. A loss under 0.1 s of the power, here 267 Wh, was never replaced, because the
+noise is as large.
+
+| Option | Result |
+| --- | --- |
+| A lower threshold, or a comparison of charge and registers | Not built: each site loses 0.1 Wh, and reads in steps of 1 Wh |
+| Replace it when the sites are empty | Not built: a site starts no discharge within its deadband, here about 37 Wh |
+| A fixed allowance | Not built: a fleet without losses would release more than the commitment |
+| Let sites discharge into their guard band | Not built: a site cannot tell a call from any other lowering |
+| Each site states its self-discharge | 40,021 to 40,265 Wh in 16 runs |
+
+The first release now adds the stated self-discharge for the time of the call, rounded up to a whole Wh at each site,
+and the charge that a site lacks of its rest level. Free energy beyond the call's margin covers the loss first. Of the
+16 runs, 14 released 40,043 to 40,048 Wh. Two released about 280 Wh more when the leader changed, although nothing was
+lost, so the noise can then exceed 0.1 s. A SunSpec device states no self-discharge, so its loss during a call is still
+replaced only in steps of 0.1 s.
+
 ## Silent sites
 
 They got no credit, so that a stopped controller could not leave a call short. Most silent sites keep running, and the

@@ -236,6 +236,7 @@ func (c *recordCoder) codeRareFields(record, base *StatusRecord) {
 	codeValue(r, &status.Capacity, previous.Capacity)
 	codeValue(r, &status.RatedPower, previous.RatedPower)
 	codeValue(r, &status.Derating, previous.Derating)
+	codeValue(r, &status.SelfDischarge, previous.SelfDischarge)
 	codeValue(r, &status.Version.Epoch, previous.Version.Epoch)
 	codeValue(r, &status.Anchor.BootID, previous.Anchor.BootID)
 	codeValue(r, &status.InheritedFloors.MakerMinimum, previous.InheritedFloors.MakerMinimum)

@@ -1,6 +1,7 @@
 package round
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // minReleaseTime, at the calls' power, exceeds the noise of their deficit while they get that power.
 const minReleaseTime = 100 * time.Millisecond
+
+// minSelfDischargeTime, in which a full battery would run empty, limits the self-discharge that a site may state (R5).
+const minSelfDischargeTime = 100 * time.Hour
 
 // callSource is what one site can give to a standby call. Its energies are after losses.
 type callSource struct {
@@ -147,6 +151,23 @@ func (s *callSupply) getReplacement() units.WattHours {
 	return min(owed, s.unspent+lost, s.sumEnergy(s.getUsefulRelease))
 }
 
+// computeSelfDischarge returns what the sites that can release shares lose of backing before the call has taken it:
+// the charge that they lack of their rest levels, and their stated self-discharge. Shares are whole watt-hours, so each
+// site's loss is rounded up.
+func (s *callSupply) computeSelfDischarge(backing units.WattHours) (loss units.WattHours) {
+	hours := float64(backing) / float64(s.call.Power)
+	for index := range units.SiteIndex(len(s.sites)) {
+		status := &s.view.Records[index].Status
+		rate := units.LimitAmount(
+			status.SelfDischarge,
+			s.view.State.Ledger.Rows[index].Capacity.Over(minSelfDischargeTime),
+		)
+		stored := max(status.RestLevel-status.Charge, 0) + units.WattHours(math.Ceil(float64(rate)*hours))
+		loss += min(stored, s.sites[index].releasable)
+	}
+	return min(loss, backing)
+}
+
 // getLedgerHeadroom returns the share that can be lowered without falling below the uncalled commitment (E3).
 func (s *callSupply) getLedgerHeadroom() units.WattHours {
 	state := s.view.State
@@ -165,6 +186,10 @@ func (s *callSupply) getRelease() units.WattHours {
 	energy := s.view.State.GetCallBacking(s.call, s.now)
 	if s.call.HasSpent {
 		energy = max(energy, s.getReplacement())
+	} else {
+		// No sample reveals a loss below minReleaseTime, so a known one is replaced now, if no free energy covers it.
+		loss := s.computeSelfDischarge(energy)
+		energy += units.LimitAmount(s.getDeficit()+loss-energy, loss)
 	}
 	return max(min(energy, s.getLedgerHeadroom(), s.sumEnergy((*callSource).getReleasable)), 0)
 }

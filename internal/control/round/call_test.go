@@ -96,6 +96,31 @@ func TestCallsThatUseUpTheCommitmentReleaseNoMore(t *testing.T) {
 	}
 }
 
+// Each loss is less than minReleaseTime of the call's power, so no sample reveals it.
+func TestCallForWholeCommitmentReplacesSelfDischarge(t *testing.T) {
+	const lossPerSite units.WattHours = 2
+	for name, addLoss := range map[string]func(*modelSite){
+		"before the call": func(site *modelSite) { site.chargeWh -= float64(lossPerSite) },
+		"during the call": func(site *modelSite) { site.status.SelfDischarge = lossPerSite.Over(callTestDuration) },
+	} {
+		m := newCallModel(t, escrow.ContingencyLargestRegion)
+		for index := range m.sites {
+			addLoss(&m.sites[index])
+			m.sites[index].exportedWh = 0
+		}
+		m.runStep()
+		call := m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: callTestDuration})
+		m.runFor(callTestDuration + 30*time.Second)
+		var exportedWh float64
+		for _, site := range m.sites {
+			exportedWh += site.exportedWh
+		}
+		require.GreaterOrEqual(t, exportedWh, float64(callTestCommitment), "exported energy with a loss %s", name)
+		require.LessOrEqual(t, call.Released, callTestCommitment+lossPerSite*units.WattHours(len(m.sites)),
+			"released energy with a loss %s", name)
+	}
+}
+
 func TestOrderGetsNothingOfAnEarlyEndedCall(t *testing.T) {
 	m := newCallModel(t, escrow.ContingencyNone)
 	call := m.placeCall(fleet.CallRequest{Power: callTestPower, Duration: callTestDuration / 2, Reference: "EV-1"})

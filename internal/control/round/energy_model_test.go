@@ -23,6 +23,7 @@ type modelSite struct {
 	fleet.SiteDefinition
 	status     wire.Status
 	chargeWh   float64
+	exportedWh float64
 	reportedAt units.Instant
 	isCut      bool
 	// isRefilling makes the site recharge at a quarter of its power, as after an island.
@@ -180,6 +181,8 @@ func (m *energyModel) runStep() {
 		site := &m.sites[index]
 		energyWh := float64(site.status.Power) * modelStep.Hours()
 		site.chargeWh -= max(energyWh/modelEfficiency, energyWh*modelEfficiency)
+		site.exportedWh += energyWh
+		site.chargeWh -= float64(site.status.SelfDischarge) * modelStep.Hours()
 		if !site.isCut {
 			site.status.Anchor, site.reportedAt = lease.Anchor{
 				BootID:   1,

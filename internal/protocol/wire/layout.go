@@ -173,6 +173,7 @@ func CodeStatus(c *codec.Codec, status *Status) {
 	codec.Struct(c, 28, &status.Statement, codeStatement)
 	codec.Int(c, 29, &status.BackupPower)
 	codec.Bool(c, 30, &status.IsUnmetered)
+	codec.Int(c, 31, &status.SelfDischarge)
 	codec.Bool(c, 40, &status.AwaitsConfirmation)
 }
 

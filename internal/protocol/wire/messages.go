@@ -131,6 +131,8 @@ type Status struct {
 	RatedPower units.Watts
 	// Derating is the part of RatedPower that the battery cannot discharge, by its settings or as measured.
 	Derating units.Watts
+	// SelfDischarge is the rate at which the charge falls at zero power. It is zero if the site does not know it.
+	SelfDischarge units.Watts
 	// IsUnmetered is true at a site without a building meter, whose Load is always zero.
 	IsUnmetered bool
 	// Solar is the production that Load already subtracts. It is valid with HasSolar.

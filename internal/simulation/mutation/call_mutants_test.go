@@ -26,6 +26,9 @@ var callMutants = []mutant{
 	{"D5 call releases its margin beyond the commitment",
 		detector{"control/round", "TestCallSpendsWholeCommitmentAndRefills", "released energy"},
 		[]replacement{{"control/round/call_supply.go", "min(owed, s.unspent+lost, ", "min(owed, "}}},
+	{"E8 call does not replace self-discharge",
+		detector{"control/round", "TestCallForWholeCommitmentReplacesSelfDischarge", "exported energy"},
+		[]replacement{{"control/round/call_supply.go", "s.computeSelfDischarge(energy)", "s.computeSelfDischarge(0)"}}},
 	{"D5 later call moves an overdue refill's deadline",
 		detector{"control/round", "TestLaterCallKeepsTheDeadlineOfAnOverdueRefill", "earlier refill"}, []replacement{
 			{"control/fleet/call_refill.go", "next.Earlier = append(next.Earlier, part)", ""},

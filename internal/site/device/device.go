@@ -27,6 +27,8 @@ type Nameplate struct {
 	RatedPower units.Watts
 	// Efficiency is a lower bound on AC energy delivered per unit of charge lost.
 	Efficiency float64
+	// SelfDischarge is the rate at which the charge falls at zero power, or zero if the device does not state it.
+	SelfDischarge units.Watts
 	// MeasurementError bounds the error of Sample.Charge, its resolution included.
 	MeasurementError units.WattHours
 	// MinTimeout is the shortest Command.Timeout with which the device can run at nonzero power.

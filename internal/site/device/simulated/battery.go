@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"zephra.example/zephra/internal/protocol/lease"
@@ -75,6 +76,7 @@ func New(config Config, saved State) (*Battery, error) {
 func (b *Battery) GetNameplate() device.Nameplate {
 	return device.Nameplate{
 		Capacity: b.physics.Capacity, RatedPower: b.physics.RatedPower, Efficiency: b.physics.Efficiency,
+		SelfDischarge:    units.Watts(math.Ceil(b.physics.computeDrain(0))),
 		MeasurementError: 1, ResponseDelay: b.physics.getResponseDelay(), MeterDelay: b.physics.getMeterDelay(),
 	}
 }
