@@ -41,7 +41,7 @@ var centerMutants = []mutant{
 		[]replacement{{"center/placement/balancer.go", " && !slices.Contains(b.directory.removedVoters, from)", ""}},
 	},
 	{"TLS records may be replayed",
-		detector{"identity/tlsstream", "TestInvalidRecordsDeliverNoData", "An error is expected"},
+		detector{"identity/tlsstream", "TestInvalidRecordsDeliverNoDataAndGetTheirAlert", "An error is expected"},
 		[]replacement{{"identity/tlsstream/cipher.go", "nonceSize-8:], c.sequence)", "nonceSize-8:], 0)"}},
 	},
 	{"forged ticket replaces a watch",
@@ -98,7 +98,7 @@ var centerMutants = []mutant{
 		},
 	},
 	{"retention deletes a closed month",
-		detector{"center/telemetry", "TestStatementsOutliveRetention", "Not equal"},
+		detector{"center/telemetry", "TestMonthRecordsOutliveRetention", "Not equal"},
 		[]replacement{{"center/telemetry/retention.go", "if isPermanent ||", "if isPermanent && false ||"}},
 	},
 }
