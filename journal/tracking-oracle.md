@@ -55,7 +55,7 @@ Before the matching changes of the product, with 24 or 25 sites:
 
 ## Still open
 
-The check is not yet the default of `go test`, because the product does not pass it: 13 of the first 700 `minute` seeds
+The check was not yet the default of `go test`, because the product did not pass it: 13 of the first 700 `minute` seeds
 failed, and 5 of 500 `market` seeds. Some traces show a trade that yields more than a higher claim needs, a call that
 makes up energy that it did not lose, or a site that lapses on a slow link. Others are not explained. Two `market` seeds
 show a sale at the edge that is short by 1.6% and 4.7%.

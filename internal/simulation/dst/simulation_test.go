@@ -64,7 +64,7 @@ var (
 	profileName    = flag.String("profile", Minute.Name, "profile of TestSeeds: minute, hour, day or market")
 	firstSeed      = flag.Uint64("seed", 0, "first seed of TestSeeds")
 	seedCount      = flag.Uint64("seeds", defaultSeedCount, "number of seeds of TestSeeds")
-	checksTracking = flag.Bool("tracking", false, "check true power against the targets in every seed")
+	checksTracking = flag.Bool("tracking", true, "check true power against the targets in every seed")
 	isTraced       = flag.Bool("events", false, "print every fault, change, entry and envelope")
 )
 
